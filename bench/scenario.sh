@@ -60,7 +60,7 @@ start_cluster() {
 
 # start_memory_cluster NODE_COUNT PROFILE [OPTION...]: keeps the host's disk out of the figures.
 start_memory_cluster() {
-  start_cluster "$@" --memory --size "$lun_size"
+  start_cluster "$@" --memory --size "$lun_size" --preallocate "${PREALLOCATE:-0}"
 }
 
 # control_cluster COMMAND [OPTION...]

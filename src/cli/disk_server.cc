@@ -49,7 +49,11 @@ void DefineCommand(CLI::App& application) {
                   "Keep the LUN in sparse files that survive power loss")
       ->type_name("DIR")
       ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
-  storage.add_flag("--memory")->description("Keep the LUN in memory, and lose it at exit");
+  CLI::Option* const memory =
+      storage.add_flag("--memory")->description("Keep the LUN in memory, and lose it at exit");
+  AddSizeOption(command, "--preallocate", options.preallocated_size,
+                "Memory to take at the start, so that writes do not wait for page faults")
+      ->needs(memory);
 
   AddDurationOption(command, "--latency", arguments->latency, "Delay of every command");
   AddSizeOption(command, "--bandwidth", options.profile.bandwidth,

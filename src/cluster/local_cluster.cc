@@ -29,6 +29,8 @@ constexpr Duration kDefaultLeasePeriod = 20s;
 constexpr Duration kPollInterval = 10ms;
 // For a process to start or to exit, in addition to any lease that it may have to wait out.
 constexpr Duration kProcessTimeout = 60s;
+// Long enough for --preallocate to take 100 GB from a slow hypervisor.
+constexpr Duration kDiskServerStartTimeout = 600s;
 constexpr size_t kLogExcerptSize = 1000;
 constexpr std::string_view kListeningPrefix = "listening on ";
 constexpr std::string_view kUrlScheme = "tcp://";
@@ -214,7 +216,7 @@ Result<std::string> LocalCluster::StartDiskServer() const {
     }
     return !url.empty();
   };
-  if (!WaitUntilReady(process, kProcessTimeout, find_url)) {
+  if (!WaitUntilReady(process, kDiskServerStartTimeout, find_url)) {
     return MakeStartError(member, process);
   }
   return url;

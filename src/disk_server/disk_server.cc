@@ -32,6 +32,11 @@ class Server final : public DiskServer {
     if (options.size < kSectorSize || options.size > kMaxLunSize) {
       return MakeError(EINVAL, "--size is {} bytes: expected 512 to 4P", options.size);
     }
+    const uint64_t memory_size = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+    if (options.preallocated_size > memory_size) {
+      return MakeError(EINVAL, "--preallocate is {} bytes, and this machine has {}",
+                       options.preallocated_size, memory_size);
+    }
     RETURN_IF_ERROR(state_.SetProfile(options.profile));
     RETURN_IF_ERROR(Listen(options));
     const size_t thread_count = options.thread_count != 0
@@ -77,7 +82,7 @@ class Server final : public DiskServer {
     const uint64_t sector_count = options.size / kSectorSize;
     std::unique_ptr<Store> store;
     if (options.data_directory.empty()) {
-      store = std::make_unique<MemoryStore>(workers_.size());
+      store = std::make_unique<MemoryStore>(workers_.size(), options.preallocated_size);
     } else {
       const auto on_commit = [this] { std::ranges::for_each(workers_, &Worker::NotifyCommit); };
       ASSIGN_OR_RETURN(store, DirectoryStore::Open({.directory = options.data_directory,

@@ -16,6 +16,10 @@ struct DiskServerOptions {
   uint64_t size = 0;
   // Empty keeps the LUN in memory.
   std::string data_directory;
+  // Bytes of memory to touch before serving a LUN in memory. Benchmarks set it, because a virtual
+  // machine can supply new pages more slowly than the LUN is written (journal/publish-speed.md).
+  // It is 0 by default so that a small LUN starts at once and stays small.
+  uint64_t preallocated_size = 0;
   disk_server::Profile profile;
   bool has_reservations = false;
   // If not empty, each command appends a JSON line to this file.

@@ -14,10 +14,13 @@ constexpr size_t kMaxReserveCount = 256;
 
 }  // namespace
 
-HugePagePool::HugePagePool(size_t thread_count) {
+HugePagePool::HugePagePool(size_t thread_count, uint64_t preallocated_size)
+    : preallocated_count_(preallocated_size / kHugePageSize) {
   while (threads_.size() < thread_count) {
     threads_.emplace_back(&HugePagePool::FillReserve, this);
   }
+  std::unique_lock lock(mutex_);
+  has_ready_page_.wait(lock, [this] { return ready_pages_.size() >= preallocated_count_; });
 }
 
 HugePagePool::~HugePagePool() {
@@ -65,7 +68,8 @@ uint8_t* HugePagePool::TakeUntouchedPage() {
 void HugePagePool::FillReserve() {
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
-    if (reserve_count_ >= std::min(allocated_count_, kMaxReserveCount)) {
+    if (reserve_count_ >= std::min(allocated_count_, kMaxReserveCount) &&
+        reserve_count_ + allocated_count_ >= preallocated_count_) {
       has_work_.wait(lock);
       continue;
     }
@@ -78,6 +82,7 @@ void HugePagePool::FillReserve() {
     }
     lock.lock();
     ready_pages_.push_back(page);
+    has_ready_page_.notify_one();
   }
 }
 

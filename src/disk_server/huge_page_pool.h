@@ -16,7 +16,8 @@ class HugePagePool {
  public:
   static constexpr size_t kHugePageSize = 2 << 20;
 
-  explicit HugePagePool(size_t thread_count);
+  // Returns once `preallocated_size` bytes have been touched.
+  HugePagePool(size_t thread_count, uint64_t preallocated_size);
   HugePagePool(const HugePagePool&) = delete;
   HugePagePool& operator=(const HugePagePool&) = delete;
   ~HugePagePool();
@@ -28,8 +29,10 @@ class HugePagePool {
   uint8_t* TakeUntouchedPage();
   void FillReserve();
 
+  const size_t preallocated_count_;
   std::mutex mutex_;
   std::condition_variable has_work_;
+  std::condition_variable has_ready_page_;
   bool is_stopping_ = false;
   std::vector<void*> mappings_;
   void* untouched_start_ = nullptr;

@@ -15,7 +15,8 @@ namespace diskbound::disk_server {
 // first use, so they fill huge pages however scattered the addresses are.
 class MemoryStore final : public Store {
  public:
-  explicit MemoryStore(size_t thread_count) : pool_(thread_count) {}
+  MemoryStore(size_t thread_count, uint64_t preallocated_size)
+      : pool_(thread_count, preallocated_size) {}
 
   [[nodiscard]] uint64_t GetSerialNumber() const override { return serial_number_; }
   WriteSequence Read(uint64_t offset, std::span<uint8_t> destination) override;

@@ -113,8 +113,10 @@ Task<Result<NewIncarnation>> CreateIncarnation(WriteChannel& channel) {
     VolumeRecord next = record.value;
     incarnation.number = next.next_incarnation++;
     if (incarnation.number >= superblock.journal_capacity) {
-      co_return MakeError(ENOSPC, "the volume has used all of its {} journals",
-                          superblock.journal_capacity);
+      co_return MakeError(ENOSPC,
+                          "the volume has used all of its {} incarnation numbers, so nothing can "
+                          "mount it; see \"Incarnations run out\" in operations.md",
+                          superblock.journal_capacity - 1);
     }
     CO_ASSIGN_OR_RETURN(const bool is_taken,
                         co_await channel.Replace(Superblock::GetVolumeAddress(), record, next));

@@ -14,8 +14,6 @@ inline constexpr size_t kSectorsPerBlock = kBlockSize / kSectorSize;
 
 // What a sector has left for the body and for the difference to the previous body.
 inline constexpr size_t kRecordCapacity = 472;
-// Two bodies of at most this size always fit in one image.
-inline constexpr size_t kMaxReplaceableBodySize = kRecordCapacity / 2;
 
 // One mount of one node, from joining until it leaves or is taken over. Numbers are never reused,
 // and each has its own journal. 0 stands for none, and for offline tools.

@@ -97,13 +97,13 @@ Task<Result<bool>> Membership::RenewSlot(Slot next) {
   const auto answered = std::make_shared<Event>(volume_.GetRuntime());
   volume_.GetRuntime().Spawn(
       RepeatIfUnanswered(channel_, address.sector, slot_.image, desired, answered));
-  const Result<SwapResult> result =
+  const Result<bool> is_swapped =
       co_await channel_.Swap(address.sector, slot_.image, desired, Priority::kHeartbeat);
   answered->Set();
-  CO_RETURN_IF_ERROR(result);
+  CO_RETURN_IF_ERROR(is_swapped);
   Sector current = desired;
   // The repeated command may have been first.
-  for (bool is_known = *result == SwapResult::kSwapped; !is_known;) {
+  for (bool is_known = *is_swapped; !is_known;) {
     const Status read = co_await volume_.Read(address.sector, current, Priority::kHeartbeat);
     if (!read && (read.error().code != EAGAIN || channel_.IsRevoked())) {
       co_return false;

@@ -124,10 +124,10 @@ Task<Status> Transaction::PlaceIntent(Entry& entry, uint64_t sequence) {
                     .body = intent.body,
                     .previous_body = entry.original->body},
                    runner_.GetVolume().GetSuperblock().volume_key, intent.address.sector);
-  CO_ASSIGN_OR_RETURN(
-      entry.result, co_await runner_.GetChannel().Swap(intent.address.sector, entry.original->image,
-                                                       intent.image));
-  co_return entry.result == SwapResult::kSwapped ? Status() : MakeError(kConflict);
+  CO_ASSIGN_OR_RETURN(entry.is_swapped,
+                      co_await runner_.GetChannel().Swap(intent.address.sector,
+                                                         entry.original->image, intent.image));
+  co_return entry.is_swapped ? Status() : MakeError(kConflict);
 }
 
 Task<Status> Transaction::WritePlain(uint64_t block, const Bytes& contents) {
@@ -159,7 +159,7 @@ Task<Status> Transaction::RollBack(JournalWriter::Ticket ticket) {
   CO_RETURN_IF_ERROR(
       co_await ForEachConcurrently(entries_, entries_.size(), [&](auto& pair) -> Task<Status> {
         const Entry& entry = pair.second;
-        if (entry.result == SwapResult::kSwapped) {
+        if (entry.is_swapped) {
           CountBranch("transaction.intent_rolled_back");
           CO_RETURN_IF_ERROR(co_await runner_.Overwrite(*entry.changed, entry.original->body));
         }

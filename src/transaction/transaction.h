@@ -76,7 +76,7 @@ class Transaction {
     bool is_guess = false;
     // Set if the record gets an intent.
     std::shared_ptr<Snapshot> changed;
-    SwapResult result = SwapResult::kMiscompared;
+    bool is_swapped = false;
   };
 
   // Each fails with kConflict if another attempt is needed.

@@ -84,12 +84,12 @@ Task<Result<SnapshotPointer>> TransactionRunner::Decide(SnapshotPointer snapshot
 
 Task<Result<bool>> TransactionRunner::Overwrite(const Snapshot& snapshot, Bytes body) {
   SnapshotPointer next = MakeBareSnapshot(GetVolume(), snapshot.address, std::move(body));
-  CO_ASSIGN_OR_RETURN(const SwapResult result,
+  CO_ASSIGN_OR_RETURN(const bool is_swapped,
                       co_await channel_.Swap(snapshot.address.sector, snapshot.image, next->image));
-  if (result == SwapResult::kSwapped) {
+  if (is_swapped) {
     reader_.Remember(std::move(next));
   }
-  co_return result == SwapResult::kSwapped;
+  co_return is_swapped;
 }
 
 Task<Status> TransactionRunner::ConfirmJournal() {

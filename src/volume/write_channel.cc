@@ -19,8 +19,8 @@ Task<IoStatus> WriteChannel::Execute(Command command) {
   co_return status;
 }
 
-Task<Result<SwapResult>> WriteChannel::Swap(uint64_t sector, const Sector& expected,
-                                            const Sector& desired, Priority priority) {
+Task<Result<bool>> WriteChannel::Swap(uint64_t sector, const Sector& expected,
+                                      const Sector& desired, Priority priority) {
   const Command command = {.kind = Command::Kind::kCompareAndWrite,
                            .priority = priority,
                            .sector = sector,
@@ -34,7 +34,7 @@ Task<Result<SwapResult>> WriteChannel::Swap(uint64_t sector, const Sector& expec
     status = co_await Execute(command);
   }
   if (status == IoStatus::kOk) {
-    co_return SwapResult::kSwapped;
+    co_return true;
   }
   if (status == IoStatus::kFailed) {
     Revoke(fmt::format("the device refused a compare-and-write of sector {}", sector));
@@ -44,7 +44,7 @@ Task<Result<SwapResult>> WriteChannel::Swap(uint64_t sector, const Sector& expec
     co_return MakeError(was_unknown ? EIO : kRevoked, "{}", reason_);
   }
   if (!was_unknown) {
-    co_return SwapResult::kMiscompared;
+    co_return false;
   }
   // The miscompare may have been against an earlier copy of this very command.
   Sector current{};
@@ -57,7 +57,7 @@ Task<Result<SwapResult>> WriteChannel::Swap(uint64_t sector, const Sector& expec
     co_return MakeError(EIO, "{}", reason_);
   }
   CountBranch(current == desired ? "channel.own_image_recognized" : "channel.swap_superseded");
-  co_return current == desired ? SwapResult::kSwapped : SwapResult::kMiscompared;
+  co_return current == desired;
 }
 
 Task<Status> WriteChannel::Write(uint64_t sector, std::span<const uint8_t> source,

@@ -10,14 +10,6 @@ namespace diskbound {
 // repeat it under the next incarnation.
 inline constexpr int kRevoked = ECANCELED;
 
-// In every case the compare-and-write cannot land later.
-enum class SwapResult : uint8_t {
-  kSwapped,
-  // The sector holds another image now. The desired one may have been there in between, because
-  // this class and host adapters both repeat commands.
-  kMiscompared,
-};
-
 // Every command that changes the device goes through a channel, so that a node can end one
 // incarnation's writes before it registers and joins as the next.
 class WriteChannel {
@@ -28,22 +20,24 @@ class WriteChannel {
   [[nodiscard]] Volume& GetVolume() const { return volume_; }
 
   // Resends the command until the device gives a definite answer. `expected` is then gone for good,
-  // because images never repeat, so no earlier copy can land. Errors revoke the channel: after
-  // kRevoked no copy can land any more, and after EIO one may.
-  Task<Result<SwapResult>> Swap(uint64_t sector, const Sector& expected, const Sector& desired,
-                                Priority priority = Priority::kMetadata);
+  // because images never repeat, so no earlier copy can land. Returns false if the sector holds
+  // another image; `desired` may have been there in between, because this class and host adapters
+  // both repeat commands. Errors revoke the channel: after kRevoked no copy can land any more, and
+  // after EIO one may.
+  Task<Result<bool>> Swap(uint64_t sector, const Sector& expected, const Sector& desired,
+                          Priority priority = Priority::kMetadata);
 
   // Writes `value` over `record`, and on success updates `record`. Returns whether it did.
   template <typename Body>
   Task<Result<bool>> Replace(RecordAddress address, BareRecord<Body>& record, Body value,
                              Priority priority = Priority::kMetadata) {
     const Sector desired = volume_.EncodeBare(address, EncodeBody(value));
-    CO_ASSIGN_OR_RETURN(const SwapResult result,
+    CO_ASSIGN_OR_RETURN(const bool is_swapped,
                         co_await Swap(address.sector, record.image, desired, priority));
-    if (result == SwapResult::kSwapped) {
+    if (is_swapped) {
       record = {desired, std::move(value)};
     }
-    co_return result == SwapResult::kSwapped;
+    co_return is_swapped;
   }
 
   // Sends one plain write. EINPROGRESS means that it may land at any time until the device has

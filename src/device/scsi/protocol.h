@@ -35,7 +35,6 @@ enum class SenseKey : uint8_t {
   kIllegalRequest = 0x5,
   kUnitAttention = 0x6,
   kDataProtect = 0x7,
-  kAbortedCommand = 0xB,
   kMiscompare = 0xE,
 };
 

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "allocator/orphan_queue.h"
 #include "runtime/coverage.h"
 
 namespace diskbound {
@@ -10,6 +11,26 @@ namespace {
 constexpr uint64_t kIdleWindowSize = kBlocksPerGroup;
 constexpr size_t kMaxGroupsPerRefill = 8;
 constexpr int kMaxOverdueRefillCount = 8;
+
+// Whether the orphan queue of one of `slots` has a file that no node has open.
+Task<Result<bool>> HasClosedOrphan(TransactionRunner& runner, Membership& membership,
+                                   const std::vector<uint32_t>& slots) {
+  if (slots.empty()) {
+    co_return false;
+  }
+  CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<uint64_t> open_files,
+                      co_await membership.ReadOpenFiles());
+  for (const uint32_t slot : slots) {
+    CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> orphans,
+                        co_await ReadOrphanQueue(runner, slot));
+    if (std::ranges::any_of(orphans, [&](const QueuedOrphan& orphan) {
+          return !open_files.contains(orphan.inode.block);
+        })) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
 
 }  // namespace
 
@@ -96,8 +117,11 @@ Task<Result<Reservation>> Allocator::Reserve(uint64_t block_count, Urgency urgen
     for (const Backoff timer(runner_.GetVolume()); is_unmet();) {
       const bool is_overdue =
           timer.GetElapsedTime() > runner_.GetVolume().GetSuperblock().lease_period;
-      if (refill_failure_count_ > (is_overdue ? first_failure_count : failure_count)) {
+      if (refill_failure_count_ > failure_count) {
         co_return tl::unexpected(refill_error_);
+      }
+      if (is_overdue && refill_failure_count_ > first_failure_count) {
+        co_return MakeError(EAGAIN, "no refill of the window completed within the lease period");
       }
       // Refills that succeed without satisfying the request find only scattered single blocks.
       if (is_overdue && ++overdue_count > kMaxOverdueRefillCount) {
@@ -250,26 +274,36 @@ Task<Status> Allocator::RelieveShortfall() {
       co_return MakeError(kRevoked);
     }
     round = round ? std::move(round) : co_await membership_.StartRound();
+    // Before the read: a summary that is older than the end of the round proves nothing.
+    const bool has_round_ended = round && membership_.HasEnded(*round, true);
     CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await ReadSummary());
-    const bool awaits_drain = !undrained_runs_.empty() && is_drain_supported_;
-    const bool is_final =
-        timer.GetElapsedTime() > runner_.GetVolume().GetSuperblock().lease_period ||
-        (round && membership_.HasEnded(*round, true) && !summary.has_pending_frees &&
-         !awaits_drain);
+    bool is_final = has_round_ended && !summary.has_pending_frees &&
+                    (undrained_runs_.empty() || !is_drain_supported_);
+    if (is_final) {
+      CO_ASSIGN_OR_RETURN(const bool has_orphan,
+                          co_await HasClosedOrphan(runner_, membership_, summary.ownerless_queues));
+      is_final = !has_orphan;
+    }
     const bool has_hidden_space = summary.free_block_count > summary.window_block_count;
     CO_ASSIGN_OR_RETURN(const bool has_grown, co_await GrowWindow(!(is_final && has_hidden_space)));
     if (has_grown) {
       break;
     }
-    // ENOSPC would lose the accepted writes whose blocks are waiting for the drain.
-    if (is_final && awaits_drain) {
-      co_return MakeError(EAGAIN, "the device has not been drained");
-    }
-    if (is_final) {
+    // The bitmap has enough, but no window record is free for it until this node's commits end.
+    const bool awaits_commits =
+        window_.GetUnusedRecordCount() == 0 && undrained_runs_.empty() &&
+        window_.GetSize() != GetUnreservedCount() &&
+        summary.free_block_count >= summary.window_block_count + GetShortfall();
+    if (is_final && !awaits_commits) {
       // After a takeover, the summary counts this incarnation's usage twice.
       CO_RETURN_IF_ERROR(co_await runner_.ConfirmJournal());
       CountBranch("allocator.no_space");
       co_return MakeError(ENOSPC);
+    }
+    // Not ENOSPC: programs treat that as permanent, and a commit would discard its writes.
+    if (timer.GetElapsedTime() > runner_.GetVolume().GetSuperblock().lease_period) {
+      CountBranch("allocator.space_wait_expired");
+      co_return MakeError(EAGAIN, "pending frees did not complete within the lease period");
     }
   }
   co_return Status();

@@ -42,7 +42,8 @@ class Allocator {
   Allocator(TransactionRunner& runner, Membership& membership, uint64_t group_count,
             std::function<void()> request_commits);
 
-  // Waits for space that is on its way back, and fails with ENOSPC if there is none.
+  // Waits for space that is on its way back, and fails with ENOSPC if there is none. Fails with
+  // EAGAIN if that is still undecided after a lease period.
   Task<Result<Reservation>> Reserve(uint64_t block_count, Urgency urgency);
 
   // Takes one block that `transaction` consumes if it commits.

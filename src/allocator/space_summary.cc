@@ -15,7 +15,11 @@ SpaceSummary SummarizeSpace(const SlotTable& table, uint64_t capacity, uint32_t 
     } else {
       summary.window_block_count += slot.window_block_count;
     }
-    summary.has_pending_frees |= slot.orphan_count > 0 || slot.state == SlotState::kRecovering;
+    if (slot.state == SlotState::kLive || slot.state == SlotState::kRecovering) {
+      summary.has_pending_frees |= slot.orphan_count > 0 || slot.state == SlotState::kRecovering;
+    } else if (slot.orphan_count > 0) {
+      summary.ownerless_queues.push_back(index);
+    }
   }
   // Heartbeats of different ages can show a block's release without its allocation.
   const auto limit = static_cast<int64_t>(capacity);

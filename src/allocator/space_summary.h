@@ -14,8 +14,10 @@ struct SpaceSummary {
   // Neither used nor quarantined. The windows of live nodes count as free.
   uint64_t free_block_count = 0;
   uint64_t window_block_count = 0;
-  // Whether orphans or a recovery will free blocks without anybody's help.
+  // Whether a live node's orphans or a recovery will free blocks without anybody's help.
   bool has_pending_frees = false;
+  // The slots with orphans and without a node. Their counts include files that are still open.
+  std::vector<uint32_t> ownerless_queues;
 };
 
 // Takes the usage of `own_slot` from `own_usage`, which is more recent than its heartbeat.

@@ -1,0 +1,78 @@
+// ENOSPC means that no space is on its way back. A wait for space that times out gives EAGAIN.
+#include "simulator/scenario_support.h"
+
+namespace diskbound {
+namespace {
+
+using enum OperationType;
+
+class FullVolumeTest : public FencingModeTest {
+ protected:
+  static SimulatedClusterOptions GetSmallVolumeOptions() {
+    SimulatedClusterOptions options = GetOptions(3);
+    options.format.group_count = 2;
+    return options;
+  }
+
+  void SetUp() override {
+    ASSERT_OK(cluster.MountAll());
+    victim = CloseFile(cluster, CreateFile(cluster, 0, {root, "victim"}, kMaxTransferSize));
+    filler = &CreateFile(cluster, 0, {root, "filler"}, 0);
+    while (Append().error == 0) {
+    }
+  }
+  void TearDown() override {
+    if (!HasFailure()) {
+      ASSERT_OK(RunFinalCheck(cluster));
+    }
+  }
+
+  const Operation& Append() {
+    return cluster.Run(0, {.type = kWrite, .opener = filler, .size = kMaxTransferSize / 4});
+  }
+
+  void ExpectPromptNoSpace() {
+    const Operation& write = Append();
+    EXPECT_EQ(write.error, ENOSPC);
+    EXPECT_LT(write.return_time - write.invocation_time, cluster.GetLeasePeriod() / 10);
+  }
+
+  // Stops the reclamation of `victim`, which has to read its inode, while heartbeats continue.
+  void ExpectRetryableErrorDuringStalledReclamation() {
+    cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+      plan.is_held = command.sector == victim.GetAddress().sector;
+    };
+    cluster.RecordFault(2 * cluster.GetLeasePeriod());
+    EXPECT_EQ(Append().error, EAGAIN);
+    cluster.Heal();
+    EXPECT_EQ(Append().error, 0);
+  }
+
+  SimulatedCluster cluster{1, GetSmallVolumeOptions()};
+  const InodeId root = cluster.GetRoot();
+  InodeId victim;
+  const Operation* filler = nullptr;
+};
+
+TEST_P(FullVolumeTest, ReportsNoSpacePromptly) { ExpectPromptNoSpace(); }
+
+TEST_P(FullVolumeTest, StalledReclamationOnAPeerIsRetryable) {
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  ExpectRetryableErrorDuringStalledReclamation();
+}
+
+TEST_P(FullVolumeTest, OrphanOfAnUnmountedNodeIsPendingOnlyOnceItIsClosed) {
+  const Operation& opener = cluster.Run(2, {.type = kOpen, .inode = victim, .flags = O_RDONLY});
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  cluster.GetWorld().Run(*cluster.GetNode(1).process, cluster.Unmount(1));
+  while (Append().error == 0) {
+  }
+  ExpectPromptNoSpace();
+  cluster.Release(opener);
+  ExpectRetryableErrorDuringStalledReclamation();
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, FullVolumeTest, testing::Bool(), GetFencingModeName);
+
+}  // namespace
+}  // namespace diskbound

@@ -13,22 +13,38 @@ size_t GetThreadIndex() {
   return index;
 }
 
+bool IsZero(std::span<const uint8_t> bytes) {
+  return bytes.empty() ||
+         (bytes[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
+}
+
+// Returns the part of `bytes` that lies below `limit`, if `bytes` starts at `offset`.
+template <typename Byte>
+std::span<Byte> GetPrefix(std::span<Byte> bytes, size_t offset, size_t limit) {
+  return bytes.first(std::min(bytes.size(), limit - std::min(limit, offset)));
+}
+
+std::span<uint8_t> TakePrefix(std::span<uint8_t>& space, size_t size) {
+  return std::exchange(space, space.subspan(size)).first(size);
+}
+
 }  // namespace
 
 WriteSequence MemoryStore::Read(uint64_t offset, std::span<uint8_t> destination) {
+  static constexpr Chunk kEmptyChunk{};
   const auto& chunks = stripes_[GetStripeIndex(offset / kChunkSize)];
-  const auto chunk = chunks.find(offset / kChunkSize);
+  const auto found = chunks.find(offset / kChunkSize);
+  const Chunk& chunk = found == chunks.end() ? kEmptyChunk : found->second;
   while (!destination.empty()) {
-    const size_t size = std::min(destination.size(), kPageSize - offset % kPageSize);
-    const uint8_t* page =
-        chunk == chunks.end() ? nullptr : chunk->second[offset % kChunkSize / kPageSize];
-    if (page == nullptr) {
-      std::memset(destination.data(), 0, size);
-    } else {
-      std::memcpy(destination.data(), page + offset % kPageSize, size);
+    const size_t index = offset % kChunkSize / kPageSize;
+    const size_t start = offset % kPageSize;
+    const std::span part = TakePrefix(destination, std::min(destination.size(), kPageSize - start));
+    const size_t stored_size = GetPrefix(part, start, chunk.buffer_sizes[index]).size();
+    if (stored_size > 0) {
+      std::memcpy(part.data(), chunk.buffers[index] + start, stored_size);
     }
-    destination = destination.subspan(size);
-    offset += size;
+    std::ranges::fill(part.subspan(stored_size), uint8_t{0});
+    offset += part.size();
   }
   return 0;
 }
@@ -36,27 +52,52 @@ WriteSequence MemoryStore::Read(uint64_t offset, std::span<uint8_t> destination)
 WriteSequence MemoryStore::Write(uint64_t offset, std::span<const uint8_t> source) {
   Chunk& chunk = stripes_[GetStripeIndex(offset / kChunkSize)][offset / kChunkSize];
   while (!source.empty()) {
-    const size_t size = std::min(source.size(), kPageSize - offset % kPageSize);
-    uint8_t*& page = chunk[offset % kChunkSize / kPageSize];
-    if (page == nullptr) {
-      page = AllocatePage();
+    const size_t index = offset % kChunkSize / kPageSize;
+    const size_t start = offset % kPageSize;
+    const std::span part = GetPrefix(source, start, kPageSize);
+    std::span buffer(chunk.buffers[index], chunk.buffer_sizes[index]);
+    size_t size = buffer.size();
+    while (!IsZero(part.subspan(GetPrefix(part, start, size).size()))) {
+      size = std::max(kMinBufferSize, size * 2);
     }
-    std::memcpy(page + offset % kPageSize, source.data(), size);
-    source = source.subspan(size);
-    offset += size;
+    if (size > buffer.size()) {
+      buffer = GrowBuffer(buffer, size);
+      chunk.buffers[index] = buffer.data();
+      chunk.buffer_sizes[index] = static_cast<uint16_t>(size);
+    }
+    if (const std::span stored = GetPrefix(part, start, size); !stored.empty()) {
+      std::memcpy(buffer.data() + start, stored.data(), stored.size());
+    }
+    source = source.subspan(part.size());
+    offset += part.size();
   }
   return 0;
 }
 
-uint8_t* MemoryStore::AllocatePage() {
+std::span<uint8_t> MemoryStore::GrowBuffer(std::span<uint8_t> buffer, size_t size) {
   Arena& arena = arenas_[GetThreadIndex() % arenas_.size()];
   const std::lock_guard lock(arena.mutex);
-  if (arena.free_space.empty()) {
-    arena.free_space = {pool_.Allocate(), HugePagePool::kHugePageSize};
+  SizeClass& size_class = arena.size_classes[std::countr_zero(size / kMinBufferSize)];
+  std::span<uint8_t> grown;
+  if (size_class.free_buffers.empty()) {
+    if (size_class.free_space.empty()) {
+      if (arena.free_space.empty()) {
+        arena.free_space = {pool_.Allocate(), HugePagePool::kHugePageSize};
+      }
+      size_class.free_space = TakePrefix(arena.free_space, kPageSize);
+    }
+    grown = TakePrefix(size_class.free_space, size);
+  } else {
+    grown = {size_class.free_buffers.back(), size};
+    size_class.free_buffers.pop_back();
   }
-  uint8_t* page = arena.free_space.data();
-  arena.free_space = arena.free_space.subspan(kPageSize);
-  return page;
+  if (!buffer.empty()) {
+    std::ranges::copy(buffer, grown.begin());
+    std::ranges::fill(buffer, uint8_t{0});
+    arena.size_classes[std::countr_zero(buffer.size() / kMinBufferSize)].free_buffers.push_back(
+        buffer.data());
+  }
+  return grown;
 }
 
 }  // namespace diskbound::disk_server

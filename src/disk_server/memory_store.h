@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <bit>
 #include <mutex>
 
 #include "disk_server/huge_page_pool.h"
@@ -11,8 +12,9 @@
 
 namespace diskbound::disk_server {
 
-// Takes one page for each 4 KiB block that was ever written. Pages are handed out in the order of
-// first use, so they fill huge pages however scattered the addresses are.
+// Stores each 4 KiB page up to its last non-zero byte, in a buffer whose size is a power of two.
+// Buffers never shrink. They are handed out in the order of first use, so they fill huge pages
+// however scattered the addresses are.
 class MemoryStore final : public Store {
  public:
   MemoryStore(size_t thread_count, uint64_t preallocated_size)
@@ -27,15 +29,31 @@ class MemoryStore final : public Store {
 
  private:
   static constexpr size_t kPageSize = 4096;
-  using Chunk = std::array<uint8_t*, kChunkSize / kPageSize>;
+  static constexpr size_t kMinBufferSize = 16;
+  static constexpr size_t kSizeClassCount = std::bit_width(kPageSize / kMinBufferSize);
+
+  // The bytes of a page beyond its buffer are zero.
+  struct Chunk {
+    std::array<uint8_t*, kChunkSize / kPageSize> buffers{};
+    std::array<uint16_t, kChunkSize / kPageSize> buffer_sizes{};
+  };
+
+  struct SizeClass {
+    // The unused part of a page. Splitting whole pages keeps every buffer aligned to its size.
+    std::span<uint8_t> free_space;
+    // Zeroed buffers that their pages have outgrown.
+    std::vector<uint8_t*> free_buffers;
+  };
 
   // Threads allocate from separate arenas, so that they do not contend.
   struct alignas(64) Arena {
     std::mutex mutex;
     std::span<uint8_t> free_space;
+    std::array<SizeClass, kSizeClassCount> size_classes;
   };
 
-  uint8_t* AllocatePage();
+  // Returns a buffer of `size` bytes with the contents of `buffer`, which it frees.
+  std::span<uint8_t> GrowBuffer(std::span<uint8_t> buffer, size_t size);
 
   const uint64_t serial_number_ = GenerateNonce();
   std::array<absl::flat_hash_map<uint64_t, Chunk>, kStripeCount> stripes_;

@@ -14,6 +14,7 @@ results_directory=$(realpath -m "${RESULTS:-$repository/build/results/$(basename
 cluster_directory=
 device=
 fsck_seconds=
+fsck_wrapper=()
 bench_target=()
 background_pid=
 
@@ -75,7 +76,7 @@ get_available_bytes() {
 # Unmounts the nodes, runs fsck, and deletes the cluster.
 stop_cluster() {
   control_cluster down --keep-disk-server --strict
-  time_command fsck_seconds "$diskbound" fsck "$device"
+  time_command fsck_seconds "${fsck_wrapper[@]}" "$diskbound" fsck "$device"
   control_cluster down --strict
   rm -rf --one-file-system "$cluster_directory"
   cluster_directory=

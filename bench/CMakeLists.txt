@@ -1,2 +1,5 @@
 add_executable(ceiling_filesystem ceiling_filesystem/main.cc ceiling_filesystem/memory_filesystem.cc)
 target_link_libraries(ceiling_filesystem PRIVATE diskbound_library)
+
+add_executable(occupy_volume occupy_volume.cc)
+target_link_libraries(occupy_volume PRIVATE diskbound_library)

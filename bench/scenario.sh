@@ -77,6 +77,10 @@ get_available_bytes() {
 stop_cluster() {
   control_cluster down --keep-disk-server --strict
   time_command fsck_seconds "${fsck_wrapper[@]}" "$diskbound" fsck "$device"
+  remove_cluster
+}
+
+remove_cluster() {
   control_cluster down --strict
   rm -rf --one-file-system "$cluster_directory"
   cluster_directory=

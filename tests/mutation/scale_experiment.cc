@@ -1,183 +1,16 @@
-// The three failures at scale, on real nodes and a LUN with the modest profile, in virtual time.
-// Nodes take no CPU time. Prints a Markdown table. Usage: scale_experiment SCENARIO SEED
+// The three failures at scale, in virtual time. Each scenario prints a Markdown table.
+// Usage: scale_experiment SCENARIO SEED
+#include "scale_experiment.h"
+
 #include <absl/strings/numbers.h>
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
-#include <deque>
-
-#include "admin/mkfs.h"
-#include "disk_server/service_queue.h"
-#include "filesystem/filesystem.h"
-#include "fsck/fsck.h"
-#include "simulator/sector_store.h"
-#include "simulator/world.h"
+#include <ranges>
 
 namespace diskbound {
 namespace {
 
 using namespace std::chrono_literals;
-
-constexpr Duration kLatency = 1ms;
-constexpr uint64_t kBandwidth = 3'500'000'000;
-constexpr uint64_t kCawRate = 20'000;
-constexpr uint32_t kSlotCount = 64;
-constexpr uint64_t kMebibyte = 1 << 20;
-
-struct Counters {
-  uint64_t caw_count = 0;
-  uint64_t miscompare_count = 0;
-  uint64_t written_size = 0;
-  std::vector<Duration> heartbeat_times;
-};
-
-struct Lun {
-  SectorStore store;
-  disk_server::ServiceQueue queue;
-  Counters counters;
-};
-
-// No scenario reads file data, which is all zeros, so the store is spared it.
-class QueuedDevice final : public BlockDevice {
- public:
-  QueuedDevice(World& world, Runtime& runtime, Lun& lun)
-      : world_(world), runtime_(runtime), lun_(lun) {}
-
-  [[nodiscard]] uint64_t GetSectorCount() const override { return lun_.store.GetSectorCount(); }
-  Task<IoStatus> Execute(Command command) override {
-    const Instant start = world_.Now();
-    const bool is_caw = command.kind == Command::Kind::kCompareAndWrite;
-    co_await runtime_.Sleep(kLatency / 2 + Duration(runtime_.GenerateRandom(20'000)));
-    co_await runtime_.Sleep(lun_.queue.Enqueue(world_.Now(), command.GetSize(), is_caw).departure -
-                            world_.Now());
-    IoStatus status = IoStatus::kOk;
-    if (command.kind == Command::Kind::kWrite &&
-        std::ranges::equal(command.source.first(kSectorSize), Sector())) {
-      lun_.counters.written_size += command.GetSize();
-    } else {
-      ImmediateDevice device(lun_.store);
-      status = co_await device.Execute(command);
-    }
-    co_await runtime_.Sleep(kLatency / 2);
-    lun_.counters.caw_count += is_caw ? 1 : 0;
-    lun_.counters.miscompare_count += status == IoStatus::kMiscompare ? 1 : 0;
-    if (is_caw && command.sector >= Superblock::GetSlotAddress(0).sector &&
-        command.sector < Superblock::GetSlotAddress(kSlotCount).sector) {
-      lun_.counters.heartbeat_times.push_back(world_.Now() - start);
-    }
-    co_return status;
-  }
-  Task<Status> Drain() override { co_return Status(); }
-  [[nodiscard]] bool HasReservations() const override { return false; }
-  Task<Status> Register(uint64_t /*key*/) override { co_return MakeError(ENOTSUP); }
-  Task<Status> PreemptAndAbort(uint64_t /*victim_key*/) override { co_return MakeError(ENOTSUP); }
-
- private:
-  World& world_;
-  Runtime& runtime_;
-  Lun& lun_;
-};
-
-struct Client {
-  Client(World& world, Lun& lun, size_t index)
-      : process(world.StartProcess(world.AddMachine())),
-        device(world, process, lun),
-        filesystem(process, device, process, std::to_string(index)) {}
-
-  SimulatedProcess& process;
-  QueuedDevice device;
-  Filesystem filesystem;
-  uint64_t success_count = 0;
-};
-
-class Experiment {
- public:
-  Experiment(uint64_t seed, size_t node_count, uint64_t volume_size)
-      : world(seed), lun{SectorStore(volume_size / kSectorSize)} {
-    lun.queue.SetLimits(kBandwidth, kCawRate);
-    CHECK(world.Run(tool_, FormatVolume(tool_, tool_device_, {.slot_count = kSlotCount})));
-    for (size_t index = 0; index < node_count; ++index) {
-      Client& client = clients.emplace_back(world, lun, index);
-      CHECK(world.Run(client.process, client.filesystem.Mount()));
-    }
-    root = clients.front().filesystem.GetSuperblock().GetRootInode();
-    world.RunFor(2s);
-  }
-  Experiment(const Experiment&) = delete;
-  Experiment& operator=(const Experiment&) = delete;
-  // Crashes every node in the middle of its work, and requires a clean check.
-  ~Experiment() {
-    for (Client& client : clients) {
-      client.process.Crash();
-    }
-    const Result<CheckReport> report =
-        world.Run(tool_, CheckVolume(tool_, tool_device_, {.detect_activity = false}));
-    CHECK(report && report->IsClean());
-  }
-
-  EntryName GenerateEntry() { return {root, fmt::format("tile-{:08}.png", ++name_count_)}; }
-
-  // Creates a durable file of `size` bytes.
-  Task<Status> WriteFile(Client& client, EntryName entry, uint64_t size) {
-    CO_ASSIGN_OR_RETURN(const OpenedFile file,
-                        co_await client.filesystem.Create(caller, entry, 0644, O_WRONLY | O_EXCL));
-    Status status;
-    for (uint64_t offset = 0; status && offset < size; offset += zeros_.size()) {
-      status = co_await client.filesystem.Write(
-          caller, file.handle, offset, std::span(zeros_).first(std::min(size - offset, kMebibyte)));
-    }
-    status = status ? co_await client.filesystem.Flush(file.handle) : status;
-    client.filesystem.Release(file.handle);
-    co_return status;
-  }
-
-  // Repeats `step` in `task_count` tasks on every node, from now on.
-  void StartLoops(size_t task_count, const std::function<Task<>(Client&)>& step) {
-    for (Client& client : clients) {
-      for (size_t index = 0; index < task_count; ++index) {
-        world.Start(client.process, Repeat(client, step));
-      }
-    }
-  }
-
-  Counters Measure(Duration duration) {
-    lun.counters = {};
-    for (Client& client : clients) {
-      client.success_count = 0;
-    }
-    world.RunFor(duration);
-    return lun.counters;
-  }
-
-  // Returns the cells "total | slowest node | fastest node".
-  [[nodiscard]] std::string FormatRates(std::chrono::seconds duration) const {
-    std::vector<double> rates;
-    double total = 0;
-    for (const Client& client : clients) {
-      total += rates.emplace_back(1.0 * client.success_count / duration.count());
-    }
-    return fmt::format("{:.0f} | {:.1f} | {:.1f}", total, std::ranges::min(rates),
-                       std::ranges::max(rates));
-  }
-
-  World world;
-  Lun lun;
-  std::deque<Client> clients;
-  InodeId root;
-  const Credentials caller;
-
- private:
-  static Task<> Repeat(Client& client, std::function<Task<>(Client&)> step) {
-    for (;;) {
-      co_await step(client);
-    }
-  }
-
-  SimulatedProcess& tool_ = world.StartProcess(world.AddMachine());
-  ImmediateDevice tool_device_{lun.store};
-  const Bytes zeros_ = Bytes(kMebibyte);
-  uint64_t name_count_ = 0;
-};
 
 void RunHotDirectory(uint64_t seed) {
   fmt::print("| nodes | creates/s | slowest node | fastest node | miscompares |\n");
@@ -234,6 +67,113 @@ void RunHeartbeats(uint64_t seed) {
   }
 }
 
+// Readers keep a 1 Gbit/s link overloaded: that of one node, or the LUN's own.
+void RunEviction(uint64_t seed) {
+  constexpr size_t kNodeCount = 8;
+  constexpr uint64_t kLinkBandwidth = 125'000'000;
+  fmt::print("| link | MiB requested | MB/s | heartbeats | median ms | max ms | evictions |\n");
+  fmt::print("| --- | --- | --- | --- | --- | --- | --- |\n");
+  for (const bool is_shared : {false, true}) {
+    for (const size_t reader_count : {64, 512, 1280}) {
+      Experiment experiment(seed, kNodeCount, 65536 * kMebibyte);
+      Client& first = experiment.clients.front();
+      const EntryName entry = experiment.GenerateEntry();
+      CHECK(experiment.world.Run(first.process, experiment.WriteFile(first, entry, kMebibyte)));
+      (is_shared ? experiment.lun.queue : first.device.link).SetLimits(kLinkBandwidth, 0);
+      Bytes buffer(kMebibyte);
+      const auto read_file = [&](Client& client) -> Task<> {
+        std::ignore = co_await experiment.ReadRepeatedly(client, entry, buffer);
+        co_await client.process.Sleep(1s);
+      };
+      for (size_t index = 0; index < reader_count; ++index) {
+        experiment.StartLoop(experiment.clients[is_shared ? index % kNodeCount : 0], read_file);
+      }
+      const Counters counters = experiment.Measure(120s);
+      fmt::print("| {} | {} | {:.0f} | {} | {} |\n", is_shared ? "LUN" : "node", reader_count,
+                 experiment.CountSuccesses() * kMebibyte / 120e6,
+                 FormatTimes(first.device.heartbeat_times), counters.takeover_count);
+    }
+  }
+}
+
+// Files that replace randomly chosen ones of their kind.
+struct FileKind {
+  uint64_t mean_size;
+  std::vector<EntryName> entries;
+};
+
+Task<> AddFile(Experiment& experiment, Client& client, FileKind& kind) {
+  EntryName entry = experiment.GenerateEntry();
+  const uint64_t size = kind.mean_size / 2 + client.process.GenerateRandom(kind.mean_size);
+  CHECK(co_await experiment.WriteFile(client, entry, size));
+  kind.entries.push_back(std::move(entry));
+}
+
+Task<> ReplaceFile(Experiment& experiment, Client& client, FileKind& kind) {
+  std::swap(kind.entries.back(), kind.entries[client.process.GenerateRandom(kind.entries.size())]);
+  const EntryName entry = std::move(kind.entries.back());
+  kind.entries.pop_back();
+  CHECK(co_await client.filesystem.Unlink(experiment.caller, entry));
+  co_await AddFile(experiment, client, kind);
+  ++client.success_count;
+}
+
+// What a replaced file costs on an aged, 95% full volume. Tiles are 5% of the bytes.
+void RunAgedVolume(uint64_t seed) {
+  constexpr size_t kNodeCount = 64;
+  constexpr uint64_t kVolumeSize = 65536 * kMebibyte;
+  Experiment experiment(seed, kNodeCount, kVolumeSize);
+  FileKind tiles{32 << 10};
+  FileKind scenes{16 * kMebibyte};
+  // Files per second in the whole cluster. No file starts before the node's previous one has ended.
+  std::map<FileKind*, double> rates = {{&tiles, 4000}, {&scenes, 150}};
+  bool is_filling = true;
+  for (FileKind* kind : {&tiles, &scenes}) {
+    experiment.StartLoops(1, [&, kind](Client& client) -> Task<> {
+      const double interval = rates[kind] == 0 ? 1e8 : 1e9 * kNodeCount / rates[kind];
+      const Instant next_start =
+          client.process.Now() + Duration(client.process.GenerateRandom(2 * interval));
+      if (rates[kind] > 0) {
+        co_await (is_filling ? AddFile : ReplaceFile)(experiment, client, *kind);
+      }
+      co_await client.process.Sleep(next_start - client.process.Now());
+    });
+  }
+  const auto get_used_size = [&] {
+    return (tiles.entries.size() + kNodeCount) * (tiles.mean_size + 3 * kBlockSize / 2) +
+           (scenes.entries.size() + kNodeCount / 8) * scenes.mean_size;
+  };
+  while (get_used_size() < kVolumeSize / 100 * 95) {
+    experiment.world.RunFor(10ms);
+  }
+  is_filling = false;
+  fmt::print("| load | GB/s | tiles and scenes/s | CAWs/s | miscompares | {} |\n",
+             "slot | journal | window | orphan queue | region | group | inode");
+  const auto measure = [&](const char* name, double tile_rate, double scene_rate) {
+    constexpr std::chrono::seconds kDuration = 10s;
+    rates = {{&tiles, tile_rate}, {&scenes, scene_rate}};
+    experiment.world.RunFor(3s);
+    Counters counters = experiment.Measure(kDuration);
+    fmt::print("| {} | {:.2f} | {} | {} | {:.1f}% |", name,
+               counters.written_size / 1e9 / kDuration.count(),
+               experiment.CountSuccesses() / kDuration.count(),
+               counters.caw_count / kDuration.count(),
+               100.0 * counters.miscompare_count / counters.caw_count);
+    using enum RecordType;
+    for (const RecordType type :
+         {kSlot, kJournal, kWindow, kOrphanQueue, kRegion, kGroup, kInode}) {
+      fmt::print(" {} |", counters.caw_counts[type] / kDuration.count());
+    }
+    fmt::print("\n");
+  };
+  for (int step = 0; step < 6; ++step) {
+    measure("both", 556, 180);
+  }
+  measure("scenes", 0, 180);
+  measure("tiles", 556, 0);
+  measure("tiles", 556, 0);
+}
+
 // Each new file replaces the oldest of a shared set, so the live data stays constant.
 void RunFullVolume(uint64_t seed) {
   constexpr size_t kNodeCount = 16;
@@ -282,13 +222,16 @@ int main(int argument_count, char** arguments) {
   const std::map<std::string, void (*)(uint64_t)> scenarios = {
       {"hot_directory", diskbound::RunHotDirectory},
       {"heartbeats", diskbound::RunHeartbeats},
+      {"eviction", diskbound::RunEviction},
+      {"aged_volume", diskbound::RunAgedVolume},
       {"full_volume", diskbound::RunFullVolume}};
   uint64_t seed = 0;
   if (argument_count != 3 || !scenarios.contains(arguments[1]) ||
       !absl::SimpleAtoi(arguments[2], &seed)) {
-    std::fputs("usage: scale_experiment hot_directory|heartbeats|full_volume SEED\n", stderr);
+    fmt::print(stderr, "usage: scale_experiment {} SEED\n",
+               fmt::join(std::views::keys(scenarios), "|"));
     return 2;
   }
-  spdlog::set_level(spdlog::level::warn);
+  spdlog::set_level(spdlog::level::err);
   scenarios.find(arguments[1])->second(seed);
 }

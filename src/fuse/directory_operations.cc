@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <unistd.h>
 
+#include "filesystem/permissions.h"
 #include "fuse/dispatch.h"
 
 namespace diskbound {
@@ -10,8 +11,10 @@ namespace {
 
 Task<Status> OpenDirectory(Request& request, fuse_ino_t node_id, fuse_file_info /*file*/) {
   MountState& mount = request.GetMount();
-  CO_RETURN_IF_ERROR(
-      co_await mount.filesystem.CheckAccess(request.GetCaller(), request.GetInode(node_id), R_OK));
+  if (!IsRoot(request.GetCaller())) {
+    CO_RETURN_IF_ERROR(co_await mount.filesystem.CheckAccess(request.GetCaller(),
+                                                             request.GetInode(node_id), R_OK));
+  }
   const fuse_file_info file{.fh = mount.next_directory_handle++};
   if (request.Reply(fuse_reply_open, &file)) {
     mount.open_directories[file.fh] = nullptr;
@@ -49,9 +52,7 @@ Task<Status> ReadDirectory(Request& request, fuse_ino_t node_id, size_t size, of
   const InodeId directory = request.GetInode(node_id);
   std::shared_ptr<const Listing> listing = mount.open_directories.at(file.fh);
   if (offset == 0 || !listing) {
-    // Permission was checked at OPENDIR, and a later chmod does not affect an open directory.
-    const Credentials root;
-    CO_ASSIGN_OR_RETURN(listing, co_await mount.filesystem.ListDirectory(root, directory));
+    CO_ASSIGN_OR_RETURN(listing, co_await mount.listings.ListDirectory(directory));
   }
   const BufferPool::Buffer buffer = mount.buffers.Acquire();
   const std::span output(reinterpret_cast<char*>(buffer->data()), std::min(size, buffer->size()));

@@ -13,6 +13,7 @@
 #include "fuse/libfuse.h"
 #include "fuse/lookup_history.h"
 #include "fuse/node_id_table.h"
+#include "fuse/shared_listings.h"
 #include "runtime/synchronization.h"
 
 namespace diskbound {
@@ -111,6 +112,10 @@ struct MountState {
   // The snapshot of each open directory, or null before its first READDIR.
   absl::flat_hash_map<uint64_t, std::shared_ptr<const Listing>> open_directories;
   uint64_t next_directory_handle = 1;
+  // Permission is checked at OPENDIR, and a later chmod does not affect an open directory.
+  const Credentials root;
+  SharedListings listings{runtime,
+                          [this](InodeId id) { return filesystem.ListDirectory(root, id); }};
 
   // In order of their deadlines.
   internal::List<Request> unanswered_requests;

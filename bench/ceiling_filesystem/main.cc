@@ -2,14 +2,38 @@
 
 #define FUSE_USE_VERSION 312
 #include <fuse_lowlevel.h>
+#include <linux/fuse.h>
+#include <sys/uio.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "cluster/fuse_mount.h"
 #include "memory_filesystem.h"
 #include "runtime/units.h"
+
+namespace {
+
+// Without FUSE_PARALLEL_DIROPS, which libfuse 3.14 never sends, the kernel runs one lookup per
+// directory at a time. INIT is the first request of each mount's thread.
+ssize_t SendReply(int descriptor, iovec* parts, int part_count, void* /*user_data*/) {
+  thread_local bool is_init_reply_next = true;
+  if (std::exchange(is_init_reply_next, false) && part_count == 2) {
+    static_cast<fuse_init_out*>(parts[1].iov_base)->flags |= FUSE_PARALLEL_DIROPS;
+  }
+  return writev(descriptor, parts, part_count);
+}
+
+ssize_t ReadRequest(int descriptor, void* buffer, size_t size, void* /*user_data*/) {
+  return read(descriptor, buffer, size);
+}
+
+constexpr fuse_custom_io kCustomIo{.writev = SendReply, .read = ReadRequest};
+
+}  // namespace
 
 int main(int argc, char** argv) try {
   using namespace diskbound;
@@ -35,7 +59,8 @@ int main(int argc, char** argv) try {
   for (; mounted_count < mount_points.size(); ++mounted_count) {
     fuse_session* session = ceiling::CreateSession();
     if (session == nullptr ||
-        fuse_session_mount(session, mount_points[mounted_count].c_str()) != 0) {
+        fuse_session_mount(session, mount_points[mounted_count].c_str()) != 0 ||
+        fuse_session_custom_io(session, &kCustomIo, fuse_session_fd(session)) != 0) {
       exit_code = 1;
       break;
     }

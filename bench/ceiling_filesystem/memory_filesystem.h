@@ -1,8 +1,8 @@
 // A FUSE filesystem that does no I/O: the most that a coherent FUSE filesystem can do on a machine.
 //
 // It asks as much of the kernel as Diskbound does (entry and attribute timeouts of 0, direct I/O,
-// no default_permissions), but keeps one tree in memory for all of its mounts. It implements only
-// what the benchmarks call: no permissions, times, links or moves of directories.
+// parallel lookups, no default_permissions), but keeps one tree in memory for all of its mounts. It
+// implements only what the benchmarks call: no permissions, times, links or moves of directories.
 #pragma once
 
 #include <cstdint>

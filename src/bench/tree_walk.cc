@@ -1,5 +1,8 @@
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
+#include <condition_variable>
+
 #include "bench/workloads.h"
 
 namespace diskbound::bench {
@@ -7,66 +10,130 @@ namespace {
 
 enum class WalkKind : uint8_t { kList, kStat, kRemove };
 
-// One depth-first traversal by one thread, checked against the expected files.
+// File sizes by name.
+using ExpectedFiles = absl::flat_hash_map<std::string, uint64_t>;
+// By path. The root has the empty path, and the others end with a slash.
+using ExpectedTree = absl::flat_hash_map<std::string, ExpectedFiles>;
+
+ExpectedTree BuildExpectedTree(FileSet& files) {
+  ExpectedTree tree;
+  for (const FileRecord& file : files.GetFiles().CopyFiles()) {
+    const std::string path = files.GetPath(file);
+    const size_t name_start = path.rfind('/') + 1;
+    tree[path.substr(0, name_start)][path.substr(name_start)] = file.size;
+  }
+  return tree;
+}
+
+// One traversal by the threads of one node, checked against the expected files. Like find, du and
+// rm, it names each file relative to a descriptor of its directory.
 class TreeWalker {
  public:
-  TreeWalker(WalkKind kind, FileSet& files, size_t node_index, OperationLog& log)
+  TreeWalker(WalkKind kind, ExpectedTree tree, Mount& mount, size_t node_index, OperationLog& log)
       : kind_(kind),
-        benchmark_(files.GetBenchmark()),
-        mount_(benchmark_.GetMount(node_index)),
+        unvisited_(std::move(tree)),
+        mount_(mount),
         node_index_(node_index),
-        log_(log) {
-    for (const FileRecord& file : files.GetFiles().CopyFiles()) {
-      unvisited_sizes_[files.GetPath(file)] = file.size;
-    }
-  }
+        log_(log) {}
 
-  void Walk() {
-    previous_end_ = GetTime();
-    if (benchmark_.Require(VisitDirectory("")) && !unvisited_sizes_.empty()) {
-      benchmark_.ReportFailure(fmt::format("the walk missed {} files, such as {}",
-                                           unvisited_sizes_.size(),
-                                           unvisited_sizes_.begin()->first));
-    }
-  }
-
- private:
-  // `prefix` is empty or ends with a slash.
-  Status VisitDirectory(const std::string& prefix) {
-    ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries, mount_.ListDirectory(prefix));
-    for (const DirectoryEntry& entry : entries) {
-      const std::string path = prefix + entry.name;
-      RETURN_IF_ERROR(entry.is_directory ? VisitDirectory(path + "/") : VisitFile(path));
-    }
-    return kind_ == WalkKind::kRemove ? mount_.RemoveDirectory(prefix) : Status();
-  }
-
-  Status VisitFile(const std::string& path) {
-    const auto expected = unvisited_sizes_.extract(path);
-    if (expected.empty()) {
-      return MakeError(kWrongContent, "{} is listed twice or should not exist", path);
-    }
-    if (kind_ == WalkKind::kStat) {
-      ASSIGN_OR_RETURN(const uint64_t size, mount_.GetFileSize(path));
-      if (size != expected.mapped()) {
-        return MakeError(kWrongContent, "{} has size {}, expected {}", path, size,
-                         expected.mapped());
+  // Visits directories until none is left. Any number of threads may call it at once.
+  Status Walk() {
+    Instant previous_end = GetTime();
+    std::unique_lock lock(mutex_);
+    while (true) {
+      changed_.wait(lock, [&] { return !stack_.empty() || busy_count_ == 0; });
+      if (stack_.empty()) {
+        return {};
       }
-    } else if (kind_ == WalkKind::kRemove) {
-      RETURN_IF_ERROR(mount_.Unlink(path));
+      const std::shared_ptr<Directory> directory = std::move(stack_.back());
+      stack_.pop_back();
+      auto expected = unvisited_.extract(directory->path);
+      ++busy_count_;
+      lock.unlock();
+      const Status status = VisitDirectory(
+          directory, expected ? std::move(expected.mapped()) : ExpectedFiles(), previous_end);
+      lock.lock();
+      --busy_count_;
+      changed_.notify_all();
+      RETURN_IF_ERROR(status);
     }
-    const Instant now = GetTime();
-    log_.Record(node_index_, std::exchange(previous_end_, now), now);
+  }
+
+  // Call it once every Walk() has returned.
+  [[nodiscard]] Status CheckAllVisited() const {
+    if (!unvisited_.empty()) {
+      return MakeError(kWrongContent, "the walk missed {} directories, such as {}",
+                       unvisited_.size(), unvisited_.begin()->first);
+    }
     return {};
   }
 
+ private:
+  struct Directory {
+    std::shared_ptr<Directory> parent;
+    std::string path;
+    // Its own visit, and the subtrees that are not finished.
+    std::atomic<size_t> unfinished_count = 1;
+  };
+
+  Status VisitDirectory(const std::shared_ptr<Directory>& directory, ExpectedFiles expected,
+                        Instant& previous_end) {
+    ASSIGN_OR_RETURN(const std::unique_ptr<Mount> opened,
+                     Mount::Open(mount_.GetPath() / directory->path, ""));
+    // The three programs read the attributes of every directory.
+    RETURN_IF_ERROR(opened->GetFileSize("."));
+    ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries, opened->ListDirectory("."));
+    for (const DirectoryEntry& entry : entries) {
+      if (entry.is_directory) {
+        ++directory->unfinished_count;
+        const std::lock_guard lock(mutex_);
+        stack_.emplace_back(new Directory{directory, directory->path + entry.name + "/"});
+        changed_.notify_one();
+        continue;
+      }
+      RETURN_IF_ERROR(VisitFile(*opened, entry.name, expected));
+      const Instant now = GetTime();
+      log_.Record(node_index_, std::exchange(previous_end, now), now);
+    }
+    if (!expected.empty()) {
+      return MakeError(kWrongContent, "the walk missed {} files, such as {}{}", expected.size(),
+                       directory->path, expected.begin()->first);
+    }
+    for (Directory* finished = directory.get();
+         kind_ == WalkKind::kRemove && finished != nullptr && --finished->unfinished_count == 0;
+         finished = finished->parent.get()) {
+      RETURN_IF_ERROR(mount_.RemoveDirectory(finished->path));
+    }
+    return {};
+  }
+
+  Status VisitFile(Mount& directory, const std::string& name, ExpectedFiles& unvisited) const {
+    const auto expected = unvisited.extract(name);
+    if (expected.empty()) {
+      return MakeError(kWrongContent, "{} is listed twice or should not exist",
+                       (directory.GetPath() / name).native());
+    }
+    if (kind_ == WalkKind::kStat) {
+      ASSIGN_OR_RETURN(const uint64_t size, directory.GetFileSize(name));
+      if (size != expected.mapped()) {
+        return MakeError(kWrongContent, "{} has size {}, expected {}",
+                         (directory.GetPath() / name).native(), size, expected.mapped());
+      }
+    }
+    return kind_ == WalkKind::kRemove ? directory.Unlink(name) : Status();
+  }
+
   const WalkKind kind_;
-  Benchmark& benchmark_;
+  ExpectedTree unvisited_;
   Mount& mount_;
   const size_t node_index_;
   OperationLog& log_;
-  absl::flat_hash_map<std::string, uint64_t> unvisited_sizes_;
-  Instant previous_end_{};
+
+  // Guards `unvisited_` and the members below.
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::vector<std::shared_ptr<Directory>> stack_{std::make_shared<Directory>()};
+  size_t busy_count_ = 0;
 };
 
 }  // namespace
@@ -81,13 +148,19 @@ Status RunTreeWalk(Benchmark& benchmark, TransferWorkloadOptions options, Json& 
   AddWriteLoad(write_phase, files, options.load, {});
   write_phase.Run(report);
 
+  const ExpectedTree tree = BuildExpectedTree(files);
   size_t walk_count = 0;
   const auto walk = [&](const std::string& name, WalkKind kind) {
     Phase phase(benchmark, name);
-    TreeWalker walker(kind, files, node_count - 1 - walk_count++ % node_count,
+    const size_t node_index = node_count - 1 - walk_count++ % node_count;
+    TreeWalker walker(kind, tree, benchmark.GetMount(node_index), node_index,
                       phase.AddLog("files", {}));
-    phase.AddWorkers(1, 1, [&](Worker&) { walker.Walk(); });
+    phase.AddWorkers(1, benchmark.GetOptions().threads_per_node,
+                     [&](Worker&) { benchmark.Require(walker.Walk()); });
     phase.Run(report);
+    if (!benchmark.IsAborted()) {
+      benchmark.Require(walker.CheckAllVisited());
+    }
   };
   walk("list", WalkKind::kList);
   walk("stat", WalkKind::kStat);

@@ -36,6 +36,7 @@ Task<Result<bool>> Fence(WriteChannel& channel, uint64_t key) {
     } else if (HasErrorCode(status, EAGAIN)) {
       CO_RETURN_IF_ERROR(co_await backoff.Wait());
     } else if (HasErrorCode(status, ENOENT)) {
+      CountBranch("recovery.key_already_removed");
       co_return false;
     } else {
       co_return status.map([] { return true; });

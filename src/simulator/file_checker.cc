@@ -37,6 +37,16 @@ class Contents {
     size_ = size;
   }
 
+  // `flags` are those of fallocate(2).
+  void Allocate(uint64_t offset, uint64_t size, int flags) {
+    if ((flags & FALLOC_FL_ZERO_RANGE) != 0) {
+      RemoveRange(offset, offset + size);
+    }
+    if ((flags & FALLOC_FL_KEEP_SIZE) == 0) {
+      size_ = std::max(size_, offset + size);
+    }
+  }
+
   [[nodiscard]] bool MatchesRead(uint64_t offset, uint64_t size, const Bytes& data) const {
     const uint64_t end = offset + data.size();
     if (end != std::max(offset, std::min(size_, offset + size))) {
@@ -101,10 +111,9 @@ class Contents {
 };
 
 struct Step {
-  [[nodiscard]] bool IsTruncation() const {
-    return operation->type == kTruncate || (operation->flags & O_TRUNC) != 0;
+  [[nodiscard]] bool IsMutation() const {
+    return operation->type == kWrite || operation->type == kAllocate || operation->IsTruncation();
   }
-  [[nodiscard]] bool IsMutation() const { return operation->type == kWrite || IsTruncation(); }
 
   const Operation* operation;
   // The return, or if the outcome is unknown the expiry.
@@ -147,9 +156,9 @@ VersionPointer ApplyStep(const Step& step, VersionPointer version) {
   if (version->volatile_write != nullptr) {
     const Incarnation writer = version->volatile_write->operation->incarnation;
     const bool is_peer = writer != operation.first_incarnation && writer != operation.incarnation;
-    if (operation.type == kFlush
-            ? !is_peer
-            : is_peer || operation.type == kSync || operation.type == kRename) {
+    if (operation.type == kFlush ? !is_peer
+                                 : is_peer || operation.type == kSync ||
+                                       operation.type == kRename || operation.type == kLink) {
       version = Version::Create(version->contents);
     }
   }
@@ -157,7 +166,11 @@ VersionPointer ApplyStep(const Step& step, VersionPointer version) {
     return version;
   }
   Contents contents = version->contents;
-  if (step.IsTruncation()) {
+  if (operation.type == kAllocate) {
+    contents.Allocate(*operation.offset, operation.size, operation.flags);
+    return Version::Create(std::move(contents));
+  }
+  if (operation.IsTruncation()) {
     contents.Truncate(operation.size);
     return Version::Create(std::move(contents));
   }
@@ -247,16 +260,21 @@ bool AffectsContents(const Operation& operation) {
       return S_ISREG(operation.attributes.mode);
     case kFlush:
       return (operation.opener->flags & O_ACCMODE) != O_RDONLY;
-    case kOpen:
-      return (operation.flags & O_TRUNC) != 0;
+    case kAllocate:
+      return operation.flags != FALLOC_FL_KEEP_SIZE;
+    case kRead:
+    case kWrite:
+    case kSync:
+    case kRename:
+    case kLink:
+      return true;
     default:
-      return operation.opener != nullptr || operation.type == kTruncate ||
-             operation.type == kRename;
+      return operation.IsTruncation();
   }
 }
 
 // After a loss, the handle must fail. So a later success on it promises that there was none.
-bool IsConfirmedByHandle(const Operation& write, const std::vector<const Operation*>& operations) {
+bool IsConfirmedByHandle(const Operation& write, const FileOperations& operations) {
   return std::ranges::any_of(operations, [&](const Operation* later) {
     return later->opener == write.opener && later->HasSucceeded() &&
            later->invocation_tick > write.return_tick &&
@@ -265,9 +283,59 @@ bool IsConfirmedByHandle(const Operation& write, const std::vector<const Operati
   });
 }
 
+bool IsEmptiedBy(const Operation& truncation, const Operation& write) {
+  return truncation.IsTruncation() && truncation.size == 0 && truncation.HasSucceeded() &&
+         truncation.process_id == write.process_id;
+}
+
+// After a loss, the node must refuse to rename or link the file until it has emptied it.
+bool IsConfirmedByPublication(const Operation& write, const FileOperations& operations) {
+  return std::ranges::any_of(operations, [&](const Operation* later) {
+    return (later->type == kRename || later->type == kLink) && later->commit_tick != kNever &&
+           later->process_id == write.process_id && later->invocation_tick > write.return_tick &&
+           std::ranges::none_of(operations, [&](const Operation* other) {
+             return IsEmptiedBy(*other, write) && other->return_tick > write.invocation_tick &&
+                    other->invocation_tick < later->commit_tick;
+           });
+  });
+}
+
 }  // namespace
 
-Status CheckFileHistory(const History& history, const std::vector<const Operation*>& operations) {
+bool MayRefusePublication(const History& history, const FileOperations& operations,
+                          const Operation& publication) {
+  const auto has_failed_handle = [&](const Operation& loser) {
+    return std::ranges::any_of(operations, [&](const Operation* opener) {
+      return opener->process_id == loser.process_id &&
+             (opener->type == kOpen || opener->type == kCreate) &&
+             opener->first_incarnation <= loser.incarnation &&
+             (opener->handle != 0 ? opener->release_tick : opener->return_tick) >
+                 publication.invocation_tick;
+    });
+  };
+  const auto is_emptied = [&](const Operation& write) {
+    return std::ranges::any_of(operations, [&](const Operation* other) {
+      return IsEmptiedBy(*other, write) && other->first_incarnation > write.incarnation &&
+             other->return_tick < publication.invocation_tick;
+    });
+  };
+  return std::ranges::any_of(operations, [&](const Operation* other) {
+    if (other->process_id != publication.process_id ||
+        other->invocation_tick > publication.return_tick) {
+      return false;
+    }
+    const bool has_failed = history.GetFailureTick(other->incarnation) < publication.return_tick;
+    if (other->type == kSetLock) {
+      return has_failed && has_failed_handle(*other);
+    }
+    return other->type == kWrite && !IsConfirmedByHandle(*other, operations) &&
+           (has_failed ||
+            history.MayHaveLostBlocks(other->invocation_time, publication.return_time)) &&
+           (!is_emptied(*other) || has_failed_handle(*other));
+  });
+}
+
+Status CheckFileHistory(const History& history, const FileOperations& operations) {
   std::vector<Step> steps;
   for (const Operation* operation : operations) {
     Step step = {operation, operation->HasUnknownOutcome() ? history.GetExpiryTick(*operation)
@@ -281,7 +349,8 @@ Status CheckFileHistory(const History& history, const std::vector<const Operatio
                                   ? operation->return_tick
                                   : history.GetFailureTick(operation->incarnation);
     if (operation->type == kWrite && failure_tick != kNever &&
-        !IsConfirmedByHandle(*operation, operations)) {
+        !IsConfirmedByHandle(*operation, operations) &&
+        !IsConfirmedByPublication(*operation, operations)) {
       step.loss_tick = failure_tick;
     }
     steps.push_back(step);

@@ -10,11 +10,17 @@ namespace diskbound {
 // that of a sequential file that starts empty. An operation with an unknown outcome may take effect
 // until its journal is closed, or never.
 //
-// A write is volatile until a sync, a flush by its node, a truncation, a rename or any access by
-// another incarnation. Once its incarnation has failed, a suffix of the volatile writes may vanish,
-// unless the handle that made them hid the loss from its user.
+// A write is volatile until a sync, a flush by its node, a truncation, an allocation, a rename, a
+// link or any access by another incarnation. Once its incarnation has failed, a suffix of the
+// volatile writes may vanish, unless its node hid the loss: the handle that made them kept working,
+// or the node renamed or linked the file.
 //
 // A search that exceeds its budget counts as a failure.
-Status CheckFileHistory(const History& history, const std::vector<const Operation*>& operations);
+Status CheckFileHistory(const History& history, const FileOperations& operations);
+
+// Whether the node of `publication`, a rename or a link, may have lost writes to the file or locks
+// on it, so that it must answer with EIO.
+bool MayRefusePublication(const History& history, const FileOperations& operations,
+                          const Operation& publication);
 
 }  // namespace diskbound

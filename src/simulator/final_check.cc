@@ -32,10 +32,7 @@ class FinalCheck {
       RETURN_IF_ERROR(Execute(ChooseNode(), removal));
     }
     for (size_t index = 0; index < cluster_.GetNodeCount(); ++index) {
-      SimulatedNode& node = cluster_.GetNode(index);
-      for (const FileHandle handle : std::exchange(node.open_handles, {})) {
-        node.filesystem->Release(handle);
-      }
+      cluster_.ReleaseAll(index);
     }
     for (size_t index = 0; index < cluster_.GetNodeCount(); ++index) {
       RETURN_IF_ERROR(PublishFile(index));
@@ -80,7 +77,23 @@ class FinalCheck {
     }
   }
 
+  Status ReadExtendedAttributes(InodeId inode) {
+    ASSIGN_OR_RETURN(const Operation* const list,
+                     Execute(ChooseNode(), {.type = kListExtendedAttributes, .inode = inode}));
+    for (const std::string& name : list->attribute_names) {
+      Operation request = {.type = kGetExtendedAttribute, .inode = inode, .attribute_name = name};
+      RETURN_IF_ERROR(Execute(ChooseNode(), request));
+      if (inode == cluster_.GetRoot()) {
+        request.type = kRemoveExtendedAttribute;
+        removals_.push_back(std::move(request));
+      }
+    }
+    return {};
+  }
+
   Status ReadTree(InodeId directory) {
+    RETURN_IF_ERROR(Execute(ChooseNode(), {.type = kGetAttributes, .inode = directory}));
+    RETURN_IF_ERROR(ReadExtendedAttributes(directory));
     ASSIGN_OR_RETURN(const Operation* const list,
                      Execute(ChooseNode(), {.type = kList, .inode = directory}));
     for (const DirectoryEntry& entry : list->listing.entries) {
@@ -97,13 +110,21 @@ class FinalCheck {
     const size_t index = ChooseNode();
     ASSIGN_OR_RETURN(const Operation* const file,
                      Execute(index, {.type = kGetAttributes, .inode = entry.inode}));
+    RETURN_IF_ERROR(ReadExtendedAttributes(entry.inode));
     if (entry.type == DT_LNK) {
       RETURN_IF_ERROR(Execute(index, {.type = kReadLink, .inode = entry.inode}));
       return {};
     }
+    const Status status = ReadContents(index, entry.inode, file->attributes.size);
+    // A node that learns of its takeover only now fails the handles of the files that it had
+    // locked. CheckHistory rejects any other cause.
+    return HasErrorCode(status, EIO) ? ReadContents(index, entry.inode, file->attributes.size)
+                                     : status;
+  }
+
+  Status ReadContents(size_t index, InodeId inode, uint64_t size) {
     ASSIGN_OR_RETURN(const Operation* const opener,
-                     Execute(index, {.type = kOpen, .inode = entry.inode, .flags = O_RDONLY}));
-    const uint64_t size = file->attributes.size;
+                     Execute(index, {.type = kOpen, .inode = inode, .flags = O_RDONLY}));
     for (uint64_t offset = 0; offset < size; offset += kMaxTransferSize) {
       RETURN_IF_ERROR(Execute(index, {.type = kRead,
                                       .opener = opener,

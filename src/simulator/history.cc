@@ -1,5 +1,6 @@
 #include "simulator/history.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -11,9 +12,11 @@ namespace diskbound {
 namespace {
 
 constexpr std::array kTypeNames = {
-    "lookup",  "list",     "get_attributes", "change_owner", "create", "mkdir",
-    "symlink", "readlink", "link",           "unlink",       "rmdir",  "rename",
-    "open",    "read",     "write",          "truncate",     "sync",   "flush"};
+    "lookup",   "list",      "get_attributes", "change_owner", "change_mode", "access",
+    "getxattr", "listxattr", "setxattr",       "removexattr",  "create",      "mkdir",
+    "symlink",  "readlink",  "link",           "unlink",       "rmdir",       "rename",
+    "open",     "read",      "write",          "truncate",     "sync",        "flush",
+    "allocate", "set_lock",  "test_lock"};
 
 // Free of zeros, so that a hole never passes for data.
 Bytes GeneratePayloadPool() {
@@ -43,6 +46,15 @@ std::string FormatArguments(const Operation& operation) {
   if (operation.type == OperationType::kRename) {
     text += fmt::format(" mode={}", static_cast<int>(operation.rename_mode));
   }
+  if (operation.type == OperationType::kChangeMode) {
+    text += fmt::format(" mode={:#o}", operation.mode);
+  }
+  if (const LockRange& lock = operation.lock; operation.type >= OperationType::kSetLock) {
+    text += fmt::format(" kind={} mode={} range={}-{}", static_cast<int>(lock.kind),
+                        static_cast<int>(lock.mode), lock.first_offset, lock.last_offset);
+  }
+  text += operation.caller == 0 ? "" : fmt::format(" caller={}", operation.caller);
+  text += operation.attribute_name.empty() ? "" : " " + operation.attribute_name;
   text += operation.flags == 0 ? "" : fmt::format(" flags={:#o}", operation.flags);
   text += operation.opener == nullptr ? "" : fmt::format(" opener=#{}", operation.opener->id);
   text += operation.offset ? fmt::format(" offset={}", *operation.offset) : "";
@@ -56,10 +68,10 @@ std::string FormatResult(const Operation& operation) {
   if (operation.error != 0) {
     return strerrorname_np(operation.error);
   }
-  std::string text = "ok";
+  std::string text = operation.has_lock_conflict ? "conflict" : "ok";
   if (const Attributes& attributes = operation.attributes; attributes.id != InodeId()) {
-    text += fmt::format(" inode={} links={} uid={} size={}", attributes.id.block,
-                        attributes.link_count, attributes.uid, attributes.size);
+    text += fmt::format(" inode={} links={} uid={} mode={:#o} size={}", attributes.id.block,
+                        attributes.link_count, attributes.uid, attributes.mode, attributes.size);
   }
   for (const DirectoryEntry& entry : operation.listing.entries) {
     text += fmt::format(" {:.8}={}", entry.name, entry.inode.block);
@@ -69,11 +81,35 @@ std::string FormatResult(const Operation& operation) {
 
 }  // namespace
 
+bool Operation::MayChangeInode() const {
+  using enum OperationType;
+  constexpr std::array kTypes = {kChangeOwner, kChangeMode, kSetExtendedAttribute,
+                                 kRemoveExtendedAttribute};
+  return std::ranges::count(kTypes, type) > 0;
+}
+
 bool Operation::MayChangeNamespace() const {
   using enum OperationType;
-  constexpr std::array kTypes = {kChangeOwner, kCreate, kMakeDirectory,   kMakeSymlink,
-                                 kLink,        kUnlink, kRemoveDirectory, kRename};
-  return std::ranges::count(kTypes, type) > 0;
+  constexpr std::array kTypes = {kCreate, kMakeDirectory,   kMakeSymlink, kLink,
+                                 kUnlink, kRemoveDirectory, kRename};
+  return MayChangeInode() || std::ranges::count(kTypes, type) > 0;
+}
+
+bool Operation::IsTruncation() const {
+  return type == OperationType::kTruncate || (flags & O_TRUNC) != 0;
+}
+
+CommittedValues Operation::GetRequestedValues() const {
+  switch (type) {
+    case OperationType::kChangeOwner:
+      return {.uid = id};
+    case OperationType::kChangeMode:
+      return {.mode = mode};
+    case OperationType::kSetExtendedAttribute:
+      return {.extended_attribute = Bytes(GetPayload().begin(), GetPayload().end())};
+    default:
+      return {};
+  }
 }
 
 std::span<const uint8_t> Operation::GetPayload() const {
@@ -87,17 +123,25 @@ std::string Operation::ToString() const {
                      FormatResult(*this));
 }
 
+tl::unexpected<Error> MakeViolation(const char* description, const Operation& operation) {
+  return MakeError(EPROTO, "{}: {}", description, operation.ToString());
+}
+
 Tick History::GetFailureTick(Incarnation incarnation) const {
   return FindTick(failure_ticks, incarnation);
 }
 
+Tick History::GetCloseTick(Incarnation incarnation) const {
+  return FindTick(journal_close_ticks, incarnation);
+}
+
 Tick History::GetExpiryTick(const Operation& operation) const {
+  const Tick close_tick = GetCloseTick(operation.incarnation);
   if (operation.return_tick == kNever) {
-    const Tick close_tick = FindTick(journal_close_ticks, operation.incarnation);
     return std::max(close_tick, operation.invocation_tick + 1);
   }
   return GetFailureTick(operation.incarnation) < operation.return_tick
-             ? std::max(operation.return_tick, FindTick(journal_close_ticks, operation.incarnation))
+             ? std::max(operation.return_tick, close_tick)
              : operation.return_tick;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "filesystem/types.h"
+#include "runtime/result.h"
 #include "runtime/runtime.h"
 
 namespace diskbound {
@@ -15,11 +16,20 @@ namespace diskbound {
 using Tick = uint64_t;
 inline constexpr Tick kNever = UINT64_MAX;
 
+// The permission bits of the root directory after mkfs.
+inline constexpr uint32_t kRootMode = 0755;
+
 enum class OperationType : uint8_t {
   kLookup,
   kList,
   kGetAttributes,
   kChangeOwner,
+  kChangeMode,
+  kCheckAccess,
+  kGetExtendedAttribute,
+  kListExtendedAttributes,
+  kSetExtendedAttribute,
+  kRemoveExtendedAttribute,
   kCreate,
   kMakeDirectory,
   kMakeSymlink,
@@ -34,6 +44,9 @@ enum class OperationType : uint8_t {
   kTruncate,
   kSync,
   kFlush,
+  kAllocate,
+  kSetLock,
+  kTestLock,
 };
 
 // The committed values of what a namespace operation changes. A null InodeId means no entry.
@@ -43,14 +56,24 @@ struct CommittedValues {
   InodeId entry;
   InodeId target;
   uint32_t uid = 0;
+  // Without the S_IFMT bits.
+  uint32_t mode = 0;
+  std::optional<Bytes> extended_attribute;
 };
 
 struct Operation {
   [[nodiscard]] bool HasSucceeded() const { return return_tick != kNever && error == 0; }
   [[nodiscard]] bool HasUnknownOutcome() const { return return_tick == kNever || error == EIO; }
-  // Whether it is of a type that changes directory entries or an inode's owner.
+  // Whether it is of a type that changes an inode's owner, mode or extended attributes.
+  [[nodiscard]] bool MayChangeInode() const;
+  // Whether it is of a type that changes those or directory entries.
   [[nodiscard]] bool MayChangeNamespace() const;
-  // The bytes of a write, or the target of a symbolic link. They follow from `id` and `size`.
+  // A truncation to `size`, by kTruncate or by kOpen.
+  [[nodiscard]] bool IsTruncation() const;
+  // The values that a change of an inode commits.
+  [[nodiscard]] CommittedValues GetRequestedValues() const;
+  // The bytes of a write, an extended attribute or the target of a symbolic link. They follow from
+  // `id` and `size`.
   [[nodiscard]] std::span<const uint8_t> GetPayload() const;
   [[nodiscard]] std::string ToString() const;
 
@@ -60,12 +83,20 @@ struct Operation {
   EntryName target;
   RenameMode rename_mode = RenameMode::kReplace;
   InodeId inode;
+  // As for open(2), access(2), setxattr(2) or fallocate(2).
   int flags = 0;
   // The kCreate or kOpen that returned the handle to use.
   const Operation* opener = nullptr;
   // A write without it appends.
   std::optional<uint64_t> offset;
   uint64_t size = 0;
+  // The uid and the gid of the caller.
+  uint32_t caller = 0;
+  // For kChangeMode, kCreate and kMakeDirectory.
+  uint32_t mode = 0755;
+  std::string attribute_name;
+  // Each handle is a lock owner of its own.
+  LockRange lock;
 
   // Results. `inode` is also set by kCreate.
   int error = 0;
@@ -73,6 +104,8 @@ struct Operation {
   FileHandle handle = 0;
   Listing listing;
   Bytes data;
+  std::vector<std::string> attribute_names;
+  bool has_lock_conflict = false;
 
   // Counts from 1.
   uint32_t id = 0;
@@ -88,13 +121,22 @@ struct Operation {
   uint64_t last_command_id = UINT64_MAX;
   Instant invocation_time{};
   Instant return_time{};
-  // Set after ENOSPC if little of the volume was free.
+  // When `handle` was released.
+  Tick release_tick = kNever;
+  Instant release_time{};
+  // Set after ENOSPC or ENOLCK if little of the volume was free.
   bool was_volume_full = false;
 
-  // When the LUN showed a change of the operation's entries or uid, and their new values.
+  // When the LUN showed a change of the operation's entries or inode, and their new values.
   Tick commit_tick = kNever;
   CommittedValues committed_values;
 };
+
+// The operations on one inode.
+using FileOperations = std::vector<const Operation*>;
+
+// Returns the error with which a checker rejects `operation`.
+tl::unexpected<Error> MakeViolation(const char* description, const Operation& operation);
 
 struct History {
   struct Interval {
@@ -105,6 +147,8 @@ struct History {
   // Returns the last tick at which `incarnation` was known to work, if it crashed or was taken
   // over, and otherwise kNever.
   [[nodiscard]] Tick GetFailureTick(Incarnation incarnation) const;
+  // Returns when the journal of `incarnation` was closed, or kNever.
+  [[nodiscard]] Tick GetCloseTick(Incarnation incarnation) const;
   // Returns after when an operation with an unknown outcome can no longer take effect, or kNever.
   [[nodiscard]] Tick GetExpiryTick(const Operation& operation) const;
   // Whether a write that timed out around then may have taken the last free blocks for good.

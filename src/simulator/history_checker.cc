@@ -3,24 +3,44 @@
 #include <algorithm>
 
 #include "simulator/file_checker.h"
+#include "simulator/lock_checker.h"
 #include "simulator/namespace_model.h"
+#include "simulator/permission_checker.h"
 
 namespace diskbound {
 namespace {
 
-using OperationsByFile = std::map<InodeId, std::vector<const Operation*>>;
+using enum OperationType;
 
-tl::unexpected<Error> MakeViolation(const char* description, const Operation& operation) {
-  return MakeError(EPROTO, "{}: {}", description, operation.ToString());
+struct IndexedHistory {
+  const History& history;
+  CommitTimeline timeline;
+  // A committed rename counts as an operation on the files that it moved.
+  std::map<InodeId, FileOperations> files;
+};
+
+// Returns the inodes that a rename or a link published, or may have been about to publish.
+std::vector<InodeId> GetPublishedInodes(const CommitTimeline& timeline,
+                                        const Operation& operation) {
+  if (operation.type != kRename) {
+    return operation.type == kLink ? std::vector{operation.inode} : std::vector<InodeId>();
+  }
+  std::vector<InodeId> inodes = timeline.GetEntryInodes(operation.entry, operation);
+  if (operation.rename_mode == RenameMode::kExchange) {
+    std::ranges::copy(timeline.GetEntryInodes(operation.target, operation),
+                      std::back_inserter(inodes));
+  }
+  return inodes;
 }
 
 // A node refuses to publish a file whose writes it has lost.
-bool HasLostWrites(const History& history, const Operation& operation) {
-  return std::ranges::any_of(history.operations, [&](const Operation& other) {
-    return other.type == OperationType::kWrite && other.process_id == operation.process_id &&
-           (history.GetFailureTick(other.incarnation) < operation.return_tick ||
-            history.MayHaveLostBlocks(other.invocation_time, operation.return_time));
-  });
+bool HasLostWrites(const IndexedHistory& index, const Operation& operation) {
+  return operation.commit_tick == kNever &&
+         std::ranges::any_of(GetPublishedInodes(index.timeline, operation), [&](InodeId inode) {
+           const auto file = index.files.find(inode);
+           return file != index.files.end() &&
+                  MayRefusePublication(index.history, file->second, operation);
+         });
 }
 
 // Whether the node may have lost writes since the operation, or its handle, began.
@@ -33,49 +53,51 @@ bool MayHaveFailed(const History& history, const Operation& operation) {
 
 // A file without links may be reclaimed under a silent node, which then loses its writes. Only that
 // can explain such an error, and CheckNamespace confirms that the file had no links.
-bool IsReclamationError(const History& history, const Operation& operation) {
-  if (operation.type == OperationType::kLink && operation.error == EIO) {
-    return !MayHaveFailed(history, operation) && !HasLostWrites(history, operation);
+bool IsReclamationError(const IndexedHistory& index, const Operation& operation) {
+  if (operation.type == kLink && operation.error == EIO) {
+    return !MayHaveFailed(index.history, operation) && !HasLostWrites(index, operation);
   }
   return operation.opener != nullptr &&
          (operation.error == ESTALE ||
-          (operation.error == EIO && !MayHaveFailed(history, operation)));
+          (operation.error == EIO && !MayHaveFailed(index.history, operation)));
 }
 
-bool IsErrorExplained(const History& history, const Operation& operation) {
-  if (IsReclamationError(history, operation)) {
+bool IsErrorExplained(const IndexedHistory& index, const Operation& operation) {
+  const History& history = index.history;
+  if (IsReclamationError(index, operation)) {
     return history.HasFaultBetween(
         operation.opener != nullptr ? operation.opener->invocation_time : Instant(),
         operation.return_time);
   }
   switch (operation.error) {
     case EAGAIN:
-      return history.HasFaultBetween(operation.invocation_time, operation.return_time);
+      // CheckLockHistory decides about a refused lock.
+      return operation.type == kSetLock ||
+             history.HasFaultBetween(operation.invocation_time, operation.return_time);
     case EIO:
-      return MayHaveFailed(history, operation) || ((operation.type == OperationType::kRename ||
-                                                    operation.type == OperationType::kLink) &&
-                                                   HasLostWrites(history, operation));
+      return MayHaveFailed(history, operation) || HasLostWrites(index, operation);
     case ENOSPC:
+    case ENOLCK:
       return operation.was_volume_full;
-
     default:
       return true;
   }
 }
 
-// Also adds each completed rename to the operations of the files that it moved.
-Status CheckNamespace(const History& history, OperationsByFile& files) {
+Status CheckNamespace(const IndexedHistory& index) {
+  const History& history = index.history;
   std::vector<std::pair<Tick, const Operation*>> events;
   for (const Operation& operation : history.operations) {
-    const bool has_no_effect = operation.error == EAGAIN || operation.error == ENOSPC;
+    const bool is_checked_elsewhere = operation.error == EAGAIN || operation.error == ENOSPC ||
+                                      operation.error == ENOLCK || IsPermissionError(operation);
     if (operation.commit_tick != kNever) {
       if (!operation.HasUnknownOutcome() &&
           (operation.error != 0 || operation.commit_tick > operation.return_tick)) {
         return MakeViolation("an operation took effect after it failed or returned", operation);
       }
       events.emplace_back(operation.commit_tick, &operation);
-    } else if ((!operation.HasUnknownOutcome() && !has_no_effect) ||
-               IsReclamationError(history, operation)) {
+    } else if ((!operation.HasUnknownOutcome() && !is_checked_elsewhere) ||
+               IsReclamationError(index, operation)) {
       events.emplace_back(operation.invocation_tick, &operation);
       events.emplace_back(operation.return_tick, &operation);
     }
@@ -86,9 +108,6 @@ Status CheckNamespace(const History& history, OperationsByFile& files) {
   std::vector<const Operation*> unmatched;
   for (const auto& [tick, operation] : events) {
     if (tick == operation->commit_tick) {
-      if (operation->type == OperationType::kRename && operation->HasSucceeded()) {
-        files[model.FindEntry(operation->entry)].push_back(operation);
-      }
       if (tick < operation->invocation_tick || !model.ApplyChange(*operation)) {
         return MakeViolation("the model rejects a committed change", *operation);
       }
@@ -107,16 +126,28 @@ Status CheckNamespace(const History& history, OperationsByFile& files) {
 }  // namespace
 
 Status CheckHistory(const History& history) {
-  OperationsByFile files;
+  IndexedHistory index = {history, CommitTimeline(history)};
   for (const Operation& operation : history.operations) {
-    if (!IsErrorExplained(history, operation)) {
+    if (operation.type != kRename) {
+      index.files[operation.inode].push_back(&operation);
+    } else if (operation.commit_tick != kNever) {
+      for (const InodeId inode : GetPublishedInodes(index.timeline, operation)) {
+        index.files[inode].push_back(&operation);
+      }
+    }
+  }
+  for (const Operation& operation : history.operations) {
+    if (!IsErrorExplained(index, operation)) {
       return MakeViolation("no fault explains an error", operation);
     }
-    files[operation.inode].push_back(&operation);
   }
-  RETURN_IF_ERROR(CheckNamespace(history, files));
-  for (const auto& [inode, operations] : files) {
+  RETURN_IF_ERROR(CheckNamespace(index));
+  for (const Operation& operation : history.operations) {
+    RETURN_IF_ERROR(CheckPermissions(index.timeline, operation));
+  }
+  for (const auto& [inode, operations] : index.files) {
     RETURN_IF_ERROR(CheckFileHistory(history, operations));
+    RETURN_IF_ERROR(CheckLockHistory(history, operations));
   }
   return {};
 }

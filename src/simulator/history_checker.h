@@ -12,7 +12,8 @@ namespace diskbound {
 //   some state during its operation. The commit ticks are a witness that replaces a search: a wrong
 //   tick can reject a correct history, but cannot make a wrong one pass.
 // - Linearizability and durability of each file's contents (see CheckFileHistory).
-// - EAGAIN, EIO, ENOSPC and ESTALE on an open file occur only where a fault explains them.
+// - Permissions (see CheckPermissions) and advisory locks (see CheckLockHistory).
+// - EAGAIN, EIO, ENOSPC, ENOLCK and ESTALE on an open file occur only where a fault explains them.
 Status CheckHistory(const History& history);
 
 }  // namespace diskbound

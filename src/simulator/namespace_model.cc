@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 
@@ -12,7 +13,7 @@ using enum OperationType;
 constexpr InodeId kNoInode;
 
 NamespaceModel::NamespaceModel(InodeId root) : root_(root) {
-  inodes_[root] = {.type = S_IFDIR, .link_count = 1, .parent = root};
+  inodes_[root] = {.type = S_IFDIR, .link_count = 1, .mode = kRootMode, .parent = root};
 }
 
 const NamespaceModel::ModelInode& NamespaceModel::GetInode(InodeId id) const {
@@ -45,6 +46,8 @@ std::set<int> NamespaceModel::GetErrors(const Operation& operation) const {
   };
   const InodeId existing = FindEntry(operation.entry);
   const bool exists = existing != kNoInode;
+  const bool has_attribute =
+      GetInode(operation.inode).extended_attributes.contains(operation.attribute_name);
   for (const InodeId id : {operation.entry.directory, operation.target.directory,
                            operation.type == kLink ? operation.inode : kNoInode}) {
     if (id != kNoInode && GetInode(id).link_count == 0) {
@@ -78,6 +81,14 @@ std::set<int> NamespaceModel::GetErrors(const Operation& operation) const {
       break;
     case kRename:
       AddRenameErrors(operation, errors);
+      break;
+    case kGetExtendedAttribute:
+    case kRemoveExtendedAttribute:
+      add_if(!has_attribute, ENODATA);
+      break;
+    case kSetExtendedAttribute:
+      add_if(operation.flags == (has_attribute ? XATTR_CREATE : XATTR_REPLACE),
+             has_attribute ? EEXIST : ENODATA);
       break;
     default:
       break;
@@ -137,8 +148,21 @@ bool NamespaceModel::MatchesSuccess(const Operation& operation) const {
     case kList:
       return MatchesListing(operation);
     case kGetAttributes:
-      return attributes.id == operation.inode && (attributes.mode & S_IFMT) == inode.type &&
+      return attributes.id == operation.inode && attributes.mode == (inode.type | inode.mode) &&
              attributes.link_count == inode.link_count && attributes.uid == inode.uid;
+    case kChangeMode:
+      return inode.mode == operation.mode;
+    case kGetExtendedAttribute:
+      return inode.extended_attributes.at(operation.attribute_name) == operation.data;
+    case kListExtendedAttributes:
+      return std::ranges::is_permutation(
+          operation.attribute_names, inode.extended_attributes, {}, {},
+          [](const auto& attribute) -> const std::string& { return attribute.first; });
+    case kSetExtendedAttribute: {
+      const auto attribute = inode.extended_attributes.find(operation.attribute_name);
+      return attribute != inode.extended_attributes.end() &&
+             std::ranges::equal(attribute->second, operation.GetPayload());
+    }
     case kReadLink:
       return std::ranges::equal(operation.data, inode.symlink_target);
     case kRename:
@@ -175,14 +199,29 @@ void NamespaceModel::SetEntry(const EntryName& entry, InodeId id) {
   }
 }
 
+void NamespaceModel::ApplyInodeChange(const Operation& operation) {
+  ModelInode& inode = inodes_.at(operation.inode);
+  const CommittedValues values = operation.GetRequestedValues();
+  if (operation.type == kChangeOwner) {
+    inode.uid = values.uid;
+  } else if (operation.type == kChangeMode) {
+    inode.mode = values.mode;
+  } else if (values.extended_attribute) {
+    inode.extended_attributes[operation.attribute_name] = *values.extended_attribute;
+  } else {
+    inode.extended_attributes.erase(operation.attribute_name);
+  }
+}
+
 bool NamespaceModel::ApplyChange(const Operation& operation) {
   if (!GetErrors(operation).empty()) {
     return false;
   }
   const InodeId existing = FindEntry(operation.entry);
   CommittedValues values;
-  if (operation.type == kChangeOwner) {
-    values.uid = inodes_.at(operation.inode).uid = operation.id;
+  if (operation.MayChangeInode()) {
+    values = operation.GetRequestedValues();
+    ApplyInodeChange(operation);
   } else if (operation.type == kRename) {
     const InodeId replaced = FindEntry(operation.target);
     if (existing == replaced) {
@@ -196,10 +235,13 @@ bool NamespaceModel::ApplyChange(const Operation& operation) {
     SetEntry(operation.entry, kNoInode);
   } else {
     values.entry = operation.type == kLink ? operation.inode : operation.committed_values.entry;
-    const ModelInode created = {.type = operation.type == kMakeDirectory ? uint32_t{S_IFDIR}
-                                        : operation.type == kMakeSymlink ? uint32_t{S_IFLNK}
-                                                                         : uint32_t{S_IFREG},
-                                .symlink_target = operation.GetPayload()};
+    const ModelInode created = {
+        .type = operation.type == kMakeDirectory ? uint32_t{S_IFDIR}
+                : operation.type == kMakeSymlink ? uint32_t{S_IFLNK}
+                                                 : uint32_t{S_IFREG},
+        .uid = operation.caller,
+        .mode = operation.type == kMakeSymlink ? ACCESSPERMS : operation.mode,
+        .symlink_target = operation.GetPayload()};
     if (existing != kNoInode ||
         (operation.type != kLink && !inodes_.emplace(values.entry, created).second) ||
         (operation.HasSucceeded() && operation.attributes.id != values.entry)) {

@@ -20,21 +20,24 @@ class NamespaceModel {
   // `operation.committed_values` or than the operation returned.
   bool ApplyChange(const Operation& operation);
 
-  // Returns a null InodeId if there is no such entry.
-  [[nodiscard]] InodeId FindEntry(const EntryName& entry) const;
-
  private:
   struct ModelInode {
     // The S_IFMT bits.
     uint32_t type = 0;
     uint32_t link_count = 0;
     uint32_t uid = 0;
+    uint32_t mode = 0;
     InodeId parent;
     std::map<std::string, InodeId> entries;
     std::span<const uint8_t> symlink_target;
+    std::map<std::string, Bytes> extended_attributes;
   };
 
-  // Every error that applies. POSIX leaves the choice between them open.
+  // Returns a null InodeId if there is no such entry.
+  [[nodiscard]] InodeId FindEntry(const EntryName& entry) const;
+  void ApplyInodeChange(const Operation& operation);
+  // Every error that applies, except those of permissions. POSIX leaves the choice between them
+  // open.
   [[nodiscard]] std::set<int> GetErrors(const Operation& operation) const;
   void AddRenameErrors(const Operation& operation, std::set<int>& errors) const;
   [[nodiscard]] bool MatchesSuccess(const Operation& operation) const;

@@ -1,6 +1,7 @@
 #include "simulator/simulated_cluster.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include "runtime/coverage.h"
 #include "simulator/operation_runner.h"
@@ -30,11 +31,31 @@ SectorStore CreateFormattedStore(uint64_t seed, FormatOptions options) {
   return store;
 }
 
-CommittedValues ReadCommittedValues(const VolumeView& view, const Operation& operation) {
-  if (operation.type == OperationType::kChangeOwner) {
-    return {.uid = view.ReadRecord<Inode>(operation.inode.GetAddress()).value_or(Inode()).uid};
+// Returns nothing if the inode that `operation` changes has been reclaimed.
+std::optional<CommittedValues> ReadCommittedValues(const VolumeView& view,
+                                                   const Operation& operation) {
+  if (!operation.MayChangeInode()) {
+    return CommittedValues{view.FindEntry(operation.entry), view.FindEntry(operation.target)};
   }
-  return {view.FindEntry(operation.entry), view.FindEntry(operation.target)};
+  const std::optional<Inode> inode = view.ReadRecord<Inode>(operation.inode.GetAddress());
+  if (!inode) {
+    return std::nullopt;
+  }
+  switch (operation.type) {
+    case OperationType::kChangeOwner:
+      return CommittedValues{.uid = inode->uid};
+    case OperationType::kChangeMode:
+      return CommittedValues{.mode = inode->mode & ALLPERMS};
+    default:
+      return CommittedValues{.extended_attribute =
+                                 view.FindExtendedAttribute(*inode, operation.attribute_name)};
+  }
+}
+
+bool IsSameInodeField(const Operation& first, const Operation& second) {
+  return first.MayChangeInode() && first.inode == second.inode &&
+         first.attribute_name == second.attribute_name &&
+         (first.type == second.type || !first.attribute_name.empty());
 }
 
 bool IsSameEntry(const EntryName& first, const EntryName& second) {
@@ -131,9 +152,7 @@ Status SimulatedCluster::MountAll() {
 
 Task<> SimulatedCluster::Unmount(size_t index) {
   SimulatedNode& node = nodes_[index];
-  for (const FileHandle handle : std::exchange(node.open_handles, {})) {
-    node.filesystem->Release(handle);
-  }
+  ReleaseAll(index);
   Trace(world_, [&] { return node.name + " unmounts"; });
   node.is_mounted = false;
   node.is_unmounting = true;
@@ -246,9 +265,7 @@ bool SimulatedCluster::HasConflictingOperation(size_t index, const Operation& re
     }
     return IsSameEntry(request.entry, other->entry) || IsSameEntry(request.entry, other->target) ||
            IsSameEntry(request.target, other->entry) ||
-           IsSameEntry(request.target, other->target) ||
-           (request.type == OperationType::kChangeOwner && other->type == request.type &&
-            other->inode == request.inode);
+           IsSameEntry(request.target, other->target) || IsSameInodeField(request, *other);
   });
 }
 
@@ -274,9 +291,10 @@ Task<const Operation*> SimulatedCluster::Execute(size_t index, Operation request
   operation.return_tick = ++tick_;
   operation.return_time = world_.Now();
   operation.last_command_id = lun_.GetCommandCount();
-  operation.was_volume_full = operation.error == ENOSPC && IsVolumeFull(operation);
+  operation.was_volume_full =
+      (operation.error == ENOSPC || operation.error == ENOLCK) && IsVolumeFull(operation);
   if (operation.handle != 0) {
-    node.open_handles.insert(operation.handle);
+    node.open_handles[operation.handle] = &operation;
   }
   if (!operation.HasUnknownOutcome()) {
     std::erase(unfinished, &operation);
@@ -294,8 +312,17 @@ const Operation& SimulatedCluster::Run(size_t index, Operation request) {
 void SimulatedCluster::Release(const Operation& opener) {
   SimulatedNode& node = nodes_[opener.node_index];
   Trace(world_, [&] { return fmt::format("{} releases #{}", node.name, opener.id); });
-  CHECK(node.open_handles.erase(opener.handle) == 1);
+  const auto entry = node.open_handles.extract(opener.handle);
+  CHECK(entry);
+  entry.mapped()->release_tick = ++tick_;
+  entry.mapped()->release_time = world_.Now();
   node.filesystem->Release(opener.handle);
+}
+
+void SimulatedCluster::ReleaseAll(size_t index) {
+  while (!nodes_[index].open_handles.empty()) {
+    Release(*nodes_[index].open_handles.begin()->second);
+  }
 }
 
 // Windows and orphans count as used, because their blocks may be promised to other operations.
@@ -344,16 +371,16 @@ void SimulatedCluster::ObserveCommit(const LunCommand& command, const VolumeView
         command.id > operation.last_command_id) {
       continue;
     }
-    const CommittedValues values = ReadCommittedValues(after, operation);
-    if (values == ReadCommittedValues(view_, operation) ||
-        (operation.type == OperationType::kChangeOwner && values.uid != operation.id)) {
+    const std::optional<CommittedValues> values = ReadCommittedValues(after, operation);
+    if (!values || values == ReadCommittedValues(view_, operation) ||
+        (operation.MayChangeInode() && values != operation.GetRequestedValues())) {
       continue;
     }
     if (operation.commit_tick != kNever) {
       ReportViolation("an operation changed the namespace twice: " + operation.ToString());
     }
     operation.commit_tick = ++tick_;
-    operation.committed_values = values;
+    operation.committed_values = *values;
     Trace(world_, [&] { return fmt::format("commits #{}", operation.id); });
   }
 }

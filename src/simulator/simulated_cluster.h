@@ -35,7 +35,8 @@ struct SimulatedNode {
   std::unique_ptr<Filesystem> filesystem;
   bool is_mounted = false;
   bool is_unmounting = false;
-  std::set<FileHandle> open_handles;
+  // The operation that returned each handle.
+  std::map<FileHandle, Operation*> open_handles;
   // The index in History::faults of the current pause.
   std::optional<size_t> pause_fault;
 };
@@ -89,13 +90,14 @@ class SimulatedCluster {
   void Heal();
 
   // Runs `request` on a mounted node and returns its record in the history. One node must not run
-  // two operations at a time that may change the same entry, or the same inode's owner.
+  // two operations at a time that may change the same entry, or the same field of an inode.
   Task<const Operation*> Execute(size_t index, Operation request);
   // Whether Execute() would break that rule.
   [[nodiscard]] bool HasConflictingOperation(size_t index, const Operation& request) const;
   // Advances time until Execute() has returned.
   const Operation& Run(size_t index, Operation request);
   void Release(const Operation& opener);
+  void ReleaseAll(size_t index);
 
   // Advances time until `is_done`. Fails on a violation, or after `timeout` with `description`.
   Status WaitUntil(const std::function<bool()>& is_done, Duration timeout, const char* description);

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <set>
 
 #include "runtime/coverage.h"
 
@@ -77,6 +76,7 @@ CommandPlan SimulatedLun::GeneratePlan(const Request& request) {
   }
   plan.is_request_lost = InjectFault(random, faults.lost_request_probability, "fault.lost_request");
   plan.is_reply_lost = InjectFault(random, faults.lost_reply_probability, "fault.lost_reply");
+  plan.is_admitted_early = options_.has_reservations && random.GenerateBool(0.5);
   if (request.data.size() > kSectorSize) {
     plan.is_split = random.GenerateBool(faults.split_probability);
     plan.is_torn = request.kind == Command::Kind::kWrite &&
@@ -115,6 +115,8 @@ Task<IoStatus> SimulatedLun::Submit(RequestPointer request) {
     }
   }
   SplitIntoParts(*request);
+  request->has_started =
+      plan.is_admitted_early && reservations_.GetKeys().contains(request->initiator);
 
   WaitQueue queue(*request->process);
   request->sender = &queue;
@@ -223,15 +225,22 @@ void SimulatedLun::AbortRequests(const std::function<bool(const Request&)>& is_s
   }
 }
 
-Status SimulatedLun::PreemptAndAbort(const std::string& initiator, uint64_t victim_key) {
-  // The victims' commands may still execute while the preempt is in progress.
-  ReservationTable next = reservations_;
-  ASSIGN_OR_RETURN(const std::vector<std::string> victims, next.Preempt(initiator, victim_key));
-  AbortRequests([&](const Request& request) {
-    return !request.control && std::ranges::count(victims, request.initiator) > 0;
-  });
-  reservations_ = std::move(next);
-  return {};
+Result<bool> SimulatedLun::Preempt(const std::string& initiator, uint64_t victim_key) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> victims,
+                   reservations_.Preempt(initiator, victim_key));
+  for (const auto& [order, request] : requests_) {
+    if (!request->control && std::ranges::count(victims, request->initiator) > 0) {
+      pending_aborts_[victim_key].insert(order);
+    }
+  }
+  return !victims.empty();
+}
+
+// Commands that have been admitted may still execute while they are aborted.
+void SimulatedLun::FinishAbort(uint64_t victim_key) {
+  const std::set<uint64_t>& orders = pending_aborts_[victim_key];
+  AbortRequests([&](const Request& request) { return orders.contains(request.order); });
+  pending_aborts_.erase(victim_key);
 }
 
 SimulatedLun::RequestPointer SimulatedDevice::CreateRequest() const {
@@ -301,8 +310,32 @@ Task<Status> SimulatedDevice::Register(uint64_t key) {
 
 Task<Status> SimulatedDevice::PreemptAndAbort(uint64_t victim_key) {
   CHECK(HasReservations());
-  return ExecuteControl([&lun = lun_, initiator = initiator_, victim_key] {
-    return lun.PreemptAndAbort(initiator, victim_key);
+  const LunOptions& options = lun_.options_;
+  const bool is_atomic = options.max_abort_duration.count() == 0;
+  // The command may execute after the process and this device have ended.
+  CO_RETURN_IF_ERROR(
+      co_await ExecuteControl([&lun = lun_, initiator = initiator_, keys = preempted_keys_,
+                               victim_key, is_atomic]() -> Status {
+        ASSIGN_OR_RETURN(const bool is_found, lun.Preempt(initiator, victim_key));
+        if (is_atomic) {
+          lun.FinishAbort(victim_key);
+        } else if (is_found) {
+          keys->insert(victim_key);
+        }
+        return {};
+      }));
+  if (is_atomic) {
+    co_return Status();
+  }
+  if (!preempted_keys_->contains(victim_key)) {
+    CountBranch("device.preempted_key_missing");
+    co_return MakeError(ENOENT);
+  }
+  co_await process_.Sleep(
+      lun_.world_.GetRandom().GenerateDuration(options.max_latency, options.max_abort_duration));
+  co_return co_await ExecuteControl([&lun = lun_, victim_key] {
+    lun.FinishAbort(victim_key);
+    return Status();
   });
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "disk_server/reservation_table.h"
@@ -35,6 +36,9 @@ struct LunOptions {
   Duration min_latency = std::chrono::microseconds(50);
   Duration max_latency = std::chrono::microseconds(500);
   Duration command_timeout = std::chrono::seconds(10);
+  // If positive, PreemptAndAbort() works as on a SCSI target. It removes the key first, and ends
+  // the commands that were admitted before up to this much later. Other callers get ENOENT.
+  Duration max_abort_duration{};
   LunFaults faults;
 };
 
@@ -53,6 +57,8 @@ struct CommandPlan {
   bool is_torn = false;
   // The sender gets kFailed and no sector changes.
   bool is_refused = false;
+  // The registration is checked at the submission instead of the execution.
+  bool is_admitted_early = false;
 };
 
 // A read, write or compare-and-write. It owns its bytes, so it outlives its sender safely.
@@ -88,6 +94,8 @@ class SimulatedLun {
   [[nodiscard]] const ReservationTable& GetReservations() const { return reservations_; }
   // The number of reads, writes and compare-and-writes submitted so far.
   [[nodiscard]] uint64_t GetCommandCount() const { return command_count_; }
+  // Whether `key` has been removed, but its commands have not been ended yet.
+  [[nodiscard]] bool IsAbortPending(uint64_t key) const { return pending_aborts_.contains(key); }
   void SetInterceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
   void SetWriteObserver(WriteObserver observer) { write_observer_ = std::move(observer); }
 
@@ -129,7 +137,9 @@ class SimulatedLun {
   void SendReply(const RequestPointer& request, IoStatus status);
   // Ends the requests for which `is_selected` holds. Each may execute first, wholly or in part.
   void AbortRequests(const std::function<bool(const Request&)>& is_selected);
-  Status PreemptAndAbort(const std::string& initiator, uint64_t victim_key);
+  // The two steps of a PREEMPT AND ABORT. Preempt returns whether it found `victim_key`.
+  Result<bool> Preempt(const std::string& initiator, uint64_t victim_key);
+  void FinishAbort(uint64_t victim_key);
 
   World& world_;
   SectorStore store_;
@@ -140,6 +150,8 @@ class SimulatedLun {
   uint64_t command_count_ = 0;
   uint64_t request_count_ = 0;
   std::map<uint64_t, RequestPointer> requests_;
+  // The orders of the requests that each removed key had on the LUN.
+  std::map<uint64_t, std::set<uint64_t>> pending_aborts_;
   Instant stall_end_{};
   Instant outage_end_{};
   std::map<std::string, Instant> disconnection_ends_;
@@ -165,6 +177,8 @@ class SimulatedDevice final : public BlockDevice {
   SimulatedLun& lun_;
   SimulatedProcess& process_;
   std::string initiator_;
+  // The keys that this device has removed.
+  std::shared_ptr<std::set<uint64_t>> preempted_keys_ = std::make_shared<std::set<uint64_t>>();
 };
 
 }  // namespace diskbound

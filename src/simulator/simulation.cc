@@ -27,6 +27,7 @@ SimulatedClusterOptions GenerateOptions(Random& random, bool is_nearly_full) {
   lun.max_latency = random.GenerateDuration(100us, format.lease_period / 4000);
   lun.min_latency = lun.max_latency / random.ChooseValue({2, 10, 100});
   lun.command_timeout = format.lease_period * random.ChooseValue({1, 5, 15, 15, 40}) / 20;
+  lun.max_abort_duration = format.lease_period * random.ChooseValue({0, 0, 1, 2}) / 2;
   CountBranch(lun.has_reservations ? "run.with_reservations"
               : lun.supports_drain ? "run.with_three_commands"
                                    : "run.with_three_commands_without_drain");
@@ -54,6 +55,7 @@ void CountResults(const History& history) {
                 : operation.error == EAGAIN ? "result.EAGAIN"
                 : operation.error == EIO    ? "result.EIO"
                 : operation.error == ENOSPC ? "result.ENOSPC"
+                : operation.error == EACCES ? "result.EACCES"
                 : operation.error == ESTALE ? "result.ESTALE"
                                             : "result.other_error");
   }

@@ -43,6 +43,22 @@ InodeId VolumeView::FindEntry(const EntryName& entry) const {
   return found == leaf.entries.end() ? InodeId() : found->inode;
 }
 
+std::optional<Bytes> VolumeView::FindExtendedAttribute(const Inode& inode,
+                                                       const std::string& name) const {
+  if (inode.extended_attributes.block == 0) {
+    return std::nullopt;
+  }
+  Bytes block(kBlockSize);
+  store_.Read(inode.extended_attributes.block * kSectorsPerBlock, block);
+  using Contents = AttachmentContents<ExtendedAttribute>;
+  const Contents contents = DecodeBlock<Contents>(block).value_or(Contents());
+  const auto found = std::ranges::find(contents.entries, name, &ExtendedAttribute::name);
+  if (found == contents.entries.end()) {
+    return std::nullopt;
+  }
+  return Bytes(found->value.begin(), found->value.end());
+}
+
 bool VolumeView::IsInWindow(uint64_t first_block, uint64_t last_block, uint32_t slot,
                             Incarnation owner) const {
   const auto journal = ReadRecord<Journal>(superblock_.GetJournalAddress(owner));

@@ -33,6 +33,8 @@ class VolumeView {
 
   // Returns a null InodeId if there is no such entry or directory.
   [[nodiscard]] InodeId FindEntry(const EntryName& entry) const;
+  [[nodiscard]] std::optional<Bytes> FindExtendedAttribute(const Inode& inode,
+                                                           const std::string& name) const;
   // Whether the blocks are unconsumed blocks in the window of `owner`, which has `slot`.
   [[nodiscard]] bool IsInWindow(uint64_t first_block, uint64_t last_block, uint32_t slot,
                                 Incarnation owner) const;

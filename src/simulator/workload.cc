@@ -3,6 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include "simulator/lock_checker.h"
 
 namespace diskbound {
 namespace {
@@ -13,24 +17,39 @@ constexpr int kMaxRunningMutationCount = 4;
 constexpr int kMaxUnreadMutationCount = 10;
 constexpr size_t kMaxOpenFileCount = 3;
 
-constexpr std::array<std::pair<OperationType, size_t>, 18> kBaseWeights = {{{kLookup, 3},
-                                                                            {kList, 2},
-                                                                            {kGetAttributes, 2},
-                                                                            {kChangeOwner, 1},
-                                                                            {kCreate, 5},
-                                                                            {kMakeDirectory, 2},
-                                                                            {kMakeSymlink, 1},
-                                                                            {kReadLink, 1},
-                                                                            {kLink, 1},
-                                                                            {kUnlink, 3},
-                                                                            {kRemoveDirectory, 2},
-                                                                            {kRename, 4},
-                                                                            {kOpen, 3},
-                                                                            {kRead, 4},
-                                                                            {kWrite, 10},
-                                                                            {kTruncate, 1},
-                                                                            {kSync, 2},
-                                                                            {kFlush, 1}}};
+// No uid that kChangeOwner sets is as high.
+constexpr uint32_t kFirstUser = 1'000'000;
+
+using WeightedType = std::pair<OperationType, size_t>;
+constexpr auto kBaseWeights = std::to_array<WeightedType>({{kLookup, 3},
+                                                           {kList, 2},
+                                                           {kGetAttributes, 2},
+                                                           {kChangeOwner, 1},
+                                                           {kCreate, 5},
+                                                           {kMakeDirectory, 2},
+                                                           {kMakeSymlink, 1},
+                                                           {kReadLink, 1},
+                                                           {kLink, 1},
+                                                           {kUnlink, 3},
+                                                           {kRemoveDirectory, 2},
+                                                           {kRename, 4},
+                                                           {kOpen, 3},
+                                                           {kRead, 4},
+                                                           {kWrite, 10},
+                                                           {kTruncate, 1},
+                                                           {kSync, 2},
+                                                           {kFlush, 1},
+                                                           {kAllocate, 1}});
+// A run uses each of these groups wholly or not at all.
+constexpr auto kPermissionWeights =
+    std::to_array<WeightedType>({{kChangeMode, 5}, {kCheckAccess, 1}});
+constexpr auto kExtendedAttributeWeights =
+    std::to_array<WeightedType>({{kGetExtendedAttribute, 2},
+                                 {kListExtendedAttributes, 1},
+                                 {kSetExtendedAttribute, 4},
+                                 {kRemoveExtendedAttribute, 1}});
+constexpr auto kLockWeights =
+    std::to_array<WeightedType>({{kOpen, 3}, {kSetLock, 8}, {kTestLock, 2}});
 
 template <typename T>
 void MoveToBack(std::vector<T>& values, const T& value) {
@@ -52,6 +71,8 @@ Workload::Workload(SimulatedCluster& cluster)
       close_probability_(random_.ChooseValue({0.01, 0.05, 0.2})),
       opens_many_files_(random_.GenerateBool(0.05)),
       churns_files_(random_.GenerateBool(0.1)),
+      path_probability_(random_.ChooseValue({0.0, 0.0, 0.0, 0.1, 0.7})),
+      user_probability_(random_.ChooseValue({0.0, 0.0, 0.3, 0.9})),
       directories_{cluster.GetRoot()} {
   const bool is_data_heavy = random_.GenerateBool(0.3);
   for (const auto& [type, weight] : kBaseWeights) {
@@ -60,6 +81,14 @@ Workload::Workload(SimulatedCluster& cluster)
     factor = is_data_heavy && type >= kOpen ? (factor + 1) * 8 : factor;
     weighted_types_.insert(weighted_types_.end(), weight * factor, type);
   }
+  const auto add_group = [&](std::span<const WeightedType> group, size_t factor) {
+    for (const auto& [type, weight] : group) {
+      weighted_types_.insert(weighted_types_.end(), weight * factor, type);
+    }
+  };
+  add_group(kPermissionWeights, user_probability_ > 0 ? random_.ChooseValue({1, 4}) : 0);
+  add_group(kExtendedAttributeWeights, random_.ChooseValue({0, 0, 0, 1, 6}));
+  add_group(kLockWeights, random_.ChooseValue({0, 0, 0, 2, 12}));
   const size_t max_name_size = random_.ChooseValue<size_t>({8, 100, kMaxNameSize, kMaxNameSize});
   for (size_t count = random_.GenerateLogarithmic(2, 100); count > 0; --count) {
     std::string& name = names_.emplace_back(fmt::format("n{}", count));
@@ -68,6 +97,9 @@ Workload::Workload(SimulatedCluster& cluster)
 }
 
 void Workload::ScheduleRounds() {
+  if (user_probability_ > 0) {
+    cluster_.Run(0, {.type = kChangeMode, .inode = cluster_.GetRoot(), .mode = ACCESSPERMS});
+  }
   Instant start = cluster_.GetWorld().Now();
   const Duration lease_period = cluster_.GetLeasePeriod();
   for (size_t count = random_.GenerateBetween(2, 10); count > 0; --count) {
@@ -161,8 +193,11 @@ Task<> Workload::RunRandomOperation(Client& client) {
   if (random_.GenerateBool(publish_probability_)) {
     co_return co_await PublishFile(client);
   }
+  if (random_.GenerateBool(path_probability_)) {
+    co_return co_await RunPathOperation(client);
+  }
   OperationType type = random_.ChooseElement(weighted_types_);
-  const bool needs_handle = type == kRead || type == kWrite || type == kSync || type == kFlush;
+  const bool needs_handle = type > kOpen && type != kTruncate;
   if (needs_handle && client.openers.empty()) {
     type = kOpen;
   }
@@ -184,7 +219,10 @@ Task<> Workload::RunRandomOperation(Client& client) {
 }
 
 Operation Workload::GenerateRequest(OperationType type) {
-  Operation request = {.type = type};
+  Operation request = {.type = type, .caller = GenerateCaller()};
+  if (user_probability_ > 0) {
+    request.mode = GenerateMode(type);
+  }
   const auto generate_offset = [&] {
     const uint64_t offset = random_.GenerateBelow(file_span_);
     return random_.GenerateBool(0.5) ? offset / kBlockSize * kBlockSize : offset;
@@ -195,8 +233,36 @@ Operation Workload::GenerateRequest(OperationType type) {
       break;
     case kGetAttributes:
     case kChangeOwner:
-      request.inode =
-          ChooseRecent(files_.empty() || random_.GenerateBool(0.2) ? directories_ : files_);
+      request.inode = ChooseInode(0.2);
+      break;
+    case kChangeMode:
+      request.inode = ChooseInode(0.6);
+      break;
+    case kCheckAccess:
+      request.inode = ChooseInode(0.6);
+      request.caller = std::max(request.caller, kFirstUser);
+      request.flags = static_cast<int>(random_.GenerateBetween(1, R_OK | W_OK | X_OK));
+      break;
+    case kSetExtendedAttribute:
+      request.flags = random_.ChooseValue<int>({0, 0, XATTR_CREATE, XATTR_REPLACE});
+      request.size = random_.GenerateLogarithmic(1, 1000);
+      [[fallthrough]];
+    case kGetExtendedAttribute:
+    case kRemoveExtendedAttribute:
+      request.attribute_name = random_.ChooseValue({"user.a", "user.a", "user.b", "user.c"});
+      [[fallthrough]];
+    case kListExtendedAttributes:
+      request.inode = ChooseInode(0.3);
+      break;
+    case kAllocate:
+      request.flags = random_.ChooseValue({0, FALLOC_FL_KEEP_SIZE}) |
+                      random_.ChooseValue({0, FALLOC_FL_ZERO_RANGE, FALLOC_FL_ZERO_RANGE});
+      request.offset = generate_offset();
+      request.size = std::max<uint64_t>(1, generate_offset());
+      break;
+    case kSetLock:
+    case kTestLock:
+      request.lock = GenerateLock(type);
       break;
     case kReadLink:
       request.inode = ChooseRecent(symlinks_);
@@ -245,10 +311,34 @@ Operation Workload::GenerateRequest(OperationType type) {
   return request;
 }
 
+uint32_t Workload::GenerateCaller() {
+  return random_.GenerateBool(user_probability_) ? kFirstUser + random_.GenerateBelow(2) : 0;
+}
+
+uint32_t Workload::GenerateMode(OperationType type) {
+  if (random_.GenerateBool(type == kChangeMode ? 0.5 : 0.8)) {
+    return ACCESSPERMS;
+  }
+  return random_.ChooseValue<uint32_t>(
+      {0, 0700, 0770, 0755, 0711, 0666, 0733, S_ISVTX | ACCESSPERMS});
+}
+
+LockRange Workload::GenerateLock(OperationType type) {
+  LockRange lock = {.kind = random_.ChooseValue({LockKind::kFcntl, LockKind::kFlock}),
+                    .mode = type == kSetLock && random_.GenerateBool(0.3)
+                                ? LockMode::kUnlocked
+                                : random_.ChooseValue({LockMode::kShared, LockMode::kExclusive})};
+  if (lock.kind == LockKind::kFcntl) {
+    lock.first_offset = random_.GenerateBelow(kLockedByteCount);
+    lock.last_offset = random_.GenerateBetween(lock.first_offset, kLockedByteCount - 1);
+  }
+  return lock;
+}
+
 Task<> Workload::AccessFile(Client& client, Operation request) {
   FileState& file = file_states_[request.inode];
   const bool is_mutation =
-      request.type == kWrite || request.type == kTruncate || (request.flags & O_TRUNC) != 0;
+      request.type == kWrite || request.type == kAllocate || request.IsTruncation();
   const bool is_blocked =
       is_mutation && (file.running_mutation_count >= kMaxRunningMutationCount ||
                       file.unread_mutation_count >= kMaxUnreadMutationCount ||
@@ -267,7 +357,7 @@ Task<> Workload::AccessFile(Client& client, Operation request) {
     if (request.type == kWrite && !request.offset && file.max_size > 2 * file_span_) {
       request.offset = 0;
     }
-    const uint64_t offset = request.type == kWrite ? request.offset.value_or(file.max_size) : 0;
+    const uint64_t offset = request.IsTruncation() ? 0 : request.offset.value_or(file.max_size);
     file.max_size = std::max(file.max_size, offset + request.size);
     ++file.unread_mutation_count;
     ++file.running_mutation_count;
@@ -293,6 +383,38 @@ Task<> Workload::PublishFile(Client& client) {
   }
   co_await Execute(client, {.type = kRename, .entry = temporary, .target = ChooseEntry(0.5)});
   co_await CloseFile(client, client.openers.size() - 1);
+}
+
+// Resolves a path from the root, as the kernel does, in a tree with two names per directory. All
+// nodes therefore move, remove and create again the directories that the others traverse.
+Task<EntryName> Workload::ResolvePath(Client& client, uint32_t caller) {
+  EntryName entry = {cluster_.GetRoot(), names_[random_.GenerateBelow(2)]};
+  for (size_t depth = random_.GenerateBelow(4); depth > 0; --depth) {
+    const Operation* const lookup =
+        co_await Execute(client, {.type = kLookup, .entry = entry, .caller = caller});
+    if (!S_ISDIR(lookup->attributes.mode)) {
+      break;
+    }
+    entry = {lookup->attributes.id, names_[random_.GenerateBelow(2)]};
+  }
+  co_return entry;
+}
+
+Task<> Workload::RunPathOperation(Client& client) {
+  Operation request = GenerateRequest(
+      random_.ChooseValue({kMakeDirectory, kMakeDirectory, kMakeDirectory, kRemoveDirectory,
+                           kRemoveDirectory, kRename, kRename, kLookup, kCreate, kUnlink, kUnlink,
+                           kList, user_probability_ > 0 ? kChangeMode : kGetAttributes}));
+  const EntryName entry = co_await ResolvePath(client, request.caller);
+  if (request.entry.name.empty()) {
+    request.inode = entry.directory;
+  } else {
+    request.entry = entry;
+  }
+  if (request.type == kRename) {
+    request.target = co_await ResolvePath(client, request.caller);
+  }
+  co_await Execute(client, std::move(request));
 }
 
 // More files than a slot can list. They stay open until the client closes them one by one.
@@ -382,6 +504,11 @@ void Workload::LearnFromResult(const Operation& operation) {
   } else if (!operation.entry.name.empty() && operation.attributes.id != InodeId()) {
     learn_inode(operation.attributes.id, operation.attributes.mode);
   }
+}
+
+InodeId Workload::ChooseInode(double directory_probability) {
+  return ChooseRecent(files_.empty() || random_.GenerateBool(directory_probability) ? directories_
+                                                                                    : files_);
 }
 
 EntryName Workload::GenerateEntry() {

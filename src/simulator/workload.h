@@ -41,6 +41,8 @@ class Workload {
   Task<> RunClient(size_t node_index);
   Task<> RunRandomOperation(Client& client);
   Task<> PublishFile(Client& client);
+  Task<> RunPathOperation(Client& client);
+  Task<EntryName> ResolvePath(Client& client, uint32_t caller);
   Task<> OpenManyFiles(Client& client);
   Task<> ChurnFiles(Client& client);
   Task<> CloseFile(Client& client, size_t opener_index);
@@ -49,6 +51,10 @@ class Workload {
   Task<const Operation*> Execute(Client& client, Operation request);
   void LearnFromResult(const Operation& operation);
   Operation GenerateRequest(OperationType type);
+  uint32_t GenerateCaller();
+  uint32_t GenerateMode(OperationType type);
+  LockRange GenerateLock(OperationType type);
+  InodeId ChooseInode(double directory_probability);
   EntryName GenerateEntry();
   EntryName ChooseEntry(double existing_probability);
   // Prefers recent elements, which are less often stale.
@@ -67,6 +73,9 @@ class Workload {
   double close_probability_;
   bool opens_many_files_;
   bool churns_files_;
+  double path_probability_;
+  // Of an operation's caller not being root.
+  double user_probability_;
   // Each type appears as often as its weight.
   std::vector<OperationType> weighted_types_;
   std::vector<std::string> names_;

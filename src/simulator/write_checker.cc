@@ -39,7 +39,10 @@ const SimulatedProcess* WriteChecker::FindProcess(Incarnation incarnation) const
 Status WriteChecker::CheckWrite(const LunCommand& command, uint64_t sector,
                                 std::span<const uint8_t> bytes) {
   if (command.id < command_keys_.size() && fenced_keys_.contains(command_keys_[command.id])) {
-    return MakeError(EPROTO, "a write executed although its reservation key had been taken over");
+    if (!lun_.IsAbortPending(command_keys_[command.id])) {
+      return MakeError(EPROTO, "a write executed although its reservation key had been taken over");
+    }
+    CountBranch("check.write_during_pending_abort");
   }
   return command.kind == Command::Kind::kWrite ? CheckPlainWrite(command, sector, bytes.size())
                                                : CheckCompareAndWrite(command);

@@ -169,6 +169,21 @@ TEST_F(RepairTest, FencesPausedNodeAndQuarantinesItsWindow) {
   EXPECT_EQ(report.after.quarantined_block_count, 30);
 }
 
+TEST_F(RepairTest, ToleratesOnlyAMissingKeyWhenFencing) {
+  Edit<Slot>(Superblock::GetSlotAddress(kLiveSlot), [](Slot& slot) { slot.reservation_key = 77; });
+  Allocate(1);
+  ReservingDevice reserved(device);
+  reserved.preemption_status = MakeError(EIO);
+  EXPECT_TRUE(HasErrorCode(runtime.Run(RepairVolume(runtime, reserved)), EIO));
+  EXPECT_FALSE(Get<Journal>(superblock.GetJournalAddress(live)).is_closed);
+
+  reserved.preemption_status = MakeError(ENOENT);
+  const Result<RepairReport> report = runtime.Run(RepairVolume(runtime, reserved));
+  ASSERT_THAT(report, Succeeds());
+  EXPECT_TRUE(Get<Journal>(superblock.GetJournalAddress(live)).is_closed);
+  EXPECT_EQ(report->after.quarantined_block_count, 30);
+}
+
 TEST_F(RepairTest, ClosesJournalOfNodeWhoseSlotIsDamaged) {
   FlipBit(Superblock::GetSlotAddress(kLiveSlot).sector);
   EXPECT_EQ(RunRepair(*this).value().after.quarantined_block_count, 30);

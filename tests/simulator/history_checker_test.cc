@@ -15,6 +15,7 @@ constexpr InodeId kRoot = {2, 1};
 constexpr InodeId kFile = {10, 1};
 constexpr InodeId kDirectory = {11, 1};
 constexpr InodeId kOtherDirectory = {12, 1};
+constexpr uint32_t kUser = 1000;
 
 // Each test plants a correct history, and a similar one with one violation.
 class HistoryCheckerTest : public testing::Test {
@@ -74,6 +75,20 @@ class HistoryCheckerTest : public testing::Test {
   void FailFirstIncarnation() {
     history.failure_ticks[1] = ++tick;
     history.faults.push_back({});
+  }
+  void ChangeMode(InodeId inode, uint32_t mode) {
+    Commit({.type = kChangeMode, .inode = inode, .mode = mode}, {.mode = mode});
+  }
+  Operation& Lock(Incarnation incarnation, LockMode mode, uint64_t offset = 0) {
+    return Complete({.type = kSetLock,
+                     .inode = kFile,
+                     .opener = incarnation == 2 ? peer_opener : opener,
+                     .lock = {LockKind::kFcntl, mode, offset, offset}},
+                    incarnation);
+  }
+  Operation& FailRename(const std::string& name) {
+    return Complete({.type = kRename, .entry = {kRoot, name}, .target = {kRoot, "z"}, .error = EIO},
+                    3);
   }
   std::string GetVerdict() {
     const Status status = CheckHistory(history);
@@ -256,6 +271,123 @@ TEST_F(HistoryCheckerTest, InterruptedWriteTakesEffectAtMostOnce) {
   ExpectVerdict("valid");
   ReadOnPeer({&write, &write});
   ExpectVerdict("no order");
+}
+
+TEST_F(HistoryCheckerTest, RejectsRenameThatHidesALoss) {
+  Append();
+  FailFirstIncarnation();
+  ReadOnPeer({});
+  Operation& rename =
+      Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {.target = kFile});
+  rename.first_incarnation = rename.incarnation = 3;
+  ExpectVerdict("no order");
+  rename.process_id = 2;
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, AllowsRefusedRenameOnlyOfTheFileThatLostWrites) {
+  MakeDirectory("x", kDirectory);
+  Append();
+  FailFirstIncarnation();
+  FailRename("a");
+  ExpectVerdict("valid");
+  FailRename("x");
+  ExpectVerdict("no fault explains");
+}
+
+TEST_F(HistoryCheckerTest, RejectsRefusedRenameOfASyncedFile) {
+  Append();
+  Complete({.type = kSync, .inode = kFile, .opener = opener});
+  FailFirstIncarnation();
+  FailRename("a");
+  ExpectVerdict("no fault explains");
+}
+
+TEST_F(HistoryCheckerTest, RejectsDataInAZeroedRange) {
+  const Operation& write = Append();
+  Complete({.type = kAllocate,
+            .inode = kFile,
+            .flags = FALLOC_FL_ZERO_RANGE,
+            .opener = opener,
+            .offset = 90,
+            .size = 20});
+  Operation& read = ReadOnPeer({&write});
+  read.data.resize(110);
+  ExpectVerdict("no order");
+  std::fill(read.data.begin() + 90, read.data.end(), 0);
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, RejectsRemovedExtendedAttribute) {
+  Operation& set = Commit(
+      {.type = kSetExtendedAttribute, .inode = kFile, .size = 5, .attribute_name = "user.a"}, {});
+  set.committed_values = set.GetRequestedValues();
+  Commit({.type = kRemoveExtendedAttribute, .inode = kFile, .attribute_name = "user.a"}, {});
+  Operation& get =
+      Complete({.type = kGetExtendedAttribute, .inode = kFile, .attribute_name = "user.a"}, 2);
+  SetReadResult(get, {&set});
+  ExpectVerdict("no state");
+  get.error = ENODATA;
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, RejectsLookupUnderRevokedSearchPermission) {
+  const Tick before_change = ++tick;
+  ChangeMode(kRoot, 0700);
+  Operation& lookup =
+      Complete({.type = kLookup, .entry = {kRoot, "b"}, .caller = kUser, .error = EACCES}, 2);
+  ExpectVerdict("valid");
+  lookup.error = ENOENT;
+  ExpectVerdict("was not denied");
+  lookup.invocation_tick = before_change;
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, RejectsDenialUnderGrantedPermission) {
+  const Operation denied = {
+      .type = kUnlink, .entry = {kRoot, "a"}, .caller = kUser, .error = EACCES};
+  Complete(denied, 2);
+  ExpectVerdict("valid");
+  ChangeMode(kRoot, 0777);
+  Complete(denied, 2);
+  ExpectVerdict("with permission was denied");
+}
+
+TEST_F(HistoryCheckerTest, RejectsRemovalOfAnotherUsersFileFromAStickyDirectory) {
+  ChangeMode(kRoot, S_ISVTX | 0777);
+  Commit({.type = kUnlink, .entry = {kRoot, "a"}, .caller = kUser}, {});
+  ExpectVerdict("was not denied");
+}
+
+TEST_F(HistoryCheckerTest, RejectsConflictingLocks) {
+  Lock(1, LockMode::kShared);
+  Lock(2, LockMode::kShared);
+  Lock(2, LockMode::kExclusive, 1);
+  Operation& upgrade = Lock(2, LockMode::kExclusive);
+  ExpectVerdict("missed a conflicting lock");
+  upgrade.error = EAGAIN;
+  ExpectVerdict("valid");
+  Lock(1, LockMode::kUnlocked);
+  Lock(2, LockMode::kExclusive).error = EAGAIN;
+  ExpectVerdict("no lock explains");
+}
+
+TEST_F(HistoryCheckerTest, RejectsTwoConcurrentGrants) {
+  Operation& first = Lock(1, LockMode::kExclusive);
+  Lock(2, LockMode::kExclusive);
+  first.return_tick = ++tick;
+  ExpectVerdict("held at once");
+}
+
+TEST_F(HistoryCheckerTest, LockEndsWithItsJournalAndFailsItsHandle) {
+  Lock(1, LockMode::kExclusive);
+  FailFirstIncarnation();
+  history.journal_close_ticks[1] = ++tick;
+  Lock(2, LockMode::kExclusive);
+  Operation& sync = Complete({.type = kSync, .inode = kFile, .opener = opener}, 3);
+  ExpectVerdict("hid the loss");
+  sync.error = EIO;
+  ExpectVerdict("valid");
 }
 
 }  // namespace

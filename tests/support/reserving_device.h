@@ -30,12 +30,13 @@ class ReservingDevice : public BlockDevice {
       co_return MakeError(EACCES);
     }
     preempted_keys.push_back(victim_key);
-    co_return Status();
+    co_return preemption_status;
   }
 
   uint64_t key = 0;
   int register_count = 0;
   std::vector<uint64_t> preempted_keys;
+  Status preemption_status;
 
  private:
   MemoryDevice& device_;

@@ -6,64 +6,83 @@
 
 namespace diskbound {
 
-Task<Status> WriteBlocks(Session& session, Reservation& reservation, uint64_t file_block,
-                         std::span<const uint8_t> data, Priority priority, ExtentList& written) {
-  Allocator& allocator = session.GetAllocator();
-  const auto get_data = [&](const Extent& extent) {
-    return data.subspan((extent.file_block - file_block) * kBlockSize,
-                        extent.block_count * kBlockSize);
-  };
-  ExtentList missing = {
-      {.file_block = file_block, .block_count = static_cast<uint8_t>(data.size() / kBlockSize)}};
+void BlockWriter::Add(uint64_t file_block, std::span<const uint8_t> data) {
+  unassigned_.push_back({{.file_block = file_block}, data});
+}
+
+ExtentList BlockWriter::AssignBlocks(Reservation& blocks) {
+  ExtentList extents;
+  for (auto [range, data] : std::exchange(unassigned_, {})) {
+    while (!data.empty()) {
+      const BlockRun run = blocks.TakeRun(data.size() / kBlockSize);
+      const std::span<const uint8_t> part = data.first(run.count * kBlockSize);
+      Extent& extent = extents.emplace_back(
+          Extent{range.file_block, run.block, static_cast<uint8_t>(run.count)});
+      extent.checksum = ComputeChecksum(part, session_.GetVolume().GetSuperblock().volume_key);
+      assigned_.push_back({extent, part});
+      range.file_block += run.count;
+      data = data.subspan(part.size());
+    }
+  }
+  return extents;
+}
+
+Task<Status> BlockWriter::WriteAssigned() {
+  const std::vector<Piece> pieces = std::exchange(assigned_, {});
+  CO_RETURN_IF_ERROR(
+      co_await ForEachConcurrently(pieces, pieces.size(), [&](const Piece& piece) -> Task<Status> {
+        Status status = co_await session_.GetChannel().Write(piece.extent.block * kSectorsPerBlock,
+                                                             piece.data, priority_);
+        if (HasErrorCode(status, EINPROGRESS)) {
+          stray_.push_back(piece);
+          co_return Status();
+        }
+        written_.push_back(piece.extent);
+        if (status_) {
+          status_ = std::move(status);
+        }
+        co_return Status();
+      }));
+  co_return status_ && !stray_.empty() ? MakeError(EINPROGRESS) : status_;
+}
+
+Task<Status> BlockWriter::WriteAll() {
+  Allocator& allocator = session_.GetAllocator();
   int64_t replacement_count = 0;
   const auto end_replacement = [&] {
     allocator.AdjustReplacementCount(-std::exchange(replacement_count, 0));
   };
   const absl::Cleanup cleanup = end_replacement;
-  while (!missing.empty()) {
+  while (true) {
+    for (const Piece& piece : std::exchange(stray_, {})) {
+      allocator.PutBackAfterDrain(GetRun(piece.extent));
+      allocator.AdjustReplacementCount(piece.extent.block_count);
+      replacement_count += piece.extent.block_count;
+      unassigned_.push_back(piece);
+    }
+    if (!status_ || unassigned_.empty()) {
+      co_return status_;
+    }
     uint64_t block_count = 0;
-    for (const Extent& range : missing) {
-      block_count += range.block_count;
+    for (const Piece& piece : unassigned_) {
+      block_count += piece.data.size() / kBlockSize;
     }
     Reservation blocks(allocator);
-    blocks.TakeFrom(reservation, block_count);
+    blocks.TakeFrom(reservation_, block_count);
     while (blocks.GetCount() < block_count) {
       Result<Reservation> more =
           co_await allocator.Reserve(block_count - blocks.GetCount(), Urgency::kUrgent);
       if (more) {
         blocks.TakeFrom(*more, block_count);
-      } else if (more.error().code != EAGAIN || session.IsRevoked()) {
+      } else if (more.error().code != EAGAIN || session_.IsRevoked()) {
         co_return tl::unexpected(more.error());
       }
     }
     end_replacement();
-    ExtentList extents;
-    for (Extent range : std::exchange(missing, {})) {
-      while (range.block_count > 0) {
-        const BlockRun run = blocks.TakeRun(range.block_count);
-        extents.push_back({range.file_block, run.block, static_cast<uint8_t>(run.count)});
-        range.file_block += run.count;
-        range.block_count -= run.count;
-      }
-    }
-    CO_RETURN_IF_ERROR(
-        co_await ForEachConcurrently(extents, extents.size(), [&](Extent& extent) -> Task<Status> {
-          extent.checksum =
-              ComputeChecksum(get_data(extent), session.GetVolume().GetSuperblock().volume_key);
-          const Status status = co_await session.GetChannel().Write(extent.block * kSectorsPerBlock,
-                                                                    get_data(extent), priority);
-          if (HasErrorCode(status, EINPROGRESS)) {
-            allocator.PutBackAfterDrain(GetRun(extent));
-            allocator.AdjustReplacementCount(extent.block_count);
-            replacement_count += extent.block_count;
-            missing.push_back(extent);
-            co_return Status();
-          }
-          written.push_back(extent);
-          co_return status;
-        }));
+    AssignBlocks(blocks);
+    // `status_` and `stray_` hold the outcome.
+    std::ignore = co_await WriteAssigned();
   }
-  co_return Status();
 }
 
 }  // namespace diskbound

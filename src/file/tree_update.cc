@@ -191,9 +191,10 @@ Task<Result<ExtentList>> TreeUpdate::Pack(const ExtentList& entries, bool is_rig
       co_await ForEachConcurrently(indexes, kConcurrency, [&](size_t index) -> Task<Status> {
         ExtentNode node = {ExtentList(get_boundary(index), get_boundary(index + 1))};
         ExtentList written;
-        const Status status =
-            co_await WriteBlocks(session_, reservation_, node.entries.front().file_block,
-                                 EncodeBlock(node).value(), Priority::kMetadata, written);
+        const Bytes contents = EncodeBlock(node).value();
+        BlockWriter writer(session_, reservation_, Priority::kMetadata, written);
+        writer.Add(node.entries.front().file_block, contents);
+        const Status status = co_await writer.WriteAll();
         new_nodes_.insert(new_nodes_.end(), written.begin(), written.end());
         CO_RETURN_IF_ERROR(status);
         pointers[index] = written.front();

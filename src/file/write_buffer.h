@@ -17,8 +17,9 @@ Status CheckNotReclaimed(const Inode& inode);
 void ClearPrivileges(Inode& inode);
 
 // Writes collect in aligned chunks of one maximal extent. A full chunk is sealed and written to the
-// window in the background, and Publish makes everything part of the file in one transaction. The
-// caller holds the file's mutex around every call.
+// window in the background, and Publish makes everything part of the file in one transaction. A
+// small buffer seals nothing: Publish sends its data beside the inode's intent, ahead of this
+// node's bulk data. The caller holds the file's mutex around every call.
 class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
  public:
   // `inode` is the committed inode, locked by `session`. `chunk_count` counts the chunks in memory
@@ -42,8 +43,10 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   void ApplyTo(Inode& inode) const;
 
   // Takes the blocks that it needs from `reservation`. `clears_privileges` removes the set-user-ID
-  // and set-group-ID bits. After an error nothing has been written.
-  Task<Status> Write(uint64_t offset, std::span<const uint8_t> data, Reservation& reservation,
+  // and set-group-ID bits. After an error nothing has been written. If `owner` is set, it keeps
+  // `data` valid and unchanged, and a large write retains it in place of a copy.
+  Task<Status> Write(uint64_t offset, std::span<const uint8_t> data,
+                     std::shared_ptr<const void> owner, Reservation& reservation,
                      bool clears_privileges);
   // `destination` must end within the file.
   Task<Status> Read(uint64_t offset, std::span<uint8_t> destination);
@@ -69,19 +72,35 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
     Chunk(const Chunk&) = delete;
     ~Chunk() { --chunk_count; }
 
+    // Adds the present blocks to `writer`. `index` is the chunk's index in the file.
+    void AddTo(BlockWriter& writer, uint64_t index) const;
+
     std::bitset<kMaxExtentBlockCount> present;
-    std::unique_ptr<uint8_t[]> data;
+    const uint8_t* data = nullptr;
+    // One of these two keeps `data` valid. A chunk with an `owner` is full, and sealed at once.
+    std::unique_ptr<uint8_t[]> storage;
+    std::shared_ptr<const void> owner;
     Reservation reservation;
     size_t& chunk_count;
   };
 
   [[nodiscard]] bool IsBlockPresent(uint64_t file_block) const;
-  Task<Status> Store(uint64_t offset, std::span<const uint8_t> data, Reservation& reservation);
-  uint8_t* AddBlock(uint64_t file_block, Reservation& reservation);
-  void Seal(uint64_t index, Priority priority);
+  [[nodiscard]] bool IsSmall() const;
+  Task<Status> Store(uint64_t offset, std::span<const uint8_t> data,
+                     const std::shared_ptr<const void>& owner, Reservation& reservation);
+  // `data` lies within one chunk.
+  void StoreInChunk(uint64_t offset, std::span<const uint8_t> data,
+                    const std::shared_ptr<const void>& owner, Reservation& reservation);
+  void Seal(uint64_t index);
+  // Seals the full chunks with indexes in [begin, end).
+  void SealFullChunks(uint64_t begin, uint64_t end);
   static Task<> WriteChunk(std::shared_ptr<WriteBuffer> self, uint64_t index,
-                           std::unique_ptr<Chunk> chunk, Priority priority);
+                           std::unique_ptr<Chunk> chunk);
   Task<Status> Commit(BlockRange removed, bool releases, InodeEdit edit);
+  Task<Status> CommitBesideData(BlockRange removed, bool releases, InodeEdit edit);
+  // Makes `extents` part of the file, if the result of `await_data` is a success.
+  Task<Status> CommitExtents(ExtentList extents, BlockRange removed, bool releases, InodeEdit edit,
+                             absl::FunctionRef<Task<Status>()> await_data);
   // While the lock holds, nobody else frees the file's blocks, so a mismatch is damage.
   Task<Status> ExplainError(Status status);
 

@@ -85,9 +85,9 @@ class Filesystem {
   // Writes all of `data`, at most kMaxTransferSize bytes, atomically; without `offset`, at the end
   // of the file. Every node sees it at once. It is durable after Sync, Flush or Rename, after a
   // peer has read it, and after a few heartbeat intervals. A crash loses only a suffix of a file's
-  // writes.
+  // writes. An `owner` keeps `data` valid and unchanged, and may be retained to save a copy.
   Task<Status> Write(const Credentials& caller, FileHandle handle, std::optional<uint64_t> offset,
-                     std::span<const uint8_t> data);
+                     std::span<const uint8_t> data, std::shared_ptr<const void> owner = nullptr);
   // fsync(2): makes all completed writes to the file durable, whichever node made them, except
   // those that were lost with a node.
   Task<Status> Sync(FileHandle handle);

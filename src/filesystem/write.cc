@@ -6,8 +6,10 @@
 namespace diskbound {
 
 Task<Status> Filesystem::Write(const Credentials& caller, FileHandle handle,
-                               std::optional<uint64_t> offset, std::span<const uint8_t> data) {
-  return node_->Run([this, &caller, handle, offset, data](Session& session) -> Task<Status> {
+                               std::optional<uint64_t> offset, std::span<const uint8_t> data,
+                               std::shared_ptr<const void> owner) {
+  return node_->Run([this, &caller, handle, offset, data,
+                     owner = std::move(owner)](Session& session) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const Handle* opened, node_->files.GetHandle(handle));
     if (!opened->is_writable || data.size() > kMaxTransferSize) {
       co_return MakeError(opened->is_writable ? EINVAL : EBADF);
@@ -31,7 +33,7 @@ Task<Status> Filesystem::Write(const Credentials& caller, FileHandle handle,
     if (buffer->IsFull() || buffer->OverlapsSealedChunk(position, data.size())) {
       CO_RETURN_IF_ERROR(co_await node_->locks.Commit(file, false));
     }
-    CO_RETURN_IF_ERROR(co_await buffer->Write(position, data, reservation, !IsRoot(caller)));
+    CO_RETURN_IF_ERROR(co_await buffer->Write(position, data, owner, reservation, !IsRoot(caller)));
     session.GetStatistics().written_bytes += data.size();
     co_return Status();
   });

@@ -9,21 +9,23 @@
 
 namespace diskbound {
 
-// Must outlive its buffers. The most recently released buffer is reused first, because it is the
-// most likely to be in the CPU cache.
+// A buffer may outlive the pool. The most recently released buffer is reused first, because it is
+// the most likely to be in the CPU cache.
 class BufferPool {
   // The kernel refuses to fill a buffer that lacks room for the headers of the largest write.
   using Storage = std::array<uint8_t, kMaxTransferSize + 4096>;
   static constexpr size_t kMaxIdleCount = 32;
 
+  using IdleList = std::vector<std::unique_ptr<Storage>>;
+
   struct Releaser {
     void operator()(Storage* storage) const {
       std::unique_ptr<Storage> owner(storage);
-      if (pool->idle_.size() < kMaxIdleCount) {
-        pool->idle_.push_back(std::move(owner));
+      if (idle->size() < kMaxIdleCount) {
+        idle->push_back(std::move(owner));
       }
     }
-    BufferPool* pool;
+    std::shared_ptr<IdleList> idle;
   };
 
  public:
@@ -31,16 +33,16 @@ class BufferPool {
 
   // The contents are unspecified.
   Buffer Acquire() {
-    if (idle_.empty()) {
-      return {new Storage, {this}};
+    if (idle_->empty()) {
+      return {new Storage, {idle_}};
     }
-    Buffer buffer(idle_.back().release(), {this});
-    idle_.pop_back();
+    Buffer buffer(idle_->back().release(), {idle_});
+    idle_->pop_back();
     return buffer;
   }
 
  private:
-  std::vector<std::unique_ptr<Storage>> idle_;
+  std::shared_ptr<IdleList> idle_ = std::make_shared<IdleList>();
 };
 
 }  // namespace diskbound

@@ -38,10 +38,13 @@ Task<Status> Read(Request& request, fuse_ino_t /*node_id*/, size_t size, off_t o
   co_return Status();
 }
 
+// `data` points into `storage`.
 Task<Status> WriteAndReply(Request& request, FileHandle handle, std::optional<uint64_t> offset,
-                           std::span<const uint8_t> data, bool is_synchronous) {
+                           BufferPool::Buffer storage, std::span<const uint8_t> data,
+                           bool is_synchronous) {
   Filesystem& filesystem = request.GetFilesystem();
-  CO_RETURN_IF_ERROR(co_await filesystem.Write(request.GetCaller(), handle, offset, data));
+  CO_RETURN_IF_ERROR(
+      co_await filesystem.Write(request.GetCaller(), handle, offset, data, std::move(storage)));
   // The kernel sends no FSYNC after a direct write.
   if (is_synchronous) {
     CO_RETURN_IF_ERROR(co_await filesystem.Sync(handle));
@@ -51,14 +54,14 @@ Task<Status> WriteAndReply(Request& request, FileHandle handle, std::optional<ui
 }
 
 // `data` points into `storage`.
-Task<Status> Write(Request& request, [[maybe_unused]] BufferPool::Buffer storage,
-                   std::span<const uint8_t> data, off_t offset, fuse_file_info file) {
+Task<Status> Write(Request& request, BufferPool::Buffer storage, std::span<const uint8_t> data,
+                   off_t offset, fuse_file_info file) {
   // The kernel derives the offset of an append from its cached size, which misses other nodes.
   const bool is_append = (file.flags & O_APPEND) != 0 && !file.writepage;
   // O_SYNC includes O_DSYNC.
   co_return co_await WriteAndReply(request, request.RetainHandle(file),
-                                   is_append ? std::nullopt : std::optional<uint64_t>(offset), data,
-                                   (file.flags & O_DSYNC) != 0);
+                                   is_append ? std::nullopt : std::optional<uint64_t>(offset),
+                                   std::move(storage), data, (file.flags & O_DSYNC) != 0);
 }
 
 void DispatchWrite(fuse_req_t request, fuse_ino_t /*node_id*/, const char* data, size_t size,
@@ -79,11 +82,11 @@ Task<Status> CopyRange(Request& request, fuse_ino_t /*source_node_id*/, off_t so
   const FileHandle target = request.RetainHandle(target_file);
   const bool is_synchronous =
       mount.has_sync_option || (mount.open_files.at(target)->GetOpenFlags() & O_DSYNC) != 0;
-  const BufferPool::Buffer buffer = mount.buffers.Acquire();
+  BufferPool::Buffer buffer = mount.buffers.Acquire();
   const std::span data(buffer->data(), std::min(size, kMaxTransferSize));
   CO_ASSIGN_OR_RETURN(size, co_await mount.filesystem.Read(source, source_offset, data));
-  co_return co_await WriteAndReply(request, target, target_offset, data.first(size),
-                                   is_synchronous);
+  co_return co_await WriteAndReply(request, target, target_offset, std::move(buffer),
+                                   data.first(size), is_synchronous);
 }
 
 Task<Status> Sync(Request& request, fuse_ino_t /*node_id*/, int /*is_data_only*/,

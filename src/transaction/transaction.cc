@@ -97,7 +97,7 @@ Task<Status> Transaction::Commit() {
 }
 
 Task<Status> Transaction::Prepare(uint64_t sequence) {
-  std::vector<Task<Status>> steps;
+  std::vector<Task<Status>> steps = std::move(prerequisites_);
   steps.reserve(entries_.size() + plain_writes_.size());
   for (auto& [address, entry] : entries_) {
     if (entry.changed) {

@@ -59,6 +59,10 @@ class Transaction {
   // Like WriteBlock, for the first records of a block.
   void WriteRecords(BlockPointer block, std::vector<Bytes> bodies);
 
+  // Makes the commit depend on the success of `step`, which runs beside the intents and must wait
+  // for nothing but the device. The transaction must change a record.
+  void AddPrerequisite(Task<Status> step) { prerequisites_.push_back(std::move(step)); }
+
   LedgerChange& GetLedger() { return ledger_; }
   // Keeps `permit` until the attempt has ended.
   void Hold(Semaphore::Permit permit) { permits_.push_back(std::move(permit)); }
@@ -94,6 +98,7 @@ class Transaction {
   // Not by sector: a stale pointer and a current one can name the same block.
   std::map<RecordAddress, Entry> entries_;
   std::vector<std::pair<uint64_t, Bytes>> plain_writes_;
+  std::vector<Task<Status>> prerequisites_;
   std::vector<SnapshotPointer> new_records_;
   bool has_stray_write_ = false;
   LedgerChange ledger_;

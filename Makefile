@@ -3,30 +3,43 @@ CMAKE_OPTIONS ?=
 
 LIST_FILES = git ls-files -co --exclude-standard
 
-.PHONY: all test format clean
-.PHONY: test-asan test-tsan lint lint-format lint-shell lint-python lint-tidy
+ASAN_VARIABLES = BUILD_DIRECTORY=build-asan CMAKE_OPTIONS=-DDISKBOUND_SANITIZERS=address,undefined
+TSAN_VARIABLES = BUILD_DIRECTORY=build-tsan CMAKE_OPTIONS=-DDISKBOUND_SANITIZERS=thread
+
+.PHONY: all test-programs test format clean
+.PHONY: asan-programs test-asan tsan-programs test-tsan
+.PHONY: lint lint-format lint-shell lint-python lint-tidy
 
 all: $(BUILD_DIRECTORY)/build.ninja
 	cmake --build $(BUILD_DIRECTORY) --target diskbound
 
-test: $(BUILD_DIRECTORY)/build.ninja
+test-programs: $(BUILD_DIRECTORY)/build.ninja
 	cmake --build $(BUILD_DIRECTORY)
+
+test: test-programs
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $$(nproc)
 
+asan-programs:
+	$(MAKE) test-programs $(ASAN_VARIABLES)
+
 test-asan:
-	$(MAKE) test BUILD_DIRECTORY=build-asan CMAKE_OPTIONS=-DDISKBOUND_SANITIZERS=address,undefined
+	$(MAKE) test $(ASAN_VARIABLES)
+
+tsan-programs:
+	$(MAKE) test-programs $(TSAN_VARIABLES)
 
 test-tsan:
-	TSAN_OPTIONS=halt_on_error=1 \
-	  $(MAKE) test BUILD_DIRECTORY=build-tsan CMAKE_OPTIONS=-DDISKBOUND_SANITIZERS=thread
+	TSAN_OPTIONS=halt_on_error=1 $(MAKE) test $(TSAN_VARIABLES)
 
 FUZZ_SECONDS ?= 20
-.PHONY: test-fuzz test-mutation bench-defences
+.PHONY: fuzz-programs test-fuzz test-mutation bench-defences
 
-test-fuzz:
+fuzz-programs:
 	$(MAKE) build-fuzz/build.ninja BUILD_DIRECTORY=build-fuzz \
 	  CMAKE_OPTIONS=-DDISKBOUND_SANITIZERS=address,undefined,fuzzer-no-link
 	cmake --build build-fuzz --target fuzzers
+
+test-fuzz: fuzz-programs
 	tests/fuzz/run build-fuzz/tests/fuzz $(FUZZ_SECONDS)
 
 test-mutation: $(BUILD_DIRECTORY)/build.ninja
@@ -93,7 +106,7 @@ format:
 	$(LIST_FILES) '*.cc' '*.h' | xargs clang-format-19 -i
 
 clean:
-	rm -rf $(BUILD_DIRECTORY) build-asan build-tsan build-fuzz
+	rm -rf $(BUILD_DIRECTORY) build-asan build-tsan build-fuzz build-tidy
 
 $(BUILD_DIRECTORY)/build.ninja:
 	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 $(CMAKE_OPTIONS)

@@ -19,6 +19,8 @@ add_executable(generate_volume format/generate_volume.cc)
 target_include_directories(generate_volume PRIVATE .)
 target_link_libraries(generate_volume PRIVATE diskbound_library)
 
+add_test(NAME ci.stages COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/ci/check-stages)
+
 add_subdirectory(history)
 add_subdirectory(mutation)
 add_subdirectory(fuzz)

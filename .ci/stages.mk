@@ -1,0 +1,42 @@
+# The order of .ci/run's stages, which are targets of the top-level Makefile. Every stage runs even
+# if an earlier one has failed, and the run then fails.
+#
+# Tests with timeouts form one sequence at normal priority, so that no ctest run overlaps another
+# test. Builds and clang-tidy form a second at the lowest priority, and use the cores left idle.
+FOREGROUND_STAGES = lint-format lint-shell lint-python test-programs test test-package test-lio \
+  test-asan test-tsan test-fuzz
+BACKGROUND_STAGES = asan-programs tsan-programs fuzz-programs lint-tidy
+STAGES = $(FOREGROUND_STAGES) $(BACKGROUND_STAGES)
+
+START_TIME := $(shell date +%s)
+ELAPSED_SECONDS = $$(($$(date +%s) - $(START_TIME)))
+FAILURE_LIST := $(shell mktemp)
+
+.PHONY: all $(STAGES)
+
+all: $(STAGES)
+	@failures=$$(xargs <$(FAILURE_LIST)); rm $(FAILURE_LIST); \
+	  test -z "$$failures" || { echo "== FAILED after $(ELAPSED_SECONDS) s: $$failures"; exit 1; }; \
+	  echo "== passed in $(ELAPSED_SECONDS) s"
+
+test: test-programs
+test-package test-lio: test
+test-asan: test-package test-lio asan-programs
+test-tsan: test-asan tsan-programs
+test-fuzz: test-tsan fuzz-programs
+
+asan-programs: test-programs
+tsan-programs: asan-programs
+fuzz-programs: tsan-programs
+lint-tidy: fuzz-programs
+
+$(BACKGROUND_STAGES): private STAGE_LAUNCHER = nice -n 19
+# clang-tidy's stage configures its directory, which must not happen under a running build.
+lint-tidy: private STAGE_OPTIONS = BUILD_DIRECTORY=build-tidy
+
+# Without MAKEFLAGS, the top-level Makefile runs as it does when typed.
+$(STAGES):
+	@echo "== make $@ (at $(ELAPSED_SECONDS) s)"; \
+	  env -u MAKEFLAGS -u MAKELEVEL $(STAGE_LAUNCHER) make $@ $(STAGE_OPTIONS) 2>&1 && result=passed || \
+	    { result=FAILED; echo $@ >>$(FAILURE_LIST); }; \
+	  echo "== $@ $$result (at $(ELAPSED_SECONDS) s)"

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
@@ -20,6 +19,7 @@ extern "C" {
 #include <sys/pidfd.h>
 }
 
+#include "runtime/process_status.h"
 #include "runtime/text_file.h"
 
 namespace diskbound {
@@ -78,22 +78,14 @@ int CallPosixSpawn(const ProcessOptions& options, pid_t& pid) {
   return error;
 }
 
-// Returns the fields of a stat file that follow the command name, which may contain spaces. Field N
-// of proc(5) has index N - 2.
-std::vector<std::string> ReadStatFields(const std::filesystem::path& path) {
-  const std::string status = ReadTextFile(path).value_or("");
-  return absl::StrSplit(status.substr(status.rfind(')') + 1), ' ');
-}
-
 // Returns text that no other process with this pid has had or will have.
 Result<std::string> ReadIdentity(pid_t pid) {
   ASSIGN_OR_RETURN(const std::string boot_id, ReadTextFile("/proc/sys/kernel/random/boot_id"));
-  constexpr size_t kStartTimeIndex = 22 - 2;
-  const std::vector<std::string> fields = ReadStatFields(fmt::format("/proc/{}/stat", pid));
-  if (fields.size() <= kStartTimeIndex) {
+  const std::optional<ProcessStatus> status = ReadProcessStatus(fmt::format("/proc/{}", pid));
+  if (!status) {
     return MakeError(ESRCH);
   }
-  return fmt::format("{}{}\n", boot_id, fields[kStartTimeIndex]);
+  return fmt::format("{}{}\n", boot_id, status->start_time);
 }
 
 std::filesystem::path GetIdentityPath(std::filesystem::path pid_path) {
@@ -166,12 +158,10 @@ void Process::SendSignal(int signal_number) const {
 }
 
 bool Process::IsStopped() const {
-  constexpr size_t kStateIndex = 3 - 2;
   std::error_code error;
   for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid_), error), end;
        !error && thread != end; thread.increment(error)) {
-    const std::vector<std::string> fields = ReadStatFields(thread->path() / "stat");
-    if (fields.size() <= kStateIndex || fields[kStateIndex] != "T") {
+    if (ReadProcessStatus(thread->path()).value_or(ProcessStatus()).state != 'T') {
       return false;
     }
   }

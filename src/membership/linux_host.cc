@@ -1,45 +1,21 @@
 #include "membership/linux_host.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <unistd.h>
 #include <xxhash.h>
 
 #include <csignal>
 #include <filesystem>
 
+#include "runtime/process_status.h"
 #include "runtime/text_file.h"
 
 namespace diskbound {
 namespace {
 
-struct ProcessStatus {
-  uint64_t start_time = 0;
-  bool has_exited = false;
-};
-
 // Returns an empty string if `path` is unreadable.
 std::string ReadText(const std::string& path) { return ReadTextFile(path).value_or(""); }
 
 uint64_t HashText(const std::string& text) { return XXH3_64bits(text.data(), text.size()); }
-
-std::optional<ProcessStatus> ReadProcessStatus(uint32_t process_id) {
-  // Indexes among the fields after the command name, which may itself contain ") ".
-  constexpr size_t kStateIndex = 0;
-  constexpr size_t kThreadCountIndex = 17;
-  constexpr size_t kStartTimeIndex = 19;
-  const std::string text = ReadText(fmt::format("/proc/{}/stat", process_id));
-  const std::vector<std::string> fields =
-      absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
-  ProcessStatus status;
-  if (fields.size() <= kStartTimeIndex ||
-      !absl::SimpleAtoi(fields[kStartTimeIndex], &status.start_time)) {
-    return std::nullopt;
-  }
-  // A zombie's other threads may still be inside a SCSI command.
-  status.has_exited = fields[kStateIndex] == "Z" && fields[kThreadCountIndex] == "1";
-  return status;
-}
 
 }  // namespace
 
@@ -57,12 +33,14 @@ LinuxHost::LinuxHost() {
                                   host_name + pid_namespace);
   identity_.boot_id = HashText(boot_id);
   identity_.process_id = getpid();
-  identity_.start_time = ReadProcessStatus(getpid()).value_or(ProcessStatus{}).start_time;
+  identity_.start_time = ReadProcessStatus("/proc/self").value_or(ProcessStatus{}).start_time;
 }
 
 bool LinuxHost::IsRunning(const ProcessIdentity& process) const {
-  if (const std::optional<ProcessStatus> status = ReadProcessStatus(process.process_id)) {
-    return status->start_time == process.start_time && !status->has_exited;
+  if (const auto status = ReadProcessStatus(fmt::format("/proc/{}", process.process_id))) {
+    // A zombie's other threads may still be inside a SCSI command.
+    const bool has_exited = status->state == 'Z' && status->thread_count == 1;
+    return status->start_time == process.start_time && !has_exited;
   }
   // /proc may hide other users' processes. Signal 0 only tests for existence.
   return kill(process.process_id, 0) == 0 || errno != ESRCH;

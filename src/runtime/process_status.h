@@ -1,0 +1,22 @@
+// What /proc reports about a process or a thread.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+namespace diskbound {
+
+struct ProcessStatus {
+  // As in proc(5), for example 'T' if stopped by a signal and 'Z' for a zombie.
+  char state = 0;
+  uint32_t thread_count = 0;
+  // Clock ticks since boot. With the process id, it identifies a process within one boot.
+  uint64_t start_time = 0;
+};
+
+// `directory` is /proc/PID or /proc/PID/task/TID. Returns nothing if the process does not exist or
+// /proc hides it.
+std::optional<ProcessStatus> ReadProcessStatus(const std::filesystem::path& directory);
+
+}  // namespace diskbound

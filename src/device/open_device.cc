@@ -5,8 +5,10 @@
 
 namespace diskbound {
 
+bool IsDiskServerLocation(std::string_view location) { return location.starts_with("tcp://"); }
+
 Task<Result<std::unique_ptr<BlockDevice>>> OpenDevice(EventLoop& loop, DeviceOptions options) {
-  if (!options.location.starts_with("tcp://")) {
+  if (!IsDiskServerLocation(options.location)) {
     co_return co_await scsi::OpenScsiDevice(loop, std::move(options));
   }
   co_return co_await TcpDevice::Open(loop, std::move(options));

@@ -108,11 +108,12 @@ Task<std::vector<ProbeCheck>> ProbeCommands(Runtime& runtime, BlockDevice& devic
   co_return checks;
 }
 
-Result<std::vector<ProbeCheck>> ProbeDevice(const DeviceOptions& options) {
+Result<std::vector<ProbeCheck>> ProbeDevice(DeviceOptions options) {
+  options.allows_atomicity_defect = true;
   EventLoop loop;
   std::unique_ptr<BlockDevice> device;
   const absl::Cleanup destroy_tasks = [&] { loop.DestroyTasks(); };
-  if (options.location.starts_with("tcp://")) {
+  if (IsDiskServerLocation(options.location)) {
     ASSIGN_OR_RETURN(device, loop.Run(OpenDevice(loop, options)));
     return loop.Run(ProbeDiskServer(loop, *device));
   }

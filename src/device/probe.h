@@ -14,6 +14,6 @@ Task<std::vector<ProbeCheck>> ProbeCommands(Runtime& runtime, BlockDevice& devic
 
 // Opens the device and runs all checks. Fails if it is absent or unreachable. On a SCSI LUN that
 // other hosts have reserved, this host registers a key for the duration.
-Result<std::vector<ProbeCheck>> ProbeDevice(const DeviceOptions& options);
+Result<std::vector<ProbeCheck>> ProbeDevice(DeviceOptions options);
 
 }  // namespace diskbound

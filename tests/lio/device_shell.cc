@@ -159,8 +159,10 @@ int main(int argument_count, char** arguments) {
   using namespace diskbound;
   CHECK(argument_count == 5);
   EventLoop loop;
-  const auto device = loop.Run(OpenDevice(
-      loop, {.location = arguments[1], .command_timeout = ParseDuration(arguments[2]).value()}));
+  const auto device =
+      loop.Run(OpenDevice(loop, {.location = arguments[1],
+                                 .command_timeout = ParseDuration(arguments[2]).value(),
+                                 .allows_atomicity_defect = true}));
   if (!device) {
     std::ofstream(arguments[4], std::ios::app) << device.error().ToString() << '\n';
     return 1;

@@ -10,7 +10,7 @@ from iscsi import MULTIPATH_DEVICE
 from lio_fixture import SHARED_LUN_SIZE, LioFixture
 
 PLACEHOLDER_KEY = int.from_bytes(b"DISKBOUN")
-KERNEL_BACKSTORE_WARNING = {"device type": "warning"}
+KERNEL_BACKSTORE_FAILURE = {"device type": "failed"}
 LARGE_LUN_SIZE = 400 * 10**12
 MEBIBYTE = 1 << 20
 
@@ -106,7 +106,7 @@ class DeviceTest(LioFixture):
         ]:
             with self.subTest(lun=lun):
                 verdicts = self.probe_device(self.nodes[0], self.find_disk(lun))
-                self.assertEqual(verdicts, KERNEL_BACKSTORE_WARNING | expected_verdicts)
+                self.assertEqual(verdicts, KERNEL_BACKSTORE_FAILURE | expected_verdicts)
         self.assertEqual(self.probe_device(self.nodes[0], self.find_disk(self.user_space_lun)), {})
 
     def test_mkfs_refuses_a_kernel_backstore(self) -> None:
@@ -119,7 +119,7 @@ class DeviceTest(LioFixture):
         owner, _, _ = self.open_shells()
         self.assertEqual(owner.run_request("write 0 77"), "ok")
         self.assertEqual(
-            self.probe_device(self.nodes[1], MULTIPATH_DEVICE), KERNEL_BACKSTORE_WARNING
+            self.probe_device(self.nodes[1], MULTIPATH_DEVICE), KERNEL_BACKSTORE_FAILURE
         )
         self.assertEqual(self.list_keys(), [1, 1, 2, 2, 3, 3])
         # A fenced process holds node 1, so the probe must not register there.
@@ -129,7 +129,7 @@ class DeviceTest(LioFixture):
         )
         self.doCleanups()
         self.assertEqual(
-            self.probe_device(self.nodes[1], MULTIPATH_DEVICE), KERNEL_BACKSTORE_WARNING
+            self.probe_device(self.nodes[1], MULTIPATH_DEVICE), KERNEL_BACKSTORE_FAILURE
         )
         self.assertEqual(self.list_keys(), [1, 1, 3, 3])
         self.assertEqual(self.open_shell(self.nodes[0]).run_request("read 0"), "77")

@@ -163,6 +163,8 @@ Response MockTarget::Execute(MockPath& path, const Request& request) {
                 static_cast<uint8_t>(path.info.name.back())};
       } else if (request.cdb[2] == 0xB0) {
         store_big_u32(&data[8], max_transfer_sectors);
+      } else {
+        std::ranges::copy(model, &data[8]);
       }
       return {.data_in = data};
     case 0x9E:  // READ CAPACITY(16)

@@ -65,6 +65,8 @@ class MockTarget {
   [[nodiscard]] std::vector<uint64_t> ListKeys() const;
 
   MemoryDevice store{400'000'000'000'000};
+  // The vendor and product fields of the standard INQUIRY data.
+  std::string model = "MOCK";
   uint32_t sector_size = 512;
   uint32_t max_transfer_sectors = 0;
   bool has_fua = true;

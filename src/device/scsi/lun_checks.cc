@@ -12,7 +12,7 @@ namespace {
 
 using Verdict = ProbeCheck::Verdict;
 
-Task<Result<ProbeCheck>> CheckDeviceType(PathSet& paths, LunProperties& /*properties*/) {
+Task<Result<ProbeCheck>> CheckDeviceType(PathSet& paths, LunProperties& properties) {
   CO_ASSIGN_OR_RETURN(Buffer data, co_await paths.Query("INQUIRY", EncodeInquiry()));
   data.resize(36);
   std::string model(data.begin() + 8, data.end());
@@ -25,10 +25,11 @@ Task<Result<ProbeCheck>> CheckDeviceType(PathSet& paths, LunProperties& /*proper
   // A defect that no harmless command can reveal; journal/lio-compare-and-write.md has the
   // evidence.
   if (model.starts_with("LIO-ORG") && !model.starts_with("LIO-ORG TCMU")) {
+    properties.has_atomicity_defect = true;
     co_return ProbeCheck{
-        "device type", Verdict::kWarning,
+        "device type", Verdict::kFailed,
         "on LIO's in-kernel backstores (as of Linux 6.12), COMPARE AND WRITE is no longer atomic "
-        "once a fenced node has sent one, which corrupts a volume; mkfs and mount refuse it"};
+        "once a fenced node has sent one, which corrupts a volume"};
   }
   co_return ProbeCheck{"device type", Verdict::kPassed, "SCSI disk " + absl::CHexEscape(model)};
 }
@@ -200,12 +201,14 @@ Task<Result<ProbeCheck>> CheckCompareAndWrite(PathSet& paths, const LunPropertie
   co_return MakeCommandError("COMPARE AND WRITE", reply);
 }
 
-Task<Result<LunReport>> InspectLun(PathSet& paths) {
+Task<Result<LunReport>> InspectLun(PathSet& paths, bool allows_atomicity_defect) {
   LunReport report;
   for (const auto run_check : {CheckDeviceType, CheckPaths, CheckSectorSize, CheckTransferLimit,
                                CheckDurability, CheckReservations}) {
     CO_ASSIGN_OR_RETURN(report.checks.emplace_back(), co_await run_check(paths, report.properties));
-    if (report.checks.back().verdict == Verdict::kFailed) {
+    const bool is_allowed = run_check == CheckDeviceType && allows_atomicity_defect &&
+                            report.properties.has_atomicity_defect;
+    if (report.checks.back().verdict == Verdict::kFailed && !is_allowed) {
       co_return report;
     }
   }

@@ -14,16 +14,18 @@ struct LunProperties {
   bool has_fua = false;
   bool has_write_cache = false;
   bool has_reservations = false;
+  bool has_atomicity_defect = false;
 };
 
 struct LunReport {
   LunProperties properties;
-  // Ends with the first check that failed, or else with that of CheckCompareAndWrite.
+  // Ends with the failed check that ended the inspection, or else with CheckCompareAndWrite.
   std::vector<ProbeCheck> checks;
 };
 
-// Fails only if a command has no usable answer.
-Task<Result<LunReport>> InspectLun(PathSet& paths);
+// Fails only if a command has no usable answer. With `allows_atomicity_defect`, that defect is
+// still reported as a failed check, but the checks continue.
+Task<Result<LunReport>> InspectLun(PathSet& paths, bool allows_atomicity_defect);
 
 // Sends a COMPARE AND WRITE that must miscompare, since a target can advertise the command and lack
 // it. The verdict is kUnverified if a reservation or write protection keeps this host from writing.

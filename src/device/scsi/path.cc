@@ -17,13 +17,36 @@ struct Path::Exchange {
 };
 
 Path::Path(Runtime& runtime, PathInfo info, std::unique_ptr<Channel> channel,
-           std::function<void()> on_change)
+           std::string& lun_identifier, std::function<void()> on_change)
     : runtime_(runtime),
       info_(std::move(info)),
       channel_(std::move(channel)),
+      lun_identifier_(lun_identifier),
       on_change_(std::move(on_change)) {}
 
 Task<Reply> Path::Send(Request request, Priority priority, Duration timeout) {
+  if (IsInquiry(request)) {
+    co_return co_await Transmit(std::move(request), priority, timeout);
+  }
+  // Waiting here would hide a write from WaitForWrites.
+  if (!IsIdentityConfirmed()) {
+    co_return Reply{.outcome = is_in_service_ ? Outcome::kRetry : Outcome::kPathUnavailable,
+                    .description = "the path may lead to another LUN"};
+  }
+  const Instant deadline = runtime_.Now() + timeout;
+  Reply reply = co_await Transmit(std::move(request), priority, timeout);
+  if (IsIdentityConfirmed() || reply.outcome == Outcome::kNoAnswer ||
+      reply.outcome == Outcome::kPathUnavailable) {
+    co_return reply;
+  }
+  const Status identity = co_await CheckIdentity(deadline - runtime_.Now());
+  if (!identity && reply.outcome != Outcome::kRetry) {
+    co_return Reply{.outcome = Outcome::kAborted, .description = identity.error().ToString()};
+  }
+  co_return reply;
+}
+
+Task<Reply> Path::Transmit(Request request, Priority priority, Duration timeout) {
   const std::shared_ptr<Exchange> exchange(new Exchange{
       .completed = Event(runtime_), .priority = priority, .is_write = request.IsWrite()});
   ++in_flight_counts_[static_cast<size_t>(priority)];
@@ -55,56 +78,76 @@ void Path::Complete(Exchange& exchange, Response response) {
 
   const Outcome outcome = exchange.reply.outcome;
   if (outcome == Outcome::kNoAnswer || outcome == Outcome::kPathUnavailable) {
-    if (std::exchange(is_in_service_, false)) {
-      spdlog::warn("SCSI path {} failed: {}", info_.name, exchange.reply.description);
-    }
-    ++transport_error_count_;
+    LeaveService(exchange.reply.description);
     has_lost_write_ |= exchange.is_write && outcome == Outcome::kNoAnswer;
   } else if (outcome == Outcome::kNotReady) {
     not_ready_until_ = runtime_.Now() + std::chrono::seconds(1);
+  } else if (exchange.reply.sense_key == SenseKey::kUnitAttention) {
+    ++identity_epoch_;
   }
   // A queued command must resume before this sender can take the free slot for its next command.
   on_change_();
   exchange.completed.Set();
 }
 
+void Path::LeaveService(std::string_view reason) {
+  if (std::exchange(is_in_service_, false)) {
+    spdlog::warn("SCSI path {} failed: {}", info_.name, reason);
+  }
+  ++failure_count_;
+}
+
 Task<Reply> Path::SendWithRetry(Request request, Duration timeout) {
   const Instant deadline = runtime_.Now() + timeout;
-  while (true) {
+  for (Duration delay = kRetryDelay;; delay = GetNextRetryDelay(delay)) {
     Reply reply = co_await Send(request, Priority::kHeartbeat, deadline - runtime_.Now());
-    if (reply.outcome != Outcome::kRetry || runtime_.Now() + kRetryDelay >= deadline) {
+    if (reply.outcome != Outcome::kRetry || runtime_.Now() + delay >= deadline) {
       co_return reply;
     }
-    co_await runtime_.Sleep(kRetryDelay);
+    co_await runtime_.Sleep(delay);
   }
 }
 
-Task<Status> Path::Verify(std::string& identifier, Duration timeout) {
-  const uint64_t initial_error_count = transport_error_count_;
+Task<Status> Path::CheckIdentity(Duration timeout) {
+  const uint64_t epoch = identity_epoch_;
   // Unlike TEST UNIT READY, INQUIRY also works on a standby port, which needs a registration too.
   const Reply reply =
       co_await SendWithRetry(EncodeInquiry(VpdPage::kDeviceIdentification), timeout);
   if (reply.outcome != Outcome::kGood) {
     co_return MakeCommandError(fmt::format("INQUIRY on {}", info_.name), reply);
   }
-  const std::string actual_identifier = ParseLunIdentifier(reply.data);
-  if (actual_identifier.empty()) {
-    co_return MakeError(ENODEV, "path {} reports no LUN identifier", info_.name);
+  const std::string identifier = ParseLunIdentifier(reply.data);
+  if (lun_identifier_.empty()) {
+    lun_identifier_ = identifier;
   }
+  Status status;
   if (identifier.empty()) {
-    identifier = actual_identifier;
+    status = MakeError(ENODEV, "path {} reports no LUN identifier", info_.name);
+  } else if (identifier != lun_identifier_) {
+    status = MakeError(EXDEV, "path {} leads to another LUN: identifier {}, expected {}",
+                       info_.name, identifier, lun_identifier_);
   }
-  if (actual_identifier != identifier) {
-    co_return MakeError(EXDEV, "path {} leads to another LUN: identifier {}, expected {}",
-                        info_.name, actual_identifier, identifier);
+  if (status) {
+    confirmed_epoch_ = std::max(confirmed_epoch_, epoch);
+    identity_check_time_ = runtime_.Now();
+  } else {
+    ++identity_epoch_;
+    LeaveService(status.error().message);
   }
+  on_change_();
+  co_return status;
+}
+
+Task<Status> Path::Verify(Duration timeout) {
+  const uint64_t initial_failure_count = failure_count_;
+  CO_RETURN_IF_ERROR(co_await CheckIdentity(timeout));
   // Clears the unit attentions of a new login, which must not reach a COMPARE AND WRITE on LIO.
   co_await SendWithRetry(EncodeTestUnitReady(), timeout);
   // The answer says nothing about a command that was lost after the INQUIRY was sent.
-  if (transport_error_count_ != initial_error_count) {
+  if (failure_count_ != initial_failure_count) {
     co_return MakeError(EAGAIN, "path {} failed again", info_.name);
   }
-  if (!std::exchange(is_in_service_, true) && transport_error_count_ > 0) {
+  if (!std::exchange(is_in_service_, true) && failure_count_ > 0) {
     spdlog::info("SCSI path {} is back in service", info_.name);
   }
   has_lost_write_ = false;

@@ -14,29 +14,39 @@ namespace diskbound::scsi {
 // without a status, which the host does only after it has aborted the command or lost the nexus.
 // SAM requires a target to end such commands before it confirms the abort or accepts a new login,
 // so a later answer on the same path settles a lost write.
+//
+// An array can map another LUN to a working path, and announces that with a unit attention. After
+// any unit attention the path therefore carries only INQUIRY until it has reported the expected LUN
+// identifier again.
 class Path {
  public:
-  // `on_change` runs whenever the path may have become able, or unable, to take a command.
+  // All paths share `lun_identifier`, which the first to answer fills in. `on_change` runs whenever
+  // the path may have become able, or unable, to take a command.
   Path(Runtime& runtime, PathInfo info, std::unique_ptr<Channel> channel,
-       std::function<void()> on_change);
+       std::string& lun_identifier, std::function<void()> on_change);
 
-  // Sends `request` once. After `timeout` the reply is kNoAnswer, and the command is overdue.
+  // Sends `request` at most once. After `timeout` the reply is kNoAnswer, and the command is
+  // overdue. The reply is kAborted if another LUN may have executed the command.
   Task<Reply> Send(Request request, Priority priority, Duration timeout);
   // Sends a control command, and again for as long as the outcome is kRetry.
   Task<Reply> SendWithRetry(Request request, Duration timeout);
 
-  // Checks that the path answers and leads to the LUN `identifier`, which is filled in if it is
-  // empty. Success puts the path in service and settles its lost writes. Fails with EXDEV if the
-  // path leads to another LUN.
-  Task<Status> Verify(std::string& identifier, Duration timeout);
+  // Like CheckIdentity. Success also puts the path in service and settles its lost writes.
+  Task<Status> Verify(Duration timeout);
+  // Checks that the path answers and leads to the expected LUN. If it leads to another, the path
+  // leaves service and the error is EXDEV.
+  Task<Status> CheckIdentity(Duration timeout);
   // Returns whether a moment came, within `timeout`, at which no write could take effect any more.
   Task<bool> WaitForWrites(Duration timeout);
 
   [[nodiscard]] const PathInfo& GetInfo() const { return info_; }
   void SetInfo(PathInfo info) { info_ = std::move(info); }
 
-  // A path starts out of service, and leaves service at each transport error.
+  // A path starts out of service, and leaves service at each transport error or wrong identifier.
   [[nodiscard]] bool IsInService() const { return is_in_service_; }
+  // False from a unit attention or a wrong identifier until CheckIdentity succeeds.
+  [[nodiscard]] bool IsIdentityConfirmed() const { return confirmed_epoch_ == identity_epoch_; }
+  [[nodiscard]] Instant GetIdentityCheckTime() const { return identity_check_time_; }
   [[nodiscard]] bool IsStalled() const { return overdue_count_ > 0; }
   // Whether the port answered NOT READY within the last second.
   [[nodiscard]] bool IsNotReady() const { return runtime_.Now() < not_ready_until_; }
@@ -52,24 +62,34 @@ class Path {
 
  private:
   struct Exchange;
+  // Send, whatever LUN the path leads to.
+  Task<Reply> Transmit(Request request, Priority priority, Duration timeout);
   void Complete(Exchange& exchange, Response response);
+  void LeaveService(std::string_view reason);
 
   Runtime& runtime_;
   PathInfo info_;
   std::unique_ptr<Channel> channel_;
+  std::string& lun_identifier_;
   std::function<void()> on_change_;
 
   std::array<size_t, 3> in_flight_counts_{};  // By priority. Includes overdue commands.
   size_t in_flight_write_count_ = 0;
   size_t overdue_count_ = 0;
   size_t overdue_write_count_ = 0;
-  uint64_t transport_error_count_ = 0;
+  uint64_t failure_count_ = 0;
+  // Advances at each sign of a remapping. An INQUIRY confirms the epoch in which it was sent.
+  uint64_t identity_epoch_ = 0;
+  uint64_t confirmed_epoch_ = 0;
+  Instant identity_check_time_{};
   bool has_lost_write_ = false;
   bool is_in_service_ = false;
   Instant not_ready_until_{};
 };
 
-// The pause before a command that was not executed is sent again.
+// The first pause before a command that was not executed is sent again.
 inline constexpr Duration kRetryDelay = std::chrono::milliseconds(10);
+
+inline Duration GetNextRetryDelay(Duration delay) { return std::min(2 * delay, 16 * kRetryDelay); }
 
 }  // namespace diskbound::scsi

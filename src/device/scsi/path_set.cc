@@ -8,7 +8,8 @@ namespace {
 
 // Lower is better.
 auto GetRank(const Path& path) {
-  return std::tuple(path.IsNotReady(), path.IsStalled(), !path.GetInfo().is_optimized);
+  return std::tuple(!path.IsIdentityConfirmed(), path.IsNotReady(), path.IsStalled(),
+                    !path.GetInfo().is_optimized);
 }
 
 }  // namespace
@@ -27,7 +28,7 @@ Task<Status> PathSet::Connect() {
   if (paths_.empty()) {
     co_return MakeError(ENODEV, "the device has no SCSI path");
   }
-  const std::vector<Status> results = co_await VerifyPathsOutOfService(command_timeout_);
+  const std::vector<Status> results = co_await CheckPaths(command_timeout_);
   for (const Status& result : results) {
     if (HasErrorCode(result, EXDEV) || GetPathsInService().empty()) {
       CO_RETURN_IF_ERROR(result);
@@ -38,7 +39,7 @@ Task<Status> PathSet::Connect() {
 
 Task<> PathSet::Refresh() {
   UpdatePathList();
-  co_await VerifyPathsOutOfService(GetFailoverTimeout());
+  co_await CheckPaths(GetFailoverTimeout());
   for (WaitQueue& queue : admission_queues_) {
     queue.NotifyAll();
   }
@@ -61,22 +62,29 @@ void PathSet::UpdatePathList() {
     if (known != paths_.end()) {
       (*known)->SetInfo(info);
     } else if (info.max_transfer_size >= max_transfer_size_) {
-      paths_.push_back(
-          std::make_shared<Path>(runtime_, info, transport_->OpenChannel(info.name), [this] {
-            for (WaitQueue& queue : admission_queues_) {
-              queue.NotifyOne();
-            }
-          }));
+      paths_.push_back(std::make_shared<Path>(runtime_, info, transport_->OpenChannel(info.name),
+                                              lun_identifier_, [this] {
+                                                for (WaitQueue& queue : admission_queues_) {
+                                                  queue.NotifyOne();
+                                                }
+                                              }));
     }
   }
 }
 
-Task<std::vector<Status>> PathSet::VerifyPathsOutOfService(Duration timeout) {
+Task<std::vector<Status>> PathSet::CheckPaths(Duration timeout) {
   std::vector<Task<Status>> tasks;
   for (const auto& path : paths_) {
     // An INQUIRY on a stalled path would only block one more thread.
-    if (!path->IsInService() && !path->IsStalled()) {
-      tasks.push_back(path->Verify(lun_identifier_, timeout));
+    if (path->IsStalled()) {
+      continue;
+    }
+    // Polling is needed because the kernel and multipathd can consume a unit attention.
+    const bool is_check_due = runtime_.Now() - path->GetIdentityCheckTime() >= GetFailoverTimeout();
+    if (!path->IsInService()) {
+      tasks.push_back(path->Verify(timeout));
+    } else if (is_check_due || !path->IsIdentityConfirmed()) {
+      tasks.push_back(path->CheckIdentity(timeout));
     }
   }
   co_return co_await WhenAll(std::move(tasks));
@@ -135,7 +143,7 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
         break;
     }
     co_await runtime_.Sleep(std::min(retry_delay, deadline - runtime_.Now()));
-    retry_delay = std::min(2 * retry_delay, 16 * kRetryDelay);
+    retry_delay = GetNextRetryDelay(retry_delay);
   }
   reply.outcome = Outcome::kNoAnswer;
   co_return reply;
@@ -152,7 +160,7 @@ Task<Result<Buffer>> PathSet::Query(std::string command_name, Request request) {
 Task<Status> PathSet::VerifyAllPaths() {
   CO_RETURN_IF_ERROR(co_await Query("INQUIRY", EncodeInquiry()));
   for (const auto& path : PathList(paths_)) {
-    if (const Status status = co_await path->Verify(lun_identifier_, command_timeout_); !status) {
+    if (const Status status = co_await path->Verify(command_timeout_); !status) {
       co_return MakeError(ENOTSUP, "{}", status.error().ToString());
     }
   }

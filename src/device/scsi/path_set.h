@@ -19,7 +19,8 @@ class PathSet {
 
   // Finds the paths. Fails if none answers, or if they lead to different LUNs.
   Task<Status> Connect();
-  // Follows changes in the host's list of paths, and tries each path that is out of service.
+  // Follows changes in the host's list of paths, tries each path that is out of service, and checks
+  // the identity of the others once per failover timeout.
   Task<> Refresh();
 
   // Sends `request` on the best path, and replies within the command timeout. A write is sent again
@@ -54,7 +55,7 @@ class PathSet {
 
  private:
   void UpdatePathList();
-  Task<std::vector<Status>> VerifyPathsOutOfService(Duration timeout);
+  Task<std::vector<Status>> CheckPaths(Duration timeout);
   // Returns the eligible paths of the best rank, the least loaded first.
   PathList ListCandidates(bool is_write);
   [[nodiscard]] bool IsEligible(const Path& path, bool is_write) const;
@@ -65,8 +66,8 @@ class PathSet {
   const std::unique_ptr<Transport> transport_;
   const Duration command_timeout_;
   std::array<WaitQueue, 3> admission_queues_;  // By priority.
-  PathList paths_;
   std::string lun_identifier_;
+  PathList paths_;
   size_t max_transfer_size_ = kMaxTransferSize;
   uint64_t key_ = 0;
   size_t rotation_ = 0;

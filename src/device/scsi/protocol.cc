@@ -7,6 +7,8 @@
 namespace diskbound::scsi {
 namespace {
 
+constexpr uint8_t kInquiryOpcode = 0x12;
+
 constexpr uint8_t kStatusGood = 0x00;
 constexpr uint8_t kStatusCheckCondition = 0x02;
 constexpr uint8_t kStatusBusy = 0x08;
@@ -157,11 +159,13 @@ Request EncodeCommand(const Command& command, bool force_unit_access) {
 
 Request EncodeTestUnitReady() { return {.cdb = {0, 0, 0, 0, 0, 0}}; }
 
-Request EncodeInquiry() { return EncodeQuery({0x12, 0, 0, 0, 0, 0}, 3, 36); }
+Request EncodeInquiry() { return EncodeQuery({kInquiryOpcode, 0, 0, 0, 0, 0}, 3, 36); }
 
 Request EncodeInquiry(VpdPage page) {
-  return EncodeQuery({0x12, 1, static_cast<uint8_t>(page), 0, 0, 0}, 3, 1024);
+  return EncodeQuery({kInquiryOpcode, 1, static_cast<uint8_t>(page), 0, 0, 0}, 3, 1024);
 }
+
+bool IsInquiry(const Request& request) { return request.cdb[0] == kInquiryOpcode; }
 
 Request EncodeReadCapacity() {
   return EncodeQuery({0x9E, 0x10, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}, 12, 32);
@@ -192,15 +196,22 @@ Request EncodeReserveOut(ReserveOutAction action, uint64_t key, uint64_t action_
 
 std::string ParseLunIdentifier(std::span<const uint8_t> page) {
   const size_t page_end = std::min<size_t>(page.size(), 4 + LoadBigEndian(page, 2, 2));
-  std::set<std::string> designators;
+  constexpr uint8_t kEui64Type = 2;
+  constexpr uint8_t kNaaType = 3;
+  std::set<std::string> permanent_designators;
+  std::set<std::string> other_designators;
   for (size_t offset = 4; offset + 4 <= page_end; offset += 4 + page[offset + 3]) {
     const size_t size = std::min<size_t>(page[offset + 3], page_end - offset - 4);
     const bool names_logical_unit = (page[offset + 1] & 0x30) == 0;
     if (names_logical_unit) {
-      designators.insert(fmt::format("{:02x}", fmt::join(page.subspan(offset + 4, size), "")));
+      const uint8_t type = page[offset + 1] & 0x0F;
+      (type == kEui64Type || type == kNaaType ? permanent_designators : other_designators)
+          .insert(fmt::format("{:02x}", fmt::join(page.subspan(offset + 4, size), "")));
     }
   }
-  return fmt::format("{}", fmt::join(designators, ","));
+  return fmt::format(
+      "{}",
+      fmt::join(permanent_designators.empty() ? other_designators : permanent_designators, ","));
 }
 
 }  // namespace diskbound::scsi

@@ -75,6 +75,7 @@ Request EncodeCommand(const Command& command, bool force_unit_access);
 Request EncodeTestUnitReady();
 Request EncodeInquiry();
 Request EncodeInquiry(VpdPage page);
+bool IsInquiry(const Request& request);
 Request EncodeReadCapacity();
 Request EncodeCachingModeSense();
 Request EncodeReserveIn(ReserveInAction action);
@@ -82,7 +83,7 @@ Request EncodeReserveIn(ReserveInAction action);
 Request EncodeReserveOut(ReserveOutAction action, uint64_t key, uint64_t action_key);
 
 // Returns the designators in a Device Identification page that belong to the logical unit, and so
-// are equal on all paths.
+// are equal on all paths. If it has EUI-64 or NAA designators, which are permanent, only those.
 std::string ParseLunIdentifier(std::span<const uint8_t> page);
 
 }  // namespace diskbound::scsi

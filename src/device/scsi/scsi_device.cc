@@ -29,15 +29,8 @@ IoStatus CombineStatuses(const std::vector<IoStatus>& statuses) {
 
 Task<Status> ScsiDevice::Open() {
   CO_RETURN_IF_ERROR(co_await paths_.Connect());
-  CO_ASSIGN_OR_RETURN(report_, co_await InspectLun(paths_));
+  CO_ASSIGN_OR_RETURN(report_, co_await InspectLun(paths_, options_.allows_atomicity_defect));
   CO_RETURN_IF_ERROR(CheckFitness());
-  // The only warning about the device type is a defect that corrupts volumes, whose users are the
-  // ones with unique images. Probes and tests may still open the LUN.
-  const auto type = std::ranges::find(report_.checks, "device type", &ProbeCheck::name);
-  if (has_unique_images_ && type != report_.checks.end() &&
-      type->verdict == ProbeCheck::Verdict::kWarning) {
-    co_return MakeError(ENOTSUP, "the LUN is unfit for a volume: {}", type->detail);
-  }
   paths_.GetRuntime().Spawn(MonitorPaths());
   paths_.GetRuntime().Spawn(MonitorReservation());
   co_return {};
@@ -49,7 +42,7 @@ bool ScsiDevice::IsUnverified() const {
 
 Status ScsiDevice::CheckFitness() const {
   if (report_.checks.back().verdict == ProbeCheck::Verdict::kFailed) {
-    return MakeError(ENOTSUP, "the LUN is unfit: {}", report_.checks.back().detail);
+    return MakeError(ENOTSUP, "the LUN is unfit for a volume: {}", report_.checks.back().detail);
   }
   return {};
 }
@@ -104,7 +97,7 @@ Task<IoStatus> ScsiDevice::ExecuteTransfer(Command command) {
 }
 
 Task<IoStatus> ScsiDevice::ResolveMiscompare(Command command) {
-  if (!has_unique_images_) {
+  if (!options_.has_unique_images) {
     co_return IoStatus::kMiscompare;
   }
   Sector contents{};
@@ -170,8 +163,7 @@ Result<std::unique_ptr<ScsiDevice>> CreateScsiDevice(EventLoop& loop,
                                                      const DeviceOptions& options) {
   ASSIGN_OR_RETURN(auto transport,
                    OpenSgTransport(loop, options.location, options.command_timeout));
-  return std::make_unique<ScsiDevice>(loop, std::move(transport), options.command_timeout,
-                                      options.has_unique_images);
+  return std::make_unique<ScsiDevice>(loop, std::move(transport), options);
 }
 
 Task<Result<std::unique_ptr<BlockDevice>>> OpenScsiDevice(EventLoop& loop, DeviceOptions options) {

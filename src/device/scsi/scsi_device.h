@@ -12,11 +12,11 @@ namespace diskbound::scsi {
 
 class ScsiDevice final : public BlockDevice {
  public:
-  ScsiDevice(Runtime& runtime, std::unique_ptr<Transport> transport, Duration command_timeout,
-             bool has_unique_images = false)
-      : paths_(runtime, std::move(transport), command_timeout),
-        reservations_(paths_),
-        has_unique_images_(has_unique_images) {}
+  // Ignores the location and the initiator name in `options`.
+  ScsiDevice(Runtime& runtime, std::unique_ptr<Transport> transport, DeviceOptions options)
+      : options_(std::move(options)),
+        paths_(runtime, std::move(transport), options_.command_timeout),
+        reservations_(paths_) {}
 
   // Finds the paths and runs the checks. Fails with ENOTSUP and the reason if the LUN is unfit. On
   // success it spawns a task, so Runtime::DestroyTasks() must precede the destructor.
@@ -53,10 +53,10 @@ class ScsiDevice final : public BlockDevice {
   Task<> MonitorPaths();
   Task<> MonitorReservation();
 
+  const DeviceOptions options_;
   PathSet paths_;
   Reservations reservations_;
   LunReport report_;
-  const bool has_unique_images_;
   bool has_registered_ = false;
 };
 

@@ -57,6 +57,14 @@ TEST(ScsiProtocolTest, ClassifiesResponses) {
   }
 }
 
+TEST(ScsiProtocolTest, IdentifiesLunByItsPermanentDesignators) {
+  // A logical unit group, then an NAA designator.
+  std::vector<uint8_t> page = {0, 0x83, 0, 10, 1, 0x06, 0, 1, 0x11, 1, 0x03, 0, 1, 0x22};
+  EXPECT_EQ(ParseLunIdentifier(page), "22");
+  page[10] = 0x01;  // T10 vendor identification
+  EXPECT_EQ(ParseLunIdentifier(page), "11,22");
+}
+
 TEST(ScsiProtocolTest, ParsesATruncatedIdentificationPage) {
   const std::vector<uint8_t> page = {0, 0x83, 0xFF, 0xFF, 1, 0x03, 0, 200, 0xAB, 0xCD};
   EXPECT_EQ(ParseLunIdentifier(page), "abcd");

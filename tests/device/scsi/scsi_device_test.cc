@@ -28,7 +28,8 @@ TEST_F(ScsiDeviceTest, ComparesAndWritesTheLastSectorOfALargeLun) {
 
 TEST_F(ScsiDeviceTest, RecognizesCompareAndWriteThatTheKernelRepeated) {
   MockHost& host = target.AddHost(1);
-  Initiator& node = initiators.emplace_back(world, target, host, /*has_unique_images=*/true);
+  Initiator& node =
+      initiators.emplace_back(world, target, host, DeviceOptions{.has_unique_images = true});
   ASSERT_THAT(node.Run(node.device.Open()), Succeeds());
   MockPath& path = host.paths[0];
   bool is_repeated = true;
@@ -205,6 +206,76 @@ TEST_F(ScsiDeviceTest, NeverUsesAPathToAnotherLun) {
   EXPECT_EQ(node.Write(0, 1), IoStatus::kUnknown);
   EXPECT_EQ(node.Write(0, 1), IoStatus::kUnknown);
   EXPECT_EQ(path.CountRequests(kWriteOpcode) + path.CountRequests(kReserveOutOpcode), 0);
+}
+
+// Maps the LUN `identifier` to `path`. The next command other than INQUIRY gets a unit attention.
+void RemapLun(MockPath& path, uint8_t identifier) {
+  path.lun_identifier = identifier;
+  path.requests.clear();
+  path.intercept = [is_pending = true](const Request& request) mutable {
+    // REPORTED LUNS DATA HAS CHANGED
+    return !IsInquiry(request) && std::exchange(is_pending, false)
+               ? std::optional(MakeSense(0x6, 0x3F, 0x0E))
+               : std::nullopt;
+  };
+}
+
+TEST_F(ScsiDeviceTest, StopsAtUnitAttentionOfRemappedLunUntilItReturns) {
+  Initiator& node = Open(1, 1);
+  MockPath& path = node.host.paths[0];
+  RemapLun(path, 2);
+  EXPECT_EQ(node.Write(1, 7), IoStatus::kUnknown);
+  Sector contents{};
+  EXPECT_EQ(node.Run(node.device.Read(1, contents)), IoStatus::kUnknown);
+  EXPECT_EQ(GetValue(1), 0);
+  EXPECT_EQ(std::ranges::count_if(path.requests, std::not_fn(IsInquiry)), 1);
+
+  RemapLun(path, 1);
+  EXPECT_EQ(node.Write(1, 7), IoStatus::kOk);
+}
+
+TEST_F(ScsiDeviceTest, FailsOverFromRemappedPath) {
+  Initiator& node = Open(2, 1);
+  RemapLun(node.host.paths[0], 2);
+  for (uint64_t sector = 0; sector < 10; ++sector) {
+    EXPECT_EQ(node.Write(sector, 1), IoStatus::kOk);
+  }
+  EXPECT_EQ(node.host.paths[0].CountRequests(kWriteOpcode), 1);
+  EXPECT_EQ(node.host.paths[1].CountRequests(kWriteOpcode), 10);
+}
+
+TEST_F(ScsiDeviceTest, DoesNotAcknowledgeWriteInFlightAtRemapping) {
+  Initiator& node = Open(1, 1);
+  RemapLun(node.host.paths[0], 2);
+  const auto first = node.StartWrite(1, 1);
+  const auto second = node.StartWrite(2, 1);
+  world.RunFor(2 * kCommandTimeout);
+  ASSERT_EQ(GetValue(1) + GetValue(2), 1) << "the other LUN executed one write";
+  EXPECT_EQ(*first, IoStatus::kUnknown);
+  EXPECT_EQ(*second, IoStatus::kUnknown);
+}
+
+TEST_F(ScsiDeviceTest, FindsRemappedLunWithoutUnitAttention) {
+  Initiator& node = Open(1, 1);
+  node.host.paths[0].lun_identifier = 2;
+  world.RunFor(4100ms);
+  EXPECT_EQ(node.Write(1, 7), IoStatus::kUnknown);
+  EXPECT_EQ(node.host.paths[0].CountRequests(kWriteOpcode), 0);
+}
+
+TEST_F(ScsiDeviceTest, InKernelLioBackstoreFailsItsCheckAndOpensOnlyOnRequest) {
+  target.model = "LIO-ORG disk";
+  Initiator& node = initiators.emplace_back(world, target, target.AddHost(1));
+  EXPECT_THAT(node.Run(node.device.Open()), FailsWithCode(ENOTSUP));
+
+  Initiator& probe = initiators.emplace_back(world, target, target.AddHost(1),
+                                             DeviceOptions{.allows_atomicity_defect = true});
+  ASSERT_THAT(probe.Run(probe.device.Open()), Succeeds());
+  EXPECT_EQ(probe.device.GetChecks().front().verdict, ProbeCheck::Verdict::kFailed);
+  EXPECT_EQ(probe.device.GetChecks().back().name, "compare-and-write support");
+
+  target.model = "LIO-ORG TCMU device";
+  EXPECT_EQ(Open(1).device.GetChecks().front().verdict, ProbeCheck::Verdict::kPassed);
 }
 
 TEST_F(ScsiDeviceTest, DrainOfEarlierProcessesNeedsTheClaimEveryPathAndReservations) {

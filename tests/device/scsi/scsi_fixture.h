@@ -9,7 +9,7 @@
 
 namespace diskbound::scsi {
 
-inline constexpr Duration kCommandTimeout = std::chrono::seconds(15);
+inline constexpr Duration kCommandTimeout = kDefaultCommandTimeout;
 
 // Matches a Result.
 MATCHER_P(FailsWithCode, code, "") {
@@ -28,12 +28,11 @@ inline bool IsPlainWrite(const Request& request) { return request.cdb[0] == kWri
 
 // One process with the device open. The methods advance time until the operation has finished.
 struct Initiator {
-  Initiator(World& world_in, MockTarget& target, MockHost& host_in, bool has_unique_images = false)
+  Initiator(World& world_in, MockTarget& target, MockHost& host_in, DeviceOptions options = {})
       : world(world_in),
         host(host_in),
         process(world.StartProcess(world.AddMachine())),
-        device(process, target.CreateTransport(host, process), kCommandTimeout, has_unique_images) {
-  }
+        device(process, target.CreateTransport(host, process), std::move(options)) {}
   ~Initiator() { process.Crash(); }
 
   template <typename T>

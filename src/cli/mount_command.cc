@@ -9,6 +9,7 @@
 #include "cli/command.h"
 #include "format/node_records.h"
 #include "fuse/run_node.h"
+#include "volume/damage_log_filter.h"
 
 namespace diskbound {
 namespace {
@@ -19,10 +20,14 @@ struct MountArguments {
   bool is_foreground = false;
 };
 
+void SetLogDestination(spdlog::sink_ptr destination) {
+  spdlog::default_logger()->sinks() = {std::make_shared<DamageLogFilter>(std::move(destination))};
+}
+
 // Gives up the terminal and the working directory, and sends the log to syslog.
 void DetachProcess() {
-  spdlog::default_logger()->sinks() = {std::make_shared<spdlog::sinks::syslog_sink_mt>(
-      "diskbound", LOG_PID, LOG_DAEMON, /*enable_formatting=*/false)};
+  SetLogDestination(std::make_shared<spdlog::sinks::syslog_sink_mt>(
+      "diskbound", LOG_PID, LOG_DAEMON, /*enable_formatting=*/false));
   CHECK(setsid() >= 0 && chdir("/") == 0);
   const int null_device = open("/dev/null", O_RDWR);
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
@@ -78,6 +83,7 @@ Status Mount(MountArguments arguments) {
     return MakeError(EINVAL, "the node name has {} bytes; expected 1 to {}",
                      options.node_name.size(), Slot::kMaxNodeNameSize);
   }
+  SetLogDestination(spdlog::default_logger()->sinks().front());
   return arguments.is_foreground ? RunNode(options, [] {}) : RunNodeInBackground(options);
 }
 

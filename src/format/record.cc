@@ -73,6 +73,13 @@ Sector EncodeRecord(const RecordImage& image, uint64_t volume_key, uint64_t sect
   return bytes;
 }
 
+Sector EncodeBareRecord(RecordAddress address, Bytes body, uint64_t volume_key, uint64_t nonce) {
+  return EncodeRecord({.allocation_id = address.allocation_id,
+                       .stamp = {.sequence = nonce},
+                       .body = std::move(body)},
+                      volume_key, address.sector);
+}
+
 std::optional<RecordImage> DecodeRecord(const Sector& bytes, uint64_t volume_key, uint64_t sector) {
   Header header{};
   std::memcpy(&header, bytes.data(), sizeof(header));

@@ -88,6 +88,9 @@ bool FitsInRecord(const Bytes& body, const Bytes& previous_body);
 // The checksum covers the volume key and `sector`. The image must fit.
 Sector EncodeRecord(const RecordImage& image, uint64_t volume_key, uint64_t sector);
 
+// Returns an image that is not an intent. `nonce` must be random, so that the image never repeats.
+Sector EncodeBareRecord(RecordAddress address, Bytes body, uint64_t volume_key, uint64_t nonce);
+
 // Returns nothing unless `bytes` is a record of this volume that was written for `sector`.
 std::optional<RecordImage> DecodeRecord(const Sector& bytes, uint64_t volume_key, uint64_t sector);
 

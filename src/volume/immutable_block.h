@@ -11,8 +11,7 @@ namespace diskbound {
 inline constexpr int kChecksumMismatch = EBADMSG;
 
 inline tl::unexpected<Error> MakeChecksumError(uint64_t block) {
-  return MakeError(kChecksumMismatch, "damage at sector {} (block {}): checksum mismatch",
-                   block * kSectorsPerBlock, block);
+  return MakeDamageError(kChecksumMismatch, block * kSectorsPerBlock, "checksum mismatch");
 }
 
 inline Task<Status> ReadChecked(Volume& volume, uint64_t block, uint64_t checksum,

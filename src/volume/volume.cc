@@ -6,9 +6,13 @@
 
 namespace diskbound {
 
+tl::unexpected<Error> MakeDamageError(int code, uint64_t sector, std::string_view description) {
+  return MakeError(code, "{} {} (block {}): {}", kDamagePrefix, sector, sector / kSectorsPerBlock,
+                   description);
+}
+
 tl::unexpected<Error> ReportDamage(uint64_t sector, std::string_view description) {
-  tl::unexpected<Error> error = MakeError(EIO, "damage at sector {} (block {}): {}", sector,
-                                          sector / kSectorsPerBlock, description);
+  tl::unexpected<Error> error = MakeDamageError(EIO, sector, description);
   spdlog::error("{}", error.value().message);
   return error;
 }
@@ -44,10 +48,8 @@ Task<Status> Volume::Read(uint64_t sector, std::span<uint8_t> destination, Prior
 }
 
 Sector Volume::EncodeBare(RecordAddress address, Bytes body) const {
-  return EncodeRecord({.allocation_id = address.allocation_id,
-                       .stamp = {.sequence = runtime_.GenerateRandom()},
-                       .body = std::move(body)},
-                      superblock_.volume_key, address.sector);
+  return EncodeBareRecord(address, std::move(body), superblock_.volume_key,
+                          runtime_.GenerateRandom());
 }
 
 Task<Status> Backoff::Wait() {

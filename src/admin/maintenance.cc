@@ -18,6 +18,11 @@ bool HasOpenJournal(const std::optional<Slot>& slot, const Superblock& superbloc
          slot->incarnation < superblock.journal_capacity;
 }
 
+// A node that has not left may be paused with plain writes queued. Only a preemption stops those.
+bool CanBeFenced(const AdminVolume& volume, const Slot& slot) {
+  return volume.device.HasReservations() && slot.reservation_key != 0;
+}
+
 }  // namespace
 
 Task<Status> ActivityMonitor::Start() {
@@ -74,6 +79,29 @@ Task<Status> ActivityMonitor::Watch(Duration duration) {
     co_await volume_.runtime.Sleep(volume_.superblock.GetHeartbeatInterval() / 2);
   }
   co_return co_await CheckUnchanged();
+}
+
+Task<Status> CheckNodesCanBeFenced(const AdminVolume& volume, std::set<uint32_t> indexes) {
+  CO_ASSIGN_OR_RETURN(const Bytes table, co_await volume.ReadSlotTable());
+  const std::vector<std::optional<Slot>> slots = volume.DecodeSlotTable(table);
+  std::vector<std::string> descriptions;
+  for (const uint32_t index : indexes) {
+    const std::optional<Slot>& slot = slots[index];
+    if (!slot) {
+      descriptions.push_back(fmt::format("any node in damaged slot {}", index));
+    } else if (slot->state != SlotState::kFree && !CanBeFenced(volume, *slot)) {
+      descriptions.push_back(fmt::format("{} in slot {}", QuoteText(slot->node_name), index));
+    }
+  }
+  if (descriptions.empty()) {
+    co_return Status();
+  }
+  co_return MakeError(
+      EPERM,
+      "these nodes may only be paused and cannot be fenced, so their delayed writes "
+      "could destroy new files: {}; reset or power off their hosts, then add "
+      "--hosts-were-reset",
+      fmt::join(descriptions, ", "));
 }
 
 Task<Status> CloseJournalOffline(const AdminVolume& volume, Incarnation incarnation) {
@@ -140,7 +168,7 @@ Task<Status> MaintenanceLock::FenceNodes() {
           current.recoverer = 0;
           return true;
         }));
-    if (volume_.device.HasReservations() && slot.reservation_key != 0) {
+    if (CanBeFenced(volume_, slot)) {
       // After ENOENT the node can send nothing new, and its window stays in quarantine.
       const Status status = co_await volume_.device.PreemptAndAbort(slot.reservation_key);
       CO_RETURN_IF_ERROR(HasErrorCode(status, ENOENT) ? Status() : status);

@@ -1,6 +1,8 @@
 // Exclusion of nodes and of other offline tools through the disk.
 #pragma once
 
+#include <set>
+
 #include "admin/volume.h"
 
 namespace diskbound {
@@ -33,6 +35,10 @@ class ActivityMonitor {
   std::vector<Incarnation> incarnations_;
   std::vector<Sector> journals_;
 };
+
+// Fails with EPERM, and names the nodes, if one of the slots `indexes` is damaged, or is in use by
+// a node that cannot be fenced. Call it before giving the blocks of their windows to another owner.
+Task<Status> CheckNodesCanBeFenced(const AdminVolume& volume, std::set<uint32_t> indexes);
 
 // Aborts all that `incarnation` has not committed. A damaged journal counts as closed.
 Task<Status> CloseJournalOffline(const AdminVolume& volume, Incarnation incarnation);

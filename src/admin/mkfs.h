@@ -15,8 +15,12 @@ struct FormatOptions {
   uint64_t size = 0;
   // Format a device that holds data.
   bool force = false;
+  // The operator's confirmation that no node of the old volume can still write. It is off because a
+  // paused node's delayed writes would corrupt the new volume, which has no quarantine for them.
+  bool were_hosts_reset = false;
 
-  // The remaining fields set the Superblock fields of the same names, for tests.
+  // The remaining fields set the Superblock fields of the same names. All but `journal_capacity`
+  // are for tests.
   uint32_t window_record_count = Superblock().window_record_count;
   uint32_t orphan_record_count = Superblock().orphan_record_count;
   uint32_t open_record_count = Superblock().open_record_count;
@@ -30,9 +34,10 @@ struct FormatOptions {
 };
 
 // Fails without changing the device with EINVAL for options out of range, ENOSPC if the device is
-// too small, EEXIST if it holds data and `force` is not set, and EBUSY if it holds a volume that is
-// in use. If a slot of that volume is live but silent, telling takes one lease period. An
-// interrupted call leaves the old volume, possibly in maintenance, or no volume.
+// too small, EEXIST if it holds data and `force` is not set, EBUSY if it holds a volume that is in
+// use, and EPERM if a node of that volume cannot be fenced and `were_hosts_reset` is not set. If a
+// slot of that volume is live but silent, telling takes one lease period. An interrupted call
+// leaves the old volume, possibly in maintenance, or no volume.
 Task<Status> FormatVolume(Runtime& runtime, BlockDevice& device, FormatOptions options);
 
 // The inode block of a directory without entries that root owns.

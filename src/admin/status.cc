@@ -76,6 +76,8 @@ Task<Result<VolumeStatus>> StatusMonitor::Poll() {
                              superblock.journal_capacity, record.next_incarnation),
                          .is_in_maintenance = record.is_in_maintenance,
                          .capacity_bytes = superblock.GetCapacity(record.group_count) * kBlockSize};
+  status.is_low_on_incarnations =
+      status.remaining_incarnation_count <= superblock.journal_capacity / 4;
   status.growable_bytes = SubtractSaturating(
       superblock.GetCapacity(volume_.GetMaxGroupCount()) * kBlockSize, status.capacity_bytes);
 
@@ -94,9 +96,9 @@ Task<Result<VolumeStatus>> StatusMonitor::Poll() {
       ++status.free_slot_count;
       continue;
     }
+    const NodeStatus& node = status.nodes.emplace_back(TrackSlot(index, slot));
     (slot.state == SlotState::kLive ? status.window_bytes : status.quarantined_bytes) +=
-        uint64_t{slot.window_block_count} * kBlockSize;
-    status.nodes.push_back(TrackSlot(index, slot));
+        node.GetWindowBytes();
   }
   // One node's heartbeat can show a deletion before another's shows the creation.
   status.used_bytes = std::max<int64_t>(usage.block_count, 0) * kBlockSize;

@@ -17,6 +17,14 @@ struct NodeRates {
 };
 
 struct NodeStatus {
+  // The size of the window or, unless the slot is live, of the quarantine.
+  [[nodiscard]] uint64_t GetWindowBytes() const {
+    return uint64_t{slot.window_block_count} * kBlockSize;
+  }
+  [[nodiscard]] double GetHeartbeatDelaySeconds() const {
+    return slot.statistics.heartbeat_delay_microseconds / 1e6;
+  }
+
   uint32_t slot_index = 0;
   Slot slot;
   // How long the monitor has seen no change of the slot. The nodes' clocks are not compared.
@@ -38,8 +46,10 @@ struct VolumeStatus {
   uint32_t slot_count = 0;
   uint32_t free_slot_count = 0;
   std::vector<uint32_t> damaged_slots;
-  // Each mount and each rejoin uses one.
+  // Each mount, unmount, rejoin and eviction uses one, and none is ever returned.
   uint64_t remaining_incarnation_count = 0;
+  // At most a quarter of the incarnation numbers remain.
+  bool is_low_on_incarnations = false;
   bool is_in_maintenance = false;
 
   uint64_t capacity_bytes = 0;

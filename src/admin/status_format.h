@@ -1,4 +1,4 @@
-// The presentations of a VolumeStatus. Node names may hold any bytes, and each escapes them.
+// A VolumeStatus as tables and as JSON. Node names may hold any bytes, and the tables escape them.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
@@ -14,8 +14,5 @@ std::string FormatStatus(const VolumeStatus& status);
 std::string FormatActivity(const VolumeStatus& status);
 
 nlohmann::ordered_json ConvertToJson(const VolumeStatus& status);
-
-// The Prometheus text exposition format.
-std::string FormatMetrics(const VolumeStatus& status);
 
 }  // namespace diskbound

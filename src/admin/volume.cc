@@ -28,6 +28,16 @@ Status ConvertIoStatus(IoStatus status, std::string_view operation, uint64_t sec
   return MakeError(EIO, "cannot {} sector {}: the device refused the command", operation, sector);
 }
 
+// For a command whose first attempt had no answer. Returns kUnknown after kMaxAttemptCount in all.
+Task<IoStatus> RetryUntilAnswered(Runtime& runtime, std::function<Task<IoStatus>()> send) {
+  IoStatus status = IoStatus::kUnknown;
+  for (int attempt = 1; status == IoStatus::kUnknown && attempt < kMaxAttemptCount; ++attempt) {
+    co_await runtime.Sleep(kRetryDelay);
+    status = co_await send();
+  }
+  co_return status;
+}
+
 }  // namespace
 
 Task<Status> RunConcurrently(uint64_t count, size_t concurrency,
@@ -69,10 +79,10 @@ Task<Status> AdminVolume::ReadInto(uint64_t sector, std::span<uint8_t> bytes,
   for (size_t offset = 0; offset < bytes.size(); offset += kMaxTransferSize) {
     const uint64_t first = sector + offset / kSectorSize;
     const auto part = bytes.subspan(offset, std::min(bytes.size() - offset, kMaxTransferSize));
-    IoStatus status = co_await device.Read(first, part, priority);
-    for (int attempt = 1; status == IoStatus::kUnknown && attempt < kMaxAttemptCount; ++attempt) {
-      co_await runtime.Sleep(kRetryDelay);
-      status = co_await device.Read(first, part, priority);
+    const auto read = [&] { return device.Read(first, part, priority); };
+    IoStatus status = co_await read();
+    if (status == IoStatus::kUnknown) {
+      status = co_await RetryUntilAnswered(runtime, read);
     }
     CO_RETURN_IF_ERROR(ConvertIoStatus(status, "read", first));
   }
@@ -93,22 +103,24 @@ Task<Result<Sector>> AdminVolume::ReadSector(uint64_t sector) const {
 
 Task<Status> AdminVolume::WriteSectors(uint64_t sector, std::span<const uint8_t> bytes) const {
   IoStatus status = co_await device.Write(sector, bytes);
-  for (int attempt = 1; status == IoStatus::kUnknown && attempt < kMaxAttemptCount; ++attempt) {
-    co_await runtime.Sleep(kRetryDelay);
-    if (co_await device.Drain()) {
-      status = co_await device.Write(sector, bytes);
-    }
+  if (status == IoStatus::kUnknown) {
+    status = co_await RetryUntilAnswered(runtime, [&]() -> Task<IoStatus> {
+      if (!co_await device.Drain()) {
+        co_return IoStatus::kUnknown;
+      }
+      co_return co_await device.Write(sector, bytes);
+    });
   }
   co_return ConvertIoStatus(status, "write", sector);
 }
 
 Task<Result<bool>> AdminVolume::CompareAndWrite(uint64_t sector, Sector expected,
                                                 Sector desired) const {
-  IoStatus status = co_await device.CompareAndWrite(sector, expected, desired);
+  const auto send = [&] { return device.CompareAndWrite(sector, expected, desired); };
+  IoStatus status = co_await send();
   const bool was_unknown = status == IoStatus::kUnknown;
-  for (int attempt = 1; status == IoStatus::kUnknown && attempt < kMaxAttemptCount; ++attempt) {
-    co_await runtime.Sleep(kRetryDelay);
-    status = co_await device.CompareAndWrite(sector, expected, desired);
+  if (was_unknown) {
+    status = co_await RetryUntilAnswered(runtime, send);
   }
   CO_RETURN_IF_ERROR(ConvertIoStatus(status, "compare and write", sector));
   if (status == IoStatus::kMiscompare && was_unknown) {
@@ -119,10 +131,8 @@ Task<Result<bool>> AdminVolume::CompareAndWrite(uint64_t sector, Sector expected
 }
 
 Sector AdminVolume::EncodeImage(RecordAddress address, Bytes body) const {
-  return EncodeRecord({.allocation_id = address.allocation_id,
-                       .stamp = {.sequence = runtime.GenerateRandom()},
-                       .body = std::move(body)},
-                      superblock.volume_key, address.sector);
+  return EncodeBareRecord(address, std::move(body), superblock.volume_key,
+                          runtime.GenerateRandom());
 }
 
 std::optional<RecordImage> AdminVolume::DecodeImage(RecordAddress address,

@@ -1,4 +1,8 @@
 // An operator tool's access to a volume: I/O with bounded retries, and single-record updates.
+//
+// It does not use a node's Volume and WriteChannel. fsck reads and repairs through it and must not
+// share their defects, and a tool must fail when the device is unreachable, where WriteChannel
+// resends until its incarnation ends.
 #pragma once
 
 #include <functional>

@@ -39,8 +39,11 @@ void DefineUp(CLI::App& cluster_command) {
     options->binary = std::filesystem::read_symlink("/proc/self/exe");
     options->disk_server_arguments = command.remaining();
     ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::Start(*options));
-    fmt::print("device: {}\nmounts: {}/{{0..{}}}\n", cluster.GetDevice(),
-               cluster.GetMountPoint(0).parent_path().native(), cluster.GetNodeCount() - 1);
+    fmt::print("device: {}\n", cluster.GetDevice());
+    if (cluster.GetNodeCount() > 0) {
+      fmt::print("mounts: {}/{{0..{}}}\n", cluster.GetMountPoint(0).parent_path().native(),
+                 cluster.GetNodeCount() - 1);
+    }
     return {};
   });
 }

@@ -16,7 +16,7 @@ namespace diskbound {
 
 using CommandDefinition = void (*)(CLI::App& application);
 
-// Each file of src/cli/ defines its subcommand with one static instance of this class.
+// A file of src/cli/ defines each of its subcommands with a static instance of this class.
 class CommandRegistration {
  public:
   explicit CommandRegistration(CommandDefinition definition) noexcept;

@@ -5,7 +5,6 @@
 
 #include "admin/volume.h"
 #include "cli/command.h"
-#include "fsck/fsck.h"
 #include "runtime/event_loop.h"
 
 namespace diskbound {
@@ -21,6 +20,8 @@ CLI::App& AddDeviceCommand(CLI::App& application, const std::string& name,
                            const std::string& description, DeviceArguments& arguments);
 
 void AddJsonFlag(CLI::App& command, DeviceArguments& arguments);
+
+CLI::Option* AddHostsWereResetFlag(CLI::App& command, bool& were_hosts_reset);
 
 enum class DeviceAccess : uint8_t { kRead, kWrite };
 
@@ -41,22 +42,5 @@ void SetVolumeAction(CLI::App& command, std::shared_ptr<Arguments> arguments, De
                        });
   });
 }
-
-// The exit codes of fsck(8).
-enum class CheckExitCode : uint8_t {
-  kClean = 0,
-  kCorrected = 1,
-  kUncorrected = 4,
-  kOperationalError = 8,
-  kUsageError = 16,
-};
-
-// Like SetAction, for a command with the exit codes of fsck(8). The code starts as kClean.
-void SetCheckAction(CLI::App& command, std::function<Status(CheckExitCode&)> action);
-
-nlohmann::ordered_json ConvertToJson(const std::vector<Problem>& problems);
-
-// Prints one problem per line. `problem_count` includes those that are not listed.
-void PrintProblems(const std::vector<Problem>& problems, uint64_t problem_count);
 
 }  // namespace diskbound

@@ -1,5 +1,6 @@
 // diskbound fsck: checks or repairs a volume that no node is using.
 #include "admin/text.h"
+#include "cli/check_command.h"
 #include "cli/device_command.h"
 #include "device/open_device.h"
 #include "fsck/repair.h"
@@ -13,6 +14,7 @@ namespace {
 struct Arguments : DeviceArguments {
   CheckOptions options;
   bool repairs = false;
+  bool were_hosts_reset = false;
   size_t thread_count = std::min(8U, std::thread::hardware_concurrency());
 };
 
@@ -91,8 +93,9 @@ Task<Status> CheckDevice(Runtime& runtime, BlockDevice& device, const Arguments&
 
 Task<Status> RepairDevice(Runtime& runtime, BlockDevice& device, const Arguments& arguments,
                           CheckExitCode& code) {
-  CO_ASSIGN_OR_RETURN(const RepairReport report,
-                      co_await RepairVolume(runtime, device, arguments.options));
+  CO_ASSIGN_OR_RETURN(
+      const RepairReport report,
+      co_await RepairVolume(runtime, device, arguments.options, arguments.were_hosts_reset));
   const bool was_clean = report.before.IsClean() && !report.before.is_in_maintenance;
   if (arguments.prints_json) {
     nlohmann::ordered_json json = ConvertToJson(report.after);
@@ -146,8 +149,9 @@ void DefineFsck(CLI::App& application) {
       AddDeviceCommand(application, "fsck", "Check a volume that no node is using", *arguments);
   command.add_flag("--verify-data", arguments->options.verify_data,
                    "Also read all file data and compare it with its checksums");
-  command.add_flag("--repair", arguments->repairs,
-                   "Repair the damage, and move detached files to /lost+found");
+  CLI::Option* repair = command.add_flag(
+      "--repair", arguments->repairs, "Repair the damage, and move detached files to /lost+found");
+  AddHostsWereResetFlag(command, arguments->were_hosts_reset)->needs(repair);
   command.add_option("--threads", arguments->thread_count, "Further threads that check files")
       ->check(CLI::Range(0, 32))
       ->capture_default_str();

@@ -1,12 +1,15 @@
 // diskbound mkfs: formats a device.
 #include "admin/mkfs.h"
-#include "admin/volume.h"
 #include "cli/device_command.h"
 #include "fuse/leaving_node.h"
 #include "runtime/units.h"
 
 namespace diskbound {
 namespace {
+
+// A mount and its unmount.
+constexpr uint32_t kMinIncarnationCount = 2;
+constexpr uint32_t kMaxIncarnationCount = 4'000'000'000;
 
 struct Arguments : DeviceArguments {
   FormatOptions options;
@@ -44,7 +47,16 @@ void DefineMkfs(CLI::App& application) {
                     "The time within which a silent node is taken over (default: 20s)");
   AddSizeOption(command, "--size", arguments->options.size,
                 "How much of the device to use (default: all of it)");
-  command.add_flag("--force", arguments->options.force, "Destroy the data on the device");
+  command
+      .add_option_function<uint32_t>(
+          "--incarnations",
+          [arguments](uint32_t count) { arguments->options.journal_capacity = count + 1; },
+          "The number of mounts, unmounts and rejoins in the volume's life; each takes 512 bytes "
+          "(default: 8191 to 16 million, by the size of the device)")
+      ->check(CLI::Range(kMinIncarnationCount, kMaxIncarnationCount));
+  CLI::Option* force =
+      command.add_flag("--force", arguments->options.force, "Destroy the data on the device");
+  AddHostsWereResetFlag(command, arguments->options.were_hosts_reset)->needs(force);
   AddJsonFlag(command, *arguments);
   SetAction(command, [arguments] {
     return RunOnDevice(*arguments, DeviceAccess::kWrite,

@@ -1,5 +1,6 @@
 // diskbound scrub: verifies the checksums of all files while nodes use the volume.
 #include "admin/text.h"
+#include "cli/check_command.h"
 #include "cli/device_command.h"
 #include "fsck/scrub.h"
 #include "runtime/units.h"

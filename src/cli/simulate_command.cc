@@ -77,7 +77,7 @@ void DefineSimulateCommand(CLI::App& application) {
   SetAction(command, [options] { return RunSimulate(*options); });
 }
 
-const CommandRegistration registration(DefineSimulateCommand);
+const CommandRegistration kRegistration(DefineSimulateCommand);
 
 }  // namespace
 }  // namespace diskbound

@@ -1,6 +1,7 @@
 // diskbound status, top and metrics: three views of the slot table.
 #include <unistd.h>
 
+#include "admin/metrics.h"
 #include "admin/status_format.h"
 #include "cli/device_command.h"
 #include "runtime/text_file.h"

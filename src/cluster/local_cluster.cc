@@ -11,6 +11,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/fuse_mount.h"
+#include "format/superblock.h"
 #include "runtime/text_file.h"
 
 namespace diskbound {
@@ -25,7 +26,6 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr Duration kDefaultLeasePeriod = 20s;
 constexpr Duration kPollInterval = 10ms;
 // For a process to start or to exit, in addition to any lease that it may have to wait out.
 constexpr Duration kProcessTimeout = 60s;
@@ -270,7 +270,7 @@ tl::unexpected<Error> LocalCluster::MakeStartError(ClusterMember member, Process
 }
 
 Duration LocalCluster::GetLeasePeriod() const {
-  return state_.lease_period_ns == 0 ? kDefaultLeasePeriod : Duration(state_.lease_period_ns);
+  return state_.lease_period_ns == 0 ? Superblock().lease_period : Duration(state_.lease_period_ns);
 }
 
 fs::path LocalCluster::GetMountPoint(size_t node_index) const {

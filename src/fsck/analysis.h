@@ -113,6 +113,8 @@ struct Analysis {
   Usage recorded_usage;
   std::vector<OrphanListing> orphans;
   std::vector<WindowListing> windows;
+  // A repair resets a window record of these slots, and frees whatever blocks it listed.
+  std::set<uint32_t> slots_with_lost_window;
 
   // The plan for a repair.
   std::vector<RecordFix> fixes;

@@ -230,8 +230,8 @@ class FileCheck {
     data_block_count_ += extent.height == 0 ? extent.block_count : 0;
   }
 
-  // A garbage inode may hold parts of extents, which have no checksum.
-  [[nodiscard]] bool ShouldVerify() const { return analysis_.options.verify_data && !is_garbage_; }
+  // An orphan's data can never be read again, and reclamation frees it unread.
+  [[nodiscard]] bool ShouldVerify() const { return analysis_.options.verify_data && !is_orphan_; }
   [[nodiscard]] bool IsContested(const Extent& extent) const {
     return analysis_.suspects.contested_blocks.ContainsAny(extent.block, extent.block_count);
   }

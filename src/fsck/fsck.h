@@ -75,7 +75,7 @@ struct CheckWorker {
 };
 
 struct CheckOptions {
-  // Also read all file data and compare it with its checksums.
+  // Also read the data of all files that have links, and compare it with its checksums.
   bool verify_data = false;
   // Fail with EBUSY if a node uses the volume. With a live slot, the check then takes at least
   // three heartbeat intervals, and a lease period if it finds problems. Turn it off only if nothing

@@ -34,13 +34,17 @@ class Repair {
     metadata_options_.verify_data = false;
   }
 
-  Task<Result<RepairReport>> Run() {
+  Task<Result<RepairReport>> Run(bool were_hosts_reset) {
     CO_RETURN_IF_ERROR(co_await lock_.WaitUntilUnused());
     CO_RETURN_IF_ERROR(co_await Analyze(options_));
     CO_RETURN_IF_ERROR(co_await lock_.CheckStillUnused());
     report_.before = analysis_->report;
     if (!report_.before.IsClean() || report_.before.is_in_maintenance) {
       CO_RETURN_IF_ERROR(co_await InspectVolumeRecord());
+      if (!were_hosts_reset && !analysis_->slots_with_lost_window.empty()) {
+        CO_RETURN_IF_ERROR(
+            co_await CheckNodesCanBeFenced(volume_, analysis_->slots_with_lost_window));
+      }
       CO_RETURN_IF_ERROR(co_await volume_.RunRegistered(RepairUnderLock()));
     }
     report_.after = std::move(analysis_->report);
@@ -218,12 +222,12 @@ class Repair {
 
 }  // namespace
 
-Task<Result<RepairReport>> RepairVolume(Runtime& runtime, BlockDevice& device,
-                                        CheckOptions options) {
+Task<Result<RepairReport>> RepairVolume(Runtime& runtime, BlockDevice& device, CheckOptions options,
+                                        bool were_hosts_reset) {
   CO_ASSIGN_OR_RETURN(const AdminVolume volume,
                       co_await AdminVolume::OpenWithFallback(runtime, device));
   Repair repair(volume, options);
-  co_return co_await repair.Run();
+  co_return co_await repair.Run(were_hosts_reset);
 }
 
 }  // namespace diskbound

@@ -22,7 +22,10 @@ struct RepairReport {
 //
 // Fails like CheckVolume, and with EIO if the device cannot read a sector of metadata.
 // `options.detect_activity` is ignored.
+//
+// The blocks of a damaged window record are unknown and become free. If its node cannot be fenced,
+// the call fails with EPERM before any write, unless the operator confirms `were_hosts_reset`.
 Task<Result<RepairReport>> RepairVolume(Runtime& runtime, BlockDevice& device,
-                                        CheckOptions options = {});
+                                        CheckOptions options = {}, bool were_hosts_reset = false);
 
 }  // namespace diskbound

@@ -137,6 +137,9 @@ class SlotCheck {
   }
 
   void CollectWindow(RecordAddress address) {
+    if (!Decode<Window>(address)) {
+      analysis_.slots_with_lost_window.insert(index_);
+    }
     auto window = DecodeOrReset<Window>("window record", address);
     if (window.blocks.none()) {
       return;
@@ -149,6 +152,7 @@ class SlotCheck {
       analysis_.AddFix(std::move(fix));
     };
     if (window.group >= analysis_.reader.GetGroupCount() || slot_.incarnation == 0) {
+      analysis_.slots_with_lost_window.insert(index_);
       report(slot_.incarnation == 0 ? "the slot is unused" : "the group does not exist",
              ReplaceRecord(kStage, address, Window()));
       return;

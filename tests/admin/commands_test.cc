@@ -44,6 +44,31 @@ TEST_F(OperatorCommandsTest, FormatsGrowsAndChecks) {
   EXPECT_NE(RunJson({"mkfs", "--slots", "4", "--force"})["uuid"], created["uuid"]);
 }
 
+TEST_F(OperatorCommandsTest, MkfsNamesNodesThatCannotBeFenced) {
+  ASSERT_THAT(sample.CopyTo(server->GetLocation()), Succeeds());
+  EXPECT_THAT(Run({"mkfs", "--slots", "4", "--force"}, 1).standard_error,
+              HasSubstr(R"("node" in slot 0, "node" in slot 1)"));
+  Run({"mkfs", "--slots", "4", "--force", "--hosts-were-reset"});
+}
+
+TEST_F(OperatorCommandsTest, MkfsSetsTheNumberOfIncarnations) {
+  Run({"mkfs", "--slots", "4", "--incarnations", "20000"});
+  const nlohmann::json status = RunJson({"status"});
+  EXPECT_EQ(status["remaining_incarnation_count"], 20000);
+  EXPECT_EQ(status["is_low_on_incarnations"], false);
+}
+
+TEST_F(OperatorCommandsTest, MountExplainsThatNoIncarnationRemains) {
+  sample.Edit<VolumeRecord>(Superblock::GetVolumeAddress(), [&](VolumeRecord& record) {
+    record.next_incarnation = sample.superblock.journal_capacity;
+  });
+  ASSERT_THAT(sample.CopyTo(server->GetLocation()), Succeeds());
+  const TemporaryDirectory directory;
+  EXPECT_THAT(Run({"mount", directory.GetPath()}, 1).standard_error,
+              HasSubstr("used all of its 63 incarnation numbers"));
+  Run({"fsck"});
+}
+
 TEST_F(OperatorCommandsTest, RejectsDeviceWithoutVolume) {
   for (const auto& [command, exit_code] : std::map<std::string, int>{
            {"fsck", 8}, {"scrub", 8}, {"status", 1}, {"top", 1}, {"metrics", 1}, {"grow", 1}}) {
@@ -61,6 +86,13 @@ TEST_F(OperatorCommandsTest, FsckHasStandardExitCodes) {
             fmt::format("/lost+found/{}", sample.file.block));
   EXPECT_THAT(Run({"fsck", "--repair", "--verify-data"}).standard_output, HasSubstr("is clean"));
   Run({"fsck", "--no-such-option"}, 16);
+}
+
+TEST_F(OperatorCommandsTest, RepairOfDamagedQuarantineNeedsConfirmation) {
+  sample.FlipBit(sample.superblock.GetWindowAddress(SampleVolume::kQuarantinedSlot, 0).sector);
+  ASSERT_THAT(sample.CopyTo(server->GetLocation()), Succeeds());
+  EXPECT_THAT(Run({"fsck", "--repair"}, 8).standard_error, HasSubstr(R"(: "node" in slot 1;)"));
+  Run({"fsck", "--repair", "--hosts-were-reset"}, 1);
 }
 
 TEST_F(OperatorCommandsTest, ScrubNamesDamagedFile) {

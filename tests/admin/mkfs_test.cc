@@ -7,9 +7,10 @@
 namespace diskbound {
 namespace {
 
-FormatOptions GetForcedOptions() {
+FormatOptions GetForcedOptions(bool were_hosts_reset = false) {
   FormatOptions options = kSmallFormat;
   options.force = true;
+  options.were_hosts_reset = were_hosts_reset;
   return options;
 }
 
@@ -72,7 +73,34 @@ TEST(MkfsTest, RefusesVolumeWithHeartbeatsEvenIfForcedOrDamaged) {
   volume.StartHeartbeats(SampleVolume::kLiveSlot);
   ExpectRefusal(volume.runtime, volume.device, GetForcedOptions(), EBUSY);
   volume.FlipBit(kSuperblockSector);
-  ExpectRefusal(volume.runtime, volume.device, GetForcedOptions(), EBUSY);
+  ExpectRefusal(volume.runtime, volume.device, GetForcedOptions(/*were_hosts_reset=*/true), EBUSY);
+}
+
+TEST(MkfsTest, RefusesNodeThatCannotBeFencedUntilItsHostWasReset) {
+  for (const SlotState state :
+       {SlotState::kLive, SlotState::kRecovering, SlotState::kQuarantined}) {
+    VolumeBuilder volume;
+    const auto format = [&](const FormatOptions& options) {
+      return volume.runtime.Run(FormatVolume(volume.runtime, volume.device, options));
+    };
+    volume.AddNodeSlot(2, state, "paused");
+    // The device has reservations, but the node has no key.
+    ExpectRefusal(volume.runtime, volume.device, GetForcedOptions(), EPERM);
+
+    volume.Edit<Slot>(Superblock::GetSlotAddress(2), [](Slot& slot) { slot.reservation_key = 77; });
+    const auto sectors = volume.device.sectors;
+    const Status status = format(GetForcedOptions());
+    ASSERT_TRUE(HasErrorCode(status, EPERM));
+    EXPECT_THAT(status.error().message, testing::HasSubstr(R"("paused" in slot 2)"));
+    EXPECT_TRUE(sectors == volume.device.sectors);
+    EXPECT_THAT(format(GetForcedOptions(/*were_hosts_reset=*/true)), Succeeds());
+  }
+}
+
+TEST(MkfsTest, RefusesDamagedSlotEvenWithReservations) {
+  VolumeBuilder volume;
+  volume.FlipBit(Superblock::GetSlotAddress(2).sector);
+  ExpectRefusal(volume.runtime, volume.device, GetForcedOptions(), EPERM);
 }
 
 TEST(MkfsTest, WaitsOnlyForLiveSlotAndFencesItsNode) {
@@ -84,6 +112,8 @@ TEST(MkfsTest, WaitsOnlyForLiveSlotAndFencesItsNode) {
   SampleVolume volume;
   volume.Edit<Slot>(Superblock::GetSlotAddress(SampleVolume::kLiveSlot),
                     [](Slot& slot) { slot.reservation_key = 77; });
+  volume.Edit<Slot>(Superblock::GetSlotAddress(SampleVolume::kQuarantinedSlot),
+                    [](Slot& slot) { slot.reservation_key = 78; });
   ReservingDevice reserved(volume.device);
   ASSERT_THAT(volume.runtime.Run(FormatVolume(volume.runtime, reserved, GetForcedOptions())),
               Succeeds());
@@ -103,9 +133,9 @@ TEST(MkfsTest, InterruptionLeavesOldVolumeNewVolumeOrNone) {
       const bool is_refused = command.kind != Command::Kind::kRead && ++write_count > write_limit;
       return is_refused ? std::optional(IoStatus::kFailed) : std::nullopt;
     };
+    const FormatOptions options = GetForcedOptions(/*were_hosts_reset=*/true);
     is_finished =
-        volume.runtime.Run(FormatVolume(volume.runtime, volume.device, GetForcedOptions()))
-            .has_value();
+        volume.runtime.Run(FormatVolume(volume.runtime, volume.device, options)).has_value();
     const Result<CheckReport> report =
         volume.runtime.Run(CheckVolume(volume.runtime, volume.device));
     if (!HasErrorCode(report, EMEDIUMTYPE) || is_finished) {

@@ -1,3 +1,4 @@
+#include "admin/metrics.h"
 #include "admin/status_format.h"
 #include "fsck/sample_volume.h"
 
@@ -60,6 +61,19 @@ TEST_F(StatusTest, ComputesRatesByClockOfNode) {
 
   runtime.Run(runtime.Sleep(superblock.lease_period));
   EXPECT_EQ(Observe().FindNode(live)->rates.renames, 0);
+}
+
+TEST_F(StatusTest, WarnsWhenAQuarterOfTheIncarnationsRemain) {
+  const auto observe_with_remainder = [&](uint32_t count) {
+    Edit<VolumeRecord>(Superblock::GetVolumeAddress(), [&](VolumeRecord& record) {
+      record.next_incarnation = superblock.journal_capacity - count;
+    });
+    return Observe();
+  };
+  EXPECT_THAT(FormatStatus(observe_with_remainder(17)), testing::Not(HasSubstr("warning")));
+  const VolumeStatus status = observe_with_remainder(16);
+  EXPECT_THAT(FormatStatus(status), HasSubstr("warning: 16 incarnation numbers remain"));
+  EXPECT_THAT(FormatMetrics(status), ContainsRegex("\ndiskbound_low_on_incarnations[^ ]* 1\n"));
 }
 
 TEST_F(StatusTest, ShowsDamagedSlot) {

@@ -36,7 +36,8 @@ TEST_P(PlantedDamageTest, IsReportedAndRepairedByWorkerThreads) {
             .value();
     options.workers.push_back(thread->GetCheckWorker());
   }
-  const RepairReport report = loop.Run(RepairVolume(loop, volume.device, options)).value();
+  const RepairReport report =
+      loop.Run(RepairVolume(loop, volume.device, options, /*were_hosts_reset=*/true)).value();
   EXPECT_EQ(GetProblemTypes(report.before), GetParam().expected_types);
   EXPECT_EQ(FormatProblems(volume.Check()), "");
 }
@@ -51,6 +52,13 @@ class FsckTest : public testing::Test, public SampleVolume {
     Edit<Journal>(superblock.GetJournalAddress(live), std::move(edit));
   }
 };
+
+TEST_F(FsckTest, IgnoresDamagedDataOfDeletedFile) {
+  FlipBit(GetInode(orphan).extents[0].block * kSectorsPerBlock);
+  EXPECT_EQ(GetProblems(), "");
+  FlipBit(GetInode(file).extents[0].block * kSectorsPerBlock);
+  EXPECT_THAT(GetProblemTypes(Check()), ElementsAre("bad_checksum"));
+}
 
 TEST_F(FsckTest, AccountsForEveryBlockOfCrashedVolume) {
   const CheckReport report = Check();

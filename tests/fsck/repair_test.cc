@@ -28,7 +28,8 @@ std::map<std::string, Bytes> ReadAllFiles(VolumeBuilder& volume) {
 }
 
 Result<RepairReport> RunRepair(VolumeBuilder& volume) {
-  return volume.runtime.Run(RepairVolume(volume.runtime, volume.device, {.verify_data = true}));
+  return volume.runtime.Run(RepairVolume(volume.runtime, volume.device, {.verify_data = true},
+                                         /*were_hosts_reset=*/true));
 }
 
 void ExpectRepaired(SampleVolume& volume, const std::map<std::string, Bytes>& original_files,
@@ -67,6 +68,28 @@ TEST_P(RepairedDamageTest, LeavesCleanVolumeAndKeepsIntactFiles) {
 INSTANTIATE_TEST_SUITE_P(Repair, RepairedDamageTest, testing::ValuesIn(GetDamageCases()),
                          testing::PrintToStringParamName());
 
+TEST(RepairWindowTest, FreesDamagedWindowOnlyIfItsNodeCannotWrite) {
+  for (const bool has_valid_checksum : {false, true}) {
+    SampleVolume volume;
+    const RecordAddress address = volume.superblock.GetWindowAddress(SampleVolume::kLiveSlot, 0);
+    volume.Edit<Window>(address, [](Window& window) { window.group = 99; });
+    if (!has_valid_checksum) {
+      volume.FlipBit(address.sector);
+    }
+    volume.Edit<Slot>(Superblock::GetSlotAddress(SampleVolume::kLiveSlot),
+                      [](Slot& slot) { slot.reservation_key = 77; });
+    const auto sectors = volume.device.sectors;
+    EXPECT_TRUE(
+        HasErrorCode(volume.runtime.Run(RepairVolume(volume.runtime, volume.device)), EPERM));
+    EXPECT_TRUE(sectors == volume.device.sectors);
+
+    ReservingDevice reserved(volume.device);
+    ASSERT_THAT(volume.runtime.Run(RepairVolume(volume.runtime, reserved)), Succeeds());
+    EXPECT_THAT(reserved.preempted_keys, ElementsAre(77));
+    EXPECT_EQ(FormatProblems(volume.Check()), "");
+  }
+}
+
 TEST(RepairInterruptionTest, SecondRunFinishesAfterAnyWrite) {
   bool is_finished = false;
   int write_limit = 0;
@@ -104,8 +127,8 @@ TEST_P(RepairFuzzTest, ConvergesAfterRandomDamageWithValidChecksums) {
     std::mt19937_64 random(seed);
     SampleVolume volume(seed);
     MutateRecords(volume, random, 1 + seed % 40);
-    const Result<RepairReport> report =
-        volume.runtime.Run(RepairVolume(volume.runtime, volume.device));
+    const Result<RepairReport> report = volume.runtime.Run(
+        RepairVolume(volume.runtime, volume.device, {}, /*were_hosts_reset=*/true));
     ASSERT_THAT(report, Succeeds());
     ASSERT_EQ(FormatProblems(report->after), "") << FormatProblems(report->before);
     damaged_count += report->before.IsClean() ? 0 : 1;

@@ -118,7 +118,8 @@ void RunFsck(World& world, SectorStore store, bool repairs) {
   ImmediateDevice device(store);
   const CheckOptions options = {.verify_data = true, .detect_activity = false};
   if (repairs) {
-    std::ignore = world.Run(process, RepairVolume(process, device, options));
+    std::ignore =
+        world.Run(process, RepairVolume(process, device, options, /*were_hosts_reset=*/true));
   } else {
     std::ignore = world.Run(process, CheckVolume(process, device, options));
   }

@@ -7,6 +7,8 @@ target_include_directories(diskbound_tests PRIVATE .)
 target_link_libraries(diskbound_tests PRIVATE diskbound_library GTest::gmock GTest::gtest_main)
 target_compile_definitions(diskbound_tests PRIVATE DISKBOUND_BINARY="$<TARGET_FILE:diskbound>")
 target_compile_definitions(diskbound_tests PRIVATE CEILING_BINARY="$<TARGET_FILE:ceiling_filesystem>")
+set_property(SOURCE format/version1_test.cc posix/programs_test.cc
+             PROPERTY COMPILE_DEFINITIONS TEST_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}")
 add_dependencies(diskbound_tests diskbound ceiling_filesystem)
 gtest_discover_tests(diskbound_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 900)
 

@@ -20,7 +20,7 @@ using testing::Not;
 using testing::UnorderedElementsAre;
 
 SectorStore LoadImage() {
-  const auto path = std::filesystem::path(__FILE__).replace_filename("version1.img.gz");
+  const auto path = std::filesystem::path(TEST_DIRECTORY) / "format/version1.img.gz";
   const CommandOutput output =
       RunCommand({"gzip", "--decompress", "--stdout", path}, std::chrono::minutes(5)).value();
   CHECK(output.exit_code == 0);

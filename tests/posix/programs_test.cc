@@ -8,7 +8,7 @@ class ProgramsTest : public PosixFixture, public testing::WithParamInterface<std
 
 TEST_P(ProgramsTest, ResultEqualsThatOnALocalDisk) {
   const std::filesystem::path script =
-      std::filesystem::path(__FILE__).parent_path() / "programs" / (GetParam() + ".sh");
+      std::filesystem::path(TEST_DIRECTORY) / "posix/programs" / (GetParam() + ".sh");
   const std::string local_directory = GetDirectory() / "local";
   MakeDirectory(local_directory);
   const Result<CommandOutput> output = RunCommand(

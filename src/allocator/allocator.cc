@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "allocator/orphan_queue.h"
+#include "format/inode_records.h"
 #include "runtime/coverage.h"
 
 namespace diskbound {
@@ -41,7 +42,8 @@ void Reservation::TakeFrom(Reservation& source, uint64_t count) {
 }
 
 BlockRun Reservation::TakeRun(uint64_t max_count) {
-  const BlockRun run = allocator_.window_.Take(std::min(max_count, count_));
+  is_bulk_ |= max_count >= kMaxExtentBlockCount;
+  const BlockRun run = allocator_.window_.Take(std::min(max_count, count_), is_bulk_);
   count_ -= run.count;
   allocator_.reserved_count_ -= run.count;
   allocator_.recent_block_count_ += run.count;
@@ -99,6 +101,12 @@ uint64_t Allocator::GetRefillSize() const {
   return GetShortfall() + target - std::min(target, GetUnreservedCount());
 }
 
+bool Allocator::AwaitsCommits(const SpaceSummary& summary) const {
+  return window_.GetUnusedRecordCount() == 0 && undrained_runs_.empty() &&
+         window_.GetSize() != GetUnreservedCount() &&
+         summary.free_block_count >= summary.window_block_count + GetShortfall();
+}
+
 Task<Result<Reservation>> Allocator::Reserve(uint64_t block_count, Urgency urgency) {
   const uint64_t demand = block_count + (urgency == Urgency::kUrgent ? 0 : kReservedBlockCount);
   const auto is_unmet = [&] {
@@ -123,9 +131,11 @@ Task<Result<Reservation>> Allocator::Reserve(uint64_t block_count, Urgency urgen
       if (is_overdue && refill_failure_count_ > first_failure_count) {
         co_return MakeError(EAGAIN, "no refill of the window completed within the lease period");
       }
-      // Refills that succeed without satisfying the request find only scattered single blocks.
+      // Refills can succeed without satisfying the request.
       if (is_overdue && ++overdue_count > kMaxOverdueRefillCount) {
-        co_return MakeError(EAGAIN, "the free space is too fragmented for {} blocks", block_count);
+        co_return MakeError(
+            EAGAIN, "no room for {} blocks: commits are slow or the free space is too fragmented",
+            block_count);
       }
       StartRefill();
       co_await window_changed_.Wait();
@@ -211,18 +221,15 @@ Task<Result<bool>> Allocator::GrowWindow(bool trusts_hints) {
   if (count == 0) {
     co_return true;
   }
-  // A whole group costs no more than a part, and leaves nothing to contend for.
-  const uint64_t rounded_count =
-      share_size_ < kBlocksPerGroup ? count : (count / kBlocksPerGroup + 1) * kBlocksPerGroup;
   CO_ASSIGN_OR_RETURN(
       const std::vector<GroupSearch::Candidate> groups,
-      co_await search_.Find(rounded_count,
-                            std::min(kMaxGroupsPerRefill, window_.GetUnusedRecordCount()),
+      co_await search_.Find(count, std::min(kMaxGroupsPerRefill, window_.GetUnusedRecordCount()),
                             trusts_hints));
   if (groups.empty()) {
     co_return false;
   }
-  CO_RETURN_IF_ERROR(co_await window_.Grow(groups, rounded_count));
+  // The rest of the last group costs no more compare-and-writes, and leaves no fragment behind.
+  CO_RETURN_IF_ERROR(co_await window_.Grow(groups, count + std::min(share_size_, kBlocksPerGroup)));
   co_return true;
 }
 
@@ -248,8 +255,11 @@ Task<Result<bool>> Allocator::GrowWithoutUnusedRecord(bool trusts_hints) {
                             groups.front().free_block_count - 1, GetUnreservedCount())));
     if (is_evicted) {
       CountBranch("allocator.group_evicted");
-    } else if (window_.GetSize() == GetUnreservedCount() || backoff.GetElapsedTime() > timeout) {
+    } else if (window_.GetSize() == GetUnreservedCount()) {
       co_return false;
+    } else if (backoff.GetElapsedTime() > timeout) {
+      // Slow commits are no shortage of space, so a pressure round would only add load.
+      co_return AwaitsCommits(GetSummary());
     } else {
       request_commits_();
       CO_RETURN_IF_ERROR(co_await backoff.Wait());
@@ -289,12 +299,7 @@ Task<Status> Allocator::RelieveShortfall() {
     if (has_grown) {
       break;
     }
-    // The bitmap has enough, but no window record is free for it until this node's commits end.
-    const bool awaits_commits =
-        window_.GetUnusedRecordCount() == 0 && undrained_runs_.empty() &&
-        window_.GetSize() != GetUnreservedCount() &&
-        summary.free_block_count >= summary.window_block_count + GetShortfall();
-    if (is_final && !awaits_commits) {
+    if (is_final && !AwaitsCommits(summary)) {
       // After a takeover, the summary counts this incarnation's usage twice.
       CO_RETURN_IF_ERROR(co_await runner_.ConfirmJournal());
       CountBranch("allocator.no_space");

@@ -28,6 +28,8 @@ class Reservation {
  private:
   Allocator& allocator_;
   uint64_t count_;
+  // Set by a request for a whole extent. The smaller requests that follow complete that extent.
+  bool is_bulk_ = false;
 };
 
 enum class Urgency : uint8_t {
@@ -91,9 +93,11 @@ class Allocator {
   // How many blocks the window lacks for the waiting reservations.
   [[nodiscard]] uint64_t GetShortfall() const;
   [[nodiscard]] uint64_t GetRefillSize() const;
+  // Whether the bitmap has enough, but no window record is unused until this node's commits end.
+  [[nodiscard]] bool AwaitsCommits(const SpaceSummary& summary) const;
   void StartRefill();
   Task<> Refill();
-  // Returns false if no group has a free block that the window can hold.
+  // Returns false if no group has a free block that the window can hold, now or after its commits.
   Task<Result<bool>> GrowWindow(bool trusts_hints);
   Task<Result<bool>> GrowWithoutUnusedRecord(bool trusts_hints);
   Task<Status> RelieveShortfall();

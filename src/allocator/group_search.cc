@@ -27,14 +27,9 @@ Task<Result<std::vector<GroupSearch::Candidate>>> GroupSearch::Find(uint64_t blo
   }
   std::vector<Candidate> found;
   while (!candidates_.empty() && block_count > 0 && found.size() < max_group_count) {
-    Candidate& candidate = candidates_.back();
-    found.push_back(candidate);
-    const uint64_t taken_count = std::min<uint64_t>(block_count, candidate.free_block_count);
-    block_count -= taken_count;
-    candidate.free_block_count -= taken_count;
-    if (candidate.free_block_count == 0) {
-      candidates_.pop_back();
-    }
+    block_count -= std::min<uint64_t>(block_count, candidates_.back().free_block_count);
+    found.push_back(candidates_.back());
+    candidates_.pop_back();
   }
   co_return found;
 }

@@ -19,8 +19,8 @@ class GroupSearch {
 
   explicit GroupSearch(TransactionRunner& runner) : runner_(runner) {}
 
-  // Returns at most `max_group_count` distinct groups that recently had about `block_count` free
-  // blocks together, or fewer. Returns none only after a pass over all regions; without
+  // Returns at most `max_group_count` distinct groups that recently had free blocks, and no more
+  // than it takes to reach `block_count`. Returns none only after a pass over all regions; without
   // `trusts_hints` that includes those marked as full.
   Task<Result<std::vector<Candidate>>> Find(uint64_t block_count, size_t max_group_count,
                                             bool trusts_hints);

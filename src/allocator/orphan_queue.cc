@@ -99,7 +99,7 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
   const size_t capacity =
       runner_.GetVolume().GetSuperblock().orphan_record_count * OrphanQueue::kCapacity;
   for (Backoff backoff(runner_.GetVolume());;) {
-    if (count_ > capacity / 2) {
+    if (count_ - ripe_count_ > capacity / 2) {
       on_backlog_();
     }
     const bool is_queue_full = count_ + reserved_count_ + count > capacity;
@@ -116,9 +116,12 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
     }
   }
   reserved_count_ += count;
-  transaction.OnEnd([this, count](Transaction::Ending ending) {
-    reserved_count_ -= count;
-    count_ += ending == Transaction::Ending::kCommitted ? count : 0;
+  transaction.OnEnd([this, orphans = transaction.GetLedger().orphans](Transaction::Ending ending) {
+    reserved_count_ -= orphans.size();
+    if (ending == Transaction::Ending::kCommitted) {
+      count_ += orphans.size();
+      committed_.insert(committed_.end(), orphans.begin(), orphans.end());
+    }
     if (GetLedgerCount() >= Journal::kMaxOrphanCount * 2 / 3 && mutex_.IsAvailable()) {
       runner_.GetVolume().GetRuntime().Spawn(FoldInBackground());
     }

@@ -23,7 +23,8 @@ Task<Status> AdoptOrphans(TransactionRunner& runner, uint32_t slot, Incarnation 
 // queue in batches.
 class OrphanQueueWriter {
  public:
-  // `queued` is what the queue holds. `on_backlog` is called while it is more than half full.
+  // `queued` is what the queue holds. `on_backlog` is called while entries that await a heartbeat
+  // round fill more than half of it.
   OrphanQueueWriter(TransactionRunner& runner, uint32_t slot, std::vector<QueuedOrphan> queued,
                     std::function<void()> on_backlog);
 
@@ -34,8 +35,15 @@ class OrphanQueueWriter {
 
   // Returns the entries that have reached the queue since the last call.
   std::vector<QueuedOrphan> TakeQueued();
-  // Reports that an entry has left the queue.
-  void Remove() { --count_; }
+  // Returns the orphans that have been committed since the last call.
+  std::vector<InodeBlock> TakeCommitted() { return std::exchange(committed_, {}); }
+  // Reports that the round of an entry has ended.
+  void MarkRipe() { ++ripe_count_; }
+  // Reports that a ripe entry has left the queue.
+  void Remove() {
+    --count_;
+    --ripe_count_;
+  }
   // The entries of the ledger and the queue.
   [[nodiscard]] size_t GetCount() const { return count_; }
 
@@ -47,7 +55,9 @@ class OrphanQueueWriter {
   const uint32_t slot_;
   std::function<void()> on_backlog_;
   std::vector<QueuedOrphan> queued_;
+  std::vector<InodeBlock> committed_;
   size_t count_;
+  size_t ripe_count_ = 0;
   // Orphans of transactions that are committing.
   size_t reserved_count_ = 0;
   uint32_t cursor_ = 0;

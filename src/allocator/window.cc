@@ -21,6 +21,11 @@ BlockMask SelectBits(const BlockMask& mask, uint64_t count) {
   return selected;
 }
 
+// `mask` must not be empty.
+size_t GetMeanRunSize(const BlockMask& mask) {
+  return mask.count() / (mask & ~(mask << 1)).count();
+}
+
 }  // namespace
 
 AllocationWindow::AllocationWindow(TransactionRunner& runner, uint32_t slot)
@@ -59,14 +64,31 @@ std::vector<GroupSearch::Candidate> AllocationWindow::GetGroups() const {
   return groups;
 }
 
-// First fit within one segment. Using a segment up before the next one keeps the ledger short and
-// frees its record early; single blocks fill the small holes.
-BlockRun AllocationWindow::Take(uint64_t max_count) {
-  CHECK(free_count_ > 0 && max_count > 0);
-  while (segments_[cursor_].free.none()) {
-    cursor_ = (cursor_ + 1) % segments_.size();
+// Using a segment up before the next one keeps the ledger short and frees its record early. Small
+// allocations go to the most fragmented group, so that deleting a large file frees whole groups.
+AllocationWindow::Segment& AllocationWindow::SelectSegment(bool is_bulk) {
+  if (!is_bulk) {
+    if (segments_[small_cursor_].free.none()) {
+      const auto get_run_size = [](const Segment& segment) {
+        return segment.free.none() ? SIZE_MAX : GetMeanRunSize(segment.free);
+      };
+      small_cursor_ = std::ranges::min_element(segments_, {}, get_run_size) - segments_.begin();
+    }
+    return segments_[small_cursor_];
   }
-  Segment& segment = segments_[cursor_];
+  for (size_t step = 0; step < segments_.size(); ++step) {
+    if (bulk_cursor_ != small_cursor_ && segments_[bulk_cursor_].free.any()) {
+      return segments_[bulk_cursor_];
+    }
+    bulk_cursor_ = (bulk_cursor_ + 1) % segments_.size();
+  }
+  return segments_[small_cursor_];
+}
+
+// First fit within one segment: single blocks fill the small holes.
+BlockRun AllocationWindow::Take(uint64_t max_count, bool is_bulk) {
+  CHECK(free_count_ > 0 && max_count > 0);
+  Segment& segment = SelectSegment(is_bulk);
   size_t best_bit = 0;
   size_t best_count = 0;
   for (size_t bit = segment.free._Find_first(); bit < kBlocksPerGroup && best_count < max_count;) {
@@ -217,7 +239,7 @@ Task<Result<uint64_t>> AllocationWindow::Grow(const std::vector<GroupSearch::Can
         }
       }
       for (size_t step = 0; step < segments_.size(); ++step) {
-        const size_t index = (cursor_ + step) % segments_.size();
+        const size_t index = (bulk_cursor_ + step) % segments_.size();
         if (!edits.contains(index) && segments_[index].record.blocks.none()) {
           return index;
         }

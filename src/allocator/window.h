@@ -19,8 +19,9 @@ class AllocationWindow {
 
   [[nodiscard]] std::vector<GroupSearch::Candidate> GetGroups() const;
 
-  // Takes between 1 and `max_count` contiguous blocks. A block must be free.
-  BlockRun Take(uint64_t max_count);
+  // Takes between 1 and `max_count` contiguous blocks. A block must be free. While the window has
+  // several groups, `is_bulk` keeps the data of large files apart from inodes and small files.
+  BlockRun Take(uint64_t max_count, bool is_bulk);
   void PutBack(BlockRun run);
 
   // Makes sure that the commit of `transaction` can record its consumed runs: it reserves room in
@@ -47,6 +48,7 @@ class AllocationWindow {
   // The free and taken blocks of `segment`.
   [[nodiscard]] BlockMask GetUnconsumedBlocks(const Segment& segment) const;
   [[nodiscard]] std::optional<size_t> FindSegment(uint64_t group) const;
+  Segment& SelectSegment(bool is_bulk);
   Window& Edit(Edits& edits, size_t index) const;
   void RemoveConsumed(std::span<const BlockRun> runs, Edits& edits) const;
   // Takes the window's mutex for the rest of the attempt and folds the ledger into the result.
@@ -61,8 +63,9 @@ class AllocationWindow {
   const Superblock& superblock_;
   const uint32_t slot_;
   std::vector<Segment> segments_;
-  // The segment that Take tries first.
-  size_t cursor_ = 0;
+  // The segments that Take tries first, for bulk data and for everything else.
+  size_t bulk_cursor_ = 0;
+  size_t small_cursor_ = 0;
   uint64_t free_count_ = 0;
   // Serializes the transactions that write window records.
   Semaphore mutex_;

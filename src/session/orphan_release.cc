@@ -11,18 +11,19 @@ namespace diskbound {
 namespace {
 
 constexpr size_t kMaxInodeCount = 20;
-// Peers contend only for groups that are freed in part, and one conflict undoes every intent.
-constexpr size_t kMaxSharedGroupCount = 4;
+// Peers contend only for groups that are freed in part, and one conflict undoes every intent. Each
+// further attempt touches fewer, so that it gets through on a busy bitmap.
+constexpr std::array<size_t, 4> kMaxSharedGroupCounts = {16, 4, 2, 1};
 constexpr size_t kMaxGroupCount = 32;
 constexpr size_t kMaxTreeHeight = 14;
 
 class Release {
  public:
-  // Each further attempt touches fewer groups, so that it gets through on a busy bitmap.
   Release(TransactionRunner& runner, Transaction& transaction)
       : runner_(runner),
         transaction_(transaction),
-        max_shared_count_(kMaxSharedGroupCount >> std::clamp(transaction.GetAttempt() - 1, 0, 2)) {}
+        max_shared_count_(kMaxSharedGroupCounts[std::min<size_t>(
+            transaction.GetAttempt(), kMaxSharedGroupCounts.size() - 1)]) {}
 
   Task<Result<size_t>> Run(std::span<const QueuedOrphan> orphans) {
     const RecordAddress queue_address =
@@ -128,7 +129,9 @@ class Release {
     cursor.resize(std::max(cursor.size(), depth + 1));
     for (; cursor[depth] < entries.size(); ++cursor[depth]) {
       const Extent& entry = entries[cursor[depth]];
-      if (IsFull()) {
+      // Blocks of a group that is written anyway cost nothing.
+      if (IsFull() &&
+          !(entry.height == 0 && masks_.contains(GetSuperblock().GetGroup(entry.block)))) {
         co_return false;
       }
       if (entry.height > 0) {

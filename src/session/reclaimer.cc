@@ -2,11 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
+#include "format/inode_records.h"
 #include "runtime/concurrency.h"
 #include "runtime/coverage.h"
 #include "session/orphan_release.h"
 
 namespace diskbound {
+namespace {
+
+// Below this much free space, a few seconds' worth of orphans can be a large part of it.
+constexpr uint64_t kAmpleBlockCount = (uint64_t{64} << 30) / kBlockSize;
+
+}  // namespace
 
 Task<> Reclaimer::Run() {
   std::vector<Task<>> loops;
@@ -22,25 +29,70 @@ size_t Reclaimer::GetBacklog() const {
 // Errors in both loops are transient or have been logged, and the step is repeated after the next
 // heartbeat.
 Task<> Reclaimer::RunCollector() {
+  // An orphan waits about five heartbeats. It may hold a quarter of the free space meanwhile.
+  constexpr uint64_t kPressureFactor = 5 * 4;
+  // Small orphans share a fold and a release, even if heartbeats are fast.
+  constexpr uint64_t kFoldFactor = 16;
+  Runtime& runtime = runner_.GetVolume().GetRuntime();
+  const Duration interval = runner_.GetVolume().GetSuperblock().GetHeartbeatInterval();
+  Instant fold_time{};
+  // The blocks of the orphans since `fold_time`.
+  uint64_t block_count = 0;
   while (!runner_.GetChannel().IsRevoked()) {
-    std::ignore = co_await queue_.Fold();
+    block_count += co_await EstimateBlockCount(queue_.TakeCommitted());
+    if (block_count * kPressureFactor > GetFreeShare()) {
+      membership_.SignalPressure();
+    }
+    if (block_count * kFoldFactor >= GetFreeShare() ||
+        runtime.Now() - fold_time >= interval * 9 / 10) {
+      fold_time = runtime.Now();
+      block_count = 0;
+      std::ignore = co_await queue_.Fold();
+    }
     std::vector<QueuedOrphan> orphans = queue_.TakeQueued();
     std::ignore = co_await CollectForeignQueues(orphans);
     std::optional<Membership::Round> round = co_await membership_.StartRound();
     if (round && !orphans.empty()) {
       batches_.push_back({std::move(*round), std::move(orphans)});
     }
+    // A long sweep must not make the queue look as if it were waiting for heartbeats.
+    CollectRipeBatches();
   }
 }
 
+Task<uint64_t> Reclaimer::EstimateBlockCount(std::vector<InodeBlock> orphans) {
+  constexpr size_t kMaxSampleSize = 32;
+  const size_t orphan_count = orphans.size();
+  if (orphan_count == 0 || allocator_.GetSummary().free_block_count >=
+                               std::min(kAmpleBlockCount, allocator_.GetCapacity() / 4)) {
+    co_return 0;
+  }
+  orphans.resize(std::min(orphan_count, kMaxSampleSize));
+  uint64_t block_count = 0;
+  std::ignore =
+      co_await ForEachConcurrently(orphans, kMaxSampleSize, [&](InodeBlock orphan) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(
+            const SnapshotPointer snapshot,
+            co_await runner_.GetReader().ReadAnyAllocation(orphan.block * kSectorsPerBlock));
+        if (const std::optional<Inode> inode = DecodeBody<Inode>(snapshot->body)) {
+          // An orphan with mode 0 holds a large part of a file, and has no block count.
+          block_count += 1 + (inode->mode == 0 ? kAmpleBlockCount
+                                               : std::min(inode->block_count, kAmpleBlockCount));
+        }
+        co_return Status();
+      });
+  co_return (block_count * orphan_count) / orphans.size();
+}
+
+uint64_t Reclaimer::GetFreeShare() const {
+  const SpaceSummary summary = allocator_.GetSummary();
+  return (summary.free_block_count -
+          std::min(summary.free_block_count, summary.window_block_count)) /
+         membership_.GetLiveCount();
+}
+
 Task<> Reclaimer::RunSweeper() {
-  // Below this much free space, a few seconds' worth of orphans can be a large part of it.
-  constexpr uint64_t kAmpleBlockCount = (uint64_t{64} << 30) / kBlockSize;
   while (co_await membership_.WaitForHeartbeat()) {
-    const uint64_t free_count = allocator_.GetSummary().free_block_count;
-    if (GetBacklog() > 0 && free_count < std::min(kAmpleBlockCount, allocator_.GetCapacity() / 4)) {
-      membership_.SignalPressure();
-    }
     std::ignore = co_await Sweep();
   }
 }
@@ -70,13 +122,22 @@ Task<Status> Reclaimer::CollectForeignQueues(std::vector<QueuedOrphan>& orphans)
   co_return Status();
 }
 
-Task<Status> Reclaimer::Sweep() {
+void Reclaimer::CollectRipeBatches() {
   // A silent node keeps its open files until it is taken over, unless space has run out.
   const bool skips_silent_nodes = membership_.IsUnderPressure();
   while (!batches_.empty() && membership_.HasEnded(batches_.front().round, skips_silent_nodes)) {
-    ripe_.insert(ripe_.end(), batches_.front().orphans.begin(), batches_.front().orphans.end());
+    for (const QueuedOrphan& orphan : batches_.front().orphans) {
+      ripe_.push_back(orphan);
+      if (orphan.slot == membership_.GetSlotIndex()) {
+        queue_.MarkRipe();
+      }
+    }
     batches_.pop_front();
   }
+}
+
+Task<Status> Reclaimer::Sweep() {
+  CollectRipeBatches();
   if (ripe_.empty()) {
     open_count_ = 0;
     co_return Status();

@@ -31,7 +31,12 @@ class Reclaimer {
 
   Task<> RunCollector();
   Task<> RunSweeper();
+  // Returns 0 while free space is ample, which spares the reads.
+  Task<uint64_t> EstimateBlockCount(std::vector<InodeBlock> orphans);
+  // The free blocks outside windows, divided among the live nodes.
+  [[nodiscard]] uint64_t GetFreeShare() const;
   Task<Status> CollectForeignQueues(std::vector<QueuedOrphan>& orphans);
+  void CollectRipeBatches();
   Task<Status> Sweep();
   // `orphans` are in one queue record. Those that fail for a transient reason return to `ripe_`.
   Task<> FreeRecord(std::vector<QueuedOrphan> orphans);

@@ -60,7 +60,7 @@ void RunHeartbeats(uint64_t seed) {
   });
   fmt::print("| until | GB/s | heartbeats | median ms | max ms | tiles | median ms | max ms |\n");
   fmt::print("| --- | --- | --- | --- | --- | --- | --- | --- |\n");
-  for (std::chrono::seconds time = 2s; time <= 8s; time += 2s) {
+  for (std::chrono::seconds time = 2s; time <= 20s; time += 2s) {
     const Counters counters = experiment.Measure(2s);
     fmt::print("| {} s | {:.2f} | {} | {} |\n", time.count(), counters.written_size / 2e9,
                FormatTimes(counters.heartbeat_times), FormatTimes(std::exchange(tile_times, {})));
@@ -147,8 +147,10 @@ void RunAgedVolume(uint64_t seed) {
     experiment.world.RunFor(10ms);
   }
   is_filling = false;
-  fmt::print("| load | GB/s | tiles and scenes/s | CAWs/s | miscompares | {} |\n",
-             "slot | journal | window | orphan queue | region | group | inode");
+  fmt::print(
+      "| load | GB/s | tiles and scenes/s | CAWs/s | miscompares | {} |\n",
+      "slot | journal | window | orphan queue | region | group | inode | data writes/s | reads/s");
+  fmt::print("| {} |\n", fmt::join(std::vector<std::string>(14, "---"), " | "));
   const auto measure = [&](const char* name, double tile_rate, double scene_rate) {
     constexpr std::chrono::seconds kDuration = 10s;
     rates = {{&tiles, tile_rate}, {&scenes, scene_rate}};
@@ -164,13 +166,13 @@ void RunAgedVolume(uint64_t seed) {
          {kSlot, kJournal, kWindow, kOrphanQueue, kRegion, kGroup, kInode}) {
       fmt::print(" {} |", counters.caw_counts[type] / kDuration.count());
     }
-    fmt::print("\n");
+    fmt::print(" {} | {} |\n", counters.data_write_count / kDuration.count(),
+               counters.read_count / kDuration.count());
   };
-  for (int step = 0; step < 6; ++step) {
+  for (int step = 0; step < 4; ++step) {
     measure("both", 556, 180);
   }
   measure("scenes", 0, 180);
-  measure("tiles", 556, 0);
   measure("tiles", 556, 0);
 }
 

@@ -25,6 +25,8 @@ struct Counters {
   uint64_t miscompare_count = 0;
   std::map<RecordType, uint64_t> caw_counts;
   uint64_t takeover_count = 0;
+  uint64_t read_count = 0;
+  uint64_t data_write_count = 0;
   uint64_t written_size = 0;
   std::vector<Duration> heartbeat_times;
 };
@@ -55,12 +57,14 @@ class QueuedDevice final : public BlockDevice {
     IoStatus status = IoStatus::kOk;
     if (command.kind == Command::Kind::kWrite &&
         std::ranges::equal(command.source.first(kSectorSize), Sector())) {
+      ++lun_.counters.data_write_count;
       lun_.counters.written_size += command.GetSize();
     } else {
       ImmediateDevice device(lun_.store);
       status = co_await device.Execute(command);
     }
     co_await runtime_.Sleep(kLatency / 2);
+    lun_.counters.read_count += command.kind == Command::Kind::kRead ? 1 : 0;
     if (is_caw) {
       CountCompareAndWrite(command, status, world_.Now() - start);
     }

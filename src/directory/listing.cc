@@ -260,7 +260,25 @@ class Lister {
   int pause_count_ = 0;
 };
 
+Task<> PrefetchRange(RecordReader& reader, RecordAddress first, size_t count, size_t level_count) {
+  std::vector<Task<>> descents;
+  for (const SnapshotPointer& bucket :
+       (co_await reader.ReadRange(first, count)).value_or(std::vector<SnapshotPointer>())) {
+    reader.Remember(bucket);
+    if (const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(bucket->body);
+        interior && level_count > 1) {
+      descents.push_back(PrefetchRange(reader, interior->children.GetAddress(), kSectorsPerBlock,
+                                       level_count - 1));
+    }
+  }
+  co_await WhenAll(std::move(descents));
+}
+
 }  // namespace
+
+Task<> PrefetchBuckets(RecordReader& reader, InodeId directory) {
+  return PrefetchRange(reader, directory.GetAddress(kRootBucketIndex), 1, 3);
+}
 
 Task<Result<std::vector<DirectoryEntry>>> ReadEntries(TransactionRunner& runner, HashTrie& trie,
                                                       InodeId directory) {

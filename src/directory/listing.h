@@ -12,4 +12,8 @@ namespace diskbound {
 Task<Result<std::vector<DirectoryEntry>>> ReadEntries(TransactionRunner& runner, HashTrie& trie,
                                                       InodeId directory);
 
+// Caches the top three levels of the trie, which hold about 800 tile names, with at most ten reads.
+// A listing of such a directory then takes one round trip. Errors are left for it to report.
+Task<> PrefetchBuckets(RecordReader& reader, InodeId directory);
+
 }  // namespace diskbound

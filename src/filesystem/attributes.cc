@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include "directory/directory_state.h"
+#include "directory/listing.h"
 #include "filesystem/filesystem.h"
 #include "filesystem/node.h"
 #include "filesystem/permissions.h"
@@ -20,6 +21,10 @@ Task<Result<Inode>> ReadLockedInode(Node& node, std::shared_ptr<WriteBuffer> buf
 }
 
 Task<Result<Attributes>> ReadDirectoryAttributes(Node& node, Session& session, InodeId id) {
+  // find, du and rm read a directory's attributes three round trips before they list it.
+  if (!node.reader.Guess(id.GetAddress(kRootBucketIndex))) {
+    node.volume.GetRuntime().Spawn(PrefetchBuckets(node.reader, id));
+  }
   auto [inode, state] = co_await WhenBoth(node.reader.ReadValue<Inode>(id.GetAddress()),
                                           ObserveDirectory(session.GetRunner(), id));
   if (!inode || !state) {

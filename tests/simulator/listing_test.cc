@@ -76,6 +76,17 @@ TEST_P(ListingTest, DirectoryChangedByTheListerTakesOneRoundTrip) {
   EXPECT_EQ(CountRoundTrips(kEntryCount + 5), 1);
 }
 
+TEST_P(ListingTest, FirstListingAfterAStatTakesOneRoundTrip) {
+  constexpr size_t kShortNameCount = 100;
+  directory = MakeDirectory(cluster, 0, {cluster.GetRoot(), "other"});
+  for (size_t index = 0; index < kShortNameCount; ++index) {
+    MakeDirectory(cluster, 0, {directory, std::to_string(index)});
+  }
+  ASSERT_EQ(cluster.Run(1, {.type = kGetAttributes, .inode = directory}).error, 0);
+  cluster.GetWorld().RunFor(1s);
+  EXPECT_EQ(CountRoundTrips(kShortNameCount), 1);
+}
+
 TEST_P(ListingTest, ShowsThePeersSplitsAndMerges) {
   AddEntries(0, kEntryCount, 2 * kEntryCount);
   EXPECT_EQ(CountEntries(), 2 * kEntryCount);

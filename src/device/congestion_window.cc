@@ -17,6 +17,7 @@ constexpr size_t kAdditiveIncrease = 8 << 10;
 constexpr size_t kSlowGrowthDivisor = 256;
 constexpr size_t kFastGrowthDivisor = 16;
 constexpr int kRoundsBeforeFastGrowth = 16;
+constexpr size_t kStartGrowthDivisor = 4;
 
 // A backoff decreases the window only in its second round, so that the other nodes cross their
 // thresholds too. The window then stays as it is while the queue empties.
@@ -69,7 +70,10 @@ void CongestionWindow::AdjustSize(Duration round_trip) {
   const auto threshold = (std::max(delay_threshold_, base_latency_ / 2) + 2 * jitter_) *
                          std::pow(1.0 * size_ / kMinSize, kThresholdExponent);
   const Duration delay = round_trip - base_latency_;
-  if (backoff_round_ > 0 || delay > threshold) {
+  is_starting_ = is_starting_ && delay < threshold / 2;
+  if (is_starting_) {
+    size_ += is_limiting_ ? size_ / kStartGrowthDivisor : 0;
+  } else if (backoff_round_ > 0 || delay > threshold) {
     backoff_round_ = (backoff_round_ + 1) % kBackoffRoundCount;
     rounds_without_queue_ = 0;
     if (backoff_round_ == kDecreaseRound) {

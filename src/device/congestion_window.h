@@ -40,6 +40,8 @@ class CongestionWindow {
   Duration round_sum_{};
   int round_sample_count_ = 0;
   bool is_limiting_ = false;
+  // Slow start: no round has shown a queue yet.
+  bool is_starting_ = true;
   // Counts the rounds of a backoff from 1; 0 between backoffs.
   int backoff_round_ = 0;
   int rounds_without_queue_ = 0;

@@ -191,6 +191,11 @@ TEST_F(AdmissionLoadTest, OneNodeFillsTheLunAtAnyLatency) {
   }
 }
 
+TEST_F(AdmissionLoadTest, NewNodeFillsAnIdleLunWithinThirtyRoundTrips) {
+  AddNodes(1, 64, bulk_write_);
+  EXPECT_GT(Measure(30ms, 50ms).transfer_utilization, 0.9);
+}
+
 TEST_F(AdmissionLoadTest, ManyNodesFollowAChangeOfLatency) {
   AddNodes(64, 4, bulk_write_);
   for (const Duration latency : {1000us, 5000us, 200us}) {

@@ -46,7 +46,7 @@ Task<Status> DataReader::FindExtents(const ExtentList& root, uint64_t begin, uin
 }
 
 Task<Status> DataReader::Read(const ExtentList& root, uint64_t offset,
-                              std::span<uint8_t> destination) {
+                              std::span<uint8_t> destination, SharedRanges* shared) {
   if (destination.empty()) {
     co_return Status();
   }
@@ -69,12 +69,14 @@ Task<Status> DataReader::Read(const ExtentList& root, uint64_t offset,
     const size_t first = clip(extent.file_block);
     return ReadExtent(
         extent, offset + first - extent.file_block * kBlockSize,
-        destination.subspan(first, clip(extent.file_block + extent.block_count) - first), priority);
+        destination.subspan(first, clip(extent.file_block + extent.block_count) - first), priority,
+        shared);
   });
 }
 
 Task<Status> DataReader::ReadExtent(const Extent& extent, size_t offset,
-                                    std::span<uint8_t> destination, Priority priority) {
+                                    std::span<uint8_t> destination, Priority priority,
+                                    SharedRanges* shared) {
   const Key key = {extent.block, extent.checksum};
   const size_t size = extent.block_count * kBlockSize;
   std::shared_ptr<Load> load;
@@ -89,7 +91,11 @@ Task<Status> DataReader::ReadExtent(const Extent& extent, size_t offset,
     load = AddLoad(extent);
     CO_RETURN_IF_ERROR(co_await RunLoad(extent, *load, priority));
   }
-  std::memcpy(destination.data(), load->data.get() + offset, destination.size());
+  if (shared != nullptr) {
+    shared->push_back({destination, {load, load->data.get() + offset}});
+  } else {
+    std::memcpy(destination.data(), load->data.get() + offset, destination.size());
+  }
   // Files are mostly read once, in order, so the extent has served its purpose.
   if (offset + destination.size() + kBlockSize > size && destination.size() > kBlockSize) {
     loads_.Erase(key);

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "file/shared_range.h"
 #include "runtime/bounded_cache.h"
 #include "runtime/synchronization.h"
 #include "volume/immutable_block.h"
@@ -29,11 +30,13 @@ class DataReader {
   Task<Status> FindExtents(const ExtentList& root, uint64_t begin, uint64_t end, ExtentList& found,
                            size_t max_count = SIZE_MAX);
 
-  // Fills `destination` with the bytes from `offset` on. Holes read as zeros.
-  Task<Status> Read(const ExtentList& root, uint64_t offset, std::span<uint8_t> destination);
+  // Fills `destination` with the bytes from `offset` on. Holes read as zeros. With `shared`, cached
+  // bytes are appended to it instead of being copied.
+  Task<Status> Read(const ExtentList& root, uint64_t offset, std::span<uint8_t> destination,
+                    SharedRanges* shared = nullptr);
   // Copies the bytes of `extent` from `offset` on, counted from the extent's start.
   Task<Status> ReadExtent(const Extent& extent, size_t offset, std::span<uint8_t> destination,
-                          Priority priority);
+                          Priority priority, SharedRanges* shared = nullptr);
 
   // Starts to load the extents that overlap the file blocks [begin, end).
   Task<> Prefetch(ExtentList root, uint64_t begin, uint64_t end);

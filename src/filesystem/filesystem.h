@@ -6,6 +6,7 @@
 #include <string>
 
 #include "device/block_device.h"
+#include "file/shared_range.h"
 #include "filesystem/types.h"
 #include "format/superblock.h"
 #include "membership/host.h"
@@ -80,8 +81,10 @@ class Filesystem {
   // requires execute permission instead of read permission.
   Task<Result<FileHandle>> Open(const Credentials& caller, InodeId id, int flags,
                                 bool is_execution = false);
-  // Returns the number of bytes read, which is short only at the end of the file.
-  Task<Result<size_t>> Read(FileHandle handle, uint64_t offset, std::span<uint8_t> buffer);
+  // Returns the number of bytes read, which is short only at the end of the file. With `shared`,
+  // which must be empty, some parts of `buffer` may be returned there to save a copy.
+  Task<Result<size_t>> Read(FileHandle handle, uint64_t offset, std::span<uint8_t> buffer,
+                            SharedRanges* shared = nullptr);
   // Writes all of `data`, at most kMaxTransferSize bytes, atomically; without `offset`, at the end
   // of the file. Every node sees it at once. It is durable after Sync, Flush or Rename, after a
   // peer has read it, and after a few heartbeat intervals. A crash loses only a suffix of a file's

@@ -15,23 +15,34 @@ std::span<uint8_t> ClipToSize(std::span<uint8_t> buffer, uint64_t offset, uint64
   return buffer.first(std::min<uint64_t>(buffer.size(), size - std::min(offset, size)));
 }
 
+void CopyRanges(const SharedRanges& ranges) {
+  for (const SharedRange& range : ranges) {
+    std::copy_n(range.source.get(), range.destination.size(), range.destination.begin());
+  }
+}
+
 Task<Status> ReadContents(Node& node, const std::optional<Inode>& inode, uint64_t offset,
-                          std::span<uint8_t> buffer) {
+                          std::span<uint8_t> buffer, SharedRanges& shared) {
+  shared.clear();
   if (!inode) {
     co_return MakeError(ENOENT);
   }
-  co_return co_await node.data.Read(inode->extents, offset,
-                                    ClipToSize(buffer, offset, inode->size));
+  co_return co_await node.data.Read(inode->extents, offset, ClipToSize(buffer, offset, inode->size),
+                                    &shared);
 }
 
-// Fills `buffer` from the committed file, and returns the inode that the bytes belong to.
-Task<Result<Inode>> ReadCommitted(Node& node, Session& session, InodeId id, uint64_t offset,
-                                  std::span<uint8_t> buffer) {
-  // The data that the cached inode names is read beside the inode, in the same round trip.
+std::optional<Inode> GuessInode(Node& node, InodeId id) {
   const SnapshotPointer guess = node.reader.Guess(id.GetAddress());
-  std::optional<Inode> previous = guess ? DecodeBody<Inode>(guess->body) : std::nullopt;
+  return guess ? DecodeBody<Inode>(guess->body) : std::nullopt;
+}
+
+// Fills `buffer` from the committed file, and returns the inode that the bytes belong to. The data
+// that `previous`, the cached inode, names is read beside the inode, in the same round trip.
+Task<Result<Inode>> ReadCommitted(Node& node, Session& session, InodeId id,
+                                  std::optional<Inode> previous, uint64_t offset,
+                                  std::span<uint8_t> buffer, SharedRanges& shared) {
   auto [inode, status] = co_await WhenBoth(node.locks.ReadFlushedInode(session, id),
-                                           ReadContents(node, previous, offset, buffer));
+                                           ReadContents(node, previous, offset, buffer, shared));
   for (Backoff backoff(node.volume);;) {
     if (!inode) {
       co_return inode;
@@ -43,7 +54,7 @@ Task<Result<Inode>> ReadCommitted(Node& node, Session& session, InodeId id, uint
       co_return inode;
     }
     previous = *inode;
-    status = co_await ReadContents(node, previous, offset, buffer);
+    status = co_await ReadContents(node, previous, offset, buffer, shared);
     if (!HasErrorCode(status, kChecksumMismatch)) {
       co_return status.map([&] { return *previous; });
     }
@@ -89,7 +100,7 @@ void ReadAhead(Node& node, Handle& handle, const Inode& inode, uint64_t offset, 
 }
 
 Task<Result<size_t>> ReadFile(Node& node, Session& session, FileHandle number, uint64_t offset,
-                              std::span<uint8_t> buffer) {
+                              std::span<uint8_t> buffer, SharedRanges& shared) {
   CO_ASSIGN_OR_RETURN(Handle* const handle, node.files.GetHandle(number));
   if (!handle->is_readable) {
     co_return MakeError(EBADF);
@@ -102,24 +113,36 @@ Task<Result<size_t>> ReadFile(Node& node, Session& session, FileHandle number, u
       co_return co_await ReadLocked(node, file, offset, buffer);
     }
   }
-  CO_ASSIGN_OR_RETURN(const Inode inode,
-                      co_await ReadCommitted(node, session, file.id, offset, buffer));
+  std::optional<Inode> guess = GuessInode(node, file.id);
+  // The readahead leaves just behind this request's read of the inode, and is out of the LUN's
+  // queue before the next request's.
+  if (guess) {
+    ReadAhead(node, *handle, *guess, offset, ClipToSize(buffer, offset, guess->size).size());
+  }
+  CO_ASSIGN_OR_RETURN(
+      const Inode inode,
+      co_await ReadCommitted(node, session, file.id, std::move(guess), offset, buffer, shared));
   // A holder of flock or fcntl locks must not see what the next holder wrote after a takeover.
   if (node.advisory_locks.HasLocks(file.id)) {
     CO_RETURN_IF_ERROR(co_await node.advisory_locks.Confirm(file.id, inode));
   }
   CO_RETURN_IF_ERROR(node.files.GetHandle(number));
-  const size_t size = ClipToSize(buffer, offset, inode.size).size();
-  ReadAhead(node, *handle, inode, offset, size);
-  co_return size;
+  co_return ClipToSize(buffer, offset, inode.size).size();
 }
 
 }  // namespace
 
-Task<Result<size_t>> Filesystem::Read(FileHandle handle, uint64_t offset,
-                                      std::span<uint8_t> buffer) {
-  return node_->Run([this, handle, offset, buffer](Session& session) -> Task<Result<size_t>> {
-    const Result<size_t> size = co_await ReadFile(*node_, session, handle, offset, buffer);
+Task<Result<size_t>> Filesystem::Read(FileHandle handle, uint64_t offset, std::span<uint8_t> buffer,
+                                      SharedRanges* shared) {
+  return node_->Run([this, handle, offset, buffer,
+                     shared](Session& session) -> Task<Result<size_t>> {
+    SharedRanges ranges;
+    const Result<size_t> size = co_await ReadFile(*node_, session, handle, offset, buffer, ranges);
+    if (size && shared != nullptr) {
+      *shared = std::move(ranges);
+    } else if (size) {
+      CopyRanges(ranges);
+    }
     session.GetStatistics().read_bytes += size.value_or(0);
     co_return size;
   });
@@ -128,10 +151,14 @@ Task<Result<size_t>> Filesystem::Read(FileHandle handle, uint64_t offset,
 Task<Result<std::string>> Filesystem::ReadLink(InodeId id) {
   return node_->Run([this, id](Session& session) -> Task<Result<std::string>> {
     Bytes buffer(PATH_MAX);
-    CO_ASSIGN_OR_RETURN(const Inode inode, co_await ReadCommitted(*node_, session, id, 0, buffer));
+    SharedRanges shared;
+    CO_ASSIGN_OR_RETURN(
+        const Inode inode,
+        co_await ReadCommitted(*node_, session, id, GuessInode(*node_, id), 0, buffer, shared));
     if (!S_ISLNK(inode.mode)) {
       co_return MakeError(EINVAL);
     }
+    CopyRanges(shared);
     const std::span<uint8_t> target = ClipToSize(buffer, 0, inode.size);
     co_return std::string(target.begin(), target.end());
   });

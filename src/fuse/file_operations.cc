@@ -27,14 +27,31 @@ Task<Status> Open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   co_return Status();
 }
 
+// Returns `buffer` with the `shared` ranges substituted.
+std::vector<iovec> GatherParts(std::span<uint8_t> buffer, SharedRanges& shared) {
+  std::ranges::sort(shared, {}, [](const SharedRange& range) { return range.destination.data(); });
+  std::vector<iovec> parts;
+  uint8_t* position = buffer.data();
+  for (const auto& [destination, source] : shared) {
+    parts.push_back({position, static_cast<size_t>(destination.data() - position)});
+    parts.push_back({const_cast<uint8_t*>(source.get()), destination.size()});
+    position = destination.data() + destination.size();
+  }
+  parts.push_back({position, static_cast<size_t>(buffer.data() + buffer.size() - position)});
+  std::erase_if(parts, [](const iovec& part) { return part.iov_len == 0; });
+  return parts;
+}
+
 Task<Status> Read(Request& request, fuse_ino_t /*node_id*/, size_t size, off_t offset,
                   fuse_file_info file) {
   CHECK(size <= kMaxTransferSize);
   const BufferPool::Buffer buffer = request.GetMount().buffers.Acquire();
+  SharedRanges shared;
   CO_ASSIGN_OR_RETURN(const size_t read_size,
                       co_await request.GetFilesystem().Read(request.RetainHandle(file), offset,
-                                                            {buffer->data(), size}));
-  request.Reply(fuse_reply_buf, reinterpret_cast<const char*>(buffer->data()), read_size);
+                                                            {buffer->data(), size}, &shared));
+  const std::vector<iovec> parts = GatherParts({buffer->data(), read_size}, shared);
+  request.Reply(fuse_reply_iov, parts.data(), static_cast<int>(parts.size()));
   co_return Status();
 }
 

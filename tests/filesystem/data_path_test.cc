@@ -118,5 +118,31 @@ TEST_F(DataPathTest, LargeWriteRetainsItsBufferOnlyUntilItIsWritten) {
   EXPECT_EQ(ReadOnPeer(), expected);
 }
 
+TEST_F(DataPathTest, ReadaheadIsSharedWithoutHidingALaterWriteOfAPeer) {
+  constexpr size_t kRequestSize = 300'000;
+  Bytes expected = GenerateBytes(3 * kRequestSize);
+  ASSERT_TRUE(Run(writer_.Write(root_, file_.handle, 0, expected)));
+  ASSERT_TRUE(Run(writer_.Sync(file_.handle)));
+  const FileHandle handle = Run(reader_.Open(root_, file_.attributes.id, O_RDONLY)).value();
+  Bytes contents(expected.size());
+  // Returns the number of shared ranges.
+  const auto read = [&](size_t offset) {
+    SharedRanges shared;
+    const std::span buffer = std::span(contents).subspan(offset, kRequestSize);
+    EXPECT_EQ(Run(reader_.Read(handle, offset, buffer, &shared)).value(), kRequestSize);
+    for (const auto& [destination, source] : shared) {
+      std::copy_n(source.get(), destination.size(), destination.begin());
+    }
+    return shared.size();
+  };
+  read(0);
+  EXPECT_GT(read(kRequestSize), 0);
+  const Bytes update = GenerateBytes(kRequestSize);
+  ASSERT_TRUE(Run(writer_.Write(root_, file_.handle, 2 * kRequestSize, update)));
+  std::ranges::copy(update, expected.begin() + 2 * kRequestSize);
+  read(2 * kRequestSize);
+  EXPECT_EQ(contents, expected);
+}
+
 }  // namespace
 }  // namespace diskbound

@@ -110,6 +110,21 @@ std::optional<DirectoryEntry> HashTrie::GuessEntry(InodeId directory, std::strin
   return entry != nullptr ? std::optional(*entry) : std::nullopt;
 }
 
+Task<Result<SnapshotPointer>> HashTrie::ReadBucket(RecordAddress address, size_t depth) {
+  // Siblings fill at the same rate and split at about the same time. Above this depth there are too
+  // few of them to be worth the larger read.
+  constexpr size_t kMinSiblingDepth = 2;
+  if (depth < kMinSiblingDepth) {
+    co_return co_await reader_.Read(address);
+  }
+  co_return co_await reader_.ReadWithSiblings(address, [this](const Snapshot& sibling) {
+    if (const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(sibling.body)) {
+      interiors_.Insert(sibling.address.sector,
+                        {sibling.address.allocation_id, interior->children});
+    }
+  });
+}
+
 Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name, bool may_guess) {
   const uint64_t hash = HashName(name, volume_.GetSuperblock().volume_key);
   const RecordAddress root = directory.GetAddress(kRootBucketIndex);
@@ -121,7 +136,7 @@ Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name, 
     leaf.snapshot = may_guess ? reader_.Guess(address) : nullptr;
     leaf.is_guess = leaf.snapshot != nullptr;
     if (!leaf.is_guess) {
-      CO_ASSIGN_OR_RETURN(leaf.snapshot, co_await reader_.Read(address));
+      CO_ASSIGN_OR_RETURN(leaf.snapshot, co_await ReadBucket(address, leaf.ancestors.size()));
     }
     if (std::optional<LeafBucket> bucket = DecodeBody<LeafBucket>(leaf.snapshot->body)) {
       leaf.bucket = std::move(*bucket);

@@ -41,6 +41,8 @@ class HashTrie {
   // Follows cached interior buckets from `address`.
   RecordAddress Descend(RecordAddress address, uint64_t hash,
                         std::vector<RecordAddress>& ancestors);
+  // Reads the bucket at `depth`, and caches the interior buckets among its siblings.
+  Task<Result<SnapshotPointer>> ReadBucket(RecordAddress address, size_t depth);
 
   Volume& volume_;
   RecordReader& reader_;

@@ -74,6 +74,31 @@ Task<Result<SnapshotPointer>> RecordReader::Read(RecordAddress address) {
   co_return snapshot;
 }
 
+Task<Result<SnapshotPointer>> RecordReader::ReadWithSiblings(
+    RecordAddress address, absl::FunctionRef<void(const Snapshot&)> visit_sibling) {
+  const uint64_t issue_time = ++clock_;
+  const uint64_t first_sector = address.sector / kSectorsPerBlock * kSectorsPerBlock;
+  std::vector<Sector> images(kSectorsPerBlock);
+  const Status status = co_await volume_.Read(first_sector, AsBytes(images));
+  if (HasErrorCode(status, EIO)) {
+    // The unreadable sector may be a sibling.
+    co_return co_await Read(address);
+  }
+  CO_RETURN_IF_ERROR(status);
+  CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot,
+                      co_await Resolve(address, images[address.sector - first_sector], issue_time));
+  Remember(snapshot);
+  for (size_t index = 0; index < images.size(); ++index) {
+    if (const RecordAddress sibling = {first_sector + index, address.allocation_id};
+        sibling != address) {
+      if (const SnapshotPointer resolved = TryResolve(sibling, images[index], issue_time)) {
+        visit_sibling(*resolved);
+      }
+    }
+  }
+  co_return snapshot;
+}
+
 Task<Result<SnapshotPointer>> RecordReader::ReadAnyAllocation(uint64_t sector) {
   const uint64_t issue_time = ++clock_;
   Sector image;
@@ -137,11 +162,10 @@ Task<Result<SnapshotPointer>> RecordReader::Resolve(RecordAddress address, Secto
     }
     std::optional<RecordImage> record = DecodeAt(volume_, address, image);
     if (GetVerdict(record->stamp, issue_time) == Verdict::kUndecided) {
-      CO_ASSIGN_OR_RETURN(const BareRecord<Journal> journal,
-                          co_await ReadJournal(record->stamp.incarnation));
-      const Outcome outcome = journal.value.GetOutcome(record->stamp.sequence);
-      if (outcome != Outcome::kCommitted ||
-          record->stamp.sequence > journal.value.forgotten_sequence) {
+      CO_ASSIGN_OR_RETURN(const Journal journal,
+                          co_await ReadJournalGroup(record->stamp.incarnation));
+      const Outcome outcome = journal.GetOutcome(record->stamp.sequence);
+      if (outcome != Outcome::kCommitted || record->stamp.sequence > journal.forgotten_sequence) {
         co_return MakeSnapshot(address, image, std::move(record), outcome);
       }
     }
@@ -164,6 +188,38 @@ Task<Result<BareRecord<Journal>>> RecordReader::ReadJournal(Incarnation incarnat
       co_await volume_.ReadBare<Journal>(volume_.GetSuperblock().GetJournalAddress(incarnation)));
   RememberJournal(incarnation, journal.value);
   co_return journal;
+}
+
+Task<Result<Journal>> RecordReader::ReadJournalGroup(Incarnation incarnation) {
+  constexpr Incarnation kGroupSize = 32;
+  const Superblock& superblock = volume_.GetSuperblock();
+  const Incarnation first = incarnation / kGroupSize * kGroupSize;
+  const uint64_t first_sector = superblock.GetJournalAddress(first).sector;
+  std::vector<Sector> images(kGroupSize);
+  const Status status = co_await volume_.Read(first_sector, AsBytes(images));
+  if (!status && status.error().code != EIO) {
+    co_return tl::unexpected(status.error());
+  }
+  std::optional<Journal> result;
+  for (Incarnation index = 0; status && index < kGroupSize; ++index) {
+    const std::optional<RecordImage> record =
+        DecodeAt(volume_, {first_sector + index}, images[index]);
+    std::optional<Journal> journal = record ? DecodeBody<Journal>(record->body) : std::nullopt;
+    const KnownJournal* const known = journals_.Find(first + index);
+    if (journal && first + index == incarnation) {
+      RememberJournal(incarnation, *journal);
+      result = std::move(journal);
+    } else if (journal &&
+               (known == nullptr || known->journal.last_sequence < journal->last_sequence)) {
+      RememberJournal(first + index, *journal);
+    }
+  }
+  if (result) {
+    co_return std::move(*result);
+  }
+  // Fails only if the damage is in this journal and not in another of the group.
+  CO_ASSIGN_OR_RETURN(BareRecord<Journal> journal, co_await ReadJournal(incarnation));
+  co_return std::move(journal.value);
 }
 
 void RecordReader::RememberJournal(Incarnation incarnation, const Journal& journal) {

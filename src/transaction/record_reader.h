@@ -1,6 +1,8 @@
 // Reads records and resolves their intents through the writers' journals.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 
 #include "format/node_records.h"
@@ -48,6 +50,10 @@ class RecordReader {
 
   // Reads the device. Never waits for a transaction and issues no compare-and-write.
   Task<Result<SnapshotPointer>> Read(RecordAddress address);
+  // Like Read, with one command for the whole block of `address`. Passes each other record of the
+  // block that the known journals decide to `visit_sibling`.
+  Task<Result<SnapshotPointer>> ReadWithSiblings(
+      RecordAddress address, absl::FunctionRef<void(const Snapshot&)> visit_sibling);
   // Like Read, for a caller that knows the sector's owner but not its allocation id.
   Task<Result<SnapshotPointer>> ReadAnyAllocation(uint64_t sector);
   // Reads `count` consecutive records with one command, without remembering them. The values need
@@ -78,6 +84,9 @@ class RecordReader {
   // What a journal says about an intent whose read was issued at a given time.
   enum class Verdict : uint8_t { kUndecided, kCommitted, kAborted, kCommittedIfStillPresent };
 
+  // Reads the journals around that of `incarnation` with one command, and remembers them all: a
+  // node that meets one peer's recent intent is about to meet the others'.
+  Task<Result<Journal>> ReadJournalGroup(Incarnation incarnation);
   Verdict GetVerdict(const Stamp& stamp, uint64_t issue_time);
   // Returns null if the known journals do not decide `image`.
   SnapshotPointer TryResolve(RecordAddress address, const Sector& image, uint64_t issue_time);

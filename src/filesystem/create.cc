@@ -73,7 +73,14 @@ Task<Result<Attributes>> WriteNewInode(Session& session, Transaction& transactio
   co_return MakeAttributes(id, inode);
 }
 
-// A file that is opened for writing is born locked. Its handle and mutex are taken before the
+// A file that is born locked saves its first write a transaction, but costs one if it is closed
+// empty. A node that creates only empty files therefore creates them unlocked, until it writes.
+bool ShouldCreateLocked(Node& node, int flags) {
+  constexpr uint64_t kMaxUnwrittenCount = 32;
+  return (flags & O_ACCMODE) != O_RDONLY && ++node.creates_since_write <= kMaxUnwrittenCount;
+}
+
+// The file's handle and mutex are taken before the
 // commit, since other operations can find the file before this one learns of the commit.
 Task<Result<OpenedFile>> CreateFile(Node& node, Session& session, const Credentials& caller,
                                     const EntryName& name, uint32_t mode, int flags) {
@@ -81,11 +88,12 @@ Task<Result<OpenedFile>> CreateFile(Node& node, Session& session, const Credenti
   absl::Cleanup remove_handle = [&] { node.files.RemoveHandle(handle); };
   std::shared_ptr<File> file;
   Semaphore::Permit permit;
+  const bool is_locked = ShouldCreateLocked(node, flags);
   Inode inode;
   const auto provide_target = [&](Transaction& transaction,
                                   const Inode& parent) -> Task<Result<Attributes>> {
     inode = {.mode = S_IFREG | (mode & ALLPERMS),
-             .writer = (flags & O_ACCMODE) != O_RDONLY ? session.GetIncarnation() : 0};
+             .writer = is_locked ? session.GetIncarnation() : 0};
     CO_ASSIGN_OR_RETURN(const Attributes attributes,
                         co_await WriteNewInode(session, transaction, caller, parent, inode));
     permit.reset();

@@ -43,6 +43,8 @@ class Node {
   OpenFiles files;
   WriteLocks locks;
   AdvisoryLocks advisory_locks;
+  // The number of creates with write access since the last write to any file.
+  uint64_t creates_since_write = 0;
 };
 
 Attributes MakeAttributes(InodeId id, const Inode& inode);

@@ -17,6 +17,7 @@ Task<Status> Filesystem::Write(const Credentials& caller, FileHandle handle,
     if (data.empty()) {
       co_return Status();
     }
+    node_->creates_since_write = 0;
     // Before the mutex: a refill of the window may need this file's commit.
     CO_ASSIGN_OR_RETURN(Reservation reservation,
                         co_await session.GetAllocator().Reserve(

@@ -48,6 +48,7 @@ void EntryEditor::Remove(const Position& position) {
 }
 
 Task<Status> EntryEditor::Finish() {
+  transaction_.SetUrgent();
   std::set<InodeId> directories;
   for (const auto& [sector, edited] : leaves_) {
     if (edited.is_changed) {
@@ -61,14 +62,15 @@ Task<Status> EntryEditor::Finish() {
 }
 
 Task<Status> EntryEditor::WriteLeaf(const EditedLeaf& edited) {
-  // Writers that keep colliding are spread over up to 512 leaves before those are full.
-  constexpr int kContendedAttempt = 2;
-  constexpr size_t kMaxContentionDepth = 3;
+  // Writers that collide are spread over up to 4,096 leaves before those are full. A small
+  // directory takes two collisions, since a split makes its listings slower.
+  constexpr size_t kMaxContentionDepth = 4;
+  constexpr size_t kSmallDirectoryDepth = 2;
   const Leaf& leaf = edited.leaf;
   const size_t depth = leaf.ancestors.size();
   Bytes body = EncodeBody(leaf.bucket);
   const bool is_contended = edited.has_new_name && depth < kMaxContentionDepth &&
-                            transaction_.GetAttempt() >= kContendedAttempt &&
+                            transaction_.GetAttempt() >= (depth < kSmallDirectoryDepth ? 2 : 1) &&
                             leaf.bucket.entries.size() > 1;
   if (body.size() > LeafBucket::kMaxBodySize || !FitsInRecord(body, leaf.snapshot->body) ||
       is_contended) {

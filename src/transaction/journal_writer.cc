@@ -13,20 +13,25 @@ JournalWriter::JournalWriter(WriteChannel& channel, RecordReader& reader, Incarn
       tickets_(channel.GetVolume().GetRuntime(), Journal::kMaxUncommittedCount),
       request_added_(channel.GetVolume().GetRuntime()) {}
 
-Task<JournalWriter::Ticket> JournalWriter::Begin() {
+Task<JournalWriter::Ticket> JournalWriter::Begin(bool is_urgent) {
   Semaphore::Permit permit = co_await tickets_.Acquire();
   uncommitted_.insert(++last_sequence_);
-  co_return Ticket{last_sequence_, std::move(permit)};
+  if (is_urgent) {
+    preparing_urgent_.insert(last_sequence_);
+  }
+  co_return Ticket{last_sequence_, is_urgent, std::move(permit)};
 }
 
 void JournalWriter::Forget(Ticket ticket) {
   uncommitted_.erase(ticket.sequence);
+  preparing_urgent_.erase(ticket.sequence);
   forgotten_sequence_ = std::max(forgotten_sequence_, ticket.sequence);
 }
 
 Task<Result<bool>> JournalWriter::Commit(const Ticket& ticket, const LedgerChange& change) {
   Runtime& runtime = channel_.GetVolume().GetRuntime();
-  Request request{ticket.sequence, change, Event(runtime), false};
+  Request request{ticket.sequence, ticket.is_urgent, change, Event(runtime), false};
+  preparing_urgent_.erase(ticket.sequence);
   requests_.push_back(&request);
   request_added_.NotifyOne();
   if (!std::exchange(is_committing_, true)) {
@@ -36,16 +41,28 @@ Task<Result<bool>> JournalWriter::Commit(const Ticket& ticket, const LedgerChang
   co_return request.result;
 }
 
+Duration JournalWriter::GetBatchDelay() const {
+  const Duration latency = channel_.GetVolume().GetLatency();
+  const bool has_urgent = std::ranges::any_of(requests_, &Request::is_urgent);
+  const bool expects_urgent = !preparing_urgent_.empty();
+  // A batch that is sent now would make the urgent request wait for its completion.
+  if (expects_urgent && !has_urgent) {
+    return latency * 2;
+  }
+  // With many transactions under way, a short wait fills the batch and delays none of them much.
+  constexpr size_t kBusyTransactionCount = 3;
+  const bool is_busy = requests_.size() == 1 && uncommitted_.size() >= kBusyTransactionCount;
+  return is_busy && (expects_urgent || !has_urgent) ? latency : Duration();
+}
+
 Task<> JournalWriter::RunCommitLoop() {
   const auto finish = [](Request* request, Result<bool> result) {
     request->result = std::move(result);
     request->done.Set();
   };
   while (!requests_.empty()) {
-    // With many transactions under way, a short wait fills the batch and delays none of them much.
-    constexpr size_t kBusyTransactionCount = 3;
-    if (requests_.size() == 1 && uncommitted_.size() >= kBusyTransactionCount) {
-      co_await request_added_.WaitFor(channel_.GetVolume().GetLatency());
+    if (const Duration delay = GetBatchDelay(); delay.count() > 0) {
+      co_await request_added_.WaitFor(delay);
     }
     std::vector<Request*> batch;
     for (Request* request : std::exchange(requests_, {})) {

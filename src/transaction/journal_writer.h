@@ -24,6 +24,7 @@ class JournalWriter {
   // A transaction's entry in the list of uncommitted transactions.
   struct Ticket {
     uint64_t sequence = 0;
+    bool is_urgent = false;
     Semaphore::Permit permit;
   };
 
@@ -35,8 +36,9 @@ class JournalWriter {
   // The last image that is known to have been on the device.
   [[nodiscard]] const Journal& GetJournal() const { return journal_.value; }
 
-  // Each ticket ends with a successful Commit or with Forget, unless the channel is revoked.
-  Task<Ticket> Begin();
+  // Each ticket ends with a successful Commit or with Forget, unless the channel is revoked. For
+  // `is_urgent`, see Transaction::SetUrgent.
+  Task<Ticket> Begin(bool is_urgent);
   // Returns false if a peer has aborted the transaction. Errors are those of WriteChannel::Swap.
   Task<Result<bool>> Commit(const Ticket& ticket, const LedgerChange& change);
   // Requires that no intent of the transaction is on the device or can still land.
@@ -45,12 +47,15 @@ class JournalWriter {
  private:
   struct Request {
     uint64_t sequence;
+    bool is_urgent;
     const LedgerChange& change;
     Event done;
     Result<bool> result;
   };
 
   Task<> RunCommitLoop();
+  // How long the queued requests should wait for another one. May be zero.
+  [[nodiscard]] Duration GetBatchDelay() const;
   // Returns false if a peer changed the journal first.
   Task<Result<bool>> WriteBatch(const std::vector<Request*>& batch);
   [[nodiscard]] Journal BuildJournal(const std::vector<Request*>& batch) const;
@@ -65,6 +70,8 @@ class JournalWriter {
   uint64_t last_sequence_ = 0;
   uint64_t forgotten_sequence_ = 0;
   std::set<uint64_t> uncommitted_;
+  // The urgent transactions that have neither asked to commit nor been forgotten.
+  std::set<uint64_t> preparing_urgent_;
   std::vector<Request*> requests_;
   bool is_committing_ = false;
 };

@@ -78,7 +78,7 @@ Task<Status> Transaction::Commit() {
     co_return co_await ValidateAll();
   }
   JournalWriter& journal = runner_.GetJournal();
-  JournalWriter::Ticket ticket = co_await journal.Begin();
+  JournalWriter::Ticket ticket = co_await journal.Begin(is_urgent_);
   const Status prepared = co_await Prepare(ticket.sequence);
   if (prepared) {
     CO_ASSIGN_OR_RETURN(

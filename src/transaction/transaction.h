@@ -62,6 +62,9 @@ class Transaction {
   // Makes the commit depend on the success of `step`, which runs beside the intents and must wait
   // for nothing but the device. The transaction must change a record.
   void AddPrerequisite(Task<Status> step) { prerequisites_.push_back(std::move(step)); }
+  // Says that other operations queue behind this one, as they do behind the kernel's directory
+  // lock. Group commit then delays the other transactions rather than this one.
+  void SetUrgent() { is_urgent_ = true; }
 
   LedgerChange& GetLedger() { return ledger_; }
   // Keeps `permit` until the attempt has ended.
@@ -101,6 +104,7 @@ class Transaction {
   std::vector<Task<Status>> prerequisites_;
   std::vector<SnapshotPointer> new_records_;
   bool has_stray_write_ = false;
+  bool is_urgent_ = false;
   LedgerChange ledger_;
   std::vector<Semaphore::Permit> permits_;
   std::vector<Task<>> commit_tasks_;

@@ -16,7 +16,7 @@ TEST(LedgerTest, FoldsAdjacentRuns) {
   RecordReader reader(volume);
   JournalWriter writer(channel, reader, 1, {});
   const auto commit = [&](const LedgerChange& change) {
-    const JournalWriter::Ticket ticket = loop.Run(writer.Begin());
+    const JournalWriter::Ticket ticket = loop.Run(writer.Begin(false));
     EXPECT_TRUE(loop.Run(writer.Commit(ticket, change)).value_or(false));
   };
 

@@ -19,6 +19,8 @@ class EntryEditor {
   EntryEditor(Session& session, HashTrie& trie, Transaction& transaction)
       : session_(session), trie_(trie), transaction_(transaction) {}
 
+  [[nodiscard]] Transaction& GetTransaction() const { return transaction_; }
+
   // `name` must outlive the editor.
   Task<Result<Position>> Find(InodeId directory, std::string_view name);
   // Adds the entry or replaces its target.

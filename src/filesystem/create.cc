@@ -7,7 +7,7 @@
 #include <climits>
 
 #include "directory/directory_state.h"
-#include "directory/entry_editor.h"
+#include "filesystem/entry_change.h"
 #include "filesystem/filesystem.h"
 #include "filesystem/node.h"
 #include "filesystem/permissions.h"
@@ -22,22 +22,17 @@ using TargetProvider = absl::FunctionRef<Task<Result<Attributes>>(Transaction&, 
 
 Task<Result<Attributes>> AddEntry(Node& node, Session& session, const Credentials& caller,
                                   const EntryName& name, TargetProvider provide_target) {
-  CO_RETURN_IF_ERROR(CheckName(name.name));
-  CO_RETURN_IF_ERROR(co_await WaitWhilePaused(session.GetRunner(), name.directory));
+  CO_RETURN_IF_ERROR(co_await PrepareEntryChange(session, name));
   Attributes target;
   CO_RETURN_IF_ERROR(co_await session.Run([&](Transaction& transaction) -> Task<Status> {
     EntryEditor editor(session, node.trie, transaction);
-    const auto [parent, position] = co_await WhenBoth(
-        ReadParent(transaction, caller, name.directory), editor.Find(name.directory, name.name));
-    if (!parent || !position) {
-      co_return tl::unexpected(parent ? position.error() : parent.error());
-    }
-    if (position->entry) {
+    CO_ASSIGN_OR_RETURN(const LocatedEntry located, co_await LocateEntry(editor, caller, name));
+    if (located.position.entry) {
       co_return MakeError(EEXIST);
     }
-    CO_RETURN_IF_ERROR(CheckPermission(caller, *parent, W_OK));
-    CO_ASSIGN_OR_RETURN(target, co_await provide_target(transaction, *parent));
-    editor.Put(*position, target.id, GetEntryType(target.mode));
+    CO_RETURN_IF_ERROR(CheckPermission(caller, located.parent, W_OK));
+    CO_ASSIGN_OR_RETURN(target, co_await provide_target(transaction, located.parent));
+    editor.Put(located.position, target.id, GetEntryType(target.mode));
     co_return co_await editor.Finish();
   }));
   ++session.GetStatistics().create_count;

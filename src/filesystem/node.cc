@@ -1,10 +1,8 @@
 #include "filesystem/node.h"
 
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include "directory/directory_state.h"
-#include "filesystem/permissions.h"
 
 namespace diskbound {
 
@@ -50,12 +48,6 @@ Status CheckName(std::string_view name) {
     return MakeError(EINVAL);
   }
   return {};
-}
-
-Task<Result<Inode>> ReadParent(Transaction& transaction, const Credentials& caller, InodeId id) {
-  Result<Inode> inode = co_await transaction.Read<Inode>(id.GetAddress());
-  CO_RETURN_IF_ERROR(CheckDirectory(caller, inode, X_OK));
-  co_return inode;
 }
 
 Task<Result<Inode>> ReadEntryInode(Transaction& transaction, InodeId id) {

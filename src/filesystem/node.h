@@ -54,9 +54,6 @@ inline uint8_t GetEntryType(uint32_t mode) { return mode >> 12; }
 // Fails with ENAMETOOLONG or EINVAL unless `name` can be a directory entry.
 Status CheckName(std::string_view name);
 
-// Reads a directory's inode in `transaction` and checks that `caller` may search it.
-Task<Result<Inode>> ReadParent(Transaction& transaction, const Credentials& caller, InodeId id);
-
 // Reads the inode that a directory entry of `transaction` points to.
 Task<Result<Inode>> ReadEntryInode(Transaction& transaction, InodeId id);
 

@@ -3,7 +3,7 @@
 #include <unistd.h>
 
 #include "directory/directory_state.h"
-#include "directory/entry_editor.h"
+#include "filesystem/entry_change.h"
 #include "filesystem/filesystem.h"
 #include "filesystem/node.h"
 #include "filesystem/permissions.h"
@@ -29,10 +29,8 @@ class RenameOperation {
       : node_(node), session_(session), caller_(caller), mode_(mode) {}
 
   Task<Status> Run(const EntryName& source, const EntryName& target) {
-    CO_RETURN_IF_ERROR(CheckName(source.name));
-    CO_RETURN_IF_ERROR(CheckName(target.name));
-    CO_RETURN_IF_ERROR(co_await WaitWhilePaused(session_.GetRunner(), source.directory));
-    CO_RETURN_IF_ERROR(co_await WaitWhilePaused(session_.GetRunner(), target.directory));
+    CO_RETURN_IF_ERROR(co_await PrepareEntryChange(session_, source));
+    CO_RETURN_IF_ERROR(co_await PrepareEntryChange(session_, target));
     CO_RETURN_IF_ERROR(co_await session_.Run(
         [&](Transaction& transaction) { return Attempt(transaction, source, target); }));
     ++session_.GetStatistics().rename_count;
@@ -42,12 +40,8 @@ class RenameOperation {
  private:
   Task<Result<Side>> ReadSide(Transaction& transaction, EntryEditor& editor,
                               const EntryName& name) {
-    auto [parent, position] = co_await WhenBoth(ReadParent(transaction, caller_, name.directory),
-                                                editor.Find(name.directory, name.name));
-    if (!parent || !position) {
-      co_return tl::unexpected(parent ? position.error() : parent.error());
-    }
-    Side side = {name.directory, std::move(*parent), std::move(*position)};
+    CO_ASSIGN_OR_RETURN(LocatedEntry located, co_await LocateEntry(editor, caller_, name));
+    Side side = {name.directory, std::move(located.parent), std::move(located.position)};
     if (side.position.entry) {
       CO_ASSIGN_OR_RETURN(side.inode, co_await ReadEntryInode(transaction, side.GetId()));
     }

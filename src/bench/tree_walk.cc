@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <condition_variable>
+#include <map>
 
 #include "bench/workloads.h"
 
@@ -41,12 +42,11 @@ class TreeWalker {
     Instant previous_end = GetTime();
     std::unique_lock lock(mutex_);
     while (true) {
-      changed_.wait(lock, [&] { return !stack_.empty() || busy_count_ == 0; });
-      if (stack_.empty()) {
+      changed_.wait(lock, [&] { return !queue_.empty() || busy_count_ == 0; });
+      if (queue_.empty()) {
         return {};
       }
-      const std::shared_ptr<Directory> directory = std::move(stack_.back());
-      stack_.pop_back();
+      const std::shared_ptr<Directory> directory = queue_.extract(queue_.begin()).mapped();
       auto expected = unvisited_.extract(directory->path);
       ++busy_count_;
       lock.unlock();
@@ -86,8 +86,9 @@ class TreeWalker {
     for (const DirectoryEntry& entry : entries) {
       if (entry.is_directory) {
         ++directory->unfinished_count;
+        const std::string path = directory->path + entry.name + "/";
         const std::lock_guard lock(mutex_);
-        stack_.emplace_back(new Directory{directory, directory->path + entry.name + "/"});
+        queue_[path] = std::make_shared<Directory>(directory, path);
         changed_.notify_one();
         continue;
       }
@@ -132,7 +133,8 @@ class TreeWalker {
   // Guards `unvisited_` and the members below.
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::vector<std::shared_ptr<Directory>> stack_{std::make_shared<Directory>()};
+  // By path. The low zoom levels have the largest directories, which should not start last.
+  std::map<std::string, std::shared_ptr<Directory>> queue_{{"", std::make_shared<Directory>()}};
   size_t busy_count_ = 0;
 };
 

@@ -101,7 +101,9 @@ Task<Result<uint64_t>> SettleWindow(TransactionRunner& runner, uint32_t slot, In
   uint64_t block_count = 0;
   CO_RETURN_IF_ERROR(
       co_await ForEachConcurrently(snapshots, 16, [&](const auto& snapshot) -> Task<Status> {
-        CO_ASSIGN_OR_RETURN(Window seen, snapshot->template Decode<Window>());
+        // The delayed commit of an interrupted release must not land after the count is taken.
+        CO_ASSIGN_OR_RETURN(const SnapshotPointer decided, co_await runner.Decide(snapshot));
+        CO_ASSIGN_OR_RETURN(Window seen, decided->Decode<Window>());
         if (seen.owner != owner || seen.blocks.none()) {
           co_return Status();
         }

@@ -47,13 +47,9 @@ Task<Status> RunConcurrently(uint64_t count, size_t concurrency,
 }
 
 Task<Result<AdminVolume>> AdminVolume::Open(Runtime& runtime, BlockDevice& device) {
-  Result<Superblock> superblock = co_await ReadSuperblock(device);
-  for (int attempt = 1; HasErrorCode(superblock, EAGAIN) && attempt < kMaxAttemptCount; ++attempt) {
-    co_await runtime.Sleep(kRetryDelay);
-    superblock = co_await ReadSuperblock(device);
-  }
-  CO_RETURN_IF_ERROR(superblock);
-  co_return AdminVolume{runtime, device, *superblock};
+  CO_ASSIGN_OR_RETURN(const Superblock superblock,
+                      co_await ReadSuperblock(runtime, device, kMaxAttemptCount));
+  co_return AdminVolume{runtime, device, superblock};
 }
 
 Task<Result<AdminVolume>> AdminVolume::OpenWithFallback(Runtime& runtime, BlockDevice& device) {

@@ -12,7 +12,7 @@ Filesystem::~Filesystem() = default;
 
 Task<Status> Filesystem::Mount() {
   if (!node_) {
-    CO_ASSIGN_OR_RETURN(const Superblock superblock, co_await ReadSuperblock(device_));
+    CO_ASSIGN_OR_RETURN(const Superblock superblock, co_await ReadSuperblock(runtime_, device_));
     node_ = std::make_unique<Node>(runtime_, device_, superblock, host_, node_name_);
   }
   const Superblock& superblock = GetSuperblock();

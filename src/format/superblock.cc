@@ -77,9 +77,15 @@ Result<Superblock> DecodeSuperblock(const Sector& bytes) {
   return superblock;
 }
 
-Task<Result<Superblock>> ReadSuperblock(BlockDevice& device) {
+Task<Result<Superblock>> ReadSuperblock(Runtime& runtime, BlockDevice& device,
+                                        int max_attempt_count) {
+  constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
   Sector bytes{};
-  const IoStatus status = co_await device.Read(kSuperblockSector, bytes);
+  IoStatus status = co_await device.Read(kSuperblockSector, bytes);
+  for (int attempt = 1; status == IoStatus::kUnknown && attempt < max_attempt_count; ++attempt) {
+    co_await runtime.Sleep(kRetryDelay);
+    status = co_await device.Read(kSuperblockSector, bytes);
+  }
   if (status != IoStatus::kOk) {
     co_return MakeError(status == IoStatus::kUnknown ? EAGAIN : EIO, "cannot read sector {}",
                         kSuperblockSector);

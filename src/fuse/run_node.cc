@@ -35,7 +35,7 @@ Result<Duration> ReadLeasePeriod(const MountOptions& options) {
   ASSIGN_OR_RETURN(const std::unique_ptr<BlockDevice> device,
                    loop.Run(OpenDevice(loop, {.location = options.device_location,
                                               .initiator_name = options.node_name})));
-  const Result<Superblock> superblock = loop.Run(ReadSuperblock(*device));
+  const Result<Superblock> superblock = loop.Run(ReadSuperblock(loop, *device));
   loop.DestroyTasks();
   return superblock.map(&Superblock::lease_period);
 }

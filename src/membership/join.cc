@@ -40,18 +40,24 @@ Task<Result<bool>> IsHeartbeating(Volume& volume, uint32_t index, const Slot& sl
   co_return false;
 }
 
-// Of two mounts, or a mount and an offline tool, that start together, at least one sees the other.
-Task<Status> CheckExclusion(Volume& volume, const ClaimedSlot& claim) {
-  for (uint32_t index = 0; index < claim.table.size(); ++index) {
-    const Slot& other = claim.table[index].value;
-    if (index != claim.index && other.state == SlotState::kLive &&
-        other.node_name == claim.record.value.node_name) {
+// Fails with EAGAIN if `node_name` is live in a slot other than `own_index`. The caller has ended
+// the name's earlier incarnations.
+Status CheckNameUnclaimed(const SlotTable& table, const std::string& node_name,
+                          std::optional<uint32_t> own_index = std::nullopt) {
+  for (uint32_t index = 0; index < table.size(); ++index) {
+    const Slot& other = table[index].value;
+    if (index != own_index && other.state == SlotState::kLive && other.node_name == node_name) {
       // It may also be the delayed claim of a process that has ended. The next attempt tells.
       CountBranch("join.name_claimed_meanwhile");
-      co_return MakeError(EAGAIN, "node name {:?} was claimed in slot {} meanwhile",
-                          other.node_name, index);
+      return MakeError(EAGAIN, "node name {:?} was claimed in slot {} meanwhile", node_name, index);
     }
   }
+  return {};
+}
+
+// Of two mounts, or a mount and an offline tool, that start together, at least one sees the other.
+Task<Status> CheckExclusion(Volume& volume, const ClaimedSlot& claim) {
+  CO_RETURN_IF_ERROR(CheckNameUnclaimed(claim.table, claim.record.value.node_name, claim.index));
   CO_RETURN_IF_ERROR(co_await ReadAvailableVolumeRecord(volume));
   co_return Status();
 }
@@ -87,8 +93,9 @@ Task<Result<std::vector<Predecessor>>> FindPredecessors(Volume& volume, const Ho
   co_return predecessors;
 }
 
-Task<Status> CheckFreeSlot(Volume& volume) {
+Task<Status> CheckFreeSlot(Volume& volume, const std::string& node_name) {
   CO_ASSIGN_OR_RETURN(const SlotTable table, co_await ReadSlotTable(volume));
+  CO_RETURN_IF_ERROR(CheckNameUnclaimed(table, node_name));
   co_return std::ranges::any_of(table, IsFree) ? Status() : MakeNoSlotError(table);
 }
 
@@ -144,6 +151,7 @@ Task<Result<ClaimedSlot>> ClaimSlot(WriteChannel& channel, const Slot& owner) {
             table, [&](const auto& slot) { return slot.value.incarnation == owner.incarnation; })) {
       co_return MakeError(kRevoked, "a peer took over the slot");
     }
+    CO_RETURN_IF_ERROR(CheckNameUnclaimed(table, owner.node_name));
     const auto candidate = std::ranges::find_if(table, [&](const auto& slot) {
       return IsFree(slot) && slot.value.incarnation < owner.incarnation;
     });

@@ -21,8 +21,8 @@ struct Predecessor {
 Task<Result<std::vector<Predecessor>>> FindPredecessors(Volume& volume, const Host& host,
                                                         const std::string& node_name);
 
-// Reads only. Fails with EUSERS if no slot is free.
-Task<Status> CheckFreeSlot(Volume& volume);
+// Reads only. Fails with EUSERS if no slot is free, and with EAGAIN if `node_name` is live.
+Task<Status> CheckFreeSlot(Volume& volume, const std::string& node_name);
 
 // Fails with EBUSY while an offline tool owns the volume.
 Task<Result<BareRecord<VolumeRecord>>> ReadAvailableVolumeRecord(Volume& volume);

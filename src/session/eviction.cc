@@ -92,7 +92,7 @@ Task<Result<std::vector<RecoveredSlot>>> RecoverNode(Runtime& runtime, BlockDevi
                                                      std::string node_name,
                                                      bool releases_quarantine,
                                                      std::optional<uint32_t> slot_index) {
-  CO_ASSIGN_OR_RETURN(const Superblock superblock, co_await ReadSuperblock(device));
+  CO_ASSIGN_OR_RETURN(const Superblock superblock, co_await ReadSuperblock(runtime, device));
   const auto tool = std::make_shared<Tool>(runtime, device, superblock);
   runtime.Spawn(KeepAlive(runtime, tool));
   CO_ASSIGN_OR_RETURN(const SlotTable table, co_await ReadSlotTable(tool->volume));

@@ -94,7 +94,7 @@ Task<Result<Writer*>> SessionManager::SettlePredecessors() {
   if (!is_leaving_ && std::ranges::all_of(predecessors, [&](const Predecessor& predecessor) {
         return predecessor.awaits_drain && !has_no_stray_write(predecessor);
       })) {
-    CO_RETURN_IF_ERROR(co_await CheckFreeSlot(volume_));
+    CO_RETURN_IF_ERROR(co_await CheckFreeSlot(volume_, node_name_));
   }
   CO_ASSIGN_OR_RETURN(std::unique_ptr<Writer> created,
                       co_await CreateWriter(volume_, reader_, Registration::kNew));

@@ -60,6 +60,48 @@ TEST_F(MountTest, BackgroundMountIsReadyWhenTheCommandReturns) {
   ExpectCleanExit(*process);
 }
 
+// The parameter says whether the disk server has reservations.
+class SimultaneousMountTest : public ShortLeaseFixture, public testing::WithParamInterface<bool> {
+ protected:
+  [[nodiscard]] ClusterOptions GetClusterOptions() const override {
+    ClusterOptions options = ShortLeaseFixture::GetClusterOptions();
+    if (GetParam()) {
+      options.disk_server_arguments.emplace_back("--reservations");
+    }
+    return options;
+  }
+
+  Process StartMount(const std::string& mount_point, const std::string& node_name) {
+    MakeDirectory(mount_point);
+    return Process::Spawn({.arguments = {DISKBOUND_BINARY, "mount", GetCluster().GetDevice(),
+                                         mount_point, "--node-name", node_name, "--foreground"},
+                           .error_path = mount_point + ".log"})
+        .value();
+  }
+};
+
+TEST_P(SimultaneousMountTest, OneOfTwoMountsOfANameSucceeds) {
+  const std::string name = "duplicate";
+  const std::array<std::string, 2> paths = {GetDirectory() / (name + "a"),
+                                            GetDirectory() / (name + "b")};
+  std::array processes = {StartMount(paths[0], name), StartMount(paths[1], name)};
+  const auto has_result = [&](size_t index) {
+    return IsMounted(paths[index]) || !processes[index].IsRunning();
+  };
+  EXPECT_TRUE(WaitUntil([&] { return has_result(0) && has_result(1); }));
+  const size_t winner = IsMounted(paths[0]) ? 0 : 1;
+  EXPECT_THAT(ReadFile(paths[1 - winner] + ".log"), HasSubstr("is in use"));
+  WriteFile(paths[winner] + "/" + name, "contents");
+  EXPECT_EQ(ReadFile(GetPath(0, name)), "contents");
+  for (size_t index = 0; index < paths.size(); ++index) {
+    EXPECT_THAT(DetachMount(paths[index]), Succeeds());
+    EXPECT_TRUE(processes[index].WaitForExit(std::chrono::minutes(1)));
+    EXPECT_EQ(processes[index].GetExitCode() == 0, index == winner);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Reservations, SimultaneousMountTest, testing::Bool());
+
 TEST_F(MountTest, CommandsWaitForNodeThatIsLeaving) {
   ASSERT_THAT(GetCluster().StopNodes(), Succeeds());
   const std::string& device = GetCluster().GetDevice();

@@ -51,6 +51,18 @@ TEST_F(JoinTest, QuarantinedPredecessorMakesRoomOnlyOnItsOwnHost) {
   EXPECT_TRUE(cluster_->MountAll());
 }
 
+// A second mount under the same name causes that, by draining the disk server's connections.
+TEST_F(JoinTest, MountRepeatsALostReadOfTheSuperblock) {
+  StartCluster({});
+  cluster_->CrashNode(0);
+  int read_count = 0;
+  cluster_->GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_request_lost = command.sector == kSuperblockSector && read_count++ == 0;
+  };
+  EXPECT_TRUE(Mount(*cluster_->GetNode(0).machine, cluster_->GetNode(0).name));
+  EXPECT_EQ(read_count, 2);
+}
+
 // As with a multipath map of which one path is down.
 TEST_F(JoinTest, FencedNodeRejoinsWithoutDrain) {
   StartCluster({.has_reservations = true, .supports_drain = false});

@@ -51,7 +51,7 @@ bench-defences: $(BUILD_DIRECTORY)/build.ninja
 	python3 tests/mutation/compare_defences.py --build-directory $(BUILD_DIRECTORY) $(OPTIONS)
 
 GUEST_PROGRAMS = diskbound tests/device_shell tests/memory_backstore tests/node_load
-.PHONY: guest-image test-lio bench-peers
+.PHONY: guest-image test-lio test-system-mutation bench-peers
 
 guest-image: $(BUILD_DIRECTORY)/build.ninja
 	cmake --build $(BUILD_DIRECTORY) --target $(notdir $(GUEST_PROGRAMS))
@@ -60,6 +60,9 @@ guest-image: $(BUILD_DIRECTORY)/build.ninja
 test-lio: guest-image
 	GUEST_IMAGE_DIRECTORY=$(BUILD_DIRECTORY)/guest-image \
 	  python3 -m unittest discover --verbose --start-directory tests/lio $(OPTIONS)
+
+test-system-mutation: test-programs guest-image
+	python3 tests/mutation/check_system_mutants.py --build-directory $(BUILD_DIRECTORY) $(OPTIONS)
 
 bench-peers: guest-image
 	PYTHONPATH=tests/lio python3 bench/peers/compare.py --build-directory $(BUILD_DIRECTORY) $(OPTIONS)

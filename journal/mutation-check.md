@@ -62,3 +62,18 @@ Both are in `tests/fuzz/wrong_contents_test.cc`.
 
 With both fixed, 150 s of `make test-fuzz` found nothing in 340,988 inputs to the decoders, 38,324 to
 the client, 15,284 to the server and 670 volumes. That is a short campaign, above all for the volumes.
+
+## The real programs and the SCSI guests
+
+The simulator's mutants never reach the FUSE layer or the SCSI back end, so nothing showed that the
+tests of those can fail. `make test-system-mutation` links the real binary with one defect from
+`system_tests.toml` and runs the one test that should find it, after running that test unchanged.
+
+The first run caught 5 of the 6 defects for the programs. The survivor moved every read to the start
+of its block, and fio passed. Wrong guesses: that fio's reads were all aligned (353 of 393 were not),
+and that its headers omit the offset. `strace` showed that fio never opened a file on the mount. It
+resolves `--filename` when it parses it, so the `--directory` after it had no effect, and the test
+had only ever verified the local disk. With absolute file names it passes on the mounts and catches
+the defect.
+
+All 11 defects are now caught, 5 of them in the guests. The whole check takes about 12 minutes.

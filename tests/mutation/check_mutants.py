@@ -36,16 +36,19 @@ def find_failure(program: Path, environment: dict[str, str]) -> str | None:
     return f"{test_name}: {message[:200] or f'exit status {result.returncode}'}"
 
 
+def print_verdict(mutant: Variant, failure: str | None) -> None:
+    verdict = f"caught by {failure}" if failure else "SURVIVED"
+    print(f"{mutant.name}: {mutant.description}\n    {verdict}", flush=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the rules to remove; by default all")
     parser.add_argument("--build-directory", type=Path, default=Path("build"))
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
-    mutants = {mutant.name: mutant for mutant in load_variants("safety_rules.toml")}
-    if unknown_names := set(arguments.names) - set(mutants):
-        parser.error(f"unknown rules: {', '.join(sorted(unknown_names))}")
-    builder = VariantBuilder(arguments.build_directory, "simulated_tests")
+    mutants = load_variants("safety_rules.toml", arguments.names)
+    builder = VariantBuilder(arguments.build_directory, "tests/mutation/simulated_tests")
 
     def run_shard(index: int) -> str | None:
         shard = {"GTEST_TOTAL_SHARDS": str(arguments.jobs), "GTEST_SHARD_INDEX": str(index)}
@@ -54,15 +57,14 @@ def main() -> None:
     def is_caught(mutant: Variant) -> bool:
         with tempfile.TemporaryDirectory() as directory:
             failure = find_failure(builder.build(mutant, Path(directory)), {})
-        verdict = f"caught by {failure}" if failure else "SURVIVED"
-        print(f"{mutant.name}: {mutant.description}\n    {verdict}", flush=True)
+        print_verdict(mutant, failure)
         return failure is not None
 
     with ThreadPoolExecutor(arguments.jobs) as pool:
         if failures := list(filter(None, pool.map(run_shard, range(arguments.jobs)))):
             raise SystemExit("the unchanged sources fail:\n" + "\n".join(failures))
         print("the unchanged sources pass", flush=True)
-        results = list(pool.map(is_caught, [mutants[name] for name in arguments.names or mutants]))
+        results = list(pool.map(is_caught, mutants))
     print(f"{sum(results)} of {len(results)} mutants caught")
     raise SystemExit(0 if all(results) else 1)
 

@@ -15,7 +15,7 @@ def main() -> None:
     parser.add_argument("--build-directory", type=Path, default=Path("build"))
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
-    builder = VariantBuilder(arguments.build_directory, "scale_experiment")
+    builder = VariantBuilder(arguments.build_directory, "tests/mutation/scale_experiment")
     for name in [arguments.scenario] if arguments.scenario else variants:
         with tempfile.TemporaryDirectory() as directory:
             for title, program in [

@@ -7,6 +7,7 @@ of [path under src/, old text, new text]. As a script, checks that every substit
 import json
 import shlex
 import subprocess
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -21,10 +22,14 @@ class Variant:
     name: str
     description: str
     sources: dict[Path, str]
+    test_name: str = ""
 
 
-def load_variants(table_name: str) -> list[Variant]:
-    """Exits with every substitution whose old text does not occur exactly once in a .cc file."""
+def load_variants(table_name: str, names: Sequence[str] = ()) -> list[Variant]:
+    """Returns the variants `names`, or all if that is empty.
+
+    Exits with every substitution whose old text does not occur exactly once in a .cc file.
+    """
     variants = []
     errors = []
     for name, section in tomllib.loads((TABLE_DIRECTORY / table_name).read_text()).items():
@@ -38,22 +43,25 @@ def load_variants(table_name: str) -> list[Variant]:
                     f"occurrences of {old_text!r}; expected 1, in a .cc file"
                 )
             sources[path] = text.replace(old_text, new_text)
-        variants.append(Variant(name, section["description"], sources))
+        variants.append(Variant(name, section["description"], sources, section.get("test", "")))
+    known_names = {variant.name for variant in variants}
+    errors += [f"{table_name} has no section {name}" for name in names if name not in known_names]
     if errors:
         raise SystemExit("\n".join(errors))
-    return variants
+    return [variant for variant in variants if not names or variant.name in names]
 
 
 class VariantBuilder:
     """Reuses the objects and the commands of a finished build, and changes nothing in it."""
 
     def __init__(self, build_directory: Path, target: str) -> None:
+        """`target` is the path of a program in `build_directory`."""
         self.build_directory = build_directory.resolve()
-        self.program = self.build_directory / "tests/mutation" / target
+        self.program = self.build_directory / target
         entries = json.loads((self.build_directory / "compile_commands.json").read_text())
         self.compile_commands = {Path(entry["file"]): entry["command"] for entry in entries}
         line = subprocess.check_output(
-            ["ninja", "-t", "commands", "-s", f"tests/mutation/{target}"],
+            ["ninja", "-t", "commands", "-s", target],
             cwd=self.build_directory,
             text=True,
         )

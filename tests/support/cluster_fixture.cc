@@ -14,7 +14,8 @@ void ExpectCleanStop(const Result<std::vector<std::string>>& problems) {
 
 void ClusterFixture::StartCluster(ClusterOptions options) {
   options.directory = GetDirectory();
-  options.binary = DISKBOUND_BINARY;
+  const char* const binary = std::getenv("DISKBOUND_BINARY");
+  options.binary = binary != nullptr ? binary : DISKBOUND_BINARY;
   Result<LocalCluster> cluster = LocalCluster::Start(std::move(options));
   ASSERT_THAT(cluster, Succeeds());
   cluster_ = std::move(*cluster);
@@ -25,7 +26,7 @@ void ClusterFixture::TearDown() {
     return;
   }
   ExpectCleanStop(cluster_->StopNodes());
-  EXPECT_THAT(RunDiskbound({"fsck", cluster_->GetDevice()}), ExitsWith(expected_fsck_exit_code_));
+  EXPECT_THAT(RunDiskbound({"fsck", cluster_->GetDevice()}), ExitsWith(0));
   ExpectCleanStop(cluster_->Stop());
   if (HasFailure()) {
     for (const auto& log : std::filesystem::directory_iterator(GetDirectory() / "log")) {

@@ -13,7 +13,8 @@ namespace diskbound {
 // uncleanly, or if fsck finds damage. It prints the logs of a failed test.
 class ClusterFixture : public testing::Test {
  protected:
-  // Supplies `options.directory` and `options.binary`.
+  // Supplies `options.directory` and `options.binary`. The environment variable DISKBOUND_BINARY
+  // selects another binary, for the mutation check.
   void StartCluster(ClusterOptions options);
   void TearDown() override;
 
@@ -23,13 +24,9 @@ class ClusterFixture : public testing::Test {
     return cluster_->GetMountPoint(node_index);
   }
 
-  // For a test that damages the volume on purpose.
-  void ExpectFsckExitCode(int exit_code) { expected_fsck_exit_code_ = exit_code; }
-
  private:
   TemporaryDirectory directory_;
   std::optional<LocalCluster> cluster_;
-  int expected_fsck_exit_code_ = 0;
 };
 
 }  // namespace diskbound

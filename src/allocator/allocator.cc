@@ -269,49 +269,76 @@ Task<Result<bool>> Allocator::GrowWithoutUnusedRecord(bool trusts_hints) {
   co_return true;
 }
 
-// The bitmap has nothing. Peers learn of that from a heartbeat, give back their idle windows and
-// reclaim their orphans; a round later the slot table shows whether more is to come.
+// Peers learn of the pressure from a heartbeat, give back their idle windows and reclaim their
+// orphans; a round later the slot table shows whether more is to come.
+Task<Status> Allocator::PollFrees(SpaceWait& wait) {
+  CountBranch("allocator.waited_for_space");
+  membership_.SignalPressure();
+  if (reserved_count_ > 0) {
+    request_commits_();
+  }
+  if (!co_await membership_.WaitForHeartbeat()) {
+    co_return MakeError(kRevoked);
+  }
+  if (!wait.round) {
+    wait.round = co_await membership_.StartRound();
+  }
+  // Before the read: a summary that is older than the end of the round proves nothing.
+  const bool has_round_ended = wait.round && membership_.HasEnded(*wait.round, true);
+  CO_ASSIGN_OR_RETURN(wait.summary, co_await ReadSummary());
+  wait.is_final = has_round_ended && !wait.summary.has_pending_frees &&
+                  (undrained_runs_.empty() || !is_drain_supported_);
+  if (wait.is_final) {
+    CO_ASSIGN_OR_RETURN(
+        const bool has_orphan,
+        co_await HasClosedOrphan(runner_, membership_, wait.summary.ownerless_queues));
+    wait.is_final = !has_orphan;
+  }
+  co_return Status();
+}
+
+Task<Status> Allocator::CheckWaitCanContinue(const SpaceWait& wait) {
+  if (wait.is_final) {
+    // After a takeover, the summary counts this incarnation's usage twice.
+    CO_RETURN_IF_ERROR(co_await runner_.ConfirmJournal());
+    CountBranch("allocator.no_space");
+    co_return MakeError(ENOSPC);
+  }
+  // Not ENOSPC: programs treat that as permanent, and a commit would discard its writes.
+  if (wait.timer.GetElapsedTime() > runner_.GetVolume().GetSuperblock().lease_period) {
+    CountBranch("allocator.space_wait_expired");
+    co_return MakeError(EAGAIN, "pending frees did not complete within the lease period");
+  }
+  co_return Status();
+}
+
+// The bitmap has nothing.
 Task<Status> Allocator::RelieveShortfall() {
-  const Backoff timer(runner_.GetVolume());
-  std::optional<Membership::Round> round;
-  while (GetShortfall() > 0) {
-    CountBranch("allocator.waited_for_space");
-    membership_.SignalPressure();
-    if (reserved_count_ > 0) {
-      request_commits_();
-    }
-    if (!co_await membership_.WaitForHeartbeat()) {
-      co_return MakeError(kRevoked);
-    }
-    round = round ? std::move(round) : co_await membership_.StartRound();
-    // Before the read: a summary that is older than the end of the round proves nothing.
-    const bool has_round_ended = round && membership_.HasEnded(*round, true);
-    CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await ReadSummary());
-    bool is_final = has_round_ended && !summary.has_pending_frees &&
-                    (undrained_runs_.empty() || !is_drain_supported_);
-    if (is_final) {
-      CO_ASSIGN_OR_RETURN(const bool has_orphan,
-                          co_await HasClosedOrphan(runner_, membership_, summary.ownerless_queues));
-      is_final = !has_orphan;
-    }
-    const bool has_hidden_space = summary.free_block_count > summary.window_block_count;
-    CO_ASSIGN_OR_RETURN(const bool has_grown, co_await GrowWindow(!(is_final && has_hidden_space)));
+  for (SpaceWait wait = {Backoff(runner_.GetVolume())}; GetShortfall() > 0;) {
+    CO_RETURN_IF_ERROR(co_await PollFrees(wait));
+    const bool has_hidden_space = wait.summary.free_block_count > wait.summary.window_block_count;
+    CO_ASSIGN_OR_RETURN(const bool has_grown,
+                        co_await GrowWindow(!(wait.is_final && has_hidden_space)));
     if (has_grown) {
       break;
     }
-    if (is_final && !AwaitsCommits(summary)) {
-      // After a takeover, the summary counts this incarnation's usage twice.
-      CO_RETURN_IF_ERROR(co_await runner_.ConfirmJournal());
-      CountBranch("allocator.no_space");
-      co_return MakeError(ENOSPC);
-    }
-    // Not ENOSPC: programs treat that as permanent, and a commit would discard its writes.
-    if (timer.GetElapsedTime() > runner_.GetVolume().GetSuperblock().lease_period) {
-      CountBranch("allocator.space_wait_expired");
-      co_return MakeError(EAGAIN, "pending frees did not complete within the lease period");
-    }
+    wait.is_final = wait.is_final && !AwaitsCommits(wait.summary);
+    CO_RETURN_IF_ERROR(co_await CheckWaitCanContinue(wait));
   }
   co_return Status();
+}
+
+Task<Status> Allocator::WaitForFreeBlocks(uint64_t block_count) {
+  if (block_count > capacity_) {
+    co_return MakeError(ENOSPC);
+  }
+  for (SpaceWait wait = {Backoff(runner_.GetVolume())};;) {
+    CO_RETURN_IF_ERROR(co_await PollFrees(wait));
+    if (block_count <= wait.summary.free_block_count) {
+      co_return Status();
+    }
+    CO_RETURN_IF_ERROR(co_await CheckWaitCanContinue(wait));
+  }
 }
 
 Task<Status> Allocator::DrainStrayWrites() {

@@ -48,6 +48,9 @@ class Allocator {
   // EAGAIN if that is still undecided after a lease period.
   Task<Result<Reservation>> Reserve(uint64_t block_count, Urgency urgency);
 
+  // Waits until the volume has `block_count` free blocks, and reserves none. Fails as Reserve does.
+  Task<Status> WaitForFreeBlocks(uint64_t block_count);
+
   // Takes one block that `transaction` consumes if it commits.
   Task<Result<uint64_t>> AllocateBlock(Transaction& transaction, Urgency urgency);
   // Like AllocateBlock, with a new allocation id.
@@ -87,6 +90,14 @@ class Allocator {
  private:
   friend class Reservation;
 
+  struct SpaceWait {
+    Backoff timer;
+    std::optional<Membership::Round> round;
+    SpaceSummary summary;
+    // No free was pending when `summary` was read.
+    bool is_final = false;
+  };
+
   [[nodiscard]] SpaceSummary Summarize(const SlotTable& table) const;
   [[nodiscard]] uint64_t GetUnreservedCount() const;
   [[nodiscard]] uint64_t GetTargetSize() const;
@@ -100,6 +111,10 @@ class Allocator {
   // Returns false if no group has a free block that the window can hold, now or after its commits.
   Task<Result<bool>> GrowWindow(bool trusts_hints);
   Task<Result<bool>> GrowWithoutUnusedRecord(bool trusts_hints);
+  // Updates `wait` after the next heartbeat.
+  Task<Status> PollFrees(SpaceWait& wait);
+  // Fails with ENOSPC if `wait` is final, and with EAGAIN if it has timed out.
+  Task<Status> CheckWaitCanContinue(const SpaceWait& wait);
   Task<Status> RelieveShortfall();
   Task<Status> DrainStrayWrites();
 

@@ -99,7 +99,7 @@ class Filesystem {
   // Ends the handle. No operation on it may be running.
   void Release(FileHandle handle);
 
-  // Sets no blocks aside; without `zeroes_range` it fails with ENOSPC if too few are free now.
+  // Sets no blocks aside; without `zeroes_range` it fails with ENOSPC if too few are free.
   Task<Status> Allocate(const Credentials& caller, FileHandle handle, const Allocation& allocation);
   // Returns the first offset from `offset` on that lies in data or in a hole, which the end of the
   // file is. Fails with ENXIO if there is none.

@@ -15,8 +15,11 @@ Task<Status> CheckFreeSpace(Session& session, InodeId id, uint64_t size) {
   }
   CO_ASSIGN_OR_RETURN(const Inode inode,
                       co_await session.GetReader().ReadValue<Inode>(id.GetAddress()));
-  co_return GetBlockCount(size) <= summary.free_block_count + inode.block_count ? Status()
-                                                                                : MakeError(ENOSPC);
+  if (GetBlockCount(size) <= summary.free_block_count + inode.block_count) {
+    co_return Status();
+  }
+  co_return co_await session.GetAllocator().WaitForFreeBlocks(GetBlockCount(size) -
+                                                              inode.block_count);
 }
 
 // Returns the first block from `block` on that `target` describes, or `end` if there is none.

@@ -31,10 +31,9 @@ class FullVolumeTest : public FencingModeTest {
     return cluster.Run(0, {.type = kWrite, .opener = filler, .size = kMaxTransferSize / 4});
   }
 
-  void ExpectPromptNoSpace() {
-    const Operation& write = Append();
-    EXPECT_EQ(write.error, ENOSPC);
-    EXPECT_LT(write.return_time - write.invocation_time, cluster.GetLeasePeriod() / 10);
+  void ExpectPromptNoSpace(const Operation& operation) {
+    EXPECT_EQ(operation.error, ENOSPC);
+    EXPECT_LT(operation.return_time - operation.invocation_time, cluster.GetLeasePeriod() / 10);
   }
 
   // Stops the reclamation of `victim`, which has to read its inode, while heartbeats continue.
@@ -54,11 +53,21 @@ class FullVolumeTest : public FencingModeTest {
   const Operation* filler = nullptr;
 };
 
-TEST_P(FullVolumeTest, ReportsNoSpacePromptly) { ExpectPromptNoSpace(); }
+TEST_P(FullVolumeTest, ReportsNoSpacePromptly) { ExpectPromptNoSpace(Append()); }
 
 TEST_P(FullVolumeTest, StalledReclamationOnAPeerIsRetryable) {
   ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
   ExpectRetryableErrorDuringStalledReclamation();
+}
+
+TEST_P(FullVolumeTest, AllocationWaitsForPendingFrees) {
+  const Operation allocation = {.type = kAllocate,
+                                .opener = &CreateFile(cluster, 0, {root, "new"}, 0),
+                                .offset = 0,
+                                .size = kMaxTransferSize};
+  ExpectPromptNoSpace(cluster.Run(0, allocation));
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  EXPECT_EQ(cluster.Run(0, allocation).error, 0);
 }
 
 TEST_P(FullVolumeTest, OrphanOfAnUnmountedNodeIsPendingOnlyOnceItIsClosed) {
@@ -67,7 +76,7 @@ TEST_P(FullVolumeTest, OrphanOfAnUnmountedNodeIsPendingOnlyOnceItIsClosed) {
   cluster.GetWorld().Run(*cluster.GetNode(1).process, cluster.Unmount(1));
   while (Append().error == 0) {
   }
-  ExpectPromptNoSpace();
+  ExpectPromptNoSpace(Append());
   cluster.Release(opener);
   ExpectRetryableErrorDuringStalledReclamation();
 }

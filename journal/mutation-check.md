@@ -77,3 +77,8 @@ had only ever verified the local disk. With absolute file names it passes on the
 the defect.
 
 All 11 defects are now caught, 5 of them in the guests. The whole check takes about 12 minutes.
+
+After the workload had changed, a third run caught 49 of 50 in 10.5 CPU minutes. `window_owner` had
+been caught only by a seed, and survived. It got a scripted test, and so did the two latest catches,
+`drain_before_release` (seed 183) and `flush_before_rename` (seed 76). All three are now caught by
+those tests.

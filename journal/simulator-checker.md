@@ -42,3 +42,30 @@ The first plan was to attribute each command to an incarnation and to restrict t
 process that rejoins sends commands that belong to no incarnation, so the rules were turned into ones
 that hold for every command at every instant (`write_checker.h`). They are stricter: a live node's
 write outside its window is caught too, and at the moment it executes.
+
+## Permissions, attributes and locks
+
+Modes, owners and extended attributes get a witness in the same way as entries: the commit after
+which the inode shows the requested value.
+
+Permissions could not be part of the sequential model. A transaction re-reads its parent's inode but
+puts no intent on it, so a create may pass its check, a peer's `chmod` may commit, and the create may
+commit after that. The options, of which only the last was built:
+
+| option | verdict |
+| --- | --- |
+| an intent on the parent in every change | Every create would have to win one sector per directory, which the design exists to avoid. |
+| `chmod` locks every leaf of the trie | Exact, but a transaction of unbounded size. |
+| **each permission must have held at some instant between the invocation and the commit** | Chosen, and stated in docs/guarantees.md. It still rejects any cached mode: a lookup that used the cached inode failed at seed 11. |
+
+Locks have no witness, since a node decides between its own processes in memory. Each grant gives two
+intervals per byte, certainly held and possibly held. The first must not overlap a conflicting one,
+and the second must explain each refusal. That needs no search, and it misses only a wrong order
+among requests that overlap in time.
+
+## Publication after a loss
+
+The first rule accepted `EIO` from any `rename` of a process that had ever lost a write, and never
+demanded it. Now the error needs an unconfirmed write or a lock on the very file that the name
+pointed to. The converse needed no new search step: a committed `rename` or `link` by the writer's
+process confirms the write, so the search may no longer drop it, and the final read fails the seed.

@@ -19,6 +19,20 @@ does. Rates are from the first runs that could show the defect.
 | a mount fails with `EIO` | 2 in 20,000 | The node was taken over while it joined, which left a command's outcome unknown. | The join is repeated, at most twice, since damage also gives `EIO`. |
 | invariant violation in `Transaction::WriteBody` | 1 in 30,000 | A rename named a removed directory whose block now held the source. A transaction indexed its records by sector, so one of two concurrent reads got the other allocation's record. | Index by sector and allocation id. |
 
+Later, with non-root clients, locks, extended attributes, `fallocate` and path walks in the workload,
+and with scripted races of two mounts under one name:
+
+| symptom | rate | root cause | fix |
+| --- | --- | --- | --- |
+| `statfs` counts released blocks as quarantined, again | 1 in 12,000 | The commit of a dead process's release was delayed until after the next recovery had counted the window. | The recovery decides pending intents before it counts. |
+| the second mount of a name gets `EUSERS`, and leaves its key in place of the first one's | the first scripted race | The first had taken the last slot, and the key is removed only after `EBUSY`. | Check the name before the free slots. |
+| the second mount fails with "cannot read sector 0" | 2 in about 65 races of real mounts with reservations | Presumably the other's drain reset its connection. The read had no retry. | Repeat the read once. |
+
+Not fixed: a refused mount that is killed between its registration and the removal of its key leaves
+the other mount under a key that peers do not know. It needs one initiator for both. The disk server
+reports success for a missing key, so peers would free the window of a node that is not fenced. On
+SCSI the missing key leads to a quarantine.
+
 Only the preempted node's write could have damaged synced data. It needs two nodes, a remount and a
 pause that spans both the takeover and the unmount, and no scripted test had that combination.
 
@@ -43,6 +57,7 @@ Each was a false alarm. The rule was changed only where the contract allows the 
 | `EIO` before any takeover | A node can end its own incarnation; the takeover follows later. | An incarnation fails at its last heartbeat. |
 | a lost write had been read by "a peer" | The reader was the writer itself, and its delayed reply arrived after it had rejoined. | An operation belongs to the incarnations at both of its ends. |
 | a listing lacked a name | A rename had returned `EIO`, and its commit executed afterwards. Only running operations were given commit ticks. | A commit belongs to the operations during which its command was sent. |
+| `EIO` in the final read | A node that had not noticed its takeover opened a file on which it held a lock, and then lost the lock. | The final check opens the file once more. The history check must still explain the error. |
 
 ## Gaps in the workload
 

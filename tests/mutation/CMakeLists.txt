@@ -4,7 +4,9 @@ add_executable(simulated_tests EXCLUDE_FROM_ALL
   ../session/eviction_test.cc
   ../session/heartbeat_test.cc
   ../simulator/field_failure_test.cc
+  ../simulator/duplicate_name_test.cc
   ../simulator/full_volume_test.cc
+  ../simulator/interrupted_preemption_test.cc
   seeds.cc
   ../simulator/crash_point_test.cc
   ../simulator/bit_flip_test.cc)

@@ -177,7 +177,63 @@ TEST_P(SafetyRuleTest, HolderOfAVoidLockDoesNotAnswerFromMemory) {
   EXPECT_EQ(read->value()->error, EIO);
 }
 
+TEST_P(SafetyRuleTest, RenamedFileSurvivesACrash) {
+  const Operation& opener = CreateFile(cluster, 0, {root, "temporary"}, 9000);
+  ASSERT_EQ(
+      cluster.Run(0, {.type = kRename, .entry = {root, "temporary"}, .target = {root, "final"}})
+          .error,
+      0);
+  cluster.CrashNode(0);
+  EXPECT_EQ(cluster.Run(1, {.type = kGetAttributes, .inode = opener.inode}).attributes.size, 9000);
+}
+
+TEST_P(SafetyRuleTest, RestartedHostDrainsBeforeItFreesItsWindow) {
+  const Operation& opener = CreateFile(cluster, 0, {root, "unsynced"}, 100'000);
+  PlanCommand(0, Command::Kind::kWrite, 0, UINT64_MAX, {.is_held = true});
+  Start(0, {.type = kSync, .opener = &opener});
+  cluster.CrashNode(0);
+  ASSERT_OK(cluster.MountAll());
+  world.Run(*cluster.GetNode(0).process, cluster.Unmount(0));
+  cluster.GetLun().ReleaseHeldCommands();
+  world.RunFor(1s);
+  ASSERT_OK(cluster.GetStatus());
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, SafetyRuleTest, testing::Bool(), GetFencingModeName);
+
+// Only with reservations do peers free a window.
+TEST(LateRecovererTest, DoesNotFreeAWindowAgainAfterItsBlocksWereReused) {
+  SimulatedCluster cluster(
+      1, {.node_count = 3, .lun = {.has_reservations = true, .command_timeout = 120s}});
+  World& world = cluster.GetWorld();
+  const Duration lease_period = cluster.GetLeasePeriod();
+  ASSERT_OK(cluster.MountAll());
+  cluster.CrashNode(0);
+  cluster.RecordFault(5 * lease_period);
+  std::optional<size_t> late_index;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    const Superblock& superblock = cluster.GetSuperblock();
+    for (uint32_t slot = 0; slot < superblock.slot_count && !late_index; ++slot) {
+      if (cluster.GetTakeoverCount() > 0 && command.kind == Command::Kind::kRead &&
+          command.sector == superblock.GetWindowAddress(slot, 0).sector) {
+        plan.reply_delay = 3 * lease_period;
+        late_index = cluster.GetNodeIndex(*command.process);
+      }
+    }
+  };
+  ASSERT_OK(
+      cluster.WaitUntil([&] { return late_index.has_value(); }, lease_period, "the recovery"));
+  world.RunFor(lease_period / 2);
+
+  const size_t other_index = *late_index == 1 ? 2 : 1;
+  const Operation& filler = CreateFile(cluster, other_index, {cluster.GetRoot(), "filler"}, 0);
+  while (cluster.Run(other_index, {.type = kWrite, .opener = &filler, .size = kMaxTransferSize})
+             .error == 0) {
+  }
+  CloseFile(cluster, filler);
+  world.RunFor(3 * lease_period);
+  ASSERT_OK(cluster.CheckVolumeCopy(true));
+}
 
 }  // namespace
 }  // namespace diskbound

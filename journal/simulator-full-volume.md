@@ -1,0 +1,35 @@
+# ENOSPC only when nothing is pending
+
+## Problem
+
+Seed 1065072 of commit 06b1a64 got `ENOSPC` with over an eighth of the volume free. The command trace
+confirmed the guess: the write had waited a lease period, and its own node, whose reads had been
+delayed, freed an orphan 6 ms before the error returned. The timeout counted as proof of a full
+volume. That is worse than a wrong errno, because a commit that gets `ENOSPC` discards accepted
+writes, while it keeps them after `EAGAIN`.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Return `EAGAIN` at the timeout, and change nothing else | Wrong, found by reading. The orphan count of a slot without a node includes files that peers still have open, so it can stay positive for ever. The timeout had been hiding that: a full volume would have given `EAGAIN` without end. |
+| The collector of such a queue lowers the slot's count | A count of 0 also means that nobody need collect the queue, so the orphans would leak if the collector died. |
+| **The waiter reads those queues and the open lists** | Chosen. It costs reads only just before an `ENOSPC`, and makes that case prompt as well. |
+
+A damaged orphan in such a queue, or a recovery that fails for ever, still counts as pending. A full
+volume then gives `EAGAIN`, with the damage in the log.
+
+## The same mistake elsewhere
+
+Found by reading every use of a timeout, except the last.
+
+- `Reserve`, once overdue, accepted the `ENOSPC` of a refill that had decided before the request.
+- The end of the round was evaluated after the slot table had been read, so a delayed read could pair
+  an old table with a finished round.
+- With every window record in use, a timeout of the wait for the node's own commits counted as "no
+  free block".
+- `fallocate` compared its size with the last heartbeats' counts and did not wait at all, so it failed
+  right after the deletion of a large file. 12,000 seeds did not show that; a scripted test did.
+
+`FullVolumeTest` fails without the main fix and without the one for `fallocate`. The other three have
+no test of their own.

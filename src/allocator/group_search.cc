@@ -110,7 +110,7 @@ Task<Status> GroupSearch::ScanQueuedRegions() {
       best_count = std::max(best_count, candidate.free_block_count);
     }
     std::erase_if(candidates_, [&](const Candidate& candidate) {
-      return candidate.free_block_count * 4 < best_count;
+      return candidate.free_block_count * 2 < best_count;
     });
     Shuffle(runner_.GetVolume().GetRuntime(), candidates_);
   }

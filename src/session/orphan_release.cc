@@ -14,6 +14,8 @@ constexpr size_t kMaxInodeCount = 20;
 // Peers contend only for groups that are freed in part, and one conflict undoes every intent. Each
 // further attempt touches fewer, so that it gets through on a busy bitmap.
 constexpr std::array<size_t, 4> kMaxSharedGroupCounts = {16, 4, 2, 1};
+// Beyond this many, no further inode is started: a conflict would undo the inodes' intents too.
+constexpr size_t kMaxBatchGroupCount = 4;
 constexpr size_t kMaxGroupCount = 32;
 constexpr size_t kMaxTreeHeight = 14;
 
@@ -29,12 +31,13 @@ class Release {
     const RecordAddress queue_address =
         GetSuperblock().GetOrphanQueueAddress(orphans.front().slot, orphans.front().record);
     CO_ASSIGN_OR_RETURN(OrphanQueue queue, co_await transaction_.Read<OrphanQueue>(queue_address));
+    const size_t max_batch_count = std::min(max_shared_count_, kMaxBatchGroupCount);
     // The inodes beyond the limit on groups would be read in vain.
     std::vector<InodeBlock> queued;
     std::set<uint64_t> groups;
     for (size_t index = 0; index < orphans.size(); ++index) {
       groups.insert(GetSuperblock().GetGroup(orphans[index].inode.block));
-      if (groups.size() > max_shared_count_ + 1) {
+      if (groups.size() > max_batch_count + 1) {
         orphans = orphans.first(index);
       } else if (std::ranges::count(queue.inodes, orphans[index].inode) > 0) {
         queued.push_back(orphans[index].inode);
@@ -49,7 +52,7 @@ class Release {
     size_t freed_count = 0;
     for (const QueuedOrphan& orphan : orphans) {
       if (inodes.contains(orphan.inode)) {
-        if (IsFull()) {
+        if (IsFull(max_batch_count)) {
           break;
         }
         CO_ASSIGN_OR_RETURN(const bool is_freed, co_await FreeInode(inodes[orphan.inode]));
@@ -71,10 +74,10 @@ class Release {
   [[nodiscard]] const Superblock& GetSuperblock() const {
     return runner_.GetVolume().GetSuperblock();
   }
-  [[nodiscard]] bool IsFull() const {
+  [[nodiscard]] bool IsFull(size_t max_shared_count) const {
     const size_t shared_count =
         std::ranges::count_if(masks_, [](const auto& pair) { return !pair.second.all(); });
-    return shared_count > max_shared_count_ || masks_.size() >= kMaxGroupCount;
+    return shared_count > max_shared_count || masks_.size() >= kMaxGroupCount;
   }
   Status Free(uint64_t block, uint64_t count) {
     return AddBlocks(GetSuperblock(), block, count, masks_);
@@ -130,7 +133,7 @@ class Release {
     for (; cursor[depth] < entries.size(); ++cursor[depth]) {
       const Extent& entry = entries[cursor[depth]];
       // Blocks of a group that is written anyway cost nothing.
-      if (IsFull() &&
+      if (IsFull(max_shared_count_) &&
           !(entry.height == 0 && masks_.contains(GetSuperblock().GetGroup(entry.block)))) {
         co_return false;
       }

@@ -15,6 +15,10 @@ JournalWriter::JournalWriter(WriteChannel& channel, RecordReader& reader, Incarn
 
 Task<JournalWriter::Ticket> JournalWriter::Begin(bool is_urgent) {
   Semaphore::Permit permit = co_await tickets_.Acquire();
+  if (is_urgent && !uncommitted_.empty()) {
+    overlap_count_ = GetRecentOverlapCount() + 1;
+    overlap_time_ = channel_.GetVolume().GetRuntime().Now();
+  }
   uncommitted_.insert(++last_sequence_);
   if (is_urgent) {
     preparing_urgent_.insert(last_sequence_);
@@ -41,13 +45,23 @@ Task<Result<bool>> JournalWriter::Commit(const Ticket& ticket, const LedgerChang
   co_return request.result;
 }
 
+uint64_t JournalWriter::GetRecentOverlapCount() const {
+  constexpr int kMaxGapFactor = 32;
+  const Volume& volume = channel_.GetVolume();
+  const Duration gap = volume.GetRuntime().Now() - overlap_time_;
+  return gap < volume.GetLatency() * kMaxGapFactor ? overlap_count_ : 0;
+}
+
 Duration JournalWriter::GetBatchDelay() const {
   const Duration latency = channel_.GetVolume().GetLatency();
   const bool has_urgent = std::ranges::any_of(requests_, &Request::is_urgent);
   const bool expects_urgent = !preparing_urgent_.empty();
-  // A batch that is sent now would make the urgent request wait for its completion.
-  if (expects_urgent && !has_urgent) {
-    return latency * 2;
+  // A batch that is sent now would cost a command of its own, and could make the next urgent
+  // request wait for its completion. After a series of overlaps, urgent operations are queued up,
+  // and the next one is at most its lookups and its intents away.
+  constexpr uint64_t kQueuedOverlapCount = 4;
+  if (!has_urgent && (expects_urgent || GetRecentOverlapCount() >= kQueuedOverlapCount)) {
+    return latency * 4;
   }
   // With many transactions under way, a short wait fills the batch and delays none of them much.
   constexpr size_t kBusyTransactionCount = 3;

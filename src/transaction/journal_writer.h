@@ -54,6 +54,9 @@ class JournalWriter {
   };
 
   Task<> RunCommitLoop();
+  // The length of the current series of urgent transactions that began while another transaction
+  // was under way. A gap of 32 round trips ends a series.
+  [[nodiscard]] uint64_t GetRecentOverlapCount() const;
   // How long the queued requests should wait for another one. May be zero.
   [[nodiscard]] Duration GetBatchDelay() const;
   // Returns false if a peer changed the journal first.
@@ -72,6 +75,8 @@ class JournalWriter {
   std::set<uint64_t> uncommitted_;
   // The urgent transactions that have neither asked to commit nor been forgotten.
   std::set<uint64_t> preparing_urgent_;
+  uint64_t overlap_count_ = 0;
+  Instant overlap_time_{};
   std::vector<Request*> requests_;
   bool is_committing_ = false;
 };

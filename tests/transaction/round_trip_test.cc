@@ -109,6 +109,47 @@ TEST_P(RoundTripTest, DirectoryChangeDoesNotWaitForAnEarlierCommit) {
   cluster.Release(opener);
 }
 
+TEST_P(RoundTripTest, FlushesShareTheCommitsOfQueuedDirectoryChanges) {
+  constexpr size_t kThreadCount = 4;
+  constexpr size_t kFileCount = 200;
+  SimulatedProcess& process = *cluster.GetNode(0).process;
+  const uint64_t journal_sector = cluster.GetSuperblock().GetJournalAddress(1).sector;
+  const uint64_t end_sector = cluster.GetSuperblock().GetJournalAddress(kNodeCount + 1).sector;
+  size_t commit_count = 0;
+  cluster.GetLun().SetInterceptor([&](const LunCommand& command, CommandPlan& /*plan*/) {
+    const bool is_journal = command.sector >= journal_sector && command.sector < end_sector;
+    commit_count += is_journal && command.kind == Command::Kind::kCompareAndWrite ? 1 : 0;
+  });
+  Semaphore directory_lock(process, 1);
+  size_t started_count = 0;
+  size_t finished_count = 0;
+  const auto run_thread = [&]() -> Task<> {
+    while (started_count < kFileCount) {
+      const EntryName entry = {cluster.GetRoot(), std::to_string(started_count++)};
+      Semaphore::Permit permit = co_await directory_lock.Acquire();
+      // The lookups of a rename, so that the next change begins after the flush is ready.
+      co_await process.Sleep(kRoundTrip * 2);
+      const Operation* const opener =
+          co_await cluster.Execute(0, {.type = kCreate, .entry = entry, .flags = O_RDWR});
+      permit.reset();
+      co_await cluster.Execute(0, {.type = kWrite, .opener = opener, .size = 100});
+      // A flush takes a varying time to start, and so overlaps a change now and then.
+      co_await process.Sleep(world.GetRandom().GenerateDuration(1us, kRoundTrip));
+      EXPECT_TRUE(
+          (co_await cluster.Execute(0, {.type = kFlush, .opener = opener}))->HasSucceeded());
+      cluster.Release(*opener);
+      ++finished_count;
+    }
+  };
+  for (size_t index = 0; index < kThreadCount; ++index) {
+    world.Start(process, run_thread());
+  }
+  ASSERT_OK(cluster.WaitUntil([&] { return finished_count == kFileCount; }, 10s, "the files"));
+  cluster.GetLun().SetInterceptor({});
+  EXPECT_GE(commit_count, kFileCount);
+  EXPECT_LT(commit_count, kFileCount * 5 / 4);
+}
+
 INSTANTIATE_TEST_SUITE_P(, RoundTripTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

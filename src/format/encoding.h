@@ -136,6 +136,8 @@ class Decoder {
   }
   template <typename Sequence>
   void Get(TrailingSequence<Sequence>& field) {
+    constexpr size_t kTypicalElementSize = 16;
+    field.elements.reserve(input_.size() / kTypicalElementSize);
     while (is_valid_ && !input_.empty()) {
       Get(field.elements.emplace_back());
     }

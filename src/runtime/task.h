@@ -8,6 +8,8 @@
 #include <utility>
 #include <vector>
 
+#include "runtime/frame_pool.h"
+
 namespace diskbound {
 namespace internal {
 
@@ -38,7 +40,7 @@ struct PromiseValue<void> {
 template <typename T = void>
 class [[nodiscard]] Task {
  public:
-  struct promise_type : internal::PromiseValue<T> {
+  struct promise_type : internal::PromiseValue<T>, internal::PooledFrame {
     struct FinalAwaiter : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> handle) noexcept {
         internal::Join& target = *handle.promise().join;

@@ -118,14 +118,6 @@ void Phase::RunThreads() {
   running.reserve(threads_.size() + 1);
   for (Thread& thread : threads_) {
     running.emplace_back([&, started] {
-      if (getenv("XFILES")) unshare(CLONE_FILES | CLONE_FS);
-      if (getenv("XPIN")) {
-        int w = atoi(getenv("XPIN"));
-        cpu_set_t s;
-        CPU_ZERO(&s);
-        for (int i = 0; i < w; ++i) CPU_SET((thread.worker.node_index * w + i) % 32, &s);
-        sched_setaffinity(0, sizeof(s), &s);
-      }
       started.wait();
       thread.function(thread.worker);
       if (!thread.is_background) {

@@ -69,8 +69,7 @@ int CallPosixSpawn(const ProcessOptions& options, pid_t& pid) {
   posix_spawn_file_actions_addchdir_np(&actions, options.working_directory.c_str());
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes,
-                           getenv("XNOSID") ? POSIX_SPAWN_SETPGROUP : POSIX_SPAWN_SETSID);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
 
   const int error =
       posix_spawnp(&pid, arguments[0], &actions, &attributes, arguments.data(), environ);

@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "device/tcp_socket.h"
-#include "runtime/knob.h"
 
 namespace diskbound {
 namespace {
@@ -28,8 +27,6 @@ TcpConnection::Exchange::Exchange(TcpConnection& connection, const Request& requ
   payload = request.payload;
   connection.exchanges_.emplace(header.tag, this);
   connection.writer_.Push(*this);
-  ++g_inflight;
-  g_socket = connection.socket_.native_handle();
   if (!std::exchange(connection.is_flush_scheduled_, true)) {
     asio::post(connection.loop_.GetContext(),
                [self = connection.shared_from_this()] { self->Flush(); });
@@ -37,7 +34,6 @@ TcpConnection::Exchange::Exchange(TcpConnection& connection, const Request& requ
 }
 
 TcpConnection::Exchange::~Exchange() {
-  --g_inflight;
   if (!reply_code) {
     connection_.exchanges_.erase(header.tag);
   }

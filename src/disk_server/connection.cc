@@ -21,10 +21,11 @@ constexpr size_t kMaxControlRequestSize = 16 << 10;
 // The server stops reading from a connection whose unanswered requests have this many buffer bytes.
 constexpr size_t kMaxOutstandingSize = 256 << 20;
 
+// The limit bounds the effect of a step of the wall clock.
 Duration GetTimeInSocket(const FrameReader& reader) {
   const Duration now = GetWallTime();
   return std::clamp<Duration>(now - reader.GetReceiveTime().value_or(now), Duration::zero(),
-                              kMaxTimeInSocket);
+                              std::chrono::milliseconds(1));
 }
 
 bool IsTransferSize(size_t size) {

@@ -10,10 +10,6 @@ namespace diskbound::disk_server {
 
 class Worker;
 
-// How much of a command's wait in its socket counts towards its latency. The limit bounds the
-// effect of a step of the wall clock.
-inline constexpr Duration kMaxTimeInSocket = std::chrono::milliseconds(1);
-
 // Used on its worker's thread, except for PostReply. A malformed request gets a frame with the
 // reason and ends the connection. The commands that have arrived still execute after the end.
 class Connection final : public Session,
@@ -32,8 +28,6 @@ class Connection final : public Session,
   void Close();
 
   [[nodiscard]] bool IsOpen() const { return socket_.IsOpen(); }
-  // Whether a frame has been received or sent only in part.
-  [[nodiscard]] bool IsTransferring() const { return incoming_ || !writer_.IsEmpty(); }
   // Instant::max() after the login.
   [[nodiscard]] Instant GetLoginDeadline() const { return login_deadline_; }
 

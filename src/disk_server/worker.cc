@@ -86,12 +86,7 @@ void Worker::PollSockets() {
   const Instant deadline = timed_requests_.empty()
                                ? next_sweep_time_
                                : std::min(next_sweep_time_, timed_requests_.front().due_time);
-  Duration wait = std::max(deadline - GetMonotonicTime(), Duration::zero());
-  // A command that arrives meanwhile is not due any earlier, since its time in the socket counts.
-  if (KNOB(XSERVER, 0) && wait <= std::min<Duration>(state_.latency, kMaxTimeInSocket) &&
-      std::ranges::none_of(connections_, &Connection::IsTransferring)) {
-    std::this_thread::sleep_for(std::exchange(wait, Duration::zero()));
-  }
+  const Duration wait = std::max(deadline - GetMonotonicTime(), Duration::zero());
   const timespec timeout{wait.count() / std::nano::den, wait.count() % std::nano::den};
   std::array<epoll_event, 64> events;
   const int event_count = epoll_pwait2(epoll_.GetDescriptor(), events.data(), events.size(),

@@ -6,7 +6,6 @@
 #include "filesystem/filesystem.h"
 #include "filesystem/node.h"
 #include "filesystem/permissions.h"
-#include "runtime/knob.h"
 
 namespace diskbound {
 namespace {
@@ -53,14 +52,6 @@ Task<Result<Inode>> ReadTarget(Node& node, std::optional<DirectoryEntry> entry) 
 Task<Result<Attributes>> Filesystem::Lookup(const Credentials& caller, const EntryName& entry) {
   CO_RETURN_IF_ERROR(CheckName(entry.name));
   Node& node = *node_;
-  static absl::flat_hash_map<std::pair<uint64_t, std::string>, std::pair<Instant, Attributes>>
-      leases;
-  const Instant start = runtime_.Now();
-  if (KNOB(XLEASE, 0)) {
-    if (auto f = leases.find(std::pair(entry.directory.block, entry.name));
-        f != leases.end() && start - f->second.first < std::chrono::milliseconds(KNOB(XLEASE, 0)))
-      co_return f->second.second;
-  }
   // The inode that the cached entry names is read beside the bucket, in the same round trip.
   std::optional<DirectoryEntry> expected = node.trie.GuessEntry(entry.directory, entry.name);
   for (std::optional<InodeId> missing;;) {
@@ -74,9 +65,6 @@ Task<Result<Attributes>> Filesystem::Lookup(const Credentials& caller, const Ent
       inode = co_await ReadTarget(node, *found);
     }
     if (inode) {
-      if (KNOB(XLEASE, 0) && S_ISDIR(inode->mode))
-        leases[std::pair(entry.directory.block, entry.name)] = {
-            start, MakeAttributes(found->inode, *inode)};
       if (S_ISREG(inode->mode)) {
         node.files.RecordLookup(found->inode, epoch);
       }

@@ -136,8 +136,6 @@ class Decoder {
   }
   template <typename Sequence>
   void Get(TrailingSequence<Sequence>& field) {
-    constexpr size_t kTypicalElementSize = 16;
-    field.elements.reserve(input_.size() / kTypicalElementSize);
     while (is_valid_ && !input_.empty()) {
       Get(field.elements.emplace_back());
     }

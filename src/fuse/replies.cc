@@ -1,7 +1,5 @@
 #include "fuse/replies.h"
 
-#include "runtime/knob.h"
-
 namespace diskbound {
 namespace {
 
@@ -33,9 +31,7 @@ struct stat ConvertToStat(const Attributes& attributes) {
 fuse_entry_param MakeEntry(uint64_t node_id, const Attributes& attributes) {
   return {.ino = node_id,
           .generation = static_cast<uint32_t>(attributes.id.allocation_id),
-          .attr = ConvertToStat(attributes),
-          .attr_timeout = 0,
-          .entry_timeout = S_ISDIR(attributes.mode) ? KNOB(XKLEASE, 0) / 1000.0 : 0};
+          .attr = ConvertToStat(attributes)};
 }
 
 fuse_file_info AddOpenFile(MountState& mount, FileHandle handle, int open_flags) {

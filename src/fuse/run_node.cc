@@ -77,23 +77,6 @@ Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions
 
 Status RunNode(MountOptions options, const std::function<void()>& report_mounted) {
   std::signal(SIGPIPE, SIG_IGN);
-  if (getenv("XPIN")) {
-    int w = atoi(getenv("XPIN"));
-    int n = atoi(options.node_name.c_str() + 5);
-    cpu_set_t s;
-    CPU_ZERO(&s);
-    for (int i = 0; i < w; ++i) CPU_SET((n * w + i) % 32, &s);
-    sched_setaffinity(0, sizeof(s), &s);
-  }
-  if (getenv("XNICE")) (void)!nice(-atoi(getenv("XNICE")));
-  if (getenv("XRR")) {
-    sched_param p{1};
-    sched_setscheduler(0, SCHED_RR, &p);
-  }
-  if (getenv("XBATCH")) {
-    sched_param p{};
-    sched_setscheduler(0, SCHED_BATCH, &p);
-  }
   ASSIGN_OR_RETURN(options.mount_point, ResolveMountPoint(options.mount_point));
   ASSIGN_OR_RETURN(const Duration lease_period, ReadLeasePeriod(options));
 

@@ -74,13 +74,9 @@ fuse_session* CreateSession(const MountOptions& options, MountState& mount) {
 }  // namespace
 
 FuseSession::FuseSession(EventLoop& loop, Filesystem& filesystem)
-    : mount_(loop, filesystem), descriptor_(loop.GetContext()), stopped_(loop) {
-  loop.SetBatchingCondition(
-      [this] { return mount_.running_request_count >= size_t(KNOB(XK, 999)); });
-}
+    : mount_(loop, filesystem), descriptor_(loop.GetContext()), stopped_(loop) {}
 
 FuseSession::~FuseSession() {
-  static_cast<EventLoop&>(mount_.runtime).SetBatchingCondition(nullptr);
   if (session_ != nullptr) {
     Detach();
     fuse_session_destroy(session_);

@@ -22,10 +22,6 @@ class EventLoop final : public Runtime {
   // Handlers run on the loop's thread and may wake coroutines. Other threads may only post to it.
   asio::io_context& GetContext() { return context_; }
 
-  // While `is_busy` returns true, the loop wakes at most once per 150 us and handles all events
-  // together. That delays each of them, and saves the wakeups that are most of a busy node's cost.
-  void SetBatchingCondition(std::function<bool()> is_busy) { is_busy_ = std::move(is_busy); }
-
   // Runs the loop on the calling thread until `task` finishes, and returns its result.
   template <typename T>
   T Run(Task<T> task) {
@@ -38,13 +34,10 @@ class EventLoop final : public Runtime {
  private:
   void RunUntil(const std::function<bool()>& is_done);
   void ArmTimer();
-  void HandleBatch();
 
   asio::io_context context_{1};
   asio::steady_timer timer_{context_};
   std::optional<Instant> armed_deadline_;
-  std::function<bool()> is_busy_;
-  Instant next_batch_time_{};
 };
 
 }  // namespace diskbound

@@ -7,7 +7,7 @@ namespace diskbound {
 using TimerHook = boost::intrusive::set_base_hook<internal::AutoUnlink>;
 
 struct Runtime::Root {
-  struct promise_type : internal::PooledFrame {
+  struct promise_type {
     promise_type(Runtime& runtime, Task<>& /*task*/) {
       link.start.handle = std::coroutine_handle<promise_type>::from_promise(*this);
       runtime.roots_.push_back(link);

@@ -8,8 +8,6 @@
 #include <utility>
 #include <vector>
 
-#include "runtime/frame_pool.h"
-
 namespace diskbound {
 namespace internal {
 
@@ -40,7 +38,7 @@ struct PromiseValue<void> {
 template <typename T = void>
 class [[nodiscard]] Task {
  public:
-  struct promise_type : internal::PromiseValue<T>, internal::PooledFrame {
+  struct promise_type : internal::PromiseValue<T> {
     struct FinalAwaiter : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> handle) noexcept {
         internal::Join& target = *handle.promise().join;

@@ -75,7 +75,7 @@ class BlockDevice {
   virtual Task<Status> Register(uint64_t key) = 0;
   // Removes the registrations of `victim_key`, if any, and returns once their commands have ended.
   // Fails with EACCES if this initiator is not registered, and with ENOENT if the key is gone but
-  // another host's preemption may still be ending its commands.
+  // its commands may not be: it was replaced, or another host's preemption is still ending them.
   virtual Task<Status> PreemptAndAbort(uint64_t victim_key) = 0;
 
   Task<IoStatus> Read(uint64_t sector, std::span<uint8_t> destination,

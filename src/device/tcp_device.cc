@@ -91,8 +91,9 @@ Task<Status> TcpDevice::Register(uint64_t key) {
 }
 
 Task<Status> TcpDevice::PreemptAndAbort(uint64_t victim_key) {
-  co_return ConvertToStatus(
-      co_await Call({.opcode = wire::Opcode::kPreemptAndAbort, .argument = victim_key}));
+  const Reply reply =
+      co_await Call({.opcode = wire::Opcode::kPreemptAndAbort, .argument = victim_key});
+  co_return reply.code == wire::ReplyCode::kMiscompare ? MakeError(ENOENT) : ConvertToStatus(reply);
 }
 
 Task<Result<std::string>> TcpDevice::SendControlRequest(std::string request) {

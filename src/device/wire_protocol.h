@@ -38,7 +38,7 @@ enum class Opcode : uint8_t {
 
 enum class ReplyCode : uint8_t {
   kOk,
-  kMiscompare,
+  kMiscompare,  // For kPreemptAndAbort: the key is absent, and no known preemption removed it.
   kReservationConflict,
   kFailed,   // payload: the reason, as text
   kAborted,  // A drain or a preemption removed the command before it executed.

@@ -204,6 +204,13 @@ ReplyCode Lun::ChangeReservation(const Request& request) {
   } else {
     return ReplyCode::kReservationConflict;
   }
+  if (!victims.empty()) {
+    preempted_keys_.insert(request.command.argument);
+  } else if (request.command.opcode == Opcode::kPreemptAndAbort &&
+             !preempted_keys_.contains(request.command.argument)) {
+    // Another key may have replaced this one, and then its owner can still write.
+    return ReplyCode::kMiscompare;
+  }
   if (table.GetKeys() != reservations_.GetKeys()) {
     store_->SaveReservations(table);
   }

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 
 #include "disk_server/control_messages.h"
@@ -78,6 +79,8 @@ class Lun {
   std::mutex table_mutex_;
   std::map<std::string, Initiator> initiators_;
   ReservationTable reservations_;
+  // The keys that a preemption has removed since this process started.
+  std::set<uint64_t> preempted_keys_;
 };
 
 }  // namespace diskbound::disk_server

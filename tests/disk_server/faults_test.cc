@@ -210,6 +210,16 @@ TEST_F(DiskFaultTest, OnlyRegistrantsWriteWhileThereAreAny) {
   EXPECT_EQ(Write(outsider, 0, 4), kOk);
 }
 
+TEST_F(DiskFaultTest, PreemptOfAReplacedKeyDoesNotReportAFence) {
+  BlockDevice& peer = Connect("peer");
+  BlockDevice& victim = Connect("shared");
+  ASSERT_THAT(loop_.Run(peer.Register(1)), Succeeds());
+  ASSERT_THAT(loop_.Run(victim.Register(2)), Succeeds());
+  ASSERT_THAT(loop_.Run(Connect("shared").Register(3)), Succeeds());
+  EXPECT_TRUE(HasErrorCode(loop_.Run(peer.PreemptAndAbort(2)), ENOENT));
+  EXPECT_EQ(Write(victim, 0, 1), kOk);
+}
+
 TEST_F(DiskFaultTest, PreemptAbortsQueuedCommandsEvenIfTheVictimRegistersAgain) {
   BlockDevice& winner = Connect("winner");
   BlockDevice& victim = Connect("victim");

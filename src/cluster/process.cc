@@ -69,7 +69,9 @@ int CallPosixSpawn(const ProcessOptions& options, pid_t& pid) {
   posix_spawn_file_actions_addchdir_np(&actions, options.working_directory.c_str());
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  // Not a session: Linux gives each session an equal share of the CPUs, which starves the disk
+  // server and the load generator beside 64 nodes.
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
 
   const int error =
       posix_spawnp(&pid, arguments[0], &actions, &attributes, arguments.data(), environ);

@@ -25,7 +25,7 @@ struct ProcessOptions {
 // A handle to one process. Destroying the handle leaves the process running.
 class Process {
  public:
-  // Starts the process in its own session, with no descriptor of the caller.
+  // Starts the process in its own process group, with no descriptor of the caller.
   static Result<Process> Spawn(const ProcessOptions& options);
 
   // Spawn() runs on a thread with a private descriptor table, because a child that closes an

@@ -82,9 +82,11 @@ Task<Result<size_t>> ReadLocked(Node& node, File& file, uint64_t offset,
   co_return status.map([&] { return destination.size(); });
 }
 
-// The window grows with the length of the sequential run.
+// The window grows with the length of the sequential run. Every request takes a round trip, so one
+// request ahead is enough, and data that arrives earlier would leave the CPU cache before its
+// reply.
 void ReadAhead(Node& node, Handle& handle, const Inode& inode, uint64_t offset, size_t size) {
-  constexpr uint64_t kMaxWindowSize = uint64_t{4} << 20;
+  constexpr uint64_t kMaxWindowSize = kMaxTransferSize;
   const bool is_sequential = offset == handle.read_end;
   handle.sequential_size = (is_sequential ? handle.sequential_size : 0) + size;
   handle.read_end = offset + size;

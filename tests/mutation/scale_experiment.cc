@@ -176,6 +176,72 @@ void RunAgedVolume(uint64_t seed) {
   measure("tiles", 556, 0);
 }
 
+// Starts `operation` `rate` times a second, on each node in turn.
+void StartOpenLoop(Experiment& experiment, double rate,
+                   const std::function<Task<>(Client&)>& operation) {
+  experiment.StartLoop(experiment.clients.front(),
+                       [&, rate, operation, index = size_t{0}](Client& timer) mutable -> Task<> {
+                         co_await timer.process.Sleep(Duration(static_cast<int64_t>(1e9 / rate)));
+                         Client& client = experiment.clients[index++ % experiment.clients.size()];
+                         experiment.world.Start(client.process, operation(client));
+                       });
+}
+
+// The load of bench/lab-day with 20 GB of free space. Ingest is 3% higher, for the reads that
+// verify it, and lookups stand for the kernel's path walks.
+void RunLab(uint64_t seed) {
+  constexpr uint64_t kSceneSize = 96 * kMebibyte;
+  constexpr int kLookupCount = 12;
+  Experiment experiment(seed, 64, 81920 * kMebibyte);
+  Client& first = experiment.clients.front();
+  experiment.lun.queue.SetLimits(0, 0);
+  CHECK(experiment.world.Run(
+      first.process, experiment.WriteFile(first, experiment.GenerateEntry(), 61440 * kMebibyte)));
+  experiment.lun.queue.SetLimits(kBandwidth, kCawRate);
+  std::deque<EntryName> tiles;
+  std::deque<EntryName> scenes;
+  std::vector<Duration> tile_times;
+  std::vector<Duration> scene_times;
+  // Writes a file, and deletes the oldest beyond `retained_count`.
+  const auto replace = [&](Client& client, std::deque<EntryName>& files, size_t retained_count,
+                           uint64_t size, std::vector<Duration>& times) -> Task<> {
+    const Instant start = client.process.Now();
+    const EntryName temporary = experiment.GenerateEntry();
+    const EntryName entry = experiment.GenerateEntry();
+    for (int index = 0; index < kLookupCount; ++index) {
+      std::ignore = co_await client.filesystem.Lookup(experiment.caller, temporary);
+    }
+    CHECK(co_await experiment.WriteFile(client, temporary, size));
+    CHECK(co_await client.filesystem.Rename(experiment.caller, temporary, entry, {}));
+    times.push_back(client.process.Now() - start);
+    files.push_back(entry);
+    if (files.size() > retained_count) {
+      const EntryName oldest = std::move(files.front());
+      files.pop_front();
+      CHECK(co_await client.filesystem.Unlink(experiment.caller, oldest));
+    }
+  };
+  StartOpenLoop(experiment, 606, [&](Client& client) {
+    return replace(client, tiles, 2000, 1 + client.process.GenerateRandom(100'000), tile_times);
+  });
+  StartOpenLoop(experiment, 3.1e9 / kSceneSize, [&](Client& client) {
+    return replace(client, scenes, 12, kSceneSize, scene_times);
+  });
+  fmt::print(
+      "| until | GB/s | CAWs/s | data writes/s | tile p99 ms | tiles | median ms | max ms | scenes "
+      "| median ms | max ms |\n");
+  fmt::print("| {} |\n", fmt::join(std::vector<std::string>(11, "---"), " | "));
+  for (std::chrono::seconds time = 5s; time <= 30s; time += 5s) {
+    const Counters counters = experiment.Measure(5s);
+    std::ranges::sort(tile_times);
+    const Duration p99 = tile_times[tile_times.size() * 99 / 100];
+    fmt::print("| {} s | {:.2f} | {} | {} | {:.1f} | {} | {} |\n", time.count(),
+               counters.written_size / 5e9, counters.caw_count / 5, counters.data_write_count / 5,
+               p99 / 1.0ms, FormatTimes(std::exchange(tile_times, {})),
+               FormatTimes(std::exchange(scene_times, {})));
+  }
+}
+
 // Each new file replaces the oldest of a shared set, so the live data stays constant.
 void RunFullVolume(uint64_t seed) {
   constexpr size_t kNodeCount = 16;
@@ -226,6 +292,7 @@ int main(int argument_count, char** arguments) {
       {"heartbeats", diskbound::RunHeartbeats},
       {"eviction", diskbound::RunEviction},
       {"aged_volume", diskbound::RunAgedVolume},
+      {"lab", diskbound::RunLab},
       {"full_volume", diskbound::RunFullVolume}};
   uint64_t seed = 0;
   if (argument_count != 3 || !scenarios.contains(arguments[1]) ||

@@ -56,3 +56,30 @@ Against the real server on a loaded 32-core virtual machine (`device_bench --wor
 commands raised the clients' CPU from 0.5 to 0.8 ms per MiB.
 
 Known weakness: when jitter is twice the threshold, shares are uneven, 0.21 to 0.42 over four seeds.
+
+## Slow start
+
+A new node needed about 100 rounds to fill an idle LUN, because its own bursts kept the delay above
+the quarter of the threshold that fast growth requires. A window now grows by a quarter per round until
+the delay first reaches half of the threshold. In virtual time one node uses 93% of the modest LUN
+from its 30th millisecond on. The table above does not change.
+
+## Beside a busy CAW engine
+
+With the lab's load and tile deletion (data-path.md), bursts of CAWs add about 1.4 ms to every round
+trip. A decrease cannot remove that delay, so the data windows fall to their minimum and the link is
+only 90% busy. These are from `scale_experiment lab 1`, with 3.25 GB/s offered, in its fourth period.
+None was kept.
+
+| Variant | GB/s | Publish p99 | Verdict |
+| --- | --- | --- | --- |
+| unchanged | 3.07 | 72 ms | |
+| threshold 2.5 ms | 3.09 | 94 ms | only delay |
+| twice the jitter added to the base latency in the decrease | 3.06 | 76 ms | no gain |
+| threshold 1 ms, decrease by at most 20% | 3.20 | 72 ms | Best here, and wrong: under pure overload the queue is never emptied, and p99 creeps to 423 ms |
+| threshold 1 ms, at least two parts in flight | 3.29 | 84 ms | p99 under overload 48 → 67 ms, and 134 → 273 ms with 256 nodes; no gain through real mounts |
+| CAW threshold 0.7 ms, to smooth the bursts | 3.05 | 73 ms | no gain |
+| the same, down to 4 CAWs in flight | 1.39 | 453 ms | Longer transactions conflict more, and the engine saturates |
+
+With 3.1 GB/s offered, thresholds of 1 and 0.6 ms lowered p99 from 70 to 62 and 56 ms. With random
+stalls of the nodes, 1 ms no longer carried the load (3.05 GB/s), so the threshold stays at 1.5 ms.

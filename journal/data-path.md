@@ -1,0 +1,127 @@
+# The data path: small files, streams and the lab's load
+
+Figures are from one 32-core virtual machine with the LUN in preallocated memory, through FUSE
+mounts unless marked as virtual time. Compilers and other clusters ran beside all of them, and
+identical runs differ by up to 50%, so only large or consistent differences mean anything. "Before"
+is `62af768`.
+
+## A tile's fsync
+
+It took three round trips: data, intent, journal. The checksum is known before the write, so the data
+now goes beside the intent, and the commit waits for both. After an unknown outcome the transaction
+is rolled back, the data moves to other blocks, and a second transaction names those.
+
+A transaction must not wait for an allocation while it has intents on the device, because the refill
+may need one of its records. `BlockWriter` therefore exposes its first attempt separately, and the
+relocation comes after the rollback.
+
+Full chunks used to be written at once, behind the node's scenes, which hit every tile above 128 KiB.
+A buffer of up to three chunks now seals nothing.
+
+| `bench publish --layout flat --threads 1 --writers 1 --count 8`, slow profile | median (ms) |
+| --- | --- |
+| before | 90.5; 88.1; 87.2 |
+| after | 86.8; 80.8; 81.5 |
+
+I expected to find 128 KiB zeroed per small file. The chunk was already uninitialized; only a 4 KiB
+edge block was zeroed and copied, and that is gone.
+
+## One stream
+
+A timeline of system calls on flash, per MiB:
+
+| write | µs | read | µs |
+| --- | --- | --- | --- |
+| `read` of `/dev/fuse` | 285 | request to the send of the inode's read | 80 |
+| copy into chunks (removed) | 60 | the inode's round trip, with two wakeups | 400–500 |
+| checksum | 70 | `writev` to `/dev/fuse` | 170–350 |
+| `sendmsg` | 270 | the caller's turn, with two wakeups | 110 |
+
+A write is bound by the node's thread. A read is a serial chain: FUSE sends a direct read in requests
+of at most 1 MiB, one at a time, and each needs its own round trip (see below). With the LUN's 200 µs
+and the fastest copy and wakeups seen, the chain takes about 570 µs, or 1.8 GB/s. On the modest
+profile the round trip alone limits one thread to 1 GB/s.
+
+| change | GB/s before | GB/s after |
+| --- | --- | --- |
+| a large write retains the FUSE buffer instead of copying it (`bench stream --size 2G`) | 1.67; 1.51; 1.66 | 1.89; 1.86; 1.63 |
+| readahead of 4 MiB sent beside the inode's read, and a reply from the cache without a copy (`dd bs=1M`, median of three, twice) | 1.10; 1.15 | 1.02; 1.10 |
+| then readahead of 1 MiB | 1.02; 1.10 | 1.15; 1.48 |
+| then readahead delayed by 0.6 round trips (not kept) | 1.15; 1.48 | 1.10; 1.45 |
+| the same with the copy, made during the round trip (not kept) | 1.10; 1.45 | 1.33; 1.41 |
+
+Removing the copy gained nothing by itself, which I did not expect: the copy had warmed the CPU cache
+for the kernel's page-by-page copy, whose time doubled. Reading only one request ahead keeps the data
+warm. With both changes the reader's CPU time for 1.2 GB fell from 0.79–0.82 s to 0.45–0.60 s.
+Huge pages for the node's heap and real-time scheduling showed no gain above the noise.
+
+## Small reads need their round trip
+
+Suppose a node answered a read without a command sent after the request arrived. It could have been
+paused just before, for long enough to be taken over, while a peer overwrote the file. Without a clock
+nothing in its memory differs in that case, so it would return old bytes. A read lock on the device
+does not help, since the takeover voids it. One thread's 4 KiB reads are therefore limited to 4 KiB
+per round trip: 20 MB/s at 200 µs, and 10 to 12 MB/s as measured. `st_blksize` is 128 KiB so that
+buffered libraries ask for more.
+
+A small write is answered from memory and reaches 161 MB/s at 4 KiB. A node that has been taken over
+fails the handle later.
+
+## Direct I/O against the page cache
+
+Built in "Read through the page cache, validated at open or at each read". The last columns count
+stale results in 100 rounds of a synced write on one node and a read through an open descriptor on
+another.
+
+| `dd`, flash | 1 MiB reads (MB/s) | 4 KiB reads (MB/s) | stale | stale if the writer restores the mtime |
+| --- | --- | --- | --- | --- |
+| direct I/O | 1,116–1,533 | 10–11 | 0 | 0 |
+| cache, validated at each read | 509–603 | 8 | 0 | 100 |
+| cache, validated at open | 926–1,032 | 374–378 | 100 | 100 |
+
+Validation at each read costs the same round trip, as a GETATTR, and the kernel reads ahead only
+128 KiB. Validation at open makes small reads 35 times as fast and breaks linearizability. Direct I/O
+stays.
+
+## One event loop against two
+
+Built in "Send bulk data through a second event loop": a thread with its own connection carries all
+bulk commands, so the socket copies leave the node's thread and no read of an inode waits behind them
+in the socket.
+
+| `bench stream --size 2G`, flash | write (GB/s) | writer's CPU (s) | read (GB/s) | reader's CPU (s) |
+| --- | --- | --- | --- | --- |
+| one loop | 1.72; 1.26; 1.35 | 1.14; 1.59; 1.48 | 1.05; 0.84; 0.88 | 1.10; 1.47; 1.34 |
+| two loops | 2.22; 1.80; 1.55 | 1.42; 1.68; 2.02 | 0.91; 0.88; 0.93 | 1.79; 1.82; 1.89 |
+
+It writes 14 to 43% faster and reads no faster, for up to 60% more CPU. The gain is the socket copy,
+which exists only with the disk server: a host adapter reads the buffer by DMA. It would also make
+each node two initiators, to be drained and fenced together. One loop stays.
+
+## The lab's load
+
+On a fresh volume with preallocated memory and the fsync change, p99 was 72 ms beside 2.95 GB/s.
+
+A small volume cannot stand for 95% of 400 TB. At 3 GB/s, the windows, the scenes in progress and the
+deleted scenes that await a heartbeat round need several gigabytes of free space. `bench/lab-day`
+therefore fills 87% of 400 GB with zeros, which take no memory, and ages the rest. Its free space is
+less scattered than that of a volume that was aged throughout.
+
+| modest, 95% full, one run each | free | tile deletion | ingest (GB/s) | p99 (ms) | CAWs/s |
+| --- | --- | --- | --- | --- | --- |
+| 16 GB, aged throughout with tiles as half of the bytes, 5 s | 0.8 GB | no | 0.22 | 1,472 | 19,781 |
+| 100 GB, 87% zeros, tiles 5% of the other bytes, 6 s | 5.4 GB | no | 1.73 | 379 | 16,813 |
+| 160 GB, after "Cut compare-and-writes on a full volume", 10 s | 8.2 GB | no | 2.91 | 96 | 10,791 |
+| the same with one node dead, 28 s | 8.6 GB | no | 2.94 | 77 | 10,195 |
+| the same with one node paused, 30 s | 8.0 GB | at the end | 2.64 | 517 | 11,949 |
+| no fault, 16 s | 8.0 GB | 556/s | 2.40 | 134 | 15,598 |
+| no fault, 93% full, 10 s | 11.9 GB | 556/s | 2.73 | 93 | 12,761 |
+
+The rates include the time to finish the last scenes. `scale_experiment lab SEED` runs a similar load
+in virtual time with 20 GB free. Over 150 s its p99 was 44 ms until tile deletion began and 51 to 61 ms
+afterwards, when the LUN just carried the 3.1 GB/s and the scenes' latency slowly grew.
+
+The remaining limit is the CAW engine. Deleting a tile costs about 7 CAWs, which takes the engine to
+70%. They arrive in bursts of up to 40, every command waits behind them, and the data windows take
+that wait for their own queue. admission-control.md lists what was tried against it. Making bulk writes
+leave 1 MiB of the window to small files changed nothing (p99 70 against 70 ms in virtual time).

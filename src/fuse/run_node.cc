@@ -7,7 +7,6 @@
 #include <csignal>
 #include <filesystem>
 
-#include "device/bulk_thread_device.h"
 #include "device/open_device.h"
 #include "fuse/leaving_node.h"
 #include "fuse/session.h"
@@ -84,10 +83,10 @@ Status RunNode(MountOptions options, const std::function<void()>& report_mounted
   const LinuxHost host;
   EventLoop loop;
   ASSIGN_OR_RETURN(const std::unique_ptr<BlockDevice> device,
-                   BulkThreadDevice::Open(loop, {.location = options.device_location,
-                                                 .initiator_name = options.node_name,
-                                                 .command_timeout = lease_period * 3 / 4,
-                                                 .has_unique_images = true}));
+                   loop.Run(OpenDevice(loop, {.location = options.device_location,
+                                              .initiator_name = options.node_name,
+                                              .command_timeout = lease_period * 3 / 4,
+                                              .has_unique_images = true})));
   Filesystem filesystem(loop, *device, host, options.node_name);
   const absl::Cleanup destroy_tasks = [&] { loop.DestroyTasks(); };
   RETURN_IF_ERROR(loop.Run(RetryWhileNodeLeaves(loop, [&] { return filesystem.Mount(); })));

@@ -38,8 +38,7 @@ fuse_file_info AddOpenFile(MountState& mount, FileHandle handle, int open_flags)
   mount.open_files[handle] = std::make_shared<OpenHandle>(mount.filesystem, handle, open_flags);
   // `noflush` would save a request per read-only file, but FLUSH is the only notice of the close()
   // that ends a process's fcntl locks.
-  // Without `keep_cache`, the kernel drops a file's cached pages at each open.
-  return {.direct_io = (open_flags & O_ACCMODE) != O_RDONLY, .fh = handle};
+  return {.direct_io = 1, .fh = handle};
 }
 
 }  // namespace

@@ -18,10 +18,6 @@ namespace {
 constexpr uint32_t kDirectIoAllowMmapFlag2 = 1U << (36 - 32);
 
 void Initialize(void* mount, fuse_conn_info* connection) {
-  // With this capability, the kernel compares the modification time before each cached read.
-  if (std::getenv("DISKBOUND_VALIDATE_ONLY_AT_OPEN") != nullptr) {
-    connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
-  }
   connection->max_write = kMaxTransferSize;
   // Bounds RELEASE, read-ahead and asynchronous I/O together. The default is 12.
   connection->max_background = 128;

@@ -33,9 +33,9 @@ A timeline of system calls on flash, per MiB:
 | write | µs | read | µs |
 | --- | --- | --- | --- |
 | `read` of `/dev/fuse` | 285 | request to the send of the inode's read | 80 |
-| copy into chunks (removed) | 60 | the inode's round trip, with two wakeups | 400–500 |
-| checksum | 70 | `writev` to `/dev/fuse` | 170–350 |
-| `sendmsg` | 270 | the caller's turn, with two wakeups | 110 |
+| checksum | 70 | the inode's round trip, with two wakeups | 400–500 |
+| `sendmsg` | 270 | `writev` to `/dev/fuse` | 170–350 |
+| | | the caller's turn, with two wakeups | 110 |
 
 A write is bound by the node's thread. A read is a serial chain: FUSE sends a direct read in requests
 of at most 1 MiB, one at a time, and each needs its own round trip (see below). With the LUN's 200 µs
@@ -50,8 +50,9 @@ profile the round trip alone limits one thread to 1 GB/s.
 | then readahead delayed by 0.6 round trips (not kept) | 1.15; 1.48 | 1.10; 1.45 |
 | the same with the copy, made during the round trip (not kept) | 1.10; 1.45 | 1.33; 1.41 |
 
-Removing the copy gained nothing by itself, which I did not expect: the copy had warmed the CPU cache
-for the kernel's page-by-page copy, whose time doubled. Reading only one request ahead keeps the data
+Removing the copy gained nothing by itself, which I did not expect: the copy had probably warmed the CPU
+cache for the kernel's page-by-page copy, which took 170 µs in a trace with it and 300 to 380 without.
+Reading only one request ahead keeps the data
 warm. With both changes the reader's CPU time for 1.2 GB fell from 0.79–0.82 s to 0.45–0.60 s.
 Huge pages for the node's heap and real-time scheduling showed no gain above the noise.
 
@@ -116,6 +117,7 @@ less scattered than that of a volume that was aged throughout.
 | the same with one node paused, 30 s | 8.0 GB | at the end | 2.64 | 517 | 11,949 |
 | no fault, 16 s | 8.0 GB | 556/s | 2.40 | 134 | 15,598 |
 | no fault, 93% full, 10 s | 11.9 GB | 556/s | 2.73 | 93 | 12,761 |
+| no fault, 91% full, 12 s | 15.0 GB | 556/s | 2.74 | 87 | 12,688 |
 
 The rates include the time to finish the last scenes. `scale_experiment lab SEED` runs a similar load
 in virtual time with 20 GB free. Over 150 s its p99 was 44 ms until tile deletion began and 51 to 61 ms

@@ -72,13 +72,72 @@ Against the baseline, three alternating runs of each; docs/performance.md has th
 
 The peak rate itself did not move: 15,078–16,667 before, 15,989–16,847 after.
 
-## Streams
+## Second round
 
-One stream costs the node's single thread 0.6 ms per MiB in each direction, a third of it in three
-copies (FUSE, the buffer, the socket), which caps it near 1.7 GB/s. Reads also wait one round trip per
-request to confirm the inode.
+### The rig was part of the result
 
-## Not tried
+- **New memory.** A run that should have given 15,000 tiles/s gave 7,000, and `perf` put 56% of all
+  samples in the kernel's page clearing. These virtual machines supply a page that has not been used
+  recently at 250–500 MB/s in total; a warm one costs a hundredth of that. A LUN in memory at
+  500 MB/s of tiles outruns them. `disk-server --preallocate` takes the memory first. The earlier "no
+  hot spot" came from a machine that happened to be warm, and some of the earlier "busy host" runs
+  were probably cold ones.
+- **Scheduling groups.** `cluster up` gave each process a session, and Linux's autogroup gives each
+  session the same weight. The disk server's 16 threads and the generator's 1,024 each had the share
+  of one node, and a quarter of the cores idled. The processes now only get a process group.
 
-Commits in one round trip (transaction-protocol.md), FUSE over io_uring, a second event loop, another
-bucket fan-out, and a validated page cache.
+### Variants
+
+The commit "Experiment with path leases, batched wakeups and scheduling" has them all, and the next
+one removes them. Tiles/s of 16 nodes with 16 threads each on two 8-core virtual machines, flash,
+three alternating runs of 3 s on each. The first machine slowed down during its third round.
+
+| variant | machine 1 | machine 2 | median against the reference |
+| --- | --- | --- | --- |
+| a session per process, as before | 4,717; 4,176; 3,150 | 4,333; 3,925; 3,968 | 0.85 |
+| **reference: one session** | 5,762; 5,799; 4,300 | 4,465; 4,802; 4,771 | 1 |
+| a descriptor table per generator thread | 5,012; 4,822; 4,221 | 4,150; 4,509; 3,891 | 0.91 |
+| a last-in, first-out pool for coroutine frames | 5,615; 4,919; 4,192 | 4,360; 4,859; 5,243 | 1.02 |
+| ignore `/dev/fuse` while three commands are in flight | 5,128; 4,299; 4,042 | 4,111; 4,189; 4,616 | 0.89 |
+| a busy node sleeps 250 µs between batches | 5,151; 4,765; 4,355 | 4,605; 4,492; 4,374 | 0.95 |
+| the disk server ignores arrivals until its next reply is due | 5,540; 4,402; 4,254 | 4,594; 4,136; 4,945 | 0.94 |
+| 2 disk-server threads instead of 4 | 4,823; 3,376; 4,013 | 3,538; 3,668; 4,165 | 0.80 |
+| directory entries trusted for 50 ms in the node | 6,353; 5,164; 6,048 | 4,748; 5,078; 4,985 | 1.07 |
+| the same in the kernel | 7,985; 5,930; 6,901 | 6,224; 6,523; 5,698 | 1.33 |
+
+| median of the six runs | reads | lease in the node | lease in the kernel |
+| --- | --- | --- | --- |
+| flat | 2,876 | 3,239 | 3,316 |
+| one node alone | 1,174 | 1,429 | 1,828 |
+
+Single runs: nodes at nice -10 lost 15–20% and under `SCHED_RR` 35%; the 250 µs batches cost one node
+alone 15–20%. On 32 cores the reference gave about 20,500, the node's lease 22,300, the kernel's
+27,000, and pinning each node and its clients to a core 24,200 (32 threads a node).
+
+I expected batching to halve the context switches. It did not change them: there are about 32 per
+tile in every variant, two per FUSE request, because the client that a reply wakes preempts the node.
+Giving the node priority only makes it migrate. The first trial of ignoring `/dev/fuse` gained 25%,
+and all of that was an antidote to the scheduling groups.
+
+### The bottleneck
+
+A tile costs about 1.45 ms of CPU: 0.35 in the load generator, 0.17 in the disk server, and the rest in
+the node, of which 0.4 is user code. That code has no hot spot because it always runs on a cold cache:
+the same tile takes 0.25 ms of it on a lone node and 1.2 ms on cores that idle between requests. With
+the nine directory lookups removed altogether, unsafely, a tile still costs 1.15 ms against a budget
+of 0.8. So no path lease reaches 40,000 on this machine, and the reasons against leases stand. A
+real lease would also add its 50 ms to every `rmdir` and directory rename, which take 1 ms.
+
+A clock-free variant was worked out on paper: let the kernel cache directories, and validate the whole
+path beside the last request. `mkdir` is no obstacle there, since the kernel looks its last component
+up afresh. It fails because `open(O_PATH)` of a cached directory sends no request at all, and because
+`stat` of a moved directory must fail where `fstat`, the same request, must not.
+
+### FUSE over io_uring
+
+Not built. The kernels at hand have it switched off (`fuse.enable_uring=N`), and Debian 12's kernel
+and libfuse lack it. It would replace the `read` and `writev` of `/dev/fuse`, which without their
+wakeups are 4% of the profile, and it needs a queue on every core for each mount.
+
+data-path.md, hot-directory.md, transaction-protocol.md and tree-walks.md have the other changes and
+trade-offs of this round.

@@ -26,19 +26,15 @@ ExpectedTree BuildExpectedTree(FileSet& files) {
   return tree;
 }
 
-// One traversal by the threads of one node, checked against the expected files. Like find, du and
+// One traversal by any number of threads, checked against the expected files. Like find, du and
 // rm, it names each file relative to a descriptor of its directory.
 class TreeWalker {
  public:
-  TreeWalker(WalkKind kind, ExpectedTree tree, Mount& mount, size_t node_index, OperationLog& log)
-      : kind_(kind),
-        unvisited_(std::move(tree)),
-        mount_(mount),
-        node_index_(node_index),
-        log_(log) {}
+  TreeWalker(WalkKind kind, ExpectedTree tree, Benchmark& benchmark, OperationLog& log)
+      : kind_(kind), unvisited_(std::move(tree)), benchmark_(benchmark), log_(log) {}
 
   // Visits directories until none is left. Any number of threads may call it at once.
-  Status Walk() {
+  Status Walk(size_t node_index) {
     Instant previous_end = GetTime();
     std::unique_lock lock(mutex_);
     while (true) {
@@ -50,8 +46,9 @@ class TreeWalker {
       auto expected = unvisited_.extract(directory->path);
       ++busy_count_;
       lock.unlock();
-      const Status status = VisitDirectory(
-          directory, expected ? std::move(expected.mapped()) : ExpectedFiles(), previous_end);
+      const Status status =
+          VisitDirectory(node_index, directory,
+                         expected ? std::move(expected.mapped()) : ExpectedFiles(), previous_end);
       lock.lock();
       --busy_count_;
       changed_.notify_all();
@@ -76,10 +73,11 @@ class TreeWalker {
     std::atomic<size_t> unfinished_count = 1;
   };
 
-  Status VisitDirectory(const std::shared_ptr<Directory>& directory, ExpectedFiles expected,
-                        Instant& previous_end) {
+  Status VisitDirectory(size_t node_index, const std::shared_ptr<Directory>& directory,
+                        ExpectedFiles expected, Instant& previous_end) {
+    Mount& mount = benchmark_.GetMount(node_index);
     ASSIGN_OR_RETURN(const std::unique_ptr<Mount> opened,
-                     Mount::Open(mount_.GetPath() / directory->path, ""));
+                     Mount::Open(mount.GetPath() / directory->path, ""));
     // The three programs read the attributes of every directory.
     RETURN_IF_ERROR(opened->GetFileSize("."));
     ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries, opened->ListDirectory("."));
@@ -94,7 +92,7 @@ class TreeWalker {
       }
       RETURN_IF_ERROR(VisitFile(*opened, entry.name, expected));
       const Instant now = GetTime();
-      log_.Record(node_index_, std::exchange(previous_end, now), now);
+      log_.Record(node_index, std::exchange(previous_end, now), now);
     }
     if (!expected.empty()) {
       return MakeError(kWrongContent, "the walk missed {} files, such as {}{}", expected.size(),
@@ -103,7 +101,7 @@ class TreeWalker {
     for (Directory* finished = directory.get();
          kind_ == WalkKind::kRemove && finished != nullptr && --finished->unfinished_count == 0;
          finished = finished->parent.get()) {
-      RETURN_IF_ERROR(mount_.RemoveDirectory(finished->path));
+      RETURN_IF_ERROR(mount.RemoveDirectory(finished->path));
     }
     return {};
   }
@@ -126,8 +124,7 @@ class TreeWalker {
 
   const WalkKind kind_;
   ExpectedTree unvisited_;
-  Mount& mount_;
-  const size_t node_index_;
+  Benchmark& benchmark_;
   OperationLog& log_;
 
   // Guards `unvisited_` and the members below.
@@ -155,10 +152,12 @@ Status RunTreeWalk(Benchmark& benchmark, TransferWorkloadOptions options, Json& 
   const auto walk = [&](const std::string& name, WalkKind kind) {
     Phase phase(benchmark, name);
     const size_t node_index = node_count - 1 - walk_count++ % node_count;
-    TreeWalker walker(kind, tree, benchmark.GetMount(node_index), node_index,
-                      phase.AddLog("files", {}));
-    phase.AddWorkers(1, benchmark.GetOptions().threads_per_node,
-                     [&](Worker&) { benchmark.Require(walker.Walk()); });
+    TreeWalker walker(kind, tree, benchmark, phase.AddLog("files", {}));
+    phase.AddWorkers(1, benchmark.GetOptions().threads_per_node, [&](Worker& worker) {
+      // A removal is not cold anyway, and one node's orphan queue would limit all of its threads.
+      const size_t offset = kind == WalkKind::kRemove ? worker.index : 0;
+      benchmark.Require(walker.Walk((node_index + offset) % node_count));
+    });
     phase.Run(report);
     if (!benchmark.IsAborted()) {
       benchmark.Require(walker.CheckAllVisited());

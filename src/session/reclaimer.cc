@@ -142,13 +142,17 @@ Task<Status> Reclaimer::Sweep() {
     open_count_ = 0;
     co_return Status();
   }
+  // The collector appends orphans during the read, and `open_files` may predate their round.
+  const size_t ripe_count = ripe_.size();
   CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<uint64_t> open_files,
                       co_await membership_.ReadOpenFiles());
+  const std::vector<QueuedOrphan> orphans(ripe_.begin(), ripe_.begin() + ripe_count);
+  ripe_.erase(ripe_.begin(), ripe_.begin() + ripe_count);
   std::map<std::pair<uint32_t, uint32_t>, std::vector<QueuedOrphan>> records;
   // A node's own transactions compete for the same groups, so only a backlog gets several.
-  const size_t concurrency = std::min<size_t>(8, 1 + ripe_.size() / 256);
+  const size_t concurrency = std::min<size_t>(8, 1 + ripe_count / 256);
   open_count_ = 0;
-  for (const QueuedOrphan& orphan : std::exchange(ripe_, {})) {
+  for (const QueuedOrphan& orphan : orphans) {
     if (open_files.contains(orphan.inode.block)) {
       CountBranch("reclaimer.orphan_still_open");
       open_count_ += orphan.slot == membership_.GetSlotIndex() ? 1 : 0;

@@ -7,6 +7,7 @@ add_executable(simulated_tests EXCLUDE_FROM_ALL
   ../simulator/duplicate_name_test.cc
   ../simulator/full_volume_test.cc
   ../simulator/interrupted_preemption_test.cc
+  ../simulator/open_orphan_test.cc
   seeds.cc
   ../simulator/crash_point_test.cc
   ../simulator/bit_flip_test.cc)

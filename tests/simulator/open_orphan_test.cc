@@ -1,0 +1,60 @@
+// An orphan is freed only on open-file lists that were read after its heartbeat round had ended.
+#include "simulator/scenario_support.h"
+
+namespace diskbound {
+namespace {
+
+using enum OperationType;
+
+class OpenOrphanTest : public FencingModeTest {
+ protected:
+  const Operation& CreateOpenFile(const std::string& name) {
+    const InodeId id = CloseFile(cluster, CreateFile(cluster, 0, {root, name}, kBlockSize));
+    return cluster.Run(1, {.type = kOpen, .inode = id, .flags = O_RDONLY});
+  }
+
+  [[nodiscard]] bool IsOpenListRead(const LunCommand& command) const {
+    const Superblock& superblock = cluster.GetSuperblock();
+    bool is_open_list = false;
+    for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
+      is_open_list |= command.sector == superblock.GetOpenListAddress(slot, 0).sector;
+    }
+    return is_open_list && command.kind == Command::Kind::kRead;
+  }
+
+  SimulatedCluster cluster{1, GetOptions(2)};
+  const InodeId root = cluster.GetRoot();
+};
+
+TEST_P(OpenOrphanTest, SurvivesARoundThatEndsDuringASlowReadOfTheOpenLists) {
+  ASSERT_OK(cluster.MountAll());
+  // Node 1 has more open files than its slot holds. One is an orphan, so node 0 keeps sweeping.
+  for (size_t index = 0; index <= Slot::kMaxOpenInodeCount; ++index) {
+    CreateOpenFile(std::to_string(index));
+  }
+  ASSERT_EQ(cluster.Run(0, {.type = kUnlink, .entry = {root, "0"}}).error, 0);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+
+  bool is_delayed = false;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    if (IsOpenListRead(command) && !std::exchange(is_delayed, true)) {
+      plan.reply_delay = cluster.GetLun().GetOptions().command_timeout * 9 / 10;
+    }
+  };
+  CreateOpenFile("changes the lists");
+  ASSERT_OK(cluster.WaitUntil([&] { return is_delayed; }, cluster.GetLeasePeriod(),
+                              "node 0 reads the open lists"));
+  const Operation& opener = CreateOpenFile("late");
+  ASSERT_EQ(cluster.Run(0, {.type = kUnlink, .entry = {root, "late"}}).error, 0);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+
+  EXPECT_EQ(
+      cluster.Run(1, {.type = kRead, .opener = &opener, .offset = 0, .size = kBlockSize}).error, 0);
+  cluster.Heal();
+  ASSERT_OK(RunFinalCheck(cluster));
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, OpenOrphanTest, testing::Bool(), GetFencingModeName);
+
+}  // namespace
+}  // namespace diskbound

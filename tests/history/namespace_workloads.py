@@ -9,6 +9,7 @@ import ctypes
 import errno
 import os
 import random
+import time
 
 import linearizability
 from client import open_descriptor
@@ -123,6 +124,16 @@ class NameWorkload(LinearizableWorkload):
                     return state, ["EEXIST"]
                 value = values[0] if values else self.REGULAR_FILE
                 return replace_elements(state, {index: value}), [None]
+
+
+class NameListingWorkload(NameWorkload):
+    """Only lists. Concurrent listings of one directory on one node share their reads."""
+
+    MAX_DELAY_SECONDS = 0.1
+
+    def run_step(self, client):
+        time.sleep(random.uniform(0, self.MAX_DELAY_SECONDS))
+        client.record_call(self, client.choose_key(), "list_names")
 
 
 class SubtreeWorkload(LinearizableWorkload):

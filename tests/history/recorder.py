@@ -16,7 +16,12 @@ from file_workloads import (
     TileWorkload,
 )
 from history import load_history
-from namespace_workloads import MoveWorkload, NameWorkload, SubtreeWorkload
+from namespace_workloads import (
+    MoveWorkload,
+    NameListingWorkload,
+    NameWorkload,
+    SubtreeWorkload,
+)
 
 WORKLOADS = {
     workload.name: workload
@@ -44,7 +49,7 @@ def run_concurrently(function, arguments):
 
 
 def record_load(collector_address, mount_point, node_index, node_count):
-    """Runs one client per workload until SIGTERM."""
+    """Runs one client per workload, and two that only list, until SIGTERM."""
     stop_event = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
 
@@ -58,7 +63,7 @@ def record_load(collector_address, mount_point, node_index, node_count):
                 else:
                     stop_event.wait(0.05)
 
-    run_concurrently(run_client, WORKLOADS.values())
+    run_concurrently(run_client, [*WORKLOADS.values(), NameListingWorkload, NameListingWorkload])
 
 
 def record_final_reads(collector_address, mount_points, history_path):

@@ -124,6 +124,68 @@ class ScenarioTest(unittest.TestCase):
         self.assertEqual(len(first & second), 0, "jobs that both nodes claimed")
         self.assertEqual(len(first | second), job_count)
 
+    def test_concurrent_listings_show_every_completed_creation(self):
+        local, peer = self.start_nodes(lease_period=20)
+        # Listings then take long enough to overlap.
+        self.cluster.run_fault_command(0, "--latency", "2ms")
+        file_count = 300
+        created_count = 0
+        is_finished = threading.Event()
+
+        def create_files():
+            nonlocal created_count
+            try:
+                for index in range(file_count):
+                    (peer / str(index)).touch()
+                    created_count += 1
+                    time.sleep(0.004)
+            finally:
+                is_finished.set()
+
+        def list_files():
+            while not is_finished.is_set():
+                min_count = created_count
+                indexes = sorted(map(int, os.listdir(local)))
+                self.assertEqual(indexes, list(range(len(indexes))))
+                self.assertGreaterEqual(len(indexes), min_count)
+
+        run_concurrently(operator.call, [create_files, *[list_files] * 4])
+
+    def test_file_created_without_the_write_lock_orders_its_writes(self):
+        local, peer = self.start_nodes(lease_period=20)
+        # A node creates files unlocked after 32 that it has not written.
+        for index in range(40):
+            (local / str(index)).touch()
+        flags = os.O_CREAT | os.O_WRONLY | os.O_APPEND
+        with (
+            open_descriptor(local / "log", flags) as first,
+            open_descriptor(peer / "log", flags) as second,
+        ):
+            for descriptor, data in ((second, b"a"), (first, b"b"), (second, b"c"), (first, b"d")):
+                os.write(descriptor, data)
+            self.assertEqual((peer / "log").read_bytes(), b"abcd")
+
+    def test_readahead_hides_no_write_or_truncation_by_a_peer(self):
+        local, peer = self.start_nodes(lease_period=20)
+        request_size = 300_000
+        contents = bytearray(os.urandom(20 * request_size))
+        (peer / "file").write_bytes(contents)
+        with (
+            open_descriptor(local / "file", os.O_RDONLY) as source,
+            open_descriptor(peer / "file", os.O_WRONLY) as target,
+        ):
+            for offset in range(0, len(contents), request_size):
+                if offset == 15 * request_size:
+                    os.ftruncate(target, offset + 1000)
+                    os.ftruncate(target, len(contents))
+                    contents[offset + 1000 :] = bytes(len(contents) - offset - 1000)
+                elif offset % (2 * request_size) == 0:
+                    position = offset + request_size // 2
+                    contents[position : position + 5000] = data = os.urandom(5000)
+                    os.pwrite(target, data, position)
+                expected = contents[offset : offset + request_size]
+                self.assertTrue(os.read(source, request_size) == expected, f"offset {offset}")
+
     def test_second_mount_under_one_name_is_refused(self):
         local, peer = self.start_nodes(lease_period=20)
         incarnation = self.cluster.find_slot(0)["incarnation"]

@@ -11,6 +11,7 @@
 #include "filesystem/filesystem.h"
 #include "filesystem/node.h"
 #include "filesystem/permissions.h"
+#include "runtime/experiment.h"
 
 namespace diskbound {
 namespace {
@@ -71,7 +72,7 @@ Task<Result<Attributes>> WriteNewInode(Session& session, Transaction& transactio
 // A file that is born locked saves its first write a transaction, but costs one if it is closed
 // empty. A node that creates only empty files therefore creates them unlocked, until it writes.
 bool ShouldCreateLocked(Node& node, int flags) {
-  constexpr uint64_t kMaxUnwrittenCount = 32;
+  const uint64_t kMaxUnwrittenCount = EXPERIMENT(UNWRITTEN_COUNT, 32);
   return (flags & O_ACCMODE) != O_RDONLY && ++node.creates_since_write <= kMaxUnwrittenCount;
 }
 

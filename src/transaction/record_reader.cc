@@ -2,6 +2,7 @@
 
 #include "runtime/concurrency.h"
 #include "runtime/coverage.h"
+#include "runtime/experiment.h"
 
 namespace diskbound {
 namespace {
@@ -191,7 +192,8 @@ Task<Result<BareRecord<Journal>>> RecordReader::ReadJournal(Incarnation incarnat
 }
 
 Task<Result<Journal>> RecordReader::ReadJournalGroup(Incarnation incarnation) {
-  constexpr Incarnation kGroupSize = 32;
+  CountBranch("reader.journal_read");
+  const Incarnation kGroupSize = EXPERIMENT(JOURNAL_GROUP, 32);
   const Superblock& superblock = volume_.GetSuperblock();
   const Incarnation first = incarnation / kGroupSize * kGroupSize;
   const uint64_t first_sector = superblock.GetJournalAddress(first).sector;

@@ -26,6 +26,3 @@ add_test(NAME ci.stages COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/ci/check-stages)
 add_subdirectory(history)
 add_subdirectory(mutation)
 add_subdirectory(fuzz)
-
-add_executable(directory_round_trips EXCLUDE_FROM_ALL directory_round_trips.cc)
-target_link_libraries(directory_round_trips PRIVATE diskbound_library)

@@ -2,7 +2,6 @@
 
 #include "directory/directory_state.h"
 #include "runtime/coverage.h"
-#include "runtime/experiment.h"
 
 namespace diskbound {
 
@@ -65,8 +64,8 @@ Task<Status> EntryEditor::Finish() {
 Task<Status> EntryEditor::WriteLeaf(const EditedLeaf& edited) {
   // Writers that collide are spread over up to 4,096 leaves before those are full. A small
   // directory takes two collisions, since a split makes its listings slower.
-  const size_t kMaxContentionDepth = EXPERIMENT(EARLY_SPLIT, 1) ? 4 : 3;
-  const size_t kSmallDirectoryDepth = EXPERIMENT(EARLY_SPLIT, 1) ? 2 : 3;
+  constexpr size_t kMaxContentionDepth = 4;
+  constexpr size_t kSmallDirectoryDepth = 2;
   const Leaf& leaf = edited.leaf;
   const size_t depth = leaf.ancestors.size();
   Bytes body = EncodeBody(leaf.bucket);
@@ -101,8 +100,7 @@ Task<Result<Bytes>> EntryEditor::Split(const std::vector<DirectoryEntry>& entrie
   std::vector<Bytes> bodies;
   for (const LeafBucket& child : children) {
     Bytes& body = bodies.emplace_back(EncodeBody(child));
-    if (body.size() > LeafBucket::kMaxBodySize ||
-        (EXPERIMENT(FAN_OUT, 8) == 64 && depth % 2 == 0)) {
+    if (body.size() > LeafBucket::kMaxBodySize) {
       CO_ASSIGN_OR_RETURN(body, co_await Split(child.entries, depth + 1));
     }
   }

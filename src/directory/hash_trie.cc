@@ -4,7 +4,6 @@
 
 #include "allocator/bitmap.h"
 #include "runtime/coverage.h"
-#include "runtime/experiment.h"
 
 namespace diskbound {
 namespace {
@@ -114,7 +113,7 @@ std::optional<DirectoryEntry> HashTrie::GuessEntry(InodeId directory, std::strin
 Task<Result<SnapshotPointer>> HashTrie::ReadBucket(RecordAddress address, size_t depth) {
   // Siblings fill at the same rate and split at about the same time. Above this depth there are too
   // few of them to be worth the larger read.
-  const size_t kMinSiblingDepth = EXPERIMENT(SIBLING_DEPTH, 2);
+  constexpr size_t kMinSiblingDepth = 2;
   if (depth < kMinSiblingDepth) {
     co_return co_await reader_.Read(address);
   }
@@ -146,7 +145,6 @@ Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name, 
     const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(leaf.snapshot->body);
     if (interior && leaf.ancestors.size() < kMaxTrieDepth) {
       interiors_.Insert(address.sector, {address.allocation_id, interior->children});
-      CountBranch("trie.descent");
       leaf.ancestors.push_back(address);
       address = interior->children.GetAddress(GetChildIndex(hash, leaf.ancestors.size() - 1));
       continue;

@@ -11,7 +11,6 @@
 #include "filesystem/filesystem.h"
 #include "filesystem/node.h"
 #include "filesystem/permissions.h"
-#include "runtime/experiment.h"
 
 namespace diskbound {
 namespace {
@@ -72,7 +71,7 @@ Task<Result<Attributes>> WriteNewInode(Session& session, Transaction& transactio
 // A file that is born locked saves its first write a transaction, but costs one if it is closed
 // empty. A node that creates only empty files therefore creates them unlocked, until it writes.
 bool ShouldCreateLocked(Node& node, int flags) {
-  const uint64_t kMaxUnwrittenCount = EXPERIMENT(UNWRITTEN_COUNT, 32);
+  constexpr uint64_t kMaxUnwrittenCount = 32;
   return (flags & O_ACCMODE) != O_RDONLY && ++node.creates_since_write <= kMaxUnwrittenCount;
 }
 

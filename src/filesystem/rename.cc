@@ -8,7 +8,6 @@
 #include "filesystem/node.h"
 #include "filesystem/permissions.h"
 #include "runtime/coverage.h"
-#include "runtime/experiment.h"
 
 namespace diskbound {
 namespace {
@@ -56,15 +55,6 @@ class RenameOperation {
                                               ReadSide(transaction, editor, target_name));
     if (!source || !target) {
       co_return tl::unexpected(source ? target.error() : source.error());
-    }
-    // Completes a rename of which a peer has kept one half.
-    if (EXPERIMENT(ONE_ROUND_TRIP, 0)) {
-      if (moved_ && (!source->inode || target->inode)) {
-        editor.Remove(source->position);
-        editor.Put(target->position, moved_->inode, moved_->type);
-        co_return co_await editor.Finish();
-      }
-      moved_ = source->position.entry;
     }
     const bool exchanges = mode_ == RenameMode::kExchange;
     if (!source->inode || (exchanges && !target->inode)) {
@@ -145,7 +135,6 @@ class RenameOperation {
   const Credentials& caller_;
   const RenameMode mode_;
   std::set<InodeId> synchronized_;
-  std::optional<DirectoryEntry> moved_;
 };
 
 }  // namespace

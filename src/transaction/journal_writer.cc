@@ -1,7 +1,6 @@
 #include "transaction/journal_writer.h"
 
 #include "runtime/coverage.h"
-#include "runtime/experiment.h"
 
 namespace diskbound {
 
@@ -60,7 +59,7 @@ Duration JournalWriter::GetBatchDelay() const {
   // A batch that is sent now would cost a command of its own, and could make the next urgent
   // request wait for its completion. After a series of overlaps, urgent operations are queued up,
   // and the next one is at most its lookups and its intents away.
-  const uint64_t kQueuedOverlapCount = EXPERIMENT(OVERLAP_COUNT, 4);
+  constexpr uint64_t kQueuedOverlapCount = 4;
   if (!has_urgent && (expects_urgent || GetRecentOverlapCount() >= kQueuedOverlapCount)) {
     return latency * 4;
   }
@@ -76,7 +75,7 @@ Task<> JournalWriter::RunCommitLoop() {
     request->done.Set();
   };
   while (!requests_.empty()) {
-    if (const Duration delay = GetBatchDelay(); delay.count() > 0 && EXPERIMENT(GROUP_COMMIT, 1)) {
+    if (const Duration delay = GetBatchDelay(); delay.count() > 0) {
       co_await request_added_.WaitFor(delay);
     }
     std::vector<Request*> batch;
@@ -86,8 +85,6 @@ Task<> JournalWriter::RunCommitLoop() {
       } else if (request->sequence <= journal_.value.abort_horizon) {
         CountBranch("journal.aborted_by_peer");
         finish(request, false);
-      } else if (!EXPERIMENT(GROUP_COMMIT, 1) && !batch.empty()) {
-        requests_.push_back(request);
       } else {
         batch.push_back(request);
       }
@@ -111,13 +108,11 @@ Task<> JournalWriter::RunCommitLoop() {
 Task<Result<bool>> JournalWriter::WriteBatch(const std::vector<Request*>& batch) {
   const RecordAddress address =
       channel_.GetVolume().GetSuperblock().GetJournalAddress(incarnation_);
-  const size_t deferred_count = deferred_changes.size();
   const Result<bool> is_swapped = co_await channel_.Replace(address, journal_, BuildJournal(batch));
   if (!is_swapped && is_swapped.error().code != kRevoked) {
     co_return is_swapped;
   }
   if (is_swapped.value_or(false)) {
-    deferred_changes.erase(deferred_changes.begin(), deferred_changes.begin() + deferred_count);
     reader_.RememberJournal(incarnation_, journal_.value);
     co_return true;
   }
@@ -142,9 +137,6 @@ Task<Result<bool>> JournalWriter::WriteBatch(const std::vector<Request*>& batch)
 
 Journal JournalWriter::BuildJournal(const std::vector<Request*>& batch) const {
   Journal journal = journal_.value;
-  for (const LedgerChange& change : deferred_changes) {
-    ApplyChange(change, journal);
-  }
   for (const Request* request : batch) {
     journal.last_sequence = std::max(journal.last_sequence, request->sequence);
     ApplyChange(request->change, journal);

@@ -44,9 +44,6 @@ class JournalWriter {
   // Requires that no intent of the transaction is on the device or can still land.
   void Forget(Ticket ticket);
 
-  // Applied by the next commit.
-  std::vector<LedgerChange> deferred_changes;
-
  private:
   struct Request {
     uint64_t sequence;

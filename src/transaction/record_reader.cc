@@ -2,7 +2,6 @@
 
 #include "runtime/concurrency.h"
 #include "runtime/coverage.h"
-#include "runtime/experiment.h"
 
 namespace diskbound {
 namespace {
@@ -192,8 +191,7 @@ Task<Result<BareRecord<Journal>>> RecordReader::ReadJournal(Incarnation incarnat
 }
 
 Task<Result<Journal>> RecordReader::ReadJournalGroup(Incarnation incarnation) {
-  CountBranch("reader.journal_read");
-  const Incarnation kGroupSize = EXPERIMENT(JOURNAL_GROUP, 32);
+  constexpr Incarnation kGroupSize = 32;
   const Superblock& superblock = volume_.GetSuperblock();
   const Incarnation first = incarnation / kGroupSize * kGroupSize;
   const uint64_t first_sector = superblock.GetJournalAddress(first).sector;

@@ -1,9 +1,7 @@
 #include "transaction/transaction.h"
 
-#include "format/inode_records.h"
 #include "runtime/concurrency.h"
 #include "runtime/coverage.h"
-#include "runtime/experiment.h"
 
 namespace diskbound {
 namespace {
@@ -80,21 +78,7 @@ Task<Status> Transaction::Commit() {
     co_return co_await ValidateAll();
   }
   JournalWriter& journal = runner_.GetJournal();
-  JournalWriter::Ticket ticket = co_await journal.Begin(is_urgent_ && EXPERIMENT(URGENT, 1));
-  if (EXPERIMENT(ONE_ROUND_TRIP, 0) && new_records_.size() < kSectorsPerBlock &&
-      (is_urgent_ || (entries_.size() == 1 && entries_.begin()->second.original->Is<Inode>()))) {
-    // UNSAFE: the journal shows the commit before it is known that every intent has landed.
-    const LedgerChange no_change;
-    const auto [prepared, committed] = co_await WhenBoth(
-        Prepare(ticket.sequence),
-        WhenBoth(journal.Commit(ticket, no_change), RunAll(std::move(commit_tasks_))));
-    if (prepared && committed.first.value_or(false)) {
-      journal.deferred_changes.push_back(ledger_);
-      co_return Status();
-    }
-    CO_RETURN_IF_ERROR(co_await RollBack(std::move(ticket)));
-    co_return MakeError(kConflict);
-  }
+  JournalWriter::Ticket ticket = co_await journal.Begin(is_urgent_);
   const Status prepared = co_await Prepare(ticket.sequence);
   if (prepared) {
     CO_ASSIGN_OR_RETURN(

@@ -56,6 +56,21 @@ Reading only one request ahead keeps the data
 warm. With both changes the reader's CPU time for 1.2 GB fell from 0.79–0.82 s to 0.45–0.60 s.
 Huge pages for the node's heap and real-time scheduling showed no gain above the noise.
 
+The gains above did not survive a later comparison of the whole change on an otherwise idle machine.
+Only the reader's CPU time fell, in two runs of three.
+
+| `bench stream --size 2G`, flash | write (GB/s) | cold read (GB/s) | reader's CPU (s) |
+| --- | --- | --- | --- |
+| before | 1.64; 1.56; 1.63 | 1.08; 1.04; 1.05 | 1.22; 1.24; 1.27 |
+| after | 1.55; 1.60; 1.53 | 1.02; 1.01; 0.91 | 1.08; 1.07; 1.29 |
+
+On the modest profile one stream wrote 0.96 GB/s before and 0.85 after (one run each), and one node
+with 2 or 8 writers of 16 MB files 0.56 to 0.63. With 8 writers the node's thread was busy three
+quarters of the time, at twice the usual CPU time per MiB. The likely cause, unconfirmed, is that 8 MiB
+of queued data per file has left the CPU cache before it is sent.
+
+64 nodes on flash (`bench ingest --size 256M`) write 5.87; 5.29; 5.43 GB/s and read 6.32; 6.25; 6.28.
+
 ## Small reads need their round trip
 
 Suppose a node answered a read without a command sent after the request arrived. It could have been
@@ -118,6 +133,7 @@ less scattered than that of a volume that was aged throughout.
 | no fault, 16 s | 8.0 GB | 556/s | 2.40 | 134 | 15,598 |
 | no fault, 93% full, 10 s | 11.9 GB | 556/s | 2.73 | 93 | 12,761 |
 | no fault, 91% full, 12 s | 15.0 GB | 556/s | 2.74 | 87 | 12,688 |
+| the same with one node paused for 22 of 30 s | 15.0 GB | 556/s | 2.73 | 177 | 14,456 |
 
 The rates include the time to finish the last scenes. `scale_experiment lab SEED` runs a similar load
 in virtual time with 20 GB free. Over 150 s its p99 was 44 ms until tile deletion began and 51 to 61 ms
@@ -127,3 +143,9 @@ The remaining limit is the CAW engine. Deleting a tile costs about 7 CAWs, which
 70%. They arrive in bursts of up to 40, every command waits behind them, and the data windows take
 that wait for their own queue. admission-control.md lists what was tried against it. Making bulk writes
 leave 1 MiB of the window to small files changed nothing (p99 70 against 70 ms in virtual time).
+
+With a paused node, the survivors' p99 stays near 87 ms except for about four seconds. The silent node
+holds up the heartbeat round, and when the round ends, all nodes free their orphans at once. In virtual
+time, with 2.9 GB/s offered and one node crashed, p99 over those 5 s was 128 ms. It was 62 ms when the
+reclaimer slept three times as long as each of its transactions had taken, and 77 ms with a sleep that
+applies only without a backlog and with 4 GiB free.

@@ -149,3 +149,7 @@ holds up the heartbeat round, and when the round ends, all nodes free their orph
 time, with 2.9 GB/s offered and one node crashed, p99 over those 5 s was 128 ms. It was 62 ms when the
 reclaimer slept three times as long as each of its transactions had taken, and 77 ms with a sleep that
 applies only without a backlog and with 4 GiB free.
+
+A silent node holds up every heartbeat round until it is taken over, and then all nodes free 16 s of
+orphans at once. With space to spare, reclamation now pauses between its transactions. In virtual
+time, p99 after a crash fell from 128 to 77 ms.

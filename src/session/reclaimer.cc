@@ -162,24 +162,36 @@ Task<Status> Reclaimer::Sweep() {
     }
   }
   co_return co_await ForEachConcurrently(records, concurrency, [&](auto& pair) -> Task<Status> {
-    co_await FreeRecord(std::move(pair.second));
+    co_await FreeRecord(std::move(pair.second), concurrency == 1);
     co_return Status();
   });
 }
 
-Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans) {
+// After a silent node has held up a round, all nodes free their orphans at the same time, and would
+// saturate the LUN's compare-and-writes. With space to spare, they pause between transactions.
+Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) {
+  constexpr uint64_t kSpareBlockCount = (uint64_t{4} << 30) / kBlockSize;
+  constexpr int kNodesPerPauseFactor = 16;
+  Runtime& runtime = runner_.GetVolume().GetRuntime();
   std::ranges::sort(orphans, {}, &QueuedOrphan::inode);
   // After damage the orphans are freed one by one, so that only the damaged one stays.
   size_t max_count = orphans.size();
   while (!orphans.empty()) {
     const std::span<const QueuedOrphan> attempted =
         std::span(orphans).first(std::min(max_count, orphans.size()));
+    const Instant start = runtime.Now();
     const Result<size_t> freed_count = co_await ReleaseOrphans(runner_, attempted);
     if (freed_count) {
       for (const QueuedOrphan& orphan : attempted.first(*freed_count)) {
         Finish(orphan);
       }
       orphans.erase(orphans.begin(), orphans.begin() + *freed_count);
+      const int factor = std::min<int>(4, membership_.GetLiveCount() / kNodesPerPauseFactor);
+      if (may_pause && factor > 0 && allocator_.GetSummary().free_block_count > kSpareBlockCount) {
+        co_await runner_.GetChannel().Sleep(
+            std::min<Duration>((runtime.Now() - start) * factor,
+                               runner_.GetVolume().GetSuperblock().GetHeartbeatInterval() / 10));
+      }
     } else if (freed_count.error().code != EIO || runner_.GetChannel().IsRevoked()) {
       ripe_.insert(ripe_.end(), orphans.begin(), orphans.end());
       co_return;

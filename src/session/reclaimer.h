@@ -39,7 +39,7 @@ class Reclaimer {
   void CollectRipeBatches();
   Task<Status> Sweep();
   // `orphans` are in one queue record. Those that fail for a transient reason return to `ripe_`.
-  Task<> FreeRecord(std::vector<QueuedOrphan> orphans);
+  Task<> FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause);
   void Finish(const QueuedOrphan& orphan);
 
   TransactionRunner& runner_;

@@ -1,8 +1,8 @@
 # The order of .ci/run's stages, which are targets of the top-level Makefile. Every stage runs even
 # if an earlier one has failed, and the run then fails.
 #
-# Tests with timeouts form one sequence at normal priority, so that no ctest run overlaps another
-# test. Builds and clang-tidy form a second at the lowest priority, and use the cores left idle.
+# The ctest runs have short timeouts, and overlap nothing. Builds and clang-tidy run at the lowest
+# priority on the cores that the guests and the package test leave idle.
 FOREGROUND_STAGES = lint-format lint-shell lint-python test-programs test test-package test-lio \
   test-asan test-tsan test-fuzz
 BACKGROUND_STAGES = asan-programs tsan-programs fuzz-programs lint-tidy
@@ -21,11 +21,11 @@ all: $(STAGES)
 
 test: test-programs
 test-package test-lio: test
-test-asan: test-package test-lio asan-programs
+test-asan: test-package test-lio lint-tidy
 test-tsan: test-asan tsan-programs
 test-fuzz: test-tsan fuzz-programs
 
-asan-programs: test-programs
+asan-programs: test
 tsan-programs: asan-programs
 fuzz-programs: tsan-programs
 lint-tidy: fuzz-programs

@@ -23,3 +23,7 @@ Only the guests and the package test run beside each other. The sequence of test
 760 s, and the stages' processor time to at most 860 s of the whole machine, so the estimate is 13 to
 15 minutes. The guests' 16 tests passed in 250 s at the lowest priority on a machine with a load
 average above 60. Below 16 cores the stages run one at a time.
+
+The first real run showed that low priority is not enough. Beside the ASan build, mount tests that take
+2 s took 10, and one mount timed out while connecting; the likely cause is the build's demand for new
+pages, which these machines supply slowly. No build or clang-tidy overlaps a ctest run now.

@@ -76,13 +76,6 @@ AllocationWindow::Segment& AllocationWindow::SelectSegment(bool is_bulk) {
     }
     return segments_[small_cursor_];
   }
-  if (bulk_cursor_ == small_cursor_ || segments_[bulk_cursor_].free.none()) {
-    const auto get_run_size = [&](const Segment& segment) {
-      const bool is_usable = segment.free.any() && &segment != &segments_[small_cursor_];
-      return is_usable ? GetMeanRunSize(segment.free) : 0;
-    };
-    bulk_cursor_ = std::ranges::max_element(segments_, {}, get_run_size) - segments_.begin();
-  }
   for (size_t step = 0; step < segments_.size(); ++step) {
     if (bulk_cursor_ != small_cursor_ && segments_[bulk_cursor_].free.any()) {
       return segments_[bulk_cursor_];

@@ -27,10 +27,14 @@ class Churn {
       : benchmark_(benchmark),
         options_(options),
         thread_count_(benchmark.GetNodeCount() * benchmark.GetOptions().threads_per_node),
-        tiles_(benchmark,
-               {.name = "tiles", .layout = Layout::kPyramid, .mean_size = options.tile_size}),
-        scenes_(benchmark,
-                {.name = "scenes", .mean_size = options.scene_size, .is_size_fixed = true}) {
+        tiles_(benchmark, {.name = "tiles",
+                           .layout = Layout::kPyramid,
+                           .mean_size = options.tile_size,
+                           .is_sparse = options.is_sparse}),
+        scenes_(benchmark, {.name = "scenes",
+                            .mean_size = options.scene_size,
+                            .is_size_fixed = true,
+                            .is_sparse = options.is_sparse}) {
     const double scene_weight = options.scene_percent / options.scene_size;
     const double tile_weight = (100 - options.scene_percent) / options.tile_size;
     scene_probability_ = scene_weight / (scene_weight + tile_weight);

@@ -40,7 +40,19 @@ void GenerateSector(uint64_t mask, uint8_t* sector) {
 
 uint64_t MixBits(uint64_t value) { return Mix(value); }
 
-void GenerateContent(uint64_t key, uint64_t offset, std::span<uint8_t> data) {
+void GenerateContent(uint64_t key, uint64_t offset, std::span<uint8_t> data, bool is_sparse) {
+  if (is_sparse) {
+    constexpr uint64_t kTagPeriod = 4096;
+    constexpr uint64_t kTagSize = 16;
+    std::ranges::fill(data, uint8_t{0});
+    for (uint64_t tag = offset - offset % kTagPeriod; tag < offset + data.size();
+         tag += kTagPeriod) {
+      const uint64_t start = std::max(tag, offset);
+      const uint64_t end = std::clamp(tag + kTagSize, start, offset + data.size());
+      GenerateContent(key, start, data.subspan(start - offset, end - start));
+    }
+    return;
+  }
   const uint64_t base = Mix(key);
   while (!data.empty()) {
     const uint64_t mask = Mix(base + offset / kSectorSize);
@@ -58,11 +70,12 @@ void GenerateContent(uint64_t key, uint64_t offset, std::span<uint8_t> data) {
   }
 }
 
-std::optional<uint64_t> FindMismatch(uint64_t key, uint64_t offset, std::span<const uint8_t> data) {
+std::optional<uint64_t> FindMismatch(uint64_t key, uint64_t offset, std::span<const uint8_t> data,
+                                     bool is_sparse) {
   alignas(64) std::array<uint8_t, kComparisonSize> buffer;
   while (!data.empty()) {
     const std::span expected(buffer.data(), std::min(data.size(), buffer.size()));
-    GenerateContent(key, offset, expected);
+    GenerateContent(key, offset, expected, is_sparse);
     if (std::memcmp(expected.data(), data.data(), expected.size()) != 0) {
       return offset + (std::ranges::mismatch(expected, data).in1 - expected.begin());
     }

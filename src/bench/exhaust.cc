@@ -13,13 +13,14 @@ class Exhaustion {
   explicit Exhaustion(Benchmark& benchmark) : benchmark_(benchmark) {}
 
   // Halves the file size after each ENOSPC. Returns the bytes that fsync() acknowledged.
-  uint64_t WriteUntilFull(uint64_t file_size, Json& report) {
+  uint64_t WriteUntilFull(uint64_t file_size, bool is_sparse, Json& report) {
     Phase phase(benchmark_, "write");
     OperationLog& log = phase.AddLog("files", {.has_intervals = true});
     phase.AddWorkers(1, 1, [&](Worker& worker) {
       while (file_size >= kMinFileSize && !phase.IsEnding()) {
         const Instant start = GetTime();
-        const FileContent content{.key = worker.random(), .size = file_size};
+        const FileContent content{
+            .key = worker.random(), .size = file_size, .is_sparse = is_sparse};
         Status status = worker.mount.WriteFile(GetName(content), content);
         if (status) {
           log.Record(0, start, GetTime(), file_size);
@@ -82,7 +83,8 @@ Status RunExhaust(Benchmark& benchmark, ExhaustOptions options, Json& report) {
   ASSIGN_OR_RETURN(const SpaceUsage usage,
                    benchmark.GetMount(0).WaitForSettledSpaceUsage(options.settle_time));
   Exhaustion exhaustion(benchmark);
-  const uint64_t written_bytes = exhaustion.WriteUntilFull(options.file_size, report);
+  const uint64_t written_bytes =
+      exhaustion.WriteUntilFull(options.file_size, options.is_sparse, report);
   exhaustion.VerifyFiles(report);
   if (!options.keeps_files) {
     exhaustion.DeleteFiles(report);

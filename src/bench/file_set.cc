@@ -55,7 +55,7 @@ std::string FileSet::GetPath(const FileRecord& file) const {
 }
 
 FileContent FileSet::GetContent(const FileRecord& file) const {
-  return {.key = first_key_ + file.number, .size = file.size};
+  return {.key = first_key_ + file.number, .size = file.size, .is_sparse = options_.is_sparse};
 }
 
 FileRecord FileSet::PlanFile(Worker& worker) {

@@ -44,6 +44,8 @@ struct FileSetOptions {
   uint64_t retained_bytes = kUnlimited;
   // The share of a file that is verified before it is deleted.
   double sample_percent = 100;
+  // See FileContent.
+  bool is_sparse = false;
 };
 
 // Thread-safe. Every function reports what goes wrong to the Benchmark. Files are read and deleted

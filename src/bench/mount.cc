@@ -103,7 +103,7 @@ Status Mount::WriteContent(int file, std::string_view path, FileContent content,
                            const TransferOptions& options) {
   for (uint64_t offset = 0; offset < content.size;) {
     const std::span data = GetThreadBuffer(std::min(options.request_size, content.size - offset));
-    GenerateContent(content.key, offset, data);
+    GenerateContent(content.key, offset, data, content.is_sparse);
     ASSIGN_OR_RETURN(const size_t size,
                      Call("write", path, [&] { return write(file, data.data(), data.size()); }));
     if (size == 0) {
@@ -155,7 +155,8 @@ Result<uint64_t> Mount::VerifyFile(std::string_view path, FileContent content,
                        (GetPath() / path).native(), size < expected_size ? "shorter" : "longer",
                        content.size);
     }
-    if (const auto mismatch = FindMismatch(content.key, offset, buffer.first(size))) {
+    if (const auto mismatch =
+            FindMismatch(content.key, offset, buffer.first(size), content.is_sparse)) {
       return MakeError(kWrongContent, "{} has a wrong byte at offset {} of {}",
                        (GetPath() / path).native(), *mismatch, content.size);
     }

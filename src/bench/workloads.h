@@ -58,6 +58,7 @@ struct ChurnOptions {
   uint64_t scene_size = 8'000'000;
   // The scenes' share of the bytes.
   double scene_percent = 50;
+  bool is_sparse = false;
   Duration settle_time = kDefaultSettleTime;
 };
 Status RunChurn(Benchmark& benchmark, ChurnOptions options, Json& report);
@@ -65,6 +66,7 @@ Status RunChurn(Benchmark& benchmark, ChurnOptions options, Json& report);
 struct ExhaustOptions {
   uint64_t file_size = 64 << 20;
   bool keeps_files = false;
+  bool is_sparse = false;
   Duration settle_time = kDefaultSettleTime;
 };
 Status RunExhaust(Benchmark& benchmark, ExhaustOptions options, Json& report);

@@ -265,12 +265,16 @@ void DefineSpaceWorkloads(CLI::App& parent) {
   AddBoundedSizeOption(command, "--scene-size", options.scene_size, "Size of a scene");
   command.add_option("--scene-percent", options.scene_percent, "The scenes' share of the bytes")
       ->check(CLI::Range(0.0, 100.0));
+  command.add_flag(
+      "--sparse", options.is_sparse,
+      "Write zeros except for 16 bytes in each 4 KiB, so that a large LUN fits in memory");
   AddSettleTimeOption(command, options.settle_time);
 
   const auto exhaust = AddWorkload(
       parent, "exhaust", "Write on one node until ENOSPC, and compare with statfs", RunExhaust, 4);
   AddBoundedSizeOption(exhaust.command, "--size", exhaust.options.file_size, "Initial file size",
                        4096);
+  exhaust.command.add_flag("--sparse", exhaust.options.is_sparse, "As in churn");
   exhaust.command.add_flag("--keep", exhaust.options.keeps_files, "Leave the volume full");
   AddSettleTimeOption(exhaust.command, exhaust.options.settle_time);
 }

@@ -191,10 +191,10 @@ void AdvisoryLocks::DiscardAll() {
 }
 
 void AdvisoryLocks::EraseIfUnused(const StatePointer& state) {
-  // The other reference is that of `states_`.
+  // The other reference is that of `states_`. A reclaimed file has locks that are not listed.
   if (const auto entry = states_.find(state->file->id);
       entry != states_.end() && entry->second == state && state.use_count() == 2 &&
-      state->listed_ranges.empty()) {
+      state->listed_ranges.empty() && state->table.IsEmpty()) {
     states_.erase(entry);
   }
 }

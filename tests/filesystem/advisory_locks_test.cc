@@ -142,6 +142,28 @@ TEST_F(AdvisoryLockHolderTest, ReadFailsBeforeAHeartbeatRevealsTheEviction) {
   EXPECT_TRUE(HasErrorCode(Run(0, GetFilesystem(0).Read(locks_[0].handle, 0, data)), EIO));
 }
 
+TEST_F(AdvisoryLockHolderTest, LossIsReportedAfterAnotherReleaseFoundTheFileReclaimed) {
+  FileLock other = {.range = {.mode = LockMode::kShared, .last_offset = 0}, .owner = 1};
+  other.handle = Run(0, GetFilesystem(0).Open({}, id_, O_RDWR)).value();
+  locks_[0].range.first_offset = 1;
+  ASSERT_TRUE(Run(0, GetFilesystem(0).SetLock(locks_[0])));
+  ASSERT_TRUE(Run(0, GetFilesystem(0).SetLock(other)));
+  // Node 0 learns of its takeover only after the file has been reclaimed.
+  const SimulatedProcess& holder = *cluster_.GetNode(0).process;
+  cluster_.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.process == &holder && command.priority == Priority::kHeartbeat;
+  };
+  cluster_.RecordFault(3 * cluster_.GetLeasePeriod());
+  GetFilesystem(1).Release(locks_[1].handle);
+  ASSERT_TRUE(Run(1, GetFilesystem(1).Unlink({}, {cluster_.GetRoot(), "file"})));
+  cluster_.GetWorld().RunFor(cluster_.GetLeasePeriod() * 3 / 2);
+  GetFilesystem(0).Release(other.handle);
+  cluster_.GetWorld().RunFor(1s);
+  cluster_.Heal();
+  cluster_.GetWorld().RunFor(cluster_.GetLeasePeriod());
+  EXPECT_TRUE(HasErrorCode(Run(0, GetFilesystem(0).Flush(locks_[0].handle)), EIO));
+}
+
 // Virtual time advances only while a command is in flight.
 TEST_F(AdvisoryLockHolderTest, CloseWithoutLocalLocksSendsNoCommand) {
   ASSERT_TRUE(Run(1, GetFilesystem(1).SetLock(locks_[1])));

@@ -151,13 +151,18 @@ void WriteLocks::Drop(File& file, const WriteBuffer* buffer) {
 
 Task<Status> WriteLocks::Commit(File& file, bool releases) {
   const std::shared_ptr<WriteBuffer> buffer = file.buffer;
+  const bool had_writes = buffer->HasWrites();
   const Status status = co_await buffer->Publish(releases, [](Inode&) { return Status(); });
   if (status) {
+    // DiscardAll has recorded the writes as lost, so the caller must not report them as saved.
+    if (had_writes && file.buffer != buffer) {
+      CountBranch("file.commit_answered_after_revocation");
+      co_return MakeError(kRevoked);
+    }
     if (releases) {
       Drop(file, buffer.get());
     }
   } else if (status.error().code != EAGAIN && !buffer->GetSession().IsRevoked()) {
-    const bool had_writes = buffer->HasWrites();
     if (had_writes) {
       CountBranch("file.commit_failed");
       spdlog::error("inode {}: unsynced writes are lost: {}", file.id.block,

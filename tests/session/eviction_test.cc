@@ -65,6 +65,35 @@ TEST_P(EvictionTest, RunningNodeReportsLostWritesAndRejoins) {
   EXPECT_EQ(GetQuarantinedBlockCount(), 0);
 }
 
+TEST_P(EvictionTest, FlushAgreesWithRenameIfTheCommitIsAnsweredAfterTheTakeover) {
+  const EntryName entry = {cluster_.GetRoot(), "file"};
+  const Operation& file =
+      cluster_.Run(0, {.type = OperationType::kCreate, .entry = entry, .flags = O_RDWR});
+  ASSERT_EQ(cluster_.Run(0, {.type = OperationType::kWrite, .opener = &file, .size = 10}).error, 0);
+  const uint64_t journal_sector =
+      cluster_.GetSuperblock().GetJournalAddress(file.incarnation).sector;
+  bool is_delayed = false;
+  cluster_.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    if (command.kind == Command::Kind::kCompareAndWrite && command.sector == journal_sector &&
+        !std::exchange(is_delayed, true)) {
+      plan.reply_delay = cluster_.GetLun().GetOptions().command_timeout * 9 / 10;
+    }
+  };
+  cluster_.RecordFault(cluster_.GetLeasePeriod());
+  const auto flush = cluster_.GetWorld().Start(
+      *cluster_.GetNode(0).process,
+      cluster_.Execute(0, {.type = OperationType::kFlush, .opener = &file}));
+  cluster_.GetWorld().RunFor(cluster_.GetLeasePeriod() / 200);
+  ASSERT_TRUE(is_delayed && Evict(cluster_.GetNode(0).name));
+  ASSERT_TRUE(cluster_.WaitUntil([&] { return flush->has_value(); }, cluster_.GetLeasePeriod(),
+                                 "the flush returns"));
+  cluster_.Release(file);
+  const EntryName target = {cluster_.GetRoot(), "published"};
+  EXPECT_EQ(
+      cluster_.Run(0, {.type = OperationType::kRename, .entry = entry, .target = target}).error,
+      (**flush)->error);
+}
+
 TEST_P(EvictionTest, RefusesUnknownNode) { EXPECT_TRUE(HasErrorCode(Evict("absent"), ENOENT)); }
 
 INSTANTIATE_TEST_SUITE_P(FencingModes, EvictionTest, testing::Bool());

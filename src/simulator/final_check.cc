@@ -28,12 +28,7 @@ class FinalCheck {
       return MakeError(EPROTO, "fsck counts {} inodes, and listings {}", report.used_inode_count,
                        inodes_.size());
     }
-    for (const Operation& removal : removals_) {
-      RETURN_IF_ERROR(Execute(ChooseNode(), removal));
-    }
-    for (size_t index = 0; index < cluster_.GetNodeCount(); ++index) {
-      cluster_.ReleaseAll(index);
-    }
+    RETURN_IF_ERROR(RemoveEverything());
     for (size_t index = 0; index < cluster_.GetNodeCount(); ++index) {
       RETURN_IF_ERROR(PublishFile(index));
     }
@@ -75,6 +70,27 @@ class FinalCheck {
                          operation->ToString());
       }
     }
+  }
+
+  Status RemoveEverything() {
+    // An attribute's removal needs a block. If quarantine holds the last, it follows the deletions.
+    std::vector<Operation> deferred_removals;
+    for (const Operation& removal : removals_) {
+      const Result<const Operation*> result = Execute(ChooseNode(), removal);
+      if (HasErrorCode(result, ENOSPC) && removal.type == kRemoveExtendedAttribute &&
+          !CanEndQuarantine()) {
+        deferred_removals.push_back(removal);
+      } else {
+        RETURN_IF_ERROR(result);
+      }
+    }
+    for (size_t index = 0; index < cluster_.GetNodeCount(); ++index) {
+      cluster_.ReleaseAll(index);
+    }
+    for (const Operation& removal : deferred_removals) {
+      RETURN_IF_ERROR(Execute(ChooseNode(), removal));
+    }
+    return {};
   }
 
   Status ReadExtendedAttributes(InodeId inode) {

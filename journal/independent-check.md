@@ -190,3 +190,78 @@ Both edited tests are as strict as before. `test_fencing.py` only reads the inca
 `server_process_test.cc` still compares all registrations, and also checks that the victim stays fenced
 after the winner unregisters. Only the SCSI back end returns `ENOENT` from `PreemptAndAbort`, so neither
 the seeds nor these histories reach that branch of recovery.
+
+## The repetition on ad35923
+
+This covers everything since 06b1a64, most of it speed work.
+
+### What was new to check
+
+| promise or mechanism | was it covered on real mounts? | now |
+| --- | --- | --- |
+| data written beside the inode's intent; large writes without a copy | yes, by the file sizes of `replace` and `tiles` | |
+| journals and buckets read in groups; listings that start from the cache | yes, by `names` and `tiles` | |
+| concurrent listings of a node share their reads | no: each node had one client that listed | two more clients per node that only list, and a scenario |
+| files created without the write lock | no: the other clients wrote too often | a scenario |
+| replies from the readahead cache | only for files that never change | a scenario with a peer's writes and truncation |
+| `EAGAIN` when a wait for space times out, `--hosts-were-reset`, remapped LUNs | no | left to the simulator and the unit tests |
+
+### Findings
+
+| finding | found by | outcome |
+| --- | --- | --- |
+| **A file that a healthy node had open could be freed after its deletion**, and reads gave `ESTALE`. The collector had begun to append ripe orphans while the sweeper waited for the open lists, so those lists could predate an orphan's round. It takes a read that is slower than a heartbeat, and a node with more than 28 open files. New since 06b1a64. | review, then `OpenOrphanTest` | fixed |
+| `close` succeeded, and `link` of the file then failed with `EIO`. The commit had landed, but its reply came after the node had learned of its takeover and recorded the writes as lost. | seed 5046826 | fixed: the commit fails too. Retracting the loss would be more exact, but handles that have failed share their state with lost locks. |
+| The release of one handle's lock on a reclaimed file dropped the other handles' locks, so those did not fail at the takeover. | seed 5013049 | fixed |
+| The final check required `removexattr` to succeed while quarantine held every free block. | seeds 5039272, 5043869, 5073432, 5096044 | The test was wrong: without a drain, only an operator can free those blocks. Only in that mode, and only after `ENOSPC`, it now repeats the removal after the deletions, where it must succeed. |
+| A node that joins a full volume has no reserve, so `removexattr` can give `ENOSPC` although its peers hold 16 blocks each. By inspection, so can a partial truncation. | seed 6065856 | **Not fixed; the seed fails.** Documented. A peer that shared its reserve could lose accepted writes at its own next commit. |
+
+The first pass ran on 7f3041e, which had the first fix. Six of its 100,000 seeds failed, as listed. Its
+histories had no violation; on 64 machines it ran only with three commands.
+
+The seeds are unlikely to show the first bug, because any fault excuses `ESTALE` on an open file. A trial
+build also required a takeover, or a gap of two heartbeat intervals on the handle's node. That held in
+the seeds 6,000,000 to 6,127,999 after the fixes; the same run found seed 6065856.
+
+The review found nothing in the other speed changes or in the sparse memory LUN. The SCSI changes were
+read but not run.
+
+### Results
+
+64 machines of one core with nine clients each, and the faults, LUN and lease period of the earlier runs.
+
+| fencing | operations | violations | `EAGAIN` | `EIO` | longest call | `fsck --verify-data` |
+| --- | --- | --- | --- | --- | --- | --- |
+| three commands | 186,047 | 0 | 798 | 403 | 15.5 s | clean, no quarantine |
+| reservations | 172,897 | 0 | 773 | 409 | 16.1 s | clean, no quarantine |
+
+The 32 nodes that no fault was aimed at never rejoined. Their 220 calls with `EIO` had each waited at
+least two lease periods. Three reads gave `ESTALE`, each on a node that had just been taken over. The
+operation counts are lower than before and do not compare, because the workload has changed.
+
+One machine of 8 cores per run, with nothing else on it:
+
+| check | three commands | `--reservations` |
+| --- | --- | --- |
+| `run_history.py --nodes 8 --rounds 3 --size 3G` | 168,795 operations, 0 violations | 151,982, 0 |
+| `run_history.py --rounds 0 --crashes 1000` | 357,078, 0 | 475,661, 0 |
+| `measure_takeover.py --profile flash --memory`: survivors' slowest publish after the faults, at about 2,400 publishes/s | 38 ms | 46 ms |
+| the same: read of the killed node's dirty file | 16.0 s | 15.9 s |
+
+A run without faults (96,188 operations) and the 37 tests of `test_checker`, `test_fencing` and
+`test_scenarios` passed. So did all of the seeds 5,000,000 to 5,099,999; docs/simulator.md has the counts.
+The Spin model has not changed and did not run again.
+
+### The changes to existing tests
+
+| change | verdict |
+| --- | --- |
+| The final check reopens a file once after `EIO`. | As strict for the data. The failed read stays in the history, where it needs a failed incarnation of that node, and the second attempt must succeed. |
+| The repair tests, the interrupted `mkfs` and the volume fuzzer confirm a reset. | As strict. The confirmation selects the earlier behaviour, and new tests cover the refusal. |
+| `fio` names its files by absolute paths. | Stricter: before, it never touched the mounts. |
+| `EIO` from `rename` or `link` needs a possible loss on that file, and a publication confirms earlier writes. | Stricter. It closes both gaps noted above, and found seed 5046826. |
+| A write may execute after its key's removal while the abort is pending. | Looser, only on the new SCSI-like LUN, as docs/guarantees.md states. The write must still hit its window or quarantine. |
+| `EAGAIN` from a lock request, `ENOLCK` and permission errors skip the namespace model. | As strict: they are new results, and the lock and permission checkers judge them. |
+| `fsck --verify-data` skips orphans. | Looser for every test that calls it: only reads now check the data of an open, unlinked file. |
+| The probe of in-kernel LIO must fail instead of warn. | Stricter. |
+| The cluster fixture always expects exit code 0 from `fsck`. | The same: no test set another code. |

@@ -153,3 +153,11 @@ applies only without a backlog and with 4 GiB free.
 A silent node holds up every heartbeat round until it is taken over, and then all nodes free 16 s of
 orphans at once. With space to spare, reclamation now pauses between its transactions. In virtual
 time, p99 after a crash fell from 128 to 77 ms.
+
+## The full day
+
+`bench/lab-day` at the commit "Add sparse contents to the churn and exhaust workloads", 30 minutes on an
+otherwise idle machine. The p99 of each minute, in ms, victims included: 68, 76, 82, 93, 84, 90, 83, 90,
+90, 79, 79, 77, 79, 82, 86, 87, 85, 74, 71, 81, 80, 78, 81, 75, 78, 73, 75, 71, 69, 78. Ingest ran at
+2.81 GB/s, so the scenes fell behind their schedule by up to 158 s. The link was 88% busy and the CAW
+engine 77%, which is the state that admission-control.md describes under "Beside a busy CAW engine".

@@ -27,3 +27,7 @@ average above 60. Below 16 cores the stages run one at a time.
 The first real run showed that low priority is not enough. Beside the ASan build, mount tests that take
 2 s took 10, and one mount timed out while connecting; the likely cause is the build's demand for new
 pages, which these machines supply slowly. No build or clang-tidy overlaps a ctest run now.
+
+That was only half of it: the same timeout came back with nothing else running. Each mount test's disk
+server took over 200 MB for an empty volume, in a first wave of 32. Those tests now format 20 TB and 16 slots,
+the server's reserve is a quarter of its use, and the first connection gets 15 s instead of 5.

@@ -108,9 +108,11 @@ Task<Status> TcpDevice::Connect(Instant deadline) {
   for (const asio::ip::tcp::endpoint& endpoint : endpoints_) {
     const auto connection = std::make_shared<TcpConnection>(loop_);
     absl::Cleanup close_connection = [&] { connection->Close({ESHUTDOWN, {}}); };
+    const Duration peer_timeout = std::max(options_.command_timeout, kConnectTimeout);
+    // Nothing repeats the first attempt, so a slow server gets as long as it does for a command.
+    const Duration timeout = identity_ ? kConnectTimeout : peer_timeout;
     const Result<wire::LunIdentity> identity = co_await connection->Open(
-        endpoint, options_.initiator_name, std::min(deadline, loop_.Now() + kConnectTimeout),
-        std::max(options_.command_timeout, kConnectTimeout));
+        endpoint, options_.initiator_name, std::min(deadline, loop_.Now() + timeout), peer_timeout);
     if (!identity) {
       error = identity.error();
     } else if (identity_ && !identity->CanReplace(*identity_)) {

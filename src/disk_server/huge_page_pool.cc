@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kMappingSize = 256 << 20;
 constexpr size_t kMaxReserveCount = 256;
+// The reserve is at most this fraction of what is in use.
+constexpr size_t kReserveDivisor = 4;
 
 }  // namespace
 
@@ -68,7 +70,7 @@ uint8_t* HugePagePool::TakeUntouchedPage() {
 void HugePagePool::FillReserve() {
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
-    if (reserve_count_ >= std::min(allocated_count_, kMaxReserveCount) &&
+    if (reserve_count_ >= std::min(allocated_count_ / kReserveDivisor, kMaxReserveCount) &&
         reserve_count_ + allocated_count_ >= preallocated_count_) {
       has_work_.wait(lock);
       continue;

@@ -211,7 +211,7 @@ TEST_F(ShortLeaseFixture, SpaceStatisticsFollowAnotherNode) {
     return statistics;
   };
   const struct statvfs initial = get_statistics();
-  EXPECT_NEAR(initial.f_blocks * initial.f_frsize, 400e12, 4e12);
+  EXPECT_NEAR(initial.f_blocks * initial.f_frsize, 20e12, 2e11);
   EXPECT_EQ(initial.f_namemax, 255);
   WriteFile(GetPath(0, "file"), GenerateData(1000 * initial.f_frsize, 1));
   EXPECT_TRUE(WaitUntil([&] { return get_statistics().f_bfree <= initial.f_bfree - 1000; }));

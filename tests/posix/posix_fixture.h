@@ -30,13 +30,16 @@ inline bool WaitUntil(const std::function<bool()>& condition) {
 
 class PosixFixture : public ClusterFixture {
  protected:
+  // With the default size and slots, an empty volume takes 170 MB in each of the parallel tests.
+  static constexpr size_t kSlotCount = 16;
+
   void SetUp() override {
     umask(0);
     Process::StartSpawnThread();
     StartCluster(GetClusterOptions());
   }
   [[nodiscard]] virtual ClusterOptions GetClusterOptions() const {
-    return {.disk_server_arguments = {"--memory"}};
+    return {.disk_server_arguments = {"--memory", "--size=20T"}, .slot_count = kSlotCount};
   }
 
   [[nodiscard]] std::string GetPath(size_t node_index, const std::string& name) const {
@@ -50,7 +53,9 @@ class ShortLeaseFixture : public PosixFixture {
   static constexpr std::chrono::seconds kLeasePeriod{2};
 
   [[nodiscard]] ClusterOptions GetClusterOptions() const override {
-    return {.disk_server_arguments = {"--memory"}, .lease_period = kLeasePeriod};
+    return {.disk_server_arguments = {"--memory", "--size=20T"},
+            .lease_period = kLeasePeriod,
+            .slot_count = kSlotCount};
   }
 };
 

@@ -141,3 +141,21 @@ wakeups are 4% of the profile, and it needs a queue on every core for each mount
 
 data-path.md, hot-directory.md, transaction-protocol.md and tree-walks.md have the other changes and
 trade-offs of this round.
+
+### Against the baseline
+
+Three alternating runs of `534a59f` and of the end of this round, whose figures are in
+docs/performance.md. The baseline has no `--preallocate` and a session per process, so part of the
+difference is the rig. It also met more contention from the host.
+
+| workload | baseline | median ratio |
+| --- | --- | --- |
+| z/x/y, tiles/s | 13,040; 15,200; 14,509 | 1.48 |
+| flat | 8,658; 9,350; 9,829 | 1.21 |
+| beside ingest | 6,951; 8,145; 8,402 | 1.43 |
+| modest | 2,914; 2,929; 2,915 | 1.12 |
+| creates/s | 14,741; 14,925; 16,315 | 1.36 |
+| unlinks/s | 26,062; 23,006; 25,940 | 1.04 |
+| p99 at 10,000 tiles/s, ms | 1,079; 1,063; 461 | 0.05 |
+| stream write, GB/s | 1.85; 1.34; 1.66 | 1.06 |
+| stream read, GB/s | 0.86; 0.67; 0.91 | 1.50 |

@@ -4,6 +4,7 @@
 #include "allocator/space_summary.h"
 #include "allocator/window.h"
 #include "membership/membership.h"
+#include "volume/backoff.h"
 
 namespace diskbound {
 

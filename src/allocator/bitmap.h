@@ -4,7 +4,7 @@
 #include <map>
 
 #include "format/space_records.h"
-#include "transaction/transaction.h"
+#include "transaction/transaction_runner.h"
 
 namespace diskbound {
 

@@ -1,6 +1,7 @@
 #include "allocator/orphan_queue.h"
 
 #include "runtime/coverage.h"
+#include "volume/backoff.h"
 
 namespace diskbound {
 namespace {

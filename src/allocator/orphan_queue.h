@@ -1,7 +1,7 @@
 // The per-slot queue that owns inodes between their last unlink and their reclamation.
 #pragma once
 
-#include "transaction/transaction.h"
+#include "transaction/transaction_runner.h"
 
 namespace diskbound {
 

@@ -10,7 +10,6 @@
 #include <cstdio>
 
 #include "bench/report.h"
-#include "runtime/text_file.h"
 
 namespace diskbound::bench {
 namespace {

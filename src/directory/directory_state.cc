@@ -1,6 +1,6 @@
 #include "directory/directory_state.h"
 
-#include "runtime/coverage.h"
+#include "volume/backoff.h"
 
 namespace diskbound {
 
@@ -11,7 +11,7 @@ int64_t AdvanceTime(int64_t previous, int64_t now) {
 
 Task<Result<DirectoryState>> EditDirectoryState(TransactionRunner& runner, InodeId directory,
                                                 absl::FunctionRef<bool(DirectoryState&)> edit) {
-  Backoff backoff(runner.GetVolume(), 8);
+  Backoff backoff(runner.GetVolume(), /*max_factor=*/8);
   for (bool is_first = true;; is_first = false) {
     CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
                         co_await runner.ReadDecided(directory.GetAddress(kDirectoryStateIndex)));
@@ -55,30 +55,6 @@ Task<> TouchDirectory(TransactionRunner& runner, InodeId directory) {
     state.is_observed = false;
     return true;
   });
-}
-
-Task<Status> WaitWhilePaused(TransactionRunner& runner, InodeId directory) {
-  const SnapshotPointer guess =
-      runner.GetReader().Guess(directory.GetAddress(kDirectoryStateIndex));
-  const std::optional<DirectoryState> seen =
-      guess ? DecodeBody<DirectoryState>(guess->body) : std::nullopt;
-  if (!seen || !seen->is_paused) {
-    co_return Status();
-  }
-  CountBranch("directory.writer_paused");
-  for (Backoff backoff(runner.GetVolume(), 8);;) {
-    const Result<DirectoryState> state =
-        co_await EditDirectoryState(runner, directory, [&](DirectoryState& current) {
-          return current.pause_id == seen->pause_id &&
-                 backoff.GetElapsedTime() > std::chrono::microseconds(seen->pause_microseconds) &&
-                 std::exchange(current.is_paused, false);
-        });
-    // The operation itself reports whatever is wrong with the directory.
-    if (!state || !state->is_paused || state->pause_id != seen->pause_id) {
-      co_return Status();
-    }
-    CO_RETURN_IF_ERROR(co_await backoff.Wait());
-  }
 }
 
 }  // namespace diskbound

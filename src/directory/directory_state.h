@@ -1,4 +1,4 @@
-// A directory's times, and the pause that lets a listing finish.
+// A directory's state record, and the times in it.
 //
 // No change to a directory has to win its state record. The times work like Linux's multigrain
 // timestamps: a reader marks them as observed, and only a change that finds them observed or old
@@ -6,7 +6,7 @@
 #pragma once
 
 #include "format/inode_records.h"
-#include "transaction/transaction.h"
+#include "transaction/transaction_runner.h"
 
 namespace diskbound {
 
@@ -24,8 +24,5 @@ Task<Result<DirectoryState>> ObserveDirectory(TransactionRunner& runner, InodeId
 // Advances the times if need be. It runs once the change's intents are on the device, so a listing
 // after any observation that this call misses waits for the change.
 Task<> TouchDirectory(TransactionRunner& runner, InodeId directory);
-
-// Waits while the state that this node last saw is paused. Ends a pause that has run out.
-Task<Status> WaitWhilePaused(TransactionRunner& runner, InodeId directory);
 
 }  // namespace diskbound

@@ -1,5 +1,6 @@
 #include "directory/entry_editor.h"
 
+#include "directory/bucket_merge.h"
 #include "directory/directory_state.h"
 #include "runtime/coverage.h"
 

@@ -2,76 +2,23 @@
 
 #include <sys/stat.h>
 
-#include "allocator/bitmap.h"
 #include "runtime/coverage.h"
 
 namespace diskbound {
 namespace {
 
-// Returns the children of `parent`, none pending, or nothing if it is no interior bucket.
-Task<Result<std::vector<SnapshotPointer>>> ReadChildren(TransactionRunner& runner,
-                                                        const Snapshot& parent) {
-  const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(parent.body);
-  if (!interior) {
-    co_return std::vector<SnapshotPointer>();
-  }
-  CO_ASSIGN_OR_RETURN(
-      std::vector<SnapshotPointer> children,
-      co_await runner.GetReader().ReadRange(interior->children.GetAddress(), kSectorsPerBlock));
-  for (SnapshotPointer& child : children) {
-    CO_ASSIGN_OR_RETURN(child, co_await runner.Decide(child));
-  }
-  co_return children;
-}
-
-// Returns whether the bucket at `address` is now an empty leaf.
-Task<Result<bool>> MergeChildren(TransactionRunner& runner, RecordAddress address) {
-  bool is_empty = false;
-  CO_RETURN_IF_ERROR(co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer parent, co_await runner.ReadDecided(address));
-    CO_ASSIGN_OR_RETURN(const std::vector<SnapshotPointer> children,
-                        co_await ReadChildren(runner, *parent));
-    is_empty = children.empty() ? IsEmptyLeaf(*parent)
-                                : std::ranges::all_of(children, [](const SnapshotPointer& child) {
-                                    return IsEmptyLeaf(*child);
-                                  });
-    if (children.empty() || !is_empty) {
-      co_return Status();
-    }
-    CountBranch("trie.merge");
-    transaction.Write(transaction.Add(parent, false)->address, LeafBucket());
-    for (const SnapshotPointer& child : children) {
-      transaction.Write(transaction.Add(child, false)->address, Tombstone());
-    }
-    GroupMasks masks;
-    CO_RETURN_IF_ERROR(AddBlocks(runner.GetVolume().GetSuperblock(),
-                                 children.front()->address.sector / kSectorsPerBlock, 1, masks));
-    co_return co_await FreeUsedBlocks(runner, transaction, std::move(masks));
-  }));
-  co_return is_empty;
-}
-
-// Merges the subtree of `bucket` from the bottom up. Stops at the first leaf that has an entry, and
-// returns it; otherwise returns null.
-Task<Result<SnapshotPointer>> CollapseSubtree(TransactionRunner& runner, SnapshotPointer bucket,
-                                              size_t depth) {
-  if (bucket->Is<LeafBucket>()) {
-    co_return IsEmptyLeaf(*bucket) ? nullptr : bucket;
-  }
-  if (const Result<InteriorBucket> interior = bucket->Decode<InteriorBucket>();
-      !interior || depth >= kMaxTrieDepth) {
-    co_return MakeError(HasErrorCode(interior, ESTALE) ? kConflict : EIO);
-  }
-  CO_ASSIGN_OR_RETURN(const std::vector<SnapshotPointer> children,
-                      co_await ReadChildren(runner, *bucket));
-  for (const SnapshotPointer& child : children) {
-    CO_ASSIGN_OR_RETURN(SnapshotPointer leaf, co_await CollapseSubtree(runner, child, depth + 1));
-    if (leaf) {
-      co_return leaf;
+Task<> PrefetchRange(RecordReader& reader, RecordAddress first, size_t count, size_t level_count) {
+  std::vector<Task<>> descents;
+  for (const SnapshotPointer& bucket :
+       (co_await reader.ReadRange(first, count)).value_or(std::vector<SnapshotPointer>())) {
+    reader.Remember(bucket);
+    if (const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(bucket->body);
+        interior && level_count > 1) {
+      descents.push_back(PrefetchRange(reader, interior->children.GetAddress(), kSectorsPerBlock,
+                                       level_count - 1));
     }
   }
-  CO_RETURN_IF_ERROR(co_await MergeChildren(runner, bucket->address));
-  co_return nullptr;
+  co_await WhenAll(std::move(descents));
 }
 
 }  // namespace
@@ -79,10 +26,6 @@ Task<Result<SnapshotPointer>> CollapseSubtree(TransactionRunner& runner, Snapsho
 const DirectoryEntry* Leaf::Find(std::string_view name) const {
   const auto found = std::ranges::find(bucket.entries, name, &DirectoryEntry::name);
   return found == bucket.entries.end() ? nullptr : &*found;
-}
-
-bool IsEmptyLeaf(const Snapshot& snapshot) {
-  return snapshot.Is<LeafBucket>() && snapshot.body.size() == sizeof(RecordType);
 }
 
 RecordAddress HashTrie::Descend(RecordAddress address, uint64_t hash,
@@ -178,25 +121,9 @@ Task<Error> HashTrie::ExplainMissingRoot(InodeId directory) {
       .value();
 }
 
-Task<> MergeEmptyBuckets(TransactionRunner& runner, std::vector<RecordAddress> ancestors) {
-  while (!ancestors.empty() && (co_await MergeChildren(runner, ancestors.back())).value_or(false)) {
-    ancestors.pop_back();
-  }
-}
-
-Task<Status> CloseTrie(TransactionRunner& runner, Transaction& transaction, InodeId directory) {
-  const RecordAddress address = directory.GetAddress(kRootBucketIndex);
-  CO_ASSIGN_OR_RETURN(const SnapshotPointer root, co_await transaction.Load(address, false));
-  if (IsEmptyLeaf(*root)) {
-    transaction.Write(address, Tombstone());
-    co_return Status();
-  }
-  CO_ASSIGN_OR_RETURN(const SnapshotPointer leaf, co_await CollapseSubtree(runner, root, 0));
-  if (!leaf) {
-    co_return MakeError(kRestart);
-  }
-  transaction.Add(leaf, false);
-  co_return MakeError(ENOTEMPTY);
+Task<> PrefetchBuckets(RecordReader& reader, InodeId directory) {
+  constexpr size_t kLevelCount = 3;
+  return PrefetchRange(reader, directory.GetAddress(kRootBucketIndex), 1, kLevelCount);
 }
 
 }  // namespace diskbound

@@ -1,15 +1,18 @@
-// Finding, merging and closing the buckets of a directory's hash trie.
+// Finding and caching the buckets of a directory's hash trie.
 #pragma once
 
 #include "format/inode_records.h"
-#include "transaction/transaction.h"
+#include "transaction/record_reader.h"
 
 namespace diskbound {
 
+// A leaf bucket, and the path to it.
 struct Leaf {
+  // Returns null if the bucket has no entry for `name`.
   [[nodiscard]] const DirectoryEntry* Find(std::string_view name) const;
 
   SnapshotPointer snapshot;
+  // `snapshot` is from the cache.
   bool is_guess = false;
   LeafBucket bucket;
   // The interior buckets above the leaf, from the root down.
@@ -33,6 +36,8 @@ class HashTrie {
   Task<Error> ExplainMissingRoot(InodeId directory);
 
  private:
+  static constexpr size_t kMinCachedInteriorCount = 262144;
+
   struct CachedInterior {
     uint64_t allocation_id = 0;
     BlockPointer children;
@@ -46,17 +51,11 @@ class HashTrie {
 
   Volume& volume_;
   RecordReader& reader_;
-  BoundedCache<uint64_t, CachedInterior> interiors_{262144};
+  BoundedCache<uint64_t, CachedInterior> interiors_{kMinCachedInteriorCount};
 };
 
-bool IsEmptyLeaf(const Snapshot& snapshot);
-
-// Merges the children of each of `ancestors`, from the last to the first, for as long as they are
-// all empty. A merge only saves space, so errors are ignored.
-Task<> MergeEmptyBuckets(TransactionRunner& runner, std::vector<RecordAddress> ancestors);
-
-// Turns the root bucket of `directory` into a tombstone, which defeats every racing insertion.
-// Fails with ENOTEMPTY if the directory has an entry.
-Task<Status> CloseTrie(TransactionRunner& runner, Transaction& transaction, InodeId directory);
+// Caches the top three levels of the trie, which hold about 800 tile names, with at most ten reads.
+// A listing of such a directory then takes one round trip. Errors are left for it to report.
+Task<> PrefetchBuckets(RecordReader& reader, InodeId directory);
 
 }  // namespace diskbound

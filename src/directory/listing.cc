@@ -4,9 +4,11 @@
 
 #include <deque>
 
-#include "directory/directory_state.h"
+#include "directory/bucket_merge.h"
+#include "directory/writer_pause.h"
 #include "runtime/concurrency.h"
 #include "runtime/coverage.h"
+#include "volume/backoff.h"
 
 namespace diskbound {
 namespace {
@@ -82,11 +84,12 @@ Result<Pass> GuessPass(RecordReader& reader, InodeId directory) {
 
 class Lister {
  public:
-  Lister(TransactionRunner& runner, HashTrie& trie, InodeId directory)
+  Lister(TransactionRunner& runner, HashTrie& trie, InodeId directory, WriterPause& pause)
       : runner_(runner),
         runtime_(runner.GetVolume().GetRuntime()),
         trie_(trie),
-        directory_(directory) {}
+        directory_(directory),
+        pause_(pause) {}
 
   Task<Result<Pass>> Run() {
     // A pause costs about a dozen round trips, and a pass over a small directory one.
@@ -101,7 +104,7 @@ class Lister {
       co_return previous;
     }
     int retry_count = 0;
-    for (Backoff backoff(runner_.GetVolume(), 1);;) {
+    for (Backoff backoff(runner_.GetVolume(), /*max_factor=*/1);;) {
       previous.bodies.clear();
       // Only a descent from the root tells a merged bucket from a damaged one.
       if (!previous.missing.empty()) {
@@ -120,32 +123,13 @@ class Lister {
       CountBranch("listing.passes_differ");
       previous = std::move(current);
       if (++retry_count > kUnpausedRetryCount || previous.subtrees.size() > kConcurrency) {
-        CO_RETURN_IF_ERROR(co_await RequestPause(runtime_.Now() - start));
+        CO_RETURN_IF_ERROR(co_await pause_.Request(runtime_.Now() - start));
         CO_RETURN_IF_ERROR(co_await backoff.Wait());
       }
     }
   }
 
-  // Ends this lister's pause, and records its length, which sets the gap before the next one.
-  Task<> EndPause() {
-    if (own_pause_id_) {
-      // Writers end a pause that has run out, so a failure only delays them.
-      std::ignore = co_await EditDirectoryState(runner_, directory_, [&](DirectoryState& state) {
-        if (state.pause_id != own_pause_id_ || !state.is_paused) {
-          return false;
-        }
-        state.is_paused = false;
-        state.pause_microseconds = ToMicroseconds(runtime_.Now() - pause_start_);
-        return true;
-      });
-    }
-  }
-
  private:
-  [[nodiscard]] uint32_t ToMicroseconds(Duration duration) const {
-    return std::min(duration, runner_.GetVolume().GetSuperblock().lease_period / 4).count() / 1000;
-  }
-
   // Reads the root and the blocks of `expected` at once, and then descends into any others. A block
   // of `expected` that has left the trie holds no bucket, because a merge leaves tombstones.
   Task<Result<Pass>> ReadPass(const std::deque<Subtree>& expected) {
@@ -214,77 +198,21 @@ class Lister {
     return pass.AddBucket(*bucket, ancestors);
   }
 
-  // Joins a pause that is in force. Otherwise starts one, once writers have run for three times as
-  // long as the last pause took.
-  Task<Status> RequestPause(Duration pass_time) {
-    const Duration length =
-        (pass_time * 4 + runner_.GetVolume().GetLatency() * 32) * (1 + pause_count_);
-    bool is_started = false;
-    CO_ASSIGN_OR_RETURN(
-        const DirectoryState result,
-        co_await EditDirectoryState(runner_, directory_, [&](DirectoryState& state) {
-          const Instant now = runtime_.Now();
-          if (!seen_ || state.pause_id != seen_->pause_id || state.is_paused != seen_->is_paused) {
-            // The first look counts the two passes before it.
-            seen_since_ = seen_ ? now : now - pass_time * 2;
-            seen_ = state;
-          }
-          const Duration last_length = std::chrono::microseconds(state.pause_microseconds);
-          is_started = now - seen_since_ >= (state.is_paused ? last_length : last_length * 3);
-          if (is_started) {
-            state.is_paused = true;
-            ++state.pause_id;
-            state.pause_microseconds = ToMicroseconds(length);
-          }
-          return is_started;
-        }));
-    if (is_started) {
-      CountBranch("listing.writers_paused");
-      ++pause_count_;
-      own_pause_id_ = result.pause_id;
-      pause_start_ = runtime_.Now();
-      // Operations that have started finish first, and only they tell their nodes of the pause.
-      co_await runtime_.Sleep(runner_.GetVolume().GetLatency() * 8);
-    }
-    co_return Status();
-  }
-
   TransactionRunner& runner_;
   Runtime& runtime_;
   HashTrie& trie_;
   const InodeId directory_;
-  std::optional<DirectoryState> seen_;
-  Instant seen_since_{};
-  std::optional<uint32_t> own_pause_id_;
-  Instant pause_start_{};
-  int pause_count_ = 0;
+  WriterPause& pause_;
 };
-
-Task<> PrefetchRange(RecordReader& reader, RecordAddress first, size_t count, size_t level_count) {
-  std::vector<Task<>> descents;
-  for (const SnapshotPointer& bucket :
-       (co_await reader.ReadRange(first, count)).value_or(std::vector<SnapshotPointer>())) {
-    reader.Remember(bucket);
-    if (const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(bucket->body);
-        interior && level_count > 1) {
-      descents.push_back(PrefetchRange(reader, interior->children.GetAddress(), kSectorsPerBlock,
-                                       level_count - 1));
-    }
-  }
-  co_await WhenAll(std::move(descents));
-}
 
 }  // namespace
 
-Task<> PrefetchBuckets(RecordReader& reader, InodeId directory) {
-  return PrefetchRange(reader, directory.GetAddress(kRootBucketIndex), 1, 3);
-}
-
 Task<Result<std::vector<DirectoryEntry>>> ReadEntries(TransactionRunner& runner, HashTrie& trie,
                                                       InodeId directory) {
-  Lister lister(runner, trie, directory);
+  WriterPause pause(runner, directory);
+  Lister lister(runner, trie, directory, pause);
   const Result<Pass> pass = co_await lister.Run();
-  co_await lister.EndPause();
+  co_await pause.End();
   if (!pass) {
     co_return HasErrorCode(pass, ESTALE) ? MakeError(ENOENT) : tl::unexpected(pass.error());
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "directory/hash_trie.h"
+#include "transaction/transaction_runner.h"
 
 namespace diskbound {
 
@@ -11,9 +12,5 @@ namespace diskbound {
 // has been removed.
 Task<Result<std::vector<DirectoryEntry>>> ReadEntries(TransactionRunner& runner, HashTrie& trie,
                                                       InodeId directory);
-
-// Caches the top three levels of the trie, which hold about 800 tile names, with at most ten reads.
-// A listing of such a directory then takes one round trip. Errors are left for it to report.
-Task<> PrefetchBuckets(RecordReader& reader, InodeId directory);
 
 }  // namespace diskbound

@@ -5,6 +5,7 @@
 
 #include "runtime/concurrency.h"
 #include "runtime/coverage.h"
+#include "volume/backoff.h"
 
 namespace diskbound {
 namespace {

@@ -2,7 +2,6 @@
 #include <sys/stat.h>
 
 #include "directory/directory_state.h"
-#include "directory/listing.h"
 #include "filesystem/filesystem.h"
 #include "filesystem/node.h"
 #include "filesystem/permissions.h"

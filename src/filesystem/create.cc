@@ -11,6 +11,7 @@
 #include "filesystem/filesystem.h"
 #include "filesystem/node.h"
 #include "filesystem/permissions.h"
+#include "volume/backoff.h"
 
 namespace diskbound {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "directory/directory_state.h"
+#include "directory/writer_pause.h"
 #include "filesystem/node.h"
 #include "filesystem/permissions.h"
 

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "directory/bucket_merge.h"
 #include "directory/directory_state.h"
 
 namespace diskbound {

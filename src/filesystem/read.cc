@@ -7,6 +7,7 @@
 #include "filesystem/filesystem.h"
 #include "filesystem/node.h"
 #include "runtime/coverage.h"
+#include "volume/backoff.h"
 
 namespace diskbound {
 namespace {

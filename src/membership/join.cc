@@ -2,6 +2,7 @@
 
 #include "membership/membership.h"
 #include "runtime/coverage.h"
+#include "volume/backoff.h"
 
 namespace diskbound {
 namespace {

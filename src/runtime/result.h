@@ -5,6 +5,7 @@
 
 #include <cerrno>
 #include <string>
+#include <string_view>
 #include <tl/expected.hpp>
 #include <utility>
 
@@ -30,6 +31,9 @@ tl::unexpected<Error> MakeError(int code, fmt::format_string<Arguments...> forma
                                 Arguments&&... arguments) {
   return tl::unexpected(Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)});
 }
+
+// Returns the error in errno, with a message of the form "`action` `subject`: reason".
+tl::unexpected<Error> MakeSystemError(std::string_view action, std::string_view subject);
 
 template <typename T>
 bool HasErrorCode(const Result<T>& result, int code) {

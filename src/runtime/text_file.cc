@@ -33,9 +33,4 @@ Status WriteTextFile(const std::filesystem::path& path, std::string_view text) {
   return {};
 }
 
-tl::unexpected<Error> MakeSystemError(std::string_view action, std::string_view subject) {
-  const Error error{.code = errno};
-  return MakeError(error.code, "{} {}: {}", action, subject, error.ToString());
-}
-
 }  // namespace diskbound

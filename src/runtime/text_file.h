@@ -15,7 +15,4 @@ Result<std::string> ReadTextFile(const std::filesystem::path& path);
 // Replaces `path` atomically, without syncing it.
 Status WriteTextFile(const std::filesystem::path& path, std::string_view text);
 
-// Returns the error in errno, with a message of the form "`action` `subject`: reason".
-tl::unexpected<Error> MakeSystemError(std::string_view action, std::string_view subject);
-
 }  // namespace diskbound

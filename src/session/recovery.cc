@@ -6,6 +6,7 @@
 #include "allocator/orphan_queue.h"
 #include "membership/membership.h"
 #include "runtime/coverage.h"
+#include "volume/backoff.h"
 
 namespace diskbound {
 namespace {

@@ -1,7 +1,7 @@
 // Recovery of a slot whose incarnation has ended.
 #pragma once
 
-#include "transaction/transaction.h"
+#include "transaction/transaction_runner.h"
 
 namespace diskbound {
 

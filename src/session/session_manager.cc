@@ -4,6 +4,7 @@
 
 #include "runtime/coverage.h"
 #include "session/recovery.h"
+#include "volume/backoff.h"
 
 namespace diskbound {
 

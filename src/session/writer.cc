@@ -1,5 +1,7 @@
 #include "session/writer.h"
 
+#include "volume/backoff.h"
+
 namespace diskbound {
 namespace {
 

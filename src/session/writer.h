@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "membership/join.h"
-#include "transaction/transaction.h"
+#include "transaction/transaction_runner.h"
 
 namespace diskbound {
 

@@ -11,31 +11,28 @@ JournalWriter::JournalWriter(WriteChannel& channel, RecordReader& reader, Incarn
       incarnation_(incarnation),
       journal_(std::move(journal)),
       tickets_(channel.GetVolume().GetRuntime(), Journal::kMaxUncommittedCount),
-      request_added_(channel.GetVolume().GetRuntime()) {}
+      request_added_(channel.GetVolume().GetRuntime()),
+      batch_policy_(channel.GetVolume()) {}
 
 Task<JournalWriter::Ticket> JournalWriter::Begin(bool is_urgent) {
   Semaphore::Permit permit = co_await tickets_.Acquire();
-  if (is_urgent && !uncommitted_.empty()) {
-    overlap_count_ = GetRecentOverlapCount() + 1;
-    overlap_time_ = channel_.GetVolume().GetRuntime().Now();
-  }
   uncommitted_.insert(++last_sequence_);
   if (is_urgent) {
-    preparing_urgent_.insert(last_sequence_);
+    batch_policy_.BeginUrgent(last_sequence_, uncommitted_.size() > 1);
   }
   co_return Ticket{last_sequence_, is_urgent, std::move(permit)};
 }
 
 void JournalWriter::Forget(Ticket ticket) {
   uncommitted_.erase(ticket.sequence);
-  preparing_urgent_.erase(ticket.sequence);
+  batch_policy_.EndPreparation(ticket.sequence);
   forgotten_sequence_ = std::max(forgotten_sequence_, ticket.sequence);
 }
 
 Task<Result<bool>> JournalWriter::Commit(const Ticket& ticket, const LedgerChange& change) {
   Runtime& runtime = channel_.GetVolume().GetRuntime();
   Request request{ticket.sequence, ticket.is_urgent, change, Event(runtime), false};
-  preparing_urgent_.erase(ticket.sequence);
+  batch_policy_.EndPreparation(ticket.sequence);
   requests_.push_back(&request);
   request_added_.NotifyOne();
   if (!std::exchange(is_committing_, true)) {
@@ -45,37 +42,17 @@ Task<Result<bool>> JournalWriter::Commit(const Ticket& ticket, const LedgerChang
   co_return request.result;
 }
 
-uint64_t JournalWriter::GetRecentOverlapCount() const {
-  constexpr int kMaxGapFactor = 32;
-  const Volume& volume = channel_.GetVolume();
-  const Duration gap = volume.GetRuntime().Now() - overlap_time_;
-  return gap < volume.GetLatency() * kMaxGapFactor ? overlap_count_ : 0;
-}
-
-Duration JournalWriter::GetBatchDelay() const {
-  const Duration latency = channel_.GetVolume().GetLatency();
-  const bool has_urgent = std::ranges::any_of(requests_, &Request::is_urgent);
-  const bool expects_urgent = !preparing_urgent_.empty();
-  // A batch that is sent now would cost a command of its own, and could make the next urgent
-  // request wait for its completion. After a series of overlaps, urgent operations are queued up,
-  // and the next one is at most its lookups and its intents away.
-  constexpr uint64_t kQueuedOverlapCount = 4;
-  if (!has_urgent && (expects_urgent || GetRecentOverlapCount() >= kQueuedOverlapCount)) {
-    return latency * 4;
-  }
-  // With many transactions under way, a short wait fills the batch and delays none of them much.
-  constexpr size_t kBusyTransactionCount = 3;
-  const bool is_busy = requests_.size() == 1 && uncommitted_.size() >= kBusyTransactionCount;
-  return is_busy && (expects_urgent || !has_urgent) ? latency : Duration();
-}
-
 Task<> JournalWriter::RunCommitLoop() {
   const auto finish = [](Request* request, Result<bool> result) {
     request->result = std::move(result);
     request->done.Set();
   };
   while (!requests_.empty()) {
-    if (const Duration delay = GetBatchDelay(); delay.count() > 0) {
+    const Duration delay = batch_policy_.GetDelay(
+        {.ready_count = requests_.size(),
+         .has_ready_urgent = std::ranges::any_of(requests_, &Request::is_urgent),
+         .transaction_count = uncommitted_.size()});
+    if (delay > Duration::zero()) {
       co_await request_added_.WaitFor(delay);
     }
     std::vector<Request*> batch;
@@ -139,7 +116,7 @@ Journal JournalWriter::BuildJournal(const std::vector<Request*>& batch) const {
   Journal journal = journal_.value;
   for (const Request* request : batch) {
     journal.last_sequence = std::max(journal.last_sequence, request->sequence);
-    ApplyChange(request->change, journal);
+    ApplyLedgerChange(channel_.GetVolume().GetSuperblock(), request->change, journal);
   }
   journal.forgotten_sequence = forgotten_sequence_;
   journal.uncommitted_offsets.clear();
@@ -153,41 +130,6 @@ Journal JournalWriter::BuildJournal(const std::vector<Request*>& batch) const {
   CHECK(journal.consumed_runs.size() <= Journal::kMaxConsumedRunCount);
   CHECK(journal.orphans.size() <= Journal::kMaxOrphanCount);
   return journal;
-}
-
-void JournalWriter::ApplyChange(const LedgerChange& change, Journal& journal) const {
-  journal.usage += change.usage;
-  std::vector<BlockRun>& runs = journal.consumed_runs;
-  // A run only ever grows at its end, so a folded run is a prefix of an entry.
-  for (const BlockRun& folded : change.folded_runs) {
-    const auto entry = std::ranges::find(runs, folded.block, &BlockRun::block);
-    CHECK(entry != runs.end() && entry->count >= folded.count);
-    entry->block += folded.count;
-    entry->count -= folded.count;
-    // At once, because an empty entry can have the address of the entry that follows it.
-    if (entry->count == 0) {
-      runs.erase(entry);
-    }
-  }
-  for (const BlockRun& run : change.consumed_runs) {
-    AppendRun(channel_.GetVolume().GetSuperblock(), run, runs);
-  }
-  for (const InodeBlock& orphan : change.folded_orphans) {
-    CHECK(std::erase(journal.orphans, orphan) == 1);
-  }
-  journal.orphans.insert(journal.orphans.end(), change.orphans.begin(), change.orphans.end());
-}
-
-void AppendRun(const Superblock& superblock, BlockRun run, std::vector<BlockRun>& runs) {
-  const auto previous = std::find_if(runs.rbegin(), runs.rend(), [&](const BlockRun& other) {
-    return other.GetEnd() == run.block;
-  });
-  if (previous != runs.rend() &&
-      superblock.GetGroup(previous->block) == superblock.GetGroup(run.block)) {
-    previous->count += run.count;
-  } else {
-    runs.push_back(run);
-  }
 }
 
 Task<Result<Journal>> CloseJournal(WriteChannel& channel, RecordReader& reader,

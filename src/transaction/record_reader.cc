@@ -28,6 +28,28 @@ SnapshotPointer MakeSnapshot(RecordAddress address, const Sector& image,
   return snapshot;
 }
 
+struct SectorRange {
+  [[nodiscard]] const Sector& GetImage(uint64_t sector) const { return images[sector - first]; }
+  [[nodiscard]] uint64_t GetEnd() const { return first + images.size(); }
+
+  uint64_t first = 0;
+  std::vector<Sector> images;
+};
+
+// Reads `count` sectors from `first`, which include `required`. If the device refuses that, the
+// unreadable sector may be another one, so it reads `required` alone.
+Task<Result<SectorRange>> ReadWithNeighbors(Volume& volume, uint64_t required, uint64_t first,
+                                            size_t count) {
+  SectorRange range = {first, std::vector<Sector>(count)};
+  Status status = co_await volume.Read(first, AsBytes(range.images));
+  if (HasErrorCode(status, EIO)) {
+    range = {required, std::vector<Sector>(1)};
+    status = co_await volume.Read(required, AsBytes(range.images));
+  }
+  CO_RETURN_IF_ERROR(status);
+  co_return range;
+}
+
 }  // namespace
 
 tl::unexpected<Error> Snapshot::GetDecodingError() const {
@@ -77,23 +99,20 @@ Task<Result<SnapshotPointer>> RecordReader::Read(RecordAddress address) {
 Task<Result<SnapshotPointer>> RecordReader::ReadWithSiblings(
     RecordAddress address, absl::FunctionRef<void(const Snapshot&)> visit_sibling) {
   const uint64_t issue_time = ++clock_;
-  const uint64_t first_sector = address.sector / kSectorsPerBlock * kSectorsPerBlock;
-  std::vector<Sector> images(kSectorsPerBlock);
-  const Status status = co_await volume_.Read(first_sector, AsBytes(images));
-  if (HasErrorCode(status, EIO)) {
-    // The unreadable sector may be a sibling.
-    co_return co_await Read(address);
-  }
-  CO_RETURN_IF_ERROR(status);
+  CO_ASSIGN_OR_RETURN(const SectorRange block,
+                      co_await ReadWithNeighbors(
+                          volume_, address.sector,
+                          address.sector / kSectorsPerBlock * kSectorsPerBlock, kSectorsPerBlock));
   CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot,
-                      co_await Resolve(address, images[address.sector - first_sector], issue_time));
+                      co_await Resolve(address, block.GetImage(address.sector), issue_time));
   Remember(snapshot);
-  for (size_t index = 0; index < images.size(); ++index) {
-    if (const RecordAddress sibling = {first_sector + index, address.allocation_id};
-        sibling != address) {
-      if (const SnapshotPointer resolved = TryResolve(sibling, images[index], issue_time)) {
-        visit_sibling(*resolved);
-      }
+  for (uint64_t sector = block.first; sector < block.GetEnd(); ++sector) {
+    if (sector == address.sector) {
+      continue;
+    }
+    if (const SnapshotPointer sibling =
+            TryResolve({sector, address.allocation_id}, block.GetImage(sector), issue_time)) {
+      visit_sibling(*sibling);
     }
   }
   co_return snapshot;
@@ -122,11 +141,13 @@ Task<Result<std::vector<SnapshotPointer>>> RecordReader::ReadRange(RecordAddress
       unresolved.push_back(index);
     }
   }
-  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(unresolved, 8, [&](size_t index) -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(snapshots[index],
-                        co_await Resolve(get_address(index), images[index], issue_time));
-    co_return Status();
-  }));
+  constexpr size_t kConcurrency = 8;
+  CO_RETURN_IF_ERROR(
+      co_await ForEachConcurrently(unresolved, kConcurrency, [&](size_t index) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(snapshots[index],
+                            co_await Resolve(get_address(index), images[index], issue_time));
+        co_return Status();
+      }));
   co_return snapshots;
 }
 
@@ -193,33 +214,27 @@ Task<Result<BareRecord<Journal>>> RecordReader::ReadJournal(Incarnation incarnat
 Task<Result<Journal>> RecordReader::ReadJournalGroup(Incarnation incarnation) {
   constexpr Incarnation kGroupSize = 32;
   const Superblock& superblock = volume_.GetSuperblock();
-  const Incarnation first = incarnation / kGroupSize * kGroupSize;
-  const uint64_t first_sector = superblock.GetJournalAddress(first).sector;
-  std::vector<Sector> images(kGroupSize);
-  const Status status = co_await volume_.Read(first_sector, AsBytes(images));
-  if (!status && status.error().code != EIO) {
-    co_return tl::unexpected(status.error());
-  }
-  std::optional<Journal> result;
-  for (Incarnation index = 0; status && index < kGroupSize; ++index) {
-    const std::optional<RecordImage> record =
-        DecodeAt(volume_, {first_sector + index}, images[index]);
-    std::optional<Journal> journal = record ? DecodeBody<Journal>(record->body) : std::nullopt;
-    const KnownJournal* const known = journals_.Find(first + index);
-    if (journal && first + index == incarnation) {
-      RememberJournal(incarnation, *journal);
-      result = std::move(journal);
-    } else if (journal &&
-               (known == nullptr || known->journal.last_sequence < journal->last_sequence)) {
-      RememberJournal(first + index, *journal);
+  const RecordAddress address = superblock.GetJournalAddress(incarnation);
+  CO_ASSIGN_OR_RETURN(
+      const SectorRange group,
+      co_await ReadWithNeighbors(volume_, address.sector, address.sector - incarnation % kGroupSize,
+                                 kGroupSize));
+  for (uint64_t sector = group.first; sector < group.GetEnd(); ++sector) {
+    const Incarnation owner = sector - superblock.GetJournalAddress(0).sector;
+    const std::optional<RecordImage> record = DecodeAt(volume_, {sector}, group.GetImage(sector));
+    const std::optional<Journal> journal =
+        record ? DecodeBody<Journal>(record->body) : std::nullopt;
+    const KnownJournal* const known = journals_.Find(owner);
+    // An image without new commits would only make the known one look more recent, and cost
+    // rereads.
+    if (journal && (known == nullptr || known->journal.last_sequence < journal->last_sequence)) {
+      RememberJournal(owner, *journal);
     }
   }
-  if (result) {
-    co_return std::move(*result);
-  }
-  // Fails only if the damage is in this journal and not in another of the group.
-  CO_ASSIGN_OR_RETURN(BareRecord<Journal> journal, co_await ReadJournal(incarnation));
-  co_return std::move(journal.value);
+  CO_ASSIGN_OR_RETURN(Journal journal,
+                      volume_.DecodeBare<Journal>(address, group.GetImage(address.sector)));
+  RememberJournal(incarnation, journal);
+  co_return journal;
 }
 
 void RecordReader::RememberJournal(Incarnation incarnation, const Journal& journal) {

@@ -68,9 +68,12 @@ class RecordReader {
 
   // Returns a snapshot seen earlier, never a pending one, or null. It may be out of date.
   SnapshotPointer Guess(RecordAddress address);
+  // Keeps `snapshot` for Guess, unless it is pending.
   void Remember(SnapshotPointer snapshot);
 
+  // Reads the device, and remembers the result.
   Task<Result<BareRecord<Journal>>> ReadJournal(Incarnation incarnation);
+  // `journal` must have been on the device.
   void RememberJournal(Incarnation incarnation, const Journal& journal);
   // Reads the journal unless it is known to be closed.
   Task<Result<bool>> IsJournalClosed(Incarnation incarnation);
@@ -90,13 +93,18 @@ class RecordReader {
   Verdict GetVerdict(const Stamp& stamp, uint64_t issue_time);
   // Returns null if the known journals do not decide `image`.
   SnapshotPointer TryResolve(RecordAddress address, const Sector& image, uint64_t issue_time);
+  // Reads the writer's journal, and the record again, as far as needed. `issue_time` is the value
+  // of `clock_` when the read of `image` was issued.
   Task<Result<SnapshotPointer>> Resolve(RecordAddress address, Sector image, uint64_t issue_time);
+
+  static constexpr size_t kMinCachedJournalCount = 65536;
+  static constexpr size_t kMinCachedSnapshotCount = 16384;
 
   Volume& volume_;
   // Orders record reads against journal images.
   uint64_t clock_ = 0;
-  BoundedCache<Incarnation, KnownJournal> journals_{65536};
-  BoundedCache<uint64_t, SnapshotPointer> snapshots_{16384};
+  BoundedCache<Incarnation, KnownJournal> journals_{kMinCachedJournalCount};
+  BoundedCache<uint64_t, SnapshotPointer> snapshots_{kMinCachedSnapshotCount};
 };
 
 }  // namespace diskbound

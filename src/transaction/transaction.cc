@@ -2,6 +2,7 @@
 
 #include "runtime/concurrency.h"
 #include "runtime/coverage.h"
+#include "transaction/transaction_runner.h"
 
 namespace diskbound {
 namespace {
@@ -148,7 +149,7 @@ Task<Status> Transaction::Validate(const Entry& entry) {
 
 Task<Status> Transaction::ValidateAll() {
   std::vector<Task<Status>> steps;
-  steps.reserve(entries_.size() + plain_writes_.size());
+  steps.reserve(entries_.size());
   for (const auto& [address, entry] : entries_) {
     steps.push_back(Validate(entry));
   }

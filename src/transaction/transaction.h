@@ -1,8 +1,6 @@
 // Atomic changes to any number of records. docs/architecture.md describes the protocol.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <functional>
 #include <map>
 
@@ -66,6 +64,7 @@ class Transaction {
   // lock. Group commit then delays the other transactions rather than this one.
   void SetUrgent() { is_urgent_ = true; }
 
+  // What the commit adds to the journal's ledger, or removes from it.
   LedgerChange& GetLedger() { return ledger_; }
   // Keeps `permit` until the attempt has ended.
   void Hold(Semaphore::Permit permit) { permits_.push_back(std::move(permit)); }
@@ -109,47 +108,6 @@ class Transaction {
   std::vector<Semaphore::Permit> permits_;
   std::vector<Task<>> commit_tasks_;
   std::vector<std::function<void(Ending)>> callbacks_;
-};
-
-using TransactionBody = absl::FunctionRef<Task<Status>(Transaction&)>;
-
-// Runs the transactions of one incarnation.
-class TransactionRunner {
- public:
-  TransactionRunner(WriteChannel& channel, RecordReader& reader, JournalWriter& journal)
-      : channel_(channel), reader_(reader), journal_(journal) {}
-
-  [[nodiscard]] Volume& GetVolume() const { return channel_.GetVolume(); }
-  [[nodiscard]] WriteChannel& GetChannel() const { return channel_; }
-  [[nodiscard]] RecordReader& GetReader() const { return reader_; }
-  [[nodiscard]] JournalWriter& GetJournal() const { return journal_; }
-  [[nodiscard]] uint64_t GetCommitCount() const { return commit_count_; }
-  [[nodiscard]] uint64_t GetConflictCount() const { return conflict_count_; }
-
-  // Calls `body` and commits its changes, again after each conflict, for at most a lease period.
-  // An error of `body`, or a success without changes, rests on records of one instant.
-  Task<Status> Run(TransactionBody body);
-
-  // Returns `snapshot`, or if it is pending a later snapshot that is not. Aborts a peer's
-  // transaction that stays pending for more than a few round trips.
-  Task<Result<SnapshotPointer>> Decide(SnapshotPointer snapshot);
-  Task<Result<SnapshotPointer>> ReadDecided(RecordAddress address);
-
-  // Replaces the image of `snapshot`, which must not be pending, by one without an intent. Returns
-  // false on a miscompare. No journal fences this, so it is only for hints and for rollbacks.
-  Task<Result<bool>> Overwrite(const Snapshot& snapshot, Bytes body);
-
-  // Fails with kRevoked unless the journal was still open at some instant during the call.
-  Task<Status> ConfirmJournal();
-
- private:
-  Task<Status> Abort(Stamp stamp);
-
-  WriteChannel& channel_;
-  RecordReader& reader_;
-  JournalWriter& journal_;
-  uint64_t commit_count_ = 0;
-  uint64_t conflict_count_ = 0;
 };
 
 }  // namespace diskbound

@@ -1,5 +1,7 @@
+#include "transaction/transaction_runner.h"
+
 #include "runtime/coverage.h"
-#include "transaction/transaction.h"
+#include "volume/backoff.h"
 
 namespace diskbound {
 namespace {
@@ -63,7 +65,8 @@ Task<Result<SnapshotPointer>> TransactionRunner::Decide(SnapshotPointer snapshot
     co_return snapshot;
   }
   Runtime& runtime = GetVolume().GetRuntime();
-  Backoff backoff(GetVolume(), 16);
+  constexpr int kMaxPollIntervalFactor = 16;
+  Backoff backoff(GetVolume(), kMaxPollIntervalFactor);
   for (Instant first_seen = runtime.Now(); snapshot->is_pending;) {
     const Stamp stamp = snapshot->stamp;
     CO_RETURN_IF_ERROR(co_await backoff.Wait());

@@ -1,6 +1,6 @@
 #include "volume/damage_log_filter.h"
 
-#include "volume/volume.h"
+#include "volume/damage.h"
 
 namespace diskbound {
 

@@ -4,6 +4,7 @@
 #include "device/block_device.h"
 #include "format/superblock.h"
 #include "runtime/runtime.h"
+#include "volume/damage.h"
 
 namespace diskbound {
 
@@ -13,15 +14,6 @@ struct BareRecord {
   Sector image{};
   Body value;
 };
-
-// Starts every report of damage. DamageLogFilter selects messages by it.
-inline constexpr std::string_view kDamagePrefix = "damage at sector";
-
-// Returns the error `code` with a message that names `sector`.
-tl::unexpected<Error> MakeDamageError(int code, uint64_t sector, std::string_view description);
-
-// Logs `sector` as damaged and returns EIO.
-tl::unexpected<Error> ReportDamage(uint64_t sector, std::string_view description);
 
 class Volume {
  public:
@@ -74,24 +66,5 @@ class Volume {
 inline std::span<uint8_t> AsBytes(std::vector<Sector>& sectors) {
   return {reinterpret_cast<uint8_t*>(sectors.data()), sectors.size() * kSectorSize};
 }
-
-// Paces the retries of one operation, and bounds them by a lease period.
-class Backoff {
- public:
-  // Delays double up to `max_factor` times the device's latency.
-  explicit Backoff(const Volume& volume, int max_factor = 64)
-      : volume_(volume), start_(volume.GetRuntime().Now()), max_factor_(max_factor) {}
-
-  // Sleeps for the next delay, with jitter. Fails with EAGAIN once a lease period has passed.
-  Task<Status> Wait();
-  [[nodiscard]] Duration GetElapsedTime() const { return volume_.GetRuntime().Now() - start_; }
-
- private:
-  const Volume& volume_;
-  Instant start_;
-  int max_factor_;
-  int factor_ = 1;
-  int expired_wait_count_ = 0;
-};
 
 }  // namespace diskbound

@@ -1,0 +1,52 @@
+// Retries transactions, and waits for or aborts those of peers.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "transaction/transaction.h"
+
+namespace diskbound {
+
+using TransactionBody = absl::FunctionRef<Task<Status>(Transaction&)>;
+
+// Runs the transactions of one incarnation.
+class TransactionRunner {
+ public:
+  TransactionRunner(WriteChannel& channel, RecordReader& reader, JournalWriter& journal)
+      : channel_(channel), reader_(reader), journal_(journal) {}
+
+  [[nodiscard]] Volume& GetVolume() const { return channel_.GetVolume(); }
+  [[nodiscard]] WriteChannel& GetChannel() const { return channel_; }
+  [[nodiscard]] RecordReader& GetReader() const { return reader_; }
+  [[nodiscard]] JournalWriter& GetJournal() const { return journal_; }
+  [[nodiscard]] uint64_t GetCommitCount() const { return commit_count_; }
+  [[nodiscard]] uint64_t GetConflictCount() const { return conflict_count_; }
+
+  // Calls `body` and commits its changes, again after each conflict, for at most a lease period.
+  // An error of `body`, or a success without changes, rests on records of one instant.
+  Task<Status> Run(TransactionBody body);
+
+  // Returns `snapshot`, or if it is pending a later snapshot that is not. Aborts a peer's
+  // transaction that stays pending for more than a few round trips.
+  Task<Result<SnapshotPointer>> Decide(SnapshotPointer snapshot);
+  // Reads the device, and then calls Decide.
+  Task<Result<SnapshotPointer>> ReadDecided(RecordAddress address);
+
+  // Replaces the image of `snapshot`, which must not be pending, by one without an intent. Returns
+  // false on a miscompare. No journal fences this, so it is only for hints and for rollbacks.
+  Task<Result<bool>> Overwrite(const Snapshot& snapshot, Bytes body);
+
+  // Fails with kRevoked unless the journal was still open at some instant during the call.
+  Task<Status> ConfirmJournal();
+
+ private:
+  Task<Status> Abort(Stamp stamp);
+
+  WriteChannel& channel_;
+  RecordReader& reader_;
+  JournalWriter& journal_;
+  uint64_t commit_count_ = 0;
+  uint64_t conflict_count_ = 0;
+};
+
+}  // namespace diskbound

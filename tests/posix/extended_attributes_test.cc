@@ -74,5 +74,29 @@ TEST_F(ExtendedAttributesTest, ConcurrentChangesAndWritesAllTakeEffect) {
   EXPECT_EQ(ReadFile(GetPath(0, "file")), std::string(2 * kAttributeCount, 'x'));
 }
 
+using ExtendedAttributesTimeoutTest = ShortLeaseFixture;
+
+TEST_F(ExtendedAttributesTimeoutTest, TimeoutIsNotReportedAsUnsupported) {
+  WriteFile(GetPath(0, "file"), "");
+  const File slow_file(GetPath(0, "file"), O_RDONLY);
+  const File busy_file(GetPath(1, "file"), O_RDONLY);
+  // Node 1 changes the inode while each intent of node 0 is delayed, so that all of them
+  // miscompare.
+  ASSERT_THAT(RunDiskbound({"fault", GetCluster().GetDevice(), "--initiator=node-0", "--kind=caw",
+                            "--latency=50ms"}),
+              ExitsWith(0));
+  const std::jthread peer([&](const std::stop_token& token) {
+    while (!token.stop_requested()) {
+      futimens(busy_file.Get(), nullptr);
+    }
+  });
+  int error = 0;
+  EXPECT_TRUE(WaitUntil([&] {
+    error = GetErrno(fsetxattr(slow_file.Get(), "user.name", "", 0, 0));
+    return error != 0 && error != EIO;
+  }));
+  EXPECT_EQ(error, EBUSY);
+}
+
 }  // namespace
 }  // namespace diskbound

@@ -214,7 +214,7 @@ This covers everything since 06b1a64, most of it speed work.
 | `close` succeeded, and `link` of the file then failed with `EIO`. The commit had landed, but its reply came after the node had learned of its takeover and recorded the writes as lost. | seed 5046826 | fixed: the commit fails too. Retracting the loss would be more exact, but handles that have failed share their state with lost locks. |
 | The release of one handle's lock on a reclaimed file dropped the other handles' locks, so those did not fail at the takeover. | seed 5013049 | fixed |
 | The final check required `removexattr` to succeed while quarantine held every free block. | seeds 5039272, 5043869, 5073432, 5096044 | The test was wrong: without a drain, only an operator can free those blocks. Only in that mode, and only after `ENOSPC`, it now repeats the removal after the deletions, where it must succeed. |
-| A node that joins a full volume has no reserve, so `removexattr` can give `ENOSPC` although its peers hold 16 blocks each. By inspection, so can a partial truncation. | seed 6065856 | **Not fixed; the seed fails.** Documented. A peer that shared its reserve could lose accepted writes at its own next commit. |
+| A node that joins a full volume has no reserve, so `removexattr` can give `ENOSPC` although its peers hold 16 blocks each. By inspection, so can a partial truncation. | seed 6065856 | Not fixed at the time, because a peer that shared its reserve could lose accepted writes at its own next commit. volume-reserve.md has the later fix. |
 
 The first pass ran on 7f3041e, which had the first fix. Six of its 100,000 seeds failed, as listed. Its
 histories had no violation; on 64 machines it ran only with three commands.

@@ -31,5 +31,11 @@ Found by reading every use of a timeout, except the last.
 - `fallocate` compared its size with the last heartbeats' counts and did not wait at all, so it failed
   right after the deletion of a large file. 12,000 seeds did not show that; a scripted test did.
 
-`FullVolumeTest` fails without the main fix and without the one for `fallocate`. The other three have
-no test of their own.
+`FullVolumeTest` fails without the main fix and without the one for `fallocate`. The other three got
+their tests later, each with an entry in the mutation check:
+
+| mistake | test | how |
+| --- | --- | --- |
+| an earlier refill's `ENOSPC` | `OverdueWriteIgnoresAnEarlierNoSpaceDecision` | The read of the journal that follows the decision is held for over a lease period. |
+| an old table with a finished round | `SlotTableFromBeforeTheRoundEndedDoesNotProveNoSpace` | A peer's heartbeat lands after the read, and the reply arrives after the round. |
+| slow commits | `WindowFullOfSlowWritesTimesOutWithRetryableError` | Data writes are held for two lease periods. |

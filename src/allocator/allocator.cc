@@ -64,13 +64,13 @@ Allocator::Allocator(TransactionRunner& runner, Membership& membership, uint64_t
       request_commits_(std::move(request_commits)),
       window_(runner, membership.GetSlotIndex()),
       search_(runner),
-      capacity_(runner.GetVolume().GetSuperblock().GetCapacity(group_count)),
+      group_count_(group_count),
       window_changed_(runner.GetVolume().GetRuntime()),
       demand_size_(kIdleWindowSize) {}
 
 SpaceSummary Allocator::Summarize(const SlotTable& table) const {
-  return SummarizeSpace(table, capacity_, membership_.GetSlotIndex(),
-                        runner_.GetJournal().GetJournal().usage);
+  return SummarizeSpace(table, runner_.GetVolume().GetSuperblock(), group_count_,
+                        membership_.GetSlotIndex(), runner_.GetJournal().GetJournal().usage);
 }
 
 Task<Result<SpaceSummary>> Allocator::ReadSummary() {
@@ -81,14 +81,19 @@ Task<Result<SpaceSummary>> Allocator::ReadSummary() {
   if (!record || !table) {
     co_return tl::unexpected(record ? table.error() : record.error());
   }
-  capacity_ = volume.GetSuperblock().GetCapacity(record->value.group_count);
+  group_count_ = record->value.group_count;
   co_return Summarize(*table);
 }
 
 uint64_t Allocator::GetUnreservedCount() const { return window_.GetFreeCount() - reserved_count_; }
 
+bool Allocator::CanReserve(uint64_t block_count, Urgency urgency) const {
+  return GetUnreservedCount() >=
+         block_count + (urgency == Urgency::kNormal ? kNodeReserveSize + replacement_count_ : 0);
+}
+
 uint64_t Allocator::GetTargetSize() const {
-  return kReservedBlockCount + std::min(demand_size_, share_size_);
+  return kNodeReserveSize + std::min(demand_size_, share_size_);
 }
 
 uint64_t Allocator::GetShortfall() const {
@@ -104,45 +109,70 @@ uint64_t Allocator::GetRefillSize() const {
 bool Allocator::AwaitsCommits(const SpaceSummary& summary) const {
   return window_.GetUnusedRecordCount() == 0 && undrained_runs_.empty() &&
          window_.GetSize() != GetUnreservedCount() &&
-         summary.free_block_count >= summary.window_block_count + GetShortfall();
+         summary.available_block_count >= summary.window_block_count + GetShortfall();
+}
+
+Task<Status> Allocator::WaitForRefill(uint64_t block_count, Urgency urgency) {
+  const Superblock& superblock = runner_.GetVolume().GetSuperblock();
+  demand_size_ = std::clamp(demand_size_ * 2, kIdleWindowSize,
+                            superblock.window_record_count * kBlocksPerGroup / 2);
+  const auto entry =
+      demands_.insert(block_count + (urgency == Urgency::kNormal ? kNodeReserveSize : 0));
+  const absl::Cleanup remove_demand = [&] { demands_.erase(entry); };
+  const uint64_t first_failure_count = refill_failure_count_;
+  int overdue_count = 0;
+  // The refill that is running may have decided before this request was made.
+  const uint64_t failure_count = refill_failure_count_ + (is_refilling_ ? 1 : 0);
+  for (const Backoff timer(runner_.GetVolume()); !CanReserve(block_count, urgency);) {
+    const bool is_overdue = timer.GetElapsedTime() > superblock.lease_period;
+    if (refill_failure_count_ > failure_count) {
+      co_return tl::unexpected(refill_error_);
+    }
+    if (is_overdue && refill_failure_count_ > first_failure_count) {
+      co_return MakeError(EAGAIN, "no refill of the window completed within the lease period");
+    }
+    // Refills can succeed without satisfying the request.
+    if (is_overdue && ++overdue_count > kMaxOverdueRefillCount) {
+      co_return MakeError(
+          EAGAIN, "no room for {} blocks: commits are slow or the free space is too fragmented",
+          block_count);
+    }
+    StartRefill();
+    co_await window_changed_.Wait();
+  }
+  co_return Status();
+}
+
+// Takes only what is missing. Nodes start at different groups, so that they do not conflict.
+Task<Status> Allocator::TakeFromVolumeReserve(uint64_t block_count) {
+  const uint64_t group_count = std::min(group_count_, kReserveGroupCount);
+  for (uint64_t step = 0; GetUnreservedCount() < block_count;) {
+    if (step == group_count) {
+      co_return MakeError(ENOSPC);
+    }
+    const std::vector<GroupSearch::Candidate> groups = {
+        {.group = (membership_.GetSlotIndex() + step) % group_count}};
+    CO_ASSIGN_OR_RETURN(const uint64_t added_count,
+                        co_await window_.Grow(groups, block_count - GetUnreservedCount(),
+                                              /*uses_volume_reserve=*/true));
+    step += added_count == 0 ? 1 : 0;
+  }
+  CountBranch("allocator.volume_reserve_used");
+  co_return Status();
 }
 
 Task<Result<Reservation>> Allocator::Reserve(uint64_t block_count, Urgency urgency) {
-  const uint64_t demand = block_count + (urgency == Urgency::kUrgent ? 0 : kReservedBlockCount);
-  const auto is_unmet = [&] {
-    return GetUnreservedCount() < demand + (urgency == Urgency::kUrgent ? 0 : replacement_count_);
-  };
-  if (is_unmet()) {
-    const uint64_t max_size =
-        runner_.GetVolume().GetSuperblock().window_record_count * kBlocksPerGroup / 2;
-    demand_size_ = std::clamp(demand_size_ * 2, kIdleWindowSize, max_size);
-    const auto entry = demands_.insert(demand);
-    const absl::Cleanup remove_demand = [&] { demands_.erase(entry); };
-    const uint64_t first_failure_count = refill_failure_count_;
-    int overdue_count = 0;
-    // The refill that is running may have decided before this request was made.
-    const uint64_t failure_count = refill_failure_count_ + (is_refilling_ ? 1 : 0);
-    for (const Backoff timer(runner_.GetVolume()); is_unmet();) {
-      const bool is_overdue =
-          timer.GetElapsedTime() > runner_.GetVolume().GetSuperblock().lease_period;
-      if (refill_failure_count_ > failure_count) {
-        co_return tl::unexpected(refill_error_);
-      }
-      if (is_overdue && refill_failure_count_ > first_failure_count) {
-        co_return MakeError(EAGAIN, "no refill of the window completed within the lease period");
-      }
-      // Refills can succeed without satisfying the request.
-      if (is_overdue && ++overdue_count > kMaxOverdueRefillCount) {
-        co_return MakeError(
-            EAGAIN, "no room for {} blocks: commits are slow or the free space is too fragmented",
-            block_count);
-      }
-      StartRefill();
-      co_await window_changed_.Wait();
+  if (!CanReserve(block_count, urgency)) {
+    Status status = co_await WaitForRefill(block_count, urgency);
+    // A larger request is for file data, and would use up the volume reserve.
+    if (HasErrorCode(status, ENOSPC) && urgency == Urgency::kUrgent &&
+        block_count <= kNodeReserveSize) {
+      status = co_await TakeFromVolumeReserve(block_count);
     }
+    CO_RETURN_IF_ERROR(status);
   }
   reserved_count_ += block_count;
-  if (GetUnreservedCount() < (kReservedBlockCount + GetTargetSize()) / 2 &&
+  if (GetUnreservedCount() < (kNodeReserveSize + GetTargetSize()) / 2 &&
       runner_.GetVolume().GetRuntime().Now() >= next_search_time_) {
     StartRefill();
   }
@@ -188,7 +218,7 @@ void Allocator::StartRefill() {
 Task<> Allocator::Prefill() {
   // Other nodes may be about to join.
   constexpr uint64_t kExpectedNodeCount = 64;
-  share_size_ = GetSummary().free_block_count / (4 * kExpectedNodeCount);
+  share_size_ = GetSummary().available_block_count / (4 * kExpectedNodeCount);
   StartRefill();
   while (is_refilling_) {
     co_await window_changed_.Wait();
@@ -316,7 +346,8 @@ Task<Status> Allocator::CheckWaitCanContinue(const SpaceWait& wait) {
 Task<Status> Allocator::RelieveShortfall() {
   for (SpaceWait wait = {Backoff(runner_.GetVolume())}; GetShortfall() > 0;) {
     CO_RETURN_IF_ERROR(co_await PollFrees(wait));
-    const bool has_hidden_space = wait.summary.free_block_count > wait.summary.window_block_count;
+    const bool has_hidden_space =
+        wait.summary.available_block_count > wait.summary.window_block_count;
     CO_ASSIGN_OR_RETURN(const bool has_grown,
                         co_await GrowWindow(!(wait.is_final && has_hidden_space)));
     if (has_grown) {
@@ -329,12 +360,12 @@ Task<Status> Allocator::RelieveShortfall() {
 }
 
 Task<Status> Allocator::WaitForFreeBlocks(uint64_t block_count) {
-  if (block_count > capacity_) {
+  if (block_count > GetCapacity()) {
     co_return MakeError(ENOSPC);
   }
   for (SpaceWait wait = {Backoff(runner_.GetVolume())};;) {
     CO_RETURN_IF_ERROR(co_await PollFrees(wait));
-    if (block_count <= wait.summary.free_block_count) {
+    if (block_count <= wait.summary.available_block_count) {
       co_return Status();
     }
     CO_RETURN_IF_ERROR(co_await CheckWaitCanContinue(wait));
@@ -373,19 +404,19 @@ Task<> Allocator::Run() {
       std::ignore = co_await DrainStrayWrites();
     }
     const SpaceSummary summary = GetSummary();
-    if (summary.free_block_count < capacity_ / 64) {
+    if (summary.available_block_count < GetCapacity() / 64) {
       std::ignore = co_await ReadSummary();
     }
-    share_size_ = summary.free_block_count / (4 * membership_.GetLiveCount());
+    share_size_ = summary.available_block_count / (4 * membership_.GetLiveCount());
     if (recent_block_count_ < demand_size_ / 2) {
       demand_size_ = std::max(kIdleWindowSize, demand_size_ / 2);
     }
     idle_count = std::exchange(recent_block_count_, 0) > 0 ? 0 : idle_count + 1;
     // Space is short if most of what is free sits in windows.
     const bool is_wanted = membership_.IsUnderPressure() && idle_count >= kIdleHeartbeatCount &&
-                           summary.free_block_count < 2 * summary.window_block_count;
+                           summary.available_block_count < 2 * summary.window_block_count;
     const uint64_t kept_count =
-        (is_wanted ? kReservedBlockCount : GetTargetSize()) + replacement_count_;
+        (is_wanted ? kNodeReserveSize : GetTargetSize()) + replacement_count_;
     const uint64_t limit = is_wanted ? kept_count : 3 * kept_count;
     for (bool is_shrinking = demands_.empty() && GetUnreservedCount() > limit; is_shrinking;) {
       CountBranch("allocator.window_shrunk");
@@ -393,7 +424,7 @@ Task<> Allocator::Run() {
                      demands_.empty() && GetUnreservedCount() > kept_count;
       window_changed_.NotifyAll();
     }
-    if (GetUnreservedCount() < kReservedBlockCount && summary.free_block_count > 0) {
+    if (GetUnreservedCount() < kNodeReserveSize && summary.available_block_count > 0) {
       StartRefill();
     }
   }

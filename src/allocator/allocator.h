@@ -33,9 +33,12 @@ class Reservation {
   bool is_bulk_ = false;
 };
 
+// Which of the reserves in reserves.h a request may use.
 enum class Urgency : uint8_t {
   kNormal,
-  // May use the node's kReservedBlockCount blocks.
+  // The node reserve. For growth that a user can repeat without limit, such as a directory's.
+  kHigh,
+  // Both reserves. For changes that free or replace blocks, and for commits of accepted writes.
   kUrgent,
 };
 
@@ -68,7 +71,7 @@ class Allocator {
   void PutBackAfterDrain(BlockRun run) { undrained_runs_.push_back(run); }
 
   // Adjusts the number of blocks that accepted writes need in place of blocks that await a drain.
-  // Only urgent reservations may take them.
+  // Reservations of Urgency::kNormal leave them alone.
   void AdjustReplacementCount(int64_t difference) {
     replacement_count_ += difference;
     if (difference < 0) {
@@ -82,7 +85,9 @@ class Allocator {
   Task<> Run();
 
   [[nodiscard]] uint64_t GetWindowSize() const { return window_.GetSize(); }
-  [[nodiscard]] uint64_t GetCapacity() const { return capacity_; }
+  [[nodiscard]] uint64_t GetCapacity() const {
+    return runner_.GetVolume().GetSuperblock().GetCapacity(group_count_);
+  }
   // Also picks up a growth of the volume.
   Task<Result<SpaceSummary>> ReadSummary();
   // As of the last heartbeat.
@@ -101,12 +106,17 @@ class Allocator {
 
   [[nodiscard]] SpaceSummary Summarize(const SlotTable& table) const;
   [[nodiscard]] uint64_t GetUnreservedCount() const;
+  [[nodiscard]] bool CanReserve(uint64_t block_count, Urgency urgency) const;
   [[nodiscard]] uint64_t GetTargetSize() const;
   // How many blocks the window lacks for the waiting reservations.
   [[nodiscard]] uint64_t GetShortfall() const;
   [[nodiscard]] uint64_t GetRefillSize() const;
   // Whether the bitmap has enough, but no window record is unused until this node's commits end.
   [[nodiscard]] bool AwaitsCommits(const SpaceSummary& summary) const;
+  // Refills the window until `block_count` more blocks can be reserved. Fails as Reserve does.
+  Task<Status> WaitForRefill(uint64_t block_count, Urgency urgency);
+  // Fails with ENOSPC unless the volume reserve brings the unreserved blocks to `block_count`.
+  Task<Status> TakeFromVolumeReserve(uint64_t block_count);
   void StartRefill();
   Task<> Refill();
   // Returns false if no group has a free block that the window can hold, now or after its commits.
@@ -124,7 +134,7 @@ class Allocator {
   std::function<void()> request_commits_;
   AllocationWindow window_;
   GroupSearch search_;
-  uint64_t capacity_;
+  uint64_t group_count_;
   uint64_t reserved_count_ = 0;
   uint64_t replacement_count_ = 0;
   // The number of unreserved blocks that each waiting reservation needs.

@@ -57,7 +57,7 @@ Task<Status> FreeBlocks(TransactionRunner& runner, Transaction& transaction, Gro
       // Not logged here: a transaction that raced with another one gets here too, and is retried.
       co_return MakeError(EIO, "sector {} shows a block in use as free", address.sector);
     }
-    if (group.allocated.all()) {
+    if (GetAvailableCount(index, group) == 0) {
       refilled_regions.insert(index / superblock.groups_per_region);
     }
     group.allocated &= ~mask;

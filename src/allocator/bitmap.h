@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "format/space_records.h"
+#include "allocator/reserves.h"
 #include "transaction/transaction_runner.h"
 
 namespace diskbound {

@@ -150,7 +150,7 @@ Task<Status> GroupSearch::InitializeGroups(uint64_t region) {
         blank->body = EncodeBody(group);
         transaction.Lock(transaction.Add(std::move(blank), false)->address);
       }
-      initialized.push_back({first + index, kBlocksPerGroup - group.allocated.count()});
+      initialized.push_back({first + index, GetAvailableCount(first + index, group)});
     }
     record.initialized_group_count += count;
     transaction.Write(region_address, record);
@@ -169,9 +169,10 @@ Task<Result<size_t>> GroupSearch::AddCandidates(const RegionEntry& region) {
                                                              GetGroupCount(region.index)));
   size_t count = 0;
   for (uint64_t index = 0; index < snapshots.size(); ++index) {
-    if (const Result<Group> group = snapshots[index]->Decode<Group>();
-        group && !group->allocated.all()) {
-      candidates_.push_back({first + index, kBlocksPerGroup - group->allocated.count()});
+    const Result<Group> group = snapshots[index]->Decode<Group>();
+    if (const uint64_t available_count = group ? GetAvailableCount(first + index, *group) : 0;
+        available_count > 0) {
+      candidates_.push_back({first + index, available_count});
       ++count;
     }
   }

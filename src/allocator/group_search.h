@@ -13,7 +13,7 @@ class GroupSearch {
  public:
   struct Candidate {
     uint64_t group = 0;
-    // When the group was read.
+    // Without the volume reserve, when the group was read.
     size_t free_block_count = 0;
   };
 

@@ -1,9 +1,11 @@
 #include "allocator/space_summary.h"
 
+#include "allocator/reserves.h"
+
 namespace diskbound {
 
-SpaceSummary SummarizeSpace(const SlotTable& table, uint64_t capacity, uint32_t own_slot,
-                            const Usage& own_usage) {
+SpaceSummary SummarizeSpace(const SlotTable& table, const Superblock& superblock,
+                            uint64_t group_count, uint32_t own_slot, const Usage& own_usage) {
   SpaceSummary summary;
   int64_t quarantined_count = 0;
   for (uint32_t index = 0; index < table.size(); ++index) {
@@ -22,9 +24,12 @@ SpaceSummary SummarizeSpace(const SlotTable& table, uint64_t capacity, uint32_t 
     }
   }
   // Heartbeats of different ages can show a block's release without its allocation.
-  const auto limit = static_cast<int64_t>(capacity);
+  const auto limit = static_cast<int64_t>(superblock.GetCapacity(group_count));
   summary.free_block_count =
       std::clamp<int64_t>(limit - summary.usage.block_count - quarantined_count, 0, limit);
+  summary.available_block_count =
+      summary.free_block_count -
+      std::min(summary.free_block_count, GetVolumeReserveSize(group_count));
   return summary;
 }
 

@@ -5,14 +5,12 @@
 
 namespace diskbound {
 
-// Each node keeps this many blocks of its window for the metadata of commits and truncations, so
-// that those work on a full volume.
-inline constexpr uint64_t kReservedBlockCount = 16;
-
 struct SpaceSummary {
   Usage usage;
   // Neither used nor quarantined. The windows of live nodes count as free.
   uint64_t free_block_count = 0;
+  // `free_block_count` less the volume reserve.
+  uint64_t available_block_count = 0;
   uint64_t window_block_count = 0;
   // Whether a live node's orphans or a recovery will free blocks without anybody's help.
   bool has_pending_frees = false;
@@ -21,7 +19,7 @@ struct SpaceSummary {
 };
 
 // Takes the usage of `own_slot` from `own_usage`, which is more recent than its heartbeat.
-SpaceSummary SummarizeSpace(const SlotTable& table, uint64_t capacity, uint32_t own_slot,
-                            const Usage& own_usage);
+SpaceSummary SummarizeSpace(const SlotTable& table, const Superblock& superblock,
+                            uint64_t group_count, uint32_t own_slot, const Usage& own_usage);
 
 }  // namespace diskbound

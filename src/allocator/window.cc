@@ -219,7 +219,7 @@ Task<Status> AllocationWindow::PrepareCommit(Transaction& transaction) {
 }
 
 Task<Result<uint64_t>> AllocationWindow::Grow(const std::vector<GroupSearch::Candidate>& groups,
-                                              uint64_t block_count) {
+                                              uint64_t block_count, bool uses_volume_reserve) {
   uint64_t remaining_count = 0;
   CO_RETURN_IF_ERROR(co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
     CO_RETURN_IF_ERROR(
@@ -253,13 +253,16 @@ Task<Result<uint64_t>> AllocationWindow::Grow(const std::vector<GroupSearch::Can
       CO_ASSIGN_OR_RETURN(Group group, co_await transaction.Read<Group>(address));
       std::optional<size_t> index = FindSegment(candidate.group);
       index = index ? index : find_unused_record();
-      if (!index || group.allocated.all() || remaining_count == 0) {
+      const uint64_t count = std::min(
+          remaining_count, uses_volume_reserve ? kBlocksPerGroup - group.allocated.count()
+                                               : GetAvailableCount(candidate.group, group));
+      if (!index || count == 0) {
         continue;
       }
       Window& window = Edit(edits, *index);
       window.group = candidate.group;
       // A block can be published and freed again before this node learns of its own commit.
-      const BlockMask taken = SelectBits(~group.allocated & ~window.blocks, remaining_count);
+      const BlockMask taken = SelectBits(~group.allocated & ~window.blocks, count);
       remaining_count -= taken.count();
       window.blocks |= taken;
       additions[*index] = taken;

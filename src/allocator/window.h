@@ -30,7 +30,7 @@ class AllocationWindow {
 
   // Moves up to `block_count` free blocks of `groups` into the window, and returns how many.
   Task<Result<uint64_t>> Grow(const std::vector<GroupSearch::Candidate>& groups,
-                              uint64_t block_count);
+                              uint64_t block_count, bool uses_volume_reserve = false);
   // Frees up to `block_count` free blocks, from the groups that hold the fewest.
   Task<Status> Shrink(uint64_t block_count);
   // Frees the smallest group that has no taken block and at most `max_block_count` free ones, which

@@ -107,7 +107,7 @@ Task<Result<Bytes>> EntryEditor::Split(const std::vector<DirectoryEntry>& entrie
   }
   CO_ASSIGN_OR_RETURN(
       const BlockPointer block,
-      co_await session_.GetAllocator().AllocateRecordBlock(transaction_, Urgency::kUrgent));
+      co_await session_.GetAllocator().AllocateRecordBlock(transaction_, Urgency::kHigh));
   transaction_.WriteRecords(block, std::move(bodies));
   co_return EncodeBody(InteriorBucket{block});
 }

@@ -39,12 +39,12 @@ const Superblock& Filesystem::GetSuperblock() const { return node_->volume.GetSu
 Task<Result<SpaceStatistics>> Filesystem::GetSpaceStatistics() {
   return node_->Run([](Session& session) -> Task<Result<SpaceStatistics>> {
     CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await session.GetAllocator().ReadSummary());
-    const uint64_t reserve = kReservedBlockCount * session.GetMembership().GetLiveCount();
+    const uint64_t reserve = kNodeReserveSize * session.GetMembership().GetLiveCount();
     co_return SpaceStatistics{
         .capacity = session.GetAllocator().GetCapacity(),
         .free_block_count = summary.free_block_count,
         .available_block_count =
-            summary.free_block_count - std::min(reserve, summary.free_block_count),
+            summary.available_block_count - std::min(reserve, summary.available_block_count),
         .inode_count = static_cast<uint64_t>(std::max<int64_t>(summary.usage.inode_count, 0)) + 1};
   });
 }

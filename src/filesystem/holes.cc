@@ -11,12 +11,12 @@ namespace {
 // program early that its file cannot fit.
 Task<Status> CheckFreeSpace(Session& session, InodeId id, uint64_t size) {
   CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await session.GetAllocator().ReadSummary());
-  if (GetBlockCount(size) <= summary.free_block_count) {
+  if (GetBlockCount(size) <= summary.available_block_count) {
     co_return Status();
   }
   CO_ASSIGN_OR_RETURN(const Inode inode,
                       co_await session.GetReader().ReadValue<Inode>(id.GetAddress()));
-  if (GetBlockCount(size) <= summary.free_block_count + inode.block_count) {
+  if (GetBlockCount(size) <= summary.available_block_count + inode.block_count) {
     co_return Status();
   }
   co_return co_await session.GetAllocator().WaitForFreeBlocks(GetBlockCount(size) -

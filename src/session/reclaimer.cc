@@ -63,7 +63,7 @@ Task<> Reclaimer::RunCollector() {
 Task<uint64_t> Reclaimer::EstimateBlockCount(std::vector<InodeBlock> orphans) {
   constexpr size_t kMaxSampleSize = 32;
   const size_t orphan_count = orphans.size();
-  if (orphan_count == 0 || allocator_.GetSummary().free_block_count >=
+  if (orphan_count == 0 || allocator_.GetSummary().available_block_count >=
                                std::min(kAmpleBlockCount, allocator_.GetCapacity() / 4)) {
     co_return 0;
   }
@@ -86,8 +86,8 @@ Task<uint64_t> Reclaimer::EstimateBlockCount(std::vector<InodeBlock> orphans) {
 
 uint64_t Reclaimer::GetFreeShare() const {
   const SpaceSummary summary = allocator_.GetSummary();
-  return (summary.free_block_count -
-          std::min(summary.free_block_count, summary.window_block_count)) /
+  return (summary.available_block_count -
+          std::min(summary.available_block_count, summary.window_block_count)) /
          membership_.GetLiveCount();
 }
 
@@ -187,7 +187,8 @@ Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) 
       }
       orphans.erase(orphans.begin(), orphans.begin() + *freed_count);
       const int factor = std::min<int>(4, membership_.GetLiveCount() / kNodesPerPauseFactor);
-      if (may_pause && factor > 0 && allocator_.GetSummary().free_block_count > kSpareBlockCount) {
+      if (may_pause && factor > 0 &&
+          allocator_.GetSummary().available_block_count > kSpareBlockCount) {
         co_await runner_.GetChannel().Sleep(
             std::min<Duration>((runtime.Now() - start) * factor,
                                runner_.GetVolume().GetSuperblock().GetHeartbeatInterval() / 10));

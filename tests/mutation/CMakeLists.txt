@@ -3,6 +3,8 @@ add_executable(simulated_tests EXCLUDE_FROM_ALL
   safety_rules_test.cc
   ../session/eviction_test.cc
   ../session/heartbeat_test.cc
+  ../session/space_pressure_test.cc
+  ../session/volume_reserve_test.cc
   ../simulator/field_failure_test.cc
   ../simulator/duplicate_name_test.cc
   ../simulator/full_volume_test.cc

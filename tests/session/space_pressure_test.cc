@@ -12,6 +12,7 @@ class SpacePressureTest : public testing::Test {
     SimulatedClusterOptions options;
     options.format.orphan_record_count = 2;
     options.format.window_record_count = 2;
+    options.lun.command_timeout = 3 * options.format.lease_period;
     return options;
   }
 
@@ -98,6 +99,29 @@ TEST_F(SpacePressureTest, WindowFullOfSlowWritesDoesNotSignal) {
   EXPECT_THAT(cluster.WaitUntil([&] { return written_count == kFileCount; },
                                 cluster.GetLeasePeriod(), "every write succeeds"),
               Succeeds());
+}
+
+TEST_F(SpacePressureTest, WindowFullOfSlowWritesTimesOutWithRetryableError) {
+  cluster.GetHooks().intercept_command = [](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.priority == Priority::kData;
+  };
+  cluster.RecordFault(2 * cluster.GetLeasePeriod());
+  std::vector<const Operation*> openers(10);
+  for (size_t index = 0; index < openers.size(); ++index) {
+    openers[index] = &CreateFile(cluster, 0, {root, std::to_string(index)}, 0);
+  }
+  std::set<int> errors;
+  const auto write_file = [&](const Operation& opener) -> Task<> {
+    errors.insert(
+        (co_await cluster.Execute(0, {.type = kWrite, .opener = &opener, .size = 1 << 20}))->error);
+  };
+  for (const Operation* opener : openers) {
+    cluster.GetWorld().Start(*cluster.GetNode(0).process, write_file(*opener));
+  }
+  cluster.GetWorld().RunFor(2 * cluster.GetLeasePeriod());
+  cluster.Heal();
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  EXPECT_THAT(errors, testing::ElementsAre(0, EAGAIN));
 }
 
 }  // namespace

@@ -11,6 +11,7 @@ class FullVolumeTest : public FencingModeTest {
   static SimulatedClusterOptions GetSmallVolumeOptions() {
     SimulatedClusterOptions options = GetOptions(3);
     options.format.group_count = 2;
+    options.lun.command_timeout = 3 * options.format.lease_period;
     return options;
   }
 
@@ -34,6 +35,13 @@ class FullVolumeTest : public FencingModeTest {
   void ExpectPromptNoSpace(const Operation& operation) {
     EXPECT_EQ(operation.error, ENOSPC);
     EXPECT_LT(operation.return_time - operation.invocation_time, cluster.GetLeasePeriod() / 10);
+  }
+
+  // Starts an Append() and returns at once.
+  auto StartAppend() {
+    return cluster.GetWorld().Start(
+        *cluster.GetNode(0).process,
+        cluster.Execute(0, {.type = kWrite, .opener = filler, .size = kMaxTransferSize / 4}));
   }
 
   // Stops the reclamation of `victim`, which has to read its inode, while heartbeats continue.
@@ -79,6 +87,54 @@ TEST_P(FullVolumeTest, OrphanOfAnUnmountedNodeIsPendingOnlyOnceItIsClosed) {
   ExpectPromptNoSpace(Append());
   cluster.Release(opener);
   ExpectRetryableErrorDuringStalledReclamation();
+}
+
+TEST_P(FullVolumeTest, OverdueWriteIgnoresAnEarlierNoSpaceDecision) {
+  // A refill confirms its journal between its decision and its ENOSPC.
+  const Superblock& superblock = cluster.GetSuperblock();
+  bool has_decided = false;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    if (command.process == cluster.GetNode(0).process && command.kind == Command::Kind::kRead &&
+        command.sector >= superblock.GetJournalAddress(0).sector &&
+        command.sector < superblock.GetFirstBlock(0) * kSectorsPerBlock) {
+      plan.is_held = !std::exchange(has_decided, true);
+    }
+  };
+  cluster.RecordFault(2 * cluster.GetLeasePeriod());
+  const auto first = StartAppend();
+  ASSERT_OK(
+      cluster.WaitUntil([&] { return has_decided; }, cluster.GetLeasePeriod(), "the decision"));
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  const auto second = StartAppend();
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod() * 5 / 4);
+  cluster.Heal();
+  ASSERT_OK(cluster.WaitUntil([&] { return first->has_value() && second->has_value(); },
+                              cluster.GetLeasePeriod(), "both writes"));
+  EXPECT_EQ((**first)->error, ENOSPC);
+  EXPECT_EQ((**second)->error, EAGAIN);
+  EXPECT_EQ(Append().error, 0);
+}
+
+TEST_P(FullVolumeTest, SlotTableFromBeforeTheRoundEndedDoesNotProveNoSpace) {
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  // Node 0 reads the table before node 1 has published its orphan, and gets it after the round.
+  const Duration interval = cluster.GetSuperblock().GetHeartbeatInterval();
+  const Instant publication_time = cluster.GetWorld().Now() + 2 * interval;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.sector == victim.GetAddress().sector;
+    const Duration delay = publication_time - cluster.GetWorld().Now();
+    if (delay <= Duration::zero()) {
+      return;
+    }
+    if (command.priority == Priority::kHeartbeat && command.process == cluster.GetNode(1).process) {
+      plan.request_delay = delay;
+    } else if (command.priority != Priority::kHeartbeat &&
+               command.sector == Superblock::GetSlotAddress(0).sector) {
+      plan.reply_delay = 6 * interval;
+    }
+  };
+  cluster.RecordFault(2 * cluster.GetLeasePeriod());
+  EXPECT_EQ(Append().error, EAGAIN);
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, FullVolumeTest, testing::Bool(), GetFencingModeName);

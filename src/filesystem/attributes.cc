@@ -73,6 +73,7 @@ Task<Result<Attributes>> ChangeAttributes(Node& node, Session& session, const Cr
     CO_ASSIGN_OR_RETURN(const Handle* handle, node.files.GetHandle(*changes.handle));
     has_writable_handle = handle->is_writable;
   }
+  const std::shared_ptr<const WriteBuffer> unpublished = FindWriteBuffer(node, id);
   Inode result;
   const auto edit = [&](Inode& inode) -> Status {
     RETURN_IF_ERROR(ApplyChanges(caller, changes, has_writable_handle, node.GetWallTime(), inode));
@@ -106,6 +107,8 @@ Task<Result<Attributes>> ChangeAttributes(Node& node, Session& session, const Cr
     CO_RETURN_IF_ERROR(co_await node.locks.CommitThen(
         *file, true,
         [&, edit = InodeEdit(edit)](WriteBuffer& buffer) { return buffer.Publish(true, edit); }));
+  } else if (unpublished) {
+    unpublished->ApplyTo(result);
   }
   co_return MakeAttributes(id, result);
 }

@@ -47,11 +47,12 @@ class Filesystem {
   // The remaining calls require a successful Mount().
   [[nodiscard]] const Superblock& GetSuperblock() const;
 
-  // Returns committed attributes without waiting for a writer; a directory's may be out of date.
-  // Use GetAttributes for anything that users see.
+  // Returns attributes without waiting for a writer, so they lack a peer's unsynced writes, and a
+  // directory's may be out of date. They include this node's writes, because the kernel discards
+  // mapped pages beyond the size. Use GetAttributes for anything that users see.
   Task<Result<Attributes>> Lookup(const Credentials& caller, const EntryName& entry);
   Task<Result<Attributes>> GetAttributes(InodeId id);
-  // This call and Link return committed attributes, as Lookup does.
+  // This call and Link return attributes as Lookup does.
   Task<Result<Attributes>> SetAttributes(const Credentials& caller, InodeId id,
                                          const AttributeChanges& changes);
   // `mask` is a combination of R_OK, W_OK and X_OK.

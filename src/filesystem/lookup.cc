@@ -44,7 +44,12 @@ Task<Result<Inode>> ReadTarget(Node& node, std::optional<DirectoryEntry> entry) 
       co_return guess->Decode<Inode>();
     }
   }
-  co_return co_await node.reader.ReadValue<Inode>(entry->inode.GetAddress());
+  const std::shared_ptr<const WriteBuffer> buffer = FindWriteBuffer(node, entry->inode);
+  Result<Inode> inode = co_await node.reader.ReadValue<Inode>(entry->inode.GetAddress());
+  if (inode && buffer) {
+    buffer->ApplyTo(*inode);
+  }
+  co_return inode;
 }
 
 }  // namespace
@@ -67,11 +72,6 @@ Task<Result<Attributes>> Filesystem::Lookup(const Credentials& caller, const Ent
     if (inode) {
       if (S_ISREG(inode->mode)) {
         node.files.RecordLookup(found->inode, epoch);
-      }
-      // The kernel clips a mapping of the file to this size.
-      if (const std::shared_ptr<File> file = node.files.FindFile(found->inode);
-          file && file->buffer) {
-        file->buffer->ApplyTo(*inode);
       }
       co_return MakeAttributes(found->inode, *inode);
     }

@@ -40,6 +40,11 @@ Attributes MakeAttributes(InodeId id, const Inode& inode) {
           .change_time = inode.change_time};
 }
 
+std::shared_ptr<const WriteBuffer> FindWriteBuffer(const Node& node, InodeId id) {
+  const std::shared_ptr<File> file = node.files.FindFile(id);
+  return file ? file->buffer : nullptr;
+}
+
 Status CheckName(std::string_view name) {
   if (name.size() > kMaxNameSize) {
     return MakeError(ENAMETOOLONG);

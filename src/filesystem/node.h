@@ -49,6 +49,10 @@ class Node {
 
 Attributes MakeAttributes(InodeId id, const Inode& inode);
 
+// Returns the buffer of this node's unpublished writes to the file `id`, or null. Call it before
+// reading the inode, because the buffer may be committed and dropped during that read.
+std::shared_ptr<const WriteBuffer> FindWriteBuffer(const Node& node, InodeId id);
+
 inline uint8_t GetEntryType(uint32_t mode) { return mode >> 12; }
 
 // Fails with ENAMETOOLONG or EINVAL unless `name` can be a directory entry.

@@ -94,6 +94,20 @@ TEST_F(DataPathTest, SmallFileIsNotCommittedBeforeItsDataIsWritten) {
   EXPECT_EQ(buffer, data);
 }
 
+TEST_F(DataPathTest, LookupIncludesOwnWritesThatAreCommittedDuringItsRead) {
+  const EntryName entry = {writer_.GetSuperblock().GetRootInode(), "file"};
+  ASSERT_TRUE(Run(writer_.Write(root_, file_.handle, 0, GenerateBytes(100))));
+  lun_.SetInterceptor(
+      [](const LunCommand& /*command*/, CommandPlan& plan) { plan.reply_delay = 100ms; });
+  const auto lookup = world_.Start(process_, writer_.Lookup(root_, entry));
+  world_.RunFor(kRoundTrip);
+  lun_.SetInterceptor([](const LunCommand& /*command*/, CommandPlan& /*plan*/) {});
+  ASSERT_TRUE(Run(writer_.Flush(file_.handle)));
+  ASSERT_FALSE(*lookup);
+  world_.RunFor(1s);
+  EXPECT_EQ(lookup->value().value().size, 100);
+}
+
 TEST_F(DataPathTest, SmallFileMovesToOtherBlocksAfterAWriteWithAnUnknownOutcome) {
   const Bytes data = GenerateBytes(30'000);
   InterceptNextWrite({.is_request_lost = true});

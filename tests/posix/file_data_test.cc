@@ -159,6 +159,19 @@ TEST_F(FileDataTest, SharedMappingIsVisibleAfterMsync) {
   munmap(mapping, 3);
 }
 
+// The kernel takes the size in the reply to SETATTR, and discards the pages beyond it.
+TEST_F(FileDataTest, ChmodKeepsModifiedPagesOfAFileWithUnsyncedWrites) {
+  const File file(GetPath(0, "file"), O_RDWR | O_CREAT);
+  file.Write(0, "old");
+  void* mapping = mmap(nullptr, 3, PROT_READ | PROT_WRITE, MAP_PRIVATE, file.Get(), 0);
+  ASSERT_NE(mapping, MAP_FAILED);
+  static_cast<char*>(mapping)[0] = 'O';
+  EXPECT_EQ(GetErrno(fchmod(file.Get(), 0600)), 0);
+  EXPECT_EQ(file.GetStat().st_size, 3);
+  EXPECT_STREQ(static_cast<char*>(mapping), "Old");
+  munmap(mapping, 3);
+}
+
 TEST_F(FileDataTest, ProgramRunsFromTheVolume) {
   for (const auto& [program, exit_code] : {std::pair("/bin/true", 0), {"/bin/false", 1}}) {
     WriteFile(GetPath(0, "program"), ReadFile(program), 0755);

@@ -39,6 +39,10 @@ Task<Status> SetAttributes(Request& request, fuse_ino_t node_id, struct stat val
       .modification_time =
           select_time(FUSE_SET_ATTR_MTIME, FUSE_SET_ATTR_MTIME_NOW, values.st_mtim)};
   if (changes.size && file.fh != 0) {
+    if (request.GetMount().failed_writes.IsKernelTruncation(request.GetThreadId())) {
+      // The kernel ignores the error.
+      co_return MakeError(EAGAIN);
+    }
     changes.handle = request.RetainHandle(file);
   }
   CO_ASSIGN_OR_RETURN(const Attributes attributes,

@@ -26,7 +26,7 @@ Task<> RunRequest(fuse_req_t fuse_request, Arguments... arguments) {
   if (!status && !status.error().message.empty()) {
     spdlog::warn("request failed: {}", status.error().message);
   }
-  request.Reply(fuse_reply_err, status ? 0 : status.error().code);
+  request.ReplyWithStatus(status ? 0 : status.error().code);
 }
 
 template <auto Handler, typename... Arguments>

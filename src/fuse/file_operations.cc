@@ -75,8 +75,14 @@ Task<Status> Write(Request& request, BufferPool::Buffer storage, std::span<const
                    off_t offset, fuse_file_info file) {
   // The kernel derives the offset of an append from its cached size, which misses other nodes.
   const bool is_append = (file.flags & O_APPEND) != 0 && !file.writepage;
+  request.MarkAsWrite();
+  const FileHandle handle = request.RetainHandle(file);
+  Semaphore::Permit permit;
+  if (is_append) {
+    permit = co_await request.GetMount().open_files.at(handle)->GetAppendMutex().Acquire();
+  }
   // O_SYNC includes O_DSYNC.
-  co_return co_await WriteAndReply(request, request.RetainHandle(file),
+  co_return co_await WriteAndReply(request, handle,
                                    is_append ? std::nullopt : std::optional<uint64_t>(offset),
                                    std::move(storage), data, (file.flags & O_DSYNC) != 0);
 }

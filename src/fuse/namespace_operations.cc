@@ -95,7 +95,7 @@ Task<Status> Rename(Request& request, fuse_ino_t source_parent, std::string sour
   const uint64_t source_node_id = mount.lookups.FindNodeId(thread_id, source_parent, source.name);
   const uint64_t target_node_id = mount.lookups.FindNodeId(thread_id, target_parent, target.name);
   CO_RETURN_IF_ERROR(co_await mount.filesystem.Rename(request.GetCaller(), source, target, mode));
-  if (request.Reply(fuse_reply_err, 0)) {
+  if (request.ReplyWithStatus(0)) {
     mount.node_ids.SetParent(source_node_id, target_parent);
     if (mode == RenameMode::kExchange) {
       mount.node_ids.SetParent(target_node_id, source_parent);

@@ -35,7 +35,8 @@ fuse_entry_param MakeEntry(uint64_t node_id, const Attributes& attributes) {
 }
 
 fuse_file_info AddOpenFile(MountState& mount, FileHandle handle, int open_flags) {
-  mount.open_files[handle] = std::make_shared<OpenHandle>(mount.filesystem, handle, open_flags);
+  mount.open_files[handle] =
+      std::make_shared<OpenHandle>(mount.runtime, mount.filesystem, handle, open_flags);
   // `noflush` would save a request per read-only file, but FLUSH is the only notice of the close()
   // that ends a process's fcntl locks.
   return {.direct_io = 1, .fh = handle};

@@ -37,10 +37,18 @@ FileHandle Request::RetainHandle(const fuse_file_info& file) {
   return file.fh;
 }
 
+bool Request::ReplyWithStatus(int code) {
+  const bool is_received = Reply(fuse_reply_err, code);
+  if (is_received && is_write_ && code != 0) {
+    mount_.failed_writes.RecordFailure(thread_id_);
+  }
+  return is_received;
+}
+
 void Request::Expire() {
   // The handler may still ask for the groups, which can be read only while the caller waits.
   GetSupplementaryGroups();
-  Reply(fuse_reply_err, EIO);
+  ReplyWithStatus(EIO);
 }
 
 bool Request::RestartTimeout() {

@@ -10,6 +10,7 @@
 
 #include "filesystem/filesystem.h"
 #include "fuse/buffer_pool.h"
+#include "fuse/failed_writes.h"
 #include "fuse/libfuse.h"
 #include "fuse/lookup_history.h"
 #include "fuse/node_id_table.h"
@@ -24,18 +25,25 @@ struct MountState;
 // when the kernel releases the file.
 class OpenHandle {
  public:
-  OpenHandle(Filesystem& filesystem, FileHandle handle, int open_flags)
-      : filesystem_(filesystem), handle_(handle), open_flags_(open_flags) {}
+  OpenHandle(Runtime& runtime, Filesystem& filesystem, FileHandle handle, int open_flags)
+      : filesystem_(filesystem),
+        handle_(handle),
+        open_flags_(open_flags),
+        append_mutex_(runtime, 1) {}
   OpenHandle(const OpenHandle&) = delete;
   OpenHandle& operator=(const OpenHandle&) = delete;
   ~OpenHandle() { filesystem_.Release(handle_); }
 
   [[nodiscard]] int GetOpenFlags() const { return open_flags_; }
+  // The kernel sends all parts of an asynchronous write at once. Appends hold this mutex, so that
+  // the parts reach the file in the order of their arrival.
+  Semaphore& GetAppendMutex() { return append_mutex_; }
 
  private:
   Filesystem& filesystem_;
   FileHandle handle_;
   int open_flags_;
+  Semaphore append_mutex_;
 };
 
 // Is answered exactly once: by its handler, or by Expire() while the handler is still running.
@@ -67,6 +75,10 @@ class Request : public internal::ListHook {
     unlink();
     return request_ != nullptr && reply(std::exchange(request_, nullptr), arguments...) == 0;
   }
+  // Like Reply, with an errno value or 0.
+  bool ReplyWithStatus(int code);
+  // Makes an error reply count in MountState::failed_writes.
+  void MarkAsWrite() { is_write_ = true; }
   // Answers EIO.
   void Expire();
   // For a request that may wait without limit. Returns false if it has expired already.
@@ -80,6 +92,7 @@ class Request : public internal::ListHook {
   MountState& mount_;
   fuse_req_t request_;
   const pid_t thread_id_;
+  bool is_write_ = false;
   Instant deadline_{};
   Credentials caller_;
   std::optional<std::vector<gid_t>> supplementary_groups_;
@@ -99,6 +112,7 @@ struct MountState {
   const Duration request_timeout;
   NodeIdTable node_ids;
   LookupHistory lookups;
+  FailedWrites failed_writes;
 
   BufferPool buffers;
   // Holds the request that is being dispatched. A handler takes it to keep the payload.

@@ -19,18 +19,20 @@ constexpr uint32_t kDirectIoAllowMmapFlag2 = 1U << (36 - 32);
 
 void Initialize(void* mount, fuse_conn_info* connection) {
   connection->max_write = kMaxTransferSize;
+  connection->max_read = kMaxTransferSize;
   // Bounds RELEASE, read-ahead and asynchronous I/O together. The default is 12.
   connection->max_background = 128;
   static_cast<MountState*>(mount)->is_init_reply_next = true;
 }
 
 // libfuse 3.14 sends none of these INIT flags, whatever fuse_conn_info::want says. A kernel ignores
-// the flags that it does not know.
+// the flags that it does not know. FUSE_HANDLE_KILLPRIV_V2 would let it omit the GETXATTR that
+// FailedWrites relies on.
 ssize_t SendReply(int descriptor, iovec* parts, int part_count, void* mount) {
   if (std::exchange(static_cast<MountState*>(mount)->is_init_reply_next, false) &&
       part_count == 2) {
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
-    reply.flags |= FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_HANDLE_KILLPRIV_V2;
+    reply.flags |= FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV;
     reply.flags2 |= kDirectIoAllowMmapFlag2;
   }
   return writev(descriptor, parts, part_count);
@@ -58,6 +60,8 @@ fuse_session* CreateSession(const MountOptions& options, MountState& mount) {
 
   std::vector<std::string> items = options.kernel_options;
   items.emplace_back("subtype=diskbound");
+  // Nothing else bounds a read into the kernel's own memory, such as that of finit_module(2).
+  items.push_back(fmt::format("max_read={}", kMaxTransferSize));
   items.push_back("fsname=" +
                   absl::StrReplaceAll(options.device_location, {{"\\", "\\\\"}, {",", "\\,"}}));
   if (geteuid() == 0) {

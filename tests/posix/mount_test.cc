@@ -158,6 +158,13 @@ TEST_F(MountTest, BackgroundMountReportsErrors) {
   WriteFile(GetPath(0, "file"), "node 0 is unaffected");
 }
 
+TEST_F(MountTest, KernelLimitsReadsToTheNodesBufferSize) {
+  const Result<CommandOutput> output =
+      RunCommand({"findmnt", "--noheadings", "--output=OPTIONS", GetMountPoint(0)});
+  ASSERT_THAT(output, Succeeds());
+  EXPECT_THAT(output->standard_output, HasSubstr("max_read=1048576"));
+}
+
 TEST_F(MountTest, ReadOnlyMountRefusesChanges) {
   Process process = MountInForeground("defaults,ro,_netdev");
   WriteFile(GetPath(0, "file"), "contents");

@@ -1,0 +1,59 @@
+// Writes through io_submit(2), which the kernel sends and cleans up differently from write(2).
+#include <linux/aio_abi.h>
+#include <sys/syscall.h>
+
+#include "posix/posix_fixture.h"
+
+namespace diskbound {
+namespace {
+
+using AsynchronousIoTest = PosixFixture;
+
+// Beyond the largest file size, so the node fails a write at this offset with EFBIG.
+constexpr off_t kInvalidOffset = off_t{1} << 60;
+
+// Submits one write and waits for it. Returns the number of bytes written, or the negated errno.
+int64_t WriteAsynchronously(const File& file, off_t offset, const std::string& data) {
+  aio_context_t context = 0;
+  EXPECT_EQ(GetErrno(syscall(SYS_io_setup, 1, &context)), 0);
+  iocb request{.aio_lio_opcode = IOCB_CMD_PWRITE,
+               .aio_fildes = static_cast<uint32_t>(file.Get()),
+               .aio_buf = reinterpret_cast<uintptr_t>(data.data()),
+               .aio_nbytes = data.size(),
+               .aio_offset = offset};
+  std::array requests{&request};
+  io_event completion{};
+  EXPECT_EQ(syscall(SYS_io_submit, context, 1, requests.data()), 1);
+  EXPECT_EQ(syscall(SYS_io_getevents, context, 1, 1, &completion, nullptr), 1);
+  EXPECT_EQ(GetErrno(syscall(SYS_io_destroy, context)), 0);
+  return completion.res;
+}
+
+TEST_F(AsynchronousIoTest, FailedWriteKeepsAnotherNodesData) {
+  const File file(GetPath(0, "file"), O_WRONLY | O_CREAT | O_DIRECT);
+  WriteFile(GetPath(1, "file"), "contents");
+  EXPECT_EQ(WriteAsynchronously(file, kInvalidOffset, "x"), -EFBIG);
+  EXPECT_EQ(ReadFile(GetPath(1, "file")), "contents");
+}
+
+TEST_F(AsynchronousIoTest, FtruncateSucceedsAfterAFailedWrite) {
+  const File file(GetPath(0, "file"), O_WRONLY | O_CREAT | O_DIRECT);
+  // After fallocate(2), the kernel may cache that the file has no capabilities.
+  EXPECT_EQ(GetErrno(fallocate(file.Get(), 0, 0, 3)), 0);
+  EXPECT_EQ(GetErrno(pwrite(file.Get(), "x", 1, kInvalidOffset)), EFBIG);
+  EXPECT_EQ(GetErrno(ftruncate(file.Get(), 2)), 0);
+  EXPECT_EQ(WriteAsynchronously(file, kInvalidOffset, "x"), -EFBIG);
+  EXPECT_EQ(GetErrno(ftruncate(file.Get(), 1)), 0);
+  EXPECT_EQ(GetStat(GetPath(1, "file")).st_size, 1);
+}
+
+// The kernel sends all parts at once. The last is the smallest, and waits least for free blocks.
+TEST_F(AsynchronousIoTest, PartsOfALargeAppendStayInOrder) {
+  const std::string data = GenerateData((16 << 20) + 1, 1);
+  const File file(GetPath(0, "file"), O_WRONLY | O_CREAT | O_APPEND | O_DIRECT);
+  EXPECT_EQ(WriteAsynchronously(file, 0, data), std::ssize(data));
+  EXPECT_TRUE(ReadFile(GetPath(1, "file")) == data);
+}
+
+}  // namespace
+}  // namespace diskbound

@@ -22,6 +22,8 @@ struct File {
   uint64_t loss_count = 0;
   size_t failed_handle_count = 0;
   uint64_t sync_count = 0;
+  // Whether the kernel has read the file into its page cache, as it does for a memory mapping.
+  bool is_mapped = false;
   // After a peer has asked for the lock, this node does not take it again before this time.
   Instant yield_end{};
 

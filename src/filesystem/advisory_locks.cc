@@ -86,7 +86,13 @@ Task<Status> AdvisoryLocks::SetLocked(State& state, const FileLock& request) {
   }
   LockTable table = state.table;
   table.Apply(request);
-  CO_RETURN_IF_ERROR(co_await UpdateList(state, table, request.range));
+  const bool escalates = state.file->is_mapped && request.range.kind == LockKind::kFcntl &&
+                         request.range.mode == LockMode::kExclusive;
+  if (escalates) {
+    table.Escalate();
+  }
+  CO_RETURN_IF_ERROR(
+      co_await UpdateList(state, table, escalates ? kEscalatedRange : request.range));
   // DiscardAll may have run, and would not have failed the handles for this lock.
   if (state.session.IsRevoked()) {
     co_return MakeError(kRevoked);

@@ -8,7 +8,11 @@ namespace diskbound {
 
 // A node decides conflicts between its own processes in memory, and lists the union of their locks
 // in the file's attachment. A lock is granted once the list covers it. The entries of an
-// incarnation whose journal is closed are void, and are removed by whoever they are in the way of.
+// incarnation whose journal is closed are void, and are removed by a node that conflicts with them.
+//
+// Programs such as SQLite in WAL mode guard a shared mapping with fcntl locks, but a mapping is not
+// coherent between nodes. So an exclusive fcntl lock on a mapped file is escalated: it excludes the
+// fcntl locks of all other nodes, on any range, until this node has none left on the file.
 class AdvisoryLocks {
  public:
   explicit AdvisoryLocks(Runtime& runtime) : runtime_(runtime) {}

@@ -111,6 +111,9 @@ class Filesystem {
   // A node that is taken over loses its locks, and each handle of their files fails with EIO.
   Task<Status> SetLock(const FileLock& request);
   Task<Result<std::optional<FileLock>>> FindConflictingLock(const FileLock& request);
+  // Records that the kernel reads the file into its page cache. For as long as the file stays open,
+  // an exclusive fcntl lock of this node then conflicts with every fcntl lock of other nodes.
+  void RecordMapping(FileHandle handle);
   // Removes the fcntl locks of `owner`. Sends no command if this node has no lock on the file.
   Task<> ReleaseLocks(InodeId id, uint64_t owner);
 

@@ -1,4 +1,4 @@
-// SetLock, FindConflictingLock and ReleaseLocks.
+// SetLock, FindConflictingLock, RecordMapping and ReleaseLocks.
 #include "filesystem/filesystem.h"
 #include "filesystem/node.h"
 
@@ -23,6 +23,12 @@ Task<Result<std::optional<FileLock>>> Filesystem::FindConflictingLock(const File
     CO_ASSIGN_OR_RETURN(const Handle* opened, node_->files.GetHandle(request.handle));
     co_return co_await node_->advisory_locks.FindConflict(session, opened->file->id, request);
   });
+}
+
+void Filesystem::RecordMapping(FileHandle handle) {
+  if (const Result<Handle*> opened = node_->files.GetHandle(handle)) {
+    (*opened)->file->is_mapped = true;
+  }
 }
 
 Task<> Filesystem::ReleaseLocks(InodeId id, uint64_t owner) {

@@ -59,15 +59,25 @@ void LockTable::Apply(const FileLock& request) {
     locks.push_back(added);
   }
   locks_ = std::move(locks);
+  EndUnusedEscalation();
 }
 
 void LockTable::RemoveHandle(FileHandle handle) {
   std::erase_if(locks_, [handle](const FileLock& lock) { return lock.handle == handle; });
+  EndUnusedEscalation();
+}
+
+void LockTable::EndUnusedEscalation() {
+  is_escalated_ = is_escalated_ && std::ranges::any_of(locks_, [](const FileLock& lock) {
+                    return lock.range.kind == LockKind::kFcntl;
+                  });
 }
 
 std::vector<LockRange> LockTable::Summarize() const {
   std::vector<LockRange> ranges(locks_.size());
-  std::ranges::transform(locks_, ranges.begin(), &FileLock::range);
+  std::ranges::transform(locks_, ranges.begin(), [this](const FileLock& lock) {
+    return is_escalated_ && lock.range.kind == LockKind::kFcntl ? kEscalatedRange : lock.range;
+  });
   std::ranges::sort(ranges);
   std::vector<LockRange> summary;
   for (const LockRange& range : ranges) {

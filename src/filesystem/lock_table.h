@@ -8,6 +8,9 @@
 
 namespace diskbound {
 
+// What an escalated table holds against other nodes.
+inline constexpr LockRange kEscalatedRange = {LockKind::kFcntl, LockMode::kExclusive};
+
 // Whether two different owners cannot hold `first` and `second` at once.
 bool HasConflict(const LockRange& first, const LockRange& second);
 
@@ -21,12 +24,18 @@ class LockTable {
   void Apply(const FileLock& request);
   // Removes the locks that were set through `handle`.
   void RemoveHandle(FileHandle handle);
+  // Makes the fcntl locks, of which there must be one, exclude other nodes from the whole file
+  // until the last of them is removed. Conflicts within this table stay as they are.
+  void Escalate() { is_escalated_ = true; }
 
   // Returns the fewest ranges that exclude other nodes as these locks do, sorted.
   [[nodiscard]] std::vector<LockRange> Summarize() const;
 
  private:
+  void EndUnusedEscalation();
+
   std::vector<FileLock> locks_;
+  bool is_escalated_ = false;
 };
 
 }  // namespace diskbound

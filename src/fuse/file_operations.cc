@@ -45,6 +45,10 @@ std::vector<iovec> GatherParts(std::span<uint8_t> buffer, SharedRanges& shared) 
 Task<Status> Read(Request& request, fuse_ino_t /*node_id*/, size_t size, off_t offset,
                   fuse_file_info file) {
   CHECK(size <= kMaxTransferSize);
+  // Only a read into the page cache has no owner.
+  if (file.lock_owner == 0) {
+    request.GetFilesystem().RecordMapping(file.fh);
+  }
   const BufferPool::Buffer buffer = request.GetMount().buffers.Acquire();
   SharedRanges shared;
   CO_ASSIGN_OR_RETURN(const size_t read_size,

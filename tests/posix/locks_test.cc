@@ -1,4 +1,5 @@
 #include <sys/file.h>
+#include <sys/mman.h>
 
 #include <csignal>
 #include <future>
@@ -24,6 +25,36 @@ std::tuple<int, off_t, off_t> GetConflict(const File& file) {
   struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
   EXPECT_EQ(GetErrno(fcntl(file.Get(), F_OFD_GETLK, &lock)), 0);
   return {lock.l_type, lock.l_start, lock.l_len};
+}
+
+using MappedFileLockTest = PosixFixture;
+
+TEST_F(MappedFileLockTest, ExclusiveLockExcludesOtherNodesUntilTheLastUnlock) {
+  WriteFile(GetPath(0, "file"), "contents");
+  const File holder(GetPath(0, "file"), O_RDWR);
+  const File neighbor(GetPath(0, "file"), O_RDWR);
+  const File peer(GetPath(1, "file"), O_RDWR);
+  EXPECT_EQ(SetLock(peer, F_OFD_SETLK, F_RDLCK, 9, 1), 0);
+  EXPECT_EQ(holder.ReadAll(), "contents");
+  EXPECT_EQ(SetLock(holder, F_OFD_SETLK, F_WRLCK, 0, 1), 0) << "read(2) does not map the file";
+
+  void* mapping = mmap(nullptr, 8, PROT_READ, MAP_PRIVATE, holder.Get(), 0);
+  ASSERT_NE(mapping, MAP_FAILED);
+  EXPECT_STREQ(static_cast<char*>(mapping), "contents");
+  EXPECT_EQ(SetLock(holder, F_OFD_SETLK, F_RDLCK, 0, 1), 0);
+  EXPECT_EQ(SetLock(holder, F_OFD_SETLK, F_WRLCK, 1, 1), EAGAIN);
+  EXPECT_EQ(SetLock(peer, F_OFD_SETLK, F_UNLCK), 0);
+  EXPECT_EQ(SetLock(holder, F_OFD_SETLK, F_WRLCK, 1, 1), 0);
+  EXPECT_EQ(SetLock(neighbor, F_OFD_SETLK, F_WRLCK, 2, 1), 0);
+  EXPECT_EQ(SetLock(neighbor, F_OFD_SETLK, F_UNLCK), 0);
+  EXPECT_EQ(SetLock(holder, F_OFD_SETLK, F_UNLCK, 1, 1), 0);
+  EXPECT_EQ(SetLock(peer, F_OFD_SETLK, F_RDLCK, 9, 1), EAGAIN);
+  EXPECT_EQ(Flock(peer, LOCK_EX | LOCK_NB), 0);
+
+  EXPECT_EQ(SetLock(holder, F_OFD_SETLK, F_UNLCK), 0);
+  EXPECT_EQ(SetLock(holder, F_OFD_SETLK, F_RDLCK, 0, 1), 0);
+  EXPECT_EQ(SetLock(peer, F_OFD_SETLK, F_RDLCK, 9, 1), 0);
+  munmap(mapping, 8);
 }
 
 // The parameter is the node of the contender. The holder is on node 0.

@@ -4,11 +4,14 @@
 namespace diskbound {
 namespace {
 
-class ProgramsTest : public PosixFixture, public testing::WithParamInterface<std::string> {};
+class ScriptTest : public PosixFixture {
+ protected:
+  void RunScript(const std::string& name);
+};
 
-TEST_P(ProgramsTest, ResultEqualsThatOnALocalDisk) {
+void ScriptTest::RunScript(const std::string& name) {
   const std::filesystem::path script =
-      std::filesystem::path(TEST_DIRECTORY) / "posix/programs" / (GetParam() + ".sh");
+      std::filesystem::path(TEST_DIRECTORY) / "posix/programs" / (name + ".sh");
   const std::string local_directory = GetDirectory() / "local";
   MakeDirectory(local_directory);
   const Result<CommandOutput> output = RunCommand(
@@ -16,6 +19,17 @@ TEST_P(ProgramsTest, ResultEqualsThatOnALocalDisk) {
   ASSERT_THAT(output, Succeeds());
   EXPECT_THAT(*output, ExitsWith(0));
 }
+
+TEST_F(ScriptTest, SqliteInWalModeAdmitsOneNodeAtATime) {
+  if (!HasSharedMappings()) {
+    GTEST_SKIP() << "SQLite's WAL mode requires MAP_SHARED";
+  }
+  RunScript("sqlite_wal");
+}
+
+class ProgramsTest : public ScriptTest, public testing::WithParamInterface<std::string> {};
+
+TEST_P(ProgramsTest, ResultEqualsThatOnALocalDisk) { RunScript(GetParam()); }
 
 INSTANTIATE_TEST_SUITE_P(, ProgramsTest,
                          testing::Values("fio", "gdal", "git", "rsync_and_tar", "sqlite"),

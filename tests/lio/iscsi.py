@@ -6,7 +6,7 @@ from guests import FABRICS, Guest, wait_until
 
 TARGET_NAME = "iqn.2027-01.test.diskbound:lio"
 CONFIGURATION = "/sys/kernel/config/target"
-MULTIPATH_DEVICE = "/dev/mapper/shared"
+MULTIPATH_DEVICE = "/dev/mapper/mpatha"
 
 # A dead path fails after about 9 s and then logs in again by itself.
 PATH_LOSS_SETTINGS = """
@@ -28,6 +28,7 @@ class LioTarget:
     def __init__(self, guest: Guest) -> None:
         self.guest = guest
         self._lun_count = 0
+        self._user_space_lun_count = 0
         self._portal_groups = [
             f"{CONFIGURATION}/iscsi/{TARGET_NAME}/tpgt_{fabric + 1}" for fabric in FABRICS
         ]
@@ -48,16 +49,18 @@ class LioTarget:
             dmsetup create backing --noudevsync --table '0 {size // 512} linear /dev/ram0 0'""")
         return self._add_lun("iblock_0", "udev_path=/dev/dm-0", {})
 
-    def add_user_space_lun(self, size: int) -> int:
+    def add_user_space_lun(self, size: int, **attributes: int) -> int:
         """Adds a LUN on memory_backstore, whose COMPARE AND WRITE stays atomic after fencing."""
         self.guest.run_command("modprobe target_core_user")
         lun = self._add_lun(
             "user_0",
             f"dev_config=memory,dev_size={size},max_data_area_mb=128,hw_max_sectors=2048",
-            {},
+            attributes,
         )
+        uio = f"uio{self._user_space_lun_count}"
+        self._user_space_lun_count += 1
         self.guest.start_command(
-            f"memory_backstore /dev/uio0 $(cat /sys/class/uio/uio0/maps/map0/size) {size}"
+            f"memory_backstore /dev/{uio} $(cat /sys/class/uio/{uio}/maps/map0/size) {size}"
         )
         return lun
 
@@ -139,9 +142,34 @@ def find_disks(
 
 
 def create_multipath_map(guest: Guest, disks: Iterable[str], sector_count: int) -> None:
-    """Creates MULTIPATH_DEVICE as multipathd would. The guests have no udev, which multipathd needs."""
+    """Creates MULTIPATH_DEVICE without multipathd, which would claim the other LUNs too."""
     paths = [f"{disk} 1" for disk in disks]
     table = f"0 {sector_count} multipath 0 0 1 1 round-robin 0 {len(paths)} 1 {' '.join(paths)}"
     guest.run_command(
-        f"dmsetup create shared --noudevsync --uuid mpath-shared --table '{table}'; dmsetup mknodes"
+        f"dmsetup create mpatha --noudevsync --uuid mpath-shared --table '{table}'; dmsetup mknodes"
     )
+
+
+def start_multipathd(guest: Guest) -> None:
+    """Starts udev and multipathd, which makes MULTIPATH_DEVICE of the first LUN that appears."""
+    guest.write_file(
+        "/etc/multipath.conf", "defaults {\n  find_multipaths greedy\n  user_friendly_names yes\n}\n"
+    )
+    guest.run_command("""
+        mkdir -p /etc/multipath
+        modprobe -a dm-service-time scsi_dh_alua
+        udevd --daemon >/dev/console 2>&1""")
+    guest.start_command("multipathd -d")
+    wait_until(
+        lambda: "idle" in guest.try_command("multipathd show daemon")[1], "multipathd is ready"
+    )
+
+
+def wait_for_map_paths(guest: Guest, path_count: int) -> list[str]:
+    """Waits until MULTIPATH_DEVICE has `path_count` paths, and returns their kernel names."""
+    script = f"ls /sys/block/$(basename $(realpath {MULTIPATH_DEVICE}))/slaves 2>/dev/null || true"
+    wait_until(
+        lambda: len(guest.run_command(script).split()) == path_count,
+        f"the map of {guest.name} has {path_count} paths",
+    )
+    return guest.run_command(script).split()

@@ -16,6 +16,8 @@ class LioFixture(unittest.TestCase):
     network: Network
     target: iscsi.LioTarget
     nodes: list[Guest]
+    # Only for a class with one LUN.
+    runs_multipathd = False
 
     @classmethod
     def setUpClass(cls) -> None:
@@ -39,11 +41,16 @@ class LioFixture(unittest.TestCase):
     @classmethod
     def connect_node(cls, node: Guest) -> None:
         iscsi.start_initiator(node, detects_path_loss=True)
+        if cls.runs_multipathd:
+            iscsi.start_multipathd(node)
         for fabric in FABRICS:
             iscsi.log_in(node, cls.target.guest.get_address(fabric))
-        iscsi.create_multipath_map(
-            node, iscsi.find_disks(node, 0, len(FABRICS)), SHARED_LUN_SIZE // 512
-        )
+        if cls.runs_multipathd:
+            iscsi.wait_for_map_paths(node, len(FABRICS))
+        else:
+            iscsi.create_multipath_map(
+                node, iscsi.find_disks(node, 0, len(FABRICS)), SHARED_LUN_SIZE // 512
+            )
 
     def get_keys_by_initiator(self) -> dict[str, list[int]]:
         """Returns the key of each registered path to LUN 0, from LIO's own table."""

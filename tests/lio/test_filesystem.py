@@ -1,4 +1,4 @@
-"""Three nodes publish tiles on a LIO LUN while paths and nodes fail."""
+"""Three nodes publish tiles on a LIO LUN, under multipathd, while paths and nodes fail."""
 
 import json
 import re
@@ -14,6 +14,8 @@ THREAD_COUNT = 2
 
 
 class FilesystemTest(LioFixture):
+    runs_multipathd = True
+
     @classmethod
     def add_luns(cls) -> None:
         cls.target.add_user_space_lun(SHARED_LUN_SIZE)
@@ -93,6 +95,25 @@ class FilesystemTest(LioFixture):
         self.wait_for_progress(node)
         self.assertEqual(self.get_key(node), key, "the loss of one path must not cost the lease")
 
+    def replace_each_path(self, node: Guest) -> None:
+        """Deletes each path's disk and scans for it again, so that multipathd reloads the map."""
+        key = self.get_key(node)
+        for name in iscsi.wait_for_map_paths(node, 2):
+            node.run_command(f"echo 1 >/sys/block/{name}/device/delete")
+            [remaining_name] = iscsi.wait_for_map_paths(node, 1)
+            self.wait_for_progress(node)
+            console_offset = len(node.read_console())
+            node.run_command("iscsiadm --mode session --rescan")
+            [new_name] = set(iscsi.wait_for_map_paths(node, 2)) - {remaining_name}
+            wait_until(
+                lambda n=new_name, o=console_offset: (
+                    f"SCSI path {n} is registered" in node.read_console()[o:]
+                ),
+                "the node uses the new path",
+            )
+        self.wait_for_progress(node)
+        self.assertEqual(self.get_key(node), key, "a reload of the map must not cost the lease")
+
     def pause_past_lease(self, node: Guest) -> None:
         key = self.get_key(node)
         others = [other for other in self.nodes if other is not node]
@@ -138,6 +159,7 @@ class FilesystemTest(LioFixture):
         self.assertEqual(len(self.list_keys()), 6)
 
         self.lose_path(first)
+        self.replace_each_path(third)
         self.pause_past_lease(second)
         self.kill_and_remount_with_one_path(first)
         self.cut_power(third)

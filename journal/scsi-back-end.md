@@ -60,9 +60,9 @@ which recovery always sends. Without reservations nothing covers them, and Drain
 
 LIO removes the victim's key first and waits for its commands second; a test with a stalled backing
 store shows both steps. So an absent key does not prove that the commands have ended. After its own
-unanswered PREEMPT AND ABORT, a host answers EAGAIN until that command is settled. It cannot see
-another host's. A node that takes over a recoverer must therefore preempt the recoverer, which waits
-for that command too, before it frees the first victim's windows.
+unanswered PREEMPT AND ABORT, a host answers EAGAIN while that command is inside the host. It cannot
+see another host's, so an absent key then gives ENOENT, and the window goes into quarantine. The first
+version reported success there; see assumption-review.md.
 
 ## A sense code that looks harmless
 

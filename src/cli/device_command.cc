@@ -1,6 +1,7 @@
 #include "cli/device_command.h"
 
 #include "device/open_device.h"
+#include "fuse/leaving_node.h"
 
 namespace diskbound {
 
@@ -34,10 +35,14 @@ Status RunOnDevice(const DeviceArguments& arguments, DeviceAccess access,
       access == DeviceAccess::kRead
           ? arguments.command_name
           : fmt::format("{}-{:016x}", arguments.command_name, loop.GenerateRandom());
-  ASSIGN_OR_RETURN(const std::unique_ptr<BlockDevice> device,
-                   loop.Run(OpenDevice(loop, {.location = arguments.location,
-                                              .initiator_name = initiator_name,
-                                              .has_unique_images = true})));
+  const DeviceOptions options = {.location = arguments.location,
+                                 .initiator_name = initiator_name,
+                                 .is_exclusive = access == DeviceAccess::kExclusive};
+  std::unique_ptr<BlockDevice> device;
+  RETURN_IF_ERROR(loop.Run(RetryWhileNodeLeaves(loop, [&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(device, co_await OpenDevice(loop, options));
+    co_return Status();
+  })));
   Status status = loop.Run(action(loop, *device));
   loop.DestroyTasks();
   return status;

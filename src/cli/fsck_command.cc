@@ -157,7 +157,8 @@ void DefineFsck(CLI::App& application) {
       ->capture_default_str();
   AddJsonFlag(command, *arguments);
   SetCheckAction(command, [arguments](CheckExitCode& code) {
-    return RunOnDevice(*arguments, arguments->repairs ? DeviceAccess::kWrite : DeviceAccess::kRead,
+    return RunOnDevice(*arguments,
+                       arguments->repairs ? DeviceAccess::kExclusive : DeviceAccess::kRead,
                        [&](EventLoop& loop, BlockDevice& device) {
                          return RunFsck(loop, device, *arguments, code);
                        });

@@ -59,7 +59,7 @@ void DefineMkfs(CLI::App& application) {
   AddHostsWereResetFlag(command, arguments->options.were_hosts_reset)->needs(force);
   AddJsonFlag(command, *arguments);
   SetAction(command, [arguments] {
-    return RunOnDevice(*arguments, DeviceAccess::kWrite,
+    return RunOnDevice(*arguments, DeviceAccess::kExclusive,
                        [&](Runtime& runtime, BlockDevice& device) {
                          return FormatDevice(runtime, device, *arguments);
                        });

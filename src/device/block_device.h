@@ -20,7 +20,7 @@ enum class IoStatus : uint8_t {
   kOk,
   // A compare-and-write found other contents and wrote nothing. The contents are not returned.
   kMiscompare,
-  // The initiator is not registered. This command had no effect and never will.
+  // The initiator is not registered. This command will not take effect later.
   kReservationConflict,
   // No answer: a timeout, a lost connection or a failed path. The command may have taken effect,
   // in part if it spans sectors, or may do so at any later time until Drain() succeeds.
@@ -51,7 +51,9 @@ struct Command {
 // One initiator's access to the LUN, used from one Runtime. Commands in flight together execute in
 // any order. Every command completes within a bounded time, if need be with kUnknown. An
 // implementation never resends a write or a compare-and-write that may have reached the device,
-// but a host adapter's driver can: see DeviceOptions::has_unique_images.
+// but a host adapter's driver can, and the status then describes the last copy. So a command with
+// kReservationConflict may have taken effect earlier, and so may one with kMiscompare if another
+// write has replaced its image since.
 // Whatever a command acknowledges or returns is durable, and a sector never tears.
 class BlockDevice {
  public:
@@ -75,7 +77,8 @@ class BlockDevice {
   virtual Task<Status> Register(uint64_t key) = 0;
   // Removes the registrations of `victim_key`, if any, and returns once their commands have ended.
   // Fails with EACCES if this initiator is not registered, and with ENOENT if the key is gone but
-  // its commands may not be: it was replaced, or another host's preemption is still ending them.
+  // its commands may not be: it was replaced, or no preemption of this initiator is known to have
+  // removed it, so another host's may still be ending them.
   virtual Task<Status> PreemptAndAbort(uint64_t victim_key) = 0;
 
   Task<IoStatus> Read(uint64_t sector, std::span<uint8_t> destination,

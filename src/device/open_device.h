@@ -18,11 +18,14 @@ struct DeviceOptions {
   std::string initiator_name;
   // A command without an answer after this long completes with IoStatus::kUnknown.
   Duration command_timeout = kDefaultCommandTimeout;
-  // No two compare-and-writes on the LUN have the same new contents, as in a volume. Linux repeats
-  // a command that a driver requeues, and the copy then miscompares against the original. With this
-  // set, a SCSI miscompare costs a read that recognizes that case. It is off for probes and
-  // benchmarks, whose images repeat. See journal/assumption-review.md.
-  bool has_unique_images = false;
+  // Fails with EBUSY if this host has mounted the SCSI device or uses it otherwise. It is for
+  // commands that overwrite a volume, and off because the others must work beside a mount.
+  bool is_exclusive = false;
+  // Linux repeats a command that a driver requeues, and the copy of a compare-and-write then
+  // miscompares against the original. So a SCSI miscompare counts as success if the sector holds
+  // the new image. This turns that off, for probes and tests whose images repeat, which those of a
+  // volume never do. See journal/assumption-review.md.
+  bool has_repeating_images = false;
   // Opens a LUN whose compare-and-write is known not to be atomic: LIO's in-kernel backstores. It
   // is off because such a LUN corrupts a volume. Probes and tests of the SCSI back end turn it on
   // to reach the remaining checks. See journal/lio-compare-and-write.md.

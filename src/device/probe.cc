@@ -109,6 +109,7 @@ Task<std::vector<ProbeCheck>> ProbeCommands(Runtime& runtime, BlockDevice& devic
 }
 
 Result<std::vector<ProbeCheck>> ProbeDevice(DeviceOptions options) {
+  options.has_repeating_images = true;
   options.allows_atomicity_defect = true;
   EventLoop loop;
   std::unique_ptr<BlockDevice> device;

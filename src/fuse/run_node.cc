@@ -85,8 +85,7 @@ Status RunNode(MountOptions options, const std::function<void()>& report_mounted
   ASSIGN_OR_RETURN(const std::unique_ptr<BlockDevice> device,
                    loop.Run(OpenDevice(loop, {.location = options.device_location,
                                               .initiator_name = options.node_name,
-                                              .command_timeout = lease_period * 3 / 4,
-                                              .has_unique_images = true})));
+                                              .command_timeout = lease_period * 3 / 4})));
   Filesystem filesystem(loop, *device, host, options.node_name);
   const absl::Cleanup destroy_tasks = [&] { loop.DestroyTasks(); };
   RETURN_IF_ERROR(loop.Run(RetryWhileNodeLeaves(loop, [&] { return filesystem.Mount(); })));

@@ -162,6 +162,7 @@ int main(int argument_count, char** arguments) {
   const auto device =
       loop.Run(OpenDevice(loop, {.location = arguments[1],
                                  .command_timeout = ParseDuration(arguments[2]).value(),
+                                 .has_repeating_images = true,
                                  .allows_atomicity_defect = true}));
   if (!device) {
     std::ofstream(arguments[4], std::ios::app) << device.error().ToString() << '\n';

@@ -64,6 +64,9 @@ class DeviceTest(LioFixture):
             1 << 30, emulate_write_cache=1, emulate_fua_write=0
         )
         cls.lun_without_reservations = cls.target.add_sparse_lun(1 << 30, emulate_pr=0)
+        cls.user_space_lun_without_reservations = cls.target.add_user_space_lun(
+            1 << 30, emulate_pr=0
+        )
 
     def open_shell(
         self, node: Guest, key: int = 0, device: str = MULTIPATH_DEVICE, timeout: str = "15s"
@@ -114,6 +117,29 @@ class DeviceTest(LioFixture):
         status, output = self.nodes[0].try_command(f"diskbound mkfs --force {disk}")
         self.assertEqual(status, 1)
         self.assertIn("unfit for a volume", output)
+
+    def test_mkfs_refuses_a_mounted_device_without_reservations(self) -> None:
+        node = self.nodes[0]
+        disk = self.find_disk(self.user_space_lun_without_reservations)
+        self.assertEqual(self.probe_device(node, disk), {"reservations": "warning"})
+        node.run_command(f"""
+            modprobe gfs2
+            mkfs.gfs2 -O -K -p lock_nolock -J 8 {disk}
+            mount -t gfs2 {disk} /mnt""")
+        self.addCleanup(node.run_command, "umount /mnt")
+        status, output = node.try_command(f"diskbound mkfs --force {disk}")
+        self.assertEqual(status, 1)
+        self.assertIn("in use on this host", output)
+
+    def test_dirty_pages_of_the_device_do_not_overwrite_a_new_volume(self) -> None:
+        disk = self.find_disk(self.user_space_lun_without_reservations)
+        # While another descriptor is open, dd's close does not write its pages back.
+        self.nodes[0].run_command(f"""
+            exec 3<{disk}
+            dd if=/dev/zero of={disk} bs=1M count=1
+            diskbound mkfs --force --slots 2 {disk}
+            exec 3<&-
+            diskbound fsck {disk}""")
 
     def test_probe_changes_nothing_on_a_reserved_lun(self) -> None:
         owner, _, _ = self.open_shells()

@@ -164,6 +164,7 @@ Response MockTarget::Execute(MockPath& path, const Request& request) {
       } else if (request.cdb[2] == 0xB0) {
         store_big_u32(&data[8], max_transfer_sectors);
       } else {
+        data[5] = alua_support << 4;
         std::ranges::copy(model, &data[8]);
       }
       return {.data_in = data};
@@ -176,7 +177,7 @@ Response MockTarget::Execute(MockPath& path, const Request& request) {
       data[8] = 0x08;
       data[10] = has_write_cache ? 0x04 : 0;
       return {.data_in = data};
-    case 0x5E:
+    case kReserveInOpcode:
       return ExecuteReserveIn(request);
     case kReserveOutOpcode:
       return ExecuteReserveOut(path, request);

@@ -3,7 +3,6 @@
 
 #include <deque>
 #include <list>
-#include <map>
 
 #include "device/scsi/transport.h"
 #include "simulator/world.h"
@@ -14,6 +13,7 @@ namespace diskbound::scsi {
 inline constexpr uint8_t kReadOpcode = 0x88;
 inline constexpr uint8_t kCompareAndWriteOpcode = 0x89;
 inline constexpr uint8_t kWriteOpcode = 0x8A;
+inline constexpr uint8_t kReserveInOpcode = 0x5E;
 inline constexpr uint8_t kReserveOutOpcode = 0x5F;
 
 // Returns CHECK CONDITION with fixed-format sense data.
@@ -67,6 +67,8 @@ class MockTarget {
   MemoryDevice store{400'000'000'000'000};
   // The vendor and product fields of the standard INQUIRY data.
   std::string model = "MOCK";
+  // The TPGS field of the standard INQUIRY data: 1 is implicit ALUA, 2 explicit, 3 both.
+  uint8_t alua_support = 0;
   uint32_t sector_size = 512;
   uint32_t max_transfer_sectors = 0;
   bool has_fua = true;

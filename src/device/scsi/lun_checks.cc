@@ -12,6 +12,13 @@ namespace {
 
 using Verdict = ProbeCheck::Verdict;
 
+// With less, Path::HasCapacity cannot keep a slot free for a heartbeat.
+constexpr size_t kMinQueueDepth = 4;
+
+bool IsBitSet(std::span<const uint8_t> data, size_t offset, int bit) {
+  return (LoadBigEndian(data, offset, 1) >> bit & 1) != 0;
+}
+
 Task<Result<ProbeCheck>> CheckDeviceType(PathSet& paths, LunProperties& properties) {
   CO_ASSIGN_OR_RETURN(Buffer data, co_await paths.Query("INQUIRY", EncodeInquiry()));
   data.resize(36);
@@ -31,10 +38,18 @@ Task<Result<ProbeCheck>> CheckDeviceType(PathSet& paths, LunProperties& properti
         "on LIO's in-kernel backstores (as of Linux 6.12), COMPARE AND WRITE is no longer atomic "
         "once a fenced node has sent one, which corrupts a volume"};
   }
+  // dm-multipath activates a port group only for I/O through the map, which this back end bypasses.
+  const bool has_implicit_alua = IsBitSet(data, 5, 4);
+  const bool has_explicit_alua = IsBitSet(data, 5, 5);
+  if (has_explicit_alua && !has_implicit_alua) {
+    co_return ProbeCheck{
+        "device type", Verdict::kWarning,
+        "the array has only explicit ALUA, so nodes cannot fail over to a standby port"};
+  }
   co_return ProbeCheck{"device type", Verdict::kPassed, "SCSI disk " + absl::CHexEscape(model)};
 }
 
-Task<Result<ProbeCheck>> CheckPaths(PathSet& paths, LunProperties& /*properties*/) {
+Task<Result<ProbeCheck>> CheckPathStates(PathSet& paths, LunProperties& /*properties*/) {
   ProbeCheck check{.name = "paths"};
   std::vector<std::string> descriptions;
   for (const auto& path : paths.GetPaths()) {
@@ -42,7 +57,7 @@ Task<Result<ProbeCheck>> CheckPaths(PathSet& paths, LunProperties& /*properties*
         path->IsInService()
             ? fmt::format("{} (queue depth {})", path->GetInfo().name, path->GetInfo().queue_depth)
             : fmt::format("{} (no answer)", path->GetInfo().name));
-    if (!path->IsInService() || path->GetInfo().queue_depth < 4) {
+    if (!path->IsInService() || path->GetInfo().queue_depth < kMinQueueDepth) {
       check.verdict = Verdict::kWarning;
     }
   }
@@ -84,10 +99,9 @@ Task<Result<ProbeCheck>> CheckDurability(PathSet& paths, LunProperties& properti
   CO_ASSIGN_OR_RETURN(const Buffer data,
                       co_await paths.Query("MODE SENSE(10)", EncodeCachingModeSense()));
   const size_t page_offset = 8 + LoadBigEndian(data, 6, 2);
-  const bool has_caching_page = (LoadBigEndian(data, page_offset, 1) & 0x3F) == 0x08;
-  properties.has_fua = (LoadBigEndian(data, 3, 1) & 0x10) != 0;
-  properties.has_write_cache =
-      !has_caching_page || (LoadBigEndian(data, page_offset + 2, 1) & 0x04) != 0;
+  const bool has_caching_page = (LoadBigEndian(data, page_offset, 1) & 0x3F) == kCachingModePage;
+  properties.has_fua = IsBitSet(data, 3, 4);                                             // DPOFUA
+  properties.has_write_cache = !has_caching_page || IsBitSet(data, page_offset + 2, 2);  // WCE
   if (properties.has_write_cache && !properties.has_fua) {
     co_return ProbeCheck{"durability", Verdict::kFailed,
                          "the LUN has a volatile write cache and does not support FUA"};
@@ -113,11 +127,11 @@ Task<Result<ProbeCheck>> CheckReservations(PathSet& paths, LunProperties& proper
   if (capabilities.outcome != Outcome::kGood) {
     co_return MakeCommandError("REPORT CAPABILITIES", capabilities);
   }
-  if ((LoadBigEndian(capabilities.data, 2, 1) & 0x01) == 0) {
+  if (!IsBitSet(capabilities.data, 2, 0)) {  // PTPL_C
     co_return warn("reservations do not persist through power loss (APTPL)");
   }
-  const bool has_type_mask = (LoadBigEndian(capabilities.data, 3, 1) & 0x80) != 0;
-  if (has_type_mask && (LoadBigEndian(capabilities.data, 4, 1) & 0x80) == 0) {
+  const bool has_type_mask = IsBitSet(capabilities.data, 3, 7);
+  if (has_type_mask && !IsBitSet(capabilities.data, 4, 7)) {  // WR_EX_AR
     co_return warn("Write Exclusive, All Registrants reservations are not supported");
   }
   // No capability bit covers PREEMPT AND ABORT. With keys that nobody has, it can only conflict.
@@ -203,8 +217,8 @@ Task<Result<ProbeCheck>> CheckCompareAndWrite(PathSet& paths, const LunPropertie
 
 Task<Result<LunReport>> InspectLun(PathSet& paths, bool allows_atomicity_defect) {
   LunReport report;
-  for (const auto run_check : {CheckDeviceType, CheckPaths, CheckSectorSize, CheckTransferLimit,
-                               CheckDurability, CheckReservations}) {
+  for (const auto run_check : {CheckDeviceType, CheckPathStates, CheckSectorSize,
+                               CheckTransferLimit, CheckDurability, CheckReservations}) {
     CO_ASSIGN_OR_RETURN(report.checks.emplace_back(), co_await run_check(paths, report.properties));
     const bool is_allowed = run_check == CheckDeviceType && allows_atomicity_defect &&
                             report.properties.has_atomicity_defect;

@@ -1,4 +1,5 @@
-// Finds a LUN's properties and tests its fitness, with commands that change nothing.
+// Finds a LUN's properties and tests its fitness, with commands that change nothing. The offsets in
+// the replies are those of SPC-4 and SBC-3.
 #pragma once
 
 #include <vector>

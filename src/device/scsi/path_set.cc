@@ -63,12 +63,14 @@ void PathSet::UpdatePathList() {
       (*known)->SetInfo(info);
     } else if (info.max_transfer_size >= max_transfer_size_) {
       paths_.push_back(std::make_shared<Path>(runtime_, info, transport_->OpenChannel(info.name),
-                                              lun_identifier_, [this] {
-                                                for (WaitQueue& queue : admission_queues_) {
-                                                  queue.NotifyOne();
-                                                }
-                                              }));
+                                              lun_identifier_, [this] { NotifyQueuedCommands(); }));
     }
+  }
+}
+
+void PathSet::NotifyQueuedCommands() {
+  for (WaitQueue& queue : admission_queues_) {
+    queue.NotifyOne();
   }
 }
 
@@ -145,8 +147,7 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
     co_await runtime_.Sleep(std::min(retry_delay, deadline - runtime_.Now()));
     retry_delay = GetNextRetryDelay(retry_delay);
   }
-  reply.outcome = Outcome::kNoAnswer;
-  co_return reply;
+  co_return Reply{.outcome = Outcome::kNoAnswer, .description = std::move(reply.description)};
 }
 
 Task<Result<Buffer>> PathSet::Query(std::string command_name, Request request) {

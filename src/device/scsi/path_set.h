@@ -25,7 +25,8 @@ class PathSet {
 
   // Sends `request` on the best path, and replies within the command timeout. A write is sent again
   // only if it is known not to have been executed, and only under the key that was current at this
-  // call. Never replies kRetry, kNotReady or kPathUnavailable: these end as kNoAnswer.
+  // call. Never replies kRetry, kNotReady or kPathUnavailable: these end as kNoAnswer,
+  // without a sense key.
   Task<Reply> Send(Request request, Priority priority);
   // Sends a command that changes nothing, and returns its data.
   Task<Result<Buffer>> Query(std::string command_name, Request request);
@@ -55,11 +56,14 @@ class PathSet {
 
  private:
   void UpdatePathList();
+  // Lets the first queued command of each priority select a path again.
+  void NotifyQueuedCommands();
   Task<std::vector<Status>> CheckPaths(Duration timeout);
   // Returns the eligible paths of the best rank, the least loaded first.
   PathList ListCandidates(bool is_write);
   [[nodiscard]] bool IsEligible(const Path& path, bool is_write) const;
   [[nodiscard]] bool HasAlternative(const Path& path, bool is_write) const;
+  // Whether `key` is still current, and is 0 or confirmed on a path.
   [[nodiscard]] bool MayWrite(uint64_t key) const;
 
   Runtime& runtime_;

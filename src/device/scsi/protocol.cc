@@ -7,7 +7,18 @@
 namespace diskbound::scsi {
 namespace {
 
+constexpr uint8_t kTestUnitReadyOpcode = 0x00;
 constexpr uint8_t kInquiryOpcode = 0x12;
+constexpr uint8_t kModeSense10Opcode = 0x5A;
+constexpr uint8_t kReserveInOpcode = 0x5E;
+constexpr uint8_t kReserveOutOpcode = 0x5F;
+constexpr uint8_t kRead16Opcode = 0x88;
+constexpr uint8_t kCompareAndWriteOpcode = 0x89;
+constexpr uint8_t kWrite16Opcode = 0x8A;
+constexpr uint8_t kServiceActionInOpcode = 0x9E;
+
+// The bits of Response::driver_status that report an error. DRIVER_SENSE (0x08) does not.
+constexpr uint8_t kDriverErrorMask = 0x07;
 
 constexpr uint8_t kStatusGood = 0x00;
 constexpr uint8_t kStatusCheckCondition = 0x02;
@@ -94,9 +105,11 @@ Reply ClassifyStatus(const Response& response) {
   if (response.status == kStatusReservationConflict) {
     return {.outcome = Outcome::kReservationConflict, .description = "RESERVATION CONFLICT"};
   }
-  if (response.host_status != 0) {
+  // Older kernels report a command that their error handler ended with DRIVER_TIMEOUT alone.
+  if (response.host_status != 0 || (response.driver_status & kDriverErrorMask) != 0) {
     return {.outcome = Outcome::kNoAnswer,
-            .description = fmt::format("host status {:#04x}", response.host_status)};
+            .description = fmt::format("host status {:#04x}, driver status {:#04x}",
+                                       response.host_status, response.driver_status)};
   }
   switch (response.status) {
     case kStatusGood:
@@ -124,6 +137,7 @@ Request EncodeQuery(std::vector<uint8_t> cdb, size_t length_offset, size_t data_
 Reply ClassifyResponse(Response response) {
   Reply reply = ClassifyStatus(response);
   reply.data = std::move(response.data_in);
+  reply.residual_size = response.residual_size;
   return reply;
 }
 
@@ -147,17 +161,17 @@ Request EncodeCommand(const Command& command, bool force_unit_access) {
   // COMPARE AND WRITE counts sectors in byte 13 alone, where a count of 1 has the same encoding.
   StoreBigEndian(request.cdb, 10, 4, command.GetSize() / kSectorSize);
   if (command.kind == Command::Kind::kRead) {
-    request.cdb[0] = 0x88;
+    request.cdb[0] = kRead16Opcode;
     return request;
   }
-  request.cdb[0] = command.kind == Command::Kind::kWrite ? 0x8A : 0x89;
+  request.cdb[0] = command.kind == Command::Kind::kWrite ? kWrite16Opcode : kCompareAndWriteOpcode;
   auto data = std::make_shared<Buffer>(command.expected.size() + command.source.size());
   std::ranges::copy(command.source, std::ranges::copy(command.expected, data->begin()).out);
   request.data_out = std::move(data);
   return request;
 }
 
-Request EncodeTestUnitReady() { return {.cdb = {0, 0, 0, 0, 0, 0}}; }
+Request EncodeTestUnitReady() { return {.cdb = {kTestUnitReadyOpcode, 0, 0, 0, 0, 0}}; }
 
 Request EncodeInquiry() { return EncodeQuery({kInquiryOpcode, 0, 0, 0, 0, 0}, 3, 36); }
 
@@ -168,16 +182,21 @@ Request EncodeInquiry(VpdPage page) {
 bool IsInquiry(const Request& request) { return request.cdb[0] == kInquiryOpcode; }
 
 Request EncodeReadCapacity() {
-  return EncodeQuery({0x9E, 0x10, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}, 12, 32);
+  constexpr uint8_t kReadCapacity16Action = 0x10;
+  return EncodeQuery(
+      {kServiceActionInOpcode, kReadCapacity16Action, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}, 12,
+      32);
 }
 
 Request EncodeCachingModeSense() {
-  return EncodeQuery({0x5A, 0x08, 0x08, 0, 0, 0, 0, 0, 0, 0}, 7, 64);
+  constexpr uint8_t kDisableBlockDescriptors = 0x08;
+  return EncodeQuery(
+      {kModeSense10Opcode, kDisableBlockDescriptors, kCachingModePage, 0, 0, 0, 0, 0, 0, 0}, 7, 64);
 }
 
 Request EncodeReserveIn(ReserveInAction action) {
   // 32 KiB lists 4,095 registrations.
-  return EncodeQuery({0x5E, static_cast<uint8_t>(action), 0, 0, 0, 0, 0, 0, 0, 0}, 7,
+  return EncodeQuery({kReserveInOpcode, static_cast<uint8_t>(action), 0, 0, 0, 0, 0, 0, 0, 0}, 7,
                      action == ReserveInAction::kReadKeys ? 32768 : 24);
 }
 
@@ -190,7 +209,8 @@ Request EncodeReserveOut(ReserveOutAction action, uint64_t key, uint64_t action_
   StoreBigEndian(*parameters, 8, 8, action_key);
   (*parameters)[20] = is_registration ? 0x01 : 0x00;  // APTPL
   const uint8_t type = is_registration ? 0 : kWriteExclusiveAllRegistrants;
-  return {.cdb = {0x5F, static_cast<uint8_t>(action), type, 0, 0, 0, 0, 0, kParameterSize, 0},
+  return {.cdb = {kReserveOutOpcode, static_cast<uint8_t>(action), type, 0, 0, 0, 0, 0,
+                  kParameterSize, 0},
           .data_out = std::move(parameters)};
 }
 

@@ -43,6 +43,7 @@ struct Reply {
   SenseKey sense_key = SenseKey::kNoSense;
   std::string description;  // For error messages.
   Buffer data;
+  size_t residual_size = 0;
 };
 
 Reply ClassifyResponse(Response response);
@@ -54,6 +55,8 @@ tl::unexpected<Error> MakeCommandError(std::string_view command_name, const Repl
 uint64_t LoadBigEndian(std::span<const uint8_t> data, size_t offset, size_t size);
 
 enum class VpdPage : uint8_t { kDeviceIdentification = 0x83, kBlockLimits = 0xB0 };
+
+inline constexpr uint8_t kCachingModePage = 0x08;
 
 enum class ReserveInAction : uint8_t {
   kReadKeys = 0,

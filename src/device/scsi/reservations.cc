@@ -80,15 +80,8 @@ Task<Status> Reservations::PreemptAndAbort(uint64_t victim_key) {
   for (size_t attempt = 0; attempt <= paths_.GetPaths().size(); ++attempt) {
     CO_ASSIGN_OR_RETURN(const std::set<uint64_t> keys, co_await ReadKeys());
     CO_RETURN_IF_ERROR(CheckRegistered(keys));
-    // A target removes the key first and aborts the commands second, so while an earlier attempt
-    // may be running, the key's absence proves nothing.
-    std::erase_if(interrupted_preemptions_, [](const auto& path) { return path->IsSettled(); });
     if (!keys.contains(victim_key)) {
-      if (!interrupted_preemptions_.empty()) {
-        co_return MakeError(EAGAIN, "a PREEMPT AND ABORT on path {} may still be running",
-                            interrupted_preemptions_.front()->GetInfo().name);
-      }
-      co_return preempted_keys_.contains(victim_key) ? Status() : MakeError(ENOENT);
+      co_return CheckCommandsEnded(victim_key);
     }
     const std::shared_ptr<Path> path = paths_.SelectWritePath();
     if (!path) {
@@ -97,14 +90,12 @@ Task<Status> Reservations::PreemptAndAbort(uint64_t victim_key) {
     const Reply reply = co_await path->SendWithRetry(
         EncodeReserveOut(ReserveOutAction::kPreemptAndAbort, paths_.GetKey(), victim_key),
         paths_.GetCommandTimeout());
-    if (reply.outcome == Outcome::kGood || reply.outcome == Outcome::kNoAnswer) {
-      preempted_keys_.insert(victim_key);
-    }
     if (reply.outcome == Outcome::kGood) {
+      preempted_keys_.insert(victim_key);
       co_return {};
     }
     if (reply.outcome == Outcome::kNoAnswer) {
-      interrupted_preemptions_.push_back(path);
+      unanswered_preemptions_[victim_key] = path;
     }
     if (reply.outcome != Outcome::kReservationConflict) {
       co_return MakeCommandError("PREEMPT AND ABORT", reply);
@@ -112,6 +103,22 @@ Task<Status> Reservations::PreemptAndAbort(uint64_t victim_key) {
     co_await ConfirmRegistration(*path);
   }
   co_return MakeError(EAGAIN, "no registered path is in service");
+}
+
+// A target removes the key first and aborts the commands second, so only GOOD proves their end. An
+// unanswered command proves nothing even once it has ended: a peer may have removed the key.
+Status Reservations::CheckCommandsEnded(uint64_t absent_key) {
+  if (preempted_keys_.contains(absent_key)) {
+    return {};
+  }
+  std::erase_if(unanswered_preemptions_,
+                [](const auto& pair) { return !pair.second->IsStalled(); });
+  if (const auto found = unanswered_preemptions_.find(absent_key);
+      found != unanswered_preemptions_.end()) {
+    return MakeError(EAGAIN, "a PREEMPT AND ABORT on path {} may still be running",
+                     found->second->GetInfo().name);
+  }
+  return MakeError(ENOENT);
 }
 
 Task<> Reservations::Maintain() {

@@ -1,6 +1,7 @@
 // SCSI-3 persistent reservations over several paths.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "device/scsi/path_set.h"
@@ -47,6 +48,8 @@ class Reservations {
   Task<Status> EnsureReserved();
   // Fails with EACCES, and stops all writes, if `keys` lacks this host's key.
   Status CheckRegistered(const std::set<uint64_t>& keys);
+  // Returns the result of PreemptAndAbort for a key that is no longer registered.
+  Status CheckCommandsEnded(uint64_t absent_key);
 
   // Waits for the writes on `path`, then sends a registration that leaves it with `new_key`.
   Task<Status> ReplaceKey(std::shared_ptr<Path> path, ReserveOutAction action, uint64_t old_key,
@@ -57,9 +60,9 @@ class Reservations {
 
   PathSet& paths_;
   Semaphore mutex_;  // Held while registrations change.
-  // The paths on which a PREEMPT AND ABORT had no answer.
-  PathSet::PathList interrupted_preemptions_;
-  // Keys for which a PREEMPT AND ABORT of this process succeeded or had no answer.
+  // By victim key, the path on which a PREEMPT AND ABORT had no answer.
+  std::map<uint64_t, std::shared_ptr<Path>> unanswered_preemptions_;
+  // Keys for which a PREEMPT AND ABORT of this process succeeded.
   std::set<uint64_t> preempted_keys_;
 };
 

@@ -28,6 +28,9 @@ IoStatus CombineStatuses(const std::vector<IoStatus>& statuses) {
 }  // namespace
 
 Task<Status> ScsiDevice::Open() {
+  if (options_.is_exclusive) {
+    CO_RETURN_IF_ERROR(paths_.GetTransport().ClaimExclusiveUse());
+  }
   CO_RETURN_IF_ERROR(co_await paths_.Connect());
   CO_ASSIGN_OR_RETURN(report_, co_await InspectLun(paths_, options_.allows_atomicity_defect));
   CO_RETURN_IF_ERROR(CheckFitness());
@@ -75,7 +78,9 @@ Task<IoStatus> ScsiDevice::ExecuteTransfer(Command command) {
       co_await paths_.Send(EncodeCommand(command, force_unit_access), command.priority);
   switch (reply.outcome) {
     case Outcome::kGood:
-      if (reply.data.size() != command.destination.size()) {
+      // A target can transfer part of a READ or WRITE and still report GOOD.
+      if (reply.data.size() != command.destination.size() ||
+          (command.kind == Command::Kind::kWrite && reply.residual_size != 0)) {
         co_return IoStatus::kUnknown;
       }
       std::ranges::copy(reply.data, command.destination.begin());
@@ -97,7 +102,7 @@ Task<IoStatus> ScsiDevice::ExecuteTransfer(Command command) {
 }
 
 Task<IoStatus> ScsiDevice::ResolveMiscompare(Command command) {
-  if (!options_.has_unique_images) {
+  if (options_.has_repeating_images) {
     co_return IoStatus::kMiscompare;
   }
   Sector contents{};
@@ -147,6 +152,7 @@ Task<Status> ScsiDevice::PreemptAndAbort(uint64_t victim_key) {
 
 Task<> ScsiDevice::MonitorPaths() {
   while (true) {
+    // One second with the default command timeout.
     co_await paths_.GetRuntime().Sleep(paths_.GetFailoverTimeout() / 3);
     co_await paths_.Refresh();
   }

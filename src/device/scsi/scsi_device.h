@@ -19,7 +19,7 @@ class ScsiDevice final : public BlockDevice {
         reservations_(paths_) {}
 
   // Finds the paths and runs the checks. Fails with ENOTSUP and the reason if the LUN is unfit. On
-  // success it spawns a task, so Runtime::DestroyTasks() must precede the destructor.
+  // success it spawns tasks, so Runtime::DestroyTasks() must precede the destructor.
   Task<Status> Open();
   // The checks that Open() completed, whether or not it succeeded.
   [[nodiscard]] const std::vector<ProbeCheck>& GetChecks() const { return report_.checks; }

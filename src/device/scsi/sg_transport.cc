@@ -23,6 +23,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr size_t kSenseBufferSize = 96;  // Linux's SCSI_SENSE_BUFFERSIZE.
+
 // A block device that is opened on first use. Thread-safe.
 class DeviceFile {
  public:
@@ -62,7 +64,7 @@ Response ExecuteSgIo(DeviceFile& file, Request& request, Duration timeout) {
   }
   Response response{.data_in = Buffer(request.data_in_size)};
   const Buffer& data = request.IsWrite() ? *request.data_out : response.data_in;
-  std::array<uint8_t, 96> sense{};
+  std::array<uint8_t, kSenseBufferSize> sense{};
   const int direction = request.IsWrite() ? SG_DXFER_TO_DEV : SG_DXFER_FROM_DEV;
   sg_io_hdr header{.interface_id = 'S',
                    .dxfer_direction = data.empty() ? SG_DXFER_NONE : direction,
@@ -77,10 +79,13 @@ Response ExecuteSgIo(DeviceFile& file, Request& request, Duration timeout) {
     return {.system_error = errno};
   }
   response.host_status = static_cast<uint8_t>(header.host_status);
+  response.driver_status = static_cast<uint8_t>(header.driver_status);
   response.status = header.status;
   response.sense.assign(sense.begin(), sense.begin() + header.sb_len_wr);
-  response.data_in.resize(request.data_in_size -
-                          std::min<size_t>(std::max(header.resid, 0), request.data_in_size));
+  response.residual_size = std::min<size_t>(std::max(header.resid, 0), data.size());
+  if (!request.IsWrite()) {
+    response.data_in.resize(data.size() - response.residual_size);
+  }
   return response;
 }
 
@@ -232,14 +237,15 @@ class SgTransport final : public Transport {
     const Result<int> descriptor = claim_->Open();
     if (HasErrorCode(descriptor, EBUSY)) {
       return MakeError(EBUSY,
-                       "{} is in use on this host, by a mount, mkfs, fsck or a multipath map; a "
-                       "host has one reservation key, so only one of its processes can register",
+                       "{} is in use on this host, by a mount, mkfs, fsck or a device-mapper table",
                        device_path_);
     }
     if (!descriptor) {
       return MakeError(descriptor.error().code, "cannot open {}: {}", device_path_,
                        descriptor.error().ToString());
     }
+    // The result does not matter: the kernel never retries a page that it failed to write.
+    sync_file_range(*descriptor, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
     return {};
   }
 

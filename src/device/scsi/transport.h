@@ -28,9 +28,11 @@ struct Request {
 };
 
 struct Response {
-  int system_error = 0;     // The errno of SG_IO. If it is set, the other fields are not.
-  uint8_t host_status = 0;  // Linux's DID_* code.
-  uint8_t status = 0;       // The target's status byte.
+  int system_error = 0;       // The errno of SG_IO. If it is set, the other fields are not.
+  uint8_t host_status = 0;    // Linux's DID_* code.
+  uint8_t driver_status = 0;  // Linux's DRIVER_* code.
+  uint8_t status = 0;         // The target's status byte.
+  size_t residual_size = 0;   // The bytes that were not transferred, in either direction.
   std::vector<uint8_t> sense;
   Buffer data_in;  // Only the bytes that arrived.
 };
@@ -43,7 +45,8 @@ class Channel {
   // Does not wait for the commands in flight, and drops their callbacks.
   virtual ~Channel() = default;
 
-  // Sends `request` at most once, without waiting for any other command. `callback` runs on the
+  // Sends `request` without waiting for any other command. The host can repeat a command that it
+  // has aborted, and the response then describes only the last copy. `callback` runs on the
   // Runtime's thread, after this call has returned and the host has finished with the command.
   // That can take any length of time.
   virtual void Submit(Request request, Callback callback) = 0;
@@ -66,7 +69,8 @@ class Transport {
   virtual std::unique_ptr<Channel> OpenChannel(const std::string& path_name) = 0;
 
   // Excludes other claimants on this host until every command of this transport has left the host.
-  // Idempotent. Fails with EBUSY.
+  // Mounted filesystems are claimants too. Also writes back the host's dirty pages of the device,
+  // which would otherwise land on top of later commands. Idempotent. Fails with EBUSY.
   virtual Status ClaimExclusiveUse() = 0;
 };
 

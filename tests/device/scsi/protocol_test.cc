@@ -49,6 +49,8 @@ TEST(ScsiProtocolTest, ClassifiesResponses) {
       {{.status = 0x02, .sense = {0x71, 0, 0x6}}, Outcome::kAborted},
       {{.host_status = 0x03}, Outcome::kNoAnswer},
       {{.host_status = 0x01}, Outcome::kNoAnswer},
+      {{.driver_status = 0x06}, Outcome::kNoAnswer},
+      {{.driver_status = 0x08, .status = 0x02, .sense = {0x70, 0, 0xE}}, Outcome::kMiscompare},
       {{.system_error = EINTR}, Outcome::kNoAnswer},
   };
   for (const auto& [response, expected_outcome] : cases) {

@@ -12,6 +12,10 @@ bool IsReserveOut(const Request& request, ReserveOutAction action) {
   return request.cdb[0] == kReserveOutOpcode && request.cdb[1] == static_cast<uint8_t>(action);
 }
 
+bool IsPreemption(const Request& request) {
+  return IsReserveOut(request, ReserveOutAction::kPreemptAndAbort);
+}
+
 TEST_F(ScsiReservationsTest, PreemptionFencesEveryPathAndHasOneWinner) {
   Initiator& victim = Open(2, 1);
   Initiator& winner = Open(2, 2);
@@ -135,7 +139,35 @@ TEST_F(ScsiReservationsTest, AbsentKeyProvesNothingWhileAPreemptionIsRunning) {
   EXPECT_THAT(winner.Preempt(1), FailsWithCode(EAGAIN));
   EXPECT_THAT(winner.Preempt(1), FailsWithCode(EAGAIN));
   target.Release(path);
-  EXPECT_THAT(winner.Preempt(1), Succeeds());
+  EXPECT_THAT(winner.Preempt(1), FailsWithCode(ENOENT));
+}
+
+TEST_F(ScsiReservationsTest, LostPreemptionDoesNotClaimThePreemptionOfAPeer) {
+  Open(1, 1);
+  Initiator& node = Open(1, 2);
+  MockPath& path = node.host.paths[0];
+  path.should_hold = IsPreemption;
+  EXPECT_THAT(node.Preempt(1), FailsWithCode(EAGAIN));
+  target.Drop(path);
+  EXPECT_THAT(Open(1, 3).Preempt(1), Succeeds());
+  EXPECT_THAT(node.Preempt(1), FailsWithCode(ENOENT));
+}
+
+TEST_F(ScsiReservationsTest, PreemptionLostOnAFailedPathDoesNotBlockTheRecovery) {
+  Open(1, 1);
+  MockHost& host = target.AddHost(2);
+  host.paths[1].info.is_optimized = false;
+  Initiator& node = Open(host, 2);
+  MockPath& path = host.paths[0];
+  path.intercept = [&](const Request& request) -> std::optional<Response> {
+    if (IsPreemption(request)) {
+      target.Execute(path, request);
+      path.is_down = true;
+    }
+    return std::nullopt;
+  };
+  EXPECT_THAT(node.Preempt(1), FailsWithCode(EAGAIN));
+  EXPECT_THAT(node.Preempt(1), FailsWithCode(ENOENT));
 }
 
 TEST_F(ScsiReservationsTest, ConflictOnAnUnregisteredPathIsNotAPreemption) {

@@ -27,11 +27,8 @@ TEST_F(ScsiDeviceTest, ComparesAndWritesTheLastSectorOfALargeLun) {
 }
 
 TEST_F(ScsiDeviceTest, RecognizesCompareAndWriteThatTheKernelRepeated) {
-  MockHost& host = target.AddHost(1);
-  Initiator& node =
-      initiators.emplace_back(world, target, host, DeviceOptions{.has_unique_images = true});
-  ASSERT_THAT(node.Run(node.device.Open()), Succeeds());
-  MockPath& path = host.paths[0];
+  Initiator& node = Open(1);
+  MockPath& path = node.host.paths[0];
   bool is_repeated = true;
   path.intercept = [&](const Request& request) -> std::optional<Response> {
     if (request.cdb[0] == kCompareAndWriteOpcode && std::exchange(is_repeated, false)) {
@@ -128,6 +125,28 @@ TEST_F(ScsiDeviceTest, ShortReadIsNotASuccess) {
   node.host.paths[0].intercept = [](const Request&) { return Response{.data_in = Buffer(100)}; };
   Sector contents{};
   EXPECT_EQ(node.Run(node.device.Read(0, contents)), IoStatus::kUnknown);
+}
+
+TEST_F(ScsiDeviceTest, ShortWriteIsNotASuccess) {
+  Initiator& node = Open(1);
+  node.host.paths[0].intercept = [](const Request&) { return Response{.residual_size = 512}; };
+  EXPECT_EQ(node.Run(node.device.Write(0, std::vector<uint8_t>(1024, 1))), IoStatus::kUnknown);
+}
+
+TEST_F(ScsiDeviceTest, ExclusiveOpenFailsOnADeviceInUseWithoutReservations) {
+  target.has_aptpl = false;
+  MockHost& host = target.AddHost(1);
+  auto mounted_filesystem = std::make_shared<bool>();
+  host.claim = mounted_filesystem;
+  const auto open_exclusively = [&] {
+    Initiator& tool =
+        initiators.emplace_back(world, target, host, DeviceOptions{.is_exclusive = true});
+    return tool.Run(tool.device.Open());
+  };
+  EXPECT_THAT(open_exclusively(), FailsWithCode(EBUSY));
+  mounted_filesystem.reset();
+  EXPECT_THAT(open_exclusively(), Succeeds());
+  EXPECT_THAT(open_exclusively(), FailsWithCode(EBUSY));
 }
 
 TEST_F(ScsiDeviceTest, OverdueCommandsDoNotUseTheCallersBuffers) {
@@ -370,6 +389,19 @@ TEST_F(ScsiFitnessTest, RegisterRunsTheCheckThatAReservationPrevented) {
   EXPECT_TRUE(node.device.IsUnverified());
   AnswerOpcode(kCompareAndWriteOpcode, MakeSense(0x5, 0x20, 0));
   EXPECT_THAT(node.Register(2), FailsWithCode(ENOTSUP));
+}
+
+TEST_F(ScsiFitnessTest, UnmappedLunIsNotALunWithoutReservations) {
+  // LOGICAL UNIT NOT SUPPORTED has the sense key of an unsupported command.
+  AnswerOpcode(kReserveInOpcode, MakeSense(0x5, 0x25, 0));
+  EXPECT_THAT(GetOpenError(), HasSubstr("REPORT CAPABILITIES failed"));
+}
+
+TEST_F(ScsiFitnessTest, WarnsOfAnArrayThatNeedsExplicitFailover) {
+  target.alua_support = 3;
+  EXPECT_EQ(Open(2).device.GetChecks().front().verdict, ProbeCheck::Verdict::kPassed);
+  target.alua_support = 2;
+  EXPECT_EQ(Open(2).device.GetChecks().front().verdict, ProbeCheck::Verdict::kWarning);
 }
 
 TEST_F(ScsiFitnessTest, IncompleteReservationsAreNotUsed) {

@@ -19,7 +19,7 @@ constexpr uid_t kOwnerUid = 2001;
 constexpr gid_t kSharedGid = 3000;
 
 User GetOwner() { return {kOwnerUid, kSharedGid}; }
-User GetStranger() { return {2002, 2002}; }
+User GetOtherUser() { return {2002, 2002}; }
 // The shared group is the last of many.
 User GetGroupMember() {
   User user{2003, 2003, std::vector<gid_t>(100)};
@@ -75,9 +75,9 @@ TEST_F(PermissionsTest, ModeBitsApplyToOwnerGroupAndOthers) {
     EXPECT_EQ(GetErrno(access(path.c_str(), R_OK)), 0);
     EXPECT_EQ(GetErrno(access(path.c_str(), W_OK)), EACCES);
   });
-  RunAs(GetStranger(), [&] { EXPECT_EQ(File(path, O_RDONLY).GetOpenError(), EACCES); });
+  RunAs(GetOtherUser(), [&] { EXPECT_EQ(File(path, O_RDONLY).GetOpenError(), EACCES); });
   EXPECT_EQ(GetErrno(chmod(GetPath(0, "file").c_str(), 0644)), 0);
-  RunAs(GetStranger(), [&] { EXPECT_EQ(ReadFile(path), "contents"); });
+  RunAs(GetOtherUser(), [&] { EXPECT_EQ(ReadFile(path), "contents"); });
 }
 
 TEST_F(PermissionsTest, DescriptorKeepsItsAccessMode) {
@@ -94,7 +94,7 @@ TEST_F(PermissionsTest, DirectoryBitsGuardSearchListingAndChanges) {
   WriteFile(GetPath(0, "directory/file"), "contents");
   const std::string directory = GetPath(1, "directory");
   const std::string file = directory + "/file";
-  RunAs(GetStranger(), [&] {
+  RunAs(GetOtherUser(), [&] {
     EXPECT_EQ(ReadFile(file), "contents");
     EXPECT_EQ(File(directory, O_DIRECTORY).GetOpenError(), EACCES);
     EXPECT_EQ(File(directory + "/new", O_WRONLY | O_CREAT).GetOpenError(), EACCES);
@@ -102,7 +102,7 @@ TEST_F(PermissionsTest, DirectoryBitsGuardSearchListingAndChanges) {
     EXPECT_EQ(Rename(file, GetPath(1, "moved")), EACCES);
   });
   EXPECT_EQ(GetErrno(chmod(GetPath(0, "directory").c_str(), 0744)), 0);
-  RunAs(GetStranger(), [&] {
+  RunAs(GetOtherUser(), [&] {
     EXPECT_EQ(File(file, O_RDONLY).GetOpenError(), EACCES);
     EXPECT_THAT(ListNames(directory), testing::ElementsAre("file"));
   });
@@ -111,14 +111,14 @@ TEST_F(PermissionsTest, DirectoryBitsGuardSearchListingAndChanges) {
 TEST_F(PermissionsTest, OnlyTheOwnerChangesAttributes) {
   const std::string path = CreateOwnedFile(0666);
   const std::array<timespec, 2> times{};
-  RunAs(GetStranger(), [&] {
+  RunAs(GetOtherUser(), [&] {
     EXPECT_EQ(GetErrno(chmod(path.c_str(), 0777)), EPERM);
-    EXPECT_EQ(GetErrno(chown(path.c_str(), -1, GetStranger().gid)), EPERM);
+    EXPECT_EQ(GetErrno(chown(path.c_str(), -1, GetOtherUser().gid)), EPERM);
     EXPECT_EQ(GetErrno(utimensat(AT_FDCWD, path.c_str(), times.data(), 0)), EPERM);
     EXPECT_EQ(GetErrno(utimensat(AT_FDCWD, path.c_str(), nullptr, 0)), 0);
   });
   RunAs({kOwnerUid, kSharedGid, {4000}}, [&] {
-    EXPECT_EQ(GetErrno(chown(path.c_str(), GetStranger().uid, -1)), EPERM);
+    EXPECT_EQ(GetErrno(chown(path.c_str(), GetOtherUser().uid, -1)), EPERM);
     EXPECT_EQ(GetErrno(chown(path.c_str(), -1, 4001)), EPERM);
     EXPECT_EQ(GetErrno(chown(path.c_str(), -1, 4000)), 0);
   });
@@ -157,7 +157,7 @@ TEST_F(PermissionsTest, ExecutionRequiresTheCallersExecuteBit) {
 TEST_F(PermissionsTest, StickyDirectoryProtectsOtherUsersFiles) {
   EXPECT_EQ(GetErrno(chmod(GetPath(0, "").c_str(), 01777)), 0);
   const std::string path = CreateOwnedFile(0666);
-  RunAs(GetStranger(), [&] {
+  RunAs(GetOtherUser(), [&] {
     WriteFile(GetPath(1, "other"), "");
     EXPECT_EQ(GetErrno(unlink(path.c_str())), EPERM);
     EXPECT_EQ(Rename(path, GetPath(1, "moved")), EPERM);
@@ -166,10 +166,20 @@ TEST_F(PermissionsTest, StickyDirectoryProtectsOtherUsersFiles) {
   RunAs(GetOwner(), [&] { EXPECT_EQ(GetErrno(unlink(path.c_str())), 0); });
 }
 
+TEST_F(PermissionsTest, LinkToAnotherUsersFileRequiresReadAndWritePermission) {
+  const std::string path = CreateOwnedFile(0064);
+  const auto add_link = [&](const char* name) {
+    return GetErrno(link(path.c_str(), GetPath(1, name).c_str()));
+  };
+  RunAs(GetOtherUser(), [&] { EXPECT_EQ(add_link("other"), EPERM); });
+  RunAs(GetGroupMember(), [&] { EXPECT_EQ(add_link("member"), 0); });
+  RunAs(GetOwner(), [&] { EXPECT_EQ(add_link("owner"), 0); });
+}
+
 TEST_F(PermissionsTest, SetgidDirectoryPassesOnItsGroup) {
   EXPECT_EQ(GetErrno(chown(GetPath(0, "").c_str(), 0, kSharedGid)), 0);
   EXPECT_EQ(GetErrno(chmod(GetPath(0, "").c_str(), 02777)), 0);
-  RunAs(GetStranger(), [&] {
+  RunAs(GetOtherUser(), [&] {
     MakeDirectory(GetPath(1, "directory"));
     EXPECT_EQ(File(GetPath(1, "directory/file"), O_CREAT, 02755).GetOpenError(), 0);
   });
@@ -194,7 +204,7 @@ TEST_F(PermissionsTest, ExtendedAttributesFollowTheModeBits) {
     EXPECT_EQ(get_attribute(), 0);
     EXPECT_EQ(set_attribute("user.a"), EACCES);
   });
-  RunAs(GetStranger(), [&] { EXPECT_EQ(get_attribute(), EACCES); });
+  RunAs(GetOtherUser(), [&] { EXPECT_EQ(get_attribute(), EACCES); });
 }
 
 class KernelPermissionsTest : public PermissionsTest {
@@ -209,7 +219,7 @@ class KernelPermissionsTest : public PermissionsTest {
 TEST_F(KernelPermissionsTest, ModeBitsGuardFifosAndDevices) {
   EXPECT_EQ(GetErrno(mkfifo(GetPath(0, "fifo").c_str(), 0644)), 0);
   EXPECT_EQ(GetErrno(mknod(GetPath(0, "null").c_str(), S_IFCHR | 0644, makedev(1, 3))), 0);
-  RunAs(GetStranger(), [&] {
+  RunAs(GetOtherUser(), [&] {
     for (const char* name : {"fifo", "null"}) {
       EXPECT_EQ(File(GetPath(1, name), O_RDONLY | O_NONBLOCK).GetOpenError(), 0);
       EXPECT_EQ(File(GetPath(1, name), O_RDWR).GetOpenError(), EACCES);

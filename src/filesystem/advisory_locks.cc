@@ -10,26 +10,26 @@ namespace {
 
 using LockList = AttachedList<NodeLock>;
 
-// Removes the void entries among those that `is_selected` accepts, up to the first that is not
-// void, and returns that one. With `checks_all` it goes on to the end.
-Task<Result<std::optional<NodeLock>>> RemoveVoidLocks(
-    Session& session, std::vector<NodeLock>& locks,
-    absl::FunctionRef<bool(const NodeLock&)> is_selected, bool checks_all) {
-  std::set<Incarnation> checked_holders;
-  for (const NodeLock& lock : std::vector(locks)) {
-    if (!is_selected(lock) || !checked_holders.insert(lock.holder).second) {
-      continue;
-    }
-    CO_ASSIGN_OR_RETURN(const bool is_closed,
-                        co_await session.GetReader().IsJournalClosed(lock.holder));
-    if (is_closed) {
-      CountBranch("advisory_lock.void_lock_met");
-      std::erase_if(locks, [&](const NodeLock& other) { return other.holder == lock.holder; });
-    } else if (!checks_all) {
-      co_return lock;
-    }
+// Removes the entries of `holder` if they are void. Returns whether it did.
+Task<Result<bool>> RemoveIfVoid(Session& session, std::vector<NodeLock>& locks,
+                                Incarnation holder) {
+  CO_ASSIGN_OR_RETURN(const bool is_closed, co_await session.GetReader().IsJournalClosed(holder));
+  if (is_closed) {
+    CountBranch("advisory_lock.void_lock_met");
+    std::erase_if(locks, [&](const NodeLock& lock) { return lock.holder == holder; });
   }
-  co_return std::nullopt;
+  co_return is_closed;
+}
+
+Task<Status> RemoveVoidLocks(Session& session, std::vector<NodeLock>& locks) {
+  std::set<Incarnation> holders;
+  for (const NodeLock& lock : locks) {
+    holders.insert(lock.holder);
+  }
+  for (const Incarnation holder : holders) {
+    CO_RETURN_IF_ERROR(co_await RemoveIfVoid(session, locks, holder));
+  }
+  co_return Status();
 }
 
 // Reads the list without this node's entries, and returns a live peer's conflicting lock.
@@ -40,9 +40,20 @@ Task<Result<std::optional<NodeLock>>> FindPeerConflict(Session& session, Transac
       list, co_await ReadAttachedList<NodeLock>(session, transaction, id, &Inode::file_locks));
   std::erase_if(list.entries,
                 [&](const NodeLock& lock) { return lock.holder == session.GetIncarnation(); });
-  co_return co_await RemoveVoidLocks(
-      session, list.entries,
-      [&](const NodeLock& lock) { return HasConflict(lock.range, requested); }, false);
+  const auto is_conflicting = [&](const NodeLock& lock) {
+    return HasConflict(lock.range, requested);
+  };
+  while (true) {
+    const auto conflict = std::ranges::find_if(list.entries, is_conflicting);
+    if (conflict == list.entries.end()) {
+      co_return std::nullopt;
+    }
+    CO_ASSIGN_OR_RETURN(const bool is_removed,
+                        co_await RemoveIfVoid(session, list.entries, conflict->holder));
+    if (!is_removed) {
+      co_return *conflict;
+    }
+  }
 }
 
 }  // namespace
@@ -63,8 +74,7 @@ Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, Loc
       co_return MakeError(EAGAIN);
     }
     if (list.entries.size() + ranges.size() > NodeLock::kMaxCount) {
-      CO_RETURN_IF_ERROR(co_await RemoveVoidLocks(
-          session, list.entries, [](const NodeLock&) { return true; }, true));
+      CO_RETURN_IF_ERROR(co_await RemoveVoidLocks(session, list.entries));
     }
     if (list.entries.size() + ranges.size() > NodeLock::kMaxCount) {
       co_return MakeError(ENOLCK);
@@ -80,7 +90,7 @@ Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, Loc
   co_return Status();
 }
 
-Task<Status> AdvisoryLocks::SetLocked(State& state, const FileLock& request) {
+Task<Status> AdvisoryLocks::SetUnderMutex(State& state, const FileLock& request) {
   if (state.table.FindConflict(request)) {
     co_return MakeError(EAGAIN);
   }
@@ -113,7 +123,7 @@ Task<Status> AdvisoryLocks::Set(Session& session, std::shared_ptr<File> file,
   handle_files_[request.handle] = id;
   const StatePointer state = states_[id];
   const Semaphore::Permit permit = co_await state->mutex.Acquire();
-  const Status status = co_await SetLocked(*state, request);
+  const Status status = co_await SetUnderMutex(*state, request);
   EraseIfUnused(state);
   co_return status;
 }

@@ -50,7 +50,8 @@ class AdvisoryLocks {
 
   // Makes the list match `table`, unless a peer's lock conflicts with `requested`.
   static Task<Status> UpdateList(State& state, const LockTable& table, LockRange requested);
-  static Task<Status> SetLocked(State& state, const FileLock& request);
+  static Task<Status> SetUnderMutex(State& state, const FileLock& request);
+  // After `delay`, applies `remove` to the table and updates the list, again if that fails.
   Task<> Release(StatePointer state, std::function<void(LockTable&)> remove, Duration delay);
   // `state` is the caller's only reference.
   void EraseIfUnused(const StatePointer& state);

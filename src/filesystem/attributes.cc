@@ -5,6 +5,7 @@
 #include "filesystem/filesystem.h"
 #include "filesystem/node.h"
 #include "filesystem/permissions.h"
+#include "filesystem/truncate.h"
 
 namespace diskbound {
 namespace {
@@ -63,23 +64,11 @@ Task<Status> SetDirectoryTime(Transaction& transaction, InodeId id, const Inode&
   co_return Status();
 }
 
-Task<Result<Attributes>> ChangeAttributes(Node& node, Session& session, const Credentials& caller,
-                                          InodeId id, const AttributeChanges& changes) {
-  if (changes.size > kMaxFileSize) {
-    co_return MakeError(EFBIG);
-  }
-  bool has_writable_handle = false;
-  if (changes.handle && changes.size) {
-    CO_ASSIGN_OR_RETURN(const Handle* handle, node.files.GetHandle(*changes.handle));
-    has_writable_handle = handle->is_writable;
-  }
-  const std::shared_ptr<const WriteBuffer> unpublished = FindWriteBuffer(node, id);
-  Inode result;
-  const auto edit = [&](Inode& inode) -> Status {
-    RETURN_IF_ERROR(ApplyChanges(caller, changes, has_writable_handle, node.GetWallTime(), inode));
-    result = inode;
-    return {};
-  };
+// Commits `edit`, which applies `changes`, unless that takes the write lock. Returns whether it
+// did. An error of `edit` is reported in both cases, so a caller without permission never takes the
+// lock.
+Task<Result<bool>> TryEditWithoutLock(Session& session, InodeId id, const AttributeChanges& changes,
+                                      InodeEdit edit) {
   // A lock holder's next commit would undo a change of the time, or clear bits that are set now.
   const bool needs_lock_if_held =
       changes.modification_time || (changes.mode.value_or(0) & (S_ISUID | S_ISGID)) != 0;
@@ -97,16 +86,41 @@ Task<Result<Attributes>> ChangeAttributes(Node& node, Session& session, const Cr
         ? co_await SetDirectoryTime(transaction, id, inode)
         : Status();
   }));
+  co_return !needs_lock;
+}
+
+Task<Status> EditUnderLock(Node& node, Session& session, InodeId id, InodeEdit edit) {
+  const std::shared_ptr<File> file = node.files.GetFile(id);
+  const Semaphore::Permit permit = co_await file->mutex.Acquire();
+  CO_RETURN_IF_ERROR(co_await node.locks.Acquire(session, file));
+  co_return co_await node.locks.CommitThen(
+      *file, true, [&](WriteBuffer& buffer) { return buffer.Publish(true, edit); });
+}
+
+Task<Result<Attributes>> ChangeAttributes(Node& node, Session& session, const Credentials& caller,
+                                          InodeId id, const AttributeChanges& changes) {
+  if (changes.size > kMaxFileSize) {
+    co_return MakeError(EFBIG);
+  }
+  bool has_writable_handle = false;
+  if (changes.handle && changes.size) {
+    CO_ASSIGN_OR_RETURN(const Handle* handle, node.files.GetHandle(*changes.handle));
+    has_writable_handle = handle->is_writable;
+  }
+  const std::shared_ptr<const WriteBuffer> unpublished = node.FindWriteBuffer(id);
+  Inode result;
+  const auto edit = [&](Inode& inode) -> Status {
+    RETURN_IF_ERROR(ApplyChanges(caller, changes, has_writable_handle, node.GetWallTime(), inode));
+    result = inode;
+    return {};
+  };
+  CO_ASSIGN_OR_RETURN(const bool is_committed,
+                      co_await TryEditWithoutLock(session, id, changes, edit));
   if (changes.size) {
     CO_RETURN_IF_ERROR(
         co_await TruncateFile(node, session, id, *changes.size, !has_writable_handle, edit));
-  } else if (needs_lock) {
-    const std::shared_ptr<File> file = node.files.GetFile(id);
-    const Semaphore::Permit permit = co_await file->mutex.Acquire();
-    CO_RETURN_IF_ERROR(co_await node.locks.Acquire(session, file));
-    CO_RETURN_IF_ERROR(co_await node.locks.CommitThen(
-        *file, true,
-        [&, edit = InodeEdit(edit)](WriteBuffer& buffer) { return buffer.Publish(true, edit); }));
+  } else if (!is_committed) {
+    CO_RETURN_IF_ERROR(co_await EditUnderLock(node, session, id, edit));
   } else if (unpublished) {
     unpublished->ApplyTo(result);
   }

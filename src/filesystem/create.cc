@@ -1,5 +1,6 @@
 // The operations that add a name: Create, MakeNode, MakeSymlink and Link.
 #include <absl/cleanup/cleanup.h>
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -33,7 +34,7 @@ Task<Result<Attributes>> AddEntry(Node& node, Session& session, const Credential
     }
     CO_RETURN_IF_ERROR(CheckPermission(caller, located.parent, W_OK));
     CO_ASSIGN_OR_RETURN(target, co_await provide_target(transaction, located.parent));
-    editor.Put(located.position, target.id, GetEntryType(target.mode));
+    editor.Put(located.position, target.id, IFTODT(target.mode));
     co_return co_await editor.Finish();
   }));
   ++session.GetStatistics().create_count;
@@ -69,22 +70,15 @@ Task<Result<Attributes>> WriteNewInode(Session& session, Transaction& transactio
   co_return MakeAttributes(id, inode);
 }
 
-// A file that is born locked saves its first write a transaction, but costs one if it is closed
-// empty. A node that creates only empty files therefore creates them unlocked, until it writes.
-bool ShouldCreateLocked(Node& node, int flags) {
-  constexpr uint64_t kMaxUnwrittenCount = 32;
-  return (flags & O_ACCMODE) != O_RDONLY && ++node.creates_since_write <= kMaxUnwrittenCount;
-}
-
-// The file's handle and mutex are taken before the
-// commit, since other operations can find the file before this one learns of the commit.
+// The file's handle and mutex are taken before the commit, because other operations can find the
+// file before this one learns of the commit.
 Task<Result<OpenedFile>> CreateFile(Node& node, Session& session, const Credentials& caller,
                                     const EntryName& name, uint32_t mode, int flags) {
   FileHandle handle = 0;
   absl::Cleanup remove_handle = [&] { node.files.RemoveHandle(handle); };
   std::shared_ptr<File> file;
   Semaphore::Permit permit;
-  const bool is_locked = ShouldCreateLocked(node, flags);
+  const bool is_locked = (flags & O_ACCMODE) != O_RDONLY && node.create_lock_policy.RecordCreate();
   Inode inode;
   const auto provide_target = [&](Transaction& transaction,
                                   const Inode& parent) -> Task<Result<Attributes>> {
@@ -105,6 +99,23 @@ Task<Result<OpenedFile>> CreateFile(Node& node, Session& session, const Credenti
   }
   std::move(remove_handle).Cancel();
   co_return OpenedFile{attributes, handle};
+}
+
+Task<Result<Attributes>> AddLink(Node& node, Transaction& transaction, InodeId id) {
+  Result<Inode> inode = co_await transaction.Read<Inode>(id.GetAddress());
+  if (HasErrorCode(inode, ESTALE) || (inode && inode->link_count == 0)) {
+    co_return MakeError(ENOENT);
+  }
+  if (!inode) {
+    co_return tl::unexpected(inode.error());
+  }
+  if (S_ISDIR(inode->mode) || inode->link_count >= kMaxLinkCount) {
+    co_return MakeError(S_ISDIR(inode->mode) ? EPERM : EMLINK);
+  }
+  ++inode->link_count;
+  inode->change_time = AdvanceTime(inode->change_time, node.GetWallTime());
+  transaction.Write(id.GetAddress(), *inode);
+  co_return MakeAttributes(id, *inode);
 }
 
 }  // namespace
@@ -185,24 +196,10 @@ Task<Result<Attributes>> Filesystem::Link(const Credentials& caller, InodeId id,
       co_return HasErrorCode(status, ESTALE) ? MakeError(ENOENT) : tl::unexpected(status.error());
     }
     CO_RETURN_IF_ERROR(node_->files.CheckPublishable(id));
-    co_return co_await AddEntry(
-        *node_, session, caller, entry,
-        [&](Transaction& transaction, const Inode& /*parent*/) -> Task<Result<Attributes>> {
-          Result<Inode> inode = co_await transaction.Read<Inode>(id.GetAddress());
-          if (HasErrorCode(inode, ESTALE) || (inode && inode->link_count == 0)) {
-            co_return MakeError(ENOENT);
-          }
-          if (!inode) {
-            co_return tl::unexpected(inode.error());
-          }
-          if (S_ISDIR(inode->mode) || inode->link_count >= kMaxLinkCount) {
-            co_return MakeError(S_ISDIR(inode->mode) ? EPERM : EMLINK);
-          }
-          ++inode->link_count;
-          inode->change_time = AdvanceTime(inode->change_time, node_->GetWallTime());
-          transaction.Write(id.GetAddress(), *inode);
-          co_return MakeAttributes(id, *inode);
-        });
+    co_return co_await AddEntry(*node_, session, caller, entry,
+                                [&](Transaction& transaction, const Inode& /*parent*/) {
+                                  return AddLink(*node_, transaction, id);
+                                });
   });
 }
 

@@ -1,9 +1,11 @@
 #include "filesystem/entry_change.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include "directory/bucket_merge.h"
+#include "directory/directory_state.h"
 #include "directory/writer_pause.h"
-#include "filesystem/node.h"
 #include "filesystem/permissions.h"
 
 namespace diskbound {
@@ -23,6 +25,29 @@ Task<Result<LocatedEntry>> LocateEntry(EntryEditor& editor, const Credentials& c
     co_return tl::unexpected(position.error());
   }
   co_return LocatedEntry{std::move(*parent), std::move(*position)};
+}
+
+Task<Result<Inode>> ReadEntryInode(Transaction& transaction, InodeId id) {
+  Result<Inode> inode = co_await transaction.Read<Inode>(id.GetAddress());
+  // The transaction is repeated unless the entry is still there afterwards.
+  if (HasErrorCode(inode, ESTALE) || (inode && inode->link_count == 0)) {
+    co_return MakeError(EIO, "damage at sector {}: a directory entry points to no linked inode",
+                        id.GetAddress().sector);
+  }
+  co_return inode;
+}
+
+Task<Status> DropLink(Session& session, Transaction& transaction, InodeId id, Inode inode) {
+  if (S_ISDIR(inode.mode)) {
+    CO_RETURN_IF_ERROR(co_await CloseTrie(session.GetRunner(), transaction, id));
+  }
+  inode.change_time =
+      AdvanceTime(inode.change_time, session.GetVolume().GetRuntime().GetWallTime());
+  if (--inode.link_count == 0) {
+    transaction.GetLedger().orphans.push_back({id.block});
+  }
+  transaction.Write(id.GetAddress(), inode);
+  co_return Status();
 }
 
 }  // namespace diskbound

@@ -1,4 +1,4 @@
-// The first steps of every operation that adds, removes or moves a name.
+// The steps that the operations which add, remove or move a name share.
 #pragma once
 
 #include "directory/entry_editor.h"
@@ -19,5 +19,12 @@ struct LocatedEntry {
 // Fails unless `caller` may search the directory. `name` must outlive the editor.
 Task<Result<LocatedEntry>> LocateEntry(EntryEditor& editor, const Credentials& caller,
                                        const EntryName& name);
+
+// Reads the inode that a directory entry of `transaction` points to.
+Task<Result<Inode>> ReadEntryInode(Transaction& transaction, InodeId id);
+
+// Removes one link from `inode`, which has been read in `transaction`, and orphans it with the
+// last. For a directory, fails with ENOTEMPTY unless it is empty.
+Task<Status> DropLink(Session& session, Transaction& transaction, InodeId id, Inode inode);
 
 }  // namespace diskbound

@@ -1,4 +1,5 @@
 // Lookup and ListDirectory.
+#include <dirent.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -38,13 +39,13 @@ Task<Result<Inode>> ReadTarget(Node& node, std::optional<DirectoryEntry> entry) 
   if (!entry) {
     co_return MakeError(ENOENT);
   }
-  if (entry->type == GetEntryType(S_IFDIR)) {
+  if (entry->type == DT_DIR) {
     if (const SnapshotPointer guess = node.reader.Guess(entry->inode.GetAddress());
         guess && guess->Is<Inode>()) {
       co_return guess->Decode<Inode>();
     }
   }
-  const std::shared_ptr<const WriteBuffer> buffer = FindWriteBuffer(node, entry->inode);
+  const std::shared_ptr<const WriteBuffer> buffer = node.FindWriteBuffer(entry->inode);
   Result<Inode> inode = co_await node.reader.ReadValue<Inode>(entry->inode.GetAddress());
   if (inode && buffer) {
     buffer->ApplyTo(*inode);

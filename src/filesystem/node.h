@@ -5,6 +5,7 @@
 #include "directory/hash_trie.h"
 #include "file/write_locks.h"
 #include "filesystem/advisory_locks.h"
+#include "filesystem/create_lock_policy.h"
 #include "filesystem/types.h"
 #include "session/session_manager.h"
 
@@ -33,6 +34,9 @@ class Node {
   }
 
   [[nodiscard]] int64_t GetWallTime() const { return volume.GetRuntime().GetWallTime(); }
+  // Returns the buffer of this node's unpublished writes to the file `id`, or null. Call it before
+  // reading the inode, because the buffer may be committed and dropped during that read.
+  [[nodiscard]] std::shared_ptr<const WriteBuffer> FindWriteBuffer(InodeId id) const;
 
   AdmissionDevice admission;
   Volume volume;
@@ -43,30 +47,7 @@ class Node {
   OpenFiles files;
   WriteLocks locks;
   AdvisoryLocks advisory_locks;
-  // The number of creates with write access since the last write to any file.
-  uint64_t creates_since_write = 0;
+  CreateLockPolicy create_lock_policy;
 };
-
-Attributes MakeAttributes(InodeId id, const Inode& inode);
-
-// Returns the buffer of this node's unpublished writes to the file `id`, or null. Call it before
-// reading the inode, because the buffer may be committed and dropped during that read.
-std::shared_ptr<const WriteBuffer> FindWriteBuffer(const Node& node, InodeId id);
-
-inline uint8_t GetEntryType(uint32_t mode) { return mode >> 12; }
-
-// Fails with ENAMETOOLONG or EINVAL unless `name` can be a directory entry.
-Status CheckName(std::string_view name);
-
-// Reads the inode that a directory entry of `transaction` points to.
-Task<Result<Inode>> ReadEntryInode(Transaction& transaction, InodeId id);
-
-// Removes one link from `inode`, which has been read in `transaction`, and orphans it with the
-// last. For a directory, fails with ENOTEMPTY unless it is empty.
-Task<Status> DropLink(Session& session, Transaction& transaction, InodeId id, Inode inode);
-
-// Sets the size of a regular file under its write lock, and applies `edit` in the same transaction.
-Task<Status> TruncateFile(Node& node, Session& session, InodeId id, uint64_t size, bool releases,
-                          InodeEdit edit);
 
 }  // namespace diskbound

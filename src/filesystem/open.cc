@@ -7,6 +7,7 @@
 #include "filesystem/filesystem.h"
 #include "filesystem/node.h"
 #include "filesystem/permissions.h"
+#include "filesystem/truncate.h"
 
 namespace diskbound {
 namespace {
@@ -72,8 +73,8 @@ Task<Status> Filesystem::Flush(FileHandle handle) {
     const Semaphore::Permit permit = co_await file.mutex.Acquire();
     CO_RETURN_IF_ERROR(node_->files.GetHandle(handle));
     // Without writes, the lock is released in the background, together with others.
-    co_return file.buffer&& file.buffer->HasWrites() ? co_await node_->locks.Commit(file, true)
-                                                     : Status();
+    const bool has_writes = file.buffer && file.buffer->HasWrites();
+    co_return has_writes ? co_await node_->locks.Commit(file, true) : Status();
   });
 }
 

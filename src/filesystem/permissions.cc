@@ -54,15 +54,19 @@ bool IsOwnerOrRoot(const Credentials& caller, const Inode& inode) {
 }
 
 Status CheckPermission(const Credentials& caller, const Inode& inode, int mask) {
-  const auto allows = [&](int shift) { return (mask & ~(inode.mode >> shift) & 7) == 0; };
-  bool is_allowed = false;
+  // R_OK, W_OK and X_OK equal S_IROTH, S_IWOTH and S_IXOTH.
+  const bool allows_owner = (mask & ~(inode.mode >> 6)) == 0;
+  const bool allows_group = (mask & ~(inode.mode >> 3)) == 0;
+  const bool allows_others = (mask & ~inode.mode) == 0;
+  bool is_allowed = allows_others;
   if (IsRoot(caller)) {
-    is_allowed = (mask & X_OK) == 0 || S_ISDIR(inode.mode) || (inode.mode & 0111) != 0;
+    is_allowed = (mask & X_OK) == 0 || S_ISDIR(inode.mode) ||
+                 (inode.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
   } else if (caller.uid == inode.uid) {
-    is_allowed = allows(6);
-  } else {
+    is_allowed = allows_owner;
+  } else if (allows_group != allows_others && IsInGroup(caller, inode.gid)) {
     // Supplementary groups are costly to get, so they are asked for only if they decide.
-    is_allowed = allows(3) != allows(0) && IsInGroup(caller, inode.gid) ? allows(3) : allows(0);
+    is_allowed = allows_group;
   }
   return is_allowed ? Status() : MakeError(EACCES);
 }

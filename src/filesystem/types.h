@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "format/attachments.h"
+#include "runtime/result.h"
 
 namespace diskbound {
 
@@ -33,6 +34,8 @@ struct Attributes {
   int64_t change_time = 0;
 };
 
+Attributes MakeAttributes(InodeId id, const Inode& inode);
+
 // Identifies an open file within one node. Never 0.
 using FileHandle = uint64_t;
 
@@ -60,6 +63,9 @@ struct EntryName {
   InodeId directory;
   std::string name;
 };
+
+// Fails with ENAMETOOLONG or EINVAL unless `name` can be a directory entry.
+Status CheckName(std::string_view name);
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
 

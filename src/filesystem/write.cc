@@ -17,7 +17,7 @@ Task<Status> Filesystem::Write(const Credentials& caller, FileHandle handle,
     if (data.empty()) {
       co_return Status();
     }
-    node_->creates_since_write = 0;
+    node_->create_lock_policy.RecordWrite();
     // Before the mutex: a refill of the window may need this file's commit.
     CO_ASSIGN_OR_RETURN(Reservation reservation,
                         co_await session.GetAllocator().Reserve(

@@ -1,5 +1,6 @@
 // FUSE operations on the attributes of inodes and of the volume.
 #include <algorithm>
+#include <ratio>
 
 #include "fuse/dispatch.h"
 #include "fuse/replies.h"
@@ -9,9 +10,9 @@ namespace {
 
 // Clamps to the years 1677 to 2262, as the kernel does for a filesystem with a limited range.
 int64_t ConvertToNanoseconds(const timespec& time) {
-  constexpr int64_t kSecond = 1'000'000'000;
-  constexpr int64_t kMaxSeconds = INT64_MAX / kSecond - 1;
-  return std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds) * kSecond + time.tv_nsec;
+  constexpr int64_t kMaxSeconds = INT64_MAX / std::nano::den - 1;
+  return std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds) * std::nano::den +
+         time.tv_nsec;
 }
 
 Task<Status> GetAttributes(Request& request, fuse_ino_t node_id, fuse_file_info /*file*/) {

@@ -1,13 +1,14 @@
 #include "fuse/replies.h"
 
+#include <chrono>
+
 namespace diskbound {
 namespace {
 
 timespec ConvertToTimespec(int64_t nanoseconds) {
-  constexpr int64_t kSecond = 1'000'000'000;
-  const bool is_borrow_needed = nanoseconds % kSecond < 0;
-  return {nanoseconds / kSecond - (is_borrow_needed ? 1 : 0),
-          nanoseconds % kSecond + (is_borrow_needed ? kSecond : 0)};
+  const std::chrono::nanoseconds time(nanoseconds);
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  return {seconds.count(), (time - seconds).count()};
 }
 
 struct stat ConvertToStat(const Attributes& attributes) {

@@ -14,37 +14,13 @@
 #include "fuse/libfuse.h"
 #include "fuse/lookup_history.h"
 #include "fuse/node_id_table.h"
+#include "fuse/open_handle.h"
 #include "fuse/shared_listings.h"
 #include "runtime/synchronization.h"
 
 namespace diskbound {
 
 struct MountState;
-
-// Owns a FileHandle. Requests share ownership, because one that has timed out may still be running
-// when the kernel releases the file.
-class OpenHandle {
- public:
-  OpenHandle(Runtime& runtime, Filesystem& filesystem, FileHandle handle, int open_flags)
-      : filesystem_(filesystem),
-        handle_(handle),
-        open_flags_(open_flags),
-        append_mutex_(runtime, 1) {}
-  OpenHandle(const OpenHandle&) = delete;
-  OpenHandle& operator=(const OpenHandle&) = delete;
-  ~OpenHandle() { filesystem_.Release(handle_); }
-
-  [[nodiscard]] int GetOpenFlags() const { return open_flags_; }
-  // The kernel sends all parts of an asynchronous write at once. Appends hold this mutex, so that
-  // the parts reach the file in the order of their arrival.
-  Semaphore& GetAppendMutex() { return append_mutex_; }
-
- private:
-  Filesystem& filesystem_;
-  FileHandle handle_;
-  int open_flags_;
-  Semaphore append_mutex_;
-};
 
 // Is answered exactly once: by its handler, or by Expire() while the handler is still running.
 class Request : public internal::ListHook {
@@ -117,7 +93,9 @@ struct MountState {
   BufferPool buffers;
   // Holds the request that is being dispatched. A handler takes it to keep the payload.
   BufferPool::Buffer receive_buffer;
+  // Set between libfuse's `init` callback and its reply, which the session edits.
   bool is_init_reply_next = false;
+  // COPY_FILE_RANGE, unlike WRITE, does not say that the mount has the option "sync".
   bool has_sync_option = false;
   // No more requests are accepted.
   bool is_stopping = false;

@@ -1,0 +1,109 @@
+# What the mount assumes about Linux and libfuse
+
+A second review, after assumption-review.md, by a reader who had not written `src/fuse` or
+`src/filesystem`. The sources were `fs/fuse` and the VFS of Debian's Linux 6.12, the parts of its 6.1
+that are named below, and libfuse 3.14.0 and its development branch. Every experiment ran on two
+mounts under Linux 7.3 with libfuse 3.14, on a disk server with `--memory`. The source of 7.3 was not
+read, and nothing was run on 6.1 or 6.12.
+
+## Mismatches
+
+| assumption | fact | seen | change |
+| --- | --- | --- | --- |
+| a truncation comes from a system call | when an asynchronous write beyond the cached size fails, `fuse_direct_IO` truncates the file to that size | one node's failed `io_submit` emptied a file that the other had written and closed | the truncation is refused, see below |
+| the kernel sends one WRITE of a file at a time | it sends all parts of an asynchronous write at once, and a small part needs fewer free blocks than a large one | an append of 16 MiB and one byte succeeded with wrong contents | appends through one handle run in order of arrival |
+| nobody uses the size in a SETATTR reply | the kernel adopts it and discards the pages beyond it | `write`, `mmap`, a store and `fchmod` lost the store | the reply includes the node's unsynced writes |
+| a LOOKUP reply includes them already | it read the inode first and the write buffer afterwards, and a commit in between dropped the buffer | size 0 instead of 100, on a simulated LUN | the buffer is taken first |
+| `max_pages` bounds every read | `fuse_get_user_pages` applies only `max_read` to a kernel buffer, so `insmod` of a module above 1 MiB would have failed a `CHECK` of the node | read in 6.1, not run | the mount sets `max_read`; the test checks only that option |
+| the kernel enforces `fs.protected_hardlinks` | its test of read and write permission always passes without `default_permissions` | a user linked root's file of mode 0600 | the node applies the rule, whatever the sysctl says |
+
+### The kernel's own truncation
+
+Its SETATTR has the same fields as that of `ftruncate`.
+
+| option | verdict |
+| --- | --- |
+| turn off `FUSE_ASYNC_DIO` | the truncation does not depend on it |
+| answer a failed write with a count of 0 | the program loses the errno |
+| mirror the kernel's cached size, and refuse a truncation to it | the kernel drops some replies without notice |
+| accept a truncation only after the GETXATTR for `security.capability` that `do_truncate` sends | complete, but a kernel that stopped sending it would break every `ftruncate` |
+| refuse a truncation that follows a failed write of its thread without that GETXATTR | chosen; such a kernel would break only `ftruncate` after a failed write |
+
+`FUSE_HANDLE_KILLPRIV_V2` lets the kernel cache the GETXATTR's answer, so the mount no longer sets it.
+100 writes still took 100 requests; `fallocate` and `copy_file_range` should take one more per call.
+A write that fails inside the kernel, for example with EFAULT, sends no WRITE and still truncates.
+
+## The manual's caveats
+
+**SQLite's WAL mode: made safe.** Four processes on two nodes each opened the database, committed
+five rows and closed it, in a loop for 12 s.
+
+| build | commits acknowledged | rows afterwards | `integrity_check` | errors |
+| --- | --- | --- | --- | --- |
+| before | 982; 1,029 | 515; 296 | damaged, twice | 2 and 1 of "malformed" |
+| after | 140; 190 | 140; 190 | ok, twice | 3 and 2 of "locking protocol" |
+
+The node is not told of an `mmap`, but a page fault is a READ without a lock owner. An exclusive
+`fcntl` lock on a file that had such a READ now covers the whole file for other nodes, until the
+node's last lock on it ends. SQLite holds a lock on its `-shm` file for as long as it is open, so a
+second node cannot attach. It retries for ten seconds and then fails. Two nodes that attach within
+the same few milliseconds block each other for those ten seconds.
+
+| other option | verdict |
+| --- | --- |
+| no `FUSE_DIRECT_IO_ALLOW_MMAP` | every `MAP_SHARED` fails, read-only ones too, and mappings must work |
+| fail the second node's page fault | SIGBUS, also for private mappings and for writers of disjoint pages |
+| fail the writeback of a page that a peer has changed | SQLite never calls `msync` on its index, and reads it stale regardless |
+| escalate shared locks too | readers of a mapped database would exclude each other |
+
+**Other mappings: not made safe.** The same loop with the rollback journal and `PRAGMA mmap_size`
+lost 3 of 430 commits before the change and 11 of 530 after it. The likely cause is that SQLite reads
+the change counter through the stale mapping. NFS invalidates the page cache when a lock is granted.
+Here that takes `fuse_lowlevel_notify_inval_inode` on a second thread, which waits uninterruptibly for
+pages that only this process can fill or write back. After a SIGKILL that thread would keep
+`/dev/fuse` open, and the mount would hang instead of answering ENOTCONN. Keeping a lock until the
+file is closed would starve the peers of programs that map again after each lock, and are correct.
+
+**Locks on directories: cannot be changed.** `fuse_dir_operations` has neither `lock` nor `flock`, so
+the node gets no request that it could grant or refuse.
+
+**`RWF_APPEND` and `RWF_NOAPPEND`: cannot be changed.** `fuse_write_flags` sends the descriptor's flags
+and the two sync flags. With `RWF_APPEND` the request equals that of a `pwrite` at the cached size,
+which must overwrite. Both were tried: the first overwrote a peer's byte, and the second appended.
+
+**An operation that commits after a peer's `chmod`: kept.** For a create, closing it takes an intent
+on the parent's inode, which is one sector for all writers of a directory; failures-at-scale.md
+measured 85 creates/s instead of 9,000 for such a design. Validating the parent after the intents does
+not close it, since `chmod` cannot find them. Nothing is lost or damaged, and the operation was
+permitted when it began.
+
+## Limits that the manual now states
+
+- `sendfile` returned old bytes on 7.3. By their source, 6.1 and Debian's 6.12 bypass the page cache.
+- On 7.3 an asynchronous read stops at the cached size also without `O_DIRECT`.
+- One request holds 256 pages, and each `iovec` takes at least one.
+- Without `default_permissions` the kernel does not see the sticky bit, so `fs.protected_symlinks`,
+  `fs.protected_regular` and `fs.protected_fifos` do not apply.
+
+## Confirmed by reading
+
+- A timeout of 0 makes the kernel repeat every LOOKUP and GETATTR. The readdir and symlink caches are
+  off unless requested.
+- The node refuses no request with ENOSYS, which would disable it for the life of the mount.
+- Every entry reply adds one lookup, also when revalidation rejects it. A node id is reused only after
+  its last FORGET, with another generation.
+- `RWF_SYNC`, `RWF_DSYNC` and `-o sync` reach the node as `O_DSYNC`. Writeback of a mapping has no
+  `O_APPEND`.
+- `O_TMPFILE` fails with EOPNOTSUPP and `statx` falls back to GETATTR; both were run.
+- SYNCFS is sent only to virtiofs, and no INIT flag up to protocol 7.46 asks for it.
+- Newer libfuse mounts with a synchronous INIT, which would bypass the edited reply, only on request.
+
+## Remaining
+
+- In 6.12, any error of a revalidating LOOKUP but ENOMEM and EINTR unhashes the dentry. One user's
+  EACCES would then make `getcwd` fail for another until the next lookup, and detach mounts below the
+  directory. 7.3 did not show it.
+- If a peer replaces a directory between this kernel's LOOKUP and RMDIR, the kernel marks the wrong
+  inode as removed for as long as a local process holds it. Not reproduced.
+- libfuse unmounts by path. SIGTERM to a node that `umount -l` has detached, and that still has open
+  files, would unmount a later mount at that path. Not run.

@@ -18,3 +18,4 @@ add_history_test(scenarios_with_reservations
 add_history_test(no_faults run_history.py --rounds 0 --final-seconds 10 --lease-seconds 20)
 add_history_test(faults run_history.py)
 add_history_test(faults_with_reservations run_history.py --reservations)
+add_history_test(faults_on_full_volume run_history.py --size 512M --fill)

@@ -5,7 +5,7 @@ import argparse
 import collections
 import sys
 
-from history import FAULT_ERRORS, load_history
+from history import FAULT_ERRORS, FULL_VOLUME_ERRORS, load_history
 from recorder import WORKLOADS
 
 MAX_PRINTED_VIOLATION_COUNT = 5
@@ -18,7 +18,7 @@ def check_key(workload_name, operations):
     return WORKLOADS[workload_name]().find_violations(operations)
 
 
-def check_workload(workload_name, operations, allows_fault_errors):
+def check_workload(workload_name, operations, forbidden_errors):
     by_key = collections.defaultdict(list)
     for operation in operations:
         by_key[operation.key].append(operation)
@@ -29,20 +29,26 @@ def check_workload(workload_name, operations, allows_fault_errors):
     ]
     if not any(call.is_success and call.function != "read_final" for call in operations):
         violations.append("no operation succeeded")
-    if not allows_fault_errors:
-        violations += [
-            f"error without a fault: {call}" for call in operations if call.result in FAULT_ERRORS
-        ]
-    return violations
+    return violations + [
+        f"error without a cause: {call}" for call in operations if call.result in forbidden_errors
+    ]
 
 
-def check_history(history_path, allows_fault_errors):
+def get_forbidden_errors(has_faults, is_volume_filled):
+    fault_errors = frozenset() if has_faults else FAULT_ERRORS
+    if is_volume_filled:
+        # A wait for space can end with EAGAIN.
+        return fault_errors - FULL_VOLUME_ERRORS - {"EAGAIN"}
+    return fault_errors | FULL_VOLUME_ERRORS
+
+
+def check_history(history_path, forbidden_errors):
     """Prints a summary per workload, and returns the number of violations."""
     history = load_history(history_path)
     violation_count = 0
     for name in WORKLOADS:
         operations = [operation for operation in history if operation.workload == name]
-        violations = check_workload(name, operations, allows_fault_errors)
+        violations = check_workload(name, operations, forbidden_errors)
         violation_count += len(violations)
         errors = collections.Counter(
             call.result for call in operations if call.result in FAULT_ERRORS
@@ -64,8 +70,10 @@ def main():
     parser.add_argument(
         "--no-faults", action="store_true", help="count EAGAIN, ESTALE and EIO as violations"
     )
+    parser.add_argument("--fill", action="store_true", help="accept ENOSPC and ENOLCK")
     options = parser.parse_args()
-    return int(check_history(options.history_path, not options.no_faults) > 0)
+    forbidden_errors = get_forbidden_errors(not options.no_faults, options.fill)
+    return int(check_history(options.history_path, forbidden_errors) > 0)
 
 
 if __name__ == "__main__":

@@ -8,6 +8,7 @@ HOLE = 0
 # The value of bytes that no client wrote.
 CORRUPT = -1
 FILE_SIZES = (8, 100, 4096, 4097, 9000, 20_000) * 10 + (140_000, 140_000, 300_000, 1_100_000)
+SCENE_SIZES = (1_500_000, 2 << 20, 3_000_001, 9_000_000)
 
 
 def generate_value():
@@ -19,13 +20,13 @@ def encode_value(value, size):
     return header + hashlib.shake_128(header).digest(size - len(header))
 
 
-def encode_file(value):
-    return encode_value(value, FILE_SIZES[value % len(FILE_SIZES)])
+def encode_file(value, sizes=FILE_SIZES):
+    return encode_value(value, sizes[value % len(sizes)])
 
 
-def decode_file(data):
+def decode_file(data, sizes=FILE_SIZES):
     value = int.from_bytes(data[:8], "little")
-    return value if value != HOLE and data == encode_file(value) else CORRUPT
+    return value if value != HOLE and data == encode_file(value, sizes) else CORRUPT
 
 
 def decode_cell(data, cell_size):

@@ -3,7 +3,7 @@
 import random
 import time
 
-from cluster import wait_until
+from cluster import get_node_name, run_diskbound, wait_until
 
 
 def sleep_past_lease(cluster):
@@ -18,6 +18,10 @@ def kill_node_past_lease(cluster, node_index):
     cluster.control_member("kill", node_index)
     sleep_past_lease(cluster)
     restart_node(cluster, node_index)
+
+
+def evict_running_node(cluster, node_index):
+    run_diskbound("evict", cluster.device, get_node_name(node_index))
 
 
 def pause_node(cluster, node_index, lease_fraction):
@@ -75,6 +79,11 @@ def drop_replies(cluster, node_index):
     apply_rule(cluster, node_index, 1, "--drop-reply", "--kind", kind, "--count", 4)
 
 
+def fail_commands(cluster, node_index):
+    kind = random.choice(["read", "write", "caw"])
+    apply_rule(cluster, node_index, 1, "--fail", "--kind", kind, "--count", 4)
+
+
 def stall_array(cluster):
     apply_rule(cluster, None, 1.5, "--stall")
 
@@ -102,6 +111,7 @@ def restart_all_nodes(cluster):
 NODE_FAULTS = (
     restart_node,
     kill_node_past_lease,
+    evict_running_node,
     pause_node_past_lease,
     pause_node_until_suspicion,
     hold_all_commands,
@@ -109,5 +119,6 @@ NODE_FAULTS = (
     hold_commands_across_restart,
     delay_commands,
     drop_replies,
+    fail_commands,
 )
 CLUSTER_FAULTS = (stall_array, restart_disk_server, crash_disk_server_in_command, restart_all_nodes)

@@ -1,16 +1,23 @@
 """Workloads on file contents. namespace_workloads.py describes the interface."""
 
 import collections
+import contextlib
+import ctypes
 import dataclasses
+import errno
 import fcntl
 import math
 import os
 import random
+import time
+import zlib
 
 from client import close_quietly, open_descriptor
 from contents import (
     CORRUPT,
     HOLE,
+    SCENE_SIZES,
+    decode_cell,
     decode_cells,
     decode_file,
     encode_file,
@@ -20,7 +27,10 @@ from contents import (
     write_all,
 )
 from history import FAULT_ERRORS, RETRYABLE_ERRORS
-from namespace_workloads import LinearizableWorkload
+from namespace_workloads import LIBC, LinearizableWorkload
+
+FALLOC_FL_KEEP_SIZE = 1
+FALLOC_FL_PUNCH_HOLE = 2
 
 
 class ReplaceWorkload(LinearizableWorkload):
@@ -33,11 +43,17 @@ class ReplaceWorkload(LinearizableWorkload):
     # What precedes the rename. The rename alone must make the data durable.
     PUBLISH_MODES = ("fsync", "close", "open")
 
+    def write_contents(self, descriptor, value):
+        write_all(descriptor, encode_file(value))
+
+    def read_contents(self, descriptor):
+        return decode_file(read_all(descriptor))
+
     def publish_file(self, root, key, value, mode):
         temporary_path = f"{self.name}/temporary-{value}"
         descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, dir_fd=root)
         try:
-            write_all(descriptor, encode_file(value))
+            self.write_contents(descriptor, value)
             if mode == "fsync":
                 os.fsync(descriptor)
             if mode != "open":
@@ -51,7 +67,7 @@ class ReplaceWorkload(LinearizableWorkload):
     def read_file(self, root, key):
         try:
             with open_descriptor(f"{self.name}/{key}", os.O_RDONLY, root) as descriptor:
-                return decode_file(read_all(descriptor))
+                return self.read_contents(descriptor)
         except FileNotFoundError:
             return None
 
@@ -100,8 +116,104 @@ class TileWorkload(ReplaceWorkload):
             client.record_call(self, key, function)
 
 
+class SceneWorkload(ReplaceWorkload):
+    """Streams files of several megabytes, in requests of mixed sizes.
+
+    A reader stops in the middle, so peers replace the open file and try to reclaim it.
+    """
+
+    name = "scenes"
+    directories = ("scenes",)
+    REQUEST_SIZES = (4096, 5000, 1 << 16, 1 << 17, 1 << 20, 1_500_000)
+    MAX_READ_DELAY_SECONDS = 1
+    # Delays grow with the node count, so that the cluster's data rate does not.
+    MAX_STEPS_PER_SECOND = 8
+
+    def write_contents(self, descriptor, value):
+        data = memoryview(encode_file(value, SCENE_SIZES))
+        while data:
+            data = data[os.write(descriptor, data[: random.choice(self.REQUEST_SIZES)]) :]
+
+    def read_contents(self, descriptor):
+        parts = [os.read(descriptor, 4096) for _ in range(random.randrange(16))]
+        time.sleep(random.uniform(0, self.MAX_READ_DELAY_SECONDS))
+        parts += iter(lambda: os.read(descriptor, random.choice(self.REQUEST_SIZES)), b"")
+        return decode_file(b"".join(parts), SCENE_SIZES)
+
+    def run_step(self, client):
+        key = str(client.epoch // 4)
+        if random.random() < 0.3:
+            self.record_publish(client, key)
+        else:
+            client.record_call(self, key, "read_file")
+        time.sleep(random.uniform(0, 2 * client.node_count / self.MAX_STEPS_PER_SECOND))
+
+
+class LockWorkload(LinearizableWorkload):
+    """Reads a cell and replaces it under an advisory lock, which must make the pair atomic."""
+
+    name = "locks"
+    directories = ("locks",)
+    read_functions = ("read_final",)
+    initial_state = HOLE
+    cell_size = 5000
+
+    def read_cell(self, descriptor):
+        data = os.pread(descriptor, self.cell_size, 0)
+        return decode_cell(data, self.cell_size) if data else HOLE
+
+    def swap_cell(self, root, key, value):
+        # flock locks and range locks do not conflict, so each key uses one kind.
+        lock_file = (fcntl.flock, fcntl.lockf)[zlib.crc32(key.encode()) % 2]
+        with open_descriptor(f"{self.name}/{key}", os.O_RDWR | os.O_CREAT, root) as descriptor:
+            lock_file(descriptor, fcntl.LOCK_EX)
+            old_value = self.read_cell(descriptor)
+            os.pwrite(descriptor, encode_value(value, self.cell_size), 0)
+            try:
+                os.fsync(descriptor)
+            except OSError as error:
+                if errno.errorcode[error.errno] in RETRYABLE_ERRORS:
+                    raise OSError(errno.EIO, "fsync failed after the write took effect") from error
+                raise
+            return old_value
+
+    def read_final(self, root, key):
+        try:
+            with open_descriptor(f"{self.name}/{key}", os.O_RDONLY, root) as descriptor:
+                return self.read_cell(descriptor)
+        except FileNotFoundError:
+            return HOLE
+
+    def run_step(self, client):
+        client.record_call(self, client.choose_key(), "swap_cell", generate_value())
+
+    def apply(self, state, operation):
+        return (operation.arguments[0] if operation.function == "swap_cell" else state), [state]
+
+
+class FillWorkload:
+    """Fills the volume, and then deletes one node's share. Its calls are not recorded."""
+
+    MAX_DELAY_SECONDS = 4
+    # Keeps a step short on a volume that is too large to fill.
+    MAX_WRITE_COUNT = 256
+
+    def run_step(self, client):
+        flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
+        try:
+            with open_descriptor(f"filler-{client.node_index}", flags, client.root) as descriptor:
+                for _ in range(self.MAX_WRITE_COUNT):
+                    os.write(descriptor, bytes(1 << random.randint(12, 20)))
+        except OSError as error:
+            client.is_disconnected |= error.errno == errno.ENOTCONN
+            time.sleep(random.uniform(0, self.MAX_DELAY_SECONDS))
+            if error.errno == errno.ENOSPC:
+                with contextlib.suppress(OSError):
+                    os.unlink(f"filler-{random.randrange(client.node_count)}", dir_fd=client.root)
+
+
 class SessionWorkload:
-    """A session opens a file of fixed-size cells, operates on it, and ends with fsync.
+    """A session opens a file of fixed-size cells, operates on it, and ends with fsync or close.
 
     Each node has one client per workload. Only the writer itself can then see a write that is not
     durable, because a peer's read makes it durable.
@@ -118,6 +230,10 @@ class SessionWorkload:
 
     def sync_file(self, root, key):
         os.fsync(self.descriptor)
+
+    def close_file(self, root, key):
+        descriptor, self.descriptor = self.descriptor, None
+        os.close(descriptor)
 
     def append_cell(self, root, key, value):
         # FUSE does not pass RWF_APPEND on, so only O_APPEND appends across nodes.
@@ -152,7 +268,7 @@ class SessionWorkload:
 
 
 def split_sessions(operations):
-    """Returns (operations, whether fsync succeeded) for each session."""
+    """Returns (operations, whether fsync or close succeeded) for each session."""
     sessions = []
     current_sessions = {}
     for operation in operations:
@@ -160,7 +276,7 @@ def split_sessions(operations):
             sessions.append([])
             current_sessions[operation.client] = sessions[-1]
         current_sessions[operation.client].append(operation)
-    durable_functions = ("sync_file", "read_final")
+    durable_functions = ("sync_file", "close_file", "read_final")
     return [
         (session, any(call.function in durable_functions and call.is_success for call in session))
         for session in sessions
@@ -176,7 +292,7 @@ def find_session_errors(operations):
 
 
 class OverwriteWorkload(SessionWorkload, LinearizableWorkload):
-    """Unaligned overwrites, appends, truncations, reads and fstat on a shared file."""
+    """Unaligned overwrites, appends, truncations, holes, reads and fstat on a shared file."""
 
     name = "overwrite"
     directories = ("overwrite",)
@@ -191,6 +307,12 @@ class OverwriteWorkload(SessionWorkload, LinearizableWorkload):
     def truncate_file(self, root, key, count):
         os.ftruncate(self.descriptor, count * self.cell_size)
 
+    def punch_hole(self, root, key, index, count):
+        offset, length = (ctypes.c_int64(cells * self.cell_size) for cells in (index, count))
+        mode = FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
+        if LIBC.fallocate(self.descriptor, mode, offset, length) != 0:
+            raise OSError(ctypes.get_errno(), "fallocate")
+
     def count_cells(self, root, key):
         return os.fstat(self.descriptor).st_size / self.cell_size
 
@@ -201,6 +323,7 @@ class OverwriteWorkload(SessionWorkload, LinearizableWorkload):
                 ("write_cells", 0, 4, generate_value()),
                 ("append_cell", generate_value()),
                 ("truncate_file", random.randrange(6)),
+                ("punch_hole", random.randrange(4), random.randint(1, 3)),
                 ("count_cells",),
                 *[("read_cells", 0)] * 3,
             ]
@@ -208,7 +331,8 @@ class OverwriteWorkload(SessionWorkload, LinearizableWorkload):
 
     def run_step(self, client):
         calls = [self.choose_call() for _ in range(random.randint(1, 5))]
-        self.run_session(client, client.choose_key(), 0, [*calls, ("sync_file",)])
+        calls.append(random.choice([("sync_file",), ("close_file",)]))
+        self.run_session(client, client.choose_key(), 0, calls)
 
     def apply(self, state, operation):
         match operation.function, *operation.arguments:
@@ -219,6 +343,9 @@ class OverwriteWorkload(SessionWorkload, LinearizableWorkload):
                 return (*state, value), [None]
             case "truncate_file", count:
                 return (state + (HOLE,) * count)[:count], [None]
+            case "punch_hole", index, count:
+                hole = (HOLE,) * len(state[index : index + count])
+                return state[:index] + hole + state[index + count :], [None]
             case ("count_cells",):
                 return state, [len(state)]
             case "read_cells", index:
@@ -233,7 +360,7 @@ class OverwriteWorkload(SessionWorkload, LinearizableWorkload):
             for operation in session:
                 if isinstance(operation.result, tuple) and CORRUPT in operation.result:
                     violations.append(f"corrupt data: {operation}")
-                if operation.function in ("open_file", "sync_file"):
+                if operation.function in ("open_file", "sync_file", "close_file"):
                     continue
                 if not is_synced and operation.is_success:
                     # The writes may be lost, and the reads may have seen them.

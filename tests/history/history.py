@@ -4,8 +4,9 @@ import dataclasses
 import json
 import math
 
+FULL_VOLUME_ERRORS = frozenset({"ENOSPC", "ENOLCK"})
 # filesystem.h: an operation that fails with one of these had no effect.
-RETRYABLE_ERRORS = frozenset({"EAGAIN", "ESTALE", "ENOSPC"})
+RETRYABLE_ERRORS = FULL_VOLUME_ERRORS | {"EAGAIN", "ESTALE"}
 # The operation may have taken effect, or may do so later. UNANSWERED means no completion event.
 UNKNOWN_ERRORS = frozenset({"EIO", "ENOTCONN", "ECONNABORTED", "UNANSWERED"})
 FAULT_ERRORS = RETRYABLE_ERRORS | UNKNOWN_ERRORS

@@ -9,6 +9,7 @@ import ctypes
 import errno
 import os
 import random
+import stat
 import time
 
 import linearizability
@@ -134,6 +135,103 @@ class NameListingWorkload(NameWorkload):
     def run_step(self, client):
         time.sleep(random.uniform(0, self.MAX_DELAY_SECONDS))
         client.record_call(self, client.choose_key(), "list_names")
+
+
+class AttributeWorkload(LinearizableWorkload):
+    """Changes and reads one file's mode, link count and extended attribute, which are the state."""
+
+    name = "attributes"
+    directories = ("attributes",)
+    read_functions = ("read_status", "read_attribute", "read_final")
+    # The file does not exist.
+    initial_state = None
+    INITIAL_MODE = 0o600
+    ATTRIBUTE_NAME = "user.value"
+
+    def get_path(self, root, key):
+        # The calls on extended attributes take no directory descriptor.
+        return f"/proc/self/fd/{root}/{self.name}/{key}"
+
+    def create_file(self, root, key):
+        os.mknod(self.get_path(root, key), self.INITIAL_MODE)
+
+    def change_mode(self, root, key, mode):
+        os.chmod(self.get_path(root, key), mode)
+
+    def add_link(self, root, key):
+        os.link(self.get_path(root, key), self.get_path(root, f"{key}.link"))
+
+    def remove_link(self, root, key):
+        os.unlink(self.get_path(root, f"{key}.link"))
+
+    def set_attribute(self, root, key, value, flags):
+        try:
+            os.setxattr(self.get_path(root, key), self.ATTRIBUTE_NAME, b"%d" % value, flags)
+        except OSError as error:
+            # The node replies EBUSY for EAGAIN, which the kernel would turn into EOPNOTSUPP.
+            if error.errno == errno.EBUSY:
+                raise OSError(errno.EAGAIN, "setxattr timed out") from error
+            raise
+
+    def remove_attribute(self, root, key):
+        os.removexattr(self.get_path(root, key), self.ATTRIBUTE_NAME)
+
+    def read_status(self, root, key):
+        status = os.stat(self.get_path(root, key))
+        return [stat.S_IMODE(status.st_mode), status.st_nlink]
+
+    def read_attribute(self, root, key):
+        try:
+            return int(os.getxattr(self.get_path(root, key), self.ATTRIBUTE_NAME))
+        except OSError as error:
+            if error.errno != errno.ENODATA:
+                raise
+            return 0
+
+    def read_final(self, root, key):
+        return [*self.read_status(root, key), self.read_attribute(root, key)]
+
+    def run_step(self, client):
+        call = random.choice(
+            [
+                ("create_file",),
+                ("change_mode", self.INITIAL_MODE | random.randrange(0o100)),
+                ("add_link",),
+                ("remove_link",),
+                ("set_attribute", generate_value(), random.choice([0, os.XATTR_CREATE])),
+                ("remove_attribute",),
+                *[("read_status",), ("read_attribute",)] * 2,
+            ]
+        )
+        client.record_call(self, client.choose_key(), *call)
+
+    def apply(self, state, operation):
+        if state is None:
+            if operation.function == "create_file":
+                return (self.INITIAL_MODE, 1, 0), [None]
+            return state, ["ENOENT"]
+        mode, link_count, value = state
+        match operation.function, *operation.arguments:
+            case ("create_file",):
+                return state, ["EEXIST"]
+            case "change_mode", new_mode:
+                return (new_mode, link_count, value), [None]
+            case ("add_link",):
+                return (mode, 2, value), [None if link_count == 1 else "EEXIST"]
+            case ("remove_link",):
+                return (mode, 1, value), [None if link_count == 2 else "ENOENT"]
+            case "set_attribute", new_value, flags:
+                if value and flags == os.XATTR_CREATE:
+                    return state, ["EEXIST"]
+                return (mode, link_count, new_value), [None]
+            case ("remove_attribute",):
+                return (mode, link_count, 0), [None if value else "ENODATA"]
+            case ("read_status",):
+                return state, [(mode, link_count)]
+            case ("read_attribute",):
+                return state, [value]
+            case _:
+                return state, [state]
 
 
 class SubtreeWorkload(LinearizableWorkload):

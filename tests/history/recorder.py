@@ -11,12 +11,16 @@ import threading
 from client import ROOT_NAME, Client
 from file_workloads import (
     AppendWorkload,
+    FillWorkload,
+    LockWorkload,
     OverwriteWorkload,
     ReplaceWorkload,
+    SceneWorkload,
     TileWorkload,
 )
 from history import load_history
 from namespace_workloads import (
+    AttributeWorkload,
     MoveWorkload,
     NameListingWorkload,
     NameWorkload,
@@ -27,12 +31,15 @@ WORKLOADS = {
     workload.name: workload
     for workload in (
         NameWorkload,
+        AttributeWorkload,
         SubtreeWorkload,
         MoveWorkload,
         ReplaceWorkload,
         TileWorkload,
+        SceneWorkload,
         OverwriteWorkload,
         AppendWorkload,
+        LockWorkload,
     )
 }
 
@@ -48,7 +55,7 @@ def run_concurrently(function, arguments):
         return list(executor.map(function, arguments))
 
 
-def record_load(collector_address, mount_point, node_index, node_count):
+def record_load(collector_address, mount_point, node_index, node_count, fills_volume):
     """Runs one client per workload, and two that only list, until SIGTERM."""
     stop_event = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
@@ -63,7 +70,10 @@ def record_load(collector_address, mount_point, node_index, node_count):
                 else:
                     stop_event.wait(0.05)
 
-    run_concurrently(run_client, [*WORKLOADS.values(), NameListingWorkload, NameListingWorkload])
+    workload_classes = [*WORKLOADS.values(), NameListingWorkload, NameListingWorkload]
+    if fills_volume:
+        workload_classes.append(FillWorkload)
+    run_concurrently(run_client, workload_classes)
 
 
 def record_final_reads(collector_address, mount_points, history_path):
@@ -91,6 +101,7 @@ def main():
     load.add_argument("collector", metavar="HOST:PORT")
     load.add_argument("node_index", type=int)
     load.add_argument("node_count", type=int)
+    load.add_argument("--fill", action="store_true", help="also fill the volume repeatedly")
     final = commands.add_parser("final", help="read every key after all loads have ended")
     final.add_argument("collector", metavar="HOST:PORT")
     final.add_argument("history_path")
@@ -98,7 +109,13 @@ def main():
     if options.command == "prepare":
         create_directories(options.mount_point)
     elif options.command == "load":
-        record_load(options.collector, options.mount_point, options.node_index, options.node_count)
+        record_load(
+            options.collector,
+            options.mount_point,
+            options.node_index,
+            options.node_count,
+            options.fill,
+        )
     else:
         record_final_reads(options.collector, [options.mount_point], options.history_path)
 

@@ -13,7 +13,7 @@ import sys
 import time
 
 import faults
-from checker import check_history
+from checker import check_history, get_forbidden_errors
 from recorder import create_directories, record_final_reads, run_concurrently
 
 from cluster import SOURCE_DIRECTORY, TIMEOUT_SECONDS, start_cluster, start_process
@@ -46,7 +46,7 @@ def restart_nodes_repeatedly(cluster, crash_count):
         faults.restart_node(cluster, random.randrange(len(cluster.mount_points)))
 
 
-def record_history(cluster, history_path, inject_faults):
+def record_history(cluster, history_path, inject_faults, fills_volume):
     create_directories(cluster.mount_points[0])
     with contextlib.ExitStack() as stack:
 
@@ -56,8 +56,9 @@ def record_history(cluster, history_path, inject_faults):
 
         collector = start_script("collector.py", history_path, stdout=subprocess.PIPE)
         address = collector.stdout.readline().strip()
+        load_arguments = [len(cluster.mount_points), *(["--fill"] if fills_volume else [])]
         recorders = [
-            start_script("recorder.py", path, "load", address, index, len(cluster.mount_points))
+            start_script("recorder.py", path, "load", address, index, *load_arguments)
             for index, path in enumerate(cluster.mount_points)
         ]
         try:
@@ -75,17 +76,17 @@ def record_history(cluster, history_path, inject_faults):
         record_final_reads(address, cluster.mount_points, history_path)
 
 
-def count_inodes(directory):
+def list_inodes(directory):
     with os.scandir(directory) as entries:
-        return sum(
-            1 + (count_inodes(entry) if entry.is_dir(follow_symlinks=False) else 0)
-            for entry in entries
-        )
+        for entry in entries:
+            yield entry.inode()
+            if entry.is_dir(follow_symlinks=False):
+                yield from list_inodes(entry)
 
 
 def check_space(cluster):
     """fsck also proves single ownership and that the usage counters are exact."""
-    inode_count = count_inodes(cluster.mount_points[0])
+    inode_count = len(set(list_inodes(cluster.mount_points[0])))
     cluster.stop_nodes()
     report = cluster.check_volume()
     assert report["used_inode_count"] == inode_count, (inode_count, report)
@@ -100,6 +101,7 @@ def main():
     parser.add_argument("--rounds", type=int, default=1, help="times that each fault is injected")
     parser.add_argument("--crashes", type=int, default=0, help="additional node restarts")
     parser.add_argument("--final-seconds", type=float, default=2, help="load after the last fault")
+    parser.add_argument("--fill", action="store_true", help="fill the volume; use a small --size")
     options, cluster_arguments = parser.parse_known_args()
 
     with start_cluster(options.nodes, options.lease_seconds, *cluster_arguments) as cluster:
@@ -111,8 +113,9 @@ def main():
             time.sleep(options.final_seconds)
 
         history_path = cluster.directory / "history.jsonl"
-        record_history(cluster, history_path, inject_faults)
-        violation_count = check_history(history_path, options.rounds + options.crashes > 0)
+        record_history(cluster, history_path, inject_faults, options.fill)
+        forbidden_errors = get_forbidden_errors(options.rounds + options.crashes > 0, options.fill)
+        violation_count = check_history(history_path, forbidden_errors)
         check_space(cluster)
         assert violation_count == 0, f"{violation_count} violations in {history_path}"
 

@@ -6,7 +6,7 @@ import math
 import random
 import unittest
 
-from checker import check_key
+from checker import check_key, check_workload, get_forbidden_errors
 from contents import CORRUPT, decode_cells, decode_file, encode_file, encode_value
 from file_workloads import ReplaceWorkload
 from history import Operation
@@ -146,3 +146,35 @@ class CheckerTest(unittest.TestCase):
             calls += [*build_session("b"), ("b", "read_cells", (0,), cells)]
             expectations = ([(5,)], []) if cells == (5,) else ([], [(5,)])
             self.check_final_results("append", calls, *expectations)
+
+    def test_successful_close_makes_writes_durable(self):
+        calls = [("open_file", (0,), None), ("write_cells", (0, 2, 5), None)]
+        calls += [("punch_hole", (1, 3), None), ("close_file", (), None)]
+        session = [("a", *call) for call in calls]
+        self.check_final_results("overwrite", session, [(5, 0)], [(), (5, 5), (5, 0, 0, 0)])
+
+    def test_two_lock_holders_do_not_read_the_same_value(self):
+        for old_value in (5, 0):
+            first, second, final = build_sequence(
+                ("a", "swap_cell", (5,), 0),
+                ("b", "swap_cell", (6,), old_value),
+                ("final", "read_final", (), 6),
+            )
+            first.end = second.end + 0.5
+            self.assertEqual(not check_key("locks", [first, second, final]), old_value == 5)
+
+    def test_attribute_changes_are_durable_and_independent(self):
+        calls = [("create_file", (), None), ("change_mode", (0o640,), None), ("add_link", (), None)]
+        calls = [("a", *call) for call in calls] + [("b", "set_attribute", (5, 0), None)]
+        rejected = [(0o600, 2, 5), (0o640, 1, 5), (0o640, 2, 0), "ENOENT"]
+        self.check_final_results("attributes", calls, [(0o640, 2, 5)], rejected)
+
+    def test_enospc_needs_a_filled_volume(self):
+        operations = build_sequence(
+            ("a", "publish_file", (5,), None),
+            ("a", "publish_file", (6,), "ENOSPC"),
+            ("final", "read_final", (), 5),
+        )
+        for is_filled in (False, True):
+            forbidden_errors = get_forbidden_errors(has_faults=True, is_volume_filled=is_filled)
+            self.assertEqual(not check_workload("replace", operations, forbidden_errors), is_filled)

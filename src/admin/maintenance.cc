@@ -18,9 +18,27 @@ bool HasOpenJournal(const std::optional<Slot>& slot, const Superblock& superbloc
          slot->incarnation < superblock.journal_capacity;
 }
 
-// A node that has not left may be paused with plain writes queued. Only a preemption stops those.
+// A node that has not left may be paused with plain writes queued. Only a preemption stops those,
+// and a slot is in quarantine because that was not possible.
 bool CanBeFenced(const AdminVolume& volume, const Slot& slot) {
-  return volume.device.HasReservations() && slot.reservation_key != 0;
+  return volume.device.HasReservations() && slot.reservation_key != 0 &&
+         slot.state != SlotState::kQuarantined;
+}
+
+Status RefuseUnfencedNodes(const SlotsByIndex& slots) {
+  if (slots.empty()) {
+    return {};
+  }
+  std::vector<std::string> descriptions;
+  for (const auto& [index, slot] : slots) {
+    descriptions.push_back(slot ? fmt::format("{} in slot {}", QuoteText(slot->node_name), index)
+                                : fmt::format("any node in damaged slot {}", index));
+  }
+  return MakeError(EPERM,
+                   "these nodes may only be paused and cannot be fenced, so their delayed writes "
+                   "could destroy new files: {}; reset or power off their hosts, then add "
+                   "--hosts-were-reset",
+                   fmt::join(descriptions, ", "));
 }
 
 }  // namespace
@@ -81,27 +99,10 @@ Task<Status> ActivityMonitor::Watch(Duration duration) {
   co_return co_await CheckUnchanged();
 }
 
-Task<Status> CheckNodesCanBeFenced(const AdminVolume& volume, std::set<uint32_t> indexes) {
-  CO_ASSIGN_OR_RETURN(const Bytes table, co_await volume.ReadSlotTable());
-  const std::vector<std::optional<Slot>> slots = volume.DecodeSlotTable(table);
-  std::vector<std::string> descriptions;
-  for (const uint32_t index : indexes) {
-    const std::optional<Slot>& slot = slots[index];
-    if (!slot) {
-      descriptions.push_back(fmt::format("any node in damaged slot {}", index));
-    } else if (slot->state != SlotState::kFree && !CanBeFenced(volume, *slot)) {
-      descriptions.push_back(fmt::format("{} in slot {}", QuoteText(slot->node_name), index));
-    }
-  }
-  if (descriptions.empty()) {
-    co_return Status();
-  }
-  co_return MakeError(
-      EPERM,
-      "these nodes may only be paused and cannot be fenced, so their delayed writes "
-      "could destroy new files: {}; reset or power off their hosts, then add "
-      "--hosts-were-reset",
-      fmt::join(descriptions, ", "));
+Task<Status> ActivityMonitor::StartAndWatchBriefly() {
+  constexpr int kHeartbeatCount = 3;
+  CO_RETURN_IF_ERROR(co_await Start());
+  co_return co_await Watch(kHeartbeatCount * volume_.superblock.GetHeartbeatInterval());
 }
 
 Task<Status> CloseJournalOffline(const AdminVolume& volume, Incarnation incarnation) {
@@ -116,6 +117,20 @@ Task<Status> MaintenanceLock::WaitUntilUnused() {
   co_return co_await monitor_.Watch(volume_.superblock.lease_period);
 }
 
+Task<Status> MaintenanceLock::RequireFencing(std::set<uint32_t> indexes) {
+  required_slots_ = std::move(indexes);
+  CO_ASSIGN_OR_RETURN(const Bytes table, co_await volume_.ReadSlotTable());
+  const std::vector<std::optional<Slot>> slots = volume_.DecodeSlotTable(table);
+  SlotsByIndex unfenced_slots;
+  for (const uint32_t index : required_slots_) {
+    const std::optional<Slot>& slot = slots[index];
+    if (!slot || (slot->state != SlotState::kFree && !CanBeFenced(volume_, *slot))) {
+      unfenced_slots[index] = slot;
+    }
+  }
+  co_return RefuseUnfencedNodes(unfenced_slots);
+}
+
 Task<Status> MaintenanceLock::Acquire(VolumeRecord replacement) {
   const VolumeRecord original =
       volume_.Decode<VolumeRecord>(Superblock::GetVolumeAddress(), monitor_.GetVolumeImage())
@@ -124,11 +139,15 @@ Task<Status> MaintenanceLock::Acquire(VolumeRecord replacement) {
   locked.is_in_maintenance = true;
   CO_RETURN_IF_ERROR(co_await Renew(locked));
   // A node that claims its slot after this read finds the flag set, and does not join.
-  if (const Status status = co_await monitor_.CheckUnchanged(); !status) {
-    CO_RETURN_IF_ERROR(co_await Renew(original));
-    co_return status;
+  Status status = co_await monitor_.CheckUnchanged();
+  if (status) {
+    CO_ASSIGN_OR_RETURN(const SlotsByIndex unfenced_slots, co_await FenceNodes());
+    status = RefuseUnfencedNodes(unfenced_slots);
   }
-  co_return co_await FenceNodes();
+  if (!status) {
+    CO_RETURN_IF_ERROR(co_await Renew(original));
+  }
+  co_return status;
 }
 
 Task<Status> MaintenanceLock::Renew(VolumeRecord record) {
@@ -150,9 +169,10 @@ Task<Status> MaintenanceLock::Release() {
   return Renew(record);
 }
 
-Task<Status> MaintenanceLock::FenceNodes() {
+Task<Result<SlotsByIndex>> MaintenanceLock::FenceNodes() {
   CO_ASSIGN_OR_RETURN(const Bytes table, co_await volume_.ReadSlotTable());
   const std::vector<std::optional<Slot>> slots = volume_.DecodeSlotTable(table);
+  SlotsByIndex unfenced_slots;
   const auto fence_node = [&](uint64_t index) -> Task<Status> {
     if (!HasOpenJournal(slots[index], volume_.superblock)) {
       co_return Status();
@@ -169,13 +189,18 @@ Task<Status> MaintenanceLock::FenceNodes() {
           return true;
         }));
     if (CanBeFenced(volume_, slot)) {
-      // After ENOENT the node can send nothing new, and its window stays in quarantine.
       const Status status = co_await volume_.device.PreemptAndAbort(slot.reservation_key);
-      CO_RETURN_IF_ERROR(HasErrorCode(status, ENOENT) ? Status() : status);
+      if (!HasErrorCode(status, ENOENT)) {
+        CO_RETURN_IF_ERROR(status);
+      } else if (required_slots_.contains(index)) {
+        // Any other slot's window stays in quarantine.
+        unfenced_slots[index] = slot;
+      }
     }
     co_return co_await CloseJournalOffline(volume_, slot.incarnation);
   };
-  co_return co_await RunConcurrently(slots.size(), kConcurrency, fence_node);
+  CO_RETURN_IF_ERROR(co_await RunConcurrently(slots.size(), kConcurrency, fence_node));
+  co_return unfenced_slots;
 }
 
 }  // namespace diskbound

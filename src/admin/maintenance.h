@@ -1,6 +1,7 @@
 // Exclusion of nodes and of other offline tools through the disk.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "admin/volume.h"
@@ -19,6 +20,8 @@ class ActivityMonitor {
   // Like CheckUnchanged. If a slot is live or the maintenance flag is set, it polls until
   // `duration` has passed since Start().
   Task<Status> Watch(Duration duration);
+  // Start(), and Watch() for long enough to see a node whose heartbeats are not delayed.
+  Task<Status> StartAndWatchBriefly();
 
   [[nodiscard]] const Sector& GetVolumeImage() const { return volume_image_; }
   // Accepts the caller's own change of the volume record.
@@ -36,12 +39,11 @@ class ActivityMonitor {
   std::vector<Sector> journals_;
 };
 
-// Fails with EPERM, and names the nodes, if one of the slots `indexes` is damaged, or is in use by
-// a node that cannot be fenced. Call it before giving the blocks of their windows to another owner.
-Task<Status> CheckNodesCanBeFenced(const AdminVolume& volume, std::set<uint32_t> indexes);
-
 // Aborts all that `incarnation` has not committed. A damaged journal counts as closed.
 Task<Status> CloseJournalOffline(const AdminVolume& volume, Incarnation incarnation);
+
+// A slot is empty if its record is damaged.
+using SlotsByIndex = std::map<uint32_t, std::optional<Slot>>;
 
 // VolumeRecord::is_in_maintenance as a lease: the holder rewrites the volume record at the
 // heartbeat interval, and another tool takes over a record that stays unchanged for a lease period.
@@ -53,8 +55,13 @@ class MaintenanceLock {
   // before AdminVolume::RunRegistered, which would cut off a node on this host.
   Task<Status> WaitUntilUnused();
   Task<Status> CheckStillUnused() { return monitor_.CheckUnchanged(); }
+  // Call it before Acquire() if the blocks of the windows of the slots `indexes` will get another
+  // owner. Fails with EPERM, and names the nodes, if one of the slots is damaged or belongs to a
+  // node that cannot be fenced. It writes nothing.
+  Task<Status> RequireFencing(std::set<uint32_t> indexes);
   // Sets the flag, and fails with EBUSY if the volume was used since WaitUntilUnused() began. Then
   // it fences the nodes that may only be paused: it closes their journals and preempts their keys.
+  // If a key that RequireFencing() relied on is gone, it restores the flag and fails with EPERM.
   // `replacement` stands in for a damaged volume record.
   Task<Status> Acquire(VolumeRecord replacement);
   // Replaces the volume record. Fails with EBUSY if another tool has taken over.
@@ -64,11 +71,13 @@ class MaintenanceLock {
   [[nodiscard]] const VolumeRecord& GetRecord() const { return record_; }
 
  private:
-  Task<Status> FenceNodes();
+  // Returns the slots in `required_slots_` whose commands are not known to have ended.
+  Task<Result<SlotsByIndex>> FenceNodes();
 
   const AdminVolume& volume_;
   ActivityMonitor monitor_;
   VolumeRecord record_;
+  std::set<uint32_t> required_slots_;
 };
 
 }  // namespace diskbound

@@ -208,8 +208,8 @@ Task<Status> FormatVolume(Runtime& runtime, BlockDevice& device, FormatOptions o
     CO_RETURN_IF_ERROR(co_await old_volume_lock.emplace(*old_volume).WaitUntilUnused());
     if (!options.were_hosts_reset) {
       const auto slots = std::views::iota(0U, old_volume->superblock.slot_count);
-      CO_RETURN_IF_ERROR(co_await CheckNodesCanBeFenced(
-          *old_volume, std::set<uint32_t>(slots.begin(), slots.end())));
+      CO_RETURN_IF_ERROR(
+          co_await old_volume_lock->RequireFencing(std::set<uint32_t>(slots.begin(), slots.end())));
     }
   }
   co_return co_await volume.RunRegistered(WriteVolume(volume, group_count, old_volume_lock));

@@ -33,7 +33,7 @@ struct FormatOptions {
   std::optional<uint64_t> group_count;
 };
 
-// Fails without changing the device with EINVAL for options out of range, ENOSPC if the device is
+// Fails without changing any file with EINVAL for options out of range, ENOSPC if the device is
 // too small, EEXIST if it holds data and `force` is not set, EBUSY if it holds a volume that is in
 // use, and EPERM if a node of that volume cannot be fenced and `were_hosts_reset` is not set. If a
 // slot of that volume is live but silent, telling takes one lease period. An interrupted call

@@ -7,8 +7,6 @@
 namespace diskbound {
 namespace {
 
-constexpr int kInitialHeartbeatCount = 3;
-
 constexpr auto kProblemTypeNames = std::to_array<std::string_view>(
     {"bad_superblock",  "bad_record",         "bad_checksum",     "missing_journal",
      "bad_window",      "cross_linked_block", "leaked_block",     "unallocated_block",
@@ -34,9 +32,7 @@ Task<Result<CheckReport>> CheckVolume(Runtime& runtime, BlockDevice& device, Che
                       co_await AdminVolume::OpenWithFallback(runtime, device));
   ActivityMonitor monitor(volume);
   if (options.detect_activity) {
-    CO_RETURN_IF_ERROR(co_await monitor.Start());
-    CO_RETURN_IF_ERROR(
-        co_await monitor.Watch(kInitialHeartbeatCount * volume.superblock.GetHeartbeatInterval()));
+    CO_RETURN_IF_ERROR(co_await monitor.StartAndWatchBriefly());
   }
   Suspects suspects(volume);
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Analysis> analysis,

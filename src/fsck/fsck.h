@@ -91,6 +91,7 @@ struct CheckOptions {
 
 struct CheckReport {
   [[nodiscard]] bool IsClean() const { return problem_count == 0; }
+  [[nodiscard]] bool NeedsRepair() const { return !IsClean() || is_in_maintenance; }
 
   std::vector<Problem> problems;
   uint64_t problem_count = 0;

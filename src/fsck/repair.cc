@@ -39,11 +39,15 @@ class Repair {
     CO_RETURN_IF_ERROR(co_await Analyze(options_));
     CO_RETURN_IF_ERROR(co_await lock_.CheckStillUnused());
     report_.before = analysis_->report;
-    if (!report_.before.IsClean() || report_.before.is_in_maintenance) {
-      CO_RETURN_IF_ERROR(co_await InspectVolumeRecord());
-      if (!were_hosts_reset && !analysis_->slots_with_lost_window.empty()) {
-        CO_RETURN_IF_ERROR(
-            co_await CheckNodesCanBeFenced(volume_, analysis_->slots_with_lost_window));
+    if (report_.before.NeedsRepair()) {
+      const auto record = co_await volume_.Read<VolumeRecord>(Superblock::GetVolumeAddress());
+      if (!record) {
+        CO_RETURN_IF_ERROR(co_await CheckNotReformatted());
+      }
+      CO_RETURN_IF_ERROR(co_await ScanJournals(
+          std::min(superblock_.journal_capacity, record ? record->next_incarnation : UINT32_MAX)));
+      if (!were_hosts_reset) {
+        CO_RETURN_IF_ERROR(co_await lock_.RequireFencing(analysis_->slots_with_lost_window));
       }
       CO_RETURN_IF_ERROR(co_await volume_.RunRegistered(RepairUnderLock()));
     }
@@ -67,18 +71,22 @@ class Repair {
     co_return Status();
   }
 
-  // Finds the open journals, and the incarnations in use if the volume record does not tell.
-  Task<Status> InspectVolumeRecord() {
-    const auto record = co_await volume_.Read<VolumeRecord>(Superblock::GetVolumeAddress());
-    CO_ASSIGN_OR_RETURN(const Sector first_sector, co_await volume_.ReadSector(kSuperblockSector));
-    if (!record && !IsZero(first_sector) &&
-        HasErrorCode(DecodeSuperblock(first_sector), EMEDIUMTYPE)) {
+  // Other formats put their signature in the first block, which holds only the superblock here.
+  Task<Status> CheckNotReformatted() {
+    CO_ASSIGN_OR_RETURN(const Bytes first_block,
+                        co_await volume_.ReadSectors(kSuperblockSector, kSectorsPerBlock));
+    if (!IsZero(first_block) &&
+        HasErrorCode(DecodeSuperblock(CopySector(first_block)), EMEDIUMTYPE)) {
       co_return MakeError(EMEDIUMTYPE,
                           "something else has overwritten the start of the volume. To repair the "
-                          "volume and destroy that data, overwrite sector 0 with zeros first");
+                          "volume and destroy that data, overwrite the first {} bytes with zeros",
+                          kBlockSize);
     }
-    const uint64_t end = std::min(superblock_.journal_capacity,
-                                  record ? record->next_incarnation : superblock_.journal_capacity);
+    co_return Status();
+  }
+
+  // Finds the open journals and the highest incarnation below `end`.
+  Task<Status> ScanJournals(uint64_t end) {
     const auto scan_chunk = [&](uint64_t chunk) -> Task<Status> {
       const uint64_t first = chunk * kMaxTransferSectorCount;
       const uint64_t count = std::min(end - first, kMaxTransferSectorCount);

@@ -24,7 +24,7 @@ struct RepairReport {
 // `options.detect_activity` is ignored.
 //
 // The blocks of a damaged window record are unknown and become free. If its node cannot be fenced,
-// the call fails with EPERM before any write, unless the operator confirms `were_hosts_reset`.
+// the call fails with EPERM before any repair, unless the operator confirms `were_hosts_reset`.
 Task<Result<RepairReport>> RepairVolume(Runtime& runtime, BlockDevice& device,
                                         CheckOptions options = {}, bool were_hosts_reset = false);
 

@@ -97,6 +97,33 @@ TEST(MkfsTest, RefusesNodeThatCannotBeFencedUntilItsHostWasReset) {
   }
 }
 
+TEST(MkfsTest, RefusesQuarantineEvenWithAReservationKey) {
+  VolumeBuilder volume;
+  volume.AddNodeSlot(2, SlotState::kQuarantined);
+  volume.Edit<Slot>(Superblock::GetSlotAddress(2), [](Slot& slot) { slot.reservation_key = 77; });
+  ExpectRefusal(volume.runtime, volume.device, GetForcedOptions(), EPERM);
+}
+
+TEST(MkfsTest, KeepsOldVolumeIfAKeyIsGoneBeforeItsPreemption) {
+  VolumeBuilder volume;
+  volume.AddFile(volume.root, "file");
+  volume.AddNodeSlot(2, SlotState::kLive, "paused");
+  volume.Edit<Slot>(Superblock::GetSlotAddress(2), [](Slot& slot) { slot.reservation_key = 77; });
+  ReservingDevice reserved(volume.device);
+  reserved.preemption_status = MakeError(ENOENT);
+  const Status status =
+      volume.runtime.Run(FormatVolume(volume.runtime, reserved, GetForcedOptions()));
+  ASSERT_TRUE(HasErrorCode(status, EPERM));
+  EXPECT_THAT(status.error().message, testing::HasSubstr(R"("paused" in slot 2)"));
+  const CheckReport report = volume.Check();
+  EXPECT_EQ(FormatProblems(report), "");
+  EXPECT_EQ(report.used_inode_count, 1);
+  EXPECT_FALSE(report.is_in_maintenance);
+
+  const FormatOptions confirmed = GetForcedOptions(/*were_hosts_reset=*/true);
+  EXPECT_THAT(volume.runtime.Run(FormatVolume(volume.runtime, reserved, confirmed)), Succeeds());
+}
+
 TEST(MkfsTest, RefusesDamagedSlotEvenWithReservations) {
   VolumeBuilder volume;
   volume.FlipBit(Superblock::GetSlotAddress(2).sector);
@@ -109,18 +136,16 @@ TEST(MkfsTest, WaitsOnlyForLiveSlotAndFencesItsNode) {
               Succeeds());
   EXPECT_EQ(idle.runtime.Now(), Instant());
 
-  SampleVolume volume;
-  volume.Edit<Slot>(Superblock::GetSlotAddress(SampleVolume::kLiveSlot),
-                    [](Slot& slot) { slot.reservation_key = 77; });
-  volume.Edit<Slot>(Superblock::GetSlotAddress(SampleVolume::kQuarantinedSlot),
-                    [](Slot& slot) { slot.reservation_key = 78; });
+  VolumeBuilder volume;
+  const Incarnation live = volume.AddNodeSlot(0, SlotState::kLive);
+  volume.Edit<Slot>(Superblock::GetSlotAddress(0), [](Slot& slot) { slot.reservation_key = 77; });
   ReservingDevice reserved(volume.device);
   ASSERT_THAT(volume.runtime.Run(FormatVolume(volume.runtime, reserved, GetForcedOptions())),
               Succeeds());
   EXPECT_GE(volume.runtime.Now(), volume.superblock.lease_period);
   EXPECT_THAT(reserved.preempted_keys, testing::ElementsAre(77));
   EXPECT_EQ(reserved.key, 0);
-  EXPECT_TRUE(volume.Get<Journal>(volume.superblock.GetJournalAddress(volume.live)).is_closed);
+  EXPECT_TRUE(volume.Get<Journal>(volume.superblock.GetJournalAddress(live)).is_closed);
 }
 
 TEST(MkfsTest, InterruptionLeavesOldVolumeNewVolumeOrNone) {

@@ -10,23 +10,6 @@ namespace {
 
 using testing::ElementsAre;
 
-// Maps the paths of all regular files to their contents.
-std::map<std::string, Bytes> ReadAllFiles(VolumeBuilder& volume) {
-  std::map<std::string, Bytes> files;
-  for (std::vector pending = {std::pair(std::string(), volume.root)}; !pending.empty();) {
-    const auto [path, id] = pending.back();
-    pending.pop_back();
-    if (S_ISDIR(volume.GetInode(id).mode)) {
-      for (const auto& [name, child] : volume.ListDirectory(id)) {
-        pending.emplace_back(fmt::format("{}/{}", path, name), child);
-      }
-    } else {
-      files[path] = volume.ReadFile(id);
-    }
-  }
-  return files;
-}
-
 Result<RepairReport> RunRepair(VolumeBuilder& volume) {
   return volume.runtime.Run(RepairVolume(volume.runtime, volume.device, {.verify_data = true},
                                          /*were_hosts_reset=*/true));
@@ -43,7 +26,7 @@ void ExpectRepaired(SampleVolume& volume, const std::map<std::string, Bytes>& or
   for (const auto& [path, contents] : original_files) {
     missing_contents.insert(contents);
   }
-  for (const auto& [path, contents] : ReadAllFiles(volume)) {
+  for (const auto& [path, contents] : volume.ReadAllFiles()) {
     missing_contents.erase(contents);
     if (const auto original = original_files.find(path); original != original_files.end()) {
       EXPECT_TRUE(original->second == contents) << path << " kept its name with other contents";
@@ -56,7 +39,7 @@ class RepairedDamageTest : public testing::TestWithParam<DamageCase> {};
 
 TEST_P(RepairedDamageTest, LeavesCleanVolumeAndKeepsIntactFiles) {
   SampleVolume volume;
-  const auto files = ReadAllFiles(volume);
+  const auto files = volume.ReadAllFiles();
   GetParam().plant(volume);
   const Result<RepairReport> report = RunRepair(volume);
   ASSERT_THAT(report, Succeeds());
@@ -83,6 +66,11 @@ TEST(RepairWindowTest, FreesDamagedWindowOnlyIfItsNodeCannotWrite) {
         HasErrorCode(volume.runtime.Run(RepairVolume(volume.runtime, volume.device)), EPERM));
     EXPECT_TRUE(sectors == volume.device.sectors);
 
+    ReservingDevice keyless(volume.device);
+    keyless.preemption_status = MakeError(ENOENT);
+    EXPECT_TRUE(HasErrorCode(volume.runtime.Run(RepairVolume(volume.runtime, keyless)), EPERM));
+    EXPECT_EQ(volume.device.GetSector(address.sector), sectors.at(address.sector));
+
     ReservingDevice reserved(volume.device);
     ASSERT_THAT(volume.runtime.Run(RepairVolume(volume.runtime, reserved)), Succeeds());
     EXPECT_THAT(reserved.preempted_keys, ElementsAre(77));
@@ -96,7 +84,7 @@ TEST(RepairInterruptionTest, SecondRunFinishesAfterAnyWrite) {
   for (; !is_finished; ++write_limit) {
     SCOPED_TRACE(write_limit);
     SampleVolume volume;
-    const auto files = ReadAllFiles(volume);
+    const auto files = volume.ReadAllFiles();
     volume.FlipBit(kSuperblockSector);
     volume.FlipBit(volume.outer.GetAddress(kRootBucketIndex).sector);
     volume.FlipBit(volume.superblock.GetGroupAddress(0).sector);
@@ -174,8 +162,13 @@ TEST_F(RepairTest, RefusesDeviceThatSomethingElseHasFormatted) {
     device.sectors[sector].fill('x');
   }
   ExpectRefusal(EMEDIUMTYPE);
-  device.intercept = nullptr;
+  // LVM and ext4 leave sector 0 zero.
   device.sectors.erase(0);
+  ExpectRefusal(EMEDIUMTYPE);
+  device.intercept = nullptr;
+  for (uint64_t sector = 0; sector < kSectorsPerBlock; ++sector) {
+    device.sectors.erase(sector);
+  }
   EXPECT_EQ(FormatProblems(RunRepair(*this).value().after), "");
 }
 
@@ -253,7 +246,7 @@ TEST_F(RepairTest, SalvagedFileKeepsItsReadableRanges) {
   FlipBit(lost.block * kSectorsPerBlock);
   const RepairReport report = RunRepair(*this).value();
   EXPECT_FALSE(ListDirectory(root).contains("scene"));
-  EXPECT_TRUE(ReadAllFiles(*this).at(report.salvaged_paths.at(0)) == expected);
+  EXPECT_TRUE(ReadAllFiles().at(report.salvaged_paths.at(0)) == expected);
 }
 
 TEST_F(RepairTest, LeavesDamagedDataInPlace) {

@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "format/attachments.h"
 #include "support/volume_builder.h"
 
 namespace diskbound {
@@ -20,7 +21,8 @@ struct SampleVolume : VolumeBuilder {
       AddFile(tiles, fmt::format("{}.png", index));
     }
     AddEntry(inner, {"link", linked, DT_REG});
-    const Extent attributes = AddData(0, 1);
+    const Extent attributes = WriteExtent(
+        0, *EncodeBlock(AttachmentContents<ExtendedAttribute>{{{"user.sensor", "radar"}}}));
     EditInode(linked, [&](Inode& inode) {
       inode.link_count = 2;
       inode.extended_attributes = {attributes.block, attributes.checksum};
@@ -33,6 +35,23 @@ struct SampleVolume : VolumeBuilder {
 
   [[nodiscard]] RecordAddress GetTileBucket(size_t index) const {
     return Get<InteriorBucket>(tiles.GetAddress(kRootBucketIndex)).children.GetAddress(index);
+  }
+
+  // Maps the paths of all regular files to their contents.
+  std::map<std::string, Bytes> ReadAllFiles() {
+    std::map<std::string, Bytes> files;
+    for (std::vector pending = {std::pair(std::string(), root)}; !pending.empty();) {
+      const auto [path, id] = pending.back();
+      pending.pop_back();
+      if (S_ISDIR(GetInode(id).mode)) {
+        for (const auto& [name, child] : ListDirectory(id)) {
+          pending.emplace_back(fmt::format("{}/{}", path, name), child);
+        }
+      } else {
+        files[path] = ReadFile(id);
+      }
+    }
+    return files;
   }
 
   InodeId tiles = AddDirectory(root, "tiles");

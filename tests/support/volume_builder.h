@@ -62,6 +62,8 @@ class VolumeBuilder {
 
   // Marks blocks allocated, without an owner. With `is_used` they count as an inode's.
   uint64_t Allocate(uint64_t count, bool is_used = true);
+  // Stores `bytes`, which are whole blocks, in new blocks.
+  Extent WriteExtent(uint64_t file_block, const Bytes& bytes);
   Extent AddData(uint64_t file_block, uint8_t block_count);
   // Returns the entry that points to the new node.
   Extent AddNode(std::vector<Extent> entries);
@@ -107,7 +109,6 @@ class VolumeBuilder {
   void PutBucket(RecordAddress address, size_t depth, const LeafBucket& leaf);
   [[nodiscard]] std::pair<RecordAddress, size_t> Descend(InodeId directory,
                                                          const std::string& name) const;
-  Extent WriteExtent(uint64_t file_block, const Bytes& bytes);
 
   uint64_t next_block_ = superblock.GetFirstBlock(0);
 };

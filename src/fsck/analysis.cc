@@ -1,5 +1,6 @@
 #include "fsck/analysis.h"
 
+#include "fsck/orphan_check.h"
 #include "fsck/slot_check.h"
 #include "fsck/space_check.h"
 #include "fsck/tree_check.h"
@@ -86,7 +87,7 @@ Task<Status> RunPass(Analysis& analysis) {
   CO_RETURN_IF_ERROR(co_await CheckSlots(analysis));
   TreeCheck tree(analysis);
   CO_RETURN_IF_ERROR(co_await tree.CheckRoot());
-  CO_RETURN_IF_ERROR(co_await tree.CheckOrphans());
+  CO_RETURN_IF_ERROR(co_await CheckOrphans(analysis));
   ClaimWindows(analysis);
   CO_RETURN_IF_ERROR(co_await CheckSpace(analysis, tree));
   tree.Finish();
@@ -123,14 +124,7 @@ void Analysis::AddFix(RecordFix fix) {
 }
 
 void Analysis::ReportProgress(std::string_view phase) {
-  if (!options.report_progress) {
-    return;
-  }
-  const Instant now = volume.runtime.Now();
-  if (!last_progress_time) {
-    last_progress_time = now;
-  } else if (now - *last_progress_time >= std::chrono::seconds(1)) {
-    last_progress_time = now;
+  if (options.report_progress && progress_timer.RestartIfDue()) {
     options.report_progress(
         {phase, GetInodeCount(), static_cast<uint64_t>(recorded_usage.inode_count)});
   }

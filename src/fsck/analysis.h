@@ -5,10 +5,14 @@
 
 #include "fsck/block_set.h"
 #include "fsck/fsck.h"
+#include "fsck/progress_timer.h"
 #include "fsck/traversal.h"
 #include "fsck/volume_reader.h"
 
 namespace diskbound {
+
+// Enough reads in flight for 500,000 inodes a second at a latency of 4 ms.
+inline constexpr size_t kInodeConcurrency = 2048;
 
 // A repair applies only the earliest stage that a pass has found, because the findings of the
 // later stages may be consequences. In particular, no block is freed while anything is detached.
@@ -107,7 +111,7 @@ struct Analysis {
   CheckReport report;
   // This pass added to `suspects.contested_blocks`, so it may blame the wrong owner.
   bool has_new_conflict = false;
-  std::optional<Instant> last_progress_time;
+  ProgressTimer progress_timer{volume.runtime};
 
   // From the slots.
   Usage recorded_usage;

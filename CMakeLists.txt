@@ -32,7 +32,7 @@ list(REMOVE_ITEM library_sources ${cli_sources})
 add_library(diskbound_library STATIC ${library_sources})
 target_include_directories(diskbound_library PUBLIC src)
 target_link_libraries(diskbound_library PUBLIC
-  absl::cleanup absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::strings
+  absl::cleanup absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::strings absl::time
   fmt::fmt spdlog::spdlog Threads::Threads PkgConfig::fuse3 PkgConfig::sodium PkgConfig::xxhash)
 
 add_executable(diskbound ${cli_sources})

@@ -41,7 +41,22 @@ and the layers' messages alternate.
 
 They remain finite. Reusing one means rewriting every intent, lock and slot that names it, while a
 paused node may still hold it. `status` now warns at a quarter, and `mkfs --incarnations` sets the
-number. A reserve for read-only mounts would keep an exhausted volume readable, and is not built.
+number. [incarnation-exhaustion.md](incarnation-exhaustion.md) covers a volume that has none left.
+
+## Mistakes of an operator
+
+A second review ran the commands with wrong arguments and in the wrong states. Each finding has a test.
+
+| finding | fix |
+| --- | --- |
+| `release-quarantine --host-was-reset=false` went ahead. CLI11 lets a flag take a value, and `required` only counts occurrences. | The flag takes no value. The other confirmations are bound to booleans and were right. |
+| `mkfs --force` took any slot with a key as fenced. A quarantined slot has one although its preemption was never confirmed, and ENOENT from a preemption was ignored, which is right only where the window stays in quarantine. | Both need `--hosts-were-reset`. ENOENT shows only after the maintenance flag is set, so this refusal clears the flag again. A second `mkfs` after an interrupted one can now need the confirmation too. |
+| The guard against repairing a reformatted device read only sector 0, which ext4 and LVM leave zero. | It reads the first block. |
+| `fsck` printed "the volume is clean" and exited with 0 after an interrupted repair, when nothing can mount. | Exit code 4. |
+| With a full disk under standard output, a short report was lost with exit code 0, and a long one aborted the process: `fmt::print` throws, inside a coroutine. | Reports go to `std::cout`, whose state is checked once at the end. |
+
+A wrong guess: that the tools' unregistration could end the reservation and readmit a paused host. The
+placeholder key prevents that.
 
 ## The tools' own retries
 

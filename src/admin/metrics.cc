@@ -35,7 +35,7 @@ std::vector<Metric> GetVolumeMetrics(const VolumeStatus& status) {
                  status.quarantined_bytes),
       MakeMetric("inodes", "Files and directories, deleted ones included.", status.inode_count),
       MakeMetric("orphans", "Deleted files awaiting reclamation.", status.orphan_count),
-      MakeMetric("remaining_incarnations", "Mounts that the volume has left.",
+      MakeMetric("remaining_incarnations", "Mounts and unmounts that the volume has left.",
                  status.remaining_incarnation_count),
       MakeMetric("low_on_incarnations", "1 if at most a quarter of the incarnations remain.",
                  status.is_low_on_incarnations),

@@ -32,7 +32,7 @@ std::string DescribeState(const VolumeStatus& status, const NodeStatus& node) {
 
 std::string FormatSummary(const VolumeStatus& status) {
   std::string text = fmt::format(
-      "volume {}, lease period {} s, {} mounts remaining\n"
+      "volume {}, lease period {} s, {} incarnations remaining\n"
       "space: {}, {} used, {} free, {} in quarantine\n"
       "inodes: {}, {} awaiting reclamation\n"
       "slots: {} live, {} recovering, {} quarantined, {} free\n",
@@ -48,7 +48,7 @@ std::string FormatSummary(const VolumeStatus& status) {
   if (status.is_low_on_incarnations) {
     text += fmt::format(
         "warning: {} incarnation numbers remain, and nothing can mount once they are used; copy "
-        "the files to a new volume before then\n",
+        "the files to a new volume, from a mount or with `diskbound extract`\n",
         status.remaining_incarnation_count);
   }
   if (status.is_in_maintenance) {

@@ -7,14 +7,13 @@ void SetCheckAction(CLI::App& command, std::function<Status(CheckExitCode&)> act
   command.preparse_callback([&command](size_t /*argument_count*/) {
     command.get_parent()->failure_message(
         [](const CLI::App* application, const CLI::Error& error) -> std::string {
-          fmt::print(stderr, "{}", CLI::FailureMessage::simple(application, error));
+          fmt::print(std::cerr, "{}", CLI::FailureMessage::simple(application, error));
           std::exit(static_cast<int>(CheckExitCode::kUsageError));
         });
   });
   command.callback([&command, action = std::move(action)] {
     CheckExitCode code = CheckExitCode::kClean;
-    if (const Status status = action(code); !status) {
-      fmt::print(stderr, "diskbound {}: {}\n", command.get_name(), status.error().ToString());
+    if (!RunAction(command, [&] { return action(code); })) {
       code = CheckExitCode::kOperationalError;
     }
     if (code != CheckExitCode::kClean) {
@@ -36,10 +35,10 @@ nlohmann::ordered_json ConvertToJson(const std::vector<Problem>& problems) {
 
 void PrintProblems(const std::vector<Problem>& problems, uint64_t problem_count) {
   for (const Problem& problem : problems) {
-    fmt::print("{}\n", problem.ToString());
+    fmt::print(std::cout, "{}\n", problem.ToString());
   }
   if (problem_count > problems.size()) {
-    fmt::print("{} more problems are not listed\n", problem_count - problems.size());
+    fmt::print(std::cout, "{} more problems are not listed\n", problem_count - problems.size());
   }
 }
 

@@ -1,4 +1,4 @@
-// What fsck and scrub share: their exit codes and their lists of problems.
+// What fsck, scrub and extract share: their exit codes and their lists of problems.
 #pragma once
 
 #include <nlohmann/json.hpp>

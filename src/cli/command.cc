@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "runtime/text_file.h"
 #include "runtime/units.h"
 
 namespace diskbound {
@@ -31,10 +32,20 @@ std::vector<CommandDefinition>& CommandRegistration::GetDefinitions() {
   return definitions;
 }
 
+bool RunAction(const CLI::App& command, const std::function<Status()>& action) {
+  Status status = action();
+  if (status && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
+    status = MakeSystemError("cannot write to", "standard output");
+  }
+  if (!status) {
+    fmt::print(std::cerr, "diskbound {}: {}\n", command.get_name(), status.error().ToString());
+  }
+  return status.has_value();
+}
+
 void SetAction(CLI::App& command, std::function<Status()> action) {
   command.callback([&command, action = std::move(action)] {
-    if (const Status status = action(); !status) {
-      fmt::print(stderr, "diskbound {}: {}\n", command.get_name(), status.error().ToString());
+    if (!RunAction(command, action)) {
       throw CLI::RuntimeError(1);
     }
   });
@@ -52,7 +63,8 @@ CLI::Option* AddDurationOption(CLI::App& command, const std::string& name, Durat
 }
 
 void PrintJson(const nlohmann::ordered_json& value) {
-  fmt::print("{}\n", value.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  fmt::print(std::cout, "{}\n",
+             value.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
 }  // namespace diskbound

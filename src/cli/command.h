@@ -1,10 +1,16 @@
 // Registration of subcommands, and the option types that they share.
+//
+// Commands print to std::cout and std::cerr. Printing to a FILE throws if the write fails, which
+// would abort a coroutine.
 #pragma once
+
+#include <fmt/ostream.h>
 
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 #include <functional>
+#include <iostream>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
@@ -23,7 +29,10 @@ class CommandRegistration {
   static std::vector<CommandDefinition>& GetDefinitions();
 };
 
-// Runs `action` when `command` is selected. An error is printed and becomes exit code 1.
+// Returns false, and prints the error, if `action` fails or its output cannot be written.
+bool RunAction(const CLI::App& command, const std::function<Status()>& action);
+
+// Calls RunAction when `command` is selected. A failure becomes exit code 1.
 void SetAction(CLI::App& command, std::function<Status()> action);
 
 CLI::Option* AddSizeOption(CLI::App& command, const std::string& name, uint64_t& bytes,

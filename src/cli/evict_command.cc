@@ -22,7 +22,7 @@ void PrintSlots(const std::vector<RecoveredSlot>& slots, const Arguments& argume
     list.push_back(
         {{"slot", slot.index}, {"incarnation", slot.incarnation}, {"quarantined_bytes", size}});
     if (!arguments.prints_json) {
-      fmt::print("slot {} of node {} (incarnation {}) {}\n", slot.index,
+      fmt::print(std::cout, "slot {} of node {} (incarnation {}) {}\n", slot.index,
                  QuoteText(arguments.node_name), slot.incarnation,
                  size == 0 ? "is free" : fmt::format("holds {} in quarantine", FormatSize(size)));
     }
@@ -70,6 +70,8 @@ void DefineReleaseQuarantine(CLI::App& application) {
       ->description(
           "Confirm that the node's host has been reset or powered off since it was taken "
           "over. If it has not, its delayed writes can destroy other files")
+      // Or `--host-was-reset=false` would satisfy the requirement.
+      ->disable_flag_override()
       ->required();
   command
       .add_option("--slot", arguments->slot_index,

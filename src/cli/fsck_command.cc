@@ -19,7 +19,7 @@ struct Arguments : DeviceArguments {
 };
 
 void PrintProgress(const CheckProgress& progress) {
-  fmt::print(stderr, "checking {}: {} of {} inodes done\n", progress.phase, progress.inode_count,
+  fmt::print(std::cerr, "checking {}: {} of {} inodes done\n", progress.phase, progress.inode_count,
              progress.expected_inode_count);
 }
 
@@ -56,25 +56,27 @@ nlohmann::ordered_json ConvertToJson(const CheckReport& report) {
 void PrintReport(const CheckReport& report) {
   const auto format_blocks = [](uint64_t count) { return FormatSize(count * kBlockSize); };
   PrintProblems(report.problems, report.problem_count);
-  fmt::print("{} files, {} directories, {} deleted files awaiting reclamation\n",
+  fmt::print(std::cout, "{} files, {} directories, {} deleted files awaiting reclamation\n",
              report.used_inode_count - report.directory_count, report.directory_count,
              report.orphan_inode_count);
-  fmt::print("{}: {} used, {} free, {} in windows, {} in quarantine, {} awaiting reclamation\n",
-             format_blocks(report.capacity_block_count), format_blocks(report.used_block_count),
-             format_blocks(report.free_block_count), format_blocks(report.window_block_count),
-             format_blocks(report.quarantined_block_count),
-             format_blocks(report.orphan_block_count));
+  fmt::print(
+      std::cout, "{}: {} used, {} free, {} in windows, {} in quarantine, {} awaiting reclamation\n",
+      format_blocks(report.capacity_block_count), format_blocks(report.used_block_count),
+      format_blocks(report.free_block_count), format_blocks(report.window_block_count),
+      format_blocks(report.quarantined_block_count), format_blocks(report.orphan_block_count));
   for (const auto& [incarnation, runs] : report.quarantined_runs) {
-    fmt::print("incarnation {} has {} in quarantine\n", incarnation,
+    fmt::print(std::cout, "incarnation {} has {} in quarantine\n", incarnation,
                format_blocks(CountBlocks(runs)));
   }
   if (report.is_in_maintenance) {
-    fmt::print("an offline tool was interrupted; run `diskbound fsck --repair` before mounting\n");
+    fmt::print(std::cout,
+               "an offline tool was interrupted; run `diskbound fsck --repair` before mounting\n");
   }
-  if (report.IsClean()) {
-    fmt::print("the volume is clean\n");
-  } else {
-    fmt::print("the volume has {} problems\n", report.problem_count);
+  if (!report.IsClean()) {
+    fmt::print(std::cout, "the volume has {} problems\n", report.problem_count);
+  }
+  if (!report.NeedsRepair()) {
+    fmt::print(std::cout, "the volume is clean\n");
   }
 }
 
@@ -87,7 +89,7 @@ Task<Status> CheckDevice(Runtime& runtime, BlockDevice& device, const Arguments&
   } else {
     PrintReport(report);
   }
-  code = report.IsClean() ? CheckExitCode::kClean : CheckExitCode::kUncorrected;
+  code = report.NeedsRepair() ? CheckExitCode::kUncorrected : CheckExitCode::kClean;
   co_return Status();
 }
 
@@ -96,7 +98,7 @@ Task<Status> RepairDevice(Runtime& runtime, BlockDevice& device, const Arguments
   CO_ASSIGN_OR_RETURN(
       const RepairReport report,
       co_await RepairVolume(runtime, device, arguments.options, arguments.were_hosts_reset));
-  const bool was_clean = report.before.IsClean() && !report.before.is_in_maintenance;
+  const bool was_clean = !report.before.NeedsRepair();
   if (arguments.prints_json) {
     nlohmann::ordered_json json = ConvertToJson(report.after);
     json["repair"] = {{"problem_count", report.before.problem_count},
@@ -108,10 +110,10 @@ Task<Status> RepairDevice(Runtime& runtime, BlockDevice& device, const Arguments
   } else {
     PrintProblems(report.before.problems, report.before.problem_count);
     for (const std::string& path : report.salvaged_paths) {
-      fmt::print("salvaged {}\n", QuoteText(path));
+      fmt::print(std::cout, "salvaged {}\n", QuoteText(path));
     }
     if (!was_clean) {
-      fmt::print("wrote {} sectors and salvaged {} inodes; after the repair:\n",
+      fmt::print(std::cout, "wrote {} sectors and salvaged {} inodes; after the repair:\n",
                  report.written_sector_count, report.salvaged_inode_count);
     }
     PrintReport(report.after);

@@ -22,10 +22,10 @@ Task<Status> Grow(const AdminVolume& volume, const Arguments& arguments) {
                {"is_limited_by_region_table", report.is_limited_by_region_table}});
     co_return Status();
   }
-  fmt::print("the capacity was {} and is {}\n", FormatSize(report.previous_capacity_bytes),
-             FormatSize(report.capacity_bytes));
+  fmt::print(std::cout, "the capacity was {} and is {}\n",
+             FormatSize(report.previous_capacity_bytes), FormatSize(report.capacity_bytes));
   if (report.is_limited_by_region_table) {
-    fmt::print("the region table is full, so the rest of the device remains unused\n");
+    fmt::print(std::cout, "the region table is full, so the rest of the device remains unused\n");
   }
   co_return Status();
 }

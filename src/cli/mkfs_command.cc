@@ -30,7 +30,7 @@ Task<Status> FormatDevice(Runtime& runtime, BlockDevice& device, const Arguments
                {"slot_count", superblock.slot_count},
                {"lease_period_seconds", lease_period}});
   } else {
-    fmt::print("volume {}: {}, {} slots, lease period {} s\n", volume.FormatUuid(),
+    fmt::print(std::cout, "volume {}: {}, {} slots, lease period {} s\n", volume.FormatUuid(),
                FormatSize(capacity), superblock.slot_count, lease_period);
   }
   co_return Status();

@@ -31,10 +31,11 @@ Status RunProbe(const std::string& location, bool prints_json) {
     PrintJson(report);
   } else {
     for (const ProbeCheck& check : checks) {
-      fmt::print("{:<10}  {:<26}  {}\n", GetVerdictName(check.verdict), check.name, check.detail);
+      fmt::print(std::cout, "{:<10}  {:<26}  {}\n", GetVerdictName(check.verdict), check.name,
+                 check.detail);
     }
     if (is_fit) {
-      fmt::print("{} is fit for a Diskbound volume.\n", location);
+      fmt::print(std::cout, "{} is fit for a Diskbound volume.\n", location);
     }
   }
   if (!is_fit) {

@@ -30,9 +30,9 @@ Task<Status> ScrubDevice(Runtime& runtime, BlockDevice& device, const Arguments&
   } else {
     PrintProblems(report.problems, report.problem_count);
     for (const std::string& path : report.unverified_paths) {
-      fmt::print("unverified: {}: it changed during every attempt\n", QuoteText(path));
+      fmt::print(std::cout, "unverified: {}: it changed during every attempt\n", QuoteText(path));
     }
-    fmt::print("{}\n", FormatCounts(report));
+    fmt::print(std::cout, "{}\n", FormatCounts(report));
   }
   if (report.problem_count > 0) {
     code = CheckExitCode::kUncorrected;
@@ -45,7 +45,7 @@ Task<Status> ScrubDevice(Runtime& runtime, BlockDevice& device, const Arguments&
 void DefineScrub(CLI::App& application) {
   const auto arguments = std::make_shared<Arguments>();
   arguments->options.report_progress = [](const ScrubReport& report) {
-    fmt::print(stderr, "so far {}\n", FormatCounts(report));
+    fmt::print(std::cerr, "so far {}\n", FormatCounts(report));
   };
   CLI::App& command = AddDeviceCommand(
       application, "scrub", "Verify all file data, mounted or not, and name the damaged files",

@@ -20,7 +20,7 @@ Task<Status> ShowStatus(const AdminVolume& volume, const Arguments& arguments) {
   if (arguments.prints_json) {
     PrintJson(ConvertToJson(status));
   } else {
-    fmt::print("{}", FormatStatus(status));
+    fmt::print(std::cout, "{}", FormatStatus(status));
   }
   co_return Status();
 }
@@ -33,7 +33,8 @@ Task<Status> ShowActivity(const AdminVolume& volume, const Arguments& arguments)
     if (arguments.prints_json) {
       PrintJson(ConvertToJson(status));
     } else {
-      fmt::print("{}{}\n", isatty(STDOUT_FILENO) ? kClearScreen : "", FormatActivity(status));
+      fmt::print(std::cout, "{}{}\n", isatty(STDOUT_FILENO) ? kClearScreen : "",
+                 FormatActivity(status));
     }
     std::fflush(stdout);
     if (count == arguments.count) {
@@ -48,7 +49,7 @@ Task<Status> WriteMetrics(const AdminVolume& volume, const Arguments& arguments)
   if (!arguments.output_path.empty()) {
     co_return WriteTextFile(arguments.output_path, FormatMetrics(status));
   }
-  fmt::print("{}", FormatMetrics(status));
+  fmt::print(std::cout, "{}", FormatMetrics(status));
   co_return Status();
 }
 
@@ -68,7 +69,7 @@ void DefineTop(CLI::App& application) {
   AddDurationOption(command, "--interval", arguments->interval,
                     "The time between refreshes (default: 2s)");
   command.add_option("--count", arguments->count, "Exit after this many refreshes")
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(1U, UINT32_MAX));
   AddJsonFlag(command, *arguments);
   SetVolumeAction(command, arguments, DeviceAccess::kRead, ShowActivity);
 }

@@ -7,7 +7,7 @@
 namespace diskbound {
 
 struct ScrubReport {
-  // One per name of a damaged file, and one per damaged bucket.
+  // One per name of a damaged file, and one per damaged bucket or journal.
   std::vector<Problem> problems;
   uint64_t problem_count = 0;
   // Files with a mismatch that changed during every attempt to confirm it.

@@ -168,6 +168,9 @@ Task<Result<std::vector<RecordValue>>> VolumeReader::ReadBatch(
 }
 
 Task<Result<std::optional<Bytes>>> VolumeReader::ReadExtent(Extent extent) {
+  if (!IsInBounds(extent)) {
+    co_return std::nullopt;
+  }
   const uint64_t sector = extent.block * kSectorsPerBlock;
   const Semaphore::Permit permit = co_await data_permits_.Acquire();
   Bytes bytes(extent.block_count * kBlockSize);

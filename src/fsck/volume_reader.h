@@ -47,7 +47,7 @@ class VolumeReader {
   // Returns nothing if the journal is missing.
   Task<Result<std::optional<Journal>>> ReadJournal(Incarnation incarnation);
 
-  // Returns nothing if the blocks do not match the checksum or are unreadable.
+  // Returns nothing if the blocks are out of bounds, are unreadable or do not match the checksum.
   Task<Result<std::optional<Bytes>>> ReadExtent(Extent extent);
   Task<Result<std::optional<ExtentNode>>> ReadNode(Extent extent);
 

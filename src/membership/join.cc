@@ -123,7 +123,7 @@ Task<Result<NewIncarnation>> CreateIncarnation(WriteChannel& channel) {
     if (incarnation.number >= superblock.journal_capacity) {
       co_return MakeError(ENOSPC,
                           "the volume has used all of its {} incarnation numbers, so nothing can "
-                          "mount it; see \"Incarnations run out\" in operations.md",
+                          "mount it; `diskbound extract` copies its files out",
                           superblock.journal_capacity - 1);
     }
     CO_ASSIGN_OR_RETURN(const bool is_taken,

@@ -58,15 +58,23 @@ TEST_F(OperatorCommandsTest, MkfsSetsTheNumberOfIncarnations) {
   EXPECT_EQ(status["is_low_on_incarnations"], false);
 }
 
-TEST_F(OperatorCommandsTest, MountExplainsThatNoIncarnationRemains) {
+TEST_F(OperatorCommandsTest, ExtractsFilesOnceNoIncarnationRemains) {
   sample.Edit<VolumeRecord>(Superblock::GetVolumeAddress(), [&](VolumeRecord& record) {
     record.next_incarnation = sample.superblock.journal_capacity;
   });
   ASSERT_THAT(sample.CopyTo(server->GetLocation()), Succeeds());
   const TemporaryDirectory directory;
   EXPECT_THAT(Run({"mount", directory.GetPath()}, 1).standard_error,
-              HasSubstr("used all of its 63 incarnation numbers"));
+              testing::ContainsRegex("used all of its 63 incarnation numbers.*diskbound extract"));
   Run({"fsck"});
+
+  const std::string output = directory.GetPath() / "all";
+  EXPECT_EQ(RunJson({"extract", output})["name_count"], SampleVolume::kTileCount + 8);
+  const Bytes expected = sample.ReadFile(sample.scene);
+  EXPECT_EQ(ReadTextFile(output + "/files/scene"), std::string(expected.begin(), expected.end()));
+  EXPECT_THAT(Run({"extract", output}, 8).standard_error, HasSubstr("File exists"));
+  EXPECT_THAT(Run({"extract", directory.GetPath() / "part", "scene", "/typo"}, 4).standard_output,
+              testing::StartsWith("\"/typo\": the path was not found\ncopied 2 names"));
 }
 
 TEST_F(OperatorCommandsTest, RejectsDeviceWithoutVolume) {
@@ -88,11 +96,43 @@ TEST_F(OperatorCommandsTest, FsckHasStandardExitCodes) {
   Run({"fsck", "--no-such-option"}, 16);
 }
 
+TEST_F(OperatorCommandsTest, FsckFailsAfterAnInterruptedRepair) {
+  sample.Edit<VolumeRecord>(Superblock::GetVolumeAddress(),
+                            [](VolumeRecord& record) { record.is_in_maintenance = true; });
+  ASSERT_THAT(sample.CopyTo(server->GetLocation()), Succeeds());
+  EXPECT_THAT(Run({"fsck"}, 4).standard_output, testing::Not(HasSubstr("is clean")));
+  Run({"fsck", "--repair"}, 1);
+  Run({"fsck"});
+}
+
+TEST_F(OperatorCommandsTest, FailsIfTheReportCannotBeWritten) {
+  // The report of fsck is longer than the buffer of standard output, and that of scrub is shorter.
+  sample.FlipBit(sample.tiles.GetAddress(kRootBucketIndex).sector);
+  ASSERT_THAT(sample.CopyTo(server->GetLocation()), Succeeds());
+  for (const auto& [command, exit_code] : {std::pair{"status", 1}, {"fsck", 8}, {"scrub", 8}}) {
+    const std::vector<std::string> command_line = {
+        "sh", "-c", R"("$@" >/dev/full)", "sh", DISKBOUND_BINARY, command, server->GetLocation()};
+    const CommandOutput output = RunCommand(command_line, std::chrono::minutes(5)).value();
+    EXPECT_THAT(output, ExitsWith(exit_code));
+    EXPECT_THAT(output.standard_error, HasSubstr("No space left on device"));
+  }
+}
+
 TEST_F(OperatorCommandsTest, RepairOfDamagedQuarantineNeedsConfirmation) {
   sample.FlipBit(sample.superblock.GetWindowAddress(SampleVolume::kQuarantinedSlot, 0).sector);
   ASSERT_THAT(sample.CopyTo(server->GetLocation()), Succeeds());
   EXPECT_THAT(Run({"fsck", "--repair"}, 8).standard_error, HasSubstr(R"(: "node" in slot 1;)"));
   Run({"fsck", "--repair", "--hosts-were-reset"}, 1);
+}
+
+TEST_F(OperatorCommandsTest, NegatedConfirmationReleasesNoQuarantine) {
+  ASSERT_THAT(sample.CopyTo(server->GetLocation()), Succeeds());
+  const std::string device = server->GetLocation();
+  EXPECT_NE(
+      RunDiskbound({"release-quarantine", device, "node", "--host-was-reset=false"}).exit_code, 0);
+  EXPECT_GT(RunJson({"fsck"})["quarantined_block_count"], 0);
+  Run({"release-quarantine", "node", "--host-was-reset"});
+  EXPECT_EQ(RunJson({"fsck"})["quarantined_block_count"], 0);
 }
 
 TEST_F(OperatorCommandsTest, ScrubNamesDamagedFile) {

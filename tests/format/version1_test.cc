@@ -6,10 +6,14 @@
 #include <filesystem>
 #include <set>
 
+#include "format/space_records.h"
 #include "format/version1_volume.h"
+#include "fsck/extract.h"
 #include "fsck/fsck.h"
+#include "runtime/text_file.h"
 #include "simulator/volume_view.h"
 #include "support/run_diskbound.h"
+#include "support/temporary_directory.h"
 
 namespace diskbound::version1 {
 namespace {
@@ -27,6 +31,38 @@ SectorStore LoadImage() {
   SectorStore store(output.standard_output.size() / kSectorSize);
   store.Write(0, ViewAsBytes(output.standard_output));
   return store;
+}
+
+// The contents of every regular file of the image, by its path from the root.
+std::map<std::filesystem::path, std::string> GetExpectedFiles() {
+  std::map<std::filesystem::path, std::string> files = {
+      {"hard-link", "regular"},
+      {"types/regular", "regular"},
+      {"quarantined", "synced before the takeover"},
+      {"rename-source", "not renamed"},
+      {"locked", "locked"},
+      {"dirty", "synced"},
+      {"truncated", GenerateContents(5000)},
+      {"large", GenerateContents(kLargeFileSize)}};
+  for (size_t index = 0; index < kSparseExtentCount; ++index) {
+    files["sparse"].resize(2 * index * kBlockSize);
+    files["sparse"] += std::to_string(index);
+  }
+  for (size_t index = 0; index < kTileCount; ++index) {
+    files["tiles/" + GetTileName(index)] = std::to_string(index);
+  }
+  for (size_t index = 0; index < kSeparatorCount; ++index) {
+    files["separators/" + std::to_string(index)] = "";
+  }
+  return files;
+}
+
+// Decodes `body` as whichever of `Bodies` it is, and encodes the result.
+template <typename... Bodies>
+Bytes ReencodeAs(const Bytes& body) {
+  Bytes result;
+  ((result = HasType<Bodies>(body) ? EncodeBody(DecodeBody<Bodies>(body).value()) : result), ...);
+  return result;
 }
 
 class Version1Test : public testing::Test {
@@ -86,6 +122,20 @@ TEST_F(Version1Test, HoldsEveryRecordTypeAndUncommittedIntents) {
   const uint64_t last_sequence = ReadJournal(kWriting).last_sequence;
   EXPECT_THAT(pending_sequences,
               ElementsAre(testing::Lt(last_sequence), testing::Gt(last_sequence)));
+}
+
+TEST_F(Version1Test, EncodesEveryRecordToTheSameBytes) {
+  const SectorStore& store = lun.GetStore();
+  EXPECT_EQ(EncodeSuperblock(superblock), store.ReadSector(kSuperblockSector));
+  for (uint64_t sector = 0; sector < store.GetSectorCount(); ++sector) {
+    if (std::optional<RecordImage> record = view.ReadImage(sector)) {
+      record->body = ReencodeAs<Tombstone, VolumeRecord, Slot, Journal, FlushRequests,
+                                AdoptionMarker, OpenList, Window, OrphanQueue, Region, Group, Inode,
+                                DirectoryState, LeafBucket, InteriorBucket>(record->body);
+      EXPECT_EQ(EncodeRecord(*record, superblock.volume_key, sector), store.ReadSector(sector))
+          << "sector " << sector;
+    }
+  }
 }
 
 TEST_F(Version1Test, HoldsEveryKindOfInodeAndBlock) {
@@ -151,6 +201,32 @@ TEST_F(Version1Test, PassesTheCheck) {
   EXPECT_GT(report.quarantined_block_count, 0);
 }
 
+TEST_F(Version1Test, ExtractsTheCommittedContents) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path files = directory.GetPath() / "output/files";
+  ImmediateDevice device(lun.GetStore());
+  SimulatedProcess& process = world.StartProcess(machine);
+  const auto report_failure = [](const std::string& path, const std::string& reason) {
+    // Owners and device files need privileges that the test may lack.
+    EXPECT_THAT(reason, testing::EndsWith(std::strerror(EPERM))) << path;
+  };
+  ASSERT_THAT(world.Run(process, ExtractFiles(process, device,
+                                              {.output_directory = files.parent_path(),
+                                               .report_failure = report_failure})),
+              Succeeds());
+  std::map<std::filesystem::path, std::string> contents;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(files)) {
+    if (is_regular_file(entry.symlink_status())) {
+      contents[entry.path().lexically_relative(files)] = ReadTextFile(entry).value();
+    }
+  }
+  EXPECT_EQ(contents, GetExpectedFiles());
+  EXPECT_EQ(read_symlink(files / "types/symlink"), "../hard-link");
+  EXPECT_TRUE(equivalent(files / "hard-link", files / "types/regular"));
+  EXPECT_TRUE(is_fifo(files / "types/fifo"));
+  EXPECT_TRUE(is_socket(files / "types/socket"));
+}
+
 class MountedVersion1Test : public Version1Test {
  protected:
   void SetUp() override { node.Run(filesystem.Mount()); }
@@ -199,24 +275,12 @@ class MountedVersion1Test : public Version1Test {
   }
 
   void ExpectFileContents() {
-    EXPECT_EQ(ReadFile(root, "hard-link"), "regular");
-    EXPECT_EQ(ReadFile(root, "quarantined"), "synced before the takeover");
-    EXPECT_EQ(ReadFile(root, "rename-source"), "not renamed");
-    EXPECT_EQ(ReadFile(root, "locked"), "locked");
-    EXPECT_EQ(ReadFile(root, "dirty"), "synced");
-    EXPECT_EQ(ReadFile(root, "truncated"), GenerateContents(5000));
-    EXPECT_EQ(ReadFile(root, "large"), GenerateContents(kLargeFileSize));
-    std::string sparse;
-    for (size_t index = 0; index < kSparseExtentCount; ++index) {
-      sparse.resize(2 * index * kBlockSize);
-      sparse += std::to_string(index);
+    for (const auto& [path, contents] : GetExpectedFiles()) {
+      const InodeId directory = path.has_parent_path() ? Lookup(root, path.parent_path()).id : root;
+      EXPECT_EQ(ReadFile(directory, path.filename()), contents) << path;
     }
-    EXPECT_EQ(ReadFile(root, "sparse"), sparse);
-    const InodeId tiles = Lookup(root, "tiles").id;
-    EXPECT_EQ(ListNames(tiles).size(), kTileCount);
-    for (size_t index = 0; index < kTileCount; ++index) {
-      EXPECT_EQ(ReadFile(tiles, GetTileName(index)), std::to_string(index));
-    }
+    EXPECT_EQ(ListNames(Lookup(root, "tiles").id).size(), kTileCount);
+    EXPECT_EQ(ListNames(Lookup(root, "separators").id).size(), kSeparatorCount);
   }
 
   TestNode node{world, lun, machine, "reader"};

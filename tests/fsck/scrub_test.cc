@@ -130,6 +130,17 @@ TEST_F(ScrubTest, ConfirmsDamageInFileThatChangesElsewhere) {
   EXPECT_THAT(report.unverified_paths, ElementsAre("/outer/inner/file"));
 }
 
+TEST_F(ScrubTest, ReportsDamageThatHidesAFileFromNodes) {
+  EditInode(scene, [](Inode& inode) { inode.link_count = 0; });
+  EXPECT_THAT(FindDamagedPaths(), ElementsAre("/scene"));
+
+  EditInode(scene, [](Inode& inode) { inode.link_count = 1; });
+  PutIntent(file.GetAddress(), {live, 1}, EncodeBody(GetInode(file)));
+  FlipBit(superblock.GetJournalAddress(live).sector);
+  ASSERT_THAT(FindDamagedPaths(), ElementsAre("/"));
+  EXPECT_EQ(report.problems[0].type, ProblemType::kMissingJournal);
+}
+
 TEST_F(ScrubTest, KeepsToBandwidth) {
   constexpr uint64_t kBandwidth = 4096;
   report = runtime.Run(ScrubVolume(volume, {.bandwidth = kBandwidth})).value();

@@ -11,8 +11,8 @@ namespace {
 // Clamps to the years 1677 to 2262, as the kernel does for a filesystem with a limited range.
 int64_t ConvertToNanoseconds(const timespec& time) {
   constexpr int64_t kMaxSeconds = INT64_MAX / std::nano::den - 1;
-  return std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds) * std::nano::den +
-         time.tv_nsec;
+  const int64_t seconds = std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds);
+  return seconds * std::nano::den + time.tv_nsec;
 }
 
 Task<Status> GetAttributes(Request& request, fuse_ino_t node_id, fuse_file_info /*file*/) {

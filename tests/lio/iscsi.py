@@ -153,7 +153,8 @@ def create_multipath_map(guest: Guest, disks: Iterable[str], sector_count: int) 
 def start_multipathd(guest: Guest) -> None:
     """Starts udev and multipathd, which makes MULTIPATH_DEVICE of the first LUN that appears."""
     guest.write_file(
-        "/etc/multipath.conf", "defaults {\n  find_multipaths greedy\n  user_friendly_names yes\n}\n"
+        "/etc/multipath.conf",
+        "defaults {\n  find_multipaths greedy\n  user_friendly_names yes\n}\n",
     )
     guest.run_command("""
         mkdir -p /etc/multipath

@@ -153,13 +153,15 @@ class FilesystemTest(LioFixture):
         first.run_command(f"diskbound mkfs {MULTIPATH_DEVICE} --slots 8")
         map_concurrently(self.mount_volume, self.nodes)
         create_directories(first, DIRECTORY, owner_count=0)
-        for node in self.nodes:
-            self.start_publishing(node)
+        # The others start later, because each tile that they publish must also be verified.
+        self.start_publishing(third)
+        self.replace_each_path(third)
+        self.start_publishing(first)
+        self.start_publishing(second)
         self.wait_for_progress(*self.nodes)
         self.assertEqual(len(self.list_keys()), 6)
 
         self.lose_path(first)
-        self.replace_each_path(third)
         self.pause_past_lease(second)
         self.kill_and_remount_with_one_path(first)
         self.cut_power(third)

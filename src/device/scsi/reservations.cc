@@ -42,7 +42,7 @@ Task<Status> Reservations::Register(uint64_t key) {
   co_return co_await EnsureReserved();
 }
 
-Task<Status> Reservations::Unregister(Departure departure) {
+Task<Status> Reservations::Unregister(UnregisterMode mode) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   const uint64_t key = paths_.GetKey();
   if (key == 0) {
@@ -51,7 +51,7 @@ Task<Status> Reservations::Unregister(Departure departure) {
   // A host that sees a placeholder relies on the host that left it. That host gives it up only by
   // registering, and then looks later, so the host that looks last always has one to rely on.
   CO_ASSIGN_OR_RETURN(const std::set<uint64_t> keys, co_await ReadKeys());
-  const bool needs_placeholder = departure == Departure::kKeepReservation
+  const bool needs_placeholder = mode == UnregisterMode::kKeepReservation
                                      ? !keys.contains(kPlaceholderKey)
                                      : keys == std::set{key};
   std::vector<Task<Status>> tasks;

@@ -9,7 +9,7 @@
 namespace diskbound::scsi {
 
 // A Write Exclusive, All Registrants reservation ends with its last registration, and a preempted
-// host that is still paused could then write again. So one departing host stays registered, under
+// host that is still paused could then write again. So the last host stays registered, under
 // this key ("DISKBOUN" in ASCII), which no incarnation uses.
 inline constexpr uint64_t kPlaceholderKey = 0x4449534B424F554E;
 
@@ -28,13 +28,14 @@ class Reservations {
   // reservation of another type.
   Task<Status> Register(uint64_t key);
 
-  enum class Departure : uint8_t {
+  enum class UnregisterMode : uint8_t {
+    // Leaves the placeholder key unless another host has done so.
     kKeepReservation,
     // For a key that found the LUN reserved, and has neither written nor preempted. It still
     // leaves a placeholder if it has replaced the LUN's last key.
     kRemoveKey,
   };
-  Task<Status> Unregister(Departure departure);
+  Task<Status> Unregister(UnregisterMode mode);
 
   // See BlockDevice::PreemptAndAbort.
   Task<Status> PreemptAndAbort(uint64_t victim_key);

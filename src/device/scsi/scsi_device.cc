@@ -127,7 +127,7 @@ Task<Status> ScsiDevice::Drain() {
 Task<Status> ScsiDevice::Register(uint64_t key) {
   CHECK(HasReservations());
   if (key == 0) {
-    co_return co_await reservations_.Unregister(Reservations::Departure::kKeepReservation);
+    co_return co_await reservations_.Unregister(Reservations::UnregisterMode::kKeepReservation);
   }
   CO_RETURN_IF_ERROR(co_await reservations_.Register(key));
   has_registered_ = true;
@@ -142,7 +142,7 @@ Task<Status> ScsiDevice::Register(uint64_t key) {
 }
 
 Task<Status> ScsiDevice::RemoveTemporaryKey() {
-  return reservations_.Unregister(Reservations::Departure::kRemoveKey);
+  return reservations_.Unregister(Reservations::UnregisterMode::kRemoveKey);
 }
 
 Task<Status> ScsiDevice::PreemptAndAbort(uint64_t victim_key) {

@@ -1,4 +1,5 @@
-// The Linux transport: SG_IO on each path of a SCSI disk or a dm-multipath map.
+// The Linux transport: finds the paths of a SCSI disk or a dm-multipath map in sysfs, and claims
+// it.
 #pragma once
 
 #include <memory>

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
+#include <map>
 
 #include "directory/bucket_merge.h"
 #include "directory/writer_pause.h"
@@ -50,8 +51,8 @@ struct Pass {
 
   // The sector and stamp of each leaf, sorted. A stamp stands for one image and one value.
   std::vector<std::tuple<uint64_t, Incarnation, uint64_t>> leaves;
-  // The bodies of the leaves, which are decoded only if the pass is the last.
-  std::vector<Bytes> bodies;
+  // The bodies of the leaves by sector. They are decoded only if the pass is the last.
+  std::map<uint64_t, Bytes> bodies;
   // Addresses that held no bucket.
   std::vector<RecordAddress> missing;
   // One for each interior bucket.
@@ -193,7 +194,7 @@ class Lister {
                    Pass& pass) {
     runner_.GetReader().Remember(bucket);
     if (bucket->Is<LeafBucket>()) {
-      pass.bodies.push_back(bucket->body);
+      pass.bodies.emplace(bucket->address.sector, bucket->body);
     }
     return pass.AddBucket(*bucket, ancestors);
   }
@@ -221,10 +222,10 @@ Task<Result<std::vector<DirectoryEntry>>> ReadEntries(TransactionRunner& runner,
     runner.GetVolume().GetRuntime().Spawn(MergeEmptyBuckets(runner, path));
   }
   std::vector<DirectoryEntry> entries;
-  for (const Bytes& body : pass->bodies) {
+  for (const auto& [sector, body] : pass->bodies) {
     std::optional<LeafBucket> leaf = DecodeBody<LeafBucket>(body);
     if (!leaf) {
-      co_return ReportDamage(directory.GetAddress().sector, "the directory has an invalid leaf");
+      co_return ReportDamage(sector, "invalid directory bucket");
     }
     std::ranges::move(leaf->entries, std::back_inserter(entries));
   }

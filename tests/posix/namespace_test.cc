@@ -181,6 +181,25 @@ TEST_F(NamespaceTest, ListingIsASnapshotUntilRewind) {
   EXPECT_EQ(count_remaining_files(), 1);
 }
 
+TEST_F(NamespaceTest, UnchangedDirectoryKeepsItsOrder) {
+  // Long names give the trie several levels, which a cold and a warm listing read in different
+  // orders.
+  for (int index = 0; index < 400; ++index) {
+    WriteFile(GetPath(0, fmt::format("{:0>100}", index)), "");
+  }
+  const auto list_names = [&](size_t node_index) {
+    std::vector<std::string> names;
+    for (const auto& entry : std::filesystem::directory_iterator(GetMountPoint(node_index))) {
+      names.push_back(entry.path().filename());
+    }
+    return names;
+  };
+  const std::vector<std::string> expected = list_names(1);
+  EXPECT_EQ(expected.size(), 400);
+  EXPECT_TRUE(list_names(1) == expected);
+  EXPECT_TRUE(list_names(0) == expected);
+}
+
 TEST_F(NamespaceTest, EveryChangeAdvancesTheDirectoryTime) {
   auto previous_time = GetModificationTime(GetPath(1, ""));
   for (int index = 0; index < 20; ++index) {

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <memory>
 
+#include "simulator/file_model.h"
+#include "simulator/loss_rules.h"
 #include "simulator/random.h"
 
 namespace diskbound {
@@ -15,100 +17,6 @@ namespace {
 using enum OperationType;
 
 constexpr size_t kMaxStateCount = 2'000'000;
-
-uint64_t CombineHashes(uint64_t first, uint64_t second) {
-  return Random(Random(first).Generate() + second).Generate();
-}
-
-// Sparse file contents that refer to the payloads of writes.
-class Contents {
- public:
-  [[nodiscard]] uint64_t GetSize() const { return size_; }
-
-  void Write(uint64_t offset, std::span<const uint8_t> bytes) {
-    RemoveRange(offset, offset + bytes.size());
-    segments_.insert(std::ranges::lower_bound(segments_, offset, {}, &Segment::offset),
-                     {offset, bytes});
-    size_ = std::max(size_, offset + bytes.size());
-  }
-
-  void Truncate(uint64_t size) {
-    RemoveRange(size, UINT64_MAX);
-    size_ = size;
-  }
-
-  // `flags` are those of fallocate(2).
-  void Allocate(uint64_t offset, uint64_t size, int flags) {
-    if ((flags & FALLOC_FL_ZERO_RANGE) != 0) {
-      RemoveRange(offset, offset + size);
-    }
-    if ((flags & FALLOC_FL_KEEP_SIZE) == 0) {
-      size_ = std::max(size_, offset + size);
-    }
-  }
-
-  [[nodiscard]] bool MatchesRead(uint64_t offset, uint64_t size, const Bytes& data) const {
-    const uint64_t end = offset + data.size();
-    if (end != std::max(offset, std::min(size_, offset + size))) {
-      return false;
-    }
-    uint64_t position = offset;
-    const auto skip_hole = [&](uint64_t hole_end) {
-      const uint8_t* const hole = data.data() + (position - offset);
-      const size_t hole_size = hole_end - std::exchange(position, hole_end);
-      return hole_size == 0 || (hole[0] == 0 && std::memcmp(hole, hole + 1, hole_size - 1) == 0);
-    };
-    for (const Segment& segment : segments_) {
-      const uint64_t first = std::max(offset, segment.offset);
-      const uint64_t last = std::min(end, segment.GetEnd());
-      if (first < last) {
-        if (!skip_hole(first) ||
-            std::memcmp(&data[first - offset], &segment.bytes[first - segment.offset],
-                        last - first) != 0) {
-          return false;
-        }
-        position = last;
-      }
-    }
-    return skip_hole(end);
-  }
-
-  [[nodiscard]] uint64_t ComputeHash() const {
-    uint64_t hash = size_;
-    for (const Segment& segment : segments_) {
-      hash = CombineHashes(CombineHashes(hash, segment.offset << 24 ^ segment.bytes.size()),
-                           reinterpret_cast<uintptr_t>(segment.bytes.data()));
-    }
-    return hash;
-  }
-
- private:
-  struct Segment {
-    [[nodiscard]] uint64_t GetEnd() const { return offset + bytes.size(); }
-
-    uint64_t offset;
-    std::span<const uint8_t> bytes;
-  };
-
-  void RemoveRange(uint64_t start, uint64_t end) {
-    std::vector<Segment> remaining;
-    remaining.reserve(segments_.size() + 2);
-    for (const Segment& segment : segments_) {
-      if (segment.offset < start) {
-        remaining.push_back({segment.offset, segment.bytes.first(std::min(start, segment.GetEnd()) -
-                                                                 segment.offset)});
-      }
-      if (segment.GetEnd() > end) {
-        const uint64_t offset = std::max(end, segment.offset);
-        remaining.push_back({offset, segment.bytes.subspan(offset - segment.offset)});
-      }
-    }
-    segments_ = std::move(remaining);
-  }
-
-  std::vector<Segment> segments_;
-  uint64_t size_ = 0;
-};
 
 struct Step {
   [[nodiscard]] bool IsMutation() const {
@@ -128,7 +36,7 @@ using VersionPointer = std::shared_ptr<const Version>;
 
 // The contents, and the chain of volatile writes that led to them.
 struct Version {
-  static VersionPointer Create(Contents contents, const Step* volatile_write = nullptr,
+  static VersionPointer Create(FileModel contents, const Step* volatile_write = nullptr,
                                VersionPointer previous = nullptr) {
     uint64_t hash = contents.ComputeHash();
     if (previous) {
@@ -138,7 +46,7 @@ struct Version {
         Version{std::move(contents), volatile_write, std::move(previous), hash});
   }
 
-  Contents contents;
+  FileModel contents;
   const Step* volatile_write;
   VersionPointer previous;
   uint64_t hash;
@@ -165,7 +73,7 @@ VersionPointer ApplyStep(const Step& step, VersionPointer version) {
   if (!step.IsMutation()) {
     return version;
   }
-  Contents contents = version->contents;
+  FileModel contents = version->contents;
   if (operation.type == kAllocate) {
     contents.Allocate(*operation.offset, operation.size, operation.flags);
     return Version::Create(std::move(contents));
@@ -273,67 +181,7 @@ bool AffectsContents(const Operation& operation) {
   }
 }
 
-// After a loss, the handle must fail. So a later success on it promises that there was none.
-bool IsConfirmedByHandle(const Operation& write, const FileOperations& operations) {
-  return std::ranges::any_of(operations, [&](const Operation* later) {
-    return later->opener == write.opener && later->HasSucceeded() &&
-           later->invocation_tick > write.return_tick &&
-           (later->type == kSync || later->type == kFlush ||
-            later->first_incarnation > write.incarnation);
-  });
-}
-
-bool IsEmptiedBy(const Operation& truncation, const Operation& write) {
-  return truncation.IsTruncation() && truncation.size == 0 && truncation.HasSucceeded() &&
-         truncation.process_id == write.process_id;
-}
-
-// After a loss, the node must refuse to rename or link the file until it has emptied it.
-bool IsConfirmedByPublication(const Operation& write, const FileOperations& operations) {
-  return std::ranges::any_of(operations, [&](const Operation* later) {
-    return (later->type == kRename || later->type == kLink) && later->commit_tick != kNever &&
-           later->process_id == write.process_id && later->invocation_tick > write.return_tick &&
-           std::ranges::none_of(operations, [&](const Operation* other) {
-             return IsEmptiedBy(*other, write) && other->return_tick > write.invocation_tick &&
-                    other->invocation_tick < later->commit_tick;
-           });
-  });
-}
-
 }  // namespace
-
-bool MayRefusePublication(const History& history, const FileOperations& operations,
-                          const Operation& publication) {
-  const auto has_failed_handle = [&](const Operation& loser) {
-    return std::ranges::any_of(operations, [&](const Operation* opener) {
-      return opener->process_id == loser.process_id &&
-             (opener->type == kOpen || opener->type == kCreate) &&
-             opener->first_incarnation <= loser.incarnation &&
-             (opener->handle != 0 ? opener->release_tick : opener->return_tick) >
-                 publication.invocation_tick;
-    });
-  };
-  const auto is_emptied = [&](const Operation& write) {
-    return std::ranges::any_of(operations, [&](const Operation* other) {
-      return IsEmptiedBy(*other, write) && other->first_incarnation > write.incarnation &&
-             other->return_tick < publication.invocation_tick;
-    });
-  };
-  return std::ranges::any_of(operations, [&](const Operation* other) {
-    if (other->process_id != publication.process_id ||
-        other->invocation_tick > publication.return_tick) {
-      return false;
-    }
-    const bool has_failed = history.GetFailureTick(other->incarnation) < publication.return_tick;
-    if (other->type == kSetLock) {
-      return has_failed && has_failed_handle(*other);
-    }
-    return other->type == kWrite && !IsConfirmedByHandle(*other, operations) &&
-           (has_failed ||
-            history.MayHaveLostBlocks(other->invocation_time, publication.return_time)) &&
-           (!is_emptied(*other) || has_failed_handle(*other));
-  });
-}
 
 Status CheckFileHistory(const History& history, const FileOperations& operations) {
   std::vector<Step> steps;
@@ -344,15 +192,7 @@ Status CheckFileHistory(const History& history, const FileOperations& operations
         !(operation->HasSucceeded() || (operation->HasUnknownOutcome() && step.IsMutation()))) {
       continue;
     }
-    const Instant time = operation->invocation_time;
-    const Tick failure_tick = history.MayHaveLostBlocks(time, time + history.lease_period)
-                                  ? operation->return_tick
-                                  : history.GetFailureTick(operation->incarnation);
-    if (operation->type == kWrite && failure_tick != kNever &&
-        !IsConfirmedByHandle(*operation, operations) &&
-        !IsConfirmedByPublication(*operation, operations)) {
-      step.loss_tick = failure_tick;
-    }
+    step.loss_tick = GetLossTick(history, operations, *operation);
     steps.push_back(step);
   }
   std::ranges::sort(steps, {},

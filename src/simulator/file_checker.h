@@ -18,9 +18,4 @@ namespace diskbound {
 // A search that exceeds its budget counts as a failure.
 Status CheckFileHistory(const History& history, const FileOperations& operations);
 
-// Whether the node of `publication`, a rename or a link, may have lost writes to the file or locks
-// on it, so that it must answer with EIO.
-bool MayRefusePublication(const History& history, const FileOperations& operations,
-                          const Operation& publication);
-
 }  // namespace diskbound

@@ -4,6 +4,7 @@
 
 #include "simulator/file_checker.h"
 #include "simulator/lock_checker.h"
+#include "simulator/loss_rules.h"
 #include "simulator/namespace_model.h"
 #include "simulator/permission_checker.h"
 

@@ -6,7 +6,7 @@
 
 namespace diskbound {
 
-// Runs `operation` as uid 0 and stores its results, apart from the error that it returns.
+// Runs `operation` as its `caller` and stores its results, except the returned error.
 Task<Status> RunOperation(Filesystem& filesystem, Operation& operation);
 
 }  // namespace diskbound

@@ -65,4 +65,8 @@ class Random {
   uint64_t state_;
 };
 
+inline uint64_t CombineHashes(uint64_t first, uint64_t second) {
+  return Random(Random(first).Generate() + second).Generate();
+}
+
 }  // namespace diskbound

@@ -1,68 +1,14 @@
 #include "simulator/simulated_cluster.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 #include "runtime/coverage.h"
+#include "simulator/commit_detection.h"
+#include "simulator/offline_tools.h"
 #include "simulator/operation_runner.h"
 #include "simulator/trace.h"
 
 namespace diskbound {
-namespace {
-
-// Runs an offline tool outside the simulation's time and randomness.
-template <typename Tool>
-auto RunOffline(uint64_t seed, SectorStore& store, Tool tool) {
-  World world(seed);
-  SimulatedProcess& process = world.StartProcess(world.AddMachine());
-  ImmediateDevice device(store);
-  return world.Run(process, tool(process, device));
-}
-
-SectorStore CreateFormattedStore(uint64_t seed, FormatOptions options) {
-  // Far more than the fixed metadata needs. The store is sparse.
-  constexpr uint64_t kSpareGroupCount = 64;
-  SectorStore store((*options.group_count + kSpareGroupCount) * kBlocksPerGroup * kSectorsPerBlock,
-                    seed);
-  options.force = true;
-  CHECK(RunOffline(seed, store, [&](Runtime& runtime, BlockDevice& device) {
-    return FormatVolume(runtime, device, options);
-  }));
-  return store;
-}
-
-// Returns nothing if the inode that `operation` changes has been reclaimed.
-std::optional<CommittedValues> ReadCommittedValues(const VolumeView& view,
-                                                   const Operation& operation) {
-  if (!operation.MayChangeInode()) {
-    return CommittedValues{view.FindEntry(operation.entry), view.FindEntry(operation.target)};
-  }
-  const std::optional<Inode> inode = view.ReadRecord<Inode>(operation.inode.GetAddress());
-  if (!inode) {
-    return std::nullopt;
-  }
-  switch (operation.type) {
-    case OperationType::kChangeOwner:
-      return CommittedValues{.uid = inode->uid};
-    case OperationType::kChangeMode:
-      return CommittedValues{.mode = inode->mode & ALLPERMS};
-    default:
-      return CommittedValues{.extended_attribute =
-                                 view.FindExtendedAttribute(*inode, operation.attribute_name)};
-  }
-}
-
-bool IsSameInodeField(const Operation& first, const Operation& second) {
-  return first.MayChangeInode() && first.inode == second.inode &&
-         first.attribute_name == second.attribute_name &&
-         (first.type == second.type || !first.attribute_name.empty());
-}
-
-bool IsSameEntry(const EntryName& first, const EntryName& second) {
-  return !first.name.empty() && first.directory == second.directory && first.name == second.name;
-}
-
-}  // namespace
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, const SimulatedClusterOptions& options)
     : world_(seed),
@@ -256,17 +202,10 @@ void SimulatedCluster::Heal() {
 
 bool SimulatedCluster::HasConflictingOperation(size_t index, const Operation& request) const {
   const auto unfinished = unfinished_operations_.find(nodes_[index].process);
-  if (!request.MayChangeNamespace() || unfinished == unfinished_operations_.end()) {
-    return false;
-  }
-  return std::ranges::any_of(unfinished->second, [&](const Operation* other) {
-    if (!other->MayChangeNamespace() || other->return_tick != kNever) {
-      return false;
-    }
-    return IsSameEntry(request.entry, other->entry) || IsSameEntry(request.entry, other->target) ||
-           IsSameEntry(request.target, other->entry) ||
-           IsSameEntry(request.target, other->target) || IsSameInodeField(request, *other);
-  });
+  return unfinished != unfinished_operations_.end() &&
+         std::ranges::any_of(unfinished->second, [&](const Operation* other) {
+           return other->return_tick == kNever && MayChangeSameValue(request, *other);
+         });
 }
 
 Task<const Operation*> SimulatedCluster::Execute(size_t index, Operation request) {
@@ -367,13 +306,8 @@ void SimulatedCluster::ObserveWrite(const LunCommand& command, uint64_t sector,
 void SimulatedCluster::ObserveCommit(const LunCommand& command, const VolumeView& after) {
   for (Operation* const unfinished : unfinished_operations_[command.process]) {
     Operation& operation = *unfinished;
-    if (!operation.MayChangeNamespace() || command.id < operation.first_command_id ||
-        command.id > operation.last_command_id) {
-      continue;
-    }
-    const std::optional<CommittedValues> values = ReadCommittedValues(after, operation);
-    if (!values || values == ReadCommittedValues(view_, operation) ||
-        (operation.MayChangeInode() && values != operation.GetRequestedValues())) {
+    const std::optional<CommittedValues> values = DetectCommit(operation, command.id, view_, after);
+    if (!values) {
       continue;
     }
     if (operation.commit_tick != kNever) {
@@ -431,10 +365,7 @@ Status SimulatedCluster::WaitUntil(const std::function<bool()>& is_done, Duratio
 
 Result<CheckReport> SimulatedCluster::CheckVolumeCopy(bool verify_data) {
   CountBranch("check.fsck");
-  SectorStore copy = lun_.GetStore();
-  Result<CheckReport> report = RunOffline(0, copy, [&](Runtime& runtime, BlockDevice& device) {
-    return CheckVolume(runtime, device, {.verify_data = verify_data, .detect_activity = false});
-  });
+  Result<CheckReport> report = CheckStore(lun_.GetStore(), verify_data);
   if (!report || !report->IsClean()) {
     ReportViolation("fsck: " +
                     (report ? report->problems.front().ToString() : report.error().ToString()));

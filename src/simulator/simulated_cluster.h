@@ -7,6 +7,7 @@
 #include "filesystem/filesystem.h"
 #include "fsck/fsck.h"
 #include "simulator/history.h"
+#include "simulator/simulated_device.h"
 #include "simulator/write_checker.h"
 
 namespace diskbound {
@@ -108,7 +109,7 @@ class SimulatedCluster {
   Task<> Mount(size_t index);
   void EndProcess(size_t index);
   void RecordFailure(Incarnation incarnation);
-  // Does nothing if `process` has ended by then.
+  // Ends the node's process once the running task has yielded, unless it has ended by then.
   void ScheduleExit(size_t index, std::optional<Duration> restart_delay);
   void ObserveWrite(const LunCommand& command, uint64_t sector, std::span<const uint8_t> bytes);
   void ObserveCommit(const LunCommand& command, const VolumeView& after);

@@ -1,13 +1,13 @@
-// Random clients. The seed picks the mix of operations, the names and the file sizes.
+// Random clients: when they run, and the sequences of operations that they issue.
 #pragma once
 
+#include "simulator/request_generator.h"
 #include "simulator/simulated_cluster.h"
 
 namespace diskbound {
 
 // Clients work in rounds that start at the same instants on all nodes, so that they contend, with
-// idle time in between, so that leases run out. They share what they learn about names and inodes,
-// and keep using it after it has become stale.
+// idle time in between, so that leases run out. All share one RequestGenerator.
 class Workload {
  public:
   explicit Workload(SimulatedCluster& cluster);
@@ -49,45 +49,18 @@ class Workload {
   Task<> AccessFile(Client& client, Operation request);
   // Returns null, without running it, if `request` conflicts with another client's on the node.
   Task<const Operation*> Execute(Client& client, Operation request);
-  void LearnFromResult(const Operation& operation);
-  Operation GenerateRequest(OperationType type);
-  uint32_t GenerateCaller();
-  uint32_t GenerateMode(OperationType type);
-  LockRange GenerateLock(OperationType type);
-  InodeId ChooseInode(double directory_probability);
-  EntryName GenerateEntry();
-  EntryName ChooseEntry(double existing_probability);
-  // Prefers recent elements, which are less often stale.
-  template <typename T>
-  T ChooseRecent(const std::vector<T>& values);
 
   SimulatedCluster& cluster_;
   Random random_;
+  const WorkloadOptions options_;
+  RequestGenerator generator_;
   std::vector<Instant> round_starts_;
-  size_t clients_per_node_;
   double operations_per_client_round_ = 0;
-  size_t max_directory_count_;
-  uint64_t file_span_;
-  uint64_t max_write_size_;
-  double publish_probability_;
-  double close_probability_;
-  bool opens_many_files_;
-  bool churns_files_;
-  double path_probability_;
-  // Of an operation's caller not being root.
-  double user_probability_;
-  // Each type appears as often as its weight.
-  std::vector<OperationType> weighted_types_;
-  std::vector<std::string> names_;
-
-  std::vector<InodeId> directories_;
-  std::vector<InodeId> files_;
-  std::vector<InodeId> symlinks_;
-  std::vector<EntryName> entries_;
   std::map<InodeId, FileState> file_states_;
   std::map<size_t, Duration> remount_downtimes_;
   size_t running_node_count_ = 0;
   size_t churn_count_ = 0;
+  bool has_opened_many_files_ = false;
   bool is_stopped_ = false;
 };
 

@@ -9,7 +9,7 @@
 #include "fsck/repair.h"
 #include "fsck/sample_volume.h"
 #include "fsck/scrub.h"
-#include "simulator/simulated_lun.h"
+#include "simulator/simulated_device.h"
 #include "support/run_diskbound.h"
 
 namespace diskbound {

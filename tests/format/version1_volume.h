@@ -2,7 +2,7 @@
 #pragma once
 
 #include "filesystem/filesystem.h"
-#include "simulator/simulated_lun.h"
+#include "simulator/simulated_device.h"
 
 namespace diskbound::version1 {
 

@@ -10,7 +10,7 @@
 #include "filesystem/filesystem.h"
 #include "fsck/repair.h"
 #include "fuzz/sample_volume.h"
-#include "simulator/simulated_lun.h"
+#include "simulator/simulated_device.h"
 
 namespace diskbound {
 namespace {

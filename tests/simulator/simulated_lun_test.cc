@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "simulator/simulated_device.h"
+
 namespace diskbound {
 namespace {
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "format/space_records.h"
+#include "simulator/simulated_device.h"
 
 namespace diskbound {
 namespace {

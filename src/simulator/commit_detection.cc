@@ -1,0 +1,62 @@
+#include "simulator/commit_detection.h"
+
+#include <sys/stat.h>
+
+namespace diskbound {
+namespace {
+
+// Returns nothing if the inode that `operation` changes has been reclaimed.
+std::optional<CommittedValues> ReadCommittedValues(const VolumeView& view,
+                                                   const Operation& operation) {
+  if (!operation.MayChangeInode()) {
+    return CommittedValues{view.FindEntry(operation.entry), view.FindEntry(operation.target)};
+  }
+  const std::optional<Inode> inode = view.ReadRecord<Inode>(operation.inode.GetAddress());
+  if (!inode) {
+    return std::nullopt;
+  }
+  switch (operation.type) {
+    case OperationType::kChangeOwner:
+      return CommittedValues{.uid = inode->uid};
+    case OperationType::kChangeMode:
+      return CommittedValues{.mode = inode->mode & ALLPERMS};
+    default:
+      return CommittedValues{.extended_attribute =
+                                 view.FindExtendedAttribute(*inode, operation.attribute_name)};
+  }
+}
+
+bool IsSameInodeField(const Operation& first, const Operation& second) {
+  return first.MayChangeInode() && first.inode == second.inode &&
+         first.attribute_name == second.attribute_name &&
+         (first.type == second.type || !first.attribute_name.empty());
+}
+
+bool IsSameEntry(const EntryName& first, const EntryName& second) {
+  return !first.name.empty() && first.directory == second.directory && first.name == second.name;
+}
+
+}  // namespace
+
+std::optional<CommittedValues> DetectCommit(const Operation& operation, uint64_t command_id,
+                                            const VolumeView& before, const VolumeView& after) {
+  if (!operation.MayChangeNamespace() || command_id < operation.first_command_id ||
+      command_id > operation.last_command_id) {
+    return std::nullopt;
+  }
+  std::optional<CommittedValues> values = ReadCommittedValues(after, operation);
+  if (!values || values == ReadCommittedValues(before, operation) ||
+      (operation.MayChangeInode() && values != operation.GetRequestedValues())) {
+    return std::nullopt;
+  }
+  return values;
+}
+
+bool MayChangeSameValue(const Operation& first, const Operation& second) {
+  return first.MayChangeNamespace() && second.MayChangeNamespace() &&
+         (IsSameEntry(first.entry, second.entry) || IsSameEntry(first.entry, second.target) ||
+          IsSameEntry(first.target, second.entry) || IsSameEntry(first.target, second.target) ||
+          IsSameInodeField(first, second));
+}
+
+}  // namespace diskbound

@@ -1,0 +1,84 @@
+#include "simulator/loss_rules.h"
+
+#include <algorithm>
+
+namespace diskbound {
+namespace {
+
+using enum OperationType;
+
+// After a loss, the handle must fail. So a later success on it promises that there was none.
+bool IsConfirmedByHandle(const Operation& write, const FileOperations& operations) {
+  return std::ranges::any_of(operations, [&](const Operation* later) {
+    return later->opener == write.opener && later->HasSucceeded() &&
+           later->invocation_tick > write.return_tick &&
+           (later->type == kSync || later->type == kFlush ||
+            later->first_incarnation > write.incarnation);
+  });
+}
+
+bool IsEmptiedBy(const Operation& truncation, const Operation& write) {
+  return truncation.IsTruncation() && truncation.size == 0 && truncation.HasSucceeded() &&
+         truncation.process_id == write.process_id;
+}
+
+// After a loss, the node must refuse to rename or link the file until it has emptied it.
+bool IsConfirmedByPublication(const Operation& write, const FileOperations& operations) {
+  return std::ranges::any_of(operations, [&](const Operation* later) {
+    return (later->type == kRename || later->type == kLink) && later->commit_tick != kNever &&
+           later->process_id == write.process_id && later->invocation_tick > write.return_tick &&
+           std::ranges::none_of(operations, [&](const Operation* other) {
+             return IsEmptiedBy(*other, write) && other->return_tick > write.invocation_tick &&
+                    other->invocation_tick < later->commit_tick;
+           });
+  });
+}
+
+}  // namespace
+
+Tick GetLossTick(const History& history, const FileOperations& operations,
+                 const Operation& operation) {
+  const Instant time = operation.invocation_time;
+  const Tick failure_tick = history.MayHaveLostBlocks(time, time + history.lease_period)
+                                ? operation.return_tick
+                                : history.GetFailureTick(operation.incarnation);
+  const bool may_be_lost = operation.type == kWrite && failure_tick != kNever &&
+                           !IsConfirmedByHandle(operation, operations) &&
+                           !IsConfirmedByPublication(operation, operations);
+  return may_be_lost ? failure_tick : kNever;
+}
+
+bool MayRefusePublication(const History& history, const FileOperations& operations,
+                          const Operation& publication) {
+  const auto has_failed_handle = [&](const Operation& loser) {
+    return std::ranges::any_of(operations, [&](const Operation* opener) {
+      return opener->process_id == loser.process_id &&
+             (opener->type == kOpen || opener->type == kCreate) &&
+             opener->first_incarnation <= loser.incarnation &&
+             (opener->handle != 0 ? opener->release_tick : opener->return_tick) >
+                 publication.invocation_tick;
+    });
+  };
+  const auto is_emptied = [&](const Operation& write) {
+    return std::ranges::any_of(operations, [&](const Operation* other) {
+      return IsEmptiedBy(*other, write) && other->first_incarnation > write.incarnation &&
+             other->return_tick < publication.invocation_tick;
+    });
+  };
+  return std::ranges::any_of(operations, [&](const Operation* other) {
+    if (other->process_id != publication.process_id ||
+        other->invocation_tick > publication.return_tick) {
+      return false;
+    }
+    const bool has_failed = history.GetFailureTick(other->incarnation) < publication.return_tick;
+    if (other->type == kSetLock) {
+      return has_failed && has_failed_handle(*other);
+    }
+    return other->type == kWrite && !IsConfirmedByHandle(*other, operations) &&
+           (has_failed ||
+            history.MayHaveLostBlocks(other->invocation_time, publication.return_time)) &&
+           (!is_emptied(*other) || has_failed_handle(*other));
+  });
+}
+
+}  // namespace diskbound

@@ -1,0 +1,34 @@
+// What a seed picks about its clients: the mix of operations, the names and the file sizes.
+#pragma once
+
+#include "simulator/history.h"
+#include "simulator/random.h"
+
+namespace diskbound {
+
+struct WorkloadOptions {
+  size_t clients_per_node = 0;
+  // Beyond this many known directories, most mkdir requests become creates.
+  size_t max_directory_count = 0;
+  // The bound of offsets and truncation sizes, in bytes.
+  uint64_t file_span = 0;
+  uint64_t max_write_size = 0;
+  // Per step of a client: of publishing a file, of closing one first, and of resolving a path.
+  double publish_probability = 0;
+  double close_probability = 0;
+  double path_probability = 0;
+  // Of an operation's caller not being root.
+  double user_probability = 0;
+  // Whether a client may open more files than a slot can list.
+  bool opens_many_files = false;
+  // Whether clients may issue bursts of concurrent changes.
+  bool churns_files = false;
+  // Each type appears as often as its weight.
+  std::vector<OperationType> weighted_types;
+  // At least two.
+  std::vector<std::string> names;
+};
+
+WorkloadOptions GenerateWorkloadOptions(Random& random, size_t node_count);
+
+}  // namespace diskbound

@@ -25,8 +25,6 @@ extern "C" {
 namespace diskbound {
 namespace {
 
-constexpr int kSignalExitCodeBase = 128;
-
 class SpawnThread {
  public:
   static SpawnThread& GetInstance() {

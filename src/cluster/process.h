@@ -13,6 +13,9 @@
 
 namespace diskbound {
 
+// As in a shell, a process that a signal ends has this plus the signal number as its exit code.
+inline constexpr int kSignalExitCodeBase = 128;
+
 struct ProcessOptions {
   // The program, found through PATH, and its arguments.
   std::vector<std::string> arguments;
@@ -52,8 +55,7 @@ class Process {
   // Returns whether the process has exited.
   bool WaitForExit(Duration timeout);
   bool IsRunning() { return !WaitForExit(Duration::zero()); }
-  // The exit code, or 128 plus the signal number. Known only after WaitForExit() has returned
-  // true, and only to the parent.
+  // Known only after WaitForExit() has returned true, and only to the parent.
   [[nodiscard]] std::optional<int> GetExitCode() const { return exit_code_; }
 
  private:

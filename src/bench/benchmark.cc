@@ -1,5 +1,7 @@
 #include "bench/benchmark.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <cstring>
 #include <map>
@@ -13,10 +15,17 @@ namespace diskbound::bench {
 namespace {
 
 constexpr size_t kMaxListedFailureCount = 20;
-constexpr size_t kMaxNodeCount = 4096;
 constexpr size_t kMaxAttemptCount = 8;
 // How long after an error a node is the last choice of CallOtherNode().
 constexpr Duration kAvoidancePeriod = std::chrono::seconds(1);
+
+// Each thread holds a descriptor, and the default soft limit is only 1,024.
+void RaiseDescriptorLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
 
 Status ApplyClusterDefaults(const LocalCluster& cluster, BenchmarkOptions& options) {
   if (!options.mount_points.empty()) {
@@ -43,13 +52,15 @@ Benchmark::Benchmark(BenchmarkOptions options, std::optional<LocalCluster> clust
       expects_faults_(options_.tolerates_faults) {}
 
 Result<std::unique_ptr<Benchmark>> Benchmark::Create(BenchmarkOptions options) {
+  RaiseDescriptorLimit();
   std::optional<LocalCluster> cluster;
   if (!options.cluster_directory.empty()) {
     ASSIGN_OR_RETURN(cluster, LocalCluster::Open(options.cluster_directory));
     RETURN_IF_ERROR(ApplyClusterDefaults(*cluster, options));
   }
-  if (options.mount_points.empty() || options.mount_points.size() > kMaxNodeCount) {
-    return MakeError(EINVAL, "expected 1 to {} mount points, or --cluster", kMaxNodeCount);
+  if (options.mount_points.empty() || options.mount_points.size() > ClusterOptions::kMaxNodeCount) {
+    return MakeError(EINVAL, "expected 1 to {} mount points, or --cluster",
+                     ClusterOptions::kMaxNodeCount);
   }
   if (!options.device.empty()) {
     RETURN_IF_ERROR(disk_server::FetchCounters(options.device));

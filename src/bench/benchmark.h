@@ -1,4 +1,4 @@
-// The state of one run of a workload: its mounts, its faults, and everything that went wrong.
+// The state of one run of a workload: its mounts, its faults, its errors and its failures.
 #pragma once
 
 #include <atomic>
@@ -35,7 +35,7 @@ struct BenchmarkOptions {
 // explains.
 class Benchmark {
  public:
-  // Creates the run's directory, and checks that every mount shows it.
+  // Creates the run's directory, and checks that every mount shows it. Raises RLIMIT_NOFILE.
   static Result<std::unique_ptr<Benchmark>> Create(BenchmarkOptions options);
 
   [[nodiscard]] const BenchmarkOptions& GetOptions() const { return options_; }
@@ -50,7 +50,7 @@ class Benchmark {
 
   // Records a wrong answer. The run continues, to find the extent of the damage.
   void ReportFailure(const std::string& message);
-  // Records an error that makes it pointless to continue.
+  // Records a fatal error, which ends the run.
   void Abort(const std::string& message);
   [[nodiscard]] bool IsAborted() const { return is_aborted_; }
   // Returns whether `result` has a value, and aborts if not.

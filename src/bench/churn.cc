@@ -42,7 +42,7 @@ class Churn {
 
   Status Run(Json& report) {
     ASSIGN_OR_RETURN(const SpaceUsage usage, Fill(report));
-    report["used_percent_after_fill"] = Round(usage.GetUsedPercent());
+    report["used_percent_after_fill"] = RoundFigure(usage.GetUsedPercent());
     if (options_.turnover_count > 0) {
       ReplaceFiles(usage.available_bytes * options_.turnover_count, report);
     }
@@ -140,9 +140,9 @@ class Churn {
     phase.Run(report);
     if (!percents.empty()) {
       report["used_percent_during_churn"] = {
-          {"min", Round(std::ranges::min(percents))},
-          {"mean", Round(std::reduce(percents.begin(), percents.end()) / percents.size())},
-          {"max", Round(std::ranges::max(percents))}};
+          {"min", RoundFigure(std::ranges::min(percents))},
+          {"mean", RoundFigure(std::reduce(percents.begin(), percents.end()) / percents.size())},
+          {"max", RoundFigure(std::ranges::max(percents))}};
     }
   }
 

@@ -92,7 +92,7 @@ Status RunExhaust(Benchmark& benchmark, ExhaustOptions options, Json& report) {
   report["offered_bytes"] = usage.available_bytes;
   report["written_bytes"] = written_bytes;
   report["written_percent"] =
-      Round(100.0 * written_bytes / std::max<uint64_t>(1, usage.available_bytes));
+      RoundFigure(100.0 * written_bytes / std::max<uint64_t>(1, usage.available_bytes));
   return {};
 }
 

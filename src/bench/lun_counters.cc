@@ -13,7 +13,7 @@ Json SummarizeLunCounters(const disk_server::CounterReport& before,
     return after.total.*counter - before.total.*counter;
   };
   const auto divide = [&](uint64_t Counters::* counter, double divisor) {
-    return divisor > 0 ? Round(get_increase(counter) / divisor) : 0;
+    return divisor > 0 ? RoundFigure(get_increase(counter) / divisor) : 0;
   };
   const auto divide_commands = [&](double divisor) {
     return Json{{"reads", divide(&Counters::reads, divisor)},

@@ -105,8 +105,8 @@ void Phase::Run(Json& report) {
                                           logs_.front().log->GetTotals().count);
   }
   summary["load_generator_cores"] = {
-      {"user", Round(1.0 * (cpu_after.user - cpu_before.user) / (end_ - start_))},
-      {"kernel", Round(1.0 * (cpu_after.kernel - cpu_before.kernel) / (end_ - start_))}};
+      {"user", RoundFigure(1.0 * (cpu_after.user - cpu_before.user) / (end_ - start_))},
+      {"kernel", RoundFigure(1.0 * (cpu_after.kernel - cpu_before.kernel) / (end_ - start_))}};
 }
 
 void Phase::RunThreads() {

@@ -58,14 +58,14 @@ void SleepUntil(Instant instant) {
   std::this_thread::sleep_until(std::chrono::steady_clock::time_point(instant));
 }
 
-double Round(double value) { return std::round(value * 1000) / 1000; }
+double RoundFigure(double value) { return std::round(value * 1000) / 1000; }
 
-double ToSeconds(Duration duration) { return Round(duration.count() / 1e9); }
+double ToSeconds(Duration duration) { return RoundFigure(duration.count() / 1e9); }
 
-double ToMilliseconds(Duration duration) { return Round(duration.count() / 1e6); }
+double ToMilliseconds(Duration duration) { return RoundFigure(duration.count() / 1e6); }
 
 double ComputeRate(uint64_t count, Duration duration) {
-  return duration.count() > 0 ? Round(count * 1e9 / duration.count()) : 0;
+  return duration.count() > 0 ? RoundFigure(count * 1e9 / duration.count()) : 0;
 }
 
 std::string FormatReport(const Json& report) {

@@ -14,7 +14,7 @@ Instant GetTime();
 void SleepUntil(Instant instant);
 
 // These round to three decimal places, for reports.
-double Round(double value);
+double RoundFigure(double value);
 double ToSeconds(Duration duration);
 double ToMilliseconds(Duration duration);
 double ComputeRate(uint64_t count, Duration duration);

@@ -1,5 +1,3 @@
-#include <sys/resource.h>
-
 #include <nlohmann/json.hpp>
 
 #include "bench/workloads.h"
@@ -15,17 +13,8 @@ constexpr uint64_t kMaxRequestSize = 1 << 30;
 template <typename Options>
 using WorkloadFunction = Status (*)(Benchmark&, Options, Json&);
 
-// Each thread holds a descriptor, and the default soft limit is only 1,024.
-void RaiseDescriptorLimit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 Status RunWorkload(const std::string& name, const BenchmarkOptions& options, bool is_json,
                    const std::function<Status(Benchmark&, Json&)>& run) {
-  RaiseDescriptorLimit();
   ASSIGN_OR_RETURN(const std::unique_ptr<Benchmark> benchmark, Benchmark::Create(options));
   Json report = {{"workload", name},
                  {"nodes", benchmark->GetNodeCount()},

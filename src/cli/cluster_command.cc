@@ -8,8 +8,6 @@
 namespace diskbound {
 namespace {
 
-constexpr size_t kMaxNodeCount = 4096;
-
 void AddDirectoryOption(CLI::App& command, std::string& directory) {
   command.add_option("--directory", directory, "Directory of the cluster")->required();
 }
@@ -25,7 +23,7 @@ void DefineUp(CLI::App& cluster_command) {
   AddDirectoryOption(command, *directory);
   command.add_option("--nodes", options->node_count, "Number of nodes")
       ->required()
-      ->check(CLI::Range(size_t{0}, kMaxNodeCount));
+      ->check(CLI::Range(size_t{0}, ClusterOptions::kMaxNodeCount));
   command.add_option("--profile", options->profile, "Latency and limits of the LUN")
       ->check(CLI::IsMember({"flash", "modest", "slow"}));
   AddDurationOption(command, "--lease-period", options->lease_period, "Passed to mkfs");

@@ -10,7 +10,7 @@ namespace {
 
 using disk_server::SerializeJson;
 
-struct Arguments {
+struct FaultArguments {
   std::string location;
   disk_server::FaultRule rule;
   Duration latency{};
@@ -30,7 +30,7 @@ void ParseSectorRange(const std::string& text, disk_server::FaultRule& rule) {
   }
 }
 
-nlohmann::json BuildRequest(const CLI::App& command, Arguments arguments) {
+nlohmann::json BuildRequest(const CLI::App& command, FaultArguments arguments) {
   disk_server::FaultRule& rule = arguments.rule;
   rule.latency_ns = arguments.latency.count();
   rule.jitter_ns = arguments.jitter.count();
@@ -110,7 +110,7 @@ void PrintState(const nlohmann::json& state) {
   }
 }
 
-Status RunFault(const CLI::App& command, const Arguments& arguments) {
+Status RunFault(const CLI::App& command, const FaultArguments& arguments) {
   ASSIGN_OR_RETURN(
       const nlohmann::json reply,
       disk_server::SendControlRequest(arguments.location, BuildRequest(command, arguments)));
@@ -125,7 +125,7 @@ Status RunFault(const CLI::App& command, const Arguments& arguments) {
 }
 
 // Returns the options that only a new rule takes.
-std::vector<CLI::Option*> AddRuleOptions(CLI::App& command, Arguments& arguments) {
+std::vector<CLI::Option*> AddRuleOptions(CLI::App& command, FaultArguments& arguments) {
   disk_server::FaultRule& rule = arguments.rule;
   return {
       command.add_option("--kind", rule.kinds, "Select read, write, caw, register or preempt")
@@ -149,8 +149,8 @@ std::vector<CLI::Option*> AddRuleOptions(CLI::App& command, Arguments& arguments
           ->type_name("before|middle|after")};
 }
 
-void DefineCommand(CLI::App& application) {
-  const auto arguments = std::make_shared<Arguments>();
+void DefineFaultCommand(CLI::App& application) {
+  const auto arguments = std::make_shared<FaultArguments>();
   CLI::App& command = *application.add_subcommand(
       "fault", "Add a fault rule to a running disk server; without options, show its rules");
   command.add_option("DEVICE", arguments->location, "tcp://HOST:PORT")->required();
@@ -195,7 +195,7 @@ void DefineCommand(CLI::App& application) {
   SetAction(command, [&command, arguments] { return RunFault(command, *arguments); });
 }
 
-const CommandRegistration kRegistration(DefineCommand);
+const CommandRegistration kRegistration(DefineFaultCommand);
 
 }  // namespace
 }  // namespace diskbound

@@ -12,6 +12,8 @@
 namespace diskbound {
 
 struct ClusterOptions {
+  static constexpr size_t kMaxNodeCount = 4096;
+
   std::filesystem::path directory;
   // The diskbound executable.
   std::filesystem::path binary;

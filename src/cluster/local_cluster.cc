@@ -103,7 +103,7 @@ Status LocalCluster::StartMembers() {
                                                state_.device.substr(kUrlScheme.size()));
   RETURN_IF_ERROR(WriteTextFile(directory_ / "device", state_.device + "\n"));
   if (!state_.is_formatted) {
-    RETURN_IF_ERROR(Format());
+    RETURN_IF_ERROR(RunMkfs());
     state_.is_formatted = true;
   }
   RETURN_IF_ERROR(state_.Save(directory_));
@@ -119,7 +119,7 @@ Status LocalCluster::StartMembers() {
   return {};
 }
 
-Status LocalCluster::Format() const {
+Status LocalCluster::RunMkfs() const {
   std::vector<std::string> arguments = {state_.binary, "mkfs", state_.device};
   if (state_.lease_period_ns != 0) {
     arguments.push_back(fmt::format("--lease-period={}ns", state_.lease_period_ns));

@@ -56,7 +56,7 @@ class LocalCluster {
 
   Status AdoptPreviousVolume();
   Status StartMembers();
-  [[nodiscard]] Status Format() const;
+  [[nodiscard]] Status RunMkfs() const;
   // Returns the URL on which it listens.
   [[nodiscard]] Result<std::string> StartDiskServer() const;
   [[nodiscard]] Result<Process> SpawnNode(size_t node_index) const;

@@ -24,7 +24,7 @@ struct FaultRule {
   // Selects the commands that touch this range.
   uint64_t first_sector = 0;
   uint64_t last_sector = std::numeric_limits<uint64_t>::max();
-  uint64_t skip_count = 0;   // The first matches, which pass unharmed.
+  uint64_t skip_count = 0;   // The first matches, which are not affected.
   uint64_t count = 0;        // The matches after those, which are affected; 0: all.
   uint64_t duration_ns = 0;  // 0: until the rule is cleared.
 

@@ -28,7 +28,7 @@ class Server final : public DiskServer {
     state_.lun.reset();  // Its commit thread refers to the workers.
   }
 
-  Status Start(const DiskServerOptions& options) {
+  Status StartServing(const DiskServerOptions& options) {
     if (options.size < kSectorSize || options.size > kMaxLunSize) {
       return MakeError(EINVAL, "--size is {} bytes: expected 512 to 4P", options.size);
     }
@@ -119,7 +119,7 @@ class Server final : public DiskServer {
 
 Result<std::unique_ptr<DiskServer>> DiskServer::Start(const DiskServerOptions& options) {
   auto server = std::make_unique<disk_server::Server>();
-  RETURN_IF_ERROR(server->Start(options));
+  RETURN_IF_ERROR(server->StartServing(options));
   return server;
 }
 

@@ -6,6 +6,7 @@
 namespace diskbound {
 namespace {
 
+// In the order of FaultInjector::Fault.
 constexpr std::array kFaultNames = {"fault.crash",
                                     "fault.pause",
                                     "fault.heartbeat_delay",
@@ -53,7 +54,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
              [this] { EnableCommandFaults(); });
   }
   cluster.GetHooks().intercept_command = std::bind_front(&FaultInjector::InterceptCommand, this);
-  cluster.GetHooks().on_takeover = std::bind_front(&FaultInjector::ArmRecovererFault, this);
+  cluster.GetHooks().on_takeover = std::bind_front(&FaultInjector::AddRecovererTrigger, this);
 }
 
 void FaultInjector::Schedule(Duration delay, std::function<void()> action) {
@@ -110,7 +111,7 @@ void FaultInjector::InterceptCommand(const LunCommand& command, CommandPlan& pla
   });
 }
 
-void FaultInjector::ArmRecovererFault(const SimulatedProcess& recoverer) {
+void FaultInjector::AddRecovererTrigger(const SimulatedProcess& recoverer) {
   if (remaining_recoverer_fault_count_ > 0) {
     --remaining_recoverer_fault_count_;
     CountBranch("fault.in_recoverer");

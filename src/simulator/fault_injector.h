@@ -39,7 +39,7 @@ class FaultInjector {
 
   void EnableCommandFaults();
   void InterceptCommand(const LunCommand& command, CommandPlan& plan);
-  void ArmRecovererFault(const SimulatedProcess& recoverer);
+  void AddRecovererTrigger(const SimulatedProcess& recoverer);
   void InjectFault(Fault fault, size_t node_index);
   void CrashNode(size_t node_index);
   Duration GenerateFaultDuration();

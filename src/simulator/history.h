@@ -19,6 +19,7 @@ inline constexpr Tick kNever = UINT64_MAX;
 // The permission bits of the root directory after mkfs.
 inline constexpr uint32_t kRootMode = 0755;
 
+// The order matters: the types from kOpen on are those that need a regular file.
 enum class OperationType : uint8_t {
   kLookup,
   kList,

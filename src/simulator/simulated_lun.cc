@@ -9,6 +9,9 @@
 namespace diskbound {
 namespace {
 
+// A split command has at most one part more than this.
+constexpr int kMaxCutCount = 3;
+
 bool InjectFault(Random& random, double probability, const char* counter_name) {
   const bool is_injected = random.GenerateBool(probability);
   if (is_injected) {
@@ -90,7 +93,7 @@ void SimulatedLun::SplitIntoParts(Request& request) {
   const size_t sector_count = request.data.size() / kSectorSize;
   const bool is_split = request.plan.is_split || request.plan.is_torn;
   size_t offset = 0;
-  for (int cut = 0; is_split && cut < 3 && sector_count - offset > 1; ++cut) {
+  for (int cut = 0; is_split && cut < kMaxCutCount && sector_count - offset > 1; ++cut) {
     const size_t count = random.GenerateBetween(1, sector_count - offset - 1);
     request.parts.emplace_back(offset, count);
     offset += count;

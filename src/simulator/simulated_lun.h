@@ -1,4 +1,4 @@
-// A LUN in virtual time that is as hostile as the contract in block_device.h allows.
+// A LUN in virtual time with every fault that the contract in block_device.h allows.
 #pragma once
 
 #include <functional>

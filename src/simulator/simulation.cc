@@ -12,6 +12,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// How often fsck runs on a copy of the LUN during the workload.
+constexpr int kConcurrentFsckCount = 3;
+
 SimulatedClusterOptions GenerateOptions(Random& random, bool is_nearly_full) {
   SimulatedClusterOptions options;
   // The cost of heartbeats grows with the square of the node count.
@@ -128,7 +131,7 @@ class Simulation {
     for (size_t index = 0; index < cluster_.GetNodeCount(); ++index) {
       world_.Start(*cluster_.GetNode(index).process, workload_->RunClients(index));
     }
-    for (int count = 0; count < 3; ++count) {
+    for (int count = 0; count < kConcurrentFsckCount; ++count) {
       const Duration delay = random_.ChooseElement(workload_->GetRoundStarts()) - world_.Now() +
                              random_.GenerateDuration(options_.lun.max_latency, lease_period);
       world_.Schedule(delay, [this] { std::ignore = cluster_.CheckVolumeCopy(); });

@@ -1,4 +1,4 @@
-// Plants each kind of damage between writing and verifying, and expects the run to fail.
+// Injects each kind of damage between writing and verifying, and expects the run to fail.
 
 #include <fstream>
 #include <nlohmann/json.hpp>

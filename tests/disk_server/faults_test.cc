@@ -27,7 +27,7 @@ class DiskFaultTest : public ServerFixture {
   }
 
   // Tests assert only lower bounds, which hold on any machine.
-  Duration TimeCompareAndWrites(BlockDevice& device, size_t count) {
+  Duration MeasureCompareAndWrites(BlockDevice& device, size_t count) {
     const Sector zeros{};
     const Instant start_time = loop_.Now();
     std::vector<Task<IoStatus>> commands;
@@ -48,12 +48,12 @@ TEST_F(DiskFaultTest, ProfileDelaysCommandsAndCountsBusyTime) {
   BlockDevice& device = Connect("node");
   SetProfile({.latency_ns = 300'000});
   for (int round = 0; round < 200; ++round) {
-    ASSERT_GE(TimeCompareAndWrites(device, 1), 300us);
+    ASSERT_GE(MeasureCompareAndWrites(device, 1), 300us);
   }
   SetProfile({.caw_rate = 1000});
-  EXPECT_GE(TimeCompareAndWrites(device, 50), 50ms);
+  EXPECT_GE(MeasureCompareAndWrites(device, 50), 50ms);
   SetProfile({.bandwidth = 1'024'000});
-  EXPECT_GE(TimeCompareAndWrites(device, 40), 40ms);
+  EXPECT_GE(MeasureCompareAndWrites(device, 40), 40ms);
   const auto total = GetValue(disk_server::FetchCounters(location_)).total;
   EXPECT_EQ(Duration(total.caw_busy_ns), 50ms);
   EXPECT_EQ(Duration(total.transfer_busy_ns), 40ms);
@@ -63,10 +63,10 @@ TEST_F(DiskFaultTest, RulesAddLatencyJitterAndLimits) {
   BlockDevice& device = Connect("node");
   AddFault({.latency_ns = 20'000'000});
   AddFault({.caw_rate = 1000});
-  EXPECT_GE(TimeCompareAndWrites(device, 30), 50ms);
+  EXPECT_GE(MeasureCompareAndWrites(device, 30), 50ms);
   ClearFaults();
   AddFault({.jitter_ns = 40'000'000});
-  EXPECT_GE(TimeCompareAndWrites(device, 60), 20ms);
+  EXPECT_GE(MeasureCompareAndWrites(device, 60), 20ms);
 }
 
 TEST_F(DiskFaultTest, RuleSelectsByInitiatorKindSectorAndCount) {

@@ -123,7 +123,7 @@ void PopulateVolume(SimulatedCluster& cluster) {
 }
 
 // Data checksums cover whole extents, so the address may be that of an extent's first block.
-bool NamesAddress(const std::string& log, uint64_t sector, bool is_record) {
+bool ContainsAddress(const std::string& log, uint64_t sector, bool is_record) {
   static const std::regex pattern("sector ([0-9]+)");
   const uint64_t tolerance = is_record ? 0 : kMaxExtentBlockCount * kSectorsPerBlock;
   return std::any_of(
@@ -176,7 +176,8 @@ TEST_P(BitFlipTest, DamageGivesEioOrARefusedMountAndIsLogged) {
     if (user.mount_error || !user.errors.empty()) {
       ++detected_count;
       const std::string messages = log.str() + user.mount_error.value_or("");
-      EXPECT_TRUE(NamesAddress(messages, sector, view.ReadImage(sector).has_value())) << messages;
+      EXPECT_TRUE(ContainsAddress(messages, sector, view.ReadImage(sector).has_value()))
+          << messages;
     } else {
       EXPECT_EQ(user.contents.size(), reference.contents.size());
     }

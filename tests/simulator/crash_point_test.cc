@@ -24,7 +24,7 @@ struct Scenario {
   double duration = 0.5;
 };
 
-EntryName InRoot(SimulatedCluster& cluster, const std::string& name) {
+EntryName MakeRootEntry(SimulatedCluster& cluster, const std::string& name) {
   return {cluster.GetRoot(), name};
 }
 
@@ -36,7 +36,7 @@ std::function<void()> StartOnFirstNode(SimulatedCluster& cluster, const Operatio
 
 // Leaves a file whose extent tree has two levels below the inode.
 const Operation& CreateFragmentedFile(SimulatedCluster& cluster) {
-  const Operation& opener = CreateFile(cluster, 0, InRoot(cluster, "a"), 0);
+  const Operation& opener = CreateFile(cluster, 0, MakeRootEntry(cluster, "a"), 0);
   for (uint64_t index = 0; index < 24; ++index) {
     cluster.Run(0,
                 {.type = kWrite, .opener = &opener, .offset = 2 * index * kBlockSize, .size = 100});
@@ -47,9 +47,9 @@ const Operation& CreateFragmentedFile(SimulatedCluster& cluster) {
 
 // Leaves node 0 with a window, an orphan and unsynced writes.
 void PrepareRecovery(SimulatedCluster& cluster) {
-  CloseFile(cluster, CreateFile(cluster, 0, InRoot(cluster, "b"), 9000));
-  cluster.Run(0, {.type = kUnlink, .entry = InRoot(cluster, "b")});
-  CreateFile(cluster, 0, InRoot(cluster, "a"), 9000);
+  CloseFile(cluster, CreateFile(cluster, 0, MakeRootEntry(cluster, "b"), 9000));
+  cluster.Run(0, {.type = kUnlink, .entry = MakeRootEntry(cluster, "b")});
+  CreateFile(cluster, 0, MakeRootEntry(cluster, "a"), 9000);
 }
 
 // Deletes what the scenarios work on, and overwrites the space once it has been reclaimed.
@@ -58,9 +58,9 @@ void ReuseSpace(SimulatedCluster& cluster, size_t node_index) {
   for (const DirectoryEntry& entry : list.listing.entries) {
     cluster.Run(node_index, {.type = kGetAttributes, .inode = entry.inode});
   }
-  cluster.Run(node_index, {.type = kUnlink, .entry = InRoot(cluster, "a")});
+  cluster.Run(node_index, {.type = kUnlink, .entry = MakeRootEntry(cluster, "a")});
   cluster.GetWorld().RunFor(cluster.GetLeasePeriod() / 3);
-  CloseFile(cluster, CreateFile(cluster, node_index, InRoot(cluster, "reused"), 100'000));
+  CloseFile(cluster, CreateFile(cluster, node_index, MakeRootEntry(cluster, "reused"), 100'000));
 }
 
 class CrashPointTest : public FencingModeTest {
@@ -83,11 +83,13 @@ class CrashPointTest : public FencingModeTest {
   void EnumerateOperation(
       const std::function<Operation(SimulatedCluster&, InodeId, InodeId)>& create_request) {
     Enumerate({[&](SimulatedCluster& cluster) {
-      const InodeId file = CloseFile(cluster, CreateFile(cluster, 0, InRoot(cluster, "a"), 9000));
-      CloseFile(cluster, CreateFile(cluster, 1, InRoot(cluster, "b"), 100));
-      MakeDirectory(cluster, 0, InRoot(cluster, "x"));
+      const InodeId file =
+          CloseFile(cluster, CreateFile(cluster, 0, MakeRootEntry(cluster, "a"), 9000));
+      CloseFile(cluster, CreateFile(cluster, 1, MakeRootEntry(cluster, "b"), 100));
+      MakeDirectory(cluster, 0, MakeRootEntry(cluster, "x"));
       return StartOnFirstNode(
-          cluster, create_request(cluster, file, MakeDirectory(cluster, 1, InRoot(cluster, "y"))));
+          cluster,
+          create_request(cluster, file, MakeDirectory(cluster, 1, MakeRootEntry(cluster, "y"))));
     }});
   }
 
@@ -141,7 +143,7 @@ class CrashPointTest : public FencingModeTest {
 
 TEST_P(CrashPointTest, Create) {
   EnumerateOperation([](auto& cluster, InodeId, InodeId) {
-    return Operation{.type = kCreate, .entry = InRoot(cluster, "c"), .flags = O_RDWR};
+    return Operation{.type = kCreate, .entry = MakeRootEntry(cluster, "c"), .flags = O_RDWR};
   });
 }
 
@@ -165,13 +167,13 @@ TEST_P(CrashPointTest, Link) {
 
 TEST_P(CrashPointTest, Unlink) {
   EnumerateOperation([](auto& cluster, InodeId, InodeId) {
-    return Operation{.type = kUnlink, .entry = InRoot(cluster, "b")};
+    return Operation{.type = kUnlink, .entry = MakeRootEntry(cluster, "b")};
   });
 }
 
 TEST_P(CrashPointTest, RemoveDirectory) {
   EnumerateOperation([](auto& cluster, InodeId, InodeId) {
-    return Operation{.type = kRemoveDirectory, .entry = InRoot(cluster, "y")};
+    return Operation{.type = kRemoveDirectory, .entry = MakeRootEntry(cluster, "y")};
   });
 }
 
@@ -182,32 +184,34 @@ TEST_P(CrashPointTest, ChangeOwner) {
 
 TEST_P(CrashPointTest, RenameOverAFile) {
   EnumerateOperation([](auto& cluster, InodeId, InodeId) {
-    return Operation{
-        .type = kRename, .entry = InRoot(cluster, "a"), .target = InRoot(cluster, "b")};
+    return Operation{.type = kRename,
+                     .entry = MakeRootEntry(cluster, "a"),
+                     .target = MakeRootEntry(cluster, "b")};
   });
 }
 
 TEST_P(CrashPointTest, MoveDirectory) {
   EnumerateOperation([](auto& cluster, InodeId, InodeId directory) {
-    return Operation{.type = kRename, .entry = InRoot(cluster, "x"), .target = {directory, "x"}};
+    return Operation{
+        .type = kRename, .entry = MakeRootEntry(cluster, "x"), .target = {directory, "x"}};
   });
 }
 
 TEST_P(CrashPointTest, Exchange) {
   EnumerateOperation([](auto& cluster, InodeId, InodeId) {
     return Operation{.type = kRename,
-                     .entry = InRoot(cluster, "a"),
-                     .target = InRoot(cluster, "x"),
+                     .entry = MakeRootEntry(cluster, "a"),
+                     .target = MakeRootEntry(cluster, "x"),
                      .rename_mode = RenameMode::kExchange};
   });
 }
 
 TEST_P(CrashPointTest, RenameAFileThatAPeerIsWriting) {
   Enumerate({[](SimulatedCluster& cluster) {
-               CreateFile(cluster, 1, InRoot(cluster, "a"), 9000);
+               CreateFile(cluster, 1, MakeRootEntry(cluster, "a"), 9000);
                return StartOnFirstNode(cluster, {.type = kRename,
-                                                 .entry = InRoot(cluster, "a"),
-                                                 .target = InRoot(cluster, "b")});
+                                                 .entry = MakeRootEntry(cluster, "a"),
+                                                 .target = MakeRootEntry(cluster, "b")});
              },
              1.5});
 }
@@ -223,7 +227,7 @@ TEST_P(CrashPointTest, Write) {
 
 TEST_P(CrashPointTest, Sync) {
   Enumerate({[](SimulatedCluster& cluster) {
-    const Operation& opener = CreateFile(cluster, 0, InRoot(cluster, "a"), 300'000);
+    const Operation& opener = CreateFile(cluster, 0, MakeRootEntry(cluster, "a"), 300'000);
     return StartOnFirstNode(cluster, {.type = kSync, .opener = &opener});
   }});
 }
@@ -239,7 +243,8 @@ TEST_P(CrashPointTest, Truncate) {
 TEST_P(CrashPointTest, Reclamation) {
   Enumerate({[](SimulatedCluster& cluster) {
                CloseFile(cluster, CreateFragmentedFile(cluster));
-               return StartOnFirstNode(cluster, {.type = kUnlink, .entry = InRoot(cluster, "a")});
+               return StartOnFirstNode(cluster,
+                                       {.type = kUnlink, .entry = MakeRootEntry(cluster, "a")});
              },
              10});
 }
@@ -247,7 +252,7 @@ TEST_P(CrashPointTest, Reclamation) {
 TEST_P(CrashPointTest, TrieSplit) {
   TakeBranchCounts();
   Enumerate({[](SimulatedCluster& cluster) {
-    const InodeId directory = MakeDirectory(cluster, 0, InRoot(cluster, "x"));
+    const InodeId directory = MakeDirectory(cluster, 0, MakeRootEntry(cluster, "x"));
     MakeDirectory(cluster, 0, {directory, MakeLongName(0)});
     return StartOnFirstNode(cluster,
                             {.type = kMakeDirectory, .entry = {directory, MakeLongName(1)}});
@@ -257,7 +262,7 @@ TEST_P(CrashPointTest, TrieSplit) {
 
 TEST_P(CrashPointTest, TrieMerge) {
   Enumerate({[](SimulatedCluster& cluster) {
-               const InodeId directory = MakeDirectory(cluster, 0, InRoot(cluster, "x"));
+               const InodeId directory = MakeDirectory(cluster, 0, MakeRootEntry(cluster, "x"));
                MakeDirectory(cluster, 0, {directory, MakeLongName(0)});
                MakeDirectory(cluster, 0, {directory, MakeLongName(1)});
                cluster.Run(0, {.type = kRemoveDirectory, .entry = {directory, MakeLongName(0)}});

@@ -17,7 +17,7 @@ constexpr InodeId kDirectory = {11, 1};
 constexpr InodeId kOtherDirectory = {12, 1};
 constexpr uint32_t kUser = 1000;
 
-// Each test plants a correct history, and a similar one with one violation.
+// Each test builds a correct history, and a similar one with one violation.
 class HistoryCheckerTest : public testing::Test {
  protected:
   HistoryCheckerTest() {

@@ -15,7 +15,7 @@ using testing::Pair;
 Result<uint64_t> RunPlantedSeed(uint64_t seed) {
   CountBranch("seed");
   if (seed == 3) {
-    return MakeError(EPROTO, "planted");
+    return MakeError(EPROTO, "injected");
   }
   if (seed == 7) {
     raise(SIGKILL);
@@ -32,7 +32,7 @@ TEST(SeedRunnerTest, ReportsErrorsCrashesAndHangsWithTheirSeeds) {
       {.first_seed = 1, .seed_count = 100, .job_count = 2, .seed_timeout = std::chrono::seconds(2)},
       RunPlantedSeed, [&](uint64_t, const std::string&) { ++callback_count; });
   ASSERT_TRUE(report);
-  EXPECT_THAT(report->failures, testing::ElementsAre(Pair(3, "planted"), Pair(7, "signal SIGKILL"),
+  EXPECT_THAT(report->failures, testing::ElementsAre(Pair(3, "injected"), Pair(7, "signal SIGKILL"),
                                                      Pair(50, "no result after 2 s")));
   EXPECT_EQ(callback_count, 3);
   EXPECT_EQ(report->passed_count, 97);

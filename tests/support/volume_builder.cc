@@ -99,8 +99,8 @@ InodeId VolumeBuilder::AddInode(const Inode& inode) {
   return id;
 }
 
-std::pair<RecordAddress, size_t> VolumeBuilder::Descend(InodeId directory,
-                                                        const std::string& name) const {
+std::pair<RecordAddress, size_t> VolumeBuilder::FindLeafAndDepth(InodeId directory,
+                                                                 const std::string& name) const {
   RecordAddress address = directory.GetAddress(kRootBucketIndex);
   size_t depth = 0;
   while (const auto interior = Find<InteriorBucket>(address)) {
@@ -111,7 +111,7 @@ std::pair<RecordAddress, size_t> VolumeBuilder::Descend(InodeId directory,
 }
 
 RecordAddress VolumeBuilder::FindLeaf(InodeId directory, const std::string& name) const {
-  return Descend(directory, name).first;
+  return FindLeafAndDepth(directory, name).first;
 }
 
 void VolumeBuilder::PutBucket(RecordAddress address, size_t depth, const LeafBucket& leaf) {
@@ -131,7 +131,7 @@ void VolumeBuilder::PutBucket(RecordAddress address, size_t depth, const LeafBuc
 }
 
 void VolumeBuilder::AddEntry(InodeId directory, const DirectoryEntry& entry) {
-  const auto [address, depth] = Descend(directory, entry.name);
+  const auto [address, depth] = FindLeafAndDepth(directory, entry.name);
   auto leaf = Get<LeafBucket>(address);
   leaf.entries.push_back(entry);
   PutBucket(address, depth, leaf);

@@ -1,4 +1,5 @@
-// Builds volumes record by record, without a node, so that tests can plant exact states and damage.
+// Builds volumes record by record, without a node, so that tests can set up exact states and
+// damage.
 #pragma once
 
 #include <sys/stat.h>
@@ -23,7 +24,7 @@ inline constexpr FormatOptions kSmallFormat = {.slot_count = 4,
                                                .journal_capacity = 64};
 
 // Methods named Add or Allocate keep the volume consistent apart from what they say. The others
-// change exactly one thing.
+// change exactly one field or record.
 class VolumeBuilder {
  public:
   explicit VolumeBuilder(uint64_t size = 64 << 20, FormatOptions options = kSmallFormat,
@@ -107,8 +108,8 @@ class VolumeBuilder {
 
  private:
   void PutBucket(RecordAddress address, size_t depth, const LeafBucket& leaf);
-  [[nodiscard]] std::pair<RecordAddress, size_t> Descend(InodeId directory,
-                                                         const std::string& name) const;
+  [[nodiscard]] std::pair<RecordAddress, size_t> FindLeafAndDepth(InodeId directory,
+                                                                  const std::string& name) const;
 
   uint64_t next_block_ = superblock.GetFirstBlock(0);
 };

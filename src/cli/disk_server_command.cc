@@ -1,19 +1,18 @@
-#include "disk_server/disk_server.h"
-
 #include <csignal>
 
 #include "cli/command.h"
 #include "device/wire_protocol.h"
+#include "disk_server/disk_server.h"
 
 namespace diskbound {
 namespace {
 
-struct Arguments {
+struct DiskServerArguments {
   DiskServerOptions options;
   Duration latency{};
 };
 
-Status RunDiskServer(Arguments arguments) {
+Status RunDiskServer(DiskServerArguments arguments) {
   // Blocked before the server's threads start, so that they inherit the mask.
   sigset_t signals;
   sigemptyset(&signals);
@@ -31,8 +30,8 @@ Status RunDiskServer(Arguments arguments) {
   return {};
 }
 
-void DefineCommand(CLI::App& application) {
-  const auto arguments = std::make_shared<Arguments>();
+void DefineDiskServerCommand(CLI::App& application) {
+  const auto arguments = std::make_shared<DiskServerArguments>();
   DiskServerOptions& options = arguments->options;
   CLI::App& command =
       *application.add_subcommand("disk-server", "Run the stand-in LUN in the foreground");
@@ -74,7 +73,7 @@ void DefineCommand(CLI::App& application) {
   SetAction(command, [arguments] { return RunDiskServer(*arguments); });
 }
 
-const CommandRegistration kRegistration(DefineCommand);
+const CommandRegistration kRegistration(DefineDiskServerCommand);
 
 }  // namespace
 }  // namespace diskbound

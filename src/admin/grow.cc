@@ -7,7 +7,7 @@ namespace diskbound {
 namespace {
 
 // Few, because the nodes share the array's rate of compare-and-writes.
-constexpr size_t kConcurrency = 8;
+constexpr size_t kGrowConcurrency = 8;
 constexpr int kMaxPendingWaitCount = 10;
 
 tl::unexpected<Error> MakeMaintenanceError() {
@@ -23,7 +23,7 @@ Task<Status> CreateRegions(const AdminVolume& volume, uint64_t first, uint64_t e
         const Bytes bytes,
         co_await volume.ReadSectors(volume.superblock.GetRegionAddress(first).sector, count));
     CO_RETURN_IF_ERROR(
-        co_await RunConcurrently(count, kConcurrency, [&](uint64_t index) -> Task<Status> {
+        co_await RunConcurrently(count, kGrowConcurrency, [&](uint64_t index) -> Task<Status> {
           const RecordAddress address = volume.superblock.GetRegionAddress(first + index);
           const Sector current = CopySector(GetSector(bytes, index));
           if (!volume.DecodeImage(address, current)) {

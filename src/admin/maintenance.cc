@@ -7,7 +7,7 @@
 namespace diskbound {
 namespace {
 
-constexpr size_t kConcurrency = 32;
+constexpr size_t kNodeConcurrency = 32;
 
 tl::unexpected<Error> MakeVolumeChangedError() {
   return MakeError(EBUSY, "the volume is in use: a node has joined, or another tool is running");
@@ -62,8 +62,8 @@ Task<Status> ActivityMonitor::Start() {
 
 Task<Result<std::vector<Sector>>> ActivityMonitor::ReadJournals() {
   std::vector<Sector> journals(incarnations_.size());
-  CO_RETURN_IF_ERROR(
-      co_await RunConcurrently(journals.size(), kConcurrency, [&](uint64_t index) -> Task<Status> {
+  CO_RETURN_IF_ERROR(co_await RunConcurrently(
+      journals.size(), kNodeConcurrency, [&](uint64_t index) -> Task<Status> {
         const RecordAddress address = volume_.superblock.GetJournalAddress(incarnations_[index]);
         CO_ASSIGN_OR_RETURN(journals[index], co_await volume_.ReadSector(address.sector));
         co_return Status();
@@ -199,7 +199,7 @@ Task<Result<SlotsByIndex>> MaintenanceLock::FenceNodes() {
     }
     co_return co_await CloseJournalOffline(volume_, slot.incarnation);
   };
-  CO_RETURN_IF_ERROR(co_await RunConcurrently(slots.size(), kConcurrency, fence_node));
+  CO_RETURN_IF_ERROR(co_await RunConcurrently(slots.size(), kNodeConcurrency, fence_node));
   co_return unfenced_slots;
 }
 

@@ -12,7 +12,7 @@
 namespace diskbound {
 namespace {
 
-constexpr size_t kConcurrency = 16;
+constexpr size_t kFormatConcurrency = 16;
 // Nodes allocate from different regions, so even a small volume needs many.
 constexpr uint64_t kTargetRegionCount = 1000;
 constexpr uint64_t kMaxGroupsPerRegion = 512;
@@ -75,7 +75,7 @@ Task<Status> CheckDeviceIsBlank(const AdminVolume& volume) {
   constexpr uint64_t kIntervalCount = 16;
   const uint64_t last_start = volume.device.GetSectorCount() - kMaxTransferSectorCount;
   co_return co_await RunConcurrently(
-      kIntervalCount + 1, kConcurrency, [&](uint64_t index) -> Task<Status> {
+      kIntervalCount + 1, kFormatConcurrency, [&](uint64_t index) -> Task<Status> {
         const uint64_t sector = last_start * index / kIntervalCount;
         CO_ASSIGN_OR_RETURN(const Bytes bytes,
                             co_await volume.ReadSectors(sector, kMaxTransferSectorCount));
@@ -130,8 +130,8 @@ Task<Status> WriteTables(const AdminVolume& volume, uint64_t group_count) {
     }
     co_return co_await volume.WriteSectors(first, bytes);
   };
-  co_return co_await RunConcurrently((end - start - 1) / kMaxTransferSectorCount + 1, kConcurrency,
-                                     write_chunk);
+  co_return co_await RunConcurrently((end - start - 1) / kMaxTransferSectorCount + 1,
+                                     kFormatConcurrency, write_chunk);
 }
 
 // Writes everything before the slot table, with zeros in place of the superblock and its copy.

@@ -290,7 +290,7 @@ void DefineBench(CLI::App& application) {
   DefineLatency(command);
 }
 
-const CommandRegistration kRegistration(DefineBench);
+const CommandRegistration kBenchRegistration(DefineBench);
 
 }  // namespace
 }  // namespace diskbound::bench

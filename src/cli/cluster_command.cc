@@ -104,7 +104,7 @@ void DefineCluster(CLI::App& application) {
                       "Kill one process if it is running, and start it again");
 }
 
-const CommandRegistration kRegistration(DefineCluster);
+const CommandRegistration kClusterRegistration(DefineCluster);
 
 }  // namespace
 }  // namespace diskbound

@@ -73,7 +73,7 @@ void DefineDiskServerCommand(CLI::App& application) {
   SetAction(command, [arguments] { return RunDiskServer(*arguments); });
 }
 
-const CommandRegistration kRegistration(DefineDiskServerCommand);
+const CommandRegistration kDiskServerRegistration(DefineDiskServerCommand);
 
 }  // namespace
 }  // namespace diskbound

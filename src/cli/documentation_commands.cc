@@ -89,7 +89,7 @@ std::string FormatSynopsis(const CLI::App& command) {
   return text + (ListSubcommands(command).empty() ? "" : "\\fICOMMAND\\fR ...\n");
 }
 
-std::string FormatOptions(const CLI::App& command) {
+std::string FormatOptionList(const CLI::App& command) {
   std::string text;
   for (const CLI::Option* option : ListOptions(command)) {
     const std::string default_value = option->get_default_str();
@@ -112,7 +112,7 @@ std::string FormatSubcommands(const CLI::App& command) {
       text += fmt::format(".TP\n.BR {} (8)\n{}\n", EscapeRoff(GetPageName(*child)), description);
     } else {
       text += fmt::format(".SS {}\n{}.PP\n{}\n{}{}", EscapeRoff(child->get_name()),
-                          FormatSynopsis(*child), description, FormatOptions(*child),
+                          FormatSynopsis(*child), description, FormatOptionList(*child),
                           FormatSubcommands(*child));
     }
   }
@@ -130,7 +130,7 @@ std::string FormatPage(const CLI::App& command, const std::string& extra_section
          FormatSection("NAME",
                        fmt::format("{} \\- {}\n", name, EscapeRoff(command.get_description()))) +
          FormatSection("SYNOPSIS", FormatSynopsis(command)) +
-         FormatSection("OPTIONS", FormatOptions(command)) +
+         FormatSection("OPTIONS", FormatOptionList(command)) +
          FormatSection("COMMANDS", FormatSubcommands(command)) + extra_sections +
          FormatSection("SEE ALSO", command.get_parent() == nullptr ? ".BR mount.diskbound (8)\n"
                                                                    : ".BR diskbound (8)\n");

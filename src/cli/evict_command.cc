@@ -7,15 +7,15 @@
 namespace diskbound {
 namespace {
 
-struct Arguments : DeviceArguments {
+struct EvictArguments : DeviceArguments {
   std::string node_name;
   std::optional<uint32_t> slot_index;
 };
 
 using Recovery = Task<Result<std::vector<RecoveredSlot>>> (*)(Runtime&, BlockDevice&,
-                                                              const Arguments&);
+                                                              const EvictArguments&);
 
-void PrintSlots(const std::vector<RecoveredSlot>& slots, const Arguments& arguments) {
+void PrintSlots(const std::vector<RecoveredSlot>& slots, const EvictArguments& arguments) {
   auto list = nlohmann::ordered_json::array();
   for (const RecoveredSlot& slot : slots) {
     const uint64_t size = slot.quarantined_block_count * kBlockSize;
@@ -34,7 +34,7 @@ void PrintSlots(const std::vector<RecoveredSlot>& slots, const Arguments& argume
 
 CLI::App& AddNodeCommand(CLI::App& application, const std::string& name,
                          const std::string& description,
-                         const std::shared_ptr<Arguments>& arguments, Recovery recover) {
+                         const std::shared_ptr<EvictArguments>& arguments, Recovery recover) {
   CLI::App& command = AddDeviceCommand(application, name, description, *arguments);
   command.add_option("NODE_NAME", arguments->node_name, "The name that `status` shows")->required();
   AddJsonFlag(command, *arguments);
@@ -53,17 +53,17 @@ CLI::App& AddNodeCommand(CLI::App& application, const std::string& name,
 void DefineEvict(CLI::App& application) {
   AddNodeCommand(application, "evict",
                  "Take over a node now; if it is running, it loses its unsynced writes and rejoins",
-                 std::make_shared<Arguments>(),
-                 [](Runtime& runtime, BlockDevice& device, const Arguments& arguments) {
+                 std::make_shared<EvictArguments>(),
+                 [](Runtime& runtime, BlockDevice& device, const EvictArguments& arguments) {
                    return EvictNode(runtime, device, arguments.node_name);
                  });
 }
 
 void DefineReleaseQuarantine(CLI::App& application) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<EvictArguments>();
   CLI::App& command = AddNodeCommand(
       application, "release-quarantine", "Free the blocks and slots that a node left in quarantine",
-      arguments, [](Runtime& runtime, BlockDevice& device, const Arguments& parsed) {
+      arguments, [](Runtime& runtime, BlockDevice& device, const EvictArguments& parsed) {
         return ReleaseQuarantine(runtime, device, parsed.node_name, parsed.slot_index);
       });
   command.add_flag("--host-was-reset")

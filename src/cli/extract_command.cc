@@ -9,7 +9,7 @@
 namespace diskbound {
 namespace {
 
-struct Arguments : DeviceArguments {
+struct ExtractArguments : DeviceArguments {
   ExtractOptions options;
 };
 
@@ -18,7 +18,7 @@ std::string FormatCounts(const ExtractReport& report) {
                      FormatSize(report.written_bytes), report.failure_count);
 }
 
-Task<Status> ExtractDevice(Runtime& runtime, BlockDevice& device, const Arguments& arguments,
+Task<Status> ExtractDevice(Runtime& runtime, BlockDevice& device, const ExtractArguments& arguments,
                            CheckExitCode& code) {
   auto failures = nlohmann::ordered_json::array();
   ExtractOptions options = arguments.options;
@@ -46,7 +46,7 @@ Task<Status> ExtractDevice(Runtime& runtime, BlockDevice& device, const Argument
 }
 
 void DefineExtract(CLI::App& application) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<ExtractArguments>();
   ExtractOptions& options = arguments->options;
   CLI::App& command = AddDeviceCommand(
       application, "extract", "Copy files out of a volume that no node is using, without a mount",
@@ -66,7 +66,7 @@ void DefineExtract(CLI::App& application) {
   });
 }
 
-const CommandRegistration kRegistration(DefineExtract);
+const CommandRegistration kExtractRegistration(DefineExtract);
 
 }  // namespace
 }  // namespace diskbound

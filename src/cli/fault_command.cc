@@ -195,7 +195,7 @@ void DefineFaultCommand(CLI::App& application) {
   SetAction(command, [&command, arguments] { return RunFault(command, *arguments); });
 }
 
-const CommandRegistration kRegistration(DefineFaultCommand);
+const CommandRegistration kFaultRegistration(DefineFaultCommand);
 
 }  // namespace
 }  // namespace diskbound

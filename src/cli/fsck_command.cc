@@ -11,7 +11,7 @@
 namespace diskbound {
 namespace {
 
-struct Arguments : DeviceArguments {
+struct FsckArguments : DeviceArguments {
   CheckOptions options;
   bool repairs = false;
   bool were_hosts_reset = false;
@@ -80,7 +80,7 @@ void PrintReport(const CheckReport& report) {
   }
 }
 
-Task<Status> CheckDevice(Runtime& runtime, BlockDevice& device, const Arguments& arguments,
+Task<Status> CheckDevice(Runtime& runtime, BlockDevice& device, const FsckArguments& arguments,
                          CheckExitCode& code) {
   CO_ASSIGN_OR_RETURN(const CheckReport report,
                       co_await CheckVolume(runtime, device, arguments.options));
@@ -93,7 +93,7 @@ Task<Status> CheckDevice(Runtime& runtime, BlockDevice& device, const Arguments&
   co_return Status();
 }
 
-Task<Status> RepairDevice(Runtime& runtime, BlockDevice& device, const Arguments& arguments,
+Task<Status> RepairDevice(Runtime& runtime, BlockDevice& device, const FsckArguments& arguments,
                           CheckExitCode& code) {
   CO_ASSIGN_OR_RETURN(
       const RepairReport report,
@@ -126,7 +126,7 @@ Task<Status> RepairDevice(Runtime& runtime, BlockDevice& device, const Arguments
   co_return Status();
 }
 
-Task<Status> RunFsck(EventLoop& loop, BlockDevice& device, Arguments arguments,
+Task<Status> RunFsck(EventLoop& loop, BlockDevice& device, FsckArguments arguments,
                      CheckExitCode& code) {
   std::vector<std::unique_ptr<WorkerThread>> threads(arguments.thread_count);
   for (std::unique_ptr<WorkerThread>& thread : threads) {
@@ -145,7 +145,7 @@ Task<Status> RunFsck(EventLoop& loop, BlockDevice& device, Arguments arguments,
 }
 
 void DefineFsck(CLI::App& application) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<FsckArguments>();
   arguments->options.report_progress = PrintProgress;
   CLI::App& command =
       AddDeviceCommand(application, "fsck", "Check a volume that no node is using", *arguments);
@@ -167,7 +167,7 @@ void DefineFsck(CLI::App& application) {
   });
 }
 
-const CommandRegistration kRegistration(DefineFsck);
+const CommandRegistration kFsckRegistration(DefineFsck);
 
 }  // namespace
 }  // namespace diskbound

@@ -6,12 +6,12 @@
 namespace diskbound {
 namespace {
 
-struct Arguments : DeviceArguments {
+struct GrowArguments : DeviceArguments {
   uint64_t size = 0;
   const CLI::Option* size_option = nullptr;
 };
 
-Task<Status> Grow(const AdminVolume& volume, const Arguments& arguments) {
+Task<Status> Grow(const AdminVolume& volume, const GrowArguments& arguments) {
   CO_ASSIGN_OR_RETURN(
       const GrowReport report,
       co_await GrowVolume(volume,
@@ -31,7 +31,7 @@ Task<Status> Grow(const AdminVolume& volume, const Arguments& arguments) {
 }
 
 void DefineGrow(CLI::App& application) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<GrowArguments>();
   CLI::App& command = AddDeviceCommand(
       application, "grow", "Extend a volume, mounted or not, over more of its device", *arguments);
   arguments->size_option = AddSizeOption(command, "--size", arguments->size,
@@ -40,7 +40,7 @@ void DefineGrow(CLI::App& application) {
   SetVolumeAction(command, arguments, DeviceAccess::kWrite, Grow);
 }
 
-const CommandRegistration kRegistration(DefineGrow);
+const CommandRegistration kGrowRegistration(DefineGrow);
 
 }  // namespace
 }  // namespace diskbound

@@ -11,11 +11,11 @@ namespace {
 constexpr uint32_t kMinIncarnationCount = 2;
 constexpr uint32_t kMaxIncarnationCount = 4'000'000'000;
 
-struct Arguments : DeviceArguments {
+struct MkfsArguments : DeviceArguments {
   FormatOptions options;
 };
 
-Task<Status> FormatDevice(Runtime& runtime, BlockDevice& device, const Arguments& arguments) {
+Task<Status> FormatDevice(Runtime& runtime, BlockDevice& device, const MkfsArguments& arguments) {
   CO_RETURN_IF_ERROR(co_await RetryWhileNodeLeaves(
       runtime, [&] { return FormatVolume(runtime, device, arguments.options); }));
   CO_ASSIGN_OR_RETURN(const AdminVolume volume, co_await AdminVolume::Open(runtime, device));
@@ -37,7 +37,7 @@ Task<Status> FormatDevice(Runtime& runtime, BlockDevice& device, const Arguments
 }
 
 void DefineMkfs(CLI::App& application) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<MkfsArguments>();
   CLI::App& command = AddDeviceCommand(application, "mkfs", "Format a device", *arguments);
   command
       .add_option("--slots", arguments->options.slot_count,
@@ -66,7 +66,7 @@ void DefineMkfs(CLI::App& application) {
   });
 }
 
-const CommandRegistration kRegistration(DefineMkfs);
+const CommandRegistration kMkfsRegistration(DefineMkfs);
 
 }  // namespace
 }  // namespace diskbound

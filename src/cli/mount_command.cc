@@ -111,7 +111,7 @@ void DefineMount(CLI::App& application) {
   SetAction(command, [arguments] { return Mount(*arguments); });
 }
 
-const CommandRegistration kRegistration(DefineMount);
+const CommandRegistration kMountRegistration(DefineMount);
 
 }  // namespace
 }  // namespace diskbound

@@ -56,7 +56,7 @@ void DefineProbe(CLI::App& application) {
   SetAction(command, [arguments] { return RunProbe(arguments->location, arguments->prints_json); });
 }
 
-const CommandRegistration kRegistration(DefineProbe);
+const CommandRegistration kProbeRegistration(DefineProbe);
 
 }  // namespace
 }  // namespace diskbound

@@ -8,7 +8,7 @@
 namespace diskbound {
 namespace {
 
-struct Arguments : DeviceArguments {
+struct ScrubArguments : DeviceArguments {
   ScrubOptions options;
 };
 
@@ -17,7 +17,7 @@ std::string FormatCounts(const ScrubReport& report) {
                      report.inode_count, report.problem_count);
 }
 
-Task<Status> ScrubDevice(Runtime& runtime, BlockDevice& device, const Arguments& arguments,
+Task<Status> ScrubDevice(Runtime& runtime, BlockDevice& device, const ScrubArguments& arguments,
                          CheckExitCode& code) {
   CO_ASSIGN_OR_RETURN(const AdminVolume volume, co_await AdminVolume::Open(runtime, device));
   CO_ASSIGN_OR_RETURN(const ScrubReport report, co_await ScrubVolume(volume, arguments.options));
@@ -43,7 +43,7 @@ Task<Status> ScrubDevice(Runtime& runtime, BlockDevice& device, const Arguments&
 }
 
 void DefineScrub(CLI::App& application) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<ScrubArguments>();
   arguments->options.report_progress = [](const ScrubReport& report) {
     fmt::print(std::cerr, "so far {}\n", FormatCounts(report));
   };
@@ -60,7 +60,7 @@ void DefineScrub(CLI::App& application) {
   });
 }
 
-const CommandRegistration kRegistration(DefineScrub);
+const CommandRegistration kScrubRegistration(DefineScrub);
 
 }  // namespace
 }  // namespace diskbound

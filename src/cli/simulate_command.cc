@@ -77,7 +77,7 @@ void DefineSimulateCommand(CLI::App& application) {
   SetAction(command, [options] { return RunSimulate(*options); });
 }
 
-const CommandRegistration kRegistration(DefineSimulateCommand);
+const CommandRegistration kSimulateRegistration(DefineSimulateCommand);
 
 }  // namespace
 }  // namespace diskbound

@@ -9,13 +9,13 @@
 namespace diskbound {
 namespace {
 
-struct Arguments : DeviceArguments {
+struct StatusArguments : DeviceArguments {
   Duration interval = std::chrono::seconds(2);
   uint64_t count = 0;
   std::string output_path;
 };
 
-Task<Status> ShowStatus(const AdminVolume& volume, const Arguments& arguments) {
+Task<Status> ShowStatus(const AdminVolume& volume, const StatusArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const VolumeStatus status, co_await StatusMonitor(volume).Observe());
   if (arguments.prints_json) {
     PrintJson(ConvertToJson(status));
@@ -25,7 +25,7 @@ Task<Status> ShowStatus(const AdminVolume& volume, const Arguments& arguments) {
   co_return Status();
 }
 
-Task<Status> ShowActivity(const AdminVolume& volume, const Arguments& arguments) {
+Task<Status> ShowActivity(const AdminVolume& volume, const StatusArguments& arguments) {
   constexpr std::string_view kClearScreen = "\x1b[H\x1b[2J";
   StatusMonitor monitor(volume);
   for (uint64_t count = 1;; ++count) {
@@ -44,7 +44,7 @@ Task<Status> ShowActivity(const AdminVolume& volume, const Arguments& arguments)
   }
 }
 
-Task<Status> WriteMetrics(const AdminVolume& volume, const Arguments& arguments) {
+Task<Status> WriteMetrics(const AdminVolume& volume, const StatusArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const VolumeStatus status, co_await StatusMonitor(volume).Observe());
   if (!arguments.output_path.empty()) {
     co_return WriteTextFile(arguments.output_path, FormatMetrics(status));
@@ -54,7 +54,7 @@ Task<Status> WriteMetrics(const AdminVolume& volume, const Arguments& arguments)
 }
 
 void DefineStatus(CLI::App& application) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<StatusArguments>();
   CLI::App& command =
       AddDeviceCommand(application, "status",
                        "Show the nodes, their leases, the space and the quarantines", *arguments);
@@ -63,7 +63,7 @@ void DefineStatus(CLI::App& application) {
 }
 
 void DefineTop(CLI::App& application) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<StatusArguments>();
   CLI::App& command = AddDeviceCommand(application, "top",
                                        "Show the activity of all nodes continuously", *arguments);
   AddDurationOption(command, "--interval", arguments->interval,
@@ -75,7 +75,7 @@ void DefineTop(CLI::App& application) {
 }
 
 void DefineMetrics(CLI::App& application) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<StatusArguments>();
   CLI::App& command =
       AddDeviceCommand(application, "metrics",
                        "Print the metrics of the volume and all nodes for Prometheus", *arguments);

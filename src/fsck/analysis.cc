@@ -9,7 +9,7 @@ namespace diskbound {
 namespace {
 
 // A pass reaches new conflicts only below a block whose owner the previous pass had wrong.
-constexpr int kMaxPassCount = 4;
+constexpr int kMaxAnalysisPassCount = 4;
 
 Task<Status> CheckSuperblocks(Analysis& analysis) {
   for (const uint64_t sector : {kSuperblockSector, kSuperblockCopySector}) {
@@ -158,7 +158,7 @@ Task<Result<std::unique_ptr<Analysis>>> AnalyzeVolume(const AdminVolume& volume,
     if (analysis->has_new_conflict) {
       suspects.damaged_files = damaged_files;
     }
-    if (!analysis->has_new_conflict || pass == kMaxPassCount) {
+    if (!analysis->has_new_conflict || pass == kMaxAnalysisPassCount) {
       co_return analysis;
     }
   }

@@ -8,9 +8,9 @@
 namespace diskbound {
 namespace {
 
-constexpr size_t kConcurrency = 16;
+constexpr size_t kRepairConcurrency = 16;
 // Each stage takes one pass, or a few if one fix uncovers the need for another.
-constexpr int kMaxPassCount = 32;
+constexpr int kMaxRepairPassCount = 32;
 
 RepairStage FindEarliestStage(const Analysis& analysis) {
   RepairStage stage =
@@ -105,7 +105,8 @@ class Repair {
       co_return Status();
     };
     co_return co_await RunConcurrently(
-        (end + kMaxTransferSectorCount - 1) / kMaxTransferSectorCount, kConcurrency, scan_chunk);
+        (end + kMaxTransferSectorCount - 1) / kMaxTransferSectorCount, kRepairConcurrency,
+        scan_chunk);
   }
 
   [[nodiscard]] Incarnation GetNextIncarnation() const {
@@ -137,7 +138,7 @@ class Repair {
       CO_RETURN_IF_ERROR(co_await writer_.WriteSector(sector, EncodeSuperblock(superblock_)));
     }
     CO_RETURN_IF_ERROR(co_await Analyze(metadata_options_));
-    for (int pass = 0; pass < kMaxPassCount && NeedsPass(); ++pass) {
+    for (int pass = 0; pass < kMaxRepairPassCount && NeedsPass(); ++pass) {
       const uint64_t previous_count = writer_.GetWrittenSectorCount();
       const Status status = co_await ApplyEarliestStage();
       if (!status && !HasErrorCode(status, ENOSPC)) {
@@ -188,7 +189,7 @@ class Repair {
 
   Task<Status> RebuildRegions(bool frees_leaks) {
     const std::vector<uint64_t>& regions = analysis_->inconsistent_regions;
-    co_return co_await RunConcurrently(regions.size(), kConcurrency, [&](uint64_t index) {
+    co_return co_await RunConcurrently(regions.size(), kRepairConcurrency, [&](uint64_t index) {
       return RebuildRegion(regions[index], frees_leaks);
     });
   }

@@ -5,8 +5,8 @@
 namespace diskbound {
 namespace {
 
-constexpr size_t kConcurrency = 16;
-constexpr RepairStage kStage = RepairStage::kFixedRecords;
+constexpr size_t kSlotConcurrency = 16;
+constexpr RepairStage kSlotStage = RepairStage::kFixedRecords;
 // Keeps the sum over all slots from overflowing.
 constexpr int64_t kMaxUsage = int64_t{1} << 50;
 
@@ -66,7 +66,7 @@ class SlotCheck {
     std::optional<Body> body = Decode<Body>(address);
     if (!body) {
       analysis_.ReportBadRecord(fmt::format("{} of slot {}", name, index_), address);
-      analysis_.AddFix(ReplaceRecord(kStage, address, Body()));
+      analysis_.AddFix(ReplaceRecord(kSlotStage, address, Body()));
     }
     return std::move(body).value_or(Body());
   }
@@ -91,7 +91,7 @@ class SlotCheck {
         slot_ = {.state = SlotState::kRecovering, .incarnation = window->owner};
       }
     }
-    analysis_.AddFix(ReplaceRecord(kStage, address, slot_));
+    analysis_.AddFix(ReplaceRecord(kSlotStage, address, slot_));
   }
 
   void AddUsage() {
@@ -106,7 +106,7 @@ class SlotCheck {
     const RecordAddress address = superblock_.GetJournalAddress(slot_.incarnation);
     analysis_.ReportBadRecord("usage of the journal", address);
     analysis_.AddFix(
-        EditRecord<Journal>(kStage, address, [](Journal& journal) { journal.usage = {}; }));
+        EditRecord<Journal>(kSlotStage, address, [](Journal& journal) { journal.usage = {}; }));
   }
 
   void CollectLedgerOrphans() {
@@ -117,7 +117,7 @@ class SlotCheck {
     const AdoptionMarker advanced = {slot_.incarnation};
     if (!marker || (slot_.incarnation != 0 && marker->incarnation > slot_.incarnation)) {
       analysis_.ReportBadRecord(fmt::format("adoption marker of slot {}", index_), address);
-      analysis_.AddFix(ReplaceRecord(kStage, address, advanced));
+      analysis_.AddFix(ReplaceRecord(kSlotStage, address, advanced));
     } else if (marker->incarnation < slot_.incarnation) {
       for (const InodeBlock orphan : journal_.orphans) {
         analysis_.orphans.push_back(
@@ -154,17 +154,17 @@ class SlotCheck {
     if (window.group >= analysis_.reader.GetGroupCount() || slot_.incarnation == 0) {
       analysis_.slots_with_lost_window.insert(index_);
       report(slot_.incarnation == 0 ? "the slot is unused" : "the group does not exist",
-             ReplaceRecord(kStage, address, Window()));
+             ReplaceRecord(kSlotStage, address, Window()));
       return;
     }
     if (window.owner != slot_.incarnation) {
-      report(
-          fmt::format("the slot has incarnation {}", slot_.incarnation),
-          ReplaceRecord(kStage, address, Window{slot_.incarnation, window.group, window.blocks}));
+      report(fmt::format("the slot has incarnation {}", slot_.incarnation),
+             ReplaceRecord(kSlotStage, address,
+                           Window{slot_.incarnation, window.group, window.blocks}));
     }
     if (slot_.state == SlotState::kFree) {
       report("the slot is free",
-             EditRecord<Slot>(kStage, Superblock::GetSlotAddress(index_),
+             EditRecord<Slot>(kSlotStage, Superblock::GetSlotAddress(index_),
                               [](Slot& slot) { slot.state = SlotState::kQuarantined; }));
     }
     const uint64_t first_block = superblock_.GetFirstBlock(window.group);
@@ -193,7 +193,7 @@ Task<Status> CheckSlots(Analysis& analysis) {
                       co_await analysis.reader.ReadRecords(Superblock::GetSlotAddress(0).sector,
                                                            analysis.superblock.slot_count));
   std::set<Incarnation> incarnations;
-  co_return co_await RunConcurrently(slots.size(), kConcurrency,
+  co_return co_await RunConcurrently(slots.size(), kSlotConcurrency,
                                      [&](uint64_t index) -> Task<Status> {
                                        SlotCheck check(analysis, index);
                                        co_return co_await check.Run(slots[index], incarnations);

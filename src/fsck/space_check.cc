@@ -6,7 +6,7 @@ namespace diskbound {
 namespace {
 
 constexpr uint64_t kRegionsPerRead = 256;
-constexpr size_t kConcurrency = 8;
+constexpr size_t kChunkConcurrency = 8;
 constexpr size_t kMaxFreeRunCount = 1 << 20;
 
 Task<Result<RegionState>> ReadGroups(Analysis& analysis, uint64_t region,
@@ -72,7 +72,7 @@ class SpaceCheck {
                                                 std::min(kRegionsPerRead, region_count - first)));
       analysis_.ReportProgress("bitmaps");
       co_return co_await RunConcurrently(
-          values.size(), kConcurrency, [&](uint64_t index) -> Task<Status> {
+          values.size(), kChunkConcurrency, [&](uint64_t index) -> Task<Status> {
             CO_ASSIGN_OR_RETURN(const RegionState state,
                                 co_await ReadGroups(analysis_, first + index, values[index]));
             CompareRegion(first + index, state);
@@ -80,7 +80,7 @@ class SpaceCheck {
           });
     };
     CO_RETURN_IF_ERROR(co_await RunConcurrently((region_count - 1) / kRegionsPerRead + 1,
-                                                kConcurrency, compare_chunk));
+                                                kChunkConcurrency, compare_chunk));
     std::ranges::sort(analysis_.inconsistent_regions);
     co_return Status();
   }

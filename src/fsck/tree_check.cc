@@ -13,7 +13,7 @@ namespace diskbound {
 namespace {
 
 constexpr size_t kBatchSize = 64;
-constexpr RepairStage kStage = RepairStage::kStructure;
+constexpr RepairStage kTreeStage = RepairStage::kStructure;
 
 bool IsBeingReclaimed(const Inode& inode) {
   return inode.link_count == 0 && (inode.mode == 0 || !inode.reclaim_cursor.empty());
@@ -106,7 +106,7 @@ Task<Result<std::optional<Inode>>> TreeCheck::ReconstructInode(const PathNode& f
     co_return std::nullopt;
   }
   analysis_.Report(ProblemType::kBadInode, file, "its record is damaged or has an invalid mode");
-  analysis_.AddFix(ReplaceRecord(kStage, id.GetAddress(), *inode));
+  analysis_.AddFix(ReplaceRecord(kTreeStage, id.GetAddress(), *inode));
   co_return inode;
 }
 

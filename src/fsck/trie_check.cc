@@ -7,7 +7,7 @@
 namespace diskbound {
 namespace {
 
-constexpr RepairStage kStage = RepairStage::kStructure;
+constexpr RepairStage kTrieStage = RepairStage::kStructure;
 
 }  // namespace
 
@@ -19,7 +19,7 @@ Task<Status> TrieCheck::CheckDirectory(Directory directory) {
   if (!values[0].Decode<DirectoryState>(id.allocation_id)) {
     analysis_.Report(ProblemType::kBadRecord, *directory, "its directory state is damaged");
     const int64_t now = analysis_.volume.runtime.GetWallTime();
-    analysis_.AddFix(ReplaceRecord(kStage, state_address,
+    analysis_.AddFix(ReplaceRecord(kTrieStage, state_address,
                                    DirectoryState{.modification_time = now, .change_time = now}));
   }
   CheckBucket({std::move(directory), id.GetAddress(kRootBucketIndex)}, values[1]);
@@ -40,7 +40,7 @@ void TrieCheck::CheckBucket(const BucketPosition& position, const RecordValue& v
   }
   analysis_.Report(ProblemType::kBadRecord, *position.directory,
                    fmt::format("its bucket in sector {} is damaged", address.sector));
-  analysis_.AddFix(ReplaceRecord(kStage, address, LeafBucket()));
+  analysis_.AddFix(ReplaceRecord(kTrieStage, address, LeafBucket()));
 }
 
 Task<Status> TrieCheck::CheckTrieBlock(TrieItem item) {
@@ -59,7 +59,7 @@ Task<Status> TrieCheck::CheckTrieBlock(TrieItem item) {
         is_trie_block ? ProblemType::kCrossLinkedBlock : ProblemType::kBadRecord, *parent.directory,
         fmt::format("its bucket in sector {} points to block {}, which {}", parent.address.sector,
                     children.block, is_trie_block ? "has another owner" : "holds no bucket of it"));
-    analysis_.AddFix(ReplaceRecord(kStage, parent.address, LeafBucket()));
+    analysis_.AddFix(ReplaceRecord(kTrieStage, parent.address, LeafBucket()));
     co_return Status();
   }
   analysis_.report.used_block_count +=
@@ -103,7 +103,7 @@ void TrieCheck::RemoveEntry(const EntryItem& item) {
     analysis_.suspects.former_names[item.entry.inode] = item.entry.name;
   }
   analysis_.AddFix(
-      EditRecord<LeafBucket>(kStage, item.bucket, [entry = item.entry](LeafBucket& leaf) {
+      EditRecord<LeafBucket>(kTrieStage, item.bucket, [entry = item.entry](LeafBucket& leaf) {
         if (const auto found = std::ranges::find(leaf.entries, entry);
             found != leaf.entries.end()) {
           leaf.entries.erase(found);

@@ -9,14 +9,17 @@
 namespace diskbound {
 namespace {
 
+// A write waits while this many sealed chunks (8 MiB) are on their way to the device.
 constexpr size_t kMaxRunningWriteCount = 64;
+// A commit is due at 64 MiB of blocks, at this many extents, or at 96 MiB of chunks on the node.
 constexpr uint64_t kMaxUnpublishedBlockCount = 16384;
 constexpr size_t kMaxUnpublishedExtentCount = 2048;
 constexpr size_t kMaxNodeChunkCount = 768;
+// A buffer with at most this many chunks, none of them sealed, is small.
 constexpr size_t kMaxSmallChunkCount = 3;
-// Blocks of data per reserved tree node, and nodes for the path to a chunk's leaf.
-constexpr uint64_t kBlocksPerNode = 128;
-constexpr uint64_t kPathNodeCount = 2;
+// One tree node is reserved per this many blocks of data, and these for the path to a chunk's leaf.
+constexpr uint64_t kBlocksPerTreeNode = 128;
+constexpr uint64_t kPathTreeNodeCount = 2;
 
 }  // namespace
 
@@ -28,49 +31,32 @@ void ClearPrivileges(Inode& inode) {
   inode.mode &= ~(S_ISUID | ((inode.mode & S_IXGRP) != 0 ? S_ISGID : 0));
 }
 
-WriteBuffer::Chunk::Chunk(Allocator& allocator, size_t& node_chunk_count)
-    : reservation(allocator), chunk_count(++node_chunk_count) {}
-
-void WriteBuffer::Chunk::AddTo(BlockWriter& writer, uint64_t index) const {
-  for (size_t first = 0; first < kMaxExtentBlockCount; ++first) {
-    size_t end = first;
-    while (end < kMaxExtentBlockCount && present[end]) {
-      ++end;
-    }
-    if (end > first) {
-      writer.Add(index * kMaxExtentBlockCount + first,
-                 {data + first * kBlockSize, (end - first) * kBlockSize});
-    }
-    first = end;
-  }
-}
-
 WriteBuffer::WriteBuffer(Session& session, DataReader& reader, InodeId id, Inode inode,
-                         size_t& chunk_count)
+                         size_t& node_chunk_count)
     : session_(session),
       reader_(reader),
       id_(id),
-      chunk_count_(chunk_count),
+      node_chunk_count_(node_chunk_count),
       base_(std::move(inode)),
       size_(base_.size),
       clean_time_(session.GetVolume().GetRuntime().Now()),
       write_finished_(session.GetVolume().GetRuntime()),
-      node_reservation_(session.GetAllocator()) {}
+      tree_reservation_(session.GetAllocator()) {}
 
 uint64_t WriteBuffer::GetReservationSize(size_t size) {
   const uint64_t block_count = GetBlockCount(size) + 1;
-  return block_count + block_count / kBlocksPerNode + kPathNodeCount;
+  return block_count + block_count / kBlocksPerTreeNode + kPathTreeNodeCount;
 }
 
 bool WriteBuffer::IsFull() const {
   return added_block_count_ >= kMaxUnpublishedBlockCount ||
-         written_.size() >= kMaxUnpublishedExtentCount ||
-         (chunk_count_ >= kMaxNodeChunkCount && chunks_.size() > 1);
+         written_extents_.size() >= kMaxUnpublishedExtentCount ||
+         (node_chunk_count_ >= kMaxNodeChunkCount && chunks_.size() > 1);
 }
 
 bool WriteBuffer::OverlapsSealedChunk(uint64_t offset, uint64_t size) const {
-  const auto next = sealed_.lower_bound(offset / kChunkSize);
-  return next != sealed_.end() && *next * kChunkSize < offset + size;
+  const auto next = sealed_indexes_.lower_bound(offset / kChunkSize);
+  return next != sealed_indexes_.end() && *next * kChunkSize < offset + size;
 }
 
 void WriteBuffer::ApplyTo(Inode& inode) const {
@@ -85,72 +71,47 @@ void WriteBuffer::ApplyTo(Inode& inode) const {
   }
 }
 
-bool WriteBuffer::IsBlockPresent(uint64_t file_block) const {
-  const auto chunk = chunks_.find(file_block / kMaxExtentBlockCount);
-  return chunk != chunks_.end() && chunk->second->present[file_block % kMaxExtentBlockCount];
+bool WriteBuffer::HasBlockAt(uint64_t offset) const {
+  const auto chunk = chunks_.find(offset / kChunkSize);
+  return chunk != chunks_.end() && chunk->second->HasBlockAt(offset % kChunkSize);
 }
 
 bool WriteBuffer::IsSmall() const {
-  return sealed_.empty() && chunks_.size() <= kMaxSmallChunkCount;
+  return sealed_indexes_.empty() && chunks_.size() <= kMaxSmallChunkCount;
 }
 
-// The rest of a block that is written in part and was not present becomes zeros.
-void WriteBuffer::StoreInChunk(uint64_t offset, std::span<const uint8_t> data,
-                               const std::shared_ptr<const void>& owner, Reservation& reservation) {
-  std::unique_ptr<Chunk>& chunk = chunks_[offset / kChunkSize];
-  if (!chunk) {
-    chunk = std::make_unique<Chunk>(session_.GetAllocator(), chunk_count_);
-  }
-  const size_t begin = offset % kChunkSize;
-  const size_t end = begin + data.size();
-  if (owner && data.size() == kChunkSize) {
-    chunk->owner = owner;
-    chunk->data = data.data();
-  } else {
-    if (!chunk->storage) {
-      chunk->storage = std::make_unique_for_overwrite<uint8_t[]>(kChunkSize);
-      chunk->data = chunk->storage.get();
+void WriteBuffer::StoreInChunks(uint64_t offset, std::span<const uint8_t> data,
+                                const std::shared_ptr<const void>& owner,
+                                Reservation& reservation) {
+  while (!data.empty()) {
+    std::unique_ptr<Chunk>& chunk = chunks_[offset / kChunkSize];
+    if (!chunk) {
+      chunk = std::make_unique<Chunk>(session_.GetAllocator(), node_chunk_count_);
     }
-    if (!chunk->present[begin / kBlockSize]) {
-      std::memset(&chunk->storage[begin - begin % kBlockSize], 0, begin % kBlockSize);
-    }
-    if (end % kBlockSize != 0 && !chunk->present[end / kBlockSize]) {
-      std::memset(&chunk->storage[end], 0, kBlockSize - end % kBlockSize);
-    }
-    std::memcpy(&chunk->storage[begin], data.data(), data.size());
-  }
-  for (size_t index = begin / kBlockSize; index < GetBlockCount(end); ++index) {
-    if (!chunk->present[index]) {
-      chunk->present.set(index);
-      chunk->reservation.TakeFrom(reservation, 1);
-      ++added_block_count_;
-    }
+    const size_t size = std::min<size_t>(data.size(), kChunkSize - offset % kChunkSize);
+    added_block_count_ += chunk->Store(offset % kChunkSize, data.first(size), owner, reservation);
+    offset += size;
+    data = data.subspan(size);
   }
 }
 
 Task<Status> WriteBuffer::Store(uint64_t offset, std::span<const uint8_t> data,
                                 const std::shared_ptr<const void>& owner,
                                 Reservation& reservation) {
-  const uint64_t end = offset + data.size();
   // Whatever can fail comes first: the old contents of the blocks that are written in part.
-  std::map<uint64_t, Bytes> edges;
-  for (const uint64_t position : {offset, end}) {
-    const uint64_t file_block = position / kBlockSize;
-    if (position % kBlockSize != 0 && file_block * kBlockSize < base_.size &&
-        !IsBlockPresent(file_block) && !edges.contains(file_block)) {
-      Bytes& contents = edges[file_block] = Bytes(kBlockSize);
-      CO_RETURN_IF_ERROR(co_await ExplainError(
-          co_await reader_.Read(base_.extents, file_block * kBlockSize, contents)));
+  std::map<uint64_t, Bytes> partial_blocks;
+  for (const uint64_t boundary : {offset, offset + data.size()}) {
+    const uint64_t block_offset = boundary - boundary % kBlockSize;
+    if (block_offset != boundary && block_offset < base_.size && !HasBlockAt(block_offset) &&
+        !partial_blocks.contains(block_offset)) {
+      Bytes& contents = partial_blocks[block_offset] = Bytes(kBlockSize);
+      CO_RETURN_IF_ERROR(co_await ReadBase(block_offset, contents));
     }
   }
-  for (const auto& [file_block, contents] : edges) {
-    StoreInChunk(file_block * kBlockSize, contents, nullptr, reservation);
+  for (const auto& [block_offset, contents] : partial_blocks) {
+    StoreInChunks(block_offset, contents, nullptr, reservation);
   }
-  for (uint64_t position = offset; position < end;) {
-    const size_t count = std::min(end - position, kChunkSize - position % kChunkSize);
-    StoreInChunk(position, data.subspan(position - offset, count), owner, reservation);
-    position += count;
-  }
+  StoreInChunks(offset, data, owner, reservation);
   co_return Status();
 }
 
@@ -176,33 +137,42 @@ Task<Status> WriteBuffer::Write(uint64_t offset, std::span<const uint8_t> data,
   has_writes_ = true;
   clears_privileges_ |= clears_privileges;
   size_ = std::max(size_, end);
-  const uint64_t node_count = added_block_count_ / kBlocksPerNode +
-                              kPathNodeCount * (base_.extents.empty() ? 1 : chunks_.size() + 1);
-  node_reservation_.TakeFrom(reservation,
-                             node_count - std::min(node_count, node_reservation_.GetCount()));
+  ReserveTreeNodes(reservation);
   if (!IsSmall()) {
+    // A buffer that was small may have full chunks outside this write.
     SealFullChunks(was_small ? 0 : offset / kChunkSize, was_small ? UINT64_MAX : end / kChunkSize);
   }
   co_return Status();
 }
 
+// An empty tree needs one path. Otherwise each chunk may lie under another leaf.
+void WriteBuffer::ReserveTreeNodes(Reservation& reservation) {
+  const uint64_t path_count = base_.extents.empty() ? 1 : chunks_.size() + 1;
+  const uint64_t node_count =
+      added_block_count_ / kBlocksPerTreeNode + kPathTreeNodeCount * path_count;
+  tree_reservation_.TakeFrom(reservation,
+                             node_count - std::min(node_count, tree_reservation_.GetCount()));
+}
+
+Task<Status> WriteBuffer::ReadBase(uint64_t offset, std::span<uint8_t> destination) {
+  co_return co_await ExplainError(co_await reader_.Read(base_.extents, offset, destination));
+}
+
 Task<Status> WriteBuffer::Read(uint64_t offset, std::span<uint8_t> destination) {
-  const uint64_t end = offset + destination.size();
-  CO_RETURN_IF_ERROR(
-      co_await ExplainError(co_await reader_.Read(base_.extents, offset, destination)));
-  for (uint64_t position = offset; position < end;) {
-    const size_t count = std::min(end - position, kBlockSize - position % kBlockSize);
-    if (IsBlockPresent(position / kBlockSize)) {
-      std::memcpy(destination.data() + (position - offset),
-                  chunks_.at(position / kChunkSize)->data + position % kChunkSize, count);
+  CO_RETURN_IF_ERROR(co_await ReadBase(offset, destination));
+  while (!destination.empty()) {
+    const size_t size = std::min<size_t>(destination.size(), kChunkSize - offset % kChunkSize);
+    if (const auto chunk = chunks_.find(offset / kChunkSize); chunk != chunks_.end()) {
+      chunk->second->CopyTo(offset % kChunkSize, destination.first(size));
     }
-    position += count;
+    offset += size;
+    destination = destination.subspan(size);
   }
   co_return Status();
 }
 
 void WriteBuffer::Seal(uint64_t index) {
-  sealed_.insert(index);
+  sealed_indexes_.insert(index);
   ++running_write_count_;
   session_.GetVolume().GetRuntime().Spawn(
       WriteChunk(shared_from_this(), index, std::move(chunks_.extract(index).mapped())));
@@ -210,7 +180,7 @@ void WriteBuffer::Seal(uint64_t index) {
 
 void WriteBuffer::SealFullChunks(uint64_t begin, uint64_t end) {
   for (auto next = chunks_.lower_bound(begin); next != chunks_.end() && next->first < end;) {
-    if (const auto& [index, chunk] = *next++; chunk->present.all()) {
+    if (const auto& [index, chunk] = *next++; chunk->IsFull()) {
       Seal(index);
     }
   }
@@ -218,7 +188,8 @@ void WriteBuffer::SealFullChunks(uint64_t begin, uint64_t end) {
 
 Task<> WriteBuffer::WriteChunk(std::shared_ptr<WriteBuffer> self, uint64_t index,
                                std::unique_ptr<Chunk> chunk) {
-  BlockWriter writer(self->session_, chunk->reservation, Priority::kData, self->written_);
+  BlockWriter writer(self->session_, chunk->GetReservation(), Priority::kData,
+                     self->written_extents_);
   chunk->AddTo(writer, index);
   if (Status status = co_await writer.WriteAll(); !status) {
     self->write_status_ = std::move(status);
@@ -227,31 +198,38 @@ Task<> WriteBuffer::WriteChunk(std::shared_ptr<WriteBuffer> self, uint64_t index
   self->write_finished_.NotifyAll();
 }
 
-Task<Status> WriteBuffer::Publish(bool releases, InodeEdit edit) {
-  return Commit({}, releases, edit);
+Task<Status> WriteBuffer::Publish(bool releases_lock, InodeEdit edit) {
+  return Commit({}, releases_lock, edit);
 }
 
-Task<Status> WriteBuffer::PublishHole(uint64_t begin, uint64_t end, uint64_t size, bool releases,
-                                      InodeEdit edit) {
+Task<Status> WriteBuffer::ZeroPartOfBlock(uint64_t begin, uint64_t end) {
+  if (begin >= std::min(end, base_.size)) {
+    co_return Status();
+  }
+  ExtentList extents;
+  CO_RETURN_IF_ERROR(co_await ExplainError(co_await reader_.FindExtents(
+      base_.extents, begin / kBlockSize, begin / kBlockSize + 1, extents)));
+  if (extents.empty()) {
+    co_return Status();
+  }
+  // The commit takes the block from the node's reserve, so that a full volume allows truncation.
+  Reservation empty_reservation(session_.GetAllocator());
+  const Bytes zeros(end - begin);
+  co_return co_await Store(begin, zeros, nullptr, empty_reservation);
+}
+
+Task<Status> WriteBuffer::PublishHole(uint64_t begin, uint64_t end, uint64_t size,
+                                      bool releases_lock, InodeEdit edit) {
   CHECK(!has_writes_);
-  static const Bytes zeros(kBlockSize);
   const uint64_t head_end = std::min(end, GetBlockCount(begin) * kBlockSize);
   const uint64_t tail_begin = std::max(head_end, end / kBlockSize * kBlockSize);
-  Reservation reservation(session_.GetAllocator());
-  Status status;
-  for (const auto& [first, last] : {std::pair(begin, head_end), std::pair(tail_begin, end)}) {
-    ExtentList extents;
-    if (status && first < std::min(last, base_.size)) {
-      status = co_await ExplainError(co_await reader_.FindExtents(base_.extents, first / kBlockSize,
-                                                                  first / kBlockSize + 1, extents));
-    }
-    if (status && !extents.empty()) {
-      status = co_await Store(first, std::span(zeros).first(last - first), nullptr, reservation);
-    }
-  }
-  size_ = size;
+  Status status = co_await ZeroPartOfBlock(begin, head_end);
   if (status) {
-    status = co_await Commit({GetBlockCount(begin), end / kBlockSize}, releases, edit);
+    status = co_await ZeroPartOfBlock(tail_begin, end);
+  }
+  if (status) {
+    size_ = size;
+    status = co_await Commit({GetBlockCount(begin), end / kBlockSize}, releases_lock, edit);
   }
   if (!status) {
     Discard();
@@ -259,9 +237,9 @@ Task<Status> WriteBuffer::PublishHole(uint64_t begin, uint64_t end, uint64_t siz
   co_return status;
 }
 
-Task<Status> WriteBuffer::Commit(BlockRange removed, bool releases, InodeEdit edit) {
+Task<Status> WriteBuffer::Commit(BlockRange removed, bool releases_lock, InodeEdit edit) {
   if (IsSmall() && !chunks_.empty()) {
-    if (Status status = co_await CommitBesideData(removed, releases, edit);
+    if (Status status = co_await CommitBesideData(removed, releases_lock, edit);
         !HasErrorCode(status, EINPROGRESS)) {
       co_return status;
     }
@@ -273,55 +251,52 @@ Task<Status> WriteBuffer::Commit(BlockRange removed, bool releases, InodeEdit ed
     co_await write_finished_.Wait();
   }
   CO_RETURN_IF_ERROR(write_status_);
-  co_return co_await CommitExtents(written_, removed, releases, edit,
+  co_return co_await CommitExtents(written_extents_, removed, releases_lock, edit,
                                    []() -> Task<Status> { co_return Status(); });
 }
 
 // Fails with EINPROGRESS if the data has gone to other blocks than the transaction named.
-Task<Status> WriteBuffer::CommitBesideData(BlockRange removed, bool releases, InodeEdit edit) {
+Task<Status> WriteBuffer::CommitBesideData(BlockRange removed, bool releases_lock, InodeEdit edit) {
   const auto chunks = std::exchange(chunks_, {});
   Reservation reservation(session_.GetAllocator());
   ExtentList written;
   BlockWriter writer(session_, reservation, Priority::kMetadata, written);
   for (const auto& [index, chunk] : chunks) {
-    sealed_.insert(index);
-    reservation.TakeFrom(chunk->reservation, UINT64_MAX);
+    sealed_indexes_.insert(index);
+    reservation.TakeFrom(chunk->GetReservation(), UINT64_MAX);
     chunk->AddTo(writer, index);
   }
   Status status = MakeError(EINPROGRESS);
-  // The edges of a hole have no reservation.
+  // The blocks that ZeroPartOfBlock stored have no reservation, so they cannot be assigned yet.
   if (reservation.GetCount() == added_block_count_) {
     Event is_answered(session_.GetVolume().GetRuntime());
     Status data_status;
-    const auto write_data = [&]() -> Task<> {
+    const auto write_data = [&]() -> Task<Status> {
       data_status = co_await writer.WriteAssigned();
       is_answered.Set();
+      co_return data_status;
     };
     const auto await_data = [&]() -> Task<Status> {
       co_await is_answered.Wait();
       co_return data_status;
     };
-    const auto commit = [&](ExtentList extents) -> Task<> {
-      status = co_await CommitExtents(std::move(extents), removed, releases, edit, await_data);
-    };
-    std::vector<Task<>> tasks;
-    tasks.push_back(write_data());
-    tasks.push_back(commit(writer.AssignBlocks()));
-    co_await WhenAll(std::move(tasks));
+    Task<Status> commit =
+        CommitExtents(writer.AssignBlocks(), removed, releases_lock, edit, await_data);
+    status = (co_await WhenBoth(write_data(), std::move(commit))).second;
   }
   if (!status) {
     CountBranch("file.data_not_committed_beside_intent");
     write_status_ = co_await writer.WriteAll();
-    written_ = std::move(written);
+    written_extents_ = std::move(written);
   }
   co_return status;
 }
 
-Task<Status> WriteBuffer::CommitExtents(ExtentList extents, BlockRange removed, bool releases,
+Task<Status> WriteBuffer::CommitExtents(ExtentList extents, BlockRange removed, bool releases_lock,
                                         InodeEdit edit,
                                         absl::FunctionRef<Task<Status>()> await_data) {
   std::ranges::sort(extents, {}, &Extent::file_block);
-  TreeUpdate update(session_, reader_, node_reservation_);
+  TreeUpdate update(session_, reader_, tree_reservation_);
   Status status = co_await update.Build(base_, std::move(extents), removed);
   Inode inode;
   if (status) {
@@ -332,7 +307,7 @@ Task<Status> WriteBuffer::CommitExtents(ExtentList extents, BlockRange removed, 
         co_return MakeError(ENOLCK);
       }
       ApplyTo(inode);
-      inode.writer = releases ? 0 : inode.writer;
+      inode.writer = releases_lock ? 0 : inode.writer;
       ++inode.lock_epoch;
       CO_RETURN_IF_ERROR(edit(inode));
       CO_RETURN_IF_ERROR(co_await update.AddTo(transaction, inode));
@@ -346,20 +321,20 @@ Task<Status> WriteBuffer::CommitExtents(ExtentList extents, BlockRange removed, 
     co_return co_await ExplainError(std::move(status));
   }
   base_ = std::move(inode);
-  written_.clear();
+  written_extents_.clear();
   Discard();
   co_return Status();
 }
 
 void WriteBuffer::Discard() {
   CHECK(running_write_count_ == 0);
-  for (const Extent& extent : std::exchange(written_, {})) {
+  for (const Extent& extent : std::exchange(written_extents_, {})) {
     session_.GetAllocator().PutBack(GetRun(extent));
   }
   chunks_.clear();
-  sealed_.clear();
+  sealed_indexes_.clear();
   added_block_count_ = 0;
-  node_reservation_.Release();
+  tree_reservation_.Release();
   write_status_ = {};
   size_ = base_.size;
   has_writes_ = false;

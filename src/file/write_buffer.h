@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "file/chunk.h"
 #include "file/tree_update.h"
 
 namespace diskbound {
@@ -22,9 +23,10 @@ void ClearPrivileges(Inode& inode);
 // node's bulk data. The caller holds the file's mutex around every call.
 class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
  public:
-  // `inode` is the committed inode, locked by `session`. `chunk_count` counts the chunks in memory
-  // over all buffers of the node.
-  WriteBuffer(Session& session, DataReader& reader, InodeId id, Inode inode, size_t& chunk_count);
+  // `inode` is the committed inode, locked by `session`. `node_chunk_count` counts the chunks in
+  // memory over all buffers of the node.
+  WriteBuffer(Session& session, DataReader& reader, InodeId id, Inode inode,
+              size_t& node_chunk_count);
 
   // How many blocks to reserve for a write of `size` bytes, tree nodes included.
   static uint64_t GetReservationSize(size_t size);
@@ -51,12 +53,12 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // `destination` must end within the file.
   Task<Status> Read(uint64_t offset, std::span<uint8_t> destination);
 
-  // Commits the writes and `edit`. With `releases`, the lock goes too, and the buffer must not be
-  // used again. After an error the writes are still there.
-  Task<Status> Publish(bool releases, InodeEdit edit);
+  // Commits the writes and `edit`. With `releases_lock`, the lock goes too, and the buffer must not
+  // be used again. After an error the writes are still there.
+  Task<Status> Publish(bool releases_lock, InodeEdit edit);
   // Like Publish, for a buffer without writes: turns the bytes [begin, end) into zeros, freeing
   // their whole blocks, and sets the size. After an error nothing has changed.
-  Task<Status> PublishHole(uint64_t begin, uint64_t end, uint64_t size, bool releases,
+  Task<Status> PublishHole(uint64_t begin, uint64_t end, uint64_t size, bool releases_lock,
                            InodeEdit edit);
   // Forgets the unpublished writes. Only after Publish has failed.
   void Discard();
@@ -65,49 +67,38 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   Task<Status> ConfirmLock() { return session_.ConfirmJournal(); }
 
  private:
-  static constexpr uint64_t kChunkSize = kMaxExtentBlockCount * kBlockSize;
-
-  struct Chunk {
-    Chunk(Allocator& allocator, size_t& node_chunk_count);
-    Chunk(const Chunk&) = delete;
-    ~Chunk() { --chunk_count; }
-
-    // Adds the present blocks to `writer`. `index` is the chunk's index in the file.
-    void AddTo(BlockWriter& writer, uint64_t index) const;
-
-    std::bitset<kMaxExtentBlockCount> present;
-    const uint8_t* data = nullptr;
-    // One of these two keeps `data` valid. A chunk with an `owner` is full, and sealed at once.
-    std::unique_ptr<uint8_t[]> storage;
-    std::shared_ptr<const void> owner;
-    Reservation reservation;
-    size_t& chunk_count;
-  };
-
-  [[nodiscard]] bool IsBlockPresent(uint64_t file_block) const;
+  [[nodiscard]] bool HasBlockAt(uint64_t offset) const;
   [[nodiscard]] bool IsSmall() const;
+  // Reads the committed contents.
+  Task<Status> ReadBase(uint64_t offset, std::span<uint8_t> destination);
+  // Like StoreInChunks, but the rest of a block that is written in part keeps its contents.
   Task<Status> Store(uint64_t offset, std::span<const uint8_t> data,
                      const std::shared_ptr<const void>& owner, Reservation& reservation);
-  // `data` lies within one chunk.
-  void StoreInChunk(uint64_t offset, std::span<const uint8_t> data,
-                    const std::shared_ptr<const void>& owner, Reservation& reservation);
+  void StoreInChunks(uint64_t offset, std::span<const uint8_t> data,
+                     const std::shared_ptr<const void>& owner, Reservation& reservation);
+  // Stores zeros in the bytes [begin, end) of one block, unless that block is a hole.
+  Task<Status> ZeroPartOfBlock(uint64_t begin, uint64_t end);
+  // Moves blocks from `reservation` until the next commit has enough for its tree nodes.
+  void ReserveTreeNodes(Reservation& reservation);
+  // Moves the chunk out of `chunks_` and starts to write it.
   void Seal(uint64_t index);
   // Seals the full chunks with indexes in [begin, end).
   void SealFullChunks(uint64_t begin, uint64_t end);
   static Task<> WriteChunk(std::shared_ptr<WriteBuffer> self, uint64_t index,
                            std::unique_ptr<Chunk> chunk);
-  Task<Status> Commit(BlockRange removed, bool releases, InodeEdit edit);
-  Task<Status> CommitBesideData(BlockRange removed, bool releases, InodeEdit edit);
+  Task<Status> Commit(BlockRange removed, bool releases_lock, InodeEdit edit);
+  Task<Status> CommitBesideData(BlockRange removed, bool releases_lock, InodeEdit edit);
   // Makes `extents` part of the file, if the result of `await_data` is a success.
-  Task<Status> CommitExtents(ExtentList extents, BlockRange removed, bool releases, InodeEdit edit,
-                             absl::FunctionRef<Task<Status>()> await_data);
-  // While the lock holds, nobody else frees the file's blocks, so a mismatch is damage.
+  Task<Status> CommitExtents(ExtentList extents, BlockRange removed, bool releases_lock,
+                             InodeEdit edit, absl::FunctionRef<Task<Status>()> await_data);
+  // Turns a checksum mismatch or a missing lock into kRevoked, ESTALE or, for damage, EIO. While
+  // the lock holds and the inode is not reclaimed, nobody else frees the file's blocks.
   Task<Status> ExplainError(Status status);
 
   Session& session_;
   DataReader& reader_;
   const InodeId id_;
-  size_t& chunk_count_;
+  size_t& node_chunk_count_;
   // Only its size and extents are current; peers change links and permissions without the lock.
   Inode base_;
   uint64_t size_;
@@ -116,14 +107,17 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   int64_t write_time_ = 0;
   Instant clean_time_;
 
+  // The unsealed chunks, by their index in the file.
   std::map<uint64_t, std::unique_ptr<Chunk>> chunks_;
-  std::set<uint64_t> sealed_;
-  ExtentList written_;
+  std::set<uint64_t> sealed_indexes_;
+  // The blocks that sealed chunks have taken. The next commit consumes them.
+  ExtentList written_extents_;
   uint64_t added_block_count_ = 0;
   size_t running_write_count_ = 0;
   WaitQueue write_finished_;
+  // The failure of a sealed chunk's write, which fails the next commit.
   Status write_status_;
-  Reservation node_reservation_;
+  Reservation tree_reservation_;
 };
 
 }  // namespace diskbound

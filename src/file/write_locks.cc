@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include "file/flush_requests.h"
 #include "runtime/concurrency.h"
 #include "runtime/coverage.h"
 #include "volume/backoff.h"
@@ -10,18 +11,31 @@
 namespace diskbound {
 namespace {
 
-// Multiples of the device's latency.
+// In multiples of the device's latency: the longest interval at which a waiter polls the inode, and
+// how long a node leaves a contended lock to its peers, which must exceed that interval.
 constexpr int kWaiterPollFactor = 8;
 constexpr int kYieldFactor = 12;
 
+// The interval at which a holder polls its FlushRequests record while no peer has asked recently.
 Duration GetIdlePollInterval(const Volume& volume) {
   return std::max(volume.GetSuperblock().GetHeartbeatInterval() / 100, volume.GetLatency() * 4);
+}
+
+// How long a holder polls once per round trip after a request.
+Duration GetContentionDuration(const Volume& volume) {
+  return volume.GetSuperblock().GetHeartbeatInterval() / 10;
+}
+
+// How long writes stay uncommitted, and an unused lock is kept.
+Duration GetMaxLockAge(const Volume& volume) {
+  return volume.GetSuperblock().GetHeartbeatInterval() * 2;
 }
 
 }  // namespace
 
 Task<Result<Inode>> WriteLocks::ReadFlushedInode(Session& session, InodeId id) {
   RecordReader& reader = session.GetReader();
+  // Each commit advances the epoch, and includes all writes that the holder had completed.
   std::optional<uint32_t> first_epoch;
   Incarnation ended_holder = 0;
   for (Backoff backoff(session.GetVolume(), kWaiterPollFactor);;) {
@@ -39,39 +53,12 @@ Task<Result<Inode>> WriteLocks::ReadFlushedInode(Session& session, InodeId id) {
       ended_holder = inode.writer;
       continue;
     }
-    session.GetStatistics().awaited_incarnation = inode.writer;
     CO_RETURN_IF_ERROR(co_await RequestFlush(session, inode.writer, id));
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
   }
 }
 
-Task<Status> WriteLocks::RequestFlush(Session& session, Incarnation holder, InodeId id) {
-  if (session.IsRevoked()) {
-    co_return MakeError(kRevoked);
-  }
-  CO_ASSIGN_OR_RETURN(const std::optional<uint32_t> slot,
-                      co_await session.GetMembership().FindSlot(holder));
-  if (!slot) {
-    co_return Status();
-  }
-  const RecordAddress address = session.GetVolume().GetSuperblock().GetFlushRequestsAddress(*slot);
-  // If the record is damaged, the holder still releases the lock when it gets old.
-  Result<BareRecord<FlushRequests>> record =
-      co_await session.GetVolume().ReadBare<FlushRequests>(address);
-  if (!record || std::ranges::count(record->value.inodes, InodeBlock{id.block}) > 0 ||
-      record->value.inodes.size() >= FlushRequests::kCapacity) {
-    co_return Status();
-  }
-  CountBranch("file.flush_requested");
-  FlushRequests requests = record->value;
-  requests.inodes.push_back({id.block});
-  if (!co_await session.GetChannel().Replace(address, *record, std::move(requests))) {
-    co_return MakeError(kRevoked);
-  }
-  co_return Status();
-}
-
-Task<Status> WriteLocks::Synchronize(Session& session, InodeId id, bool releases) {
+Task<Status> WriteLocks::Synchronize(Session& session, InodeId id, bool releases_lock) {
   if (const std::shared_ptr<File> file = files_.FindFile(id); file && file->buffer) {
     const uint64_t loss_count = file->loss_count;
     const Semaphore::Permit permit = co_await file->mutex.Acquire();
@@ -79,11 +66,35 @@ Task<Status> WriteLocks::Synchronize(Session& session, InodeId id, bool releases
       co_return MakeError(EIO, "writes to the file were lost");
     }
     if (const std::shared_ptr<WriteBuffer> buffer = file->buffer) {
-      co_return buffer->HasWrites() ? co_await Commit(*file, releases)
+      co_return buffer->HasWrites() ? co_await Commit(*file, releases_lock)
                                     : co_await buffer->ConfirmLock();
     }
   }
   CO_RETURN_IF_ERROR(co_await ReadFlushedInode(session, id));
+  co_return Status();
+}
+
+Task<Status> WriteLocks::TryLock(Session& session, Transaction& transaction, InodeId id,
+                                 Inode& inode) {
+  // The cached inode of a contended file is out of date.
+  CO_ASSIGN_OR_RETURN(
+      const SnapshotPointer snapshot,
+      co_await transaction.Load(id.GetAddress(), transaction.AllowsGuesses() && !IsContended()));
+  CO_ASSIGN_OR_RETURN(inode, snapshot->Decode<Inode>());
+  CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
+  if (!S_ISREG(inode.mode)) {
+    co_return MakeError(S_ISDIR(inode.mode) ? EISDIR : EINVAL);
+  }
+  if (inode.writer != 0 && inode.writer != session.GetIncarnation()) {
+    CO_ASSIGN_OR_RETURN(const bool is_closed,
+                        co_await session.GetReader().IsJournalClosed(inode.writer));
+    if (!is_closed) {
+      co_return MakeError(EBUSY);
+    }
+  }
+  inode.writer = session.GetIncarnation();
+  ++inode.lock_epoch;
+  transaction.Write(id.GetAddress(), inode);
   co_return Status();
 }
 
@@ -96,28 +107,8 @@ Task<Status> WriteLocks::Acquire(Session& session, const std::shared_ptr<File>& 
   }
   for (Backoff backoff(session.GetVolume(), kWaiterPollFactor);;) {
     Inode inode;
-    const Status status = co_await session.Run([&](Transaction& transaction) -> Task<Status> {
-      CO_ASSIGN_OR_RETURN(
-          const SnapshotPointer snapshot,
-          co_await transaction.Load(file->id.GetAddress(), transaction.AllowsGuesses() &&
-                                                               runtime_.Now() > contention_end_));
-      CO_ASSIGN_OR_RETURN(inode, snapshot->Decode<Inode>());
-      CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
-      if (!S_ISREG(inode.mode)) {
-        co_return MakeError(S_ISDIR(inode.mode) ? EISDIR : EINVAL);
-      }
-      if (inode.writer != 0 && inode.writer != session.GetIncarnation()) {
-        CO_ASSIGN_OR_RETURN(const bool is_closed,
-                            co_await session.GetReader().IsJournalClosed(inode.writer));
-        if (!is_closed) {
-          co_return MakeError(EBUSY);
-        }
-      }
-      inode.writer = session.GetIncarnation();
-      ++inode.lock_epoch;
-      transaction.Write(file->id.GetAddress(), inode);
-      co_return Status();
-    });
+    const Status status = co_await session.Run(
+        [&](Transaction& transaction) { return TryLock(session, transaction, file->id, inode); });
     if (status) {
       Adopt(session, file, std::move(inode));
       co_return file->buffer ? Status() : MakeError(kRevoked);
@@ -125,7 +116,6 @@ Task<Status> WriteLocks::Acquire(Session& session, const std::shared_ptr<File>& 
     if (status.error().code != EBUSY) {
       co_return status;
     }
-    session.GetStatistics().awaited_incarnation = inode.writer;
     CO_RETURN_IF_ERROR(co_await RequestFlush(session, inode.writer, file->id));
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
   }
@@ -135,33 +125,33 @@ void WriteLocks::Adopt(Session& session, const std::shared_ptr<File>& file, Inod
   if (session.IsRevoked()) {
     return;
   }
-  file->buffer =
-      std::make_shared<WriteBuffer>(session, reader_, file->id, std::move(inode), chunk_count_);
+  file->buffer = std::make_shared<WriteBuffer>(session, reader_, file->id, std::move(inode),
+                                               node_chunk_count_);
   locks_[file->id] = {file, runtime_.Now()};
   if (std::exchange(polling_session_, &session) != &session) {
     runtime_.Spawn(RunPoller(session));
   }
 }
 
-void WriteLocks::Drop(File& file, const WriteBuffer* buffer) {
+void WriteLocks::DropBuffer(File& file, const WriteBuffer* buffer) {
   if (file.buffer.get() == buffer) {
     file.buffer = nullptr;
     locks_.erase(file.id);
   }
 }
 
-Task<Status> WriteLocks::Commit(File& file, bool releases) {
+Task<Status> WriteLocks::Commit(File& file, bool releases_lock) {
   const std::shared_ptr<WriteBuffer> buffer = file.buffer;
   const bool had_writes = buffer->HasWrites();
-  const Status status = co_await buffer->Publish(releases, [](Inode&) { return Status(); });
+  const Status status = co_await buffer->Publish(releases_lock, [](Inode&) { return Status(); });
   if (status) {
     // DiscardAll has recorded the writes as lost, so the caller must not report them as saved.
     if (had_writes && file.buffer != buffer) {
       CountBranch("file.commit_answered_after_revocation");
       co_return MakeError(kRevoked);
     }
-    if (releases) {
-      Drop(file, buffer.get());
+    if (releases_lock) {
+      DropBuffer(file, buffer.get());
     }
   } else if (status.error().code != EAGAIN && !buffer->GetSession().IsRevoked()) {
     if (had_writes) {
@@ -173,49 +163,49 @@ Task<Status> WriteLocks::Commit(File& file, bool releases) {
     buffer->Discard();
     // With writes, the poller still has to release the lock. Without, the inode is gone or damaged.
     if (!had_writes) {
-      Drop(file, buffer.get());
+      DropBuffer(file, buffer.get());
     }
   }
   co_return status;
 }
 
-Task<Status> WriteLocks::CommitThen(File& file, bool releases,
+Task<Status> WriteLocks::CommitThen(File& file, bool releases_lock,
                                     absl::FunctionRef<Task<Status>(WriteBuffer&)> publish) {
   const std::shared_ptr<WriteBuffer> buffer = file.buffer;
   if (buffer->HasWrites()) {
     CO_RETURN_IF_ERROR(co_await Commit(file, false));
   }
   CO_RETURN_IF_ERROR(co_await publish(*buffer));
-  if (releases) {
-    Drop(file, buffer.get());
+  if (releases_lock) {
+    DropBuffer(file, buffer.get());
   }
   co_return Status();
 }
 
-Task<Status> WriteLocks::CommitIfLocked(std::shared_ptr<File> file, bool releases) {
+Task<Status> WriteLocks::CommitIfLocked(std::shared_ptr<File> file, bool releases_lock) {
   const Semaphore::Permit permit = co_await file->mutex.Acquire();
-  if (!file->buffer || !(releases || file->buffer->HasWrites())) {
+  if (!file->buffer || !(releases_lock || file->buffer->HasWrites())) {
     co_return Status();
   }
   const Duration latency = file->buffer->GetSession().GetVolume().GetLatency();
-  const Status status = co_await Commit(*file, releases);
-  if (releases && runtime_.Now() < contention_end_) {
+  const Status status = co_await Commit(*file, releases_lock);
+  if (releases_lock && IsContended()) {
     file->yield_end = runtime_.Now() + latency * kYieldFactor;
   }
   co_return status;
 }
 
-Task<> WriteLocks::CommitInBackground(std::shared_ptr<File> file, bool releases) {
+Task<> WriteLocks::CommitInBackground(std::shared_ptr<File> file, bool releases_lock) {
   // Commit reports a loss through the handles, and the poller repeats what failed otherwise.
-  std::ignore = co_await CommitIfLocked(file, releases);
+  std::ignore = co_await CommitIfLocked(file, releases_lock);
   if (const auto lock = locks_.find(file->id); lock != locks_.end()) {
     lock->second.is_committing = false;
   }
 }
 
-void WriteLocks::StartCommit(Lock& lock, bool releases) {
+void WriteLocks::StartCommit(Lock& lock, bool releases_lock) {
   if (!std::exchange(lock.is_committing, true)) {
-    runtime_.Spawn(CommitInBackground(lock.file, releases));
+    runtime_.Spawn(CommitInBackground(lock.file, releases_lock));
   }
 }
 
@@ -253,24 +243,27 @@ void WriteLocks::DiscardAll() {
 
 Task<> WriteLocks::RunPoller(Session& session) {
   const Volume& volume = session.GetVolume();
-  const Duration max_age = volume.GetSuperblock().GetHeartbeatInterval() * 2;
   while (!locks_.empty()) {
-    const Duration interval =
-        runtime_.Now() < contention_end_ ? volume.GetLatency() : GetIdlePollInterval(volume);
+    const Duration interval = IsContended() ? volume.GetLatency() : GetIdlePollInterval(volume);
     if (!co_await session.GetChannel().Sleep(interval)) {
       break;
     }
     bool has_old_lock = false;
     for (auto& [id, lock] : locks_) {
       has_old_lock = has_old_lock || runtime_.Now() - lock.start_time >= interval;
-      if (runtime_.Now() - lock.file->buffer->GetCleanTime() >= max_age ||
+      if (runtime_.Now() - lock.file->buffer->GetCleanTime() >= GetMaxLockAge(volume) ||
           lock.file->handle_count == 0) {
         StartCommit(lock, true);
       }
     }
     // Most locks are gone before anybody can have asked for them.
     if (has_old_lock) {
-      std::ignore = co_await ServeRequests(session);
+      const auto serve = [&](uint64_t inode_block) {
+        contention_end_ = runtime_.Now() + GetContentionDuration(volume);
+        StartRelease(inode_block);
+      };
+      // The next iteration repeats a poll that failed.
+      std::ignore = co_await ServeFlushRequests(session, serve);
     }
   }
   if (polling_session_ == &session) {
@@ -278,25 +271,11 @@ Task<> WriteLocks::RunPoller(Session& session) {
   }
 }
 
-Task<Status> WriteLocks::ServeRequests(Session& session) {
-  Volume& volume = session.GetVolume();
-  const RecordAddress address =
-      volume.GetSuperblock().GetFlushRequestsAddress(session.GetMembership().GetSlotIndex());
-  CO_ASSIGN_OR_RETURN(BareRecord<FlushRequests> record,
-                      co_await volume.ReadBare<FlushRequests>(address));
-  if (record.value.inodes.empty()) {
-    co_return Status();
+void WriteLocks::StartRelease(uint64_t inode_block) {
+  for (auto lock = locks_.lower_bound({inode_block, 0});
+       lock != locks_.end() && lock->first.block == inode_block; ++lock) {
+    StartCommit(lock->second, true);
   }
-  contention_end_ = runtime_.Now() + volume.GetSuperblock().GetHeartbeatInterval() / 10;
-  for (const InodeBlock& inode : record.value.inodes) {
-    for (auto lock = locks_.lower_bound({inode.block, 0});
-         lock != locks_.end() && lock->first.block == inode.block; ++lock) {
-      StartCommit(lock->second, true);
-    }
-  }
-  // Waiters repeat a request that this removes too early.
-  CO_RETURN_IF_ERROR(co_await session.GetChannel().Replace(address, record, FlushRequests()));
-  co_return Status();
 }
 
 }  // namespace diskbound

@@ -16,19 +16,19 @@ class WriteLocks {
   // Returns a committed inode that includes every write that a peer completed before the call.
   Task<Result<Inode>> ReadFlushedInode(Session& session, InodeId id);
   // Makes every write that any node completed before the call durable.
-  Task<Status> Synchronize(Session& session, InodeId id, bool releases);
+  Task<Status> Synchronize(Session& session, InodeId id, bool releases_lock);
 
-  // The calls below require the file's mutex.
+  // The next four calls require the file's mutex.
 
   // Sets `file->buffer`, unless it is set.
   Task<Status> Acquire(Session& session, const std::shared_ptr<File>& file);
   // Sets `file->buffer` for a lock that a transaction of the caller has taken.
   void Adopt(Session& session, const std::shared_ptr<File>& file, Inode inode);
   // Publishes `file.buffer`. A failure other than EAGAIN loses the writes and fails the handles.
-  Task<Status> Commit(File& file, bool releases);
+  Task<Status> Commit(File& file, bool releases_lock);
   // Publishes the writes, and then calls `publish` to make one more change with the same
-  // `releases`.
-  Task<Status> CommitThen(File& file, bool releases,
+  // `releases_lock`.
+  Task<Status> CommitThen(File& file, bool releases_lock,
                           absl::FunctionRef<Task<Status>(WriteBuffer&)> publish);
 
   // Starts to commit every buffer, keeping the locks.
@@ -45,21 +45,26 @@ class WriteLocks {
     bool is_committing = false;
   };
 
-  Task<Status> RequestFlush(Session& session, Incarnation holder, InodeId id);
+  [[nodiscard]] bool IsContended() const { return runtime_.Now() < contention_end_; }
+  // Reads the inode into `inode` and locks it. Fails with EBUSY if a live peer holds the lock.
+  Task<Status> TryLock(Session& session, Transaction& transaction, InodeId id, Inode& inode);
+  // Runs while this node holds a lock. Releases the locks that are old, unused or requested.
   Task<> RunPoller(Session& session);
-  Task<Status> ServeRequests(Session& session);
-  void StartCommit(Lock& lock, bool releases);
-  Task<Status> CommitIfLocked(std::shared_ptr<File> file, bool releases);
-  Task<> CommitInBackground(std::shared_ptr<File> file, bool releases);
-  void Drop(File& file, const WriteBuffer* buffer);
+  // A request names only the block of an inode, so this releases the lock of any generation.
+  void StartRelease(uint64_t inode_block);
+  void StartCommit(Lock& lock, bool releases_lock);
+  Task<Status> CommitIfLocked(std::shared_ptr<File> file, bool releases_lock);
+  Task<> CommitInBackground(std::shared_ptr<File> file, bool releases_lock);
+  // Forgets the lock of `file`, unless DiscardAll has already removed `buffer`.
+  void DropBuffer(File& file, const WriteBuffer* buffer);
 
   Runtime& runtime_;
   DataReader& reader_;
   OpenFiles& files_;
-  size_t chunk_count_ = 0;
+  size_t node_chunk_count_ = 0;
   std::map<InodeId, Lock> locks_;
   const Session* polling_session_ = nullptr;
-  // Requests are polled more often until this time.
+  // A peer has asked for a lock recently, and requests are polled more often until this time.
   Instant contention_end_{};
 };
 

@@ -1,0 +1,50 @@
+#include "file/flush_requests.h"
+
+#include "runtime/coverage.h"
+
+namespace diskbound {
+
+Task<Status> RequestFlush(Session& session, Incarnation holder, InodeId id) {
+  if (session.IsRevoked()) {
+    co_return MakeError(kRevoked);
+  }
+  session.GetStatistics().awaited_incarnation = holder;
+  CO_ASSIGN_OR_RETURN(const std::optional<uint32_t> slot,
+                      co_await session.GetMembership().FindSlot(holder));
+  if (!slot) {
+    co_return Status();
+  }
+  const RecordAddress address = session.GetVolume().GetSuperblock().GetFlushRequestsAddress(*slot);
+  // If the record is damaged, the holder still releases the lock when it gets old.
+  Result<BareRecord<FlushRequests>> record =
+      co_await session.GetVolume().ReadBare<FlushRequests>(address);
+  if (!record || std::ranges::count(record->value.inodes, InodeBlock{id.block}) > 0 ||
+      record->value.inodes.size() >= FlushRequests::kCapacity) {
+    co_return Status();
+  }
+  CountBranch("file.flush_requested");
+  FlushRequests requests = record->value;
+  requests.inodes.push_back({id.block});
+  if (!co_await session.GetChannel().Replace(address, *record, std::move(requests))) {
+    co_return MakeError(kRevoked);
+  }
+  co_return Status();
+}
+
+Task<Status> ServeFlushRequests(Session& session, absl::FunctionRef<void(uint64_t)> serve) {
+  Volume& volume = session.GetVolume();
+  const RecordAddress address =
+      volume.GetSuperblock().GetFlushRequestsAddress(session.GetMembership().GetSlotIndex());
+  CO_ASSIGN_OR_RETURN(BareRecord<FlushRequests> record,
+                      co_await volume.ReadBare<FlushRequests>(address));
+  if (record.value.inodes.empty()) {
+    co_return Status();
+  }
+  for (const InodeBlock& inode : record.value.inodes) {
+    serve(inode.block);
+  }
+  CO_RETURN_IF_ERROR(co_await session.GetChannel().Replace(address, record, FlushRequests()));
+  co_return Status();
+}
+
+}  // namespace diskbound

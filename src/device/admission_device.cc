@@ -8,11 +8,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kKindCount = 3;
 // Makes the window a limit on commands too: the smallest one admits 8.
 constexpr size_t kMinCost = CongestionWindow::kMinSize / 8;
-constexpr size_t kMaxSmallCommandSize = 256 << 10;
-constexpr Duration kSilenceTimeout = std::chrono::seconds(15);
+// A larger command is a bulk command, and always goes out in parts.
+constexpr size_t kMaxPartSize = 256 << 10;
+constexpr size_t kMinPartsPerWindow = 4;
+constexpr Duration kSilenceTimeout = 15s;
+
+constexpr size_t kInitialMetadataWindowSize = 1 << 20;
+constexpr Duration kMetadataDelayThreshold = 10ms;
+constexpr size_t kInitialDataWindowSize = 256 << 10;
+constexpr Duration kDataDelayThreshold = 1500us;
 
 // kReservationConflict promises that nothing was written, so it needs every part to agree.
 IoStatus CombineStatuses(const std::vector<IoStatus>& statuses) {
@@ -39,11 +45,11 @@ AdmissionDevice::Ticket::~Ticket() {
 
 AdmissionDevice::AdmissionDevice(Runtime& runtime, BlockDevice& device)
     : runtime_(runtime), device_(device) {
-  while (classes_.size() < kKindCount) {
-    classes_.emplace_back(1 << 20, 10ms);  // Priority::kMetadata
-  }
-  while (classes_.size() < 2 * kKindCount) {
-    classes_.emplace_back(256 << 10, 1500us);  // Priority::kData
+  for (const Command::Kind kind :
+       {Command::Kind::kRead, Command::Kind::kWrite, Command::Kind::kCompareAndWrite}) {
+    classes_.try_emplace({Priority::kMetadata, kind}, kInitialMetadataWindowSize,
+                         kMetadataDelayThreshold);
+    classes_.try_emplace({Priority::kData, kind}, kInitialDataWindowSize, kDataDelayThreshold);
   }
 }
 
@@ -51,10 +57,10 @@ Task<IoStatus> AdmissionDevice::Execute(Command command) {
   if (command.priority == Priority::kHeartbeat) {
     return device_.Execute(command);
   }
-  CommandClass& command_class = classes_[(command.priority == Priority::kData ? kKindCount : 0) +
-                                         static_cast<size_t>(command.kind)];
-  const size_t part_size = std::clamp(std::bit_floor(command_class.window.GetSize() / 4),
-                                      CongestionWindow::kMinSize, kMaxSmallCommandSize);
+  CommandClass& command_class = classes_.at({command.priority, command.kind});
+  const size_t part_size =
+      std::clamp(std::bit_floor(command_class.window.GetSize() / kMinPartsPerWindow),
+                 CongestionWindow::kMinSize, kMaxPartSize);
   if (command.GetSize() > part_size) {
     return ExecuteInParts(command_class, command, part_size);
   }
@@ -73,7 +79,7 @@ Task<IoStatus> AdmissionDevice::ExecuteInParts(CommandClass& command_class, Comm
     } else {
       part.source = command.source.subspan(offset, size);
     }
-    parts.push_back(ExecutePart(command_class, part, command.GetSize() > kMaxSmallCommandSize));
+    parts.push_back(ExecutePart(command_class, part, command.GetSize() > kMaxPartSize));
   }
   co_return CombineStatuses(co_await WhenAll(std::move(parts)));
 }
@@ -105,6 +111,7 @@ void AdmissionDevice::AdmitWaiters(CommandClass& command_class) {
     const size_t index =
         command_class.next_queue_index ^ (queues[command_class.next_queue_index].empty() ? 1 : 0);
     Ticket& ticket = queues[index].front();
+    // The window is rounded to the nearest whole command, and admits at least one.
     if (command_class.cost_in_flight > 0 &&
         command_class.cost_in_flight + ticket.cost / 2 > command_class.window.GetSize()) {
       command_class.window.MarkLimiting();

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <array>
-#include <deque>
+#include <map>
 
 #include "device/block_device.h"
 #include "device/congestion_window.h"
@@ -50,7 +50,8 @@ class AdmissionDevice final : public BlockDevice {
     CongestionWindow window;
     size_t cost_in_flight = 0;
     uint64_t answer_count = 0;
-    // Small and bulk commands take turns, so that a tile does not wait for a scene's backlog.
+    // Queue 0 has the small commands and queue 1 the parts of bulk commands. They take turns, so
+    // that a small command does not wait for a backlog of parts.
     std::array<internal::List<Ticket>, 2> queues;
     size_t next_queue_index = 0;
   };
@@ -61,7 +62,7 @@ class AdmissionDevice final : public BlockDevice {
 
   Runtime& runtime_;
   BlockDevice& device_;
-  std::deque<CommandClass> classes_;
+  std::map<std::pair<Priority, Command::Kind>, CommandClass> classes_;
 };
 
 }  // namespace diskbound

@@ -10,8 +10,11 @@ namespace {
 
 // Payload bytes that arrive with their header pass through a buffer of this size.
 constexpr size_t kReceiveBufferSize = 16 << 10;
-constexpr size_t kReceiveLimit = 256 << 10;
-constexpr size_t kMaxVectorCount = 192;
+// One call of Receive stops after this many bytes.
+constexpr size_t kMaxReceiveSize = 256 << 10;
+// A frame has a header and up to two payload parts. One system call has room for 64 of them.
+constexpr size_t kVectorsPerFrame = 3;
+constexpr size_t kMaxVectorCount = 64 * kVectorsPerFrame;
 
 std::optional<Duration> ParseTimestamp(msghdr& message) {
   const cmsghdr* control = CMSG_FIRSTHDR(&message);
@@ -27,7 +30,7 @@ std::optional<Duration> ParseTimestamp(msghdr& message) {
 
 Status FrameReader::Receive(int descriptor, Handler& handler) {
   std::array<uint8_t, kReceiveBufferSize> buffer;
-  for (size_t total_size = 0; total_size < kReceiveLimit;) {
+  for (size_t total_size = 0; total_size < kMaxReceiveSize;) {
     const size_t direct_capacity = destination_.size();
     std::array<iovec, 2> vectors{
         {{destination_.data(), direct_capacity}, {buffer.data(), buffer.size()}}};
@@ -108,7 +111,8 @@ Status FrameWriter::Send(int descriptor, Queue& sent) {
     msghdr message{.msg_iov = vectors.data()};
     size_t offered_size = 0;
     for (auto frame = queue_.begin();
-         frame != queue_.end() && message.msg_iovlen + 3 <= vectors.size(); ++frame) {
+         frame != queue_.end() && message.msg_iovlen + kVectorsPerFrame <= vectors.size();
+         ++frame) {
       size_t skip_size = frame->sent_size;
       for (auto part : {wire::AsBytes(frame->header), frame->payload[0], frame->payload[1]}) {
         const size_t offset = std::min(skip_size, part.size());

@@ -41,6 +41,7 @@ TcpConnection::Exchange::~Exchange() {
     connection_.incoming_exchange_ = nullptr;
     connection_.reader_.DiscardPayload();
   }
+  // The rest of a frame that was sent in part is gone, so the stream cannot continue.
   if (is_linked() && WasSent()) {
     connection_.Close({ETIMEDOUT, "a request timed out while it was being sent"});
   }

@@ -56,7 +56,7 @@ Task<IoStatus> TcpDevice::Execute(Command command) {
   if (command.GetSize() == 0) {
     co_return IoStatus::kOk;
   }
-  const Reply reply = co_await Call(MakeRequest(command));
+  const Reply reply = co_await SendRequest(MakeRequest(command));
   if (!reply.code) {
     co_return IoStatus::kUnknown;
   }
@@ -78,7 +78,7 @@ Task<IoStatus> TcpDevice::Execute(Command command) {
 }
 
 Task<Status> TcpDevice::Drain() {
-  const Reply reply = co_await Call({.opcode = wire::Opcode::kDrain});
+  const Reply reply = co_await SendRequest({.opcode = wire::Opcode::kDrain});
   if (!reply.code && connection_) {
     // The request may be stuck behind commands that the server has no room for.
     connection_->Close({ETIMEDOUT, "a drain timed out"});
@@ -87,18 +87,19 @@ Task<Status> TcpDevice::Drain() {
 }
 
 Task<Status> TcpDevice::Register(uint64_t key) {
-  co_return ConvertToStatus(co_await Call({.opcode = wire::Opcode::kRegister, .argument = key}));
+  co_return ConvertToStatus(
+      co_await SendRequest({.opcode = wire::Opcode::kRegister, .argument = key}));
 }
 
 Task<Status> TcpDevice::PreemptAndAbort(uint64_t victim_key) {
   const Reply reply =
-      co_await Call({.opcode = wire::Opcode::kPreemptAndAbort, .argument = victim_key});
+      co_await SendRequest({.opcode = wire::Opcode::kPreemptAndAbort, .argument = victim_key});
   co_return reply.code == wire::ReplyCode::kMiscompare ? MakeError(ENOENT) : ConvertToStatus(reply);
 }
 
 Task<Result<std::string>> TcpDevice::SendControlRequest(std::string request) {
-  Reply reply =
-      co_await Call({.opcode = wire::Opcode::kControl, .payload = {wire::TextToBytes(request)}});
+  Reply reply = co_await SendRequest(
+      {.opcode = wire::Opcode::kControl, .payload = {wire::TextToBytes(request)}});
   CO_RETURN_IF_ERROR(ConvertToStatus(reply));
   co_return std::move(reply.text);
 }
@@ -160,7 +161,7 @@ Task<bool> TcpDevice::WaitForConnection(Instant deadline) {
   co_return IsConnected();
 }
 
-Task<TcpDevice::Reply> TcpDevice::Call(TcpConnection::Request request) {
+Task<TcpDevice::Reply> TcpDevice::SendRequest(TcpConnection::Request request) {
   const Instant deadline = loop_.Now() + options_.command_timeout;
   for (Duration timeout = options_.command_timeout; timeout > Duration::zero();
        timeout = deadline - loop_.Now()) {

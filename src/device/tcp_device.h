@@ -41,7 +41,8 @@ class TcpDevice final : public BlockDevice {
   [[nodiscard]] bool IsConnected() const { return connection_ && connection_->IsOpen(); }
   Task<Status> Connect(Instant deadline);
   Task<bool> WaitForConnection(Instant deadline);
-  Task<Reply> Call(TcpConnection::Request request);
+  // Sends `request` at most once: it moves to a new connection only if no byte of it was sent.
+  Task<Reply> SendRequest(TcpConnection::Request request);
   [[nodiscard]] Status ConvertToStatus(const Reply& reply) const;
 
   EventLoop& loop_;

@@ -34,27 +34,47 @@ Task<Status> BlockWriter::WriteAssigned() {
         Status status = co_await session_.GetChannel().Write(piece.extent.block * kSectorsPerBlock,
                                                              piece.data, priority_);
         if (HasErrorCode(status, EINPROGRESS)) {
-          stray_.push_back(piece);
+          unanswered_.push_back(piece);
           co_return Status();
         }
-        written_.push_back(piece.extent);
+        written_extents_.push_back(piece.extent);
         if (status_) {
           status_ = std::move(status);
         }
         co_return Status();
       }));
-  co_return status_ && !stray_.empty() ? MakeError(EINPROGRESS) : status_;
+  co_return status_ && !unanswered_.empty() ? MakeError(EINPROGRESS) : status_;
+}
+
+Task<Result<Reservation>> BlockWriter::ReserveBlocks() {
+  uint64_t block_count = 0;
+  for (const Piece& piece : unassigned_) {
+    block_count += piece.data.size() / kBlockSize;
+  }
+  Reservation blocks(session_.GetAllocator());
+  blocks.TakeFrom(reservation_, block_count);
+  while (blocks.GetCount() < block_count) {
+    Result<Reservation> more =
+        co_await session_.GetAllocator().Reserve(block_count - blocks.GetCount(), Urgency::kUrgent);
+    if (more) {
+      blocks.TakeFrom(*more, block_count);
+    } else if (more.error().code != EAGAIN || session_.IsRevoked()) {
+      co_return tl::unexpected(more.error());
+    }
+  }
+  co_return blocks;
 }
 
 Task<Status> BlockWriter::WriteAll() {
   Allocator& allocator = session_.GetAllocator();
+  // Keeps new writes from taking the blocks that the unanswered pieces need.
   int64_t replacement_count = 0;
   const auto end_replacement = [&] {
     allocator.AdjustReplacementCount(-std::exchange(replacement_count, 0));
   };
   const absl::Cleanup cleanup = end_replacement;
   while (true) {
-    for (const Piece& piece : std::exchange(stray_, {})) {
+    for (const Piece& piece : std::exchange(unanswered_, {})) {
       allocator.PutBackAfterDrain(GetRun(piece.extent));
       allocator.AdjustReplacementCount(piece.extent.block_count);
       replacement_count += piece.extent.block_count;
@@ -63,24 +83,10 @@ Task<Status> BlockWriter::WriteAll() {
     if (!status_ || unassigned_.empty()) {
       co_return status_;
     }
-    uint64_t block_count = 0;
-    for (const Piece& piece : unassigned_) {
-      block_count += piece.data.size() / kBlockSize;
-    }
-    Reservation blocks(allocator);
-    blocks.TakeFrom(reservation_, block_count);
-    while (blocks.GetCount() < block_count) {
-      Result<Reservation> more =
-          co_await allocator.Reserve(block_count - blocks.GetCount(), Urgency::kUrgent);
-      if (more) {
-        blocks.TakeFrom(*more, block_count);
-      } else if (more.error().code != EAGAIN || session_.IsRevoked()) {
-        co_return tl::unexpected(more.error());
-      }
-    }
+    CO_ASSIGN_OR_RETURN(Reservation blocks, co_await ReserveBlocks());
     end_replacement();
     AssignBlocks(blocks);
-    // `status_` and `stray_` hold the outcome.
+    // `status_` and `unanswered_` hold the outcome.
     std::ignore = co_await WriteAssigned();
   }
 }

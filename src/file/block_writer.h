@@ -13,7 +13,10 @@ inline BlockRun GetRun(const Extent& extent) { return {extent.block, extent.bloc
 class BlockWriter {
  public:
   BlockWriter(Session& session, Reservation& reservation, Priority priority, ExtentList& written)
-      : session_(session), reservation_(reservation), priority_(priority), written_(written) {}
+      : session_(session),
+        reservation_(reservation),
+        priority_(priority),
+        written_extents_(written) {}
 
   // `data` is at most kMaxExtentBlockCount whole blocks, and must outlive the writer.
   void Add(uint64_t file_block, std::span<const uint8_t> data);
@@ -35,15 +38,17 @@ class BlockWriter {
   };
 
   ExtentList AssignBlocks(Reservation& blocks);
+  // Reserves blocks for all unassigned pieces. Waits for as long as the incarnation lasts.
+  Task<Result<Reservation>> ReserveBlocks();
 
   Session& session_;
   Reservation& reservation_;
   const Priority priority_;
-  ExtentList& written_;
+  ExtentList& written_extents_;
+  // A piece waits for blocks, then for its write, and after an unknown outcome for other blocks.
   std::vector<Piece> unassigned_;
   std::vector<Piece> assigned_;
-  // The writes with an unknown outcome.
-  std::vector<Piece> stray_;
+  std::vector<Piece> unanswered_;
   // The first error that another attempt would not cure.
   Status status_;
 };

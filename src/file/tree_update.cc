@@ -8,8 +8,9 @@
 namespace diskbound {
 namespace {
 
+// Each group adds an intent to the commit.
 constexpr size_t kMaxDirectlyFreedGroupCount = 4;
-constexpr size_t kConcurrency = 16;
+constexpr size_t kMaxConcurrentCommandCount = 16;
 
 std::vector<size_t> MakeIndexes(size_t count) {
   std::vector<size_t> indexes(count);
@@ -37,6 +38,7 @@ Task<Status> TreeUpdate::Build(const Inode& inode, ExtentList added, BlockRange 
       ranges_.push_back(range);
     }
   }
+  // A truncation to size 0 orphans the whole tree without reading it.
   if (removed.begin == 0 && removed.end >= GetBlockCount(kMaxFileSize)) {
     garbage_ = inode.extents;
     block_count_ = 0;
@@ -63,8 +65,8 @@ Task<Result<ExtentList>> TreeUpdate::Rewrite(const ExtentList& entries, BlockRan
   }
   std::vector<ExtentList> replacements(entries.size());
   const std::vector<size_t> indexes = MakeIndexes(entries.size());
-  CO_RETURN_IF_ERROR(
-      co_await ForEachConcurrently(indexes, kConcurrency, [&](size_t index) -> Task<Status> {
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      indexes, kMaxConcurrentCommandCount, [&](size_t index) -> Task<Status> {
         const BlockRange child_span = {
             index == 0 ? span.begin : entries[index].file_block,
             index + 1 == entries.size() ? span.end : entries[index + 1].file_block};
@@ -110,7 +112,8 @@ Task<Result<ExtentList>> TreeUpdate::RewriteLeaf(const ExtentList& entries, Bloc
   const std::span<const Extent> added = GetAdded(span);
   ExtentList result(added.begin(), added.end());
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
-      entries, kConcurrency, [&](const Extent& extent) { return TrimExtent(extent, result); }));
+      entries, kMaxConcurrentCommandCount,
+      [&](const Extent& extent) { return TrimExtent(extent, result); }));
   std::ranges::sort(result, {}, &Extent::file_block);
   co_return result;
 }
@@ -161,19 +164,20 @@ Task<Status> TreeUpdate::TrimExtent(const Extent& extent, ExtentList& kept) {
 }
 
 Task<Result<uint64_t>> TreeUpdate::CountDataBlocks(const Extent& pointer) {
+  if (pointer.height == 0) {
+    co_return pointer.block_count;
+  }
   CO_ASSIGN_OR_RETURN(const auto node, co_await reader_.ReadNode(pointer));
-  uint64_t total = 0;
-  CO_RETURN_IF_ERROR(
-      co_await ForEachConcurrently(node->entries, pointer.height == 2 ? kConcurrency : 1,
-                                   [&](const Extent& entry) -> Task<Status> {
-                                     uint64_t count = entry.block_count;
-                                     if (entry.height > 0) {
-                                       CO_ASSIGN_OR_RETURN(count, co_await CountDataBlocks(entry));
-                                     }
-                                     total += count;
-                                     co_return Status();
-                                   }));
-  co_return total;
+  uint64_t total_count = 0;
+  const auto add_count = [&](const Extent& entry) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const uint64_t count, co_await CountDataBlocks(entry));
+    total_count += count;
+    co_return Status();
+  };
+  // Only the leaves are read concurrently, or the limit would multiply with each level.
+  const size_t limit = pointer.height == 2 ? kMaxConcurrentCommandCount : 1;
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(node->entries, limit, add_count));
+  co_return total_count;
 }
 
 // The rightmost node grows by appends, so its predecessors are left full. Elsewhere nodes are split
@@ -187,8 +191,8 @@ Task<Result<ExtentList>> TreeUpdate::Pack(const ExtentList& entries, bool is_rig
   };
   ExtentList pointers(node_count);
   const std::vector<size_t> indexes = MakeIndexes(node_count);
-  CO_RETURN_IF_ERROR(
-      co_await ForEachConcurrently(indexes, kConcurrency, [&](size_t index) -> Task<Status> {
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      indexes, kMaxConcurrentCommandCount, [&](size_t index) -> Task<Status> {
         ExtentNode node = {ExtentList(get_boundary(index), get_boundary(index + 1))};
         ExtentList written;
         const Bytes contents = EncodeBlock(node).value();

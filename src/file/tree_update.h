@@ -39,9 +39,12 @@ class TreeUpdate {
   Task<Result<uint64_t>> CountDataBlocks(const Extent& pointer);
   // Writes `entries` into nodes and returns the pointers to them.
   Task<Result<ExtentList>> Pack(const ExtentList& entries, bool is_rightmost);
+  // Adds levels until the entries fit in an inode.
   Task<Result<ExtentList>> PackForInode(ExtentList entries);
+  // Either moves `garbage_` to `freed_`, or turns it into the root of a garbage inode.
   Task<Status> PlanGarbage();
 
+  // The `ranges_` that overlap `span`, and the `added_` extents that start in it.
   [[nodiscard]] std::span<const BlockRange> GetRanges(BlockRange span) const;
   [[nodiscard]] std::span<const Extent> GetAdded(BlockRange span) const;
 

@@ -7,8 +7,8 @@
 namespace diskbound {
 namespace {
 
-// Blocks set aside would not help, since every write goes to new blocks. The check still tells a
-// program early that its file cannot fit.
+// Fails with ENOSPC unless `size` bytes fit in the free space and the file's own blocks. Reserves
+// nothing, since every write goes to new blocks.
 Task<Status> CheckFreeSpace(Session& session, InodeId id, uint64_t size) {
   CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await session.GetAllocator().ReadSummary());
   if (GetBlockCount(size) <= summary.available_block_count) {

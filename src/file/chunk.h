@@ -9,7 +9,7 @@
 namespace diskbound {
 
 // A full chunk becomes one maximal extent.
-inline constexpr uint64_t kChunkSize = kMaxExtentBlockCount * kBlockSize;
+inline constexpr uint64_t kChunkSize = kMaxExtentSize;
 
 // Holds whole blocks, and one reserved block of the window for each. Offsets count from the start
 // of the chunk.

@@ -3,6 +3,13 @@
 #include "runtime/concurrency.h"
 
 namespace diskbound {
+namespace {
+
+constexpr size_t kMaxConcurrentReadCount = 64;
+// Bounds the commands that one readahead of a fragmented file starts.
+constexpr size_t kMaxPrefetchedExtentCount = 128;
+
+}  // namespace
 
 Task<Result<std::shared_ptr<const ExtentNode>>> DataReader::ReadNode(const Extent& pointer) {
   if (const auto* const cached = nodes_.Find({pointer.block, pointer.checksum})) {
@@ -56,22 +63,24 @@ Task<Status> DataReader::Read(const ExtentList& root, uint64_t offset,
   const auto clip = [&](uint64_t file_block) {
     return std::clamp(file_block * kBlockSize, offset, end) - offset;
   };
+  // Zeroes the holes.
   size_t position = 0;
   for (const Extent& extent : extents) {
     std::memset(destination.data() + position, 0, clip(extent.file_block) - position);
     position = clip(extent.file_block + extent.block_count);
   }
   std::memset(destination.data() + position, 0, destination.size() - position);
-  // A tile must not queue behind this node's scenes.
+  // A file whose extents fit in its inode must not queue behind this node's large files.
   const Priority priority =
       root.empty() || root.front().height == 0 ? Priority::kMetadata : Priority::kData;
-  co_return co_await ForEachConcurrently(extents, 64, [&](const Extent& extent) {
-    const size_t first = clip(extent.file_block);
-    return ReadExtent(
-        extent, offset + first - extent.file_block * kBlockSize,
-        destination.subspan(first, clip(extent.file_block + extent.block_count) - first), priority,
-        shared);
-  });
+  co_return co_await ForEachConcurrently(
+      extents, kMaxConcurrentReadCount, [&](const Extent& extent) {
+        const size_t first = clip(extent.file_block);
+        return ReadExtent(
+            extent, offset + first - extent.file_block * kBlockSize,
+            destination.subspan(first, clip(extent.file_block + extent.block_count) - first),
+            priority, shared);
+      });
 }
 
 Task<Status> DataReader::ReadExtent(const Extent& extent, size_t offset,
@@ -96,7 +105,8 @@ Task<Status> DataReader::ReadExtent(const Extent& extent, size_t offset,
   } else {
     std::memcpy(destination.data(), load->data.get() + offset, destination.size());
   }
-  // Files are mostly read once, in order, so the extent has served its purpose.
+  // Files are mostly read once and in order, so a read that reaches the last block evicts the
+  // extent. The exception is a read of at most one block, such as that of a small file's header.
   if (offset + destination.size() + kBlockSize > size && destination.size() > kBlockSize) {
     loads_.Erase(key);
   }
@@ -108,9 +118,19 @@ std::shared_ptr<DataReader::Load> DataReader::AddLoad(const Extent& extent) {
                        std::make_shared<Load>(Load{Event(volume_.GetRuntime())}));
 }
 
+std::shared_ptr<uint8_t> DataReader::AllocateBuffer(size_t size) {
+  if (size == kMaxExtentSize) {
+    const std::shared_ptr<std::array<uint8_t, kMaxExtentSize>> buffer =
+        full_extent_buffers_.Acquire();
+    return {buffer, buffer->data()};
+  }
+  const auto buffer = std::make_shared_for_overwrite<uint8_t[]>(size);
+  return {buffer, buffer.get()};
+}
+
 Task<Status> DataReader::RunLoad(Extent extent, Load& load, Priority priority) {
   const size_t size = extent.block_count * kBlockSize;
-  auto data = std::make_unique_for_overwrite<uint8_t[]>(size);
+  std::shared_ptr<uint8_t> data = AllocateBuffer(size);
   const Status status =
       co_await ReadChecked(volume_, extent.block, extent.checksum, {data.get(), size}, priority);
   if (status) {
@@ -126,9 +146,8 @@ Task<> DataReader::RunPrefetch(Extent extent, std::shared_ptr<Load> load) {
 }
 
 Task<> DataReader::Prefetch(ExtentList root, uint64_t begin, uint64_t end) {
-  constexpr size_t kMaxExtentCount = 128;
   ExtentList extents;
-  std::ignore = co_await FindExtents(root, begin, end, extents, kMaxExtentCount);
+  std::ignore = co_await FindExtents(root, begin, end, extents, kMaxPrefetchedExtentCount);
   for (const Extent& extent : extents) {
     if (loads_.Find({extent.block, extent.checksum}) == nullptr) {
       volume_.GetRuntime().Spawn(RunPrefetch(extent, AddLoad(extent)));

@@ -5,12 +5,15 @@
 
 #include "file/shared_range.h"
 #include "runtime/bounded_cache.h"
+#include "runtime/buffer_pool.h"
 #include "runtime/synchronization.h"
 #include "volume/immutable_block.h"
 
 namespace diskbound {
 
 using ExtentList = std::vector<Extent>;
+
+inline constexpr uint64_t kMaxExtentSize = kMaxExtentBlockCount * kBlockSize;
 
 inline uint64_t GetBlockCount(uint64_t byte_count) {
   return (byte_count + kBlockSize - 1) / kBlockSize;
@@ -42,20 +45,27 @@ class DataReader {
   Task<> Prefetch(ExtentList root, uint64_t begin, uint64_t end);
 
  private:
+  static constexpr size_t kMaxCachedNodeCount = 2048;
+  static constexpr size_t kMaxCachedLoadCount = 384;
+
+  // A block and its checksum.
   using Key = std::pair<uint64_t, uint64_t>;
+  // A whole extent that is being read, or has been, for readahead or for a read of a part of it.
   struct Load {
     Event done;
     // Null if the load failed.
-    std::unique_ptr<uint8_t[]> data;
+    std::shared_ptr<const uint8_t> data;
   };
 
+  std::shared_ptr<Load> AddLoad(const Extent& extent);
+  std::shared_ptr<uint8_t> AllocateBuffer(size_t size);
   Task<Status> RunLoad(Extent extent, Load& load, Priority priority);
   Task<> RunPrefetch(Extent extent, std::shared_ptr<Load> load);
-  std::shared_ptr<Load> AddLoad(const Extent& extent);
 
   Volume& volume_;
-  BoundedCache<Key, std::shared_ptr<const ExtentNode>> nodes_{2048};
-  BoundedCache<Key, std::shared_ptr<Load>> loads_{384};
+  BoundedCache<Key, std::shared_ptr<const ExtentNode>> nodes_{kMaxCachedNodeCount};
+  BoundedCache<Key, std::shared_ptr<Load>> loads_{kMaxCachedLoadCount};
+  BufferPool<kMaxExtentSize, kMaxCachedLoadCount> full_extent_buffers_;
 };
 
 }  // namespace diskbound

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include "file/readahead.h"
 #include "file/write_buffer.h"
 
 namespace diskbound {
@@ -21,6 +22,7 @@ struct File {
   // since before that.
   uint64_t loss_count = 0;
   size_t failed_handle_count = 0;
+  // The number of Sync calls on any handle.
   uint64_t sync_count = 0;
   // Whether the kernel has read the file into its page cache, as it does for a memory mapping.
   bool is_mapped = false;
@@ -40,12 +42,10 @@ struct Handle {
   bool is_readable = false;
   bool is_writable = false;
   uint64_t loss_count = 0;
-  // Where the last read ended, how much has been read in sequence, and the end of the readahead.
-  uint64_t read_end = 0;
-  uint64_t sequential_size = 0;
-  uint64_t prefetch_end = 0;
+  Readahead readahead;
 };
 
+// The table of handles, and what protects files from reclamation. Single-threaded, without I/O.
 class OpenFiles {
  public:
   explicit OpenFiles(Runtime& runtime) : runtime_(runtime) {}

@@ -20,7 +20,7 @@ void ClearPrivileges(Inode& inode);
 // Writes collect in aligned chunks of one maximal extent. A full chunk is sealed and written to the
 // window in the background, and Publish makes everything part of the file in one transaction. A
 // small buffer seals nothing: Publish sends its data beside the inode's intent, ahead of this
-// node's bulk data. The caller holds the file's mutex around every call.
+// node's bulk data. The caller holds the file's mutex around every call that is not const.
 class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
  public:
   // `inode` is the committed inode, locked by `session`. `node_chunk_count` counts the chunks in

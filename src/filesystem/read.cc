@@ -22,6 +22,7 @@ void CopyRanges(const SharedRanges& ranges) {
   }
 }
 
+// Fails without an `inode`, so that the caller reads again once it has one.
 Task<Status> ReadContents(Node& node, const std::optional<Inode>& inode, uint64_t offset,
                           std::span<uint8_t> buffer, SharedRanges& shared) {
   shared.clear();
@@ -70,6 +71,7 @@ Task<Result<Inode>> ReadCommitted(Node& node, Session& session, InodeId id,
   }
 }
 
+// Reads a file whose write lock this node holds. Requires the file's mutex.
 Task<Result<size_t>> ReadLocked(Node& node, File& file, uint64_t offset,
                                 std::span<uint8_t> destination) {
   const std::shared_ptr<WriteBuffer> buffer = file.buffer;
@@ -83,23 +85,12 @@ Task<Result<size_t>> ReadLocked(Node& node, File& file, uint64_t offset,
   co_return status.map([&] { return destination.size(); });
 }
 
-// The window grows with the length of the sequential run. Every request takes a round trip, so one
-// request ahead is enough, and data that arrives earlier would leave the CPU cache before its
-// reply.
-void ReadAhead(Node& node, Handle& handle, const Inode& inode, uint64_t offset, size_t size) {
-  constexpr uint64_t kMaxWindowSize = kMaxTransferSize;
-  const bool is_sequential = offset == handle.read_end;
-  handle.sequential_size = (is_sequential ? handle.sequential_size : 0) + size;
-  handle.read_end = offset + size;
-  handle.prefetch_end = std::max(is_sequential ? handle.prefetch_end : 0, handle.read_end);
-  const uint64_t window_size = std::min(kMaxWindowSize, handle.sequential_size * 4);
-  const uint64_t end = std::min(inode.size, handle.read_end + window_size);
-  if (is_sequential && handle.prefetch_end < end &&
-      (end == inode.size || end - handle.prefetch_end >= window_size / 4)) {
-    node.volume.GetRuntime().Spawn(
-        node.data.Prefetch(inode.extents, GetBlockCount(handle.prefetch_end), GetBlockCount(end)));
-    handle.prefetch_end = end;
-  }
+// The delay lets the reply to the current request's read of the inode leave the LUN first. The data
+// still arrives before the next request has read the inode.
+Task<> PrefetchAfterDelay(Node& node, ExtentList root, Readahead::Range range) {
+  co_await node.volume.GetRuntime().Sleep(node.volume.GetLatency() / 3);
+  co_await node.data.Prefetch(std::move(root), GetBlockCount(range.begin),
+                              GetBlockCount(range.end));
 }
 
 Task<Result<size_t>> ReadFile(Node& node, Session& session, FileHandle number, uint64_t offset,
@@ -117,10 +108,11 @@ Task<Result<size_t>> ReadFile(Node& node, Session& session, FileHandle number, u
     }
   }
   std::optional<Inode> guess = GuessInode(node, file.id);
-  // The readahead leaves just behind this request's read of the inode, and is out of the LUN's
-  // queue before the next request's.
   if (guess) {
-    ReadAhead(node, *handle, *guess, offset, ClipToSize(buffer, offset, guess->size).size());
+    const size_t size = ClipToSize(buffer, offset, guess->size).size();
+    if (const auto range = handle->readahead.RecordRead(offset, size, guess->size)) {
+      node.volume.GetRuntime().Spawn(PrefetchAfterDelay(node, guess->extents, *range));
+    }
   }
   CO_ASSIGN_OR_RETURN(
       const Inode inode,

@@ -54,7 +54,7 @@ Task<Status> ReadDirectory(Request& request, fuse_ino_t node_id, size_t size, of
   if (offset == 0 || !listing) {
     CO_ASSIGN_OR_RETURN(listing, co_await mount.listings.ListDirectory(directory));
   }
-  const BufferPool::Buffer buffer = mount.buffers.Acquire();
+  const RequestBufferPool::Buffer buffer = mount.buffers.Acquire();
   const std::span output(reinterpret_cast<char*>(buffer->data()), std::min(size, buffer->size()));
   if (request.Reply(fuse_reply_buf, output.data(),
                     EncodeEntries(directory, *listing, offset, output))) {

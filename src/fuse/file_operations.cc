@@ -49,19 +49,19 @@ Task<Status> Read(Request& request, fuse_ino_t /*node_id*/, size_t size, off_t o
   if (file.lock_owner == 0) {
     request.GetFilesystem().RecordMapping(file.fh);
   }
-  const BufferPool::Buffer buffer = request.GetMount().buffers.Acquire();
+  const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(size);
   SharedRanges shared;
   CO_ASSIGN_OR_RETURN(const size_t read_size,
                       co_await request.GetFilesystem().Read(request.RetainHandle(file), offset,
-                                                            {buffer->data(), size}, &shared));
-  const std::vector<iovec> parts = GatherParts({buffer->data(), read_size}, shared);
+                                                            {buffer.get(), size}, &shared));
+  const std::vector<iovec> parts = GatherParts({buffer.get(), read_size}, shared);
   request.Reply(fuse_reply_iov, parts.data(), static_cast<int>(parts.size()));
   co_return Status();
 }
 
 // `data` points into `storage`.
 Task<Status> WriteAndReply(Request& request, FileHandle handle, std::optional<uint64_t> offset,
-                           BufferPool::Buffer storage, std::span<const uint8_t> data,
+                           RequestBufferPool::Buffer storage, std::span<const uint8_t> data,
                            bool is_synchronous) {
   Filesystem& filesystem = request.GetFilesystem();
   CO_RETURN_IF_ERROR(
@@ -75,8 +75,8 @@ Task<Status> WriteAndReply(Request& request, FileHandle handle, std::optional<ui
 }
 
 // `data` points into `storage`.
-Task<Status> Write(Request& request, BufferPool::Buffer storage, std::span<const uint8_t> data,
-                   off_t offset, fuse_file_info file) {
+Task<Status> Write(Request& request, RequestBufferPool::Buffer storage,
+                   std::span<const uint8_t> data, off_t offset, fuse_file_info file) {
   // The kernel derives the offset of an append from its cached size, which misses other nodes.
   const bool is_append = (file.flags & O_APPEND) != 0 && !file.writepage;
   request.MarkAsWrite();
@@ -109,7 +109,7 @@ Task<Status> CopyRange(Request& request, fuse_ino_t /*source_node_id*/, off_t so
   const FileHandle target = request.RetainHandle(target_file);
   const bool is_synchronous =
       mount.has_sync_option || (mount.open_files.at(target)->GetOpenFlags() & O_DSYNC) != 0;
-  BufferPool::Buffer buffer = mount.buffers.Acquire();
+  RequestBufferPool::Buffer buffer = mount.buffers.Acquire();
   const std::span data(buffer->data(), std::min(size, kMaxTransferSize));
   CO_ASSIGN_OR_RETURN(size, co_await mount.filesystem.Read(source, source_offset, data));
   co_return co_await WriteAndReply(request, target, target_offset, std::move(buffer),

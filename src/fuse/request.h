@@ -9,18 +9,21 @@
 #include <vector>
 
 #include "filesystem/filesystem.h"
-#include "fuse/buffer_pool.h"
 #include "fuse/failed_writes.h"
 #include "fuse/libfuse.h"
 #include "fuse/lookup_history.h"
 #include "fuse/node_id_table.h"
 #include "fuse/open_handle.h"
 #include "fuse/shared_listings.h"
+#include "runtime/buffer_pool.h"
 #include "runtime/synchronization.h"
 
 namespace diskbound {
 
 struct MountState;
+
+// The kernel refuses to fill a buffer that lacks room for the headers of the largest write.
+using RequestBufferPool = BufferPool<kMaxTransferSize + 4096, 32>;
 
 // Is answered exactly once: by its handler, or by Expire() while the handler is still running.
 class Request : public internal::ListHook {
@@ -90,9 +93,9 @@ struct MountState {
   LookupHistory lookups;
   FailedWrites failed_writes;
 
-  BufferPool buffers;
+  RequestBufferPool buffers;
   // Holds the request that is being dispatched. A handler takes it to keep the payload.
-  BufferPool::Buffer receive_buffer;
+  RequestBufferPool::Buffer receive_buffer;
   // Set between libfuse's `init` callback and its reply, which the session edits.
   bool is_init_reply_next = false;
   // COPY_FILE_RANGE, unlike WRITE, does not say that the mount has the option "sync".

@@ -96,6 +96,8 @@ Status FuseSession::Attach(const MountOptions& options) {
     return MakeError(EIO, "cannot mount a FUSE filesystem at {}", options.mount_point);
   }
   mount_.has_sync_option = std::ranges::count(options.kernel_options, "sync") > 0;
+  // One stream retains 8 full buffers, beside the one that receives.
+  mount_.buffers.Prefault(9);
   descriptor_.assign(fuse_session_fd(session_));
   mount_.runtime.Spawn(ExpireRequests());
   ReceiveRequest();

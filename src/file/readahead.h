@@ -1,0 +1,47 @@
+// Decides what to read ahead for one handle.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "device/block_device.h"
+
+namespace diskbound {
+
+// The window is four times the length of the sequential run, up to one maximal request. Every
+// request takes a round trip, so one request ahead is enough, and data that arrived earlier would
+// leave the CPU cache before its reply.
+class Readahead {
+ public:
+  // File offsets [begin, end).
+  struct Range {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    bool operator==(const Range&) const = default;
+  };
+
+  // Records a read of `size` bytes at `offset`, and returns the bytes to prefetch. A run starts at
+  // offset 0 or where the previous read ended, and no byte is returned twice within it.
+  std::optional<Range> RecordRead(uint64_t offset, uint64_t size, uint64_t file_size) {
+    const bool is_sequential = offset == read_end_;
+    run_size_ = (is_sequential ? run_size_ : 0) + size;
+    read_end_ = offset + size;
+    prefetch_end_ = std::max(is_sequential ? prefetch_end_ : 0, read_end_);
+    const uint64_t window_size = std::min<uint64_t>(kMaxTransferSize, run_size_ * 4);
+    const uint64_t end = std::min(file_size, read_end_ + window_size);
+    // Small reads extend the window in steps of a quarter.
+    if (!is_sequential || end <= prefetch_end_ ||
+        (end < file_size && end - prefetch_end_ < window_size / 4)) {
+      return std::nullopt;
+    }
+    return Range{std::exchange(prefetch_end_, end), end};
+  }
+
+ private:
+  uint64_t read_end_ = 0;
+  uint64_t run_size_ = 0;
+  uint64_t prefetch_end_ = 0;
+};
+
+}  // namespace diskbound

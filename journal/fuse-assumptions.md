@@ -2,9 +2,13 @@
 
 A second review, after assumption-review.md, by a reader who had not written `src/fuse` or
 `src/filesystem`. The sources were `fs/fuse` and the VFS of Debian's Linux 6.12, the parts of its 6.1
-that are named below, and libfuse 3.14.0 and its development branch. Every experiment ran on two
-mounts under Linux 7.3 with libfuse 3.14, on a disk server with `--memory`. The source of 7.3 was not
-read, and nothing was run on 6.1 or 6.12.
+that are named below, and libfuse 3.14.0 and its development branch. Unless stated otherwise,
+experiments ran on two mounts under Linux 7.3 with libfuse 3.14, on a disk server with `--memory`.
+The source of 7.3 was not read, and nothing was run on 6.12.
+
+After the changes, `tests/posix` ran in an emulated guest with Debian's 6.1 until a time limit ended it
+in the rename races. Of the first 48 tests, the new ones for writes, `chmod`, links and mapped locks
+among them, 46 passed. The other two copy `/bin/true`, which is BusyBox there.
 
 ## Mismatches
 
@@ -14,7 +18,7 @@ read, and nothing was run on 6.1 or 6.12.
 | the kernel sends one WRITE of a file at a time | it sends all parts of an asynchronous write at once, and a small part needs fewer free blocks than a large one | an append of 16 MiB and one byte succeeded with wrong contents | appends through one handle run in order of arrival |
 | nobody uses the size in a SETATTR reply | the kernel adopts it and discards the pages beyond it | `write`, `mmap`, a store and `fchmod` lost the store | the reply includes the node's unsynced writes |
 | a LOOKUP reply includes them already | it read the inode first and the write buffer afterwards, and a commit in between dropped the buffer | size 0 instead of 100, on a simulated LUN | the buffer is taken first |
-| `max_pages` bounds every read | `fuse_get_user_pages` applies only `max_read` to a kernel buffer, so `insmod` of a module above 1 MiB would have failed a `CHECK` of the node | read in 6.1, not run | the mount sets `max_read`; the test checks only that option |
+| `max_pages` bounds every read | `fuse_get_user_pages` applies only `max_read` to a kernel buffer, so `insmod` of a module above 1 MiB fails a `CHECK` of the node | on 6.1, `insmod` of 2.8 MB stopped the node, and no longer does | the mount sets `max_read`; the test checks only that option |
 | the kernel enforces `fs.protected_hardlinks` | its test of read and write permission always passes without `default_permissions` | a user linked root's file of mode 0600 | the node applies the rule, whatever the sysctl says |
 
 ### The kernel's own truncation
@@ -100,9 +104,9 @@ permitted when it began.
 
 ## Remaining
 
-- In 6.12, any error of a revalidating LOOKUP but ENOMEM and EINTR unhashes the dentry. One user's
-  EACCES would then make `getcwd` fail for another until the next lookup, and detach mounts below the
-  directory. 7.3 did not show it.
+- In 6.1 and 6.12, any error of a revalidating LOOKUP but ENOMEM and EINTR unhashes the dentry. One user's
+  EACCES then marks another's working directory as deleted until the next lookup, and detaches mounts
+  on it. The first was seen on 6.1 and not on 7.3. The node cannot tell a revalidation from a lookup.
 - If a peer replaces a directory between this kernel's LOOKUP and RMDIR, the kernel marks the wrong
   inode as removed for as long as a local process holds it. Not reproduced.
 - libfuse unmounts by path. SIGTERM to a node that `umount -l` has detached, and that still has open

@@ -23,7 +23,6 @@ find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
 pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET fuse3)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
-pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 
 file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS src/*.cc)
@@ -34,8 +33,7 @@ add_library(diskbound_library STATIC ${library_sources})
 target_include_directories(diskbound_library PUBLIC src)
 target_link_libraries(diskbound_library PUBLIC
   absl::cleanup absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::strings absl::time
-  fmt::fmt spdlog::spdlog Threads::Threads PkgConfig::fuse3 PkgConfig::sodium PkgConfig::uring
-  PkgConfig::xxhash)
+  fmt::fmt spdlog::spdlog Threads::Threads PkgConfig::fuse3 PkgConfig::sodium PkgConfig::xxhash)
 
 add_executable(diskbound ${cli_sources})
 target_link_libraries(diskbound PRIVATE diskbound_library)

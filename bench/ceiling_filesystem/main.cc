@@ -12,28 +12,17 @@
 #include <vector>
 
 #include "cluster/fuse_mount.h"
-#include "fuse/request_ring.h"
 #include "memory_filesystem.h"
 #include "runtime/units.h"
 
 namespace {
 
-using diskbound::RequestRing;
-
-thread_local std::unique_ptr<RequestRing> ring;
-
 // Without FUSE_PARALLEL_DIROPS, which libfuse 3.14 never sends, the kernel runs one lookup per
 // directory at a time. INIT is the first request of each mount's thread.
 ssize_t SendReply(int descriptor, iovec* parts, int part_count, void* /*user_data*/) {
-  if (ring && ring->QueueReply(std::span(parts, part_count))) {
-    return static_cast<const fuse_out_header*>(parts[0].iov_base)->len;
-  }
   thread_local bool is_init_reply_next = true;
   if (std::exchange(is_init_reply_next, false) && part_count == 2) {
     static_cast<fuse_init_out*>(parts[1].iov_base)->flags |= FUSE_PARALLEL_DIROPS;
-    if (RequestRing::GetConfiguredDepth() > 0) {
-      RequestRing::EnableInInitReply(*static_cast<fuse_init_out*>(parts[1].iov_base));
-    }
   }
   return writev(descriptor, parts, part_count);
 }
@@ -43,26 +32,6 @@ ssize_t ReadRequest(int descriptor, void* buffer, size_t size, void* /*user_data
 }
 
 constexpr fuse_custom_io kCustomIo{.writev = SendReply, .read = ReadRequest};
-
-// The best case for the ring: one system call commits the replies and waits for the next requests.
-// A second thread reads the FORGET requests, which stay on /dev/fuse.
-void ServeRing(fuse_session* session) {
-  fuse_buf init_request{};
-  CHECK(fuse_session_receive_buf(session, &init_request) > 0);
-  fuse_session_process_buf(session, &init_request);
-  ring = RequestRing::Create(fuse_session_fd(session), RequestRing::GetConfiguredDepth(),
-                             /*waits_in_ring=*/true)
-             .value();
-  std::thread(fuse_session_loop, session).detach();
-  for (auto request = ring->ReceiveRequest(); request; request = ring->ReceiveRequest()) {
-    if (request->empty()) {
-      ring->Submit();
-    } else {
-      const fuse_buf buffer{.size = request->size(), .mem = request->data()};
-      fuse_session_process_buf(session, &buffer);
-    }
-  }
-}
 
 }  // namespace
 
@@ -95,11 +64,7 @@ int main(int argc, char** argv) try {
       exit_code = 1;
       break;
     }
-    if (RequestRing::GetConfiguredDepth() > 0) {
-      std::thread(ServeRing, session).detach();
-    } else {
-      std::thread(fuse_session_loop, session).detach();
-    }
+    std::thread(fuse_session_loop, session).detach();
   }
   int signal_number = 0;
   if (exit_code == 0) {

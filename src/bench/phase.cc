@@ -9,7 +9,6 @@
 #include <thread>
 
 #include "bench/lun_counters.h"
-#include "cluster/process.h"
 #include "disk_server/control_client.h"
 #include "runtime/units.h"
 
@@ -31,13 +30,6 @@ CpuTime GetProcessCpuTime() {
   getrusage(RUSAGE_SELF, &usage);
   const auto convert = [](timeval time) { return time.tv_sec * 1s + time.tv_usec * 1us; };
   return {convert(usage.ru_utime), convert(usage.ru_stime)};
-}
-
-// Runs `$DISKBOUND_PHASE_HOOK event phase_name`, which samples kernel counters around a phase.
-void RunPhaseHook(const std::string& event, const std::string& phase_name) {
-  if (const char* program = secure_getenv("DISKBOUND_PHASE_HOOK")) {
-    CHECK(RunCommand({program, event, phase_name}, 1min).has_value());
-  }
 }
 
 }  // namespace
@@ -91,14 +83,12 @@ void Phase::Run(Json& report) {
   const auto fetch_counters = [&]() -> Result<disk_server::CounterReport> {
     return device.empty() ? MakeError(ENODEV) : disk_server::FetchCounters(device);
   };
-  RunPhaseHook("begin", name_);
   const auto counters_before = fetch_counters();
   const CpuTime cpu_before = GetProcessCpuTime();
   RunThreads();
   const CpuTime cpu_after = GetProcessCpuTime();
   const Duration elapsed = GetTime() - start_;
   const auto counters_after = fetch_counters();
-  RunPhaseHook("end", name_);
 
   std::vector<FaultRecord> faults = benchmark_.GetFaults();
   std::erase_if(faults, [&](const FaultRecord& fault) { return fault.end < start_; });

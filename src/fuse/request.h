@@ -14,8 +14,6 @@
 #include "fuse/lookup_history.h"
 #include "fuse/node_id_table.h"
 #include "fuse/open_handle.h"
-#include "fuse/reply_batch.h"
-#include "fuse/request_ring.h"
 #include "fuse/shared_listings.h"
 #include "runtime/buffer_pool.h"
 #include "runtime/synchronization.h"
@@ -98,12 +96,6 @@ struct MountState {
   RequestBufferPool buffers;
   // Holds the request that is being dispatched. A handler takes it to keep the payload.
   RequestBufferPool::Buffer receive_buffer;
-  // Null while requests come from /dev/fuse.
-  std::unique_ptr<RequestRing> ring;
-  // Null unless replies to /dev/fuse are batched.
-  std::unique_ptr<ReplyBatch> batch;
-  // Notified when `ring` or `batch` holds a reply to submit.
-  WaitQueue reply_queue{runtime};
   // Set between libfuse's `init` callback and its reply, which the session edits.
   bool is_init_reply_next = false;
   // COPY_FILE_RANGE, unlike WRITE, does not say that the mount has the option "sync".

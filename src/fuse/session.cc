@@ -29,20 +29,11 @@ void Initialize(void* mount, fuse_conn_info* connection) {
 // the flags that it does not know. FUSE_HANDLE_KILLPRIV_V2 would let it omit the GETXATTR that
 // FailedWrites relies on.
 ssize_t SendReply(int descriptor, iovec* parts, int part_count, void* mount) {
-  MountState& state = *static_cast<MountState*>(mount);
-  const std::span<const iovec> reply_parts(parts, part_count);
-  if ((state.ring && state.ring->QueueReply(reply_parts)) ||
-      (state.batch && !state.is_init_reply_next && state.batch->QueueReply(reply_parts))) {
-    state.reply_queue.NotifyOne();
-    return static_cast<const fuse_out_header*>(parts[0].iov_base)->len;
-  }
-  if (std::exchange(state.is_init_reply_next, false) && part_count == 2) {
+  if (std::exchange(static_cast<MountState*>(mount)->is_init_reply_next, false) &&
+      part_count == 2) {
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
     reply.flags |= FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV;
     reply.flags2 |= kDirectIoAllowMmapFlag2;
-    if (RequestRing::GetConfiguredDepth() > 0) {
-      RequestRing::EnableInInitReply(reply);
-    }
   }
   return writev(descriptor, parts, part_count);
 }
@@ -87,10 +78,7 @@ fuse_session* CreateSession(const MountOptions& options, MountState& mount) {
 }  // namespace
 
 FuseSession::FuseSession(EventLoop& loop, Filesystem& filesystem)
-    : mount_(loop, filesystem),
-      descriptor_(loop.GetContext()),
-      ring_descriptor_(loop.GetContext()),
-      stopped_(loop) {}
+    : mount_(loop, filesystem), descriptor_(loop.GetContext()), stopped_(loop) {}
 
 FuseSession::~FuseSession() {
   if (session_ != nullptr) {
@@ -112,16 +100,7 @@ Status FuseSession::Attach(const MountOptions& options) {
   mount_.buffers.Prefault(9);
   descriptor_.assign(fuse_session_fd(session_));
   mount_.runtime.Spawn(ExpireRequests());
-  if (ReplyBatch::GetConfiguredLevel() > 1) {
-    mount_.batch = std::make_unique<ReplyBatch>(fuse_session_fd(session_));
-    mount_.runtime.Spawn(SubmitReplyBatches());
-  }
-  if (ReplyBatch::GetConfiguredLevel() > 0) {
-    descriptor_.non_blocking(true);
-    ReceiveRequestBatch();
-  } else {
-    ReceiveRequest();
-  }
+  ReceiveRequest();
   return {};
 }
 
@@ -149,14 +128,19 @@ Task<> FuseSession::ReleaseHandles() {
 
 // One request per completion, so that Asio polls the device's sockets between any two.
 void FuseSession::ReceiveRequest() {
-  if (!device_buffer_) {
-    device_buffer_ = mount_.buffers.Acquire();
+  if (!mount_.receive_buffer) {
+    mount_.receive_buffer = mount_.buffers.Acquire();
   }
   const auto handle_completion = [this](const asio::error_code& error, size_t size) {
     if (!error) {
-      std::swap(device_buffer_, mount_.receive_buffer);
-      ProcessRequest({mount_.receive_buffer->data(), size});
-      std::swap(device_buffer_, mount_.receive_buffer);
+      fuse_in_header header{};
+      std::memcpy(&header, mount_.receive_buffer->data(), sizeof(header));
+      // A security module reads the label of a new inode as part of its lookup.
+      if (header.opcode != FUSE_LOOKUP && header.opcode != FUSE_GETXATTR) {
+        mount_.lookups.EndSequence(header.pid);
+      }
+      const fuse_buf request{.size = size, .mem = mount_.receive_buffer->data()};
+      fuse_session_process_buf(session_, &request);
     } else if (error.value() != ENOENT) {  // ENOENT: the caller withdrew the request.
       if (error.value() != ENODEV && !mount_.is_stopping) {
         spdlog::error("cannot read /dev/fuse: {}", error.message());
@@ -169,111 +153,7 @@ void FuseSession::ReceiveRequest() {
       ReceiveRequest();
     }
   };
-  descriptor_.async_read_some(asio::buffer(*device_buffer_), handle_completion);
-}
-
-void FuseSession::ReceiveRequestBatch() {
-  const auto handle_completion = [this](const asio::error_code& /*error*/) {
-    while (!mount_.is_stopping) {
-      if (!mount_.receive_buffer) {
-        mount_.receive_buffer = mount_.buffers.Acquire();
-      }
-      const std::span<uint8_t> buffer(*mount_.receive_buffer);
-      const ssize_t size = read(descriptor_.native_handle(), buffer.data(), buffer.size());
-      if (size > 0) {
-        ProcessRequest(buffer.first(size));
-      } else if (errno == EAGAIN) {
-        ReceiveRequestBatch();
-        return;
-      } else if (errno != ENOENT) {
-        mount_.is_stopping = true;
-      }
-    }
-    stopped_.Set();
-  };
-  descriptor_.async_wait(asio::posix::descriptor_base::wait_read, handle_completion);
-}
-
-Task<> FuseSession::SubmitReplyBatches() {
-  while (mount_.batch) {
-    mount_.batch->Submit();
-    co_await mount_.reply_queue.Wait();
-  }
-}
-
-void FuseSession::ProcessRequest(std::span<uint8_t> request) {
-  fuse_in_header header{};
-  std::memcpy(&header, request.data(), sizeof(header));
-  // A security module reads the label of a new inode as part of its lookup.
-  if (header.opcode != FUSE_LOOKUP && header.opcode != FUSE_GETXATTR) {
-    mount_.lookups.EndSequence(header.pid);
-  }
-  // A write retains its data beyond the reply, and the buffer of a ring entry cannot be exchanged.
-  if (header.opcode == FUSE_WRITE && !mount_.receive_buffer) {
-    mount_.receive_buffer = mount_.buffers.Acquire();
-    std::memcpy(mount_.receive_buffer->data(), request.data(), request.size());
-    request = {mount_.receive_buffer->data(), request.size()};
-  }
-  const fuse_buf buffer{.size = request.size(), .mem = request.data()};
-  fuse_session_process_buf(session_, &buffer);
-  if (header.opcode == FUSE_INIT && RequestRing::GetConfiguredDepth() > 0) {
-    StartRing();
-  }
-}
-
-void FuseSession::StartRing() {
-  auto ring = RequestRing::Create(fuse_session_fd(session_), RequestRing::GetConfiguredDepth(),
-                                  /*waits_in_ring=*/false);
-  if (!ring) {
-    spdlog::error("{}", ring.error().ToString());
-    Stop();
-    return;
-  }
-  mount_.ring = std::move(*ring);
-  ring_descriptor_.assign(mount_.ring->GetDescriptor());
-  mount_.runtime.Spawn(SubmitReplies());
-  WaitForRing();
-}
-
-void FuseSession::WaitForRing() {
-  ring_descriptor_.async_wait(asio::posix::descriptor_base::wait_read,
-                              [this](const asio::error_code& error) {
-                                if (!error && !mount_.is_stopping) {
-                                  DrainRing();
-                                  WaitForRing();
-                                }
-                              });
-}
-
-void FuseSession::DrainRing() {
-  while (!mount_.is_stopping) {
-    const Result<std::span<uint8_t>> request = mount_.ring->ReceiveRequest();
-    if (!request) {
-      if (!HasErrorCode(request, ENOTCONN)) {
-        spdlog::error("cannot fetch a request from the ring: {}", request.error().ToString());
-      }
-      Stop();
-    } else if (request->empty()) {
-      return;
-    } else {
-      ProcessRequest(*request);
-    }
-  }
-}
-
-// Runs behind every coroutine that was ready at the first reply, so their replies form one batch.
-Task<> FuseSession::SubmitReplies() {
-  while (true) {
-    co_await mount_.reply_queue.Wait();
-    if (!mount_.ring) {
-      co_return;
-    }
-    // libfuse answers an unsupported request during DrainRing(), when nothing waits on the queue.
-    do {
-      mount_.ring->Submit();
-      DrainRing();
-    } while (mount_.ring->HasQueuedReplies());
-  }
+  descriptor_.async_read_some(asio::buffer(*mount_.receive_buffer), handle_completion);
 }
 
 // One timer serves all requests, because they have the same timeout.
@@ -292,15 +172,6 @@ Task<> FuseSession::ExpireRequests() {
 }
 
 void FuseSession::Detach() {
-  if (mount_.batch) {
-    mount_.batch->Submit();
-    mount_.batch.reset();
-  }
-  if (mount_.ring) {
-    mount_.ring->Submit();
-    ring_descriptor_.release();
-    mount_.ring.reset();
-  }
   if (descriptor_.is_open()) {
     descriptor_.release();
   }

@@ -30,13 +30,6 @@ class FuseSession {
 
  private:
   void ReceiveRequest();
-  void ProcessRequest(std::span<uint8_t> request);
-  void ReceiveRequestBatch();
-  Task<> SubmitReplyBatches();
-  void StartRing();
-  void WaitForRing();
-  void DrainRing();
-  Task<> SubmitReplies();
   Task<> ExpireRequests();
   void Detach();
 
@@ -44,10 +37,6 @@ class FuseSession {
   fuse_session* session_ = nullptr;
   // Borrows the descriptor of `session_`.
   asio::posix::stream_descriptor descriptor_;
-  // The destination of the pending read of `descriptor_`.
-  RequestBufferPool::Buffer device_buffer_;
-  // Borrows the descriptor of the ring.
-  asio::posix::stream_descriptor ring_descriptor_;
   Event stopped_;
 };
 

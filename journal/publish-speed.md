@@ -135,9 +135,8 @@ up afresh. It fails because `open(O_PATH)` of a cached directory sends no reques
 
 ### FUSE over io_uring
 
-Not built. The kernels at hand have it switched off (`fuse.enable_uring=N`), and Debian 12's kernel
-and libfuse lack it. It would replace the `read` and `writev` of `/dev/fuse`, which without their
-wakeups are 4% of the profile, and it needs a queue on every core for each mount.
+Built and measured in emulated guests; see fuse-io-uring.md. Its gain comes from batching, which
+`/dev/fuse` can do too.
 
 data-path.md, hot-directory.md, transaction-protocol.md and tree-walks.md have the other changes and
 trade-offs of this round.

@@ -83,3 +83,23 @@ None was kept.
 
 With 3.1 GB/s offered, thresholds of 1 and 0.6 ms lowered p99 from 70 to 62 and 56 ms. With random
 stalls of the nodes, 1 ms no longer carried the load (3.05 GB/s), so the threshold stays at 1.5 ms.
+
+## One node alone
+
+One node wrote only 0.77 GB/s of the modest LUN's 3.5 in `bench/heartbeats`, and I suspected the window.
+To find out, I fixed every window at 8 MiB. The cluster had 8 cores of an overloaded machine.
+
+| modest, one writing node (GB/s) | adaptive window | 8 MiB |
+| --- | --- | --- |
+| `stream --size 2G`, one run | 1.15 | 1.17 |
+| `ingest --size 16M --threads 2`, the load of `bench/heartbeats`, one run | 0.69 | 0.69 |
+| `ingest --size 16M --threads 8` | 0.55; 0.77; 0.84 | 1.04; 1.02; 1.11 |
+
+The guess was wrong for that load. Its two threads move in step: about 23 ms of writes, bound by the
+node's thread, and then 22 ms without a write, for the round trips of fsync, rename and create.
+
+With 8 threads the window does limit. When the host stalls a process for a few milliseconds, that looks
+like a queue, and the window swings between 64 KiB and 3 MiB. Cancelling a backoff whose second round
+shows less than half of the threshold gained nothing (0.82; 0.91; 0.84; 0.70 against 0.76; 1.03; 0.66;
+0.72), and lowered the slowest share under jitter from 0.39 to 0.17 in virtual time. It was not kept. The
+most that a better window could give here is the node's CPU limit.

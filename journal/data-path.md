@@ -71,6 +71,69 @@ of queued data per file has left the CPU cache before it is sent.
 
 64 nodes on flash (`bench ingest --size 256M`) write 5.87; 5.29; 5.43 GB/s and read 6.32; 6.25; 6.28.
 
+## One stream: huge pages and a later readahead
+
+The cluster had 8 cores to itself, while compilers and tests overloaded the other 24. Everything cost
+up to twice the idle machine's CPU time, and single runs differed by a factor of two. That noise had
+hidden two gains in the section above. This time one cluster per variant stayed up, and 30 short runs
+alternated between them.
+
+| per MiB, from a trace and a profile before the changes | µs | floor |
+| --- | --- | --- |
+| write: `read` of `/dev/fuse`, half of it pinning the node's buffer page by page | 290–350 | one copy |
+| write: checksum and bookkeeping | 65–130 | one pass |
+| write: `sendmsg`, a third of it the loopback's receive path | 220–290 | one copy; none with a host adapter |
+| read: request to the end of the send of the inode's read and the readahead | 80–105 | |
+| read: the inode's round trip, behind the first readahead data | 310–365 | 200 |
+| read: `writev` to `/dev/fuse`, over half of it pinning | 230–265 | one copy |
+| read: the caller's verification, beside the node's receive and checksum | 210–240 | the caller's own |
+
+2 GB/s allows 524 µs per MiB. A write is the sum of its rows on one thread. A read is the sum of its
+rows in series, and the round trip, the copy and this caller exceed 524 µs by themselves. FUSE has no
+way to copy into the caller's buffer before the reply, so the copy cannot overlap the round trip.
+
+| `bench stream --size 140M`, flash: median (minimum) of 30 | write (GB/s) | read (GB/s) | CPU of writer, reader (ms) |
+| --- | --- | --- | --- |
+| before | 1.25 (0.82) | 1.02 (0.89) | 99, 80 |
+| FUSE and readahead buffers in huge pages | 1.39 (0.74) | 1.14 (0.97) | 88, 67 |
+| and readahead delayed by 1/4 of the latency | 1.37 (0.73) | 1.22 (1.06) | 91, 79 |
+| by 1/2 instead | 1.36 (0.79) | 1.20 (1.01) | 89, 75 |
+| by 3/4 instead | 1.42 (0.67) | 1.07 (0.96) | 87, 80 |
+
+The delay is a third of the latency. It costs a timer and a wakeup per request, which takes back most of
+the CPU time that huge pages saved the reader. These failed:
+
+- I expected the readahead to be best just before the reply, so that its data arrives during the next
+  round trip. In a series where huge pages alone read 1.09 GB/s, that gave 0.98, or 0.91 with a window
+  of 2 MiB. Just after the reply it gave 1.01.
+- The first pool's size was no multiple of 2 MiB, and writes gained nothing (1.39 against 1.37). Linux
+  does not align such a mapping, which probably left the most used buffers in small pages.
+- With huge pages, the first `ingest --size 64M` of 64 new nodes fell from 2.70–2.84 to 2.03–2.28 GB/s,
+  and later runs on the same nodes did not. This machine is slow to supply a new huge page. A mount now
+  takes the page faults of 9 buffers, about 10 MiB, when it starts. The destination of a read left the
+  pool, so that concurrent reads of tiles touch no further huge pages.
+
+| alternating runs on 8 cores (GB/s unless stated) | before | after |
+| --- | --- | --- |
+| `stream --size 2G`, flash, write | 1.46; 1.20; 1.25; 1.29; 1.28 | 1.78; 1.72; 1.58; 1.58; 1.53 |
+| the same, read | 1.22; 1.14; 1.16; 1.32; 1.01 | 1.36; 1.33; 1.38; 1.30; 1.32 |
+| `stream --size 280M`, modest, write and read: median (minimum) of 10 | 0.92 (0.57), 0.51 (0.50) | 1.05 (0.73), 0.57 (0.49) |
+| `ingest --size 64M --threads 1`, 64 new nodes, flash, write | 2.72; 2.54; 2.67; 2.98 | 2.75; 2.54; 2.50; 3.43 |
+| the same, read | 3.61; 3.20; 3.31; 3.24 | 3.77; 3.52; 3.56; 4.00 |
+| `publish --threads 4`, 64 nodes, flash (tiles/s) | 3,539; 3,172; 3,110 | 3,540; 3,318; 2,914 |
+
+The modest and publish rows precede the early page faults.
+
+Judged and not built:
+
+- The commit after each 64 MiB stops a stream for 5 to 7% of its time on flash and 16% on modest.
+  Accepting writes during a commit needs a second generation in `WriteBuffer`, with its own failure
+  cases. Waits for the allocator are under 1%.
+- `splice` from `/dev/fuse` would avoid the pinning, but adds a system call to every small request, and
+  a pipe for 1 MiB plus a header exceeds the default limit for an unprivileged mount.
+- `vmsplice` into the socket would let the kernel read a buffer after its command has timed out, which
+  `BlockDevice` forbids. Like the second event loop, it helps only with the disk server.
+
 ## Small reads need their round trip
 
 Suppose a node answered a read without a command sent after the request arrived. It could have been

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "allocator/orphan_queue.h"
 #include "format/inode_records.h"
 #include "runtime/coverage.h"
 
@@ -11,26 +10,12 @@ namespace {
 
 constexpr uint64_t kIdleWindowSize = kBlocksPerGroup;
 constexpr size_t kMaxGroupsPerRefill = 8;
+// How many more refills a request waits for once it has waited a lease period.
 constexpr int kMaxOverdueRefillCount = 8;
 
-// Whether the orphan queue of one of `slots` has a file that no node has open.
-Task<Result<bool>> HasClosedOrphan(TransactionRunner& runner, Membership& membership,
-                                   const std::vector<uint32_t>& slots) {
-  if (slots.empty()) {
-    co_return false;
-  }
-  CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<uint64_t> open_files,
-                      co_await membership.ReadOpenFiles());
-  for (const uint32_t slot : slots) {
-    CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> orphans,
-                        co_await ReadOrphanQueue(runner, slot));
-    if (std::ranges::any_of(orphans, [&](const QueuedOrphan& orphan) {
-          return !open_files.contains(orphan.inode.block);
-        })) {
-      co_return true;
-    }
-  }
-  co_return false;
+// The windows of all nodes together aim for at most a quarter of the available blocks.
+uint64_t GetShareSize(const SpaceSummary& summary, uint64_t node_count) {
+  return summary.available_block_count / (4 * node_count);
 }
 
 }  // namespace
@@ -218,7 +203,7 @@ void Allocator::StartRefill() {
 Task<> Allocator::Prefill() {
   // Other nodes may be about to join.
   constexpr uint64_t kExpectedNodeCount = 64;
-  share_size_ = GetSummary().available_block_count / (4 * kExpectedNodeCount);
+  share_size_ = GetShareSize(GetSummary(), kExpectedNodeCount);
   StartRefill();
   while (is_refilling_) {
     co_await window_changed_.Wait();
@@ -299,62 +284,31 @@ Task<Result<bool>> Allocator::GrowWithoutUnusedRecord(bool trusts_hints) {
   co_return true;
 }
 
-// Peers learn of the pressure from a heartbeat, give back their idle windows and reclaim their
-// orphans; a round later the slot table shows whether more is to come.
-Task<Status> Allocator::PollFrees(SpaceWait& wait) {
-  CountBranch("allocator.waited_for_space");
-  membership_.SignalPressure();
+Task<Result<SpaceSummary>> Allocator::PollFrees(SpaceWait& wait) {
   if (reserved_count_ > 0) {
     request_commits_();
   }
-  if (!co_await membership_.WaitForHeartbeat()) {
-    co_return MakeError(kRevoked);
+  Result<SpaceSummary> summary = co_await wait.Poll([this] { return ReadSummary(); });
+  if (!undrained_runs_.empty() && is_drain_supported_) {
+    wait.ReportPendingBlocks();
   }
-  if (!wait.round) {
-    wait.round = co_await membership_.StartRound();
-  }
-  // Before the read: a summary that is older than the end of the round proves nothing.
-  const bool has_round_ended = wait.round && membership_.HasEnded(*wait.round, true);
-  CO_ASSIGN_OR_RETURN(wait.summary, co_await ReadSummary());
-  wait.is_final = has_round_ended && !wait.summary.has_pending_frees &&
-                  (undrained_runs_.empty() || !is_drain_supported_);
-  if (wait.is_final) {
-    CO_ASSIGN_OR_RETURN(
-        const bool has_orphan,
-        co_await HasClosedOrphan(runner_, membership_, wait.summary.ownerless_queues));
-    wait.is_final = !has_orphan;
-  }
-  co_return Status();
+  co_return summary;
 }
 
-Task<Status> Allocator::CheckWaitCanContinue(const SpaceWait& wait) {
-  if (wait.is_final) {
-    // After a takeover, the summary counts this incarnation's usage twice.
-    CO_RETURN_IF_ERROR(co_await runner_.ConfirmJournal());
-    CountBranch("allocator.no_space");
-    co_return MakeError(ENOSPC);
-  }
-  // Not ENOSPC: programs treat that as permanent, and a commit would discard its writes.
-  if (wait.timer.GetElapsedTime() > runner_.GetVolume().GetSuperblock().lease_period) {
-    CountBranch("allocator.space_wait_expired");
-    co_return MakeError(EAGAIN, "pending frees did not complete within the lease period");
-  }
-  co_return Status();
-}
-
-// The bitmap has nothing.
 Task<Status> Allocator::RelieveShortfall() {
-  for (SpaceWait wait = {Backoff(runner_.GetVolume())}; GetShortfall() > 0;) {
-    CO_RETURN_IF_ERROR(co_await PollFrees(wait));
-    const bool has_hidden_space =
-        wait.summary.available_block_count > wait.summary.window_block_count;
+  for (SpaceWait wait(runner_, membership_); GetShortfall() > 0;) {
+    CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await PollFrees(wait));
+    // Free blocks that no search has found can be in a region that is wrongly marked as full.
+    const bool has_hidden_space = summary.available_block_count > summary.window_block_count;
     CO_ASSIGN_OR_RETURN(const bool has_grown,
-                        co_await GrowWindow(!(wait.is_final && has_hidden_space)));
+                        co_await GrowWindow(!(wait.IsFinal() && has_hidden_space)));
     if (has_grown) {
       break;
     }
-    wait.is_final = wait.is_final && !AwaitsCommits(wait.summary);
-    CO_RETURN_IF_ERROR(co_await CheckWaitCanContinue(wait));
+    if (AwaitsCommits(summary)) {
+      wait.ReportPendingBlocks();
+    }
+    CO_RETURN_IF_ERROR(co_await wait.CheckCanContinue());
   }
   co_return Status();
 }
@@ -363,12 +317,12 @@ Task<Status> Allocator::WaitForFreeBlocks(uint64_t block_count) {
   if (block_count > GetCapacity()) {
     co_return MakeError(ENOSPC);
   }
-  for (SpaceWait wait = {Backoff(runner_.GetVolume())};;) {
-    CO_RETURN_IF_ERROR(co_await PollFrees(wait));
-    if (block_count <= wait.summary.available_block_count) {
+  for (SpaceWait wait(runner_, membership_);;) {
+    CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await PollFrees(wait));
+    if (block_count <= summary.available_block_count) {
       co_return Status();
     }
-    CO_RETURN_IF_ERROR(co_await CheckWaitCanContinue(wait));
+    CO_RETURN_IF_ERROR(co_await wait.CheckCanContinue());
   }
 }
 
@@ -395,35 +349,44 @@ Task<Status> Allocator::DrainStrayWrites() {
   co_return status;
 }
 
+Task<> Allocator::ShrinkWindow(const SpaceSummary& summary) {
+  constexpr int kMinIdleHeartbeatCount = 2;
+  // Without pressure, a window may exceed its target by this factor, so that it does not oscillate.
+  constexpr uint64_t kHysteresisFactor = 3;
+  // An idle node keeps only its reserve if a peer needs space and most free blocks are in windows.
+  const bool keeps_only_reserve = membership_.IsUnderPressure() &&
+                                  idle_heartbeat_count_ >= kMinIdleHeartbeatCount &&
+                                  summary.available_block_count < 2 * summary.window_block_count;
+  const uint64_t kept_count =
+      (keeps_only_reserve ? kNodeReserveSize : GetTargetSize()) + replacement_count_;
+  const uint64_t limit = keeps_only_reserve ? kept_count : kHysteresisFactor * kept_count;
+  for (bool is_shrinking = demands_.empty() && GetUnreservedCount() > limit; is_shrinking;) {
+    CountBranch("allocator.window_shrunk");
+    is_shrinking = co_await window_.Shrink(GetUnreservedCount() - kept_count) && demands_.empty() &&
+                   GetUnreservedCount() > kept_count;
+    window_changed_.NotifyAll();
+  }
+}
+
+// Every step here is tried again after the next heartbeat, so errors need no handling.
 Task<> Allocator::Run() {
-  constexpr int kIdleHeartbeatCount = 2;
-  int idle_count = 0;
+  // With less than this fraction free, a node checks whether the volume has been grown.
+  constexpr uint64_t kNearlyFullDivisor = 64;
   while (co_await membership_.WaitForHeartbeat()) {
-    // Every step here is tried again after the next heartbeat, so errors need no handling.
     if (!undrained_runs_.empty()) {
       std::ignore = co_await DrainStrayWrites();
     }
     const SpaceSummary summary = GetSummary();
-    if (summary.available_block_count < GetCapacity() / 64) {
+    if (summary.available_block_count < GetCapacity() / kNearlyFullDivisor) {
       std::ignore = co_await ReadSummary();
     }
-    share_size_ = summary.available_block_count / (4 * membership_.GetLiveCount());
+    share_size_ = GetShareSize(summary, membership_.GetLiveCount());
     if (recent_block_count_ < demand_size_ / 2) {
       demand_size_ = std::max(kIdleWindowSize, demand_size_ / 2);
     }
-    idle_count = std::exchange(recent_block_count_, 0) > 0 ? 0 : idle_count + 1;
-    // Space is short if most of what is free sits in windows.
-    const bool is_wanted = membership_.IsUnderPressure() && idle_count >= kIdleHeartbeatCount &&
-                           summary.available_block_count < 2 * summary.window_block_count;
-    const uint64_t kept_count =
-        (is_wanted ? kNodeReserveSize : GetTargetSize()) + replacement_count_;
-    const uint64_t limit = is_wanted ? kept_count : 3 * kept_count;
-    for (bool is_shrinking = demands_.empty() && GetUnreservedCount() > limit; is_shrinking;) {
-      CountBranch("allocator.window_shrunk");
-      is_shrinking = co_await window_.Shrink(GetUnreservedCount() - kept_count) &&
-                     demands_.empty() && GetUnreservedCount() > kept_count;
-      window_changed_.NotifyAll();
-    }
+    idle_heartbeat_count_ =
+        std::exchange(recent_block_count_, 0) > 0 ? 0 : idle_heartbeat_count_ + 1;
+    co_await ShrinkWindow(summary);
     if (GetUnreservedCount() < kNodeReserveSize && summary.available_block_count > 0) {
       StartRefill();
     }

@@ -1,7 +1,7 @@
 // Block allocation for one incarnation: reservations, the size of the window, and ENOSPC.
 #pragma once
 
-#include "allocator/space_summary.h"
+#include "allocator/space_wait.h"
 #include "allocator/window.h"
 #include "membership/membership.h"
 #include "volume/backoff.h"
@@ -96,17 +96,10 @@ class Allocator {
  private:
   friend class Reservation;
 
-  struct SpaceWait {
-    Backoff timer;
-    std::optional<Membership::Round> round;
-    SpaceSummary summary;
-    // No free was pending when `summary` was read.
-    bool is_final = false;
-  };
-
   [[nodiscard]] SpaceSummary Summarize(const SlotTable& table) const;
   [[nodiscard]] uint64_t GetUnreservedCount() const;
   [[nodiscard]] bool CanReserve(uint64_t block_count, Urgency urgency) const;
+  // How many unreserved blocks a refill aims for.
   [[nodiscard]] uint64_t GetTargetSize() const;
   // How many blocks the window lacks for the waiting reservations.
   [[nodiscard]] uint64_t GetShortfall() const;
@@ -117,17 +110,19 @@ class Allocator {
   Task<Status> WaitForRefill(uint64_t block_count, Urgency urgency);
   // Fails with ENOSPC unless the volume reserve brings the unreserved blocks to `block_count`.
   Task<Status> TakeFromVolumeReserve(uint64_t block_count);
+  // Spawns Refill unless one is running.
   void StartRefill();
   Task<> Refill();
   // Returns false if no group has a free block that the window can hold, now or after its commits.
   Task<Result<bool>> GrowWindow(bool trusts_hints);
   Task<Result<bool>> GrowWithoutUnusedRecord(bool trusts_hints);
-  // Updates `wait` after the next heartbeat.
-  Task<Status> PollFrees(SpaceWait& wait);
-  // Fails with ENOSPC if `wait` is final, and with EAGAIN if it has timed out.
-  Task<Status> CheckWaitCanContinue(const SpaceWait& wait);
+  // Like SpaceWait::Poll, and also accounts for the blocks that this node can free.
+  Task<Result<SpaceSummary>> PollFrees(SpaceWait& wait);
+  // Called when no group has a free block. Waits until the window has grown or is large enough.
   Task<Status> RelieveShortfall();
   Task<Status> DrainStrayWrites();
+  // Returns the unreserved blocks that this node does not need to the bitmap.
+  Task<> ShrinkWindow(const SpaceSummary& summary);
 
   TransactionRunner& runner_;
   Membership& membership_;
@@ -146,10 +141,13 @@ class Allocator {
   uint64_t refill_failure_count_ = 0;
   // No background refill starts before this time, after one has found nothing.
   Instant next_search_time_{};
-  // How many unreserved blocks the workload wants at hand, and this node's share of the free space.
+  // The target for unreserved blocks is the smaller of these two. The first doubles when a request
+  // has to wait and halves after a heartbeat of low use; the second follows the free space.
   uint64_t demand_size_;
   uint64_t share_size_ = 0;
+  // The blocks taken since the last heartbeat, and the consecutive heartbeats without any.
   uint64_t recent_block_count_ = 0;
+  int idle_heartbeat_count_ = 0;
   std::vector<BlockRun> undrained_runs_;
   bool is_drain_supported_ = true;
 };

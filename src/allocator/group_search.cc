@@ -6,6 +6,7 @@
 namespace diskbound {
 namespace {
 
+// How many records a search reads or initializes at a time.
 constexpr uint64_t kRegionsPerSlice = 256;
 constexpr uint64_t kGroupsPerScan = 256;
 constexpr uint32_t kGroupsPerInitialization = 16;

@@ -32,8 +32,11 @@ class GroupSearch {
   };
 
   Task<Status> FindCandidates(bool trusts_hints);
+  // Queues the regions of one slice of the region table, in random order.
   Task<Status> ReadRegionSlice(uint64_t slice, bool trusts_hints);
+  // Returns when it has found candidates or the queue is empty.
   Task<Status> ScanQueuedRegions();
+  // Creates the next group records of `region`, the first in the queue, as the new candidates.
   Task<Status> InitializeGroups(uint64_t region);
   // Adds the region's candidates, and corrects its hint.
   Task<Status> ScanRegion(const RegionEntry& region);

@@ -6,7 +6,9 @@
 namespace diskbound {
 namespace {
 
+// A transaction that consumes more runs than this writes the window records itself.
 constexpr size_t kMaxLedgerRunCount = Journal::kMaxConsumedRunCount / 2;
+// A background fold starts when the ledger has this many runs.
 constexpr size_t kFoldThreshold = Journal::kMaxConsumedRunCount * 2 / 3;
 
 // Returns the lowest `count` set bits of `mask`.
@@ -24,6 +26,25 @@ BlockMask SelectBits(const BlockMask& mask, uint64_t count) {
 // `mask` must not be empty.
 size_t GetMeanRunSize(const BlockMask& mask) {
   return mask.count() / (mask & ~(mask << 1)).count();
+}
+
+// Returns the first bit and the length of the first run of `max_count` set bits, or else of the
+// longest run. With first fit, single blocks fill the small holes.
+std::pair<size_t, size_t> FindRun(const BlockMask& mask, size_t max_count) {
+  size_t best_bit = 0;
+  size_t best_count = 0;
+  for (size_t bit = mask._Find_first(); bit < kBlocksPerGroup && best_count < max_count;) {
+    size_t count = 1;
+    while (count < max_count && bit + count < kBlocksPerGroup && mask[bit + count]) {
+      ++count;
+    }
+    if (count > best_count) {
+      best_bit = bit;
+      best_count = count;
+    }
+    bit = mask._Find_next(bit + count - 1);
+  }
+  return {best_bit, best_count};
 }
 
 }  // namespace
@@ -85,29 +106,16 @@ AllocationWindow::Segment& AllocationWindow::SelectSegment(bool is_bulk) {
   return segments_[small_cursor_];
 }
 
-// First fit within one segment: single blocks fill the small holes.
 BlockRun AllocationWindow::Take(uint64_t max_count, bool is_bulk) {
   CHECK(free_count_ > 0 && max_count > 0);
   Segment& segment = SelectSegment(is_bulk);
-  size_t best_bit = 0;
-  size_t best_count = 0;
-  for (size_t bit = segment.free._Find_first(); bit < kBlocksPerGroup && best_count < max_count;) {
-    size_t count = 1;
-    while (count < max_count && bit + count < kBlocksPerGroup && segment.free[bit + count]) {
-      ++count;
-    }
-    if (count > best_count) {
-      best_bit = bit;
-      best_count = count;
-    }
-    bit = segment.free._Find_next(bit + count - 1);
-  }
-  for (size_t bit = best_bit; bit < best_bit + best_count; ++bit) {
+  const auto [first_bit, count] = FindRun(segment.free, max_count);
+  for (size_t bit = first_bit; bit < first_bit + count; ++bit) {
     segment.free.reset(bit);
   }
-  free_count_ -= best_count;
-  return {superblock_.GetFirstBlock(segment.record.group) + best_bit,
-          static_cast<uint16_t>(best_count)};
+  free_count_ -= count;
+  return {superblock_.GetFirstBlock(segment.record.group) + first_bit,
+          static_cast<uint16_t>(count)};
 }
 
 void AllocationWindow::PutBack(BlockRun run) {
@@ -131,14 +139,33 @@ std::optional<size_t> AllocationWindow::FindSegment(uint64_t group) const {
   return found == segments_.end() ? std::nullopt : std::optional<size_t>(found - segments_.begin());
 }
 
-Window& AllocationWindow::Edit(Edits& edits, size_t index) const {
+std::optional<size_t> AllocationWindow::FindUnusedRecord(
+    const Edits& edits, const std::vector<GroupSearch::Candidate>& groups) const {
+  // A record that `edits` empties is written anyway. One whose group is among `groups` is left for
+  // that group, so that no group gets two.
+  for (const auto& [index, window] : edits) {
+    if (window.blocks.none() &&
+        std::ranges::count(groups, window.group, &GroupSearch::Candidate::group) == 0) {
+      return index;
+    }
+  }
+  for (size_t step = 0; step < segments_.size(); ++step) {
+    const size_t index = (bulk_cursor_ + step) % segments_.size();
+    if (!edits.contains(index) && segments_[index].record.blocks.none()) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+Window& AllocationWindow::EditRecord(Edits& edits, size_t index) const {
   return edits.try_emplace(index, segments_[index].record).first->second;
 }
 
 void AllocationWindow::RemoveConsumed(std::span<const BlockRun> runs, Edits& edits) const {
   for (const BlockRun& run : runs) {
     RemoveRuns(superblock_, {&run, 1},
-               Edit(edits, FindSegment(superblock_.GetGroup(run.block)).value()));
+               EditRecord(edits, FindSegment(superblock_.GetGroup(run.block)).value()));
   }
 }
 
@@ -154,17 +181,18 @@ Task<AllocationWindow::Edits> AllocationWindow::BeginEdits(Transaction& transact
 }
 
 Task<Status> AllocationWindow::WriteEdits(Transaction& transaction, Edits edits) {
-  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(edits, 64, [&](auto& pair) -> Task<Status> {
-    auto& [index, window] = pair;
-    const RecordAddress address = superblock_.GetWindowAddress(slot_, index);
-    CO_ASSIGN_OR_RETURN(const Window current, co_await transaction.Read<Window>(address));
-    if (current.blocks != segments_[index].record.blocks) {
-      co_return MakeError(EIO, "the window record in sector {} changed", address.sector);
-    }
-    window.owner = runner_.GetJournal().GetIncarnation();
-    transaction.Write(address, window.blocks.any() ? window : Window());
-    co_return Status();
-  }));
+  CO_RETURN_IF_ERROR(
+      co_await ForEachConcurrently(edits, edits.size(), [&](auto& pair) -> Task<Status> {
+        auto& [index, window] = pair;
+        const RecordAddress address = superblock_.GetWindowAddress(slot_, index);
+        CO_ASSIGN_OR_RETURN(const Window current, co_await transaction.Read<Window>(address));
+        if (current.blocks != segments_[index].record.blocks) {
+          co_return MakeError(EIO, "the window record in sector {} changed", address.sector);
+        }
+        window.owner = runner_.GetJournal().GetIncarnation();
+        transaction.Write(address, window.blocks.any() ? window : Window());
+        co_return Status();
+      }));
   transaction.OnEnd([this, edits = std::move(edits)](Transaction::Ending ending) {
     if (ending == Transaction::Ending::kCommitted) {
       for (const auto& [index, window] : edits) {
@@ -175,15 +203,11 @@ Task<Status> AllocationWindow::WriteEdits(Transaction& transaction, Edits edits)
   co_return Status();
 }
 
-Task<Status> AllocationWindow::Fold() {
-  co_return co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
-    co_return co_await WriteEdits(transaction, co_await BeginEdits(transaction));
-  });
-}
-
 Task<> AllocationWindow::FoldInBackground() {
   // A transaction that finds the ledger full folds it too, and reports the error.
-  std::ignore = co_await Fold();
+  std::ignore = co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
+    co_return co_await WriteEdits(transaction, co_await BeginEdits(transaction));
+  });
   is_folding_ = false;
 }
 
@@ -222,44 +246,27 @@ Task<Result<uint64_t>> AllocationWindow::Grow(const std::vector<GroupSearch::Can
                                               uint64_t block_count, bool uses_volume_reserve) {
   uint64_t remaining_count = 0;
   CO_RETURN_IF_ERROR(co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
-    CO_RETURN_IF_ERROR(
-        co_await ForEachConcurrently(groups, 64, [&](const auto& candidate) -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+        groups, groups.size(), [&](const auto& candidate) -> Task<Status> {
           CO_RETURN_IF_ERROR(
               co_await transaction.Load(superblock_.GetGroupAddress(candidate.group), false));
           co_return Status();
         }));
     Edits edits = co_await BeginEdits(transaction);
-    const auto find_unused_record = [&]() -> std::optional<size_t> {
-      // A record that this fold empties is written anyway. One whose group is among `groups` is
-      // left for that group, so that no group gets two.
-      for (const auto& [index, window] : edits) {
-        if (window.blocks.none() &&
-            std::ranges::count(groups, window.group, &GroupSearch::Candidate::group) == 0) {
-          return index;
-        }
-      }
-      for (size_t step = 0; step < segments_.size(); ++step) {
-        const size_t index = (bulk_cursor_ + step) % segments_.size();
-        if (!edits.contains(index) && segments_[index].record.blocks.none()) {
-          return index;
-        }
-      }
-      return std::nullopt;
-    };
     std::map<size_t, BlockMask> additions;
     remaining_count = block_count;
     for (const GroupSearch::Candidate& candidate : groups) {
       const RecordAddress address = superblock_.GetGroupAddress(candidate.group);
       CO_ASSIGN_OR_RETURN(Group group, co_await transaction.Read<Group>(address));
       std::optional<size_t> index = FindSegment(candidate.group);
-      index = index ? index : find_unused_record();
+      index = index ? index : FindUnusedRecord(edits, groups);
       const uint64_t count = std::min(
           remaining_count, uses_volume_reserve ? kBlocksPerGroup - group.allocated.count()
                                                : GetAvailableCount(candidate.group, group));
       if (!index || count == 0) {
         continue;
       }
-      Window& window = Edit(edits, *index);
+      Window& window = EditRecord(edits, *index);
       window.group = candidate.group;
       // A block can be published and freed again before this node learns of its own commit.
       const BlockMask taken = SelectBits(~group.allocated & ~window.blocks, count);
@@ -329,7 +336,7 @@ Task<Status> AllocationWindow::FreeSegmentBlocks(std::map<size_t, BlockMask> rem
     Edits edits = co_await BeginEdits(transaction);
     GroupMasks masks;
     for (const auto& [index, blocks] : removals) {
-      Edit(edits, index).blocks &= ~blocks;
+      EditRecord(edits, index).blocks &= ~blocks;
       masks[segments_[index].record.group] = blocks;
     }
     CO_RETURN_IF_ERROR(co_await FreeBlocks(runner_, transaction, std::move(masks)));

@@ -16,7 +16,7 @@ class AllocationWindow {
   [[nodiscard]] uint64_t GetSize() const;
   // How many more groups the window can hold after a fold.
   [[nodiscard]] size_t GetUnusedRecordCount() const;
-
+  // The groups that have a record in the window.
   [[nodiscard]] std::vector<GroupSearch::Candidate> GetGroups() const;
 
   // Takes between 1 and `max_count` contiguous blocks. A block must be free. While the window has
@@ -28,7 +28,8 @@ class AllocationWindow {
   // the ledger, or moves the runs from the ledger change into the window records.
   Task<Status> PrepareCommit(Transaction& transaction);
 
-  // Moves up to `block_count` free blocks of `groups` into the window, and returns how many.
+  // Moves up to `block_count` free blocks of `groups` into the window, and returns how many. Only
+  // with `uses_volume_reserve` does that include the groups' part of the volume reserve.
   Task<Result<uint64_t>> Grow(const std::vector<GroupSearch::Candidate>& groups,
                               uint64_t block_count, bool uses_volume_reserve = false);
   // Frees up to `block_count` free blocks, from the groups that hold the fewest.
@@ -38,25 +39,30 @@ class AllocationWindow {
   Task<Result<bool>> EvictGroup(uint64_t max_block_count);
 
  private:
+  // One window record, and which of its blocks are free.
   struct Segment {
     // As on the device, apart from the owner.
     Window record;
     BlockMask free;
   };
+  // The new contents of window records, by index.
   using Edits = std::map<size_t, Window>;
 
   // The free and taken blocks of `segment`.
   [[nodiscard]] BlockMask GetUnconsumedBlocks(const Segment& segment) const;
   [[nodiscard]] std::optional<size_t> FindSegment(uint64_t group) const;
+  [[nodiscard]] std::optional<size_t> FindUnusedRecord(
+      const Edits& edits, const std::vector<GroupSearch::Candidate>& groups) const;
   Segment& SelectSegment(bool is_bulk);
-  Window& Edit(Edits& edits, size_t index) const;
+  // Returns the entry of `edits` for the record at `index`, adding it if needed.
+  Window& EditRecord(Edits& edits, size_t index) const;
   void RemoveConsumed(std::span<const BlockRun> runs, Edits& edits) const;
   // Takes the window's mutex for the rest of the attempt and folds the ledger into the result.
   Task<Edits> BeginEdits(Transaction& transaction);
   Task<Status> WriteEdits(Transaction& transaction, Edits edits);
-  Task<Status> Fold();
   // Frees the given free blocks of each segment.
   Task<Status> FreeSegmentBlocks(std::map<size_t, BlockMask> removals);
+  // Moves the ledger's consumed runs into the window records.
   Task<> FoldInBackground();
 
   TransactionRunner& runner_;
@@ -69,6 +75,7 @@ class AllocationWindow {
   uint64_t free_count_ = 0;
   // Serializes the transactions that write window records.
   Semaphore mutex_;
+  // Room in the ledger for the runs of transactions that are committing.
   size_t reserved_run_count_ = 0;
   bool is_folding_ = false;
 };

@@ -11,7 +11,10 @@ namespace {
 // The first heartbeat may have been prepared before the round began. The second is prepared after
 // every earlier lookup has started, and the third after the opens that follow those lookups.
 constexpr uint64_t kRoundHeartbeatCount = 3;
+// Under pressure, a round does not wait for a node that has missed this many heartbeats.
 constexpr int kSkippedSilence = 3;
+// A signal of pressure multiplies the heartbeat rate, for this many heartbeat intervals.
+constexpr int kPressureIntervalCount = 3;
 constexpr int kPressureSpeedup = 10;
 
 bool IsLive(const BareRecord<Slot>& slot) { return slot.value.state == SlotState::kLive; }
@@ -46,7 +49,8 @@ Membership::Membership(WriteChannel& channel, uint32_t slot_index, BareRecord<Sl
       slot_(std::move(slot)),
       table_(std::move(table)),
       silence_(table_.size()),
-      heartbeat_queue_(volume_.GetRuntime()) {}
+      heartbeat_queue_(volume_.GetRuntime()),
+      open_lists_(channel, slot_index) {}
 
 Task<> Membership::Run(Callbacks callbacks) {
   Runtime& runtime = volume_.GetRuntime();
@@ -54,7 +58,7 @@ Task<> Membership::Run(Callbacks callbacks) {
   Instant next_counted = runtime.Now() + interval;
   while (!channel_.IsRevoked()) {
     const Instant start = runtime.Now();
-    if (co_await Heartbeat(callbacks)) {
+    if (co_await SendHeartbeat(callbacks)) {
       const bool is_counted = start >= next_counted;
       next_counted = is_counted ? start + interval : next_counted;
       if (co_await ObservePeers(is_counted)) {
@@ -70,12 +74,13 @@ Task<> Membership::Run(Callbacks callbacks) {
   heartbeat_queue_.NotifyAll();
 }
 
-Task<Status> Membership::Heartbeat(const Callbacks& callbacks) {
+Task<Status> Membership::SendHeartbeat(const Callbacks& callbacks) {
   Runtime& runtime = volume_.GetRuntime();
   Slot next = slot_.value;
   ++next.heartbeat_count;
   next.needs_space = runtime.Now() < pressure_end_;
-  if (const Status status = co_await PublishOpenFiles(callbacks.describe_node(next), next);
+  if (const Status status =
+          co_await open_lists_.PublishOpenFiles(callbacks.describe_node(next), next);
       !status) {
     spdlog::warn("cannot publish the list of open files: {}", status.error().ToString());
   }
@@ -173,7 +178,8 @@ Task<Result<std::optional<uint32_t>>> Membership::FindSlot(Incarnation incarnati
 }
 
 void Membership::SignalPressure() {
-  pressure_end_ = volume_.GetRuntime().Now() + volume_.GetSuperblock().GetHeartbeatInterval() * 3;
+  pressure_end_ = volume_.GetRuntime().Now() +
+                  volume_.GetSuperblock().GetHeartbeatInterval() * kPressureIntervalCount;
 }
 
 bool Membership::IsUnderPressure() const {

@@ -1,13 +1,9 @@
 // One incarnation's heartbeats, and its view of its peers.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <functional>
-#include <map>
 
-#include "membership/slot_table.h"
-#include "volume/write_channel.h"
+#include "membership/open_lists.h"
 
 namespace diskbound {
 
@@ -52,7 +48,7 @@ class Membership {
   [[nodiscard]] size_t GetRank() const;
   // How many counted heartbeats of this node the slot has stayed unchanged for.
   [[nodiscard]] int GetSilence(uint32_t slot) const { return silence_[slot]; }
-  // Returns the live slot of `incarnation`, reading the table again if the last one has none.
+  // Returns the slot of `incarnation`, reading the table again if the last one has none.
   Task<Result<std::optional<uint32_t>>> FindSlot(Incarnation incarnation);
 
   // Makes every node heartbeat ten times as often, for the next few heartbeat intervals.
@@ -69,20 +65,16 @@ class Membership {
   Task<bool> WaitForHeartbeat();
 
   // The blocks of the files that live nodes had open at their last heartbeats.
-  Task<Result<absl::flat_hash_set<uint64_t>>> ReadOpenFiles();
+  Task<Result<absl::flat_hash_set<uint64_t>>> ReadOpenFiles() {
+    return open_lists_.ReadOpenFiles(table_);
+  }
 
  private:
-  struct OpenListCopy {
-    Incarnation incarnation = 0;
-    uint32_t version = 0;
-    std::vector<uint64_t> blocks;
-  };
-
-  Task<Status> Heartbeat(const Callbacks& callbacks);
+  Task<Status> SendHeartbeat(const Callbacks& callbacks);
   // Returns false if a peer has changed the slot.
   Task<Result<bool>> RenewSlot(Slot next);
-  Task<Status> PublishOpenFiles(std::vector<InodeBlock> files, Slot& slot);
-  Task<Result<std::vector<BareRecord<OpenList>>>> ReadOpenLists(uint32_t slot);
+  // Reads the slot table and takes over silent peers. `is_counted` is set once per heartbeat
+  // interval, so that the faster heartbeats under pressure do not shorten the lease.
   Task<Status> ObservePeers(bool is_counted);
 
   WriteChannel& channel_;
@@ -96,9 +88,7 @@ class Membership {
   uint64_t table_number_ = 0;
   WaitQueue heartbeat_queue_;
   Instant pressure_end_{};
-  std::vector<BareRecord<OpenList>> own_open_lists_;
-  uint32_t open_list_version_ = 0;
-  std::map<uint32_t, OpenListCopy> open_list_copies_;
+  OpenLists open_lists_;
 };
 
 }  // namespace diskbound

@@ -1,11 +1,11 @@
-// The part of Membership that tells peers which files a node has open.
-#include "membership/membership.h"
+#include "membership/open_lists.h"
+
 #include "runtime/concurrency.h"
 #include "runtime/coverage.h"
 
 namespace diskbound {
 
-Task<Result<std::vector<BareRecord<OpenList>>>> Membership::ReadOpenLists(uint32_t slot) {
+Task<Result<std::vector<BareRecord<OpenList>>>> OpenLists::ReadOpenLists(uint32_t slot) {
   const Superblock& superblock = volume_.GetSuperblock();
   std::vector<Sector> images(superblock.open_record_count);
   CO_RETURN_IF_ERROR(
@@ -23,7 +23,7 @@ Task<Result<std::vector<BareRecord<OpenList>>>> Membership::ReadOpenLists(uint32
 
 // A file keeps its record for as long as it is open, so a reader cannot miss it while the records
 // change.
-Task<Status> Membership::PublishOpenFiles(std::vector<InodeBlock> files, Slot& slot) {
+Task<Status> OpenLists::PublishOpenFiles(std::vector<InodeBlock> files, Slot& slot) {
   if (files.size() <= Slot::kMaxOpenInodeCount) {
     slot.open_inodes = std::move(files);
     slot.open_list_version = 0;
@@ -65,11 +65,11 @@ Task<Status> Membership::PublishOpenFiles(std::vector<InodeBlock> files, Slot& s
   });
 }
 
-Task<Result<absl::flat_hash_set<uint64_t>>> Membership::ReadOpenFiles() {
+Task<Result<absl::flat_hash_set<uint64_t>>> OpenLists::ReadOpenFiles(const SlotTable& table) {
   absl::flat_hash_set<uint64_t> blocks;
   std::vector<std::pair<uint32_t, OpenListCopy>> overflows;
-  for (uint32_t index = 0; index < table_.size(); ++index) {
-    const Slot& slot = table_[index].value;
+  for (uint32_t index = 0; index < table.size(); ++index) {
+    const Slot& slot = table[index].value;
     if (slot.state != SlotState::kLive || slot.open_list_version == 0) {
       open_list_copies_.erase(index);
     } else {

@@ -1,0 +1,61 @@
+#include "allocator/space_wait.h"
+
+#include "allocator/orphan_queue.h"
+#include "runtime/coverage.h"
+
+namespace diskbound {
+
+Task<Result<SpaceSummary>> SpaceWait::Poll(SummaryReader read_summary) {
+  CountBranch("allocator.waited_for_space");
+  membership_.SignalPressure();
+  if (!co_await membership_.WaitForHeartbeat()) {
+    co_return MakeError(kRevoked);
+  }
+  if (!round_) {
+    round_ = co_await membership_.StartRound();
+  }
+  // Before the read: a summary that is older than the end of the round proves nothing.
+  const bool has_round_ended = round_ && membership_.HasEnded(*round_, true);
+  CO_ASSIGN_OR_RETURN(SpaceSummary summary, co_await read_summary());
+  is_final_ = has_round_ended && !summary.has_pending_frees;
+  if (is_final_) {
+    CO_ASSIGN_OR_RETURN(const bool has_orphan, co_await HasClosedOrphan(summary.ownerless_queues));
+    is_final_ = !has_orphan;
+  }
+  co_return summary;
+}
+
+Task<Status> SpaceWait::CheckCanContinue() {
+  if (is_final_) {
+    // After a takeover, the summary counts this incarnation's usage twice.
+    CO_RETURN_IF_ERROR(co_await runner_.ConfirmJournal());
+    CountBranch("allocator.no_space");
+    co_return MakeError(ENOSPC);
+  }
+  // Not ENOSPC: programs treat that as permanent, and a commit would discard its writes.
+  if (timer_.GetElapsedTime() > runner_.GetVolume().GetSuperblock().lease_period) {
+    CountBranch("allocator.space_wait_expired");
+    co_return MakeError(EAGAIN, "pending frees did not complete within the lease period");
+  }
+  co_return Status();
+}
+
+Task<Result<bool>> SpaceWait::HasClosedOrphan(const std::vector<uint32_t>& slots) {
+  if (slots.empty()) {
+    co_return false;
+  }
+  CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<uint64_t> open_files,
+                      co_await membership_.ReadOpenFiles());
+  for (const uint32_t slot : slots) {
+    CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> orphans,
+                        co_await ReadOrphanQueue(runner_, slot));
+    if (std::ranges::any_of(orphans, [&](const QueuedOrphan& orphan) {
+          return !open_files.contains(orphan.inode.block);
+        })) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+}  // namespace diskbound

@@ -1,10 +1,15 @@
 #include "allocator/orphan_queue.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "runtime/coverage.h"
 #include "volume/backoff.h"
 
 namespace diskbound {
 namespace {
+
+// A background fold starts when the ledger has this many orphans.
+constexpr size_t kFoldThreshold = Journal::kMaxOrphanCount * 2 / 3;
 
 // Fills the queue's records in order from the one at `cursor`. The owner of a slot keeps room for
 // its whole ledger.
@@ -19,7 +24,8 @@ Task<Result<std::vector<QueuedOrphan>>> AppendOrphans(const Superblock& superblo
     if (step == superblock.orphan_record_count) {
       co_return MakeError(EIO, "the orphan queue of slot {} is full", slot);
     }
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await transaction.Load(address, false));
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
+                        co_await transaction.Load(address, transaction.AllowsGuesses()));
     Result<OrphanQueue> queue = snapshot->Decode<OrphanQueue>();
     if (!queue || queue->inodes.size() >= OrphanQueue::kCapacity) {
       continue;
@@ -80,7 +86,8 @@ OrphanQueueWriter::OrphanQueueWriter(TransactionRunner& runner, uint32_t slot,
       on_backlog_(std::move(on_backlog)),
       queued_(std::move(queued)),
       count_(queued_.size()),
-      mutex_(runner.GetVolume().GetRuntime(), 1) {}
+      mutex_(runner.GetVolume().GetRuntime(), 1),
+      room_freed_(runner.GetVolume().GetRuntime()) {}
 
 std::vector<QueuedOrphan> OrphanQueueWriter::TakeQueued() {
   // Later orphans go to another record, so that their folds do not collide with this reclamation.
@@ -97,10 +104,10 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
   if (count == 0) {
     co_return Status();
   }
-  const size_t capacity =
-      runner_.GetVolume().GetSuperblock().orphan_record_count * OrphanQueue::kCapacity;
+  const Superblock& superblock = runner_.GetVolume().GetSuperblock();
+  const size_t capacity = superblock.orphan_record_count * OrphanQueue::kCapacity;
   for (Backoff backoff(runner_.GetVolume());;) {
-    if (count_ - ripe_count_ > capacity / 2) {
+    if (count_ - eligible_count_ > capacity / 2) {
       on_backlog_();
     }
     const bool is_queue_full = count_ + reserved_count_ + count > capacity;
@@ -112,6 +119,8 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
       CO_RETURN_IF_ERROR(co_await Fold());
     } else if (runner_.GetChannel().IsRevoked()) {
       co_return MakeError(kRevoked);
+    } else if (backoff.GetElapsedTime() < superblock.lease_period) {
+      co_await room_freed_.WaitFor(superblock.GetHeartbeatInterval());
     } else {
       CO_RETURN_IF_ERROR(co_await backoff.Wait());
     }
@@ -119,11 +128,12 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
   reserved_count_ += count;
   transaction.OnEnd([this, orphans = transaction.GetLedger().orphans](Transaction::Ending ending) {
     reserved_count_ -= orphans.size();
+    room_freed_.NotifyAll();
     if (ending == Transaction::Ending::kCommitted) {
       count_ += orphans.size();
       committed_.insert(committed_.end(), orphans.begin(), orphans.end());
     }
-    if (GetLedgerCount() >= Journal::kMaxOrphanCount * 2 / 3 && mutex_.IsAvailable()) {
+    if (GetLedgerCount() >= kFoldThreshold && mutex_.IsAvailable()) {
       runner_.GetVolume().GetRuntime().Spawn(FoldInBackground());
     }
   });
@@ -142,8 +152,11 @@ Task<Status> OrphanQueueWriter::Fold() {
   if (GetLedgerCount() == 0) {
     co_return Status();
   }
+  const absl::Cleanup notify_waiters = [&] { room_freed_.NotifyAll(); };
   std::vector<QueuedOrphan> queued;
   CO_RETURN_IF_ERROR(co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
+    // Otherwise group commit would delay the fold for unlinks that are waiting for it.
+    transaction.SetUrgent();
     const std::vector<InodeBlock>& orphans = transaction.GetLedger().folded_orphans =
         runner_.GetJournal().GetJournal().orphans;
     CO_ASSIGN_OR_RETURN(queued, co_await AppendOrphans(runner_.GetVolume().GetSuperblock(),

@@ -37,12 +37,13 @@ class OrphanQueueWriter {
   std::vector<QueuedOrphan> TakeQueued();
   // Returns the orphans that have been committed since the last call.
   std::vector<InodeBlock> TakeCommitted() { return std::exchange(committed_, {}); }
-  // Reports that the round of an entry has ended.
-  void MarkRipe() { ++ripe_count_; }
-  // Reports that a ripe entry has left the queue.
+  // Reports that the round of an entry has ended, which makes it eligible for reclamation.
+  void MarkEligible() { ++eligible_count_; }
+  // Reports that an eligible entry has left the queue.
   void Remove() {
     --count_;
-    --ripe_count_;
+    --eligible_count_;
+    room_freed_.NotifyAll();
   }
   // The entries of the ledger and the queue.
   [[nodiscard]] size_t GetCount() const { return count_; }
@@ -57,11 +58,15 @@ class OrphanQueueWriter {
   std::vector<QueuedOrphan> queued_;
   std::vector<InodeBlock> committed_;
   size_t count_;
-  size_t ripe_count_ = 0;
+  size_t eligible_count_ = 0;
   // Orphans of transactions that are committing.
   size_t reserved_count_ = 0;
+  // The queue record that the next fold tries first.
   uint32_t cursor_ = 0;
+  // Held during a fold.
   Semaphore mutex_;
+  // Notified when the ledger or the queue may have room again.
+  WaitQueue room_freed_;
 };
 
 }  // namespace diskbound

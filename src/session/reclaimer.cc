@@ -13,6 +13,11 @@ namespace {
 // Below this much free space, a few seconds' worth of orphans can be a large part of it.
 constexpr uint64_t kAmpleBlockCount = (uint64_t{64} << 30) / kBlockSize;
 
+// Releases in flight conflict on groups, so a sweep runs one at a time unless it has a backlog. The
+// maximum is reached before a queue of the default size is full. See journal/mass-removal.md.
+constexpr size_t kOrphansPerWorker = 2048;
+constexpr size_t kMaxConcurrency = 8;
+
 }  // namespace
 
 Task<> Reclaimer::Run() {
@@ -56,7 +61,7 @@ Task<> Reclaimer::RunCollector() {
       batches_.push_back({std::move(*round), std::move(orphans)});
     }
     // A long sweep must not make the queue look as if it were waiting for heartbeats.
-    CollectRipeBatches();
+    CollectEligibleBatches();
   }
 }
 
@@ -122,14 +127,14 @@ Task<Status> Reclaimer::CollectForeignQueues(std::vector<QueuedOrphan>& orphans)
   co_return Status();
 }
 
-void Reclaimer::CollectRipeBatches() {
+void Reclaimer::CollectEligibleBatches() {
   // A silent node keeps its open files until it is taken over, unless space has run out.
   const bool skips_silent_nodes = membership_.IsUnderPressure();
   while (!batches_.empty() && membership_.HasEnded(batches_.front().round, skips_silent_nodes)) {
     for (const QueuedOrphan& orphan : batches_.front().orphans) {
-      ripe_.push_back(orphan);
+      eligible_.push_back(orphan);
       if (orphan.slot == membership_.GetSlotIndex()) {
-        queue_.MarkRipe();
+        queue_.MarkEligible();
       }
     }
     batches_.pop_front();
@@ -137,26 +142,25 @@ void Reclaimer::CollectRipeBatches() {
 }
 
 Task<Status> Reclaimer::Sweep() {
-  CollectRipeBatches();
-  if (ripe_.empty()) {
+  CollectEligibleBatches();
+  if (eligible_.empty()) {
     open_count_ = 0;
     co_return Status();
   }
   // The collector appends orphans during the read, and `open_files` may predate their round.
-  const size_t ripe_count = ripe_.size();
+  const size_t eligible_count = eligible_.size();
   CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<uint64_t> open_files,
                       co_await membership_.ReadOpenFiles());
-  const std::vector<QueuedOrphan> orphans(ripe_.begin(), ripe_.begin() + ripe_count);
-  ripe_.erase(ripe_.begin(), ripe_.begin() + ripe_count);
+  const std::vector<QueuedOrphan> orphans(eligible_.begin(), eligible_.begin() + eligible_count);
+  eligible_.erase(eligible_.begin(), eligible_.begin() + eligible_count);
   std::map<std::pair<uint32_t, uint32_t>, std::vector<QueuedOrphan>> records;
-  // A node's own transactions compete for the same groups, so only a backlog gets several.
-  const size_t concurrency = std::min<size_t>(8, 1 + ripe_count / 256);
+  const size_t concurrency = std::min(kMaxConcurrency, 1 + eligible_count / kOrphansPerWorker);
   open_count_ = 0;
   for (const QueuedOrphan& orphan : orphans) {
     if (open_files.contains(orphan.inode.block)) {
       CountBranch("reclaimer.orphan_still_open");
       open_count_ += orphan.slot == membership_.GetSlotIndex() ? 1 : 0;
-      ripe_.push_back(orphan);
+      eligible_.push_back(orphan);
     } else {
       records[{orphan.slot, orphan.record}].push_back(orphan);
     }
@@ -168,10 +172,21 @@ Task<Status> Reclaimer::Sweep() {
 }
 
 // After a silent node has held up a round, all nodes free their orphans at the same time, and would
-// saturate the LUN's compare-and-writes. With space to spare, they pause between transactions.
+// saturate the LUN's compare-and-writes. If each of N nodes pauses for N / kClusterConcurrency
+// times the duration of its release, fewer than about kClusterConcurrency releases are in flight.
+Duration Reclaimer::GetPause(Duration release_duration) const {
+  constexpr size_t kClusterConcurrency = 16;
+  // With no more available blocks than this, writers may be waiting for the orphans' blocks.
+  constexpr uint64_t kLowBlockCount = (uint64_t{4} << 30) / kBlockSize;
+  if (allocator_.GetSummary().available_block_count <= kLowBlockCount) {
+    return {};
+  }
+  // The limit keeps one stalled command from causing a long pause.
+  return std::min<Duration>(release_duration * (membership_.GetLiveCount() / kClusterConcurrency),
+                            runner_.GetVolume().GetSuperblock().GetHeartbeatInterval() / 10);
+}
+
 Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) {
-  constexpr uint64_t kSpareBlockCount = (uint64_t{4} << 30) / kBlockSize;
-  constexpr int kNodesPerPauseFactor = 16;
   Runtime& runtime = runner_.GetVolume().GetRuntime();
   std::ranges::sort(orphans, {}, &QueuedOrphan::inode);
   // After damage the orphans are freed one by one, so that only the damaged one stays.
@@ -183,18 +198,14 @@ Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) 
     const Result<size_t> freed_count = co_await ReleaseOrphans(runner_, attempted);
     if (freed_count) {
       for (const QueuedOrphan& orphan : attempted.first(*freed_count)) {
-        Finish(orphan);
+        ForgetOrphan(orphan);
       }
       orphans.erase(orphans.begin(), orphans.begin() + *freed_count);
-      const int factor = std::min<int>(4, membership_.GetLiveCount() / kNodesPerPauseFactor);
-      if (may_pause && factor > 0 &&
-          allocator_.GetSummary().available_block_count > kSpareBlockCount) {
-        co_await runner_.GetChannel().Sleep(
-            std::min<Duration>((runtime.Now() - start) * factor,
-                               runner_.GetVolume().GetSuperblock().GetHeartbeatInterval() / 10));
+      if (const Duration pause = GetPause(runtime.Now() - start); may_pause && pause > Duration()) {
+        co_await runner_.GetChannel().Sleep(pause);
       }
     } else if (freed_count.error().code != EIO || runner_.GetChannel().IsRevoked()) {
-      ripe_.insert(ripe_.end(), orphans.begin(), orphans.end());
+      eligible_.insert(eligible_.end(), orphans.begin(), orphans.end());
       co_return;
     } else if (std::exchange(max_count, 1) == 1) {
       spdlog::error("cannot reclaim the inode in block {}: {}", orphans.front().inode.block,
@@ -205,7 +216,7 @@ Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) 
   }
 }
 
-void Reclaimer::Finish(const QueuedOrphan& orphan) {
+void Reclaimer::ForgetOrphan(const QueuedOrphan& orphan) {
   if (orphan.slot == membership_.GetSlotIndex()) {
     queue_.Remove();
   } else if (--foreign_counts_[orphan.slot] == 0) {

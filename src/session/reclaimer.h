@@ -29,18 +29,24 @@ class Reclaimer {
     std::vector<QueuedOrphan> orphans;
   };
 
+  // Starts a round for each batch of new orphans.
   Task<> RunCollector();
+  // Frees the orphans whose round has ended.
   Task<> RunSweeper();
   // Returns 0 while free space is ample, which spares the reads.
   Task<uint64_t> EstimateBlockCount(std::vector<InodeBlock> orphans);
   // The free blocks outside windows, divided among the live nodes.
   [[nodiscard]] uint64_t GetFreeShare() const;
   Task<Status> CollectForeignQueues(std::vector<QueuedOrphan>& orphans);
-  void CollectRipeBatches();
+  void CollectEligibleBatches();
   Task<Status> Sweep();
-  // `orphans` are in one queue record. Those that fail for a transient reason return to `ripe_`.
+  // How long a node without a backlog waits before its next release.
+  [[nodiscard]] Duration GetPause(Duration release_duration) const;
+  // `orphans` are in one queue record. Those that fail for a transient reason return to
+  // `eligible_`.
   Task<> FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause);
-  void Finish(const QueuedOrphan& orphan);
+  // Called when `orphan` has left this reclaimer's lists.
+  void ForgetOrphan(const QueuedOrphan& orphan);
 
   TransactionRunner& runner_;
   Membership& membership_;
@@ -48,9 +54,10 @@ class Reclaimer {
   OrphanQueueWriter& queue_;
   std::deque<Batch> batches_;
   // Orphans whose round has ended.
-  std::vector<QueuedOrphan> ripe_;
+  std::vector<QueuedOrphan> eligible_;
   // How many orphans of other slots are in the lists above, by slot.
   std::map<uint32_t, size_t> foreign_counts_;
+  // Orphans of this node's queue that cannot be freed now.
   size_t open_count_ = 0;
   size_t damaged_count_ = 0;
 };

@@ -5,6 +5,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include <cmath>
 #include <ranges>
 
 namespace diskbound {
@@ -283,16 +284,110 @@ void RunFullVolume(uint64_t seed) {
   }
 }
 
+// Writes `file_count` tiles from all nodes into directories whose sizes follow Zipf's law. Returns
+// the directories, largest first.
+std::deque<EntryName> WriteTree(Experiment& experiment, size_t file_count) {
+  constexpr size_t kDirectoryCount = 1024;
+  constexpr size_t kWriterCount = 256;
+  Client& first = experiment.clients.front();
+  std::deque<EntryName> entries;
+  std::vector<InodeId> directories;
+  while (entries.size() < kDirectoryCount) {
+    const EntryName& entry = entries.emplace_back(experiment.GenerateEntry());
+    directories.push_back(
+        experiment.world
+            .Run(first.process, first.filesystem.MakeNode(experiment.caller, entry, S_IFDIR | 0755))
+            .value()
+            .id);
+  }
+  size_t started_count = 0;
+  const auto write_files = [&](Client& client) -> Task<> {
+    while (started_count++ < file_count) {
+      const double rank =
+          std::pow(kDirectoryCount + 1, client.process.GenerateRandom(1'000'000) / 1e6);
+      CHECK(co_await experiment.WriteFile(
+          client, {directories[static_cast<size_t>(rank) - 1], experiment.GenerateEntry().name},
+          32 << 10));
+      ++client.success_count;
+    }
+  };
+  for (size_t index = 0; index < kWriterCount; ++index) {
+    Client& client = experiment.clients[index % experiment.clients.size()];
+    experiment.world.Start(client.process, write_files(client));
+  }
+  while (experiment.CountSuccesses() < file_count) {
+    experiment.world.RunFor(1s);
+  }
+  return entries;
+}
+
+// Like rm -rf of each directory that it takes from `queue`.
+Task<> RemoveDirectories(Experiment& experiment, Client& client, std::deque<EntryName>& queue) {
+  Filesystem& filesystem = client.filesystem;
+  while (!queue.empty()) {
+    const EntryName entry = std::move(queue.front());
+    queue.pop_front();
+    const InodeId directory = (co_await filesystem.Lookup(experiment.caller, entry)).value().id;
+    const auto listing = (co_await filesystem.ListDirectory(experiment.caller, directory)).value();
+    for (const DirectoryEntry& file : listing->entries) {
+      CHECK(co_await filesystem.Lookup(experiment.caller, {directory, file.name}));
+      CHECK(co_await filesystem.Unlink(experiment.caller, {directory, file.name}));
+    }
+    CHECK(co_await filesystem.RemoveDirectory(experiment.caller, entry));
+  }
+}
+
+// What each file of a tree costs to remove and reclaim, with 16 walkers on 16 nodes or on one.
+void RunTreeRemoval(uint64_t seed) {
+  constexpr size_t kWalkerCount = 16;
+  constexpr size_t kFileCount = 100'000;
+  fmt::print("| nodes | removed after s | reclaimed after s | reads | CAWs | miscompares | {} |\n",
+             "journal | leaf | inode | tombstone | orphan queue | group");
+  fmt::print("| {} |\n", fmt::join(std::vector<std::string>(12, "---"), " | "));
+  for (const size_t node_count : {kWalkerCount, size_t{1}}) {
+    Experiment experiment(seed, kWalkerCount, 65536 * kMebibyte);
+    std::deque<EntryName> queue = WriteTree(experiment, kFileCount);
+    World& world = experiment.world;
+    Counters& counters = experiment.lun.counters = {};
+    const Instant start = world.Now();
+    size_t finished_count = 0;
+    const auto walk = [&](Client& client) -> Task<> {
+      co_await RemoveDirectories(experiment, client, queue);
+      ++finished_count;
+    };
+    for (size_t index = 0; index < kWalkerCount; ++index) {
+      Client& client = experiment.clients[index % node_count];
+      world.Start(client.process, walk(client));
+    }
+    while (finished_count < kWalkerCount) {
+      world.RunFor(100ms);
+    }
+    fmt::print("| {} | {:.1f} |", node_count, (world.Now() - start) / 1.0s);
+    Client& first = experiment.clients.front();
+    while (world.Run(first.process, first.filesystem.GetSpaceStatistics()).value().inode_count >
+           1) {
+      world.RunFor(100ms);
+    }
+    fmt::print(" {:.1f} |", (world.Now() - start) / 1.0s);
+    using enum RecordType;
+    for (const uint64_t count : {counters.read_count, counters.caw_count, counters.miscompare_count,
+                                 counters.caw_counts[kJournal], counters.caw_counts[kLeafBucket],
+                                 counters.caw_counts[kInode], counters.caw_counts[kTombstone],
+                                 counters.caw_counts[kOrphanQueue], counters.caw_counts[kGroup]}) {
+      fmt::print(" {:.2f} |", 1.0 * count / kFileCount);
+    }
+    fmt::print("\n");
+  }
+}
+
 }  // namespace
 }  // namespace diskbound
 
 int main(int argument_count, char** arguments) {
   const std::map<std::string, void (*)(uint64_t)> scenarios = {
-      {"hot_directory", diskbound::RunHotDirectory},
-      {"heartbeats", diskbound::RunHeartbeats},
-      {"eviction", diskbound::RunEviction},
-      {"aged_volume", diskbound::RunAgedVolume},
-      {"lab", diskbound::RunLab},
+      {"hot_directory", diskbound::RunHotDirectory}, {"heartbeats", diskbound::RunHeartbeats},
+      {"eviction", diskbound::RunEviction},          {"aged_volume", diskbound::RunAgedVolume},
+      {"tree_removal", diskbound::RunTreeRemoval},   {"lab", diskbound::RunLab},
       {"full_volume", diskbound::RunFullVolume}};
   uint64_t seed = 0;
   if (argument_count != 3 || !scenarios.contains(arguments[1]) ||

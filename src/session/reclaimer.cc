@@ -159,8 +159,13 @@ Task<Status> Reclaimer::Sweep() {
   for (const QueuedOrphan& orphan : orphans) {
     if (open_files.contains(orphan.inode.block)) {
       CountBranch("reclaimer.orphan_still_open");
-      open_count_ += orphan.slot == membership_.GetSlotIndex() ? 1 : 0;
-      eligible_.push_back(orphan);
+      if (orphan.slot == membership_.GetSlotIndex()) {
+        ++open_count_;
+        eligible_.push_back(orphan);
+      } else {
+        // The collector reads that queue again, and so also finds what a later owner has added.
+        ForgetOrphan(orphan);
+      }
     } else {
       records[{orphan.slot, orphan.record}].push_back(orphan);
     }

@@ -54,6 +54,21 @@ TEST_P(OpenOrphanTest, SurvivesARoundThatEndsDuringASlowReadOfTheOpenLists) {
   ASSERT_OK(RunFinalCheck(cluster));
 }
 
+TEST_P(OpenOrphanTest, DoesNotBlockTheLaterOrphansOfAnUnmountedNode) {
+  ASSERT_OK(cluster.MountAll());
+  CreateOpenFile("open");
+  CloseFile(cluster, CreateFile(cluster, 0, {root, "closed"}, kBlockSize));
+  // Node 1 reclaims from the queue of node 0 after each unmount.
+  for (const char* name : {"open", "closed"}) {
+    ASSERT_OK(cluster.MountAll());
+    ASSERT_EQ(cluster.Run(0, {.type = kUnlink, .entry = {root, name}}).error, 0);
+    cluster.GetWorld().Run(*cluster.GetNode(0).process, cluster.Unmount(0));
+    cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+    EXPECT_EQ(cluster.CheckVolumeCopy().value().orphan_inode_count, 1) << name;
+  }
+  ASSERT_OK(RunFinalCheck(cluster));
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, OpenOrphanTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

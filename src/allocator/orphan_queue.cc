@@ -156,7 +156,9 @@ Task<Status> OrphanQueueWriter::Fold() {
   std::vector<QueuedOrphan> queued;
   CO_RETURN_IF_ERROR(co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
     // Otherwise group commit would delay the fold for unlinks that are waiting for it.
-    transaction.SetUrgent();
+    if (GetLedgerCount() + reserved_count_ >= kFoldThreshold) {
+      transaction.SetUrgent();
+    }
     const std::vector<InodeBlock>& orphans = transaction.GetLedger().folded_orphans =
         runner_.GetJournal().GetJournal().orphans;
     CO_ASSIGN_OR_RETURN(queued, co_await AppendOrphans(runner_.GetVolume().GetSuperblock(),

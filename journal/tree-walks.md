@@ -101,7 +101,7 @@ the files and one walker, which bounds both phases.
 Sixteen walkers on one node removed 100,000 tiles in 37 s, at 2,000 to 5,800 files/s in a cycle of six
 seconds. That fits the node's orphan queue, whose 19,968 entries each wait about five heartbeats, but
 no experiment confirmed it. With one node per walker the removal takes 18 s. It then costs 11 CAWs per
-file instead of 8, of which the unlink needs 3; the rest was not traced.
+file instead of 8, of which the unlink needs 3; the rest was not traced then. mass-removal.md has the trace.
 
 One run each on the flash profile, in seconds, with the ceiling's in parentheses:
 

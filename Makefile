@@ -99,17 +99,18 @@ lint-python:
 	$(LIST_FILES) '*.py' | xargs -r ruff check
 	$(LIST_FILES) '*.py' ':!tests/' | MYPYPATH=tests/lio xargs -r mypy --strict
 
-# Configuring again adds new source files to compile_commands.json.
+# Configuring again adds new source files to compile_commands.json. Unlike version 19, clang-tidy 22
+# does not run its checks over system headers, which took two thirds of the time.
 lint-tidy: $(BUILD_DIRECTORY)/build.ninja
 	cmake --build $(BUILD_DIRECTORY) --target rebuild_cache
 	$(LIST_FILES) '*.cc' | xargs ls -S | \
-	  xargs -n 1 -P $$(nproc) clang-tidy-19 --quiet -p $(BUILD_DIRECTORY)
+	  xargs -n 1 -P $$(nproc) clang-tidy-22 --quiet -p $(BUILD_DIRECTORY)
 
 format:
 	$(LIST_FILES) '*.cc' '*.h' | xargs clang-format-19 -i
 
 clean:
-	rm -rf $(BUILD_DIRECTORY) build-asan build-tsan build-fuzz build-tidy
+	rm -rf $(BUILD_DIRECTORY) build-asan build-tsan build-fuzz build-tidy build-cache
 
 $(BUILD_DIRECTORY)/build.ninja:
 	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 $(CMAKE_OPTIONS)

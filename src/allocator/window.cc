@@ -9,7 +9,7 @@ namespace {
 // A transaction that consumes more runs than this writes the window records itself.
 constexpr size_t kMaxLedgerRunCount = Journal::kMaxConsumedRunCount / 2;
 // A background fold starts when the ledger has this many runs.
-constexpr size_t kFoldThreshold = Journal::kMaxConsumedRunCount * 2 / 3;
+constexpr size_t kFoldRunCount = Journal::kMaxConsumedRunCount * 2 / 3;
 
 // Returns the lowest `count` set bits of `mask`.
 BlockMask SelectBits(const BlockMask& mask, uint64_t count) {
@@ -236,7 +236,7 @@ Task<Status> AllocationWindow::PrepareCommit(Transaction& transaction) {
   reserved_run_count_ += count;
   transaction.OnEnd(
       [this, count](Transaction::Ending /*ending*/) { reserved_run_count_ -= count; });
-  if (used_count >= kFoldThreshold && !std::exchange(is_folding_, true)) {
+  if (used_count >= kFoldRunCount && !std::exchange(is_folding_, true)) {
     runner_.GetVolume().GetRuntime().Spawn(FoldInBackground());
   }
   co_return Status();

@@ -284,11 +284,15 @@ Task<Result<bool>> Allocator::GrowWithoutUnusedRecord(bool trusts_hints) {
   co_return true;
 }
 
+SpaceWait Allocator::StartSpaceWait() {
+  return {runner_, membership_, [this] { return ReadSummary(); }};
+}
+
 Task<Result<SpaceSummary>> Allocator::PollFrees(SpaceWait& wait) {
   if (reserved_count_ > 0) {
     request_commits_();
   }
-  Result<SpaceSummary> summary = co_await wait.Poll([this] { return ReadSummary(); });
+  Result<SpaceSummary> summary = co_await wait.Poll();
   if (!undrained_runs_.empty() && is_drain_supported_) {
     wait.ReportPendingBlocks();
   }
@@ -296,7 +300,7 @@ Task<Result<SpaceSummary>> Allocator::PollFrees(SpaceWait& wait) {
 }
 
 Task<Status> Allocator::RelieveShortfall() {
-  for (SpaceWait wait(runner_, membership_); GetShortfall() > 0;) {
+  for (SpaceWait wait = StartSpaceWait(); GetShortfall() > 0;) {
     CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await PollFrees(wait));
     // Free blocks that no search has found can be in a region that is wrongly marked as full.
     const bool has_hidden_space = summary.available_block_count > summary.window_block_count;
@@ -317,7 +321,7 @@ Task<Status> Allocator::WaitForFreeBlocks(uint64_t block_count) {
   if (block_count > GetCapacity()) {
     co_return MakeError(ENOSPC);
   }
-  for (SpaceWait wait(runner_, membership_);;) {
+  for (SpaceWait wait = StartSpaceWait();;) {
     CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await PollFrees(wait));
     if (block_count <= summary.available_block_count) {
       co_return Status();

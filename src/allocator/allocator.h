@@ -116,6 +116,7 @@ class Allocator {
   // Returns false if no group has a free block that the window can hold, now or after its commits.
   Task<Result<bool>> GrowWindow(bool trusts_hints);
   Task<Result<bool>> GrowWithoutUnusedRecord(bool trusts_hints);
+  SpaceWait StartSpaceWait();
   // Like SpaceWait::Poll, and also accounts for the blocks that this node can free.
   Task<Result<SpaceSummary>> PollFrees(SpaceWait& wait);
   // Called when no group has a free block. Waits until the window has grown or is large enough.

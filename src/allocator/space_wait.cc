@@ -5,18 +5,22 @@
 
 namespace diskbound {
 
-Task<Result<SpaceSummary>> SpaceWait::Poll(SummaryReader read_summary) {
+Task<Result<SpaceSummary>> SpaceWait::Poll() {
   CountBranch("allocator.waited_for_space");
   membership_.SignalPressure();
   if (!co_await membership_.WaitForHeartbeat()) {
     co_return MakeError(kRevoked);
   }
-  if (!round_) {
+  // A departure closes files, and the owners of such orphans need a round to notice that.
+  if (!round_ || membership_.HasDeparture(*round_)) {
     round_ = co_await membership_.StartRound();
   }
-  // Before the read: a summary that is older than the end of the round proves nothing.
-  const bool has_round_ended = round_ && membership_.HasEnded(*round_, true);
-  CO_ASSIGN_OR_RETURN(SpaceSummary summary, co_await read_summary());
+  // Before the read: a summary that is older than the end of the round proves nothing. Nor does
+  // the slot of a silent node, which may have freed blocks since its last heartbeat.
+  const bool has_round_ended =
+      round_ && membership_.HasEnded(*round_, /*skips_silent_nodes=*/false);
+  CO_ASSIGN_OR_RETURN(SpaceSummary summary, co_await read_summary_());
+  used_block_count_ = summary.usage.block_count;
   is_final_ = has_round_ended && !summary.has_pending_frees;
   if (is_final_) {
     CO_ASSIGN_OR_RETURN(const bool has_orphan, co_await HasClosedOrphan(summary.ownerless_queues));
@@ -27,8 +31,9 @@ Task<Result<SpaceSummary>> SpaceWait::Poll(SummaryReader read_summary) {
 
 Task<Status> SpaceWait::CheckCanContinue() {
   if (is_final_) {
-    // After a takeover, the summary counts this incarnation's usage twice.
-    CO_RETURN_IF_ERROR(co_await runner_.ConfirmJournal());
+    CO_ASSIGN_OR_RETURN(is_final_, co_await IsStillFull());
+  }
+  if (is_final_) {
     CountBranch("allocator.no_space");
     co_return MakeError(ENOSPC);
   }
@@ -38,6 +43,16 @@ Task<Status> SpaceWait::CheckCanContinue() {
     co_return MakeError(EAGAIN, "pending frees did not complete within the lease period");
   }
   co_return Status();
+}
+
+Task<Result<bool>> SpaceWait::IsStillFull() {
+  const Volume& volume = runner_.GetVolume();
+  const Instant start = volume.GetRuntime().Now();
+  CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await read_summary_());
+  // After a takeover, the summary counts this incarnation's usage twice.
+  CO_RETURN_IF_ERROR(co_await runner_.ConfirmJournal());
+  co_return !summary.has_pending_frees && summary.usage.block_count >= used_block_count_ &&
+      volume.GetRuntime().Now() - start <= volume.GetSuperblock().GetHeartbeatInterval();
 }
 
 Task<Result<bool>> SpaceWait::HasClosedOrphan(const std::vector<uint32_t>& slots) {

@@ -13,30 +13,39 @@ namespace diskbound {
 // pending.
 class SpaceWait {
  public:
-  using SummaryReader = absl::FunctionRef<Task<Result<SpaceSummary>>()>;
+  using SummaryReader = std::function<Task<Result<SpaceSummary>>()>;
 
-  SpaceWait(TransactionRunner& runner, Membership& membership)
-      : runner_(runner), membership_(membership), timer_(runner.GetVolume()) {}
+  SpaceWait(TransactionRunner& runner, Membership& membership, SummaryReader read_summary)
+      : runner_(runner),
+        membership_(membership),
+        read_summary_(std::move(read_summary)),
+        timer_(runner.GetVolume()) {}
 
-  // Signals pressure, and returns the result of `read_summary` after the next heartbeat.
-  Task<Result<SpaceSummary>> Poll(SummaryReader read_summary);
+  // Signals pressure, and reads the summary after the next heartbeat.
+  Task<Result<SpaceSummary>> Poll();
 
   // Whether the last poll has proved that no free is pending.
   [[nodiscard]] bool IsFinal() const { return is_final_; }
   // Reports blocks that the slot table does not show as pending. Applies until the next poll.
   void ReportPendingBlocks() { is_final_ = false; }
 
-  // Fails with ENOSPC if the last poll was final, and with EAGAIN after the timeout.
+  // Fails with ENOSPC if the last poll was final and still holds, and with EAGAIN after the
+  // timeout.
   Task<Status> CheckCanContinue();
 
  private:
+  // Whether nothing has been freed since the last poll, by reads of the last heartbeat interval.
+  // The search between the two can take any time.
+  Task<Result<bool>> IsStillFull();
   // Whether the orphan queue of one of `slots` has a file that no node has open.
   Task<Result<bool>> HasClosedOrphan(const std::vector<uint32_t>& slots);
 
   TransactionRunner& runner_;
   Membership& membership_;
+  SummaryReader read_summary_;
   Backoff timer_;
   std::optional<Membership::Round> round_;
+  int64_t used_block_count_ = 0;
   bool is_final_ = false;
 };
 

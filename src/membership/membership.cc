@@ -215,11 +215,17 @@ Task<std::optional<Membership::Round>> Membership::StartRound() {
 
 bool Membership::HasEnded(const Round& round, bool skips_silent_nodes) const {
   return std::ranges::all_of(round.goals, [&](const Round::Goal& goal) {
-    const Slot& slot = table_[goal.slot].value;
-    return slot.state != SlotState::kLive || slot.incarnation != goal.incarnation ||
-           slot.heartbeat_count >= goal.heartbeat_count ||
+    return HasLeft(goal) || table_[goal.slot].value.heartbeat_count >= goal.heartbeat_count ||
            (skips_silent_nodes && silence_[goal.slot] >= kSkippedSilence);
   });
+}
+
+bool Membership::HasDeparture(const Round& round) const {
+  return std::ranges::any_of(round.goals, [&](const Round::Goal& goal) { return HasLeft(goal); });
+}
+
+bool Membership::HasLeft(const Round::Goal& goal) const {
+  return !IsLive(table_[goal.slot]) || table_[goal.slot].value.incarnation != goal.incarnation;
 }
 
 }  // namespace diskbound

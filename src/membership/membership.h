@@ -61,6 +61,8 @@ class Membership {
   Task<std::optional<Round>> StartRound();
   // With `skips_silent_nodes`, a node that has missed a few heartbeats is not waited for.
   [[nodiscard]] bool HasEnded(const Round& round, bool skips_silent_nodes) const;
+  // Whether a node of `round` has unmounted or been taken over.
+  [[nodiscard]] bool HasDeparture(const Round& round) const;
   // Returns false if the channel is revoked.
   Task<bool> WaitForHeartbeat();
 
@@ -70,6 +72,7 @@ class Membership {
   }
 
  private:
+  [[nodiscard]] bool HasLeft(const Round::Goal& goal) const;
   Task<Status> SendHeartbeat(const Callbacks& callbacks);
   // Returns false if a peer has changed the slot.
   Task<Result<bool>> RenewSlot(Slot next);

@@ -89,8 +89,28 @@ TEST_P(FullVolumeTest, OrphanOfAnUnmountedNodeIsPendingOnlyOnceItIsClosed) {
   ExpectRetryableErrorDuringStalledReclamation();
 }
 
-TEST_P(FullVolumeTest, OverdueWriteIgnoresAnEarlierNoSpaceDecision) {
-  // A refill confirms its journal between its decision and its ENOSPC.
+TEST_P(FullVolumeTest, WriteGetsTheBlocksThatASilentNodeHasDeleted) {
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  cluster.PauseNode(1);
+  EXPECT_EQ(Append().error, 0);
+}
+
+TEST_P(FullVolumeTest, WriteGetsTheBlocksOfAnOrphanThatADeadNodeHadOpen) {
+  ASSERT_EQ(cluster.Run(2, {.type = kOpen, .inode = victim, .flags = O_RDONLY}).error, 0);
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  // Node 1 learns of the takeover only after the recovery of node 2 has ended.
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    if (command.priority == Priority::kHeartbeat && command.process == cluster.GetNode(1).process) {
+      plan.reply_delay = cluster.GetSuperblock().GetHeartbeatInterval() / 4;
+    }
+  };
+  cluster.CrashNode(2);
+  EXPECT_EQ(Append().error, 0);
+}
+
+TEST_P(FullVolumeTest, DelayedNoSpaceDecisionIsNotReported) {
+  // The last read of a refill before its ENOSPC is that of its journal.
   const Superblock& superblock = cluster.GetSuperblock();
   bool has_decided = false;
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
@@ -110,7 +130,7 @@ TEST_P(FullVolumeTest, OverdueWriteIgnoresAnEarlierNoSpaceDecision) {
   cluster.Heal();
   ASSERT_OK(cluster.WaitUntil([&] { return first->has_value() && second->has_value(); },
                               cluster.GetLeasePeriod(), "both writes"));
-  EXPECT_EQ((**first)->error, ENOSPC);
+  EXPECT_EQ((**first)->error, EAGAIN);
   EXPECT_EQ((**second)->error, EAGAIN);
   EXPECT_EQ(Append().error, 0);
 }

@@ -60,13 +60,29 @@ the same few milliseconds block each other for those ten seconds.
 | fail the writeback of a page that a peer has changed | SQLite never calls `msync` on its index, and reads it stale regardless |
 | escalate shared locks too | readers of a mapped database would exclude each other |
 
-**Other mappings: not made safe.** The same loop with the rollback journal and `PRAGMA mmap_size`
-lost 3 of 430 commits before the change and 11 of 530 after it. The likely cause is that SQLite reads
-the change counter through the stale mapping. NFS invalidates the page cache when a lock is granted.
-Here that takes `fuse_lowlevel_notify_inval_inode` on a second thread, which waits uninterruptibly for
-pages that only this process can fill or write back. After a SIGKILL that thread would keep
-`/dev/fuse` open, and the mount would hang instead of answering ENOTCONN. Keeping a lock until the
-file is closed would starve the peers of programs that map again after each lock, and are correct.
+**Mappings under a lock: made safe.** The same loop with the rollback journal and `PRAGMA mmap_size`
+lost 3 of 430 commits before that change and 11 of 530 after it, because SQLite reads the change counter
+through the stale mapping. NFS drops the page cache when it grants a lock, and the mount now does so too.
+
+| option | verdict |
+| --- | --- |
+| keep a lock until the file is closed | starves the peers of programs that map again after each lock, and are correct |
+| fail a lock until the program has called `fstat` | breaks the same programs |
+| `fuse_lowlevel_notify_inval_inode` on the event loop | deadlock: it waits for pages that only the loop can fill or write back |
+| the same on a second thread, at every lock | SQLite's WAL mode would write and read its index at each of its many locks |
+| the same, when the node's own set of locks grows | chosen |
+
+The second thread was rejected at first. Its wait can be uninterruptible, so after a SIGKILL it may keep
+`/dev/fuse` open, and the mount then hangs until `umount --force`. But a hang after a kill is the smaller
+evil beside lost commits. On 7.3, six SIGKILLs and four SIGTERMs during a loop of stores and locks gave
+no hang; 6.1 was not tried.
+
+| four processes on two nodes, 12 s, 20 ms between commits | commits acknowledged | rows afterwards |
+| --- | --- | --- |
+| before | 520; 505 | 420; 413 |
+| after | 500; 495 | 500; 495 |
+
+A mapping without a lock on the mapped file, as in LMDB, stays incoherent.
 
 **Locks on directories: cannot be changed.** `fuse_dir_operations` has neither `lock` nor `flock`, so
 the node gets no request that it could grant or refuse.
@@ -80,6 +96,13 @@ on the parent's inode, which is one sector for all writers of a directory; failu
 measured 85 creates/s instead of 9,000 for such a design. Validating the parent after the intents does
 not close it, since `chmod` cannot find them. Nothing is lost or damaged, and the operation was
 permitted when it began.
+
+## From outside the review
+
+- The history check saw `setxattr` return EOPNOTSUPP after a timeout: `__vfs_setxattr_noperm` uses EAGAIN
+  for its own purposes. The mount replies EBUSY there.
+- xfstests' generic/676 seeks to the start of a directory and then to positions from `telldir`. The start
+  takes a new snapshot, whose order followed the completion of the reads. Leaves are now ordered by sector.
 
 ## Limits that the manual now states
 

@@ -26,6 +26,8 @@ struct File {
   uint64_t sync_count = 0;
   // Whether the kernel has read the file into its page cache, as it does for a memory mapping.
   bool is_mapped = false;
+  // This node has gained a lock since the kernel last dropped those pages.
+  bool has_stale_pages = false;
   // After a peer has asked for the lock, this node does not take it again before this time.
   Instant yield_end{};
 

@@ -101,6 +101,8 @@ Task<Status> AdvisoryLocks::SetUnderMutex(State& state, const FileLock& request)
   if (escalates) {
     table.Escalate();
   }
+  const bool extends_node_locks =
+      request.range.mode != LockMode::kUnlocked && table.Summarize() != state.listed_ranges;
   CO_RETURN_IF_ERROR(
       co_await UpdateList(state, table, escalates ? kEscalatedRange : request.range));
   // DiscardAll may have run, and would not have failed the handles for this lock.
@@ -108,6 +110,7 @@ Task<Status> AdvisoryLocks::SetUnderMutex(State& state, const FileLock& request)
     co_return MakeError(kRevoked);
   }
   state.table = std::move(table);
+  state.file->has_stale_pages |= extends_node_locks && state.file->is_mapped;
   co_return Status();
 }
 

@@ -114,6 +114,10 @@ class Filesystem {
   // Records that the kernel reads the file into its page cache. For as long as the file stays open,
   // an exclusive fcntl lock of this node then conflicts with every fcntl lock of other nodes.
   void RecordMapping(FileHandle handle);
+  [[nodiscard]] bool IsMapped(FileHandle handle) const;
+  // Returns whether this node has gained a lock on the mapped file since the previous call. Other
+  // nodes may have changed the range before that, so the caller must drop the cached pages.
+  bool TakeStalePages(FileHandle handle);
   // Removes the fcntl locks of `owner`. Sends no command if this node has no lock on the file.
   Task<> ReleaseLocks(InodeId id, uint64_t owner);
 

@@ -1,4 +1,4 @@
-// SetLock, FindConflictingLock, RecordMapping and ReleaseLocks.
+// Advisory locks, and their effect on mapped files.
 #include "filesystem/filesystem.h"
 #include "filesystem/node.h"
 
@@ -29,6 +29,16 @@ void Filesystem::RecordMapping(FileHandle handle) {
   if (const Result<Handle*> opened = node_->files.GetHandle(handle)) {
     (*opened)->file->is_mapped = true;
   }
+}
+
+bool Filesystem::IsMapped(FileHandle handle) const {
+  const Result<Handle*> opened = node_->files.GetHandle(handle);
+  return opened && (*opened)->file->is_mapped;
+}
+
+bool Filesystem::TakeStalePages(FileHandle handle) {
+  const Result<Handle*> opened = node_->files.GetHandle(handle);
+  return opened && std::exchange((*opened)->file->has_stale_pages, false);
 }
 
 Task<> Filesystem::ReleaseLocks(InodeId id, uint64_t owner) {

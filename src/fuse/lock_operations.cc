@@ -25,7 +25,7 @@ FileLock ConvertToFileLock(Request& request, const fuse_file_info& file, const s
           .process_id = static_cast<uint32_t>(lock.l_pid)};
 }
 
-Task<Status> ApplyLock(Request& request, FileLock lock, bool is_blocking) {
+Task<Status> WaitForLock(Request& request, const FileLock& lock, bool is_blocking) {
   MountState& mount = request.GetMount();
   for (Duration interval = kMinPollInterval;; interval = std::min(interval * 2, kMaxPollInterval)) {
     const Status status = co_await mount.filesystem.SetLock(lock);
@@ -43,19 +43,37 @@ Task<Status> ApplyLock(Request& request, FileLock lock, bool is_blocking) {
   }
 }
 
-Task<Status> SetRangeLock(Request& request, fuse_ino_t /*node_id*/, fuse_file_info file,
-                          struct flock lock, int is_blocking) {
-  return ApplyLock(request, ConvertToFileLock(request, file, lock), is_blocking != 0);
+// As on NFS, a lock makes the file's mappings current. A request that has not gained a lock for the
+// node still waits for the invalidation of the one that has.
+Task<Status> ApplyLock(Request& request, fuse_ino_t node_id, FileLock lock, bool is_blocking) {
+  MountState& mount = request.GetMount();
+  CO_RETURN_IF_ERROR(co_await WaitForLock(request, lock, is_blocking));
+  if (lock.range.mode == LockMode::kUnlocked || !mount.filesystem.IsMapped(lock.handle)) {
+    co_return Status();
+  }
+  const Semaphore::Permit permit = co_await mount.pages.Lock();
+  if (mount.is_stopping) {
+    co_return MakeError(ENOLCK);
+  }
+  if (mount.filesystem.TakeStalePages(lock.handle)) {
+    co_await mount.pages.Invalidate(node_id);
+  }
+  co_return Status();
 }
 
-Task<Status> SetFlock(Request& request, fuse_ino_t /*node_id*/, fuse_file_info file,
-                      int operation) {
+Task<Status> SetRangeLock(Request& request, fuse_ino_t node_id, fuse_file_info file,
+                          struct flock lock, int is_blocking) {
+  return ApplyLock(request, node_id, ConvertToFileLock(request, file, lock), is_blocking != 0);
+}
+
+Task<Status> SetFlock(Request& request, fuse_ino_t node_id, fuse_file_info file, int operation) {
   const LockMode mode = (operation & LOCK_UN) != 0   ? LockMode::kUnlocked
                         : (operation & LOCK_SH) != 0 ? LockMode::kShared
                                                      : LockMode::kExclusive;
   // The handle stands for the open file description. Unlike the kernel's id, it is never reused.
   const FileHandle handle = request.RetainHandle(file);
-  return ApplyLock(request, {.range = {LockKind::kFlock, mode}, .owner = handle, .handle = handle},
+  return ApplyLock(request, node_id,
+                   {.range = {LockKind::kFlock, mode}, .owner = handle, .handle = handle},
                    (operation & LOCK_NB) == 0);
 }
 

@@ -14,6 +14,7 @@
 #include "fuse/lookup_history.h"
 #include "fuse/node_id_table.h"
 #include "fuse/open_handle.h"
+#include "fuse/page_invalidator.h"
 #include "fuse/shared_listings.h"
 #include "runtime/buffer_pool.h"
 #include "runtime/synchronization.h"
@@ -80,11 +81,12 @@ class Request : public internal::ListHook {
 
 struct MountState {
   // `mounted_filesystem` has joined the cluster.
-  MountState(Runtime& node_runtime, Filesystem& mounted_filesystem)
-      : runtime(node_runtime),
+  MountState(EventLoop& loop, Filesystem& mounted_filesystem)
+      : runtime(loop),
         filesystem(mounted_filesystem),
         request_timeout(2 * filesystem.GetSuperblock().lease_period),
-        node_ids(filesystem.GetSuperblock().GetRootInode()) {}
+        node_ids(filesystem.GetSuperblock().GetRootInode()),
+        pages(loop) {}
 
   Runtime& runtime;
   Filesystem& filesystem;
@@ -92,6 +94,7 @@ struct MountState {
   NodeIdTable node_ids;
   LookupHistory lookups;
   FailedWrites failed_writes;
+  PageInvalidator pages;
 
   RequestBufferPool buffers;
   // Holds the request that is being dispatched. A handler takes it to keep the payload.

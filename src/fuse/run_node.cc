@@ -58,7 +58,7 @@ Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions
   asio::signal_set signals(loop.GetContext(), SIGTERM, SIGINT, SIGHUP);
   signals.async_wait([&](const asio::error_code& error, int /*signal*/) {
     if (!error) {
-      session.Stop();
+      loop.Spawn(session.Stop());
     }
   });
   const Status attach_status = session.Attach(options);

@@ -21,8 +21,9 @@ class FuseSession {
 
   // Mounts at `options.mount_point`, an absolute path, and starts to serve requests.
   Status Attach(const MountOptions& options);
-  // Stops accepting requests. The kernel's unmount has the same effect.
-  void Stop();
+  // Stops accepting requests, once no invalidation of pages depends on them. The kernel's unmount
+  // has the same effect.
+  Task<> Stop();
   // Returns once the session has stopped, has answered every accepted request and is unmounted.
   Task<> ServeUntilStopped();
   // After ServeUntilStopped(): waits for the requests that timed out, then releases all handles.

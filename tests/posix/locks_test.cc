@@ -57,6 +57,38 @@ TEST_F(MappedFileLockTest, ExclusiveLockExcludesOtherNodesUntilTheLastUnlock) {
   munmap(mapping, 8);
 }
 
+TEST_F(MappedFileLockTest, LockMakesAMappingCurrent) {
+  WriteFile(GetPath(0, "file"), "first");
+  const File reader(GetPath(0, "file"), O_RDWR);
+  const File writer(GetPath(1, "file"), O_RDWR);
+  auto* mapping = static_cast<char*>(mmap(nullptr, 5, PROT_READ, MAP_PRIVATE, reader.Get(), 0));
+  ASSERT_NE(mapping, MAP_FAILED);
+  EXPECT_STREQ(mapping, "first");
+  writer.Write(0, "fcntl");
+  EXPECT_EQ(SetLock(reader, F_SETLK, F_RDLCK), 0);
+  EXPECT_STREQ(mapping, "fcntl");
+  writer.Write(0, "flock");
+  EXPECT_EQ(Flock(reader, LOCK_SH), 0);
+  EXPECT_STREQ(mapping, "flock");
+  munmap(mapping, 5);
+}
+
+TEST_F(MappedFileLockTest, LockKeepsTheStoresToAMapping) {
+  if (!HasSharedMappings()) {
+    GTEST_SKIP() << "the kernel refuses MAP_SHARED with direct I/O";
+  }
+  WriteFile(GetPath(0, "file"), "first");
+  const File file(GetPath(0, "file"), O_RDWR);
+  auto* mapping =
+      static_cast<char*>(mmap(nullptr, 5, PROT_READ | PROT_WRITE, MAP_SHARED, file.Get(), 0));
+  ASSERT_NE(mapping, MAP_FAILED);
+  mapping[0] = 'F';
+  EXPECT_EQ(Flock(file, LOCK_EX), 0);
+  EXPECT_STREQ(mapping, "First");
+  EXPECT_EQ(ReadFile(GetPath(1, "file")), "First");
+  munmap(mapping, 5);
+}
+
 // The parameter is the node of the contender. The holder is on node 0.
 class LockContentionTest : public PosixFixture, public testing::WithParamInterface<size_t> {
  protected:

@@ -27,6 +27,8 @@ TEST_F(ScriptTest, SqliteInWalModeAdmitsOneNodeAtATime) {
   RunScript("sqlite_wal");
 }
 
+TEST_F(ScriptTest, SqliteWithAMappingSeesTheCommitsOfOtherNodes) { RunScript("sqlite_mapping"); }
+
 class ProgramsTest : public ScriptTest, public testing::WithParamInterface<std::string> {};
 
 TEST_P(ProgramsTest, ResultEqualsThatOnALocalDisk) { RunScript(GetParam()); }

@@ -1,6 +1,7 @@
 #include "cli/command.h"
 
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "runtime/text_file.h"
 #include "runtime/units.h"
@@ -60,6 +61,20 @@ CLI::Option* AddDurationOption(CLI::App& command, const std::string& name, Durat
                                const std::string& description) {
   return AddParsedOption(command, name, duration, ParseDuration, description)
       ->type_name("DURATION");
+}
+
+void IgnoreLeadingZeros(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    // A validator appends its description to the type name.
+    if (std::regex_match(option->get_type_name(), std::regex("(U?INT|N)(:.*)?"))) {
+      option->transform([](const std::string& text) {
+        return std::regex_replace(text, std::regex("^0+(?=[0-9])"), "");
+      });
+    }
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) {
+    IgnoreLeadingZeros(*subcommand);
+  }
 }
 
 void PrintJson(const nlohmann::ordered_json& value) {

@@ -40,6 +40,10 @@ CLI::Option* AddSizeOption(CLI::App& command, const std::string& name, uint64_t&
 CLI::Option* AddDurationOption(CLI::App& command, const std::string& name, Duration& duration,
                                const std::string& description);
 
+// Makes all integer options of `command` and its subcommands read "010" as 10. CLI11 reads it as
+// octal.
+void IgnoreLeadingZeros(CLI::App& command);
+
 // Prints `value` to standard output. Bytes that are not UTF-8 become U+FFFD.
 void PrintJson(const nlohmann::ordered_json& value);
 

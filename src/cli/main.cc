@@ -16,6 +16,7 @@ int main(int argc, char** argv) try {
        diskbound::CommandRegistration::GetDefinitions()) {
     define(application);
   }
+  diskbound::IgnoreLeadingZeros(application);
   CLI11_PARSE(application, argc, argv);
   return 0;
 } catch (const std::exception& exception) {

@@ -58,6 +58,13 @@ TEST_F(OperatorCommandsTest, MkfsSetsTheNumberOfIncarnations) {
   EXPECT_EQ(status["is_low_on_incarnations"], false);
 }
 
+TEST_F(OperatorCommandsTest, LeadingZerosDoNotMakeANumberOctal) {
+  Run({"mkfs", "--slots", "009", "--incarnations", "020000"});
+  const nlohmann::json status = RunJson({"status"});
+  EXPECT_EQ(status["slot_count"], 9);
+  EXPECT_EQ(status["remaining_incarnation_count"], 20000);
+}
+
 TEST_F(OperatorCommandsTest, ExtractsFilesOnceNoIncarnationRemains) {
   sample.Edit<VolumeRecord>(Superblock::GetVolumeAddress(), [&](VolumeRecord& record) {
     record.next_incarnation = sample.superblock.journal_capacity;

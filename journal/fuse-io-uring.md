@@ -164,6 +164,18 @@ rates are too noisy to give the size of the gain, and 64 nodes on a quiet machin
 Batched replies also lose the result of each write, by which the node learns that the kernel has not
 taken a handle. Neither kind of batching was adopted on these figures.
 
+An idle 32-core machine then ran the same commit with 64 nodes on flash, six times for each level in
+alternating order: `publish --threads 16` for 4 s, and the flat layout for 2 s.
+
+| `DISKBOUND_FUSE_BATCH` | z/x/y tiles/s: range, median | flat: range, median |
+| --- | --- | --- |
+| 0, as built | 19,362–21,909; 21,340 | 9,527–10,830; 10,461 |
+| 1, read all requests first | 20,208–22,962; 21,780 | 9,886–10,962; 10,288 |
+| 2, batch the replies too | 21,781–22,646; 22,214 | 10,219–10,792; 10,522 |
+
+That is 2% and 4%, inside the reference's range, where emulation had promised 13 to 25%. It does not pay for
+letting a stream of requests delay the heartbeats' replies, or for losing the result of each reply.
+
 ## Memory
 
 Every entry needs room for the largest request, 1 MiB, and every possible CPU needs a queue. Only touched

@@ -39,3 +39,22 @@ their tests later, each with an entry in the mutation check:
 | an earlier refill's `ENOSPC` | `OverdueWriteIgnoresAnEarlierNoSpaceDecision` | The read of the journal that follows the decision is held for over a lease period. |
 | an old table with a finished round | `SlotTableFromBeforeTheRoundEndedDoesNotProveNoSpace` | A peer's heartbeat lands after the read, and the reply arrives after the round. |
 | slow commits | `WindowFullOfSlowWritesTimesOutWithRetryableError` | Data writes are held for two lease periods. |
+
+## A free that no slot shows
+
+Seed 205397 of commit cc6a5ec got `ENOSPC` with over an eighth of the volume free. A node had freed an
+orphan from the queue of an unmounted peer and crashed, before it cleared the region's hint or published
+its usage. The waiter found the queue without that orphan, the slot table without the free, and the
+region marked as full. A node's own orphans do not have this gap, because one heartbeat publishes their
+count and its usage together.
+
+| option | verdict |
+| --- | --- |
+| Ignore the hints before every `ENOSPC` | That reads 50 GB of group records on 400 TB. |
+| A node adds the foreign orphans that it holds to its own count | An open one would then be pending for ever. |
+| **A queue that is shorter than its slot's count is pending, and its collector lowers the count to the queue's length** | Chosen. If the collector dies, its successor starts after the takeover. |
+
+Waiting for silent nodes does not cover this, because the node can fall silent after the round has ended.
+`UnpublishedFreeFromAnOwnerlessQueueIsPending` does that, and fails without the fix. One gap is left, found by reading: the
+collector can lower the count up to a heartbeat before it publishes its usage. A wrong `ENOSPC` then also
+needs the clearing of the hint, which started earlier, to be delayed past that.

@@ -20,7 +20,7 @@ SpaceSummary SummarizeSpace(const SlotTable& table, const Superblock& superblock
     if (slot.state == SlotState::kLive || slot.state == SlotState::kRecovering) {
       summary.has_pending_frees |= slot.orphan_count > 0 || slot.state == SlotState::kRecovering;
     } else if (slot.orphan_count > 0) {
-      summary.ownerless_queues.push_back(index);
+      summary.ownerless_queues[index] = slot.orphan_count;
     }
   }
   // Heartbeats of different ages can show a block's release without its allocation.

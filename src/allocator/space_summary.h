@@ -1,6 +1,8 @@
 // The volume's space, added up from the slot table.
 #pragma once
 
+#include <map>
+
 #include "membership/slot_table.h"
 
 namespace diskbound {
@@ -14,8 +16,9 @@ struct SpaceSummary {
   uint64_t window_block_count = 0;
   // Whether a live node's orphans or a recovery will free blocks without anybody's help.
   bool has_pending_frees = false;
-  // The slots with orphans and without a node. Their counts include files that are still open.
-  std::vector<uint32_t> ownerless_queues;
+  // Slot::orphan_count of the slots with orphans and without a node, by slot index. The counts
+  // include files that are still open.
+  std::map<uint32_t, uint32_t> ownerless_queues;
 };
 
 // Takes the usage of `own_slot` from `own_usage`, which is more recent than its heartbeat.

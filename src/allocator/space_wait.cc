@@ -23,8 +23,8 @@ Task<Result<SpaceSummary>> SpaceWait::Poll() {
   used_block_count_ = summary.usage.block_count;
   is_final_ = has_round_ended && !summary.has_pending_frees;
   if (is_final_) {
-    CO_ASSIGN_OR_RETURN(const bool has_orphan, co_await HasClosedOrphan(summary.ownerless_queues));
-    is_final_ = !has_orphan;
+    CO_ASSIGN_OR_RETURN(const bool has_frees, co_await HasOwnerlessFrees(summary));
+    is_final_ = !has_frees;
   }
   co_return summary;
 }
@@ -55,16 +55,19 @@ Task<Result<bool>> SpaceWait::IsStillFull() {
       volume.GetRuntime().Now() - start <= volume.GetSuperblock().GetHeartbeatInterval();
 }
 
-Task<Result<bool>> SpaceWait::HasClosedOrphan(const std::vector<uint32_t>& slots) {
-  if (slots.empty()) {
+Task<Result<bool>> SpaceWait::HasOwnerlessFrees(const SpaceSummary& summary) {
+  if (summary.ownerless_queues.empty()) {
     co_return false;
   }
   CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<uint64_t> open_files,
                       co_await membership_.ReadOpenFiles());
-  for (const uint32_t slot : slots) {
+  for (const auto& [slot, orphan_count] : summary.ownerless_queues) {
     CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> orphans,
                         co_await ReadOrphanQueue(runner_, slot));
-    if (std::ranges::any_of(orphans, [&](const QueuedOrphan& orphan) {
+    // The node that freed the missing orphans may not have published its usage or cleared the
+    // region's hint yet. It lowers the slot's count afterwards.
+    if (orphans.size() < orphan_count ||
+        std::ranges::any_of(orphans, [&](const QueuedOrphan& orphan) {
           return !open_files.contains(orphan.inode.block);
         })) {
       co_return true;

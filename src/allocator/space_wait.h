@@ -37,8 +37,8 @@ class SpaceWait {
   // Whether nothing has been freed since the last poll, by reads of the last heartbeat interval.
   // The search between the two can take any time.
   Task<Result<bool>> IsStillFull();
-  // Whether the orphan queue of one of `slots` has a file that no node has open.
-  Task<Result<bool>> HasClosedOrphan(const std::vector<uint32_t>& slots);
+  // Whether an ownerless queue has a file that no node has open, or a free that `summary` lacks.
+  Task<Result<bool>> HasOwnerlessFrees(const SpaceSummary& summary);
 
   TransactionRunner& runner_;
   Membership& membership_;

@@ -113,12 +113,13 @@ Task<Status> Reclaimer::CollectForeignQueues(std::vector<QueuedOrphan>& orphans)
     BareRecord<Slot> slot = membership_.GetTable()[index];
     CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> queued,
                         co_await ReadOrphanQueue(runner_, index));
-    if (queued.empty()) {
-      Slot drained = slot.value;
-      drained.orphan_count = 0;
+    if (queued.size() < slot.value.orphan_count) {
+      Slot updated = slot.value;
+      updated.orphan_count = queued.size();
       CO_RETURN_IF_ERROR(co_await runner_.GetChannel().Replace(Superblock::GetSlotAddress(index),
-                                                               slot, std::move(drained)));
-    } else {
+                                                               slot, std::move(updated)));
+    }
+    if (!queued.empty()) {
       CountBranch("reclaimer.foreign_queue_collected");
       foreign_counts_[index] = queued.size();
       orphans.insert(orphans.end(), queued.begin(), queued.end());

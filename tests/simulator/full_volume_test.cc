@@ -89,6 +89,44 @@ TEST_P(FullVolumeTest, OrphanOfAnUnmountedNodeIsPendingOnlyOnceItIsClosed) {
   ExpectRetryableErrorDuringStalledReclamation();
 }
 
+TEST_P(FullVolumeTest, UnpublishedFreeFromAnOwnerlessQueueIsPending) {
+  const Operation& opener = cluster.Run(2, {.type = kOpen, .inode = victim, .flags = O_RDONLY});
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  cluster.GetWorld().Run(*cluster.GetNode(1).process, cluster.Unmount(1));
+  size_t directory_count = 0;
+  const auto make_directory = [&](size_t node_index) {
+    return cluster
+        .Run(node_index,
+             {.type = kMakeDirectory, .entry = {root, std::to_string(directory_count++)}})
+        .error;
+  };
+  // Unlike a write, these leave no free block, so every region is marked as full.
+  while (make_directory(0) == 0 || make_directory(2) == 0) {
+  }
+  // The node that frees the file stops after its commit, before it clears the region's hint.
+  const Superblock& superblock = cluster.GetSuperblock();
+  const SimulatedProcess* reclaimer = nullptr;
+  bool is_committed = false;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    const bool is_swap = command.kind == Command::Kind::kCompareAndWrite;
+    if (reclaimer == nullptr && command.sector == victim.GetAddress().sector) {
+      reclaimer = command.process;
+      // The waiter's round ends before the free.
+      plan.request_delay = superblock.GetHeartbeatInterval() * 3 / 2;
+    }
+    if (command.process == reclaimer) {
+      plan.is_held = is_committed;
+      is_committed |= is_swap && command.sector >= superblock.GetJournalAddress(0).sector &&
+                      command.sector < superblock.GetFirstBlock(0) * kSectorsPerBlock;
+    }
+  };
+  cluster.RecordFault(3 * cluster.GetLeasePeriod());
+  cluster.Release(opener);
+  ASSERT_OK(cluster.WaitUntil([&] { return reclaimer != nullptr; }, cluster.GetLeasePeriod(),
+                              "the reclamation"));
+  EXPECT_EQ(make_directory(cluster.GetNodeIndex(*reclaimer) == 0 ? 2 : 0), 0);
+}
+
 TEST_P(FullVolumeTest, WriteGetsTheBlocksThatASilentNodeHasDeleted) {
   ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
   cluster.PauseNode(1);

@@ -67,7 +67,7 @@ one that is shipped and rebuilt incrementally, and because the mutation tests re
 | --- | --- | --- |
 | normal build | 33 | the same |
 | package's build | about 20, from the first build's log | cache hits |
-| ASan build | about 54, from the sample | 33 with `admin`, `cli` and `fsck` still separate |
+| ASan build | about 54, from the sample | 25; it was 33 with `admin`, `cli` and `fsck` still separate |
 | TSan build | not measured | 15 |
 | fuzzers' build | not measured | 12 |
 | clang-tidy | about 65, from the sample | 27 |
@@ -75,7 +75,8 @@ one that is shipped and rebuilt incrementally, and because the mutation tests re
 | TSan tests | 36 | the same |
 
 **A whole run on 2 cores has not been timed, and may still exceed 90 minutes.** The builds and
-clang-tidy now add up to about 55 minutes of 2 cores. The tests mostly wait: under this load their
-durations add up to 23 minutes, and to 58 with TSan, and `ctest` runs two at a time. The largest
-parts under TSan are the 500 simulator seeds (10 minutes) and the crash points (4), which have one
-thread. Leaving them out there would be the next step, but it removes tests from a run.
+clang-tidy now add up to about 55 minutes of 2 cores. `taskset -c 22,23 make test` passed its
+944 tests in 8 minutes, on cores that other work also used. With TSan the tests' durations add up to
+58 minutes under this load, and `ctest` would run two at a time. The largest parts are the 500
+simulator seeds (10 minutes) and the crash points (4), whose nodes share one thread. Leaving them out
+there would be the next step, but it removes tests from a run.

@@ -72,10 +72,17 @@ through the stale mapping. NFS drops the page cache when it grants a lock, and t
 | the same on a second thread, at every lock | SQLite's WAL mode would write and read its index at each of its many locks |
 | the same, when the node's own set of locks grows | chosen |
 
-The second thread was rejected at first. Its wait can be uninterruptible, so after a SIGKILL it may keep
-`/dev/fuse` open, and the mount then hangs until `umount --force`. But a hang after a kill is the smaller
-evil beside lost commits. On 7.3, six SIGKILLs and four SIGTERMs during a loop of stores and locks gave
-no hang; 6.1 was not tried.
+The second thread was rejected at first. Its wait is uninterruptible, so after a SIGKILL it keeps
+`/dev/fuse` open, and the mount hangs. Six SIGKILLs at random moments did not show that, and the first
+version only documented it. The independent check, which aimed its kill at the thread, hung the mount at
+its first attempt.
+
+| against the hang | verdict |
+| --- | --- |
+| a watchdog that calls `umount2(MNT_FORCE)` | needs root, and can expose the directory under the mount to writers |
+| a watchdog that writes the connection's `abort` file | needs fusectl to be mounted |
+| a cloned descriptor for the thread | fails the requests that were read, but not those for the next dirty page |
+| the clone, and a child process that fails those | chosen: `ExitGuard` |
 
 | four processes on two nodes, 12 s, 20 ms between commits | commits acknowledged | rows afterwards |
 | --- | --- | --- |

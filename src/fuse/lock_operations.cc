@@ -55,6 +55,7 @@ Task<Status> ApplyLock(Request& request, fuse_ino_t node_id, FileLock lock, bool
   if (mount.is_stopping) {
     co_return MakeError(ENOLCK);
   }
+  CO_RETURN_IF_ERROR(mount.pages.Prepare());
   if (mount.filesystem.TakeStalePages(lock.handle)) {
     co_await mount.pages.Invalidate(node_id);
   }

@@ -1,7 +1,7 @@
 // Drops a file's pages from the kernel's cache, so that its mappings see other nodes' writes.
 #pragma once
 
-#include "fuse/libfuse.h"
+#include "fuse/exit_guard.h"
 #include "runtime/event_loop.h"
 #include "runtime/synchronization.h"
 
@@ -14,17 +14,22 @@ class PageInvalidator {
  public:
   explicit PageInvalidator(EventLoop& loop) : loop_(loop), mutex_(loop, 1) {}
 
-  void SetSession(fuse_session* session) { session_ = session; }
+  void Attach(int fuse_descriptor) { fuse_descriptor_ = fuse_descriptor; }
+  // No invalidation may be running or follow.
+  void Detach() { exit_guard_.reset(); }
 
   // Returns when no invalidation is running, and keeps others from starting.
   Task<Semaphore::Permit> Lock() { return mutex_.Acquire(); }
-  // The caller holds the permit of Lock(), and the session has not stopped.
-  Task<> Invalidate(fuse_ino_t node_id);
+  // Starts the exit guard, unless it is running. Most nodes never need one.
+  Status Prepare();
+  // Requires a successful Prepare(), the permit of Lock(), and a session that has not stopped.
+  Task<> Invalidate(uint64_t node_id);
 
  private:
   EventLoop& loop_;
   Semaphore mutex_;
-  fuse_session* session_ = nullptr;
+  int fuse_descriptor_ = -1;
+  std::unique_ptr<ExitGuard> exit_guard_;
 };
 
 }  // namespace diskbound

@@ -29,10 +29,8 @@ void Initialize(void* mount, fuse_conn_info* connection) {
 // the flags that it does not know. FUSE_HANDLE_KILLPRIV_V2 would let it omit the GETXATTR that
 // FailedWrites relies on.
 ssize_t SendReply(int descriptor, iovec* parts, int part_count, void* mount) {
-  // PageInvalidator's threads call this too, so the flag is written only once.
-  if (bool& is_init_reply = static_cast<MountState*>(mount)->is_init_reply_next;
-      is_init_reply && part_count == 2) {
-    is_init_reply = false;
+  if (std::exchange(static_cast<MountState*>(mount)->is_init_reply_next, false) &&
+      part_count == 2) {
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
     reply.flags |= FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV;
     reply.flags2 |= kDirectIoAllowMmapFlag2;
@@ -97,7 +95,7 @@ Status FuseSession::Attach(const MountOptions& options) {
       fuse_session_custom_io(session_, &io, fuse_session_fd(session_)) != 0) {
     return MakeError(EIO, "cannot mount a FUSE filesystem at {}", options.mount_point);
   }
-  mount_.pages.SetSession(session_);
+  mount_.pages.Attach(fuse_session_fd(session_));
   mount_.has_sync_option = std::ranges::count(options.kernel_options, "sync") > 0;
   // One stream retains 8 full buffers, beside the one that receives.
   mount_.buffers.Prefault(9);
@@ -179,6 +177,7 @@ void FuseSession::Detach() {
   if (descriptor_.is_open()) {
     descriptor_.release();
   }
+  mount_.pages.Detach();
   fuse_session_unmount(session_);
 }
 

@@ -1,10 +1,13 @@
 #include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/mount.h>
 
 #include <csignal>
 #include <future>
 
 #include "cluster/fuse_mount.h"
 #include "posix/posix_fixture.h"
+#include "runtime/process_status.h"
 
 namespace diskbound {
 namespace {
@@ -203,6 +206,35 @@ TEST_F(MountTest, SigtermEndsLockWaitsAndReleasesLocks) {
   EXPECT_THAT(result.get(), testing::AnyOf(ENOLCK, ENOTCONN, ECONNABORTED));
   ExpectCleanExit(process);
   EXPECT_EQ(GetErrno(flock(File(GetPath(0, "file"), O_RDONLY).Get(), LOCK_EX | LOCK_NB)), 0);
+}
+
+TEST_F(MountTest, NodeThatIsKilledWhileItDropsMappedPagesExits) {
+  if (!HasSharedMappings()) {
+    GTEST_SKIP() << "the kernel refuses MAP_SHARED with direct I/O";
+  }
+  // The kernel writes the pages back one at a time, so most requests follow the kill.
+  constexpr size_t kSize = 1 << 20;
+  WriteFile(GetPath(0, "file"), std::string(kSize, 'a'));
+  Process process = MountInForeground();
+  const File file(GetExtraMountPoint() + "/file", O_RDWR);
+  void* mapping = mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, file.Get(), 0);
+  ASSERT_NE(mapping, MAP_FAILED);
+  std::memset(mapping, 'b', kSize);
+  ASSERT_THAT(
+      RunDiskbound({"fault", GetCluster().GetDevice(), "--initiator=extra", "--latency=50ms"}),
+      ExitsWith(0));
+  const auto count_threads = [&] {
+    return ReadProcessStatus(fmt::format("/proc/{}", process.GetPid())).value().thread_count;
+  };
+  const uint32_t idle_thread_count = count_threads();
+  auto result = std::async([&] { return GetErrno(flock(file.Get(), LOCK_EX)); });
+  EXPECT_TRUE(WaitUntil([&] { return count_threads() >= idle_thread_count + 2; }));
+  process.SendSignal(SIGKILL);
+  EXPECT_TRUE(process.WaitForExit(std::chrono::minutes(1)));
+  // Ends the wait of flock if the process has not exited.
+  umount2(GetExtraMountPoint().c_str(), MNT_FORCE);
+  EXPECT_THAT(result.get(), testing::AnyOf(ENOTCONN, ECONNABORTED));
+  munmap(mapping, kSize);
 }
 
 TEST_F(MountTest, UnreachableLunFailsRequestsAndThenRecovers) {

@@ -152,6 +152,13 @@ class FinalCheck {
   }
 
   Status PublishFile(size_t index) {
+    const Status status = TryPublishFile(index);
+    // A heartbeat that a fault has lost can cause a takeover after the faults have ended, which
+    // fails the unsynced write. CheckHistory rejects any other cause.
+    return HasErrorCode(status, EIO) ? TryPublishFile(index) : status;
+  }
+
+  Status TryPublishFile(size_t index) {
     const EntryName entry = {cluster_.GetRoot(), "final"};
     const Result<const Operation*> opener =
         Execute(index, {.type = kCreate, .entry = entry, .flags = O_RDWR | O_EXCL});

@@ -77,11 +77,13 @@ Task<> Membership::Run(Callbacks callbacks) {
 Task<Status> Membership::SendHeartbeat(const Callbacks& callbacks) {
   Runtime& runtime = volume_.GetRuntime();
   Slot next = slot_.value;
-  ++next.heartbeat_count;
   next.needs_space = runtime.Now() < pressure_end_;
   if (const Status status =
           co_await open_lists_.PublishOpenFiles(callbacks.describe_node(next), next);
-      !status) {
+      status) {
+    ++next.heartbeat_count;
+  } else {
+    // The new image renews the lease, but only a count would tell peers that they may free orphans.
     spdlog::warn("cannot publish the list of open files: {}", status.error().ToString());
   }
   const Instant start = runtime.Now();

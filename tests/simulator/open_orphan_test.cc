@@ -54,6 +54,25 @@ TEST_P(OpenOrphanTest, SurvivesARoundThatEndsDuringASlowReadOfTheOpenLists) {
   ASSERT_OK(RunFinalCheck(cluster));
 }
 
+TEST_P(OpenOrphanTest, SurvivesWhileItsNodeCannotPublishTheOpenLists) {
+  ASSERT_OK(cluster.MountAll());
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = IsOpenListRead(command) && command.process == cluster.GetNode(1).process;
+  };
+  for (size_t index = 0; index < Slot::kMaxOpenInodeCount; ++index) {
+    CreateOpenFile(std::to_string(index));
+  }
+  const Operation& opener = CreateOpenFile("unpublished");
+  ASSERT_EQ(cluster.Run(0, {.type = kUnlink, .entry = {root, "unpublished"}}).error, 0);
+  cluster.GetWorld().RunFor(2 * cluster.GetLeasePeriod());
+
+  EXPECT_EQ(
+      cluster.Run(1, {.type = kRead, .opener = &opener, .offset = 0, .size = kBlockSize}).error, 0);
+  EXPECT_EQ(cluster.GetTakeoverCount(), 0);
+  cluster.Heal();
+  ASSERT_OK(RunFinalCheck(cluster));
+}
+
 TEST_P(OpenOrphanTest, DoesNotBlockTheLaterOrphansOfAnUnmountedNode) {
   ASSERT_OK(cluster.MountAll());
   CreateOpenFile("open");

@@ -11,7 +11,7 @@ struct DamageCase {
   std::set<std::string_view> expected_types;
   // How many files have contents that a repair cannot restore in full.
   size_t lost_file_count = 0;
-  std::function<void(SampleVolume&)> plant;
+  std::function<void(SampleVolume&)> inject;
 };
 
 inline void PrintTo(const DamageCase& damage, std::ostream* stream) { *stream << damage.name; }

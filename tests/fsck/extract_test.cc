@@ -202,7 +202,7 @@ TEST(ExtractDamageTest, NoFileKeepsItsNameWithOtherContents) {
     SCOPED_TRACE(damage.name);
     ExtractedVolume volume;
     const Files original = volume.ReadAllFiles();
-    damage.plant(volume);
+    damage.inject(volume);
     ASSERT_THAT(volume.Extract(), Succeeds());
     EXPECT_GE(volume.failures.size(), damage.lost_file_count);
     for (const auto& [path, contents] : original) {

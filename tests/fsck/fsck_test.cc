@@ -10,20 +10,20 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Pair;
 
-class PlantedDamageTest : public testing::TestWithParam<DamageCase> {};
+class InjectedDamageTest : public testing::TestWithParam<DamageCase> {};
 
-TEST_P(PlantedDamageTest, IsReportedWithoutWrites) {
+TEST_P(InjectedDamageTest, IsReportedWithoutWrites) {
   SampleVolume volume;
-  GetParam().plant(volume);
+  GetParam().inject(volume);
   const auto sectors = volume.device.sectors;
   const CheckReport report = volume.Check();
   EXPECT_EQ(GetProblemTypes(report), GetParam().expected_types) << FormatProblems(report);
   EXPECT_TRUE(sectors == volume.device.sectors);
 }
 
-TEST_P(PlantedDamageTest, IsReportedAndRepairedByWorkerThreads) {
+TEST_P(InjectedDamageTest, IsReportedAndRepairedByWorkerThreads) {
   SampleVolume volume;
-  GetParam().plant(volume);
+  GetParam().inject(volume);
   EventLoop loop;
   CheckOptions options = {.verify_data = true};
   std::array<std::unique_ptr<WorkerThread>, 3> threads;
@@ -42,7 +42,7 @@ TEST_P(PlantedDamageTest, IsReportedAndRepairedByWorkerThreads) {
   EXPECT_EQ(FormatProblems(volume.Check()), "");
 }
 
-INSTANTIATE_TEST_SUITE_P(Fsck, PlantedDamageTest, testing::ValuesIn(GetDamageCases()),
+INSTANTIATE_TEST_SUITE_P(Fsck, InjectedDamageTest, testing::ValuesIn(GetDamageCases()),
                          testing::PrintToStringParamName());
 
 class FsckTest : public testing::Test, public SampleVolume {

@@ -40,7 +40,7 @@ class RepairedDamageTest : public testing::TestWithParam<DamageCase> {};
 TEST_P(RepairedDamageTest, LeavesCleanVolumeAndKeepsIntactFiles) {
   SampleVolume volume;
   const auto files = volume.ReadAllFiles();
-  GetParam().plant(volume);
+  GetParam().inject(volume);
   const Result<RepairReport> report = RunRepair(volume);
   ASSERT_THAT(report, Succeeds());
   EXPECT_EQ(GetProblemTypes(report->before), GetParam().expected_types);

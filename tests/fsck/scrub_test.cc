@@ -150,7 +150,7 @@ TEST_F(ScrubTest, KeepsToBandwidth) {
 TEST(ScrubDamageTest, EndsOnEveryKindOfDamage) {
   for (const DamageCase& damage : GetDamageCases()) {
     SampleVolume volume;
-    damage.plant(volume);
+    damage.inject(volume);
     const ScrubReport report = volume.runtime.Run(ScrubVolume(volume.volume)).value();
     EXPECT_GE(report.problem_count, damage.lost_file_count) << damage.name;
   }

@@ -1,4 +1,4 @@
-"""The checker accepts correct histories and rejects planted violations."""
+"""The checker accepts correct histories and rejects injected violations."""
 
 import dataclasses
 import itertools

@@ -239,12 +239,12 @@ class DeviceTest(LioFixture):
         self.assertEqual(self.list_keys(), [1, 1, 2, 2, 3, 3])
 
     def test_victim_stays_fenced_until_it_registers_again(self) -> None:
-        victim, winner, bystander = self.open_shells()
+        victim, winner, third_host = self.open_shells()
         self.assertEqual(winner.run_request("preempt 1"), "ok")
         self.assertEqual(winner.run_request("preempt 1"), "ok")
-        self.assertEqual(bystander.run_request("write 16 1"), "ok")
+        self.assertEqual(third_host.run_request("write 16 1"), "ok")
         self.assertEqual(winner.run_request("register 0"), "ok")
-        self.assertEqual(bystander.run_request("register 0"), "ok")
+        self.assertEqual(third_host.run_request("register 0"), "ok")
         self.assertEqual(self.list_keys(), [PLACEHOLDER_KEY] * 2)
         self.assertEqual(victim.run_request("write 16 2"), "conflict")
         self.assertEqual(victim.run_request("swap 16 1 2"), "conflict")

@@ -1,4 +1,4 @@
-"""Plants each defect of system_tests.toml in the real programs, and runs the test that it names."""
+"""Injects each defect of system_tests.toml in the real programs, and runs the test that it names."""
 
 import argparse
 import os
@@ -57,7 +57,7 @@ def run_test(build_directory: Path, variant: Variant) -> str | None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="the defects to plant; by default all")
+    parser.add_argument("names", nargs="*", help="the defects to inject; by default all")
     parser.add_argument("--build-directory", type=Path, default=Path("build"))
     arguments = parser.parse_args()
     build_directory = arguments.build_directory.resolve()

@@ -12,7 +12,7 @@ namespace {
 
 using testing::Pair;
 
-Result<uint64_t> RunPlantedSeed(uint64_t seed) {
+Result<uint64_t> RunInjectedSeed(uint64_t seed) {
   CountBranch("seed");
   if (seed == 3) {
     return MakeError(EPROTO, "injected");
@@ -30,7 +30,7 @@ TEST(SeedRunnerTest, ReportsErrorsCrashesAndHangsWithTheirSeeds) {
   size_t callback_count = 0;
   const Result<SeedReport> report = RunSeeds(
       {.first_seed = 1, .seed_count = 100, .job_count = 2, .seed_timeout = std::chrono::seconds(2)},
-      RunPlantedSeed, [&](uint64_t, const std::string&) { ++callback_count; });
+      RunInjectedSeed, [&](uint64_t, const std::string&) { ++callback_count; });
   ASSERT_TRUE(report);
   EXPECT_THAT(report->failures, testing::ElementsAre(Pair(3, "injected"), Pair(7, "signal SIGKILL"),
                                                      Pair(50, "no result after 2 s")));

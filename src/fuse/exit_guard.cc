@@ -19,22 +19,22 @@
 namespace diskbound {
 namespace {
 
-// Also unshares the calling thread's descriptor table. No descriptor of `kept` is 0.
+// `flags` are those of close_range. No descriptor of `kept` is 0.
 template <size_t Count>
-void CloseAllExcept(std::array<int, Count> kept) {
+void CloseAllExcept(std::array<int, Count> kept, int flags) {
   std::ranges::sort(kept);
   unsigned first = 0;
   for (const int descriptor : kept) {
-    close_range(first, descriptor - 1, CLOSE_RANGE_UNSHARE);
+    close_range(first, descriptor - 1, flags);
     first = descriptor + 1;
   }
-  close_range(first, ~0U, CLOSE_RANGE_UNSHARE);
+  close_range(first, ~0U, flags);
 }
 
 // Runs after a fork, so it makes only system calls.
 [[noreturn]] void FailRequestsAfterClose(int pipe_descriptor, int clone_descriptor,
                                          int node_descriptor, std::span<char> buffer) {
-  CloseAllExcept(std::array{pipe_descriptor, clone_descriptor, node_descriptor});
+  CloseAllExcept(std::array{pipe_descriptor, clone_descriptor, node_descriptor}, 0);
   std::ignore = TEMP_FAILURE_RETRY(read(pipe_descriptor, buffer.data(), 1));
   std::array<pollfd, 2> events = {{{clone_descriptor, POLLIN}, {node_descriptor, POLLIN}}};
   while (TEMP_FAILURE_RETRY(poll(events.data(), events.size(), -1)) > 0 &&
@@ -86,7 +86,7 @@ ExitGuard::~ExitGuard() {
 }
 
 int ExitGuard::IsolateThread() const {
-  CloseAllExcept(std::array{clone_descriptor_});
+  CloseAllExcept(std::array{clone_descriptor_}, CLOSE_RANGE_UNSHARE);
   return clone_descriptor_;
 }
 

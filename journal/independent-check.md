@@ -265,3 +265,85 @@ The Spin model has not changed and did not run again.
 | `fsck --verify-data` skips orphans. | Looser for every test that calls it: only reads now check the data of an open, unlinked file. |
 | The probe of in-kernel LIO must fail instead of warn. | Stricter. |
 | The cluster fixture always expects exit code 0 from `fsck`. | The same: no test set another code. |
+
+## The release check, on 26c7d36
+
+### What was new to check
+
+The promises were listed again from the requirements, the README and docs/. These had no history from
+real mounts:
+
+| promise | now |
+| --- | --- |
+| An advisory lock has one holder, and a lost lock stops its writes | `locks` swaps a value under `flock` or `fcntl`. Without the lock call, 10 s gave 5 violations. |
+| `chmod`, `link` and extended attributes are linearizable, and durable on return | `attributes` |
+| `close` is as durable as `fsync`; a punched hole is atomic | added to `overwrite` |
+| Streams of several megabytes; an open file outlives its replacement under load | `scenes` |
+| A full volume during faults | `run_history.py --fill` |
+| `ENOSPC` needs a full volume | The checker had accepted it on 400 TB. It is now a violation without `--fill`. |
+| `evict` is safe on a running node; a failed command causes no damage | two more faults |
+
+No history bounds a call's duration or covers permissions, mappings, `grow` or the SCSI back end.
+
+### Findings
+
+The first six come from rehearsals and reviews between 04221cd and the freeze.
+
+| finding | found by | outcome |
+| --- | --- | --- |
+| A `setxattr` that timed out gave `EOPNOTSUPP`, because Linux translates `EAGAIN` there. `cp -a` ignores that error. | `attributes` with `--fill`, in both first runs | fixed: `EBUSY` |
+| `ENOSPC` with blocks that had been free for 23 s. The node that freed them was silent, so neither its usage nor, by inference, the region's hint was current. | seed 7011276 on 04221cd | fixed |
+| `ENOSPC` 0.07 ms after the node had freed an orphan that a takeover had closed | seed 7050383 on 04221cd | fixed |
+| `ENOSPC` from a search that was 1.5 s old, because the next read was lost | seed 7025690 on 7163b27 | fixed |
+| **A node that was killed while it dropped a mapping's pages never exited, and its mount hung.** The thread waited uninterruptibly for a request to its own process. New in 18d8fc4. | review, then reproduced at the first attempt | fixed. If the guard process is killed too, the mount still needs `umount --force`, as documented. |
+| The simulator's final check failed on a correct `EIO`: heartbeats that a fault had lost caused a takeover 0.27 s after the faults. | seed 7053315 on cc6a5ec | The test was wrong, and was replaced. A second repetition of the heartbeat would also have saved that node; it was not built. |
+| `open` of a name that always exists gave `ESTALE` on a healthy node. A lookup protects its file for one to two heartbeats, and the kernel retries once. | 2 of 626,100 calls on 64 machines | Documented. With a lease period of 4 s, a latency of 60 to 400 ms and 10 replacements a second, 27 of 159 opens failed and no read did; with 20 s, none of 40. |
+
+Wrong guess: the last finding first looked like the reclamation of an open file, because a history records
+`open` and `read` as one call. Only the separate reproduction tells them apart.
+
+A change of the node shifts most seeds' schedules, so a seed that passes afterwards does not prove its
+fix. Seed 7053315 passed before anything relevant had changed.
+
+### Results
+
+64 machines of one core with twelve clients each, about 4 ms apart, and the LUN and lease period of the
+earlier runs. The faults were the same too, but the second power loss of nodes hit 16 at once.
+
+| fencing | operations | violations | `EAGAIN` | `EIO` | longest call | `fsck --verify-data` |
+| --- | --- | --- | --- | --- | --- | --- |
+| three commands | 275,141 | 0 | 1,066 | 1,640 | 16.6 s | clean, inodes exact, no quarantine |
+| reservations | 350,959 | 0 | 1,139 | 1,606 | 17.0 s | the same |
+
+The 32 nodes that no fault was aimed at never rejoined. Each of their 1,273 calls with `EIO` had waited
+at least two lease periods, which two outages of the disk server exceeded. `EAGAIN` ended 7% of the calls
+of `append` and 2 to 3% of those of `moves`. A first attempt with three commands recorded nothing, because
+its collector had not started.
+
+One machine of 8 cores per run, with nothing else on it. Each run of `run_history.py` had no violation and
+ended with a clean `fsck`.
+
+| check | three commands | `--reservations` |
+| --- | --- | --- |
+| `run_history.py --nodes 8 --rounds 3 --size 3G` | 242,103 operations | 180,466 |
+| `run_history.py --nodes 8 --rounds 3 --size 2G --fill` | 180,079 | 161,619 |
+| `run_history.py --rounds 0 --crashes 1000` | 487,255 | 389,827 |
+| `run_history.py --rounds 0 --final-seconds 40 --lease-seconds 20` | 164,513 | 121,612 |
+| `measure_takeover.py --profile flash --memory`: survivors' slowest publish after the faults, at 2,100 to 2,400 publishes/s | 47 ms | 44 ms |
+| the same: read of the killed node's dirty file | 15.9 s | 15.9 s |
+
+The 41 tests of `test_checker`, `test_fencing` and `test_scenarios` passed, and so did the 30
+configurations of the Spin model, seed 6065856 and all of the seeds 8,000,000 to 8,099,999.
+
+### The changes to existing tests
+
+| change | verdict |
+| --- | --- |
+| The final check publishes its file once more after `EIO`. | As strict. The failed call stays in the history, where it needs a failed incarnation, and the second attempt must succeed. |
+| After an unanswered PREEMPT AND ABORT, an absent key must give `ENOENT` instead of success. | Stricter. |
+| `mkfs` must refuse a quarantined slot that has a key. | Stricter. |
+| The version 1 test takes its expected files from one table. | Stricter: it covers more files. |
+| The simulator's files were split. | By that commit's message, 1,500 seeds kept their digest. This was not repeated. |
+
+The review read the changes of behaviour in the allocator, the reclaimer, the file layer, the FUSE layer,
+the maintenance lock and the SCSI back end. It did not read `extract` or most commits that only move code.

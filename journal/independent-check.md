@@ -316,9 +316,8 @@ earlier runs. The faults were the same too, but the second power loss of nodes h
 | reservations | 350,959 | 0 | 1,139 | 1,606 | 17.0 s | the same |
 
 The 32 nodes that no fault was aimed at never rejoined. Each of their 1,273 calls with `EIO` had waited
-at least two lease periods, which two outages of the disk server exceeded. `EAGAIN` ended 7% of the calls
-of `append` and 2 to 3% of those of `moves`. A first attempt with three commands recorded nothing, because
-its collector had not started.
+at least two lease periods. `EAGAIN` ended 7% of the calls of `append` and 2 to 3% of those of `moves`. A
+first attempt with three commands recorded nothing, because its collector had not started.
 
 One machine of 8 cores per run, with nothing else on it. Each run of `run_history.py` had no violation and
 ended with a clean `fsck`.
@@ -328,7 +327,7 @@ ended with a clean `fsck`.
 | `run_history.py --nodes 8 --rounds 3 --size 3G` | 242,103 operations | 180,466 |
 | `run_history.py --nodes 8 --rounds 3 --size 2G --fill` | 180,079 | 161,619 |
 | `run_history.py --rounds 0 --crashes 1000` | 487,255 | 389,827 |
-| `run_history.py --rounds 0 --final-seconds 40 --lease-seconds 20` | 164,513 | 121,612 |
+| `run_history.py --rounds 0 --final-seconds 40 --lease-seconds 20` | 121,612 | 164,513 |
 | `measure_takeover.py --profile flash --memory`: survivors' slowest publish after the faults, at 2,100 to 2,400 publishes/s | 47 ms | 44 ms |
 | the same: read of the killed node's dirty file | 15.9 s | 15.9 s |
 
@@ -347,3 +346,29 @@ configurations of the Spin model, seed 6065856 and all of the seeds 8,000,000 to
 
 The review read the changes of behaviour in the allocator, the reclaimer, the file layer, the FUSE layer,
 the maintenance lock and the SCSI back end. It did not read `extract` or most commits that only move code.
+
+## The repetition on c948efb
+
+The only product change since 26c7d36 is a flag in the exit guard. The machines and commands are the same.
+
+| check | three commands | reservations |
+| --- | --- | --- |
+| 64 machines | 325,294 operations | 285,189 |
+| the same: `EAGAIN`, `EIO`, longest call | 1,277; 1,551; 16.0 s | 1,149; 1,710; 23.4 s |
+| `--rounds 3` | 193,448 | 174,246 |
+| `--rounds 3 --fill` | 145,609 | 98,536 |
+| `--crashes 1000` | 423,463 | 447,924 |
+| no faults | 97,921 | 160,686 |
+| survivors' slowest publish; the dirty file | 57 ms; 15.9 s | 51 ms; 15.9 s |
+
+No history had a violation, and each `fsck --verify-data` was clean, with exact inode counts and no
+quarantine. The 41 tests, the Spin model, seed 6065856 and all of the seeds 8,100,000 to 8,199,999 passed;
+docs/simulator.md has the counts.
+
+- **`EIO` after two lease periods does not need a silent LUN.** Of the 1,261 calls with `EIO` on the nodes
+  that no fault was aimed at, 10 ended at least 8 s after the nearest outage of the disk server, most of them
+  listings. The LUN was slow then, or peers had just failed. Presumably each met several waits in a row. The
+  data stays right, but promise 5 asks for a retryable error. It is not fixed.
+- One `EIO` of `locks` came after 6.5 s on a node that lost no writes. That workload records `EAGAIN` from
+  `fsync` as `EIO`, because its write has taken effect.
+- Four reads of `replace` on those nodes gave `ESTALE`, presumably from `open` as above.

@@ -141,6 +141,28 @@ Built and measured in emulated guests; see fuse-io-uring.md. Its gain comes from
 data-path.md, hot-directory.md, transaction-protocol.md and tree-walks.md have the other changes and
 trade-offs of this round.
 
+### With nodes down
+
+The load with ingest for 40 s, with one node killed and one paused from 12 s to 34 s. The reference is
+the same run's other intervals; a separate short run, as the script first had it, differs by more than
+the effect.
+
+| LUN in memory | rate during the faults against the reference | survivors' maximum in them (ms) |
+| --- | --- | --- |
+| 64 GB, 30 of them preallocated | 0.80; 0.95; 0.95 | 1,219; 354; 285 |
+| 48 GB, all preallocated | 1.03; 1.13; 1.04 | 760; 662; 883 |
+| the same on another machine, at the release | 1.02; 1.02; 0.99 | 209; 448; 695 |
+
+The first series wrote to 58 GB and so ran into new memory; its first run had slowed down two seconds
+before the fault. In the second, the slowest publishes came about 4 s and 14 s after the fault began. My
+guess, not confirmed, is a wait for space: a silent node holds up reclamation, and 3 GB/s fill 48 GB before
+the takeover.
+
+### The cost of the release's fixes
+
+Against 04221cd, z/x/y was lower in eight of nine pairs on idle machines, by 1.4 to 3.6%, with overlapping
+ranges. The number of writes per tile by the nodes is the same. It was not bisected.
+
 ### Against the baseline
 
 Three alternating runs of `534a59f` and of the end of this round, whose figures are in

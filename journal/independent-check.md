@@ -372,3 +372,25 @@ docs/simulator.md has the counts.
 - One `EIO` of `locks` came after 6.5 s on a node that lost no writes. That workload records `EAGAIN` from
   `fsync` as `EIO`, because its write has taken effect.
 - Four reads of `replace` on those nodes gave `ESTALE`, presumably from `open` as above.
+
+### The scale scenarios
+
+They ran on 26c7d36 only, once each, on AMD EPYC virtual machines of 8 cores and 32 GB. All data was
+verified, and `fsck` was clean wherever the script runs it. Processors differ between such machines, so
+only figures of one run compare.
+
+| command | result |
+| --- | --- |
+| `bench/full-volume` | 95% full runs at 0.95 of the rate at 50%. One node writes 99.9% of what `statfs` offers. |
+| the same with `SPARSE=1 LUN_SIZE=500G CHURN_OPTIONS="--scene-percent 90"` | 335 against 393 MB/s, bound by CPU. **0.85 misses the target of 0.9**; 04221cd gave 0.87 on the same machine. |
+| `bench/hot-directory` | With 4 million entries, creates run at 1.15 and unlinks at 0.94 of their rate with 40,000. |
+| `FILES=10000000 NODES=16 PARTS=files bench/scale` | Latencies are 0.88 to 1.13 of an empty volume's. A node peaks at 402 MiB, and `fsck` checks 807,000 files/s. |
+| the same with 20 million files, on 04221cd | **A node peaks at 520 MiB and misses the target of 512.** The earlier 230 MiB came from a run that stopped the read-back early. |
+| `LARGE_SIZE=128T PARTS=allocation bench/scale` | Tiles run at 1.02 and scenes at 1.06 of the rate of 256 GB. The bitmaps of 400 TB do not fit this memory. |
+| `NODES=16 bench/tree-walk` | A million tiles take 2.3 s to list, 233 s to `stat` and 241 s to remove. |
+| `bench/round-trips` | publish 9, a peer's read 3, `stat` 2, failed lookup 1, `unlink` 3, `mkdir` and `rmdir` 4 |
+| `bench/empty-volume` | `mkfs` 1.09 s, mount 0.09 s, `fsck` 0.14 s |
+
+The walk looked like a regression, because 04221cd had taken 184 and 213 s on another machine. Run
+alternately on one machine with 100,000 files, three times each, `stat` took 17.8 to 19.0 s before and 18.7
+to 18.9 s after, and the removal 23.0 to 24.5 s and 22.0 to 23.1 s.

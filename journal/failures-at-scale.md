@@ -213,3 +213,13 @@ stopped after 5.8 million files, and the remaining steps were run by hand, three
 Extrapolated, a billion files take `fsck` 19 minutes. Its memory grew by 6 to 13 MiB for 150 GB more in use,
 which agrees with two bits per block and gives 24.4 GB for all of 400 TB. The first restart of a node that
 had served the files took 2.9 s and looked like a slow mount; it includes the teardown of the old one.
+
+## The release's repetition
+
+docs/performance.md has the figures. Three are worse than before, and none was traced.
+
+| scenario | before | at the release | what differed |
+| --- | --- | --- | --- |
+| allocation on 400 TB against 256 GB, tiles and scenes | 0.93, 1.01 | 0.75, 0.86 | One run each. The 400 TB run takes new memory, which these machines supply slowly; 128 TB on another machine gave 1.02 and 1.06. |
+| 500 GB, 95% against 50% | 1.02 | 0.85 | 8 cores instead of 32. 04221cd gave 0.87 on the same machine. |
+| a node's peak memory with 20 million files | 230 MiB | 520 MiB | The earlier run had stopped its read-back at 5.8 million files. |

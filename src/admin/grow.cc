@@ -84,8 +84,8 @@ Task<Status> ClearFullHint(const AdminVolume& volume, uint64_t region) {
       co_return Status();
     }
   }
-  co_return MakeError(EAGAIN, "cannot clear the hint that region {} is full: too many conflicts",
-                      region);
+  co_return MakeError(ErrorKind::kUnavailable,
+                      "cannot clear the hint that region {} is full: too many conflicts", region);
 }
 
 Task<Status> AddGroups(const AdminVolume& volume, uint64_t old_count, uint64_t new_count) {
@@ -132,7 +132,7 @@ Task<Result<GrowReport>> GrowVolume(const AdminVolume& volume, std::optional<uin
     // A SCSI registration belongs to the host. If a node on this host has one, these writes pass,
     // and registering would cut that node off.
     Status status = co_await AddGroups(volume, record.group_count, group_count);
-    if (HasErrorCode(status, EACCES)) {
+    if (HasErrorKind(status, ErrorKind::kNotRegistered)) {
       status = co_await volume.RunRegistered(AddGroups(volume, record.group_count, group_count));
     }
     CO_RETURN_IF_ERROR(status);

@@ -190,7 +190,7 @@ Task<Result<SlotsByIndex>> MaintenanceLock::FenceNodes() {
         }));
     if (CanBeFenced(volume_, slot)) {
       const Status status = co_await volume_.device.PreemptAndAbort(slot.reservation_key);
-      if (!HasErrorCode(status, ENOENT)) {
+      if (!HasErrorKind(status, ErrorKind::kKeyAlreadyRemoved)) {
         CO_RETURN_IF_ERROR(status);
       } else if (required_slots_.contains(index)) {
         // Any other slot's window stays in quarantine.

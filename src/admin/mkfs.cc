@@ -194,7 +194,7 @@ Task<Status> FormatVolume(Runtime& runtime, BlockDevice& device, FormatOptions o
     co_return MakeError(EPROTONOSUPPORT, "cannot tell whether the volume is in use: {}",
                         old_volume.error().ToString());
   }
-  if (HasErrorCode(old_volume, EAGAIN)) {
+  if (HasErrorKind(old_volume, ErrorKind::kUnavailable)) {
     co_return tl::unexpected(old_volume.error());
   }
   if (!options.force) {

@@ -18,10 +18,14 @@ Status ConvertIoStatus(IoStatus status, std::string_view operation, uint64_t sec
     case IoStatus::kMiscompare:
       return {};
     case IoStatus::kReservationConflict:
-      return MakeError(EACCES, "cannot {} sector {}: reservation conflict", operation, sector);
-    case IoStatus::kUnknown:
-      return MakeError(EAGAIN, "cannot {} sector {}: the device does not answer", operation,
+      return MakeError(ErrorKind::kNotRegistered, "cannot {} sector {}: reservation conflict",
+                       operation, sector);
+    case IoStatus::kNoSpace:
+      return MakeError(ENOSPC, "cannot {} sector {}: the thin pool of the LUN is full", operation,
                        sector);
+    case IoStatus::kUnknown:
+      return MakeError(ErrorKind::kUnavailable, "cannot {} sector {}: the device does not answer",
+                       operation, sector);
     case IoStatus::kFailed:
       break;
   }
@@ -54,7 +58,8 @@ Task<Result<AdminVolume>> AdminVolume::Open(Runtime& runtime, BlockDevice& devic
 
 Task<Result<AdminVolume>> AdminVolume::OpenWithFallback(Runtime& runtime, BlockDevice& device) {
   Result<AdminVolume> primary = co_await Open(runtime, device);
-  if (primary || HasErrorCode(primary, EAGAIN) || HasErrorCode(primary, EPROTONOSUPPORT)) {
+  if (primary || HasErrorKind(primary, ErrorKind::kUnavailable) ||
+      HasErrorCode(primary, EPROTONOSUPPORT)) {
     co_return primary;
   }
   AdminVolume volume = {runtime, device, {}};

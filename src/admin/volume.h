@@ -83,7 +83,8 @@ struct AdminVolume {
         co_return Status();
       }
     }
-    co_return MakeError(EAGAIN, "the record in sector {} changed during {} attempts to update it",
+    co_return MakeError(ErrorKind::kUnavailable,
+                        "the record in sector {} changed during {} attempts to update it",
                         address.sector, kMaxConflictCount);
   }
 

@@ -114,12 +114,14 @@ Task<Status> Allocator::WaitForRefill(uint64_t block_count, Urgency urgency) {
       co_return tl::unexpected(refill_error_);
     }
     if (is_overdue && refill_failure_count_ > first_failure_count) {
-      co_return MakeError(EAGAIN, "no refill of the window completed within the lease period");
+      co_return MakeError(ErrorKind::kUnavailable,
+                          "no refill of the window completed within the lease period");
     }
     // Refills can succeed without satisfying the request.
     if (is_overdue && ++overdue_count > kMaxOverdueRefillCount) {
       co_return MakeError(
-          EAGAIN, "no room for {} blocks: commits are slow or the free space is too fragmented",
+          ErrorKind::kUnavailable,
+          "no room for {} blocks: commits are slow or the free space is too fragmented",
           block_count);
     }
     StartRefill();
@@ -196,7 +198,7 @@ void Allocator::PutBack(BlockRun run) {
 
 void Allocator::StartRefill() {
   if (!std::exchange(is_refilling_, true)) {
-    runner_.GetVolume().GetRuntime().Spawn(Refill());
+    runner_.GetChannel().GetTasks().Spawn(Refill());
   }
 }
 
@@ -339,7 +341,7 @@ Task<Status> Allocator::DrainStrayWrites() {
       PutBack(undrained_runs_[index]);
     }
     undrained_runs_.erase(undrained_runs_.begin(), undrained_runs_.begin() + count);
-  } else if (status.error().code == ENOTSUP) {
+  } else if (status.error().kind == ErrorKind::kCannotDrain) {
     is_drain_supported_ = false;
     const Superblock& superblock = runner_.GetVolume().GetSuperblock();
     std::set<uint64_t> groups;

@@ -49,7 +49,7 @@ class Allocator {
             std::function<void()> request_commits);
 
   // Waits for space that is on its way back, and fails with ENOSPC if there is none. Fails with
-  // EAGAIN if that is still undecided after a lease period.
+  // kUnavailable if that is still undecided after a lease period.
   Task<Result<Reservation>> Reserve(uint64_t block_count, Urgency urgency);
 
   // Waits until the volume has `block_count` free blocks, and reserves none. Fails as Reserve does.

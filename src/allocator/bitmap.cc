@@ -55,7 +55,8 @@ Task<Status> FreeBlocks(TransactionRunner& runner, Transaction& transaction, Gro
     CO_ASSIGN_OR_RETURN(Group group, snapshot->Decode<Group>());
     if ((group.allocated & mask) != mask) {
       // Not logged here: a transaction that raced with another one gets here too, and is retried.
-      co_return MakeError(EIO, "sector {} shows a block in use as free", address.sector);
+      co_return MakeError(ErrorKind::kCorruption, "sector {} shows a block in use as free",
+                          address.sector);
     }
     if (GetAvailableCount(index, group) == 0) {
       refilled_regions.insert(index / superblock.groups_per_region);
@@ -67,7 +68,7 @@ Task<Status> FreeBlocks(TransactionRunner& runner, Transaction& transaction, Gro
   transaction.OnEnd([&runner, refilled_regions](Transaction::Ending ending) {
     if (ending == Transaction::Ending::kCommitted) {
       for (const uint64_t region : refilled_regions) {
-        runner.GetVolume().GetRuntime().Spawn(ClearFullHint(runner, region));
+        runner.GetChannel().GetTasks().Spawn(ClearFullHint(runner, region));
       }
     }
   });

@@ -22,7 +22,7 @@ Task<Result<std::vector<QueuedOrphan>>> AppendOrphans(const Superblock& superblo
     const uint32_t record = (cursor + step) % superblock.orphan_record_count;
     const RecordAddress address = superblock.GetOrphanQueueAddress(slot, record);
     if (step == superblock.orphan_record_count) {
-      co_return MakeError(EIO, "the orphan queue of slot {} is full", slot);
+      co_return MakeError(ErrorKind::kCorruption, "the orphan queue of slot {} is full", slot);
     }
     CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
                         co_await transaction.Load(address, transaction.AllowsGuesses()));
@@ -118,7 +118,7 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
     if (GetLedgerCount() > 0 && mutex_.IsAvailable()) {
       CO_RETURN_IF_ERROR(co_await Fold());
     } else if (runner_.GetChannel().IsRevoked()) {
-      co_return MakeError(kRevoked);
+      co_return MakeError(ErrorKind::kRevoked);
     } else if (backoff.GetElapsedTime() < superblock.lease_period) {
       co_await room_freed_.WaitFor(superblock.GetHeartbeatInterval());
     } else {
@@ -134,7 +134,7 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
       committed_.insert(committed_.end(), orphans.begin(), orphans.end());
     }
     if (GetLedgerCount() >= kFoldThreshold && mutex_.IsAvailable()) {
-      runner_.GetVolume().GetRuntime().Spawn(FoldInBackground());
+      runner_.GetChannel().GetTasks().Spawn(FoldInBackground());
     }
   });
   co_return Status();

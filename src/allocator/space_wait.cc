@@ -9,7 +9,7 @@ Task<Result<SpaceSummary>> SpaceWait::Poll() {
   CountBranch("allocator.waited_for_space");
   membership_.SignalPressure();
   if (!co_await membership_.WaitForHeartbeat()) {
-    co_return MakeError(kRevoked);
+    co_return MakeError(ErrorKind::kRevoked);
   }
   // A departure closes files, and the owners of such orphans need a round to notice that.
   if (!round_ || membership_.HasDeparture(*round_)) {
@@ -40,7 +40,8 @@ Task<Status> SpaceWait::CheckCanContinue() {
   // Not ENOSPC: programs treat that as permanent, and a commit would discard its writes.
   if (timer_.GetElapsedTime() > runner_.GetVolume().GetSuperblock().lease_period) {
     CountBranch("allocator.space_wait_expired");
-    co_return MakeError(EAGAIN, "pending frees did not complete within the lease period");
+    co_return MakeError(ErrorKind::kUnavailable,
+                        "pending frees did not complete within the lease period");
   }
   co_return Status();
 }

@@ -29,7 +29,7 @@ class SpaceWait {
   // Reports blocks that the slot table does not show as pending. Applies until the next poll.
   void ReportPendingBlocks() { is_final_ = false; }
 
-  // Fails with ENOSPC if the last poll was final and still holds, and with EAGAIN after the
+  // Fails with ENOSPC if the last poll was final and still holds, and with kUnavailable after the
   // timeout.
   Task<Status> CheckCanContinue();
 

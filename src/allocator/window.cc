@@ -187,7 +187,8 @@ Task<Status> AllocationWindow::WriteEdits(Transaction& transaction, Edits edits)
         const RecordAddress address = superblock_.GetWindowAddress(slot_, index);
         CO_ASSIGN_OR_RETURN(const Window current, co_await transaction.Read<Window>(address));
         if (current.blocks != segments_[index].record.blocks) {
-          co_return MakeError(EIO, "the window record in sector {} changed", address.sector);
+          co_return MakeError(ErrorKind::kCorruption, "the window record in sector {} changed",
+                              address.sector);
         }
         window.owner = runner_.GetJournal().GetIncarnation();
         transaction.Write(address, window.blocks.any() ? window : Window());
@@ -227,7 +228,7 @@ Task<Status> AllocationWindow::PrepareCommit(Transaction& transaction) {
     transaction.GetLedger().consumed_runs.clear();
     Edits edits = co_await BeginEdits(transaction);
     if (runner_.GetChannel().IsRevoked()) {
-      co_return MakeError(kRevoked);
+      co_return MakeError(ErrorKind::kRevoked);
     }
     RemoveConsumed(runs, edits);
     co_return co_await WriteEdits(transaction, std::move(edits));
@@ -237,7 +238,7 @@ Task<Status> AllocationWindow::PrepareCommit(Transaction& transaction) {
   transaction.OnEnd(
       [this, count](Transaction::Ending /*ending*/) { reserved_run_count_ -= count; });
   if (used_count >= kFoldRunCount && !std::exchange(is_folding_, true)) {
-    runner_.GetVolume().GetRuntime().Spawn(FoldInBackground());
+    runner_.GetChannel().GetTasks().Spawn(FoldInBackground());
   }
   co_return Status();
 }

@@ -21,6 +21,9 @@ class AdmissionDevice final : public BlockDevice {
   AdmissionDevice(Runtime& runtime, BlockDevice& device);
 
   [[nodiscard]] uint64_t GetSectorCount() const override { return device_.GetSectorCount(); }
+  [[nodiscard]] Duration GetFailoverTimeout() const override {
+    return device_.GetFailoverTimeout();
+  }
   Task<IoStatus> Execute(Command command) override;
   Task<Status> Drain() override { return device_.Drain(); }
   [[nodiscard]] bool HasReservations() const override { return device_.HasReservations(); }

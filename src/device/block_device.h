@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <span>
 
@@ -28,6 +29,9 @@ enum class IoStatus : uint8_t {
   // The device refused the command for good (medium error, address out of range). It will not take
   // effect later, but a write may have changed some of its sectors.
   kFailed,
+  // Like kFailed, for a write or compare-and-write that a thin LUN refused because its pool is
+  // full.
+  kNoSpace,
 };
 
 // The order of admission inside one node. The LUN itself gives no priority.
@@ -60,25 +64,28 @@ class BlockDevice {
   virtual ~BlockDevice() = default;
 
   [[nodiscard]] virtual uint64_t GetSectorCount() const = 0;
+  // For how long a healthy device may leave commands unanswered, as during a controller failover.
+  [[nodiscard]] virtual std::chrono::nanoseconds GetFailoverTimeout() const { return {}; }
+
   virtual Task<IoStatus> Execute(Command command) = 0;
 
   // Succeeds once nothing can take effect any more of: the commands that completed with kUnknown
   // before this call, and the commands of earlier processes with this initiator name, which the
-  // caller knows to have ended. Fails with EAGAIN if the device is unreachable, and with ENOTSUP if
-  // the transport cannot tell.
+  // caller knows to have ended. Fails with kUnavailable if the device is unreachable, and with
+  // kCannotDrain if the transport cannot tell.
   virtual Task<Status> Drain() = 0;
 
-  // SCSI-3 persistent reservations. The two calls below require them, and fail with EAGAIN if the
-  // device is unreachable. Both are idempotent.
+  // SCSI-3 persistent reservations. The two calls below require them, and fail with kUnavailable if
+  // the device is unreachable. Both are idempotent.
   [[nodiscard]] virtual bool HasReservations() const = 0;
   // Registers `key` on every path in place of this initiator's previous key, with APTPL, and makes
   // sure that a Write Exclusive, All Registrants reservation exists. Key 0 unregisters. A path that
   // Drain() could not cover gets the key only once its earlier commands have ended.
   virtual Task<Status> Register(uint64_t key) = 0;
   // Removes the registrations of `victim_key`, if any, and returns once their commands have ended.
-  // Fails with EACCES if this initiator is not registered, and with ENOENT if the key is gone but
-  // its commands may not be: it was replaced, or no preemption of this initiator is known to have
-  // removed it, so another host's may still be ending them.
+  // Fails with kNotRegistered if this initiator is not registered, and with kKeyAlreadyRemoved if
+  // the key is gone but its commands may not be: it was replaced, or no preemption of this
+  // initiator is known to have removed it, so another host's may still be ending them.
   virtual Task<Status> PreemptAndAbort(uint64_t victim_key) = 0;
 
   Task<IoStatus> Read(uint64_t sector, std::span<uint8_t> destination,

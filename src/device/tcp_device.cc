@@ -94,7 +94,8 @@ Task<Status> TcpDevice::Register(uint64_t key) {
 Task<Status> TcpDevice::PreemptAndAbort(uint64_t victim_key) {
   const Reply reply =
       co_await SendRequest({.opcode = wire::Opcode::kPreemptAndAbort, .argument = victim_key});
-  co_return reply.code == wire::ReplyCode::kMiscompare ? MakeError(ENOENT) : ConvertToStatus(reply);
+  co_return reply.code == wire::ReplyCode::kMiscompare ? MakeError(ErrorKind::kKeyAlreadyRemoved)
+                                                       : ConvertToStatus(reply);
 }
 
 Task<Result<std::string>> TcpDevice::SendControlRequest(std::string request) {
@@ -190,12 +191,13 @@ Status TcpDevice::ConvertToStatus(const Reply& reply) const {
     return {};
   }
   if (reply.code == wire::ReplyCode::kReservationConflict) {
-    return MakeError(EACCES, "initiator '{}' is not registered", options_.initiator_name);
+    return MakeError(ErrorKind::kNotRegistered, "initiator '{}' is not registered",
+                     options_.initiator_name);
   }
   if (reply.code == wire::ReplyCode::kFailed) {
     return MakeError(EINVAL, "{}", reply.text);
   }
-  return MakeError(EAGAIN, "no answer from {}", options_.location);
+  return MakeError(ErrorKind::kUnavailable, "no answer from {}", options_.location);
 }
 
 }  // namespace diskbound

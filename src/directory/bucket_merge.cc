@@ -58,7 +58,8 @@ Task<Result<SnapshotPointer>> CollapseSubtree(TransactionRunner& runner, Snapsho
   }
   if (const Result<InteriorBucket> interior = bucket->Decode<InteriorBucket>();
       !interior || depth >= kMaxTrieDepth) {
-    co_return MakeError(HasErrorCode(interior, ESTALE) ? kConflict : EIO);
+    co_return MakeError(HasErrorCode(interior, ESTALE) ? ErrorKind::kConflict
+                                                       : ErrorKind::kCorruption);
   }
   CO_ASSIGN_OR_RETURN(const std::vector<SnapshotPointer> children,
                       co_await ReadChildren(runner, *bucket));
@@ -93,7 +94,7 @@ Task<Status> CloseTrie(TransactionRunner& runner, Transaction& transaction, Inod
   }
   CO_ASSIGN_OR_RETURN(const SnapshotPointer leaf, co_await CollapseSubtree(runner, root, 0));
   if (!leaf) {
-    co_return MakeError(kRestart);
+    co_return MakeError(ErrorKind::kRestart);
   }
   transaction.Add(leaf, false);
   co_return MakeError(ENOTEMPTY);

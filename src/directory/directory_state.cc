@@ -21,7 +21,7 @@ Task<Result<DirectoryState>> EditDirectoryState(TransactionRunner& runner, Inode
     }
     const Result<bool> is_written = co_await runner.Overwrite(*snapshot, EncodeBody(state));
     if (!is_written) {
-      co_return MakeError(kRevoked);
+      co_return MakeError(ErrorKind::kRevoked);
     }
     if (*is_written) {
       co_return state;

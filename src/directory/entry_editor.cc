@@ -14,14 +14,14 @@ Task<Result<EntryEditor::Position>> EntryEditor::Find(InodeId directory, std::st
   leaf.snapshot = transaction_.Add(leaf.snapshot, leaf.is_guess);
   std::optional<LeafBucket> bucket = DecodeBody<LeafBucket>(leaf.snapshot->body);
   if (!bucket) {
-    co_return MakeError(kRestart);
+    co_return MakeError(ErrorKind::kRestart);
   }
   leaf.bucket = std::move(*bucket);
   const EditedLeaf& edited =
       leaves_.try_emplace(address.sector, EditedLeaf{directory, std::move(leaf)}).first->second;
   // Two allocations of one block: one of the two leaves is out of date.
   if (edited.leaf.snapshot->address != address) {
-    co_return MakeError(kRestart);
+    co_return MakeError(ErrorKind::kRestart);
   }
   const DirectoryEntry* const entry = edited.leaf.Find(name);
   co_return Position{address.sector, name, entry != nullptr ? std::optional(*entry) : std::nullopt};
@@ -80,7 +80,7 @@ Task<Status> EntryEditor::WriteLeaf(const EditedLeaf& edited) {
     transaction_.OnEnd(
         [&runner = session_.GetRunner(), ancestors = leaf.ancestors](Transaction::Ending ending) {
           if (ending == Transaction::Ending::kCommitted) {
-            runner.GetVolume().GetRuntime().Spawn(MergeEmptyBuckets(runner, ancestors));
+            runner.GetChannel().GetTasks().Spawn(MergeEmptyBuckets(runner, ancestors));
           }
         });
   }

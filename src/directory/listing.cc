@@ -219,7 +219,7 @@ Task<Result<std::vector<DirectoryEntry>>> ReadEntries(TransactionRunner& runner,
   }
   // Left behind by a node that ended between a removal and its merge.
   for (const std::vector<RecordAddress>& path : pass->mergeable) {
-    runner.GetVolume().GetRuntime().Spawn(MergeEmptyBuckets(runner, path));
+    runner.GetChannel().GetTasks().Spawn(MergeEmptyBuckets(runner, path));
   }
   std::vector<DirectoryEntry> entries;
   for (const auto& [sector, body] : pass->bodies) {

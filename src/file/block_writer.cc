@@ -33,7 +33,7 @@ Task<Status> BlockWriter::WriteAssigned() {
       co_await ForEachConcurrently(pieces, pieces.size(), [&](const Piece& piece) -> Task<Status> {
         Status status = co_await session_.GetChannel().Write(piece.extent.block * kSectorsPerBlock,
                                                              piece.data, priority_);
-        if (HasErrorCode(status, EINPROGRESS)) {
+        if (HasErrorKind(status, ErrorKind::kUnknownOutcome)) {
           unanswered_.push_back(piece);
           co_return Status();
         }
@@ -43,7 +43,7 @@ Task<Status> BlockWriter::WriteAssigned() {
         }
         co_return Status();
       }));
-  co_return status_ && !unanswered_.empty() ? MakeError(EINPROGRESS) : status_;
+  co_return status_ && !unanswered_.empty() ? MakeError(ErrorKind::kUnknownOutcome) : status_;
 }
 
 Task<Result<Reservation>> BlockWriter::ReserveBlocks() {
@@ -53,12 +53,15 @@ Task<Result<Reservation>> BlockWriter::ReserveBlocks() {
   }
   Reservation blocks(session_.GetAllocator());
   blocks.TakeFrom(reservation_, block_count);
+  // The data must reach the device even if the call that started its commit has returned.
+  CallContext detached;
   while (blocks.GetCount() < block_count) {
-    Result<Reservation> more =
-        co_await session_.GetAllocator().Reserve(block_count - blocks.GetCount(), Urgency::kUrgent);
+    Result<Reservation> more = co_await session_.GetAllocator()
+                                   .Reserve(block_count - blocks.GetCount(), Urgency::kUrgent)
+                                   .WithContext(detached);
     if (more) {
       blocks.TakeFrom(*more, block_count);
-    } else if (more.error().code != EAGAIN || session_.IsRevoked()) {
+    } else if (more.error().kind != ErrorKind::kUnavailable || session_.IsRevoked()) {
       co_return tl::unexpected(more.error());
     }
   }

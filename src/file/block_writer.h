@@ -26,8 +26,8 @@ class BlockWriter {
   Task<Status> WriteAll();
 
   // The first attempt of WriteAll in two steps, for a caller that needs the extents before they
-  // are written. The reservation must cover the data. WriteAssigned fails with EINPROGRESS after an
-  // unknown outcome. WriteAll must follow; until then, all assigned blocks stay taken.
+  // are written. The reservation must cover the data. WriteAssigned fails with kUnknownOutcome
+  // after an unknown outcome. WriteAll must follow; until then, all assigned blocks stay taken.
   ExtentList AssignBlocks() { return AssignBlocks(reservation_); }
   Task<Status> WriteAssigned();
 

@@ -12,7 +12,7 @@ constexpr size_t kMaxPrefetchedExtentCount = 128;
 }  // namespace
 
 Task<Result<std::shared_ptr<const ExtentNode>>> DataReader::ReadNode(const Extent& pointer) {
-  if (const auto* const cached = nodes_.Find({pointer.block, pointer.checksum})) {
+  if (const auto* const cached = nodes_.Find(GetKey(pointer))) {
     co_return *cached;
   }
   CO_ASSIGN_OR_RETURN(ExtentNode node, co_await ReadImmutableBlock<ExtentNode>(
@@ -24,13 +24,11 @@ Task<Result<std::shared_ptr<const ExtentNode>>> DataReader::ReadNode(const Exten
   if (!is_valid) {
     co_return ReportDamage(pointer.block * kSectorsPerBlock, "invalid extent node");
   }
-  co_return nodes_.Insert({pointer.block, pointer.checksum},
-                          std::make_shared<const ExtentNode>(std::move(node)));
+  co_return nodes_.Insert(GetKey(pointer), std::make_shared<const ExtentNode>(std::move(node)));
 }
 
 void DataReader::RememberNode(const Extent& pointer, ExtentNode node) {
-  nodes_.Insert({pointer.block, pointer.checksum},
-                std::make_shared<const ExtentNode>(std::move(node)));
+  nodes_.Insert(GetKey(pointer), std::make_shared<const ExtentNode>(std::move(node)));
 }
 
 Task<Status> DataReader::FindExtents(const ExtentList& root, uint64_t begin, uint64_t end,
@@ -86,7 +84,7 @@ Task<Status> DataReader::Read(const ExtentList& root, uint64_t offset,
 Task<Status> DataReader::ReadExtent(const Extent& extent, size_t offset,
                                     std::span<uint8_t> destination, Priority priority,
                                     SharedRanges* shared) {
-  const Key key = {extent.block, extent.checksum};
+  const Key key = GetKey(extent);
   const size_t size = extent.block_count * kBlockSize;
   std::shared_ptr<Load> load;
   if (const std::shared_ptr<Load>* const cached = loads_.Find(key)) {
@@ -114,8 +112,7 @@ Task<Status> DataReader::ReadExtent(const Extent& extent, size_t offset,
 }
 
 std::shared_ptr<DataReader::Load> DataReader::AddLoad(const Extent& extent) {
-  return loads_.Insert({extent.block, extent.checksum},
-                       std::make_shared<Load>(Load{Event(volume_.GetRuntime())}));
+  return loads_.Insert(GetKey(extent), std::make_shared<Load>(Load{Event(volume_.GetRuntime())}));
 }
 
 std::shared_ptr<uint8_t> DataReader::AllocateBuffer(size_t size) {
@@ -149,8 +146,8 @@ Task<> DataReader::Prefetch(ExtentList root, uint64_t begin, uint64_t end) {
   ExtentList extents;
   std::ignore = co_await FindExtents(root, begin, end, extents, kMaxPrefetchedExtentCount);
   for (const Extent& extent : extents) {
-    if (loads_.Find({extent.block, extent.checksum}) == nullptr) {
-      volume_.GetRuntime().Spawn(RunPrefetch(extent, AddLoad(extent)));
+    if (loads_.Find(GetKey(extent)) == nullptr) {
+      volume_.GetTasks().Spawn(RunPrefetch(extent, AddLoad(extent)));
     }
   }
 }

@@ -19,8 +19,8 @@ inline uint64_t GetBlockCount(uint64_t byte_count) {
   return (byte_count + kBlockSize - 1) / kBlockSize;
 }
 
-// The caches are keyed by address and checksum, so they never need invalidation. Calls fail with
-// kChecksumMismatch if the tree is out of date or damaged.
+// The caches are keyed by address, size and checksum, so they never need invalidation. Calls fail
+// with kChecksumMismatch if the tree is out of date or damaged.
 class DataReader {
  public:
   explicit DataReader(Volume& volume) : volume_(volume) {}
@@ -48,8 +48,10 @@ class DataReader {
   static constexpr size_t kMaxCachedNodeCount = 2048;
   static constexpr size_t kMaxCachedLoadCount = 384;
 
-  // A block and its checksum.
-  using Key = std::pair<uint64_t, uint64_t>;
+  using Key = std::tuple<uint64_t, uint8_t, uint64_t>;
+  static Key GetKey(const Extent& extent) {
+    return {extent.block, extent.block_count, extent.checksum};
+  }
   // A whole extent that is being read, or has been, for readahead or for a read of a part of it.
   struct Load {
     Event done;

@@ -25,41 +25,62 @@ uint64_t OpenFiles::AddHandle(InodeId id, int flags) {
   std::shared_ptr<File> file = GetFile(id);
   ++file->handle_count;
   const uint64_t loss_count = file->loss_count;
-  handles_[++last_handle_] = {.file = std::move(file),
-                              .is_readable = (flags & O_ACCMODE) != O_WRONLY,
-                              .is_writable = (flags & O_ACCMODE) != O_RDONLY,
-                              .loss_count = loss_count};
+  handles_[++last_handle_].reset(new Handle{.file = std::move(file),
+                                            .is_readable = (flags & O_ACCMODE) != O_WRONLY,
+                                            .is_writable = (flags & O_ACCMODE) != O_RDONLY,
+                                            .is_synchronous = (flags & O_DSYNC) != 0,
+                                            .loss_count = loss_count,
+                                            .append_mutex = Semaphore(runtime_, 1)});
   return last_handle_;
 }
 
 void OpenFiles::RemoveHandle(uint64_t number) {
   if (const auto node = handles_.extract(number)) {
-    const Handle& handle = node.mapped();
+    const Handle& handle = *node.mapped();
     --handle.file->handle_count;
     handle.file->failed_handle_count -= handle.HasFailed() ? 1 : 0;
   }
 }
 
-Result<Handle*> OpenFiles::GetHandle(uint64_t number) {
+Result<HandlePointer> OpenFiles::GetHandle(uint64_t number) {
   const auto found = handles_.find(number);
   if (found == handles_.end()) {
     return MakeError(EBADF);
   }
-  if (found->second.HasFailed()) {
-    return MakeError(EIO, "writes to the file or locks on it were lost");
+  if (found->second->HasFailed()) {
+    return MakeError(ErrorKind::kDataLoss, "writes to the file or locks on it were lost");
   }
-  return &found->second;
+  return found->second;
 }
 
-void OpenFiles::RecordLoss(File& file) {
+void OpenFiles::RecordLoss(File& file, Incarnation writer) {
   file.FailHandles();
-  incomplete_files_.insert(file.id);
+  incomplete_files_.Insert(file.id, writer);
 }
 
-Status OpenFiles::CheckPublishable(InodeId id) const {
+void OpenFiles::RecordLossReport(uint64_t number) {
+  const auto found = handles_.find(number);
+  if (found == handles_.end() || !found->second->HasFailed()) {
+    return;
+  }
+  const File& file = *found->second->file;
+  if (const Incarnation* const writer = incomplete_files_.Find(file.id)) {
+    RecordCleanLock(file.id, *writer);
+  }
+  if (file.buffer) {
+    file.buffer->SetUnreportedLoss(false);
+  }
+}
+
+bool OpenFiles::IsCleanLock(InodeId id, Incarnation writer) {
+  const Incarnation* const clean_writer = clean_locks_.Find(id);
+  return clean_writer != nullptr && *clean_writer == writer;
+}
+
+Status OpenFiles::CheckPublishable(InodeId id) {
   const std::shared_ptr<File> file = FindFile(id);
-  if (incomplete_files_.contains(id) || (file && file->failed_handle_count > 0)) {
-    return MakeError(EIO, "writes to inode {} were lost", id.block);
+  if (incomplete_files_.Find(id) != nullptr || (file && file->failed_handle_count > 0)) {
+    return MakeError(ErrorKind::kDataLoss, "writes to inode {} were lost", id.block);
   }
   return {};
 }
@@ -76,7 +97,7 @@ std::vector<InodeBlock> OpenFiles::CollectOpenFiles() {
   absl::erase_if(lookups_, [&](const auto& lookup) { return lookup.second + 1 < epoch_; });
   std::vector<InodeBlock> blocks;
   for (const auto& [number, handle] : handles_) {
-    blocks.push_back({handle.file->id.block});
+    blocks.push_back({handle->file->id.block});
   }
   std::ranges::sort(blocks);
   blocks.erase(std::ranges::unique(blocks).begin(), blocks.end());

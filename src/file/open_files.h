@@ -2,10 +2,10 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
 
 #include "file/readahead.h"
 #include "file/write_buffer.h"
+#include "runtime/bounded_cache.h"
 
 namespace diskbound {
 
@@ -43,9 +43,17 @@ struct Handle {
   std::shared_ptr<File> file;
   bool is_readable = false;
   bool is_writable = false;
+  // Opened with O_SYNC or O_DSYNC.
+  bool is_synchronous = false;
   uint64_t loss_count = 0;
+  // The kernel sends all parts of an asynchronous write at once. Appends hold this mutex, so that
+  // the parts reach the file in the order of their arrival.
+  Semaphore append_mutex;
   Readahead readahead;
 };
+
+// Shared, because the work of a cancelled call can outlast the handle's release.
+using HandlePointer = std::shared_ptr<Handle>;
 
 // The table of handles, and what protects files from reclamation. Single-threaded, without I/O.
 class OpenFiles {
@@ -56,20 +64,25 @@ class OpenFiles {
   std::shared_ptr<File> GetFile(InodeId id);
   [[nodiscard]] std::shared_ptr<File> FindFile(InodeId id) const;
 
-  // Protects the file from reclamation from the next heartbeat on. Honours the access mode in
-  // `flags`.
+  // Protects the file from reclamation from the next heartbeat on. Honours the access mode and
+  // O_DSYNC in `flags`.
   uint64_t AddHandle(InodeId id, int flags);
   void RemoveHandle(uint64_t number);
   // Fails with EBADF for an unknown number, and with EIO if the handle's writes have been lost.
-  Result<Handle*> GetHandle(uint64_t number);
+  Result<HandlePointer> GetHandle(uint64_t number);
 
-  // Fails the file's handles, after writes that were accepted have been lost.
-  void RecordLoss(File& file);
+  // Fails the file's handles, after writes that `writer` accepted have been lost.
+  void RecordLoss(File& file, Incarnation writer);
   // Fails with EIO for a file that has lost writes or has a failed handle: programs ignore errors
   // from close(), and must not publish what is left of it.
-  [[nodiscard]] Status CheckPublishable(InodeId id) const;
+  [[nodiscard]] Status CheckPublishable(InodeId id);
   // The file has been emptied, so an earlier loss no longer shows.
-  void ForgetLoss(InodeId id) { incomplete_files_.erase(id); }
+  void ForgetLoss(InodeId id) { incomplete_files_.Erase(id); }
+  // Records that fsync has reported the loss that failed the handle `number`, if any.
+  void RecordLossReport(uint64_t number);
+  // Records that the lock of `writer`, an ended incarnation of this process, hides no loss.
+  void RecordCleanLock(InodeId id, Incarnation writer) { clean_locks_.Insert(id, writer); }
+  [[nodiscard]] bool IsCleanLock(InodeId id, Incarnation writer);
 
   // A lookup is the start of an open: the file may be opened until the second heartbeat after the
   // lookup began, even if it has lost its last link.
@@ -81,11 +94,16 @@ class OpenFiles {
   std::vector<InodeBlock> CollectOpenFiles();
 
  private:
+  static constexpr size_t kMinLossHistorySize = 65536;
+
   Runtime& runtime_;
   absl::flat_hash_map<InodeId, std::weak_ptr<File>> files_;
-  absl::node_hash_map<uint64_t, Handle> handles_;
+  absl::flat_hash_map<uint64_t, HandlePointer> handles_;
   uint64_t last_handle_ = 0;
-  std::set<InodeId> incomplete_files_;
+  // Both hold the writer's incarnation. Without an entry, the inode decides, and it errs towards
+  // reporting a loss.
+  BoundedCache<InodeId, Incarnation> incomplete_files_{kMinLossHistorySize};
+  BoundedCache<InodeId, Incarnation> clean_locks_{kMinLossHistorySize};
   uint64_t epoch_ = 0;
   absl::flat_hash_map<InodeId, uint64_t> lookups_;
 };

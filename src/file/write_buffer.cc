@@ -21,15 +21,19 @@ constexpr size_t kMaxSmallChunkCount = 3;
 constexpr uint64_t kBlocksPerTreeNode = 128;
 constexpr uint64_t kPathTreeNodeCount = 2;
 
+uint32_t GetPrivilegeBits(uint32_t mode) {
+  return mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
+}
+
 }  // namespace
 
 Status CheckNotReclaimed(const Inode& inode) {
   return inode.reclaim_cursor.empty() ? Status() : MakeError(ESTALE);
 }
 
-void ClearPrivileges(Inode& inode) {
-  inode.mode &= ~(S_ISUID | ((inode.mode & S_IXGRP) != 0 ? S_ISGID : 0));
-}
+void ClearPrivileges(Inode& inode) { inode.mode &= ~GetPrivilegeBits(inode.mode); }
+
+bool HasPrivileges(const Inode& inode) { return GetPrivilegeBits(inode.mode) != 0; }
 
 WriteBuffer::WriteBuffer(Session& session, DataReader& reader, InodeId id, Inode inode,
                          size_t& node_chunk_count)
@@ -108,6 +112,7 @@ Task<Status> WriteBuffer::Store(uint64_t offset, std::span<const uint8_t> data,
       CO_RETURN_IF_ERROR(co_await ReadBase(block_offset, contents));
     }
   }
+  CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
   for (const auto& [block_offset, contents] : partial_blocks) {
     StoreInChunks(block_offset, contents, nullptr, reservation);
   }
@@ -129,7 +134,7 @@ Task<Status> WriteBuffer::Write(uint64_t offset, std::span<const uint8_t> data,
   CO_RETURN_IF_ERROR(co_await Store(offset, data, owner, reservation));
   // The buffer may have been dropped already, and these bytes would not be reported as lost.
   if (session_.IsRevoked()) {
-    co_return MakeError(kRevoked);
+    co_return MakeError(ErrorKind::kRevoked);
   }
   const uint64_t end = offset + data.size();
   write_time_ = AdvanceTime(has_writes_ ? write_time_ : base_.change_time,
@@ -174,7 +179,7 @@ Task<Status> WriteBuffer::Read(uint64_t offset, std::span<uint8_t> destination) 
 void WriteBuffer::Seal(uint64_t index) {
   sealed_indexes_.insert(index);
   ++running_write_count_;
-  session_.GetVolume().GetRuntime().Spawn(
+  session_.GetChannel().GetTasks().Spawn(
       WriteChunk(shared_from_this(), index, std::move(chunks_.extract(index).mapped())));
 }
 
@@ -198,9 +203,7 @@ Task<> WriteBuffer::WriteChunk(std::shared_ptr<WriteBuffer> self, uint64_t index
   self->write_finished_.NotifyAll();
 }
 
-Task<Status> WriteBuffer::Publish(bool releases_lock, InodeEdit edit) {
-  return Commit({}, releases_lock, edit);
-}
+Task<Status> WriteBuffer::Publish(const CommitOptions& options) { return Commit({}, options); }
 
 Task<Status> WriteBuffer::ZeroPartOfBlock(uint64_t begin, uint64_t end) {
   if (begin >= std::min(end, base_.size)) {
@@ -219,7 +222,7 @@ Task<Status> WriteBuffer::ZeroPartOfBlock(uint64_t begin, uint64_t end) {
 }
 
 Task<Status> WriteBuffer::PublishHole(uint64_t begin, uint64_t end, uint64_t size,
-                                      bool releases_lock, InodeEdit edit) {
+                                      const CommitOptions& options) {
   CHECK(!has_writes_);
   const uint64_t head_end = std::min(end, GetBlockCount(begin) * kBlockSize);
   const uint64_t tail_begin = std::max(head_end, end / kBlockSize * kBlockSize);
@@ -229,7 +232,7 @@ Task<Status> WriteBuffer::PublishHole(uint64_t begin, uint64_t end, uint64_t siz
   }
   if (status) {
     size_ = size;
-    status = co_await Commit({GetBlockCount(begin), end / kBlockSize}, releases_lock, edit);
+    status = co_await Commit({GetBlockCount(begin), end / kBlockSize}, options);
   }
   if (!status) {
     Discard();
@@ -237,10 +240,10 @@ Task<Status> WriteBuffer::PublishHole(uint64_t begin, uint64_t end, uint64_t siz
   co_return status;
 }
 
-Task<Status> WriteBuffer::Commit(BlockRange removed, bool releases_lock, InodeEdit edit) {
+Task<Status> WriteBuffer::Commit(BlockRange removed, const CommitOptions& options) {
   if (IsSmall() && !chunks_.empty()) {
-    if (Status status = co_await CommitBesideData(removed, releases_lock, edit);
-        !HasErrorCode(status, EINPROGRESS)) {
+    if (Status status = co_await CommitBesideData(removed, options);
+        !HasErrorKind(status, ErrorKind::kUnknownOutcome)) {
       co_return status;
     }
   }
@@ -251,12 +254,12 @@ Task<Status> WriteBuffer::Commit(BlockRange removed, bool releases_lock, InodeEd
     co_await write_finished_.Wait();
   }
   CO_RETURN_IF_ERROR(write_status_);
-  co_return co_await CommitExtents(written_extents_, removed, releases_lock, edit,
+  co_return co_await CommitExtents(written_extents_, removed, options,
                                    []() -> Task<Status> { co_return Status(); });
 }
 
-// Fails with EINPROGRESS if the data has gone to other blocks than the transaction named.
-Task<Status> WriteBuffer::CommitBesideData(BlockRange removed, bool releases_lock, InodeEdit edit) {
+// Fails with kUnknownOutcome if the data has gone to other blocks than the transaction named.
+Task<Status> WriteBuffer::CommitBesideData(BlockRange removed, const CommitOptions& options) {
   const auto chunks = std::exchange(chunks_, {});
   Reservation reservation(session_.GetAllocator());
   ExtentList written;
@@ -266,7 +269,7 @@ Task<Status> WriteBuffer::CommitBesideData(BlockRange removed, bool releases_loc
     reservation.TakeFrom(chunk->GetReservation(), UINT64_MAX);
     chunk->AddTo(writer, index);
   }
-  Status status = MakeError(EINPROGRESS);
+  Status status = MakeError(ErrorKind::kUnknownOutcome);
   // The blocks that ZeroPartOfBlock stored have no reservation, so they cannot be assigned yet.
   if (reservation.GetCount() == added_block_count_) {
     Event is_answered(session_.GetVolume().GetRuntime());
@@ -280,8 +283,7 @@ Task<Status> WriteBuffer::CommitBesideData(BlockRange removed, bool releases_loc
       co_await is_answered.Wait();
       co_return data_status;
     };
-    Task<Status> commit =
-        CommitExtents(writer.AssignBlocks(), removed, releases_lock, edit, await_data);
+    Task<Status> commit = CommitExtents(writer.AssignBlocks(), removed, options, await_data);
     status = (co_await WhenBoth(write_data(), std::move(commit))).second;
   }
   if (!status) {
@@ -292,35 +294,39 @@ Task<Status> WriteBuffer::CommitBesideData(BlockRange removed, bool releases_loc
   co_return status;
 }
 
-Task<Status> WriteBuffer::CommitExtents(ExtentList extents, BlockRange removed, bool releases_lock,
-                                        InodeEdit edit,
+Task<Status> WriteBuffer::CommitExtents(ExtentList extents, BlockRange removed,
+                                        const CommitOptions& options,
                                         absl::FunctionRef<Task<Status>()> await_data) {
   std::ranges::sort(extents, {}, &Extent::file_block);
   TreeUpdate update(session_, reader_, tree_reservation_);
   Status status = co_await update.Build(base_, std::move(extents), removed);
   Inode inode;
   if (status) {
-    status = co_await session_.Run([&](Transaction& transaction) -> Task<Status> {
-      CO_ASSIGN_OR_RETURN(inode, co_await transaction.Read<Inode>(id_.GetAddress()));
-      CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
-      if (inode.writer != session_.GetIncarnation()) {
-        co_return MakeError(ENOLCK);
-      }
-      ApplyTo(inode);
-      inode.writer = releases_lock ? 0 : inode.writer;
-      ++inode.lock_epoch;
-      CO_RETURN_IF_ERROR(edit(inode));
-      CO_RETURN_IF_ERROR(co_await update.AddTo(transaction, inode));
-      transaction.Write(id_.GetAddress(), inode);
-      transaction.AddPrerequisite(await_data());
-      co_return Status();
-    });
+    status = co_await session_.Run(
+        [&](Transaction& transaction) -> Task<Status> {
+          CO_ASSIGN_OR_RETURN(inode, co_await transaction.Read<Inode>(id_.GetAddress()));
+          CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
+          if (inode.writer != session_.GetIncarnation()) {
+            co_return MakeError(ErrorKind::kLockHeld, "the inode does not name its lock holder");
+          }
+          ApplyTo(inode);
+          inode.writer = options.releases_lock ? 0 : inode.writer;
+          ++inode.lock_epoch;
+          inode.has_lost_writes |= has_unreported_loss_;
+          CO_RETURN_IF_ERROR(options.edit(inode));
+          CO_RETURN_IF_ERROR(co_await update.AddTo(transaction, inode));
+          transaction.Write(id_.GetAddress(), inode);
+          transaction.AddPrerequisite(await_data());
+          co_return Status();
+        },
+        options.visibility);
   }
   if (!status) {
     update.Abandon();
     co_return co_await ExplainError(std::move(status));
   }
   base_ = std::move(inode);
+  has_unreported_loss_ = false;
   written_extents_.clear();
   Discard();
   co_return Status();
@@ -343,7 +349,8 @@ void WriteBuffer::Discard() {
 }
 
 Task<Status> WriteBuffer::ExplainError(Status status) {
-  if (!HasErrorCode(status, kChecksumMismatch) && !HasErrorCode(status, ENOLCK)) {
+  if (!HasErrorKind(status, ErrorKind::kChecksumMismatch) &&
+      !HasErrorKind(status, ErrorKind::kLockHeld)) {
     co_return status;
   }
   CO_RETURN_IF_ERROR(co_await ConfirmLock());
@@ -351,7 +358,7 @@ Task<Status> WriteBuffer::ExplainError(Status status) {
                       co_await session_.GetReader().ReadValue<Inode>(id_.GetAddress()));
   CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
   spdlog::error("inode {}: {}", id_.block, status.error().ToString());
-  co_return MakeError(EIO, "{}", status.error().ToString());
+  co_return MakeError(ErrorKind::kCorruption, "{}", status.error().ToString());
 }
 
 }  // namespace diskbound

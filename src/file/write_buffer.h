@@ -11,11 +11,21 @@ namespace diskbound {
 // Runs inside the commit, on the inode as it will be written.
 using InodeEdit = absl::FunctionRef<Status(Inode&)>;
 
+inline Status KeepInode(Inode& /*inode*/) { return {}; }
+
+struct CommitOptions {
+  // The commit also releases the write lock, after which the buffer must not be used.
+  bool releases_lock = false;
+  Visibility visibility = Visibility::kVisible;
+  InodeEdit edit = KeepInode;
+};
+
 // Fails with ESTALE once reclamation of `inode` has started.
 Status CheckNotReclaimed(const Inode& inode);
 
 // Removes the set-user-ID bit, and the set-group-ID bit of a group-executable file.
 void ClearPrivileges(Inode& inode);
+bool HasPrivileges(const Inode& inode);
 
 // Writes collect in aligned chunks of one maximal extent. A full chunk is sealed and written to the
 // window in the background, and Publish makes everything part of the file in one transaction. A
@@ -33,6 +43,11 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
 
   [[nodiscard]] Session& GetSession() const { return session_; }
   [[nodiscard]] uint64_t GetSize() const { return size_; }
+  // The inode as this buffer last read or committed it.
+  [[nodiscard]] const Inode& GetCommittedInode() const { return base_; }
+  // Whether the next commit sets Inode::has_lost_writes.
+  [[nodiscard]] bool HasUnreportedLoss() const { return has_unreported_loss_; }
+  void SetUnreportedLoss(bool has_loss) { has_unreported_loss_ = has_loss; }
   // Whether writes have been accepted that Publish has not committed.
   [[nodiscard]] bool HasWrites() const { return has_writes_; }
   // When the lock was taken or the buffer last published.
@@ -53,13 +68,12 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // `destination` must end within the file.
   Task<Status> Read(uint64_t offset, std::span<uint8_t> destination);
 
-  // Commits the writes and `edit`. With `releases_lock`, the lock goes too, and the buffer must not
-  // be used again. After an error the writes are still there.
-  Task<Status> Publish(bool releases_lock, InodeEdit edit);
+  // Commits the writes. After an error the writes are still there.
+  Task<Status> Publish(const CommitOptions& options);
   // Like Publish, for a buffer without writes: turns the bytes [begin, end) into zeros, freeing
   // their whole blocks, and sets the size. After an error nothing has changed.
-  Task<Status> PublishHole(uint64_t begin, uint64_t end, uint64_t size, bool releases_lock,
-                           InodeEdit edit);
+  Task<Status> PublishHole(uint64_t begin, uint64_t end, uint64_t size,
+                           const CommitOptions& options);
   // Forgets the unpublished writes. Only after Publish has failed.
   void Discard();
 
@@ -86,11 +100,11 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   void SealFullChunks(uint64_t begin, uint64_t end);
   static Task<> WriteChunk(std::shared_ptr<WriteBuffer> self, uint64_t index,
                            std::unique_ptr<Chunk> chunk);
-  Task<Status> Commit(BlockRange removed, bool releases_lock, InodeEdit edit);
-  Task<Status> CommitBesideData(BlockRange removed, bool releases_lock, InodeEdit edit);
+  Task<Status> Commit(BlockRange removed, const CommitOptions& options);
+  Task<Status> CommitBesideData(BlockRange removed, const CommitOptions& options);
   // Makes `extents` part of the file, if the result of `await_data` is a success.
-  Task<Status> CommitExtents(ExtentList extents, BlockRange removed, bool releases_lock,
-                             InodeEdit edit, absl::FunctionRef<Task<Status>()> await_data);
+  Task<Status> CommitExtents(ExtentList extents, BlockRange removed, const CommitOptions& options,
+                             absl::FunctionRef<Task<Status>()> await_data);
   // Turns a checksum mismatch or a missing lock into kRevoked, ESTALE or, for damage, EIO. While
   // the lock holds and the inode is not reclaimed, nobody else frees the file's blocks.
   Task<Status> ExplainError(Status status);
@@ -104,6 +118,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   uint64_t size_;
   bool has_writes_ = false;
   bool clears_privileges_ = false;
+  bool has_unreported_loss_ = false;
   int64_t write_time_ = 0;
   Instant clean_time_;
 

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
-#include "file/flush_requests.h"
+#include "file/lost_writes.h"
 #include "runtime/concurrency.h"
 #include "runtime/coverage.h"
 #include "volume/backoff.h"
@@ -39,7 +39,7 @@ Task<Result<Inode>> WriteLocks::ReadFlushedInode(Session& session, InodeId id) {
   std::optional<uint32_t> first_epoch;
   Incarnation ended_holder = 0;
   for (Backoff backoff(session.GetVolume(), kWaiterPollFactor);;) {
-    CO_ASSIGN_OR_RETURN(Inode inode, co_await reader.ReadValue<Inode>(id.GetAddress()));
+    CO_ASSIGN_OR_RETURN(Inode inode, co_await session.GetRunner().ReadInode(id));
     CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
     first_epoch = first_epoch.value_or(inode.lock_epoch);
     if (inode.writer == 0 || inode.writer == session.GetIncarnation() ||
@@ -53,25 +53,25 @@ Task<Result<Inode>> WriteLocks::ReadFlushedInode(Session& session, InodeId id) {
       ended_holder = inode.writer;
       continue;
     }
-    CO_RETURN_IF_ERROR(co_await RequestFlush(session, inode.writer, id));
+    CO_RETURN_IF_ERROR(co_await requester_.RequestFlush(session, inode.writer, id));
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
   }
 }
 
-Task<Status> WriteLocks::Synchronize(Session& session, InodeId id, bool releases_lock) {
+Task<Result<Inode>> WriteLocks::Synchronize(Session& session, InodeId id, bool releases_lock) {
   if (const std::shared_ptr<File> file = files_.FindFile(id); file && file->buffer) {
     const uint64_t loss_count = file->loss_count;
     const Semaphore::Permit permit = co_await file->mutex.Acquire();
     if (file->loss_count != loss_count) {
-      co_return MakeError(EIO, "writes to the file were lost");
+      co_return MakeError(ErrorKind::kDataLoss, "writes to the file were lost");
     }
     if (const std::shared_ptr<WriteBuffer> buffer = file->buffer) {
-      co_return buffer->HasWrites() ? co_await Commit(*file, releases_lock)
-                                    : co_await buffer->ConfirmLock();
+      CO_RETURN_IF_ERROR(
+          co_await (buffer->HasWrites() ? Commit(*file, releases_lock) : buffer->ConfirmLock()));
+      co_return buffer->GetCommittedInode();
     }
   }
-  CO_RETURN_IF_ERROR(co_await ReadFlushedInode(session, id));
-  co_return Status();
+  co_return co_await ReadFlushedInode(session, id);
 }
 
 Task<Status> WriteLocks::TryLock(Session& session, Transaction& transaction, InodeId id,
@@ -85,12 +85,9 @@ Task<Status> WriteLocks::TryLock(Session& session, Transaction& transaction, Ino
   if (!S_ISREG(inode.mode)) {
     co_return MakeError(S_ISDIR(inode.mode) ? EISDIR : EINVAL);
   }
-  if (inode.writer != 0 && inode.writer != session.GetIncarnation()) {
-    CO_ASSIGN_OR_RETURN(const bool is_closed,
-                        co_await session.GetReader().IsJournalClosed(inode.writer));
-    if (!is_closed) {
-      co_return MakeError(EBUSY);
-    }
+  CO_ASSIGN_OR_RETURN(const bool is_held, co_await ReleaseVoidLock(session, files_, id, inode));
+  if (is_held) {
+    co_return MakeError(ErrorKind::kLockHeld);
   }
   inode.writer = session.GetIncarnation();
   ++inode.lock_epoch;
@@ -100,7 +97,7 @@ Task<Status> WriteLocks::TryLock(Session& session, Transaction& transaction, Ino
 
 Task<Status> WriteLocks::Acquire(Session& session, const std::shared_ptr<File>& file) {
   if (file->buffer) {
-    co_return &file->buffer->GetSession() == &session ? Status() : MakeError(kRevoked);
+    co_return &file->buffer->GetSession() == &session ? Status() : MakeError(ErrorKind::kRevoked);
   }
   if (const Duration delay = file->yield_end - runtime_.Now(); delay.count() > 0) {
     co_await runtime_.Sleep(delay);
@@ -108,15 +105,16 @@ Task<Status> WriteLocks::Acquire(Session& session, const std::shared_ptr<File>& 
   for (Backoff backoff(session.GetVolume(), kWaiterPollFactor);;) {
     Inode inode;
     const Status status = co_await session.Run(
-        [&](Transaction& transaction) { return TryLock(session, transaction, file->id, inode); });
+        [&](Transaction& transaction) { return TryLock(session, transaction, file->id, inode); },
+        Visibility::kInternal);
     if (status) {
       Adopt(session, file, std::move(inode));
-      co_return file->buffer ? Status() : MakeError(kRevoked);
+      co_return file->buffer ? Status() : MakeError(ErrorKind::kRevoked);
     }
-    if (status.error().code != EBUSY) {
+    if (status.error().kind != ErrorKind::kLockHeld) {
       co_return status;
     }
-    CO_RETURN_IF_ERROR(co_await RequestFlush(session, inode.writer, file->id));
+    CO_RETURN_IF_ERROR(co_await requester_.RequestFlush(session, inode.writer, file->id));
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
   }
 }
@@ -129,7 +127,7 @@ void WriteLocks::Adopt(Session& session, const std::shared_ptr<File>& file, Inod
                                                node_chunk_count_);
   locks_[file->id] = {file, runtime_.Now()};
   if (std::exchange(polling_session_, &session) != &session) {
-    runtime_.Spawn(RunPoller(session));
+    session.GetChannel().GetTasks().Spawn(RunPoller(session));
   }
 }
 
@@ -143,40 +141,42 @@ void WriteLocks::DropBuffer(File& file, const WriteBuffer* buffer) {
 Task<Status> WriteLocks::Commit(File& file, bool releases_lock) {
   const std::shared_ptr<WriteBuffer> buffer = file.buffer;
   const bool had_writes = buffer->HasWrites();
-  const Status status = co_await buffer->Publish(releases_lock, [](Inode&) { return Status(); });
+  const Status status = co_await buffer->Publish(
+      {.releases_lock = releases_lock, .visibility = Visibility::kInternal});
   if (status) {
     // DiscardAll has recorded the writes as lost, so the caller must not report them as saved.
     if (had_writes && file.buffer != buffer) {
       CountBranch("file.commit_answered_after_revocation");
-      co_return MakeError(kRevoked);
+      co_return MakeError(ErrorKind::kRevoked);
     }
     if (releases_lock) {
       DropBuffer(file, buffer.get());
     }
-  } else if (status.error().code != EAGAIN && !buffer->GetSession().IsRevoked()) {
+  } else if (status.error().kind != ErrorKind::kUnavailable && !buffer->GetSession().IsRevoked()) {
     if (had_writes) {
       CountBranch("file.commit_failed");
       spdlog::error("inode {}: unsynced writes are lost: {}", file.id.block,
                     status.error().ToString());
-      files_.RecordLoss(file);
+      files_.RecordLoss(file, buffer->GetSession().GetIncarnation());
+      buffer->SetUnreportedLoss(true);
     }
     buffer->Discard();
-    // With writes, the poller still has to release the lock. Without, the inode is gone or damaged.
-    if (!had_writes) {
+    // Unless the inode is gone, it may still name this node, and the poller must release the lock.
+    if (HasErrorCode(status, ESTALE)) {
       DropBuffer(file, buffer.get());
     }
   }
   co_return status;
 }
 
-Task<Status> WriteLocks::CommitThen(File& file, bool releases_lock,
+Task<Status> WriteLocks::CommitThen(File& file, const CommitOptions& options,
                                     absl::FunctionRef<Task<Status>(WriteBuffer&)> publish) {
   const std::shared_ptr<WriteBuffer> buffer = file.buffer;
   if (buffer->HasWrites()) {
     CO_RETURN_IF_ERROR(co_await Commit(file, false));
   }
   CO_RETURN_IF_ERROR(co_await publish(*buffer));
-  if (releases_lock) {
+  if (options.releases_lock) {
     DropBuffer(file, buffer.get());
   }
   co_return Status();
@@ -197,15 +197,22 @@ Task<Status> WriteLocks::CommitIfLocked(std::shared_ptr<File> file, bool release
 
 Task<> WriteLocks::CommitInBackground(std::shared_ptr<File> file, bool releases_lock) {
   // Commit reports a loss through the handles, and the poller repeats what failed otherwise.
-  std::ignore = co_await CommitIfLocked(file, releases_lock);
+  const Status status = co_await CommitIfLocked(file, releases_lock);
   if (const auto lock = locks_.find(file->id); lock != locks_.end()) {
     lock->second.is_committing = false;
+    if (IsDamage(status)) {
+      CountBranch("file.release_repeated");
+      lock->second.retry_time =
+          runtime_.Now() +
+          file->buffer->GetSession().GetVolume().GetSuperblock().GetHeartbeatInterval() / 2;
+    }
   }
 }
 
 void WriteLocks::StartCommit(Lock& lock, bool releases_lock) {
-  if (!std::exchange(lock.is_committing, true)) {
-    runtime_.Spawn(CommitInBackground(lock.file, releases_lock));
+  if (runtime_.Now() >= lock.retry_time && !std::exchange(lock.is_committing, true)) {
+    lock.file->buffer->GetSession().GetChannel().GetTasks().Spawn(
+        CommitInBackground(lock.file, releases_lock));
   }
 }
 
@@ -233,10 +240,14 @@ Task<Status> WriteLocks::ReleaseAll() {
 
 void WriteLocks::DiscardAll() {
   for (const auto& [id, lock] : std::exchange(locks_, {})) {
-    if (std::exchange(lock.file->buffer, nullptr)->HasWrites()) {
+    const std::shared_ptr<WriteBuffer> buffer = std::move(lock.file->buffer);
+    const Incarnation writer = buffer->GetSession().GetIncarnation();
+    if (buffer->HasWrites()) {
       CountBranch("file.writes_lost_to_takeover");
       spdlog::warn("inode {}: unsynced writes are lost with the incarnation", id.block);
-      files_.RecordLoss(*lock.file);
+      files_.RecordLoss(*lock.file, writer);
+    } else if (!buffer->HasUnreportedLoss()) {
+      files_.RecordCleanLock(id, writer);
     }
   }
 }

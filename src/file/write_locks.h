@@ -1,6 +1,7 @@
 // Inode write locks: taking them, committing under them, and handing them to peers.
 #pragma once
 
+#include "file/flush_requests.h"
 #include "file/open_files.h"
 
 namespace diskbound {
@@ -15,8 +16,8 @@ class WriteLocks {
 
   // Returns a committed inode that includes every write that a peer completed before the call.
   Task<Result<Inode>> ReadFlushedInode(Session& session, InodeId id);
-  // Makes every write that any node completed before the call durable.
-  Task<Status> Synchronize(Session& session, InodeId id, bool releases_lock);
+  // Makes every write that any node completed before the call durable, and returns the inode.
+  Task<Result<Inode>> Synchronize(Session& session, InodeId id, bool releases_lock);
 
   // The next four calls require the file's mutex.
 
@@ -24,11 +25,11 @@ class WriteLocks {
   Task<Status> Acquire(Session& session, const std::shared_ptr<File>& file);
   // Sets `file->buffer` for a lock that a transaction of the caller has taken.
   void Adopt(Session& session, const std::shared_ptr<File>& file, Inode inode);
-  // Publishes `file.buffer`. A failure other than EAGAIN loses the writes and fails the handles.
+  // Publishes `file.buffer`. A failure other than kUnavailable loses the writes and fails the
+  // handles.
   Task<Status> Commit(File& file, bool releases_lock);
-  // Publishes the writes, and then calls `publish` to make one more change with the same
-  // `releases_lock`.
-  Task<Status> CommitThen(File& file, bool releases_lock,
+  // Publishes the writes, and then calls `publish` to make one more change with `options`.
+  Task<Status> CommitThen(File& file, const CommitOptions& options,
                           absl::FunctionRef<Task<Status>(WriteBuffer&)> publish);
 
   // Starts to commit every buffer, keeping the locks.
@@ -43,10 +44,12 @@ class WriteLocks {
     std::shared_ptr<File> file;
     Instant start_time{};
     bool is_committing = false;
+    // After a failure, no background commit starts before this time.
+    Instant retry_time{};
   };
 
   [[nodiscard]] bool IsContended() const { return runtime_.Now() < contention_end_; }
-  // Reads the inode into `inode` and locks it. Fails with EBUSY if a live peer holds the lock.
+  // Reads the inode into `inode` and locks it. Fails with kLockHeld if a live peer holds the lock.
   Task<Status> TryLock(Session& session, Transaction& transaction, InodeId id, Inode& inode);
   // Runs while this node holds a lock. Releases the locks that are old, unused or requested.
   Task<> RunPoller(Session& session);
@@ -61,6 +64,7 @@ class WriteLocks {
   Runtime& runtime_;
   DataReader& reader_;
   OpenFiles& files_;
+  FlushRequester requester_;
   size_t node_chunk_count_ = 0;
   std::map<InodeId, Lock> locks_;
   const Session* polling_session_ = nullptr;

@@ -71,7 +71,7 @@ Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, Loc
                         co_await FindPeerConflict(session, transaction, id, requested, list));
     if (conflict) {
       session.GetStatistics().awaited_incarnation = conflict->holder;
-      co_return MakeError(EAGAIN);
+      co_return MakeError(ErrorKind::kLockHeld);
     }
     if (list.entries.size() + ranges.size() > NodeLock::kMaxCount) {
       CO_RETURN_IF_ERROR(co_await RemoveVoidLocks(session, list.entries));
@@ -92,7 +92,7 @@ Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, Loc
 
 Task<Status> AdvisoryLocks::SetUnderMutex(State& state, const FileLock& request) {
   if (state.table.FindConflict(request)) {
-    co_return MakeError(EAGAIN);
+    co_return MakeError(ErrorKind::kLockHeld);
   }
   LockTable table = state.table;
   table.Apply(request);
@@ -107,7 +107,11 @@ Task<Status> AdvisoryLocks::SetUnderMutex(State& state, const FileLock& request)
       co_await UpdateList(state, table, escalates ? kEscalatedRange : request.range));
   // DiscardAll may have run, and would not have failed the handles for this lock.
   if (state.session.IsRevoked()) {
-    co_return MakeError(kRevoked);
+    co_return MakeError(ErrorKind::kRevoked);
+  }
+  // Once the list has changed, the table must follow it.
+  if (const CallContext& call = co_await GetCallContext(); !call.MayHaveEffect()) {
+    CO_RETURN_IF_ERROR(call.CheckNotCancelled());
   }
   state.table = std::move(table);
   state.file->has_stale_pages |= extends_node_locks && state.file->is_mapped;
@@ -117,7 +121,7 @@ Task<Status> AdvisoryLocks::SetUnderMutex(State& state, const FileLock& request)
 Task<Status> AdvisoryLocks::Set(Session& session, std::shared_ptr<File> file,
                                 const FileLock& request) {
   if (session.IsRevoked()) {
-    co_return MakeError(kRevoked);
+    co_return MakeError(ErrorKind::kRevoked);
   }
   const InodeId id = file->id;
   if (!HasLocks(id)) {
@@ -165,7 +169,7 @@ Task<> AdvisoryLocks::Release(StatePointer state, std::function<void(LockTable&)
     CountBranch("advisory_lock.release_repeated");
     spdlog::warn("inode {}: releasing a lock failed and will be repeated: {}",
                  state->file->id.block, status.error().ToString());
-    runtime_.Spawn(Release(
+    state->session.GetChannel().GetTasks().Spawn(Release(
         state, [](LockTable&) {},
         state->session.GetVolume().GetSuperblock().GetHeartbeatInterval()));
   }
@@ -180,8 +184,9 @@ Task<> AdvisoryLocks::ReleaseOwner(InodeId id, uint64_t owner) {
 
 void AdvisoryLocks::ReleaseHandle(FileHandle handle) {
   if (const auto entry = handle_files_.extract(handle); entry && HasLocks(entry.mapped())) {
-    runtime_.Spawn(Release(states_[entry.mapped()],
-                           [handle](LockTable& table) { table.RemoveHandle(handle); }, {}));
+    const StatePointer& state = states_[entry.mapped()];
+    state->session.GetChannel().GetTasks().Spawn(
+        Release(state, [handle](LockTable& table) { table.RemoveHandle(handle); }, {}));
   }
 }
 

@@ -30,13 +30,13 @@ Task<Result<AttachedList<Entry>>> ReadAttachedList(Session& session, Transaction
   }
   auto contents = co_await ReadImmutableBlock<AttachmentContents<Entry>>(
       session.GetVolume(), attachment.block, attachment.checksum);
-  if (HasErrorCode(contents, kChecksumMismatch)) {
+  if (HasErrorKind(contents, ErrorKind::kChecksumMismatch)) {
     // The block was freed and reused, unless the inode is unchanged.
     CO_ASSIGN_OR_RETURN(const SnapshotPointer current,
                         co_await session.GetReader().Read(id.GetAddress()));
     co_return current->image == snapshot->image
         ? ReportDamage(attachment.block * kSectorsPerBlock, "checksum mismatch in an attachment")
-        : MakeError(kConflict);
+        : MakeError(ErrorKind::kConflict);
   }
   if (!contents) {
     co_return tl::unexpected(contents.error());

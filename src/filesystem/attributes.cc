@@ -2,17 +2,17 @@
 #include <sys/stat.h>
 
 #include "directory/directory_state.h"
+#include "filesystem/call.h"
 #include "filesystem/filesystem.h"
-#include "filesystem/node.h"
 #include "filesystem/permissions.h"
 #include "filesystem/truncate.h"
 
 namespace diskbound {
 namespace {
 
-Task<Result<Inode>> ReadLockedInode(Node& node, std::shared_ptr<WriteBuffer> buffer, InodeId id) {
+Task<Result<Inode>> ReadLockedInode(std::shared_ptr<WriteBuffer> buffer, InodeId id) {
   auto [confirmed, inode] =
-      co_await WhenBoth(buffer->ConfirmLock(), node.reader.ReadValue<Inode>(id.GetAddress()));
+      co_await WhenBoth(buffer->ConfirmLock(), buffer->GetSession().GetRunner().ReadInode(id));
   CO_RETURN_IF_ERROR(confirmed);
   if (inode) {
     buffer->ApplyTo(*inode);
@@ -23,9 +23,9 @@ Task<Result<Inode>> ReadLockedInode(Node& node, std::shared_ptr<WriteBuffer> buf
 Task<Result<Attributes>> ReadDirectoryAttributes(Node& node, Session& session, InodeId id) {
   // find, du and rm read a directory's attributes three round trips before they list it.
   if (!node.reader.Guess(id.GetAddress(kRootBucketIndex))) {
-    node.volume.GetRuntime().Spawn(PrefetchBuckets(node.reader, id));
+    node.volume.GetTasks().Spawn(PrefetchBuckets(node.reader, id));
   }
-  auto [inode, state] = co_await WhenBoth(node.reader.ReadValue<Inode>(id.GetAddress()),
+  auto [inode, state] = co_await WhenBoth(session.GetRunner().ReadInode(id),
                                           ObserveDirectory(session.GetRunner(), id));
   if (!inode || !state) {
     co_return tl::unexpected(inode ? state.error() : inode.error());
@@ -39,7 +39,7 @@ Task<Result<Attributes>> ReadAttributes(Node& node, Session& session, InodeId id
   if (const std::shared_ptr<File> file = node.files.FindFile(id); file && file->buffer) {
     const Semaphore::Permit permit = co_await file->mutex.Acquire();
     if (file->buffer) {
-      CO_ASSIGN_OR_RETURN(const Inode inode, co_await ReadLockedInode(node, file->buffer, id));
+      CO_ASSIGN_OR_RETURN(const Inode inode, co_await ReadLockedInode(file->buffer, id));
       co_return MakeAttributes(id, inode);
     }
   }
@@ -93,8 +93,9 @@ Task<Status> EditUnderLock(Node& node, Session& session, InodeId id, InodeEdit e
   const std::shared_ptr<File> file = node.files.GetFile(id);
   const Semaphore::Permit permit = co_await file->mutex.Acquire();
   CO_RETURN_IF_ERROR(co_await node.locks.Acquire(session, file));
+  const CommitOptions options = {.releases_lock = true, .edit = edit};
   co_return co_await node.locks.CommitThen(
-      *file, true, [&](WriteBuffer& buffer) { return buffer.Publish(true, edit); });
+      *file, options, [&](WriteBuffer& buffer) { return buffer.Publish(options); });
 }
 
 Task<Result<Attributes>> ChangeAttributes(Node& node, Session& session, const Credentials& caller,
@@ -104,7 +105,7 @@ Task<Result<Attributes>> ChangeAttributes(Node& node, Session& session, const Cr
   }
   bool has_writable_handle = false;
   if (changes.handle && changes.size) {
-    CO_ASSIGN_OR_RETURN(const Handle* handle, node.files.GetHandle(*changes.handle));
+    CO_ASSIGN_OR_RETURN(const HandlePointer handle, node.files.GetHandle(*changes.handle));
     has_writable_handle = handle->is_writable;
   }
   const std::shared_ptr<const WriteBuffer> unpublished = node.FindWriteBuffer(id);
@@ -127,22 +128,25 @@ Task<Result<Attributes>> ChangeAttributes(Node& node, Session& session, const Cr
   co_return MakeAttributes(id, result);
 }
 
+Task<Status> CheckInodeAccess(Node& /*node*/, Session& session, const Credentials& caller,
+                              InodeId id, int mask) {
+  CO_ASSIGN_OR_RETURN(const Inode inode, co_await session.GetRunner().ReadInode(id));
+  co_return CheckPermission(caller, inode, mask);
+}
+
 }  // namespace
 
 Task<Result<Attributes>> Filesystem::GetAttributes(InodeId id) {
-  return node_->Run([this, id](Session& session) { return ReadAttributes(*node_, session, id); });
+  return RunCall<ReadAttributes>(*node_, CallType::kQuery, id);
 }
 
 Task<Result<Attributes>> Filesystem::SetAttributes(const Credentials& caller, InodeId id,
                                                    const AttributeChanges& changes) {
-  return node_->Run([this, &caller, id, &changes](Session& session) {
-    return ChangeAttributes(*node_, session, caller, id, changes);
-  });
+  return RunCall<ChangeAttributes>(*node_, CallType::kFileChange, caller, id, changes);
 }
 
 Task<Status> Filesystem::CheckAccess(const Credentials& caller, InodeId id, int mask) {
-  CO_ASSIGN_OR_RETURN(const Inode inode, co_await node_->reader.ReadValue<Inode>(id.GetAddress()));
-  co_return CheckPermission(caller, inode, mask);
+  return RunCall<CheckInodeAccess>(*node_, CallType::kQuery, caller, id, mask);
 }
 
 }  // namespace diskbound

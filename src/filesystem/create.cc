@@ -8,9 +8,10 @@
 #include <climits>
 
 #include "directory/directory_state.h"
+#include "filesystem/call.h"
 #include "filesystem/entry_change.h"
 #include "filesystem/filesystem.h"
-#include "filesystem/node.h"
+#include "filesystem/path_operations.h"
 #include "filesystem/permissions.h"
 #include "volume/backoff.h"
 
@@ -97,6 +98,7 @@ Task<Result<OpenedFile>> CreateFile(Node& node, Session& session, const Credenti
   if (inode.writer != 0) {
     node.locks.Adopt(session, file, std::move(inode));
   }
+  CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
   std::move(remove_handle).Cancel();
   co_return OpenedFile{attributes, handle};
 }
@@ -118,22 +120,21 @@ Task<Result<Attributes>> AddLink(Node& node, Transaction& transaction, InodeId i
   co_return MakeAttributes(id, *inode);
 }
 
-}  // namespace
-
-Task<Result<OpenedFile>> Filesystem::Create(const Credentials& caller, const EntryName& entry,
-                                            uint32_t mode, int flags) {
-  for (Backoff backoff(node_->volume);;) {
-    Result<OpenedFile> created = co_await node_->Run(
-        [&](Session& session) { return CreateFile(*node_, session, caller, entry, mode, flags); });
+Task<Result<OpenedFile>> CreateOrOpenFile(Node& node, Session& session, const Credentials& caller,
+                                          const EntryName& entry, uint32_t mode, int flags) {
+  for (Backoff backoff(node.volume);;) {
+    Result<OpenedFile> created = co_await CreateFile(node, session, caller, entry, mode, flags);
     if (!HasErrorCode(created, EEXIST) || (flags & O_EXCL) != 0) {
       co_return created;
     }
-    Result<Attributes> existing = co_await Lookup(caller, entry);
+    Result<Attributes> existing = co_await LookUpEntry(node, session, caller, entry);
     if (existing && !S_ISREG(existing->mode)) {
       co_return MakeError(S_ISDIR(existing->mode) ? EISDIR : ESTALE);
     }
     const Result<FileHandle> handle =
-        existing ? co_await Open(caller, existing->id, flags) : tl::unexpected(existing.error());
+        existing
+            ? co_await OpenFile(node, session, caller, existing->id, flags, /*is_execution=*/false)
+            : tl::unexpected(existing.error());
     if (handle) {
       existing->size = (flags & O_TRUNC) != 0 ? 0 : existing->size;
       co_return OpenedFile{*existing, *handle};
@@ -145,8 +146,9 @@ Task<Result<OpenedFile>> Filesystem::Create(const Credentials& caller, const Ent
   }
 }
 
-Task<Result<Attributes>> Filesystem::MakeNode(const Credentials& caller, const EntryName& entry,
-                                              uint32_t mode, uint32_t device_number) {
+Task<Result<Attributes>> CreateInode(Node& node, Session& session, const Credentials& caller,
+                                     const EntryName& entry, uint32_t mode,
+                                     uint32_t device_number) {
   const bool is_device = S_ISCHR(mode) || S_ISBLK(mode);
   if (!is_device && !S_ISDIR(mode) && !S_ISREG(mode) && !S_ISFIFO(mode) && !S_ISSOCK(mode)) {
     co_return MakeError(EINVAL);
@@ -154,53 +156,86 @@ Task<Result<Attributes>> Filesystem::MakeNode(const Credentials& caller, const E
   if (is_device && !IsRoot(caller)) {
     co_return MakeError(EPERM);
   }
-  co_return co_await node_->Run([&](Session& session) -> Task<Result<Attributes>> {
-    co_return co_await AddEntry(
-        *node_, session, caller, entry,
-        [&](Transaction& transaction, const Inode& parent) -> Task<Result<Attributes>> {
-          Inode inode = {.mode = mode & (S_IFMT | ALLPERMS),
-                         .device_number = is_device ? device_number : 0,
-                         .parent = S_ISDIR(mode) ? entry.directory : InodeId()};
-          co_return co_await WriteNewInode(session, transaction, caller, parent, inode);
-        });
-  });
+  co_return co_await AddEntry(
+      node, session, caller, entry,
+      [&](Transaction& transaction, const Inode& parent) -> Task<Result<Attributes>> {
+        Inode inode = {.mode = mode & (S_IFMT | ALLPERMS),
+                       .device_number = is_device ? device_number : 0,
+                       .parent = S_ISDIR(mode) ? entry.directory : InodeId()};
+        co_return co_await WriteNewInode(session, transaction, caller, parent, inode);
+      });
 }
 
-Task<Result<Attributes>> Filesystem::MakeSymlink(const Credentials& caller, const EntryName& entry,
-                                                 const std::string& target) {
+Task<Result<Attributes>> CreateSymlink(Node& node, Session& session, const Credentials& caller,
+                                       const EntryName& entry, const std::string& target) {
   if (target.empty() || target.size() >= PATH_MAX) {
     co_return MakeError(target.empty() ? ENOENT : ENAMETOOLONG);
   }
   Bytes contents(target.begin(), target.end());
   contents.resize(kBlockSize);
-  const uint64_t checksum = ComputeChecksum(contents, GetSuperblock().volume_key);
-  co_return co_await node_->Run([&](Session& session) -> Task<Result<Attributes>> {
-    co_return co_await AddEntry(
-        *node_, session, caller, entry,
-        [&](Transaction& transaction, const Inode& parent) -> Task<Result<Attributes>> {
-          CO_ASSIGN_OR_RETURN(const uint64_t block, co_await session.GetAllocator().AllocateBlock(
-                                                        transaction, Urgency::kNormal));
-          transaction.WriteBlock(block, contents);
-          Inode inode = {.mode = S_IFLNK | ACCESSPERMS, .size = target.size(), .block_count = 1};
-          inode.extents.push_back({.block = block, .block_count = 1, .checksum = checksum});
-          co_return co_await WriteNewInode(session, transaction, caller, parent, inode);
-        });
-  });
+  const uint64_t checksum = ComputeChecksum(contents, node.volume.GetSuperblock().volume_key);
+  co_return co_await AddEntry(
+      node, session, caller, entry,
+      [&](Transaction& transaction, const Inode& parent) -> Task<Result<Attributes>> {
+        CO_ASSIGN_OR_RETURN(const uint64_t block, co_await session.GetAllocator().AllocateBlock(
+                                                      transaction, Urgency::kNormal));
+        transaction.WriteBlock(block, contents);
+        Inode inode = {.mode = S_IFLNK | ACCESSPERMS, .size = target.size(), .block_count = 1};
+        inode.extents.push_back({.block = block, .block_count = 1, .checksum = checksum});
+        co_return co_await WriteNewInode(session, transaction, caller, parent, inode);
+      });
+}
+
+// The part of fs.protected_hardlinks that the kernel skips without `default_permissions`: a link to
+// another user's file takes read and write permission.
+Task<Status> CheckLinkSource(Session& session, const Credentials& caller, InodeId id) {
+  if (IsRoot(caller)) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const Inode inode, co_await session.GetRunner().ReadInode(id));
+  co_return inode.uid == caller.uid || CheckPermission(caller, inode, R_OK | W_OK)
+      ? Status()
+      : MakeError(EPERM);
+}
+
+// Like a rename, a link is a way to publish a file, so its data goes first.
+Task<Status> PrepareLinkSource(Node& node, Session& session, const Credentials& caller,
+                               InodeId id) {
+  CO_RETURN_IF_ERROR(co_await CheckLinkSource(session, caller, id));
+  co_return co_await PrepareForPublication(node, session, id, /*releases_lock=*/false);
+}
+
+Task<Result<Attributes>> CreateLink(Node& node, Session& session, const Credentials& caller,
+                                    InodeId id, const EntryName& entry) {
+  const Status status = co_await PrepareLinkSource(node, session, caller, id);
+  CO_RETURN_IF_ERROR(HasErrorCode(status, ESTALE) ? MakeError(ENOENT) : status);
+  co_return co_await AddEntry(node, session, caller, entry,
+                              [&](Transaction& transaction, const Inode& /*parent*/) {
+                                return AddLink(node, transaction, id);
+                              });
+}
+
+}  // namespace
+
+Task<Result<OpenedFile>> Filesystem::Create(const Credentials& caller, const EntryName& entry,
+                                            uint32_t mode, int flags) {
+  return RunCall<CreateOrOpenFile>(*node_, CallType::kDirectoryChange, caller, entry, mode, flags);
+}
+
+Task<Result<Attributes>> Filesystem::MakeNode(const Credentials& caller, const EntryName& entry,
+                                              uint32_t mode, uint32_t device_number) {
+  return RunCall<CreateInode>(*node_, CallType::kDirectoryChange, caller, entry, mode,
+                              device_number);
+}
+
+Task<Result<Attributes>> Filesystem::MakeSymlink(const Credentials& caller, const EntryName& entry,
+                                                 const std::string& target) {
+  return RunCall<CreateSymlink>(*node_, CallType::kDirectoryChange, caller, entry, target);
 }
 
 Task<Result<Attributes>> Filesystem::Link(const Credentials& caller, InodeId id,
                                           const EntryName& entry) {
-  co_return co_await node_->Run([&](Session& session) -> Task<Result<Attributes>> {
-    // Like a rename, a link is a way to publish a file, so its data goes first.
-    if (const Status status = co_await node_->locks.Synchronize(session, id, false); !status) {
-      co_return HasErrorCode(status, ESTALE) ? MakeError(ENOENT) : tl::unexpected(status.error());
-    }
-    CO_RETURN_IF_ERROR(node_->files.CheckPublishable(id));
-    co_return co_await AddEntry(*node_, session, caller, entry,
-                                [&](Transaction& transaction, const Inode& /*parent*/) {
-                                  return AddLink(*node_, transaction, id);
-                                });
-  });
+  return RunCall<CreateLink>(*node_, CallType::kDirectoryChange, caller, id, entry);
 }
 
 }  // namespace diskbound

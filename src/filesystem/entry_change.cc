@@ -6,6 +6,7 @@
 #include "directory/bucket_merge.h"
 #include "directory/directory_state.h"
 #include "directory/writer_pause.h"
+#include "file/lost_writes.h"
 #include "filesystem/permissions.h"
 
 namespace diskbound {
@@ -13,6 +14,12 @@ namespace diskbound {
 Task<Status> PrepareEntryChange(Session& session, const EntryName& name) {
   CO_RETURN_IF_ERROR(CheckName(name.name));
   co_return co_await WaitWhilePaused(session.GetRunner(), name.directory);
+}
+
+Task<Status> PrepareForPublication(Node& node, Session& session, InodeId id, bool releases_lock) {
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await node.locks.Synchronize(session, id, releases_lock));
+  CO_RETURN_IF_ERROR(node.files.CheckPublishable(id));
+  co_return co_await ReportLostWrites(session, node.files, id, std::move(inode));
 }
 
 Task<Result<LocatedEntry>> LocateEntry(EntryEditor& editor, const Credentials& caller,
@@ -31,7 +38,8 @@ Task<Result<Inode>> ReadEntryInode(Transaction& transaction, InodeId id) {
   Result<Inode> inode = co_await transaction.Read<Inode>(id.GetAddress());
   // The transaction is repeated unless the entry is still there afterwards.
   if (HasErrorCode(inode, ESTALE) || (inode && inode->link_count == 0)) {
-    co_return MakeError(EIO, "damage at sector {}: a directory entry points to no linked inode",
+    co_return MakeError(ErrorKind::kCorruption,
+                        "damage at sector {}: a directory entry points to no linked inode",
                         id.GetAddress().sector);
   }
   co_return inode;

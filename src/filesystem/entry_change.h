@@ -2,6 +2,7 @@
 #pragma once
 
 #include "directory/entry_editor.h"
+#include "filesystem/node.h"
 #include "filesystem/types.h"
 
 namespace diskbound {
@@ -9,6 +10,10 @@ namespace diskbound {
 // Checks `name`, and waits while a listing has paused the writers of its directory. Call it before
 // the transaction.
 Task<Status> PrepareEntryChange(Session& session, const EntryName& name);
+
+// Makes the writes to the file `id` durable before it gets a name, since programs publish without
+// fsync. Fails with kDataLoss if some may have been lost. Call it outside the transaction.
+Task<Status> PrepareForPublication(Node& node, Session& session, InodeId id, bool releases_lock);
 
 struct LocatedEntry {
   Inode parent;

@@ -5,8 +5,8 @@
 
 #include "directory/directory_state.h"
 #include "filesystem/attachment.h"
+#include "filesystem/call.h"
 #include "filesystem/filesystem.h"
-#include "filesystem/node.h"
 #include "filesystem/permissions.h"
 
 namespace diskbound {
@@ -42,16 +42,18 @@ Status CheckAttributeAccess(const Credentials& caller, const Inode& inode, const
   return CheckPermission(caller, inode, mask);
 }
 
+Task<Result<AttributeList>> LoadAttributeList(Node& /*node*/, Session& session, InodeId id) {
+  AttributeList list;
+  CO_RETURN_IF_ERROR(co_await session.Run([&](Transaction& transaction) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(list, co_await ReadAttachedList<ExtendedAttribute>(
+                                  session, transaction, id, &Inode::extended_attributes));
+    co_return Status();
+  }));
+  co_return list;
+}
+
 Task<Result<AttributeList>> ReadAttributeList(Node& node, InodeId id) {
-  return node.Run([id](Session& session) -> Task<Result<AttributeList>> {
-    AttributeList list;
-    CO_RETURN_IF_ERROR(co_await session.Run([&](Transaction& transaction) -> Task<Status> {
-      CO_ASSIGN_OR_RETURN(list, co_await ReadAttachedList<ExtendedAttribute>(
-                                    session, transaction, id, &Inode::extended_attributes));
-      co_return Status();
-    }));
-    co_return list;
-  });
+  return RunCall<LoadAttributeList>(node, CallType::kQuery, id);
 }
 
 // Without `value`, removes the attribute.
@@ -71,21 +73,19 @@ Status EditEntries(std::vector<ExtendedAttribute>& entries, const std::string& n
   return {};
 }
 
-Task<Status> ChangeAttribute(Node& node, const Credentials& caller, InodeId id,
+Task<Status> ChangeAttribute(Node& node, Session& session, const Credentials& caller, InodeId id,
                              const std::string& name, std::optional<std::string_view> value,
                              int flags) {
   CO_RETURN_IF_ERROR(CheckAttributeName(name));
-  co_return co_await node.Run([&](Session& session) -> Task<Status> {
-    co_return co_await session.Run([&](Transaction& transaction) -> Task<Status> {
-      CO_ASSIGN_OR_RETURN(AttributeList list,
-                          co_await ReadAttachedList<ExtendedAttribute>(
-                              session, transaction, id, &Inode::extended_attributes));
-      CO_RETURN_IF_ERROR(CheckAttributeAccess(caller, list.inode, name, W_OK));
-      CO_RETURN_IF_ERROR(EditEntries(list.entries, name, value, flags));
-      list.inode.change_time = AdvanceTime(list.inode.change_time, node.GetWallTime());
-      co_return co_await WriteAttachedList(session, transaction, id, &Inode::extended_attributes,
-                                           list);
-    });
+  co_return co_await session.Run([&](Transaction& transaction) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(AttributeList list,
+                        co_await ReadAttachedList<ExtendedAttribute>(session, transaction, id,
+                                                                     &Inode::extended_attributes));
+    CO_RETURN_IF_ERROR(CheckAttributeAccess(caller, list.inode, name, W_OK));
+    CO_RETURN_IF_ERROR(EditEntries(list.entries, name, value, flags));
+    list.inode.change_time = AdvanceTime(list.inode.change_time, node.GetWallTime());
+    co_return co_await WriteAttachedList(session, transaction, id, &Inode::extended_attributes,
+                                         list);
   });
 }
 
@@ -118,12 +118,14 @@ Task<Result<std::vector<std::string>>> Filesystem::ListExtendedAttributes(const 
 Task<Status> Filesystem::SetExtendedAttribute(const Credentials& caller, InodeId id,
                                               const std::string& name, std::string_view value,
                                               int flags) {
-  return ChangeAttribute(*node_, caller, id, name, value, flags);
+  return RunCall<ChangeAttribute>(*node_, CallType::kFileChange, caller, id, name,
+                                  std::string(value), flags);
 }
 
 Task<Status> Filesystem::RemoveExtendedAttribute(const Credentials& caller, InodeId id,
                                                  const std::string& name) {
-  return ChangeAttribute(*node_, caller, id, name, std::nullopt, XATTR_REPLACE);
+  return RunCall<ChangeAttribute>(*node_, CallType::kFileChange, caller, id, name, std::nullopt,
+                                  XATTR_REPLACE);
 }
 
 }  // namespace diskbound

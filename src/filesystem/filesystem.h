@@ -6,7 +6,6 @@
 #include <string>
 
 #include "device/block_device.h"
-#include "file/shared_range.h"
 #include "filesystem/types.h"
 #include "format/superblock.h"
 #include "membership/host.h"
@@ -21,21 +20,25 @@ class Node;
 // reference or as a span must outlive the returned Task.
 //
 // Errors are errno values, and an operation that fails has no effect, except with EIO:
-//   EAGAIN  contention, a lock holder or the device kept it waiting for a lease period
+//   EAGAIN  one wait for a peer took a lease period, all of them two, or the device did not answer
+//           for the I/O timeout
 //   ESTALE  the inode has been reclaimed
 //   EIO     damaged data, lost writes or an outcome that cannot be known
-// Once its commit has been sent, an operation waits for as long as the device is unreachable.
+// A call that has returned starts nothing. A commit that it has sent takes effect before any later
+// call that reads or changes the same entry or inode, or never.
 //
 // A node that is taken over loses its unflushed writes and rejoins by itself. From then on, Read,
 // Write, Flush and Sync fail with EIO on each handle that was open on a file with such writes. So
 // do Rename and Link of the file, on this node, until it has been truncated to size 0. Unflushed
 // writes are lost in the same way if a timeout makes their blocks unusable, on a full volume whose
-// device cannot be drained.
+// device cannot be drained. On any node, the first Sync, Rename or Link of a file whose writer may
+// have lost writes fails with EIO.
 class Filesystem {
  public:
   // Applies admission control to `device`. Call runtime.DestroyTasks() before the destructor; doing
-  // that without Unmount() is a crash of the node.
-  Filesystem(Runtime& runtime, BlockDevice& device, const Host& host, std::string node_name);
+  // that without Unmount() is a crash of the node. Volume describes `io_timeout`.
+  Filesystem(Runtime& runtime, BlockDevice& device, const Host& host, std::string node_name,
+             std::optional<Duration> io_timeout = std::nullopt);
   ~Filesystem();
 
   // Joins the cluster, taking over this host's previous incarnation of the node name at once. Fails
@@ -46,6 +49,7 @@ class Filesystem {
 
   // The remaining calls require a successful Mount().
   [[nodiscard]] const Superblock& GetSuperblock() const;
+  [[nodiscard]] Duration GetIoTimeout() const;
 
   // Returns attributes without waiting for a writer, so they lack a peer's unsynced writes, and a
   // directory's may be out of date. They include this node's writes, because the kernel discards
@@ -67,31 +71,33 @@ class Filesystem {
   Task<Result<Attributes>> Link(const Credentials& caller, InodeId id, const EntryName& entry);
   Task<Status> Unlink(const Credentials& caller, const EntryName& entry);
   Task<Status> RemoveDirectory(const Credentials& caller, const EntryName& entry);
-  // Commits the source file's writes first, on whichever node they are.
+  // Commits the source file's writes first, on whichever node they are. Like Link, it fails with
+  // EAGAIN after about a second if that node does not respond.
   Task<Status> Rename(const Credentials& caller, const EntryName& source, const EntryName& target,
                       RenameMode mode);
   // Returns the entries of one instant. Requires read permission.
   Task<Result<std::shared_ptr<const Listing>>> ListDirectory(const Credentials& caller, InodeId id);
 
-  // open(2) with O_CREAT. Honours the access mode, O_EXCL and O_TRUNC in `flags`. Without O_EXCL it
-  // opens an existing regular file, and fails with EISDIR for a directory and with ESTALE for
-  // another type, so that the caller looks the name up again.
+  // open(2) with O_CREAT. Honours the access mode, O_DSYNC, O_EXCL and O_TRUNC in `flags`. Without
+  // O_EXCL it opens an existing regular file, and fails with EISDIR for a directory and with ESTALE
+  // for another type, so that the caller looks the name up again.
   Task<Result<OpenedFile>> Create(const Credentials& caller, const EntryName& entry, uint32_t mode,
                                   int flags);
-  // Opens a regular file. Honours the access mode and O_TRUNC in `flags`. With `is_execution` it
-  // requires execute permission instead of read permission.
+  // Opens a regular file. Honours the access mode, O_DSYNC and O_TRUNC in `flags`. With
+  // `is_execution` it requires execute permission instead of read permission.
   Task<Result<FileHandle>> Open(const Credentials& caller, InodeId id, int flags,
                                 bool is_execution = false);
-  // Returns the number of bytes read, which is short only at the end of the file. With `shared`,
-  // which must be empty, some parts of `buffer` may be returned there to save a copy.
-  Task<Result<size_t>> Read(FileHandle handle, uint64_t offset, std::span<uint8_t> buffer,
-                            SharedRanges* shared = nullptr);
+  // Returns the number of bytes read, which is short only at the end of the file.
+  Task<Result<size_t>> Read(FileHandle handle, uint64_t offset, std::span<uint8_t> buffer);
+  // Like Read, without copying bytes that the node has cached.
+  Task<Result<ReadResult>> ReadShared(FileHandle handle, uint64_t offset, size_t size);
   // Writes all of `data`, at most kMaxTransferSize bytes, atomically; without `offset`, at the end
   // of the file. Every node sees it at once. It is durable after Sync, Flush or Rename, after a
   // peer has read it, and after a few heartbeat intervals. A crash loses only a suffix of a file's
-  // writes. An `owner` keeps `data` valid and unchanged, and may be retained to save a copy.
+  // writes. A synchronous write is durable on return. Appends through one handle take effect in
+  // the order of the calls.
   Task<Status> Write(const Credentials& caller, FileHandle handle, std::optional<uint64_t> offset,
-                     std::span<const uint8_t> data, std::shared_ptr<const void> owner = nullptr);
+                     std::span<const uint8_t> data, WriteOptions options = {});
   // fsync(2): makes all completed writes to the file durable, whichever node made them, except
   // those that were lost with a node.
   Task<Status> Sync(FileHandle handle);
@@ -139,6 +145,7 @@ class Filesystem {
   BlockDevice& device_;
   const Host& host_;
   const std::string node_name_;
+  const std::optional<Duration> io_timeout_;
   std::unique_ptr<Node> node_;
 };
 

@@ -1,6 +1,6 @@
 // Allocate and Seek.
+#include "filesystem/call.h"
 #include "filesystem/filesystem.h"
-#include "filesystem/node.h"
 #include "filesystem/permissions.h"
 #include "volume/backoff.h"
 
@@ -62,63 +62,68 @@ Task<Result<uint64_t>> FindOffset(DataReader& reader, const Inode& inode, uint64
   co_return std::clamp(block * kBlockSize, offset, inode.size);
 }
 
+Task<Status> AllocateRange(Node& node, Session& session, const Credentials& caller,
+                           FileHandle handle, const Allocation& allocation) {
+  CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(handle));
+  if (!opened->is_writable) {
+    co_return MakeError(EBADF);
+  }
+  if (allocation.offset > kMaxFileSize || allocation.size > kMaxFileSize - allocation.offset) {
+    co_return MakeError(EFBIG);
+  }
+  File& file = *opened->file;
+  if (!allocation.zeroes_range) {
+    CO_RETURN_IF_ERROR(co_await CheckFreeSpace(session, file.id, allocation.size));
+    if (allocation.keeps_file_size) {
+      co_return Status();
+    }
+  }
+  const auto edit = [&](Inode& inode) {
+    return ApplyChanges(caller, {.size = inode.size}, true, node.GetWallTime(), inode);
+  };
+  const CommitOptions options = {.edit = edit};
+  const uint64_t end = allocation.offset + allocation.size;
+  const Semaphore::Permit permit = co_await file.mutex.Acquire();
+  CO_RETURN_IF_ERROR(node.files.GetHandle(handle));
+  CO_RETURN_IF_ERROR(co_await node.locks.Acquire(session, opened->file));
+  co_return co_await node.locks.CommitThen(file, options, [&](WriteBuffer& buffer) {
+    const uint64_t size = std::max(buffer.GetSize(), allocation.keeps_file_size ? 0 : end);
+    return buffer.PublishHole(allocation.zeroes_range ? allocation.offset : end, end, size,
+                              options);
+  });
+}
+
+Task<Result<uint64_t>> SeekInFile(Node& node, Session& session, FileHandle handle, uint64_t offset,
+                                  SeekTarget target) {
+  CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(handle));
+  const InodeId id = opened->file->id;
+  // Only the extent tree is searched, so the writes must be in it.
+  CO_RETURN_IF_ERROR(co_await node.locks.Synchronize(session, id, false));
+  std::optional<uint32_t> mismatched_epoch;
+  for (Backoff backoff(node.volume);;) {
+    CO_ASSIGN_OR_RETURN(const Inode inode, co_await node.reader.ReadValue<Inode>(id.GetAddress()));
+    CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
+    const Result<uint64_t> found = co_await FindOffset(node.data, inode, offset, target);
+    if (!HasErrorKind(found, ErrorKind::kChecksumMismatch)) {
+      co_return found;
+    }
+    // A tree node was freed and reused, unless there has been no commit since.
+    if (std::exchange(mismatched_epoch, inode.lock_epoch) == inode.lock_epoch) {
+      co_return MakeError(ErrorKind::kCorruption, "{}", found.error().message);
+    }
+    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+  }
+}
+
 }  // namespace
 
 Task<Status> Filesystem::Allocate(const Credentials& caller, FileHandle handle,
                                   const Allocation& allocation) {
-  return node_->Run([this, &caller, handle, &allocation](Session& session) -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(const Handle* opened, node_->files.GetHandle(handle));
-    if (!opened->is_writable) {
-      co_return MakeError(EBADF);
-    }
-    if (allocation.offset > kMaxFileSize || allocation.size > kMaxFileSize - allocation.offset) {
-      co_return MakeError(EFBIG);
-    }
-    File& file = *opened->file;
-    if (!allocation.zeroes_range) {
-      CO_RETURN_IF_ERROR(co_await CheckFreeSpace(session, file.id, allocation.size));
-      if (allocation.keeps_file_size) {
-        co_return Status();
-      }
-    }
-    const auto edit = [&](Inode& inode) {
-      return ApplyChanges(caller, {.size = inode.size}, true, node_->GetWallTime(), inode);
-    };
-    const InodeEdit edit_reference = edit;
-    const uint64_t end = allocation.offset + allocation.size;
-    const Semaphore::Permit permit = co_await file.mutex.Acquire();
-    CO_RETURN_IF_ERROR(node_->files.GetHandle(handle));
-    CO_RETURN_IF_ERROR(co_await node_->locks.Acquire(session, opened->file));
-    co_return co_await node_->locks.CommitThen(file, false, [&](WriteBuffer& buffer) {
-      const uint64_t size = std::max(buffer.GetSize(), allocation.keeps_file_size ? 0 : end);
-      return buffer.PublishHole(allocation.zeroes_range ? allocation.offset : end, end, size, false,
-                                edit_reference);
-    });
-  });
+  return RunCall<AllocateRange>(*node_, CallType::kFileChange, caller, handle, allocation);
 }
 
 Task<Result<uint64_t>> Filesystem::Seek(FileHandle handle, uint64_t offset, SeekTarget target) {
-  return node_->Run([this, handle, offset, target](Session& session) -> Task<Result<uint64_t>> {
-    CO_ASSIGN_OR_RETURN(const Handle* opened, node_->files.GetHandle(handle));
-    const InodeId id = opened->file->id;
-    // Only the extent tree is searched, so the writes must be in it.
-    CO_RETURN_IF_ERROR(co_await node_->locks.Synchronize(session, id, false));
-    std::optional<uint32_t> mismatched_epoch;
-    for (Backoff backoff(node_->volume);;) {
-      CO_ASSIGN_OR_RETURN(const Inode inode,
-                          co_await node_->reader.ReadValue<Inode>(id.GetAddress()));
-      CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
-      const Result<uint64_t> found = co_await FindOffset(node_->data, inode, offset, target);
-      if (!HasErrorCode(found, kChecksumMismatch)) {
-        co_return found;
-      }
-      // A tree node was freed and reused, unless there has been no commit since.
-      if (std::exchange(mismatched_epoch, inode.lock_epoch) == inode.lock_epoch) {
-        co_return MakeError(EIO, "{}", found.error().message);
-      }
-      CO_RETURN_IF_ERROR(co_await backoff.Wait());
-    }
-  });
+  return RunCall<SeekInFile>(*node_, CallType::kQuery, handle, offset, target);
 }
 
 }  // namespace diskbound

@@ -4,26 +4,52 @@
 #include <unistd.h>
 
 #include "directory/listing.h"
+#include "filesystem/call.h"
 #include "filesystem/filesystem.h"
-#include "filesystem/node.h"
+#include "filesystem/path_operations.h"
 #include "filesystem/permissions.h"
+#include "runtime/coverage.h"
 
 namespace diskbound {
 namespace {
 
-Task<Status> CheckSearchPermission(Node& node, const Credentials& caller, InodeId directory) {
+Task<Status> CheckSearchPermission(Session& session, const Credentials& caller, InodeId directory) {
   if (IsRoot(caller)) {
     co_return Status();
   }
-  co_return CheckDirectory(caller, co_await node.reader.ReadValue<Inode>(directory.GetAddress()),
-                           X_OK);
+  co_return CheckDirectory(caller, co_await session.GetRunner().ReadInode(directory), X_OK);
 }
 
-Task<Result<DirectoryEntry>> FindEntry(Node& node, const Credentials& caller,
+bool HasPendingChange(const Leaf& leaf, std::string_view name) {
+  if (!leaf.snapshot->is_pending) {
+    return false;
+  }
+  std::optional<LeafBucket> bucket = DecodeBody<LeafBucket>(leaf.snapshot->pending_body);
+  if (!bucket) {
+    return true;
+  }
+  const Leaf pending = {.bucket = std::move(*bucket)};
+  const auto get_inode = [](const DirectoryEntry* entry) {
+    return entry != nullptr ? entry->inode : InodeId();
+  };
+  return get_inode(leaf.Find(name)) != get_inode(pending.Find(name));
+}
+
+// Waits only for an intent that concerns `name`, so lookups in a busy directory rarely do.
+Task<Result<Leaf>> FindDecidedLeaf(Node& node, Session& session, const EntryName& name) {
+  CO_ASSIGN_OR_RETURN(Leaf leaf, co_await node.trie.FindLeaf(name.directory, name.name, false));
+  if (!HasPendingChange(leaf, name.name)) {
+    co_return leaf;
+  }
+  CountBranch("lookup.waited_for_outcome");
+  CO_RETURN_IF_ERROR(co_await session.GetRunner().WaitForOutcome(leaf.snapshot));
+  co_return co_await node.trie.FindLeaf(name.directory, name.name, false);
+}
+
+Task<Result<DirectoryEntry>> FindEntry(Node& node, Session& session, const Credentials& caller,
                                        const EntryName& name) {
-  const auto [permission, leaf] =
-      co_await WhenBoth(CheckSearchPermission(node, caller, name.directory),
-                        node.trie.FindLeaf(name.directory, name.name, false));
+  const auto [permission, leaf] = co_await WhenBoth(
+      CheckSearchPermission(session, caller, name.directory), FindDecidedLeaf(node, session, name));
   if (!permission || !leaf) {
     co_return tl::unexpected(permission ? leaf.error() : permission.error());
   }
@@ -53,17 +79,28 @@ Task<Result<Inode>> ReadTarget(Node& node, std::optional<DirectoryEntry> entry) 
   co_return inode;
 }
 
+Task<Result<std::shared_ptr<const Listing>>> ReadListing(Node& node, Session& session,
+                                                         const Credentials& caller, InodeId id) {
+  auto [inode, entries] = co_await WhenBoth(session.GetRunner().ReadInode(id),
+                                            ReadEntries(session.GetRunner(), node.trie, id));
+  CO_RETURN_IF_ERROR(CheckDirectory(caller, inode, R_OK));
+  if (!entries) {
+    co_return tl::unexpected(entries.error());
+  }
+  co_return std::make_shared<const Listing>(Listing{inode->parent, std::move(*entries)});
+}
+
 }  // namespace
 
-Task<Result<Attributes>> Filesystem::Lookup(const Credentials& caller, const EntryName& entry) {
+Task<Result<Attributes>> LookUpEntry(Node& node, Session& session, const Credentials& caller,
+                                     const EntryName& entry) {
   CO_RETURN_IF_ERROR(CheckName(entry.name));
-  Node& node = *node_;
   // The inode that the cached entry names is read beside the bucket, in the same round trip.
   std::optional<DirectoryEntry> expected = node.trie.GuessEntry(entry.directory, entry.name);
   for (std::optional<InodeId> missing;;) {
     const uint64_t epoch = node.files.GetEpoch();
     auto [found, inode] =
-        co_await WhenBoth(FindEntry(node, caller, entry), ReadTarget(node, expected));
+        co_await WhenBoth(FindEntry(node, session, caller, entry), ReadTarget(node, expected));
     if (!found) {
       co_return tl::unexpected(found.error());
     }
@@ -87,18 +124,13 @@ Task<Result<Attributes>> Filesystem::Lookup(const Credentials& caller, const Ent
   }
 }
 
+Task<Result<Attributes>> Filesystem::Lookup(const Credentials& caller, const EntryName& entry) {
+  return RunCall<LookUpEntry>(*node_, CallType::kQuery, caller, entry);
+}
+
 Task<Result<std::shared_ptr<const Listing>>> Filesystem::ListDirectory(const Credentials& caller,
                                                                        InodeId id) {
-  return node_->Run([this, &caller,
-                     id](Session& session) -> Task<Result<std::shared_ptr<const Listing>>> {
-    auto [inode, entries] = co_await WhenBoth(node_->reader.ReadValue<Inode>(id.GetAddress()),
-                                              ReadEntries(session.GetRunner(), node_->trie, id));
-    CO_RETURN_IF_ERROR(CheckDirectory(caller, inode, R_OK));
-    if (!entries) {
-      co_return tl::unexpected(entries.error());
-    }
-    co_return std::make_shared<const Listing>(Listing{inode->parent, std::move(*entries)});
-  });
+  return RunCall<ReadListing>(*node_, CallType::kQuery, caller, id);
 }
 
 }  // namespace diskbound

@@ -3,9 +3,9 @@
 namespace diskbound {
 
 Node::Node(Runtime& runtime, BlockDevice& device, const Superblock& superblock, const Host& host,
-           std::string node_name)
+           std::string node_name, std::optional<Duration> io_timeout)
     : admission(runtime, device),
-      volume(runtime, admission, superblock),
+      volume(runtime, admission, superblock, io_timeout),
       reader(volume),
       trie(volume, reader),
       data(volume),

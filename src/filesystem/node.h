@@ -14,24 +14,7 @@ namespace diskbound {
 class Node {
  public:
   Node(Runtime& runtime, BlockDevice& device, const Superblock& superblock, const Host& host,
-       std::string node_name);
-
-  // Awaits `operation(session)`. If the incarnation ends before the operation has taken effect, it
-  // is repeated under the next one.
-  template <typename Operation>
-  std::invoke_result_t<Operation, Session&> Run(Operation operation) {
-    constexpr int kMaxSessionCount = 3;
-    for (int count = 0; count < kMaxSessionCount; ++count) {
-      Session* session = sessions.GetSession();
-      if (session == nullptr) {
-        CO_ASSIGN_OR_RETURN(session, co_await sessions.WaitForSession());
-      }
-      if (auto result = co_await operation(*session); !HasErrorCode(result, kRevoked)) {
-        co_return result;
-      }
-    }
-    co_return MakeError(EAGAIN, "the node was taken over repeatedly");
-  }
+       std::string node_name, std::optional<Duration> io_timeout);
 
   [[nodiscard]] int64_t GetWallTime() const { return volume.GetRuntime().GetWallTime(); }
   // Returns the buffer of this node's unpublished writes to the file `id`, or null. Call it before

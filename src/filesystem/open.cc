@@ -4,8 +4,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "file/lost_writes.h"
+#include "filesystem/call.h"
 #include "filesystem/filesystem.h"
-#include "filesystem/node.h"
+#include "filesystem/path_operations.h"
 #include "filesystem/permissions.h"
 #include "filesystem/truncate.h"
 
@@ -18,11 +20,31 @@ int GetAccessMask(int flags, bool is_execution) {
          ((flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC) != 0 ? W_OK : 0);
 }
 
+Task<Status> SyncFile(Node& node, Session& session, FileHandle handle) {
+  CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(handle));
+  // A file that is synced once is usually closed next, and releasing the lock now saves a commit.
+  // One that is synced again is usually written again.
+  const bool releases = opened->file->sync_count++ == 0;
+  CO_ASSIGN_OR_RETURN(Inode inode,
+                      co_await node.locks.Synchronize(session, opened->file->id, releases));
+  CO_RETURN_IF_ERROR(node.files.GetHandle(handle));
+  co_return co_await ReportLostWrites(session, node.files, opened->file->id, std::move(inode));
+}
+
+Task<Status> FlushFile(Node& node, Session& /*session*/, FileHandle handle) {
+  CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(handle));
+  File& file = *opened->file;
+  const Semaphore::Permit permit = co_await file.mutex.Acquire();
+  CO_RETURN_IF_ERROR(node.files.GetHandle(handle));
+  // Without writes, the lock is released in the background, together with others.
+  const bool has_writes = file.buffer && file.buffer->HasWrites();
+  co_return has_writes ? co_await node.locks.Commit(file, true) : Status();
+}
+
 }  // namespace
 
-Task<Result<FileHandle>> Filesystem::Open(const Credentials& caller, InodeId id, int flags,
-                                          bool is_execution) {
-  Node& node = *node_;
+Task<Result<FileHandle>> OpenFile(Node& node, Session& session, const Credentials& caller,
+                                  InodeId id, int flags, bool is_execution) {
   // The handle comes before the read: an unlink after the read then finds the file listed as open.
   const bool is_protected = node.files.IsProtected(id);
   const FileHandle handle = node.files.AddHandle(id, flags);
@@ -30,7 +52,7 @@ Task<Result<FileHandle>> Filesystem::Open(const Credentials& caller, InodeId id,
   const std::shared_ptr<File> file = node.files.GetFile(id);
   ++file->opening_count;
   const absl::Cleanup end_opening = [&] { --file->opening_count; };
-  CO_ASSIGN_OR_RETURN(const Inode inode, co_await node.reader.ReadValue<Inode>(id.GetAddress()));
+  CO_ASSIGN_OR_RETURN(const Inode inode, co_await session.GetRunner().ReadInode(id));
   CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
   if (inode.link_count == 0 && !is_protected) {
     co_return MakeError(ESTALE);
@@ -43,39 +65,34 @@ Task<Result<FileHandle>> Filesystem::Open(const Credentials& caller, InodeId id,
     const auto edit = [&](Inode& current) {
       return ApplyChanges(caller, {.size = 0}, true, node.GetWallTime(), current);
     };
-    const InodeEdit edit_reference = edit;
-    CO_RETURN_IF_ERROR(co_await node.Run([&](Session& session) {
-      return TruncateFile(node, session, id, 0, false, edit_reference);
-    }));
+    CO_RETURN_IF_ERROR(co_await TruncateFile(node, session, id, 0, false, edit));
   }
+  CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
   std::move(remove_handle).Cancel();
   co_return handle;
 }
 
+Task<Result<FileHandle>> Filesystem::Open(const Credentials& caller, InodeId id, int flags,
+                                          bool is_execution) {
+  return RunCall<OpenFile>(*node_,
+                           (flags & O_TRUNC) != 0 ? CallType::kFileChange : CallType::kQuery,
+                           caller, id, flags, is_execution);
+}
+
 Task<Status> Filesystem::Sync(FileHandle handle) {
-  return node_->Run([this, handle](Session& session) -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(const Handle* opened, node_->files.GetHandle(handle));
-    // A file that is synced once is usually closed next, and releasing the lock now saves a commit.
-    // One that is synced again is usually written again.
-    const bool releases = opened->file->sync_count++ == 0;
-    CO_RETURN_IF_ERROR(co_await node_->locks.Synchronize(session, opened->file->id, releases));
-    co_return node_->files.GetHandle(handle).map([](const Handle*) {});
-  });
+  const Status status = co_await RunCall<SyncFile>(*node_, CallType::kFileChange, handle);
+  if (HasErrorKind(status, ErrorKind::kDataLoss)) {
+    node_->files.RecordLossReport(handle);
+  }
+  co_return status;
 }
 
 Task<Status> Filesystem::Flush(FileHandle handle) {
-  CO_ASSIGN_OR_RETURN(const Handle* opened, node_->files.GetHandle(handle));
-  File& file = *opened->file;
-  if (!opened->is_writable || !file.buffer) {
+  CO_ASSIGN_OR_RETURN(const HandlePointer opened, node_->files.GetHandle(handle));
+  if (!opened->is_writable || !opened->file->buffer) {
     co_return Status();
   }
-  co_return co_await node_->Run([&](Session& /*session*/) -> Task<Status> {
-    const Semaphore::Permit permit = co_await file.mutex.Acquire();
-    CO_RETURN_IF_ERROR(node_->files.GetHandle(handle));
-    // Without writes, the lock is released in the background, together with others.
-    const bool has_writes = file.buffer && file.buffer->HasWrites();
-    co_return has_writes ? co_await node_->locks.Commit(file, true) : Status();
-  });
+  co_return co_await RunCall<FlushFile>(*node_, CallType::kFileChange, handle);
 }
 
 void Filesystem::Release(FileHandle handle) {

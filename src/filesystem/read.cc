@@ -4,8 +4,8 @@
 
 #include <climits>
 
+#include "filesystem/call.h"
 #include "filesystem/filesystem.h"
-#include "filesystem/node.h"
 #include "runtime/coverage.h"
 #include "volume/backoff.h"
 
@@ -57,7 +57,7 @@ Task<Result<Inode>> ReadCommitted(Node& node, Session& session, InodeId id,
     }
     previous = *inode;
     status = co_await ReadContents(node, previous, offset, buffer, shared);
-    if (!HasErrorCode(status, kChecksumMismatch)) {
+    if (!HasErrorKind(status, ErrorKind::kChecksumMismatch)) {
       co_return status.map([&] { return *previous; });
     }
     // The blocks were freed and reused, unless the inode still points to them.
@@ -65,7 +65,7 @@ Task<Result<Inode>> ReadCommitted(Node& node, Session& session, InodeId id,
     inode = co_await node.locks.ReadFlushedInode(session, id);
     if (inode && is_unchanged() && previous->lock_epoch == inode->lock_epoch) {
       spdlog::error("inode {}: {}", id.block, status.error().message);
-      co_return MakeError(EIO, "{}", status.error().message);
+      co_return MakeError(ErrorKind::kCorruption, "{}", status.error().message);
     }
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
   }
@@ -95,7 +95,7 @@ Task<> PrefetchAfterDelay(Node& node, ExtentList root, Readahead::Range range) {
 
 Task<Result<size_t>> ReadFile(Node& node, Session& session, FileHandle number, uint64_t offset,
                               std::span<uint8_t> buffer, SharedRanges& shared) {
-  CO_ASSIGN_OR_RETURN(Handle* const handle, node.files.GetHandle(number));
+  CO_ASSIGN_OR_RETURN(const HandlePointer handle, node.files.GetHandle(number));
   if (!handle->is_readable) {
     co_return MakeError(EBADF);
   }
@@ -111,7 +111,7 @@ Task<Result<size_t>> ReadFile(Node& node, Session& session, FileHandle number, u
   if (guess) {
     const size_t size = ClipToSize(buffer, offset, guess->size).size();
     if (const auto range = handle->readahead.RecordRead(offset, size, guess->size)) {
-      node.volume.GetRuntime().Spawn(PrefetchAfterDelay(node, guess->extents, *range));
+      node.volume.GetTasks().Spawn(PrefetchAfterDelay(node, guess->extents, *range));
     }
   }
   CO_ASSIGN_OR_RETURN(
@@ -125,38 +125,45 @@ Task<Result<size_t>> ReadFile(Node& node, Session& session, FileHandle number, u
   co_return ClipToSize(buffer, offset, inode.size).size();
 }
 
+Task<Result<std::string>> ReadLinkTarget(Node& node, Session& session, InodeId id) {
+  Bytes buffer(PATH_MAX);
+  SharedRanges shared;
+  CO_ASSIGN_OR_RETURN(
+      const Inode inode,
+      co_await ReadCommitted(node, session, id, GuessInode(node, id), 0, buffer, shared));
+  if (!S_ISLNK(inode.mode)) {
+    co_return MakeError(EINVAL);
+  }
+  CopyRanges(shared);
+  const std::span<uint8_t> target = ClipToSize(buffer, 0, inode.size);
+  co_return std::string(target.begin(), target.end());
+}
+
+Task<Result<ReadResult>> ReadIntoNewBuffer(Node& node, Session& session, FileHandle handle,
+                                           uint64_t offset, size_t size) {
+  ReadResult result = {.buffer = std::make_unique_for_overwrite<uint8_t[]>(size)};
+  CO_ASSIGN_OR_RETURN(result.size, co_await ReadFile(node, session, handle, offset,
+                                                     {result.buffer.get(), size}, result.shared));
+  session.GetStatistics().read_bytes += result.size;
+  co_return result;
+}
+
 }  // namespace
 
-Task<Result<size_t>> Filesystem::Read(FileHandle handle, uint64_t offset, std::span<uint8_t> buffer,
-                                      SharedRanges* shared) {
-  return node_->Run([this, handle, offset, buffer,
-                     shared](Session& session) -> Task<Result<size_t>> {
-    SharedRanges ranges;
-    const Result<size_t> size = co_await ReadFile(*node_, session, handle, offset, buffer, ranges);
-    if (size && shared != nullptr) {
-      *shared = std::move(ranges);
-    } else if (size) {
-      CopyRanges(ranges);
-    }
-    session.GetStatistics().read_bytes += size.value_or(0);
-    co_return size;
-  });
+Task<Result<ReadResult>> Filesystem::ReadShared(FileHandle handle, uint64_t offset, size_t size) {
+  return RunCall<ReadIntoNewBuffer>(*node_, CallType::kQuery, handle, offset, size);
+}
+
+Task<Result<size_t>> Filesystem::Read(FileHandle handle, uint64_t offset,
+                                      std::span<uint8_t> buffer) {
+  CO_ASSIGN_OR_RETURN(const ReadResult result, co_await ReadShared(handle, offset, buffer.size()));
+  CopyRanges(result.shared);
+  std::copy_n(result.buffer.get(), result.size, buffer.begin());
+  co_return result.size;
 }
 
 Task<Result<std::string>> Filesystem::ReadLink(InodeId id) {
-  return node_->Run([this, id](Session& session) -> Task<Result<std::string>> {
-    Bytes buffer(PATH_MAX);
-    SharedRanges shared;
-    CO_ASSIGN_OR_RETURN(
-        const Inode inode,
-        co_await ReadCommitted(*node_, session, id, GuessInode(*node_, id), 0, buffer, shared));
-    if (!S_ISLNK(inode.mode)) {
-      co_return MakeError(EINVAL);
-    }
-    CopyRanges(shared);
-    const std::span<uint8_t> target = ClipToSize(buffer, 0, inode.size);
-    co_return std::string(target.begin(), target.end());
-  });
+  return RunCall<ReadLinkTarget>(*node_, CallType::kQuery, id);
 }
 
 }  // namespace diskbound

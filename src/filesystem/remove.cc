@@ -1,9 +1,9 @@
 // Unlink and RemoveDirectory.
 #include <sys/stat.h>
 
+#include "filesystem/call.h"
 #include "filesystem/entry_change.h"
 #include "filesystem/filesystem.h"
-#include "filesystem/node.h"
 #include "filesystem/permissions.h"
 
 namespace diskbound {
@@ -35,15 +35,13 @@ Task<Status> RemoveEntry(Node& node, Session& session, const Credentials& caller
 }  // namespace
 
 Task<Status> Filesystem::Unlink(const Credentials& caller, const EntryName& entry) {
-  return node_->Run([this, &caller, &entry](Session& session) {
-    return RemoveEntry(*node_, session, caller, entry, false);
-  });
+  return RunCall<RemoveEntry>(*node_, CallType::kDirectoryChange, caller, entry,
+                              /*expects_directory*/ false);
 }
 
 Task<Status> Filesystem::RemoveDirectory(const Credentials& caller, const EntryName& entry) {
-  return node_->Run([this, &caller, &entry](Session& session) {
-    return RemoveEntry(*node_, session, caller, entry, true);
-  });
+  return RunCall<RemoveEntry>(*node_, CallType::kDirectoryChange, caller, entry,
+                              /*expects_directory*/ true);
 }
 
 }  // namespace diskbound

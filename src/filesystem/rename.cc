@@ -3,9 +3,9 @@
 #include <unistd.h>
 
 #include "directory/directory_state.h"
+#include "filesystem/call.h"
 #include "filesystem/entry_change.h"
 #include "filesystem/filesystem.h"
-#include "filesystem/node.h"
 #include "filesystem/permissions.h"
 #include "runtime/coverage.h"
 
@@ -31,8 +31,20 @@ class RenameOperation {
   Task<Status> Run(const EntryName& source, const EntryName& target) {
     CO_RETURN_IF_ERROR(co_await PrepareEntryChange(session_, source));
     CO_RETURN_IF_ERROR(co_await PrepareEntryChange(session_, target));
-    CO_RETURN_IF_ERROR(co_await session_.Run(
-        [&](Transaction& transaction) { return Attempt(transaction, source, target); }));
+    const auto attempt = [&](Transaction& transaction) {
+      return Attempt(transaction, source, target);
+    };
+    Status status = co_await session_.Run(attempt);
+    while (HasErrorKind(status, ErrorKind::kLockHeld)) {
+      CountBranch("rename.source_flushed");
+      status =
+          co_await PrepareForPublication(node_, session_, unsynchronized_, /*releases_lock=*/true);
+      if (status || HasErrorCode(status, ESTALE)) {
+        synchronized_.insert(unsynchronized_);
+        status = co_await session_.Run(attempt);
+      }
+    }
+    CO_RETURN_IF_ERROR(status);
     ++session_.GetStatistics().rename_count;
     co_return Status();
   }
@@ -79,9 +91,9 @@ class RenameOperation {
       }
       CO_RETURN_IF_ERROR(co_await DropLink(session_, transaction, target->GetId(), *target->inode));
     }
-    CO_RETURN_IF_ERROR(co_await CommitWrites(*source));
+    CO_RETURN_IF_ERROR(CheckSynchronized(*source));
     if (exchanges) {
-      CO_RETURN_IF_ERROR(co_await CommitWrites(*target));
+      CO_RETURN_IF_ERROR(CheckSynchronized(*target));
       editor.Put(source->position, target->GetId(), target->position.entry->type);
     } else {
       editor.Remove(source->position);
@@ -90,18 +102,14 @@ class RenameOperation {
     co_return co_await editor.Finish();
   }
 
-  // Programs publish by rename without fsync, so the data must be durable before the name.
-  Task<Status> CommitWrites(const Side& side) {
-    if (side.inode->writer != 0 && synchronized_.insert(side.GetId()).second) {
-      CountBranch("rename.source_flushed");
-      const Status status = co_await node_.locks.Synchronize(session_, side.GetId(), true);
-      // After any other error the transaction may still be repeated, and must then flush again.
-      if (!status) {
-        synchronized_.erase(side.GetId());
-      }
-      co_return status || HasErrorCode(status, ESTALE) ? MakeError(kRestart) : status;
+  // Fails with kLockHeld and sets `unsynchronized_` if the file needs PrepareForPublication.
+  Status CheckSynchronized(const Side& side) {
+    if (side.inode->has_lost_writes ||
+        (side.inode->writer != 0 && !synchronized_.contains(side.GetId()))) {
+      unsynchronized_ = side.GetId();
+      return MakeError(ErrorKind::kLockHeld);
     }
-    co_return node_.files.CheckPublishable(side.GetId());
+    return node_.files.CheckPublishable(side.GetId());
   }
 
   // Locks the ancestors of `destination`, so that no concurrent move can close a cycle.
@@ -116,7 +124,8 @@ class RenameOperation {
         co_return MakeError(EINVAL);
       }
       if (!visited.insert(ancestor).second) {
-        co_return MakeError(EIO, "the parents of inode {} form a cycle", ancestor.block);
+        co_return MakeError(ErrorKind::kCorruption, "the parents of inode {} form a cycle",
+                            ancestor.block);
       }
       CO_ASSIGN_OR_RETURN(const Inode inode, co_await ReadEntryInode(transaction, ancestor));
       transaction.Lock(ancestor.GetAddress());
@@ -135,16 +144,20 @@ class RenameOperation {
   const Credentials& caller_;
   const RenameMode mode_;
   std::set<InodeId> synchronized_;
+  InodeId unsynchronized_;
 };
+
+Task<Status> RenameEntry(Node& node, Session& session, const Credentials& caller,
+                         const EntryName& source, const EntryName& target, RenameMode mode) {
+  RenameOperation operation(node, session, caller, mode);
+  co_return co_await operation.Run(source, target);
+}
 
 }  // namespace
 
 Task<Status> Filesystem::Rename(const Credentials& caller, const EntryName& source,
                                 const EntryName& target, RenameMode mode) {
-  return node_->Run([this, &caller, &source, &target, mode](Session& session) -> Task<Status> {
-    RenameOperation operation(*node_, session, caller, mode);
-    co_return co_await operation.Run(source, target);
-  });
+  return RunCall<RenameEntry>(*node_, CallType::kDirectoryChange, caller, source, target, mode);
 }
 
 }  // namespace diskbound

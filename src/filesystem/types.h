@@ -2,8 +2,10 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 
+#include "file/shared_range.h"
 #include "format/attachments.h"
 #include "runtime/result.h"
 
@@ -56,6 +58,20 @@ struct AttributeChanges {
 struct OpenedFile {
   Attributes attributes;
   FileHandle handle = 0;
+};
+
+struct ReadResult {
+  // Holds `size` bytes, apart from the ranges in `shared`.
+  std::unique_ptr<uint8_t[]> buffer;
+  size_t size = 0;
+  SharedRanges shared;
+};
+
+struct WriteOptions {
+  // Keeps the data valid and unchanged, and is retained to save a copy.
+  std::shared_ptr<const void> owner;
+  // As O_DSYNC on the handle.
+  bool is_synchronous = false;
 };
 
 // A name in a directory: 1 to kMaxNameSize bytes without '/' or NUL, and neither "." nor "..".

@@ -1,43 +1,87 @@
 // Write.
+#include "filesystem/call.h"
 #include "filesystem/filesystem.h"
-#include "filesystem/node.h"
 #include "filesystem/permissions.h"
+#include "runtime/coverage.h"
 
 namespace diskbound {
+namespace {
+
+struct WriteRequest {
+  FileHandle handle = 0;
+  std::optional<uint64_t> offset;
+  std::span<const uint8_t> data;
+  WriteOptions options;
+};
+
+// Requires the file's mutex and its write lock.
+Task<Status> WriteLocked(Node& node, const Credentials& caller, const Handle& handle,
+                         const WriteRequest& request, Reservation& reservation) {
+  File& file = *handle.file;
+  const std::shared_ptr<WriteBuffer> buffer = file.buffer;
+  const uint64_t position = request.offset.value_or(buffer->GetSize());
+  if (position > kMaxFileSize - request.data.size()) {
+    co_return MakeError(EFBIG);
+  }
+  // Peers look a file up without waiting for its writes, and must not pair new contents with the
+  // old set-user-ID bit. Setting that bit takes the write lock, so the committed inode shows it.
+  const bool clears_privileges = !IsRoot(caller) && HasPrivileges(buffer->GetCommittedInode());
+  const bool is_synchronous =
+      handle.is_synchronous || request.options.is_synchronous || clears_privileges;
+  if (buffer->IsFull() || buffer->OverlapsSealedChunk(position, request.data.size()) ||
+      (is_synchronous && buffer->HasWrites())) {
+    CO_RETURN_IF_ERROR(co_await node.locks.Commit(file, false));
+  }
+  CO_RETURN_IF_ERROR(co_await buffer->Write(position, request.data, request.options.owner,
+                                            reservation, clears_privileges));
+  if (!is_synchronous) {
+    co_return Status();
+  }
+  // The buffer holds only this write, and the mutex has hidden it, so a failure can withdraw it.
+  const Status status = co_await buffer->Publish({});
+  if (!status) {
+    CountBranch("file.synchronous_write_withdrawn");
+    buffer->Discard();
+  }
+  co_return status;
+}
+
+Task<Status> WriteToFile(Node& node, Session& session, const Credentials& caller,
+                         const WriteRequest& request) {
+  CO_ASSIGN_OR_RETURN(const HandlePointer handle, node.files.GetHandle(request.handle));
+  if (!handle->is_writable || request.data.size() > kMaxTransferSize) {
+    co_return MakeError(handle->is_writable ? EINVAL : EBADF);
+  }
+  if (request.data.empty()) {
+    co_return Status();
+  }
+  const Semaphore::Permit append_permit =
+      request.offset ? nullptr : co_await handle->append_mutex.Acquire();
+  node.create_lock_policy.RecordWrite();
+  // Before the mutex: a refill of the window may need this file's commit.
+  CO_ASSIGN_OR_RETURN(Reservation reservation,
+                      co_await session.GetAllocator().Reserve(
+                          WriteBuffer::GetReservationSize(request.data.size()), Urgency::kNormal));
+  const Semaphore::Permit permit = co_await handle->file->mutex.Acquire();
+  CO_RETURN_IF_ERROR(node.files.GetHandle(request.handle));
+  CO_RETURN_IF_ERROR(co_await node.locks.Acquire(session, handle->file));
+  CO_RETURN_IF_ERROR(co_await WriteLocked(node, caller, *handle, request, reservation));
+  session.GetStatistics().written_bytes += request.data.size();
+  co_return Status();
+}
+
+}  // namespace
 
 Task<Status> Filesystem::Write(const Credentials& caller, FileHandle handle,
                                std::optional<uint64_t> offset, std::span<const uint8_t> data,
-                               std::shared_ptr<const void> owner) {
-  return node_->Run([this, &caller, handle, offset, data,
-                     owner = std::move(owner)](Session& session) -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(const Handle* opened, node_->files.GetHandle(handle));
-    if (!opened->is_writable || data.size() > kMaxTransferSize) {
-      co_return MakeError(opened->is_writable ? EINVAL : EBADF);
-    }
-    if (data.empty()) {
-      co_return Status();
-    }
-    node_->create_lock_policy.RecordWrite();
-    // Before the mutex: a refill of the window may need this file's commit.
-    CO_ASSIGN_OR_RETURN(Reservation reservation,
-                        co_await session.GetAllocator().Reserve(
-                            WriteBuffer::GetReservationSize(data.size()), Urgency::kNormal));
-    File& file = *opened->file;
-    const Semaphore::Permit permit = co_await file.mutex.Acquire();
-    CO_RETURN_IF_ERROR(node_->files.GetHandle(handle));
-    CO_RETURN_IF_ERROR(co_await node_->locks.Acquire(session, opened->file));
-    const std::shared_ptr<WriteBuffer> buffer = file.buffer;
-    const uint64_t position = offset.value_or(buffer->GetSize());
-    if (position > kMaxFileSize - data.size()) {
-      co_return MakeError(EFBIG);
-    }
-    if (buffer->IsFull() || buffer->OverlapsSealedChunk(position, data.size())) {
-      CO_RETURN_IF_ERROR(co_await node_->locks.Commit(file, false));
-    }
-    CO_RETURN_IF_ERROR(co_await buffer->Write(position, data, owner, reservation, !IsRoot(caller)));
-    session.GetStatistics().written_bytes += data.size();
-    co_return Status();
-  });
+                               WriteOptions options) {
+  if (!options.owner) {
+    auto copy = std::make_shared<const Bytes>(data.begin(), data.end());
+    data = *copy;
+    options.owner = std::move(copy);
+  }
+  return RunCall<WriteToFile>(*node_, CallType::kFileChange, caller,
+                              WriteRequest{handle, offset, data, std::move(options)});
 }
 
 }  // namespace diskbound

@@ -36,6 +36,12 @@ struct TrailingSequence {
   Sequence& elements;
 };
 
+// A boolean after all other fields that takes a byte only if it is set. A decoder that does not
+// know the field ignores it.
+struct TrailingFlag {
+  bool& value;
+};
+
 template <typename T>
 concept ByteSequence = std::is_same_v<T, std::string> || std::is_same_v<T, Bytes>;
 
@@ -54,6 +60,7 @@ class Encoder {
     output_.insert(output_.end(), bytes, bytes + size);
   }
   void Put(const Uint48& field) { Append(&field.value, 6); }
+  void Put(const TrailingFlag& field) { Append(&field.value, field.value ? 1 : 0); }
   template <typename Count, typename Sequence>
   void PutCounted(const Sequence& elements) {
     CHECK(elements.size() == static_cast<Count>(elements.size()));
@@ -110,6 +117,12 @@ class Decoder {
   void Get(Uint48& field) {
     field.value = 0;
     Take(&field.value, 6);
+  }
+  void Get(TrailingFlag& field) {
+    field.value = false;
+    if (!input_.empty()) {
+      Get(field.value);
+    }
   }
   void Get(bool& field) {
     uint8_t byte = 0;

@@ -62,7 +62,7 @@ struct Inode {
   void Visit(auto& archive) {
     archive(mode, uid, gid, link_count, device_number, size, Uint48{block_count}, access_time,
             modification_time, change_time, writer, lock_epoch, parent, extended_attributes,
-            file_locks, extents, reclaim_cursor);
+            file_locks, extents, reclaim_cursor, TrailingFlag{has_lost_writes});
   }
 
   // As st_mode. 0 marks a garbage inode: an orphan that holds blocks removed from a file.
@@ -94,6 +94,8 @@ struct Inode {
   // reclaim_cursor[0] of `extents` are free. If there are more elements, they describe the entries
   // of the next node in the same way. Attachments and the inode's block are freed last.
   std::vector<uint8_t> reclaim_cursor;
+  // An earlier holder of the write lock may have lost writes, and no call has reported that yet.
+  bool has_lost_writes = false;
 };
 
 // Changed by a bare compare-and-write as well as by transactions.

@@ -87,8 +87,9 @@ Task<Result<Superblock>> ReadSuperblock(Runtime& runtime, BlockDevice& device,
     status = co_await device.Read(kSuperblockSector, bytes);
   }
   if (status != IoStatus::kOk) {
-    co_return MakeError(status == IoStatus::kUnknown ? EAGAIN : EIO, "cannot read sector {}",
-                        kSuperblockSector);
+    co_return MakeError(
+        status == IoStatus::kUnknown ? ErrorKind::kUnavailable : ErrorKind::kMediumError,
+        "cannot read sector {}", kSuperblockSector);
   }
   CO_ASSIGN_OR_RETURN(const Superblock superblock, DecodeSuperblock(bytes));
   if (superblock.GetFirstBlock(1) * kSectorsPerBlock > device.GetSectorCount()) {

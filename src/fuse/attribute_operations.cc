@@ -44,7 +44,7 @@ Task<Status> SetAttributes(Request& request, fuse_ino_t node_id, struct stat val
       // The kernel ignores the error.
       co_return MakeError(EAGAIN);
     }
-    changes.handle = request.RetainHandle(file);
+    changes.handle = file.fh;
   }
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await request.GetFilesystem().SetAttributes(

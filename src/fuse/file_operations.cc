@@ -15,7 +15,7 @@ Task<Status> Create(Request& request, fuse_ino_t parent, std::string name, mode_
   CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
   CO_ASSIGN_OR_RETURN(const OpenedFile created, co_await request.GetFilesystem().Create(
                                                     request.GetCaller(), entry, mode, file.flags));
-  ReplyWithCreatedFile(request, created, file.flags);
+  ReplyWithCreatedFile(request, created);
   co_return Status();
 }
 
@@ -23,7 +23,7 @@ Task<Status> Open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await request.GetFilesystem().Open(
                                                    request.GetCaller(), request.GetInode(node_id),
                                                    file.flags, (file.flags & kExecutionFlag) != 0));
-  ReplyWithOpenedFile(request, handle, file.flags);
+  ReplyWithOpenedFile(request, handle);
   co_return Status();
 }
 
@@ -49,27 +49,17 @@ Task<Status> Read(Request& request, fuse_ino_t /*node_id*/, size_t size, off_t o
   if (file.lock_owner == 0) {
     request.GetFilesystem().RecordMapping(file.fh);
   }
-  const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(size);
-  SharedRanges shared;
-  CO_ASSIGN_OR_RETURN(const size_t read_size,
-                      co_await request.GetFilesystem().Read(request.RetainHandle(file), offset,
-                                                            {buffer.get(), size}, &shared));
-  const std::vector<iovec> parts = GatherParts({buffer.get(), read_size}, shared);
+  CO_ASSIGN_OR_RETURN(ReadResult result,
+                      co_await request.GetFilesystem().ReadShared(file.fh, offset, size));
+  const std::vector<iovec> parts = GatherParts({result.buffer.get(), result.size}, result.shared);
   request.Reply(fuse_reply_iov, parts.data(), static_cast<int>(parts.size()));
   co_return Status();
 }
 
-// `data` points into `storage`.
 Task<Status> WriteAndReply(Request& request, FileHandle handle, std::optional<uint64_t> offset,
-                           RequestBufferPool::Buffer storage, std::span<const uint8_t> data,
-                           bool is_synchronous) {
-  Filesystem& filesystem = request.GetFilesystem();
-  CO_RETURN_IF_ERROR(
-      co_await filesystem.Write(request.GetCaller(), handle, offset, data, std::move(storage)));
-  // The kernel sends no FSYNC after a direct write.
-  if (is_synchronous) {
-    CO_RETURN_IF_ERROR(co_await filesystem.Sync(handle));
-  }
+                           std::span<const uint8_t> data, WriteOptions options) {
+  CO_RETURN_IF_ERROR(co_await request.GetFilesystem().Write(request.GetCaller(), handle, offset,
+                                                            data, std::move(options)));
   request.Reply(fuse_reply_write, data.size());
   co_return Status();
 }
@@ -80,15 +70,10 @@ Task<Status> Write(Request& request, RequestBufferPool::Buffer storage,
   // The kernel derives the offset of an append from its cached size, which misses other nodes.
   const bool is_append = (file.flags & O_APPEND) != 0 && !file.writepage;
   request.MarkAsWrite();
-  const FileHandle handle = request.RetainHandle(file);
-  Semaphore::Permit permit;
-  if (is_append) {
-    permit = co_await request.GetMount().open_files.at(handle)->GetAppendMutex().Acquire();
-  }
-  // O_SYNC includes O_DSYNC.
-  co_return co_await WriteAndReply(request, handle,
-                                   is_append ? std::nullopt : std::optional<uint64_t>(offset),
-                                   std::move(storage), data, (file.flags & O_DSYNC) != 0);
+  // The kernel sends no FSYNC after a direct write. O_SYNC includes O_DSYNC.
+  return WriteAndReply(
+      request, file.fh, is_append ? std::nullopt : std::optional<uint64_t>(offset), data,
+      {.owner = std::move(storage), .is_synchronous = (file.flags & O_DSYNC) != 0});
 }
 
 void DispatchWrite(fuse_req_t request, fuse_ino_t /*node_id*/, const char* data, size_t size,
@@ -105,20 +90,17 @@ Task<Status> CopyRange(Request& request, fuse_ino_t /*source_node_id*/, off_t so
                        off_t target_offset, fuse_file_info target_file, size_t size,
                        int /*flags*/) {
   MountState& mount = request.GetMount();
-  const FileHandle source = request.RetainHandle(source_file);
-  const FileHandle target = request.RetainHandle(target_file);
-  const bool is_synchronous =
-      mount.has_sync_option || (mount.open_files.at(target)->GetOpenFlags() & O_DSYNC) != 0;
   RequestBufferPool::Buffer buffer = mount.buffers.Acquire();
   const std::span data(buffer->data(), std::min(size, kMaxTransferSize));
-  CO_ASSIGN_OR_RETURN(size, co_await mount.filesystem.Read(source, source_offset, data));
-  co_return co_await WriteAndReply(request, target, target_offset, std::move(buffer),
-                                   data.first(size), is_synchronous);
+  CO_ASSIGN_OR_RETURN(size, co_await mount.filesystem.Read(source_file.fh, source_offset, data));
+  co_return co_await WriteAndReply(
+      request, target_file.fh, target_offset, data.first(size),
+      {.owner = std::move(buffer), .is_synchronous = mount.has_sync_option});
 }
 
 Task<Status> Sync(Request& request, fuse_ino_t /*node_id*/, int /*is_data_only*/,
                   fuse_file_info file) {
-  return request.GetFilesystem().Sync(request.RetainHandle(file));
+  return request.GetFilesystem().Sync(file.fh);
 }
 
 Task<Status> Allocate(Request& request, fuse_ino_t /*node_id*/, int mode, off_t offset, off_t size,
@@ -131,29 +113,28 @@ Task<Status> Allocate(Request& request, fuse_ino_t /*node_id*/, int mode, off_t 
                               .size = static_cast<uint64_t>(size),
                               .zeroes_range = (mode & kZeroingModes) != 0,
                               .keeps_file_size = (mode & FALLOC_FL_KEEP_SIZE) != 0};
-  co_return co_await request.GetFilesystem().Allocate(request.GetCaller(),
-                                                      request.RetainHandle(file), allocation);
+  co_return co_await request.GetFilesystem().Allocate(request.GetCaller(), file.fh, allocation);
 }
 
 // The kernel sends only SEEK_DATA and SEEK_HOLE.
 Task<Status> Seek(Request& request, fuse_ino_t /*node_id*/, off_t offset, int whence,
                   fuse_file_info file) {
   const SeekTarget target = whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole;
-  CO_ASSIGN_OR_RETURN(const uint64_t found, co_await request.GetFilesystem().Seek(
-                                                request.RetainHandle(file), offset, target));
+  CO_ASSIGN_OR_RETURN(const uint64_t found,
+                      co_await request.GetFilesystem().Seek(file.fh, offset, target));
   request.Reply(fuse_reply_lseek, found);
   co_return Status();
 }
 
 Task<Status> Flush(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   const InodeId inode = request.GetInode(node_id);
-  const Status status = co_await request.GetFilesystem().Flush(request.RetainHandle(file));
+  const Status status = co_await request.GetFilesystem().Flush(file.fh);
   co_await request.GetFilesystem().ReleaseLocks(inode, file.lock_owner);
   co_return status;
 }
 
 Task<Status> Release(Request& request, fuse_ino_t /*node_id*/, fuse_file_info file) {
-  request.GetMount().open_files.erase(file.fh);
+  request.GetFilesystem().Release(file.fh);
   co_return Status();
 }
 

@@ -13,7 +13,7 @@ constexpr Duration kMinPollInterval = std::chrono::microseconds(500);
 constexpr Duration kMaxPollInterval = std::chrono::milliseconds(50);
 
 // libfuse passes absolute ranges, with a length of 0 for "to the end".
-FileLock ConvertToFileLock(Request& request, const fuse_file_info& file, const struct flock& lock) {
+FileLock ConvertToFileLock(const fuse_file_info& file, const struct flock& lock) {
   const LockMode mode = lock.l_type == F_UNLCK   ? LockMode::kUnlocked
                         : lock.l_type == F_RDLCK ? LockMode::kShared
                                                  : LockMode::kExclusive;
@@ -21,7 +21,7 @@ FileLock ConvertToFileLock(Request& request, const fuse_file_info& file, const s
   return {.range = {LockKind::kFcntl, mode, first_offset,
                     lock.l_len == 0 ? LockRange::kMaxOffset : first_offset + lock.l_len - 1},
           .owner = file.lock_owner,
-          .handle = request.RetainHandle(file),
+          .handle = file.fh,
           .process_id = static_cast<uint32_t>(lock.l_pid)};
 }
 
@@ -29,7 +29,7 @@ Task<Status> WaitForLock(Request& request, const FileLock& lock, bool is_blockin
   MountState& mount = request.GetMount();
   for (Duration interval = kMinPollInterval;; interval = std::min(interval * 2, kMaxPollInterval)) {
     const Status status = co_await mount.filesystem.SetLock(lock);
-    if (!is_blocking || !HasErrorCode(status, EAGAIN) || !request.RestartTimeout()) {
+    if (!is_blocking || !HasErrorCode(status, EAGAIN)) {
       co_return status;
     }
     co_await mount.runtime.Sleep(interval / 2 +
@@ -64,7 +64,7 @@ Task<Status> ApplyLock(Request& request, fuse_ino_t node_id, FileLock lock, bool
 
 Task<Status> SetRangeLock(Request& request, fuse_ino_t node_id, fuse_file_info file,
                           struct flock lock, int is_blocking) {
-  return ApplyLock(request, node_id, ConvertToFileLock(request, file, lock), is_blocking != 0);
+  return ApplyLock(request, node_id, ConvertToFileLock(file, lock), is_blocking != 0);
 }
 
 Task<Status> SetFlock(Request& request, fuse_ino_t node_id, fuse_file_info file, int operation) {
@@ -72,7 +72,7 @@ Task<Status> SetFlock(Request& request, fuse_ino_t node_id, fuse_file_info file,
                         : (operation & LOCK_SH) != 0 ? LockMode::kShared
                                                      : LockMode::kExclusive;
   // The handle stands for the open file description. Unlike the kernel's id, it is never reused.
-  const FileHandle handle = request.RetainHandle(file);
+  const FileHandle handle = file.fh;
   return ApplyLock(request, node_id,
                    {.range = {LockKind::kFlock, mode}, .owner = handle, .handle = handle},
                    (operation & LOCK_NB) == 0);
@@ -80,7 +80,7 @@ Task<Status> SetFlock(Request& request, fuse_ino_t node_id, fuse_file_info file,
 
 Task<Status> GetRangeLock(Request& request, fuse_ino_t /*node_id*/, fuse_file_info file,
                           struct flock lock) {
-  const FileLock query = ConvertToFileLock(request, file, lock);
+  const FileLock query = ConvertToFileLock(file, lock);
   CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
                       co_await request.GetFilesystem().FindConflictingLock(query));
   lock.l_type = F_UNLCK;

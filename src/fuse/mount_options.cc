@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "runtime/units.h"
+
 namespace diskbound {
 namespace {
 
@@ -26,6 +28,17 @@ constexpr std::array kIgnoredOptions = {"defaults", "auto",       "noauto",   "n
                                         "_netdev",  "user",       "users",    "nouser",
                                         "noatime",  "nodiratime", "relatime", "lazytime"};
 constexpr std::string_view kNodeNamePrefix = "node_name=";
+constexpr std::string_view kIoTimeoutPrefix = "io_timeout=";
+
+Result<std::chrono::nanoseconds> ParseIoTimeout(const std::string& text) {
+  const auto timeout = ParseDuration(text);
+  if (!timeout || *timeout < std::chrono::milliseconds(100) || *timeout > std::chrono::days(365)) {
+    return MakeError(
+        EINVAL, "invalid io_timeout '{}'; expected a duration from 100ms to 8760h, such as 300s",
+        text);
+  }
+  return *timeout;
+}
 
 }  // namespace
 
@@ -40,9 +53,12 @@ Status ParseMountOptions(std::string_view list, MountOptions& options) {
       }
     } else if (item.starts_with(kNodeNamePrefix)) {
       options.node_name = item.substr(kNodeNamePrefix.size());
+    } else if (item.starts_with(kIoTimeoutPrefix)) {
+      ASSIGN_OR_RETURN(options.io_timeout, ParseIoTimeout(item.substr(kIoTimeoutPrefix.size())));
     } else if (std::ranges::count(kIgnoredOptions, item) == 0 && !item.starts_with("x-")) {
-      return MakeError(EINVAL, "unknown mount option '{}'; expected {}NAME or one of: {}", item,
-                       kNodeNamePrefix, fmt::join(kKernelOptions, ", "));
+      return MakeError(EINVAL,
+                       "unknown mount option '{}'; expected {}NAME, {}DURATION or one of: {}", item,
+                       kNodeNamePrefix, kIoTimeoutPrefix, fmt::join(kKernelOptions, ", "));
     }
   }
   return {};

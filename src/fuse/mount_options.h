@@ -1,6 +1,8 @@
 // The arguments of a mount.
 #pragma once
 
+#include <chrono>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,6 +15,8 @@ struct MountOptions {
   std::string device_location;
   std::string mount_point;
   std::string node_name;
+  // How long a call waits for a device that does not answer. The default depends on the device.
+  std::optional<std::chrono::nanoseconds> io_timeout;
   // Options such as "ro" that the kernel enforces. Later ones override earlier ones.
   std::vector<std::string> kernel_options;
 };

@@ -3,7 +3,6 @@
 
 #include <cstdio>
 
-#include "filesystem/permissions.h"
 #include "fuse/dispatch.h"
 #include "fuse/replies.h"
 
@@ -58,27 +57,11 @@ Task<Status> ReadLink(Request& request, fuse_ino_t node_id) {
   co_return Status();
 }
 
-// The part of fs.protected_hardlinks that the kernel skips without `default_permissions`: a link to
-// another user's file takes read and write permission.
-Task<Status> CheckLinkSource(Filesystem& filesystem, const Credentials& caller, InodeId id) {
-  if (IsRoot(caller)) {
-    co_return Status();
-  }
-  const Status access = co_await filesystem.CheckAccess(caller, id, R_OK | W_OK);
-  if (!HasErrorCode(access, EACCES)) {
-    co_return access;
-  }
-  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await filesystem.GetAttributes(id));
-  co_return attributes.uid == caller.uid ? Status() : MakeError(EPERM);
-}
-
 Task<Status> Link(Request& request, fuse_ino_t node_id, fuse_ino_t parent, std::string name) {
   CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
-  Filesystem& filesystem = request.GetFilesystem();
-  const InodeId id = request.GetInode(node_id);
-  CO_RETURN_IF_ERROR(co_await CheckLinkSource(filesystem, request.GetCaller(), id));
-  CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await filesystem.Link(request.GetCaller(), id, entry));
+  CO_ASSIGN_OR_RETURN(
+      const Attributes attributes,
+      co_await request.GetFilesystem().Link(request.GetCaller(), request.GetInode(node_id), entry));
   ReplyWithEntry(request, parent, attributes);
   co_return Status();
 }

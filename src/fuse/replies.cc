@@ -35,9 +35,7 @@ fuse_entry_param MakeEntry(uint64_t node_id, const Attributes& attributes) {
           .attr = ConvertToStat(attributes)};
 }
 
-fuse_file_info AddOpenFile(MountState& mount, FileHandle handle, int open_flags) {
-  mount.open_files[handle] =
-      std::make_shared<OpenHandle>(mount.runtime, mount.filesystem, handle, open_flags);
+fuse_file_info MakeFileInfo(FileHandle handle) {
   // `noflush` would save a request per read-only file, but FLUSH is the only notice of the close()
   // that ends a process's fcntl locks.
   return {.direct_io = 1, .fh = handle};
@@ -62,22 +60,22 @@ uint64_t ReplyWithEntry(Request& request, fuse_ino_t parent, const Attributes& a
   return entry.ino;
 }
 
-void ReplyWithOpenedFile(Request& request, FileHandle handle, int open_flags) {
+void ReplyWithOpenedFile(Request& request, FileHandle handle) {
   MountState& mount = request.GetMount();
-  const fuse_file_info file = AddOpenFile(mount, handle, open_flags);
+  const fuse_file_info file = MakeFileInfo(handle);
   if (!request.Reply(fuse_reply_open, &file)) {
-    mount.open_files.erase(handle);
+    mount.filesystem.Release(handle);
   }
 }
 
-void ReplyWithCreatedFile(Request& request, const OpenedFile& created, int open_flags) {
+void ReplyWithCreatedFile(Request& request, const OpenedFile& created) {
   MountState& mount = request.GetMount();
   const fuse_entry_param entry =
       MakeEntry(mount.node_ids.AddLookup({created.attributes.id}), created.attributes);
-  const fuse_file_info file = AddOpenFile(mount, created.handle, open_flags);
+  const fuse_file_info file = MakeFileInfo(created.handle);
   if (!request.Reply(fuse_reply_create, &entry, &file)) {
     mount.node_ids.RemoveLookups(entry.ino, 1);
-    mount.open_files.erase(created.handle);
+    mount.filesystem.Release(created.handle);
   }
 }
 

@@ -11,7 +11,6 @@ Request::Request(fuse_req_t request)
       caller_{fuse_req_ctx(request)->uid, fuse_req_ctx(request)->gid, [this](uint32_t gid) {
                 return std::ranges::count(GetSupplementaryGroups(), gid) > 0;
               }} {
-  RestartTimeout();
   ++mount_.running_request_count;
 }
 
@@ -32,11 +31,6 @@ Result<EntryName> Request::GetEntryName(fuse_ino_t directory, std::string name) 
   return EntryName{GetInode(directory), std::move(name)};
 }
 
-FileHandle Request::RetainHandle(const fuse_file_info& file) {
-  handles_.push_back(mount_.open_files.at(file.fh));
-  return file.fh;
-}
-
 bool Request::ReplyWithStatus(int code) {
   const bool is_received = Reply(fuse_reply_err, code);
   if (is_received && is_write_ && code != 0) {
@@ -45,25 +39,7 @@ bool Request::ReplyWithStatus(int code) {
   return is_received;
 }
 
-void Request::Expire() {
-  // The handler may still ask for the groups, which can be read only while the caller waits.
-  GetSupplementaryGroups();
-  ReplyWithStatus(EIO);
-}
-
-bool Request::RestartTimeout() {
-  if (request_ == nullptr) {
-    return false;
-  }
-  deadline_ = mount_.runtime.Now() + mount_.request_timeout;
-  unlink();
-  mount_.unanswered_requests.push_back(*this);
-  return true;
-}
-
-bool Request::IsInterrupted() const {
-  return request_ == nullptr || fuse_req_interrupted(request_) != 0;
-}
+bool Request::IsInterrupted() const { return fuse_req_interrupted(request_) != 0; }
 
 // FUSE does not send the groups; libfuse reads them from /proc. If that fails, there are none.
 const std::vector<gid_t>& Request::GetSupplementaryGroups() {

@@ -3,7 +3,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <boost/container/static_vector.hpp>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -13,7 +12,6 @@
 #include "fuse/libfuse.h"
 #include "fuse/lookup_history.h"
 #include "fuse/node_id_table.h"
-#include "fuse/open_handle.h"
 #include "fuse/page_invalidator.h"
 #include "fuse/shared_listings.h"
 #include "runtime/buffer_pool.h"
@@ -26,8 +24,8 @@ struct MountState;
 // The kernel refuses to fill a buffer that lacks room for the headers of the largest write.
 using RequestBufferPool = BufferPool<kMaxTransferSize + 4096, 32>;
 
-// Is answered exactly once: by its handler, or by Expire() while the handler is still running.
-class Request : public internal::ListHook {
+// Is answered exactly once, by its handler.
+class Request {
  public:
   explicit Request(fuse_req_t request);
   Request(const Request&) = delete;
@@ -39,31 +37,21 @@ class Request : public internal::ListHook {
   [[nodiscard]] const Credentials& GetCaller() const { return caller_; }
   // 0 if the caller is outside the PID namespace of this process.
   [[nodiscard]] pid_t GetThreadId() const { return thread_id_; }
-  [[nodiscard]] Instant GetDeadline() const { return deadline_; }
 
-  // The kernel keeps node ids and handles valid only until the request is answered, so a handler
-  // calls these before it first suspends.
   [[nodiscard]] InodeId GetInode(fuse_ino_t node_id) const;
   [[nodiscard]] Result<EntryName> GetEntryName(fuse_ino_t directory, std::string name) const;
-  // The handle stays valid for the lifetime of this request.
-  FileHandle RetainHandle(const fuse_file_info& file);
 
   // Calls `reply`, one of the fuse_reply functions, unless the request has been answered. Returns
   // whether the kernel has received this reply.
   template <typename... Parameters, typename... Arguments>
   bool Reply(int (*reply)(fuse_req_t, Parameters...), Arguments... arguments) {
-    unlink();
     return request_ != nullptr && reply(std::exchange(request_, nullptr), arguments...) == 0;
   }
   // Like Reply, with an errno value or 0.
   bool ReplyWithStatus(int code);
   // Makes an error reply count in MountState::failed_writes.
   void MarkAsWrite() { is_write_ = true; }
-  // Answers EIO.
-  void Expire();
-  // For a request that may wait without limit. Returns false if it has expired already.
-  bool RestartTimeout();
-  // Whether the caller has received a signal or is no longer waiting.
+  // Whether the caller has received a signal.
   [[nodiscard]] bool IsInterrupted() const;
 
  private:
@@ -73,10 +61,8 @@ class Request : public internal::ListHook {
   fuse_req_t request_;
   const pid_t thread_id_;
   bool is_write_ = false;
-  Instant deadline_{};
   Credentials caller_;
   std::optional<std::vector<gid_t>> supplementary_groups_;
-  boost::container::static_vector<std::shared_ptr<OpenHandle>, 2> handles_;
 };
 
 struct MountState {
@@ -84,13 +70,11 @@ struct MountState {
   MountState(EventLoop& loop, Filesystem& mounted_filesystem)
       : runtime(loop),
         filesystem(mounted_filesystem),
-        request_timeout(2 * filesystem.GetSuperblock().lease_period),
         node_ids(filesystem.GetSuperblock().GetRootInode()),
         pages(loop) {}
 
   Runtime& runtime;
   Filesystem& filesystem;
-  const Duration request_timeout;
   NodeIdTable node_ids;
   LookupHistory lookups;
   FailedWrites failed_writes;
@@ -106,7 +90,6 @@ struct MountState {
   // No more requests are accepted.
   bool is_stopping = false;
 
-  absl::flat_hash_map<FileHandle, std::shared_ptr<OpenHandle>> open_files;
   // The snapshot of each open directory, or null before its first READDIR.
   absl::flat_hash_map<uint64_t, std::shared_ptr<const Listing>> open_directories;
   uint64_t next_directory_handle = 1;
@@ -115,8 +98,6 @@ struct MountState {
   SharedListings listings{runtime,
                           [this](InodeId id) { return filesystem.ListDirectory(root, id); }};
 
-  // In order of their deadlines.
-  internal::List<Request> unanswered_requests;
   size_t running_request_count = 0;
   // Notified when `running_request_count` reaches 0.
   WaitQueue idle_queue{runtime};

@@ -40,8 +40,7 @@ Result<Duration> ReadLeasePeriod(const MountOptions& options) {
   return superblock.map(&Superblock::lease_period);
 }
 
-Task<> LeaveCluster(FuseSession& session, Filesystem& filesystem, Status& status, Event& finished) {
-  co_await session.ReleaseHandles();
+Task<> LeaveCluster(Filesystem& filesystem, Status& status, Event& finished) {
   status = co_await filesystem.Unmount();
   finished.Set();
 }
@@ -51,7 +50,7 @@ Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions
   FuseSession session(loop, filesystem);
   Event has_left(loop);
   Status leave_status =
-      MakeError(ETIMEDOUT, "cannot leave the cluster within two lease periods: {} does not answer",
+      MakeError(ETIMEDOUT, "cannot leave the cluster within io_timeout: {} does not answer",
                 options.device_location);
   const absl::Cleanup destroy_tasks = [&] { loop.DestroyTasks(); };
 
@@ -68,8 +67,9 @@ Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions
     loop.Run(session.ServeUntilStopped());
     spdlog::info("unmounted {}", options.mount_point);
   }
-  loop.Spawn(LeaveCluster(session, filesystem, leave_status, has_left));
-  loop.Run(has_left.WaitFor(2 * filesystem.GetSuperblock().lease_period));
+  loop.Spawn(LeaveCluster(filesystem, leave_status, has_left));
+  loop.Run(has_left.WaitFor(
+      std::max<Duration>(2 * filesystem.GetSuperblock().lease_period, filesystem.GetIoTimeout())));
   return attach_status ? leave_status : attach_status;
 }
 
@@ -86,7 +86,7 @@ Status RunNode(MountOptions options, const std::function<void()>& report_mounted
                    loop.Run(OpenDevice(loop, {.location = options.device_location,
                                               .initiator_name = options.node_name,
                                               .command_timeout = lease_period * 3 / 4})));
-  Filesystem filesystem(loop, *device, host, options.node_name);
+  Filesystem filesystem(loop, *device, host, options.node_name, options.io_timeout);
   const absl::Cleanup destroy_tasks = [&] { loop.DestroyTasks(); };
   RETURN_IF_ERROR(loop.Run(RetryWhileNodeLeaves(loop, [&] { return filesystem.Mount(); })));
   return ServeAndLeave(loop, filesystem, options, report_mounted);

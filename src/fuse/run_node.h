@@ -9,7 +9,8 @@ namespace diskbound {
 
 // Joins the cluster, mounts, calls `report_mounted`, and serves requests until the filesystem is
 // unmounted or the process receives SIGTERM, SIGINT or SIGHUP. Then commits all writes and leaves
-// the cluster. Fails if leaving takes more than two lease periods; peers then take the node over.
+// the cluster. Fails if leaving outlasts two lease periods and the I/O timeout; peers then take the
+// node over.
 Status RunNode(MountOptions options, const std::function<void()>& report_mounted);
 
 }  // namespace diskbound

@@ -100,7 +100,6 @@ Status FuseSession::Attach(const MountOptions& options) {
   // One stream retains 8 full buffers, beside the one that receives.
   mount_.buffers.Prefault(9);
   descriptor_.assign(fuse_session_fd(session_));
-  mount_.runtime.Spawn(ExpireRequests());
   ReceiveRequest();
   return {};
 }
@@ -115,17 +114,10 @@ Task<> FuseSession::Stop() {
 
 Task<> FuseSession::ServeUntilStopped() {
   co_await stopped_.Wait();
-  while (!mount_.unanswered_requests.empty()) {
-    co_await mount_.idle_queue.WaitFor(mount_.request_timeout / 100);
-  }
-  Detach();
-}
-
-Task<> FuseSession::ReleaseHandles() {
   while (mount_.running_request_count > 0) {
     co_await mount_.idle_queue.Wait();
   }
-  mount_.open_files.clear();
+  Detach();
 }
 
 // One request per completion, so that Asio polls the device's sockets between any two.
@@ -156,21 +148,6 @@ void FuseSession::ReceiveRequest() {
     }
   };
   descriptor_.async_read_some(asio::buffer(*mount_.receive_buffer), handle_completion);
-}
-
-// One timer serves all requests, because they have the same timeout.
-Task<> FuseSession::ExpireRequests() {
-  auto& requests = mount_.unanswered_requests;
-  while (true) {
-    const Instant now = mount_.runtime.Now();
-    while (!requests.empty() && requests.front().GetDeadline() <= now) {
-      spdlog::warn("a request of uid {} timed out after two lease periods and fails with EIO",
-                   requests.front().GetCaller().uid);
-      requests.front().Expire();
-    }
-    co_await mount_.runtime.Sleep(requests.empty() ? mount_.request_timeout
-                                                   : requests.front().GetDeadline() - now);
-  }
 }
 
 void FuseSession::Detach() {

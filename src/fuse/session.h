@@ -9,8 +9,7 @@
 
 namespace diskbound {
 
-// Reads /dev/fuse on the event loop and runs one coroutine per request. A request that has run for
-// two lease periods is answered with EIO and continues in the background.
+// Reads /dev/fuse on the event loop and runs one coroutine per request.
 class FuseSession {
  public:
   // `filesystem` has joined the cluster. Call loop.DestroyTasks() before the destructor.
@@ -26,12 +25,9 @@ class FuseSession {
   Task<> Stop();
   // Returns once the session has stopped, has answered every accepted request and is unmounted.
   Task<> ServeUntilStopped();
-  // After ServeUntilStopped(): waits for the requests that timed out, then releases all handles.
-  Task<> ReleaseHandles();
 
  private:
   void ReceiveRequest();
-  Task<> ExpireRequests();
   void Detach();
 
   MountState mount_;

@@ -41,8 +41,8 @@ Task<Result<bool>> IsHeartbeating(Volume& volume, uint32_t index, const Slot& sl
   co_return false;
 }
 
-// Fails with EAGAIN if `node_name` is live in a slot other than `own_index`. The caller has ended
-// the name's earlier incarnations.
+// Fails with kUnavailable if `node_name` is live in a slot other than `own_index`. The caller has
+// ended the name's earlier incarnations.
 Status CheckNameUnclaimed(const SlotTable& table, const std::string& node_name,
                           std::optional<uint32_t> own_index = std::nullopt) {
   for (uint32_t index = 0; index < table.size(); ++index) {
@@ -50,7 +50,8 @@ Status CheckNameUnclaimed(const SlotTable& table, const std::string& node_name,
     if (index != own_index && other.state == SlotState::kLive && other.node_name == node_name) {
       // It may also be the delayed claim of a process that has ended. The next attempt tells.
       CountBranch("join.name_claimed_meanwhile");
-      return MakeError(EAGAIN, "node name {:?} was claimed in slot {} meanwhile", node_name, index);
+      return MakeError(ErrorKind::kUnavailable, "node name {:?} was claimed in slot {} meanwhile",
+                       node_name, index);
     }
   }
   return {};
@@ -150,7 +151,7 @@ Task<Result<ClaimedSlot>> ClaimSlot(WriteChannel& channel, const Slot& owner) {
     // An earlier attempt may have landed and been taken over; that ends this incarnation.
     if (std::ranges::any_of(
             table, [&](const auto& slot) { return slot.value.incarnation == owner.incarnation; })) {
-      co_return MakeError(kRevoked, "a peer took over the slot");
+      co_return MakeError(ErrorKind::kRevoked, "a peer took over the slot");
     }
     CO_RETURN_IF_ERROR(CheckNameUnclaimed(table, owner.node_name));
     const auto candidate = std::ranges::find_if(table, [&](const auto& slot) {
@@ -158,7 +159,8 @@ Task<Result<ClaimedSlot>> ClaimSlot(WriteChannel& channel, const Slot& owner) {
     });
     if (candidate == table.end()) {
       co_return std::ranges::any_of(table, IsFree)
-          ? MakeError(EAGAIN, "every free slot was last used by a newer incarnation")
+          ? MakeError(ErrorKind::kUnavailable,
+                      "every free slot was last used by a newer incarnation")
           : MakeNoSlotError(table);
     }
     ClaimedSlot claim = {static_cast<uint32_t>(candidate - table.begin()), *candidate};

@@ -21,7 +21,7 @@ struct Predecessor {
 Task<Result<std::vector<Predecessor>>> FindPredecessors(Volume& volume, const Host& host,
                                                         const std::string& node_name);
 
-// Reads only. Fails with EUSERS if no slot is free, and with EAGAIN if `node_name` is live.
+// Reads only. Fails with EUSERS if no slot is free, and with kUnavailable if `node_name` is live.
 Task<Status> CheckFreeSlot(Volume& volume, const std::string& node_name);
 
 // Fails with EBUSY while an offline tool owns the volume.
@@ -43,8 +43,8 @@ struct ClaimedSlot {
 };
 
 // Writes the identity in `owner` into a free slot. Fails with EUSERS if there is none, with EBUSY
-// if an offline tool has started meanwhile, and with EAGAIN if another slot has got the same name
-// meanwhile or if only a newer incarnation could take one.
+// if an offline tool has started meanwhile, and with kUnavailable if another slot has got the same
+// name meanwhile or if only a newer incarnation could take one.
 Task<Result<ClaimedSlot>> ClaimSlot(WriteChannel& channel, const Slot& owner);
 
 }  // namespace diskbound

@@ -91,7 +91,7 @@ Task<Status> Membership::SendHeartbeat(const Callbacks& callbacks) {
   if (!is_renewed) {
     CountBranch("membership.slot_lost");
     channel_.Revoke("a peer took over the slot");
-    co_return MakeError(kRevoked);
+    co_return MakeError(ErrorKind::kRevoked);
   }
   slot_.value.statistics.heartbeat_delay_microseconds =
       std::min<int64_t>((runtime.Now() - start).count() / 1000, UINT32_MAX);
@@ -102,7 +102,7 @@ Task<Result<bool>> Membership::RenewSlot(Slot next) {
   const RecordAddress address = Superblock::GetSlotAddress(slot_index_);
   const Sector desired = volume_.EncodeBare(address, EncodeBody(next));
   const auto answered = std::make_shared<Event>(volume_.GetRuntime());
-  volume_.GetRuntime().Spawn(
+  channel_.GetTasks().Spawn(
       RepeatIfUnanswered(channel_, address.sector, slot_.image, desired, answered));
   const Result<bool> is_swapped =
       co_await channel_.Swap(address.sector, slot_.image, desired, Priority::kHeartbeat);
@@ -112,7 +112,7 @@ Task<Result<bool>> Membership::RenewSlot(Slot next) {
   // The repeated command may have been first.
   for (bool is_known = *is_swapped; !is_known;) {
     const Status read = co_await volume_.Read(address.sector, current, Priority::kHeartbeat);
-    if (!read && (read.error().code != EAGAIN || channel_.IsRevoked())) {
+    if (!read && (read.error().kind != ErrorKind::kUnavailable || channel_.IsRevoked())) {
       co_return false;
     }
     is_known = read.has_value();

@@ -25,7 +25,8 @@ class EventLoop final : public Runtime {
   // Runs the loop on the calling thread until `task` finishes, and returns its result.
   template <typename T>
   T Run(Task<T> task) {
-    internal::Join join{std::noop_coroutine(), 0};
+    CallContext context;
+    internal::Join join{std::noop_coroutine(), 0, &context};
     task.Start(join);
     RunUntil([&] { return join.pending_count == 0; });
     return task.await_resume();

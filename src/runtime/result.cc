@@ -7,6 +7,32 @@
 
 namespace diskbound {
 
+int GetErrno(ErrorKind kind) {
+  switch (kind) {
+    case ErrorKind::kPosix:
+      break;
+    case ErrorKind::kUnavailable:
+    case ErrorKind::kRevoked:
+    case ErrorKind::kConflict:
+    case ErrorKind::kRestart:
+    case ErrorKind::kLockHeld:
+      return EAGAIN;
+    case ErrorKind::kChecksumMismatch:
+    case ErrorKind::kCorruption:
+    case ErrorKind::kMediumError:
+    case ErrorKind::kUnknownOutcome:
+    case ErrorKind::kDataLoss:
+      return EIO;
+    case ErrorKind::kCannotDrain:
+      return ENOTSUP;
+    case ErrorKind::kNotRegistered:
+      return EACCES;
+    case ErrorKind::kKeyAlreadyRemoved:
+      return ENOENT;
+  }
+  FailCheck("kind != ErrorKind::kPosix", __FILE__, __LINE__);
+}
+
 std::string Error::ToString() const {
   return message.empty() ? std::generic_category().message(code) : message;
 }

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <cerrno>
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <tl/expected.hpp>
@@ -11,10 +12,50 @@
 
 namespace diskbound {
 
+// The conditions on which code branches. Several share one errno value, so that value is only what
+// a user sees: GetErrno is the one mapping.
+enum class ErrorKind : uint8_t {
+  // Error::code says everything: the result of a system call, or a POSIX result such as ENOENT.
+  kPosix,
+
+  // These had no effect, and map to EAGAIN.
+  // The device or a peer did not respond in time, or the call has been cancelled.
+  kUnavailable,
+  // The incarnation has ended. The work may be repeated under the next one.
+  kRevoked,
+  // A transaction needs another attempt: after a delay, or at once.
+  kConflict,
+  kRestart,
+  // Another owner holds a write lock or an advisory lock.
+  kLockHeld,
+
+  // These map to EIO.
+  // A block does not match its pointer. It has been freed and reused, or, if the pointer is still
+  // current afterwards, it is corrupt.
+  kChecksumMismatch,
+  // The device holds invalid contents.
+  kCorruption,
+  // The device refused a command, and will not execute it later.
+  kMediumError,
+  // A write or a commit may have taken effect, or may do so later.
+  kUnknownOutcome,
+  // Writes that were accepted, or locks that were granted, have been lost.
+  kDataLoss,
+
+  // Results of fencing, which BlockDevice describes: ENOTSUP, EACCES and ENOENT.
+  kCannotDrain,
+  kNotRegistered,
+  kKeyAlreadyRemoved,
+};
+
+// `kind` must not be kPosix.
+int GetErrno(ErrorKind kind);
+
 // An errno value and, where the code alone would not tell an operator enough, a message.
 struct Error {
   int code = 0;
   std::string message;
+  ErrorKind kind = ErrorKind::kPosix;
 
   // Returns `message`, or the text of `code` if there is none.
   [[nodiscard]] std::string ToString() const;
@@ -32,12 +73,35 @@ tl::unexpected<Error> MakeError(int code, fmt::format_string<Arguments...> forma
   return tl::unexpected(Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)});
 }
 
+inline tl::unexpected<Error> MakeError(ErrorKind kind) {
+  return tl::unexpected(Error{GetErrno(kind), {}, kind});
+}
+
+template <typename... Arguments>
+tl::unexpected<Error> MakeError(ErrorKind kind, fmt::format_string<Arguments...> format,
+                                Arguments&&... arguments) {
+  return tl::unexpected(
+      Error{GetErrno(kind), fmt::format(format, std::forward<Arguments>(arguments)...), kind});
+}
+
 // Returns the error in errno, with a message of the form "`action` `subject`: reason".
 tl::unexpected<Error> MakeSystemError(std::string_view action, std::string_view subject);
 
 template <typename T>
 bool HasErrorCode(const Result<T>& result, int code) {
   return !result && result.error().code == code;
+}
+
+template <typename T>
+bool HasErrorKind(const Result<T>& result, ErrorKind kind) {
+  return !result && result.error().kind == kind;
+}
+
+// Whether `result` reports a sector that is corrupt or that the device refuses.
+template <typename T>
+bool IsDamage(const Result<T>& result) {
+  return HasErrorKind(result, ErrorKind::kCorruption) ||
+         HasErrorKind(result, ErrorKind::kMediumError);
 }
 
 [[noreturn]] void FailCheck(const char* condition, const char* file, int line);

@@ -19,7 +19,10 @@ struct Runtime::Root {
     void return_void() {}
     void unhandled_exception() { std::terminate(); }
 
+    CallContext& GetContext() { return context; }
+
     RootLink link;
+    CallContext context;
   };
 };
 

@@ -8,6 +8,8 @@
 #include <utility>
 #include <vector>
 
+#include "runtime/call_context.h"
+
 namespace diskbound {
 namespace internal {
 
@@ -15,6 +17,7 @@ namespace internal {
 struct Join {
   std::coroutine_handle<> continuation;
   size_t pending_count = 0;
+  CallContext* context = nullptr;
 };
 
 template <typename T>
@@ -52,6 +55,7 @@ class [[nodiscard]] Task {
     std::suspend_always initial_suspend() noexcept { return {}; }
     FinalAwaiter final_suspend() noexcept { return {}; }
     void unhandled_exception() { std::terminate(); }
+    [[nodiscard]] CallContext& GetContext() const { return *join->context; }
 
     internal::Join* join = nullptr;
   };
@@ -68,12 +72,20 @@ class [[nodiscard]] Task {
   }
 
   [[nodiscard]] bool await_ready() const noexcept { return false; }
-  std::coroutine_handle<> await_suspend(std::coroutine_handle<> continuation) noexcept {
-    join_ = {continuation, 1};
+  template <typename Promise>
+  std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> continuation) noexcept {
+    join_ = {continuation, 1,
+             join_.context != nullptr ? join_.context : &continuation.promise().GetContext()};
     handle_.promise().join = &join_;
     return handle_;
   }
   T await_resume() { return handle_.promise().TakeValue(); }
+
+  // Makes the task run under `context` instead of that of the Task that awaits it.
+  Task WithContext(CallContext& context) && {
+    join_.context = &context;
+    return std::move(*this);
+  }
 
   // Runs the task until it first suspends. For WhenAll.
   void Start(internal::Join& join) {
@@ -94,18 +106,32 @@ namespace internal {
 // Starts tasks and suspends until all have finished. The initial count of 1 keeps a task that
 // finishes at once from resuming a coroutine that has not suspended yet.
 struct JoinAwaiter : Join {
-  JoinAwaiter() { pending_count = 1; }
+  explicit JoinAwaiter(CallContext& parent_context) : Join{{}, 1, &parent_context} {}
   bool await_ready() noexcept { return --pending_count == 0; }
   void await_suspend(std::coroutine_handle<> handle) noexcept { continuation = handle; }
   void await_resume() noexcept {}
 };
 
+struct ContextAwaiter : std::suspend_always {
+  template <typename Promise>
+  bool await_suspend(std::coroutine_handle<Promise> handle) noexcept {
+    context = &handle.promise().GetContext();
+    return false;
+  }
+  [[nodiscard]] CallContext& await_resume() const noexcept { return *context; }
+
+  CallContext* context = nullptr;
+};
+
 }  // namespace internal
+
+// Await the result to get the context of the current Task. It never suspends.
+inline internal::ContextAwaiter GetCallContext() { return {}; }
 
 // Runs `tasks` concurrently and returns their results in order.
 template <typename T>
 Task<std::vector<T>> WhenAll(std::vector<Task<T>> tasks) {
-  internal::JoinAwaiter join;
+  internal::JoinAwaiter join(co_await GetCallContext());
   for (Task<T>& task : tasks) {
     task.Start(join);
   }
@@ -119,7 +145,7 @@ Task<std::vector<T>> WhenAll(std::vector<Task<T>> tasks) {
 }
 
 inline Task<> WhenAll(std::vector<Task<>> tasks) {
-  internal::JoinAwaiter join;
+  internal::JoinAwaiter join(co_await GetCallContext());
   for (Task<>& task : tasks) {
     task.Start(join);
   }
@@ -129,7 +155,7 @@ inline Task<> WhenAll(std::vector<Task<>> tasks) {
 // Runs two tasks concurrently and returns both results.
 template <typename First, typename Second>
 Task<std::pair<First, Second>> WhenBoth(Task<First> first, Task<Second> second) {
-  internal::JoinAwaiter join;
+  internal::JoinAwaiter join(co_await GetCallContext());
   first.Start(join);
   second.Start(join);
   co_await join;

@@ -117,7 +117,7 @@ Task<Result<std::vector<RecoveredSlot>>> RecoverNode(Runtime& runtime, BlockDevi
   // A new key would replace that of a mount on this host, whose registration serves as well.
   Status status =
       co_await RecoverSlots(*tool, victims, releases_quarantine, Registration::kExisting);
-  if (HasErrorCode(status, kRevoked)) {
+  if (HasErrorKind(status, ErrorKind::kRevoked)) {
     status = co_await RecoverSlots(*tool, victims, releases_quarantine, Registration::kNew);
     // A SCSI preemption takes the key itself, which only the mount on this host knows. The slot has
     // been taken over, so the mounted nodes finish the recovery.

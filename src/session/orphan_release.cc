@@ -96,7 +96,7 @@ class Release {
     const InodeId id = {address.sector / kSectorsPerBlock, address.allocation_id};
     std::optional<Inode> inode = DecodeBody<Inode>(snapshot->body);
     if (!inode || inode->link_count != 0) {
-      co_return MakeError(EIO, "sector {} holds no orphan", address.sector);
+      co_return MakeError(ErrorKind::kCorruption, "sector {} holds no orphan", address.sector);
     }
     CO_ASSIGN_OR_RETURN(const bool is_empty,
                         co_await FreeEntries(inode->extents, inode->reclaim_cursor, 0));
@@ -127,7 +127,8 @@ class Release {
   Task<Result<bool>> FreeEntries(const std::vector<Extent>& entries, std::vector<uint8_t>& cursor,
                                  size_t depth) {
     if (depth > kMaxTreeHeight) {
-      co_return MakeError(EIO, "an extent tree is higher than {} levels", kMaxTreeHeight);
+      co_return MakeError(ErrorKind::kCorruption, "an extent tree is higher than {} levels",
+                          kMaxTreeHeight);
     }
     cursor.resize(std::max(cursor.size(), depth + 1));
     for (; cursor[depth] < entries.size(); ++cursor[depth]) {
@@ -170,12 +171,11 @@ Task<Result<size_t>> ReleaseOrphans(TransactionRunner& runner,
         freed_count, co_await release.Run(orphans.first(std::min(orphans.size(), kMaxInodeCount))));
     co_return Status();
   });
-  if (!status) {
-    // The records that led to a mismatch were still in place afterwards, so it is damage.
-    const bool is_damage =
-        status.error().code == kChecksumMismatch || status.error().code == ESTALE;
-    co_return MakeError(is_damage ? EIO : status.error().code, "{}", status.error().ToString());
+  // The records that led to a mismatch were still in place afterwards, so it is damage.
+  if (HasErrorKind(status, ErrorKind::kChecksumMismatch) || HasErrorCode(status, ESTALE)) {
+    co_return MakeError(ErrorKind::kCorruption, "{}", status.error().ToString());
   }
+  CO_RETURN_IF_ERROR(status);
   co_return freed_count;
 }
 

@@ -210,7 +210,7 @@ Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) 
       if (const Duration pause = GetPause(runtime.Now() - start); may_pause && pause > Duration()) {
         co_await runner_.GetChannel().Sleep(pause);
       }
-    } else if (freed_count.error().code != EIO || runner_.GetChannel().IsRevoked()) {
+    } else if (!IsDamage(freed_count) || runner_.GetChannel().IsRevoked()) {
       eligible_.insert(eligible_.end(), orphans.begin(), orphans.end());
       co_return;
     } else if (std::exchange(max_count, 1) == 1) {

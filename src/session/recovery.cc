@@ -32,18 +32,18 @@ Task<Result<std::optional<BareRecord<Slot>>>> ReadEndedSlot(TransactionRunner& r
 Task<Result<bool>> Fence(WriteChannel& channel, uint64_t key) {
   for (Backoff backoff(channel.GetVolume()); !channel.IsRevoked();) {
     const Status status = co_await channel.GetVolume().GetDevice().PreemptAndAbort(key);
-    if (HasErrorCode(status, EACCES)) {
+    if (HasErrorKind(status, ErrorKind::kNotRegistered)) {
       channel.Revoke("a peer removed this node's reservation key");
-    } else if (HasErrorCode(status, EAGAIN)) {
+    } else if (HasErrorKind(status, ErrorKind::kUnavailable)) {
       CO_RETURN_IF_ERROR(co_await backoff.Wait());
-    } else if (HasErrorCode(status, ENOENT)) {
+    } else if (HasErrorKind(status, ErrorKind::kKeyAlreadyRemoved)) {
       CountBranch("recovery.key_already_removed");
       co_return false;
     } else {
       co_return status.map([] { return true; });
     }
   }
-  co_return MakeError(kRevoked);
+  co_return MakeError(ErrorKind::kRevoked);
 }
 
 }  // namespace

@@ -17,16 +17,19 @@ Session::Session(TransactionRunner& runner, ClaimedSlot slot, uint64_t group_cou
       reclaimer_(runner, membership_, allocator_, orphans_) {}
 
 Task<> Session::Start() {
-  Runtime& runtime = GetVolume().GetRuntime();
-  runtime.Spawn(membership_.Run({.describe_node = [this](Slot& slot) { return DescribeNode(slot); },
-                                 .on_heartbeat = [this] { StartRecoveries(); }}));
-  runtime.Spawn(allocator_.Run());
-  runtime.Spawn(reclaimer_.Run());
+  TaskGroup& tasks = GetChannel().GetTasks();
+  tasks.Spawn(membership_.Run({.describe_node = [this](Slot& slot) { return DescribeNode(slot); },
+                               .on_heartbeat = [this] { StartRecoveries(); }}));
+  tasks.Spawn(allocator_.Run());
+  tasks.Spawn(reclaimer_.Run());
   return allocator_.Prefill();
 }
 
-Task<Status> Session::Run(TransactionBody body) {
+Task<Status> Session::Run(TransactionBody body, Visibility visibility) {
   co_return co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
+    if (visibility == Visibility::kVisible) {
+      transaction.SetVisible();
+    }
     CO_RETURN_IF_ERROR(co_await body(transaction));
     CO_RETURN_IF_ERROR(co_await orphans_.PrepareCommit(transaction));
     co_return co_await allocator_.PrepareCommit(transaction);
@@ -64,7 +67,7 @@ void Session::StartRecoveries() {
         (silence >= kStalledSilence && runtime.GenerateRandom(membership_.GetLiveCount()) < 2);
     if ((is_assigned || is_stalled) && recoveries_.insert(index).second) {
       CountBranch(is_assigned ? "recovery.started" : "recovery.started_for_stalled_peer");
-      runtime.Spawn(Recover(index, slot.incarnation));
+      GetChannel().GetTasks().Spawn(Recover(index, slot.incarnation));
     }
   }
 }

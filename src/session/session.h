@@ -6,6 +6,10 @@
 
 namespace diskbound {
 
+// Whether a transaction changes what users see. Taking a lock does not, nor does the commit of
+// writes that have been acknowledged.
+enum class Visibility : uint8_t { kVisible, kInternal };
+
 class Session {
  public:
   struct Callbacks {
@@ -23,7 +27,7 @@ class Session {
   Task<> Start();
 
   // Like TransactionRunner::Run, for a body that may allocate blocks and orphan inodes.
-  Task<Status> Run(TransactionBody body);
+  Task<Status> Run(TransactionBody body, Visibility visibility = Visibility::kVisible);
   // Fails with kRevoked unless the journal was still open at some instant during the call.
   Task<Status> ConfirmJournal() { return runner_.ConfirmJournal(); }
 

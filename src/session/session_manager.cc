@@ -23,9 +23,11 @@ Session* SessionManager::GetSession() const {
 }
 
 Task<Result<Session*>> SessionManager::WaitForSession() {
-  while (GetSession() == nullptr) {
-    if (!co_await session_started_.WaitFor(volume_.GetSuperblock().lease_period)) {
-      co_return MakeError(EAGAIN, "the node has not rejoined the cluster");
+  for (const WaitTimer timer(volume_); GetSession() == nullptr;) {
+    const Superblock& superblock = volume_.GetSuperblock();
+    if (!co_await session_started_.WaitFor(superblock.GetHeartbeatInterval()) &&
+        (timer.GetElapsedTime() >= superblock.lease_period || timer.HasIoTimedOut())) {
+      co_return MakeError(ErrorKind::kUnavailable, "the node has not rejoined the cluster");
     }
   }
   co_return GetSession();
@@ -36,17 +38,19 @@ Task<Status> SessionManager::Join() {
     co_return MakeError(EINVAL, "the node name has {} bytes; expected 1 to {}", node_name_.size(),
                         Slot::kMaxNodeNameSize);
   }
-  // A takeover during the join leaves a command's outcome unknown, which shows as EIO. Damage does
-  // too, but it does so every time.
+  // A takeover during the join leaves a command's outcome unknown, or makes its records look
+  // damaged. Real damage shows in every attempt.
   constexpr int kMaxIoErrorCount = 3;
   int io_error_count = 0;
   for (Backoff backoff(volume_);;) {
     const Status status = co_await TryJoin();
     if (status) {
-      volume_.GetRuntime().Spawn(Supervise());
+      volume_.GetTasks().Spawn(Supervise());
     }
-    if (!HasErrorCode(status, EAGAIN) && !HasErrorCode(status, kRevoked) &&
-        !(HasErrorCode(status, EIO) && ++io_error_count < kMaxIoErrorCount)) {
+    if (!HasErrorKind(status, ErrorKind::kUnavailable) &&
+        !HasErrorKind(status, ErrorKind::kRevoked) &&
+        !((IsDamage(status) || HasErrorKind(status, ErrorKind::kUnknownOutcome)) &&
+          ++io_error_count < kMaxIoErrorCount)) {
       co_return status;
     }
     CO_RETURN_IF_ERROR(co_await backoff.Wait());

@@ -22,7 +22,7 @@ class SessionManager {
 
   // The current session, or null while the node rejoins.
   [[nodiscard]] Session* GetSession() const;
-  // Fails with EAGAIN if the node has not rejoined within a lease period.
+  // Fails with kUnavailable if the node has not rejoined within a lease period.
   Task<Result<Session*>> WaitForSession();
 
  private:

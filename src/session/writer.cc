@@ -7,7 +7,7 @@ namespace {
 
 Task<Status> RetryWhileUnreachable(Volume& volume, absl::FunctionRef<Task<Status>()> call) {
   for (Backoff backoff(volume);;) {
-    if (Status status = co_await call(); !HasErrorCode(status, EAGAIN)) {
+    if (Status status = co_await call(); !HasErrorKind(status, ErrorKind::kUnavailable)) {
       co_return status;
     }
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
@@ -24,7 +24,7 @@ Task<Status> RegisterKey(Volume& volume, uint64_t key) {
 Task<Result<bool>> DrainDevice(Volume& volume) {
   const Status status =
       co_await RetryWhileUnreachable(volume, [&] { return volume.GetDevice().Drain(); });
-  if (!status && status.error().code != ENOTSUP) {
+  if (!status && status.error().kind != ErrorKind::kCannotDrain) {
     co_return tl::unexpected(status.error());
   }
   co_return status.has_value();

@@ -45,14 +45,14 @@ Task<Status> SimulatedDevice::ExecuteControl(std::function<Status()> control) {
   const SimulatedLun::RequestPointer request = CreateRequest();
   request->control = std::move(control);
   if (co_await lun_.Submit(request) != IoStatus::kOk) {
-    co_return MakeError(EAGAIN, "the simulated LUN is unreachable");
+    co_return MakeError(ErrorKind::kUnavailable, "the simulated LUN is unreachable");
   }
   co_return request->control_status;
 }
 
 Task<Status> SimulatedDevice::Drain() {
   if (!lun_.options_.supports_drain) {
-    co_return MakeError(ENOTSUP, "the simulated transport cannot drain");
+    co_return MakeError(ErrorKind::kCannotDrain, "the simulated transport cannot drain");
   }
   std::set<uint64_t> abandoned_orders;
   for (const auto& [order, request] : lun_.requests_) {
@@ -96,7 +96,7 @@ Task<Status> SimulatedDevice::PreemptAndAbort(uint64_t victim_key) {
   }
   if (!preempted_keys_->contains(victim_key)) {
     CountBranch("device.preempted_key_missing");
-    co_return MakeError(ENOENT);
+    co_return MakeError(ErrorKind::kKeyAlreadyRemoved);
   }
   co_await process_.Sleep(
       lun_.world_.GetRandom().GenerateDuration(options.max_latency, options.max_abort_duration));

@@ -29,14 +29,16 @@ void JournalWriter::Forget(Ticket ticket) {
   forgotten_sequence_ = std::max(forgotten_sequence_, ticket.sequence);
 }
 
-Task<Result<bool>> JournalWriter::Commit(const Ticket& ticket, const LedgerChange& change) {
+Task<Result<bool>> JournalWriter::Commit(const Ticket& ticket, const LedgerChange& change,
+                                         bool is_visible) {
   Runtime& runtime = channel_.GetVolume().GetRuntime();
-  Request request{ticket.sequence, ticket.is_urgent, change, Event(runtime), false};
+  Request request{ticket.sequence, ticket.is_urgent, change, co_await GetCallContext(),
+                  is_visible,      Event(runtime),   false};
   batch_policy_.EndPreparation(ticket.sequence);
   requests_.push_back(&request);
   request_added_.NotifyOne();
   if (!std::exchange(is_committing_, true)) {
-    runtime.Spawn(RunCommitLoop());
+    channel_.GetTasks().Spawn(RunCommitLoop());
   }
   co_await request.done.Wait();
   co_return request.result;
@@ -58,11 +60,17 @@ Task<> JournalWriter::RunCommitLoop() {
     std::vector<Request*> batch;
     for (Request* request : std::exchange(requests_, {})) {
       if (channel_.IsRevoked()) {
-        finish(request, MakeError(kRevoked));
+        finish(request, MakeError(ErrorKind::kRevoked));
       } else if (request->sequence <= journal_.value.abort_horizon) {
         CountBranch("journal.aborted_by_peer");
         finish(request, false);
+      } else if (request->call.IsCancelled()) {
+        CountBranch("journal.commit_cancelled");
+        finish(request, false);
       } else {
+        if (request->is_visible) {
+          request->call.BeginEffect();
+        }
         batch.push_back(request);
       }
     }
@@ -72,6 +80,9 @@ Task<> JournalWriter::RunCommitLoop() {
     const Result<bool> result = co_await WriteBatch(batch);
     for (Request* request : batch) {
       if (result && !*result) {
+        if (request->is_visible) {
+          request->call.RetractEffect();
+        }
         requests_.push_back(request);
       } else {
         uncommitted_.erase(request->sequence);
@@ -86,7 +97,7 @@ Task<Result<bool>> JournalWriter::WriteBatch(const std::vector<Request*>& batch)
   const RecordAddress address =
       channel_.GetVolume().GetSuperblock().GetJournalAddress(incarnation_);
   const Result<bool> is_swapped = co_await channel_.Replace(address, journal_, BuildJournal(batch));
-  if (!is_swapped && is_swapped.error().code != kRevoked) {
+  if (!is_swapped && is_swapped.error().kind != ErrorKind::kRevoked) {
     co_return is_swapped;
   }
   if (is_swapped.value_or(false)) {
@@ -99,10 +110,10 @@ Task<Result<bool>> JournalWriter::WriteBatch(const std::vector<Request*>& batch)
   Result<BareRecord<Journal>> current;
   do {
     current = co_await reader_.ReadJournal(incarnation_);
-  } while (HasErrorCode(current, EAGAIN) && !channel_.IsRevoked());
+  } while (HasErrorKind(current, ErrorKind::kUnavailable) && !channel_.IsRevoked());
   if (!current) {
     channel_.Revoke("cannot read the journal: " + current.error().ToString());
-    co_return MakeError(EIO);
+    co_return MakeError(ErrorKind::kUnknownOutcome);
   }
   journal_ = std::move(*current);
   if (journal_.value.is_closed) {

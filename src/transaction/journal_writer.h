@@ -30,8 +30,10 @@ class JournalWriter {
   // Each ticket ends with a successful Commit or with Forget, unless the channel is revoked. For
   // `is_urgent`, see Transaction::SetUrgent.
   Task<Ticket> Begin(bool is_urgent);
-  // Returns false if a peer has aborted the transaction. Errors are those of WriteChannel::Swap.
-  Task<Result<bool>> Commit(const Ticket& ticket, const LedgerChange& change);
+  // Returns false if a peer has aborted the transaction, or if the call was cancelled before the
+  // commit was sent. With `is_visible`, sending it counts as an effect of the call. Errors are
+  // those of WriteChannel::Swap.
+  Task<Result<bool>> Commit(const Ticket& ticket, const LedgerChange& change, bool is_visible);
   // Requires that no intent of the transaction is on the device or can still land.
   void Forget(Ticket ticket);
 
@@ -40,6 +42,8 @@ class JournalWriter {
     uint64_t sequence;
     bool is_urgent;
     const LedgerChange& change;
+    CallContext& call;
+    bool is_visible;
     Event done;
     Result<bool> result;
   };

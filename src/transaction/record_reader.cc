@@ -24,6 +24,9 @@ SnapshotPointer MakeSnapshot(RecordAddress address, const Sector& image,
     snapshot->body =
         std::move(outcome == Outcome::kCommitted ? record->body : *record->previous_body);
     snapshot->is_pending = outcome == Outcome::kPending;
+    if (snapshot->is_pending) {
+      snapshot->pending_body = std::move(record->body);
+    }
   }
   return snapshot;
 }
@@ -42,7 +45,7 @@ Task<Result<SectorRange>> ReadWithNeighbors(Volume& volume, uint64_t required, u
                                             size_t count) {
   SectorRange range = {first, std::vector<Sector>(count)};
   Status status = co_await volume.Read(first, AsBytes(range.images));
-  if (HasErrorCode(status, EIO)) {
+  if (HasErrorKind(status, ErrorKind::kMediumError)) {
     range = {required, std::vector<Sector>(1)};
     status = co_await volume.Read(required, AsBytes(range.images));
   }

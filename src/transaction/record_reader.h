@@ -34,6 +34,8 @@ struct Snapshot {
   Bytes body;
   // The image is an intent that may still commit, so nobody may write over it.
   bool is_pending = false;
+  // With `is_pending`, the value that the commit would give the record.
+  Bytes pending_body;
 
  private:
   [[nodiscard]] tl::unexpected<Error> GetDecodingError() const;

@@ -11,7 +11,7 @@ namespace {
 Task<Status> AwaitSteps(std::vector<Task<Status>> steps) {
   Status result;
   for (Status& status : co_await WhenAll(std::move(steps))) {
-    if (!status && (result || result.error().code == kConflict)) {
+    if (!status && (result || result.error().kind == ErrorKind::kConflict)) {
       result = std::move(status);
     }
   }
@@ -80,21 +80,22 @@ Task<Status> Transaction::Commit() {
   }
   JournalWriter& journal = runner_.GetJournal();
   JournalWriter::Ticket ticket = co_await journal.Begin(is_urgent_);
-  const Status prepared = co_await Prepare(ticket.sequence);
-  if (prepared) {
-    CO_ASSIGN_OR_RETURN(
-        const bool is_committed,
-        (co_await WhenBoth(journal.Commit(ticket, ledger_), RunAll(std::move(commit_tasks_))))
-            .first);
+  const CallContext& call = co_await GetCallContext();
+  const Status prepared = call.IsCancelled() ? Status() : co_await Prepare(ticket.sequence);
+  if (prepared && !call.IsCancelled()) {
+    CO_ASSIGN_OR_RETURN(const bool is_committed,
+                        (co_await WhenBoth(journal.Commit(ticket, ledger_, is_visible_),
+                                           RunAll(std::move(commit_tasks_))))
+                            .first);
     if (is_committed) {
       co_return Status();
     }
   }
   if (runner_.GetChannel().IsRevoked() || !co_await RollBack(std::move(ticket))) {
     // The journal never commits this sequence number, so whatever is left is inert.
-    co_return MakeError(kRevoked);
+    co_return MakeError(ErrorKind::kRevoked);
   }
-  co_return prepared ? MakeError(kConflict) : prepared;
+  co_return prepared ? MakeError(ErrorKind::kConflict) : prepared;
 }
 
 Task<Status> Transaction::Prepare(uint64_t sequence) {
@@ -128,15 +129,15 @@ Task<Status> Transaction::PlaceIntent(Entry& entry, uint64_t sequence) {
   CO_ASSIGN_OR_RETURN(entry.is_swapped,
                       co_await runner_.GetChannel().Swap(intent.address.sector,
                                                          entry.original->image, intent.image));
-  co_return entry.is_swapped ? Status() : MakeError(kConflict);
+  co_return entry.is_swapped ? Status() : MakeError(ErrorKind::kConflict);
 }
 
 Task<Status> Transaction::WritePlain(uint64_t block, const Bytes& contents) {
   const Status status =
       co_await runner_.GetChannel().Write(block * kSectorsPerBlock, contents, Priority::kMetadata);
-  if (HasErrorCode(status, EINPROGRESS)) {
+  if (HasErrorKind(status, ErrorKind::kUnknownOutcome)) {
     has_stray_write_ = true;
-    co_return MakeError(kConflict);
+    co_return MakeError(ErrorKind::kConflict);
   }
   co_return status;
 }
@@ -144,7 +145,7 @@ Task<Status> Transaction::WritePlain(uint64_t block, const Bytes& contents) {
 Task<Status> Transaction::Validate(const Entry& entry) {
   CO_ASSIGN_OR_RETURN(const SnapshotPointer current,
                       co_await runner_.GetReader().Read(entry.original->address));
-  co_return current->image == entry.original->image ? Status() : MakeError(kConflict);
+  co_return current->image == entry.original->image ? Status() : MakeError(ErrorKind::kConflict);
 }
 
 Task<Status> Transaction::ValidateAll() {

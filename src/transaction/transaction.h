@@ -8,10 +8,6 @@
 
 namespace diskbound {
 
-// Error codes with which a transaction body asks for another attempt: after a delay, or at once.
-inline constexpr int kConflict = EDEADLK;
-inline constexpr int kRestart = ERESTART;
-
 class TransactionRunner;
 
 // One attempt. Nothing reaches the device until the body has returned. The commit requires that the
@@ -64,6 +60,9 @@ class Transaction {
   // lock. Group commit then delays the other transactions rather than this one.
   void SetUrgent() { is_urgent_ = true; }
 
+  // Says that the commit changes what users see, so that the call can no longer fail with EAGAIN.
+  void SetVisible() { is_visible_ = true; }
+
   // What the commit adds to the journal's ledger, or removes from it.
   LedgerChange& GetLedger() { return ledger_; }
   // Keeps `permit` until the attempt has ended.
@@ -104,6 +103,7 @@ class Transaction {
   std::vector<SnapshotPointer> new_records_;
   bool has_stray_write_ = false;
   bool is_urgent_ = false;
+  bool is_visible_ = false;
   LedgerChange ledger_;
   std::vector<Semaphore::Permit> permits_;
   std::vector<Task<>> commit_tasks_;

@@ -6,6 +6,8 @@
 namespace diskbound {
 namespace {
 
+constexpr int kMaxPollIntervalFactor = 16;
+
 // A live owner finishes within two round trips plus its scheduling delay.
 Duration GetAbortTimeout(const Volume& volume) {
   return volume.GetSuperblock().GetHeartbeatInterval() / 50 + volume.GetLatency() * 16;
@@ -13,8 +15,8 @@ Duration GetAbortTimeout(const Volume& volume) {
 
 // Errors that say nothing about the records that were read.
 bool IsTransient(const Error& error) {
-  return error.code == kConflict || error.code == kRestart || error.code == kRevoked ||
-         error.code == EAGAIN;
+  return error.kind == ErrorKind::kConflict || error.kind == ErrorKind::kRestart ||
+         error.kind == ErrorKind::kRevoked || error.kind == ErrorKind::kUnavailable;
 }
 
 }  // namespace
@@ -24,8 +26,9 @@ Task<Status> TransactionRunner::Run(TransactionBody body) {
   Backoff backoff(GetVolume());
   for (int attempt = 0;; ++attempt) {
     if (channel_.IsRevoked()) {
-      co_return MakeError(kRevoked);
+      co_return MakeError(ErrorKind::kRevoked);
     }
+    CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
     Transaction transaction(*this, attempt);
     Status status = co_await body(transaction);
     if (status) {
@@ -37,14 +40,14 @@ Task<Status> TransactionRunner::Run(TransactionBody body) {
       }
     }
     // Records that only this incarnation may change look damaged once it has been taken over.
-    if (HasErrorCode(status, EIO) && !channel_.IsRevoked() &&
-        HasErrorCode(co_await ConfirmJournal(), kRevoked)) {
-      status = MakeError(kRevoked);
+    if (HasErrorKind(status, ErrorKind::kCorruption) && !channel_.IsRevoked() &&
+        HasErrorKind(co_await ConfirmJournal(), ErrorKind::kRevoked)) {
+      status = MakeError(ErrorKind::kRevoked);
     }
     transaction.End(status.has_value());
     commit_count_ += status ? 1 : 0;
-    const bool is_conflict = HasErrorCode(status, kConflict);
-    if (!is_conflict && !HasErrorCode(status, kRestart)) {
+    const bool is_conflict = HasErrorKind(status, ErrorKind::kConflict);
+    if (!is_conflict && !HasErrorKind(status, ErrorKind::kRestart)) {
       co_return status;
     }
     conflict_count_ += is_conflict ? 1 : 0;
@@ -64,25 +67,41 @@ Task<Result<SnapshotPointer>> TransactionRunner::Decide(SnapshotPointer snapshot
   if (!snapshot->is_pending) {
     co_return snapshot;
   }
-  Runtime& runtime = GetVolume().GetRuntime();
-  constexpr int kMaxPollIntervalFactor = 16;
+  for (Backoff backoff(GetVolume(), kMaxPollIntervalFactor); snapshot->is_pending;) {
+    CO_ASSIGN_OR_RETURN(snapshot, co_await WaitForOutcome(snapshot, backoff));
+  }
+  co_return snapshot;
+}
+
+Task<Result<SnapshotPointer>> TransactionRunner::WaitForOutcome(SnapshotPointer snapshot) {
   Backoff backoff(GetVolume(), kMaxPollIntervalFactor);
-  for (Instant first_seen = runtime.Now(); snapshot->is_pending;) {
-    const Stamp stamp = snapshot->stamp;
+  co_return co_await WaitForOutcome(std::move(snapshot), backoff);
+}
+
+Task<Result<SnapshotPointer>> TransactionRunner::WaitForOutcome(SnapshotPointer snapshot,
+                                                                Backoff& backoff) {
+  Runtime& runtime = GetVolume().GetRuntime();
+  const Stamp stamp = snapshot->stamp;
+  for (const Instant start = runtime.Now(); snapshot->is_pending && snapshot->stamp == stamp;) {
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
     if (channel_.IsRevoked()) {
-      co_return MakeError(kRevoked);
+      co_return MakeError(ErrorKind::kRevoked);
     }
     if (stamp.incarnation != journal_.GetIncarnation() &&
-        runtime.Now() - first_seen > GetAbortTimeout(GetVolume())) {
+        runtime.Now() - start > GetAbortTimeout(GetVolume())) {
       CO_RETURN_IF_ERROR(co_await Abort(stamp));
     }
     CO_ASSIGN_OR_RETURN(snapshot, co_await reader_.Read(snapshot->address));
-    if (snapshot->stamp != stamp) {
-      first_seen = runtime.Now();
-    }
   }
   co_return snapshot;
+}
+
+Task<Result<Inode>> TransactionRunner::ReadInode(InodeId id) {
+  CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot, co_await reader_.Read(id.GetAddress()));
+  if (snapshot->is_pending && snapshot->pending_body != snapshot->body) {
+    CO_ASSIGN_OR_RETURN(snapshot, co_await WaitForOutcome(snapshot));
+  }
+  co_return snapshot->Decode<Inode>();
 }
 
 Task<Result<bool>> TransactionRunner::Overwrite(const Snapshot& snapshot, Bytes body) {
@@ -102,7 +121,7 @@ Task<Status> TransactionRunner::ConfirmJournal() {
     CountBranch("file.lock_found_void");
     channel_.Revoke("a peer closed the journal");
   }
-  co_return channel_.IsRevoked() ? MakeError(kRevoked) : Status();
+  co_return channel_.IsRevoked() ? MakeError(ErrorKind::kRevoked) : Status();
 }
 
 Task<Status> TransactionRunner::Abort(Stamp stamp) {
@@ -115,7 +134,7 @@ Task<Status> TransactionRunner::Abort(Stamp stamp) {
   aborted.abort_horizon = stamp.sequence;
   const RecordAddress address = GetVolume().GetSuperblock().GetJournalAddress(stamp.incarnation);
   if (!co_await channel_.Replace(address, journal, std::move(aborted))) {
-    co_return MakeError(kRevoked);
+    co_return MakeError(ErrorKind::kRevoked);
   }
   reader_.RememberJournal(stamp.incarnation, journal.value);
   co_return Status();

@@ -3,7 +3,9 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "format/inode_records.h"
 #include "transaction/transaction.h"
+#include "volume/backoff.h"
 
 namespace diskbound {
 
@@ -32,6 +34,14 @@ class TransactionRunner {
   // Reads the device, and then calls Decide.
   Task<Result<SnapshotPointer>> ReadDecided(RecordAddress address);
 
+  // Like Decide, but returns as soon as the intent in `snapshot` is decided or gone. A call that
+  // has timed out can have a commit in flight. A reply that depends on its intent must wait for
+  // this, or the commit could land after that reply.
+  Task<Result<SnapshotPointer>> WaitForOutcome(SnapshotPointer snapshot);
+
+  // Reads an inode for a reply, after WaitForOutcome if a pending intent would change it.
+  Task<Result<Inode>> ReadInode(InodeId id);
+
   // Replaces the image of `snapshot`, which must not be pending, by one without an intent. Returns
   // false on a miscompare. No journal fences this, so it is only for hints and for rollbacks.
   Task<Result<bool>> Overwrite(const Snapshot& snapshot, Bytes body);
@@ -40,6 +50,7 @@ class TransactionRunner {
   Task<Status> ConfirmJournal();
 
  private:
+  Task<Result<SnapshotPointer>> WaitForOutcome(SnapshotPointer snapshot, Backoff& backoff);
   Task<Status> Abort(Stamp stamp);
 
   WriteChannel& channel_;

@@ -6,13 +6,14 @@
 
 namespace diskbound {
 
-tl::unexpected<Error> MakeDamageError(int code, uint64_t sector, std::string_view description) {
-  return MakeError(code, "{} {} (block {}): {}", kDamagePrefix, sector, sector / kSectorsPerBlock,
+tl::unexpected<Error> MakeDamageError(ErrorKind kind, uint64_t sector,
+                                      std::string_view description) {
+  return MakeError(kind, "{} {} (block {}): {}", kDamagePrefix, sector, sector / kSectorsPerBlock,
                    description);
 }
 
-tl::unexpected<Error> ReportDamage(uint64_t sector, std::string_view description) {
-  tl::unexpected<Error> error = MakeDamageError(EIO, sector, description);
+tl::unexpected<Error> ReportDamage(uint64_t sector, std::string_view description, ErrorKind kind) {
+  tl::unexpected<Error> error = MakeDamageError(kind, sector, description);
   spdlog::error("{}", error.value().message);
   return error;
 }

@@ -11,10 +11,12 @@ namespace diskbound {
 // Starts every report of damage. DamageLogFilter selects messages by it.
 inline constexpr std::string_view kDamagePrefix = "damage at sector";
 
-// Returns the error `code` with a message that names `sector`.
-tl::unexpected<Error> MakeDamageError(int code, uint64_t sector, std::string_view description);
+// Returns an error of `kind` with a message that names `sector`.
+tl::unexpected<Error> MakeDamageError(ErrorKind kind, uint64_t sector,
+                                      std::string_view description);
 
-// Logs `sector` as damaged and returns EIO.
-tl::unexpected<Error> ReportDamage(uint64_t sector, std::string_view description);
+// Logs `sector` as damaged and returns an error of `kind`.
+tl::unexpected<Error> ReportDamage(uint64_t sector, std::string_view description,
+                                   ErrorKind kind = ErrorKind::kCorruption);
 
 }  // namespace diskbound

@@ -6,12 +6,9 @@
 
 namespace diskbound {
 
-// The error code for a block that does not match its pointer. The block has been freed and reused,
-// or, if the pointer is still current afterwards, it is damaged.
-inline constexpr int kChecksumMismatch = EBADMSG;
-
 inline tl::unexpected<Error> MakeChecksumError(uint64_t block) {
-  return MakeDamageError(kChecksumMismatch, block * kSectorsPerBlock, "checksum mismatch");
+  return MakeDamageError(ErrorKind::kChecksumMismatch, block * kSectorsPerBlock,
+                         "checksum mismatch");
 }
 
 inline Task<Status> ReadChecked(Volume& volume, uint64_t block, uint64_t checksum,

@@ -5,9 +5,21 @@
 
 namespace diskbound {
 
+Volume::Volume(Runtime& runtime, BlockDevice& device, const Superblock& superblock,
+               std::optional<Duration> io_timeout)
+    : runtime_(runtime),
+      device_(device),
+      superblock_(superblock),
+      io_timeout_(io_timeout.value_or(
+          std::max<Duration>(2 * superblock.lease_period, device.GetFailoverTimeout()))),
+      outages_(superblock.GetHeartbeatInterval()),
+      tasks_(runtime) {}
+
 Task<IoStatus> Volume::Execute(Command command) {
   const Instant start = runtime_.Now();
+  outages_.RecordIssue(start);
   const IoStatus status = co_await device_.Execute(command);
+  outages_.RecordCompletion(runtime_.Now(), status != IoStatus::kUnknown);
   if (command.GetSize() == kSectorSize) {
     // The bounds keep one stalled command from slowing down every retry after it.
     const Duration sample = std::clamp<Duration>(
@@ -28,7 +40,7 @@ Task<Status> Volume::Read(uint64_t sector, std::span<uint8_t> destination, Prior
       co_return Status();
     }
     if (status != IoStatus::kUnknown) {
-      co_return ReportDamage(sector, "the device refused a read");
+      co_return ReportDamage(sector, "the device refused a read", ErrorKind::kMediumError);
     }
     CountBranch("volume.read_retried");
     CO_RETURN_IF_ERROR(co_await backoff.Wait());

@@ -4,7 +4,9 @@
 #include "device/block_device.h"
 #include "format/superblock.h"
 #include "runtime/runtime.h"
+#include "runtime/task_group.h"
 #include "volume/damage.h"
+#include "volume/outage_tracker.h"
 
 namespace diskbound {
 
@@ -17,8 +19,10 @@ struct BareRecord {
 
 class Volume {
  public:
-  Volume(Runtime& runtime, BlockDevice& device, const Superblock& superblock)
-      : runtime_(runtime), device_(device), superblock_(superblock) {}
+  // `io_timeout` limits each wait for a device that does not answer. Its default is two lease
+  // periods, or the device's failover timeout if that is longer.
+  Volume(Runtime& runtime, BlockDevice& device, const Superblock& superblock,
+         std::optional<Duration> io_timeout = std::nullopt);
 
   [[nodiscard]] Runtime& GetRuntime() const { return runtime_; }
   [[nodiscard]] BlockDevice& GetDevice() const { return device_; }
@@ -26,10 +30,17 @@ class Volume {
   // The recent duration of a one-sector command. Retry intervals are multiples of it.
   [[nodiscard]] Duration GetLatency() const { return latency_; }
 
+  [[nodiscard]] Duration GetIoTimeout() const { return io_timeout_; }
+  // The total time for which the device has not answered.
+  [[nodiscard]] Duration GetOutageTime() const { return outages_.GetOutageTime(runtime_.Now()); }
+
+  // Owns the node's tasks that do not belong to one incarnation.
+  TaskGroup& GetTasks() { return tasks_; }
+
   // Executes `command` once, and measures it.
   Task<IoStatus> Execute(Command command);
 
-  // Retries for a lease period while the device does not answer, then fails with EAGAIN.
+  // Retries for the I/O timeout while the device does not answer, then fails with kUnavailable.
   Task<Status> Read(uint64_t sector, std::span<uint8_t> destination,
                     Priority priority = Priority::kMetadata);
 
@@ -59,7 +70,10 @@ class Volume {
   Runtime& runtime_;
   BlockDevice& device_;
   const Superblock superblock_;
+  const Duration io_timeout_;
   Duration latency_ = std::chrono::microseconds(500);
+  OutageTracker outages_;
+  TaskGroup tasks_;
 };
 
 // Views a buffer of sectors as bytes.

@@ -38,10 +38,12 @@ Task<Result<bool>> WriteChannel::Swap(uint64_t sector, const Sector& expected,
   }
   if (status == IoStatus::kFailed) {
     Revoke(fmt::format("the device refused a compare-and-write of sector {}", sector));
-    co_return ReportDamage(sector, "the device refused a compare-and-write");
+    co_return ReportDamage(sector, "the device refused a compare-and-write",
+                           ErrorKind::kMediumError);
   }
   if (status == IoStatus::kReservationConflict) {
-    co_return MakeError(was_unknown ? EIO : kRevoked, "{}", reason_);
+    co_return MakeError(was_unknown ? ErrorKind::kUnknownOutcome : ErrorKind::kRevoked, "{}",
+                        reason_);
   }
   if (!was_unknown) {
     co_return false;
@@ -51,10 +53,10 @@ Task<Result<bool>> WriteChannel::Swap(uint64_t sector, const Sector& expected,
   Status read;
   do {
     read = co_await volume_.Read(sector, current, priority);
-  } while (HasErrorCode(read, EAGAIN) && !IsRevoked());
+  } while (HasErrorKind(read, ErrorKind::kUnavailable) && !IsRevoked());
   if (!read) {
     Revoke(fmt::format("cannot read back sector {}", sector));
-    co_return MakeError(EIO, "{}", reason_);
+    co_return MakeError(ErrorKind::kUnknownOutcome, "{}", reason_);
   }
   CountBranch(current == desired ? "channel.own_image_recognized" : "channel.swap_superseded");
   co_return current == desired;
@@ -69,11 +71,11 @@ Task<Status> WriteChannel::Write(uint64_t sector, std::span<const uint8_t> sourc
     case IoStatus::kUnknown:
       CountBranch("channel.write_unknown");
       has_unknown_write_ = true;
-      co_return MakeError(EINPROGRESS);
+      co_return MakeError(ErrorKind::kUnknownOutcome);
     case IoStatus::kReservationConflict:
-      co_return MakeError(kRevoked);
+      co_return MakeError(ErrorKind::kRevoked);
     default:
-      co_return ReportDamage(sector, "the device refused a write");
+      co_return ReportDamage(sector, "the device refused a write", ErrorKind::kMediumError);
   }
 }
 

@@ -2,28 +2,30 @@
 #pragma once
 
 #include "runtime/synchronization.h"
+#include "runtime/task_group.h"
 #include "volume/volume.h"
 
 namespace diskbound {
-
-// The error code of work that had no effect because its incarnation has ended. The caller may
-// repeat it under the next incarnation.
-inline constexpr int kRevoked = ECANCELED;
 
 // Every command that changes the device goes through a channel, so that a node can end one
 // incarnation's writes before it registers and joins as the next.
 class WriteChannel {
  public:
   explicit WriteChannel(Volume& volume)
-      : volume_(volume), revoked_(volume.GetRuntime()), idle_(volume.GetRuntime()) {}
+      : volume_(volume),
+        revoked_(volume.GetRuntime()),
+        idle_(volume.GetRuntime()),
+        tasks_(volume.GetRuntime()) {}
 
   [[nodiscard]] Volume& GetVolume() const { return volume_; }
+  // Owns every task that refers to this incarnation. They end soon after the revocation.
+  TaskGroup& GetTasks() { return tasks_; }
 
   // Resends the command until the device gives a definite answer. `expected` is then gone for good,
   // because images never repeat, so no earlier copy can land. Returns false if the sector holds
   // another image; `desired` may have been there in between, because this class and host adapters
   // both repeat commands. Errors revoke the channel: after kRevoked no copy can land any more, and
-  // after EIO one may.
+  // after kUnknownOutcome one may.
   Task<Result<bool>> Swap(uint64_t sector, const Sector& expected, const Sector& desired,
                           Priority priority = Priority::kMetadata);
 
@@ -40,7 +42,7 @@ class WriteChannel {
     co_return is_swapped;
   }
 
-  // Sends one plain write. EINPROGRESS means that it may land at any time until the device has
+  // Sends one plain write. kUnknownOutcome means that it may land at any time until the device has
   // been drained, and that the sectors must not be written again before that.
   Task<Status> Write(uint64_t sector, std::span<const uint8_t> source, Priority priority);
 
@@ -64,6 +66,7 @@ class WriteChannel {
   WaitQueue idle_;
   size_t command_count_ = 0;
   bool has_unknown_write_ = false;
+  TaskGroup tasks_;
 };
 
 }  // namespace diskbound

@@ -110,7 +110,7 @@ TEST(MkfsTest, KeepsOldVolumeIfAKeyIsGoneBeforeItsPreemption) {
   volume.AddNodeSlot(2, SlotState::kLive, "paused");
   volume.Edit<Slot>(Superblock::GetSlotAddress(2), [](Slot& slot) { slot.reservation_key = 77; });
   ReservingDevice reserved(volume.device);
-  reserved.preemption_status = MakeError(ENOENT);
+  reserved.preemption_status = MakeError(ErrorKind::kKeyAlreadyRemoved);
   const Status status =
       volume.runtime.Run(FormatVolume(volume.runtime, reserved, GetForcedOptions()));
   ASSERT_TRUE(HasErrorCode(status, EPERM));

@@ -121,7 +121,7 @@ TEST_F(DataPathTest, LargeWriteRetainsItsBufferOnlyUntilItIsWritten) {
   constexpr size_t kOffset = 5000;
   const auto data = std::make_shared<const Bytes>(GenerateBytes(900'000));
   InterceptNextWrite({.is_held = true});
-  ASSERT_TRUE(Run(writer_.Write(root_, file_.handle, kOffset, *data, data)));
+  ASSERT_TRUE(Run(writer_.Write(root_, file_.handle, kOffset, *data, {.owner = data})));
   world_.RunFor(10 * kRoundTrip);
   EXPECT_GT(data.use_count(), 1);
   lun_.ReleaseHeldCommands();
@@ -141,13 +141,13 @@ TEST_F(DataPathTest, ReadaheadIsSharedWithoutHidingALaterWriteOfAPeer) {
   Bytes contents(expected.size());
   // Returns the number of shared ranges.
   const auto read = [&](size_t offset) {
-    SharedRanges shared;
-    const std::span buffer = std::span(contents).subspan(offset, kRequestSize);
-    EXPECT_EQ(Run(reader_.Read(handle, offset, buffer, &shared)).value(), kRequestSize);
-    for (const auto& [destination, source] : shared) {
+    const ReadResult result = Run(reader_.ReadShared(handle, offset, kRequestSize)).value();
+    EXPECT_EQ(result.size, kRequestSize);
+    for (const auto& [destination, source] : result.shared) {
       std::copy_n(source.get(), destination.size(), destination.begin());
     }
-    return shared.size();
+    std::copy_n(result.buffer.get(), result.size, &contents[offset]);
+    return result.shared.size();
   };
   read(0);
   EXPECT_GT(read(kRequestSize), 0);

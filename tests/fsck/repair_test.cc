@@ -67,7 +67,7 @@ TEST(RepairWindowTest, FreesDamagedWindowOnlyIfItsNodeCannotWrite) {
     EXPECT_TRUE(sectors == volume.device.sectors);
 
     ReservingDevice keyless(volume.device);
-    keyless.preemption_status = MakeError(ENOENT);
+    keyless.preemption_status = MakeError(ErrorKind::kKeyAlreadyRemoved);
     EXPECT_TRUE(HasErrorCode(volume.runtime.Run(RepairVolume(volume.runtime, keyless)), EPERM));
     EXPECT_EQ(volume.device.GetSector(address.sector), sectors.at(address.sector));
 
@@ -193,7 +193,7 @@ TEST_F(RepairTest, ToleratesOnlyAMissingKeyWhenFencing) {
   EXPECT_TRUE(HasErrorCode(runtime.Run(RepairVolume(runtime, reserved)), EIO));
   EXPECT_FALSE(Get<Journal>(superblock.GetJournalAddress(live)).is_closed);
 
-  reserved.preemption_status = MakeError(ENOENT);
+  reserved.preemption_status = MakeError(ErrorKind::kKeyAlreadyRemoved);
   const Result<RepairReport> report = runtime.Run(RepairVolume(runtime, reserved));
   ASSERT_THAT(report, Succeeds());
   EXPECT_TRUE(Get<Journal>(superblock.GetJournalAddress(live)).is_closed);

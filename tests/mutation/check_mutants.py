@@ -1,4 +1,4 @@
-"""Removes each rule of safety_rules.toml in turn, and shows the first test or seed that fails."""
+"""Removes each rule in safety_rules/ in turn, and shows the first test or seed that fails."""
 
 import argparse
 import os
@@ -47,7 +47,7 @@ def main() -> None:
     parser.add_argument("--build-directory", type=Path, default=Path("build"))
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
-    mutants = load_variants("safety_rules.toml", arguments.names)
+    mutants = load_variants("safety_rules/*.toml", arguments.names)
     builder = VariantBuilder(arguments.build_directory, "tests/mutation/simulated_tests")
 
     def run_shard(index: int) -> str | None:

@@ -26,13 +26,14 @@ class Variant:
 
 
 def load_variants(table_name: str, names: Sequence[str] = ()) -> list[Variant]:
-    """Returns the variants `names`, or all if that is empty.
+    """Returns the variants `names`, or all if that is empty. `table_name` may be a pattern.
 
     Exits with every substitution whose old text does not occur exactly once in a .cc file.
     """
     variants = []
     errors = []
-    for name, section in tomllib.loads((TABLE_DIRECTORY / table_name).read_text()).items():
+    tables = "".join(table.read_text() for table in sorted(TABLE_DIRECTORY.glob(table_name)))
+    for name, section in tomllib.loads(tables).items():
         sources: dict[Path, str] = {}
         for relative_path, old_text, new_text in section["substitutions"]:
             path = SOURCE_DIRECTORY / relative_path
@@ -88,5 +89,6 @@ class VariantBuilder:
 
 
 if __name__ == "__main__":
-    for table in sorted(TABLE_DIRECTORY.glob("*.toml")):
-        print(f"{table.name}: {len(load_variants(table.name))} variants apply")
+    for table in sorted(TABLE_DIRECTORY.rglob("*.toml")):
+        table_path = str(table.relative_to(TABLE_DIRECTORY))
+        print(f"{table_path}: {len(load_variants(table_path))} variants apply")

@@ -132,7 +132,9 @@ class MountedHostDevice final : public BlockDevice {
   Task<Status> Drain() override { co_return MakeError(EBUSY); }
   [[nodiscard]] bool HasReservations() const override { return true; }
   Task<Status> Register(uint64_t /*key*/) override { co_return MakeError(EBUSY); }
-  Task<Status> PreemptAndAbort(uint64_t /*victim_key*/) override { co_return MakeError(EACCES); }
+  Task<Status> PreemptAndAbort(uint64_t /*victim_key*/) override {
+    co_return MakeError(ErrorKind::kNotRegistered);
+  }
 
  private:
   BlockDevice& device_;

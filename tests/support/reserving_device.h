@@ -27,7 +27,7 @@ class ReservingDevice : public BlockDevice {
   }
   Task<Status> PreemptAndAbort(uint64_t victim_key) override {
     if (key == 0) {
-      co_return MakeError(EACCES);
+      co_return MakeError(ErrorKind::kNotRegistered);
     }
     preempted_keys.push_back(victim_key);
     co_return preemption_status;

@@ -16,7 +16,8 @@ class VirtualRuntime final : public Runtime {
 
   template <typename T>
   T Run(Task<T> task) {
-    internal::Join join{std::noop_coroutine(), 0};
+    CallContext context;
+    internal::Join join{std::noop_coroutine(), 0, &context};
     task.Start(join);
     for (RunReady(); join.pending_count > 0; RunReady()) {
       CHECK(GetNextDeadline());

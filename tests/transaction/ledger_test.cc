@@ -17,7 +17,7 @@ TEST(LedgerTest, FoldsAdjacentRuns) {
   JournalWriter writer(channel, reader, 1, {});
   const auto commit = [&](const LedgerChange& change) {
     const JournalWriter::Ticket ticket = loop.Run(writer.Begin(false));
-    EXPECT_TRUE(loop.Run(writer.Commit(ticket, change)).value_or(false));
+    EXPECT_TRUE(loop.Run(writer.Commit(ticket, change, /*is_visible=*/false)).value_or(false));
   };
 
   const uint64_t block = superblock.GetFirstBlock(1);

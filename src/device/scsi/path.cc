@@ -145,7 +145,7 @@ Task<Status> Path::Verify(Duration timeout) {
   co_await SendWithRetry(EncodeTestUnitReady(), timeout);
   // The answer says nothing about a command that was lost after the INQUIRY was sent.
   if (failure_count_ != initial_failure_count) {
-    co_return MakeError(EAGAIN, "path {} failed again", info_.name);
+    co_return MakeError(ErrorKind::kUnavailable, "path {} failed again", info_.name);
   }
   if (!std::exchange(is_in_service_, true) && failure_count_ > 0) {
     spdlog::info("SCSI path {} is back in service", info_.name);

@@ -162,7 +162,7 @@ Task<Status> PathSet::VerifyAllPaths() {
   CO_RETURN_IF_ERROR(co_await Query("INQUIRY", EncodeInquiry()));
   for (const auto& path : PathList(paths_)) {
     if (const Status status = co_await path->Verify(command_timeout_); !status) {
-      co_return MakeError(ENOTSUP, "{}", status.error().ToString());
+      co_return MakeError(ErrorKind::kCannotDrain, "{}", status.error().ToString());
     }
   }
   co_return {};
@@ -176,12 +176,13 @@ Task<Status> PathSet::WaitUntilSettled() {
       co_await runtime_.Sleep(kRetryDelay);
     }
     if (!path->IsSettled()) {
-      co_return MakeError(ENOTSUP, "a write on path {} has no answer and may still take effect",
+      co_return MakeError(ErrorKind::kCannotDrain,
+                          "a write on path {} has no answer and may still take effect",
                           path->GetInfo().name);
     }
   }
   if (has_orphaned_write_) {
-    co_return MakeError(ENOTSUP, "a write on a removed path had no answer");
+    co_return MakeError(ErrorKind::kCannotDrain, "a write on a removed path had no answer");
   }
   co_return {};
 }

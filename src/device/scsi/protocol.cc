@@ -142,8 +142,9 @@ Reply ClassifyResponse(Response response) {
 }
 
 tl::unexpected<Error> MakeCommandError(std::string_view command_name, const Reply& reply) {
-  return MakeError(reply.outcome == Outcome::kRejected ? EIO : EAGAIN, "{} failed: {}",
-                   command_name, reply.description);
+  return MakeError(
+      reply.outcome == Outcome::kRejected ? ErrorKind::kMediumError : ErrorKind::kUnavailable,
+      "{} failed: {}", command_name, reply.description);
 }
 
 uint64_t LoadBigEndian(std::span<const uint8_t> data, size_t offset, size_t size) {

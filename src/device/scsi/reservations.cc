@@ -29,7 +29,7 @@ Task<Status> Reservations::Register(uint64_t key) {
     tasks.push_back(ReplaceKey(path, ReserveOutAction::kRegisterAndIgnoreExistingKey, 0, key));
   }
   const std::vector<Status> results = co_await WhenAll(std::move(tasks));
-  Status status = MakeError(EAGAIN, "no path is in service");
+  Status status = MakeError(ErrorKind::kUnavailable, "no path is in service");
   for (size_t index = 0; index < paths.size(); ++index) {
     if (results[index]) {
       paths[index]->confirmed_key = key;
@@ -62,7 +62,7 @@ Task<Status> Reservations::Unregister(UnregisterMode mode) {
   }
   for (const Status& result : co_await WhenAll(std::move(tasks))) {
     // EACCES: the path does not have the key any more.
-    if (!HasErrorCode(result, EACCES)) {
+    if (!HasErrorKind(result, ErrorKind::kNotRegistered)) {
       CO_RETURN_IF_ERROR(result);
     }
   }
@@ -102,7 +102,7 @@ Task<Status> Reservations::PreemptAndAbort(uint64_t victim_key) {
     }
     co_await ConfirmRegistration(*path);
   }
-  co_return MakeError(EAGAIN, "no registered path is in service");
+  co_return MakeError(ErrorKind::kUnavailable, "no registered path is in service");
 }
 
 // A target removes the key first and aborts the commands second, so only GOOD proves their end. An
@@ -115,10 +115,10 @@ Status Reservations::CheckCommandsEnded(uint64_t absent_key) {
                 [](const auto& pair) { return !pair.second->IsStalled(); });
   if (const auto found = unanswered_preemptions_.find(absent_key);
       found != unanswered_preemptions_.end()) {
-    return MakeError(EAGAIN, "a PREEMPT AND ABORT on path {} may still be running",
+    return MakeError(ErrorKind::kUnavailable, "a PREEMPT AND ABORT on path {} may still be running",
                      found->second->GetInfo().name);
   }
-  return MakeError(ENOENT);
+  return MakeError(ErrorKind::kKeyAlreadyRemoved);
 }
 
 Task<> Reservations::Maintain() {
@@ -186,7 +186,8 @@ Status Reservations::CheckRegistered(const std::set<uint64_t>& keys) {
     has_confirmed_path |= key != 0 && path->confirmed_key == key;
   }
   if (!has_confirmed_path) {
-    return MakeError(EACCES, "this host's reservation key {:#x} is not registered", key);
+    return MakeError(ErrorKind::kNotRegistered,
+                     "this host's reservation key {:#x} is not registered", key);
   }
   return {};
 }
@@ -195,12 +196,12 @@ Task<Status> Reservations::ReplaceKey(std::shared_ptr<Path> path, ReserveOutActi
                                       uint64_t old_key, uint64_t new_key) {
   const std::string name = fmt::format("REGISTER on {}", path->GetInfo().name);
   if (!co_await path->WaitForWrites(paths_.GetFailoverTimeout())) {
-    co_return MakeError(EAGAIN, "{} must wait for an earlier write", name);
+    co_return MakeError(ErrorKind::kUnavailable, "{} must wait for an earlier write", name);
   }
   const Reply reply = co_await path->SendWithRetry(EncodeReserveOut(action, old_key, new_key),
                                                    paths_.GetCommandTimeout());
   if (reply.outcome == Outcome::kReservationConflict) {
-    co_return MakeError(EACCES, "{} failed: {}", name, reply.description);
+    co_return MakeError(ErrorKind::kNotRegistered, "{} failed: {}", name, reply.description);
   }
   if (reply.outcome != Outcome::kGood) {
     co_return MakeCommandError(name, reply);

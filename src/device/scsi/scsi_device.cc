@@ -114,7 +114,8 @@ Task<IoStatus> ScsiDevice::ResolveMiscompare(Command command) {
 
 Task<Status> ScsiDevice::Drain() {
   if (!HasReservations()) {
-    co_return MakeError(ENOTSUP, "an earlier process may have used a path that no longer exists");
+    co_return MakeError(ErrorKind::kCannotDrain,
+                        "an earlier process may have used a path that no longer exists");
   }
   if (!has_registered_) {
     // The claim proves that the commands of earlier processes have left this host.

@@ -18,7 +18,7 @@ Task<JournalWriter::Ticket> JournalWriter::Begin(bool is_urgent) {
   Semaphore::Permit permit = co_await tickets_.Acquire();
   uncommitted_.insert(++last_sequence_);
   if (is_urgent) {
-    batch_policy_.BeginUrgent(last_sequence_, uncommitted_.size() > 1);
+    batch_policy_.BeginUrgent(last_sequence_, uncommitted_.size() - deferred_rollback_count_ > 1);
   }
   co_return Ticket{last_sequence_, is_urgent, std::move(permit)};
 }
@@ -27,6 +27,31 @@ void JournalWriter::Forget(Ticket ticket) {
   uncommitted_.erase(ticket.sequence);
   batch_policy_.EndPreparation(ticket.sequence);
   forgotten_sequence_ = std::max(forgotten_sequence_, ticket.sequence);
+}
+
+void JournalWriter::ForgetLater(Ticket ticket, std::function<Task<Status>()> remove_intents) {
+  CountBranch("journal.rollback_deferred");
+  batch_policy_.EndPreparation(ticket.sequence);
+  if (++deferred_rollback_count_ > Journal::kMaxUncommittedCount / 2) {
+    channel_.Revoke("too many intents are in sectors that the device refuses");
+  }
+  channel_.GetTasks().Spawn(RetryRollback(std::move(ticket), std::move(remove_intents)));
+}
+
+Task<> JournalWriter::RetryRollback(Ticket ticket, std::function<Task<Status>()> remove_intents) {
+  do {
+    // Until it is aborted, this node's readers wait for the intent. The next iteration repeats
+    // this.
+    std::ignore = co_await AbortTransaction(channel_, reader_, {incarnation_, ticket.sequence});
+    if (co_await remove_intents()) {
+      --deferred_rollback_count_;
+      Forget(std::move(ticket));
+      co_return;
+    }
+    if (last_sequence_ - ticket.sequence > UINT32_MAX / 2) {
+      channel_.Revoke("an aborted transaction is too old for Journal::uncommitted_offsets");
+    }
+  } while (co_await channel_.Sleep(channel_.GetVolume().GetSuperblock().GetHeartbeatInterval()));
 }
 
 Task<Result<bool>> JournalWriter::Commit(const Ticket& ticket, const LedgerChange& change,
@@ -53,7 +78,7 @@ Task<> JournalWriter::RunCommitLoop() {
     const Duration delay = batch_policy_.GetDelay(
         {.ready_count = requests_.size(),
          .has_ready_urgent = std::ranges::any_of(requests_, &Request::is_urgent),
-         .transaction_count = uncommitted_.size()});
+         .transaction_count = uncommitted_.size() - deferred_rollback_count_});
     if (delay > Duration::zero()) {
       co_await request_added_.WaitFor(delay);
     }
@@ -78,14 +103,17 @@ Task<> JournalWriter::RunCommitLoop() {
       continue;
     }
     const Result<bool> result = co_await WriteBatch(batch);
+    const bool may_have_committed =
+        result ? *result : HasErrorKind(result, ErrorKind::kUnknownOutcome);
     for (Request* request : batch) {
+      if (may_have_committed) {
+        uncommitted_.erase(request->sequence);
+      } else if (request->is_visible) {
+        request->call.RetractEffect();
+      }
       if (result && !*result) {
-        if (request->is_visible) {
-          request->call.RetractEffect();
-        }
         requests_.push_back(request);
       } else {
-        uncommitted_.erase(request->sequence);
         finish(request, result);
       }
     }
@@ -97,7 +125,7 @@ Task<Result<bool>> JournalWriter::WriteBatch(const std::vector<Request*>& batch)
   const RecordAddress address =
       channel_.GetVolume().GetSuperblock().GetJournalAddress(incarnation_);
   const Result<bool> is_swapped = co_await channel_.Replace(address, journal_, BuildJournal(batch));
-  if (!is_swapped && is_swapped.error().kind != ErrorKind::kRevoked) {
+  if (HasErrorKind(is_swapped, ErrorKind::kUnknownOutcome)) {
     co_return is_swapped;
   }
   if (is_swapped.value_or(false)) {
@@ -106,21 +134,21 @@ Task<Result<bool>> JournalWriter::WriteBatch(const std::vector<Request*>& batch)
   }
   // Peers keep the owner's fields, so the journal shows whether an earlier copy of the command
   // succeeded. A host adapter repeats commands unasked, so that holds for a reservation conflict
-  // too.
-  Result<BareRecord<Journal>> current;
-  do {
-    current = co_await reader_.ReadJournal(incarnation_);
-  } while (HasErrorKind(current, ErrorKind::kUnavailable) && !channel_.IsRevoked());
+  // and a refusal too.
+  CO_ASSIGN_OR_RETURN(const Sector image, co_await channel_.ReadBack(address.sector));
+  Result<Journal> current = channel_.GetVolume().DecodeBare<Journal>(address, image);
   if (!current) {
-    channel_.Revoke("cannot read the journal: " + current.error().ToString());
+    channel_.Revoke("cannot decode the journal: " + current.error().ToString());
     co_return MakeError(ErrorKind::kUnknownOutcome);
   }
-  journal_ = std::move(*current);
+  journal_ = {image, std::move(*current)};
+  reader_.RememberJournal(incarnation_, journal_.value);
   if (journal_.value.is_closed) {
     CountBranch("journal.found_closed");
     channel_.Revoke("a peer closed the journal");
   }
-  co_return journal_.value.GetOutcome(batch.front()->sequence) == Outcome::kCommitted;
+  co_return journal_.value.GetOutcome(batch.front()->sequence) == Outcome::kCommitted ? true
+                                                                                      : is_swapped;
 }
 
 Journal JournalWriter::BuildJournal(const std::vector<Request*>& batch) const {
@@ -141,6 +169,21 @@ Journal JournalWriter::BuildJournal(const std::vector<Request*>& batch) const {
   CHECK(journal.consumed_runs.size() <= Journal::kMaxConsumedRunCount);
   CHECK(journal.orphans.size() <= Journal::kMaxOrphanCount);
   return journal;
+}
+
+Task<Status> AbortTransaction(WriteChannel& channel, RecordReader& reader, Stamp stamp) {
+  CO_ASSIGN_OR_RETURN(BareRecord<Journal> journal, co_await reader.ReadJournal(stamp.incarnation));
+  if (journal.value.GetOutcome(stamp.sequence) != Outcome::kPending) {
+    co_return Status();
+  }
+  CountBranch("transaction.aborted");
+  Journal aborted = journal.value;
+  aborted.abort_horizon = stamp.sequence;
+  const RecordAddress address =
+      channel.GetVolume().GetSuperblock().GetJournalAddress(stamp.incarnation);
+  CO_RETURN_IF_ERROR(co_await channel.Replace(address, journal, std::move(aborted)));
+  reader.RememberJournal(stamp.incarnation, journal.value);
+  co_return Status();
 }
 
 Task<Result<Journal>> CloseJournal(WriteChannel& channel, RecordReader& reader,

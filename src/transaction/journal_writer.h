@@ -1,6 +1,7 @@
 // The owner's side of a journal: sequence numbers and group commit.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "transaction/batch_policy.h"
@@ -32,10 +33,14 @@ class JournalWriter {
   Task<Ticket> Begin(bool is_urgent);
   // Returns false if a peer has aborted the transaction, or if the call was cancelled before the
   // commit was sent. With `is_visible`, sending it counts as an effect of the call. Errors are
-  // those of WriteChannel::Swap.
+  // those of WriteChannel::Swap; unless the channel is revoked, the transaction has not committed.
   Task<Result<bool>> Commit(const Ticket& ticket, const LedgerChange& change, bool is_visible);
   // Requires that no intent of the transaction is on the device or can still land.
   void Forget(Ticket ticket);
+  // For an aborted transaction with an intent in a sector that the device refuses: keeps it listed
+  // as uncommitted, and calls `remove_intents` periodically until that succeeds. Revokes the
+  // channel if such transactions would fill half of the list.
+  void ForgetLater(Ticket ticket, std::function<Task<Status>()> remove_intents);
 
  private:
   struct Request {
@@ -49,6 +54,7 @@ class JournalWriter {
   };
 
   Task<> RunCommitLoop();
+  Task<> RetryRollback(Ticket ticket, std::function<Task<Status>()> remove_intents);
   // Returns false if a peer changed the journal first.
   Task<Result<bool>> WriteBatch(const std::vector<Request*>& batch);
   [[nodiscard]] Journal BuildJournal(const std::vector<Request*>& batch) const;
@@ -65,8 +71,12 @@ class JournalWriter {
   // The sequence numbers of all tickets.
   std::set<uint64_t> uncommitted_;
   std::vector<Request*> requests_;
+  size_t deferred_rollback_count_ = 0;
   bool is_committing_ = false;
 };
+
+// Tries once to abort the transaction `stamp` in its owner's journal, if it is pending.
+Task<Status> AbortTransaction(WriteChannel& channel, RecordReader& reader, Stamp stamp);
 
 // Closes the journal of `incarnation`, if it is open, and returns its final contents.
 Task<Result<Journal>> CloseJournal(WriteChannel& channel, RecordReader& reader,

@@ -31,6 +31,15 @@ SnapshotPointer MakeSnapshot(RecordAddress address, const Sector& image,
   return snapshot;
 }
 
+// `incarnation` comes from the device.
+Status CheckIncarnation(const Superblock& superblock, Incarnation incarnation) {
+  if (incarnation == 0 || incarnation >= superblock.journal_capacity) {
+    return MakeError(ErrorKind::kCorruption, "a record names incarnation {}; expected 1 to {}",
+                     incarnation, superblock.journal_capacity - 1);
+  }
+  return {};
+}
+
 struct SectorRange {
   [[nodiscard]] const Sector& GetImage(uint64_t sector) const { return images[sector - first]; }
   [[nodiscard]] uint64_t GetEnd() const { return first + images.size(); }
@@ -56,6 +65,9 @@ Task<Result<SectorRange>> ReadWithNeighbors(Volume& volume, uint64_t required, u
 }  // namespace
 
 tl::unexpected<Error> Snapshot::GetDecodingError() const {
+  if (is_unreadable) {
+    return MakeDamageError(ErrorKind::kMediumError, address.sector, "the device refused a read");
+  }
   const bool is_reused = body.empty() && PeekAllocationId(image) != address.allocation_id;
   if (address.allocation_id != 0 && (is_reused || Is<Tombstone>())) {
     return MakeError(ESTALE);
@@ -78,7 +90,7 @@ SnapshotPointer RecordReader::Guess(RecordAddress address) {
 }
 
 void RecordReader::Remember(SnapshotPointer snapshot) {
-  if (!snapshot->is_pending) {
+  if (!snapshot->is_pending && !snapshot->is_unreadable) {
     const uint64_t sector = snapshot->address.sector;
     snapshots_.Insert(sector, std::move(snapshot));
   }
@@ -132,7 +144,8 @@ Task<Result<std::vector<SnapshotPointer>>> RecordReader::ReadRange(RecordAddress
                                                                    size_t count) {
   const uint64_t issue_time = ++clock_;
   std::vector<Sector> images(count);
-  CO_RETURN_IF_ERROR(co_await volume_.Read(first.sector, AsBytes(images)));
+  CO_ASSIGN_OR_RETURN(const std::vector<size_t> unreadable,
+                      co_await volume_.ReadSectors(first.sector, images));
   const auto get_address = [&](size_t index) {
     return RecordAddress{first.sector + index, first.allocation_id};
   };
@@ -143,6 +156,10 @@ Task<Result<std::vector<SnapshotPointer>>> RecordReader::ReadRange(RecordAddress
     if (!snapshots[index]) {
       unresolved.push_back(index);
     }
+  }
+  for (const size_t index : unreadable) {
+    snapshots[index] =
+        std::make_shared<Snapshot>(Snapshot{.address = get_address(index), .is_unreadable = true});
   }
   constexpr size_t kConcurrency = 8;
   CO_RETURN_IF_ERROR(
@@ -207,6 +224,7 @@ Task<Result<SnapshotPointer>> RecordReader::Resolve(RecordAddress address, Secto
 }
 
 Task<Result<BareRecord<Journal>>> RecordReader::ReadJournal(Incarnation incarnation) {
+  CO_RETURN_IF_ERROR(CheckIncarnation(volume_.GetSuperblock(), incarnation));
   CO_ASSIGN_OR_RETURN(
       BareRecord<Journal> journal,
       co_await volume_.ReadBare<Journal>(volume_.GetSuperblock().GetJournalAddress(incarnation)));
@@ -217,6 +235,7 @@ Task<Result<BareRecord<Journal>>> RecordReader::ReadJournal(Incarnation incarnat
 Task<Result<Journal>> RecordReader::ReadJournalGroup(Incarnation incarnation) {
   constexpr Incarnation kGroupSize = 32;
   const Superblock& superblock = volume_.GetSuperblock();
+  CO_RETURN_IF_ERROR(CheckIncarnation(superblock, incarnation));
   const RecordAddress address = superblock.GetJournalAddress(incarnation);
   CO_ASSIGN_OR_RETURN(
       const SectorRange group,

@@ -32,6 +32,8 @@ struct Snapshot {
   Stamp stamp;
   // Empty if the sector does not hold the record that `address` names.
   Bytes body;
+  // The device refused to read the sector. Only ReadRange returns such a snapshot.
+  bool is_unreadable = false;
   // The image is an intent that may still commit, so nobody may write over it.
   bool is_pending = false;
   // With `is_pending`, the value that the commit would give the record.
@@ -72,6 +74,7 @@ class RecordReader {
   SnapshotPointer Guess(RecordAddress address);
   // Keeps `snapshot` for Guess, unless it is pending.
   void Remember(SnapshotPointer snapshot);
+  void Evict(RecordAddress address) { snapshots_.Erase(address.sector); }
 
   // Reads the device, and remembers the result.
   Task<Result<BareRecord<Journal>>> ReadJournal(Incarnation incarnation);

@@ -18,6 +18,26 @@ Task<Status> AwaitSteps(std::vector<Task<Status>> steps) {
   co_return result;
 }
 
+// An intent, and the body that its rollback restores.
+using PlacedIntents = std::vector<std::pair<SnapshotPointer, Bytes>>;
+
+Task<Status> RemoveIntent(TransactionRunner& runner, const Snapshot& intent,
+                          const Bytes& previous_body) {
+  const Result<bool> is_swapped = co_await runner.Overwrite(intent, previous_body);
+  if (is_swapped || runner.GetChannel().IsRevoked()) {
+    co_return is_swapped.map([](bool) {});
+  }
+  Sector current{};
+  CO_RETURN_IF_ERROR(co_await runner.GetVolume().Read(intent.address.sector, current));
+  co_return current == intent.image ? tl::unexpected(is_swapped.error()) : Status();
+}
+
+Task<Status> RemoveIntents(TransactionRunner& runner, const PlacedIntents& intents) {
+  return ForEachConcurrently(intents, intents.size(), [&runner](const auto& intent) {
+    return RemoveIntent(runner, *intent.first, intent.second);
+  });
+}
+
 Task<bool> RunAll(std::vector<Task<>> tasks) {
   co_await WhenAll(std::move(tasks));
   co_return true;
@@ -81,21 +101,23 @@ Task<Status> Transaction::Commit() {
   JournalWriter& journal = runner_.GetJournal();
   JournalWriter::Ticket ticket = co_await journal.Begin(is_urgent_);
   const CallContext& call = co_await GetCallContext();
-  const Status prepared = call.IsCancelled() ? Status() : co_await Prepare(ticket.sequence);
-  if (prepared && !call.IsCancelled()) {
-    CO_ASSIGN_OR_RETURN(const bool is_committed,
-                        (co_await WhenBoth(journal.Commit(ticket, ledger_, is_visible_),
-                                           RunAll(std::move(commit_tasks_))))
-                            .first);
-    if (is_committed) {
-      co_return Status();
+  Status status = call.IsCancelled() ? Status() : co_await Prepare(ticket.sequence);
+  if (status && !call.IsCancelled()) {
+    const Result<bool> is_committed =
+        (co_await WhenBoth(journal.Commit(ticket, ledger_, is_visible_),
+                           RunAll(std::move(commit_tasks_))))
+            .first;
+    status = is_committed.map([](bool) {});
+    if (is_committed.value_or(false) || HasErrorKind(status, ErrorKind::kUnknownOutcome)) {
+      co_return status;
     }
   }
-  if (runner_.GetChannel().IsRevoked() || !co_await RollBack(std::move(ticket))) {
+  co_await RollBack(std::move(ticket));
+  if (runner_.GetChannel().IsRevoked()) {
     // The journal never commits this sequence number, so whatever is left is inert.
     co_return MakeError(ErrorKind::kRevoked);
   }
-  co_return prepared ? MakeError(ErrorKind::kConflict) : prepared;
+  co_return status ? MakeError(ErrorKind::kConflict) : status;
 }
 
 Task<Status> Transaction::Prepare(uint64_t sequence) {
@@ -126,9 +148,14 @@ Task<Status> Transaction::PlaceIntent(Entry& entry, uint64_t sequence) {
                     .body = intent.body,
                     .previous_body = entry.original->body},
                    runner_.GetVolume().GetSuperblock().volume_key, intent.address.sector);
-  CO_ASSIGN_OR_RETURN(entry.is_swapped,
-                      co_await runner_.GetChannel().Swap(intent.address.sector,
-                                                         entry.original->image, intent.image));
+  const Result<bool> is_swapped = co_await runner_.GetChannel().Swap(
+      intent.address.sector, entry.original->image, intent.image);
+  entry.is_swapped = is_swapped.value_or(true);
+  if (!is_swapped) {
+    // The next transaction reads the sector first, and places no intent if that fails too.
+    runner_.GetReader().Evict(intent.address);
+    co_return tl::unexpected(is_swapped.error());
+  }
   co_return entry.is_swapped ? Status() : MakeError(ErrorKind::kConflict);
 }
 
@@ -139,7 +166,11 @@ Task<Status> Transaction::WritePlain(uint64_t block, const Bytes& contents) {
     has_stray_write_ = true;
     co_return MakeError(ErrorKind::kConflict);
   }
-  co_return status;
+  // The next attempt gets other blocks.
+  constexpr int kMaxRelocationAttempt = 8;
+  has_refused_write_ |= IsDamage(status);
+  co_return IsDamage(status) && attempt_ < kMaxRelocationAttempt ? MakeError(ErrorKind::kConflict)
+                                                                 : status;
 }
 
 Task<Status> Transaction::Validate(const Entry& entry) {
@@ -157,22 +188,26 @@ Task<Status> Transaction::ValidateAll() {
   return AwaitSteps(std::move(steps));
 }
 
-Task<Status> Transaction::RollBack(JournalWriter::Ticket ticket) {
-  CO_RETURN_IF_ERROR(
-      co_await ForEachConcurrently(entries_, entries_.size(), [&](auto& pair) -> Task<Status> {
-        const Entry& entry = pair.second;
-        if (entry.is_swapped) {
-          CountBranch("transaction.intent_rolled_back");
-          CO_RETURN_IF_ERROR(co_await runner_.Overwrite(*entry.changed, entry.original->body));
-        }
-        co_return Status();
-      }));
-  runner_.GetJournal().Forget(std::move(ticket));
-  co_return Status();
+Task<> Transaction::RollBack(JournalWriter::Ticket ticket) {
+  PlacedIntents intents;
+  for (const auto& [address, entry] : entries_) {
+    if (entry.is_swapped) {
+      CountBranch("transaction.intent_rolled_back");
+      intents.emplace_back(entry.changed, entry.original->body);
+    }
+  }
+  if (co_await RemoveIntents(runner_, intents)) {
+    runner_.GetJournal().Forget(std::move(ticket));
+  } else if (!runner_.GetChannel().IsRevoked()) {
+    runner_.GetJournal().ForgetLater(
+        std::move(ticket), [&runner = runner_, intents] { return RemoveIntents(runner, intents); });
+  }
 }
 
 void Transaction::End(bool is_committed) {
-  Ending ending = has_stray_write_ ? Ending::kAbortedWithStrayWrite : Ending::kAborted;
+  Ending ending = has_stray_write_     ? Ending::kAbortedWithStrayWrite
+                  : has_refused_write_ ? Ending::kAbortedWithRefusedWrite
+                                       : Ending::kAborted;
   if (is_committed) {
     ending = Ending::kCommitted;
     for (auto& [address, entry] : entries_) {

@@ -20,6 +20,8 @@ class Transaction {
     kAborted,
     // Aborted, and one of the plain writes may still land.
     kAbortedWithStrayWrite,
+    // Aborted, and the device refused one of the plain writes. None can land later.
+    kAbortedWithRefusedWrite,
   };
 
   Transaction(TransactionRunner& runner, int attempt) : runner_(runner), attempt_(attempt) {}
@@ -81,6 +83,7 @@ class Transaction {
     bool is_guess = false;
     // Set if the record gets an intent.
     std::shared_ptr<Snapshot> changed;
+    // Whether the intent may be on the device.
     bool is_swapped = false;
   };
 
@@ -91,7 +94,7 @@ class Transaction {
   Task<Status> WritePlain(uint64_t block, const Bytes& contents);
   Task<Status> Validate(const Entry& entry);
   Task<Status> ValidateAll();
-  Task<Status> RollBack(JournalWriter::Ticket ticket);
+  Task<> RollBack(JournalWriter::Ticket ticket);
   void End(bool is_committed);
 
   TransactionRunner& runner_;
@@ -102,6 +105,7 @@ class Transaction {
   std::vector<Task<Status>> prerequisites_;
   std::vector<SnapshotPointer> new_records_;
   bool has_stray_write_ = false;
+  bool has_refused_write_ = false;
   bool is_urgent_ = false;
   bool is_visible_ = false;
   LedgerChange ledger_;

@@ -30,7 +30,8 @@ Task<IoStatus> Volume::Execute(Command command) {
   co_return status;
 }
 
-Task<Status> Volume::Read(uint64_t sector, std::span<uint8_t> destination, Priority priority) {
+Task<Status> Volume::ReadWithRetries(uint64_t sector, std::span<uint8_t> destination,
+                                     Priority priority) {
   for (Backoff backoff(*this);;) {
     const IoStatus status = co_await Execute({.kind = Command::Kind::kRead,
                                               .priority = priority,
@@ -40,11 +41,52 @@ Task<Status> Volume::Read(uint64_t sector, std::span<uint8_t> destination, Prior
       co_return Status();
     }
     if (status != IoStatus::kUnknown) {
-      co_return ReportDamage(sector, "the device refused a read", ErrorKind::kMediumError);
+      co_return MakeError(ErrorKind::kMediumError);
     }
     CountBranch("volume.read_retried");
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
   }
+}
+
+Task<Status> Volume::Read(uint64_t sector, std::span<uint8_t> destination, Priority priority) {
+  const Status status = co_await ReadWithRetries(sector, destination, priority);
+  if (!HasErrorKind(status, ErrorKind::kMediumError)) {
+    co_return status;
+  }
+  const size_t sector_count = destination.size() / kSectorSize;
+  co_return ReportDamage(
+      sector,
+      sector_count == 1
+          ? "the device refused a read"
+          : fmt::format("the device refused a read of {} sectors from here", sector_count),
+      ErrorKind::kMediumError);
+}
+
+// Bisection finds one refused sector among n with 2 log n commands.
+Task<Result<std::vector<size_t>>> Volume::ReadSectors(uint64_t first_sector,
+                                                      std::span<Sector> destination,
+                                                      Priority priority) {
+  const Status status = co_await (
+      destination.size() == 1 ? Read(first_sector, AsBytes(destination), priority)
+                              : ReadWithRetries(first_sector, AsBytes(destination), priority));
+  if (!HasErrorKind(status, ErrorKind::kMediumError)) {
+    co_return status.map([] { return std::vector<size_t>(); });
+  }
+  if (destination.size() == 1) {
+    destination.front() = {};
+    co_return std::vector<size_t>(1, 0);
+  }
+  const size_t middle = destination.size() / 2;
+  auto [lower, upper] =
+      co_await WhenBoth(ReadSectors(first_sector, destination.first(middle), priority),
+                        ReadSectors(first_sector + middle, destination.subspan(middle), priority));
+  if (!lower || !upper) {
+    co_return lower ? upper : lower;
+  }
+  for (const size_t index : *upper) {
+    lower->push_back(middle + index);
+  }
+  co_return lower;
 }
 
 Sector Volume::EncodeBare(RecordAddress address, Bytes body) const {

@@ -44,6 +44,12 @@ class Volume {
   Task<Status> Read(uint64_t sector, std::span<uint8_t> destination,
                     Priority priority = Priority::kMetadata);
 
+  // Like Read, but fills each sector that the device refuses with zeros. Returns the indexes of
+  // those sectors in `destination`, sorted.
+  Task<Result<std::vector<size_t>>> ReadSectors(uint64_t first_sector,
+                                                std::span<Sector> destination,
+                                                Priority priority = Priority::kMetadata);
+
   template <typename Body>
   [[nodiscard]] Result<Body> DecodeBare(RecordAddress address, const Sector& image) const {
     const std::optional<RecordImage> record =
@@ -67,6 +73,9 @@ class Volume {
   [[nodiscard]] Sector EncodeBare(RecordAddress address, Bytes body) const;
 
  private:
+  // Like Read, without a report of damage.
+  Task<Status> ReadWithRetries(uint64_t sector, std::span<uint8_t> destination, Priority priority);
+
   Runtime& runtime_;
   BlockDevice& device_;
   const Superblock superblock_;
@@ -77,7 +86,7 @@ class Volume {
 };
 
 // Views a buffer of sectors as bytes.
-inline std::span<uint8_t> AsBytes(std::vector<Sector>& sectors) {
+inline std::span<uint8_t> AsBytes(std::span<Sector> sectors) {
   return {reinterpret_cast<uint8_t*>(sectors.data()), sectors.size() * kSectorSize};
 }
 

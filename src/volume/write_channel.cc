@@ -1,8 +1,21 @@
 #include "volume/write_channel.h"
 
 #include "runtime/coverage.h"
+#include "volume/backoff.h"
 
 namespace diskbound {
+namespace {
+
+tl::unexpected<Error> ReportRefusal(IoStatus status, uint64_t sector,
+                                    std::string_view command_name) {
+  if (status == IoStatus::kNoSpace) {
+    return MakeError(ENOSPC, "the device refused a {}: its thin pool is full", command_name);
+  }
+  return ReportDamage(sector, fmt::format("the device refused a {}", command_name),
+                      ErrorKind::kMediumError);
+}
+
+}  // namespace
 
 Task<IoStatus> WriteChannel::Execute(Command command) {
   if (IsRevoked()) {
@@ -36,10 +49,14 @@ Task<Result<bool>> WriteChannel::Swap(uint64_t sector, const Sector& expected,
   if (status == IoStatus::kOk) {
     co_return true;
   }
-  if (status == IoStatus::kFailed) {
-    Revoke(fmt::format("the device refused a compare-and-write of sector {}", sector));
-    co_return ReportDamage(sector, "the device refused a compare-and-write",
-                           ErrorKind::kMediumError);
+  if (status == IoStatus::kFailed || status == IoStatus::kNoSpace) {
+    CountBranch("channel.swap_refused");
+    // `expected` may still be there, so only a drain stops an earlier copy.
+    if (was_unknown && !co_await volume_.GetDevice().Drain()) {
+      Revoke(fmt::format("a compare-and-write of sector {} has an unknown outcome", sector));
+      co_return MakeError(ErrorKind::kUnknownOutcome, "{}", reason_);
+    }
+    co_return ReportRefusal(status, sector, "compare-and-write");
   }
   if (status == IoStatus::kReservationConflict) {
     co_return MakeError(was_unknown ? ErrorKind::kUnknownOutcome : ErrorKind::kRevoked, "{}",
@@ -49,23 +66,34 @@ Task<Result<bool>> WriteChannel::Swap(uint64_t sector, const Sector& expected,
     co_return false;
   }
   // The miscompare may have been against an earlier copy of this very command.
-  Sector current{};
-  Status read;
-  do {
-    read = co_await volume_.Read(sector, current, priority);
-  } while (HasErrorKind(read, ErrorKind::kUnavailable) && !IsRevoked());
-  if (!read) {
-    Revoke(fmt::format("cannot read back sector {}", sector));
-    co_return MakeError(ErrorKind::kUnknownOutcome, "{}", reason_);
-  }
+  CO_ASSIGN_OR_RETURN(const Sector current, co_await ReadBack(sector, priority));
   CountBranch(current == desired ? "channel.own_image_recognized" : "channel.swap_superseded");
   co_return current == desired;
 }
 
+Task<Result<Sector>> WriteChannel::ReadBack(uint64_t sector, Priority priority) {
+  constexpr int kMaxRefusalCount = 8;
+  Sector current{};
+  for (int refusal_count = 0; refusal_count < kMaxRefusalCount;) {
+    const Status status = co_await volume_.Read(sector, current, priority);
+    if (status) {
+      co_return current;
+    }
+    refusal_count += IsDamage(status) ? 1 : 0;
+    if (!co_await Sleep(volume_.GetSuperblock().GetHeartbeatInterval() / 4)) {
+      break;
+    }
+  }
+  Revoke(fmt::format("cannot read back sector {}", sector));
+  co_return MakeError(ErrorKind::kUnknownOutcome, "{}", reason_);
+}
+
 Task<Status> WriteChannel::Write(uint64_t sector, std::span<const uint8_t> source,
                                  Priority priority) {
-  switch (co_await Execute(
-      {.kind = Command::Kind::kWrite, .priority = priority, .sector = sector, .source = source})) {
+  switch (const IoStatus status = co_await Execute({.kind = Command::Kind::kWrite,
+                                                    .priority = priority,
+                                                    .sector = sector,
+                                                    .source = source})) {
     case IoStatus::kOk:
       co_return Status();
     case IoStatus::kUnknown:
@@ -75,7 +103,7 @@ Task<Status> WriteChannel::Write(uint64_t sector, std::span<const uint8_t> sourc
     case IoStatus::kReservationConflict:
       co_return MakeError(ErrorKind::kRevoked);
     default:
-      co_return ReportDamage(sector, "the device refused a write", ErrorKind::kMediumError);
+      co_return ReportRefusal(status, sector, "write");
   }
 }
 

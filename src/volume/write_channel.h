@@ -24,8 +24,9 @@ class WriteChannel {
   // Resends the command until the device gives a definite answer. `expected` is then gone for good,
   // because images never repeat, so no earlier copy can land. Returns false if the sector holds
   // another image; `desired` may have been there in between, because this class and host adapters
-  // both repeat commands. Errors revoke the channel: after kRevoked no copy can land any more, and
-  // after kUnknownOutcome one may.
+  // both repeat commands. After a refusal (kMediumError, or ENOSPC for a full thin pool) and after
+  // kRevoked, `desired` may be on the device, but cannot land later. After kUnknownOutcome it can,
+  // and the channel is revoked.
   Task<Result<bool>> Swap(uint64_t sector, const Sector& expected, const Sector& desired,
                           Priority priority = Priority::kMetadata);
 
@@ -45,6 +46,10 @@ class WriteChannel {
   // Sends one plain write. kUnknownOutcome means that it may land at any time until the device has
   // been drained, and that the sectors must not be written again before that.
   Task<Status> Write(uint64_t sector, std::span<const uint8_t> source, Priority priority);
+
+  // Reads the sector that shows the outcome of a compare-and-write. If it stays unreadable, revokes
+  // the channel and fails with kUnknownOutcome.
+  Task<Result<Sector>> ReadBack(uint64_t sector, Priority priority = Priority::kMetadata);
 
   // Refuses every further command. The first reason is kept.
   void Revoke(std::string reason);

@@ -1,4 +1,7 @@
-"""Removes each rule in safety_rules/ in turn, and shows the first test or seed that fails."""
+"""Removes each rule in safety_rules/ in turn, and shows the first test or seed that fails.
+
+A mutant's `test` runs first. All simulated tests run only if it has none, or if that one passes.
+"""
 
 import argparse
 import os
@@ -8,9 +11,10 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from substitution import Variant, VariantBuilder, load_variants
+from substitution import TABLE_DIRECTORY, Variant, VariantBuilder, load_variants
 
 TIMEOUT_SECONDS = 900
+TABLE_PATTERN = "safety_rules/*.toml"
 
 
 def find_failure(program: Path, environment: dict[str, str]) -> str | None:
@@ -41,32 +45,80 @@ def print_verdict(mutant: Variant, failure: str | None) -> None:
     print(f"{mutant.name}: {mutant.description}\n    {verdict}", flush=True)
 
 
+def get_test_name(failure: str) -> str:
+    return failure.partition(": ")[0]
+
+
+def has_matching_test(program: Path, test_filter: str) -> bool:
+    command = [program, "--gtest_list_tests", f"--gtest_filter={test_filter}"]
+    return b"\n  " in subprocess.check_output(command)
+
+
+def check_mutant(builder: VariantBuilder, mutant: Variant) -> str | None:
+    """Returns a test that fails with `mutant` and passes without it, or None."""
+    if mutant.test_name and not has_matching_test(builder.program, mutant.test_name):
+        print(f"{mutant.name}: ERROR: no test matches {mutant.test_name}", flush=True)
+        return None
+    with tempfile.TemporaryDirectory() as directory:
+        program = builder.build(mutant, Path(directory))
+        failure = mutant.test_name and find_failure(program, {"GTEST_FILTER": mutant.test_name})
+        is_caught_by_named_test = bool(failure)
+        failure = failure or find_failure(program, {"GTEST_FILTER": f"*-{mutant.test_name}"})
+    if not failure:
+        print_verdict(mutant, None)
+        return None
+    test_name = get_test_name(failure)
+    if baseline_failure := find_failure(builder.program, {"GTEST_FILTER": test_name}):
+        print(f"{mutant.name}: ERROR: the unchanged sources fail {baseline_failure}", flush=True)
+        return None
+    print_verdict(mutant, failure)
+    return mutant.test_name if is_caught_by_named_test else test_name
+
+
+def save_test_name(mutant: Variant, test_name: str) -> None:
+    """Sets `test` in the section of `mutant`."""
+
+    def update_section(section: re.Match) -> str:
+        text = re.sub(r"(?m)^test = .*\n", "", section[0])
+        return text.replace("\nsubstitutions = ", f'\ntest = "{test_name}"\nsubstitutions = ', 1)
+
+    pattern = rf"(?ms)^\[{re.escape(mutant.name)}\]$.*?(?=^\[\w+\]$|\Z)"
+    for table in TABLE_DIRECTORY.glob(TABLE_PATTERN):
+        table.write_text(re.sub(pattern, update_section, table.read_text()))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the rules to remove; by default all")
     parser.add_argument("--build-directory", type=Path, default=Path("build"))
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument(
+        "--update-tables", action="store_true", help="save the test that catches each mutant"
+    )
     arguments = parser.parse_args()
-    mutants = load_variants("safety_rules/*.toml", arguments.names)
+    mutants = load_variants(TABLE_PATTERN, arguments.names)
+    # Those without a test take longest.
+    mutants.sort(key=lambda mutant: bool(mutant.test_name))
     builder = VariantBuilder(arguments.build_directory, "tests/mutation/simulated_tests")
 
-    def run_shard(index: int) -> str | None:
-        shard = {"GTEST_TOTAL_SHARDS": str(arguments.jobs), "GTEST_SHARD_INDEX": str(index)}
-        return find_failure(builder.program, shard)
-
-    def is_caught(mutant: Variant) -> bool:
-        with tempfile.TemporaryDirectory() as directory:
-            failure = find_failure(builder.build(mutant, Path(directory)), {})
-        print_verdict(mutant, failure)
-        return failure is not None
+    def try_check_mutant(mutant: Variant) -> str | None:
+        try:
+            return check_mutant(builder, mutant)
+        except subprocess.SubprocessError as error:
+            print(f"{mutant.name}: ERROR: {error}", flush=True)
+            return None
 
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        if failures := list(filter(None, pool.map(run_shard, range(arguments.jobs)))):
-            raise SystemExit("the unchanged sources fail:\n" + "\n".join(failures))
-        print("the unchanged sources pass", flush=True)
-        results = list(pool.map(is_caught, mutants))
-    print(f"{sum(results)} of {len(results)} mutants caught")
-    raise SystemExit(0 if all(results) else 1)
+        test_names = list(pool.map(try_check_mutant, mutants))
+    for mutant, test_name in zip(mutants, test_names, strict=True):
+        if test_name in (None, mutant.test_name):
+            continue
+        if arguments.update_tables:
+            save_test_name(mutant, test_name)
+        else:
+            print(f'{mutant.name}: --update-tables would set test = "{test_name}"')
+    print(f"{sum(map(bool, test_names))} of {len(mutants)} mutants caught")
+    raise SystemExit(0 if all(test_names) else 1)
 
 
 if __name__ == "__main__":

@@ -1,7 +1,8 @@
 """Builds variants of a program from copies of source files with a few lines substituted.
 
-A table is a TOML file with one section per variant: a `description`, and `substitutions`, a list
-of [path under src/, old text, new text]. As a script, checks that every substitution applies.
+A table is a TOML file with one section per variant: a `description`; `substitutions`, a list of
+[path under src/, old text, new text]; and optionally the `test` that catches it, which in
+safety_rules/ is a GoogleTest filter. As a script, checks that every substitution applies.
 """
 
 import json

@@ -32,7 +32,16 @@ void DefineUp(CLI::App& cluster_command) {
       .add_option("--mount-argument", options->mount_arguments,
                   "Passed to each mount, as in --mount-argument=--name=value; may be repeated")
       ->allow_extra_args(false);
-  SetAction(command, [&command, options, directory]() -> Status {
+  const auto option_lists = std::make_shared<std::vector<std::string>>();
+  command
+      .add_option("-o,--mount-options", *option_lists,
+                  "Passed to each mount's -o, as in -o io_timeout=5s")
+      ->type_name("LIST")
+      ->allow_extra_args(false);
+  SetAction(command, [&command, options, directory, option_lists]() -> Status {
+    for (const std::string& list : *option_lists) {
+      options->mount_arguments.insert(options->mount_arguments.end(), {"-o", list});
+    }
     options->directory = *directory;
     options->binary = std::filesystem::read_symlink("/proc/self/exe");
     options->disk_server_arguments = command.remaining();

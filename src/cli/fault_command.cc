@@ -145,6 +145,8 @@ std::vector<CLI::Option*> AddRuleOptions(CLI::App& command, FaultArguments& argu
       command.add_flag("--hold", rule.hold, "Keep commands until --release"),
       command.add_flag("--drop-reply", rule.drop_reply, "Execute commands but send no reply"),
       command.add_flag("--fail", rule.fail, "Answer with a medium error"),
+      command.add_flag("--no-space", rule.no_space,
+                       "Refuse writes and CAWs, as a full thin pool does"),
       command.add_option("--crash", rule.crash, "Exit before, in the middle of or after a command")
           ->type_name("before|middle|after")};
 }

@@ -106,7 +106,7 @@ std::vector<uint64_t> TcpConnection::GetAwaitedTags() const {
 }
 
 Result<std::span<uint8_t>> TcpConnection::BeginFrame(const wire::FrameHeader& header) {
-  if (header.payload_size > kMaxReplyTextSize || header.code > wire::ReplyCode::kAborted) {
+  if (header.payload_size > kMaxReplyTextSize || header.code > wire::ReplyCode::kNoSpace) {
     return MakeError(EPROTO, "malformed reply: code {}, payload_size {}",
                      static_cast<int>(header.code), header.payload_size);
   }

@@ -69,6 +69,8 @@ Task<IoStatus> TcpDevice::Execute(Command command) {
       co_return IoStatus::kReservationConflict;
     case wire::ReplyCode::kAborted:
       co_return IoStatus::kUnknown;
+    case wire::ReplyCode::kNoSpace:
+      co_return IoStatus::kNoSpace;
     case wire::ReplyCode::kFailed:
       break;
   }

@@ -42,6 +42,7 @@ enum class ReplyCode : uint8_t {
   kReservationConflict,
   kFailed,   // payload: the reason, as text
   kAborted,  // A drain or a preemption removed the command before it executed.
+  kNoSpace,  // The thin pool behind the LUN is full.
 };
 
 struct FrameHeader {

@@ -37,12 +37,13 @@ struct FaultRule {
   bool hold = false;   // The commands wait for a release, also after the rule has ended.
   bool drop_reply = false;
   bool fail = false;
-  std::string crash;  // "before", "middle", "after" or empty.
+  bool no_space = false;  // Writes and CAWs fail as on a full thin pool.
+  std::string crash;      // "before", "middle", "after" or empty.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FaultRule, initiator, kinds, first_sector,
                                                 last_sector, skip_count, count, duration_ns,
                                                 latency_ns, jitter_ns, bandwidth, caw_rate, stall,
-                                                hold, drop_reply, fail, crash)
+                                                hold, drop_reply, fail, no_space, crash)
 
 // Totals since the server started.
 struct Counters {

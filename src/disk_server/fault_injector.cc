@@ -17,6 +17,9 @@ Status ValidateRule(const FaultRule& rule) {
       return MakeError(EINVAL, "invalid kind '{}': expected read, write, caw, register or preempt",
                        kind);
     }
+    if (rule.no_space && kind != "write" && kind != "caw") {
+      return MakeError(EINVAL, "invalid kind '{}' for --no-space: expected write or caw", kind);
+    }
   }
   if (!std::set<std::string>{"", "before", "middle", "after"}.contains(rule.crash)) {
     return MakeError(EINVAL, "invalid crash point '{}': expected before, middle or after",
@@ -31,7 +34,8 @@ Status ValidateRule(const FaultRule& rule) {
     return MakeError(EINVAL, "latency, jitter and duration are limited to 365 days");
   }
   if (std::max({rule.latency_ns, rule.jitter_ns, rule.bandwidth, rule.caw_rate}) == 0 &&
-      !rule.stall && !rule.hold && !rule.drop_reply && !rule.fail && rule.crash.empty()) {
+      !rule.stall && !rule.hold && !rule.drop_reply && !rule.fail && !rule.no_space &&
+      rule.crash.empty()) {
     return MakeError(EINVAL, "the rule has no effect: give one, such as --latency or --stall");
   }
   return {};
@@ -43,6 +47,10 @@ bool IsSelected(const FaultRule& rule, const Request& request) {
   }
   if (!rule.kinds.empty() &&
       std::ranges::find(rule.kinds, request.GetKindName()) == rule.kinds.end()) {
+    return false;
+  }
+  const wire::Opcode opcode = request.command.opcode;
+  if (rule.no_space && opcode != wire::Opcode::kWrite && opcode != wire::Opcode::kCompareAndWrite) {
     return false;
   }
   const uint64_t sector_count = request.GetLength() / kSectorSize;

@@ -14,8 +14,8 @@ using wire::Opcode;
 using wire::ReplyCode;
 
 constexpr size_t kMaxInitiatorCount = 65536;
-constexpr std::array kResultNames = {"ok", "miscompare", "reservation_conflict", "failed",
-                                     "aborted"};
+constexpr std::array kResultNames = {"ok",     "miscompare", "reservation_conflict",
+                                     "failed", "aborted",    "no_space"};
 
 bool HasCrashPoint(const Request& request, std::string_view point) {
   return HasFault(request, [point](const FaultRule& rule) { return rule.crash == point; });
@@ -45,7 +45,7 @@ void CountCommand(const Request& request, Counters& counters) {
     ++counters.reservation_conflicts;
   } else if (code == ReplyCode::kAborted) {
     ++counters.aborts;
-  } else if (code == ReplyCode::kFailed) {
+  } else if (code == ReplyCode::kFailed || code == ReplyCode::kNoSpace) {
     ++counters.failures;
   } else if (request.command.opcode == Opcode::kRead) {
     ++counters.reads;
@@ -153,6 +153,8 @@ void Lun::ExecuteUnderLock(Request& request, std::unique_lock<std::mutex>& initi
     request.payload = {request.GetData()};
   } else if (!initiator.may_write) {
     request.SetReply(ReplyCode::kReservationConflict);
+  } else if (HasFault(request, &FaultRule::no_space)) {
+    request.SetReply(ReplyCode::kNoSpace);
   } else if (opcode == Opcode::kCompareAndWrite) {
     request.SetReply(CompareAndWrite(request));
   } else {

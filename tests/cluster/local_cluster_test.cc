@@ -88,6 +88,17 @@ TEST_F(LocalClusterTest, UpRefusesRunningClusterAndReusesStoppedVolume) {
   EXPECT_EQ(ReadTextFile(GetMountPoint(1) / "file").value_or(""), "text");
 }
 
+TEST_F(LocalClusterTest, PassesMountOptionsToStartedAndRestartedNodes) {
+  ASSERT_THAT(RunClusterCommand({"up", "--nodes", "1", "--memory", "--lease-period", "4s", "-o",
+                                 "ro", "-o", "io_timeout=90s"}),
+              ExitsWith(0));
+  const std::filesystem::path path = GetDirectory() / "mnt/0/file";
+  EXPECT_TRUE(HasErrorCode(WriteTextFile(path, "text"), EROFS));
+  EXPECT_THAT(RunClusterCommand({"restart", "--node", "0"}), ExitsWith(0));
+  EXPECT_TRUE(HasErrorCode(WriteTextFile(path, "text"), EROFS));
+  EXPECT_THAT(RunClusterCommand({"down", "--strict"}), ExitsWith(0));
+}
+
 TEST_F(LocalClusterTest, RefusesRestartThatWouldEraseVolume) {
   ASSERT_NO_FATAL_FAILURE(StartCluster({.node_count = 1, .disk_server_arguments = {"--memory"}}));
   EXPECT_THAT(RunClusterCommand({"restart", "--disk-server"}).standard_error,

@@ -89,6 +89,18 @@ TEST_F(DiskFaultTest, RuleSelectsByInitiatorKindSectorAndCount) {
   EXPECT_EQ(Write(selected, 10, 5), kOk);
 }
 
+TEST_F(DiskFaultTest, FullPoolRefusesWritesAndServesReads) {
+  BlockDevice& device = Connect("node");
+  EXPECT_EQ(Write(device, 10, 1), kOk);
+  ASSERT_THAT(RunDiskbound({"fault", location_, "--no-space", "--count", "2"}), ExitsWith(0));
+  EXPECT_EQ(Write(device, 10, 2), IoStatus::kNoSpace);
+  EXPECT_EQ(Read(device, 10), 1);
+  EXPECT_EQ(CompareAndWrite(device, 10, 1, 3), IoStatus::kNoSpace);
+  EXPECT_EQ(CompareAndWrite(device, 10, 1, 4), kOk);
+  EXPECT_THAT(RunDiskbound({"fault", location_, "--no-space", "--kind", "read"}).standard_error,
+              testing::HasSubstr("expected write or caw"));
+}
+
 TEST_F(DiskFaultTest, DelayedCommandHasNoEffectYetAndBlocksNoOther) {
   BlockDevice& device = Connect("node");
   AddFault({.kinds = {"write"}, .latency_ns = Duration(1h).count()});

@@ -60,9 +60,11 @@ class [[nodiscard]] Task {
     internal::Join* join = nullptr;
   };
 
-  Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, nullptr)) {}
+  Task(Task&& other) noexcept
+      : handle_(std::exchange(other.handle_, nullptr)), join_(other.join_) {}
   Task& operator=(Task&& other) noexcept {
     std::swap(handle_, other.handle_);
+    std::swap(join_, other.join_);
     return *this;
   }
   ~Task() {

@@ -1,0 +1,97 @@
+#include "support/node_pair_fixture.h"
+
+namespace diskbound {
+namespace {
+
+using namespace std::chrono_literals;
+
+// `first_` has unsynced writes to "file", and has just fallen silent.
+class LostWritesTest : public NodePairTest {
+ protected:
+  void SetUp() override {
+    NodePairTest::SetUp();
+    file_ = OpenAndAppend(first_, "file", "unsynced");
+    StallFirst();
+  }
+
+  void WaitForTakeover() { world_.RunFor(kLeasePeriod); }
+  int Rename(Filesystem& node) {
+    return RunForErrno(
+        node.Rename(root_, MakeName("file"), MakeName("published"), RenameMode::kReplace));
+  }
+  int Link(Filesystem& node) {
+    return RunForErrno(node.Link(root_, file_.attributes.id, MakeName("published")));
+  }
+  int Sync(Filesystem& node) {
+    return RunForErrno(node.Sync(Run(node.Open(root_, file_.attributes.id, O_RDONLY)).value()));
+  }
+
+  OpenedFile file_;
+};
+
+TEST_P(LostWritesTest, RenameAndLinkDoNotWaitForASilentWriter) {
+  const Instant start = world_.Now();
+  EXPECT_EQ(Rename(second_), EAGAIN);
+  EXPECT_EQ(Link(second_), EAGAIN);
+  EXPECT_EQ(Rename(second_), EAGAIN);
+  EXPECT_LT(world_.Now() - start, 1500ms);
+  Heal();
+  EXPECT_EQ(Rename(second_), 0);
+  EXPECT_EQ(ReadText(second_, "published"), "unsynced");
+}
+
+TEST_P(LostWritesTest, FirstRenameReportsTheLoss) {
+  WaitForTakeover();
+  EXPECT_EQ(Rename(second_), EIO);
+  EXPECT_EQ(RunForErrno(second_.Lookup(root_, MakeName("published"))), ENOENT);
+  EXPECT_EQ(Rename(second_), 0);
+}
+
+TEST_P(LostWritesTest, FirstLinkReportsTheLoss) {
+  WaitForTakeover();
+  EXPECT_EQ(Link(second_), EIO);
+  EXPECT_EQ(Link(second_), 0);
+}
+
+TEST_P(LostWritesTest, SyncWaitsForTheTakeoverAndReportsTheLoss) {
+  EXPECT_EQ(Sync(second_), EIO);
+  EXPECT_EQ(Sync(second_), 0);
+}
+
+TEST_P(LostWritesTest, LossOutlastsAnotherWriter) {
+  WaitForTakeover();
+  const OpenedFile file = OpenAndAppend(second_, "file", "later", 0);
+  ASSERT_OK(Run(second_.Flush(file.handle)));
+  second_.Release(file.handle);
+  EXPECT_EQ(Rename(second_), EIO);
+  EXPECT_EQ(ReadText(second_, "file"), "later");
+}
+
+TEST_P(LostWritesTest, RewriteClearsTheLoss) {
+  WaitForTakeover();
+  OpenAndAppend(second_, "file", "rewritten");
+  EXPECT_EQ(Rename(second_), 0);
+}
+
+TEST_P(LostWritesTest, WriterReportsItsOwnLossToOneSync) {
+  WaitForTakeover();
+  Heal();
+  EXPECT_EQ(RunForErrno(first_.Sync(file_.handle)), EIO);
+  first_.Release(file_.handle);
+  EXPECT_EQ(Sync(first_), 0);
+  EXPECT_EQ(Rename(first_), EIO);
+}
+
+TEST_P(LostWritesTest, WriterThatHadCommittedEverythingReportsNoLoss) {
+  Heal();
+  OpenAndAppend(first_, "file", "synchronous", O_SYNC);
+  StallFirst();
+  WaitForTakeover();
+  Heal();
+  EXPECT_EQ(Rename(first_), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, LostWritesTest, testing::Bool(), GetFencingModeName);
+
+}  // namespace
+}  // namespace diskbound

@@ -84,7 +84,7 @@ struct Inode {
   Incarnation writer = 0;
   // Changes with every commit that leaves the holder without unflushed writes or takes the lock.
   uint32_t lock_epoch = 0;
-  // Directories only. The root is its own parent.
+  // A directory's parent; the root is its own. For a regular file, see PinLinks.
   InodeId parent;
   Attachment extended_attributes;
   Attachment file_locks;

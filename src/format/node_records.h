@@ -147,7 +147,7 @@ struct Slot {
   void Visit(auto& archive) {
     archive(state, incarnation, recoverer, reservation_key, process, settled_usage, usage,
             window_block_count, orphan_count, needs_space, heartbeat_count, open_list_version,
-            statistics, node_name, open_inodes);
+            statistics, node_name, open_inodes, TrailingFlag{is_drained});
   }
 
   SlotState state = SlotState::kFree;
@@ -175,6 +175,9 @@ struct Slot {
   NodeStatistics statistics;
   std::string node_name;
   std::vector<InodeBlock> open_inodes;
+  // In the state kQuarantined: no write of the incarnation can land any more, and only a damaged
+  // record has kept the recovery from freeing the slot.
+  bool is_drained = false;
 };
 
 template <RecordType Type, size_t Capacity>
@@ -188,7 +191,7 @@ struct InodeList {
 
 // A hint: inodes whose write lock peers are waiting for.
 using FlushRequests = InodeList<RecordType::kFlushRequests, 78>;
-// A hint: open files whose block number, modulo the number of records, is the record's index.
+// Open files. Readers take the union of a slot's records.
 using OpenList = InodeList<RecordType::kOpenList, 78>;
 // Owns inodes without links until they are reclaimed. Changed only by transactions.
 using OrphanQueue = InodeList<RecordType::kOrphanQueue, 39>;

@@ -36,6 +36,8 @@ enum class RecordType : uint8_t {
   kDirectoryState,
   kLeafBucket,
   kInteriorBucket,
+  kSlotBackup,
+  kPinList,
 };
 
 // Where a record is, and which use of that sector is meant.

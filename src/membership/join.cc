@@ -12,7 +12,8 @@ constexpr int kRebootObservationCount = 3;
 
 tl::unexpected<Error> MakeNameInUseError(const std::string& node_name, uint32_t slot) {
   CountBranch("join.name_in_use");
-  return MakeError(EBUSY, "node name {:?} is in use by the mount in slot {}", node_name, slot);
+  return MakeError(ErrorKind::kJoinRefused, "node name {:?} is in use by the mount in slot {}",
+                   node_name, slot);
 }
 
 tl::unexpected<Error> MakeNoSlotError(const SlotTable& table) {
@@ -105,7 +106,7 @@ Task<Result<BareRecord<VolumeRecord>>> ReadAvailableVolumeRecord(Volume& volume)
   CO_ASSIGN_OR_RETURN(BareRecord<VolumeRecord> record,
                       co_await volume.ReadBare<VolumeRecord>(Superblock::GetVolumeAddress()));
   if (record.value.is_in_maintenance) {
-    co_return MakeError(EBUSY,
+    co_return MakeError(ErrorKind::kJoinRefused,
                         "the volume is in maintenance: mkfs or fsck --repair is running, or was "
                         "interrupted and must be run again");
   }

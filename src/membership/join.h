@@ -17,14 +17,15 @@ struct Predecessor {
   bool awaits_drain = false;
 };
 
-// Reads only. Fails with EBUSY if the name belongs to a mount that is running or heartbeating.
+// Reads only. Fails with kJoinRefused if the name belongs to a mount that is running or
+// heartbeating.
 Task<Result<std::vector<Predecessor>>> FindPredecessors(Volume& volume, const Host& host,
                                                         const std::string& node_name);
 
 // Reads only. Fails with EUSERS if no slot is free, and with kUnavailable if `node_name` is live.
 Task<Status> CheckFreeSlot(Volume& volume, const std::string& node_name);
 
-// Fails with EBUSY while an offline tool owns the volume.
+// Fails with kJoinRefused while an offline tool owns the volume.
 Task<Result<BareRecord<VolumeRecord>>> ReadAvailableVolumeRecord(Volume& volume);
 
 struct NewIncarnation {
@@ -42,9 +43,9 @@ struct ClaimedSlot {
   SlotTable table;
 };
 
-// Writes the identity in `owner` into a free slot. Fails with EUSERS if there is none, with EBUSY
-// if an offline tool has started meanwhile, and with kUnavailable if another slot has got the same
-// name meanwhile or if only a newer incarnation could take one.
+// Writes the identity in `owner` into a free slot. Fails with EUSERS if there is none, with
+// kJoinRefused if an offline tool has started meanwhile, and with kUnavailable if another slot has
+// got the same name meanwhile or if only a newer incarnation could take one.
 Task<Result<ClaimedSlot>> ClaimSlot(WriteChannel& channel, const Slot& owner);
 
 }  // namespace diskbound

@@ -29,6 +29,9 @@ int GetErrno(ErrorKind kind) {
       return EACCES;
     case ErrorKind::kKeyAlreadyRemoved:
       return ENOENT;
+    case ErrorKind::kJoinRefused:
+    case ErrorKind::kRegistrationRefused:
+      return EBUSY;
   }
   FailCheck("kind != ErrorKind::kPosix", __FILE__, __LINE__);
 }

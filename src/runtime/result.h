@@ -46,6 +46,12 @@ enum class ErrorKind : uint8_t {
   kCannotDrain,
   kNotRegistered,
   kKeyAlreadyRemoved,
+
+  // These map to EBUSY.
+  // Another mount has the node name, or an offline tool owns the volume.
+  kJoinRefused,
+  // Another process holds this host's reservation key, or a foreign reservation.
+  kRegistrationRefused,
 };
 
 // `kind` must not be kPosix.

@@ -121,7 +121,7 @@ Task<Result<std::vector<RecoveredSlot>>> RecoverNode(Runtime& runtime, BlockDevi
     status = co_await RecoverSlots(*tool, victims, releases_quarantine, Registration::kNew);
     // A SCSI preemption takes the key itself, which only the mount on this host knows. The slot has
     // been taken over, so the mounted nodes finish the recovery.
-    if (HasErrorCode(status, EBUSY) && !releases_quarantine) {
+    if (HasErrorKind(status, ErrorKind::kRegistrationRefused) && !releases_quarantine) {
       status = {};
     }
   }

@@ -66,7 +66,7 @@ Task<Status> SessionManager::TryJoin() {
   co_await CloseChannels();
   // Of two mounts that start together on one initiator, this one may have replaced the other's key,
   // which peers could then not preempt. Without a registration, the other rejoins with a new key.
-  if (status.error().code == EBUSY && std::exchange(has_slotless_key_, false)) {
+  if (HasErrorKind(status, ErrorKind::kJoinRefused) && std::exchange(has_slotless_key_, false)) {
     std::ignore = co_await RegisterKey(volume_, 0);
   }
   co_return status;

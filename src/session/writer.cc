@@ -17,8 +17,12 @@ Task<Status> RetryWhileUnreachable(Volume& volume, absl::FunctionRef<Task<Status
 }  // namespace
 
 Task<Status> RegisterKey(Volume& volume, uint64_t key) {
-  co_return co_await RetryWhileUnreachable(volume,
-                                           [&] { return volume.GetDevice().Register(key); });
+  Status status =
+      co_await RetryWhileUnreachable(volume, [&] { return volume.GetDevice().Register(key); });
+  if (HasErrorCode(status, EBUSY)) {
+    status.error().kind = ErrorKind::kRegistrationRefused;
+  }
+  co_return status;
 }
 
 Task<Result<bool>> DrainDevice(Volume& volume) {

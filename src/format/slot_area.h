@@ -1,0 +1,69 @@
+// Records in the six sectors of a slot's area that follow the adoption marker. mkfs fills those
+// sectors with zeros, which stand for a record that has never been written.
+#pragma once
+
+#include <sys/stat.h>
+
+#include "format/inode_records.h"
+#include "format/node_records.h"
+#include "format/superblock.h"
+
+namespace diskbound {
+
+// A copy of the slot from the time of its claim. If the slot's own sector is damaged, the takeover
+// and the recovery of the incarnation change this record instead. Never an intent.
+struct SlotBackup {
+  static constexpr RecordType kType = RecordType::kSlotBackup;
+  void Visit(auto& archive) { archive(slot); }
+
+  Slot slot;
+};
+
+// The head of a doubly linked list that owns orphans which are open, in place of an orphan queue.
+// The links are in the inodes, so the list has no capacity and needs no block. Created empty by a
+// bare compare-and-write, and then changed only by transactions.
+struct PinList {
+  static constexpr RecordType kType = RecordType::kPinList;
+  void Visit(auto& archive) { archive(Uint48{first_block}); }
+
+  // 0 if the list is empty.
+  uint64_t first_block = 0;
+};
+
+inline constexpr uint32_t kPinListCount = 5;
+
+// What Inode::parent holds in a regular file that is in a PinList. It is zero in any other.
+struct PinLinks {
+  static PinLinks Load(const Inode& inode) {
+    return {.previous_sector = inode.parent.allocation_id, .next_block = inode.parent.block};
+  }
+  void Store(Inode& inode) const { inode.parent = {next_block, previous_sector}; }
+
+  // The sector of the preceding inode, or of the PinList.
+  uint64_t previous_sector = 0;
+  // 0 at the end of the list.
+  uint64_t next_block = 0;
+};
+
+inline bool IsPinned(const Inode& inode) {
+  return S_ISREG(inode.mode) && inode.link_count == 0 && PinLinks::Load(inode).previous_sector != 0;
+}
+
+inline RecordAddress GetSlotBackupAddress(const Superblock& superblock, uint32_t slot) {
+  return {superblock.GetAdoptionMarkerAddress(slot).sector + 1};
+}
+
+inline RecordAddress GetPinListAddress(const Superblock& superblock, uint32_t slot,
+                                       uint32_t index) {
+  return {GetSlotBackupAddress(superblock, slot).sector + 1 + index};
+}
+
+// Values in Slot::open_inodes that are beyond every block. The first says that the node lists no
+// files, and instead pins its open orphans before each increment of its heartbeat count.
+inline constexpr InodeBlock kPinningMarker = {uint64_t{1} << 47};
+// Says that the node could not do so for the OrphanQueue at `address`, whose orphans may be open.
+inline InodeBlock MakeHeldQueueMarker(RecordAddress address) {
+  return {kPinningMarker.block + address.sector};
+}
+
+}  // namespace diskbound

@@ -36,8 +36,9 @@ void DefineDiskServerCommand(CLI::App& application) {
   CLI::App& command =
       *application.add_subcommand("disk-server", "Run the stand-in LUN in the foreground");
   command
-      .add_option("--listen", options.listen_address,
-                  "Port 0 picks a free port. Any address but loopback requires DISKBOUND_TOKEN")
+      .add_option(
+          "--listen", options.listen_address,
+          "Port 0 picks a free port. Without DISKBOUND_TOKEN, only loopback, this user and root")
       ->type_name("HOST:PORT")
       ->capture_default_str();
   AddSizeOption(command, "--size", options.size, "Size of the LUN, such as 400T")->required();

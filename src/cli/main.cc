@@ -1,3 +1,4 @@
+#include <sodium.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
@@ -7,6 +8,9 @@
 int main(int argc, char** argv) try {
   spdlog::set_default_logger(spdlog::stderr_color_mt("diskbound"));
   spdlog::cfg::load_env_levels();
+  if (sodium_init() < 0) {
+    throw std::runtime_error("cannot initialize libsodium");
+  }
 
   CLI::App application("A cluster filesystem for nodes that share nothing but one LUN",
                        "diskbound");

@@ -3,10 +3,12 @@
 #include <sodium.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
+#include <unistd.h>
 
 #include "device/block_device.h"
 #include "device/tcp_socket.h"
 #include "disk_server/control_handler.h"
+#include "disk_server/peer_user.h"
 #include "disk_server/worker.h"
 
 namespace diskbound::disk_server {
@@ -56,6 +58,20 @@ bool HasValidSizes(const wire::FrameHeader& header) {
       return size <= kMaxControlRequestSize;
   }
   return false;
+}
+
+Status CheckPeerIsOwnerOrRoot(const File& socket) {
+  const Result<uid_t> user = GetPeerUser(socket.GetDescriptor());
+  if (user && (*user == 0 || *user == geteuid())) {
+    return {};
+  }
+  return MakeError(
+      EPROTO,
+      "without a token the server admits only root and user {}, and the client is {}: "
+      "set {} on the server and its clients",
+      geteuid(),
+      user ? fmt::format("user {}", *user) : fmt::format("unknown ({})", user.error().ToString()),
+      wire::kTokenVariable);
 }
 
 }  // namespace
@@ -129,8 +145,9 @@ Status Connection::LogIn(Request& request) {
   ServerState& state = worker_.GetState();
   const std::string name(wire::BytesToText(request.GetData().subspan(sizeof(wire::Proof))));
   const wire::Proof expected_proof = wire::ComputeProof(state.token, challenge_, name);
-  if (!state.token.empty() &&
-      crypto_verify_32(expected_proof.data(), request.GetData().data()) != 0) {
+  if (state.token.empty()) {
+    RETURN_IF_ERROR(CheckPeerIsOwnerOrRoot(socket_));
+  } else if (crypto_verify_32(expected_proof.data(), request.GetData().data()) != 0) {
     return MakeError(EPROTO, "wrong token: set {} to the server's value", wire::kTokenVariable);
   }
   if (const Status status = state.lun->LogIn(*this, name); !status) {

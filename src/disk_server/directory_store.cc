@@ -54,7 +54,11 @@ std::vector<std::filesystem::path> DirectoryStore::GetDataPaths(uint64_t size) c
 }
 
 Status DirectoryStore::LockDirectory() {
-  std::filesystem::create_directories(options_.directory);
+  // An existing directory may have other uses and keeps its mode. The files are private in any
+  // case.
+  if (std::filesystem::create_directories(options_.directory)) {
+    std::filesystem::permissions(options_.directory, std::filesystem::perms::owner_all);
+  }
   ASSIGN_OR_RETURN(directory_lock_, File::Open(options_.directory, O_RDONLY | O_DIRECTORY));
   if (flock(directory_lock_.GetDescriptor(), LOCK_EX | LOCK_NB) != 0) {
     return MakeError(EBUSY, "{} is in use by another disk server", options_.directory.string());

@@ -1,6 +1,7 @@
 #include "disk_server/disk_server.h"
 
 #include <fcntl.h>
+#include <sodium.h>
 #include <spdlog/spdlog.h>
 
 #include <asio/io_context.hpp>
@@ -118,6 +119,9 @@ class Server final : public DiskServer {
 }  // namespace disk_server
 
 Result<std::unique_ptr<DiskServer>> DiskServer::Start(const DiskServerOptions& options) {
+  if (sodium_init() < 0) {
+    return MakeError(EIO, "cannot initialize libsodium");
+  }
   auto server = std::make_unique<disk_server::Server>();
   RETURN_IF_ERROR(server->StartServing(options));
   return server;

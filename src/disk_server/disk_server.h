@@ -24,7 +24,8 @@ struct DiskServerOptions {
   bool has_reservations = false;
   // If not empty, each command appends a JSON line to this file.
   std::string trace_path;
-  // What clients must have in DISKBOUND_TOKEN. Only a loopback address may do without.
+  // What clients must have in DISKBOUND_TOKEN. Only a loopback address may do without, and the
+  // server then admits only its own user and root.
   std::string token;
   // 0 picks half the cores, and at least 2.
   size_t thread_count = 0;

@@ -1,5 +1,6 @@
 #include "admin/grow.h"
 
+#include "admin/labels.h"
 #include "format/space_records.h"
 #include "runtime/units.h"
 
@@ -110,6 +111,14 @@ Task<Status> AddGroups(const AdminVolume& volume, uint64_t old_count, uint64_t n
   co_return co_await ClearFullHint(volume, last_count / superblock.groups_per_region);
 }
 
+Task<Status> ExtendVolume(const AdminVolume& volume, uint64_t old_count, uint64_t new_count) {
+  if (new_count > old_count) {
+    CO_RETURN_IF_ERROR(co_await AddGroups(volume, old_count, new_count));
+  }
+  CO_RETURN_IF_ERROR(co_await RestoreLabels(volume));
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Result<GrowReport>> GrowVolume(const AdminVolume& volume, std::optional<uint64_t> size) {
@@ -120,23 +129,23 @@ Task<Result<GrowReport>> GrowVolume(const AdminVolume& volume, std::optional<uin
     co_return MakeMaintenanceError();
   }
   const uint64_t limit = volume.GetMaxGroupCount();
-  const uint64_t group_count = size ? volume.CountGroupsWithin(*size / kBlockSize) : limit;
-  if (group_count < record.group_count || group_count > limit) {
+  const uint64_t requested_count = size ? volume.CountGroupsWithin(*size / kBlockSize) : limit;
+  if (requested_count < record.group_count || requested_count > limit) {
     co_return MakeError(EINVAL,
                         "the volume covers {} of the device, cannot shrink, and can grow to {} as "
                         "this host sees the device",
                         FormatSize(superblock.GetFirstBlock(record.group_count) * kBlockSize),
                         FormatSize(superblock.GetFirstBlock(limit) * kBlockSize));
   }
-  if (group_count > record.group_count) {
-    // A SCSI registration belongs to the host. If a node on this host has one, these writes pass,
-    // and registering would cut that node off.
-    Status status = co_await AddGroups(volume, record.group_count, group_count);
-    if (HasErrorKind(status, ErrorKind::kNotRegistered)) {
-      status = co_await volume.RunRegistered(AddGroups(volume, record.group_count, group_count));
-    }
-    CO_RETURN_IF_ERROR(status);
+  const uint64_t group_count = std::max<uint64_t>(
+      record.group_count, std::min(requested_count, volume.GetTargetGroupCount()));
+  // A SCSI registration belongs to the host. If a node on this host has one, these writes pass,
+  // and registering would cut that node off.
+  Status status = co_await ExtendVolume(volume, record.group_count, group_count);
+  if (HasErrorKind(status, ErrorKind::kNotRegistered)) {
+    status = co_await volume.RunRegistered(ExtendVolume(volume, record.group_count, group_count));
   }
+  CO_RETURN_IF_ERROR(status);
   co_return GrowReport{superblock.GetCapacity(record.group_count) * kBlockSize,
                        superblock.GetCapacity(group_count) * kBlockSize,
                        group_count == limit && limit < volume.GetDeviceGroupCount()};

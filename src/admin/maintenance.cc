@@ -41,11 +41,26 @@ Status RefuseUnfencedNodes(const SlotsByIndex& slots) {
                    fmt::join(descriptions, ", "));
 }
 
+Task<Result<Sector>> ReadRecordOrZeros(const AdminVolume& volume, RecordAddress address) {
+  co_return (co_await volume.ReadSectorsOrZeros(address.sector, 1)).map(CopySector);
+}
+
+// Zeros stand for an unreadable sector, whose images cannot be compared.
+Status CheckComparable(RecordAddress address, std::span<const uint8_t> previous,
+                       std::span<const uint8_t> current) {
+  if (IsZero(current) != IsZero(previous)) {
+    return MakeError(
+        EBUSY, "the volume may be in use: sector {} was unreadable or blank in one of two reads",
+        address.sector);
+  }
+  return {};
+}
+
 }  // namespace
 
 Task<Status> ActivityMonitor::Start() {
   CO_ASSIGN_OR_RETURN(volume_image_,
-                      co_await volume_.ReadSector(Superblock::GetVolumeAddress().sector));
+                      co_await ReadRecordOrZeros(volume_, Superblock::GetVolumeAddress()));
   CO_ASSIGN_OR_RETURN(slot_table_, co_await volume_.ReadSlotTable());
   const auto record = volume_.Decode<VolumeRecord>(Superblock::GetVolumeAddress(), volume_image_);
   has_possible_user_ = record && record->is_in_maintenance;
@@ -65,7 +80,7 @@ Task<Result<std::vector<Sector>>> ActivityMonitor::ReadJournals() {
   CO_RETURN_IF_ERROR(co_await RunConcurrently(
       journals.size(), kNodeConcurrency, [&](uint64_t index) -> Task<Status> {
         const RecordAddress address = volume_.superblock.GetJournalAddress(incarnations_[index]);
-        CO_ASSIGN_OR_RETURN(journals[index], co_await volume_.ReadSector(address.sector));
+        CO_ASSIGN_OR_RETURN(journals[index], co_await ReadRecordOrZeros(volume_, address));
         co_return Status();
       }));
   co_return journals;
@@ -76,6 +91,8 @@ Task<Status> ActivityMonitor::CheckUnchanged() {
   if (table != slot_table_) {
     const size_t index =
         (std::ranges::mismatch(table, slot_table_).in1 - table.begin()) / kSectorSize;
+    CO_RETURN_IF_ERROR(CheckComparable(Superblock::GetSlotAddress(index),
+                                       GetSector(slot_table_, index), GetSector(table, index)));
     co_return MakeError(EBUSY,
                         "the volume is in use: node {} is heartbeating in slot {}; unmount it on "
                         "every node",
@@ -84,11 +101,24 @@ Task<Status> ActivityMonitor::CheckUnchanged() {
   }
   CO_ASSIGN_OR_RETURN(const std::vector<Sector> journals, co_await ReadJournals());
   if (journals != journals_) {
+    const size_t index = std::ranges::mismatch(journals, journals_).in1 - journals.begin();
+    CO_RETURN_IF_ERROR(CheckComparable(volume_.superblock.GetJournalAddress(incarnations_[index]),
+                                       journals_[index], journals[index]));
     co_return MakeError(EBUSY, "the volume is in use: a node is committing transactions");
   }
   CO_ASSIGN_OR_RETURN(const Sector image,
-                      co_await volume_.ReadSector(Superblock::GetVolumeAddress().sector));
+                      co_await ReadRecordOrZeros(volume_, Superblock::GetVolumeAddress()));
+  CO_RETURN_IF_ERROR(CheckComparable(Superblock::GetVolumeAddress(), volume_image_, image));
   co_return image == volume_image_ ? Status() : MakeVolumeChangedError();
+}
+
+Task<Status> ActivityMonitor::CheckLockRecordsAreReadable() const {
+  for (const Incarnation incarnation : incarnations_) {
+    CO_RETURN_IF_ERROR(
+        co_await volume_.ReadSector(volume_.superblock.GetJournalAddress(incarnation).sector));
+  }
+  CO_RETURN_IF_ERROR(co_await volume_.ReadSector(Superblock::GetVolumeAddress().sector));
+  co_return Status();
 }
 
 Task<Status> ActivityMonitor::Watch(Duration duration) {
@@ -117,10 +147,9 @@ Task<Status> MaintenanceLock::WaitUntilUnused() {
   co_return co_await monitor_.Watch(volume_.superblock.lease_period);
 }
 
-Task<Status> MaintenanceLock::RequireFencing(std::set<uint32_t> indexes) {
+Status MaintenanceLock::RequireFencing(std::set<uint32_t> indexes) {
   required_slots_ = std::move(indexes);
-  CO_ASSIGN_OR_RETURN(const Bytes table, co_await volume_.ReadSlotTable());
-  const std::vector<std::optional<Slot>> slots = volume_.DecodeSlotTable(table);
+  const std::vector<std::optional<Slot>> slots = monitor_.GetSlots();
   SlotsByIndex unfenced_slots;
   for (const uint32_t index : required_slots_) {
     const std::optional<Slot>& slot = slots[index];
@@ -128,10 +157,11 @@ Task<Status> MaintenanceLock::RequireFencing(std::set<uint32_t> indexes) {
       unfenced_slots[index] = slot;
     }
   }
-  co_return RefuseUnfencedNodes(unfenced_slots);
+  return RefuseUnfencedNodes(unfenced_slots);
 }
 
 Task<Status> MaintenanceLock::Acquire(VolumeRecord replacement) {
+  CO_RETURN_IF_ERROR(co_await monitor_.CheckLockRecordsAreReadable());
   const VolumeRecord original =
       volume_.Decode<VolumeRecord>(Superblock::GetVolumeAddress(), monitor_.GetVolumeImage())
           .value_or(replacement);
@@ -170,8 +200,8 @@ Task<Status> MaintenanceLock::Release() {
 }
 
 Task<Result<SlotsByIndex>> MaintenanceLock::FenceNodes() {
-  CO_ASSIGN_OR_RETURN(const Bytes table, co_await volume_.ReadSlotTable());
-  const std::vector<std::optional<Slot>> slots = volume_.DecodeSlotTable(table);
+  // Another read could fail for the slot of a node that must be fenced.
+  const std::vector<std::optional<Slot>> slots = monitor_.GetSlots();
   SlotsByIndex unfenced_slots;
   const auto fence_node = [&](uint64_t index) -> Task<Status> {
     if (!HasOpenJournal(slots[index], volume_.superblock)) {

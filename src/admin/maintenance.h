@@ -22,7 +22,14 @@ class ActivityMonitor {
   Task<Status> Watch(Duration duration);
   // Start(), and Watch() for long enough to see a node whose heartbeats are not delayed.
   Task<Status> StartAndWatchBriefly();
+  // The calls above treat an unreadable record as damaged. This one fails with EIO if the volume
+  // record or the journal of a slot in use is unreadable, since a MaintenanceLock must change them.
+  [[nodiscard]] Task<Status> CheckLockRecordsAreReadable() const;
 
+  // The slots as of Start().
+  [[nodiscard]] std::vector<std::optional<Slot>> GetSlots() const {
+    return volume_.DecodeSlotTable(slot_table_);
+  }
   [[nodiscard]] const Sector& GetVolumeImage() const { return volume_image_; }
   // Accepts the caller's own change of the volume record.
   void SetVolumeImage(const Sector& image) { volume_image_ = image; }
@@ -55,10 +62,10 @@ class MaintenanceLock {
   // before AdminVolume::RunRegistered, which would cut off a node on this host.
   Task<Status> WaitUntilUnused();
   Task<Status> CheckStillUnused() { return monitor_.CheckUnchanged(); }
-  // Call it before Acquire() if the blocks of the windows of the slots `indexes` will get another
-  // owner. Fails with EPERM, and names the nodes, if one of the slots is damaged or belongs to a
-  // node that cannot be fenced. It writes nothing.
-  Task<Status> RequireFencing(std::set<uint32_t> indexes);
+  // Call it between WaitUntilUnused() and Acquire() if the blocks of the windows of the slots
+  // `indexes` will get another owner. Fails with EPERM, and names the nodes, if one of the slots is
+  // damaged or belongs to a node that cannot be fenced. It writes nothing.
+  Status RequireFencing(std::set<uint32_t> indexes);
   // Sets the flag, and fails with EBUSY if the volume was used since WaitUntilUnused() began. Then
   // it fences the nodes that may only be paused: it closes their journals and preempts their keys.
   // If a key that RequireFencing() relied on is gone, it restores the flag and fails with EPERM.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "admin/labels.h"
 #include "admin/maintenance.h"
 #include "format/space_records.h"
 #include "runtime/units.h"
@@ -54,8 +55,8 @@ Result<uint64_t> ChooseGroupCount(const AdminVolume& volume, const FormatOptions
   const uint64_t limit = volume.GetMaxGroupCount();
   const uint64_t device_size = volume.device.GetSectorCount() * kSectorSize;
   const uint64_t size = options.size == 0 ? device_size : options.size;
-  const uint64_t group_count =
-      options.group_count.value_or(std::min(limit, volume.CountGroupsWithin(size / kBlockSize)));
+  const uint64_t group_count = options.group_count.value_or(
+      std::min(volume.GetTargetGroupCount(), volume.CountGroupsWithin(size / kBlockSize)));
   if (size > device_size) {
     return MakeError(ENOSPC, "the size of {} exceeds the device's {}", FormatSize(size),
                      FormatSize(device_size));
@@ -78,7 +79,7 @@ Task<Status> CheckDeviceIsBlank(const AdminVolume& volume) {
       kIntervalCount + 1, kFormatConcurrency, [&](uint64_t index) -> Task<Status> {
         const uint64_t sector = last_start * index / kIntervalCount;
         CO_ASSIGN_OR_RETURN(const Bytes bytes,
-                            co_await volume.ReadSectors(sector, kMaxTransferSectorCount));
+                            co_await volume.ReadSectorsOrZeros(sector, kMaxTransferSectorCount));
         const auto data = std::ranges::find_if(bytes, [](uint8_t byte) { return byte != 0; });
         if (data != bytes.end()) {
           co_return MakeError(EEXIST, "the device holds data in sector {}; --force destroys it",
@@ -152,12 +153,16 @@ Task<Status> WriteVolume(const AdminVolume& volume, uint64_t group_count,
   if (old_volume_lock) {
     CO_RETURN_IF_ERROR(co_await old_volume_lock->Acquire({}));
   }
-  // The copy goes first, so that an interrupted format never looks like a damaged superblock.
+  // The copies go first, so that an interrupted format never looks like a damaged superblock.
   const Sector zeros{};
+  CO_RETURN_IF_ERROR(co_await volume.WriteSectors(volume.GetEndCopySector(), zeros));
   CO_RETURN_IF_ERROR(co_await volume.WriteSectors(kSuperblockCopySector, zeros));
   CO_RETURN_IF_ERROR(co_await volume.WriteSectors(kSuperblockSector, zeros));
   CO_RETURN_IF_ERROR(co_await WriteHeader(volume, group_count));
   CO_RETURN_IF_ERROR(co_await WriteTables(volume, group_count));
+  for (const Label& label : GetLabels(volume, group_count)) {
+    CO_RETURN_IF_ERROR(co_await volume.WriteSectors(label.sector, label.contents));
+  }
   const Sector superblock = EncodeSuperblock(volume.superblock);
   CO_RETURN_IF_ERROR(co_await volume.WriteSectors(kSuperblockCopySector, superblock));
   co_return co_await volume.WriteSectors(kSuperblockSector, superblock);
@@ -209,7 +214,7 @@ Task<Status> FormatVolume(Runtime& runtime, BlockDevice& device, FormatOptions o
     if (!options.were_hosts_reset) {
       const auto slots = std::views::iota(0U, old_volume->superblock.slot_count);
       CO_RETURN_IF_ERROR(
-          co_await old_volume_lock->RequireFencing(std::set<uint32_t>(slots.begin(), slots.end())));
+          old_volume_lock->RequireFencing(std::set<uint32_t>(slots.begin(), slots.end())));
     }
   }
   co_return co_await volume.RunRegistered(WriteVolume(volume, group_count, old_volume_lock));

@@ -79,7 +79,7 @@ Task<Result<VolumeStatus>> StatusMonitor::Poll() {
   status.is_low_on_incarnations =
       status.remaining_incarnation_count <= superblock.journal_capacity / 4;
   status.growable_bytes = SubtractSaturating(
-      superblock.GetCapacity(volume_.GetMaxGroupCount()) * kBlockSize, status.capacity_bytes);
+      superblock.GetCapacity(volume_.GetTargetGroupCount()) * kBlockSize, status.capacity_bytes);
 
   Usage usage;
   const std::vector<std::optional<Slot>> slots = volume_.DecodeSlotTable(table);
@@ -97,7 +97,7 @@ Task<Result<VolumeStatus>> StatusMonitor::Poll() {
       continue;
     }
     const NodeStatus& node = status.nodes.emplace_back(TrackSlot(index, slot));
-    (slot.state == SlotState::kLive ? status.window_bytes : status.quarantined_bytes) +=
+    (slot.state == SlotState::kQuarantined ? status.quarantined_bytes : status.window_bytes) +=
         node.GetWindowBytes();
   }
   // One node's heartbeat can show a deletion before another's shows the creation.

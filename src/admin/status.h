@@ -17,7 +17,7 @@ struct NodeRates {
 };
 
 struct NodeStatus {
-  // The size of the window or, unless the slot is live, of the quarantine.
+  // The size of the window or, if the slot is quarantined, of the quarantine.
   [[nodiscard]] uint64_t GetWindowBytes() const {
     return uint64_t{slot.window_block_count} * kBlockSize;
   }
@@ -45,6 +45,7 @@ struct VolumeStatus {
   Duration lease_period{};
   uint32_t slot_count = 0;
   uint32_t free_slot_count = 0;
+  // The slots whose record is damaged or unreadable.
   std::vector<uint32_t> damaged_slots;
   // Each mount, unmount, rejoin and eviction uses one, and none is ever returned.
   uint64_t remaining_incarnation_count = 0;
@@ -57,6 +58,7 @@ struct VolumeStatus {
   uint64_t used_bytes = 0;
   // The capacity less what is used or quarantined. It includes `window_bytes`.
   uint64_t free_bytes = 0;
+  // The windows of live and of recovering nodes, as in statfs.
   uint64_t window_bytes = 0;
   uint64_t quarantined_bytes = 0;
   // What `diskbound grow` would add.

@@ -11,6 +11,8 @@ namespace {
 
 constexpr int kMaxAttemptCount = 10;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
+// Eight physical sectors of 4 KiB. More in one range indicate a failure of the device.
+constexpr size_t kMaxUnreadableSectorCount = 64;
 
 Status ConvertIoStatus(IoStatus status, std::string_view operation, uint64_t sector) {
   switch (status) {
@@ -63,20 +65,21 @@ Task<Result<AdminVolume>> AdminVolume::OpenWithFallback(Runtime& runtime, BlockD
     co_return primary;
   }
   AdminVolume volume = {runtime, device, {}};
-  const Result<Superblock> copy =
-      (co_await volume.ReadSector(kSuperblockCopySector)).and_then(DecodeSuperblock);
-  if (!copy) {
-    co_return primary;
+  for (const uint64_t sector : {kSuperblockCopySector, volume.GetEndCopySector()}) {
+    const Result<Superblock> copy = (co_await volume.ReadSector(sector)).and_then(DecodeSuperblock);
+    if (HasErrorKind(copy, ErrorKind::kUnavailable)) {
+      co_return tl::unexpected(copy.error());
+    }
+    if (copy) {
+      volume.superblock = *copy;
+      co_return volume.GetDeviceGroupCount() == 0 ? primary : volume;
+    }
   }
-  volume.superblock = *copy;
-  if (volume.GetDeviceGroupCount() == 0) {
-    co_return primary;
-  }
-  co_return volume;
+  co_return primary;
 }
 
-Task<Status> AdminVolume::ReadInto(uint64_t sector, std::span<uint8_t> bytes,
-                                   Priority priority) const {
+Task<Status> AdminVolume::ReadInto(uint64_t sector, std::span<uint8_t> bytes, Priority priority,
+                                   std::vector<uint64_t>* unreadable_sectors) const {
   for (size_t offset = 0; offset < bytes.size(); offset += kMaxTransferSize) {
     const uint64_t first = sector + offset / kSectorSize;
     const auto part = bytes.subspan(offset, std::min(bytes.size() - offset, kMaxTransferSize));
@@ -85,9 +88,33 @@ Task<Status> AdminVolume::ReadInto(uint64_t sector, std::span<uint8_t> bytes,
     if (status == IoStatus::kUnknown) {
       status = co_await RetryUntilAnswered(runtime, read);
     }
-    CO_RETURN_IF_ERROR(ConvertIoStatus(status, "read", first));
+    if (status == IoStatus::kFailed && part.size() > kSectorSize) {
+      const uint64_t half_count = part.size() / kSectorSize / 2;
+      CO_RETURN_IF_ERROR(co_await ReadInto(first, part.first(half_count * kSectorSize), priority,
+                                           unreadable_sectors));
+      CO_RETURN_IF_ERROR(co_await ReadInto(first + half_count,
+                                           part.subspan(half_count * kSectorSize), priority,
+                                           unreadable_sectors));
+    } else if (status == IoStatus::kFailed && unreadable_sectors != nullptr) {
+      std::ranges::fill(part, 0);
+      unreadable_sectors->push_back(first);
+    } else {
+      CO_RETURN_IF_ERROR(ConvertIoStatus(status, "read", first));
+    }
   }
   co_return Status();
+}
+
+Task<Result<Bytes>> AdminVolume::ReadSectorsOrZeros(uint64_t sector, uint64_t count) const {
+  Bytes bytes(count * kSectorSize);
+  std::vector<uint64_t> unreadable_sectors;
+  CO_RETURN_IF_ERROR(co_await ReadInto(sector, bytes, Priority::kMetadata, &unreadable_sectors));
+  if (unreadable_sectors.size() > kMaxUnreadableSectorCount) {
+    co_return MakeError(EIO, "cannot read {} sectors between sector {} and sector {}",
+                        unreadable_sectors.size(), unreadable_sectors.front(),
+                        unreadable_sectors.back());
+  }
+  co_return bytes;
 }
 
 Task<Result<Bytes>> AdminVolume::ReadSectors(uint64_t sector, uint64_t count) const {
@@ -169,6 +196,11 @@ uint64_t AdminVolume::GetDeviceGroupCount() const {
 uint64_t AdminVolume::GetMaxGroupCount() const {
   return std::min(GetDeviceGroupCount(),
                   uint64_t{superblock.region_capacity} * superblock.groups_per_region);
+}
+
+uint64_t AdminVolume::GetTargetGroupCount() const {
+  return std::min(GetMaxGroupCount(),
+                  std::max<uint64_t>(CountGroupsWithin(GetEndCopySector() / kSectorsPerBlock), 1));
 }
 
 std::string AdminVolume::FormatUuid() const {

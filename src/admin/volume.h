@@ -23,11 +23,16 @@ Task<Status> RunConcurrently(uint64_t count, size_t concurrency,
 struct AdminVolume {
   // Fails like ReadSuperblock.
   static Task<Result<AdminVolume>> Open(Runtime& runtime, BlockDevice& device);
-  // Like Open, but uses the copy if the superblock is damaged and the copy is intact.
+  // Like Open, but uses the first intact copy if the superblock is damaged.
   static Task<Result<AdminVolume>> OpenWithFallback(Runtime& runtime, BlockDevice& device);
 
+  // Bisects a refused read, so an error names the first unreadable sector. With
+  // `unreadable_sectors`, such sectors are appended to it and read as zeros instead.
   [[nodiscard]] Task<Status> ReadInto(uint64_t sector, std::span<uint8_t> bytes,
-                                      Priority priority = Priority::kMetadata) const;
+                                      Priority priority = Priority::kMetadata,
+                                      std::vector<uint64_t>* unreadable_sectors = nullptr) const;
+  // Returns zeros, which decode as a damaged record, for a few unreadable sectors.
+  [[nodiscard]] Task<Result<Bytes>> ReadSectorsOrZeros(uint64_t sector, uint64_t count) const;
   [[nodiscard]] Task<Result<Bytes>> ReadSectors(uint64_t sector, uint64_t count) const;
   [[nodiscard]] Task<Result<Sector>> ReadSector(uint64_t sector) const;
   // A write with an unknown outcome is repeated only after the device has drained it.
@@ -89,7 +94,7 @@ struct AdminVolume {
   }
 
   [[nodiscard]] Task<Result<Bytes>> ReadSlotTable() const {
-    return ReadSectors(Superblock::GetSlotAddress(0).sector, superblock.slot_count);
+    return ReadSectorsOrZeros(Superblock::GetSlotAddress(0).sector, superblock.slot_count);
   }
   // Returns one element per slot, empty where the record is damaged.
   [[nodiscard]] std::vector<std::optional<Slot>> DecodeSlotTable(const Bytes& table) const;
@@ -100,6 +105,10 @@ struct AdminVolume {
   [[nodiscard]] uint64_t GetDeviceGroupCount() const;
   // The number of groups that both the device and the region table can hold.
   [[nodiscard]] uint64_t GetMaxGroupCount() const;
+  // Like GetMaxGroupCount, less a group that would cover the end copy, unless it is the only one.
+  [[nodiscard]] uint64_t GetTargetGroupCount() const;
+  // The location of the superblock's second copy, if the data area ends before it.
+  [[nodiscard]] uint64_t GetEndCopySector() const { return device.GetSectorCount() - 1; }
 
   [[nodiscard]] std::string FormatUuid() const;
 

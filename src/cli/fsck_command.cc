@@ -50,6 +50,7 @@ nlohmann::ordered_json ConvertToJson(const CheckReport& report) {
           {"directory_count", report.directory_count},
           {"orphan_inode_count", report.orphan_inode_count},
           {"quarantines", quarantines},
+          {"missing_labels", report.missing_labels},
           {"is_in_maintenance", report.is_in_maintenance}};
 }
 
@@ -67,6 +68,9 @@ void PrintReport(const CheckReport& report) {
   for (const auto& [incarnation, runs] : report.quarantined_runs) {
     fmt::print(std::cout, "incarnation {} has {} in quarantine\n", incarnation,
                format_blocks(CountBlocks(runs)));
+  }
+  for (const std::string& label : report.missing_labels) {
+    fmt::print(std::cout, "the volume lacks {}; `diskbound fsck --repair` adds it\n", label);
   }
   if (report.is_in_maintenance) {
     fmt::print(std::cout,
@@ -112,7 +116,7 @@ Task<Status> RepairDevice(Runtime& runtime, BlockDevice& device, const FsckArgum
     for (const std::string& path : report.salvaged_paths) {
       fmt::print(std::cout, "salvaged {}\n", QuoteText(path));
     }
-    if (!was_clean) {
+    if (!was_clean || report.written_sector_count > 0) {
       fmt::print(std::cout, "wrote {} sectors and salvaged {} inodes; after the repair:\n",
                  report.written_sector_count, report.salvaged_inode_count);
     }

@@ -1,5 +1,6 @@
 #include "fsck/analysis.h"
 
+#include "admin/labels.h"
 #include "fsck/orphan_check.h"
 #include "fsck/slot_check.h"
 #include "fsck/space_check.h"
@@ -13,10 +14,8 @@ constexpr int kMaxAnalysisPassCount = 4;
 
 Task<Status> CheckSuperblocks(Analysis& analysis) {
   for (const uint64_t sector : {kSuperblockSector, kSuperblockCopySector}) {
-    const Result<Sector> bytes = co_await analysis.volume.ReadSector(sector);
-    if (!bytes && !HasErrorCode(bytes, EIO)) {
-      co_return tl::unexpected(bytes.error());
-    }
+    Sector bytes{};
+    CO_RETURN_IF_ERROR(co_await analysis.reader.ReadMetadata(sector, bytes));
     if (bytes != EncodeSuperblock(analysis.superblock)) {
       analysis.Report(ProblemType::kBadSuperblock, sector / kSectorsPerBlock,
                       fmt::format("the superblock in sector {} is damaged", sector));
@@ -32,7 +31,12 @@ Task<Result<VolumeRecord>> CheckVolumeRecord(Analysis& analysis) {
   const std::optional<VolumeRecord> record = value.Decode<VolumeRecord>();
   if (!record || record->group_count == 0) {
     analysis.ReportBadRecord("volume record", address);
-    co_return VolumeRecord{analysis.superblock.journal_capacity, max_group_count};
+    const AdminVolume& volume = analysis.volume;
+    CO_ASSIGN_OR_RETURN(const Bytes last_sector,
+                        co_await volume.ReadSectorsOrZeros(volume.GetEndCopySector(), 1));
+    const bool has_end_copy = CopySector(last_sector) == EncodeSuperblock(volume.superblock);
+    co_return VolumeRecord{analysis.superblock.journal_capacity,
+                           has_end_copy ? volume.GetTargetGroupCount() : max_group_count};
   }
   if (record->group_count > max_group_count) {
     co_return MakeError(EUCLEAN, "the volume has {} groups, but the device can hold only {}",
@@ -80,6 +84,8 @@ void CheckUsage(Analysis& analysis) {
 Task<Status> RunPass(Analysis& analysis) {
   CO_RETURN_IF_ERROR(co_await CheckSuperblocks(analysis));
   CO_ASSIGN_OR_RETURN(const VolumeRecord record, co_await CheckVolumeRecord(analysis));
+  CO_ASSIGN_OR_RETURN(analysis.report.missing_labels,
+                      co_await FindMissingLabels(analysis.volume, record.group_count));
   analysis.reader.SetGroupCount(record.group_count);
   analysis.report.is_in_maintenance = record.is_in_maintenance;
   analysis.report.capacity_block_count = analysis.superblock.GetCapacity(record.group_count);

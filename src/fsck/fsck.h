@@ -119,6 +119,8 @@ struct CheckReport {
 
   // An offline tool was interrupted, and no node can mount until a repair has finished.
   bool is_in_maintenance = false;
+  // Descriptions of the labels (admin/labels.h) that a repair would write. They are not problems.
+  std::vector<std::string> missing_labels;
 };
 
 // Damage is part of the report. An error means that there is no verdict: the device holds no

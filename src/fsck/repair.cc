@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/labels.h"
 #include "fsck/salvage.h"
 #include "fsck/space_check.h"
 
@@ -44,16 +45,17 @@ class Repair {
       if (!record) {
         CO_RETURN_IF_ERROR(co_await CheckNotReformatted());
       }
-      CO_RETURN_IF_ERROR(co_await ScanJournals(
-          std::min(superblock_.journal_capacity, record ? record->next_incarnation : UINT32_MAX)));
+      CO_RETURN_IF_ERROR(co_await ScanJournals(record));
       if (!were_hosts_reset) {
-        CO_RETURN_IF_ERROR(co_await lock_.RequireFencing(analysis_->slots_with_lost_window));
+        CO_RETURN_IF_ERROR(lock_.RequireFencing(analysis_->slots_with_lost_window));
       }
       CO_RETURN_IF_ERROR(co_await volume_.RunRegistered(RepairUnderLock()));
+    } else if (!report_.before.missing_labels.empty()) {
+      CO_RETURN_IF_ERROR(co_await volume_.RunRegistered(WriteLabels()));
     }
     report_.after = std::move(analysis_->report);
     report_.after.is_in_maintenance = false;
-    report_.written_sector_count = writer_.GetWrittenSectorCount();
+    report_.written_sector_count += writer_.GetWrittenSectorCount();
     co_return std::move(report_);
   }
 
@@ -71,28 +73,37 @@ class Repair {
     co_return Status();
   }
 
-  // Other formats put their signature in the first block, which holds only the superblock here.
+  // Most other formats put their signature in the first block. If the superblock's first copy is
+  // gone too, it may be anywhere before the slot table, as those of Btrfs, ZFS and md are.
   Task<Status> CheckNotReformatted() {
-    CO_ASSIGN_OR_RETURN(const Bytes first_block,
-                        co_await volume_.ReadSectors(kSuperblockSector, kSectorsPerBlock));
-    if (!IsZero(first_block) &&
-        HasErrorCode(DecodeSuperblock(CopySector(first_block)), EMEDIUMTYPE)) {
+    CO_ASSIGN_OR_RETURN(const Sector copy, co_await volume_.ReadSector(kSuperblockCopySector));
+    const uint64_t sector_count =
+        DecodeSuperblock(copy) ? kSectorsPerBlock : Superblock::GetSlotAddress(0).sector;
+    CO_ASSIGN_OR_RETURN(Bytes start, co_await volume_.ReadSectors(kSuperblockSector, sector_count));
+    if (CopySector(GetSector(start, kSignatureSector)) == EncodeSignature()) {
+      std::fill_n(&start[kSignatureSector * kSectorSize], kSectorSize, 0);
+    }
+    if (!IsZero(start) && HasErrorCode(DecodeSuperblock(CopySector(start)), EMEDIUMTYPE)) {
       co_return MakeError(EMEDIUMTYPE,
                           "something else has overwritten the start of the volume. To repair the "
                           "volume and destroy that data, overwrite the first {} bytes with zeros",
-                          kBlockSize);
+                          start.size());
     }
     co_return Status();
   }
 
-  // Finds the open journals and the highest incarnation below `end`.
-  Task<Status> ScanJournals(uint64_t end) {
+  // Finds the open journals and the highest incarnation. Without the volume `record`, only the
+  // journals show which numbers were issued, so all of them must be readable.
+  Task<Status> ScanJournals(const Result<VolumeRecord>& record) {
+    const uint64_t end =
+        std::min(superblock_.journal_capacity, record ? record->next_incarnation : UINT32_MAX);
     const auto scan_chunk = [&](uint64_t chunk) -> Task<Status> {
       const uint64_t first = chunk * kMaxTransferSectorCount;
       const uint64_t count = std::min(end - first, kMaxTransferSectorCount);
-      CO_ASSIGN_OR_RETURN(
-          const Bytes bytes,
-          co_await volume_.ReadSectors(superblock_.GetJournalAddress(first).sector, count));
+      const uint64_t sector = superblock_.GetJournalAddress(first).sector;
+      CO_ASSIGN_OR_RETURN(const Bytes bytes,
+                          co_await (record ? volume_.ReadSectorsOrZeros(sector, count)
+                                           : volume_.ReadSectors(sector, count)));
       for (Incarnation incarnation = first; incarnation < first + count; ++incarnation) {
         if (const auto journal = volume_.Decode<Journal>(superblock_.GetJournalAddress(incarnation),
                                                          GetSector(bytes, incarnation - first))) {
@@ -126,7 +137,31 @@ class Repair {
         co_await WhenBoth(run_passes(), writer_.KeepLock(is_finished));
     CO_RETURN_IF_ERROR(lock_status);
     CO_RETURN_IF_ERROR(status);
-    co_return co_await lock_.Release();
+    CO_RETURN_IF_ERROR(co_await lock_.Release());
+    co_return co_await WriteLabels();
+  }
+
+  Task<Status> WriteLabels() {
+    CO_ASSIGN_OR_RETURN(const uint64_t written_count, co_await RestoreLabels(volume_));
+    report_.written_sector_count += written_count;
+    CO_ASSIGN_OR_RETURN(analysis_->report.missing_labels,
+                        co_await FindMissingLabels(volume_, analysis_->reader.GetGroupCount()));
+    co_return Status();
+  }
+
+  Task<Status> RestoreSuperblocks() {
+    // A host could act on a foreign signature in the first block, such as that of mkswap.
+    CO_ASSIGN_OR_RETURN(const Bytes first_block,
+                        co_await volume_.ReadSectorsOrZeros(0, kSectorsPerBlock));
+    for (uint64_t sector = 1; sector < kSectorsPerBlock; ++sector) {
+      if (sector != kSignatureSector && !IsZero(GetSector(first_block, sector))) {
+        CO_RETURN_IF_ERROR(co_await writer_.WriteSector(sector, {}));
+      }
+    }
+    for (const uint64_t sector : {kSuperblockSector, kSuperblockCopySector}) {
+      CO_RETURN_IF_ERROR(co_await writer_.WriteSector(sector, EncodeSuperblock(superblock_)));
+    }
+    co_return Status();
   }
 
   Task<Status> RunPasses() {
@@ -134,9 +169,7 @@ class Repair {
     for (const Incarnation incarnation : open_journals_) {
       CO_RETURN_IF_ERROR(co_await CloseJournalOffline(volume_, incarnation));
     }
-    for (const uint64_t sector : {kSuperblockSector, kSuperblockCopySector}) {
-      CO_RETURN_IF_ERROR(co_await writer_.WriteSector(sector, EncodeSuperblock(superblock_)));
-    }
+    CO_RETURN_IF_ERROR(co_await RestoreSuperblocks());
     CO_RETURN_IF_ERROR(co_await Analyze(metadata_options_));
     for (int pass = 0; pass < kMaxRepairPassCount && NeedsPass(); ++pass) {
       const uint64_t previous_count = writer_.GetWrittenSectorCount();

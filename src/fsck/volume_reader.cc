@@ -5,23 +5,14 @@
 
 namespace diskbound {
 
-Task<Status> VolumeReader::ReadSectorsSeparately(uint64_t sector, std::span<uint8_t> bytes) {
-  for (uint64_t index = 0; index < bytes.size() / kSectorSize; ++index) {
-    const auto part = bytes.subspan(index * kSectorSize, kSectorSize);
-    const Status status = co_await volume_.ReadInto(sector + index, part);
-    if (HasErrorCode(status, EIO)) {
-      std::ranges::fill(part, 0);
-      unreadable_sector_ = unreadable_sector_.value_or(sector + index);
-    } else if (!status) {
-      co_return status;
-    }
+Task<Status> VolumeReader::ReadMetadata(uint64_t sector, std::span<uint8_t> bytes) {
+  std::vector<uint64_t> unreadable_sectors;
+  CO_RETURN_IF_ERROR(
+      co_await volume_.ReadInto(sector, bytes, Priority::kMetadata, &unreadable_sectors));
+  if (!unreadable_sector_ && !unreadable_sectors.empty()) {
+    unreadable_sector_ = unreadable_sectors.front();
   }
   co_return Status();
-}
-
-Task<Status> VolumeReader::ReadMetadata(uint64_t sector, std::span<uint8_t> bytes) {
-  const Status status = co_await volume_.ReadInto(sector, bytes);
-  co_return HasErrorCode(status, EIO) ? co_await ReadSectorsSeparately(sector, bytes) : status;
 }
 
 Task<Status> VolumeReader::FetchJournal(Incarnation incarnation) {

@@ -40,6 +40,8 @@ class VolumeReader {
   VolumeReader(const AdminVolume& volume, Mode mode)
       : volume_(volume), mode_(mode), data_permits_(volume.runtime, kMaxDataReadCount) {}
 
+  // An unreadable sector reads as zeros; see GetUnreadableSector.
+  Task<Status> ReadMetadata(uint64_t sector, std::span<uint8_t> bytes);
   Task<Result<RecordValue>> ReadRecord(uint64_t sector);
   Task<Result<std::vector<RecordValue>>> ReadRecords(uint64_t sector, uint64_t count);
   // Reads scattered sectors concurrently, which costs less processor time than ReadRecord.
@@ -83,8 +85,6 @@ class VolumeReader {
     uint64_t completion_time = 0;
   };
 
-  Task<Status> ReadSectorsSeparately(uint64_t sector, std::span<uint8_t> bytes);
-  Task<Status> ReadMetadata(uint64_t sector, std::span<uint8_t> bytes);
   Task<Status> FetchJournal(Incarnation incarnation);
   [[nodiscard]] std::optional<RecordImage> DecodeImage(uint64_t sector, const Sector& bytes) const;
   // Consumes `image` if the cached journals decide it.

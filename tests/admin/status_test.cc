@@ -1,5 +1,6 @@
 #include "admin/metrics.h"
 #include "admin/status_format.h"
+#include "allocator/space_summary.h"
 #include "fsck/sample_volume.h"
 
 namespace diskbound {
@@ -33,6 +34,23 @@ TEST_F(StatusTest, SumsSpaceOverSlots) {
   EXPECT_EQ(status.free_bytes, (report.free_block_count + 10 - 5) * kBlockSize);
   EXPECT_EQ(status.remaining_incarnation_count, 61);
   EXPECT_EQ(status.free_slot_count, 2);
+}
+
+TEST_F(StatusTest, AgreesWithStatfsOnTheWindowOfASlotInEachState) {
+  const uint64_t group_count = Get<VolumeRecord>(Superblock::GetVolumeAddress()).group_count;
+  for (const SlotState state :
+       {SlotState::kLive, SlotState::kRecovering, SlotState::kQuarantined}) {
+    AddNodeSlot(3, state);
+    EditSlot(3, [](Slot& slot) { slot.window_block_count = 100; });
+    SlotTable table(superblock.slot_count);
+    for (uint32_t index = 0; index < table.size(); ++index) {
+      table[index].value = Get<Slot>(Superblock::GetSlotAddress(index));
+    }
+    const SpaceSummary summary =
+        SummarizeSpace(table, superblock, group_count, kLiveSlot, table[kLiveSlot].value.usage);
+    EXPECT_EQ(Observe().free_bytes, summary.free_block_count * kBlockSize)
+        << GetSlotStateName(state);
+  }
 }
 
 TEST_F(StatusTest, TellsHeartbeatingFromSilentNodes) {

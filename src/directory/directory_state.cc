@@ -3,6 +3,25 @@
 #include "volume/backoff.h"
 
 namespace diskbound {
+namespace {
+
+// Fails with kConflict if a peer changes the record first.
+Task<Result<DirectoryState>> TryEditState(TransactionRunner& runner, InodeId directory,
+                                          absl::FunctionRef<bool(DirectoryState&)> edit) {
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
+                      co_await runner.ReadDecided(directory.GetAddress(kDirectoryStateIndex)));
+  CO_ASSIGN_OR_RETURN(DirectoryState state, snapshot->Decode<DirectoryState>());
+  if (edit(state)) {
+    CO_ASSIGN_OR_RETURN(const bool is_written,
+                        co_await runner.Overwrite(*snapshot, EncodeBody(state)));
+    if (!is_written) {
+      co_return MakeError(ErrorKind::kConflict);
+    }
+  }
+  co_return state;
+}
+
+}  // namespace
 
 int64_t AdvanceTime(int64_t previous, int64_t now) {
   constexpr int64_t kMaxSkew = Duration(std::chrono::minutes(1)).count();
@@ -11,19 +30,16 @@ int64_t AdvanceTime(int64_t previous, int64_t now) {
 
 Task<Result<DirectoryState>> EditDirectoryState(TransactionRunner& runner, InodeId directory,
                                                 absl::FunctionRef<bool(DirectoryState&)> edit) {
+  constexpr int kMaxRefusalCount = 3;
+  int refusal_count = 0;
   Backoff backoff(runner.GetVolume(), /*max_factor=*/8);
   for (bool is_first = true;; is_first = false) {
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
-                        co_await runner.ReadDecided(directory.GetAddress(kDirectoryStateIndex)));
-    CO_ASSIGN_OR_RETURN(DirectoryState state, snapshot->Decode<DirectoryState>());
-    if (!edit(state)) {
-      co_return state;
-    }
-    const Result<bool> is_written = co_await runner.Overwrite(*snapshot, EncodeBody(state));
-    if (!is_written) {
+    const Result<DirectoryState> state = co_await TryEditState(runner, directory, edit);
+    if (!state && runner.GetChannel().IsRevoked()) {
       co_return MakeError(ErrorKind::kRevoked);
     }
-    if (*is_written) {
+    if (HasErrorKind(state, ErrorKind::kMediumError) ? ++refusal_count == kMaxRefusalCount
+                                                     : !HasErrorKind(state, ErrorKind::kConflict)) {
       co_return state;
     }
     if (!is_first) {

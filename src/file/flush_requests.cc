@@ -54,10 +54,8 @@ Task<Status> FlushRequester::RequestFlush(Session& session, Incarnation holder, 
   CountBranch("file.flush_requested");
   FlushRequests requests = record->value;
   requests.inodes.push_back({id.block});
-  if (!co_await session.GetChannel().Replace(address, *record, std::move(requests))) {
-    co_return MakeError(ErrorKind::kRevoked);
-  }
-  co_return Status();
+  std::ignore = co_await session.GetChannel().Replace(address, *record, std::move(requests));
+  co_return session.IsRevoked() ? MakeError(ErrorKind::kRevoked) : Status();
 }
 
 Task<Status> ServeFlushRequests(Session& session, absl::FunctionRef<void(uint64_t)> serve) {

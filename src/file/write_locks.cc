@@ -31,6 +31,24 @@ Duration GetMaxLockAge(const Volume& volume) {
   return volume.GetSuperblock().GetHeartbeatInterval() * 2;
 }
 
+// A failure loses acknowledged writes, so a medium error is retried for most of a heartbeat
+// interval.
+Task<Status> PublishWithRetries(WriteBuffer& buffer, bool releases_lock) {
+  const Duration interval = buffer.GetSession().GetVolume().GetSuperblock().GetHeartbeatInterval();
+  for (Duration delay = interval / 20;; delay *= 2) {
+    const Status status = co_await buffer.Publish(
+        {.releases_lock = releases_lock, .visibility = Visibility::kInternal});
+    if (!HasErrorKind(status, ErrorKind::kMediumError) || !buffer.HasWrites() ||
+        delay > interval / 2) {
+      co_return status;
+    }
+    CountBranch("file.commit_retried");
+    if (!co_await buffer.GetSession().GetChannel().Sleep(delay)) {
+      co_return MakeError(ErrorKind::kRevoked);
+    }
+  }
+}
+
 }  // namespace
 
 Task<Result<Inode>> WriteLocks::ReadFlushedInode(Session& session, InodeId id) {
@@ -141,8 +159,7 @@ void WriteLocks::DropBuffer(File& file, const WriteBuffer* buffer) {
 Task<Status> WriteLocks::Commit(File& file, bool releases_lock) {
   const std::shared_ptr<WriteBuffer> buffer = file.buffer;
   const bool had_writes = buffer->HasWrites();
-  const Status status = co_await buffer->Publish(
-      {.releases_lock = releases_lock, .visibility = Visibility::kInternal});
+  const Status status = co_await PublishWithRetries(*buffer, releases_lock);
   if (status) {
     // DiscardAll has recorded the writes as lost, so the caller must not report them as saved.
     if (had_writes && file.buffer != buffer) {

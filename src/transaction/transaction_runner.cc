@@ -89,7 +89,9 @@ Task<Result<SnapshotPointer>> TransactionRunner::WaitForOutcome(SnapshotPointer 
     }
     if (stamp.incarnation != journal_.GetIncarnation() &&
         runtime.Now() - start > GetAbortTimeout(GetVolume())) {
-      CO_RETURN_IF_ERROR(co_await Abort(stamp));
+      const Status status = co_await AbortTransaction(channel_, reader_, stamp);
+      // An unknown outcome of the abort is not one of the call.
+      CO_RETURN_IF_ERROR(channel_.IsRevoked() ? MakeError(ErrorKind::kRevoked) : status);
     }
     CO_ASSIGN_OR_RETURN(snapshot, co_await reader_.Read(snapshot->address));
   }
@@ -122,22 +124,6 @@ Task<Status> TransactionRunner::ConfirmJournal() {
     channel_.Revoke("a peer closed the journal");
   }
   co_return channel_.IsRevoked() ? MakeError(ErrorKind::kRevoked) : Status();
-}
-
-Task<Status> TransactionRunner::Abort(Stamp stamp) {
-  CO_ASSIGN_OR_RETURN(BareRecord<Journal> journal, co_await reader_.ReadJournal(stamp.incarnation));
-  if (journal.value.GetOutcome(stamp.sequence) != Outcome::kPending) {
-    co_return Status();
-  }
-  CountBranch("transaction.peer_aborted");
-  Journal aborted = journal.value;
-  aborted.abort_horizon = stamp.sequence;
-  const RecordAddress address = GetVolume().GetSuperblock().GetJournalAddress(stamp.incarnation);
-  if (!co_await channel_.Replace(address, journal, std::move(aborted))) {
-    co_return MakeError(ErrorKind::kRevoked);
-  }
-  reader_.RememberJournal(stamp.incarnation, journal.value);
-  co_return Status();
 }
 
 }  // namespace diskbound

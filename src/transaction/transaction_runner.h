@@ -51,7 +51,6 @@ class TransactionRunner {
 
  private:
   Task<Result<SnapshotPointer>> WaitForOutcome(SnapshotPointer snapshot, Backoff& backoff);
-  Task<Status> Abort(Stamp stamp);
 
   WriteChannel& channel_;
   RecordReader& reader_;

@@ -37,7 +37,8 @@ Status RunOnDevice(const DeviceArguments& arguments, DeviceAccess access,
           : fmt::format("{}-{:016x}", arguments.command_name, loop.GenerateRandom());
   const DeviceOptions options = {.location = arguments.location,
                                  .initiator_name = initiator_name,
-                                 .is_exclusive = access == DeviceAccess::kExclusive};
+                                 .is_exclusive = access == DeviceAccess::kExclusive,
+                                 .is_read_only = access == DeviceAccess::kRead};
   std::unique_ptr<BlockDevice> device;
   RETURN_IF_ERROR(loop.Run(RetryWhileNodeLeaves(loop, [&]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(device, co_await OpenDevice(loop, options));

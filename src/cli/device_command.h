@@ -23,7 +23,7 @@ void AddJsonFlag(CLI::App& command, DeviceArguments& arguments);
 
 CLI::Option* AddHostsWereResetFlag(CLI::App& command, bool& were_hosts_reset);
 
-// kExclusive is kWrite with DeviceOptions::is_exclusive.
+// kRead sets DeviceOptions::is_read_only. kExclusive is kWrite with DeviceOptions::is_exclusive.
 enum class DeviceAccess : uint8_t { kRead, kWrite, kExclusive };
 
 // Opens the device and runs `action` on a new event loop.

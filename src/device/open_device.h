@@ -21,6 +21,9 @@ struct DeviceOptions {
   // Fails with EBUSY if this host has mounted the SCSI device or uses it otherwise. It is for
   // commands that overwrite a volume, and off because the others must work beside a mount.
   bool is_exclusive = false;
+  // A SCSI device sends no write, COMPARE AND WRITE or PERSISTENT RESERVE OUT: it omits the checks
+  // that need them, and fails writes and registrations.
+  bool is_read_only = false;
   // Linux repeats a command that a driver requeues, and the copy of a compare-and-write then
   // miscompares against the original. So a SCSI miscompare counts as success if the sector holds
   // the new image. This turns that off, for probes and tests whose images repeat, which those of a

@@ -10,6 +10,7 @@ from guests import FABRICS, Guest, Network, map_concurrently
 
 IMAGE_DIRECTORY = Path(os.environ.get("GUEST_IMAGE_DIRECTORY", "build/guest-image"))
 SHARED_LUN_SIZE = 4 << 30
+PLACEHOLDER_KEY = int.from_bytes(b"DISKBOUN")
 
 
 class LioFixture(unittest.TestCase):

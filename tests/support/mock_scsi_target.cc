@@ -139,6 +139,43 @@ std::vector<uint64_t> MockTarget::ListKeys() const {
   return keys;
 }
 
+void MockTarget::DiscardCache() {
+  for (const auto& [sector, contents] : std::exchange(durable_sectors_, {})) {
+    store.sectors[sector] = contents;
+  }
+}
+
+bool MockTarget::IsExcluded(const MockPath& path) const {
+  return reservation_type != 0 && path.key == 0;
+}
+
+void MockTarget::SetKey(MockPath& path, uint64_t key) {
+  path.key = key;
+  for (MockHost& host : hosts_) {
+    if (std::ranges::none_of(host.paths, [&](const MockPath& other) { return &other == &path; })) {
+      continue;
+    }
+    for (MockPath& other : host.paths) {
+      if (registration_scope == RegistrationScope::kHost ||
+          (registration_scope == RegistrationScope::kAdapter &&
+           other.info.adapter == path.info.adapter)) {
+        other.key = key;
+      }
+    }
+  }
+}
+
+void MockTarget::UpdateCache(const Command& command, bool has_fua_bit,
+                             std::span<const Sector> previous) {
+  for (size_t index = 0; index < previous.size(); ++index) {
+    if (has_fua_bit) {
+      durable_sectors_.erase(command.sector + index);
+    } else if (command.kind != Command::Kind::kRead && has_write_cache && cache_support != 2) {
+      durable_sectors_.try_emplace(command.sector + index, previous[index]);
+    }
+  }
+}
+
 Response MockTarget::Execute(MockPath& path, const Request& request) {
   Buffer data(64);
   switch (request.cdb[0]) {
@@ -161,6 +198,12 @@ Response MockTarget::Execute(MockPath& path, const Request& request) {
                 0,
                 1,
                 static_cast<uint8_t>(path.info.name.back())};
+      } else if (request.cdb[2] == 0x86) {
+        if (!cache_support) {
+          return MakeSense(0x5, 0x24, 0);
+        }
+        data[1] = 0x86;
+        data[6] = *cache_support;
       } else if (request.cdb[2] == 0xB0) {
         store_big_u32(&data[8], max_transfer_sectors);
       } else {
@@ -171,8 +214,18 @@ Response MockTarget::Execute(MockPath& path, const Request& request) {
     case 0x9E:  // READ CAPACITY(16)
       store_big_u64(data.data(), store.GetSectorCount() - 1);
       store_big_u32(&data[8], sector_size);
+      data[14] = is_thin ? 0x80 : 0;
       return {.data_in = data};
-    case 0x5A:  // MODE SENSE(10)
+    case kSynchronizeCacheOpcode:
+      if (IsExcluded(path)) {
+        return MakeConflict();
+      }
+      durable_sectors_.clear();
+      return {};
+    case kModeSenseOpcode:
+      if (restricts_mode_sense && IsExcluded(path)) {
+        return MakeConflict();
+      }
       data[3] = has_fua ? 0x10 : 0;
       data[8] = 0x08;
       data[10] = has_write_cache ? 0x04 : 0;
@@ -187,11 +240,15 @@ Response MockTarget::Execute(MockPath& path, const Request& request) {
 }
 
 Response MockTarget::ExecuteTransfer(const MockPath& path, const Request& request) {
-  if (request.IsWrite() && reservation_type != 0 && path.key == 0) {
+  if (request.IsWrite() && IsExcluded(path)) {
     return MakeConflict();
   }
+  if (request.IsWrite() && is_pool_full) {
+    return MakeSense(0x7, 0x27, 0x07);
+  }
   const uint32_t sector_count = load_big_u32(&request.cdb[10]);
-  if (((request.cdb[1] & 0x08) != 0 && !has_fua) ||
+  const bool has_fua_bit = (request.cdb[1] & 0x08) != 0;
+  if ((has_fua_bit && !has_fua) ||
       (max_transfer_sectors != 0 && sector_count > max_transfer_sectors)) {
     return MakeSense(0x5, 0x24, 0);
   }
@@ -205,8 +262,13 @@ Response MockTarget::ExecuteTransfer(const MockPath& path, const Request& reques
     command.source = data.subspan(command.expected.size());
   }
   CHECK(command.GetSize() == sector_count * kSectorSize);
+  std::vector<Sector> previous(sector_count);
+  for (size_t index = 0; index < sector_count; ++index) {
+    previous[index] = store.GetSector(command.sector + index);
+  }
   const IoStatus status = store.Apply(command);
   if (status == IoStatus::kOk) {
+    UpdateCache(command, has_fua_bit, previous);
     return response;
   }
   return status == IoStatus::kMiscompare ? MakeSense(0xE, 0x1D, 0) : MakeSense(0x5, 0x21, 0);
@@ -239,7 +301,10 @@ Response MockTarget::ExecuteReserveOut(MockPath& path, const Request& request) {
   }
   if (action == 0 || action == 6) {
     CHECK(parameters[20] == 0x01);
-    path.key = action_key;
+    if (path.key == 0 && action_key != 0 && ListKeys().size() >= max_registration_count) {
+      return MakeSense(0x5, 0x55, 0x04);
+    }
+    SetKey(path, action_key);
     reservation_type = ListKeys().empty() ? 0 : reservation_type;
     return {};
   }

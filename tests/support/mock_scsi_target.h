@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <list>
+#include <map>
 
 #include "device/scsi/transport.h"
 #include "simulator/world.h"
@@ -10,6 +11,8 @@
 
 namespace diskbound::scsi {
 
+inline constexpr uint8_t kSynchronizeCacheOpcode = 0x35;
+inline constexpr uint8_t kModeSenseOpcode = 0x5A;
 inline constexpr uint8_t kReadOpcode = 0x88;
 inline constexpr uint8_t kCompareAndWriteOpcode = 0x89;
 inline constexpr uint8_t kWriteOpcode = 0x8A;
@@ -51,6 +54,9 @@ struct MockHost {
 
 class MockTarget {
  public:
+  // The paths to which one registration applies.
+  enum class RegistrationScope : uint8_t { kPath, kAdapter, kHost };
+
   explicit MockTarget(World& world) : world_(world) {}
 
   MockHost& AddHost(size_t path_count);
@@ -63,6 +69,8 @@ class MockTarget {
   // Fails the held commands with a transport error, and stops holding.
   void Drop(MockPath& path);
   [[nodiscard]] std::vector<uint64_t> ListKeys() const;
+  // Reverts the writes that are only in the volatile cache.
+  void DiscardCache();
 
   MemoryDevice store{400'000'000'000'000};
   // The vendor and product fields of the standard INQUIRY data.
@@ -73,16 +81,31 @@ class MockTarget {
   uint32_t max_transfer_sectors = 0;
   bool has_fua = true;
   bool has_write_cache = true;
+  // Byte 6 of the Extended INQUIRY Data page: 1 is V_SUP, 2 is NV_SUP. Unset if there is no page.
+  std::optional<uint8_t> cache_support;
+  bool is_thin = false;
+  bool is_pool_full = false;
   bool has_aptpl = true;
+  // Whether a reservation excludes MODE SENSE from paths that are not registered.
+  bool restricts_mode_sense = false;
+  RegistrationScope registration_scope = RegistrationScope::kPath;
+  size_t max_registration_count = SIZE_MAX;
   uint8_t reservation_type = 0;
 
  private:
+  [[nodiscard]] bool IsExcluded(const MockPath& path) const;
+  void SetKey(MockPath& path, uint64_t key);
+  // Records whether the sectors of a successful `command` are durable. `previous` is their
+  // contents.
+  void UpdateCache(const Command& command, bool has_fua_bit, std::span<const Sector> previous);
   Response ExecuteTransfer(const MockPath& path, const Request& request);
   Response ExecuteReserveIn(const Request& request) const;
   Response ExecuteReserveOut(MockPath& path, const Request& request);
 
   World& world_;
   std::list<MockHost> hosts_;
+  // The contents of the medium, for each sector that is dirty in the volatile cache.
+  std::map<uint64_t, Sector> durable_sectors_;
 };
 
 }  // namespace diskbound::scsi

@@ -15,6 +15,8 @@ using Verdict = ProbeCheck::Verdict;
 // With less, Path::HasCapacity cannot keep a slot free for a heartbeat.
 constexpr size_t kMinQueueDepth = 4;
 
+constexpr const char* kDurabilityCheckName = "durability";
+
 bool IsBitSet(std::span<const uint8_t> data, size_t offset, int bit) {
   return (LoadBigEndian(data, offset, 1) >> bit & 1) != 0;
 }
@@ -77,62 +79,136 @@ Task<Result<ProbeCheck>> CheckSectorSize(PathSet& paths, LunProperties& properti
             sector_size)};
   }
   properties.sector_count = LoadBigEndian(data, 0, 8) + 1;
+  properties.is_thin = IsBitSet(data, 14, 7);  // LBPME
   co_return ProbeCheck{"sector size", Verdict::kPassed, "512 bytes"};
 }
 
-Task<Result<ProbeCheck>> CheckTransferLimit(PathSet& paths, LunProperties& properties) {
-  const Reply reply =
-      co_await paths.Send(EncodeInquiry(VpdPage::kBlockLimits), Priority::kMetadata);
-  // The page is optional, and a limit of 0 means none.
-  if (reply.outcome != Outcome::kGood && reply.sense_key != SenseKey::kIllegalRequest) {
+Task<Result<ProbeCheck>> CheckProvisioning(PathSet& /*paths*/, LunProperties& properties) {
+  if (properties.is_thin) {
+    co_return ProbeCheck{"provisioning", Verdict::kWarning,
+                         "the LUN is thin and deleted files are not unmapped, so its pool needs "
+                         "room for the whole LUN"};
+  }
+  co_return ProbeCheck{"provisioning", Verdict::kPassed,
+                       "the LUN does not report thin provisioning"};
+}
+
+// Returns no data if the LUN lacks the page.
+Task<Result<Buffer>> ReadOptionalPage(PathSet& paths, VpdPage page) {
+  Reply reply = co_await paths.Send(EncodeInquiry(page), Priority::kMetadata);
+  if (reply.sense_key == SenseKey::kIllegalRequest) {
+    co_return Buffer();
+  }
+  if (reply.outcome != Outcome::kGood) {
     co_return MakeCommandError("INQUIRY", reply);
   }
-  const size_t target_limit =
-      reply.outcome == Outcome::kGood ? LoadBigEndian(reply.data, 8, 4) * kSectorSize : 0;
+  co_return std::move(reply.data);
+}
+
+Task<Result<ProbeCheck>> CheckTransferLimit(PathSet& paths, LunProperties& properties) {
+  CO_ASSIGN_OR_RETURN(const Buffer page, co_await ReadOptionalPage(paths, VpdPage::kBlockLimits));
+  // A limit of 0 means none.
+  const size_t target_limit = LoadBigEndian(page, 8, 4) * kSectorSize;
   properties.max_transfer_size =
       std::min(paths.GetMaxTransferSize(), target_limit == 0 ? kMaxTransferSize : target_limit);
   co_return ProbeCheck{"transfer limit", Verdict::kPassed,
                        fmt::format("{} bytes per command", properties.max_transfer_size)};
 }
 
-Task<Result<ProbeCheck>> CheckDurability(PathSet& paths, LunProperties& properties) {
-  CO_ASSIGN_OR_RETURN(const Buffer data,
-                      co_await paths.Query("MODE SENSE(10)", EncodeCachingModeSense()));
-  const size_t page_offset = 8 + LoadBigEndian(data, 6, 2);
-  const bool has_caching_page = (LoadBigEndian(data, page_offset, 1) & 0x3F) == kCachingModePage;
-  properties.has_fua = IsBitSet(data, 3, 4);                                             // DPOFUA
-  properties.has_write_cache = !has_caching_page || IsBitSet(data, page_offset + 2, 2);  // WCE
-  if (properties.has_write_cache && !properties.has_fua) {
-    co_return ProbeCheck{"durability", Verdict::kFailed,
-                         "the LUN has a volatile write cache and does not support FUA"};
-  }
-  co_return ProbeCheck{
-      "durability", Verdict::kPassed,
-      fmt::format("write cache {}, FUA {}", properties.has_write_cache ? "enabled" : "disabled",
-                  properties.has_fua ? "supported" : "not needed")};
+bool IsWriteAccessDenied(const Reply& reply) {
+  return reply.outcome == Outcome::kReservationConflict ||
+         reply.sense_key == SenseKey::kDataProtect;
 }
 
-Task<Result<ProbeCheck>> CheckReservations(PathSet& paths, LunProperties& properties) {
-  const auto warn = [](std::string_view reason) {
-    return ProbeCheck{"reservations", Verdict::kWarning,
-                      fmt::format("{}; a failed node's write windows will stay in quarantine "
-                                  "until an operator releases them",
-                                  reason)};
-  };
+Task<Result<ProbeCheck>> CheckSynchronizeCache(PathSet& paths, LunProperties& properties) {
+  const Reply reply = co_await paths.Send(EncodeSynchronizeCache(), Priority::kMetadata);
+  if (IsWriteAccessDenied(reply)) {
+    co_return ProbeCheck{kDurabilityCheckName, Verdict::kUnverified,
+                         "this host may not send SYNCHRONIZE CACHE: " + reply.description};
+  }
+  if (reply.sense_key == SenseKey::kIllegalRequest) {
+    co_return ProbeCheck{
+        kDurabilityCheckName, Verdict::kFailed,
+        "the LUN may have a volatile write cache, and supports neither FUA nor SYNCHRONIZE CACHE"};
+  }
+  if (reply.outcome != Outcome::kGood) {
+    co_return MakeCommandError("SYNCHRONIZE CACHE", reply);
+  }
+  properties.durability = DurabilityPolicy{.synchronizes_cache = true};
+  co_return ProbeCheck{kDurabilityCheckName, Verdict::kPassed,
+                       "write cache without FUA: SYNCHRONIZE CACHE follows each command"};
+}
+
+Task<Result<ProbeCheck>> CheckDurability(PathSet& paths, LunProperties& properties) {
+  CO_ASSIGN_OR_RETURN(const Buffer page,
+                      co_await ReadOptionalPage(paths, VpdPage::kExtendedInquiry));
+  // NV_SUP without V_SUP. A target that sets neither may not implement the bits.
+  if (LoadBigEndian(page, 1, 1) == static_cast<uint8_t>(VpdPage::kExtendedInquiry) &&
+      IsBitSet(page, 6, 1) && !IsBitSet(page, 6, 0)) {
+    properties.durability = DurabilityPolicy();
+    co_return ProbeCheck{kDurabilityCheckName, Verdict::kPassed,
+                         "non-volatile cache, FUA not needed"};
+  }
+  Reply reply = co_await paths.Send(EncodeCachingModeSense(), Priority::kMetadata);
+  if (reply.outcome == Outcome::kReservationConflict) {
+    co_return ProbeCheck{kDurabilityCheckName, Verdict::kUnverified,
+                         "other hosts have reserved the LUN"};
+  }
+  if (reply.sense_key == SenseKey::kIllegalRequest) {
+    reply.data.clear();
+  } else if (reply.outcome != Outcome::kGood) {
+    co_return MakeCommandError("MODE SENSE(10)", reply);
+  }
+  const size_t page_offset = 8 + LoadBigEndian(reply.data, 6, 2);
+  const bool has_caching_page =
+      (LoadBigEndian(reply.data, page_offset, 1) & 0x3F) == kCachingModePage;
+  const bool has_fua = IsBitSet(reply.data, 3, 4);  // DPOFUA
+  const bool has_write_cache =
+      !has_caching_page || IsBitSet(reply.data, page_offset + 2, 2);  // WCE
+  if (has_write_cache && !has_fua) {
+    co_return co_await CheckSynchronizeCache(paths, properties);
+  }
+  properties.durability =
+      DurabilityPolicy{.reads_with_fua = has_write_cache, .writes_with_fua = has_fua};
+  co_return ProbeCheck{
+      kDurabilityCheckName, Verdict::kPassed,
+      fmt::format("write cache {}, FUA {}", has_write_cache ? "enabled" : "disabled",
+                  has_fua ? "supported" : "not needed")};
+}
+
+ProbeCheck MakeReservationWarning(std::string_view reason) {
+  return {"reservations", Verdict::kWarning,
+          fmt::format("{}; a failed node's write windows will stay in quarantine "
+                      "until an operator releases them",
+                      reason)};
+}
+
+Task<Result<ProbeCheck>> CheckReservationCapabilities(PathSet& paths, LunProperties& properties) {
   const Reply capabilities = co_await paths.Send(
       EncodeReserveIn(ReserveInAction::kReportCapabilities), Priority::kMetadata);
   if (capabilities.sense_key == SenseKey::kIllegalRequest) {
-    co_return warn("persistent reservations are not supported");
+    co_return MakeReservationWarning("persistent reservations are not supported");
   }
   if (capabilities.outcome != Outcome::kGood) {
     co_return MakeCommandError("REPORT CAPABILITIES", capabilities);
   }
   if (!IsBitSet(capabilities.data, 2, 0)) {  // PTPL_C
-    co_return warn("reservations do not persist through power loss (APTPL)");
+    co_return MakeReservationWarning("reservations do not persist through power loss (APTPL)");
   }
   const bool has_type_mask = IsBitSet(capabilities.data, 3, 7);
   if (has_type_mask && !IsBitSet(capabilities.data, 4, 7)) {  // WR_EX_AR
-    co_return warn("Write Exclusive, All Registrants reservations are not supported");
+    co_return MakeReservationWarning(
+        "Write Exclusive, All Registrants reservations are not supported");
+  }
+  properties.has_reservations = true;
+  co_return ProbeCheck{"reservations", Verdict::kPassed,
+                       "Write Exclusive, All Registrants, with APTPL"};
+}
+
+Task<Result<ProbeCheck>> CheckReservations(PathSet& paths, LunProperties& properties) {
+  CO_ASSIGN_OR_RETURN(ProbeCheck check, co_await CheckReservationCapabilities(paths, properties));
+  if (!properties.has_reservations) {
+    co_return check;
   }
   // No capability bit covers PREEMPT AND ABORT. With keys that nobody has, it can only conflict.
   Runtime& runtime = paths.GetRuntime();
@@ -141,15 +217,15 @@ Task<Result<ProbeCheck>> CheckReservations(PathSet& paths, LunProperties& proper
                        runtime.GenerateRandom() | 1),
       Priority::kMetadata);
   if (preemption.sense_key == SenseKey::kIllegalRequest) {
-    co_return warn("PREEMPT AND ABORT is not supported");
+    properties.has_reservations = false;
+    co_return MakeReservationWarning("PREEMPT AND ABORT is not supported");
   }
   if (preemption.outcome != Outcome::kReservationConflict &&
       preemption.sense_key != SenseKey::kDataProtect) {
     co_return MakeCommandError("PREEMPT AND ABORT with an unregistered key", preemption);
   }
-  properties.has_reservations = true;
-  co_return ProbeCheck{"reservations", Verdict::kPassed,
-                       "Write Exclusive, All Registrants, with APTPL and PREEMPT AND ABORT"};
+  check.detail += " and PREEMPT AND ABORT";
+  co_return check;
 }
 
 // Returns whether the LUN is reserved and one of this host's paths is not registered.
@@ -169,10 +245,14 @@ Task<Result<bool>> IsExcludedByReservation(PathSet& paths) {
   co_return false;
 }
 
-}  // namespace
-
-Task<Result<ProbeCheck>> CheckCompareAndWrite(PathSet& paths, const LunProperties& properties) {
+// Sends a COMPARE AND WRITE that must miscompare, since a target can advertise the command and lack
+// it.
+Task<Result<ProbeCheck>> CheckCompareAndWrite(PathSet& paths, LunProperties& properties) {
   const std::string name = "compare-and-write support";
+  if (!properties.durability) {
+    co_return ProbeCheck{name, Verdict::kUnverified, "the durability check must pass first"};
+  }
+  const bool has_fua = properties.durability->writes_with_fua;
   // A COMPARE AND WRITE that meets a reservation conflict provokes LIO's defect.
   if (properties.has_reservations && paths.GetKey() == 0) {
     CO_ASSIGN_OR_RETURN(const bool is_excluded, co_await IsExcludedByReservation(paths));
@@ -193,7 +273,7 @@ Task<Result<ProbeCheck>> CheckCompareAndWrite(PathSet& paths, const LunPropertie
   std::ranges::generate(expected, [&] { return paths.GetRuntime().GenerateRandom(256); });
   const Reply reply = co_await paths.Send(
       EncodeCommand({.kind = Command::Kind::kCompareAndWrite, .source = data, .expected = expected},
-                    properties.has_fua),
+                    has_fua),
       Priority::kMetadata);
 
   if (reply.outcome == Outcome::kMiscompare) {
@@ -203,32 +283,54 @@ Task<Result<ProbeCheck>> CheckCompareAndWrite(PathSet& paths, const LunPropertie
     co_return ProbeCheck{name, Verdict::kFailed,
                          "COMPARE AND WRITE succeeded although the contents differed"};
   }
-  if (reply.outcome == Outcome::kReservationConflict || reply.sense_key == SenseKey::kDataProtect) {
+  if (IsWriteAccessDenied(reply)) {
     co_return ProbeCheck{name, Verdict::kUnverified,
                          "this host may not write: " + reply.description};
   }
   if (reply.sense_key == SenseKey::kIllegalRequest) {
     co_return ProbeCheck{name, Verdict::kFailed,
                          fmt::format("the LUN rejects COMPARE AND WRITE{}: {}",
-                                     properties.has_fua ? " with FUA" : "", reply.description)};
+                                     has_fua ? " with FUA" : "", reply.description)};
   }
   co_return MakeCommandError("COMPARE AND WRITE", reply);
 }
 
-Task<Result<LunReport>> InspectLun(PathSet& paths, bool allows_atomicity_defect) {
+}  // namespace
+
+Task<Result<LunReport>> InspectLun(PathSet& paths, const DeviceOptions& options) {
+  std::vector checks = {CheckDeviceType, CheckPathStates, CheckSectorSize, CheckTransferLimit,
+                        CheckDurability};
+  if (options.is_read_only) {
+    checks.push_back(CheckReservationCapabilities);
+  } else {
+    checks.insert(checks.end(), {CheckProvisioning, CheckReservations, CheckCompareAndWrite});
+  }
   LunReport report;
-  for (const auto run_check : {CheckDeviceType, CheckPathStates, CheckSectorSize,
-                               CheckTransferLimit, CheckDurability, CheckReservations}) {
+  for (const auto run_check : checks) {
     CO_ASSIGN_OR_RETURN(report.checks.emplace_back(), co_await run_check(paths, report.properties));
-    const bool is_allowed = run_check == CheckDeviceType && allows_atomicity_defect &&
+    const bool is_allowed = run_check == CheckDeviceType && options.allows_atomicity_defect &&
                             report.properties.has_atomicity_defect;
     if (report.checks.back().verdict == Verdict::kFailed && !is_allowed) {
       co_return report;
     }
   }
-  CO_ASSIGN_OR_RETURN(report.checks.emplace_back(),
-                      co_await CheckCompareAndWrite(paths, report.properties));
   co_return report;
+}
+
+Task<Status> CompleteInspection(PathSet& paths, LunReport& report) {
+  for (size_t index = 0; index < report.checks.size(); ++index) {
+    ProbeCheck& check = report.checks[index];
+    if (check.verdict != Verdict::kUnverified) {
+      continue;
+    }
+    const auto run_check =
+        check.name == kDurabilityCheckName ? CheckDurability : CheckCompareAndWrite;
+    CO_ASSIGN_OR_RETURN(check, co_await run_check(paths, report.properties));
+    if (check.verdict == Verdict::kFailed) {
+      report.checks.resize(index + 1);
+    }
+  }
+  co_return {};
 }
 
 }  // namespace diskbound::scsi

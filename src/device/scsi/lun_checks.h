@@ -2,34 +2,46 @@
 // the replies are those of SPC-4 and SBC-3.
 #pragma once
 
+#include <optional>
 #include <vector>
 
+#include "device/open_device.h"
 #include "device/probe_check.h"
 #include "device/scsi/path_set.h"
 
 namespace diskbound::scsi {
 
+// What makes commands durable.
+struct DurabilityPolicy {
+  // On a read, FUA makes the target destage what it returns. Without a volatile cache, it would
+  // only bypass the array's read cache.
+  bool reads_with_fua = false;
+  bool writes_with_fua = false;
+  bool synchronizes_cache = false;
+};
+
 struct LunProperties {
   uint64_t sector_count = 0;
   size_t max_transfer_size = 0;
-  bool has_fua = false;
-  bool has_write_cache = false;
+  // Unset for as long as a reservation or write protection has prevented the check.
+  std::optional<DurabilityPolicy> durability;
+  bool is_thin = false;
   bool has_reservations = false;
   bool has_atomicity_defect = false;
 };
 
 struct LunReport {
   LunProperties properties;
-  // Ends with the failed check that ended the inspection, or else with CheckCompareAndWrite.
+  // If a failed check ended the inspection, it is the last.
   std::vector<ProbeCheck> checks;
 };
 
-// Fails only if a command has no usable answer. With `allows_atomicity_defect`, that defect is
-// still reported as a failed check, but the checks continue.
-Task<Result<LunReport>> InspectLun(PathSet& paths, bool allows_atomicity_defect);
+// Fails only if a command has no usable answer. With `options.allows_atomicity_defect`, that defect
+// is still reported as a failed check, but the checks continue. A check is kUnverified if a
+// reservation or write protection prevents it.
+Task<Result<LunReport>> InspectLun(PathSet& paths, const DeviceOptions& options);
 
-// Sends a COMPARE AND WRITE that must miscompare, since a target can advertise the command and lack
-// it. The verdict is kUnverified if a reservation or write protection keeps this host from writing.
-Task<Result<ProbeCheck>> CheckCompareAndWrite(PathSet& paths, const LunProperties& properties);
+// Repeats the checks of `report` that are kUnverified.
+Task<Status> CompleteInspection(PathSet& paths, LunReport& report);
 
 }  // namespace diskbound::scsi

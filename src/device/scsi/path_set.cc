@@ -39,7 +39,7 @@ Task<Status> PathSet::Connect() {
 
 Task<> PathSet::Refresh() {
   UpdatePathList();
-  co_await CheckPaths(GetFailoverTimeout());
+  co_await CheckPaths(GetPathTimeout());
   for (WaitQueue& queue : admission_queues_) {
     queue.NotifyAll();
   }
@@ -82,7 +82,7 @@ Task<std::vector<Status>> PathSet::CheckPaths(Duration timeout) {
       continue;
     }
     // Polling is needed because the kernel and multipathd can consume a unit attention.
-    const bool is_check_due = runtime_.Now() - path->GetIdentityCheckTime() >= GetFailoverTimeout();
+    const bool is_check_due = runtime_.Now() - path->GetIdentityCheckTime() >= GetPathTimeout();
     if (!path->IsInService()) {
       tasks.push_back(path->Verify(timeout));
     } else if (is_check_due || !path->IsIdentityConfirmed()) {
@@ -95,6 +95,8 @@ Task<std::vector<Status>> PathSet::CheckPaths(Duration timeout) {
 Task<Reply> PathSet::Send(Request request, Priority priority) {
   const Instant deadline = runtime_.Now() + command_timeout_;
   const bool is_write = request.IsWrite();
+  const bool prefers_write_path =
+      request.prefers_registered_path || request.needs_cache_synchronization;
   const uint64_t key = key_;
   Reply reply{.description = "no path could take the command before its timeout"};
   Duration retry_delay = kRetryDelay;
@@ -104,7 +106,8 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
                       .description = "no path is registered"};
     }
     const Duration remaining_time = deadline - runtime_.Now();
-    const PathList candidates = ListCandidates(is_write);
+    const bool needs_write_path = is_write || (prefers_write_path && HasWritePath());
+    const PathList candidates = ListCandidates(needs_write_path);
     const auto selected = std::ranges::find_if(
         candidates, [&](const auto& candidate) { return candidate->HasCapacity(priority); });
     if (selected == candidates.end()) {
@@ -114,10 +117,15 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
     Path& path = **selected;
     // A read can be repeated elsewhere, and a heartbeat must not spend the lease on a silent path.
     const bool can_fail_over =
-        (!is_write || priority == Priority::kHeartbeat) && HasAlternative(path, is_write);
-    reply = co_await path.Send(
-        request, priority,
-        can_fail_over ? std::min(remaining_time, GetFailoverTimeout()) : remaining_time);
+        (!is_write || priority == Priority::kHeartbeat) && HasAlternative(path, needs_write_path);
+    const Duration timeout =
+        can_fail_over ? std::min(remaining_time, GetPathTimeout()) : remaining_time;
+    const uint64_t path_key = path.confirmed_key;
+    if (request.needs_cache_synchronization) {
+      reply = co_await path.SendAndSynchronize(request, priority, timeout);
+    } else {
+      reply = co_await path.Send(request, priority, timeout);
+    }
 
     switch (reply.outcome) {
       case Outcome::kGood:
@@ -125,11 +133,16 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
       case Outcome::kRejected:
         co_return reply;
       case Outcome::kReservationConflict:
-        if (!is_write || key == 0) {
+        if (!needs_write_path || path_key == 0) {
+          // A host without a registration must be able to read. ScsiDevice::Register makes what it
+          // has read durable.
+          if (reply.has_unsynchronized_data) {
+            reply.outcome = Outcome::kGood;
+          }
           co_return reply;
         }
         // Either the key was preempted, or only this path has lost its registration.
-        if (path.confirmed_key == key) {
+        if (path.confirmed_key == path_key) {
           path.confirmed_key = 0;
         }
         continue;
@@ -170,7 +183,7 @@ Task<Status> PathSet::VerifyAllPaths() {
 
 Task<Status> PathSet::WaitUntilSettled() {
   CO_RETURN_IF_ERROR(co_await Query("INQUIRY", EncodeInquiry()));
-  const Instant deadline = runtime_.Now() + GetFailoverTimeout();
+  const Instant deadline = runtime_.Now() + GetPathTimeout();
   for (const auto& path : PathList(paths_)) {
     while (!path->IsSettled() && runtime_.Now() < deadline) {
       co_await runtime_.Sleep(kRetryDelay);
@@ -226,6 +239,17 @@ bool PathSet::HasAlternative(const Path& path, bool is_write) const {
   return std::ranges::any_of(paths_, [&](const auto& other) {
     return other.get() != &path && IsEligible(*other, is_write) && !other->IsStalled();
   });
+}
+
+bool PathSet::HasWritePath() const {
+  return std::ranges::any_of(
+      paths_, [&](const auto& path) { return IsEligible(*path, /*is_write=*/true); });
+}
+
+void PathSet::ClearConfirmedKeys() {
+  for (const auto& path : paths_) {
+    path->confirmed_key = 0;
+  }
 }
 
 bool PathSet::MayWrite(uint64_t key) const {

@@ -41,6 +41,10 @@ class PathSet {
   // Restricts writes to the paths whose confirmed_key is `key`. 0 lifts the restriction.
   void SetKey(uint64_t key) { key_ = key; }
   [[nodiscard]] uint64_t GetKey() const { return key_; }
+  // Whether `key` is still current, and is 0 or confirmed on a path, which may be out of service.
+  [[nodiscard]] bool MayWrite(uint64_t key) const;
+  // Makes writes fail with kReservationConflict until a path has confirmed the key again.
+  void ClearConfirmedKeys();
   // Returns the best path that may carry a write, whatever its load, or null.
   std::shared_ptr<Path> SelectWritePath();
 
@@ -50,7 +54,7 @@ class PathSet {
   [[nodiscard]] size_t GetMaxTransferSize() const { return max_transfer_size_; }
   [[nodiscard]] Duration GetCommandTimeout() const { return command_timeout_; }
   // How long to wait for one path when another could do the work.
-  [[nodiscard]] Duration GetFailoverTimeout() const { return command_timeout_ / 5; }
+  [[nodiscard]] Duration GetPathTimeout() const { return command_timeout_ / 5; }
   Transport& GetTransport() { return *transport_; }
   Runtime& GetRuntime() { return runtime_; }
 
@@ -63,8 +67,7 @@ class PathSet {
   PathList ListCandidates(bool is_write);
   [[nodiscard]] bool IsEligible(const Path& path, bool is_write) const;
   [[nodiscard]] bool HasAlternative(const Path& path, bool is_write) const;
-  // Whether `key` is still current, and is 0 or confirmed on a path.
-  [[nodiscard]] bool MayWrite(uint64_t key) const;
+  [[nodiscard]] bool HasWritePath() const;
 
   Runtime& runtime_;
   const std::unique_ptr<Transport> transport_;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint8_t kTestUnitReadyOpcode = 0x00;
 constexpr uint8_t kInquiryOpcode = 0x12;
+constexpr uint8_t kSynchronizeCache10Opcode = 0x35;
 constexpr uint8_t kModeSense10Opcode = 0x5A;
 constexpr uint8_t kReserveInOpcode = 0x5E;
 constexpr uint8_t kReserveOutOpcode = 0x5F;
@@ -64,6 +65,17 @@ Outcome ClassifySense(SenseKey key, uint64_t code) {
   }
 }
 
+std::string_view ExplainSenseCode(uint64_t code) {
+  switch (code) {
+    case kSpaceAllocationFailed:
+      return " (the thin LUN's pool is full)";
+    case kInsufficientRegistrationResources:
+      return " (the array has reached its limit on registrations; see `diskbound registrations`)";
+    default:
+      return "";
+  }
+}
+
 Reply ClassifyCheckCondition(std::span<const uint8_t> sense) {
   const uint64_t format = LoadBigEndian(sense, 0, 1) & 0x7F;
   const bool is_fixed_format = format == 0x70;
@@ -77,8 +89,9 @@ Reply ClassifyCheckCondition(std::span<const uint8_t> sense) {
   const auto key = static_cast<SenseKey>(key_number);
   return {.outcome = ClassifySense(key, code),
           .sense_key = key,
-          .description = fmt::format("{}, ASC/ASCQ {:02X}/{:02X}", kSenseKeyNames[key_number],
-                                     code >> 8, code & 0xFF)};
+          .sense_code = static_cast<uint16_t>(code),
+          .description = fmt::format("{}, ASC/ASCQ {:02X}/{:02X}{}", kSenseKeyNames[key_number],
+                                     code >> 8, code & 0xFF, ExplainSenseCode(code))};
 }
 
 Reply ClassifySystemError(int error) {
@@ -172,6 +185,11 @@ Request EncodeCommand(const Command& command, bool force_unit_access) {
   return request;
 }
 
+Request EncodeSynchronizeCache() {
+  return {.cdb = {kSynchronizeCache10Opcode, 0, 0, 0, 0, 0, 0, 0, 0, 0},
+          .prefers_registered_path = true};
+}
+
 Request EncodeTestUnitReady() { return {.cdb = {kTestUnitReadyOpcode, 0, 0, 0, 0, 0}}; }
 
 Request EncodeInquiry() { return EncodeQuery({kInquiryOpcode, 0, 0, 0, 0, 0}, 3, 36); }
@@ -191,8 +209,10 @@ Request EncodeReadCapacity() {
 
 Request EncodeCachingModeSense() {
   constexpr uint8_t kDisableBlockDescriptors = 0x08;
-  return EncodeQuery(
+  Request request = EncodeQuery(
       {kModeSense10Opcode, kDisableBlockDescriptors, kCachingModePage, 0, 0, 0, 0, 0, 0, 0}, 7, 64);
+  request.prefers_registered_path = true;
+  return request;
 }
 
 Request EncodeReserveIn(ReserveInAction action) {

@@ -38,12 +38,19 @@ enum class SenseKey : uint8_t {
   kMiscompare = 0xE,
 };
 
+// Additional sense codes in the high byte, and their qualifiers in the low byte.
+inline constexpr uint16_t kSpaceAllocationFailed = 0x2707;
+inline constexpr uint16_t kInsufficientRegistrationResources = 0x5504;
+
 struct Reply {
   Outcome outcome = Outcome::kNoAnswer;
   SenseKey sense_key = SenseKey::kNoSense;
+  uint16_t sense_code = 0;
   std::string description;  // For error messages.
   Buffer data;
   size_t residual_size = 0;
+  // With kReservationConflict: the read succeeded, and its SYNCHRONIZE CACHE met the conflict.
+  bool has_unsynchronized_data = false;
 };
 
 Reply ClassifyResponse(Response response);
@@ -54,7 +61,11 @@ tl::unexpected<Error> MakeCommandError(std::string_view command_name, const Repl
 // Returns the big-endian integer at `offset`. Bytes past the end of `data` read as 0.
 uint64_t LoadBigEndian(std::span<const uint8_t> data, size_t offset, size_t size);
 
-enum class VpdPage : uint8_t { kDeviceIdentification = 0x83, kBlockLimits = 0xB0 };
+enum class VpdPage : uint8_t {
+  kDeviceIdentification = 0x83,
+  kExtendedInquiry = 0x86,
+  kBlockLimits = 0xB0
+};
 
 inline constexpr uint8_t kCachingModePage = 0x08;
 
@@ -75,6 +86,8 @@ inline constexpr uint8_t kWriteExclusiveAllRegistrants = 7;
 
 // Returns READ(16), WRITE(16) or COMPARE AND WRITE, with a copy of the data to be sent.
 Request EncodeCommand(const Command& command, bool force_unit_access);
+// Covers the whole LUN, as the command that Linux sends does.
+Request EncodeSynchronizeCache();
 Request EncodeTestUnitReady();
 Request EncodeInquiry();
 Request EncodeInquiry(VpdPage page);

@@ -5,6 +5,18 @@
 #include <algorithm>
 
 namespace diskbound::scsi {
+namespace {
+
+constexpr Duration kRejectedRegistrationDelay = std::chrono::minutes(1);
+
+void ReportUnregisteredPath(Runtime& runtime, Path& path, const Error& error) {
+  spdlog::warn("SCSI path {} carries no writes: {}", path.GetInfo().name, error.ToString());
+  if (error.kind != ErrorKind::kUnavailable) {
+    path.next_registration_time = runtime.Now() + kRejectedRegistrationDelay;
+  }
+}
+
+}  // namespace
 
 Task<Result<uint8_t>> ReadReservationType(PathSet& paths) {
   CO_ASSIGN_OR_RETURN(
@@ -22,8 +34,13 @@ Task<Status> Reservations::Register(uint64_t key) {
   // Rejects another program's reservation before anything changes.
   CO_RETURN_IF_ERROR(co_await IsReserved());
 
+  const bool is_new_key = key != paths_.GetKey();
   paths_.SetKey(key);
+  unusable_key_time_.reset();
   const PathSet::PathList paths = paths_.GetPathsInService();
+  if (is_new_key) {
+    co_await MeasureScope(paths);
+  }
   std::vector<Task<Status>> tasks;
   for (const auto& path : paths) {
     tasks.push_back(ReplaceKey(path, ReserveOutAction::kRegisterAndIgnoreExistingKey, 0, key));
@@ -39,6 +56,11 @@ Task<Status> Reservations::Register(uint64_t key) {
     }
   }
   CO_RETURN_IF_ERROR(status);
+  for (size_t index = 0; index < paths.size(); ++index) {
+    if (!results[index]) {
+      ReportUnregisteredPath(paths_.GetRuntime(), *paths[index], results[index].error());
+    }
+  }
   co_return co_await EnsureReserved();
 }
 
@@ -50,13 +72,13 @@ Task<Status> Reservations::Unregister(UnregisterMode mode) {
   }
   // A host that sees a placeholder relies on the host that left it. That host gives it up only by
   // registering, and then looks later, so the host that looks last always has one to rely on.
-  CO_ASSIGN_OR_RETURN(const std::set<uint64_t> keys, co_await ReadKeys());
+  CO_ASSIGN_OR_RETURN(const std::multiset<uint64_t> keys, co_await ReadKeys());
   const bool needs_placeholder = mode == UnregisterMode::kKeepReservation
                                      ? !keys.contains(kPlaceholderKey)
-                                     : keys == std::set{key};
+                                     : !keys.empty() && keys.count(key) == keys.size();
+  paths_.ClearConfirmedKeys();
   std::vector<Task<Status>> tasks;
   for (const auto& path : paths_.GetPathsInService()) {
-    path->confirmed_key = 0;
     tasks.push_back(ReplaceKey(path, ReserveOutAction::kRegister, key,
                                needs_placeholder ? kPlaceholderKey : 0));
   }
@@ -78,7 +100,7 @@ Task<Status> Reservations::PreemptAndAbort(uint64_t victim_key) {
   CO_RETURN_IF_ERROR(co_await EnsureReserved());
   // A conflict has two causes: the victim's key has just gone, or the path is not registered.
   for (size_t attempt = 0; attempt <= paths_.GetPaths().size(); ++attempt) {
-    CO_ASSIGN_OR_RETURN(const std::set<uint64_t> keys, co_await ReadKeys());
+    CO_ASSIGN_OR_RETURN(const std::multiset<uint64_t> keys, co_await ReadKeys());
     CO_RETURN_IF_ERROR(CheckRegistered(keys));
     if (!keys.contains(victim_key)) {
       co_return CheckCommandsEnded(victim_key);
@@ -91,7 +113,7 @@ Task<Status> Reservations::PreemptAndAbort(uint64_t victim_key) {
         EncodeReserveOut(ReserveOutAction::kPreemptAndAbort, paths_.GetKey(), victim_key),
         paths_.GetCommandTimeout());
     if (reply.outcome == Outcome::kGood) {
-      preempted_keys_.insert(victim_key);
+      preempted_keys_.push_back(victim_key);
       co_return {};
     }
     if (reply.outcome == Outcome::kNoAnswer) {
@@ -108,7 +130,7 @@ Task<Status> Reservations::PreemptAndAbort(uint64_t victim_key) {
 // A target removes the key first and aborts the commands second, so only GOOD proves their end. An
 // unanswered command proves nothing even once it has ended: a peer may have removed the key.
 Status Reservations::CheckCommandsEnded(uint64_t absent_key) {
-  if (preempted_keys_.contains(absent_key)) {
+  if (std::ranges::count(preempted_keys_, absent_key) > 0) {
     return {};
   }
   std::erase_if(unanswered_preemptions_,
@@ -123,7 +145,11 @@ Status Reservations::CheckCommandsEnded(uint64_t absent_key) {
 
 Task<> Reservations::Maintain() {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
-  if (paths_.GetKey() == 0 || !paths_.SelectWritePath()) {
+  if (paths_.GetKey() == 0) {
+    co_return;
+  }
+  co_await AbandonUnusableKey();
+  if (!paths_.SelectWritePath()) {
     co_return;
   }
   // Polling is needed because the kernel's ALUA handler consumes the unit attention of a reset.
@@ -132,13 +158,39 @@ Task<> Reservations::Maintain() {
     co_return;
   }
   for (const auto& path : paths_.GetPathsInService()) {
-    if (path->confirmed_key != paths_.GetKey() && !path->IsStalled()) {
+    if (path->confirmed_key != paths_.GetKey() && !path->IsStalled() &&
+        paths_.GetRuntime().Now() >= path->next_registration_time) {
       co_await RegisterReturningPath(path);
     }
   }
 }
 
-Task<Result<std::set<uint64_t>>> Reservations::ReadKeys() {
+Task<> Reservations::AbandonUnusableKey() {
+  const uint64_t key = paths_.GetKey();
+  const Instant start = std::exchange(unusable_key_time_, {}).value_or(paths_.GetRuntime().Now());
+  const bool has_unregistered_path = std::ranges::any_of(
+      paths_.GetPathsInService(),
+      [&](const auto& path) { return path->confirmed_key != key && !path->IsStalled(); });
+  if (!has_unregistered_path || !paths_.MayWrite(key)) {
+    co_return;
+  }
+  const std::shared_ptr<Path> write_path = paths_.SelectWritePath();
+  if (write_path && (!write_path->IsStalled() || co_await ConfirmRegistration(*write_path))) {
+    co_return;
+  }
+  const Result<std::multiset<uint64_t>> keys = co_await ReadKeys();
+  if (!keys || !CheckRegistered(*keys)) {
+    co_return;
+  }
+  if (paths_.GetRuntime().Now() - start < paths_.GetCommandTimeout()) {
+    unusable_key_time_ = start;
+    co_return;
+  }
+  spdlog::warn("no SCSI path with reservation key {:#x} answers; the others need a new key", key);
+  paths_.ClearConfirmedKeys();
+}
+
+Task<Result<std::multiset<uint64_t>>> Reservations::ReadKeys() {
   CO_ASSIGN_OR_RETURN(
       const Buffer data,
       co_await paths_.Query("READ KEYS", EncodeReserveIn(ReserveInAction::kReadKeys)));
@@ -146,7 +198,7 @@ Task<Result<std::set<uint64_t>>> Reservations::ReadKeys() {
   if (size > data.size()) {
     co_return MakeError(EIO, "READ KEYS returned {} of {} bytes", data.size(), size);
   }
-  std::set<uint64_t> keys;
+  std::multiset<uint64_t> keys;
   for (size_t offset = 8; offset < size; offset += 8) {
     keys.insert(LoadBigEndian(data, offset, 8));
   }
@@ -166,7 +218,7 @@ Task<Status> Reservations::EnsureReserved() {
   if (is_reserved) {
     co_return {};
   }
-  CO_ASSIGN_OR_RETURN(const std::set<uint64_t> keys, co_await ReadKeys());
+  CO_ASSIGN_OR_RETURN(const std::multiset<uint64_t> keys, co_await ReadKeys());
   CO_RETURN_IF_ERROR(CheckRegistered(keys));
   const Reply reply = co_await paths_.Send(
       EncodeReserveOut(ReserveOutAction::kReserve, paths_.GetKey(), 0), Priority::kMetadata);
@@ -176,27 +228,48 @@ Task<Status> Reservations::EnsureReserved() {
   co_return {};
 }
 
-Status Reservations::CheckRegistered(const std::set<uint64_t>& keys) {
+Status Reservations::CheckRegistered(const std::multiset<uint64_t>& keys) {
   const uint64_t key = paths_.GetKey();
-  bool has_confirmed_path = false;
-  for (const auto& path : paths_.GetPaths()) {
-    if (!keys.contains(key)) {
-      path->confirmed_key = 0;
-    }
-    has_confirmed_path |= key != 0 && path->confirmed_key == key;
+  if (!keys.contains(key)) {
+    paths_.ClearConfirmedKeys();
   }
-  if (!has_confirmed_path) {
+  if (key == 0 || !paths_.MayWrite(key)) {
     return MakeError(ErrorKind::kNotRegistered,
                      "this host's reservation key {:#x} is not registered", key);
   }
   return {};
 }
 
+Task<> Reservations::MeasureScope(const PathSet::PathList& paths) {
+  for (auto first = paths.begin(); first != paths.end(); ++first) {
+    const PathInfo& info = (*first)->GetInfo();
+    PathSet::PathList others(first + 1, paths.end());
+    std::erase_if(others, [&](const auto& path) { return scope_.IsKnown(info, path->GetInfo()); });
+    if (others.empty() ||
+        !co_await ReplaceKey(*first, ReserveOutAction::kRegisterAndIgnoreExistingKey, 0,
+                             paths_.GetKey())) {
+      continue;
+    }
+    for (const auto& other : others) {
+      if (const std::optional<bool> has_key = co_await QueryRegistration(*other)) {
+        scope_.RecordObservation(info, other->GetInfo(), /*is_shared=*/*has_key);
+      }
+    }
+    co_return;
+  }
+}
+
 Task<Status> Reservations::ReplaceKey(std::shared_ptr<Path> path, ReserveOutAction action,
                                       uint64_t old_key, uint64_t new_key) {
   const std::string name = fmt::format("REGISTER on {}", path->GetInfo().name);
-  if (!co_await path->WaitForWrites(paths_.GetFailoverTimeout())) {
-    co_return MakeError(ErrorKind::kUnavailable, "{} must wait for an earlier write", name);
+  for (const auto& other : PathSet::PathList(paths_.GetPaths())) {
+    // A path that has confirmed `new_key` has no write under an earlier key.
+    const bool is_affected = other == path || (scope_.MayShare(path->GetInfo(), other->GetInfo()) &&
+                                               (new_key == 0 || other->confirmed_key != new_key));
+    if (is_affected && !co_await other->WaitForWrites(paths_.GetPathTimeout())) {
+      co_return MakeError(ErrorKind::kUnavailable, "{} must wait for an earlier write on {}", name,
+                          other->GetInfo().name);
+    }
   }
   const Reply reply = co_await path->SendWithRetry(EncodeReserveOut(action, old_key, new_key),
                                                    paths_.GetCommandTimeout());
@@ -209,15 +282,22 @@ Task<Status> Reservations::ReplaceKey(std::shared_ptr<Path> path, ReserveOutActi
   co_return {};
 }
 
-Task<bool> Reservations::ConfirmRegistration(Path& path) {
+Task<std::optional<bool>> Reservations::QueryRegistration(Path& path) {
   // Replacing a key with itself succeeds only where it is registered, and changes nothing.
   const uint64_t key = paths_.GetKey();
   const Reply reply = co_await path.SendWithRetry(
-      EncodeReserveOut(ReserveOutAction::kRegister, key, key), paths_.GetFailoverTimeout());
-  if (reply.outcome == Outcome::kReservationConflict && path.confirmed_key == key) {
+      EncodeReserveOut(ReserveOutAction::kRegister, key, key), paths_.GetPathTimeout());
+  if (reply.outcome != Outcome::kReservationConflict) {
+    co_return reply.outcome == Outcome::kGood ? std::optional(true) : std::nullopt;
+  }
+  if (path.confirmed_key == key) {
     path.confirmed_key = 0;
   }
-  co_return reply.outcome == Outcome::kGood;
+  co_return false;
+}
+
+Task<bool> Reservations::ConfirmRegistration(Path& path) {
+  co_return (co_await QueryRegistration(path)).value_or(false);
 }
 
 // Registering a path could undo a preemption. So the path carries no write until a witness, a path
@@ -226,14 +306,32 @@ Task<bool> Reservations::ConfirmRegistration(Path& path) {
 Task<> Reservations::RegisterReturningPath(std::shared_ptr<Path> path) {
   const uint64_t key = paths_.GetKey();
   const std::shared_ptr<Path> witness = paths_.SelectWritePath();
-  if (!witness || !co_await ConfirmRegistration(*witness)) {
+  if (!witness) {
     co_return;
   }
-  const Status status =
-      co_await ReplaceKey(path, ReserveOutAction::kRegisterAndIgnoreExistingKey, 0, key);
-  if (!status) {
-    spdlog::warn("{}", status.error().ToString());
-  } else if (co_await ConfirmRegistration(*witness)) {
+  const std::optional<bool> has_key = co_await QueryRegistration(*path);
+  if (!has_key.has_value()) {
+    co_return;
+  }
+  if (!*has_key) {
+    // This also proves that the witness has a separate registration, which stays as it is.
+    if (!co_await ConfirmRegistration(*witness)) {
+      co_return;
+    }
+    scope_.RecordObservation(path->GetInfo(), witness->GetInfo(), /*is_shared=*/false);
+    for (const auto& other : paths_.GetPaths()) {
+      if (other != witness && scope_.MayShare(path->GetInfo(), other->GetInfo())) {
+        other->confirmed_key = 0;
+      }
+    }
+    const Status status =
+        co_await ReplaceKey(path, ReserveOutAction::kRegisterAndIgnoreExistingKey, 0, key);
+    if (!status) {
+      ReportUnregisteredPath(paths_.GetRuntime(), *path, status.error());
+      co_return;
+    }
+  }
+  if (co_await ConfirmRegistration(*witness)) {
     path->confirmed_key = key;
     spdlog::info("SCSI path {} is registered", path->GetInfo().name);
   } else if (witness->confirmed_key != key) {

@@ -1,10 +1,12 @@
 // SCSI-3 persistent reservations over several paths.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <map>
 #include <set>
 
 #include "device/scsi/path_set.h"
+#include "device/scsi/registration_scope.h"
 
 namespace diskbound::scsi {
 
@@ -16,9 +18,9 @@ inline constexpr uint64_t kPlaceholderKey = 0x4449534B424F554E;
 // Returns 0 if the LUN is not reserved.
 Task<Result<uint8_t>> ReadReservationType(PathSet& paths);
 
-// Invariant: a path's key is replaced or removed only after every write on that path has ended.
-// Otherwise a new key would admit the old writes, and a peer that finds the old key absent would
-// take them to be aborted.
+// Invariant: a path's key is replaced or removed only after every write has ended on that path and
+// on those that may share its registration. Otherwise a new key would admit the old writes, and a
+// peer that finds the old key absent would take them to be aborted.
 class Reservations {
  public:
   explicit Reservations(PathSet& paths) : paths_(paths), mutex_(paths.GetRuntime(), 1) {}
@@ -43,28 +45,44 @@ class Reservations {
   // Registers the paths that lack the key, and checks that the reservation still exists.
   Task<> Maintain();
 
+  // Returns the key of each registration, of all hosts.
+  Task<Result<std::multiset<uint64_t>>> ReadKeys();
+
  private:
-  Task<Result<std::set<uint64_t>>> ReadKeys();
+  // A key that is no longer listed counts as removed by another host, which is safe.
+  static constexpr size_t kMaxPreemptedKeyCount = 4096;
+
   Task<Result<bool>> IsReserved();
   Task<Status> EnsureReserved();
   // Fails with EACCES, and stops all writes, if `keys` lacks this host's key.
-  Status CheckRegistered(const std::set<uint64_t>& keys);
+  Status CheckRegistered(const std::multiset<uint64_t>& keys);
+  // Stops all writes if only paths without the key answer, so that the node joins again with a new
+  // one: at once if the key has been preempted, and otherwise after the command timeout.
+  Task<> AbandonUnusableKey();
   // Returns the result of PreemptAndAbort for a key that is no longer registered.
   Status CheckCommandsEnded(uint64_t absent_key);
 
-  // Waits for the writes on `path`, then sends a registration that leaves it with `new_key`.
+  // Registers the new key on one of `paths`, and records which others then have it.
+  Task<> MeasureScope(const PathSet::PathList& paths);
+  // Waits for the writes that the invariant names, then sends a registration that leaves `path`
+  // with `new_key`.
   Task<Status> ReplaceKey(std::shared_ptr<Path> path, ReserveOutAction action, uint64_t old_key,
                           uint64_t new_key);
-  // Returns whether the target confirms that `path` is registered with the current key.
+  // Returns whether `path` is registered with the current key, or nothing if the target does not
+  // say.
+  Task<std::optional<bool>> QueryRegistration(Path& path);
   Task<bool> ConfirmRegistration(Path& path);
   Task<> RegisterReturningPath(std::shared_ptr<Path> path);
 
   PathSet& paths_;
   Semaphore mutex_;  // Held while registrations change.
+  RegistrationScope scope_;
+  // Since when only paths without the key have answered.
+  std::optional<Instant> unusable_key_time_;
   // By victim key, the path on which a PREEMPT AND ABORT had no answer.
   std::map<uint64_t, std::shared_ptr<Path>> unanswered_preemptions_;
   // Keys for which a PREEMPT AND ABORT of this process succeeded.
-  std::set<uint64_t> preempted_keys_;
+  boost::circular_buffer<uint64_t> preempted_keys_{kMaxPreemptedKeyCount};
 };
 
 }  // namespace diskbound::scsi

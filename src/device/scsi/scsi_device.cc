@@ -19,10 +19,17 @@ IoStatus CombineStatuses(const std::vector<IoStatus>& statuses) {
     return statuses.front();
   }
   // kReservationConflict would promise that no part took effect.
-  const bool is_known = std::ranges::all_of(statuses, [](IoStatus status) {
-    return status == IoStatus::kOk || status == IoStatus::kFailed;
-  });
-  return is_known ? IoStatus::kFailed : IoStatus::kUnknown;
+  for (const IoStatus status : {IoStatus::kUnknown, IoStatus::kReservationConflict}) {
+    if (std::ranges::count(statuses, status) > 0) {
+      return IoStatus::kUnknown;
+    }
+  }
+  return std::ranges::count(statuses, IoStatus::kFailed) > 0 ? IoStatus::kFailed
+                                                             : IoStatus::kNoSpace;
+}
+
+auto FindUnverifiedCheck(const LunReport& report) {
+  return std::ranges::find(report.checks, ProbeCheck::Verdict::kUnverified, &ProbeCheck::verdict);
 }
 
 }  // namespace
@@ -32,7 +39,7 @@ Task<Status> ScsiDevice::Open() {
     CO_RETURN_IF_ERROR(paths_.GetTransport().ClaimExclusiveUse());
   }
   CO_RETURN_IF_ERROR(co_await paths_.Connect());
-  CO_ASSIGN_OR_RETURN(report_, co_await InspectLun(paths_, options_.allows_atomicity_defect));
+  CO_ASSIGN_OR_RETURN(report_, co_await InspectLun(paths_, options_));
   CO_RETURN_IF_ERROR(CheckFitness());
   paths_.GetRuntime().Spawn(MonitorPaths());
   paths_.GetRuntime().Spawn(MonitorReservation());
@@ -40,7 +47,7 @@ Task<Status> ScsiDevice::Open() {
 }
 
 bool ScsiDevice::IsUnverified() const {
-  return report_.checks.back().verdict == ProbeCheck::Verdict::kUnverified;
+  return FindUnverifiedCheck(report_) != report_.checks.end();
 }
 
 Status ScsiDevice::CheckFitness() const {
@@ -69,13 +76,21 @@ Task<IoStatus> ScsiDevice::Execute(Command command) {
 }
 
 Task<IoStatus> ScsiDevice::ExecuteTransfer(Command command) {
-  // FUA on a read makes the target destage what it returns. Without a volatile cache, it would only
-  // bypass the array's read cache.
-  const bool force_unit_access = command.kind == Command::Kind::kRead
-                                     ? report_.properties.has_write_cache
-                                     : report_.properties.has_fua;
-  const Reply reply =
-      co_await paths_.Send(EncodeCommand(command, force_unit_access), command.priority);
+  const bool is_read = command.kind == Command::Kind::kRead;
+  if (!is_read && options_.is_read_only) {
+    co_return IoStatus::kFailed;
+  }
+  if (!report_.properties.durability) {
+    if (!is_read) {
+      co_return IoStatus::kReservationConflict;
+    }
+    has_read_without_policy_ = true;
+  }
+  const DurabilityPolicy policy = report_.properties.durability.value_or(DurabilityPolicy());
+  Request request =
+      EncodeCommand(command, is_read ? policy.reads_with_fua : policy.writes_with_fua);
+  request.needs_cache_synchronization = policy.synchronizes_cache;
+  const Reply reply = co_await paths_.Send(std::move(request), command.priority);
   switch (reply.outcome) {
     case Outcome::kGood:
       // A target can transfer part of a READ or WRITE and still report GOOD.
@@ -93,12 +108,26 @@ Task<IoStatus> ScsiDevice::ExecuteTransfer(Command command) {
     case Outcome::kReservationConflict:
       co_return IoStatus::kReservationConflict;
     case Outcome::kRejected:
-      spdlog::error("the LUN rejected a command for {} bytes at sector {}: {}", command.GetSize(),
-                    command.sector, reply.description);
-      co_return IoStatus::kFailed;
+      co_return ReportRejection(command, reply);
     default:
       co_return IoStatus::kUnknown;
   }
+}
+
+IoStatus ScsiDevice::ReportRejection(const Command& command, const Reply& reply) {
+  const bool is_pool_full = command.kind != Command::Kind::kRead &&
+                            reply.sense_key == SenseKey::kDataProtect &&
+                            reply.sense_code == kSpaceAllocationFailed;
+  if (!is_pool_full) {
+    spdlog::error("the LUN rejected a command for {} bytes at sector {}: {}", command.GetSize(),
+                  command.sector, reply.description);
+    return IoStatus::kFailed;
+  }
+  if (const Instant now = paths_.GetRuntime().Now(); now >= next_full_pool_log_time_) {
+    next_full_pool_log_time_ = now + std::chrono::minutes(1);
+    spdlog::error("the LUN rejects writes: {}", reply.description);
+  }
+  return IoStatus::kNoSpace;
 }
 
 Task<IoStatus> ScsiDevice::ResolveMiscompare(Command command) {
@@ -127,19 +156,30 @@ Task<Status> ScsiDevice::Drain() {
 
 Task<Status> ScsiDevice::Register(uint64_t key) {
   CHECK(HasReservations());
+  if (options_.is_read_only) {
+    co_return MakeError(EROFS, "the device is open for reading only");
+  }
   if (key == 0) {
     co_return co_await reservations_.Unregister(Reservations::UnregisterMode::kKeepReservation);
   }
   CO_RETURN_IF_ERROR(co_await reservations_.Register(key));
   has_registered_ = true;
+  CO_RETURN_IF_ERROR(co_await CompleteInspection(paths_, report_));
+  CO_RETURN_IF_ERROR(CheckFitness());
   if (IsUnverified()) {
-    CO_ASSIGN_OR_RETURN(report_.checks.back(),
-                        co_await CheckCompareAndWrite(paths_, report_.properties));
+    co_return MakeError(EROFS, "{}", FindUnverifiedCheck(report_)->detail);
   }
-  if (IsUnverified()) {
-    co_return MakeError(EROFS, "{}", report_.checks.back().detail);
+  co_return co_await SynchronizeEarlierReads();
+}
+
+Task<Status> ScsiDevice::SynchronizeEarlierReads() {
+  const DurabilityPolicy policy = report_.properties.durability.value_or(DurabilityPolicy());
+  if (!policy.synchronizes_cache && !(policy.reads_with_fua && has_read_without_policy_)) {
+    co_return {};
   }
-  co_return CheckFitness();
+  CO_RETURN_IF_ERROR(co_await paths_.Query("SYNCHRONIZE CACHE", EncodeSynchronizeCache()));
+  has_read_without_policy_ = false;
+  co_return {};
 }
 
 Task<Status> ScsiDevice::RemoveTemporaryKey() {
@@ -154,14 +194,14 @@ Task<Status> ScsiDevice::PreemptAndAbort(uint64_t victim_key) {
 Task<> ScsiDevice::MonitorPaths() {
   while (true) {
     // One second with the default command timeout.
-    co_await paths_.GetRuntime().Sleep(paths_.GetFailoverTimeout() / 3);
+    co_await paths_.GetRuntime().Sleep(paths_.GetPathTimeout() / 3);
     co_await paths_.Refresh();
   }
 }
 
 Task<> ScsiDevice::MonitorReservation() {
   while (true) {
-    co_await paths_.GetRuntime().Sleep(paths_.GetFailoverTimeout());
+    co_await paths_.GetRuntime().Sleep(paths_.GetPathTimeout());
     co_await reservations_.Maintain();
   }
 }

@@ -23,12 +23,18 @@ class ScsiDevice final : public BlockDevice {
   Task<Status> Open();
   // The checks that Open() completed, whether or not it succeeded.
   [[nodiscard]] const std::vector<ProbeCheck>& GetChecks() const { return report_.checks; }
-  // Whether Open() could not test COMPARE AND WRITE. Register() then tests it.
+  // Whether Open() could not run every check. Register() then runs the others.
   [[nodiscard]] bool IsUnverified() const;
   // Ends a registration that only served to test a LUN that others have reserved.
   Task<Status> RemoveTemporaryKey();
+  // Returns the key of each registration, of all hosts.
+  Task<Result<std::multiset<uint64_t>>> ReadKeys() { return reservations_.ReadKeys(); }
 
   [[nodiscard]] uint64_t GetSectorCount() const override { return report_.properties.sector_count; }
+  // Arrays take up to 300 s for a controller failover. The rest is for paths to return.
+  [[nodiscard]] Duration GetFailoverTimeout() const override { return std::chrono::seconds(360); }
+  // A reservation can keep a host that is not registered from making the result of a read durable.
+  // The read succeeds, and its result is durable once Register() has succeeded.
   Task<IoStatus> Execute(Command command) override;
 
   // SCSI knows paths, not initiator names. Drain() covers the paths that this host has now, and
@@ -48,8 +54,12 @@ class ScsiDevice final : public BlockDevice {
   [[nodiscard]] Status CheckFitness() const;
   // `command` must be within the transfer limit.
   Task<IoStatus> ExecuteTransfer(Command command);
+  // Logs a command that ended with Outcome::kRejected, and returns its status.
+  IoStatus ReportRejection(const Command& command, const Reply& reply);
   // Returns the outcome of a COMPARE AND WRITE whose last copy miscompared.
   Task<IoStatus> ResolveMiscompare(Command command);
+  // Makes durable what this host read while it was not registered.
+  Task<Status> SynchronizeEarlierReads();
   Task<> MonitorPaths();
   Task<> MonitorReservation();
 
@@ -58,6 +68,8 @@ class ScsiDevice final : public BlockDevice {
   Reservations reservations_;
   LunReport report_;
   bool has_registered_ = false;
+  bool has_read_without_policy_ = false;
+  Instant next_full_pool_log_time_{};
 };
 
 // Returns a device on the Linux transport that is yet to be opened.

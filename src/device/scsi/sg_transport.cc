@@ -17,6 +17,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// The default of Linux's disk driver, for which arrays are designed. If the abort after a timeout
+// fails, the kernel resets the LUN, which affects every host.
+constexpr Duration kMinKernelTimeout = std::chrono::seconds(30);
+
 // Returns the first line of a sysfs file, or "" if it cannot be read.
 std::string ReadAttribute(const fs::path& path) {
   std::string line;
@@ -39,7 +43,14 @@ std::optional<PathInfo> DescribePath(const fs::path& directory) {
     return std::nullopt;
   }
   const std::string access_state = ReadAttribute(directory / "device/access_state");
+  // The link ends in HOST:CHANNEL:TARGET:LUN.
+  std::error_code error;
+  const std::string address = fs::read_symlink(directory / "device", error).filename();
+  if (error) {
+    return std::nullopt;
+  }
   return PathInfo{.name = directory.filename(),
+                  .adapter = address.substr(0, address.find(':')),
                   .queue_depth = queue_depth,
                   .max_transfer_size = max_transfer_size,
                   .is_optimized = access_state.empty() || access_state == "active/optimized"};
@@ -135,7 +146,8 @@ Result<std::unique_ptr<Transport>> OpenSgTransport(EventLoop& loop, const std::s
                      "and NVMe devices cannot carry COMPARE AND WRITE",
                      device_path);
   }
-  return std::make_unique<SgTransport>(loop, device_path, directory, is_multipath, command_timeout);
+  return std::make_unique<SgTransport>(loop, device_path, directory, is_multipath,
+                                       std::max(command_timeout, kMinKernelTimeout));
 }
 
 }  // namespace diskbound::scsi

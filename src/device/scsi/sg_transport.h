@@ -11,8 +11,8 @@
 namespace diskbound::scsi {
 
 // Fails with ENODEV unless `device_path` is a whole SCSI disk or a multipath map. The kernel aborts
-// a command after `command_timeout`, or after 7 s if that is longer. Channels start threads, so the
-// process must not fork afterwards.
+// a command after `command_timeout`, or after 30 s if that is longer. Channels start threads, so
+// the process must not fork afterwards.
 Result<std::unique_ptr<Transport>> OpenSgTransport(EventLoop& loop, const std::string& device_path,
                                                    Duration command_timeout);
 

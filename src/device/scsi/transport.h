@@ -25,6 +25,10 @@ struct Request {
   std::vector<uint8_t> cdb;
   std::shared_ptr<const Buffer> data_out;
   size_t data_in_size = 0;
+  // The command changes nothing, but a target may refuse it on a path without a registration.
+  bool prefers_registered_path = false;
+  // The command is complete only after a SYNCHRONIZE CACHE. See Path::SendAndSynchronize.
+  bool needs_cache_synchronization = false;
 };
 
 struct Response {
@@ -54,6 +58,7 @@ class Channel {
 
 struct PathInfo {
   std::string name;
+  std::string adapter;  // Equal for the paths of one initiator port.
   size_t queue_depth = 0;
   size_t max_transfer_size = 0;
   bool is_optimized = true;  // False in every ALUA state but active/optimized.

@@ -1,3 +1,6 @@
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
+
 #include "device/scsi/scsi_fixture.h"
 
 namespace diskbound::scsi {
@@ -7,10 +10,6 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 
 using ScsiReservationsTest = ScsiFixture;
-
-bool IsReserveOut(const Request& request, ReserveOutAction action) {
-  return request.cdb[0] == kReserveOutOpcode && request.cdb[1] == static_cast<uint8_t>(action);
-}
 
 bool IsPreemption(const Request& request) {
   return IsReserveOut(request, ReserveOutAction::kPreemptAndAbort);
@@ -193,6 +192,65 @@ TEST_F(ScsiReservationsTest, VictimStaysFencedAfterAllOthersHaveLeft) {
   EXPECT_THAT(first.Register(4), Succeeds());
   EXPECT_THAT(first.Register(0), Succeeds());
   EXPECT_THAT(target.ListKeys(), ElementsAre(kPlaceholderKey));
+}
+
+TEST_F(ScsiReservationsTest, FencedHostWithAFailedPathSeesTheConflictAndRegistersAgain) {
+  Initiator& victim = Open(4, 1);
+  victim.host.paths[3].is_down = true;
+  world.RunFor(5s);
+  ASSERT_THAT(Open(1, 2).Preempt(1), Succeeds());
+  EXPECT_EQ(victim.Write(1, 1), IoStatus::kReservationConflict);
+  EXPECT_THAT(victim.Register(3), Succeeds());
+  EXPECT_EQ(victim.Write(1, 1), IoStatus::kOk);
+}
+
+TEST_F(ScsiReservationsTest, FencedHostWithAStalledPathSeesTheConflict) {
+  Initiator& victim = Open(2, 1);
+  victim.host.paths[1].should_hold = IsAnyCommand;
+  world.RunFor(10s);
+  ASSERT_THAT(Open(1, 2).Preempt(1), Succeeds());
+  EXPECT_NE(victim.Write(1, 1), IoStatus::kOk);
+  EXPECT_EQ(victim.Write(1, 1), IoStatus::kReservationConflict);
+}
+
+TEST_F(ScsiReservationsTest, AbandonsAKeyThatOnlyFailedPathsHave) {
+  Initiator& node = Open(1, 1);
+  node.host.paths[0].is_down = true;
+  world.RunFor(5s);
+  node.host.AddPath();
+  world.RunFor(2 * kCommandTimeout);
+  EXPECT_EQ(node.Write(1, 1), IoStatus::kReservationConflict);
+  EXPECT_THAT(node.Register(2), Succeeds());
+  EXPECT_EQ(node.Write(1, 1), IoStatus::kOk);
+}
+
+TEST_F(ScsiReservationsTest, KeepsItsKeyThroughAnOutageOfAllPaths) {
+  Initiator& node = Open(2, 1);
+  node.host.paths[0].is_down = node.host.paths[1].is_down = true;
+  world.RunFor(300s);
+  node.host.paths[0].is_down = false;
+  EXPECT_EQ(node.Write(1, 1), IoStatus::kOk);
+}
+
+TEST_F(ScsiReservationsTest, ExplainsTheRegistrationLimitAndUsesFreedRegistrations) {
+  target.max_registration_count = 9;
+  Open(4, 1);
+  Initiator& second = Open(4, 2);
+  const auto log = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(100);
+  spdlog::default_logger()->sinks().push_back(log);
+  Initiator& third = Open(4, 3);
+  spdlog::default_logger()->sinks().pop_back();
+  const auto explains_limit = testing::HasSubstr("limit on registrations");
+  EXPECT_THAT(log->last_formatted(), testing::Contains(explains_limit).Times(3));
+  EXPECT_EQ(third.Write(1, 1), IoStatus::kOk);
+
+  const Status status = Open(4).Register(4);
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, explains_limit);
+
+  ASSERT_THAT(second.Preempt(1), Succeeds());
+  world.RunFor(70s);
+  EXPECT_THAT(target.ListKeys(), ElementsAre(2, 2, 2, 2, 3, 3, 3, 3));
 }
 
 TEST_F(ScsiReservationsTest, RestoresAReleasedReservation) {

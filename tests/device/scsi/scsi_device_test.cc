@@ -87,6 +87,44 @@ TEST_F(ScsiDeviceTest, PartlyFencedWriteIsUnknown) {
   EXPECT_EQ(node.Run(node.device.Write(0, std::vector<uint8_t>(1024, 1))), IoStatus::kUnknown);
 }
 
+TEST_F(ScsiDeviceTest, ReportsAFullThinPoolAsNoSpace) {
+  target.max_transfer_sectors = 1;
+  Initiator& node = Open(1, 1);
+  target.is_pool_full = true;
+  EXPECT_EQ(node.Write(1, 1), IoStatus::kNoSpace);
+  EXPECT_EQ(node.Run(node.device.CompareAndWrite(1, MakeSector(0), MakeSector(1))),
+            IoStatus::kNoSpace);
+  target.is_pool_full = false;
+  EXPECT_EQ(node.Write(1, 1), IoStatus::kOk);
+
+  // Only the second transfer of a write is refused.
+  uint8_t qualifier = 0x07;
+  node.host.paths[0].intercept = [&](const Request& request) {
+    return IsPlainWrite(request) && request.cdb[9] == 1
+               ? std::optional(MakeSense(0x7, 0x27, qualifier))
+               : std::nullopt;
+  };
+  EXPECT_EQ(node.Run(node.device.Write(0, std::vector<uint8_t>(1024, 1))), IoStatus::kNoSpace);
+  qualifier = 0x00;  // WRITE PROTECTED
+  EXPECT_EQ(node.Run(node.device.Write(0, std::vector<uint8_t>(1024, 1))), IoStatus::kFailed);
+}
+
+TEST_F(ScsiDeviceTest, ReadOnlyDeviceSendsNoCommandThatCanChangeTheLun) {
+  MockHost& host = Open(2, 1).host;
+  initiators.clear();
+  Initiator& tool =
+      initiators.emplace_back(world, target, host, DeviceOptions{.is_read_only = true});
+  ASSERT_THAT(tool.Run(tool.device.Open()), Succeeds());
+  EXPECT_TRUE(tool.device.HasReservations());
+  EXPECT_EQ(tool.ReadValue(1), 0);
+  EXPECT_EQ(tool.Write(1, 1), IoStatus::kFailed);
+  EXPECT_THAT(tool.Register(2), FailsWithCode(EROFS));
+  world.RunFor(20s);
+  for (const MockPath& path : host.paths) {
+    EXPECT_EQ(std::ranges::count_if(path.requests, &Request::IsWrite), 0);
+  }
+}
+
 TEST_F(ScsiDeviceTest, ResendsOnlyWritesThatWereNotExecuted) {
   Initiator& node = Open(1);
   MockPath& path = node.host.paths[0];
@@ -364,8 +402,9 @@ TEST_F(ScsiFitnessTest, Refuses4KnSectors) {
   EXPECT_THAT(GetOpenError(), HasSubstr("sector size is 4096"));
 }
 
-TEST_F(ScsiFitnessTest, RefusesAVolatileCacheWithoutFua) {
+TEST_F(ScsiFitnessTest, RefusesAVolatileCacheWithoutFuaOrSynchronizeCache) {
   target.has_fua = false;
+  AnswerOpcode(kSynchronizeCacheOpcode, MakeSense(0x5, 0x20, 0));
   EXPECT_THAT(GetOpenError(), HasSubstr("volatile write cache"));
 }
 
@@ -402,6 +441,12 @@ TEST_F(ScsiFitnessTest, WarnsOfAnArrayThatNeedsExplicitFailover) {
   EXPECT_EQ(Open(2).device.GetChecks().front().verdict, ProbeCheck::Verdict::kPassed);
   target.alua_support = 2;
   EXPECT_EQ(Open(2).device.GetChecks().front().verdict, ProbeCheck::Verdict::kWarning);
+}
+
+TEST_F(ScsiFitnessTest, WarnsOfThinProvisioning) {
+  EXPECT_EQ(Open(1).GetVerdict("provisioning"), ProbeCheck::Verdict::kPassed);
+  target.is_thin = true;
+  EXPECT_EQ(Open(1).GetVerdict("provisioning"), ProbeCheck::Verdict::kWarning);
 }
 
 TEST_F(ScsiFitnessTest, IncompleteReservationsAreNotUsed) {

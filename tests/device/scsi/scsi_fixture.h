@@ -25,6 +25,9 @@ inline Sector MakeSector(uint8_t value) {
 
 inline bool IsAnyCommand(const Request& /*request*/) { return true; }
 inline bool IsPlainWrite(const Request& request) { return request.cdb[0] == kWriteOpcode; }
+inline bool IsReserveOut(const Request& request, ReserveOutAction action) {
+  return request.cdb[0] == kReserveOutOpcode && request.cdb[1] == static_cast<uint8_t>(action);
+}
 
 // One process with the device open. The methods advance time until the operation has finished.
 struct Initiator {
@@ -47,6 +50,16 @@ struct Initiator {
   }
   IoStatus Write(uint64_t sector, uint8_t value, Priority priority = Priority::kMetadata) {
     return Run(WriteValue(sector, value, priority));
+  }
+  // Returns the first byte of the sector, or nothing if the read fails.
+  std::optional<uint8_t> ReadValue(uint64_t sector) {
+    Sector contents{};
+    return Run(device.Read(sector, contents)) == IoStatus::kOk ? std::optional(contents[0])
+                                                               : std::nullopt;
+  }
+  [[nodiscard]] std::optional<ProbeCheck::Verdict> GetVerdict(std::string_view check_name) const {
+    const auto check = std::ranges::find(device.GetChecks(), check_name, &ProbeCheck::name);
+    return check == device.GetChecks().end() ? std::nullopt : std::optional(check->verdict);
   }
   Status Register(uint64_t key) { return Run(device.Register(key)); }
   Status Preempt(uint64_t key) { return Run(device.PreemptAndAbort(key)); }

@@ -6,7 +6,7 @@ import re
 import iscsi
 from guests import Guest, map_concurrently, wait_until
 from iscsi import MULTIPATH_DEVICE
-from lio_fixture import SHARED_LUN_SIZE, LioFixture
+from lio_fixture import PLACEHOLDER_KEY, SHARED_LUN_SIZE, LioFixture
 from load import UNLIMITED_COUNT, Load, create_directories
 
 DIRECTORY = "/mnt/job"
@@ -185,7 +185,17 @@ class FilesystemTest(LioFixture):
 
         second.run_command("diskbound bench publish /mnt --count 50 --directories 7 --quiet")
         self.assertIn(second.name, first.run_command(f"diskbound status {MULTIPATH_DEVICE}"))
+        command = f"diskbound registrations {MULTIPATH_DEVICE}"
+        keys = json.loads(first.run_command(f"{command} --json 2>/dev/console"))["keys"]
+        self.assertEqual(
+            {key["node_name"]: key["registration_count"] for key in keys},
+            {first.name: 2, second.name: 2},
+        )
+        self.assertIn("in use on this host", first.try_command(f"{command} --unregister")[1])
         map_concurrently(self.unmount_volume, survivors)
+        for node in survivors:
+            node.run_command(f"{command} --unregister")
+        self.assertEqual(self.list_keys(), [PLACEHOLDER_KEY] * 2)
         report = json.loads(
             second.run_command(
                 f"diskbound fsck {MULTIPATH_DEVICE} --verify-data --json 2>/dev/console", 300

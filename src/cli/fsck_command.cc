@@ -137,7 +137,8 @@ Task<Status> RunFsck(EventLoop& loop, BlockDevice& device, FsckArguments argumen
     // The disk server executes the commands of one initiator one at a time.
     const DeviceOptions options = {
         .location = arguments.location,
-        .initiator_name = fmt::format("fsck-reader-{}", arguments.options.workers.size())};
+        .initiator_name = fmt::format("fsck-reader-{}", arguments.options.workers.size()),
+        .is_read_only = true};
     CO_ASSIGN_OR_RETURN(thread, WorkerThread::Start(loop, [&](EventLoop& thread_loop) {
                           return OpenDevice(thread_loop, options);
                         }));

@@ -54,25 +54,30 @@ def has_matching_test(program: Path, test_filter: str) -> bool:
     return b"\n  " in subprocess.check_output(command)
 
 
+def find_mutant_failure(program: Path, unchanged_program: Path, test_filter: str) -> str | None:
+    """Returns the failure of a test that, run alone, fails in `program` and only there."""
+    while failure := find_failure(program, {"GTEST_FILTER": test_filter}):
+        test_name = get_test_name(failure)
+        if not has_matching_test(program, test_name):
+            raise subprocess.SubprocessError(f"the program failed outside a test: {failure}")
+        if find_failure(unchanged_program, {"GTEST_FILTER": test_name}):
+            print(f"ignoring {test_name}, which fails with the unchanged sources", flush=True)
+        elif find_failure(program, {"GTEST_FILTER": test_name}):
+            return failure
+        test_filter += (":" if "-" in test_filter else "-") + test_name
+    return None
+
+
 def check_mutant(builder: VariantBuilder, mutant: Variant) -> str | None:
-    """Returns a test that fails with `mutant` and passes without it, or None."""
+    """Returns the filter of a test that catches `mutant`, or None."""
     if mutant.test_name and not has_matching_test(builder.program, mutant.test_name):
-        print(f"{mutant.name}: ERROR: no test matches {mutant.test_name}", flush=True)
-        return None
+        print(f"{mutant.name}: no test matches {mutant.test_name}", flush=True)
     with tempfile.TemporaryDirectory() as directory:
-        program = builder.build(mutant, Path(directory))
-        failure = mutant.test_name and find_failure(program, {"GTEST_FILTER": mutant.test_name})
-        is_caught_by_named_test = bool(failure)
-        failure = failure or find_failure(program, {"GTEST_FILTER": f"*-{mutant.test_name}"})
-    if not failure:
-        print_verdict(mutant, None)
-        return None
-    test_name = get_test_name(failure)
-    if baseline_failure := find_failure(builder.program, {"GTEST_FILTER": test_name}):
-        print(f"{mutant.name}: ERROR: the unchanged sources fail {baseline_failure}", flush=True)
-        return None
+        programs = builder.build(mutant, Path(directory)), builder.program
+        named_failure = mutant.test_name and find_mutant_failure(*programs, mutant.test_name)
+        failure = named_failure or find_mutant_failure(*programs, "*")
     print_verdict(mutant, failure)
-    return mutant.test_name if is_caught_by_named_test else test_name
+    return mutant.test_name if named_failure else failure and get_test_name(failure)
 
 
 def save_test_name(mutant: Variant, test_name: str) -> None:

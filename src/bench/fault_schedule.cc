@@ -82,6 +82,7 @@ Result<std::vector<ScheduledFault>> ExpandFaults(const std::vector<ScheduledFaul
     const Duration lease_period = cluster.GetLeasePeriod();
     fault.duration =
         fault.duration.value_or(TargetsNode(fault.kind) ? lease_period * 3 / 2 : lease_period / 4);
+    fault.is_outage = !TargetsNode(fault.kind) && *fault.duration >= 2 * lease_period;
     do {
       schedule.push_back(fault);
       fault.start_offset += period;
@@ -106,6 +107,7 @@ Result<FaultRecord> InjectFault(const ScheduledFault& fault, const LocalCluster&
   FaultRecord record{
       .description = fmt::format("{} {}", is_kill ? "kill" : "pause", member.GetName()),
       .node_index = fault.node_index,
+      .is_outage = fault.is_outage,
       .start = GetTime()};
   RETURN_IF_ERROR(is_kill ? cluster.Kill(member) : cluster.Pause(member));
   print_progress(fmt::format("{} for {} s", record.description, ToSeconds(*fault.duration)));

@@ -20,18 +20,22 @@ struct ScheduledFault {
   std::optional<Duration> duration;
   // The default is nodes 1, 2, 3 and so on, in the order of the faults.
   std::optional<size_t> node_index;
+  // Set by ExpandFaults() for a disk server fault that lasts for the default `io_timeout` of two
+  // lease periods, or longer. Calls may then fail on every node.
+  bool is_outage = false;
 };
 
 // A fault that has happened.
 struct FaultRecord {
   // Whether an operation on `node` from `operation_start` to `operation_end` may have been slowed
-  // or failed because that node itself was the victim.
+  // or failed because that node itself was the victim, or because of an outage.
   [[nodiscard]] bool Impairs(size_t node, Instant operation_start, Instant operation_end) const {
-    return node_index == node && operation_start <= recovery_end && operation_end >= start;
+    return (is_outage || node_index == node) && operation_start <= recovery_end && operation_end >= start;
   }
 
   std::string description;
   std::optional<size_t> node_index;
+  bool is_outage = false;
   Instant start{};
   Instant end{};
   // One lease period after `end`, by which time the victim must have rejoined.

@@ -10,6 +10,8 @@ namespace {
 // With this shape, 98% of the sizes are between 0.11 and 4.7 times the mean.
 constexpr double kSizeSigma = 0.8;
 constexpr double kMaxSizeFactor = 32;
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kRetryTimeout = std::chrono::minutes(15);
 
 // Calls `operation`. If the parent directories of `path` are missing, creates them and repeats it.
 template <typename Operation>
@@ -74,7 +76,8 @@ FileRecord FileSet::PlanFile(Worker& worker) {
 }
 
 bool FileSet::Publish(Worker& worker, FileRecord file) {
-  const Instant start = GetTime();
+  Instant start = GetTime();
+  const Instant retry_deadline = start + kRetryTimeout;
   const std::string path = GetPath(file);
   std::string temporary_path = path;
   if (options_.publication == Publication::kRename) {
@@ -82,7 +85,16 @@ bool FileSet::Publish(Worker& worker, FileRecord file) {
   } else if (options_.publication == Publication::kStagedRename) {
     temporary_path = fmt::format("{}-staging-{}/{}.tmp", options_.name, worker.index, file.number);
   }
-  const Status status = WriteAndRename(worker.mount, file, path, temporary_path);
+  Status status = WriteAndRename(worker.mount, file, path, temporary_path, /*is_retry=*/false);
+  while (!status && options_.retries_writes && !benchmark_.IsAborted()) {
+    benchmark_.ReportError(worker.node_index, start, status.error());
+    if (start > retry_deadline) {
+      benchmark_.Abort(fmt::format("cannot publish {} within {} s", path, ToSeconds(kRetryTimeout)));
+    }
+    SleepUntil(GetTime() + kRetryDelay);
+    start = GetTime();
+    status = WriteAndRename(worker.mount, file, path, temporary_path, /*is_retry=*/true);
+  }
   if (!status) {
     benchmark_.ReportError(worker.node_index, start, status.error());
     AddUncertainPath(temporary_path);
@@ -98,10 +110,10 @@ bool FileSet::Publish(Worker& worker, FileRecord file) {
 }
 
 Status FileSet::WriteAndRename(Mount& mount, const FileRecord& file, const std::string& path,
-                               const std::string& temporary_path) {
+                               const std::string& temporary_path, bool is_retry) {
   const bool has_rename = options_.publication != Publication::kClose;
   const TransferOptions transfer{.request_size = options_.request_size,
-                                 .is_synchronized = has_rename};
+                                 .is_synchronized = has_rename, .truncates = is_retry};
   RETURN_IF_ERROR(CallWithParents(mount, temporary_path, [&] {
     return mount.WriteFile(temporary_path, GetContent(file), transfer);
   }));

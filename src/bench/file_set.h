@@ -46,6 +46,9 @@ struct FileSetOptions {
   double sample_percent = 100;
   // See FileContent.
   bool is_sparse = false;
+  // Whether a writer starts its file again, under the same names, after an error of the kind that a
+  // fault causes. Every planned file must then exist, and no temporary name.
+  bool retries_writes = false;
 };
 
 // Thread-safe. Every function reports what goes wrong to the Benchmark. Files are read and deleted
@@ -81,7 +84,7 @@ class FileSet {
   [[nodiscard]] std::string GetDirectoryPath(size_t directory_index) const;
   [[nodiscard]] FileContent GetContent(const FileRecord& file) const;
   Status WriteAndRename(Mount& mount, const FileRecord& file, const std::string& path,
-                        const std::string& temporary_path);
+                        const std::string& temporary_path, bool is_retry);
   // Returns whether a node gave an answer, right or wrong.
   bool Verify(FileRecord& file, double sample_percent, OperationLog* log);
   void VerifyListing(size_t directory_index, const std::vector<const FileRecord*>& files,

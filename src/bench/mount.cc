@@ -89,7 +89,7 @@ Status Mount::WriteFile(std::string_view path, FileContent content,
                         const TransferOptions& options) {
   ASSIGN_OR_RETURN(const int file, Call("create", path, [&] {
                      return openat(root_, AddPrefix(path).c_str(),
-                                   O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
+                                   O_WRONLY | O_CREAT | O_CLOEXEC | (options.truncates ? O_TRUNC : O_EXCL), 0644);
                    }));
   Status status = WriteContent(file, path, content, options);
   if (close(file) != 0 && status) {

@@ -22,6 +22,8 @@ struct TransferOptions {
   uint64_t request_size = kDefaultRequestSize;
   // Writing: whether to call fsync() before close().
   bool is_synchronized = true;
+  // Writing: whether to open the file with O_TRUNC instead of O_EXCL.
+  bool truncates = false;
   // Reading: the share of the requests that is issued. The last request always is.
   double sample_percent = 100;
 };
@@ -57,7 +59,6 @@ class Mount {
   [[nodiscard]] std::filesystem::path GetPath() const { return mount_point_ / prefix_; }
   [[nodiscard]] uint64_t GetRetryCount() const { return retry_count_; }
 
-  // Creates `path` with O_EXCL.
   Status WriteFile(std::string_view path, FileContent content, const TransferOptions& options = {});
   // Returns the number of bytes that it compared, or kWrongContent.
   Result<uint64_t> VerifyFile(std::string_view path, FileContent content,

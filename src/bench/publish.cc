@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "bench/workloads.h"
 
 namespace diskbound::bench {
@@ -23,6 +25,9 @@ Status RunPublish(Benchmark& benchmark, PublishOptions options, Json& report) {
     ASSIGN_OR_RETURN(std::vector<ScheduledFault> schedule,
                      ExpandFaults(options.faults, options.fault_period, options.load.duration,
                                   *benchmark.GetCluster()));
+    for (FileSetOptions* files : {&options.tiles, &options.scenes, &options.scratch}) {
+      files->retries_writes = std::ranges::any_of(schedule, &ScheduledFault::is_outage);
+    }
     phase.AddFaults(std::move(schedule));
   }
 

@@ -42,6 +42,13 @@ TEST_P(MainJobTest, LosesNoTileAcrossKillPauseAndDiskServerRestart) {
   EXPECT_GE(report["phases"]["read_tiles"]["tiles"]["count"], tiles["count"]);
 }
 
+TEST_P(MainJobTest, PublishesEveryTileAcrossOutageOfThreeLeasePeriods) {
+  nlohmann::json report = RunJob({"--duration=15s", "--fault=pause-disk-server@2s+12s"});
+  EXPECT_FALSE(report["errors"].empty());
+  EXPECT_EQ(report["phases"]["publish"]["tiles"]["count"], 600);
+  EXPECT_EQ(report["phases"]["read_tiles"]["tiles"]["count"], 600);
+}
+
 INSTANTIATE_TEST_SUITE_P(, MainJobTest, testing::Bool(), [](const auto& parameter) {
   return parameter.param ? "WithReservations" : "WithoutReservations";
 });

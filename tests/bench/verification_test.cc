@@ -131,6 +131,16 @@ TEST_F(VerificationTest, ToleratesErrorsOfVictimOnly) {
   EXPECT_EQ(Verify(), R"(["error on a node without a fault: survivor's error"])");
 }
 
+TEST_F(VerificationTest, ToleratesErrorsOfEveryNodeDuringOutageOnly) {
+  benchmark_->ExpectFaults();
+  const Instant now = GetTime();
+  benchmark_->AddFault({.is_outage = true, .start = now, .end = now, .recovery_end = now});
+  benchmark_->ReportError(0, now, {EIO, "error during the outage"});
+  benchmark_->ReportError(1, now, {EIO, "error during the outage"});
+  benchmark_->ReportError(1, now + 1s, {EIO, "later error"});
+  EXPECT_EQ(Verify(), R"(["error on a node without a fault: later error"])");
+}
+
 TEST_F(VerificationTest, OpenLoopCountsQueueingDelay) {
   // All 100 files are due within 100 ns, so the last one waits for nearly the whole phase.
   Phase phase(*benchmark_, "overload");

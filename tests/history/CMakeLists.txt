@@ -1,7 +1,9 @@
 find_package(Python3 3.11 REQUIRED)
 
-add_executable(print_quarantine print_quarantine.cc)
-target_link_libraries(print_quarantine PRIVATE diskbound_library)
+foreach(program print_quarantine)
+  add_executable(${program} ${program}.cc)
+  target_link_libraries(${program} PRIVATE diskbound_library)
+endforeach()
 
 function(add_history_test name)
   add_test(NAME history.${name} COMMAND Python3::Interpreter -B ${ARGN}
@@ -12,9 +14,12 @@ endfunction()
 
 add_history_test(checker -m unittest test_checker)
 add_history_test(fencing -m unittest test_fencing)
-add_history_test(scenarios -m unittest test_scenarios.ScenarioTest)
-add_history_test(scenarios_with_reservations
-                 -m unittest test_scenarios.ScenarioWithReservationsTest)
+foreach(suite dead_writer scenarios timeouts)
+  add_history_test(${suite} -m unittest test_${suite})
+  add_history_test(${suite}_with_reservations -m unittest test_${suite})
+  set_property(TEST history.${suite}_with_reservations
+               APPEND PROPERTY ENVIRONMENT CLUSTER_OPTIONS=--reservations)
+endforeach()
 add_history_test(no_faults run_history.py --rounds 0 --final-seconds 10 --lease-seconds 20)
 add_history_test(faults run_history.py)
 add_history_test(faults_with_reservations run_history.py --reservations)

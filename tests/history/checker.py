@@ -5,10 +5,14 @@ import argparse
 import collections
 import sys
 
-from history import FAULT_ERRORS, FULL_VOLUME_ERRORS, load_history
+from history import FAULT_ERRORS, FAULT_WORKLOAD, FULL_VOLUME_ERRORS, load_history
 from recorder import WORKLOADS
 
 MAX_PRINTED_VIOLATION_COUNT = 5
+# These include an fsync, link or rename of a written file, which reports any node's lost writes.
+SYNC_FUNCTIONS = ("sync_file", "link_file", "rename_link", "publish_file", "swap_cell")
+# Their descriptors fail after their node's takeover, which may be noticed after the fault's end.
+SESSION_WORKLOADS = ("overwrite", "rewrite", "append")
 
 
 def check_key(workload_name, operations):
@@ -34,6 +38,32 @@ def check_workload(workload_name, operations, forbidden_errors):
     ]
 
 
+def find_unexplained_eio(operations, faults):
+    """A call on a node without a fault may wait for other nodes, but then fails with EAGAIN."""
+    if not faults:
+        return []
+    call_timeout = 2 * faults[0].arguments[0]
+
+    def is_explained(call):
+        node_index = call.client.partition("/")[0]
+        return (
+            call.function in SYNC_FUNCTIONS
+            or (call.workload in SESSION_WORKLOADS and call.duration < call_timeout)
+            or any(
+                fault.key in (None, node_index)
+                and fault.start < call.end
+                and call.start < fault.end
+                for fault in faults
+            )
+        )
+
+    return [
+        f"EIO on a node without a fault: {call}"
+        for call in operations
+        if call.result == "EIO" and not is_explained(call)
+    ]
+
+
 def get_forbidden_errors(has_faults, is_volume_filled):
     fault_errors = frozenset() if has_faults else FAULT_ERRORS
     if is_volume_filled:
@@ -45,10 +75,12 @@ def get_forbidden_errors(has_faults, is_volume_filled):
 def check_history(history_path, forbidden_errors):
     """Prints a summary per workload, and returns the number of violations."""
     history = load_history(history_path)
+    faults = [operation for operation in history if operation.workload == FAULT_WORKLOAD]
     violation_count = 0
     for name in WORKLOADS:
         operations = [operation for operation in history if operation.workload == name]
         violations = check_workload(name, operations, forbidden_errors)
+        violations += find_unexplained_eio(operations, faults)
         violation_count += len(violations)
         errors = collections.Counter(
             call.result for call in operations if call.result in FAULT_ERRORS

@@ -8,8 +8,11 @@ import random
 import socket
 import time
 
+from history import FAULT_ERRORS
+
 ROOT_NAME = "history"
 EPOCH_SECONDS = 2
+MAX_RETRY_COUNT = 3
 
 
 class Client:
@@ -27,6 +30,7 @@ class Client:
         self.root = None
         self.is_disconnected = True
         self.epoch = 0
+        self.failed_key = None
 
     def open_root(self):
         """Opens the root again if the node has exited. Returns whether it is open."""
@@ -51,23 +55,39 @@ class Client:
         self.connection.close()
 
     def choose_key(self):
-        """About four nodes share a key for one epoch, which bounds the checker's search."""
-        return f"{self.epoch}-{random.randrange(max(1, self.node_count // 4))}"
+        """About four nodes share a key for one epoch, which bounds the checker's search.
+
+        The step after a failed call uses that call's key again, where a late effect would show.
+        """
+        key, self.failed_key = self.failed_key, None
+        return key or f"{self.epoch}-{random.randrange(max(1, self.node_count // 4))}"
 
     def send_event(self, event_type, *fields):
         self.connection.sendall(json.dumps([event_type, self.name, *fields]).encode() + b"\n")
 
+    def record_invocation(self, workload_name, key, function, arguments):
+        self.send_event("invoke", workload_name, key, function, arguments)
+        self.epoch = int(float(self.replies.readline()) / EPOCH_SECONDS)
+
     def record_call(self, workload, key, function, *arguments):
         """Calls `workload.function(root, key, *arguments)`. Returns its value or an errno name."""
-        self.send_event("invoke", workload.name, key, function, arguments)
-        self.epoch = int(float(self.replies.readline()) / EPOCH_SECONDS)
+        self.record_invocation(workload.name, key, function, arguments)
         start_time = time.monotonic()
         try:
             result = getattr(workload, function)(self.root, key, *arguments)
         except OSError as error:
             result = errno.errorcode[error.errno]
             self.is_disconnected |= error.errno in (errno.ENOTCONN, errno.ECONNABORTED)
+            if result in FAULT_ERRORS:
+                self.failed_key = key
         self.send_event("complete", result, round(time.monotonic() - start_time, 6))
+        return result
+
+    def record_call_with_retries(self, *call):
+        """Repeats the call with the same arguments after EAGAIN."""
+        for _ in range(1 + MAX_RETRY_COUNT):
+            if (result := self.record_call(*call)) != "EAGAIN":
+                break
         return result
 
 

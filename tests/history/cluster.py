@@ -13,6 +13,9 @@ import time
 SOURCE_DIRECTORY = pathlib.Path(__file__).resolve().parent
 BINARY = os.environ.get("DISKBOUND_BINARY", str(SOURCE_DIRECTORY.parents[1] / "build/diskbound"))
 TIMEOUT_SECONDS = 120
+# docs/format.md: the slot table, with the default of 256 slots.
+FIRST_SLOT_SECTOR = 256
+SECTORS_AFTER_SLOT_TABLE = f"{FIRST_SLOT_SECTOR + 256}-{1 << 60}"
 
 
 def run_diskbound(*arguments):
@@ -22,6 +25,11 @@ def run_diskbound(*arguments):
         output = process.stdout + process.stderr
         raise AssertionError(f"{command} exited with {process.returncode}: {output[-4000:]}")
     return process.stdout
+
+
+def run_test_program(name, *arguments):
+    program = pathlib.Path(BINARY).parent / "tests/history" / name
+    return subprocess.check_output([program, *map(str, arguments)], text=True)
 
 
 def wait_until(predicate, description):
@@ -63,6 +71,13 @@ class Cluster:
         initiator = [] if node_index is None else ["--initiator", get_node_name(node_index)]
         return json.loads(run_diskbound("fault", self.device, "--json", *initiator, *arguments))
 
+    def end_faults(self):
+        self.run_fault_command(None, "--clear")
+        self.run_fault_command(None, "--release")
+
+    def evict_node(self, node_index):
+        run_diskbound("evict", self.device, get_node_name(node_index))
+
     def list_held_commands(self):
         return self.run_fault_command(None)["held"]
 
@@ -74,6 +89,9 @@ class Cluster:
         """Returns the slot of the node's latest incarnation, or None if that slot is free."""
         slots = [slot for slot in self.list_slots() if slot["name"] == get_node_name(node_index)]
         return max(slots, key=lambda slot: slot["incarnation"], default=None)
+
+    def find_slot_sector(self, node_index):
+        return FIRST_SLOT_SECTOR + self.find_slot(node_index)["slot"]
 
     def wait_for_recovery(self, node_index):
         def is_recovered():

@@ -3,7 +3,7 @@
 import random
 import time
 
-from cluster import get_node_name, run_diskbound, wait_until
+from cluster import SECTORS_AFTER_SLOT_TABLE, wait_until
 
 
 def sleep_past_lease(cluster):
@@ -21,7 +21,7 @@ def kill_node_past_lease(cluster, node_index):
 
 
 def evict_running_node(cluster, node_index):
-    run_diskbound("evict", cluster.device, get_node_name(node_index))
+    cluster.evict_node(node_index)
 
 
 def pause_node(cluster, node_index, lease_fraction):
@@ -84,8 +84,24 @@ def fail_commands(cluster, node_index):
     apply_rule(cluster, node_index, 1, "--fail", "--kind", kind, "--count", 4)
 
 
+def stall_node(cluster, node_index):
+    """The node is taken over, and its calls time out before it can rejoin."""
+    kind = random.choice(["write,caw", "read,write,caw"])
+    apply_rule(cluster, node_index, 2.5, "--stall", "--kind", kind)
+
+
+def stall_transactions(cluster, node_index):
+    """The node keeps its lease, so its commits can land after their calls have timed out."""
+    selection = ["--kind", "caw", "--sectors", SECTORS_AFTER_SLOT_TABLE]
+    apply_rule(cluster, node_index, 4.5, "--stall", *selection)
+
+
 def stall_array(cluster):
     apply_rule(cluster, None, 1.5, "--stall")
+
+
+def stall_array_past_every_timeout(cluster):
+    apply_rule(cluster, None, 4.5, "--stall")
 
 
 def restart_disk_server(cluster):
@@ -120,5 +136,13 @@ NODE_FAULTS = (
     delay_commands,
     drop_replies,
     fail_commands,
+    stall_node,
+    stall_transactions,
 )
-CLUSTER_FAULTS = (stall_array, restart_disk_server, crash_disk_server_in_command, restart_all_nodes)
+CLUSTER_FAULTS = (
+    stall_array,
+    stall_array_past_every_timeout,
+    restart_disk_server,
+    crash_disk_server_in_command,
+    restart_all_nodes,
+)

@@ -26,11 +26,17 @@ from contents import (
     read_all,
     write_all,
 )
-from history import FAULT_ERRORS, RETRYABLE_ERRORS
-from namespace_workloads import LIBC, LinearizableWorkload
+from history import FAULT_ERRORS, RETRYABLE_ERRORS, UNKNOWN_ERRORS
+from namespace_workloads import LIBC, LinearizableWorkload, rename_with_flags
 
 FALLOC_FL_KEEP_SIZE = 1
 FALLOC_FL_PUNCH_HOLE = 2
+
+
+def punch_hole(descriptor, offset, length):
+    mode = FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
+    if LIBC.fallocate(descriptor, mode, ctypes.c_int64(offset), ctypes.c_int64(length)) != 0:
+        raise OSError(ctypes.get_errno(), "fallocate")
 
 
 class ReplaceWorkload(LinearizableWorkload):
@@ -256,9 +262,12 @@ class SessionWorkload:
         return self.MAX_READ_SIZE // self.cell_size
 
     def run_session(self, client, key, flags, calls):
-        """Returns the last result. The session ends at its first error."""
+        """Returns the last result. The session ends at the first error that retries do not clear."""
         for call in [("open_file", flags), *calls]:
-            result = client.record_call(self, key, *call)
+            # close(2) releases the descriptor even if it fails.
+            is_close = call[0] == "close_file"
+            record_call = client.record_call if is_close else client.record_call_with_retries
+            result = record_call(self, key, *call)
             if isinstance(result, str):
                 break
         if self.descriptor is not None:
@@ -299,6 +308,7 @@ class OverwriteWorkload(SessionWorkload, LinearizableWorkload):
     read_functions = ("read_cells", "count_cells", "read_final")
     initial_state = ()
     cell_size = 3000
+    DURABLE_FUNCTIONS = ("open_file", "truncate_file", "punch_hole")
 
     def write_cells(self, root, key, index, count, value):
         data = encode_value(value, self.cell_size) * count
@@ -308,10 +318,7 @@ class OverwriteWorkload(SessionWorkload, LinearizableWorkload):
         os.ftruncate(self.descriptor, count * self.cell_size)
 
     def punch_hole(self, root, key, index, count):
-        offset, length = (ctypes.c_int64(cells * self.cell_size) for cells in (index, count))
-        mode = FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
-        if LIBC.fallocate(self.descriptor, mode, offset, length) != 0:
-            raise OSError(ctypes.get_errno(), "fallocate")
+        punch_hole(self.descriptor, index * self.cell_size, count * self.cell_size)
 
     def count_cells(self, root, key):
         return os.fstat(self.descriptor).st_size / self.cell_size
@@ -341,6 +348,8 @@ class OverwriteWorkload(SessionWorkload, LinearizableWorkload):
                 return prefix + (value,) * count + state[index + count :], [None]
             case "append_cell", value:
                 return (*state, value), [None]
+            case "open_file", _:
+                return (), [None]
             case "truncate_file", count:
                 return (state + (HOLE,) * count)[:count], [None]
             case "punch_hole", index, count:
@@ -360,21 +369,39 @@ class OverwriteWorkload(SessionWorkload, LinearizableWorkload):
             for operation in session:
                 if isinstance(operation.result, tuple) and CORRUPT in operation.result:
                     violations.append(f"corrupt data: {operation}")
-                if operation.function in ("open_file", "sync_file", "close_file"):
+                if operation.function in ("sync_file", "close_file") or (
+                    operation.function == "open_file" and not operation.arguments[0] & os.O_TRUNC
+                ):
                     continue
-                if not is_synced and operation.is_success:
+                is_durable = is_synced or operation.function in self.DURABLE_FUNCTIONS
+                if not is_durable and operation.is_success:
                     # The writes may be lost, and the reads may have seen them.
                     operation = dataclasses.replace(operation, result="UNANSWERED")
                 selected.append(operation)
         return violations or super().find_violations(selected)
 
 
+class RewriteWorkload(OverwriteWorkload):
+    """Rewrites a file in place with O_TRUNC, and starts again after an error."""
+
+    name = "rewrite"
+    directories = ("rewrite",)
+
+    def run_step(self, client):
+        calls = [("write_cells", 0, random.randint(1, 3), generate_value()), ("sync_file",)]
+        self.run_session(client, client.choose_key(), os.O_TRUNC, calls)
+
+
 class AppendWorkload(SessionWorkload):
-    """Every node appends to one file with O_APPEND and follows it as it grows."""
+    """Every node appends to one file with O_APPEND and follows it as it grows.
+
+    O_SYNC, fsync, link or rename makes the appends durable.
+    """
 
     name = "append"
     directories = ("append",)
     cell_size = 1000
+    SYNC_FUNCTIONS = ("sync_file", "link_file", "rename_link")
 
     def __init__(self):
         super().__init__()
@@ -383,11 +410,26 @@ class AppendWorkload(SessionWorkload):
     def append_cell(self, root, key, value):
         os.write(self.descriptor, encode_value(value, self.cell_size))
 
+    def link_file(self, root, key, value):
+        os.link(f"append/{key}", f"append/link-{value}", src_dir_fd=root, dst_dir_fd=root)
+
+    def rename_link(self, root, key, value):
+        rename_with_flags(root, f"append/link-{value}", f"append/renamed-{value}", 0)
+
     def run_step(self, client):
         key = str(client.epoch // 2)
         calls = [("append_cell", generate_value()) for _ in range(random.randint(0, 4))]
-        calls += [("sync_file",), ("read_cells", self.followed_counts[key])]
-        result = self.run_session(client, key, os.O_APPEND, calls)
+        link_value = generate_value()
+        calls = random.choice(
+            [
+                *[[*calls, ("sync_file",)]] * 2,
+                [*calls, ("link_file", link_value)],
+                [("link_file", link_value), *calls, ("rename_link", link_value)],
+            ]
+        )
+        calls.append(("read_cells", self.followed_counts[key]))
+        flags = os.O_APPEND | random.choice([0, 0, os.O_SYNC])
+        result = self.run_session(client, key, flags, calls)
         if isinstance(result, list):
             self.followed_counts[key] += len(result)
 
@@ -400,16 +442,16 @@ class AppendWorkload(SessionWorkload):
         }
         if len(set(final)) != len(final) or not appends.keys() >= set(final):
             return ["the file has a duplicate cell, zeros, or a cell that no append wrote"]
-        # first_ends[index]: when the first append of a cell at `index` or later was acknowledged.
+        # first_ends[index]: when the first append of a cell at `index` or later returned.
         first_ends = [math.inf] * (len(final) + 1)
         violations = find_session_errors(operations)
         for index in reversed(range(len(final))):
             append = appends[final[index]]
             if first_ends[index + 1] < append.start:
                 violations.append(f"stored before an earlier append: {append}")
-            end = append.end if append.is_success else math.inf
-            first_ends[index] = min(first_ends[index + 1], end)
+            first_ends[index] = min(first_ends[index + 1], append.end)
         violations += self.find_lost_appends(operations, set(final))
+        violations += self.find_unreported_losses(operations, set(final))
         for read in operations:
             if read.function == "read_cells" and read.is_success:
                 start, end = read.arguments[0], read.arguments[0] + len(read.result)
@@ -419,12 +461,32 @@ class AppendWorkload(SessionWorkload):
                     violations.append(f"missed a completed append: {read}")
         return violations
 
-    @staticmethod
-    def find_lost_appends(operations, stored_values):
-        for session, is_synced in split_sessions(operations):
-            appends = [call for call in session if call.function == "append_cell"]
-            presence = [call.arguments[0] in stored_values for call in appends]
-            if is_synced and not all(presence):
-                yield f"lost after fsync: {appends[presence.index(False)]}"
-            elif presence != sorted(presence, reverse=True):
-                yield f"lost although a later append survived: {appends[presence.index(False)]}"
+    def find_lost_appends(self, operations, stored_values):
+        for session, _ in split_sessions(operations):
+            lost_append = None
+            for call in session:
+                if call.function == "append_cell" and call.result not in RETRYABLE_ERRORS:
+                    if call.arguments[0] in stored_values:
+                        if lost_append:
+                            yield f"lost although a later append survived: {lost_append}"
+                    elif call.is_success and session[0].arguments[0] & os.O_SYNC:
+                        yield f"lost despite O_SYNC: {call}"
+                    else:
+                        lost_append = call
+                elif lost_append and call.function in self.SYNC_FUNCTIONS and call.is_success:
+                    yield f"lost after {call.function}: {lost_append}"
+
+    def find_unreported_losses(self, operations, stored_values):
+        """After a lost append, no sync call on any node succeeds before one has failed."""
+        syncs = [call for call in operations if call.function in self.SYNC_FUNCTIONS]
+        reports = [call for call in syncs if call.result in UNKNOWN_ERRORS]
+        for append in operations:
+            is_acknowledged = append.function == "append_cell" and append.is_success
+            if not is_acknowledged or append.arguments[0] in stored_values:
+                continue
+            successes = [call for call in syncs if call.is_success and call.start > append.end]
+            first = min(successes, key=lambda call: call.end, default=None)
+            if first and not any(
+                report.end > append.start and report.start < first.end for report in reports
+            ):
+                yield f"{first} did not report the loss of {append}"

@@ -7,9 +7,12 @@ import math
 FULL_VOLUME_ERRORS = frozenset({"ENOSPC", "ENOLCK"})
 # filesystem.h: an operation that fails with one of these had no effect.
 RETRYABLE_ERRORS = FULL_VOLUME_ERRORS | {"EAGAIN", "ESTALE"}
-# The operation may have taken effect, or may do so later. UNANSWERED means no completion event.
+# The operation may have taken effect. UNANSWERED means no completion event.
 UNKNOWN_ERRORS = frozenset({"EIO", "ENOTCONN", "ECONNABORTED", "UNANSWERED"})
 FAULT_ERRORS = RETRYABLE_ERRORS | UNKNOWN_ERRORS
+# An injected fault is an operation of this workload. Its key is the victim's index, or None for the
+# whole cluster, and its argument is the lease period.
+FAULT_WORKLOAD = "faults"
 
 
 @dataclasses.dataclass

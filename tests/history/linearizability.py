@@ -4,7 +4,6 @@ A model has `initial_state`, `read_functions`, and `apply(state, operation)`, wh
 state and a collection of the permitted results. States are hashable.
 """
 
-import bisect
 import dataclasses
 import heapq
 import itertools
@@ -26,28 +25,33 @@ def select_operations(model, operations):
     return sorted(selected, key=lambda operation: operation.start)
 
 
-def list_successors(model, operations, pending, state):
-    """Returns (index, next state) for each pending operation that can take effect now."""
+def list_successors(model, operations, return_times, pending, state):
+    """Returns (index, next state, next pending) for each operation that can take effect now."""
     successors = []
     for index in pending:
         operation = operations[index]
         next_state, results = model.apply(state, operation)
+        # A call with an unknown outcome that had returned by then can no longer take effect.
+        others = tuple(
+            other for other in pending if other != index and return_times[other] > operation.start
+        )
         if operation.end == math.inf:
             if next_state != state:
-                successors.append((index, next_state))
+                successors.append((index, next_state, others))
         elif operation.result in results:
-            if operation.function in model.read_functions or not operation.is_success:
+            is_read = operation.function in model.read_functions or not operation.is_success
+            if is_read and len(others) == len(pending) - 1:
                 # It changes no state wherever it is ordered, so no other choice can do better.
-                return [(index, state)]
-            successors.append((index, next_state))
+                return [(index, state, others)]
+            successors.append((index, next_state, others))
     return successors
 
 
 def find_violations(model, operations):
     """Returns an empty list if `operations` are linearizable, and otherwise one description.
 
-    An operation with an unknown outcome may take effect at any later time, or never. The search
-    tries late effects last, which changes its duration and not its verdict.
+    An operation with an unknown outcome takes effect before every operation that starts after it has
+    returned, or never. The search tries such effects last, which changes only its duration.
     """
     recorded = select_operations(model, operations)
     operations = [
@@ -56,7 +60,7 @@ def find_violations(model, operations):
         else operation
         for operation in recorded
     ]
-    starts = [operation.start for operation in operations]
+    return_times = [operation.end for operation in recorded]
     tie_breakers = itertools.count(step=-1)
     queue = [(0, next(tie_breakers), 0, (), model.initial_state)]
     visited = set()
@@ -78,11 +82,9 @@ def find_violations(model, operations):
             return [f"undecided after {MAX_CONFIGURATION_COUNT} configurations"]
         if first_end > furthest[0]:
             furthest = (first_end, pending, state)
-        for index, next_state in reversed(list_successors(model, operations, pending, state)):
-            step_cost = -1
-            if operations[index].end == math.inf:
-                step_cost = 2 + max(0, admitted_count - bisect.bisect(starts, recorded[index].end))
-            others = tuple(other for other in pending if other != index)
+        successors = list_successors(model, operations, return_times, pending, state)
+        for index, next_state, others in reversed(successors):
+            step_cost = 2 if operations[index].end == math.inf else -1
             entry = (cost + step_cost, next(tie_breakers), admitted_count, others, next_state)
             heapq.heappush(queue, entry)
     _, pending, state = furthest

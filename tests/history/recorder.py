@@ -15,6 +15,7 @@ from file_workloads import (
     LockWorkload,
     OverwriteWorkload,
     ReplaceWorkload,
+    RewriteWorkload,
     SceneWorkload,
     TileWorkload,
 )
@@ -38,6 +39,7 @@ WORKLOADS = {
         TileWorkload,
         SceneWorkload,
         OverwriteWorkload,
+        RewriteWorkload,
         AppendWorkload,
         LockWorkload,
     )
@@ -78,7 +80,8 @@ def record_load(collector_address, mount_point, node_index, node_count, fills_vo
 
 def record_final_reads(collector_address, mount_points, history_path):
     """Reads every key of the history once. No other client may be running."""
-    keys = sorted({(call.workload, call.key) for call in load_history(history_path)})
+    history = load_history(history_path)
+    keys = sorted({(call.workload, call.key) for call in history if call.workload in WORKLOADS})
     client_count = max(8, len(mount_points))
 
     def read_keys(index):

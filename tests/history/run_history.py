@@ -14,6 +14,8 @@ import time
 
 import faults
 from checker import check_history, get_forbidden_errors
+from client import Client
+from history import FAULT_WORKLOAD
 from recorder import create_directories, record_final_reads, run_concurrently
 
 from cluster import SOURCE_DIRECTORY, TIMEOUT_SECONDS, start_cluster, start_process
@@ -24,7 +26,16 @@ def check_members(cluster):
         assert cluster.is_running(member), f"member {member} has exited by itself"
 
 
-def inject_every_fault(cluster):
+def record_fault(cluster, collector_address, fault, *victim):
+    with contextlib.closing(Client(collector_address, None, FAULT_WORKLOAD, 1)) as client:
+        key = str(*victim) if victim else None
+        client.record_invocation(FAULT_WORKLOAD, key, fault.__name__, [cluster.lease_period])
+        start_time = time.monotonic()
+        fault(cluster, *victim)
+        client.send_event("complete", None, time.monotonic() - start_time)
+
+
+def inject_every_fault(cluster, collector_address):
     """Injects each fault once, in random order, on up to half of the nodes at a time."""
     node_count = len(cluster.mount_points)
     node_faults = random.sample(faults.NODE_FAULTS, len(faults.NODE_FAULTS))
@@ -36,7 +47,7 @@ def inject_every_fault(cluster):
         time.sleep(1)
         check_members(cluster)
         print("fault:", *[(fault.__name__, *victim) for fault, *victim in group], flush=True)
-        run_concurrently(lambda call: call[0](cluster, *call[1:]), group)
+        run_concurrently(lambda call: record_fault(cluster, collector_address, *call), group)
 
 
 def restart_nodes_repeatedly(cluster, crash_count):
@@ -62,7 +73,7 @@ def record_history(cluster, history_path, inject_faults, fills_volume):
             for index, path in enumerate(cluster.mount_points)
         ]
         try:
-            inject_faults()
+            inject_faults(address)
             for recorder in recorders:
                 recorder.terminate()
             for recorder in recorders:
@@ -106,9 +117,9 @@ def main():
 
     with start_cluster(options.nodes, options.lease_seconds, *cluster_arguments) as cluster:
 
-        def inject_faults():
+        def inject_faults(collector_address):
             for _ in range(options.rounds):
-                inject_every_fault(cluster)
+                inject_every_fault(cluster, collector_address)
             restart_nodes_repeatedly(cluster, options.crashes)
             time.sleep(options.final_seconds)
 

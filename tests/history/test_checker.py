@@ -3,10 +3,16 @@
 import dataclasses
 import itertools
 import math
+import os
 import random
 import unittest
 
-from checker import check_key, check_workload, get_forbidden_errors
+from checker import (
+    check_key,
+    check_workload,
+    find_unexplained_eio,
+    get_forbidden_errors,
+)
 from contents import CORRUPT, decode_cells, decode_file, encode_file, encode_value
 from file_workloads import ReplaceWorkload
 from history import Operation
@@ -22,8 +28,8 @@ def build_sequence(*calls):
     ]
 
 
-def build_session(client, *calls, sync_result=None):
-    calls = [("open_file", (0,), None), *calls, ("sync_file", (), sync_result)]
+def build_session(client, *calls, sync_result=None, flags=0):
+    calls = [("open_file", (flags,), None), *calls, ("sync_file", (), sync_result)]
     return [(client, *call) for call in calls]
 
 
@@ -34,12 +40,17 @@ def is_linearizable_by_enumeration(model, operations):
             state, results = model.apply(state, operation)
             if any(later.end < operation.start for later in order[index:]):
                 return False
-            if operation.end != math.inf and operation.result not in results:
+            if operation.result != "EIO" and operation.result not in results:
                 return False
         return True
 
-    # An operation with an unknown outcome that is ordered last has no visible effect.
-    return any(map(is_valid, itertools.permutations(operations)))
+    # An operation with an unknown outcome takes effect within its interval, or is left out.
+    choices = [[[call], []] if call.result == "EIO" else [[call]] for call in operations]
+    return any(
+        is_valid(order)
+        for selection in itertools.product(*choices)
+        for order in itertools.permutations(itertools.chain(*selection))
+    )
 
 
 class CheckerTest(unittest.TestCase):
@@ -68,7 +79,7 @@ class CheckerTest(unittest.TestCase):
                     ]
                 )
                 start, end = sorted(times[2 * index : 2 * index + 2])
-                end = math.inf if call[2] == "EIO" else end
+                end = generator.choice([end, math.inf]) if call[2] == "EIO" else end
                 operations.append(Operation("", "", "", *call[:2], start, end, call[2]))
             verdicts.append(is_linearizable_by_enumeration(model, operations))
             self.assertEqual(not find_violations(model, operations), verdicts[-1], operations)
@@ -168,6 +179,59 @@ class CheckerTest(unittest.TestCase):
         calls = [("a", *call) for call in calls] + [("b", "set_attribute", (5, 0), None)]
         rejected = [(0o600, 2, 5), (0o640, 1, 5), (0o640, 2, 0), "ENOENT"]
         self.check_final_results("attributes", calls, [(0o640, 2, 5)], rejected)
+
+    def test_failed_call_takes_no_effect_after_a_later_call(self):
+        for error in ("EAGAIN", "EIO", "ECONNABORTED"):
+            calls = [("a", "publish_file", (5,), None), ("a", "unlink_file", (), error)]
+            later_change, later_read = ("b", "publish_file", (6,), None), ("b", "read_file", (), 5)
+            self.check_final_results("tiles", [*calls, later_change], [6], [None, 5])
+            self.check_final_results("tiles", [*calls, later_read], [5], [None])
+
+    def test_failed_truncation_or_write_does_not_undo_a_rewrite(self):
+        rewrite = build_session("a", ("write_cells", (0, 1, 6), None), flags=os.O_TRUNC)
+        for failed_calls in (
+            [("a", "open_file", (os.O_TRUNC,), "EIO")],
+            [("a", "open_file", (0,), None), ("a", "truncate_file", (0,), "EIO")],
+            [("a", "open_file", (0,), None), ("a", "write_cells", (0, 2, 5), "EIO")],
+        ):
+            calls = failed_calls + rewrite
+            self.check_final_results("rewrite", calls, [(6,)], [(), (5, 5), (6, 5)])
+
+    def test_truncation_is_durable_without_fsync(self):
+        calls = build_session("a", ("write_cells", (0, 1, 5), None))
+        calls += build_session("b", sync_result="EIO", flags=os.O_TRUNC)
+        self.check_final_results("rewrite", calls, [()], [(5,)])
+
+    def test_retried_synchronous_append_is_stored_exactly_once(self):
+        appends = [("append_cell", (5,), result) for result in ("EAGAIN", None)]
+        calls = build_session("a", *appends, sync_result="EIO", flags=os.O_SYNC)
+        self.check_final_results("append", calls, [(5,)], [(), (5, 5)])
+        self.check_final_results("append", build_session("a", appends[0]), [()], [(5,)])
+
+    def test_failed_append_is_not_stored_after_a_later_one(self):
+        calls = [("a", "open_file", (os.O_SYNC,), None), ("a", "append_cell", (5,), "EIO")]
+        calls += build_session("b", ("append_cell", (6,), None))
+        self.check_final_results("append", calls, [(6,), (5, 6)], [(6, 5)])
+
+    def test_first_sync_call_after_a_lost_append_fails(self):
+        calls = [("a", "open_file", (0,), None), ("a", "append_cell", (5,), None)]
+        calls.append(("b", "open_file", (0,), None))
+        for function in ("sync_file", "link_file", "rename_link"):
+            for results in ([None], ["EAGAIN", None], [None, "EIO"], ["EIO", None]):
+                syncs = [("b", function, (), result) for result in results]
+                expectations = ([(5,), ()], []) if results[0] == "EIO" else ([(5,)], [()])
+                self.check_final_results("append", calls + syncs, *expectations)
+
+    def test_timeout_with_eio_needs_a_fault_of_the_callers_node(self):
+        call = Operation("1/a", "overwrite", "", "write_cells", (), 10, 20, "EIO", duration=4.1)
+        for victim, start, is_explained in (
+            ("1", 15, True),
+            (None, 15, True),
+            ("2", 15, False),
+            ("1", 25, False),
+        ):
+            fault = Operation("", "faults", victim, "stall_node", (2,), start, start + 10)
+            self.assertEqual(not find_unexplained_eio([call], [fault]), is_explained, fault)
 
     def test_enospc_needs_a_filled_volume(self):
         operations = build_sequence(

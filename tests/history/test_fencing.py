@@ -3,12 +3,17 @@
 import contextlib
 import hashlib
 import json
-import pathlib
 import subprocess
 import time
 import unittest
 
-from cluster import BINARY, get_node_name, start_cluster, start_process, wait_until
+from cluster import (
+    get_node_name,
+    run_test_program,
+    start_cluster,
+    start_process,
+    wait_until,
+)
 
 SECTOR_SIZE = 512
 SECTORS_PER_BLOCK = 8
@@ -31,8 +36,7 @@ def list_blocks(command):
 
 
 def read_quarantine(cluster, incarnation):
-    program = pathlib.Path(BINARY).parent / "tests/history/print_quarantine"
-    lines = subprocess.check_output([program, cluster.device], text=True).splitlines()
+    lines = run_test_program("print_quarantine", cluster.device).splitlines()
     runs = [map(int, line.split()) for line in lines]
     return {
         block

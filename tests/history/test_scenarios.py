@@ -9,9 +9,9 @@ import shutil
 import subprocess
 import threading
 import time
-import unittest
 
 from client import open_descriptor
+from cluster_test_case import ClusterTestCase
 from contents import decode_cells, encode_file, encode_value, read_all
 from recorder import run_concurrently
 
@@ -19,31 +19,19 @@ from cluster import (
     BINARY,
     TIMEOUT_SECONDS,
     get_node_name,
-    start_cluster,
     start_file_holder,
     start_process,
     wait_until,
 )
 
 
-class ScenarioTest(unittest.TestCase):
-    cluster_arguments = ()
+def write_without_privileges(descriptor):
+    if os.geteuid() == 0:
+        os.seteuid(65534)
+    os.write(descriptor, b"new")
 
-    def start_nodes(self, node_count=2, lease_period=4):
-        self.cluster = self.enterContext(
-            start_cluster(node_count, lease_period, *self.cluster_arguments)
-        )
-        return self.cluster.mount_points
 
-    def tearDown(self):
-        self.cluster.stop_nodes()
-        self.cluster.check_volume()
-
-    def assert_fails_with_eio(self, function, *arguments):
-        with self.assertRaises(OSError) as context:
-            function(*arguments)
-        self.assertEqual(context.exception.errno, errno.EIO)
-
+class ScenarioTest(ClusterTestCase):
     def test_descriptor_outlives_deletion_and_reuse_by_a_peer(self):
         local, peer = self.start_nodes()
         contents = os.urandom(1 << 20)
@@ -280,6 +268,13 @@ class ScenarioTest(unittest.TestCase):
         self.cluster.run_fault_command(0, "--clear")
         self.assertEqual((peer / "product").read_bytes(), b"old")
 
-
-class ScenarioWithReservationsTest(ScenarioTest):
-    cluster_arguments = ("--reservations",)
+    def test_peer_sees_no_set_user_id_bit_after_an_unprivileged_write(self):
+        local, peer = self.start_nodes(lease_period=20)
+        (local / "program").write_bytes(b"old")
+        (local / "program").chmod(0o4777)
+        with start_file_holder() as call:
+            call(write_without_privileges, call(os.open, local / "program", os.O_WRONLY))
+            # Like execve, this uses the mode from the lookup, which flushes no writes.
+            command = ["stat", "--cached=always", "--format=%a", peer / "program"]
+            self.assertEqual(subprocess.check_output(command), b"777\n")
+            self.assertEqual((peer / "program").read_bytes(), b"new")

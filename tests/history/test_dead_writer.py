@@ -1,0 +1,81 @@
+"""A node dies with unsynced writes."""
+
+import concurrent.futures
+import errno
+import itertools
+import os
+import time
+
+from client import open_descriptor
+from cluster_test_case import (
+    ClusterTestCase,
+    call_with_retries,
+    get_error_name,
+    publish_file,
+)
+
+from cluster import start_file_holder
+
+
+def sync_file(path, _target):
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        os.fsync(descriptor)
+
+
+SYNC_FUNCTIONS = {"rename": os.rename, "link": os.link, "fsync": sync_file}
+
+
+class DeadWriterTest(ClusterTestCase):
+    def kill_writer(self, names):
+        """Kills node 0 while it has 5,000 unsynced bytes in each of the new files `names`."""
+        paths = [self.cluster.mount_points[0] / name for name in names]
+        with start_file_holder() as call:
+            descriptors = [call(os.open, path, os.O_CREAT | os.O_WRONLY) for path in paths]
+            self.cluster.run_fault_command(0, "--hold", "--kind", "write")
+            for descriptor in descriptors:
+                call(os.write, descriptor, b"x" * 5000)
+            self.cluster.control_member("kill", 0)
+        self.cluster.end_faults()
+
+    def test_rename_and_link_of_its_files_delay_no_other_publication(self):
+        _, peer = self.start_nodes(lease_period=30)
+        (peer / "products").mkdir()
+        names = ("rename", "link")
+        self.kill_writer(names)
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            futures = [
+                executor.submit(
+                    call_with_retries, SYNC_FUNCTIONS[name], peer / name, peer / "products" / name
+                )
+                for name in names
+            ]
+            for index in range(10):
+                time.sleep(0.2)
+                publish_file(peer / str(index), b"tile")
+                os.rename(peer / str(index), peer / "products" / str(index))
+            has_takeover_happened = any(future.done() for future in futures)
+            self.cluster.control_member("restart", 0)
+        self.assertFalse(has_takeover_happened)
+        self.assertEqual([future.exception().errno for future in futures], [errno.EIO] * 2)
+
+    def test_first_rename_link_or_fsync_on_any_node_reports_the_loss(self):
+        mount_points = self.start_nodes()
+        cases = list(itertools.product(SYNC_FUNCTIONS, range(2), ("none", "read", "append")))
+        names = ["-".join(map(str, case)) for case in cases]
+        self.kill_writer(names)
+        self.cluster.wait_for_recovery(0)
+        self.cluster.control_member("restart", 0)
+        errors = {}
+        for name, (function_name, node_index, earlier_access) in zip(names, cases, strict=True):
+            if earlier_access == "read":
+                self.assertEqual((mount_points[1] / name).read_bytes(), b"")
+            elif earlier_access == "append":
+                with open_descriptor(mount_points[1] / name, os.O_WRONLY | os.O_APPEND) as output:
+                    os.write(output, b"y")
+            source, target = (mount_points[node_index] / f"{name}{end}" for end in ("", ".new"))
+            errors[name] = get_error_name(SYNC_FUNCTIONS[function_name], source, target)
+        self.assertEqual(errors, dict.fromkeys(names, "EIO"))
+        self.assertCountEqual(os.listdir(mount_points[1]), names)
+        # Each loss is reported once, so that the rest of the file can be kept.
+        for name in names:
+            os.rename(mount_points[1] / name, mount_points[1] / f"{name}.kept")

@@ -171,9 +171,8 @@ void Allocator::Consume(Transaction& transaction, BlockRun run) {
   transaction.GetLedger().usage.block_count += run.count;
 }
 
-Task<Result<uint64_t>> Allocator::AllocateBlock(Transaction& transaction, Urgency urgency) {
-  CO_ASSIGN_OR_RETURN(Reservation reservation, co_await Reserve(1, urgency));
-  const BlockRun run = reservation.TakeRun(1);
+void Allocator::ConsumeOrPutBack(Transaction& transaction, uint64_t block) {
+  const BlockRun run = {block, 1};
   Consume(transaction, run);
   transaction.OnEnd([this, run](Transaction::Ending ending) {
     if (ending == Transaction::Ending::kAborted) {
@@ -182,6 +181,12 @@ Task<Result<uint64_t>> Allocator::AllocateBlock(Transaction& transaction, Urgenc
       PutBackAfterDrain(run);
     }
   });
+}
+
+Task<Result<uint64_t>> Allocator::AllocateBlock(Transaction& transaction, Urgency urgency) {
+  CO_ASSIGN_OR_RETURN(Reservation reservation, co_await Reserve(1, urgency));
+  const BlockRun run = reservation.TakeRun(1);
+  ConsumeOrPutBack(transaction, run.block);
   co_return run.block;
 }
 

@@ -23,6 +23,9 @@ class AllocationWindow {
   // several groups, `is_bulk` keeps the data of large files apart from inodes and small files.
   BlockRun Take(uint64_t max_count, bool is_bulk);
   void PutBack(BlockRun run);
+  // Moves one block of the group at `group_index` from the bitmap into the window, and takes it.
+  // Returns nothing unless more than `kept_count` blocks are free there and a record can hold it.
+  Task<Result<std::optional<uint64_t>>> TakeFromBitmap(uint64_t group_index, uint64_t kept_count);
 
   // Makes sure that the commit of `transaction` can record its consumed runs: it reserves room in
   // the ledger, or moves the runs from the ledger change into the window records.

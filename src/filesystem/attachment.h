@@ -59,8 +59,11 @@ Task<Status> WriteAttachedList(Session& session, Transaction& transaction, Inode
     }
     // A replacement frees as much as it takes, and must work on a full volume.
     const Urgency urgency = previous.block != 0 ? Urgency::kUrgent : Urgency::kNormal;
-    CO_ASSIGN_OR_RETURN(const uint64_t block,
-                        co_await session.GetAllocator().AllocateBlock(transaction, urgency));
+    Allocator& allocator = session.GetAllocator();
+    Task<Result<uint64_t>> allocation =
+        field == &Inode::file_locks ? allocator.AllocateLockBlock(transaction, previous.block)
+                                    : allocator.AllocateBlock(transaction, urgency);
+    CO_ASSIGN_OR_RETURN(const uint64_t block, co_await std::move(allocation));
     list.inode.*field = {block, ComputeChecksum(*contents, superblock.volume_key)};
     transaction.WriteBlock(block, std::move(*contents));
   }

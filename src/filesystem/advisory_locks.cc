@@ -84,53 +84,59 @@ Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, Loc
     }
     co_return co_await WriteAttachedList(session, transaction, id, &Inode::file_locks, list);
   });
-  CO_RETURN_IF_ERROR(HasErrorCode(status, ENOSPC) ? MakeError(ENOLCK) : status);
+  CO_RETURN_IF_ERROR(status);
   state.listed_ranges = ranges;
   state.confirmed_list = list.inode.file_locks;
   co_return Status();
 }
 
-Task<Status> AdvisoryLocks::SetUnderMutex(State& state, const FileLock& request) {
-  if (state.table.FindConflict(request)) {
+Task<Status> AdvisoryLocks::SetUnderMutex(const StatePointer& state, const FileLock& request) {
+  if (state->table.FindConflict(request)) {
     co_return MakeError(ErrorKind::kLockHeld);
   }
-  LockTable table = state.table;
+  LockTable table = state->table;
   table.Apply(request);
-  const bool escalates = state.file->is_mapped && request.range.kind == LockKind::kFcntl &&
+  if (table.GetLocks().size() >
+      std::max(LockTable::kMaxLockCount, state->table.GetLocks().size())) {
+    co_return MakeError(ENOLCK);
+  }
+  const bool escalates = state->file->is_mapped && request.range.kind == LockKind::kFcntl &&
                          request.range.mode == LockMode::kExclusive;
   if (escalates) {
     table.Escalate();
   }
   const bool extends_node_locks =
-      request.range.mode != LockMode::kUnlocked && table.Summarize() != state.listed_ranges;
+      request.range.mode != LockMode::kUnlocked && table.Summarize() != state->listed_ranges;
   CO_RETURN_IF_ERROR(
-      co_await UpdateList(state, table, escalates ? kEscalatedRange : request.range));
+      co_await UpdateList(*state, table, escalates ? kEscalatedRange : request.range));
   // DiscardAll may have run, and would not have failed the handles for this lock.
-  if (state.session.IsRevoked()) {
+  if (state->session.IsRevoked()) {
     co_return MakeError(ErrorKind::kRevoked);
   }
-  // Once the list has changed, the table must follow it.
-  if (const CallContext& call = co_await GetCallContext(); !call.MayHaveEffect()) {
-    CO_RETURN_IF_ERROR(call.CheckNotCancelled());
+  state->file->has_stale_pages |= extends_node_locks && state->file->is_mapped;
+  if ((co_await GetCallContext()).IsCancelled()) {
+    // The caller has got an error. The table keeps only what both versions of the list cover.
+    CountBranch("advisory_lock.late_grant_withdrawn");
+    state->table.ApplyWeakening(request);
+    StartRelease(state, [](LockTable&) {});
+    co_return MakeError(ErrorKind::kUnavailable);
   }
-  state.table = std::move(table);
-  state.file->has_stale_pages |= extends_node_locks && state.file->is_mapped;
+  state->table = std::move(table);
   co_return Status();
 }
 
-Task<Status> AdvisoryLocks::Set(Session& session, std::shared_ptr<File> file,
-                                const FileLock& request) {
+Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const FileLock& request) {
   if (session.IsRevoked()) {
     co_return MakeError(ErrorKind::kRevoked);
   }
-  const InodeId id = file->id;
+  const InodeId id = handle->file->id;
   if (!HasLocks(id)) {
-    states_[id].reset(new State{session, std::move(file), Semaphore(runtime_, 1)});
+    states_[id].reset(new State{session, handle->file, Semaphore(runtime_, 1)});
   }
-  handle_files_[request.handle] = id;
+  requesters_[request.handle] = {std::move(handle), request.owner};
   const StatePointer state = states_[id];
   const Semaphore::Permit permit = co_await state->mutex.Acquire();
-  const Status status = co_await SetUnderMutex(*state, request);
+  const Status status = co_await SetUnderMutex(state, request);
   EraseIfUnused(state);
   co_return status;
 }
@@ -169,24 +175,38 @@ Task<> AdvisoryLocks::Release(StatePointer state, std::function<void(LockTable&)
     CountBranch("advisory_lock.release_repeated");
     spdlog::warn("inode {}: releasing a lock failed and will be repeated: {}",
                  state->file->id.block, status.error().ToString());
-    state->session.GetChannel().GetTasks().Spawn(Release(
+    StartRelease(
         state, [](LockTable&) {},
-        state->session.GetVolume().GetSuperblock().GetHeartbeatInterval()));
+        state->session.GetVolume().GetSuperblock().GetHeartbeatInterval());
   }
   EraseIfUnused(state);
 }
 
+void AdvisoryLocks::StartRelease(const StatePointer& state, std::function<void(LockTable&)> remove,
+                                 Duration delay) {
+  state->session.GetChannel().GetTasks().Spawn(Release(state, std::move(remove), delay));
+}
+
 Task<> AdvisoryLocks::ReleaseOwner(InodeId id, uint64_t owner) {
   if (HasLocks(id)) {
+    const TaskGroup::Reference reference =
+        states_[id]->session.GetChannel().GetTasks().AddReference();
     co_await Release(states_[id], [owner](LockTable& table) { table.Apply({.owner = owner}); }, {});
   }
 }
 
 void AdvisoryLocks::ReleaseHandle(FileHandle handle) {
-  if (const auto entry = handle_files_.extract(handle); entry && HasLocks(entry.mapped())) {
-    const StatePointer& state = states_[entry.mapped()];
-    state->session.GetChannel().GetTasks().Spawn(
-        Release(state, [handle](LockTable& table) { table.RemoveHandle(handle); }, {}));
+  lost_locks_.erase(handle);
+  if (const auto requester = requesters_.extract(handle)) {
+    if (const InodeId id = requester.mapped().handle->file->id; HasLocks(id)) {
+      StartRelease(states_[id], [handle](LockTable& table) { table.RemoveHandle(handle); });
+    }
+  }
+}
+
+void AdvisoryLocks::ReleaseRange(InodeId id, const FileLock& unlock) {
+  if (HasLocks(id)) {
+    StartRelease(states_[id], [unlock](LockTable& table) { table.Apply(unlock); });
   }
 }
 
@@ -205,12 +225,36 @@ Task<Status> AdvisoryLocks::Confirm(InodeId id, const Inode& inode) {
 }
 
 void AdvisoryLocks::DiscardAll() {
-  for (const auto& [id, state] : std::exchange(states_, {})) {
+  const auto states = std::exchange(states_, {});
+  // A handle that only waits for a lock has lost nothing.
+  std::vector<HandlePointer> waiters;
+  for (const auto& entry : requesters_) {
+    const Requester& requester = entry.second;
+    const auto is_own = [&](const FileLock& lock) {
+      return lock.handle == entry.first || lock.owner == requester.owner;
+    };
+    if (const auto state = states.find(requester.handle->file->id);
+        state != states.end() && !state->second->table.IsEmpty() &&
+        !requester.handle->HasFailed() &&
+        std::ranges::none_of(state->second->table.GetLocks(), is_own)) {
+      waiters.push_back(requester.handle);
+    }
+  }
+  for (const auto& [id, state] : states) {
     if (!state->table.IsEmpty()) {
       CountBranch("advisory_lock.lost_to_takeover");
       spdlog::warn("inode {}: flock and fcntl locks are lost with the incarnation", id.block);
       state->file->FailHandles();
     }
+    for (const FileLock& lock : state->table.GetLocks()) {
+      if (requesters_.contains(lock.handle)) {
+        lost_locks_[lock.handle] = id;
+      }
+    }
+  }
+  for (const HandlePointer& waiter : waiters) {
+    waiter->loss_count = waiter->file->loss_count;
+    --waiter->file->failed_handle_count;
   }
 }
 

@@ -20,19 +20,23 @@ class AdvisoryLocks {
   // Whether this node holds or is changing a lock on the file.
   [[nodiscard]] bool HasLocks(InodeId id) const { return states_.contains(id); }
 
-  // Fails with EAGAIN on a conflict and with ENOLCK if the list cannot be stored.
-  Task<Status> Set(Session& session, std::shared_ptr<File> file, const FileLock& request);
+  // Fails with EAGAIN on a conflict and with ENOLCK if there are too many locks. If it fails or
+  // its call is cancelled, the owner gains no lock.
+  Task<Status> Set(Session& session, HandlePointer handle, const FileLock& request);
   Task<Result<std::optional<FileLock>>> FindConflict(Session& session, InodeId id,
                                                      const FileLock& request);
 
   // These always remove the locks. If the list cannot be changed now, it is in the background.
   Task<> ReleaseOwner(InodeId id, uint64_t owner);
   void ReleaseHandle(FileHandle handle);
+  void ReleaseRange(InodeId id, const FileLock& unlock);
 
   // Fails with kRevoked unless this node's locks on the file held when `inode` was read.
   Task<Status> Confirm(InodeId id, const Inode& inode);
-  // After the session has been revoked: forgets all locks and fails the handles of their files.
+  // After the session has been revoked: forgets all locks and fails the handles of their files,
+  // except for those that have requested a lock and hold none.
   void DiscardAll();
+  [[nodiscard]] const LostLocks& GetLostLocks() const { return lost_locks_; }
 
  private:
   struct State {
@@ -48,9 +52,18 @@ class AdvisoryLocks {
   };
   using StatePointer = std::shared_ptr<State>;
 
+  struct Requester {
+    HandlePointer handle;
+    // Of the last request.
+    uint64_t owner = 0;
+  };
+
   // Makes the list match `table`, unless a peer's lock conflicts with `requested`.
   static Task<Status> UpdateList(State& state, const LockTable& table, LockRange requested);
-  static Task<Status> SetUnderMutex(State& state, const FileLock& request);
+  Task<Status> SetUnderMutex(const StatePointer& state, const FileLock& request);
+  // Runs Release in the background.
+  void StartRelease(const StatePointer& state, std::function<void(LockTable&)> remove,
+                    Duration delay = {});
   // After `delay`, applies `remove` to the table and updates the list, again if that fails.
   Task<> Release(StatePointer state, std::function<void(LockTable&)> remove, Duration delay);
   // `state` is the caller's only reference.
@@ -58,8 +71,9 @@ class AdvisoryLocks {
 
   Runtime& runtime_;
   absl::flat_hash_map<InodeId, StatePointer> states_;
-  // The file of each open handle through which a lock has been requested.
-  absl::flat_hash_map<FileHandle, InodeId> handle_files_;
+  // The open handles through which a lock has been requested.
+  absl::flat_hash_map<FileHandle, Requester> requesters_;
+  LostLocks lost_locks_;
 };
 
 }  // namespace diskbound

@@ -37,9 +37,18 @@ void BindToCall(const CallContext& context, Credentials& caller) {
   if (caller.has_supplementary_group) {
     caller.has_supplementary_group =
         [&context, has_group = std::move(caller.has_supplementary_group)](uint32_t gid) {
-          return !context.IsCancelled() && has_group(gid);
+          return context.IsCancelled() ? std::nullopt : has_group(gid);
         };
   }
+}
+
+Task<Status> CheckNoLostLock(const Node& node, const Credentials& caller) {
+  if (caller.has_lost_lock && co_await caller.has_lost_lock(node.advisory_locks.GetLostLocks())) {
+    CountBranch("advisory_lock.change_refused_after_loss");
+    co_return MakeError(ErrorKind::kDataLoss,
+                        "the caller or an ancestor has a descriptor whose lock was lost");
+  }
+  co_return (co_await GetCallContext()).CheckNotCancelled();
 }
 
 }  // namespace diskbound::internal

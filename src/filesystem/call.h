@@ -47,11 +47,21 @@ Task<> StoreResult(std::shared_ptr<PendingResult<Value>> call, Task<Value> work)
 void BindToCall(const CallContext& context, Credentials& caller);
 void BindToCall(const CallContext& /*context*/, auto& /*argument*/) {}
 
+// Returns the first argument of an operation if it is the caller, and otherwise null.
+const Credentials* FindCaller(const Credentials& caller, const auto&... /*arguments*/) {
+  return &caller;
+}
+const Credentials* FindCaller(const auto&... /*arguments*/) { return nullptr; }
+
+// Fails with kDataLoss if `caller` may still rely on a lock that ended with a takeover.
+Task<Status> CheckNoLostLock(const Node& node, const Credentials& caller);
+
 template <auto Operation, typename... Arguments>
 using OperationTask = std::invoke_result_t<decltype(Operation), Node&, Session&, Arguments&...>;
 
 template <auto Operation, typename... Arguments>
-OperationTask<Operation, Arguments...> RunInSession(Node& node, Arguments... arguments) {
+OperationTask<Operation, Arguments...> RunInSession(Node& node, CallType type,
+                                                    Arguments... arguments) {
   constexpr int kMaxSessionCount = 3;
   const CallContext& context = co_await GetCallContext();
   (BindToCall(context, arguments), ...);
@@ -62,6 +72,16 @@ OperationTask<Operation, Arguments...> RunInSession(Node& node, Arguments... arg
     }
     CO_RETURN_IF_ERROR(context.CheckNotCancelled());
     const TaskGroup::Reference reference = session->GetChannel().GetTasks().AddReference();
+    // The losses of all earlier incarnations are known by now. A lock that is lost later ends with
+    // `session`, which then commits nothing.
+    if (const Credentials* const caller = FindCaller(arguments...);
+        caller != nullptr && type != CallType::kQuery &&
+        !node.advisory_locks.GetLostLocks().empty()) {
+      CO_RETURN_IF_ERROR(co_await CheckNoLostLock(node, *caller));
+      if (session->IsRevoked()) {
+        continue;
+      }
+    }
     if (auto result = co_await Operation(node, *session, arguments...);
         !HasErrorKind(result, ErrorKind::kRevoked)) {
       co_return result;
@@ -88,7 +108,7 @@ Task<Value> RunWithTimeout(Node& node, CallType type, Task<Value> work) {
 template <auto Operation, typename... Arguments>
 auto RunCall(Node& node, CallType type, Arguments... arguments) {
   return RunWithTimeout(node, type,
-                        internal::RunInSession<Operation>(node, std::move(arguments)...));
+                        internal::RunInSession<Operation>(node, type, std::move(arguments)...));
 }
 
 }  // namespace diskbound

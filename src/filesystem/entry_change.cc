@@ -31,6 +31,9 @@ Task<Result<LocatedEntry>> LocateEntry(EntryEditor& editor, const Credentials& c
   if (!position) {
     co_return tl::unexpected(position.error());
   }
+  if (name.expected_inode && position->entry && position->entry->inode != *name.expected_inode) {
+    co_return MakeError(ESTALE);
+  }
   co_return LocatedEntry{std::move(*parent), std::move(*position)};
 }
 

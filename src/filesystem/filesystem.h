@@ -114,7 +114,12 @@ class Filesystem {
 
   // Sets, changes or removes an advisory lock without waiting. Fails with EAGAIN on a conflict,
   // after which the owner has no flock lock left, and with ENOLCK if the file has too many locks.
-  // A node that is taken over loses its locks, and each handle of their files fails with EIO.
+  // A request that fails gains no lock. An unlock takes effect, in the background if necessary,
+  // unless it would split a range of a full list.
+  //
+  // A node that is taken over loses its locks. Each handle of their files then fails with EIO,
+  // unless it has requested a lock and held none. Until a handle that held one is released, so does
+  // every change by a caller for which Credentials::has_lost_lock is true.
   Task<Status> SetLock(const FileLock& request);
   Task<Result<std::optional<FileLock>>> FindConflictingLock(const FileLock& request);
   // Records that the kernel reads the file into its page cache. For as long as the file stays open,

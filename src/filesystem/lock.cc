@@ -7,15 +7,19 @@ namespace {
 
 Task<Status> SetAdvisoryLock(Node& node, Session& session, const FileLock& request) {
   CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(request.handle));
-  const Status status = co_await node.advisory_locks.Set(session, opened->file, request);
-  if (request.range.kind == LockKind::kFlock && (HasErrorKind(status, ErrorKind::kLockHeld) ||
-                                                 HasErrorKind(status, ErrorKind::kUnavailable))) {
-    // As in Linux, a conversion gives up the old lock; otherwise two upgrades would deadlock.
-    FileLock unlock = request;
-    unlock.range.mode = LockMode::kUnlocked;
-    CO_RETURN_IF_ERROR(co_await node.advisory_locks.Set(session, opened->file, unlock));
+  co_return co_await node.advisory_locks.Set(session, opened, request);
+}
+
+// If the list cannot be changed now, the lock is removed in the background.
+Task<Status> RemoveAdvisoryLock(Node& node, FileLock request) {
+  request.range.mode = LockMode::kUnlocked;
+  const Status status = co_await RunCall<SetAdvisoryLock>(node, CallType::kFileChange, request);
+  if (status || HasErrorCode(status, ENOLCK)) {
+    co_return status;
   }
-  co_return status;
+  CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(request.handle));
+  node.advisory_locks.ReleaseRange(opened->file->id, request);
+  co_return Status();
 }
 
 Task<Result<std::optional<FileLock>>> TestAdvisoryLock(Node& node, Session& session,
@@ -32,7 +36,15 @@ Task<Status> ReleaseOwnerLocks(Node& node, InodeId id, uint64_t owner) {
 }  // namespace
 
 Task<Status> Filesystem::SetLock(const FileLock& request) {
-  return RunCall<SetAdvisoryLock>(*node_, CallType::kFileChange, request);
+  if (request.range.mode == LockMode::kUnlocked) {
+    co_return co_await RemoveAdvisoryLock(*node_, request);
+  }
+  const Status status = co_await RunCall<SetAdvisoryLock>(*node_, CallType::kFileChange, request);
+  if (request.range.kind == LockKind::kFlock && HasErrorKind(status, ErrorKind::kLockHeld)) {
+    // As in Linux, a conversion gives up the old lock; otherwise two upgrades would deadlock.
+    CO_RETURN_IF_ERROR(co_await RemoveAdvisoryLock(*node_, request));
+  }
+  co_return HasErrorCode(status, ENOSPC) ? MakeError(ENOLCK) : status;
 }
 
 Task<Result<std::optional<FileLock>>> Filesystem::FindConflictingLock(const FileLock& request) {

@@ -62,6 +62,18 @@ void LockTable::Apply(const FileLock& request) {
   EndUnusedEscalation();
 }
 
+void LockTable::ApplyWeakening(const FileLock& request) {
+  for (FileLock lock : std::vector(locks_)) {
+    if (lock.owner == request.owner && lock.range.mode > request.range.mode &&
+        HasOverlap(lock.range, request.range)) {
+      lock.range = {lock.range.kind, request.range.mode,
+                    std::max(lock.range.first_offset, request.range.first_offset),
+                    std::min(lock.range.last_offset, request.range.last_offset)};
+      Apply(lock);
+    }
+  }
+}
+
 void LockTable::RemoveHandle(FileHandle handle) {
   std::erase_if(locks_, [handle](const FileLock& lock) { return lock.handle == handle; });
   EndUnusedEscalation();

@@ -16,12 +16,17 @@ bool HasConflict(const LockRange& first, const LockRange& second);
 
 class LockTable {
  public:
+  static constexpr size_t kMaxLockCount = 16384;
+
   [[nodiscard]] bool IsEmpty() const { return locks_.empty(); }
+  [[nodiscard]] const std::vector<FileLock>& GetLocks() const { return locks_; }
 
   // Returns a lock of another owner that prevents `request`.
   [[nodiscard]] std::optional<FileLock> FindConflict(const FileLock& request) const;
   // Replaces what the owner of `request` holds in its range. `request` must have no conflict.
   void Apply(const FileLock& request);
+  // Applies `request` only where it weakens a lock of its owner.
+  void ApplyWeakening(const FileLock& request);
   // Removes the locks that were set through `handle`.
   void RemoveHandle(FileHandle handle);
   // Makes the fcntl locks, of which there must be one, exclude other nodes from the whole file

@@ -40,13 +40,19 @@ Status CheckTimeChange(const Credentials& caller, const AttributeChanges& change
   return changes.size ? Status() : CheckPermission(caller, inode, W_OK);
 }
 
+std::optional<bool> FindGroupMembership(const Credentials& caller, uint32_t gid) {
+  if (caller.gid == gid || !caller.has_supplementary_group) {
+    return caller.gid == gid;
+  }
+  return caller.has_supplementary_group(gid);
+}
+
 }  // namespace
 
 bool IsRoot(const Credentials& caller) { return caller.uid == 0; }
 
 bool IsInGroup(const Credentials& caller, uint32_t gid) {
-  return caller.gid == gid ||
-         (caller.has_supplementary_group && caller.has_supplementary_group(gid));
+  return FindGroupMembership(caller, gid).value_or(false);
 }
 
 bool IsOwnerOrRoot(const Credentials& caller, const Inode& inode) {
@@ -64,9 +70,10 @@ Status CheckPermission(const Credentials& caller, const Inode& inode, int mask) 
                  (inode.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
   } else if (caller.uid == inode.uid) {
     is_allowed = allows_owner;
-  } else if (allows_group != allows_others && IsInGroup(caller, inode.gid)) {
-    // Supplementary groups are costly to get, so they are asked for only if they decide.
-    is_allowed = allows_group;
+  } else if (allows_group != allows_others) {
+    // Supplementary groups are costly to get, so they are asked for only if they decide. If they
+    // are unknown, access is denied.
+    is_allowed = FindGroupMembership(caller, inode.gid) == allows_group;
   }
   return is_allowed ? Status() : MakeError(EACCES);
 }

@@ -2,21 +2,33 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
 #include "file/shared_range.h"
 #include "format/attachments.h"
 #include "runtime/result.h"
+#include "runtime/task.h"
 
 namespace diskbound {
+
+// Identifies an open file within one node. Never 0.
+using FileHandle = uint64_t;
+
+// The open handles whose advisory locks ended with a takeover, and their files.
+using LostLocks = std::map<FileHandle, InodeId>;
 
 // The caller of an operation. Uid 0 has every privilege.
 struct Credentials {
   uint32_t uid = 0;
   uint32_t gid = 0;
   // Called only when the answer matters. If it is empty, the caller has no supplementary groups.
-  std::function<bool(uint32_t gid)> has_supplementary_group;
+  // Returns nothing if the groups cannot be determined.
+  std::function<std::optional<bool>(uint32_t gid)> has_supplementary_group;
+  // Whether the calling process or an ancestor has a descriptor of one of `lost_locks`. Called only
+  // while there are any. If it is empty, the caller has no such descriptor.
+  std::function<Task<bool>(LostLocks lost_locks)> has_lost_lock;
 };
 
 struct Attributes {
@@ -37,9 +49,6 @@ struct Attributes {
 };
 
 Attributes MakeAttributes(InodeId id, const Inode& inode);
-
-// Identifies an open file within one node. Never 0.
-using FileHandle = uint64_t;
 
 struct AttributeChanges {
   // As a time: the current time, which takes only write permission.
@@ -78,6 +87,8 @@ struct WriteOptions {
 struct EntryName {
   InodeId directory;
   std::string name;
+  // If set, a change of the entry fails with ESTALE when the name refers to another inode.
+  std::optional<InodeId> expected_inode = std::nullopt;
 };
 
 // Fails with ENAMETOOLONG or EINVAL unless `name` can be a directory entry.

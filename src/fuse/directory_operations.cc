@@ -15,23 +15,17 @@ Task<Status> OpenDirectory(Request& request, fuse_ino_t node_id, fuse_file_info 
     CO_RETURN_IF_ERROR(co_await mount.filesystem.CheckAccess(request.GetCaller(),
                                                              request.GetInode(node_id), R_OK));
   }
-  const fuse_file_info file{.fh = mount.next_directory_handle++};
-  if (request.Reply(fuse_reply_open, &file)) {
-    mount.open_directories[file.fh] = nullptr;
-  }
+  const fuse_file_info file{.fh = mount.directory_streams.OpenStream()};
+  request.Reply(fuse_reply_open, &file);
   co_return Status();
 }
 
-// Encodes entries from `index` on into `output` and returns their size. "." has index 0, ".." has
-// index 1, and an entry's offset is the index of the next.
-size_t EncodeEntries(InodeId directory, const Listing& listing, size_t index,
+// Encodes the stream's entries from `first_index` on into `output` and returns their size. An
+// entry's offset is the index of the next.
+size_t EncodeEntries(DirectoryStreams& streams, uint64_t handle, size_t first_index,
                      std::span<char> output) {
-  const std::array<DirectoryEntry, 2> dots{
-      {{".", directory, DT_DIR}, {"..", listing.parent, DT_DIR}}};
   size_t size = 0;
-  for (; index < dots.size() + listing.entries.size(); ++index) {
-    const DirectoryEntry& entry =
-        index < dots.size() ? dots[index] : listing.entries[index - dots.size()];
+  streams.VisitEntries(handle, first_index, [&](const DirectoryEntry& entry, size_t index) {
     struct stat status{};
     status.st_ino = entry.inode.block;
     status.st_mode = DTTOIF(entry.type);
@@ -39,32 +33,35 @@ size_t EncodeEntries(InodeId directory, const Listing& listing, size_t index,
     const size_t entry_size = fuse_add_direntry(nullptr, output.data() + size, free_size,
                                                 entry.name.c_str(), &status, index + 1);
     if (entry_size > free_size) {
-      break;
+      return false;
     }
     size += entry_size;
-  }
+    return true;
+  });
   return size;
 }
 
 Task<Status> ReadDirectory(Request& request, fuse_ino_t node_id, size_t size, off_t offset,
                            fuse_file_info file) {
   MountState& mount = request.GetMount();
-  const InodeId directory = request.GetInode(node_id);
-  std::shared_ptr<const Listing> listing = mount.open_directories.at(file.fh);
-  if (offset == 0 || !listing) {
-    CO_ASSIGN_OR_RETURN(listing, co_await mount.listings.ListDirectory(directory));
+  DirectoryStreams& streams = mount.directory_streams;
+  if (offset == 0) {
+    streams.ResetStream(file.fh);
+  }
+  if (streams.NeedsListing(file.fh, offset)) {
+    const InodeId directory = request.GetInode(node_id);
+    CO_ASSIGN_OR_RETURN(const std::shared_ptr<const Listing> listing,
+                        co_await mount.listings.ListDirectory(directory));
+    CO_RETURN_IF_ERROR(streams.SetListing(file.fh, directory, listing));
   }
   const RequestBufferPool::Buffer buffer = mount.buffers.Acquire();
   const std::span output(reinterpret_cast<char*>(buffer->data()), std::min(size, buffer->size()));
-  if (request.Reply(fuse_reply_buf, output.data(),
-                    EncodeEntries(directory, *listing, offset, output))) {
-    mount.open_directories.at(file.fh) = std::move(listing);
-  }
+  request.Reply(fuse_reply_buf, output.data(), EncodeEntries(streams, file.fh, offset, output));
   co_return Status();
 }
 
 Task<Status> ReleaseDirectory(Request& request, fuse_ino_t /*node_id*/, fuse_file_info file) {
-  request.GetMount().open_directories.erase(file.fh);
+  request.GetMount().directory_streams.ResetStream(file.fh);
   co_return Status();
 }
 

@@ -10,6 +10,14 @@ namespace {
 // The kernel's __FMODE_EXEC, which marks the open of execve(2).
 constexpr int kExecutionFlag = 0x20;
 
+// For a system call that may have had an effect, which EAGAIN would deny.
+Status ConvertRetryToIoError(const Status& status, std::string_view call_name) {
+  return HasErrorCode(status, EAGAIN)
+             ? MakeError(ErrorKind::kUnknownOutcome, "{} may have taken effect in part: {}",
+                         call_name, status.error().ToString())
+             : status;
+}
+
 Task<Status> Create(Request& request, fuse_ino_t parent, std::string name, mode_t mode,
                     fuse_file_info file) {
   CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
@@ -23,7 +31,7 @@ Task<Status> Open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await request.GetFilesystem().Open(
                                                    request.GetCaller(), request.GetInode(node_id),
                                                    file.flags, (file.flags & kExecutionFlag) != 0));
-  ReplyWithOpenedFile(request, handle);
+  ReplyWithOpenedFile(request, request.GetInode(node_id), handle);
   co_return Status();
 }
 
@@ -65,21 +73,34 @@ Task<Status> WriteAndReply(Request& request, FileHandle handle, std::optional<ui
 }
 
 // `data` points into `storage`.
-Task<Status> Write(Request& request, RequestBufferPool::Buffer storage,
+Task<Status> Write(Request& request, fuse_ino_t node_id, RequestBufferPool::Buffer storage,
                    std::span<const uint8_t> data, off_t offset, fuse_file_info file) {
   // The kernel derives the offset of an append from its cached size, which misses other nodes.
   const bool is_append = (file.flags & O_APPEND) != 0 && !file.writepage;
   request.MarkAsWrite();
+  MountState& mount = request.GetMount();
+  if (file.writepage) {
+    // The kernel writes a mapping's pages back on behalf of no process.
+    request.AttributeToThread(mount.holders.GetOpener(request.GetInode(node_id), file.fh));
+  }
+  // Every part but the last has the largest number of pages, of which the first may be partial.
+  const bool may_continue =
+      data.size() > kMaxTransferSize - kBlockSize && (file.flags & (O_APPEND | O_DIRECT)) != 0;
+  const SplitWrites::PartCount part_count = mount.split_writes.AddRequest(
+      request.GetThreadId(), file.fh, offset, data.size(), may_continue);
   // The kernel sends no FSYNC after a direct write. O_SYNC includes O_DSYNC.
-  return WriteAndReply(
+  WriteOptions options = {.owner = std::move(storage),
+                          .is_synchronous = (file.flags & O_DSYNC) != 0};
+  const Status status = co_await WriteAndReply(
       request, file.fh, is_append ? std::nullopt : std::optional<uint64_t>(offset), data,
-      {.owner = std::move(storage), .is_synchronous = (file.flags & O_DSYNC) != 0});
+      std::move(options));
+  co_return *part_count > 1 ? ConvertRetryToIoError(status, "a write of several requests") : status;
 }
 
-void DispatchWrite(fuse_req_t request, fuse_ino_t /*node_id*/, const char* data, size_t size,
+void DispatchWrite(fuse_req_t request, fuse_ino_t node_id, const char* data, size_t size,
                    off_t offset, fuse_file_info* file) {
   MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
-  SpawnRequest<Write>(request, std::move(mount.receive_buffer),
+  SpawnRequest<Write>(request, node_id, std::move(mount.receive_buffer),
                       std::span(reinterpret_cast<const uint8_t*>(data), size), offset, *file);
 }
 
@@ -129,11 +150,16 @@ Task<Status> Seek(Request& request, fuse_ino_t /*node_id*/, off_t offset, int wh
 Task<Status> Flush(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   const InodeId inode = request.GetInode(node_id);
   const Status status = co_await request.GetFilesystem().Flush(file.fh);
+  if (HasErrorKind(status, ErrorKind::kDataLoss)) {
+    request.GetMount().holders.RecordCloseAfterFailure(inode, file.fh, request.GetThreadId());
+  }
   co_await request.GetFilesystem().ReleaseLocks(inode, file.lock_owner);
-  co_return status;
+  // The descriptor is closed whatever the reply, and its writes may be committed later.
+  co_return ConvertRetryToIoError(status, "close");
 }
 
-Task<Status> Release(Request& request, fuse_ino_t /*node_id*/, fuse_file_info file) {
+Task<Status> Release(Request& request, fuse_ino_t node_id, fuse_file_info file) {
+  request.GetMount().holders.RecordRelease(request.GetInode(node_id), file.fh);
   request.GetFilesystem().Release(file.fh);
   co_return Status();
 }

@@ -25,9 +25,17 @@ FileLock ConvertToFileLock(const fuse_file_info& file, const struct flock& lock)
           .process_id = static_cast<uint32_t>(lock.l_pid)};
 }
 
+bool NeedsInvalidator(const MountState& mount, const FileLock& lock) {
+  return lock.range.mode != LockMode::kUnlocked && mount.filesystem.IsMapped(lock.handle);
+}
+
 Task<Status> WaitForLock(Request& request, const FileLock& lock, bool is_blocking) {
   MountState& mount = request.GetMount();
   for (Duration interval = kMinPollInterval;; interval = std::min(interval * 2, kMaxPollInterval)) {
+    // Before the lock, because a request that has gained one must not fail.
+    if (NeedsInvalidator(mount, lock)) {
+      CO_RETURN_IF_ERROR(mount.pages.Prepare());
+    }
     const Status status = co_await mount.filesystem.SetLock(lock);
     if (!is_blocking || !HasErrorCode(status, EAGAIN)) {
       co_return status;
@@ -47,19 +55,29 @@ Task<Status> WaitForLock(Request& request, const FileLock& lock, bool is_blockin
 // node still waits for the invalidation of the one that has.
 Task<Status> ApplyLock(Request& request, fuse_ino_t node_id, FileLock lock, bool is_blocking) {
   MountState& mount = request.GetMount();
+  if (lock.range.mode != LockMode::kUnlocked) {
+    mount.holders.RecordLockRequest(request.GetInode(node_id), lock.handle, request.GetThreadId());
+  }
   CO_RETURN_IF_ERROR(co_await WaitForLock(request, lock, is_blocking));
-  if (lock.range.mode == LockMode::kUnlocked || !mount.filesystem.IsMapped(lock.handle)) {
+  if (!NeedsInvalidator(mount, lock)) {
     co_return Status();
   }
-  const Semaphore::Permit permit = co_await mount.pages.Lock();
-  if (mount.is_stopping) {
-    co_return MakeError(ENOLCK);
+  for (;; co_await mount.runtime.Sleep(kMaxPollInterval)) {
+    const Semaphore::Permit permit = co_await mount.pages.Lock();
+    if (mount.is_stopping) {
+      // The owner's earlier locks in the range are about to end too.
+      lock.range.mode = LockMode::kUnlocked;
+      CO_RETURN_IF_ERROR(co_await mount.filesystem.SetLock(lock));
+      co_return MakeError(ENOLCK);
+    }
+    // Can fail only if the file was first mapped during SetLock.
+    if (mount.pages.Prepare()) {
+      if (mount.filesystem.TakeStalePages(lock.handle)) {
+        co_await mount.pages.Invalidate(node_id);
+      }
+      co_return Status();
+    }
   }
-  CO_RETURN_IF_ERROR(mount.pages.Prepare());
-  if (mount.filesystem.TakeStalePages(lock.handle)) {
-    co_await mount.pages.Invalidate(node_id);
-  }
-  co_return Status();
 }
 
 Task<Status> SetRangeLock(Request& request, fuse_ino_t node_id, fuse_file_info file,

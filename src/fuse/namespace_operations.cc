@@ -66,10 +66,40 @@ Task<Status> Link(Request& request, fuse_ino_t node_id, fuse_ino_t parent, std::
   co_return Status();
 }
 
-template <auto Remove>
-Task<Status> RemoveEntry(Request& request, fuse_ino_t parent, std::string name) {
+Task<Status> Unlink(Request& request, fuse_ino_t parent, std::string name) {
   CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
-  co_return co_await (request.GetFilesystem().*Remove)(request.GetCaller(), entry);
+  co_return co_await request.GetFilesystem().Unlink(request.GetCaller(), entry);
+}
+
+// Runs `remove`, which removes or replaces `entry`. The kernel then marks the directory that it has
+// looked up, `node_id`, as removed, although a peer may have moved that one elsewhere. ESTALE makes
+// it look the name up again, but only once per system call.
+Task<Status> RemoveLookedUpEntry(Request& request, uint64_t node_id, EntryName& entry,
+                                 absl::FunctionRef<Task<Status>()> remove) {
+  MountState& mount = request.GetMount();
+  const pid_t thread_id = request.GetThreadId();
+  const std::optional<InodeId> directory = mount.node_ids.FindDirectory(node_id);
+  if (thread_id != 0 && mount.repeating_threads.Find(thread_id) == nullptr) {
+    entry.expected_inode = directory;
+  }
+  mount.repeating_threads.Erase(thread_id);
+  const Status status = co_await remove();
+  if (entry.expected_inode && HasErrorCode(status, ESTALE)) {
+    mount.repeating_threads.Insert(thread_id, {});
+  } else if (status && directory && !entry.expected_inode) {
+    // If the mark hits the wrong directory, that one stays usable through its path.
+    mount.node_ids.RetireNodeId(node_id);
+  }
+  co_return status;
+}
+
+Task<Status> RemoveDirectory(Request& request, fuse_ino_t parent, std::string name) {
+  CO_ASSIGN_OR_RETURN(EntryName entry, request.GetEntryName(parent, std::move(name)));
+  MountState& mount = request.GetMount();
+  const uint64_t node_id = mount.lookups.FindNodeId(request.GetThreadId(), parent, entry.name);
+  co_return co_await RemoveLookedUpEntry(request, node_id, entry, [&] {
+    return mount.filesystem.RemoveDirectory(request.GetCaller(), entry);
+  });
 }
 
 Result<RenameMode> GetRenameMode(unsigned flags) {
@@ -90,13 +120,20 @@ Task<Status> Rename(Request& request, fuse_ino_t source_parent, std::string sour
   CO_ASSIGN_OR_RETURN(const RenameMode mode, GetRenameMode(flags));
   CO_ASSIGN_OR_RETURN(const EntryName source,
                       request.GetEntryName(source_parent, std::move(source_name)));
-  CO_ASSIGN_OR_RETURN(const EntryName target,
+  CO_ASSIGN_OR_RETURN(EntryName target,
                       request.GetEntryName(target_parent, std::move(target_name)));
   MountState& mount = request.GetMount();
   const pid_t thread_id = request.GetThreadId();
   const uint64_t source_node_id = mount.lookups.FindNodeId(thread_id, source_parent, source.name);
   const uint64_t target_node_id = mount.lookups.FindNodeId(thread_id, target_parent, target.name);
-  CO_RETURN_IF_ERROR(co_await mount.filesystem.Rename(request.GetCaller(), source, target, mode));
+  const auto rename = [&] {
+    return mount.filesystem.Rename(request.GetCaller(), source, target, mode);
+  };
+  if (mode == RenameMode::kReplace) {
+    CO_RETURN_IF_ERROR(co_await RemoveLookedUpEntry(request, target_node_id, target, rename));
+  } else {
+    CO_RETURN_IF_ERROR(co_await rename());
+  }
   if (request.ReplyWithStatus(0)) {
     mount.node_ids.SetParent(source_node_id, target_parent);
     if (mode == RenameMode::kExchange) {
@@ -116,8 +153,8 @@ void AddNamespaceOperations(fuse_lowlevel_ops& operations) {
   operations.symlink = Dispatch<MakeSymlink>;
   operations.readlink = Dispatch<ReadLink>;
   operations.link = Dispatch<Link>;
-  operations.unlink = Dispatch<RemoveEntry<&Filesystem::Unlink>>;
-  operations.rmdir = Dispatch<RemoveEntry<&Filesystem::RemoveDirectory>>;
+  operations.unlink = Dispatch<Unlink>;
+  operations.rmdir = Dispatch<RemoveDirectory>;
   operations.rename = Dispatch<Rename>;
 }
 

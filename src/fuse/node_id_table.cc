@@ -43,6 +43,15 @@ void NodeIdTable::SetParent(uint64_t node_id, uint64_t parent_node_id) {
   }
 }
 
+std::optional<InodeId> NodeIdTable::FindDirectory(uint64_t node_id) const {
+  if (node_id == 0 || node_id > entries_.size()) {
+    return std::nullopt;
+  }
+  const Entry& entry = entries_[node_id - 1];
+  return entry.lookup_count > 0 && entry.key.parent_node_id != 0 ? std::optional(entry.key.inode)
+                                                                 : std::nullopt;
+}
+
 bool NodeIdTable::RemoveKey(uint64_t node_id) {
   const auto found = node_ids_.find(entries_[node_id - 1].key);
   if (found == node_ids_.end() || found->second != node_id) {

@@ -36,6 +36,10 @@ class NodeIdTable {
   void RemoveLookups(uint64_t node_id, uint64_t count);
   // Records that the kernel has moved `node_id`, if it is a directory. Ignores an invalid id.
   void SetParent(uint64_t node_id, uint64_t parent_node_id);
+  // Returns nothing for an invalid id, and for one that is not a directory's.
+  [[nodiscard]] std::optional<InodeId> FindDirectory(uint64_t node_id) const;
+  // Makes later lookups of the inode return another node id.
+  void RetireNodeId(uint64_t node_id) { RemoveKey(node_id); }
   [[nodiscard]] InodeId GetInode(uint64_t node_id) const {
     return entries_.at(node_id - 1).key.inode;
   }

@@ -60,10 +60,12 @@ uint64_t ReplyWithEntry(Request& request, fuse_ino_t parent, const Attributes& a
   return entry.ino;
 }
 
-void ReplyWithOpenedFile(Request& request, FileHandle handle) {
+void ReplyWithOpenedFile(Request& request, InodeId id, FileHandle handle) {
   MountState& mount = request.GetMount();
   const fuse_file_info file = MakeFileInfo(handle);
-  if (!request.Reply(fuse_reply_open, &file)) {
+  if (request.Reply(fuse_reply_open, &file)) {
+    mount.holders.RecordOpen(id, handle, request.GetThreadId());
+  } else {
     mount.filesystem.Release(handle);
   }
 }
@@ -73,7 +75,9 @@ void ReplyWithCreatedFile(Request& request, const OpenedFile& created) {
   const fuse_entry_param entry =
       MakeEntry(mount.node_ids.AddLookup({created.attributes.id}), created.attributes);
   const fuse_file_info file = MakeFileInfo(created.handle);
-  if (!request.Reply(fuse_reply_create, &entry, &file)) {
+  if (request.Reply(fuse_reply_create, &entry, &file)) {
+    mount.holders.RecordOpen(created.attributes.id, created.handle, request.GetThreadId());
+  } else {
     mount.node_ids.RemoveLookups(entry.ino, 1);
     mount.filesystem.Release(created.handle);
   }

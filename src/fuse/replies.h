@@ -13,7 +13,7 @@ uint64_t ReplyWithEntry(Request& request, fuse_ino_t parent, const Attributes& a
                         uint64_t excluded_node_id = 0);
 
 // These take ownership of the handle, and release it if the kernel does not receive the reply.
-void ReplyWithOpenedFile(Request& request, FileHandle handle);
+void ReplyWithOpenedFile(Request& request, InodeId id, FileHandle handle);
 void ReplyWithCreatedFile(Request& request, const OpenedFile& created);
 
 }  // namespace diskbound

@@ -8,9 +8,9 @@ Request::Request(fuse_req_t request)
     : mount_(*static_cast<MountState*>(fuse_req_userdata(request))),
       request_(request),
       thread_id_(fuse_req_ctx(request)->pid),
-      caller_{fuse_req_ctx(request)->uid, fuse_req_ctx(request)->gid, [this](uint32_t gid) {
-                return std::ranges::count(GetSupplementaryGroups(), gid) > 0;
-              }} {
+      caller_{fuse_req_ctx(request)->uid, fuse_req_ctx(request)->gid,
+              [this](uint32_t gid) { return HasSupplementaryGroup(gid); }} {
+  AttributeToThread(thread_id_);
   ++mount_.running_request_count;
 }
 
@@ -39,21 +39,31 @@ bool Request::ReplyWithStatus(int code) {
   return is_received;
 }
 
+void Request::AttributeToThread(pid_t thread_id) {
+  caller_.has_lost_lock = [&holders = mount_.holders, thread_id](LostLocks lost_locks) {
+    return holders.HasLostLock(thread_id, std::move(lost_locks));
+  };
+}
+
 bool Request::IsInterrupted() const { return fuse_req_interrupted(request_) != 0; }
 
-// FUSE does not send the groups; libfuse reads them from /proc. If that fails, there are none.
-const std::vector<gid_t>& Request::GetSupplementaryGroups() {
+// FUSE does not send the groups; libfuse reads them from /proc.
+std::optional<bool> Request::HasSupplementaryGroup(gid_t gid) {
   if (!supplementary_groups_) {
     std::vector<gid_t> groups;
     size_t group_count = 32;
     while (group_count > groups.size()) {
       groups.resize(group_count);
-      group_count = std::max(0, fuse_req_getgroups(request_, groups.size(), groups.data()));
+      const int result = fuse_req_getgroups(request_, groups.size(), groups.data());
+      if (result < 0) {
+        return std::nullopt;
+      }
+      group_count = result;
     }
     groups.resize(group_count);
     supplementary_groups_ = std::move(groups);
   }
-  return *supplementary_groups_;
+  return std::ranges::count(*supplementary_groups_, gid) > 0;
 }
 
 }  // namespace diskbound

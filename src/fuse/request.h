@@ -1,19 +1,20 @@
 // A FUSE request in progress, and the state that the requests of one mount share.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "filesystem/filesystem.h"
+#include "fuse/directory_streams.h"
 #include "fuse/failed_writes.h"
+#include "fuse/handle_holders.h"
 #include "fuse/libfuse.h"
 #include "fuse/lookup_history.h"
 #include "fuse/node_id_table.h"
 #include "fuse/page_invalidator.h"
 #include "fuse/shared_listings.h"
+#include "fuse/split_writes.h"
 #include "runtime/buffer_pool.h"
 #include "runtime/synchronization.h"
 
@@ -51,11 +52,13 @@ class Request {
   bool ReplyWithStatus(int code);
   // Makes an error reply count in MountState::failed_writes.
   void MarkAsWrite() { is_write_ = true; }
+  // Makes the lost locks of `thread_id` count as the caller's.
+  void AttributeToThread(pid_t thread_id);
   // Whether the caller has received a signal.
   [[nodiscard]] bool IsInterrupted() const;
 
  private:
-  const std::vector<gid_t>& GetSupplementaryGroups();
+  std::optional<bool> HasSupplementaryGroup(gid_t gid);
 
   MountState& mount_;
   fuse_req_t request_;
@@ -71,14 +74,19 @@ struct MountState {
       : runtime(loop),
         filesystem(mounted_filesystem),
         node_ids(filesystem.GetSuperblock().GetRootInode()),
-        pages(loop) {}
+        pages(loop),
+        holders(loop) {}
 
   Runtime& runtime;
   Filesystem& filesystem;
   NodeIdTable node_ids;
   LookupHistory lookups;
+  // The threads whose system call the kernel is repeating, because its directory was replaced.
+  BoundedCache<pid_t, std::monostate> repeating_threads{8192};
   FailedWrites failed_writes;
+  SplitWrites split_writes;
   PageInvalidator pages;
+  HandleHolders holders;
 
   RequestBufferPool buffers;
   // Holds the request that is being dispatched. A handler takes it to keep the payload.
@@ -90,9 +98,9 @@ struct MountState {
   // No more requests are accepted.
   bool is_stopping = false;
 
-  // The snapshot of each open directory, or null before its first READDIR.
-  absl::flat_hash_map<uint64_t, std::shared_ptr<const Listing>> open_directories;
-  uint64_t next_directory_handle = 1;
+  // 9 million entries with names of 20 bytes.
+  static constexpr size_t kMaxSnapshotSize = 256 << 20;
+  DirectoryStreams directory_streams{kMaxSnapshotSize, runtime.GenerateRandom()};
   // Permission is checked at OPENDIR, and a later chmod does not affect an open directory.
   const Credentials root;
   SharedListings listings{runtime,

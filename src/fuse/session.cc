@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <fcntl.h>
 #include <linux/fuse.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -10,6 +11,7 @@
 #include <cstring>
 
 #include "fuse/dispatch.h"
+#include "fuse/process_descriptors.h"
 
 namespace diskbound {
 namespace {
@@ -95,6 +97,13 @@ Status FuseSession::Attach(const MountOptions& options) {
       fuse_session_custom_io(session_, &io, fuse_session_fd(session_)) != 0) {
     return MakeError(EIO, "cannot mount a FUSE filesystem at {}", options.mount_point);
   }
+  const std::optional<std::string> device = FindMountDevice(options.mount_point);
+  if (!device) {
+    return MakeError(EIO, "/proc/self/mountinfo does not list the mount at {}",
+                     options.mount_point);
+  }
+  mount_point_ = options.mount_point;
+  mount_.holders.Attach(*device);
   mount_.pages.Attach(fuse_session_fd(session_));
   mount_.has_sync_option = std::ranges::count(options.kernel_options, "sync") > 0;
   // One stream retains 8 full buffers, beside the one that receives.
@@ -152,7 +161,14 @@ void FuseSession::ReceiveRequest() {
 
 void FuseSession::Detach() {
   if (descriptor_.is_open()) {
-    descriptor_.release();
+    const int descriptor = descriptor_.release();
+    // libfuse unmounts by path, which after `umount -l` may hold another mount. It only closes a
+    // descriptor that has no connection.
+    if (FindMountDevice(mount_point_) != mount_.holders.GetDevice()) {
+      const int unconnected_descriptor = open("/dev/fuse", O_RDWR | O_CLOEXEC);
+      dup3(unconnected_descriptor, descriptor, O_CLOEXEC);
+      close(unconnected_descriptor);
+    }
   }
   mount_.pages.Detach();
   fuse_session_unmount(session_);

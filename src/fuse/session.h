@@ -31,6 +31,7 @@ class FuseSession {
   void Detach();
 
   MountState mount_;
+  std::string mount_point_;
   fuse_session* session_ = nullptr;
   // Borrows the descriptor of `session_`.
   asio::posix::stream_descriptor descriptor_;

@@ -55,5 +55,32 @@ TEST_F(AsynchronousIoTest, PartsOfALargeAppendStayInOrder) {
   EXPECT_TRUE(ReadFile(GetPath(1, "file")) == data);
 }
 
+// EAGAIN promises that a system call had no effect.
+class PartialEffectTest : public BothFencingModesFixture {
+ protected:
+  void SetFault(std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), {"fault", GetCluster().GetDevice()});
+    ASSERT_THAT(RunDiskbound(arguments), ExitsWith(0));
+  }
+};
+
+// The node buffers the first parts, and the others wait for the LUN.
+TEST_P(PartialEffectTest, AppendWhoseLastPartsTimeOutFailsWithEio) {
+  const File file(GetPath(0, "file"), O_WRONLY | O_CREAT | O_APPEND | O_DIRECT);
+  SetFault({"--kind=write", "--stall"});
+  EXPECT_EQ(WriteAsynchronously(file, 0, std::string(80 << 20, 'x')), -EIO);
+  SetFault({"--clear"});
+}
+
+TEST_P(PartialEffectTest, CloseThatTimesOutFailsWithEio) {
+  File file(GetPath(0, "file"), O_WRONLY | O_CREAT);
+  SetFault({"--kind=write", "--stall"});
+  file.Write(0, "contents");
+  EXPECT_EQ(file.Close(), EIO);
+  SetFault({"--clear"});
+}
+
+INSTANTIATE_TEST_SUITE_P(Reservations, PartialEffectTest, testing::Bool());
+
 }  // namespace
 }  // namespace diskbound

@@ -2,6 +2,7 @@
 #include <sys/mman.h>
 
 #include <csignal>
+#include <deque>
 #include <future>
 
 #include "posix/posix_fixture.h"
@@ -247,6 +248,51 @@ TEST_F(LockLifetimeTest, FullLockListRefusesMoreRangesAndStillUnlocks) {
   EXPECT_EQ(SetLock(holder, F_SETLK, F_UNLCK), 0);
   EXPECT_EQ(SetLock(File(GetPath(1, "file"), kOpenFlags), F_SETLK, F_WRLCK), 0);
 }
+
+class FullVolumeLockTest : public BothFencingModesFixture {
+ protected:
+  [[nodiscard]] ClusterOptions GetClusterOptions() const override {
+    ClusterOptions options = BothFencingModesFixture::GetClusterOptions();
+    options.disk_server_arguments = ReplaceOption(options.disk_server_arguments, "--size", "64M");
+    return options;
+  }
+};
+
+TEST_P(FullVolumeLockTest, NodeThatMountsAFullVolumeLocksManyFiles) {
+  constexpr int kFileCount = 50;
+  for (int index = 0; index < kFileCount; ++index) {
+    WriteFile(GetPath(0, std::to_string(index)), "contents");
+  }
+  File filler(GetPath(0, "filler"), kOpenFlags);
+  const std::string data(128 << 10, 'x');
+  while (write(filler.Get(), data.data(), data.size()) > 0 || errno == EAGAIN) {
+  }
+  ASSERT_EQ(filler.Close(), 0);
+  int directory_count = 0;
+  const auto fill_volume = [&] {
+    int error = 0;
+    while (error == 0 || error == EAGAIN) {
+      error = GetErrno(mkdir(GetPath(0, fmt::format("d{}", directory_count++)).c_str(), 0755));
+    }
+    EXPECT_EQ(error, ENOSPC);
+  };
+  fill_volume();
+  ASSERT_THAT(GetCluster().Restart(ClusterMember::ForNode(1)), Succeeds());
+  fill_volume();
+
+  std::deque<File> files;
+  for (int index = 0; index < kFileCount; ++index) {
+    for (const size_t node_index : {1, 0}) {
+      const File& file = files.emplace_back(GetPath(node_index, std::to_string(index)), O_RDWR);
+      ASSERT_EQ(Flock(file, LOCK_SH), 0);
+      ASSERT_EQ(SetLock(file, F_SETLKW, F_RDLCK), 0);
+    }
+    EXPECT_EQ(SetLock(files.back(), F_SETLK, F_WRLCK), EAGAIN);
+  }
+  EXPECT_EQ(GetErrno(truncate(GetPath(1, "filler").c_str(), (10 << 20) + 1)), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Reservations, FullVolumeLockTest, testing::Bool());
 
 }  // namespace
 }  // namespace diskbound

@@ -1,6 +1,7 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
+#include <sys/resource.h>
 
 #include <csignal>
 #include <future>
@@ -28,10 +29,10 @@ class MountTest : public ShortLeaseFixture {
 
   [[nodiscard]] std::string GetExtraMountPoint() const { return GetDirectory() / "extra"; }
 
-  Process MountInForeground(const std::string& options = "rw") {
+  Process MountInForeground(const std::string& options = "rw", const std::string& node_name = "extra") {
     Result<Process> process = Process::Spawn(
         {.arguments = {DISKBOUND_BINARY, "mount", GetCluster().GetDevice(), GetExtraMountPoint(),
-                       "--node-name", "extra", "--foreground", "-o", options},
+                       "--node-name", node_name, "--foreground", "-o", options},
          .error_path = GetDirectory() / "log" / "extra.log"});
     CHECK(process.has_value());
     EXPECT_TRUE(
@@ -63,17 +64,8 @@ TEST_F(MountTest, BackgroundMountIsReadyWhenTheCommandReturns) {
   ExpectCleanExit(*process);
 }
 
-// The parameter says whether the disk server has reservations.
-class SimultaneousMountTest : public ShortLeaseFixture, public testing::WithParamInterface<bool> {
+class SimultaneousMountTest : public BothFencingModesFixture {
  protected:
-  [[nodiscard]] ClusterOptions GetClusterOptions() const override {
-    ClusterOptions options = ShortLeaseFixture::GetClusterOptions();
-    if (GetParam()) {
-      options.disk_server_arguments.emplace_back("--reservations");
-    }
-    return options;
-  }
-
   Process StartMount(const std::string& mount_point, const std::string& node_name) {
     MakeDirectory(mount_point);
     return Process::Spawn({.arguments = {DISKBOUND_BINARY, "mount", GetCluster().GetDevice(),
@@ -159,6 +151,62 @@ TEST_F(MountTest, BackgroundMountReportsErrors) {
     EXPECT_FALSE(IsMounted(mount_point));
   }
   WriteFile(GetPath(0, "file"), "node 0 is unaffected");
+}
+
+TEST_F(MountTest, InvalidIoTimeoutIsRefused) {
+  for (const std::string value : {"", "long", "0", "99ms", "-1s", "8761h", "inf", "5s5"}) {
+    const CommandOutput output = RunDiskbound(
+        {"mount", GetCluster().GetDevice(), GetExtraMountPoint(), "-o", "io_timeout=" + value});
+    EXPECT_THAT(output, ExitsWith(1));
+    EXPECT_THAT(output.standard_error, HasSubstr("invalid io_timeout '" + value + "'"));
+    EXPECT_FALSE(IsMounted(GetExtraMountPoint()));
+  }
+}
+
+TEST_F(MountTest, IoTimeoutOutlastsAnOutageThatFailsTheDefault) {
+  WriteFile(GetPath(0, "file"), "contents");
+  Process process = MountInForeground("io_timeout=1h");
+  ASSERT_THAT(GetCluster().Pause(ClusterMember::ForDiskServer()), Succeeds());
+  auto contents = std::async([&] { return ReadFile(GetExtraMountPoint() + "/file"); });
+  EXPECT_EQ(File(GetPath(0, "file"), O_RDONLY).GetOpenError(), EAGAIN);
+  EXPECT_EQ(contents.wait_for(std::chrono::seconds(1)), std::future_status::timeout);
+  ASSERT_THAT(GetCluster().Resume(ClusterMember::ForDiskServer()), Succeeds());
+  EXPECT_EQ(contents.get(), "contents");
+  process.SendSignal(SIGTERM);
+  ExpectCleanExit(process);
+}
+
+TEST_F(MountTest, SigtermAfterALazyUnmountKeepsALaterMount) {
+  Process detached_process = MountInForeground();
+  const File file(GetExtraMountPoint() + "/file", O_WRONLY | O_CREAT);
+  file.Write(0, "contents");
+  ASSERT_THAT(DetachMount(GetExtraMountPoint()), Succeeds());
+  Process later_process = MountInForeground("rw", "later");
+  detached_process.SendSignal(SIGTERM);
+  EXPECT_TRUE(detached_process.WaitForExit(std::chrono::minutes(1)));
+  EXPECT_EQ(detached_process.GetExitCode(), 0);
+  EXPECT_EQ(ReadFile(GetExtraMountPoint() + "/file"), "contents");
+  later_process.SendSignal(SIGTERM);
+  ExpectCleanExit(later_process);
+}
+
+TEST_F(MountTest, LockRequestThatCannotStartTheExitGuardHoldsNoLock) {
+  WriteFile(GetPath(0, "file"), "contents");
+  Process process = MountInForeground();
+  const File file(GetExtraMountPoint() + "/file", O_RDWR);
+  void* mapping = mmap(nullptr, 8, PROT_READ, MAP_PRIVATE, file.Get(), 0);
+  ASSERT_NE(mapping, MAP_FAILED);
+  EXPECT_STREQ(static_cast<char*>(mapping), "contents");
+  rlimit limit{};
+  ASSERT_EQ(prlimit(process.GetPid(), RLIMIT_NOFILE, nullptr, &limit), 0);
+  const rlimit no_descriptors = {0, limit.rlim_max};
+  ASSERT_EQ(prlimit(process.GetPid(), RLIMIT_NOFILE, &no_descriptors, nullptr), 0);
+  EXPECT_EQ(GetErrno(flock(file.Get(), LOCK_EX)), EMFILE);
+  ASSERT_EQ(prlimit(process.GetPid(), RLIMIT_NOFILE, &limit, nullptr), 0);
+  EXPECT_EQ(GetErrno(flock(File(GetPath(0, "file"), O_RDONLY).Get(), LOCK_EX | LOCK_NB)), 0);
+  munmap(mapping, 8);
+  process.SendSignal(SIGTERM);
+  ExpectCleanExit(process);
 }
 
 TEST_F(MountTest, KernelLimitsReadsToTheNodesBufferSize) {

@@ -59,6 +59,18 @@ class ShortLeaseFixture : public PosixFixture {
   }
 };
 
+// The parameter says whether the disk server has reservations.
+class BothFencingModesFixture : public ShortLeaseFixture, public testing::WithParamInterface<bool> {
+ protected:
+  [[nodiscard]] ClusterOptions GetClusterOptions() const override {
+    ClusterOptions options = ShortLeaseFixture::GetClusterOptions();
+    if (GetParam()) {
+      options.disk_server_arguments.emplace_back("--reservations");
+    }
+    return options;
+  }
+};
+
 // Returns errno if `result`, from a system call, is negative, and 0 otherwise.
 inline int GetErrno(int64_t result) { return result < 0 ? errno : 0; }
 

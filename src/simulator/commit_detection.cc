@@ -38,10 +38,9 @@ bool IsSameEntry(const EntryName& first, const EntryName& second) {
 
 }  // namespace
 
-std::optional<CommittedValues> DetectCommit(const Operation& operation, uint64_t command_id,
-                                            const VolumeView& before, const VolumeView& after) {
-  if (!operation.MayChangeNamespace() || command_id < operation.first_command_id ||
-      command_id > operation.last_command_id) {
+std::optional<CommittedValues> DetectChange(const Operation& operation, const VolumeView& before,
+                                            const VolumeView& after) {
+  if (!operation.MayChangeNamespace()) {
     return std::nullopt;
   }
   std::optional<CommittedValues> values = ReadCommittedValues(after, operation);
@@ -52,11 +51,19 @@ std::optional<CommittedValues> DetectCommit(const Operation& operation, uint64_t
   return values;
 }
 
+std::optional<CommittedValues> DetectCommit(const Operation& operation, const VolumeView& after) {
+  return DetectChange(operation, after.LimitCommits(operation.preceding_transaction),
+                      after.LimitCommits(operation.last_transaction));
+}
+
+bool HasCommonEntry(const Operation& first, const Operation& second) {
+  return IsSameEntry(first.entry, second.entry) || IsSameEntry(first.entry, second.target) ||
+         IsSameEntry(first.target, second.entry) || IsSameEntry(first.target, second.target);
+}
+
 bool MayChangeSameValue(const Operation& first, const Operation& second) {
   return first.MayChangeNamespace() && second.MayChangeNamespace() &&
-         (IsSameEntry(first.entry, second.entry) || IsSameEntry(first.entry, second.target) ||
-          IsSameEntry(first.target, second.entry) || IsSameEntry(first.target, second.target) ||
-          IsSameInodeField(first, second));
+         (HasCommonEntry(first, second) || IsSameInodeField(first, second));
 }
 
 }  // namespace diskbound

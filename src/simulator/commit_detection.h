@@ -6,10 +6,16 @@
 
 namespace diskbound {
 
-// Returns the new values if the command `command_id` commits `operation`. The command is a journal
-// write of the operation's process, and `before` and `after` show the volume around it.
-std::optional<CommittedValues> DetectCommit(const Operation& operation, uint64_t command_id,
-                                            const VolumeView& before, const VolumeView& after);
+// `before` and `after` show the volume around a journal write of the operation's process.
+
+// Returns the new values if the write changes what `operation` would change.
+std::optional<CommittedValues> DetectChange(const Operation& operation, const VolumeView& before,
+                                            const VolumeView& after);
+// Like DetectChange, for the transactions that placed their intents during `operation`.
+std::optional<CommittedValues> DetectCommit(const Operation& operation, const VolumeView& after);
+
+// Whether both name the same directory entry.
+bool HasCommonEntry(const Operation& first, const Operation& second);
 
 // Whether both may change the same entry, or the same field of an inode. DetectCommit() cannot tell
 // such operations apart if one process runs them at once.

@@ -83,7 +83,9 @@ VersionPointer ApplyStep(const Step& step, VersionPointer version) {
     return Version::Create(std::move(contents));
   }
   contents.Write(operation.offset.value_or(contents.GetSize()), operation.GetPayload());
-  return Version::Create(std::move(contents), &step, std::move(version));
+  return operation.IsSynchronousWrite()
+             ? Version::Create(std::move(contents))
+             : Version::Create(std::move(contents), &step, std::move(version));
 }
 
 // Depth-first, trying steps in the order of their returns, which is nearly always right.
@@ -186,8 +188,7 @@ bool AffectsContents(const Operation& operation) {
 Status CheckFileHistory(const History& history, const FileOperations& operations) {
   std::vector<Step> steps;
   for (const Operation* operation : operations) {
-    Step step = {operation, operation->HasUnknownOutcome() ? history.GetExpiryTick(*operation)
-                                                           : operation->return_tick};
+    Step step = {operation, history.GetExpiryTick(*operation)};
     if (!AffectsContents(*operation) ||
         !(operation->HasSucceeded() || (operation->HasUnknownOutcome() && step.IsMutation()))) {
       continue;

@@ -7,13 +7,14 @@
 namespace diskbound {
 
 // Searches for an order of `operations` that respects real time and in which every read and size is
-// that of a sequential file that starts empty. An operation with an unknown outcome may take effect
-// until its journal is closed, or never.
+// that of a sequential file that starts empty. An operation that fails with EIO takes effect before
+// its return, or never. One that a crash interrupts has until its journal is closed.
 //
-// A write is volatile until a sync, a flush by its node, a truncation, an allocation, a rename, a
-// link or any access by another incarnation. Once its incarnation has failed, a suffix of the
-// volatile writes may vanish, unless its node hid the loss: the handle that made them kept working,
-// or the node renamed or linked the file.
+// A write without O_SYNC is volatile until a sync, a flush by its node, a truncation, an
+// allocation, a rename, a link or any access by another incarnation. Once its incarnation has
+// failed, a suffix of the volatile writes may vanish, unless the loss was hidden: the handle that
+// made them kept working, their node renamed or linked the file, or the first sync, rename or link
+// on any node succeeded.
 //
 // A search that exceeds its budget counts as a failure.
 Status CheckFileHistory(const History& history, const FileOperations& operations);

@@ -14,6 +14,13 @@ using enum OperationType;
 constexpr int kOperationTimeout = 4;
 constexpr int kReclamationTimeout = 20;
 
+// A node may be taken over, or learn of that, after the faults have ended. That fails the handles
+// of its locked and unsynced files. CheckHistory rejects any other cause of EIO.
+Status RetryAfterTakeover(const std::function<Status()>& use_file) {
+  const Status status = use_file();
+  return HasErrorCode(status, EIO) ? use_file() : status;
+}
+
 class FinalCheck {
  public:
   explicit FinalCheck(SimulatedCluster& cluster) : cluster_(cluster), world_(cluster.GetWorld()) {}
@@ -30,7 +37,7 @@ class FinalCheck {
     }
     RETURN_IF_ERROR(RemoveEverything());
     for (size_t index = 0; index < cluster_.GetNodeCount(); ++index) {
-      RETURN_IF_ERROR(PublishFile(index));
+      RETURN_IF_ERROR(RetryAfterTakeover([&] { return PublishFile(index); }));
     }
     // Empty buckets that a failed node left behind are merged by the next listing.
     RETURN_IF_ERROR(Execute(ChooseNode(), {.type = kList, .inode = cluster_.GetRoot()}));
@@ -59,12 +66,13 @@ class FinalCheck {
 
   // Retries while the last faults may still have effects.
   Result<const Operation*> Execute(size_t index, const Operation& request) {
-    for (int attempt = 1;; ++attempt) {
+    const Instant deadline = world_.Now() + kOperationTimeout * cluster_.GetLeasePeriod();
+    for (;; world_.RunFor(cluster_.GetLeasePeriod() / 10)) {
       ASSIGN_OR_RETURN(const Operation* const operation, ExecuteOnce(index, request));
       if (operation->error == 0) {
         return operation;
       }
-      if (operation->error != EAGAIN || attempt == kOperationTimeout) {
+      if (operation->error != EAGAIN || world_.Now() >= deadline) {
         RETURN_IF_ERROR(CheckHistory(cluster_.GetHistory()));
         return MakeError(operation->error, "an operation failed after the faults ended: {}",
                          operation->ToString());
@@ -131,11 +139,8 @@ class FinalCheck {
       RETURN_IF_ERROR(Execute(index, {.type = kReadLink, .inode = entry.inode}));
       return {};
     }
-    const Status status = ReadContents(index, entry.inode, file->attributes.size);
-    // A node that learns of its takeover only now fails the handles of the files that it had
-    // locked. CheckHistory rejects any other cause.
-    return HasErrorCode(status, EIO) ? ReadContents(index, entry.inode, file->attributes.size)
-                                     : status;
+    return RetryAfterTakeover(
+        [&] { return ReadContents(index, entry.inode, file->attributes.size); });
   }
 
   Status ReadContents(size_t index, InodeId inode, uint64_t size) {
@@ -152,13 +157,6 @@ class FinalCheck {
   }
 
   Status PublishFile(size_t index) {
-    const Status status = TryPublishFile(index);
-    // A heartbeat that a fault has lost can cause a takeover after the faults have ended, which
-    // fails the unsynced write. CheckHistory rejects any other cause.
-    return HasErrorCode(status, EIO) ? TryPublishFile(index) : status;
-  }
-
-  Status TryPublishFile(size_t index) {
     const EntryName entry = {cluster_.GetRoot(), "final"};
     const Result<const Operation*> opener =
         Execute(index, {.type = kCreate, .entry = entry, .flags = O_RDWR | O_EXCL});

@@ -95,6 +95,15 @@ bool Operation::MayChangeNamespace() const {
   return MayChangeInode() || std::ranges::count(kTypes, type) > 0;
 }
 
+bool Operation::IsDurabilityBarrier() const {
+  using enum OperationType;
+  return type == kSync || type == kRename || type == kLink;
+}
+
+bool Operation::IsSynchronousWrite() const {
+  return type == OperationType::kWrite && (opener->flags & O_DSYNC) != 0;
+}
+
 bool Operation::IsTruncation() const {
   return type == OperationType::kTruncate || (flags & O_TRUNC) != 0;
 }
@@ -136,13 +145,9 @@ Tick History::GetCloseTick(Incarnation incarnation) const {
 }
 
 Tick History::GetExpiryTick(const Operation& operation) const {
-  const Tick close_tick = GetCloseTick(operation.incarnation);
-  if (operation.return_tick == kNever) {
-    return std::max(close_tick, operation.invocation_tick + 1);
-  }
-  return GetFailureTick(operation.incarnation) < operation.return_tick
-             ? std::max(operation.return_tick, close_tick)
-             : operation.return_tick;
+  return operation.return_tick != kNever
+             ? operation.return_tick
+             : std::max(GetCloseTick(operation.incarnation), operation.invocation_tick + 1);
 }
 
 bool History::HasFaultBetween(Instant start, Instant end) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "filesystem/types.h"
+#include "format/record.h"
 #include "runtime/result.h"
 #include "runtime/runtime.h"
 
@@ -62,9 +63,19 @@ struct CommittedValues {
   std::optional<Bytes> extended_attribute;
 };
 
+// The incarnation and the sequence number of a transaction. Those of one process increase.
+using TransactionId = std::pair<Incarnation, uint64_t>;
+inline constexpr TransactionId kLastTransactionId = {UINT32_MAX, UINT64_MAX};
+
 struct Operation {
   [[nodiscard]] bool HasSucceeded() const { return return_tick != kNever && error == 0; }
-  [[nodiscard]] bool HasUnknownOutcome() const { return return_tick == kNever || error == EIO; }
+  [[nodiscard]] bool HasUnknownOutcome() const {
+    return return_tick == kNever || (error == EIO && error_kind != ErrorKind::kMediumError);
+  }
+  // Whether it is of a type that must report the lost writes of its file.
+  [[nodiscard]] bool IsDurabilityBarrier() const;
+  // A write through an O_SYNC or O_DSYNC handle.
+  [[nodiscard]] bool IsSynchronousWrite() const;
   // Whether it is of a type that changes an inode's owner, mode or extended attributes.
   [[nodiscard]] bool MayChangeInode() const;
   // Whether it is of a type that changes those or directory entries.
@@ -101,6 +112,7 @@ struct Operation {
 
   // Results. `inode` is also set by kCreate.
   int error = 0;
+  ErrorKind error_kind = ErrorKind::kPosix;
   Attributes attributes;
   FileHandle handle = 0;
   Listing listing;
@@ -117,11 +129,13 @@ struct Operation {
   Incarnation incarnation = 0;
   Tick invocation_tick = 0;
   Tick return_tick = kNever;
-  // The ids of the commands that were sent to the LUN in between.
-  uint64_t first_command_id = 0;
-  uint64_t last_command_id = UINT64_MAX;
+  // The process's latest transaction with an intent on the LUN, at the invocation and the return.
+  TransactionId preceding_transaction;
+  TransactionId last_transaction = kLastTransactionId;
   Instant invocation_time{};
   Instant return_time{};
+  // For how long its process was paused in between.
+  Duration pause_duration{};
   // When `handle` was released.
   Tick release_tick = kNever;
   Instant release_time{};
@@ -144,13 +158,20 @@ struct History {
     Instant start;
     Instant end;
   };
+  // A write lock that the LUN showed when its holder's journal was closed.
+  struct VoidLock {
+    InodeId inode;
+    uint32_t process_id = 0;
+    Tick close_tick = 0;
+  };
 
   // Returns the last tick at which `incarnation` was known to work, if it crashed or was taken
   // over, and otherwise kNever.
   [[nodiscard]] Tick GetFailureTick(Incarnation incarnation) const;
   // Returns when the journal of `incarnation` was closed, or kNever.
   [[nodiscard]] Tick GetCloseTick(Incarnation incarnation) const;
-  // Returns after when an operation with an unknown outcome can no longer take effect, or kNever.
+  // Returns the tick after which no new call may miss the effect of an operation with an unknown
+  // outcome, if it ever has one. That is its return, or after a crash the closing of its journal.
   [[nodiscard]] Tick GetExpiryTick(const Operation& operation) const;
   // Whether a write that timed out around then may have taken the last free blocks for good.
   [[nodiscard]] bool MayHaveLostBlocks(Instant start, Instant end) const {
@@ -162,11 +183,13 @@ struct History {
 
   InodeId root;
   Duration lease_period{};
+  Duration io_timeout = 2 * lease_period;
   bool supports_drain = true;
   // In order of invocation.
   std::deque<Operation> operations;
   std::map<Incarnation, Tick> failure_ticks;
   std::map<Incarnation, Tick> journal_close_ticks;
+  std::vector<VoidLock> void_locks;
   std::vector<Interval> faults;
 };
 

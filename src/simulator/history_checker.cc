@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/coverage.h"
+#include "simulator/commit_detection.h"
 #include "simulator/file_checker.h"
 #include "simulator/lock_checker.h"
 #include "simulator/loss_rules.h"
@@ -16,15 +18,15 @@ using enum OperationType;
 struct IndexedHistory {
   const History& history;
   CommitTimeline timeline;
-  // A committed rename counts as an operation on the files that it moved.
+  // A rename counts as an operation on the files that it moved, or may have refused to move.
   std::map<InodeId, FileOperations> files;
 };
 
-// Returns the inodes that a rename or a link published, or may have been about to publish.
+// Returns the inodes that a durability barrier published, or may have been about to publish.
 std::vector<InodeId> GetPublishedInodes(const CommitTimeline& timeline,
                                         const Operation& operation) {
   if (operation.type != kRename) {
-    return operation.type == kLink ? std::vector{operation.inode} : std::vector<InodeId>();
+    return operation.IsDurabilityBarrier() ? std::vector{operation.inode} : std::vector<InodeId>();
   }
   std::vector<InodeId> inodes = timeline.GetEntryInodes(operation.entry, operation);
   if (operation.rename_mode == RenameMode::kExchange) {
@@ -34,13 +36,15 @@ std::vector<InodeId> GetPublishedInodes(const CommitTimeline& timeline,
   return inodes;
 }
 
-// A node refuses to publish a file whose writes it has lost.
+// A node refuses to publish a file whose writes it has lost, and any node reports a loss once.
 bool HasLostWrites(const IndexedHistory& index, const Operation& operation) {
   return operation.commit_tick == kNever &&
          std::ranges::any_of(GetPublishedInodes(index.timeline, operation), [&](InodeId inode) {
            const auto file = index.files.find(inode);
            return file != index.files.end() &&
-                  MayRefusePublication(index.history, file->second, operation);
+                  (MayReportLoss(index.history, inode, file->second, operation) ||
+                   (operation.type != kSync &&
+                    MayRefusePublication(index.history, file->second, operation)));
          });
 }
 
@@ -52,15 +56,34 @@ bool MayHaveFailed(const History& history, const Operation& operation) {
           history.MayHaveLostBlocks(first.invocation_time, operation.return_time));
 }
 
+// The nodes' clocks run up to 3% fast.
+bool HasWaitedFor(const Operation& operation, Duration timeout) {
+  return operation.return_time - operation.invocation_time >= timeout * 96 / 100;
+}
+
+// Only a call that commits something can time out with EIO.
+bool HasCommitTimedOut(const History& history, const Operation& operation) {
+  const bool may_commit = operation.MayChangeNamespace() || operation.IsTruncation() ||
+                          operation.IsSynchronousWrite() || operation.type == kAllocate ||
+                          operation.type == kSync || operation.type == kSetLock;
+  return may_commit && HasWaitedFor(operation, history.io_timeout) &&
+         history.HasFaultBetween(operation.invocation_time, operation.return_time);
+}
+
+bool IsIoErrorExplained(const IndexedHistory& index, const Operation& operation) {
+  return MayHaveFailed(index.history, operation) || HasLostWrites(index, operation) ||
+         HasCommitTimedOut(index.history, operation);
+}
+
 // A file without links may be reclaimed under a silent node, which then loses its writes. Only that
 // can explain such an error, and CheckNamespace confirms that the file had no links.
 bool IsReclamationError(const IndexedHistory& index, const Operation& operation) {
   if (operation.type == kLink && operation.error == EIO) {
-    return !MayHaveFailed(index.history, operation) && !HasLostWrites(index, operation);
+    return !IsIoErrorExplained(index, operation);
   }
   return operation.opener != nullptr &&
          (operation.error == ESTALE ||
-          (operation.error == EIO && !MayHaveFailed(index.history, operation)));
+          (operation.error == EIO && !IsIoErrorExplained(index, operation)));
 }
 
 bool IsErrorExplained(const IndexedHistory& index, const Operation& operation) {
@@ -76,13 +99,57 @@ bool IsErrorExplained(const IndexedHistory& index, const Operation& operation) {
       return operation.type == kSetLock ||
              history.HasFaultBetween(operation.invocation_time, operation.return_time);
     case EIO:
-      return MayHaveFailed(history, operation) || HasLostWrites(index, operation);
+      return IsIoErrorExplained(index, operation);
     case ENOSPC:
     case ENOLCK:
       return operation.was_volume_full;
     default:
       return true;
   }
+}
+
+// A call waits two lease periods for peers, and `io_timeout` each for the device and its commit.
+Status CheckDuration(const History& history, const Operation& operation) {
+  const Duration timeout = 2 * (history.lease_period + history.io_timeout);
+  // The margin covers a slow clock and the interval at which a node checks the timeout.
+  if (operation.return_tick != kNever &&
+      operation.return_time - operation.invocation_time - operation.pause_duration >
+          timeout * 11 / 10) {
+    return MakeViolation("an operation exceeded its timeout", operation);
+  }
+  return {};
+}
+
+// Whether the result of `later` depends on a value that `change` changes.
+bool HasObserved(const Operation& later, const Operation& change) {
+  if (!later.HasSucceeded() && later.commit_tick == kNever && later.error != EEXIST &&
+      later.error != ENODATA && (later.error != ENOENT || later.type == kLink)) {
+    return false;
+  }
+  if (change.MayChangeInode()) {
+    return later.inode == change.inode &&
+           (later.MayChangeInode() || later.type == kGetAttributes || later.type == kCheckAccess ||
+            later.type == kGetExtendedAttribute || later.type == kListExtendedAttributes);
+  }
+  return later.type == kList
+             ? later.inode == change.entry.directory || later.inode == change.target.directory
+             : HasCommonEntry(later, change);
+}
+
+Status CheckLateCommit(const History& history, const Operation& operation) {
+  if (operation.commit_tick == kNever || operation.commit_tick < operation.return_tick) {
+    return {};
+  }
+  CountBranch("check.commit_after_return");
+  for (const Operation& later : history.operations) {
+    if (later.invocation_tick > operation.return_tick &&
+        std::min(later.commit_tick, later.return_tick) < operation.commit_tick &&
+        HasObserved(later, operation)) {
+      return MakeError(EPROTO, "a failed operation took effect after a later one: {}; {}",
+                       operation.ToString(), later.ToString());
+    }
+  }
+  return {};
 }
 
 Status CheckNamespace(const IndexedHistory& index) {
@@ -131,7 +198,7 @@ Status CheckHistory(const History& history) {
   for (const Operation& operation : history.operations) {
     if (operation.type != kRename) {
       index.files[operation.inode].push_back(&operation);
-    } else if (operation.commit_tick != kNever) {
+    } else if (operation.commit_tick != kNever || operation.HasUnknownOutcome()) {
       for (const InodeId inode : GetPublishedInodes(index.timeline, operation)) {
         index.files[inode].push_back(&operation);
       }
@@ -141,6 +208,8 @@ Status CheckHistory(const History& history) {
     if (!IsErrorExplained(index, operation)) {
       return MakeViolation("no fault explains an error", operation);
     }
+    RETURN_IF_ERROR(CheckDuration(history, operation));
+    RETURN_IF_ERROR(CheckLateCommit(history, operation));
   }
   RETURN_IF_ERROR(CheckNamespace(index));
   for (const Operation& operation : history.operations) {

@@ -34,6 +34,45 @@ bool IsConfirmedByPublication(const Operation& write, const FileOperations& oper
   });
 }
 
+bool HasPassedBarrier(const Operation& operation) {
+  return operation.IsDurabilityBarrier() &&
+         (operation.type == kSync ? operation.HasSucceeded() : operation.commit_tick != kNever);
+}
+
+bool MayClearLoss(const Operation& operation) {
+  if (operation.IsDurabilityBarrier()) {
+    return operation.HasUnknownOutcome() && operation.commit_tick == kNever;
+  }
+  return operation.IsTruncation() && operation.size == 0 &&
+         (operation.HasSucceeded() || operation.HasUnknownOutcome());
+}
+
+// After a loss, the first barrier on any node must fail, unless the file has been emptied.
+bool IsConfirmedByFirstBarrier(const History& history, const Operation& write,
+                               const FileOperations& operations) {
+  // A node may accept writes after its takeover. The report of that takeover covers them.
+  const Tick start = std::min(write.invocation_tick, history.GetCloseTick(write.incarnation));
+  Tick first_clearing_tick = kNever;
+  for (const Operation* other : operations) {
+    if (MayClearLoss(*other) && other->return_tick > start) {
+      first_clearing_tick = std::min(first_clearing_tick, other->invocation_tick);
+    }
+  }
+  return std::ranges::any_of(operations, [&](const Operation* later) {
+    return HasPassedBarrier(*later) && later->invocation_tick > write.return_tick &&
+           std::min(later->commit_tick, later->return_tick) < first_clearing_tick;
+  });
+}
+
+// The holder may know that it had no writes, so its own barriers prove nothing about the LUN.
+bool IsClearedBefore(const History::VoidLock& lock, const FileOperations& operations, Tick tick) {
+  return std::ranges::any_of(operations, [&](const Operation* other) {
+    return other->invocation_tick > lock.close_tick && other->return_tick < tick &&
+           ((other->IsTruncation() && other->size == 0 && other->HasSucceeded()) ||
+            (HasPassedBarrier(*other) && other->process_id != lock.process_id));
+  });
+}
+
 }  // namespace
 
 Tick GetLossTick(const History& history, const FileOperations& operations,
@@ -43,6 +82,8 @@ Tick GetLossTick(const History& history, const FileOperations& operations,
                                 ? operation.return_tick
                                 : history.GetFailureTick(operation.incarnation);
   const bool may_be_lost = operation.type == kWrite && failure_tick != kNever &&
+                           !operation.IsSynchronousWrite() &&
+                           !IsConfirmedByFirstBarrier(history, operation, operations) &&
                            !IsConfirmedByHandle(operation, operations) &&
                            !IsConfirmedByPublication(operation, operations);
   return may_be_lost ? failure_tick : kNever;
@@ -79,6 +120,21 @@ bool MayRefusePublication(const History& history, const FileOperations& operatio
             history.MayHaveLostBlocks(other->invocation_time, publication.return_time)) &&
            (!is_emptied(*other) || has_failed_handle(*other));
   });
+}
+
+bool MayReportLoss(const History& history, InodeId inode, const FileOperations& operations,
+                   const Operation& barrier) {
+  const auto is_unreported = [&](const History::VoidLock& lock) {
+    return lock.inode == inode && lock.close_tick < barrier.return_tick &&
+           !IsClearedBefore(lock, operations, barrier.invocation_tick);
+  };
+  const auto may_have_failed = [&](const Operation* write) {
+    return write->type == kWrite && write->invocation_tick < barrier.return_tick &&
+           history.MayHaveLostBlocks(write->invocation_time, barrier.return_time) &&
+           !IsConfirmedByHandle(*write, operations);
+  };
+  return std::ranges::any_of(history.void_locks, is_unreported) ||
+         std::ranges::any_of(operations, may_have_failed);
 }
 
 }  // namespace diskbound

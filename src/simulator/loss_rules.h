@@ -7,7 +7,7 @@
 namespace diskbound {
 
 // Returns from when the effect of `operation` may vanish. That is kNever unless it is a write whose
-// incarnation failed, or ran out of blocks, and that no later result of its node confirms.
+// incarnation failed, or ran out of blocks, and that no later result confirms.
 Tick GetLossTick(const History& history, const FileOperations& operations,
                  const Operation& operation);
 
@@ -15,5 +15,9 @@ Tick GetLossTick(const History& history, const FileOperations& operations,
 // on it, so that it must answer with EIO.
 bool MayRefusePublication(const History& history, const FileOperations& operations,
                           const Operation& publication);
+
+// Whether the LUN may have shown `barrier`, on any node, that a writer of the file `inode` failed.
+bool MayReportLoss(const History& history, InodeId inode, const FileOperations& operations,
+                   const Operation& barrier);
 
 }  // namespace diskbound

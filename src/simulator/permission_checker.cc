@@ -121,7 +121,10 @@ class Requirements {
         [[fallthrough]];
       case kMakeDirectory:
       case kMakeSymlink:
+        return RequireAccess(entry.directory, W_OK);
       case kLink:
+        Require(EPERM, EvaluateFile(inode));
+        Require(EPERM, EvaluateOwner(inode) | EvaluateAccess(inode, R_OK | W_OK));
         return RequireAccess(entry.directory, W_OK);
       case kUnlink:
       case kRemoveDirectory:
@@ -148,8 +151,9 @@ class Requirements {
 }  // namespace
 
 bool IsPermissionError(const Operation& operation) {
-  // For a link, EPERM means a directory.
-  return operation.error == EACCES || (operation.error == EPERM && operation.type != kLink);
+  // For a link by root, EPERM means a directory.
+  return operation.error == EACCES ||
+         (operation.error == EPERM && (operation.type != kLink || operation.caller != 0));
 }
 
 Status CheckPermissions(const CommitTimeline& timeline, const Operation& operation) {

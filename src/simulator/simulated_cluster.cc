@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "format/slot_area.h"
 #include "runtime/coverage.h"
 #include "simulator/commit_detection.h"
 #include "simulator/offline_tools.h"
@@ -17,6 +18,7 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const SimulatedClusterOptions&
       superblock_(*DecodeSuperblock(lun_.GetStore().ReadSector(kSuperblockSector))),
       history_{.root = superblock_.GetRootInode(),
                .lease_period = superblock_.lease_period,
+               .io_timeout = options.io_timeout.value_or(2 * superblock_.lease_period),
                .supports_drain = options.lun.supports_drain},
       nodes_(options.node_count) {
   for (size_t index = 0; index < nodes_.size(); ++index) {
@@ -64,8 +66,8 @@ void SimulatedCluster::StartNode(size_t index) {
   Trace(world_, [&] { return node.name + " starts"; });
   node.process = &world_.StartProcess(*node.machine);
   node.device = std::make_unique<SimulatedDevice>(lun_, *node.process, node.name);
-  node.filesystem =
-      std::make_unique<Filesystem>(*node.process, *node.device, *node.process, node.name);
+  node.filesystem = std::make_unique<Filesystem>(*node.process, *node.device, *node.process,
+                                                 node.name, history_.io_timeout);
   world_.Start(*node.process, Mount(index));
 }
 
@@ -174,6 +176,7 @@ void SimulatedCluster::ResumeNode(size_t index) {
     Trace(world_, [&] { return node.name + " resumes"; });
     node.process->Resume();
     history_.faults[*fault].end = world_.Now();
+    node.pause_duration += world_.Now() - history_.faults[*fault].start;
   }
 }
 
@@ -219,23 +222,26 @@ Task<const Operation*> SimulatedCluster::Execute(size_t index, Operation request
   operation.incarnation = operation.first_incarnation = write_checker_.GetIncarnation(node.process);
   operation.invocation_tick = ++tick_;
   operation.invocation_time = world_.Now();
-  operation.first_command_id = lun_.GetCommandCount() + 1;
+  operation.preceding_transaction = last_transactions_[node.process];
+  const Duration initial_pause_duration = node.pause_duration;
   std::vector<Operation*>& unfinished = unfinished_operations_[node.process];
   unfinished.push_back(&operation);
   Trace(world_, [&] { return "invokes " + operation.ToString(); });
 
   const Status status = co_await RunOperation(*node.filesystem, operation);
   operation.error = status ? 0 : status.error().code;
+  operation.error_kind = status ? ErrorKind::kPosix : status.error().kind;
   operation.incarnation = write_checker_.GetIncarnation(node.process);
   operation.return_tick = ++tick_;
   operation.return_time = world_.Now();
-  operation.last_command_id = lun_.GetCommandCount();
+  operation.last_transaction = last_transactions_[node.process];
+  operation.pause_duration = node.pause_duration - initial_pause_duration;
   operation.was_volume_full =
       (operation.error == ENOSPC || operation.error == ENOLCK) && IsVolumeFull(operation);
   if (operation.handle != 0) {
     node.open_handles[operation.handle] = &operation;
   }
-  if (!operation.HasUnknownOutcome()) {
+  if (operation.error != EAGAIN && operation.error != EIO) {
     std::erase(unfinished, &operation);
   }
   Trace(world_, [&] {
@@ -292,21 +298,35 @@ void SimulatedCluster::ObserveWrite(const LunCommand& command, uint64_t sector,
     return;
   }
   const VolumeView after = view_.CreateViewAfterWrite(sector, bytes);
-  const Bytes body = after.ReadImage(sector)->body;
+  const RecordImage image = *after.ReadImage(sector);
+  const Bytes& body = image.body;
+  if (image.previous_body) {
+    TransactionId& last = last_transactions_[command.process];
+    last = std::max(last, TransactionId(image.stamp.incarnation, image.stamp.sequence));
+  }
   if (const std::optional<Journal> journal = DecodeBody<Journal>(body)) {
     ObserveCommit(command, after);
     if (journal->is_closed) {
-      history_.journal_close_ticks[sector - superblock_.GetJournalAddress(0).sector] = ++tick_;
+      ObserveJournalClose(sector - superblock_.GetJournalAddress(0).sector, after);
     }
   } else if (const std::optional<Slot> slot = DecodeBody<Slot>(body)) {
-    ObserveSlotChange(command, *slot);
+    ObserveSlotChange(command, view_.ReadRecord<Slot>({sector}), *slot);
+  } else if (const std::optional<SlotBackup> backup = DecodeBody<SlotBackup>(body)) {
+    const std::optional<SlotBackup> before = view_.ReadRecord<SlotBackup>({sector});
+    ObserveSlotChange(command, before ? std::optional(before->slot) : std::nullopt, backup->slot);
   }
 }
 
 void SimulatedCluster::ObserveCommit(const LunCommand& command, const VolumeView& after) {
+  std::vector<const Operation*> committed;
+  std::vector<const Operation*> affected;
   for (Operation* const unfinished : unfinished_operations_[command.process]) {
     Operation& operation = *unfinished;
-    const std::optional<CommittedValues> values = DetectCommit(operation, command.id, view_, after);
+    if (!DetectChange(operation, view_, after)) {
+      continue;
+    }
+    const std::optional<CommittedValues> values = DetectCommit(operation, after);
+    (values ? committed : affected).push_back(&operation);
     if (!values) {
       continue;
     }
@@ -317,10 +337,33 @@ void SimulatedCluster::ObserveCommit(const LunCommand& command, const VolumeView
     operation.committed_values = *values;
     Trace(world_, [&] { return fmt::format("commits #{}", operation.id); });
   }
+  for (const Operation* operation : affected) {
+    if (std::ranges::none_of(committed, [&](const Operation* other) {
+          return MayChangeSameValue(*operation, *other);
+        })) {
+      ReportViolation("a transaction started after its operation had returned: " +
+                      operation->ToString());
+    }
+  }
 }
 
-void SimulatedCluster::ObserveSlotChange(const LunCommand& command, const Slot& after) {
-  const std::optional<Slot> before = view_.ReadRecord<Slot>({command.sector});
+void SimulatedCluster::ObserveJournalClose(Incarnation incarnation, const VolumeView& after) {
+  history_.journal_close_ticks[incarnation] = ++tick_;
+  std::set<InodeId> inodes;
+  for (const Operation& operation : history_.operations) {
+    inodes.insert({operation.inode, operation.committed_values.entry});
+  }
+  for (const InodeId id : inodes) {
+    if (const std::optional<Inode> inode = after.ReadRecord<Inode>(id.GetAddress());
+        inode && inode->writer == incarnation) {
+      history_.void_locks.push_back(
+          {id, write_checker_.FindProcess(incarnation)->GetIdentity().process_id, tick_});
+    }
+  }
+}
+
+void SimulatedCluster::ObserveSlotChange(const LunCommand& command,
+                                         const std::optional<Slot>& before, const Slot& after) {
   const SimulatedProcess* const owner = write_checker_.FindProcess(after.incarnation);
   // A test may run a mount of its own, on a machine that is none of the cluster's nodes.
   const auto is_unmounting = [&] {

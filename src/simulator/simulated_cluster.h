@@ -23,6 +23,8 @@ struct SimulatedClusterOptions {
                           .extent_node_capacity = 4,
                           .journal_capacity = 1024,
                           .group_count = 16};
+  // As the mount option. The default is two lease periods.
+  std::optional<Duration> io_timeout;
 };
 
 struct SimulatedNode {
@@ -40,6 +42,8 @@ struct SimulatedNode {
   std::map<FileHandle, Operation*> open_handles;
   // The index in History::faults of the current pause.
   std::optional<size_t> pause_fault;
+  // The total of the pauses that have ended.
+  Duration pause_duration{};
 };
 
 // Only Execute, Release, Unmount and the getters may be called from a node's task.
@@ -113,7 +117,9 @@ class SimulatedCluster {
   void ScheduleExit(size_t index, std::optional<Duration> restart_delay);
   void ObserveWrite(const LunCommand& command, uint64_t sector, std::span<const uint8_t> bytes);
   void ObserveCommit(const LunCommand& command, const VolumeView& after);
-  void ObserveSlotChange(const LunCommand& command, const Slot& after);
+  void ObserveJournalClose(Incarnation incarnation, const VolumeView& after);
+  void ObserveSlotChange(const LunCommand& command, const std::optional<Slot>& before,
+                         const Slot& after);
   bool IsVolumeFull(const Operation& operation);
 
   World world_;
@@ -127,8 +133,10 @@ class SimulatedCluster {
   Tick tick_ = 0;
   uint64_t digest_ = 0;
   size_t takeover_count_ = 0;
-  // Running operations, and those with an unknown outcome, whose commit may still execute.
+  // Running operations, and those that failed with EAGAIN or EIO, whose tasks may still run.
   std::map<const SimulatedProcess*, std::vector<Operation*>> unfinished_operations_;
+  // The latest transaction of each process that has stored an intent.
+  std::map<const SimulatedProcess*, TransactionId> last_transactions_;
   // When each incarnation sent its last heartbeat.
   std::map<Incarnation, Tick> heartbeat_ticks_;
   std::optional<Instant> full_volume_time_;

@@ -11,6 +11,12 @@ VolumeView VolumeView::CreateViewAfterWrite(uint64_t sector, std::span<const uin
   return view;
 }
 
+VolumeView VolumeView::LimitCommits(TransactionId last_transaction) const {
+  VolumeView view = *this;
+  view.last_transaction_ = last_transaction;
+  return view;
+}
+
 std::optional<RecordImage> VolumeView::ReadImage(uint64_t sector) const {
   const bool is_replaced = replaced_sector_ && replaced_sector_->first == sector;
   return DecodeRecord(is_replaced ? replaced_sector_->second : store_.ReadSector(sector),
@@ -18,6 +24,9 @@ std::optional<RecordImage> VolumeView::ReadImage(uint64_t sector) const {
 }
 
 Outcome VolumeView::GetOutcome(const Stamp& stamp) const {
+  if (TransactionId(stamp.incarnation, stamp.sequence) > last_transaction_) {
+    return VolumeView(store_, superblock_).GetOutcome(stamp);
+  }
   const auto journal = ReadRecord<Journal>(superblock_.GetJournalAddress(stamp.incarnation));
   return journal ? journal->GetOutcome(stamp.sequence) : Outcome::kPending;
 }

@@ -4,6 +4,7 @@
 #include "filesystem/types.h"
 #include "format/node_records.h"
 #include "format/superblock.h"
+#include "simulator/history.h"
 #include "simulator/sector_store.h"
 
 namespace diskbound {
@@ -16,6 +17,8 @@ class VolumeView {
   // Returns the view as it will be once the one sector in `bytes` is stored at `sector`.
   [[nodiscard]] VolumeView CreateViewAfterWrite(uint64_t sector,
                                                 std::span<const uint8_t> bytes) const;
+  // Returns the view in which that write commits no transaction beyond `last_transaction`.
+  [[nodiscard]] VolumeView LimitCommits(TransactionId last_transaction) const;
 
   [[nodiscard]] std::optional<RecordImage> ReadImage(uint64_t sector) const;
   [[nodiscard]] Outcome GetOutcome(const Stamp& stamp) const;
@@ -43,6 +46,7 @@ class VolumeView {
   const SectorStore& store_;
   const Superblock& superblock_;
   std::optional<std::pair<uint64_t, Sector>> replaced_sector_;
+  TransactionId last_transaction_ = kLastTransactionId;
 };
 
 }  // namespace diskbound

@@ -1,5 +1,6 @@
 #include "simulator/write_checker.h"
 
+#include "format/slot_area.h"
 #include "format/space_records.h"
 #include "runtime/coverage.h"
 
@@ -8,7 +9,8 @@ namespace {
 
 bool MayChangeWithoutTransaction(const Bytes& body) {
   return HasType<VolumeRecord>(body) || HasType<Slot>(body) || HasType<Journal>(body) ||
-         HasType<FlushRequests>(body) || HasType<OpenList>(body) || HasType<DirectoryState>(body);
+         HasType<FlushRequests>(body) || HasType<OpenList>(body) || HasType<DirectoryState>(body) ||
+         HasType<SlotBackup>(body);
 }
 
 }  // namespace
@@ -94,7 +96,8 @@ Status WriteChecker::CheckCompareAndWrite(const LunCommand& command) {
     }
   }
   if (!before) {
-    return HasType<Group>(after->body)
+    return HasType<Group>(after->body) || HasType<SlotBackup>(after->body) ||
+                   HasType<PinList>(after->body)
                ? Status()
                : MakeError(EPROTO, "a compare-and-write replaced a sector that held no record");
   }

@@ -76,6 +76,19 @@ class HistoryCheckerTest : public testing::Test {
     history.failure_ticks[1] = ++tick;
     history.faults.push_back({});
   }
+  void FailLockHolder() {
+    FailFirstIncarnation();
+    history.journal_close_ticks[1] = ++tick;
+    history.void_locks.push_back({.inode = kFile, .close_tick = tick});
+  }
+  Operation& SyncOnPeer() {
+    return Complete({.type = kSync, .inode = kFile, .opener = peer_opener, .process_id = 2}, 2);
+  }
+  void TimeOut(Operation& operation, int error) {
+    operation.error = error;
+    operation.return_time = history.io_timeout;
+    history.faults.push_back({{}, history.io_timeout});
+  }
   void ChangeMode(InodeId inode, uint32_t mode) {
     Commit({.type = kChangeMode, .inode = inode, .mode = mode}, {.mode = mode});
   }
@@ -282,6 +295,103 @@ TEST_F(HistoryCheckerTest, RejectsRenameThatHidesALoss) {
   rename.first_incarnation = rename.incarnation = 3;
   ExpectVerdict("no order");
   rename.process_id = 2;
+  ExpectVerdict("no order");
+}
+
+TEST_F(HistoryCheckerTest, OnlyAPeerMayRenameAFileWhoseLossHasBeenReported) {
+  Append();
+  FailLockHolder();
+  ReadOnPeer({});
+  SyncOnPeer().error = EIO;
+  Operation& rename =
+      Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {.target = kFile});
+  rename.first_incarnation = rename.incarnation = 3;
+  ExpectVerdict("no order");
+  rename.process_id = 2;
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, FirstSyncOnAPeerMustReportALoss) {
+  Append();
+  FailLockHolder();
+  ReadOnPeer({});
+  Operation& first = SyncOnPeer();
+  SyncOnPeer();
+  ExpectVerdict("no order");
+  first.error = EIO;
+  ExpectVerdict("valid");
+  SyncOnPeer().error = EIO;
+  ExpectVerdict("no state");
+}
+
+TEST_F(HistoryCheckerTest, TruncationToZeroClearsALoss) {
+  Append();
+  FailLockHolder();
+  Complete({.type = kTruncate, .inode = kFile}, 2);
+  Operation& sync = SyncOnPeer();
+  ExpectVerdict("valid");
+  sync.error = EIO;
+  ExpectVerdict("no state");
+}
+
+TEST_F(HistoryCheckerTest, RejectsLossReportWithoutAVoidLock) {
+  FailLockHolder();
+  SyncOnPeer().error = EIO;
+  ExpectVerdict("valid");
+  history.void_locks.clear();
+  ExpectVerdict("no state");
+}
+
+TEST_F(HistoryCheckerTest, RejectsLossOfASynchronousWrite) {
+  Append();
+  FailLockHolder();
+  ReadOnPeer({});
+  ExpectVerdict("valid");
+  history.operations.front().flags |= O_SYNC;
+  ExpectVerdict("no order");
+}
+
+TEST_F(HistoryCheckerTest, RejectsRetriedAppendThatAppearsTwice) {
+  Operation& first = Append();
+  TimeOut(first, EAGAIN);
+  const Operation& retry = Append();
+  Operation& read = ReadOnPeer({&retry});
+  ExpectVerdict("valid");
+  SetReadResult(read, {&first, &retry});
+  ExpectVerdict("no order");
+}
+
+TEST_F(HistoryCheckerTest, RejectsFailedTruncationThatFollowsALaterWrite) {
+  TimeOut(Complete({.type = kTruncate, .inode = kFile}), EIO);
+  history.failure_ticks[1] = 0;
+  Operation& read = ReadOnPeer({&Append(2)});
+  ExpectVerdict("valid");
+  SetReadResult(read, {});
+  ExpectVerdict("no order");
+}
+
+TEST_F(HistoryCheckerTest, RejectsFailedUnlinkThatFollowsALaterLookup) {
+  Operation& unlink = Invoke({.type = kUnlink, .entry = {kRoot, "a"}});
+  const Tick before_return = ++tick;
+  unlink.return_tick = ++tick;
+  TimeOut(unlink, EIO);
+  Operation& lookup =
+      Complete({.type = kLookup, .entry = {kRoot, "a"}, .attributes = opener->attributes}, 2);
+  unlink.commit_tick = ++tick;
+  ExpectVerdict("after a later one");
+  lookup.invocation_tick = before_return;
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, RejectsEarlyAndLateTimeouts) {
+  Operation& unlink = Complete({.type = kUnlink, .entry = {kRoot, "a"}});
+  TimeOut(unlink, EIO);
+  ExpectVerdict("valid");
+  unlink.return_time = history.io_timeout / 2;
+  ExpectVerdict("no fault explains");
+  unlink.return_time = 4 * history.io_timeout;
+  ExpectVerdict("exceeded its timeout");
+  unlink.pause_duration = history.io_timeout;
   ExpectVerdict("valid");
 }
 

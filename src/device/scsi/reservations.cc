@@ -241,17 +241,18 @@ Status Reservations::CheckRegistered(const std::multiset<uint64_t>& keys) {
 }
 
 Task<> Reservations::MeasureScope(const PathSet::PathList& paths) {
+  // An earlier process may have left the caller's key on other paths.
+  const uint64_t key = paths_.GetRuntime().GenerateRandom() | 1;
   for (auto first = paths.begin(); first != paths.end(); ++first) {
     const PathInfo& info = (*first)->GetInfo();
     PathSet::PathList others(first + 1, paths.end());
     std::erase_if(others, [&](const auto& path) { return scope_.IsKnown(info, path->GetInfo()); });
     if (others.empty() ||
-        !co_await ReplaceKey(*first, ReserveOutAction::kRegisterAndIgnoreExistingKey, 0,
-                             paths_.GetKey())) {
+        !co_await ReplaceKey(*first, ReserveOutAction::kRegisterAndIgnoreExistingKey, 0, key)) {
       continue;
     }
     for (const auto& other : others) {
-      if (const std::optional<bool> has_key = co_await QueryRegistration(*other)) {
+      if (const std::optional<bool> has_key = co_await QueryRegistration(*other, key)) {
         scope_.RecordObservation(info, other->GetInfo(), /*is_shared=*/*has_key);
       }
     }
@@ -282,9 +283,8 @@ Task<Status> Reservations::ReplaceKey(std::shared_ptr<Path> path, ReserveOutActi
   co_return {};
 }
 
-Task<std::optional<bool>> Reservations::QueryRegistration(Path& path) {
+Task<std::optional<bool>> Reservations::QueryRegistration(Path& path, uint64_t key) {
   // Replacing a key with itself succeeds only where it is registered, and changes nothing.
-  const uint64_t key = paths_.GetKey();
   const Reply reply = co_await path.SendWithRetry(
       EncodeReserveOut(ReserveOutAction::kRegister, key, key), paths_.GetPathTimeout());
   if (reply.outcome != Outcome::kReservationConflict) {
@@ -297,7 +297,7 @@ Task<std::optional<bool>> Reservations::QueryRegistration(Path& path) {
 }
 
 Task<bool> Reservations::ConfirmRegistration(Path& path) {
-  co_return (co_await QueryRegistration(path)).value_or(false);
+  co_return (co_await QueryRegistration(path, paths_.GetKey())).value_or(false);
 }
 
 // Registering a path could undo a preemption. So the path carries no write until a witness, a path
@@ -309,7 +309,7 @@ Task<> Reservations::RegisterReturningPath(std::shared_ptr<Path> path) {
   if (!witness) {
     co_return;
   }
-  const std::optional<bool> has_key = co_await QueryRegistration(*path);
+  const std::optional<bool> has_key = co_await QueryRegistration(*path, key);
   if (!has_key.has_value()) {
     co_return;
   }

@@ -62,15 +62,17 @@ class Reservations {
   // Returns the result of PreemptAndAbort for a key that is no longer registered.
   Status CheckCommandsEnded(uint64_t absent_key);
 
-  // Registers the new key on one of `paths`, and records which others then have it.
+  // Registers a random key on one of `paths`, and records which others then have it. No path may be
+  // carrying writes.
   Task<> MeasureScope(const PathSet::PathList& paths);
   // Waits for the writes that the invariant names, then sends a registration that leaves `path`
   // with `new_key`.
   Task<Status> ReplaceKey(std::shared_ptr<Path> path, ReserveOutAction action, uint64_t old_key,
                           uint64_t new_key);
-  // Returns whether `path` is registered with the current key, or nothing if the target does not
+  // Returns whether `path` is registered with `key`, or nothing if the target does not
   // say.
-  Task<std::optional<bool>> QueryRegistration(Path& path);
+  Task<std::optional<bool>> QueryRegistration(Path& path, uint64_t key);
+  // Returns whether the target confirms that `path` is registered with the current key.
   Task<bool> ConfirmRegistration(Path& path);
   Task<> RegisterReturningPath(std::shared_ptr<Path> path);
 

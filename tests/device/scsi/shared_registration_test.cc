@@ -68,6 +68,14 @@ TEST_F(SharedRegistrationTest, SeparateRegistrationsExcludeOnlyThePathOfAHeldWri
   EXPECT_THAT(target.ListKeys(), testing::ElementsAre(3, 3, 3, 2));
 }
 
+TEST_F(SharedRegistrationTest, KeyOfAnEarlierProcessIsNoEvidenceOfSharing) {
+  target.registration_scope = MockTarget::RegistrationScope::kPath;
+  Open(host, 1);
+  initiators.clear();
+  EXPECT_THAT(FenceWithHeldWrite().Register(3), Succeeds());
+  EXPECT_THAT(target.ListKeys(), testing::ElementsAre(3, 3, 3, 2));
+}
+
 TEST_F(SharedRegistrationTest, ReturningPathDoesNotRestoreThePreemptedKeyOfItsWitness) {
   host.paths[0].is_down = true;
   Initiator& victim = Open(host, 1);

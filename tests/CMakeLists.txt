@@ -17,6 +17,8 @@ foreach(program device_shell memory_backstore node_load)
   add_executable(${program} EXCLUDE_FROM_ALL lio/${program}.cc)
   target_link_libraries(${program} PRIVATE diskbound_library)
 endforeach()
+# The istgt test runs it too.
+set_target_properties(node_load PROPERTIES EXCLUDE_FROM_ALL OFF)
 
 add_executable(generate_volume format/generate_volume.cc)
 target_include_directories(generate_volume PRIVATE .)
@@ -25,5 +27,6 @@ target_link_libraries(generate_volume PRIVATE diskbound_library)
 add_test(NAME ci.stages COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/ci/check-stages)
 
 add_subdirectory(history)
+add_subdirectory(istgt)
 add_subdirectory(mutation)
 add_subdirectory(fuzz)

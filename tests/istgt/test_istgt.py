@@ -1,0 +1,161 @@
+"""Real mounts on istgt, which has a write cache, no FUA and no APTPL."""
+
+import json
+import os
+import pathlib
+import re
+import signal
+import subprocess
+import tempfile
+import unittest
+
+from hosts import Host, start_target
+
+from cluster import TIMEOUT_SECONDS, start_process, wait_until
+
+THREAD_COUNT = 2
+UNLIMITED_COUNT = 1 << 32
+DIRECTORY_COUNT = 16  # As in node_load.cc.
+# PERSISTENT RESERVE OUT, COMPARE AND WRITE and WRITE(16).
+WRITE_OPCODES = {0x5F, 0x89, 0x8A}
+
+
+class IstgtTest(unittest.TestCase):
+    def setUp(self):
+        # istgt calls fsync for each SYNCHRONIZE CACHE, so its file is in memory.
+        directory = tempfile.TemporaryDirectory(prefix="diskbound-istgt-", dir="/dev/shm")
+        self.directory = pathlib.Path(self.enterContext(directory))
+        self.addCleanup(self.print_logs)
+        urls = self.enterContext(start_target(self.directory))
+        self.hosts = [Host(self.directory / f"host{index}", urls) for index in range(3)]
+        self.publishers = []
+        self.hosts[0].run_command("mkfs", "--slots", "8", "--lease-period", "8s")
+
+    def tearDown(self):
+        # A load cannot end while it waits for a paused node.
+        for host in self.hosts:
+            host.stop_node(signal.SIGKILL)
+
+    def print_logs(self):
+        for path in sorted(self.directory.glob("*.log")):
+            print(
+                f"== {path.name}",
+                *path.read_text(errors="replace").splitlines()[-12:],
+                sep="\n",
+            )
+
+    def start_load(self, host, operation, owner, counts, **options):
+        command = [
+            os.environ["NODE_LOAD_BINARY"],
+            operation,
+            host.mount_point,
+            "--owner",
+            owner,
+        ]
+        command += ["--seconds", 900, "--counts", *counts]
+        if "stderr" in options:
+            command.append("--log")
+        return self.enterContext(
+            start_process(*command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, **options)
+        )
+
+    def start_publishing(self, host):
+        """Returns the owner number of the tiles."""
+        owner = len(self.publishers)
+        with open(self.directory / f"{owner}.acknowledgements", "w") as log:
+            counts = [UNLIMITED_COUNT] * THREAD_COUNT
+            self.publishers.append(self.start_load(host, "publish", owner, counts, stderr=log))
+        self.wait_for_progress(owner)
+        return owner
+
+    def get_acknowledged_counts(self, owner):
+        log = (self.directory / f"{owner}.acknowledgements").read_text()
+        counts = dict(re.findall(r"<ack \d+ (\d+) (\d+)>", log))
+        return [int(counts.get(str(thread), 0)) for thread in range(THREAD_COUNT)]
+
+    def wait_for_progress(self, owner):
+        initial_counts = self.get_acknowledged_counts(owner)
+
+        def has_progressed():
+            pairs = zip(initial_counts, self.get_acknowledged_counts(owner), strict=True)
+            return all(count >= initial_count + 20 for initial_count, count in pairs)
+
+        wait_until(has_progressed, f"each thread of owner {owner} publishes")
+
+    def wait_for_report(self, load):
+        return json.loads(load.communicate(timeout=TIMEOUT_SECONDS)[0])
+
+    def stop_publishing(self, owner):
+        """Returns the errors that the load met."""
+        self.publishers[owner].terminate()
+        return self.wait_for_report(self.publishers[owner])["errors"]
+
+    def list_live_nodes(self):
+        nodes = json.loads(self.hosts[0].run_command("status", "--json").stdout)["nodes"]
+        return sorted(node["name"] for node in nodes if node["state"] != "quarantined")
+
+    def test_probe_accepts_the_lun_without_reservations(self):
+        report = json.loads(self.hosts[1].run_command("probe", "--json").stdout)
+        checks = {check["name"]: check for check in report["checks"]}
+        self.assertEqual(checks.pop("reservations")["verdict"], "warning")
+        self.assertEqual({check["verdict"] for check in checks.values()}, {"passed"}, checks)
+        self.assertIn("SYNCHRONIZE CACHE", checks["durability"]["detail"])
+        process = self.hosts[1].run_command("registrations", exit_code=1)
+        self.assertIn("not a SCSI LUN with persistent reservations", process.stderr)
+
+    def test_read_only_commands_send_no_write(self):
+        for name, *arguments in [
+            ["status"],
+            ["metrics"],
+            ["top", "--count=1"],
+            ["scrub"],
+            ["fsck"],
+        ]:
+            with self.subTest(name):
+                opcodes = {opcode for opcode, _ in self.hosts[0].trace_command(name, *arguments)}
+                self.assertIn(0x88, opcodes, "READ(16)")
+                self.assertEqual(opcodes & WRITE_OPCODES, set())
+
+    def test_kernel_timeout_is_30_seconds(self):
+        timeouts = {timeout for _, timeout in self.hosts[0].trace_command("probe")}
+        self.assertEqual(timeouts, {30_000})
+
+    def test_acknowledged_tiles_survive_a_killed_and_a_paused_node(self):
+        survivor, killed, paused = self.hosts
+        for host in self.hosts:
+            host.mount_volume()
+        for index in range(DIRECTORY_COUNT):
+            (survivor.mount_point / f"tiles{index}").mkdir()
+        survivor_owner, killed_owner, paused_owner = map(self.start_publishing, self.hosts)
+        survivor.fail_path(1)
+        paused.fail_path(2)
+        self.wait_for_progress(paused_owner)
+
+        killed.stop_node(signal.SIGKILL)
+        paused.node.send_signal(signal.SIGSTOP)
+        wait_until(
+            lambda: self.list_live_nodes() == [survivor.name],
+            "both nodes are taken over",
+        )
+        self.wait_for_progress(survivor_owner)
+        paused.node.send_signal(signal.SIGCONT)
+        # Their unsynced writes may have failed.
+        self.stop_publishing(killed_owner)
+        self.stop_publishing(paused_owner)
+        killed.mount_volume()
+        wait_until(
+            lambda: paused.name in self.list_live_nodes(),
+            "the paused node has rejoined",
+        )
+        for owner in [survivor_owner, *map(self.start_publishing, [killed, paused])]:
+            self.assertEqual(self.stop_publishing(owner), [])
+
+        for owner in range(len(self.publishers)):
+            counts = self.get_acknowledged_counts(owner)
+            reader = paused if owner == survivor_owner else survivor
+            report = self.wait_for_report(self.start_load(reader, "read", owner, counts))
+            self.assertEqual((report["errors"], report["counts"]), ([], counts))
+            print(f"owner {owner}: {sum(counts)} tiles verified")
+        self.assertEqual([host.stop_node(signal.SIGTERM) for host in self.hosts], [0, 0, 0])
+        report = json.loads(killed.run_command("fsck", "--verify-data", "--json").stdout)
+        self.assertEqual(report["problem_count"], 0)

@@ -138,6 +138,6 @@ permitted when it began.
   EACCES then marks another's working directory as deleted until the next lookup, and detaches mounts
   on it. The first was seen on 6.1 and not on 7.3. The node cannot tell a revalidation from a lookup.
 - If a peer replaces a directory between this kernel's LOOKUP and RMDIR, the kernel marks the wrong
-  inode as removed for as long as a local process holds it. Not reproduced.
+  inode as removed for as long as a local process holds it. Since fixed: split-system-calls.md.
 - libfuse unmounts by path. SIGTERM to a node that `umount -l` has detached, and that still has open
-  files, would unmount a later mount at that path. Not run.
+  files, would unmount a later mount at that path. Since fixed: split-system-calls.md.

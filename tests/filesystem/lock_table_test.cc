@@ -77,5 +77,17 @@ TEST(LockTableTest, RemovingAHandleKeepsTheOwnersLaterLocks) {
   EXPECT_EQ(table.Summarize(), std::vector{later_range});
 }
 
+TEST(LockWeakeningTest, DowngradesTheOwnersRangesAndAddsNone) {
+  using enum LockMode;
+  LockTable table;
+  table.Apply({.range = {LockKind::kFcntl, kExclusive, 0, 9}, .owner = 1});
+  table.ApplyWeakening({.range = {LockKind::kFcntl, kShared, 5, 19}, .owner = 1});
+  table.ApplyWeakening({.range = {LockKind::kFcntl, kExclusive, 0, 19}, .owner = 1});
+  table.ApplyWeakening({.owner = 2});
+  const std::vector<LockRange> expected = {{LockKind::kFcntl, kShared, 5, 9},
+                                           {LockKind::kFcntl, kExclusive, 0, 4}};
+  EXPECT_EQ(table.Summarize(), expected);
+}
+
 }  // namespace
 }  // namespace diskbound

@@ -28,8 +28,10 @@ class IstgtTest(unittest.TestCase):
         self.addCleanup(self.print_logs)
         urls = self.enterContext(start_target(self.directory))
         self.hosts = [Host(self.directory / f"host{index}", urls) for index in range(3)]
+        # istgt takes a second for each login, so this host has one path.
+        self.admin_host = Host(self.directory / "admin", urls[:1])
         self.publishers = []
-        self.hosts[0].run_command("mkfs", "--slots", "8", "--lease-period", "8s")
+        self.admin_host.run_command("mkfs", "--slots", "8", "--lease-period", "8s")
 
     def tearDown(self):
         # A load cannot end while it waits for a paused node.
@@ -91,7 +93,7 @@ class IstgtTest(unittest.TestCase):
         return self.wait_for_report(self.publishers[owner])["errors"]
 
     def list_live_nodes(self):
-        nodes = json.loads(self.hosts[0].run_command("status", "--json").stdout)["nodes"]
+        nodes = json.loads(self.admin_host.run_command("status", "--json").stdout)["nodes"]
         return sorted(node["name"] for node in nodes if node["state"] != "quarantined")
 
     def test_probe_accepts_the_lun_without_reservations(self):
@@ -100,7 +102,7 @@ class IstgtTest(unittest.TestCase):
         self.assertEqual(checks.pop("reservations")["verdict"], "warning")
         self.assertEqual({check["verdict"] for check in checks.values()}, {"passed"}, checks)
         self.assertIn("SYNCHRONIZE CACHE", checks["durability"]["detail"])
-        process = self.hosts[1].run_command("registrations", exit_code=1)
+        process = self.admin_host.run_command("registrations", exit_code=1)
         self.assertIn("not a SCSI LUN with persistent reservations", process.stderr)
 
     def test_read_only_commands_send_no_write(self):
@@ -112,12 +114,12 @@ class IstgtTest(unittest.TestCase):
             ["fsck"],
         ]:
             with self.subTest(name):
-                opcodes = {opcode for opcode, _ in self.hosts[0].trace_command(name, *arguments)}
+                opcodes = {opcode for opcode, _ in self.admin_host.trace_command(name, *arguments)}
                 self.assertIn(0x88, opcodes, "READ(16)")
                 self.assertEqual(opcodes & WRITE_OPCODES, set())
 
     def test_kernel_timeout_is_30_seconds(self):
-        timeouts = {timeout for _, timeout in self.hosts[0].trace_command("probe")}
+        timeouts = {timeout for _, timeout in self.admin_host.trace_command("probe")}
         self.assertEqual(timeouts, {30_000})
 
     def test_acknowledged_tiles_survive_a_killed_and_a_paused_node(self):

@@ -139,6 +139,20 @@ TEST_F(ScsiFilesystemTest, FencedNodeRejoinsWithAFailedPath) {
   EXPECT_THAT(peer.initiator.Run(peer.VerifyFile("after")), Succeeds());
 }
 
+TEST_F(ScsiFilesystemTest, FullThinPoolFailsChangesWithoutEndingTheIncarnation) {
+  ScsiNode& node = MountNode();
+  ScsiNode& peer = MountNode();
+  ASSERT_THAT(node.initiator.Run(node.PublishFile("before")), Succeeds());
+  const std::vector<uint64_t> keys = target.ListKeys();
+  target.is_pool_full = true;
+  EXPECT_THAT(node.initiator.Run(node.PublishFile("refused")), FailsWithCode(ENOSPC));
+  world.RunFor(60s);
+  EXPECT_THAT(peer.initiator.Run(peer.VerifyFile("before")), Succeeds());
+  target.is_pool_full = false;
+  EXPECT_THAT(node.initiator.Run(node.PublishFile("after")), Succeeds());
+  EXPECT_EQ(target.ListKeys(), keys);
+}
+
 TEST_F(ScsiFilesystemTest, FilesSurviveAPowerLossOfAnArrayWithoutFuaThatRestrictsModeSense) {
   target.has_fua = false;
   target.restricts_mode_sense = true;

@@ -97,13 +97,9 @@ Status FuseSession::Attach(const MountOptions& options) {
       fuse_session_custom_io(session_, &io, fuse_session_fd(session_)) != 0) {
     return MakeError(EIO, "cannot mount a FUSE filesystem at {}", options.mount_point);
   }
-  const std::optional<std::string> device = FindMountDevice(options.mount_point);
-  if (!device) {
-    return MakeError(EIO, "/proc/self/mountinfo does not list the mount at {}",
-                     options.mount_point);
-  }
   mount_point_ = options.mount_point;
-  mount_.holders.Attach(*device);
+  // There is no device if the mount has been detached already.
+  mount_.holders.Attach(FindMountDevice(mount_point_).value_or(""));
   mount_.pages.Attach(fuse_session_fd(session_));
   mount_.has_sync_option = std::ranges::count(options.kernel_options, "sync") > 0;
   // One stream retains 8 full buffers, beside the one that receives.
@@ -164,7 +160,7 @@ void FuseSession::Detach() {
     const int descriptor = descriptor_.release();
     // libfuse unmounts by path, which after `umount -l` may hold another mount. It only closes a
     // descriptor that has no connection.
-    if (FindMountDevice(mount_point_) != mount_.holders.GetDevice()) {
+    if (FindMountDevice(mount_point_).value_or("") != mount_.holders.GetDevice()) {
       const int unconnected_descriptor = open("/dev/fuse", O_RDWR | O_CLOEXEC);
       dup3(unconnected_descriptor, descriptor, O_CLOEXEC);
       close(unconnected_descriptor);

@@ -47,8 +47,9 @@ Allocator::Allocator(TransactionRunner& runner, Membership& membership, uint64_t
     : runner_(runner),
       membership_(membership),
       request_commits_(std::move(request_commits)),
-      window_(runner, membership.GetSlotIndex()),
-      search_(runner),
+      silence_(runner.GetVolume(), membership),
+      window_(runner, membership.GetSlotIndex(), damage_),
+      search_(runner, damage_),
       group_count_(group_count),
       window_changed_(runner.GetVolume().GetRuntime()),
       demand_size_(kIdleWindowSize) {}
@@ -70,7 +71,14 @@ Task<Result<SpaceSummary>> Allocator::ReadSummary() {
   co_return Summarize(*table);
 }
 
-uint64_t Allocator::GetUnreservedCount() const { return window_.GetFreeCount() - reserved_count_; }
+uint64_t Allocator::GetUnreservedCount() const {
+  const uint64_t usable_count = window_.GetFreeCount() - window_.GetUnusableCount();
+  return usable_count - std::min(usable_count, reserved_count_);
+}
+
+bool Allocator::IsWindowIdle() const {
+  return reserved_count_ == 0 && window_.GetSize() == window_.GetFreeCount();
+}
 
 bool Allocator::CanReserve(uint64_t block_count, Urgency urgency) const {
   return GetUnreservedCount() >=
@@ -92,12 +100,13 @@ uint64_t Allocator::GetRefillSize() const {
 }
 
 bool Allocator::AwaitsCommits(const SpaceSummary& summary) const {
-  return window_.GetUnusedRecordCount() == 0 && undrained_runs_.empty() &&
-         window_.GetSize() != GetUnreservedCount() &&
+  return window_.GetUnusedRecordCount() == 0 && undrained_runs_.empty() && !IsWindowIdle() &&
          summary.available_block_count >= summary.window_block_count + GetShortfall();
 }
 
-Task<Status> Allocator::WaitForRefill(uint64_t block_count, Urgency urgency) {
+Task<Status> Allocator::WaitForRefill(uint64_t block_count, Urgency urgency,
+                                      bool waits_for_silent_nodes) {
+  const CallContext& call = co_await GetCallContext();
   const Superblock& superblock = runner_.GetVolume().GetSuperblock();
   demand_size_ = std::clamp(demand_size_ * 2, kIdleWindowSize,
                             superblock.window_record_count * kBlocksPerGroup / 2);
@@ -106,9 +115,14 @@ Task<Status> Allocator::WaitForRefill(uint64_t block_count, Urgency urgency) {
   const absl::Cleanup remove_demand = [&] { demands_.erase(entry); };
   const uint64_t first_failure_count = refill_failure_count_;
   int overdue_count = 0;
+  const uint64_t window_limit_count = window_limit_count_;
   // The refill that is running may have decided before this request was made.
   const uint64_t failure_count = refill_failure_count_ + (is_refilling_ ? 1 : 0);
   for (const Backoff timer(runner_.GetVolume()); !CanReserve(block_count, urgency);) {
+    // This may use the node reserve, which the bitmap can replace.
+    if (window_limit_count_ > window_limit_count && GetUnreservedCount() > 0) {
+      break;
+    }
     const bool is_overdue = timer.GetElapsedTime() > superblock.lease_period;
     if (refill_failure_count_ > failure_count) {
       co_return tl::unexpected(refill_error_);
@@ -125,7 +139,15 @@ Task<Status> Allocator::WaitForRefill(uint64_t block_count, Urgency urgency) {
           block_count);
     }
     StartRefill();
-    co_await window_changed_.Wait();
+    const uint64_t refill_count = refill_count_;
+    do {
+      CO_RETURN_IF_ERROR(call.CheckNotCancelled());
+      if (!waits_for_silent_nodes && is_awaiting_peers_ && silence_.HasSilentPeer()) {
+        CountBranch("allocator.silent_node_not_awaited");
+        co_return MakeError(ErrorKind::kUnavailable, "the volume is full and a node is silent");
+      }
+      co_await window_changed_.WaitFor(superblock.GetHeartbeatInterval() / 10);
+    } while (refill_count_ == refill_count && !CanReserve(block_count, urgency));
   }
   co_return Status();
 }
@@ -150,13 +172,21 @@ Task<Status> Allocator::TakeFromVolumeReserve(uint64_t block_count) {
 
 Task<Result<Reservation>> Allocator::Reserve(uint64_t block_count, Urgency urgency) {
   if (!CanReserve(block_count, urgency)) {
-    Status status = co_await WaitForRefill(block_count, urgency);
     // A larger request is for file data, and would use up the volume reserve.
-    if (HasErrorCode(status, ENOSPC) && urgency == Urgency::kUrgent &&
-        block_count <= kNodeReserveSize) {
+    const bool may_use_reserve = urgency == Urgency::kUrgent && block_count <= kNodeReserveSize;
+    const bool may_wait = !(co_await GetCallContext()).HoldsDirectoryLock();
+    // A rename can be waiting for the commit that makes an urgent request.
+    Status status = co_await WaitForRefill(block_count, urgency, may_wait && !may_use_reserve);
+    const bool is_undecided =
+        HasErrorKind(status, ErrorKind::kUnavailable) && silence_.HasSilentPeer();
+    if (may_use_reserve && (is_undecided || HasErrorCode(status, ENOSPC))) {
       status = co_await TakeFromVolumeReserve(block_count);
+      if (is_undecided && HasErrorCode(status, ENOSPC)) {
+        status = co_await WaitForRefill(block_count, urgency, may_wait);
+      }
     }
     CO_RETURN_IF_ERROR(status);
+    block_count = std::min(block_count, GetUnreservedCount());
   }
   reserved_count_ += block_count;
   if (GetUnreservedCount() < (kNodeReserveSize + GetTargetSize()) / 2 &&
@@ -179,6 +209,8 @@ void Allocator::ConsumeOrPutBack(Transaction& transaction, uint64_t block) {
       PutBack(run);
     } else if (ending == Transaction::Ending::kAbortedWithStrayWrite) {
       PutBackAfterDrain(run);
+    } else if (ending == Transaction::Ending::kAbortedWithRefusedWrite) {
+      Retire(run);
     }
   });
 }
@@ -199,6 +231,14 @@ Task<Result<BlockPointer>> Allocator::AllocateRecordBlock(Transaction& transacti
 void Allocator::PutBack(BlockRun run) {
   window_.PutBack(run);
   window_changed_.NotifyAll();
+}
+
+void Allocator::Retire(BlockRun run) {
+  constexpr int kRetirementLeasePeriodCount = 180;
+  const Volume& volume = runner_.GetVolume();
+  damage_expiry_time_ =
+      volume.GetRuntime().Now() + kRetirementLeasePeriodCount * volume.GetSuperblock().lease_period;
+  window_.Retire(run);
 }
 
 void Allocator::StartRefill() {
@@ -225,13 +265,17 @@ Task<> Allocator::Refill() {
   } else if (!*has_grown) {
     next_search_time_ = runner_.GetVolume().GetRuntime().Now() +
                         runner_.GetVolume().GetSuperblock().GetHeartbeatInterval();
+    is_awaiting_peers_ = true;
+    window_changed_.NotifyAll();
     status = co_await RelieveShortfall();
+    is_awaiting_peers_ = false;
   }
   if (!status) {
     refill_error_ = std::move(status.error());
     ++refill_failure_count_;
   }
   is_refilling_ = false;
+  ++refill_count_;
   window_changed_.NotifyAll();
 }
 
@@ -277,8 +321,10 @@ Task<Result<bool>> Allocator::GrowWithoutUnusedRecord(bool trusts_hints) {
                             groups.front().free_block_count - 1, GetUnreservedCount())));
     if (is_evicted) {
       CountBranch("allocator.group_evicted");
-    } else if (window_.GetSize() == GetUnreservedCount()) {
-      co_return false;
+    } else if (IsWindowIdle()) {
+      CountBranch("allocator.window_limit_reached");
+      ++window_limit_count_;
+      co_return GetUnreservedCount() > 0;
     } else if (backoff.GetElapsedTime() > timeout) {
       // Slow commits are no shortage of space, so a pressure round would only add load.
       co_return AwaitsCommits(GetSummary());
@@ -309,6 +355,11 @@ Task<Result<SpaceSummary>> Allocator::PollFrees(SpaceWait& wait) {
 Task<Status> Allocator::RelieveShortfall() {
   for (SpaceWait wait = StartSpaceWait(); GetShortfall() > 0;) {
     CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await PollFrees(wait));
+    // ENOSPC must not rest on an error that was transient.
+    if (wait.IsFinal()) {
+      damage_.ClearGroups();
+      co_await window_.RestoreRepairedRecords();
+    }
     // Free blocks that no search has found can be in a region that is wrongly marked as full.
     const bool has_hidden_space = summary.available_block_count > summary.window_block_count;
     CO_ASSIGN_OR_RETURN(const bool has_grown,
@@ -329,6 +380,7 @@ Task<Status> Allocator::WaitForFreeBlocks(uint64_t block_count) {
     co_return MakeError(ENOSPC);
   }
   for (SpaceWait wait = StartSpaceWait();;) {
+    CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
     CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await PollFrees(wait));
     if (block_count <= summary.available_block_count) {
       co_return Status();
@@ -383,7 +435,12 @@ Task<> Allocator::ShrinkWindow(const SpaceSummary& summary) {
 Task<> Allocator::Run() {
   // With less than this fraction free, a node checks whether the volume has been grown.
   constexpr uint64_t kNearlyFullDivisor = 64;
+  runner_.GetChannel().GetTasks().Spawn(silence_.Run());
   while (co_await membership_.WaitForHeartbeat()) {
+    co_await window_.FreeRetiredBlocks();
+    if (runner_.GetVolume().GetRuntime().Now() >= damage_expiry_time_) {
+      damage_.ClearBlocks();
+    }
     if (!undrained_runs_.empty()) {
       std::ignore = co_await DrainStrayWrites();
     }

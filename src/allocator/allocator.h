@@ -1,6 +1,7 @@
 // Block allocation for one incarnation: reservations, the size of the window, and ENOSPC.
 #pragma once
 
+#include "allocator/silence_monitor.h"
 #include "allocator/space_wait.h"
 #include "allocator/window.h"
 #include "membership/membership.h"
@@ -49,7 +50,9 @@ class Allocator {
             std::function<void()> request_commits);
 
   // Waits for space that is on its way back, and fails with ENOSPC if there is none. Fails with
-  // kUnavailable if that is still undecided after a lease period.
+  // kUnavailable if that is still undecided after a lease period, once the call is cancelled, or
+  // if the call holds a directory lock and would have to wait for a silent node. Returns fewer than
+  // `block_count` blocks, but at least one, if the free space is too fragmented for the window.
   Task<Result<Reservation>> Reserve(uint64_t block_count, Urgency urgency);
 
   // Waits until the volume has `block_count` free blocks, and reserves none. Fails as Reserve does.
@@ -70,8 +73,17 @@ class Allocator {
   Task<Status> PrepareCommit(Transaction& transaction) {
     return window_.PrepareCommit(transaction);
   }
+  // Moves the transaction's consumed runs into the window records, in place of the ledger.
+  Task<Status> ConsumeInWindowRecords(Transaction& transaction) {
+    return window_.ConsumeInRecords(transaction, /*may_use_ledger=*/false);
+  }
+  // Call after a transaction has failed with damage. Returns whether the cause may have been a
+  // window record, which another attempt avoids.
+  Task<bool> ExcludeDamagedRecords() { return window_.ExcludeDamagedRecords(); }
 
   void PutBack(BlockRun run);
+  // For taken blocks whose write the device has refused.
+  void Retire(BlockRun run);
   // For taken blocks that a write may still reach. They are put back after a drain of the device.
   void PutBackAfterDrain(BlockRun run) { undrained_runs_.push_back(run); }
 
@@ -112,7 +124,10 @@ class Allocator {
   // Whether the bitmap has enough, but no window record is unused until this node's commits end.
   [[nodiscard]] bool AwaitsCommits(const SpaceSummary& summary) const;
   // Refills the window until `block_count` more blocks can be reserved. Fails as Reserve does.
-  Task<Status> WaitForRefill(uint64_t block_count, Urgency urgency);
+  // Returns early if the window is at its limit and has an unreserved block.
+  Task<Status> WaitForRefill(uint64_t block_count, Urgency urgency, bool waits_for_silent_nodes);
+  // Whether no block of the window is reserved or taken.
+  [[nodiscard]] bool IsWindowIdle() const;
   // Fails with ENOSPC unless the volume reserve brings the unreserved blocks to `block_count`.
   Task<Status> TakeFromVolumeReserve(uint64_t block_count);
   // Spawns Refill unless one is running.
@@ -133,15 +148,25 @@ class Allocator {
   TransactionRunner& runner_;
   Membership& membership_;
   std::function<void()> request_commits_;
+  DamageMap damage_;
+  // When `damage_` forgets the refused blocks, in case the device has been repaired.
+  Instant damage_expiry_time_{};
+  SilenceMonitor silence_;
   AllocationWindow window_;
   GroupSearch search_;
   uint64_t group_count_;
   uint64_t reserved_count_ = 0;
   uint64_t replacement_count_ = 0;
-  // The number of unreserved blocks that each waiting reservation needs.
+  // The number of unreserved blocks that each waiting reservation needs. One entry per caller.
   std::multiset<uint64_t> demands_;
   WaitQueue window_changed_;
   bool is_refilling_ = false;
+  // The number of refills that have ended.
+  uint64_t refill_count_ = 0;
+  // Whether the refill has found no free block, and waits for the peers.
+  bool is_awaiting_peers_ = false;
+  // How often a refill has found free blocks that an idle window has no record for.
+  uint64_t window_limit_count_ = 0;
   // The error that ended the last failed refill, and the number of such failures.
   Error refill_error_;
   uint64_t refill_failure_count_ = 0;
@@ -154,6 +179,7 @@ class Allocator {
   // The blocks taken since the last heartbeat, and the consecutive heartbeats without any.
   uint64_t recent_block_count_ = 0;
   int idle_heartbeat_count_ = 0;
+  // Taken blocks, so the size of the window bounds their number.
   std::vector<BlockRun> undrained_runs_;
   bool is_drain_supported_ = true;
 };

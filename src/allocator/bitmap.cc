@@ -24,6 +24,12 @@ Status AddBlocks(const Superblock& superblock, uint64_t block, uint64_t count, G
   for (const uint64_t end = block + count; block < end;) {
     const uint64_t group = superblock.GetGroup(block);
     const uint64_t first = superblock.GetFirstBlock(group);
+    if (block < first + superblock.GetGroupRecordBlockCount(group)) {
+      return ReportDamage(block * kSectorsPerBlock, "a pointer leads to a block of group records");
+    }
+    if (group / superblock.groups_per_region >= superblock.region_capacity) {
+      return ReportDamage(block * kSectorsPerBlock, "a pointer leads outside the data area");
+    }
     BlockMask& mask = masks[group];
     for (; block < std::min(end, first + kBlocksPerGroup); ++block) {
       if (mask[block - first]) {
@@ -51,6 +57,10 @@ Task<Status> FreeBlocks(TransactionRunner& runner, Transaction& transaction, Gro
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(masks, 64, [&](auto& pair) -> Task<Status> {
     const auto& [index, mask] = pair;
     const RecordAddress address = superblock.GetGroupAddress(index);
+    // A mask from a window record has not passed AddBlocks.
+    if (mask._Find_first() < superblock.GetGroupRecordBlockCount(index)) {
+      co_return ReportDamage(address.sector, "a block of group records has another owner");
+    }
     CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await transaction.Load(address, false));
     CO_ASSIGN_OR_RETURN(Group group, snapshot->Decode<Group>());
     if ((group.allocated & mask) != mask) {
@@ -100,30 +110,41 @@ Task<Result<uint64_t>> SettleWindow(TransactionRunner& runner, uint32_t slot, In
                       co_await runner.GetReader().ReadRange(superblock.GetWindowAddress(slot, 0),
                                                             superblock.window_record_count));
   uint64_t block_count = 0;
+  const auto settle_record = [&](const SnapshotPointer& snapshot) -> Task<Status> {
+    // The delayed commit of an interrupted release must not land after the count is taken.
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer decided, co_await runner.Decide(snapshot));
+    CO_ASSIGN_OR_RETURN(Window seen, decided->Decode<Window>());
+    if (seen.owner != owner || seen.blocks.none()) {
+      co_return Status();
+    }
+    RemoveRuns(superblock, journal.consumed_runs, seen);
+    if (!releases && seen.blocks.any()) {
+      block_count += seen.blocks.count();
+      co_return Status();
+    }
+    co_return co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
+      CO_ASSIGN_OR_RETURN(const Window window,
+                          co_await transaction.Read<Window>(snapshot->address));
+      // Another recoverer may have been faster, and the slot may have a new owner.
+      if (window.owner != owner) {
+        CountBranch("recovery.window_already_released");
+        co_return Status();
+      }
+      transaction.Write(snapshot->address, Window());
+      co_return co_await FreeBlocks(runner, transaction, {{seen.group, seen.blocks}});
+    });
+  };
   CO_RETURN_IF_ERROR(
       co_await ForEachConcurrently(snapshots, 16, [&](const auto& snapshot) -> Task<Status> {
-        // The delayed commit of an interrupted release must not land after the count is taken.
-        CO_ASSIGN_OR_RETURN(const SnapshotPointer decided, co_await runner.Decide(snapshot));
-        CO_ASSIGN_OR_RETURN(Window seen, decided->Decode<Window>());
-        if (seen.owner != owner || seen.blocks.none()) {
-          co_return Status();
+        const Status status = co_await settle_record(snapshot);
+        if (!IsDamage(status)) {
+          co_return status;
         }
-        RemoveRuns(superblock, journal.consumed_runs, seen);
-        if (!releases && seen.blocks.any()) {
-          block_count += seen.blocks.count();
-          co_return Status();
-        }
-        co_return co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
-          CO_ASSIGN_OR_RETURN(const Window window,
-                              co_await transaction.Read<Window>(snapshot->address));
-          // Another recoverer may have been faster, and the slot may have a new owner.
-          if (window.owner != owner) {
-            CountBranch("recovery.window_already_released");
-            co_return Status();
-          }
-          transaction.Write(snapshot->address, Window());
-          co_return co_await FreeBlocks(runner, transaction, {{seen.group, seen.blocks}});
-        });
+        CountBranch("recovery.damaged_window_record_kept");
+        Window kept = DecodeBody<Window>(snapshot->body).value_or(Window());
+        RemoveRuns(superblock, journal.consumed_runs, kept);
+        block_count += std::max<size_t>(kept.blocks.count(), 1);
+        co_return Status();
       }));
   co_return block_count;
 }

@@ -11,7 +11,7 @@ namespace diskbound {
 // A set of blocks, by group.
 using GroupMasks = std::map<uint64_t, BlockMask>;
 
-// Fails with EIO if the blocks lie before the data area or are in `masks` already.
+// Fails with EIO if the blocks lie outside the data area, hold group records or are in `masks`.
 Status AddBlocks(const Superblock& superblock, uint64_t block, uint64_t count, GroupMasks& masks);
 
 // Clears in `window` the bits of those `runs` that lie in its group.
@@ -28,7 +28,8 @@ Task<Status> FreeUsedBlocks(TransactionRunner& runner, Transaction& transaction,
 Task<Status> SetRegionFull(TransactionRunner& runner, uint64_t region, bool is_full);
 
 // Counts what `owner`, whose journal is closed, still has in the window of `slot`. With `releases`,
-// which requires that no write of `owner` can land any more, frees it and returns 0.
+// which requires that no write of `owner` can land any more, frees it instead. A record that
+// damage keeps from being settled counts as at least one block, so the slot stays in quarantine.
 Task<Result<uint64_t>> SettleWindow(TransactionRunner& runner, uint32_t slot, Incarnation owner,
                                     const Journal& journal, bool releases);
 

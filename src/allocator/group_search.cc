@@ -36,7 +36,7 @@ Task<Result<std::vector<GroupSearch::Candidate>>> GroupSearch::Find(uint64_t blo
 }
 
 Task<Status> GroupSearch::FindCandidates(bool trusts_hints) {
-  CO_RETURN_IF_ERROR(co_await ScanQueuedRegions());
+  CO_RETURN_IF_ERROR(co_await ScanQueuedRegions(trusts_hints));
   if (!candidates_.empty()) {
     co_return Status();
   }
@@ -50,7 +50,7 @@ Task<Status> GroupSearch::FindCandidates(bool trusts_hints) {
   const uint64_t first_slice = volume.GetRuntime().GenerateRandom() >> 1;
   for (uint64_t step = 0; step < slice_count && candidates_.empty(); ++step) {
     CO_RETURN_IF_ERROR(co_await ReadRegionSlice((first_slice + step) % slice_count, trusts_hints));
-    CO_RETURN_IF_ERROR(co_await ScanQueuedRegions());
+    CO_RETURN_IF_ERROR(co_await ScanQueuedRegions(trusts_hints));
   }
   co_return Status();
 }
@@ -79,16 +79,13 @@ uint64_t GroupSearch::GetGroupCount(uint64_t region) const {
   return std::min(size, group_count_ - region * size);
 }
 
-Task<Status> GroupSearch::ScanQueuedRegions() {
+Task<Status> GroupSearch::ScanQueuedRegions(bool trusts_hints) {
   const auto is_initialized = [&](const RegionEntry& region) {
     return region.record.initialized_group_count >= GetGroupCount(region.index);
   };
   while (candidates_.empty() && !regions_.empty()) {
     if (!is_initialized(regions_.front())) {
-      CO_RETURN_IF_ERROR(co_await InitializeGroups(regions_.front().index));
-      if (!candidates_.empty() && is_initialized(regions_.front())) {
-        std::ranges::rotate(regions_, regions_.begin() + 1);
-      }
+      CO_RETURN_IF_ERROR(co_await ExtendFirstRegion(/*may_skip_group=*/!trusts_hints));
       continue;
     }
     std::vector<RegionEntry> batch;
@@ -118,9 +115,38 @@ Task<Status> GroupSearch::ScanQueuedRegions() {
   co_return Status();
 }
 
+Task<Status> GroupSearch::ExtendFirstRegion(bool may_skip_group) {
+  const uint64_t region = regions_.front().index;
+  Status status = co_await InitializeGroups(region, kGroupsPerInitialization);
+  if (IsDamage(status)) {
+    status = co_await InitializeGroups(region, 1);
+  }
+  // Only in place of ENOSPC: the group stays without a record until a repair, even if the error
+  // was transient.
+  if (IsDamage(status) && may_skip_group) {
+    CountBranch("allocator.group_left_uninitialized");
+    status = co_await InitializeGroups(region, 1, /*skips_records=*/true);
+  }
+  const RegionEntry entry = regions_.front();
+  if (IsDamage(status)) {
+    regions_.pop_front();
+    co_return (co_await AddCandidates(entry)).map([](size_t /*count*/) {});
+  }
+  if (!candidates_.empty() && entry.record.initialized_group_count >= GetGroupCount(region)) {
+    std::ranges::rotate(regions_, regions_.begin() + 1);
+  }
+  co_return status;
+}
+
+Task<Status> GroupSearch::SetHint(uint64_t region, bool is_full) {
+  const Status status = co_await SetRegionFull(runner_, region, is_full);
+  co_return IsDamage(status) ? Status() : status;
+}
+
 // The first image of a group record is an intent whose two bodies are both empty groups. A delayed
 // copy cannot erase later changes, because the sector never returns to its unformatted contents.
-Task<Status> GroupSearch::InitializeGroups(uint64_t region) {
+Task<Status> GroupSearch::InitializeGroups(uint64_t region, uint32_t max_count,
+                                           bool skips_records) {
   const Superblock& superblock = runner_.GetVolume().GetSuperblock();
   const RecordAddress region_address = superblock.GetRegionAddress(region);
   Region record;
@@ -131,16 +157,21 @@ Task<Status> GroupSearch::InitializeGroups(uint64_t region) {
     CO_ASSIGN_OR_RETURN(const SnapshotPointer current,
                         co_await transaction.Load(region_address, false));
     CO_ASSIGN_OR_RETURN(record, current->Decode<Region>());
-    if (record.initialized_group_count >= GetGroupCount(region)) {
+    // A peer may have skipped the damaged group already.
+    const bool has_advanced =
+        std::exchange(regions_.front().record, record).initialized_group_count !=
+        record.initialized_group_count;
+    if (record.initialized_group_count >= GetGroupCount(region) ||
+        (skips_records && has_advanced)) {
       co_return Status();
     }
     const uint64_t first = region * superblock.groups_per_region + record.initialized_group_count;
-    const uint64_t count = std::min<uint64_t>(
-        kGroupsPerInitialization, GetGroupCount(region) - record.initialized_group_count);
+    const uint64_t count =
+        std::min<uint64_t>(max_count, GetGroupCount(region) - record.initialized_group_count);
     CO_ASSIGN_OR_RETURN(
         const std::vector<SnapshotPointer> snapshots,
         co_await runner_.GetReader().ReadRange(superblock.GetGroupAddress(first), count));
-    for (uint64_t index = count; index-- > 0;) {
+    for (uint64_t index = skips_records ? 0 : count; index-- > 0;) {
       Group group;
       for (uint64_t bit = 0; bit < superblock.GetGroupRecordBlockCount(first + index); ++bit) {
         group.allocated.set(bit);
@@ -165,13 +196,21 @@ Task<Status> GroupSearch::InitializeGroups(uint64_t region) {
 Task<Result<size_t>> GroupSearch::AddCandidates(const RegionEntry& region) {
   const Superblock& superblock = runner_.GetVolume().GetSuperblock();
   const uint64_t first = region.index * superblock.groups_per_region;
-  CO_ASSIGN_OR_RETURN(const std::vector<SnapshotPointer> snapshots,
-                      co_await runner_.GetReader().ReadRange(superblock.GetGroupAddress(first),
-                                                             GetGroupCount(region.index)));
+  const uint64_t group_count =
+      std::min<uint64_t>(region.record.initialized_group_count, GetGroupCount(region.index));
+  if (group_count == 0) {
+    co_return 0;
+  }
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<SnapshotPointer> snapshots,
+      co_await runner_.GetReader().ReadRange(superblock.GetGroupAddress(first), group_count));
   size_t count = 0;
   for (uint64_t index = 0; index < snapshots.size(); ++index) {
     const Result<Group> group = snapshots[index]->Decode<Group>();
-    if (const uint64_t available_count = group ? GetAvailableCount(first + index, *group) : 0;
+    if (const uint64_t available_count =
+            group && !damage_.HasGroup(first + index)
+                ? GetAvailableCount(first + index, *group, damage_.GetBlocks(first + index))
+                : 0;
         available_count > 0) {
       candidates_.push_back({first + index, available_count});
       ++count;
@@ -184,7 +223,7 @@ Task<Status> GroupSearch::ScanRegion(const RegionEntry& region) {
   CO_ASSIGN_OR_RETURN(const size_t count, co_await AddCandidates(region));
   if (count > 0 && region.record.is_full) {
     CountBranch("allocator.region_hint_corrected");
-    co_return co_await SetRegionFull(runner_, region.index, false);
+    co_return co_await SetHint(region.index, false);
   }
   co_return Status();
 }
@@ -194,7 +233,7 @@ Task<Status> GroupSearch::MarkFull(RegionEntry region) {
     co_return Status();
   }
   CountBranch("allocator.region_marked_full");
-  CO_RETURN_IF_ERROR(co_await SetRegionFull(runner_, region.index, true));
+  CO_RETURN_IF_ERROR(co_await SetHint(region.index, true));
   // A node that frees a block looks at the hint afterwards, so one of the two sees the other.
   co_return co_await ScanRegion(region);
 }

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "allocator/bitmap.h"
+#include "allocator/damage_map.h"
 
 namespace diskbound {
 
@@ -17,7 +18,7 @@ class GroupSearch {
     size_t free_block_count = 0;
   };
 
-  explicit GroupSearch(TransactionRunner& runner) : runner_(runner) {}
+  GroupSearch(TransactionRunner& runner, DamageMap& damage) : runner_(runner), damage_(damage) {}
 
   // Returns at most `max_group_count` distinct groups that recently had free blocks, and no more
   // than it takes to reach `block_count`. Returns none only after a pass over all regions; without
@@ -35,9 +36,15 @@ class GroupSearch {
   // Queues the regions of one slice of the region table, in random order.
   Task<Status> ReadRegionSlice(uint64_t slice, bool trusts_hints);
   // Returns when it has found candidates or the queue is empty.
-  Task<Status> ScanQueuedRegions();
-  // Creates the next group records of `region`, the first in the queue, as the new candidates.
-  Task<Status> InitializeGroups(uint64_t region);
+  Task<Status> ScanQueuedRegions(bool trusts_hints);
+  // Initializes groups of the first region in the queue, or scans and dequeues it if damage
+  // prevents that.
+  Task<Status> ExtendFirstRegion(bool may_skip_group);
+  // Creates up to `max_count` group records of `region`, the first in the queue, as the new
+  // candidates. With `skips_records` it only advances the region's count.
+  Task<Status> InitializeGroups(uint64_t region, uint32_t max_count, bool skips_records = false);
+  // Ignores damage, since the hint is optional.
+  Task<Status> SetHint(uint64_t region, bool is_full);
   // Adds the region's candidates, and corrects its hint.
   Task<Status> ScanRegion(const RegionEntry& region);
   Task<Status> MarkFull(RegionEntry region);
@@ -45,9 +52,11 @@ class GroupSearch {
   [[nodiscard]] uint64_t GetGroupCount(uint64_t region) const;
 
   TransactionRunner& runner_;
+  DamageMap& damage_;
   uint64_t group_count_ = 0;
+  // At most one slice.
   std::deque<RegionEntry> regions_;
-  // Taken from the back.
+  // The result of at most one scan. Taken from the back.
   std::vector<Candidate> candidates_;
 };
 

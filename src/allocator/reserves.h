@@ -20,9 +20,11 @@ inline uint64_t GetVolumeReserveSize(uint64_t group_count) {
   return std::min(group_count, kReserveGroupCount) * kGroupReserveSize;
 }
 
-// The free blocks of the group at `index`, less its part of the volume reserve.
-inline uint64_t GetAvailableCount(uint64_t index, const Group& group) {
-  const uint64_t free_count = kBlocksPerGroup - group.allocated.count();
+// The free blocks of the group at `index`, less its part of the volume reserve and the
+// `excluded` blocks.
+inline uint64_t GetAvailableCount(uint64_t index, const Group& group,
+                                  const BlockMask& excluded = {}) {
+  const uint64_t free_count = kBlocksPerGroup - (group.allocated | excluded).count();
   return free_count - std::min(free_count, index < kReserveGroupCount ? kGroupReserveSize : 0);
 }
 

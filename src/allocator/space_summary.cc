@@ -4,9 +4,21 @@
 
 namespace diskbound {
 
+std::map<uint32_t, uint32_t> FindOwnerlessQueues(const SlotTable& table) {
+  std::map<uint32_t, uint32_t> queues;
+  for (uint32_t index = 0; index < table.size(); ++index) {
+    const Slot& slot = table[index].value;
+    if (slot.state != SlotState::kLive && slot.state != SlotState::kRecovering &&
+        slot.orphan_count > 0) {
+      queues[index] = slot.orphan_count;
+    }
+  }
+  return queues;
+}
+
 SpaceSummary SummarizeSpace(const SlotTable& table, const Superblock& superblock,
                             uint64_t group_count, uint32_t own_slot, const Usage& own_usage) {
-  SpaceSummary summary;
+  SpaceSummary summary = {.ownerless_queues = FindOwnerlessQueues(table)};
   int64_t quarantined_count = 0;
   for (uint32_t index = 0; index < table.size(); ++index) {
     const Slot& slot = table[index].value;
@@ -19,8 +31,6 @@ SpaceSummary SummarizeSpace(const SlotTable& table, const Superblock& superblock
     }
     if (slot.state == SlotState::kLive || slot.state == SlotState::kRecovering) {
       summary.has_pending_frees |= slot.orphan_count > 0 || slot.state == SlotState::kRecovering;
-    } else if (slot.orphan_count > 0) {
-      summary.ownerless_queues[index] = slot.orphan_count;
     }
   }
   // Heartbeats of different ages can show a block's release without its allocation.

@@ -21,6 +21,9 @@ struct SpaceSummary {
   std::map<uint32_t, uint32_t> ownerless_queues;
 };
 
+// Returns SpaceSummary::ownerless_queues.
+std::map<uint32_t, uint32_t> FindOwnerlessQueues(const SlotTable& table);
+
 // Takes the usage of `own_slot` from `own_usage`, which is more recent than its heartbeat.
 SpaceSummary SummarizeSpace(const SlotTable& table, const Superblock& superblock,
                             uint64_t group_count, uint32_t own_slot, const Usage& own_usage);

@@ -13,6 +13,7 @@ Task<Result<SpaceSummary>> SpaceWait::Poll() {
   }
   // A departure closes files, and the owners of such orphans need a round to notice that.
   if (!round_ || membership_.HasDeparture(*round_)) {
+    ownerless_queues_ = FindOwnerlessQueues(membership_.GetTable());
     round_ = co_await membership_.StartRound();
   }
   // Before the read: a summary that is older than the end of the round proves nothing. Nor does
@@ -22,6 +23,12 @@ Task<Result<SpaceSummary>> SpaceWait::Poll() {
   CO_ASSIGN_OR_RETURN(SpaceSummary summary, co_await read_summary_());
   used_block_count_ = summary.usage.block_count;
   is_final_ = has_round_ended && !summary.has_pending_frees;
+  // A collector can lower a queue's count before it publishes its usage, which takes a round.
+  if (summary.ownerless_queues != ownerless_queues_) {
+    CountBranch("allocator.round_restarted_for_ownerless_queue");
+    round_.reset();
+    is_final_ = false;
+  }
   if (is_final_) {
     CO_ASSIGN_OR_RETURN(const bool has_frees, co_await HasOwnerlessFrees(summary));
     is_final_ = !has_frees;

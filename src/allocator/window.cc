@@ -49,10 +49,11 @@ std::pair<size_t, size_t> FindRun(const BlockMask& mask, size_t max_count) {
 
 }  // namespace
 
-AllocationWindow::AllocationWindow(TransactionRunner& runner, uint32_t slot)
+AllocationWindow::AllocationWindow(TransactionRunner& runner, uint32_t slot, DamageMap& damage)
     : runner_(runner),
       superblock_(runner.GetVolume().GetSuperblock()),
       slot_(slot),
+      damage_(damage),
       segments_(superblock_.window_record_count),
       mutex_(runner.GetVolume().GetRuntime(), 1) {}
 
@@ -71,8 +72,13 @@ uint64_t AllocationWindow::GetSize() const {
 }
 
 size_t AllocationWindow::GetUnusedRecordCount() const {
-  return std::ranges::count_if(
-      segments_, [&](const Segment& segment) { return GetUnconsumedBlocks(segment).none(); });
+  size_t count = 0;
+  for (size_t index = 0; index < segments_.size(); ++index) {
+    if (!damaged_indexes_.contains(index) && GetUnconsumedBlocks(segments_[index]).none()) {
+      ++count;
+    }
+  }
+  return count;
 }
 
 std::vector<GroupSearch::Candidate> AllocationWindow::GetGroups() const {
@@ -88,17 +94,22 @@ std::vector<GroupSearch::Candidate> AllocationWindow::GetGroups() const {
 // Using a segment up before the next one keeps the ledger short and frees its record early. Small
 // allocations go to the most fragmented group, so that deleting a large file frees whole groups.
 AllocationWindow::Segment& AllocationWindow::SelectSegment(bool is_bulk) {
+  const bool uses_damaged_records = free_count_ == GetUnusableCount();
+  const auto is_usable = [&](const Segment& segment) {
+    return segment.free.any() &&
+           (uses_damaged_records || !damaged_indexes_.contains(&segment - segments_.data()));
+  };
   if (!is_bulk) {
-    if (segments_[small_cursor_].free.none()) {
-      const auto get_run_size = [](const Segment& segment) {
-        return segment.free.none() ? SIZE_MAX : GetMeanRunSize(segment.free);
+    if (!is_usable(segments_[small_cursor_])) {
+      const auto get_run_size = [&](const Segment& segment) {
+        return is_usable(segment) ? GetMeanRunSize(segment.free) : SIZE_MAX;
       };
       small_cursor_ = std::ranges::min_element(segments_, {}, get_run_size) - segments_.begin();
     }
     return segments_[small_cursor_];
   }
   for (size_t step = 0; step < segments_.size(); ++step) {
-    if (bulk_cursor_ != small_cursor_ && segments_[bulk_cursor_].free.any()) {
+    if (bulk_cursor_ != small_cursor_ && is_usable(segments_[bulk_cursor_])) {
       return segments_[bulk_cursor_];
     }
     bulk_cursor_ = (bulk_cursor_ + 1) % segments_.size();
@@ -151,7 +162,8 @@ std::optional<size_t> AllocationWindow::FindUnusedRecord(
   }
   for (size_t step = 0; step < segments_.size(); ++step) {
     const size_t index = (bulk_cursor_ + step) % segments_.size();
-    if (!edits.contains(index) && segments_[index].record.blocks.none()) {
+    if (!edits.contains(index) && !damaged_indexes_.contains(index) &&
+        segments_[index].record.blocks.none()) {
       return index;
     }
   }
@@ -169,12 +181,19 @@ void AllocationWindow::RemoveConsumed(std::span<const BlockRun> runs, Edits& edi
   }
 }
 
+bool AllocationWindow::IsInDamagedRecord(const BlockRun& run) const {
+  return !damaged_indexes_.empty() &&
+         damaged_indexes_.contains(FindSegment(superblock_.GetGroup(run.block)).value());
+}
+
 Task<AllocationWindow::Edits> AllocationWindow::BeginEdits(Transaction& transaction) {
   transaction.Hold(co_await mutex_.Acquire());
   Edits edits;
   // A commit with an unknown outcome revokes the channel and leaves `segments_` out of date.
   if (!runner_.GetChannel().IsRevoked()) {
     transaction.GetLedger().folded_runs = runner_.GetJournal().GetJournal().consumed_runs;
+    std::erase_if(transaction.GetLedger().folded_runs,
+                  [&](const BlockRun& run) { return IsInDamagedRecord(run); });
     RemoveConsumed(transaction.GetLedger().folded_runs, edits);
   }
   co_return edits;
@@ -184,6 +203,7 @@ Task<Status> AllocationWindow::WriteEdits(Transaction& transaction, Edits edits)
   CO_RETURN_IF_ERROR(
       co_await ForEachConcurrently(edits, edits.size(), [&](auto& pair) -> Task<Status> {
         auto& [index, window] = pair;
+        segments_[index].is_suspect = true;
         const RecordAddress address = superblock_.GetWindowAddress(slot_, index);
         CO_ASSIGN_OR_RETURN(const Window current, co_await transaction.Read<Window>(address));
         if (current.blocks != segments_[index].record.blocks) {
@@ -198,6 +218,7 @@ Task<Status> AllocationWindow::WriteEdits(Transaction& transaction, Edits edits)
     if (ending == Transaction::Ending::kCommitted) {
       for (const auto& [index, window] : edits) {
         segments_[index].record = window;
+        segments_[index].is_suspect = false;
       }
     }
   });
@@ -206,10 +227,42 @@ Task<Status> AllocationWindow::WriteEdits(Transaction& transaction, Edits edits)
 
 Task<> AllocationWindow::FoldInBackground() {
   // A transaction that finds the ledger full folds it too, and reports the error.
-  std::ignore = co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
+  const Status status = co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
     co_return co_await WriteEdits(transaction, co_await BeginEdits(transaction));
   });
+  if (IsDamage(status)) {
+    co_await ExcludeDamagedRecords();
+  }
   is_folding_ = false;
+}
+
+void AllocationWindow::ReserveLedgerRuns(Transaction& transaction, size_t count) {
+  reserved_run_count_ += count;
+  transaction.OnEnd(
+      [this, count](Transaction::Ending /*ending*/) { reserved_run_count_ -= count; });
+}
+
+bool AllocationWindow::HasLedgerRoom(size_t count) const {
+  return runner_.GetJournal().GetJournal().consumed_runs.size() + reserved_run_count_ + count <=
+         Journal::kMaxConsumedRunCount;
+}
+
+Task<Status> AllocationWindow::ConsumeInRecords(Transaction& transaction, bool may_use_ledger) {
+  std::vector<BlockRun>& ledger_runs = transaction.GetLedger().consumed_runs;
+  const std::vector<BlockRun> runs = std::exchange(ledger_runs, {});
+  Edits edits = co_await BeginEdits(transaction);
+  if (runner_.GetChannel().IsRevoked()) {
+    co_return MakeError(ErrorKind::kRevoked);
+  }
+  for (const BlockRun& run : runs) {
+    if (IsInDamagedRecord(run) && may_use_ledger && HasLedgerRoom(1)) {
+      ledger_runs.push_back(run);
+      ReserveLedgerRuns(transaction, 1);
+    } else {
+      RemoveConsumed({&run, 1}, edits);
+    }
+  }
+  co_return co_await WriteEdits(transaction, std::move(edits));
 }
 
 Task<Status> AllocationWindow::PrepareCommit(Transaction& transaction) {
@@ -222,21 +275,12 @@ Task<Status> AllocationWindow::PrepareCommit(Transaction& transaction) {
     co_return Status();
   }
   const size_t used_count = runner_.GetJournal().GetJournal().consumed_runs.size();
-  if (count > kMaxLedgerRunCount ||
-      used_count + reserved_run_count_ + count > Journal::kMaxConsumedRunCount) {
-    CountBranch("window.consumed_without_ledger");
-    transaction.GetLedger().consumed_runs.clear();
-    Edits edits = co_await BeginEdits(transaction);
-    if (runner_.GetChannel().IsRevoked()) {
-      co_return MakeError(ErrorKind::kRevoked);
-    }
-    RemoveConsumed(runs, edits);
-    co_return co_await WriteEdits(transaction, std::move(edits));
-  }
   transaction.GetLedger().consumed_runs = std::move(runs);
-  reserved_run_count_ += count;
-  transaction.OnEnd(
-      [this, count](Transaction::Ending /*ending*/) { reserved_run_count_ -= count; });
+  if (count > kMaxLedgerRunCount || !HasLedgerRoom(count)) {
+    CountBranch("window.consumed_without_ledger");
+    co_return co_await ConsumeInRecords(transaction, /*may_use_ledger=*/true);
+  }
+  ReserveLedgerRuns(transaction, count);
   if (used_count >= kFoldRunCount && !std::exchange(is_folding_, true)) {
     runner_.GetChannel().GetTasks().Spawn(FoldInBackground());
   }
@@ -245,6 +289,27 @@ Task<Status> AllocationWindow::PrepareCommit(Transaction& transaction) {
 
 Task<Result<uint64_t>> AllocationWindow::Grow(const std::vector<GroupSearch::Candidate>& groups,
                                               uint64_t block_count, bool uses_volume_reserve) {
+  const Result<uint64_t> added_count = co_await TryGrow(groups, block_count, uses_volume_reserve);
+  if (!IsDamage(added_count)) {
+    co_return added_count;
+  }
+  co_await ExcludeDamagedRecords();
+  for (const GroupSearch::Candidate& candidate : groups) {
+    co_await ExcludeGroupIfDamaged(candidate.group);
+  }
+  co_return co_await TryGrow(groups, block_count, uses_volume_reserve);
+}
+
+Task<Result<uint64_t>> AllocationWindow::TryGrow(std::vector<GroupSearch::Candidate> groups,
+                                                 uint64_t block_count, bool uses_volume_reserve) {
+  std::erase_if(groups, [&](const GroupSearch::Candidate& candidate) {
+    // A group has at most one window record.
+    if (const std::optional<size_t> index = FindSegment(candidate.group);
+        index && damaged_indexes_.contains(*index)) {
+      damage_.AddGroup(candidate.group);
+    }
+    return damage_.HasGroup(candidate.group);
+  });
   uint64_t remaining_count = 0;
   CO_RETURN_IF_ERROR(co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
     CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
@@ -261,16 +326,18 @@ Task<Result<uint64_t>> AllocationWindow::Grow(const std::vector<GroupSearch::Can
       CO_ASSIGN_OR_RETURN(Group group, co_await transaction.Read<Group>(address));
       std::optional<size_t> index = FindSegment(candidate.group);
       index = index ? index : FindUnusedRecord(edits, groups);
-      const uint64_t count = std::min(
-          remaining_count, uses_volume_reserve ? kBlocksPerGroup - group.allocated.count()
-                                               : GetAvailableCount(candidate.group, group));
+      const BlockMask refused = damage_.GetBlocks(candidate.group);
+      const uint64_t count =
+          std::min(remaining_count, uses_volume_reserve
+                                        ? kBlocksPerGroup - group.allocated.count()
+                                        : GetAvailableCount(candidate.group, group, refused));
       if (!index || count == 0) {
         continue;
       }
       Window& window = EditRecord(edits, *index);
       window.group = candidate.group;
       // A block can be published and freed again before this node learns of its own commit.
-      const BlockMask taken = SelectBits(~group.allocated & ~window.blocks, count);
+      const BlockMask taken = SelectBits(~group.allocated & ~window.blocks & ~refused, count);
       remaining_count -= taken.count();
       window.blocks |= taken;
       additions[*index] = taken;
@@ -295,7 +362,7 @@ Task<Result<bool>> AllocationWindow::EvictGroup(uint64_t max_block_count) {
   std::map<size_t, BlockMask> removals;
   for (size_t index = 0; index < segments_.size(); ++index) {
     const BlockMask& free = segments_[index].free;
-    if (free.any() && free.count() <= max_block_count &&
+    if (free.any() && CanFreeBlocks(index) && free.count() <= max_block_count &&
         free == GetUnconsumedBlocks(segments_[index])) {
       removals = {{index, free}};
       max_block_count = free.count();
@@ -304,15 +371,18 @@ Task<Result<bool>> AllocationWindow::EvictGroup(uint64_t max_block_count) {
   if (removals.empty()) {
     co_return false;
   }
-  CO_RETURN_IF_ERROR(co_await FreeSegmentBlocks(std::move(removals)));
-  co_return true;
+  const Status status = co_await FreeSegmentBlocks(removals);
+  if (IsDamage(status) && !CanFreeBlocks(removals.begin()->first)) {
+    co_return false;
+  }
+  co_return status.map([] { return true; });
 }
 
 Task<Status> AllocationWindow::Shrink(uint64_t block_count) {
   constexpr size_t kMaxGroupCount = 8;
   std::vector<size_t> order;
   for (size_t index = 0; index < segments_.size(); ++index) {
-    if (segments_[index].free.any()) {
+    if (segments_[index].free.any() && CanFreeBlocks(index)) {
       order.push_back(index);
     }
   }
@@ -325,6 +395,9 @@ Task<Status> AllocationWindow::Shrink(uint64_t block_count) {
       block_count -= blocks.count();
     }
   }
+  if (removals.empty()) {
+    co_return MakeError(ErrorKind::kMediumError, "every free block has a damaged record");
+  }
   co_return co_await FreeSegmentBlocks(std::move(removals));
 }
 
@@ -333,6 +406,17 @@ Task<Status> AllocationWindow::FreeSegmentBlocks(std::map<size_t, BlockMask> rem
     segments_[index].free &= ~blocks;
     free_count_ -= blocks.count();
   }
+  const Status status = co_await FreeTakenBlocks(removals);
+  if (!status && !runner_.GetChannel().IsRevoked()) {
+    for (const auto& [index, blocks] : removals) {
+      segments_[index].free |= blocks;
+      free_count_ += blocks.count();
+    }
+  }
+  co_return status;
+}
+
+Task<Status> AllocationWindow::FreeTakenBlocks(const std::map<size_t, BlockMask>& removals) {
   const Status status = co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
     Edits edits = co_await BeginEdits(transaction);
     GroupMasks masks;
@@ -343,10 +427,10 @@ Task<Status> AllocationWindow::FreeSegmentBlocks(std::map<size_t, BlockMask> rem
     CO_RETURN_IF_ERROR(co_await FreeBlocks(runner_, transaction, std::move(masks)));
     co_return co_await WriteEdits(transaction, std::move(edits));
   });
-  if (!status && !runner_.GetChannel().IsRevoked()) {
+  if (IsDamage(status)) {
+    co_await ExcludeDamagedRecords();
     for (const auto& [index, blocks] : removals) {
-      segments_[index].free |= blocks;
-      free_count_ += blocks.count();
+      co_await ExcludeGroupIfDamaged(segments_[index].record.group);
     }
   }
   co_return status;

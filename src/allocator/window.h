@@ -9,9 +9,11 @@ namespace diskbound {
 // free or taken. A taken block is put back, or consumed by a transaction.
 class AllocationWindow {
  public:
-  AllocationWindow(TransactionRunner& runner, uint32_t slot);
+  AllocationWindow(TransactionRunner& runner, uint32_t slot, DamageMap& damage);
 
   [[nodiscard]] uint64_t GetFreeCount() const { return free_count_; }
+  // The free blocks of damaged records. Take uses them only when no other block is free.
+  [[nodiscard]] uint64_t GetUnusableCount() const;
   // Free and taken blocks.
   [[nodiscard]] uint64_t GetSize() const;
   // How many more groups the window can hold after a fold.
@@ -30,6 +32,9 @@ class AllocationWindow {
   // Makes sure that the commit of `transaction` can record its consumed runs: it reserves room in
   // the ledger, or moves the runs from the ledger change into the window records.
   Task<Status> PrepareCommit(Transaction& transaction);
+  // Like PrepareCommit, but always writes the window records. With `may_use_ledger`, the runs of
+  // damaged records stay in the ledger change.
+  Task<Status> ConsumeInRecords(Transaction& transaction, bool may_use_ledger);
 
   // Moves up to `block_count` free blocks of `groups` into the window, and returns how many. Only
   // with `uses_volume_reserve` does that include the groups' part of the volume reserve.
@@ -41,12 +46,24 @@ class AllocationWindow {
   // leaves its record unused. Returns false if there is none.
   Task<Result<bool>> EvictGroup(uint64_t max_block_count);
 
+  // For taken blocks whose write the device has refused. The window does not take them again.
+  void Retire(BlockRun run);
+  // Returns the retired blocks to the bitmap, so that they occupy no record.
+  Task<> FreeRetiredBlocks();
+  // Call after a transaction has failed with damage. Probes the window records that it may have
+  // written and stops using the damaged ones. Returns whether another attempt may succeed.
+  Task<bool> ExcludeDamagedRecords();
+  Task<> RestoreRepairedRecords();
+
  private:
   // One window record, and which of its blocks are free.
   struct Segment {
     // As on the device, apart from the owner.
     Window record;
     BlockMask free;
+    BlockMask retired;
+    // The last transaction that wrote the record has not committed.
+    bool is_suspect = false;
   };
   // The new contents of window records, by index.
   using Edits = std::map<size_t, Window>;
@@ -65,13 +82,26 @@ class AllocationWindow {
   Task<Status> WriteEdits(Transaction& transaction, Edits edits);
   // Frees the given free blocks of each segment.
   Task<Status> FreeSegmentBlocks(std::map<size_t, BlockMask> removals);
+  Task<Status> FreeTakenBlocks(const std::map<size_t, BlockMask>& removals);
+  Task<Result<uint64_t>> TryGrow(std::vector<GroupSearch::Candidate> groups, uint64_t block_count,
+                                 bool uses_volume_reserve);
+  [[nodiscard]] bool HasLedgerRoom(size_t count) const;
+  void ReserveLedgerRuns(Transaction& transaction, size_t count);
+  [[nodiscard]] bool IsInDamagedRecord(const BlockRun& run) const;
+  // Whether the record at `index` and the record of its group are both undamaged.
+  [[nodiscard]] bool CanFreeBlocks(size_t index) const;
+  Task<> ProbeWindowRecord(size_t index);
+  Task<> ExcludeGroupIfDamaged(uint64_t group);
   // Moves the ledger's consumed runs into the window records.
   Task<> FoldInBackground();
 
   TransactionRunner& runner_;
   const Superblock& superblock_;
   const uint32_t slot_;
+  DamageMap& damage_;
   std::vector<Segment> segments_;
+  // The records that are not written any more. Their consumed runs stay in the ledger.
+  std::set<size_t> damaged_indexes_;
   // The segments that Take tries first, for bulk data and for everything else.
   size_t bulk_cursor_ = 0;
   size_t small_cursor_ = 0;

@@ -196,7 +196,7 @@ Task<Result<ExtentList>> TreeUpdate::Pack(const ExtentList& entries, bool is_rig
         ExtentNode node = {ExtentList(get_boundary(index), get_boundary(index + 1))};
         ExtentList written;
         const Bytes contents = EncodeBlock(node).value();
-        BlockWriter writer(session_, reservation_, Priority::kMetadata, written);
+        BlockWriter writer(session_, reservation_, Priority::kMetadata, written, staging_);
         writer.Add(node.entries.front().file_block, contents);
         const Status status = co_await writer.WriteAll();
         new_nodes_.insert(new_nodes_.end(), written.begin(), written.end());
@@ -222,35 +222,41 @@ Task<Status> TreeUpdate::PlanGarbage() {
     CO_RETURN_IF_ERROR(
         AddBlocks(session_.GetVolume().GetSuperblock(), extent.block, extent.block_count, freed_));
     if (extent.height > 0 || freed_.size() > kMaxDirectlyFreedGroupCount) {
-      CountBranch("tree.garbage_inode");
-      freed_.clear();
-      CO_ASSIGN_OR_RETURN(garbage_, co_await PackForInode(garbage_));
-      co_return Status();
+      co_return co_await DeferFrees();
     }
   }
-  garbage_.clear();
+  co_return Status();
+}
+
+Task<Status> TreeUpdate::DeferFrees() {
+  CountBranch("tree.garbage_inode");
+  freed_.clear();
+  CO_ASSIGN_OR_RETURN(garbage_, co_await PackForInode(garbage_));
   co_return Status();
 }
 
 Task<Status> TreeUpdate::AddTo(Transaction& transaction, Inode& inode) {
   inode.extents = root_;
   inode.block_count = block_count_;
-  for (const ExtentList* extents : {&added_, &new_nodes_}) {
-    for (const Extent& extent : *extents) {
-      Allocator::Consume(transaction, GetRun(extent));
+  if (staging_ != nullptr) {
+    CO_RETURN_IF_ERROR(co_await staging_->ReleaseExtents(transaction));
+  } else {
+    for (const ExtentList* extents : {&added_, &new_nodes_}) {
+      for (const Extent& extent : *extents) {
+        Allocator::Consume(transaction, GetRun(extent));
+      }
     }
   }
-  if (!garbage_.empty()) {
-    CO_ASSIGN_OR_RETURN(const InodeId id, co_await session_.GetAllocator().AllocateRecordBlock(
-                                              transaction, Urgency::kUrgent));
-    transaction.WriteRecords(id, {EncodeBody(Inode{.extents = garbage_})});
-    transaction.GetLedger().orphans.push_back({id.block});
-    ++transaction.GetLedger().usage.inode_count;
+  if (!garbage_.empty() && !FreesDirectly()) {
+    CO_RETURN_IF_ERROR(co_await AddGarbageInode(session_, transaction, garbage_, Urgency::kUrgent));
   }
   co_return co_await FreeUsedBlocks(session_.GetRunner(), transaction, freed_);
 }
 
 void TreeUpdate::Abandon() {
+  if (staging_ != nullptr) {
+    return;
+  }
   for (const Extent& node : std::exchange(new_nodes_, {})) {
     session_.GetAllocator().PutBack(GetRun(node));
   }

@@ -14,9 +14,11 @@ struct BlockRange {
 // Writes the new tree nodes at once; the transaction that AddTo is given publishes them.
 class TreeUpdate {
  public:
-  // Nodes are taken from `reservation` first.
-  TreeUpdate(Session& session, DataReader& reader, Reservation& reservation)
-      : session_(session), reader_(reader), reservation_(reservation) {}
+  // Nodes are taken from `reservation` first. If `staging` is set, it owns the added extents and
+  // the new nodes until the commit.
+  TreeUpdate(Session& session, DataReader& reader, Reservation& reservation,
+             StagingInode* staging = nullptr)
+      : session_(session), reader_(reader), reservation_(reservation), staging_(staging) {}
 
   // Computes the tree that results from `inode`'s when `removed` becomes a hole and `added`, which
   // is sorted and outside that range, replaces what it overlaps.
@@ -25,6 +27,11 @@ class TreeUpdate {
   // Sets the tree of `inode`, consumes the new blocks, and frees or orphans the replaced ones. May
   // be called once per attempt.
   Task<Status> AddTo(Transaction& transaction, Inode& inode);
+
+  // Whether the commit writes group records.
+  [[nodiscard]] bool FreesDirectly() const { return !freed_.empty(); }
+  // Makes the commit give the replaced blocks to a garbage inode instead.
+  Task<Status> DeferFrees();
 
   // Puts the new tree nodes back, if no transaction has committed them.
   void Abandon();
@@ -41,7 +48,7 @@ class TreeUpdate {
   Task<Result<ExtentList>> Pack(const ExtentList& entries, bool is_rightmost);
   // Adds levels until the entries fit in an inode.
   Task<Result<ExtentList>> PackForInode(ExtentList entries);
-  // Either moves `garbage_` to `freed_`, or turns it into the root of a garbage inode.
+  // Either adds `garbage_` to `freed_`, or turns it into the root of a garbage inode.
   Task<Status> PlanGarbage();
 
   // The `ranges_` that overlap `span`, and the `added_` extents that start in it.
@@ -51,6 +58,7 @@ class TreeUpdate {
   Session& session_;
   DataReader& reader_;
   Reservation& reservation_;
+  StagingInode* const staging_;
   ExtentList added_;
   // Sorted and disjoint: everything whose old contents go.
   std::vector<BlockRange> ranges_;

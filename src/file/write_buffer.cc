@@ -194,7 +194,7 @@ void WriteBuffer::SealFullChunks(uint64_t begin, uint64_t end) {
 Task<> WriteBuffer::WriteChunk(std::shared_ptr<WriteBuffer> self, uint64_t index,
                                std::unique_ptr<Chunk> chunk) {
   BlockWriter writer(self->session_, chunk->GetReservation(), Priority::kData,
-                     self->written_extents_);
+                     self->written_extents_, self->staging_);
   chunk->AddTo(writer, index);
   if (Status status = co_await writer.WriteAll(); !status) {
     self->write_status_ = std::move(status);
@@ -204,6 +204,23 @@ Task<> WriteBuffer::WriteChunk(std::shared_ptr<WriteBuffer> self, uint64_t index
 }
 
 Task<Status> WriteBuffer::Publish(const CommitOptions& options) { return Commit({}, options); }
+
+Task<Status> WriteBuffer::WriteStaged(uint64_t offset, std::span<const uint8_t> data,
+                                      StagingInode& staging, bool clears_privileges) {
+  CHECK(!has_writes_);
+  staging_ = &staging;
+  Reservation empty_reservation(session_.GetAllocator());
+  Status status = co_await Write(offset, data, nullptr, empty_reservation, clears_privileges);
+  if (status) {
+    status = co_await Publish({});
+  }
+  staging_ = nullptr;
+  if (!status) {
+    written_extents_.clear();
+    Discard();
+  }
+  co_return status;
+}
 
 Task<Status> WriteBuffer::ZeroPartOfBlock(uint64_t begin, uint64_t end) {
   if (begin >= std::min(end, base_.size)) {
@@ -241,7 +258,7 @@ Task<Status> WriteBuffer::PublishHole(uint64_t begin, uint64_t end, uint64_t siz
 }
 
 Task<Status> WriteBuffer::Commit(BlockRange removed, const CommitOptions& options) {
-  if (IsSmall() && !chunks_.empty()) {
+  if (IsSmall() && !chunks_.empty() && staging_ == nullptr) {
     if (Status status = co_await CommitBesideData(removed, options);
         !HasErrorKind(status, ErrorKind::kUnknownOutcome)) {
       co_return status;
@@ -298,28 +315,34 @@ Task<Status> WriteBuffer::CommitExtents(ExtentList extents, BlockRange removed,
                                         const CommitOptions& options,
                                         absl::FunctionRef<Task<Status>()> await_data) {
   std::ranges::sort(extents, {}, &Extent::file_block);
-  TreeUpdate update(session_, reader_, tree_reservation_);
+  TreeUpdate update(session_, reader_, tree_reservation_, staging_);
   Status status = co_await update.Build(base_, std::move(extents), removed);
   Inode inode;
+  const auto commit = [&](Transaction& transaction) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(inode, co_await transaction.Read<Inode>(id_.GetAddress()));
+    CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
+    if (inode.writer != session_.GetIncarnation()) {
+      co_return MakeError(ErrorKind::kLockHeld, "the inode does not name its lock holder");
+    }
+    ApplyTo(inode);
+    inode.writer = options.releases_lock ? 0 : inode.writer;
+    ++inode.lock_epoch;
+    inode.has_lost_writes |= has_unreported_loss_;
+    CO_RETURN_IF_ERROR(options.edit(inode));
+    CO_RETURN_IF_ERROR(co_await update.AddTo(transaction, inode));
+    transaction.Write(id_.GetAddress(), inode);
+    transaction.AddPrerequisite(await_data());
+    co_return Status();
+  };
   if (status) {
-    status = co_await session_.Run(
-        [&](Transaction& transaction) -> Task<Status> {
-          CO_ASSIGN_OR_RETURN(inode, co_await transaction.Read<Inode>(id_.GetAddress()));
-          CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
-          if (inode.writer != session_.GetIncarnation()) {
-            co_return MakeError(ErrorKind::kLockHeld, "the inode does not name its lock holder");
-          }
-          ApplyTo(inode);
-          inode.writer = options.releases_lock ? 0 : inode.writer;
-          ++inode.lock_epoch;
-          inode.has_lost_writes |= has_unreported_loss_;
-          CO_RETURN_IF_ERROR(options.edit(inode));
-          CO_RETURN_IF_ERROR(co_await update.AddTo(transaction, inode));
-          transaction.Write(id_.GetAddress(), inode);
-          transaction.AddPrerequisite(await_data());
-          co_return Status();
-        },
-        options.visibility);
+    status = co_await session_.Run(commit, options.visibility);
+    // A damaged group record or window record must not cost the file its writes.
+    if (IsDamage(status) && update.FreesDirectly() && co_await update.DeferFrees()) {
+      status = co_await session_.Run(commit, options.visibility);
+    }
+    if (IsDamage(status) && co_await session_.GetAllocator().ExcludeDamagedRecords()) {
+      status = co_await session_.Run(commit, options.visibility);
+    }
   }
   if (!status) {
     update.Abandon();

@@ -70,6 +70,10 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
 
   // Commits the writes. After an error the writes are still there.
   Task<Status> Publish(const CommitOptions& options);
+  // Like Write and Publish in one step, for a buffer without writes and for data whose blocks do
+  // not fit in the window. After an error nothing has been written.
+  Task<Status> WriteStaged(uint64_t offset, std::span<const uint8_t> data, StagingInode& staging,
+                           bool clears_privileges);
   // Like Publish, for a buffer without writes: turns the bytes [begin, end) into zeros, freeing
   // their whole blocks, and sets the size. After an error nothing has changed.
   Task<Status> PublishHole(uint64_t begin, uint64_t end, uint64_t size,
@@ -133,6 +137,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // The failure of a sealed chunk's write, which fails the next commit.
   Status write_status_;
   Reservation tree_reservation_;
+  // Set during WriteStaged.
+  StagingInode* staging_ = nullptr;
 };
 
 }  // namespace diskbound

@@ -1,4 +1,7 @@
 // Write.
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+
 #include "filesystem/call.h"
 #include "filesystem/filesystem.h"
 #include "filesystem/permissions.h"
@@ -14,7 +17,20 @@ struct WriteRequest {
   WriteOptions options;
 };
 
-// Requires the file's mutex and its write lock.
+Task<Status> WriteThroughStagingInode(Node& node, WriteBuffer& buffer, uint64_t position,
+                                      std::span<const uint8_t> data, bool clears_privileges) {
+  std::optional<FileHandle> staging_handle;
+  const absl::Cleanup release_handle = [&] {
+    if (staging_handle) {
+      node.files.RemoveHandle(*staging_handle);
+    }
+  };
+  StagingInode staging(buffer.GetSession(), co_await GetCallContext(),
+                       [&](InodeId id) { staging_handle = node.files.AddHandle(id, O_RDONLY); });
+  co_return co_await buffer.WriteStaged(position, data, staging, clears_privileges);
+}
+
+// Requires the file's mutex and its write lock. An empty `reservation` selects a staged write.
 Task<Status> WriteLocked(Node& node, const Credentials& caller, const Handle& handle,
                          const WriteRequest& request, Reservation& reservation) {
   File& file = *handle.file;
@@ -26,11 +42,16 @@ Task<Status> WriteLocked(Node& node, const Credentials& caller, const Handle& ha
   // Peers look a file up without waiting for its writes, and must not pair new contents with the
   // old set-user-ID bit. Setting that bit takes the write lock, so the committed inode shows it.
   const bool clears_privileges = !IsRoot(caller) && HasPrivileges(buffer->GetCommittedInode());
+  const bool is_staged = reservation.GetCount() == 0;
   const bool is_synchronous =
-      handle.is_synchronous || request.options.is_synchronous || clears_privileges;
+      is_staged || handle.is_synchronous || request.options.is_synchronous || clears_privileges;
   if (buffer->IsFull() || buffer->OverlapsSealedChunk(position, request.data.size()) ||
       (is_synchronous && buffer->HasWrites())) {
     CO_RETURN_IF_ERROR(co_await node.locks.Commit(file, false));
+  }
+  if (is_staged) {
+    co_return co_await WriteThroughStagingInode(node, *buffer, position, request.data,
+                                                clears_privileges);
   }
   CO_RETURN_IF_ERROR(co_await buffer->Write(position, request.data, request.options.owner,
                                             reservation, clears_privileges));
@@ -62,6 +83,15 @@ Task<Status> WriteToFile(Node& node, Session& session, const Credentials& caller
   CO_ASSIGN_OR_RETURN(Reservation reservation,
                       co_await session.GetAllocator().Reserve(
                           WriteBuffer::GetReservationSize(request.data.size()), Urgency::kNormal));
+  // The free space is too fragmented for the window to hold the whole write.
+  if (reservation.GetCount() < WriteBuffer::GetReservationSize(request.data.size())) {
+    reservation.Release();
+    // A write that cannot complete must not occupy the remaining blocks meanwhile.
+    if (const uint64_t block_count = GetBlockCount(request.data.size());
+        block_count > session.GetAllocator().GetSummary().available_block_count) {
+      CO_RETURN_IF_ERROR(co_await session.GetAllocator().WaitForFreeBlocks(block_count));
+    }
+  }
   const Semaphore::Permit permit = co_await handle->file->mutex.Acquire();
   CO_RETURN_IF_ERROR(node.files.GetHandle(request.handle));
   CO_RETURN_IF_ERROR(co_await node.locks.Acquire(session, handle->file));

@@ -1,4 +1,5 @@
 // A node that joins a full volume has no blocks of its own, and must still be able to free space.
+#include "allocator/reserves.h"
 #include "simulator/scenario_support.h"
 
 namespace diskbound {
@@ -91,11 +92,15 @@ TEST_P(VolumeReserveTest, LateNodeRemovesAnExtendedAttribute) {
 }
 
 TEST_P(VolumeReserveTest, NewLinksLeaveTheReserveAlone) {
+  size_t no_space_count = 0;
   for (size_t index = 0; index < 200; ++index) {
-    EXPECT_THAT(
-        cluster.Run(1, {.type = kLink, .entry = {root, MakeLongName(index)}, .inode = file}).error,
-        testing::AnyOf(0, ENOSPC));
+    const int error =
+        cluster.Run(1, {.type = kLink, .entry = {root, MakeLongName(index)}, .inode = file}).error;
+    ASSERT_THAT(error, testing::AnyOf(0, ENOSPC));
+    no_space_count += error == ENOSPC ? 1 : 0;
   }
+  // That many successes would have used up the volume reserve.
+  ASSERT_GE(no_space_count, GetVolumeReserveSize(2));
   EXPECT_EQ(TruncateFile(), 0);
 }
 

@@ -37,11 +37,52 @@ class FullVolumeTest : public FencingModeTest {
     EXPECT_LT(operation.return_time - operation.invocation_time, cluster.GetLeasePeriod() / 10);
   }
 
-  // Starts an Append() and returns at once.
-  auto StartAppend() {
+  // Like Append() through the handle of `opener`, but returns at once.
+  auto StartAppend(const Operation* opener) {
     return cluster.GetWorld().Start(
         *cluster.GetNode(0).process,
-        cluster.Execute(0, {.type = kWrite, .opener = filler, .size = kMaxTransferSize / 4}));
+        cluster.Execute(0, {.type = kWrite, .opener = opener, .size = kMaxTransferSize / 4}));
+  }
+
+  const Operation& AddDirectory(size_t node_index) {
+    return cluster.Run(
+        node_index, {.type = kMakeDirectory, .entry = {root, std::to_string(directory_count++)}});
+  }
+
+  // Repeats AddDirectory while it fails with EAGAIN, for up to two lease periods.
+  int AddDirectoryWithRetries(size_t node_index) {
+    const Instant deadline = cluster.GetWorld().Now() + 2 * cluster.GetLeasePeriod();
+    int error = AddDirectory(node_index).error;
+    while (error == EAGAIN && cluster.GetWorld().Now() < deadline) {
+      cluster.GetWorld().RunFor(cluster.GetLeasePeriod() / 100);
+      error = AddDirectory(node_index).error;
+    }
+    return error;
+  }
+
+  // Leaves `victim` in the queue of an unmounted node, and returns the operation that has it open.
+  const Operation& MakeOwnerlessOrphanOnFullVolume() {
+    const Operation& opener = cluster.Run(2, {.type = kOpen, .inode = victim, .flags = O_RDONLY});
+    EXPECT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+    cluster.GetWorld().Run(*cluster.GetNode(1).process, cluster.Unmount(1));
+    // Unlike a write, these leave no free block, so every region is marked as full.
+    while (AddDirectory(0).error == 0 || AddDirectory(2).error == 0) {
+    }
+    return opener;
+  }
+
+  // Writes one block on the mounted node that is not `process`.
+  int WriteBlockOnPeer(const SimulatedProcess& process) {
+    const size_t node_index = cluster.GetNodeIndex(process) == 0 ? 2 : 0;
+    const Operation& opener =
+        cluster.Run(node_index, {.type = kOpen, .inode = filler->inode, .flags = O_RDWR});
+    return cluster.Run(node_index, {.type = kWrite, .opener = &opener, .size = kBlockSize}).error;
+  }
+
+  [[nodiscard]] bool IsCommit(const LunCommand& command) const {
+    return command.kind == Command::Kind::kCompareAndWrite &&
+           command.sector >= cluster.GetSuperblock().GetJournalAddress(0).sector &&
+           command.sector < cluster.GetSuperblock().GetFirstBlock(0) * kSectorsPerBlock;
   }
 
   // Stops the reclamation of `victim`, which has to read its inode, while heartbeats continue.
@@ -59,6 +100,7 @@ class FullVolumeTest : public FencingModeTest {
   const InodeId root = cluster.GetRoot();
   InodeId victim;
   const Operation* filler = nullptr;
+  size_t directory_count = 0;
 };
 
 TEST_P(FullVolumeTest, ReportsNoSpacePromptly) { ExpectPromptNoSpace(Append()); }
@@ -90,25 +132,12 @@ TEST_P(FullVolumeTest, OrphanOfAnUnmountedNodeIsPendingOnlyOnceItIsClosed) {
 }
 
 TEST_P(FullVolumeTest, UnpublishedFreeFromAnOwnerlessQueueIsPending) {
-  const Operation& opener = cluster.Run(2, {.type = kOpen, .inode = victim, .flags = O_RDONLY});
-  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
-  cluster.GetWorld().Run(*cluster.GetNode(1).process, cluster.Unmount(1));
-  size_t directory_count = 0;
-  const auto make_directory = [&](size_t node_index) {
-    return cluster
-        .Run(node_index,
-             {.type = kMakeDirectory, .entry = {root, std::to_string(directory_count++)}})
-        .error;
-  };
-  // Unlike a write, these leave no free block, so every region is marked as full.
-  while (make_directory(0) == 0 || make_directory(2) == 0) {
-  }
+  const Operation& opener = MakeOwnerlessOrphanOnFullVolume();
   // The node that frees the file stops after its commit, before it clears the region's hint.
   const Superblock& superblock = cluster.GetSuperblock();
   const SimulatedProcess* reclaimer = nullptr;
   bool is_committed = false;
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
-    const bool is_swap = command.kind == Command::Kind::kCompareAndWrite;
     if (reclaimer == nullptr && command.sector == victim.GetAddress().sector) {
       reclaimer = command.process;
       // The waiter's round ends before the free.
@@ -116,15 +145,92 @@ TEST_P(FullVolumeTest, UnpublishedFreeFromAnOwnerlessQueueIsPending) {
     }
     if (command.process == reclaimer) {
       plan.is_held = is_committed;
-      is_committed |= is_swap && command.sector >= superblock.GetJournalAddress(0).sector &&
-                      command.sector < superblock.GetFirstBlock(0) * kSectorsPerBlock;
+      is_committed |= IsCommit(command);
     }
   };
   cluster.RecordFault(3 * cluster.GetLeasePeriod());
   cluster.Release(opener);
   ASSERT_OK(cluster.WaitUntil([&] { return reclaimer != nullptr; }, cluster.GetLeasePeriod(),
                               "the reclamation"));
-  EXPECT_EQ(make_directory(cluster.GetNodeIndex(*reclaimer) == 0 ? 2 : 0), 0);
+  EXPECT_EQ(WriteBlockOnPeer(*reclaimer), 0);
+}
+
+TEST_P(FullVolumeTest, LoweredCountOfAnOwnerlessQueueDoesNotProveNoSpace) {
+  const Operation& opener = MakeOwnerlessOrphanOnFullVolume();
+  // The node that frees the file lowers the count, but neither heartbeats nor clears the hint.
+  const Superblock& superblock = cluster.GetSuperblock();
+  const Duration interval = superblock.GetHeartbeatInterval();
+  const SimulatedProcess* reclaimer = nullptr;
+  Instant free_time{};
+  bool is_count_lowered = false;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    const Instant now = cluster.GetWorld().Now();
+    if (reclaimer == nullptr && command.sector == victim.GetAddress().sector) {
+      reclaimer = command.process;
+      plan.request_delay = 3 * interval;
+      free_time = now + plan.request_delay;
+    }
+    if (command.process != reclaimer || now < free_time - interval / 4 ||
+        now > free_time + 2 * interval) {
+      return;
+    }
+    const bool is_read = command.kind == Command::Kind::kRead;
+    const bool is_heartbeat = command.priority == Priority::kHeartbeat;
+    if (is_heartbeat && is_read && now < free_time) {
+      plan.reply_delay = interval / 2;
+    } else if ((is_heartbeat && !is_read && now >= free_time) ||
+               (command.sector >= superblock.GetRegionAddress(0).sector &&
+                command.sector < superblock.GetJournalAddress(0).sector)) {
+      plan.request_delay = 3 * interval;
+    } else if (!is_heartbeat && !is_read) {
+      is_count_lowered |=
+          command.sector - Superblock::GetSlotAddress(0).sector < superblock.slot_count;
+    }
+  };
+  cluster.RecordFault(cluster.GetLeasePeriod());
+  cluster.Release(opener);
+  ASSERT_OK(cluster.WaitUntil([&] { return reclaimer != nullptr; }, cluster.GetLeasePeriod(),
+                              "the reclamation"));
+  EXPECT_EQ(WriteBlockOnPeer(*reclaimer), 0);
+  EXPECT_TRUE(is_count_lowered);
+}
+
+TEST_P(FullVolumeTest, DirectoryChangeGetsSpaceOrNoSpaceFromHealthyPeers) {
+  while (AddDirectory(0).error == 0) {
+  }
+  // Each attempt starts without pressure, at another phase of the peers' heartbeats.
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    cluster.GetWorld().RunFor(cluster.GetLeasePeriod() * (100 + attempt) / 200);
+    ExpectPromptNoSpace(AddDirectory(0));
+  }
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  EXPECT_EQ(AddDirectory(0).error, 0);
+}
+
+TEST_P(FullVolumeTest, DirectoryChangeDoesNotWaitForASilentNode) {
+  while (AddDirectory(0).error == 0) {
+  }
+  size_t link_count = 0;
+  const auto make_link = [&] {
+    return Operation{.type = kLink, .entry = {root, MakeLongName(link_count)}, .inode = victim};
+  };
+  while (cluster.Run(0, make_link()).error == 0) {
+    ++link_count;
+  }
+  const Duration interval = cluster.GetSuperblock().GetHeartbeatInterval();
+  const auto expect_retryable_error = [](const Operation& operation, Duration timeout) {
+    EXPECT_EQ(operation.error, EAGAIN);
+    EXPECT_LT(operation.return_time - operation.invocation_time, timeout);
+  };
+  cluster.PauseNode(1);
+  expect_retryable_error(AddDirectory(0), interval * 8 / 5);
+  expect_retryable_error(AddDirectory(0), interval / 20);
+  expect_retryable_error(cluster.Run(0, make_link()), interval / 20);
+  cluster.GetWorld().RunFor(5 * interval);
+  expect_retryable_error(cluster.Run(0, {.type = kCreate, .entry = {root, "new"}, .flags = O_RDWR}),
+                         interval / 20);
+  ASSERT_EQ(cluster.Run(0, {.type = kTruncate, .inode = victim, .size = 0}).error, 0);
+  EXPECT_EQ(AddDirectoryWithRetries(0), 0);
 }
 
 TEST_P(FullVolumeTest, WriteGetsTheBlocksThatASilentNodeHasDeleted) {
@@ -148,6 +254,9 @@ TEST_P(FullVolumeTest, WriteGetsTheBlocksOfAnOrphanThatADeadNodeHadOpen) {
 }
 
 TEST_P(FullVolumeTest, DelayedNoSpaceDecisionIsNotReported) {
+  // Appends through one handle wait for each other.
+  const Operation& second_opener =
+      cluster.Run(0, {.type = kOpen, .inode = filler->inode, .flags = O_RDWR});
   // The last read of a refill before its ENOSPC is that of its journal.
   const Superblock& superblock = cluster.GetSuperblock();
   bool has_decided = false;
@@ -159,11 +268,11 @@ TEST_P(FullVolumeTest, DelayedNoSpaceDecisionIsNotReported) {
     }
   };
   cluster.RecordFault(2 * cluster.GetLeasePeriod());
-  const auto first = StartAppend();
+  const auto first = StartAppend(filler);
   ASSERT_OK(
       cluster.WaitUntil([&] { return has_decided; }, cluster.GetLeasePeriod(), "the decision"));
   ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
-  const auto second = StartAppend();
+  const auto second = StartAppend(&second_opener);
   cluster.GetWorld().RunFor(cluster.GetLeasePeriod() * 5 / 4);
   cluster.Heal();
   ASSERT_OK(cluster.WaitUntil([&] { return first->has_value() && second->has_value(); },

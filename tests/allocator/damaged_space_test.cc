@@ -1,0 +1,175 @@
+// A sector that the device refuses costs no unrelated data and does not stop allocation.
+#include <spdlog/sinks/ostream_sink.h>
+
+#include "support/simulated_volume.h"
+
+namespace diskbound {
+namespace {
+
+class DamagedSpaceTest : public SimulatedVolumeTest {
+ protected:
+  void Mount() {
+    Format({.groups_per_region = 4, .group_count = 8});
+    ASSERT_OK(Run(filesystem.Mount()));
+  }
+
+  void ExpectWritableFiles(int file_count, size_t size) {
+    for (int index = 0; index < file_count; ++index) {
+      const std::string name = std::to_string(file_count_++);
+      const Bytes data = GenerateBytes(size);
+      ASSERT_OK(WriteFile(name, data)) << "file " << name;
+      ASSERT_TRUE(ReadFile(name) == data);
+    }
+  }
+
+  // Returns the index and the incarnation of the live slot.
+  std::pair<uint32_t, Incarnation> FindLiveSlot() {
+    for (uint32_t index = 0;; ++index) {
+      if (const auto slot = ReadRecord<Slot>(Superblock::GetSlotAddress(index));
+          slot.state == SlotState::kLive) {
+        return {index, slot.incarnation};
+      }
+    }
+  }
+
+ private:
+  int file_count_ = 0;
+};
+
+TEST_F(DamagedSpaceTest, RefusedDataMovesAndItsBlockIsNotReused) {
+  Mount();
+  for (const size_t size : {size_t{100'000}, kMaxTransferSize}) {
+    device.intercept = [&](const Command& command) -> std::optional<IoStatus> {
+      return command.kind == Command::Kind::kWrite && command.GetSize() > 2 * kBlockSize
+                 ? std::optional(IoStatus::kFailed)
+                 : std::nullopt;
+    };
+    ExpectWritableFiles(1, size);
+    std::optional<uint64_t> bad_sector;
+    device.intercept = [&](const Command& command) -> std::optional<IoStatus> {
+      if (!bad_sector && command.kind == Command::Kind::kWrite &&
+          command.GetSize() > 2 * kBlockSize) {
+        bad_sector = command.sector + kSectorsPerBlock;
+      }
+      if (!bad_sector || *bad_sector - command.sector >= command.GetSize() / kSectorSize) {
+        return std::nullopt;
+      }
+      ++refusal_count;
+      return IoStatus::kFailed;
+    };
+    ExpectWritableFiles(1, size);
+    EXPECT_GT(std::exchange(refusal_count, 0), 0);
+    world.RunFor(superblock.lease_period);
+    ExpectWritableFiles(12, kMaxTransferSize);
+    EXPECT_EQ(refusal_count, 0);
+    device.intercept = nullptr;
+  }
+  ExpectCleanVolume();
+}
+
+TEST_F(DamagedSpaceTest, RefusedInodeBlockIsReplacedAndLeavesTheWindow) {
+  Mount();
+  const uint64_t block = OpenFile("first").attributes.id.block + 1;
+  DamageSectors(block * kSectorsPerBlock, 1, /*is_readable=*/false);
+  ExpectWritableFiles(3, 100);
+  world.RunFor(superblock.lease_period);
+  const uint64_t group = superblock.GetGroup(block);
+  EXPECT_FALSE(ReadRecord<Group>(superblock.GetGroupAddress(group))
+                   .allocated[block - superblock.GetFirstBlock(group)]);
+  const Bytes data = GenerateBytes(kMaxTransferSize);
+  Status status;
+  for (uint64_t offset = 0; status; offset += data.size()) {
+    status = WriteFile("filler", data, offset);
+  }
+  EXPECT_TRUE(HasErrorCode(status, ENOSPC));
+  EXPECT_EQ(refusal_count, 1);
+  ExpectCleanVolume();
+}
+
+TEST_F(DamagedSpaceTest, FullThinPoolIsNoDamage) {
+  Mount();
+  const auto slot = FindLiveSlot();
+  std::ostringstream log;
+  spdlog::default_logger()->sinks().push_back(
+      std::make_shared<spdlog::sinks::ostream_sink_st>(log));
+  spdlog::set_level(spdlog::level::warn);
+  for (const size_t size : {size_t{100}, kMaxTransferSize}) {
+    const FileHandle handle = OpenFile(fmt::format("size{}", size)).handle;
+    device.intercept = [](const Command& command) {
+      return command.kind == Command::Kind::kWrite ? std::optional(IoStatus::kNoSpace)
+                                                   : std::nullopt;
+    };
+    EXPECT_THAT(Run(filesystem.Write(caller, handle, 0, GenerateBytes(size))), Succeeds());
+    EXPECT_TRUE(HasErrorCode(Run(filesystem.Sync(handle)), ENOSPC));
+    device.intercept = nullptr;
+    ExpectWritableFiles(1, size);
+  }
+  spdlog::default_logger()->sinks().pop_back();
+  EXPECT_THAT(log.str(), testing::HasSubstr("thin pool"));
+  EXPECT_THAT(log.str(), testing::Not(testing::HasSubstr(kDamagePrefix)));
+  EXPECT_EQ(FindLiveSlot(), slot);
+  ExpectCleanVolume();
+}
+
+// The parameter says whether the damaged sector can be read.
+class DamagedSpaceRecordTest : public DamagedSpaceTest, public testing::WithParamInterface<bool> {
+ protected:
+  void DamageRecord(RecordAddress address) { DamageSectors(address.sector, 1, GetParam()); }
+  void TearDown() override { EXPECT_GT(refusal_count, 0); }
+};
+
+TEST_P(DamagedSpaceRecordTest, GroupInUseIsSkipped) {
+  Mount();
+  ASSERT_OK(WriteFile("file", GenerateBytes(kBlockSize)));
+  DamageRecord(
+      superblock.GetGroupAddress(superblock.GetGroup(OpenFile("file").attributes.id.block)));
+  const Bytes data = GenerateBytes(kBlockSize);
+  ASSERT_OK(WriteFile("file", data));
+  EXPECT_TRUE(ReadFile("file") == data);
+  ExpectWritableFiles(26, kMaxTransferSize);
+  ExpectCleanVolume();
+}
+
+TEST_P(DamagedSpaceRecordTest, UninitializedGroupIsSkipped) {
+  Format({.groups_per_region = 4, .group_count = 4});
+  DamageRecord(superblock.GetGroupAddress(1));
+  ASSERT_OK(Run(filesystem.Mount()));
+  ExpectWritableFiles(11, kMaxTransferSize);
+}
+
+TEST_P(DamagedSpaceRecordTest, RegionIsSkipped) {
+  Format({.groups_per_region = 1, .group_count = 8});
+  DamageSectors(superblock.GetRegionAddress(0).sector, 5, GetParam());
+  ASSERT_OK(Run(filesystem.Mount()));
+  ExpectWritableFiles(11, kMaxTransferSize);
+  ExpectCleanVolume();
+}
+
+TEST_P(DamagedSpaceRecordTest, UnusedWindowRecordsAreSkipped) {
+  Mount();
+  DamageSectors(superblock.GetWindowAddress(FindLiveSlot().first, 1).sector, 3, GetParam());
+  ExpectWritableFiles(20, kMaxTransferSize);
+  ASSERT_OK(Run(filesystem.Unmount()));
+  ASSERT_OK(Run(filesystem.Mount()));
+  ExpectWritableFiles(1, kMaxTransferSize);
+}
+
+TEST_P(DamagedSpaceRecordTest, WindowRecordInUseLosesNoWrites) {
+  Mount();
+  const auto slot = FindLiveSlot();
+  const FileHandle handle = OpenFile("dirty").handle;
+  const Bytes data = GenerateBytes(kMaxTransferSize);
+  ASSERT_OK(Run(filesystem.Write(caller, handle, 0, data)));
+  DamageRecord(superblock.GetWindowAddress(slot.first, 0));
+  ExpectWritableFiles(20, kMaxTransferSize);
+  ExpectWritableFiles(50, 100);
+  ASSERT_OK(Run(filesystem.Sync(handle)));
+  EXPECT_TRUE(ReadFile("dirty") == data);
+  EXPECT_EQ(FindLiveSlot(), slot);
+  ExpectCleanVolume();
+}
+
+INSTANTIATE_TEST_SUITE_P(Readable, DamagedSpaceRecordTest, testing::Bool());
+
+}  // namespace
+}  // namespace diskbound

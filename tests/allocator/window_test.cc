@@ -1,0 +1,130 @@
+// AllocationWindow and GroupSearch, on a slot that no node uses.
+#include "support/simulated_volume.h"
+
+namespace diskbound {
+namespace {
+
+class GroupSearchTest : public SimulatedVolumeTest {
+ protected:
+  static constexpr uint64_t kGroupCount = 6;
+
+  void SetUp() override {
+    Format({.window_record_count = 2, .groups_per_region = 2, .group_count = kGroupCount});
+    session = &StartSession();
+    search.emplace(session->GetRunner(), damage);
+  }
+
+  std::set<uint64_t> FindGroups(bool trusts_hints) {
+    std::set<uint64_t> groups;
+    for (uint64_t step = 0; step < kGroupCount; ++step) {
+      const auto candidates = Run(search->Find(UINT64_MAX, kGroupCount, trusts_hints)).value();
+      for (const GroupSearch::Candidate& candidate : candidates) {
+        groups.insert(candidate.group);
+      }
+    }
+    return groups;
+  }
+
+  // The session's own window has taken the other groups.
+  void ExpectEveryFreeGroup(const std::set<uint64_t>& groups) {
+    EXPECT_GE(groups.size(), kGroupCount - superblock.window_record_count);
+    for (uint64_t group = 0; group < kGroupCount; ++group) {
+      EXPECT_TRUE(groups.contains(group) || CountFreeBlocks(group) < kBlocksPerGroup / 2) << group;
+    }
+  }
+  size_t CountFreeBlocks(uint64_t group) {
+    return (~ReadRecord<Group>(superblock.GetGroupAddress(group)).allocated).count();
+  }
+
+  Session* session = nullptr;
+  DamageMap damage;
+  std::optional<GroupSearch> search;
+};
+
+TEST_F(GroupSearchTest, ReturnsNoMoreGroupsThanNeeded) {
+  EXPECT_EQ(Run(search->Find(1, kGroupCount, true)).value().size(), 1);
+  EXPECT_EQ(Run(search->Find(UINT64_MAX, 1, true)).value().size(), 1);
+}
+
+TEST_F(GroupSearchTest, InitializesEveryGroup) {
+  ExpectEveryFreeGroup(FindGroups(true));
+  for (uint64_t region = 0; region < kGroupCount / 2; ++region) {
+    EXPECT_EQ(ReadRecord<Region>(superblock.GetRegionAddress(region)).initialized_group_count, 2);
+  }
+  ExpectCleanVolume();
+}
+
+TEST_F(GroupSearchTest, SkipsDamagedGroupsAndCorrectsHintsOnRequest) {
+  FindGroups(true);
+  for (uint64_t group = 0; group < kGroupCount; ++group) {
+    damage.AddGroup(group);
+  }
+  EXPECT_THAT(FindGroups(true), testing::IsEmpty());
+  damage.ClearGroups();
+  EXPECT_THAT(FindGroups(true), testing::IsEmpty());
+  ExpectEveryFreeGroup(FindGroups(false));
+  ExpectEveryFreeGroup(FindGroups(true));
+}
+
+class AllocationWindowTest : public GroupSearchTest {
+ protected:
+  void SetUp() override {
+    GroupSearchTest::SetUp();
+    std::ranges::copy(FindGroups(true), std::back_inserter(groups));
+    std::erase_if(groups,
+                  [&](uint64_t group) { return CountFreeBlocks(group) < kBlocksPerGroup / 2; });
+    slot = (session->GetMembership().GetSlotIndex() + 1) % superblock.slot_count;
+    window.emplace(session->GetRunner(), slot, damage);
+  }
+
+  uint64_t GrowWindow(uint64_t group, uint64_t block_count, bool uses_volume_reserve = false) {
+    return Run(window->Grow({{.group = group}}, block_count, uses_volume_reserve)).value();
+  }
+
+  std::vector<uint64_t> groups;
+  uint32_t slot = 0;
+  std::optional<AllocationWindow> window;
+};
+
+TEST_F(AllocationWindowTest, GrowLeavesTheVolumeReserveUnlessAsked) {
+  GrowWindow(groups[0], kBlocksPerGroup);
+  EXPECT_EQ(CountFreeBlocks(groups[0]), kGroupReserveSize);
+  EXPECT_EQ(GrowWindow(groups[0], kBlocksPerGroup, /*uses_volume_reserve=*/true),
+            kGroupReserveSize);
+}
+
+TEST_F(AllocationWindowTest, EvictionFreesTheRecordOfAGroupWithoutTakenBlocks) {
+  ASSERT_EQ(GrowWindow(groups[0], 5), 5);
+  const BlockRun run = window->Take(2, /*is_bulk=*/false);
+  ASSERT_EQ(GrowWindow(groups[1], 9), 9);
+  EXPECT_EQ(GrowWindow(groups[2], 7), 0);
+  EXPECT_FALSE(Run(window->EvictGroup(8)).value());
+  window->PutBack(run);
+  EXPECT_TRUE(Run(window->EvictGroup(8)).value());
+  EXPECT_EQ(GrowWindow(groups[2], 7), 7);
+  EXPECT_EQ(window->GetFreeCount(), 16);
+}
+
+TEST_F(AllocationWindowTest, ShrinkKeepsTakenBlocks) {
+  const size_t free_count = CountFreeBlocks(groups[0]);
+  GrowWindow(groups[0], 40);
+  EXPECT_EQ(window->Take(32, /*is_bulk=*/true).count, 32);
+  ASSERT_OK(Run(window->Shrink(40)));
+  EXPECT_EQ(window->GetSize(), 32);
+  EXPECT_EQ(CountFreeBlocks(groups[0]), free_count - 32);
+  EXPECT_EQ(ReadRecord<Window>(superblock.GetWindowAddress(slot, 0)).blocks.count(), 32);
+}
+
+TEST_F(AllocationWindowTest, RetiredBlockIsFreedAndNotTakenAgain) {
+  GrowWindow(groups[0], 1);
+  const BlockRun run = window->Take(1, /*is_bulk=*/false);
+  window->Retire(run);
+  session->GetChannel().GetTasks().Spawn(window->FreeRetiredBlocks());
+  world.RunFor(superblock.GetHeartbeatInterval());
+  EXPECT_EQ(window->GetUnusedRecordCount(), 2);
+  GrowWindow(groups[0], 1);
+  EXPECT_EQ(window->Take(1, /*is_bulk=*/false).block, run.block + 1);
+}
+
+}  // namespace
+}  // namespace diskbound

@@ -55,6 +55,25 @@ count and its usage together.
 | **A queue that is shorter than its slot's count is pending, and its collector lowers the count to the queue's length** | Chosen. If the collector dies, its successor starts after the takeover. |
 
 Waiting for silent nodes does not cover this, because the node can fall silent after the round has ended.
-`UnpublishedFreeFromAnOwnerlessQueueIsPending` does that, and fails without the fix. One gap is left, found by reading: the
-collector can lower the count up to a heartbeat before it publishes its usage. A wrong `ENOSPC` then also
-needs the clearing of the hint, which started earlier, to be delayed past that.
+`UnpublishedFreeFromAnOwnerlessQueueIsPending` does that, and fails without the fix.
+
+The collector can also lower the count up to a heartbeat before it publishes its usage. If the clearing of
+the hint is delayed too, the waiter sees the free nowhere. A waiter therefore starts a new round whenever
+such a count differs from its value before the round. `LoweredCountOfAnOwnerlessQueueDoesNotProveNoSpace`
+fails without that. The alternative, a heartbeat before each lowering, does not cover a free by another
+node than the one that lowers the count.
+
+## A silent node and the kernel's directory lock
+
+A round waits for a silent node until its takeover. On a full volume with one stopped peer, `mkdir` through
+a mount held the directory's lock for 16.4 s. Such a call now fails with `EAGAIN`.
+
+| option | verdict |
+| --- | --- |
+| A timeout of one second | Healthy peers take up to a heartbeat interval to notice the pressure: a prompt `ENOSPC` took 0.4 to 1.7 s. |
+| `Membership::GetSilence` | It counts whole intervals, and a punctual peer can show 1, so a verdict takes two to three seconds. |
+| Fail as soon as a peer's heartbeat count has stood still for 1.25 intervals | The first version. In one seed a create failed after 2 ms, before a responsive node could return a block. |
+| **That, and the shortage is 1.4 intervals old** | Chosen. Waits less than three intervals apart are one shortage, so a retry fails at once. |
+
+The metadata of a commit does not wait for a silent node either, because a rename can be waiting for that
+commit. It comes from the volume reserve.

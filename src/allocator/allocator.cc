@@ -76,6 +76,14 @@ uint64_t Allocator::GetUnreservedCount() const {
   return usable_count - std::min(usable_count, reserved_count_);
 }
 
+bool Allocator::AwaitsSilentNode() const {
+  const Volume& volume = runner_.GetVolume();
+  // A peer notices the pressure within a heartbeat interval, and acts three fast heartbeats later.
+  const Duration timeout = volume.GetSuperblock().GetHeartbeatInterval() * 7 / 5;
+  return is_awaiting_peers_ && silence_.HasSilentPeer() &&
+         volume.GetRuntime().Now() - shortage_start_time_ >= timeout;
+}
+
 bool Allocator::IsWindowIdle() const {
   return reserved_count_ == 0 && window_.GetSize() == window_.GetFreeCount();
 }
@@ -142,7 +150,7 @@ Task<Status> Allocator::WaitForRefill(uint64_t block_count, Urgency urgency,
     const uint64_t refill_count = refill_count_;
     do {
       CO_RETURN_IF_ERROR(call.CheckNotCancelled());
-      if (!waits_for_silent_nodes && is_awaiting_peers_ && silence_.HasSilentPeer()) {
+      if (!waits_for_silent_nodes && AwaitsSilentNode()) {
         CountBranch("allocator.silent_node_not_awaited");
         co_return MakeError(ErrorKind::kUnavailable, "the volume is full and a node is silent");
       }
@@ -194,6 +202,12 @@ Task<Result<Reservation>> Allocator::Reserve(uint64_t block_count, Urgency urgen
     StartRefill();
   }
   co_return Reservation(*this, block_count);
+}
+
+Reservation Allocator::ReserveAvailable(uint64_t block_count) {
+  block_count = std::min(block_count, GetUnreservedCount());
+  reserved_count_ += block_count;
+  return Reservation(*this, block_count);
 }
 
 void Allocator::Consume(Transaction& transaction, BlockRun run) {
@@ -265,10 +279,7 @@ Task<> Allocator::Refill() {
   } else if (!*has_grown) {
     next_search_time_ = runner_.GetVolume().GetRuntime().Now() +
                         runner_.GetVolume().GetSuperblock().GetHeartbeatInterval();
-    is_awaiting_peers_ = true;
-    window_changed_.NotifyAll();
-    status = co_await RelieveShortfall();
-    is_awaiting_peers_ = false;
+    status = co_await AwaitPeers();
   }
   if (!status) {
     refill_error_ = std::move(status.error());
@@ -350,6 +361,26 @@ Task<Result<SpaceSummary>> Allocator::PollFrees(SpaceWait& wait) {
     wait.ReportPendingBlocks();
   }
   co_return summary;
+}
+
+Task<Status> Allocator::AwaitPeers() {
+  // Peers stay under pressure for this long after a wait.
+  constexpr int kMaxGapIntervalCount = 3;
+  if (GetShortfall() == 0) {
+    co_return Status();
+  }
+  Runtime& runtime = runner_.GetVolume().GetRuntime();
+  const Duration interval = runner_.GetVolume().GetSuperblock().GetHeartbeatInterval();
+  if (!shortage_end_time_ ||
+      runtime.Now() - *shortage_end_time_ > kMaxGapIntervalCount * interval) {
+    shortage_start_time_ = runtime.Now();
+  }
+  is_awaiting_peers_ = true;
+  window_changed_.NotifyAll();
+  const Status status = co_await RelieveShortfall();
+  is_awaiting_peers_ = false;
+  shortage_end_time_ = runtime.Now();
+  co_return status;
 }
 
 Task<Status> Allocator::RelieveShortfall() {

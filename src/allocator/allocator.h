@@ -55,6 +55,13 @@ class Allocator {
   // `block_count` blocks, but at least one, if the free space is too fragmented for the window.
   Task<Result<Reservation>> Reserve(uint64_t block_count, Urgency urgency);
 
+  // Reserves up to `block_count` blocks without waiting, the node reserve included.
+  Reservation ReserveAvailable(uint64_t block_count);
+  // In how many runs `block_count` blocks of the window can lie.
+  [[nodiscard]] uint64_t GetMaxRunCount(uint64_t block_count) const {
+    return window_.CountRuns(block_count);
+  }
+
   // Waits until the volume has `block_count` free blocks, and reserves none. Fails as Reserve does.
   Task<Status> WaitForFreeBlocks(uint64_t block_count);
 
@@ -126,6 +133,8 @@ class Allocator {
   // Refills the window until `block_count` more blocks can be reserved. Fails as Reserve does.
   // Returns early if the window is at its limit and has an unreserved block.
   Task<Status> WaitForRefill(uint64_t block_count, Urgency urgency, bool waits_for_silent_nodes);
+  // Whether the responsive peers have had time to return their blocks, and a silent one is left.
+  [[nodiscard]] bool AwaitsSilentNode() const;
   // Whether no block of the window is reserved or taken.
   [[nodiscard]] bool IsWindowIdle() const;
   // Fails with ENOSPC unless the volume reserve brings the unreserved blocks to `block_count`.
@@ -141,6 +150,8 @@ class Allocator {
   Task<Result<SpaceSummary>> PollFrees(SpaceWait& wait);
   // Called when no group has a free block. Waits until the window has grown or is large enough.
   Task<Status> RelieveShortfall();
+  // Runs RelieveShortfall, and records its times for AwaitsSilentNode.
+  Task<Status> AwaitPeers();
   Task<Status> DrainStrayWrites();
   // Returns the unreserved blocks that this node does not need to the bitmap.
   Task<> ShrinkWindow(const SpaceSummary& summary);
@@ -165,6 +176,9 @@ class Allocator {
   uint64_t refill_count_ = 0;
   // Whether the refill has found no free block, and waits for the peers.
   bool is_awaiting_peers_ = false;
+  // The start and the end of the last series of such waits in quick succession.
+  Instant shortage_start_time_{};
+  std::optional<Instant> shortage_end_time_;
   // How often a refill has found free blocks that an idle window has no record for.
   uint64_t window_limit_count_ = 0;
   // The error that ended the last failed refill, and the number of such failures.

@@ -23,10 +23,10 @@ BlockMask SelectBits(const BlockMask& mask, uint64_t count) {
   return selected;
 }
 
+size_t GetRunCount(const BlockMask& mask) { return (mask & ~(mask << 1)).count(); }
+
 // `mask` must not be empty.
-size_t GetMeanRunSize(const BlockMask& mask) {
-  return mask.count() / (mask & ~(mask << 1)).count();
-}
+size_t GetMeanRunSize(const BlockMask& mask) { return mask.count() / GetRunCount(mask); }
 
 // Returns the first bit and the length of the first run of `max_count` set bits, or else of the
 // longest run. With first fit, single blocks fill the small holes.
@@ -61,6 +61,15 @@ BlockMask AllocationWindow::GetUnconsumedBlocks(const Segment& segment) const {
   Window window = segment.record;
   RemoveRuns(superblock_, runner_.GetJournal().GetJournal().consumed_runs, window);
   return window.blocks;
+}
+
+uint64_t AllocationWindow::CountRuns(uint64_t max_count) const {
+  uint64_t count = 0;
+  for (size_t index = 0; index < segments_.size() && count < max_count; ++index) {
+    const BlockMask& blocks = segments_[index].record.blocks;
+    count += blocks.any() ? GetRunCount(blocks) : 0;
+  }
+  return std::min(count, max_count);
 }
 
 uint64_t AllocationWindow::GetSize() const {

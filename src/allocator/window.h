@@ -14,6 +14,8 @@ class AllocationWindow {
   [[nodiscard]] uint64_t GetFreeCount() const { return free_count_; }
   // The free blocks of damaged records. Take uses them only when no other block is free.
   [[nodiscard]] uint64_t GetUnusableCount() const;
+  // The number of runs in the window records, or `max_count` if that is smaller.
+  [[nodiscard]] uint64_t CountRuns(uint64_t max_count) const;
   // Free and taken blocks.
   [[nodiscard]] uint64_t GetSize() const;
   // How many more groups the window can hold after a fold.

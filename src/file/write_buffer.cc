@@ -150,6 +150,32 @@ Task<Status> WriteBuffer::Write(uint64_t offset, std::span<const uint8_t> data,
   co_return Status();
 }
 
+bool WriteBuffer::TryReserveCommit(size_t size, Reservation& reservation) {
+  // An entry needs room in a tree whose nodes may be half full, and replaces one in the garbage.
+  constexpr uint64_t kEntryFactor = 3;
+  Allocator& allocator = session_.GetAllocator();
+  const uint64_t data_count = GetBlockCount(size) + 1;
+  const uint64_t block_count = added_block_count_ + data_count;
+  const uint64_t path_node_count =
+      base_.extents.empty() ? 0 : base_.extents.front().height * (chunks_.size() + 1);
+  const uint64_t entry_count =
+      allocator.GetMaxRunCount(block_count) + block_count / kMaxExtentBlockCount + path_node_count;
+  // One block is for a garbage inode.
+  const uint64_t node_count =
+      1 + path_node_count +
+      kEntryFactor * entry_count / (session_.GetVolume().GetSuperblock().extent_node_capacity - 1);
+  const uint64_t missing_count = node_count - std::min(node_count, tree_reservation_.GetCount());
+  Reservation nodes(allocator);
+  nodes.TakeFrom(reservation, std::min(missing_count, reservation.GetCount() - data_count));
+  Reservation more = allocator.ReserveAvailable(missing_count - nodes.GetCount());
+  nodes.TakeFrom(more, UINT64_MAX);
+  if (nodes.GetCount() < missing_count) {
+    return false;
+  }
+  tree_reservation_.TakeFrom(nodes, missing_count);
+  return true;
+}
+
 // An empty tree needs one path. Otherwise each chunk may lie under another leaf.
 void WriteBuffer::ReserveTreeNodes(Reservation& reservation) {
   const uint64_t path_count = base_.extents.empty() ? 1 : chunks_.size() + 1;
@@ -208,6 +234,7 @@ Task<Status> WriteBuffer::Publish(const CommitOptions& options) { return Commit(
 Task<Status> WriteBuffer::WriteStaged(uint64_t offset, std::span<const uint8_t> data,
                                       StagingInode& staging, bool clears_privileges) {
   CHECK(!has_writes_);
+  tree_reservation_.Release();
   staging_ = &staging;
   Reservation empty_reservation(session_.GetAllocator());
   Status status = co_await Write(offset, data, nullptr, empty_reservation, clears_privileges);

@@ -59,6 +59,9 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // Makes `inode` show the unpublished writes.
   void ApplyTo(Inode& inode) const;
 
+  // Sets aside the tree nodes that the commit may need after a write of `size` bytes, from
+  // `reservation` and then from the window. Returns false if the window has too few.
+  bool TryReserveCommit(size_t size, Reservation& reservation);
   // Takes the blocks that it needs from `reservation`. `clears_privileges` removes the set-user-ID
   // and set-group-ID bits. After an error nothing has been written. If `owner` is set, it keeps
   // `data` valid and unchanged, and a large write retains it in place of a copy.

@@ -42,14 +42,17 @@ Task<Status> WriteLocked(Node& node, const Credentials& caller, const Handle& ha
   // Peers look a file up without waiting for its writes, and must not pair new contents with the
   // old set-user-ID bit. Setting that bit takes the write lock, so the committed inode shows it.
   const bool clears_privileges = !IsRoot(caller) && HasPrivileges(buffer->GetCommittedInode());
-  const bool is_staged = reservation.GetCount() == 0;
   const bool is_synchronous =
-      is_staged || handle.is_synchronous || request.options.is_synchronous || clears_privileges;
+      handle.is_synchronous || request.options.is_synchronous || clears_privileges;
   if (buffer->IsFull() || buffer->OverlapsSealedChunk(position, request.data.size()) ||
       (is_synchronous && buffer->HasWrites())) {
     CO_RETURN_IF_ERROR(co_await node.locks.Commit(file, false));
   }
-  if (is_staged) {
+  if (reservation.GetCount() == 0 || !buffer->TryReserveCommit(request.data.size(), reservation)) {
+    reservation.Release();
+    if (buffer->HasWrites()) {
+      CO_RETURN_IF_ERROR(co_await node.locks.Commit(file, false));
+    }
     co_return co_await WriteThroughStagingInode(node, *buffer, position, request.data,
                                                 clears_privileges);
   }

@@ -1,4 +1,5 @@
 // The blocks that statfs offers are writable, even if each of them is in another group.
+#include "runtime/concurrency.h"
 #include "support/simulated_volume.h"
 
 namespace diskbound {
@@ -101,6 +102,60 @@ TEST_P(FragmentedWriteTest, WriteThatFailsMidwayChangesNothing) {
   EXPECT_GT(written_size, kMaxTransferSize * 3 / 4);
   EXPECT_TRUE(ReadFile("file") == expected);
   EXPECT_EQ(GetOfferedCount(), offered_count);
+}
+
+TEST_P(FragmentedWriteTest, CrashMidwayChangesNothing) {
+  const Bytes expected = GenerateBytes(5000);
+  ASSERT_OK(WriteFile("file", expected));
+  SimulatedProcess& peer_process = world.StartProcess(world.AddMachine());
+  SimulatedDevice peer_device(lun, peer_process, "peer");
+  Filesystem peer(peer_process, peer_device, peer_process, "peer");
+  ASSERT_OK(world.Run(peer_process, peer.Mount()));
+  const FileHandle handle =
+      world.Run(peer_process, peer.Open(caller, OpenFile("file").attributes.id, O_RDWR)).value();
+  size_t write_count = 0;
+  lun.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.kind == Command::Kind::kWrite && ++write_count > 100;
+  });
+  const Bytes data = GenerateBytes(kMaxTransferSize);
+  world.Start(peer_process, peer.Write(caller, handle, 0, data));
+  world.RunFor(2 * superblock.GetHeartbeatInterval());
+  peer_process.Crash();
+  lun.SetInterceptor(nullptr);
+  EXPECT_GT(write_count, 100);
+  world.RunFor(2 * superblock.lease_period);
+  EXPECT_TRUE(ReadFile("file") == expected);
+  // The root and the file: the staging inode has been reclaimed.
+  EXPECT_EQ(Run(filesystem.GetSpaceStatistics()).value().inode_count, 2);
+}
+
+TEST_P(FragmentedWriteTest, ConcurrentStreamsOfAnyWriteSizeComplete) {
+  const Bytes data = GenerateBytes(kMaxTransferSize / 2);
+  const auto write_file = [&](FileHandle handle, size_t size) -> Task<Status> {
+    for (size_t offset = 0; offset < data.size(); offset += size) {
+      CO_RETURN_IF_ERROR(
+          co_await filesystem.Write(caller, handle, offset, std::span(data).subspan(offset, size)));
+    }
+    co_return co_await filesystem.Sync(handle);
+  };
+  const std::vector<size_t> sizes = {kBlockSize, 32 * kBlockSize, data.size()};
+  std::vector<Task<Status>> streams;
+  streams.reserve(sizes.size());
+  for (const size_t size : sizes) {
+    streams.push_back(write_file(OpenFile(std::to_string(size)).handle, size));
+  }
+  EXPECT_THAT(Run(WhenAll(std::move(streams))), testing::Each(Succeeds()));
+  for (const size_t size : sizes) {
+    EXPECT_TRUE(ReadFile(std::to_string(size)) == data);
+  }
+}
+
+TEST_P(FragmentedWriteTest, OverwritesOfEverySizeComplete) {
+  for (size_t block_count = 1; block_count < 180; block_count += 7) {
+    const Bytes data = GenerateBytes(block_count * kBlockSize);
+    ASSERT_OK(WriteFile("file", data)) << block_count << " blocks";
+    ASSERT_TRUE(ReadFile("file") == data);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Geometries, FragmentedWriteTest,

@@ -207,6 +207,16 @@ TEST_P(FullVolumeTest, DirectoryChangeGetsSpaceOrNoSpaceFromHealthyPeers) {
   EXPECT_EQ(AddDirectory(0).error, 0);
 }
 
+TEST_P(FullVolumeTest, DirectoryChangeGetsPendingFreesBesideASilentNode) {
+  while (AddDirectory(0).error == 0) {
+  }
+  cluster.PauseNode(1);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod() / 4);
+  ASSERT_EQ(cluster.Run(2, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  EXPECT_EQ(AddDirectory(0).error, 0);
+  EXPECT_EQ(cluster.GetTakeoverCount(), 0);
+}
+
 TEST_P(FullVolumeTest, DirectoryChangeDoesNotWaitForASilentNode) {
   while (AddDirectory(0).error == 0) {
   }
@@ -226,7 +236,7 @@ TEST_P(FullVolumeTest, DirectoryChangeDoesNotWaitForASilentNode) {
   expect_retryable_error(AddDirectory(0), interval * 8 / 5);
   expect_retryable_error(AddDirectory(0), interval / 20);
   expect_retryable_error(cluster.Run(0, make_link()), interval / 20);
-  cluster.GetWorld().RunFor(5 * interval);
+  cluster.GetWorld().RunFor(2 * interval);
   expect_retryable_error(cluster.Run(0, {.type = kCreate, .entry = {root, "new"}, .flags = O_RDWR}),
                          interval / 20);
   ASSERT_EQ(cluster.Run(0, {.type = kTruncate, .inode = victim, .size = 0}).error, 0);

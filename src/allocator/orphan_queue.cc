@@ -11,12 +11,13 @@ namespace {
 // A background fold starts when the ledger has this many orphans.
 constexpr size_t kFoldThreshold = Journal::kMaxOrphanCount * 2 / 3;
 
-// Fills the queue's records in order from the one at `cursor`. The owner of a slot keeps room for
-// its whole ledger.
+// Fills the queue's records in order from the one at `cursor`. The
+// owner of a slot keeps room for its whole ledger, unless records are damaged.
 Task<Result<std::vector<QueuedOrphan>>> AppendOrphans(const Superblock& superblock,
                                                       Transaction& transaction, uint32_t slot,
                                                       uint32_t cursor,
-                                                      const std::vector<InodeBlock>& orphans) {
+                                                      const std::vector<InodeBlock>& orphans,
+                                                      const std::set<uint32_t>& skipped_records) {
   std::vector<QueuedOrphan> queued;
   for (uint32_t step = 0; queued.size() < orphans.size(); ++step) {
     const uint32_t record = (cursor + step) % superblock.orphan_record_count;
@@ -24,8 +25,15 @@ Task<Result<std::vector<QueuedOrphan>>> AppendOrphans(const Superblock& superblo
     if (step == superblock.orphan_record_count) {
       co_return MakeError(ErrorKind::kCorruption, "the orphan queue of slot {} is full", slot);
     }
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
-                        co_await transaction.Load(address, transaction.AllowsGuesses()));
+    if (skipped_records.contains(record)) {
+      continue;
+    }
+    const Result<SnapshotPointer> loaded =
+        co_await transaction.Load(address, transaction.AllowsGuesses());
+    if (IsDamage(loaded)) {
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, loaded);
     Result<OrphanQueue> queue = snapshot->Decode<OrphanQueue>();
     if (!queue || queue->inodes.size() >= OrphanQueue::kCapacity) {
       continue;
@@ -38,22 +46,61 @@ Task<Result<std::vector<QueuedOrphan>>> AppendOrphans(const Superblock& superblo
   co_return queued;
 }
 
+// Runs a transaction that appends the orphans which `take_orphans` removes from their owner. If the
+// device refuses it, it is repeated without each of the records that it used in turn.
+Task<Result<std::vector<QueuedOrphan>>> RunAppend(
+    TransactionRunner& runner, uint32_t slot, uint32_t cursor, std::set<uint32_t> skipped_records,
+    absl::FunctionRef<Task<Result<std::vector<InodeBlock>>>(Transaction&)> take_orphans) {
+  std::vector<QueuedOrphan> queued;
+  const auto append = [&](Transaction& transaction) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const std::vector<InodeBlock> orphans, co_await take_orphans(transaction));
+    CO_ASSIGN_OR_RETURN(
+        queued, co_await AppendOrphans(runner.GetVolume().GetSuperblock(), transaction, slot,
+                                       cursor, orphans, skipped_records));
+    co_return Status();
+  };
+  Status status = co_await runner.Run(append);
+  std::set<uint32_t> used_records;
+  for (const QueuedOrphan& orphan : queued) {
+    used_records.insert(orphan.record);
+  }
+  for (const uint32_t record : used_records) {
+    if (IsDamage(status)) {
+      CountBranch("orphans.queue_record_skipped");
+      skipped_records.insert(record);
+      status = co_await runner.Run(append);
+      skipped_records.erase(record);
+    }
+  }
+  CO_RETURN_IF_ERROR(status);
+  co_return queued;
+}
+
 }  // namespace
 
-Task<Result<std::vector<QueuedOrphan>>> ReadOrphanQueue(TransactionRunner& runner, uint32_t slot) {
+Task<Result<OrphanQueueContents>> ScanOrphanQueue(TransactionRunner& runner, uint32_t slot) {
   const Superblock& superblock = runner.GetVolume().GetSuperblock();
   CO_ASSIGN_OR_RETURN(
       const std::vector<SnapshotPointer> snapshots,
       co_await runner.GetReader().ReadRange(superblock.GetOrphanQueueAddress(slot, 0),
                                             superblock.orphan_record_count));
-  std::vector<QueuedOrphan> orphans;
+  OrphanQueueContents contents;
   for (uint32_t record = 0; record < snapshots.size(); ++record) {
-    const OrphanQueue queue = snapshots[record]->Decode<OrphanQueue>().value_or(OrphanQueue());
-    for (const InodeBlock& inode : queue.inodes) {
-      orphans.push_back({slot, record, inode});
+    const Result<OrphanQueue> queue = snapshots[record]->Decode<OrphanQueue>();
+    if (!queue) {
+      contents.damaged_records.insert(record);
+      continue;
+    }
+    for (const InodeBlock& inode : queue->inodes) {
+      contents.orphans.push_back({slot, record, inode});
     }
   }
-  co_return orphans;
+  co_return contents;
+}
+
+Task<Result<std::vector<QueuedOrphan>>> ReadOrphanQueue(TransactionRunner& runner, uint32_t slot) {
+  CO_ASSIGN_OR_RETURN(OrphanQueueContents contents, co_await ScanOrphanQueue(runner, slot));
+  co_return std::move(contents.orphans);
 }
 
 Task<Status> AdoptOrphans(TransactionRunner& runner, uint32_t slot, Incarnation owner,
@@ -63,31 +110,51 @@ Task<Status> AdoptOrphans(TransactionRunner& runner, uint32_t slot, Incarnation 
   }
   const Superblock& superblock = runner.GetVolume().GetSuperblock();
   const RecordAddress address = superblock.GetAdoptionMarkerAddress(slot);
-  co_return co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
+  const auto take_orphans = [&](Transaction& transaction) -> Task<Result<std::vector<InodeBlock>>> {
     CO_ASSIGN_OR_RETURN(const AdoptionMarker marker,
                         co_await transaction.Read<AdoptionMarker>(address));
     if (marker.incarnation >= owner) {
       CountBranch("recovery.orphans_already_adopted");
-      co_return Status();
+      co_return std::vector<InodeBlock>();
     }
     CountBranch("recovery.orphans_adopted");
     transaction.Write(address, AdoptionMarker{owner});
-    CO_RETURN_IF_ERROR(co_await AppendOrphans(
-        superblock, transaction, slot, owner % superblock.orphan_record_count, journal.orphans));
-    co_return Status();
-  });
+    co_return journal.orphans;
+  };
+  CO_RETURN_IF_ERROR(
+      co_await RunAppend(runner, slot, owner % superblock.orphan_record_count, {}, take_orphans));
+  co_return Status();
 }
 
 OrphanQueueWriter::OrphanQueueWriter(TransactionRunner& runner, uint32_t slot,
-                                     std::vector<QueuedOrphan> queued,
-                                     std::function<void()> on_backlog)
+                                     OrphanQueueContents contents, std::function<void()> on_backlog)
     : runner_(runner),
       slot_(slot),
       on_backlog_(std::move(on_backlog)),
-      queued_(std::move(queued)),
-      count_(queued_.size()),
+      queued_(std::move(contents.orphans)),
+      unread_records_(std::move(contents.damaged_records)),
       mutex_(runner.GetVolume().GetRuntime(), 1),
-      room_freed_(runner.GetVolume().GetRuntime()) {}
+      room_freed_(runner.GetVolume().GetRuntime()) {
+  for (const QueuedOrphan& orphan : queued_) {
+    entries_.insert(orphan.inode);
+  }
+}
+
+Task<Status> OrphanQueueWriter::RereadDamagedRecords() {
+  if (unread_records_.empty()) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const OrphanQueueContents contents, co_await ScanOrphanQueue(runner_, slot_));
+  for (const QueuedOrphan& orphan : contents.orphans) {
+    if (unread_records_.contains(orphan.record)) {
+      queued_.push_back(orphan);
+      entries_.insert(orphan.inode);
+    }
+  }
+  std::erase_if(unread_records_,
+                [&](uint32_t record) { return !contents.damaged_records.contains(record); });
+  co_return Status();
+}
 
 std::vector<QueuedOrphan> OrphanQueueWriter::TakeQueued() {
   // Later orphans go to another record, so that their folds do not collide with this reclamation.
@@ -107,16 +174,21 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
   const Superblock& superblock = runner_.GetVolume().GetSuperblock();
   const size_t capacity = superblock.orphan_record_count * OrphanQueue::kCapacity;
   for (Backoff backoff(runner_.GetVolume());;) {
-    if (count_ - eligible_count_ > capacity / 2) {
+    if (GetCount() - eligible_count_ > capacity / 2) {
       on_backlog_();
     }
-    const bool is_queue_full = count_ + reserved_count_ + count > capacity;
+    const bool is_queue_full = GetCount() + reserved_count_ + count > capacity;
     if (!is_queue_full && GetLedgerCount() + reserved_count_ + count <= Journal::kMaxOrphanCount) {
       break;
     }
     CountBranch(is_queue_full ? "orphans.queue_full" : "orphans.ledger_full");
     if (GetLedgerCount() > 0 && mutex_.IsAvailable()) {
-      CO_RETURN_IF_ERROR(co_await Fold());
+      // After damage the intact records may be full, and reclamation makes room in them.
+      if (const Status status = co_await Fold(); !IsDamage(status)) {
+        CO_RETURN_IF_ERROR(status);
+      } else {
+        CO_RETURN_IF_ERROR(co_await backoff.Wait());
+      }
     } else if (runner_.GetChannel().IsRevoked()) {
       co_return MakeError(ErrorKind::kRevoked);
     } else if (backoff.GetElapsedTime() < superblock.lease_period) {
@@ -130,7 +202,7 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
     reserved_count_ -= orphans.size();
     room_freed_.NotifyAll();
     if (ending == Transaction::Ending::kCommitted) {
-      count_ += orphans.size();
+      entries_.insert(orphans.begin(), orphans.end());
       committed_.insert(committed_.end(), orphans.begin(), orphans.end());
     }
     if (GetLedgerCount() >= kFoldThreshold && mutex_.IsAvailable()) {
@@ -153,18 +225,15 @@ Task<Status> OrphanQueueWriter::Fold() {
     co_return Status();
   }
   const absl::Cleanup notify_waiters = [&] { room_freed_.NotifyAll(); };
-  std::vector<QueuedOrphan> queued;
-  CO_RETURN_IF_ERROR(co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
+  const auto take_orphans = [&](Transaction& transaction) -> Task<Result<std::vector<InodeBlock>>> {
     // Otherwise group commit would delay the fold for unlinks that are waiting for it.
     if (GetLedgerCount() + reserved_count_ >= kFoldThreshold) {
       transaction.SetUrgent();
     }
-    const std::vector<InodeBlock>& orphans = transaction.GetLedger().folded_orphans =
-        runner_.GetJournal().GetJournal().orphans;
-    CO_ASSIGN_OR_RETURN(queued, co_await AppendOrphans(runner_.GetVolume().GetSuperblock(),
-                                                       transaction, slot_, cursor_, orphans));
-    co_return Status();
-  }));
+    co_return transaction.GetLedger().folded_orphans = runner_.GetJournal().GetJournal().orphans;
+  };
+  CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> queued,
+                      co_await RunAppend(runner_, slot_, cursor_, unread_records_, take_orphans));
   cursor_ = queued.back().record;
   queued_.insert(queued_.end(), queued.begin(), queued.end());
   co_return Status();

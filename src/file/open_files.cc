@@ -24,6 +24,7 @@ std::shared_ptr<File> OpenFiles::GetFile(InodeId id) {
 uint64_t OpenFiles::AddHandle(InodeId id, int flags) {
   std::shared_ptr<File> file = GetFile(id);
   ++file->handle_count;
+  ++handle_counts_[id.block];
   const uint64_t loss_count = file->loss_count;
   handles_[++last_handle_].reset(new Handle{.file = std::move(file),
                                             .is_readable = (flags & O_ACCMODE) != O_WRONLY,
@@ -38,6 +39,9 @@ void OpenFiles::RemoveHandle(uint64_t number) {
   if (const auto node = handles_.extract(number)) {
     const Handle& handle = *node.mapped();
     --handle.file->handle_count;
+    if (--handle_counts_[handle.file->id.block] == 0) {
+      handle_counts_.erase(handle.file->id.block);
+    }
     handle.file->failed_handle_count -= handle.HasFailed() ? 1 : 0;
   }
 }
@@ -92,15 +96,18 @@ bool OpenFiles::IsProtected(InodeId id) const {
          (lookup != lookups_.end() && lookup->second + 1 >= epoch_);
 }
 
-std::vector<InodeBlock> OpenFiles::CollectOpenFiles() {
+std::optional<std::vector<InodeBlock>> OpenFiles::CollectOpenFiles(size_t max_count) {
   ++epoch_;
   absl::erase_if(lookups_, [&](const auto& lookup) { return lookup.second + 1 < epoch_; });
+  if (handle_counts_.size() > max_count) {
+    return std::nullopt;
+  }
   std::vector<InodeBlock> blocks;
-  for (const auto& [number, handle] : handles_) {
-    blocks.push_back({handle->file->id.block});
+  blocks.reserve(handle_counts_.size());
+  for (const auto& [block, handle_count] : handle_counts_) {
+    blocks.push_back({block});
   }
   std::ranges::sort(blocks);
-  blocks.erase(std::ranges::unique(blocks).begin(), blocks.end());
   return blocks;
 }
 

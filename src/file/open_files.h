@@ -87,24 +87,34 @@ class OpenFiles {
   // A lookup is the start of an open: the file may be opened until the second heartbeat after the
   // lookup began, even if it has lost its last link.
   [[nodiscard]] uint64_t GetEpoch() const { return epoch_; }
-  void RecordLookup(InodeId id, uint64_t start_epoch) { lookups_[id] = start_epoch; }
+  void RecordLookup(InodeId id, uint64_t start_epoch) {
+    if (lookups_.size() < kMaxLookupCount || lookups_.contains(id)) {
+      lookups_[id] = start_epoch;
+    }
+  }
   [[nodiscard]] bool IsProtected(InodeId id) const;
 
-  // Returns the open files, sorted, and starts the next epoch.
-  std::vector<InodeBlock> CollectOpenFiles();
+  // Starts the next epoch. Returns the open files, sorted, unless they are more than `max_count`.
+  std::optional<std::vector<InodeBlock>> CollectOpenFiles(size_t max_count);
+  [[nodiscard]] bool IsOpen(InodeBlock inode) const { return handle_counts_.contains(inode.block); }
 
  private:
   static constexpr size_t kMinLossHistorySize = 65536;
+  // Reached only if epochs stop advancing.
+  static constexpr size_t kMaxLookupCount = size_t{1} << 20;
 
   Runtime& runtime_;
   absl::flat_hash_map<InodeId, std::weak_ptr<File>> files_;
   absl::flat_hash_map<uint64_t, HandlePointer> handles_;
+  // By inode block, for the blocks that have a handle.
+  absl::flat_hash_map<uint64_t, size_t> handle_counts_;
   uint64_t last_handle_ = 0;
   // Both hold the writer's incarnation. Without an entry, the inode decides, and it errs towards
   // reporting a loss.
   BoundedCache<InodeId, Incarnation> incomplete_files_{kMinLossHistorySize};
   BoundedCache<InodeId, Incarnation> clean_locks_{kMinLossHistorySize};
   uint64_t epoch_ = 0;
+  // The epoch of each recent lookup. Without an entry, opening an unlinked file fails with ESTALE.
   absl::flat_hash_map<InodeId, uint64_t> lookups_;
 };
 

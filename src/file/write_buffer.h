@@ -117,6 +117,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   Task<Status> ExplainError(Status status);
 
   Session& session_;
+  TaskGroup::Reference session_reference_ = session_.GetChannel().GetTasks().AddReference();
   DataReader& reader_;
   const InodeId id_;
   size_t& node_chunk_count_;

@@ -49,6 +49,7 @@ class AdvisoryLocks {
     std::vector<LockRange> listed_ranges;
     // A version of the list that contains those entries.
     Attachment confirmed_list;
+    TaskGroup::Reference session_reference = session.GetChannel().GetTasks().AddReference();
   };
   using StatePointer = std::shared_ptr<State>;
 

@@ -9,14 +9,17 @@ Node::Node(Runtime& runtime, BlockDevice& device, const Superblock& superblock, 
       reader(volume),
       trie(volume, reader),
       data(volume),
-      sessions(volume, reader, host, std::move(node_name),
-               {.session = {.collect_open_files = [this] { return files.CollectOpenFiles(); },
-                            .request_commits = [this] { locks.StartCommits(); }},
-                .on_revoked =
-                    [this] {
-                      locks.DiscardAll();
-                      advisory_locks.DiscardAll();
-                    }}),
+      sessions(
+          volume, reader, host, std::move(node_name),
+          {.session = {.collect_open_files =
+                           [this](size_t max_count) { return files.CollectOpenFiles(max_count); },
+                       .is_open = [this](InodeBlock inode) { return files.IsOpen(inode); },
+                       .request_commits = [this] { locks.StartCommits(); }},
+           .on_revoked =
+               [this] {
+                 locks.DiscardAll();
+                 advisory_locks.DiscardAll();
+               }}),
       files(runtime),
       locks(runtime, data, files),
       advisory_locks(runtime) {}

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "format/slot_area.h"
+
 namespace diskbound {
 namespace {
 
@@ -52,6 +54,10 @@ class SlotCheck {
     for (uint32_t record = 0; record < superblock_.open_record_count; ++record) {
       DecodeOrReset<OpenList>("open file list", superblock_.GetOpenListAddress(index_, record));
     }
+    for (uint32_t list = 0; list < kPinListCount; ++list) {
+      CO_RETURN_IF_ERROR(
+          co_await CollectPinnedOrphans(GetPinListAddress(superblock_, index_, list)));
+    }
     co_return Status();
   }
 
@@ -78,11 +84,16 @@ class SlotCheck {
            IsPlausible(slot.settled_usage);
   }
 
-  // The windows tell who held the slot. Leaving the rest to a node's recovery keeps them in
-  // quarantine.
+  // The backup and the windows tell who held the slot. Leaving the rest to a node's recovery keeps
+  // them in quarantine.
   void ReconstructSlot(const std::set<Incarnation>& incarnations) {
     const RecordAddress address = Superblock::GetSlotAddress(index_);
     analysis_.ReportBadRecord(fmt::format("record of slot {}", index_), address);
+    if (const auto backup = Decode<SlotBackup>(GetSlotBackupAddress(superblock_, index_));
+        backup && IsValid(backup->slot) && !incarnations.contains(backup->slot.incarnation)) {
+      slot_ = backup->slot;
+      slot_.state = slot_.state == SlotState::kLive ? SlotState::kRecovering : slot_.state;
+    }
     for (uint32_t record = 0; record < superblock_.window_record_count; ++record) {
       const std::optional<Window> window =
           Decode<Window>(superblock_.GetWindowAddress(index_, record));
@@ -134,6 +145,35 @@ class SlotCheck {
              std::erase(queue.inodes, orphan);
            })});
     }
+  }
+
+  // A repair ends a list before its first bad element. The next pass frees the orphans behind that,
+  // as it does those of a list whose own record is damaged.
+  Task<Status> CollectPinnedOrphans(RecordAddress address) {
+    RecordFix truncation = ReplaceRecord(RepairStage::kStructure, address, PinList());
+    for (uint64_t block = Decode<PinList>(address).value_or(PinList()).first_block; block != 0;) {
+      RecordValue value;
+      if (analysis_.reader.IsAllocatable(block)) {
+        CO_ASSIGN_OR_RETURN(value, co_await analysis_.reader.ReadRecord(block * kSectorsPerBlock));
+      }
+      const std::optional<Inode> inode = value.Decode<Inode>(value.allocation_id);
+      // The backward links also rule out a cycle.
+      if (!inode || !IsPinned(*inode) || PinLinks::Load(*inode).previous_sector != address.sector) {
+        analysis_.Report(ProblemType::kBadOrphan, block,
+                         fmt::format("a pin list of slot {} leads from sector {} to block {}, "
+                                     "which holds no orphan that points back",
+                                     index_, address.sector, block));
+        analysis_.AddFix(std::move(truncation));
+        break;
+      }
+      analysis_.orphans.push_back({block, std::move(truncation)});
+      address = {block * kSectorsPerBlock, value.allocation_id};
+      truncation = EditRecord<Inode>(RepairStage::kStructure, address, [](Inode& last) {
+        PinLinks{.previous_sector = PinLinks::Load(last).previous_sector}.Store(last);
+      });
+      block = PinLinks::Load(*inode).next_block;
+    }
+    co_return Status();
   }
 
   void CollectWindow(RecordAddress address) {

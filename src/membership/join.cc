@@ -20,22 +20,29 @@ tl::unexpected<Error> MakeNoSlotError(const SlotTable& table) {
   return MakeError(EUSERS, "all {} slots are live or quarantined", table.size());
 }
 
-bool IsFree(const BareRecord<Slot>& slot) { return slot.value.state == SlotState::kFree; }
+bool IsFree(const SlotEntry& slot) {
+  return slot.value.state == SlotState::kFree && !slot.is_damaged;
+}
 
 // Returns whether the incarnation in `slot` heartbeats within `interval_count` intervals.
-Task<Result<bool>> IsHeartbeating(Volume& volume, uint32_t index, const Slot& slot,
+Task<Result<bool>> IsHeartbeating(Volume& volume, uint32_t index, SlotEntry slot,
                                   int interval_count) {
   constexpr int kReadsPerInterval = 4;
+  int renewal_count = 0;
   for (int count = 0; count < interval_count * kReadsPerInterval; ++count) {
     co_await volume.GetRuntime().Sleep(volume.GetSuperblock().GetHeartbeatInterval() /
                                        kReadsPerInterval);
-    CO_ASSIGN_OR_RETURN(const BareRecord<Slot> current,
-                        co_await volume.ReadBare<Slot>(Superblock::GetSlotAddress(index)));
-    if (current.value.state != SlotState::kLive || current.value.incarnation != slot.incarnation) {
+    CO_ASSIGN_OR_RETURN(const SlotEntry current, co_await ReadSlot(volume, index));
+    if (current.value.state != SlotState::kLive ||
+        current.value.incarnation != slot.value.incarnation) {
       co_return false;
     }
+    if (!current.is_damaged) {
+      renewal_count += !slot.is_damaged && current.image != slot.image ? 1 : 0;
+      slot = current;
+    }
     // One heartbeat can be a delayed command of a process that has ended.
-    if (current.value.heartbeat_count > slot.heartbeat_count + 1) {
+    if (renewal_count > 1) {
       co_return true;
     }
   }
@@ -82,7 +89,7 @@ Task<Result<std::vector<Predecessor>>> FindPredecessors(Volume& volume, const Ho
     if (is_local && slot.process.boot_id == self.boot_id) {
       is_in_use = slot.process != self && host.IsRunning(slot.process);
     } else if (slot.state == SlotState::kLive) {
-      CO_ASSIGN_OR_RETURN(is_in_use, co_await IsHeartbeating(volume, index, slot,
+      CO_ASSIGN_OR_RETURN(is_in_use, co_await IsHeartbeating(volume, index, table[index],
                                                              is_local ? kRebootObservationCount
                                                                       : kSuspicionHeartbeatCount));
     }
@@ -147,8 +154,12 @@ Task<Result<NewIncarnation>> CreateIncarnation(WriteChannel& channel) {
 
 Task<Result<ClaimedSlot>> ClaimSlot(WriteChannel& channel, const Slot& owner) {
   Volume& volume = channel.GetVolume();
+  std::vector<uint32_t> unwritable_indexes;
   for (Backoff backoff(volume);;) {
     CO_ASSIGN_OR_RETURN(SlotTable table, co_await ReadSlotTable(volume));
+    for (const uint32_t index : unwritable_indexes) {
+      table[index].is_damaged = true;
+    }
     // An earlier attempt may have landed and been taken over; that ends this incarnation.
     if (std::ranges::any_of(
             table, [&](const auto& slot) { return slot.value.incarnation == owner.incarnation; })) {
@@ -164,23 +175,34 @@ Task<Result<ClaimedSlot>> ClaimSlot(WriteChannel& channel, const Slot& owner) {
                       "every free slot was last used by a newer incarnation")
           : MakeNoSlotError(table);
     }
-    ClaimedSlot claim = {static_cast<uint32_t>(candidate - table.begin()), *candidate};
+    ClaimedSlot claim = {static_cast<uint32_t>(candidate - table.begin()),
+                         {candidate->image, candidate->value}};
     const RecordAddress address = Superblock::GetSlotAddress(claim.index);
     const Slot vacant = candidate->value;
     Slot slot = owner;
     slot.state = SlotState::kLive;
     slot.settled_usage = vacant.settled_usage;
     slot.orphan_count = vacant.orphan_count;
-    CO_ASSIGN_OR_RETURN(const bool is_claimed,
-                        co_await channel.Replace(address, claim.record, slot));
-    if (!is_claimed) {
+    const Result<bool> is_claimed = co_await channel.Replace(address, claim.record, slot);
+    if (IsDamage(is_claimed)) {
+      CountBranch("join.unwritable_slot_skipped");
+      unwritable_indexes.push_back(claim.index);
+      continue;
+    }
+    CO_RETURN_IF_ERROR(is_claimed);
+    if (!*is_claimed) {
       CO_RETURN_IF_ERROR(co_await backoff.Wait());
       continue;
     }
-    CO_ASSIGN_OR_RETURN(claim.table, co_await ReadSlotTable(volume));
+    CO_ASSIGN_OR_RETURN(claim.table, co_await ReadSlotTable(volume, table));
     if (Status exclusion = co_await CheckExclusion(volume, claim); !exclusion) {
       CO_RETURN_IF_ERROR(co_await channel.Replace(address, claim.record, vacant));
       co_return tl::unexpected(std::move(exclusion.error()));
+    }
+    // The slot works without its backup for as long as its own sector does.
+    if (const Result<Slot> backup = co_await AdvanceSlotBackup(channel, claim.index, slot);
+        !IsDamage(backup)) {
+      CO_RETURN_IF_ERROR(backup);
     }
     co_return claim;
   }

@@ -11,17 +11,21 @@ namespace diskbound {
 // stay unchanged to be taken over. A stall of the whole device stops the count.
 inline constexpr int kSuspicionHeartbeatCount = 16;
 
-// Changes a live slot to kRecovering. Returns false if the slot no longer has `slot.image`.
-Task<Result<bool>> TakeOverSlot(WriteChannel& channel, uint32_t index, BareRecord<Slot>& slot,
+// Changes a live slot to kRecovering. Returns false if `slot` was out of date.
+Task<Result<bool>> TakeOverSlot(WriteChannel& channel, uint32_t index, SlotEntry& slot,
                                 Incarnation recoverer);
 
 class Membership {
  public:
   struct Callbacks {
-    // Fills in what the next heartbeat publishes, and returns the open files, sorted.
-    std::function<std::vector<InodeBlock>(Slot&)> describe_node;
+    // Fills in the usage and the statistics that the next heartbeat publishes.
+    std::function<void(Slot&)> describe_node;
+    // Protects the files that are open now. One call at a time; the lease is renewed meanwhile.
+    std::function<Task<Result<OpenFileReport>>()> protect_open_files;
     // Called after each heartbeat, once the slot table has been read.
     std::function<void()> on_heartbeat;
+    // Called at each heartbeat while this slot is damaged, which will end the incarnation.
+    std::function<void()> on_slot_damage;
   };
 
   // The heartbeat counts that end a round, by slot.
@@ -38,7 +42,7 @@ class Membership {
   Membership(WriteChannel& channel, uint32_t slot_index, BareRecord<Slot> slot, SlotTable table);
 
   // Heartbeats and takes over silent peers until the channel is revoked. Revokes the channel when
-  // a peer has taken this slot over.
+  // a peer has taken this slot over, or when its sector stays damaged.
   Task<> Run(Callbacks callbacks);
 
   [[nodiscard]] uint32_t GetSlotIndex() const { return slot_index_; }
@@ -59,31 +63,49 @@ class Membership {
   // published every file that it had looked up before this call and still has open. Returns
   // nothing if the channel is revoked.
   Task<std::optional<Round>> StartRound();
-  // With `skips_silent_nodes`, a node that has missed a few heartbeats is not waited for.
+  // With `skips_silent_nodes`, a node that has missed a few heartbeats is not waited for, if its
+  // last heartbeat lists its open files.
   [[nodiscard]] bool HasEnded(const Round& round, bool skips_silent_nodes) const;
   // Whether a node of `round` has unmounted or been taken over.
   [[nodiscard]] bool HasDeparture(const Round& round) const;
   // Returns false if the channel is revoked.
   Task<bool> WaitForHeartbeat();
 
-  // The blocks of the files that live nodes had open at their last heartbeats.
+  OpenLists& GetOpenLists() { return open_lists_; }
+  // The blocks of the open files that live nodes listed at their last heartbeats.
   Task<Result<absl::flat_hash_set<uint64_t>>> ReadOpenFiles() {
     return open_lists_.ReadOpenFiles(table_);
   }
 
  private:
   [[nodiscard]] bool HasLeft(const Round::Goal& goal) const;
-  Task<Status> SendHeartbeat(const Callbacks& callbacks);
-  // Returns false if a peer has changed the slot.
-  Task<Result<bool>> RenewSlot(Slot next);
+  // Sends no command but those on this node's slot.
+  Task<> RunRenewals();
+  Task<> RunObserver();
+  // Sets `report_`, unless that fails.
+  Task<> PrepareReport();
+  Task<Status> SendHeartbeat();
+  // Fails with kRevoked if a peer has taken the slot over.
+  Task<Status> RenewSlot(Slot next);
   // Reads the slot table and takes over silent peers. `is_counted` is set once per heartbeat
   // interval, so that the faster heartbeats under pressure do not shorten the lease.
   Task<Status> ObservePeers(bool is_counted);
+  Task<Status> TakeOverPeer(uint32_t index);
+  // Copies a slot's backup to its sector, in case that accepts writes again.
+  Task<Status> RestoreSlot(uint32_t index);
 
   WriteChannel& channel_;
   Volume& volume_;
   const uint32_t slot_index_;
   BareRecord<Slot> slot_;
+  Callbacks callbacks_;
+  // What the next increment of the heartbeat count publishes.
+  std::optional<OpenFileReport> report_;
+  bool is_preparing_report_ = false;
+  WaitQueue report_prepared_;
+  // Set by a renewal that the observer has not followed with a read yet: whether it is counted.
+  std::optional<bool> unobserved_renewal_;
+  WaitQueue renewed_;
   SlotTable table_;
   std::vector<int> silence_;
   // The number of table reads that have been issued, and the number of the one in `table_`.

@@ -5,64 +5,85 @@
 
 namespace diskbound {
 
-Task<Result<std::vector<BareRecord<OpenList>>>> OpenLists::ReadOpenLists(uint32_t slot) {
+Task<Result<std::vector<BareRecord<OpenList>>>> OpenLists::ReadOpenLists(uint32_t slot,
+                                                                         Priority priority) {
   const Superblock& superblock = volume_.GetSuperblock();
   std::vector<Sector> images(superblock.open_record_count);
-  CO_RETURN_IF_ERROR(
-      co_await volume_.Read(superblock.GetOpenListAddress(slot, 0).sector, AsBytes(images)));
+  CO_RETURN_IF_ERROR(co_await volume_.Read(superblock.GetOpenListAddress(slot, 0).sector,
+                                           AsBytes(images), priority));
   std::vector<BareRecord<OpenList>> lists;
   lists.reserve(images.size());
   for (uint32_t index = 0; index < images.size(); ++index) {
-    lists.push_back(
-        {images[index],
-         volume_.DecodeBare<OpenList>(superblock.GetOpenListAddress(slot, index), images[index])
-             .value_or(OpenList())});
+    const RecordAddress address = superblock.GetOpenListAddress(slot, index);
+    CO_ASSIGN_OR_RETURN(OpenList list, volume_.DecodeBare<OpenList>(address, images[index]));
+    lists.push_back({images[index], std::move(list)});
   }
   co_return lists;
 }
 
-// A file keeps its record for as long as it is open, so a reader cannot miss it while the records
-// change.
-Task<Status> OpenLists::PublishOpenFiles(std::vector<InodeBlock> files, Slot& slot) {
-  if (files.size() <= Slot::kMaxOpenInodeCount) {
-    slot.open_inodes = std::move(files);
-    slot.open_list_version = 0;
-    co_return Status();
-  }
-  CountBranch("membership.open_list_overflow");
-  if (own_open_lists_.empty()) {
-    CO_ASSIGN_OR_RETURN(own_open_lists_, co_await ReadOpenLists(slot_index_));
-  }
-  std::vector<OpenList> lists(own_open_lists_.size());
-  for (const InodeBlock& file : files) {
-    if (OpenList& list = lists[file.block % lists.size()];
-        list.inodes.size() < OpenList::kCapacity) {
-      list.inodes.push_back(file);
-    }
-  }
+Task<Status> OpenLists::WriteOpenLists(const std::vector<OpenList>& lists) {
+  const Superblock& superblock = volume_.GetSuperblock();
+  // Peers free nothing while a record is damaged, so the owner looks for damage at each heartbeat.
+  CO_ASSIGN_OR_RETURN(std::vector<BareRecord<OpenList>> records,
+                      co_await ReadOpenLists(slot_index_, Priority::kHeartbeat));
   std::vector<uint32_t> changed;
   for (uint32_t index = 0; index < lists.size(); ++index) {
-    if (lists[index].inodes != own_open_lists_[index].value.inodes) {
+    // The first write replaces every image that a previous owner's delayed command can expect.
+    if (!has_written_lists_ || lists[index].inodes != records[index].value.inodes) {
       changed.push_back(index);
     }
   }
-  open_list_version_ += changed.empty() ? 0 : 1;
-  slot.open_inodes.clear();
-  slot.open_list_version = open_list_version_ + 1;
-  co_return co_await ForEachConcurrently(changed, 64, [&](uint32_t index) -> Task<Status> {
-    const RecordAddress address = volume_.GetSuperblock().GetOpenListAddress(slot_index_, index);
-    BareRecord<OpenList>& record = own_open_lists_[index];
-    // Only a delayed command of the slot's previous owner can get in between.
-    for (;;) {
-      CO_ASSIGN_OR_RETURN(
-          const bool is_written,
-          co_await channel_.Replace(address, record, lists[index], Priority::kHeartbeat));
-      if (is_written) {
-        co_return Status();
-      }
-      CO_RETURN_IF_ERROR(co_await volume_.Read(address.sector, record.image));
+  if (changed.empty()) {
+    co_return Status();
+  }
+  // A node that has been taken over must not overwrite the lists of the slot's next owner. While
+  // its journal is open there is none, so `records` predate anything that such an owner writes.
+  CO_ASSIGN_OR_RETURN(
+      const BareRecord<Journal> journal,
+      co_await volume_.ReadBare<Journal>(superblock.GetJournalAddress(incarnation_)));
+  if (journal.value.is_closed) {
+    channel_.Revoke("a peer closed the journal");
+  }
+  ++open_list_version_;
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(changed, 64, [&](uint32_t index) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(
+        const bool is_written,
+        co_await channel_.Replace(superblock.GetOpenListAddress(slot_index_, index), records[index],
+                                  lists[index], Priority::kHeartbeat));
+    co_return is_written
+        ? Status()
+        : MakeError(ErrorKind::kConflict,
+                    "a delayed command of the slot's previous owner changed open list {}", index);
+  }));
+  has_written_lists_ = true;
+  co_return Status();
+}
+
+// A file keeps its record for as long as it is open, so a reader cannot miss it while the records
+// change.
+Task<Result<std::optional<OpenFileReport>>> OpenLists::PublishOpenFiles(
+    std::vector<InodeBlock> files) {
+  // Fibonacci hashing: the inodes of files of equal size are a constant number of blocks apart.
+  constexpr uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;
+  if (files.size() <= Slot::kMaxOpenInodeCount) {
+    co_return OpenFileReport{.open_inodes = std::move(files)};
+  }
+  CountBranch("membership.open_list_overflow");
+  std::vector<OpenList> lists(volume_.GetSuperblock().open_record_count);
+  for (const InodeBlock& file : files) {
+    OpenList& list = lists[(((file.block * kHashMultiplier) >> 32) * lists.size()) >> 32];
+    if (list.inodes.size() == OpenList::kCapacity) {
+      co_return std::nullopt;
     }
-  });
+    list.inodes.push_back(file);
+  }
+  const Status status = co_await WriteOpenLists(lists);
+  if (IsDamage(status)) {
+    CountBranch("membership.open_list_damaged");
+    co_return std::nullopt;
+  }
+  CO_RETURN_IF_ERROR(status);
+  co_return OpenFileReport{.open_list_version = open_list_version_};
 }
 
 Task<Result<absl::flat_hash_set<uint64_t>>> OpenLists::ReadOpenFiles(const SlotTable& table) {
@@ -76,6 +97,9 @@ Task<Result<absl::flat_hash_set<uint64_t>>> OpenLists::ReadOpenFiles(const SlotT
       overflows.push_back({index, {slot.incarnation, slot.open_list_version}});
     }
     if (slot.state == SlotState::kLive) {
+      if (table[index].is_backup) {
+        co_return MakeError(ErrorKind::kUnavailable, "live slot {} is damaged", index);
+      }
       for (const InodeBlock& file : slot.open_inodes) {
         blocks.insert(file.block);
       }
@@ -85,8 +109,11 @@ Task<Result<absl::flat_hash_set<uint64_t>>> OpenLists::ReadOpenFiles(const SlotT
     auto& [index, current] = pair;
     if (const OpenListCopy& copy = open_list_copies_[index];
         copy.incarnation != current.incarnation || copy.version != current.version) {
-      CO_ASSIGN_OR_RETURN(const auto lists, co_await ReadOpenLists(index));
-      for (const BareRecord<OpenList>& list : lists) {
+      const auto lists = co_await ReadOpenLists(index, Priority::kMetadata);
+      if (!lists) {
+        co_return MakeError(ErrorKind::kUnavailable, "{}", lists.error().ToString());
+      }
+      for (const BareRecord<OpenList>& list : *lists) {
         for (const InodeBlock& file : list.value.inodes) {
           current.blocks.push_back(file.block);
         }

@@ -6,20 +6,35 @@
 #include <map>
 
 #include "membership/slot_table.h"
-#include "volume/write_channel.h"
 
 namespace diskbound {
+
+// What a heartbeat says about open files: the fields of Slot with the same names.
+struct OpenFileReport {
+  uint32_t open_list_version = 0;
+  std::vector<InodeBlock> open_inodes;
+};
 
 // A slot holds a few open files itself. A node with more lists them all in its OpenList records.
 class OpenLists {
  public:
-  OpenLists(WriteChannel& channel, uint32_t slot_index)
-      : channel_(channel), volume_(channel.GetVolume()), slot_index_(slot_index) {}
+  OpenLists(WriteChannel& channel, uint32_t slot_index, Incarnation incarnation)
+      : channel_(channel),
+        volume_(channel.GetVolume()),
+        slot_index_(slot_index),
+        incarnation_(incarnation) {}
 
-  // Makes `slot`, this node's next heartbeat, publish the sorted `files`. One call at a time.
-  Task<Status> PublishOpenFiles(std::vector<InodeBlock> files, Slot& slot);
+  // More files than this never fit.
+  [[nodiscard]] size_t GetCapacity() const {
+    return volume_.GetSuperblock().open_record_count * OpenList::kCapacity;
+  }
 
-  // Returns the blocks of the files that the live slots of `table` have open.
+  // Returns the report that publishes the sorted `files`, or nothing if a record overflows or is
+  // damaged. One call at a time.
+  Task<Result<std::optional<OpenFileReport>>> PublishOpenFiles(std::vector<InodeBlock> files);
+
+  // Returns the blocks that the live slots of `table` have published. Fails with kUnavailable if
+  // damage hides some of them.
   Task<Result<absl::flat_hash_set<uint64_t>>> ReadOpenFiles(const SlotTable& table);
 
  private:
@@ -29,13 +44,15 @@ class OpenLists {
     std::vector<uint64_t> blocks;
   };
 
-  Task<Result<std::vector<BareRecord<OpenList>>>> ReadOpenLists(uint32_t slot);
+  // Fails if any record is damaged.
+  Task<Result<std::vector<BareRecord<OpenList>>>> ReadOpenLists(uint32_t slot, Priority priority);
+  Task<Status> WriteOpenLists(const std::vector<OpenList>& lists);
 
   WriteChannel& channel_;
   Volume& volume_;
   const uint32_t slot_index_;
-  // Empty until this node first needs them.
-  std::vector<BareRecord<OpenList>> own_open_lists_;
+  const Incarnation incarnation_;
+  bool has_written_lists_ = false;
   uint32_t open_list_version_ = 0;
   // By slot index. A copy is read again when its slot shows another incarnation or version.
   std::map<uint32_t, OpenListCopy> open_list_copies_;

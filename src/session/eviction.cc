@@ -9,31 +9,17 @@ namespace {
 // By slot index.
 using Victims = std::map<uint32_t, Incarnation>;
 
-// The tasks that a recovery spawns refer to these objects, so the runtime keeps them.
-struct Tool {
-  Tool(Runtime& runtime, BlockDevice& device, const Superblock& superblock)
-      : volume(runtime, device, superblock), reader(volume) {}
-
-  Volume volume;
-  RecordReader reader;
-  std::vector<std::unique_ptr<Writer>> writers;
-};
-
-Task<> KeepAlive(Runtime& runtime, std::shared_ptr<Tool> /*tool*/) {
-  Event never(runtime);
-  co_await never.Wait();
-}
-
-Task<Status> RecoverSlots(Tool& tool, const Victims& victims, bool is_drained,
+Task<Status> RecoverSlots(Volume& volume, const Victims& victims, bool is_drained,
                           Registration registration) {
-  CO_ASSIGN_OR_RETURN(std::unique_ptr<Writer> created,
-                      co_await CreateWriter(tool.volume, tool.reader, registration));
-  Writer& writer = *tool.writers.emplace_back(std::move(created));
+  RecordReader reader(volume);
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<Writer> writer,
+                      co_await CreateWriter(volume, reader, registration));
   Status status;
   for (auto victim = victims.begin(); status && victim != victims.end(); ++victim) {
-    status = co_await RecoverSlot(writer.GetRunner(), victim->first, victim->second, is_drained);
+    status = co_await RecoverSlot(writer->GetRunner(), victim->first, victim->second, is_drained);
   }
-  co_await writer.Close();
+  co_await writer->Close();
+  co_await writer->GetRunner().GetChannel().GetTasks().Join();
   co_return status;
 }
 
@@ -93,9 +79,8 @@ Task<Result<std::vector<RecoveredSlot>>> RecoverNode(Runtime& runtime, BlockDevi
                                                      bool releases_quarantine,
                                                      std::optional<uint32_t> slot_index) {
   CO_ASSIGN_OR_RETURN(const Superblock superblock, co_await ReadSuperblock(runtime, device));
-  const auto tool = std::make_shared<Tool>(runtime, device, superblock);
-  runtime.Spawn(KeepAlive(runtime, tool));
-  CO_ASSIGN_OR_RETURN(const SlotTable table, co_await ReadSlotTable(tool->volume));
+  Volume volume(runtime, device, superblock);
+  CO_ASSIGN_OR_RETURN(const SlotTable table, co_await ReadSlotTable(volume));
   Victims victims;
   for (uint32_t index = 0; index < table.size(); ++index) {
     const Slot& slot = table[index].value;
@@ -116,9 +101,9 @@ Task<Result<std::vector<RecoveredSlot>>> RecoverNode(Runtime& runtime, BlockDevi
   }
   // A new key would replace that of a mount on this host, whose registration serves as well.
   Status status =
-      co_await RecoverSlots(*tool, victims, releases_quarantine, Registration::kExisting);
+      co_await RecoverSlots(volume, victims, releases_quarantine, Registration::kExisting);
   if (HasErrorKind(status, ErrorKind::kRevoked)) {
-    status = co_await RecoverSlots(*tool, victims, releases_quarantine, Registration::kNew);
+    status = co_await RecoverSlots(volume, victims, releases_quarantine, Registration::kNew);
     // A SCSI preemption takes the key itself, which only the mount on this host knows. The slot has
     // been taken over, so the mounted nodes finish the recovery.
     if (HasErrorKind(status, ErrorKind::kRegistrationRefused) && !releases_quarantine) {
@@ -126,7 +111,7 @@ Task<Result<std::vector<RecoveredSlot>>> RecoverNode(Runtime& runtime, BlockDevi
     }
   }
   CO_RETURN_IF_ERROR(status);
-  co_return co_await WaitForOutcome(tool->volume, victims);
+  co_return co_await WaitForOutcome(volume, victims);
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <sys/stat.h>
 
 #include "allocator/bitmap.h"
+#include "format/slot_area.h"
+#include "membership/slot_table.h"
 #include "runtime/concurrency.h"
 #include "runtime/coverage.h"
 #include "volume/immutable_block.h"
@@ -27,10 +29,19 @@ class Release {
         max_shared_count_(kMaxSharedGroupCounts[std::min<size_t>(
             transaction.GetAttempt(), kMaxSharedGroupCounts.size() - 1)]) {}
 
-  Task<Result<size_t>> Run(std::span<const QueuedOrphan> orphans) {
+  Task<Result<size_t>> Run(std::span<const QueuedOrphan> orphans,
+                           std::optional<Incarnation> last_owner) {
     const RecordAddress queue_address =
         GetSuperblock().GetOrphanQueueAddress(orphans.front().slot, orphans.front().record);
     CO_ASSIGN_OR_RETURN(OrphanQueue queue, co_await transaction_.Read<OrphanQueue>(queue_address));
+    if (last_owner) {
+      // A later owner may have queued one of the blocks again, and that entry has had no round.
+      CO_ASSIGN_OR_RETURN(const SlotEntry slot,
+                          co_await ReadSlot(runner_.GetVolume(), orphans.front().slot));
+      if (slot.value.incarnation != *last_owner) {
+        co_return orphans.size();
+      }
+    }
     const size_t max_batch_count = std::min(max_shared_count_, kMaxBatchGroupCount);
     // The inodes beyond the limit on groups would be read in vain.
     std::vector<InodeBlock> queued;
@@ -95,7 +106,7 @@ class Release {
     const RecordAddress address = transaction_.Add(snapshot, false)->address;
     const InodeId id = {address.sector / kSectorsPerBlock, address.allocation_id};
     std::optional<Inode> inode = DecodeBody<Inode>(snapshot->body);
-    if (!inode || inode->link_count != 0) {
+    if (!inode || inode->link_count != 0 || IsPinned(*inode)) {
       co_return MakeError(ErrorKind::kCorruption, "sector {} holds no orphan", address.sector);
     }
     CO_ASSIGN_OR_RETURN(const bool is_empty,
@@ -163,12 +174,14 @@ class Release {
 }  // namespace
 
 Task<Result<size_t>> ReleaseOrphans(TransactionRunner& runner,
-                                    std::span<const QueuedOrphan> orphans) {
+                                    std::span<const QueuedOrphan> orphans,
+                                    std::optional<Incarnation> last_owner) {
   size_t freed_count = 0;
   const Status status = co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
     Release release(runner, transaction);
     CO_ASSIGN_OR_RETURN(
-        freed_count, co_await release.Run(orphans.first(std::min(orphans.size(), kMaxInodeCount))));
+        freed_count,
+        co_await release.Run(orphans.first(std::min(orphans.size(), kMaxInodeCount)), last_owner));
     co_return Status();
   });
   // The records that led to a mismatch were still in place afterwards, so it is damage.

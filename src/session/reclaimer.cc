@@ -28,7 +28,10 @@ Task<> Reclaimer::Run() {
 }
 
 size_t Reclaimer::GetBacklog() const {
-  return queue_.GetCount() - std::min(queue_.GetCount(), open_count_ + damaged_count_);
+  const size_t damaged_count =
+      std::ranges::count(damaged_, membership_.GetSlotIndex(), &QueuedOrphan::slot);
+  return queue_.GetCount() - std::min(queue_.GetCount(), open_count_ + damaged_count) +
+         (pinner_.IsUnpinning() ? 1 : 0);
 }
 
 // Errors in both loops are transient or have been logged, and the step is repeated after the next
@@ -41,6 +44,7 @@ Task<> Reclaimer::RunCollector() {
   Runtime& runtime = runner_.GetVolume().GetRuntime();
   const Duration interval = runner_.GetVolume().GetSuperblock().GetHeartbeatInterval();
   Instant fold_time{};
+  Instant retry_time{};
   // The blocks of the orphans since `fold_time`.
   uint64_t block_count = 0;
   while (!runner_.GetChannel().IsRevoked()) {
@@ -54,8 +58,15 @@ Task<> Reclaimer::RunCollector() {
       block_count = 0;
       std::ignore = co_await queue_.Fold();
     }
+    const bool retries_damage = runtime.Now() >= retry_time;
+    if (retries_damage) {
+      retry_time = runtime.Now() + GetDamageRetryDelay(runner_.GetVolume().GetSuperblock());
+      eligible_.insert(eligible_.end(), damaged_.begin(), damaged_.end());
+      damaged_.clear();
+      std::ignore = co_await queue_.RereadDamagedRecords();
+    }
     std::vector<QueuedOrphan> orphans = queue_.TakeQueued();
-    std::ignore = co_await CollectForeignQueues(orphans);
+    co_await CollectForeignQueues(orphans, retries_damage);
     std::optional<Membership::Round> round = co_await membership_.StartRound();
     if (round && !orphans.empty()) {
       batches_.push_back({std::move(*round), std::move(orphans)});
@@ -102,28 +113,46 @@ Task<> Reclaimer::RunSweeper() {
   }
 }
 
-Task<Status> Reclaimer::CollectForeignQueues(std::vector<QueuedOrphan>& orphans) {
+Task<> Reclaimer::CollectForeignQueues(std::vector<QueuedOrphan>& orphans, bool retries_damage) {
   for (uint32_t index = 0; index < membership_.GetTable().size(); ++index) {
-    const Slot& seen = membership_.GetTable()[index].value;
-    if (seen.orphan_count == 0 || seen.state == SlotState::kLive ||
-        seen.state == SlotState::kRecovering || foreign_counts_.contains(index) ||
-        index % membership_.GetLiveCount() != membership_.GetRank()) {
-      continue;
+    const Slot& slot = membership_.GetTable()[index].value;
+    const bool is_assigned =
+        slot.orphan_count > 0 && index % membership_.GetLiveCount() == membership_.GetRank();
+    if ((is_assigned || (retries_damage && damaged_slots_.contains(index))) &&
+        slot.state != SlotState::kLive && slot.state != SlotState::kRecovering &&
+        index != membership_.GetSlotIndex() && !foreign_queues_.contains(index)) {
+      std::ignore = co_await CollectForeignQueue(index, orphans);
     }
-    BareRecord<Slot> slot = membership_.GetTable()[index];
-    CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> queued,
-                        co_await ReadOrphanQueue(runner_, index));
-    if (queued.size() < slot.value.orphan_count) {
-      Slot updated = slot.value;
-      updated.orphan_count = queued.size();
-      CO_RETURN_IF_ERROR(co_await runner_.GetChannel().Replace(Superblock::GetSlotAddress(index),
-                                                               slot, std::move(updated)));
+  }
+}
+
+Task<Status> Reclaimer::CollectForeignQueue(uint32_t index, std::vector<QueuedOrphan>& orphans) {
+  const SlotEntry slot = membership_.GetTable()[index];
+  CO_ASSIGN_OR_RETURN(const OrphanQueueContents contents, co_await ScanOrphanQueue(runner_, index));
+  CO_ASSIGN_OR_RETURN(const bool has_pinned_orphans, co_await pinner_.AdoptLists(index));
+  if (!contents.damaged_records.empty()) {
+    damaged_slots_.insert(index);
+  }
+  // Nodes that pin read the queue only if the slot counts an orphan, so that precedes the round.
+  if (const size_t count = contents.orphans.size() + (has_pinned_orphans ? 1 : 0);
+      count != slot.value.orphan_count) {
+    Slot updated = slot.value;
+    updated.orphan_count = count;
+    const bool was_counted = slot.value.orphan_count > 0;
+    SlotEntry current = slot;
+    const Result<bool> is_replaced =
+        co_await ReplaceSlot(runner_.GetChannel(), index, current, std::move(updated));
+    if (!was_counted && (!is_replaced.value_or(false) || current.is_backup != slot.is_backup)) {
+      co_return Status();
     }
-    if (!queued.empty()) {
-      CountBranch("reclaimer.foreign_queue_collected");
-      foreign_counts_[index] = queued.size();
-      orphans.insert(orphans.end(), queued.begin(), queued.end());
-    }
+  }
+  if (contents.damaged_records.empty()) {
+    damaged_slots_.erase(index);
+  }
+  if (!contents.orphans.empty()) {
+    CountBranch("reclaimer.foreign_queue_collected");
+    foreign_queues_[index] = {slot.value.incarnation, contents.orphans.size()};
+    orphans.insert(orphans.end(), contents.orphans.begin(), contents.orphans.end());
   }
   co_return Status();
 }
@@ -154,15 +183,19 @@ Task<Status> Reclaimer::Sweep() {
                       co_await membership_.ReadOpenFiles());
   const std::vector<QueuedOrphan> orphans(eligible_.begin(), eligible_.begin() + eligible_count);
   eligible_.erase(eligible_.begin(), eligible_.begin() + eligible_count);
-  std::map<std::pair<uint32_t, uint32_t>, std::vector<QueuedOrphan>> records;
   const size_t concurrency = std::min(kMaxConcurrency, 1 + eligible_count / kOrphansPerWorker);
+  const Superblock& superblock = runner_.GetVolume().GetSuperblock();
+  OrphansByRecord records;
+  OrphansByRecord open_records;
   open_count_ = 0;
   for (const QueuedOrphan& orphan : orphans) {
-    if (open_files.contains(orphan.inode.block)) {
+    const InodeBlock marker =
+        MakeHeldQueueMarker(superblock.GetOrphanQueueAddress(orphan.slot, orphan.record));
+    if (open_files.contains(orphan.inode.block) || open_files.contains(marker.block)) {
       CountBranch("reclaimer.orphan_still_open");
       if (orphan.slot == membership_.GetSlotIndex()) {
         ++open_count_;
-        eligible_.push_back(orphan);
+        open_records[{orphan.slot, orphan.record}].push_back(orphan);
       } else {
         // The collector reads that queue again, and so also finds what a later owner has added.
         ForgetOrphan(orphan);
@@ -171,10 +204,31 @@ Task<Status> Reclaimer::Sweep() {
       records[{orphan.slot, orphan.record}].push_back(orphan);
     }
   }
+  co_await RetainOpenOrphans(open_records);
   co_return co_await ForEachConcurrently(records, concurrency, [&](auto& pair) -> Task<Status> {
     co_await FreeRecord(std::move(pair.second), concurrency == 1);
     co_return Status();
   });
+}
+
+Task<> Reclaimer::RetainOpenOrphans(const OrphansByRecord& records) {
+  const size_t capacity =
+      runner_.GetVolume().GetSuperblock().orphan_record_count * OrphanQueue::kCapacity;
+  const bool should_pin = open_count_ > capacity / 4 || pinner_.AwaitsReclaimer();
+  for (const auto& [address, orphans] : records) {
+    std::vector<std::optional<PinOutcome>> outcomes(orphans.size());
+    if (should_pin) {
+      outcomes = co_await pinner_.PinRecord(orphans);
+    }
+    for (size_t index = 0; index < orphans.size(); ++index) {
+      if (outcomes[index] == PinOutcome::kPinned || outcomes[index] == PinOutcome::kAbsent) {
+        --open_count_;
+        ForgetOrphan(orphans[index]);
+      } else {
+        eligible_.push_back(orphans[index]);
+      }
+    }
+  }
 }
 
 // After a silent node has held up a round, all nodes free their orphans at the same time, and would
@@ -195,13 +249,17 @@ Duration Reclaimer::GetPause(Duration release_duration) const {
 Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) {
   Runtime& runtime = runner_.GetVolume().GetRuntime();
   std::ranges::sort(orphans, {}, &QueuedOrphan::inode);
+  const uint32_t slot = orphans.front().slot;
+  const std::optional<Incarnation> last_owner =
+      slot == membership_.GetSlotIndex() ? std::nullopt
+                                         : std::optional(foreign_queues_.at(slot).last_owner);
   // After damage the orphans are freed one by one, so that only the damaged one stays.
   size_t max_count = orphans.size();
   while (!orphans.empty()) {
     const std::span<const QueuedOrphan> attempted =
         std::span(orphans).first(std::min(max_count, orphans.size()));
     const Instant start = runtime.Now();
-    const Result<size_t> freed_count = co_await ReleaseOrphans(runner_, attempted);
+    const Result<size_t> freed_count = co_await ReleaseOrphans(runner_, attempted, last_owner);
     if (freed_count) {
       for (const QueuedOrphan& orphan : attempted.first(*freed_count)) {
         ForgetOrphan(orphan);
@@ -216,7 +274,7 @@ Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) 
     } else if (std::exchange(max_count, 1) == 1) {
       spdlog::error("cannot reclaim the inode in block {}: {}", orphans.front().inode.block,
                     freed_count.error().ToString());
-      damaged_count_ += orphans.front().slot == membership_.GetSlotIndex() ? 1 : 0;
+      damaged_.push_back(orphans.front());
       orphans.erase(orphans.begin());
     }
   }
@@ -224,9 +282,9 @@ Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) 
 
 void Reclaimer::ForgetOrphan(const QueuedOrphan& orphan) {
   if (orphan.slot == membership_.GetSlotIndex()) {
-    queue_.Remove();
-  } else if (--foreign_counts_[orphan.slot] == 0) {
-    foreign_counts_.erase(orphan.slot);
+    queue_.Remove(orphan.inode);
+  } else if (--foreign_queues_.at(orphan.slot).orphan_count == 0) {
+    foreign_queues_.erase(orphan.slot);
   }
 }
 

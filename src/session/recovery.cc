@@ -3,20 +3,19 @@
 #include <spdlog/spdlog.h>
 
 #include "allocator/bitmap.h"
-#include "allocator/orphan_queue.h"
 #include "membership/membership.h"
 #include "runtime/coverage.h"
+#include "session/pin_list.h"
 #include "volume/backoff.h"
 
 namespace diskbound {
 namespace {
 
 // Returns the slot once it is not live, or nothing if `victim` has left it.
-Task<Result<std::optional<BareRecord<Slot>>>> ReadEndedSlot(TransactionRunner& runner,
-                                                            uint32_t index, Incarnation victim) {
+Task<Result<std::optional<SlotEntry>>> ReadEndedSlot(TransactionRunner& runner, uint32_t index,
+                                                     Incarnation victim) {
   for (;;) {
-    CO_ASSIGN_OR_RETURN(BareRecord<Slot> slot, co_await runner.GetVolume().ReadBare<Slot>(
-                                                   Superblock::GetSlotAddress(index)));
+    CO_ASSIGN_OR_RETURN(SlotEntry slot, co_await ReadSlot(runner.GetVolume(), index));
     if (slot.value.incarnation != victim || slot.value.state == SlotState::kFree) {
       co_return std::nullopt;
     }
@@ -46,46 +45,75 @@ Task<Result<bool>> Fence(WriteChannel& channel, uint64_t key) {
   co_return MakeError(ErrorKind::kRevoked);
 }
 
+struct AreaState {
+  uint64_t quarantined_block_count = 0;
+  size_t orphan_count = 0;
+  // The ledger or the window could not be settled, so the slot must keep naming its incarnation.
+  bool has_damage = false;
+};
+
+Task<Result<AreaState>> RecoverArea(TransactionRunner& runner, uint32_t index, const Slot& slot,
+                                    const Journal& journal, bool is_drained) {
+  const Status adoption = co_await AdoptOrphans(runner, index, slot.incarnation, journal);
+  if (!IsDamage(adoption)) {
+    CO_RETURN_IF_ERROR(adoption);
+  }
+  const Result<uint64_t> block_count =
+      co_await SettleWindow(runner, index, slot.incarnation, journal, is_drained);
+  if (!IsDamage(block_count)) {
+    CO_RETURN_IF_ERROR(block_count);
+  }
+  CO_ASSIGN_OR_RETURN(const OrphanQueueContents queue, co_await ScanOrphanQueue(runner, index));
+  CO_ASSIGN_OR_RETURN(const PinListSet pin_lists, co_await FindUsedPinLists(runner, index));
+  // Any positive count makes a reclaimer examine the area.
+  const bool has_uncounted_orphans = pin_lists.any() || !queue.damaged_records.empty();
+  co_return AreaState{.quarantined_block_count = block_count.value_or(slot.window_block_count),
+                      .orphan_count = queue.orphans.size() + (has_uncounted_orphans ? 1 : 0),
+                      .has_damage = !adoption || !block_count};
+}
+
 }  // namespace
 
 Task<Status> RecoverSlot(TransactionRunner& runner, uint32_t index, Incarnation victim,
                          bool is_drained) {
   WriteChannel& channel = runner.GetChannel();
-  CO_ASSIGN_OR_RETURN(std::optional<BareRecord<Slot>> slot,
-                      co_await ReadEndedSlot(runner, index, victim));
+  CO_ASSIGN_OR_RETURN(std::optional<SlotEntry> slot, co_await ReadEndedSlot(runner, index, victim));
   if (!slot) {
     co_return Status();
   }
-  if (runner.GetVolume().GetDevice().HasReservations() && slot->value.reservation_key != 0) {
+  if (slot->value.is_drained) {
+    is_drained = true;
+  } else if (runner.GetVolume().GetDevice().HasReservations() && slot->value.reservation_key != 0) {
     CO_ASSIGN_OR_RETURN(const bool is_fenced, co_await Fence(channel, slot->value.reservation_key));
     is_drained = is_drained || is_fenced;
   }
   CO_ASSIGN_OR_RETURN(const Journal journal,
                       co_await CloseJournal(channel, runner.GetReader(), victim));
-  CO_RETURN_IF_ERROR(co_await AdoptOrphans(runner, index, victim, journal));
-  CO_ASSIGN_OR_RETURN(const uint64_t quarantined_count,
-                      co_await SettleWindow(runner, index, victim, journal, is_drained));
-  CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> orphans,
-                      co_await ReadOrphanQueue(runner, index));
+  CO_ASSIGN_OR_RETURN(const AreaState area,
+                      co_await RecoverArea(runner, index, slot->value, journal, is_drained));
+  const uint64_t quarantined_count = area.quarantined_block_count;
+  const bool is_free = quarantined_count == 0 && !area.has_damage;
   // A quarantine can have shrunk, if an earlier release was interrupted.
-  while (slot && (slot->value.state == SlotState::kRecovering || quarantined_count == 0 ||
-                  quarantined_count < slot->value.window_block_count)) {
+  while (slot && (slot->value.state == SlotState::kRecovering || is_free ||
+                  quarantined_count < slot->value.window_block_count ||
+                  area.orphan_count > slot->value.orphan_count ||
+                  (is_drained && !slot->value.is_drained))) {
     Slot settled = slot->value;
     if (settled.state == SlotState::kRecovering) {
       settled.settled_usage += journal.usage;
     }
-    settled.state = quarantined_count > 0 ? SlotState::kQuarantined : SlotState::kFree;
+    settled.state = is_free ? SlotState::kFree : SlotState::kQuarantined;
+    settled.is_drained = !is_free && (is_drained || settled.is_drained);
     settled.usage = {};
     settled.recoverer = 0;
     settled.window_block_count = quarantined_count;
-    settled.orphan_count = orphans.size();
+    settled.orphan_count = area.orphan_count;
     settled.needs_space = false;
     settled.open_inodes.clear();
-    CO_ASSIGN_OR_RETURN(
-        const bool is_settled,
-        co_await channel.Replace(Superblock::GetSlotAddress(index), *slot, settled));
+    CO_ASSIGN_OR_RETURN(const bool is_settled,
+                        co_await ReplaceSlot(channel, index, *slot, settled));
     if (is_settled) {
-      CountBranch(quarantined_count > 0 ? "recovery.quarantined" : "recovery.released");
+      CountBranch(is_free ? "recovery.released" : "recovery.quarantined");
       spdlog::info("settled slot {} of node {:?} (incarnation {}): {} blocks in quarantine", index,
                    settled.node_name, victim, quarantined_count);
       break;

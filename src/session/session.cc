@@ -8,19 +8,23 @@
 namespace diskbound {
 
 Session::Session(TransactionRunner& runner, ClaimedSlot slot, uint64_t group_count,
-                 std::vector<QueuedOrphan> orphans, Callbacks callbacks)
+                 OrphanQueueContents orphans, Callbacks callbacks)
     : runner_(runner),
       callbacks_(std::move(callbacks)),
       membership_(runner.GetChannel(), slot.index, std::move(slot.record), std::move(slot.table)),
       allocator_(runner, membership_, group_count, callbacks_.request_commits),
       orphans_(runner, slot.index, std::move(orphans), [this] { membership_.SignalPressure(); }),
-      reclaimer_(runner, membership_, allocator_, orphans_) {}
+      pinner_(runner, membership_, orphans_, callbacks_.is_open),
+      reclaimer_(runner, membership_, allocator_, orphans_, pinner_) {}
 
 Task<> Session::Start() {
   TaskGroup& tasks = GetChannel().GetTasks();
-  tasks.Spawn(membership_.Run({.describe_node = [this](Slot& slot) { return DescribeNode(slot); },
-                               .on_heartbeat = [this] { StartRecoveries(); }}));
+  tasks.Spawn(membership_.Run({.describe_node = [this](Slot& slot) { DescribeNode(slot); },
+                               .protect_open_files = [this] { return ProtectOpenFiles(); },
+                               .on_heartbeat = [this] { StartRecoveries(); },
+                               .on_slot_damage = callbacks_.request_commits}));
   tasks.Spawn(allocator_.Run());
+  tasks.Spawn(pinner_.Run());
   tasks.Spawn(reclaimer_.Run());
   return allocator_.Prefill();
 }
@@ -36,7 +40,7 @@ Task<Status> Session::Run(TransactionBody body, Visibility visibility) {
   });
 }
 
-std::vector<InodeBlock> Session::DescribeNode(Slot& slot) {
+void Session::DescribeNode(Slot& slot) {
   statistics_.wall_time = GetVolume().GetRuntime().GetWallTime();
   statistics_.commit_count = runner_.GetCommitCount();
   statistics_.conflict_count = runner_.GetConflictCount();
@@ -46,7 +50,18 @@ std::vector<InodeBlock> Session::DescribeNode(Slot& slot) {
   slot.usage = runner_.GetJournal().GetJournal().usage;
   slot.window_block_count = allocator_.GetWindowSize();
   slot.orphan_count = reclaimer_.GetBacklog();
-  return callbacks_.collect_open_files();
+}
+
+Task<Result<OpenFileReport>> Session::ProtectOpenFiles() {
+  OpenLists& lists = membership_.GetOpenLists();
+  if (auto files = callbacks_.collect_open_files(lists.GetCapacity())) {
+    CO_ASSIGN_OR_RETURN(std::optional<OpenFileReport> report,
+                        co_await lists.PublishOpenFiles(std::move(*files)));
+    if (report) {
+      co_return std::move(*report);
+    }
+  }
+  co_return co_await pinner_.PinOpenOrphans();
 }
 
 void Session::StartRecoveries() {
@@ -55,8 +70,18 @@ void Session::StartRecoveries() {
   constexpr int kAbandonedSilence = 6;
   Runtime& runtime = GetVolume().GetRuntime();
   const SlotTable& table = membership_.GetTable();
+  const bool retries_damage = runtime.Now() >= retry_time_;
+  if (retries_damage) {
+    retry_time_ = runtime.Now() + GetDamageRetryDelay(GetVolume().GetSuperblock());
+  }
   for (uint32_t index = 0; index < table.size(); ++index) {
     const Slot& slot = table[index].value;
+    if (retries_damage && slot.is_drained &&
+        index % membership_.GetLiveCount() == membership_.GetRank() &&
+        recoveries_.insert(index).second) {
+      CountBranch("recovery.repeated_after_damage");
+      GetChannel().GetTasks().Spawn(Recover(index, slot.incarnation));
+    }
     if (slot.state != SlotState::kRecovering || index == membership_.GetSlotIndex()) {
       continue;
     }

@@ -13,15 +13,17 @@ enum class Visibility : uint8_t { kVisible, kInternal };
 class Session {
  public:
   struct Callbacks {
-    // Returns the blocks of the open files, sorted. Called once per heartbeat.
-    std::function<std::vector<InodeBlock>()> collect_open_files;
+    // Returns the blocks of the open files, sorted, or nothing if there are more than the argument.
+    // Called once per increment of the heartbeat count.
+    std::function<std::optional<std::vector<InodeBlock>>(size_t)> collect_open_files;
+    std::function<bool(InodeBlock)> is_open;
     // Asks for the blocks that files have taken or reserved to be published soon.
     std::function<void()> request_commits;
   };
 
   // `orphans` is what the slot's queue holds.
   Session(TransactionRunner& runner, ClaimedSlot slot, uint64_t group_count,
-          std::vector<QueuedOrphan> orphans, Callbacks callbacks);
+          OrphanQueueContents orphans, Callbacks callbacks);
 
   // Spawns the background loops, which end when the channel is revoked, and fills the window.
   Task<> Start();
@@ -42,7 +44,8 @@ class Session {
   NodeStatistics& GetStatistics() { return statistics_; }
 
  private:
-  std::vector<InodeBlock> DescribeNode(Slot& slot);
+  void DescribeNode(Slot& slot);
+  Task<Result<OpenFileReport>> ProtectOpenFiles();
   void StartRecoveries();
   Task<> Recover(uint32_t index, Incarnation victim);
 
@@ -51,10 +54,13 @@ class Session {
   Membership membership_;
   Allocator allocator_;
   OrphanQueueWriter orphans_;
+  OrphanPinner pinner_;
   Reclaimer reclaimer_;
   NodeStatistics statistics_;
   // The slots that this node is recovering.
   std::set<uint32_t> recoveries_;
+  // When the recoveries that met damage are repeated next.
+  Instant retry_time_{};
 };
 
 }  // namespace diskbound

@@ -19,7 +19,8 @@ SessionManager::SessionManager(Volume& volume, RecordReader& reader, const Host&
       mutex_(volume.GetRuntime(), 1) {}
 
 Session* SessionManager::GetSession() const {
-  return sessions_.empty() || sessions_.back()->IsRevoked() ? nullptr : sessions_.back().get();
+  Session* const session = incarnations_.empty() ? nullptr : incarnations_.back().session.get();
+  return session == nullptr || session->IsRevoked() ? nullptr : session;
 }
 
 Task<Result<Session*>> SessionManager::WaitForSession() {
@@ -73,20 +74,29 @@ Task<Status> SessionManager::TryJoin() {
 }
 
 Task<> SessionManager::CloseChannels() {
-  if (!writers_.empty()) {
-    co_await writers_.back()->Close();
+  if (!incarnations_.empty()) {
+    Writer& writer = *incarnations_.back().writer;
+    co_await writer.Close();
+    if (!writer.GetRunner().GetChannel().HasUnknownWrite()) {
+      drained_incarnations_.insert(writer.GetRunner().GetJournal().GetIncarnation());
+    }
   }
+}
+
+void SessionManager::DestroyIdleIncarnations() {
+  incarnations_.remove_if([](const IncarnationState& incarnation) {
+    return incarnation.writer->GetRunner().GetChannel().GetTasks().IsIdle();
+  });
 }
 
 Task<Result<Writer*>> SessionManager::SettlePredecessors() {
   CO_ASSIGN_OR_RETURN(const std::vector<Predecessor> predecessors,
                       co_await FindPredecessors(volume_, host_, node_name_));
-  // An incarnation of this process whose writes all got an answer has nothing left to drain.
+  std::erase_if(drained_incarnations_, [&](Incarnation incarnation) {
+    return std::ranges::count(predecessors, incarnation, &Predecessor::incarnation) == 0;
+  });
   const auto needs_drain = [&](const Predecessor& predecessor) {
-    return std::ranges::none_of(writers_, [&](const auto& writer) {
-      return writer->GetRunner().GetJournal().GetIncarnation() == predecessor.incarnation &&
-             !writer->GetRunner().GetChannel().HasUnknownWrite();
-    });
+    return !drained_incarnations_.contains(predecessor.incarnation);
   };
   bool is_drained = false;
   if (std::ranges::any_of(predecessors, needs_drain)) {
@@ -103,7 +113,9 @@ Task<Result<Writer*>> SessionManager::SettlePredecessors() {
   }
   CO_ASSIGN_OR_RETURN(std::unique_ptr<Writer> created,
                       co_await CreateWriter(volume_, reader_, Registration::kNew));
-  Writer& writer = *writers_.emplace_back(std::move(created));
+  DestroyIdleIncarnations();
+  incarnations_.push_back({.writer = std::move(created)});
+  Writer& writer = *incarnations_.back().writer;
   has_slotless_key_ = writer.GetReservationKey() != 0;
   for (const Predecessor& predecessor : predecessors) {
     if (!is_leaving_) {
@@ -128,14 +140,14 @@ Task<Status> SessionManager::StartSession() {
   CO_ASSIGN_OR_RETURN(ClaimedSlot slot, co_await ClaimSlot(runner.GetChannel(), owner));
   CO_ASSIGN_OR_RETURN(const BareRecord<VolumeRecord> record,
                       co_await volume_.ReadBare<VolumeRecord>(Superblock::GetVolumeAddress()));
-  CO_ASSIGN_OR_RETURN(std::vector<QueuedOrphan> orphans,
-                      co_await ReadOrphanQueue(runner, slot.index));
+  CO_ASSIGN_OR_RETURN(OrphanQueueContents orphans, co_await ScanOrphanQueue(runner, slot.index));
   spdlog::info("node {:?} joined in slot {} as incarnation {}, fenced by {}", node_name_,
                slot.index, owner.incarnation,
                owner.reservation_key != 0 ? "reservations" : "quarantine");
-  Session& session = *sessions_.emplace_back(std::make_unique<Session>(
-      runner, std::move(slot), record.value.group_count, std::move(orphans), callbacks_.session));
-  co_await session.Start();
+  std::unique_ptr<Session>& session = incarnations_.back().session;
+  session = std::make_unique<Session>(runner, std::move(slot), record.value.group_count,
+                                      std::move(orphans), callbacks_.session);
+  co_await session->Start();
   session_started_.NotifyAll();
   co_return Status();
 }
@@ -143,7 +155,9 @@ Task<Status> SessionManager::StartSession() {
 Task<> SessionManager::Supervise() {
   const Duration interval = volume_.GetSuperblock().GetHeartbeatInterval();
   for (;;) {
-    WriteChannel& channel = sessions_.back()->GetChannel();
+    TransactionRunner& runner = incarnations_.back().writer->GetRunner();
+    WriteChannel& channel = runner.GetChannel();
+    TaskGroup::Reference reference = channel.GetTasks().AddReference();
     co_await channel.WaitUntilClosed();
     callbacks_.on_revoked();
     const Semaphore::Permit permit = co_await mutex_.Acquire();
@@ -152,7 +166,9 @@ Task<> SessionManager::Supervise() {
     }
     CountBranch("session.rejoin");
     spdlog::warn("node {:?} lost incarnation {} and rejoins: {}", node_name_,
-                 sessions_.back()->GetIncarnation(), channel.GetRevocationReason());
+                 runner.GetJournal().GetIncarnation(), channel.GetRevocationReason());
+    reference.reset();
+    co_await CloseChannels();
     // Each failed attempt can use up an incarnation number, so attempts slow down.
     for (Duration delay = interval / 8; !is_leaving_; delay = std::min(delay * 2, interval * 20)) {
       const Status status = co_await TryJoin();

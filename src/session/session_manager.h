@@ -1,11 +1,13 @@
 // Joins the cluster, rejoins after a takeover, and leaves.
 #pragma once
 
+#include <list>
+
 #include "session/session.h"
 
 namespace diskbound {
 
-// A Session stays valid until the manager is destroyed, also after it has been revoked.
+// A revoked Session stays valid for as long as its channel's TaskGroup has a task or a reference.
 class SessionManager {
  public:
   struct Callbacks {
@@ -22,10 +24,20 @@ class SessionManager {
 
   // The current session, or null while the node rejoins.
   [[nodiscard]] Session* GetSession() const;
+  // The number of incarnations whose objects exist.
+  [[nodiscard]] size_t GetIncarnationCount() const { return incarnations_.size(); }
   // Fails with kUnavailable if the node has not rejoined within a lease period.
   Task<Result<Session*>> WaitForSession();
 
  private:
+  struct IncarnationState {
+    std::unique_ptr<Writer> writer;
+    // Null unless the incarnation has got a slot.
+    std::unique_ptr<Session> session;
+  };
+
+  // Destroys the incarnations that nothing refers to. Their channels must be closed.
+  void DestroyIdleIncarnations();
   // Creates a writer, and with it recovers the slots of this node's earlier incarnations.
   Task<Result<Writer*>> SettlePredecessors();
   Task<Status> TryJoin();
@@ -38,8 +50,10 @@ class SessionManager {
   const Host& host_;
   const std::string node_name_;
   Callbacks callbacks_;
-  std::vector<std::unique_ptr<Writer>> writers_;
-  std::vector<std::unique_ptr<Session>> sessions_;
+  // The newest incarnation, after the earlier ones that were still in use when it was created.
+  std::list<IncarnationState> incarnations_;
+  // Ended incarnations of this process that still have a slot, and whose writes all got an answer.
+  std::set<Incarnation> drained_incarnations_;
   WaitQueue session_started_;
   // Held while the node joins or leaves.
   Semaphore mutex_;

@@ -8,6 +8,10 @@ namespace {
 Task<Status> RetryWhileUnreachable(Volume& volume, absl::FunctionRef<Task<Status>()> call) {
   for (Backoff backoff(volume);;) {
     if (Status status = co_await call(); !HasErrorKind(status, ErrorKind::kUnavailable)) {
+      // From a device, EBUSY has this one meaning.
+      if (HasErrorCode(status, EBUSY)) {
+        status.error().kind = ErrorKind::kRegistrationRefused;
+      }
       co_return status;
     }
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
@@ -17,12 +21,8 @@ Task<Status> RetryWhileUnreachable(Volume& volume, absl::FunctionRef<Task<Status
 }  // namespace
 
 Task<Status> RegisterKey(Volume& volume, uint64_t key) {
-  Status status =
-      co_await RetryWhileUnreachable(volume, [&] { return volume.GetDevice().Register(key); });
-  if (HasErrorCode(status, EBUSY)) {
-    status.error().kind = ErrorKind::kRegistrationRefused;
-  }
-  co_return status;
+  co_return co_await RetryWhileUnreachable(volume,
+                                           [&] { return volume.GetDevice().Register(key); });
 }
 
 Task<Result<bool>> DrainDevice(Volume& volume) {

@@ -45,7 +45,7 @@ enum class Registration : uint8_t {
 };
 
 // Registers a new key if the device has reservations, and creates an incarnation. Every earlier
-// channel of this process must be closed. Tasks may refer to the result until they are destroyed.
+// channel of this process must be closed. The result must outlive its channel's tasks.
 Task<Result<std::unique_ptr<Writer>>> CreateWriter(Volume& volume, RecordReader& reader,
                                                    Registration registration);
 

@@ -37,7 +37,8 @@ TEST_P(OpenOrphanTest, SurvivesARoundThatEndsDuringASlowReadOfTheOpenLists) {
 
   bool is_delayed = false;
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
-    if (IsOpenListRead(command) && !std::exchange(is_delayed, true)) {
+    if (IsOpenListRead(command) && command.process == cluster.GetNode(0).process &&
+        !std::exchange(is_delayed, true)) {
       plan.reply_delay = cluster.GetLun().GetOptions().command_timeout * 9 / 10;
     }
   };

@@ -4,7 +4,7 @@
 
 One refused data block failed the commit and discarded the file's unsynced writes. The block then went back
 to the window, where first fit gave it to the next file. One refused group, region or window record failed
-every refill or commit that included it. Of the 13 cases in `damaged_space_test.cc`, 11 failed.
+every refill or commit that included it. Of the first 13 cases in `damaged_space_test.cc`, 11 failed.
 
 ## Blocks
 

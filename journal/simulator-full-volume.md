@@ -66,7 +66,8 @@ node than the one that lowers the count.
 ## A silent node and the kernel's directory lock
 
 A round waits for a silent node until its takeover. On a full volume with one stopped peer, `mkdir` through
-a mount held the directory's lock for 16.4 s. Such a call now fails with `EAGAIN`.
+a mount held the directory's lock for 16.4 s. It now fails with `EAGAIN` after 1.4 s, and a
+retry after 1 ms.
 
 | option | verdict |
 | --- | --- |

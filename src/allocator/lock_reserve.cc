@@ -67,8 +67,12 @@ Task<Result<uint64_t>> Allocator::AllocateLockBlock(Transaction& transaction,
   for (uint64_t step = 0; step < group_count; ++step) {
     const uint64_t group = (first_group + step) % group_count;
     const uint64_t kept_count = group == previous_group ? 0 : kLockReserveFloor;
-    CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> block,
-                        co_await window_.TakeFromBitmap(group, kept_count));
+    const auto taken = co_await window_.TakeFromBitmap(group, kept_count);
+    if (IsDamage(taken)) {
+      co_await window_.ExcludeDamagedRecords();
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> block, taken);
     if (block) {
       CountBranch("allocator.lock_reserve_used");
       ConsumeOrPutBack(transaction, *block);

@@ -130,6 +130,24 @@ TEST_P(DamagedSpaceRecordTest, GroupInUseIsSkipped) {
   ExpectCleanVolume();
 }
 
+TEST_P(DamagedSpaceRecordTest, LocksOnAFullVolumeSkipDamagedGroups) {
+  Mount();
+  std::vector<FileHandle> handles(12);
+  for (size_t index = 0; index < handles.size(); ++index) {
+    handles[index] = OpenFile(fmt::format("lock{}", index)).handle;
+  }
+  int file_count = 0;
+  for (const size_t size : {kMaxTransferSize, size_t{0}}) {
+    while (WriteFile(std::to_string(file_count++), Bytes(size))) {
+    }
+  }
+  DamageSectors(superblock.GetGroupAddress(0).sector, 4, GetParam());
+  for (const FileHandle handle : handles) {
+    ASSERT_OK(Run(filesystem.SetLock(
+        {.range = {.mode = LockMode::kExclusive}, .owner = 1, .handle = handle})));
+  }
+}
+
 TEST_P(DamagedSpaceRecordTest, UninitializedGroupIsSkipped) {
   Format({.groups_per_region = 4, .group_count = 4});
   DamageRecord(superblock.GetGroupAddress(1));

@@ -104,6 +104,19 @@ TEST_P(FragmentedWriteTest, WriteThatFailsMidwayChangesNothing) {
   EXPECT_EQ(GetOfferedCount(), offered_count);
 }
 
+TEST_P(FragmentedWriteTest, StagedBlocksSurviveReclamationRounds) {
+  size_t write_count = 0;
+  lun.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    if (command.kind == Command::Kind::kWrite && ++write_count == 100) {
+      plan.request_delay = 9 * superblock.GetHeartbeatInterval();
+    }
+  });
+  const Bytes data = GenerateBytes(kMaxTransferSize);
+  EXPECT_THAT(WriteFile("file", data), Succeeds());
+  lun.SetInterceptor(nullptr);
+  EXPECT_TRUE(ReadFile("file") == data);
+}
+
 TEST_P(FragmentedWriteTest, CrashMidwayChangesNothing) {
   const Bytes expected = GenerateBytes(5000);
   ASSERT_OK(WriteFile("file", expected));

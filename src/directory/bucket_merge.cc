@@ -1,6 +1,7 @@
 #include "directory/bucket_merge.h"
 
 #include "allocator/bitmap.h"
+#include "directory/hash_trie.h"
 #include "runtime/coverage.h"
 
 namespace diskbound {
@@ -80,7 +81,13 @@ bool IsEmptyLeaf(const Snapshot& snapshot) {
 }
 
 Task<> MergeEmptyBuckets(TransactionRunner& runner, std::vector<RecordAddress> ancestors) {
-  while (!ancestors.empty() && (co_await MergeChildren(runner, ancestors.back())).value_or(false)) {
+  const auto is_spread = [&, &claims = runner.GetReader().GetClaims()] {
+    const ClaimKey key = {ClaimType::kSlowWriter, ancestors.front().sector};
+    return ancestors.size() <= kSpreadDepth &&
+           (claims.HasOwnClaim(key) || claims.HasPeerClaim(key));
+  };
+  while (!ancestors.empty() && !is_spread() &&
+         (co_await MergeChildren(runner, ancestors.back())).value_or(false)) {
     ancestors.pop_back();
   }
 }

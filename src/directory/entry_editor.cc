@@ -53,6 +53,7 @@ Task<Status> EntryEditor::Finish() {
   std::set<InodeId> directories;
   for (const auto& [sector, edited] : leaves_) {
     if (edited.is_changed) {
+      UpdateSlowWriterClaim(edited);
       CO_RETURN_IF_ERROR(co_await WriteLeaf(edited));
       if (directories.insert(edited.directory).second) {
         transaction_.RunDuringCommit(TouchDirectory(session_.GetRunner(), edited.directory));
@@ -60,6 +61,19 @@ Task<Status> EntryEditor::Finish() {
     }
   }
   co_return Status();
+}
+
+void EntryEditor::UpdateSlowWriterClaim(const EditedLeaf& edited) {
+  constexpr int kClaimRoundTrips = 100;
+  ClaimTable& claims = session_.GetReader().GetClaims();
+  const ClaimKey key = GetSlowWriterKey(edited.directory);
+  const bool has_claim = claims.HasOwnClaim(key);
+  const bool is_shared = has_claim
+                             ? edited.leaf.snapshot->stamp.incarnation != session_.GetIncarnation()
+                             : transaction_.GetAttempt() >= 2;
+  if (is_shared && claims.IsSlowNode()) {
+    claims.SetClaimDuration(key, session_.GetVolume().GetLatency() * kClaimRoundTrips);
+  }
 }
 
 Task<Status> EntryEditor::WriteLeaf(const EditedLeaf& edited) {
@@ -73,8 +87,11 @@ Task<Status> EntryEditor::WriteLeaf(const EditedLeaf& edited) {
   const bool is_contended = edited.has_new_name && depth < kMaxContentionDepth &&
                             transaction_.GetAttempt() >= (depth < kSmallDirectoryDepth ? 2 : 1) &&
                             leaf.bucket.entries.size() > 1;
+  const bool is_spreading =
+      edited.has_new_name && depth < kSpreadDepth &&
+      session_.GetReader().GetClaims().HasPeerClaim(GetSlowWriterKey(edited.directory));
   if (body.size() > LeafBucket::kMaxBodySize || !FitsInRecord(body, leaf.snapshot->body) ||
-      is_contended) {
+      is_contended || is_spreading) {
     CO_ASSIGN_OR_RETURN(body, co_await Split(leaf.bucket.entries, depth));
   } else if (leaf.bucket.entries.empty() && depth > 0) {
     transaction_.OnEnd(

@@ -39,6 +39,9 @@ class EntryEditor {
     bool has_new_name = false;
   };
 
+  // Tells peers that this node is slow once it has lost twice, and for as long as they change the
+  // same leaves.
+  void UpdateSlowWriterClaim(const EditedLeaf& edited);
   Task<Status> WriteLeaf(const EditedLeaf& edited);
   // Writes a block of children for `entries`, and returns the body of their parent at `depth`.
   Task<Result<Bytes>> Split(const std::vector<DirectoryEntry>& entries, size_t depth);

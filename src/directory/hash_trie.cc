@@ -68,6 +68,18 @@ Task<Result<SnapshotPointer>> HashTrie::ReadBucket(RecordAddress address, size_t
   });
 }
 
+bool HashTrie::ClaimBucket(InodeId directory, RecordAddress address) {
+  // The two lookups of a rename, and its transaction.
+  constexpr int kClaimRoundTrips = 10;
+  ClaimTable& claims = reader_.GetClaims();
+  const ClaimKey key = {ClaimType::kRecord, address.sector};
+  if (!claims.HasOwnClaim(GetSlowWriterKey(directory)) || claims.HasOwnClaim(key)) {
+    return false;
+  }
+  claims.SetClaimDuration(key, volume_.GetLatency() * kClaimRoundTrips);
+  return true;
+}
+
 Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name, bool may_guess) {
   const uint64_t hash = HashName(name, volume_.GetSuperblock().volume_key);
   const RecordAddress root = directory.GetAddress(kRootBucketIndex);
@@ -76,6 +88,10 @@ Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name, 
   // An address that held no bucket. If fresh reads lead to it again, it is damaged.
   std::optional<RecordAddress> suspect;
   for (;;) {
+    if (ClaimBucket(directory, address)) {
+      co_await reader_.GetClaims().WaitForPublication();
+      may_guess = false;
+    }
     leaf.snapshot = may_guess ? reader_.Guess(address) : nullptr;
     leaf.is_guess = leaf.snapshot != nullptr;
     if (!leaf.is_guess) {

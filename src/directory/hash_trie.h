@@ -6,6 +6,14 @@
 
 namespace diskbound {
 
+// While a slow node changes a directory, its peers split leaves down to this depth and nobody
+// merges them, so that they rarely need the leaf that it has claimed.
+inline constexpr size_t kSpreadDepth = 3;
+
+inline ClaimKey GetSlowWriterKey(InodeId directory) {
+  return {ClaimType::kSlowWriter, directory.GetAddress(kRootBucketIndex).sector};
+}
+
 // A leaf bucket, and the path to it.
 struct Leaf {
   // Returns null if the bucket has no entry for `name`.
@@ -46,6 +54,9 @@ class HashTrie {
   // Follows cached interior buckets from `address`.
   RecordAddress Descend(RecordAddress address, uint64_t hash,
                         std::vector<RecordAddress>& ancestors);
+  // If this node is a slow writer of `directory`, claims the bucket for the change that usually
+  // follows a lookup. Returns whether the claim is new.
+  bool ClaimBucket(InodeId directory, RecordAddress address);
   // Reads the bucket at `depth`, and caches the interior buckets among its siblings.
   Task<Result<SnapshotPointer>> ReadBucket(RecordAddress address, size_t depth);
 

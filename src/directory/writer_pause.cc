@@ -13,6 +13,25 @@ constexpr int kRoundTripsPerPause = 32;
 constexpr int kGapFactor = 3;
 // Operations that have started finish first, and only they tell their nodes of the pause.
 constexpr int kDrainRoundTrips = 8;
+// Writers end a pause that its lister has not renewed for this long.
+constexpr Duration kRenewalTimeout = std::chrono::seconds(1);
+
+// Shows that the lister is alive by incrementing the pause's length, until the pause has ended or
+// `length` has passed.
+Task<> RenewPause(TransactionRunner& runner, InodeId directory, uint32_t pause_id,
+                  Duration length) {
+  const WaitTimer timer(runner.GetVolume());
+  bool is_paused = true;
+  while (is_paused && co_await runner.GetChannel().Sleep(kRenewalTimeout / 4) &&
+         timer.GetElapsedTime() < length) {
+    // The next iteration repeats a renewal that failed.
+    std::ignore = co_await EditDirectoryState(runner, directory, [&](DirectoryState& state) {
+      is_paused = state.is_paused && state.pause_id == pause_id;
+      ++state.pause_microseconds;
+      return is_paused;
+    });
+  }
+}
 
 }  // namespace
 
@@ -37,6 +56,11 @@ Task<Status> WriterPause::Request(Duration pass_time) {
     ++pause_count_;
     own_pause_id_ = result.pause_id;
     start_time_ = GetRuntime().Now();
+    if (length > kRenewalTimeout) {
+      runner_.GetChannel().GetTasks().Spawn(
+          RenewPause(runner_, directory_, result.pause_id,
+                     std::chrono::microseconds(result.pause_microseconds)));
+    }
     co_await GetRuntime().Sleep(volume.GetLatency() * kDrainRoundTrips);
   }
   co_return Status();
@@ -83,11 +107,19 @@ Task<Status> WaitWhilePaused(TransactionRunner& runner, InodeId directory) {
     co_return Status();
   }
   CountBranch("directory.writer_paused");
+  uint32_t pause_microseconds = seen->pause_microseconds;
+  Duration renewal_time{};
   for (Backoff backoff(runner.GetVolume(), /*max_factor=*/8);;) {
     const Result<DirectoryState> state =
         co_await EditDirectoryState(runner, directory, [&](DirectoryState& current) {
-          return current.pause_id == seen->pause_id &&
-                 backoff.GetElapsedTime() > std::chrono::microseconds(seen->pause_microseconds) &&
+          const Duration wait_time = backoff.GetElapsedTime();
+          if (std::exchange(pause_microseconds, current.pause_microseconds) !=
+              current.pause_microseconds) {
+            renewal_time = wait_time;
+          }
+          const bool has_expired = wait_time > std::chrono::microseconds(pause_microseconds) ||
+                                   wait_time - renewal_time > kRenewalTimeout;
+          return current.pause_id == seen->pause_id && has_expired &&
                  std::exchange(current.is_paused, false);
         });
     // The operation itself reports whatever is wrong with the directory.

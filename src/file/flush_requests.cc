@@ -6,31 +6,48 @@ namespace diskbound {
 namespace {
 
 // Many times a holder's poll interval, and short enough for the calls that queue in the kernel.
-Duration GetResponseTimeout(const Volume& volume) {
-  return std::chrono::milliseconds(1200) + volume.GetLatency() * 16;
+constexpr Duration kResponseTimeout = std::chrono::milliseconds(1200);
+
+// The time in which a healthy `holder` commits a small file. Each call waits for this long, because
+// a holder that cannot commit one file may be able to commit the others.
+Duration GetMinWaitTime(Session& session, Incarnation holder) {
+  return std::chrono::milliseconds(15) + session.GetVolume().GetLatency() * 16 +
+         std::min(session.GetReader().GetClaims().GetPeerLatency(holder) * 12, kResponseTimeout);
 }
 
 }  // namespace
 
-Duration FlushRequester::RecordBacklog(const Volume& volume, Incarnation holder,
-                                       const BareRecord<FlushRequests>& record) {
-  const Instant now = volume.GetRuntime().Now() - volume.GetOutageTime();
-  const Backlog* const previous = backlogs_.Find(holder);
-  // Peers only append to the record, and its owner only empties it. After a long gap between
-  // two reads, it may have been emptied and refilled.
-  const bool is_unserved = previous != nullptr && !previous->record.value.inodes.empty() &&
-                           (record.image == previous->record.image ||
-                            (record.value.inodes.size() > previous->record.value.inodes.size() &&
-                             now - previous->read_time < GetResponseTimeout(volume) / 4));
-  return now - backlogs_.Insert(holder, {record, is_unserved ? previous->start_time : now, now})
-                   .start_time;
+Task<bool> FlushRequester::IsHolderStalled(Session& session, InodeId id, const Inode& inode) {
+  const Volume& volume = session.GetVolume();
+  const OpenRequest request = {id, inode.lock_epoch,
+                               volume.GetRuntime().Now() - volume.GetOutageTime()};
+  if (const OpenRequest* const found = open_requests_.Find(inode.writer)) {
+    const OpenRequest oldest = *found;
+    Result<Inode> current = inode;
+    if (oldest.id != id) {
+      current = co_await session.GetReader().ReadValue<Inode>(oldest.id.GetAddress());
+    }
+    if (current && current->writer == inode.writer && current->lock_epoch == oldest.lock_epoch) {
+      co_return request.start_time - oldest.start_time >
+          kResponseTimeout + volume.GetLatency() * 16;
+    }
+  }
+  open_requests_.Insert(inode.writer, request);
+  co_return false;
 }
 
-Task<Status> FlushRequester::RequestFlush(Session& session, Incarnation holder, InodeId id) {
+Task<Status> FlushRequester::RequestFlush(Session& session, InodeId id, const Inode& inode,
+                                          Duration wait_time) {
   if (session.IsRevoked()) {
     co_return MakeError(ErrorKind::kRevoked);
   }
+  const Incarnation holder = inode.writer;
   session.GetStatistics().awaited_incarnation = holder;
+  if ((co_await GetCallContext()).HoldsDirectoryLock() &&
+      co_await IsHolderStalled(session, id, inode) && wait_time > GetMinWaitTime(session, holder)) {
+    CountBranch("file.holder_unresponsive");
+    co_return MakeError(ErrorKind::kUnavailable);
+  }
   CO_ASSIGN_OR_RETURN(const std::optional<uint32_t> slot,
                       co_await session.GetMembership().FindSlot(holder));
   if (!slot) {
@@ -40,13 +57,6 @@ Task<Status> FlushRequester::RequestFlush(Session& session, Incarnation holder, 
   // If the record is damaged, the holder still releases the lock when it gets old.
   Result<BareRecord<FlushRequests>> record =
       co_await session.GetVolume().ReadBare<FlushRequests>(address);
-  if (record &&
-      RecordBacklog(session.GetVolume(), holder, *record) >
-          GetResponseTimeout(session.GetVolume()) &&
-      (co_await GetCallContext()).HoldsDirectoryLock()) {
-    CountBranch("file.holder_unresponsive");
-    co_return MakeError(ErrorKind::kUnavailable);
-  }
   if (!record || std::ranges::count(record->value.inodes, InodeBlock{id.block}) > 0 ||
       record->value.inodes.size() >= FlushRequests::kCapacity) {
     co_return Status();

@@ -9,26 +9,28 @@ namespace diskbound {
 
 class FlushRequester {
  public:
-  // Adds `id` to the record of `holder`. A request can be dropped: by a full or damaged record, or
-  // by a concurrent change. The caller therefore repeats it for as long as it waits. Fails with
-  // kRevoked once `session` has ended, and with kUnavailable if the call holds a directory lock and
-  // `holder` has stopped serving its record.
-  Task<Status> RequestFlush(Session& session, Incarnation holder, InodeId id);
+  // Adds `id` to the record of `inode.writer`. A request can be dropped: by a full or damaged
+  // record, or by a concurrent change. The caller therefore repeats it for as long as it waits, and
+  // passes that time as `wait_time`. Fails with kRevoked once `session` has ended, and with
+  // kUnavailable if the call holds a directory lock and the holder has stopped committing.
+  Task<Status> RequestFlush(Session& session, InodeId id, const Inode& inode, Duration wait_time);
 
  private:
-  // A record with requests that its owner has not served since `start_time`.
-  struct Backlog {
-    BareRecord<FlushRequests> record;
+  // The oldest request of this node that its holder is not known to have served.
+  struct OpenRequest {
+    InodeId id;
+    uint32_t lock_epoch = 0;
+    // Excludes outages of the device.
     Instant start_time{};
-    Instant read_time{};
   };
 
-  // Returns for how long `holder` has left the requests in `record` unserved.
-  Duration RecordBacklog(const Volume& volume, Incarnation holder,
-                         const BareRecord<FlushRequests>& record);
+  // Whether the holder of `inode` has left a request, for this file or another, unserved for the
+  // response timeout. The inode is the evidence, since a holder that empties its record may still
+  // be unable to commit.
+  Task<bool> IsHolderStalled(Session& session, InodeId id, const Inode& inode);
 
-  static constexpr size_t kMinBacklogCount = 256;
-  BoundedCache<Incarnation, Backlog> backlogs_{kMinBacklogCount};
+  static constexpr size_t kMinOpenRequestCount = 256;
+  BoundedCache<Incarnation, OpenRequest> open_requests_{kMinOpenRequestCount};
 };
 
 // Calls `serve` with each inode block in this node's record, and then empties the record.

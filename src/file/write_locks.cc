@@ -18,7 +18,8 @@ constexpr int kYieldFactor = 12;
 
 // The interval at which a holder polls its FlushRequests record while no peer has asked recently.
 Duration GetIdlePollInterval(const Volume& volume) {
-  return std::max(volume.GetSuperblock().GetHeartbeatInterval() / 100, volume.GetLatency() * 4);
+  const Duration interval = volume.GetSuperblock().GetHeartbeatInterval();
+  return std::clamp(volume.GetLatency() * 4, interval / 100, interval / 10);
 }
 
 // How long a holder polls once per round trip after a request.
@@ -71,7 +72,8 @@ Task<Result<Inode>> WriteLocks::ReadFlushedInode(Session& session, InodeId id) {
       ended_holder = inode.writer;
       continue;
     }
-    CO_RETURN_IF_ERROR(co_await requester_.RequestFlush(session, inode.writer, id));
+    CO_RETURN_IF_ERROR(
+        co_await requester_.RequestFlush(session, id, inode, backoff.GetElapsedTime()));
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
   }
 }
@@ -120,11 +122,27 @@ Task<Status> WriteLocks::Acquire(Session& session, const std::shared_ptr<File>& 
   if (const Duration delay = file->yield_end - runtime_.Now(); delay.count() > 0) {
     co_await runtime_.Sleep(delay);
   }
+  ClaimTable& claims = session.GetReader().GetClaims();
+  const ClaimKey key = {ClaimType::kWriteLock, file->id.GetAddress().sector};
+  ClaimTable::Handle claim;
+  Backoff queue_backoff(session.GetVolume(), /*max_factor=*/1);
   for (Backoff backoff(session.GetVolume(), kWaiterPollFactor);;) {
+    if (!claim &&
+        (claims.HasPeerClaim(key) || backoff.GetElapsedTime() >= ClaimTable::kStarvationTime)) {
+      claim = claims.AddClaim(key);
+    }
+    if (claims.CountPredecessors(key, {&key, 1}) > 0 && !session.IsRevoked()) {
+      CO_RETURN_IF_ERROR(co_await queue_backoff.Wait());
+      co_await claims.WaitForPredecessors(key, {&key, 1});
+      continue;
+    }
     Inode inode;
     const Status status = co_await session.Run(
         [&](Transaction& transaction) { return TryLock(session, transaction, file->id, inode); },
         Visibility::kInternal);
+    if (claims.HasPeerClaim(key)) {
+      contention_end_ = runtime_.Now() + GetContentionDuration(session.GetVolume());
+    }
     if (status) {
       Adopt(session, file, std::move(inode));
       co_return file->buffer ? Status() : MakeError(ErrorKind::kRevoked);
@@ -132,7 +150,8 @@ Task<Status> WriteLocks::Acquire(Session& session, const std::shared_ptr<File>& 
     if (status.error().kind != ErrorKind::kLockHeld) {
       co_return status;
     }
-    CO_RETURN_IF_ERROR(co_await requester_.RequestFlush(session, inode.writer, file->id));
+    CO_RETURN_IF_ERROR(
+        co_await requester_.RequestFlush(session, file->id, inode, backoff.GetElapsedTime()));
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
   }
 }

@@ -23,6 +23,7 @@ Task<> Session::Start() {
                                .protect_open_files = [this] { return ProtectOpenFiles(); },
                                .on_heartbeat = [this] { StartRecoveries(); },
                                .on_slot_damage = callbacks_.request_commits}));
+  tasks.Spawn(GetReader().GetClaims().Run(GetChannel(), membership_));
   tasks.Spawn(allocator_.Run());
   tasks.Spawn(pinner_.Run());
   tasks.Spawn(reclaimer_.Run());

@@ -1,5 +1,6 @@
 #include "simulator/write_checker.h"
 
+#include "format/claim_records.h"
 #include "format/slot_area.h"
 #include "format/space_records.h"
 #include "runtime/coverage.h"
@@ -10,7 +11,7 @@ namespace {
 bool MayChangeWithoutTransaction(const Bytes& body) {
   return HasType<VolumeRecord>(body) || HasType<Slot>(body) || HasType<Journal>(body) ||
          HasType<FlushRequests>(body) || HasType<OpenList>(body) || HasType<DirectoryState>(body) ||
-         HasType<SlotBackup>(body);
+         HasType<SlotBackup>(body) || HasType<ClaimList>(body);
 }
 
 }  // namespace
@@ -97,7 +98,7 @@ Status WriteChecker::CheckCompareAndWrite(const LunCommand& command) {
   }
   if (!before) {
     return HasType<Group>(after->body) || HasType<SlotBackup>(after->body) ||
-                   HasType<PinList>(after->body)
+                   HasType<PinList>(after->body) || HasType<ClaimList>(after->body)
                ? Status()
                : MakeError(EPROTO, "a compare-and-write replaced a sector that held no record");
   }

@@ -197,7 +197,8 @@ SnapshotPointer RecordReader::TryResolve(RecordAddress address, const Sector& im
 
 Task<Result<SnapshotPointer>> RecordReader::Resolve(RecordAddress address, Sector image,
                                                     uint64_t issue_time) {
-  for (;;) {
+  const Instant start = volume_.GetRuntime().Now();
+  for (ClaimTable::Handle claim;;) {
     if (SnapshotPointer snapshot = TryResolve(address, image, issue_time)) {
       co_return snapshot;
     }
@@ -220,6 +221,9 @@ Task<Result<SnapshotPointer>> RecordReader::Resolve(RecordAddress address, Secto
     }
     CountBranch("reader.intent_gone_on_reread");
     image = current;
+    if (!claim && volume_.GetRuntime().Now() - start >= ClaimTable::kStarvationTime) {
+      claim = claims_.AddClaim({ClaimType::kRecord, address.sector});
+    }
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "format/node_records.h"
 #include "runtime/bounded_cache.h"
+#include "transaction/claim_table.h"
 #include "volume/volume.h"
 
 namespace diskbound {
@@ -50,7 +51,9 @@ SnapshotPointer MakeBareSnapshot(const Volume& volume, RecordAddress address, By
 
 class RecordReader {
  public:
-  explicit RecordReader(Volume& volume) : volume_(volume) {}
+  explicit RecordReader(Volume& volume) : volume_(volume), claims_(volume) {}
+
+  ClaimTable& GetClaims() { return claims_; }
 
   // Reads the device. Never waits for a transaction and issues no compare-and-write.
   Task<Result<SnapshotPointer>> Read(RecordAddress address);
@@ -106,6 +109,7 @@ class RecordReader {
   static constexpr size_t kMinCachedSnapshotCount = 16384;
 
   Volume& volume_;
+  ClaimTable claims_;
   // Orders record reads against journal images.
   uint64_t clock_ = 0;
   BoundedCache<Incarnation, KnownJournal> journals_{kMinCachedJournalCount};

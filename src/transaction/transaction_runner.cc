@@ -8,9 +8,18 @@ namespace {
 
 constexpr int kMaxPollIntervalFactor = 16;
 
-// A live owner finishes within two round trips plus its scheduling delay.
-Duration GetAbortTimeout(const Volume& volume) {
-  return volume.GetSuperblock().GetHeartbeatInterval() / 50 + volume.GetLatency() * 16;
+// A live owner finishes within six of its round trips, which include the delay of group commit,
+// plus its scheduling delay. The limit bounds the wait for a slow owner that has died.
+Duration GetAbortTimeout(const Volume& volume, Duration owner_latency) {
+  constexpr Duration kMaxOwnerTime = std::chrono::milliseconds(800);
+  return volume.GetSuperblock().GetHeartbeatInterval() / 50 +
+         std::max(volume.GetLatency() * 16, std::min(owner_latency * 6, kMaxOwnerTime));
+}
+
+// A transaction of this age ignores claims, because other calls may be queued behind it.
+Duration GetMaxYieldTime(const Volume& volume) {
+  return std::min<Duration>(std::chrono::milliseconds(1500),
+                            volume.GetSuperblock().lease_period / 4);
 }
 
 // Errors that say nothing about the records that were read.
@@ -23,14 +32,34 @@ bool IsTransient(const Error& error) {
 
 Task<Status> TransactionRunner::Run(TransactionBody body) {
   constexpr int kMaxImmediateAttemptCount = 4;
+  ClaimTable& claims = reader_.GetClaims();
+  std::map<ClaimKey, ClaimTable::Handle> claim_handles;
   Backoff backoff(GetVolume());
+  // Peers wait for a transaction that has claims, so its delays do not grow.
+  Backoff claimant_backoff(GetVolume(), /*max_factor=*/1);
+  const auto claim_if_starving = [&](ClaimKey key) {
+    if (backoff.GetElapsedTime() >= ClaimTable::kStarvationTime) {
+      claim_handles[key] = claims.AddClaim(key);
+    }
+  };
   for (int attempt = 0;; ++attempt) {
     if (channel_.IsRevoked()) {
       co_return MakeError(ErrorKind::kRevoked);
     }
     CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
     Transaction transaction(*this, attempt);
+    claims.RecordAttempt();
     Status status = co_await body(transaction);
+    const std::vector<ClaimKey> keys = GetChangedKeys(transaction);
+    const auto claimed_key = std::ranges::find_if(
+        keys, [&](ClaimKey key) { return claims.CountPredecessors(key, keys) > 0; });
+    if (status && claimed_key != keys.end() &&
+        backoff.GetElapsedTime() < GetMaxYieldTime(GetVolume())) {
+      transaction.End(false);
+      claim_if_starving(*claimed_key);
+      co_await claims.WaitForPredecessors(*claimed_key, keys);
+      continue;
+    }
     if (status) {
       status = co_await transaction.Commit();
     } else if (!IsTransient(status.error())) {
@@ -48,14 +77,44 @@ Task<Status> TransactionRunner::Run(TransactionBody body) {
     commit_count_ += status ? 1 : 0;
     const bool is_conflict = HasErrorKind(status, ErrorKind::kConflict);
     if (!is_conflict && !HasErrorKind(status, ErrorKind::kRestart)) {
+      // Ends the claims that lookups made for this transaction.
+      for (const ClaimKey& key : keys) {
+        if (status && claims.HasOwnClaim(key)) {
+          claims.SetClaimDuration(key, Duration::zero());
+        }
+      }
       co_return status;
     }
     conflict_count_ += is_conflict ? 1 : 0;
     // The first conflict usually means no more than a stale guess.
     if (attempt >= (is_conflict ? 1 : kMaxImmediateAttemptCount)) {
-      CO_RETURN_IF_ERROR(co_await backoff.Wait());
+      if (is_conflict) {
+        std::ranges::for_each(GetConflictKeys(transaction), claim_if_starving);
+      }
+      CO_RETURN_IF_ERROR(co_await (claim_handles.empty() ? backoff : claimant_backoff).Wait());
     }
   }
+}
+
+std::vector<ClaimKey> TransactionRunner::GetChangedKeys(const Transaction& transaction) {
+  std::vector<ClaimKey> keys;
+  for (const auto& [address, entry] : transaction.entries_) {
+    if (entry.changed) {
+      keys.push_back({ClaimType::kRecord, address.sector});
+    }
+  }
+  return keys;
+}
+
+std::vector<ClaimKey> TransactionRunner::GetConflictKeys(const Transaction& transaction) {
+  // Without a miscompare, a validation has failed or a peer has aborted the transaction.
+  std::vector<ClaimKey> miscompared_keys;
+  std::vector<ClaimKey> other_keys;
+  for (const auto& [address, entry] : transaction.entries_) {
+    (entry.changed && !entry.is_swapped ? miscompared_keys : other_keys)
+        .push_back({ClaimType::kRecord, address.sector});
+  }
+  return miscompared_keys.empty() ? other_keys : miscompared_keys;
 }
 
 Task<Result<SnapshotPointer>> TransactionRunner::ReadDecided(RecordAddress address) {
@@ -88,7 +147,8 @@ Task<Result<SnapshotPointer>> TransactionRunner::WaitForOutcome(SnapshotPointer 
       co_return MakeError(ErrorKind::kRevoked);
     }
     if (stamp.incarnation != journal_.GetIncarnation() &&
-        runtime.Now() - start > GetAbortTimeout(GetVolume())) {
+        runtime.Now() - start >
+            GetAbortTimeout(GetVolume(), reader_.GetClaims().GetPeerLatency(stamp.incarnation))) {
       const Status status = co_await AbortTransaction(channel_, reader_, stamp);
       // An unknown outcome of the abort is not one of the call.
       CO_RETURN_IF_ERROR(channel_.IsRevoked() ? MakeError(ErrorKind::kRevoked) : status);

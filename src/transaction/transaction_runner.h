@@ -26,10 +26,11 @@ class TransactionRunner {
 
   // Calls `body` and commits its changes, again after each conflict, for at most a lease period.
   // An error of `body`, or a success without changes, rests on records of one instant.
+  // Yields to the claims of peers, and claims the records on which it keeps losing.
   Task<Status> Run(TransactionBody body);
 
   // Returns `snapshot`, or if it is pending a later snapshot that is not. Aborts a peer's
-  // transaction that stays pending for more than a few round trips.
+  // transaction that stays pending for more than a few round trips of either node.
   Task<Result<SnapshotPointer>> Decide(SnapshotPointer snapshot);
   // Reads the device, and then calls Decide.
   Task<Result<SnapshotPointer>> ReadDecided(RecordAddress address);
@@ -50,6 +51,10 @@ class TransactionRunner {
   Task<Status> ConfirmJournal();
 
  private:
+  // The records that `transaction` changes.
+  static std::vector<ClaimKey> GetChangedKeys(const Transaction& transaction);
+  // The records that may have caused the conflict of `transaction`.
+  static std::vector<ClaimKey> GetConflictKeys(const Transaction& transaction);
   Task<Result<SnapshotPointer>> WaitForOutcome(SnapshotPointer snapshot, Backoff& backoff);
 
   WriteChannel& channel_;

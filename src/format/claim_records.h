@@ -1,0 +1,49 @@
+// The claim table: hints with which starving nodes ask their peers for priority.
+#pragma once
+
+#include "format/record.h"
+
+namespace diskbound {
+
+// A slot uses the record at its index modulo kClaimRecordCount. Records are created on first use,
+// and a sector that holds none has no claims.
+inline constexpr uint64_t kClaimTableSector = 136;
+inline constexpr uint32_t kClaimRecordCount = 120;
+
+enum class ClaimType : uint8_t {
+  // Peers delay their transactions that change the record.
+  kRecord,
+  // Peers delay taking the write lock of the inode.
+  kWriteLock,
+  // A node with a high latency changes the directory, so peers spread its names over more leaves.
+  kSlowWriter,
+};
+
+struct ClaimKey {
+  auto operator<=>(const ClaimKey&) const = default;
+  void Visit(auto& archive) { archive(type, Uint48{sector}); }
+
+  ClaimType type = ClaimType::kRecord;
+  uint64_t sector = 0;
+};
+
+struct Claim {
+  bool operator==(const Claim&) const = default;
+  void Visit(auto& archive) { archive(key, Uint48{ticket}); }
+
+  ClaimKey key;
+  // The claim with the lowest ticket has priority, and among equals that in the first record.
+  uint64_t ticket = 0;
+};
+
+// Changed by a bare compare-and-write. Its claims expire unless the owner keeps rewriting it.
+struct ClaimList {
+  static constexpr RecordType kType = RecordType{64};
+  static constexpr size_t kCapacity = 35;
+  void Visit(auto& archive) { archive(latency_microseconds, claims); }
+
+  uint32_t latency_microseconds = 0;
+  std::vector<Claim> claims;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,62 @@
+// A directory's state record: the pause of a dead lister, and a sector that refuses writes.
+#include "support/contention_fixture.h"
+
+namespace diskbound {
+namespace {
+
+using namespace std::chrono_literals;
+
+class DirectoryStateTest : public ContentionFixture {
+ protected:
+  void SetUp() override { ASSERT_NO_FATAL_FAILURE(StartNodes(2)); }
+
+  DirectoryState ReadState() {
+    return ReadRecord<DirectoryState>(root.GetAddress(kDirectoryStateIndex)).value();
+  }
+
+  // Makes node 0 pause the writer on node 1 for several seconds, and returns that writer.
+  const LoopResult& StartLongPause() {
+    SlowDownFirstNode();
+    const LoopResult& writer =
+        StartLoop(1, [this](Filesystem& filesystem, std::string name) -> Task<Status> {
+          CO_RETURN_IF_ERROR(co_await filesystem.MakeNode(caller, {root, name}, S_IFREG));
+          co_return Status();
+        });
+    GetWorld().RunFor(1s);
+    GetWorld().Start(*cluster->GetNode(0).process, GetFilesystem(0).ListDirectory(caller, root));
+    EXPECT_TRUE(GetWorld().RunUntil([&] { return ReadState().is_paused; }, 20s));
+    EXPECT_GT(ReadState().pause_microseconds, 3'000'000);
+    return writer;
+  }
+};
+
+TEST_F(DirectoryStateTest, WritersEndPauseOfDeadListerAfterOneSecond) {
+  const LoopResult& writer = StartLongPause();
+  cluster->CrashNode(0);
+  StopLoopsAfter(2s);
+  EXPECT_EQ(writer.error_count, 0);
+  EXPECT_LT(writer.max_step_time / 1ms, 1200);
+}
+
+TEST_F(DirectoryStateTest, LiveListerKeepsItsPause) {
+  StartLongPause();
+  int block_read_count = 0;
+  InterceptFirstNode(kSlowLatency, [&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.data.size() == kBlockSize && ++block_read_count == 1;
+  });
+  GetWorld().RunFor(2500ms);
+  EXPECT_TRUE(ReadState().is_paused);
+}
+
+TEST_F(DirectoryStateTest, ChangeAdvancesObservedTimeDespiteTransientMediumError) {
+  const int64_t observed_time = RunTask(1, GetFilesystem(1).GetAttributes(root))->modification_time;
+  int write_count = 0;
+  InterceptFirstNode(0s, [&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = WritesRecord<DirectoryState>(command) && ++write_count == 1;
+  });
+  ASSERT_OK(MakeNode(0, {root, "file"}));
+  EXPECT_GT(ReadState().modification_time, observed_time);
+}
+
+}  // namespace
+}  // namespace diskbound

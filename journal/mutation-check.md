@@ -17,7 +17,7 @@ watch a test fail.
 | Exact substitutions, on a copy of the changed file only | Chosen. One object is compiled and linked ahead of the finished library, so all jobs share one build. It cannot change a header, which no rule has needed. |
 
 `make test` checks that each old text occurs exactly once. `make test-mutation` took 3 min 15 s with
-3 jobs (8 CPU minutes) on a 32-core virtual machine at a load of 60 to 120, so it is not part of CI.
+3 jobs (8 CPU minutes) on a 32-core virtual machine at a load of 60 to 120, so at first it was not part of CI.
 A mutant that times out is an error of the run, not a catch.
 
 ## Result
@@ -82,3 +82,14 @@ After the workload had changed, a third run caught 49 of 50 in 10.5 CPU minutes.
 been caught only by a seed, and survived. It got a scripted test, and so did the two latest catches,
 `drain_before_release` (seed 183) and `flush_before_rename` (seed 76). All three are now caught by
 those tests.
+
+## Running it in CI
+
+Checking only that substitutions apply missed one that no longer compiled. The program now contains all of
+the node's simulated tests, and a search through them is too slow for CI: one run was stopped after 30 CPU
+minutes. Each mutant therefore names a test that catches it, which `--update-tables` records. The search
+runs only if that test passes or is gone, so a renumbered seed costs time and does not fail the run.
+
+The first version gave up on a mutant when the search reached a test that also failed without it. Two such
+tests hid the verdicts of 26 of 66 mutants. The search now skips them, and accepts only a test that, run
+alone, fails with the mutant and passes without it.

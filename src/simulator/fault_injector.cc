@@ -12,13 +12,17 @@ constexpr std::array kFaultNames = {"fault.crash",
                                     "fault.heartbeat_delay",
                                     "fault.write_delay",
                                     "fault.write_delay_then_crash",
+                                    "fault.node_stall",
+                                    "fault.medium_error",
                                     "fault.read_delay",
                                     "fault.disconnection",
                                     "fault.cluster_crash",
                                     "fault.stall",
                                     "fault.device_crash",
                                     "fault.clock_step",
-                                    "fault.remount"};
+                                    "fault.remount",
+                                    "fault.full_thin_pool",
+                                    "fault.long_outage"};
 
 }  // namespace
 
@@ -97,6 +101,7 @@ void FaultInjector::InterceptCommand(const LunCommand& command, CommandPlan& pla
     // Either the pointer to the sectors or their contents is out of date by the time of the reply.
     (random_.GenerateBool(0.5) ? plan.request_delay : plan.reply_delay) += end - world_.Now();
   }
+  refusals_.InterceptCommand(command, plan);
   std::erase_if(triggers_, [&](Trigger& trigger) {
     if ((trigger.process != nullptr && trigger.process != command.process) ||
         (is_heartbeat && random_.GenerateBool(0.8)) || --trigger.remaining_command_count > 0) {
@@ -138,7 +143,11 @@ void FaultInjector::CrashNode(size_t node_index) {
 
 void FaultInjector::InjectFault(Fault fault, size_t node_index) {
   const char* const name = kFaultNames.at(static_cast<size_t>(fault));
-  const Duration duration = GenerateFaultDuration();
+  // Longer than the timeout of any call.
+  const bool is_long =
+      fault == Fault::kLongOutage || (fault == Fault::kMediumError && random_.GenerateBool(0.5));
+  const Duration duration = GenerateFaultDuration() + (is_long ? 6 : 0) * cluster_.GetLeasePeriod();
+  std::optional<size_t> affected_node = node_index;
   SimulatedNode& node = cluster_.GetNode(node_index);
   SimulatedLun& lun = cluster_.GetLun();
   CountBranch(name);
@@ -181,16 +190,35 @@ void FaultInjector::InjectFault(Fault fault, size_t node_index) {
     case Fault::kDisconnection:
       lun.Disconnect(node.name, duration);
       break;
+    case Fault::kLongOutage:
+      if (random_.GenerateBool(0.7)) {
+        lun.StallInitiator(node.name, duration);
+        break;
+      }
+      [[fallthrough]];
     case Fault::kStall:
       lun.Stall(duration);
+      affected_node.reset();
+      break;
+    case Fault::kNodeStall:
+      lun.StallInitiator(node.name, duration);
       break;
     case Fault::kDeviceCrash:
       lun.Crash(duration);
+      affected_node.reset();
+      break;
+    case Fault::kMediumError:
+      refusals_.AddMediumError(duration);
+      affected_node.reset();
+      break;
+    case Fault::kFullThinPool:
+      refusals_.FillThinPool(duration);
+      affected_node.reset();
       break;
     case Fault::kCount:
       return;
   }
-  cluster_.RecordFault(duration + lun.GetOptions().command_timeout);
+  cluster_.RecordFault(duration + lun.GetOptions().command_timeout, affected_node);
 }
 
 }  // namespace diskbound

@@ -1,6 +1,7 @@
 // Random faults. The seed picks which kinds occur, so that no kind hides the others.
 #pragma once
 
+#include "simulator/refusal_injector.h"
 #include "simulator/workload.h"
 
 namespace diskbound {
@@ -21,6 +22,8 @@ class FaultInjector {
     kHeartbeatDelay,
     kWriteDelay,
     kWriteDelayThenCrash,
+    kNodeStall,
+    kMediumError,
     kReadDelay,
     kDisconnection,
     kClusterCrash,
@@ -28,6 +31,8 @@ class FaultInjector {
     kDeviceCrash,
     kClockStep,
     kRemount,
+    kFullThinPool,
+    kLongOutage,
     kCount,
   };
   struct Trigger {
@@ -49,6 +54,7 @@ class FaultInjector {
   Workload& workload_;
   World& world_;
   Random random_;
+  RefusalInjector refusals_{cluster_, random_};
   std::vector<Fault> enabled_faults_;
   std::vector<Trigger> triggers_;
   int remaining_recoverer_fault_count_ = 0;

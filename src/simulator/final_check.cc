@@ -81,22 +81,11 @@ class FinalCheck {
   }
 
   Status RemoveEverything() {
-    // An attribute's removal needs a block. If quarantine holds the last, it follows the deletions.
-    std::vector<Operation> deferred_removals;
     for (const Operation& removal : removals_) {
-      const Result<const Operation*> result = Execute(ChooseNode(), removal);
-      if (HasErrorCode(result, ENOSPC) && removal.type == kRemoveExtendedAttribute &&
-          !CanEndQuarantine()) {
-        deferred_removals.push_back(removal);
-      } else {
-        RETURN_IF_ERROR(result);
-      }
+      RETURN_IF_ERROR(Execute(ChooseNode(), removal));
     }
     for (size_t index = 0; index < cluster_.GetNodeCount(); ++index) {
       cluster_.ReleaseAll(index);
-    }
-    for (const Operation& removal : deferred_removals) {
-      RETURN_IF_ERROR(Execute(ChooseNode(), removal));
     }
     return {};
   }

@@ -100,6 +100,12 @@ bool Operation::IsDurabilityBarrier() const {
   return type == kSync || type == kRename || type == kLink;
 }
 
+bool Operation::IsQuery() const {
+  using enum OperationType;
+  constexpr std::array kFileChanges = {kWrite, kSync, kFlush, kAllocate, kSetLock};
+  return !MayChangeNamespace() && !IsTruncation() && std::ranges::count(kFileChanges, type) == 0;
+}
+
 bool Operation::IsSynchronousWrite() const {
   return type == OperationType::kWrite && (opener->flags & O_DSYNC) != 0;
 }
@@ -150,9 +156,21 @@ Tick History::GetExpiryTick(const Operation& operation) const {
              : std::max(GetCloseTick(operation.incarnation), operation.invocation_tick + 1);
 }
 
-bool History::HasFaultBetween(Instant start, Instant end) const {
+bool History::MayHaveDiscardedWrites(const Operation& operation, Instant start, Instant end) const {
+  const auto affects_commit = [&](const auto& entry) {
+    const auto& [refusal, first_time] = entry;
+    return refusal.process_id == operation.process_id && first_time <= end &&
+           refusal.use != SectorUse::kMembership && refusal.use != SectorUse::kDirectory &&
+           (refusal.use != SectorUse::kFileInode || refusal.block == operation.inode.block);
+  };
+  return HasFaultBetween(start, end) &&
+         (!supports_drain || std::ranges::any_of(refusals, affects_commit));
+}
+
+bool History::HasFaultBetween(Instant start, Instant end, std::optional<size_t> node_index) const {
   return std::ranges::any_of(faults, [&](const Interval& fault) {
-    return fault.start <= end && start - 2 * lease_period <= fault.end;
+    return fault.start <= end && start - 2 * lease_period <= fault.end &&
+           (!node_index || !fault.node_index || fault.node_index == node_index);
   });
 }
 

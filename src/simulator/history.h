@@ -74,6 +74,8 @@ struct Operation {
   }
   // Whether it is of a type that must report the lost writes of its file.
   [[nodiscard]] bool IsDurabilityBarrier() const;
+  // Whether it neither changes nor commits anything.
+  [[nodiscard]] bool IsQuery() const;
   // A write through an O_SYNC or O_DSYNC handle.
   [[nodiscard]] bool IsSynchronousWrite() const;
   // Whether it is of a type that changes an inode's owner, mode or extended attributes.
@@ -153,10 +155,34 @@ using FileOperations = std::vector<const Operation*>;
 // Returns the error with which a checker rejects `operation`.
 tl::unexpected<Error> MakeViolation(const char* description, const Operation& operation);
 
+enum class SectorUse : uint8_t {
+  // Slots and flush requests, which no operation needs.
+  kMembership,
+  kJournal,
+  // The inode, the state record or a bucket of a directory.
+  kDirectory,
+  kFileInode,
+  // Bitmaps, windows, orphan queues and new blocks.
+  kAllocation,
+  // File data, extent tree nodes, extended attributes and lock lists.
+  kContents,
+};
+
 struct History {
   struct Interval {
     Instant start;
     Instant end;
+    // Set if the fault directly affects only this node.
+    std::optional<size_t> node_index;
+  };
+  struct Refusal {
+    auto operator<=>(const Refusal&) const = default;
+
+    uint32_t process_id = 0;
+    SectorUse use = SectorUse::kContents;
+    uint64_t block = 0;
+    // EIO for a medium error, and ENOSPC for a full thin pool.
+    int error = EIO;
   };
   // A write lock that the LUN showed when its holder's journal was closed.
   struct VoidLock {
@@ -173,13 +199,14 @@ struct History {
   // Returns the tick after which no new call may miss the effect of an operation with an unknown
   // outcome, if it ever has one. That is its return, or after a crash the closing of its journal.
   [[nodiscard]] Tick GetExpiryTick(const Operation& operation) const;
-  // Whether a write that timed out around then may have taken the last free blocks for good.
-  [[nodiscard]] bool MayHaveLostBlocks(Instant start, Instant end) const {
-    return !supports_drain && HasFaultBetween(start, end);
-  }
+  // Whether the process of `operation` may have failed to commit the writes to its file: the LUN
+  // refused a sector of the commit, or a write that timed out took the last free blocks for good.
+  [[nodiscard]] bool MayHaveDiscardedWrites(const Operation& operation, Instant start,
+                                            Instant end) const;
   // Whether a fault was active between `start` and `end`, or ended so shortly before that its
-  // recovery could still be running.
-  [[nodiscard]] bool HasFaultBetween(Instant start, Instant end) const;
+  // recovery could still be running. With `node_index`, the faults of other nodes do not count.
+  [[nodiscard]] bool HasFaultBetween(Instant start, Instant end,
+                                     std::optional<size_t> node_index = std::nullopt) const;
 
   InodeId root;
   Duration lease_period{};
@@ -191,6 +218,8 @@ struct History {
   std::map<Incarnation, Tick> journal_close_ticks;
   std::vector<VoidLock> void_locks;
   std::vector<Interval> faults;
+  // When each first occurred.
+  std::map<Refusal, Instant> refusals;
 };
 
 }  // namespace diskbound

@@ -9,6 +9,7 @@
 #include "simulator/loss_rules.h"
 #include "simulator/namespace_model.h"
 #include "simulator/permission_checker.h"
+#include "simulator/refusal_rules.h"
 
 namespace diskbound {
 namespace {
@@ -52,8 +53,8 @@ bool HasLostWrites(const IndexedHistory& index, const Operation& operation) {
 bool MayHaveFailed(const History& history, const Operation& operation) {
   const Operation& first = operation.opener != nullptr ? *operation.opener : operation;
   return history.GetFailureTick(first.first_incarnation) < operation.return_tick ||
-         (operation.inode != InodeId() &&
-          history.MayHaveLostBlocks(first.invocation_time, operation.return_time));
+         (operation.inode != InodeId() && (operation.opener != nullptr || !operation.IsQuery()) &&
+          history.MayHaveDiscardedWrites(operation, first.invocation_time, operation.return_time));
 }
 
 // The nodes' clocks run up to 3% fast.
@@ -71,6 +72,9 @@ bool HasCommitTimedOut(const History& history, const Operation& operation) {
 }
 
 bool IsIoErrorExplained(const IndexedHistory& index, const Operation& operation) {
+  if (operation.error_kind == ErrorKind::kMediumError) {
+    return MayNeedRefusedSector(index.history, index.timeline, operation, EIO);
+  }
   return MayHaveFailed(index.history, operation) || HasLostWrites(index, operation) ||
          HasCommitTimedOut(index.history, operation);
 }
@@ -86,6 +90,30 @@ bool IsReclamationError(const IndexedHistory& index, const Operation& operation)
           (operation.error == EIO && !IsIoErrorExplained(index, operation)));
 }
 
+bool IsTimeoutExplained(const History& history, const Operation& operation) {
+  const OperationType type = operation.type;
+  const bool may_wait_for_peer =
+      !operation.IsQuery() || type == kRead || type == kGetAttributes || type == kList;
+  // A change may give up early on an unresponsive node, and may share a wait for space that began
+  // before it. Listings are shared too.
+  const bool may_fail_early =
+      !operation.IsQuery() || type == kList || type == kRead ||
+      history.GetFailureTick(operation.first_incarnation) < operation.return_tick;
+  return (may_fail_early ||
+          HasWaitedFor(operation, std::min(history.lease_period, history.io_timeout))) &&
+         history.HasFaultBetween(
+             operation.invocation_time, operation.return_time,
+             may_wait_for_peer ? std::nullopt : std::optional(operation.node_index));
+}
+
+bool MayHaveFilledLockList(const IndexedHistory& index, const Operation& operation) {
+  const size_t request_count =
+      std::ranges::count_if(index.files.at(operation.inode), [&](const Operation* other) {
+        return other->type == kSetLock && other->invocation_tick < operation.return_tick;
+      });
+  return request_count > NodeLock::kMaxCount;
+}
+
 bool IsErrorExplained(const IndexedHistory& index, const Operation& operation) {
   const History& history = index.history;
   if (IsReclamationError(index, operation)) {
@@ -96,13 +124,14 @@ bool IsErrorExplained(const IndexedHistory& index, const Operation& operation) {
   switch (operation.error) {
     case EAGAIN:
       // CheckLockHistory decides about a refused lock.
-      return operation.type == kSetLock ||
-             history.HasFaultBetween(operation.invocation_time, operation.return_time);
+      return operation.type == kSetLock || IsTimeoutExplained(history, operation);
     case EIO:
       return IsIoErrorExplained(index, operation);
     case ENOSPC:
     case ENOLCK:
-      return operation.was_volume_full;
+      return operation.was_volume_full ||
+             MayNeedRefusedSector(history, index.timeline, operation, ENOSPC) ||
+             (operation.error == ENOLCK && MayHaveFilledLockList(index, operation));
     default:
       return true;
   }
@@ -157,7 +186,8 @@ Status CheckNamespace(const IndexedHistory& index) {
   std::vector<std::pair<Tick, const Operation*>> events;
   for (const Operation& operation : history.operations) {
     const bool is_checked_elsewhere = operation.error == EAGAIN || operation.error == ENOSPC ||
-                                      operation.error == ENOLCK || IsPermissionError(operation);
+                                      operation.error == ENOLCK || operation.error == EIO ||
+                                      IsPermissionError(operation);
     if (operation.commit_tick != kNever) {
       if (!operation.HasUnknownOutcome() &&
           (operation.error != 0 || operation.commit_tick > operation.return_tick)) {

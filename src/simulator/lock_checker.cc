@@ -117,7 +117,7 @@ Status CheckLockHistory(const History& history, const FileOperations& operations
     if (operation->type == kSetLock && lock.mode != LockMode::kUnlocked &&
         (operation->HasSucceeded() || operation->HasUnknownOutcome())) {
       const uint64_t last_offset = lock.kind == LockKind::kFlock ? 0 : lock.last_offset;
-      CHECK(last_offset < kLockedByteCount);
+      CHECK(last_offset - lock.first_offset < kLockedByteCount);
       for (uint64_t offset = lock.first_offset; offset <= last_offset; ++offset) {
         holds.push_back(MakeHold(history, operations, *operation, offset));
       }

@@ -5,7 +5,7 @@
 
 namespace diskbound {
 
-// fcntl locks must lie within this many bytes from the start of the file.
+// The maximum size of an fcntl lock, in bytes.
 inline constexpr uint64_t kLockedByteCount = 4;
 
 // A lock is certainly held from the return of its grant until its owner starts to change or release

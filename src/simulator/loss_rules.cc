@@ -78,7 +78,8 @@ bool IsClearedBefore(const History::VoidLock& lock, const FileOperations& operat
 Tick GetLossTick(const History& history, const FileOperations& operations,
                  const Operation& operation) {
   const Instant time = operation.invocation_time;
-  const Tick failure_tick = history.MayHaveLostBlocks(time, time + history.lease_period)
+  const Tick failure_tick = history.HasFaultBetween(time, time + history.lease_period) &&
+                                    history.MayHaveDiscardedWrites(operation, time, Instant::max())
                                 ? operation.return_tick
                                 : history.GetFailureTick(operation.incarnation);
   const bool may_be_lost = operation.type == kWrite && failure_tick != kNever &&
@@ -116,8 +117,8 @@ bool MayRefusePublication(const History& history, const FileOperations& operatio
       return has_failed && has_failed_handle(*other);
     }
     return other->type == kWrite && !IsConfirmedByHandle(*other, operations) &&
-           (has_failed ||
-            history.MayHaveLostBlocks(other->invocation_time, publication.return_time)) &&
+           (has_failed || history.MayHaveDiscardedWrites(*other, other->invocation_time,
+                                                         publication.return_time)) &&
            (!is_emptied(*other) || has_failed_handle(*other));
   });
 }
@@ -130,7 +131,7 @@ bool MayReportLoss(const History& history, InodeId inode, const FileOperations& 
   };
   const auto may_have_failed = [&](const Operation* write) {
     return write->type == kWrite && write->invocation_tick < barrier.return_tick &&
-           history.MayHaveLostBlocks(write->invocation_time, barrier.return_time) &&
+           history.MayHaveDiscardedWrites(*write, write->invocation_time, barrier.return_time) &&
            !IsConfirmedByHandle(*write, operations);
   };
   return std::ranges::any_of(history.void_locks, is_unreported) ||

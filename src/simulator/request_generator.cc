@@ -129,6 +129,10 @@ Operation RequestGenerator::GenerateRequest(OperationType type) {
     case kFlush:
       break;
   }
+  if ((type == kCreate || type == kOpen) && request.flags != O_RDONLY &&
+      random_.GenerateBool(options_.synchronous_probability)) {
+    request.flags |= O_SYNC;
+  }
   return request;
 }
 

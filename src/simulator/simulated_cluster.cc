@@ -7,6 +7,7 @@
 #include "simulator/commit_detection.h"
 #include "simulator/offline_tools.h"
 #include "simulator/operation_runner.h"
+#include "simulator/refusal_rules.h"
 #include "simulator/trace.h"
 
 namespace diskbound {
@@ -39,6 +40,7 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const SimulatedClusterOptions&
         spdlog::level::trace);
   });
   lun_.SetWriteObserver(std::bind_front(&SimulatedCluster::ObserveWrite, this));
+  lun_.SetRefusalObserver(std::bind_front(&SimulatedCluster::ObserveRefusal, this));
 }
 
 SimulatedCluster::~SimulatedCluster() {
@@ -80,7 +82,8 @@ Task<> SimulatedCluster::Mount(size_t index) {
   node.is_mounted = status.has_value();
   if (!status) {
     CountBranch("result.mount_failed");
-    if ((status.error().code != EAGAIN && status.error().code != EUSERS) ||
+    if ((status.error().code != EAGAIN && status.error().code != EUSERS &&
+         !HasRefusal(*node.process, status.error().code)) ||
         !history_.HasFaultBetween(start, world_.Now())) {
       ReportViolation(fmt::format("{} cannot mount: {}", node.name, outcome));
     }
@@ -166,7 +169,7 @@ void SimulatedCluster::PauseNode(size_t index) {
     Trace(world_, [&] { return node.name + " pauses"; });
     node.process->Pause();
     node.pause_fault = history_.faults.size();
-    history_.faults.push_back({world_.Now(), Instant::max()});
+    history_.faults.push_back({world_.Now(), Instant::max(), index});
   }
 }
 
@@ -180,14 +183,15 @@ void SimulatedCluster::ResumeNode(size_t index) {
   }
 }
 
-void SimulatedCluster::RecordFault(Duration duration) {
-  history_.faults.push_back({world_.Now(), world_.Now() + duration});
+void SimulatedCluster::RecordFault(Duration duration, std::optional<size_t> node_index) {
+  history_.faults.push_back({world_.Now(), world_.Now() + duration, node_index});
 }
 
 // A node can end its own incarnation long before the takeover. It then stops heartbeating.
 void SimulatedCluster::RecordFailure(Incarnation incarnation) {
   history_.failure_ticks.emplace(incarnation, heartbeat_ticks_[incarnation]);
-  RecordFault({});
+  const SimulatedProcess* const process = write_checker_.FindProcess(incarnation);
+  RecordFault({}, process != nullptr ? std::optional(GetNodeIndex(*process)) : std::nullopt);
 }
 
 void SimulatedCluster::Heal() {
@@ -274,8 +278,12 @@ void SimulatedCluster::ReleaseAll(size_t index) {
 bool SimulatedCluster::IsVolumeFull(const Operation& operation) {
   if (!full_volume_time_ || *full_volume_time_ < operation.invocation_time - GetLeasePeriod()) {
     const Result<CheckReport> report = CheckVolumeCopy();
-    if (!report ||
-        report->free_block_count > report->capacity_block_count / 8 + operation.size / kBlockSize) {
+    // The volume reserve is 1/64 of a small volume. A request also needs the node's reserve of 16
+    // blocks, and blocks for its metadata.
+    constexpr uint64_t kOverheadBlockCount = 32;
+    if (!report || report->free_block_count > report->capacity_block_count / 64 +
+                                                  kOverheadBlockCount +
+                                                  operation.size / kBlockSize) {
       return false;
     }
     full_volume_time_ = world_.Now();
@@ -315,6 +323,29 @@ void SimulatedCluster::ObserveWrite(const LunCommand& command, uint64_t sector,
     const std::optional<SlotBackup> before = view_.ReadRecord<SlotBackup>({sector});
     ObserveSlotChange(command, before ? std::optional(before->slot) : std::nullopt, backup->slot);
   }
+}
+
+void SimulatedCluster::ObserveRefusal(const LunCommand& command, const CommandPlan& plan) {
+  // In the order of SectorUse.
+  constexpr std::array kCounterNames = {"refusal.membership", "refusal.journal",
+                                        "refusal.directory",  "refusal.file_inode",
+                                        "refusal.allocation", "refusal.contents"};
+  const uint64_t sector = command.sector + plan.refused_sector_offset;
+  const History::Refusal refusal = {
+      .process_id = command.process->GetIdentity().process_id,
+      .use = command.kind == Command::Kind::kWrite ? SectorUse::kAllocation
+                                                   : GetSectorUse(view_, sector),
+      .block = sector / kSectorsPerBlock,
+      .error = plan.refusal_status == IoStatus::kNoSpace ? ENOSPC : EIO};
+  CountBranch(kCounterNames.at(static_cast<size_t>(refusal.use)));
+  Trace(world_, [&] { return "refuses " + FormatCommand(command, superblock_); });
+  history_.refusals.emplace(refusal, world_.Now());
+}
+
+bool SimulatedCluster::HasRefusal(const SimulatedProcess& process, int error) const {
+  return std::ranges::any_of(history_.refusals, [&](const auto& entry) {
+    return entry.first.process_id == process.GetIdentity().process_id && entry.first.error == error;
+  });
 }
 
 void SimulatedCluster::ObserveCommit(const LunCommand& command, const VolumeView& after) {

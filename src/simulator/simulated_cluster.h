@@ -90,7 +90,7 @@ class SimulatedCluster {
   void PauseNode(size_t index);
   void ResumeNode(size_t index);
   // Declares a fault that the caller injects, so that it can explain errors and takeovers.
-  void RecordFault(Duration duration);
+  void RecordFault(Duration duration, std::optional<size_t> node_index = std::nullopt);
   // Ends every fault, and removes the interceptor. Crashed nodes stay down.
   void Heal();
 
@@ -116,10 +116,12 @@ class SimulatedCluster {
   // Ends the node's process once the running task has yielded, unless it has ended by then.
   void ScheduleExit(size_t index, std::optional<Duration> restart_delay);
   void ObserveWrite(const LunCommand& command, uint64_t sector, std::span<const uint8_t> bytes);
+  void ObserveRefusal(const LunCommand& command, const CommandPlan& plan);
   void ObserveCommit(const LunCommand& command, const VolumeView& after);
   void ObserveJournalClose(Incarnation incarnation, const VolumeView& after);
   void ObserveSlotChange(const LunCommand& command, const std::optional<Slot>& before,
                          const Slot& after);
+  [[nodiscard]] bool HasRefusal(const SimulatedProcess& process, int error) const;
   bool IsVolumeFull(const Operation& operation);
 
   World world_;

@@ -26,6 +26,10 @@ void SimulatedLun::Stall(Duration duration) {
   stall_end_ = std::max(stall_end_, world_.Now() + duration);
 }
 
+void SimulatedLun::StallInitiator(const std::string& initiator, Duration duration) {
+  initiator_stall_ends_[initiator] = world_.Now() + duration;
+}
+
 void SimulatedLun::Crash(Duration downtime) {
   outage_end_ = std::max(outage_end_, world_.Now() + downtime);
   AbortRequests([](const Request&) { return true; });
@@ -47,6 +51,7 @@ void SimulatedLun::Heal() {
   options_.faults = {};
   stall_end_ = outage_end_ = {};
   disconnection_ends_.clear();
+  initiator_stall_ends_.clear();
   for (const auto& [order, request] : requests_) {
     request->plan.is_held = false;
     request->plan.reply_delay = GenerateLatency();
@@ -139,6 +144,9 @@ Task<IoStatus> SimulatedLun::Submit(RequestPointer request) {
   if (request->control) {
     requests_.erase(request->order);
   }
+  if (status == plan.refusal_status && refusal_observer_) {
+    refusal_observer_(*request, plan);
+  }
   co_return status;
 }
 
@@ -150,8 +158,9 @@ void SimulatedLun::ExecuteNextPart(const RequestPointer& request) {
   if (!requests_.contains(request->order)) {
     return;
   }
-  if (world_.Now() < stall_end_) {
-    ScheduleExecution(request, stall_end_ - world_.Now() + GenerateLatency());
+  if (const Instant end = std::max(stall_end_, initiator_stall_ends_[request->initiator]);
+      world_.Now() < end) {
+    ScheduleExecution(request, end - world_.Now() + GenerateLatency());
     return;
   }
   if (request->parts.size() == 1) {
@@ -175,7 +184,7 @@ IoStatus SimulatedLun::ApplyNextPart(Request& request) {
     return IoStatus::kOk;
   }
   if (request.plan.is_refused || !store_.ContainsRange(request.sector, request.data.size())) {
-    return IoStatus::kFailed;
+    return request.plan.refusal_status;
   }
   const std::span bytes =
       std::span(request.data).subspan(offset * kSectorSize, count * kSectorSize);

@@ -55,8 +55,11 @@ struct CommandPlan {
   bool is_abandoned_early = false;
   bool is_split = false;
   bool is_torn = false;
-  // The sender gets kFailed and no sector changes.
+  // The sender gets `refusal_status` and no sector changes.
   bool is_refused = false;
+  IoStatus refusal_status = IoStatus::kFailed;
+  // Which of the command's sectors causes the refusal.
+  uint64_t refused_sector_offset = 0;
   // The registration is checked at the submission instead of the execution.
   bool is_admitted_early = false;
 };
@@ -82,6 +85,8 @@ class SimulatedLun {
   // Called just before `command` stores `bytes` at `sector`: once, or per part if it is split.
   using WriteObserver = std::function<void(const LunCommand& command, uint64_t sector,
                                            std::span<const uint8_t> bytes)>;
+  // Called when the sender of `command` learns that it was refused.
+  using RefusalObserver = std::function<void(const LunCommand& command, const CommandPlan& plan)>;
 
   SimulatedLun(World& world, SectorStore store, const LunOptions& options)
       : world_(world), store_(std::move(store)), options_(options) {}
@@ -98,9 +103,12 @@ class SimulatedLun {
   [[nodiscard]] bool IsAbortPending(uint64_t key) const { return pending_aborts_.contains(key); }
   void SetInterceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
   void SetWriteObserver(WriteObserver observer) { write_observer_ = std::move(observer); }
+  void SetRefusalObserver(RefusalObserver observer) { refusal_observer_ = std::move(observer); }
 
   // Executes nothing for `duration`, and then the queued commands in any order.
   void Stall(Duration duration);
+  // Like Stall(), for the commands of `initiator`.
+  void StallInitiator(const std::string& initiator, Duration duration);
   // Ends every command, executed, torn or not, with kUnknown, and is unreachable for `downtime`.
   void Crash(Duration downtime);
   // For `duration`, new requests of `initiator` are lost.
@@ -147,12 +155,14 @@ class SimulatedLun {
   ReservationTable reservations_;
   Interceptor interceptor_;
   WriteObserver write_observer_;
+  RefusalObserver refusal_observer_;
   uint64_t command_count_ = 0;
   uint64_t request_count_ = 0;
   std::map<uint64_t, RequestPointer> requests_;
   // The orders of the requests that each removed key had on the LUN.
   std::map<uint64_t, std::set<uint64_t>> pending_aborts_;
   Instant stall_end_{};
+  std::map<std::string, Instant> initiator_stall_ends_;
   Instant outage_end_{};
   std::map<std::string, Instant> disconnection_ends_;
 };

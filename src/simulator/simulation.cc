@@ -23,6 +23,7 @@ SimulatedClusterOptions GenerateOptions(Random& random, bool is_nearly_full) {
                                                    : random.GenerateLogarithmic(2, 6);
   FormatOptions& format = options.format;
   format.lease_period = random.ChooseValue<Duration>({2s, 5s, 20s});
+  options.io_timeout = format.lease_period * random.ChooseValue({1, 2, 5, 20, 20}) / 10;
 
   LunOptions& lun = options.lun;
   lun.has_reservations = random.GenerateBool(0.5);
@@ -80,10 +81,10 @@ class Simulation {
     Trace(world_, [&] {
       return fmt::format(
           "{} nodes, {} slots, {} groups, lease period {} ms, command timeout {} ms, reservations "
-          "{}, drain {}",
+          "{}, drain {}, I/O timeout {} ms",
           options_.node_count, options_.format.slot_count, *options_.format.group_count,
           options_.format.lease_period / 1ms, options_.lun.command_timeout / 1ms,
-          options_.lun.has_reservations, options_.lun.supports_drain);
+          options_.lun.has_reservations, options_.lun.supports_drain, *options_.io_timeout / 1ms);
     });
     RETURN_IF_ERROR(StartNodes());
     RETURN_IF_ERROR(RunWorkload());

@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "runtime/coverage.h"
+
 namespace diskbound {
 namespace {
 
@@ -95,8 +97,11 @@ Task<> Workload::RunClient(size_t node_index) {
   for (const Instant start :
        std::span(round_starts_).subspan(std::max<size_t>(first_round, 1) - 1)) {
     co_await runtime.Sleep(start - world.Now());
-    if (options_.opens_many_files && !has_opened_many_files_ && random_.GenerateBool(0.1)) {
+    if (options_.open_file_count > 0 && !has_opened_many_files_ && random_.GenerateBool(0.1)) {
       co_await OpenManyFiles(client);
+    }
+    if (options_.fills_lock_list && !has_filled_lock_list_ && random_.GenerateBool(0.1)) {
+      co_await FillLockList(client);
     }
     if (options_.churns_files && churn_count_ < kMaxChurnCount && random_.GenerateBool(0.3)) {
       co_await ChurnFiles(client);
@@ -213,15 +218,41 @@ Task<> Workload::RunPathOperation(Client& client) {
   co_await Execute(client, std::move(request));
 }
 
-// More files than a slot can list. They stay open until the client closes them one by one.
+// Files of equal size have inodes at a constant stride. Most are unlinked, and all are read after
+// the reclaimer has had time to free them. They stay open until the client closes them one by one.
 Task<> Workload::OpenManyFiles(Client& client) {
   has_opened_many_files_ = true;
-  for (size_t count = 0; count < Slot::kMaxOpenInodeCount + 8; ++count) {
+  const uint64_t size = random_.ChooseValue({0, 1, 3}) * kBlockSize;
+  for (size_t count = 0; count < options_.open_file_count && !is_stopped_; ++count) {
     const EntryName entry = {cluster_.GetRoot(), fmt::format("open{}", count)};
-    co_await Execute(client, {.type = kCreate, .entry = entry, .flags = O_RDWR});
-    if (random_.GenerateBool(0.5)) {
+    const Operation* const opener =
+        co_await Execute(client, {.type = kCreate, .entry = entry, .flags = O_RDWR | O_SYNC});
+    if (opener->HasSucceeded() && size > 0) {
+      co_await AccessFile(client,
+                          {.type = kWrite, .inode = opener->inode, .opener = opener, .size = size});
+    }
+    if (random_.GenerateBool(0.8)) {
       co_await Execute(client, {.type = kUnlink, .entry = entry});
     }
+  }
+  co_await cluster_.GetNode(client.node_index).process->Sleep(cluster_.GetLeasePeriod() / 2);
+  for (const Operation* opener : client.openers) {
+    co_await Execute(client, {.type = kRead, .opener = opener, .offset = 0, .size = kBlockSize});
+  }
+}
+
+// Locks on alternate bytes do not merge.
+Task<> Workload::FillLockList(Client& client) {
+  has_filled_lock_list_ = true;
+  const EntryName entry = {cluster_.GetRoot(), "locks"};
+  const Operation* const opener =
+      co_await Execute(client, {.type = kCreate, .entry = entry, .flags = O_RDWR});
+  for (uint64_t index = 0;
+       index < NodeLock::kMaxCount + 4 && opener->HasSucceeded() && !is_stopped_; ++index) {
+    co_await Execute(client,
+                     {.type = kSetLock,
+                      .opener = opener,
+                      .lock = {LockKind::kFcntl, LockMode::kExclusive, 2 * index, 2 * index}});
   }
 }
 
@@ -254,8 +285,16 @@ Task<const Operation*> Workload::Execute(Client& client, Operation request) {
   if (cluster_.HasConflictingOperation(client.node_index, request)) {
     co_return nullptr;
   }
-  const Operation* const operation =
-      co_await cluster_.Execute(client.node_index, std::move(request));
+  const auto has_timed_out = [](const Operation& attempt) {
+    return attempt.error_kind == ErrorKind::kUnavailable ||
+           attempt.error_kind == ErrorKind::kUnknownOutcome;
+  };
+  const Operation* operation = co_await cluster_.Execute(client.node_index, request);
+  while (has_timed_out(*operation) && !is_stopped_ &&
+         random_.GenerateBool(options_.retry_probability)) {
+    CountBranch("run.operation_retried");
+    operation = co_await cluster_.Execute(client.node_index, request);
+  }
   if (operation->handle != 0) {
     client.openers.push_back(operation);
   }

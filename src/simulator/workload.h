@@ -44,10 +44,12 @@ class Workload {
   Task<> RunPathOperation(Client& client);
   Task<EntryName> ResolvePath(Client& client, uint32_t caller);
   Task<> OpenManyFiles(Client& client);
+  Task<> FillLockList(Client& client);
   Task<> ChurnFiles(Client& client);
   Task<> CloseFile(Client& client, size_t opener_index);
   Task<> AccessFile(Client& client, Operation request);
   // Returns null, without running it, if `request` conflicts with another client's on the node.
+  // May repeat a request that times out, and then returns the last attempt.
   Task<const Operation*> Execute(Client& client, Operation request);
 
   SimulatedCluster& cluster_;
@@ -61,6 +63,7 @@ class Workload {
   size_t running_node_count_ = 0;
   size_t churn_count_ = 0;
   bool has_opened_many_files_ = false;
+  bool has_filled_lock_list_ = false;
   bool is_stopped_ = false;
 };
 

@@ -79,7 +79,11 @@ WorkloadOptions GenerateWorkloadOptions(Random& random, size_t node_count) {
       std::min<uint64_t>(options.file_span, random.ChooseValue({100, 5000, 20000, 200000}));
   options.publish_probability = random.ChooseValue({0.0, 0.02, 0.2});
   options.close_probability = random.ChooseValue({0.01, 0.05, 0.2});
-  options.opens_many_files = random.GenerateBool(0.05);
+  options.synchronous_probability = random.ChooseValue({0.0, 0.1, 0.7});
+  options.retry_probability = random.ChooseValue({0.0, 0.7});
+  // More than a slot can list, or also more than the smallest open lists and orphan queues hold.
+  options.open_file_count = random.GenerateBool(0.06) ? random.ChooseValue({36, 36, 250}) : 0;
+  options.fills_lock_list = random.GenerateBool(0.02);
   options.churns_files = random.GenerateBool(0.1);
   options.path_probability = random.ChooseValue({0.0, 0.0, 0.0, 0.1, 0.7});
   options.user_probability = random.ChooseValue({0.0, 0.0, 0.3, 0.9});

@@ -19,8 +19,14 @@ struct WorkloadOptions {
   double path_probability = 0;
   // Of an operation's caller not being root.
   double user_probability = 0;
-  // Whether a client may open more files than a slot can list.
-  bool opens_many_files = false;
+  // Of O_SYNC on a new writable handle.
+  double synchronous_probability = 0;
+  // Of repeating an operation that has timed out.
+  double retry_probability = 0;
+  // How many files one client may keep open, or 0 for a few.
+  size_t open_file_count = 0;
+  // Whether a client may request more locks than a file's list holds.
+  bool fills_lock_list = false;
   // Whether clients may issue bursts of concurrent changes.
   bool churns_files = false;
   // Each type appears as often as its weight.

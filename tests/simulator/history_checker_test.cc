@@ -383,6 +383,62 @@ TEST_F(HistoryCheckerTest, RejectsFailedUnlinkThatFollowsALaterLookup) {
   ExpectVerdict("valid");
 }
 
+TEST_F(HistoryCheckerTest, LookupTimesOutOnlyAfterAWaitAndAFaultOfItsNode) {
+  Operation& lookup = Complete({.type = kLookup, .entry = {kRoot, "a"}});
+  TimeOut(lookup, EAGAIN);
+  history.faults.back().node_index = 1;
+  ExpectVerdict("no fault explains");
+  lookup.node_index = 1;
+  ExpectVerdict("valid");
+  lookup.return_time = history.lease_period / 2;
+  ExpectVerdict("no fault explains");
+}
+
+TEST_F(HistoryCheckerTest, MediumErrorFailsOnlyOperationsThatNeedItsSector) {
+  history.faults.push_back({});
+  Operation& read = ReadOnPeer({});
+  read.error = EIO;
+  read.error_kind = ErrorKind::kMediumError;
+  for (const SectorUse use : {SectorUse::kMembership, SectorUse::kDirectory, SectorUse::kAllocation,
+                              SectorUse::kFileInode}) {
+    history.refusals[{.use = use, .block = kDirectory.block}] = {};
+  }
+  history.refusals[{.process_id = 2, .use = SectorUse::kFileInode, .block = kFile.block}] = {};
+  ExpectVerdict("no state");
+  history.refusals[{.use = SectorUse::kFileInode, .block = kFile.block}] = {};
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, RejectsLossByAMediumErrorInAnotherInode) {
+  history.faults.push_back({});
+  Append();
+  ReadOnPeer({});
+  history.refusals[{.use = SectorUse::kFileInode, .block = kDirectory.block}] = {};
+  ExpectVerdict("no order");
+  history.refusals[{.use = SectorUse::kFileInode, .block = kFile.block}] = {};
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, OnlyAFullPoolTurnsARefusalIntoEnospc) {
+  history.faults.push_back({});
+  Append().error = ENOSPC;
+  history.refusals[{.use = SectorUse::kAllocation}] = {};
+  ExpectVerdict("no fault explains");
+  history.refusals[{.use = SectorUse::kAllocation, .error = ENOSPC}] = {};
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, RejectsEnolckBeforeTheLockListIsFull) {
+  for (size_t index = 1; index < NodeLock::kMaxCount; ++index) {
+    Lock(1, LockMode::kExclusive, 2 * index);
+  }
+  Operation& last = Lock(1, LockMode::kExclusive);
+  Lock(2, LockMode::kExclusive, 1).error = ENOLCK;
+  ExpectVerdict("valid");
+  last.error = ENOLCK;
+  ExpectVerdict("no fault explains");
+}
+
 TEST_F(HistoryCheckerTest, RejectsEarlyAndLateTimeouts) {
   Operation& unlink = Complete({.type = kUnlink, .entry = {kRoot, "a"}});
   TimeOut(unlink, EIO);

@@ -22,10 +22,6 @@ TEST_P(FixedSeedTest, Passes) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FixedSeedTest, testing::Range(0, 500, kSeedsPerTest));
 
-TEST(SimulateCommandTest, NodeThatIsTakenOverWhileItWaitsForSpaceDoesNotReportEnospc) {
-  EXPECT_THAT(RunSeeds(1088039, 1, 1), ExitsWith(0));
-}
-
 // The two processes differ in their addresses, and so in the order of their hash tables.
 TEST(SimulateCommandTest, SameSeedsGiveTheSameRun) {
   const CommandOutput first = RunSeeds(1000, 30, 1);

@@ -1,0 +1,77 @@
+#include "simulator/refusal_rules.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "format/slot_area.h"
+
+namespace diskbound {
+namespace {
+
+using enum OperationType;
+
+bool MayUseInode(const CommitTimeline& timeline, const Operation& operation, uint64_t block) {
+  const auto is_named = [&](const EntryName& entry) {
+    return std::ranges::count(timeline.GetEntryInodes(entry, operation), block, &InodeId::block) >
+           0;
+  };
+  return operation.inode.block == block || is_named(operation.entry) || is_named(operation.target);
+}
+
+bool MayUseSector(const CommitTimeline& timeline, const Operation& operation,
+                  const History::Refusal& refusal) {
+  const OperationType type = operation.type;
+  switch (refusal.use) {
+    case SectorUse::kMembership:
+      return false;
+    case SectorUse::kJournal:
+      return true;
+    case SectorUse::kDirectory:
+      return type < kOpen && type != kReadLink;
+    case SectorUse::kFileInode:
+      return MayUseInode(timeline, operation, refusal.block);
+    case SectorUse::kAllocation:
+      return !operation.IsQuery();
+    case SectorUse::kContents:
+      return !operation.IsQuery() || type == kRead || type == kReadLink || type == kTestLock ||
+             type == kGetExtendedAttribute || type == kListExtendedAttributes;
+  }
+  return false;
+}
+
+}  // namespace
+
+SectorUse GetSectorUse(const VolumeView& view, uint64_t sector) {
+  const std::optional<RecordImage> image = view.ReadImage(sector);
+  if (!image) {
+    return SectorUse::kContents;
+  }
+  const Bytes& body = image->body;
+  if (const std::optional<Inode> inode = DecodeBody<Inode>(body)) {
+    // Inodes of garbage have no file type.
+    return S_ISDIR(inode->mode)          ? SectorUse::kDirectory
+           : (inode->mode & S_IFMT) != 0 ? SectorUse::kFileInode
+                                         : SectorUse::kAllocation;
+  }
+  if (HasType<Slot>(body) || HasType<SlotBackup>(body) || HasType<FlushRequests>(body)) {
+    return SectorUse::kMembership;
+  }
+  if (HasType<Journal>(body)) {
+    return SectorUse::kJournal;
+  }
+  // Apart from inodes, only a directory's records are in allocated blocks.
+  return image->allocation_id != 0 ? SectorUse::kDirectory : SectorUse::kAllocation;
+}
+
+bool MayNeedRefusedSector(const History& history, const CommitTimeline& timeline,
+                          const Operation& operation, int error) {
+  return history.HasFaultBetween(operation.invocation_time, operation.return_time) &&
+         std::ranges::any_of(history.refusals, [&](const auto& entry) {
+           const auto& [refusal, first_time] = entry;
+           return refusal.process_id == operation.process_id && refusal.error == error &&
+                  first_time <= operation.return_time && MayUseSector(timeline, operation, refusal);
+         });
+}
+
+}  // namespace diskbound

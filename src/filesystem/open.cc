@@ -22,6 +22,13 @@ int GetAccessMask(int flags, bool is_execution) {
 
 Task<Status> SyncFile(Node& node, Session& session, FileHandle handle) {
   CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(handle));
+  // A loss that only the buffer records must reach the inode, where ReportLostWrites finds it.
+  if (File& file = *opened->file; file.buffer && file.buffer->HasUnreportedLoss()) {
+    const Semaphore::Permit permit = co_await file.mutex.Acquire();
+    if (file.buffer) {
+      CO_RETURN_IF_ERROR(co_await node.locks.Commit(file, false));
+    }
+  }
   // A file that is synced once is usually closed next, and releasing the lock now saves a commit.
   // One that is synced again is usually written again.
   const bool releases = opened->file->sync_count++ == 0;

@@ -72,11 +72,14 @@ bool HasCommitTimedOut(const History& history, const Operation& operation) {
 }
 
 bool IsIoErrorExplained(const IndexedHistory& index, const Operation& operation) {
-  if (operation.error_kind == ErrorKind::kMediumError) {
-    return MayNeedRefusedSector(index.history, index.timeline, operation, EIO);
+  const History& history = index.history;
+  if (operation.error_kind != ErrorKind::kDataLoss &&
+      MayNeedRefusedSector(history, index.timeline, operation)) {
+    return true;
   }
-  return MayHaveFailed(index.history, operation) || HasLostWrites(index, operation) ||
-         HasCommitTimedOut(index.history, operation);
+  return operation.error_kind != ErrorKind::kMediumError &&
+         (MayHaveFailed(history, operation) || HasLostWrites(index, operation) ||
+          HasCommitTimedOut(history, operation));
 }
 
 // A file without links may be reclaimed under a silent node, which then loses its writes. Only that
@@ -130,7 +133,7 @@ bool IsErrorExplained(const IndexedHistory& index, const Operation& operation) {
     case ENOSPC:
     case ENOLCK:
       return operation.was_volume_full ||
-             MayNeedRefusedSector(history, index.timeline, operation, ENOSPC) ||
+             MayNeedRefusedSector(history, index.timeline, operation) ||
              (operation.error == ENOLCK && MayHaveFilledLockList(index, operation));
     default:
       return true;

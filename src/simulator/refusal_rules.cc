@@ -16,21 +16,26 @@ bool MayUseInode(const CommitTimeline& timeline, const Operation& operation, uin
     return std::ranges::count(timeline.GetEntryInodes(entry, operation), block, &InodeId::block) >
            0;
   };
-  return operation.inode.block == block || is_named(operation.entry) || is_named(operation.target);
+  return operation.inode.block == block || operation.entry.directory.block == block ||
+         operation.target.directory.block == block || is_named(operation.entry) ||
+         is_named(operation.target);
 }
 
 bool MayUseSector(const CommitTimeline& timeline, const Operation& operation,
                   const History::Refusal& refusal) {
   const OperationType type = operation.type;
+  // The block of a reclaimed inode may have any use by now.
+  if (MayUseInode(timeline, operation, refusal.block)) {
+    return true;
+  }
   switch (refusal.use) {
     case SectorUse::kMembership:
+    case SectorUse::kFileInode:
       return false;
     case SectorUse::kJournal:
       return true;
     case SectorUse::kDirectory:
       return type < kOpen && type != kReadLink;
-    case SectorUse::kFileInode:
-      return MayUseInode(timeline, operation, refusal.block);
     case SectorUse::kAllocation:
       return !operation.IsQuery();
     case SectorUse::kContents:
@@ -38,6 +43,15 @@ bool MayUseSector(const CommitTimeline& timeline, const Operation& operation,
              type == kGetExtendedAttribute || type == kListExtendedAttributes;
   }
   return false;
+}
+
+bool MayCauseError(const History::Refusal& refusal, int error) {
+  if (error == EIO) {
+    return refusal.error == EIO;
+  }
+  // Free blocks are unavailable while no transaction can move them into the window.
+  return refusal.error == ENOSPC || refusal.use == SectorUse::kAllocation ||
+         refusal.use == SectorUse::kJournal;
 }
 
 }  // namespace
@@ -65,12 +79,13 @@ SectorUse GetSectorUse(const VolumeView& view, uint64_t sector) {
 }
 
 bool MayNeedRefusedSector(const History& history, const CommitTimeline& timeline,
-                          const Operation& operation, int error) {
+                          const Operation& operation) {
   return history.HasFaultBetween(operation.invocation_time, operation.return_time) &&
          std::ranges::any_of(history.refusals, [&](const auto& entry) {
            const auto& [refusal, first_time] = entry;
-           return refusal.process_id == operation.process_id && refusal.error == error &&
-                  first_time <= operation.return_time && MayUseSector(timeline, operation, refusal);
+           return refusal.process_id == operation.process_id &&
+                  MayCauseError(refusal, operation.error) && first_time <= operation.return_time &&
+                  MayUseSector(timeline, operation, refusal);
          });
 }
 

@@ -9,9 +9,9 @@ namespace diskbound {
 // Returns what a read or a compare-and-write of `sector` is for.
 SectorUse GetSectorUse(const VolumeView& view, uint64_t sector);
 
-// Whether the LUN refused the process of `operation`, with `error`, a sector that the operation may
-// need. `error` is EIO or ENOSPC.
+// Whether the LUN refused its process a sector that `operation` may need, in a way that explains
+// the error of `operation`, which is EIO, ENOSPC or ENOLCK.
 bool MayNeedRefusedSector(const History& history, const CommitTimeline& timeline,
-                          const Operation& operation, int error);
+                          const Operation& operation);
 
 }  // namespace diskbound

@@ -7,11 +7,16 @@
 namespace diskbound {
 namespace {
 
-// Returns a real error in preference to a conflict.
+// A conflict means a stale read set, and the next attempt may not need a damaged sector in it.
+int GetSeverity(const Status& status) {
+  return status ? 0 : IsDamage(status) ? 1 : HasErrorKind(status, ErrorKind::kConflict) ? 2 : 3;
+}
+
+// Returns the most severe result.
 Task<Status> AwaitSteps(std::vector<Task<Status>> steps) {
   Status result;
   for (Status& status : co_await WhenAll(std::move(steps))) {
-    if (!status && (result || result.error().kind == ErrorKind::kConflict)) {
+    if (GetSeverity(status) > GetSeverity(result)) {
       result = std::move(status);
     }
   }

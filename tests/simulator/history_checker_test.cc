@@ -419,10 +419,10 @@ TEST_F(HistoryCheckerTest, RejectsLossByAMediumErrorInAnotherInode) {
   ExpectVerdict("valid");
 }
 
-TEST_F(HistoryCheckerTest, OnlyAFullPoolTurnsARefusalIntoEnospc) {
+TEST_F(HistoryCheckerTest, UnreadableDataDoesNotExplainEnospc) {
   history.faults.push_back({});
   Append().error = ENOSPC;
-  history.refusals[{.use = SectorUse::kAllocation}] = {};
+  history.refusals[{.use = SectorUse::kContents}] = {};
   ExpectVerdict("no fault explains");
   history.refusals[{.use = SectorUse::kAllocation, .error = ENOSPC}] = {};
   ExpectVerdict("valid");

@@ -81,14 +81,15 @@ bool IsEmptyLeaf(const Snapshot& snapshot) {
 }
 
 Task<> MergeEmptyBuckets(TransactionRunner& runner, std::vector<RecordAddress> ancestors) {
-  const auto is_spread = [&, &claims = runner.GetReader().GetClaims()] {
+  ClaimTable& claims = runner.GetReader().GetClaims();
+  for (; !ancestors.empty(); ancestors.pop_back()) {
     const ClaimKey key = {ClaimType::kSlowWriter, ancestors.front().sector};
-    return ancestors.size() <= kSpreadDepth &&
-           (claims.HasOwnClaim(key) || claims.HasPeerClaim(key));
-  };
-  while (!ancestors.empty() && !is_spread() &&
-         (co_await MergeChildren(runner, ancestors.back())).value_or(false)) {
-    ancestors.pop_back();
+    const bool may_merge =
+        ancestors.size() > kSpreadDepth ||
+        co_await claims.WaitUntilUnclaimed(runner.GetChannel(), key, ancestors.back().sector);
+    if (!may_merge || !(co_await MergeChildren(runner, ancestors.back())).value_or(false)) {
+      break;
+    }
   }
 }
 

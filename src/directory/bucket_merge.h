@@ -10,7 +10,7 @@ bool IsEmptyLeaf(const Snapshot& snapshot);
 
 // Merges the children of each of `ancestors`, from the last to the first, for as long as they are
 // all empty. A merge only saves space, so errors are ignored. `ancestors` starts at the root.
-// What is kept for a slow writer (see kSpreadDepth) is merged by a later removal, listing or rmdir.
+// Merges above kSpreadDepth wait until the directory has no slow writer.
 Task<> MergeEmptyBuckets(TransactionRunner& runner, std::vector<RecordAddress> ancestors);
 
 // Turns the root bucket of `directory` into a tombstone, which defeats every racing insertion.

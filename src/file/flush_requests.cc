@@ -11,8 +11,31 @@ constexpr Duration kResponseTimeout = std::chrono::milliseconds(1200);
 // The time in which a healthy `holder` commits a small file. Each call waits for this long, because
 // a holder that cannot commit one file may be able to commit the others.
 Duration GetMinWaitTime(Session& session, Incarnation holder) {
-  return std::chrono::milliseconds(15) + session.GetVolume().GetLatency() * 16 +
-         std::min(session.GetReader().GetClaims().GetPeerLatency(holder) * 12, kResponseTimeout);
+  const Duration latency = session.GetReader().GetClaims().GetPeerLatency(holder);
+  const bool is_silent = latency == Duration::zero();
+  return is_silent ? latency
+                   : std::min(std::chrono::milliseconds(20) + latency * 12, kResponseTimeout);
+}
+
+Task<Status> AddFlushRequest(Session& session, Incarnation holder, InodeId id) {
+  CO_ASSIGN_OR_RETURN(const std::optional<uint32_t> slot,
+                      co_await session.GetMembership().FindSlot(holder));
+  if (!slot) {
+    co_return Status();
+  }
+  const RecordAddress address = session.GetVolume().GetSuperblock().GetFlushRequestsAddress(*slot);
+  // If the record is damaged, the holder still releases the lock when it gets old.
+  Result<BareRecord<FlushRequests>> record =
+      co_await session.GetVolume().ReadBare<FlushRequests>(address);
+  if (!record || std::ranges::count(record->value.inodes, InodeBlock{id.block}) > 0 ||
+      record->value.inodes.size() >= FlushRequests::kCapacity) {
+    co_return Status();
+  }
+  CountBranch("file.flush_requested");
+  FlushRequests requests = record->value;
+  requests.inodes.push_back({id.block});
+  std::ignore = co_await session.GetChannel().Replace(address, *record, std::move(requests));
+  co_return session.IsRevoked() ? MakeError(ErrorKind::kRevoked) : Status();
 }
 
 }  // namespace
@@ -43,29 +66,13 @@ Task<Status> FlushRequester::RequestFlush(Session& session, InodeId id, const In
   }
   const Incarnation holder = inode.writer;
   session.GetStatistics().awaited_incarnation = holder;
+  CO_RETURN_IF_ERROR(co_await AddFlushRequest(session, holder, id));
   if ((co_await GetCallContext()).HoldsDirectoryLock() &&
       co_await IsHolderStalled(session, id, inode) && wait_time > GetMinWaitTime(session, holder)) {
     CountBranch("file.holder_unresponsive");
     co_return MakeError(ErrorKind::kUnavailable);
   }
-  CO_ASSIGN_OR_RETURN(const std::optional<uint32_t> slot,
-                      co_await session.GetMembership().FindSlot(holder));
-  if (!slot) {
-    co_return Status();
-  }
-  const RecordAddress address = session.GetVolume().GetSuperblock().GetFlushRequestsAddress(*slot);
-  // If the record is damaged, the holder still releases the lock when it gets old.
-  Result<BareRecord<FlushRequests>> record =
-      co_await session.GetVolume().ReadBare<FlushRequests>(address);
-  if (!record || std::ranges::count(record->value.inodes, InodeBlock{id.block}) > 0 ||
-      record->value.inodes.size() >= FlushRequests::kCapacity) {
-    co_return Status();
-  }
-  CountBranch("file.flush_requested");
-  FlushRequests requests = record->value;
-  requests.inodes.push_back({id.block});
-  std::ignore = co_await session.GetChannel().Replace(address, *record, std::move(requests));
-  co_return session.IsRevoked() ? MakeError(ErrorKind::kRevoked) : Status();
+  co_return Status();
 }
 
 Task<Status> ServeFlushRequests(Session& session, absl::FunctionRef<void(uint64_t)> serve) {

@@ -177,6 +177,18 @@ Task<> ClaimTable::WaitForPredecessors(ClaimKey key, std::span<const ClaimKey> r
   }
 }
 
+Task<bool> ClaimTable::WaitUntilUnclaimed(WriteChannel& channel, ClaimKey key, uint64_t waiter_id) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(300);
+  if (!waiter_ids_.insert(waiter_id).second) {
+    co_return false;
+  }
+  while ((HasOwnClaim(key) || HasPeerClaim(key)) && co_await channel.Sleep(kPollInterval)) {
+    co_await Refresh(kPollInterval);
+  }
+  waiter_ids_.erase(waiter_id);
+  co_return !channel.IsRevoked();
+}
+
 Duration ClaimTable::GetPeerLatency(Incarnation incarnation) const {
   constexpr int kMaxSilence = 2;
   for (uint32_t index = 0; membership_ != nullptr && index < membership_->GetTable().size();

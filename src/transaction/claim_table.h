@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "transaction/peer_claims.h"
 #include "volume/write_channel.h"
@@ -45,6 +46,9 @@ class ClaimTable {
                                          std::span<const ClaimKey> related_keys) const;
   // Waits until CountPredecessors is 0, for at most kStarvationTime plus a poll of the table.
   Task<> WaitForPredecessors(ClaimKey key, std::span<const ClaimKey> related_keys);
+  // Waits until no node claims `key`. Returns false if `channel` is revoked, or at once if another
+  // task is waiting with the same `waiter_id`.
+  Task<bool> WaitUntilUnclaimed(WriteChannel& channel, ClaimKey key, uint64_t waiter_id);
 
   // The latency in the slot of `incarnation`, or zero if it has stopped heartbeating.
   [[nodiscard]] Duration GetPeerLatency(Incarnation incarnation) const;
@@ -78,6 +82,7 @@ class ClaimTable {
   const WriteChannel* publishing_channel_ = nullptr;
   std::map<ClaimKey, OwnClaim> claims_;
   BareRecord<ClaimList> record_;
+  std::set<uint64_t> waiter_ids_;
   WaitQueue changed_;
   Instant publication_time_{};
   uint64_t last_ticket_ = 0;

@@ -78,7 +78,12 @@ class StarvationTest : public ContentionFixture {
   }
 };
 
-TEST_F(StarvationTest, SlowNodeKeepsHalfOfItsRateInSmallDirectory) { ExpectHalfOfSoloRate(true); }
+TEST_F(StarvationTest, SlowNodeKeepsHalfOfItsRateInSmallDirectory) {
+  ExpectHalfOfSoloRate(true);
+  GetWorld().RunFor(20s);
+  EXPECT_TRUE(ReadRecord<LeafBucket>(root.GetAddress(kRootBucketIndex)))
+      << "the deferred merges did not run";
+}
 
 TEST_F(StarvationTest, SlowNodeKeepsHalfOfItsRateInGrowingDirectory) {
   ExpectHalfOfSoloRate(false);

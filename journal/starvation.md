@@ -85,6 +85,10 @@ count in every run, and the reader's longest step was at most 0.26 s with either
 | reopened | 1,164; 0; 13.6 s | 1,155; 0; 2.3 s |
 | reopened, O_SYNC | 1,848; 0; 13.2 s | 1,206; 0; 2.5 s |
 
+A second run, with the deferred merges described below, gave the slow node 15 of 23 steps in the small
+directory, beside about 2,550 per fast node. The appenders had no error, and waited at most 4.2 s (kept
+open) and 1.4 s (reopened, O_SYNC).
+
 The main job takes as many CAWs and up to 2% more reads.
 These are the ranges of three alternating runs with 64 mounts; the rates of
 one binary varied by up to 3.6 times with the machine's load.

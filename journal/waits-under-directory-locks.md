@@ -20,6 +20,11 @@ holder that still heartbeats 20 ms plus 12 of its round trips.
 The cost: if a healthy holder needs more than 1.2 s for a commit, a peer's rename gets EAGAIN and must
 be repeated.
 
+A write, `fsync` or truncation waits under the kernel's inode lock, and a rename, link or unlink of that
+file then waits for it under the directory lock. The node sees only their lookup. So such a waiter also
+gives up on a stalled holder, but only if the file has been looked up since the oldest request. Giving up
+always would fail a lone writer that can wait for the takeover. A lookup just before that request is missed.
+
 ## A lister's pause
 
 A dead lister paused the writers for 5,007 ms. Limiting pauses to a second would keep a large or slow

@@ -17,6 +17,10 @@ Duration GetMinWaitTime(Session& session, Incarnation holder) {
                    : std::min(std::chrono::milliseconds(20) + latency * 12, kResponseTimeout);
 }
 
+Instant GetTimeWithoutOutages(const Volume& volume) {
+  return volume.GetRuntime().Now() - volume.GetOutageTime();
+}
+
 Task<Status> AddFlushRequest(Session& session, Incarnation holder, InodeId id) {
   CO_ASSIGN_OR_RETURN(const std::optional<uint32_t> slot,
                       co_await session.GetMembership().FindSlot(holder));
@@ -40,10 +44,13 @@ Task<Status> AddFlushRequest(Session& session, Incarnation holder, InodeId id) {
 
 }  // namespace
 
-Task<bool> FlushRequester::IsHolderStalled(Session& session, InodeId id, const Inode& inode) {
-  const Volume& volume = session.GetVolume();
-  const OpenRequest request = {id, inode.lock_epoch,
-                               volume.GetRuntime().Now() - volume.GetOutageTime()};
+void FlushRequester::RecordLookup(const Volume& volume, InodeId id) {
+  lookup_times_.Insert(id, GetTimeWithoutOutages(volume));
+}
+
+Task<Instant> FlushRequester::GetOldestRequestTime(Session& session, InodeId id,
+                                                   const Inode& inode) {
+  const OpenRequest request = {id, inode.lock_epoch, GetTimeWithoutOutages(session.GetVolume())};
   if (const OpenRequest* const found = open_requests_.Find(inode.writer)) {
     const OpenRequest oldest = *found;
     Result<Inode> current = inode;
@@ -51,24 +58,31 @@ Task<bool> FlushRequester::IsHolderStalled(Session& session, InodeId id, const I
       current = co_await session.GetReader().ReadValue<Inode>(oldest.id.GetAddress());
     }
     if (current && current->writer == inode.writer && current->lock_epoch == oldest.lock_epoch) {
-      co_return request.start_time - oldest.start_time >
-          kResponseTimeout + volume.GetLatency() * 16;
+      co_return oldest.start_time;
     }
   }
   open_requests_.Insert(inode.writer, request);
-  co_return false;
+  co_return request.start_time;
 }
 
 Task<Status> FlushRequester::RequestFlush(Session& session, InodeId id, const Inode& inode,
-                                          Duration wait_time) {
+                                          Duration wait_time, InodeLock inode_lock) {
   if (session.IsRevoked()) {
     co_return MakeError(ErrorKind::kRevoked);
   }
   const Incarnation holder = inode.writer;
   session.GetStatistics().awaited_incarnation = holder;
   CO_RETURN_IF_ERROR(co_await AddFlushRequest(session, holder, id));
-  if ((co_await GetCallContext()).HoldsDirectoryLock() &&
-      co_await IsHolderStalled(session, id, inode) && wait_time > GetMinWaitTime(session, holder)) {
+  const bool holds_directory_lock = (co_await GetCallContext()).HoldsDirectoryLock();
+  if (!holds_directory_lock && inode_lock == InodeLock::kNotHeld) {
+    co_return Status();
+  }
+  const Volume& volume = session.GetVolume();
+  const Instant request_time = co_await GetOldestRequestTime(session, id, inode);
+  const Instant* const lookup_time = lookup_times_.Find(id);
+  if ((holds_directory_lock || (lookup_time != nullptr && *lookup_time > request_time)) &&
+      GetTimeWithoutOutages(volume) - request_time > kResponseTimeout + volume.GetLatency() * 16 &&
+      wait_time > GetMinWaitTime(session, holder)) {
     CountBranch("file.holder_unresponsive");
     co_return MakeError(ErrorKind::kUnavailable);
   }

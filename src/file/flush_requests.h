@@ -7,13 +7,22 @@
 
 namespace diskbound {
 
+// Whether the kernel holds the file's inode lock during a call. It does not for read and stat.
+enum class InodeLock : uint8_t { kNotHeld, kHeld };
+
 class FlushRequester {
  public:
+  // Records that a lookup has returned `id`. A rename, link or unlink may follow, which waits for
+  // the kernel's inode lock while it holds a directory lock.
+  void RecordLookup(const Volume& volume, InodeId id);
+
   // Adds `id` to the record of `inode.writer`. A request can be dropped: by a full or damaged
   // record, or by a concurrent change. The caller therefore repeats it for as long as it waits, and
   // passes that time as `wait_time`. Fails with kRevoked once `session` has ended, and with
-  // kUnavailable if the call holds a directory lock and the holder has stopped committing.
-  Task<Status> RequestFlush(Session& session, InodeId id, const Inode& inode, Duration wait_time);
+  // kUnavailable if the holder has stopped committing and the call may be blocking a directory: it
+  // holds a directory lock, or it holds the inode lock and `id` has been looked up since then.
+  Task<Status> RequestFlush(Session& session, InodeId id, const Inode& inode, Duration wait_time,
+                            InodeLock inode_lock);
 
  private:
   // The oldest request of this node that its holder is not known to have served.
@@ -24,11 +33,13 @@ class FlushRequester {
     Instant start_time{};
   };
 
-  // Whether the holder of `inode` has left a request, for this file or another, unserved for the
-  // response timeout. The inode is the evidence, since a holder that empties its record may still
-  // be unable to commit.
-  Task<bool> IsHolderStalled(Session& session, InodeId id, const Inode& inode);
+  // Returns since when the holder of `inode` has left a request, for this file or another,
+  // unserved. The inode is the evidence, since a holder that empties its record may still be unable
+  // to commit.
+  Task<Instant> GetOldestRequestTime(Session& session, InodeId id, const Inode& inode);
 
+  static constexpr size_t kMinLookupCount = 4096;
+  BoundedCache<InodeId, Instant> lookup_times_{kMinLookupCount};
   static constexpr size_t kMinOpenRequestCount = 256;
   BoundedCache<Incarnation, OpenRequest> open_requests_{kMinOpenRequestCount};
 };

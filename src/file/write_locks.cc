@@ -52,7 +52,8 @@ Task<Status> PublishWithRetries(WriteBuffer& buffer, bool releases_lock) {
 
 }  // namespace
 
-Task<Result<Inode>> WriteLocks::ReadFlushedInode(Session& session, InodeId id) {
+Task<Result<Inode>> WriteLocks::ReadFlushedInode(Session& session, InodeId id,
+                                                 InodeLock inode_lock) {
   RecordReader& reader = session.GetReader();
   // Each commit advances the epoch, and includes all writes that the holder had completed.
   std::optional<uint32_t> first_epoch;
@@ -73,7 +74,7 @@ Task<Result<Inode>> WriteLocks::ReadFlushedInode(Session& session, InodeId id) {
       continue;
     }
     CO_RETURN_IF_ERROR(
-        co_await requester_.RequestFlush(session, id, inode, backoff.GetElapsedTime()));
+        co_await requester_.RequestFlush(session, id, inode, backoff.GetElapsedTime(), inode_lock));
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
   }
 }
@@ -91,7 +92,7 @@ Task<Result<Inode>> WriteLocks::Synchronize(Session& session, InodeId id, bool r
       co_return buffer->GetCommittedInode();
     }
   }
-  co_return co_await ReadFlushedInode(session, id);
+  co_return co_await ReadFlushedInode(session, id, InodeLock::kHeld);
 }
 
 Task<Status> WriteLocks::TryLock(Session& session, Transaction& transaction, InodeId id,
@@ -150,8 +151,8 @@ Task<Status> WriteLocks::Acquire(Session& session, const std::shared_ptr<File>& 
     if (status.error().kind != ErrorKind::kLockHeld) {
       co_return status;
     }
-    CO_RETURN_IF_ERROR(
-        co_await requester_.RequestFlush(session, file->id, inode, backoff.GetElapsedTime()));
+    CO_RETURN_IF_ERROR(co_await requester_.RequestFlush(
+        session, file->id, inode, backoff.GetElapsedTime(), InodeLock::kHeld));
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
   }
 }

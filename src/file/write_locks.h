@@ -15,9 +15,12 @@ class WriteLocks {
       : runtime_(runtime), reader_(reader), files_(files) {}
 
   // Returns a committed inode that includes every write that a peer completed before the call.
-  Task<Result<Inode>> ReadFlushedInode(Session& session, InodeId id);
+  Task<Result<Inode>> ReadFlushedInode(Session& session, InodeId id,
+                                       InodeLock inode_lock = InodeLock::kNotHeld);
   // Makes every write that any node completed before the call durable, and returns the inode.
   Task<Result<Inode>> Synchronize(Session& session, InodeId id, bool releases_lock);
+  // See FlushRequester::RecordLookup.
+  void RecordLookup(const Volume& volume, InodeId id) { requester_.RecordLookup(volume, id); }
 
   // The next four calls require the file's mutex.
 

@@ -111,6 +111,9 @@ Task<Result<Attributes>> LookUpEntry(Node& node, Session& session, const Credent
       if (S_ISREG(inode->mode)) {
         node.files.RecordLookup(found->inode, epoch);
       }
+      if (inode->writer != 0 && inode->writer != session.GetIncarnation()) {
+        node.locks.RecordLookup(node.volume, found->inode);
+      }
       co_return MakeAttributes(found->inode, *inode);
     }
     if (inode.error().code != ESTALE) {

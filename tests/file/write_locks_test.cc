@@ -112,6 +112,27 @@ TEST_F(LockHolderTest, RenamesShareOneTimeoutIfHolderCannotCommit) {
   ASSERT_OK(RenameOnPeer("0"));
 }
 
+TEST_F(LockHolderTest, WriteStopsWaitingForDeadHolderAfterLookup) {
+  const InodeId id = CreateDirtyFile("file").attributes.id;
+  cluster->CrashNode(0);
+  Filesystem& peer = GetFilesystem(1);
+  ASSERT_OK(RunTask(1, peer.Lookup(caller, {root, "file"})));
+  const FileHandle handle = RunTask(1, peer.Open(caller, id, O_WRONLY)).value();
+  const auto write =
+      GetWorld().Start(*cluster->GetNode(1).process, peer.Write(caller, handle, 0, record));
+  GetWorld().RunFor(3s);
+  ASSERT_FALSE(write->has_value());
+
+  const Instant start = GetWorld().Now();
+  ASSERT_OK(RunTask(1, peer.Lookup(caller, {root, "file"})));
+  ASSERT_TRUE(GetWorld().RunUntil([&] { return write->has_value(); }, 100ms));
+  EXPECT_TRUE(HasErrorCode(**write, EAGAIN));
+  EXPECT_TRUE(HasErrorCode(RunTask(1, peer.Sync(handle)), EAGAIN));
+  EXPECT_LT((GetWorld().Now() - start) / 1ms, 200);
+  // A stat holds no kernel lock, so it waits for the takeover.
+  ASSERT_OK(RunTask(1, peer.GetAttributes(id)));
+}
+
 TEST_F(LockHolderTest, RenameWaitsForSlowHolder) {
   SlowDownFirstNode();
   for (int index = 0; index < 20; ++index) {

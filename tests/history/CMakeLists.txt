@@ -1,6 +1,6 @@
 find_package(Python3 3.11 REQUIRED)
 
-foreach(program print_quarantine)
+foreach(program overwrite_sector print_quarantine)
   add_executable(${program} ${program}.cc)
   target_link_libraries(${program} PRIVATE diskbound_library)
 endforeach()
@@ -14,7 +14,7 @@ endfunction()
 
 add_history_test(checker -m unittest test_checker)
 add_history_test(fencing -m unittest test_fencing)
-foreach(suite dead_writer scenarios timeouts)
+foreach(suite dead_writer limits medium_errors scenarios timeouts)
   add_history_test(${suite} -m unittest test_${suite})
   add_history_test(${suite}_with_reservations -m unittest test_${suite})
   set_property(TEST history.${suite}_with_reservations

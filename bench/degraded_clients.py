@@ -68,7 +68,7 @@ def run_loops(duration: float, operations: list[Operation]) -> list[LoopResult]:
 def publish_tile(temporary_directory: Path, target_directory: Path) -> None:
     name = os.urandom(8).hex()
     with open(temporary_directory / f"{name}.tmp", "xb", buffering=0) as file:
-        file.write(os.urandom(5000))
+        os.write(file.fileno(), os.urandom(5000))
         os.fsync(file)
     os.rename(temporary_directory / f"{name}.tmp", target_directory / name)
 
@@ -81,7 +81,8 @@ def create_and_unlink(directory: Path) -> None:
 
 def append_record(path: Path, node_index: int) -> None:
     with open(path, "ab", buffering=0) as file:
-        file.write(node_index.to_bytes(RECORD_SIZE))
+        # file.write() would return None for EAGAIN.
+        os.write(file.fileno(), node_index.to_bytes(RECORD_SIZE))
 
 
 def write_without_sync(path: Path) -> None:

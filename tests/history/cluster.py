@@ -18,10 +18,10 @@ FIRST_SLOT_SECTOR = 256
 SECTORS_AFTER_SLOT_TABLE = f"{FIRST_SLOT_SECTOR + 256}-{1 << 60}"
 
 
-def run_diskbound(*arguments):
+def run_diskbound(*arguments, exit_code=0):
     command = [BINARY, *map(str, arguments)]
     process = subprocess.run(command, capture_output=True, text=True, check=False, timeout=600)
-    if process.returncode != 0:
+    if process.returncode != exit_code:
         output = process.stdout + process.stderr
         raise AssertionError(f"{command} exited with {process.returncode}: {output[-4000:]}")
     return process.stdout

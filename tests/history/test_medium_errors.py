@@ -17,6 +17,7 @@ from cluster_test_case import (
 from cluster import (
     FIRST_SLOT_SECTOR,
     get_node_name,
+    run_diskbound,
     run_test_program,
     start_file_holder,
     wait_until,
@@ -101,3 +102,6 @@ class MediumErrorTest(ClusterTestCase):
         self.wait_for_lock(peer / "lock")
         call_with_retries(write_file, local / "file", b"data")
         self.assertEqual((peer / "file").read_bytes(), b"data")
+        # Only an offline repair rewrites the slot.
+        self.cluster.stop_nodes()
+        run_diskbound("fsck", self.cluster.device, "--repair", exit_code=1)

@@ -1,7 +1,6 @@
 """A node dies with unsynced writes."""
 
 import concurrent.futures
-import errno
 import itertools
 import os
 import time
@@ -37,26 +36,43 @@ class DeadWriterTest(ClusterTestCase):
             self.cluster.control_member("kill", 0)
         self.cluster.end_faults()
 
-    def test_rename_and_link_of_its_files_delay_no_other_publication(self):
-        _, peer = self.start_nodes(lease_period=30)
+    def publish_during_sync_calls(self, function_names):
+        """Node 1 retries each function on the file of that name, and publishes tiles meanwhile.
+
+        Then restarts node 0, and returns the errors of the functions.
+        """
+        peer = self.cluster.mount_points[1]
         (peer / "products").mkdir()
-        names = ("rename", "link")
-        self.kill_writer(names)
+
+        def call_function(name):
+            paths = (peer / name, peer / "products" / name)
+            return get_error_name(call_with_retries, SYNC_FUNCTIONS[name], *paths)
+
         with concurrent.futures.ThreadPoolExecutor() as executor:
-            futures = [
-                executor.submit(
-                    call_with_retries, SYNC_FUNCTIONS[name], peer / name, peer / "products" / name
-                )
-                for name in names
-            ]
+            errors = executor.map(call_function, function_names)
             for index in range(10):
                 time.sleep(0.2)
                 publish_file(peer / str(index), b"tile")
                 os.rename(peer / str(index), peer / "products" / str(index))
-            has_takeover_happened = any(future.done() for future in futures)
+            state = (self.cluster.find_slot(0) or {}).get("state")
             self.cluster.control_member("restart", 0)
-        self.assertFalse(has_takeover_happened)
-        self.assertEqual([future.exception().errno for future in futures], [errno.EIO] * 2)
+        self.assertEqual(state, "live", "the publications waited for the takeover")
+        return list(errors)
+
+    def test_rename_and_link_of_its_files_delay_no_other_publication(self):
+        self.start_nodes(lease_period=30)
+        self.kill_writer(["rename", "link"])
+        self.assertEqual(self.publish_during_sync_calls(["rename", "link"]), ["EIO", "EIO"])
+
+    def test_rename_behind_the_inode_lock_of_its_file_delays_no_other_publication(self):
+        _, peer = self.start_nodes(lease_period=30)
+        self.kill_writer(["rename"])
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            # The kernel holds the inode lock during this call, as during write and fsync.
+            error = executor.submit(get_error_name, os.utime, peer / "rename")
+            time.sleep(0.2)
+            self.assertEqual(self.publish_during_sync_calls(["rename"]), ["EIO"])
+        self.assertIn(error.result(), (None, "EAGAIN"))
 
     def test_first_rename_link_or_fsync_on_any_node_reports_the_loss(self):
         mount_points = self.start_nodes()

@@ -7,9 +7,10 @@
 namespace diskbound {
 namespace {
 
-// A conflict means a stale read set, and the next attempt may not need a damaged sector in it.
+// A conflict means a stale read set, and the next attempt may not need a refused sector in it.
 int GetSeverity(const Status& status) {
-  return status ? 0 : IsDamage(status) ? 1 : HasErrorKind(status, ErrorKind::kConflict) ? 2 : 3;
+  const bool is_refused = IsDamage(status) || HasErrorCode(status, ENOSPC);
+  return status ? 0 : is_refused ? 1 : HasErrorKind(status, ErrorKind::kConflict) ? 2 : 3;
 }
 
 // Returns the most severe result.

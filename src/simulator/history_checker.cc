@@ -93,8 +93,22 @@ bool IsReclamationError(const IndexedHistory& index, const Operation& operation)
           (operation.error == EIO && !IsIoErrorExplained(index, operation)));
 }
 
+// A rename or a link waits only this long for the commit of a peer, which cannot meet that deadline
+// while a burst of changes delays all of its commits.
+bool HasOverloadedPeer(const History& history, const Operation& operation) {
+  constexpr Duration kResponseTimeout = std::chrono::milliseconds(1200);
+  return std::ranges::any_of(history.operations, [&](const Operation& other) {
+    return other.node_index != operation.node_index && other.commit_tick != kNever &&
+           other.invocation_tick < operation.return_tick &&
+           other.return_tick > operation.invocation_tick && HasWaitedFor(other, kResponseTimeout);
+  });
+}
+
 bool IsTimeoutExplained(const History& history, const Operation& operation) {
   const OperationType type = operation.type;
+  if ((type == kRename || type == kLink) && HasOverloadedPeer(history, operation)) {
+    return true;
+  }
   const bool may_wait_for_peer =
       !operation.IsQuery() || type == kRead || type == kGetAttributes || type == kList;
   // A change may give up early on an unresponsive node, and may share a wait for space that began

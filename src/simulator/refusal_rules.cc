@@ -37,7 +37,8 @@ bool MayUseSector(const CommitTimeline& timeline, const Operation& operation,
     case SectorUse::kDirectory:
       return type < kOpen && type != kReadLink;
     case SectorUse::kAllocation:
-      return !operation.IsQuery();
+      // A read commits the chunks of its range that are on their way to the LUN.
+      return !operation.IsQuery() || type == kRead;
     case SectorUse::kContents:
       return !operation.IsQuery() || type == kRead || type == kReadLink || type == kTestLock ||
              type == kGetExtendedAttribute || type == kListExtendedAttributes;

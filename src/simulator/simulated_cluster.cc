@@ -278,6 +278,8 @@ void SimulatedCluster::ReleaseAll(size_t index) {
 bool SimulatedCluster::IsVolumeFull(const Operation& operation) {
   if (!full_volume_time_ || *full_volume_time_ < operation.invocation_time - GetLeasePeriod()) {
     const Result<CheckReport> report = CheckVolumeCopy();
+    Trace(world_,
+          [&] { return fmt::format("{} blocks are free", report ? report->free_block_count : 0); });
     // The volume reserve is 1/64 of a small volume. A request also needs the node's reserve of 16
     // blocks, and blocks for its metadata.
     constexpr uint64_t kOverheadBlockCount = 32;

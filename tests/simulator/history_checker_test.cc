@@ -439,6 +439,20 @@ TEST_F(HistoryCheckerTest, RejectsEnolckBeforeTheLockListIsFull) {
   ExpectVerdict("no fault explains");
 }
 
+TEST_F(HistoryCheckerTest, RenameTimesOutWithoutAFaultOnlyBesideAnOverloadedPeer) {
+  Operation& rename = Invoke({.type = kRename,
+                              .entry = {kRoot, "a"},
+                              .target = {kRoot, "b"},
+                              .error = EAGAIN,
+                              .node_index = 1},
+                             2);
+  ChangeMode(kRoot, 0700);
+  rename.return_tick = ++tick;
+  ExpectVerdict("no fault explains");
+  history.operations.back().return_time = 2s;
+  ExpectVerdict("valid");
+}
+
 TEST_F(HistoryCheckerTest, RejectsEarlyAndLateTimeouts) {
   Operation& unlink = Complete({.type = kUnlink, .entry = {kRoot, "a"}});
   TimeOut(unlink, EIO);

@@ -168,6 +168,12 @@ Task<Status> Allocator::TakeFromVolumeReserve(uint64_t block_count) {
     }
     const std::vector<GroupSearch::Candidate> groups = {
         {.group = (membership_.GetSlotIndex() + step) % group_count}};
+    CO_ASSIGN_OR_RETURN(const bool is_initialized,
+                        co_await IsGroupInitialized(runner_, groups.front().group));
+    if (!is_initialized) {
+      ++step;
+      continue;
+    }
     CO_ASSIGN_OR_RETURN(const uint64_t added_count,
                         co_await window_.Grow(groups, block_count - GetUnreservedCount(),
                                               /*uses_volume_reserve=*/true));

@@ -149,4 +149,15 @@ Task<Result<uint64_t>> SettleWindow(TransactionRunner& runner, uint32_t slot, In
   co_return block_count;
 }
 
+Task<Result<bool>> IsGroupInitialized(TransactionRunner& runner, uint64_t group) {
+  const Superblock& superblock = runner.GetVolume().GetSuperblock();
+  const Result<Region> region = co_await runner.GetReader().ReadValue<Region>(
+      superblock.GetRegionAddress(group / superblock.groups_per_region));
+  if (IsDamage(region)) {
+    co_return false;
+  }
+  CO_RETURN_IF_ERROR(region);
+  co_return group % superblock.groups_per_region < region->initialized_group_count;
+}
+
 }  // namespace diskbound

@@ -33,4 +33,8 @@ Task<Status> SetRegionFull(TransactionRunner& runner, uint64_t region, bool is_f
 Task<Result<uint64_t>> SettleWindow(TransactionRunner& runner, uint32_t slot, Incarnation owner,
                                     const Journal& journal, bool releases);
 
+// Whether the region of `group` is readable and counts it as initialized. A valid record does not
+// prove that, because an aborted initialization leaves one too.
+Task<Result<bool>> IsGroupInitialized(TransactionRunner& runner, uint64_t group);
+
 }  // namespace diskbound

@@ -66,6 +66,10 @@ Task<Result<uint64_t>> Allocator::AllocateLockBlock(Transaction& transaction,
                                    : volume.GetRuntime().GenerateRandom(group_count);
   for (uint64_t step = 0; step < group_count; ++step) {
     const uint64_t group = (first_group + step) % group_count;
+    CO_ASSIGN_OR_RETURN(const bool is_initialized, co_await IsGroupInitialized(runner_, group));
+    if (!is_initialized) {
+      continue;
+    }
     const uint64_t kept_count = group == previous_group ? 0 : kLockReserveFloor;
     const auto taken = co_await window_.TakeFromBitmap(group, kept_count);
     if (IsDamage(taken)) {

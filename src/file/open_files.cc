@@ -60,6 +60,7 @@ Result<HandlePointer> OpenFiles::GetHandle(uint64_t number) {
 void OpenFiles::RecordLoss(File& file, Incarnation writer) {
   file.FailHandles();
   incomplete_files_.Insert(file.id, writer);
+  clean_locks_.Erase(file.id);
 }
 
 void OpenFiles::RecordLossReport(uint64_t number) {

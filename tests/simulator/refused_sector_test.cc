@@ -42,6 +42,53 @@ TEST_P(RefusedSectorTest, StaleCachedEntryDoesNotSpreadAMediumError) {
   EXPECT_EQ(cluster.Run(0, {.type = kRemoveDirectory, .entry = entry}).error, 0);
 }
 
+TEST_P(RefusedSectorTest, ReportOfOneLossDoesNotCoverTheNext) {
+  const Operation& first = CreateFile(cluster, 0, entry, 5000);
+  cluster.GetHooks().intercept_command = [](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.kind == Command::Kind::kWrite;
+    plan.refusal_status = IoStatus::kNoSpace;
+  };
+  cluster.RecordFault(cluster.GetLeasePeriod());
+  ASSERT_EQ(cluster.Run(0, {.type = kFlush, .opener = &first}).error, ENOSPC);
+  ASSERT_EQ(cluster.Run(0, {.type = kSync, .opener = &first}).error, EIO);
+  cluster.Heal();
+  const Operation open = {.type = kOpen, .inode = first.inode, .flags = O_RDWR};
+  ASSERT_EQ(cluster.Run(0, {.type = kWrite, .opener = &cluster.Run(0, open), .size = 1}).error, 0);
+  cluster.PauseNode(0);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  cluster.ResumeNode(0);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  EXPECT_EQ(cluster.Run(0, {.type = kSync, .opener = &cluster.Run(0, open)}).error, EIO);
+}
+
+// An aborted initialization leaves valid records in groups that their region does not count. The
+// seed decides with which region a node starts.
+TEST_P(RefusedSectorTest, VolumeReserveExcludesGroupsWhoseInitializationFailed) {
+  SimulatedClusterOptions options = GetOptions(1);
+  options.format.groups_per_region = 8;
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    SimulatedCluster thin_cluster(seed, options);
+    ASSERT_OK(thin_cluster.MountAll());
+    const InodeId file = CloseFile(
+        thin_cluster, CreateFile(thin_cluster, 0, {thin_cluster.GetRoot(), "file"}, 5000));
+    thin_cluster.GetWorld().Run(*thin_cluster.GetNode(0).process, thin_cluster.Unmount(0));
+    thin_cluster.GetWorld().RunFor({});
+    thin_cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+      for (uint64_t group = 7; group < 16; ++group) {
+        plan.is_refused |=
+            command.kind != Command::Kind::kRead &&
+            command.sector == thin_cluster.GetSuperblock().GetGroupAddress(group).sector;
+      }
+      plan.refusal_status = IoStatus::kNoSpace;
+    };
+    thin_cluster.RecordFault(thin_cluster.GetLeasePeriod());
+    ASSERT_OK(thin_cluster.MountAll());
+    EXPECT_THAT(thin_cluster.Run(0, {.type = kTruncate, .inode = file, .size = 1}).error,
+                testing::AnyOf(0, ENOSPC));
+    ASSERT_OK(thin_cluster.CheckVolumeCopy());
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, RefusedSectorTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

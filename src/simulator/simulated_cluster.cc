@@ -274,6 +274,16 @@ void SimulatedCluster::ReleaseAll(size_t index) {
   }
 }
 
+// Nodes learn that a quarantine has ended only from its slot, which changes after the bitmap.
+uint64_t SimulatedCluster::CountReleasedQuarantine(const CheckReport& report) const {
+  uint64_t block_count = 0;
+  for (uint32_t index = 0; index < superblock_.slot_count; ++index) {
+    const Slot slot = view_.ReadRecord<Slot>(Superblock::GetSlotAddress(index)).value_or(Slot());
+    block_count += slot.state == SlotState::kQuarantined ? slot.window_block_count : 0;
+  }
+  return block_count - std::min(block_count, report.quarantined_block_count);
+}
+
 // Windows and orphans count as used, because their blocks may be promised to other operations.
 bool SimulatedCluster::IsVolumeFull(const Operation& operation) {
   if (!full_volume_time_ || *full_volume_time_ < operation.invocation_time - GetLeasePeriod()) {
@@ -283,9 +293,9 @@ bool SimulatedCluster::IsVolumeFull(const Operation& operation) {
     // The volume reserve is 1/64 of a small volume. A request also needs the node's reserve of 16
     // blocks, and blocks for its metadata.
     constexpr uint64_t kOverheadBlockCount = 32;
-    if (!report || report->free_block_count > report->capacity_block_count / 64 +
-                                                  kOverheadBlockCount +
-                                                  operation.size / kBlockSize) {
+    if (!report || report->free_block_count >
+                       CountReleasedQuarantine(*report) + report->capacity_block_count / 64 +
+                           kOverheadBlockCount + operation.size / kBlockSize) {
       return false;
     }
     full_volume_time_ = world_.Now();

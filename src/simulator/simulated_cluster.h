@@ -122,6 +122,7 @@ class SimulatedCluster {
   void ObserveSlotChange(const LunCommand& command, const std::optional<Slot>& before,
                          const Slot& after);
   [[nodiscard]] bool HasRefusal(const SimulatedProcess& process, int error) const;
+  [[nodiscard]] uint64_t CountReleasedQuarantine(const CheckReport& report) const;
   bool IsVolumeFull(const Operation& operation);
 
   World world_;

@@ -399,8 +399,8 @@ TEST_F(HistoryCheckerTest, MediumErrorFailsOnlyOperationsThatNeedItsSector) {
   Operation& read = ReadOnPeer({});
   read.error = EIO;
   read.error_kind = ErrorKind::kMediumError;
-  for (const SectorUse use : {SectorUse::kMembership, SectorUse::kDirectory, SectorUse::kAllocation,
-                              SectorUse::kFileInode}) {
+  for (const SectorUse use :
+       {SectorUse::kMembership, SectorUse::kDirectory, SectorUse::kFileInode}) {
     history.refusals[{.use = use, .block = kDirectory.block}] = {};
   }
   history.refusals[{.process_id = 2, .use = SectorUse::kFileInode, .block = kFile.block}] = {};

@@ -82,8 +82,13 @@ OperationTask<Operation, Arguments...> RunInSession(Node& node, CallType type,
         continue;
       }
     }
-    if (auto result = co_await Operation(node, *session, arguments...);
-        !HasErrorKind(result, ErrorKind::kRevoked)) {
+    auto result = co_await Operation(node, *session, arguments...);
+    const bool is_revoked = HasErrorKind(result, ErrorKind::kRevoked);
+    const bool is_interrupted = is_revoked || HasErrorKind(result, ErrorKind::kUnavailable);
+    if (is_interrupted && context.MayHaveEffect()) {
+      co_return MakeError(ErrorKind::kUnknownOutcome, "the call failed after sending a commit");
+    }
+    if (!is_revoked) {
       co_return result;
     }
   }

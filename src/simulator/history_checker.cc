@@ -93,7 +93,7 @@ bool IsReclamationError(const IndexedHistory& index, const Operation& operation)
           (operation.error == EIO && !IsIoErrorExplained(index, operation)));
 }
 
-// A rename or a link waits only this long for the commit of a peer, which cannot meet that deadline
+// A change may wait only this long for the commit of a peer, which cannot meet that deadline
 // while a burst of changes delays all of its commits.
 bool HasOverloadedPeer(const History& history, const Operation& operation) {
   constexpr Duration kResponseTimeout = std::chrono::milliseconds(1200);
@@ -106,7 +106,7 @@ bool HasOverloadedPeer(const History& history, const Operation& operation) {
 
 bool IsTimeoutExplained(const History& history, const Operation& operation) {
   const OperationType type = operation.type;
-  if ((type == kRename || type == kLink) && HasOverloadedPeer(history, operation)) {
+  if (!operation.IsQuery() && HasOverloadedPeer(history, operation)) {
     return true;
   }
   const bool may_wait_for_peer =

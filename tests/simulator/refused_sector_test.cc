@@ -61,6 +61,29 @@ TEST_P(RefusedSectorTest, ReportOfOneLossDoesNotCoverTheNext) {
   EXPECT_EQ(cluster.Run(0, {.type = kSync, .opener = &cluster.Run(0, open)}).error, EIO);
 }
 
+TEST_P(RefusedSectorTest, SynchronousAppendWithAnUnknownOutcomeIsNotRepeated) {
+  const Operation& opener =
+      cluster.Run(0, {.type = kCreate, .entry = entry, .flags = O_RDWR | O_SYNC});
+  const uint64_t journal_sector =
+      cluster.GetSuperblock().GetJournalAddress(opener.incarnation).sector;
+  const Instant end = cluster.GetWorld().Now() + cluster.GetLeasePeriod() / 4;
+  bool has_committed = false;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    if (command.sector == journal_sector && command.kind == Command::Kind::kRead) {
+      plan.is_refused = has_committed && cluster.GetWorld().Now() < end;
+    } else if (command.sector == journal_sector) {
+      plan.is_reply_lost = !std::exchange(has_committed, true);
+    } else if (command.priority == Priority::kHeartbeat && cluster.GetWorld().Now() < end) {
+      // A command in flight delays the end of the incarnation, which would fail the handle.
+      plan.reply_delay = end - cluster.GetWorld().Now();
+    }
+  };
+  cluster.RecordFault(cluster.GetLeasePeriod());
+  EXPECT_EQ(cluster.Run(0, {.type = kWrite, .opener = &opener, .size = 100}).error, EIO);
+  cluster.Heal();
+  EXPECT_EQ(cluster.Run(1, {.type = kGetAttributes, .inode = opener.inode}).attributes.size, 100);
+}
+
 // An aborted initialization leaves valid records in groups that their region does not count. The
 // seed decides with which region a node starts.
 TEST_P(RefusedSectorTest, VolumeReserveExcludesGroupsWhoseInitializationFailed) {

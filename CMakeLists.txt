@@ -8,8 +8,9 @@ set(DISKBOUND_SANITIZERS "" CACHE STRING "Value of -fsanitize=, for example addr
 
 add_compile_options(-O2 -g1 -Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
 add_link_options(-fuse-ld=lld-19 LINKER:--as-needed,-z,now)
+# Otherwise each file's include order picks Asio's allocator, and memory from new can reach free.
+add_compile_definitions(ASIO_DISABLE_STD_ALIGNED_ALLOC)
 if(DISKBOUND_SANITIZERS)
-  add_compile_definitions(ASIO_DISABLE_STD_ALIGNED_ALLOC)  # Or the include order picks an allocator.
   add_compile_options(-fsanitize=${DISKBOUND_SANITIZERS} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${DISKBOUND_SANITIZERS})

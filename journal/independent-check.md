@@ -394,3 +394,90 @@ only figures of one run compare.
 The walk looked like a regression, because 04221cd had taken 184 and 213 s on another machine. Run
 alternately on one machine with 100,000 files, three times each, `stat` took 17.8 to 19.0 s before and 18.7
 to 18.9 s after, and the removal 23.0 to 24.5 s and 22.0 to 23.1 s.
+
+## Calls that have failed, lost writes and medium errors
+
+### Problem
+
+The checker let a call that ended with `EIO` take effect at any later time, as the manual did. So it
+accepted a failed `truncate` that emptied a file after a peer's `fsync`. No fault outlasted a call's
+timeout either, and no client retried.
+
+| rule for an unknown outcome | verdict |
+| --- | --- |
+| any later time, or never | the old rule; hides the loss of synced data |
+| before any later change, or never | enough for safety, but a program that reads to learn the outcome could be misled |
+| **before any later call, or never** (strict linearizability) | chosen; the node meets it, and the search can drop such calls early |
+
+Two more rules came with it. After a lost append, no `fsync`, `link` or `rename` may succeed before one
+has failed. A timeout with `EIO` needs a fault of the caller's own node, so the history now records the
+faults. That rule exempts calls that can report lost writes.
+
+### Findings
+
+| finding | found by | outcome |
+| --- | --- | --- |
+| Moving a `Task` dropped its call context, so nothing was cancelled and calls took effect after `EAGAIN`. | 6 regression tests; 12 violations in 113,447 operations | found and fixed by its author at the same time |
+| A `write`, `fsync` or `utime` of a dead node's file held the kernel's inode lock. A `rename` queued behind it with the directory locks, and unrelated publishing waited 15.7 to 15.9 s. | trying pairs of calls on the file | fixed: at most 1.2 s in 18 combinations. The price: any lookup of the file, also by `stat`, ends the waiting call with `EAGAIN`. |
+| A node's memory grows by 5 KiB per rejoin, linearly from the 200th to the 1,200th. | repeated evictions | open; a bounded cache that is filling was not ruled out |
+| With the volume record unreadable, `statfs` gives `EIO` and no node can mount. Running nodes keep writing and take peers over. | failing each kind of fixed record in turn | open |
+| With a live node's journal unreadable, its calls fail, a peer cannot read its file, and it cannot mount again. | the same | known; needs a second copy in the format |
+
+These found nothing:
+
+- 16 pairs of a timed-out change and a peer's observation, such as `unlink` and a listing, with the
+  journal's CAWs held. No result changed after their release.
+- A paused holder of `flock(1)`: 4 ways to hold the lock times 10 ways to overwrite the successor's
+  file, in both fencing modes.
+- 40 SQLite databases and a GeoPackage, read on a full volume. A closed database in WAL mode cannot be
+  opened there, since SQLite must create two files.
+- `chmod`, `touch`, `truncate`, `flock`, `setxattr`, an `O_SYNC` append, `evict` or `fsck --repair`
+  between a loss and the first `rename`.
+- 48,000 open files, half of them unlinked by a peer.
+
+Mistakes in the tests themselves:
+
+- The test of a node's own retries passed on 3cc2a31 in five versions. There a read gave up after 2.25
+  lease periods, so only an outage that ended just after the call's timeout let the call continue. One
+  of three lease periods does not reach that case. The test now ends the outage when the calls fail.
+- Single-block holes gave no `ENOSPC` on 3cc2a31 on volumes of 128 MB and 1 GB. They must be spread so
+  thinly that the 64 groups of a window hold less than one write.
+- Python's unbuffered `write` returns `None` for `EAGAIN`, which looked like a lost append.
+
+### Results
+
+One machine of 32 cores, shared with builds at a load average of 20 to 65. Each figure is one run.
+Each of the 20 new regression tests fails on 3cc2a31 and passes on 7476787, in both fencing modes. On
+6a37186 they also passed under ASan and UBSan, with each suite confined to two cores. TSan was not run.
+
+| `run_history.py` | commit | three commands | `--reservations` |
+| --- | --- | --- | --- |
+| defaults | 3cc2a31 | 101,013 operations, 3 violations | |
+| `--size 512M --fill` | 0593073 | 85,365, 0 | |
+| `--nodes 6 --rounds 2` | 6a37186 | 287,712, 0 | 81,405, 0 |
+| `--rounds 0 --crashes 300` | 6a37186 | 126,179, 0 | |
+| defaults | 7476787 | 106,075, 0 | 98,147, 0 |
+
+`bench/array-outage` on 6a37186: 64 mounts, the flash profile, 400 TB on disk, a lease period of 20 s,
+and the disk server paused for 60 s. `fsck` was clean. It was not run on 3cc2a31.
+
+| | three commands | reservations |
+| --- | --- | --- |
+| tiles verified, of 48,000 planned | 48,000 | 48,000 |
+| calls repeated after `EAGAIN` | 547 | 547 |
+| calls that failed with `EIO` | 5 | 1 |
+
+`bench/degraded`, with a lease period of 20 s and a LUN in memory. The appenders use the slow profile,
+and the others flash.
+
+| | 3cc2a31 | after each fix, three commands | 6a37186, reservations |
+| --- | --- | --- | --- |
+| longest unrelated publication beside a dead writer's file | 15.6 s | 1.21 s | 1.22 s |
+| slow node, create and unlink in 40 s: alone, beside 5 fast nodes | 14, 1 | 60, 44 | 60, 39 |
+| slow node, publications: the same | 36, 23 | 34, 25 | 34, 27 |
+| 64 appenders: longest append, appends in 60 s, errors | 16.8 s, 1,472, 0 | 4.1 s, 1,176, 0 | 3.8 s, 1,179, 0 |
+| memory growth per rejoin, from the 100th to the 200th | 174 KiB | 10.0 KiB | 7.4 KiB |
+
+The 14 is probably too low: calls on another cluster stalled for 30 s during that run. In an earlier
+run of the appenders on 3cc2a31, one append waited 20.3 s and was not stored, which fits `EAGAIN`.
+Fairness costs the appenders a fifth of their total rate.

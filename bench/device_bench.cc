@@ -59,7 +59,7 @@ class Stream {
         co_await WriteData(round, kMaxTransferSize);
       }
     }
-    if (last_sector_ != 0) {
+    if (last_sector_ != SectorNumber(0)) {
       std::vector<uint8_t> stored(last_size_);
       CHECK(co_await device_.Read(last_sector_, stored) == IoStatus::kOk);
       CHECK(std::memcmp(stored.data(), data_.data(), last_size_) == 0);
@@ -109,12 +109,12 @@ class Stream {
   const Options& options_;
   EventLoop& loop_;
   BlockDevice& device_;
-  const uint64_t first_sector_;
+  const SectorNumber first_sector_;
   std::vector<Duration>* latencies_ = nullptr;
   Sector record_{};
   std::vector<uint8_t> data_ =
       std::vector<uint8_t>(options_.workload == "bulk" ? kMaxTransferSize : kTileSize);
-  uint64_t last_sector_ = 0;
+  SectorNumber last_sector_;
   size_t last_size_ = 0;
 };
 

@@ -77,7 +77,7 @@ Task<Status> OccupyVolume(const AdminVolume& volume, const Options& options) {
         occupied_count += static_cast<int64_t>(count);
         co_return Status();
       }));
-  co_return co_await volume.Update<Slot>(Superblock::GetSlotAddress(0), [&](Slot& slot) {
+  co_return co_await volume.Update<Slot>(Superblock::GetSlotAddress(SlotIndex(0)), [&](Slot& slot) {
     slot.settled_usage.block_count = occupied_count;
     return true;
   });

@@ -7,10 +7,10 @@
 namespace diskbound {
 namespace {
 
-Task<Result<bool>> IsInDataArea(const AdminVolume& volume, uint64_t sector) {
+Task<Result<bool>> IsInDataArea(const AdminVolume& volume, SectorNumber sector) {
   CO_ASSIGN_OR_RETURN(const VolumeRecord record,
                       co_await volume.Read<VolumeRecord>(Superblock::GetVolumeAddress()));
-  const uint64_t block = sector / kSectorsPerBlock;
+  const BlockNumber block = GetContainingBlock(sector);
   co_return block >= volume.superblock.GetFirstBlock(0) &&
       block < volume.superblock.GetFirstBlock(record.group_count);
 }
@@ -57,8 +57,7 @@ Sector EncodeSignature() {
 std::vector<Label> GetLabels(const AdminVolume& volume, uint64_t group_count) {
   std::vector<Label> labels = {
       {kSignatureSector, EncodeSignature(), "the signature by which blkid sees it as in use"}};
-  if (volume.superblock.GetFirstBlock(group_count) * kSectorsPerBlock <=
-      volume.GetEndCopySector()) {
+  if (GetFirstSector(volume.superblock.GetFirstBlock(group_count)) <= volume.GetEndCopySector()) {
     labels.push_back({volume.GetEndCopySector(), EncodeSuperblock(volume.superblock),
                       "the copy of the superblock at the end of the device"});
   }

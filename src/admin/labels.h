@@ -6,13 +6,13 @@
 
 namespace diskbound {
 
-inline constexpr uint64_t kSignatureSector = 2;
+inline constexpr SectorNumber kSignatureSector(2);
 
 // Returns the magic number of VxFS with the invalid version 0 (journal/volume-labels.md).
 Sector EncodeSignature();
 
 struct Label {
-  uint64_t sector = 0;
+  SectorNumber sector;
   Sector contents{};
   // Completes the phrase "the volume lacks".
   std::string_view description;

@@ -15,7 +15,7 @@ tl::unexpected<Error> MakeVolumeChangedError() {
 
 bool HasOpenJournal(const std::optional<Slot>& slot, const Superblock& superblock) {
   return slot && (slot->state == SlotState::kLive || slot->state == SlotState::kRecovering) &&
-         slot->incarnation < superblock.journal_capacity;
+         slot->incarnation < superblock.GetEndIncarnation();
 }
 
 // A node that has not left may be paused with plain writes queued. Only a preemption stops those,
@@ -89,10 +89,11 @@ Task<Result<std::vector<Sector>>> ActivityMonitor::ReadJournals() {
 Task<Status> ActivityMonitor::CheckUnchanged() {
   CO_ASSIGN_OR_RETURN(const Bytes table, co_await volume_.ReadSlotTable());
   if (table != slot_table_) {
-    const size_t index =
-        (std::ranges::mismatch(table, slot_table_).in1 - table.begin()) / kSectorSize;
+    const SlotIndex index((std::ranges::mismatch(table, slot_table_).in1 - table.begin()) /
+                          kSectorSize);
     CO_RETURN_IF_ERROR(CheckComparable(Superblock::GetSlotAddress(index),
-                                       GetSector(slot_table_, index), GetSector(table, index)));
+                                       GetSector(slot_table_, index.GetValue()),
+                                       GetSector(table, index.GetValue())));
     co_return MakeError(EBUSY,
                         "the volume is in use: node {} is heartbeating in slot {}; unmount it on "
                         "every node",
@@ -147,11 +148,11 @@ Task<Status> MaintenanceLock::WaitUntilUnused() {
   co_return co_await monitor_.Watch(volume_.superblock.lease_period);
 }
 
-Status MaintenanceLock::RequireFencing(std::set<uint32_t> indexes) {
+Status MaintenanceLock::RequireFencing(std::set<SlotIndex> indexes) {
   required_slots_ = std::move(indexes);
-  const std::vector<std::optional<Slot>> slots = monitor_.GetSlots();
+  const IndexedVector<SlotIndex, std::optional<Slot>> slots = monitor_.GetSlots();
   SlotsByIndex unfenced_slots;
-  for (const uint32_t index : required_slots_) {
+  for (const SlotIndex index : required_slots_) {
     const std::optional<Slot>& slot = slots[index];
     if (!slot || (slot->state != SlotState::kFree && !CanBeFenced(volume_, *slot))) {
       unfenced_slots[index] = slot;
@@ -201,9 +202,10 @@ Task<Status> MaintenanceLock::Release() {
 
 Task<Result<SlotsByIndex>> MaintenanceLock::FenceNodes() {
   // Another read could fail for the slot of a node that must be fenced.
-  const std::vector<std::optional<Slot>> slots = monitor_.GetSlots();
+  const IndexedVector<SlotIndex, std::optional<Slot>> slots = monitor_.GetSlots();
   SlotsByIndex unfenced_slots;
-  const auto fence_node = [&](uint64_t index) -> Task<Status> {
+  const auto fence_node = [&](uint64_t position) -> Task<Status> {
+    const SlotIndex index(position);
     if (!HasOpenJournal(slots[index], volume_.superblock)) {
       co_return Status();
     }
@@ -215,7 +217,7 @@ Task<Result<SlotsByIndex>> MaintenanceLock::FenceNodes() {
             return false;
           }
           current.state = SlotState::kRecovering;
-          current.recoverer = 0;
+          current.recoverer = kNoIncarnation;
           return true;
         }));
     if (CanBeFenced(volume_, slot)) {

@@ -27,7 +27,7 @@ class ActivityMonitor {
   [[nodiscard]] Task<Status> CheckLockRecordsAreReadable() const;
 
   // The slots as of Start().
-  [[nodiscard]] std::vector<std::optional<Slot>> GetSlots() const {
+  [[nodiscard]] IndexedVector<SlotIndex, std::optional<Slot>> GetSlots() const {
     return volume_.DecodeSlotTable(slot_table_);
   }
   [[nodiscard]] const Sector& GetVolumeImage() const { return volume_image_; }
@@ -50,7 +50,7 @@ class ActivityMonitor {
 Task<Status> CloseJournalOffline(const AdminVolume& volume, Incarnation incarnation);
 
 // A slot is empty if its record is damaged.
-using SlotsByIndex = std::map<uint32_t, std::optional<Slot>>;
+using SlotsByIndex = std::map<SlotIndex, std::optional<Slot>>;
 
 // VolumeRecord::is_in_maintenance as a lease: the holder rewrites the volume record at the
 // heartbeat interval, and another tool takes over a record that stays unchanged for a lease period.
@@ -65,7 +65,7 @@ class MaintenanceLock {
   // Call it between WaitUntilUnused() and Acquire() if the blocks of the windows of the slots
   // `indexes` will get another owner. Fails with EPERM, and names the nodes, if one of the slots is
   // damaged or belongs to a node that cannot be fenced. It writes nothing.
-  Status RequireFencing(std::set<uint32_t> indexes);
+  Status RequireFencing(std::set<SlotIndex> indexes);
   // Sets the flag, and fails with EBUSY if the volume was used since WaitUntilUnused() began. Then
   // it fences the nodes that may only be paused: it closes their journals and preempts their keys.
   // If a key that RequireFencing() relied on is gone, it restores the flag and fails with EPERM.
@@ -84,7 +84,7 @@ class MaintenanceLock {
   const AdminVolume& volume_;
   ActivityMonitor monitor_;
   VolumeRecord record_;
-  std::set<uint32_t> required_slots_;
+  std::set<SlotIndex> required_slots_;
 };
 
 }  // namespace diskbound

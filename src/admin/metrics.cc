@@ -53,13 +53,14 @@ std::vector<Metric> GetNodeMetrics(const NodeStatus& node) {
   const NodeStatistics& counts = node.slot.statistics;
   return {
       MakeMetric("node_up", "1 if the node is heartbeating.", node.is_heartbeating),
-      MakeMetric("node_incarnation", "Changes with each mount and rejoin.", node.slot.incarnation),
+      MakeMetric("node_incarnation", "Changes with each mount and rejoin.",
+                 node.slot.incarnation.GetValue()),
       MakeMetric("node_heartbeat_delay_seconds", "Duration of the previous heartbeat.",
                  node.GetHeartbeatDelaySeconds()),
       MakeMetric("node_window_bytes", "Space that only this node may allocate, or its quarantine.",
                  node.GetWindowBytes()),
       MakeMetric("node_waiting", "1 if the node waited for a peer's lock.",
-                 node.is_heartbeating && counts.awaited_incarnation != 0),
+                 node.is_heartbeating && counts.awaited_incarnation != kNoIncarnation),
       MakeMetric("node_creates_total", "Files created.", counts.create_count),
       MakeMetric("node_renames_total", "Renames.", counts.rename_count),
       MakeMetric("node_unlinks_total", "Names removed.", counts.unlink_count),

@@ -55,8 +55,8 @@ Result<uint64_t> ChooseGroupCount(const AdminVolume& volume, const FormatOptions
   const uint64_t limit = volume.GetMaxGroupCount();
   const uint64_t device_size = volume.device.GetSectorCount() * kSectorSize;
   const uint64_t size = options.size == 0 ? device_size : options.size;
-  const uint64_t group_count = options.group_count.value_or(
-      std::min(volume.GetTargetGroupCount(), volume.CountGroupsWithin(size / kBlockSize)));
+  const uint64_t group_count = options.group_count.value_or(std::min(
+      volume.GetTargetGroupCount(), volume.CountGroupsWithin(BlockNumber(size / kBlockSize))));
   if (size > device_size) {
     return MakeError(ENOSPC, "the size of {} exceeds the device's {}", FormatSize(size),
                      FormatSize(device_size));
@@ -64,7 +64,7 @@ Result<uint64_t> ChooseGroupCount(const AdminVolume& volume, const FormatOptions
   if (group_count == 0 || group_count > limit) {
     return MakeError(
         ENOSPC, "a volume with {} slots needs at least {}, and the size is {}", options.slot_count,
-        FormatSize(superblock.GetFirstBlock(std::max<uint64_t>(group_count, 1)) * kBlockSize),
+        FormatSize(GetByteOffset(superblock.GetFirstBlock(std::max<uint64_t>(group_count, 1)))),
         FormatSize(size));
   }
   return group_count;
@@ -77,7 +77,7 @@ Task<Status> CheckDeviceIsBlank(const AdminVolume& volume) {
   const uint64_t last_start = volume.device.GetSectorCount() - kMaxTransferSectorCount;
   co_return co_await RunConcurrently(
       kIntervalCount + 1, kFormatConcurrency, [&](uint64_t index) -> Task<Status> {
-        const uint64_t sector = last_start * index / kIntervalCount;
+        const SectorNumber sector(last_start * index / kIntervalCount);
         CO_ASSIGN_OR_RETURN(const Bytes bytes,
                             co_await volume.ReadSectorsOrZeros(sector, kMaxTransferSectorCount));
         const auto data = std::ranges::find_if(bytes, [](uint8_t byte) { return byte != 0; });
@@ -90,16 +90,16 @@ Task<Status> CheckDeviceIsBlank(const AdminVolume& volume) {
 }
 
 // For a sector from the slot table to the end of the region table. Empty if the sector is unused.
-Bytes GetInitialBody(const Superblock& superblock, uint64_t sector) {
-  const uint64_t first_area = superblock.GetFlushRequestsAddress(0).sector;
+Bytes GetInitialBody(const Superblock& superblock, SectorNumber sector) {
+  const SectorNumber first_area = superblock.GetFlushRequestsAddress(SlotIndex(0)).sector;
   if (sector < first_area) {
     return EncodeBody(Slot());
   }
   if (sector >= superblock.GetRegionAddress(0).sector) {
     return EncodeBody(Region());
   }
-  const uint32_t slot =
-      (sector - first_area) / (superblock.GetFlushRequestsAddress(1).sector - first_area);
+  const SlotIndex slot((sector - first_area) /
+                       (superblock.GetFlushRequestsAddress(SlotIndex(1)).sector - first_area));
   if (sector >= superblock.GetOpenListAddress(slot, 0).sector) {
     return EncodeBody(OpenList());
   }
@@ -118,13 +118,14 @@ Bytes GetInitialBody(const Superblock& superblock, uint64_t sector) {
 
 Task<Status> WriteTables(const AdminVolume& volume, uint64_t group_count) {
   const Superblock& superblock = volume.superblock;
-  const uint64_t start = Superblock::GetSlotAddress(0).sector;
-  const uint64_t end = superblock.GetRegionAddress(superblock.GetRegionCount(group_count)).sector;
+  const SectorNumber start = kSlotTableSector;
+  const SectorNumber end =
+      superblock.GetRegionAddress(superblock.GetRegionCount(group_count)).sector;
   const auto write_chunk = [&](uint64_t index) -> Task<Status> {
-    const uint64_t first = start + index * kMaxTransferSectorCount;
+    const SectorNumber first = start + index * kMaxTransferSectorCount;
     Bytes bytes(std::min(end - first, kMaxTransferSectorCount) * kSectorSize);
     for (uint64_t offset = 0; offset < bytes.size(); offset += kSectorSize) {
-      const uint64_t sector = first + offset / kSectorSize;
+      const SectorNumber sector = first + offset / kSectorSize;
       if (Bytes body = GetInitialBody(superblock, sector); !body.empty()) {
         std::ranges::copy(volume.EncodeImage({sector}, std::move(body)), &bytes[offset]);
       }
@@ -137,15 +138,15 @@ Task<Status> WriteTables(const AdminVolume& volume, uint64_t group_count) {
 
 // Writes everything before the slot table, with zeros in place of the superblock and its copy.
 Task<Status> WriteHeader(const AdminVolume& volume, uint64_t group_count) {
-  Bytes bytes(Superblock::GetSlotAddress(0).sector * kSectorSize);
+  Bytes bytes(GetByteOffset(kSlotTableSector));
   const RecordAddress address = Superblock::GetVolumeAddress();
   std::ranges::copy(
       volume.EncodeImage(address, EncodeBody(VolumeRecord{.group_count = group_count})),
-      &bytes[address.sector * kSectorSize]);
+      &bytes[GetByteOffset(address.sector)]);
   const InodeId root = volume.superblock.GetRootInode();
   std::ranges::copy(EncodeEmptyDirectory(volume, root, root, 0755),
-                    &bytes[root.block * kBlockSize]);
-  co_return co_await volume.WriteSectors(0, bytes);
+                    &bytes[GetByteOffset(root.block)]);
+  co_return co_await volume.WriteSectors(SectorNumber(0), bytes);
 }
 
 Task<Status> WriteVolume(const AdminVolume& volume, uint64_t group_count,
@@ -212,9 +213,9 @@ Task<Status> FormatVolume(Runtime& runtime, BlockDevice& device, FormatOptions o
   if (old_volume) {
     CO_RETURN_IF_ERROR(co_await old_volume_lock.emplace(*old_volume).WaitUntilUnused());
     if (!options.were_hosts_reset) {
-      const auto slots = std::views::iota(0U, old_volume->superblock.slot_count);
+      const auto slots = old_volume->superblock.GetSlotIndexes();
       CO_RETURN_IF_ERROR(
-          old_volume_lock->RequireFencing(std::set<uint32_t>(slots.begin(), slots.end())));
+          old_volume_lock->RequireFencing(std::set<SlotIndex>(slots.begin(), slots.end())));
     }
   }
   co_return co_await volume.RunRegistered(WriteVolume(volume, group_count, old_volume_lock));

@@ -47,7 +47,7 @@ size_t VolumeStatus::CountNodes(SlotState state) const {
   return std::ranges::count(nodes, state, [](const NodeStatus& node) { return node.slot.state; });
 }
 
-NodeStatus StatusMonitor::TrackSlot(uint32_t index, const Slot& slot) {
+NodeStatus StatusMonitor::TrackSlot(SlotIndex index, const Slot& slot) {
   SlotHistory& history = histories_[index];
   const Instant now = volume_.runtime.Now();
   if (!history.slot || history.slot->incarnation != slot.incarnation) {
@@ -73,7 +73,7 @@ Task<Result<VolumeStatus>> StatusMonitor::Poll() {
                          .lease_period = superblock.lease_period,
                          .slot_count = superblock.slot_count,
                          .remaining_incarnation_count = SubtractSaturating(
-                             superblock.journal_capacity, record.next_incarnation),
+                             superblock.journal_capacity, record.next_incarnation.GetValue()),
                          .is_in_maintenance = record.is_in_maintenance,
                          .capacity_bytes = superblock.GetCapacity(record.group_count) * kBlockSize};
   status.is_low_on_incarnations =
@@ -82,8 +82,8 @@ Task<Result<VolumeStatus>> StatusMonitor::Poll() {
       superblock.GetCapacity(volume_.GetTargetGroupCount()) * kBlockSize, status.capacity_bytes);
 
   Usage usage;
-  const std::vector<std::optional<Slot>> slots = volume_.DecodeSlotTable(table);
-  for (uint32_t index = 0; index < slots.size(); ++index) {
+  const IndexedVector<SlotIndex, std::optional<Slot>> slots = volume_.DecodeSlotTable(table);
+  for (const SlotIndex index : slots.GetIndexes()) {
     if (!slots[index]) {
       status.damaged_slots.push_back(index);
       continue;

@@ -25,7 +25,7 @@ struct NodeStatus {
     return slot.statistics.heartbeat_delay_microseconds / 1e6;
   }
 
-  uint32_t slot_index = 0;
+  SlotIndex slot_index;
   Slot slot;
   // How long the monitor has seen no change of the slot. The nodes' clocks are not compared.
   Duration unchanged_duration{};
@@ -46,7 +46,7 @@ struct VolumeStatus {
   uint32_t slot_count = 0;
   uint32_t free_slot_count = 0;
   // The slots whose record is damaged or unreadable.
-  std::vector<uint32_t> damaged_slots;
+  std::vector<SlotIndex> damaged_slots;
   // Each mount, unmount, rejoin and eviction uses one, and none is ever returned.
   uint64_t remaining_incarnation_count = 0;
   // At most a quarter of the incarnation numbers remain.
@@ -89,10 +89,10 @@ class StatusMonitor {
     NodeRates rates;
   };
 
-  NodeStatus TrackSlot(uint32_t index, const Slot& slot);
+  NodeStatus TrackSlot(SlotIndex index, const Slot& slot);
 
   const AdminVolume& volume_;
-  std::vector<SlotHistory> histories_;
+  IndexedVector<SlotIndex, SlotHistory> histories_;
 };
 
 std::string_view GetSlotStateName(SlotState state);

@@ -22,7 +22,7 @@ std::string DescribeState(const VolumeStatus& status, const NodeStatus& node) {
     return fmt::format("silent for {:.1f} s or more", ConvertToSeconds(node.unchanged_duration));
   }
   if (node.slot.state == SlotState::kRecovering) {
-    return node.slot.recoverer == 0
+    return node.slot.recoverer == kNoIncarnation
                ? "awaiting recovery"
                : "in recovery by " + DescribeIncarnation(status, node.slot.recoverer);
   }
@@ -100,7 +100,8 @@ std::string FormatActivity(const VolumeStatus& status) {
     std::string state = DescribeState(status, node);
     if (node.is_heartbeating) {
       max_delay = std::max(max_delay, node.GetHeartbeatDelaySeconds());
-      if (const Incarnation awaited = node.slot.statistics.awaited_incarnation; awaited != 0) {
+      if (const Incarnation awaited = node.slot.statistics.awaited_incarnation;
+          awaited != kNoIncarnation) {
         state += ", waits for " + DescribeIncarnation(status, awaited);
       }
     }

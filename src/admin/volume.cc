@@ -14,7 +14,7 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 // Eight physical sectors of 4 KiB. More in one range indicate a failure of the device.
 constexpr size_t kMaxUnreadableSectorCount = 64;
 
-Status ConvertIoStatus(IoStatus status, std::string_view operation, uint64_t sector) {
+Status ConvertIoStatus(IoStatus status, std::string_view operation, SectorNumber sector) {
   switch (status) {
     case IoStatus::kOk:
     case IoStatus::kMiscompare:
@@ -65,7 +65,7 @@ Task<Result<AdminVolume>> AdminVolume::OpenWithFallback(Runtime& runtime, BlockD
     co_return primary;
   }
   AdminVolume volume = {runtime, device, {}};
-  for (const uint64_t sector : {kSuperblockCopySector, volume.GetEndCopySector()}) {
+  for (const SectorNumber sector : {kSuperblockCopySector, volume.GetEndCopySector()}) {
     const Result<Superblock> copy = (co_await volume.ReadSector(sector)).and_then(DecodeSuperblock);
     if (HasErrorKind(copy, ErrorKind::kUnavailable)) {
       co_return tl::unexpected(copy.error());
@@ -78,10 +78,10 @@ Task<Result<AdminVolume>> AdminVolume::OpenWithFallback(Runtime& runtime, BlockD
   co_return primary;
 }
 
-Task<Status> AdminVolume::ReadInto(uint64_t sector, std::span<uint8_t> bytes, Priority priority,
-                                   std::vector<uint64_t>* unreadable_sectors) const {
+Task<Status> AdminVolume::ReadInto(SectorNumber sector, std::span<uint8_t> bytes, Priority priority,
+                                   std::vector<SectorNumber>* unreadable_sectors) const {
   for (size_t offset = 0; offset < bytes.size(); offset += kMaxTransferSize) {
-    const uint64_t first = sector + offset / kSectorSize;
+    const SectorNumber first = sector + offset / kSectorSize;
     const auto part = bytes.subspan(offset, std::min(bytes.size() - offset, kMaxTransferSize));
     const auto read = [&] { return device.Read(first, part, priority); };
     IoStatus status = co_await read();
@@ -105,9 +105,9 @@ Task<Status> AdminVolume::ReadInto(uint64_t sector, std::span<uint8_t> bytes, Pr
   co_return Status();
 }
 
-Task<Result<Bytes>> AdminVolume::ReadSectorsOrZeros(uint64_t sector, uint64_t count) const {
+Task<Result<Bytes>> AdminVolume::ReadSectorsOrZeros(SectorNumber sector, uint64_t count) const {
   Bytes bytes(count * kSectorSize);
-  std::vector<uint64_t> unreadable_sectors;
+  std::vector<SectorNumber> unreadable_sectors;
   CO_RETURN_IF_ERROR(co_await ReadInto(sector, bytes, Priority::kMetadata, &unreadable_sectors));
   if (unreadable_sectors.size() > kMaxUnreadableSectorCount) {
     co_return MakeError(EIO, "cannot read {} sectors between sector {} and sector {}",
@@ -117,19 +117,19 @@ Task<Result<Bytes>> AdminVolume::ReadSectorsOrZeros(uint64_t sector, uint64_t co
   co_return bytes;
 }
 
-Task<Result<Bytes>> AdminVolume::ReadSectors(uint64_t sector, uint64_t count) const {
+Task<Result<Bytes>> AdminVolume::ReadSectors(SectorNumber sector, uint64_t count) const {
   Bytes bytes(count * kSectorSize);
   CO_RETURN_IF_ERROR(co_await ReadInto(sector, bytes));
   co_return bytes;
 }
 
-Task<Result<Sector>> AdminVolume::ReadSector(uint64_t sector) const {
+Task<Result<Sector>> AdminVolume::ReadSector(SectorNumber sector) const {
   Sector bytes{};
   CO_RETURN_IF_ERROR(co_await ReadInto(sector, bytes));
   co_return bytes;
 }
 
-Task<Status> AdminVolume::WriteSectors(uint64_t sector, std::span<const uint8_t> bytes) const {
+Task<Status> AdminVolume::WriteSectors(SectorNumber sector, std::span<const uint8_t> bytes) const {
   IoStatus status = co_await device.Write(sector, bytes);
   if (status == IoStatus::kUnknown) {
     status = co_await RetryUntilAnswered(runtime, [&]() -> Task<IoStatus> {
@@ -142,7 +142,7 @@ Task<Status> AdminVolume::WriteSectors(uint64_t sector, std::span<const uint8_t>
   co_return ConvertIoStatus(status, "write", sector);
 }
 
-Task<Result<bool>> AdminVolume::CompareAndWrite(uint64_t sector, Sector expected,
+Task<Result<bool>> AdminVolume::CompareAndWrite(SectorNumber sector, Sector expected,
                                                 Sector desired) const {
   const auto send = [&] { return device.CompareAndWrite(sector, expected, desired); };
   IoStatus status = co_await send();
@@ -173,10 +173,12 @@ std::optional<RecordImage> AdminVolume::DecodeImage(RecordAddress address,
   return image;
 }
 
-std::vector<std::optional<Slot>> AdminVolume::DecodeSlotTable(const Bytes& table) const {
-  std::vector<std::optional<Slot>> slots(superblock.slot_count);
-  for (uint32_t index = 0; index < slots.size(); ++index) {
-    slots[index] = Decode<Slot>(Superblock::GetSlotAddress(index), GetSector(table, index));
+IndexedVector<SlotIndex, std::optional<Slot>> AdminVolume::DecodeSlotTable(
+    const Bytes& table) const {
+  IndexedVector<SlotIndex, std::optional<Slot>> slots(superblock.slot_count);
+  for (const SlotIndex index : slots.GetIndexes()) {
+    slots[index] =
+        Decode<Slot>(Superblock::GetSlotAddress(index), GetSector(table, index.GetValue()));
     if (slots[index] && slots[index]->state > SlotState::kQuarantined) {
       slots[index].reset();
     }
@@ -184,13 +186,13 @@ std::vector<std::optional<Slot>> AdminVolume::DecodeSlotTable(const Bytes& table
   return slots;
 }
 
-uint64_t AdminVolume::CountGroupsWithin(uint64_t block_count) const {
-  return block_count < superblock.GetFirstBlock(0) ? 0 : superblock.GetGroup(block_count);
+uint64_t AdminVolume::CountGroupsWithin(BlockNumber end_block) const {
+  return end_block < superblock.GetFirstBlock(0) ? 0 : superblock.GetGroup(end_block);
 }
 
 uint64_t AdminVolume::GetDeviceGroupCount() const {
-  constexpr uint64_t kMaxBlockCount = uint64_t{1} << 48;
-  return CountGroupsWithin(std::min(device.GetSectorCount() / kSectorsPerBlock, kMaxBlockCount));
+  constexpr BlockNumber kMaxEndBlock(uint64_t{1} << 48);
+  return CountGroupsWithin(std::min(GetContainingBlock(device.GetEndSector()), kMaxEndBlock));
 }
 
 uint64_t AdminVolume::GetMaxGroupCount() const {
@@ -200,7 +202,7 @@ uint64_t AdminVolume::GetMaxGroupCount() const {
 
 uint64_t AdminVolume::GetTargetGroupCount() const {
   return std::min(GetMaxGroupCount(),
-                  std::max<uint64_t>(CountGroupsWithin(GetEndCopySector() / kSectorsPerBlock), 1));
+                  std::max<uint64_t>(CountGroupsWithin(GetContainingBlock(GetEndCopySector())), 1));
 }
 
 std::string AdminVolume::FormatUuid() const {

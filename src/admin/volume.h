@@ -28,18 +28,19 @@ struct AdminVolume {
 
   // Bisects a refused read, so an error names the first unreadable sector. With
   // `unreadable_sectors`, such sectors are appended to it and read as zeros instead.
-  [[nodiscard]] Task<Status> ReadInto(uint64_t sector, std::span<uint8_t> bytes,
-                                      Priority priority = Priority::kMetadata,
-                                      std::vector<uint64_t>* unreadable_sectors = nullptr) const;
+  [[nodiscard]] Task<Status> ReadInto(
+      SectorNumber sector, std::span<uint8_t> bytes, Priority priority = Priority::kMetadata,
+      std::vector<SectorNumber>* unreadable_sectors = nullptr) const;
   // Returns zeros, which decode as a damaged record, for a few unreadable sectors.
-  [[nodiscard]] Task<Result<Bytes>> ReadSectorsOrZeros(uint64_t sector, uint64_t count) const;
-  [[nodiscard]] Task<Result<Bytes>> ReadSectors(uint64_t sector, uint64_t count) const;
-  [[nodiscard]] Task<Result<Sector>> ReadSector(uint64_t sector) const;
+  [[nodiscard]] Task<Result<Bytes>> ReadSectorsOrZeros(SectorNumber sector, uint64_t count) const;
+  [[nodiscard]] Task<Result<Bytes>> ReadSectors(SectorNumber sector, uint64_t count) const;
+  [[nodiscard]] Task<Result<Sector>> ReadSector(SectorNumber sector) const;
   // A write with an unknown outcome is repeated only after the device has drained it.
-  [[nodiscard]] Task<Status> WriteSectors(uint64_t sector, std::span<const uint8_t> bytes) const;
+  [[nodiscard]] Task<Status> WriteSectors(SectorNumber sector,
+                                          std::span<const uint8_t> bytes) const;
   // Returns whether the sector held `expected`. An unknown outcome is settled by resending, so
   // false may also mean that `desired` was written and then replaced by somebody else.
-  [[nodiscard]] Task<Result<bool>> CompareAndWrite(uint64_t sector, Sector expected,
+  [[nodiscard]] Task<Result<bool>> CompareAndWrite(SectorNumber sector, Sector expected,
                                                    Sector desired) const;
 
   // Returns an image that is not an intent, with a random sequence number.
@@ -94,13 +95,14 @@ struct AdminVolume {
   }
 
   [[nodiscard]] Task<Result<Bytes>> ReadSlotTable() const {
-    return ReadSectorsOrZeros(Superblock::GetSlotAddress(0).sector, superblock.slot_count);
+    return ReadSectorsOrZeros(kSlotTableSector, superblock.slot_count);
   }
   // Returns one element per slot, empty where the record is damaged.
-  [[nodiscard]] std::vector<std::optional<Slot>> DecodeSlotTable(const Bytes& table) const;
+  [[nodiscard]] IndexedVector<SlotIndex, std::optional<Slot>> DecodeSlotTable(
+      const Bytes& table) const;
 
-  // The number of whole groups in the first `block_count` blocks of the device.
-  [[nodiscard]] uint64_t CountGroupsWithin(uint64_t block_count) const;
+  // The number of whole groups before `end_block`.
+  [[nodiscard]] uint64_t CountGroupsWithin(BlockNumber end_block) const;
   // The number of whole groups that the device can hold, whatever the size of the region table.
   [[nodiscard]] uint64_t GetDeviceGroupCount() const;
   // The number of groups that both the device and the region table can hold.
@@ -108,7 +110,7 @@ struct AdminVolume {
   // Like GetMaxGroupCount, less a group that would cover the end copy, unless it is the only one.
   [[nodiscard]] uint64_t GetTargetGroupCount() const;
   // The location of the superblock's second copy, if the data area ends before it.
-  [[nodiscard]] uint64_t GetEndCopySector() const { return device.GetSectorCount() - 1; }
+  [[nodiscard]] SectorNumber GetEndCopySector() const { return device.GetEndSector() - 1; }
 
   [[nodiscard]] std::string FormatUuid() const;
 

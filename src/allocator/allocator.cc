@@ -167,7 +167,7 @@ Task<Status> Allocator::TakeFromVolumeReserve(uint64_t block_count) {
       co_return MakeError(ENOSPC);
     }
     const std::vector<GroupSearch::Candidate> groups = {
-        {.group = (membership_.GetSlotIndex() + step) % group_count}};
+        {.group = (membership_.GetSlotIndex().GetValue() + step) % group_count}};
     CO_ASSIGN_OR_RETURN(const bool is_initialized,
                         co_await IsGroupInitialized(runner_, groups.front().group));
     if (!is_initialized) {
@@ -220,7 +220,7 @@ void Allocator::Consume(Transaction& transaction, BlockRun run) {
   transaction.GetLedger().usage.block_count += run.count;
 }
 
-void Allocator::ConsumeOrPutBack(Transaction& transaction, uint64_t block) {
+void Allocator::ConsumeOrPutBack(Transaction& transaction, BlockNumber block) {
   const BlockRun run = {block, 1};
   Consume(transaction, run);
   transaction.OnEnd([this, run](Transaction::Ending ending) {
@@ -234,7 +234,7 @@ void Allocator::ConsumeOrPutBack(Transaction& transaction, uint64_t block) {
   });
 }
 
-Task<Result<uint64_t>> Allocator::AllocateBlock(Transaction& transaction, Urgency urgency) {
+Task<Result<BlockNumber>> Allocator::AllocateBlock(Transaction& transaction, Urgency urgency) {
   CO_ASSIGN_OR_RETURN(Reservation reservation, co_await Reserve(1, urgency));
   const BlockRun run = reservation.TakeRun(1);
   ConsumeOrPutBack(transaction, run.block);
@@ -243,7 +243,7 @@ Task<Result<uint64_t>> Allocator::AllocateBlock(Transaction& transaction, Urgenc
 
 Task<Result<BlockPointer>> Allocator::AllocateRecordBlock(Transaction& transaction,
                                                           Urgency urgency) {
-  CO_ASSIGN_OR_RETURN(const uint64_t block, co_await AllocateBlock(transaction, urgency));
+  CO_ASSIGN_OR_RETURN(const BlockNumber block, co_await AllocateBlock(transaction, urgency));
   co_return BlockPointer{block, runner_.GetVolume().GetRuntime().GenerateRandom() | 1};
 }
 

@@ -66,12 +66,12 @@ class Allocator {
   Task<Status> WaitForFreeBlocks(uint64_t block_count);
 
   // Takes one block that `transaction` consumes if it commits.
-  Task<Result<uint64_t>> AllocateBlock(Transaction& transaction, Urgency urgency);
-  // Like AllocateBlock, for a list of advisory locks that replaces `previous_block`, or 0 for a
-  // file's first. On a full volume it uses the lock reserve; see lock_reserve.cc.
-  Task<Result<uint64_t>> AllocateLockBlock(Transaction& transaction, uint64_t previous_block);
+  Task<Result<BlockNumber>> AllocateBlock(Transaction& transaction, Urgency urgency);
+  // Like AllocateBlock, for a list of advisory locks that replaces `previous_block`, or kNoBlock
+  // for a file's first. On a full volume it uses the lock reserve; see lock_reserve.cc.
+  Task<Result<BlockNumber>> AllocateLockBlock(Transaction& transaction, BlockNumber previous_block);
   // Makes `transaction` consume the taken `block`, and puts that back if it does not commit.
-  void ConsumeOrPutBack(Transaction& transaction, uint64_t block);
+  void ConsumeOrPutBack(Transaction& transaction, BlockNumber block);
   // Like AllocateBlock, with a new allocation id.
   Task<Result<BlockPointer>> AllocateRecordBlock(Transaction& transaction, Urgency urgency);
   // Makes `transaction` consume blocks that have been taken. They stay taken if it does not commit.

@@ -17,23 +17,24 @@ Task<> ClearFullHint(TransactionRunner& runner, uint64_t region) {
 
 }  // namespace
 
-Status AddBlocks(const Superblock& superblock, uint64_t block, uint64_t count, GroupMasks& masks) {
+Status AddBlocks(const Superblock& superblock, BlockNumber block, uint64_t count,
+                 GroupMasks& masks) {
   if (block < superblock.GetFirstBlock(0)) {
-    return ReportDamage(block * kSectorsPerBlock, "a pointer leads outside the data area");
+    return ReportDamage(GetFirstSector(block), "a pointer leads outside the data area");
   }
-  for (const uint64_t end = block + count; block < end;) {
+  for (const BlockNumber end = block + count; block < end;) {
     const uint64_t group = superblock.GetGroup(block);
-    const uint64_t first = superblock.GetFirstBlock(group);
+    const BlockNumber first = superblock.GetFirstBlock(group);
     if (block < first + superblock.GetGroupRecordBlockCount(group)) {
-      return ReportDamage(block * kSectorsPerBlock, "a pointer leads to a block of group records");
+      return ReportDamage(GetFirstSector(block), "a pointer leads to a block of group records");
     }
     if (group / superblock.groups_per_region >= superblock.region_capacity) {
-      return ReportDamage(block * kSectorsPerBlock, "a pointer leads outside the data area");
+      return ReportDamage(GetFirstSector(block), "a pointer leads outside the data area");
     }
     BlockMask& mask = masks[group];
     for (; block < std::min(end, first + kBlocksPerGroup); ++block) {
       if (mask[block - first]) {
-        return ReportDamage(block * kSectorsPerBlock, "the block has two owners");
+        return ReportDamage(GetFirstSector(block), "the block has two owners");
       }
       mask.set(block - first);
     }
@@ -42,9 +43,9 @@ Status AddBlocks(const Superblock& superblock, uint64_t block, uint64_t count, G
 }
 
 void RemoveRuns(const Superblock& superblock, std::span<const BlockRun> runs, Window& window) {
-  const uint64_t first = superblock.GetFirstBlock(window.group);
+  const BlockNumber first = superblock.GetFirstBlock(window.group);
   for (const BlockRun& run : runs) {
-    for (uint64_t block = std::max(run.block, first);
+    for (BlockNumber block = std::max(run.block, first);
          block < std::min(run.GetEnd(), first + kBlocksPerGroup); ++block) {
       window.blocks.reset(block - first);
     }
@@ -103,7 +104,7 @@ Task<Status> SetRegionFull(TransactionRunner& runner, uint64_t region, bool is_f
   });
 }
 
-Task<Result<uint64_t>> SettleWindow(TransactionRunner& runner, uint32_t slot, Incarnation owner,
+Task<Result<uint64_t>> SettleWindow(TransactionRunner& runner, SlotIndex slot, Incarnation owner,
                                     const Journal& journal, bool releases) {
   const Superblock& superblock = runner.GetVolume().GetSuperblock();
   CO_ASSIGN_OR_RETURN(const std::vector<SnapshotPointer> snapshots,

@@ -12,7 +12,8 @@ namespace diskbound {
 using GroupMasks = std::map<uint64_t, BlockMask>;
 
 // Fails with EIO if the blocks lie outside the data area, hold group records or are in `masks`.
-Status AddBlocks(const Superblock& superblock, uint64_t block, uint64_t count, GroupMasks& masks);
+Status AddBlocks(const Superblock& superblock, BlockNumber block, uint64_t count,
+                 GroupMasks& masks);
 
 // Clears in `window` the bits of those `runs` that lie in its group.
 void RemoveRuns(const Superblock& superblock, std::span<const BlockRun> runs, Window& window);
@@ -30,7 +31,7 @@ Task<Status> SetRegionFull(TransactionRunner& runner, uint64_t region, bool is_f
 // Counts what `owner`, whose journal is closed, still has in the window of `slot`. With `releases`,
 // which requires that no write of `owner` can land any more, frees it instead. A record that
 // damage keeps from being settled counts as at least one block, so the slot stays in quarantine.
-Task<Result<uint64_t>> SettleWindow(TransactionRunner& runner, uint32_t slot, Incarnation owner,
+Task<Result<uint64_t>> SettleWindow(TransactionRunner& runner, SlotIndex slot, Incarnation owner,
                                     const Journal& journal, bool releases);
 
 // Whether the region of `group` is readable and counts it as initialized. A valid record does not

@@ -13,9 +13,9 @@ constexpr uint64_t kLockReserveFloor = kGroupReserveSize / 2;
 
 // The block never becomes free in the window. If another block took its role, that one would be
 // freed into its own group afterwards, and the reserve would not recover.
-Task<Result<std::optional<uint64_t>>> AllocationWindow::TakeFromBitmap(uint64_t group_index,
-                                                                       uint64_t kept_count) {
-  std::optional<uint64_t> block;
+Task<Result<std::optional<BlockNumber>>> AllocationWindow::TakeFromBitmap(uint64_t group_index,
+                                                                          uint64_t kept_count) {
+  std::optional<BlockNumber> block;
   CO_RETURN_IF_ERROR(co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
     block.reset();
     Edits edits = co_await BeginEdits(transaction);
@@ -41,10 +41,10 @@ Task<Result<std::optional<uint64_t>>> AllocationWindow::TakeFromBitmap(uint64_t 
   co_return block;
 }
 
-Task<Result<uint64_t>> Allocator::AllocateLockBlock(Transaction& transaction,
-                                                    uint64_t previous_block) {
+Task<Result<BlockNumber>> Allocator::AllocateLockBlock(Transaction& transaction,
+                                                       BlockNumber previous_block) {
   // A replacement frees as much as it takes.
-  const Urgency urgency = previous_block != 0 ? Urgency::kUrgent : Urgency::kNormal;
+  const Urgency urgency = previous_block != kNoBlock ? Urgency::kUrgent : Urgency::kNormal;
   // ENOSPC takes a heartbeat round of all nodes, so it is not awaited on a volume that looks full.
   const auto has_free_space = [&] {
     const SpaceSummary summary = GetSummary();
@@ -52,7 +52,7 @@ Task<Result<uint64_t>> Allocator::AllocateLockBlock(Transaction& transaction,
   };
   const bool expects_space = CanReserve(1, Urgency::kNormal) || has_free_space();
   if (expects_space) {
-    if (Result<uint64_t> block = co_await AllocateBlock(transaction, Urgency::kNormal);
+    if (Result<BlockNumber> block = co_await AllocateBlock(transaction, Urgency::kNormal);
         !HasErrorCode(block, ENOSPC)) {
       co_return block;
     }
@@ -60,7 +60,7 @@ Task<Result<uint64_t>> Allocator::AllocateLockBlock(Transaction& transaction,
   Volume& volume = runner_.GetVolume();
   const uint64_t group_count = std::min(group_count_, kReserveGroupCount);
   const uint64_t previous_group =
-      previous_block != 0 ? volume.GetSuperblock().GetGroup(previous_block) : group_count;
+      previous_block != kNoBlock ? volume.GetSuperblock().GetGroup(previous_block) : group_count;
   const uint64_t first_group = previous_group < group_count
                                    ? previous_group
                                    : volume.GetRuntime().GenerateRandom(group_count);
@@ -76,7 +76,7 @@ Task<Result<uint64_t>> Allocator::AllocateLockBlock(Transaction& transaction,
       co_await window_.ExcludeDamagedRecords();
       continue;
     }
-    CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> block, taken);
+    CO_ASSIGN_OR_RETURN(const std::optional<BlockNumber> block, taken);
     if (block) {
       CountBranch("allocator.lock_reserve_used");
       ConsumeOrPutBack(transaction, *block);

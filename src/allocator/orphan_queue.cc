@@ -14,7 +14,7 @@ constexpr size_t kFoldThreshold = Journal::kMaxOrphanCount * 2 / 3;
 // Fills the queue's records in order from the one at `cursor`. The
 // owner of a slot keeps room for its whole ledger, unless records are damaged.
 Task<Result<std::vector<QueuedOrphan>>> AppendOrphans(const Superblock& superblock,
-                                                      Transaction& transaction, uint32_t slot,
+                                                      Transaction& transaction, SlotIndex slot,
                                                       uint32_t cursor,
                                                       const std::vector<InodeBlock>& orphans,
                                                       const std::set<uint32_t>& skipped_records) {
@@ -49,7 +49,7 @@ Task<Result<std::vector<QueuedOrphan>>> AppendOrphans(const Superblock& superblo
 // Runs a transaction that appends the orphans which `take_orphans` removes from their owner. If the
 // device refuses it, it is repeated without each of the records that it used in turn.
 Task<Result<std::vector<QueuedOrphan>>> RunAppend(
-    TransactionRunner& runner, uint32_t slot, uint32_t cursor, std::set<uint32_t> skipped_records,
+    TransactionRunner& runner, SlotIndex slot, uint32_t cursor, std::set<uint32_t> skipped_records,
     absl::FunctionRef<Task<Result<std::vector<InodeBlock>>>(Transaction&)> take_orphans) {
   std::vector<QueuedOrphan> queued;
   const auto append = [&](Transaction& transaction) -> Task<Status> {
@@ -78,7 +78,7 @@ Task<Result<std::vector<QueuedOrphan>>> RunAppend(
 
 }  // namespace
 
-Task<Result<OrphanQueueContents>> ScanOrphanQueue(TransactionRunner& runner, uint32_t slot) {
+Task<Result<OrphanQueueContents>> ScanOrphanQueue(TransactionRunner& runner, SlotIndex slot) {
   const Superblock& superblock = runner.GetVolume().GetSuperblock();
   CO_ASSIGN_OR_RETURN(
       const std::vector<SnapshotPointer> snapshots,
@@ -98,12 +98,12 @@ Task<Result<OrphanQueueContents>> ScanOrphanQueue(TransactionRunner& runner, uin
   co_return contents;
 }
 
-Task<Result<std::vector<QueuedOrphan>>> ReadOrphanQueue(TransactionRunner& runner, uint32_t slot) {
+Task<Result<std::vector<QueuedOrphan>>> ReadOrphanQueue(TransactionRunner& runner, SlotIndex slot) {
   CO_ASSIGN_OR_RETURN(OrphanQueueContents contents, co_await ScanOrphanQueue(runner, slot));
   co_return std::move(contents.orphans);
 }
 
-Task<Status> AdoptOrphans(TransactionRunner& runner, uint32_t slot, Incarnation owner,
+Task<Status> AdoptOrphans(TransactionRunner& runner, SlotIndex slot, Incarnation owner,
                           const Journal& journal) {
   if (journal.orphans.empty()) {
     co_return Status();
@@ -121,12 +121,12 @@ Task<Status> AdoptOrphans(TransactionRunner& runner, uint32_t slot, Incarnation 
     transaction.Write(address, AdoptionMarker{owner});
     co_return journal.orphans;
   };
-  CO_RETURN_IF_ERROR(
-      co_await RunAppend(runner, slot, owner % superblock.orphan_record_count, {}, take_orphans));
+  CO_RETURN_IF_ERROR(co_await RunAppend(
+      runner, slot, owner.GetValue() % superblock.orphan_record_count, {}, take_orphans));
   co_return Status();
 }
 
-OrphanQueueWriter::OrphanQueueWriter(TransactionRunner& runner, uint32_t slot,
+OrphanQueueWriter::OrphanQueueWriter(TransactionRunner& runner, SlotIndex slot,
                                      OrphanQueueContents contents, std::function<void()> on_backlog)
     : runner_(runner),
       slot_(slot),

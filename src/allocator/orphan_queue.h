@@ -8,7 +8,7 @@
 namespace diskbound {
 
 struct QueuedOrphan {
-  uint32_t slot = 0;
+  SlotIndex slot;
   // The index of the OrphanQueue record.
   uint32_t record = 0;
   InodeBlock inode;
@@ -26,12 +26,12 @@ inline Duration GetDamageRetryDelay(const Superblock& superblock) {
 }
 
 // Reads a slot's whole queue.
-Task<Result<OrphanQueueContents>> ScanOrphanQueue(TransactionRunner& runner, uint32_t slot);
+Task<Result<OrphanQueueContents>> ScanOrphanQueue(TransactionRunner& runner, SlotIndex slot);
 // Like ScanOrphanQueue, for a caller that ignores damaged records.
-Task<Result<std::vector<QueuedOrphan>>> ReadOrphanQueue(TransactionRunner& runner, uint32_t slot);
+Task<Result<std::vector<QueuedOrphan>>> ReadOrphanQueue(TransactionRunner& runner, SlotIndex slot);
 
 // Moves the orphans in the closed `journal` of `owner` to the queue of its slot, exactly once.
-Task<Status> AdoptOrphans(TransactionRunner& runner, uint32_t slot, Incarnation owner,
+Task<Status> AdoptOrphans(TransactionRunner& runner, SlotIndex slot, Incarnation owner,
                           const Journal& journal);
 
 // The owner's side of a queue. New orphans enter the journal's ledger, and are folded into the
@@ -40,7 +40,7 @@ class OrphanQueueWriter {
  public:
   // `contents` is what the queue holds. `on_backlog` is called while entries that await a heartbeat
   // round fill more than half of it.
-  OrphanQueueWriter(TransactionRunner& runner, uint32_t slot, OrphanQueueContents contents,
+  OrphanQueueWriter(TransactionRunner& runner, SlotIndex slot, OrphanQueueContents contents,
                     std::function<void()> on_backlog);
 
   // Waits until the ledger and the queue have room for the orphans of `transaction`.
@@ -71,7 +71,7 @@ class OrphanQueueWriter {
   Task<> FoldInBackground();
 
   TransactionRunner& runner_;
-  const uint32_t slot_;
+  const SlotIndex slot_;
   std::function<void()> on_backlog_;
   // The queue's capacity bounds these three.
   std::vector<QueuedOrphan> queued_;

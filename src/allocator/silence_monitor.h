@@ -15,12 +15,12 @@ class SilenceMonitor {
   // Returns when the channel is revoked.
   Task<> Run() {
     const Duration timeout = volume_.GetSuperblock().GetHeartbeatInterval() * 5 / 4;
-    std::vector<Observation> observations(volume_.GetSuperblock().slot_count);
+    IndexedVector<SlotIndex, Observation> observations(volume_.GetSuperblock().slot_count);
     while (co_await membership_.WaitForHeartbeat()) {
       const SlotTable& table = membership_.GetTable();
       const Instant now = volume_.GetRuntime().Now();
       Instant oldest_time = now;
-      for (size_t index = 0; index < table.size(); ++index) {
+      for (const SlotIndex index : table.GetIndexes()) {
         const Slot& slot = table[index].value;
         Observation& observation = observations[index];
         if ((slot.state != SlotState::kLive && slot.state != SlotState::kRecovering) ||
@@ -39,7 +39,7 @@ class SilenceMonitor {
 
  private:
   struct Observation {
-    Incarnation incarnation = 0;
+    Incarnation incarnation;
     uint64_t heartbeat_count = 0;
     // When these values were first seen.
     Instant time{};

@@ -4,9 +4,9 @@
 
 namespace diskbound {
 
-std::map<uint32_t, uint32_t> FindOwnerlessQueues(const SlotTable& table) {
-  std::map<uint32_t, uint32_t> queues;
-  for (uint32_t index = 0; index < table.size(); ++index) {
+std::map<SlotIndex, uint32_t> FindOwnerlessQueues(const SlotTable& table) {
+  std::map<SlotIndex, uint32_t> queues;
+  for (const SlotIndex index : table.GetIndexes()) {
     const Slot& slot = table[index].value;
     if (slot.state != SlotState::kLive && slot.state != SlotState::kRecovering &&
         slot.orphan_count > 0) {
@@ -17,10 +17,10 @@ std::map<uint32_t, uint32_t> FindOwnerlessQueues(const SlotTable& table) {
 }
 
 SpaceSummary SummarizeSpace(const SlotTable& table, const Superblock& superblock,
-                            uint64_t group_count, uint32_t own_slot, const Usage& own_usage) {
+                            uint64_t group_count, SlotIndex own_slot, const Usage& own_usage) {
   SpaceSummary summary = {.ownerless_queues = FindOwnerlessQueues(table)};
   int64_t quarantined_count = 0;
-  for (uint32_t index = 0; index < table.size(); ++index) {
+  for (const SlotIndex index : table.GetIndexes()) {
     const Slot& slot = table[index].value;
     summary.usage += slot.settled_usage;
     summary.usage += index == own_slot ? own_usage : slot.usage;

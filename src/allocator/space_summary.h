@@ -18,14 +18,14 @@ struct SpaceSummary {
   bool has_pending_frees = false;
   // Slot::orphan_count of the slots with orphans and without a node, by slot index. The counts
   // include files that are still open.
-  std::map<uint32_t, uint32_t> ownerless_queues;
+  std::map<SlotIndex, uint32_t> ownerless_queues;
 };
 
 // Returns SpaceSummary::ownerless_queues.
-std::map<uint32_t, uint32_t> FindOwnerlessQueues(const SlotTable& table);
+std::map<SlotIndex, uint32_t> FindOwnerlessQueues(const SlotTable& table);
 
 // Takes the usage of `own_slot` from `own_usage`, which is more recent than its heartbeat.
 SpaceSummary SummarizeSpace(const SlotTable& table, const Superblock& superblock,
-                            uint64_t group_count, uint32_t own_slot, const Usage& own_usage);
+                            uint64_t group_count, SlotIndex own_slot, const Usage& own_usage);
 
 }  // namespace diskbound

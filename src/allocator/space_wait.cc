@@ -67,7 +67,7 @@ Task<Result<bool>> SpaceWait::HasOwnerlessFrees(const SpaceSummary& summary) {
   if (summary.ownerless_queues.empty()) {
     co_return false;
   }
-  CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<uint64_t> open_files,
+  CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<BlockNumber> open_files,
                       co_await membership_.ReadOpenFiles());
   for (const auto& [slot, orphan_count] : summary.ownerless_queues) {
     CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> orphans,

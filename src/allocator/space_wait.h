@@ -46,7 +46,7 @@ class SpaceWait {
   Backoff timer_;
   std::optional<Membership::Round> round_;
   // SpaceSummary::ownerless_queues from before the start of `round_`.
-  std::map<uint32_t, uint32_t> ownerless_queues_;
+  std::map<SlotIndex, uint32_t> ownerless_queues_;
   int64_t used_block_count_ = 0;
   bool is_final_ = false;
 };

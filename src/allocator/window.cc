@@ -49,7 +49,7 @@ std::pair<size_t, size_t> FindRun(const BlockMask& mask, size_t max_count) {
 
 }  // namespace
 
-AllocationWindow::AllocationWindow(TransactionRunner& runner, uint32_t slot, DamageMap& damage)
+AllocationWindow::AllocationWindow(TransactionRunner& runner, SlotIndex slot, DamageMap& damage)
     : runner_(runner),
       superblock_(runner.GetVolume().GetSuperblock()),
       slot_(slot),
@@ -144,7 +144,7 @@ void AllocationWindow::PutBack(BlockRun run) {
     return;
   }
   Segment& segment = segments_[FindSegment(superblock_.GetGroup(run.block)).value()];
-  for (uint64_t block = run.block; block < run.GetEnd(); ++block) {
+  for (BlockNumber block = run.block; block < run.GetEnd(); ++block) {
     const size_t bit = block - superblock_.GetFirstBlock(segment.record.group);
     CHECK(segment.record.blocks[bit] && !segment.free[bit]);
     segment.free.set(bit);

@@ -9,7 +9,7 @@ namespace diskbound {
 // free or taken. A taken block is put back, or consumed by a transaction.
 class AllocationWindow {
  public:
-  AllocationWindow(TransactionRunner& runner, uint32_t slot, DamageMap& damage);
+  AllocationWindow(TransactionRunner& runner, SlotIndex slot, DamageMap& damage);
 
   [[nodiscard]] uint64_t GetFreeCount() const { return free_count_; }
   // The free blocks of damaged records. Take uses them only when no other block is free.
@@ -29,7 +29,8 @@ class AllocationWindow {
   void PutBack(BlockRun run);
   // Moves one block of the group at `group_index` from the bitmap into the window, and takes it.
   // Returns nothing unless more than `kept_count` blocks are free there and a record can hold it.
-  Task<Result<std::optional<uint64_t>>> TakeFromBitmap(uint64_t group_index, uint64_t kept_count);
+  Task<Result<std::optional<BlockNumber>>> TakeFromBitmap(uint64_t group_index,
+                                                          uint64_t kept_count);
 
   // Makes sure that the commit of `transaction` can record its consumed runs: it reserves room in
   // the ledger, or moves the runs from the ledger change into the window records.
@@ -99,7 +100,7 @@ class AllocationWindow {
 
   TransactionRunner& runner_;
   const Superblock& superblock_;
-  const uint32_t slot_;
+  const SlotIndex slot_;
   DamageMap& damage_;
   std::vector<Segment> segments_;
   // The records that are not written any more. Their consumed runs stay in the ledger.

@@ -38,7 +38,7 @@ void AllocationWindow::Retire(BlockRun run) {
   CountBranch("allocator.block_retired");
   const uint64_t group = superblock_.GetGroup(run.block);
   Segment& segment = segments_[FindSegment(group).value()];
-  for (uint64_t block = run.block; block < run.GetEnd(); ++block) {
+  for (BlockNumber block = run.block; block < run.GetEnd(); ++block) {
     const size_t bit = block - superblock_.GetFirstBlock(group);
     segment.retired.set(bit);
     damage_.AddBlock(group, bit);

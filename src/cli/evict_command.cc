@@ -64,7 +64,8 @@ void DefineReleaseQuarantine(CLI::App& application) {
   CLI::App& command = AddNodeCommand(
       application, "release-quarantine", "Free the blocks and slots that a node left in quarantine",
       arguments, [](Runtime& runtime, BlockDevice& device, const EvictArguments& parsed) {
-        return ReleaseQuarantine(runtime, device, parsed.node_name, parsed.slot_index);
+        return ReleaseQuarantine(runtime, device, parsed.node_name,
+                                 std::optional<SlotIndex>(parsed.slot_index));
       });
   command.add_flag("--host-was-reset")
       ->description(

@@ -8,6 +8,7 @@
 
 #include "runtime/result.h"
 #include "runtime/task.h"
+#include "runtime/typed_index.h"
 
 namespace diskbound {
 
@@ -16,6 +17,10 @@ inline constexpr size_t kSectorSize = 512;
 inline constexpr size_t kMaxTransferSize = 1 << 20;
 
 using Sector = std::array<uint8_t, kSectorSize>;
+// The logical block address of a sector.
+using SectorNumber = TypedIndex<struct SectorTag, uint64_t>;
+
+constexpr uint64_t GetByteOffset(SectorNumber sector) { return sector.GetValue() * kSectorSize; }
 
 enum class IoStatus : uint8_t {
   kOk,
@@ -44,7 +49,7 @@ struct Command {
 
   Kind kind = Kind::kRead;
   Priority priority = Priority::kMetadata;
-  uint64_t sector = 0;
+  SectorNumber sector;
   std::span<uint8_t> destination;     // kRead
   std::span<const uint8_t> source;    // kWrite and kCompareAndWrite
   std::span<const uint8_t> expected;  // kCompareAndWrite
@@ -64,6 +69,8 @@ class BlockDevice {
   virtual ~BlockDevice() = default;
 
   [[nodiscard]] virtual uint64_t GetSectorCount() const = 0;
+  // The address after the last sector.
+  [[nodiscard]] SectorNumber GetEndSector() const { return SectorNumber(GetSectorCount()); }
   // For how long a healthy device may leave commands unanswered, as during a controller failover.
   [[nodiscard]] virtual std::chrono::nanoseconds GetFailoverTimeout() const { return {}; }
 
@@ -88,19 +95,19 @@ class BlockDevice {
   // initiator is known to have removed it, so another host's may still be ending them.
   virtual Task<Status> PreemptAndAbort(uint64_t victim_key) = 0;
 
-  Task<IoStatus> Read(uint64_t sector, std::span<uint8_t> destination,
+  Task<IoStatus> Read(SectorNumber sector, std::span<uint8_t> destination,
                       Priority priority = Priority::kMetadata) {
     return Execute({.kind = Command::Kind::kRead,
                     .priority = priority,
                     .sector = sector,
                     .destination = destination});
   }
-  Task<IoStatus> Write(uint64_t sector, std::span<const uint8_t> source,
+  Task<IoStatus> Write(SectorNumber sector, std::span<const uint8_t> source,
                        Priority priority = Priority::kMetadata) {
     return Execute(
         {.kind = Command::Kind::kWrite, .priority = priority, .sector = sector, .source = source});
   }
-  Task<IoStatus> CompareAndWrite(uint64_t sector, const Sector& expected, const Sector& desired,
+  Task<IoStatus> CompareAndWrite(SectorNumber sector, const Sector& expected, const Sector& desired,
                                  Priority priority = Priority::kMetadata) {
     return Execute({.kind = Command::Kind::kCompareAndWrite,
                     .priority = priority,

@@ -15,7 +15,7 @@ using Verdict = ProbeCheck::Verdict;
 Task<ProbeCheck> CheckRead(Runtime& runtime, BlockDevice& device) {
   const uint64_t capacity = device.GetSectorCount() * kSectorSize;
   std::vector<uint8_t> buffer(std::min<uint64_t>(kMaxTransferSize, capacity));
-  const uint64_t sector = (capacity - buffer.size()) / kSectorSize;
+  const SectorNumber sector = device.GetEndSector() - buffer.size() / kSectorSize;
   const Instant start = runtime.Now();
   if (co_await device.Read(sector, buffer) != IoStatus::kOk) {
     co_return ProbeCheck{"read", Verdict::kFailed,
@@ -35,13 +35,13 @@ Task<ProbeCheck> CheckCompareAndWrite(Runtime& runtime, BlockDevice& device, std
   constexpr int kMaxAttemptCount = 10;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     Sector contents{};
-    if (co_await device.Read(0, contents) != IoStatus::kOk) {
+    if (co_await device.Read(SectorNumber(0), contents) != IoStatus::kOk) {
       co_return ProbeCheck{name, Verdict::kFailed, "cannot read sector 0"};
     }
     Sector expected = contents;
     expected.back() ^= last_byte_mask;
     const Instant start = runtime.Now();
-    const IoStatus status = co_await device.CompareAndWrite(0, expected, contents);
+    const IoStatus status = co_await device.CompareAndWrite(SectorNumber(0), expected, contents);
     if (status == expected_status) {
       co_return ProbeCheck{
           name, Verdict::kPassed,

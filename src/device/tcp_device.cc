@@ -14,12 +14,14 @@ constexpr Duration kReconnectInterval = std::chrono::milliseconds(50);
 TcpConnection::Request MakeRequest(const Command& command) {
   switch (command.kind) {
     case Command::Kind::kRead:
-      return {wire::Opcode::kRead, command.sector, {}, command.destination};
+      return {wire::Opcode::kRead, command.sector.GetValue(), {}, command.destination};
     case Command::Kind::kWrite:
-      return {wire::Opcode::kWrite, command.sector, {command.source}, {}};
+      return {wire::Opcode::kWrite, command.sector.GetValue(), {command.source}, {}};
     case Command::Kind::kCompareAndWrite:
-      return {
-          wire::Opcode::kCompareAndWrite, command.sector, {command.expected, command.source}, {}};
+      return {wire::Opcode::kCompareAndWrite,
+              command.sector.GetValue(),
+              {command.expected, command.source},
+              {}};
   }
   std::abort();
 }

@@ -44,7 +44,7 @@ Task<Result<bool>> MergeChildren(TransactionRunner& runner, RecordAddress addres
     }
     GroupMasks masks;
     CO_RETURN_IF_ERROR(AddBlocks(runner.GetVolume().GetSuperblock(),
-                                 children.front()->address.sector / kSectorsPerBlock, 1, masks));
+                                 GetContainingBlock(children.front()->address.sector), 1, masks));
     co_return co_await FreeUsedBlocks(runner, transaction, std::move(masks));
   }));
   co_return is_empty;

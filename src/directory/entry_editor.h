@@ -10,7 +10,7 @@ class EntryEditor {
  public:
   // A name whose leaf the transaction has read.
   struct Position {
-    uint64_t sector = 0;
+    SectorNumber sector;
     std::string_view name;
     // As it was before the transaction.
     std::optional<DirectoryEntry> entry;
@@ -49,7 +49,7 @@ class EntryEditor {
   Session& session_;
   HashTrie& trie_;
   Transaction& transaction_;
-  std::map<uint64_t, EditedLeaf> leaves_;
+  std::map<SectorNumber, EditedLeaf> leaves_;
 };
 
 }  // namespace diskbound

@@ -62,7 +62,7 @@ class HashTrie {
 
   Volume& volume_;
   RecordReader& reader_;
-  BoundedCache<uint64_t, CachedInterior> interiors_{kMinCachedInteriorCount};
+  BoundedCache<SectorNumber, CachedInterior> interiors_{kMinCachedInteriorCount};
 };
 
 // Caches the top three levels of the trie, which hold about 800 tile names, with at most ten reads.

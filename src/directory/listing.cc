@@ -50,9 +50,9 @@ struct Pass {
   }
 
   // The sector and stamp of each leaf, sorted. A stamp stands for one image and one value.
-  std::vector<std::tuple<uint64_t, Incarnation, uint64_t>> leaves;
+  std::vector<std::tuple<SectorNumber, Incarnation, uint64_t>> leaves;
   // The bodies of the leaves by sector. They are decoded only if the pass is the last.
-  std::map<uint64_t, Bytes> bodies;
+  std::map<SectorNumber, Bytes> bodies;
   // Addresses that held no bucket.
   std::vector<RecordAddress> missing;
   // One for each interior bucket.

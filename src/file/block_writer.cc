@@ -39,7 +39,7 @@ ExtentList BlockWriter::AssignBlocks(Reservation& blocks) {
 
 // A refused piece is bisected in place, so that only the bad blocks need replacements.
 Task<Status> BlockWriter::WritePiece(Piece piece) {
-  Status status = co_await session_.GetChannel().Write(piece.extent.block * kSectorsPerBlock,
+  Status status = co_await session_.GetChannel().Write(GetFirstSector(piece.extent.block),
                                                        piece.data, priority_);
   const bool is_refused = HasErrorKind(status, ErrorKind::kMediumError);
   if (HasErrorKind(status, ErrorKind::kUnknownOutcome)) {

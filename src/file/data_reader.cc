@@ -22,7 +22,7 @@ Task<Result<std::shared_ptr<const ExtentNode>>> DataReader::ReadNode(const Exten
         return entry.height + 1 == pointer.height;
       });
   if (!is_valid) {
-    co_return ReportDamage(pointer.block * kSectorsPerBlock, "invalid extent node");
+    co_return ReportDamage(GetFirstSector(pointer.block), "invalid extent node");
   }
   co_return nodes_.Insert(GetKey(pointer), std::make_shared<const ExtentNode>(std::move(node)));
 }
@@ -42,7 +42,7 @@ Task<Status> DataReader::FindExtents(const ExtentList& root, uint64_t begin, uin
     } else if (entry->block_count == 0 || entry->block_count > kMaxExtentBlockCount ||
                (!found.empty() &&
                 entry->file_block < found.back().file_block + found.back().block_count)) {
-      co_return ReportDamage(entry->block * kSectorsPerBlock, "invalid extent");
+      co_return ReportDamage(GetFirstSector(entry->block), "invalid extent");
     } else if (entry->file_block + entry->block_count > begin) {
       found.push_back(*entry);
     }

@@ -48,7 +48,7 @@ class DataReader {
   static constexpr size_t kMaxCachedNodeCount = 2048;
   static constexpr size_t kMaxCachedLoadCount = 384;
 
-  using Key = std::tuple<uint64_t, uint8_t, uint64_t>;
+  using Key = std::tuple<BlockNumber, uint8_t, uint64_t>;
   static Key GetKey(const Extent& extent) {
     return {extent.block, extent.block_count, extent.checksum};
   }

@@ -22,7 +22,7 @@ Instant GetTimeWithoutOutages(const Volume& volume) {
 }
 
 Task<Status> AddFlushRequest(Session& session, Incarnation holder, InodeId id) {
-  CO_ASSIGN_OR_RETURN(const std::optional<uint32_t> slot,
+  CO_ASSIGN_OR_RETURN(const std::optional<SlotIndex> slot,
                       co_await session.GetMembership().FindSlot(holder));
   if (!slot) {
     co_return Status();
@@ -89,7 +89,7 @@ Task<Status> FlushRequester::RequestFlush(Session& session, InodeId id, const In
   co_return Status();
 }
 
-Task<Status> ServeFlushRequests(Session& session, absl::FunctionRef<void(uint64_t)> serve) {
+Task<Status> ServeFlushRequests(Session& session, absl::FunctionRef<void(BlockNumber)> serve) {
   Volume& volume = session.GetVolume();
   const RecordAddress address =
       volume.GetSuperblock().GetFlushRequestsAddress(session.GetMembership().GetSlotIndex());

@@ -45,6 +45,6 @@ class FlushRequester {
 };
 
 // Calls `serve` with each inode block in this node's record, and then empties the record.
-Task<Status> ServeFlushRequests(Session& session, absl::FunctionRef<void(uint64_t)> serve);
+Task<Status> ServeFlushRequests(Session& session, absl::FunctionRef<void(BlockNumber)> serve);
 
 }  // namespace diskbound

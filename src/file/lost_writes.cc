@@ -5,13 +5,13 @@
 namespace diskbound {
 
 Task<Result<bool>> ReleaseVoidLock(Session& session, OpenFiles& files, InodeId id, Inode& inode) {
-  if (inode.writer == 0 || inode.writer == session.GetIncarnation()) {
+  if (inode.writer == kNoIncarnation || inode.writer == session.GetIncarnation()) {
     co_return false;
   }
   CO_ASSIGN_OR_RETURN(const bool is_closed,
                       co_await session.GetReader().IsJournalClosed(inode.writer));
   if (is_closed) {
-    inode.has_lost_writes |= !files.IsCleanLock(id, std::exchange(inode.writer, 0));
+    inode.has_lost_writes |= !files.IsCleanLock(id, std::exchange(inode.writer, kNoIncarnation));
   }
   co_return !is_closed;
 }

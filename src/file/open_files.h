@@ -107,7 +107,7 @@ class OpenFiles {
   absl::flat_hash_map<InodeId, std::weak_ptr<File>> files_;
   absl::flat_hash_map<uint64_t, HandlePointer> handles_;
   // By inode block, for the blocks that have a handle.
-  absl::flat_hash_map<uint64_t, size_t> handle_counts_;
+  absl::flat_hash_map<BlockNumber, size_t> handle_counts_;
   uint64_t last_handle_ = 0;
   // Both hold the writer's incarnation. Without an entry, the inode decides, and it errs towards
   // reporting a loss.

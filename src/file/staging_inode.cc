@@ -74,7 +74,7 @@ Task<Status> StagingInode::CompactRoot() {
   }
   size_t end = root_.size();
   ExtentNode node;
-  std::optional<uint64_t> replaced_block;
+  std::optional<BlockNumber> replaced_block;
   if (first > 0 && first < end &&
       nodes_.at(root_[first - 1].block).size() + end - first <= capacity) {
     replaced_block = root_[first - 1].block;

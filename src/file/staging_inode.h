@@ -47,7 +47,7 @@ class StagingInode {
   std::optional<InodeId> id_;
   ExtentList root_;
   // The entries of each tree node, by block. One write bounds their number.
-  std::map<uint64_t, ExtentList> nodes_;
+  std::map<BlockNumber, ExtentList> nodes_;
 };
 
 }  // namespace diskbound

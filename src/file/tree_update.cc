@@ -71,7 +71,7 @@ Task<Result<ExtentList>> TreeUpdate::Rewrite(const ExtentList& entries, BlockRan
             index == 0 ? span.begin : entries[index].file_block,
             index + 1 == entries.size() ? span.end : entries[index + 1].file_block};
         if (child_span.begin >= child_span.end) {
-          co_return ReportDamage(entries[index].block * kSectorsPerBlock, "unsorted extent tree");
+          co_return ReportDamage(GetFirstSector(entries[index].block), "unsorted extent tree");
         }
         CO_ASSIGN_OR_RETURN(replacements[index], co_await RewriteChild(entries[index], child_span));
         co_return Status();
@@ -120,7 +120,7 @@ Task<Result<ExtentList>> TreeUpdate::RewriteLeaf(const ExtentList& entries, Bloc
 
 Task<Status> TreeUpdate::TrimExtent(const Extent& extent, ExtentList& kept) {
   if (extent.block_count == 0 || extent.block_count > kMaxExtentBlockCount) {
-    co_return ReportDamage(extent.block * kSectorsPerBlock, "invalid extent");
+    co_return ReportDamage(GetFirstSector(extent.block), "invalid extent");
   }
   const uint64_t end = extent.file_block + extent.block_count;
   const std::span<const BlockRange> ranges = GetRanges({extent.file_block, end});

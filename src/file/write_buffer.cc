@@ -352,7 +352,7 @@ Task<Status> WriteBuffer::CommitExtents(ExtentList extents, BlockRange removed,
       co_return MakeError(ErrorKind::kLockHeld, "the inode does not name its lock holder");
     }
     ApplyTo(inode);
-    inode.writer = options.releases_lock ? 0 : inode.writer;
+    inode.writer = options.releases_lock ? kNoIncarnation : inode.writer;
     ++inode.lock_epoch;
     inode.has_lost_writes |= has_unreported_loss_;
     CO_RETURN_IF_ERROR(options.edit(inode));

@@ -57,12 +57,12 @@ Task<Result<Inode>> WriteLocks::ReadFlushedInode(Session& session, InodeId id,
   RecordReader& reader = session.GetReader();
   // Each commit advances the epoch, and includes all writes that the holder had completed.
   std::optional<uint32_t> first_epoch;
-  Incarnation ended_holder = 0;
+  Incarnation ended_holder;
   for (Backoff backoff(session.GetVolume(), kWaiterPollFactor);;) {
     CO_ASSIGN_OR_RETURN(Inode inode, co_await session.GetRunner().ReadInode(id));
     CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
     first_epoch = first_epoch.value_or(inode.lock_epoch);
-    if (inode.writer == 0 || inode.writer == session.GetIncarnation() ||
+    if (inode.writer == kNoIncarnation || inode.writer == session.GetIncarnation() ||
         inode.writer == ended_holder || inode.lock_epoch != *first_epoch) {
       co_return inode;
     }
@@ -306,7 +306,7 @@ Task<> WriteLocks::RunPoller(Session& session) {
     }
     // Most locks are gone before anybody can have asked for them.
     if (has_old_lock) {
-      const auto serve = [&](uint64_t inode_block) {
+      const auto serve = [&](BlockNumber inode_block) {
         contention_end_ = runtime_.Now() + GetContentionDuration(volume);
         StartRelease(inode_block);
       };
@@ -319,7 +319,7 @@ Task<> WriteLocks::RunPoller(Session& session) {
   }
 }
 
-void WriteLocks::StartRelease(uint64_t inode_block) {
+void WriteLocks::StartRelease(BlockNumber inode_block) {
   for (auto lock = locks_.lower_bound({inode_block, 0});
        lock != locks_.end() && lock->first.block == inode_block; ++lock) {
     StartCommit(lock->second, true);

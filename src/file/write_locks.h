@@ -57,7 +57,7 @@ class WriteLocks {
   // Runs while this node holds a lock. Releases the locks that are old, unused or requested.
   Task<> RunPoller(Session& session);
   // A request names only the block of an inode, so this releases the lock of any generation.
-  void StartRelease(uint64_t inode_block);
+  void StartRelease(BlockNumber inode_block);
   void StartCommit(Lock& lock, bool releases_lock);
   Task<Status> CommitIfLocked(std::shared_ptr<File> file, bool releases_lock);
   Task<> CommitInBackground(std::shared_ptr<File> file, bool releases_lock);

@@ -25,7 +25,7 @@ Task<Result<AttachedList<Entry>>> ReadAttachedList(Session& session, Transaction
   CO_ASSIGN_OR_RETURN(list.inode, snapshot->Decode<Inode>());
   CO_RETURN_IF_ERROR(CheckNotReclaimed(list.inode));
   const Attachment attachment = list.inode.*field;
-  if (attachment.block == 0) {
+  if (attachment.block == kNoBlock) {
     co_return list;
   }
   auto contents = co_await ReadImmutableBlock<AttachmentContents<Entry>>(
@@ -35,7 +35,7 @@ Task<Result<AttachedList<Entry>>> ReadAttachedList(Session& session, Transaction
     CO_ASSIGN_OR_RETURN(const SnapshotPointer current,
                         co_await session.GetReader().Read(id.GetAddress()));
     co_return current->image == snapshot->image
-        ? ReportDamage(attachment.block * kSectorsPerBlock, "checksum mismatch in an attachment")
+        ? ReportDamage(GetFirstSector(attachment.block), "checksum mismatch in an attachment")
         : MakeError(ErrorKind::kConflict);
   }
   if (!contents) {
@@ -58,18 +58,18 @@ Task<Status> WriteAttachedList(Session& session, Transaction& transaction, Inode
       co_return MakeError(ENOSPC);
     }
     // A replacement frees as much as it takes, and must work on a full volume.
-    const Urgency urgency = previous.block != 0 ? Urgency::kUrgent : Urgency::kNormal;
+    const Urgency urgency = previous.block != kNoBlock ? Urgency::kUrgent : Urgency::kNormal;
     Allocator& allocator = session.GetAllocator();
-    Task<Result<uint64_t>> allocation =
+    Task<Result<BlockNumber>> allocation =
         field == &Inode::file_locks ? allocator.AllocateLockBlock(transaction, previous.block)
                                     : allocator.AllocateBlock(transaction, urgency);
-    CO_ASSIGN_OR_RETURN(const uint64_t block, co_await std::move(allocation));
+    CO_ASSIGN_OR_RETURN(const BlockNumber block, co_await std::move(allocation));
     list.inode.*field = {block, ComputeChecksum(*contents, superblock.volume_key)};
     transaction.WriteBlock(block, std::move(*contents));
   }
   transaction.Write(id.GetAddress(), list.inode);
   GroupMasks freed;
-  if (previous.block != 0) {
+  if (previous.block != kNoBlock) {
     CO_RETURN_IF_ERROR(AddBlocks(superblock, previous.block, 1, freed));
   }
   co_return co_await FreeUsedBlocks(session.GetRunner(), transaction, std::move(freed));

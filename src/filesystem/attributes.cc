@@ -77,7 +77,7 @@ Task<Result<bool>> TryEditWithoutLock(Session& session, InodeId id, const Attrib
     CO_ASSIGN_OR_RETURN(Inode inode, co_await transaction.Read<Inode>(id.GetAddress()));
     CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
     CO_RETURN_IF_ERROR(edit(inode));
-    needs_lock = changes.size || (needs_lock_if_held && inode.writer != 0);
+    needs_lock = changes.size || (needs_lock_if_held && inode.writer != kNoIncarnation);
     if (needs_lock) {
       co_return Status();
     }

@@ -84,7 +84,7 @@ Task<Result<OpenedFile>> CreateFile(Node& node, Session& session, const Credenti
   const auto provide_target = [&](Transaction& transaction,
                                   const Inode& parent) -> Task<Result<Attributes>> {
     inode = {.mode = S_IFREG | (mode & ALLPERMS),
-             .writer = is_locked ? session.GetIncarnation() : 0};
+             .writer = is_locked ? session.GetIncarnation() : kNoIncarnation};
     CO_ASSIGN_OR_RETURN(const Attributes attributes,
                         co_await WriteNewInode(session, transaction, caller, parent, inode));
     permit.reset();
@@ -95,7 +95,7 @@ Task<Result<OpenedFile>> CreateFile(Node& node, Session& session, const Credenti
   };
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await AddEntry(node, session, caller, name, provide_target));
-  if (inode.writer != 0) {
+  if (inode.writer != kNoIncarnation) {
     node.locks.Adopt(session, file, std::move(inode));
   }
   CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
@@ -177,8 +177,8 @@ Task<Result<Attributes>> CreateSymlink(Node& node, Session& session, const Crede
   co_return co_await AddEntry(
       node, session, caller, entry,
       [&](Transaction& transaction, const Inode& parent) -> Task<Result<Attributes>> {
-        CO_ASSIGN_OR_RETURN(const uint64_t block, co_await session.GetAllocator().AllocateBlock(
-                                                      transaction, Urgency::kNormal));
+        CO_ASSIGN_OR_RETURN(const BlockNumber block, co_await session.GetAllocator().AllocateBlock(
+                                                         transaction, Urgency::kNormal));
         transaction.WriteBlock(block, contents);
         Inode inode = {.mode = S_IFLNK | ACCESSPERMS, .size = target.size(), .block_count = 1};
         inode.extents.push_back({.block = block, .block_count = 1, .checksum = checksum});

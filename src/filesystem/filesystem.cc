@@ -39,7 +39,7 @@ Task<Status> Filesystem::Mount() {
       co_await node_->volume.ReadBare<VolumeRecord>(Superblock::GetVolumeAddress()));
   const uint64_t group_count = record.value.group_count;
   if (group_count == 0 || superblock.GetRegionCount(group_count) > superblock.region_capacity ||
-      superblock.GetFirstBlock(group_count) > device_.GetSectorCount() / kSectorsPerBlock) {
+      superblock.GetFirstBlock(group_count) > GetContainingBlock(device_.GetEndSector())) {
     co_return MakeError(EUCLEAN, "the volume's {} groups do not fit on a device of {} sectors",
                         group_count, device_.GetSectorCount());
   }

@@ -111,7 +111,7 @@ Task<Result<Attributes>> LookUpEntry(Node& node, Session& session, const Credent
       if (S_ISREG(inode->mode)) {
         node.files.RecordLookup(found->inode, epoch);
       }
-      if (inode->writer != 0 && inode->writer != session.GetIncarnation()) {
+      if (inode->writer != kNoIncarnation && inode->writer != session.GetIncarnation()) {
         node.locks.RecordLookup(node.volume, found->inode);
       }
       co_return MakeAttributes(found->inode, *inode);

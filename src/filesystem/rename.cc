@@ -105,7 +105,7 @@ class RenameOperation {
   // Fails with kLockHeld and sets `unsynchronized_` if the file needs PrepareForPublication.
   Status CheckSynchronized(const Side& side) {
     if (side.inode->has_lost_writes ||
-        (side.inode->writer != 0 && !synchronized_.contains(side.GetId()))) {
+        (side.inode->writer != kNoIncarnation && !synchronized_.contains(side.GetId()))) {
       unsynchronized_ = side.GetId();
       return MakeError(ErrorKind::kLockHeld);
     }

@@ -43,7 +43,7 @@ struct NodeLock {
   bool operator==(const NodeLock&) const = default;
   void Visit(auto& archive) { archive(holder, range); }
 
-  Incarnation holder = 0;
+  Incarnation holder;
   LockRange range;
 };
 

@@ -7,7 +7,7 @@ namespace diskbound {
 
 // A slot uses the record at its index modulo kClaimRecordCount. Records are created on first use,
 // and a sector that holds none has no claims.
-inline constexpr uint64_t kClaimTableSector = 136;
+inline constexpr SectorNumber kClaimTableSector(136);
 inline constexpr uint32_t kClaimRecordCount = 120;
 
 enum class ClaimType : uint8_t {
@@ -24,7 +24,7 @@ struct ClaimKey {
   void Visit(auto& archive) { archive(type, Uint48{sector}); }
 
   ClaimType type = ClaimType::kRecord;
-  uint64_t sector = 0;
+  SectorNumber sector;
 };
 
 struct Claim {

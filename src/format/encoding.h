@@ -19,8 +19,11 @@ static_assert(std::endian::native == std::endian::little);
 using Bytes = std::vector<uint8_t>;
 
 // A block number or block count, stored in 6 bytes.
+template <typename Number>
 struct Uint48 {
-  uint64_t& value;
+  static_assert(sizeof(Number) == sizeof(uint64_t) && std::is_trivially_copyable_v<Number>);
+
+  Number& value;
 };
 
 // A sequence that is preceded by a 2-byte count. Plain vectors and strings have a 1-byte count.
@@ -59,7 +62,10 @@ class Encoder {
     const auto* bytes = static_cast<const uint8_t*>(data);
     output_.insert(output_.end(), bytes, bytes + size);
   }
-  void Put(const Uint48& field) { Append(&field.value, 6); }
+  template <typename Number>
+  void Put(const Uint48<Number>& field) {
+    Append(&field.value, 6);
+  }
   void Put(const TrailingFlag& field) { Append(&field.value, field.value ? 1 : 0); }
   template <typename Count, typename Sequence>
   void PutCounted(const Sequence& elements) {
@@ -114,8 +120,9 @@ class Decoder {
       input_ = input_.subspan(size);
     }
   }
-  void Get(Uint48& field) {
-    field.value = 0;
+  template <typename Number>
+  void Get(Uint48<Number>& field) {
+    field.value = Number(0);
     Take(&field.value, 6);
   }
   void Get(TrailingFlag& field) {

@@ -33,7 +33,7 @@ struct Extent {
   }
 
   uint64_t file_block = 0;
-  uint64_t block = 0;
+  BlockNumber block;
   uint8_t block_count = 0;
   uint8_t height = 0;
   uint64_t checksum = 0;
@@ -47,12 +47,12 @@ struct ExtentNode {
   std::vector<Extent> entries;
 };
 
-// One immutable block that an inode owns, or none if `block` is 0.
+// One immutable block that an inode owns, or none if `block` is kNoBlock.
 struct Attachment {
   bool operator==(const Attachment&) const = default;
   void Visit(auto& archive) { archive(Uint48{block}, checksum); }
 
-  uint64_t block = 0;
+  BlockNumber block;
   uint64_t checksum = 0;
 };
 
@@ -80,8 +80,9 @@ struct Inode {
   int64_t access_time = 0;
   int64_t modification_time = 0;
   int64_t change_time = 0;
-  // The holder of the write lock, or 0. The lock is void if that incarnation's journal is closed.
-  Incarnation writer = 0;
+  // The holder of the write lock, or kNoIncarnation. The lock is void if the holder's journal is
+  // closed.
+  Incarnation writer;
   // Changes with every commit that leaves the holder without unflushed writes or takes the lock.
   uint32_t lock_epoch = 0;
   // A directory's parent; the root is its own. For a regular file, see PinLinks.

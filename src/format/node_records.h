@@ -14,7 +14,7 @@ struct VolumeRecord {
   static constexpr RecordType kType = RecordType::kVolume;
   void Visit(auto& archive) { archive(next_incarnation, group_count, is_in_maintenance); }
 
-  Incarnation next_incarnation = 1;
+  Incarnation next_incarnation = kFirstIncarnation;
   // Only grows.
   uint64_t group_count = 0;
   // Set by an offline tool before it looks for live nodes. A node that finds it set, before or
@@ -26,9 +26,9 @@ struct VolumeRecord {
 struct BlockRun {
   bool operator==(const BlockRun&) const = default;
   void Visit(auto& archive) { archive(Uint48{block}, count); }
-  [[nodiscard]] uint64_t GetEnd() const { return block + count; }
+  [[nodiscard]] BlockNumber GetEnd() const { return block + count; }
 
-  uint64_t block = 0;
+  BlockNumber block;
   uint16_t count = 0;
 };
 
@@ -37,7 +37,7 @@ struct InodeBlock {
   auto operator<=>(const InodeBlock&) const = default;
   void Visit(auto& archive) { archive(Uint48{block}); }
 
-  uint64_t block = 0;
+  BlockNumber block;
 };
 
 // Net change in what inodes own, orphans included and windows not. The sum over all incarnations is
@@ -127,8 +127,8 @@ struct NodeStatistics {
   uint64_t conflict_count = 0;
   // How long the previous heartbeat took.
   uint32_t heartbeat_delay_microseconds = 0;
-  // The holder of a lock that this node waited for since the previous heartbeat, or 0.
-  Incarnation awaited_incarnation = 0;
+  // The holder of a lock that this node waited for since the previous heartbeat, if any.
+  Incarnation awaited_incarnation;
 };
 
 enum class SlotState : uint8_t {
@@ -152,10 +152,10 @@ struct Slot {
 
   SlotState state = SlotState::kFree;
   // The current or most recent owner. It increases from one owner to the next.
-  Incarnation incarnation = 0;
-  // Who is expected to finish the recovery, or 0 for anybody. Recovery is safe with any number of
-  // recoverers.
-  Incarnation recoverer = 0;
+  Incarnation incarnation;
+  // Who is expected to finish the recovery, or kNoIncarnation for anybody. Recovery is safe with
+  // any number of recoverers.
+  Incarnation recoverer;
   // 0 if the incarnation did not register.
   uint64_t reservation_key = 0;
   ProcessIdentity process;
@@ -202,7 +202,7 @@ struct AdoptionMarker {
   static constexpr RecordType kType = RecordType::kAdoptionMarker;
   void Visit(auto& archive) { archive(incarnation); }
 
-  Incarnation incarnation = 0;
+  Incarnation incarnation;
 };
 
 }  // namespace diskbound

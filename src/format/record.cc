@@ -40,8 +40,9 @@ Difference ComputeDifference(const Bytes& body, const Bytes& previous) {
   return {prefix_size, suffix_size, previous.size() - prefix_size - suffix_size};
 }
 
-uint64_t ComputeRecordChecksum(const Sector& bytes, uint64_t volume_key, uint64_t sector) {
-  return ComputeChecksum(std::span(bytes).subspan(sizeof(Header::checksum)), volume_key + sector);
+uint64_t ComputeRecordChecksum(const Sector& bytes, uint64_t volume_key, SectorNumber sector) {
+  return ComputeChecksum(std::span(bytes).subspan(sizeof(Header::checksum)),
+                         volume_key + sector.GetValue());
 }
 
 }  // namespace
@@ -50,7 +51,7 @@ bool FitsInRecord(const Bytes& body, const Bytes& previous_body) {
   return body.size() + ComputeDifference(body, previous_body).size <= kRecordCapacity;
 }
 
-Sector EncodeRecord(const RecordImage& image, uint64_t volume_key, uint64_t sector) {
+Sector EncodeRecord(const RecordImage& image, uint64_t volume_key, SectorNumber sector) {
   const Difference difference =
       image.previous_body ? ComputeDifference(image.body, *image.previous_body) : Difference{};
   CHECK(image.body.size() + difference.size <= kRecordCapacity);
@@ -80,7 +81,8 @@ Sector EncodeBareRecord(RecordAddress address, Bytes body, uint64_t volume_key, 
                       volume_key, address.sector);
 }
 
-std::optional<RecordImage> DecodeRecord(const Sector& bytes, uint64_t volume_key, uint64_t sector) {
+std::optional<RecordImage> DecodeRecord(const Sector& bytes, uint64_t volume_key,
+                                        SectorNumber sector) {
   Header header{};
   std::memcpy(&header, bytes.data(), sizeof(header));
   if (header.checksum != ComputeRecordChecksum(bytes, volume_key, sector) ||

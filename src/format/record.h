@@ -15,9 +15,28 @@ inline constexpr size_t kSectorsPerBlock = kBlockSize / kSectorSize;
 // What a sector has left for the body and for the difference to the previous body.
 inline constexpr size_t kRecordCapacity = 472;
 
+// The address of a block on the device. Block offsets within a file are integers.
+using BlockNumber = TypedIndex<struct BlockTag, uint64_t>;
+// The null pointer: block 0 holds the superblock and is never allocated.
+inline constexpr BlockNumber kNoBlock(0);
+
+constexpr SectorNumber GetFirstSector(BlockNumber block) {
+  return SectorNumber(block.GetValue() * kSectorsPerBlock);
+}
+constexpr BlockNumber GetContainingBlock(SectorNumber sector) {
+  return BlockNumber(sector.GetValue() / kSectorsPerBlock);
+}
+constexpr size_t GetIndexInBlock(SectorNumber sector) {
+  return sector.GetValue() % kSectorsPerBlock;
+}
+constexpr uint64_t GetByteOffset(BlockNumber block) { return GetByteOffset(GetFirstSector(block)); }
+
 // One mount of one node, from joining until it leaves or is taken over. Numbers are never reused,
-// and each has its own journal. 0 stands for none, and for offline tools.
-using Incarnation = uint32_t;
+// and each has its own journal.
+using Incarnation = TypedIndex<struct IncarnationTag, uint32_t>;
+// Also stands for offline tools.
+inline constexpr Incarnation kNoIncarnation(0);
+inline constexpr Incarnation kFirstIncarnation(1);
 
 // The first byte of every body.
 enum class RecordType : uint8_t {
@@ -44,7 +63,7 @@ enum class RecordType : uint8_t {
 struct RecordAddress {
   auto operator<=>(const RecordAddress&) const = default;
 
-  uint64_t sector = 0;
+  SectorNumber sector;
   // Random, and shared by the records of one allocated block. 0 for records at fixed addresses.
   uint64_t allocation_id = 0;
 };
@@ -59,10 +78,10 @@ struct BlockPointer {
   void Visit(auto& archive) { archive(Uint48{block}, allocation_id); }
 
   [[nodiscard]] RecordAddress GetAddress(size_t index = 0) const {
-    return {block * kSectorsPerBlock + index, allocation_id};
+    return {GetFirstSector(block) + index, allocation_id};
   }
 
-  uint64_t block = 0;
+  BlockNumber block;
   uint64_t allocation_id = 0;
 };
 
@@ -70,7 +89,7 @@ struct BlockPointer {
 struct Stamp {
   bool operator==(const Stamp&) const = default;
 
-  Incarnation incarnation = 0;
+  Incarnation incarnation;
   // The transaction's sequence number in an intent, and a random number in any other image.
   uint64_t sequence = 0;
 };
@@ -88,13 +107,14 @@ struct RecordImage {
 bool FitsInRecord(const Bytes& body, const Bytes& previous_body);
 
 // The checksum covers the volume key and `sector`. The image must fit.
-Sector EncodeRecord(const RecordImage& image, uint64_t volume_key, uint64_t sector);
+Sector EncodeRecord(const RecordImage& image, uint64_t volume_key, SectorNumber sector);
 
 // Returns an image that is not an intent. `nonce` must be random, so that the image never repeats.
 Sector EncodeBareRecord(RecordAddress address, Bytes body, uint64_t volume_key, uint64_t nonce);
 
 // Returns nothing unless `bytes` is a record of this volume that was written for `sector`.
-std::optional<RecordImage> DecodeRecord(const Sector& bytes, uint64_t volume_key, uint64_t sector);
+std::optional<RecordImage> DecodeRecord(const Sector& bytes, uint64_t volume_key,
+                                        SectorNumber sector);
 
 // The allocation id field of `bytes`, whether or not the checksum is right.
 uint64_t PeekAllocationId(const Sector& bytes);

@@ -26,8 +26,8 @@ struct PinList {
   static constexpr RecordType kType = RecordType::kPinList;
   void Visit(auto& archive) { archive(Uint48{first_block}); }
 
-  // 0 if the list is empty.
-  uint64_t first_block = 0;
+  // kNoBlock if the list is empty.
+  BlockNumber first_block;
 };
 
 inline constexpr uint32_t kPinListCount = 5;
@@ -35,35 +35,37 @@ inline constexpr uint32_t kPinListCount = 5;
 // What Inode::parent holds in a regular file that is in a PinList. It is zero in any other.
 struct PinLinks {
   static PinLinks Load(const Inode& inode) {
-    return {.previous_sector = inode.parent.allocation_id, .next_block = inode.parent.block};
+    return {.previous_sector = SectorNumber(inode.parent.allocation_id),
+            .next_block = inode.parent.block};
   }
-  void Store(Inode& inode) const { inode.parent = {next_block, previous_sector}; }
+  void Store(Inode& inode) const { inode.parent = {next_block, previous_sector.GetValue()}; }
 
   // The sector of the preceding inode, or of the PinList.
-  uint64_t previous_sector = 0;
-  // 0 at the end of the list.
-  uint64_t next_block = 0;
+  SectorNumber previous_sector;
+  // kNoBlock at the end of the list.
+  BlockNumber next_block;
 };
 
 inline bool IsPinned(const Inode& inode) {
-  return S_ISREG(inode.mode) && inode.link_count == 0 && PinLinks::Load(inode).previous_sector != 0;
+  return S_ISREG(inode.mode) && inode.link_count == 0 &&
+         PinLinks::Load(inode).previous_sector != SectorNumber(0);
 }
 
-inline RecordAddress GetSlotBackupAddress(const Superblock& superblock, uint32_t slot) {
+inline RecordAddress GetSlotBackupAddress(const Superblock& superblock, SlotIndex slot) {
   return {superblock.GetAdoptionMarkerAddress(slot).sector + 1};
 }
 
-inline RecordAddress GetPinListAddress(const Superblock& superblock, uint32_t slot,
+inline RecordAddress GetPinListAddress(const Superblock& superblock, SlotIndex slot,
                                        uint32_t index) {
   return {GetSlotBackupAddress(superblock, slot).sector + 1 + index};
 }
 
 // Values in Slot::open_inodes that are beyond every block. The first says that the node lists no
 // files, and instead pins its open orphans before each increment of its heartbeat count.
-inline constexpr InodeBlock kPinningMarker = {uint64_t{1} << 47};
+inline constexpr InodeBlock kPinningMarker = {BlockNumber(uint64_t{1} << 47)};
 // Says that the node could not do so for the OrphanQueue at `address`, whose orphans may be open.
 inline InodeBlock MakeHeldQueueMarker(RecordAddress address) {
-  return {kPinningMarker.block + address.sector};
+  return {kPinningMarker.block + address.sector.GetValue()};
 }
 
 }  // namespace diskbound

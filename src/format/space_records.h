@@ -36,7 +36,7 @@ struct Window {
   static constexpr RecordType kType = RecordType::kWindow;
   void Visit(auto& archive) { archive(owner, Uint48{group}, blocks); }
 
-  Incarnation owner = 0;
+  Incarnation owner;
   uint64_t group = 0;
   BlockMask blocks;
 };

@@ -92,7 +92,7 @@ Task<Result<Superblock>> ReadSuperblock(Runtime& runtime, BlockDevice& device,
         "cannot read sector {}", kSuperblockSector);
   }
   CO_ASSIGN_OR_RETURN(const Superblock superblock, DecodeSuperblock(bytes));
-  if (superblock.GetFirstBlock(1) * kSectorsPerBlock > device.GetSectorCount()) {
+  if (GetFirstSector(superblock.GetFirstBlock(1)) > device.GetEndSector()) {
     co_return MakeError(EUCLEAN, "the device has {} sectors, fewer than the volume needs",
                         device.GetSectorCount());
   }

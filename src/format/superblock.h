@@ -14,9 +14,13 @@
 namespace diskbound {
 
 inline constexpr uint32_t kFormatVersion = 1;
-inline constexpr uint64_t kSuperblockSector = 0;
-inline constexpr uint64_t kSuperblockCopySector = 128;
+inline constexpr SectorNumber kSuperblockSector(0);
+inline constexpr SectorNumber kSuperblockCopySector(128);
+inline constexpr SectorNumber kSlotTableSector(256);
 inline constexpr uint64_t kBlocksPerGroup = 1024;
+
+// The position of a slot in the slot table.
+using SlotIndex = TypedIndex<struct SlotTag, uint32_t>;
 
 struct Superblock {
   void Visit(auto& archive) {
@@ -46,44 +50,56 @@ struct Superblock {
   // Entries per extent tree node. Tests lower it to get deep trees from small files.
   uint32_t extent_node_capacity = 186;
 
-  [[nodiscard]] static RecordAddress GetVolumeAddress() { return {8}; }
-  [[nodiscard]] BlockPointer GetRootInode() const { return {2, root_allocation_id}; }
-  [[nodiscard]] static RecordAddress GetSlotAddress(uint32_t slot) {
-    return {256 + uint64_t{slot}};
+  [[nodiscard]] static RecordAddress GetVolumeAddress() { return {SectorNumber(8)}; }
+  [[nodiscard]] BlockPointer GetRootInode() const { return {BlockNumber(2), root_allocation_id}; }
+  [[nodiscard]] auto GetSlotIndexes() const { return MakeIndexRange<SlotIndex>(slot_count); }
+  [[nodiscard]] static RecordAddress GetSlotAddress(SlotIndex slot) {
+    return {kSlotTableSector + slot.GetValue()};
   }
-  [[nodiscard]] RecordAddress GetFlushRequestsAddress(uint32_t slot) const {
+  [[nodiscard]] RecordAddress GetFlushRequestsAddress(SlotIndex slot) const {
     return {GetSlotAreaSector(slot)};
   }
-  [[nodiscard]] RecordAddress GetAdoptionMarkerAddress(uint32_t slot) const {
+  [[nodiscard]] RecordAddress GetAdoptionMarkerAddress(SlotIndex slot) const {
     return {GetSlotAreaSector(slot) + 1};
   }
-  [[nodiscard]] RecordAddress GetWindowAddress(uint32_t slot, uint32_t index) const {
+  [[nodiscard]] RecordAddress GetWindowAddress(SlotIndex slot, uint32_t index) const {
     return {GetSlotAreaSector(slot) + kSlotAreaHeaderSize + index};
   }
-  [[nodiscard]] RecordAddress GetOrphanQueueAddress(uint32_t slot, uint32_t index) const {
+  [[nodiscard]] RecordAddress GetOrphanQueueAddress(SlotIndex slot, uint32_t index) const {
     return GetWindowAddress(slot, window_record_count + index);
   }
-  [[nodiscard]] RecordAddress GetOpenListAddress(uint32_t slot, uint32_t index) const {
+  [[nodiscard]] RecordAddress GetOpenListAddress(SlotIndex slot, uint32_t index) const {
     return GetOrphanQueueAddress(slot, orphan_record_count + index);
   }
   [[nodiscard]] RecordAddress GetRegionAddress(uint64_t region) const {
-    return {GetSlotAreaSector(slot_count) + region};
+    return {GetSlotAreaSector(SlotIndex(slot_count)) + region};
+  }
+  // The first incarnation that has no journal.
+  [[nodiscard]] Incarnation GetEndIncarnation() const { return Incarnation(journal_capacity); }
+  [[nodiscard]] SectorNumber GetJournalTableSector() const {
+    return GetRegionAddress(region_capacity).sector;
   }
   [[nodiscard]] RecordAddress GetJournalAddress(Incarnation incarnation) const {
-    return {GetRegionAddress(region_capacity).sector + incarnation};
+    return {GetJournalTableSector() + incarnation.GetValue()};
+  }
+  // `sector` must be in the journal table.
+  [[nodiscard]] Incarnation GetJournalOwner(SectorNumber sector) const {
+    return Incarnation(sector - GetJournalTableSector());
   }
   [[nodiscard]] RecordAddress GetGroupAddress(uint64_t group) const {
     const uint64_t index = group % groups_per_region;
-    return {GetFirstBlock(group - index) * kSectorsPerBlock + index};
+    return {GetFirstSector(GetFirstBlock(group - index)) + index};
   }
 
-  [[nodiscard]] uint64_t GetFirstBlock(uint64_t group) const {
+  [[nodiscard]] BlockNumber GetFirstBlock(uint64_t group) const {
     constexpr uint64_t kAlignment = 256;
-    const uint64_t metadata_end = GetJournalAddress(journal_capacity).sector / kSectorsPerBlock;
-    return (metadata_end / kAlignment + 1) * kAlignment + group * kBlocksPerGroup;
+    const BlockNumber metadata_end =
+        GetContainingBlock(GetJournalAddress(GetEndIncarnation()).sector);
+    return BlockNumber((metadata_end.GetValue() / kAlignment + 1) * kAlignment) +
+           group * kBlocksPerGroup;
   }
   // `block` must be in the data area.
-  [[nodiscard]] uint64_t GetGroup(uint64_t block) const {
+  [[nodiscard]] uint64_t GetGroup(BlockNumber block) const {
     return (block - GetFirstBlock(0)) / kBlocksPerGroup;
   }
   [[nodiscard]] uint64_t GetRegionCount(uint64_t group_count) const {
@@ -107,9 +123,10 @@ struct Superblock {
   // The flush requests, the adoption marker and six unused sectors.
   static constexpr uint64_t kSlotAreaHeaderSize = 8;
 
-  [[nodiscard]] uint64_t GetSlotAreaSector(uint64_t slot) const {
-    return GetSlotAddress(slot_count).sector + slot * (kSlotAreaHeaderSize + window_record_count +
-                                                       orphan_record_count + open_record_count);
+  [[nodiscard]] SectorNumber GetSlotAreaSector(SlotIndex slot) const {
+    return kSlotTableSector + slot_count +
+           slot.GetValue() * (kSlotAreaHeaderSize + window_record_count + orphan_record_count +
+                              open_record_count);
   }
 };
 

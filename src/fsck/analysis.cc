@@ -13,11 +13,11 @@ namespace {
 constexpr int kMaxAnalysisPassCount = 4;
 
 Task<Status> CheckSuperblocks(Analysis& analysis) {
-  for (const uint64_t sector : {kSuperblockSector, kSuperblockCopySector}) {
+  for (const SectorNumber sector : {kSuperblockSector, kSuperblockCopySector}) {
     Sector bytes{};
     CO_RETURN_IF_ERROR(co_await analysis.reader.ReadMetadata(sector, bytes));
     if (bytes != EncodeSuperblock(analysis.superblock)) {
-      analysis.Report(ProblemType::kBadSuperblock, sector / kSectorsPerBlock,
+      analysis.Report(ProblemType::kBadSuperblock, GetContainingBlock(sector),
                       fmt::format("the superblock in sector {} is damaged", sector));
     }
   }
@@ -35,7 +35,7 @@ Task<Result<VolumeRecord>> CheckVolumeRecord(Analysis& analysis) {
     CO_ASSIGN_OR_RETURN(const Bytes last_sector,
                         co_await volume.ReadSectorsOrZeros(volume.GetEndCopySector(), 1));
     const bool has_end_copy = CopySector(last_sector) == EncodeSuperblock(volume.superblock);
-    co_return VolumeRecord{analysis.superblock.journal_capacity,
+    co_return VolumeRecord{analysis.superblock.GetEndIncarnation(),
                            has_end_copy ? volume.GetTargetGroupCount() : max_group_count};
   }
   if (record->group_count > max_group_count) {
@@ -48,7 +48,7 @@ Task<Result<VolumeRecord>> CheckVolumeRecord(Analysis& analysis) {
 void CheckIncarnations(Analysis& analysis, const VolumeRecord& record) {
   for (const Incarnation incarnation : analysis.reader.GetMissingJournals()) {
     const RecordAddress address = analysis.superblock.GetJournalAddress(incarnation);
-    analysis.Report(ProblemType::kMissingJournal, address.sector / kSectorsPerBlock,
+    analysis.Report(ProblemType::kMissingJournal, GetContainingBlock(address.sector),
                     fmt::format("the journal of incarnation {} in sector {} is damaged",
                                 incarnation, address.sector));
     // All but a few of the intents that exist at any time are committed.
@@ -56,7 +56,7 @@ void CheckIncarnations(Analysis& analysis, const VolumeRecord& record) {
                                   Journal{.is_closed = true, .last_sequence = INT64_MAX}));
   }
   if (analysis.reader.GetHighestIncarnation() >= record.next_incarnation) {
-    analysis.Report(ProblemType::kBadRecord, 0,
+    analysis.Report(ProblemType::kBadRecord, kNoBlock,
                     fmt::format("incarnation {} is in use, but next_incarnation is {}",
                                 analysis.reader.GetHighestIncarnation(), record.next_incarnation));
   }
@@ -70,15 +70,16 @@ void CheckUsage(Analysis& analysis) {
   if (actual == recorded) {
     return;
   }
-  analysis.Report(ProblemType::kWrongUsage, 0,
+  analysis.Report(ProblemType::kWrongUsage, kNoBlock,
                   fmt::format("the usage counters show {} blocks and {} inodes; found {} and {}",
                               recorded.block_count, recorded.inode_count, actual.block_count,
                               actual.inode_count));
-  analysis.AddFix(EditRecord<Slot>(
-      RepairStage::kAccounting, Superblock::GetSlotAddress(0), [actual, recorded](Slot& slot) {
-        slot.settled_usage += actual;
-        slot.settled_usage += {-recorded.block_count, -recorded.inode_count};
-      }));
+  analysis.AddFix(
+      EditRecord<Slot>(RepairStage::kAccounting, Superblock::GetSlotAddress(SlotIndex(0)),
+                       [actual, recorded](Slot& slot) {
+                         slot.settled_usage += actual;
+                         slot.settled_usage += {-recorded.block_count, -recorded.inode_count};
+                       }));
 }
 
 Task<Status> RunPass(Analysis& analysis) {
@@ -104,7 +105,7 @@ Task<Status> RunPass(Analysis& analysis) {
 
 }  // namespace
 
-void Analysis::Report(ProblemType type, uint64_t block, std::string description) {
+void Analysis::Report(ProblemType type, BlockNumber block, std::string description) {
   if (report.problem_count++ < options.max_listed_problem_count) {
     report.problems.push_back(
         {.type = type, .block = block, .description = std::move(description)});
@@ -119,7 +120,7 @@ void Analysis::Report(ProblemType type, const PathNode& file, std::string_view d
 }
 
 void Analysis::ReportBadRecord(std::string_view name, RecordAddress address) {
-  Report(ProblemType::kBadRecord, address.sector / kSectorsPerBlock,
+  Report(ProblemType::kBadRecord, GetContainingBlock(address.sector),
          fmt::format("the {} in sector {} is damaged", name, address.sector));
 }
 
@@ -136,7 +137,7 @@ void Analysis::ReportProgress(std::string_view phase) {
   }
 }
 
-bool Analysis::Claim(uint64_t block, uint64_t count) {
+bool Analysis::Claim(BlockNumber block, uint64_t count) {
   if (owned_blocks.Insert(block, count) == 0) {
     return true;
   }
@@ -144,7 +145,7 @@ bool Analysis::Claim(uint64_t block, uint64_t count) {
   return false;
 }
 
-uint64_t Analysis::ClaimRecordBlock(const PathNode& file, uint64_t block) {
+uint64_t Analysis::ClaimRecordBlock(const PathNode& file, BlockNumber block) {
   if (Claim(block)) {
     return 1;
   }

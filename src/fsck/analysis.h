@@ -54,7 +54,7 @@ struct Suspects {
 
 // One element of an orphan queue or of a journal's ledger.
 struct OrphanListing {
-  uint64_t block = 0;
+  BlockNumber block;
   RecordFix removal;
 };
 
@@ -83,7 +83,7 @@ struct Analysis {
         shared_owned_blocks(std::move(block_set)) {}
 
   // For a problem with the blocks or records from `block` on.
-  void Report(ProblemType type, uint64_t block, std::string description);
+  void Report(ProblemType type, BlockNumber block, std::string description);
   // For a problem with an inode or its name.
   void Report(ProblemType type, const PathNode& file, std::string_view description);
   void ReportBadRecord(std::string_view name, RecordAddress address);
@@ -91,9 +91,9 @@ struct Analysis {
   void ReportProgress(std::string_view phase);
 
   // Records an owner of allocatable blocks. Returns false if one of them has an owner already.
-  bool Claim(uint64_t block, uint64_t count = 1);
+  bool Claim(BlockNumber block, uint64_t count = 1);
   // Claims an inode block or a trie block, or reports a cross-link. Returns 1 or 0, respectively.
-  uint64_t ClaimRecordBlock(const PathNode& file, uint64_t block);
+  uint64_t ClaimRecordBlock(const PathNode& file, BlockNumber block);
 
   [[nodiscard]] uint64_t GetInodeCount() const {
     return report.used_inode_count + report.orphan_inode_count;
@@ -118,11 +118,11 @@ struct Analysis {
   std::vector<OrphanListing> orphans;
   std::vector<WindowListing> windows;
   // A repair resets a window record of these slots, and frees whatever blocks it listed.
-  std::set<uint32_t> slots_with_lost_window;
+  std::set<SlotIndex> slots_with_lost_window;
 
   // The plan for a repair.
   std::vector<RecordFix> fixes;
-  std::map<uint64_t, LostInode> lost_inodes;
+  std::map<BlockNumber, LostInode> lost_inodes;
   std::vector<uint64_t> inconsistent_regions;
   // Some of the blocks that are free and have no owner.
   std::vector<BlockRun> free_runs;

@@ -31,7 +31,7 @@ const BlockSet::Word* BlockSet::FindWord(uint64_t offset) const {
   return page ? &(*page)[offset % kBlocksPerPage / kWordSize] : nullptr;
 }
 
-void BlockSet::ForEachWord(uint64_t block, uint64_t count, auto action) const {
+void BlockSet::ForEachWord(BlockNumber block, uint64_t count, auto action) const {
   for (uint64_t offset = block - first_block_; count > 0;) {
     const uint64_t bit_count = std::min(count, kWordSize - offset % kWordSize);
     action(offset, (~uint64_t{0} >> (kWordSize - bit_count)) << (offset % kWordSize));
@@ -40,7 +40,7 @@ void BlockSet::ForEachWord(uint64_t block, uint64_t count, auto action) const {
   }
 }
 
-uint64_t BlockSet::Insert(uint64_t block, uint64_t count) {
+uint64_t BlockSet::Insert(BlockNumber block, uint64_t count) {
   uint64_t member_count = 0;
   ForEachWord(block, count, [&](uint64_t offset, uint64_t bits) {
     member_count += std::popcount(GetOrCreateWord(offset).members.fetch_or(bits) & bits);
@@ -48,7 +48,7 @@ uint64_t BlockSet::Insert(uint64_t block, uint64_t count) {
   return member_count;
 }
 
-bool BlockSet::ContainsAny(uint64_t block, uint64_t count) const {
+bool BlockSet::ContainsAny(BlockNumber block, uint64_t count) const {
   bool is_found = false;
   ForEachWord(block, count, [&](uint64_t offset, uint64_t bits) {
     const Word* word = FindWord(offset);
@@ -75,13 +75,13 @@ uint64_t BlockSet::FindEndOfMembers(uint64_t first, uint64_t end) const {
   return std::max(first, end);
 }
 
-bool BlockSet::MarkVisited(uint64_t block) {
+bool BlockSet::MarkVisited(BlockNumber block) {
   const uint64_t offset = block - first_block_;
   const uint64_t bit = uint64_t{1} << (offset % kWordSize);
   return (GetOrCreateWord(offset).visited.fetch_or(bit) & bit) == 0;
 }
 
-std::vector<BlockRun> ConvertToRuns(const BlockMask& mask, uint64_t first_block) {
+std::vector<BlockRun> ConvertToRuns(const BlockMask& mask, BlockNumber first_block) {
   std::vector<BlockRun> runs;
   if (mask.all()) {
     return {{first_block, kBlocksPerGroup}};

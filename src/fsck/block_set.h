@@ -14,14 +14,14 @@ class BlockSet {
   explicit BlockSet(const AdminVolume& volume);
 
   // Returns how many of the blocks were members already.
-  uint64_t Insert(uint64_t block, uint64_t count = 1);
-  [[nodiscard]] bool ContainsAny(uint64_t block, uint64_t count = 1) const;
+  uint64_t Insert(BlockNumber block, uint64_t count = 1);
+  [[nodiscard]] bool ContainsAny(BlockNumber block, uint64_t count = 1) const;
   [[nodiscard]] BlockMask GetMask(uint64_t group) const;
   // Returns one more than the highest group in [first, end) that has members, or `first` if none.
   [[nodiscard]] uint64_t FindEndOfMembers(uint64_t first, uint64_t end) const;
 
   // A second, independent set. Returns false if `block` was in it.
-  bool MarkVisited(uint64_t block);
+  bool MarkVisited(BlockNumber block);
 
  private:
   static constexpr uint64_t kWordSize = 64;
@@ -54,14 +54,14 @@ class BlockSet {
   Word& GetOrCreateWord(uint64_t offset);
   [[nodiscard]] const Word* FindWord(uint64_t offset) const;
   // Calls `action(offset, bits)` for each word that the blocks touch.
-  void ForEachWord(uint64_t block, uint64_t count, auto action) const;
+  void ForEachWord(BlockNumber block, uint64_t count, auto action) const;
 
-  uint64_t first_block_;
+  BlockNumber first_block_;
   std::vector<Lazy<Table>> tables_;
 };
 
 // The maximal runs of set bits in the mask of the group that starts at `first_block`.
-std::vector<BlockRun> ConvertToRuns(const BlockMask& mask, uint64_t first_block);
+std::vector<BlockRun> ConvertToRuns(const BlockMask& mask, BlockNumber first_block);
 
 // The blocks of `group` that hold group records.
 BlockMask GetGroupRecordMask(const Superblock& superblock, uint64_t group);

@@ -77,10 +77,10 @@ bool DirectoryWalk::QueueChildren(const std::shared_ptr<PathNode>& directory, Re
 
 Task<Status> DirectoryWalk::ReadTrieBlock(TrieBlock block) {
   const auto& [directory, parent_bucket, children] = block;
-  const uint64_t first_sector = children.GetAddress().sector;
+  const SectorNumber first_sector = children.GetAddress().sector;
   CO_ASSIGN_OR_RETURN(const std::vector<RecordValue> values,
                       co_await reader_.ReadRecords(first_sector, kSectorsPerBlock));
-  std::vector<uint64_t> suspect_sectors;
+  std::vector<SectorNumber> suspect_sectors;
   for (size_t index = 0; index < values.size(); ++index) {
     if (!QueueChildren(directory, children.GetAddress(index), values[index])) {
       suspect_sectors.push_back(first_sector + index);
@@ -96,7 +96,7 @@ Task<Status> DirectoryWalk::ReadTrieBlock(TrieBlock block) {
     QueueChildren(directory, parent_bucket, parent);
     co_return Status();
   }
-  for (const uint64_t sector : suspect_sectors) {
+  for (const SectorNumber sector : suspect_sectors) {
     ReportBucket(*directory, sector);
   }
   co_return Status();
@@ -115,7 +115,7 @@ Task<Status> DirectoryWalk::ReportIfStillLinked(const Link& link) {
   co_return Status();
 }
 
-void DirectoryWalk::ReportBucket(const PathNode& directory, uint64_t sector) {
+void DirectoryWalk::ReportBucket(const PathNode& directory, SectorNumber sector) {
   report_problem_(
       ProblemType::kBadRecord, directory,
       fmt::format("the bucket in sector {} is damaged, so its files were not read", sector));

@@ -54,7 +54,7 @@ class DirectoryWalk {
                      const RecordValue& value);
   Task<Status> ReadTrieBlock(TrieBlock block);
   Task<Status> ReportIfStillLinked(const Link& link);
-  void ReportBucket(const PathNode& directory, uint64_t sector);
+  void ReportBucket(const PathNode& directory, SectorNumber sector);
 
   InodeId root_;
   VolumeReader& reader_;

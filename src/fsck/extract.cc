@@ -237,7 +237,7 @@ class Extraction {
         ReportFailure(path, "it was copied without its modification time, which is damaged");
       }
     }
-    if (inode.extended_attributes.block != 0) {
+    if (inode.extended_attributes.block != kNoBlock) {
       CO_ASSIGN_OR_RETURN(const auto bytes,
                           co_await reader_.ReadExtent(ConvertToExtent(inode.extended_attributes)));
       if (auto contents =

@@ -30,7 +30,7 @@ class FileCheck {
 
   Task<Result<FileSummary>> Run() {
     for (Attachment Inode::* const field : {&Inode::extended_attributes, &Inode::file_locks}) {
-      if ((inode_.*field).block != 0) {
+      if ((inode_.*field).block != kNoBlock) {
         CO_RETURN_IF_ERROR(co_await CheckAttachment(field));
       }
     }

@@ -52,8 +52,8 @@ struct Problem {
   [[nodiscard]] std::string ToString() const;
 
   ProblemType type = ProblemType::kBadRecord;
-  // The first block concerned, or 0.
-  uint64_t block = 0;
+  // The first block concerned, or kNoBlock.
+  BlockNumber block;
   // The file concerned, if it is known and reachable from the root.
   std::string path;
   std::string description;

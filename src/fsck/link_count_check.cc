@@ -15,7 +15,7 @@ void LinkCountCheck::CountLink(const PathNode& file, const Inode& inode, uint64_
 }
 
 void LinkCountCheck::ReportMismatches() {
-  std::map<uint64_t, const LinkCount*> sorted_counts;
+  std::map<BlockNumber, const LinkCount*> sorted_counts;
   for (const auto& [block, count] : link_counts_) {
     sorted_counts[block] = &count;
   }

@@ -28,7 +28,7 @@ class LinkCountCheck {
   void CountLink(const PathNode& file, const Inode& inode, uint64_t previous_count);
 
   Analysis& analysis_;
-  absl::flat_hash_map<uint64_t, LinkCount> link_counts_;
+  absl::flat_hash_map<BlockNumber, LinkCount> link_counts_;
 };
 
 }  // namespace diskbound

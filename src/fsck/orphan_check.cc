@@ -10,8 +10,8 @@ namespace {
 Task<Status> CheckOrphan(Analysis& analysis, const OrphanListing& listing) {
   std::vector<RecordValue> values(kDirectoryRecordCount);
   if (analysis.reader.IsAllocatable(listing.block)) {
-    CO_ASSIGN_OR_RETURN(values, co_await analysis.reader.ReadRecords(
-                                    listing.block * kSectorsPerBlock, kDirectoryRecordCount));
+    CO_ASSIGN_OR_RETURN(values, co_await analysis.reader.ReadRecords(GetFirstSector(listing.block),
+                                                                     kDirectoryRecordCount));
   }
   const PathNode file(nullptr, "", {listing.block, values[0].allocation_id});
   const std::optional<Inode> inode = values[0].Decode<Inode>(file.id.allocation_id);

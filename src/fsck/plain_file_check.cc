@@ -28,7 +28,7 @@ Task<Status> CheckPlainFile(Analysis& analysis, PlainFile& plain, const RecordVa
 // Reading all inodes first lets most files be checked one after the other without a suspension, in
 // coroutine frames that stay in the processor's cache.
 Task<Status> CheckPlainFiles(Analysis& analysis, std::vector<PlainFile>& files) {
-  std::vector<uint64_t> sectors(files.size());
+  std::vector<SectorNumber> sectors(files.size());
   std::ranges::transform(files, sectors.begin(), [](const PlainFile& file) {
     return file.entry.inode.GetAddress().sector;
   });

@@ -64,7 +64,7 @@ class Repair {
     // Two block sets of a large volume need not fit in memory.
     analysis_.reset();
     CO_ASSIGN_OR_RETURN(analysis_, co_await AnalyzeVolume(volume_, options, suspects_, true));
-    if (const std::optional<uint64_t> sector = analysis_->reader.GetUnreadableSector()) {
+    if (const std::optional<SectorNumber> sector = analysis_->reader.GetUnreadableSector()) {
       co_return MakeError(EIO,
                           "the device cannot read sector {}. If the sector is lost for good, "
                           "overwrite it with zeros and run the repair again",
@@ -78,10 +78,10 @@ class Repair {
   Task<Status> CheckNotReformatted() {
     CO_ASSIGN_OR_RETURN(const Sector copy, co_await volume_.ReadSector(kSuperblockCopySector));
     const uint64_t sector_count =
-        DecodeSuperblock(copy) ? kSectorsPerBlock : Superblock::GetSlotAddress(0).sector;
+        DecodeSuperblock(copy) ? kSectorsPerBlock : kSlotTableSector - kSuperblockSector;
     CO_ASSIGN_OR_RETURN(Bytes start, co_await volume_.ReadSectors(kSuperblockSector, sector_count));
-    if (CopySector(GetSector(start, kSignatureSector)) == EncodeSignature()) {
-      std::fill_n(&start[kSignatureSector * kSectorSize], kSectorSize, 0);
+    if (CopySector(GetSector(start, kSignatureSector - kSuperblockSector)) == EncodeSignature()) {
+      std::fill_n(&start[GetByteOffset(kSignatureSector)], kSectorSize, 0);
     }
     if (!IsZero(start) && HasErrorCode(DecodeSuperblock(CopySector(start)), EMEDIUMTYPE)) {
       co_return MakeError(EMEDIUMTYPE,
@@ -95,12 +95,12 @@ class Repair {
   // Finds the open journals and the highest incarnation. Without the volume `record`, only the
   // journals show which numbers were issued, so all of them must be readable.
   Task<Status> ScanJournals(const Result<VolumeRecord>& record) {
-    const uint64_t end =
-        std::min(superblock_.journal_capacity, record ? record->next_incarnation : UINT32_MAX);
+    const uint64_t end = std::min(superblock_.journal_capacity,
+                                  record ? record->next_incarnation.GetValue() : UINT32_MAX);
     const auto scan_chunk = [&](uint64_t chunk) -> Task<Status> {
-      const uint64_t first = chunk * kMaxTransferSectorCount;
-      const uint64_t count = std::min(end - first, kMaxTransferSectorCount);
-      const uint64_t sector = superblock_.GetJournalAddress(first).sector;
+      const Incarnation first(chunk * kMaxTransferSectorCount);
+      const uint64_t count = std::min(end - first.GetValue(), kMaxTransferSectorCount);
+      const SectorNumber sector = superblock_.GetJournalAddress(first).sector;
       CO_ASSIGN_OR_RETURN(const Bytes bytes,
                           co_await (record ? volume_.ReadSectorsOrZeros(sector, count)
                                            : volume_.ReadSectors(sector, count)));
@@ -152,13 +152,13 @@ class Repair {
   Task<Status> RestoreSuperblocks() {
     // A host could act on a foreign signature in the first block, such as that of mkswap.
     CO_ASSIGN_OR_RETURN(const Bytes first_block,
-                        co_await volume_.ReadSectorsOrZeros(0, kSectorsPerBlock));
-    for (uint64_t sector = 1; sector < kSectorsPerBlock; ++sector) {
-      if (sector != kSignatureSector && !IsZero(GetSector(first_block, sector))) {
+                        co_await volume_.ReadSectorsOrZeros(kSuperblockSector, kSectorsPerBlock));
+    for (SectorNumber sector(1); sector < SectorNumber(kSectorsPerBlock); ++sector) {
+      if (sector != kSignatureSector && !IsZero(GetSector(first_block, GetIndexInBlock(sector)))) {
         CO_RETURN_IF_ERROR(co_await writer_.WriteSector(sector, {}));
       }
     }
-    for (const uint64_t sector : {kSuperblockSector, kSuperblockCopySector}) {
+    for (const SectorNumber sector : {kSuperblockSector, kSuperblockCopySector}) {
       CO_RETURN_IF_ERROR(co_await writer_.WriteSector(sector, EncodeSuperblock(superblock_)));
     }
     co_return Status();
@@ -258,7 +258,7 @@ class Repair {
   RepairWriter writer_;
   std::unique_ptr<Analysis> analysis_;
   std::vector<Incarnation> open_journals_;
-  Incarnation highest_incarnation_ = 0;
+  Incarnation highest_incarnation_;
   RepairReport report_;
 };
 

@@ -31,7 +31,7 @@ Task<Status> RepairWriter::RaiseVolumeRecord(Incarnation next_incarnation, uint6
   co_return co_await lock_.Renew(record);
 }
 
-Task<Status> RepairWriter::WriteSector(uint64_t sector, Sector bytes) {
+Task<Status> RepairWriter::WriteSector(SectorNumber sector, Sector bytes) {
   CO_ASSIGN_OR_RETURN(const Sector current, co_await volume_.ReadSector(sector));
   if (current == bytes) {
     co_return Status();
@@ -46,9 +46,9 @@ Task<Status> RepairWriter::WriteSector(uint64_t sector, Sector bytes) {
   co_return Status();
 }
 
-Task<Status> RepairWriter::WriteBlocks(uint64_t block, std::span<const uint8_t> bytes) {
+Task<Status> RepairWriter::WriteBlocks(BlockNumber block, std::span<const uint8_t> bytes) {
   return RunConcurrently(bytes.size() / kSectorSize, kSectorsPerBlock, [=, this](uint64_t index) {
-    return WriteSector(block * kSectorsPerBlock + index, CopySector(GetSector(bytes, index)));
+    return WriteSector(GetFirstSector(block) + index, CopySector(GetSector(bytes, index)));
   });
 }
 

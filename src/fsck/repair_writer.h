@@ -18,8 +18,8 @@ class RepairWriter {
   // Raises the fields of the volume record to at least these values.
   Task<Status> RaiseVolumeRecord(Incarnation next_incarnation, uint64_t group_count);
 
-  Task<Status> WriteSector(uint64_t sector, Sector bytes);
-  Task<Status> WriteBlocks(uint64_t block, std::span<const uint8_t> bytes);
+  Task<Status> WriteSector(SectorNumber sector, Sector bytes);
+  Task<Status> WriteBlocks(BlockNumber block, std::span<const uint8_t> bytes);
   template <typename Body>
   Task<Status> WriteRecord(RecordAddress address, const Body& body) {
     return WriteSector(address.sector, volume_.EncodeImage(address, EncodeBody(body)));

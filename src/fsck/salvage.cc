@@ -139,7 +139,7 @@ class Salvage {
   // Returns the name: the inode number and, if it is known, the former name.
   Task<Result<std::string>> AddEntry(InodeId directory, LostInode lost) {
     constexpr size_t kMaxFormerNameSize = 200;
-    std::string base = std::to_string(lost.id.block);
+    std::string base = fmt::to_string(lost.id.block);
     const auto& names = analysis_.suspects.former_names;
     if (const auto found = names.find(lost.id); found != names.end()) {
       base += "-" + found->second.substr(0, kMaxFormerNameSize);

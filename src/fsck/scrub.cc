@@ -95,7 +95,7 @@ class Scrub {
 
   Task<Result<bool>> VerifyAttachments(const Inode& inode) {
     for (const Attachment& attachment : {inode.extended_attributes, inode.file_locks}) {
-      if (attachment.block != 0) {
+      if (attachment.block != kNoBlock) {
         CO_ASSIGN_OR_RETURN(const auto bytes, co_await ReadExtent(ConvertToExtent(attachment)));
         if (!bytes) {
           co_return false;

@@ -19,7 +19,7 @@ bool IsPlausible(const Usage& usage) {
 
 class SlotCheck {
  public:
-  SlotCheck(Analysis& analysis, uint32_t index)
+  SlotCheck(Analysis& analysis, SlotIndex index)
       : analysis_(analysis),
         superblock_(analysis.superblock),
         index_(index),
@@ -27,17 +27,17 @@ class SlotCheck {
 
   // `incarnations` collects the owners of all slots.
   Task<Status> Run(const RecordValue& slot_value, std::set<Incarnation>& incarnations) {
-    const uint64_t end_sector = superblock_.GetFlushRequestsAddress(index_ + 1).sector;
+    const SectorNumber end_sector = superblock_.GetFlushRequestsAddress(index_ + 1).sector;
     CO_ASSIGN_OR_RETURN(
         area_, co_await analysis_.reader.ReadRecords(first_sector_, end_sector - first_sector_));
     const std::optional<Slot> slot = slot_value.Decode<Slot>();
     if (slot && IsValid(*slot) &&
-        (slot->incarnation == 0 || incarnations.insert(slot->incarnation).second)) {
+        (slot->incarnation == kNoIncarnation || incarnations.insert(slot->incarnation).second)) {
       slot_ = *slot;
     } else {
       ReconstructSlot(incarnations);
     }
-    if (slot_.incarnation != 0) {
+    if (slot_.incarnation != kNoIncarnation) {
       CO_ASSIGN_OR_RETURN(const std::optional<Journal> journal,
                           co_await analysis_.reader.ReadJournal(slot_.incarnation));
       journal_ = journal.value_or(Journal());
@@ -79,8 +79,8 @@ class SlotCheck {
 
   [[nodiscard]] bool IsValid(const Slot& slot) const {
     return slot.state <= SlotState::kQuarantined &&
-           slot.incarnation < superblock_.journal_capacity &&
-           (slot.incarnation != 0 || slot.state == SlotState::kFree) &&
+           slot.incarnation < superblock_.GetEndIncarnation() &&
+           (slot.incarnation != kNoIncarnation || slot.state == SlotState::kFree) &&
            IsPlausible(slot.settled_usage);
   }
 
@@ -98,7 +98,8 @@ class SlotCheck {
       const std::optional<Window> window =
           Decode<Window>(superblock_.GetWindowAddress(index_, record));
       if (window && window->blocks.any() && window->owner > slot_.incarnation &&
-          window->owner < superblock_.journal_capacity && !incarnations.contains(window->owner)) {
+          window->owner < superblock_.GetEndIncarnation() &&
+          !incarnations.contains(window->owner)) {
         slot_ = {.state = SlotState::kRecovering, .incarnation = window->owner};
       }
     }
@@ -126,7 +127,8 @@ class SlotCheck {
     // A closed journal cannot be edited. Advancing the marker drops its whole ledger, and the next
     // pass frees those orphans.
     const AdoptionMarker advanced = {slot_.incarnation};
-    if (!marker || (slot_.incarnation != 0 && marker->incarnation > slot_.incarnation)) {
+    if (!marker ||
+        (slot_.incarnation != kNoIncarnation && marker->incarnation > slot_.incarnation)) {
       analysis_.ReportBadRecord(fmt::format("adoption marker of slot {}", index_), address);
       analysis_.AddFix(ReplaceRecord(kSlotStage, address, advanced));
     } else if (marker->incarnation < slot_.incarnation) {
@@ -151,10 +153,11 @@ class SlotCheck {
   // as it does those of a list whose own record is damaged.
   Task<Status> CollectPinnedOrphans(RecordAddress address) {
     RecordFix truncation = ReplaceRecord(RepairStage::kStructure, address, PinList());
-    for (uint64_t block = Decode<PinList>(address).value_or(PinList()).first_block; block != 0;) {
+    for (BlockNumber block = Decode<PinList>(address).value_or(PinList()).first_block;
+         block != kNoBlock;) {
       RecordValue value;
       if (analysis_.reader.IsAllocatable(block)) {
-        CO_ASSIGN_OR_RETURN(value, co_await analysis_.reader.ReadRecord(block * kSectorsPerBlock));
+        CO_ASSIGN_OR_RETURN(value, co_await analysis_.reader.ReadRecord(GetFirstSector(block)));
       }
       const std::optional<Inode> inode = value.Decode<Inode>(value.allocation_id);
       // The backward links also rule out a cycle.
@@ -167,7 +170,7 @@ class SlotCheck {
         break;
       }
       analysis_.orphans.push_back({block, std::move(truncation)});
-      address = {block * kSectorsPerBlock, value.allocation_id};
+      address = {GetFirstSector(block), value.allocation_id};
       truncation = EditRecord<Inode>(RepairStage::kStructure, address, [](Inode& last) {
         PinLinks{.previous_sector = PinLinks::Load(last).previous_sector}.Store(last);
       });
@@ -185,16 +188,17 @@ class SlotCheck {
       return;
     }
     const auto report = [&](std::string_view reason, RecordFix fix) {
-      analysis_.Report(ProblemType::kBadWindow, address.sector / kSectorsPerBlock,
+      analysis_.Report(ProblemType::kBadWindow, GetContainingBlock(address.sector),
                        fmt::format("the window record of slot {} in sector {} has owner {} and "
                                    "group {}, but {}",
                                    index_, address.sector, window.owner, window.group, reason));
       analysis_.AddFix(std::move(fix));
     };
-    if (window.group >= analysis_.reader.GetGroupCount() || slot_.incarnation == 0) {
+    if (window.group >= analysis_.reader.GetGroupCount() || slot_.incarnation == kNoIncarnation) {
       analysis_.slots_with_lost_window.insert(index_);
-      report(slot_.incarnation == 0 ? "the slot is unused" : "the group does not exist",
-             ReplaceRecord(kSlotStage, address, Window()));
+      report(
+          slot_.incarnation == kNoIncarnation ? "the slot is unused" : "the group does not exist",
+          ReplaceRecord(kSlotStage, address, Window()));
       return;
     }
     if (window.owner != slot_.incarnation) {
@@ -207,10 +211,10 @@ class SlotCheck {
              EditRecord<Slot>(kSlotStage, Superblock::GetSlotAddress(index_),
                               [](Slot& slot) { slot.state = SlotState::kQuarantined; }));
     }
-    const uint64_t first_block = superblock_.GetFirstBlock(window.group);
+    const BlockNumber first_block = superblock_.GetFirstBlock(window.group);
     for (const BlockRun& run : journal_.consumed_runs) {
-      const uint64_t end = std::min(run.GetEnd(), first_block + kBlocksPerGroup);
-      for (uint64_t block = std::max(run.block, first_block); block < end; ++block) {
+      const BlockNumber end = std::min(run.GetEnd(), first_block + kBlocksPerGroup);
+      for (BlockNumber block = std::max(run.block, first_block); block < end; ++block) {
         window.blocks.reset(block - first_block);
       }
     }
@@ -219,8 +223,8 @@ class SlotCheck {
 
   Analysis& analysis_;
   const Superblock& superblock_;
-  uint32_t index_;
-  uint64_t first_sector_;
+  SlotIndex index_;
+  SectorNumber first_sector_;
   std::vector<RecordValue> area_;
   Slot slot_;
   Journal journal_;
@@ -229,13 +233,13 @@ class SlotCheck {
 }  // namespace
 
 Task<Status> CheckSlots(Analysis& analysis) {
-  CO_ASSIGN_OR_RETURN(const std::vector<RecordValue> slots,
-                      co_await analysis.reader.ReadRecords(Superblock::GetSlotAddress(0).sector,
-                                                           analysis.superblock.slot_count));
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<RecordValue> slots,
+      co_await analysis.reader.ReadRecords(kSlotTableSector, analysis.superblock.slot_count));
   std::set<Incarnation> incarnations;
   co_return co_await RunConcurrently(slots.size(), kSlotConcurrency,
                                      [&](uint64_t index) -> Task<Status> {
-                                       SlotCheck check(analysis, index);
+                                       SlotCheck check(analysis, SlotIndex(index));
                                        co_return co_await check.Run(slots[index], incarnations);
                                      });
 }
@@ -243,7 +247,7 @@ Task<Status> CheckSlots(Analysis& analysis) {
 void ClaimWindows(Analysis& analysis) {
   CheckReport& report = analysis.report;
   for (const auto& [address, window, is_quarantined] : analysis.windows) {
-    const uint64_t first_block = analysis.superblock.GetFirstBlock(window.group);
+    const BlockNumber first_block = analysis.superblock.GetFirstBlock(window.group);
     const BlockMask shared =
         window.blocks & (analysis.owned_blocks.GetMask(window.group) |
                          GetGroupRecordMask(analysis.superblock, window.group));

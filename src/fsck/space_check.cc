@@ -167,7 +167,7 @@ class SpaceCheck {
     std::vector<std::pair<InodeId, Inode>> inodes;
     CO_RETURN_IF_ERROR(
         co_await RunConcurrently(runs.size(), kBlocksPerGroup, [&](uint64_t run) -> Task<Status> {
-          const uint64_t first_sector = runs[run].block * kSectorsPerBlock;
+          const SectorNumber first_sector = GetFirstSector(runs[run].block);
           CO_ASSIGN_OR_RETURN(const std::vector<RecordValue> values,
                               co_await analysis_.reader.ReadRecords(
                                   first_sector, runs[run].count * kSectorsPerBlock));
@@ -180,15 +180,15 @@ class SpaceCheck {
     co_return co_await tree_.CheckDetached(std::move(inodes));
   }
 
-  void InspectRecord(uint64_t sector, const RecordValue& value,
+  void InspectRecord(SectorNumber sector, const RecordValue& value,
                      std::vector<std::pair<InodeId, Inode>>& inodes) {
     if (value.body.empty() || HasType<Tombstone>(value.body)) {
       return;
     }
     const std::optional<Inode> inode =
-        sector % kSectorsPerBlock == 0 ? DecodeBody<Inode>(value.body) : std::nullopt;
+        GetIndexInBlock(sector) == 0 ? DecodeBody<Inode>(value.body) : std::nullopt;
     if (inode && inode->link_count > 0) {
-      inodes.emplace_back(InodeId{sector / kSectorsPerBlock, value.allocation_id}, *inode);
+      inodes.emplace_back(InodeId{GetContainingBlock(sector), value.allocation_id}, *inode);
       return;
     }
     stale_records_.push_back({{sector, value.allocation_id}, inode.has_value()});
@@ -202,7 +202,7 @@ class SpaceCheck {
 
   void ReportStaleRecords() {
     for (const auto& [address, is_inode] : stale_records_) {
-      const uint64_t block = address.sector / kSectorsPerBlock;
+      const BlockNumber block = GetContainingBlock(address.sector);
       if (analysis_.owned_blocks.ContainsAny(block)) {
         continue;
       }

@@ -5,8 +5,8 @@
 
 namespace diskbound {
 
-Task<Status> VolumeReader::ReadMetadata(uint64_t sector, std::span<uint8_t> bytes) {
-  std::vector<uint64_t> unreadable_sectors;
+Task<Status> VolumeReader::ReadMetadata(SectorNumber sector, std::span<uint8_t> bytes) {
+  std::vector<SectorNumber> unreadable_sectors;
   CO_RETURN_IF_ERROR(
       co_await volume_.ReadInto(sector, bytes, Priority::kMetadata, &unreadable_sectors));
   if (!unreadable_sector_ && !unreadable_sectors.empty()) {
@@ -38,11 +38,12 @@ Task<Result<std::optional<Journal>>> VolumeReader::ReadJournal(Incarnation incar
   co_return journals_.at(incarnation).journal;
 }
 
-std::optional<RecordImage> VolumeReader::DecodeImage(uint64_t sector, const Sector& bytes) const {
+std::optional<RecordImage> VolumeReader::DecodeImage(SectorNumber sector,
+                                                     const Sector& bytes) const {
   std::optional<RecordImage> image = DecodeRecord(bytes, volume_.superblock.volume_key, sector);
   if (image && image->previous_body &&
-      (image->stamp.incarnation == 0 ||
-       image->stamp.incarnation >= volume_.superblock.journal_capacity)) {
+      (image->stamp.incarnation == kNoIncarnation ||
+       image->stamp.incarnation >= volume_.superblock.GetEndIncarnation())) {
     image.reset();
   }
   return image;
@@ -75,7 +76,8 @@ std::optional<RecordValue> VolumeReader::TryResolve(std::optional<RecordImage>& 
       std::move(outcome == Outcome::kCommitted ? image->body : *image->previous_body)};
 }
 
-Task<Result<RecordValue>> VolumeReader::Resolve(uint64_t sector, std::optional<RecordImage> image,
+Task<Result<RecordValue>> VolumeReader::Resolve(SectorNumber sector,
+                                                std::optional<RecordImage> image,
                                                 ReadInterval interval) {
   for (int attempt = 0; attempt < AdminVolume::kMaxConflictCount; ++attempt) {
     CO_RETURN_IF_ERROR(co_await FetchJournal(image->stamp.incarnation));
@@ -100,7 +102,7 @@ Task<Result<RecordValue>> VolumeReader::Resolve(uint64_t sector, std::optional<R
                       sector, AdminVolume::kMaxConflictCount);
 }
 
-Task<Result<RecordValue>> VolumeReader::ReadRecord(uint64_t sector) {
+Task<Result<RecordValue>> VolumeReader::ReadRecord(SectorNumber sector) {
   Sector bytes;
   const uint64_t issue_time = ++clock_;
   CO_RETURN_IF_ERROR(co_await ReadMetadata(sector, bytes));
@@ -129,16 +131,18 @@ Task<Result<std::vector<RecordValue>>> VolumeReader::ResolveAll(const Sectors& s
   co_return values;
 }
 
-Task<Result<std::vector<RecordValue>>> VolumeReader::ReadRecords(uint64_t sector, uint64_t count) {
+Task<Result<std::vector<RecordValue>>> VolumeReader::ReadRecords(SectorNumber sector,
+                                                                 uint64_t count) {
   Bytes bytes(count * kSectorSize);
   const uint64_t issue_time = ++clock_;
   CO_RETURN_IF_ERROR(co_await ReadMetadata(sector, bytes));
-  co_return co_await ResolveAll(std::views::iota(sector, sector + count), bytes,
-                                {issue_time, ++clock_});
+  const auto sectors = std::views::iota(uint64_t{0}, count) |
+                       std::views::transform([=](uint64_t offset) { return sector + offset; });
+  co_return co_await ResolveAll(sectors, bytes, {issue_time, ++clock_});
 }
 
 Task<Result<std::vector<RecordValue>>> VolumeReader::ReadBatch(
-    const std::vector<uint64_t>& sectors) {
+    const std::vector<SectorNumber>& sectors) {
   Bytes bytes(sectors.size() * kSectorSize);
   const auto get_buffer = [&](size_t index) {
     return std::span(bytes).subspan(index * kSectorSize, kSectorSize);
@@ -162,7 +166,7 @@ Task<Result<std::optional<Bytes>>> VolumeReader::ReadExtent(Extent extent) {
   if (!IsInBounds(extent)) {
     co_return std::nullopt;
   }
-  const uint64_t sector = extent.block * kSectorsPerBlock;
+  const SectorNumber sector = GetFirstSector(extent.block);
   const Semaphore::Permit permit = co_await data_permits_.Acquire();
   Bytes bytes(extent.block_count * kBlockSize);
   const Status status = extent.height > 0
@@ -188,7 +192,7 @@ void VolumeReader::MergeFindings(const VolumeReader& other) {
   unreadable_sector_ = unreadable_sector_ ? unreadable_sector_ : other.unreadable_sector_;
 }
 
-bool VolumeReader::IsAllocatable(uint64_t block, uint64_t count) const {
+bool VolumeReader::IsAllocatable(BlockNumber block, uint64_t count) const {
   const Superblock& superblock = volume_.superblock;
   if (block < superblock.GetFirstBlock(0) ||
       block + count > superblock.GetFirstBlock(group_count_)) {

@@ -41,11 +41,11 @@ class VolumeReader {
       : volume_(volume), mode_(mode), data_permits_(volume.runtime, kMaxDataReadCount) {}
 
   // An unreadable sector reads as zeros; see GetUnreadableSector.
-  Task<Status> ReadMetadata(uint64_t sector, std::span<uint8_t> bytes);
-  Task<Result<RecordValue>> ReadRecord(uint64_t sector);
-  Task<Result<std::vector<RecordValue>>> ReadRecords(uint64_t sector, uint64_t count);
+  Task<Status> ReadMetadata(SectorNumber sector, std::span<uint8_t> bytes);
+  Task<Result<RecordValue>> ReadRecord(SectorNumber sector);
+  Task<Result<std::vector<RecordValue>>> ReadRecords(SectorNumber sector, uint64_t count);
   // Reads scattered sectors concurrently, which costs less processor time than ReadRecord.
-  Task<Result<std::vector<RecordValue>>> ReadBatch(const std::vector<uint64_t>& sectors);
+  Task<Result<std::vector<RecordValue>>> ReadBatch(const std::vector<SectorNumber>& sectors);
   // Returns nothing if the journal is missing.
   Task<Result<std::optional<Journal>>> ReadJournal(Incarnation incarnation);
 
@@ -56,7 +56,7 @@ class VolumeReader {
   void SetGroupCount(uint64_t group_count) { group_count_ = group_count; }
   [[nodiscard]] uint64_t GetGroupCount() const { return group_count_; }
   // Whether an inode may own these blocks. `count` is at most one group.
-  [[nodiscard]] bool IsAllocatable(uint64_t block, uint64_t count = 1) const;
+  [[nodiscard]] bool IsAllocatable(BlockNumber block, uint64_t count = 1) const;
   // Whether `extent` has a valid length and may be read.
   [[nodiscard]] bool IsInBounds(const Extent& extent) const;
 
@@ -66,7 +66,9 @@ class VolumeReader {
   }
   [[nodiscard]] Incarnation GetHighestIncarnation() const { return highest_incarnation_; }
   // The first unreadable sector, apart from file data.
-  [[nodiscard]] std::optional<uint64_t> GetUnreadableSector() const { return unreadable_sector_; }
+  [[nodiscard]] std::optional<SectorNumber> GetUnreadableSector() const {
+    return unreadable_sector_;
+  }
   // Adds what the three calls above return for `other`.
   void MergeFindings(const VolumeReader& other);
 
@@ -86,10 +88,11 @@ class VolumeReader {
   };
 
   Task<Status> FetchJournal(Incarnation incarnation);
-  [[nodiscard]] std::optional<RecordImage> DecodeImage(uint64_t sector, const Sector& bytes) const;
+  [[nodiscard]] std::optional<RecordImage> DecodeImage(SectorNumber sector,
+                                                       const Sector& bytes) const;
   // Consumes `image` if the cached journals decide it.
   std::optional<RecordValue> TryResolve(std::optional<RecordImage>& image, ReadInterval interval);
-  Task<Result<RecordValue>> Resolve(uint64_t sector, std::optional<RecordImage> image,
+  Task<Result<RecordValue>> Resolve(SectorNumber sector, std::optional<RecordImage> image,
                                     ReadInterval interval);
   template <typename Sectors>
   Task<Result<std::vector<RecordValue>>> ResolveAll(const Sectors& sectors,
@@ -104,8 +107,8 @@ class VolumeReader {
   uint64_t clock_ = 0;
   absl::flat_hash_map<Incarnation, CachedJournal> journals_;
   std::set<Incarnation> missing_journals_;
-  Incarnation highest_incarnation_ = 0;
-  std::optional<uint64_t> unreadable_sector_;
+  Incarnation highest_incarnation_;
+  std::optional<SectorNumber> unreadable_sector_;
 };
 
 inline Extent ConvertToExtent(const Attachment& attachment) {

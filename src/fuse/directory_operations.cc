@@ -27,7 +27,7 @@ size_t EncodeEntries(DirectoryStreams& streams, uint64_t handle, size_t first_in
   size_t size = 0;
   streams.VisitEntries(handle, first_index, [&](const DirectoryEntry& entry, size_t index) {
     struct stat status{};
-    status.st_ino = entry.inode.block;
+    status.st_ino = entry.inode.block.GetValue();
     status.st_mode = DTTOIF(entry.type);
     const size_t free_size = output.size() - size;
     const size_t entry_size = fuse_add_direntry(nullptr, output.data() + size, free_size,

@@ -128,17 +128,18 @@ Task<bool> HandleHolders::HasLostLock(pid_t thread_id, LostLocks lost_locks) {
     inspector_ = std::make_unique<asio::thread_pool>(1);
   }
   const auto collect_handles = [&] {
-    std::set<uint64_t> inode_numbers;
+    std::set<BlockNumber> inode_numbers;
     for (const auto& [handle, file] : lost_locks) {
       if (users_.contains({file.block, handle})) {
         inode_numbers.insert(file.block);
       }
     }
     std::vector<InspectedHandle> handles;
-    for (const uint64_t number : inode_numbers) {
+    for (const BlockNumber number : inode_numbers) {
       for (auto entry = users_.lower_bound({number, 0});
            entry != users_.end() && entry->first.first == number; ++entry) {
-        handles.push_back({number, lost_locks.contains(entry->first.second), entry->second});
+        handles.push_back(
+            {number.GetValue(), lost_locks.contains(entry->first.second), entry->second});
       }
     }
     return handles;

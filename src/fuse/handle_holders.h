@@ -46,7 +46,7 @@ class HandleHolders {
   EventLoop& loop_;
   std::string device_;
   // By inode number and handle.
-  absl::btree_map<std::pair<uint64_t, FileHandle>, Users> users_;
+  absl::btree_map<std::pair<BlockNumber, FileHandle>, Users> users_;
   // Started on first use. Most nodes never need it.
   std::unique_ptr<asio::thread_pool> inspector_;
 };

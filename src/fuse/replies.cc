@@ -13,7 +13,7 @@ timespec ConvertToTimespec(int64_t nanoseconds) {
 
 struct stat ConvertToStat(const Attributes& attributes) {
   struct stat status{};
-  status.st_ino = attributes.id.block;
+  status.st_ino = attributes.id.block.GetValue();
   status.st_mode = attributes.mode;
   status.st_nlink = attributes.link_count;
   status.st_uid = attributes.uid;

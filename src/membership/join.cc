@@ -10,7 +10,7 @@ namespace {
 // Long enough to see a heartbeat of a cloned host that has this host's machine id.
 constexpr int kRebootObservationCount = 3;
 
-tl::unexpected<Error> MakeNameInUseError(const std::string& node_name, uint32_t slot) {
+tl::unexpected<Error> MakeNameInUseError(const std::string& node_name, SlotIndex slot) {
   CountBranch("join.name_in_use");
   return MakeError(ErrorKind::kJoinRefused, "node name {:?} is in use by the mount in slot {}",
                    node_name, slot);
@@ -25,7 +25,7 @@ bool IsFree(const SlotEntry& slot) {
 }
 
 // Returns whether the incarnation in `slot` heartbeats within `interval_count` intervals.
-Task<Result<bool>> IsHeartbeating(Volume& volume, uint32_t index, SlotEntry slot,
+Task<Result<bool>> IsHeartbeating(Volume& volume, SlotIndex index, SlotEntry slot,
                                   int interval_count) {
   constexpr int kReadsPerInterval = 4;
   int renewal_count = 0;
@@ -52,8 +52,8 @@ Task<Result<bool>> IsHeartbeating(Volume& volume, uint32_t index, SlotEntry slot
 // Fails with kUnavailable if `node_name` is live in a slot other than `own_index`. The caller has
 // ended the name's earlier incarnations.
 Status CheckNameUnclaimed(const SlotTable& table, const std::string& node_name,
-                          std::optional<uint32_t> own_index = std::nullopt) {
-  for (uint32_t index = 0; index < table.size(); ++index) {
+                          std::optional<SlotIndex> own_index = std::nullopt) {
+  for (const SlotIndex index : table.GetIndexes()) {
     const Slot& other = table[index].value;
     if (index != own_index && other.state == SlotState::kLive && other.node_name == node_name) {
       // It may also be the delayed claim of a process that has ended. The next attempt tells.
@@ -79,7 +79,7 @@ Task<Result<std::vector<Predecessor>>> FindPredecessors(Volume& volume, const Ho
   const ProcessIdentity self = host.GetIdentity();
   CO_ASSIGN_OR_RETURN(const SlotTable table, co_await ReadSlotTable(volume));
   std::vector<Predecessor> predecessors;
-  for (uint32_t index = 0; index < table.size(); ++index) {
+  for (const SlotIndex index : table.GetIndexes()) {
     const Slot& slot = table[index].value;
     if (slot.state == SlotState::kFree || slot.node_name != node_name) {
       continue;
@@ -129,7 +129,7 @@ Task<Result<NewIncarnation>> CreateIncarnation(WriteChannel& channel) {
                         co_await ReadAvailableVolumeRecord(volume));
     VolumeRecord next = record.value;
     incarnation.number = next.next_incarnation++;
-    if (incarnation.number >= superblock.journal_capacity) {
+    if (incarnation.number >= superblock.GetEndIncarnation()) {
       co_return MakeError(ENOSPC,
                           "the volume has used all of its {} incarnation numbers, so nothing can "
                           "mount it; `diskbound extract` copies its files out",
@@ -154,10 +154,10 @@ Task<Result<NewIncarnation>> CreateIncarnation(WriteChannel& channel) {
 
 Task<Result<ClaimedSlot>> ClaimSlot(WriteChannel& channel, const Slot& owner) {
   Volume& volume = channel.GetVolume();
-  std::vector<uint32_t> unwritable_indexes;
+  std::vector<SlotIndex> unwritable_indexes;
   for (Backoff backoff(volume);;) {
     CO_ASSIGN_OR_RETURN(SlotTable table, co_await ReadSlotTable(volume));
-    for (const uint32_t index : unwritable_indexes) {
+    for (const SlotIndex index : unwritable_indexes) {
       table[index].is_damaged = true;
     }
     // An earlier attempt may have landed and been taken over; that ends this incarnation.
@@ -175,7 +175,7 @@ Task<Result<ClaimedSlot>> ClaimSlot(WriteChannel& channel, const Slot& owner) {
                       "every free slot was last used by a newer incarnation")
           : MakeNoSlotError(table);
     }
-    ClaimedSlot claim = {static_cast<uint32_t>(candidate - table.begin()),
+    ClaimedSlot claim = {static_cast<SlotIndex>(candidate - table.begin()),
                          {candidate->image, candidate->value}};
     const RecordAddress address = Superblock::GetSlotAddress(claim.index);
     const Slot vacant = candidate->value;

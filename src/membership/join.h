@@ -9,8 +9,8 @@ namespace diskbound {
 
 // An earlier incarnation with this node's name whose slot is not free.
 struct Predecessor {
-  uint32_t slot = 0;
-  Incarnation incarnation = 0;
+  SlotIndex slot;
+  Incarnation incarnation;
   // Its process ran on this host and has ended, so draining the device ends all its writes.
   bool is_local = false;
   // It is in quarantine and has no key to preempt, so only a drain can free its slot.
@@ -29,7 +29,7 @@ Task<Status> CheckFreeSlot(Volume& volume, const std::string& node_name);
 Task<Result<BareRecord<VolumeRecord>>> ReadAvailableVolumeRecord(Volume& volume);
 
 struct NewIncarnation {
-  Incarnation number = 0;
+  Incarnation number;
   BareRecord<Journal> journal;
 };
 
@@ -37,7 +37,7 @@ struct NewIncarnation {
 Task<Result<NewIncarnation>> CreateIncarnation(WriteChannel& channel);
 
 struct ClaimedSlot {
-  uint32_t index = 0;
+  SlotIndex index;
   BareRecord<Slot> record;
   // Read after the claim.
   SlotTable table;

@@ -33,7 +33,7 @@ struct Renewal {
   Result<bool> is_swapped;
 };
 
-Task<> SendRenewal(WriteChannel& channel, uint64_t sector, Sector expected, Sector desired,
+Task<> SendRenewal(WriteChannel& channel, SectorNumber sector, Sector expected, Sector desired,
                    std::shared_ptr<Renewal> renewal) {
   Result<bool> is_swapped = co_await channel.Swap(sector, expected, desired, Priority::kHeartbeat);
   if (!renewal->answered.IsSet()) {
@@ -44,7 +44,7 @@ Task<> SendRenewal(WriteChannel& channel, uint64_t sector, Sector expected, Sect
 
 }  // namespace
 
-Task<Result<bool>> TakeOverSlot(WriteChannel& channel, uint32_t index, SlotEntry& slot,
+Task<Result<bool>> TakeOverSlot(WriteChannel& channel, SlotIndex index, SlotEntry& slot,
                                 Incarnation recoverer) {
   Slot taken = slot.value;
   taken.state = SlotState::kRecovering;
@@ -52,7 +52,7 @@ Task<Result<bool>> TakeOverSlot(WriteChannel& channel, uint32_t index, SlotEntry
   return ReplaceSlot(channel, index, slot, std::move(taken));
 }
 
-Membership::Membership(WriteChannel& channel, uint32_t slot_index, BareRecord<Slot> slot,
+Membership::Membership(WriteChannel& channel, SlotIndex slot_index, BareRecord<Slot> slot,
                        SlotTable table)
     : channel_(channel),
       volume_(channel.GetVolume()),
@@ -194,7 +194,7 @@ Task<Status> Membership::ObservePeers(bool is_counted) {
   ++issued_table_count_;
   CO_ASSIGN_OR_RETURN(SlotTable table,
                       co_await ReadSlotTable(volume_, table_, Priority::kHeartbeat));
-  for (uint32_t index = 0; index < table.size(); ++index) {
+  for (const SlotIndex index : table.GetIndexes()) {
     const bool is_unchanged = table[index].image == table_[index].image &&
                               table[index].value.state == table_[index].value.state &&
                               table[index].value.incarnation == table_[index].value.incarnation;
@@ -203,7 +203,7 @@ Task<Status> Membership::ObservePeers(bool is_counted) {
   table_ = std::move(table);
   table_number_ = issued_table_count_;
   std::vector<Task<Status>> changes;
-  for (uint32_t index = 0; index < table_.size(); ++index) {
+  for (const SlotIndex index : table_.GetIndexes()) {
     if (IsLive(table_[index]) && index != slot_index_ &&
         silence_[index] >= kSuspicionHeartbeatCount) {
       changes.push_back(TakeOverPeer(index));
@@ -217,7 +217,7 @@ Task<Status> Membership::ObservePeers(bool is_counted) {
   co_return Status();
 }
 
-Task<Status> Membership::TakeOverPeer(uint32_t index) {
+Task<Status> Membership::TakeOverPeer(SlotIndex index) {
   SlotEntry slot = table_[index];
   CO_ASSIGN_OR_RETURN(const bool is_taken,
                       co_await TakeOverSlot(channel_, index, slot, slot_.value.incarnation));
@@ -236,7 +236,7 @@ Task<Status> Membership::TakeOverPeer(uint32_t index) {
   co_return Status();
 }
 
-Task<Status> Membership::RestoreSlot(uint32_t index) {
+Task<Status> Membership::RestoreSlot(SlotIndex index) {
   SlotEntry slot = table_[index];
   CO_RETURN_IF_ERROR(
       co_await channel_.Replace<Slot>(Superblock::GetSlotAddress(index), slot, slot.value));
@@ -248,16 +248,16 @@ size_t Membership::GetLiveCount() const {
 }
 
 size_t Membership::GetRank() const {
-  return std::count_if(table_.begin(), table_.begin() + slot_index_, IsLive);
+  return std::count_if(table_.begin(), table_.begin() + slot_index_.GetValue(), IsLive);
 }
 
-Task<Result<std::optional<uint32_t>>> Membership::FindSlot(Incarnation incarnation) {
-  const auto find = [&](const SlotTable& table) -> std::optional<uint32_t> {
+Task<Result<std::optional<SlotIndex>>> Membership::FindSlot(Incarnation incarnation) {
+  const auto find = [&](const SlotTable& table) -> std::optional<SlotIndex> {
     const auto slot = std::ranges::find(table, incarnation,
                                         [](const auto& other) { return other.value.incarnation; });
-    return slot == table.end() ? std::nullopt : std::optional<uint32_t>(slot - table.begin());
+    return slot == table.end() ? std::nullopt : std::optional<SlotIndex>(slot - table.begin());
   };
-  if (const std::optional<uint32_t> index = find(table_)) {
+  if (const std::optional<SlotIndex> index = find(table_)) {
     co_return index;
   }
   CO_ASSIGN_OR_RETURN(const SlotTable table, co_await ReadSlotTable(volume_, table_));
@@ -295,7 +295,7 @@ Task<std::optional<Membership::Round>> Membership::StartRound() {
     }
   }
   Round round;
-  for (uint32_t index = 0; index < table_.size(); ++index) {
+  for (const SlotIndex index : table_.GetIndexes()) {
     if (const Slot& slot = table_[index].value; IsLive(table_[index])) {
       round.goals.push_back({index, slot.incarnation, slot.heartbeat_count + kRoundHeartbeatCount});
     }

@@ -12,7 +12,7 @@ namespace diskbound {
 inline constexpr int kSuspicionHeartbeatCount = 16;
 
 // Changes a live slot to kRecovering. Returns false if `slot` was out of date.
-Task<Result<bool>> TakeOverSlot(WriteChannel& channel, uint32_t index, SlotEntry& slot,
+Task<Result<bool>> TakeOverSlot(WriteChannel& channel, SlotIndex index, SlotEntry& slot,
                                 Incarnation recoverer);
 
 class Membership {
@@ -31,7 +31,7 @@ class Membership {
   // The heartbeat counts that end a round, by slot.
   struct Round {
     struct Goal {
-      uint32_t slot;
+      SlotIndex slot;
       Incarnation incarnation;
       uint64_t heartbeat_count;
     };
@@ -39,21 +39,21 @@ class Membership {
   };
 
   // `slot` has been claimed, and `table` read after that.
-  Membership(WriteChannel& channel, uint32_t slot_index, BareRecord<Slot> slot, SlotTable table);
+  Membership(WriteChannel& channel, SlotIndex slot_index, BareRecord<Slot> slot, SlotTable table);
 
   // Heartbeats and takes over silent peers until the channel is revoked. Revokes the channel when
   // a peer has taken this slot over, or when its sector stays damaged.
   Task<> Run(Callbacks callbacks);
 
-  [[nodiscard]] uint32_t GetSlotIndex() const { return slot_index_; }
+  [[nodiscard]] SlotIndex GetSlotIndex() const { return slot_index_; }
   [[nodiscard]] const SlotTable& GetTable() const { return table_; }
   [[nodiscard]] size_t GetLiveCount() const;
   // The position of this node among the live slots.
   [[nodiscard]] size_t GetRank() const;
   // How many counted heartbeats of this node the slot has stayed unchanged for.
-  [[nodiscard]] int GetSilence(uint32_t slot) const { return silence_[slot]; }
+  [[nodiscard]] int GetSilence(SlotIndex slot) const { return silence_[slot]; }
   // Returns the slot of `incarnation`, reading the table again if the last one has none.
-  Task<Result<std::optional<uint32_t>>> FindSlot(Incarnation incarnation);
+  Task<Result<std::optional<SlotIndex>>> FindSlot(Incarnation incarnation);
 
   // Makes every node heartbeat ten times as often, for the next few heartbeat intervals.
   void SignalPressure();
@@ -73,7 +73,7 @@ class Membership {
 
   OpenLists& GetOpenLists() { return open_lists_; }
   // The blocks of the open files that live nodes listed at their last heartbeats.
-  Task<Result<absl::flat_hash_set<uint64_t>>> ReadOpenFiles() {
+  Task<Result<absl::flat_hash_set<BlockNumber>>> ReadOpenFiles() {
     return open_lists_.ReadOpenFiles(table_);
   }
 
@@ -90,13 +90,13 @@ class Membership {
   // Reads the slot table and takes over silent peers. `is_counted` is set once per heartbeat
   // interval, so that the faster heartbeats under pressure do not shorten the lease.
   Task<Status> ObservePeers(bool is_counted);
-  Task<Status> TakeOverPeer(uint32_t index);
+  Task<Status> TakeOverPeer(SlotIndex index);
   // Copies a slot's backup to its sector, in case that accepts writes again.
-  Task<Status> RestoreSlot(uint32_t index);
+  Task<Status> RestoreSlot(SlotIndex index);
 
   WriteChannel& channel_;
   Volume& volume_;
-  const uint32_t slot_index_;
+  const SlotIndex slot_index_;
   BareRecord<Slot> slot_;
   Callbacks callbacks_;
   // What the next increment of the heartbeat count publishes.
@@ -107,7 +107,7 @@ class Membership {
   std::optional<bool> unobserved_renewal_;
   WaitQueue renewed_;
   SlotTable table_;
-  std::vector<int> silence_;
+  IndexedVector<SlotIndex, int> silence_;
   // The number of table reads that have been issued, and the number of the one in `table_`.
   uint64_t issued_table_count_ = 0;
   uint64_t table_number_ = 0;

@@ -5,7 +5,7 @@
 
 namespace diskbound {
 
-Task<Result<std::vector<BareRecord<OpenList>>>> OpenLists::ReadOpenLists(uint32_t slot,
+Task<Result<std::vector<BareRecord<OpenList>>>> OpenLists::ReadOpenLists(SlotIndex slot,
                                                                          Priority priority) {
   const Superblock& superblock = volume_.GetSuperblock();
   std::vector<Sector> images(superblock.open_record_count);
@@ -71,7 +71,8 @@ Task<Result<std::optional<OpenFileReport>>> OpenLists::PublishOpenFiles(
   CountBranch("membership.open_list_overflow");
   std::vector<OpenList> lists(volume_.GetSuperblock().open_record_count);
   for (const InodeBlock& file : files) {
-    OpenList& list = lists[(((file.block * kHashMultiplier) >> 32) * lists.size()) >> 32];
+    OpenList& list =
+        lists[(((file.block.GetValue() * kHashMultiplier) >> 32) * lists.size()) >> 32];
     if (list.inodes.size() == OpenList::kCapacity) {
       co_return std::nullopt;
     }
@@ -86,10 +87,10 @@ Task<Result<std::optional<OpenFileReport>>> OpenLists::PublishOpenFiles(
   co_return OpenFileReport{.open_list_version = open_list_version_};
 }
 
-Task<Result<absl::flat_hash_set<uint64_t>>> OpenLists::ReadOpenFiles(const SlotTable& table) {
-  absl::flat_hash_set<uint64_t> blocks;
-  std::vector<std::pair<uint32_t, OpenListCopy>> overflows;
-  for (uint32_t index = 0; index < table.size(); ++index) {
+Task<Result<absl::flat_hash_set<BlockNumber>>> OpenLists::ReadOpenFiles(const SlotTable& table) {
+  absl::flat_hash_set<BlockNumber> blocks;
+  std::vector<std::pair<SlotIndex, OpenListCopy>> overflows;
+  for (const SlotIndex index : table.GetIndexes()) {
     const Slot& slot = table[index].value;
     if (slot.state != SlotState::kLive || slot.open_list_version == 0) {
       open_list_copies_.erase(index);

@@ -18,7 +18,7 @@ struct OpenFileReport {
 // A slot holds a few open files itself. A node with more lists them all in its OpenList records.
 class OpenLists {
  public:
-  OpenLists(WriteChannel& channel, uint32_t slot_index, Incarnation incarnation)
+  OpenLists(WriteChannel& channel, SlotIndex slot_index, Incarnation incarnation)
       : channel_(channel),
         volume_(channel.GetVolume()),
         slot_index_(slot_index),
@@ -35,27 +35,27 @@ class OpenLists {
 
   // Returns the blocks that the live slots of `table` have published. Fails with kUnavailable if
   // damage hides some of them.
-  Task<Result<absl::flat_hash_set<uint64_t>>> ReadOpenFiles(const SlotTable& table);
+  Task<Result<absl::flat_hash_set<BlockNumber>>> ReadOpenFiles(const SlotTable& table);
 
  private:
   struct OpenListCopy {
-    Incarnation incarnation = 0;
+    Incarnation incarnation;
     uint32_t version = 0;
-    std::vector<uint64_t> blocks;
+    std::vector<BlockNumber> blocks;
   };
 
   // Fails if any record is damaged.
-  Task<Result<std::vector<BareRecord<OpenList>>>> ReadOpenLists(uint32_t slot, Priority priority);
+  Task<Result<std::vector<BareRecord<OpenList>>>> ReadOpenLists(SlotIndex slot, Priority priority);
   Task<Status> WriteOpenLists(const std::vector<OpenList>& lists);
 
   WriteChannel& channel_;
   Volume& volume_;
-  const uint32_t slot_index_;
+  const SlotIndex slot_index_;
   const Incarnation incarnation_;
   bool has_written_lists_ = false;
   uint32_t open_list_version_ = 0;
   // By slot index. A copy is read again when its slot shows another incarnation or version.
-  std::map<uint32_t, OpenListCopy> open_list_copies_;
+  std::map<SlotIndex, OpenListCopy> open_list_copies_;
 };
 
 }  // namespace diskbound

@@ -23,7 +23,7 @@ std::optional<SlotBackup> DecodeBackup(const Volume& volume, RecordAddress addre
 }
 
 // `previous` may be null.
-SlotEntry DecodeEntry(const Volume& volume, uint32_t index, const Sector& image, bool is_readable,
+SlotEntry DecodeEntry(const Volume& volume, SlotIndex index, const Sector& image, bool is_readable,
                       const SlotEntry* previous) {
   if (previous != nullptr && !previous->is_damaged && previous->image == image) {
     return *previous;
@@ -41,7 +41,7 @@ SlotEntry DecodeEntry(const Volume& volume, uint32_t index, const Sector& image,
 }
 
 // Replaces the value of `entry` by the backup's if that is more recent.
-Task<Status> ApplyBackup(Volume& volume, uint32_t index, SlotEntry& entry, Priority priority) {
+Task<Status> ApplyBackup(Volume& volume, SlotIndex index, SlotEntry& entry, Priority priority) {
   const RecordAddress address = GetSlotBackupAddress(volume.GetSuperblock(), index);
   Sector image;
   CO_RETURN_IF_ERROR(co_await volume.ReadSectors(address.sector, {&image, 1}, priority));
@@ -57,8 +57,8 @@ Task<Status> ApplyBackup(Volume& volume, uint32_t index, SlotEntry& entry, Prior
   co_return Status();
 }
 
-// `previous` is empty, or describes the same slots.
-Task<Result<SlotTable>> ReadSlots(Volume& volume, uint32_t first_index, uint32_t count,
+// `previous` is empty, or describes the same slots. Both tables are indexed from `first_index`.
+Task<Result<SlotTable>> ReadSlots(Volume& volume, SlotIndex first_index, uint32_t count,
                                   const SlotTable& previous, Priority priority) {
   std::vector<Sector> images(count);
   CO_ASSIGN_OR_RETURN(const std::vector<size_t> unreadable_offsets,
@@ -68,7 +68,7 @@ Task<Result<SlotTable>> ReadSlots(Volume& volume, uint32_t first_index, uint32_t
   table.reserve(count);
   std::vector<uint32_t> backup_offsets;
   for (uint32_t offset = 0; offset < count; ++offset) {
-    const SlotEntry* const known = previous.empty() ? nullptr : &previous[offset];
+    const SlotEntry* const known = previous.empty() ? nullptr : &previous[SlotIndex(offset)];
     const SlotEntry& entry = table.emplace_back(
         DecodeEntry(volume, first_index + offset, images[offset],
                     !std::ranges::binary_search(unreadable_offsets, offset), known));
@@ -83,7 +83,7 @@ Task<Result<SlotTable>> ReadSlots(Volume& volume, uint32_t first_index, uint32_t
     }
   }
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(backup_offsets, 64, [&](uint32_t offset) {
-    return ApplyBackup(volume, first_index + offset, table[offset], priority);
+    return ApplyBackup(volume, first_index + offset, table[SlotIndex(offset)], priority);
   }));
   co_return table;
 }
@@ -92,10 +92,10 @@ Task<Result<SlotTable>> ReadSlots(Volume& volume, uint32_t first_index, uint32_t
 
 Task<Result<SlotTable>> ReadSlotTable(Volume& volume, const SlotTable& previous,
                                       Priority priority) {
-  return ReadSlots(volume, 0, volume.GetSuperblock().slot_count, previous, priority);
+  return ReadSlots(volume, SlotIndex(0), volume.GetSuperblock().slot_count, previous, priority);
 }
 
-Task<Result<SlotEntry>> ReadSlot(Volume& volume, uint32_t index) {
+Task<Result<SlotEntry>> ReadSlot(Volume& volume, SlotIndex index) {
   CO_ASSIGN_OR_RETURN(SlotTable table,
                       co_await ReadSlots(volume, index, 1, {}, Priority::kMetadata));
   if (table.front().is_damaged && !table.front().is_backup) {
@@ -104,7 +104,8 @@ Task<Result<SlotEntry>> ReadSlot(Volume& volume, uint32_t index) {
   co_return std::move(table.front());
 }
 
-Task<Result<bool>> ReplaceSlot(WriteChannel& channel, uint32_t index, SlotEntry& slot, Slot value) {
+Task<Result<bool>> ReplaceSlot(WriteChannel& channel, SlotIndex index, SlotEntry& slot,
+                               Slot value) {
   if (!slot.is_damaged && !slot.is_backup) {
     const Result<bool> is_replaced =
         co_await channel.Replace<Slot>(Superblock::GetSlotAddress(index), slot, value);
@@ -118,7 +119,7 @@ Task<Result<bool>> ReplaceSlot(WriteChannel& channel, uint32_t index, SlotEntry&
   co_return GetProgress(slot.value) == GetProgress(value);
 }
 
-Task<Result<Slot>> AdvanceSlotBackup(WriteChannel& channel, uint32_t index, Slot value) {
+Task<Result<Slot>> AdvanceSlotBackup(WriteChannel& channel, SlotIndex index, Slot value) {
   Volume& volume = channel.GetVolume();
   const RecordAddress address = GetSlotBackupAddress(volume.GetSuperblock(), index);
   for (bool is_written = false; !is_written;) {

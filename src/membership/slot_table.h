@@ -15,21 +15,21 @@ struct SlotEntry : BareRecord<Slot> {
   bool is_backup = false;
 };
 
-using SlotTable = std::vector<SlotEntry>;
+using SlotTable = IndexedVector<SlotIndex, SlotEntry>;
 
 // Decodes only the slots that differ from `previous`, which may be empty. Damage is no error.
 Task<Result<SlotTable>> ReadSlotTable(Volume& volume, const SlotTable& previous = {},
                                       Priority priority = Priority::kMetadata);
 
 // Fails with kCorruption if the slot is damaged and has no backup.
-Task<Result<SlotEntry>> ReadSlot(Volume& volume, uint32_t index);
+Task<Result<SlotEntry>> ReadSlot(Volume& volume, SlotIndex index);
 
 // Changes a slot that the caller does not own, in its backup if the sector is damaged or refuses
 // the write. Returns false if `slot` was out of date, and may then update it.
-Task<Result<bool>> ReplaceSlot(WriteChannel& channel, uint32_t index, SlotEntry& slot, Slot value);
+Task<Result<bool>> ReplaceSlot(WriteChannel& channel, SlotIndex index, SlotEntry& slot, Slot value);
 
 // Writes `value` to the backup unless that has a later incarnation or state. Returns the backup's
 // value afterwards.
-Task<Result<Slot>> AdvanceSlotBackup(WriteChannel& channel, uint32_t index, Slot value);
+Task<Result<Slot>> AdvanceSlotBackup(WriteChannel& channel, SlotIndex index, Slot value);
 
 }  // namespace diskbound

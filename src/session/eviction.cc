@@ -7,7 +7,7 @@ namespace diskbound {
 namespace {
 
 // By slot index.
-using Victims = std::map<uint32_t, Incarnation>;
+using Victims = std::map<SlotIndex, Incarnation>;
 
 Task<Status> RecoverSlots(Volume& volume, const Victims& victims, bool is_drained,
                           Registration registration) {
@@ -24,7 +24,7 @@ Task<Status> RecoverSlots(Volume& volume, const Victims& victims, bool is_draine
 }
 
 Status CheckSingleMachine(const SlotTable& table, const Victims& victims) {
-  std::map<uint64_t, std::vector<uint32_t>> slots_by_machine;
+  std::map<uint64_t, std::vector<SlotIndex>> slots_by_machine;
   for (const auto& [index, incarnation] : victims) {
     slots_by_machine[table[index].value.process.machine_id].push_back(index);
   }
@@ -77,15 +77,15 @@ Task<Result<std::vector<RecoveredSlot>>> WaitForOutcome(Volume& volume, const Vi
 Task<Result<std::vector<RecoveredSlot>>> RecoverNode(Runtime& runtime, BlockDevice& device,
                                                      std::string node_name,
                                                      bool releases_quarantine,
-                                                     std::optional<uint32_t> slot_index) {
+                                                     std::optional<SlotIndex> slot_index) {
   CO_ASSIGN_OR_RETURN(const Superblock superblock, co_await ReadSuperblock(runtime, device));
   Volume volume(runtime, device, superblock);
   CO_ASSIGN_OR_RETURN(const SlotTable table, co_await ReadSlotTable(volume));
   Victims victims;
-  for (uint32_t index = 0; index < table.size(); ++index) {
+  for (const SlotIndex index : table.GetIndexes()) {
     const Slot& slot = table[index].value;
     const SlotState state = releases_quarantine ? SlotState::kQuarantined : SlotState::kLive;
-    if (slot.node_name == node_name && slot.incarnation != 0 &&
+    if (slot.node_name == node_name && slot.incarnation != kNoIncarnation &&
         slot_index.value_or(index) == index &&
         (slot.state == state || slot.state == SlotState::kRecovering)) {
       victims[index] = slot.incarnation;
@@ -123,7 +123,7 @@ Task<Result<std::vector<RecoveredSlot>>> EvictNode(Runtime& runtime, BlockDevice
 
 Task<Result<std::vector<RecoveredSlot>>> ReleaseQuarantine(Runtime& runtime, BlockDevice& device,
                                                            std::string node_name,
-                                                           std::optional<uint32_t> slot_index) {
+                                                           std::optional<SlotIndex> slot_index) {
   return RecoverNode(runtime, device, std::move(node_name), true, slot_index);
 }
 

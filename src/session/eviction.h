@@ -7,13 +7,14 @@
 
 #include "device/block_device.h"
 #include "format/node_records.h"
+#include "format/superblock.h"
 #include "runtime/runtime.h"
 
 namespace diskbound {
 
 struct RecoveredSlot {
-  uint32_t index = 0;
-  Incarnation incarnation = 0;
+  SlotIndex index;
+  Incarnation incarnation;
   // 0 if the slot has become free.
   uint64_t quarantined_block_count = 0;
 };
@@ -26,8 +27,8 @@ Task<Result<std::vector<RecoveredSlot>>> EvictNode(Runtime& runtime, BlockDevice
 // Frees the quarantines of `node_name`, or only the one in `slot_index`. The caller vouches that no
 // write of those incarnations can land any more. Fails with ENOENT if there is none, and with
 // EINVAL if they come from different machines, because one host's reset covers only its own.
-Task<Result<std::vector<RecoveredSlot>>> ReleaseQuarantine(Runtime& runtime, BlockDevice& device,
-                                                           std::string node_name,
-                                                           std::optional<uint32_t> slot_index = {});
+Task<Result<std::vector<RecoveredSlot>>> ReleaseQuarantine(
+    Runtime& runtime, BlockDevice& device, std::string node_name,
+    std::optional<SlotIndex> slot_index = {});
 
 }  // namespace diskbound

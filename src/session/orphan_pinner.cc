@@ -33,8 +33,8 @@ Task<Result<OpenFileReport>> OrphanPinner::PinOpenOrphans() {
   CountBranch("orphans.queues_scanned");
   CO_ASSIGN_OR_RETURN(const SlotTable table,
                       co_await ReadSlotTable(runner_.GetVolume(), membership_.GetTable()));
-  std::vector<uint32_t> slots;
-  for (uint32_t index = 0; index < table.size(); ++index) {
+  std::vector<SlotIndex> slots;
+  for (const SlotIndex index : table.GetIndexes()) {
     if (const SlotEntry& slot = table[index];
         slot.value.state != SlotState::kFree || slot.value.orphan_count > 0 || slot.is_damaged) {
       slots.push_back(index);
@@ -42,7 +42,7 @@ Task<Result<OpenFileReport>> OrphanPinner::PinOpenOrphans() {
   }
   OpenFileReport report = {.open_inodes = {kPinningMarker}};
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
-      slots, 8, [&](uint32_t slot) { return PinQueue(slot, report); }));
+      slots, 8, [&](SlotIndex slot) { return PinQueue(slot, report); }));
   if (report.open_inodes.size() > Slot::kMaxOpenInodeCount) {
     co_return MakeError(ErrorKind::kUnavailable, "cannot pin the open files of {} queue records",
                         report.open_inodes.size() - 1);
@@ -50,7 +50,7 @@ Task<Result<OpenFileReport>> OrphanPinner::PinOpenOrphans() {
   co_return report;
 }
 
-Task<Status> OrphanPinner::PinQueue(uint32_t slot, OpenFileReport& report) {
+Task<Status> OrphanPinner::PinQueue(SlotIndex slot, OpenFileReport& report) {
   CO_ASSIGN_OR_RETURN(OrphanQueueContents contents, co_await ScanOrphanQueue(runner_, slot));
   std::map<uint32_t, std::vector<QueuedOrphan>> records;
   for (const QueuedOrphan& orphan : contents.orphans) {
@@ -115,7 +115,7 @@ Task<Status> OrphanPinner::UnpinClosedOrphans() {
   if (pinned_.empty()) {
     co_return Status();
   }
-  CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<uint64_t> listed_files,
+  CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<BlockNumber> listed_files,
                       co_await membership_.ReadOpenFiles());
   std::vector<InodeBlock> closed;
   for (size_t count = std::min(pinned_.size(), kMaxCheckCount); count > 0; --count) {
@@ -153,7 +153,7 @@ Task<Status> OrphanPinner::UnpinClosedOrphans() {
   co_return Status();
 }
 
-Task<Result<bool>> OrphanPinner::AdoptLists(uint32_t slot) {
+Task<Result<bool>> OrphanPinner::AdoptLists(SlotIndex slot) {
   if (!abandoned_slots_.contains(slot)) {
     CO_ASSIGN_OR_RETURN(const PinListSet lists, co_await FindUsedPinLists(runner_, slot));
     if (lists.none()) {
@@ -182,7 +182,7 @@ Task<> OrphanPinner::EmptyAbandonedLists() {
   awaits_reclaimer_ = awaits_reclaimer_ && has_backlog;
 }
 
-Task<Result<bool>> OrphanPinner::EmptyLists(uint32_t slot) {
+Task<Result<bool>> OrphanPinner::EmptyLists(SlotIndex slot) {
   CO_ASSIGN_OR_RETURN(PinListSet lists, co_await FindUsedPinLists(runner_, slot));
   if (slot == membership_.GetSlotIndex()) {
     inherited_lists_ &= lists;
@@ -202,7 +202,7 @@ Task<Result<bool>> OrphanPinner::EmptyLists(uint32_t slot) {
   co_return result;
 }
 
-Task<Result<bool>> OrphanPinner::EmptyList(uint32_t slot, uint32_t index) {
+Task<Result<bool>> OrphanPinner::EmptyList(SlotIndex slot, uint32_t index) {
   // A new owner of the slot continues the work.
   while (slot == membership_.GetSlotIndex() ||
          membership_.GetTable()[slot].value.state != SlotState::kLive) {

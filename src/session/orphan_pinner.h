@@ -28,7 +28,7 @@ class OrphanPinner {
 
   // Schedules the lists of `slot`, which has no live owner, to be emptied. Returns whether that is
   // expected to release orphans.
-  Task<Result<bool>> AdoptLists(uint32_t slot);
+  Task<Result<bool>> AdoptLists(SlotIndex slot);
 
   // Whether orphans are on their way from a list to this node's queue.
   [[nodiscard]] bool IsUnpinning() const { return is_unpinning_; }
@@ -37,13 +37,13 @@ class OrphanPinner {
 
  private:
   // Adds what must stay protected in the queue of `slot` to `report`.
-  Task<Status> PinQueue(uint32_t slot, OpenFileReport& report);
+  Task<Status> PinQueue(SlotIndex slot, OpenFileReport& report);
   RecordAddress SelectList();
   Task<Status> UnpinClosedOrphans();
   Task<> EmptyAbandonedLists();
   // Both return whether nothing is left to do for `slot`.
-  Task<Result<bool>> EmptyLists(uint32_t slot);
-  Task<Result<bool>> EmptyList(uint32_t slot, uint32_t index);
+  Task<Result<bool>> EmptyLists(SlotIndex slot);
+  Task<Result<bool>> EmptyList(SlotIndex slot, uint32_t index);
 
   TransactionRunner& runner_;
   const Superblock& superblock_;
@@ -59,7 +59,7 @@ class OrphanPinner {
   // This slot's lists that may still have elements from an earlier owner.
   PinListSet inherited_lists_;
   // The slots whose lists are to be emptied, with the time of the next attempt after damage.
-  std::map<uint32_t, std::optional<Instant>> abandoned_slots_;
+  std::map<SlotIndex, std::optional<Instant>> abandoned_slots_;
   bool is_unpinning_ = false;
   bool awaits_reclaimer_ = false;
 };

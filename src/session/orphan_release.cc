@@ -90,21 +90,21 @@ class Release {
         std::ranges::count_if(masks_, [](const auto& pair) { return !pair.second.all(); });
     return shared_count > max_shared_count || masks_.size() >= kMaxGroupCount;
   }
-  Status Free(uint64_t block, uint64_t count) {
+  Status Free(BlockNumber block, uint64_t count) {
     return AddBlocks(GetSuperblock(), block, count, masks_);
   }
 
   // The queue owns the block, so the record in it is the orphan's, whatever its allocation id.
   Task<Result<SnapshotPointer>> ReadInode(InodeBlock inode) {
     CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot, co_await runner_.GetReader().ReadAnyAllocation(
-                                                      inode.block * kSectorsPerBlock));
+                                                      GetFirstSector(inode.block)));
     co_return co_await runner_.Decide(std::move(snapshot));
   }
 
   // Returns whether the whole inode has been freed.
   Task<Result<bool>> FreeInode(const SnapshotPointer& snapshot) {
     const RecordAddress address = transaction_.Add(snapshot, false)->address;
-    const InodeId id = {address.sector / kSectorsPerBlock, address.allocation_id};
+    const InodeId id = {GetContainingBlock(address.sector), address.allocation_id};
     std::optional<Inode> inode = DecodeBody<Inode>(snapshot->body);
     if (!inode || inode->link_count != 0 || IsPinned(*inode)) {
       co_return MakeError(ErrorKind::kCorruption, "sector {} holds no orphan", address.sector);
@@ -117,7 +117,7 @@ class Release {
       co_return false;
     }
     for (const Attachment& attachment : {inode->extended_attributes, inode->file_locks}) {
-      if (attachment.block != 0) {
+      if (attachment.block != kNoBlock) {
         CO_RETURN_IF_ERROR(Free(attachment.block, 1));
       }
     }

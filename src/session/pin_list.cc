@@ -14,10 +14,11 @@ class PinListEditor {
 
   // Adds the records in `sectors` to the transaction, concurrently. Ignores sector 0. The other
   // methods require the records that they name, and the neighbors of those, to be loaded.
-  Task<Status> LoadRecords(std::set<uint64_t> sectors) {
-    std::erase_if(sectors,
-                  [&](uint64_t sector) { return sector == 0 || loaded_.contains(sector); });
-    co_return co_await ForEachConcurrently(sectors, 64, [&](uint64_t sector) -> Task<Status> {
+  Task<Status> LoadRecords(std::set<SectorNumber> sectors) {
+    std::erase_if(sectors, [&](SectorNumber sector) {
+      return sector == SectorNumber(0) || loaded_.contains(sector);
+    });
+    co_return co_await ForEachConcurrently(sectors, 64, [&](SectorNumber sector) -> Task<Status> {
       CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot,
                           co_await runner_.GetReader().ReadAnyAllocation(sector));
       CO_ASSIGN_OR_RETURN(snapshot, co_await runner_.Decide(std::move(snapshot)));
@@ -27,23 +28,23 @@ class PinListEditor {
   }
 
   // Returns nothing unless `sector` holds a pinned inode.
-  std::optional<PinLinks> GetLinks(uint64_t sector) {
+  std::optional<PinLinks> GetLinks(SectorNumber sector) {
     const std::optional<Inode> inode = DecodeRecord<Inode>(sector);
     return inode && IsPinned(*inode) ? std::optional(PinLinks::Load(*inode)) : std::nullopt;
   }
 
   // `sector` holds a PinList or a pinned inode.
-  Result<uint64_t> GetNextBlock(uint64_t sector) {
+  Result<BlockNumber> GetNextBlock(SectorNumber sector) {
     if (const std::optional<PinList> list = DecodeRecord<PinList>(sector)) {
       return list->first_block;
     }
     const std::optional<PinLinks> links = GetLinks(sector);
-    return links ? Result<uint64_t>(links->next_block) : MakeLinkError(sector);
+    return links ? Result<BlockNumber>(links->next_block) : MakeLinkError(sector);
   }
 
   // Returns false, without a change, if the orphan in `block` is no regular file.
-  Result<bool> PushFront(uint64_t list_sector, uint64_t block) {
-    const uint64_t sector = block * kSectorsPerBlock;
+  Result<bool> PushFront(SectorNumber list_sector, BlockNumber block) {
+    const SectorNumber sector = GetFirstSector(block);
     const std::optional<Inode> inode = DecodeRecord<Inode>(sector);
     if (!inode || inode->link_count != 0 || IsPinned(*inode)) {
       return MakeError(ErrorKind::kCorruption, "sector {} holds no queued orphan", sector);
@@ -51,16 +52,16 @@ class PinListEditor {
     if (!S_ISREG(inode->mode)) {
       return false;
     }
-    ASSIGN_OR_RETURN(const uint64_t next_block, GetNextBlock(list_sector));
+    ASSIGN_OR_RETURN(const BlockNumber next_block, GetNextBlock(list_sector));
     RETURN_IF_ERROR(ReplacePreviousSector(next_block, list_sector, sector));
     SetLinks(sector, {.previous_sector = list_sector, .next_block = next_block});
     transaction_.Write({list_sector}, PinList{block});
     return true;
   }
 
-  Status RemoveElement(uint64_t block, PinLinks links) {
-    const uint64_t sector = block * kSectorsPerBlock;
-    if (GetNextBlock(links.previous_sector).value_or(0) != block) {
+  Status RemoveElement(BlockNumber block, PinLinks links) {
+    const SectorNumber sector = GetFirstSector(block);
+    if (GetNextBlock(links.previous_sector).value_or(kNoBlock) != block) {
       return MakeLinkError(sector);
     }
     RETURN_IF_ERROR(ReplacePreviousSector(links.next_block, sector, links.previous_sector));
@@ -74,27 +75,28 @@ class PinListEditor {
   }
 
  private:
-  static tl::unexpected<Error> MakeLinkError(uint64_t sector) {
+  static tl::unexpected<Error> MakeLinkError(SectorNumber sector) {
     return MakeError(ErrorKind::kCorruption, "a pin list is broken at sector {}", sector);
   }
 
   // Includes the transaction's changes.
   template <typename Body>
-  std::optional<Body> DecodeRecord(uint64_t sector) {
+  std::optional<Body> DecodeRecord(SectorNumber sector) {
     return DecodeBody<Body>(transaction_.Add(loaded_.at(sector), false)->body);
   }
 
-  void SetLinks(uint64_t sector, PinLinks links) {
+  void SetLinks(SectorNumber sector, PinLinks links) {
     Inode inode = DecodeRecord<Inode>(sector).value();
     links.Store(inode);
     transaction_.Write(loaded_.at(sector)->address, inode);
   }
 
-  Status ReplacePreviousSector(uint64_t block, uint64_t expected_sector, uint64_t new_sector) {
-    if (block == 0) {
+  Status ReplacePreviousSector(BlockNumber block, SectorNumber expected_sector,
+                               SectorNumber new_sector) {
+    if (block == kNoBlock) {
       return {};
     }
-    const uint64_t sector = block * kSectorsPerBlock;
+    const SectorNumber sector = GetFirstSector(block);
     const std::optional<PinLinks> links = GetLinks(sector);
     if (!links || links->previous_sector != expected_sector) {
       return MakeLinkError(sector);
@@ -105,7 +107,7 @@ class PinListEditor {
 
   TransactionRunner& runner_;
   Transaction& transaction_;
-  std::map<uint64_t, SnapshotPointer> loaded_;
+  std::map<SectorNumber, SnapshotPointer> loaded_;
 };
 
 // A transaction can only change a sector that holds a record.
@@ -123,7 +125,7 @@ Task<Status> CreatePinList(TransactionRunner& runner, RecordAddress address) {
 
 }  // namespace
 
-Task<Result<PinListSet>> FindUsedPinLists(TransactionRunner& runner, uint32_t slot) {
+Task<Result<PinListSet>> FindUsedPinLists(TransactionRunner& runner, SlotIndex slot) {
   CO_ASSIGN_OR_RETURN(
       const std::vector<SnapshotPointer> snapshots,
       co_await runner.GetReader().ReadRange(
@@ -132,7 +134,7 @@ Task<Result<PinListSet>> FindUsedPinLists(TransactionRunner& runner, uint32_t sl
   for (uint32_t index = 0; index < kPinListCount; ++index) {
     if (snapshots[index]->is_unreadable || snapshots[index]->image != Sector()) {
       const Result<PinList> list = snapshots[index]->Decode<PinList>();
-      used_lists[index] = !list || list->first_block != 0;
+      used_lists[index] = !list || list->first_block != kNoBlock;
     }
   }
   co_return used_lists;
@@ -145,11 +147,11 @@ Task<Result<std::vector<InodeBlock>>> ReadPinList(TransactionRunner& runner, Rec
     PinListEditor editor(runner, transaction);
     inodes.clear();
     CO_RETURN_IF_ERROR(co_await editor.LoadRecords({address.sector}));
-    CO_ASSIGN_OR_RETURN(uint64_t block, editor.GetNextBlock(address.sector));
-    while (block != 0 && inodes.size() < max_count) {
+    CO_ASSIGN_OR_RETURN(BlockNumber block, editor.GetNextBlock(address.sector));
+    while (block != kNoBlock && inodes.size() < max_count) {
       inodes.push_back({block});
-      CO_RETURN_IF_ERROR(co_await editor.LoadRecords({block * kSectorsPerBlock}));
-      CO_ASSIGN_OR_RETURN(block, editor.GetNextBlock(block * kSectorsPerBlock));
+      CO_RETURN_IF_ERROR(co_await editor.LoadRecords({GetFirstSector(block)}));
+      CO_ASSIGN_OR_RETURN(block, editor.GetNextBlock(GetFirstSector(block)));
     }
     co_return Status();
   }));
@@ -169,14 +171,14 @@ Task<Result<std::vector<PinOutcome>>> PinOrphans(TransactionRunner& runner, Reco
     }
     CO_RETURN_IF_ERROR(co_await transaction.Load(queue_address, false));
     CO_ASSIGN_OR_RETURN(OrphanQueue queue, co_await transaction.Read<OrphanQueue>(queue_address));
-    std::set<uint64_t> sectors = {address.sector};
+    std::set<SectorNumber> sectors = {address.sector};
     for (const QueuedOrphan& orphan : orphans) {
-      sectors.insert(orphan.inode.block * kSectorsPerBlock);
+      sectors.insert(GetFirstSector(orphan.inode.block));
     }
     PinListEditor editor(runner, transaction);
     CO_RETURN_IF_ERROR(co_await editor.LoadRecords(std::move(sectors)));
-    CO_ASSIGN_OR_RETURN(const uint64_t first_block, editor.GetNextBlock(address.sector));
-    CO_RETURN_IF_ERROR(co_await editor.LoadRecords({first_block * kSectorsPerBlock}));
+    CO_ASSIGN_OR_RETURN(const BlockNumber first_block, editor.GetNextBlock(address.sector));
+    CO_RETURN_IF_ERROR(co_await editor.LoadRecords({GetFirstSector(first_block)}));
     outcomes.clear();
     for (const QueuedOrphan& orphan : orphans) {
       if (std::ranges::count(queue.inodes, orphan.inode) == 0) {
@@ -201,19 +203,19 @@ Task<Status> UnpinOrphans(TransactionRunner& runner, OrphanQueueWriter& queue,
                           std::span<const InodeBlock> inodes) {
   co_return co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
     PinListEditor editor(runner, transaction);
-    std::set<uint64_t> sectors;
+    std::set<SectorNumber> sectors;
     for (const InodeBlock& inode : inodes) {
-      sectors.insert(inode.block * kSectorsPerBlock);
+      sectors.insert(GetFirstSector(inode.block));
     }
     CO_RETURN_IF_ERROR(co_await editor.LoadRecords(sectors));
-    std::set<uint64_t> neighbors;
-    for (const uint64_t sector : sectors) {
+    std::set<SectorNumber> neighbors;
+    for (const SectorNumber sector : sectors) {
       const PinLinks links = editor.GetLinks(sector).value_or(PinLinks());
-      neighbors.insert({links.previous_sector, links.next_block * kSectorsPerBlock});
+      neighbors.insert({links.previous_sector, GetFirstSector(links.next_block)});
     }
     CO_RETURN_IF_ERROR(co_await editor.LoadRecords(std::move(neighbors)));
     for (const InodeBlock& inode : inodes) {
-      if (const std::optional<PinLinks> links = editor.GetLinks(inode.block * kSectorsPerBlock)) {
+      if (const std::optional<PinLinks> links = editor.GetLinks(GetFirstSector(inode.block))) {
         CountBranch("orphans.unpinned");
         CO_RETURN_IF_ERROR(editor.RemoveElement(inode.block, *links));
         transaction.GetLedger().orphans.push_back(inode);

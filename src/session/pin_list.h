@@ -11,7 +11,7 @@ namespace diskbound {
 using PinListSet = std::bitset<kPinListCount>;
 
 // Returns the lists of `slot` that have an element or are damaged.
-Task<Result<PinListSet>> FindUsedPinLists(TransactionRunner& runner, uint32_t slot);
+Task<Result<PinListSet>> FindUsedPinLists(TransactionRunner& runner, SlotIndex slot);
 
 // Returns up to `max_count` elements from the front of the list at `address`.
 Task<Result<std::vector<InodeBlock>>> ReadPinList(TransactionRunner& runner, RecordAddress address,

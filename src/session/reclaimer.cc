@@ -89,7 +89,7 @@ Task<uint64_t> Reclaimer::EstimateBlockCount(std::vector<InodeBlock> orphans) {
       co_await ForEachConcurrently(orphans, kMaxSampleSize, [&](InodeBlock orphan) -> Task<Status> {
         CO_ASSIGN_OR_RETURN(
             const SnapshotPointer snapshot,
-            co_await runner_.GetReader().ReadAnyAllocation(orphan.block * kSectorsPerBlock));
+            co_await runner_.GetReader().ReadAnyAllocation(GetFirstSector(orphan.block)));
         if (const std::optional<Inode> inode = DecodeBody<Inode>(snapshot->body)) {
           // An orphan with mode 0 holds a large part of a file, and has no block count.
           block_count += 1 + (inode->mode == 0 ? kAmpleBlockCount
@@ -114,10 +114,10 @@ Task<> Reclaimer::RunSweeper() {
 }
 
 Task<> Reclaimer::CollectForeignQueues(std::vector<QueuedOrphan>& orphans, bool retries_damage) {
-  for (uint32_t index = 0; index < membership_.GetTable().size(); ++index) {
+  for (const SlotIndex index : membership_.GetTable().GetIndexes()) {
     const Slot& slot = membership_.GetTable()[index].value;
-    const bool is_assigned =
-        slot.orphan_count > 0 && index % membership_.GetLiveCount() == membership_.GetRank();
+    const bool is_assigned = slot.orphan_count > 0 &&
+                             index.GetValue() % membership_.GetLiveCount() == membership_.GetRank();
     if ((is_assigned || (retries_damage && damaged_slots_.contains(index))) &&
         slot.state != SlotState::kLive && slot.state != SlotState::kRecovering &&
         index != membership_.GetSlotIndex() && !foreign_queues_.contains(index)) {
@@ -126,7 +126,7 @@ Task<> Reclaimer::CollectForeignQueues(std::vector<QueuedOrphan>& orphans, bool 
   }
 }
 
-Task<Status> Reclaimer::CollectForeignQueue(uint32_t index, std::vector<QueuedOrphan>& orphans) {
+Task<Status> Reclaimer::CollectForeignQueue(SlotIndex index, std::vector<QueuedOrphan>& orphans) {
   const SlotEntry slot = membership_.GetTable()[index];
   CO_ASSIGN_OR_RETURN(const OrphanQueueContents contents, co_await ScanOrphanQueue(runner_, index));
   CO_ASSIGN_OR_RETURN(const bool has_pinned_orphans, co_await pinner_.AdoptLists(index));
@@ -179,7 +179,7 @@ Task<Status> Reclaimer::Sweep() {
   }
   // The collector appends orphans during the read, and `open_files` may predate their round.
   const size_t eligible_count = eligible_.size();
-  CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<uint64_t> open_files,
+  CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<BlockNumber> open_files,
                       co_await membership_.ReadOpenFiles());
   const std::vector<QueuedOrphan> orphans(eligible_.begin(), eligible_.begin() + eligible_count);
   eligible_.erase(eligible_.begin(), eligible_.begin() + eligible_count);
@@ -249,7 +249,7 @@ Duration Reclaimer::GetPause(Duration release_duration) const {
 Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) {
   Runtime& runtime = runner_.GetVolume().GetRuntime();
   std::ranges::sort(orphans, {}, &QueuedOrphan::inode);
-  const uint32_t slot = orphans.front().slot;
+  const SlotIndex slot = orphans.front().slot;
   const std::optional<Incarnation> last_owner =
       slot == membership_.GetSlotIndex() ? std::nullopt
                                          : std::optional(foreign_queues_.at(slot).last_owner);

@@ -35,12 +35,12 @@ class Reclaimer {
   };
 
   struct ForeignQueue {
-    Incarnation last_owner = 0;
+    Incarnation last_owner;
     // How many of its orphans are in this reclaimer's lists.
     size_t orphan_count = 0;
   };
   // By slot and record index.
-  using OrphansByRecord = std::map<std::pair<uint32_t, uint32_t>, std::vector<QueuedOrphan>>;
+  using OrphansByRecord = std::map<std::pair<SlotIndex, uint32_t>, std::vector<QueuedOrphan>>;
 
   // Starts a round for each batch of new orphans.
   Task<> RunCollector();
@@ -51,7 +51,7 @@ class Reclaimer {
   // The free blocks outside windows, divided among the live nodes.
   [[nodiscard]] uint64_t GetFreeShare() const;
   Task<> CollectForeignQueues(std::vector<QueuedOrphan>& orphans, bool retries_damage);
-  Task<Status> CollectForeignQueue(uint32_t index, std::vector<QueuedOrphan>& orphans);
+  Task<Status> CollectForeignQueue(SlotIndex index, std::vector<QueuedOrphan>& orphans);
   void CollectEligibleBatches();
   Task<Status> Sweep();
   // Returns the open orphans of this node's queue to `eligible_`, or pins them if they are many.
@@ -76,9 +76,9 @@ class Reclaimer {
   // Orphans whose release has met damage, until the next retry.
   std::vector<QueuedOrphan> damaged_;
   // By slot.
-  std::map<uint32_t, ForeignQueue> foreign_queues_;
+  std::map<SlotIndex, ForeignQueue> foreign_queues_;
   // The slots without an owner whose queue had a damaged record.
-  std::set<uint32_t> damaged_slots_;
+  std::set<SlotIndex> damaged_slots_;
   // The open orphans of this node's queue.
   size_t open_count_ = 0;
 };

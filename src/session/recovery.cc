@@ -12,7 +12,7 @@ namespace diskbound {
 namespace {
 
 // Returns the slot once it is not live, or nothing if `victim` has left it.
-Task<Result<std::optional<SlotEntry>>> ReadEndedSlot(TransactionRunner& runner, uint32_t index,
+Task<Result<std::optional<SlotEntry>>> ReadEndedSlot(TransactionRunner& runner, SlotIndex index,
                                                      Incarnation victim) {
   for (;;) {
     CO_ASSIGN_OR_RETURN(SlotEntry slot, co_await ReadSlot(runner.GetVolume(), index));
@@ -22,7 +22,7 @@ Task<Result<std::optional<SlotEntry>>> ReadEndedSlot(TransactionRunner& runner, 
     if (slot.value.state != SlotState::kLive) {
       co_return slot;
     }
-    CO_RETURN_IF_ERROR(co_await TakeOverSlot(runner.GetChannel(), index, slot, 0));
+    CO_RETURN_IF_ERROR(co_await TakeOverSlot(runner.GetChannel(), index, slot, kNoIncarnation));
   }
 }
 
@@ -52,7 +52,7 @@ struct AreaState {
   bool has_damage = false;
 };
 
-Task<Result<AreaState>> RecoverArea(TransactionRunner& runner, uint32_t index, const Slot& slot,
+Task<Result<AreaState>> RecoverArea(TransactionRunner& runner, SlotIndex index, const Slot& slot,
                                     const Journal& journal, bool is_drained) {
   const Status adoption = co_await AdoptOrphans(runner, index, slot.incarnation, journal);
   if (!IsDamage(adoption)) {
@@ -74,7 +74,7 @@ Task<Result<AreaState>> RecoverArea(TransactionRunner& runner, uint32_t index, c
 
 }  // namespace
 
-Task<Status> RecoverSlot(TransactionRunner& runner, uint32_t index, Incarnation victim,
+Task<Status> RecoverSlot(TransactionRunner& runner, SlotIndex index, Incarnation victim,
                          bool is_drained) {
   WriteChannel& channel = runner.GetChannel();
   CO_ASSIGN_OR_RETURN(std::optional<SlotEntry> slot, co_await ReadEndedSlot(runner, index, victim));
@@ -105,7 +105,7 @@ Task<Status> RecoverSlot(TransactionRunner& runner, uint32_t index, Incarnation 
     settled.state = is_free ? SlotState::kFree : SlotState::kQuarantined;
     settled.is_drained = !is_free && (is_drained || settled.is_drained);
     settled.usage = {};
-    settled.recoverer = 0;
+    settled.recoverer = kNoIncarnation;
     settled.window_block_count = quarantined_count;
     settled.orphan_count = area.orphan_count;
     settled.needs_space = false;

@@ -12,7 +12,7 @@ namespace diskbound {
 //
 // Every step is idempotent and checks the incarnation, so any number of nodes may run this at any
 // time, however late. Returns at once if `victim` no longer holds the slot.
-Task<Status> RecoverSlot(TransactionRunner& runner, uint32_t index, Incarnation victim,
+Task<Status> RecoverSlot(TransactionRunner& runner, SlotIndex index, Incarnation victim,
                          bool is_drained);
 
 }  // namespace diskbound

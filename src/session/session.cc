@@ -47,7 +47,7 @@ void Session::DescribeNode(Slot& slot) {
   statistics_.conflict_count = runner_.GetConflictCount();
   statistics_.heartbeat_delay_microseconds = slot.statistics.heartbeat_delay_microseconds;
   slot.statistics = statistics_;
-  statistics_.awaited_incarnation = 0;
+  statistics_.awaited_incarnation = kNoIncarnation;
   slot.usage = runner_.GetJournal().GetJournal().usage;
   slot.window_block_count = allocator_.GetWindowSize();
   slot.orphan_count = reclaimer_.GetBacklog();
@@ -75,10 +75,10 @@ void Session::StartRecoveries() {
   if (retries_damage) {
     retry_time_ = runtime.Now() + GetDamageRetryDelay(GetVolume().GetSuperblock());
   }
-  for (uint32_t index = 0; index < table.size(); ++index) {
+  for (const SlotIndex index : table.GetIndexes()) {
     const Slot& slot = table[index].value;
     if (retries_damage && slot.is_drained &&
-        index % membership_.GetLiveCount() == membership_.GetRank() &&
+        index.GetValue() % membership_.GetLiveCount() == membership_.GetRank() &&
         recoveries_.insert(index).second) {
       CountBranch("recovery.repeated_after_damage");
       GetChannel().GetTasks().Spawn(Recover(index, slot.incarnation));
@@ -98,7 +98,7 @@ void Session::StartRecoveries() {
   }
 }
 
-Task<> Session::Recover(uint32_t index, Incarnation victim) {
+Task<> Session::Recover(SlotIndex index, Incarnation victim) {
   if (const Status status = co_await RecoverSlot(runner_, index, victim, false);
       !status && !IsRevoked()) {
     spdlog::error("recovery of slot {} (incarnation {}) failed and will be repeated: {}", index,

@@ -47,7 +47,7 @@ class Session {
   void DescribeNode(Slot& slot);
   Task<Result<OpenFileReport>> ProtectOpenFiles();
   void StartRecoveries();
-  Task<> Recover(uint32_t index, Incarnation victim);
+  Task<> Recover(SlotIndex index, Incarnation victim);
 
   TransactionRunner& runner_;
   Callbacks callbacks_;
@@ -58,7 +58,7 @@ class Session {
   Reclaimer reclaimer_;
   NodeStatistics statistics_;
   // The slots that this node is recovering.
-  std::set<uint32_t> recoveries_;
+  std::set<SlotIndex> recoveries_;
   // When the recoveries that met damage are repeated next.
   Instant retry_time_{};
 };

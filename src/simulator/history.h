@@ -65,7 +65,7 @@ struct CommittedValues {
 
 // The incarnation and the sequence number of a transaction. Those of one process increase.
 using TransactionId = std::pair<Incarnation, uint64_t>;
-inline constexpr TransactionId kLastTransactionId = {UINT32_MAX, UINT64_MAX};
+inline constexpr TransactionId kLastTransactionId = {Incarnation(UINT32_MAX), UINT64_MAX};
 
 struct Operation {
   [[nodiscard]] bool HasSucceeded() const { return return_tick != kNever && error == 0; }
@@ -127,8 +127,8 @@ struct Operation {
   size_t node_index = 0;
   uint32_t process_id = 0;
   // The node's most recent incarnation at the invocation, and at the return or the crash.
-  Incarnation first_incarnation = 0;
-  Incarnation incarnation = 0;
+  Incarnation first_incarnation;
+  Incarnation incarnation;
   Tick invocation_tick = 0;
   Tick return_tick = kNever;
   // The process's latest transaction with an intent on the LUN, at the invocation and the return.
@@ -180,7 +180,7 @@ struct History {
 
     uint32_t process_id = 0;
     SectorUse use = SectorUse::kContents;
-    uint64_t block = 0;
+    BlockNumber block;
     // EIO for a medium error, and ENOSPC for a full thin pool.
     int error = EIO;
   };

@@ -6,9 +6,9 @@ namespace diskbound {
 
 void RefusalInjector::AddMediumError(Duration duration) {
   const VolumeView view(cluster_.GetLun().GetStore(), cluster_.GetSuperblock());
-  std::map<uint8_t, std::vector<uint64_t>> sectors_by_type;
-  for (const uint64_t sector : recent_sectors_) {
-    if (sector != 0) {
+  std::map<uint8_t, std::vector<SectorNumber>> sectors_by_type;
+  for (const SectorNumber sector : recent_sectors_) {
+    if (sector != SectorNumber(0)) {
       const std::optional<RecordImage> image = view.ReadImage(sector);
       sectors_by_type[image ? image->body.front() : 0].push_back(sector);
     }
@@ -33,14 +33,15 @@ void RefusalInjector::AddMediumError(Duration duration) {
 void RefusalInjector::FillThinPool(Duration duration) {
   full_pool_end_ = cluster_.GetWorld().Now() + duration;
   // After a snapshot on the array, even an overwrite of the node records needs space.
-  first_unmapped_sector_ =
-      random_.GenerateBool(0.2) ? 0 : cluster_.GetSuperblock().GetFirstBlock(0) * kSectorsPerBlock;
+  first_unmapped_sector_ = random_.GenerateBool(0.2)
+                               ? SectorNumber(0)
+                               : GetFirstSector(cluster_.GetSuperblock().GetFirstBlock(0));
   unmapped_block_stride_ = random_.ChooseValue({1, 1, 3, 7});
 }
 
 bool RefusalInjector::NeedsPoolSpace(const LunCommand& command) const {
   return command.kind != Command::Kind::kRead && command.sector >= first_unmapped_sector_ &&
-         command.sector / kSectorsPerBlock % unmapped_block_stride_ == 0;
+         GetContainingBlock(command.sector).GetValue() % unmapped_block_stride_ == 0;
 }
 
 void RefusalInjector::InterceptCommand(const LunCommand& command, CommandPlan& plan) {

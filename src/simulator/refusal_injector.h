@@ -18,7 +18,7 @@ class RefusalInjector {
 
  private:
   struct MediumError {
-    uint64_t sector;
+    SectorNumber sector;
     bool fails_reads;
     bool fails_writes;
     uint64_t remaining_count;
@@ -30,11 +30,11 @@ class RefusalInjector {
   SimulatedCluster& cluster_;
   Random& random_;
   // The sectors of recent commands. The index is the command's id modulo the size.
-  std::array<uint64_t, 256> recent_sectors_{};
+  std::array<SectorNumber, 256> recent_sectors_{};
   std::vector<MediumError> medium_errors_;
   Instant full_pool_end_{};
   // From this sector on, every block whose number the stride divides needs space in the pool.
-  uint64_t first_unmapped_sector_ = 0;
+  SectorNumber first_unmapped_sector_;
   uint64_t unmapped_block_stride_ = 1;
 };
 

@@ -11,7 +11,7 @@ namespace {
 
 using enum OperationType;
 
-bool MayUseInode(const CommitTimeline& timeline, const Operation& operation, uint64_t block) {
+bool MayUseInode(const CommitTimeline& timeline, const Operation& operation, BlockNumber block) {
   const auto is_named = [&](const EntryName& entry) {
     return std::ranges::count(timeline.GetEntryInodes(entry, operation), block, &InodeId::block) >
            0;
@@ -57,7 +57,7 @@ bool MayCauseError(const History::Refusal& refusal, int error) {
 
 }  // namespace
 
-SectorUse GetSectorUse(const VolumeView& view, uint64_t sector) {
+SectorUse GetSectorUse(const VolumeView& view, SectorNumber sector) {
   const std::optional<RecordImage> image = view.ReadImage(sector);
   if (!image) {
     return SectorUse::kContents;

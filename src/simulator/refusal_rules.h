@@ -7,7 +7,7 @@
 namespace diskbound {
 
 // Returns what a read or a compare-and-write of `sector` is for.
-SectorUse GetSectorUse(const VolumeView& view, uint64_t sector);
+SectorUse GetSectorUse(const VolumeView& view, SectorNumber sector);
 
 // Whether the LUN refused its process a sector that `operation` may need, in a way that explains
 // the error of `operation`, which is EIO, ENOSPC or ENOLCK.

@@ -19,23 +19,24 @@ class SectorStore {
       : sector_count_(sector_count), garbage_seed_(garbage_seed) {}
 
   [[nodiscard]] uint64_t GetSectorCount() const { return sector_count_; }
-  [[nodiscard]] bool ContainsRange(uint64_t sector, size_t size) const {
-    return sector <= sector_count_ && size / kSectorSize <= sector_count_ - sector;
+  [[nodiscard]] bool ContainsRange(SectorNumber sector, size_t size) const {
+    const SectorNumber end(sector_count_);
+    return sector <= end && size / kSectorSize <= end - sector;
   }
-  [[nodiscard]] bool HasWrittenBlock(uint64_t block) const { return blocks_.contains(block); }
-  void Read(uint64_t sector, std::span<uint8_t> destination) const;
-  [[nodiscard]] Sector ReadSector(uint64_t sector) const;
-  void Write(uint64_t sector, std::span<const uint8_t> source);
-  void FlipBit(uint64_t sector, size_t bit_index);
+  [[nodiscard]] bool HasWrittenBlock(BlockNumber block) const { return blocks_.contains(block); }
+  void Read(SectorNumber sector, std::span<uint8_t> destination) const;
+  [[nodiscard]] Sector ReadSector(SectorNumber sector) const;
+  void Write(SectorNumber sector, std::span<const uint8_t> source);
+  void FlipBit(SectorNumber sector, size_t bit_index);
 
  private:
   using Block = std::array<uint8_t, kBlockSize>;
 
-  void ReadInitialContents(uint64_t sector, std::span<uint8_t> destination) const;
+  void ReadInitialContents(SectorNumber sector, std::span<uint8_t> destination) const;
 
   uint64_t sector_count_;
   std::optional<uint64_t> garbage_seed_;
-  absl::flat_hash_map<uint64_t, std::shared_ptr<Block>> blocks_;
+  absl::flat_hash_map<BlockNumber, std::shared_ptr<Block>> blocks_;
 };
 
 // Fault-free access to a store without reservations, for offline tools. It never suspends.

@@ -277,7 +277,7 @@ void SimulatedCluster::ReleaseAll(size_t index) {
 // Nodes learn that a quarantine has ended only from its slot, which changes after the bitmap.
 uint64_t SimulatedCluster::CountReleasedQuarantine(const CheckReport& report) const {
   uint64_t block_count = 0;
-  for (uint32_t index = 0; index < superblock_.slot_count; ++index) {
+  for (const SlotIndex index : superblock_.GetSlotIndexes()) {
     const Slot slot = view_.ReadRecord<Slot>(Superblock::GetSlotAddress(index)).value_or(Slot());
     block_count += slot.state == SlotState::kQuarantined ? slot.window_block_count : 0;
   }
@@ -303,12 +303,13 @@ bool SimulatedCluster::IsVolumeFull(const Operation& operation) {
   return true;
 }
 
-void SimulatedCluster::ObserveWrite(const LunCommand& command, uint64_t sector,
+void SimulatedCluster::ObserveWrite(const LunCommand& command, SectorNumber sector,
                                     std::span<const uint8_t> bytes) {
   Trace(
       world_, [&] { return "executes " + FormatCommand(command, superblock_); },
       spdlog::level::trace);
-  digest_ = ComputeChecksum(bytes.first(kSectorSize), digest_ + sector + world_.Now().count());
+  digest_ =
+      ComputeChecksum(bytes.first(kSectorSize), digest_ + sector.GetValue() + world_.Now().count());
   if (const Status status = write_checker_.CheckWrite(command, sector, bytes); !status) {
     ReportViolation(
         fmt::format("{}: {}", status.error().ToString(), FormatCommand(command, superblock_)));
@@ -327,7 +328,7 @@ void SimulatedCluster::ObserveWrite(const LunCommand& command, uint64_t sector,
   if (const std::optional<Journal> journal = DecodeBody<Journal>(body)) {
     ObserveCommit(command, after);
     if (journal->is_closed) {
-      ObserveJournalClose(sector - superblock_.GetJournalAddress(0).sector, after);
+      ObserveJournalClose(superblock_.GetJournalOwner(sector), after);
     }
   } else if (const std::optional<Slot> slot = DecodeBody<Slot>(body)) {
     ObserveSlotChange(command, view_.ReadRecord<Slot>({sector}), *slot);
@@ -342,12 +343,12 @@ void SimulatedCluster::ObserveRefusal(const LunCommand& command, const CommandPl
   constexpr std::array kCounterNames = {"refusal.membership", "refusal.journal",
                                         "refusal.directory",  "refusal.file_inode",
                                         "refusal.allocation", "refusal.contents"};
-  const uint64_t sector = command.sector + plan.refused_sector_offset;
+  const SectorNumber sector = command.sector + plan.refused_sector_offset;
   const History::Refusal refusal = {
       .process_id = command.process->GetIdentity().process_id,
       .use = command.kind == Command::Kind::kWrite ? SectorUse::kAllocation
                                                    : GetSectorUse(view_, sector),
-      .block = sector / kSectorsPerBlock,
+      .block = GetContainingBlock(sector),
       .error = plan.refusal_status == IoStatus::kNoSpace ? ENOSPC : EIO};
   CountBranch(kCounterNames.at(static_cast<size_t>(refusal.use)));
   Trace(world_, [&] { return "refuses " + FormatCommand(command, superblock_); });

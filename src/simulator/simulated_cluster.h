@@ -115,7 +115,7 @@ class SimulatedCluster {
   void RecordFailure(Incarnation incarnation);
   // Ends the node's process once the running task has yielded, unless it has ended by then.
   void ScheduleExit(size_t index, std::optional<Duration> restart_delay);
-  void ObserveWrite(const LunCommand& command, uint64_t sector, std::span<const uint8_t> bytes);
+  void ObserveWrite(const LunCommand& command, SectorNumber sector, std::span<const uint8_t> bytes);
   void ObserveRefusal(const LunCommand& command, const CommandPlan& plan);
   void ObserveCommit(const LunCommand& command, const VolumeView& after);
   void ObserveJournalClose(Incarnation incarnation, const VolumeView& after);

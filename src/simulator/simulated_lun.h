@@ -72,7 +72,7 @@ struct LunCommand {
   std::string initiator;
   Command::Kind kind = Command::Kind::kRead;
   Priority priority = Priority::kMetadata;
-  uint64_t sector = 0;
+  SectorNumber sector;
   // What is written, or what has been read so far.
   Bytes data;
   Bytes expected;
@@ -83,7 +83,7 @@ class SimulatedLun {
   // Sees each command as it is submitted, inside the sender's task, and may change its plan.
   using Interceptor = std::function<void(const LunCommand& command, CommandPlan& plan)>;
   // Called just before `command` stores `bytes` at `sector`: once, or per part if it is split.
-  using WriteObserver = std::function<void(const LunCommand& command, uint64_t sector,
+  using WriteObserver = std::function<void(const LunCommand& command, SectorNumber sector,
                                            std::span<const uint8_t> bytes)>;
   // Called when the sender of `command` learns that it was refused.
   using RefusalObserver = std::function<void(const LunCommand& command, const CommandPlan& plan)>;

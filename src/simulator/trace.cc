@@ -38,7 +38,7 @@ std::string FormatCommand(const LunCommand& command, const Superblock& superbloc
   std::string text = fmt::format(
       "command {} of {}: {} sector {} (block {}) count {}", command.id, command.initiator,
       kKindNames.at(static_cast<size_t>(command.kind)), command.sector,
-      command.sector / kSectorsPerBlock, command.data.size() / kSectorSize);
+      GetContainingBlock(command.sector), command.data.size() / kSectorSize);
   if (command.kind == Command::Kind::kCompareAndWrite) {
     Sector bytes;
     std::ranges::copy(command.data, bytes.begin());

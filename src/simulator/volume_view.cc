@@ -4,7 +4,8 @@
 
 namespace diskbound {
 
-VolumeView VolumeView::CreateViewAfterWrite(uint64_t sector, std::span<const uint8_t> bytes) const {
+VolumeView VolumeView::CreateViewAfterWrite(SectorNumber sector,
+                                            std::span<const uint8_t> bytes) const {
   CHECK(bytes.size() == kSectorSize);
   VolumeView view(store_, superblock_);
   std::ranges::copy(bytes, view.replaced_sector_.emplace(sector, Sector()).second.begin());
@@ -17,7 +18,7 @@ VolumeView VolumeView::LimitCommits(TransactionId last_transaction) const {
   return view;
 }
 
-std::optional<RecordImage> VolumeView::ReadImage(uint64_t sector) const {
+std::optional<RecordImage> VolumeView::ReadImage(SectorNumber sector) const {
   const bool is_replaced = replaced_sector_ && replaced_sector_->first == sector;
   return DecodeRecord(is_replaced ? replaced_sector_->second : store_.ReadSector(sector),
                       superblock_.volume_key, sector);
@@ -54,11 +55,11 @@ InodeId VolumeView::FindEntry(const EntryName& entry) const {
 
 std::optional<Bytes> VolumeView::FindExtendedAttribute(const Inode& inode,
                                                        const std::string& name) const {
-  if (inode.extended_attributes.block == 0) {
+  if (inode.extended_attributes.block == kNoBlock) {
     return std::nullopt;
   }
   Bytes block(kBlockSize);
-  store_.Read(inode.extended_attributes.block * kSectorsPerBlock, block);
+  store_.Read(GetFirstSector(inode.extended_attributes.block), block);
   using Contents = AttachmentContents<ExtendedAttribute>;
   const Contents contents = DecodeBlock<Contents>(block).value_or(Contents());
   const auto found = std::ranges::find(contents.entries, name, &ExtendedAttribute::name);
@@ -68,7 +69,7 @@ std::optional<Bytes> VolumeView::FindExtendedAttribute(const Inode& inode,
   return Bytes(found->value.begin(), found->value.end());
 }
 
-bool VolumeView::IsInWindow(uint64_t first_block, uint64_t last_block, uint32_t slot,
+bool VolumeView::IsInWindow(BlockNumber first_block, BlockNumber last_block, SlotIndex slot,
                             Incarnation owner) const {
   const auto journal = ReadRecord<Journal>(superblock_.GetJournalAddress(owner));
   if (!journal || std::ranges::any_of(journal->consumed_runs, [&](const BlockRun& run) {
@@ -82,7 +83,7 @@ bool VolumeView::IsInWindow(uint64_t first_block, uint64_t last_block, uint32_t 
     if (!window || window->owner != owner) {
       continue;
     }
-    for (uint64_t block = first_block; block <= last_block; ++block) {
+    for (BlockNumber block = first_block; block <= last_block; ++block) {
       const uint64_t offset = block - superblock_.GetFirstBlock(window->group);
       owned_count += offset < kBlocksPerGroup && window->blocks[offset] ? 1 : 0;
     }

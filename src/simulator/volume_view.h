@@ -15,12 +15,12 @@ class VolumeView {
       : store_(store), superblock_(superblock) {}
 
   // Returns the view as it will be once the one sector in `bytes` is stored at `sector`.
-  [[nodiscard]] VolumeView CreateViewAfterWrite(uint64_t sector,
+  [[nodiscard]] VolumeView CreateViewAfterWrite(SectorNumber sector,
                                                 std::span<const uint8_t> bytes) const;
   // Returns the view in which that write commits no transaction beyond `last_transaction`.
   [[nodiscard]] VolumeView LimitCommits(TransactionId last_transaction) const;
 
-  [[nodiscard]] std::optional<RecordImage> ReadImage(uint64_t sector) const;
+  [[nodiscard]] std::optional<RecordImage> ReadImage(SectorNumber sector) const;
   [[nodiscard]] Outcome GetOutcome(const Stamp& stamp) const;
   [[nodiscard]] const Bytes& GetCommittedBody(const RecordImage& image) const;
 
@@ -39,13 +39,13 @@ class VolumeView {
   [[nodiscard]] std::optional<Bytes> FindExtendedAttribute(const Inode& inode,
                                                            const std::string& name) const;
   // Whether the blocks are unconsumed blocks in the window of `owner`, which has `slot`.
-  [[nodiscard]] bool IsInWindow(uint64_t first_block, uint64_t last_block, uint32_t slot,
+  [[nodiscard]] bool IsInWindow(BlockNumber first_block, BlockNumber last_block, SlotIndex slot,
                                 Incarnation owner) const;
 
  private:
   const SectorStore& store_;
   const Superblock& superblock_;
-  std::optional<std::pair<uint64_t, Sector>> replaced_sector_;
+  std::optional<std::pair<SectorNumber, Sector>> replaced_sector_;
   TransactionId last_transaction_ = kLastTransactionId;
 };
 

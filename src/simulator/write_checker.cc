@@ -31,7 +31,8 @@ void WriteChecker::RecordSubmission(const LunCommand& command) {
 
 Incarnation WriteChecker::GetIncarnation(const SimulatedProcess* process) const {
   const auto incarnations = incarnations_by_process_.find(process);
-  return incarnations == incarnations_by_process_.end() ? 0 : incarnations->second.back();
+  return incarnations == incarnations_by_process_.end() ? kNoIncarnation
+                                                        : incarnations->second.back();
 }
 
 const SimulatedProcess* WriteChecker::FindProcess(Incarnation incarnation) const {
@@ -39,7 +40,7 @@ const SimulatedProcess* WriteChecker::FindProcess(Incarnation incarnation) const
   return claim == claims_.end() ? nullptr : claim->second.process;
 }
 
-Status WriteChecker::CheckWrite(const LunCommand& command, uint64_t sector,
+Status WriteChecker::CheckWrite(const LunCommand& command, SectorNumber sector,
                                 std::span<const uint8_t> bytes) {
   if (command.id < command_keys_.size() && fenced_keys_.contains(command_keys_[command.id])) {
     if (!lun_.IsAbortPending(command_keys_[command.id])) {
@@ -51,13 +52,13 @@ Status WriteChecker::CheckWrite(const LunCommand& command, uint64_t sector,
                                                : CheckCompareAndWrite(command);
 }
 
-Status WriteChecker::CheckPlainWrite(const LunCommand& command, uint64_t sector,
+Status WriteChecker::CheckPlainWrite(const LunCommand& command, SectorNumber sector,
                                      size_t size) const {
   const auto incarnations = incarnations_by_process_.find(command.process);
   if (incarnations != incarnations_by_process_.end()) {
-    const uint64_t last_block = (sector + size / kSectorSize - 1) / kSectorsPerBlock;
+    const BlockNumber last_block = GetContainingBlock(sector + size / kSectorSize - 1);
     for (const Incarnation incarnation : incarnations->second) {
-      if (view_.IsInWindow(sector / kSectorsPerBlock, last_block, claims_.at(incarnation).slot,
+      if (view_.IsInWindow(GetContainingBlock(sector), last_block, claims_.at(incarnation).slot,
                            incarnation)) {
         if (view_.ReadRecord<Journal>(superblock_.GetJournalAddress(incarnation))->is_closed) {
           CountBranch("check.write_into_quarantine");
@@ -70,7 +71,7 @@ Status WriteChecker::CheckPlainWrite(const LunCommand& command, uint64_t sector,
 }
 
 Status WriteChecker::CheckCompareAndWrite(const LunCommand& command) {
-  const uint64_t sector = command.sector;
+  const SectorNumber sector = command.sector;
   const std::optional<RecordImage> before = view_.ReadImage(sector);
   const std::optional<RecordImage> after =
       view_.CreateViewAfterWrite(sector, command.data).ReadImage(sector);
@@ -90,7 +91,7 @@ Status WriteChecker::CheckCompareAndWrite(const LunCommand& command) {
     return CheckJournalChange(command, *journal);
   }
   if (const auto slot = DecodeBody<Slot>(after->body); slot && slot->state == SlotState::kLive) {
-    const auto index = static_cast<uint32_t>(sector - Superblock::GetSlotAddress(0).sector);
+    const SlotIndex index(sector - kSlotTableSector);
     if (claims_.emplace(slot->incarnation, Claim{command.process, index, slot->reservation_key})
             .second) {
       incarnations_by_process_[command.process].push_back(slot->incarnation);
@@ -114,8 +115,7 @@ Status WriteChecker::CheckCompareAndWrite(const LunCommand& command) {
 }
 
 Status WriteChecker::CheckJournalChange(const LunCommand& command, const Journal& after) {
-  const auto incarnation =
-      static_cast<Incarnation>(command.sector - superblock_.GetJournalAddress(0).sector);
+  const Incarnation incarnation = superblock_.GetJournalOwner(command.sector);
   const Journal before = view_.ReadRecord<Journal>({command.sector}).value_or(Journal());
   if (before.is_closed) {
     return MakeError(EPROTO, "the closed journal of incarnation {} changed", incarnation);

@@ -24,7 +24,7 @@ class WriteChecker {
   // Must see every command when it is submitted.
   void RecordSubmission(const LunCommand& command);
   // Must see every write, as a SimulatedLun::WriteObserver does.
-  Status CheckWrite(const LunCommand& command, uint64_t sector, std::span<const uint8_t> bytes);
+  Status CheckWrite(const LunCommand& command, SectorNumber sector, std::span<const uint8_t> bytes);
 
   // The last incarnation with which `process` claimed a slot, or 0.
   [[nodiscard]] Incarnation GetIncarnation(const SimulatedProcess* process) const;
@@ -34,11 +34,11 @@ class WriteChecker {
  private:
   struct Claim {
     const SimulatedProcess* process;
-    uint32_t slot;
+    SlotIndex slot;
     uint64_t reservation_key;
   };
 
-  [[nodiscard]] Status CheckPlainWrite(const LunCommand& command, uint64_t sector,
+  [[nodiscard]] Status CheckPlainWrite(const LunCommand& command, SectorNumber sector,
                                        size_t size) const;
   Status CheckCompareAndWrite(const LunCommand& command);
   Status CheckJournalChange(const LunCommand& command, const Journal& after);
@@ -49,7 +49,7 @@ class WriteChecker {
   std::map<Incarnation, Claim> claims_;
   std::map<const SimulatedProcess*, std::vector<Incarnation>> incarnations_by_process_;
   // For each incarnation, the sequence number of its intent in each sector that holds one.
-  std::map<Incarnation, std::map<uint64_t, uint64_t>> intents_;
+  std::map<Incarnation, std::map<SectorNumber, uint64_t>> intents_;
   std::map<std::string, uint64_t> last_keys_;
   // By command id: the last key that its initiator had registered.
   std::vector<uint64_t> command_keys_;

@@ -26,7 +26,7 @@ Task<> ClaimTable::Run(WriteChannel& channel, const Membership& membership) {
 }
 
 uint32_t ClaimTable::GetRecordIndex() const {
-  return membership_->GetSlotIndex() % kClaimRecordCount;
+  return membership_->GetSlotIndex().GetValue() % kClaimRecordCount;
 }
 
 ClaimTable::OwnClaim& ClaimTable::EditClaim(ClaimKey key) {
@@ -128,7 +128,7 @@ Task<> ClaimTable::Refresh(Duration max_age) {
   }
   const SlotTable& slots = membership_->GetTable();
   size_t slot_count = slots.size();
-  while (slot_count > 1 && slots[slot_count - 1].value.state != SlotState::kLive) {
+  while (slot_count > 1 && slots[SlotIndex(slot_count - 1)].value.state != SlotState::kLive) {
     --slot_count;
   }
   co_await peers_.Refresh(std::min<size_t>(slot_count, kClaimRecordCount), GetRecordIndex());
@@ -177,7 +177,8 @@ Task<> ClaimTable::WaitForPredecessors(ClaimKey key, std::span<const ClaimKey> r
   }
 }
 
-Task<bool> ClaimTable::WaitUntilUnclaimed(WriteChannel& channel, ClaimKey key, uint64_t waiter_id) {
+Task<bool> ClaimTable::WaitUntilUnclaimed(WriteChannel& channel, ClaimKey key,
+                                          SectorNumber waiter_id) {
   constexpr Duration kPollInterval = std::chrono::milliseconds(300);
   if (!waiter_ids_.insert(waiter_id).second) {
     co_return false;
@@ -191,8 +192,10 @@ Task<bool> ClaimTable::WaitUntilUnclaimed(WriteChannel& channel, ClaimKey key, u
 
 Duration ClaimTable::GetPeerLatency(Incarnation incarnation) const {
   constexpr int kMaxSilence = 2;
-  for (uint32_t index = 0; membership_ != nullptr && index < membership_->GetTable().size();
-       ++index) {
+  if (membership_ == nullptr) {
+    return {};
+  }
+  for (const SlotIndex index : membership_->GetTable().GetIndexes()) {
     const Slot& slot = membership_->GetTable()[index].value;
     if (slot.incarnation == incarnation && membership_->GetSilence(index) <= kMaxSilence) {
       return GetHeartbeatDelay(slot);

@@ -48,7 +48,7 @@ class ClaimTable {
   Task<> WaitForPredecessors(ClaimKey key, std::span<const ClaimKey> related_keys);
   // Waits until no node claims `key`. Returns false if `channel` is revoked, or at once if another
   // task is waiting with the same `waiter_id`.
-  Task<bool> WaitUntilUnclaimed(WriteChannel& channel, ClaimKey key, uint64_t waiter_id);
+  Task<bool> WaitUntilUnclaimed(WriteChannel& channel, ClaimKey key, SectorNumber waiter_id);
 
   // The latency in the slot of `incarnation`, or zero if it has stopped heartbeating.
   [[nodiscard]] Duration GetPeerLatency(Incarnation incarnation) const;
@@ -82,7 +82,7 @@ class ClaimTable {
   const WriteChannel* publishing_channel_ = nullptr;
   std::map<ClaimKey, OwnClaim> claims_;
   BareRecord<ClaimList> record_;
-  std::set<uint64_t> waiter_ids_;
+  std::set<SectorNumber> waiter_ids_;
   WaitQueue changed_;
   Instant publication_time_{};
   uint64_t last_ticket_ = 0;

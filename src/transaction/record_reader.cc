@@ -33,7 +33,7 @@ SnapshotPointer MakeSnapshot(RecordAddress address, const Sector& image,
 
 // `incarnation` comes from the device.
 Status CheckIncarnation(const Superblock& superblock, Incarnation incarnation) {
-  if (incarnation == 0 || incarnation >= superblock.journal_capacity) {
+  if (incarnation == kNoIncarnation || incarnation >= superblock.GetEndIncarnation()) {
     return MakeError(ErrorKind::kCorruption, "a record names incarnation {}; expected 1 to {}",
                      incarnation, superblock.journal_capacity - 1);
   }
@@ -41,17 +41,17 @@ Status CheckIncarnation(const Superblock& superblock, Incarnation incarnation) {
 }
 
 struct SectorRange {
-  [[nodiscard]] const Sector& GetImage(uint64_t sector) const { return images[sector - first]; }
-  [[nodiscard]] uint64_t GetEnd() const { return first + images.size(); }
+  [[nodiscard]] const Sector& GetImage(SectorNumber sector) const { return images[sector - first]; }
+  [[nodiscard]] SectorNumber GetEnd() const { return first + images.size(); }
 
-  uint64_t first = 0;
+  SectorNumber first;
   std::vector<Sector> images;
 };
 
 // Reads `count` sectors from `first`, which include `required`. If the device refuses that, the
 // unreadable sector may be another one, so it reads `required` alone.
-Task<Result<SectorRange>> ReadWithNeighbors(Volume& volume, uint64_t required, uint64_t first,
-                                            size_t count) {
+Task<Result<SectorRange>> ReadWithNeighbors(Volume& volume, SectorNumber required,
+                                            SectorNumber first, size_t count) {
   SectorRange range = {first, std::vector<Sector>(count)};
   Status status = co_await volume.Read(first, AsBytes(range.images));
   if (HasErrorKind(status, ErrorKind::kMediumError)) {
@@ -91,7 +91,7 @@ SnapshotPointer RecordReader::Guess(RecordAddress address) {
 
 void RecordReader::Remember(SnapshotPointer snapshot) {
   if (!snapshot->is_pending && !snapshot->is_unreadable) {
-    const uint64_t sector = snapshot->address.sector;
+    const SectorNumber sector = snapshot->address.sector;
     snapshots_.Insert(sector, std::move(snapshot));
   }
 }
@@ -115,13 +115,13 @@ Task<Result<SnapshotPointer>> RecordReader::ReadWithSiblings(
     RecordAddress address, absl::FunctionRef<void(const Snapshot&)> visit_sibling) {
   const uint64_t issue_time = ++clock_;
   CO_ASSIGN_OR_RETURN(const SectorRange block,
-                      co_await ReadWithNeighbors(
-                          volume_, address.sector,
-                          address.sector / kSectorsPerBlock * kSectorsPerBlock, kSectorsPerBlock));
+                      co_await ReadWithNeighbors(volume_, address.sector,
+                                                 GetFirstSector(GetContainingBlock(address.sector)),
+                                                 kSectorsPerBlock));
   CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot,
                       co_await Resolve(address, block.GetImage(address.sector), issue_time));
   Remember(snapshot);
-  for (uint64_t sector = block.first; sector < block.GetEnd(); ++sector) {
+  for (SectorNumber sector = block.first; sector < block.GetEnd(); ++sector) {
     if (sector == address.sector) {
       continue;
     }
@@ -133,7 +133,7 @@ Task<Result<SnapshotPointer>> RecordReader::ReadWithSiblings(
   co_return snapshot;
 }
 
-Task<Result<SnapshotPointer>> RecordReader::ReadAnyAllocation(uint64_t sector) {
+Task<Result<SnapshotPointer>> RecordReader::ReadAnyAllocation(SectorNumber sector) {
   const uint64_t issue_time = ++clock_;
   Sector image;
   CO_RETURN_IF_ERROR(co_await volume_.Read(sector, image));
@@ -237,16 +237,16 @@ Task<Result<BareRecord<Journal>>> RecordReader::ReadJournal(Incarnation incarnat
 }
 
 Task<Result<Journal>> RecordReader::ReadJournalGroup(Incarnation incarnation) {
-  constexpr Incarnation kGroupSize = 32;
+  constexpr uint32_t kGroupSize = 32;
   const Superblock& superblock = volume_.GetSuperblock();
   CO_RETURN_IF_ERROR(CheckIncarnation(superblock, incarnation));
   const RecordAddress address = superblock.GetJournalAddress(incarnation);
   CO_ASSIGN_OR_RETURN(
       const SectorRange group,
-      co_await ReadWithNeighbors(volume_, address.sector, address.sector - incarnation % kGroupSize,
-                                 kGroupSize));
-  for (uint64_t sector = group.first; sector < group.GetEnd(); ++sector) {
-    const Incarnation owner = sector - superblock.GetJournalAddress(0).sector;
+      co_await ReadWithNeighbors(volume_, address.sector,
+                                 address.sector - incarnation.GetValue() % kGroupSize, kGroupSize));
+  for (SectorNumber sector = group.first; sector < group.GetEnd(); ++sector) {
+    const Incarnation owner = superblock.GetJournalOwner(sector);
     const std::optional<RecordImage> record = DecodeAt(volume_, {sector}, group.GetImage(sector));
     const std::optional<Journal> journal =
         record ? DecodeBody<Journal>(record->body) : std::nullopt;

@@ -62,7 +62,7 @@ class RecordReader {
   Task<Result<SnapshotPointer>> ReadWithSiblings(
       RecordAddress address, absl::FunctionRef<void(const Snapshot&)> visit_sibling);
   // Like Read, for a caller that knows the sector's owner but not its allocation id.
-  Task<Result<SnapshotPointer>> ReadAnyAllocation(uint64_t sector);
+  Task<Result<SnapshotPointer>> ReadAnyAllocation(SectorNumber sector);
   // Reads `count` consecutive records with one command, without remembering them. The values need
   // not be of one instant.
   Task<Result<std::vector<SnapshotPointer>>> ReadRange(RecordAddress first, size_t count);
@@ -113,7 +113,7 @@ class RecordReader {
   // Orders record reads against journal images.
   uint64_t clock_ = 0;
   BoundedCache<Incarnation, KnownJournal> journals_{kMinCachedJournalCount};
-  BoundedCache<uint64_t, SnapshotPointer> snapshots_{kMinCachedSnapshotCount};
+  BoundedCache<SectorNumber, SnapshotPointer> snapshots_{kMinCachedSnapshotCount};
 };
 
 }  // namespace diskbound

@@ -85,7 +85,7 @@ void Transaction::Lock(RecordAddress address) {
   }
 }
 
-void Transaction::WriteBlock(uint64_t block, Bytes contents) {
+void Transaction::WriteBlock(BlockNumber block, Bytes contents) {
   plain_writes_.emplace_back(block, std::move(contents));
 }
 
@@ -165,9 +165,9 @@ Task<Status> Transaction::PlaceIntent(Entry& entry, uint64_t sequence) {
   co_return entry.is_swapped ? Status() : MakeError(ErrorKind::kConflict);
 }
 
-Task<Status> Transaction::WritePlain(uint64_t block, const Bytes& contents) {
+Task<Status> Transaction::WritePlain(BlockNumber block, const Bytes& contents) {
   const Status status =
-      co_await runner_.GetChannel().Write(block * kSectorsPerBlock, contents, Priority::kMetadata);
+      co_await runner_.GetChannel().Write(GetFirstSector(block), contents, Priority::kMetadata);
   if (HasErrorKind(status, ErrorKind::kUnknownOutcome)) {
     has_stray_write_ = true;
     co_return MakeError(ErrorKind::kConflict);

@@ -51,7 +51,7 @@ class Transaction {
   // Makes the commit depend on a record that has been read.
   void Lock(RecordAddress address);
   // Writes an unpublished block of this node's window before the commit.
-  void WriteBlock(uint64_t block, Bytes contents);
+  void WriteBlock(BlockNumber block, Bytes contents);
   // Like WriteBlock, for the first records of a block.
   void WriteRecords(BlockPointer block, std::vector<Bytes> bodies);
 
@@ -91,7 +91,7 @@ class Transaction {
   Task<Status> Commit();
   Task<Status> Prepare(uint64_t sequence);
   Task<Status> PlaceIntent(Entry& entry, uint64_t sequence);
-  Task<Status> WritePlain(uint64_t block, const Bytes& contents);
+  Task<Status> WritePlain(BlockNumber block, const Bytes& contents);
   Task<Status> Validate(const Entry& entry);
   Task<Status> ValidateAll();
   Task<> RollBack(JournalWriter::Ticket ticket);
@@ -101,7 +101,7 @@ class Transaction {
   const int attempt_;
   // Not by sector: a stale pointer and a current one can name the same block.
   std::map<RecordAddress, Entry> entries_;
-  std::vector<std::pair<uint64_t, Bytes>> plain_writes_;
+  std::vector<std::pair<BlockNumber, Bytes>> plain_writes_;
   std::vector<Task<Status>> prerequisites_;
   std::vector<SnapshotPointer> new_records_;
   bool has_stray_write_ = false;

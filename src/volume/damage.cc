@@ -6,13 +6,14 @@
 
 namespace diskbound {
 
-tl::unexpected<Error> MakeDamageError(ErrorKind kind, uint64_t sector,
+tl::unexpected<Error> MakeDamageError(ErrorKind kind, SectorNumber sector,
                                       std::string_view description) {
-  return MakeError(kind, "{} {} (block {}): {}", kDamagePrefix, sector, sector / kSectorsPerBlock,
+  return MakeError(kind, "{} {} (block {}): {}", kDamagePrefix, sector, GetContainingBlock(sector),
                    description);
 }
 
-tl::unexpected<Error> ReportDamage(uint64_t sector, std::string_view description, ErrorKind kind) {
+tl::unexpected<Error> ReportDamage(SectorNumber sector, std::string_view description,
+                                   ErrorKind kind) {
   tl::unexpected<Error> error = MakeDamageError(kind, sector, description);
   spdlog::error("{}", error.value().message);
   return error;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "device/block_device.h"
 #include "runtime/result.h"
 
 namespace diskbound {
@@ -12,11 +13,11 @@ namespace diskbound {
 inline constexpr std::string_view kDamagePrefix = "damage at sector";
 
 // Returns an error of `kind` with a message that names `sector`.
-tl::unexpected<Error> MakeDamageError(ErrorKind kind, uint64_t sector,
+tl::unexpected<Error> MakeDamageError(ErrorKind kind, SectorNumber sector,
                                       std::string_view description);
 
 // Logs `sector` as damaged and returns an error of `kind`.
-tl::unexpected<Error> ReportDamage(uint64_t sector, std::string_view description,
+tl::unexpected<Error> ReportDamage(SectorNumber sector, std::string_view description,
                                    ErrorKind kind = ErrorKind::kCorruption);
 
 }  // namespace diskbound

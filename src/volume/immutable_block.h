@@ -6,14 +6,13 @@
 
 namespace diskbound {
 
-inline tl::unexpected<Error> MakeChecksumError(uint64_t block) {
-  return MakeDamageError(ErrorKind::kChecksumMismatch, block * kSectorsPerBlock,
-                         "checksum mismatch");
+inline tl::unexpected<Error> MakeChecksumError(BlockNumber block) {
+  return MakeDamageError(ErrorKind::kChecksumMismatch, GetFirstSector(block), "checksum mismatch");
 }
 
-inline Task<Status> ReadChecked(Volume& volume, uint64_t block, uint64_t checksum,
+inline Task<Status> ReadChecked(Volume& volume, BlockNumber block, uint64_t checksum,
                                 std::span<uint8_t> destination, Priority priority) {
-  CO_RETURN_IF_ERROR(co_await volume.Read(block * kSectorsPerBlock, destination, priority));
+  CO_RETURN_IF_ERROR(co_await volume.Read(GetFirstSector(block), destination, priority));
   if (ComputeChecksum(destination, volume.GetSuperblock().volume_key) != checksum) {
     co_return MakeChecksumError(block);
   }
@@ -21,12 +20,12 @@ inline Task<Status> ReadChecked(Volume& volume, uint64_t block, uint64_t checksu
 }
 
 template <typename Contents>
-Task<Result<Contents>> ReadImmutableBlock(Volume& volume, uint64_t block, uint64_t checksum) {
+Task<Result<Contents>> ReadImmutableBlock(Volume& volume, BlockNumber block, uint64_t checksum) {
   Bytes bytes(kBlockSize);
   CO_RETURN_IF_ERROR(co_await ReadChecked(volume, block, checksum, bytes, Priority::kMetadata));
   std::optional<Contents> contents = DecodeBlock<Contents>(bytes);
   if (!contents) {
-    co_return ReportDamage(block * kSectorsPerBlock, "invalid contents");
+    co_return ReportDamage(GetFirstSector(block), "invalid contents");
   }
   co_return std::move(*contents);
 }

@@ -30,7 +30,7 @@ Task<IoStatus> Volume::Execute(Command command) {
   co_return status;
 }
 
-Task<Status> Volume::ReadWithRetries(uint64_t sector, std::span<uint8_t> destination,
+Task<Status> Volume::ReadWithRetries(SectorNumber sector, std::span<uint8_t> destination,
                                      Priority priority) {
   for (Backoff backoff(*this);;) {
     const IoStatus status = co_await Execute({.kind = Command::Kind::kRead,
@@ -48,7 +48,7 @@ Task<Status> Volume::ReadWithRetries(uint64_t sector, std::span<uint8_t> destina
   }
 }
 
-Task<Status> Volume::Read(uint64_t sector, std::span<uint8_t> destination, Priority priority) {
+Task<Status> Volume::Read(SectorNumber sector, std::span<uint8_t> destination, Priority priority) {
   const Status status = co_await ReadWithRetries(sector, destination, priority);
   if (!HasErrorKind(status, ErrorKind::kMediumError)) {
     co_return status;
@@ -63,7 +63,7 @@ Task<Status> Volume::Read(uint64_t sector, std::span<uint8_t> destination, Prior
 }
 
 // Bisection finds one refused sector among n with 2 log n commands.
-Task<Result<std::vector<size_t>>> Volume::ReadSectors(uint64_t first_sector,
+Task<Result<std::vector<size_t>>> Volume::ReadSectors(SectorNumber first_sector,
                                                       std::span<Sector> destination,
                                                       Priority priority) {
   const Status status = co_await (

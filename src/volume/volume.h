@@ -41,12 +41,12 @@ class Volume {
   Task<IoStatus> Execute(Command command);
 
   // Retries for the I/O timeout while the device does not answer, then fails with kUnavailable.
-  Task<Status> Read(uint64_t sector, std::span<uint8_t> destination,
+  Task<Status> Read(SectorNumber sector, std::span<uint8_t> destination,
                     Priority priority = Priority::kMetadata);
 
   // Like Read, but fills each sector that the device refuses with zeros. Returns the indexes of
   // those sectors in `destination`, sorted.
-  Task<Result<std::vector<size_t>>> ReadSectors(uint64_t first_sector,
+  Task<Result<std::vector<size_t>>> ReadSectors(SectorNumber first_sector,
                                                 std::span<Sector> destination,
                                                 Priority priority = Priority::kMetadata);
 
@@ -74,7 +74,8 @@ class Volume {
 
  private:
   // Like Read, without a report of damage.
-  Task<Status> ReadWithRetries(uint64_t sector, std::span<uint8_t> destination, Priority priority);
+  Task<Status> ReadWithRetries(SectorNumber sector, std::span<uint8_t> destination,
+                               Priority priority);
 
   Runtime& runtime_;
   BlockDevice& device_;

@@ -6,7 +6,7 @@
 namespace diskbound {
 namespace {
 
-tl::unexpected<Error> ReportRefusal(IoStatus status, uint64_t sector,
+tl::unexpected<Error> ReportRefusal(IoStatus status, SectorNumber sector,
                                     std::string_view command_name) {
   if (status == IoStatus::kNoSpace) {
     return MakeError(ENOSPC, "the device refused a {}: its thin pool is full", command_name);
@@ -32,7 +32,7 @@ Task<IoStatus> WriteChannel::Execute(Command command) {
   co_return status;
 }
 
-Task<Result<bool>> WriteChannel::Swap(uint64_t sector, const Sector& expected,
+Task<Result<bool>> WriteChannel::Swap(SectorNumber sector, const Sector& expected,
                                       const Sector& desired, Priority priority) {
   const Command command = {.kind = Command::Kind::kCompareAndWrite,
                            .priority = priority,
@@ -71,7 +71,7 @@ Task<Result<bool>> WriteChannel::Swap(uint64_t sector, const Sector& expected,
   co_return current == desired;
 }
 
-Task<Result<Sector>> WriteChannel::ReadBack(uint64_t sector, Priority priority) {
+Task<Result<Sector>> WriteChannel::ReadBack(SectorNumber sector, Priority priority) {
   constexpr int kMaxRefusalCount = 8;
   Sector current{};
   for (int refusal_count = 0; refusal_count < kMaxRefusalCount;) {
@@ -88,7 +88,7 @@ Task<Result<Sector>> WriteChannel::ReadBack(uint64_t sector, Priority priority) 
   co_return MakeError(ErrorKind::kUnknownOutcome, "{}", reason_);
 }
 
-Task<Status> WriteChannel::Write(uint64_t sector, std::span<const uint8_t> source,
+Task<Status> WriteChannel::Write(SectorNumber sector, std::span<const uint8_t> source,
                                  Priority priority) {
   switch (const IoStatus status = co_await Execute({.kind = Command::Kind::kWrite,
                                                     .priority = priority,

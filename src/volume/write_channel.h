@@ -27,7 +27,7 @@ class WriteChannel {
   // both repeat commands. After a refusal (kMediumError, or ENOSPC for a full thin pool) and after
   // kRevoked, `desired` may be on the device, but cannot land later. After kUnknownOutcome it can,
   // and the channel is revoked.
-  Task<Result<bool>> Swap(uint64_t sector, const Sector& expected, const Sector& desired,
+  Task<Result<bool>> Swap(SectorNumber sector, const Sector& expected, const Sector& desired,
                           Priority priority = Priority::kMetadata);
 
   // Writes `value` over `record`, and on success updates `record`. Returns whether it did.
@@ -45,11 +45,11 @@ class WriteChannel {
 
   // Sends one plain write. kUnknownOutcome means that it may land at any time until the device has
   // been drained, and that the sectors must not be written again before that.
-  Task<Status> Write(uint64_t sector, std::span<const uint8_t> source, Priority priority);
+  Task<Status> Write(SectorNumber sector, std::span<const uint8_t> source, Priority priority);
 
   // Reads the sector that shows the outcome of a compare-and-write. If it stays unreadable, revokes
   // the channel and fails with kUnknownOutcome.
-  Task<Result<Sector>> ReadBack(uint64_t sector, Priority priority = Priority::kMetadata);
+  Task<Result<Sector>> ReadBack(SectorNumber sector, Priority priority = Priority::kMetadata);
 
   // Refuses every further command. The first reason is kept.
   void Revoke(std::string reason);

@@ -67,7 +67,7 @@ TEST_F(OperatorCommandsTest, LeadingZerosDoNotMakeANumberOctal) {
 
 TEST_F(OperatorCommandsTest, ExtractsFilesOnceNoIncarnationRemains) {
   sample.Edit<VolumeRecord>(Superblock::GetVolumeAddress(), [&](VolumeRecord& record) {
-    record.next_incarnation = sample.superblock.journal_capacity;
+    record.next_incarnation = sample.superblock.GetEndIncarnation();
   });
   ASSERT_THAT(sample.CopyTo(server->GetLocation()), Succeeds());
   const TemporaryDirectory directory;
@@ -144,7 +144,7 @@ TEST_F(OperatorCommandsTest, NegatedConfirmationReleasesNoQuarantine) {
 
 TEST_F(OperatorCommandsTest, ScrubNamesDamagedFile) {
   const InodeId file = sample.AddFile(sample.outer, "a\n\xff");
-  sample.FlipBit(sample.GetInode(file).extents[0].block * kSectorsPerBlock);
+  sample.FlipBit(GetFirstSector(sample.GetInode(file).extents[0].block));
   ASSERT_THAT(sample.CopyTo(server->GetLocation()), Succeeds());
   EXPECT_THAT(Run({"scrub"}, 4).standard_output, HasSubstr(R"(bad_checksum: "/outer/a\n\377")"));
   EXPECT_EQ(RunJson({"scrub"}, 4)["problems"][0]["path"], "/outer/a\n\uFFFD");

@@ -54,7 +54,7 @@ TEST(GrowPauseTest, ResumedGrowUndoesNothingOfLaterGrow) {
   for (; has_paused; ++pause_index) {
     SampleVolume builder;
     builder.device.Resize(256 << 20);
-    const uint64_t block = builder.superblock.GetFirstBlock(17);
+    const BlockNumber block = builder.superblock.GetFirstBlock(17);
     int command_index = 0;
     has_paused = false;
     builder.device.intercept = [&](const Command& /*command*/) {

@@ -24,7 +24,7 @@ class LabelsTest : public testing::Test, public SampleVolume {
     const std::filesystem::path path = image_directory.GetPath() / "image";
     std::fstream image(path, std::ios::in | std::ios::out | std::ios::trunc);
     for (const auto& [sector, bytes] : device.sectors) {
-      image.seekp(sector * kSectorSize)
+      image.seekp(GetByteOffset(sector))
           .write(reinterpret_cast<const char*>(bytes.data()), kSectorSize);
     }
     image.flush();
@@ -33,7 +33,7 @@ class LabelsTest : public testing::Test, public SampleVolume {
     arguments.push_back(path);
     CommandOutput output = RunCommand(arguments).value();
     image.seekg(0);
-    for (uint64_t sector = 0; sector < kSectorsPerBlock; ++sector) {
+    for (SectorNumber sector(0); sector < SectorNumber(kSectorsPerBlock); ++sector) {
       image.read(reinterpret_cast<char*>(device.sectors[sector].data()), kSectorSize);
     }
     return output;
@@ -41,13 +41,13 @@ class LabelsTest : public testing::Test, public SampleVolume {
 
   Result<RepairReport> RunRepair() { return runtime.Run(RepairVolume(runtime, device, {}, false)); }
   [[nodiscard]] bool HasEndCopy() const {
-    return device.GetSector(device.GetSectorCount() - 1) == EncodeSuperblock(superblock);
+    return device.GetSector(device.GetEndSector() - 1) == EncodeSuperblock(superblock);
   }
   [[nodiscard]] uint64_t GetGroupCount() const {
     return Get<VolumeRecord>(Superblock::GetVolumeAddress()).group_count;
   }
   void EraseHeader() {
-    for (uint64_t sector = 0; sector < Superblock::GetSlotAddress(0).sector; ++sector) {
+    for (SectorNumber sector(0); sector < kSlotTableSector; ++sector) {
       device.sectors.erase(sector);
     }
   }
@@ -109,7 +109,7 @@ TEST_F(LabelsTest, RepairFromEndCopyRefusesToDestroyAnotherFormat) {
 }
 
 TEST_F(LabelsTest, MkfsGrowAndRepairKeepTheDataAreaOffTheEndCopy) {
-  const uint64_t size = superblock.GetFirstBlock(20) * kBlockSize;
+  const uint64_t size = GetByteOffset(superblock.GetFirstBlock(20));
   EXPECT_EQ(VolumeBuilder(size).Get<VolumeRecord>(Superblock::GetVolumeAddress()).group_count, 19);
   device.Resize(size);
   ASSERT_THAT(runtime.Run(GrowVolume(volume, size)), Succeeds());
@@ -122,7 +122,7 @@ TEST_F(LabelsTest, MkfsGrowAndRepairKeepTheDataAreaOffTheEndCopy) {
 }
 
 TEST_F(LabelsTest, DataAreaThatCoversTheLastSectorGetsNoEndCopy) {
-  device.Resize(superblock.GetFirstBlock(GetGroupCount()) * kBlockSize);
+  device.Resize(GetByteOffset(superblock.GetFirstBlock(GetGroupCount())));
   device.sectors.erase(kSignatureSector);
   EXPECT_EQ(RunRepair().value().written_sector_count, 1);
   EXPECT_THAT(runtime.Run(GrowVolume(volume)), Succeeds());
@@ -131,7 +131,7 @@ TEST_F(LabelsTest, DataAreaThatCoversTheLastSectorGetsNoEndCopy) {
 
 TEST_F(LabelsTest, DelayedEndCopyDoesNotStayInTheDataAreaOfALaterGrow) {
   device.Resize(128 << 20);
-  const uint64_t sector = volume.GetEndCopySector();
+  const SectorNumber sector = volume.GetEndCopySector();
   bool has_grown = false;
   device.intercept = [&](const Command& command) {
     if (command.kind != Command::Kind::kRead && command.sector == sector &&

@@ -58,7 +58,8 @@ TEST(MkfsTest, RefusesBadOptions) {
 }
 
 TEST(MkfsTest, RefusesForeignDataWithoutForce) {
-  for (const uint64_t sector : {0, 2, 128, (64 << 11) - 1}) {
+  for (const SectorNumber sector :
+       {SectorNumber(0), SectorNumber(2), SectorNumber(128), SectorNumber((64 << 11) - 1)}) {
     VirtualRuntime runtime;
     MemoryDevice device(64 << 20);
     device.sectors[sector][511] = 1;
@@ -83,11 +84,12 @@ TEST(MkfsTest, RefusesNodeThatCannotBeFencedUntilItsHostWasReset) {
     const auto format = [&](const FormatOptions& options) {
       return volume.runtime.Run(FormatVolume(volume.runtime, volume.device, options));
     };
-    volume.AddNodeSlot(2, state, "paused");
+    volume.AddNodeSlot(SlotIndex(2), state, "paused");
     // The device has reservations, but the node has no key.
     ExpectRefusal(volume.runtime, volume.device, GetForcedOptions(), EPERM);
 
-    volume.Edit<Slot>(Superblock::GetSlotAddress(2), [](Slot& slot) { slot.reservation_key = 77; });
+    volume.Edit<Slot>(Superblock::GetSlotAddress(SlotIndex(2)),
+                      [](Slot& slot) { slot.reservation_key = 77; });
     const auto sectors = volume.device.sectors;
     const Status status = format(GetForcedOptions());
     ASSERT_TRUE(HasErrorCode(status, EPERM));
@@ -99,16 +101,18 @@ TEST(MkfsTest, RefusesNodeThatCannotBeFencedUntilItsHostWasReset) {
 
 TEST(MkfsTest, RefusesQuarantineEvenWithAReservationKey) {
   VolumeBuilder volume;
-  volume.AddNodeSlot(2, SlotState::kQuarantined);
-  volume.Edit<Slot>(Superblock::GetSlotAddress(2), [](Slot& slot) { slot.reservation_key = 77; });
+  volume.AddNodeSlot(SlotIndex(2), SlotState::kQuarantined);
+  volume.Edit<Slot>(Superblock::GetSlotAddress(SlotIndex(2)),
+                    [](Slot& slot) { slot.reservation_key = 77; });
   ExpectRefusal(volume.runtime, volume.device, GetForcedOptions(), EPERM);
 }
 
 TEST(MkfsTest, KeepsOldVolumeIfAKeyIsGoneBeforeItsPreemption) {
   VolumeBuilder volume;
   volume.AddFile(volume.root, "file");
-  volume.AddNodeSlot(2, SlotState::kLive, "paused");
-  volume.Edit<Slot>(Superblock::GetSlotAddress(2), [](Slot& slot) { slot.reservation_key = 77; });
+  volume.AddNodeSlot(SlotIndex(2), SlotState::kLive, "paused");
+  volume.Edit<Slot>(Superblock::GetSlotAddress(SlotIndex(2)),
+                    [](Slot& slot) { slot.reservation_key = 77; });
   ReservingDevice reserved(volume.device);
   reserved.preemption_status = MakeError(ErrorKind::kKeyAlreadyRemoved);
   const Status status =
@@ -126,7 +130,7 @@ TEST(MkfsTest, KeepsOldVolumeIfAKeyIsGoneBeforeItsPreemption) {
 
 TEST(MkfsTest, RefusesDamagedSlotEvenWithReservations) {
   VolumeBuilder volume;
-  volume.FlipBit(Superblock::GetSlotAddress(2).sector);
+  volume.FlipBit(Superblock::GetSlotAddress(SlotIndex(2)).sector);
   ExpectRefusal(volume.runtime, volume.device, GetForcedOptions(), EPERM);
 }
 
@@ -137,8 +141,9 @@ TEST(MkfsTest, WaitsOnlyForLiveSlotAndFencesItsNode) {
   EXPECT_EQ(idle.runtime.Now(), Instant());
 
   VolumeBuilder volume;
-  const Incarnation live = volume.AddNodeSlot(0, SlotState::kLive);
-  volume.Edit<Slot>(Superblock::GetSlotAddress(0), [](Slot& slot) { slot.reservation_key = 77; });
+  const Incarnation live = volume.AddNodeSlot(SlotIndex(0), SlotState::kLive);
+  volume.Edit<Slot>(Superblock::GetSlotAddress(SlotIndex(0)),
+                    [](Slot& slot) { slot.reservation_key = 77; });
   ReservingDevice reserved(volume.device);
   ASSERT_THAT(volume.runtime.Run(FormatVolume(volume.runtime, reserved, GetForcedOptions())),
               Succeeds());

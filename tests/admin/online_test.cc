@@ -118,7 +118,7 @@ TEST_P(OnlineToolsTest, SlowScrubOfBusyVolumeReportsOnlyRealDamage) {
       volume
           .DecodeImage(damaged.GetAddress(), lun.GetStore().ReadSector(damaged.GetAddress().sector))
           ->body);
-  const uint64_t sector = inode.extents.at(0).block * kSectorsPerBlock;
+  const SectorNumber sector = GetFirstSector(inode.extents.at(0).block);
   lun.GetStore().FlipBit(sector, 0);
   // Reads this slow find blocks that have been freed and reused.
   lun.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
@@ -198,8 +198,9 @@ TEST_P(OnlineToolsTest, NodesPausedAcrossRepairRejoinAndReadSalvagedFile) {
   ASSERT_TRUE(world.RunUntil(
       [&] {
         return volume
-                   .Decode<Slot>(Superblock::GetSlotAddress(1),
-                                 lun.GetStore().ReadSector(Superblock::GetSlotAddress(1).sector))
+                   .Decode<Slot>(
+                       Superblock::GetSlotAddress(SlotIndex(1)),
+                       lun.GetStore().ReadSector(Superblock::GetSlotAddress(SlotIndex(1)).sector))
                    ->state != SlotState::kLive;
       },
       1min));
@@ -217,7 +218,7 @@ TEST_P(OnlineToolsTest, NodesPausedAcrossRepairRejoinAndReadSalvagedFile) {
   for (TestNode& reader : nodes) {
     const InodeId lost =
         world.Run(reader.process, reader.filesystem.Lookup(kRoot, {root, "lost+found"})).value().id;
-    const EntryName entry = {lost, std::to_string(file.block)};
+    const EntryName entry = {lost, fmt::to_string(file.block)};
     EXPECT_EQ(world.Run(reader.process, reader.filesystem.Lookup(kRoot, entry)).value().id, file);
     EXPECT_TRUE(world.Run(reader.process, reader.ReadFile(file)) == data);
     WriteFile(reader, {directory, "new"}, data);

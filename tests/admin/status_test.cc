@@ -11,7 +11,7 @@ using testing::HasSubstr;
 
 class StatusTest : public testing::Test, public SampleVolume {
  protected:
-  void EditSlot(uint32_t index, std::function<void(Slot&)> edit) {
+  void EditSlot(SlotIndex index, std::function<void(Slot&)> edit) {
     Edit<Slot>(Superblock::GetSlotAddress(index), std::move(edit));
   }
   VolumeStatus Observe() { return runtime.Run(monitor.Observe()).value(); }
@@ -40,10 +40,10 @@ TEST_F(StatusTest, AgreesWithStatfsOnTheWindowOfASlotInEachState) {
   const uint64_t group_count = Get<VolumeRecord>(Superblock::GetVolumeAddress()).group_count;
   for (const SlotState state :
        {SlotState::kLive, SlotState::kRecovering, SlotState::kQuarantined}) {
-    AddNodeSlot(3, state);
-    EditSlot(3, [](Slot& slot) { slot.window_block_count = 100; });
+    AddNodeSlot(SlotIndex(3), state);
+    EditSlot(SlotIndex(3), [](Slot& slot) { slot.window_block_count = 100; });
     SlotTable table(superblock.slot_count);
-    for (uint32_t index = 0; index < table.size(); ++index) {
+    for (const SlotIndex index : table.GetIndexes()) {
       table[index].value = Get<Slot>(Superblock::GetSlotAddress(index));
     }
     const SpaceSummary summary =
@@ -54,9 +54,9 @@ TEST_F(StatusTest, AgreesWithStatfsOnTheWindowOfASlotInEachState) {
 }
 
 TEST_F(StatusTest, TellsHeartbeatingFromSilentNodes) {
-  AddNodeSlot(2, SlotState::kLive, "paused");
-  AddNodeSlot(3, SlotState::kRecovering, "dead");
-  EditSlot(3, [&](Slot& slot) { slot.recoverer = live; });
+  AddNodeSlot(SlotIndex(2), SlotState::kLive, "paused");
+  AddNodeSlot(SlotIndex(3), SlotState::kRecovering, "dead");
+  EditSlot(SlotIndex(3), [&](Slot& slot) { slot.recoverer = live; });
   StartHeartbeats(kLiveSlot);
   const std::string text = FormatStatus(Observe());
   EXPECT_THAT(text, ContainsRegex("\"node\"[^\n]* live\n"));
@@ -66,7 +66,7 @@ TEST_F(StatusTest, TellsHeartbeatingFromSilentNodes) {
 }
 
 TEST_F(StatusTest, ComputesRatesByClockOfNode) {
-  const Incarnation holder = AddNodeSlot(2, SlotState::kLive, "holder");
+  const Incarnation holder = AddNodeSlot(SlotIndex(2), SlotState::kLive, "holder");
   Observe();
   EditSlot(kLiveSlot, [&](Slot& slot) {
     ++slot.heartbeat_count;
@@ -84,7 +84,7 @@ TEST_F(StatusTest, ComputesRatesByClockOfNode) {
 TEST_F(StatusTest, WarnsWhenAQuarterOfTheIncarnationsRemain) {
   const auto observe_with_remainder = [&](uint32_t count) {
     Edit<VolumeRecord>(Superblock::GetVolumeAddress(), [&](VolumeRecord& record) {
-      record.next_incarnation = superblock.journal_capacity - count;
+      record.next_incarnation = superblock.GetEndIncarnation() - count;
     });
     return Observe();
   };
@@ -95,7 +95,7 @@ TEST_F(StatusTest, WarnsWhenAQuarterOfTheIncarnationsRemain) {
 }
 
 TEST_F(StatusTest, ShowsDamagedSlot) {
-  FlipBit(Superblock::GetSlotAddress(2).sector);
+  FlipBit(Superblock::GetSlotAddress(SlotIndex(2)).sector);
   EXPECT_THAT(FormatStatus(Observe()), HasSubstr("damaged slots: 2;"));
 }
 

@@ -12,10 +12,10 @@ using testing::HasSubstr;
 
 class ToolMediumErrorTest : public testing::Test, public SampleVolume {
  protected:
-  static constexpr uint32_t kUnusedSlot = 3;
+  static constexpr SlotIndex kUnusedSlot{3};
 
   // As on a disk, a plain write repairs the sector.
-  void MakeUnreadable(uint64_t sector) {
+  void MakeUnreadable(SectorNumber sector) {
     device.intercept = [sector, is_repaired = false](const Command& command) mutable {
       const bool is_affected =
           command.sector <= sector && sector < command.sector + command.GetSize() / kSectorSize;
@@ -57,7 +57,7 @@ TEST_F(ToolMediumErrorTest, MkfsTreatsTheSlotAsAnUnfencedNode) {
 }
 
 TEST_F(ToolMediumErrorTest, MkfsWritesNothingIfItCannotCloseAJournal) {
-  const uint64_t sector = superblock.GetJournalAddress(live).sector;
+  const SectorNumber sector = superblock.GetJournalAddress(live).sector;
   MakeUnreadable(sector);
   const auto sectors = device.sectors;
   EXPECT_THAT(GetErrorText(Reformat(true)), HasSubstr(fmt::format("read sector {}:", sector)));
@@ -70,12 +70,12 @@ TEST_F(ToolMediumErrorTest, MkfsTellsABlankDeviceFromAnUnreadableOne) {
     return command.kind == Command::Kind::kRead ? std::optional(IoStatus::kFailed) : std::nullopt;
   };
   EXPECT_TRUE(HasErrorCode(runtime.Run(FormatVolume(runtime, device, kSmallFormat)), EIO));
-  MakeUnreadable(77);
+  MakeUnreadable(SectorNumber(77));
   EXPECT_THAT(runtime.Run(FormatVolume(runtime, device, kSmallFormat)), Succeeds());
 }
 
 TEST_F(ToolMediumErrorTest, CheckGivesAVerdictAndRepairNamesTheSector) {
-  for (const uint64_t sector :
+  for (const SectorNumber sector :
        {kSuperblockSector, kSuperblockCopySector, Superblock::GetVolumeAddress().sector,
         Superblock::GetSlotAddress(kUnusedSlot).sector, superblock.GetRegionAddress(2).sector,
         superblock.GetJournalAddress(live).sector}) {
@@ -89,8 +89,8 @@ TEST_F(ToolMediumErrorTest, CheckGivesAVerdictAndRepairNamesTheSector) {
 }
 
 TEST_F(ToolMediumErrorTest, RepairIgnoresSectorsThatTheVolumeDoesNotNeed) {
-  for (const uint64_t sector :
-       {uint64_t{5}, superblock.GetJournalAddress(0).sector, volume.GetEndCopySector()}) {
+  for (const SectorNumber sector :
+       {SectorNumber{5}, superblock.GetJournalTableSector(), volume.GetEndCopySector()}) {
     MakeUnreadable(sector);
     FlipBit(kSuperblockCopySector);
     EXPECT_THAT(runtime.Run(RepairVolume(runtime, device, {}, false)), Succeeds());
@@ -100,7 +100,7 @@ TEST_F(ToolMediumErrorTest, RepairIgnoresSectorsThatTheVolumeDoesNotNeed) {
 
 TEST_F(ToolMediumErrorTest, GrowFailsOnlyForARecordThatItMustCreateAndNamesIt) {
   device.Resize(128 << 20);
-  const uint64_t sector = superblock.GetRegionAddress(6).sector;
+  const SectorNumber sector = superblock.GetRegionAddress(6).sector;
   MakeUnreadable(sector);
   EXPECT_THAT(GetErrorText(runtime.Run(GrowVolume(volume))),
               HasSubstr(fmt::format("read sector {}:", sector)));

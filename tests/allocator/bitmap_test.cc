@@ -9,7 +9,7 @@ class BitmapTest : public SimulatedVolumeTest {
  protected:
   void SetUp() override { Format({.groups_per_region = 16, .group_count = 32}); }
 
-  bool IsRejected(uint64_t block, uint64_t count) {
+  bool IsRejected(BlockNumber block, uint64_t count) {
     GroupMasks masks;
     return HasErrorKind(AddBlocks(superblock, block, count, masks), ErrorKind::kCorruption);
   }

@@ -23,8 +23,8 @@ class DamagedSpaceTest : public SimulatedVolumeTest {
   }
 
   // Returns the index and the incarnation of the live slot.
-  std::pair<uint32_t, Incarnation> FindLiveSlot() {
-    for (uint32_t index = 0;; ++index) {
+  std::pair<SlotIndex, Incarnation> FindLiveSlot() {
+    for (SlotIndex index(0);; ++index) {
       if (const auto slot = ReadRecord<Slot>(Superblock::GetSlotAddress(index));
           slot.state == SlotState::kLive) {
         return {index, slot.incarnation};
@@ -45,7 +45,7 @@ TEST_F(DamagedSpaceTest, RefusedDataMovesAndItsBlockIsNotReused) {
                  : std::nullopt;
     };
     ExpectWritableFiles(1, size);
-    std::optional<uint64_t> bad_sector;
+    std::optional<SectorNumber> bad_sector;
     device.intercept = [&](const Command& command) -> std::optional<IoStatus> {
       if (!bad_sector && command.kind == Command::Kind::kWrite &&
           command.GetSize() > 2 * kBlockSize) {
@@ -69,8 +69,8 @@ TEST_F(DamagedSpaceTest, RefusedDataMovesAndItsBlockIsNotReused) {
 
 TEST_F(DamagedSpaceTest, RefusedInodeBlockIsReplacedAndLeavesTheWindow) {
   Mount();
-  const uint64_t block = OpenFile("first").attributes.id.block + 1;
-  DamageSectors(block * kSectorsPerBlock, 1, /*is_readable=*/false);
+  const BlockNumber block = OpenFile("first").attributes.id.block + 1;
+  DamageSectors(GetFirstSector(block), 1, /*is_readable=*/false);
   ExpectWritableFiles(3, 100);
   world.RunFor(superblock.lease_period);
   const uint64_t group = superblock.GetGroup(block);

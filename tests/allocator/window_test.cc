@@ -73,7 +73,8 @@ class AllocationWindowTest : public GroupSearchTest {
     std::ranges::copy(FindGroups(true), std::back_inserter(groups));
     std::erase_if(groups,
                   [&](uint64_t group) { return CountFreeBlocks(group) < kBlocksPerGroup / 2; });
-    slot = (session->GetMembership().GetSlotIndex() + 1) % superblock.slot_count;
+    slot =
+        SlotIndex((session->GetMembership().GetSlotIndex().GetValue() + 1) % superblock.slot_count);
     window.emplace(session->GetRunner(), slot, damage);
   }
 
@@ -82,7 +83,7 @@ class AllocationWindowTest : public GroupSearchTest {
   }
 
   std::vector<uint64_t> groups;
-  uint32_t slot = 0;
+  SlotIndex slot;
   std::optional<AllocationWindow> window;
 };
 

@@ -126,16 +126,18 @@ class AdmissionLoadTest : public testing::Test {
   }
 
   Task<> SendHeartbeat() {
-    co_await nodes_[0].device.CompareAndWrite(0, sector_, sector_, Priority::kHeartbeat);
+    co_await nodes_[0].device.CompareAndWrite(SectorNumber(0), sector_, sector_,
+                                              Priority::kHeartbeat);
   }
 
   // One data write and 19 metadata commands, one after the other.
   Task<> PublishTile() {
     BlockDevice& device = nodes_[0].device;
-    co_await device.Write(0, std::span(buffer_).first(32 << 10), Priority::kData);
+    co_await device.Write(SectorNumber(0), std::span(buffer_).first(32 << 10), Priority::kData);
     for (int index = 0; index < 19; ++index) {
-      co_await (index % 3 == 2 ? device.Execute(caw_)
-                               : device.Read(0, std::span(buffer_).first(kSectorSize)));
+      co_await (index % 3 == 2
+                    ? device.Execute(caw_)
+                    : device.Read(SectorNumber(0), std::span(buffer_).first(kSectorSize)));
     }
   }
 
@@ -250,12 +252,14 @@ class AdmissionDeviceTest : public testing::Test {
 
 TEST_F(AdmissionDeviceTest, PartsCoverTheWholeCommand) {
   std::ranges::generate(data_, [&] { return process_.GenerateRandom(); });
-  ASSERT_EQ(world_.Run(process_, device_.Write(7, data_, Priority::kData)), IoStatus::kOk);
+  ASSERT_EQ(world_.Run(process_, device_.Write(SectorNumber(7), data_, Priority::kData)),
+            IoStatus::kOk);
   std::vector<uint8_t> stored(data_.size());
-  ASSERT_EQ(world_.Run(process_, lun_.Read(7, stored)), IoStatus::kOk);
+  ASSERT_EQ(world_.Run(process_, lun_.Read(SectorNumber(7), stored)), IoStatus::kOk);
   EXPECT_EQ(stored, data_);
   std::ranges::fill(stored, 0);
-  ASSERT_EQ(world_.Run(process_, device_.Read(7, stored, Priority::kData)), IoStatus::kOk);
+  ASSERT_EQ(world_.Run(process_, device_.Read(SectorNumber(7), stored, Priority::kData)),
+            IoStatus::kOk);
   EXPECT_EQ(stored, data_);
 }
 
@@ -263,9 +267,9 @@ TEST_F(AdmissionDeviceTest, StatusOfPartsPromisesNoMoreThanIsKnown) {
   using enum IoStatus;
   const auto write = [&](IoStatus first_status, IoStatus other_status) {
     lun_.intercept = [=](const Command& part) {
-      return part.sector == 0 ? first_status : other_status;
+      return part.sector == SectorNumber(0) ? first_status : other_status;
     };
-    return world_.Run(process_, device_.Write(0, data_, Priority::kData));
+    return world_.Run(process_, device_.Write(SectorNumber(0), data_, Priority::kData));
   };
   EXPECT_EQ(write(kReservationConflict, kReservationConflict), kReservationConflict);
   EXPECT_EQ(write(kOk, kReservationConflict), kUnknown);
@@ -277,8 +281,8 @@ TEST_F(AdmissionDeviceTest, CommandsBehindASilentDeviceTimeOut) {
   TimedDevice silent_lun(process_);
   silent_lun.latency = 1h;
   AdmissionDevice device(process_, silent_lun);
-  world_.Start(process_, device.Write(0, data_, Priority::kData));
-  const auto status = world_.Start(process_, device.Write(0, data_, Priority::kData));
+  world_.Start(process_, device.Write(SectorNumber(0), data_, Priority::kData));
+  const auto status = world_.Start(process_, device.Write(SectorNumber(0), data_, Priority::kData));
   world_.RunFor(16s);
   EXPECT_EQ(*status, IoStatus::kUnknown);
   process_.Crash();

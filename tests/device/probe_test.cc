@@ -26,7 +26,7 @@ std::vector<ProbeCheck::Verdict> GetVerdicts(MemoryDevice& device) {
 
 TEST(ProbeTest, PassesWithoutChangingData) {
   MemoryDevice device(1 << 30);
-  device.sectors[0].fill(7);
+  device.sectors[SectorNumber(0)].fill(7);
   const auto initial_sectors = device.sectors;
   EXPECT_THAT(GetVerdicts(device), ElementsAre(kPassed, kPassed, kPassed));
   EXPECT_EQ(device.sectors, initial_sectors);
@@ -58,7 +58,7 @@ TEST_F(ProbeServerTest, PassesOnAReservedLunAndLeavesItAsItWas) {
   StartServer();
   BlockDevice& owner = Connect("owner");
   ASSERT_THAT(loop_.Run(owner.Register(1)), Succeeds());
-  ASSERT_EQ(Write(owner, 0, 7), IoStatus::kOk);
+  ASSERT_EQ(Write(owner, SectorNumber(0), 7), IoStatus::kOk);
 
   const CommandOutput output = RunDiskbound({"probe", location_, "--json"});
   ASSERT_THAT(output, ExitsWith(0));
@@ -68,7 +68,7 @@ TEST_F(ProbeServerTest, PassesOnAReservedLunAndLeavesItAsItWas) {
   for (const auto& check : report["checks"]) {
     EXPECT_EQ(check["verdict"], "passed") << check;
   }
-  EXPECT_EQ(CompareAndWrite(owner, 0, 7, 8), IoStatus::kOk);
+  EXPECT_EQ(CompareAndWrite(owner, SectorNumber(0), 7, 8), IoStatus::kOk);
 }
 
 TEST_F(ProbeServerTest, FailsIfTheServerIsUnreachable) {

@@ -106,7 +106,7 @@ TEST_F(DiskFileModeTest, DataDirectoryAndItsFilesArePrivate) {
   options_.data_directory = directory_.GetPath() / "data";
   options_.trace_path = directory_.GetPath() / "trace";
   StartServer();
-  EXPECT_EQ(Write(Connect("node"), 0, 1), IoStatus::kOk);
+  EXPECT_EQ(Write(Connect("node"), SectorNumber(0), 1), IoStatus::kOk);
   EXPECT_EQ(fs::status(options_.data_directory).permissions(), fs::perms::owner_all);
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(directory_.GetPath())) {
     EXPECT_EQ(entry.status().permissions() & ~fs::perms::owner_all, fs::perms::none) << entry;

@@ -38,10 +38,10 @@ TEST_P(DiskCommandTest, RandomTransfersMatchAModel) {
   BlockDevice& device = Connect("node");
   ASSERT_EQ(device.GetSectorCount(), kSectorCount);
   constexpr uint64_t kWindowSectors = 6000;
-  constexpr uint64_t kSegmentBoundary = (uint64_t{16} << 40) / kSectorSize;
+  constexpr SectorNumber kSegmentBoundary((uint64_t{16} << 40) / kSectorSize);
   std::mt19937_64 random(1);
-  for (const uint64_t base :
-       {uint64_t{0}, kSegmentBoundary - kWindowSectors / 2, kSectorCount - kWindowSectors}) {
+  for (const SectorNumber base : {SectorNumber(0), kSegmentBoundary - kWindowSectors / 2,
+                                  SectorNumber(kSectorCount - kWindowSectors)}) {
     std::vector<uint8_t> model(kWindowSectors * kSectorSize);
     for (int step = 0; step < 100; ++step) {
       const size_t count = 1 + random() % (step % 3 == 0 ? 2048 : 20);
@@ -68,8 +68,8 @@ TEST_P(DiskCommandTest, PipelinedBulkTransfersExceedTheSocketBuffers) {
   for (size_t index = 0; index < destinations.size(); ++index) {
     std::vector<uint8_t>& source = sources.emplace_back(kMaxTransferSize);
     std::iota(source.begin(), source.end(), index);
-    writes.push_back(device.Write(index * 2048, source));
-    reads.push_back(device.Read(index * 2048, destinations[index]));
+    writes.push_back(device.Write(SectorNumber(index * 2048), source));
+    reads.push_back(device.Read(SectorNumber(index * 2048), destinations[index]));
   }
   EXPECT_THAT(loop_.Run(WhenAll(std::move(writes))), testing::Each(kOk));
   EXPECT_THAT(loop_.Run(WhenAll(std::move(reads))), testing::Each(kOk));
@@ -78,22 +78,23 @@ TEST_P(DiskCommandTest, PipelinedBulkTransfersExceedTheSocketBuffers) {
 
 TEST_P(DiskCommandTest, CompareAndWriteComparesTheWholeSector) {
   BlockDevice& device = Connect("node");
-  EXPECT_EQ(CompareAndWrite(device, 9, 0, 1), kOk);
+  EXPECT_EQ(CompareAndWrite(device, SectorNumber(9), 0, 1), kOk);
   Sector almost_equal = MakeSector(1);
   almost_equal.back() = 2;
-  EXPECT_EQ(loop_.Run(device.CompareAndWrite(9, almost_equal, MakeSector(3))), kMiscompare);
-  EXPECT_EQ(Read(device, 9), 1);
-  EXPECT_EQ(Read(device, 10), 0);
+  EXPECT_EQ(loop_.Run(device.CompareAndWrite(SectorNumber(9), almost_equal, MakeSector(3))),
+            kMiscompare);
+  EXPECT_EQ(Read(device, SectorNumber(9)), 1);
+  EXPECT_EQ(Read(device, SectorNumber(10)), 0);
 }
 
 TEST_P(DiskCommandTest, CommandsPastTheEndFailAndChangeNothing) {
   BlockDevice& device = Connect("node");
   const std::vector<uint8_t> two_sectors(2 * kSectorSize, 1);
-  EXPECT_EQ(loop_.Run(device.Write(kSectorCount - 1, two_sectors)), kFailed);
-  EXPECT_EQ(loop_.Run(device.Write(UINT64_MAX, two_sectors)), kFailed);
-  EXPECT_EQ(CompareAndWrite(device, kSectorCount, 0, 1), kFailed);
-  EXPECT_EQ(Read(device, kSectorCount - 1), 0);
-  EXPECT_EQ(Read(device, 0), 0);
+  EXPECT_EQ(loop_.Run(device.Write(SectorNumber(kSectorCount - 1), two_sectors)), kFailed);
+  EXPECT_EQ(loop_.Run(device.Write(SectorNumber(UINT64_MAX), two_sectors)), kFailed);
+  EXPECT_EQ(CompareAndWrite(device, SectorNumber(kSectorCount), 0, 1), kFailed);
+  EXPECT_EQ(Read(device, SectorNumber(kSectorCount - 1)), 0);
+  EXPECT_EQ(Read(device, SectorNumber(0)), 0);
 }
 
 TEST_P(DiskCommandTest, ConcurrentIncrementsAreAtomicAndNeverTear) {
@@ -102,16 +103,16 @@ TEST_P(DiskCommandTest, ConcurrentIncrementsAreAtomicAndNeverTear) {
   const auto increment = [](BlockDevice& device, size_t /*index*/) -> Task<> {
     for (int count = 0; count < kIncrementCount;) {
       Sector current;
-      EXPECT_EQ(co_await device.Read(3, current), kOk);
+      EXPECT_EQ(co_await device.Read(SectorNumber(3), current), kOk);
       EXPECT_EQ(current, MakeSector(current[0]));
       const IoStatus status =
-          co_await device.CompareAndWrite(3, current, MakeSector(current[0] + 1));
+          co_await device.CompareAndWrite(SectorNumber(3), current, MakeSector(current[0] + 1));
       EXPECT_THAT(status, testing::AnyOf(kOk, kMiscompare));
       count += status == kMiscompare ? 0 : 1;
     }
   };
   RunClients(kClientCount, increment);
-  EXPECT_EQ(Read(Connect("reader"), 3), kClientCount * kIncrementCount);
+  EXPECT_EQ(Read(Connect("reader"), SectorNumber(3)), kClientCount * kIncrementCount);
 }
 
 // If a write could land between a CAW's comparison and its store, the CAW would erase it.
@@ -120,12 +121,14 @@ TEST_P(DiskCommandTest, CompareAndWriteIsAtomicAgainstPlainWrites) {
   const auto race = [&](BlockDevice& device, size_t index) -> Task<> {
     Sector current;
     while (index > 0 && !is_done) {
-      EXPECT_EQ(co_await device.Read(3, current), kOk);
-      co_await device.CompareAndWrite(3, current, current);
+      EXPECT_EQ(co_await device.Read(SectorNumber(3), current), kOk);
+      co_await device.CompareAndWrite(SectorNumber(3), current, current);
     }
     for (int value = 0; index == 0 && value < 500; ++value) {
-      EXPECT_EQ(co_await device.Write(0, std::vector<uint8_t>(8 * kSectorSize, value)), kOk);
-      EXPECT_EQ(co_await device.Read(3, current), kOk);
+      EXPECT_EQ(
+          co_await device.Write(SectorNumber(0), std::vector<uint8_t>(8 * kSectorSize, value)),
+          kOk);
+      EXPECT_EQ(co_await device.Read(SectorNumber(3), current), kOk);
       EXPECT_EQ(current, MakeSector(value));
     }
     is_done = true;
@@ -135,10 +138,10 @@ TEST_P(DiskCommandTest, CompareAndWriteIsAtomicAgainstPlainWrites) {
 
 TEST_P(DiskCommandTest, CountersAreKeptPerInitiator) {
   BlockDevice& first = Connect("first");
-  Write(first, 0, 1);
-  CompareAndWrite(first, 0, 1, 2);
-  CompareAndWrite(first, 0, 1, 3);
-  Read(Connect("second"), 0);
+  Write(first, SectorNumber(0), 1);
+  CompareAndWrite(first, SectorNumber(0), 1, 2);
+  CompareAndWrite(first, SectorNumber(0), 1, 3);
+  Read(Connect("second"), SectorNumber(0));
   const auto report = GetValue(disk_server::FetchCounters(location_));
   using disk_server::Counters;
   EXPECT_EQ(report.initiators.at("first"),

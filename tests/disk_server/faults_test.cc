@@ -32,7 +32,7 @@ class DiskFaultTest : public ServerFixture {
     const Instant start_time = loop_.Now();
     std::vector<Task<IoStatus>> commands;
     while (commands.size() < count) {
-      commands.push_back(device.CompareAndWrite(0, zeros, zeros));
+      commands.push_back(device.CompareAndWrite(SectorNumber(0), zeros, zeros));
     }
     EXPECT_THAT(loop_.Run(WhenAll(std::move(commands))), testing::Each(kOk));
     return loop_.Now() - start_time;
@@ -78,25 +78,26 @@ TEST_F(DiskFaultTest, RuleSelectsByInitiatorKindSectorAndCount) {
             .skip_count = 1,
             .count = 2,
             .fail = true});
-  EXPECT_EQ(Write(selected, 10, 1), kOk);
-  EXPECT_EQ(Write(Connect("other"), 10, 2), kOk);
-  EXPECT_EQ(CompareAndWrite(selected, 10, 2, 3), kOk);
-  EXPECT_EQ(Write(selected, 9, 4), kOk);
-  EXPECT_EQ(Write(selected, 12, 4), kOk);
-  EXPECT_EQ(Write(selected, 11, 4), kFailed);
-  EXPECT_EQ(loop_.Run(selected.Write(9, std::vector<uint8_t>(2 * kSectorSize))), kFailed);
-  EXPECT_EQ(Read(selected, 10), 3);
-  EXPECT_EQ(Write(selected, 10, 5), kOk);
+  EXPECT_EQ(Write(selected, SectorNumber(10), 1), kOk);
+  EXPECT_EQ(Write(Connect("other"), SectorNumber(10), 2), kOk);
+  EXPECT_EQ(CompareAndWrite(selected, SectorNumber(10), 2, 3), kOk);
+  EXPECT_EQ(Write(selected, SectorNumber(9), 4), kOk);
+  EXPECT_EQ(Write(selected, SectorNumber(12), 4), kOk);
+  EXPECT_EQ(Write(selected, SectorNumber(11), 4), kFailed);
+  EXPECT_EQ(loop_.Run(selected.Write(SectorNumber(9), std::vector<uint8_t>(2 * kSectorSize))),
+            kFailed);
+  EXPECT_EQ(Read(selected, SectorNumber(10)), 3);
+  EXPECT_EQ(Write(selected, SectorNumber(10), 5), kOk);
 }
 
 TEST_F(DiskFaultTest, FullPoolRefusesWritesAndServesReads) {
   BlockDevice& device = Connect("node");
-  EXPECT_EQ(Write(device, 10, 1), kOk);
+  EXPECT_EQ(Write(device, SectorNumber(10), 1), kOk);
   ASSERT_THAT(RunDiskbound({"fault", location_, "--no-space", "--count", "2"}), ExitsWith(0));
-  EXPECT_EQ(Write(device, 10, 2), IoStatus::kNoSpace);
-  EXPECT_EQ(Read(device, 10), 1);
-  EXPECT_EQ(CompareAndWrite(device, 10, 1, 3), IoStatus::kNoSpace);
-  EXPECT_EQ(CompareAndWrite(device, 10, 1, 4), kOk);
+  EXPECT_EQ(Write(device, SectorNumber(10), 2), IoStatus::kNoSpace);
+  EXPECT_EQ(Read(device, SectorNumber(10)), 1);
+  EXPECT_EQ(CompareAndWrite(device, SectorNumber(10), 1, 3), IoStatus::kNoSpace);
+  EXPECT_EQ(CompareAndWrite(device, SectorNumber(10), 1, 4), kOk);
   EXPECT_THAT(RunDiskbound({"fault", location_, "--no-space", "--kind", "read"}).standard_error,
               testing::HasSubstr("expected write or caw"));
 }
@@ -104,30 +105,30 @@ TEST_F(DiskFaultTest, FullPoolRefusesWritesAndServesReads) {
 TEST_F(DiskFaultTest, DelayedCommandHasNoEffectYetAndBlocksNoOther) {
   BlockDevice& device = Connect("node");
   AddFault({.kinds = {"write"}, .latency_ns = Duration(1h).count()});
-  const PendingStatus status = StartWrite(device, 0, 1);
-  EXPECT_EQ(Read(device, 0), 0);
+  const PendingStatus status = StartWrite(device, SectorNumber(0), 1);
+  EXPECT_EQ(Read(device, SectorNumber(0)), 0);
   EXPECT_EQ(*status, std::nullopt);
 }
 
 TEST_F(DiskFaultTest, StallEndsWithItsRule) {
   BlockDevice& device = Connect("node");
   AddFault({.kinds = {"write"}, .stall = true});
-  const PendingStatus status = StartWrite(device, 0, 1);
-  EXPECT_EQ(Read(device, 0), 0);
+  const PendingStatus status = StartWrite(device, SectorNumber(0), 1);
+  EXPECT_EQ(Read(device, SectorNumber(0)), 0);
   ClearFaults();
   EXPECT_EQ(WaitForStatus(status), kOk);
 
   const Instant start_time = loop_.Now();
   AddFault({.duration_ns = 100'000'000, .stall = true});
-  EXPECT_EQ(Read(device, 0), 1);
+  EXPECT_EQ(Read(device, SectorNumber(0)), 1);
   EXPECT_GE(loop_.Now() - start_time, 100ms);
 }
 
 TEST_F(DiskFaultTest, LostReplyLeavesTheCommandExecutedOnce) {
   BlockDevice& device = Connect("node", kShortTimeout);
   AddFault({.count = 1, .drop_reply = true});
-  EXPECT_EQ(CompareAndWrite(device, 0, 0, 1), kUnknown);
-  EXPECT_EQ(Read(Connect("reader"), 0), 1);
+  EXPECT_EQ(CompareAndWrite(device, SectorNumber(0), 0, 1), kUnknown);
+  EXPECT_EQ(Read(Connect("reader"), SectorNumber(0)), 1);
   EXPECT_THAT(ReadTrace(), ElementsAre("node caw ok", "reader read ok"));
 }
 
@@ -135,56 +136,57 @@ TEST_F(DiskFaultTest, HeldCommandsAreReleasedInTheRequestedOrder) {
   BlockDevice& device = Connect("node");
   AddFault({.kinds = {"write"}, .hold = true});
   for (const auto& [order, last_value] : {std::pair("arrival", 2), std::pair("reverse", 1)}) {
-    const PendingStatus first = StartWrite(device, 0, 1);
-    const PendingStatus second = StartWrite(device, 0, 2);
+    const PendingStatus first = StartWrite(device, SectorNumber(0), 1);
+    const PendingStatus second = StartWrite(device, SectorNumber(0), 2);
     WaitForHeldCount(2);
     EXPECT_EQ(SendControl({{"action", "release"}, {"order", order}})["released_count"], 2);
     EXPECT_EQ(WaitForStatus(first), kOk);
     EXPECT_EQ(WaitForStatus(second), kOk);
-    EXPECT_EQ(Read(device, 0), last_value);
+    EXPECT_EQ(Read(device, SectorNumber(0)), last_value);
   }
 }
 
 TEST_F(DiskFaultTest, HeldCommandSurvivesItsSenderItsRuleAndANewLogin) {
   AddFault({.hold = true});
-  StartWrite(Connect("node"), 0, 1);
+  StartWrite(Connect("node"), SectorNumber(0), 1);
   WaitForHeldCount(1);
   loop_.DestroyTasks();
   devices_.clear();
   ClearFaults();
   BlockDevice& successor = Connect("node");
-  EXPECT_EQ(Read(successor, 0), 0);
+  EXPECT_EQ(Read(successor, SectorNumber(0)), 0);
   ReleaseHeldCommands();
-  EXPECT_EQ(Read(successor, 0), 1);
+  EXPECT_EQ(Read(successor, SectorNumber(0)), 1);
 }
 
 TEST_F(DiskFaultTest, LateReplyOfATimedOutReadTouchesNoBuffer) {
   BlockDevice& device = Connect("node", kShortTimeout);
   AddFault({.count = 1, .hold = true});
   Sector buffer = MakeSector(7);
-  EXPECT_EQ(loop_.Run(device.Read(0, buffer)), kUnknown);
+  EXPECT_EQ(loop_.Run(device.Read(SectorNumber(0), buffer)), kUnknown);
   ReleaseHeldCommands();
-  EXPECT_EQ(Read(device, 0), 0);
+  EXPECT_EQ(Read(device, SectorNumber(0)), 0);
   EXPECT_EQ(buffer, MakeSector(7));
 }
 
 TEST_F(DiskFaultTest, DrainAbortsTimedOutCommandsButNotAwaitedOnes) {
   BlockDevice& device = Connect("node", 2s);
   AddFault({.kinds = {"write"}, .hold = true});
-  EXPECT_EQ(Write(device, 0, 1), kUnknown);
-  const PendingStatus awaited = StartWrite(device, 1, 1);
+  EXPECT_EQ(Write(device, SectorNumber(0), 1), kUnknown);
+  const PendingStatus awaited = StartWrite(device, SectorNumber(1), 1);
   ASSERT_THAT(loop_.Run(device.Drain()), Succeeds());
   ReleaseHeldCommands();
   EXPECT_EQ(WaitForStatus(awaited), kOk);
-  EXPECT_EQ(Read(device, 0), 0);
+  EXPECT_EQ(Read(device, SectorNumber(0)), 0);
 }
 
 TEST_F(DiskFaultTest, DrainEndsOtherConnectionsOfTheSameNameOnly) {
   BlockDevice& earlier = Connect("node");
   BlockDevice& drainer = Connect("node");
   AddFault({.hold = true});
-  const std::array statuses = {StartWrite(earlier, 0, 1), StartWrite(Connect("node"), 1, 1),
-                               StartWrite(Connect("other"), 2, 1)};
+  const std::array statuses = {StartWrite(earlier, SectorNumber(0), 1),
+                               StartWrite(Connect("node"), SectorNumber(1), 1),
+                               StartWrite(Connect("other"), SectorNumber(2), 1)};
   WaitForHeldCount(3);
   ASSERT_THAT(loop_.Run(drainer.Drain()), Succeeds());
   EXPECT_EQ(WaitForStatus(statuses[0]), kUnknown);
@@ -192,17 +194,17 @@ TEST_F(DiskFaultTest, DrainEndsOtherConnectionsOfTheSameNameOnly) {
   ClearFaults();
   ReleaseHeldCommands();
   EXPECT_EQ(WaitForStatus(statuses[2]), kOk);
-  EXPECT_EQ(Read(earlier, 0), 0);
-  EXPECT_EQ(Read(drainer, 1), 0);
+  EXPECT_EQ(Read(earlier, SectorNumber(0)), 0);
+  EXPECT_EQ(Read(drainer, SectorNumber(1)), 0);
 }
 
 TEST_F(DiskFaultTest, SecondLoginThatReadsDisturbsNothing) {
   BlockDevice& device = Connect("node");
   ASSERT_THAT(loop_.Run(device.Register(1)), Succeeds());
   AddFault({.kinds = {"write"}, .hold = true});
-  const PendingStatus status = StartWrite(device, 0, 1);
+  const PendingStatus status = StartWrite(device, SectorNumber(0), 1);
   WaitForHeldCount(1);
-  EXPECT_EQ(Read(Connect("node"), 0), 0);
+  EXPECT_EQ(Read(Connect("node"), SectorNumber(0)), 0);
   devices_.pop_back();
   ReleaseHeldCommands();
   EXPECT_EQ(WaitForStatus(status), kOk);
@@ -211,15 +213,15 @@ TEST_F(DiskFaultTest, SecondLoginThatReadsDisturbsNothing) {
 TEST_F(DiskFaultTest, OnlyRegistrantsWriteWhileThereAreAny) {
   BlockDevice& member = Connect("member");
   BlockDevice& outsider = Connect("outsider");
-  EXPECT_EQ(Write(outsider, 0, 1), kOk);
+  EXPECT_EQ(Write(outsider, SectorNumber(0), 1), kOk);
   ASSERT_THAT(loop_.Run(member.Register(7)), Succeeds());
-  EXPECT_EQ(Write(outsider, 0, 2), kReservationConflict);
-  EXPECT_EQ(CompareAndWrite(Connect("late"), 0, 1, 2), kReservationConflict);
+  EXPECT_EQ(Write(outsider, SectorNumber(0), 2), kReservationConflict);
+  EXPECT_EQ(CompareAndWrite(Connect("late"), SectorNumber(0), 1, 2), kReservationConflict);
   EXPECT_TRUE(HasErrorCode(loop_.Run(outsider.PreemptAndAbort(7)), EACCES));
-  EXPECT_EQ(Read(outsider, 0), 1);
-  EXPECT_EQ(Write(Connect("member"), 0, 3), kOk);  // The key belongs to the name.
+  EXPECT_EQ(Read(outsider, SectorNumber(0)), 1);
+  EXPECT_EQ(Write(Connect("member"), SectorNumber(0), 3), kOk);  // The key belongs to the name.
   ASSERT_THAT(loop_.Run(member.Register(0)), Succeeds());
-  EXPECT_EQ(Write(outsider, 0, 4), kOk);
+  EXPECT_EQ(Write(outsider, SectorNumber(0), 4), kOk);
 }
 
 TEST_F(DiskFaultTest, PreemptOfAReplacedKeyDoesNotReportAFence) {
@@ -229,7 +231,7 @@ TEST_F(DiskFaultTest, PreemptOfAReplacedKeyDoesNotReportAFence) {
   ASSERT_THAT(loop_.Run(victim.Register(2)), Succeeds());
   ASSERT_THAT(loop_.Run(Connect("shared").Register(3)), Succeeds());
   EXPECT_TRUE(HasErrorCode(loop_.Run(peer.PreemptAndAbort(2)), ENOENT));
-  EXPECT_EQ(Write(victim, 0, 1), kOk);
+  EXPECT_EQ(Write(victim, SectorNumber(0), 1), kOk);
 }
 
 TEST_F(DiskFaultTest, PreemptAbortsQueuedCommandsEvenIfTheVictimRegistersAgain) {
@@ -238,14 +240,14 @@ TEST_F(DiskFaultTest, PreemptAbortsQueuedCommandsEvenIfTheVictimRegistersAgain) 
   ASSERT_THAT(loop_.Run(winner.Register(1)), Succeeds());
   ASSERT_THAT(loop_.Run(victim.Register(2)), Succeeds());
   AddFault({.count = 1, .hold = true});
-  StartWrite(victim, 0, 1);
+  StartWrite(victim, SectorNumber(0), 1);
   WaitForHeldCount(1);
   ASSERT_THAT(loop_.Run(winner.PreemptAndAbort(2)), Succeeds());
-  EXPECT_EQ(Write(victim, 0, 2), kReservationConflict);
+  EXPECT_EQ(Write(victim, SectorNumber(0), 2), kReservationConflict);
   ASSERT_THAT(loop_.Run(victim.Register(3)), Succeeds());
   ASSERT_THAT(loop_.Run(winner.PreemptAndAbort(2)), Succeeds());
   ReleaseHeldCommands();
-  EXPECT_EQ(CompareAndWrite(victim, 0, 0, 3), kOk);
+  EXPECT_EQ(CompareAndWrite(victim, SectorNumber(0), 0, 3), kOk);
   EXPECT_THAT(ReadTrace(),
               ElementsAre("winner register ok", "victim register ok", "winner preempt ok",
                           "victim write reservation_conflict", "victim register ok",
@@ -253,8 +255,8 @@ TEST_F(DiskFaultTest, PreemptAbortsQueuedCommandsEvenIfTheVictimRegistersAgain) 
 }
 
 TEST_F(DiskFaultTest, NamesStayTextInTheTrace) {
-  Read(Connect("a\"\n{b"), 0);
-  Read(Connect("\xFF"), 0);
+  Read(Connect("a\"\n{b"), SectorNumber(0));
+  Read(Connect("\xFF"), SectorNumber(0));
   EXPECT_THAT(ReadTrace(), ElementsAre("a\"\n{b read ok", "\uFFFD read ok"));
 }
 

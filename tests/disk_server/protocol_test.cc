@@ -64,7 +64,7 @@ TEST_F(DiskProtocolTest, MalformedRequestsGetAReasonAndChangeNothing) {
     EXPECT_THAT(SendBytes(login_ + EncodeFrame(header, 1024)), HasSubstr("malformed request"));
   }
   SendBytes(login_ + EncodeFrame({.opcode = Opcode::kWrite, .tag = 2, .payload_size = 1024}, 1023));
-  EXPECT_EQ(Read(device, 0), 0);
+  EXPECT_EQ(Read(device, SectorNumber(0)), 0);
 }
 
 TEST_F(DiskProtocolTest, CorruptedStreamsLeaveTheServerWorking) {
@@ -79,7 +79,7 @@ TEST_F(DiskProtocolTest, CorruptedStreamsLeaveTheServerWorking) {
     corrupted[bit / 8] ^= 1 << (bit % 8);
     SendBytes(corrupted);
   }
-  EXPECT_EQ(CompareAndWrite(Connect("node"), 0, 0, 1), kOk);
+  EXPECT_EQ(CompareAndWrite(Connect("node"), SectorNumber(0), 0, 1), kOk);
 }
 
 TEST_F(DiskProtocolTest, InvalidControlRequestsAreRefused) {
@@ -107,7 +107,7 @@ TEST_F(DiskProtocolTest, TokenIsRequiredOnceTheServerHasOne) {
   EXPECT_THAT(GetOpenError(location_), HasSubstr("wrong token"));
   EXPECT_TRUE(HasErrorCode(disk_server::ClearFaults(location_), EACCES));
   setenv(wire::kTokenVariable, "right", 1);
-  EXPECT_EQ(Write(Connect("node"), 0, 1), kOk);
+  EXPECT_EQ(Write(Connect("node"), SectorNumber(0), 1), kOk);
 }
 
 TEST_F(DiskProtocolTest, OnlyLoopbackDoesWithoutAToken) {
@@ -133,26 +133,27 @@ TEST_F(DiskProtocolTest, RestartLosesSentCommandsAndKeepsUnsentOnes) {
   StartServer();
   BlockDevice& device = Connect("node");
   AddFault({.hold = true});
-  const PendingStatus sent = StartWrite(device, 0, 1);
+  const PendingStatus sent = StartWrite(device, SectorNumber(0), 1);
   WaitForHeldCount(1);
   server_.reset();
   EXPECT_EQ(WaitForStatus(sent), kUnknown);
-  const std::array unsent = {StartWrite(device, 1, 2), StartWrite(device, 2, 3)};
+  const std::array unsent = {StartWrite(device, SectorNumber(1), 2),
+                             StartWrite(device, SectorNumber(2), 3)};
   StartServer();
   EXPECT_EQ(WaitForStatus(unsent[0]), kOk);
   EXPECT_EQ(WaitForStatus(unsent[1]), kOk);
-  EXPECT_EQ(Read(device, 0), 0);
-  EXPECT_EQ(Read(device, 2), 3);
+  EXPECT_EQ(Read(device, SectorNumber(0)), 0);
+  EXPECT_EQ(Read(device, SectorNumber(2)), 3);
 }
 
 TEST_F(DiskProtocolTest, ClientRefusesAnotherLunAtTheSameAddress) {
   StartServer();
   BlockDevice& device = Connect("node", kShortTimeout);
   StartServer();
-  EXPECT_EQ(Write(device, 0, 1), kUnknown);
-  EXPECT_EQ(Write(device, 0, 1), kUnknown);
+  EXPECT_EQ(Write(device, SectorNumber(0), 1), kUnknown);
+  EXPECT_EQ(Write(device, SectorNumber(0), 1), kUnknown);
   EXPECT_TRUE(HasErrorCode(loop_.Run(device.Drain()), EAGAIN));
-  EXPECT_EQ(Read(Connect("other"), 0), 0);
+  EXPECT_EQ(Read(Connect("other"), SectorNumber(0)), 0);
 }
 
 }  // namespace

@@ -61,17 +61,17 @@ class ServerFixture : public testing::Test {
         GetValue(loop_.Run(OpenDevice(loop_, {location_, name, timeout}))));
   }
 
-  IoStatus Write(BlockDevice& device, uint64_t sector, uint8_t value) {
+  IoStatus Write(BlockDevice& device, SectorNumber sector, uint8_t value) {
     return loop_.Run(device.Write(sector, MakeSector(value)));
   }
 
-  IoStatus CompareAndWrite(BlockDevice& device, uint64_t sector, uint8_t expected,
+  IoStatus CompareAndWrite(BlockDevice& device, SectorNumber sector, uint8_t expected,
                            uint8_t desired) {
     return loop_.Run(device.CompareAndWrite(sector, MakeSector(expected), MakeSector(desired)));
   }
 
   // Returns the value of all bytes of the sector.
-  uint8_t Read(BlockDevice& device, uint64_t sector) {
+  uint8_t Read(BlockDevice& device, SectorNumber sector) {
     Sector contents = MakeSector(0xEE);
     EXPECT_EQ(loop_.Run(device.Read(sector, contents)), IoStatus::kOk);
     EXPECT_EQ(contents, MakeSector(contents[0]));
@@ -79,7 +79,7 @@ class ServerFixture : public testing::Test {
   }
 
   // Returns once the write has left, without its reply.
-  PendingStatus StartWrite(BlockDevice& device, uint64_t sector, uint8_t value) {
+  PendingStatus StartWrite(BlockDevice& device, SectorNumber sector, uint8_t value) {
     auto status = std::make_shared<std::optional<IoStatus>>();
     loop_.Spawn(StoreWriteStatus(device, sector, MakeSector(value), status));
     loop_.Run(loop_.Sleep(std::chrono::milliseconds(2)));
@@ -130,7 +130,7 @@ class ServerFixture : public testing::Test {
   std::vector<std::unique_ptr<BlockDevice>> devices_;
 
  private:
-  static Task<> StoreWriteStatus(BlockDevice& device, uint64_t sector, Sector contents,
+  static Task<> StoreWriteStatus(BlockDevice& device, SectorNumber sector, Sector contents,
                                  PendingStatus status) {
     *status = co_await device.Write(sector, contents);
   }

@@ -56,7 +56,7 @@ class DiskServerProcessTest : public ServerFixture {
   }
 
   // Increments a sector until the task is destroyed, and checks that it never goes back.
-  static Task<> CountUp(BlockDevice& device, uint64_t sector, int& count) {
+  static Task<> CountUp(BlockDevice& device, SectorNumber sector, int& count) {
     uint8_t confirmed_value = 0;
     for (Sector current;;) {
       if (co_await device.Read(sector, current) != kOk) {
@@ -79,8 +79,8 @@ TEST_F(DiskServerProcessTest, AcknowledgedCommandsSurviveKillsUnderLoad) {
   StartProcess();
   std::array<int, 8> counts{};
   for (size_t index = 0; index < counts.size(); ++index) {
-    loop_.Spawn(CountUp(Connect(std::to_string(index)), index * (kSectorCount / counts.size()),
-                        counts[index]));
+    loop_.Spawn(CountUp(Connect(std::to_string(index)),
+                        SectorNumber(index * (kSectorCount / counts.size())), counts[index]));
   }
   for (int round = 0; round < 6; ++round) {
     KillAndRestart();
@@ -92,7 +92,7 @@ TEST_F(DiskServerProcessTest, AcknowledgedCommandsSurviveKillsUnderLoad) {
 
 TEST_F(DiskServerProcessTest, CrashPointsLeaveNoneHalfOrAllOfAWrite) {
   StartProcess();
-  uint64_t first_sector = 0;
+  SectorNumber first_sector;
   for (const auto& [point, written_count, result] :
        {std::tuple("before", 0, "crash_before"), std::tuple("middle", 2, "crash_middle"),
         std::tuple("after", 4, "ok")}) {
@@ -114,12 +114,12 @@ TEST_F(DiskServerProcessTest, RegistrationsAndPreemptionsSurviveAKill) {
   ASSERT_THAT(loop_.Run(Connect("winner").Register(UINT64_MAX)), Succeeds());
   ASSERT_THAT(loop_.Run(Connect("winner").PreemptAndAbort(2)), Succeeds());
   KillAndRestart();
-  EXPECT_EQ(Write(Connect("victim"), 0, 1), kReservationConflict);
-  EXPECT_EQ(Write(Connect("winner"), 0, 1), kOk);
+  EXPECT_EQ(Write(Connect("victim"), SectorNumber(0), 1), kReservationConflict);
+  EXPECT_EQ(Write(Connect("winner"), SectorNumber(0), 1), kOk);
   EXPECT_EQ(RunFaultForJson({})["registrations"],
             nlohmann::json({{"", UINT64_MAX}, {"winner", UINT64_MAX}}));
   ASSERT_THAT(loop_.Run(Connect("winner").Register(0)), Succeeds());
-  EXPECT_EQ(Write(Connect("victim"), 0, 2), kReservationConflict);
+  EXPECT_EQ(Write(Connect("victim"), SectorNumber(0), 2), kReservationConflict);
 }
 
 TEST_F(DiskServerProcessTest, PausedServerTimesOutAPartlySentWrite) {
@@ -129,14 +129,14 @@ TEST_F(DiskServerProcessTest, PausedServerTimesOutAPartlySentWrite) {
   const std::vector<uint8_t> data(kMaxTransferSize, 1);
   std::vector<Task<IoStatus>> writes;
   while (writes.size() < 64) {
-    writes.push_back(device.Write(0, data));
+    writes.push_back(device.Write(SectorNumber(0), data));
   }
   EXPECT_THAT(loop_.Run(WhenAll(std::move(writes))), testing::Each(kUnknown));
   process_->SendSignal(SIGCONT);
   WaitUntil([&] { return loop_.Run(device.Drain()).has_value(); });
   BlockDevice& other = Connect("other");
-  ASSERT_EQ(Write(other, 0, 2), kOk);
-  EXPECT_EQ(Read(other, 0), 2);
+  ASSERT_EQ(Write(other, SectorNumber(0), 2), kOk);
+  EXPECT_EQ(Read(other, SectorNumber(0)), 2);
 }
 
 TEST_F(DiskServerProcessTest, FaultCommandAddsReleasesAndClears) {
@@ -145,7 +145,7 @@ TEST_F(DiskServerProcessTest, FaultCommandAddsReleasesAndClears) {
       {"--initiator", "node", "--kind", "write,caw", "--sectors", "4-9", "--hold"})["rules"][0];
   EXPECT_EQ(rule["last_sector"], 9);
   EXPECT_EQ(RunFaultForJson({"--initiator", "other", "--stall"})["id"], 2);
-  const PendingStatus status = StartWrite(Connect("node"), 5, 1);
+  const PendingStatus status = StartWrite(Connect("node"), SectorNumber(5), 1);
   WaitForHeldCount(1);
   EXPECT_THAT(RunFault({}).standard_output,
               HasSubstr(R"(held: initiator="node" kind="write" length=512 sector=5)"));

@@ -52,11 +52,11 @@ class FragmentedWriteTest : public SimulatedVolumeTest,
 
  private:
   void AddFillerUsage(int64_t sign) {
-    Slot slot = ReadRecord<Slot>(Superblock::GetSlotAddress(0));
+    Slot slot = ReadRecord<Slot>(Superblock::GetSlotAddress(SlotIndex(0)));
     for (const BlockMask& blocks : filler_) {
       slot.settled_usage.block_count += sign * static_cast<int64_t>(blocks.count());
     }
-    WriteRecord(Superblock::GetSlotAddress(0), slot);
+    WriteRecord(Superblock::GetSlotAddress(SlotIndex(0)), slot);
   }
 
   std::vector<BlockMask> filler_;

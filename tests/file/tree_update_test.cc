@@ -61,7 +61,7 @@ class TreeUpdateTest : public SimulatedVolumeTest {
 };
 
 TEST_F(TreeUpdateTest, TreeGrowsInHeightAndAHoleRemovesIt) {
-  for (uint64_t block = 0; block < 60; block += 2) {
+  for (uint64_t block(0); block < 60; block += 2) {
     ASSERT_NO_FATAL_FAILURE(UpdateTree(WriteBlocks({block, block + 1}), {}));
   }
   EXPECT_EQ(inode.extents.front().height, 2);

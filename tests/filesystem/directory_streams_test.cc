@@ -17,7 +17,7 @@ class DirectoryStreamsTest : public testing::Test {
   Status SetListing(uint64_t handle, size_t version) {
     const auto listing = std::make_shared<Listing>();
     for (size_t index = 0; index < kEntryCount; ++index) {
-      listing->entries.push_back({MakeName(version, index), {.block = index}});
+      listing->entries.push_back({MakeName(version, index), {.block = BlockNumber(index)}});
     }
     return streams.SetListing(handle, {}, listing);
   }

@@ -15,7 +15,7 @@ class SharedListingsTest : public testing::Test {
  protected:
   struct Arrival {
     Duration time;
-    uint64_t directory_block = 1;
+    BlockNumber directory_block{1};
   };
 
   // Returns the number of the listing that each request got, or 0 for an error.
@@ -34,7 +34,7 @@ class SharedListingsTest : public testing::Test {
   Task<uint64_t> SendRequest(Arrival arrival) {
     co_await runtime_.Sleep(arrival.time);
     const auto listing = co_await listings_.ListDirectory({.block = arrival.directory_block});
-    co_return listing ? (*listing)->parent.block : 0;
+    co_return listing ? (*listing)->parent.block.GetValue() : 0;
   }
 
   Task<SharedListings::ListingResult> ReadListing() {
@@ -43,7 +43,7 @@ class SharedListingsTest : public testing::Test {
     if (number == failing_number) {
       co_return MakeError(EAGAIN);
     }
-    co_return std::make_shared<const Listing>(Listing{.parent = {.block = number}});
+    co_return std::make_shared<const Listing>(Listing{.parent = {.block = BlockNumber(number)}});
   }
 
   VirtualRuntime runtime_;
@@ -57,7 +57,11 @@ TEST_F(SharedListingsTest, RequestsShareOnlyAListingThatStartsAfterThem) {
 }
 
 TEST_F(SharedListingsTest, DirectoriesShareNothing) {
-  EXPECT_THAT(RunRequests({{1ms, 1}, {2ms, 2}, {3ms, 2}, {4ms, 1}}), ElementsAre(1, 2, 4, 3));
+  EXPECT_THAT(RunRequests({{1ms, BlockNumber(1)},
+                           {2ms, BlockNumber(2)},
+                           {3ms, BlockNumber(2)},
+                           {4ms, BlockNumber(1)}}),
+              ElementsAre(1, 2, 4, 3));
 }
 
 TEST_F(SharedListingsTest, ErrorReachesOnlyTheRequestsThatShareIt) {

@@ -37,25 +37,27 @@ class Generator {
  public:
   const SectorStore& Generate() {
     // Mounting in this order gives each node the slot with its index.
-    for (size_t index = 0; index < kSlotCount; ++index) {
+    for (const SlotIndex index : superblock_.GetSlotIndexes()) {
       const std::string name = fmt::format("node-{}", index);
       TestNode& node = nodes_.emplace_back(world_, lun_, world_.AddMachine(), name);
       node.Run(node.filesystem.Mount());
       CHECK(ReadSlot(index).node_name == name);
     }
-    CreateFileTypes(nodes_[kUnmounted]);
-    CreateExtentTrees(nodes_[kUnmounted]);
-    CrashIntoQuarantine(nodes_[kQuarantined]);
-    nodes_[kUnmounted].Run(nodes_[kUnmounted].filesystem.Unmount());
+    CreateFileTypes(GetNode(kUnmounted));
+    CreateExtentTrees(GetNode(kUnmounted));
+    CrashIntoQuarantine(GetNode(kQuarantined));
+    GetNode(kUnmounted).Run(GetNode(kUnmounted).filesystem.Unmount());
     // The remaining steps take less than a lease period, so no further node is taken over.
-    CrashWhileReclaiming(nodes_[kReclaiming]);
-    CrashWhileWaiting(nodes_[kWaiting], CrashWhileWriting(nodes_[kWriting]));
-    CrashWhileUnmounting(nodes_[kRecovering]);
+    CrashWhileReclaiming(GetNode(kReclaiming));
+    CrashWhileWaiting(GetNode(kWaiting), CrashWhileWriting(GetNode(kWriting)));
+    CrashWhileUnmounting(GetNode(kRecovering));
     return lun_.GetStore();
   }
 
  private:
-  [[nodiscard]] Slot ReadSlot(uint32_t index) const {
+  TestNode& GetNode(SlotIndex index) { return nodes_[index.GetValue()]; }
+
+  [[nodiscard]] Slot ReadSlot(SlotIndex index) const {
     return *view_.ReadRecord<Slot>(Superblock::GetSlotAddress(index));
   }
   void WaitUntil(const std::function<bool()>& is_done) { CHECK(world_.RunUntil(is_done, 60s)); }
@@ -171,7 +173,8 @@ class Generator {
     const OpenedFile dirty = CreateFile(node, {root_, "dirty"}, "synced");
     Write(node, dirty, 6, " and unflushed");
 
-    const uint64_t journal = superblock_.GetJournalAddress(ReadSlot(kWriting).incarnation).sector;
+    const SectorNumber journal =
+        superblock_.GetJournalAddress(ReadSlot(kWriting).incarnation).sector;
     bool is_committing = false;
     lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
       plan.is_held = command.sector == journal && command.kind == Command::Kind::kCompareAndWrite;
@@ -217,7 +220,7 @@ int main() try {
   spdlog::set_level(spdlog::level::off);
   diskbound::version1::Generator generator;
   diskbound::Bytes image(diskbound::version1::kDeviceSize);
-  generator.Generate().Read(0, image);
+  generator.Generate().Read(diskbound::SectorNumber(0), image);
   std::cout.write(reinterpret_cast<const char*>(image.data()), std::ssize(image)).flush();
   return std::cout ? EXIT_SUCCESS : EXIT_FAILURE;
 } catch (const std::exception& error) {

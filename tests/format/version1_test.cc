@@ -29,7 +29,7 @@ SectorStore LoadImage() {
       RunCommand({"gzip", "--decompress", "--stdout", path}, std::chrono::minutes(5)).value();
   CHECK(output.exit_code == 0);
   SectorStore store(output.standard_output.size() / kSectorSize);
-  store.Write(0, ViewAsBytes(output.standard_output));
+  store.Write(SectorNumber(0), ViewAsBytes(output.standard_output));
   return store;
 }
 
@@ -72,16 +72,16 @@ class Version1Test : public testing::Test {
     machine.machine_id = 1000;
   }
 
-  [[nodiscard]] Slot ReadSlot(uint32_t index) const {
+  [[nodiscard]] Slot ReadSlot(SlotIndex index) const {
     return view.ReadRecord<Slot>(Superblock::GetSlotAddress(index)).value();
   }
-  [[nodiscard]] Journal ReadJournal(uint32_t slot) const {
+  [[nodiscard]] Journal ReadJournal(SlotIndex slot) const {
     return view.ReadRecord<Journal>(superblock.GetJournalAddress(ReadSlot(slot).incarnation))
         .value();
   }
   [[nodiscard]] std::vector<RecordImage> ReadAllRecords() {
     std::vector<RecordImage> records;
-    for (uint64_t sector = 0; sector < lun.GetStore().GetSectorCount(); ++sector) {
+    for (SectorNumber sector(0); sector < SectorNumber(lun.GetStore().GetSectorCount()); ++sector) {
       if (std::optional<RecordImage> record = view.ReadImage(sector)) {
         records.push_back(std::move(*record));
       }
@@ -103,7 +103,8 @@ class Version1Test : public testing::Test {
   World world{2};
   SimulatedMachine& machine = world.AddMachine();
   SimulatedLun lun{world, LoadImage(), {}};
-  const Superblock superblock = DecodeSuperblock(lun.GetStore().ReadSector(0)).value();
+  const Superblock superblock =
+      DecodeSuperblock(lun.GetStore().ReadSector(SectorNumber(0))).value();
   const VolumeView view{lun.GetStore(), superblock};
   const InodeId root = superblock.GetRootInode();
 };
@@ -127,7 +128,7 @@ TEST_F(Version1Test, HoldsEveryRecordTypeAndUncommittedIntents) {
 TEST_F(Version1Test, EncodesEveryRecordToTheSameBytes) {
   const SectorStore& store = lun.GetStore();
   EXPECT_EQ(EncodeSuperblock(superblock), store.ReadSector(kSuperblockSector));
-  for (uint64_t sector = 0; sector < store.GetSectorCount(); ++sector) {
+  for (SectorNumber sector(0); sector < SectorNumber(store.GetSectorCount()); ++sector) {
     if (std::optional<RecordImage> record = view.ReadImage(sector)) {
       record->body = ReencodeAs<Tombstone, VolumeRecord, Slot, Journal, FlushRequests,
                                 AdoptionMarker, OpenList, Window, OrphanQueue, Region, Group, Inode,
@@ -152,8 +153,8 @@ TEST_F(Version1Test, HoldsEveryKindOfInodeAndBlock) {
       tree_heights.insert(extent.height);
     }
     for (const auto& [name, is_present] :
-         {std::pair{"extended attributes", inode->extended_attributes.block != 0},
-          {"file locks", inode->file_locks.block != 0},
+         {std::pair{"extended attributes", inode->extended_attributes.block != kNoBlock},
+          {"file locks", inode->file_locks.block != kNoBlock},
           {"write lock", inode->writer == ReadSlot(kWriting).incarnation},
           {"reclaim cursor", !inode->reclaim_cursor.empty()}}) {
       if (is_present) {

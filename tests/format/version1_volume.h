@@ -7,19 +7,17 @@
 namespace diskbound::version1 {
 
 // The index of each node's slot, named after the state in which the image shows the node.
-enum SlotIndex : uint8_t {
-  kUnmounted,
-  kQuarantined,
-  // Crashed between two transactions that reclaim one orphan.
-  kReclaiming,
-  // Crashed with a ledger, open files, locks, unflushed writes and two uncommitted transactions.
-  kWriting,
-  // Crashed while it waited for a write lock of kWriting.
-  kWaiting,
-  // Crashed during its unmount.
-  kRecovering,
-  kSlotCount,
-};
+inline constexpr SlotIndex kUnmounted(0);
+inline constexpr SlotIndex kQuarantined(1);
+// Crashed between two transactions that reclaim one orphan.
+inline constexpr SlotIndex kReclaiming(2);
+// Crashed with a ledger, open files, locks, unflushed writes and two uncommitted transactions.
+inline constexpr SlotIndex kWriting(3);
+// Crashed while it waited for a write lock of kWriting.
+inline constexpr SlotIndex kWaiting(4);
+// Crashed during its unmount.
+inline constexpr SlotIndex kRecovering(5);
+inline constexpr uint32_t kSlotCount = 6;
 
 inline constexpr size_t kTileCount = 40;
 inline constexpr size_t kSparseExtentCount = 24;

@@ -21,7 +21,10 @@ inline std::vector<DamageCase> GetFixedRecordDamage() {
   const auto window_address = [](V& v) { return v.superblock.GetWindowAddress(V::kLiveSlot, 0); };
   return {
       {"Superblock", {"bad_superblock"}, 0, [](V& v) { v.FlipBit(kSuperblockSector); }},
-      {"ZeroedSuperblock", {"bad_superblock"}, 0, [](V& v) { v.device.sectors.erase(0); }},
+      {"ZeroedSuperblock",
+       {"bad_superblock"},
+       0,
+       [](V& v) { v.device.sectors.erase(kSuperblockSector); }},
       {"SuperblockCopy", {"bad_superblock"}, 0, [](V& v) { v.FlipBit(kSuperblockCopySector); }},
       {"VolumeRecord",
        {"bad_record"},
@@ -31,8 +34,9 @@ inline std::vector<DamageCase> GetFixedRecordDamage() {
        {"bad_record"},
        0,
        [](V& v) {
-         v.Edit<VolumeRecord>(Superblock::GetVolumeAddress(),
-                              [](VolumeRecord& record) { record.next_incarnation = 1; });
+         v.Edit<VolumeRecord>(Superblock::GetVolumeAddress(), [](VolumeRecord& record) {
+           record.next_incarnation = kFirstIncarnation;
+         });
        }},
       {"Slot",
        {"bad_record"},
@@ -41,7 +45,7 @@ inline std::vector<DamageCase> GetFixedRecordDamage() {
       {"SlotWithUsage",
        {"bad_record", "wrong_usage"},
        0,
-       [](V& v) { v.FlipBit(Superblock::GetSlotAddress(3).sector); }},
+       [](V& v) { v.FlipBit(Superblock::GetSlotAddress(SlotIndex(3)).sector); }},
       {"Journal",
        {"missing_journal"},
        0,
@@ -49,15 +53,17 @@ inline std::vector<DamageCase> GetFixedRecordDamage() {
       {"JournalOfIntent",
        {"missing_journal", "bad_record"},
        0,
-       [](V& v) { v.PutIntent(v.file.GetAddress(), {9, 1}, EncodeBody(v.GetInode(v.file))); }},
+       [](V& v) {
+         v.PutIntent(v.file.GetAddress(), {Incarnation(9), 1}, EncodeBody(v.GetInode(v.file)));
+       }},
       {"AdoptionMarker",
        {"bad_record"},
        0,
-       [](V& v) { v.FlipBit(v.superblock.GetAdoptionMarkerAddress(0).sector); }},
+       [](V& v) { v.FlipBit(v.superblock.GetAdoptionMarkerAddress(SlotIndex(0)).sector); }},
       {"OpenList",
        {"bad_record"},
        0,
-       [](V& v) { v.FlipBit(v.superblock.GetOpenListAddress(2, 0).sector); }},
+       [](V& v) { v.FlipBit(v.superblock.GetOpenListAddress(SlotIndex(2), 0).sector); }},
       {"WindowRecord",
        {"bad_record", "leaked_block"},
        0,
@@ -157,7 +163,7 @@ inline std::vector<DamageCase> GetDirectoryDamage() {
       {"EntryOutOfBounds",
        {"dangling_entry"},
        0,
-       [](V& v) { v.AddEntry(v.outer, {"far", {uint64_t{1} << 47, 1}, DT_REG}); }},
+       [](V& v) { v.AddEntry(v.outer, {"far", {BlockNumber(uint64_t{1} << 47), 1}, DT_REG}); }},
       {"EntryWithOldAllocationId",
        {"dangling_entry"},
        0,
@@ -255,7 +261,7 @@ inline std::vector<DamageCase> GetInodeDamage() {
       {"ExtentOutOfBounds",
        {"bad_extent", "leaked_block", "wrong_usage"},
        1,
-       edit_file([](V&, Inode& inode) { inode.extents[1].block = 1; })},
+       edit_file([](V&, Inode& inode) { inode.extents[1].block = BlockNumber(1); })},
       {"ExtentOverGroupRecords",
        {"bad_extent", "leaked_block", "wrong_usage"},
        1,
@@ -286,7 +292,7 @@ inline std::vector<DamageCase> GetInodeDamage() {
       {"TreeNode",
        {"bad_checksum", "leaked_block", "wrong_usage"},
        1,
-       [](V& v) { v.FlipBit(v.GetInode(v.scene).extents[1].block * kSectorsPerBlock); }},
+       [](V& v) { v.FlipBit(GetFirstSector(v.GetInode(v.scene).extents[1].block)); }},
       {"NodeOffset",
        {"bad_extent"},
        0,
@@ -294,7 +300,7 @@ inline std::vector<DamageCase> GetInodeDamage() {
       {"Attachment",
        {"bad_checksum", "leaked_block", "wrong_usage"},
        0,
-       [](V& v) { v.FlipBit(v.GetInode(v.linked).extended_attributes.block * kSectorsPerBlock); }},
+       [](V& v) { v.FlipBit(GetFirstSector(v.GetInode(v.linked).extended_attributes.block)); }},
       {"OrphanQueue",
        {"bad_record", "leaked_inode", "leaked_block", "wrong_usage"},
        0,
@@ -341,7 +347,7 @@ inline std::vector<DamageCase> GetDamageCases() {
 // damage reaches the logic behind the decoder. The volume record is spared, because a volume that
 // is larger than its device gets no verdict.
 inline void MutateRecords(SampleVolume& volume, std::mt19937_64& random, int count) {
-  std::map<uint64_t, RecordImage> records;
+  std::map<SectorNumber, RecordImage> records;
   for (const auto& [sector, bytes] : volume.device.sectors) {
     auto image = DecodeRecord(bytes, volume.superblock.volume_key, sector);
     if (image && image->body.size() > 1 && !HasType<VolumeRecord>(image->body)) {

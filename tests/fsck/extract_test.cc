@@ -70,11 +70,11 @@ class ExtractTest : public testing::Test, public ExtractedVolume {};
 
 TEST_F(ExtractTest, CopiesEveryFileOfAVolumeThatNoNodeCanJoinAndNeverWrites) {
   Edit<VolumeRecord>(Superblock::GetVolumeAddress(), [&](VolumeRecord& record) {
-    record.next_incarnation = superblock.journal_capacity;
+    record.next_incarnation = superblock.GetEndIncarnation();
     record.is_in_maintenance = true;
   });
   FlipBit(kSuperblockSector);
-  FlipBit(Superblock::GetSlotAddress(2).sector);
+  FlipBit(Superblock::GetSlotAddress(SlotIndex(2)).sector);
   const auto sectors = device.sectors;
   ASSERT_THAT(Extract(), Succeeds());
   EXPECT_THAT(failures, IsEmpty());
@@ -129,11 +129,11 @@ TEST_F(ExtractTest, CopiesOnlyTheGivenPaths) {
 TEST_F(ExtractTest, DamagedFileDoesNotGetItsName) {
   Bytes expected = ReadFile(file);
   std::fill_n(&expected[2 * kBlockSize], 2 * kBlockSize, 0);
-  FlipBit(GetInode(file).extents[1].block * kSectorsPerBlock);
+  FlipBit(GetFirstSector(GetInode(file).extents[1].block));
   ASSERT_THAT(Extract(), Succeeds());
   EXPECT_THAT(failures, ElementsAre(Pair("/outer/inner/file", HasSubstr("first at offset 8192"))));
   EXPECT_FALSE(exists(files / "outer/inner/file"));
-  EXPECT_TRUE(ReadLocalFile(output / "incomplete" / std::to_string(file.block)) == expected);
+  EXPECT_TRUE(ReadLocalFile(output / "incomplete" / fmt::to_string(file.block)) == expected);
 }
 
 TEST_F(ExtractTest, InvalidNameCannotLeaveItsDirectory) {

@@ -54,9 +54,9 @@ class FsckTest : public testing::Test, public SampleVolume {
 };
 
 TEST_F(FsckTest, IgnoresDamagedDataOfDeletedFile) {
-  FlipBit(GetInode(orphan).extents[0].block * kSectorsPerBlock);
+  FlipBit(GetFirstSector(GetInode(orphan).extents[0].block));
   EXPECT_EQ(GetProblems(), "");
-  FlipBit(GetInode(file).extents[0].block * kSectorsPerBlock);
+  FlipBit(GetFirstSector(GetInode(file).extents[0].block));
   EXPECT_THAT(GetProblemTypes(Check()), ElementsAre("bad_checksum"));
 }
 
@@ -125,7 +125,7 @@ TEST_F(FsckTest, AcceptsPartlyReclaimedGarbageAndRemovedDirectory) {
 }
 
 TEST_F(FsckTest, ReadsFileDataOnlyOnRequest) {
-  FlipBit(GetInode(file).extents[2].block * kSectorsPerBlock);
+  FlipBit(GetFirstSector(GetInode(file).extents[2].block));
   EXPECT_TRUE(runtime.Run(CheckVolume(runtime, device))->IsClean());
   const CheckReport report = Check();
   ASSERT_EQ(report.problems.size(), 1);
@@ -136,7 +136,7 @@ TEST_F(FsckTest, ReadsFileDataOnlyOnRequest) {
 TEST_F(FsckTest, BlamesCrossLinkOnFileWithWrongChecksum) {
   for (const auto& [offender, victim] : {std::pair(file, linked), std::pair(linked, file)}) {
     const Inode original = GetInode(offender);
-    const uint64_t block = GetInode(victim).extents[0].block;
+    const BlockNumber block = GetInode(victim).extents[0].block;
     EditInode(offender, [&](Inode& inode) { inode.extents[0].block = block; });
     const CheckReport report = runtime.Run(CheckVolume(runtime, device)).value();
     EXPECT_EQ(report.problems.at(0).type, ProblemType::kCrossLinkedBlock);
@@ -146,7 +146,7 @@ TEST_F(FsckTest, BlamesCrossLinkOnFileWithWrongChecksum) {
 }
 
 TEST_F(FsckTest, TreatsUnreadableSectorAsDamage) {
-  const uint64_t sector = FindLeaf(tiles, "0.png").sector;
+  const SectorNumber sector = FindLeaf(tiles, "0.png").sector;
   const size_t entry_count = Get<LeafBucket>(FindLeaf(tiles, "0.png")).entries.size();
   device.intercept = [&](const Command& command) {
     const bool is_hit = sector - command.sector < command.GetSize() / kSectorSize;

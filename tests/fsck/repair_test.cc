@@ -88,7 +88,7 @@ TEST(RepairInterruptionTest, SecondRunFinishesAfterAnyWrite) {
     volume.FlipBit(kSuperblockSector);
     volume.FlipBit(volume.outer.GetAddress(kRootBucketIndex).sector);
     volume.FlipBit(volume.superblock.GetGroupAddress(0).sector);
-    volume.FlipBit(volume.GetInode(volume.scene).extents[1].block * kSectorsPerBlock);
+    volume.FlipBit(GetFirstSector(volume.GetInode(volume.scene).extents[1].block));
     volume.FlipBit(volume.orphan_queue.sector);
     int write_count = 0;
     volume.device.intercept = [&](const Command& command) -> std::optional<IoStatus> {
@@ -158,15 +158,15 @@ TEST_F(RepairTest, RefusesUnreadableMetadata) {
 }
 
 TEST_F(RepairTest, RefusesDeviceThatSomethingElseHasFormatted) {
-  for (uint64_t sector = 0; sector < 34; ++sector) {
+  for (SectorNumber sector(0); sector < SectorNumber(34); ++sector) {
     device.sectors[sector].fill('x');
   }
   ExpectRefusal(EMEDIUMTYPE);
   // LVM and ext4 leave sector 0 zero.
-  device.sectors.erase(0);
+  device.sectors.erase(kSuperblockSector);
   ExpectRefusal(EMEDIUMTYPE);
   device.intercept = nullptr;
-  for (uint64_t sector = 0; sector < kSectorsPerBlock; ++sector) {
+  for (SectorNumber sector(0); sector < SectorNumber(kSectorsPerBlock); ++sector) {
     device.sectors.erase(sector);
   }
   EXPECT_EQ(FormatProblems(RunRepair(*this).value().after), "");
@@ -243,14 +243,14 @@ TEST_F(RepairTest, SalvagedFileKeepsItsReadableRanges) {
   Bytes expected = ReadFile(scene);
   const Extent lost = GetInode(scene).extents[0];
   std::fill_n(expected.begin(), GetInode(scene).extents[1].file_block * kBlockSize, 0);
-  FlipBit(lost.block * kSectorsPerBlock);
+  FlipBit(GetFirstSector(lost.block));
   const RepairReport report = RunRepair(*this).value();
   EXPECT_FALSE(ListDirectory(root).contains("scene"));
   EXPECT_TRUE(ReadAllFiles().at(report.salvaged_paths.at(0)) == expected);
 }
 
 TEST_F(RepairTest, LeavesDamagedDataInPlace) {
-  FlipBit(GetInode(file).extents[0].block * kSectorsPerBlock);
+  FlipBit(GetFirstSector(GetInode(file).extents[0].block));
   const RepairReport report = RunRepair(*this).value();
   ASSERT_THAT(GetProblemTypes(report.after), ElementsAre("bad_checksum"));
   EXPECT_EQ(report.after.problems[0].path, "/outer/inner/file");

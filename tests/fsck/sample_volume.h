@@ -13,8 +13,8 @@ namespace diskbound {
 
 struct SampleVolume : VolumeBuilder {
   static constexpr size_t kTileCount = 60;
-  static constexpr uint32_t kLiveSlot = 0;
-  static constexpr uint32_t kQuarantinedSlot = 1;
+  static constexpr SlotIndex kLiveSlot{0};
+  static constexpr SlotIndex kQuarantinedSlot{1};
 
   explicit SampleVolume(uint64_t seed = 0) : VolumeBuilder(64 << 20, kSmallFormat, seed) {
     for (size_t index = 0; index < kTileCount; ++index) {
@@ -65,8 +65,8 @@ struct SampleVolume : VolumeBuilder {
   RecordAddress orphan_queue = superblock.GetOrphanQueueAddress(kLiveSlot, 1);
   Incarnation live = AddNodeSlot(kLiveSlot, SlotState::kLive);
   Incarnation quarantined = AddNodeSlot(kQuarantinedSlot, SlotState::kQuarantined);
-  uint64_t window_block = AddWindow(kLiveSlot, 10);
-  uint64_t quarantined_block = AddWindow(kQuarantinedSlot, 20);
+  BlockNumber window_block = AddWindow(kLiveSlot, 10);
+  BlockNumber quarantined_block = AddWindow(kQuarantinedSlot, 20);
 };
 
 inline std::string FormatProblems(const CheckReport& report) {

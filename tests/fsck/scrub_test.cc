@@ -22,7 +22,7 @@ class ScrubTest : public testing::Test, public SampleVolume {
   }
 
   // Acts as a node that changes the volume just before the first read of `sector`.
-  void ChangeBeforeRead(uint64_t sector, std::function<void()> change) {
+  void ChangeBeforeRead(SectorNumber sector, std::function<void()> change) {
     device.intercept = [=, this](const Command& command) {
       if (command.sector == sector && !std::exchange(has_changed, true)) {
         change();
@@ -33,7 +33,7 @@ class ScrubTest : public testing::Test, public SampleVolume {
 
   ScrubReport report;
   bool has_changed = false;
-  uint64_t data_sector = GetInode(file).extents[1].block * kSectorsPerBlock;
+  SectorNumber data_sector = GetFirstSector(GetInode(file).extents[1].block);
 };
 
 TEST_F(ScrubTest, ReadsAllReachableDataAndNeverWrites) {
@@ -48,8 +48,8 @@ TEST_F(ScrubTest, ReadsAllReachableDataAndNeverWrites) {
 
 TEST_F(ScrubTest, NamesDamagedFiles) {
   FlipBit(data_sector);
-  FlipBit(GetInode(scene).extents[1].block * kSectorsPerBlock);
-  FlipBit(GetInode(linked).extended_attributes.block * kSectorsPerBlock);
+  FlipBit(GetFirstSector(GetInode(scene).extents[1].block));
+  FlipBit(GetFirstSector(GetInode(linked).extended_attributes.block));
   FlipBit(FindLeaf(tiles, "0.png").sector);
   FlipBit(AddFile(outer, "inode").GetAddress().sector);
   FlipBit(AddDirectory(outer, "bucket").GetAddress(kRootBucketIndex).sector);
@@ -103,7 +103,7 @@ TEST_F(ScrubTest, IgnoresFileThatWasDeleted) {
 
 TEST_F(ScrubTest, FollowsBucketsThatMerged) {
   const InodeId tile = ListDirectory(tiles).at("0.png");
-  FlipBit(GetInode(tile).extents[0].block * kSectorsPerBlock);
+  FlipBit(GetFirstSector(GetInode(tile).extents[0].block));
   ChangeBeforeRead(GetTileBucket(0).sector, [&] {
     for (size_t index = 0; index < kSectorsPerBlock; ++index) {
       Put(GetTileBucket(index), Tombstone());
@@ -115,8 +115,8 @@ TEST_F(ScrubTest, FollowsBucketsThatMerged) {
 
 TEST_F(ScrubTest, ConfirmsDamageInFileThatChangesElsewhere) {
   FlipBit(data_sector);
-  const uint64_t other_sector = GetInode(file).extents[0].block * kSectorsPerBlock;
-  uint64_t trigger_sector = other_sector;
+  const SectorNumber other_sector = GetFirstSector(GetInode(file).extents[0].block);
+  SectorNumber trigger_sector = other_sector;
   device.intercept = [&](const Command& command) {
     if (command.sector == trigger_sector) {
       EditInode(file, [](Inode& inode) { ++inode.change_time; });

@@ -43,9 +43,9 @@ Task<> SendRequests(EventLoop& loop, uint16_t port) {
   // On the heap, where the address sanitizer sees its bounds.
   std::vector<uint8_t> destination(kSectorSize);
   std::vector<Task<>> requests;
-  requests.push_back(Await(device.Read(0, destination)));
-  requests.push_back(Await(device.Write(1, source)));
-  requests.push_back(Await(device.CompareAndWrite(2, source, source)));
+  requests.push_back(Await(device.Read(SectorNumber(0), destination)));
+  requests.push_back(Await(device.Write(SectorNumber(1), source)));
+  requests.push_back(Await(device.CompareAndWrite(SectorNumber(2), source, source)));
   requests.push_back(Await(device.Register(1)));
   requests.push_back(Await(device.PreemptAndAbort(2)));
   requests.push_back(Await(device.Drain()));

@@ -31,11 +31,12 @@ void CheckBlock(const Bytes& block) {
 void CheckRecord(Sector sector) {
   const uint64_t checksum = ComputeChecksum(std::span(sector).subspan(sizeof(checksum)), 0);
   std::memcpy(sector.data(), &checksum, sizeof(checksum));
-  if (const std::optional<RecordImage> record = DecodeRecord(sector, 0, 0)) {
-    const RecordImage copy = DecodeRecord(EncodeRecord(*record, 0, 0), 0, 0).value();
+  if (const std::optional<RecordImage> record = DecodeRecord(sector, 0, SectorNumber(0))) {
+    const RecordImage copy =
+        DecodeRecord(EncodeRecord(*record, 0, SectorNumber(0)), 0, SectorNumber(0)).value();
     CHECK(copy.allocation_id == record->allocation_id && copy.stamp == record->stamp &&
           copy.body == record->body && copy.previous_body == record->previous_body);
-    CHECK(!DecodeRecord(sector, 0, 1));
+    CHECK(!DecodeRecord(sector, 0, SectorNumber(1)));
   }
 }
 
@@ -51,7 +52,7 @@ void CheckSuperblock(Sector sector) {
     CHECK(EncodeSuperblock(DecodeSuperblock(encoded).value()) == encoded);
     CHECK(superblock->GetHeartbeatInterval() > Duration::zero());
     CHECK(superblock->GetCapacity(1) > 0);
-    CHECK(superblock->GetJournalAddress(superblock->journal_capacity - 1).sector <
+    CHECK(superblock->GetJournalAddress(superblock->GetEndIncarnation() - 1).sector <
           superblock->GetGroupAddress(0).sector);
   }
 }

@@ -75,8 +75,8 @@ SampleVolume::SampleVolume()
 
 void SampleVolume::FindTargets() {
   targets_.push_back({Target::Kind::kSuperblock, kSuperblockSector, 100});
-  const uint64_t end = superblock_.GetFirstBlock(kGroupCount) * kSectorsPerBlock;
-  for (uint64_t sector = 0; sector < end; ++sector) {
+  const SectorNumber end = GetFirstSector(superblock_.GetFirstBlock(kGroupCount));
+  for (SectorNumber sector(0); sector < end; ++sector) {
     const Sector bytes = store_.ReadSector(sector);
     const std::optional<RecordImage> record = DecodeRecord(bytes, superblock_.volume_key, sector);
     if (!record) {
@@ -89,18 +89,18 @@ void SampleVolume::FindTargets() {
       AddBlock(extent.block, extent.height);
     }
     for (const Attachment& attachment : {inode.extended_attributes, inode.file_locks}) {
-      if (attachment.block != 0) {
-        targets_.push_back({Target::Kind::kBlock, attachment.block * kSectorsPerBlock, 32});
+      if (attachment.block != kNoBlock) {
+        targets_.push_back({Target::Kind::kBlock, GetFirstSector(attachment.block), 32});
       }
     }
   }
 }
 
-void SampleVolume::AddBlock(uint64_t block, uint8_t height) {
+void SampleVolume::AddBlock(BlockNumber block, uint8_t height) {
   if (height > 0) {
     Bytes bytes(kBlockSize);
-    store_.Read(block * kSectorsPerBlock, bytes);
-    targets_.push_back({Target::Kind::kBlock, block * kSectorsPerBlock, GetUsedSize(bytes)});
+    store_.Read(GetFirstSector(block), bytes);
+    targets_.push_back({Target::Kind::kBlock, GetFirstSector(block), GetUsedSize(bytes)});
     const ExtentNode node = DecodeBlock<ExtentNode>(bytes).value();
     for (const Extent& entry : node.entries) {
       AddBlock(entry.block, entry.height);
@@ -120,7 +120,7 @@ void SampleVolume::ApplyChange(SectorStore& store, const Target& target,
     std::memcpy(&bytes[kSectorSize - kChecksumSize], &checksum, kChecksumSize);
   } else if (target.kind == Target::Kind::kRecord) {
     const uint64_t checksum =
-        ComputeChecksum(std::span(bytes).subspan(kChecksumSize), key + target.sector);
+        ComputeChecksum(std::span(bytes).subspan(kChecksumSize), key + target.sector.GetValue());
     std::memcpy(bytes.data(), &checksum, kChecksumSize);
   }
   store.Write(target.sector, bytes);
@@ -142,7 +142,7 @@ SectorStore SampleVolume::ApplyEdits(std::span<const VolumeEdit> edits) const {
   for (const VolumeEdit& edit : edits) {
     const Target& target = targets_[edit.target_index % targets_.size()];
     const auto read_record = [&](size_t index) {
-      const uint64_t sector = targets_[index % targets_.size()].sector;
+      const SectorNumber sector = targets_[index % targets_.size()].sector;
       return DecodeRecord(store.ReadSector(sector), superblock_.volume_key, sector);
     };
     std::optional<RecordImage> record = read_record(edit.target_index);

@@ -31,13 +31,13 @@ class SampleVolume {
     enum class Kind : uint8_t { kSuperblock, kRecord, kBlock };
 
     Kind kind;
-    uint64_t sector;
+    SectorNumber sector;
     // Without the padding.
     size_t used_size;
   };
 
   void FindTargets();
-  void AddBlock(uint64_t block, uint8_t height);
+  void AddBlock(BlockNumber block, uint8_t height);
   void ApplyChange(SectorStore& store, const Target& target,
                    const std::function<void(std::span<uint8_t>)>& change) const;
 

@@ -11,8 +11,10 @@ int main(int argument_count, char** arguments) {
   CHECK(device.has_value());
   Sector contents;
   contents.fill(0x5a);
-  const IoStatus status = loop.Run((*device)->Execute(
-      {.kind = Command::Kind::kWrite, .sector = std::stoull(arguments[3]), .source = contents}));
+  const IoStatus status =
+      loop.Run((*device)->Execute({.kind = Command::Kind::kWrite,
+                                   .sector = SectorNumber(std::stoull(arguments[3])),
+                                   .source = contents}));
   loop.DestroyTasks();
   CHECK(status == IoStatus::kOk);
 }

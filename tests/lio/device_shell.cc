@@ -37,7 +37,7 @@ std::vector<uint8_t> MakePattern(uint64_t value, size_t size) {
 }
 
 // Replies with the value of the pattern.
-Task<std::string> ReadPattern(BlockDevice& device, uint64_t sector, size_t size) {
+Task<std::string> ReadPattern(BlockDevice& device, SectorNumber sector, size_t size) {
   std::vector<uint8_t> data(size);
   if (const IoStatus status = co_await device.Read(sector, data); status != IoStatus::kOk) {
     co_return FormatStatus(status);
@@ -47,11 +47,11 @@ Task<std::string> ReadPattern(BlockDevice& device, uint64_t sector, size_t size)
   co_return data == MakePattern(value, size) ? std::to_string(value) : "corrupt";
 }
 
-Task<IoStatus> WritePattern(BlockDevice& device, uint64_t sector, uint64_t value, size_t size) {
+Task<IoStatus> WritePattern(BlockDevice& device, SectorNumber sector, uint64_t value, size_t size) {
   co_return co_await device.Write(sector, MakePattern(value, size), Priority::kData);
 }
 
-Task<IoStatus> SwapPattern(BlockDevice& device, uint64_t sector, uint64_t expected,
+Task<IoStatus> SwapPattern(BlockDevice& device, SectorNumber sector, uint64_t expected,
                            uint64_t desired) {
   co_return co_await device.Execute({.kind = Command::Kind::kCompareAndWrite,
                                      .priority = Priority::kHeartbeat,
@@ -60,7 +60,7 @@ Task<IoStatus> SwapPattern(BlockDevice& device, uint64_t sector, uint64_t expect
                                      .expected = MakePattern(expected, kSectorSize)});
 }
 
-Task<std::string> IncrementCounter(BlockDevice& device, uint64_t sector, uint64_t count) {
+Task<std::string> IncrementCounter(BlockDevice& device, SectorNumber sector, uint64_t count) {
   while (count > 0) {
     const uint64_t value = std::stoull(co_await ReadPattern(device, sector, kSectorSize));
     const IoStatus status = co_await SwapPattern(device, sector, value, value + 1);
@@ -74,14 +74,16 @@ Task<std::string> IncrementCounter(BlockDevice& device, uint64_t sector, uint64_
 
 // Writes `count` adjacent extents at once, sends a heartbeat to sector 1 behind them, and verifies
 // the extents. Replies with the number of writes that completed before the heartbeat.
-Task<std::string> WriteExtents(BlockDevice& device, uint64_t sector, uint64_t count, size_t size) {
+Task<std::string> WriteExtents(BlockDevice& device, SectorNumber sector, uint64_t count,
+                               size_t size) {
   uint64_t completed_count = 0;
   const auto write = [&](uint64_t index) -> Task<> {
-    co_await WritePattern(device, sector + index * size / kSectorSize, sector + index, size);
+    co_await WritePattern(device, sector + index * size / kSectorSize, sector.GetValue() + index,
+                          size);
     ++completed_count;
   };
   const auto send_heartbeat = [&]() -> Task<std::string> {
-    const IoStatus status = co_await SwapPattern(device, 1, 0, 0);
+    const IoStatus status = co_await SwapPattern(device, SectorNumber(1), 0, 0);
     co_return status == IoStatus::kOk ? std::to_string(completed_count) : FormatStatus(status);
   };
   const auto write_all = [&]() -> Task<bool> {
@@ -96,7 +98,7 @@ Task<std::string> WriteExtents(BlockDevice& device, uint64_t sector, uint64_t co
   const std::string reply = (co_await WhenBoth(write_all(), send_heartbeat())).second;
   for (uint64_t index = 0; index < count; ++index) {
     if (co_await ReadPattern(device, sector + index * size / kSectorSize, size) !=
-        std::to_string(sector + index)) {
+        std::to_string(sector.GetValue() + index)) {
       co_return "corrupt";
     }
   }
@@ -110,20 +112,20 @@ Task<std::string> RunRequest(BlockDevice& device, std::string request) {
   uint64_t third = 0;
   std::istringstream(request) >> operation >> first >> second >> third;
   if (operation == "read") {
-    co_return co_await ReadPattern(device, first, std::max(second, kSectorSize));
+    co_return co_await ReadPattern(device, SectorNumber(first), std::max(second, kSectorSize));
   }
   if (operation == "write") {
     co_return FormatStatus(
-        co_await WritePattern(device, first, second, std::max(third, kSectorSize)));
+        co_await WritePattern(device, SectorNumber(first), second, std::max(third, kSectorSize)));
   }
   if (operation == "swap") {
-    co_return FormatStatus(co_await SwapPattern(device, first, second, third));
+    co_return FormatStatus(co_await SwapPattern(device, SectorNumber(first), second, third));
   }
   if (operation == "increment") {
-    co_return co_await IncrementCounter(device, first, second);
+    co_return co_await IncrementCounter(device, SectorNumber(first), second);
   }
   if (operation == "write-extents") {
-    co_return co_await WriteExtents(device, first, second, third);
+    co_return co_await WriteExtents(device, SectorNumber(first), second, third);
   }
   if (operation == "register") {
     co_return FormatStatus(co_await device.Register(first));

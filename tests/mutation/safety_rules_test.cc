@@ -20,8 +20,8 @@ class SafetyRuleTest : public FencingModeTest {
   }
 
   // Applies `plan` to the next command of the node with this kind and a sector in the range.
-  void PlanCommand(size_t node_index, Command::Kind kind, uint64_t first_sector,
-                   uint64_t last_sector, const CommandPlan& plan) {
+  void PlanCommand(size_t node_index, Command::Kind kind, SectorNumber first_sector,
+                   SectorNumber last_sector, const CommandPlan& plan) {
     cluster.RecordFault(lease_period);
     ++planned_count_;
     cluster.GetHooks().intercept_command =
@@ -53,7 +53,7 @@ class SafetyRuleTest : public FencingModeTest {
   // and overwrites the intent, and node 0 forgets it, before node 1 has resolved it.
   void LookUpForgottenIntent(bool caches_journal) {
     const EntryName entry = {root, "a"};
-    const uint64_t leaf_sector = root.GetAddress(kRootBucketIndex).sector;
+    const SectorNumber leaf_sector = root.GetAddress(kRootBucketIndex).sector;
     const Superblock& superblock = cluster.GetSuperblock();
     PlanCommand(0, Command::Kind::kCompareAndWrite, leaf_sector, leaf_sector,
                 {.reply_delay = 1s, .is_reply_lost = true});
@@ -61,8 +61,8 @@ class SafetyRuleTest : public FencingModeTest {
     if (caches_journal) {
       PlanCommand(1, Command::Kind::kRead, leaf_sector, leaf_sector, {.reply_delay = 5s});
     } else {
-      PlanCommand(1, Command::Kind::kRead, superblock.GetJournalAddress(0).sector,
-                  superblock.GetJournalAddress(superblock.journal_capacity - 1).sector,
+      PlanCommand(1, Command::Kind::kRead, superblock.GetJournalTableSector(),
+                  superblock.GetJournalAddress(superblock.GetEndIncarnation() - 1).sector,
                   {.request_delay = 5s});
     }
     const auto lookup = Start(1, {.type = kLookup, .entry = entry});
@@ -151,7 +151,7 @@ TEST_P(SafetyRuleTest, CrossingMovesFromDifferentParentsFormNoCycle) {
   const EntryName right = {MakeDirectory(cluster, 2, {root, "y"}), "right"};
   const InodeId left_id = MakeDirectory(cluster, 2, left);
   const InodeId right_id = MakeDirectory(cluster, 2, right);
-  const uint64_t sector = left_id.GetAddress().sector;
+  const SectorNumber sector = left_id.GetAddress().sector;
   PlanCommand(0, Command::Kind::kCompareAndWrite, sector, sector, {.request_delay = 1s});
   const auto first = Start(0, {.type = kRename, .entry = left, .target = {right_id, "moved"}});
   const auto second = world.Start(
@@ -171,7 +171,8 @@ TEST_P(SafetyRuleTest, HolderOfAVoidLockDoesNotAnswerFromMemory) {
   const auto read =
       world.Start(*cluster.GetNode(0).process,
                   cluster.Execute(0, {.type = kRead, .opener = &holder, .offset = 0, .size = 200}));
-  PlanCommand(0, Command::Kind::kCompareAndWrite, 0, UINT64_MAX, {.request_delay = 1s});
+  PlanCommand(0, Command::Kind::kCompareAndWrite, SectorNumber(0), SectorNumber(UINT64_MAX),
+              {.request_delay = 1s});
   cluster.ResumeNode(0);
   world.RunFor(lease_period);
   EXPECT_EQ(read->value()->error, EIO);
@@ -189,7 +190,8 @@ TEST_P(SafetyRuleTest, RenamedFileSurvivesACrash) {
 
 TEST_P(SafetyRuleTest, RestartedHostDrainsBeforeItFreesItsWindow) {
   const Operation& opener = CreateFile(cluster, 0, {root, "unsynced"}, 100'000);
-  PlanCommand(0, Command::Kind::kWrite, 0, UINT64_MAX, {.is_held = true});
+  PlanCommand(0, Command::Kind::kWrite, SectorNumber(0), SectorNumber(UINT64_MAX),
+              {.is_held = true});
   Start(0, {.type = kSync, .opener = &opener});
   cluster.CrashNode(0);
   ASSERT_OK(cluster.MountAll());
@@ -213,7 +215,7 @@ TEST(LateRecovererTest, DoesNotFreeAWindowAgainAfterItsBlocksWereReused) {
   std::optional<size_t> late_index;
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
     const Superblock& superblock = cluster.GetSuperblock();
-    for (uint32_t slot = 0; slot < superblock.slot_count && !late_index; ++slot) {
+    for (SlotIndex slot(0); slot < SlotIndex(superblock.slot_count) && !late_index; ++slot) {
       if (cluster.GetTakeoverCount() > 0 && command.kind == Command::Kind::kRead &&
           command.sector == superblock.GetWindowAddress(slot, 0).sector) {
         plan.reply_delay = 3 * lease_period;

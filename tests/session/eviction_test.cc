@@ -18,7 +18,7 @@ class EvictionTest : public testing::TestWithParam<bool> {
     return cluster_.GetWorld().Run(process_, EvictNode(process_, device_, name));
   }
   Result<std::vector<RecoveredSlot>> Release(const std::string& name,
-                                             std::optional<uint32_t> slot_index = {}) {
+                                             std::optional<SlotIndex> slot_index = {}) {
     return cluster_.GetWorld().Run(process_,
                                    ReleaseQuarantine(process_, device_, name, slot_index));
   }
@@ -70,7 +70,7 @@ TEST_P(EvictionTest, FlushAgreesWithRenameIfTheCommitIsAnsweredAfterTheTakeover)
   const Operation& file =
       cluster_.Run(0, {.type = OperationType::kCreate, .entry = entry, .flags = O_RDWR});
   ASSERT_EQ(cluster_.Run(0, {.type = OperationType::kWrite, .opener = &file, .size = 10}).error, 0);
-  const uint64_t journal_sector =
+  const SectorNumber journal_sector =
       cluster_.GetSuperblock().GetJournalAddress(file.incarnation).sector;
   bool is_delayed = false;
   cluster_.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
@@ -110,7 +110,7 @@ TEST_P(QuarantineReleaseTest, QuarantinesOfDifferentHostsNeedSlotIndex) {
   const RecoveredSlot second = Evict(node.name).value().at(0);
 
   EXPECT_THAT(Release(node.name).error().message, testing::HasSubstr("different hosts"));
-  EXPECT_TRUE(HasErrorCode(Release(node.name, 7), ENOENT));
+  EXPECT_TRUE(HasErrorCode(Release(node.name, SlotIndex(7)), ENOENT));
   EXPECT_EQ(GetQuarantinedBlockCount(),
             first.quarantined_block_count + second.quarantined_block_count);
   EXPECT_EQ(Release(node.name, second.index).value().size(), 1);

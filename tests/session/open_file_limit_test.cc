@@ -136,7 +136,7 @@ TEST_P(OpenFileLimitTest, KeepsFilesWhoseOpenListIsCorruptedAfterItsPublication)
   constexpr size_t kListedCount = Slot::kMaxOpenInodeCount + 2;
   const Openers openers = CreateOrphans(kListedCount, {1});
   ASSERT_EQ(CountOrphansAfterReclamation(), kListedCount);
-  const uint64_t sector = superblock.GetOpenListAddress(FindSlotIndex(cluster, 1), 0).sector;
+  const SectorNumber sector = superblock.GetOpenListAddress(FindSlotIndex(cluster, 1), 0).sector;
   const auto flip_bits = [&] {
     for (uint32_t index = 0; index < superblock.open_record_count; ++index) {
       cluster.GetLun().GetStore().FlipBit(sector + index, 0);

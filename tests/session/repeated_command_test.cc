@@ -25,7 +25,7 @@ class RepeatingDevice final : public BlockDevice {
   Task<Status> Register(uint64_t key) override { return device_.Register(key); }
   Task<Status> PreemptAndAbort(uint64_t key) override { return device_.PreemptAndAbort(key); }
 
-  std::optional<uint64_t> repeated_sector;
+  std::optional<SectorNumber> repeated_sector;
 
  private:
   BlockDevice& device_;
@@ -41,7 +41,7 @@ TEST(RepeatedCommandTest, CommitThatLandedBeforeAReservationConflictSucceeds) {
   EXPECT_TRUE(world.Run(process, FormatVolume(process, device, {.slot_count = 2, .force = true})));
   EXPECT_TRUE(world.Run(process, filesystem.Mount()));
 
-  device.repeated_sector = filesystem.GetSuperblock().GetJournalAddress(1).sector;
+  device.repeated_sector = filesystem.GetSuperblock().GetJournalAddress(Incarnation(1)).sector;
   const EntryName entry = {filesystem.GetSuperblock().GetRootInode(), "directory"};
   const Credentials root;
   EXPECT_TRUE(world.Run(process, filesystem.MakeNode(root, entry, S_IFDIR)));

@@ -172,14 +172,15 @@ TEST_P(SlotDamageTest, EvictClosesTheJournal) {
 }
 
 TEST_P(SlotDamageTest, RecordInTheAreaOfAVictimDoesNotStopItsRecovery) {
-  const RecordAddress area = superblock.GetFlushRequestsAddress(0);
-  for (const RecordAddress record :
-       {superblock.GetAdoptionMarkerAddress(0), superblock.GetWindowAddress(0, 0),
-        superblock.GetOrphanQueueAddress(0, 0), GetSlotBackupAddress(superblock, 0),
-        GetPinListAddress(superblock, 0, 0)}) {
+  const RecordAddress area = superblock.GetFlushRequestsAddress(SlotIndex(0));
+  for (const RecordAddress record : {superblock.GetAdoptionMarkerAddress(SlotIndex(0)),
+                                     superblock.GetWindowAddress(SlotIndex(0), 0),
+                                     superblock.GetOrphanQueueAddress(SlotIndex(0), 0),
+                                     GetSlotBackupAddress(superblock, SlotIndex(0)),
+                                     GetPinListAddress(superblock, SlotIndex(0), 0)}) {
     const uint64_t offset = record.sector - area.sector;
     SCOPED_TRACE(offset);
-    const uint32_t slot = FindSlotIndex(cluster, 1);
+    const SlotIndex slot = FindSlotIndex(cluster, 1);
     const RecordAddress address = {superblock.GetFlushRequestsAddress(slot).sector + offset};
     CreateOrphan(1);
     cluster.GetWorld().RunFor(2 * superblock.GetHeartbeatInterval());

@@ -6,10 +6,10 @@
 namespace diskbound {
 
 // The node must have a live slot that is intact.
-inline uint32_t FindSlotIndex(SimulatedCluster& cluster, size_t node_index) {
+inline SlotIndex FindSlotIndex(SimulatedCluster& cluster, size_t node_index) {
   const VolumeView view(cluster.GetLun().GetStore(), cluster.GetSuperblock());
-  for (uint32_t index = 0;; ++index) {
-    CHECK(index < cluster.GetSuperblock().slot_count);
+  for (SlotIndex index(0);; ++index) {
+    CHECK(index < SlotIndex(cluster.GetSuperblock().slot_count));
     const Slot slot = view.ReadRecord<Slot>(Superblock::GetSlotAddress(index)).value_or(Slot());
     if (slot.state == SlotState::kLive && slot.node_name == cluster.GetNode(node_index).name) {
       return index;

@@ -40,7 +40,7 @@ class SpacePressureTest : public testing::Test {
     bool is_observed = false;
     for (int step = 0; step < 20; ++step) {
       cluster.GetWorld().RunFor(cluster.GetLeasePeriod() / 40);
-      for (uint32_t index = 0; index < cluster.GetSuperblock().slot_count; ++index) {
+      for (const SlotIndex index : cluster.GetSuperblock().GetSlotIndexes()) {
         is_observed |= view.ReadRecord<Slot>(Superblock::GetSlotAddress(index)).value().needs_space;
       }
     }

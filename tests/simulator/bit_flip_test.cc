@@ -123,12 +123,13 @@ void PopulateVolume(SimulatedCluster& cluster) {
 }
 
 // Data checksums cover whole extents, so the address may be that of an extent's first block.
-bool ContainsAddress(const std::string& log, uint64_t sector, bool is_record) {
+bool ContainsAddress(const std::string& log, SectorNumber sector, bool is_record) {
   static const std::regex pattern("sector ([0-9]+)");
   const uint64_t tolerance = is_record ? 0 : kMaxExtentBlockCount * kSectorsPerBlock;
-  return std::any_of(
-      std::sregex_iterator(log.begin(), log.end(), pattern), std::sregex_iterator(),
-      [&](const std::smatch& match) { return sector - std::stoull(match[1]) <= tolerance; });
+  return std::any_of(std::sregex_iterator(log.begin(), log.end(), pattern), std::sregex_iterator(),
+                     [&](const std::smatch& match) {
+                       return sector - SectorNumber(std::stoull(match[1])) <= tolerance;
+                     });
 }
 
 using BitFlipTest = FencingModeTest;
@@ -146,12 +147,12 @@ TEST_P(BitFlipTest, DamageGivesEioOrARefusedMountAndIsLogged) {
   ASSERT_EQ(reference.contents.size(), 6);
   ASSERT_THAT(reference.errors, testing::IsEmpty());
 
-  std::set<uint64_t> sectors = {kSuperblockSector, kSuperblockCopySector};
-  const uint64_t data_start = cluster.GetSuperblock().GetFirstBlock(0) * kSectorsPerBlock;
-  for (uint64_t sector = 0; sector < data_start + 2 * kBlocksPerGroup * kSectorsPerBlock;
+  std::set<SectorNumber> sectors = {kSuperblockSector, kSuperblockCopySector};
+  const SectorNumber data_start = GetFirstSector(cluster.GetSuperblock().GetFirstBlock(0));
+  for (SectorNumber sector(0); sector < data_start + 2 * kBlocksPerGroup * kSectorsPerBlock;
        ++sector) {
     if (view.ReadImage(sector) ||
-        (sector >= data_start && store.HasWrittenBlock(sector / kSectorsPerBlock))) {
+        (sector >= data_start && store.HasWrittenBlock(GetContainingBlock(sector)))) {
       sectors.insert(sector);
     }
   }
@@ -164,7 +165,7 @@ TEST_P(BitFlipTest, DamageGivesEioOrARefusedMountAndIsLogged) {
 
   Random random(1);
   size_t detected_count = 0;
-  for (const uint64_t sector : sectors) {
+  for (const SectorNumber sector : sectors) {
     SCOPED_TRACE(fmt::format("sector {}", sector));
     SectorStore damaged = store;
     damaged.FlipBit(sector, random.GenerateBelow(8 * kSectorSize));

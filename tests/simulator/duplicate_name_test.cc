@@ -45,7 +45,7 @@ struct ExtraMount {
 std::vector<Slot> FindLiveSlots(SimulatedCluster& cluster) {
   const VolumeView view(cluster.GetLun().GetStore(), cluster.GetSuperblock());
   std::vector<Slot> slots;
-  for (uint32_t index = 0; index < cluster.GetSuperblock().slot_count; ++index) {
+  for (const SlotIndex index : cluster.GetSuperblock().GetSlotIndexes()) {
     const Slot slot = view.ReadRecord<Slot>(Superblock::GetSlotAddress(index)).value_or(Slot());
     if (slot.state == SlotState::kLive && slot.node_name == kName) {
       slots.push_back(slot);

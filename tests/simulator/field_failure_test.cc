@@ -86,8 +86,7 @@ TEST_P(FieldFailureTest, HeartbeatsWithLostRepliesEvictNobody) {
   const Operation& opener = CreateFile(cluster, 0, {root, "a"}, 100);
   size_t heartbeat_count = 0;
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
-    if (command.sector == Superblock::GetSlotAddress(0).sector &&
-        command.kind == Command::Kind::kCompareAndWrite) {
+    if (command.sector == kSlotTableSector && command.kind == Command::Kind::kCompareAndWrite) {
       plan.is_reply_lost = ++heartbeat_count % 2 == 1;
     }
   };

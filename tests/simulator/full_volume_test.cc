@@ -81,8 +81,8 @@ class FullVolumeTest : public FencingModeTest {
 
   [[nodiscard]] bool IsCommit(const LunCommand& command) const {
     return command.kind == Command::Kind::kCompareAndWrite &&
-           command.sector >= cluster.GetSuperblock().GetJournalAddress(0).sector &&
-           command.sector < cluster.GetSuperblock().GetFirstBlock(0) * kSectorsPerBlock;
+           command.sector >= cluster.GetSuperblock().GetJournalTableSector() &&
+           command.sector < GetFirstSector(cluster.GetSuperblock().GetFirstBlock(0));
   }
 
   // Stops the reclamation of `victim`, which has to read its inode, while heartbeats continue.
@@ -180,11 +180,10 @@ TEST_P(FullVolumeTest, LoweredCountOfAnOwnerlessQueueDoesNotProveNoSpace) {
       plan.reply_delay = interval / 2;
     } else if ((is_heartbeat && !is_read && now >= free_time) ||
                (command.sector >= superblock.GetRegionAddress(0).sector &&
-                command.sector < superblock.GetJournalAddress(0).sector)) {
+                command.sector < superblock.GetJournalTableSector())) {
       plan.request_delay = 3 * interval;
     } else if (!is_heartbeat && !is_read) {
-      is_count_lowered |=
-          command.sector - Superblock::GetSlotAddress(0).sector < superblock.slot_count;
+      is_count_lowered |= command.sector - kSlotTableSector < superblock.slot_count;
     }
   };
   cluster.RecordFault(cluster.GetLeasePeriod());
@@ -272,8 +271,8 @@ TEST_P(FullVolumeTest, DelayedNoSpaceDecisionIsNotReported) {
   bool has_decided = false;
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
     if (command.process == cluster.GetNode(0).process && command.kind == Command::Kind::kRead &&
-        command.sector >= superblock.GetJournalAddress(0).sector &&
-        command.sector < superblock.GetFirstBlock(0) * kSectorsPerBlock) {
+        command.sector >= superblock.GetJournalTableSector() &&
+        command.sector < GetFirstSector(superblock.GetFirstBlock(0))) {
       plan.is_held = !std::exchange(has_decided, true);
     }
   };
@@ -305,8 +304,7 @@ TEST_P(FullVolumeTest, SlotTableFromBeforeTheRoundEndedDoesNotProveNoSpace) {
     }
     if (command.priority == Priority::kHeartbeat && command.process == cluster.GetNode(1).process) {
       plan.request_delay = delay;
-    } else if (command.priority != Priority::kHeartbeat &&
-               command.sector == Superblock::GetSlotAddress(0).sector) {
+    } else if (command.priority != Priority::kHeartbeat && command.sector == kSlotTableSector) {
       plan.reply_delay = 6 * interval;
     }
   };

@@ -11,10 +11,10 @@ namespace {
 using enum OperationType;
 using namespace std::chrono_literals;
 
-constexpr InodeId kRoot = {2, 1};
-constexpr InodeId kFile = {10, 1};
-constexpr InodeId kDirectory = {11, 1};
-constexpr InodeId kOtherDirectory = {12, 1};
+constexpr InodeId kRoot = {BlockNumber(2), 1};
+constexpr InodeId kFile = {BlockNumber(10), 1};
+constexpr InodeId kDirectory = {BlockNumber(11), 1};
+constexpr InodeId kOtherDirectory = {BlockNumber(12), 1};
 constexpr uint32_t kUser = 1000;
 
 // Each test builds a correct history, and a similar one with one violation.
@@ -27,17 +27,17 @@ class HistoryCheckerTest : public testing::Test {
                       .flags = O_RDWR | O_EXCL,
                       .attributes = {.id = kFile, .mode = S_IFREG}},
                      {.entry = kFile});
-    peer_opener = &Complete({.type = kOpen, .inode = kFile, .flags = O_RDWR}, 2);
+    peer_opener = &Complete({.type = kOpen, .inode = kFile, .flags = O_RDWR}, Incarnation(2));
   }
 
-  Operation& Invoke(Operation request, Incarnation incarnation = 1) {
+  Operation& Invoke(Operation request, Incarnation incarnation = Incarnation(1)) {
     Operation& operation = history.operations.emplace_back(std::move(request));
     operation.id = history.operations.size();
     operation.first_incarnation = operation.incarnation = incarnation;
     operation.invocation_tick = ++tick;
     return operation;
   }
-  Operation& Complete(Operation request, Incarnation incarnation = 1) {
+  Operation& Complete(Operation request, Incarnation incarnation = Incarnation(1)) {
     Operation& operation = Invoke(std::move(request), incarnation);
     operation.return_tick = ++tick;
     return operation;
@@ -53,10 +53,10 @@ class HistoryCheckerTest : public testing::Test {
     Commit({.type = kMakeDirectory, .entry = {kRoot, name}, .attributes = {.id = id}},
            {.entry = id});
   }
-  Operation& Append(Incarnation incarnation = 1) {
+  Operation& Append(Incarnation incarnation = Incarnation(1)) {
     return Complete({.type = kWrite,
                      .inode = kFile,
-                     .opener = incarnation == 2 ? peer_opener : opener,
+                     .opener = incarnation == Incarnation(2) ? peer_opener : opener,
                      .size = 100},
                     incarnation);
   }
@@ -67,22 +67,24 @@ class HistoryCheckerTest : public testing::Test {
     }
   }
   Operation& ReadOnPeer(const std::vector<const Operation*>& writes) {
-    Operation& read = Complete(
-        {.type = kRead, .inode = kFile, .opener = peer_opener, .offset = 0, .size = 1000}, 2);
+    Operation& read =
+        Complete({.type = kRead, .inode = kFile, .opener = peer_opener, .offset = 0, .size = 1000},
+                 Incarnation(2));
     SetReadResult(read, writes);
     return read;
   }
   void FailFirstIncarnation() {
-    history.failure_ticks[1] = ++tick;
+    history.failure_ticks[Incarnation(1)] = ++tick;
     history.faults.push_back({});
   }
   void FailLockHolder() {
     FailFirstIncarnation();
-    history.journal_close_ticks[1] = ++tick;
+    history.journal_close_ticks[Incarnation(1)] = ++tick;
     history.void_locks.push_back({.inode = kFile, .close_tick = tick});
   }
   Operation& SyncOnPeer() {
-    return Complete({.type = kSync, .inode = kFile, .opener = peer_opener, .process_id = 2}, 2);
+    return Complete({.type = kSync, .inode = kFile, .opener = peer_opener, .process_id = 2},
+                    Incarnation(2));
   }
   void TimeOut(Operation& operation, int error) {
     operation.error = error;
@@ -95,13 +97,13 @@ class HistoryCheckerTest : public testing::Test {
   Operation& Lock(Incarnation incarnation, LockMode mode, uint64_t offset = 0) {
     return Complete({.type = kSetLock,
                      .inode = kFile,
-                     .opener = incarnation == 2 ? peer_opener : opener,
+                     .opener = incarnation == Incarnation(2) ? peer_opener : opener,
                      .lock = {LockKind::kFcntl, mode, offset, offset}},
                     incarnation);
   }
   Operation& FailRename(const std::string& name) {
     return Complete({.type = kRename, .entry = {kRoot, name}, .target = {kRoot, "z"}, .error = EIO},
-                    3);
+                    Incarnation(3));
   }
   std::string GetVerdict() {
     const Status status = CheckHistory(history);
@@ -118,8 +120,8 @@ class HistoryCheckerTest : public testing::Test {
 };
 
 TEST_F(HistoryCheckerTest, RejectsStaleLookup) {
-  Operation& lookup =
-      Invoke({.type = kLookup, .entry = {kRoot, "a"}, .attributes = opener->attributes}, 2);
+  Operation& lookup = Invoke(
+      {.type = kLookup, .entry = {kRoot, "a"}, .attributes = opener->attributes}, Incarnation(2));
   Commit({.type = kUnlink, .entry = {kRoot, "a"}}, {});
   const Tick after_unlink = ++tick;
   lookup.return_tick = ++tick;
@@ -129,7 +131,7 @@ TEST_F(HistoryCheckerTest, RejectsStaleLookup) {
 }
 
 TEST_F(HistoryCheckerTest, RejectsListingWithBothOrNeitherNameOfARename) {
-  Operation& list = Invoke({.type = kList, .inode = kRoot}, 2);
+  Operation& list = Invoke({.type = kList, .inode = kRoot}, Incarnation(2));
   Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {.target = kFile});
   list.return_tick = ++tick;
   ExpectVerdict("no state");
@@ -192,7 +194,7 @@ TEST_F(HistoryCheckerTest, RejectsErrorsWithoutAFault) {
   }
   FailFirstIncarnation();
   ExpectVerdict("valid");
-  Complete({.type = kLookup, .entry = {kRoot, "a"}, .error = EIO}, 2);
+  Complete({.type = kLookup, .entry = {kRoot, "a"}, .error = EIO}, Incarnation(2));
   ExpectVerdict("no fault explains");
 }
 
@@ -216,7 +218,7 @@ TEST_F(HistoryCheckerTest, RejectsWrongData) {
 
 TEST_F(HistoryCheckerTest, OrdersOnlyConcurrentAppendsFreely) {
   Operation& first = Append();
-  const Operation& second = Append(2);
+  const Operation& second = Append(Incarnation(2));
   const Tick after_second = ++tick;
   ReadOnPeer({&second, &first});
   ExpectVerdict("no order");
@@ -261,7 +263,7 @@ TEST_F(HistoryCheckerTest, RejectsSyncThatHidesALoss) {
   Append();
   FailFirstIncarnation();
   ReadOnPeer({});
-  Operation& sync = Complete({.type = kSync, .inode = kFile, .opener = opener}, 3);
+  Operation& sync = Complete({.type = kSync, .inode = kFile, .opener = opener}, Incarnation(3));
   ExpectVerdict("no order");
   sync.error = EIO;
   ExpectVerdict("valid");
@@ -292,7 +294,7 @@ TEST_F(HistoryCheckerTest, RejectsRenameThatHidesALoss) {
   ReadOnPeer({});
   Operation& rename =
       Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {.target = kFile});
-  rename.first_incarnation = rename.incarnation = 3;
+  rename.first_incarnation = rename.incarnation = Incarnation(3);
   ExpectVerdict("no order");
   rename.process_id = 2;
   ExpectVerdict("no order");
@@ -305,7 +307,7 @@ TEST_F(HistoryCheckerTest, OnlyAPeerMayRenameAFileWhoseLossHasBeenReported) {
   SyncOnPeer().error = EIO;
   Operation& rename =
       Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {.target = kFile});
-  rename.first_incarnation = rename.incarnation = 3;
+  rename.first_incarnation = rename.incarnation = Incarnation(3);
   ExpectVerdict("no order");
   rename.process_id = 2;
   ExpectVerdict("valid");
@@ -327,7 +329,7 @@ TEST_F(HistoryCheckerTest, FirstSyncOnAPeerMustReportALoss) {
 TEST_F(HistoryCheckerTest, TruncationToZeroClearsALoss) {
   Append();
   FailLockHolder();
-  Complete({.type = kTruncate, .inode = kFile}, 2);
+  Complete({.type = kTruncate, .inode = kFile}, Incarnation(2));
   Operation& sync = SyncOnPeer();
   ExpectVerdict("valid");
   sync.error = EIO;
@@ -363,8 +365,8 @@ TEST_F(HistoryCheckerTest, RejectsRetriedAppendThatAppearsTwice) {
 
 TEST_F(HistoryCheckerTest, RejectsFailedTruncationThatFollowsALaterWrite) {
   TimeOut(Complete({.type = kTruncate, .inode = kFile}), EIO);
-  history.failure_ticks[1] = 0;
-  Operation& read = ReadOnPeer({&Append(2)});
+  history.failure_ticks[Incarnation(1)] = 0;
+  Operation& read = ReadOnPeer({&Append(Incarnation(2))});
   ExpectVerdict("valid");
   SetReadResult(read, {});
   ExpectVerdict("no order");
@@ -375,8 +377,8 @@ TEST_F(HistoryCheckerTest, RejectsFailedUnlinkThatFollowsALaterLookup) {
   const Tick before_return = ++tick;
   unlink.return_tick = ++tick;
   TimeOut(unlink, EIO);
-  Operation& lookup =
-      Complete({.type = kLookup, .entry = {kRoot, "a"}, .attributes = opener->attributes}, 2);
+  Operation& lookup = Complete(
+      {.type = kLookup, .entry = {kRoot, "a"}, .attributes = opener->attributes}, Incarnation(2));
   unlink.commit_tick = ++tick;
   ExpectVerdict("after a later one");
   lookup.invocation_tick = before_return;
@@ -430,10 +432,10 @@ TEST_F(HistoryCheckerTest, UnreadableDataDoesNotExplainEnospc) {
 
 TEST_F(HistoryCheckerTest, RejectsEnolckBeforeTheLockListIsFull) {
   for (size_t index = 1; index < NodeLock::kMaxCount; ++index) {
-    Lock(1, LockMode::kExclusive, 2 * index);
+    Lock(Incarnation(1), LockMode::kExclusive, 2 * index);
   }
-  Operation& last = Lock(1, LockMode::kExclusive);
-  Lock(2, LockMode::kExclusive, 1).error = ENOLCK;
+  Operation& last = Lock(Incarnation(1), LockMode::kExclusive);
+  Lock(Incarnation(2), LockMode::kExclusive, 1).error = ENOLCK;
   ExpectVerdict("valid");
   last.error = ENOLCK;
   ExpectVerdict("no fault explains");
@@ -445,7 +447,7 @@ TEST_F(HistoryCheckerTest, RenameTimesOutWithoutAFaultOnlyBesideAnOverloadedPeer
                               .target = {kRoot, "b"},
                               .error = EAGAIN,
                               .node_index = 1},
-                             2);
+                             Incarnation(2));
   ChangeMode(kRoot, 0700);
   rename.return_tick = ++tick;
   ExpectVerdict("no fault explains");
@@ -503,8 +505,8 @@ TEST_F(HistoryCheckerTest, RejectsRemovedExtendedAttribute) {
       {.type = kSetExtendedAttribute, .inode = kFile, .size = 5, .attribute_name = "user.a"}, {});
   set.committed_values = set.GetRequestedValues();
   Commit({.type = kRemoveExtendedAttribute, .inode = kFile, .attribute_name = "user.a"}, {});
-  Operation& get =
-      Complete({.type = kGetExtendedAttribute, .inode = kFile, .attribute_name = "user.a"}, 2);
+  Operation& get = Complete(
+      {.type = kGetExtendedAttribute, .inode = kFile, .attribute_name = "user.a"}, Incarnation(2));
   SetReadResult(get, {&set});
   ExpectVerdict("no state");
   get.error = ENODATA;
@@ -514,8 +516,8 @@ TEST_F(HistoryCheckerTest, RejectsRemovedExtendedAttribute) {
 TEST_F(HistoryCheckerTest, RejectsLookupUnderRevokedSearchPermission) {
   const Tick before_change = ++tick;
   ChangeMode(kRoot, 0700);
-  Operation& lookup =
-      Complete({.type = kLookup, .entry = {kRoot, "b"}, .caller = kUser, .error = EACCES}, 2);
+  Operation& lookup = Complete(
+      {.type = kLookup, .entry = {kRoot, "b"}, .caller = kUser, .error = EACCES}, Incarnation(2));
   ExpectVerdict("valid");
   lookup.error = ENOENT;
   ExpectVerdict("was not denied");
@@ -526,10 +528,10 @@ TEST_F(HistoryCheckerTest, RejectsLookupUnderRevokedSearchPermission) {
 TEST_F(HistoryCheckerTest, RejectsDenialUnderGrantedPermission) {
   const Operation denied = {
       .type = kUnlink, .entry = {kRoot, "a"}, .caller = kUser, .error = EACCES};
-  Complete(denied, 2);
+  Complete(denied, Incarnation(2));
   ExpectVerdict("valid");
   ChangeMode(kRoot, 0777);
-  Complete(denied, 2);
+  Complete(denied, Incarnation(2));
   ExpectVerdict("with permission was denied");
 }
 
@@ -540,31 +542,31 @@ TEST_F(HistoryCheckerTest, RejectsRemovalOfAnotherUsersFileFromAStickyDirectory)
 }
 
 TEST_F(HistoryCheckerTest, RejectsConflictingLocks) {
-  Lock(1, LockMode::kShared);
-  Lock(2, LockMode::kShared);
-  Lock(2, LockMode::kExclusive, 1);
-  Operation& upgrade = Lock(2, LockMode::kExclusive);
+  Lock(Incarnation(1), LockMode::kShared);
+  Lock(Incarnation(2), LockMode::kShared);
+  Lock(Incarnation(2), LockMode::kExclusive, 1);
+  Operation& upgrade = Lock(Incarnation(2), LockMode::kExclusive);
   ExpectVerdict("missed a conflicting lock");
   upgrade.error = EAGAIN;
   ExpectVerdict("valid");
-  Lock(1, LockMode::kUnlocked);
-  Lock(2, LockMode::kExclusive).error = EAGAIN;
+  Lock(Incarnation(1), LockMode::kUnlocked);
+  Lock(Incarnation(2), LockMode::kExclusive).error = EAGAIN;
   ExpectVerdict("no lock explains");
 }
 
 TEST_F(HistoryCheckerTest, RejectsTwoConcurrentGrants) {
-  Operation& first = Lock(1, LockMode::kExclusive);
-  Lock(2, LockMode::kExclusive);
+  Operation& first = Lock(Incarnation(1), LockMode::kExclusive);
+  Lock(Incarnation(2), LockMode::kExclusive);
   first.return_tick = ++tick;
   ExpectVerdict("held at once");
 }
 
 TEST_F(HistoryCheckerTest, LockEndsWithItsJournalAndFailsItsHandle) {
-  Lock(1, LockMode::kExclusive);
+  Lock(Incarnation(1), LockMode::kExclusive);
   FailFirstIncarnation();
-  history.journal_close_ticks[1] = ++tick;
-  Lock(2, LockMode::kExclusive);
-  Operation& sync = Complete({.type = kSync, .inode = kFile, .opener = opener}, 3);
+  history.journal_close_ticks[Incarnation(1)] = ++tick;
+  Lock(Incarnation(2), LockMode::kExclusive);
+  Operation& sync = Complete({.type = kSync, .inode = kFile, .opener = opener}, Incarnation(3));
   ExpectVerdict("hid the loss");
   sync.error = EIO;
   ExpectVerdict("valid");

@@ -16,7 +16,7 @@ class OpenOrphanTest : public FencingModeTest {
   [[nodiscard]] bool IsOpenListRead(const LunCommand& command) const {
     const Superblock& superblock = cluster.GetSuperblock();
     bool is_open_list = false;
-    for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
+    for (const SlotIndex slot : superblock.GetSlotIndexes()) {
       is_open_list |= command.sector == superblock.GetOpenListAddress(slot, 0).sector;
     }
     return is_open_list && command.kind == Command::Kind::kRead;

@@ -13,7 +13,8 @@ TEST(QuarantineTest, CountSurvivesADelayedReleaseByACrashedProcess) {
   cluster.GetWorld().RunFor(lease_period);
 
   // The node rejoins as incarnation 3, whose first commit frees the quarantine.
-  const uint64_t journal_sector = cluster.GetSuperblock().GetJournalAddress(3).sector;
+  const SectorNumber journal_sector =
+      cluster.GetSuperblock().GetJournalAddress(Incarnation(3)).sector;
   int journal_write_count = 0;
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
     plan.is_held = command.kind == Command::Kind::kCompareAndWrite &&

@@ -64,7 +64,7 @@ TEST_P(RefusedSectorTest, ReportOfOneLossDoesNotCoverTheNext) {
 TEST_P(RefusedSectorTest, SynchronousAppendWithAnUnknownOutcomeIsNotRepeated) {
   const Operation& opener =
       cluster.Run(0, {.type = kCreate, .entry = entry, .flags = O_RDWR | O_SYNC});
-  const uint64_t journal_sector =
+  const SectorNumber journal_sector =
       cluster.GetSuperblock().GetJournalAddress(opener.incarnation).sector;
   const Instant end = cluster.GetWorld().Now() + cluster.GetLeasePeriod() / 4;
   bool has_committed = false;

@@ -16,20 +16,20 @@ class WriteCheckerTest : public testing::Test {
   WriteCheckerTest() {
     lun.SetInterceptor(
         [this](const LunCommand& command, CommandPlan&) { checker.RecordSubmission(command); });
-    lun.SetWriteObserver([this](const LunCommand& command, uint64_t sector, auto bytes) {
+    lun.SetWriteObserver([this](const LunCommand& command, SectorNumber sector, auto bytes) {
       const Status status = checker.CheckWrite(command, sector, bytes);
       verdict = status ? "valid" : status.error().ToString();
     });
     const auto put_record = [&](RecordAddress address, const auto& body) {
       lun.GetStore().Write(address.sector, Encode(address, {.body = EncodeBody(body)}));
     };
-    put_record(Superblock::GetSlotAddress(0), Slot());
+    put_record(Superblock::GetSlotAddress(SlotIndex(0)), Slot());
     put_record(journal, Journal());
-    put_record(window, Window{.owner = 1, .blocks = 0b11});
+    put_record(window, Window{.owner = Incarnation(1), .blocks = 0b11});
     put_record(region, Region());
-    Replace(Superblock::GetSlotAddress(0),
-            {.body = EncodeBody(
-                 Slot{.state = SlotState::kLive, .incarnation = 1, .reservation_key = 7})});
+    Replace(Superblock::GetSlotAddress(SlotIndex(0)),
+            {.body = EncodeBody(Slot{
+                 .state = SlotState::kLive, .incarnation = Incarnation(1), .reservation_key = 7})});
   }
 
   [[nodiscard]] Sector Encode(RecordAddress address, const RecordImage& image) const {
@@ -48,16 +48,16 @@ class WriteCheckerTest : public testing::Test {
   }
   std::string WriteBlock(uint64_t offset) {
     verdict = "not executed";
-    world.Run(process, device.Write((superblock.GetFirstBlock(0) + offset) * kSectorsPerBlock,
+    world.Run(process, device.Write(GetFirstSector(superblock.GetFirstBlock(0) + offset),
                                     Bytes(kBlockSize)));
     return verdict;
   }
 
   const Superblock superblock = {.slot_count = 1, .region_capacity = 1, .journal_capacity = 4};
-  const RecordAddress journal = superblock.GetJournalAddress(1);
-  const RecordAddress window = superblock.GetWindowAddress(0, 0);
+  const RecordAddress journal = superblock.GetJournalAddress(Incarnation(1));
+  const RecordAddress window = superblock.GetWindowAddress(SlotIndex(0), 0);
   const RecordAddress region = superblock.GetRegionAddress(0);
-  const RecordImage intent = {.stamp = {1, 1},
+  const RecordImage intent = {.stamp = {Incarnation(1), 1},
                               .body = EncodeBody(Region{.is_full = true}),
                               .previous_body = EncodeBody(Region())};
   World world{1};

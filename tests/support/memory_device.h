@@ -28,7 +28,7 @@ class MemoryDevice : public BlockDevice {
   IoStatus Apply(const Command& command) {
     const uint64_t count = command.GetSize() / kSectorSize;
     CHECK(command.GetSize() % kSectorSize == 0 && command.GetSize() <= kMaxTransferSize);
-    if (command.sector > sector_count_ || count > sector_count_ - command.sector) {
+    if (command.sector > GetEndSector() || count > GetEndSector() - command.sector) {
       return IoStatus::kFailed;
     }
     if (command.kind == Command::Kind::kCompareAndWrite &&
@@ -47,14 +47,14 @@ class MemoryDevice : public BlockDevice {
     return IoStatus::kOk;
   }
 
-  [[nodiscard]] Sector GetSector(uint64_t sector) const {
+  [[nodiscard]] Sector GetSector(SectorNumber sector) const {
     const auto found = sectors.find(sector);
     return found == sectors.end() ? Sector{} : found->second;
   }
   void Resize(uint64_t size) { sector_count_ = size / kSectorSize; }
 
   // The sectors that have been written. The others read as zeros.
-  absl::node_hash_map<uint64_t, Sector> sectors;
+  absl::node_hash_map<SectorNumber, Sector> sectors;
   // Sees each command first. If it returns a status, the command is not applied.
   std::function<std::optional<IoStatus>(const Command&)> intercept;
 

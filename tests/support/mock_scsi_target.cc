@@ -253,7 +253,8 @@ Response MockTarget::ExecuteTransfer(const MockPath& path, const Request& reques
     return MakeSense(0x5, 0x24, 0);
   }
   Response response{.data_in = Buffer(request.data_in_size)};
-  Command command{.sector = load_big_u64(&request.cdb[2]), .destination = response.data_in};
+  Command command{.sector = SectorNumber(load_big_u64(&request.cdb[2])),
+                  .destination = response.data_in};
   if (request.IsWrite()) {
     const std::span<const uint8_t> data = *request.data_out;
     const bool is_conditional = request.cdb[0] == kCompareAndWriteOpcode;

@@ -105,7 +105,7 @@ class MockTarget {
   World& world_;
   std::list<MockHost> hosts_;
   // The contents of the medium, for each sector that is dirty in the volatile cache.
-  std::map<uint64_t, Sector> durable_sectors_;
+  std::map<SectorNumber, Sector> durable_sectors_;
 };
 
 }  // namespace diskbound::scsi

@@ -88,8 +88,8 @@ class NodePairTest : public FencingModeTest {
   [[nodiscard]] bool IsCommit(const LunCommand& command) const {
     const Superblock& superblock = first_.GetSuperblock();
     return command.kind == Command::Kind::kCompareAndWrite &&
-           command.sector >= superblock.GetJournalAddress(0).sector &&
-           command.sector < superblock.GetJournalAddress(superblock.journal_capacity).sector;
+           command.sector >= superblock.GetJournalTableSector() &&
+           command.sector < superblock.GetJournalAddress(superblock.GetEndIncarnation()).sector;
   }
 
   const std::optional<Duration> io_timeout_;

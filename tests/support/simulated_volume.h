@@ -57,7 +57,7 @@ class SimulatedVolumeTest : public testing::Test {
   }
 
   // Makes the device refuse the commands that touch the sectors, and counts them.
-  void DamageSectors(uint64_t first, uint64_t count, bool is_readable) {
+  void DamageSectors(SectorNumber first, uint64_t count, bool is_readable) {
     device.intercept = [=, this](const Command& command) -> std::optional<IoStatus> {
       if (command.sector >= first + count ||
           command.sector + command.GetSize() / kSectorSize <= first ||

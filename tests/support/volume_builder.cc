@@ -13,7 +13,7 @@ AdminVolume CreateVolume(VirtualRuntime& runtime, BlockDevice& device,
   return runtime.Run(AdminVolume::Open(runtime, device)).value();
 }
 
-Task<> SendHeartbeats(VolumeBuilder& builder, uint32_t slot) {
+Task<> SendHeartbeats(VolumeBuilder& builder, SlotIndex slot) {
   for (;;) {
     builder.Edit<Slot>(Superblock::GetSlotAddress(slot),
                        [](Slot& record) { ++record.heartbeat_count; });
@@ -33,7 +33,7 @@ void VolumeBuilder::PutIntent(RecordAddress address, Stamp stamp, Bytes body) {
                    superblock.volume_key, address.sector);
 }
 
-void VolumeBuilder::SetAllocated(uint64_t block, uint64_t count, bool is_allocated) {
+void VolumeBuilder::SetAllocated(BlockNumber block, uint64_t count, bool is_allocated) {
   const uint64_t group = superblock.GetGroup(block);
   const uint64_t index = group % superblock.groups_per_region;
   Edit<Region>(superblock.GetRegionAddress(group / superblock.groups_per_region),
@@ -53,13 +53,13 @@ void VolumeBuilder::SetAllocated(uint64_t block, uint64_t count, bool is_allocat
 }
 
 void VolumeBuilder::ChangeUsage(Usage change) {
-  Edit<Slot>(Superblock::GetSlotAddress(superblock.slot_count - 1),
+  Edit<Slot>(Superblock::GetSlotAddress(SlotIndex(superblock.slot_count - 1)),
              [&](Slot& slot) { slot.settled_usage += change; });
 }
 
-uint64_t VolumeBuilder::Allocate(uint64_t count, bool is_used) {
+BlockNumber VolumeBuilder::Allocate(uint64_t count, bool is_used) {
   const uint64_t group = superblock.GetGroup(next_block_ + count - 1);
-  const uint64_t block = std::max(
+  const BlockNumber block = std::max(
       next_block_, superblock.GetFirstBlock(group) + superblock.GetGroupRecordBlockCount(group));
   next_block_ = block + count;
   SetAllocated(block, count, true);
@@ -71,9 +71,8 @@ uint64_t VolumeBuilder::Allocate(uint64_t count, bool is_used) {
 
 Extent VolumeBuilder::WriteExtent(uint64_t file_block, const Bytes& bytes) {
   const auto count = static_cast<uint8_t>(bytes.size() / kBlockSize);
-  const uint64_t block = Allocate(count);
-  device.Apply(
-      {.kind = Command::Kind::kWrite, .sector = block * kSectorsPerBlock, .source = bytes});
+  const BlockNumber block = Allocate(count);
+  device.Apply({.kind = Command::Kind::kWrite, .sector = GetFirstSector(block), .source = bytes});
   return {file_block, block, count, 0, ComputeChecksum(bytes, superblock.volume_key)};
 }
 
@@ -176,8 +175,8 @@ InodeId VolumeBuilder::AddDirectory(InodeId parent, const std::string& name) {
   return id;
 }
 
-Incarnation VolumeBuilder::AddNodeSlot(uint32_t slot, SlotState state, const std::string& name) {
-  Incarnation incarnation = 0;
+Incarnation VolumeBuilder::AddNodeSlot(SlotIndex slot, SlotState state, const std::string& name) {
+  Incarnation incarnation;
   Edit<VolumeRecord>(Superblock::GetVolumeAddress(),
                      [&](VolumeRecord& record) { incarnation = record.next_incarnation++; });
   Put(superblock.GetJournalAddress(incarnation),
@@ -190,8 +189,8 @@ Incarnation VolumeBuilder::AddNodeSlot(uint32_t slot, SlotState state, const std
   return incarnation;
 }
 
-uint64_t VolumeBuilder::AddWindow(uint32_t slot, uint64_t block_count) {
-  const uint64_t block = Allocate(block_count, false);
+BlockNumber VolumeBuilder::AddWindow(SlotIndex slot, uint64_t block_count) {
+  const BlockNumber block = Allocate(block_count, false);
   Window window = {
       Get<Slot>(Superblock::GetSlotAddress(slot)).incarnation, superblock.GetGroup(block), {}};
   window.blocks = BlockMask().set() >> (kBlocksPerGroup - block_count)
@@ -200,7 +199,7 @@ uint64_t VolumeBuilder::AddWindow(uint32_t slot, uint64_t block_count) {
   return block;
 }
 
-void VolumeBuilder::StartHeartbeats(uint32_t slot) { runtime.Spawn(SendHeartbeats(*this, slot)); }
+void VolumeBuilder::StartHeartbeats(SlotIndex slot) { runtime.Spawn(SendHeartbeats(*this, slot)); }
 
 std::map<std::string, InodeId> VolumeBuilder::ListDirectory(InodeId directory) const {
   std::map<std::string, InodeId> entries;
@@ -227,7 +226,7 @@ Bytes VolumeBuilder::ReadFile(InodeId id) {
     const Extent extent = inode.extents.back();
     inode.extents.pop_back();
     Bytes bytes(extent.block_count * kBlockSize);
-    device.Apply({.sector = extent.block * kSectorsPerBlock, .destination = bytes});
+    device.Apply({.sector = GetFirstSector(extent.block), .destination = bytes});
     if (extent.height > 0) {
       std::ranges::copy(DecodeBlock<ExtentNode>(bytes).value().entries,
                         std::back_inserter(inode.extents));

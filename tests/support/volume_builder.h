@@ -57,12 +57,12 @@ class VolumeBuilder {
   [[nodiscard]] Inode GetInode(InodeId id) const { return Get<Inode>(id.GetAddress()); }
   // Turns the record into an intent to replace its value by `body`.
   void PutIntent(RecordAddress address, Stamp stamp, Bytes body);
-  void FlipBit(uint64_t sector) { device.sectors[sector][100] ^= 1; }
-  void SetAllocated(uint64_t block, uint64_t count, bool is_allocated);
+  void FlipBit(SectorNumber sector) { device.sectors[sector][100] ^= 1; }
+  void SetAllocated(BlockNumber block, uint64_t count, bool is_allocated);
   void ChangeUsage(Usage change);
 
   // Marks blocks allocated, without an owner. With `is_used` they count as an inode's.
-  uint64_t Allocate(uint64_t count, bool is_used = true);
+  BlockNumber Allocate(uint64_t count, bool is_used = true);
   // Stores `bytes`, which are whole blocks, in new blocks.
   Extent WriteExtent(uint64_t file_block, const Bytes& bytes);
   Extent AddData(uint64_t file_block, uint8_t block_count);
@@ -78,12 +78,12 @@ class VolumeBuilder {
                   uint8_t extent_size = 2);
   InodeId AddDirectory(InodeId parent, const std::string& name);
   // Gives `slot` a new incarnation with an empty journal.
-  Incarnation AddNodeSlot(uint32_t slot, SlotState state, const std::string& name = "node");
+  Incarnation AddNodeSlot(SlotIndex slot, SlotState state, const std::string& name = "node");
   // Gives the first window record of `slot` new blocks, and returns the first.
-  uint64_t AddWindow(uint32_t slot, uint64_t block_count);
+  BlockNumber AddWindow(SlotIndex slot, uint64_t block_count);
 
   // Rewrites the record of `slot` at the heartbeat interval, whenever the loop runs.
-  void StartHeartbeats(uint32_t slot);
+  void StartHeartbeats(SlotIndex slot);
 
   // The leaf in which `name` belongs.
   [[nodiscard]] RecordAddress FindLeaf(InodeId directory, const std::string& name) const;
@@ -111,7 +111,7 @@ class VolumeBuilder {
   [[nodiscard]] std::pair<RecordAddress, size_t> FindLeafAndDepth(InodeId directory,
                                                                   const std::string& name) const;
 
-  uint64_t next_block_ = superblock.GetFirstBlock(0);
+  BlockNumber next_block_ = superblock.GetFirstBlock(0);
 };
 
 }  // namespace diskbound

@@ -79,12 +79,12 @@ class BatchPolicyTest : public testing::Test {
   VirtualRuntime runtime;
   ConstantLatencyDevice device{runtime};
   Superblock superblock{.journal_capacity = 64};
-  RecordAddress address = superblock.GetJournalAddress(1);
+  RecordAddress address = superblock.GetJournalAddress(Incarnation(1));
   Volume volume{runtime, device, superblock};
   BareRecord<Journal> journal{volume.EncodeBare(address, EncodeBody(Journal())), {}};
   WriteChannel channel{volume};
   RecordReader reader{volume};
-  JournalWriter writer{channel, reader, 1, journal};
+  JournalWriter writer{channel, reader, Incarnation(1), journal};
 };
 
 TEST_F(BatchPolicyTest, SerialTransactionsCommitInOneRoundTrip) {

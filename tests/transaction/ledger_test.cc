@@ -14,13 +14,13 @@ TEST(LedgerTest, FoldsAdjacentRuns) {
   Volume volume(loop, device, superblock);
   WriteChannel channel(volume);
   RecordReader reader(volume);
-  JournalWriter writer(channel, reader, 1, {});
+  JournalWriter writer(channel, reader, Incarnation(1), {});
   const auto commit = [&](const LedgerChange& change) {
     const JournalWriter::Ticket ticket = loop.Run(writer.Begin(false));
     EXPECT_TRUE(loop.Run(writer.Commit(ticket, change, /*is_visible=*/false)).value_or(false));
   };
 
-  const uint64_t block = superblock.GetFirstBlock(1);
+  const BlockNumber block = superblock.GetFirstBlock(1);
   commit({.consumed_runs = {{block, 1}, {block + 2, 3}, {block + 1, 1}}});
   EXPECT_EQ(writer.GetJournal().consumed_runs, (std::vector<BlockRun>{{block, 2}, {block + 2, 3}}));
   commit({.folded_runs = writer.GetJournal().consumed_runs});

@@ -87,13 +87,13 @@ using InvalidMetadataTest = NodePairTest;
 TEST_P(InvalidMetadataTest, IntentOfAnIncarnationBeyondTheJournalTableCausesNoRead) {
   const RecordAddress address = WriteDurably(first_, "file", "text").GetAddress();
   const Superblock& superblock = first_.GetSuperblock();
-  lun_.GetStore().Write(
-      address.sector,
-      EncodeRecord(
-          {address.allocation_id, {UINT32_MAX, 1}, EncodeBody(Inode()), EncodeBody(Inode())},
-          superblock.volume_key, address.sector));
+  lun_.GetStore().Write(address.sector, EncodeRecord({address.allocation_id,
+                                                      {Incarnation(UINT32_MAX), 1},
+                                                      EncodeBody(Inode()),
+                                                      EncodeBody(Inode())},
+                                                     superblock.volume_key, address.sector));
   InterceptFirst([&](const LunCommand& command, CommandPlan& /*plan*/) {
-    EXPECT_LT(command.sector, first_device_.GetSectorCount());
+    EXPECT_LT(command.sector, first_device_.GetEndSector());
   });
   Volume volume(process_, first_device_, superblock);
   RecordReader reader(volume);

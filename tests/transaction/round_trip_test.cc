@@ -70,7 +70,7 @@ TEST_P(RoundTripTest, OneReadFindsTheSplitsOfAllSiblings) {
 TEST_P(RoundTripTest, UnreadableNeighborsDoNotFailALookup) {
   const InodeId directory = FillDirectory();
   size_t refusal_count = 0;
-  const uint64_t first_sector = cluster.GetSuperblock().GetJournalAddress(0).sector;
+  const SectorNumber first_sector = cluster.GetSuperblock().GetJournalTableSector();
   cluster.GetLun().SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
     plan.is_refused = command.kind == Command::Kind::kRead && command.sector >= first_sector &&
                       command.data.size() > kSectorSize &&
@@ -86,12 +86,12 @@ TEST_P(RoundTripTest, UnreadableNeighborsDoNotFailALookup) {
 TEST_P(RoundTripTest, FilesAreCreatedUnlockedUntilTheNodeWrites) {
   const InodeId directory = FillDirectory();
   const Operation& empty = CreateFile(cluster, 1, {directory, "empty"}, 0);
-  EXPECT_EQ(GetLockHolder(empty.inode), 0);
+  EXPECT_EQ(GetLockHolder(empty.inode), kNoIncarnation);
   ASSERT_TRUE(cluster.Run(1, {.type = kWrite, .opener = &empty, .size = 100}).HasSucceeded());
-  EXPECT_NE(GetLockHolder(empty.inode), 0);
+  EXPECT_NE(GetLockHolder(empty.inode), kNoIncarnation);
   EXPECT_EQ(cluster.Run(0, {.type = kGetAttributes, .inode = empty.inode}).attributes.size, 100);
   const Operation& next = CreateFile(cluster, 1, {directory, "next"}, 0);
-  EXPECT_NE(GetLockHolder(next.inode), 0);
+  EXPECT_NE(GetLockHolder(next.inode), kNoIncarnation);
   CloseFile(cluster, empty);
   CloseFile(cluster, next);
 }
@@ -113,8 +113,10 @@ TEST_P(RoundTripTest, FlushesShareTheCommitsOfQueuedDirectoryChanges) {
   constexpr size_t kThreadCount = 4;
   constexpr size_t kFileCount = 200;
   SimulatedProcess& process = *cluster.GetNode(0).process;
-  const uint64_t journal_sector = cluster.GetSuperblock().GetJournalAddress(1).sector;
-  const uint64_t end_sector = cluster.GetSuperblock().GetJournalAddress(kNodeCount + 1).sector;
+  const SectorNumber journal_sector =
+      cluster.GetSuperblock().GetJournalAddress(Incarnation(1)).sector;
+  const SectorNumber end_sector =
+      cluster.GetSuperblock().GetJournalAddress(kFirstIncarnation + kNodeCount).sector;
   size_t commit_count = 0;
   cluster.GetLun().SetInterceptor([&](const LunCommand& command, CommandPlan& /*plan*/) {
     const bool is_journal = command.sector >= journal_sector && command.sector < end_sector;

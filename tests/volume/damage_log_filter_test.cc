@@ -24,8 +24,8 @@ class DamageLogFilterTest : public testing::Test {
     return texts;
   }
 
-  const std::string first_ = MakeChecksumError(1).value().message;
-  const std::string second_ = "inode 5: " + MakeChecksumError(2).value().message;
+  const std::string first_ = MakeChecksumError(BlockNumber(1)).value().message;
+  const std::string second_ = "inode 5: " + MakeChecksumError(BlockNumber(2)).value().message;
 
  private:
   std::shared_ptr<spdlog::sinks::ringbuffer_sink_mt> output_ =

@@ -13,19 +13,19 @@ namespace {
 using DamagedFileTest = PosixFixture;
 
 // Zeroes the first sector of the data of the inode in `block`, and returns that sector's number.
-Task<Result<uint64_t>> DamageFile(Runtime& runtime, BlockDevice& device, uint64_t block) {
+Task<Result<SectorNumber>> DamageFile(Runtime& runtime, BlockDevice& device, BlockNumber block) {
   CO_ASSIGN_OR_RETURN(const AdminVolume volume, co_await AdminVolume::Open(runtime, device));
-  CO_ASSIGN_OR_RETURN(const Sector bytes, co_await volume.ReadSector(block * kSectorsPerBlock));
+  CO_ASSIGN_OR_RETURN(const Sector bytes, co_await volume.ReadSector(GetFirstSector(block)));
   const RecordImage image =
-      DecodeRecord(bytes, volume.superblock.volume_key, block * kSectorsPerBlock).value();
-  const uint64_t sector =
-      DecodeBody<Inode>(image.body).value().extents.at(0).block * kSectorsPerBlock;
+      DecodeRecord(bytes, volume.superblock.volume_key, GetFirstSector(block)).value();
+  const SectorNumber sector =
+      GetFirstSector(DecodeBody<Inode>(image.body).value().extents.at(0).block);
   CO_RETURN_IF_ERROR(co_await volume.WriteSectors(sector, Sector()));
   co_return sector;
 }
 
 TEST_F(DamagedFileTest, RepeatedReadsAddNothingToTheLog) {
-  const auto count_reports = [&](uint64_t sector) {
+  const auto count_reports = [&](SectorNumber sector) {
     const std::string log =
         ReadTextFile(GetCluster().GetLogPath(ClusterMember::ForNode(1))).value();
     const std::vector<std::string> parts =
@@ -38,8 +38,8 @@ TEST_F(DamagedFileTest, RepeatedReadsAddNothingToTheLog) {
           .value();
   for (const char* name : {"first", "second"}) {
     WriteFile(GetPath(0, name), GenerateData(65536, 1));
-    const uint64_t sector =
-        loop.Run(DamageFile(loop, *device, GetStat(GetPath(0, name)).st_ino)).value();
+    const SectorNumber sector =
+        loop.Run(DamageFile(loop, *device, BlockNumber(GetStat(GetPath(0, name)).st_ino))).value();
     const File file(GetPath(1, name), O_RDONLY);
     char byte = 0;
     EXPECT_EQ(GetErrno(pread(file.Get(), &byte, 1, 0)), EIO);

@@ -171,7 +171,7 @@ uint64_t LoadBigEndian(std::span<const uint8_t> data, size_t offset, size_t size
 Request EncodeCommand(const Command& command, bool force_unit_access) {
   Request request{.cdb = std::vector<uint8_t>(16), .data_in_size = command.destination.size()};
   request.cdb[1] = force_unit_access ? 0x08 : 0x00;
-  StoreBigEndian(request.cdb, 2, 8, command.sector);
+  StoreBigEndian(request.cdb, 2, 8, command.sector.GetValue());
   // COMPARE AND WRITE counts sectors in byte 13 alone, where a count of 1 has the same encoding.
   StoreBigEndian(request.cdb, 10, 4, command.GetSize() / kSectorSize);
   if (command.kind == Command::Kind::kRead) {

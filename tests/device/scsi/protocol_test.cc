@@ -13,7 +13,7 @@ TEST(ScsiProtocolTest, EncodesCompareAndWriteWithTheExpectedImageFirst) {
   const Sector expected{1};
   const Sector desired{2};
   const Request request = EncodeCommand({.kind = Command::Kind::kCompareAndWrite,
-                                         .sector = 0x0102030405,
+                                         .sector = SectorNumber(0x0102030405),
                                          .source = desired,
                                          .expected = expected},
                                         /*force_unit_access=*/true);

@@ -22,14 +22,14 @@ TEST_F(ScsiReservationsTest, PreemptionFencesEveryPathAndHasOneWinner) {
   EXPECT_EQ(target.reservation_type, 7);
   EXPECT_THAT(winner.Preempt(1), Succeeds());
   EXPECT_THAT(winner.Preempt(1), Succeeds());
-  EXPECT_EQ(victim.Write(1, 1), IoStatus::kReservationConflict);
+  EXPECT_EQ(victim.Write(SectorNumber(1), 1), IoStatus::kReservationConflict);
   EXPECT_THAT(victim.Preempt(2), FailsWithCode(EACCES));
   world.RunFor(60s);
   EXPECT_THAT(target.ListKeys(), ElementsAre(2, 2));
 
   EXPECT_THAT(victim.Drain(), Succeeds());
   EXPECT_THAT(victim.Register(3), Succeeds());
-  EXPECT_EQ(victim.Write(1, 1), IoStatus::kOk);
+  EXPECT_EQ(victim.Write(SectorNumber(1), 1), IoStatus::kOk);
 }
 
 TEST_F(ScsiReservationsTest, KeyThatAPeerRemovedDoesNotProveThatCommandsHaveEnded) {
@@ -64,13 +64,13 @@ TEST_F(ScsiReservationsTest, NewKeyDoesNotAdmitAWriteThatIsStillInTheFabric) {
   Initiator& victim = Open(2, 1);
   MockPath& slow_path = victim.host.paths[0];
   slow_path.should_hold = IsPlainWrite;
-  const uint64_t late_sector = victim.Write(1, 1) == IoStatus::kUnknown ? 1 : 2;
-  victim.Write(2, 1);
+  const SectorNumber late_sector(victim.Write(SectorNumber(1), 1) == IoStatus::kUnknown ? 1 : 2);
+  victim.Write(SectorNumber(2), 1);
   ASSERT_EQ(slow_path.held_commands.size(), 1);
   EXPECT_THAT(Open(1, 2).Preempt(1), Succeeds());
 
   EXPECT_THAT(victim.Register(3), Succeeds());
-  EXPECT_EQ(victim.Write(3, 1), IoStatus::kOk);
+  EXPECT_EQ(victim.Write(SectorNumber(3), 1), IoStatus::kOk);
   world.RunFor(60s);
   EXPECT_EQ(slow_path.key, 0);
   target.Release(slow_path);
@@ -85,12 +85,12 @@ TEST_F(ScsiReservationsTest, NewKeyDoesNotAdmitAWriteThatIsWaitingForItsRetry) {
     const bool is_full = IsPlainWrite(request) && node.host.paths[0].key == 1;
     return is_full ? std::optional(Response{.status = 0x28}) : std::nullopt;
   };
-  const auto result = node.StartWrite(1, 1);
+  const auto result = node.StartWrite(SectorNumber(1), 1);
   world.RunFor(1s);
   EXPECT_THAT(node.Register(2), Succeeds());
   world.RunFor(1s);
   EXPECT_EQ(*result, IoStatus::kReservationConflict);
-  EXPECT_EQ(GetValue(1), 0);
+  EXPECT_EQ(GetValue(SectorNumber(1)), 0);
 }
 
 TEST_F(ScsiReservationsTest, RegistersPathsThatReturnAppearOrLoseTheirKey) {
@@ -101,13 +101,13 @@ TEST_F(ScsiReservationsTest, RegistersPathsThatReturnAppearOrLoseTheirKey) {
   host.paths[1].key = 0;
   host.AddPath();
   for (int index = 0; index < 4; ++index) {
-    EXPECT_EQ(node.Write(1, 1), IoStatus::kOk);
+    EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kOk);
   }
   world.RunFor(10s);
   EXPECT_THAT(target.ListKeys(), ElementsAre(1, 1, 1, 1));
   host.paths[2].is_down = true;
   world.RunFor(20s);
-  EXPECT_EQ(node.Write(1, 2), IoStatus::kOk);
+  EXPECT_EQ(node.Write(SectorNumber(1), 2), IoStatus::kOk);
 }
 
 TEST_F(ScsiReservationsTest, ReturningPathDoesNotUndoAConcurrentPreemption) {
@@ -121,10 +121,10 @@ TEST_F(ScsiReservationsTest, ReturningPathDoesNotUndoAConcurrentPreemption) {
   EXPECT_THAT(winner.Preempt(1), Succeeds());
   target.Release(new_path);
   ASSERT_EQ(new_path.key, 1);
-  EXPECT_EQ(victim.Write(1, 1), IoStatus::kReservationConflict);
+  EXPECT_EQ(victim.Write(SectorNumber(1), 1), IoStatus::kReservationConflict);
   world.RunFor(10s);
   EXPECT_THAT(target.ListKeys(), ElementsAre(2));
-  EXPECT_EQ(GetValue(1), 0);
+  EXPECT_EQ(GetValue(SectorNumber(1)), 0);
 }
 
 TEST_F(ScsiReservationsTest, AbsentKeyProvesNothingWhileAPreemptionIsRunning) {
@@ -187,7 +187,7 @@ TEST_F(ScsiReservationsTest, VictimStaysFencedAfterAllOthersHaveLeft) {
   EXPECT_THAT(first.Register(0), Succeeds());
   EXPECT_THAT(second.Register(0), Succeeds());
   EXPECT_THAT(target.ListKeys(), ElementsAre(kPlaceholderKey));
-  EXPECT_EQ(victim.Write(1, 1), IoStatus::kReservationConflict);
+  EXPECT_EQ(victim.Write(SectorNumber(1), 1), IoStatus::kReservationConflict);
 
   EXPECT_THAT(first.Register(4), Succeeds());
   EXPECT_THAT(first.Register(0), Succeeds());
@@ -199,9 +199,9 @@ TEST_F(ScsiReservationsTest, FencedHostWithAFailedPathSeesTheConflictAndRegister
   victim.host.paths[3].is_down = true;
   world.RunFor(5s);
   ASSERT_THAT(Open(1, 2).Preempt(1), Succeeds());
-  EXPECT_EQ(victim.Write(1, 1), IoStatus::kReservationConflict);
+  EXPECT_EQ(victim.Write(SectorNumber(1), 1), IoStatus::kReservationConflict);
   EXPECT_THAT(victim.Register(3), Succeeds());
-  EXPECT_EQ(victim.Write(1, 1), IoStatus::kOk);
+  EXPECT_EQ(victim.Write(SectorNumber(1), 1), IoStatus::kOk);
 }
 
 TEST_F(ScsiReservationsTest, FencedHostWithAStalledPathSeesTheConflict) {
@@ -209,8 +209,8 @@ TEST_F(ScsiReservationsTest, FencedHostWithAStalledPathSeesTheConflict) {
   victim.host.paths[1].should_hold = IsAnyCommand;
   world.RunFor(10s);
   ASSERT_THAT(Open(1, 2).Preempt(1), Succeeds());
-  EXPECT_NE(victim.Write(1, 1), IoStatus::kOk);
-  EXPECT_EQ(victim.Write(1, 1), IoStatus::kReservationConflict);
+  EXPECT_NE(victim.Write(SectorNumber(1), 1), IoStatus::kOk);
+  EXPECT_EQ(victim.Write(SectorNumber(1), 1), IoStatus::kReservationConflict);
 }
 
 TEST_F(ScsiReservationsTest, AbandonsAKeyThatOnlyFailedPathsHave) {
@@ -219,9 +219,9 @@ TEST_F(ScsiReservationsTest, AbandonsAKeyThatOnlyFailedPathsHave) {
   world.RunFor(5s);
   node.host.AddPath();
   world.RunFor(2 * kCommandTimeout);
-  EXPECT_EQ(node.Write(1, 1), IoStatus::kReservationConflict);
+  EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kReservationConflict);
   EXPECT_THAT(node.Register(2), Succeeds());
-  EXPECT_EQ(node.Write(1, 1), IoStatus::kOk);
+  EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kOk);
 }
 
 TEST_F(ScsiReservationsTest, KeepsItsKeyThroughAnOutageOfAllPaths) {
@@ -229,7 +229,7 @@ TEST_F(ScsiReservationsTest, KeepsItsKeyThroughAnOutageOfAllPaths) {
   node.host.paths[0].is_down = node.host.paths[1].is_down = true;
   world.RunFor(300s);
   node.host.paths[0].is_down = false;
-  EXPECT_EQ(node.Write(1, 1), IoStatus::kOk);
+  EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kOk);
 }
 
 TEST_F(ScsiReservationsTest, ExplainsTheRegistrationLimitAndUsesFreedRegistrations) {
@@ -242,7 +242,7 @@ TEST_F(ScsiReservationsTest, ExplainsTheRegistrationLimitAndUsesFreedRegistratio
   spdlog::default_logger()->sinks().pop_back();
   const auto explains_limit = testing::HasSubstr("limit on registrations");
   EXPECT_THAT(log->last_formatted(), testing::Contains(explains_limit).Times(3));
-  EXPECT_EQ(third.Write(1, 1), IoStatus::kOk);
+  EXPECT_EQ(third.Write(SectorNumber(1), 1), IoStatus::kOk);
 
   const Status status = Open(4).Register(4);
   ASSERT_FALSE(status);
@@ -264,7 +264,7 @@ TEST_F(ScsiReservationsTest, StopsWritingWhenTheTargetHasLostAllRegistrations) {
   Initiator& node = Open(1, 1);
   node.host.paths[0].key = target.reservation_type = 0;
   world.RunFor(4s);
-  EXPECT_EQ(node.Write(1, 1), IoStatus::kReservationConflict);
+  EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kReservationConflict);
 }
 
 TEST_F(ScsiReservationsTest, TemporaryKeyThatReplacedTheLastKeyKeepsTheReservation) {
@@ -275,7 +275,7 @@ TEST_F(ScsiReservationsTest, TemporaryKeyThatReplacedTheLastKeyKeepsTheReservati
   Initiator& probe = Open(host, 3);
   EXPECT_THAT(probe.Run(probe.device.RemoveTemporaryKey()), Succeeds());
   EXPECT_THAT(target.ListKeys(), testing::Contains(kPlaceholderKey));
-  EXPECT_EQ(Open(1).Write(1, 1), IoStatus::kReservationConflict);
+  EXPECT_EQ(Open(1).Write(SectorNumber(1), 1), IoStatus::kReservationConflict);
 }
 
 }  // namespace

@@ -10,8 +10,8 @@ using ScsiDeviceTest = ScsiFixture;
 
 TEST_F(ScsiDeviceTest, ComparesAndWritesTheLastSectorOfALargeLun) {
   Initiator& node = Open(1);
-  const uint64_t sector = node.device.GetSectorCount() - 1;
-  EXPECT_EQ(sector, 781'249'999'999);
+  const SectorNumber sector = node.device.GetEndSector() - 1;
+  EXPECT_EQ(sector, SectorNumber(781'249'999'999));
   EXPECT_EQ(node.Write(sector, 1), IoStatus::kOk);
   EXPECT_EQ(node.Run(node.device.CompareAndWrite(sector, MakeSector(9), MakeSector(3))),
             IoStatus::kMiscompare);
@@ -36,10 +36,11 @@ TEST_F(ScsiDeviceTest, RecognizesCompareAndWriteThatTheKernelRepeated) {
     }
     return std::nullopt;
   };
-  EXPECT_EQ(node.Run(node.device.CompareAndWrite(1, MakeSector(0), MakeSector(1))), IoStatus::kOk);
-  EXPECT_EQ(node.Run(node.device.CompareAndWrite(1, MakeSector(0), MakeSector(2))),
+  EXPECT_EQ(node.Run(node.device.CompareAndWrite(SectorNumber(1), MakeSector(0), MakeSector(1))),
+            IoStatus::kOk);
+  EXPECT_EQ(node.Run(node.device.CompareAndWrite(SectorNumber(1), MakeSector(0), MakeSector(2))),
             IoStatus::kMiscompare);
-  EXPECT_EQ(GetValue(1), 1);
+  EXPECT_EQ(GetValue(SectorNumber(1)), 1);
 }
 
 TEST_F(ScsiDeviceTest, WritesBeyondTheOldEndAfterCapacityChange) {
@@ -56,14 +57,14 @@ TEST_F(ScsiDeviceTest, WritesBeyondTheOldEndAfterCapacityChange) {
   Initiator& node = Open(host, 1);
   ASSERT_EQ(node.device.GetSectorCount(), 100);
   is_enlarged = true;
-  EXPECT_EQ(node.Write(1000, 7), IoStatus::kOk);
+  EXPECT_EQ(node.Write(SectorNumber(1000), 7), IoStatus::kOk);
   EXPECT_EQ(host.paths[0].CountRequests(kWriteOpcode), 2);
-  EXPECT_EQ(GetValue(1000), 7);
+  EXPECT_EQ(GetValue(SectorNumber(1000)), 7);
 }
 
 TEST_F(ScsiDeviceTest, OmitsFuaOnALunThatNeedsNone) {
   target.has_fua = target.has_write_cache = false;
-  EXPECT_EQ(Open(1).Write(1, 1), IoStatus::kOk);
+  EXPECT_EQ(Open(1).Write(SectorNumber(1), 1), IoStatus::kOk);
 }
 
 TEST_F(ScsiDeviceTest, SplitsTransfersAtTheLimit) {
@@ -72,10 +73,10 @@ TEST_F(ScsiDeviceTest, SplitsTransfersAtTheLimit) {
   std::vector<uint8_t> source(kMaxTransferSize);
   std::ranges::generate(source, [&] { return node.process.GenerateRandom(256); });
   std::vector<uint8_t> destination(source.size());
-  EXPECT_EQ(node.Run(node.device.Write(7, source)), IoStatus::kOk);
-  EXPECT_EQ(node.Run(node.device.Read(7, destination)), IoStatus::kOk);
+  EXPECT_EQ(node.Run(node.device.Write(SectorNumber(7), source)), IoStatus::kOk);
+  EXPECT_EQ(node.Run(node.device.Read(SectorNumber(7), destination)), IoStatus::kOk);
   EXPECT_TRUE(source == destination);
-  EXPECT_EQ(GetValue(7 + 2047), source[2047 * kSectorSize]);
+  EXPECT_EQ(GetValue(SectorNumber(7) + 2047), source[2047 * kSectorSize]);
 }
 
 TEST_F(ScsiDeviceTest, PartlyFencedWriteIsUnknown) {
@@ -84,18 +85,19 @@ TEST_F(ScsiDeviceTest, PartlyFencedWriteIsUnknown) {
   node.host.paths[0].intercept = [](const Request& request) {
     return request.cdb[9] == 1 ? std::optional(Response{.status = 0x18}) : std::nullopt;
   };
-  EXPECT_EQ(node.Run(node.device.Write(0, std::vector<uint8_t>(1024, 1))), IoStatus::kUnknown);
+  EXPECT_EQ(node.Run(node.device.Write(SectorNumber(0), std::vector<uint8_t>(1024, 1))),
+            IoStatus::kUnknown);
 }
 
 TEST_F(ScsiDeviceTest, ReportsAFullThinPoolAsNoSpace) {
   target.max_transfer_sectors = 1;
   Initiator& node = Open(1, 1);
   target.is_pool_full = true;
-  EXPECT_EQ(node.Write(1, 1), IoStatus::kNoSpace);
-  EXPECT_EQ(node.Run(node.device.CompareAndWrite(1, MakeSector(0), MakeSector(1))),
+  EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kNoSpace);
+  EXPECT_EQ(node.Run(node.device.CompareAndWrite(SectorNumber(1), MakeSector(0), MakeSector(1))),
             IoStatus::kNoSpace);
   target.is_pool_full = false;
-  EXPECT_EQ(node.Write(1, 1), IoStatus::kOk);
+  EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kOk);
 
   // Only the second transfer of a write is refused.
   uint8_t qualifier = 0x07;
@@ -104,9 +106,11 @@ TEST_F(ScsiDeviceTest, ReportsAFullThinPoolAsNoSpace) {
                ? std::optional(MakeSense(0x7, 0x27, qualifier))
                : std::nullopt;
   };
-  EXPECT_EQ(node.Run(node.device.Write(0, std::vector<uint8_t>(1024, 1))), IoStatus::kNoSpace);
+  EXPECT_EQ(node.Run(node.device.Write(SectorNumber(0), std::vector<uint8_t>(1024, 1))),
+            IoStatus::kNoSpace);
   qualifier = 0x00;  // WRITE PROTECTED
-  EXPECT_EQ(node.Run(node.device.Write(0, std::vector<uint8_t>(1024, 1))), IoStatus::kFailed);
+  EXPECT_EQ(node.Run(node.device.Write(SectorNumber(0), std::vector<uint8_t>(1024, 1))),
+            IoStatus::kFailed);
 }
 
 TEST_F(ScsiDeviceTest, ReadOnlyDeviceSendsNoCommandThatCanChangeTheLun) {
@@ -116,8 +120,8 @@ TEST_F(ScsiDeviceTest, ReadOnlyDeviceSendsNoCommandThatCanChangeTheLun) {
       initiators.emplace_back(world, target, host, DeviceOptions{.is_read_only = true});
   ASSERT_THAT(tool.Run(tool.device.Open()), Succeeds());
   EXPECT_TRUE(tool.device.HasReservations());
-  EXPECT_EQ(tool.ReadValue(1), 0);
-  EXPECT_EQ(tool.Write(1, 1), IoStatus::kFailed);
+  EXPECT_EQ(tool.ReadValue(SectorNumber(1)), 0);
+  EXPECT_EQ(tool.Write(SectorNumber(1), 1), IoStatus::kFailed);
   EXPECT_THAT(tool.Register(2), FailsWithCode(EROFS));
   world.RunFor(20s);
   for (const MockPath& path : host.paths) {
@@ -135,7 +139,7 @@ TEST_F(ScsiDeviceTest, ResendsOnlyWritesThatWereNotExecuted) {
                  ? std::optional(response)
                  : std::nullopt;
     };
-    const IoStatus status = node.Write(1, 1);
+    const IoStatus status = node.Write(SectorNumber(1), 1);
     path.intercept = nullptr;
     return std::pair(status, path.CountRequests(kWriteOpcode));
   };
@@ -153,7 +157,7 @@ TEST_F(ScsiDeviceTest, PersistentQueueFullEndsAtTheTimeout) {
   Initiator& node = Open(1);
   node.host.paths[0].intercept = [](const Request&) { return Response{.status = 0x28}; };
   const Instant start = world.Now();
-  EXPECT_EQ(node.Write(1, 1), IoStatus::kUnknown);
+  EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kUnknown);
   EXPECT_EQ(world.Now() - start, kCommandTimeout);
   EXPECT_LT(node.host.paths[0].requests.size(), 200);
 }
@@ -162,13 +166,14 @@ TEST_F(ScsiDeviceTest, ShortReadIsNotASuccess) {
   Initiator& node = Open(1);
   node.host.paths[0].intercept = [](const Request&) { return Response{.data_in = Buffer(100)}; };
   Sector contents{};
-  EXPECT_EQ(node.Run(node.device.Read(0, contents)), IoStatus::kUnknown);
+  EXPECT_EQ(node.Run(node.device.Read(SectorNumber(0), contents)), IoStatus::kUnknown);
 }
 
 TEST_F(ScsiDeviceTest, ShortWriteIsNotASuccess) {
   Initiator& node = Open(1);
   node.host.paths[0].intercept = [](const Request&) { return Response{.residual_size = 512}; };
-  EXPECT_EQ(node.Run(node.device.Write(0, std::vector<uint8_t>(1024, 1))), IoStatus::kUnknown);
+  EXPECT_EQ(node.Run(node.device.Write(SectorNumber(0), std::vector<uint8_t>(1024, 1))),
+            IoStatus::kUnknown);
 }
 
 TEST_F(ScsiDeviceTest, ExclusiveOpenFailsOnADeviceInUseWithoutReservations) {
@@ -191,12 +196,12 @@ TEST_F(ScsiDeviceTest, OverdueCommandsDoNotUseTheCallersBuffers) {
   Initiator& node = Open(1);
   node.host.paths[0].should_hold = IsAnyCommand;
   Sector buffer = MakeSector(1);
-  EXPECT_EQ(node.Run(node.device.Write(5, buffer)), IoStatus::kUnknown);
-  EXPECT_EQ(node.Run(node.device.Read(6, buffer)), IoStatus::kUnknown);
+  EXPECT_EQ(node.Run(node.device.Write(SectorNumber(5), buffer)), IoStatus::kUnknown);
+  EXPECT_EQ(node.Run(node.device.Read(SectorNumber(6), buffer)), IoStatus::kUnknown);
   buffer = MakeSector(2);
   target.Release(node.host.paths[0]);
   world.RunFor(1s);
-  EXPECT_EQ(GetValue(5), 1);
+  EXPECT_EQ(GetValue(SectorNumber(5)), 1);
   EXPECT_EQ(buffer, MakeSector(2));
   EXPECT_EQ(node.host.paths[0].CountRequests(kWriteOpcode), 1);
 }
@@ -206,14 +211,14 @@ TEST_F(ScsiDeviceTest, HeartbeatPassesAFullQueue) {
   MockPath& path = node.host.paths[0];
   path.should_hold = [](const Request& request) { return request.cdb[9] != 0; };
   std::vector<std::shared_ptr<std::optional<IoStatus>>> results;
-  for (uint64_t sector = 1; sector <= 200; ++sector) {
-    results.push_back(
-        node.StartWrite(sector, 1, sector <= 100 ? Priority::kData : Priority::kMetadata));
+  for (SectorNumber sector(1); sector <= SectorNumber(200); ++sector) {
+    results.push_back(node.StartWrite(
+        sector, 1, sector <= SectorNumber(100) ? Priority::kData : Priority::kMetadata));
   }
   world.RunFor(1s);
   EXPECT_EQ(path.held_commands.size(), path.info.queue_depth - 2);
   const Instant start = world.Now();
-  EXPECT_EQ(node.Write(0, 1, Priority::kHeartbeat), IoStatus::kOk);
+  EXPECT_EQ(node.Write(SectorNumber(0), 1, Priority::kHeartbeat), IoStatus::kOk);
   EXPECT_EQ(world.Now() - start, 1ms);
 
   target.Release(path);
@@ -226,7 +231,8 @@ TEST_F(ScsiDeviceTest, SilentPathCostsOneHeartbeat) {
   node.host.paths[0].should_hold = IsAnyCommand;
   const Instant start = world.Now();
   std::vector<IoStatus> statuses(10);
-  std::ranges::generate(statuses, [&] { return node.Write(0, 1, Priority::kHeartbeat); });
+  std::ranges::generate(statuses,
+                        [&] { return node.Write(SectorNumber(0), 1, Priority::kHeartbeat); });
   EXPECT_EQ(std::ranges::count(statuses, IoStatus::kOk), 9);
   EXPECT_LT(world.Now() - start, 4s);
 }
@@ -237,7 +243,7 @@ TEST_F(ScsiDeviceTest, ReadsFailOver) {
   node.host.paths[1].is_down = true;
   for (int index = 0; index < 6; ++index) {
     Sector contents{};
-    EXPECT_EQ(node.Run(node.device.Read(0, contents)), IoStatus::kOk);
+    EXPECT_EQ(node.Run(node.device.Read(SectorNumber(0), contents)), IoStatus::kOk);
   }
   EXPECT_EQ(node.host.paths[0].CountRequests(kReadOpcode), 1);
 }
@@ -246,11 +252,11 @@ TEST_F(ScsiDeviceTest, PrefersAnOptimizedPathUntilItIsNotReady) {
   MockHost& host = target.AddHost(2);
   host.paths[0].info.is_optimized = false;
   Initiator& node = Open(host, 1);
-  EXPECT_EQ(node.Write(0, 1), IoStatus::kOk);
-  EXPECT_EQ(node.Write(0, 1), IoStatus::kOk);
+  EXPECT_EQ(node.Write(SectorNumber(0), 1), IoStatus::kOk);
+  EXPECT_EQ(node.Write(SectorNumber(0), 1), IoStatus::kOk);
   EXPECT_EQ(host.paths[0].CountRequests(kWriteOpcode), 0);
   host.paths[1].intercept = [](const Request&) { return MakeSense(0x2, 0x04, 0x0B); };
-  EXPECT_EQ(node.Write(0, 2), IoStatus::kOk);
+  EXPECT_EQ(node.Write(SectorNumber(0), 2), IoStatus::kOk);
   EXPECT_EQ(host.paths[0].CountRequests(kWriteOpcode), 1);
 }
 
@@ -260,8 +266,8 @@ TEST_F(ScsiDeviceTest, NeverUsesAPathToAnotherLun) {
   path.lun_identifier = 2;
   world.RunFor(20s);
   node.host.paths[0].is_down = true;
-  EXPECT_EQ(node.Write(0, 1), IoStatus::kUnknown);
-  EXPECT_EQ(node.Write(0, 1), IoStatus::kUnknown);
+  EXPECT_EQ(node.Write(SectorNumber(0), 1), IoStatus::kUnknown);
+  EXPECT_EQ(node.Write(SectorNumber(0), 1), IoStatus::kUnknown);
   EXPECT_EQ(path.CountRequests(kWriteOpcode) + path.CountRequests(kReserveOutOpcode), 0);
 }
 
@@ -281,20 +287,20 @@ TEST_F(ScsiDeviceTest, StopsAtUnitAttentionOfRemappedLunUntilItReturns) {
   Initiator& node = Open(1, 1);
   MockPath& path = node.host.paths[0];
   RemapLun(path, 2);
-  EXPECT_EQ(node.Write(1, 7), IoStatus::kUnknown);
+  EXPECT_EQ(node.Write(SectorNumber(1), 7), IoStatus::kUnknown);
   Sector contents{};
-  EXPECT_EQ(node.Run(node.device.Read(1, contents)), IoStatus::kUnknown);
-  EXPECT_EQ(GetValue(1), 0);
+  EXPECT_EQ(node.Run(node.device.Read(SectorNumber(1), contents)), IoStatus::kUnknown);
+  EXPECT_EQ(GetValue(SectorNumber(1)), 0);
   EXPECT_EQ(std::ranges::count_if(path.requests, std::not_fn(IsInquiry)), 1);
 
   RemapLun(path, 1);
-  EXPECT_EQ(node.Write(1, 7), IoStatus::kOk);
+  EXPECT_EQ(node.Write(SectorNumber(1), 7), IoStatus::kOk);
 }
 
 TEST_F(ScsiDeviceTest, FailsOverFromRemappedPath) {
   Initiator& node = Open(2, 1);
   RemapLun(node.host.paths[0], 2);
-  for (uint64_t sector = 0; sector < 10; ++sector) {
+  for (SectorNumber sector(0); sector < SectorNumber(10); ++sector) {
     EXPECT_EQ(node.Write(sector, 1), IoStatus::kOk);
   }
   EXPECT_EQ(node.host.paths[0].CountRequests(kWriteOpcode), 1);
@@ -304,10 +310,11 @@ TEST_F(ScsiDeviceTest, FailsOverFromRemappedPath) {
 TEST_F(ScsiDeviceTest, DoesNotAcknowledgeWriteInFlightAtRemapping) {
   Initiator& node = Open(1, 1);
   RemapLun(node.host.paths[0], 2);
-  const auto first = node.StartWrite(1, 1);
-  const auto second = node.StartWrite(2, 1);
+  const auto first = node.StartWrite(SectorNumber(1), 1);
+  const auto second = node.StartWrite(SectorNumber(2), 1);
   world.RunFor(2 * kCommandTimeout);
-  ASSERT_EQ(GetValue(1) + GetValue(2), 1) << "the other LUN executed one write";
+  ASSERT_EQ(GetValue(SectorNumber(1)) + GetValue(SectorNumber(2)), 1)
+      << "the other LUN executed one write";
   EXPECT_EQ(*first, IoStatus::kUnknown);
   EXPECT_EQ(*second, IoStatus::kUnknown);
 }
@@ -316,7 +323,7 @@ TEST_F(ScsiDeviceTest, FindsRemappedLunWithoutUnitAttention) {
   Initiator& node = Open(1, 1);
   node.host.paths[0].lun_identifier = 2;
   world.RunFor(4100ms);
-  EXPECT_EQ(node.Write(1, 7), IoStatus::kUnknown);
+  EXPECT_EQ(node.Write(SectorNumber(1), 7), IoStatus::kUnknown);
   EXPECT_EQ(node.host.paths[0].CountRequests(kWriteOpcode), 0);
 }
 
@@ -348,7 +355,7 @@ TEST_F(ScsiDeviceTest, DrainOfEarlierProcessesNeedsTheClaimEveryPathAndReservati
 TEST_F(ScsiDeviceTest, DrainWaitsForAnOverdueWrite) {
   Initiator& node = Open(1, 1);
   node.host.paths[0].should_hold = IsPlainWrite;
-  EXPECT_EQ(node.Write(1, 1), IoStatus::kUnknown);
+  EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kUnknown);
   EXPECT_FALSE(node.Drain());
   target.Release(node.host.paths[0]);
   EXPECT_THAT(node.Drain(), Succeeds());
@@ -358,7 +365,7 @@ TEST_F(ScsiDeviceTest, DrainNeedsAnAnswerOnThePathThatLostAWrite) {
   Initiator& node = Open(2, 1);
   MockPath& path = node.host.paths[0];
   path.is_down = true;
-  EXPECT_NE(node.Write(1, 1), node.Write(2, 1));
+  EXPECT_NE(node.Write(SectorNumber(1), 1), node.Write(SectorNumber(2), 1));
   EXPECT_THAT(node.Drain(), FailsWithCode(ENOTSUP));
   node.host.paths[1].is_down = true;
   EXPECT_THAT(node.Drain(), FailsWithCode(EAGAIN));
@@ -369,7 +376,7 @@ TEST_F(ScsiDeviceTest, DrainNeedsAnAnswerOnThePathThatLostAWrite) {
 TEST_F(ScsiDeviceTest, DrainRemembersAWriteOnARemovedPath) {
   Initiator& node = Open(2, 1);
   node.host.paths[0].is_down = true;
-  EXPECT_NE(node.Write(1, 1), node.Write(2, 1));
+  EXPECT_NE(node.Write(SectorNumber(1), 1), node.Write(SectorNumber(2), 1));
   node.host.paths[0].is_listed = false;
   world.RunFor(10s);
   EXPECT_THAT(node.Drain(), FailsWithCode(ENOTSUP));

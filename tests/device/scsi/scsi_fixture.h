@@ -42,17 +42,17 @@ struct Initiator {
   T Run(Task<T> task) {
     return world.Run(process, std::move(task));
   }
-  Task<IoStatus> WriteValue(uint64_t sector, uint8_t value, Priority priority) {
+  Task<IoStatus> WriteValue(SectorNumber sector, uint8_t value, Priority priority) {
     co_return co_await device.Write(sector, MakeSector(value), priority);
   }
-  auto StartWrite(uint64_t sector, uint8_t value, Priority priority = Priority::kMetadata) {
+  auto StartWrite(SectorNumber sector, uint8_t value, Priority priority = Priority::kMetadata) {
     return world.Start(process, WriteValue(sector, value, priority));
   }
-  IoStatus Write(uint64_t sector, uint8_t value, Priority priority = Priority::kMetadata) {
+  IoStatus Write(SectorNumber sector, uint8_t value, Priority priority = Priority::kMetadata) {
     return Run(WriteValue(sector, value, priority));
   }
   // Returns the first byte of the sector, or nothing if the read fails.
-  std::optional<uint8_t> ReadValue(uint64_t sector) {
+  std::optional<uint8_t> ReadValue(SectorNumber sector) {
     Sector contents{};
     return Run(device.Read(sector, contents)) == IoStatus::kOk ? std::optional(contents[0])
                                                                : std::nullopt;
@@ -88,7 +88,7 @@ class ScsiFixture : public testing::Test {
   Initiator& Open(size_t path_count, uint64_t key = 0) {
     return Open(target.AddHost(path_count), key);
   }
-  uint8_t GetValue(uint64_t sector) { return target.store.GetSector(sector)[0]; }
+  uint8_t GetValue(SectorNumber sector) { return target.store.GetSector(sector)[0]; }
 
   World world{1};
   MockTarget target{world};

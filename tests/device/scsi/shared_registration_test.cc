@@ -21,7 +21,7 @@ class SharedRegistrationTest : public ScsiFixture {
   Initiator& FenceWithHeldWrite() {
     Initiator& victim = Open(host, 1);
     host.paths[1].should_hold = IsPlainWrite;
-    EXPECT_EQ(victim.Write(1, 1), IoStatus::kUnknown);
+    EXPECT_EQ(victim.Write(SectorNumber(1), 1), IoStatus::kUnknown);
     EXPECT_THAT(Open(1, 2).Preempt(1), Succeeds());
     return victim;
   }
@@ -32,10 +32,10 @@ class SharedRegistrationTest : public ScsiFixture {
 TEST_F(SharedRegistrationTest, NewKeyAvoidsTheAdapterOfAHeldWrite) {
   Initiator& victim = FenceWithHeldWrite();
   EXPECT_THAT(victim.Register(3), Succeeds());
-  EXPECT_EQ(victim.Write(2, 1), IoStatus::kOk);
+  EXPECT_EQ(victim.Write(SectorNumber(2), 1), IoStatus::kOk);
   world.RunFor(60s);
   target.Release(host.paths[1]);
-  EXPECT_EQ(GetValue(1), 0);
+  EXPECT_EQ(GetValue(SectorNumber(1)), 0);
   world.RunFor(10s);
   EXPECT_THAT(target.ListKeys(), testing::ElementsAre(3, 3, 3, 3, 2));
 }
@@ -46,9 +46,9 @@ TEST_F(SharedRegistrationTest, RegistrationOfAWholeHostWaitsForAHeldWrite) {
   EXPECT_THAT(victim.Register(3), FailsWithCode(EAGAIN));
   world.RunFor(60s);
   target.Release(host.paths[1]);
-  EXPECT_EQ(GetValue(1), 0);
+  EXPECT_EQ(GetValue(SectorNumber(1)), 0);
   EXPECT_THAT(victim.Register(3), Succeeds());
-  EXPECT_EQ(victim.Write(2, 1), IoStatus::kOk);
+  EXPECT_EQ(victim.Write(SectorNumber(2), 1), IoStatus::kOk);
 }
 
 TEST_F(SharedRegistrationTest, PathsThatWereNeverComparedCountAsShared) {
@@ -59,7 +59,7 @@ TEST_F(SharedRegistrationTest, PathsThatWereNeverComparedCountAsShared) {
   world.RunFor(10s);
   EXPECT_THAT(victim.Register(3), FailsWithCode(EAGAIN));
   target.Release(host.paths[1]);
-  EXPECT_EQ(GetValue(1), 0);
+  EXPECT_EQ(GetValue(SectorNumber(1)), 0);
 }
 
 TEST_F(SharedRegistrationTest, SeparateRegistrationsExcludeOnlyThePathOfAHeldWrite) {
@@ -86,7 +86,7 @@ TEST_F(SharedRegistrationTest, ReturningPathDoesNotRestoreThePreemptedKeyOfItsWi
   world.RunFor(5s);
   ASSERT_THAT(Open(1, 2).Preempt(1), Succeeds());
   target.Release(host.paths[0]);
-  EXPECT_EQ(victim.Write(1, 1), IoStatus::kReservationConflict);
+  EXPECT_EQ(victim.Write(SectorNumber(1), 1), IoStatus::kReservationConflict);
 }
 
 TEST_F(SharedRegistrationTest, AdapterThatLostItsKeyCarriesNoWriteUntilAWitnessAnswers) {
@@ -96,7 +96,7 @@ TEST_F(SharedRegistrationTest, AdapterThatLostItsKeyCarriesNoWriteUntilAWitnessA
   host.paths[0].intercept = [](const Request& request) {
     return IsPlainWrite(request) ? std::optional(Response{.status = 0x28}) : std::nullopt;
   };
-  ASSERT_EQ(victim.Write(2, 1), IoStatus::kOk);
+  ASSERT_EQ(victim.Write(SectorNumber(2), 1), IoStatus::kOk);
   host.paths[0].intercept = nullptr;
   host.paths[1].should_hold = [](const Request& request) {
     return IsReserveOut(request, ReserveOutAction::kRegisterAndIgnoreExistingKey);
@@ -107,7 +107,7 @@ TEST_F(SharedRegistrationTest, AdapterThatLostItsKeyCarriesNoWriteUntilAWitnessA
     return IsReserveOut(request, ReserveOutAction::kRegister);
   };
   target.Release(host.paths[1]);
-  EXPECT_EQ(victim.Write(1, 1), IoStatus::kReservationConflict);
+  EXPECT_EQ(victim.Write(SectorNumber(1), 1), IoStatus::kReservationConflict);
 }
 
 }  // namespace

@@ -14,7 +14,7 @@
 
 #include "device/admission_device.h"
 #include "device/open_device.h"
-#include "disk_server/control_client.h"
+#include "testing/disk_server/control_client.h"
 
 namespace diskbound {
 namespace {

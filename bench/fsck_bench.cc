@@ -7,7 +7,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "runtime/units.h"
+#include "base/units.h"
 #include "support/volume_builder.h"
 
 namespace diskbound {

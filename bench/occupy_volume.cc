@@ -5,10 +5,10 @@
 #include <CLI/CLI.hpp>
 #include <random>
 
-#include "admin/volume.h"
+#include "base/event_loop.h"
 #include "device/open_device.h"
 #include "format/space_records.h"
-#include "runtime/event_loop.h"
+#include "tools/admin/volume.h"
 
 namespace diskbound {
 namespace {

@@ -1,5 +1,5 @@
 /*
- * The transaction protocol of src/transaction/: intents with presumed commit.
+ * The transaction protocol of src/node/transaction/: intents with presumed commit.
  *
  * Transactions 1 and 2 run concurrently on node 0, transaction 3 on node 1. Each inverts the
  * one-bit value of the records in its RECORDS_n mask, so values repeat. One step is one device

@@ -5,7 +5,7 @@ file(GLOB support_sources CONFIGURE_DEPENDS support/*.cc)
 add_executable(diskbound_tests ${test_sources} ${support_sources})
 combine_sources_by_directory(diskbound_tests)
 target_include_directories(diskbound_tests PRIVATE .)
-target_link_libraries(diskbound_tests PRIVATE diskbound_library GTest::gmock GTest::gtest_main)
+target_link_libraries(diskbound_tests PRIVATE diskbound_libraries GTest::gmock GTest::gtest_main)
 target_compile_definitions(diskbound_tests PRIVATE DISKBOUND_BINARY="$<TARGET_FILE:diskbound>")
 target_compile_definitions(diskbound_tests PRIVATE CEILING_BINARY="$<TARGET_FILE:ceiling_filesystem>")
 set_property(SOURCE format/version1_test.cc posix/programs_test.cc
@@ -15,14 +15,14 @@ gtest_discover_tests(diskbound_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 
 
 foreach(program device_shell memory_backstore node_load)
   add_executable(${program} EXCLUDE_FROM_ALL lio/${program}.cc)
-  target_link_libraries(${program} PRIVATE diskbound_library)
+  target_link_libraries(${program} PRIVATE diskbound_libraries)
 endforeach()
 # The istgt test runs it too.
 set_target_properties(node_load PROPERTIES EXCLUDE_FROM_ALL OFF)
 
 add_executable(generate_volume format/generate_volume.cc)
 target_include_directories(generate_volume PRIVATE .)
-target_link_libraries(generate_volume PRIVATE diskbound_library)
+target_link_libraries(generate_volume PRIVATE diskbound_libraries)
 
 add_test(NAME ci.stages COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/ci/check-stages)
 

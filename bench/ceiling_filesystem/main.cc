@@ -11,9 +11,9 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/fuse_mount.h"
+#include "base/units.h"
 #include "memory_filesystem.h"
-#include "runtime/units.h"
+#include "testing/local_cluster/fuse_mount.h"
 
 namespace {
 

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
-#include "fsck/fsck.h"
+#include "tools/fsck/fsck.h"
 
 namespace diskbound {
 

@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
-#include "runtime/text_file.h"
-#include "runtime/units.h"
+#include "base/text_file.h"
+#include "base/units.h"
 
 namespace diskbound {
 namespace {

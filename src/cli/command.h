@@ -15,8 +15,8 @@
 #include <string>
 #include <vector>
 
-#include "runtime/result.h"
-#include "runtime/runtime.h"
+#include "base/result.h"
+#include "base/runtime.h"
 
 namespace diskbound {
 

@@ -1,7 +1,7 @@
 #include "cli/device_command.h"
 
+#include "base/leaving_node.h"
 #include "device/open_device.h"
-#include "fuse/leaving_node.h"
 
 namespace diskbound {
 

@@ -3,9 +3,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/volume.h"
+#include "base/event_loop.h"
 #include "cli/command.h"
-#include "runtime/event_loop.h"
+#include "tools/admin/volume.h"
 
 namespace diskbound {
 

@@ -4,8 +4,8 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
+#include "base/text_file.h"
 #include "cli/command.h"
-#include "runtime/text_file.h"
 
 namespace diskbound {
 namespace {

@@ -1,8 +1,8 @@
 // diskbound evict and diskbound release-quarantine: an operator's recovery of one node.
-#include "admin/text.h"
+#include "base/units.h"
 #include "cli/device_command.h"
-#include "runtime/units.h"
-#include "session/eviction.h"
+#include "tools/admin/text.h"
+#include "tools/eviction/eviction.h"
 
 namespace diskbound {
 namespace {

@@ -1,10 +1,10 @@
 // diskbound extract: copies files out of a volume without mounting it.
-#include "admin/text.h"
+#include "base/leaving_node.h"
+#include "base/units.h"
 #include "cli/check_command.h"
 #include "cli/device_command.h"
-#include "fsck/extract.h"
-#include "fuse/leaving_node.h"
-#include "runtime/units.h"
+#include "tools/admin/text.h"
+#include "tools/fsck/extract.h"
 
 namespace diskbound {
 namespace {

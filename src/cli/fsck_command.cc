@@ -1,12 +1,12 @@
 // diskbound fsck: checks or repairs a volume that no node is using.
-#include "admin/text.h"
+#include "base/leaving_node.h"
+#include "base/units.h"
 #include "cli/check_command.h"
 #include "cli/device_command.h"
 #include "device/open_device.h"
-#include "fsck/repair.h"
-#include "fsck/worker_thread.h"
-#include "fuse/leaving_node.h"
-#include "runtime/units.h"
+#include "tools/admin/text.h"
+#include "tools/fsck/repair.h"
+#include "tools/fsck/worker_thread.h"
 
 namespace diskbound {
 namespace {

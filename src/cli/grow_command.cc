@@ -1,7 +1,7 @@
 // diskbound grow: extends a volume over more of its device.
-#include "admin/grow.h"
+#include "base/units.h"
 #include "cli/device_command.h"
-#include "runtime/units.h"
+#include "tools/admin/grow.h"
 
 namespace diskbound {
 namespace {

@@ -1,8 +1,8 @@
 // diskbound mkfs: formats a device.
-#include "admin/mkfs.h"
+#include "base/leaving_node.h"
+#include "base/units.h"
 #include "cli/device_command.h"
-#include "fuse/leaving_node.h"
-#include "runtime/units.h"
+#include "tools/admin/mkfs.h"
 
 namespace diskbound {
 namespace {

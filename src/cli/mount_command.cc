@@ -8,8 +8,8 @@
 
 #include "cli/command.h"
 #include "format/node_records.h"
-#include "fuse/run_node.h"
-#include "volume/damage_log_filter.h"
+#include "frontend/fuse/run_node.h"
+#include "node/volume/damage_log_filter.h"
 
 namespace diskbound {
 namespace {

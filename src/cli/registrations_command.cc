@@ -1,7 +1,7 @@
 // diskbound registrations: lists the reservation keys on a SCSI LUN, and removes this host's.
-#include "admin/text.h"
 #include "cli/device_command.h"
 #include "device/scsi/scsi_device.h"
+#include "tools/admin/text.h"
 
 namespace diskbound {
 namespace {

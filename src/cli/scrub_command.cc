@@ -1,9 +1,9 @@
 // diskbound scrub: verifies the checksums of all files while nodes use the volume.
-#include "admin/text.h"
+#include "base/units.h"
 #include "cli/check_command.h"
 #include "cli/device_command.h"
-#include "fsck/scrub.h"
-#include "runtime/units.h"
+#include "tools/admin/text.h"
+#include "tools/fsck/scrub.h"
 
 namespace diskbound {
 namespace {

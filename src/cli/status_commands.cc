@@ -1,10 +1,10 @@
 // diskbound status, top and metrics: three views of the slot table.
 #include <unistd.h>
 
-#include "admin/metrics.h"
-#include "admin/status_format.h"
+#include "base/text_file.h"
 #include "cli/device_command.h"
-#include "runtime/text_file.h"
+#include "tools/admin/metrics.h"
+#include "tools/admin/status_format.h"
 
 namespace diskbound {
 namespace {

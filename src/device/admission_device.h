@@ -4,9 +4,9 @@
 #include <array>
 #include <map>
 
+#include "base/synchronization.h"
 #include "device/block_device.h"
 #include "device/congestion_window.h"
-#include "runtime/synchronization.h"
 
 namespace diskbound {
 

@@ -6,9 +6,9 @@
 #include <cstdint>
 #include <span>
 
-#include "runtime/result.h"
-#include "runtime/task.h"
-#include "runtime/typed_index.h"
+#include "base/result.h"
+#include "base/task.h"
+#include "base/typed_index.h"
 
 namespace diskbound {
 

@@ -3,7 +3,7 @@
 
 #include <cstddef>
 
-#include "runtime/runtime.h"
+#include "base/runtime.h"
 
 namespace diskbound {
 

@@ -1,7 +1,7 @@
 #include "device/open_device.h"
 
 #include "device/scsi/scsi_device.h"
-#include "device/tcp_device.h"
+#include "device/tcp/tcp_device.h"
 
 namespace diskbound {
 

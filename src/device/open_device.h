@@ -4,8 +4,8 @@
 #include <memory>
 #include <string>
 
+#include "base/event_loop.h"
 #include "device/block_device.h"
-#include "runtime/event_loop.h"
 
 namespace diskbound {
 

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "base/units.h"
 #include "device/scsi/scsi_device.h"
-#include "runtime/units.h"
 
 namespace diskbound {
 namespace {

@@ -10,7 +10,7 @@
 #include <type_traits>
 #include <vector>
 
-#include "runtime/result.h"
+#include "base/result.h"
 
 namespace diskbound {
 

@@ -8,8 +8,8 @@
 
 #include <array>
 
+#include "base/runtime.h"
 #include "format/record.h"
-#include "runtime/runtime.h"
 
 namespace diskbound {
 

@@ -8,9 +8,9 @@
 
 #include <iostream>
 
-#include "admin/mkfs.h"
 #include "format/version1_volume.h"
-#include "simulator/volume_view.h"
+#include "testing/simulator/volume_view.h"
+#include "tools/admin/mkfs.h"
 
 namespace diskbound::version1 {
 namespace {

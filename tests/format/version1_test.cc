@@ -6,14 +6,14 @@
 #include <filesystem>
 #include <set>
 
+#include "base/text_file.h"
 #include "format/space_records.h"
 #include "format/version1_volume.h"
-#include "fsck/extract.h"
-#include "fsck/fsck.h"
-#include "runtime/text_file.h"
-#include "simulator/volume_view.h"
 #include "support/run_diskbound.h"
 #include "support/temporary_directory.h"
+#include "testing/simulator/volume_view.h"
+#include "tools/fsck/extract.h"
+#include "tools/fsck/fsck.h"
 
 namespace diskbound::version1 {
 namespace {

@@ -1,8 +1,8 @@
 // What generate_volume.cc has written to version1.img.gz and version1_test.cc expects to read.
 #pragma once
 
-#include "filesystem/filesystem.h"
-#include "simulator/simulated_device.h"
+#include "node/api/filesystem.h"
+#include "testing/simulator/simulated_device.h"
 
 namespace diskbound::version1 {
 

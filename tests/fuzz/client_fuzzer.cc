@@ -3,7 +3,7 @@
 
 #include <asio/write.hpp>
 
-#include "device/tcp_device.h"
+#include "device/tcp/tcp_device.h"
 #include "fuzz/frames.h"
 
 namespace diskbound {

@@ -4,7 +4,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "device/block_device.h"
-#include "device/wire_protocol.h"
+#include "device/tcp/wire_protocol.h"
 
 namespace diskbound {
 

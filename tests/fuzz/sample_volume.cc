@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "simulator/simulated_cluster.h"
+#include "testing/simulator/simulated_cluster.h"
 
 namespace diskbound {
 namespace {

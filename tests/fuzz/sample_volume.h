@@ -4,7 +4,7 @@
 #include <map>
 
 #include "format/superblock.h"
-#include "simulator/sector_store.h"
+#include "testing/simulator/sector_store.h"
 
 namespace diskbound {
 

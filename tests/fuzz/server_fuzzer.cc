@@ -4,10 +4,10 @@
 #include <asio/read.hpp>
 #include <asio/write.hpp>
 
-#include "device/tcp_socket.h"
-#include "disk_server/control_client.h"
-#include "disk_server/disk_server.h"
+#include "device/tcp/tcp_socket.h"
 #include "fuzz/frames.h"
+#include "testing/disk_server/control_client.h"
+#include "testing/disk_server/disk_server.h"
 
 namespace diskbound {
 namespace {

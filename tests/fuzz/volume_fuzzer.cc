@@ -7,10 +7,10 @@
 
 #include <set>
 
-#include "filesystem/filesystem.h"
-#include "fsck/repair.h"
 #include "fuzz/sample_volume.h"
-#include "simulator/simulated_device.h"
+#include "node/api/filesystem.h"
+#include "testing/simulator/simulated_device.h"
+#include "tools/fsck/repair.h"
 
 namespace diskbound {
 namespace {

@@ -1,5 +1,5 @@
 // Records with wrong contents under correct checksums that must give EIO, not a crash or a hang.
-#include "simulator/scenario_support.h"
+#include "support/scenario_support.h"
 
 namespace diskbound {
 namespace {

@@ -2,7 +2,7 @@ find_package(Python3 3.11 REQUIRED)
 
 foreach(program overwrite_sector print_quarantine)
   add_executable(${program} ${program}.cc)
-  target_link_libraries(${program} PRIVATE diskbound_library)
+  target_link_libraries(${program} PRIVATE diskbound_libraries)
 endforeach()
 
 function(add_history_test name)

@@ -1,7 +1,7 @@
 // Usage: print_quarantine DEVICE. Prints "INCARNATION BLOCK COUNT" for each quarantined run of a
 // volume whose nodes are all stopped or paused.
 #include "device/open_device.h"
-#include "fsck/fsck.h"
+#include "tools/fsck/fsck.h"
 
 int main(int argument_count, char** arguments) {
   using namespace diskbound;

@@ -10,9 +10,9 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/synchronization.h"
+#include "base/units.h"
 #include "device/open_device.h"
-#include "runtime/synchronization.h"
-#include "runtime/units.h"
 
 namespace diskbound {
 namespace {

@@ -7,8 +7,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "bench/mount.h"
-#include "bench/report.h"
+#include "testing/load_generator/mount.h"
+#include "testing/load_generator/report.h"
 
 namespace diskbound::bench {
 namespace {

@@ -1,9 +1,10 @@
 # The programs that substitution.py links again with changed sources.
 
+set(tests ${PROJECT_SOURCE_DIR}/tests)
+
 # The node's tests, except those that run the diskbound binary, which a mutant does not change.
-set(test_patterns session simulator filesystem file allocator directory membership transaction volume)
-list(TRANSFORM test_patterns REPLACE ".+" "${PROJECT_SOURCE_DIR}/tests/\\0/*_test.cc")
-file(GLOB node_test_sources CONFIGURE_DEPENDS ${test_patterns})
+file(GLOB_RECURSE node_test_sources CONFIGURE_DEPENDS ${tests}/unit/node/*_test.cc
+     ${tests}/unit/frontend/*_test.cc ${tests}/unit/tools/eviction/*_test.cc ${tests}/simulation/*_test.cc)
 foreach(source IN LISTS node_test_sources)
   file(STRINGS ${source} binary_includes REGEX "^#include \"support/(run_diskbound|cluster_fixture)")
   if(binary_includes)
@@ -12,7 +13,7 @@ foreach(source IN LISTS node_test_sources)
 endforeach()
 
 set(scsi_test_sources durability reservations shared_registration)
-list(TRANSFORM scsi_test_sources REPLACE ".+" "${PROJECT_SOURCE_DIR}/tests/device/scsi/\\0_test.cc")
+list(TRANSFORM scsi_test_sources REPLACE ".+" "${tests}/unit/device/scsi/\\0_test.cc")
 
 add_executable(simulated_tests EXCLUDE_FROM_ALL
   ${scsi_test_sources} safety_rules_test.cc ${node_test_sources} seeds.cc ${support_sources})
@@ -23,6 +24,6 @@ foreach(property COMPILE_DEFINITIONS INCLUDE_DIRECTORIES LINK_LIBRARIES)
 endforeach()
 
 add_executable(scale_experiment EXCLUDE_FROM_ALL scale_experiment.cc)
-target_link_libraries(scale_experiment PRIVATE diskbound_library)
+target_link_libraries(scale_experiment PRIVATE diskbound_libraries)
 
 add_test(NAME SubstitutionsApply COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/substitution.py)

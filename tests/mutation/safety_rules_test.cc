@@ -2,7 +2,7 @@
 // safety_rules.toml.
 #include <sys/stat.h>
 
-#include "simulator/scenario_support.h"
+#include "support/scenario_support.h"
 
 namespace diskbound {
 namespace {

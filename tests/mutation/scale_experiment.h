@@ -5,12 +5,12 @@
 
 #include <deque>
 
-#include "admin/mkfs.h"
-#include "disk_server/service_queue.h"
-#include "filesystem/filesystem.h"
-#include "fsck/fsck.h"
-#include "simulator/sector_store.h"
-#include "simulator/world.h"
+#include "node/api/filesystem.h"
+#include "testing/disk_server/service_queue.h"
+#include "testing/simulator/sector_store.h"
+#include "testing/simulator/world.h"
+#include "tools/admin/mkfs.h"
+#include "tools/fsck/fsck.h"
 
 namespace diskbound {
 

@@ -1,6 +1,6 @@
 // The seeds that `make test` runs through `diskbound simulate`, here inside the test process.
-#include "simulator/scenario_support.h"
-#include "simulator/simulation.h"
+#include "support/scenario_support.h"
+#include "testing/simulator/simulation.h"
 
 namespace diskbound {
 namespace {

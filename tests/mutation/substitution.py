@@ -6,6 +6,7 @@ safety_rules/ is a GoogleTest filter. As a script, checks that every substitutio
 """
 
 import json
+import re
 import shlex
 import subprocess
 from collections.abc import Sequence
@@ -26,6 +27,11 @@ class Variant:
     test_name: str = ""
 
 
+def compile_pattern(text: str) -> re.Pattern[str]:
+    """Matches `text` wherever clang-format breaks its lines."""
+    return re.compile(r"\s*".join(map(re.escape, re.findall(r"\w+|\S", text))))
+
+
 def load_variants(table_name: str, names: Sequence[str] = ()) -> list[Variant]:
     """Returns the variants `names`, or all if that is empty. `table_name` may be a pattern.
 
@@ -39,12 +45,13 @@ def load_variants(table_name: str, names: Sequence[str] = ()) -> list[Variant]:
         for relative_path, old_text, new_text in section["substitutions"]:
             path = SOURCE_DIRECTORY / relative_path
             text = sources.get(path) or path.read_text()
-            if path.suffix != ".cc" or text.count(old_text) != 1:
+            parts = compile_pattern(old_text).split(text)
+            if path.suffix != ".cc" or len(parts) != 2:
                 errors.append(
-                    f"{table_name}: {name}: src/{relative_path} has {text.count(old_text)} "
+                    f"{table_name}: {name}: src/{relative_path} has {len(parts) - 1} "
                     f"occurrences of {old_text!r}; expected 1, in a .cc file"
                 )
-            sources[path] = text.replace(old_text, new_text)
+            sources[path] = new_text.join(parts)
         variants.append(Variant(name, section["description"], sources, section.get("test", "")))
     known_names = {variant.name for variant in variants}
     errors += [f"{table_name} has no section {name}" for name in names if name not in known_names]

@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/text_file.h"
 #include "posix/posix_fixture.h"
-#include "runtime/text_file.h"
 
 namespace diskbound {
 namespace {

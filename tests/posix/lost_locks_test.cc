@@ -67,7 +67,9 @@ class LostLockTest : public BothFencingModesFixture {
     EXPECT_EQ(GetErrno(flock(File(GetPath(1, name + "/lock"), O_RDWR).Get(), LOCK_EX)), 0);
   }
   void ResumeNode() { ASSERT_THAT(GetCluster().Resume(ClusterMember::ForNode(0)), Succeeds()); }
-  void ContinueScript(const std::string& name) { WriteFile(GetDirectory() / name / "continue", ""); }
+  void ContinueScript(const std::string& name) {
+    WriteFile(GetDirectory() / name / "continue", "");
+  }
 
   void ExpectResult(const std::string& name, bool is_refused) {
     SCOPED_TRACE(name);
@@ -86,8 +88,8 @@ class LostLockTest : public BothFencingModesFixture {
         {"redirected", R"(exec 9>lock; flock 9; eval "$WAIT"; echo stale >catalog)"},
         {"reopened", R"(exec 9>lock; flock 9; eval "$WAIT"; exec 8<lock; mv stale catalog 9>&-)"},
         {"flock", MakePythonScript("file = open_lock(); wait_for_takeover(); publish_catalog()")},
-        {"lockf", MakePythonScript(
-                      "file = open_lock(fcntl.lockf); wait_for_takeover(); publish_catalog()")},
+        {"lockf",
+         MakePythonScript("file = open_lock(fcntl.lockf); wait_for_takeover(); publish_catalog()")},
         {"threads", MakePythonScript("file = run_in_thread(open_lock); wait_for_takeover(); "
                                      "run_in_thread(publish_catalog)")}};
     std::vector<std::string> names;

@@ -6,9 +6,9 @@
 #include <csignal>
 #include <future>
 
-#include "cluster/fuse_mount.h"
+#include "base/process_status.h"
 #include "posix/posix_fixture.h"
-#include "runtime/process_status.h"
+#include "testing/local_cluster/fuse_mount.h"
 
 namespace diskbound {
 namespace {
@@ -29,7 +29,8 @@ class MountTest : public ShortLeaseFixture {
 
   [[nodiscard]] std::string GetExtraMountPoint() const { return GetDirectory() / "extra"; }
 
-  Process MountInForeground(const std::string& options = "rw", const std::string& node_name = "extra") {
+  Process MountInForeground(const std::string& options = "rw",
+                            const std::string& node_name = "extra") {
     Result<Process> process = Process::Spawn(
         {.arguments = {DISKBOUND_BINARY, "mount", GetCluster().GetDevice(), GetExtraMountPoint(),
                        "--node-name", node_name, "--foreground", "-o", options},

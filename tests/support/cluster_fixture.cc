@@ -1,6 +1,6 @@
 #include "support/cluster_fixture.h"
 
-#include "runtime/text_file.h"
+#include "base/text_file.h"
 
 namespace diskbound {
 namespace {

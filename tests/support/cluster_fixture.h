@@ -2,9 +2,9 @@
 
 #include <optional>
 
-#include "cluster/local_cluster.h"
 #include "support/run_diskbound.h"
 #include "support/temporary_directory.h"
+#include "testing/local_cluster/local_cluster.h"
 
 namespace diskbound {
 

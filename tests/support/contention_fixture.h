@@ -5,7 +5,7 @@
 
 #include <deque>
 
-#include "simulator/scenario_support.h"
+#include "support/scenario_support.h"
 
 namespace diskbound {
 

@@ -6,8 +6,8 @@
 #include <map>
 
 #include "device/scsi/transport.h"
-#include "simulator/world.h"
 #include "support/memory_device.h"
+#include "testing/simulator/world.h"
 
 namespace diskbound::scsi {
 

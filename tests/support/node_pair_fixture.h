@@ -1,7 +1,7 @@
 // Two nodes on a simulated LUN, for tests that call Filesystem directly.
 #pragma once
 
-#include "simulator/scenario_support.h"
+#include "support/scenario_support.h"
 
 namespace diskbound {
 

@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "cluster/process.h"
+#include "testing/local_cluster/process.h"
 
 namespace diskbound {
 

@@ -1,8 +1,8 @@
 // Fixtures with one node on a simulated LUN.
 #pragma once
 
-#include "filesystem/node.h"
-#include "simulator/scenario_support.h"
+#include "node/operations/node.h"
+#include "support/scenario_support.h"
 
 namespace diskbound {
 

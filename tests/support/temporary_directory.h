@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <filesystem>
 
-#include "runtime/result.h"
+#include "base/result.h"
 
 namespace diskbound {
 

@@ -1,8 +1,8 @@
 // A seeded Runtime whose clock jumps to the next deadline, for tests with one process.
 #pragma once
 
-#include "runtime/result.h"
-#include "runtime/runtime.h"
+#include "base/result.h"
+#include "base/runtime.h"
 
 namespace diskbound {
 

@@ -4,13 +4,13 @@
 
 #include <sys/stat.h>
 
-#include "admin/mkfs.h"
-#include "admin/volume.h"
 #include "format/inode_records.h"
 #include "format/space_records.h"
-#include "fsck/fsck.h"
 #include "support/memory_device.h"
 #include "support/virtual_runtime.h"
+#include "tools/admin/mkfs.h"
+#include "tools/admin/volume.h"
+#include "tools/fsck/fsck.h"
 
 namespace diskbound {
 

@@ -5,8 +5,8 @@
 #include <functional>
 #include <memory>
 
+#include "base/synchronization.h"
 #include "device/scsi/protocol.h"
-#include "runtime/synchronization.h"
 
 namespace diskbound::scsi {
 

@@ -5,8 +5,8 @@
 #include <mutex>
 #include <string>
 
+#include "base/event_loop.h"
 #include "device/scsi/transport.h"
-#include "runtime/event_loop.h"
 
 namespace diskbound::scsi {
 

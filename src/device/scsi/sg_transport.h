@@ -5,8 +5,8 @@
 #include <memory>
 #include <string>
 
+#include "base/event_loop.h"
 #include "device/scsi/transport.h"
-#include "runtime/event_loop.h"
 
 namespace diskbound::scsi {
 

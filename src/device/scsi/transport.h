@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/result.h"
+#include "base/result.h"
 
 namespace diskbound::scsi {
 

@@ -1,0 +1,32 @@
+# The product's modules, from the bottom up. docs/internals/architecture.md describes each.
+
+add_module(base LIBRARIES
+  absl::cleanup absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::strings absl::time
+  fmt::fmt spdlog::spdlog Threads::Threads PkgConfig::xxhash)
+add_module(device USES base LIBRARIES PkgConfig::sodium)
+add_module(format USES base device)
+set(shared base device format)
+
+add_module(node/api USES ${shared})
+add_module(node/inode USES base format node/api)
+add_module(node/volume USES ${shared})
+add_module(node/membership USES ${shared} node/api node/volume)
+add_module(node/transaction USES ${shared} node/volume node/membership)
+add_module(node/space USES ${shared} node/volume node/membership node/transaction)
+add_module(node/session USES ${shared} node/api node/volume node/membership node/transaction node/space)
+set(session_layers ${shared} node/api node/inode node/volume node/transaction node/space node/session)
+add_module(node/directory USES ${session_layers})
+add_module(node/file USES ${session_layers})
+add_module(node/lock USES ${session_layers} node/file)
+# Implements node/api/filesystem.h, so the users of that header link it.
+add_module(node/operations USES ${session_layers} node/directory node/file node/lock)
+
+add_module(frontend/fuse USES ${shared} node/api LIBRARIES diskbound_node_operations PkgConfig::fuse3)
+
+add_module(tools/admin USES ${shared})
+# The check shares no logic with the node whose work it checks.
+add_module(tools/fsck USES ${shared} tools/admin)
+add_module(tools/eviction USES ${shared} node/volume node/membership node/session)
+
+add_module(cli OBJECT USES ${shared} node/volume frontend/fuse tools/admin tools/fsck tools/eviction)
+target_compile_definitions(diskbound_cli PRIVATE DISKBOUND_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,44 @@
+// The state that links a filesystem call to the coroutines that work on its behalf.
+#pragma once
+
+#include "base/result.h"
+
+namespace diskbound {
+
+// A Task inherits the context of the Task that awaits it. A spawned Task starts with a context of
+// its own, which is never cancelled.
+class CallContext {
+ public:
+  explicit CallContext(bool holds_directory_lock = false)
+      : holds_directory_lock_(holds_directory_lock) {}
+
+  // Whether the kernel holds a directory's lock during the call. Unrelated calls then queue behind
+  // this one, so it must not wait for an unresponsive node.
+  [[nodiscard]] bool HoldsDirectoryLock() const { return holds_directory_lock_; }
+
+  // Records that the call has returned. Its coroutines clean up, and start no effect.
+  void Cancel() { is_cancelled_ = true; }
+  [[nodiscard]] bool IsCancelled() const { return is_cancelled_; }
+  [[nodiscard]] Status CheckNotCancelled() const {
+    return is_cancelled_ ? MakeError(ErrorKind::kUnavailable) : Status();
+  }
+
+  // Must precede, without a suspension, any step that can change what users see.
+  void BeginEffect() {
+    CHECK(!is_cancelled_);
+    ++effect_count_;
+  }
+  // Records that a step announced by BeginEffect has changed nothing, and never will.
+  void RetractEffect() {
+    CHECK(effect_count_ > 0);
+    --effect_count_;
+  }
+  [[nodiscard]] bool MayHaveEffect() const { return effect_count_ > 0; }
+
+ private:
+  bool holds_directory_lock_;
+  bool is_cancelled_ = false;
+  int effect_count_ = 0;
+};
+
+}  // namespace diskbound

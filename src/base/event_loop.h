@@ -1,0 +1,44 @@
+// The production Runtime: real clocks, with I/O readiness from Asio.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/steady_timer.hpp>
+#include <functional>
+#include <optional>
+
+#include "base/runtime.h"
+
+namespace diskbound {
+
+class EventLoop final : public Runtime {
+ public:
+  EventLoop();
+  ~EventLoop() override { DestroyTasks(); }
+
+  // CLOCK_BOOTTIME, so that a suspended host sees its lease expire.
+  [[nodiscard]] Instant Now() const override;
+  [[nodiscard]] int64_t GetWallTime() const override;
+
+  // Handlers run on the loop's thread and may wake coroutines. Other threads may only post to it.
+  asio::io_context& GetContext() { return context_; }
+
+  // Runs the loop on the calling thread until `task` finishes, and returns its result.
+  template <typename T>
+  T Run(Task<T> task) {
+    CallContext context;
+    internal::Join join{std::noop_coroutine(), 0, &context};
+    task.Start(join);
+    RunUntil([&] { return join.pending_count == 0; });
+    return task.await_resume();
+  }
+
+ private:
+  void RunUntil(const std::function<bool()>& is_done);
+  void ArmTimer();
+
+  asio::io_context context_{1};
+  asio::steady_timer timer_{context_};
+  std::optional<Instant> armed_deadline_;
+};
+
+}  // namespace diskbound

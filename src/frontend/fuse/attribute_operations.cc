@@ -1,0 +1,85 @@
+// FUSE operations on the attributes of inodes and of the volume.
+#include <algorithm>
+#include <ratio>
+
+#include "frontend/fuse/dispatch.h"
+#include "frontend/fuse/replies.h"
+
+namespace diskbound {
+namespace {
+
+// Clamps to the years 1677 to 2262, as the kernel does for a filesystem with a limited range.
+int64_t ConvertToNanoseconds(const timespec& time) {
+  constexpr int64_t kMaxSeconds = INT64_MAX / std::nano::den - 1;
+  const int64_t seconds = std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds);
+  return seconds * std::nano::den + time.tv_nsec;
+}
+
+Task<Status> GetAttributes(Request& request, fuse_ino_t node_id, fuse_file_info /*file*/) {
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await request.GetFilesystem().GetAttributes(request.GetInode(node_id)));
+  ReplyWithAttributes(request, attributes);
+  co_return Status();
+}
+
+Task<Status> SetAttributes(Request& request, fuse_ino_t node_id, struct stat values, int mask,
+                           fuse_file_info file) {
+  const auto select = [mask](int field, auto value) {
+    return (mask & field) != 0 ? std::optional(value) : std::nullopt;
+  };
+  const auto select_time = [&](int field, int now_field, const timespec& time) {
+    return select(field,
+                  select(now_field, AttributeChanges::kNow).value_or(ConvertToNanoseconds(time)));
+  };
+  AttributeChanges changes{
+      .mode = select(FUSE_SET_ATTR_MODE, values.st_mode & ALLPERMS),
+      .uid = select(FUSE_SET_ATTR_UID, values.st_uid),
+      .gid = select(FUSE_SET_ATTR_GID, values.st_gid),
+      .size = select(FUSE_SET_ATTR_SIZE, values.st_size),
+      .access_time = select_time(FUSE_SET_ATTR_ATIME, FUSE_SET_ATTR_ATIME_NOW, values.st_atim),
+      .modification_time =
+          select_time(FUSE_SET_ATTR_MTIME, FUSE_SET_ATTR_MTIME_NOW, values.st_mtim)};
+  if (changes.size && file.fh != 0) {
+    if (request.GetMount().failed_writes.IsKernelTruncation(request.GetThreadId())) {
+      // The kernel ignores the error.
+      co_return MakeError(EAGAIN);
+    }
+    changes.handle = file.fh;
+  }
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await request.GetFilesystem().SetAttributes(
+                          request.GetCaller(), request.GetInode(node_id), changes));
+  ReplyWithAttributes(request, attributes);
+  co_return Status();
+}
+
+Task<Status> CheckAccess(Request& request, fuse_ino_t node_id, int mask) {
+  return request.GetFilesystem().CheckAccess(request.GetCaller(), request.GetInode(node_id), mask);
+}
+
+Task<Status> GetSpaceStatistics(Request& request, fuse_ino_t /*node_id*/) {
+  CO_ASSIGN_OR_RETURN(const SpaceStatistics space,
+                      co_await request.GetFilesystem().GetSpaceStatistics());
+  // Any free block can become an inode.
+  const struct statvfs statistics = {.f_bsize = kBlockSize,
+                                     .f_frsize = kBlockSize,
+                                     .f_blocks = space.capacity,
+                                     .f_bfree = space.free_block_count,
+                                     .f_bavail = space.available_block_count,
+                                     .f_files = space.inode_count + space.available_block_count,
+                                     .f_ffree = space.available_block_count,
+                                     .f_namemax = kMaxNameSize};
+  request.Reply(fuse_reply_statfs, &statistics);
+  co_return Status();
+}
+
+}  // namespace
+
+void AddAttributeOperations(fuse_lowlevel_ops& operations) {
+  operations.getattr = Dispatch<GetAttributes>;
+  operations.setattr = Dispatch<SetAttributes>;
+  operations.access = Dispatch<CheckAccess>;
+  operations.statfs = Dispatch<GetSpaceStatistics>;
+}
+
+}  // namespace diskbound

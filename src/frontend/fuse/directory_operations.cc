@@ -1,0 +1,75 @@
+// FUSE operations on open directories. FSYNCDIR is absent: every change is durable when it returns,
+// and the kernel then reports success without a request.
+#include <dirent.h>
+#include <unistd.h>
+
+#include "frontend/fuse/dispatch.h"
+
+namespace diskbound {
+namespace {
+
+Task<Status> OpenDirectory(Request& request, fuse_ino_t node_id, fuse_file_info /*file*/) {
+  MountState& mount = request.GetMount();
+  if (!IsRoot(request.GetCaller())) {
+    CO_RETURN_IF_ERROR(co_await mount.filesystem.CheckAccess(request.GetCaller(),
+                                                             request.GetInode(node_id), R_OK));
+  }
+  const fuse_file_info file{.fh = mount.directory_streams.OpenStream()};
+  request.Reply(fuse_reply_open, &file);
+  co_return Status();
+}
+
+// Encodes the stream's entries from `first_index` on into `output` and returns their size. An
+// entry's offset is the index of the next.
+size_t EncodeEntries(DirectoryStreams& streams, uint64_t handle, size_t first_index,
+                     std::span<char> output) {
+  size_t size = 0;
+  streams.VisitEntries(handle, first_index, [&](const DirectoryEntry& entry, size_t index) {
+    struct stat status{};
+    status.st_ino = entry.inode.block.GetValue();
+    status.st_mode = DTTOIF(entry.type);
+    const size_t free_size = output.size() - size;
+    const size_t entry_size = fuse_add_direntry(nullptr, output.data() + size, free_size,
+                                                entry.name.c_str(), &status, index + 1);
+    if (entry_size > free_size) {
+      return false;
+    }
+    size += entry_size;
+    return true;
+  });
+  return size;
+}
+
+Task<Status> ReadDirectory(Request& request, fuse_ino_t node_id, size_t size, off_t offset,
+                           fuse_file_info file) {
+  MountState& mount = request.GetMount();
+  DirectoryStreams& streams = mount.directory_streams;
+  if (offset == 0) {
+    streams.ResetStream(file.fh);
+  }
+  if (streams.NeedsListing(file.fh, offset)) {
+    const InodeId directory = request.GetInode(node_id);
+    CO_ASSIGN_OR_RETURN(const std::shared_ptr<const Listing> listing,
+                        co_await mount.listings.ListDirectory(directory));
+    CO_RETURN_IF_ERROR(streams.SetListing(file.fh, directory, listing));
+  }
+  const RequestBufferPool::Buffer buffer = mount.buffers.Acquire();
+  const std::span output(reinterpret_cast<char*>(buffer->data()), std::min(size, buffer->size()));
+  request.Reply(fuse_reply_buf, output.data(), EncodeEntries(streams, file.fh, offset, output));
+  co_return Status();
+}
+
+Task<Status> ReleaseDirectory(Request& request, fuse_ino_t /*node_id*/, fuse_file_info file) {
+  request.GetMount().directory_streams.ResetStream(file.fh);
+  co_return Status();
+}
+
+}  // namespace
+
+void AddDirectoryOperations(fuse_lowlevel_ops& operations) {
+  operations.opendir = Dispatch<OpenDirectory>;
+  operations.readdir = Dispatch<ReadDirectory>;
+  operations.releasedir = Dispatch<ReleaseDirectory>;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,56 @@
+// Turns coroutines into libfuse callbacks.
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include <string>
+
+#include "frontend/fuse/request.h"
+
+namespace diskbound {
+
+// Each of these fills in the callbacks of one group of operations.
+void AddNamespaceOperations(fuse_lowlevel_ops& operations);
+void AddAttributeOperations(fuse_lowlevel_ops& operations);
+void AddExtendedAttributeOperations(fuse_lowlevel_ops& operations);
+void AddDirectoryOperations(fuse_lowlevel_ops& operations);
+void AddFileOperations(fuse_lowlevel_ops& operations);
+void AddLockOperations(fuse_lowlevel_ops& operations);
+
+// Runs `Handler(request, arguments...)`, which returns Task<Status>. Unless the handler has replied
+// itself, its status is the reply.
+template <auto Handler, typename... Arguments>
+Task<> RunRequest(fuse_req_t fuse_request, Arguments... arguments) {
+  Request request(fuse_request);
+  const Status status = co_await Handler(request, std::move(arguments)...);
+  if (!status && !status.error().message.empty()) {
+    spdlog::warn("request failed: {}", status.error().message);
+  }
+  request.ReplyWithStatus(status ? 0 : status.error().code);
+}
+
+template <auto Handler, typename... Arguments>
+void SpawnRequest(fuse_req_t request, Arguments... arguments) {
+  static_cast<MountState*>(fuse_req_userdata(request))
+      ->runtime.Spawn(RunRequest<Handler>(request, std::move(arguments)...));
+}
+
+// What libfuse passes by pointer is valid only during the callback.
+inline std::string CopyArgument(const char* text) { return text; }
+template <typename T>
+T CopyArgument(T* structure) {
+  return structure != nullptr ? *structure : T{};
+}
+template <std::integral T>
+T CopyArgument(T value) {
+  return value;
+}
+
+// The callback for a handler that takes the callback's arguments by value. An absent structure
+// arrives zeroed.
+template <auto Handler, typename... Arguments>
+void Dispatch(fuse_req_t request, Arguments... arguments) {
+  SpawnRequest<Handler>(request, CopyArgument(arguments)...);
+}
+
+}  // namespace diskbound

@@ -1,0 +1,65 @@
+// FUSE operations on extended attributes.
+#include "frontend/fuse/dispatch.h"
+
+namespace diskbound {
+namespace {
+
+// A `capacity` of 0 asks for the size.
+Status ReplyWithBytes(Request& request, const std::string& bytes, size_t capacity) {
+  if (capacity == 0) {
+    request.Reply(fuse_reply_xattr, bytes.size());
+  } else if (bytes.size() <= capacity) {
+    request.Reply(fuse_reply_buf, bytes.data(), bytes.size());
+  } else {
+    return MakeError(ERANGE);
+  }
+  return {};
+}
+
+Task<Status> GetAttribute(Request& request, fuse_ino_t node_id, std::string name, size_t capacity) {
+  request.GetMount().failed_writes.RecordAttributeQuery(request.GetThreadId());
+  CO_ASSIGN_OR_RETURN(const std::string value,
+                      co_await request.GetFilesystem().GetExtendedAttribute(
+                          request.GetCaller(), request.GetInode(node_id), name));
+  co_return ReplyWithBytes(request, value, capacity);
+}
+
+Task<Status> ListAttributes(Request& request, fuse_ino_t node_id, size_t capacity) {
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                      co_await request.GetFilesystem().ListExtendedAttributes(
+                          request.GetCaller(), request.GetInode(node_id)));
+  std::string list;
+  for (const std::string& name : names) {
+    list.append(name).push_back('\0');
+  }
+  co_return ReplyWithBytes(request, list, capacity);
+}
+
+Task<Status> SetAttribute(Request& request, fuse_ino_t node_id, std::string name, std::string value,
+                          int flags) {
+  const Status status = co_await request.GetFilesystem().SetExtendedAttribute(
+      request.GetCaller(), request.GetInode(node_id), name, value, flags);
+  // Linux's __vfs_setxattr_noperm turns EAGAIN into EOPNOTSUPP, which `cp -a` ignores.
+  co_return HasErrorCode(status, EAGAIN) ? MakeError(EBUSY, "{}", status.error().message) : status;
+}
+
+void DispatchSetAttribute(fuse_req_t request, fuse_ino_t node_id, const char* name,
+                          const char* value, size_t size, int flags) {
+  SpawnRequest<SetAttribute>(request, node_id, std::string(name), std::string(value, size), flags);
+}
+
+Task<Status> RemoveAttribute(Request& request, fuse_ino_t node_id, std::string name) {
+  co_return co_await request.GetFilesystem().RemoveExtendedAttribute(
+      request.GetCaller(), request.GetInode(node_id), name);
+}
+
+}  // namespace
+
+void AddExtendedAttributeOperations(fuse_lowlevel_ops& operations) {
+  operations.getxattr = Dispatch<GetAttribute>;
+  operations.listxattr = Dispatch<ListAttributes>;
+  operations.setxattr = DispatchSetAttribute;
+  operations.removexattr = Dispatch<RemoveAttribute>;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,182 @@
+// FUSE operations on open regular files.
+#include <fcntl.h>
+
+#include "frontend/fuse/dispatch.h"
+#include "frontend/fuse/replies.h"
+
+namespace diskbound {
+namespace {
+
+// The kernel's __FMODE_EXEC, which marks the open of execve(2).
+constexpr int kExecutionFlag = 0x20;
+
+// For a system call that may have had an effect, which EAGAIN would deny.
+Status ConvertRetryToIoError(const Status& status, std::string_view call_name) {
+  return HasErrorCode(status, EAGAIN)
+             ? MakeError(ErrorKind::kUnknownOutcome, "{} may have taken effect in part: {}",
+                         call_name, status.error().ToString())
+             : status;
+}
+
+Task<Status> Create(Request& request, fuse_ino_t parent, std::string name, mode_t mode,
+                    fuse_file_info file) {
+  CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
+  CO_ASSIGN_OR_RETURN(const OpenedFile created, co_await request.GetFilesystem().Create(
+                                                    request.GetCaller(), entry, mode, file.flags));
+  ReplyWithCreatedFile(request, created);
+  co_return Status();
+}
+
+Task<Status> Open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
+  CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await request.GetFilesystem().Open(
+                                                   request.GetCaller(), request.GetInode(node_id),
+                                                   file.flags, (file.flags & kExecutionFlag) != 0));
+  ReplyWithOpenedFile(request, request.GetInode(node_id), handle);
+  co_return Status();
+}
+
+// Returns `buffer` with the `shared` ranges substituted.
+std::vector<iovec> GatherParts(std::span<uint8_t> buffer, SharedRanges& shared) {
+  std::ranges::sort(shared, {}, [](const SharedRange& range) { return range.destination.data(); });
+  std::vector<iovec> parts;
+  uint8_t* position = buffer.data();
+  for (const auto& [destination, source] : shared) {
+    parts.push_back({position, static_cast<size_t>(destination.data() - position)});
+    parts.push_back({const_cast<uint8_t*>(source.get()), destination.size()});
+    position = destination.data() + destination.size();
+  }
+  parts.push_back({position, static_cast<size_t>(buffer.data() + buffer.size() - position)});
+  std::erase_if(parts, [](const iovec& part) { return part.iov_len == 0; });
+  return parts;
+}
+
+Task<Status> Read(Request& request, fuse_ino_t /*node_id*/, size_t size, off_t offset,
+                  fuse_file_info file) {
+  CHECK(size <= kMaxTransferSize);
+  // Only a read into the page cache has no owner.
+  if (file.lock_owner == 0) {
+    request.GetFilesystem().RecordMapping(file.fh);
+  }
+  CO_ASSIGN_OR_RETURN(ReadResult result,
+                      co_await request.GetFilesystem().ReadShared(file.fh, offset, size));
+  const std::vector<iovec> parts = GatherParts({result.buffer.get(), result.size}, result.shared);
+  request.Reply(fuse_reply_iov, parts.data(), static_cast<int>(parts.size()));
+  co_return Status();
+}
+
+Task<Status> WriteAndReply(Request& request, FileHandle handle, std::optional<uint64_t> offset,
+                           std::span<const uint8_t> data, WriteOptions options) {
+  CO_RETURN_IF_ERROR(co_await request.GetFilesystem().Write(request.GetCaller(), handle, offset,
+                                                            data, std::move(options)));
+  request.Reply(fuse_reply_write, data.size());
+  co_return Status();
+}
+
+// `data` points into `storage`.
+Task<Status> Write(Request& request, fuse_ino_t node_id, RequestBufferPool::Buffer storage,
+                   std::span<const uint8_t> data, off_t offset, fuse_file_info file) {
+  // The kernel derives the offset of an append from its cached size, which misses other nodes.
+  const bool is_append = (file.flags & O_APPEND) != 0 && !file.writepage;
+  request.MarkAsWrite();
+  MountState& mount = request.GetMount();
+  if (file.writepage) {
+    // The kernel writes a mapping's pages back on behalf of no process.
+    request.AttributeToThread(mount.holders.GetOpener(request.GetInode(node_id), file.fh));
+  }
+  // Every part but the last has the largest number of pages, of which the first may be partial.
+  const bool may_continue =
+      data.size() > kMaxTransferSize - kBlockSize && (file.flags & (O_APPEND | O_DIRECT)) != 0;
+  const SplitWrites::PartCount part_count = mount.split_writes.AddRequest(
+      request.GetThreadId(), file.fh, offset, data.size(), may_continue);
+  // The kernel sends no FSYNC after a direct write. O_SYNC includes O_DSYNC.
+  WriteOptions options = {.owner = std::move(storage),
+                          .is_synchronous = (file.flags & O_DSYNC) != 0};
+  const Status status = co_await WriteAndReply(
+      request, file.fh, is_append ? std::nullopt : std::optional<uint64_t>(offset), data,
+      std::move(options));
+  co_return *part_count > 1 ? ConvertRetryToIoError(status, "a write of several requests") : status;
+}
+
+void DispatchWrite(fuse_req_t request, fuse_ino_t node_id, const char* data, size_t size,
+                   off_t offset, fuse_file_info* file) {
+  MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
+  SpawnRequest<Write>(request, node_id, std::move(mount.receive_buffer),
+                      std::span(reinterpret_cast<const uint8_t*>(data), size), offset, *file);
+}
+
+// Copies at most kMaxTransferSize bytes per call. The kernel's own copy would read the source
+// through the page cache, which misses other nodes' writes.
+Task<Status> CopyRange(Request& request, fuse_ino_t /*source_node_id*/, off_t source_offset,
+                       fuse_file_info source_file, fuse_ino_t /*target_node_id*/,
+                       off_t target_offset, fuse_file_info target_file, size_t size,
+                       int /*flags*/) {
+  MountState& mount = request.GetMount();
+  RequestBufferPool::Buffer buffer = mount.buffers.Acquire();
+  const std::span data(buffer->data(), std::min(size, kMaxTransferSize));
+  CO_ASSIGN_OR_RETURN(size, co_await mount.filesystem.Read(source_file.fh, source_offset, data));
+  co_return co_await WriteAndReply(
+      request, target_file.fh, target_offset, data.first(size),
+      {.owner = std::move(buffer), .is_synchronous = mount.has_sync_option});
+}
+
+Task<Status> Sync(Request& request, fuse_ino_t /*node_id*/, int /*is_data_only*/,
+                  fuse_file_info file) {
+  return request.GetFilesystem().Sync(file.fh);
+}
+
+Task<Status> Allocate(Request& request, fuse_ino_t /*node_id*/, int mode, off_t offset, off_t size,
+                      fuse_file_info file) {
+  constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) {
+    co_return MakeError(EOPNOTSUPP);
+  }
+  const Allocation allocation{.offset = static_cast<uint64_t>(offset),
+                              .size = static_cast<uint64_t>(size),
+                              .zeroes_range = (mode & kZeroingModes) != 0,
+                              .keeps_file_size = (mode & FALLOC_FL_KEEP_SIZE) != 0};
+  co_return co_await request.GetFilesystem().Allocate(request.GetCaller(), file.fh, allocation);
+}
+
+// The kernel sends only SEEK_DATA and SEEK_HOLE.
+Task<Status> Seek(Request& request, fuse_ino_t /*node_id*/, off_t offset, int whence,
+                  fuse_file_info file) {
+  const SeekTarget target = whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole;
+  CO_ASSIGN_OR_RETURN(const uint64_t found,
+                      co_await request.GetFilesystem().Seek(file.fh, offset, target));
+  request.Reply(fuse_reply_lseek, found);
+  co_return Status();
+}
+
+Task<Status> Flush(Request& request, fuse_ino_t node_id, fuse_file_info file) {
+  const InodeId inode = request.GetInode(node_id);
+  const Status status = co_await request.GetFilesystem().Flush(file.fh);
+  if (HasErrorKind(status, ErrorKind::kDataLoss)) {
+    request.GetMount().holders.RecordCloseAfterFailure(inode, file.fh, request.GetThreadId());
+  }
+  co_await request.GetFilesystem().ReleaseLocks(inode, file.lock_owner);
+  // The descriptor is closed whatever the reply, and its writes may be committed later.
+  co_return ConvertRetryToIoError(status, "close");
+}
+
+Task<Status> Release(Request& request, fuse_ino_t node_id, fuse_file_info file) {
+  request.GetMount().holders.RecordRelease(request.GetInode(node_id), file.fh);
+  request.GetFilesystem().Release(file.fh);
+  co_return Status();
+}
+
+}  // namespace
+
+void AddFileOperations(fuse_lowlevel_ops& operations) {
+  operations.create = Dispatch<Create>;
+  operations.open = Dispatch<Open>;
+  operations.read = Dispatch<Read>;
+  operations.write = DispatchWrite;
+  operations.copy_file_range = Dispatch<CopyRange>;
+  operations.fsync = Dispatch<Sync>;
+  operations.fallocate = Dispatch<Allocate>;
+  operations.lseek = Dispatch<Seek>;
+  operations.flush = Dispatch<Flush>;
+  operations.release = Dispatch<Release>;
+}
+
+}  // namespace diskbound

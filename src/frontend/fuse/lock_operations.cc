@@ -1,0 +1,125 @@
+// flock and fcntl locks. The kernel sends them only for regular files.
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "frontend/fuse/dispatch.h"
+
+namespace diskbound {
+namespace {
+
+// No node can notify another, so a waiter polls. The longest interval also bounds the time that it
+// takes to notice a signal.
+constexpr Duration kMinPollInterval = std::chrono::microseconds(500);
+constexpr Duration kMaxPollInterval = std::chrono::milliseconds(50);
+
+// libfuse passes absolute ranges, with a length of 0 for "to the end".
+FileLock ConvertToFileLock(const fuse_file_info& file, const struct flock& lock) {
+  const LockMode mode = lock.l_type == F_UNLCK   ? LockMode::kUnlocked
+                        : lock.l_type == F_RDLCK ? LockMode::kShared
+                                                 : LockMode::kExclusive;
+  const uint64_t first_offset = lock.l_start;
+  return {.range = {LockKind::kFcntl, mode, first_offset,
+                    lock.l_len == 0 ? LockRange::kMaxOffset : first_offset + lock.l_len - 1},
+          .owner = file.lock_owner,
+          .handle = file.fh,
+          .process_id = static_cast<uint32_t>(lock.l_pid)};
+}
+
+bool NeedsInvalidator(const MountState& mount, const FileLock& lock) {
+  return lock.range.mode != LockMode::kUnlocked && mount.filesystem.IsMapped(lock.handle);
+}
+
+Task<Status> WaitForLock(Request& request, const FileLock& lock, bool is_blocking) {
+  MountState& mount = request.GetMount();
+  for (Duration interval = kMinPollInterval;; interval = std::min(interval * 2, kMaxPollInterval)) {
+    // Before the lock, because a request that has gained one must not fail.
+    if (NeedsInvalidator(mount, lock)) {
+      CO_RETURN_IF_ERROR(mount.pages.Prepare());
+    }
+    const Status status = co_await mount.filesystem.SetLock(lock);
+    if (!is_blocking || !HasErrorCode(status, EAGAIN)) {
+      co_return status;
+    }
+    co_await mount.runtime.Sleep(interval / 2 +
+                                 Duration(mount.runtime.GenerateRandom(interval.count() / 2)));
+    if (request.IsInterrupted()) {
+      co_return MakeError(EINTR);
+    }
+    if (mount.is_stopping) {
+      co_return MakeError(ENOLCK);
+    }
+  }
+}
+
+// As on NFS, a lock makes the file's mappings current. A request that has not gained a lock for the
+// node still waits for the invalidation of the one that has.
+Task<Status> ApplyLock(Request& request, fuse_ino_t node_id, FileLock lock, bool is_blocking) {
+  MountState& mount = request.GetMount();
+  if (lock.range.mode != LockMode::kUnlocked) {
+    mount.holders.RecordLockRequest(request.GetInode(node_id), lock.handle, request.GetThreadId());
+  }
+  CO_RETURN_IF_ERROR(co_await WaitForLock(request, lock, is_blocking));
+  if (!NeedsInvalidator(mount, lock)) {
+    co_return Status();
+  }
+  for (;; co_await mount.runtime.Sleep(kMaxPollInterval)) {
+    const Semaphore::Permit permit = co_await mount.pages.Lock();
+    if (mount.is_stopping) {
+      // The owner's earlier locks in the range are about to end too.
+      lock.range.mode = LockMode::kUnlocked;
+      CO_RETURN_IF_ERROR(co_await mount.filesystem.SetLock(lock));
+      co_return MakeError(ENOLCK);
+    }
+    // Can fail only if the file was first mapped during SetLock.
+    if (mount.pages.Prepare()) {
+      if (mount.filesystem.TakeStalePages(lock.handle)) {
+        co_await mount.pages.Invalidate(node_id);
+      }
+      co_return Status();
+    }
+  }
+}
+
+Task<Status> SetRangeLock(Request& request, fuse_ino_t node_id, fuse_file_info file,
+                          struct flock lock, int is_blocking) {
+  return ApplyLock(request, node_id, ConvertToFileLock(file, lock), is_blocking != 0);
+}
+
+Task<Status> SetFlock(Request& request, fuse_ino_t node_id, fuse_file_info file, int operation) {
+  const LockMode mode = (operation & LOCK_UN) != 0   ? LockMode::kUnlocked
+                        : (operation & LOCK_SH) != 0 ? LockMode::kShared
+                                                     : LockMode::kExclusive;
+  // The handle stands for the open file description. Unlike the kernel's id, it is never reused.
+  const FileHandle handle = file.fh;
+  return ApplyLock(request, node_id,
+                   {.range = {LockKind::kFlock, mode}, .owner = handle, .handle = handle},
+                   (operation & LOCK_NB) == 0);
+}
+
+Task<Status> GetRangeLock(Request& request, fuse_ino_t /*node_id*/, fuse_file_info file,
+                          struct flock lock) {
+  const FileLock query = ConvertToFileLock(file, lock);
+  CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
+                      co_await request.GetFilesystem().FindConflictingLock(query));
+  lock.l_type = F_UNLCK;
+  if (conflict) {
+    const LockRange& range = conflict->range;
+    lock.l_type = range.mode == LockMode::kShared ? F_RDLCK : F_WRLCK;
+    lock.l_start = range.first_offset;
+    lock.l_len =
+        range.last_offset == LockRange::kMaxOffset ? 0 : range.last_offset - range.first_offset + 1;
+    lock.l_pid = conflict->process_id;
+  }
+  request.Reply(fuse_reply_lock, &lock);
+  co_return Status();
+}
+
+}  // namespace
+
+void AddLockOperations(fuse_lowlevel_ops& operations) {
+  operations.getlk = Dispatch<GetRangeLock>;
+  operations.setlk = Dispatch<SetRangeLock>;
+  operations.flock = Dispatch<SetFlock>;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,42 @@
+#include "frontend/fuse/lookup_history.h"
+
+namespace diskbound {
+
+uint64_t LookupHistory::StartLookup(pid_t thread_id, uint64_t parent_node_id,
+                                    const std::string& name) {
+  Sequence* sequence = sequences_.Find(thread_id);
+  if (sequence == nullptr || sequence->has_ended) {
+    sequence = &sequences_.Insert(thread_id, {});
+  }
+  if (!sequence->latest.HasName(parent_node_id, name)) {
+    sequence->previous = std::move(sequence->latest);
+  }
+  sequence->latest = {parent_node_id, name};
+  return sequence->previous.node_id;
+}
+
+void LookupHistory::FinishLookup(pid_t thread_id, uint64_t node_id) {
+  if (Sequence* const sequence = sequences_.Find(thread_id)) {
+    sequence->latest.node_id = node_id;
+  }
+}
+
+void LookupHistory::EndSequence(pid_t thread_id) {
+  if (Sequence* const sequence = sequences_.Find(thread_id)) {
+    sequence->has_ended = true;
+  }
+}
+
+uint64_t LookupHistory::FindNodeId(pid_t thread_id, uint64_t parent_node_id,
+                                   const std::string& name) {
+  if (const Sequence* const sequence = sequences_.Find(thread_id)) {
+    for (const Lookup* lookup : {&sequence->latest, &sequence->previous}) {
+      if (lookup->HasName(parent_node_id, name)) {
+        return lookup->node_id;
+      }
+    }
+  }
+  return 0;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,28 @@
+// The arguments of a mount.
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace diskbound {
+
+struct MountOptions {
+  std::string device_location;
+  std::string mount_point;
+  std::string node_name;
+  // How long a call waits for a device that does not answer. The default depends on the device.
+  std::optional<std::chrono::nanoseconds> io_timeout;
+  // Options such as "ro" that the kernel enforces. Later ones override earlier ones.
+  std::vector<std::string> kernel_options;
+};
+
+// Applies `list`, a comma-separated list as for mount(8) -o. Ignores the options that only mount(8)
+// and systemd interpret, and fails with EINVAL for an unknown one.
+Status ParseMountOptions(std::string_view list, MountOptions& options);
+
+}  // namespace diskbound

@@ -1,0 +1,161 @@
+// FUSE operations that look up, add, remove and move names.
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "frontend/fuse/dispatch.h"
+#include "frontend/fuse/replies.h"
+
+namespace diskbound {
+namespace {
+
+Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
+  CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
+  LookupHistory& lookups = request.GetMount().lookups;
+  const uint64_t excluded_node_id = lookups.StartLookup(request.GetThreadId(), parent, entry.name);
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await request.GetFilesystem().Lookup(request.GetCaller(), entry));
+  if (const uint64_t node_id = ReplyWithEntry(request, parent, attributes, excluded_node_id)) {
+    lookups.FinishLookup(request.GetThreadId(), node_id);
+  }
+  co_return Status();
+}
+
+void Forget(fuse_req_t request, fuse_ino_t node_id, uint64_t lookup_count) {
+  static_cast<MountState*>(fuse_req_userdata(request))
+      ->node_ids.RemoveLookups(node_id, lookup_count);
+  fuse_reply_none(request);
+}
+
+Task<Status> MakeNode(Request& request, fuse_ino_t parent, std::string name, mode_t mode,
+                      dev_t device_number) {
+  CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
+  CO_ASSIGN_OR_RETURN(
+      const Attributes attributes,
+      co_await request.GetFilesystem().MakeNode(request.GetCaller(), entry, mode, device_number));
+  ReplyWithEntry(request, parent, attributes);
+  co_return Status();
+}
+
+Task<Status> MakeDirectory(Request& request, fuse_ino_t parent, std::string name, mode_t mode) {
+  return MakeNode(request, parent, std::move(name), mode | S_IFDIR, 0);
+}
+
+Task<Status> MakeSymlink(Request& request, std::string target, fuse_ino_t parent,
+                         std::string name) {
+  CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await request.GetFilesystem().MakeSymlink(
+                                                       request.GetCaller(), entry, target));
+  ReplyWithEntry(request, parent, attributes);
+  co_return Status();
+}
+
+Task<Status> ReadLink(Request& request, fuse_ino_t node_id) {
+  CO_ASSIGN_OR_RETURN(const std::string target,
+                      co_await request.GetFilesystem().ReadLink(request.GetInode(node_id)));
+  request.Reply(fuse_reply_readlink, target.c_str());
+  co_return Status();
+}
+
+Task<Status> Link(Request& request, fuse_ino_t node_id, fuse_ino_t parent, std::string name) {
+  CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
+  CO_ASSIGN_OR_RETURN(
+      const Attributes attributes,
+      co_await request.GetFilesystem().Link(request.GetCaller(), request.GetInode(node_id), entry));
+  ReplyWithEntry(request, parent, attributes);
+  co_return Status();
+}
+
+Task<Status> Unlink(Request& request, fuse_ino_t parent, std::string name) {
+  CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
+  co_return co_await request.GetFilesystem().Unlink(request.GetCaller(), entry);
+}
+
+// Runs `remove`, which removes or replaces `entry`. The kernel then marks the directory that it has
+// looked up, `node_id`, as removed, although a peer may have moved that one elsewhere. ESTALE makes
+// it look the name up again, but only once per system call.
+Task<Status> RemoveLookedUpEntry(Request& request, uint64_t node_id, EntryName& entry,
+                                 absl::FunctionRef<Task<Status>()> remove) {
+  MountState& mount = request.GetMount();
+  const pid_t thread_id = request.GetThreadId();
+  const std::optional<InodeId> directory = mount.node_ids.FindDirectory(node_id);
+  if (thread_id != 0 && mount.repeating_threads.Find(thread_id) == nullptr) {
+    entry.expected_inode = directory;
+  }
+  mount.repeating_threads.Erase(thread_id);
+  const Status status = co_await remove();
+  if (entry.expected_inode && HasErrorCode(status, ESTALE)) {
+    mount.repeating_threads.Insert(thread_id, {});
+  } else if (status && directory && !entry.expected_inode) {
+    // If the mark hits the wrong directory, that one stays usable through its path.
+    mount.node_ids.RetireNodeId(node_id);
+  }
+  co_return status;
+}
+
+Task<Status> RemoveDirectory(Request& request, fuse_ino_t parent, std::string name) {
+  CO_ASSIGN_OR_RETURN(EntryName entry, request.GetEntryName(parent, std::move(name)));
+  MountState& mount = request.GetMount();
+  const uint64_t node_id = mount.lookups.FindNodeId(request.GetThreadId(), parent, entry.name);
+  co_return co_await RemoveLookedUpEntry(request, node_id, entry, [&] {
+    return mount.filesystem.RemoveDirectory(request.GetCaller(), entry);
+  });
+}
+
+Result<RenameMode> GetRenameMode(unsigned flags) {
+  switch (flags) {
+    case 0:
+      return RenameMode::kReplace;
+    case RENAME_NOREPLACE:
+      return RenameMode::kNoReplace;
+    case RENAME_EXCHANGE:
+      return RenameMode::kExchange;
+    default:
+      return MakeError(EINVAL);
+  }
+}
+
+Task<Status> Rename(Request& request, fuse_ino_t source_parent, std::string source_name,
+                    fuse_ino_t target_parent, std::string target_name, unsigned flags) {
+  CO_ASSIGN_OR_RETURN(const RenameMode mode, GetRenameMode(flags));
+  CO_ASSIGN_OR_RETURN(const EntryName source,
+                      request.GetEntryName(source_parent, std::move(source_name)));
+  CO_ASSIGN_OR_RETURN(EntryName target,
+                      request.GetEntryName(target_parent, std::move(target_name)));
+  MountState& mount = request.GetMount();
+  const pid_t thread_id = request.GetThreadId();
+  const uint64_t source_node_id = mount.lookups.FindNodeId(thread_id, source_parent, source.name);
+  const uint64_t target_node_id = mount.lookups.FindNodeId(thread_id, target_parent, target.name);
+  const auto rename = [&] {
+    return mount.filesystem.Rename(request.GetCaller(), source, target, mode);
+  };
+  if (mode == RenameMode::kReplace) {
+    CO_RETURN_IF_ERROR(co_await RemoveLookedUpEntry(request, target_node_id, target, rename));
+  } else {
+    CO_RETURN_IF_ERROR(co_await rename());
+  }
+  if (request.ReplyWithStatus(0)) {
+    mount.node_ids.SetParent(source_node_id, target_parent);
+    if (mode == RenameMode::kExchange) {
+      mount.node_ids.SetParent(target_node_id, source_parent);
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+void AddNamespaceOperations(fuse_lowlevel_ops& operations) {
+  operations.lookup = Dispatch<Lookup>;
+  operations.forget = Forget;
+  operations.mknod = Dispatch<MakeNode>;
+  operations.mkdir = Dispatch<MakeDirectory>;
+  operations.symlink = Dispatch<MakeSymlink>;
+  operations.readlink = Dispatch<ReadLink>;
+  operations.link = Dispatch<Link>;
+  operations.unlink = Dispatch<Unlink>;
+  operations.rmdir = Dispatch<RemoveDirectory>;
+  operations.rename = Dispatch<Rename>;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,113 @@
+#include "frontend/fuse/process_descriptors.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <linux/kcmp.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/text_file.h"
+
+namespace diskbound {
+namespace {
+
+// Returns the number at the start of `text`, or 0.
+uint64_t ParseLeadingNumber(std::string_view text, int base = 10) {
+  uint64_t value = 0;
+  std::from_chars(text.data(), text.data() + text.size(), value, base);
+  return value;
+}
+
+// Returns the value in the line "NAME:\tVALUE", which is not the first of `text`, or 0.
+uint64_t ParseField(std::string_view text, std::string_view name, int base = 10) {
+  const std::string prefix = fmt::format("\n{}:\t", name);
+  const size_t position = text.find(prefix);
+  return position == std::string_view::npos
+             ? 0
+             : ParseLeadingNumber(text.substr(position + prefix.size()), base);
+}
+
+std::string ReadProcessFile(pid_t process_id, std::string_view name) {
+  return ReadTextFile(fmt::format("/proc/{}/{}", process_id, name)).value_or("");
+}
+
+// `mount_table` is the text of a mountinfo file, and `information` that of an fdinfo file.
+std::optional<std::string> FindDevice(const std::string& mount_table,
+                                      std::string_view information) {
+  const std::string mount_id = std::to_string(ParseField(information, "mnt_id"));
+  for (const auto line : absl::StrSplit(mount_table, '\n')) {
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 3));
+    if (fields.size() > 2 && fields[0] == mount_id) {
+      return fields[2];
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<std::string> FindMountDevice(const std::string& mount_point) {
+  const int descriptor = open(mount_point.c_str(), O_PATH | O_CLOEXEC);
+  if (descriptor < 0) {
+    return std::nullopt;
+  }
+  const std::string information =
+      ReadTextFile(fmt::format("/proc/self/fdinfo/{}", descriptor)).value_or("");
+  close(descriptor);
+  return FindDevice(ReadTextFile("/proc/self/mountinfo").value_or(""), information);
+}
+
+std::vector<pid_t> ListAncestry(pid_t thread_id) {
+  std::vector<pid_t> ancestry;
+  // A process id that is reused during the walk could form a cycle.
+  for (pid_t id = thread_id; id != 0 && std::ranges::count(ancestry, id) == 0;
+       id = static_cast<pid_t>(ParseField(ReadProcessFile(id, "status"), "PPid"))) {
+    ancestry.push_back(id);
+  }
+  return ancestry;
+}
+
+bool HasThread(pid_t process_id, pid_t thread_id) {
+  return access(fmt::format("/proc/{}/task/{}", process_id, thread_id).c_str(), F_OK) == 0;
+}
+
+Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id, const std::string& device,
+                                                       const std::set<uint64_t>& inode_numbers) {
+  std::vector<ProcessDescriptor> descriptors;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", process_id), error);
+       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    const std::string number = entry->path().filename();
+    const Result<std::string> information =
+        ReadTextFile(fmt::format("/proc/{}/fdinfo/{}", process_id, number));
+    if (HasErrorCode(information, ENOENT)) {
+      continue;
+    }
+    RETURN_IF_ERROR(information);
+    const uint64_t inode_number = ParseField(*information, "ino");
+    // Pipes and sockets have a mount that no process sees, and a link such as "pipe:[1]".
+    std::error_code link_error;
+    if (inode_numbers.contains(inode_number) &&
+        (ParseField(*information, "flags", 8) & O_PATH) == 0 &&
+        std::filesystem::read_symlink(entry->path(), link_error).is_absolute() &&
+        FindDevice(ReadProcessFile(process_id, "mountinfo"), *information).value_or(device) ==
+            device) {
+      descriptors.push_back(
+          {process_id, static_cast<int>(ParseLeadingNumber(number)), inode_number});
+    }
+  }
+  if (error) {
+    return MakeError(error.value());
+  }
+  return descriptors;
+}
+
+bool IsSameDescription(const ProcessDescriptor& first, const ProcessDescriptor& second) {
+  return syscall(SYS_kcmp, first.process_id, second.process_id, KCMP_FILE, first.number,
+                 second.number) == 0;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,39 @@
+// What /proc reports about the descriptors and mounts of a process. None of it sends a request to a
+// FUSE filesystem.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace diskbound {
+
+struct ProcessDescriptor {
+  pid_t process_id = 0;
+  int number = 0;
+  uint64_t inode_number = 0;
+};
+
+// Returns "MAJOR:MINOR" of the topmost mount at `mount_point`.
+std::optional<std::string> FindMountDevice(const std::string& mount_point);
+
+// Returns `thread_id`, its parent process, and so on to the root of this PID namespace.
+std::vector<pid_t> ListAncestry(pid_t thread_id);
+// `process_id` may be any thread of its process.
+bool HasThread(pid_t process_id, pid_t thread_id);
+
+// Returns the descriptors, other than O_PATH ones, of the files `inode_numbers` on `device`. A
+// mount that the process does not see, as after `umount -l` or chroot(2), counts as `device`.
+Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id, const std::string& device,
+                                                       const std::set<uint64_t>& inode_numbers);
+
+// Whether both are known to refer to one open file description. Blocks while either process is in
+// execve(2), which may itself wait for a FLUSH request.
+bool IsSameDescription(const ProcessDescriptor& first, const ProcessDescriptor& second);
+
+}  // namespace diskbound

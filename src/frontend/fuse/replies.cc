@@ -1,0 +1,86 @@
+#include "frontend/fuse/replies.h"
+
+#include <chrono>
+
+namespace diskbound {
+namespace {
+
+timespec ConvertToTimespec(int64_t nanoseconds) {
+  const std::chrono::nanoseconds time(nanoseconds);
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  return {seconds.count(), (time - seconds).count()};
+}
+
+struct stat ConvertToStat(const Attributes& attributes) {
+  struct stat status{};
+  status.st_ino = attributes.id.block.GetValue();
+  status.st_mode = attributes.mode;
+  status.st_nlink = attributes.link_count;
+  status.st_uid = attributes.uid;
+  status.st_gid = attributes.gid;
+  status.st_rdev = attributes.device_number;
+  status.st_size = attributes.size;
+  // Libraries size their buffers by this, and an extent is the unit of checksum verification.
+  status.st_blksize = S_ISREG(attributes.mode) ? kMaxExtentBlockCount * kBlockSize : kBlockSize;
+  status.st_blocks = attributes.block_count * (kBlockSize / 512);
+  status.st_atim = ConvertToTimespec(attributes.access_time);
+  status.st_mtim = ConvertToTimespec(attributes.modification_time);
+  status.st_ctim = ConvertToTimespec(attributes.change_time);
+  return status;
+}
+
+fuse_entry_param MakeEntry(uint64_t node_id, const Attributes& attributes) {
+  return {.ino = node_id,
+          .generation = static_cast<uint32_t>(attributes.id.allocation_id),
+          .attr = ConvertToStat(attributes)};
+}
+
+fuse_file_info MakeFileInfo(FileHandle handle) {
+  // `noflush` would save a request per read-only file, but FLUSH is the only notice of the close()
+  // that ends a process's fcntl locks.
+  return {.direct_io = 1, .fh = handle};
+}
+
+}  // namespace
+
+void ReplyWithAttributes(Request& request, const Attributes& attributes) {
+  const struct stat status = ConvertToStat(attributes);
+  request.Reply(fuse_reply_attr, &status, 0.0);
+}
+
+uint64_t ReplyWithEntry(Request& request, fuse_ino_t parent, const Attributes& attributes,
+                        uint64_t excluded_node_id) {
+  NodeIdTable& node_ids = request.GetMount().node_ids;
+  const NodeIdTable::Key key{attributes.id, S_ISDIR(attributes.mode) ? parent : 0};
+  const fuse_entry_param entry = MakeEntry(node_ids.AddLookup(key, excluded_node_id), attributes);
+  if (!request.Reply(fuse_reply_entry, &entry)) {
+    node_ids.RemoveLookups(entry.ino, 1);
+    return 0;
+  }
+  return entry.ino;
+}
+
+void ReplyWithOpenedFile(Request& request, InodeId id, FileHandle handle) {
+  MountState& mount = request.GetMount();
+  const fuse_file_info file = MakeFileInfo(handle);
+  if (request.Reply(fuse_reply_open, &file)) {
+    mount.holders.RecordOpen(id, handle, request.GetThreadId());
+  } else {
+    mount.filesystem.Release(handle);
+  }
+}
+
+void ReplyWithCreatedFile(Request& request, const OpenedFile& created) {
+  MountState& mount = request.GetMount();
+  const fuse_entry_param entry =
+      MakeEntry(mount.node_ids.AddLookup({created.attributes.id}), created.attributes);
+  const fuse_file_info file = MakeFileInfo(created.handle);
+  if (request.Reply(fuse_reply_create, &entry, &file)) {
+    mount.holders.RecordOpen(created.attributes.id, created.handle, request.GetThreadId());
+  } else {
+    mount.node_ids.RemoveLookups(entry.ino, 1);
+    mount.filesystem.Release(created.handle);
+  }
+}
+
+}  // namespace diskbound

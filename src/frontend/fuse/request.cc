@@ -1,0 +1,69 @@
+#include "frontend/fuse/request.h"
+
+#include <algorithm>
+
+namespace diskbound {
+
+Request::Request(fuse_req_t request)
+    : mount_(*static_cast<MountState*>(fuse_req_userdata(request))),
+      request_(request),
+      thread_id_(fuse_req_ctx(request)->pid),
+      caller_{fuse_req_ctx(request)->uid, fuse_req_ctx(request)->gid,
+              [this](uint32_t gid) { return HasSupplementaryGroup(gid); }} {
+  AttributeToThread(thread_id_);
+  ++mount_.running_request_count;
+}
+
+Request::~Request() {
+  if (--mount_.running_request_count == 0) {
+    mount_.idle_queue.NotifyAll();
+  }
+}
+
+Filesystem& Request::GetFilesystem() const { return mount_.filesystem; }
+
+InodeId Request::GetInode(fuse_ino_t node_id) const { return mount_.node_ids.GetInode(node_id); }
+
+Result<EntryName> Request::GetEntryName(fuse_ino_t directory, std::string name) const {
+  if (name.size() > kMaxNameSize) {
+    return MakeError(ENAMETOOLONG);
+  }
+  return EntryName{GetInode(directory), std::move(name)};
+}
+
+bool Request::ReplyWithStatus(int code) {
+  const bool is_received = Reply(fuse_reply_err, code);
+  if (is_received && is_write_ && code != 0) {
+    mount_.failed_writes.RecordFailure(thread_id_);
+  }
+  return is_received;
+}
+
+void Request::AttributeToThread(pid_t thread_id) {
+  caller_.has_lost_lock = [&holders = mount_.holders, thread_id](LostLocks lost_locks) {
+    return holders.HasLostLock(thread_id, std::move(lost_locks));
+  };
+}
+
+bool Request::IsInterrupted() const { return fuse_req_interrupted(request_) != 0; }
+
+// FUSE does not send the groups; libfuse reads them from /proc.
+std::optional<bool> Request::HasSupplementaryGroup(gid_t gid) {
+  if (!supplementary_groups_) {
+    std::vector<gid_t> groups;
+    size_t group_count = 32;
+    while (group_count > groups.size()) {
+      groups.resize(group_count);
+      const int result = fuse_req_getgroups(request_, groups.size(), groups.data());
+      if (result < 0) {
+        return std::nullopt;
+      }
+      group_count = result;
+    }
+    groups.resize(group_count);
+    supplementary_groups_ = std::move(groups);
+  }
+  return std::ranges::count(*supplementary_groups_, gid) > 0;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,114 @@
+// A FUSE request in progress, and the state that the requests of one mount share.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/buffer_pool.h"
+#include "base/synchronization.h"
+#include "frontend/fuse/directory_streams.h"
+#include "frontend/fuse/failed_writes.h"
+#include "frontend/fuse/handle_holders.h"
+#include "frontend/fuse/libfuse.h"
+#include "frontend/fuse/lookup_history.h"
+#include "frontend/fuse/node_id_table.h"
+#include "frontend/fuse/page_invalidator.h"
+#include "frontend/fuse/shared_listings.h"
+#include "frontend/fuse/split_writes.h"
+#include "node/api/filesystem.h"
+
+namespace diskbound {
+
+struct MountState;
+
+// The kernel refuses to fill a buffer that lacks room for the headers of the largest write.
+using RequestBufferPool = BufferPool<kMaxTransferSize + 4096, 32>;
+
+// Is answered exactly once, by its handler.
+class Request {
+ public:
+  explicit Request(fuse_req_t request);
+  Request(const Request&) = delete;
+  Request& operator=(const Request&) = delete;
+  ~Request();
+
+  [[nodiscard]] MountState& GetMount() const { return mount_; }
+  [[nodiscard]] Filesystem& GetFilesystem() const;
+  [[nodiscard]] const Credentials& GetCaller() const { return caller_; }
+  // 0 if the caller is outside the PID namespace of this process.
+  [[nodiscard]] pid_t GetThreadId() const { return thread_id_; }
+
+  [[nodiscard]] InodeId GetInode(fuse_ino_t node_id) const;
+  [[nodiscard]] Result<EntryName> GetEntryName(fuse_ino_t directory, std::string name) const;
+
+  // Calls `reply`, one of the fuse_reply functions, unless the request has been answered. Returns
+  // whether the kernel has received this reply.
+  template <typename... Parameters, typename... Arguments>
+  bool Reply(int (*reply)(fuse_req_t, Parameters...), Arguments... arguments) {
+    return request_ != nullptr && reply(std::exchange(request_, nullptr), arguments...) == 0;
+  }
+  // Like Reply, with an errno value or 0.
+  bool ReplyWithStatus(int code);
+  // Makes an error reply count in MountState::failed_writes.
+  void MarkAsWrite() { is_write_ = true; }
+  // Makes the lost locks of `thread_id` count as the caller's.
+  void AttributeToThread(pid_t thread_id);
+  // Whether the caller has received a signal.
+  [[nodiscard]] bool IsInterrupted() const;
+
+ private:
+  std::optional<bool> HasSupplementaryGroup(gid_t gid);
+
+  MountState& mount_;
+  fuse_req_t request_;
+  const pid_t thread_id_;
+  bool is_write_ = false;
+  Credentials caller_;
+  std::optional<std::vector<gid_t>> supplementary_groups_;
+};
+
+struct MountState {
+  // `mounted_filesystem` has joined the cluster.
+  MountState(EventLoop& loop, Filesystem& mounted_filesystem)
+      : runtime(loop),
+        filesystem(mounted_filesystem),
+        node_ids(filesystem.GetSuperblock().GetRootInode()),
+        pages(loop),
+        holders(loop) {}
+
+  Runtime& runtime;
+  Filesystem& filesystem;
+  NodeIdTable node_ids;
+  LookupHistory lookups;
+  // The threads whose system call the kernel is repeating, because its directory was replaced.
+  BoundedCache<pid_t, std::monostate> repeating_threads{8192};
+  FailedWrites failed_writes;
+  SplitWrites split_writes;
+  PageInvalidator pages;
+  HandleHolders holders;
+
+  RequestBufferPool buffers;
+  // Holds the request that is being dispatched. A handler takes it to keep the payload.
+  RequestBufferPool::Buffer receive_buffer;
+  // Set between libfuse's `init` callback and its reply, which the session edits.
+  bool is_init_reply_next = false;
+  // COPY_FILE_RANGE, unlike WRITE, does not say that the mount has the option "sync".
+  bool has_sync_option = false;
+  // No more requests are accepted.
+  bool is_stopping = false;
+
+  // 9 million entries with names of 20 bytes.
+  static constexpr size_t kMaxSnapshotSize = 256 << 20;
+  DirectoryStreams directory_streams{kMaxSnapshotSize, runtime.GenerateRandom()};
+  // Permission is checked at OPENDIR, and a later chmod does not affect an open directory.
+  const Credentials root;
+  SharedListings listings{runtime,
+                          [this](InodeId id) { return filesystem.ListDirectory(root, id); }};
+
+  size_t running_request_count = 0;
+  // Notified when `running_request_count` reaches 0.
+  WaitQueue idle_queue{runtime};
+};
+
+}  // namespace diskbound

@@ -1,0 +1,95 @@
+#include "frontend/fuse/run_node.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <asio/signal_set.hpp>
+#include <csignal>
+#include <filesystem>
+
+#include "base/leaving_node.h"
+#include "device/open_device.h"
+#include "frontend/fuse/linux_host.h"
+#include "frontend/fuse/session.h"
+
+namespace diskbound {
+namespace {
+
+Result<std::string> ResolveMountPoint(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::path resolved = std::filesystem::canonical(path, error);
+  if (!error && std::filesystem::is_directory(resolved, error)) {
+    return resolved.string();
+  }
+  if (error.value() == ENOTCONN) {
+    return MakeError(ENOTCONN, "mount point {} holds a mount whose process has ended; umount it",
+                     path);
+  }
+  const int code = error ? error.value() : ENOTDIR;
+  return MakeError(code, "mount point {}: {}", path, std::generic_category().message(code));
+}
+
+// Uses a connection of its own, because the lease period sets an option of the node's connection.
+Result<Duration> ReadLeasePeriod(const MountOptions& options) {
+  EventLoop loop;
+  ASSIGN_OR_RETURN(const std::unique_ptr<BlockDevice> device,
+                   loop.Run(OpenDevice(loop, {.location = options.device_location,
+                                              .initiator_name = options.node_name})));
+  const Result<Superblock> superblock = loop.Run(ReadSuperblock(loop, *device));
+  loop.DestroyTasks();
+  return superblock.map(&Superblock::lease_period);
+}
+
+Task<> LeaveCluster(Filesystem& filesystem, Status& status, Event& finished) {
+  status = co_await filesystem.Unmount();
+  finished.Set();
+}
+
+Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions& options,
+                     const std::function<void()>& report_mounted) {
+  FuseSession session(loop, filesystem);
+  Event has_left(loop);
+  Status leave_status =
+      MakeError(ETIMEDOUT, "cannot leave the cluster within io_timeout: {} does not answer",
+                options.device_location);
+  const absl::Cleanup destroy_tasks = [&] { loop.DestroyTasks(); };
+
+  asio::signal_set signals(loop.GetContext(), SIGTERM, SIGINT, SIGHUP);
+  signals.async_wait([&](const asio::error_code& error, int /*signal*/) {
+    if (!error) {
+      loop.Spawn(session.Stop());
+    }
+  });
+  const Status attach_status = session.Attach(options);
+  if (attach_status) {
+    report_mounted();
+    spdlog::info("mounted {} at {}", options.device_location, options.mount_point);
+    loop.Run(session.ServeUntilStopped());
+    spdlog::info("unmounted {}", options.mount_point);
+  }
+  loop.Spawn(LeaveCluster(filesystem, leave_status, has_left));
+  loop.Run(has_left.WaitFor(
+      std::max<Duration>(2 * filesystem.GetSuperblock().lease_period, filesystem.GetIoTimeout())));
+  return attach_status ? leave_status : attach_status;
+}
+
+}  // namespace
+
+Status RunNode(MountOptions options, const std::function<void()>& report_mounted) {
+  std::signal(SIGPIPE, SIG_IGN);
+  ASSIGN_OR_RETURN(options.mount_point, ResolveMountPoint(options.mount_point));
+  ASSIGN_OR_RETURN(const Duration lease_period, ReadLeasePeriod(options));
+
+  const LinuxHost host;
+  EventLoop loop;
+  ASSIGN_OR_RETURN(const std::unique_ptr<BlockDevice> device,
+                   loop.Run(OpenDevice(loop, {.location = options.device_location,
+                                              .initiator_name = options.node_name,
+                                              .command_timeout = lease_period * 3 / 4})));
+  Filesystem filesystem(loop, *device, host, options.node_name, options.io_timeout);
+  const absl::Cleanup destroy_tasks = [&] { loop.DestroyTasks(); };
+  RETURN_IF_ERROR(loop.Run(RetryWhileNodeLeaves(loop, [&] { return filesystem.Mount(); })));
+  return ServeAndLeave(loop, filesystem, options, report_mounted);
+}
+
+}  // namespace diskbound

@@ -1,0 +1,173 @@
+#include "frontend/fuse/session.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "frontend/fuse/dispatch.h"
+#include "frontend/fuse/process_descriptors.h"
+
+namespace diskbound {
+namespace {
+
+// FUSE_DIRECT_IO_ALLOW_MMAP, bit 36 of the INIT flags, which Debian 12's headers predate.
+constexpr uint32_t kDirectIoAllowMmapFlag2 = 1U << (36 - 32);
+
+void Initialize(void* mount, fuse_conn_info* connection) {
+  connection->max_write = kMaxTransferSize;
+  connection->max_read = kMaxTransferSize;
+  // Bounds RELEASE, read-ahead and asynchronous I/O together. The default is 12.
+  connection->max_background = 128;
+  static_cast<MountState*>(mount)->is_init_reply_next = true;
+}
+
+// libfuse 3.14 sends none of these INIT flags, whatever fuse_conn_info::want says. A kernel ignores
+// the flags that it does not know. FUSE_HANDLE_KILLPRIV_V2 would let it omit the GETXATTR that
+// FailedWrites relies on.
+ssize_t SendReply(int descriptor, iovec* parts, int part_count, void* mount) {
+  if (std::exchange(static_cast<MountState*>(mount)->is_init_reply_next, false) &&
+      part_count == 2) {
+    auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
+    reply.flags |= FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV;
+    reply.flags2 |= kDirectIoAllowMmapFlag2;
+  }
+  return writev(descriptor, parts, part_count);
+}
+
+// libfuse requires this callback beside SendReply, but only its own loops call it.
+ssize_t ReadRequest(int descriptor, void* buffer, size_t size, void* /*mount*/) {
+  return read(descriptor, buffer, size);
+}
+
+void LogLibfuseMessage(fuse_log_level /*level*/, const char* format, va_list arguments) {
+  std::array<char, 1024> text{};
+  std::vsnprintf(text.data(), text.size(), format, arguments);
+  spdlog::warn("{}", std::string(absl::StripTrailingAsciiWhitespace(text.data())));
+}
+
+fuse_session* CreateSession(const MountOptions& options, MountState& mount) {
+  fuse_lowlevel_ops operations{.init = Initialize};
+  AddNamespaceOperations(operations);
+  AddAttributeOperations(operations);
+  AddExtendedAttributeOperations(operations);
+  AddDirectoryOperations(operations);
+  AddFileOperations(operations);
+  AddLockOperations(operations);
+
+  std::vector<std::string> items = options.kernel_options;
+  items.emplace_back("subtype=diskbound");
+  // Nothing else bounds a read into the kernel's own memory, such as that of finit_module(2).
+  items.push_back(fmt::format("max_read={}", kMaxTransferSize));
+  items.push_back("fsname=" +
+                  absl::StrReplaceAll(options.device_location, {{"\\", "\\\\"}, {",", "\\,"}}));
+  if (geteuid() == 0) {
+    items.emplace_back("allow_other");
+  }
+  std::string program = "diskbound";
+  std::string argument = fmt::format("-o{}", fmt::join(items, ","));
+  std::array values{program.data(), argument.data()};
+  fuse_args arguments = FUSE_ARGS_INIT(values.size(), values.data());
+  const absl::Cleanup free_arguments = [&] { fuse_opt_free_args(&arguments); };
+  return fuse_session_new(&arguments, &operations, sizeof(operations), &mount);
+}
+
+}  // namespace
+
+FuseSession::FuseSession(EventLoop& loop, Filesystem& filesystem)
+    : mount_(loop, filesystem), descriptor_(loop.GetContext()), stopped_(loop) {}
+
+FuseSession::~FuseSession() {
+  if (session_ != nullptr) {
+    Detach();
+    fuse_session_destroy(session_);
+  }
+}
+
+Status FuseSession::Attach(const MountOptions& options) {
+  fuse_set_log_func(LogLibfuseMessage);
+  session_ = CreateSession(options, mount_);
+  const fuse_custom_io io{.writev = SendReply, .read = ReadRequest};
+  if (session_ == nullptr || fuse_session_mount(session_, options.mount_point.c_str()) != 0 ||
+      fuse_session_custom_io(session_, &io, fuse_session_fd(session_)) != 0) {
+    return MakeError(EIO, "cannot mount a FUSE filesystem at {}", options.mount_point);
+  }
+  mount_point_ = options.mount_point;
+  // There is no device if the mount has been detached already.
+  mount_.holders.Attach(FindMountDevice(mount_point_).value_or(""));
+  mount_.pages.Attach(fuse_session_fd(session_));
+  mount_.has_sync_option = std::ranges::count(options.kernel_options, "sync") > 0;
+  // One stream retains 8 full buffers, beside the one that receives.
+  mount_.buffers.Prefault(9);
+  descriptor_.assign(fuse_session_fd(session_));
+  ReceiveRequest();
+  return {};
+}
+
+Task<> FuseSession::Stop() {
+  const Semaphore::Permit permit = co_await mount_.pages.Lock();
+  mount_.is_stopping = true;
+  if (descriptor_.is_open()) {
+    descriptor_.cancel();
+  }
+}
+
+Task<> FuseSession::ServeUntilStopped() {
+  co_await stopped_.Wait();
+  while (mount_.running_request_count > 0) {
+    co_await mount_.idle_queue.Wait();
+  }
+  Detach();
+}
+
+// One request per completion, so that Asio polls the device's sockets between any two.
+void FuseSession::ReceiveRequest() {
+  if (!mount_.receive_buffer) {
+    mount_.receive_buffer = mount_.buffers.Acquire();
+  }
+  const auto handle_completion = [this](const asio::error_code& error, size_t size) {
+    if (!error) {
+      fuse_in_header header{};
+      std::memcpy(&header, mount_.receive_buffer->data(), sizeof(header));
+      // A security module reads the label of a new inode as part of its lookup.
+      if (header.opcode != FUSE_LOOKUP && header.opcode != FUSE_GETXATTR) {
+        mount_.lookups.EndSequence(header.pid);
+      }
+      const fuse_buf request{.size = size, .mem = mount_.receive_buffer->data()};
+      fuse_session_process_buf(session_, &request);
+    } else if (error.value() != ENOENT) {  // ENOENT: the caller withdrew the request.
+      if (error.value() != ENODEV && !mount_.is_stopping) {
+        spdlog::error("cannot read /dev/fuse: {}", error.message());
+      }
+      mount_.is_stopping = true;
+    }
+    if (mount_.is_stopping) {
+      stopped_.Set();
+    } else {
+      ReceiveRequest();
+    }
+  };
+  descriptor_.async_read_some(asio::buffer(*mount_.receive_buffer), handle_completion);
+}
+
+void FuseSession::Detach() {
+  if (descriptor_.is_open()) {
+    const int descriptor = descriptor_.release();
+    // libfuse unmounts by path, which after `umount -l` may hold another mount. It only closes a
+    // descriptor that has no connection.
+    if (FindMountDevice(mount_point_).value_or("") != mount_.holders.GetDevice()) {
+      const int unconnected_descriptor = open("/dev/fuse", O_RDWR | O_CLOEXEC);
+      dup3(unconnected_descriptor, descriptor, O_CLOEXEC);
+      close(unconnected_descriptor);
+    }
+  }
+  mount_.pages.Detach();
+  fuse_session_unmount(session_);
+}
+
+}  // namespace diskbound

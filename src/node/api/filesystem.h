@@ -1,0 +1,157 @@
+// One node's view of a volume: the interface under the FUSE mount and the simulator.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/runtime.h"
+#include "device/block_device.h"
+#include "format/superblock.h"
+#include "node/api/host.h"
+#include "node/api/types.h"
+
+namespace diskbound {
+
+class Node;
+
+// Operations may run concurrently on the node's Runtime. They check permissions themselves and are
+// linearizable across nodes. Every change but Write is durable when it returns. Arguments passed by
+// reference or as a span must outlive the returned Task.
+//
+// Errors are errno values, and an operation that fails has no effect, except with EIO:
+//   EAGAIN  one wait for a peer took a lease period, all of them two, or the device did not answer
+//           for the I/O timeout
+//   ESTALE  the inode has been reclaimed
+//   EIO     damaged data, lost writes or an outcome that cannot be known
+// A call that has returned starts nothing. A commit that it has sent takes effect before any later
+// call that reads or changes the same entry or inode, or never.
+//
+// A node that is taken over loses its unflushed writes and rejoins by itself. From then on, Read,
+// Write, Flush and Sync fail with EIO on each handle that was open on a file with such writes. So
+// do Rename and Link of the file, on this node, until it has been truncated to size 0. Unflushed
+// writes are lost in the same way if a timeout makes their blocks unusable, on a full volume whose
+// device cannot be drained. On any node, the first Sync, Rename or Link of a file whose writer may
+// have lost writes fails with EIO.
+class Filesystem {
+ public:
+  // Applies admission control to `device`. Call runtime.DestroyTasks() before the destructor; doing
+  // that without Unmount() is a crash of the node. Volume describes `io_timeout`.
+  Filesystem(Runtime& runtime, BlockDevice& device, const Host& host, std::string node_name,
+             std::optional<Duration> io_timeout = std::nullopt);
+  ~Filesystem();
+
+  // Joins the cluster, taking over this host's previous incarnation of the node name at once. Fails
+  // with EBUSY if another live mount has the name, and with EUSERS if no slot is free.
+  Task<Status> Mount();
+  // Commits all writes and leaves the cluster. No operation may be running.
+  Task<Status> Unmount();
+
+  // The remaining calls require a successful Mount().
+  [[nodiscard]] const Superblock& GetSuperblock() const;
+  [[nodiscard]] Duration GetIoTimeout() const;
+
+  // Returns attributes without waiting for a writer, so they lack a peer's unsynced writes, and a
+  // directory's may be out of date. They include this node's writes, because the kernel discards
+  // mapped pages beyond the size. Use GetAttributes for anything that users see.
+  Task<Result<Attributes>> Lookup(const Credentials& caller, const EntryName& entry);
+  Task<Result<Attributes>> GetAttributes(InodeId id);
+  // This call and Link return attributes as Lookup does.
+  Task<Result<Attributes>> SetAttributes(const Credentials& caller, InodeId id,
+                                         const AttributeChanges& changes);
+  // `mask` is a combination of R_OK, W_OK and X_OK.
+  Task<Status> CheckAccess(const Credentials& caller, InodeId id, int mask);
+
+  // Creates a directory, FIFO, socket, device or empty regular file, as the type in `mode` says.
+  Task<Result<Attributes>> MakeNode(const Credentials& caller, const EntryName& entry,
+                                    uint32_t mode, uint32_t device_number = 0);
+  Task<Result<Attributes>> MakeSymlink(const Credentials& caller, const EntryName& entry,
+                                       const std::string& target);
+  Task<Result<std::string>> ReadLink(InodeId id);
+  Task<Result<Attributes>> Link(const Credentials& caller, InodeId id, const EntryName& entry);
+  Task<Status> Unlink(const Credentials& caller, const EntryName& entry);
+  Task<Status> RemoveDirectory(const Credentials& caller, const EntryName& entry);
+  // Commits the source file's writes first, on whichever node they are. Like Link, it fails with
+  // EAGAIN after about a second if that node does not respond.
+  Task<Status> Rename(const Credentials& caller, const EntryName& source, const EntryName& target,
+                      RenameMode mode);
+  // Returns the entries of one instant. Requires read permission.
+  Task<Result<std::shared_ptr<const Listing>>> ListDirectory(const Credentials& caller, InodeId id);
+
+  // open(2) with O_CREAT. Honours the access mode, O_DSYNC, O_EXCL and O_TRUNC in `flags`. Without
+  // O_EXCL it opens an existing regular file, and fails with EISDIR for a directory and with ESTALE
+  // for another type, so that the caller looks the name up again.
+  Task<Result<OpenedFile>> Create(const Credentials& caller, const EntryName& entry, uint32_t mode,
+                                  int flags);
+  // Opens a regular file. Honours the access mode, O_DSYNC and O_TRUNC in `flags`. With
+  // `is_execution` it requires execute permission instead of read permission.
+  Task<Result<FileHandle>> Open(const Credentials& caller, InodeId id, int flags,
+                                bool is_execution = false);
+  // Returns the number of bytes read, which is short only at the end of the file.
+  Task<Result<size_t>> Read(FileHandle handle, uint64_t offset, std::span<uint8_t> buffer);
+  // Like Read, without copying bytes that the node has cached.
+  Task<Result<ReadResult>> ReadShared(FileHandle handle, uint64_t offset, size_t size);
+  // Writes all of `data`, at most kMaxTransferSize bytes, atomically; without `offset`, at the end
+  // of the file. Every node sees it at once. It is durable after Sync, Flush or Rename, after a
+  // peer has read it, and after a few heartbeat intervals. A crash loses only a suffix of a file's
+  // writes. A synchronous write is durable on return. Appends through one handle take effect in
+  // the order of the calls.
+  Task<Status> Write(const Credentials& caller, FileHandle handle, std::optional<uint64_t> offset,
+                     std::span<const uint8_t> data, WriteOptions options = {});
+  // fsync(2): makes all completed writes to the file durable, whichever node made them, except
+  // those that were lost with a node.
+  Task<Status> Sync(FileHandle handle);
+  // close(2): makes this node's writes to the file durable if `handle` is writable.
+  Task<Status> Flush(FileHandle handle);
+  // Ends the handle. No operation on it may be running.
+  void Release(FileHandle handle);
+
+  // Sets no blocks aside; without `zeroes_range` it fails with ENOSPC if too few are free.
+  Task<Status> Allocate(const Credentials& caller, FileHandle handle, const Allocation& allocation);
+  // Returns the first offset from `offset` on that lies in data or in a hole, which the end of the
+  // file is. Fails with ENXIO if there is none.
+  Task<Result<uint64_t>> Seek(FileHandle handle, uint64_t offset, SeekTarget target);
+
+  // Sets, changes or removes an advisory lock without waiting. Fails with EAGAIN on a conflict,
+  // after which the owner has no flock lock left, and with ENOLCK if the file has too many locks.
+  // A request that fails gains no lock. An unlock takes effect, in the background if necessary,
+  // unless it would split a range of a full list.
+  //
+  // A node that is taken over loses its locks. Each handle of their files then fails with EIO,
+  // unless it has requested a lock and held none. Until a handle that held one is released, so does
+  // every change by a caller for which Credentials::has_lost_lock is true.
+  Task<Status> SetLock(const FileLock& request);
+  Task<Result<std::optional<FileLock>>> FindConflictingLock(const FileLock& request);
+  // Records that the kernel reads the file into its page cache. For as long as the file stays open,
+  // an exclusive fcntl lock of this node then conflicts with every fcntl lock of other nodes.
+  void RecordMapping(FileHandle handle);
+  [[nodiscard]] bool IsMapped(FileHandle handle) const;
+  // Returns whether this node has gained a lock on the mapped file since the previous call. Other
+  // nodes may have changed the range before that, so the caller must drop the cached pages.
+  bool TakeStalePages(FileHandle handle);
+  // Removes the fcntl locks of `owner`. Sends no command if this node has no lock on the file.
+  Task<> ReleaseLocks(InodeId id, uint64_t owner);
+
+  // Names outside "user." and "trusted." fail with EOPNOTSUPP. An inode's attributes share one
+  // block; beyond that they fail with ENOSPC. `flags` is 0, XATTR_CREATE or XATTR_REPLACE.
+  Task<Result<std::string>> GetExtendedAttribute(const Credentials& caller, InodeId id,
+                                                 const std::string& name);
+  Task<Result<std::vector<std::string>>> ListExtendedAttributes(const Credentials& caller,
+                                                                InodeId id);
+  Task<Status> SetExtendedAttribute(const Credentials& caller, InodeId id, const std::string& name,
+                                    std::string_view value, int flags);
+  Task<Status> RemoveExtendedAttribute(const Credentials& caller, InodeId id,
+                                       const std::string& name);
+
+  Task<Result<SpaceStatistics>> GetSpaceStatistics();
+
+ private:
+  Runtime& runtime_;
+  BlockDevice& device_;
+  const Host& host_;
+  const std::string node_name_;
+  const std::optional<Duration> io_timeout_;
+  std::unique_ptr<Node> node_;
+};
+
+}  // namespace diskbound

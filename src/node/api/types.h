@@ -1,0 +1,138 @@
+// Arguments and results of Filesystem operations.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "format/attachments.h"
+#include "node/api/shared_range.h"
+
+namespace diskbound {
+
+// Identifies an open file within one node. Never 0.
+using FileHandle = uint64_t;
+
+// The open handles whose advisory locks ended with a takeover, and their files.
+using LostLocks = std::map<FileHandle, InodeId>;
+
+// The caller of an operation. Uid 0 has every privilege.
+struct Credentials {
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  // Called only when the answer matters. If it is empty, the caller has no supplementary groups.
+  // Returns nothing if the groups cannot be determined.
+  std::function<std::optional<bool>(uint32_t gid)> has_supplementary_group;
+  // Whether the calling process or an ancestor has a descriptor of one of `lost_locks`. Called only
+  // while there are any. If it is empty, the caller has no such descriptor.
+  std::function<Task<bool>(LostLocks lost_locks)> has_lost_lock;
+};
+
+inline bool IsRoot(const Credentials& caller) { return caller.uid == 0; }
+
+struct Attributes {
+  InodeId id;
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  // 1 for every directory that has not been removed.
+  uint32_t link_count = 0;
+  uint32_t device_number = 0;
+  uint64_t size = 0;
+  // In units of kBlockSize.
+  uint64_t block_count = 0;
+  // Nanoseconds since the Unix epoch.
+  int64_t access_time = 0;
+  int64_t modification_time = 0;
+  int64_t change_time = 0;
+};
+
+Attributes MakeAttributes(InodeId id, const Inode& inode);
+
+struct AttributeChanges {
+  // As a time: the current time, which takes only write permission.
+  static constexpr int64_t kNow = INT64_MIN;
+
+  std::optional<uint32_t> mode;
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  std::optional<uint64_t> size;
+  std::optional<int64_t> access_time;
+  std::optional<int64_t> modification_time;
+  // For ftruncate: the handle's access mode applies instead of the file's permission bits.
+  std::optional<FileHandle> handle;
+};
+
+struct OpenedFile {
+  Attributes attributes;
+  FileHandle handle = 0;
+};
+
+struct ReadResult {
+  // Holds `size` bytes, apart from the ranges in `shared`.
+  std::unique_ptr<uint8_t[]> buffer;
+  size_t size = 0;
+  SharedRanges shared;
+};
+
+struct WriteOptions {
+  // Keeps the data valid and unchanged, and is retained to save a copy.
+  std::shared_ptr<const void> owner;
+  // As O_DSYNC on the handle.
+  bool is_synchronous = false;
+};
+
+// A name in a directory: 1 to kMaxNameSize bytes without '/' or NUL, and neither "." nor "..".
+struct EntryName {
+  InodeId directory;
+  std::string name;
+  // If set, a change of the entry fails with ESTALE when the name refers to another inode.
+  std::optional<InodeId> expected_inode = std::nullopt;
+};
+
+// Fails with ENAMETOOLONG or EINVAL unless `name` can be a directory entry.
+Status CheckName(std::string_view name);
+
+enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
+
+struct Listing {
+  InodeId parent;
+  // In no particular order, without "." and "..".
+  std::vector<DirectoryEntry> entries;
+};
+
+// The arguments of fallocate(2).
+struct Allocation {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  // Turns the range into a hole.
+  bool zeroes_range = false;
+  bool keeps_file_size = false;
+};
+
+enum class SeekTarget : uint8_t { kData, kHole };
+
+struct FileLock {
+  LockRange range;
+  // Identifies a process or an open file description within this node. An owner's locks never
+  // conflict with each other.
+  uint64_t owner = 0;
+  // The handle through which the lock is set. Its release removes the lock.
+  FileHandle handle = 0;
+  // Only reported. 0 for a lock of another node.
+  uint32_t process_id = 0;
+};
+
+// In units of kBlockSize. Other nodes' changes are included as of their last heartbeats.
+struct SpaceStatistics {
+  uint64_t capacity = 0;
+  uint64_t free_block_count = 0;
+  // Free blocks less the nodes' reserves for truncation.
+  uint64_t available_block_count = 0;
+  uint64_t inode_count = 0;
+};
+
+}  // namespace diskbound

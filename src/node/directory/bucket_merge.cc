@@ -1,0 +1,111 @@
+#include "node/directory/bucket_merge.h"
+
+#include "base/coverage.h"
+#include "node/directory/hash_trie.h"
+#include "node/space/bitmap.h"
+
+namespace diskbound {
+namespace {
+
+// Returns the children of `parent`, none pending, or nothing if it is no interior bucket.
+Task<Result<std::vector<SnapshotPointer>>> ReadChildren(TransactionRunner& runner,
+                                                        const Snapshot& parent) {
+  const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(parent.body);
+  if (!interior) {
+    co_return std::vector<SnapshotPointer>();
+  }
+  CO_ASSIGN_OR_RETURN(
+      std::vector<SnapshotPointer> children,
+      co_await runner.GetReader().ReadRange(interior->children.GetAddress(), kSectorsPerBlock));
+  for (SnapshotPointer& child : children) {
+    CO_ASSIGN_OR_RETURN(child, co_await runner.Decide(child));
+  }
+  co_return children;
+}
+
+// Returns whether the bucket at `address` is now an empty leaf.
+Task<Result<bool>> MergeChildren(TransactionRunner& runner, RecordAddress address) {
+  bool is_empty = false;
+  CO_RETURN_IF_ERROR(co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer parent, co_await runner.ReadDecided(address));
+    CO_ASSIGN_OR_RETURN(const std::vector<SnapshotPointer> children,
+                        co_await ReadChildren(runner, *parent));
+    is_empty = children.empty() ? IsEmptyLeaf(*parent)
+                                : std::ranges::all_of(children, [](const SnapshotPointer& child) {
+                                    return IsEmptyLeaf(*child);
+                                  });
+    if (children.empty() || !is_empty) {
+      co_return Status();
+    }
+    CountBranch("trie.merge");
+    transaction.Write(transaction.Add(parent, false)->address, LeafBucket());
+    for (const SnapshotPointer& child : children) {
+      transaction.Write(transaction.Add(child, false)->address, Tombstone());
+    }
+    GroupMasks masks;
+    CO_RETURN_IF_ERROR(AddBlocks(runner.GetVolume().GetSuperblock(),
+                                 GetContainingBlock(children.front()->address.sector), 1, masks));
+    co_return co_await FreeUsedBlocks(runner, transaction, std::move(masks));
+  }));
+  co_return is_empty;
+}
+
+// Merges the subtree of `bucket` from the bottom up. Stops at the first leaf that has an entry, and
+// returns it; otherwise returns null.
+Task<Result<SnapshotPointer>> CollapseSubtree(TransactionRunner& runner, SnapshotPointer bucket,
+                                              size_t depth) {
+  if (bucket->Is<LeafBucket>()) {
+    co_return IsEmptyLeaf(*bucket) ? nullptr : bucket;
+  }
+  if (const Result<InteriorBucket> interior = bucket->Decode<InteriorBucket>();
+      !interior || depth >= kMaxTrieDepth) {
+    co_return MakeError(HasErrorCode(interior, ESTALE) ? ErrorKind::kConflict
+                                                       : ErrorKind::kCorruption);
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<SnapshotPointer> children,
+                      co_await ReadChildren(runner, *bucket));
+  for (const SnapshotPointer& child : children) {
+    CO_ASSIGN_OR_RETURN(SnapshotPointer leaf, co_await CollapseSubtree(runner, child, depth + 1));
+    if (leaf) {
+      co_return leaf;
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await MergeChildren(runner, bucket->address));
+  co_return nullptr;
+}
+
+}  // namespace
+
+bool IsEmptyLeaf(const Snapshot& snapshot) {
+  return snapshot.Is<LeafBucket>() && snapshot.body.size() == sizeof(RecordType);
+}
+
+Task<> MergeEmptyBuckets(TransactionRunner& runner, std::vector<RecordAddress> ancestors) {
+  ClaimTable& claims = runner.GetReader().GetClaims();
+  for (; !ancestors.empty(); ancestors.pop_back()) {
+    const ClaimKey key = {ClaimType::kSlowWriter, ancestors.front().sector};
+    const bool may_merge =
+        ancestors.size() > kSpreadDepth ||
+        co_await claims.WaitUntilUnclaimed(runner.GetChannel(), key, ancestors.back().sector);
+    if (!may_merge || !(co_await MergeChildren(runner, ancestors.back())).value_or(false)) {
+      break;
+    }
+  }
+}
+
+Task<Status> CloseTrie(TransactionRunner& runner, Transaction& transaction, InodeId directory) {
+  const RecordAddress address = directory.GetAddress(kRootBucketIndex);
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer root, co_await transaction.Load(address, false));
+  if (IsEmptyLeaf(*root)) {
+    transaction.Write(address, Tombstone());
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer leaf, co_await CollapseSubtree(runner, root, 0));
+  if (!leaf) {
+    co_return MakeError(ErrorKind::kRestart);
+  }
+  transaction.Add(leaf, false);
+  co_return MakeError(ENOTEMPTY);
+}
+
+}  // namespace diskbound

@@ -1,0 +1,20 @@
+// Shrinking a directory's hash trie: merging empty buckets, and closing the root.
+#pragma once
+
+#include "format/inode_records.h"
+#include "node/transaction/transaction_runner.h"
+
+namespace diskbound {
+
+bool IsEmptyLeaf(const Snapshot& snapshot);
+
+// Merges the children of each of `ancestors`, from the last to the first, for as long as they are
+// all empty. A merge only saves space, so errors are ignored. `ancestors` starts at the root.
+// Merges above kSpreadDepth wait until the directory has no slow writer.
+Task<> MergeEmptyBuckets(TransactionRunner& runner, std::vector<RecordAddress> ancestors);
+
+// Turns the root bucket of `directory` into a tombstone, which defeats every racing insertion.
+// Fails with ENOTEMPTY if the directory has an entry.
+Task<Status> CloseTrie(TransactionRunner& runner, Transaction& transaction, InodeId directory);
+
+}  // namespace diskbound

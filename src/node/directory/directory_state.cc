@@ -1,0 +1,72 @@
+#include "node/directory/directory_state.h"
+
+#include "node/inode/inode_state.h"
+#include "node/volume/backoff.h"
+
+namespace diskbound {
+namespace {
+
+// Fails with kConflict if a peer changes the record first.
+Task<Result<DirectoryState>> TryEditState(TransactionRunner& runner, InodeId directory,
+                                          absl::FunctionRef<bool(DirectoryState&)> edit) {
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
+                      co_await runner.ReadDecided(directory.GetAddress(kDirectoryStateIndex)));
+  CO_ASSIGN_OR_RETURN(DirectoryState state, snapshot->Decode<DirectoryState>());
+  if (edit(state)) {
+    CO_ASSIGN_OR_RETURN(const bool is_written,
+                        co_await runner.Overwrite(*snapshot, EncodeBody(state)));
+    if (!is_written) {
+      co_return MakeError(ErrorKind::kConflict);
+    }
+  }
+  co_return state;
+}
+
+}  // namespace
+
+Task<Result<DirectoryState>> EditDirectoryState(TransactionRunner& runner, InodeId directory,
+                                                absl::FunctionRef<bool(DirectoryState&)> edit) {
+  constexpr int kMaxRefusalCount = 3;
+  int refusal_count = 0;
+  Backoff backoff(runner.GetVolume(), /*max_factor=*/8);
+  for (bool is_first = true;; is_first = false) {
+    const Result<DirectoryState> state = co_await TryEditState(runner, directory, edit);
+    if (!state && runner.GetChannel().IsRevoked()) {
+      co_return MakeError(ErrorKind::kRevoked);
+    }
+    if (HasErrorKind(state, ErrorKind::kMediumError) ? ++refusal_count == kMaxRefusalCount
+                                                     : !HasErrorKind(state, ErrorKind::kConflict)) {
+      co_return state;
+    }
+    if (!is_first) {
+      CO_RETURN_IF_ERROR(co_await backoff.Wait());
+    }
+  }
+}
+
+Task<Result<DirectoryState>> ObserveDirectory(TransactionRunner& runner, InodeId directory) {
+  co_return co_await EditDirectoryState(runner, directory, [](DirectoryState& state) {
+    return !std::exchange(state.is_observed, true);
+  });
+}
+
+Task<> TouchDirectory(TransactionRunner& runner, InodeId directory) {
+  constexpr int64_t kMaxAge = Duration(std::chrono::seconds(1)).count();
+  std::optional<int64_t> first_time;
+  // The change commits whatever happens here; an error means that the incarnation is ending or the
+  // state record is damaged.
+  std::ignore = co_await EditDirectoryState(runner, directory, [&](DirectoryState& state) {
+    const int64_t now = runner.GetVolume().GetRuntime().GetWallTime();
+    first_time = first_time.value_or(state.change_time);
+    const bool was_advanced = state.change_time != *first_time;
+    if (was_advanced || (!state.is_observed && state.change_time > now - kMaxAge)) {
+      return false;
+    }
+    state.change_time = AdvanceTime(state.change_time, now);
+    state.modification_time = state.change_time;
+    state.is_observed = false;
+    return true;
+  });
+}
+
+}  // namespace diskbound

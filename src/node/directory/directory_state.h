@@ -1,0 +1,25 @@
+// A directory's state record, and the times in it.
+//
+// No change to a directory has to win its state record. The times work like Linux's multigrain
+// timestamps: a reader marks them as observed, and only a change that finds them observed or old
+// advances them.
+#pragma once
+
+#include "format/inode_records.h"
+#include "node/transaction/transaction_runner.h"
+
+namespace diskbound {
+
+// Applies `edit` to the current state and writes the result, unless `edit` returns false. Returns
+// the state afterwards.
+Task<Result<DirectoryState>> EditDirectoryState(TransactionRunner& runner, InodeId directory,
+                                                absl::FunctionRef<bool(DirectoryState&)> edit);
+
+// Returns times that the next change will not repeat.
+Task<Result<DirectoryState>> ObserveDirectory(TransactionRunner& runner, InodeId directory);
+
+// Advances the times if need be. It runs once the change's intents are on the device, so a listing
+// after any observation that this call misses waits for the change.
+Task<> TouchDirectory(TransactionRunner& runner, InodeId directory);
+
+}  // namespace diskbound

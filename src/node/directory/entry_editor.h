@@ -1,0 +1,55 @@
+// Changes to directory entries within one transaction.
+#pragma once
+
+#include "node/directory/hash_trie.h"
+#include "node/session/session.h"
+
+namespace diskbound {
+
+class EntryEditor {
+ public:
+  // A name whose leaf the transaction has read.
+  struct Position {
+    SectorNumber sector;
+    std::string_view name;
+    // As it was before the transaction.
+    std::optional<DirectoryEntry> entry;
+  };
+
+  EntryEditor(Session& session, HashTrie& trie, Transaction& transaction)
+      : session_(session), trie_(trie), transaction_(transaction) {}
+
+  [[nodiscard]] Transaction& GetTransaction() const { return transaction_; }
+
+  // `name` must outlive the editor.
+  Task<Result<Position>> Find(InodeId directory, std::string_view name);
+  // Adds the entry or replaces its target.
+  void Put(const Position& position, InodeId inode, uint8_t type);
+  void Remove(const Position& position);
+
+  // Writes the changed leaves, splitting them where needed, and arranges for the directories' times
+  // to advance and for empty leaves to be merged.
+  Task<Status> Finish();
+
+ private:
+  struct EditedLeaf {
+    InodeId directory;
+    Leaf leaf;
+    bool is_changed = false;
+    bool has_new_name = false;
+  };
+
+  // Tells peers that this node is slow once it has lost twice, and for as long as they change the
+  // same leaves.
+  void UpdateSlowWriterClaim(const EditedLeaf& edited);
+  Task<Status> WriteLeaf(const EditedLeaf& edited);
+  // Writes a block of children for `entries`, and returns the body of their parent at `depth`.
+  Task<Result<Bytes>> Split(const std::vector<DirectoryEntry>& entries, size_t depth);
+
+  Session& session_;
+  HashTrie& trie_;
+  Transaction& transaction_;
+  std::map<SectorNumber, EditedLeaf> leaves_;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,145 @@
+#include "node/directory/hash_trie.h"
+
+#include <sys/stat.h>
+
+#include "base/coverage.h"
+
+namespace diskbound {
+namespace {
+
+Task<> PrefetchRange(RecordReader& reader, RecordAddress first, size_t count, size_t level_count) {
+  std::vector<Task<>> descents;
+  for (const SnapshotPointer& bucket :
+       (co_await reader.ReadRange(first, count)).value_or(std::vector<SnapshotPointer>())) {
+    reader.Remember(bucket);
+    if (const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(bucket->body);
+        interior && level_count > 1) {
+      descents.push_back(PrefetchRange(reader, interior->children.GetAddress(), kSectorsPerBlock,
+                                       level_count - 1));
+    }
+  }
+  co_await WhenAll(std::move(descents));
+}
+
+}  // namespace
+
+const DirectoryEntry* Leaf::Find(std::string_view name) const {
+  const auto found = std::ranges::find(bucket.entries, name, &DirectoryEntry::name);
+  return found == bucket.entries.end() ? nullptr : &*found;
+}
+
+RecordAddress HashTrie::Descend(RecordAddress address, uint64_t hash,
+                                std::vector<RecordAddress>& ancestors) {
+  while (ancestors.size() < kMaxTrieDepth) {
+    const CachedInterior* const interior = interiors_.Find(address.sector);
+    if (interior == nullptr || interior->allocation_id != address.allocation_id) {
+      break;
+    }
+    ancestors.push_back(address);
+    address = interior->children.GetAddress(GetChildIndex(hash, ancestors.size() - 1));
+  }
+  return address;
+}
+
+std::optional<DirectoryEntry> HashTrie::GuessEntry(InodeId directory, std::string_view name) {
+  Leaf leaf;
+  const SnapshotPointer snapshot =
+      reader_.Guess(Descend(directory.GetAddress(kRootBucketIndex),
+                            HashName(name, volume_.GetSuperblock().volume_key), leaf.ancestors));
+  if (snapshot) {
+    leaf.bucket = DecodeBody<LeafBucket>(snapshot->body).value_or(LeafBucket());
+  }
+  const DirectoryEntry* const entry = leaf.Find(name);
+  return entry != nullptr ? std::optional(*entry) : std::nullopt;
+}
+
+Task<Result<SnapshotPointer>> HashTrie::ReadBucket(RecordAddress address, size_t depth) {
+  // Siblings fill at the same rate and split at about the same time. Above this depth there are too
+  // few of them to be worth the larger read.
+  constexpr size_t kMinSiblingDepth = 2;
+  if (depth < kMinSiblingDepth) {
+    co_return co_await reader_.Read(address);
+  }
+  co_return co_await reader_.ReadWithSiblings(address, [this](const Snapshot& sibling) {
+    if (const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(sibling.body)) {
+      interiors_.Insert(sibling.address.sector,
+                        {sibling.address.allocation_id, interior->children});
+    }
+  });
+}
+
+bool HashTrie::ClaimBucket(InodeId directory, RecordAddress address) {
+  // The two lookups of a rename, and its transaction.
+  constexpr int kClaimRoundTrips = 10;
+  ClaimTable& claims = reader_.GetClaims();
+  const ClaimKey key = {ClaimType::kRecord, address.sector};
+  if (!claims.HasOwnClaim(GetSlowWriterKey(directory)) || claims.HasOwnClaim(key)) {
+    return false;
+  }
+  claims.SetClaimDuration(key, volume_.GetLatency() * kClaimRoundTrips);
+  return true;
+}
+
+Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name, bool may_guess) {
+  const uint64_t hash = HashName(name, volume_.GetSuperblock().volume_key);
+  const RecordAddress root = directory.GetAddress(kRootBucketIndex);
+  Leaf leaf;
+  RecordAddress address = Descend(root, hash, leaf.ancestors);
+  // An address that held no bucket. If fresh reads lead to it again, it is damaged.
+  std::optional<RecordAddress> suspect;
+  for (;;) {
+    if (ClaimBucket(directory, address)) {
+      co_await reader_.GetClaims().WaitForPublication();
+      may_guess = false;
+    }
+    leaf.snapshot = may_guess ? reader_.Guess(address) : nullptr;
+    leaf.is_guess = leaf.snapshot != nullptr;
+    if (!leaf.is_guess) {
+      CO_ASSIGN_OR_RETURN(leaf.snapshot, co_await ReadBucket(address, leaf.ancestors.size()));
+    }
+    if (std::optional<LeafBucket> bucket = DecodeBody<LeafBucket>(leaf.snapshot->body)) {
+      leaf.bucket = std::move(*bucket);
+      co_return leaf;
+    }
+    const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(leaf.snapshot->body);
+    if (interior && leaf.ancestors.size() < kMaxTrieDepth) {
+      interiors_.Insert(address.sector, {address.allocation_id, interior->children});
+      leaf.ancestors.push_back(address);
+      address = interior->children.GetAddress(GetChildIndex(hash, leaf.ancestors.size() - 1));
+      continue;
+    }
+    if (address == root && !leaf.is_guess) {
+      co_return tl::unexpected(
+          leaf.snapshot->Is<Tombstone>() ? Error{ENOENT} : co_await ExplainMissingRoot(directory));
+    }
+    if (address == suspect) {
+      co_return ReportDamage(address.sector, "invalid directory bucket");
+    }
+    CountBranch("trie.stale_path");
+    suspect = leaf.is_guess ? std::nullopt : std::optional(address);
+    for (const RecordAddress& ancestor : std::exchange(leaf.ancestors, {})) {
+      interiors_.Erase(ancestor.sector);
+    }
+    address = root;
+    may_guess = false;
+  }
+}
+
+Task<Error> HashTrie::ExplainMissingRoot(InodeId directory) {
+  const Result<Inode> inode = co_await reader_.ReadValue<Inode>(directory.GetAddress());
+  if (!inode) {
+    co_return inode.error().code == ESTALE ? Error{ENOENT} : inode.error();
+  }
+  if (!S_ISDIR(inode->mode) || inode->link_count == 0) {
+    co_return Error{S_ISDIR(inode->mode) ? ENOENT : ENOTDIR};
+  }
+  co_return ReportDamage(directory.GetAddress(kRootBucketIndex).sector, "invalid directory bucket")
+      .value();
+}
+
+Task<> PrefetchBuckets(RecordReader& reader, InodeId directory) {
+  constexpr size_t kLevelCount = 3;
+  return PrefetchRange(reader, directory.GetAddress(kRootBucketIndex), 1, kLevelCount);
+}
+
+}  // namespace diskbound

@@ -1,0 +1,72 @@
+// Finding and caching the buckets of a directory's hash trie.
+#pragma once
+
+#include "format/inode_records.h"
+#include "node/transaction/record_reader.h"
+
+namespace diskbound {
+
+// While a slow node changes a directory, its peers split leaves down to this depth and nobody
+// merges them, so that they rarely need the leaf that it has claimed.
+inline constexpr size_t kSpreadDepth = 3;
+
+inline ClaimKey GetSlowWriterKey(InodeId directory) {
+  return {ClaimType::kSlowWriter, directory.GetAddress(kRootBucketIndex).sector};
+}
+
+// A leaf bucket, and the path to it.
+struct Leaf {
+  // Returns null if the bucket has no entry for `name`.
+  [[nodiscard]] const DirectoryEntry* Find(std::string_view name) const;
+
+  SnapshotPointer snapshot;
+  // `snapshot` is from the cache.
+  bool is_guess = false;
+  LeafBucket bucket;
+  // The interior buckets above the leaf, from the root down.
+  std::vector<RecordAddress> ancestors;
+};
+
+// Interior buckets are cached without validation: a merge turns the children into tombstones, so a
+// leaf that is still there proves the path to it.
+class HashTrie {
+ public:
+  HashTrie(Volume& volume, RecordReader& reader) : volume_(volume), reader_(reader) {}
+
+  // Returns the leaf that holds or would hold `name`; with `may_guess`, possibly from the cache.
+  // Fails with ENOENT if the directory has been removed.
+  Task<Result<Leaf>> FindLeaf(InodeId directory, std::string_view name, bool may_guess);
+
+  // Returns the entry that the cache has for `name`, without any I/O.
+  std::optional<DirectoryEntry> GuessEntry(InodeId directory, std::string_view name);
+
+  // Returns why the root bucket of `directory` is no bucket: ENOENT, ENOTDIR or EIO.
+  Task<Error> ExplainMissingRoot(InodeId directory);
+
+ private:
+  static constexpr size_t kMinCachedInteriorCount = 262144;
+
+  struct CachedInterior {
+    uint64_t allocation_id = 0;
+    BlockPointer children;
+  };
+
+  // Follows cached interior buckets from `address`.
+  RecordAddress Descend(RecordAddress address, uint64_t hash,
+                        std::vector<RecordAddress>& ancestors);
+  // If this node is a slow writer of `directory`, claims the bucket for the change that usually
+  // follows a lookup. Returns whether the claim is new.
+  bool ClaimBucket(InodeId directory, RecordAddress address);
+  // Reads the bucket at `depth`, and caches the interior buckets among its siblings.
+  Task<Result<SnapshotPointer>> ReadBucket(RecordAddress address, size_t depth);
+
+  Volume& volume_;
+  RecordReader& reader_;
+  BoundedCache<SectorNumber, CachedInterior> interiors_{kMinCachedInteriorCount};
+};
+
+// Caches the top three levels of the trie, which hold about 800 tile names, with at most ten reads.
+// A listing of such a directory then takes one round trip. Errors are left for it to report.
+Task<> PrefetchBuckets(RecordReader& reader, InodeId directory);
+
+}  // namespace diskbound

@@ -1,0 +1,235 @@
+#include "node/directory/listing.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <map>
+
+#include "base/concurrency.h"
+#include "base/coverage.h"
+#include "node/directory/bucket_merge.h"
+#include "node/directory/writer_pause.h"
+#include "node/volume/backoff.h"
+
+namespace diskbound {
+namespace {
+
+// The reads that a pass has in flight at most.
+constexpr size_t kConcurrency = 128;
+
+struct Subtree {
+  // The interior buckets from the root down to the parent of `children`.
+  std::vector<RecordAddress> path;
+  BlockPointer children;
+};
+
+// One snapshot of each bucket of a trie, none pending.
+struct Pass {
+  // Fails with EIO if `bucket` makes the trie too deep, or points to a block for the second time.
+  Status AddBucket(const Snapshot& bucket, const std::vector<RecordAddress>& ancestors) {
+    if (bucket.Is<LeafBucket>()) {
+      leaves.emplace_back(bucket.address.sector, bucket.stamp.incarnation, bucket.stamp.sequence);
+    } else if (const std::optional<InteriorBucket> interior =
+                   DecodeBody<InteriorBucket>(bucket.body)) {
+      // An allocation of a block has only ever one parent.
+      if (ancestors.size() == kMaxTrieDepth || !child_blocks.insert(interior->children).second) {
+        return ReportDamage(bucket.address.sector,
+                            "the directory trie is too deep or has a block twice");
+      }
+      subtrees.emplace_back(Subtree{ancestors, interior->children}).path.push_back(bucket.address);
+    } else {
+      missing.push_back(bucket.address);
+    }
+    return {};
+  }
+
+  // If `earlier` was complete before this pass began, equality shows that every leaf had its value
+  // at that instant. The age of `earlier` does not matter, because an image never repeats.
+  [[nodiscard]] bool Confirms(const Pass& earlier) const {
+    return leaves == earlier.leaves && missing.empty() && earlier.missing.empty();
+  }
+
+  // The sector and stamp of each leaf, sorted. A stamp stands for one image and one value.
+  std::vector<std::tuple<SectorNumber, Incarnation, uint64_t>> leaves;
+  // The bodies of the leaves by sector. They are decoded only if the pass is the last.
+  std::map<SectorNumber, Bytes> bodies;
+  // Addresses that held no bucket.
+  std::vector<RecordAddress> missing;
+  // One for each interior bucket.
+  std::deque<Subtree> subtrees;
+  absl::flat_hash_set<BlockPointer> child_blocks;
+  // The paths to the interior buckets whose children are all empty.
+  std::vector<std::vector<RecordAddress>> mergeable;
+};
+
+// Builds a pass from the snapshots that this node has read or committed, without any I/O.
+Result<Pass> GuessPass(RecordReader& reader, InodeId directory) {
+  Pass pass;
+  const auto add_guess = [&](RecordAddress address, const std::vector<RecordAddress>& ancestors) {
+    if (const SnapshotPointer guess = reader.Guess(address)) {
+      return pass.AddBucket(*guess, ancestors);
+    }
+    pass.missing.push_back(address);
+    return Status();
+  };
+  RETURN_IF_ERROR(add_guess(directory.GetAddress(kRootBucketIndex), {}));
+  for (size_t subtree_index = 0; subtree_index < pass.subtrees.size(); ++subtree_index) {
+    const Subtree& subtree = pass.subtrees[subtree_index];
+    for (size_t index = 0; index < kSectorsPerBlock; ++index) {
+      RETURN_IF_ERROR(add_guess(subtree.children.GetAddress(index), subtree.path));
+    }
+  }
+  std::ranges::sort(pass.leaves);
+  return pass;
+}
+
+class Lister {
+ public:
+  Lister(TransactionRunner& runner, HashTrie& trie, InodeId directory, WriterPause& pause)
+      : runner_(runner),
+        runtime_(runner.GetVolume().GetRuntime()),
+        trie_(trie),
+        directory_(directory),
+        pause_(pause) {}
+
+  Task<Result<Pass>> Run() {
+    // A pause costs about a dozen round trips, and a pass over a small directory one.
+    constexpr int kUnpausedRetryCount = 2;
+    CO_ASSIGN_OR_RETURN(const Pass guess, GuessPass(runner_.GetReader(), directory_));
+    CO_ASSIGN_OR_RETURN(Pass previous, co_await ReadPass(guess.subtrees));
+    if (previous.leaves.size() == 1 && previous.missing.empty()) {
+      co_return previous;
+    }
+    if (previous.Confirms(guess)) {
+      CountBranch("listing.guess_confirmed");
+      co_return previous;
+    }
+    int retry_count = 0;
+    for (Backoff backoff(runner_.GetVolume(), /*max_factor=*/1);;) {
+      previous.bodies.clear();
+      // Only a descent from the root tells a merged bucket from a damaged one.
+      if (!previous.missing.empty()) {
+        previous.subtrees.clear();
+      }
+      const Instant start = runtime_.Now();
+      CO_ASSIGN_OR_RETURN(Pass current, co_await ReadPass(previous.subtrees));
+      for (const RecordAddress& address : current.missing) {
+        if (std::ranges::count(previous.missing, address) > 0) {
+          co_return ReportDamage(address.sector, "invalid directory bucket");
+        }
+      }
+      if (current.Confirms(previous)) {
+        co_return current;
+      }
+      CountBranch("listing.passes_differ");
+      previous = std::move(current);
+      if (++retry_count > kUnpausedRetryCount || previous.subtrees.size() > kConcurrency) {
+        CO_RETURN_IF_ERROR(co_await pause_.Request(runtime_.Now() - start));
+        CO_RETURN_IF_ERROR(co_await backoff.Wait());
+      }
+    }
+  }
+
+ private:
+  // Reads the root and the blocks of `expected` at once, and then descends into any others. A block
+  // of `expected` that has left the trie holds no bucket, because a merge leaves tombstones.
+  Task<Result<Pass>> ReadPass(const std::deque<Subtree>& expected) {
+    Pass pass;
+    const auto [root_status, status] =
+        co_await WhenBoth(ReadRoot(pass), ReadSubtrees(expected, pass));
+    CO_RETURN_IF_ERROR(root_status);
+    CO_RETURN_IF_ERROR(status);
+    absl::flat_hash_set<BlockPointer> expected_blocks;
+    for (const Subtree& subtree : expected) {
+      expected_blocks.insert(subtree.children);
+    }
+    for (size_t index = 0; index < pass.subtrees.size();) {
+      std::deque<Subtree> level;
+      for (; index < pass.subtrees.size(); ++index) {
+        if (!expected_blocks.contains(pass.subtrees[index].children)) {
+          level.push_back(pass.subtrees[index]);
+        }
+      }
+      CO_RETURN_IF_ERROR(co_await ReadSubtrees(level, pass));
+    }
+    std::ranges::sort(pass.leaves);
+    co_return pass;
+  }
+
+  Task<Status> ReadRoot(Pass& pass) {
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer root,
+                        co_await runner_.ReadDecided(directory_.GetAddress(kRootBucketIndex)));
+    if (!root->Is<LeafBucket>() && !DecodeBody<InteriorBucket>(root->body)) {
+      co_return tl::unexpected(co_await trie_.ExplainMissingRoot(directory_));
+    }
+    co_return AddBucket(root, {}, pass);
+  }
+
+  Task<Status> ReadSubtrees(const std::deque<Subtree>& subtrees, Pass& pass) {
+    return ForEachConcurrently(subtrees, kConcurrency, [this, &pass](const Subtree& subtree) {
+      return ReadSubtree(subtree, pass);
+    });
+  }
+
+  Task<Status> ReadSubtree(const Subtree& subtree, Pass& pass) {
+    CO_ASSIGN_OR_RETURN(
+        std::vector<SnapshotPointer> children,
+        co_await runner_.GetReader().ReadRange(subtree.children.GetAddress(), kSectorsPerBlock));
+    bool is_empty = true;
+    for (SnapshotPointer& child : children) {
+      if (child->is_pending) {
+        CO_ASSIGN_OR_RETURN(child, co_await runner_.Decide(child));
+      }
+      CO_RETURN_IF_ERROR(AddBucket(child, subtree.path, pass));
+      is_empty = is_empty && IsEmptyLeaf(*child);
+    }
+    if (is_empty) {
+      pass.mergeable.push_back(subtree.path);
+    }
+    co_return Status();
+  }
+
+  // The cached bucket serves the next listing, and saves a lookup of its entries a round trip.
+  Status AddBucket(const SnapshotPointer& bucket, const std::vector<RecordAddress>& ancestors,
+                   Pass& pass) {
+    runner_.GetReader().Remember(bucket);
+    if (bucket->Is<LeafBucket>()) {
+      pass.bodies.emplace(bucket->address.sector, bucket->body);
+    }
+    return pass.AddBucket(*bucket, ancestors);
+  }
+
+  TransactionRunner& runner_;
+  Runtime& runtime_;
+  HashTrie& trie_;
+  const InodeId directory_;
+  WriterPause& pause_;
+};
+
+}  // namespace
+
+Task<Result<std::vector<DirectoryEntry>>> ReadEntries(TransactionRunner& runner, HashTrie& trie,
+                                                      InodeId directory) {
+  WriterPause pause(runner, directory);
+  Lister lister(runner, trie, directory, pause);
+  const Result<Pass> pass = co_await lister.Run();
+  co_await pause.End();
+  if (!pass) {
+    co_return HasErrorCode(pass, ESTALE) ? MakeError(ENOENT) : tl::unexpected(pass.error());
+  }
+  // Left behind by a node that ended between a removal and its merge.
+  for (const std::vector<RecordAddress>& path : pass->mergeable) {
+    runner.GetChannel().GetTasks().Spawn(MergeEmptyBuckets(runner, path));
+  }
+  std::vector<DirectoryEntry> entries;
+  for (const auto& [sector, body] : pass->bodies) {
+    std::optional<LeafBucket> leaf = DecodeBody<LeafBucket>(body);
+    if (!leaf) {
+      co_return ReportDamage(sector, "invalid directory bucket");
+    }
+    std::ranges::move(leaf->entries, std::back_inserter(entries));
+  }
+  co_return entries;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,79 @@
+// Reading and replacing the list in an inode's attachment block.
+#pragma once
+
+#include "format/attachments.h"
+#include "node/file/write_buffer.h"
+#include "node/inode/inode_state.h"
+#include "node/session/session.h"
+#include "node/space/bitmap.h"
+#include "node/volume/immutable_block.h"
+
+namespace diskbound {
+
+template <typename Entry>
+struct AttachedList {
+  Inode inode;
+  std::vector<Entry> entries;
+};
+
+// Reads the inode `id` in `transaction`, and the list that its member `field` points to.
+template <typename Entry>
+Task<Result<AttachedList<Entry>>> ReadAttachedList(Session& session, Transaction& transaction,
+                                                   InodeId id, Attachment Inode::* field) {
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
+                      co_await transaction.Load(id.GetAddress(), false));
+  AttachedList<Entry> list;
+  CO_ASSIGN_OR_RETURN(list.inode, snapshot->Decode<Inode>());
+  CO_RETURN_IF_ERROR(CheckNotReclaimed(list.inode));
+  const Attachment attachment = list.inode.*field;
+  if (attachment.block == kNoBlock) {
+    co_return list;
+  }
+  auto contents = co_await ReadImmutableBlock<AttachmentContents<Entry>>(
+      session.GetVolume(), attachment.block, attachment.checksum);
+  if (HasErrorKind(contents, ErrorKind::kChecksumMismatch)) {
+    // The block was freed and reused, unless the inode is unchanged.
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer current,
+                        co_await session.GetReader().Read(id.GetAddress()));
+    co_return current->image == snapshot->image
+        ? ReportDamage(GetFirstSector(attachment.block), "checksum mismatch in an attachment")
+        : MakeError(ErrorKind::kConflict);
+  }
+  if (!contents) {
+    co_return tl::unexpected(contents.error());
+  }
+  list.entries = std::move(contents->entries);
+  co_return list;
+}
+
+// Makes `transaction` replace the block of `field` with `list.entries` and write `list.inode`, in
+// which it sets `field`. Fails with ENOSPC if the entries exceed one block.
+template <typename Entry>
+Task<Status> WriteAttachedList(Session& session, Transaction& transaction, InodeId id,
+                               Attachment Inode::* field, AttachedList<Entry>& list) {
+  const Superblock& superblock = session.GetVolume().GetSuperblock();
+  const Attachment previous = std::exchange(list.inode.*field, {});
+  if (!list.entries.empty()) {
+    std::optional<Bytes> contents = EncodeBlock(AttachmentContents<Entry>{list.entries});
+    if (!contents) {
+      co_return MakeError(ENOSPC);
+    }
+    // A replacement frees as much as it takes, and must work on a full volume.
+    const Urgency urgency = previous.block != kNoBlock ? Urgency::kUrgent : Urgency::kNormal;
+    Allocator& allocator = session.GetAllocator();
+    Task<Result<BlockNumber>> allocation =
+        field == &Inode::file_locks ? allocator.AllocateLockBlock(transaction, previous.block)
+                                    : allocator.AllocateBlock(transaction, urgency);
+    CO_ASSIGN_OR_RETURN(const BlockNumber block, co_await std::move(allocation));
+    list.inode.*field = {block, ComputeChecksum(*contents, superblock.volume_key)};
+    transaction.WriteBlock(block, std::move(*contents));
+  }
+  transaction.Write(id.GetAddress(), list.inode);
+  GroupMasks freed;
+  if (previous.block != kNoBlock) {
+    CO_RETURN_IF_ERROR(AddBlocks(superblock, previous.block, 1, freed));
+  }
+  co_return co_await FreeUsedBlocks(session.GetRunner(), transaction, std::move(freed));
+}
+
+}  // namespace diskbound

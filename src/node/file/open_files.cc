@@ -1,0 +1,115 @@
+#include "node/file/open_files.h"
+
+#include <fcntl.h>
+
+namespace diskbound {
+
+std::shared_ptr<File> OpenFiles::FindFile(InodeId id) const {
+  const auto found = files_.find(id);
+  return found == files_.end() ? nullptr : found->second.lock();
+}
+
+std::shared_ptr<File> OpenFiles::GetFile(InodeId id) {
+  std::shared_ptr<File> file = FindFile(id);
+  if (!file) {
+    file = std::shared_ptr<File>(new File{id, Semaphore(runtime_, 1)}, [this](File* unused) {
+      files_.erase(unused->id);
+      delete unused;
+    });
+    files_[id] = file;
+  }
+  return file;
+}
+
+uint64_t OpenFiles::AddHandle(InodeId id, int flags) {
+  std::shared_ptr<File> file = GetFile(id);
+  ++file->handle_count;
+  ++handle_counts_[id.block];
+  const uint64_t loss_count = file->loss_count;
+  handles_[++last_handle_].reset(new Handle{.file = std::move(file),
+                                            .is_readable = (flags & O_ACCMODE) != O_WRONLY,
+                                            .is_writable = (flags & O_ACCMODE) != O_RDONLY,
+                                            .is_synchronous = (flags & O_DSYNC) != 0,
+                                            .loss_count = loss_count,
+                                            .append_mutex = Semaphore(runtime_, 1)});
+  return last_handle_;
+}
+
+void OpenFiles::RemoveHandle(uint64_t number) {
+  if (const auto node = handles_.extract(number)) {
+    const Handle& handle = *node.mapped();
+    --handle.file->handle_count;
+    if (--handle_counts_[handle.file->id.block] == 0) {
+      handle_counts_.erase(handle.file->id.block);
+    }
+    handle.file->failed_handle_count -= handle.HasFailed() ? 1 : 0;
+  }
+}
+
+Result<HandlePointer> OpenFiles::GetHandle(uint64_t number) {
+  const auto found = handles_.find(number);
+  if (found == handles_.end()) {
+    return MakeError(EBADF);
+  }
+  if (found->second->HasFailed()) {
+    return MakeError(ErrorKind::kDataLoss, "writes to the file or locks on it were lost");
+  }
+  return found->second;
+}
+
+void OpenFiles::RecordLoss(File& file, Incarnation writer) {
+  file.FailHandles();
+  incomplete_files_.Insert(file.id, writer);
+  clean_locks_.Erase(file.id);
+}
+
+void OpenFiles::RecordLossReport(uint64_t number) {
+  const auto found = handles_.find(number);
+  if (found == handles_.end() || !found->second->HasFailed()) {
+    return;
+  }
+  const File& file = *found->second->file;
+  if (const Incarnation* const writer = incomplete_files_.Find(file.id)) {
+    RecordCleanLock(file.id, *writer);
+  }
+  if (file.buffer) {
+    file.buffer->SetUnreportedLoss(false);
+  }
+}
+
+bool OpenFiles::IsCleanLock(InodeId id, Incarnation writer) {
+  const Incarnation* const clean_writer = clean_locks_.Find(id);
+  return clean_writer != nullptr && *clean_writer == writer;
+}
+
+Status OpenFiles::CheckPublishable(InodeId id) {
+  const std::shared_ptr<File> file = FindFile(id);
+  if (incomplete_files_.Find(id) != nullptr || (file && file->failed_handle_count > 0)) {
+    return MakeError(ErrorKind::kDataLoss, "writes to inode {} were lost", id.block);
+  }
+  return {};
+}
+
+bool OpenFiles::IsProtected(InodeId id) const {
+  const std::shared_ptr<File> file = FindFile(id);
+  const auto lookup = lookups_.find(id);
+  return (file && file->handle_count > file->opening_count) ||
+         (lookup != lookups_.end() && lookup->second + 1 >= epoch_);
+}
+
+std::optional<std::vector<InodeBlock>> OpenFiles::CollectOpenFiles(size_t max_count) {
+  ++epoch_;
+  absl::erase_if(lookups_, [&](const auto& lookup) { return lookup.second + 1 < epoch_; });
+  if (handle_counts_.size() > max_count) {
+    return std::nullopt;
+  }
+  std::vector<InodeBlock> blocks;
+  blocks.reserve(handle_counts_.size());
+  for (const auto& [block, handle_count] : handle_counts_) {
+    blocks.push_back({block});
+  }
+  std::ranges::sort(blocks);
+  return blocks;
+}
+
+}  // namespace diskbound

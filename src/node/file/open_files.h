@@ -1,0 +1,121 @@
+// The files that this node has open, locked or recently looked up.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/bounded_cache.h"
+#include "node/file/readahead.h"
+#include "node/file/write_buffer.h"
+
+namespace diskbound {
+
+struct File {
+  const InodeId id;
+  // Held around every use of `buffer`.
+  Semaphore mutex;
+  // Set while this node holds the write lock.
+  std::shared_ptr<WriteBuffer> buffer;
+  size_t handle_count = 0;
+  // Handles whose Open has not returned. They do not show that the file is safe from reclamation.
+  size_t opening_count = 0;
+  // How often accepted writes or advisory locks have been lost, and how many handles have been open
+  // since before that.
+  uint64_t loss_count = 0;
+  size_t failed_handle_count = 0;
+  // The number of Sync calls on any handle.
+  uint64_t sync_count = 0;
+  // Whether the kernel has read the file into its page cache, as it does for a memory mapping.
+  bool is_mapped = false;
+  // This node has gained a lock since the kernel last dropped those pages.
+  bool has_stale_pages = false;
+  // After a peer has asked for the lock, this node does not take it again before this time.
+  Instant yield_end{};
+
+  void FailHandles() {
+    ++loss_count;
+    failed_handle_count = handle_count;
+  }
+};
+
+struct Handle {
+  [[nodiscard]] bool HasFailed() const { return loss_count != file->loss_count; }
+
+  std::shared_ptr<File> file;
+  bool is_readable = false;
+  bool is_writable = false;
+  // Opened with O_SYNC or O_DSYNC.
+  bool is_synchronous = false;
+  uint64_t loss_count = 0;
+  // The kernel sends all parts of an asynchronous write at once. Appends hold this mutex, so that
+  // the parts reach the file in the order of their arrival.
+  Semaphore append_mutex;
+  Readahead readahead;
+};
+
+// Shared, because the work of a cancelled call can outlast the handle's release.
+using HandlePointer = std::shared_ptr<Handle>;
+
+// The table of handles, and what protects files from reclamation. Single-threaded, without I/O.
+class OpenFiles {
+ public:
+  explicit OpenFiles(Runtime& runtime) : runtime_(runtime) {}
+
+  // A File exists for as long as somebody refers to it.
+  std::shared_ptr<File> GetFile(InodeId id);
+  [[nodiscard]] std::shared_ptr<File> FindFile(InodeId id) const;
+
+  // Protects the file from reclamation from the next heartbeat on. Honours the access mode and
+  // O_DSYNC in `flags`.
+  uint64_t AddHandle(InodeId id, int flags);
+  void RemoveHandle(uint64_t number);
+  // Fails with EBADF for an unknown number, and with EIO if the handle's writes have been lost.
+  Result<HandlePointer> GetHandle(uint64_t number);
+
+  // Fails the file's handles, after writes that `writer` accepted have been lost.
+  void RecordLoss(File& file, Incarnation writer);
+  // Fails with EIO for a file that has lost writes or has a failed handle: programs ignore errors
+  // from close(), and must not publish what is left of it.
+  [[nodiscard]] Status CheckPublishable(InodeId id);
+  // The file has been emptied, so an earlier loss no longer shows.
+  void ForgetLoss(InodeId id) { incomplete_files_.Erase(id); }
+  // Records that fsync has reported the loss that failed the handle `number`, if any.
+  void RecordLossReport(uint64_t number);
+  // Records that the lock of `writer`, an ended incarnation of this process, hides no loss.
+  void RecordCleanLock(InodeId id, Incarnation writer) { clean_locks_.Insert(id, writer); }
+  [[nodiscard]] bool IsCleanLock(InodeId id, Incarnation writer);
+
+  // A lookup is the start of an open: the file may be opened until the second heartbeat after the
+  // lookup began, even if it has lost its last link.
+  [[nodiscard]] uint64_t GetEpoch() const { return epoch_; }
+  void RecordLookup(InodeId id, uint64_t start_epoch) {
+    if (lookups_.size() < kMaxLookupCount || lookups_.contains(id)) {
+      lookups_[id] = start_epoch;
+    }
+  }
+  [[nodiscard]] bool IsProtected(InodeId id) const;
+
+  // Starts the next epoch. Returns the open files, sorted, unless they are more than `max_count`.
+  std::optional<std::vector<InodeBlock>> CollectOpenFiles(size_t max_count);
+  [[nodiscard]] bool IsOpen(InodeBlock inode) const { return handle_counts_.contains(inode.block); }
+
+ private:
+  static constexpr size_t kMinLossHistorySize = 65536;
+  // Reached only if epochs stop advancing.
+  static constexpr size_t kMaxLookupCount = size_t{1} << 20;
+
+  Runtime& runtime_;
+  absl::flat_hash_map<InodeId, std::weak_ptr<File>> files_;
+  absl::flat_hash_map<uint64_t, HandlePointer> handles_;
+  // By inode block, for the blocks that have a handle.
+  absl::flat_hash_map<BlockNumber, size_t> handle_counts_;
+  uint64_t last_handle_ = 0;
+  // Both hold the writer's incarnation. Without an entry, the inode decides, and it errs towards
+  // reporting a loss.
+  BoundedCache<InodeId, Incarnation> incomplete_files_{kMinLossHistorySize};
+  BoundedCache<InodeId, Incarnation> clean_locks_{kMinLossHistorySize};
+  uint64_t epoch_ = 0;
+  // The epoch of each recent lookup. Without an entry, opening an unlinked file fails with ESTALE.
+  absl::flat_hash_map<InodeId, uint64_t> lookups_;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,29 @@
+#include "node/inode/inode_state.h"
+
+#include <sys/stat.h>
+
+#include "base/runtime.h"
+
+namespace diskbound {
+namespace {
+
+uint32_t GetPrivilegeBits(uint32_t mode) {
+  return mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
+}
+
+}  // namespace
+
+int64_t AdvanceTime(int64_t previous, int64_t now) {
+  constexpr int64_t kMaxSkew = Duration(std::chrono::minutes(1)).count();
+  return now > previous || previous > now + kMaxSkew ? now : previous + 1;
+}
+
+Status CheckNotReclaimed(const Inode& inode) {
+  return inode.reclaim_cursor.empty() ? Status() : MakeError(ESTALE);
+}
+
+void ClearPrivileges(Inode& inode) { inode.mode &= ~GetPrivilegeBits(inode.mode); }
+
+bool HasPrivileges(const Inode& inode) { return GetPrivilegeBits(inode.mode) != 0; }
+
+}  // namespace diskbound

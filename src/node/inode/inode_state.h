@@ -1,0 +1,18 @@
+// Rules for the times, privilege bits and reclamation state of an inode.
+#pragma once
+
+#include "format/inode_records.h"
+
+namespace diskbound {
+
+// Returns `now`, or if a peer's clock is slightly ahead, the instant after `previous`.
+int64_t AdvanceTime(int64_t previous, int64_t now);
+
+// Fails with ESTALE once reclamation of `inode` has started.
+Status CheckNotReclaimed(const Inode& inode);
+
+// Removes the set-user-ID bit, and the set-group-ID bit of a group-executable file.
+void ClearPrivileges(Inode& inode);
+bool HasPrivileges(const Inode& inode);
+
+}  // namespace diskbound

@@ -1,0 +1,132 @@
+#include "node/inode/permissions.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "node/inode/inode_state.h"
+
+namespace diskbound {
+namespace {
+
+Status ChangeOwner(const Credentials& caller, const AttributeChanges& changes, Inode& inode) {
+  const bool is_allowed =
+      IsRoot(caller) ||
+      (caller.uid == inode.uid && changes.uid.value_or(inode.uid) == inode.uid &&
+       (changes.gid.value_or(inode.gid) == inode.gid || IsInGroup(caller, *changes.gid)));
+  if (!is_allowed) {
+    return MakeError(EPERM);
+  }
+  inode.uid = changes.uid.value_or(inode.uid);
+  inode.gid = changes.gid.value_or(inode.gid);
+  if (!S_ISDIR(inode.mode)) {
+    ClearPrivileges(inode);
+  }
+  return {};
+}
+
+Status CheckTimeChange(const Credentials& caller, const AttributeChanges& changes,
+                       const Inode& inode) {
+  if (IsOwnerOrRoot(caller, inode) || (!changes.access_time && !changes.modification_time)) {
+    return {};
+  }
+  const auto is_now = [](const std::optional<int64_t>& time) {
+    return time.value_or(AttributeChanges::kNow) == AttributeChanges::kNow;
+  };
+  if (!is_now(changes.access_time) || !is_now(changes.modification_time)) {
+    return MakeError(EPERM);
+  }
+  // A truncation sets the time as a side effect, and has a check of its own.
+  return changes.size ? Status() : CheckPermission(caller, inode, W_OK);
+}
+
+std::optional<bool> FindGroupMembership(const Credentials& caller, uint32_t gid) {
+  if (caller.gid == gid || !caller.has_supplementary_group) {
+    return caller.gid == gid;
+  }
+  return caller.has_supplementary_group(gid);
+}
+
+}  // namespace
+
+bool IsInGroup(const Credentials& caller, uint32_t gid) {
+  return FindGroupMembership(caller, gid).value_or(false);
+}
+
+bool IsOwnerOrRoot(const Credentials& caller, const Inode& inode) {
+  return IsRoot(caller) || caller.uid == inode.uid;
+}
+
+Status CheckPermission(const Credentials& caller, const Inode& inode, int mask) {
+  // R_OK, W_OK and X_OK equal S_IROTH, S_IWOTH and S_IXOTH.
+  const bool allows_owner = (mask & ~(inode.mode >> 6)) == 0;
+  const bool allows_group = (mask & ~(inode.mode >> 3)) == 0;
+  const bool allows_others = (mask & ~inode.mode) == 0;
+  bool is_allowed = allows_others;
+  if (IsRoot(caller)) {
+    is_allowed = (mask & X_OK) == 0 || S_ISDIR(inode.mode) ||
+                 (inode.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+  } else if (caller.uid == inode.uid) {
+    is_allowed = allows_owner;
+  } else if (allows_group != allows_others) {
+    // Supplementary groups are costly to get, so they are asked for only if they decide. If they
+    // are unknown, access is denied.
+    is_allowed = FindGroupMembership(caller, inode.gid) == allows_group;
+  }
+  return is_allowed ? Status() : MakeError(EACCES);
+}
+
+Status CheckDirectory(const Credentials& caller, const Result<Inode>& directory, int mask) {
+  if (!directory) {
+    return HasErrorCode(directory, ESTALE) ? MakeError(ENOENT) : tl::unexpected(directory.error());
+  }
+  if (!S_ISDIR(directory->mode)) {
+    return MakeError(ENOTDIR);
+  }
+  return directory->link_count == 0 ? MakeError(ENOENT) : CheckPermission(caller, *directory, mask);
+}
+
+Status CheckRemoval(const Credentials& caller, const Inode& directory, const Inode& inode) {
+  RETURN_IF_ERROR(CheckPermission(caller, directory, W_OK));
+  const bool is_allowed = (directory.mode & S_ISVTX) == 0 || IsOwnerOrRoot(caller, inode) ||
+                          IsOwnerOrRoot(caller, directory);
+  return is_allowed ? Status() : MakeError(EPERM);
+}
+
+Status ApplyChanges(const Credentials& caller, const AttributeChanges& changes,
+                    bool has_writable_handle, int64_t now, Inode& inode) {
+  now = AdvanceTime(inode.change_time, now);
+  RETURN_IF_ERROR(CheckTimeChange(caller, changes, inode));
+  if (changes.size) {
+    if (!S_ISREG(inode.mode)) {
+      return MakeError(S_ISDIR(inode.mode) ? EISDIR : EINVAL);
+    }
+    if (!has_writable_handle) {
+      RETURN_IF_ERROR(CheckPermission(caller, inode, W_OK));
+    }
+    if (!IsRoot(caller)) {
+      ClearPrivileges(inode);
+    }
+    inode.modification_time = now;
+  }
+  if (changes.uid || changes.gid) {
+    RETURN_IF_ERROR(ChangeOwner(caller, changes, inode));
+  }
+  if (changes.mode) {
+    if (!IsOwnerOrRoot(caller, inode)) {
+      return MakeError(EPERM);
+    }
+    inode.mode = (inode.mode & S_IFMT) | (*changes.mode & ALLPERMS);
+    if ((inode.mode & S_ISGID) != 0 && !IsRoot(caller) && !IsInGroup(caller, inode.gid)) {
+      inode.mode &= ~S_ISGID;
+    }
+  }
+  const auto apply_time = [&](const std::optional<int64_t>& change, int64_t& time) {
+    time = change == AttributeChanges::kNow ? now : change.value_or(time);
+  };
+  apply_time(changes.access_time, inode.access_time);
+  apply_time(changes.modification_time, inode.modification_time);
+  inode.change_time = now;
+  return {};
+}
+
+}  // namespace diskbound

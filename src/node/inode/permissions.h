@@ -1,0 +1,26 @@
+// POSIX permission rules.
+#pragma once
+
+#include "node/api/types.h"
+
+namespace diskbound {
+
+bool IsInGroup(const Credentials& caller, uint32_t gid);
+bool IsOwnerOrRoot(const Credentials& caller, const Inode& inode);
+
+// `mask` is a combination of R_OK, W_OK and X_OK. Fails with EACCES.
+Status CheckPermission(const Credentials& caller, const Inode& inode, int mask);
+
+// Like CheckPermission, for the result of reading a directory's inode. Fails with ENOENT if the
+// directory has been removed.
+Status CheckDirectory(const Credentials& caller, const Result<Inode>& directory, int mask);
+
+// Whether `caller` may remove or replace the entry for `inode` in `directory`.
+Status CheckRemoval(const Credentials& caller, const Inode& directory, const Inode& inode);
+
+// Checks and applies everything in `changes` but the size. `has_writable_handle` stands in for
+// write permission.
+Status ApplyChanges(const Credentials& caller, const AttributeChanges& changes,
+                    bool has_writable_handle, int64_t now, Inode& inode);
+
+}  // namespace diskbound

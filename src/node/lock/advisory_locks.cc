@@ -1,0 +1,270 @@
+#include "node/lock/advisory_locks.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.h"
+#include "node/file/attachment.h"
+
+namespace diskbound {
+namespace {
+
+using LockList = AttachedList<NodeLock>;
+
+// Removes the entries of `holder` if they are void. Returns whether it did.
+Task<Result<bool>> RemoveIfVoid(Session& session, std::vector<NodeLock>& locks,
+                                Incarnation holder) {
+  CO_ASSIGN_OR_RETURN(const bool is_closed, co_await session.GetReader().IsJournalClosed(holder));
+  if (is_closed) {
+    CountBranch("advisory_lock.void_lock_met");
+    std::erase_if(locks, [&](const NodeLock& lock) { return lock.holder == holder; });
+  }
+  co_return is_closed;
+}
+
+Task<Status> RemoveVoidLocks(Session& session, std::vector<NodeLock>& locks) {
+  std::set<Incarnation> holders;
+  for (const NodeLock& lock : locks) {
+    holders.insert(lock.holder);
+  }
+  for (const Incarnation holder : holders) {
+    CO_RETURN_IF_ERROR(co_await RemoveIfVoid(session, locks, holder));
+  }
+  co_return Status();
+}
+
+// Reads the list without this node's entries, and returns a live peer's conflicting lock.
+Task<Result<std::optional<NodeLock>>> FindPeerConflict(Session& session, Transaction& transaction,
+                                                       InodeId id, LockRange requested,
+                                                       LockList& list) {
+  CO_ASSIGN_OR_RETURN(
+      list, co_await ReadAttachedList<NodeLock>(session, transaction, id, &Inode::file_locks));
+  std::erase_if(list.entries,
+                [&](const NodeLock& lock) { return lock.holder == session.GetIncarnation(); });
+  const auto is_conflicting = [&](const NodeLock& lock) {
+    return HasConflict(lock.range, requested);
+  };
+  while (true) {
+    const auto conflict = std::ranges::find_if(list.entries, is_conflicting);
+    if (conflict == list.entries.end()) {
+      co_return std::nullopt;
+    }
+    CO_ASSIGN_OR_RETURN(const bool is_removed,
+                        co_await RemoveIfVoid(session, list.entries, conflict->holder));
+    if (!is_removed) {
+      co_return *conflict;
+    }
+  }
+}
+
+}  // namespace
+
+Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, LockRange requested) {
+  Session& session = state.session;
+  const InodeId id = state.file->id;
+  const std::vector<LockRange> ranges = table.Summarize();
+  if (ranges == state.listed_ranges) {
+    co_return requested.mode == LockMode::kUnlocked ? Status() : co_await session.ConfirmJournal();
+  }
+  LockList list;
+  const Status status = co_await session.Run([&](Transaction& transaction) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const std::optional<NodeLock> conflict,
+                        co_await FindPeerConflict(session, transaction, id, requested, list));
+    if (conflict) {
+      session.GetStatistics().awaited_incarnation = conflict->holder;
+      co_return MakeError(ErrorKind::kLockHeld);
+    }
+    if (list.entries.size() + ranges.size() > NodeLock::kMaxCount) {
+      CO_RETURN_IF_ERROR(co_await RemoveVoidLocks(session, list.entries));
+    }
+    if (list.entries.size() + ranges.size() > NodeLock::kMaxCount) {
+      co_return MakeError(ENOLCK);
+    }
+    for (const LockRange& range : ranges) {
+      list.entries.push_back({session.GetIncarnation(), range});
+    }
+    co_return co_await WriteAttachedList(session, transaction, id, &Inode::file_locks, list);
+  });
+  CO_RETURN_IF_ERROR(status);
+  state.listed_ranges = ranges;
+  state.confirmed_list = list.inode.file_locks;
+  co_return Status();
+}
+
+Task<Status> AdvisoryLocks::SetUnderMutex(const StatePointer& state, const FileLock& request) {
+  if (state->table.FindConflict(request)) {
+    co_return MakeError(ErrorKind::kLockHeld);
+  }
+  LockTable table = state->table;
+  table.Apply(request);
+  if (table.GetLocks().size() >
+      std::max(LockTable::kMaxLockCount, state->table.GetLocks().size())) {
+    co_return MakeError(ENOLCK);
+  }
+  const bool escalates = state->file->is_mapped && request.range.kind == LockKind::kFcntl &&
+                         request.range.mode == LockMode::kExclusive;
+  if (escalates) {
+    table.Escalate();
+  }
+  const bool extends_node_locks =
+      request.range.mode != LockMode::kUnlocked && table.Summarize() != state->listed_ranges;
+  CO_RETURN_IF_ERROR(
+      co_await UpdateList(*state, table, escalates ? kEscalatedRange : request.range));
+  // DiscardAll may have run, and would not have failed the handles for this lock.
+  if (state->session.IsRevoked()) {
+    co_return MakeError(ErrorKind::kRevoked);
+  }
+  state->file->has_stale_pages |= extends_node_locks && state->file->is_mapped;
+  if ((co_await GetCallContext()).IsCancelled()) {
+    // The caller has got an error. The table keeps only what both versions of the list cover.
+    CountBranch("advisory_lock.late_grant_withdrawn");
+    state->table.ApplyWeakening(request);
+    StartRelease(state, [](LockTable&) {});
+    co_return MakeError(ErrorKind::kUnavailable);
+  }
+  state->table = std::move(table);
+  co_return Status();
+}
+
+Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const FileLock& request) {
+  if (session.IsRevoked()) {
+    co_return MakeError(ErrorKind::kRevoked);
+  }
+  const InodeId id = handle->file->id;
+  if (!HasLocks(id)) {
+    states_[id].reset(new State{session, handle->file, Semaphore(runtime_, 1)});
+  }
+  requesters_[request.handle] = {std::move(handle), request.owner};
+  const StatePointer state = states_[id];
+  const Semaphore::Permit permit = co_await state->mutex.Acquire();
+  const Status status = co_await SetUnderMutex(state, request);
+  EraseIfUnused(state);
+  co_return status;
+}
+
+Task<Result<std::optional<FileLock>>> AdvisoryLocks::FindConflict(Session& session, InodeId id,
+                                                                  const FileLock& request) {
+  if (HasLocks(id)) {
+    const StatePointer state = states_[id];
+    const Semaphore::Permit permit = co_await state->mutex.Acquire();
+    EraseIfUnused(state);
+    if (const std::optional<FileLock> conflict = state->table.FindConflict(request)) {
+      co_return (co_await state->session.ConfirmJournal()).map([&] { return conflict; });
+    }
+  }
+  std::optional<NodeLock> conflict;
+  CO_RETURN_IF_ERROR(co_await session.Run([&](Transaction& transaction) -> Task<Status> {
+    LockList list;
+    CO_ASSIGN_OR_RETURN(conflict,
+                        co_await FindPeerConflict(session, transaction, id, request.range, list));
+    co_return Status();
+  }));
+  co_return conflict ? std::optional(FileLock{.range = conflict->range}) : std::nullopt;
+}
+
+Task<> AdvisoryLocks::Release(StatePointer state, std::function<void(LockTable&)> remove,
+                              Duration delay) {
+  if (delay.count() > 0) {
+    co_await runtime_.Sleep(delay);
+  }
+  const Semaphore::Permit permit = co_await state->mutex.Acquire();
+  remove(state->table);
+  const Status status = co_await UpdateList(*state, state->table, LockRange());
+  if (HasErrorCode(status, ESTALE)) {
+    state->listed_ranges.clear();
+  } else if (!status && !state->session.IsRevoked()) {
+    CountBranch("advisory_lock.release_repeated");
+    spdlog::warn("inode {}: releasing a lock failed and will be repeated: {}",
+                 state->file->id.block, status.error().ToString());
+    StartRelease(
+        state, [](LockTable&) {},
+        state->session.GetVolume().GetSuperblock().GetHeartbeatInterval());
+  }
+  EraseIfUnused(state);
+}
+
+void AdvisoryLocks::StartRelease(const StatePointer& state, std::function<void(LockTable&)> remove,
+                                 Duration delay) {
+  state->session.GetChannel().GetTasks().Spawn(Release(state, std::move(remove), delay));
+}
+
+Task<> AdvisoryLocks::ReleaseOwner(InodeId id, uint64_t owner) {
+  if (HasLocks(id)) {
+    const TaskGroup::Reference reference =
+        states_[id]->session.GetChannel().GetTasks().AddReference();
+    co_await Release(states_[id], [owner](LockTable& table) { table.Apply({.owner = owner}); }, {});
+  }
+}
+
+void AdvisoryLocks::ReleaseHandle(FileHandle handle) {
+  lost_locks_.erase(handle);
+  if (const auto requester = requesters_.extract(handle)) {
+    if (const InodeId id = requester.mapped().handle->file->id; HasLocks(id)) {
+      StartRelease(states_[id], [handle](LockTable& table) { table.RemoveHandle(handle); });
+    }
+  }
+}
+
+void AdvisoryLocks::ReleaseRange(InodeId id, const FileLock& unlock) {
+  if (HasLocks(id)) {
+    StartRelease(states_[id], [unlock](LockTable& table) { table.Apply(unlock); });
+  }
+}
+
+// A peer that takes a void lock over rewrites the list, so an unchanged list needs no other proof.
+Task<Status> AdvisoryLocks::Confirm(InodeId id, const Inode& inode) {
+  const StatePointer state = states_.at(id);
+  if (state->table.IsEmpty() || state->confirmed_list == inode.file_locks) {
+    co_return Status();
+  }
+  const Status status = co_await state->session.ConfirmJournal();
+  if (status) {
+    state->confirmed_list = inode.file_locks;
+  }
+  EraseIfUnused(state);
+  co_return status;
+}
+
+void AdvisoryLocks::DiscardAll() {
+  const auto states = std::exchange(states_, {});
+  // A handle that only waits for a lock has lost nothing.
+  std::vector<HandlePointer> waiters;
+  for (const auto& entry : requesters_) {
+    const Requester& requester = entry.second;
+    const auto is_own = [&](const FileLock& lock) {
+      return lock.handle == entry.first || lock.owner == requester.owner;
+    };
+    if (const auto state = states.find(requester.handle->file->id);
+        state != states.end() && !state->second->table.IsEmpty() &&
+        !requester.handle->HasFailed() &&
+        std::ranges::none_of(state->second->table.GetLocks(), is_own)) {
+      waiters.push_back(requester.handle);
+    }
+  }
+  for (const auto& [id, state] : states) {
+    if (!state->table.IsEmpty()) {
+      CountBranch("advisory_lock.lost_to_takeover");
+      spdlog::warn("inode {}: flock and fcntl locks are lost with the incarnation", id.block);
+      state->file->FailHandles();
+    }
+    for (const FileLock& lock : state->table.GetLocks()) {
+      if (requesters_.contains(lock.handle)) {
+        lost_locks_[lock.handle] = id;
+      }
+    }
+  }
+  for (const HandlePointer& waiter : waiters) {
+    waiter->loss_count = waiter->file->loss_count;
+    --waiter->file->failed_handle_count;
+  }
+}
+
+void AdvisoryLocks::EraseIfUnused(const StatePointer& state) {
+  // The other reference is that of `states_`. A reclaimed file has locks that are not listed.
+  if (const auto entry = states_.find(state->file->id);
+      entry != states_.end() && entry->second == state && state.use_count() == 2 &&
+      state->listed_ranges.empty() && state->table.IsEmpty()) {
+    states_.erase(entry);
+  }
+}
+
+}  // namespace diskbound

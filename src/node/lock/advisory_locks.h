@@ -1,0 +1,80 @@
+// Cluster-wide flock and fcntl locks.
+#pragma once
+
+#include "node/file/open_files.h"
+#include "node/lock/lock_table.h"
+
+namespace diskbound {
+
+// A node decides conflicts between its own processes in memory, and lists the union of their locks
+// in the file's attachment. A lock is granted once the list covers it. The entries of an
+// incarnation whose journal is closed are void, and are removed by a node that conflicts with them.
+//
+// Programs such as SQLite in WAL mode guard a shared mapping with fcntl locks, but a mapping is not
+// coherent between nodes. So an exclusive fcntl lock on a mapped file is escalated: it excludes the
+// fcntl locks of all other nodes, on any range, until this node has none left on the file.
+class AdvisoryLocks {
+ public:
+  explicit AdvisoryLocks(Runtime& runtime) : runtime_(runtime) {}
+
+  // Whether this node holds or is changing a lock on the file.
+  [[nodiscard]] bool HasLocks(InodeId id) const { return states_.contains(id); }
+
+  // Fails with EAGAIN on a conflict and with ENOLCK if there are too many locks. If it fails or
+  // its call is cancelled, the owner gains no lock.
+  Task<Status> Set(Session& session, HandlePointer handle, const FileLock& request);
+  Task<Result<std::optional<FileLock>>> FindConflict(Session& session, InodeId id,
+                                                     const FileLock& request);
+
+  // These always remove the locks. If the list cannot be changed now, it is in the background.
+  Task<> ReleaseOwner(InodeId id, uint64_t owner);
+  void ReleaseHandle(FileHandle handle);
+  void ReleaseRange(InodeId id, const FileLock& unlock);
+
+  // Fails with kRevoked unless this node's locks on the file held when `inode` was read.
+  Task<Status> Confirm(InodeId id, const Inode& inode);
+  // After the session has been revoked: forgets all locks and fails the handles of their files,
+  // except for those that have requested a lock and hold none.
+  void DiscardAll();
+  [[nodiscard]] const LostLocks& GetLostLocks() const { return lost_locks_; }
+
+ private:
+  struct State {
+    Session& session;
+    std::shared_ptr<File> file;
+    // Held around every change.
+    Semaphore mutex;
+    LockTable table;
+    // This node's entries in the list. They cover `table`.
+    std::vector<LockRange> listed_ranges;
+    // A version of the list that contains those entries.
+    Attachment confirmed_list;
+    TaskGroup::Reference session_reference = session.GetChannel().GetTasks().AddReference();
+  };
+  using StatePointer = std::shared_ptr<State>;
+
+  struct Requester {
+    HandlePointer handle;
+    // Of the last request.
+    uint64_t owner = 0;
+  };
+
+  // Makes the list match `table`, unless a peer's lock conflicts with `requested`.
+  static Task<Status> UpdateList(State& state, const LockTable& table, LockRange requested);
+  Task<Status> SetUnderMutex(const StatePointer& state, const FileLock& request);
+  // Runs Release in the background.
+  void StartRelease(const StatePointer& state, std::function<void(LockTable&)> remove,
+                    Duration delay = {});
+  // After `delay`, applies `remove` to the table and updates the list, again if that fails.
+  Task<> Release(StatePointer state, std::function<void(LockTable&)> remove, Duration delay);
+  // `state` is the caller's only reference.
+  void EraseIfUnused(const StatePointer& state);
+
+  Runtime& runtime_;
+  absl::flat_hash_map<InodeId, StatePointer> states_;
+  // The open handles through which a lock has been requested.
+  absl::flat_hash_map<FileHandle, Requester> requesters_;
+  LostLocks lost_locks_;
+};
+
+}  // namespace diskbound

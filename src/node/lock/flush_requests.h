@@ -1,0 +1,50 @@
+// The FlushRequests record of a slot, in which peers ask a node to release write locks.
+#pragma once
+
+#include "base/bounded_cache.h"
+#include "format/inode_records.h"
+#include "node/session/session.h"
+
+namespace diskbound {
+
+// Whether the kernel holds the file's inode lock during a call. It does not for read and stat.
+enum class InodeLock : uint8_t { kNotHeld, kHeld };
+
+class FlushRequester {
+ public:
+  // Records that a lookup has returned `id`. A rename, link or unlink may follow, which waits for
+  // the kernel's inode lock while it holds a directory lock.
+  void RecordLookup(const Volume& volume, InodeId id);
+
+  // Adds `id` to the record of `inode.writer`. A request can be dropped: by a full or damaged
+  // record, or by a concurrent change. The caller therefore repeats it for as long as it waits, and
+  // passes that time as `wait_time`. Fails with kRevoked once `session` has ended, and with
+  // kUnavailable if the holder has stopped committing and the call may be blocking a directory: it
+  // holds a directory lock, or it holds the inode lock and `id` has been looked up since then.
+  Task<Status> RequestFlush(Session& session, InodeId id, const Inode& inode, Duration wait_time,
+                            InodeLock inode_lock);
+
+ private:
+  // The oldest request of this node that its holder is not known to have served.
+  struct OpenRequest {
+    InodeId id;
+    uint32_t lock_epoch = 0;
+    // Excludes outages of the device.
+    Instant start_time{};
+  };
+
+  // Returns since when the holder of `inode` has left a request, for this file or another,
+  // unserved. The inode is the evidence, since a holder that empties its record may still be unable
+  // to commit.
+  Task<Instant> GetOldestRequestTime(Session& session, InodeId id, const Inode& inode);
+
+  static constexpr size_t kMinLookupCount = 4096;
+  BoundedCache<InodeId, Instant> lookup_times_{kMinLookupCount};
+  static constexpr size_t kMinOpenRequestCount = 256;
+  BoundedCache<Incarnation, OpenRequest> open_requests_{kMinOpenRequestCount};
+};
+
+// Calls `serve` with each inode block in this node's record, and then empties the record.
+Task<Status> ServeFlushRequests(Session& session, absl::FunctionRef<void(BlockNumber)> serve);
+
+}  // namespace diskbound

@@ -1,0 +1,211 @@
+#include "node/membership/join.h"
+
+#include "base/coverage.h"
+#include "node/membership/membership.h"
+#include "node/volume/backoff.h"
+
+namespace diskbound {
+namespace {
+
+// Long enough to see a heartbeat of a cloned host that has this host's machine id.
+constexpr int kRebootObservationCount = 3;
+
+tl::unexpected<Error> MakeNameInUseError(const std::string& node_name, SlotIndex slot) {
+  CountBranch("join.name_in_use");
+  return MakeError(ErrorKind::kJoinRefused, "node name {:?} is in use by the mount in slot {}",
+                   node_name, slot);
+}
+
+tl::unexpected<Error> MakeNoSlotError(const SlotTable& table) {
+  return MakeError(EUSERS, "all {} slots are live or quarantined", table.size());
+}
+
+bool IsFree(const SlotEntry& slot) {
+  return slot.value.state == SlotState::kFree && !slot.is_damaged;
+}
+
+// Returns whether the incarnation in `slot` heartbeats within `interval_count` intervals.
+Task<Result<bool>> IsHeartbeating(Volume& volume, SlotIndex index, SlotEntry slot,
+                                  int interval_count) {
+  constexpr int kReadsPerInterval = 4;
+  int renewal_count = 0;
+  for (int count = 0; count < interval_count * kReadsPerInterval; ++count) {
+    co_await volume.GetRuntime().Sleep(volume.GetSuperblock().GetHeartbeatInterval() /
+                                       kReadsPerInterval);
+    CO_ASSIGN_OR_RETURN(const SlotEntry current, co_await ReadSlot(volume, index));
+    if (current.value.state != SlotState::kLive ||
+        current.value.incarnation != slot.value.incarnation) {
+      co_return false;
+    }
+    if (!current.is_damaged) {
+      renewal_count += !slot.is_damaged && current.image != slot.image ? 1 : 0;
+      slot = current;
+    }
+    // One heartbeat can be a delayed command of a process that has ended.
+    if (renewal_count > 1) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+// Fails with kUnavailable if `node_name` is live in a slot other than `own_index`. The caller has
+// ended the name's earlier incarnations.
+Status CheckNameUnclaimed(const SlotTable& table, const std::string& node_name,
+                          std::optional<SlotIndex> own_index = std::nullopt) {
+  for (const SlotIndex index : table.GetIndexes()) {
+    const Slot& other = table[index].value;
+    if (index != own_index && other.state == SlotState::kLive && other.node_name == node_name) {
+      // It may also be the delayed claim of a process that has ended. The next attempt tells.
+      CountBranch("join.name_claimed_meanwhile");
+      return MakeError(ErrorKind::kUnavailable, "node name {:?} was claimed in slot {} meanwhile",
+                       node_name, index);
+    }
+  }
+  return {};
+}
+
+// Of two mounts, or a mount and an offline tool, that start together, at least one sees the other.
+Task<Status> CheckExclusion(Volume& volume, const ClaimedSlot& claim) {
+  CO_RETURN_IF_ERROR(CheckNameUnclaimed(claim.table, claim.record.value.node_name, claim.index));
+  CO_RETURN_IF_ERROR(co_await ReadAvailableVolumeRecord(volume));
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<std::vector<Predecessor>>> FindPredecessors(Volume& volume, const Host& host,
+                                                        const std::string& node_name) {
+  const ProcessIdentity self = host.GetIdentity();
+  CO_ASSIGN_OR_RETURN(const SlotTable table, co_await ReadSlotTable(volume));
+  std::vector<Predecessor> predecessors;
+  for (const SlotIndex index : table.GetIndexes()) {
+    const Slot& slot = table[index].value;
+    if (slot.state == SlotState::kFree || slot.node_name != node_name) {
+      continue;
+    }
+    const bool is_local = slot.process.machine_id == self.machine_id;
+    bool is_in_use = false;
+    if (is_local && slot.process.boot_id == self.boot_id) {
+      is_in_use = slot.process != self && host.IsRunning(slot.process);
+    } else if (slot.state == SlotState::kLive) {
+      CO_ASSIGN_OR_RETURN(is_in_use, co_await IsHeartbeating(volume, index, table[index],
+                                                             is_local ? kRebootObservationCount
+                                                                      : kSuspicionHeartbeatCount));
+    }
+    if (is_in_use) {
+      co_return MakeNameInUseError(node_name, index);
+    }
+    const bool can_be_fenced = volume.GetDevice().HasReservations() && slot.reservation_key != 0;
+    predecessors.push_back({index, slot.incarnation, is_local,
+                            slot.state == SlotState::kQuarantined && !can_be_fenced});
+  }
+  co_return predecessors;
+}
+
+Task<Status> CheckFreeSlot(Volume& volume, const std::string& node_name) {
+  CO_ASSIGN_OR_RETURN(const SlotTable table, co_await ReadSlotTable(volume));
+  CO_RETURN_IF_ERROR(CheckNameUnclaimed(table, node_name));
+  co_return std::ranges::any_of(table, IsFree) ? Status() : MakeNoSlotError(table);
+}
+
+Task<Result<BareRecord<VolumeRecord>>> ReadAvailableVolumeRecord(Volume& volume) {
+  CO_ASSIGN_OR_RETURN(BareRecord<VolumeRecord> record,
+                      co_await volume.ReadBare<VolumeRecord>(Superblock::GetVolumeAddress()));
+  if (record.value.is_in_maintenance) {
+    co_return MakeError(ErrorKind::kJoinRefused,
+                        "the volume is in maintenance: mkfs or fsck --repair is running, or was "
+                        "interrupted and must be run again");
+  }
+  co_return record;
+}
+
+Task<Result<NewIncarnation>> CreateIncarnation(WriteChannel& channel) {
+  Volume& volume = channel.GetVolume();
+  const Superblock& superblock = volume.GetSuperblock();
+  NewIncarnation incarnation;
+  for (Backoff backoff(volume, 256);;) {
+    CO_ASSIGN_OR_RETURN(BareRecord<VolumeRecord> record,
+                        co_await ReadAvailableVolumeRecord(volume));
+    VolumeRecord next = record.value;
+    incarnation.number = next.next_incarnation++;
+    if (incarnation.number >= superblock.GetEndIncarnation()) {
+      co_return MakeError(ENOSPC,
+                          "the volume has used all of its {} incarnation numbers, so nothing can "
+                          "mount it; `diskbound extract` copies its files out",
+                          superblock.journal_capacity - 1);
+    }
+    CO_ASSIGN_OR_RETURN(const bool is_taken,
+                        co_await channel.Replace(Superblock::GetVolumeAddress(), record, next));
+    if (is_taken) {
+      break;
+    }
+    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+  }
+  const RecordAddress address = superblock.GetJournalAddress(incarnation.number);
+  CO_RETURN_IF_ERROR(co_await volume.Read(address.sector, incarnation.journal.image));
+  CO_ASSIGN_OR_RETURN(const bool is_created,
+                      co_await channel.Replace(address, incarnation.journal, Journal()));
+  if (!is_created) {
+    co_return ReportDamage(address.sector, "an unused journal sector changed");
+  }
+  co_return incarnation;
+}
+
+Task<Result<ClaimedSlot>> ClaimSlot(WriteChannel& channel, const Slot& owner) {
+  Volume& volume = channel.GetVolume();
+  std::vector<SlotIndex> unwritable_indexes;
+  for (Backoff backoff(volume);;) {
+    CO_ASSIGN_OR_RETURN(SlotTable table, co_await ReadSlotTable(volume));
+    for (const SlotIndex index : unwritable_indexes) {
+      table[index].is_damaged = true;
+    }
+    // An earlier attempt may have landed and been taken over; that ends this incarnation.
+    if (std::ranges::any_of(
+            table, [&](const auto& slot) { return slot.value.incarnation == owner.incarnation; })) {
+      co_return MakeError(ErrorKind::kRevoked, "a peer took over the slot");
+    }
+    CO_RETURN_IF_ERROR(CheckNameUnclaimed(table, owner.node_name));
+    const auto candidate = std::ranges::find_if(table, [&](const auto& slot) {
+      return IsFree(slot) && slot.value.incarnation < owner.incarnation;
+    });
+    if (candidate == table.end()) {
+      co_return std::ranges::any_of(table, IsFree)
+          ? MakeError(ErrorKind::kUnavailable,
+                      "every free slot was last used by a newer incarnation")
+          : MakeNoSlotError(table);
+    }
+    ClaimedSlot claim = {static_cast<SlotIndex>(candidate - table.begin()),
+                         {candidate->image, candidate->value}};
+    const RecordAddress address = Superblock::GetSlotAddress(claim.index);
+    const Slot vacant = candidate->value;
+    Slot slot = owner;
+    slot.state = SlotState::kLive;
+    slot.settled_usage = vacant.settled_usage;
+    slot.orphan_count = vacant.orphan_count;
+    const Result<bool> is_claimed = co_await channel.Replace(address, claim.record, slot);
+    if (IsDamage(is_claimed)) {
+      CountBranch("join.unwritable_slot_skipped");
+      unwritable_indexes.push_back(claim.index);
+      continue;
+    }
+    CO_RETURN_IF_ERROR(is_claimed);
+    if (!*is_claimed) {
+      CO_RETURN_IF_ERROR(co_await backoff.Wait());
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(claim.table, co_await ReadSlotTable(volume, table));
+    if (Status exclusion = co_await CheckExclusion(volume, claim); !exclusion) {
+      CO_RETURN_IF_ERROR(co_await channel.Replace(address, claim.record, vacant));
+      co_return tl::unexpected(std::move(exclusion.error()));
+    }
+    // The slot works without its backup for as long as its own sector does.
+    if (const Result<Slot> backup = co_await AdvanceSlotBackup(channel, claim.index, slot);
+        !IsDamage(backup)) {
+      CO_RETURN_IF_ERROR(backup);
+    }
+    co_return claim;
+  }
+}
+
+}  // namespace diskbound

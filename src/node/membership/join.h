@@ -1,0 +1,51 @@
+// The steps by which a process becomes an incarnation and gets a slot.
+#pragma once
+
+#include "node/api/host.h"
+#include "node/membership/slot_table.h"
+#include "node/volume/write_channel.h"
+
+namespace diskbound {
+
+// An earlier incarnation with this node's name whose slot is not free.
+struct Predecessor {
+  SlotIndex slot;
+  Incarnation incarnation;
+  // Its process ran on this host and has ended, so draining the device ends all its writes.
+  bool is_local = false;
+  // It is in quarantine and has no key to preempt, so only a drain can free its slot.
+  bool awaits_drain = false;
+};
+
+// Reads only. Fails with kJoinRefused if the name belongs to a mount that is running or
+// heartbeating.
+Task<Result<std::vector<Predecessor>>> FindPredecessors(Volume& volume, const Host& host,
+                                                        const std::string& node_name);
+
+// Reads only. Fails with EUSERS if no slot is free, and with kUnavailable if `node_name` is live.
+Task<Status> CheckFreeSlot(Volume& volume, const std::string& node_name);
+
+// Fails with kJoinRefused while an offline tool owns the volume.
+Task<Result<BareRecord<VolumeRecord>>> ReadAvailableVolumeRecord(Volume& volume);
+
+struct NewIncarnation {
+  Incarnation number;
+  BareRecord<Journal> journal;
+};
+
+// Takes the next incarnation number and creates its journal.
+Task<Result<NewIncarnation>> CreateIncarnation(WriteChannel& channel);
+
+struct ClaimedSlot {
+  SlotIndex index;
+  BareRecord<Slot> record;
+  // Read after the claim.
+  SlotTable table;
+};
+
+// Writes the identity in `owner` into a free slot. Fails with EUSERS if there is none, with
+// kJoinRefused if an offline tool has started meanwhile, and with kUnavailable if another slot has
+// got the same name meanwhile or if only a newer incarnation could take one.
+Task<Result<ClaimedSlot>> ClaimSlot(WriteChannel& channel, const Slot& owner);
+
+}  // namespace diskbound

@@ -1,0 +1,137 @@
+#include "node/membership/slot_table.h"
+
+#include "base/concurrency.h"
+#include "base/coverage.h"
+#include "format/slot_area.h"
+
+namespace diskbound {
+namespace {
+
+// Increases with every change of a slot's owner or state.
+std::pair<Incarnation, int> GetProgress(const Slot& slot) {
+  return {slot.incarnation,
+          slot.state == SlotState::kFree ? INT_MAX : static_cast<int>(slot.state)};
+}
+
+std::optional<SlotBackup> DecodeBackup(const Volume& volume, RecordAddress address,
+                                       const Sector& image) {
+  if (image == Sector()) {
+    return std::nullopt;
+  }
+  Result<SlotBackup> backup = volume.DecodeBare<SlotBackup>(address, image);
+  return backup ? std::optional(std::move(*backup)) : std::nullopt;
+}
+
+// `previous` may be null.
+SlotEntry DecodeEntry(const Volume& volume, SlotIndex index, const Sector& image, bool is_readable,
+                      const SlotEntry* previous) {
+  if (previous != nullptr && !previous->is_damaged && previous->image == image) {
+    return *previous;
+  }
+  if (is_readable) {
+    if (Result<Slot> slot = volume.DecodeBare<Slot>(Superblock::GetSlotAddress(index), image)) {
+      return {{image, std::move(*slot)}};
+    }
+  }
+  CountBranch("membership.slot_damaged");
+  SlotEntry entry =
+      previous != nullptr ? *previous : SlotEntry{{.value = {.state = SlotState::kQuarantined}}};
+  entry.is_damaged = true;
+  return entry;
+}
+
+// Replaces the value of `entry` by the backup's if that is more recent.
+Task<Status> ApplyBackup(Volume& volume, SlotIndex index, SlotEntry& entry, Priority priority) {
+  const RecordAddress address = GetSlotBackupAddress(volume.GetSuperblock(), index);
+  Sector image;
+  CO_RETURN_IF_ERROR(co_await volume.ReadSectors(address.sector, {&image, 1}, priority));
+  std::optional<SlotBackup> backup = DecodeBackup(volume, address, image);
+  if (!backup || (!entry.is_damaged && backup->slot.incarnation != entry.value.incarnation)) {
+    co_return Status();
+  }
+  const auto order = GetProgress(backup->slot) <=> GetProgress(entry.value);
+  if (std::is_gt(order) || (std::is_eq(order) && entry.is_backup)) {
+    entry.value = std::move(backup->slot);
+    entry.is_backup = true;
+  }
+  co_return Status();
+}
+
+// `previous` is empty, or describes the same slots. Both tables are indexed from `first_index`.
+Task<Result<SlotTable>> ReadSlots(Volume& volume, SlotIndex first_index, uint32_t count,
+                                  const SlotTable& previous, Priority priority) {
+  std::vector<Sector> images(count);
+  CO_ASSIGN_OR_RETURN(const std::vector<size_t> unreadable_offsets,
+                      co_await volume.ReadSectors(Superblock::GetSlotAddress(first_index).sector,
+                                                  images, priority));
+  SlotTable table;
+  table.reserve(count);
+  std::vector<uint32_t> backup_offsets;
+  for (uint32_t offset = 0; offset < count; ++offset) {
+    const SlotEntry* const known = previous.empty() ? nullptr : &previous[SlotIndex(offset)];
+    const SlotEntry& entry = table.emplace_back(
+        DecodeEntry(volume, first_index + offset, images[offset],
+                    !std::ranges::binary_search(unreadable_offsets, offset), known));
+    // A sector that refuses writes looks valid. For a live slot that an observer already knows,
+    // the takeover finds that out, so a heartbeat normally reads no backup.
+    const bool may_be_superseded =
+        known == nullptr ? entry.value.state != SlotState::kFree
+                         : known->is_backup || (entry.value.state == SlotState::kRecovering &&
+                                                entry.image == known->image);
+    if (entry.is_damaged || may_be_superseded) {
+      backup_offsets.push_back(offset);
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(backup_offsets, 64, [&](uint32_t offset) {
+    return ApplyBackup(volume, first_index + offset, table[SlotIndex(offset)], priority);
+  }));
+  co_return table;
+}
+
+}  // namespace
+
+Task<Result<SlotTable>> ReadSlotTable(Volume& volume, const SlotTable& previous,
+                                      Priority priority) {
+  return ReadSlots(volume, SlotIndex(0), volume.GetSuperblock().slot_count, previous, priority);
+}
+
+Task<Result<SlotEntry>> ReadSlot(Volume& volume, SlotIndex index) {
+  CO_ASSIGN_OR_RETURN(SlotTable table,
+                      co_await ReadSlots(volume, index, 1, {}, Priority::kMetadata));
+  if (table.front().is_damaged && !table.front().is_backup) {
+    co_return MakeError(ErrorKind::kCorruption, "slot {} is damaged and has no backup", index);
+  }
+  co_return std::move(table.front());
+}
+
+Task<Result<bool>> ReplaceSlot(WriteChannel& channel, SlotIndex index, SlotEntry& slot,
+                               Slot value) {
+  if (!slot.is_damaged && !slot.is_backup) {
+    const Result<bool> is_replaced =
+        co_await channel.Replace<Slot>(Superblock::GetSlotAddress(index), slot, value);
+    if (!IsDamage(is_replaced)) {
+      co_return is_replaced;
+    }
+  }
+  CountBranch("membership.backup_replaced");
+  CO_ASSIGN_OR_RETURN(slot.value, co_await AdvanceSlotBackup(channel, index, value));
+  slot.is_backup = true;
+  co_return GetProgress(slot.value) == GetProgress(value);
+}
+
+Task<Result<Slot>> AdvanceSlotBackup(WriteChannel& channel, SlotIndex index, Slot value) {
+  Volume& volume = channel.GetVolume();
+  const RecordAddress address = GetSlotBackupAddress(volume.GetSuperblock(), index);
+  for (bool is_written = false; !is_written;) {
+    BareRecord<SlotBackup> record;
+    CO_RETURN_IF_ERROR(co_await volume.Read(address.sector, record.image));
+    if (std::optional<SlotBackup> backup = DecodeBackup(volume, address, record.image);
+        backup && GetProgress(backup->slot) > GetProgress(value)) {
+      co_return std::move(backup->slot);
+    }
+    CO_ASSIGN_OR_RETURN(is_written, co_await channel.Replace(address, record, SlotBackup{value}));
+  }
+  co_return value;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,153 @@
+// GetAttributes, SetAttributes and CheckAccess.
+#include <sys/stat.h>
+
+#include "node/api/filesystem.h"
+#include "node/directory/directory_state.h"
+#include "node/inode/inode_state.h"
+#include "node/inode/permissions.h"
+#include "node/operations/call.h"
+#include "node/operations/truncate.h"
+
+namespace diskbound {
+namespace {
+
+Task<Result<Inode>> ReadLockedInode(std::shared_ptr<WriteBuffer> buffer, InodeId id) {
+  auto [confirmed, inode] =
+      co_await WhenBoth(buffer->ConfirmLock(), buffer->GetSession().GetRunner().ReadInode(id));
+  CO_RETURN_IF_ERROR(confirmed);
+  if (inode) {
+    buffer->ApplyTo(*inode);
+  }
+  co_return inode;
+}
+
+Task<Result<Attributes>> ReadDirectoryAttributes(Node& node, Session& session, InodeId id) {
+  // find, du and rm read a directory's attributes three round trips before they list it.
+  if (!node.reader.Guess(id.GetAddress(kRootBucketIndex))) {
+    node.volume.GetTasks().Spawn(PrefetchBuckets(node.reader, id));
+  }
+  auto [inode, state] = co_await WhenBoth(session.GetRunner().ReadInode(id),
+                                          ObserveDirectory(session.GetRunner(), id));
+  if (!inode || !state) {
+    co_return tl::unexpected(inode ? state.error() : inode.error());
+  }
+  inode->modification_time = state->modification_time;
+  inode->change_time = std::max(inode->change_time, state->change_time);
+  co_return MakeAttributes(id, *inode);
+}
+
+Task<Result<Attributes>> ReadAttributes(Node& node, Session& session, InodeId id) {
+  if (const std::shared_ptr<File> file = node.files.FindFile(id); file && file->buffer) {
+    const Semaphore::Permit permit = co_await file->mutex.Acquire();
+    if (file->buffer) {
+      CO_ASSIGN_OR_RETURN(const Inode inode, co_await ReadLockedInode(file->buffer, id));
+      co_return MakeAttributes(id, inode);
+    }
+  }
+  const SnapshotPointer guess = node.reader.Guess(id.GetAddress());
+  std::optional<Inode> inode = guess ? DecodeBody<Inode>(guess->body) : std::nullopt;
+  if (!inode || !S_ISDIR(inode->mode)) {
+    CO_ASSIGN_OR_RETURN(inode, co_await node.locks.ReadFlushedInode(session, id));
+  }
+  if (S_ISDIR(inode->mode)) {
+    co_return co_await ReadDirectoryAttributes(node, session, id);
+  }
+  co_return MakeAttributes(id, *inode);
+}
+
+Task<Status> SetDirectoryTime(Transaction& transaction, InodeId id, const Inode& inode) {
+  const RecordAddress address = id.GetAddress(kDirectoryStateIndex);
+  CO_ASSIGN_OR_RETURN(DirectoryState state, co_await transaction.Read<DirectoryState>(address));
+  state.modification_time = inode.modification_time;
+  state.change_time = AdvanceTime(state.change_time, inode.change_time);
+  state.is_observed = true;
+  transaction.Write(address, state);
+  co_return Status();
+}
+
+// Commits `edit`, which applies `changes`, unless that takes the write lock. Returns whether it
+// did. An error of `edit` is reported in both cases, so a caller without permission never takes the
+// lock.
+Task<Result<bool>> TryEditWithoutLock(Session& session, InodeId id, const AttributeChanges& changes,
+                                      InodeEdit edit) {
+  // A lock holder's next commit would undo a change of the time, or clear bits that are set now.
+  const bool needs_lock_if_held =
+      changes.modification_time || (changes.mode.value_or(0) & (S_ISUID | S_ISGID)) != 0;
+  bool needs_lock = false;
+  CO_RETURN_IF_ERROR(co_await session.Run([&](Transaction& transaction) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(Inode inode, co_await transaction.Read<Inode>(id.GetAddress()));
+    CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
+    CO_RETURN_IF_ERROR(edit(inode));
+    needs_lock = changes.size || (needs_lock_if_held && inode.writer != kNoIncarnation);
+    if (needs_lock) {
+      co_return Status();
+    }
+    transaction.Write(id.GetAddress(), inode);
+    co_return S_ISDIR(inode.mode) && changes.modification_time
+        ? co_await SetDirectoryTime(transaction, id, inode)
+        : Status();
+  }));
+  co_return !needs_lock;
+}
+
+Task<Status> EditUnderLock(Node& node, Session& session, InodeId id, InodeEdit edit) {
+  const std::shared_ptr<File> file = node.files.GetFile(id);
+  const Semaphore::Permit permit = co_await file->mutex.Acquire();
+  CO_RETURN_IF_ERROR(co_await node.locks.Acquire(session, file));
+  const CommitOptions options = {.releases_lock = true, .edit = edit};
+  co_return co_await node.locks.CommitThen(
+      *file, options, [&](WriteBuffer& buffer) { return buffer.Publish(options); });
+}
+
+Task<Result<Attributes>> ChangeAttributes(Node& node, Session& session, const Credentials& caller,
+                                          InodeId id, const AttributeChanges& changes) {
+  if (changes.size > kMaxFileSize) {
+    co_return MakeError(EFBIG);
+  }
+  bool has_writable_handle = false;
+  if (changes.handle && changes.size) {
+    CO_ASSIGN_OR_RETURN(const HandlePointer handle, node.files.GetHandle(*changes.handle));
+    has_writable_handle = handle->is_writable;
+  }
+  const std::shared_ptr<const WriteBuffer> unpublished = node.FindWriteBuffer(id);
+  Inode result;
+  const auto edit = [&](Inode& inode) -> Status {
+    RETURN_IF_ERROR(ApplyChanges(caller, changes, has_writable_handle, node.GetWallTime(), inode));
+    result = inode;
+    return {};
+  };
+  CO_ASSIGN_OR_RETURN(const bool is_committed,
+                      co_await TryEditWithoutLock(session, id, changes, edit));
+  if (changes.size) {
+    CO_RETURN_IF_ERROR(
+        co_await TruncateFile(node, session, id, *changes.size, !has_writable_handle, edit));
+  } else if (!is_committed) {
+    CO_RETURN_IF_ERROR(co_await EditUnderLock(node, session, id, edit));
+  } else if (unpublished) {
+    unpublished->ApplyTo(result);
+  }
+  co_return MakeAttributes(id, result);
+}
+
+Task<Status> CheckInodeAccess(Node& /*node*/, Session& session, const Credentials& caller,
+                              InodeId id, int mask) {
+  CO_ASSIGN_OR_RETURN(const Inode inode, co_await session.GetRunner().ReadInode(id));
+  co_return CheckPermission(caller, inode, mask);
+}
+
+}  // namespace
+
+Task<Result<Attributes>> Filesystem::GetAttributes(InodeId id) {
+  return RunCall<ReadAttributes>(*node_, CallType::kQuery, id);
+}
+
+Task<Result<Attributes>> Filesystem::SetAttributes(const Credentials& caller, InodeId id,
+                                                   const AttributeChanges& changes) {
+  return RunCall<ChangeAttributes>(*node_, CallType::kFileChange, caller, id, changes);
+}
+
+Task<Status> Filesystem::CheckAccess(const Credentials& caller, InodeId id, int mask) {
+  return RunCall<CheckInodeAccess>(*node_, CallType::kQuery, caller, id, mask);
+}
+
+}  // namespace diskbound

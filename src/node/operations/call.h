@@ -1,0 +1,119 @@
+// Runs the calls of Filesystem: their timeout, their cancellation and their repetition after a
+// takeover.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "node/api/types.h"
+#include "node/operations/node.h"
+
+namespace diskbound {
+
+enum class CallType : uint8_t {
+  kQuery,
+  kFileChange,
+  // The kernel holds a directory's lock meanwhile.
+  kDirectoryChange,
+};
+
+namespace internal {
+
+struct PendingCall {
+  PendingCall(Runtime& runtime, CallType type)
+      : context(type == CallType::kDirectoryChange), finished(runtime) {}
+
+  CallContext context;
+  Event finished;
+};
+
+template <typename Value>
+struct PendingResult : PendingCall {
+  using PendingCall::PendingCall;
+
+  std::optional<Value> value;
+};
+
+// Returns when `call` has finished, or cancels it and fails as Filesystem describes.
+Task<Status> WaitOrCancel(const Volume& volume, PendingCall& call);
+
+template <typename Value>
+Task<> StoreResult(std::shared_ptr<PendingResult<Value>> call, Task<Value> work) {
+  call->value = co_await std::move(work).WithContext(call->context);
+  call->finished.Set();
+}
+
+// The callbacks of `caller` are valid only until the call returns.
+void BindToCall(const CallContext& context, Credentials& caller);
+void BindToCall(const CallContext& /*context*/, auto& /*argument*/) {}
+
+// Returns the first argument of an operation if it is the caller, and otherwise null.
+const Credentials* FindCaller(const Credentials& caller, const auto&... /*arguments*/) {
+  return &caller;
+}
+const Credentials* FindCaller(const auto&... /*arguments*/) { return nullptr; }
+
+// Fails with kDataLoss if `caller` may still rely on a lock that ended with a takeover.
+Task<Status> CheckNoLostLock(const Node& node, const Credentials& caller);
+
+template <auto Operation, typename... Arguments>
+using OperationTask = std::invoke_result_t<decltype(Operation), Node&, Session&, Arguments&...>;
+
+template <auto Operation, typename... Arguments>
+OperationTask<Operation, Arguments...> RunInSession(Node& node, CallType type,
+                                                    Arguments... arguments) {
+  constexpr int kMaxSessionCount = 3;
+  const CallContext& context = co_await GetCallContext();
+  (BindToCall(context, arguments), ...);
+  for (int count = 0; count < kMaxSessionCount; ++count) {
+    Session* session = node.sessions.GetSession();
+    if (session == nullptr) {
+      CO_ASSIGN_OR_RETURN(session, co_await node.sessions.WaitForSession());
+    }
+    CO_RETURN_IF_ERROR(context.CheckNotCancelled());
+    const TaskGroup::Reference reference = session->GetChannel().GetTasks().AddReference();
+    // The losses of all earlier incarnations are known by now. A lock that is lost later ends with
+    // `session`, which then commits nothing.
+    if (const Credentials* const caller = FindCaller(arguments...);
+        caller != nullptr && type != CallType::kQuery &&
+        !node.advisory_locks.GetLostLocks().empty()) {
+      CO_RETURN_IF_ERROR(co_await CheckNoLostLock(node, *caller));
+      if (session->IsRevoked()) {
+        continue;
+      }
+    }
+    auto result = co_await Operation(node, *session, arguments...);
+    const bool is_revoked = HasErrorKind(result, ErrorKind::kRevoked);
+    const bool is_interrupted = is_revoked || HasErrorKind(result, ErrorKind::kUnavailable);
+    if (is_interrupted && context.MayHaveEffect()) {
+      co_return MakeError(ErrorKind::kUnknownOutcome, "the call failed after sending a commit");
+    }
+    if (!is_revoked) {
+      co_return result;
+    }
+  }
+  co_return MakeError(ErrorKind::kUnavailable, "the node was taken over repeatedly");
+}
+
+}  // namespace internal
+
+// Returns the result of `work`, or an error once the call has timed out. `work` is then cancelled
+// and cleans up in the background, so it must own its arguments.
+template <typename Value>
+Task<Value> RunWithTimeout(Node& node, CallType type, Task<Value> work) {
+  const auto call =
+      std::make_shared<internal::PendingResult<Value>>(node.volume.GetRuntime(), type);
+  node.volume.GetTasks().Spawn(internal::StoreResult(call, std::move(work)));
+  CO_RETURN_IF_ERROR(co_await internal::WaitOrCancel(node.volume, *call));
+  co_return std::move(*call->value);
+}
+
+// Like RunWithTimeout, for `Operation(node, session, arguments...)`. If the incarnation ends before
+// the operation has taken effect, it is repeated under the next one.
+template <auto Operation, typename... Arguments>
+auto RunCall(Node& node, CallType type, Arguments... arguments) {
+  return RunWithTimeout(node, type,
+                        internal::RunInSession<Operation>(node, type, std::move(arguments)...));
+}
+
+}  // namespace diskbound

@@ -1,0 +1,242 @@
+// The operations that add a name: Create, MakeNode, MakeSymlink and Link.
+#include <absl/cleanup/cleanup.h>
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <climits>
+
+#include "node/api/filesystem.h"
+#include "node/directory/directory_state.h"
+#include "node/inode/inode_state.h"
+#include "node/inode/permissions.h"
+#include "node/operations/call.h"
+#include "node/operations/entry_change.h"
+#include "node/operations/path_operations.h"
+#include "node/volume/backoff.h"
+
+namespace diskbound {
+namespace {
+
+constexpr uint32_t kMaxLinkCount = 65000;
+
+// Provides the inode for a new entry, given the directory's inode.
+using TargetProvider = absl::FunctionRef<Task<Result<Attributes>>(Transaction&, const Inode&)>;
+
+Task<Result<Attributes>> AddEntry(Node& node, Session& session, const Credentials& caller,
+                                  const EntryName& name, TargetProvider provide_target) {
+  CO_RETURN_IF_ERROR(co_await PrepareEntryChange(session, name));
+  Attributes target;
+  CO_RETURN_IF_ERROR(co_await session.Run([&](Transaction& transaction) -> Task<Status> {
+    EntryEditor editor(session, node.trie, transaction);
+    CO_ASSIGN_OR_RETURN(const LocatedEntry located, co_await LocateEntry(editor, caller, name));
+    if (located.position.entry) {
+      co_return MakeError(EEXIST);
+    }
+    CO_RETURN_IF_ERROR(CheckPermission(caller, located.parent, W_OK));
+    CO_ASSIGN_OR_RETURN(target, co_await provide_target(transaction, located.parent));
+    editor.Put(located.position, target.id, IFTODT(target.mode));
+    co_return co_await editor.Finish();
+  }));
+  ++session.GetStatistics().create_count;
+  co_return target;
+}
+
+// Completes `inode`, whose mode is set, and writes it to a new block.
+Task<Result<Attributes>> WriteNewInode(Session& session, Transaction& transaction,
+                                       const Credentials& caller, const Inode& parent,
+                                       Inode& inode) {
+  const int64_t now = session.GetVolume().GetRuntime().GetWallTime();
+  const bool inherits_group = (parent.mode & S_ISGID) != 0;
+  inode.uid = caller.uid;
+  inode.gid = inherits_group ? parent.gid : caller.gid;
+  inode.link_count = 1;
+  inode.access_time = inode.modification_time = inode.change_time = now;
+  if (S_ISDIR(inode.mode)) {
+    inode.mode = (inode.mode & ~(S_ISUID | S_ISGID)) | (inherits_group ? S_ISGID : 0);
+    inode.size = kBlockSize;
+  } else if ((inode.mode & S_ISGID) != 0 && !IsRoot(caller) && !IsInGroup(caller, inode.gid)) {
+    inode.mode &= ~S_ISGID;
+  }
+  std::vector<Bytes> bodies = {EncodeBody(inode)};
+  if (S_ISDIR(inode.mode)) {
+    bodies.push_back(EncodeBody(
+        DirectoryState{.modification_time = now, .change_time = now, .is_observed = true}));
+    bodies.push_back(EncodeBody(LeafBucket()));
+  }
+  CO_ASSIGN_OR_RETURN(const InodeId id, co_await session.GetAllocator().AllocateRecordBlock(
+                                            transaction, Urgency::kNormal));
+  transaction.WriteRecords(id, std::move(bodies));
+  ++transaction.GetLedger().usage.inode_count;
+  co_return MakeAttributes(id, inode);
+}
+
+// The file's handle and mutex are taken before the commit, because other operations can find the
+// file before this one learns of the commit.
+Task<Result<OpenedFile>> CreateFile(Node& node, Session& session, const Credentials& caller,
+                                    const EntryName& name, uint32_t mode, int flags) {
+  FileHandle handle = 0;
+  absl::Cleanup remove_handle = [&] { node.files.RemoveHandle(handle); };
+  std::shared_ptr<File> file;
+  Semaphore::Permit permit;
+  const bool is_locked = (flags & O_ACCMODE) != O_RDONLY && node.create_lock_policy.RecordCreate();
+  Inode inode;
+  const auto provide_target = [&](Transaction& transaction,
+                                  const Inode& parent) -> Task<Result<Attributes>> {
+    inode = {.mode = S_IFREG | (mode & ALLPERMS),
+             .writer = is_locked ? session.GetIncarnation() : kNoIncarnation};
+    CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                        co_await WriteNewInode(session, transaction, caller, parent, inode));
+    permit.reset();
+    node.files.RemoveHandle(std::exchange(handle, node.files.AddHandle(attributes.id, flags)));
+    file = node.files.GetFile(attributes.id);
+    permit = co_await file->mutex.Acquire();
+    co_return attributes;
+  };
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await AddEntry(node, session, caller, name, provide_target));
+  if (inode.writer != kNoIncarnation) {
+    node.locks.Adopt(session, file, std::move(inode));
+  }
+  CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
+  std::move(remove_handle).Cancel();
+  co_return OpenedFile{attributes, handle};
+}
+
+Task<Result<Attributes>> AddLink(Node& node, Transaction& transaction, InodeId id) {
+  Result<Inode> inode = co_await transaction.Read<Inode>(id.GetAddress());
+  if (HasErrorCode(inode, ESTALE) || (inode && inode->link_count == 0)) {
+    co_return MakeError(ENOENT);
+  }
+  if (!inode) {
+    co_return tl::unexpected(inode.error());
+  }
+  if (S_ISDIR(inode->mode) || inode->link_count >= kMaxLinkCount) {
+    co_return MakeError(S_ISDIR(inode->mode) ? EPERM : EMLINK);
+  }
+  ++inode->link_count;
+  inode->change_time = AdvanceTime(inode->change_time, node.GetWallTime());
+  transaction.Write(id.GetAddress(), *inode);
+  co_return MakeAttributes(id, *inode);
+}
+
+Task<Result<OpenedFile>> CreateOrOpenFile(Node& node, Session& session, const Credentials& caller,
+                                          const EntryName& entry, uint32_t mode, int flags) {
+  for (Backoff backoff(node.volume);;) {
+    Result<OpenedFile> created = co_await CreateFile(node, session, caller, entry, mode, flags);
+    if (!HasErrorCode(created, EEXIST) || (flags & O_EXCL) != 0) {
+      co_return created;
+    }
+    Result<Attributes> existing = co_await LookUpEntry(node, session, caller, entry);
+    if (existing && !S_ISREG(existing->mode)) {
+      co_return MakeError(S_ISDIR(existing->mode) ? EISDIR : ESTALE);
+    }
+    const Result<FileHandle> handle =
+        existing
+            ? co_await OpenFile(node, session, caller, existing->id, flags, /*is_execution=*/false)
+            : tl::unexpected(existing.error());
+    if (handle) {
+      existing->size = (flags & O_TRUNC) != 0 ? 0 : existing->size;
+      co_return OpenedFile{*existing, *handle};
+    }
+    if (handle.error().code != ENOENT && handle.error().code != ESTALE) {
+      co_return tl::unexpected(handle.error());
+    }
+    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+  }
+}
+
+Task<Result<Attributes>> CreateInode(Node& node, Session& session, const Credentials& caller,
+                                     const EntryName& entry, uint32_t mode,
+                                     uint32_t device_number) {
+  const bool is_device = S_ISCHR(mode) || S_ISBLK(mode);
+  if (!is_device && !S_ISDIR(mode) && !S_ISREG(mode) && !S_ISFIFO(mode) && !S_ISSOCK(mode)) {
+    co_return MakeError(EINVAL);
+  }
+  if (is_device && !IsRoot(caller)) {
+    co_return MakeError(EPERM);
+  }
+  co_return co_await AddEntry(
+      node, session, caller, entry,
+      [&](Transaction& transaction, const Inode& parent) -> Task<Result<Attributes>> {
+        Inode inode = {.mode = mode & (S_IFMT | ALLPERMS),
+                       .device_number = is_device ? device_number : 0,
+                       .parent = S_ISDIR(mode) ? entry.directory : InodeId()};
+        co_return co_await WriteNewInode(session, transaction, caller, parent, inode);
+      });
+}
+
+Task<Result<Attributes>> CreateSymlink(Node& node, Session& session, const Credentials& caller,
+                                       const EntryName& entry, const std::string& target) {
+  if (target.empty() || target.size() >= PATH_MAX) {
+    co_return MakeError(target.empty() ? ENOENT : ENAMETOOLONG);
+  }
+  Bytes contents(target.begin(), target.end());
+  contents.resize(kBlockSize);
+  const uint64_t checksum = ComputeChecksum(contents, node.volume.GetSuperblock().volume_key);
+  co_return co_await AddEntry(
+      node, session, caller, entry,
+      [&](Transaction& transaction, const Inode& parent) -> Task<Result<Attributes>> {
+        CO_ASSIGN_OR_RETURN(const BlockNumber block, co_await session.GetAllocator().AllocateBlock(
+                                                         transaction, Urgency::kNormal));
+        transaction.WriteBlock(block, contents);
+        Inode inode = {.mode = S_IFLNK | ACCESSPERMS, .size = target.size(), .block_count = 1};
+        inode.extents.push_back({.block = block, .block_count = 1, .checksum = checksum});
+        co_return co_await WriteNewInode(session, transaction, caller, parent, inode);
+      });
+}
+
+// The part of fs.protected_hardlinks that the kernel skips without `default_permissions`: a link to
+// another user's file takes read and write permission.
+Task<Status> CheckLinkSource(Session& session, const Credentials& caller, InodeId id) {
+  if (IsRoot(caller)) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const Inode inode, co_await session.GetRunner().ReadInode(id));
+  co_return inode.uid == caller.uid || CheckPermission(caller, inode, R_OK | W_OK)
+      ? Status()
+      : MakeError(EPERM);
+}
+
+// Like a rename, a link is a way to publish a file, so its data goes first.
+Task<Status> PrepareLinkSource(Node& node, Session& session, const Credentials& caller,
+                               InodeId id) {
+  CO_RETURN_IF_ERROR(co_await CheckLinkSource(session, caller, id));
+  co_return co_await PrepareForPublication(node, session, id, /*releases_lock=*/false);
+}
+
+Task<Result<Attributes>> CreateLink(Node& node, Session& session, const Credentials& caller,
+                                    InodeId id, const EntryName& entry) {
+  const Status status = co_await PrepareLinkSource(node, session, caller, id);
+  CO_RETURN_IF_ERROR(HasErrorCode(status, ESTALE) ? MakeError(ENOENT) : status);
+  co_return co_await AddEntry(node, session, caller, entry,
+                              [&](Transaction& transaction, const Inode& /*parent*/) {
+                                return AddLink(node, transaction, id);
+                              });
+}
+
+}  // namespace
+
+Task<Result<OpenedFile>> Filesystem::Create(const Credentials& caller, const EntryName& entry,
+                                            uint32_t mode, int flags) {
+  return RunCall<CreateOrOpenFile>(*node_, CallType::kDirectoryChange, caller, entry, mode, flags);
+}
+
+Task<Result<Attributes>> Filesystem::MakeNode(const Credentials& caller, const EntryName& entry,
+                                              uint32_t mode, uint32_t device_number) {
+  return RunCall<CreateInode>(*node_, CallType::kDirectoryChange, caller, entry, mode,
+                              device_number);
+}
+
+Task<Result<Attributes>> Filesystem::MakeSymlink(const Credentials& caller, const EntryName& entry,
+                                                 const std::string& target) {
+  return RunCall<CreateSymlink>(*node_, CallType::kDirectoryChange, caller, entry, target);
+}
+
+Task<Result<Attributes>> Filesystem::Link(const Credentials& caller, InodeId id,
+                                          const EntryName& entry) {
+  return RunCall<CreateLink>(*node_, CallType::kDirectoryChange, caller, id, entry);
+}
+
+}  // namespace diskbound

@@ -1,0 +1,65 @@
+#include "node/operations/entry_change.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "node/directory/bucket_merge.h"
+#include "node/directory/directory_state.h"
+#include "node/directory/writer_pause.h"
+#include "node/inode/inode_state.h"
+#include "node/inode/permissions.h"
+#include "node/lock/lost_writes.h"
+
+namespace diskbound {
+
+Task<Status> PrepareEntryChange(Session& session, const EntryName& name) {
+  CO_RETURN_IF_ERROR(CheckName(name.name));
+  co_return co_await WaitWhilePaused(session.GetRunner(), name.directory);
+}
+
+Task<Status> PrepareForPublication(Node& node, Session& session, InodeId id, bool releases_lock) {
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await node.locks.Synchronize(session, id, releases_lock));
+  CO_RETURN_IF_ERROR(node.files.CheckPublishable(id));
+  co_return co_await ReportLostWrites(session, node.files, id, std::move(inode));
+}
+
+Task<Result<LocatedEntry>> LocateEntry(EntryEditor& editor, const Credentials& caller,
+                                       const EntryName& name) {
+  auto [parent, position] =
+      co_await WhenBoth(editor.GetTransaction().Read<Inode>(name.directory.GetAddress()),
+                        editor.Find(name.directory, name.name));
+  CO_RETURN_IF_ERROR(CheckDirectory(caller, parent, X_OK));
+  if (!position) {
+    co_return tl::unexpected(position.error());
+  }
+  if (name.expected_inode && position->entry && position->entry->inode != *name.expected_inode) {
+    co_return MakeError(ESTALE);
+  }
+  co_return LocatedEntry{std::move(*parent), std::move(*position)};
+}
+
+Task<Result<Inode>> ReadEntryInode(Transaction& transaction, InodeId id) {
+  Result<Inode> inode = co_await transaction.Read<Inode>(id.GetAddress());
+  // The transaction is repeated unless the entry is still there afterwards.
+  if (HasErrorCode(inode, ESTALE) || (inode && inode->link_count == 0)) {
+    co_return MakeError(ErrorKind::kCorruption,
+                        "damage at sector {}: a directory entry points to no linked inode",
+                        id.GetAddress().sector);
+  }
+  co_return inode;
+}
+
+Task<Status> DropLink(Session& session, Transaction& transaction, InodeId id, Inode inode) {
+  if (S_ISDIR(inode.mode)) {
+    CO_RETURN_IF_ERROR(co_await CloseTrie(session.GetRunner(), transaction, id));
+  }
+  inode.change_time =
+      AdvanceTime(inode.change_time, session.GetVolume().GetRuntime().GetWallTime());
+  if (--inode.link_count == 0) {
+    transaction.GetLedger().orphans.push_back({id.block});
+  }
+  transaction.Write(id.GetAddress(), inode);
+  co_return Status();
+}
+
+}  // namespace diskbound

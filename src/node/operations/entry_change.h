@@ -1,0 +1,35 @@
+// The steps that the operations which add, remove or move a name share.
+#pragma once
+
+#include "node/api/types.h"
+#include "node/directory/entry_editor.h"
+#include "node/operations/node.h"
+
+namespace diskbound {
+
+// Checks `name`, and waits while a listing has paused the writers of its directory. Call it before
+// the transaction.
+Task<Status> PrepareEntryChange(Session& session, const EntryName& name);
+
+// Makes the writes to the file `id` durable before it gets a name, since programs publish without
+// fsync. Fails with kDataLoss if some may have been lost. Call it outside the transaction.
+Task<Status> PrepareForPublication(Node& node, Session& session, InodeId id, bool releases_lock);
+
+struct LocatedEntry {
+  Inode parent;
+  EntryEditor::Position position;
+};
+
+// Reads the directory's inode and the leaf of `name` in the transaction of `editor`, concurrently.
+// Fails unless `caller` may search the directory. `name` must outlive the editor.
+Task<Result<LocatedEntry>> LocateEntry(EntryEditor& editor, const Credentials& caller,
+                                       const EntryName& name);
+
+// Reads the inode that a directory entry of `transaction` points to.
+Task<Result<Inode>> ReadEntryInode(Transaction& transaction, InodeId id);
+
+// Removes one link from `inode`, which has been read in `transaction`, and orphans it with the
+// last. For a directory, fails with ENOTEMPTY unless it is empty.
+Task<Status> DropLink(Session& session, Transaction& transaction, InodeId id, Inode inode);
+
+}  // namespace diskbound

@@ -1,0 +1,132 @@
+// Operations on extended attributes.
+#include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include "node/api/filesystem.h"
+#include "node/directory/directory_state.h"
+#include "node/file/attachment.h"
+#include "node/inode/inode_state.h"
+#include "node/inode/permissions.h"
+#include "node/operations/call.h"
+
+namespace diskbound {
+namespace {
+
+constexpr std::string_view kUserPrefix = "user.";
+constexpr std::string_view kTrustedPrefix = "trusted.";
+
+using AttributeList = AttachedList<ExtendedAttribute>;
+
+// Needs no read, because the kernel and ls(1) often ask for "security." and "system." names.
+Status CheckAttributeName(const std::string& name) {
+  if (!name.starts_with(kUserPrefix) && !name.starts_with(kTrustedPrefix)) {
+    return MakeError(EOPNOTSUPP);
+  }
+  if (name == kUserPrefix || name == kTrustedPrefix) {
+    return MakeError(EINVAL);
+  }
+  return name.size() > kMaxNameSize ? MakeError(ERANGE) : Status();
+}
+
+// The rules of xattr(7). `mask` is R_OK or W_OK.
+Status CheckAttributeAccess(const Credentials& caller, const Inode& inode, const std::string& name,
+                            int mask) {
+  const bool is_trusted = name.starts_with(kTrustedPrefix);
+  if (is_trusted ? !IsRoot(caller) : !S_ISREG(inode.mode) && !S_ISDIR(inode.mode)) {
+    return MakeError(mask == W_OK ? EPERM : ENODATA);
+  }
+  const bool is_sticky = S_ISDIR(inode.mode) && (inode.mode & S_ISVTX) != 0;
+  if (mask == W_OK && is_sticky && !IsOwnerOrRoot(caller, inode)) {
+    return MakeError(EPERM);
+  }
+  return CheckPermission(caller, inode, mask);
+}
+
+Task<Result<AttributeList>> LoadAttributeList(Node& /*node*/, Session& session, InodeId id) {
+  AttributeList list;
+  CO_RETURN_IF_ERROR(co_await session.Run([&](Transaction& transaction) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(list, co_await ReadAttachedList<ExtendedAttribute>(
+                                  session, transaction, id, &Inode::extended_attributes));
+    co_return Status();
+  }));
+  co_return list;
+}
+
+Task<Result<AttributeList>> ReadAttributeList(Node& node, InodeId id) {
+  return RunCall<LoadAttributeList>(node, CallType::kQuery, id);
+}
+
+// Without `value`, removes the attribute.
+Status EditEntries(std::vector<ExtendedAttribute>& entries, const std::string& name,
+                   std::optional<std::string_view> value, int flags) {
+  const size_t previous_count =
+      std::erase_if(entries, [&](const ExtendedAttribute& entry) { return entry.name == name; });
+  if ((flags & (previous_count > 0 ? XATTR_CREATE : XATTR_REPLACE)) != 0) {
+    return MakeError(previous_count > 0 ? EEXIST : ENODATA);
+  }
+  if (value) {
+    if (value->size() > kBlockSize) {
+      return MakeError(ENOSPC);
+    }
+    entries.push_back({name, std::string(*value)});
+  }
+  return {};
+}
+
+Task<Status> ChangeAttribute(Node& node, Session& session, const Credentials& caller, InodeId id,
+                             const std::string& name, std::optional<std::string_view> value,
+                             int flags) {
+  CO_RETURN_IF_ERROR(CheckAttributeName(name));
+  co_return co_await session.Run([&](Transaction& transaction) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(AttributeList list,
+                        co_await ReadAttachedList<ExtendedAttribute>(session, transaction, id,
+                                                                     &Inode::extended_attributes));
+    CO_RETURN_IF_ERROR(CheckAttributeAccess(caller, list.inode, name, W_OK));
+    CO_RETURN_IF_ERROR(EditEntries(list.entries, name, value, flags));
+    list.inode.change_time = AdvanceTime(list.inode.change_time, node.GetWallTime());
+    co_return co_await WriteAttachedList(session, transaction, id, &Inode::extended_attributes,
+                                         list);
+  });
+}
+
+}  // namespace
+
+Task<Result<std::string>> Filesystem::GetExtendedAttribute(const Credentials& caller, InodeId id,
+                                                           const std::string& name) {
+  CO_RETURN_IF_ERROR(CheckAttributeName(name));
+  CO_ASSIGN_OR_RETURN(const AttributeList list, co_await ReadAttributeList(*node_, id));
+  CO_RETURN_IF_ERROR(CheckAttributeAccess(caller, list.inode, name, R_OK));
+  const auto entry = std::ranges::find(list.entries, name, &ExtendedAttribute::name);
+  if (entry == list.entries.end()) {
+    co_return MakeError(ENODATA);
+  }
+  co_return entry->value;
+}
+
+Task<Result<std::vector<std::string>>> Filesystem::ListExtendedAttributes(const Credentials& caller,
+                                                                          InodeId id) {
+  CO_ASSIGN_OR_RETURN(const AttributeList list, co_await ReadAttributeList(*node_, id));
+  std::vector<std::string> names;
+  for (const ExtendedAttribute& entry : list.entries) {
+    if (IsRoot(caller) || !entry.name.starts_with(kTrustedPrefix)) {
+      names.push_back(entry.name);
+    }
+  }
+  co_return names;
+}
+
+Task<Status> Filesystem::SetExtendedAttribute(const Credentials& caller, InodeId id,
+                                              const std::string& name, std::string_view value,
+                                              int flags) {
+  return RunCall<ChangeAttribute>(*node_, CallType::kFileChange, caller, id, name,
+                                  std::string(value), flags);
+}
+
+Task<Status> Filesystem::RemoveExtendedAttribute(const Credentials& caller, InodeId id,
+                                                 const std::string& name) {
+  return RunCall<ChangeAttribute>(*node_, CallType::kFileChange, caller, id, name, std::nullopt,
+                                  XATTR_REPLACE);
+}
+
+}  // namespace diskbound

@@ -1,0 +1,63 @@
+#include "node/api/filesystem.h"
+
+#include "node/operations/call.h"
+
+namespace diskbound {
+namespace {
+
+Task<Result<SpaceStatistics>> ReadSpaceStatistics(Node& /*node*/, Session& session) {
+  CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await session.GetAllocator().ReadSummary());
+  const uint64_t reserve = kNodeReserveSize * session.GetMembership().GetLiveCount();
+  co_return SpaceStatistics{
+      .capacity = session.GetAllocator().GetCapacity(),
+      .free_block_count = summary.free_block_count,
+      .available_block_count =
+          summary.available_block_count - std::min(reserve, summary.available_block_count),
+      .inode_count = static_cast<uint64_t>(std::max<int64_t>(summary.usage.inode_count, 0)) + 1};
+}
+
+}  // namespace
+
+Filesystem::Filesystem(Runtime& runtime, BlockDevice& device, const Host& host,
+                       std::string node_name, std::optional<Duration> io_timeout)
+    : runtime_(runtime),
+      device_(device),
+      host_(host),
+      node_name_(std::move(node_name)),
+      io_timeout_(io_timeout) {}
+
+Filesystem::~Filesystem() = default;
+
+Task<Status> Filesystem::Mount() {
+  if (!node_) {
+    CO_ASSIGN_OR_RETURN(const Superblock superblock, co_await ReadSuperblock(runtime_, device_));
+    node_ = std::make_unique<Node>(runtime_, device_, superblock, host_, node_name_, io_timeout_);
+  }
+  const Superblock& superblock = GetSuperblock();
+  CO_ASSIGN_OR_RETURN(
+      const BareRecord<VolumeRecord> record,
+      co_await node_->volume.ReadBare<VolumeRecord>(Superblock::GetVolumeAddress()));
+  const uint64_t group_count = record.value.group_count;
+  if (group_count == 0 || superblock.GetRegionCount(group_count) > superblock.region_capacity ||
+      superblock.GetFirstBlock(group_count) > GetContainingBlock(device_.GetEndSector())) {
+    co_return MakeError(EUCLEAN, "the volume's {} groups do not fit on a device of {} sectors",
+                        group_count, device_.GetSectorCount());
+  }
+  co_return co_await node_->sessions.Join();
+}
+
+Task<Status> Filesystem::Unmount() {
+  const Status flushed = co_await node_->locks.ReleaseAll();
+  CO_RETURN_IF_ERROR(co_await node_->sessions.Leave());
+  co_return flushed ? Status() : MakeError(ErrorKind::kDataLoss, "unsynced writes were lost");
+}
+
+const Superblock& Filesystem::GetSuperblock() const { return node_->volume.GetSuperblock(); }
+
+Duration Filesystem::GetIoTimeout() const { return node_->volume.GetIoTimeout(); }
+
+Task<Result<SpaceStatistics>> Filesystem::GetSpaceStatistics() {
+  return RunCall<ReadSpaceStatistics>(*node_, CallType::kQuery);
+}
+
+}  // namespace diskbound

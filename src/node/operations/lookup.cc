@@ -1,0 +1,139 @@
+// Lookup and ListDirectory.
+#include <dirent.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/coverage.h"
+#include "node/api/filesystem.h"
+#include "node/directory/listing.h"
+#include "node/inode/permissions.h"
+#include "node/operations/call.h"
+#include "node/operations/path_operations.h"
+
+namespace diskbound {
+namespace {
+
+Task<Status> CheckSearchPermission(Session& session, const Credentials& caller, InodeId directory) {
+  if (IsRoot(caller)) {
+    co_return Status();
+  }
+  co_return CheckDirectory(caller, co_await session.GetRunner().ReadInode(directory), X_OK);
+}
+
+bool HasPendingChange(const Leaf& leaf, std::string_view name) {
+  if (!leaf.snapshot->is_pending) {
+    return false;
+  }
+  std::optional<LeafBucket> bucket = DecodeBody<LeafBucket>(leaf.snapshot->pending_body);
+  if (!bucket) {
+    return true;
+  }
+  const Leaf pending = {.bucket = std::move(*bucket)};
+  const auto get_inode = [](const DirectoryEntry* entry) {
+    return entry != nullptr ? entry->inode : InodeId();
+  };
+  return get_inode(leaf.Find(name)) != get_inode(pending.Find(name));
+}
+
+// Waits only for an intent that concerns `name`, so lookups in a busy directory rarely do.
+Task<Result<Leaf>> FindDecidedLeaf(Node& node, Session& session, const EntryName& name) {
+  CO_ASSIGN_OR_RETURN(Leaf leaf, co_await node.trie.FindLeaf(name.directory, name.name, false));
+  if (!HasPendingChange(leaf, name.name)) {
+    co_return leaf;
+  }
+  CountBranch("lookup.waited_for_outcome");
+  CO_RETURN_IF_ERROR(co_await session.GetRunner().WaitForOutcome(leaf.snapshot));
+  co_return co_await node.trie.FindLeaf(name.directory, name.name, false);
+}
+
+Task<Result<DirectoryEntry>> FindEntry(Node& node, Session& session, const Credentials& caller,
+                                       const EntryName& name) {
+  const auto [permission, leaf] = co_await WhenBoth(
+      CheckSearchPermission(session, caller, name.directory), FindDecidedLeaf(node, session, name));
+  if (!permission || !leaf) {
+    co_return tl::unexpected(permission ? leaf.error() : permission.error());
+  }
+  const DirectoryEntry* const entry = leaf->Find(name.name);
+  if (entry == nullptr) {
+    co_return MakeError(ENOENT);
+  }
+  co_return *entry;
+}
+
+// Nobody sees a directory's attributes from a lookup, so a cached inode saves the read.
+Task<Result<Inode>> ReadTarget(Node& node, std::optional<DirectoryEntry> entry) {
+  if (!entry) {
+    co_return MakeError(ENOENT);
+  }
+  if (entry->type == DT_DIR) {
+    if (const SnapshotPointer guess = node.reader.Guess(entry->inode.GetAddress());
+        guess && guess->Is<Inode>()) {
+      co_return guess->Decode<Inode>();
+    }
+  }
+  const std::shared_ptr<const WriteBuffer> buffer = node.FindWriteBuffer(entry->inode);
+  Result<Inode> inode = co_await node.reader.ReadValue<Inode>(entry->inode.GetAddress());
+  if (inode && buffer) {
+    buffer->ApplyTo(*inode);
+  }
+  co_return inode;
+}
+
+Task<Result<std::shared_ptr<const Listing>>> ReadListing(Node& node, Session& session,
+                                                         const Credentials& caller, InodeId id) {
+  auto [inode, entries] = co_await WhenBoth(session.GetRunner().ReadInode(id),
+                                            ReadEntries(session.GetRunner(), node.trie, id));
+  CO_RETURN_IF_ERROR(CheckDirectory(caller, inode, R_OK));
+  if (!entries) {
+    co_return tl::unexpected(entries.error());
+  }
+  co_return std::make_shared<const Listing>(Listing{inode->parent, std::move(*entries)});
+}
+
+}  // namespace
+
+Task<Result<Attributes>> LookUpEntry(Node& node, Session& session, const Credentials& caller,
+                                     const EntryName& entry) {
+  CO_RETURN_IF_ERROR(CheckName(entry.name));
+  // The inode that the cached entry names is read beside the bucket, in the same round trip.
+  std::optional<DirectoryEntry> expected = node.trie.GuessEntry(entry.directory, entry.name);
+  for (std::optional<InodeId> missing;;) {
+    const uint64_t epoch = node.files.GetEpoch();
+    auto [found, inode] =
+        co_await WhenBoth(FindEntry(node, session, caller, entry), ReadTarget(node, expected));
+    if (!found) {
+      co_return tl::unexpected(found.error());
+    }
+    if (*found != expected || !inode) {
+      inode = co_await ReadTarget(node, *found);
+    }
+    if (inode) {
+      if (S_ISREG(inode->mode)) {
+        node.files.RecordLookup(found->inode, epoch);
+      }
+      if (inode->writer != kNoIncarnation && inode->writer != session.GetIncarnation()) {
+        node.locks.RecordLookup(node.volume, found->inode);
+      }
+      co_return MakeAttributes(found->inode, *inode);
+    }
+    if (inode.error().code != ESTALE) {
+      co_return tl::unexpected(inode.error());
+    }
+    if (std::exchange(missing, found->inode) == found->inode) {
+      co_return ReportDamage(found->inode.GetAddress().sector,
+                             "a directory entry points to no inode");
+    }
+    expected.reset();
+  }
+}
+
+Task<Result<Attributes>> Filesystem::Lookup(const Credentials& caller, const EntryName& entry) {
+  return RunCall<LookUpEntry>(*node_, CallType::kQuery, caller, entry);
+}
+
+Task<Result<std::shared_ptr<const Listing>>> Filesystem::ListDirectory(const Credentials& caller,
+                                                                       InodeId id) {
+  return RunCall<ReadListing>(*node_, CallType::kQuery, caller, id);
+}
+
+}  // namespace diskbound

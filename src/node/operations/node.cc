@@ -1,0 +1,32 @@
+#include "node/operations/node.h"
+
+namespace diskbound {
+
+Node::Node(Runtime& runtime, BlockDevice& device, const Superblock& superblock, const Host& host,
+           std::string node_name, std::optional<Duration> io_timeout)
+    : admission(runtime, device),
+      volume(runtime, admission, superblock, io_timeout),
+      reader(volume),
+      trie(volume, reader),
+      data(volume),
+      sessions(
+          volume, reader, host, std::move(node_name),
+          {.session = {.collect_open_files =
+                           [this](size_t max_count) { return files.CollectOpenFiles(max_count); },
+                       .is_open = [this](InodeBlock inode) { return files.IsOpen(inode); },
+                       .request_commits = [this] { locks.StartCommits(); }},
+           .on_revoked =
+               [this] {
+                 locks.DiscardAll();
+                 advisory_locks.DiscardAll();
+               }}),
+      files(runtime),
+      locks(runtime, data, files),
+      advisory_locks(runtime) {}
+
+std::shared_ptr<const WriteBuffer> Node::FindWriteBuffer(InodeId id) const {
+  const std::shared_ptr<File> file = files.FindFile(id);
+  return file ? file->buffer : nullptr;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,36 @@
+// The state that the operations of one mounted node share.
+#pragma once
+
+#include "device/admission_device.h"
+#include "node/api/types.h"
+#include "node/directory/hash_trie.h"
+#include "node/lock/advisory_locks.h"
+#include "node/lock/write_locks.h"
+#include "node/operations/create_lock_policy.h"
+#include "node/session/session_manager.h"
+
+namespace diskbound {
+
+class Node {
+ public:
+  Node(Runtime& runtime, BlockDevice& device, const Superblock& superblock, const Host& host,
+       std::string node_name, std::optional<Duration> io_timeout);
+
+  [[nodiscard]] int64_t GetWallTime() const { return volume.GetRuntime().GetWallTime(); }
+  // Returns the buffer of this node's unpublished writes to the file `id`, or null. Call it before
+  // reading the inode, because the buffer may be committed and dropped during that read.
+  [[nodiscard]] std::shared_ptr<const WriteBuffer> FindWriteBuffer(InodeId id) const;
+
+  AdmissionDevice admission;
+  Volume volume;
+  RecordReader reader;
+  HashTrie trie;
+  DataReader data;
+  SessionManager sessions;
+  OpenFiles files;
+  WriteLocks locks;
+  AdvisoryLocks advisory_locks;
+  CreateLockPolicy create_lock_policy;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,111 @@
+// Open, Flush, Sync and Release.
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "node/api/filesystem.h"
+#include "node/inode/inode_state.h"
+#include "node/inode/permissions.h"
+#include "node/lock/lost_writes.h"
+#include "node/operations/call.h"
+#include "node/operations/path_operations.h"
+#include "node/operations/truncate.h"
+
+namespace diskbound {
+namespace {
+
+int GetAccessMask(int flags, bool is_execution) {
+  const int read_mask = is_execution ? X_OK : R_OK;
+  return ((flags & O_ACCMODE) != O_WRONLY ? read_mask : 0) |
+         ((flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC) != 0 ? W_OK : 0);
+}
+
+Task<Status> SyncFile(Node& node, Session& session, FileHandle handle) {
+  CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(handle));
+  // A loss that only the buffer records must reach the inode, where ReportLostWrites finds it.
+  if (File& file = *opened->file; file.buffer && file.buffer->HasUnreportedLoss()) {
+    const Semaphore::Permit permit = co_await file.mutex.Acquire();
+    if (file.buffer) {
+      CO_RETURN_IF_ERROR(co_await node.locks.Commit(file, false));
+    }
+  }
+  // A file that is synced once is usually closed next, and releasing the lock now saves a commit.
+  // One that is synced again is usually written again.
+  const bool releases = opened->file->sync_count++ == 0;
+  CO_ASSIGN_OR_RETURN(Inode inode,
+                      co_await node.locks.Synchronize(session, opened->file->id, releases));
+  CO_RETURN_IF_ERROR(node.files.GetHandle(handle));
+  co_return co_await ReportLostWrites(session, node.files, opened->file->id, std::move(inode));
+}
+
+Task<Status> FlushFile(Node& node, Session& /*session*/, FileHandle handle) {
+  CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(handle));
+  File& file = *opened->file;
+  const Semaphore::Permit permit = co_await file.mutex.Acquire();
+  CO_RETURN_IF_ERROR(node.files.GetHandle(handle));
+  // Without writes, the lock is released in the background, together with others.
+  const bool has_writes = file.buffer && file.buffer->HasWrites();
+  co_return has_writes ? co_await node.locks.Commit(file, true) : Status();
+}
+
+}  // namespace
+
+Task<Result<FileHandle>> OpenFile(Node& node, Session& session, const Credentials& caller,
+                                  InodeId id, int flags, bool is_execution) {
+  // The handle comes before the read: an unlink after the read then finds the file listed as open.
+  const bool is_protected = node.files.IsProtected(id);
+  const FileHandle handle = node.files.AddHandle(id, flags);
+  absl::Cleanup remove_handle = [&] { node.files.RemoveHandle(handle); };
+  const std::shared_ptr<File> file = node.files.GetFile(id);
+  ++file->opening_count;
+  const absl::Cleanup end_opening = [&] { --file->opening_count; };
+  CO_ASSIGN_OR_RETURN(const Inode inode, co_await session.GetRunner().ReadInode(id));
+  CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
+  if (inode.link_count == 0 && !is_protected) {
+    co_return MakeError(ESTALE);
+  }
+  if (!S_ISREG(inode.mode)) {
+    co_return MakeError(S_ISDIR(inode.mode) ? EISDIR : EINVAL);
+  }
+  CO_RETURN_IF_ERROR(CheckPermission(caller, inode, GetAccessMask(flags, is_execution)));
+  if ((flags & O_TRUNC) != 0) {
+    const auto edit = [&](Inode& current) {
+      return ApplyChanges(caller, {.size = 0}, true, node.GetWallTime(), current);
+    };
+    CO_RETURN_IF_ERROR(co_await TruncateFile(node, session, id, 0, false, edit));
+  }
+  CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
+  std::move(remove_handle).Cancel();
+  co_return handle;
+}
+
+Task<Result<FileHandle>> Filesystem::Open(const Credentials& caller, InodeId id, int flags,
+                                          bool is_execution) {
+  return RunCall<OpenFile>(*node_,
+                           (flags & O_TRUNC) != 0 ? CallType::kFileChange : CallType::kQuery,
+                           caller, id, flags, is_execution);
+}
+
+Task<Status> Filesystem::Sync(FileHandle handle) {
+  const Status status = co_await RunCall<SyncFile>(*node_, CallType::kFileChange, handle);
+  if (HasErrorKind(status, ErrorKind::kDataLoss)) {
+    node_->files.RecordLossReport(handle);
+  }
+  co_return status;
+}
+
+Task<Status> Filesystem::Flush(FileHandle handle) {
+  CO_ASSIGN_OR_RETURN(const HandlePointer opened, node_->files.GetHandle(handle));
+  if (!opened->is_writable || !opened->file->buffer) {
+    co_return Status();
+  }
+  co_return co_await RunCall<FlushFile>(*node_, CallType::kFileChange, handle);
+}
+
+void Filesystem::Release(FileHandle handle) {
+  node_->advisory_locks.ReleaseHandle(handle);
+  node_->files.RemoveHandle(handle);
+}
+
+}  // namespace diskbound

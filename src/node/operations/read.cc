@@ -1,0 +1,169 @@
+// Read and ReadLink.
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <climits>
+
+#include "base/coverage.h"
+#include "node/api/filesystem.h"
+#include "node/operations/call.h"
+#include "node/volume/backoff.h"
+
+namespace diskbound {
+namespace {
+
+std::span<uint8_t> ClipToSize(std::span<uint8_t> buffer, uint64_t offset, uint64_t size) {
+  return buffer.first(std::min<uint64_t>(buffer.size(), size - std::min(offset, size)));
+}
+
+void CopyRanges(const SharedRanges& ranges) {
+  for (const SharedRange& range : ranges) {
+    std::copy_n(range.source.get(), range.destination.size(), range.destination.begin());
+  }
+}
+
+// Fails without an `inode`, so that the caller reads again once it has one.
+Task<Status> ReadContents(Node& node, const std::optional<Inode>& inode, uint64_t offset,
+                          std::span<uint8_t> buffer, SharedRanges& shared) {
+  shared.clear();
+  if (!inode) {
+    co_return MakeError(ENOENT);
+  }
+  co_return co_await node.data.Read(inode->extents, offset, ClipToSize(buffer, offset, inode->size),
+                                    &shared);
+}
+
+std::optional<Inode> GuessInode(Node& node, InodeId id) {
+  const SnapshotPointer guess = node.reader.Guess(id.GetAddress());
+  return guess ? DecodeBody<Inode>(guess->body) : std::nullopt;
+}
+
+// Fills `buffer` from the committed file, and returns the inode that the bytes belong to. The data
+// that `previous`, the cached inode, names is read beside the inode, in the same round trip.
+Task<Result<Inode>> ReadCommitted(Node& node, Session& session, InodeId id,
+                                  std::optional<Inode> previous, uint64_t offset,
+                                  std::span<uint8_t> buffer, SharedRanges& shared) {
+  auto [inode, status] = co_await WhenBoth(node.locks.ReadFlushedInode(session, id),
+                                           ReadContents(node, previous, offset, buffer, shared));
+  for (Backoff backoff(node.volume);;) {
+    if (!inode) {
+      co_return inode;
+    }
+    const auto is_unchanged = [&] {
+      return previous && previous->extents == inode->extents && previous->size == inode->size;
+    };
+    if (status && is_unchanged()) {
+      co_return inode;
+    }
+    previous = *inode;
+    status = co_await ReadContents(node, previous, offset, buffer, shared);
+    if (!HasErrorKind(status, ErrorKind::kChecksumMismatch)) {
+      co_return status.map([&] { return *previous; });
+    }
+    // The blocks were freed and reused, unless the inode still points to them.
+    CountBranch("file.read_raced_with_reuse");
+    inode = co_await node.locks.ReadFlushedInode(session, id);
+    if (inode && is_unchanged() && previous->lock_epoch == inode->lock_epoch) {
+      spdlog::error("inode {}: {}", id.block, status.error().message);
+      co_return MakeError(ErrorKind::kCorruption, "{}", status.error().message);
+    }
+    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+  }
+}
+
+// Reads a file whose write lock this node holds. Requires the file's mutex.
+Task<Result<size_t>> ReadLocked(Node& node, File& file, uint64_t offset,
+                                std::span<uint8_t> destination) {
+  const std::shared_ptr<WriteBuffer> buffer = file.buffer;
+  destination = ClipToSize(destination, offset, buffer->GetSize());
+  if (!destination.empty() && buffer->OverlapsSealedChunk(offset, destination.size())) {
+    CO_RETURN_IF_ERROR(co_await node.locks.Commit(file, false));
+  }
+  const auto [confirmed, status] =
+      co_await WhenBoth(buffer->ConfirmLock(), buffer->Read(offset, destination));
+  CO_RETURN_IF_ERROR(confirmed);
+  co_return status.map([&] { return destination.size(); });
+}
+
+// The delay lets the reply to the current request's read of the inode leave the LUN first. The data
+// still arrives before the next request has read the inode.
+Task<> PrefetchAfterDelay(Node& node, ExtentList root, Readahead::Range range) {
+  co_await node.volume.GetRuntime().Sleep(node.volume.GetLatency() / 3);
+  co_await node.data.Prefetch(std::move(root), GetBlockCount(range.begin),
+                              GetBlockCount(range.end));
+}
+
+Task<Result<size_t>> ReadFile(Node& node, Session& session, FileHandle number, uint64_t offset,
+                              std::span<uint8_t> buffer, SharedRanges& shared) {
+  CO_ASSIGN_OR_RETURN(const HandlePointer handle, node.files.GetHandle(number));
+  if (!handle->is_readable) {
+    co_return MakeError(EBADF);
+  }
+  File& file = *handle->file;
+  if (file.buffer) {
+    const Semaphore::Permit permit = co_await file.mutex.Acquire();
+    CO_RETURN_IF_ERROR(node.files.GetHandle(number));
+    if (file.buffer) {
+      co_return co_await ReadLocked(node, file, offset, buffer);
+    }
+  }
+  std::optional<Inode> guess = GuessInode(node, file.id);
+  if (guess) {
+    const size_t size = ClipToSize(buffer, offset, guess->size).size();
+    if (const auto range = handle->readahead.RecordRead(offset, size, guess->size)) {
+      node.volume.GetTasks().Spawn(PrefetchAfterDelay(node, guess->extents, *range));
+    }
+  }
+  CO_ASSIGN_OR_RETURN(
+      const Inode inode,
+      co_await ReadCommitted(node, session, file.id, std::move(guess), offset, buffer, shared));
+  // A holder of flock or fcntl locks must not see what the next holder wrote after a takeover.
+  if (node.advisory_locks.HasLocks(file.id)) {
+    CO_RETURN_IF_ERROR(co_await node.advisory_locks.Confirm(file.id, inode));
+  }
+  CO_RETURN_IF_ERROR(node.files.GetHandle(number));
+  co_return ClipToSize(buffer, offset, inode.size).size();
+}
+
+Task<Result<std::string>> ReadLinkTarget(Node& node, Session& session, InodeId id) {
+  Bytes buffer(PATH_MAX);
+  SharedRanges shared;
+  CO_ASSIGN_OR_RETURN(
+      const Inode inode,
+      co_await ReadCommitted(node, session, id, GuessInode(node, id), 0, buffer, shared));
+  if (!S_ISLNK(inode.mode)) {
+    co_return MakeError(EINVAL);
+  }
+  CopyRanges(shared);
+  const std::span<uint8_t> target = ClipToSize(buffer, 0, inode.size);
+  co_return std::string(target.begin(), target.end());
+}
+
+Task<Result<ReadResult>> ReadIntoNewBuffer(Node& node, Session& session, FileHandle handle,
+                                           uint64_t offset, size_t size) {
+  ReadResult result = {.buffer = std::make_unique_for_overwrite<uint8_t[]>(size)};
+  CO_ASSIGN_OR_RETURN(result.size, co_await ReadFile(node, session, handle, offset,
+                                                     {result.buffer.get(), size}, result.shared));
+  session.GetStatistics().read_bytes += result.size;
+  co_return result;
+}
+
+}  // namespace
+
+Task<Result<ReadResult>> Filesystem::ReadShared(FileHandle handle, uint64_t offset, size_t size) {
+  return RunCall<ReadIntoNewBuffer>(*node_, CallType::kQuery, handle, offset, size);
+}
+
+Task<Result<size_t>> Filesystem::Read(FileHandle handle, uint64_t offset,
+                                      std::span<uint8_t> buffer) {
+  CO_ASSIGN_OR_RETURN(const ReadResult result, co_await ReadShared(handle, offset, buffer.size()));
+  CopyRanges(result.shared);
+  std::copy_n(result.buffer.get(), result.size, buffer.begin());
+  co_return result.size;
+}
+
+Task<Result<std::string>> Filesystem::ReadLink(InodeId id) {
+  return RunCall<ReadLinkTarget>(*node_, CallType::kQuery, id);
+}
+
+}  // namespace diskbound

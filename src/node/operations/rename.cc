@@ -1,0 +1,164 @@
+// Rename, as renameat2(2) without whiteouts. The moved file's change time stays as it is.
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/coverage.h"
+#include "node/api/filesystem.h"
+#include "node/directory/directory_state.h"
+#include "node/inode/inode_state.h"
+#include "node/inode/permissions.h"
+#include "node/operations/call.h"
+#include "node/operations/entry_change.h"
+
+namespace diskbound {
+namespace {
+
+// One of the two names of a rename.
+struct Side {
+  [[nodiscard]] InodeId GetId() const { return position.entry->inode; }
+  [[nodiscard]] bool IsDirectory() const { return inode && S_ISDIR(inode->mode); }
+
+  InodeId directory;
+  Inode parent;
+  EntryEditor::Position position;
+  std::optional<Inode> inode;
+};
+
+class RenameOperation {
+ public:
+  RenameOperation(Node& node, Session& session, const Credentials& caller, RenameMode mode)
+      : node_(node), session_(session), caller_(caller), mode_(mode) {}
+
+  Task<Status> Run(const EntryName& source, const EntryName& target) {
+    CO_RETURN_IF_ERROR(co_await PrepareEntryChange(session_, source));
+    CO_RETURN_IF_ERROR(co_await PrepareEntryChange(session_, target));
+    const auto attempt = [&](Transaction& transaction) {
+      return Attempt(transaction, source, target);
+    };
+    Status status = co_await session_.Run(attempt);
+    while (HasErrorKind(status, ErrorKind::kLockHeld)) {
+      CountBranch("rename.source_flushed");
+      status =
+          co_await PrepareForPublication(node_, session_, unsynchronized_, /*releases_lock=*/true);
+      if (status || HasErrorCode(status, ESTALE)) {
+        synchronized_.insert(unsynchronized_);
+        status = co_await session_.Run(attempt);
+      }
+    }
+    CO_RETURN_IF_ERROR(status);
+    ++session_.GetStatistics().rename_count;
+    co_return Status();
+  }
+
+ private:
+  Task<Result<Side>> ReadSide(Transaction& transaction, EntryEditor& editor,
+                              const EntryName& name) {
+    CO_ASSIGN_OR_RETURN(LocatedEntry located, co_await LocateEntry(editor, caller_, name));
+    Side side = {name.directory, std::move(located.parent), std::move(located.position)};
+    if (side.position.entry) {
+      CO_ASSIGN_OR_RETURN(side.inode, co_await ReadEntryInode(transaction, side.GetId()));
+    }
+    co_return side;
+  }
+
+  Task<Status> Attempt(Transaction& transaction, const EntryName& source_name,
+                       const EntryName& target_name) {
+    EntryEditor editor(session_, node_.trie, transaction);
+    auto [source, target] = co_await WhenBoth(ReadSide(transaction, editor, source_name),
+                                              ReadSide(transaction, editor, target_name));
+    if (!source || !target) {
+      co_return tl::unexpected(source ? target.error() : source.error());
+    }
+    const bool exchanges = mode_ == RenameMode::kExchange;
+    if (!source->inode || (exchanges && !target->inode)) {
+      co_return MakeError(ENOENT);
+    }
+    if (target->inode && mode_ == RenameMode::kNoReplace) {
+      co_return MakeError(EEXIST);
+    }
+    if (target->inode && source->GetId() == target->GetId()) {
+      co_return Status();
+    }
+    CO_RETURN_IF_ERROR(co_await Reparent(transaction, *source, target->directory));
+    if (exchanges) {
+      CO_RETURN_IF_ERROR(co_await Reparent(transaction, *target, source->directory));
+    }
+    CO_RETURN_IF_ERROR(CheckRemoval(caller_, source->parent, *source->inode));
+    CO_RETURN_IF_ERROR(target->inode ? CheckRemoval(caller_, target->parent, *target->inode)
+                                     : CheckPermission(caller_, target->parent, W_OK));
+    if (target->inode && !exchanges) {
+      if (source->IsDirectory() != target->IsDirectory()) {
+        co_return MakeError(source->IsDirectory() ? ENOTDIR : EISDIR);
+      }
+      CO_RETURN_IF_ERROR(co_await DropLink(session_, transaction, target->GetId(), *target->inode));
+    }
+    CO_RETURN_IF_ERROR(CheckSynchronized(*source));
+    if (exchanges) {
+      CO_RETURN_IF_ERROR(CheckSynchronized(*target));
+      editor.Put(source->position, target->GetId(), target->position.entry->type);
+    } else {
+      editor.Remove(source->position);
+    }
+    editor.Put(target->position, source->GetId(), source->position.entry->type);
+    co_return co_await editor.Finish();
+  }
+
+  // Fails with kLockHeld and sets `unsynchronized_` if the file needs PrepareForPublication.
+  Status CheckSynchronized(const Side& side) {
+    if (side.inode->has_lost_writes ||
+        (side.inode->writer != kNoIncarnation && !synchronized_.contains(side.GetId()))) {
+      unsynchronized_ = side.GetId();
+      return MakeError(ErrorKind::kLockHeld);
+    }
+    return node_.files.CheckPublishable(side.GetId());
+  }
+
+  // Locks the ancestors of `destination`, so that no concurrent move can close a cycle.
+  Task<Status> Reparent(Transaction& transaction, Side& side, InodeId destination) {
+    if (!side.IsDirectory() || side.directory == destination) {
+      co_return Status();
+    }
+    const InodeId root = session_.GetVolume().GetSuperblock().GetRootInode();
+    std::set<InodeId> visited;
+    for (InodeId ancestor = destination; ancestor != root;) {
+      if (ancestor == side.GetId()) {
+        co_return MakeError(EINVAL);
+      }
+      if (!visited.insert(ancestor).second) {
+        co_return MakeError(ErrorKind::kCorruption, "the parents of inode {} form a cycle",
+                            ancestor.block);
+      }
+      CO_ASSIGN_OR_RETURN(const Inode inode, co_await ReadEntryInode(transaction, ancestor));
+      transaction.Lock(ancestor.GetAddress());
+      ancestor = inode.parent;
+    }
+    CO_RETURN_IF_ERROR(CheckPermission(caller_, *side.inode, W_OK));
+    CountBranch("rename.directory_moved");
+    side.inode->parent = destination;
+    side.inode->change_time = AdvanceTime(side.inode->change_time, node_.GetWallTime());
+    transaction.Write(side.GetId().GetAddress(), *side.inode);
+    co_return Status();
+  }
+
+  Node& node_;
+  Session& session_;
+  const Credentials& caller_;
+  const RenameMode mode_;
+  std::set<InodeId> synchronized_;
+  InodeId unsynchronized_;
+};
+
+Task<Status> RenameEntry(Node& node, Session& session, const Credentials& caller,
+                         const EntryName& source, const EntryName& target, RenameMode mode) {
+  RenameOperation operation(node, session, caller, mode);
+  co_return co_await operation.Run(source, target);
+}
+
+}  // namespace
+
+Task<Status> Filesystem::Rename(const Credentials& caller, const EntryName& source,
+                                const EntryName& target, RenameMode mode) {
+  return RunCall<RenameEntry>(*node_, CallType::kDirectoryChange, caller, source, target, mode);
+}
+
+}  // namespace diskbound

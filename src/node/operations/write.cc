@@ -1,0 +1,121 @@
+// Write.
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+
+#include "base/coverage.h"
+#include "node/api/filesystem.h"
+#include "node/inode/inode_state.h"
+#include "node/inode/permissions.h"
+#include "node/operations/call.h"
+
+namespace diskbound {
+namespace {
+
+struct WriteRequest {
+  FileHandle handle = 0;
+  std::optional<uint64_t> offset;
+  std::span<const uint8_t> data;
+  WriteOptions options;
+};
+
+Task<Status> WriteThroughStagingInode(Node& node, WriteBuffer& buffer, uint64_t position,
+                                      std::span<const uint8_t> data, bool clears_privileges) {
+  std::optional<FileHandle> staging_handle;
+  const absl::Cleanup release_handle = [&] {
+    if (staging_handle) {
+      node.files.RemoveHandle(*staging_handle);
+    }
+  };
+  StagingInode staging(buffer.GetSession(), co_await GetCallContext(),
+                       [&](InodeId id) { staging_handle = node.files.AddHandle(id, O_RDONLY); });
+  co_return co_await buffer.WriteStaged(position, data, staging, clears_privileges);
+}
+
+// Requires the file's mutex and its write lock. An empty `reservation` selects a staged write.
+Task<Status> WriteLocked(Node& node, const Credentials& caller, const Handle& handle,
+                         const WriteRequest& request, Reservation& reservation) {
+  File& file = *handle.file;
+  const std::shared_ptr<WriteBuffer> buffer = file.buffer;
+  const uint64_t position = request.offset.value_or(buffer->GetSize());
+  if (position > kMaxFileSize - request.data.size()) {
+    co_return MakeError(EFBIG);
+  }
+  // Peers look a file up without waiting for its writes, and must not pair new contents with the
+  // old set-user-ID bit. Setting that bit takes the write lock, so the committed inode shows it.
+  const bool clears_privileges = !IsRoot(caller) && HasPrivileges(buffer->GetCommittedInode());
+  const bool is_synchronous =
+      handle.is_synchronous || request.options.is_synchronous || clears_privileges;
+  if (buffer->IsFull() || buffer->OverlapsSealedChunk(position, request.data.size()) ||
+      (is_synchronous && buffer->HasWrites())) {
+    CO_RETURN_IF_ERROR(co_await node.locks.Commit(file, false));
+  }
+  if (reservation.GetCount() == 0 || !buffer->TryReserveCommit(request.data.size(), reservation)) {
+    reservation.Release();
+    if (buffer->HasWrites()) {
+      CO_RETURN_IF_ERROR(co_await node.locks.Commit(file, false));
+    }
+    co_return co_await WriteThroughStagingInode(node, *buffer, position, request.data,
+                                                clears_privileges);
+  }
+  CO_RETURN_IF_ERROR(co_await buffer->Write(position, request.data, request.options.owner,
+                                            reservation, clears_privileges));
+  if (!is_synchronous) {
+    co_return Status();
+  }
+  // The buffer holds only this write, and the mutex has hidden it, so a failure can withdraw it.
+  const Status status = co_await buffer->Publish({});
+  if (!status) {
+    CountBranch("file.synchronous_write_withdrawn");
+    buffer->Discard();
+  }
+  co_return status;
+}
+
+Task<Status> WriteToFile(Node& node, Session& session, const Credentials& caller,
+                         const WriteRequest& request) {
+  CO_ASSIGN_OR_RETURN(const HandlePointer handle, node.files.GetHandle(request.handle));
+  if (!handle->is_writable || request.data.size() > kMaxTransferSize) {
+    co_return MakeError(handle->is_writable ? EINVAL : EBADF);
+  }
+  if (request.data.empty()) {
+    co_return Status();
+  }
+  const Semaphore::Permit append_permit =
+      request.offset ? nullptr : co_await handle->append_mutex.Acquire();
+  node.create_lock_policy.RecordWrite();
+  // Before the mutex: a refill of the window may need this file's commit.
+  CO_ASSIGN_OR_RETURN(Reservation reservation,
+                      co_await session.GetAllocator().Reserve(
+                          WriteBuffer::GetReservationSize(request.data.size()), Urgency::kNormal));
+  // The free space is too fragmented for the window to hold the whole write.
+  if (reservation.GetCount() < WriteBuffer::GetReservationSize(request.data.size())) {
+    reservation.Release();
+    // A write that cannot complete must not occupy the remaining blocks meanwhile.
+    if (const uint64_t block_count = GetBlockCount(request.data.size());
+        block_count > session.GetAllocator().GetSummary().available_block_count) {
+      CO_RETURN_IF_ERROR(co_await session.GetAllocator().WaitForFreeBlocks(block_count));
+    }
+  }
+  const Semaphore::Permit permit = co_await handle->file->mutex.Acquire();
+  CO_RETURN_IF_ERROR(node.files.GetHandle(request.handle));
+  CO_RETURN_IF_ERROR(co_await node.locks.Acquire(session, handle->file));
+  CO_RETURN_IF_ERROR(co_await WriteLocked(node, caller, *handle, request, reservation));
+  session.GetStatistics().written_bytes += request.data.size();
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> Filesystem::Write(const Credentials& caller, FileHandle handle,
+                               std::optional<uint64_t> offset, std::span<const uint8_t> data,
+                               WriteOptions options) {
+  if (!options.owner) {
+    auto copy = std::make_shared<const Bytes>(data.begin(), data.end());
+    data = *copy;
+    options.owner = std::move(copy);
+  }
+  return RunCall<WriteToFile>(*node_, CallType::kFileChange, caller,
+                              WriteRequest{handle, offset, data, std::move(options)});
+}
+
+}  // namespace diskbound

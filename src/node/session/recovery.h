@@ -1,0 +1,18 @@
+// Recovery of a slot whose incarnation has ended.
+#pragma once
+
+#include "node/transaction/transaction_runner.h"
+
+namespace diskbound {
+
+// Takes the slot over if `victim` still holds it as live, fences `victim` if the device can, closes
+// its journal, adopts its orphans, and frees or quarantines its window. `is_drained` asserts that
+// no write of `victim` can land any more. A damaged record in the area leaves the slot in
+// quarantine, and is no error.
+//
+// Every step is idempotent and checks the incarnation, so any number of nodes may run this at any
+// time, however late. Returns at once if `victim` no longer holds the slot.
+Task<Status> RecoverSlot(TransactionRunner& runner, SlotIndex index, Incarnation victim,
+                         bool is_drained);
+
+}  // namespace diskbound

@@ -1,0 +1,66 @@
+// A live incarnation: its slot, its window and the loops that maintain them.
+#pragma once
+
+#include "node/session/writer.h"
+#include "node/space/reclaimer.h"
+
+namespace diskbound {
+
+// Whether a transaction changes what users see. Taking a lock does not, nor does the commit of
+// writes that have been acknowledged.
+enum class Visibility : uint8_t { kVisible, kInternal };
+
+class Session {
+ public:
+  struct Callbacks {
+    // Returns the blocks of the open files, sorted, or nothing if there are more than the argument.
+    // Called once per increment of the heartbeat count.
+    std::function<std::optional<std::vector<InodeBlock>>(size_t)> collect_open_files;
+    std::function<bool(InodeBlock)> is_open;
+    // Asks for the blocks that files have taken or reserved to be published soon.
+    std::function<void()> request_commits;
+  };
+
+  // `orphans` is what the slot's queue holds.
+  Session(TransactionRunner& runner, ClaimedSlot slot, uint64_t group_count,
+          OrphanQueueContents orphans, Callbacks callbacks);
+
+  // Spawns the background loops, which end when the channel is revoked, and fills the window.
+  Task<> Start();
+
+  // Like TransactionRunner::Run, for a body that may allocate blocks and orphan inodes.
+  Task<Status> Run(TransactionBody body, Visibility visibility = Visibility::kVisible);
+  // Fails with kRevoked unless the journal was still open at some instant during the call.
+  Task<Status> ConfirmJournal() { return runner_.ConfirmJournal(); }
+
+  [[nodiscard]] TransactionRunner& GetRunner() const { return runner_; }
+  [[nodiscard]] WriteChannel& GetChannel() const { return runner_.GetChannel(); }
+  [[nodiscard]] Volume& GetVolume() const { return runner_.GetVolume(); }
+  [[nodiscard]] RecordReader& GetReader() const { return runner_.GetReader(); }
+  [[nodiscard]] Incarnation GetIncarnation() const { return runner_.GetJournal().GetIncarnation(); }
+  [[nodiscard]] bool IsRevoked() const { return GetChannel().IsRevoked(); }
+  Membership& GetMembership() { return membership_; }
+  Allocator& GetAllocator() { return allocator_; }
+  NodeStatistics& GetStatistics() { return statistics_; }
+
+ private:
+  void DescribeNode(Slot& slot);
+  Task<Result<OpenFileReport>> ProtectOpenFiles();
+  void StartRecoveries();
+  Task<> Recover(SlotIndex index, Incarnation victim);
+
+  TransactionRunner& runner_;
+  Callbacks callbacks_;
+  Membership membership_;
+  Allocator allocator_;
+  OrphanQueueWriter orphans_;
+  OrphanPinner pinner_;
+  Reclaimer reclaimer_;
+  NodeStatistics statistics_;
+  // The slots that this node is recovering.
+  std::set<SlotIndex> recoveries_;
+  // When the recoveries that met damage are repeated next.
+  Instant retry_time_{};
+};
+
+}  // namespace diskbound

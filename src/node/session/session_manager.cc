@@ -1,0 +1,194 @@
+#include "node/session/session_manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.h"
+#include "node/session/recovery.h"
+#include "node/volume/backoff.h"
+
+namespace diskbound {
+
+SessionManager::SessionManager(Volume& volume, RecordReader& reader, const Host& host,
+                               std::string node_name, Callbacks callbacks)
+    : volume_(volume),
+      reader_(reader),
+      host_(host),
+      node_name_(std::move(node_name)),
+      callbacks_(std::move(callbacks)),
+      session_started_(volume.GetRuntime()),
+      mutex_(volume.GetRuntime(), 1) {}
+
+Session* SessionManager::GetSession() const {
+  Session* const session = incarnations_.empty() ? nullptr : incarnations_.back().session.get();
+  return session == nullptr || session->IsRevoked() ? nullptr : session;
+}
+
+Task<Result<Session*>> SessionManager::WaitForSession() {
+  for (const WaitTimer timer(volume_); GetSession() == nullptr;) {
+    const Superblock& superblock = volume_.GetSuperblock();
+    if (!co_await session_started_.WaitFor(superblock.GetHeartbeatInterval()) &&
+        (timer.GetElapsedTime() >= superblock.lease_period || timer.HasIoTimedOut())) {
+      co_return MakeError(ErrorKind::kUnavailable, "the node has not rejoined the cluster");
+    }
+  }
+  co_return GetSession();
+}
+
+Task<Status> SessionManager::Join() {
+  if (node_name_.empty() || node_name_.size() > Slot::kMaxNodeNameSize) {
+    co_return MakeError(EINVAL, "the node name has {} bytes; expected 1 to {}", node_name_.size(),
+                        Slot::kMaxNodeNameSize);
+  }
+  // A takeover during the join leaves a command's outcome unknown, or makes its records look
+  // damaged. Real damage shows in every attempt.
+  constexpr int kMaxIoErrorCount = 3;
+  int io_error_count = 0;
+  for (Backoff backoff(volume_);;) {
+    const Status status = co_await TryJoin();
+    if (status) {
+      volume_.GetTasks().Spawn(Supervise());
+    }
+    if (!HasErrorKind(status, ErrorKind::kUnavailable) &&
+        !HasErrorKind(status, ErrorKind::kRevoked) &&
+        !((IsDamage(status) || HasErrorKind(status, ErrorKind::kUnknownOutcome)) &&
+          ++io_error_count < kMaxIoErrorCount)) {
+      co_return status;
+    }
+    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+  }
+}
+
+Task<Status> SessionManager::TryJoin() {
+  const Status status = co_await StartSession();
+  if (status) {
+    has_slotless_key_ = false;
+    co_return status;
+  }
+  co_await CloseChannels();
+  // Of two mounts that start together on one initiator, this one may have replaced the other's key,
+  // which peers could then not preempt. Without a registration, the other rejoins with a new key.
+  if (HasErrorKind(status, ErrorKind::kJoinRefused) && std::exchange(has_slotless_key_, false)) {
+    std::ignore = co_await RegisterKey(volume_, 0);
+  }
+  co_return status;
+}
+
+Task<> SessionManager::CloseChannels() {
+  if (!incarnations_.empty()) {
+    Writer& writer = *incarnations_.back().writer;
+    co_await writer.Close();
+    if (!writer.GetRunner().GetChannel().HasUnknownWrite()) {
+      drained_incarnations_.insert(writer.GetRunner().GetJournal().GetIncarnation());
+    }
+  }
+}
+
+void SessionManager::DestroyIdleIncarnations() {
+  incarnations_.remove_if([](const IncarnationState& incarnation) {
+    return incarnation.writer->GetRunner().GetChannel().GetTasks().IsIdle();
+  });
+}
+
+Task<Result<Writer*>> SessionManager::SettlePredecessors() {
+  CO_ASSIGN_OR_RETURN(const std::vector<Predecessor> predecessors,
+                      co_await FindPredecessors(volume_, host_, node_name_));
+  std::erase_if(drained_incarnations_, [&](Incarnation incarnation) {
+    return std::ranges::count(predecessors, incarnation, &Predecessor::incarnation) == 0;
+  });
+  const auto needs_drain = [&](const Predecessor& predecessor) {
+    return !drained_incarnations_.contains(predecessor.incarnation);
+  };
+  bool is_drained = false;
+  if (std::ranges::any_of(predecessors, needs_drain)) {
+    CO_ASSIGN_OR_RETURN(is_drained, co_await DrainDevice(volume_));
+  }
+  const auto has_no_stray_write = [&](const Predecessor& predecessor) {
+    return predecessor.is_local && (is_drained || !needs_drain(predecessor));
+  };
+  // Incarnation numbers are finite, so a join that cannot get a slot must not take one.
+  if (!is_leaving_ && std::ranges::all_of(predecessors, [&](const Predecessor& predecessor) {
+        return predecessor.awaits_drain && !has_no_stray_write(predecessor);
+      })) {
+    CO_RETURN_IF_ERROR(co_await CheckFreeSlot(volume_, node_name_));
+  }
+  CO_ASSIGN_OR_RETURN(std::unique_ptr<Writer> created,
+                      co_await CreateWriter(volume_, reader_, Registration::kNew));
+  DestroyIdleIncarnations();
+  incarnations_.push_back({.writer = std::move(created)});
+  Writer& writer = *incarnations_.back().writer;
+  has_slotless_key_ = writer.GetReservationKey() != 0;
+  for (const Predecessor& predecessor : predecessors) {
+    if (!is_leaving_) {
+      CountBranch("join.predecessor_recovered");
+      spdlog::info("node {:?} takes over its previous incarnation {} in slot {}", node_name_,
+                   predecessor.incarnation, predecessor.slot);
+    }
+    CO_RETURN_IF_ERROR(co_await RecoverSlot(writer.GetRunner(), predecessor.slot,
+                                            predecessor.incarnation,
+                                            has_no_stray_write(predecessor)));
+  }
+  co_return &writer;
+}
+
+Task<Status> SessionManager::StartSession() {
+  CO_ASSIGN_OR_RETURN(Writer* const writer, co_await SettlePredecessors());
+  TransactionRunner& runner = writer->GetRunner();
+  const Slot owner = {.incarnation = runner.GetJournal().GetIncarnation(),
+                      .reservation_key = writer->GetReservationKey(),
+                      .process = host_.GetIdentity(),
+                      .node_name = node_name_};
+  CO_ASSIGN_OR_RETURN(ClaimedSlot slot, co_await ClaimSlot(runner.GetChannel(), owner));
+  CO_ASSIGN_OR_RETURN(const BareRecord<VolumeRecord> record,
+                      co_await volume_.ReadBare<VolumeRecord>(Superblock::GetVolumeAddress()));
+  CO_ASSIGN_OR_RETURN(OrphanQueueContents orphans, co_await ScanOrphanQueue(runner, slot.index));
+  spdlog::info("node {:?} joined in slot {} as incarnation {}, fenced by {}", node_name_,
+               slot.index, owner.incarnation,
+               owner.reservation_key != 0 ? "reservations" : "quarantine");
+  std::unique_ptr<Session>& session = incarnations_.back().session;
+  session = std::make_unique<Session>(runner, std::move(slot), record.value.group_count,
+                                      std::move(orphans), callbacks_.session);
+  co_await session->Start();
+  session_started_.NotifyAll();
+  co_return Status();
+}
+
+Task<> SessionManager::Supervise() {
+  const Duration interval = volume_.GetSuperblock().GetHeartbeatInterval();
+  for (;;) {
+    TransactionRunner& runner = incarnations_.back().writer->GetRunner();
+    WriteChannel& channel = runner.GetChannel();
+    TaskGroup::Reference reference = channel.GetTasks().AddReference();
+    co_await channel.WaitUntilClosed();
+    callbacks_.on_revoked();
+    const Semaphore::Permit permit = co_await mutex_.Acquire();
+    if (is_leaving_) {
+      co_return;
+    }
+    CountBranch("session.rejoin");
+    spdlog::warn("node {:?} lost incarnation {} and rejoins: {}", node_name_,
+                 runner.GetJournal().GetIncarnation(), channel.GetRevocationReason());
+    reference.reset();
+    co_await CloseChannels();
+    // Each failed attempt can use up an incarnation number, so attempts slow down.
+    for (Duration delay = interval / 8; !is_leaving_; delay = std::min(delay * 2, interval * 20)) {
+      const Status status = co_await TryJoin();
+      if (status) {
+        break;
+      }
+      spdlog::warn("node {:?} cannot rejoin yet: {}", node_name_, status.error().ToString());
+      co_await volume_.GetRuntime().Sleep(delay);
+    }
+  }
+}
+
+// Leaving is a recovery of this node by itself, under an incarnation that claims no slot.
+Task<Status> SessionManager::Leave() {
+  is_leaving_ = true;
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  co_await CloseChannels();
+  const Result<Writer*> writer = co_await SettlePredecessors();
+  co_await CloseChannels();
+  co_return writer.map([](const Writer*) {});
+}
+
+}  // namespace diskbound

@@ -1,0 +1,65 @@
+// Joins the cluster, rejoins after a takeover, and leaves.
+#pragma once
+
+#include <list>
+
+#include "node/session/session.h"
+
+namespace diskbound {
+
+// A revoked Session stays valid for as long as its channel's TaskGroup has a task or a reference.
+class SessionManager {
+ public:
+  struct Callbacks {
+    Session::Callbacks session;
+    // Called after a session has been revoked, before the next one starts.
+    std::function<void()> on_revoked;
+  };
+
+  SessionManager(Volume& volume, RecordReader& reader, const Host& host, std::string node_name,
+                 Callbacks callbacks);
+
+  Task<Status> Join();
+  Task<Status> Leave();
+
+  // The current session, or null while the node rejoins.
+  [[nodiscard]] Session* GetSession() const;
+  // The number of incarnations whose objects exist.
+  [[nodiscard]] size_t GetIncarnationCount() const { return incarnations_.size(); }
+  // Fails with kUnavailable if the node has not rejoined within a lease period.
+  Task<Result<Session*>> WaitForSession();
+
+ private:
+  struct IncarnationState {
+    std::unique_ptr<Writer> writer;
+    // Null unless the incarnation has got a slot.
+    std::unique_ptr<Session> session;
+  };
+
+  // Destroys the incarnations that nothing refers to. Their channels must be closed.
+  void DestroyIdleIncarnations();
+  // Creates a writer, and with it recovers the slots of this node's earlier incarnations.
+  Task<Result<Writer*>> SettlePredecessors();
+  Task<Status> TryJoin();
+  Task<Status> StartSession();
+  Task<> Supervise();
+  Task<> CloseChannels();
+
+  Volume& volume_;
+  RecordReader& reader_;
+  const Host& host_;
+  const std::string node_name_;
+  Callbacks callbacks_;
+  // The newest incarnation, after the earlier ones that were still in use when it was created.
+  std::list<IncarnationState> incarnations_;
+  // Ended incarnations of this process that still have a slot, and whose writes all got an answer.
+  std::set<Incarnation> drained_incarnations_;
+  WaitQueue session_started_;
+  // Held while the node joins or leaves.
+  Semaphore mutex_;
+  bool is_leaving_ = false;
+  // A key has been registered by an attempt to join that has not succeeded.
+  bool has_slotless_key_ = false;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,58 @@
+#include "node/session/writer.h"
+
+#include "node/volume/backoff.h"
+
+namespace diskbound {
+namespace {
+
+Task<Status> RetryWhileUnreachable(Volume& volume, absl::FunctionRef<Task<Status>()> call) {
+  for (Backoff backoff(volume);;) {
+    if (Status status = co_await call(); !HasErrorKind(status, ErrorKind::kUnavailable)) {
+      // From a device, EBUSY has this one meaning.
+      if (HasErrorCode(status, EBUSY)) {
+        status.error().kind = ErrorKind::kRegistrationRefused;
+      }
+      co_return status;
+    }
+    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+  }
+}
+
+}  // namespace
+
+Task<Status> RegisterKey(Volume& volume, uint64_t key) {
+  co_return co_await RetryWhileUnreachable(volume,
+                                           [&] { return volume.GetDevice().Register(key); });
+}
+
+Task<Result<bool>> DrainDevice(Volume& volume) {
+  const Status status =
+      co_await RetryWhileUnreachable(volume, [&] { return volume.GetDevice().Drain(); });
+  if (!status && status.error().kind != ErrorKind::kCannotDrain) {
+    co_return tl::unexpected(status.error());
+  }
+  co_return status.has_value();
+}
+
+Task<Result<std::unique_ptr<Writer>>> CreateWriter(Volume& volume, RecordReader& reader,
+                                                   Registration registration) {
+  CO_RETURN_IF_ERROR(co_await ReadAvailableVolumeRecord(volume));
+  uint64_t key = 0;
+  if (volume.GetDevice().HasReservations() && registration == Registration::kNew) {
+    // A registration belongs to the path, so a new key would readmit earlier commands. A path that
+    // cannot be drained does not get the key, and must not keep the node out.
+    CO_RETURN_IF_ERROR(co_await DrainDevice(volume));
+    key = volume.GetRuntime().GenerateRandom() | 1;
+    CO_RETURN_IF_ERROR(co_await RegisterKey(volume, key));
+  }
+  auto channel = std::make_unique<WriteChannel>(volume);
+  CO_ASSIGN_OR_RETURN(NewIncarnation incarnation, co_await CreateIncarnation(*channel));
+  co_return std::make_unique<Writer>(std::move(channel), reader, std::move(incarnation), key);
+}
+
+Task<> Writer::Close() {
+  channel_->Revoke("closed");
+  co_await channel_->WaitUntilClosed();
+}
+
+}  // namespace diskbound

@@ -1,0 +1,52 @@
+// An incarnation that can run transactions, with or without a slot.
+#pragma once
+
+#include <memory>
+
+#include "node/membership/join.h"
+#include "node/transaction/transaction_runner.h"
+
+namespace diskbound {
+
+class Writer {
+ public:
+  Writer(std::unique_ptr<WriteChannel> channel, RecordReader& reader, NewIncarnation incarnation,
+         uint64_t reservation_key)
+      : channel_(std::move(channel)),
+        journal_(*channel_, reader, incarnation.number, std::move(incarnation.journal)),
+        runner_(*channel_, reader, journal_),
+        reservation_key_(reservation_key) {}
+
+  [[nodiscard]] TransactionRunner& GetRunner() { return runner_; }
+  // 0 without reservations.
+  [[nodiscard]] uint64_t GetReservationKey() const { return reservation_key_; }
+
+  // Ends a writer that has no slot. Its key stays registered: a reservation ends with its last key,
+  // and a preempted node that resumed after that could write into blocks that have been reused.
+  Task<> Close();
+
+ private:
+  std::unique_ptr<WriteChannel> channel_;
+  JournalWriter journal_;
+  TransactionRunner runner_;
+  uint64_t reservation_key_;
+};
+
+// Calls BlockDevice::Register until it gives an answer.
+Task<Status> RegisterKey(Volume& volume, uint64_t key);
+
+// Calls BlockDevice::Drain until it gives an answer. Returns false if the device cannot drain.
+Task<Result<bool>> DrainDevice(Volume& volume);
+
+enum class Registration : uint8_t {
+  kNew,
+  // Uses the key that this host has, if any. Without one, writes fail with kRevoked.
+  kExisting,
+};
+
+// Registers a new key if the device has reservations, and creates an incarnation. Every earlier
+// channel of this process must be closed. The result must outlive its channel's tasks.
+Task<Result<std::unique_ptr<Writer>>> CreateWriter(Volume& volume, RecordReader& reader,
+                                                   Registration registration);
+
+}  // namespace diskbound

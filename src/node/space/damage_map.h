@@ -1,0 +1,31 @@
+// The blocks and group records that the device has refused to this incarnation.
+#pragma once
+
+#include "base/bounded_cache.h"
+#include "format/space_records.h"
+
+namespace diskbound {
+
+// Allocation avoids what is listed here. An entry is only a hint: without it, the command is
+// refused again and the work moves elsewhere.
+class DamageMap {
+ public:
+  void AddBlock(uint64_t group, size_t bit) { blocks_.Insert(group, GetBlocks(group).set(bit)); }
+  [[nodiscard]] BlockMask GetBlocks(uint64_t group) {
+    const BlockMask* const blocks = blocks_.Find(group);
+    return blocks != nullptr ? *blocks : BlockMask();
+  }
+  void ClearBlocks() { blocks_ = BoundedCache<uint64_t, BlockMask>(kMinGroupCount); }
+
+  void AddGroup(uint64_t group) { groups_.Insert(group, true); }
+  [[nodiscard]] bool HasGroup(uint64_t group) { return groups_.Find(group) != nullptr; }
+  void ClearGroups() { groups_ = BoundedCache<uint64_t, bool>(kMinGroupCount); }
+
+ private:
+  static constexpr size_t kMinGroupCount = 4096;
+
+  BoundedCache<uint64_t, BlockMask> blocks_{kMinGroupCount};
+  BoundedCache<uint64_t, bool> groups_{kMinGroupCount};
+};
+
+}  // namespace diskbound

@@ -1,0 +1,227 @@
+#include "node/space/orphan_pinner.h"
+
+#include "base/concurrency.h"
+#include "base/coverage.h"
+
+namespace diskbound {
+
+OrphanPinner::OrphanPinner(TransactionRunner& runner, Membership& membership,
+                           OrphanQueueWriter& queue, std::function<bool(InodeBlock)> is_open)
+    : runner_(runner),
+      superblock_(runner.GetVolume().GetSuperblock()),
+      membership_(membership),
+      queue_(queue),
+      is_open_(std::move(is_open)),
+      mutex_(runner.GetVolume().GetRuntime(), 1),
+      abandoned_slots_({{membership.GetSlotIndex(), std::nullopt}}) {
+  inherited_lists_.set();
+}
+
+Task<> OrphanPinner::Run() {
+  do {
+    co_await EmptyAbandonedLists();
+    const bool has_backlog = is_unpinning_;
+    // The next heartbeat repeats what has failed.
+    std::ignore = co_await UnpinClosedOrphans();
+    is_unpinning_ = has_backlog;
+  } while (co_await membership_.WaitForHeartbeat());
+}
+
+// An orphan is in its queue before its round starts, and the third heartbeat of the round is
+// prepared after that. So this call sees the orphan before any reclaimer may free it.
+Task<Result<OpenFileReport>> OrphanPinner::PinOpenOrphans() {
+  CountBranch("orphans.queues_scanned");
+  CO_ASSIGN_OR_RETURN(const SlotTable table,
+                      co_await ReadSlotTable(runner_.GetVolume(), membership_.GetTable()));
+  std::vector<SlotIndex> slots;
+  for (const SlotIndex index : table.GetIndexes()) {
+    if (const SlotEntry& slot = table[index];
+        slot.value.state != SlotState::kFree || slot.value.orphan_count > 0 || slot.is_damaged) {
+      slots.push_back(index);
+    }
+  }
+  OpenFileReport report = {.open_inodes = {kPinningMarker}};
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      slots, 8, [&](SlotIndex slot) { return PinQueue(slot, report); }));
+  if (report.open_inodes.size() > Slot::kMaxOpenInodeCount) {
+    co_return MakeError(ErrorKind::kUnavailable, "cannot pin the open files of {} queue records",
+                        report.open_inodes.size() - 1);
+  }
+  co_return report;
+}
+
+Task<Status> OrphanPinner::PinQueue(SlotIndex slot, OpenFileReport& report) {
+  CO_ASSIGN_OR_RETURN(OrphanQueueContents contents, co_await ScanOrphanQueue(runner_, slot));
+  std::map<uint32_t, std::vector<QueuedOrphan>> records;
+  for (const QueuedOrphan& orphan : contents.orphans) {
+    if (is_open_(orphan.inode)) {
+      records[orphan.record].push_back(orphan);
+    }
+  }
+  std::set<uint32_t> held_records = std::move(contents.damaged_records);
+  for (const auto& [record, orphans] : records) {
+    const std::vector<std::optional<PinOutcome>> outcomes = co_await PinRecord(orphans);
+    if (std::ranges::count(outcomes, std::optional<PinOutcome>()) > 0) {
+      held_records.insert(record);
+    }
+  }
+  for (const uint32_t record : held_records) {
+    CountBranch("orphans.queue_record_held");
+    report.open_inodes.push_back(
+        MakeHeldQueueMarker(superblock_.GetOrphanQueueAddress(slot, record)));
+  }
+  co_return Status();
+}
+
+// A list that is being emptied would return its new elements to the queue at once.
+RecordAddress OrphanPinner::SelectList() {
+  while (inherited_lists_[list_index_] && !inherited_lists_.all()) {
+    list_index_ = (list_index_ + 1) % kPinListCount;
+  }
+  return GetPinListAddress(superblock_, membership_.GetSlotIndex(), list_index_);
+}
+
+Task<std::vector<std::optional<PinOutcome>>> OrphanPinner::PinRecord(
+    std::span<const QueuedOrphan> orphans) {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  std::vector<std::optional<PinOutcome>> outcomes;
+  for (size_t max_count = orphans.size(); outcomes.size() < orphans.size();) {
+    const std::span<const QueuedOrphan> remaining = orphans.subspan(outcomes.size());
+    const Result<std::vector<PinOutcome>> step = co_await PinOrphans(
+        runner_, SelectList(), remaining.first(std::min(max_count, remaining.size())));
+    if (step) {
+      for (const PinOutcome outcome : *step) {
+        if (outcome == PinOutcome::kPinned) {
+          pinned_.push_back(orphans[outcomes.size()].inode);
+        }
+        outcomes.emplace_back(outcome);
+      }
+    } else if (IsDamage(step)) {
+      // The damage is in the list or in one orphan, so the rest go to another list, one by one.
+      list_index_ = (list_index_ + 1) % kPinListCount;
+      if (std::exchange(max_count, 1) == 1) {
+        outcomes.emplace_back();
+      }
+    } else {
+      outcomes.resize(orphans.size());
+    }
+  }
+  co_return outcomes;
+}
+
+Task<Status> OrphanPinner::UnpinClosedOrphans() {
+  // Bounds the processor time per heartbeat.
+  constexpr size_t kMaxCheckCount = 65536;
+  if (pinned_.empty()) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<BlockNumber> listed_files,
+                      co_await membership_.ReadOpenFiles());
+  std::vector<InodeBlock> closed;
+  for (size_t count = std::min(pinned_.size(), kMaxCheckCount); count > 0; --count) {
+    const InodeBlock inode = pinned_.front();
+    pinned_.pop_front();
+    // While the queue lists it, the reclaimer could take its new entry for the one whose round has
+    // ended.
+    if (is_open_(inode) || listed_files.contains(inode.block) || queue_.ContainsOrphan(inode)) {
+      pinned_.push_back(inode);
+    } else {
+      closed.push_back(inode);
+    }
+  }
+  is_unpinning_ = is_unpinning_ || !closed.empty();
+  // After damage, the inodes of that batch are unpinned one by one.
+  size_t single_count = 0;
+  for (std::span<const InodeBlock> remaining = closed; !remaining.empty();) {
+    const std::span<const InodeBlock> batch =
+        remaining.first(single_count > 0 ? 1 : std::min(kMaxUnpinCount, remaining.size()));
+    const Status status = co_await UnpinOrphans(runner_, queue_, batch);
+    if (!status && !IsDamage(status)) {
+      pinned_.insert(pinned_.end(), remaining.begin(), remaining.end());
+      co_return status;
+    }
+    if (!status && batch.size() > 1) {
+      single_count = batch.size();
+      continue;
+    }
+    if (!status) {
+      pinned_.push_back(batch.front());
+    }
+    single_count -= std::min<size_t>(single_count, 1);
+    remaining = remaining.subspan(batch.size());
+  }
+  co_return Status();
+}
+
+Task<Result<bool>> OrphanPinner::AdoptLists(SlotIndex slot) {
+  if (!abandoned_slots_.contains(slot)) {
+    CO_ASSIGN_OR_RETURN(const PinListSet lists, co_await FindUsedPinLists(runner_, slot));
+    if (lists.none()) {
+      co_return false;
+    }
+  }
+  co_return !abandoned_slots_[slot].has_value();
+}
+
+Task<> OrphanPinner::EmptyAbandonedLists() {
+  const Runtime& runtime = runner_.GetVolume().GetRuntime();
+  bool has_backlog = false;
+  for (auto entry = abandoned_slots_.begin(); entry != abandoned_slots_.end();) {
+    auto& [slot, retry_time] = *entry;
+    Result<bool> is_done = false;
+    if (!retry_time || runtime.Now() >= *retry_time) {
+      is_done = co_await EmptyLists(slot);
+      retry_time = IsDamage(is_done)
+                       ? std::optional(runtime.Now() + GetDamageRetryDelay(superblock_))
+                       : std::nullopt;
+      has_backlog = has_backlog || (is_done && !*is_done);
+    }
+    entry = is_done.value_or(false) ? abandoned_slots_.erase(entry) : std::next(entry);
+  }
+  is_unpinning_ = has_backlog;
+  awaits_reclaimer_ = awaits_reclaimer_ && has_backlog;
+}
+
+Task<Result<bool>> OrphanPinner::EmptyLists(SlotIndex slot) {
+  CO_ASSIGN_OR_RETURN(PinListSet lists, co_await FindUsedPinLists(runner_, slot));
+  if (slot == membership_.GetSlotIndex()) {
+    inherited_lists_ &= lists;
+    lists = inherited_lists_;
+  }
+  Result<bool> result = true;
+  for (uint32_t index = 0; index < kPinListCount; ++index) {
+    Result<bool> is_done = lists[index] ? co_await EmptyList(slot, index) : true;
+    if (IsDamage(is_done)) {
+      result = std::move(is_done);
+    } else if (!is_done.value_or(false)) {
+      co_return is_done;
+    } else if (slot == membership_.GetSlotIndex()) {
+      inherited_lists_.reset(index);
+    }
+  }
+  co_return result;
+}
+
+Task<Result<bool>> OrphanPinner::EmptyList(SlotIndex slot, uint32_t index) {
+  // A new owner of the slot continues the work.
+  while (slot == membership_.GetSlotIndex() ||
+         membership_.GetTable()[slot].value.state != SlotState::kLive) {
+    CO_ASSIGN_OR_RETURN(
+        const std::vector<InodeBlock> inodes,
+        co_await ReadPinList(runner_, GetPinListAddress(superblock_, slot, index), kMaxUnpinCount));
+    if (inodes.empty()) {
+      break;
+    }
+    CountBranch("orphans.abandoned_list_emptied");
+    is_unpinning_ = true;
+    if (std::ranges::any_of(inodes,
+                            [&](InodeBlock inode) { return queue_.ContainsOrphan(inode); })) {
+      awaits_reclaimer_ = true;
+      co_return false;
+    }
+    CO_RETURN_IF_ERROR(co_await UnpinOrphans(runner_, queue_, inodes));
+  }
+  co_return true;
+}
+
+}  // namespace diskbound

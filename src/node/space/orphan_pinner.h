@@ -1,0 +1,67 @@
+// Keeps open orphans out of the orphan queues, so that neither those nor the open lists limit them.
+#pragma once
+
+#include <deque>
+
+#include "node/membership/membership.h"
+#include "node/space/pin_list.h"
+
+namespace diskbound {
+
+// No reclaimer sees a pinned orphan. Once it is closed, or its pinner has left, it becomes a new
+// orphan again, and any other node that has it open protects it during the following round.
+class OrphanPinner {
+ public:
+  // `is_open` says whether this node has a handle on the inode.
+  OrphanPinner(TransactionRunner& runner, Membership& membership, OrphanQueueWriter& queue,
+               std::function<bool(InodeBlock)> is_open);
+
+  // Unpins closed orphans and empties abandoned lists until the channel is revoked.
+  Task<> Run();
+
+  // Pins the orphans of every queue that this node has open. The result takes the place of a list
+  // of its open files, and names what could not be pinned.
+  Task<Result<OpenFileReport>> PinOpenOrphans();
+
+  // `orphans` are in one queue record. Returns an outcome for each, or nothing after an error.
+  Task<std::vector<std::optional<PinOutcome>>> PinRecord(std::span<const QueuedOrphan> orphans);
+
+  // Schedules the lists of `slot`, which has no live owner, to be emptied. Returns whether that is
+  // expected to release orphans.
+  Task<Result<bool>> AdoptLists(SlotIndex slot);
+
+  // Whether orphans are on their way from a list to this node's queue.
+  [[nodiscard]] bool IsUnpinning() const { return is_unpinning_; }
+  // Whether an abandoned list waits for the reclaimer to notice that an orphan has left its queue.
+  [[nodiscard]] bool AwaitsReclaimer() const { return awaits_reclaimer_; }
+
+ private:
+  // Adds what must stay protected in the queue of `slot` to `report`.
+  Task<Status> PinQueue(SlotIndex slot, OpenFileReport& report);
+  RecordAddress SelectList();
+  Task<Status> UnpinClosedOrphans();
+  Task<> EmptyAbandonedLists();
+  // Both return whether nothing is left to do for `slot`.
+  Task<Result<bool>> EmptyLists(SlotIndex slot);
+  Task<Result<bool>> EmptyList(SlotIndex slot, uint32_t index);
+
+  TransactionRunner& runner_;
+  const Superblock& superblock_;
+  Membership& membership_;
+  OrphanQueueWriter& queue_;
+  std::function<bool(InodeBlock)> is_open_;
+  // Held while pinning, because all such transactions change the head of one list.
+  Semaphore mutex_;
+  // The orphans that this node has pinned, in the order of their next check. Each is open on some
+  // node, or was at its last check.
+  std::deque<InodeBlock> pinned_;
+  uint32_t list_index_ = 0;
+  // This slot's lists that may still have elements from an earlier owner.
+  PinListSet inherited_lists_;
+  // The slots whose lists are to be emptied, with the time of the next attempt after damage.
+  std::map<SlotIndex, std::optional<Instant>> abandoned_slots_;
+  bool is_unpinning_ = false;
+  bool awaits_reclaimer_ = false;
+};
+
+}  // namespace diskbound

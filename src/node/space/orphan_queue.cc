@@ -1,0 +1,242 @@
+#include "node/space/orphan_queue.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/coverage.h"
+#include "node/volume/backoff.h"
+
+namespace diskbound {
+namespace {
+
+// A background fold starts when the ledger has this many orphans.
+constexpr size_t kFoldThreshold = Journal::kMaxOrphanCount * 2 / 3;
+
+// Fills the queue's records in order from the one at `cursor`. The
+// owner of a slot keeps room for its whole ledger, unless records are damaged.
+Task<Result<std::vector<QueuedOrphan>>> AppendOrphans(const Superblock& superblock,
+                                                      Transaction& transaction, SlotIndex slot,
+                                                      uint32_t cursor,
+                                                      const std::vector<InodeBlock>& orphans,
+                                                      const std::set<uint32_t>& skipped_records) {
+  std::vector<QueuedOrphan> queued;
+  for (uint32_t step = 0; queued.size() < orphans.size(); ++step) {
+    const uint32_t record = (cursor + step) % superblock.orphan_record_count;
+    const RecordAddress address = superblock.GetOrphanQueueAddress(slot, record);
+    if (step == superblock.orphan_record_count) {
+      co_return MakeError(ErrorKind::kCorruption, "the orphan queue of slot {} is full", slot);
+    }
+    if (skipped_records.contains(record)) {
+      continue;
+    }
+    const Result<SnapshotPointer> loaded =
+        co_await transaction.Load(address, transaction.AllowsGuesses());
+    if (IsDamage(loaded)) {
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, loaded);
+    Result<OrphanQueue> queue = snapshot->Decode<OrphanQueue>();
+    if (!queue || queue->inodes.size() >= OrphanQueue::kCapacity) {
+      continue;
+    }
+    while (queue->inodes.size() < OrphanQueue::kCapacity && queued.size() < orphans.size()) {
+      queued.push_back({slot, record, queue->inodes.emplace_back(orphans[queued.size()])});
+    }
+    transaction.Write(address, *queue);
+  }
+  co_return queued;
+}
+
+// Runs a transaction that appends the orphans which `take_orphans` removes from their owner. If the
+// device refuses it, it is repeated without each of the records that it used in turn.
+Task<Result<std::vector<QueuedOrphan>>> RunAppend(
+    TransactionRunner& runner, SlotIndex slot, uint32_t cursor, std::set<uint32_t> skipped_records,
+    absl::FunctionRef<Task<Result<std::vector<InodeBlock>>>(Transaction&)> take_orphans) {
+  std::vector<QueuedOrphan> queued;
+  const auto append = [&](Transaction& transaction) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const std::vector<InodeBlock> orphans, co_await take_orphans(transaction));
+    CO_ASSIGN_OR_RETURN(
+        queued, co_await AppendOrphans(runner.GetVolume().GetSuperblock(), transaction, slot,
+                                       cursor, orphans, skipped_records));
+    co_return Status();
+  };
+  Status status = co_await runner.Run(append);
+  std::set<uint32_t> used_records;
+  for (const QueuedOrphan& orphan : queued) {
+    used_records.insert(orphan.record);
+  }
+  for (const uint32_t record : used_records) {
+    if (IsDamage(status)) {
+      CountBranch("orphans.queue_record_skipped");
+      skipped_records.insert(record);
+      status = co_await runner.Run(append);
+      skipped_records.erase(record);
+    }
+  }
+  CO_RETURN_IF_ERROR(status);
+  co_return queued;
+}
+
+}  // namespace
+
+Task<Result<OrphanQueueContents>> ScanOrphanQueue(TransactionRunner& runner, SlotIndex slot) {
+  const Superblock& superblock = runner.GetVolume().GetSuperblock();
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<SnapshotPointer> snapshots,
+      co_await runner.GetReader().ReadRange(superblock.GetOrphanQueueAddress(slot, 0),
+                                            superblock.orphan_record_count));
+  OrphanQueueContents contents;
+  for (uint32_t record = 0; record < snapshots.size(); ++record) {
+    const Result<OrphanQueue> queue = snapshots[record]->Decode<OrphanQueue>();
+    if (!queue) {
+      contents.damaged_records.insert(record);
+      continue;
+    }
+    for (const InodeBlock& inode : queue->inodes) {
+      contents.orphans.push_back({slot, record, inode});
+    }
+  }
+  co_return contents;
+}
+
+Task<Result<std::vector<QueuedOrphan>>> ReadOrphanQueue(TransactionRunner& runner, SlotIndex slot) {
+  CO_ASSIGN_OR_RETURN(OrphanQueueContents contents, co_await ScanOrphanQueue(runner, slot));
+  co_return std::move(contents.orphans);
+}
+
+Task<Status> AdoptOrphans(TransactionRunner& runner, SlotIndex slot, Incarnation owner,
+                          const Journal& journal) {
+  if (journal.orphans.empty()) {
+    co_return Status();
+  }
+  const Superblock& superblock = runner.GetVolume().GetSuperblock();
+  const RecordAddress address = superblock.GetAdoptionMarkerAddress(slot);
+  const auto take_orphans = [&](Transaction& transaction) -> Task<Result<std::vector<InodeBlock>>> {
+    CO_ASSIGN_OR_RETURN(const AdoptionMarker marker,
+                        co_await transaction.Read<AdoptionMarker>(address));
+    if (marker.incarnation >= owner) {
+      CountBranch("recovery.orphans_already_adopted");
+      co_return std::vector<InodeBlock>();
+    }
+    CountBranch("recovery.orphans_adopted");
+    transaction.Write(address, AdoptionMarker{owner});
+    co_return journal.orphans;
+  };
+  CO_RETURN_IF_ERROR(co_await RunAppend(
+      runner, slot, owner.GetValue() % superblock.orphan_record_count, {}, take_orphans));
+  co_return Status();
+}
+
+OrphanQueueWriter::OrphanQueueWriter(TransactionRunner& runner, SlotIndex slot,
+                                     OrphanQueueContents contents, std::function<void()> on_backlog)
+    : runner_(runner),
+      slot_(slot),
+      on_backlog_(std::move(on_backlog)),
+      queued_(std::move(contents.orphans)),
+      unread_records_(std::move(contents.damaged_records)),
+      mutex_(runner.GetVolume().GetRuntime(), 1),
+      room_freed_(runner.GetVolume().GetRuntime()) {
+  for (const QueuedOrphan& orphan : queued_) {
+    entries_.insert(orphan.inode);
+  }
+}
+
+Task<Status> OrphanQueueWriter::RereadDamagedRecords() {
+  if (unread_records_.empty()) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const OrphanQueueContents contents, co_await ScanOrphanQueue(runner_, slot_));
+  for (const QueuedOrphan& orphan : contents.orphans) {
+    if (unread_records_.contains(orphan.record)) {
+      queued_.push_back(orphan);
+      entries_.insert(orphan.inode);
+    }
+  }
+  std::erase_if(unread_records_,
+                [&](uint32_t record) { return !contents.damaged_records.contains(record); });
+  co_return Status();
+}
+
+std::vector<QueuedOrphan> OrphanQueueWriter::TakeQueued() {
+  // Later orphans go to another record, so that their folds do not collide with this reclamation.
+  cursor_ += queued_.empty() ? 0 : 1;
+  return std::exchange(queued_, {});
+}
+
+size_t OrphanQueueWriter::GetLedgerCount() const {
+  return runner_.GetJournal().GetJournal().orphans.size();
+}
+
+Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
+  const size_t count = transaction.GetLedger().orphans.size();
+  if (count == 0) {
+    co_return Status();
+  }
+  const Superblock& superblock = runner_.GetVolume().GetSuperblock();
+  const size_t capacity = superblock.orphan_record_count * OrphanQueue::kCapacity;
+  for (Backoff backoff(runner_.GetVolume());;) {
+    if (GetCount() - eligible_count_ > capacity / 2) {
+      on_backlog_();
+    }
+    const bool is_queue_full = GetCount() + reserved_count_ + count > capacity;
+    if (!is_queue_full && GetLedgerCount() + reserved_count_ + count <= Journal::kMaxOrphanCount) {
+      break;
+    }
+    CountBranch(is_queue_full ? "orphans.queue_full" : "orphans.ledger_full");
+    if (GetLedgerCount() > 0 && mutex_.IsAvailable()) {
+      // After damage the intact records may be full, and reclamation makes room in them.
+      if (const Status status = co_await Fold(); !IsDamage(status)) {
+        CO_RETURN_IF_ERROR(status);
+      } else {
+        CO_RETURN_IF_ERROR(co_await backoff.Wait());
+      }
+    } else if (runner_.GetChannel().IsRevoked()) {
+      co_return MakeError(ErrorKind::kRevoked);
+    } else if (backoff.GetElapsedTime() < superblock.lease_period) {
+      co_await room_freed_.WaitFor(superblock.GetHeartbeatInterval());
+    } else {
+      CO_RETURN_IF_ERROR(co_await backoff.Wait());
+    }
+  }
+  reserved_count_ += count;
+  transaction.OnEnd([this, orphans = transaction.GetLedger().orphans](Transaction::Ending ending) {
+    reserved_count_ -= orphans.size();
+    room_freed_.NotifyAll();
+    if (ending == Transaction::Ending::kCommitted) {
+      entries_.insert(orphans.begin(), orphans.end());
+      committed_.insert(committed_.end(), orphans.begin(), orphans.end());
+    }
+    if (GetLedgerCount() >= kFoldThreshold && mutex_.IsAvailable()) {
+      runner_.GetChannel().GetTasks().Spawn(FoldInBackground());
+    }
+  });
+  co_return Status();
+}
+
+Task<> OrphanQueueWriter::FoldInBackground() {
+  // A transaction that finds the ledger full folds it too, and reports the error.
+  if (mutex_.IsAvailable()) {
+    std::ignore = co_await Fold();
+  }
+}
+
+Task<Status> OrphanQueueWriter::Fold() {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  if (GetLedgerCount() == 0) {
+    co_return Status();
+  }
+  const absl::Cleanup notify_waiters = [&] { room_freed_.NotifyAll(); };
+  const auto take_orphans = [&](Transaction& transaction) -> Task<Result<std::vector<InodeBlock>>> {
+    // Otherwise group commit would delay the fold for unlinks that are waiting for it.
+    if (GetLedgerCount() + reserved_count_ >= kFoldThreshold) {
+      transaction.SetUrgent();
+    }
+    co_return transaction.GetLedger().folded_orphans = runner_.GetJournal().GetJournal().orphans;
+  };
+  CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> queued,
+                      co_await RunAppend(runner_, slot_, cursor_, unread_records_, take_orphans));
+  cursor_ = queued.back().record;
+  queued_.insert(queued_.end(), queued.begin(), queued.end());
+  co_return Status();
+}
+
+}  // namespace diskbound

@@ -1,0 +1,93 @@
+// The per-slot queue that owns inodes between their last unlink and their reclamation.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "node/transaction/transaction_runner.h"
+
+namespace diskbound {
+
+struct QueuedOrphan {
+  SlotIndex slot;
+  // The index of the OrphanQueue record.
+  uint32_t record = 0;
+  InodeBlock inode;
+};
+
+struct OrphanQueueContents {
+  std::vector<QueuedOrphan> orphans;
+  // The indexes of the records that are corrupt or unreadable.
+  std::set<uint32_t> damaged_records;
+};
+
+// A medium error can be transient, so work that damage has stopped is repeated after this delay.
+inline Duration GetDamageRetryDelay(const Superblock& superblock) {
+  return superblock.lease_period / 2;
+}
+
+// Reads a slot's whole queue.
+Task<Result<OrphanQueueContents>> ScanOrphanQueue(TransactionRunner& runner, SlotIndex slot);
+// Like ScanOrphanQueue, for a caller that ignores damaged records.
+Task<Result<std::vector<QueuedOrphan>>> ReadOrphanQueue(TransactionRunner& runner, SlotIndex slot);
+
+// Moves the orphans in the closed `journal` of `owner` to the queue of its slot, exactly once.
+Task<Status> AdoptOrphans(TransactionRunner& runner, SlotIndex slot, Incarnation owner,
+                          const Journal& journal);
+
+// The owner's side of a queue. New orphans enter the journal's ledger, and are folded into the
+// queue in batches.
+class OrphanQueueWriter {
+ public:
+  // `contents` is what the queue holds. `on_backlog` is called while entries that await a heartbeat
+  // round fill more than half of it.
+  OrphanQueueWriter(TransactionRunner& runner, SlotIndex slot, OrphanQueueContents contents,
+                    std::function<void()> on_backlog);
+
+  // Waits until the ledger and the queue have room for the orphans of `transaction`.
+  Task<Status> PrepareCommit(Transaction& transaction);
+  // Empties the ledger into the queue.
+  Task<Status> Fold();
+  // Adds the entries of the records that were damaged at first and are readable now.
+  Task<Status> RereadDamagedRecords();
+
+  // Returns the entries that have reached the queue since the last call.
+  std::vector<QueuedOrphan> TakeQueued();
+  // Returns the orphans that have been committed since the last call.
+  std::vector<InodeBlock> TakeCommitted() { return std::exchange(committed_, {}); }
+  // Reports that the round of an entry has ended, which makes it eligible for reclamation.
+  void MarkEligible() { ++eligible_count_; }
+  // Reports that an eligible entry has left the queue.
+  void Remove(InodeBlock inode) {
+    entries_.extract(inode);
+    --eligible_count_;
+    room_freed_.NotifyAll();
+  }
+  // The entries of the ledger and the queue.
+  [[nodiscard]] size_t GetCount() const { return entries_.size(); }
+  [[nodiscard]] bool ContainsOrphan(InodeBlock inode) const { return entries_.contains(inode); }
+
+ private:
+  [[nodiscard]] size_t GetLedgerCount() const;
+  Task<> FoldInBackground();
+
+  TransactionRunner& runner_;
+  const SlotIndex slot_;
+  std::function<void()> on_backlog_;
+  // The queue's capacity bounds these three.
+  std::vector<QueuedOrphan> queued_;
+  std::vector<InodeBlock> committed_;
+  absl::btree_multiset<InodeBlock> entries_;
+  // Records whose entries are unknown, and which therefore get no new ones.
+  std::set<uint32_t> unread_records_;
+  size_t eligible_count_ = 0;
+  // Orphans of transactions that are committing.
+  size_t reserved_count_ = 0;
+  // The queue record that the next fold tries first.
+  uint32_t cursor_ = 0;
+  // Held during a fold.
+  Semaphore mutex_;
+  // Notified when the ledger or the queue may have room again.
+  WaitQueue room_freed_;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,195 @@
+#include "node/space/orphan_release.h"
+
+#include <sys/stat.h>
+
+#include "base/concurrency.h"
+#include "base/coverage.h"
+#include "format/slot_area.h"
+#include "node/membership/slot_table.h"
+#include "node/space/bitmap.h"
+#include "node/volume/immutable_block.h"
+
+namespace diskbound {
+namespace {
+
+constexpr size_t kMaxInodeCount = 20;
+// Peers contend only for groups that are freed in part, and one conflict undoes every intent. Each
+// further attempt touches fewer, so that it gets through on a busy bitmap.
+constexpr std::array<size_t, 4> kMaxSharedGroupCounts = {16, 4, 2, 1};
+// Beyond this many, no further inode is started: a conflict would undo the inodes' intents too.
+constexpr size_t kMaxBatchGroupCount = 4;
+constexpr size_t kMaxGroupCount = 32;
+constexpr size_t kMaxTreeHeight = 14;
+
+class Release {
+ public:
+  Release(TransactionRunner& runner, Transaction& transaction)
+      : runner_(runner),
+        transaction_(transaction),
+        max_shared_count_(kMaxSharedGroupCounts[std::min<size_t>(
+            transaction.GetAttempt(), kMaxSharedGroupCounts.size() - 1)]) {}
+
+  Task<Result<size_t>> Run(std::span<const QueuedOrphan> orphans,
+                           std::optional<Incarnation> last_owner) {
+    const RecordAddress queue_address =
+        GetSuperblock().GetOrphanQueueAddress(orphans.front().slot, orphans.front().record);
+    CO_ASSIGN_OR_RETURN(OrphanQueue queue, co_await transaction_.Read<OrphanQueue>(queue_address));
+    if (last_owner) {
+      // A later owner may have queued one of the blocks again, and that entry has had no round.
+      CO_ASSIGN_OR_RETURN(const SlotEntry slot,
+                          co_await ReadSlot(runner_.GetVolume(), orphans.front().slot));
+      if (slot.value.incarnation != *last_owner) {
+        co_return orphans.size();
+      }
+    }
+    const size_t max_batch_count = std::min(max_shared_count_, kMaxBatchGroupCount);
+    // The inodes beyond the limit on groups would be read in vain.
+    std::vector<InodeBlock> queued;
+    std::set<uint64_t> groups;
+    for (size_t index = 0; index < orphans.size(); ++index) {
+      groups.insert(GetSuperblock().GetGroup(orphans[index].inode.block));
+      if (groups.size() > max_batch_count + 1) {
+        orphans = orphans.first(index);
+      } else if (std::ranges::count(queue.inodes, orphans[index].inode) > 0) {
+        queued.push_back(orphans[index].inode);
+      }
+    }
+    std::map<InodeBlock, SnapshotPointer> inodes;
+    CO_RETURN_IF_ERROR(
+        co_await ForEachConcurrently(queued, kMaxInodeCount, [&](InodeBlock inode) -> Task<Status> {
+          CO_ASSIGN_OR_RETURN(inodes[inode], co_await ReadInode(inode));
+          co_return Status();
+        }));
+    size_t freed_count = 0;
+    for (const QueuedOrphan& orphan : orphans) {
+      if (inodes.contains(orphan.inode)) {
+        if (IsFull(max_batch_count)) {
+          break;
+        }
+        CO_ASSIGN_OR_RETURN(const bool is_freed, co_await FreeInode(inodes[orphan.inode]));
+        std::erase_if(queue.inodes,
+                      [&](const InodeBlock& inode) { return is_freed && inode == orphan.inode; });
+        // Also after a partial step: the queue entry is what makes the inode this orphan.
+        transaction_.Write(queue_address, queue);
+        if (!is_freed) {
+          break;
+        }
+      }
+      ++freed_count;
+    }
+    CO_RETURN_IF_ERROR(co_await FreeUsedBlocks(runner_, transaction_, std::move(masks_)));
+    co_return freed_count;
+  }
+
+ private:
+  [[nodiscard]] const Superblock& GetSuperblock() const {
+    return runner_.GetVolume().GetSuperblock();
+  }
+  [[nodiscard]] bool IsFull(size_t max_shared_count) const {
+    const size_t shared_count =
+        std::ranges::count_if(masks_, [](const auto& pair) { return !pair.second.all(); });
+    return shared_count > max_shared_count || masks_.size() >= kMaxGroupCount;
+  }
+  Status Free(BlockNumber block, uint64_t count) {
+    return AddBlocks(GetSuperblock(), block, count, masks_);
+  }
+
+  // The queue owns the block, so the record in it is the orphan's, whatever its allocation id.
+  Task<Result<SnapshotPointer>> ReadInode(InodeBlock inode) {
+    CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot, co_await runner_.GetReader().ReadAnyAllocation(
+                                                      GetFirstSector(inode.block)));
+    co_return co_await runner_.Decide(std::move(snapshot));
+  }
+
+  // Returns whether the whole inode has been freed.
+  Task<Result<bool>> FreeInode(const SnapshotPointer& snapshot) {
+    const RecordAddress address = transaction_.Add(snapshot, false)->address;
+    const InodeId id = {GetContainingBlock(address.sector), address.allocation_id};
+    std::optional<Inode> inode = DecodeBody<Inode>(snapshot->body);
+    if (!inode || inode->link_count != 0 || IsPinned(*inode)) {
+      co_return MakeError(ErrorKind::kCorruption, "sector {} holds no orphan", address.sector);
+    }
+    CO_ASSIGN_OR_RETURN(const bool is_empty,
+                        co_await FreeEntries(inode->extents, inode->reclaim_cursor, 0));
+    if (!is_empty) {
+      CountBranch("reclaimer.orphan_freed_in_part");
+      transaction_.Write(address, *inode);
+      co_return false;
+    }
+    for (const Attachment& attachment : {inode->extended_attributes, inode->file_locks}) {
+      if (attachment.block != kNoBlock) {
+        CO_RETURN_IF_ERROR(Free(attachment.block, 1));
+      }
+    }
+    // rmdir has already turned the root bucket into a tombstone.
+    if (S_ISDIR(inode->mode)) {
+      CO_RETURN_IF_ERROR(
+          co_await transaction_.Read<DirectoryState>(id.GetAddress(kDirectoryStateIndex)));
+      transaction_.Write(id.GetAddress(kDirectoryStateIndex), Tombstone());
+    }
+    transaction_.Write(address, Tombstone());
+    --transaction_.GetLedger().usage.inode_count;
+    CO_RETURN_IF_ERROR(Free(id.block, 1));
+    co_return true;
+  }
+
+  // Frees `entries` from `cursor[depth]` on, advancing the cursor. Returns whether it reached the
+  // end.
+  Task<Result<bool>> FreeEntries(const std::vector<Extent>& entries, std::vector<uint8_t>& cursor,
+                                 size_t depth) {
+    if (depth > kMaxTreeHeight) {
+      co_return MakeError(ErrorKind::kCorruption, "an extent tree is higher than {} levels",
+                          kMaxTreeHeight);
+    }
+    cursor.resize(std::max(cursor.size(), depth + 1));
+    for (; cursor[depth] < entries.size(); ++cursor[depth]) {
+      const Extent& entry = entries[cursor[depth]];
+      // Blocks of a group that is written anyway cost nothing.
+      if (IsFull(max_shared_count_) &&
+          !(entry.height == 0 && masks_.contains(GetSuperblock().GetGroup(entry.block)))) {
+        co_return false;
+      }
+      if (entry.height > 0) {
+        CO_ASSIGN_OR_RETURN(const ExtentNode node,
+                            co_await ReadImmutableBlock<ExtentNode>(runner_.GetVolume(),
+                                                                    entry.block, entry.checksum));
+        CO_ASSIGN_OR_RETURN(const bool is_empty,
+                            co_await FreeEntries(node.entries, cursor, depth + 1));
+        if (!is_empty) {
+          co_return false;
+        }
+        cursor.resize(depth + 1);
+      }
+      CO_RETURN_IF_ERROR(Free(entry.block, entry.block_count));
+    }
+    co_return true;
+  }
+
+  TransactionRunner& runner_;
+  Transaction& transaction_;
+  const size_t max_shared_count_;
+  GroupMasks masks_;
+};
+
+}  // namespace
+
+Task<Result<size_t>> ReleaseOrphans(TransactionRunner& runner,
+                                    std::span<const QueuedOrphan> orphans,
+                                    std::optional<Incarnation> last_owner) {
+  size_t freed_count = 0;
+  const Status status = co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
+    Release release(runner, transaction);
+    CO_ASSIGN_OR_RETURN(
+        freed_count,
+        co_await release.Run(orphans.first(std::min(orphans.size(), kMaxInodeCount)), last_owner));
+    co_return Status();
+  });
+  // The records that led to a mismatch were still in place afterwards, so it is damage.
+  if (HasErrorKind(status, ErrorKind::kChecksumMismatch) || HasErrorCode(status, ESTALE)) {
+    co_return MakeError(ErrorKind::kCorruption, "{}", status.error().ToString());
+  }
+  CO_RETURN_IF_ERROR(status);
+  co_return freed_count;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,228 @@
+#include "node/space/pin_list.h"
+
+#include "base/concurrency.h"
+#include "base/coverage.h"
+
+namespace diskbound {
+namespace {
+
+// Edits lists within one attempt of a transaction.
+class PinListEditor {
+ public:
+  PinListEditor(TransactionRunner& runner, Transaction& transaction)
+      : runner_(runner), transaction_(transaction) {}
+
+  // Adds the records in `sectors` to the transaction, concurrently. Ignores sector 0. The other
+  // methods require the records that they name, and the neighbors of those, to be loaded.
+  Task<Status> LoadRecords(std::set<SectorNumber> sectors) {
+    std::erase_if(sectors, [&](SectorNumber sector) {
+      return sector == SectorNumber(0) || loaded_.contains(sector);
+    });
+    co_return co_await ForEachConcurrently(sectors, 64, [&](SectorNumber sector) -> Task<Status> {
+      CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot,
+                          co_await runner_.GetReader().ReadAnyAllocation(sector));
+      CO_ASSIGN_OR_RETURN(snapshot, co_await runner_.Decide(std::move(snapshot)));
+      loaded_[sector] = transaction_.Add(std::move(snapshot), false);
+      co_return Status();
+    });
+  }
+
+  // Returns nothing unless `sector` holds a pinned inode.
+  std::optional<PinLinks> GetLinks(SectorNumber sector) {
+    const std::optional<Inode> inode = DecodeRecord<Inode>(sector);
+    return inode && IsPinned(*inode) ? std::optional(PinLinks::Load(*inode)) : std::nullopt;
+  }
+
+  // `sector` holds a PinList or a pinned inode.
+  Result<BlockNumber> GetNextBlock(SectorNumber sector) {
+    if (const std::optional<PinList> list = DecodeRecord<PinList>(sector)) {
+      return list->first_block;
+    }
+    const std::optional<PinLinks> links = GetLinks(sector);
+    return links ? Result<BlockNumber>(links->next_block) : MakeLinkError(sector);
+  }
+
+  // Returns false, without a change, if the orphan in `block` is no regular file.
+  Result<bool> PushFront(SectorNumber list_sector, BlockNumber block) {
+    const SectorNumber sector = GetFirstSector(block);
+    const std::optional<Inode> inode = DecodeRecord<Inode>(sector);
+    if (!inode || inode->link_count != 0 || IsPinned(*inode)) {
+      return MakeError(ErrorKind::kCorruption, "sector {} holds no queued orphan", sector);
+    }
+    if (!S_ISREG(inode->mode)) {
+      return false;
+    }
+    ASSIGN_OR_RETURN(const BlockNumber next_block, GetNextBlock(list_sector));
+    RETURN_IF_ERROR(ReplacePreviousSector(next_block, list_sector, sector));
+    SetLinks(sector, {.previous_sector = list_sector, .next_block = next_block});
+    transaction_.Write({list_sector}, PinList{block});
+    return true;
+  }
+
+  Status RemoveElement(BlockNumber block, PinLinks links) {
+    const SectorNumber sector = GetFirstSector(block);
+    if (GetNextBlock(links.previous_sector).value_or(kNoBlock) != block) {
+      return MakeLinkError(sector);
+    }
+    RETURN_IF_ERROR(ReplacePreviousSector(links.next_block, sector, links.previous_sector));
+    if (const std::optional<PinLinks> previous = GetLinks(links.previous_sector)) {
+      SetLinks(links.previous_sector, {previous->previous_sector, links.next_block});
+    } else {
+      transaction_.Write({links.previous_sector}, PinList{links.next_block});
+    }
+    SetLinks(sector, {});
+    return {};
+  }
+
+ private:
+  static tl::unexpected<Error> MakeLinkError(SectorNumber sector) {
+    return MakeError(ErrorKind::kCorruption, "a pin list is broken at sector {}", sector);
+  }
+
+  // Includes the transaction's changes.
+  template <typename Body>
+  std::optional<Body> DecodeRecord(SectorNumber sector) {
+    return DecodeBody<Body>(transaction_.Add(loaded_.at(sector), false)->body);
+  }
+
+  void SetLinks(SectorNumber sector, PinLinks links) {
+    Inode inode = DecodeRecord<Inode>(sector).value();
+    links.Store(inode);
+    transaction_.Write(loaded_.at(sector)->address, inode);
+  }
+
+  Status ReplacePreviousSector(BlockNumber block, SectorNumber expected_sector,
+                               SectorNumber new_sector) {
+    if (block == kNoBlock) {
+      return {};
+    }
+    const SectorNumber sector = GetFirstSector(block);
+    const std::optional<PinLinks> links = GetLinks(sector);
+    if (!links || links->previous_sector != expected_sector) {
+      return MakeLinkError(sector);
+    }
+    SetLinks(sector, {.previous_sector = new_sector, .next_block = links->next_block});
+    return {};
+  }
+
+  TransactionRunner& runner_;
+  Transaction& transaction_;
+  std::map<SectorNumber, SnapshotPointer> loaded_;
+};
+
+// A transaction can only change a sector that holds a record.
+Task<Status> CreatePinList(TransactionRunner& runner, RecordAddress address) {
+  if (const SnapshotPointer known = runner.GetReader().Guess(address);
+      known && known->Is<PinList>()) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await runner.GetReader().Read(address));
+  if (snapshot->image == Sector()) {
+    CO_RETURN_IF_ERROR(co_await runner.Overwrite(*snapshot, EncodeBody(PinList())));
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<PinListSet>> FindUsedPinLists(TransactionRunner& runner, SlotIndex slot) {
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<SnapshotPointer> snapshots,
+      co_await runner.GetReader().ReadRange(
+          GetPinListAddress(runner.GetVolume().GetSuperblock(), slot, 0), kPinListCount));
+  PinListSet used_lists;
+  for (uint32_t index = 0; index < kPinListCount; ++index) {
+    if (snapshots[index]->is_unreadable || snapshots[index]->image != Sector()) {
+      const Result<PinList> list = snapshots[index]->Decode<PinList>();
+      used_lists[index] = !list || list->first_block != kNoBlock;
+    }
+  }
+  co_return used_lists;
+}
+
+Task<Result<std::vector<InodeBlock>>> ReadPinList(TransactionRunner& runner, RecordAddress address,
+                                                  size_t max_count) {
+  std::vector<InodeBlock> inodes;
+  CO_RETURN_IF_ERROR(co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
+    PinListEditor editor(runner, transaction);
+    inodes.clear();
+    CO_RETURN_IF_ERROR(co_await editor.LoadRecords({address.sector}));
+    CO_ASSIGN_OR_RETURN(BlockNumber block, editor.GetNextBlock(address.sector));
+    while (block != kNoBlock && inodes.size() < max_count) {
+      inodes.push_back({block});
+      CO_RETURN_IF_ERROR(co_await editor.LoadRecords({GetFirstSector(block)}));
+      CO_ASSIGN_OR_RETURN(block, editor.GetNextBlock(GetFirstSector(block)));
+    }
+    co_return Status();
+  }));
+  co_return inodes;
+}
+
+Task<Result<std::vector<PinOutcome>>> PinOrphans(TransactionRunner& runner, RecordAddress address,
+                                                 std::span<const QueuedOrphan> orphans) {
+  CO_RETURN_IF_ERROR(co_await CreatePinList(runner, address));
+  const RecordAddress queue_address = runner.GetVolume().GetSuperblock().GetOrphanQueueAddress(
+      orphans.front().slot, orphans.front().record);
+  std::vector<PinOutcome> outcomes;
+  CO_RETURN_IF_ERROR(co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
+    // Commits to the open files conflict with this one, so each attempt touches fewer of them.
+    if (transaction.GetAttempt() > 0) {
+      orphans = orphans.first((orphans.size() + 1) / 2);
+    }
+    CO_RETURN_IF_ERROR(co_await transaction.Load(queue_address, false));
+    CO_ASSIGN_OR_RETURN(OrphanQueue queue, co_await transaction.Read<OrphanQueue>(queue_address));
+    std::set<SectorNumber> sectors = {address.sector};
+    for (const QueuedOrphan& orphan : orphans) {
+      sectors.insert(GetFirstSector(orphan.inode.block));
+    }
+    PinListEditor editor(runner, transaction);
+    CO_RETURN_IF_ERROR(co_await editor.LoadRecords(std::move(sectors)));
+    CO_ASSIGN_OR_RETURN(const BlockNumber first_block, editor.GetNextBlock(address.sector));
+    CO_RETURN_IF_ERROR(co_await editor.LoadRecords({GetFirstSector(first_block)}));
+    outcomes.clear();
+    for (const QueuedOrphan& orphan : orphans) {
+      if (std::ranges::count(queue.inodes, orphan.inode) == 0) {
+        outcomes.push_back(PinOutcome::kAbsent);
+        continue;
+      }
+      CO_ASSIGN_OR_RETURN(const bool is_pinned,
+                          editor.PushFront(address.sector, orphan.inode.block));
+      outcomes.push_back(is_pinned ? PinOutcome::kPinned : PinOutcome::kNotRegular);
+      if (is_pinned) {
+        CountBranch("orphans.pinned");
+        std::erase(queue.inodes, orphan.inode);
+        transaction.Write(queue_address, queue);
+      }
+    }
+    co_return Status();
+  }));
+  co_return outcomes;
+}
+
+Task<Status> UnpinOrphans(TransactionRunner& runner, OrphanQueueWriter& queue,
+                          std::span<const InodeBlock> inodes) {
+  co_return co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
+    PinListEditor editor(runner, transaction);
+    std::set<SectorNumber> sectors;
+    for (const InodeBlock& inode : inodes) {
+      sectors.insert(GetFirstSector(inode.block));
+    }
+    CO_RETURN_IF_ERROR(co_await editor.LoadRecords(sectors));
+    std::set<SectorNumber> neighbors;
+    for (const SectorNumber sector : sectors) {
+      const PinLinks links = editor.GetLinks(sector).value_or(PinLinks());
+      neighbors.insert({links.previous_sector, GetFirstSector(links.next_block)});
+    }
+    CO_RETURN_IF_ERROR(co_await editor.LoadRecords(std::move(neighbors)));
+    for (const InodeBlock& inode : inodes) {
+      if (const std::optional<PinLinks> links = editor.GetLinks(GetFirstSector(inode.block))) {
+        CountBranch("orphans.unpinned");
+        CO_RETURN_IF_ERROR(editor.RemoveElement(inode.block, *links));
+        transaction.GetLedger().orphans.push_back(inode);
+      }
+    }
+    co_return co_await queue.PrepareCommit(transaction);
+  });
+}
+
+}  // namespace diskbound

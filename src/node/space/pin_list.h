@@ -1,0 +1,40 @@
+// The transactions that move orphans between an orphan queue and a PinList.
+#pragma once
+
+#include <bitset>
+
+#include "format/slot_area.h"
+#include "node/space/orphan_queue.h"
+
+namespace diskbound {
+
+using PinListSet = std::bitset<kPinListCount>;
+
+// Returns the lists of `slot` that have an element or are damaged.
+Task<Result<PinListSet>> FindUsedPinLists(TransactionRunner& runner, SlotIndex slot);
+
+// Returns up to `max_count` elements from the front of the list at `address`.
+Task<Result<std::vector<InodeBlock>>> ReadPinList(TransactionRunner& runner, RecordAddress address,
+                                                  size_t max_count);
+
+enum class PinOutcome : uint8_t {
+  kPinned,
+  // The queue record no longer lists the orphan.
+  kAbsent,
+  // The orphan is no regular file, so no handle is open on it. It stays in the queue.
+  kNotRegular,
+};
+
+// Runs one transaction that moves a non-empty prefix of `orphans`, which are in one queue record,
+// to the list at `address`. Returns the outcomes for that prefix. It allocates nothing.
+Task<Result<std::vector<PinOutcome>>> PinOrphans(TransactionRunner& runner, RecordAddress address,
+                                                 std::span<const QueuedOrphan> orphans);
+
+inline constexpr size_t kMaxUnpinCount = Journal::kMaxOrphanCount * 2 / 3;
+
+// Moves those of at most kMaxUnpinCount `inodes` that are in any list to this node's ledger. That
+// is safe at any time, because they then wait for a heartbeat round like new orphans.
+Task<Status> UnpinOrphans(TransactionRunner& runner, OrphanQueueWriter& queue,
+                          std::span<const InodeBlock> inodes);
+
+}  // namespace diskbound

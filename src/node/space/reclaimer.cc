@@ -1,0 +1,291 @@
+#include "node/space/reclaimer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/concurrency.h"
+#include "base/coverage.h"
+#include "format/inode_records.h"
+#include "node/space/orphan_release.h"
+
+namespace diskbound {
+namespace {
+
+// Below this much free space, a few seconds' worth of orphans can be a large part of it.
+constexpr uint64_t kAmpleBlockCount = (uint64_t{64} << 30) / kBlockSize;
+
+// Releases in flight conflict on groups, so a sweep runs one at a time unless it has a backlog. The
+// maximum is reached before a queue of the default size is full. See journal/mass-removal.md.
+constexpr size_t kOrphansPerWorker = 2048;
+constexpr size_t kMaxConcurrency = 8;
+
+}  // namespace
+
+Task<> Reclaimer::Run() {
+  std::vector<Task<>> loops;
+  loops.push_back(RunCollector());
+  loops.push_back(RunSweeper());
+  return WhenAll(std::move(loops));
+}
+
+size_t Reclaimer::GetBacklog() const {
+  const size_t damaged_count =
+      std::ranges::count(damaged_, membership_.GetSlotIndex(), &QueuedOrphan::slot);
+  return queue_.GetCount() - std::min(queue_.GetCount(), open_count_ + damaged_count) +
+         (pinner_.IsUnpinning() ? 1 : 0);
+}
+
+// Errors in both loops are transient or have been logged, and the step is repeated after the next
+// heartbeat.
+Task<> Reclaimer::RunCollector() {
+  // An orphan waits about five heartbeats. It may hold a quarter of the free space meanwhile.
+  constexpr uint64_t kPressureFactor = 5 * 4;
+  // Small orphans share a fold and a release, even if heartbeats are fast.
+  constexpr uint64_t kFoldFactor = 16;
+  Runtime& runtime = runner_.GetVolume().GetRuntime();
+  const Duration interval = runner_.GetVolume().GetSuperblock().GetHeartbeatInterval();
+  Instant fold_time{};
+  Instant retry_time{};
+  // The blocks of the orphans since `fold_time`.
+  uint64_t block_count = 0;
+  while (!runner_.GetChannel().IsRevoked()) {
+    block_count += co_await EstimateBlockCount(queue_.TakeCommitted());
+    if (block_count * kPressureFactor > GetFreeShare()) {
+      membership_.SignalPressure();
+    }
+    if (block_count * kFoldFactor >= GetFreeShare() ||
+        runtime.Now() - fold_time >= interval * 9 / 10) {
+      fold_time = runtime.Now();
+      block_count = 0;
+      std::ignore = co_await queue_.Fold();
+    }
+    const bool retries_damage = runtime.Now() >= retry_time;
+    if (retries_damage) {
+      retry_time = runtime.Now() + GetDamageRetryDelay(runner_.GetVolume().GetSuperblock());
+      eligible_.insert(eligible_.end(), damaged_.begin(), damaged_.end());
+      damaged_.clear();
+      std::ignore = co_await queue_.RereadDamagedRecords();
+    }
+    std::vector<QueuedOrphan> orphans = queue_.TakeQueued();
+    co_await CollectForeignQueues(orphans, retries_damage);
+    std::optional<Membership::Round> round = co_await membership_.StartRound();
+    if (round && !orphans.empty()) {
+      batches_.push_back({std::move(*round), std::move(orphans)});
+    }
+    // A long sweep must not make the queue look as if it were waiting for heartbeats.
+    CollectEligibleBatches();
+  }
+}
+
+Task<uint64_t> Reclaimer::EstimateBlockCount(std::vector<InodeBlock> orphans) {
+  constexpr size_t kMaxSampleSize = 32;
+  const size_t orphan_count = orphans.size();
+  if (orphan_count == 0 || allocator_.GetSummary().available_block_count >=
+                               std::min(kAmpleBlockCount, allocator_.GetCapacity() / 4)) {
+    co_return 0;
+  }
+  orphans.resize(std::min(orphan_count, kMaxSampleSize));
+  uint64_t block_count = 0;
+  std::ignore =
+      co_await ForEachConcurrently(orphans, kMaxSampleSize, [&](InodeBlock orphan) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(
+            const SnapshotPointer snapshot,
+            co_await runner_.GetReader().ReadAnyAllocation(GetFirstSector(orphan.block)));
+        if (const std::optional<Inode> inode = DecodeBody<Inode>(snapshot->body)) {
+          // An orphan with mode 0 holds a large part of a file, and has no block count.
+          block_count += 1 + (inode->mode == 0 ? kAmpleBlockCount
+                                               : std::min(inode->block_count, kAmpleBlockCount));
+        }
+        co_return Status();
+      });
+  co_return (block_count * orphan_count) / orphans.size();
+}
+
+uint64_t Reclaimer::GetFreeShare() const {
+  const SpaceSummary summary = allocator_.GetSummary();
+  return (summary.available_block_count -
+          std::min(summary.available_block_count, summary.window_block_count)) /
+         membership_.GetLiveCount();
+}
+
+Task<> Reclaimer::RunSweeper() {
+  while (co_await membership_.WaitForHeartbeat()) {
+    std::ignore = co_await Sweep();
+  }
+}
+
+Task<> Reclaimer::CollectForeignQueues(std::vector<QueuedOrphan>& orphans, bool retries_damage) {
+  for (const SlotIndex index : membership_.GetTable().GetIndexes()) {
+    const Slot& slot = membership_.GetTable()[index].value;
+    const bool is_assigned = slot.orphan_count > 0 &&
+                             index.GetValue() % membership_.GetLiveCount() == membership_.GetRank();
+    if ((is_assigned || (retries_damage && damaged_slots_.contains(index))) &&
+        slot.state != SlotState::kLive && slot.state != SlotState::kRecovering &&
+        index != membership_.GetSlotIndex() && !foreign_queues_.contains(index)) {
+      std::ignore = co_await CollectForeignQueue(index, orphans);
+    }
+  }
+}
+
+Task<Status> Reclaimer::CollectForeignQueue(SlotIndex index, std::vector<QueuedOrphan>& orphans) {
+  const SlotEntry slot = membership_.GetTable()[index];
+  CO_ASSIGN_OR_RETURN(const OrphanQueueContents contents, co_await ScanOrphanQueue(runner_, index));
+  CO_ASSIGN_OR_RETURN(const bool has_pinned_orphans, co_await pinner_.AdoptLists(index));
+  if (!contents.damaged_records.empty()) {
+    damaged_slots_.insert(index);
+  }
+  // Nodes that pin read the queue only if the slot counts an orphan, so that precedes the round.
+  if (const size_t count = contents.orphans.size() + (has_pinned_orphans ? 1 : 0);
+      count != slot.value.orphan_count) {
+    Slot updated = slot.value;
+    updated.orphan_count = count;
+    const bool was_counted = slot.value.orphan_count > 0;
+    SlotEntry current = slot;
+    const Result<bool> is_replaced =
+        co_await ReplaceSlot(runner_.GetChannel(), index, current, std::move(updated));
+    if (!was_counted && (!is_replaced.value_or(false) || current.is_backup != slot.is_backup)) {
+      co_return Status();
+    }
+  }
+  if (contents.damaged_records.empty()) {
+    damaged_slots_.erase(index);
+  }
+  if (!contents.orphans.empty()) {
+    CountBranch("reclaimer.foreign_queue_collected");
+    foreign_queues_[index] = {slot.value.incarnation, contents.orphans.size()};
+    orphans.insert(orphans.end(), contents.orphans.begin(), contents.orphans.end());
+  }
+  co_return Status();
+}
+
+void Reclaimer::CollectEligibleBatches() {
+  // A silent node keeps its open files until it is taken over, unless space has run out.
+  const bool skips_silent_nodes = membership_.IsUnderPressure();
+  while (!batches_.empty() && membership_.HasEnded(batches_.front().round, skips_silent_nodes)) {
+    for (const QueuedOrphan& orphan : batches_.front().orphans) {
+      eligible_.push_back(orphan);
+      if (orphan.slot == membership_.GetSlotIndex()) {
+        queue_.MarkEligible();
+      }
+    }
+    batches_.pop_front();
+  }
+}
+
+Task<Status> Reclaimer::Sweep() {
+  CollectEligibleBatches();
+  if (eligible_.empty()) {
+    open_count_ = 0;
+    co_return Status();
+  }
+  // The collector appends orphans during the read, and `open_files` may predate their round.
+  const size_t eligible_count = eligible_.size();
+  CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<BlockNumber> open_files,
+                      co_await membership_.ReadOpenFiles());
+  const std::vector<QueuedOrphan> orphans(eligible_.begin(), eligible_.begin() + eligible_count);
+  eligible_.erase(eligible_.begin(), eligible_.begin() + eligible_count);
+  const size_t concurrency = std::min(kMaxConcurrency, 1 + eligible_count / kOrphansPerWorker);
+  const Superblock& superblock = runner_.GetVolume().GetSuperblock();
+  OrphansByRecord records;
+  OrphansByRecord open_records;
+  open_count_ = 0;
+  for (const QueuedOrphan& orphan : orphans) {
+    const InodeBlock marker =
+        MakeHeldQueueMarker(superblock.GetOrphanQueueAddress(orphan.slot, orphan.record));
+    if (open_files.contains(orphan.inode.block) || open_files.contains(marker.block)) {
+      CountBranch("reclaimer.orphan_still_open");
+      if (orphan.slot == membership_.GetSlotIndex()) {
+        ++open_count_;
+        open_records[{orphan.slot, orphan.record}].push_back(orphan);
+      } else {
+        // The collector reads that queue again, and so also finds what a later owner has added.
+        ForgetOrphan(orphan);
+      }
+    } else {
+      records[{orphan.slot, orphan.record}].push_back(orphan);
+    }
+  }
+  co_await RetainOpenOrphans(open_records);
+  co_return co_await ForEachConcurrently(records, concurrency, [&](auto& pair) -> Task<Status> {
+    co_await FreeRecord(std::move(pair.second), concurrency == 1);
+    co_return Status();
+  });
+}
+
+Task<> Reclaimer::RetainOpenOrphans(const OrphansByRecord& records) {
+  const size_t capacity =
+      runner_.GetVolume().GetSuperblock().orphan_record_count * OrphanQueue::kCapacity;
+  const bool should_pin = open_count_ > capacity / 4 || pinner_.AwaitsReclaimer();
+  for (const auto& [address, orphans] : records) {
+    std::vector<std::optional<PinOutcome>> outcomes(orphans.size());
+    if (should_pin) {
+      outcomes = co_await pinner_.PinRecord(orphans);
+    }
+    for (size_t index = 0; index < orphans.size(); ++index) {
+      if (outcomes[index] == PinOutcome::kPinned || outcomes[index] == PinOutcome::kAbsent) {
+        --open_count_;
+        ForgetOrphan(orphans[index]);
+      } else {
+        eligible_.push_back(orphans[index]);
+      }
+    }
+  }
+}
+
+// After a silent node has held up a round, all nodes free their orphans at the same time, and would
+// saturate the LUN's compare-and-writes. If each of N nodes pauses for N / kClusterConcurrency
+// times the duration of its release, fewer than about kClusterConcurrency releases are in flight.
+Duration Reclaimer::GetPause(Duration release_duration) const {
+  constexpr size_t kClusterConcurrency = 16;
+  // With no more available blocks than this, writers may be waiting for the orphans' blocks.
+  constexpr uint64_t kLowBlockCount = (uint64_t{4} << 30) / kBlockSize;
+  if (allocator_.GetSummary().available_block_count <= kLowBlockCount) {
+    return {};
+  }
+  // The limit keeps one stalled command from causing a long pause.
+  return std::min<Duration>(release_duration * (membership_.GetLiveCount() / kClusterConcurrency),
+                            runner_.GetVolume().GetSuperblock().GetHeartbeatInterval() / 10);
+}
+
+Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) {
+  Runtime& runtime = runner_.GetVolume().GetRuntime();
+  std::ranges::sort(orphans, {}, &QueuedOrphan::inode);
+  const SlotIndex slot = orphans.front().slot;
+  const std::optional<Incarnation> last_owner =
+      slot == membership_.GetSlotIndex() ? std::nullopt
+                                         : std::optional(foreign_queues_.at(slot).last_owner);
+  // After damage the orphans are freed one by one, so that only the damaged one stays.
+  size_t max_count = orphans.size();
+  while (!orphans.empty()) {
+    const std::span<const QueuedOrphan> attempted =
+        std::span(orphans).first(std::min(max_count, orphans.size()));
+    const Instant start = runtime.Now();
+    const Result<size_t> freed_count = co_await ReleaseOrphans(runner_, attempted, last_owner);
+    if (freed_count) {
+      for (const QueuedOrphan& orphan : attempted.first(*freed_count)) {
+        ForgetOrphan(orphan);
+      }
+      orphans.erase(orphans.begin(), orphans.begin() + *freed_count);
+      if (const Duration pause = GetPause(runtime.Now() - start); may_pause && pause > Duration()) {
+        co_await runner_.GetChannel().Sleep(pause);
+      }
+    } else if (!IsDamage(freed_count) || runner_.GetChannel().IsRevoked()) {
+      eligible_.insert(eligible_.end(), orphans.begin(), orphans.end());
+      co_return;
+    } else if (std::exchange(max_count, 1) == 1) {
+      spdlog::error("cannot reclaim the inode in block {}: {}", orphans.front().inode.block,
+                    freed_count.error().ToString());
+      damaged_.push_back(orphans.front());
+      orphans.erase(orphans.begin());
+    }
+  }
+}
+
+void Reclaimer::ForgetOrphan(const QueuedOrphan& orphan) {
+  if (orphan.slot == membership_.GetSlotIndex()) {
+    queue_.Remove(orphan.inode);
+  } else if (--foreign_queues_.at(orphan.slot).orphan_count == 0) {
+    foreign_queues_.erase(orphan.slot);
+  }
+}
+
+}  // namespace diskbound

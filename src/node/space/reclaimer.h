@@ -1,0 +1,86 @@
+// Frees orphans once no node can have them open.
+#pragma once
+
+#include <deque>
+
+#include "node/space/allocator.h"
+#include "node/space/orphan_pinner.h"
+
+namespace diskbound {
+
+// Works like RCU: an orphan waits for a heartbeat round, by the end of which every node has listed
+// or pinned it if it is open there. It handles this node's queue, and a share of the queues of
+// slots that have no live owner. Safety does not depend on the round: a reader that is too late
+// gets ESTALE.
+class Reclaimer {
+ public:
+  Reclaimer(TransactionRunner& runner, Membership& membership, Allocator& allocator,
+            OrphanQueueWriter& queue, OrphanPinner& pinner)
+      : runner_(runner),
+        membership_(membership),
+        allocator_(allocator),
+        queue_(queue),
+        pinner_(pinner) {}
+
+  // Collects and frees orphans until the channel is revoked.
+  Task<> Run();
+
+  // The orphans of this node's queue that are neither open nor damaged.
+  [[nodiscard]] size_t GetBacklog() const;
+
+ private:
+  struct Batch {
+    Membership::Round round;
+    std::vector<QueuedOrphan> orphans;
+  };
+
+  struct ForeignQueue {
+    Incarnation last_owner;
+    // How many of its orphans are in this reclaimer's lists.
+    size_t orphan_count = 0;
+  };
+  // By slot and record index.
+  using OrphansByRecord = std::map<std::pair<SlotIndex, uint32_t>, std::vector<QueuedOrphan>>;
+
+  // Starts a round for each batch of new orphans.
+  Task<> RunCollector();
+  // Frees the orphans whose round has ended.
+  Task<> RunSweeper();
+  // Returns 0 while free space is ample, which spares the reads.
+  Task<uint64_t> EstimateBlockCount(std::vector<InodeBlock> orphans);
+  // The free blocks outside windows, divided among the live nodes.
+  [[nodiscard]] uint64_t GetFreeShare() const;
+  Task<> CollectForeignQueues(std::vector<QueuedOrphan>& orphans, bool retries_damage);
+  Task<Status> CollectForeignQueue(SlotIndex index, std::vector<QueuedOrphan>& orphans);
+  void CollectEligibleBatches();
+  Task<Status> Sweep();
+  // Returns the open orphans of this node's queue to `eligible_`, or pins them if they are many.
+  Task<> RetainOpenOrphans(const OrphansByRecord& records);
+  // How long a node without a backlog waits before its next release.
+  [[nodiscard]] Duration GetPause(Duration release_duration) const;
+  // `orphans` are in one queue record. Those that fail for a transient reason return to
+  // `eligible_`.
+  Task<> FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause);
+  // Called when `orphan` has left this reclaimer's lists.
+  void ForgetOrphan(const QueuedOrphan& orphan);
+
+  TransactionRunner& runner_;
+  Membership& membership_;
+  Allocator& allocator_;
+  OrphanQueueWriter& queue_;
+  OrphanPinner& pinner_;
+  // An entry of a queue is in at most one of these three lists, so the queues bound them.
+  std::deque<Batch> batches_;
+  // Orphans whose round has ended.
+  std::vector<QueuedOrphan> eligible_;
+  // Orphans whose release has met damage, until the next retry.
+  std::vector<QueuedOrphan> damaged_;
+  // By slot.
+  std::map<SlotIndex, ForeignQueue> foreign_queues_;
+  // The slots without an owner whose queue had a damaged record.
+  std::set<SlotIndex> damaged_slots_;
+  // The open orphans of this node's queue.
+  size_t open_count_ = 0;
+};
+
+}  // namespace diskbound

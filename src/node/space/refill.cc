@@ -1,0 +1,161 @@
+// How an Allocator grows its window, and waits for the peers when no group has a free block.
+#include "base/coverage.h"
+#include "node/space/allocator.h"
+
+namespace diskbound {
+namespace {
+
+constexpr size_t kMaxGroupsPerRefill = 8;
+
+}  // namespace
+
+Task<> Allocator::Refill() {
+  Status status;
+  const Result<bool> has_grown = co_await GrowWindow(true);
+  if (!has_grown) {
+    status = tl::unexpected(has_grown.error());
+  } else if (!*has_grown) {
+    next_search_time_ = runner_.GetVolume().GetRuntime().Now() +
+                        runner_.GetVolume().GetSuperblock().GetHeartbeatInterval();
+    status = co_await AwaitPeers();
+  }
+  if (!status) {
+    refill_error_ = std::move(status.error());
+    ++refill_failure_count_;
+  }
+  is_refilling_ = false;
+  ++refill_count_;
+  window_changed_.NotifyAll();
+}
+
+Task<Result<bool>> Allocator::GrowWindow(bool trusts_hints) {
+  if (window_.GetUnusedRecordCount() == 0) {
+    co_return GetShortfall() == 0 ? true : co_await GrowWithoutUnusedRecord(trusts_hints);
+  }
+  const uint64_t count = GetRefillSize();
+  if (count == 0) {
+    co_return true;
+  }
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<GroupSearch::Candidate> groups,
+      co_await search_.Find(count, std::min(kMaxGroupsPerRefill, window_.GetUnusedRecordCount()),
+                            trusts_hints));
+  if (groups.empty()) {
+    co_return false;
+  }
+  // The rest of the last group costs no more compare-and-writes, and leaves no fragment behind.
+  CO_RETURN_IF_ERROR(co_await window_.Grow(groups, count + std::min(share_size_, kBlocksPerGroup)));
+  co_return true;
+}
+
+// Every step adds more blocks than it gives up, so the steps cannot cycle.
+Task<Result<bool>> Allocator::GrowWithoutUnusedRecord(bool trusts_hints) {
+  CountBranch("allocator.window_records_exhausted");
+  CO_ASSIGN_OR_RETURN(const uint64_t added_count,
+                      co_await window_.Grow(window_.GetGroups(), GetRefillSize()));
+  if (added_count > 0) {
+    co_return true;
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<GroupSearch::Candidate> groups,
+                      co_await search_.Find(UINT64_MAX, kMaxGroupsPerRefill, trusts_hints));
+  if (groups.empty()) {
+    co_return false;
+  }
+  std::ranges::sort(groups, std::greater(), &GroupSearch::Candidate::free_block_count);
+  const Duration timeout = runner_.GetVolume().GetSuperblock().GetHeartbeatInterval();
+  for (Backoff backoff(runner_.GetVolume());
+       window_.GetUnusedRecordCount() == 0 && GetShortfall() > 0;) {
+    CO_ASSIGN_OR_RETURN(const bool is_evicted,
+                        co_await window_.EvictGroup(std::min<uint64_t>(
+                            groups.front().free_block_count - 1, GetUnreservedCount())));
+    if (is_evicted) {
+      CountBranch("allocator.group_evicted");
+    } else if (IsWindowIdle()) {
+      CountBranch("allocator.window_limit_reached");
+      ++window_limit_count_;
+      co_return GetUnreservedCount() > 0;
+    } else if (backoff.GetElapsedTime() > timeout) {
+      // Slow commits are no shortage of space, so a pressure round would only add load.
+      co_return AwaitsCommits(GetSummary());
+    } else {
+      request_commits_();
+      CO_RETURN_IF_ERROR(co_await backoff.Wait());
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await window_.Grow(groups, GetRefillSize()));
+  co_return true;
+}
+
+SpaceWait Allocator::StartSpaceWait() {
+  return {runner_, membership_, [this] { return ReadSummary(); }};
+}
+
+Task<Result<SpaceSummary>> Allocator::PollFrees(SpaceWait& wait) {
+  if (reserved_count_ > 0) {
+    request_commits_();
+  }
+  Result<SpaceSummary> summary = co_await wait.Poll();
+  if (!undrained_runs_.empty() && is_drain_supported_) {
+    wait.ReportPendingBlocks();
+  }
+  co_return summary;
+}
+
+Task<Status> Allocator::AwaitPeers() {
+  // Peers stay under pressure for this long after a wait.
+  constexpr int kMaxGapIntervalCount = 3;
+  if (GetShortfall() == 0) {
+    co_return Status();
+  }
+  Runtime& runtime = runner_.GetVolume().GetRuntime();
+  const Duration interval = runner_.GetVolume().GetSuperblock().GetHeartbeatInterval();
+  if (!shortage_end_time_ ||
+      runtime.Now() - *shortage_end_time_ > kMaxGapIntervalCount * interval) {
+    shortage_start_time_ = runtime.Now();
+  }
+  is_awaiting_peers_ = true;
+  window_changed_.NotifyAll();
+  const Status status = co_await RelieveShortfall();
+  is_awaiting_peers_ = false;
+  shortage_end_time_ = runtime.Now();
+  co_return status;
+}
+
+Task<Status> Allocator::RelieveShortfall() {
+  for (SpaceWait wait = StartSpaceWait(); GetShortfall() > 0;) {
+    CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await PollFrees(wait));
+    // ENOSPC must not rest on an error that was transient.
+    if (wait.IsFinal()) {
+      damage_.ClearGroups();
+      co_await window_.RestoreRepairedRecords();
+    }
+    // Free blocks that no search has found can be in a region that is wrongly marked as full.
+    const bool has_hidden_space = summary.available_block_count > summary.window_block_count;
+    CO_ASSIGN_OR_RETURN(const bool has_grown,
+                        co_await GrowWindow(!(wait.IsFinal() && has_hidden_space)));
+    if (has_grown) {
+      break;
+    }
+    if (AwaitsCommits(summary)) {
+      wait.ReportPendingBlocks();
+    }
+    CO_RETURN_IF_ERROR(co_await wait.CheckCanContinue());
+  }
+  co_return Status();
+}
+
+Task<Status> Allocator::WaitForFreeBlocks(uint64_t block_count) {
+  if (block_count > GetCapacity()) {
+    co_return MakeError(ENOSPC);
+  }
+  for (SpaceWait wait = StartSpaceWait();;) {
+    CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
+    CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await PollFrees(wait));
+    if (block_count <= summary.available_block_count) {
+      co_return Status();
+    }
+    CO_RETURN_IF_ERROR(co_await wait.CheckCanContinue());
+  }
+}
+
+}  // namespace diskbound

@@ -1,0 +1,31 @@
+// The volume's space, added up from the slot table.
+#pragma once
+
+#include <map>
+
+#include "node/membership/slot_table.h"
+
+namespace diskbound {
+
+struct SpaceSummary {
+  Usage usage;
+  // Neither used nor quarantined. The windows of live nodes count as free.
+  uint64_t free_block_count = 0;
+  // `free_block_count` less the volume reserve.
+  uint64_t available_block_count = 0;
+  uint64_t window_block_count = 0;
+  // Whether a live node's orphans or a recovery will free blocks without anybody's help.
+  bool has_pending_frees = false;
+  // Slot::orphan_count of the slots with orphans and without a node, by slot index. The counts
+  // include files that are still open.
+  std::map<SlotIndex, uint32_t> ownerless_queues;
+};
+
+// Returns SpaceSummary::ownerless_queues.
+std::map<SlotIndex, uint32_t> FindOwnerlessQueues(const SlotTable& table);
+
+// Takes the usage of `own_slot` from `own_usage`, which is more recent than its heartbeat.
+SpaceSummary SummarizeSpace(const SlotTable& table, const Superblock& superblock,
+                            uint64_t group_count, SlotIndex own_slot, const Usage& own_usage);
+
+}  // namespace diskbound

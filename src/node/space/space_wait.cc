@@ -1,0 +1,87 @@
+#include "node/space/space_wait.h"
+
+#include "base/coverage.h"
+#include "node/space/orphan_queue.h"
+
+namespace diskbound {
+
+Task<Result<SpaceSummary>> SpaceWait::Poll() {
+  CountBranch("allocator.waited_for_space");
+  membership_.SignalPressure();
+  if (!co_await membership_.WaitForHeartbeat()) {
+    co_return MakeError(ErrorKind::kRevoked);
+  }
+  // A departure closes files, and the owners of such orphans need a round to notice that.
+  if (!round_ || membership_.HasDeparture(*round_)) {
+    ownerless_queues_ = FindOwnerlessQueues(membership_.GetTable());
+    round_ = co_await membership_.StartRound();
+  }
+  // Before the read: a summary that is older than the end of the round proves nothing. Nor does
+  // the slot of a silent node, which may have freed blocks since its last heartbeat.
+  const bool has_round_ended =
+      round_ && membership_.HasEnded(*round_, /*skips_silent_nodes=*/false);
+  CO_ASSIGN_OR_RETURN(SpaceSummary summary, co_await read_summary_());
+  used_block_count_ = summary.usage.block_count;
+  is_final_ = has_round_ended && !summary.has_pending_frees;
+  // A collector can lower a queue's count before it publishes its usage, which takes a round.
+  if (summary.ownerless_queues != ownerless_queues_) {
+    CountBranch("allocator.round_restarted_for_ownerless_queue");
+    round_.reset();
+    is_final_ = false;
+  }
+  if (is_final_) {
+    CO_ASSIGN_OR_RETURN(const bool has_frees, co_await HasOwnerlessFrees(summary));
+    is_final_ = !has_frees;
+  }
+  co_return summary;
+}
+
+Task<Status> SpaceWait::CheckCanContinue() {
+  if (is_final_) {
+    CO_ASSIGN_OR_RETURN(is_final_, co_await IsStillFull());
+  }
+  if (is_final_) {
+    CountBranch("allocator.no_space");
+    co_return MakeError(ENOSPC);
+  }
+  // Not ENOSPC: programs treat that as permanent, and a commit would discard its writes.
+  if (timer_.GetElapsedTime() > runner_.GetVolume().GetSuperblock().lease_period) {
+    CountBranch("allocator.space_wait_expired");
+    co_return MakeError(ErrorKind::kUnavailable,
+                        "pending frees did not complete within the lease period");
+  }
+  co_return Status();
+}
+
+Task<Result<bool>> SpaceWait::IsStillFull() {
+  const Volume& volume = runner_.GetVolume();
+  const Instant start = volume.GetRuntime().Now();
+  CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await read_summary_());
+  // After a takeover, the summary counts this incarnation's usage twice.
+  CO_RETURN_IF_ERROR(co_await runner_.ConfirmJournal());
+  co_return !summary.has_pending_frees && summary.usage.block_count >= used_block_count_ &&
+      volume.GetRuntime().Now() - start <= volume.GetSuperblock().GetHeartbeatInterval();
+}
+
+Task<Result<bool>> SpaceWait::HasOwnerlessFrees(const SpaceSummary& summary) {
+  if (summary.ownerless_queues.empty()) {
+    co_return false;
+  }
+  CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<BlockNumber> open_files,
+                      co_await membership_.ReadOpenFiles());
+  for (const auto& [slot, orphan_count] : summary.ownerless_queues) {
+    CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> orphans,
+                        co_await ReadOrphanQueue(runner_, slot));
+    // The node that freed the missing orphans may not have published its usage or cleared the
+    // region's hint yet. It lowers the slot's count afterwards.
+    if (orphans.size() < orphan_count ||
+        std::ranges::any_of(orphans, [&](const QueuedOrphan& orphan) {
+          return !open_files.contains(orphan.inode.block);
+        })) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+}  // namespace diskbound

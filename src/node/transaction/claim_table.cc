@@ -1,0 +1,223 @@
+#include "node/transaction/claim_table.h"
+
+#include "base/coverage.h"
+#include "node/membership/membership.h"
+
+namespace diskbound {
+namespace {
+
+// How often a node that runs transactions reads the table while peers have claims.
+constexpr Duration kActivePollInterval = std::chrono::milliseconds(5);
+
+Duration GetHeartbeatDelay(const Slot& slot) {
+  return std::chrono::microseconds(slot.statistics.heartbeat_delay_microseconds);
+}
+
+}  // namespace
+
+Task<> ClaimTable::Run(WriteChannel& channel, const Membership& membership) {
+  channel_ = &channel;
+  membership_ = &membership;
+  co_await channel.WaitUntilClosed();
+  if (channel_ == &channel) {
+    channel_ = nullptr;
+    membership_ = nullptr;
+  }
+}
+
+uint32_t ClaimTable::GetRecordIndex() const {
+  return membership_->GetSlotIndex().GetValue() % kClaimRecordCount;
+}
+
+ClaimTable::OwnClaim& ClaimTable::EditClaim(ClaimKey key) {
+  const auto [claim, is_new] = claims_.try_emplace(key);
+  if (is_new) {
+    CountBranch("claim.added");
+    claim->second.ticket = last_ticket_ = std::max(last_ticket_, peers_.GetMaxTicket()) + 1;
+  }
+  claim->second.request_time = volume_.GetRuntime().Now();
+  changed_.NotifyAll();
+  if (channel_ != nullptr && !channel_->IsRevoked() &&
+      std::exchange(publishing_channel_, channel_) != channel_) {
+    channel_->GetTasks().Spawn(RunPublisher(*channel_, {kClaimTableSector + GetRecordIndex()}));
+  }
+  return claim->second;
+}
+
+ClaimTable::Handle ClaimTable::AddClaim(ClaimKey key) {
+  ++EditClaim(key).handle_count;
+  return {this, [key](ClaimTable* table) {
+            OwnClaim& claim = table->claims_.at(key);
+            if (--claim.handle_count == 0) {
+              table->claims_.erase(key);
+              table->changed_.NotifyAll();
+            }
+          }};
+}
+
+void ClaimTable::SetClaimDuration(ClaimKey key, Duration duration) {
+  OwnClaim& claim = EditClaim(key);
+  claim.expiry_time = volume_.GetRuntime().Now() + duration;
+  if (duration == Duration::zero() && claim.handle_count == 0) {
+    claims_.erase(key);
+  }
+}
+
+std::vector<Claim> ClaimTable::CollectClaims() {
+  const Instant now = volume_.GetRuntime().Now();
+  std::erase_if(claims_, [now](const auto& claim) {
+    return claim.second.handle_count == 0 && claim.second.expiry_time <= now;
+  });
+  std::vector<Claim> claims;
+  claims.reserve(claims_.size());
+  // An attempt that takes longer waits for something else, such as space, and must not delay peers.
+  const Duration max_attempt_time = kStarvationTime * 3 + volume_.GetLatency() * 12;
+  for (const auto& [key, claim] : claims_) {
+    if (key.type != ClaimType::kRecord || now - claim.request_time < max_attempt_time) {
+      claims.push_back({key, claim.ticket});
+    }
+  }
+  std::ranges::sort(claims, {}, &Claim::ticket);
+  claims.resize(std::min(claims.size(), ClaimList::kCapacity));
+  return claims;
+}
+
+Task<> ClaimTable::RunPublisher(WriteChannel& channel, RecordAddress address) {
+  Runtime& runtime = volume_.GetRuntime();
+  // The delay lets one command withdraw an operation's claims and add those of the next.
+  while (co_await channel.Sleep(volume_.GetLatency() / 16)) {
+    ClaimList list = {static_cast<uint32_t>(volume_.GetLatency() / std::chrono::microseconds(1)),
+                      CollectClaims()};
+    if (list.claims == record_.value.claims) {
+      if (list.claims.empty()) {
+        break;
+      }
+      const Instant renewal_time = publication_time_ + GetClaimTimeout(list) / 3;
+      if (runtime.Now() < renewal_time) {
+        co_await changed_.WaitFor(renewal_time - runtime.Now());
+        continue;
+      }
+    }
+    publication_time_ = runtime.Now();
+    // The publisher of the next incarnation may change `record_` during the command.
+    BareRecord<ClaimList> record = record_;
+    const Result<bool> is_swapped = co_await channel.Replace(address, record, std::move(list));
+    if (!is_swapped || (!*is_swapped && !co_await volume_.Read(address.sector, record.image))) {
+      // Peers let the claims in a damaged sector expire.
+      record.value = {};
+      co_await channel.Sleep(volume_.GetSuperblock().GetHeartbeatInterval());
+    }
+    record_ = std::move(record);
+  }
+  if (publishing_channel_ == &channel) {
+    publishing_channel_ = nullptr;
+  }
+}
+
+Task<> ClaimTable::WaitForPublication() {
+  Runtime& runtime = volume_.GetRuntime();
+  // The publisher has one command in flight at a time.
+  const Instant send_time = std::max(runtime.Now(), publication_time_ + volume_.GetLatency());
+  co_await runtime.Sleep(send_time - runtime.Now() + volume_.GetLatency() / 8 +
+                         kActivePollInterval);
+}
+
+Task<> ClaimTable::Refresh(Duration max_age) {
+  if (membership_ == nullptr || !peers_.IsRefreshDue(max_age)) {
+    co_return;
+  }
+  const SlotTable& slots = membership_->GetTable();
+  size_t slot_count = slots.size();
+  while (slot_count > 1 && slots[SlotIndex(slot_count - 1)].value.state != SlotState::kLive) {
+    --slot_count;
+  }
+  co_await peers_.Refresh(std::min<size_t>(slot_count, kClaimRecordCount), GetRecordIndex());
+}
+
+void ClaimTable::RecordAttempt() {
+  // A node that makes few attempts starves nobody, so it needs no timer.
+  constexpr uint64_t kAttemptsPerPoll = 32;
+  const bool is_active = peers_.HasRecentClaims();
+  const Duration max_age =
+      is_active ? std::max(kActivePollInterval, volume_.GetLatency() * 4) : kStarvationTime * 2;
+  if ((++attempt_count_ >= kAttemptsPerPoll || is_active) && peers_.IsRefreshDue(max_age)) {
+    attempt_count_ = 0;
+    volume_.GetTasks().Spawn(Refresh(max_age));
+  }
+}
+
+bool ClaimTable::HasPeerClaim(ClaimKey key) const { return CountPredecessors(key, {}) > 0; }
+
+size_t ClaimTable::CountPredecessors(ClaimKey key, std::span<const ClaimKey> related_keys) const {
+  if (membership_ == nullptr || !peers_.HasRecentClaims()) {
+    return 0;
+  }
+  uint64_t ticket = UINT64_MAX;
+  for (const ClaimKey& related_key : related_keys) {
+    if (const auto claim = claims_.find(related_key); claim != claims_.end()) {
+      ticket = std::min(ticket, claim->second.ticket);
+    }
+  }
+  return peers_.CountPredecessors({key, ticket}, GetRecordIndex());
+}
+
+Task<> ClaimTable::WaitForPredecessors(ClaimKey key, std::span<const ClaimKey> related_keys) {
+  CountBranch("claim.waited");
+  Runtime& runtime = volume_.GetRuntime();
+  for (const Instant deadline = runtime.Now() + kStarvationTime; runtime.Now() < deadline;) {
+    const auto predecessor_count = static_cast<int>(CountPredecessors(key, related_keys));
+    if (predecessor_count == 0) {
+      break;
+    }
+    // Each predecessor takes at least four round trips.
+    const Duration delay =
+        std::min<Duration>(volume_.GetLatency() * (predecessor_count * 4 - 2), kStarvationTime);
+    co_await runtime.Sleep(delay);
+    co_await Refresh(delay / 2);
+  }
+}
+
+Task<bool> ClaimTable::WaitUntilUnclaimed(WriteChannel& channel, ClaimKey key,
+                                          SectorNumber waiter_id) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(300);
+  if (!waiter_ids_.insert(waiter_id).second) {
+    co_return false;
+  }
+  while ((HasOwnClaim(key) || HasPeerClaim(key)) && co_await channel.Sleep(kPollInterval)) {
+    co_await Refresh(kPollInterval);
+  }
+  waiter_ids_.erase(waiter_id);
+  co_return !channel.IsRevoked();
+}
+
+Duration ClaimTable::GetPeerLatency(Incarnation incarnation) const {
+  constexpr int kMaxSilence = 2;
+  if (membership_ == nullptr) {
+    return {};
+  }
+  for (const SlotIndex index : membership_->GetTable().GetIndexes()) {
+    const Slot& slot = membership_->GetTable()[index].value;
+    if (slot.incarnation == incarnation && membership_->GetSilence(index) <= kMaxSilence) {
+      return GetHeartbeatDelay(slot);
+    }
+  }
+  return {};
+}
+
+bool ClaimTable::IsSlowNode() const {
+  constexpr int kMinLatencyRatio = 8;
+  if (membership_ == nullptr) {
+    return false;
+  }
+  const SlotTable& slots = membership_->GetTable();
+  // The first includes queueing in this node, and the second is a single sample.
+  const Duration latency =
+      std::min(volume_.GetLatency(), GetHeartbeatDelay(slots[membership_->GetSlotIndex()].value));
+  const size_t faster_count = std::ranges::count_if(slots, [&](const auto& slot) {
+    return slot.value.state == SlotState::kLive &&
+           GetHeartbeatDelay(slot.value) * kMinLatencyRatio < latency;
+  });
+  return latency > kActivePollInterval * 2 && faster_count * 2 >= membership_->GetLiveCount();
+}
+
+}  // namespace diskbound

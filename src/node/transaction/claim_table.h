@@ -1,0 +1,92 @@
+// First-come, first-served ordering of the nodes that contend for one record or write lock.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "node/transaction/peer_claims.h"
+#include "node/volume/write_channel.h"
+
+namespace diskbound {
+
+class Membership;
+
+// A node with a high latency never wins a compare-and-write on a record that peers keep changing,
+// but it can always write its own ClaimList. Tickets work as in Lamport's bakery algorithm. Claims
+// affect only progress: a peer that misses one costs its owner another attempt. See
+// journal/starvation.md.
+class ClaimTable {
+ public:
+  // A claim is withdrawn when its last handle is destroyed.
+  using Handle = std::unique_ptr<ClaimTable, std::function<void(ClaimTable*)>>;
+
+  // An operation makes a claim once it has been contending for this long.
+  static constexpr Duration kStarvationTime = std::chrono::milliseconds(100);
+
+  explicit ClaimTable(Volume& volume)
+      : volume_(volume), peers_(volume), changed_(volume.GetRuntime()) {}
+
+  // Publishes claims through `channel` until it is closed. At other times they have no effect.
+  Task<> Run(WriteChannel& channel, const Membership& membership);
+
+  [[nodiscard]] Handle AddClaim(ClaimKey key);
+  // Keeps a claim on `key` for `duration` from now, which replaces any earlier duration.
+  void SetClaimDuration(ClaimKey key, Duration duration);
+  [[nodiscard]] bool HasOwnClaim(ClaimKey key) const { return claims_.contains(key); }
+  [[nodiscard]] bool HasPeerClaim(ClaimKey key) const;
+  // Returns when a command that is sent next is likely to execute after peers have seen the claims.
+  Task<> WaitForPublication();
+
+  // Counts an attempt of a transaction. A node that makes many reads the table in the background.
+  void RecordAttempt();
+  // The number of peers' claims on `key` that precede every claim of this node on `related_keys`.
+  [[nodiscard]] size_t CountPredecessors(ClaimKey key,
+                                         std::span<const ClaimKey> related_keys) const;
+  // Waits until CountPredecessors is 0, for at most kStarvationTime plus a poll of the table.
+  Task<> WaitForPredecessors(ClaimKey key, std::span<const ClaimKey> related_keys);
+  // Waits until no node claims `key`. Returns false if `channel` is revoked, or at once if another
+  // task is waiting with the same `waiter_id`.
+  Task<bool> WaitUntilUnclaimed(WriteChannel& channel, ClaimKey key, SectorNumber waiter_id);
+
+  // The latency in the slot of `incarnation`, or zero if it has stopped heartbeating.
+  [[nodiscard]] Duration GetPeerLatency(Incarnation incarnation) const;
+  // Whether this node's latency is many times that of most peers.
+  [[nodiscard]] bool IsSlowNode() const;
+
+ private:
+  struct OwnClaim {
+    uint64_t ticket = 0;
+    size_t handle_count = 0;
+    Instant expiry_time{};
+    // When an operation last asked for the claim.
+    Instant request_time{};
+  };
+
+  [[nodiscard]] uint32_t GetRecordIndex() const;
+  // Adds the claim if it is missing, and wakes the publisher.
+  OwnClaim& EditClaim(ClaimKey key);
+  // Removes the claims that have ended, and returns the oldest others.
+  std::vector<Claim> CollectClaims();
+  // Runs while this node has claims.
+  Task<> RunPublisher(WriteChannel& channel, RecordAddress address);
+  // Reads the peers' claims, unless the last read is less than `max_age` old.
+  Task<> Refresh(Duration max_age);
+
+  Volume& volume_;
+  PeerClaims peers_;
+  // Both are set during Run.
+  WriteChannel* channel_ = nullptr;
+  const Membership* membership_ = nullptr;
+  const WriteChannel* publishing_channel_ = nullptr;
+  std::map<ClaimKey, OwnClaim> claims_;
+  BareRecord<ClaimList> record_;
+  std::set<SectorNumber> waiter_ids_;
+  WaitQueue changed_;
+  Instant publication_time_{};
+  uint64_t last_ticket_ = 0;
+  uint64_t attempt_count_ = 0;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,203 @@
+#include "node/transaction/journal_writer.h"
+
+#include "base/coverage.h"
+
+namespace diskbound {
+
+JournalWriter::JournalWriter(WriteChannel& channel, RecordReader& reader, Incarnation incarnation,
+                             BareRecord<Journal> journal)
+    : channel_(channel),
+      reader_(reader),
+      incarnation_(incarnation),
+      journal_(std::move(journal)),
+      tickets_(channel.GetVolume().GetRuntime(), Journal::kMaxUncommittedCount),
+      request_added_(channel.GetVolume().GetRuntime()),
+      batch_policy_(channel.GetVolume()) {}
+
+Task<JournalWriter::Ticket> JournalWriter::Begin(bool is_urgent) {
+  Semaphore::Permit permit = co_await tickets_.Acquire();
+  uncommitted_.insert(++last_sequence_);
+  if (is_urgent) {
+    batch_policy_.BeginUrgent(last_sequence_, uncommitted_.size() - deferred_rollback_count_ > 1);
+  }
+  co_return Ticket{last_sequence_, is_urgent, std::move(permit)};
+}
+
+void JournalWriter::Forget(Ticket ticket) {
+  uncommitted_.erase(ticket.sequence);
+  batch_policy_.EndPreparation(ticket.sequence);
+  forgotten_sequence_ = std::max(forgotten_sequence_, ticket.sequence);
+}
+
+void JournalWriter::ForgetLater(Ticket ticket, std::function<Task<Status>()> remove_intents) {
+  CountBranch("journal.rollback_deferred");
+  batch_policy_.EndPreparation(ticket.sequence);
+  if (++deferred_rollback_count_ > Journal::kMaxUncommittedCount / 2) {
+    channel_.Revoke("too many intents are in sectors that the device refuses");
+  }
+  channel_.GetTasks().Spawn(RetryRollback(std::move(ticket), std::move(remove_intents)));
+}
+
+Task<> JournalWriter::RetryRollback(Ticket ticket, std::function<Task<Status>()> remove_intents) {
+  do {
+    // Until it is aborted, this node's readers wait for the intent. The next iteration repeats
+    // this.
+    std::ignore = co_await AbortTransaction(channel_, reader_, {incarnation_, ticket.sequence});
+    if (co_await remove_intents()) {
+      --deferred_rollback_count_;
+      Forget(std::move(ticket));
+      co_return;
+    }
+    if (last_sequence_ - ticket.sequence > UINT32_MAX / 2) {
+      channel_.Revoke("an aborted transaction is too old for Journal::uncommitted_offsets");
+    }
+  } while (co_await channel_.Sleep(channel_.GetVolume().GetSuperblock().GetHeartbeatInterval()));
+}
+
+Task<Result<bool>> JournalWriter::Commit(const Ticket& ticket, const LedgerChange& change,
+                                         bool is_visible) {
+  Runtime& runtime = channel_.GetVolume().GetRuntime();
+  Request request{ticket.sequence, ticket.is_urgent, change, co_await GetCallContext(),
+                  is_visible,      Event(runtime),   false};
+  batch_policy_.EndPreparation(ticket.sequence);
+  requests_.push_back(&request);
+  request_added_.NotifyOne();
+  if (!std::exchange(is_committing_, true)) {
+    channel_.GetTasks().Spawn(RunCommitLoop());
+  }
+  co_await request.done.Wait();
+  co_return request.result;
+}
+
+Task<> JournalWriter::RunCommitLoop() {
+  const auto finish = [](Request* request, Result<bool> result) {
+    request->result = std::move(result);
+    request->done.Set();
+  };
+  while (!requests_.empty()) {
+    const Duration delay = batch_policy_.GetDelay(
+        {.ready_count = requests_.size(),
+         .has_ready_urgent = std::ranges::any_of(requests_, &Request::is_urgent),
+         .transaction_count = uncommitted_.size() - deferred_rollback_count_});
+    if (delay > Duration::zero()) {
+      co_await request_added_.WaitFor(delay);
+    }
+    std::vector<Request*> batch;
+    for (Request* request : std::exchange(requests_, {})) {
+      if (channel_.IsRevoked()) {
+        finish(request, MakeError(ErrorKind::kRevoked));
+      } else if (request->sequence <= journal_.value.abort_horizon) {
+        CountBranch("journal.aborted_by_peer");
+        finish(request, false);
+      } else if (request->call.IsCancelled()) {
+        CountBranch("journal.commit_cancelled");
+        finish(request, false);
+      } else {
+        if (request->is_visible) {
+          request->call.BeginEffect();
+        }
+        batch.push_back(request);
+      }
+    }
+    if (batch.empty()) {
+      continue;
+    }
+    const Result<bool> result = co_await WriteBatch(batch);
+    const bool may_have_committed =
+        result ? *result : HasErrorKind(result, ErrorKind::kUnknownOutcome);
+    for (Request* request : batch) {
+      if (may_have_committed) {
+        uncommitted_.erase(request->sequence);
+      } else if (request->is_visible) {
+        request->call.RetractEffect();
+      }
+      if (result && !*result) {
+        requests_.push_back(request);
+      } else {
+        finish(request, result);
+      }
+    }
+  }
+  is_committing_ = false;
+}
+
+Task<Result<bool>> JournalWriter::WriteBatch(const std::vector<Request*>& batch) {
+  const RecordAddress address =
+      channel_.GetVolume().GetSuperblock().GetJournalAddress(incarnation_);
+  const Result<bool> is_swapped = co_await channel_.Replace(address, journal_, BuildJournal(batch));
+  if (HasErrorKind(is_swapped, ErrorKind::kUnknownOutcome)) {
+    co_return is_swapped;
+  }
+  if (is_swapped.value_or(false)) {
+    reader_.RememberJournal(incarnation_, journal_.value);
+    co_return true;
+  }
+  // Peers keep the owner's fields, so the journal shows whether an earlier copy of the command
+  // succeeded. A host adapter repeats commands unasked, so that holds for a reservation conflict
+  // and a refusal too.
+  CO_ASSIGN_OR_RETURN(const Sector image, co_await channel_.ReadBack(address.sector));
+  Result<Journal> current = channel_.GetVolume().DecodeBare<Journal>(address, image);
+  if (!current) {
+    channel_.Revoke("cannot decode the journal: " + current.error().ToString());
+    co_return MakeError(ErrorKind::kUnknownOutcome);
+  }
+  journal_ = {image, std::move(*current)};
+  reader_.RememberJournal(incarnation_, journal_.value);
+  if (journal_.value.is_closed) {
+    CountBranch("journal.found_closed");
+    channel_.Revoke("a peer closed the journal");
+  }
+  co_return journal_.value.GetOutcome(batch.front()->sequence) == Outcome::kCommitted ? true
+                                                                                      : is_swapped;
+}
+
+Journal JournalWriter::BuildJournal(const std::vector<Request*>& batch) const {
+  Journal journal = journal_.value;
+  for (const Request* request : batch) {
+    journal.last_sequence = std::max(journal.last_sequence, request->sequence);
+    ApplyLedgerChange(channel_.GetVolume().GetSuperblock(), request->change, journal);
+  }
+  journal.forgotten_sequence = forgotten_sequence_;
+  journal.uncommitted_offsets.clear();
+  for (const uint64_t sequence : uncommitted_) {
+    if (sequence <= journal.last_sequence &&
+        std::ranges::find(batch, sequence, &Request::sequence) == batch.end()) {
+      CHECK(journal.last_sequence - sequence <= UINT32_MAX);
+      journal.uncommitted_offsets.push_back(journal.last_sequence - sequence);
+    }
+  }
+  CHECK(journal.consumed_runs.size() <= Journal::kMaxConsumedRunCount);
+  CHECK(journal.orphans.size() <= Journal::kMaxOrphanCount);
+  return journal;
+}
+
+Task<Status> AbortTransaction(WriteChannel& channel, RecordReader& reader, Stamp stamp) {
+  CO_ASSIGN_OR_RETURN(BareRecord<Journal> journal, co_await reader.ReadJournal(stamp.incarnation));
+  if (journal.value.GetOutcome(stamp.sequence) != Outcome::kPending) {
+    co_return Status();
+  }
+  CountBranch("transaction.aborted");
+  Journal aborted = journal.value;
+  aborted.abort_horizon = stamp.sequence;
+  const RecordAddress address =
+      channel.GetVolume().GetSuperblock().GetJournalAddress(stamp.incarnation);
+  CO_RETURN_IF_ERROR(co_await channel.Replace(address, journal, std::move(aborted)));
+  reader.RememberJournal(stamp.incarnation, journal.value);
+  co_return Status();
+}
+
+Task<Result<Journal>> CloseJournal(WriteChannel& channel, RecordReader& reader,
+                                   Incarnation incarnation) {
+  const RecordAddress address = channel.GetVolume().GetSuperblock().GetJournalAddress(incarnation);
+  for (;;) {
+    CO_ASSIGN_OR_RETURN(BareRecord<Journal> journal, co_await reader.ReadJournal(incarnation));
+    if (journal.value.is_closed) {
+      co_return journal.value;
+    }
+    Journal closed = journal.value;
+    closed.is_closed = true;
+    CO_RETURN_IF_ERROR(co_await channel.Replace(address, journal, std::move(closed)));
+  }
+}
+
+}  // namespace diskbound

@@ -1,0 +1,85 @@
+// The owner's side of a journal: sequence numbers and group commit.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "node/transaction/batch_policy.h"
+#include "node/transaction/ledger.h"
+#include "node/transaction/record_reader.h"
+#include "node/volume/write_channel.h"
+
+namespace diskbound {
+
+class JournalWriter {
+ public:
+  // A transaction's entry in the list of uncommitted transactions.
+  struct Ticket {
+    uint64_t sequence = 0;
+    bool is_urgent = false;
+    Semaphore::Permit permit;
+  };
+
+  // `journal` is the incarnation's journal as it is on the device.
+  JournalWriter(WriteChannel& channel, RecordReader& reader, Incarnation incarnation,
+                BareRecord<Journal> journal);
+
+  [[nodiscard]] Incarnation GetIncarnation() const { return incarnation_; }
+  // The last image that is known to have been on the device.
+  [[nodiscard]] const Journal& GetJournal() const { return journal_.value; }
+
+  // Each ticket ends with a successful Commit or with Forget, unless the channel is revoked. For
+  // `is_urgent`, see Transaction::SetUrgent.
+  Task<Ticket> Begin(bool is_urgent);
+  // Returns false if a peer has aborted the transaction, or if the call was cancelled before the
+  // commit was sent. With `is_visible`, sending it counts as an effect of the call. Errors are
+  // those of WriteChannel::Swap; unless the channel is revoked, the transaction has not committed.
+  Task<Result<bool>> Commit(const Ticket& ticket, const LedgerChange& change, bool is_visible);
+  // Requires that no intent of the transaction is on the device or can still land.
+  void Forget(Ticket ticket);
+  // For an aborted transaction with an intent in a sector that the device refuses: keeps it listed
+  // as uncommitted, and calls `remove_intents` periodically until that succeeds. Revokes the
+  // channel if such transactions would fill half of the list.
+  void ForgetLater(Ticket ticket, std::function<Task<Status>()> remove_intents);
+
+ private:
+  struct Request {
+    uint64_t sequence;
+    bool is_urgent;
+    const LedgerChange& change;
+    CallContext& call;
+    bool is_visible;
+    Event done;
+    Result<bool> result;
+  };
+
+  Task<> RunCommitLoop();
+  Task<> RetryRollback(Ticket ticket, std::function<Task<Status>()> remove_intents);
+  // Returns false if a peer changed the journal first.
+  Task<Result<bool>> WriteBatch(const std::vector<Request*>& batch);
+  [[nodiscard]] Journal BuildJournal(const std::vector<Request*>& batch) const;
+
+  WriteChannel& channel_;
+  RecordReader& reader_;
+  const Incarnation incarnation_;
+  BareRecord<Journal> journal_;
+  Semaphore tickets_;
+  WaitQueue request_added_;
+  BatchPolicy batch_policy_;
+  uint64_t last_sequence_ = 0;
+  uint64_t forgotten_sequence_ = 0;
+  // The sequence numbers of all tickets.
+  std::set<uint64_t> uncommitted_;
+  std::vector<Request*> requests_;
+  size_t deferred_rollback_count_ = 0;
+  bool is_committing_ = false;
+};
+
+// Tries once to abort the transaction `stamp` in its owner's journal, if it is pending.
+Task<Status> AbortTransaction(WriteChannel& channel, RecordReader& reader, Stamp stamp);
+
+// Closes the journal of `incarnation`, if it is open, and returns its final contents.
+Task<Result<Journal>> CloseJournal(WriteChannel& channel, RecordReader& reader,
+                                   Incarnation incarnation);
+
+}  // namespace diskbound

@@ -1,0 +1,40 @@
+#include "node/transaction/ledger.h"
+
+namespace diskbound {
+
+void ApplyLedgerChange(const Superblock& superblock, const LedgerChange& change, Journal& journal) {
+  journal.usage += change.usage;
+  std::vector<BlockRun>& runs = journal.consumed_runs;
+  // A run only ever grows at its end, so a folded run is a prefix of an entry.
+  for (const BlockRun& folded : change.folded_runs) {
+    const auto entry = std::ranges::find(runs, folded.block, &BlockRun::block);
+    CHECK(entry != runs.end() && entry->count >= folded.count);
+    entry->block += folded.count;
+    entry->count -= folded.count;
+    // At once, because an empty entry can have the address of the entry that follows it.
+    if (entry->count == 0) {
+      runs.erase(entry);
+    }
+  }
+  for (const BlockRun& run : change.consumed_runs) {
+    AppendRun(superblock, run, runs);
+  }
+  for (const InodeBlock& orphan : change.folded_orphans) {
+    CHECK(std::erase(journal.orphans, orphan) == 1);
+  }
+  journal.orphans.insert(journal.orphans.end(), change.orphans.begin(), change.orphans.end());
+}
+
+void AppendRun(const Superblock& superblock, BlockRun run, std::vector<BlockRun>& runs) {
+  const auto previous = std::find_if(runs.rbegin(), runs.rend(), [&](const BlockRun& other) {
+    return other.GetEnd() == run.block;
+  });
+  if (previous != runs.rend() &&
+      superblock.GetGroup(previous->block) == superblock.GetGroup(run.block)) {
+    previous->count += run.count;
+  } else {
+    runs.push_back(run);
+  }
+}
+
+}  // namespace diskbound

@@ -1,0 +1,234 @@
+#include "node/transaction/transaction.h"
+
+#include "base/concurrency.h"
+#include "base/coverage.h"
+#include "node/transaction/transaction_runner.h"
+
+namespace diskbound {
+namespace {
+
+// A conflict means a stale read set, and the next attempt may not need a refused sector in it.
+int GetSeverity(const Status& status) {
+  const bool is_refused = IsDamage(status) || HasErrorCode(status, ENOSPC);
+  return status ? 0 : is_refused ? 1 : HasErrorKind(status, ErrorKind::kConflict) ? 2 : 3;
+}
+
+// Returns the most severe result.
+Task<Status> AwaitSteps(std::vector<Task<Status>> steps) {
+  Status result;
+  for (Status& status : co_await WhenAll(std::move(steps))) {
+    if (GetSeverity(status) > GetSeverity(result)) {
+      result = std::move(status);
+    }
+  }
+  co_return result;
+}
+
+// An intent, and the body that its rollback restores.
+using PlacedIntents = std::vector<std::pair<SnapshotPointer, Bytes>>;
+
+Task<Status> RemoveIntent(TransactionRunner& runner, const Snapshot& intent,
+                          const Bytes& previous_body) {
+  const Result<bool> is_swapped = co_await runner.Overwrite(intent, previous_body);
+  if (is_swapped || runner.GetChannel().IsRevoked()) {
+    co_return is_swapped.map([](bool) {});
+  }
+  Sector current{};
+  CO_RETURN_IF_ERROR(co_await runner.GetVolume().Read(intent.address.sector, current));
+  co_return current == intent.image ? tl::unexpected(is_swapped.error()) : Status();
+}
+
+Task<Status> RemoveIntents(TransactionRunner& runner, const PlacedIntents& intents) {
+  return ForEachConcurrently(intents, intents.size(), [&runner](const auto& intent) {
+    return RemoveIntent(runner, *intent.first, intent.second);
+  });
+}
+
+Task<bool> RunAll(std::vector<Task<>> tasks) {
+  co_await WhenAll(std::move(tasks));
+  co_return true;
+}
+
+}  // namespace
+
+Task<Result<SnapshotPointer>> Transaction::Load(RecordAddress address, bool may_guess) {
+  if (const auto found = entries_.find(address); found != entries_.end()) {
+    co_return Add(found->second.original, false);
+  }
+  if (SnapshotPointer guess = may_guess ? runner_.GetReader().Guess(address) : nullptr) {
+    co_return Add(std::move(guess), true);
+  }
+  CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot, co_await runner_.ReadDecided(address));
+  co_return Add(std::move(snapshot), false);
+}
+
+SnapshotPointer Transaction::Add(SnapshotPointer snapshot, bool is_guess) {
+  CHECK(!snapshot->is_pending);
+  const RecordAddress address = snapshot->address;
+  const Entry& entry =
+      entries_.try_emplace(address, Entry{.original = std::move(snapshot), .is_guess = is_guess})
+          .first->second;
+  return entry.changed ? entry.changed : entry.original;
+}
+
+void Transaction::WriteBody(RecordAddress address, Bytes body) {
+  Entry& entry = entries_.at(address);
+  CHECK(!entry.original->body.empty());
+  entry.changed = std::make_shared<Snapshot>();
+  entry.changed->address = address;
+  entry.changed->body = std::move(body);
+}
+
+void Transaction::Lock(RecordAddress address) {
+  if (const Entry& entry = entries_.at(address); !entry.changed) {
+    WriteBody(address, entry.original->body);
+  }
+}
+
+void Transaction::WriteBlock(BlockNumber block, Bytes contents) {
+  plain_writes_.emplace_back(block, std::move(contents));
+}
+
+void Transaction::WriteRecords(BlockPointer block, std::vector<Bytes> bodies) {
+  Bytes contents;
+  for (size_t index = 0; index < bodies.size(); ++index) {
+    const SnapshotPointer& record = new_records_.emplace_back(
+        MakeBareSnapshot(runner_.GetVolume(), block.GetAddress(index), std::move(bodies[index])));
+    contents.insert(contents.end(), record->image.begin(), record->image.end());
+  }
+  WriteBlock(block.block, std::move(contents));
+}
+
+Task<Status> Transaction::Commit() {
+  if (std::ranges::none_of(entries_, [](const auto& pair) { return bool{pair.second.changed}; })) {
+    CHECK(plain_writes_.empty());
+    co_return co_await ValidateAll();
+  }
+  JournalWriter& journal = runner_.GetJournal();
+  JournalWriter::Ticket ticket = co_await journal.Begin(is_urgent_);
+  const CallContext& call = co_await GetCallContext();
+  Status status = call.IsCancelled() ? Status() : co_await Prepare(ticket.sequence);
+  if (status && !call.IsCancelled()) {
+    const Result<bool> is_committed =
+        (co_await WhenBoth(journal.Commit(ticket, ledger_, is_visible_),
+                           RunAll(std::move(commit_tasks_))))
+            .first;
+    status = is_committed.map([](bool) {});
+    if (is_committed.value_or(false) || HasErrorKind(status, ErrorKind::kUnknownOutcome)) {
+      co_return status;
+    }
+  }
+  co_await RollBack(std::move(ticket));
+  if (runner_.GetChannel().IsRevoked()) {
+    // The journal never commits this sequence number, so whatever is left is inert.
+    co_return MakeError(ErrorKind::kRevoked);
+  }
+  co_return status ? MakeError(ErrorKind::kConflict) : status;
+}
+
+Task<Status> Transaction::Prepare(uint64_t sequence) {
+  std::vector<Task<Status>> steps = std::move(prerequisites_);
+  steps.reserve(entries_.size() + plain_writes_.size());
+  for (auto& [address, entry] : entries_) {
+    if (entry.changed) {
+      steps.push_back(PlaceIntent(entry, sequence));
+    } else if (entry.is_guess) {
+      steps.push_back(Validate(entry));
+    }
+  }
+  for (const auto& [block, contents] : plain_writes_) {
+    steps.push_back(WritePlain(block, contents));
+  }
+  return AwaitSteps(std::move(steps));
+}
+
+Task<Status> Transaction::PlaceIntent(Entry& entry, uint64_t sequence) {
+  Snapshot& intent = *entry.changed;
+  if (!FitsInRecord(intent.body, entry.original->body)) {
+    co_return ReportDamage(intent.address.sector, "the record is too large for its type");
+  }
+  intent.stamp = {runner_.GetJournal().GetIncarnation(), sequence};
+  intent.image =
+      EncodeRecord({.allocation_id = intent.address.allocation_id,
+                    .stamp = intent.stamp,
+                    .body = intent.body,
+                    .previous_body = entry.original->body},
+                   runner_.GetVolume().GetSuperblock().volume_key, intent.address.sector);
+  const Result<bool> is_swapped = co_await runner_.GetChannel().Swap(
+      intent.address.sector, entry.original->image, intent.image);
+  entry.is_swapped = is_swapped.value_or(true);
+  if (!is_swapped) {
+    // The next transaction reads the sector first, and places no intent if that fails too.
+    runner_.GetReader().Evict(intent.address);
+    co_return tl::unexpected(is_swapped.error());
+  }
+  co_return entry.is_swapped ? Status() : MakeError(ErrorKind::kConflict);
+}
+
+Task<Status> Transaction::WritePlain(BlockNumber block, const Bytes& contents) {
+  const Status status =
+      co_await runner_.GetChannel().Write(GetFirstSector(block), contents, Priority::kMetadata);
+  if (HasErrorKind(status, ErrorKind::kUnknownOutcome)) {
+    has_stray_write_ = true;
+    co_return MakeError(ErrorKind::kConflict);
+  }
+  // The next attempt gets other blocks.
+  constexpr int kMaxRelocationAttempt = 8;
+  has_refused_write_ |= IsDamage(status);
+  co_return IsDamage(status) && attempt_ < kMaxRelocationAttempt ? MakeError(ErrorKind::kConflict)
+                                                                 : status;
+}
+
+Task<Status> Transaction::Validate(const Entry& entry) {
+  CO_ASSIGN_OR_RETURN(const SnapshotPointer current,
+                      co_await runner_.GetReader().Read(entry.original->address));
+  co_return current->image == entry.original->image ? Status() : MakeError(ErrorKind::kConflict);
+}
+
+Task<Status> Transaction::ValidateAll() {
+  std::vector<Task<Status>> steps;
+  steps.reserve(entries_.size());
+  for (const auto& [address, entry] : entries_) {
+    steps.push_back(Validate(entry));
+  }
+  return AwaitSteps(std::move(steps));
+}
+
+Task<> Transaction::RollBack(JournalWriter::Ticket ticket) {
+  PlacedIntents intents;
+  for (const auto& [address, entry] : entries_) {
+    if (entry.is_swapped) {
+      CountBranch("transaction.intent_rolled_back");
+      intents.emplace_back(entry.changed, entry.original->body);
+    }
+  }
+  if (co_await RemoveIntents(runner_, intents)) {
+    runner_.GetJournal().Forget(std::move(ticket));
+  } else if (!runner_.GetChannel().IsRevoked()) {
+    runner_.GetJournal().ForgetLater(
+        std::move(ticket), [&runner = runner_, intents] { return RemoveIntents(runner, intents); });
+  }
+}
+
+void Transaction::End(bool is_committed) {
+  Ending ending = has_stray_write_     ? Ending::kAbortedWithStrayWrite
+                  : has_refused_write_ ? Ending::kAbortedWithRefusedWrite
+                                       : Ending::kAborted;
+  if (is_committed) {
+    ending = Ending::kCommitted;
+    for (auto& [address, entry] : entries_) {
+      if (entry.changed) {
+        runner_.GetReader().Remember(entry.changed);
+      }
+    }
+    for (SnapshotPointer& record : new_records_) {
+      runner_.GetReader().Remember(std::move(record));
+    }
+  }
+  for (const auto& callback : callbacks_) {
+    callback(ending);
+  }
+  permits_.clear();
+}
+
+}  // namespace diskbound

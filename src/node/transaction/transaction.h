@@ -1,0 +1,117 @@
+// Atomic changes to any number of records. docs/architecture.md describes the protocol.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "node/transaction/journal_writer.h"
+
+namespace diskbound {
+
+class TransactionRunner;
+
+// One attempt. Nothing reaches the device until the body has returned. The commit requires that the
+// records written or locked are unchanged; a record that was only read had its value at some
+// instant during the operation.
+class Transaction {
+ public:
+  enum class Ending : uint8_t {
+    kCommitted,
+    kAborted,
+    // Aborted, and one of the plain writes may still land.
+    kAbortedWithStrayWrite,
+    // Aborted, and the device refused one of the plain writes. None can land later.
+    kAbortedWithRefusedWrite,
+  };
+
+  Transaction(TransactionRunner& runner, int attempt) : runner_(runner), attempt_(attempt) {}
+
+  // The number of earlier attempts.
+  [[nodiscard]] int GetAttempt() const { return attempt_; }
+  // Only the first attempt may use cached snapshots.
+  [[nodiscard]] bool AllowsGuesses() const { return attempt_ == 0; }
+
+  // Returns the record with this transaction's changes, from the cache if allowed.
+  template <typename Body>
+  Task<Result<Body>> Read(RecordAddress address) {
+    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await Load(address, AllowsGuesses()));
+    co_return snapshot->Decode<Body>();
+  }
+  // Like Read, without decoding. Pass `may_guess` false for records that peers change often.
+  Task<Result<SnapshotPointer>> Load(RecordAddress address, bool may_guess);
+  // Adds a record that was read elsewhere, unless it is present. `snapshot` must not be pending.
+  SnapshotPointer Add(SnapshotPointer snapshot, bool is_guess);
+
+  // The record must have been read, and the body must fit beside the previous one.
+  template <typename Body>
+  void Write(RecordAddress address, const Body& value) {
+    WriteBody(address, EncodeBody(value));
+  }
+  void WriteBody(RecordAddress address, Bytes body);
+  // Makes the commit depend on a record that has been read.
+  void Lock(RecordAddress address);
+  // Writes an unpublished block of this node's window before the commit.
+  void WriteBlock(BlockNumber block, Bytes contents);
+  // Like WriteBlock, for the first records of a block.
+  void WriteRecords(BlockPointer block, std::vector<Bytes> bodies);
+
+  // Makes the commit depend on the success of `step`, which runs beside the intents and must wait
+  // for nothing but the device. The transaction must change a record.
+  void AddPrerequisite(Task<Status> step) { prerequisites_.push_back(std::move(step)); }
+  // Says that other operations queue behind this one, as they do behind the kernel's directory
+  // lock. Group commit then delays the other transactions rather than this one.
+  void SetUrgent() { is_urgent_ = true; }
+
+  // Says that the commit changes what users see, so that the call can no longer fail with EAGAIN.
+  void SetVisible() { is_visible_ = true; }
+
+  // What the commit adds to the journal's ledger, or removes from it.
+  LedgerChange& GetLedger() { return ledger_; }
+  // Keeps `permit` until the attempt has ended.
+  void Hold(Semaphore::Permit permit) { permits_.push_back(std::move(permit)); }
+  // Runs `task` beside the commit, once every intent is on the device.
+  void RunDuringCommit(Task<> task) { commit_tasks_.push_back(std::move(task)); }
+  // Calls `callback` when the attempt ends. After an error that revokes the channel, a transaction
+  // that is reported as aborted may have committed.
+  void OnEnd(std::function<void(Ending)> callback) { callbacks_.push_back(std::move(callback)); }
+
+ private:
+  friend class TransactionRunner;
+
+  struct Entry {
+    SnapshotPointer original;
+    bool is_guess = false;
+    // Set if the record gets an intent.
+    std::shared_ptr<Snapshot> changed;
+    // Whether the intent may be on the device.
+    bool is_swapped = false;
+  };
+
+  // Each fails with kConflict if another attempt is needed.
+  Task<Status> Commit();
+  Task<Status> Prepare(uint64_t sequence);
+  Task<Status> PlaceIntent(Entry& entry, uint64_t sequence);
+  Task<Status> WritePlain(BlockNumber block, const Bytes& contents);
+  Task<Status> Validate(const Entry& entry);
+  Task<Status> ValidateAll();
+  Task<> RollBack(JournalWriter::Ticket ticket);
+  void End(bool is_committed);
+
+  TransactionRunner& runner_;
+  const int attempt_;
+  // Not by sector: a stale pointer and a current one can name the same block.
+  std::map<RecordAddress, Entry> entries_;
+  std::vector<std::pair<BlockNumber, Bytes>> plain_writes_;
+  std::vector<Task<Status>> prerequisites_;
+  std::vector<SnapshotPointer> new_records_;
+  bool has_stray_write_ = false;
+  bool has_refused_write_ = false;
+  bool is_urgent_ = false;
+  bool is_visible_ = false;
+  LedgerChange ledger_;
+  std::vector<Semaphore::Permit> permits_;
+  std::vector<Task<>> commit_tasks_;
+  std::vector<std::function<void(Ending)>> callbacks_;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,189 @@
+#include "node/transaction/transaction_runner.h"
+
+#include "base/coverage.h"
+#include "node/volume/backoff.h"
+
+namespace diskbound {
+namespace {
+
+constexpr int kMaxPollIntervalFactor = 16;
+
+// A live owner finishes within six of its round trips, which include the delay of group commit,
+// plus its scheduling delay. The limit bounds the wait for a slow owner that has died.
+Duration GetAbortTimeout(const Volume& volume, Duration owner_latency) {
+  constexpr Duration kMaxOwnerTime = std::chrono::milliseconds(800);
+  return volume.GetSuperblock().GetHeartbeatInterval() / 50 +
+         std::max(volume.GetLatency() * 16, std::min(owner_latency * 6, kMaxOwnerTime));
+}
+
+// A transaction of this age ignores claims, because other calls may be queued behind it.
+Duration GetMaxYieldTime(const Volume& volume) {
+  return std::min<Duration>(std::chrono::milliseconds(1500),
+                            volume.GetSuperblock().lease_period / 4);
+}
+
+// Errors that say nothing about the records that were read.
+bool IsTransient(const Error& error) {
+  return error.kind == ErrorKind::kConflict || error.kind == ErrorKind::kRestart ||
+         error.kind == ErrorKind::kRevoked || error.kind == ErrorKind::kUnavailable;
+}
+
+}  // namespace
+
+Task<Status> TransactionRunner::Run(TransactionBody body) {
+  constexpr int kMaxImmediateAttemptCount = 4;
+  ClaimTable& claims = reader_.GetClaims();
+  std::map<ClaimKey, ClaimTable::Handle> claim_handles;
+  Backoff backoff(GetVolume());
+  // Peers wait for a transaction that has claims, so its delays do not grow.
+  Backoff claimant_backoff(GetVolume(), /*max_factor=*/1);
+  const auto claim_if_starving = [&](ClaimKey key) {
+    if (backoff.GetElapsedTime() >= ClaimTable::kStarvationTime) {
+      claim_handles[key] = claims.AddClaim(key);
+    }
+  };
+  for (int attempt = 0;; ++attempt) {
+    if (channel_.IsRevoked()) {
+      co_return MakeError(ErrorKind::kRevoked);
+    }
+    CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
+    Transaction transaction(*this, attempt);
+    claims.RecordAttempt();
+    Status status = co_await body(transaction);
+    const std::vector<ClaimKey> keys = GetChangedKeys(transaction);
+    const auto claimed_key = std::ranges::find_if(
+        keys, [&](ClaimKey key) { return claims.CountPredecessors(key, keys) > 0; });
+    if (status && claimed_key != keys.end() &&
+        backoff.GetElapsedTime() < GetMaxYieldTime(GetVolume())) {
+      transaction.End(false);
+      claim_if_starving(*claimed_key);
+      co_await claims.WaitForPredecessors(*claimed_key, keys);
+      continue;
+    }
+    if (status) {
+      status = co_await transaction.Commit();
+    } else if (!IsTransient(status.error())) {
+      if (Status valid = co_await transaction.ValidateAll(); !valid) {
+        CountBranch("transaction.error_from_stale_read");
+        status = std::move(valid);
+      }
+    }
+    // Records that only this incarnation may change look damaged once it has been taken over.
+    if (HasErrorKind(status, ErrorKind::kCorruption) && !channel_.IsRevoked() &&
+        HasErrorKind(co_await ConfirmJournal(), ErrorKind::kRevoked)) {
+      status = MakeError(ErrorKind::kRevoked);
+    }
+    transaction.End(status.has_value());
+    commit_count_ += status ? 1 : 0;
+    const bool is_conflict = HasErrorKind(status, ErrorKind::kConflict);
+    if (!is_conflict && !HasErrorKind(status, ErrorKind::kRestart)) {
+      // Ends the claims that lookups made for this transaction.
+      for (const ClaimKey& key : keys) {
+        if (status && claims.HasOwnClaim(key)) {
+          claims.SetClaimDuration(key, Duration::zero());
+        }
+      }
+      co_return status;
+    }
+    conflict_count_ += is_conflict ? 1 : 0;
+    // The first conflict usually means no more than a stale guess.
+    if (attempt >= (is_conflict ? 1 : kMaxImmediateAttemptCount)) {
+      if (is_conflict) {
+        std::ranges::for_each(GetConflictKeys(transaction), claim_if_starving);
+      }
+      CO_RETURN_IF_ERROR(co_await (claim_handles.empty() ? backoff : claimant_backoff).Wait());
+    }
+  }
+}
+
+std::vector<ClaimKey> TransactionRunner::GetChangedKeys(const Transaction& transaction) {
+  std::vector<ClaimKey> keys;
+  for (const auto& [address, entry] : transaction.entries_) {
+    if (entry.changed) {
+      keys.push_back({ClaimType::kRecord, address.sector});
+    }
+  }
+  return keys;
+}
+
+std::vector<ClaimKey> TransactionRunner::GetConflictKeys(const Transaction& transaction) {
+  // Without a miscompare, a validation has failed or a peer has aborted the transaction.
+  std::vector<ClaimKey> miscompared_keys;
+  std::vector<ClaimKey> other_keys;
+  for (const auto& [address, entry] : transaction.entries_) {
+    (entry.changed && !entry.is_swapped ? miscompared_keys : other_keys)
+        .push_back({ClaimType::kRecord, address.sector});
+  }
+  return miscompared_keys.empty() ? other_keys : miscompared_keys;
+}
+
+Task<Result<SnapshotPointer>> TransactionRunner::ReadDecided(RecordAddress address) {
+  CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot, co_await reader_.Read(address));
+  co_return co_await Decide(std::move(snapshot));
+}
+
+Task<Result<SnapshotPointer>> TransactionRunner::Decide(SnapshotPointer snapshot) {
+  if (!snapshot->is_pending) {
+    co_return snapshot;
+  }
+  for (Backoff backoff(GetVolume(), kMaxPollIntervalFactor); snapshot->is_pending;) {
+    CO_ASSIGN_OR_RETURN(snapshot, co_await WaitForOutcome(snapshot, backoff));
+  }
+  co_return snapshot;
+}
+
+Task<Result<SnapshotPointer>> TransactionRunner::WaitForOutcome(SnapshotPointer snapshot) {
+  Backoff backoff(GetVolume(), kMaxPollIntervalFactor);
+  co_return co_await WaitForOutcome(std::move(snapshot), backoff);
+}
+
+Task<Result<SnapshotPointer>> TransactionRunner::WaitForOutcome(SnapshotPointer snapshot,
+                                                                Backoff& backoff) {
+  Runtime& runtime = GetVolume().GetRuntime();
+  const Stamp stamp = snapshot->stamp;
+  for (const Instant start = runtime.Now(); snapshot->is_pending && snapshot->stamp == stamp;) {
+    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+    if (channel_.IsRevoked()) {
+      co_return MakeError(ErrorKind::kRevoked);
+    }
+    if (stamp.incarnation != journal_.GetIncarnation() &&
+        runtime.Now() - start >
+            GetAbortTimeout(GetVolume(), reader_.GetClaims().GetPeerLatency(stamp.incarnation))) {
+      const Status status = co_await AbortTransaction(channel_, reader_, stamp);
+      // An unknown outcome of the abort is not one of the call.
+      CO_RETURN_IF_ERROR(channel_.IsRevoked() ? MakeError(ErrorKind::kRevoked) : status);
+    }
+    CO_ASSIGN_OR_RETURN(snapshot, co_await reader_.Read(snapshot->address));
+  }
+  co_return snapshot;
+}
+
+Task<Result<Inode>> TransactionRunner::ReadInode(InodeId id) {
+  CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot, co_await reader_.Read(id.GetAddress()));
+  if (snapshot->is_pending && snapshot->pending_body != snapshot->body) {
+    CO_ASSIGN_OR_RETURN(snapshot, co_await WaitForOutcome(snapshot));
+  }
+  co_return snapshot->Decode<Inode>();
+}
+
+Task<Result<bool>> TransactionRunner::Overwrite(const Snapshot& snapshot, Bytes body) {
+  SnapshotPointer next = MakeBareSnapshot(GetVolume(), snapshot.address, std::move(body));
+  CO_ASSIGN_OR_RETURN(const bool is_swapped,
+                      co_await channel_.Swap(snapshot.address.sector, snapshot.image, next->image));
+  if (is_swapped) {
+    reader_.Remember(std::move(next));
+  }
+  co_return is_swapped;
+}
+
+Task<Status> TransactionRunner::ConfirmJournal() {
+  CO_ASSIGN_OR_RETURN(const bool is_closed,
+                      co_await reader_.IsJournalClosed(journal_.GetIncarnation()));
+  if (is_closed) {
+    CountBranch("file.lock_found_void");
+    channel_.Revoke("a peer closed the journal");
+  }
+  co_return channel_.IsRevoked() ? MakeError(ErrorKind::kRevoked) : Status();
+}
+
+}  // namespace diskbound

@@ -1,0 +1,67 @@
+// Retries transactions, and waits for or aborts those of peers.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "format/inode_records.h"
+#include "node/transaction/transaction.h"
+#include "node/volume/backoff.h"
+
+namespace diskbound {
+
+using TransactionBody = absl::FunctionRef<Task<Status>(Transaction&)>;
+
+// Runs the transactions of one incarnation.
+class TransactionRunner {
+ public:
+  TransactionRunner(WriteChannel& channel, RecordReader& reader, JournalWriter& journal)
+      : channel_(channel), reader_(reader), journal_(journal) {}
+
+  [[nodiscard]] Volume& GetVolume() const { return channel_.GetVolume(); }
+  [[nodiscard]] WriteChannel& GetChannel() const { return channel_; }
+  [[nodiscard]] RecordReader& GetReader() const { return reader_; }
+  [[nodiscard]] JournalWriter& GetJournal() const { return journal_; }
+  [[nodiscard]] uint64_t GetCommitCount() const { return commit_count_; }
+  [[nodiscard]] uint64_t GetConflictCount() const { return conflict_count_; }
+
+  // Calls `body` and commits its changes, again after each conflict, for at most a lease period.
+  // An error of `body`, or a success without changes, rests on records of one instant.
+  // Yields to the claims of peers, and claims the records on which it keeps losing.
+  Task<Status> Run(TransactionBody body);
+
+  // Returns `snapshot`, or if it is pending a later snapshot that is not. Aborts a peer's
+  // transaction that stays pending for more than a few round trips of either node.
+  Task<Result<SnapshotPointer>> Decide(SnapshotPointer snapshot);
+  // Reads the device, and then calls Decide.
+  Task<Result<SnapshotPointer>> ReadDecided(RecordAddress address);
+
+  // Like Decide, but returns as soon as the intent in `snapshot` is decided or gone. A call that
+  // has timed out can have a commit in flight. A reply that depends on its intent must wait for
+  // this, or the commit could land after that reply.
+  Task<Result<SnapshotPointer>> WaitForOutcome(SnapshotPointer snapshot);
+
+  // Reads an inode for a reply, after WaitForOutcome if a pending intent would change it.
+  Task<Result<Inode>> ReadInode(InodeId id);
+
+  // Replaces the image of `snapshot`, which must not be pending, by one without an intent. Returns
+  // false on a miscompare. No journal fences this, so it is only for hints and for rollbacks.
+  Task<Result<bool>> Overwrite(const Snapshot& snapshot, Bytes body);
+
+  // Fails with kRevoked unless the journal was still open at some instant during the call.
+  Task<Status> ConfirmJournal();
+
+ private:
+  // The records that `transaction` changes.
+  static std::vector<ClaimKey> GetChangedKeys(const Transaction& transaction);
+  // The records that may have caused the conflict of `transaction`.
+  static std::vector<ClaimKey> GetConflictKeys(const Transaction& transaction);
+  Task<Result<SnapshotPointer>> WaitForOutcome(SnapshotPointer snapshot, Backoff& backoff);
+
+  WriteChannel& channel_;
+  RecordReader& reader_;
+  JournalWriter& journal_;
+  uint64_t commit_count_ = 0;
+  uint64_t conflict_count_ = 0;
+};
+
+}  // namespace diskbound

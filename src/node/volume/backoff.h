@@ -1,0 +1,53 @@
+// The delays between the attempts of an operation.
+#pragma once
+
+#include "node/volume/volume.h"
+
+namespace diskbound {
+
+// Splits the time since its construction into outages of the device and the rest.
+class WaitTimer {
+ public:
+  explicit WaitTimer(const Volume& volume)
+      : volume_(volume),
+        start_(volume.GetRuntime().Now()),
+        initial_outage_time_(volume.GetOutageTime()) {}
+
+  // Excludes outages, during which peers cannot be expected to make progress.
+  [[nodiscard]] Duration GetElapsedTime() const {
+    return volume_.GetRuntime().Now() - start_ - GetOutageTime();
+  }
+  [[nodiscard]] bool HasIoTimedOut() const { return GetOutageTime() >= volume_.GetIoTimeout(); }
+
+ private:
+  [[nodiscard]] Duration GetOutageTime() const {
+    return volume_.GetOutageTime() - initial_outage_time_;
+  }
+
+  const Volume& volume_;
+  Instant start_;
+  Duration initial_outage_time_;
+};
+
+// Paces the retries of one wait, and bounds them.
+class Backoff {
+ public:
+  // Delays double up to `max_factor` times the device's latency.
+  explicit Backoff(const Volume& volume, int max_factor = 64)
+      : volume_(volume), timer_(volume), max_factor_(max_factor) {}
+
+  // Sleeps for the next delay, with jitter. Fails with kUnavailable once GetElapsedTime() reaches a
+  // lease period, after the I/O timeout, or if the call has been cancelled.
+  Task<Status> Wait();
+
+  [[nodiscard]] Duration GetElapsedTime() const { return timer_.GetElapsedTime(); }
+
+ private:
+  const Volume& volume_;
+  WaitTimer timer_;
+  int max_factor_;
+  int factor_ = 1;
+  int expired_wait_count_ = 0;
+};
+
+}  // namespace diskbound

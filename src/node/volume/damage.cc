@@ -1,0 +1,22 @@
+#include "node/volume/damage.h"
+
+#include <spdlog/spdlog.h>
+
+#include "format/record.h"
+
+namespace diskbound {
+
+tl::unexpected<Error> MakeDamageError(ErrorKind kind, SectorNumber sector,
+                                      std::string_view description) {
+  return MakeError(kind, "{} {} (block {}): {}", kDamagePrefix, sector, GetContainingBlock(sector),
+                   description);
+}
+
+tl::unexpected<Error> ReportDamage(SectorNumber sector, std::string_view description,
+                                   ErrorKind kind) {
+  tl::unexpected<Error> error = MakeDamageError(kind, sector, description);
+  spdlog::error("{}", error.value().message);
+  return error;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,97 @@
+#include "node/volume/volume.h"
+
+#include "base/coverage.h"
+#include "node/volume/backoff.h"
+
+namespace diskbound {
+
+Volume::Volume(Runtime& runtime, BlockDevice& device, const Superblock& superblock,
+               std::optional<Duration> io_timeout)
+    : runtime_(runtime),
+      device_(device),
+      superblock_(superblock),
+      io_timeout_(io_timeout.value_or(
+          std::max<Duration>(2 * superblock.lease_period, device.GetFailoverTimeout()))),
+      outages_(superblock.GetHeartbeatInterval()),
+      tasks_(runtime) {}
+
+Task<IoStatus> Volume::Execute(Command command) {
+  const Instant start = runtime_.Now();
+  outages_.RecordIssue(start);
+  const IoStatus status = co_await device_.Execute(command);
+  outages_.RecordCompletion(runtime_.Now(), status != IoStatus::kUnknown);
+  if (command.GetSize() == kSectorSize) {
+    // The bounds keep one stalled command from slowing down every retry after it.
+    const Duration sample = std::clamp<Duration>(
+        runtime_.Now() - start, std::chrono::microseconds(20),
+        std::min<Duration>(latency_ * 8, superblock_.GetHeartbeatInterval() / 2));
+    latency_ += (sample - latency_) / 8;
+  }
+  co_return status;
+}
+
+Task<Status> Volume::ReadWithRetries(SectorNumber sector, std::span<uint8_t> destination,
+                                     Priority priority) {
+  for (Backoff backoff(*this);;) {
+    const IoStatus status = co_await Execute({.kind = Command::Kind::kRead,
+                                              .priority = priority,
+                                              .sector = sector,
+                                              .destination = destination});
+    if (status == IoStatus::kOk) {
+      co_return Status();
+    }
+    if (status != IoStatus::kUnknown) {
+      co_return MakeError(ErrorKind::kMediumError);
+    }
+    CountBranch("volume.read_retried");
+    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+  }
+}
+
+Task<Status> Volume::Read(SectorNumber sector, std::span<uint8_t> destination, Priority priority) {
+  const Status status = co_await ReadWithRetries(sector, destination, priority);
+  if (!HasErrorKind(status, ErrorKind::kMediumError)) {
+    co_return status;
+  }
+  const size_t sector_count = destination.size() / kSectorSize;
+  co_return ReportDamage(
+      sector,
+      sector_count == 1
+          ? "the device refused a read"
+          : fmt::format("the device refused a read of {} sectors from here", sector_count),
+      ErrorKind::kMediumError);
+}
+
+// Bisection finds one refused sector among n with 2 log n commands.
+Task<Result<std::vector<size_t>>> Volume::ReadSectors(SectorNumber first_sector,
+                                                      std::span<Sector> destination,
+                                                      Priority priority) {
+  const Status status = co_await (
+      destination.size() == 1 ? Read(first_sector, AsBytes(destination), priority)
+                              : ReadWithRetries(first_sector, AsBytes(destination), priority));
+  if (!HasErrorKind(status, ErrorKind::kMediumError)) {
+    co_return status.map([] { return std::vector<size_t>(); });
+  }
+  if (destination.size() == 1) {
+    destination.front() = {};
+    co_return std::vector<size_t>(1, 0);
+  }
+  const size_t middle = destination.size() / 2;
+  auto [lower, upper] =
+      co_await WhenBoth(ReadSectors(first_sector, destination.first(middle), priority),
+                        ReadSectors(first_sector + middle, destination.subspan(middle), priority));
+  if (!lower || !upper) {
+    co_return lower ? upper : lower;
+  }
+  for (const size_t index : *upper) {
+    lower->push_back(middle + index);
+  }
+  co_return lower;
+}
+
+Sector Volume::EncodeBare(RecordAddress address, Bytes body) const {
+  return EncodeBareRecord(address, std::move(body), superblock_.volume_key,
+                          runtime_.GenerateRandom());
+}
+
+}  // namespace diskbound

@@ -1,0 +1,94 @@
+// Read access to a formatted device, shared by every incarnation of one node.
+#pragma once
+
+#include "base/runtime.h"
+#include "base/task_group.h"
+#include "device/block_device.h"
+#include "format/superblock.h"
+#include "node/volume/damage.h"
+#include "node/volume/outage_tracker.h"
+
+namespace diskbound {
+
+// A record that never holds an intent, with the image to compare against.
+template <typename Body>
+struct BareRecord {
+  Sector image{};
+  Body value;
+};
+
+class Volume {
+ public:
+  // `io_timeout` limits each wait for a device that does not answer. Its default is two lease
+  // periods, or the device's failover timeout if that is longer.
+  Volume(Runtime& runtime, BlockDevice& device, const Superblock& superblock,
+         std::optional<Duration> io_timeout = std::nullopt);
+
+  [[nodiscard]] Runtime& GetRuntime() const { return runtime_; }
+  [[nodiscard]] BlockDevice& GetDevice() const { return device_; }
+  [[nodiscard]] const Superblock& GetSuperblock() const { return superblock_; }
+  // The recent duration of a one-sector command. Retry intervals are multiples of it.
+  [[nodiscard]] Duration GetLatency() const { return latency_; }
+
+  [[nodiscard]] Duration GetIoTimeout() const { return io_timeout_; }
+  // The total time for which the device has not answered.
+  [[nodiscard]] Duration GetOutageTime() const { return outages_.GetOutageTime(runtime_.Now()); }
+
+  // Owns the node's tasks that do not belong to one incarnation.
+  TaskGroup& GetTasks() { return tasks_; }
+
+  // Executes `command` once, and measures it.
+  Task<IoStatus> Execute(Command command);
+
+  // Retries for the I/O timeout while the device does not answer, then fails with kUnavailable.
+  Task<Status> Read(SectorNumber sector, std::span<uint8_t> destination,
+                    Priority priority = Priority::kMetadata);
+
+  // Like Read, but fills each sector that the device refuses with zeros. Returns the indexes of
+  // those sectors in `destination`, sorted.
+  Task<Result<std::vector<size_t>>> ReadSectors(SectorNumber first_sector,
+                                                std::span<Sector> destination,
+                                                Priority priority = Priority::kMetadata);
+
+  template <typename Body>
+  [[nodiscard]] Result<Body> DecodeBare(RecordAddress address, const Sector& image) const {
+    const std::optional<RecordImage> record =
+        DecodeRecord(image, superblock_.volume_key, address.sector);
+    std::optional<Body> value = record ? DecodeBody<Body>(record->body) : std::nullopt;
+    if (!value) {
+      return ReportDamage(address.sector, "invalid record");
+    }
+    return std::move(*value);
+  }
+
+  template <typename Body>
+  Task<Result<BareRecord<Body>>> ReadBare(RecordAddress address) {
+    BareRecord<Body> record;
+    CO_RETURN_IF_ERROR(co_await Read(address.sector, record.image));
+    CO_ASSIGN_OR_RETURN(record.value, DecodeBare<Body>(address, record.image));
+    co_return record;
+  }
+
+  // Returns an image of `body` without an intent that has never been written before.
+  [[nodiscard]] Sector EncodeBare(RecordAddress address, Bytes body) const;
+
+ private:
+  // Like Read, without a report of damage.
+  Task<Status> ReadWithRetries(SectorNumber sector, std::span<uint8_t> destination,
+                               Priority priority);
+
+  Runtime& runtime_;
+  BlockDevice& device_;
+  const Superblock superblock_;
+  const Duration io_timeout_;
+  Duration latency_ = std::chrono::microseconds(500);
+  OutageTracker outages_;
+  TaskGroup tasks_;
+};
+
+// Views a buffer of sectors as bytes.
+inline std::span<uint8_t> AsBytes(std::span<Sector> sectors) {
+  return {reinterpret_cast<uint8_t*>(sectors.data()), sectors.size() * kSectorSize};
+}
+
+}  // namespace diskbound

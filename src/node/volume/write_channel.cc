@@ -1,0 +1,124 @@
+#include "node/volume/write_channel.h"
+
+#include "base/coverage.h"
+#include "node/volume/backoff.h"
+
+namespace diskbound {
+namespace {
+
+tl::unexpected<Error> ReportRefusal(IoStatus status, SectorNumber sector,
+                                    std::string_view command_name) {
+  if (status == IoStatus::kNoSpace) {
+    return MakeError(ENOSPC, "the device refused a {}: its thin pool is full", command_name);
+  }
+  return ReportDamage(sector, fmt::format("the device refused a {}", command_name),
+                      ErrorKind::kMediumError);
+}
+
+}  // namespace
+
+Task<IoStatus> WriteChannel::Execute(Command command) {
+  if (IsRevoked()) {
+    co_return IoStatus::kReservationConflict;
+  }
+  ++command_count_;
+  const IoStatus status = co_await volume_.Execute(command);
+  if (--command_count_ == 0) {
+    idle_.NotifyAll();
+  }
+  if (status == IoStatus::kReservationConflict) {
+    Revoke("the device reports a reservation conflict");
+  }
+  co_return status;
+}
+
+Task<Result<bool>> WriteChannel::Swap(SectorNumber sector, const Sector& expected,
+                                      const Sector& desired, Priority priority) {
+  const Command command = {.kind = Command::Kind::kCompareAndWrite,
+                           .priority = priority,
+                           .sector = sector,
+                           .source = desired,
+                           .expected = expected};
+  IoStatus status = co_await Execute(command);
+  const bool was_unknown = status == IoStatus::kUnknown;
+  while (status == IoStatus::kUnknown) {
+    CountBranch("channel.swap_resent");
+    co_await Sleep(volume_.GetLatency());
+    status = co_await Execute(command);
+  }
+  if (status == IoStatus::kOk) {
+    co_return true;
+  }
+  if (status == IoStatus::kFailed || status == IoStatus::kNoSpace) {
+    CountBranch("channel.swap_refused");
+    // `expected` may still be there, so only a drain stops an earlier copy.
+    if (was_unknown && !co_await volume_.GetDevice().Drain()) {
+      Revoke(fmt::format("a compare-and-write of sector {} has an unknown outcome", sector));
+      co_return MakeError(ErrorKind::kUnknownOutcome, "{}", reason_);
+    }
+    co_return ReportRefusal(status, sector, "compare-and-write");
+  }
+  if (status == IoStatus::kReservationConflict) {
+    co_return MakeError(was_unknown ? ErrorKind::kUnknownOutcome : ErrorKind::kRevoked, "{}",
+                        reason_);
+  }
+  if (!was_unknown) {
+    co_return false;
+  }
+  // The miscompare may have been against an earlier copy of this very command.
+  CO_ASSIGN_OR_RETURN(const Sector current, co_await ReadBack(sector, priority));
+  CountBranch(current == desired ? "channel.own_image_recognized" : "channel.swap_superseded");
+  co_return current == desired;
+}
+
+Task<Result<Sector>> WriteChannel::ReadBack(SectorNumber sector, Priority priority) {
+  constexpr int kMaxRefusalCount = 8;
+  Sector current{};
+  for (int refusal_count = 0; refusal_count < kMaxRefusalCount;) {
+    const Status status = co_await volume_.Read(sector, current, priority);
+    if (status) {
+      co_return current;
+    }
+    refusal_count += IsDamage(status) ? 1 : 0;
+    if (!co_await Sleep(volume_.GetSuperblock().GetHeartbeatInterval() / 4)) {
+      break;
+    }
+  }
+  Revoke(fmt::format("cannot read back sector {}", sector));
+  co_return MakeError(ErrorKind::kUnknownOutcome, "{}", reason_);
+}
+
+Task<Status> WriteChannel::Write(SectorNumber sector, std::span<const uint8_t> source,
+                                 Priority priority) {
+  switch (const IoStatus status = co_await Execute({.kind = Command::Kind::kWrite,
+                                                    .priority = priority,
+                                                    .sector = sector,
+                                                    .source = source})) {
+    case IoStatus::kOk:
+      co_return Status();
+    case IoStatus::kUnknown:
+      CountBranch("channel.write_unknown");
+      has_unknown_write_ = true;
+      co_return MakeError(ErrorKind::kUnknownOutcome);
+    case IoStatus::kReservationConflict:
+      co_return MakeError(ErrorKind::kRevoked);
+    default:
+      co_return ReportRefusal(status, sector, "write");
+  }
+}
+
+void WriteChannel::Revoke(std::string reason) {
+  if (!IsRevoked()) {
+    reason_ = std::move(reason);
+    revoked_.Set();
+  }
+}
+
+Task<> WriteChannel::WaitUntilClosed() {
+  co_await revoked_.Wait();
+  while (command_count_ > 0) {
+    co_await idle_.Wait();
+  }
+}
+
+}  // namespace diskbound

@@ -1,0 +1,155 @@
+#include "tools/admin/grow.h"
+
+#include "base/units.h"
+#include "format/space_records.h"
+#include "tools/admin/labels.h"
+
+namespace diskbound {
+namespace {
+
+// Few, because the nodes share the array's rate of compare-and-writes.
+constexpr size_t kGrowConcurrency = 8;
+constexpr int kMaxPendingWaitCount = 10;
+
+tl::unexpected<Error> MakeMaintenanceError() {
+  return MakeError(EBUSY, "the volume is in maintenance; `diskbound fsck --repair` must finish");
+}
+
+// A sector that holds a record is left alone, because another grow may have put it in use. A
+// miscompare means the same.
+Task<Status> CreateRegions(const AdminVolume& volume, uint64_t first, uint64_t end) {
+  for (; first < end; first += kMaxTransferSectorCount) {
+    const uint64_t count = std::min(end - first, kMaxTransferSectorCount);
+    CO_ASSIGN_OR_RETURN(
+        const Bytes bytes,
+        co_await volume.ReadSectors(volume.superblock.GetRegionAddress(first).sector, count));
+    CO_RETURN_IF_ERROR(
+        co_await RunConcurrently(count, kGrowConcurrency, [&](uint64_t index) -> Task<Status> {
+          const RecordAddress address = volume.superblock.GetRegionAddress(first + index);
+          const Sector current = CopySector(GetSector(bytes, index));
+          if (!volume.DecodeImage(address, current)) {
+            CO_RETURN_IF_ERROR(co_await volume.CompareAndWrite(
+                address.sector, current, volume.EncodeImage(address, EncodeBody(Region()))));
+          }
+          co_return Status();
+        }));
+  }
+  co_return Status();
+}
+
+// Returns the record's value, or nothing while an intent in it is pending.
+Task<Result<std::optional<Bytes>>> DecideIntent(const AdminVolume& volume, RecordImage image,
+                                                bool aborts_pending) {
+  if (!image.previous_body) {
+    co_return std::move(image.body);
+  }
+  const uint64_t sequence = image.stamp.sequence;
+  Outcome outcome{};
+  CO_RETURN_IF_ERROR(co_await volume.Update<Journal>(
+      volume.superblock.GetJournalAddress(image.stamp.incarnation), [&](Journal& journal) {
+        outcome = journal.GetOutcome(sequence);
+        journal.abort_horizon = std::max(journal.abort_horizon, sequence);
+        return outcome == Outcome::kPending && aborts_pending;
+      }));
+  if (outcome == Outcome::kPending) {
+    co_return std::nullopt;
+  }
+  co_return outcome == Outcome::kCommitted ? std::move(image.body) : *image.previous_body;
+}
+
+// A change of one record that depends on no other needs no journal: it replaces a decided image.
+// The compare also proves that the intent outlived the read of its journal.
+Task<Status> ClearFullHint(const AdminVolume& volume, uint64_t region) {
+  const RecordAddress address = volume.superblock.GetRegionAddress(region);
+  for (int attempt = 0; attempt < AdminVolume::kMaxConflictCount; ++attempt) {
+    CO_ASSIGN_OR_RETURN(const Sector bytes, co_await volume.ReadSector(address.sector));
+    CO_ASSIGN_OR_RETURN(
+        const std::optional<Bytes> body,
+        co_await DecideIntent(volume, volume.DecodeImage(address, bytes).value_or(RecordImage()),
+                              attempt >= kMaxPendingWaitCount));
+    if (!body) {
+      co_await volume.runtime.Sleep(volume.superblock.GetHeartbeatInterval() /
+                                    kMaxPendingWaitCount);
+      continue;
+    }
+    std::optional<Region> record = DecodeBody<Region>(*body);
+    if (!record) {
+      co_return AdminVolume::MakeDamageError(address);
+    }
+    record->is_full = false;
+    CO_ASSIGN_OR_RETURN(
+        const bool is_written,
+        co_await volume.CompareAndWrite(address.sector, bytes,
+                                        volume.EncodeImage(address, EncodeBody(*record))));
+    if (is_written) {
+      co_return Status();
+    }
+  }
+  co_return MakeError(ErrorKind::kUnavailable,
+                      "cannot clear the hint that region {} is full: too many conflicts", region);
+}
+
+Task<Status> AddGroups(const AdminVolume& volume, uint64_t old_count, uint64_t new_count) {
+  const Superblock& superblock = volume.superblock;
+  CO_RETURN_IF_ERROR(co_await CreateRegions(volume, superblock.GetRegionCount(old_count),
+                                            superblock.GetRegionCount(new_count)));
+  VolumeRecord previous;
+  CO_RETURN_IF_ERROR(co_await volume.Update<VolumeRecord>(
+      Superblock::GetVolumeAddress(), [&](VolumeRecord& record) {
+        previous = record;
+        record.group_count = new_count;
+        return previous.group_count < new_count && !record.is_in_maintenance;
+      }));
+  if (previous.is_in_maintenance) {
+    co_return MakeMaintenanceError();
+  }
+  // Another grow may have moved the end of the volume meanwhile.
+  const uint64_t last_count = previous.group_count < new_count ? previous.group_count : old_count;
+  if (last_count % superblock.groups_per_region == 0) {
+    co_return Status();
+  }
+  co_return co_await ClearFullHint(volume, last_count / superblock.groups_per_region);
+}
+
+Task<Status> ExtendVolume(const AdminVolume& volume, uint64_t old_count, uint64_t new_count) {
+  if (new_count > old_count) {
+    CO_RETURN_IF_ERROR(co_await AddGroups(volume, old_count, new_count));
+  }
+  CO_RETURN_IF_ERROR(co_await RestoreLabels(volume));
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<GrowReport>> GrowVolume(const AdminVolume& volume, std::optional<uint64_t> size) {
+  const Superblock& superblock = volume.superblock;
+  CO_ASSIGN_OR_RETURN(const VolumeRecord record,
+                      co_await volume.Read<VolumeRecord>(Superblock::GetVolumeAddress()));
+  if (record.is_in_maintenance) {
+    co_return MakeMaintenanceError();
+  }
+  const uint64_t limit = volume.GetMaxGroupCount();
+  const uint64_t requested_count =
+      size ? volume.CountGroupsWithin(BlockNumber(*size / kBlockSize)) : limit;
+  if (requested_count < record.group_count || requested_count > limit) {
+    co_return MakeError(EINVAL,
+                        "the volume covers {} of the device, cannot shrink, and can grow to {} as "
+                        "this host sees the device",
+                        FormatSize(GetByteOffset(superblock.GetFirstBlock(record.group_count))),
+                        FormatSize(GetByteOffset(superblock.GetFirstBlock(limit))));
+  }
+  const uint64_t group_count = std::max<uint64_t>(
+      record.group_count, std::min(requested_count, volume.GetTargetGroupCount()));
+  // A SCSI registration belongs to the host. If a node on this host has one, these writes pass,
+  // and registering would cut that node off.
+  Status status = co_await ExtendVolume(volume, record.group_count, group_count);
+  if (HasErrorKind(status, ErrorKind::kNotRegistered)) {
+    status = co_await volume.RunRegistered(ExtendVolume(volume, record.group_count, group_count));
+  }
+  CO_RETURN_IF_ERROR(status);
+  co_return GrowReport{superblock.GetCapacity(record.group_count) * kBlockSize,
+                       superblock.GetCapacity(group_count) * kBlockSize,
+                       group_count == limit && limit < volume.GetDeviceGroupCount()};
+}
+
+}  // namespace diskbound

@@ -1,0 +1,238 @@
+#include "tools/admin/maintenance.h"
+
+#include <algorithm>
+
+#include "tools/admin/text.h"
+
+namespace diskbound {
+namespace {
+
+constexpr size_t kNodeConcurrency = 32;
+
+tl::unexpected<Error> MakeVolumeChangedError() {
+  return MakeError(EBUSY, "the volume is in use: a node has joined, or another tool is running");
+}
+
+bool HasOpenJournal(const std::optional<Slot>& slot, const Superblock& superblock) {
+  return slot && (slot->state == SlotState::kLive || slot->state == SlotState::kRecovering) &&
+         slot->incarnation < superblock.GetEndIncarnation();
+}
+
+// A node that has not left may be paused with plain writes queued. Only a preemption stops those,
+// and a slot is in quarantine because that was not possible.
+bool CanBeFenced(const AdminVolume& volume, const Slot& slot) {
+  return volume.device.HasReservations() && slot.reservation_key != 0 &&
+         slot.state != SlotState::kQuarantined;
+}
+
+Status RefuseUnfencedNodes(const SlotsByIndex& slots) {
+  if (slots.empty()) {
+    return {};
+  }
+  std::vector<std::string> descriptions;
+  for (const auto& [index, slot] : slots) {
+    descriptions.push_back(slot ? fmt::format("{} in slot {}", QuoteText(slot->node_name), index)
+                                : fmt::format("any node in damaged slot {}", index));
+  }
+  return MakeError(EPERM,
+                   "these nodes may only be paused and cannot be fenced, so their delayed writes "
+                   "could destroy new files: {}; reset or power off their hosts, then add "
+                   "--hosts-were-reset",
+                   fmt::join(descriptions, ", "));
+}
+
+Task<Result<Sector>> ReadRecordOrZeros(const AdminVolume& volume, RecordAddress address) {
+  co_return (co_await volume.ReadSectorsOrZeros(address.sector, 1)).map(CopySector);
+}
+
+// Zeros stand for an unreadable sector, whose images cannot be compared.
+Status CheckComparable(RecordAddress address, std::span<const uint8_t> previous,
+                       std::span<const uint8_t> current) {
+  if (IsZero(current) != IsZero(previous)) {
+    return MakeError(
+        EBUSY, "the volume may be in use: sector {} was unreadable or blank in one of two reads",
+        address.sector);
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Status> ActivityMonitor::Start() {
+  CO_ASSIGN_OR_RETURN(volume_image_,
+                      co_await ReadRecordOrZeros(volume_, Superblock::GetVolumeAddress()));
+  CO_ASSIGN_OR_RETURN(slot_table_, co_await volume_.ReadSlotTable());
+  const auto record = volume_.Decode<VolumeRecord>(Superblock::GetVolumeAddress(), volume_image_);
+  has_possible_user_ = record && record->is_in_maintenance;
+  for (const std::optional<Slot>& slot : volume_.DecodeSlotTable(slot_table_)) {
+    has_possible_user_ = has_possible_user_ || (slot && slot->state == SlotState::kLive);
+    if (HasOpenJournal(slot, volume_.superblock)) {
+      incarnations_.push_back(slot->incarnation);
+    }
+  }
+  CO_ASSIGN_OR_RETURN(journals_, co_await ReadJournals());
+  start_time_ = volume_.runtime.Now();
+  co_return Status();
+}
+
+Task<Result<std::vector<Sector>>> ActivityMonitor::ReadJournals() {
+  std::vector<Sector> journals(incarnations_.size());
+  CO_RETURN_IF_ERROR(co_await RunConcurrently(
+      journals.size(), kNodeConcurrency, [&](uint64_t index) -> Task<Status> {
+        const RecordAddress address = volume_.superblock.GetJournalAddress(incarnations_[index]);
+        CO_ASSIGN_OR_RETURN(journals[index], co_await ReadRecordOrZeros(volume_, address));
+        co_return Status();
+      }));
+  co_return journals;
+}
+
+Task<Status> ActivityMonitor::CheckUnchanged() {
+  CO_ASSIGN_OR_RETURN(const Bytes table, co_await volume_.ReadSlotTable());
+  if (table != slot_table_) {
+    const SlotIndex index((std::ranges::mismatch(table, slot_table_).in1 - table.begin()) /
+                          kSectorSize);
+    CO_RETURN_IF_ERROR(CheckComparable(Superblock::GetSlotAddress(index),
+                                       GetSector(slot_table_, index.GetValue()),
+                                       GetSector(table, index.GetValue())));
+    co_return MakeError(EBUSY,
+                        "the volume is in use: node {} is heartbeating in slot {}; unmount it on "
+                        "every node",
+                        QuoteText(volume_.DecodeSlotTable(table)[index].value_or(Slot()).node_name),
+                        index);
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<Sector> journals, co_await ReadJournals());
+  if (journals != journals_) {
+    const size_t index = std::ranges::mismatch(journals, journals_).in1 - journals.begin();
+    CO_RETURN_IF_ERROR(CheckComparable(volume_.superblock.GetJournalAddress(incarnations_[index]),
+                                       journals_[index], journals[index]));
+    co_return MakeError(EBUSY, "the volume is in use: a node is committing transactions");
+  }
+  CO_ASSIGN_OR_RETURN(const Sector image,
+                      co_await ReadRecordOrZeros(volume_, Superblock::GetVolumeAddress()));
+  CO_RETURN_IF_ERROR(CheckComparable(Superblock::GetVolumeAddress(), volume_image_, image));
+  co_return image == volume_image_ ? Status() : MakeVolumeChangedError();
+}
+
+Task<Status> ActivityMonitor::CheckLockRecordsAreReadable() const {
+  for (const Incarnation incarnation : incarnations_) {
+    CO_RETURN_IF_ERROR(
+        co_await volume_.ReadSector(volume_.superblock.GetJournalAddress(incarnation).sector));
+  }
+  CO_RETURN_IF_ERROR(co_await volume_.ReadSector(Superblock::GetVolumeAddress().sector));
+  co_return Status();
+}
+
+Task<Status> ActivityMonitor::Watch(Duration duration) {
+  while (has_possible_user_ && volume_.runtime.Now() < start_time_ + duration) {
+    CO_RETURN_IF_ERROR(co_await CheckUnchanged());
+    co_await volume_.runtime.Sleep(volume_.superblock.GetHeartbeatInterval() / 2);
+  }
+  co_return co_await CheckUnchanged();
+}
+
+Task<Status> ActivityMonitor::StartAndWatchBriefly() {
+  constexpr int kHeartbeatCount = 3;
+  CO_RETURN_IF_ERROR(co_await Start());
+  co_return co_await Watch(kHeartbeatCount * volume_.superblock.GetHeartbeatInterval());
+}
+
+Task<Status> CloseJournalOffline(const AdminVolume& volume, Incarnation incarnation) {
+  const Status status = co_await volume.Update<Journal>(
+      volume.superblock.GetJournalAddress(incarnation),
+      [](Journal& journal) { return !std::exchange(journal.is_closed, true); });
+  co_return HasErrorCode(status, EUCLEAN) ? Status() : status;
+}
+
+Task<Status> MaintenanceLock::WaitUntilUnused() {
+  CO_RETURN_IF_ERROR(co_await monitor_.Start());
+  co_return co_await monitor_.Watch(volume_.superblock.lease_period);
+}
+
+Status MaintenanceLock::RequireFencing(std::set<SlotIndex> indexes) {
+  required_slots_ = std::move(indexes);
+  const IndexedVector<SlotIndex, std::optional<Slot>> slots = monitor_.GetSlots();
+  SlotsByIndex unfenced_slots;
+  for (const SlotIndex index : required_slots_) {
+    const std::optional<Slot>& slot = slots[index];
+    if (!slot || (slot->state != SlotState::kFree && !CanBeFenced(volume_, *slot))) {
+      unfenced_slots[index] = slot;
+    }
+  }
+  return RefuseUnfencedNodes(unfenced_slots);
+}
+
+Task<Status> MaintenanceLock::Acquire(VolumeRecord replacement) {
+  CO_RETURN_IF_ERROR(co_await monitor_.CheckLockRecordsAreReadable());
+  const VolumeRecord original =
+      volume_.Decode<VolumeRecord>(Superblock::GetVolumeAddress(), monitor_.GetVolumeImage())
+          .value_or(replacement);
+  VolumeRecord locked = original;
+  locked.is_in_maintenance = true;
+  CO_RETURN_IF_ERROR(co_await Renew(locked));
+  // A node that claims its slot after this read finds the flag set, and does not join.
+  Status status = co_await monitor_.CheckUnchanged();
+  if (status) {
+    CO_ASSIGN_OR_RETURN(const SlotsByIndex unfenced_slots, co_await FenceNodes());
+    status = RefuseUnfencedNodes(unfenced_slots);
+  }
+  if (!status) {
+    CO_RETURN_IF_ERROR(co_await Renew(original));
+  }
+  co_return status;
+}
+
+Task<Status> MaintenanceLock::Renew(VolumeRecord record) {
+  const RecordAddress address = Superblock::GetVolumeAddress();
+  const Sector image = volume_.EncodeImage(address, EncodeBody(record));
+  CO_ASSIGN_OR_RETURN(const bool is_written, co_await volume_.CompareAndWrite(
+                                                 address.sector, monitor_.GetVolumeImage(), image));
+  if (!is_written) {
+    co_return MakeVolumeChangedError();
+  }
+  monitor_.SetVolumeImage(image);
+  record_ = record;
+  co_return Status();
+}
+
+Task<Status> MaintenanceLock::Release() {
+  VolumeRecord record = record_;
+  record.is_in_maintenance = false;
+  return Renew(record);
+}
+
+Task<Result<SlotsByIndex>> MaintenanceLock::FenceNodes() {
+  // Another read could fail for the slot of a node that must be fenced.
+  const IndexedVector<SlotIndex, std::optional<Slot>> slots = monitor_.GetSlots();
+  SlotsByIndex unfenced_slots;
+  const auto fence_node = [&](uint64_t position) -> Task<Status> {
+    const SlotIndex index(position);
+    if (!HasOpenJournal(slots[index], volume_.superblock)) {
+      co_return Status();
+    }
+    const Slot& slot = *slots[index];
+    // The slot goes first: a node that resumes must not renew its lease over a closed journal.
+    CO_RETURN_IF_ERROR(
+        co_await volume_.Update<Slot>(Superblock::GetSlotAddress(index), [&](Slot& current) {
+          if (current.incarnation != slot.incarnation || current.state != SlotState::kLive) {
+            return false;
+          }
+          current.state = SlotState::kRecovering;
+          current.recoverer = kNoIncarnation;
+          return true;
+        }));
+    if (CanBeFenced(volume_, slot)) {
+      const Status status = co_await volume_.device.PreemptAndAbort(slot.reservation_key);
+      if (!HasErrorKind(status, ErrorKind::kKeyAlreadyRemoved)) {
+        CO_RETURN_IF_ERROR(status);
+      } else if (required_slots_.contains(index)) {
+        // Any other slot's window stays in quarantine.
+        unfenced_slots[index] = slot;
+      }
+    }
+    co_return co_await CloseJournalOffline(volume_, slot.incarnation);
+  };
+  CO_RETURN_IF_ERROR(co_await RunConcurrently(slots.size(), kNodeConcurrency, fence_node));
+  co_return unfenced_slots;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,224 @@
+#include "tools/admin/mkfs.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/units.h"
+#include "format/space_records.h"
+#include "tools/admin/labels.h"
+#include "tools/admin/maintenance.h"
+
+namespace diskbound {
+namespace {
+
+constexpr size_t kFormatConcurrency = 16;
+// Nodes allocate from different regions, so even a small volume needs many.
+constexpr uint64_t kTargetRegionCount = 1000;
+constexpr uint64_t kMaxGroupsPerRegion = 512;
+constexpr uint64_t kGrowthFactor = 16;
+constexpr uint64_t kSectorsPerJournal = 1000;
+constexpr uint64_t kMinJournalCapacity = 8192;
+constexpr uint64_t kMaxJournalCapacity = 16'000'000;
+
+Superblock CreateSuperblock(Runtime& runtime, uint64_t sector_count, const FormatOptions& options) {
+  Superblock superblock = {.volume_key = runtime.GenerateRandom(),
+                           .root_allocation_id = runtime.GenerateRandom() | 1,
+                           .lease_period = options.lease_period,
+                           .slot_count = options.slot_count,
+                           .window_record_count = options.window_record_count,
+                           .orphan_record_count = options.orphan_record_count,
+                           .open_record_count = options.open_record_count,
+                           .extent_node_capacity = options.extent_node_capacity};
+  std::ranges::generate(superblock.uuid, [&] { return runtime.GenerateRandom(); });
+  const uint64_t group_count = sector_count / kSectorsPerBlock / kBlocksPerGroup;
+  superblock.groups_per_region = options.groups_per_region.value_or(
+      std::clamp<uint64_t>(group_count / kTargetRegionCount, 1, kMaxGroupsPerRegion));
+  const uint64_t region_count = group_count / std::max(superblock.groups_per_region, 1U) + 1;
+  superblock.region_capacity = options.region_capacity.value_or(
+      std::min<uint64_t>(region_count * kGrowthFactor, UINT32_MAX));
+  superblock.journal_capacity = options.journal_capacity.value_or(
+      std::clamp(sector_count / kSectorsPerJournal, kMinJournalCapacity, kMaxJournalCapacity));
+  return superblock;
+}
+
+Result<uint64_t> ChooseGroupCount(const AdminVolume& volume, const FormatOptions& options) {
+  const Superblock& superblock = volume.superblock;
+  if (!DecodeSuperblock(EncodeSuperblock(superblock))) {
+    return MakeError(EINVAL,
+                     "parameters out of range: the slot count ({}) must be from 1 to {}, and the "
+                     "lease period ({} ms) from 100ms to 1h",
+                     options.slot_count, kMaxTransferSectorCount,
+                     options.lease_period / std::chrono::milliseconds(1));
+  }
+  const uint64_t limit = volume.GetMaxGroupCount();
+  const uint64_t device_size = volume.device.GetSectorCount() * kSectorSize;
+  const uint64_t size = options.size == 0 ? device_size : options.size;
+  const uint64_t group_count = options.group_count.value_or(std::min(
+      volume.GetTargetGroupCount(), volume.CountGroupsWithin(BlockNumber(size / kBlockSize))));
+  if (size > device_size) {
+    return MakeError(ENOSPC, "the size of {} exceeds the device's {}", FormatSize(size),
+                     FormatSize(device_size));
+  }
+  if (group_count == 0 || group_count > limit) {
+    return MakeError(
+        ENOSPC, "a volume with {} slots needs at least {}, and the size is {}", options.slot_count,
+        FormatSize(GetByteOffset(superblock.GetFirstBlock(std::max<uint64_t>(group_count, 1)))),
+        FormatSize(size));
+  }
+  return group_count;
+}
+
+// Partition tables, RAID labels and filesystems put signatures near one of the two ends. The
+// samples in between find a device that holds raw data.
+Task<Status> CheckDeviceIsBlank(const AdminVolume& volume) {
+  constexpr uint64_t kIntervalCount = 16;
+  const uint64_t last_start = volume.device.GetSectorCount() - kMaxTransferSectorCount;
+  co_return co_await RunConcurrently(
+      kIntervalCount + 1, kFormatConcurrency, [&](uint64_t index) -> Task<Status> {
+        const SectorNumber sector(last_start * index / kIntervalCount);
+        CO_ASSIGN_OR_RETURN(const Bytes bytes,
+                            co_await volume.ReadSectorsOrZeros(sector, kMaxTransferSectorCount));
+        const auto data = std::ranges::find_if(bytes, [](uint8_t byte) { return byte != 0; });
+        if (data != bytes.end()) {
+          co_return MakeError(EEXIST, "the device holds data in sector {}; --force destroys it",
+                              sector + (data - bytes.begin()) / kSectorSize);
+        }
+        co_return Status();
+      });
+}
+
+// For a sector from the slot table to the end of the region table. Empty if the sector is unused.
+Bytes GetInitialBody(const Superblock& superblock, SectorNumber sector) {
+  const SectorNumber first_area = superblock.GetFlushRequestsAddress(SlotIndex(0)).sector;
+  if (sector < first_area) {
+    return EncodeBody(Slot());
+  }
+  if (sector >= superblock.GetRegionAddress(0).sector) {
+    return EncodeBody(Region());
+  }
+  const SlotIndex slot((sector - first_area) /
+                       (superblock.GetFlushRequestsAddress(SlotIndex(1)).sector - first_area));
+  if (sector >= superblock.GetOpenListAddress(slot, 0).sector) {
+    return EncodeBody(OpenList());
+  }
+  if (sector >= superblock.GetOrphanQueueAddress(slot, 0).sector) {
+    return EncodeBody(OrphanQueue());
+  }
+  if (sector >= superblock.GetWindowAddress(slot, 0).sector) {
+    return EncodeBody(Window());
+  }
+  if (sector == superblock.GetAdoptionMarkerAddress(slot).sector) {
+    return EncodeBody(AdoptionMarker());
+  }
+  return sector == superblock.GetFlushRequestsAddress(slot).sector ? EncodeBody(FlushRequests())
+                                                                   : Bytes();
+}
+
+Task<Status> WriteTables(const AdminVolume& volume, uint64_t group_count) {
+  const Superblock& superblock = volume.superblock;
+  const SectorNumber start = kSlotTableSector;
+  const SectorNumber end =
+      superblock.GetRegionAddress(superblock.GetRegionCount(group_count)).sector;
+  const auto write_chunk = [&](uint64_t index) -> Task<Status> {
+    const SectorNumber first = start + index * kMaxTransferSectorCount;
+    Bytes bytes(std::min(end - first, kMaxTransferSectorCount) * kSectorSize);
+    for (uint64_t offset = 0; offset < bytes.size(); offset += kSectorSize) {
+      const SectorNumber sector = first + offset / kSectorSize;
+      if (Bytes body = GetInitialBody(superblock, sector); !body.empty()) {
+        std::ranges::copy(volume.EncodeImage({sector}, std::move(body)), &bytes[offset]);
+      }
+    }
+    co_return co_await volume.WriteSectors(first, bytes);
+  };
+  co_return co_await RunConcurrently((end - start - 1) / kMaxTransferSectorCount + 1,
+                                     kFormatConcurrency, write_chunk);
+}
+
+// Writes everything before the slot table, with zeros in place of the superblock and its copy.
+Task<Status> WriteHeader(const AdminVolume& volume, uint64_t group_count) {
+  Bytes bytes(GetByteOffset(kSlotTableSector));
+  const RecordAddress address = Superblock::GetVolumeAddress();
+  std::ranges::copy(
+      volume.EncodeImage(address, EncodeBody(VolumeRecord{.group_count = group_count})),
+      &bytes[GetByteOffset(address.sector)]);
+  const InodeId root = volume.superblock.GetRootInode();
+  std::ranges::copy(EncodeEmptyDirectory(volume, root, root, 0755),
+                    &bytes[GetByteOffset(root.block)]);
+  co_return co_await volume.WriteSectors(SectorNumber(0), bytes);
+}
+
+Task<Status> WriteVolume(const AdminVolume& volume, uint64_t group_count,
+                         std::optional<MaintenanceLock>& old_volume_lock) {
+  if (old_volume_lock) {
+    CO_RETURN_IF_ERROR(co_await old_volume_lock->Acquire({}));
+  }
+  // The copies go first, so that an interrupted format never looks like a damaged superblock.
+  const Sector zeros{};
+  CO_RETURN_IF_ERROR(co_await volume.WriteSectors(volume.GetEndCopySector(), zeros));
+  CO_RETURN_IF_ERROR(co_await volume.WriteSectors(kSuperblockCopySector, zeros));
+  CO_RETURN_IF_ERROR(co_await volume.WriteSectors(kSuperblockSector, zeros));
+  CO_RETURN_IF_ERROR(co_await WriteHeader(volume, group_count));
+  CO_RETURN_IF_ERROR(co_await WriteTables(volume, group_count));
+  for (const Label& label : GetLabels(volume, group_count)) {
+    CO_RETURN_IF_ERROR(co_await volume.WriteSectors(label.sector, label.contents));
+  }
+  const Sector superblock = EncodeSuperblock(volume.superblock);
+  CO_RETURN_IF_ERROR(co_await volume.WriteSectors(kSuperblockCopySector, superblock));
+  co_return co_await volume.WriteSectors(kSuperblockSector, superblock);
+}
+
+}  // namespace
+
+Bytes EncodeEmptyDirectory(const AdminVolume& volume, InodeId id, InodeId parent,
+                           uint32_t permissions) {
+  Bytes bytes(kBlockSize);
+  const auto put_record = [&](size_t index, const auto& body) {
+    std::ranges::copy(volume.EncodeImage(id.GetAddress(index), EncodeBody(body)),
+                      &bytes[index * kSectorSize]);
+  };
+  const int64_t now = volume.runtime.GetWallTime();
+  put_record(0, Inode{.mode = S_IFDIR | permissions,
+                      .link_count = 1,
+                      .access_time = now,
+                      .modification_time = now,
+                      .change_time = now,
+                      .parent = parent});
+  put_record(kDirectoryStateIndex, DirectoryState{.modification_time = now, .change_time = now});
+  put_record(kRootBucketIndex, LeafBucket());
+  return bytes;
+}
+
+Task<Status> FormatVolume(Runtime& runtime, BlockDevice& device, FormatOptions options) {
+  const AdminVolume volume = {runtime, device,
+                              CreateSuperblock(runtime, device.GetSectorCount(), options)};
+  CO_ASSIGN_OR_RETURN(const uint64_t group_count, ChooseGroupCount(volume, options));
+
+  const Result<AdminVolume> old_volume = co_await AdminVolume::OpenWithFallback(runtime, device);
+  if (HasErrorCode(old_volume, EPROTONOSUPPORT)) {
+    co_return MakeError(EPROTONOSUPPORT, "cannot tell whether the volume is in use: {}",
+                        old_volume.error().ToString());
+  }
+  if (HasErrorKind(old_volume, ErrorKind::kUnavailable)) {
+    co_return tl::unexpected(old_volume.error());
+  }
+  if (!options.force) {
+    if (old_volume) {
+      co_return MakeError(EEXIST, "the device holds a Diskbound volume; --force destroys it");
+    }
+    CO_RETURN_IF_ERROR(co_await CheckDeviceIsBlank(volume));
+  }
+  std::optional<MaintenanceLock> old_volume_lock;
+  if (old_volume) {
+    CO_RETURN_IF_ERROR(co_await old_volume_lock.emplace(*old_volume).WaitUntilUnused());
+    if (!options.were_hosts_reset) {
+      const auto slots = old_volume->superblock.GetSlotIndexes();
+      CO_RETURN_IF_ERROR(
+          old_volume_lock->RequireFencing(std::set<SlotIndex>(slots.begin(), slots.end())));
+    }
+  }
+  co_return co_await volume.RunRegistered(WriteVolume(volume, group_count, old_volume_lock));
+}
+
+}  // namespace diskbound

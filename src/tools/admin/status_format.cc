@@ -1,0 +1,170 @@
+#include "tools/admin/status_format.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/units.h"
+#include "tools/admin/text.h"
+
+namespace diskbound {
+namespace {
+
+double ConvertToSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+std::string DescribeIncarnation(const VolumeStatus& status, Incarnation incarnation) {
+  const NodeStatus* node = status.FindNode(incarnation);
+  return node ? QuoteText(node->slot.node_name) : fmt::format("incarnation {}", incarnation);
+}
+
+std::string DescribeState(const VolumeStatus& status, const NodeStatus& node) {
+  if (node.slot.state == SlotState::kLive && !node.is_heartbeating) {
+    return fmt::format("silent for {:.1f} s or more", ConvertToSeconds(node.unchanged_duration));
+  }
+  if (node.slot.state == SlotState::kRecovering) {
+    return node.slot.recoverer == kNoIncarnation
+               ? "awaiting recovery"
+               : "in recovery by " + DescribeIncarnation(status, node.slot.recoverer);
+  }
+  return fmt::format("{}{}", GetSlotStateName(node.slot.state),
+                     node.is_heartbeating && node.slot.needs_space ? ", short of space" : "");
+}
+
+std::string FormatSummary(const VolumeStatus& status) {
+  std::string text = fmt::format(
+      "volume {}, lease period {} s, {} incarnations remaining\n"
+      "space: {}, {} used, {} free, {} in quarantine\n"
+      "inodes: {}, {} awaiting reclamation\n"
+      "slots: {} live, {} recovering, {} quarantined, {} free\n",
+      status.uuid, ConvertToSeconds(status.lease_period), status.remaining_incarnation_count,
+      FormatSize(status.capacity_bytes), FormatSize(status.used_bytes),
+      FormatSize(status.free_bytes), FormatSize(status.quarantined_bytes), status.inode_count,
+      status.orphan_count, status.CountNodes(SlotState::kLive),
+      status.CountNodes(SlotState::kRecovering), status.CountNodes(SlotState::kQuarantined),
+      status.free_slot_count);
+  if (status.growable_bytes > 0) {
+    text += fmt::format("`diskbound grow` can add {}\n", FormatSize(status.growable_bytes));
+  }
+  if (status.is_low_on_incarnations) {
+    text += fmt::format(
+        "warning: {} incarnation numbers remain, and nothing can mount once they are used; copy "
+        "the files to a new volume, from a mount or with `diskbound extract`\n",
+        status.remaining_incarnation_count);
+  }
+  if (status.is_in_maintenance) {
+    text += "in maintenance: no node can mount until `diskbound fsck --repair` has finished\n";
+  }
+  if (!status.damaged_slots.empty()) {
+    text += fmt::format("damaged slots: {}; run `diskbound fsck`\n",
+                        fmt::join(status.damaged_slots, ", "));
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string FormatStatus(const VolumeStatus& status) {
+  constexpr std::string_view kRowFormat = "{:>4}  {:<20} {:>11} {:>10} {:>8}  {}\n";
+  std::string text = FormatSummary(status);
+  if (!status.nodes.empty()) {
+    text +=
+        "\n" + fmt::format(kRowFormat, "SLOT", "NODE", "INCARNATION", "WINDOW", "ORPHANS", "STATE");
+  }
+  for (const NodeStatus& node : status.nodes) {
+    text += fmt::format(kRowFormat, node.slot_index, QuoteText(node.slot.node_name),
+                        node.slot.incarnation, FormatSize(node.GetWindowBytes()),
+                        node.slot.orphan_count, DescribeState(status, node));
+  }
+  return text;
+}
+
+std::string FormatActivity(const VolumeStatus& status) {
+  constexpr std::string_view kRowFormat =
+      "{:<16} {:>8} {:>8} {:>8} {:>10} {:>10} {:>10} {:>9}  {}\n";
+  const auto format_row = [&](std::string_view name, const NodeRates& rates, double delay,
+                              std::string_view state) {
+    return fmt::format(kRowFormat, name, std::llround(rates.creates), std::llround(rates.renames),
+                       std::llround(rates.unlinks), FormatSize(std::llround(rates.read_bytes)),
+                       FormatSize(std::llround(rates.written_bytes)), std::llround(rates.conflicts),
+                       fmt::format("{:.1f} ms", delay * 1e3), state);
+  };
+  NodeRates total;
+  double max_delay = 0;
+  std::string rows;
+  for (const NodeStatus& node : status.nodes) {
+    for (const auto rate :
+         {&NodeRates::creates, &NodeRates::renames, &NodeRates::unlinks, &NodeRates::read_bytes,
+          &NodeRates::written_bytes, &NodeRates::conflicts}) {
+      total.*rate += node.rates.*rate;
+    }
+    std::string state = DescribeState(status, node);
+    if (node.is_heartbeating) {
+      max_delay = std::max(max_delay, node.GetHeartbeatDelaySeconds());
+      if (const Incarnation awaited = node.slot.statistics.awaited_incarnation;
+          awaited != kNoIncarnation) {
+        state += ", waits for " + DescribeIncarnation(status, awaited);
+      }
+    }
+    rows += format_row(QuoteText(node.slot.node_name), node.rates, node.GetHeartbeatDelaySeconds(),
+                       state);
+  }
+  return FormatSummary(status) + "\n" +
+         fmt::format(kRowFormat, "NODE", "CREATE/s", "RENAME/s", "UNLINK/s", "READ/s", "WRITE/s",
+                     "CONFLICT/s", "HEARTBEAT", "STATE") +
+         format_row("all", total, max_delay, "") + rows;
+}
+
+nlohmann::ordered_json ConvertToJson(const VolumeStatus& status) {
+  auto nodes = nlohmann::ordered_json::array();
+  for (const NodeStatus& node : status.nodes) {
+    const NodeStatistics& counts = node.slot.statistics;
+    nodes.push_back({{"slot", node.slot_index},
+                     {"name", node.slot.node_name},
+                     {"incarnation", node.slot.incarnation},
+                     {"state", GetSlotStateName(node.slot.state)},
+                     {"is_heartbeating", node.is_heartbeating},
+                     {"unchanged_seconds", ConvertToSeconds(node.unchanged_duration)},
+                     {"heartbeat_delay_seconds", node.GetHeartbeatDelaySeconds()},
+                     {"recoverer", node.slot.recoverer},
+                     {"awaited_incarnation", counts.awaited_incarnation},
+                     {"process_id", node.slot.process.process_id},
+                     {"window_bytes", node.GetWindowBytes()},
+                     {"orphan_count", node.slot.orphan_count},
+                     {"needs_space", node.slot.needs_space},
+                     {"totals",
+                      {{"creates", counts.create_count},
+                       {"renames", counts.rename_count},
+                       {"unlinks", counts.unlink_count},
+                       {"read_bytes", counts.read_bytes},
+                       {"written_bytes", counts.written_bytes},
+                       {"commits", counts.commit_count},
+                       {"conflicts", counts.conflict_count}}},
+                     {"rates",
+                      {{"creates", node.rates.creates},
+                       {"renames", node.rates.renames},
+                       {"unlinks", node.rates.unlinks},
+                       {"read_bytes", node.rates.read_bytes},
+                       {"written_bytes", node.rates.written_bytes},
+                       {"commits", node.rates.commits},
+                       {"conflicts", node.rates.conflicts}}}});
+  }
+  return {{"uuid", status.uuid},
+          {"lease_period_seconds", ConvertToSeconds(status.lease_period)},
+          {"slot_count", status.slot_count},
+          {"free_slot_count", status.free_slot_count},
+          {"damaged_slots", status.damaged_slots},
+          {"remaining_incarnation_count", status.remaining_incarnation_count},
+          {"is_low_on_incarnations", status.is_low_on_incarnations},
+          {"is_in_maintenance", status.is_in_maintenance},
+          {"capacity_bytes", status.capacity_bytes},
+          {"used_bytes", status.used_bytes},
+          {"free_bytes", status.free_bytes},
+          {"window_bytes", status.window_bytes},
+          {"quarantined_bytes", status.quarantined_bytes},
+          {"growable_bytes", status.growable_bytes},
+          {"inode_count", status.inode_count},
+          {"orphan_count", status.orphan_count},
+          {"nodes", nodes}};
+}
+
+}  // namespace diskbound

@@ -1,0 +1,130 @@
+#include "tools/eviction/eviction.h"
+
+#include "node/session/recovery.h"
+#include "node/session/writer.h"
+
+namespace diskbound {
+namespace {
+
+// By slot index.
+using Victims = std::map<SlotIndex, Incarnation>;
+
+Task<Status> RecoverSlots(Volume& volume, const Victims& victims, bool is_drained,
+                          Registration registration) {
+  RecordReader reader(volume);
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<Writer> writer,
+                      co_await CreateWriter(volume, reader, registration));
+  Status status;
+  for (auto victim = victims.begin(); status && victim != victims.end(); ++victim) {
+    status = co_await RecoverSlot(writer->GetRunner(), victim->first, victim->second, is_drained);
+  }
+  co_await writer->Close();
+  co_await writer->GetRunner().GetChannel().GetTasks().Join();
+  co_return status;
+}
+
+Status CheckSingleMachine(const SlotTable& table, const Victims& victims) {
+  std::map<uint64_t, std::vector<SlotIndex>> slots_by_machine;
+  for (const auto& [index, incarnation] : victims) {
+    slots_by_machine[table[index].value.process.machine_id].push_back(index);
+  }
+  if (slots_by_machine.size() == 1) {
+    return {};
+  }
+  std::vector<std::string> descriptions;
+  descriptions.reserve(slots_by_machine.size());
+  for (const auto& [machine_id, indexes] : slots_by_machine) {
+    descriptions.push_back(
+        fmt::format("slot {} from machine {:016x}", fmt::join(indexes, ", "), machine_id));
+  }
+  return MakeError(EINVAL,
+                   "the quarantines of this name come from different hosts ({}); release each "
+                   "with --slot, once the host that left it has been reset",
+                   fmt::join(descriptions, "; "));
+}
+
+// Returns nothing while a victim is still live or in recovery.
+Task<Result<std::optional<std::vector<RecoveredSlot>>>> ReadOutcome(Volume& volume,
+                                                                    const Victims& victims) {
+  CO_ASSIGN_OR_RETURN(const SlotTable table, co_await ReadSlotTable(volume));
+  std::vector<RecoveredSlot> outcome;
+  for (const auto& [index, incarnation] : victims) {
+    const Slot& slot = table[index].value;
+    const bool is_held = slot.incarnation == incarnation && slot.state != SlotState::kFree;
+    if (is_held && slot.state != SlotState::kQuarantined) {
+      co_return std::nullopt;
+    }
+    outcome.push_back({index, incarnation, is_held ? slot.window_block_count : 0});
+  }
+  co_return outcome;
+}
+
+Task<Result<std::vector<RecoveredSlot>>> WaitForOutcome(Volume& volume, const Victims& victims) {
+  const Superblock& superblock = volume.GetSuperblock();
+  const Instant deadline = volume.GetRuntime().Now() + 2 * superblock.lease_period;
+  while (volume.GetRuntime().Now() < deadline) {
+    CO_ASSIGN_OR_RETURN(auto outcome, co_await ReadOutcome(volume, victims));
+    if (outcome) {
+      co_return std::move(*outcome);
+    }
+    co_await volume.GetRuntime().Sleep(superblock.GetHeartbeatInterval() / 2);
+  }
+  co_return MakeError(ETIMEDOUT,
+                      "another process holds this host's reservation key, and no mounted node has "
+                      "finished the recovery; run the command on a host without a mount");
+}
+
+Task<Result<std::vector<RecoveredSlot>>> RecoverNode(Runtime& runtime, BlockDevice& device,
+                                                     std::string node_name,
+                                                     bool releases_quarantine,
+                                                     std::optional<SlotIndex> slot_index) {
+  CO_ASSIGN_OR_RETURN(const Superblock superblock, co_await ReadSuperblock(runtime, device));
+  Volume volume(runtime, device, superblock);
+  CO_ASSIGN_OR_RETURN(const SlotTable table, co_await ReadSlotTable(volume));
+  Victims victims;
+  for (const SlotIndex index : table.GetIndexes()) {
+    const Slot& slot = table[index].value;
+    const SlotState state = releases_quarantine ? SlotState::kQuarantined : SlotState::kLive;
+    if (slot.node_name == node_name && slot.incarnation != kNoIncarnation &&
+        slot_index.value_or(index) == index &&
+        (slot.state == state || slot.state == SlotState::kRecovering)) {
+      victims[index] = slot.incarnation;
+    }
+  }
+  if (victims.empty()) {
+    co_return MakeError(ENOENT, "node {:?} has no {} slot{}", node_name,
+                        releases_quarantine ? "quarantined" : "live",
+                        slot_index ? fmt::format(" {}", *slot_index) : "");
+  }
+  if (releases_quarantine) {
+    CO_RETURN_IF_ERROR(CheckSingleMachine(table, victims));
+  }
+  // A new key would replace that of a mount on this host, whose registration serves as well.
+  Status status =
+      co_await RecoverSlots(volume, victims, releases_quarantine, Registration::kExisting);
+  if (HasErrorKind(status, ErrorKind::kRevoked)) {
+    status = co_await RecoverSlots(volume, victims, releases_quarantine, Registration::kNew);
+    // A SCSI preemption takes the key itself, which only the mount on this host knows. The slot has
+    // been taken over, so the mounted nodes finish the recovery.
+    if (HasErrorKind(status, ErrorKind::kRegistrationRefused) && !releases_quarantine) {
+      status = {};
+    }
+  }
+  CO_RETURN_IF_ERROR(status);
+  co_return co_await WaitForOutcome(volume, victims);
+}
+
+}  // namespace
+
+Task<Result<std::vector<RecoveredSlot>>> EvictNode(Runtime& runtime, BlockDevice& device,
+                                                   std::string node_name) {
+  return RecoverNode(runtime, device, std::move(node_name), false, std::nullopt);
+}
+
+Task<Result<std::vector<RecoveredSlot>>> ReleaseQuarantine(Runtime& runtime, BlockDevice& device,
+                                                           std::string node_name,
+                                                           std::optional<SlotIndex> slot_index) {
+  return RecoverNode(runtime, device, std::move(node_name), true, slot_index);
+}
+
+}  // namespace diskbound

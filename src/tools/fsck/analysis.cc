@@ -1,0 +1,174 @@
+#include "tools/fsck/analysis.h"
+
+#include "tools/admin/labels.h"
+#include "tools/fsck/orphan_check.h"
+#include "tools/fsck/slot_check.h"
+#include "tools/fsck/space_check.h"
+#include "tools/fsck/tree_check.h"
+
+namespace diskbound {
+namespace {
+
+// A pass reaches new conflicts only below a block whose owner the previous pass had wrong.
+constexpr int kMaxAnalysisPassCount = 4;
+
+Task<Status> CheckSuperblocks(Analysis& analysis) {
+  for (const SectorNumber sector : {kSuperblockSector, kSuperblockCopySector}) {
+    Sector bytes{};
+    CO_RETURN_IF_ERROR(co_await analysis.reader.ReadMetadata(sector, bytes));
+    if (bytes != EncodeSuperblock(analysis.superblock)) {
+      analysis.Report(ProblemType::kBadSuperblock, GetContainingBlock(sector),
+                      fmt::format("the superblock in sector {} is damaged", sector));
+    }
+  }
+  co_return Status();
+}
+
+Task<Result<VolumeRecord>> CheckVolumeRecord(Analysis& analysis) {
+  const RecordAddress address = Superblock::GetVolumeAddress();
+  CO_ASSIGN_OR_RETURN(const RecordValue value, co_await analysis.reader.ReadRecord(address.sector));
+  const uint64_t max_group_count = analysis.volume.GetMaxGroupCount();
+  const std::optional<VolumeRecord> record = value.Decode<VolumeRecord>();
+  if (!record || record->group_count == 0) {
+    analysis.ReportBadRecord("volume record", address);
+    const AdminVolume& volume = analysis.volume;
+    CO_ASSIGN_OR_RETURN(const Bytes last_sector,
+                        co_await volume.ReadSectorsOrZeros(volume.GetEndCopySector(), 1));
+    const bool has_end_copy = CopySector(last_sector) == EncodeSuperblock(volume.superblock);
+    co_return VolumeRecord{analysis.superblock.GetEndIncarnation(),
+                           has_end_copy ? volume.GetTargetGroupCount() : max_group_count};
+  }
+  if (record->group_count > max_group_count) {
+    co_return MakeError(EUCLEAN, "the volume has {} groups, but the device can hold only {}",
+                        record->group_count, max_group_count);
+  }
+  co_return *record;
+}
+
+void CheckIncarnations(Analysis& analysis, const VolumeRecord& record) {
+  for (const Incarnation incarnation : analysis.reader.GetMissingJournals()) {
+    const RecordAddress address = analysis.superblock.GetJournalAddress(incarnation);
+    analysis.Report(ProblemType::kMissingJournal, GetContainingBlock(address.sector),
+                    fmt::format("the journal of incarnation {} in sector {} is damaged",
+                                incarnation, address.sector));
+    // All but a few of the intents that exist at any time are committed.
+    analysis.AddFix(ReplaceRecord(RepairStage::kFixedRecords, address,
+                                  Journal{.is_closed = true, .last_sequence = INT64_MAX}));
+  }
+  if (analysis.reader.GetHighestIncarnation() >= record.next_incarnation) {
+    analysis.Report(ProblemType::kBadRecord, kNoBlock,
+                    fmt::format("incarnation {} is in use, but next_incarnation is {}",
+                                analysis.reader.GetHighestIncarnation(), record.next_incarnation));
+  }
+}
+
+void CheckUsage(Analysis& analysis) {
+  const CheckReport& report = analysis.report;
+  const Usage actual = {static_cast<int64_t>(report.used_block_count + report.orphan_block_count),
+                        static_cast<int64_t>(analysis.GetInodeCount())};
+  const Usage recorded = analysis.recorded_usage;
+  if (actual == recorded) {
+    return;
+  }
+  analysis.Report(ProblemType::kWrongUsage, kNoBlock,
+                  fmt::format("the usage counters show {} blocks and {} inodes; found {} and {}",
+                              recorded.block_count, recorded.inode_count, actual.block_count,
+                              actual.inode_count));
+  analysis.AddFix(
+      EditRecord<Slot>(RepairStage::kAccounting, Superblock::GetSlotAddress(SlotIndex(0)),
+                       [actual, recorded](Slot& slot) {
+                         slot.settled_usage += actual;
+                         slot.settled_usage += {-recorded.block_count, -recorded.inode_count};
+                       }));
+}
+
+Task<Status> RunPass(Analysis& analysis) {
+  CO_RETURN_IF_ERROR(co_await CheckSuperblocks(analysis));
+  CO_ASSIGN_OR_RETURN(const VolumeRecord record, co_await CheckVolumeRecord(analysis));
+  CO_ASSIGN_OR_RETURN(analysis.report.missing_labels,
+                      co_await FindMissingLabels(analysis.volume, record.group_count));
+  analysis.reader.SetGroupCount(record.group_count);
+  analysis.report.is_in_maintenance = record.is_in_maintenance;
+  analysis.report.capacity_block_count = analysis.superblock.GetCapacity(record.group_count);
+
+  CO_RETURN_IF_ERROR(co_await CheckSlots(analysis));
+  TreeCheck tree(analysis);
+  CO_RETURN_IF_ERROR(co_await tree.CheckRoot());
+  CO_RETURN_IF_ERROR(co_await CheckOrphans(analysis));
+  ClaimWindows(analysis);
+  CO_RETURN_IF_ERROR(co_await CheckSpace(analysis, tree));
+  tree.Finish();
+  CheckIncarnations(analysis, record);
+  CheckUsage(analysis);
+  co_return Status();
+}
+
+}  // namespace
+
+void Analysis::Report(ProblemType type, BlockNumber block, std::string description) {
+  if (report.problem_count++ < options.max_listed_problem_count) {
+    report.problems.push_back(
+        {.type = type, .block = block, .description = std::move(description)});
+  }
+}
+
+void Analysis::Report(ProblemType type, const PathNode& file, std::string_view description) {
+  Report(type, file.id.block, fmt::format("inode {}: {}", file.id.block, description));
+  if (report.problem_count == report.problems.size()) {
+    report.problems.back().path = file.GetPath(superblock.GetRootInode());
+  }
+}
+
+void Analysis::ReportBadRecord(std::string_view name, RecordAddress address) {
+  Report(ProblemType::kBadRecord, GetContainingBlock(address.sector),
+         fmt::format("the {} in sector {} is damaged", name, address.sector));
+}
+
+void Analysis::AddFix(RecordFix fix) {
+  if (plans_repair) {
+    fixes.push_back(std::move(fix));
+  }
+}
+
+void Analysis::ReportProgress(std::string_view phase) {
+  if (options.report_progress && progress_timer.RestartIfDue()) {
+    options.report_progress(
+        {phase, GetInodeCount(), static_cast<uint64_t>(recorded_usage.inode_count)});
+  }
+}
+
+bool Analysis::Claim(BlockNumber block, uint64_t count) {
+  if (owned_blocks.Insert(block, count) == 0) {
+    return true;
+  }
+  has_new_conflict = suspects.contested_blocks.Insert(block, count) < count || has_new_conflict;
+  return false;
+}
+
+uint64_t Analysis::ClaimRecordBlock(const PathNode& file, BlockNumber block) {
+  if (Claim(block)) {
+    return 1;
+  }
+  Report(ProblemType::kCrossLinkedBlock, file,
+         fmt::format("its records in block {} have another owner", block));
+  return 0;
+}
+
+Task<Result<std::unique_ptr<Analysis>>> AnalyzeVolume(const AdminVolume& volume,
+                                                      const CheckOptions& options,
+                                                      Suspects& suspects, bool plans_repair) {
+  for (int pass = 1;; ++pass) {
+    const absl::flat_hash_set<InodeId> damaged_files = suspects.damaged_files;
+    auto analysis = std::make_unique<Analysis>(volume, options, suspects, plans_repair,
+                                               std::make_shared<BlockSet>(volume));
+    CO_RETURN_IF_ERROR(co_await RunPass(*analysis));
+    if (analysis->has_new_conflict) {
+      suspects.damaged_files = damaged_files;
+    }
+    if (!analysis->has_new_conflict || pass == kMaxAnalysisPassCount) {
+      co_return analysis;
+    }
+  }
+}
+
+}  // namespace diskbound

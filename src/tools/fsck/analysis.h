@@ -1,0 +1,136 @@
+// The state of one pass over a volume: who owns each block, what is wrong, and how to fix it.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "tools/fsck/block_set.h"
+#include "tools/fsck/fsck.h"
+#include "tools/fsck/progress_timer.h"
+#include "tools/fsck/traversal.h"
+#include "tools/fsck/volume_reader.h"
+
+namespace diskbound {
+
+// Enough reads in flight for 500,000 inodes a second at a latency of 4 ms.
+inline constexpr size_t kInodeConcurrency = 2048;
+
+// A repair applies only the earliest stage that a pass has found, because the findings of the
+// later stages may be consequences. In particular, no block is freed while anything is detached.
+enum class RepairStage : uint8_t { kFixedRecords, kStructure, kSalvage, kAccounting };
+
+// The change of one record. `edit` gets the record's value, or an empty body if it is damaged.
+struct RecordFix {
+  RepairStage stage;
+  RecordAddress address;
+  std::function<void(Bytes& body)> edit;
+};
+
+template <typename Body>
+RecordFix ReplaceRecord(RepairStage stage, RecordAddress address, const Body& value) {
+  return {stage, address, [value](Bytes& body) { body = EncodeBody(value); }};
+}
+
+template <typename Body>
+RecordFix EditRecord(RepairStage stage, RecordAddress address, std::function<void(Body&)> edit) {
+  return {stage, address, [edit = std::move(edit)](Bytes& body) {
+            if (std::optional<Body> value = DecodeBody<Body>(body)) {
+              edit(*value);
+              body = EncodeBody(*value);
+            }
+          }};
+}
+
+// What earlier passes have found out.
+struct Suspects {
+  explicit Suspects(const AdminVolume& volume) : contested_blocks(volume) {}
+
+  // Blocks that were claimed twice. An extent owns them only if its checksum matches.
+  BlockSet contested_blocks;
+  // Files whose extent tree must be rebuilt.
+  absl::flat_hash_set<InodeId> damaged_files;
+  // From entries that a repair removes, and from buckets that no directory points to.
+  absl::flat_hash_map<InodeId, std::string> former_names;
+};
+
+// One element of an orphan queue or of a journal's ledger.
+struct OrphanListing {
+  BlockNumber block;
+  RecordFix removal;
+};
+
+struct WindowListing {
+  RecordAddress address;
+  // Without the consumed blocks.
+  Window window;
+  bool is_quarantined = false;
+};
+
+// The top of a detached tree.
+struct LostInode {
+  InodeId id;
+  uint8_t type = 0;
+};
+
+struct Analysis {
+  Analysis(const AdminVolume& checked_volume, const CheckOptions& check_options,
+           Suspects& known_suspects, bool should_plan_repair, std::shared_ptr<BlockSet> block_set)
+      : volume(checked_volume),
+        superblock(volume.superblock),
+        options(check_options),
+        suspects(known_suspects),
+        plans_repair(should_plan_repair),
+        reader(volume, VolumeReader::Mode::kOffline),
+        shared_owned_blocks(std::move(block_set)) {}
+
+  // For a problem with the blocks or records from `block` on.
+  void Report(ProblemType type, BlockNumber block, std::string description);
+  // For a problem with an inode or its name.
+  void Report(ProblemType type, const PathNode& file, std::string_view description);
+  void ReportBadRecord(std::string_view name, RecordAddress address);
+  void AddFix(RecordFix fix);
+  void ReportProgress(std::string_view phase);
+
+  // Records an owner of allocatable blocks. Returns false if one of them has an owner already.
+  bool Claim(BlockNumber block, uint64_t count = 1);
+  // Claims an inode block or a trie block, or reports a cross-link. Returns 1 or 0, respectively.
+  uint64_t ClaimRecordBlock(const PathNode& file, BlockNumber block);
+
+  [[nodiscard]] uint64_t GetInodeCount() const {
+    return report.used_inode_count + report.orphan_inode_count;
+  }
+
+  const AdminVolume& volume;
+  const Superblock& superblock;
+  const CheckOptions& options;
+  Suspects& suspects;
+  const bool plans_repair;
+  VolumeReader reader;
+  // Each worker thread has an analysis of its own, which shares only this and the contested blocks.
+  const std::shared_ptr<BlockSet> shared_owned_blocks;
+  BlockSet& owned_blocks = *shared_owned_blocks;
+  CheckReport report;
+  // This pass added to `suspects.contested_blocks`, so it may blame the wrong owner.
+  bool has_new_conflict = false;
+  ProgressTimer progress_timer{volume.runtime};
+
+  // From the slots.
+  Usage recorded_usage;
+  std::vector<OrphanListing> orphans;
+  std::vector<WindowListing> windows;
+  // A repair resets a window record of these slots, and frees whatever blocks it listed.
+  std::set<SlotIndex> slots_with_lost_window;
+
+  // The plan for a repair.
+  std::vector<RecordFix> fixes;
+  std::map<BlockNumber, LostInode> lost_inodes;
+  std::vector<uint64_t> inconsistent_regions;
+  // Some of the blocks that are free and have no owner.
+  std::vector<BlockRun> free_runs;
+};
+
+// Checks the whole volume, again if it takes that to tell who owns a cross-linked block.
+Task<Result<std::unique_ptr<Analysis>>> AnalyzeVolume(const AdminVolume& volume,
+                                                      const CheckOptions& options,
+                                                      Suspects& suspects, bool plans_repair);
+
+}  // namespace diskbound

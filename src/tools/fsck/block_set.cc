@@ -1,0 +1,105 @@
+#include "tools/fsck/block_set.h"
+
+#include <algorithm>
+#include <memory>
+
+namespace diskbound {
+
+template <typename T>
+T& BlockSet::Lazy<T>::GetOrCreate() {
+  T* current = Find();
+  if (current != nullptr) {
+    return *current;
+  }
+  auto created = std::make_unique<T>();
+  return value_.compare_exchange_strong(current, created.get()) ? *created.release() : *current;
+}
+
+BlockSet::BlockSet(const AdminVolume& volume)
+    : first_block_(volume.superblock.GetFirstBlock(0)),
+      tables_(volume.GetMaxGroupCount() * kBlocksPerGroup / kBlocksPerTable + 1) {}
+
+BlockSet::Word& BlockSet::GetOrCreateWord(uint64_t offset) {
+  Table& table = tables_[offset / kBlocksPerTable].GetOrCreate();
+  Page& page = table[offset % kBlocksPerTable / kBlocksPerPage].GetOrCreate();
+  return page[offset % kBlocksPerPage / kWordSize];
+}
+
+const BlockSet::Word* BlockSet::FindWord(uint64_t offset) const {
+  const Table* table = tables_[offset / kBlocksPerTable].Find();
+  const Page* page = table ? (*table)[offset % kBlocksPerTable / kBlocksPerPage].Find() : nullptr;
+  return page ? &(*page)[offset % kBlocksPerPage / kWordSize] : nullptr;
+}
+
+void BlockSet::ForEachWord(BlockNumber block, uint64_t count, auto action) const {
+  for (uint64_t offset = block - first_block_; count > 0;) {
+    const uint64_t bit_count = std::min(count, kWordSize - offset % kWordSize);
+    action(offset, (~uint64_t{0} >> (kWordSize - bit_count)) << (offset % kWordSize));
+    offset += bit_count;
+    count -= bit_count;
+  }
+}
+
+uint64_t BlockSet::Insert(BlockNumber block, uint64_t count) {
+  uint64_t member_count = 0;
+  ForEachWord(block, count, [&](uint64_t offset, uint64_t bits) {
+    member_count += std::popcount(GetOrCreateWord(offset).members.fetch_or(bits) & bits);
+  });
+  return member_count;
+}
+
+bool BlockSet::ContainsAny(BlockNumber block, uint64_t count) const {
+  bool is_found = false;
+  ForEachWord(block, count, [&](uint64_t offset, uint64_t bits) {
+    const Word* word = FindWord(offset);
+    is_found = is_found || (word != nullptr && (word->members & bits) != 0);
+  });
+  return is_found;
+}
+
+BlockMask BlockSet::GetMask(uint64_t group) const {
+  std::array<uint64_t, kBlocksPerGroup / kWordSize> words{};
+  if (const Word* first = FindWord(group * kBlocksPerGroup)) {
+    std::ranges::transform(first, first + words.size(), words.begin(), &Word::members);
+  }
+  return std::bit_cast<BlockMask>(words);
+}
+
+uint64_t BlockSet::FindEndOfMembers(uint64_t first, uint64_t end) const {
+  while (end > first && GetMask(end - 1).none()) {
+    --end;
+    if (FindWord(end * kBlocksPerGroup) == nullptr) {
+      end -= end % kGroupsPerPage;
+    }
+  }
+  return std::max(first, end);
+}
+
+bool BlockSet::MarkVisited(BlockNumber block) {
+  const uint64_t offset = block - first_block_;
+  const uint64_t bit = uint64_t{1} << (offset % kWordSize);
+  return (GetOrCreateWord(offset).visited.fetch_or(bit) & bit) == 0;
+}
+
+std::vector<BlockRun> ConvertToRuns(const BlockMask& mask, BlockNumber first_block) {
+  std::vector<BlockRun> runs;
+  if (mask.all()) {
+    return {{first_block, kBlocksPerGroup}};
+  }
+  const uint64_t end = mask.any() ? kBlocksPerGroup : 0;
+  for (uint64_t index = 0; index < end; ++index) {
+    if (mask[index]) {
+      if (index == 0 || !mask[index - 1]) {
+        runs.push_back({first_block + index, 0});
+      }
+      ++runs.back().count;
+    }
+  }
+  return runs;
+}
+
+BlockMask GetGroupRecordMask(const Superblock& superblock, uint64_t group) {
+  return ~(BlockMask().set() << superblock.GetGroupRecordBlockCount(group));
+}
+
+}  // namespace diskbound

@@ -1,0 +1,124 @@
+#include "tools/fsck/directory_walk.h"
+
+#include <algorithm>
+
+namespace diskbound {
+namespace {
+
+constexpr size_t kWorkerCount = 64;
+
+}  // namespace
+
+Task<Status> DirectoryWalk::Run(std::function<Task<Status>(Link)> visit) {
+  const auto root = std::make_shared<PathNode>(nullptr, "", root_);
+  work_.Push(Link{root});
+  CO_RETURN_IF_ERROR(co_await work_.Drain(kWorkerCount, 1, [&](std::vector<Item> batch) {
+    Item& item = batch.front();
+    auto* const link = std::get_if<Link>(&item);
+    return link ? visit(std::move(*link)) : ReadTrieBlock(std::get<TrieBlock>(std::move(item)));
+  }));
+  for (const Incarnation incarnation : reader_.GetMissingJournals()) {
+    report_problem_(ProblemType::kMissingJournal, *root,
+                    fmt::format("the journal of incarnation {} is damaged, so its unfinished "
+                                "changes were taken as committed",
+                                incarnation));
+  }
+  co_return Status();
+}
+
+Task<Result<bool>> DirectoryWalk::QueueEntries(std::shared_ptr<PathNode> directory) {
+  const InodeId id = directory->id;
+  if (!visited_.insert(id).second) {
+    co_return false;
+  }
+  const RecordAddress bucket = id.GetAddress(kRootBucketIndex);
+  CO_ASSIGN_OR_RETURN(const RecordValue value, co_await reader_.ReadRecord(bucket.sector));
+  if (!QueueChildren(directory, bucket, value)) {
+    CO_ASSIGN_OR_RETURN(const RecordValue record,
+                        co_await reader_.ReadRecord(id.GetAddress().sector));
+    if (record.Decode<Inode>(id.allocation_id).value_or(Inode()).link_count > 0) {
+      ReportBucket(*directory, bucket.sector);
+    }
+  }
+  co_return true;
+}
+
+Task<Result<std::optional<DirectoryWalk::LinkedInode>>> DirectoryWalk::ReadInode(const Link& link) {
+  const InodeId id = link.file->id;
+  if (!link.bucket || reader_.IsAllocatable(id.block)) {
+    CO_ASSIGN_OR_RETURN(RecordValue record, co_await reader_.ReadRecord(id.GetAddress().sector));
+    std::optional<Inode> inode = record.Decode<Inode>(id.allocation_id);
+    if (inode && inode->link_count > 0) {
+      co_return LinkedInode{std::move(record), std::move(*inode)};
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await ReportIfStillLinked(link));
+  co_return std::nullopt;
+}
+
+bool DirectoryWalk::QueueChildren(const std::shared_ptr<PathNode>& directory, RecordAddress bucket,
+                                  const RecordValue& value) {
+  if (auto leaf = value.Decode<LeafBucket>(bucket.allocation_id)) {
+    for (DirectoryEntry& entry : leaf->entries) {
+      work_.Push(
+          Link{std::make_shared<PathNode>(directory, std::move(entry.name), entry.inode), bucket});
+    }
+    return true;
+  }
+  const auto interior = value.Decode<InteriorBucket>(bucket.allocation_id);
+  if (!interior || !reader_.IsAllocatable(interior->children.block)) {
+    return false;
+  }
+  if (visited_.insert(interior->children).second) {
+    work_.Push(TrieBlock{directory, bucket, interior->children});
+  }
+  return true;
+}
+
+Task<Status> DirectoryWalk::ReadTrieBlock(TrieBlock block) {
+  const auto& [directory, parent_bucket, children] = block;
+  const SectorNumber first_sector = children.GetAddress().sector;
+  CO_ASSIGN_OR_RETURN(const std::vector<RecordValue> values,
+                      co_await reader_.ReadRecords(first_sector, kSectorsPerBlock));
+  std::vector<SectorNumber> suspect_sectors;
+  for (size_t index = 0; index < values.size(); ++index) {
+    if (!QueueChildren(directory, children.GetAddress(index), values[index])) {
+      suspect_sectors.push_back(first_sector + index);
+    }
+  }
+  if (suspect_sectors.empty()) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const RecordValue parent, co_await reader_.ReadRecord(parent_bucket.sector));
+  const auto interior = parent.Decode<InteriorBucket>(parent_bucket.allocation_id);
+  if (!interior || interior->children != children) {
+    // The children have merged into their parent.
+    QueueChildren(directory, parent_bucket, parent);
+    co_return Status();
+  }
+  for (const SectorNumber sector : suspect_sectors) {
+    ReportBucket(*directory, sector);
+  }
+  co_return Status();
+}
+
+// An inode has links as long as an entry has its allocation id.
+Task<Status> DirectoryWalk::ReportIfStillLinked(const Link& link) {
+  if (link.bucket) {
+    CO_ASSIGN_OR_RETURN(const RecordValue value, co_await reader_.ReadRecord(link.bucket->sector));
+    const auto leaf = value.Decode<LeafBucket>(link.bucket->allocation_id).value_or(LeafBucket());
+    if (std::ranges::count(leaf.entries, link.file->id, &DirectoryEntry::inode) == 0) {
+      co_return Status();
+    }
+  }
+  report_problem_(ProblemType::kDanglingEntry, *link.file, "the inode is free or damaged");
+  co_return Status();
+}
+
+void DirectoryWalk::ReportBucket(const PathNode& directory, SectorNumber sector) {
+  report_problem_(
+      ProblemType::kBadRecord, directory,
+      fmt::format("the bucket in sector {} is damaged, so its files were not read", sector));
+}
+
+}  // namespace diskbound

@@ -1,0 +1,11 @@
+// The check of the inodes that orphan queues and ledgers list.
+#pragma once
+
+#include "tools/fsck/analysis.h"
+
+namespace diskbound {
+
+// Claims their blocks. Call it after the reachable inodes have been visited.
+Task<Status> CheckOrphans(Analysis& analysis);
+
+}  // namespace diskbound

@@ -1,0 +1,47 @@
+// The check of regular files with one link. They are nearly all of a large volume, and apart from
+// the set of owned blocks each can be checked by itself, on any thread.
+#pragma once
+
+#include "tools/fsck/analysis.h"
+
+namespace diskbound {
+
+struct PlainFile {
+  enum class Verdict : uint8_t {
+    // The inode is something else, or has been seen before. Nothing was claimed or reported.
+    kUnchecked,
+    kChecked,
+    kDamagedTree,
+  };
+
+  const std::shared_ptr<PathNode>& directory;
+  // Its inode's block must be allocatable.
+  const DirectoryEntry& entry;
+  Verdict verdict = Verdict::kUnchecked;
+};
+
+class PlainFileCheck {
+ public:
+  explicit PlainFileCheck(Analysis& analysis);
+
+  // Sets the verdicts. It counts the files' blocks, but not their inodes.
+  Task<Status> Check(std::vector<PlainFile>& files);
+  // Moves the workers' findings to the analysis. No call of Check may be running.
+  void CollectFindings();
+
+ private:
+  struct Worker {
+    Worker(const CheckWorker& check_worker, const Analysis& parent, const CheckOptions& options);
+
+    const CheckWorker& thread;
+    AdminVolume volume;
+    Analysis analysis;
+    size_t batch_count = 0;
+  };
+
+  Analysis& analysis_;
+  CheckOptions worker_options_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,275 @@
+#include "tools/fsck/repair.h"
+
+#include <algorithm>
+
+#include "tools/admin/labels.h"
+#include "tools/fsck/salvage.h"
+#include "tools/fsck/space_check.h"
+
+namespace diskbound {
+namespace {
+
+constexpr size_t kRepairConcurrency = 16;
+// Each stage takes one pass, or a few if one fix uncovers the need for another.
+constexpr int kMaxRepairPassCount = 32;
+
+RepairStage FindEarliestStage(const Analysis& analysis) {
+  RepairStage stage =
+      analysis.lost_inodes.empty() ? RepairStage::kAccounting : RepairStage::kSalvage;
+  for (const RecordFix& fix : analysis.fixes) {
+    stage = std::min(stage, fix.stage);
+  }
+  return stage;
+}
+
+class Repair {
+ public:
+  Repair(const AdminVolume& volume, const CheckOptions& options)
+      : volume_(volume),
+        superblock_(volume.superblock),
+        options_(options),
+        metadata_options_(options),
+        suspects_(volume),
+        lock_(volume),
+        writer_(volume, lock_) {
+    metadata_options_.verify_data = false;
+  }
+
+  Task<Result<RepairReport>> Run(bool were_hosts_reset) {
+    CO_RETURN_IF_ERROR(co_await lock_.WaitUntilUnused());
+    CO_RETURN_IF_ERROR(co_await Analyze(options_));
+    CO_RETURN_IF_ERROR(co_await lock_.CheckStillUnused());
+    report_.before = analysis_->report;
+    if (report_.before.NeedsRepair()) {
+      const auto record = co_await volume_.Read<VolumeRecord>(Superblock::GetVolumeAddress());
+      if (!record) {
+        CO_RETURN_IF_ERROR(co_await CheckNotReformatted());
+      }
+      CO_RETURN_IF_ERROR(co_await ScanJournals(record));
+      if (!were_hosts_reset) {
+        CO_RETURN_IF_ERROR(lock_.RequireFencing(analysis_->slots_with_lost_window));
+      }
+      CO_RETURN_IF_ERROR(co_await volume_.RunRegistered(RepairUnderLock()));
+    } else if (!report_.before.missing_labels.empty()) {
+      CO_RETURN_IF_ERROR(co_await volume_.RunRegistered(WriteLabels()));
+    }
+    report_.after = std::move(analysis_->report);
+    report_.after.is_in_maintenance = false;
+    report_.written_sector_count += writer_.GetWrittenSectorCount();
+    co_return std::move(report_);
+  }
+
+ private:
+  Task<Status> Analyze(const CheckOptions& options) {
+    // Two block sets of a large volume need not fit in memory.
+    analysis_.reset();
+    CO_ASSIGN_OR_RETURN(analysis_, co_await AnalyzeVolume(volume_, options, suspects_, true));
+    if (const std::optional<SectorNumber> sector = analysis_->reader.GetUnreadableSector()) {
+      co_return MakeError(EIO,
+                          "the device cannot read sector {}. If the sector is lost for good, "
+                          "overwrite it with zeros and run the repair again",
+                          *sector);
+    }
+    co_return Status();
+  }
+
+  // Most other formats put their signature in the first block. If the superblock's first copy is
+  // gone too, it may be anywhere before the slot table, as those of Btrfs, ZFS and md are.
+  Task<Status> CheckNotReformatted() {
+    CO_ASSIGN_OR_RETURN(const Sector copy, co_await volume_.ReadSector(kSuperblockCopySector));
+    const uint64_t sector_count =
+        DecodeSuperblock(copy) ? kSectorsPerBlock : kSlotTableSector - kSuperblockSector;
+    CO_ASSIGN_OR_RETURN(Bytes start, co_await volume_.ReadSectors(kSuperblockSector, sector_count));
+    if (CopySector(GetSector(start, kSignatureSector - kSuperblockSector)) == EncodeSignature()) {
+      std::fill_n(&start[GetByteOffset(kSignatureSector)], kSectorSize, 0);
+    }
+    if (!IsZero(start) && HasErrorCode(DecodeSuperblock(CopySector(start)), EMEDIUMTYPE)) {
+      co_return MakeError(EMEDIUMTYPE,
+                          "something else has overwritten the start of the volume. To repair the "
+                          "volume and destroy that data, overwrite the first {} bytes with zeros",
+                          start.size());
+    }
+    co_return Status();
+  }
+
+  // Finds the open journals and the highest incarnation. Without the volume `record`, only the
+  // journals show which numbers were issued, so all of them must be readable.
+  Task<Status> ScanJournals(const Result<VolumeRecord>& record) {
+    const uint64_t end = std::min(superblock_.journal_capacity,
+                                  record ? record->next_incarnation.GetValue() : UINT32_MAX);
+    const auto scan_chunk = [&](uint64_t chunk) -> Task<Status> {
+      const Incarnation first(chunk * kMaxTransferSectorCount);
+      const uint64_t count = std::min(end - first.GetValue(), kMaxTransferSectorCount);
+      const SectorNumber sector = superblock_.GetJournalAddress(first).sector;
+      CO_ASSIGN_OR_RETURN(const Bytes bytes,
+                          co_await (record ? volume_.ReadSectorsOrZeros(sector, count)
+                                           : volume_.ReadSectors(sector, count)));
+      for (Incarnation incarnation = first; incarnation < first + count; ++incarnation) {
+        if (const auto journal = volume_.Decode<Journal>(superblock_.GetJournalAddress(incarnation),
+                                                         GetSector(bytes, incarnation - first))) {
+          highest_incarnation_ = std::max(highest_incarnation_, incarnation);
+          if (!journal->is_closed) {
+            open_journals_.push_back(incarnation);
+          }
+        }
+      }
+      co_return Status();
+    };
+    co_return co_await RunConcurrently(
+        (end + kMaxTransferSectorCount - 1) / kMaxTransferSectorCount, kRepairConcurrency,
+        scan_chunk);
+  }
+
+  [[nodiscard]] Incarnation GetNextIncarnation() const {
+    return std::max(highest_incarnation_, analysis_->reader.GetHighestIncarnation()) + 1;
+  }
+
+  Task<Status> RepairUnderLock() {
+    CO_RETURN_IF_ERROR(
+        co_await lock_.Acquire({GetNextIncarnation(), analysis_->reader.GetGroupCount()}));
+    Event is_finished(volume_.runtime);
+    const auto run_passes = [&]() -> Task<Status> {
+      const Status status = co_await RunPasses();
+      is_finished.Set();
+      co_return status;
+    };
+    const auto [status, lock_status] =
+        co_await WhenBoth(run_passes(), writer_.KeepLock(is_finished));
+    CO_RETURN_IF_ERROR(lock_status);
+    CO_RETURN_IF_ERROR(status);
+    CO_RETURN_IF_ERROR(co_await lock_.Release());
+    co_return co_await WriteLabels();
+  }
+
+  Task<Status> WriteLabels() {
+    CO_ASSIGN_OR_RETURN(const uint64_t written_count, co_await RestoreLabels(volume_));
+    report_.written_sector_count += written_count;
+    CO_ASSIGN_OR_RETURN(analysis_->report.missing_labels,
+                        co_await FindMissingLabels(volume_, analysis_->reader.GetGroupCount()));
+    co_return Status();
+  }
+
+  Task<Status> RestoreSuperblocks() {
+    // A host could act on a foreign signature in the first block, such as that of mkswap.
+    CO_ASSIGN_OR_RETURN(const Bytes first_block,
+                        co_await volume_.ReadSectorsOrZeros(kSuperblockSector, kSectorsPerBlock));
+    for (SectorNumber sector(1); sector < SectorNumber(kSectorsPerBlock); ++sector) {
+      if (sector != kSignatureSector && !IsZero(GetSector(first_block, GetIndexInBlock(sector)))) {
+        CO_RETURN_IF_ERROR(co_await writer_.WriteSector(sector, {}));
+      }
+    }
+    for (const SectorNumber sector : {kSuperblockSector, kSuperblockCopySector}) {
+      CO_RETURN_IF_ERROR(co_await writer_.WriteSector(sector, EncodeSuperblock(superblock_)));
+    }
+    co_return Status();
+  }
+
+  Task<Status> RunPasses() {
+    // The lock has closed the journals that intact slots name.
+    for (const Incarnation incarnation : open_journals_) {
+      CO_RETURN_IF_ERROR(co_await CloseJournalOffline(volume_, incarnation));
+    }
+    CO_RETURN_IF_ERROR(co_await RestoreSuperblocks());
+    CO_RETURN_IF_ERROR(co_await Analyze(metadata_options_));
+    for (int pass = 0; pass < kMaxRepairPassCount && NeedsPass(); ++pass) {
+      const uint64_t previous_count = writer_.GetWrittenSectorCount();
+      const Status status = co_await ApplyEarliestStage();
+      if (!status && !HasErrorCode(status, ENOSPC)) {
+        co_return status;
+      }
+      const bool has_progress = status && writer_.GetWrittenSectorCount() > previous_count;
+      const bool was_undecided = analysis_->has_new_conflict;
+      CO_RETURN_IF_ERROR(co_await Analyze(metadata_options_));
+      if (!has_progress && !was_undecided) {
+        break;
+      }
+    }
+    // Nodes may mount a volume with remaining problems, if they cannot allocate a block in use.
+    const bool has_inconsistent_regions = !analysis_->inconsistent_regions.empty();
+    CO_RETURN_IF_ERROR(co_await RebuildRegions(false));
+    if (has_inconsistent_regions || options_.verify_data) {
+      CO_RETURN_IF_ERROR(co_await Analyze(options_));
+    }
+    co_return Status();
+  }
+
+  // Damage that only the verification of data shows is known from the first pass.
+  [[nodiscard]] bool NeedsPass() const {
+    return !analysis_->report.IsClean() || !analysis_->fixes.empty();
+  }
+
+  Task<Status> ApplyEarliestStage() {
+    if (analysis_->has_new_conflict) {
+      co_return Status();
+    }
+    CO_RETURN_IF_ERROR(co_await writer_.RaiseVolumeRecord(GetNextIncarnation(),
+                                                          analysis_->reader.GetGroupCount()));
+    const RepairStage stage = FindEarliestStage(*analysis_);
+    // A later pass finds an inode that this one detaches only if its block is marked allocated.
+    if (stage == RepairStage::kStructure) {
+      CO_RETURN_IF_ERROR(co_await RebuildRegions(false));
+    }
+    for (const RecordFix& fix : analysis_->fixes) {
+      if (fix.stage == stage) {
+        CO_RETURN_IF_ERROR(co_await writer_.ApplyFix(analysis_->reader, fix));
+      }
+    }
+    if (stage == RepairStage::kSalvage) {
+      co_return co_await SalvageLostInodes(*analysis_, writer_, report_);
+    }
+    co_return stage == RepairStage::kAccounting ? co_await RebuildRegions(true) : Status();
+  }
+
+  Task<Status> RebuildRegions(bool frees_leaks) {
+    const std::vector<uint64_t>& regions = analysis_->inconsistent_regions;
+    co_return co_await RunConcurrently(regions.size(), kRepairConcurrency, [&](uint64_t index) {
+      return RebuildRegion(regions[index], frees_leaks);
+    });
+  }
+
+  Task<Status> RebuildRegion(uint64_t region, bool frees_leaks) {
+    CO_ASSIGN_OR_RETURN(RegionState state, co_await ReadRegion(*analysis_, region));
+    const uint64_t end = analysis_->owned_blocks.FindEndOfMembers(
+        state.first_group + state.groups.size(), state.first_group + state.group_count);
+    state.groups.resize(end - state.first_group);
+    for (uint64_t group = state.first_group; group < end; ++group) {
+      const std::optional<Group>& record = state.groups[group - state.first_group];
+      Group rebuilt = {GetExpectedMask(*analysis_, group)};
+      if (record && !frees_leaks) {
+        rebuilt.allocated |= record->allocated;
+      }
+      if (!record || record->allocated != rebuilt.allocated) {
+        CO_RETURN_IF_ERROR(
+            co_await writer_.WriteRecord(superblock_.GetGroupAddress(group), rebuilt));
+      }
+    }
+    const Region record = {.initialized_group_count = static_cast<uint32_t>(state.groups.size())};
+    co_return co_await writer_.ApplyFix(
+        analysis_->reader,
+        ReplaceRecord(RepairStage::kAccounting, superblock_.GetRegionAddress(region), record));
+  }
+
+  const AdminVolume& volume_;
+  const Superblock& superblock_;
+  const CheckOptions& options_;
+  CheckOptions metadata_options_;
+  Suspects suspects_;
+  MaintenanceLock lock_;
+  RepairWriter writer_;
+  std::unique_ptr<Analysis> analysis_;
+  std::vector<Incarnation> open_journals_;
+  Incarnation highest_incarnation_;
+  RepairReport report_;
+};
+
+}  // namespace
+
+Task<Result<RepairReport>> RepairVolume(Runtime& runtime, BlockDevice& device, CheckOptions options,
+                                        bool were_hosts_reset) {
+  CO_ASSIGN_OR_RETURN(const AdminVolume volume,
+                      co_await AdminVolume::OpenWithFallback(runtime, device));
+  Repair repair(volume, options);
+  co_return co_await repair.Run(were_hosts_reset);
+}
+
+}  // namespace diskbound

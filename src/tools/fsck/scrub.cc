@@ -1,0 +1,124 @@
+#include "tools/fsck/scrub.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "tools/fsck/directory_walk.h"
+#include "tools/fsck/extent_walk.h"
+#include "tools/fsck/progress_timer.h"
+
+namespace diskbound {
+namespace {
+
+constexpr int kMaxAttemptCount = 10;
+
+class Scrub {
+ public:
+  Scrub(const AdminVolume& volume, const ScrubOptions& options)
+      : volume_(volume),
+        options_(options),
+        reader_(volume, VolumeReader::Mode::kOnline),
+        walk_(volume, reader_, std::bind_front(&Scrub::ReportProblem, this)),
+        next_read_time_(volume.runtime.Now()),
+        progress_timer_(volume.runtime) {
+    // The volume may grow meanwhile.
+    reader_.SetGroupCount(volume.GetMaxGroupCount());
+  }
+
+  Task<Result<ScrubReport>> Run() {
+    CO_RETURN_IF_ERROR(co_await walk_.Run(std::bind_front(&Scrub::ScrubInode, this)));
+    co_return std::move(report_);
+  }
+
+ private:
+  [[nodiscard]] std::string GetPath(const PathNode& file) const {
+    return file.GetPath(volume_.superblock.GetRootInode());
+  }
+
+  void ReportProblem(ProblemType type, const PathNode& file, std::string description) {
+    if (report_.problem_count++ < options_.max_listed_problem_count) {
+      report_.problems.push_back({type, file.id.block, GetPath(file), std::move(description)});
+    }
+  }
+
+  void ReportProgress() {
+    if (options_.report_progress && progress_timer_.RestartIfDue()) {
+      options_.report_progress(report_);
+    }
+  }
+
+  Task<Status> ScrubInode(DirectoryWalk::Link link) {
+    CO_ASSIGN_OR_RETURN(auto current, co_await walk_.ReadInode(link));
+    ++report_.inode_count;
+    ReportProgress();
+    if (current && S_ISDIR(current->inode.mode)) {
+      CO_RETURN_IF_ERROR(co_await walk_.QueueEntries(link.file));
+    }
+    // Later attempts read only what did not match, so that they finish between two changes.
+    FileRanges ranges = {kWholeFile};
+    for (int attempt = 0; current && attempt < kMaxAttemptCount; ++attempt) {
+      CO_ASSIGN_OR_RETURN(ranges, co_await WalkExtents(current->inode, std::move(ranges),
+                                                       std::bind_front(&Scrub::ReadExtent, this)));
+      CO_ASSIGN_OR_RETURN(const bool has_intact_attachments,
+                          co_await VerifyAttachments(current->inode));
+      if (ranges.empty() && has_intact_attachments) {
+        co_return Status();
+      }
+      const RecordValue previous = std::move(current->record);
+      CO_ASSIGN_OR_RETURN(current, co_await walk_.ReadInode(link));
+      if (current && current->record == previous) {
+        ReportProblem(ProblemType::kBadChecksum, *link.file,
+                      ranges.empty() ? "its extended attributes or its lock table are damaged"
+                                     : DescribeDamage(ranges));
+        co_return Status();
+      }
+    }
+    if (current) {
+      report_.unverified_paths.push_back(GetPath(*link.file));
+    }
+    co_return Status();
+  }
+
+  Task<Result<std::optional<Bytes>>> ReadExtent(Extent extent) {
+    const uint64_t size = extent.block_count * kBlockSize;
+    if (options_.bandwidth > 0) {
+      const Instant now = volume_.runtime.Now();
+      next_read_time_ = std::max(next_read_time_, now) +
+                        Duration(std::chrono::seconds(size)) / options_.bandwidth;
+      co_await volume_.runtime.Sleep(next_read_time_ - now);
+    }
+    report_.read_bytes += size;
+    ReportProgress();
+    co_return co_await reader_.ReadExtent(extent);
+  }
+
+  Task<Result<bool>> VerifyAttachments(const Inode& inode) {
+    for (const Attachment& attachment : {inode.extended_attributes, inode.file_locks}) {
+      if (attachment.block != kNoBlock) {
+        CO_ASSIGN_OR_RETURN(const auto bytes, co_await ReadExtent(ConvertToExtent(attachment)));
+        if (!bytes) {
+          co_return false;
+        }
+      }
+    }
+    co_return true;
+  }
+
+  const AdminVolume& volume_;
+  const ScrubOptions& options_;
+  VolumeReader reader_;
+  DirectoryWalk walk_;
+  Instant next_read_time_;
+  ProgressTimer progress_timer_;
+  ScrubReport report_;
+};
+
+}  // namespace
+
+Task<Result<ScrubReport>> ScrubVolume(const AdminVolume& volume, ScrubOptions options) {
+  Scrub scrub(volume, options);
+  co_return co_await scrub.Run();
+}
+
+}  // namespace diskbound

@@ -1,0 +1,32 @@
+// Verification of file data against its checksums while nodes use the volume. It never writes.
+#pragma once
+
+#include "tools/admin/volume.h"
+#include "tools/fsck/fsck.h"
+
+namespace diskbound {
+
+struct ScrubReport {
+  // One per name of a damaged file, and one per damaged bucket or journal.
+  std::vector<Problem> problems;
+  uint64_t problem_count = 0;
+  // Files with a mismatch that changed during every attempt to confirm it.
+  std::vector<std::string> unverified_paths;
+  // A file with several names counts, and is read, once per name.
+  uint64_t inode_count = 0;
+  uint64_t read_bytes = 0;
+};
+
+struct ScrubOptions {
+  // Bytes per second, or 0 for no limit.
+  uint64_t bandwidth = 0;
+  size_t max_listed_problem_count = 100'000;
+  // Called about once a second.
+  std::function<void(const ScrubReport&)> report_progress;
+};
+
+// Reports a mismatch only if the record that points to it is unchanged afterwards. Files that are
+// created or renamed during the call may be missed.
+Task<Result<ScrubReport>> ScrubVolume(const AdminVolume& volume, ScrubOptions options = {});
+
+}  // namespace diskbound

@@ -1,0 +1,271 @@
+#include "tools/fsck/slot_check.h"
+
+#include <algorithm>
+
+#include "format/slot_area.h"
+
+namespace diskbound {
+namespace {
+
+constexpr size_t kSlotConcurrency = 16;
+constexpr RepairStage kSlotStage = RepairStage::kFixedRecords;
+// Keeps the sum over all slots from overflowing.
+constexpr int64_t kMaxUsage = int64_t{1} << 50;
+
+bool IsPlausible(const Usage& usage) {
+  const auto is_in_range = [](int64_t count) { return count > -kMaxUsage && count < kMaxUsage; };
+  return is_in_range(usage.block_count) && is_in_range(usage.inode_count);
+}
+
+class SlotCheck {
+ public:
+  SlotCheck(Analysis& analysis, SlotIndex index)
+      : analysis_(analysis),
+        superblock_(analysis.superblock),
+        index_(index),
+        first_sector_(superblock_.GetFlushRequestsAddress(index).sector) {}
+
+  // `incarnations` collects the owners of all slots.
+  Task<Status> Run(const RecordValue& slot_value, std::set<Incarnation>& incarnations) {
+    const SectorNumber end_sector = superblock_.GetFlushRequestsAddress(index_ + 1).sector;
+    CO_ASSIGN_OR_RETURN(
+        area_, co_await analysis_.reader.ReadRecords(first_sector_, end_sector - first_sector_));
+    const std::optional<Slot> slot = slot_value.Decode<Slot>();
+    if (slot && IsValid(*slot) &&
+        (slot->incarnation == kNoIncarnation || incarnations.insert(slot->incarnation).second)) {
+      slot_ = *slot;
+    } else {
+      ReconstructSlot(incarnations);
+    }
+    if (slot_.incarnation != kNoIncarnation) {
+      CO_ASSIGN_OR_RETURN(const std::optional<Journal> journal,
+                          co_await analysis_.reader.ReadJournal(slot_.incarnation));
+      journal_ = journal.value_or(Journal());
+    }
+    AddUsage();
+    CollectLedgerOrphans();
+    DecodeOrReset<FlushRequests>("flush request list", {first_sector_});
+    for (uint32_t record = 0; record < superblock_.window_record_count; ++record) {
+      CollectWindow(superblock_.GetWindowAddress(index_, record));
+    }
+    for (uint32_t record = 0; record < superblock_.orphan_record_count; ++record) {
+      CollectQueuedOrphans(superblock_.GetOrphanQueueAddress(index_, record));
+    }
+    for (uint32_t record = 0; record < superblock_.open_record_count; ++record) {
+      DecodeOrReset<OpenList>("open file list", superblock_.GetOpenListAddress(index_, record));
+    }
+    for (uint32_t list = 0; list < kPinListCount; ++list) {
+      CO_RETURN_IF_ERROR(
+          co_await CollectPinnedOrphans(GetPinListAddress(superblock_, index_, list)));
+    }
+    co_return Status();
+  }
+
+ private:
+  template <typename Body>
+  [[nodiscard]] std::optional<Body> Decode(RecordAddress address) const {
+    return area_[address.sector - first_sector_].Decode<Body>();
+  }
+
+  template <typename Body>
+  Body DecodeOrReset(std::string_view name, RecordAddress address) {
+    std::optional<Body> body = Decode<Body>(address);
+    if (!body) {
+      analysis_.ReportBadRecord(fmt::format("{} of slot {}", name, index_), address);
+      analysis_.AddFix(ReplaceRecord(kSlotStage, address, Body()));
+    }
+    return std::move(body).value_or(Body());
+  }
+
+  [[nodiscard]] bool IsValid(const Slot& slot) const {
+    return slot.state <= SlotState::kQuarantined &&
+           slot.incarnation < superblock_.GetEndIncarnation() &&
+           (slot.incarnation != kNoIncarnation || slot.state == SlotState::kFree) &&
+           IsPlausible(slot.settled_usage);
+  }
+
+  // The backup and the windows tell who held the slot. Leaving the rest to a node's recovery keeps
+  // them in quarantine.
+  void ReconstructSlot(const std::set<Incarnation>& incarnations) {
+    const RecordAddress address = Superblock::GetSlotAddress(index_);
+    analysis_.ReportBadRecord(fmt::format("record of slot {}", index_), address);
+    if (const auto backup = Decode<SlotBackup>(GetSlotBackupAddress(superblock_, index_));
+        backup && IsValid(backup->slot) && !incarnations.contains(backup->slot.incarnation)) {
+      slot_ = backup->slot;
+      slot_.state = slot_.state == SlotState::kLive ? SlotState::kRecovering : slot_.state;
+    }
+    for (uint32_t record = 0; record < superblock_.window_record_count; ++record) {
+      const std::optional<Window> window =
+          Decode<Window>(superblock_.GetWindowAddress(index_, record));
+      if (window && window->blocks.any() && window->owner > slot_.incarnation &&
+          window->owner < superblock_.GetEndIncarnation() &&
+          !incarnations.contains(window->owner)) {
+        slot_ = {.state = SlotState::kRecovering, .incarnation = window->owner};
+      }
+    }
+    analysis_.AddFix(ReplaceRecord(kSlotStage, address, slot_));
+  }
+
+  void AddUsage() {
+    analysis_.recorded_usage += slot_.settled_usage;
+    if (slot_.state != SlotState::kLive && slot_.state != SlotState::kRecovering) {
+      return;
+    }
+    if (IsPlausible(journal_.usage)) {
+      analysis_.recorded_usage += journal_.usage;
+      return;
+    }
+    const RecordAddress address = superblock_.GetJournalAddress(slot_.incarnation);
+    analysis_.ReportBadRecord("usage of the journal", address);
+    analysis_.AddFix(
+        EditRecord<Journal>(kSlotStage, address, [](Journal& journal) { journal.usage = {}; }));
+  }
+
+  void CollectLedgerOrphans() {
+    const RecordAddress address = superblock_.GetAdoptionMarkerAddress(index_);
+    const std::optional<AdoptionMarker> marker = Decode<AdoptionMarker>(address);
+    // A closed journal cannot be edited. Advancing the marker drops its whole ledger, and the next
+    // pass frees those orphans.
+    const AdoptionMarker advanced = {slot_.incarnation};
+    if (!marker ||
+        (slot_.incarnation != kNoIncarnation && marker->incarnation > slot_.incarnation)) {
+      analysis_.ReportBadRecord(fmt::format("adoption marker of slot {}", index_), address);
+      analysis_.AddFix(ReplaceRecord(kSlotStage, address, advanced));
+    } else if (marker->incarnation < slot_.incarnation) {
+      for (const InodeBlock orphan : journal_.orphans) {
+        analysis_.orphans.push_back(
+            {orphan.block, ReplaceRecord(RepairStage::kStructure, address, advanced)});
+      }
+    }
+  }
+
+  void CollectQueuedOrphans(RecordAddress address) {
+    for (const InodeBlock orphan : DecodeOrReset<OrphanQueue>("orphan queue", address).inodes) {
+      analysis_.orphans.push_back(
+          {orphan.block,
+           EditRecord<OrphanQueue>(RepairStage::kStructure, address, [orphan](OrphanQueue& queue) {
+             std::erase(queue.inodes, orphan);
+           })});
+    }
+  }
+
+  // A repair ends a list before its first bad element. The next pass frees the orphans behind that,
+  // as it does those of a list whose own record is damaged.
+  Task<Status> CollectPinnedOrphans(RecordAddress address) {
+    RecordFix truncation = ReplaceRecord(RepairStage::kStructure, address, PinList());
+    for (BlockNumber block = Decode<PinList>(address).value_or(PinList()).first_block;
+         block != kNoBlock;) {
+      RecordValue value;
+      if (analysis_.reader.IsAllocatable(block)) {
+        CO_ASSIGN_OR_RETURN(value, co_await analysis_.reader.ReadRecord(GetFirstSector(block)));
+      }
+      const std::optional<Inode> inode = value.Decode<Inode>(value.allocation_id);
+      // The backward links also rule out a cycle.
+      if (!inode || !IsPinned(*inode) || PinLinks::Load(*inode).previous_sector != address.sector) {
+        analysis_.Report(ProblemType::kBadOrphan, block,
+                         fmt::format("a pin list of slot {} leads from sector {} to block {}, "
+                                     "which holds no orphan that points back",
+                                     index_, address.sector, block));
+        analysis_.AddFix(std::move(truncation));
+        break;
+      }
+      analysis_.orphans.push_back({block, std::move(truncation)});
+      address = {GetFirstSector(block), value.allocation_id};
+      truncation = EditRecord<Inode>(RepairStage::kStructure, address, [](Inode& last) {
+        PinLinks{.previous_sector = PinLinks::Load(last).previous_sector}.Store(last);
+      });
+      block = PinLinks::Load(*inode).next_block;
+    }
+    co_return Status();
+  }
+
+  void CollectWindow(RecordAddress address) {
+    if (!Decode<Window>(address)) {
+      analysis_.slots_with_lost_window.insert(index_);
+    }
+    auto window = DecodeOrReset<Window>("window record", address);
+    if (window.blocks.none()) {
+      return;
+    }
+    const auto report = [&](std::string_view reason, RecordFix fix) {
+      analysis_.Report(ProblemType::kBadWindow, GetContainingBlock(address.sector),
+                       fmt::format("the window record of slot {} in sector {} has owner {} and "
+                                   "group {}, but {}",
+                                   index_, address.sector, window.owner, window.group, reason));
+      analysis_.AddFix(std::move(fix));
+    };
+    if (window.group >= analysis_.reader.GetGroupCount() || slot_.incarnation == kNoIncarnation) {
+      analysis_.slots_with_lost_window.insert(index_);
+      report(
+          slot_.incarnation == kNoIncarnation ? "the slot is unused" : "the group does not exist",
+          ReplaceRecord(kSlotStage, address, Window()));
+      return;
+    }
+    if (window.owner != slot_.incarnation) {
+      report(fmt::format("the slot has incarnation {}", slot_.incarnation),
+             ReplaceRecord(kSlotStage, address,
+                           Window{slot_.incarnation, window.group, window.blocks}));
+    }
+    if (slot_.state == SlotState::kFree) {
+      report("the slot is free",
+             EditRecord<Slot>(kSlotStage, Superblock::GetSlotAddress(index_),
+                              [](Slot& slot) { slot.state = SlotState::kQuarantined; }));
+    }
+    const BlockNumber first_block = superblock_.GetFirstBlock(window.group);
+    for (const BlockRun& run : journal_.consumed_runs) {
+      const BlockNumber end = std::min(run.GetEnd(), first_block + kBlocksPerGroup);
+      for (BlockNumber block = std::max(run.block, first_block); block < end; ++block) {
+        window.blocks.reset(block - first_block);
+      }
+    }
+    analysis_.windows.push_back({address, window, slot_.state != SlotState::kLive});
+  }
+
+  Analysis& analysis_;
+  const Superblock& superblock_;
+  SlotIndex index_;
+  SectorNumber first_sector_;
+  std::vector<RecordValue> area_;
+  Slot slot_;
+  Journal journal_;
+};
+
+}  // namespace
+
+Task<Status> CheckSlots(Analysis& analysis) {
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<RecordValue> slots,
+      co_await analysis.reader.ReadRecords(kSlotTableSector, analysis.superblock.slot_count));
+  std::set<Incarnation> incarnations;
+  co_return co_await RunConcurrently(slots.size(), kSlotConcurrency,
+                                     [&](uint64_t index) -> Task<Status> {
+                                       SlotCheck check(analysis, SlotIndex(index));
+                                       co_return co_await check.Run(slots[index], incarnations);
+                                     });
+}
+
+void ClaimWindows(Analysis& analysis) {
+  CheckReport& report = analysis.report;
+  for (const auto& [address, window, is_quarantined] : analysis.windows) {
+    const BlockNumber first_block = analysis.superblock.GetFirstBlock(window.group);
+    const BlockMask shared =
+        window.blocks & (analysis.owned_blocks.GetMask(window.group) |
+                         GetGroupRecordMask(analysis.superblock, window.group));
+    for (const BlockRun& run : ConvertToRuns(shared, first_block)) {
+      analysis.Claim(run.block, run.count);
+      analysis.Report(ProblemType::kCrossLinkedBlock, run.block,
+                      fmt::format("blocks {} to {} are in a window of incarnation {} and have "
+                                  "another owner",
+                                  run.block, run.GetEnd() - 1, window.owner));
+      analysis.AddFix(EditRecord<Window>(RepairStage::kStructure, address,
+                                         [shared](Window& value) { value.blocks &= ~shared; }));
+    }
+    for (const BlockRun& run : ConvertToRuns(window.blocks & ~shared, first_block)) {
+      analysis.Claim(run.block, run.count);
+      (is_quarantined ? report.quarantined_block_count : report.window_block_count) += run.count;
+      (is_quarantined ? report.quarantined_runs : report.window_runs)[window.owner].push_back(run);
+    }
+  }
+}
+
+}  // namespace diskbound

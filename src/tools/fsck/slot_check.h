@@ -1,0 +1,15 @@
+// The check of the slot table and the slots' areas.
+#pragma once
+
+#include "tools/fsck/analysis.h"
+
+namespace diskbound {
+
+// Also collects the usage, the orphans and the windows that they list.
+Task<Status> CheckSlots(Analysis& analysis);
+
+// Claims the blocks of the windows. Call it after the inodes have claimed theirs, because a block
+// that is in both has been published.
+void ClaimWindows(Analysis& analysis);
+
+}  // namespace diskbound

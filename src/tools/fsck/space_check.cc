@@ -1,0 +1,243 @@
+#include "tools/fsck/space_check.h"
+
+#include <algorithm>
+
+namespace diskbound {
+namespace {
+
+constexpr uint64_t kRegionsPerRead = 256;
+constexpr size_t kChunkConcurrency = 8;
+constexpr size_t kMaxFreeRunCount = 1 << 20;
+
+Task<Result<RegionState>> ReadGroups(Analysis& analysis, uint64_t region,
+                                     const RecordValue& region_value) {
+  const uint64_t groups_per_region = analysis.superblock.groups_per_region;
+  RegionState state = {.first_group = region * groups_per_region};
+  state.group_count =
+      std::min(groups_per_region, analysis.reader.GetGroupCount() - state.first_group);
+  const std::optional<Region> record = region_value.Decode<Region>();
+  state.is_record_damaged = !record || record->initialized_group_count > state.group_count;
+  const uint64_t count =
+      state.is_record_damaged ? state.group_count : record->initialized_group_count;
+  if (count == 0) {
+    co_return state;
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<RecordValue> values,
+                      co_await analysis.reader.ReadRecords(
+                          analysis.superblock.GetGroupAddress(state.first_group).sector, count));
+  for (const RecordValue& value : values) {
+    state.groups.push_back(value.Decode<Group>());
+  }
+  while (state.is_record_damaged && !state.groups.empty() && !state.groups.back()) {
+    state.groups.pop_back();
+  }
+  co_return state;
+}
+
+class SpaceCheck {
+ public:
+  SpaceCheck(Analysis& analysis, TreeCheck& tree)
+      : analysis_(analysis), superblock_(analysis.superblock), tree_(tree) {}
+
+  Task<Status> Run() {
+    CO_RETURN_IF_ERROR(co_await CompareRegions());
+    if (analysis_.inconsistent_regions.empty()) {
+      co_return Status();
+    }
+    for (const uint64_t region : analysis_.inconsistent_regions) {
+      CO_RETURN_IF_ERROR(co_await SearchRegion(region));
+    }
+    ReportStaleRecords();
+    is_reporting_ = true;
+    co_return co_await CompareRegions();
+  }
+
+ private:
+  // A live record in a block that had no owner when it was read.
+  struct StaleRecord {
+    RecordAddress address;
+    bool is_inode = false;
+  };
+
+  Task<Status> CompareRegions() {
+    analysis_.inconsistent_regions.clear();
+    analysis_.free_runs.clear();
+    analysis_.report.free_block_count = analysis_.report.capacity_block_count;
+    const uint64_t region_count = superblock_.GetRegionCount(analysis_.reader.GetGroupCount());
+    const auto compare_chunk = [&](uint64_t chunk) -> Task<Status> {
+      const uint64_t first = chunk * kRegionsPerRead;
+      CO_ASSIGN_OR_RETURN(
+          const std::vector<RecordValue> values,
+          co_await analysis_.reader.ReadRecords(superblock_.GetRegionAddress(first).sector,
+                                                std::min(kRegionsPerRead, region_count - first)));
+      analysis_.ReportProgress("bitmaps");
+      co_return co_await RunConcurrently(
+          values.size(), kChunkConcurrency, [&](uint64_t index) -> Task<Status> {
+            CO_ASSIGN_OR_RETURN(const RegionState state,
+                                co_await ReadGroups(analysis_, first + index, values[index]));
+            CompareRegion(first + index, state);
+            co_return Status();
+          });
+    };
+    CO_RETURN_IF_ERROR(co_await RunConcurrently((region_count - 1) / kRegionsPerRead + 1,
+                                                kChunkConcurrency, compare_chunk));
+    std::ranges::sort(analysis_.inconsistent_regions);
+    co_return Status();
+  }
+
+  void CompareRegion(uint64_t region, const RegionState& state) {
+    bool is_consistent = !state.is_record_damaged;
+    if (!is_consistent && is_reporting_) {
+      analysis_.ReportBadRecord(fmt::format("record of region {}", region),
+                                superblock_.GetRegionAddress(region));
+    }
+    const uint64_t region_end = state.first_group + state.group_count;
+    const uint64_t initialized_end = state.first_group + state.groups.size();
+    const uint64_t used_end = analysis_.owned_blocks.FindEndOfMembers(initialized_end, region_end);
+    for (uint64_t group = state.first_group; group < used_end; ++group) {
+      const std::optional<Group> record = group < initialized_end
+                                              ? state.groups[group - state.first_group]
+                                              : Group{GetGroupRecordMask(superblock_, group)};
+      is_consistent = CompareGroup(group, record) && is_consistent;
+    }
+    for (uint64_t group = used_end; group < region_end && NeedsFreeRuns(); ++group) {
+      AddFreeRuns(group, ~GetGroupRecordMask(superblock_, group));
+    }
+    if (!is_consistent) {
+      analysis_.inconsistent_regions.push_back(region);
+    }
+  }
+
+  bool CompareGroup(uint64_t group, const std::optional<Group>& record) {
+    const BlockMask expected = GetExpectedMask(analysis_, group);
+    const BlockMask allocated = record ? record->allocated : expected;
+    analysis_.report.free_block_count -=
+        (allocated | expected).count() - superblock_.GetGroupRecordBlockCount(group);
+    if (NeedsFreeRuns() && record) {
+      AddFreeRuns(group, ~(allocated | expected));
+    }
+    if (is_reporting_ && !record) {
+      analysis_.ReportBadRecord(fmt::format("record of group {}", group),
+                                superblock_.GetGroupAddress(group));
+    }
+    if (is_reporting_ && allocated != expected) {
+      ReportRuns(ProblemType::kLeakedBlock, group, allocated & ~expected,
+                 "are allocated and have no owner");
+      ReportRuns(ProblemType::kUnallocatedBlock, group, expected & ~allocated,
+                 "have an owner and are marked free");
+    }
+    return record && allocated == expected;
+  }
+
+  void ReportRuns(ProblemType type, uint64_t group, const BlockMask& mask, std::string_view text) {
+    for (const BlockRun& run : ConvertToRuns(mask, superblock_.GetFirstBlock(group))) {
+      analysis_.Report(type, run.block,
+                       fmt::format("blocks {} to {} {}", run.block, run.GetEnd() - 1, text));
+    }
+  }
+
+  [[nodiscard]] bool NeedsFreeRuns() const {
+    return is_reporting_ && analysis_.plans_repair && analysis_.free_runs.size() < kMaxFreeRunCount;
+  }
+
+  void AddFreeRuns(uint64_t group, const BlockMask& mask) {
+    std::ranges::copy(ConvertToRuns(mask, superblock_.GetFirstBlock(group)),
+                      std::back_inserter(analysis_.free_runs));
+  }
+
+  Task<Status> SearchRegion(uint64_t region) {
+    CO_ASSIGN_OR_RETURN(const RegionState state, co_await ReadRegion(analysis_, region));
+    for (size_t index = 0; index < state.groups.size(); ++index) {
+      const std::optional<Group>& record = state.groups[index];
+      // Free blocks can hold inodes that were written and never published. They are searched only
+      // where the bitmap is lost and inodes are missing.
+      if (record ||
+          analysis_.recorded_usage.inode_count > static_cast<int64_t>(analysis_.GetInodeCount())) {
+        const uint64_t group = state.first_group + index;
+        const BlockMask allocated = record ? record->allocated : BlockMask().set();
+        CO_RETURN_IF_ERROR(
+            co_await SearchGroup(group, allocated & ~GetExpectedMask(analysis_, group)));
+      }
+    }
+    co_return Status();
+  }
+
+  Task<Status> SearchGroup(uint64_t group, BlockMask leaked) {
+    const std::vector<BlockRun> runs = ConvertToRuns(leaked, superblock_.GetFirstBlock(group));
+    std::vector<std::pair<InodeId, Inode>> inodes;
+    CO_RETURN_IF_ERROR(
+        co_await RunConcurrently(runs.size(), kBlocksPerGroup, [&](uint64_t run) -> Task<Status> {
+          const SectorNumber first_sector = GetFirstSector(runs[run].block);
+          CO_ASSIGN_OR_RETURN(const std::vector<RecordValue> values,
+                              co_await analysis_.reader.ReadRecords(
+                                  first_sector, runs[run].count * kSectorsPerBlock));
+          for (size_t index = 0; index < values.size(); ++index) {
+            InspectRecord(first_sector + index, values[index], inodes);
+          }
+          co_return Status();
+        }));
+    analysis_.ReportProgress("leaked blocks");
+    co_return co_await tree_.CheckDetached(std::move(inodes));
+  }
+
+  void InspectRecord(SectorNumber sector, const RecordValue& value,
+                     std::vector<std::pair<InodeId, Inode>>& inodes) {
+    if (value.body.empty() || HasType<Tombstone>(value.body)) {
+      return;
+    }
+    const std::optional<Inode> inode =
+        GetIndexInBlock(sector) == 0 ? DecodeBody<Inode>(value.body) : std::nullopt;
+    if (inode && inode->link_count > 0) {
+      inodes.emplace_back(InodeId{GetContainingBlock(sector), value.allocation_id}, *inode);
+      return;
+    }
+    stale_records_.push_back({{sector, value.allocation_id}, inode.has_value()});
+    if (analysis_.plans_repair) {
+      for (DirectoryEntry& entry :
+           DecodeBody<LeafBucket>(value.body).value_or(LeafBucket()).entries) {
+        analysis_.suspects.former_names[entry.inode] = std::move(entry.name);
+      }
+    }
+  }
+
+  void ReportStaleRecords() {
+    for (const auto& [address, is_inode] : stale_records_) {
+      const BlockNumber block = GetContainingBlock(address.sector);
+      if (analysis_.owned_blocks.ContainsAny(block)) {
+        continue;
+      }
+      if (is_inode) {
+        analysis_.Report(ProblemType::kLeakedInode,
+                         PathNode(nullptr, "", {block, address.allocation_id}),
+                         "it has no links and is not listed as an orphan");
+      }
+      analysis_.AddFix(ReplaceRecord(RepairStage::kAccounting, address, Tombstone()));
+    }
+  }
+
+  Analysis& analysis_;
+  const Superblock& superblock_;
+  TreeCheck& tree_;
+  bool is_reporting_ = false;
+  std::vector<StaleRecord> stale_records_;
+};
+
+}  // namespace
+
+Task<Result<RegionState>> ReadRegion(Analysis& analysis, uint64_t region) {
+  CO_ASSIGN_OR_RETURN(
+      const RecordValue value,
+      co_await analysis.reader.ReadRecord(analysis.superblock.GetRegionAddress(region).sector));
+  co_return co_await ReadGroups(analysis, region, value);
+}
+
+BlockMask GetExpectedMask(const Analysis& analysis, uint64_t group) {
+  return analysis.owned_blocks.GetMask(group) | GetGroupRecordMask(analysis.superblock, group);
+}
+
+Task<Status> CheckSpace(Analysis& analysis, TreeCheck& tree) {
+  SpaceCheck check(analysis, tree);
+  co_return co_await check.Run();
+}
+
+}  // namespace diskbound

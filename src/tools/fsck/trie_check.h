@@ -1,0 +1,51 @@
+// The check of directories' states, buckets and names, without the inodes that they point to.
+#pragma once
+
+#include <variant>
+
+#include "tools/fsck/analysis.h"
+
+namespace diskbound {
+
+// Pushes the entries and the trie blocks that it finds to `work`. The caller checks each EntryItem,
+// and passes each TrieItem to CheckTrieBlock.
+class TrieCheck {
+ public:
+  using Directory = std::shared_ptr<PathNode>;
+
+  struct BucketPosition {
+    Directory directory;
+    RecordAddress address;
+    size_t depth = 0;
+    // The low 3 * `depth` bits of the hashes in the bucket.
+    uint64_t hash_prefix = 0;
+  };
+  struct TrieItem {
+    BucketPosition parent;
+    BlockPointer children;
+  };
+  struct EntryItem {
+    Directory directory;
+    RecordAddress bucket;
+    DirectoryEntry entry;
+    // The entry has waited for the one in its inode's recorded parent.
+    bool is_deferred = false;
+  };
+  using Item = std::variant<EntryItem, TrieItem>;
+
+  TrieCheck(Analysis& analysis, WorkStack<Item>& work) : analysis_(analysis), work_(work) {}
+
+  Task<Status> CheckDirectory(Directory directory);
+  Task<Status> CheckTrieBlock(TrieItem item);
+  // Plans the removal, and remembers the name for lost+found.
+  void RemoveEntry(const EntryItem& item);
+
+ private:
+  void CheckBucket(const BucketPosition& position, const RecordValue& value);
+  void CheckLeaf(const BucketPosition& position, LeafBucket leaf);
+
+  Analysis& analysis_;
+  WorkStack<Item>& work_;
+};
+
+}  // namespace diskbound

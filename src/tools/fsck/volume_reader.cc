@@ -1,0 +1,214 @@
+#include "tools/fsck/volume_reader.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace diskbound {
+
+Task<Status> VolumeReader::ReadMetadata(SectorNumber sector, std::span<uint8_t> bytes) {
+  std::vector<SectorNumber> unreadable_sectors;
+  CO_RETURN_IF_ERROR(
+      co_await volume_.ReadInto(sector, bytes, Priority::kMetadata, &unreadable_sectors));
+  if (!unreadable_sector_ && !unreadable_sectors.empty()) {
+    unreadable_sector_ = unreadable_sectors.front();
+  }
+  co_return Status();
+}
+
+Task<Status> VolumeReader::FetchJournal(Incarnation incarnation) {
+  const RecordAddress address = volume_.superblock.GetJournalAddress(incarnation);
+  const uint64_t issue_time = ++clock_;
+  Sector bytes;
+  CO_RETURN_IF_ERROR(co_await ReadMetadata(address.sector, bytes));
+  CachedJournal& cached = journals_[incarnation];
+  if (issue_time > cached.issue_time) {
+    cached = {volume_.Decode<Journal>(address, bytes), issue_time, ++clock_};
+  }
+  if (!cached.journal) {
+    missing_journals_.insert(incarnation);
+  }
+  highest_incarnation_ = std::max(highest_incarnation_, incarnation);
+  co_return Status();
+}
+
+Task<Result<std::optional<Journal>>> VolumeReader::ReadJournal(Incarnation incarnation) {
+  if (mode_ == Mode::kOnline || !journals_.contains(incarnation)) {
+    CO_RETURN_IF_ERROR(co_await FetchJournal(incarnation));
+  }
+  co_return journals_.at(incarnation).journal;
+}
+
+std::optional<RecordImage> VolumeReader::DecodeImage(SectorNumber sector,
+                                                     const Sector& bytes) const {
+  std::optional<RecordImage> image = DecodeRecord(bytes, volume_.superblock.volume_key, sector);
+  if (image && image->previous_body &&
+      (image->stamp.incarnation == kNoIncarnation ||
+       image->stamp.incarnation >= volume_.superblock.GetEndIncarnation())) {
+    image.reset();
+  }
+  return image;
+}
+
+std::optional<RecordValue> VolumeReader::TryResolve(std::optional<RecordImage>& image,
+                                                    ReadInterval interval) {
+  if (!image) {
+    return RecordValue();
+  }
+  Outcome outcome = Outcome::kCommitted;
+  if (image->previous_body) {
+    const auto found = journals_.find(image->stamp.incarnation);
+    if (found == journals_.end()) {
+      return std::nullopt;
+    }
+    const auto& [journal, issue_time, completion_time] = found->second;
+    outcome = journal ? journal->GetOutcome(image->stamp.sequence) : Outcome::kCommitted;
+    const bool may_have_committed_since =
+        outcome == Outcome::kPending && issue_time < interval.completion_time;
+    const bool may_be_forgotten_abort = outcome == Outcome::kCommitted && journal &&
+                                        image->stamp.sequence <= journal->forgotten_sequence &&
+                                        completion_time > interval.issue_time;
+    if (mode_ == Mode::kOnline && (may_have_committed_since || may_be_forgotten_abort)) {
+      return std::nullopt;
+    }
+  }
+  return RecordValue{
+      image->allocation_id, image->stamp,
+      std::move(outcome == Outcome::kCommitted ? image->body : *image->previous_body)};
+}
+
+Task<Result<RecordValue>> VolumeReader::Resolve(SectorNumber sector,
+                                                std::optional<RecordImage> image,
+                                                ReadInterval interval) {
+  for (int attempt = 0; attempt < AdminVolume::kMaxConflictCount; ++attempt) {
+    CO_RETURN_IF_ERROR(co_await FetchJournal(image->stamp.incarnation));
+    if (std::optional<RecordValue> value = TryResolve(image, interval)) {
+      co_return std::move(*value);
+    }
+    // The journal says "committed". That holds if the intent still exists after the journal read.
+    const Stamp stamp = image->stamp;
+    Sector bytes;
+    interval.issue_time = ++clock_;
+    CO_RETURN_IF_ERROR(co_await ReadMetadata(sector, bytes));
+    interval.completion_time = ++clock_;
+    image = DecodeImage(sector, bytes);
+    if (image && image->stamp == stamp) {
+      image->previous_body.reset();
+    }
+    if (std::optional<RecordValue> value = TryResolve(image, interval)) {
+      co_return std::move(*value);
+    }
+  }
+  co_return MakeError(EAGAIN, "the record in sector {} changed during {} attempts to read it",
+                      sector, AdminVolume::kMaxConflictCount);
+}
+
+Task<Result<RecordValue>> VolumeReader::ReadRecord(SectorNumber sector) {
+  Sector bytes;
+  const uint64_t issue_time = ++clock_;
+  CO_RETURN_IF_ERROR(co_await ReadMetadata(sector, bytes));
+  const ReadInterval interval = {issue_time, ++clock_};
+  std::optional<RecordImage> image = DecodeImage(sector, bytes);
+  if (std::optional<RecordValue> value = TryResolve(image, interval)) {
+    co_return std::move(*value);
+  }
+  co_return co_await Resolve(sector, std::move(image), interval);
+}
+
+template <typename Sectors>
+Task<Result<std::vector<RecordValue>>> VolumeReader::ResolveAll(const Sectors& sectors,
+                                                                std::span<const uint8_t> bytes,
+                                                                ReadInterval interval) {
+  std::vector<RecordValue> values(sectors.size());
+  for (uint64_t index = 0; index < values.size(); ++index) {
+    auto image = DecodeImage(sectors[index], CopySector(GetSector(bytes, index)));
+    if (std::optional<RecordValue> value = TryResolve(image, interval)) {
+      values[index] = std::move(*value);
+    } else {
+      CO_ASSIGN_OR_RETURN(values[index],
+                          co_await Resolve(sectors[index], std::move(image), interval));
+    }
+  }
+  co_return values;
+}
+
+Task<Result<std::vector<RecordValue>>> VolumeReader::ReadRecords(SectorNumber sector,
+                                                                 uint64_t count) {
+  Bytes bytes(count * kSectorSize);
+  const uint64_t issue_time = ++clock_;
+  CO_RETURN_IF_ERROR(co_await ReadMetadata(sector, bytes));
+  const auto sectors = std::views::iota(uint64_t{0}, count) |
+                       std::views::transform([=](uint64_t offset) { return sector + offset; });
+  co_return co_await ResolveAll(sectors, bytes, {issue_time, ++clock_});
+}
+
+Task<Result<std::vector<RecordValue>>> VolumeReader::ReadBatch(
+    const std::vector<SectorNumber>& sectors) {
+  Bytes bytes(sectors.size() * kSectorSize);
+  const auto get_buffer = [&](size_t index) {
+    return std::span(bytes).subspan(index * kSectorSize, kSectorSize);
+  };
+  const uint64_t issue_time = ++clock_;
+  std::vector<Task<IoStatus>> reads;
+  reads.reserve(sectors.size());
+  for (size_t index = 0; index < sectors.size(); ++index) {
+    reads.push_back(volume_.device.Read(sectors[index], get_buffer(index)));
+  }
+  const std::vector<IoStatus> statuses = co_await WhenAll(std::move(reads));
+  for (size_t index = 0; index < sectors.size(); ++index) {
+    if (statuses[index] != IoStatus::kOk) {
+      CO_RETURN_IF_ERROR(co_await ReadMetadata(sectors[index], get_buffer(index)));
+    }
+  }
+  co_return co_await ResolveAll(sectors, bytes, {issue_time, ++clock_});
+}
+
+Task<Result<std::optional<Bytes>>> VolumeReader::ReadExtent(Extent extent) {
+  if (!IsInBounds(extent)) {
+    co_return std::nullopt;
+  }
+  const SectorNumber sector = GetFirstSector(extent.block);
+  const Semaphore::Permit permit = co_await data_permits_.Acquire();
+  Bytes bytes(extent.block_count * kBlockSize);
+  const Status status = extent.height > 0
+                            ? co_await ReadMetadata(sector, bytes)
+                            : co_await volume_.ReadInto(sector, bytes, Priority::kData);
+  if (!status && !HasErrorCode(status, EIO)) {
+    co_return tl::unexpected(status.error());
+  }
+  if (!status || ComputeChecksum(bytes, volume_.superblock.volume_key) != extent.checksum) {
+    co_return std::nullopt;
+  }
+  co_return std::move(bytes);
+}
+
+Task<Result<std::optional<ExtentNode>>> VolumeReader::ReadNode(Extent extent) {
+  CO_ASSIGN_OR_RETURN(const std::optional<Bytes> bytes, co_await ReadExtent(extent));
+  co_return bytes ? DecodeBlock<ExtentNode>(*bytes) : std::nullopt;
+}
+
+void VolumeReader::MergeFindings(const VolumeReader& other) {
+  missing_journals_.insert(other.missing_journals_.begin(), other.missing_journals_.end());
+  highest_incarnation_ = std::max(highest_incarnation_, other.highest_incarnation_);
+  unreadable_sector_ = unreadable_sector_ ? unreadable_sector_ : other.unreadable_sector_;
+}
+
+bool VolumeReader::IsAllocatable(BlockNumber block, uint64_t count) const {
+  const Superblock& superblock = volume_.superblock;
+  if (block < superblock.GetFirstBlock(0) ||
+      block + count > superblock.GetFirstBlock(group_count_)) {
+    return false;
+  }
+  const uint64_t first_group = superblock.GetGroup(block);
+  const uint64_t last_group = superblock.GetGroup(block + count - 1);
+  return block >= superblock.GetFirstBlock(first_group) +
+                      superblock.GetGroupRecordBlockCount(first_group) &&
+         (last_group == first_group || superblock.GetGroupRecordBlockCount(last_group) == 0);
+}
+
+bool VolumeReader::IsInBounds(const Extent& extent) const {
+  return extent.block_count >= 1 &&
+         extent.block_count <= (extent.height == 0 ? kMaxExtentBlockCount : 1) &&
+         IsAllocatable(extent.block, extent.block_count);
+}
+
+}  // namespace diskbound

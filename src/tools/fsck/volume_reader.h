@@ -1,0 +1,118 @@
+// Reads the current value of records, and verified immutable blocks, from a volume that may be
+// damaged. A sector that the device refuses to read counts as damaged.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <set>
+
+#include "base/synchronization.h"
+#include "format/inode_records.h"
+#include "tools/admin/volume.h"
+
+namespace diskbound {
+
+// Two equal values of one sector mean that the record did not change between the two reads.
+struct RecordValue {
+  bool operator==(const RecordValue&) const = default;
+
+  template <typename Body>
+  [[nodiscard]] std::optional<Body> Decode(uint64_t expected_allocation_id = 0) const {
+    return allocation_id == expected_allocation_id ? DecodeBody<Body>(body) : std::nullopt;
+  }
+  [[nodiscard]] bool IsBucket(uint64_t expected_allocation_id) const {
+    return allocation_id == expected_allocation_id &&
+           (HasType<LeafBucket>(body) || HasType<InteriorBucket>(body));
+  }
+
+  uint64_t allocation_id = 0;
+  Stamp stamp;
+  // Empty if the sector holds no record.
+  Bytes body;
+};
+
+class VolumeReader {
+ public:
+  // With kOffline, each journal is read once. With kOnline, each value that is returned was the
+  // record's value at some instant of the call.
+  enum class Mode : uint8_t { kOffline, kOnline };
+
+  VolumeReader(const AdminVolume& volume, Mode mode)
+      : volume_(volume), mode_(mode), data_permits_(volume.runtime, kMaxDataReadCount) {}
+
+  // An unreadable sector reads as zeros; see GetUnreadableSector.
+  Task<Status> ReadMetadata(SectorNumber sector, std::span<uint8_t> bytes);
+  Task<Result<RecordValue>> ReadRecord(SectorNumber sector);
+  Task<Result<std::vector<RecordValue>>> ReadRecords(SectorNumber sector, uint64_t count);
+  // Reads scattered sectors concurrently, which costs less processor time than ReadRecord.
+  Task<Result<std::vector<RecordValue>>> ReadBatch(const std::vector<SectorNumber>& sectors);
+  // Returns nothing if the journal is missing.
+  Task<Result<std::optional<Journal>>> ReadJournal(Incarnation incarnation);
+
+  // Returns nothing if the blocks are out of bounds, are unreadable or do not match the checksum.
+  Task<Result<std::optional<Bytes>>> ReadExtent(Extent extent);
+  Task<Result<std::optional<ExtentNode>>> ReadNode(Extent extent);
+
+  void SetGroupCount(uint64_t group_count) { group_count_ = group_count; }
+  [[nodiscard]] uint64_t GetGroupCount() const { return group_count_; }
+  // Whether an inode may own these blocks. `count` is at most one group.
+  [[nodiscard]] bool IsAllocatable(BlockNumber block, uint64_t count = 1) const;
+  // Whether `extent` has a valid length and may be read.
+  [[nodiscard]] bool IsInBounds(const Extent& extent) const;
+
+  // The intents of these incarnations were taken as committed.
+  [[nodiscard]] const std::set<Incarnation>& GetMissingJournals() const {
+    return missing_journals_;
+  }
+  [[nodiscard]] Incarnation GetHighestIncarnation() const { return highest_incarnation_; }
+  // The first unreadable sector, apart from file data.
+  [[nodiscard]] std::optional<SectorNumber> GetUnreadableSector() const {
+    return unreadable_sector_;
+  }
+  // Adds what the three calls above return for `other`.
+  void MergeFindings(const VolumeReader& other);
+
+ private:
+  static constexpr size_t kMaxDataReadCount = 64;
+
+  struct CachedJournal {
+    std::optional<Journal> journal;
+    // The value of `clock_` when the read was issued, and when it completed.
+    uint64_t issue_time = 0;
+    uint64_t completion_time = 0;
+  };
+  // `clock_` around the read of a record.
+  struct ReadInterval {
+    uint64_t issue_time = 0;
+    uint64_t completion_time = 0;
+  };
+
+  Task<Status> FetchJournal(Incarnation incarnation);
+  [[nodiscard]] std::optional<RecordImage> DecodeImage(SectorNumber sector,
+                                                       const Sector& bytes) const;
+  // Consumes `image` if the cached journals decide it.
+  std::optional<RecordValue> TryResolve(std::optional<RecordImage>& image, ReadInterval interval);
+  Task<Result<RecordValue>> Resolve(SectorNumber sector, std::optional<RecordImage> image,
+                                    ReadInterval interval);
+  template <typename Sectors>
+  Task<Result<std::vector<RecordValue>>> ResolveAll(const Sectors& sectors,
+                                                    std::span<const uint8_t> bytes,
+                                                    ReadInterval interval);
+
+  const AdminVolume& volume_;
+  Mode mode_;
+  Semaphore data_permits_;
+  uint64_t group_count_ = 0;
+  // Orders the reads of records and journals.
+  uint64_t clock_ = 0;
+  absl::flat_hash_map<Incarnation, CachedJournal> journals_;
+  std::set<Incarnation> missing_journals_;
+  Incarnation highest_incarnation_;
+  std::optional<SectorNumber> unreadable_sector_;
+};
+
+inline Extent ConvertToExtent(const Attachment& attachment) {
+  return {.block = attachment.block, .block_count = 1, .checksum = attachment.checksum};
+}
+
+}  // namespace diskbound

@@ -1,0 +1,42 @@
+#include "testing/disk_server/request.h"
+
+#include "device/block_device.h"
+
+namespace diskbound::disk_server {
+
+size_t Request::GetLength() const {
+  switch (command.opcode) {
+    case wire::Opcode::kRead:
+    case wire::Opcode::kWrite:
+      return GetData().size();
+    case wire::Opcode::kCompareAndWrite:
+      return kSectorSize;
+    default:
+      return 0;
+  }
+}
+
+std::string_view Request::GetKindName() const {
+  switch (command.opcode) {
+    case wire::Opcode::kRead:
+      return "read";
+    case wire::Opcode::kWrite:
+      return "write";
+    case wire::Opcode::kCompareAndWrite:
+      return "caw";
+    case wire::Opcode::kRegister:
+      return "register";
+    case wire::Opcode::kPreemptAndAbort:
+      return "preempt";
+    default:
+      return "drain";
+  }
+}
+
+void Request::SetReply(wire::ReplyCode code, std::string text) {
+  header = {.code = code, .tag = command.tag};
+  reply_text = std::move(text);
+  payload = {wire::TextToBytes(reply_text)};
+}
+
+}  // namespace diskbound::disk_server

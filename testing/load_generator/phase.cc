@@ -1,0 +1,185 @@
+#include "testing/load_generator/phase.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <future>
+#include <latch>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/units.h"
+#include "testing/disk_server/control_client.h"
+#include "testing/load_generator/lun_counters.h"
+
+namespace diskbound::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kProgressPeriod = 1s;
+constexpr Duration kMaxSleepDuration = 100ms;
+
+struct CpuTime {
+  Duration user;
+  Duration kernel;
+};
+
+CpuTime GetProcessCpuTime() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  const auto convert = [](timeval time) { return time.tv_sec * 1s + time.tv_usec * 1us; };
+  return {convert(usage.ru_utime), convert(usage.ru_stime)};
+}
+
+}  // namespace
+
+OperationLog& Phase::AddLog(std::string name, LogOptions options) {
+  logs_.push_back({.name = std::move(name),
+                   .options = options,
+                   .log = std::make_unique<OperationLog>(benchmark_.GetNodeCount())});
+  return *logs_.back().log;
+}
+
+void Phase::AddWorkers(size_t node_count, size_t thread_count, const WorkerFunction& function) {
+  AddThreads(node_count, thread_count, function, false);
+}
+
+void Phase::AddBackgroundWorkers(size_t node_count, size_t thread_count,
+                                 const WorkerFunction& function) {
+  AddThreads(node_count, thread_count, function, true);
+}
+
+void Phase::AddThreads(size_t node_count, size_t thread_count, const WorkerFunction& function,
+                       bool is_background) {
+  for (size_t index = 0; index < thread_count; ++index) {
+    const size_t node_index = index % node_count;
+    threads_.push_back({.worker = {.index = index,
+                                   .node_index = node_index,
+                                   .mount = benchmark_.GetMount(node_index),
+                                   .random = std::mt19937_64(benchmark_.DeriveSeed())},
+                        .function = function,
+                        .is_background = is_background});
+  }
+}
+
+void Phase::AddFaults(std::vector<ScheduledFault> schedule) {
+  faults_ = std::move(schedule);
+  benchmark_.ExpectFaults();
+}
+
+bool Phase::WaitUntil(Instant instant) const {
+  for (Instant now = GetTime(); now < instant && !IsEnding(); now = GetTime()) {
+    SleepUntil(std::min(instant, now + kMaxSleepDuration));
+  }
+  return !IsEnding();
+}
+
+void Phase::Run(Json& report) {
+  if (benchmark_.IsAborted()) {
+    return;
+  }
+  const std::string& device = benchmark_.GetOptions().device;
+  const auto fetch_counters = [&]() -> Result<disk_server::CounterReport> {
+    return device.empty() ? MakeError(ENODEV) : disk_server::FetchCounters(device);
+  };
+  const auto counters_before = fetch_counters();
+  const CpuTime cpu_before = GetProcessCpuTime();
+  RunThreads();
+  const CpuTime cpu_after = GetProcessCpuTime();
+  const Duration elapsed = GetTime() - start_;
+  const auto counters_after = fetch_counters();
+
+  std::vector<FaultRecord> faults = benchmark_.GetFaults();
+  std::erase_if(faults, [&](const FaultRecord& fault) { return fault.end < start_; });
+  Json& summary = report["phases"][name_];
+  for (const NamedLog& entry : logs_) {
+    summary[entry.name] = entry.log->Summarize(
+        start_, entry.options.compared_node_count,
+        entry.options.has_intervals ? benchmark_.GetOptions().interval : 0s, faults);
+  }
+  // A restart of the disk server resets its uptime and its counters.
+  if (counters_before && counters_after &&
+      Duration(counters_after->uptime_ns) >= Duration(counters_before->uptime_ns) + elapsed) {
+    summary["lun"] = SummarizeLunCounters(*counters_before, *counters_after,
+                                          logs_.front().log->GetTotals().count);
+  }
+  summary["load_generator_cores"] = {
+      {"user", RoundFigure(1.0 * (cpu_after.user - cpu_before.user) / (end_ - start_))},
+      {"kernel", RoundFigure(1.0 * (cpu_after.kernel - cpu_before.kernel) / (end_ - start_))}};
+}
+
+void Phase::RunThreads() {
+  const auto foreground_count = std::ranges::count(threads_, false, &Thread::is_background);
+  std::latch foreground_done(foreground_count);
+  std::promise<void> start_signal;
+  const std::shared_future<void> started = start_signal.get_future().share();
+  std::vector<std::jthread> running;
+  running.reserve(threads_.size() + 1);
+  for (Thread& thread : threads_) {
+    running.emplace_back([&, started] {
+      started.wait();
+      thread.function(thread.worker);
+      if (!thread.is_background) {
+        foreground_done.count_down();
+      }
+    });
+  }
+  const std::future<void> finished = std::async(std::launch::async, [&] {
+    foreground_done.wait();
+    end_ = GetTime();
+    is_ending_ = true;
+  });
+
+  start_ = GetTime();
+  start_signal.set_value();
+  running.emplace_back([this] { InjectFaults(); });
+  Instant printed_time = start_;
+  while (finished.wait_for(printed_time + kProgressPeriod - GetTime()) !=
+         std::future_status::ready) {
+    const Instant now = GetTime();
+    PrintRates(now - std::exchange(printed_time, now));
+  }
+}
+
+void Phase::InjectFaults() {
+  std::vector<std::jthread> injectors;
+  for (const ScheduledFault& fault : faults_) {
+    if (!WaitUntil(start_ + fault.start_offset)) {
+      if (!benchmark_.IsAborted()) {
+        benchmark_.ReportFailure(
+            fmt::format("the phase ended before the fault at {} s", ToSeconds(fault.start_offset)));
+      }
+      return;
+    }
+    injectors.emplace_back([this, &fault] {
+      const Result<FaultRecord> record = InjectFault(
+          fault, *benchmark_.GetCluster(), [this](std::string_view text) { PrintProgress(text); });
+      if (benchmark_.Require(record)) {
+        benchmark_.AddFault(*record);
+      }
+    });
+  }
+}
+
+void Phase::PrintProgress(std::string_view text) const {
+  benchmark_.PrintProgress(
+      fmt::format("[{} {:3.0f} s] {}", name_, ToSeconds(GetTime() - start_), text));
+}
+
+void Phase::PrintRates(Duration period) {
+  std::vector<std::string> fields;
+  for (NamedLog& entry : logs_) {
+    const OperationLog::Totals totals = entry.log->GetTotals();
+    const OperationLog::Totals previous = std::exchange(entry.printed_totals, totals);
+    fields.push_back(fmt::format(
+        "{} {} ({:.0f}/s{})", entry.name, totals.count,
+        ComputeRate(totals.count - previous.count, period),
+        totals.bytes == 0 ? ""
+                          : fmt::format(", {}/s", FormatSize(ComputeRate(
+                                                      totals.bytes - previous.bytes, period)))));
+  }
+  PrintProgress(fmt::format("{}", fmt::join(fields, "; ")));
+}
+
+}  // namespace diskbound::bench

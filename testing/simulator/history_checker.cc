@@ -1,0 +1,272 @@
+#include "testing/simulator/history_checker.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "testing/simulator/commit_detection.h"
+#include "testing/simulator/file_checker.h"
+#include "testing/simulator/lock_checker.h"
+#include "testing/simulator/loss_rules.h"
+#include "testing/simulator/namespace_model.h"
+#include "testing/simulator/permission_checker.h"
+#include "testing/simulator/refusal_rules.h"
+
+namespace diskbound {
+namespace {
+
+using enum OperationType;
+
+struct IndexedHistory {
+  const History& history;
+  CommitTimeline timeline;
+  // A rename counts as an operation on the files that it moved, or may have refused to move.
+  std::map<InodeId, FileOperations> files;
+};
+
+// Returns the inodes that a durability barrier published, or may have been about to publish.
+std::vector<InodeId> GetPublishedInodes(const CommitTimeline& timeline,
+                                        const Operation& operation) {
+  if (operation.type != kRename) {
+    return operation.IsDurabilityBarrier() ? std::vector{operation.inode} : std::vector<InodeId>();
+  }
+  std::vector<InodeId> inodes = timeline.GetEntryInodes(operation.entry, operation);
+  if (operation.rename_mode == RenameMode::kExchange) {
+    std::ranges::copy(timeline.GetEntryInodes(operation.target, operation),
+                      std::back_inserter(inodes));
+  }
+  return inodes;
+}
+
+// A node refuses to publish a file whose writes it has lost, and any node reports a loss once.
+bool HasLostWrites(const IndexedHistory& index, const Operation& operation) {
+  return operation.commit_tick == kNever &&
+         std::ranges::any_of(GetPublishedInodes(index.timeline, operation), [&](InodeId inode) {
+           const auto file = index.files.find(inode);
+           return file != index.files.end() &&
+                  (MayReportLoss(index.history, inode, file->second, operation) ||
+                   (operation.type != kSync &&
+                    MayRefusePublication(index.history, file->second, operation)));
+         });
+}
+
+// Whether the node may have lost writes since the operation, or its handle, began.
+bool MayHaveFailed(const History& history, const Operation& operation) {
+  const Operation& first = operation.opener != nullptr ? *operation.opener : operation;
+  return history.GetFailureTick(first.first_incarnation) < operation.return_tick ||
+         (operation.inode != InodeId() && (operation.opener != nullptr || !operation.IsQuery()) &&
+          history.MayHaveDiscardedWrites(operation, first.invocation_time, operation.return_time));
+}
+
+// The nodes' clocks run up to 3% fast.
+bool HasWaitedFor(const Operation& operation, Duration timeout) {
+  return operation.return_time - operation.invocation_time >= timeout * 96 / 100;
+}
+
+// Only a call that commits something can time out with EIO.
+bool HasCommitTimedOut(const History& history, const Operation& operation) {
+  const bool may_commit = operation.MayChangeNamespace() || operation.IsTruncation() ||
+                          operation.IsSynchronousWrite() || operation.type == kAllocate ||
+                          operation.type == kSync || operation.type == kSetLock;
+  return may_commit && HasWaitedFor(operation, history.io_timeout) &&
+         history.HasFaultBetween(operation.invocation_time, operation.return_time);
+}
+
+bool IsIoErrorExplained(const IndexedHistory& index, const Operation& operation) {
+  const History& history = index.history;
+  if (operation.error_kind != ErrorKind::kDataLoss &&
+      MayNeedRefusedSector(history, index.timeline, operation)) {
+    return true;
+  }
+  return operation.error_kind != ErrorKind::kMediumError &&
+         (MayHaveFailed(history, operation) || HasLostWrites(index, operation) ||
+          HasCommitTimedOut(history, operation));
+}
+
+// A file without links may be reclaimed under a silent node, which then loses its writes. Only that
+// can explain such an error, and CheckNamespace confirms that the file had no links.
+bool IsReclamationError(const IndexedHistory& index, const Operation& operation) {
+  if (operation.type == kLink && operation.error == EIO) {
+    return !IsIoErrorExplained(index, operation);
+  }
+  return operation.opener != nullptr &&
+         (operation.error == ESTALE ||
+          (operation.error == EIO && !IsIoErrorExplained(index, operation)));
+}
+
+// A change may wait only this long for the commit of a peer, which cannot meet that deadline
+// while a burst of changes delays all of its commits.
+bool HasOverloadedPeer(const History& history, const Operation& operation) {
+  constexpr Duration kResponseTimeout = std::chrono::milliseconds(1200);
+  return std::ranges::any_of(history.operations, [&](const Operation& other) {
+    return other.node_index != operation.node_index && other.commit_tick != kNever &&
+           other.invocation_tick < operation.return_tick &&
+           other.return_tick > operation.invocation_tick && HasWaitedFor(other, kResponseTimeout);
+  });
+}
+
+bool IsTimeoutExplained(const History& history, const Operation& operation) {
+  const OperationType type = operation.type;
+  if (!operation.IsQuery() && HasOverloadedPeer(history, operation)) {
+    return true;
+  }
+  const bool may_wait_for_peer =
+      !operation.IsQuery() || type == kRead || type == kGetAttributes || type == kList;
+  // A change may give up early on an unresponsive node, and may share a wait for space that began
+  // before it. Listings are shared too.
+  const bool may_fail_early =
+      !operation.IsQuery() || type == kList || type == kRead ||
+      history.GetFailureTick(operation.first_incarnation) < operation.return_tick;
+  return (may_fail_early ||
+          HasWaitedFor(operation, std::min(history.lease_period, history.io_timeout))) &&
+         history.HasFaultBetween(
+             operation.invocation_time, operation.return_time,
+             may_wait_for_peer ? std::nullopt : std::optional(operation.node_index));
+}
+
+bool MayHaveFilledLockList(const IndexedHistory& index, const Operation& operation) {
+  const size_t request_count =
+      std::ranges::count_if(index.files.at(operation.inode), [&](const Operation* other) {
+        return other->type == kSetLock && other->invocation_tick < operation.return_tick;
+      });
+  return request_count > NodeLock::kMaxCount;
+}
+
+bool IsErrorExplained(const IndexedHistory& index, const Operation& operation) {
+  const History& history = index.history;
+  if (IsReclamationError(index, operation)) {
+    return history.HasFaultBetween(
+        operation.opener != nullptr ? operation.opener->invocation_time : Instant(),
+        operation.return_time);
+  }
+  switch (operation.error) {
+    case EAGAIN:
+      // CheckLockHistory decides about a refused lock.
+      return operation.type == kSetLock || IsTimeoutExplained(history, operation);
+    case EIO:
+      return IsIoErrorExplained(index, operation);
+    case ENOSPC:
+    case ENOLCK:
+      return operation.was_volume_full ||
+             MayNeedRefusedSector(history, index.timeline, operation) ||
+             (operation.error == ENOLCK && MayHaveFilledLockList(index, operation));
+    default:
+      return true;
+  }
+}
+
+// A call waits two lease periods for peers, and `io_timeout` each for the device and its commit.
+Status CheckDuration(const History& history, const Operation& operation) {
+  const Duration timeout = 2 * (history.lease_period + history.io_timeout);
+  // The margin covers a slow clock and the interval at which a node checks the timeout.
+  if (operation.return_tick != kNever &&
+      operation.return_time - operation.invocation_time - operation.pause_duration >
+          timeout * 11 / 10) {
+    return MakeViolation("an operation exceeded its timeout", operation);
+  }
+  return {};
+}
+
+// Whether the result of `later` depends on a value that `change` changes.
+bool HasObserved(const Operation& later, const Operation& change) {
+  if (!later.HasSucceeded() && later.commit_tick == kNever && later.error != EEXIST &&
+      later.error != ENODATA && (later.error != ENOENT || later.type == kLink)) {
+    return false;
+  }
+  if (change.MayChangeInode()) {
+    return later.inode == change.inode &&
+           (later.MayChangeInode() || later.type == kGetAttributes || later.type == kCheckAccess ||
+            later.type == kGetExtendedAttribute || later.type == kListExtendedAttributes);
+  }
+  return later.type == kList
+             ? later.inode == change.entry.directory || later.inode == change.target.directory
+             : HasCommonEntry(later, change);
+}
+
+Status CheckLateCommit(const History& history, const Operation& operation) {
+  if (operation.commit_tick == kNever || operation.commit_tick < operation.return_tick) {
+    return {};
+  }
+  CountBranch("check.commit_after_return");
+  for (const Operation& later : history.operations) {
+    if (later.invocation_tick > operation.return_tick &&
+        std::min(later.commit_tick, later.return_tick) < operation.commit_tick &&
+        HasObserved(later, operation)) {
+      return MakeError(EPROTO, "a failed operation took effect after a later one: {}; {}",
+                       operation.ToString(), later.ToString());
+    }
+  }
+  return {};
+}
+
+Status CheckNamespace(const IndexedHistory& index) {
+  const History& history = index.history;
+  std::vector<std::pair<Tick, const Operation*>> events;
+  for (const Operation& operation : history.operations) {
+    const bool is_checked_elsewhere = operation.error == EAGAIN || operation.error == ENOSPC ||
+                                      operation.error == ENOLCK || operation.error == EIO ||
+                                      IsPermissionError(operation);
+    if (operation.commit_tick != kNever) {
+      if (!operation.HasUnknownOutcome() &&
+          (operation.error != 0 || operation.commit_tick > operation.return_tick)) {
+        return MakeViolation("an operation took effect after it failed or returned", operation);
+      }
+      events.emplace_back(operation.commit_tick, &operation);
+    } else if ((!operation.HasUnknownOutcome() && !is_checked_elsewhere) ||
+               IsReclamationError(index, operation)) {
+      events.emplace_back(operation.invocation_tick, &operation);
+      events.emplace_back(operation.return_tick, &operation);
+    }
+  }
+  std::ranges::sort(events);
+
+  NamespaceModel model(history.root);
+  std::vector<const Operation*> unmatched;
+  for (const auto& [tick, operation] : events) {
+    if (tick == operation->commit_tick) {
+      if (tick < operation->invocation_tick || !model.ApplyChange(*operation)) {
+        return MakeViolation("the model rejects a committed change", *operation);
+      }
+      std::erase_if(unmatched, [&](const Operation* other) { return model.AllowsResult(*other); });
+    } else if (tick == operation->invocation_tick) {
+      if (!model.AllowsResult(*operation)) {
+        unmatched.push_back(operation);
+      }
+    } else if (std::ranges::count(unmatched, operation) > 0) {
+      return MakeViolation("no state during an operation explains its result", *operation);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status CheckHistory(const History& history) {
+  IndexedHistory index = {history, CommitTimeline(history)};
+  for (const Operation& operation : history.operations) {
+    if (operation.type != kRename) {
+      index.files[operation.inode].push_back(&operation);
+    } else if (operation.commit_tick != kNever || operation.HasUnknownOutcome()) {
+      for (const InodeId inode : GetPublishedInodes(index.timeline, operation)) {
+        index.files[inode].push_back(&operation);
+      }
+    }
+  }
+  for (const Operation& operation : history.operations) {
+    if (!IsErrorExplained(index, operation)) {
+      return MakeViolation("no fault explains an error", operation);
+    }
+    RETURN_IF_ERROR(CheckDuration(history, operation));
+    RETURN_IF_ERROR(CheckLateCommit(history, operation));
+  }
+  RETURN_IF_ERROR(CheckNamespace(index));
+  for (const Operation& operation : history.operations) {
+    RETURN_IF_ERROR(CheckPermissions(index.timeline, operation));
+  }
+  for (const auto& [inode, operations] : index.files) {
+    RETURN_IF_ERROR(CheckFileHistory(history, operations));
+    RETURN_IF_ERROR(CheckLockHistory(history, operations));
+  }
+  return {};
+}
+
+}  // namespace diskbound

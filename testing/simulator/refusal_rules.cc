@@ -1,0 +1,93 @@
+#include "testing/simulator/refusal_rules.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "format/slot_area.h"
+
+namespace diskbound {
+namespace {
+
+using enum OperationType;
+
+bool MayUseInode(const CommitTimeline& timeline, const Operation& operation, BlockNumber block) {
+  const auto is_named = [&](const EntryName& entry) {
+    return std::ranges::count(timeline.GetEntryInodes(entry, operation), block, &InodeId::block) >
+           0;
+  };
+  return operation.inode.block == block || operation.entry.directory.block == block ||
+         operation.target.directory.block == block || is_named(operation.entry) ||
+         is_named(operation.target);
+}
+
+bool MayUseSector(const CommitTimeline& timeline, const Operation& operation,
+                  const History::Refusal& refusal) {
+  const OperationType type = operation.type;
+  // The block of a reclaimed inode may have any use by now.
+  if (MayUseInode(timeline, operation, refusal.block)) {
+    return true;
+  }
+  switch (refusal.use) {
+    case SectorUse::kMembership:
+    case SectorUse::kFileInode:
+      return false;
+    case SectorUse::kJournal:
+      return true;
+    case SectorUse::kDirectory:
+      return type < kOpen && type != kReadLink;
+    case SectorUse::kAllocation:
+      // A read commits the chunks of its range that are on their way to the LUN.
+      return !operation.IsQuery() || type == kRead;
+    case SectorUse::kContents:
+      return !operation.IsQuery() || type == kRead || type == kReadLink || type == kTestLock ||
+             type == kGetExtendedAttribute || type == kListExtendedAttributes;
+  }
+  return false;
+}
+
+bool MayCauseError(const History::Refusal& refusal, int error) {
+  if (error == EIO) {
+    return refusal.error == EIO;
+  }
+  // Free blocks are unavailable while no transaction can move them into the window.
+  return refusal.error == ENOSPC || refusal.use == SectorUse::kAllocation ||
+         refusal.use == SectorUse::kJournal;
+}
+
+}  // namespace
+
+SectorUse GetSectorUse(const VolumeView& view, SectorNumber sector) {
+  const std::optional<RecordImage> image = view.ReadImage(sector);
+  if (!image) {
+    return SectorUse::kContents;
+  }
+  const Bytes& body = image->body;
+  if (const std::optional<Inode> inode = DecodeBody<Inode>(body)) {
+    // Inodes of garbage have no file type.
+    return S_ISDIR(inode->mode)          ? SectorUse::kDirectory
+           : (inode->mode & S_IFMT) != 0 ? SectorUse::kFileInode
+                                         : SectorUse::kAllocation;
+  }
+  if (HasType<Slot>(body) || HasType<SlotBackup>(body) || HasType<FlushRequests>(body)) {
+    return SectorUse::kMembership;
+  }
+  if (HasType<Journal>(body)) {
+    return SectorUse::kJournal;
+  }
+  // Apart from inodes, only a directory's records are in allocated blocks.
+  return image->allocation_id != 0 ? SectorUse::kDirectory : SectorUse::kAllocation;
+}
+
+bool MayNeedRefusedSector(const History& history, const CommitTimeline& timeline,
+                          const Operation& operation) {
+  return history.HasFaultBetween(operation.invocation_time, operation.return_time) &&
+         std::ranges::any_of(history.refusals, [&](const auto& entry) {
+           const auto& [refusal, first_time] = entry;
+           return refusal.process_id == operation.process_id &&
+                  MayCauseError(refusal, operation.error) && first_time <= operation.return_time &&
+                  MayUseSector(timeline, operation, refusal);
+         });
+}
+
+}  // namespace diskbound

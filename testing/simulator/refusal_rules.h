@@ -1,0 +1,17 @@
+// Which operations may fail because the LUN refused a command.
+#pragma once
+
+#include "testing/simulator/commit_timeline.h"
+#include "testing/simulator/volume_view.h"
+
+namespace diskbound {
+
+// Returns what a read or a compare-and-write of `sector` is for.
+SectorUse GetSectorUse(const VolumeView& view, SectorNumber sector);
+
+// Whether the LUN refused its process a sector that `operation` may need, in a way that explains
+// the error of `operation`, which is EIO, ENOSPC or ENOLCK.
+bool MayNeedRefusedSector(const History& history, const CommitTimeline& timeline,
+                          const Operation& operation);
+
+}  // namespace diskbound

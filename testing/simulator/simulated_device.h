@@ -1,0 +1,32 @@
+// One process's access to a SimulatedLun.
+#pragma once
+
+#include "testing/simulator/simulated_lun.h"
+
+namespace diskbound {
+
+// A restarted node uses the same `initiator` again.
+class SimulatedDevice final : public BlockDevice {
+ public:
+  SimulatedDevice(SimulatedLun& lun, SimulatedProcess& process, std::string initiator)
+      : lun_(lun), process_(process), initiator_(std::move(initiator)) {}
+
+  [[nodiscard]] uint64_t GetSectorCount() const override { return lun_.store_.GetSectorCount(); }
+  Task<IoStatus> Execute(Command command) override;
+  Task<Status> Drain() override;
+  [[nodiscard]] bool HasReservations() const override { return lun_.options_.has_reservations; }
+  Task<Status> Register(uint64_t key) override;
+  Task<Status> PreemptAndAbort(uint64_t victim_key) override;
+
+ private:
+  [[nodiscard]] SimulatedLun::RequestPointer CreateRequest() const;
+  Task<Status> ExecuteControl(std::function<Status()> control);
+
+  SimulatedLun& lun_;
+  SimulatedProcess& process_;
+  std::string initiator_;
+  // The keys that this device has removed.
+  std::shared_ptr<std::set<uint64_t>> preempted_keys_ = std::make_shared<std::set<uint64_t>>();
+};
+
+}  // namespace diskbound

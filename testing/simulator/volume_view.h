@@ -1,0 +1,52 @@
+// Reads committed values straight from a simulated LUN. It shares only the format with the nodes.
+#pragma once
+
+#include "format/node_records.h"
+#include "format/superblock.h"
+#include "node/api/types.h"
+#include "testing/simulator/history.h"
+#include "testing/simulator/sector_store.h"
+
+namespace diskbound {
+
+class VolumeView {
+ public:
+  VolumeView(const SectorStore& store, const Superblock& superblock)
+      : store_(store), superblock_(superblock) {}
+
+  // Returns the view as it will be once the one sector in `bytes` is stored at `sector`.
+  [[nodiscard]] VolumeView CreateViewAfterWrite(SectorNumber sector,
+                                                std::span<const uint8_t> bytes) const;
+  // Returns the view in which that write commits no transaction beyond `last_transaction`.
+  [[nodiscard]] VolumeView LimitCommits(TransactionId last_transaction) const;
+
+  [[nodiscard]] std::optional<RecordImage> ReadImage(SectorNumber sector) const;
+  [[nodiscard]] Outcome GetOutcome(const Stamp& stamp) const;
+  [[nodiscard]] const Bytes& GetCommittedBody(const RecordImage& image) const;
+
+  // Returns nothing unless `address` holds a record of this type and allocation id.
+  template <typename Body>
+  [[nodiscard]] std::optional<Body> ReadRecord(const RecordAddress& address) const {
+    const std::optional<RecordImage> image = ReadImage(address.sector);
+    if (!image || image->allocation_id != address.allocation_id) {
+      return std::nullopt;
+    }
+    return DecodeBody<Body>(GetCommittedBody(*image));
+  }
+
+  // Returns a null InodeId if there is no such entry or directory.
+  [[nodiscard]] InodeId FindEntry(const EntryName& entry) const;
+  [[nodiscard]] std::optional<Bytes> FindExtendedAttribute(const Inode& inode,
+                                                           const std::string& name) const;
+  // Whether the blocks are unconsumed blocks in the window of `owner`, which has `slot`.
+  [[nodiscard]] bool IsInWindow(BlockNumber first_block, BlockNumber last_block, SlotIndex slot,
+                                Incarnation owner) const;
+
+ private:
+  const SectorStore& store_;
+  const Superblock& superblock_;
+  std::optional<std::pair<SectorNumber, Sector>> replaced_sector_;
+  TransactionId last_transaction_ = kLastTransactionId;
+};
+
+}  // namespace diskbound

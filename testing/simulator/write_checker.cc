@@ -1,0 +1,138 @@
+#include "testing/simulator/write_checker.h"
+
+#include "base/coverage.h"
+#include "format/claim_records.h"
+#include "format/slot_area.h"
+#include "format/space_records.h"
+
+namespace diskbound {
+namespace {
+
+bool MayChangeWithoutTransaction(const Bytes& body) {
+  return HasType<VolumeRecord>(body) || HasType<Slot>(body) || HasType<Journal>(body) ||
+         HasType<FlushRequests>(body) || HasType<OpenList>(body) || HasType<DirectoryState>(body) ||
+         HasType<SlotBackup>(body) || HasType<ClaimList>(body);
+}
+
+}  // namespace
+
+void WriteChecker::RecordSubmission(const LunCommand& command) {
+  if (command.kind == Command::Kind::kRead || !lun_.GetOptions().has_reservations) {
+    return;
+  }
+  const ReservationTable::Keys& keys = lun_.GetReservations().GetKeys();
+  uint64_t& last_key = last_keys_[command.initiator];
+  if (const auto key = keys.find(command.initiator); key != keys.end()) {
+    last_key = key->second;
+  }
+  command_keys_.resize(command.id + 1);
+  command_keys_.back() = last_key;
+}
+
+Incarnation WriteChecker::GetIncarnation(const SimulatedProcess* process) const {
+  const auto incarnations = incarnations_by_process_.find(process);
+  return incarnations == incarnations_by_process_.end() ? kNoIncarnation
+                                                        : incarnations->second.back();
+}
+
+const SimulatedProcess* WriteChecker::FindProcess(Incarnation incarnation) const {
+  const auto claim = claims_.find(incarnation);
+  return claim == claims_.end() ? nullptr : claim->second.process;
+}
+
+Status WriteChecker::CheckWrite(const LunCommand& command, SectorNumber sector,
+                                std::span<const uint8_t> bytes) {
+  if (command.id < command_keys_.size() && fenced_keys_.contains(command_keys_[command.id])) {
+    if (!lun_.IsAbortPending(command_keys_[command.id])) {
+      return MakeError(EPROTO, "a write executed although its reservation key had been taken over");
+    }
+    CountBranch("check.write_during_pending_abort");
+  }
+  return command.kind == Command::Kind::kWrite ? CheckPlainWrite(command, sector, bytes.size())
+                                               : CheckCompareAndWrite(command);
+}
+
+Status WriteChecker::CheckPlainWrite(const LunCommand& command, SectorNumber sector,
+                                     size_t size) const {
+  const auto incarnations = incarnations_by_process_.find(command.process);
+  if (incarnations != incarnations_by_process_.end()) {
+    const BlockNumber last_block = GetContainingBlock(sector + size / kSectorSize - 1);
+    for (const Incarnation incarnation : incarnations->second) {
+      if (view_.IsInWindow(GetContainingBlock(sector), last_block, claims_.at(incarnation).slot,
+                           incarnation)) {
+        if (view_.ReadRecord<Journal>(superblock_.GetJournalAddress(incarnation))->is_closed) {
+          CountBranch("check.write_into_quarantine");
+        }
+        return {};
+      }
+    }
+  }
+  return MakeError(EPROTO, "a plain write executed outside the window of its process");
+}
+
+Status WriteChecker::CheckCompareAndWrite(const LunCommand& command) {
+  const SectorNumber sector = command.sector;
+  const std::optional<RecordImage> before = view_.ReadImage(sector);
+  const std::optional<RecordImage> after =
+      view_.CreateViewAfterWrite(sector, command.data).ReadImage(sector);
+  if (!after) {
+    return MakeError(EPROTO, "a compare-and-write stored an invalid record");
+  }
+  if (before && before->previous_body) {
+    intents_[before->stamp.incarnation].erase(sector);
+  }
+  if (after->previous_body) {
+    intents_[after->stamp.incarnation][sector] = after->stamp.sequence;
+    if (view_.GetOutcome(after->stamp) == Outcome::kCommitted) {
+      return MakeError(EPROTO, "an intent was stored that its journal shows as committed");
+    }
+  }
+  if (const auto journal = DecodeBody<Journal>(after->body)) {
+    return CheckJournalChange(command, *journal);
+  }
+  if (const auto slot = DecodeBody<Slot>(after->body); slot && slot->state == SlotState::kLive) {
+    const SlotIndex index(sector - kSlotTableSector);
+    if (claims_.emplace(slot->incarnation, Claim{command.process, index, slot->reservation_key})
+            .second) {
+      incarnations_by_process_[command.process].push_back(slot->incarnation);
+    }
+  }
+  if (!before) {
+    return HasType<Group>(after->body) || HasType<SlotBackup>(after->body) ||
+                   HasType<PinList>(after->body) || HasType<ClaimList>(after->body)
+               ? Status()
+               : MakeError(EPROTO, "a compare-and-write replaced a sector that held no record");
+  }
+  const Bytes& old_value = view_.GetCommittedBody(*before);
+  const Bytes& new_value = view_.GetCommittedBody(*after);
+  const bool is_allowed = old_value == new_value || (MayChangeWithoutTransaction(new_value) &&
+                                                     old_value.front() == new_value.front());
+  if (!is_allowed || before->allocation_id != after->allocation_id) {
+    return MakeError(EPROTO, "a record of type {} changed outside a transaction",
+                     old_value.front());
+  }
+  return {};
+}
+
+Status WriteChecker::CheckJournalChange(const LunCommand& command, const Journal& after) {
+  const Incarnation incarnation = superblock_.GetJournalOwner(command.sector);
+  const Journal before = view_.ReadRecord<Journal>({command.sector}).value_or(Journal());
+  if (before.is_closed) {
+    return MakeError(EPROTO, "the closed journal of incarnation {} changed", incarnation);
+  }
+  for (const auto& [sector, sequence] : intents_[incarnation]) {
+    const Outcome outcome = before.GetOutcome(sequence);
+    if (outcome != Outcome::kPending && outcome != after.GetOutcome(sequence)) {
+      return MakeError(EPROTO, "the outcome of the intent {}:{} in sector {} changed", incarnation,
+                       sequence, sector);
+    }
+  }
+  const auto claim = claims_.find(incarnation);
+  if (after.is_closed && claim != claims_.end() && claim->second.process != command.process &&
+      claim->second.reservation_key != 0) {
+    fenced_keys_.insert(claim->second.reservation_key);
+  }
+  return {};
+}
+
+}  // namespace diskbound

@@ -1,0 +1,576 @@
+#include "testing/simulator/history_checker.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+namespace diskbound {
+namespace {
+
+using enum OperationType;
+using namespace std::chrono_literals;
+
+constexpr InodeId kRoot = {BlockNumber(2), 1};
+constexpr InodeId kFile = {BlockNumber(10), 1};
+constexpr InodeId kDirectory = {BlockNumber(11), 1};
+constexpr InodeId kOtherDirectory = {BlockNumber(12), 1};
+constexpr uint32_t kUser = 1000;
+
+// Each test builds a correct history, and a similar one with one violation.
+class HistoryCheckerTest : public testing::Test {
+ protected:
+  HistoryCheckerTest() {
+    opener = &Commit({.type = kCreate,
+                      .entry = {kRoot, "a"},
+                      .inode = kFile,
+                      .flags = O_RDWR | O_EXCL,
+                      .attributes = {.id = kFile, .mode = S_IFREG}},
+                     {.entry = kFile});
+    peer_opener = &Complete({.type = kOpen, .inode = kFile, .flags = O_RDWR}, Incarnation(2));
+  }
+
+  Operation& Invoke(Operation request, Incarnation incarnation = Incarnation(1)) {
+    Operation& operation = history.operations.emplace_back(std::move(request));
+    operation.id = history.operations.size();
+    operation.first_incarnation = operation.incarnation = incarnation;
+    operation.invocation_tick = ++tick;
+    return operation;
+  }
+  Operation& Complete(Operation request, Incarnation incarnation = Incarnation(1)) {
+    Operation& operation = Invoke(std::move(request), incarnation);
+    operation.return_tick = ++tick;
+    return operation;
+  }
+  Operation& Commit(Operation request, const CommittedValues& values) {
+    Operation& operation = Invoke(std::move(request));
+    operation.commit_tick = ++tick;
+    operation.committed_values = values;
+    operation.return_tick = ++tick;
+    return operation;
+  }
+  void MakeDirectory(const std::string& name, InodeId id) {
+    Commit({.type = kMakeDirectory, .entry = {kRoot, name}, .attributes = {.id = id}},
+           {.entry = id});
+  }
+  Operation& Append(Incarnation incarnation = Incarnation(1)) {
+    return Complete({.type = kWrite,
+                     .inode = kFile,
+                     .opener = incarnation == Incarnation(2) ? peer_opener : opener,
+                     .size = 100},
+                    incarnation);
+  }
+  static void SetReadResult(Operation& read, const std::vector<const Operation*>& writes) {
+    read.data.clear();
+    for (const Operation* write : writes) {
+      read.data.insert(read.data.end(), write->GetPayload().begin(), write->GetPayload().end());
+    }
+  }
+  Operation& ReadOnPeer(const std::vector<const Operation*>& writes) {
+    Operation& read =
+        Complete({.type = kRead, .inode = kFile, .opener = peer_opener, .offset = 0, .size = 1000},
+                 Incarnation(2));
+    SetReadResult(read, writes);
+    return read;
+  }
+  void FailFirstIncarnation() {
+    history.failure_ticks[Incarnation(1)] = ++tick;
+    history.faults.push_back({});
+  }
+  void FailLockHolder() {
+    FailFirstIncarnation();
+    history.journal_close_ticks[Incarnation(1)] = ++tick;
+    history.void_locks.push_back({.inode = kFile, .close_tick = tick});
+  }
+  Operation& SyncOnPeer() {
+    return Complete({.type = kSync, .inode = kFile, .opener = peer_opener, .process_id = 2},
+                    Incarnation(2));
+  }
+  void TimeOut(Operation& operation, int error) {
+    operation.error = error;
+    operation.return_time = history.io_timeout;
+    history.faults.push_back({{}, history.io_timeout});
+  }
+  void ChangeMode(InodeId inode, uint32_t mode) {
+    Commit({.type = kChangeMode, .inode = inode, .mode = mode}, {.mode = mode});
+  }
+  Operation& Lock(Incarnation incarnation, LockMode mode, uint64_t offset = 0) {
+    return Complete({.type = kSetLock,
+                     .inode = kFile,
+                     .opener = incarnation == Incarnation(2) ? peer_opener : opener,
+                     .lock = {LockKind::kFcntl, mode, offset, offset}},
+                    incarnation);
+  }
+  Operation& FailRename(const std::string& name) {
+    return Complete({.type = kRename, .entry = {kRoot, name}, .target = {kRoot, "z"}, .error = EIO},
+                    Incarnation(3));
+  }
+  std::string GetVerdict() {
+    const Status status = CheckHistory(history);
+    return status ? "valid" : status.error().ToString();
+  }
+  void ExpectVerdict(const std::string& text) {
+    EXPECT_THAT(GetVerdict(), testing::HasSubstr(text));
+  }
+
+  History history{.root = kRoot, .lease_period = 20s};
+  Tick tick = 0;
+  const Operation* opener = nullptr;
+  const Operation* peer_opener = nullptr;
+};
+
+TEST_F(HistoryCheckerTest, RejectsStaleLookup) {
+  Operation& lookup = Invoke(
+      {.type = kLookup, .entry = {kRoot, "a"}, .attributes = opener->attributes}, Incarnation(2));
+  Commit({.type = kUnlink, .entry = {kRoot, "a"}}, {});
+  const Tick after_unlink = ++tick;
+  lookup.return_tick = ++tick;
+  ExpectVerdict("valid");
+  lookup.invocation_tick = after_unlink;
+  ExpectVerdict("no state");
+}
+
+TEST_F(HistoryCheckerTest, RejectsListingWithBothOrNeitherNameOfARename) {
+  Operation& list = Invoke({.type = kList, .inode = kRoot}, Incarnation(2));
+  Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {.target = kFile});
+  list.return_tick = ++tick;
+  ExpectVerdict("no state");
+  list.listing.entries.push_back({"a", kFile, DT_REG});
+  ExpectVerdict("valid");
+  list.listing.entries.push_back({"b", kFile, DT_REG});
+  ExpectVerdict("no state");
+}
+
+TEST_F(HistoryCheckerTest, RejectsHalfOfARename) {
+  Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {kFile, kFile});
+  ExpectVerdict("model rejects");
+}
+
+TEST_F(HistoryCheckerTest, RejectsTwoExclusiveCreatesOfOneName) {
+  Commit(
+      {.type = kCreate, .entry = {kRoot, "a"}, .flags = O_EXCL, .attributes = {.id = kDirectory}},
+      {.entry = kDirectory});
+  ExpectVerdict("model rejects");
+}
+
+TEST_F(HistoryCheckerTest, RejectsDirectoryCycle) {
+  MakeDirectory("x", kDirectory);
+  MakeDirectory("y", kOtherDirectory);
+  Commit({.type = kRename, .entry = {kRoot, "x"}, .target = {kOtherDirectory, "x"}},
+         {.target = kDirectory});
+  ExpectVerdict("valid");
+  Commit({.type = kRename, .entry = {kRoot, "y"}, .target = {kDirectory, "y"}},
+         {.target = kOtherDirectory});
+  ExpectVerdict("model rejects");
+}
+
+TEST_F(HistoryCheckerTest, RejectsRemovalOfADirectoryWithEntries) {
+  MakeDirectory("x", kDirectory);
+  Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kDirectory, "a"}}, {.target = kFile});
+  Commit({.type = kRemoveDirectory, .entry = {kRoot, "x"}}, {});
+  ExpectVerdict("model rejects");
+}
+
+TEST_F(HistoryCheckerTest, RejectsSuccessThatWasNotCommitted) {
+  Complete({.type = kUnlink, .entry = {kRoot, "a"}});
+  ExpectVerdict("no state");
+}
+
+TEST_F(HistoryCheckerTest, RejectsEffectOfARetryableError) {
+  Operation& unlink = Commit({.type = kUnlink, .entry = {kRoot, "a"}}, {});
+  FailFirstIncarnation();
+  unlink.error = EAGAIN;
+  ExpectVerdict("took effect");
+  unlink.return_tick = kNever;
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, RejectsErrorsWithoutAFault) {
+  Commit({.type = kUnlink, .entry = {kRoot, "a"}}, {});
+  Operation& read = ReadOnPeer({});
+  for (const int error : {EAGAIN, EIO, ENOSPC, ESTALE}) {
+    read.error = error;
+    ExpectVerdict("no fault explains");
+  }
+  FailFirstIncarnation();
+  ExpectVerdict("valid");
+  Complete({.type = kLookup, .entry = {kRoot, "a"}, .error = EIO}, Incarnation(2));
+  ExpectVerdict("no fault explains");
+}
+
+TEST_F(HistoryCheckerTest, RejectsFailedHandleOfALinkedFileOnAHealthyNode) {
+  FailFirstIncarnation();
+  Operation& read = ReadOnPeer({});
+  for (const int error : {ESTALE, EIO}) {
+    read.error = error;
+    ExpectVerdict("no state");
+  }
+}
+
+TEST_F(HistoryCheckerTest, RejectsWrongData) {
+  Operation& read = ReadOnPeer({&Append()});
+  ExpectVerdict("valid");
+  read.data[99] = 0;
+  ExpectVerdict("no order");
+  read.data.clear();
+  ExpectVerdict("no order");
+}
+
+TEST_F(HistoryCheckerTest, OrdersOnlyConcurrentAppendsFreely) {
+  Operation& first = Append();
+  const Operation& second = Append(Incarnation(2));
+  const Tick after_second = ++tick;
+  ReadOnPeer({&second, &first});
+  ExpectVerdict("no order");
+  first.return_tick = after_second;
+  ExpectVerdict("valid");
+  ReadOnPeer({&first, &second});
+  ExpectVerdict("no order");
+}
+
+TEST_F(HistoryCheckerTest, CrashLosesOnlyASuffixOfUnsyncedWrites) {
+  const Operation& synced = Append();
+  Complete({.type = kSync, .inode = kFile, .opener = opener});
+  const Operation& second = Append();
+  const Operation& third = Append();
+  FailFirstIncarnation();
+  Operation& read = ReadOnPeer({&synced, &second});
+  ExpectVerdict("valid");
+  SetReadResult(read, {&synced});
+  ExpectVerdict("valid");
+  SetReadResult(read, {&synced, &third});
+  ExpectVerdict("no order");
+  SetReadResult(read, {});
+  ExpectVerdict("no order");
+}
+
+TEST_F(HistoryCheckerTest, RejectsLossOfAWriteThatAPeerRead) {
+  ReadOnPeer({&Append()});
+  FailFirstIncarnation();
+  ReadOnPeer({});
+  ExpectVerdict("no order");
+}
+
+TEST_F(HistoryCheckerTest, RejectsLossOfARenamedFile) {
+  Append();
+  Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {.target = kFile});
+  FailFirstIncarnation();
+  ReadOnPeer({});
+  ExpectVerdict("no order");
+}
+
+TEST_F(HistoryCheckerTest, RejectsSyncThatHidesALoss) {
+  Append();
+  FailFirstIncarnation();
+  ReadOnPeer({});
+  Operation& sync = Complete({.type = kSync, .inode = kFile, .opener = opener}, Incarnation(3));
+  ExpectVerdict("no order");
+  sync.error = EIO;
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, RejectsReturnOfALostWrite) {
+  const Operation& write = Append();
+  FailFirstIncarnation();
+  ReadOnPeer({});
+  ReadOnPeer({&write});
+  ExpectVerdict("no order");
+}
+
+TEST_F(HistoryCheckerTest, InterruptedWriteTakesEffectAtMostOnce) {
+  Operation& write = Append();
+  write.return_tick = kNever;
+  FailFirstIncarnation();
+  ReadOnPeer({});
+  ReadOnPeer({&write});
+  ExpectVerdict("valid");
+  ReadOnPeer({&write, &write});
+  ExpectVerdict("no order");
+}
+
+TEST_F(HistoryCheckerTest, RejectsRenameThatHidesALoss) {
+  Append();
+  FailFirstIncarnation();
+  ReadOnPeer({});
+  Operation& rename =
+      Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {.target = kFile});
+  rename.first_incarnation = rename.incarnation = Incarnation(3);
+  ExpectVerdict("no order");
+  rename.process_id = 2;
+  ExpectVerdict("no order");
+}
+
+TEST_F(HistoryCheckerTest, OnlyAPeerMayRenameAFileWhoseLossHasBeenReported) {
+  Append();
+  FailLockHolder();
+  ReadOnPeer({});
+  SyncOnPeer().error = EIO;
+  Operation& rename =
+      Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {.target = kFile});
+  rename.first_incarnation = rename.incarnation = Incarnation(3);
+  ExpectVerdict("no order");
+  rename.process_id = 2;
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, FirstSyncOnAPeerMustReportALoss) {
+  Append();
+  FailLockHolder();
+  ReadOnPeer({});
+  Operation& first = SyncOnPeer();
+  SyncOnPeer();
+  ExpectVerdict("no order");
+  first.error = EIO;
+  ExpectVerdict("valid");
+  SyncOnPeer().error = EIO;
+  ExpectVerdict("no state");
+}
+
+TEST_F(HistoryCheckerTest, TruncationToZeroClearsALoss) {
+  Append();
+  FailLockHolder();
+  Complete({.type = kTruncate, .inode = kFile}, Incarnation(2));
+  Operation& sync = SyncOnPeer();
+  ExpectVerdict("valid");
+  sync.error = EIO;
+  ExpectVerdict("no state");
+}
+
+TEST_F(HistoryCheckerTest, RejectsLossReportWithoutAVoidLock) {
+  FailLockHolder();
+  SyncOnPeer().error = EIO;
+  ExpectVerdict("valid");
+  history.void_locks.clear();
+  ExpectVerdict("no state");
+}
+
+TEST_F(HistoryCheckerTest, RejectsLossOfASynchronousWrite) {
+  Append();
+  FailLockHolder();
+  ReadOnPeer({});
+  ExpectVerdict("valid");
+  history.operations.front().flags |= O_SYNC;
+  ExpectVerdict("no order");
+}
+
+TEST_F(HistoryCheckerTest, RejectsRetriedAppendThatAppearsTwice) {
+  Operation& first = Append();
+  TimeOut(first, EAGAIN);
+  const Operation& retry = Append();
+  Operation& read = ReadOnPeer({&retry});
+  ExpectVerdict("valid");
+  SetReadResult(read, {&first, &retry});
+  ExpectVerdict("no order");
+}
+
+TEST_F(HistoryCheckerTest, RejectsFailedTruncationThatFollowsALaterWrite) {
+  TimeOut(Complete({.type = kTruncate, .inode = kFile}), EIO);
+  history.failure_ticks[Incarnation(1)] = 0;
+  Operation& read = ReadOnPeer({&Append(Incarnation(2))});
+  ExpectVerdict("valid");
+  SetReadResult(read, {});
+  ExpectVerdict("no order");
+}
+
+TEST_F(HistoryCheckerTest, RejectsFailedUnlinkThatFollowsALaterLookup) {
+  Operation& unlink = Invoke({.type = kUnlink, .entry = {kRoot, "a"}});
+  const Tick before_return = ++tick;
+  unlink.return_tick = ++tick;
+  TimeOut(unlink, EIO);
+  Operation& lookup = Complete(
+      {.type = kLookup, .entry = {kRoot, "a"}, .attributes = opener->attributes}, Incarnation(2));
+  unlink.commit_tick = ++tick;
+  ExpectVerdict("after a later one");
+  lookup.invocation_tick = before_return;
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, LookupTimesOutOnlyAfterAWaitAndAFaultOfItsNode) {
+  Operation& lookup = Complete({.type = kLookup, .entry = {kRoot, "a"}});
+  TimeOut(lookup, EAGAIN);
+  history.faults.back().node_index = 1;
+  ExpectVerdict("no fault explains");
+  lookup.node_index = 1;
+  ExpectVerdict("valid");
+  lookup.return_time = history.lease_period / 2;
+  ExpectVerdict("no fault explains");
+}
+
+TEST_F(HistoryCheckerTest, MediumErrorFailsOnlyOperationsThatNeedItsSector) {
+  history.faults.push_back({});
+  Operation& read = ReadOnPeer({});
+  read.error = EIO;
+  read.error_kind = ErrorKind::kMediumError;
+  for (const SectorUse use :
+       {SectorUse::kMembership, SectorUse::kDirectory, SectorUse::kFileInode}) {
+    history.refusals[{.use = use, .block = kDirectory.block}] = {};
+  }
+  history.refusals[{.process_id = 2, .use = SectorUse::kFileInode, .block = kFile.block}] = {};
+  ExpectVerdict("no state");
+  history.refusals[{.use = SectorUse::kFileInode, .block = kFile.block}] = {};
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, RejectsLossByAMediumErrorInAnotherInode) {
+  history.faults.push_back({});
+  Append();
+  ReadOnPeer({});
+  history.refusals[{.use = SectorUse::kFileInode, .block = kDirectory.block}] = {};
+  ExpectVerdict("no order");
+  history.refusals[{.use = SectorUse::kFileInode, .block = kFile.block}] = {};
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, UnreadableDataDoesNotExplainEnospc) {
+  history.faults.push_back({});
+  Append().error = ENOSPC;
+  history.refusals[{.use = SectorUse::kContents}] = {};
+  ExpectVerdict("no fault explains");
+  history.refusals[{.use = SectorUse::kAllocation, .error = ENOSPC}] = {};
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, RejectsEnolckBeforeTheLockListIsFull) {
+  for (size_t index = 1; index < NodeLock::kMaxCount; ++index) {
+    Lock(Incarnation(1), LockMode::kExclusive, 2 * index);
+  }
+  Operation& last = Lock(Incarnation(1), LockMode::kExclusive);
+  Lock(Incarnation(2), LockMode::kExclusive, 1).error = ENOLCK;
+  ExpectVerdict("valid");
+  last.error = ENOLCK;
+  ExpectVerdict("no fault explains");
+}
+
+TEST_F(HistoryCheckerTest, RenameTimesOutWithoutAFaultOnlyBesideAnOverloadedPeer) {
+  Operation& rename = Invoke({.type = kRename,
+                              .entry = {kRoot, "a"},
+                              .target = {kRoot, "b"},
+                              .error = EAGAIN,
+                              .node_index = 1},
+                             Incarnation(2));
+  ChangeMode(kRoot, 0700);
+  rename.return_tick = ++tick;
+  ExpectVerdict("no fault explains");
+  history.operations.back().return_time = 2s;
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, RejectsEarlyAndLateTimeouts) {
+  Operation& unlink = Complete({.type = kUnlink, .entry = {kRoot, "a"}});
+  TimeOut(unlink, EIO);
+  ExpectVerdict("valid");
+  unlink.return_time = history.io_timeout / 2;
+  ExpectVerdict("no fault explains");
+  unlink.return_time = 4 * history.io_timeout;
+  ExpectVerdict("exceeded its timeout");
+  unlink.pause_duration = history.io_timeout;
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, AllowsRefusedRenameOnlyOfTheFileThatLostWrites) {
+  MakeDirectory("x", kDirectory);
+  Append();
+  FailFirstIncarnation();
+  FailRename("a");
+  ExpectVerdict("valid");
+  FailRename("x");
+  ExpectVerdict("no fault explains");
+}
+
+TEST_F(HistoryCheckerTest, RejectsRefusedRenameOfASyncedFile) {
+  Append();
+  Complete({.type = kSync, .inode = kFile, .opener = opener});
+  FailFirstIncarnation();
+  FailRename("a");
+  ExpectVerdict("no fault explains");
+}
+
+TEST_F(HistoryCheckerTest, RejectsDataInAZeroedRange) {
+  const Operation& write = Append();
+  Complete({.type = kAllocate,
+            .inode = kFile,
+            .flags = FALLOC_FL_ZERO_RANGE,
+            .opener = opener,
+            .offset = 90,
+            .size = 20});
+  Operation& read = ReadOnPeer({&write});
+  read.data.resize(110);
+  ExpectVerdict("no order");
+  std::fill(read.data.begin() + 90, read.data.end(), 0);
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, RejectsRemovedExtendedAttribute) {
+  Operation& set = Commit(
+      {.type = kSetExtendedAttribute, .inode = kFile, .size = 5, .attribute_name = "user.a"}, {});
+  set.committed_values = set.GetRequestedValues();
+  Commit({.type = kRemoveExtendedAttribute, .inode = kFile, .attribute_name = "user.a"}, {});
+  Operation& get = Complete(
+      {.type = kGetExtendedAttribute, .inode = kFile, .attribute_name = "user.a"}, Incarnation(2));
+  SetReadResult(get, {&set});
+  ExpectVerdict("no state");
+  get.error = ENODATA;
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, RejectsLookupUnderRevokedSearchPermission) {
+  const Tick before_change = ++tick;
+  ChangeMode(kRoot, 0700);
+  Operation& lookup = Complete(
+      {.type = kLookup, .entry = {kRoot, "b"}, .caller = kUser, .error = EACCES}, Incarnation(2));
+  ExpectVerdict("valid");
+  lookup.error = ENOENT;
+  ExpectVerdict("was not denied");
+  lookup.invocation_tick = before_change;
+  ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, RejectsDenialUnderGrantedPermission) {
+  const Operation denied = {
+      .type = kUnlink, .entry = {kRoot, "a"}, .caller = kUser, .error = EACCES};
+  Complete(denied, Incarnation(2));
+  ExpectVerdict("valid");
+  ChangeMode(kRoot, 0777);
+  Complete(denied, Incarnation(2));
+  ExpectVerdict("with permission was denied");
+}
+
+TEST_F(HistoryCheckerTest, RejectsRemovalOfAnotherUsersFileFromAStickyDirectory) {
+  ChangeMode(kRoot, S_ISVTX | 0777);
+  Commit({.type = kUnlink, .entry = {kRoot, "a"}, .caller = kUser}, {});
+  ExpectVerdict("was not denied");
+}
+
+TEST_F(HistoryCheckerTest, RejectsConflictingLocks) {
+  Lock(Incarnation(1), LockMode::kShared);
+  Lock(Incarnation(2), LockMode::kShared);
+  Lock(Incarnation(2), LockMode::kExclusive, 1);
+  Operation& upgrade = Lock(Incarnation(2), LockMode::kExclusive);
+  ExpectVerdict("missed a conflicting lock");
+  upgrade.error = EAGAIN;
+  ExpectVerdict("valid");
+  Lock(Incarnation(1), LockMode::kUnlocked);
+  Lock(Incarnation(2), LockMode::kExclusive).error = EAGAIN;
+  ExpectVerdict("no lock explains");
+}
+
+TEST_F(HistoryCheckerTest, RejectsTwoConcurrentGrants) {
+  Operation& first = Lock(Incarnation(1), LockMode::kExclusive);
+  Lock(Incarnation(2), LockMode::kExclusive);
+  first.return_tick = ++tick;
+  ExpectVerdict("held at once");
+}
+
+TEST_F(HistoryCheckerTest, LockEndsWithItsJournalAndFailsItsHandle) {
+  Lock(Incarnation(1), LockMode::kExclusive);
+  FailFirstIncarnation();
+  history.journal_close_ticks[Incarnation(1)] = ++tick;
+  Lock(Incarnation(2), LockMode::kExclusive);
+  Operation& sync = Complete({.type = kSync, .inode = kFile, .opener = opener}, Incarnation(3));
+  ExpectVerdict("hid the loss");
+  sync.error = EIO;
+  ExpectVerdict("valid");
+}
+
+}  // namespace
+}  // namespace diskbound

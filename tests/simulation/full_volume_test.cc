@@ -1,0 +1,318 @@
+// ENOSPC means that no space is on its way back. A wait for space that times out gives EAGAIN.
+#include "support/scenario_support.h"
+
+namespace diskbound {
+namespace {
+
+using enum OperationType;
+
+class FullVolumeTest : public FencingModeTest {
+ protected:
+  static SimulatedClusterOptions GetSmallVolumeOptions() {
+    SimulatedClusterOptions options = GetOptions(3);
+    options.format.group_count = 2;
+    options.lun.command_timeout = 3 * options.format.lease_period;
+    return options;
+  }
+
+  void SetUp() override {
+    ASSERT_OK(cluster.MountAll());
+    victim = CloseFile(cluster, CreateFile(cluster, 0, {root, "victim"}, kMaxTransferSize));
+    filler = &CreateFile(cluster, 0, {root, "filler"}, 0);
+    while (Append().error == 0) {
+    }
+  }
+  void TearDown() override {
+    if (!HasFailure()) {
+      ASSERT_OK(RunFinalCheck(cluster));
+    }
+  }
+
+  const Operation& Append() {
+    return cluster.Run(0, {.type = kWrite, .opener = filler, .size = kMaxTransferSize / 4});
+  }
+
+  void ExpectPromptNoSpace(const Operation& operation) {
+    EXPECT_EQ(operation.error, ENOSPC);
+    EXPECT_LT(operation.return_time - operation.invocation_time, cluster.GetLeasePeriod() / 10);
+  }
+
+  // Like Append() through the handle of `opener`, but returns at once.
+  auto StartAppend(const Operation* opener) {
+    return cluster.GetWorld().Start(
+        *cluster.GetNode(0).process,
+        cluster.Execute(0, {.type = kWrite, .opener = opener, .size = kMaxTransferSize / 4}));
+  }
+
+  const Operation& AddDirectory(size_t node_index) {
+    return cluster.Run(
+        node_index, {.type = kMakeDirectory, .entry = {root, std::to_string(directory_count++)}});
+  }
+
+  // Repeats AddDirectory while it fails with EAGAIN, for up to two lease periods.
+  int AddDirectoryWithRetries(size_t node_index) {
+    const Instant deadline = cluster.GetWorld().Now() + 2 * cluster.GetLeasePeriod();
+    int error = AddDirectory(node_index).error;
+    while (error == EAGAIN && cluster.GetWorld().Now() < deadline) {
+      cluster.GetWorld().RunFor(cluster.GetLeasePeriod() / 100);
+      error = AddDirectory(node_index).error;
+    }
+    return error;
+  }
+
+  // Leaves `victim` in the queue of an unmounted node, and returns the operation that has it open.
+  const Operation& MakeOwnerlessOrphanOnFullVolume() {
+    const Operation& opener = cluster.Run(2, {.type = kOpen, .inode = victim, .flags = O_RDONLY});
+    EXPECT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+    cluster.GetWorld().Run(*cluster.GetNode(1).process, cluster.Unmount(1));
+    // Unlike a write, these leave no free block, so every region is marked as full.
+    while (AddDirectory(0).error == 0 || AddDirectory(2).error == 0) {
+    }
+    return opener;
+  }
+
+  // Writes one block on the mounted node that is not `process`.
+  int WriteBlockOnPeer(const SimulatedProcess& process) {
+    const size_t node_index = cluster.GetNodeIndex(process) == 0 ? 2 : 0;
+    const Operation& opener =
+        cluster.Run(node_index, {.type = kOpen, .inode = filler->inode, .flags = O_RDWR});
+    return cluster.Run(node_index, {.type = kWrite, .opener = &opener, .size = kBlockSize}).error;
+  }
+
+  [[nodiscard]] bool IsCommit(const LunCommand& command) const {
+    return command.kind == Command::Kind::kCompareAndWrite &&
+           command.sector >= cluster.GetSuperblock().GetJournalTableSector() &&
+           command.sector < GetFirstSector(cluster.GetSuperblock().GetFirstBlock(0));
+  }
+
+  // Stops the reclamation of `victim`, which has to read its inode, while heartbeats continue.
+  void ExpectRetryableErrorDuringStalledReclamation() {
+    cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+      plan.is_held = command.sector == victim.GetAddress().sector;
+    };
+    cluster.RecordFault(2 * cluster.GetLeasePeriod());
+    EXPECT_EQ(Append().error, EAGAIN);
+    cluster.Heal();
+    EXPECT_EQ(Append().error, 0);
+  }
+
+  SimulatedCluster cluster{1, GetSmallVolumeOptions()};
+  const InodeId root = cluster.GetRoot();
+  InodeId victim;
+  const Operation* filler = nullptr;
+  size_t directory_count = 0;
+};
+
+TEST_P(FullVolumeTest, ReportsNoSpacePromptly) { ExpectPromptNoSpace(Append()); }
+
+TEST_P(FullVolumeTest, StalledReclamationOnAPeerIsRetryable) {
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  ExpectRetryableErrorDuringStalledReclamation();
+}
+
+TEST_P(FullVolumeTest, AllocationWaitsForPendingFrees) {
+  const Operation allocation = {.type = kAllocate,
+                                .opener = &CreateFile(cluster, 0, {root, "new"}, 0),
+                                .offset = 0,
+                                .size = kMaxTransferSize};
+  ExpectPromptNoSpace(cluster.Run(0, allocation));
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  EXPECT_EQ(cluster.Run(0, allocation).error, 0);
+}
+
+TEST_P(FullVolumeTest, OrphanOfAnUnmountedNodeIsPendingOnlyOnceItIsClosed) {
+  const Operation& opener = cluster.Run(2, {.type = kOpen, .inode = victim, .flags = O_RDONLY});
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  cluster.GetWorld().Run(*cluster.GetNode(1).process, cluster.Unmount(1));
+  while (Append().error == 0) {
+  }
+  ExpectPromptNoSpace(Append());
+  cluster.Release(opener);
+  ExpectRetryableErrorDuringStalledReclamation();
+}
+
+TEST_P(FullVolumeTest, UnpublishedFreeFromAnOwnerlessQueueIsPending) {
+  const Operation& opener = MakeOwnerlessOrphanOnFullVolume();
+  // The node that frees the file stops after its commit, before it clears the region's hint.
+  const Superblock& superblock = cluster.GetSuperblock();
+  const SimulatedProcess* reclaimer = nullptr;
+  bool is_committed = false;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    if (reclaimer == nullptr && command.sector == victim.GetAddress().sector) {
+      reclaimer = command.process;
+      // The waiter's round ends before the free.
+      plan.request_delay = superblock.GetHeartbeatInterval() * 3 / 2;
+    }
+    if (command.process == reclaimer) {
+      plan.is_held = is_committed;
+      is_committed |= IsCommit(command);
+    }
+  };
+  cluster.RecordFault(3 * cluster.GetLeasePeriod());
+  cluster.Release(opener);
+  ASSERT_OK(cluster.WaitUntil([&] { return reclaimer != nullptr; }, cluster.GetLeasePeriod(),
+                              "the reclamation"));
+  EXPECT_EQ(WriteBlockOnPeer(*reclaimer), 0);
+}
+
+TEST_P(FullVolumeTest, LoweredCountOfAnOwnerlessQueueDoesNotProveNoSpace) {
+  const Operation& opener = MakeOwnerlessOrphanOnFullVolume();
+  // The node that frees the file lowers the count, but neither heartbeats nor clears the hint.
+  const Superblock& superblock = cluster.GetSuperblock();
+  const Duration interval = superblock.GetHeartbeatInterval();
+  const SimulatedProcess* reclaimer = nullptr;
+  Instant free_time{};
+  bool is_count_lowered = false;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    const Instant now = cluster.GetWorld().Now();
+    if (reclaimer == nullptr && command.sector == victim.GetAddress().sector) {
+      reclaimer = command.process;
+      plan.request_delay = 3 * interval;
+      free_time = now + plan.request_delay;
+    }
+    if (command.process != reclaimer || now < free_time - interval / 4 ||
+        now > free_time + 2 * interval) {
+      return;
+    }
+    const bool is_read = command.kind == Command::Kind::kRead;
+    const bool is_heartbeat = command.priority == Priority::kHeartbeat;
+    if (is_heartbeat && is_read && now < free_time) {
+      plan.reply_delay = interval / 2;
+    } else if ((is_heartbeat && !is_read && now >= free_time) ||
+               (command.sector >= superblock.GetRegionAddress(0).sector &&
+                command.sector < superblock.GetJournalTableSector())) {
+      plan.request_delay = 3 * interval;
+    } else if (!is_heartbeat && !is_read) {
+      is_count_lowered |= command.sector - kSlotTableSector < superblock.slot_count;
+    }
+  };
+  cluster.RecordFault(cluster.GetLeasePeriod());
+  cluster.Release(opener);
+  ASSERT_OK(cluster.WaitUntil([&] { return reclaimer != nullptr; }, cluster.GetLeasePeriod(),
+                              "the reclamation"));
+  EXPECT_EQ(WriteBlockOnPeer(*reclaimer), 0);
+  EXPECT_TRUE(is_count_lowered);
+}
+
+TEST_P(FullVolumeTest, DirectoryChangeGetsSpaceOrNoSpaceFromHealthyPeers) {
+  while (AddDirectory(0).error == 0) {
+  }
+  // Each attempt starts without pressure, at another phase of the peers' heartbeats.
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    cluster.GetWorld().RunFor(cluster.GetLeasePeriod() * (100 + attempt) / 200);
+    ExpectPromptNoSpace(AddDirectory(0));
+  }
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  EXPECT_EQ(AddDirectory(0).error, 0);
+}
+
+TEST_P(FullVolumeTest, DirectoryChangeGetsPendingFreesBesideASilentNode) {
+  while (AddDirectory(0).error == 0) {
+  }
+  cluster.PauseNode(1);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod() / 4);
+  ASSERT_EQ(cluster.Run(2, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  EXPECT_EQ(AddDirectory(0).error, 0);
+  EXPECT_EQ(cluster.GetTakeoverCount(), 0);
+}
+
+TEST_P(FullVolumeTest, DirectoryChangeDoesNotWaitForASilentNode) {
+  while (AddDirectory(0).error == 0) {
+  }
+  size_t link_count = 0;
+  const auto make_link = [&] {
+    return Operation{.type = kLink, .entry = {root, MakeLongName(link_count)}, .inode = victim};
+  };
+  while (cluster.Run(0, make_link()).error == 0) {
+    ++link_count;
+  }
+  const Duration interval = cluster.GetSuperblock().GetHeartbeatInterval();
+  const auto expect_retryable_error = [](const Operation& operation, Duration timeout) {
+    EXPECT_EQ(operation.error, EAGAIN);
+    EXPECT_LT(operation.return_time - operation.invocation_time, timeout);
+  };
+  cluster.PauseNode(1);
+  expect_retryable_error(AddDirectory(0), interval * 8 / 5);
+  expect_retryable_error(AddDirectory(0), interval / 20);
+  expect_retryable_error(cluster.Run(0, make_link()), interval / 20);
+  cluster.GetWorld().RunFor(2 * interval);
+  expect_retryable_error(cluster.Run(0, {.type = kCreate, .entry = {root, "new"}, .flags = O_RDWR}),
+                         interval / 20);
+  ASSERT_EQ(cluster.Run(0, {.type = kTruncate, .inode = victim, .size = 0}).error, 0);
+  EXPECT_EQ(AddDirectoryWithRetries(0), 0);
+}
+
+TEST_P(FullVolumeTest, WriteGetsTheBlocksThatASilentNodeHasDeleted) {
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  cluster.PauseNode(1);
+  EXPECT_EQ(Append().error, 0);
+}
+
+TEST_P(FullVolumeTest, WriteGetsTheBlocksOfAnOrphanThatADeadNodeHadOpen) {
+  ASSERT_EQ(cluster.Run(2, {.type = kOpen, .inode = victim, .flags = O_RDONLY}).error, 0);
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  // Node 1 learns of the takeover only after the recovery of node 2 has ended.
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    if (command.priority == Priority::kHeartbeat && command.process == cluster.GetNode(1).process) {
+      plan.reply_delay = cluster.GetSuperblock().GetHeartbeatInterval() / 4;
+    }
+  };
+  cluster.CrashNode(2);
+  EXPECT_EQ(Append().error, 0);
+}
+
+TEST_P(FullVolumeTest, DelayedNoSpaceDecisionIsNotReported) {
+  // Appends through one handle wait for each other.
+  const Operation& second_opener =
+      cluster.Run(0, {.type = kOpen, .inode = filler->inode, .flags = O_RDWR});
+  // The last read of a refill before its ENOSPC is that of its journal.
+  const Superblock& superblock = cluster.GetSuperblock();
+  bool has_decided = false;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    if (command.process == cluster.GetNode(0).process && command.kind == Command::Kind::kRead &&
+        command.sector >= superblock.GetJournalTableSector() &&
+        command.sector < GetFirstSector(superblock.GetFirstBlock(0))) {
+      plan.is_held = !std::exchange(has_decided, true);
+    }
+  };
+  cluster.RecordFault(2 * cluster.GetLeasePeriod());
+  const auto first = StartAppend(filler);
+  ASSERT_OK(
+      cluster.WaitUntil([&] { return has_decided; }, cluster.GetLeasePeriod(), "the decision"));
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  const auto second = StartAppend(&second_opener);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod() * 5 / 4);
+  cluster.Heal();
+  ASSERT_OK(cluster.WaitUntil([&] { return first->has_value() && second->has_value(); },
+                              cluster.GetLeasePeriod(), "both writes"));
+  EXPECT_EQ((**first)->error, EAGAIN);
+  EXPECT_EQ((**second)->error, EAGAIN);
+  EXPECT_EQ(Append().error, 0);
+}
+
+TEST_P(FullVolumeTest, SlotTableFromBeforeTheRoundEndedDoesNotProveNoSpace) {
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  // Node 0 reads the table before node 1 has published its orphan, and gets it after the round.
+  const Duration interval = cluster.GetSuperblock().GetHeartbeatInterval();
+  const Instant publication_time = cluster.GetWorld().Now() + 2 * interval;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.sector == victim.GetAddress().sector;
+    const Duration delay = publication_time - cluster.GetWorld().Now();
+    if (delay <= Duration::zero()) {
+      return;
+    }
+    if (command.priority == Priority::kHeartbeat && command.process == cluster.GetNode(1).process) {
+      plan.request_delay = delay;
+    } else if (command.priority != Priority::kHeartbeat && command.sector == kSlotTableSector) {
+      plan.reply_delay = 6 * interval;
+    }
+  };
+  cluster.RecordFault(2 * cluster.GetLeasePeriod());
+  EXPECT_EQ(Append().error, EAGAIN);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, FullVolumeTest, testing::Bool(), GetFencingModeName);
+
+}  // namespace
+}  // namespace diskbound

@@ -1,0 +1,118 @@
+// Cases that random seeds with refused commands have found.
+#include "support/scenario_support.h"
+
+namespace diskbound {
+namespace {
+
+using enum OperationType;
+
+class RefusedSectorTest : public FencingModeTest {
+ protected:
+  void SetUp() override { ASSERT_OK(cluster.MountAll()); }
+  void TearDown() override { ASSERT_OK(RunFinalCheck(cluster)); }
+
+  SimulatedCluster cluster{1, GetOptions(2)};
+  const EntryName entry = {cluster.GetRoot(), "file"};
+};
+
+TEST_P(RefusedSectorTest, NewHandleReportsALossThatTheInodeDoesNotShowYet) {
+  const Operation& writer = CreateFile(cluster, 0, entry, 5000);
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.kind == Command::Kind::kCompareAndWrite &&
+                      command.sector == writer.inode.GetAddress().sector;
+    plan.refusal_status = IoStatus::kNoSpace;
+  };
+  cluster.RecordFault(cluster.GetLeasePeriod());
+  ASSERT_EQ(cluster.Run(0, {.type = kFlush, .opener = &writer}).error, ENOSPC);
+  const Operation& reader = cluster.Run(0, {.type = kOpen, .inode = writer.inode});
+  cluster.Heal();
+  EXPECT_EQ(cluster.Run(0, {.type = kSync, .opener = &reader}).error, EIO);
+  EXPECT_EQ(cluster.Run(0, {.type = kSync, .opener = &reader}).error, 0);
+}
+
+TEST_P(RefusedSectorTest, StaleCachedEntryDoesNotSpreadAMediumError) {
+  const InodeId damaged = CloseFile(cluster, CreateFile(cluster, 0, entry, 1));
+  const EntryName moved = {cluster.GetRoot(), "moved"};
+  ASSERT_EQ(cluster.Run(1, {.type = kRename, .entry = entry, .target = moved}).error, 0);
+  MakeDirectory(cluster, 1, entry);
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.sector == damaged.GetAddress().sector;
+  };
+  cluster.RecordFault(cluster.GetLeasePeriod());
+  EXPECT_EQ(cluster.Run(0, {.type = kRemoveDirectory, .entry = entry}).error, 0);
+}
+
+TEST_P(RefusedSectorTest, ReportOfOneLossDoesNotCoverTheNext) {
+  const Operation& first = CreateFile(cluster, 0, entry, 5000);
+  cluster.GetHooks().intercept_command = [](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.kind == Command::Kind::kWrite;
+    plan.refusal_status = IoStatus::kNoSpace;
+  };
+  cluster.RecordFault(cluster.GetLeasePeriod());
+  ASSERT_EQ(cluster.Run(0, {.type = kFlush, .opener = &first}).error, ENOSPC);
+  ASSERT_EQ(cluster.Run(0, {.type = kSync, .opener = &first}).error, EIO);
+  cluster.Heal();
+  const Operation open = {.type = kOpen, .inode = first.inode, .flags = O_RDWR};
+  ASSERT_EQ(cluster.Run(0, {.type = kWrite, .opener = &cluster.Run(0, open), .size = 1}).error, 0);
+  cluster.PauseNode(0);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  cluster.ResumeNode(0);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  EXPECT_EQ(cluster.Run(0, {.type = kSync, .opener = &cluster.Run(0, open)}).error, EIO);
+}
+
+TEST_P(RefusedSectorTest, SynchronousAppendWithAnUnknownOutcomeIsNotRepeated) {
+  const Operation& opener =
+      cluster.Run(0, {.type = kCreate, .entry = entry, .flags = O_RDWR | O_SYNC});
+  const SectorNumber journal_sector =
+      cluster.GetSuperblock().GetJournalAddress(opener.incarnation).sector;
+  const Instant end = cluster.GetWorld().Now() + cluster.GetLeasePeriod() / 4;
+  bool has_committed = false;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    if (command.sector == journal_sector && command.kind == Command::Kind::kRead) {
+      plan.is_refused = has_committed && cluster.GetWorld().Now() < end;
+    } else if (command.sector == journal_sector) {
+      plan.is_reply_lost = !std::exchange(has_committed, true);
+    } else if (command.priority == Priority::kHeartbeat && cluster.GetWorld().Now() < end) {
+      // A command in flight delays the end of the incarnation, which would fail the handle.
+      plan.reply_delay = end - cluster.GetWorld().Now();
+    }
+  };
+  cluster.RecordFault(cluster.GetLeasePeriod());
+  EXPECT_EQ(cluster.Run(0, {.type = kWrite, .opener = &opener, .size = 100}).error, EIO);
+  cluster.Heal();
+  EXPECT_EQ(cluster.Run(1, {.type = kGetAttributes, .inode = opener.inode}).attributes.size, 100);
+}
+
+// An aborted initialization leaves valid records in groups that their region does not count. The
+// seed decides with which region a node starts.
+TEST_P(RefusedSectorTest, VolumeReserveExcludesGroupsWhoseInitializationFailed) {
+  SimulatedClusterOptions options = GetOptions(1);
+  options.format.groups_per_region = 8;
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    SimulatedCluster thin_cluster(seed, options);
+    ASSERT_OK(thin_cluster.MountAll());
+    const InodeId file = CloseFile(
+        thin_cluster, CreateFile(thin_cluster, 0, {thin_cluster.GetRoot(), "file"}, 5000));
+    thin_cluster.GetWorld().Run(*thin_cluster.GetNode(0).process, thin_cluster.Unmount(0));
+    thin_cluster.GetWorld().RunFor({});
+    thin_cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+      for (uint64_t group = 7; group < 16; ++group) {
+        plan.is_refused |=
+            command.kind != Command::Kind::kRead &&
+            command.sector == thin_cluster.GetSuperblock().GetGroupAddress(group).sector;
+      }
+      plan.refusal_status = IoStatus::kNoSpace;
+    };
+    thin_cluster.RecordFault(thin_cluster.GetLeasePeriod());
+    ASSERT_OK(thin_cluster.MountAll());
+    EXPECT_THAT(thin_cluster.Run(0, {.type = kTruncate, .inode = file, .size = 1}).error,
+                testing::AnyOf(0, ENOSPC));
+    ASSERT_OK(thin_cluster.CheckVolumeCopy());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, RefusedSectorTest, testing::Bool(), GetFencingModeName);
+
+}  // namespace
+}  // namespace diskbound

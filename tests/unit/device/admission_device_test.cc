@@ -1,0 +1,292 @@
+#include "device/admission_device.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <numeric>
+
+#include "support/memory_device.h"
+#include "testing/disk_server/service_queue.h"
+#include "testing/simulator/world.h"
+
+namespace diskbound {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kBandwidth = 3'500'000'000;
+
+// The disk server's timing model in virtual time, without contents.
+class TimedDevice final : public MemoryDevice {
+ public:
+  explicit TimedDevice(Runtime& runtime) : MemoryDevice(0), runtime_(runtime) {
+    queue.SetLimits(kBandwidth, 20'000);
+  }
+
+  Task<IoStatus> Execute(Command command) override {
+    co_await runtime_.Sleep(Duration(runtime_.GenerateRandom(jitter.count())));
+    const auto schedule = queue.Enqueue(runtime_.Now(), command.GetSize(),
+                                        command.kind == Command::Kind::kCompareAndWrite);
+    co_await runtime_.Sleep(schedule.departure + latency - runtime_.Now());
+    transfer_time += schedule.transfer_time;
+    caw_time += schedule.caw_time;
+    co_return IoStatus::kOk;
+  }
+
+  disk_server::ServiceQueue queue;
+  Duration latency = 1ms;
+  Duration jitter = 200us;
+  Duration transfer_time{};
+  Duration caw_time{};
+
+ private:
+  Runtime& runtime_;
+};
+
+// Each node is an AdmissionDevice on the one LUN.
+class AdmissionLoadTest : public testing::Test {
+ protected:
+  struct Node {
+    Node(Runtime& runtime, BlockDevice& lun) : device(runtime, lun) {}
+
+    AdmissionDevice device;
+    uint64_t byte_count = 0;
+    bool is_stopped = false;
+  };
+
+  struct Measurement {
+    double transfer_utilization = 0;
+    double caw_utilization = 0;
+    double min_share = 0;  // Of the mean of the running nodes.
+    Duration heartbeat_p99{};
+    Duration publish_p99{};
+  };
+
+  ~AdmissionLoadTest() override { process_.Crash(); }
+
+  // Without an `interval`, the node always has `depth` commands waiting.
+  void AddNodes(size_t node_count, size_t depth, Command command, Duration interval = {}) {
+    for (size_t index = 0; index < node_count; ++index) {
+      Node& node = nodes_.emplace_back(process_, lun_);
+      for (size_t stream = 0; stream < depth; ++stream) {
+        world_.Start(process_, Repeat(node, command, interval));
+      }
+    }
+  }
+
+  Measurement Measure(Duration warmup, Duration duration) {
+    world_.RunFor(warmup);
+    lun_.transfer_time = lun_.caw_time = {};
+    for (Node& node : nodes_) {
+      node.byte_count = 0;
+    }
+    const Instant end_time = process_.Now() + duration;
+    const auto heartbeat_p99 = world_.Start(process_, MeasureP99(end_time, &Self::SendHeartbeat));
+    const auto publish_p99 = world_.Start(process_, MeasureP99(end_time, &Self::PublishTile));
+    world_.RunFor(duration);
+    Measurement result{1.0 * lun_.transfer_time / duration, 1.0 * lun_.caw_time / duration};
+    std::vector<double> counts;
+    for (const Node& node : nodes_) {
+      if (!node.is_stopped) {
+        counts.push_back(node.byte_count);
+      }
+    }
+    result.min_share =
+        std::ranges::min(counts) * counts.size() / std::reduce(counts.begin(), counts.end());
+    world_.RunUntil([&] { return *heartbeat_p99 && *publish_p99; }, 1min);
+    result.heartbeat_p99 = heartbeat_p99->value();
+    result.publish_p99 = publish_p99->value();
+    fmt::print("bandwidth {:.3f}, CAW rate {:.3f}, share {:.2f}, p99 {:.1f} and {:.1f} ms\n",
+               result.transfer_utilization, result.caw_utilization, result.min_share,
+               result.heartbeat_p99 / 1.0ms, result.publish_p99 / 1.0ms);
+    return result;
+  }
+
+  std::vector<uint8_t> buffer_ = std::vector<uint8_t>(kMaxTransferSize);
+  const Sector sector_{};
+  const Command bulk_write_{
+      .kind = Command::Kind::kWrite, .priority = Priority::kData, .source = buffer_};
+  const Command caw_{
+      .kind = Command::Kind::kCompareAndWrite, .source = sector_, .expected = sector_};
+  World world_{1};
+  SimulatedProcess& process_ = world_.StartProcess(world_.AddMachine());
+  TimedDevice lun_{process_};
+  std::deque<Node> nodes_;
+
+ private:
+  using Self = AdmissionLoadTest;
+
+  Task<> Repeat(Node& node, Command command, Duration interval) {
+    for (Instant due_time = process_.Now(); !node.is_stopped;) {
+      due_time += Duration(process_.GenerateRandom(2 * interval.count() + 1));
+      co_await process_.Sleep(std::max(due_time - process_.Now(), 0ns));
+      co_await node.device.Execute(command);
+      node.byte_count += command.GetSize();
+    }
+  }
+
+  Task<> SendHeartbeat() {
+    co_await nodes_[0].device.CompareAndWrite(SectorNumber(0), sector_, sector_,
+                                              Priority::kHeartbeat);
+  }
+
+  // One data write and 19 metadata commands, one after the other.
+  Task<> PublishTile() {
+    BlockDevice& device = nodes_[0].device;
+    co_await device.Write(SectorNumber(0), std::span(buffer_).first(32 << 10), Priority::kData);
+    for (int index = 0; index < 19; ++index) {
+      co_await (index % 3 == 2
+                    ? device.Execute(caw_)
+                    : device.Read(SectorNumber(0), std::span(buffer_).first(kSectorSize)));
+    }
+  }
+
+  Task<Duration> MeasureP99(Instant end_time, Task<> (Self::*operation)()) {
+    std::vector<Duration> latencies;
+    while (process_.Now() < end_time) {
+      const Instant start_time = process_.Now();
+      co_await (this->*operation)();
+      latencies.push_back(process_.Now() - start_time);
+    }
+    std::ranges::sort(latencies);
+    co_return latencies[latencies.size() * 99 / 100];
+  }
+};
+
+TEST_F(AdmissionLoadTest, WithoutAdmissionTheSameLoadDelaysHeartbeats) {
+  Command unlimited_write = bulk_write_;
+  unlimited_write.priority = Priority::kHeartbeat;
+  AddNodes(64, 16, unlimited_write);
+  EXPECT_GT(Measure(1s, 2s).heartbeat_p99, 250ms);
+}
+
+TEST_F(AdmissionLoadTest, OverloadKeepsTheLunBusyAndTheQueueShort) {
+  AddNodes(64, 16, bulk_write_);
+  const Measurement result = Measure(1s, 10s);
+  EXPECT_GT(result.transfer_utilization, 0.95);
+  EXPECT_GT(result.min_share, 0.7);
+  EXPECT_LT(result.heartbeat_p99, 5ms);
+  EXPECT_LT(result.publish_p99, 80ms);
+}
+
+TEST_F(AdmissionLoadTest, OpenLoopIngestGetsItsRateBesideTiles) {
+  AddNodes(64, 8, bulk_write_, 8 * 64 * kMaxTransferSize * 1ns / 3);  // 3 GB/s
+  const Measurement result = Measure(1s, 10s);
+  EXPECT_NEAR(result.transfer_utilization * kBandwidth, 3e9, 0.05e9);
+  EXPECT_LT(result.publish_p99, 80ms);
+}
+
+TEST_F(AdmissionLoadTest, TwoHundredFiftySixNodesShareTheLun) {
+  AddNodes(256, 2, bulk_write_);
+  const Measurement result = Measure(2s, 5s);
+  EXPECT_GT(result.transfer_utilization, 0.95);
+  EXPECT_GT(result.min_share, 0.5);
+  EXPECT_LT(result.heartbeat_p99, 20ms);
+}
+
+TEST_F(AdmissionLoadTest, OneNodeFillsTheLunAtAnyLatency) {
+  AddNodes(1, 64, bulk_write_);
+  for (const Duration latency : {200us, 1000us, 5000us, 200us}) {
+    lun_.latency = latency;
+    const Measurement result = Measure(2s, 3s);
+    EXPECT_GT(result.transfer_utilization, 0.95) << latency.count();
+    EXPECT_LT(result.heartbeat_p99, 2 * latency + 4ms) << latency.count();
+  }
+}
+
+TEST_F(AdmissionLoadTest, NewNodeFillsAnIdleLunWithinThirtyRoundTrips) {
+  AddNodes(1, 64, bulk_write_);
+  EXPECT_GT(Measure(30ms, 50ms).transfer_utilization, 0.9);
+}
+
+TEST_F(AdmissionLoadTest, ManyNodesFollowAChangeOfLatency) {
+  AddNodes(64, 4, bulk_write_);
+  for (const Duration latency : {1000us, 5000us, 200us}) {
+    lun_.latency = latency;
+    const Measurement result = Measure(2s, 3s);
+    EXPECT_GT(result.transfer_utilization, 0.9) << latency.count();
+    EXPECT_GT(result.min_share, 0.5) << latency.count();
+    EXPECT_LT(result.heartbeat_p99, 2 * latency + 4ms) << latency.count();
+  }
+}
+
+TEST_F(AdmissionLoadTest, NodesThatJoinOrLeaveABusyLunChangeOnlyTheShares) {
+  for (const size_t node_count : {1, 1, 6, 56}) {
+    AddNodes(node_count, 16, bulk_write_);
+    const Measurement result = Measure(2s, 3s);
+    EXPECT_GT(result.transfer_utilization, 0.95) << nodes_.size();
+    EXPECT_GT(result.min_share, 0.5) << nodes_.size();
+    EXPECT_LT(result.heartbeat_p99, 6ms) << nodes_.size();
+  }
+  for (size_t index = 1; index < nodes_.size(); ++index) {
+    nodes_[index].is_stopped = true;
+  }
+  EXPECT_GT(Measure(1s, 1s).transfer_utilization, 0.95);
+}
+
+TEST_F(AdmissionLoadTest, JitterDoesNotCloseTheWindow) {
+  lun_.jitter = 3ms;
+  AddNodes(8, 16, bulk_write_);
+  EXPECT_GT(Measure(1s, 3s).transfer_utilization, 0.9);
+}
+
+TEST_F(AdmissionLoadTest, MetadataOverloadStarvesNeitherHeartbeatsNorData) {
+  AddNodes(64, 200, caw_);
+  AddNodes(1, 4, bulk_write_);
+  const Measurement result = Measure(2s, 5s);
+  EXPECT_GT(result.caw_utilization, 0.95);
+  EXPECT_LT(result.heartbeat_p99, 100ms);
+  EXPECT_GT(nodes_.back().byte_count, 5 * kMaxTransferSize);
+}
+
+class AdmissionDeviceTest : public testing::Test {
+ protected:
+  ~AdmissionDeviceTest() override { process_.Crash(); }
+
+  World world_{1};
+  SimulatedProcess& process_ = world_.StartProcess(world_.AddMachine());
+  MemoryDevice lun_{16 << 20};
+  AdmissionDevice device_{process_, lun_};
+  std::vector<uint8_t> data_ = std::vector<uint8_t>(kMaxTransferSize - kSectorSize);
+};
+
+TEST_F(AdmissionDeviceTest, PartsCoverTheWholeCommand) {
+  std::ranges::generate(data_, [&] { return process_.GenerateRandom(); });
+  ASSERT_EQ(world_.Run(process_, device_.Write(SectorNumber(7), data_, Priority::kData)),
+            IoStatus::kOk);
+  std::vector<uint8_t> stored(data_.size());
+  ASSERT_EQ(world_.Run(process_, lun_.Read(SectorNumber(7), stored)), IoStatus::kOk);
+  EXPECT_EQ(stored, data_);
+  std::ranges::fill(stored, 0);
+  ASSERT_EQ(world_.Run(process_, device_.Read(SectorNumber(7), stored, Priority::kData)),
+            IoStatus::kOk);
+  EXPECT_EQ(stored, data_);
+}
+
+TEST_F(AdmissionDeviceTest, StatusOfPartsPromisesNoMoreThanIsKnown) {
+  using enum IoStatus;
+  const auto write = [&](IoStatus first_status, IoStatus other_status) {
+    lun_.intercept = [=](const Command& part) {
+      return part.sector == SectorNumber(0) ? first_status : other_status;
+    };
+    return world_.Run(process_, device_.Write(SectorNumber(0), data_, Priority::kData));
+  };
+  EXPECT_EQ(write(kReservationConflict, kReservationConflict), kReservationConflict);
+  EXPECT_EQ(write(kOk, kReservationConflict), kUnknown);
+  EXPECT_EQ(write(kFailed, kUnknown), kUnknown);
+  EXPECT_EQ(write(kOk, kFailed), kFailed);
+}
+
+TEST_F(AdmissionDeviceTest, CommandsBehindASilentDeviceTimeOut) {
+  TimedDevice silent_lun(process_);
+  silent_lun.latency = 1h;
+  AdmissionDevice device(process_, silent_lun);
+  world_.Start(process_, device.Write(SectorNumber(0), data_, Priority::kData));
+  const auto status = world_.Start(process_, device.Write(SectorNumber(0), data_, Priority::kData));
+  world_.RunFor(16s);
+  EXPECT_EQ(*status, IoStatus::kUnknown);
+  process_.Crash();
+}
+
+}  // namespace
+}  // namespace diskbound

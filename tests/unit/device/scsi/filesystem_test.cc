@@ -1,0 +1,168 @@
+// Whole nodes with default options on the mock target, in virtual time.
+#include "node/api/filesystem.h"
+
+#include <fcntl.h>
+
+#include "tools/admin/mkfs.h"
+#include "unit/device/scsi/scsi_fixture.h"
+
+namespace diskbound::scsi {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct ScsiNode {
+  ScsiNode(Initiator& initiator_in, const std::string& name)
+      : initiator(initiator_in),
+        filesystem(initiator.process, initiator.device, initiator.process, name) {}
+  ~ScsiNode() { initiator.process.Crash(); }
+
+  [[nodiscard]] EntryName GetEntry(const std::string& name) const {
+    return {filesystem.GetSuperblock().GetRootInode(), name};
+  }
+  Task<Result<FileHandle>> WriteTemporaryFile(std::string name) {
+    CO_ASSIGN_OR_RETURN(
+        const OpenedFile file,
+        co_await filesystem.Create({}, GetEntry(name + ".tmp"), 0644, O_WRONLY | O_EXCL));
+    CO_RETURN_IF_ERROR(co_await filesystem.Write({}, file.handle, 0, contents));
+    co_return file.handle;
+  }
+  Task<Status> SyncAndRename(FileHandle handle, std::string name) {
+    CO_RETURN_IF_ERROR(co_await filesystem.Sync(handle));
+    filesystem.Release(handle);
+    co_return co_await filesystem.Rename({}, GetEntry(name + ".tmp"), GetEntry(name),
+                                         RenameMode::kReplace);
+  }
+  Task<Status> PublishFile(std::string name) {
+    CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await WriteTemporaryFile(name));
+    co_return co_await SyncAndRename(handle, name);
+  }
+  Task<Status> VerifyFile(std::string name) {
+    CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                        co_await filesystem.Lookup({}, GetEntry(name)));
+    CO_ASSIGN_OR_RETURN(const FileHandle handle,
+                        co_await filesystem.Open({}, attributes.id, O_RDONLY));
+    Bytes buffer(contents.size());
+    CO_RETURN_IF_ERROR(co_await filesystem.Read(handle, 0, buffer));
+    filesystem.Release(handle);
+    co_return buffer == contents ? Status() : MakeError(EIO, "{} has wrong contents", name);
+  }
+
+  Initiator& initiator;
+  Filesystem filesystem;
+  const Bytes contents = Bytes(100'000, 7);
+};
+
+class ScsiFilesystemTest : public ScsiFixture {
+ protected:
+  ScsiFilesystemTest() {
+    target.store.Resize(uint64_t{4} << 30);
+    Initiator& tool = Open(1);
+    EXPECT_THAT(tool.Run(FormatVolume(tool.process, tool.device, {.slot_count = 8})), Succeeds());
+  }
+
+  ScsiNode& MountNode() {
+    ScsiNode& node = nodes.emplace_back(Open(4), fmt::format("node-{}", nodes.size()));
+    EXPECT_THAT(node.initiator.Run(node.filesystem.Mount()), Succeeds());
+    return node;
+  }
+
+  // Applies `fail` to every path for 300 s, and then `recover`. No call may fail.
+  void RunFailover(const std::function<void(MockPath&)>& fail,
+                   const std::function<void(MockPath&)>& recover) {
+    ScsiNode& first = MountNode();
+    ScsiNode& second = MountNode();
+    ASSERT_THAT(first.initiator.Run(first.PublishFile("old")), Succeeds());
+    const Result<FileHandle> handle = first.initiator.Run(first.WriteTemporaryFile("dirty"));
+    ASSERT_THAT(handle, Succeeds());
+    std::map<std::string, std::shared_ptr<std::optional<Status>>> results;
+    // The failover interrupts each of these at another step.
+    for (int index = 0; index < 20; ++index) {
+      const std::string name = std::to_string(index);
+      results[name] = world.Start(second.initiator.process, second.PublishFile(name));
+      world.RunFor(3ms);
+    }
+
+    for (const ScsiNode& node : nodes) {
+      std::ranges::for_each(node.initiator.host.paths, fail);
+    }
+    results["dirty"] = world.Start(first.initiator.process, first.SyncAndRename(*handle, "dirty"));
+    results["new"] = world.Start(first.initiator.process, first.PublishFile("new"));
+    results["old"] = world.Start(second.initiator.process, second.VerifyFile("old"));
+    world.RunFor(300s);
+    for (const ScsiNode& node : nodes) {
+      std::ranges::for_each(node.initiator.host.paths, recover);
+    }
+    world.RunFor(30s);
+
+    for (const auto& [name, result] : results) {
+      EXPECT_THAT(result->value_or(MakeError(EINPROGRESS)), Succeeds()) << name;
+      for (ScsiNode& node : nodes) {
+        EXPECT_THAT(node.initiator.Run(node.VerifyFile(name)), Succeeds()) << name;
+      }
+    }
+  }
+
+  std::list<ScsiNode> nodes;
+};
+
+TEST_F(ScsiFilesystemTest, CallsOutlastAnAluaTransition) {
+  RunFailover(
+      [](MockPath& path) {
+        path.intercept = [](const Request& request) {
+          return IsInquiry(request) ? std::nullopt : std::optional(MakeSense(0x2, 0x04, 0x0A));
+        };
+      },
+      [](MockPath& path) { path.intercept = nullptr; });
+}
+
+TEST_F(ScsiFilesystemTest, CallsOutlastBlockedPorts) {
+  RunFailover([](MockPath& path) { path.should_hold = IsAnyCommand; },
+              [&](MockPath& path) { target.Release(path); });
+}
+
+TEST_F(ScsiFilesystemTest, CallsOutlastAFailoverAfterWhichOneControllerStaysDown) {
+  RunFailover([](MockPath& path) { path.is_down = true; },
+              [](MockPath& path) { path.is_down = std::stoi(path.info.name) % 2 == 0; });
+}
+
+TEST_F(ScsiFilesystemTest, FencedNodeRejoinsWithAFailedPath) {
+  ScsiNode& victim = MountNode();
+  ScsiNode& peer = MountNode();
+  victim.initiator.host.paths[3].is_down = true;
+  ASSERT_THAT(victim.initiator.Run(victim.PublishFile("before")), Succeeds());
+  victim.initiator.process.Pause();
+  ASSERT_TRUE(world.RunUntil([&] { return victim.initiator.host.paths[0].key == 0; }, 60s));
+  victim.initiator.process.Resume();
+  world.RunFor(10s);
+  EXPECT_THAT(victim.initiator.Run(victim.PublishFile("after")), Succeeds());
+  EXPECT_THAT(peer.initiator.Run(peer.VerifyFile("after")), Succeeds());
+}
+
+TEST_F(ScsiFilesystemTest, FullThinPoolFailsChangesWithoutEndingTheIncarnation) {
+  ScsiNode& node = MountNode();
+  ScsiNode& peer = MountNode();
+  ASSERT_THAT(node.initiator.Run(node.PublishFile("before")), Succeeds());
+  const std::vector<uint64_t> keys = target.ListKeys();
+  target.is_pool_full = true;
+  EXPECT_THAT(node.initiator.Run(node.PublishFile("refused")), FailsWithCode(ENOSPC));
+  world.RunFor(60s);
+  EXPECT_THAT(peer.initiator.Run(peer.VerifyFile("before")), Succeeds());
+  target.is_pool_full = false;
+  EXPECT_THAT(node.initiator.Run(node.PublishFile("after")), Succeeds());
+  EXPECT_EQ(target.ListKeys(), keys);
+}
+
+TEST_F(ScsiFilesystemTest, FilesSurviveAPowerLossOfAnArrayWithoutFuaThatRestrictsModeSense) {
+  target.has_fua = false;
+  target.restricts_mode_sense = true;
+  ScsiNode& writer = MountNode();
+  ASSERT_THAT(writer.initiator.Run(writer.PublishFile("tile")), Succeeds());
+  nodes.clear();
+  target.DiscardCache();
+  ScsiNode& reader = MountNode();
+  EXPECT_THAT(reader.initiator.Run(reader.VerifyFile("tile")), Succeeds());
+}
+
+}  // namespace
+}  // namespace diskbound::scsi

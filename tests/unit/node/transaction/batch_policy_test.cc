@@ -1,0 +1,124 @@
+// What group commit costs and saves, as seen by the callers of JournalWriter and by the device.
+#include <gtest/gtest.h>
+
+#include "node/transaction/journal_writer.h"
+#include "support/memory_device.h"
+#include "support/virtual_runtime.h"
+
+namespace diskbound {
+namespace {
+
+constexpr Duration kCommandLatency = std::chrono::milliseconds(1);
+
+class ConstantLatencyDevice : public MemoryDevice {
+ public:
+  explicit ConstantLatencyDevice(Runtime& runtime) : MemoryDevice(1 << 30), runtime_(runtime) {}
+
+  Task<IoStatus> Execute(Command command) override {
+    caw_count += command.kind == Command::Kind::kCompareAndWrite ? 1 : 0;
+    co_await runtime_.Sleep(kCommandLatency);
+    co_return Apply(command);
+  }
+
+  size_t caw_count = 0;
+
+ private:
+  Runtime& runtime_;
+};
+
+class BatchPolicyTest : public testing::Test {
+ protected:
+  // The times are in round trips.
+  struct TransactionPlan {
+    double start_time = 0;
+    double preparation_time = 0;
+    bool is_urgent = false;
+  };
+
+  BatchPolicyTest() {
+    device.sectors[address.sector] = journal.image;
+    // The volume measures the latency.
+    for (int count = 0; count < 200; ++count) {
+      CHECK(runtime.Run(volume.ReadBare<Journal>(address)).has_value());
+    }
+  }
+  ~BatchPolicyTest() override { runtime.DestroyTasks(); }
+
+  // Returns the number of round trips that each transaction spent in Commit.
+  std::vector<double> RunTransactions(const std::vector<TransactionPlan>& plans) {
+    std::vector<double> commit_times(plans.size(), INFINITY);
+    for (size_t index = 0; index < plans.size(); ++index) {
+      runtime.Spawn(RunTransaction(plans[index], commit_times[index]));
+    }
+    runtime.Run(runtime.Sleep(10'000 * kCommandLatency));
+    return commit_times;
+  }
+
+  Task<> RunTransaction(TransactionPlan plan, double& commit_time) {
+    co_await runtime.Sleep(std::chrono::duration_cast<Duration>(plan.start_time * kCommandLatency));
+    const JournalWriter::Ticket ticket = co_await writer.Begin(plan.is_urgent);
+    co_await runtime.Sleep(
+        std::chrono::duration_cast<Duration>(plan.preparation_time * kCommandLatency));
+    const Instant start = runtime.Now();
+    const Result<bool> is_committed = co_await writer.Commit(ticket, {}, /*is_visible=*/false);
+    EXPECT_TRUE(is_committed.value_or(false));
+    commit_time = 1.0 * (runtime.Now() - start) / kCommandLatency;
+  }
+
+  // Urgent transactions with gaps between them, as the kernel issues the changes of one directory,
+  // and another transaction that starts during each of them and becomes ready in the next gap.
+  static std::vector<TransactionPlan> PlanBusyDirectory(int change_count) {
+    std::vector<TransactionPlan> plans;
+    for (int index = 0; index < change_count; ++index) {
+      plans.push_back({.start_time = 3.0 * index, .preparation_time = 1, .is_urgent = true});
+      plans.push_back({.start_time = 3.0 * index + 1.5, .preparation_time = 1});
+    }
+    return plans;
+  }
+
+  VirtualRuntime runtime;
+  ConstantLatencyDevice device{runtime};
+  Superblock superblock{.journal_capacity = 64};
+  RecordAddress address = superblock.GetJournalAddress(Incarnation(1));
+  Volume volume{runtime, device, superblock};
+  BareRecord<Journal> journal{volume.EncodeBare(address, EncodeBody(Journal())), {}};
+  WriteChannel channel{volume};
+  RecordReader reader{volume};
+  JournalWriter writer{channel, reader, Incarnation(1), journal};
+};
+
+TEST_F(BatchPolicyTest, SerialTransactionsCommitInOneRoundTrip) {
+  EXPECT_EQ(RunTransactions({{0, 1}, {3, 1, true}, {6, 1}}), std::vector(3, 1.0));
+}
+
+TEST_F(BatchPolicyTest, BusyNodeCommitsAlmostSimultaneousTransactionsTogether) {
+  RunTransactions({{0, 1}, {0, 1.1}, {0, 100}, {0, 200}, {0, 300}, {0, 400}});
+  EXPECT_EQ(device.caw_count, 5);
+}
+
+TEST_F(BatchPolicyTest, UrgentTransactionDoesNotWaitForOrdinaryOnes) {
+  EXPECT_EQ(RunTransactions({{0, 1, true}, {0, 1.5}, {0, 100}, {0, 100}, {0, 100}})[0], 1);
+}
+
+TEST_F(BatchPolicyTest, OrdinaryCommitDoesNotOccupyTheJournalAheadOfAnUrgentOne) {
+  EXPECT_EQ(RunTransactions({{0, 1, true}, {0, 0.5}})[0], 1);
+  EXPECT_EQ(device.caw_count, 1);
+}
+
+TEST_F(BatchPolicyTest, StalledTransactionsDelayOthersOnlyBriefly) {
+  // A peer aborts a transaction that stays pending for 16 round trips.
+  EXPECT_LT(RunTransactions({{0, 1}, {0, 1000, true}, {0, 1000}})[0], 16);
+}
+
+TEST_F(BatchPolicyTest, BusyDirectoryNeedsAboutOneCommitPerChange) {
+  RunTransactions(PlanBusyDirectory(200));
+  EXPECT_LT(device.caw_count, 220);
+}
+
+TEST_F(BatchPolicyTest, DelaysEndWhenTheDirectoryBecomesIdle) {
+  RunTransactions(PlanBusyDirectory(200));
+  EXPECT_EQ(RunTransactions({{0, 1}})[0], 1);
+}
+
+}  // namespace
+}  // namespace diskbound

@@ -1,0 +1,114 @@
+// The operator's tools on a device with a medium error in one sector.
+#include "support/run_diskbound.h"
+#include "tools/admin/grow.h"
+#include "tools/admin/status.h"
+#include "tools/fsck/repair.h"
+#include "unit/tools/fsck/sample_volume.h"
+
+namespace diskbound {
+namespace {
+
+using testing::HasSubstr;
+
+class ToolMediumErrorTest : public testing::Test, public SampleVolume {
+ protected:
+  static constexpr SlotIndex kUnusedSlot{3};
+
+  // As on a disk, a plain write repairs the sector.
+  void MakeUnreadable(SectorNumber sector) {
+    device.intercept = [sector, is_repaired = false](const Command& command) mutable {
+      const bool is_affected =
+          command.sector <= sector && sector < command.sector + command.GetSize() / kSectorSize;
+      is_repaired = is_repaired || (is_affected && command.kind == Command::Kind::kWrite);
+      return is_affected && !is_repaired ? std::optional(IoStatus::kFailed) : std::nullopt;
+    };
+  }
+
+  Status Reformat(bool were_hosts_reset) {
+    FormatOptions options = kSmallFormat;
+    options.force = true;
+    options.were_hosts_reset = were_hosts_reset;
+    return runtime.Run(FormatVolume(runtime, device, options));
+  }
+
+  template <typename T>
+  static std::string GetErrorText(const Result<T>& result) {
+    return result ? "no error" : result.error().ToString();
+  }
+};
+
+TEST_F(ToolMediumErrorTest, StatusListsTheSlotAsDamagedAndShowsTheOthers) {
+  MakeUnreadable(Superblock::GetSlotAddress(kUnusedSlot).sector);
+  const VolumeStatus status = runtime.Run(StatusMonitor(volume).Observe()).value();
+  EXPECT_THAT(status.damaged_slots, testing::ElementsAre(kUnusedSlot));
+  EXPECT_NE(status.FindNode(live), nullptr);
+}
+
+TEST_F(ToolMediumErrorTest, MkfsStillDetectsARunningNode) {
+  MakeUnreadable(Superblock::GetSlotAddress(kUnusedSlot).sector);
+  StartHeartbeats(kLiveSlot);
+  EXPECT_THAT(GetErrorText(Reformat(true)), HasSubstr("is heartbeating"));
+}
+
+TEST_F(ToolMediumErrorTest, MkfsTreatsTheSlotAsAnUnfencedNode) {
+  MakeUnreadable(Superblock::GetSlotAddress(kUnusedSlot).sector);
+  EXPECT_THAT(GetErrorText(Reformat(false)), HasSubstr("any node in damaged slot 3"));
+  EXPECT_THAT(Reformat(true), Succeeds());
+}
+
+TEST_F(ToolMediumErrorTest, MkfsWritesNothingIfItCannotCloseAJournal) {
+  const SectorNumber sector = superblock.GetJournalAddress(live).sector;
+  MakeUnreadable(sector);
+  const auto sectors = device.sectors;
+  EXPECT_THAT(GetErrorText(Reformat(true)), HasSubstr(fmt::format("read sector {}:", sector)));
+  EXPECT_TRUE(device.sectors == sectors);
+}
+
+TEST_F(ToolMediumErrorTest, MkfsTellsABlankDeviceFromAnUnreadableOne) {
+  device.sectors.clear();
+  device.intercept = [](const Command& command) {
+    return command.kind == Command::Kind::kRead ? std::optional(IoStatus::kFailed) : std::nullopt;
+  };
+  EXPECT_TRUE(HasErrorCode(runtime.Run(FormatVolume(runtime, device, kSmallFormat)), EIO));
+  MakeUnreadable(SectorNumber(77));
+  EXPECT_THAT(runtime.Run(FormatVolume(runtime, device, kSmallFormat)), Succeeds());
+}
+
+TEST_F(ToolMediumErrorTest, CheckGivesAVerdictAndRepairNamesTheSector) {
+  for (const SectorNumber sector :
+       {kSuperblockSector, kSuperblockCopySector, Superblock::GetVolumeAddress().sector,
+        Superblock::GetSlotAddress(kUnusedSlot).sector, superblock.GetRegionAddress(2).sector,
+        superblock.GetJournalAddress(live).sector}) {
+    MakeUnreadable(sector);
+    const Result<CheckReport> report = runtime.Run(CheckVolume(runtime, device));
+    ASSERT_THAT(report, Succeeds());
+    EXPECT_THAT(FormatProblems(*report), HasSubstr(fmt::format("sector {} is damaged", sector)));
+    EXPECT_THAT(GetErrorText(runtime.Run(RepairVolume(runtime, device, {}, true))),
+                HasSubstr(fmt::format("cannot read sector {}.", sector)));
+  }
+}
+
+TEST_F(ToolMediumErrorTest, RepairIgnoresSectorsThatTheVolumeDoesNotNeed) {
+  for (const SectorNumber sector :
+       {SectorNumber{5}, superblock.GetJournalTableSector(), volume.GetEndCopySector()}) {
+    MakeUnreadable(sector);
+    FlipBit(kSuperblockCopySector);
+    EXPECT_THAT(runtime.Run(RepairVolume(runtime, device, {}, false)), Succeeds());
+    EXPECT_EQ(FormatProblems(Check()), "");
+  }
+}
+
+TEST_F(ToolMediumErrorTest, GrowFailsOnlyForARecordThatItMustCreateAndNamesIt) {
+  device.Resize(128 << 20);
+  const SectorNumber sector = superblock.GetRegionAddress(6).sector;
+  MakeUnreadable(sector);
+  EXPECT_THAT(GetErrorText(runtime.Run(GrowVolume(volume))),
+              HasSubstr(fmt::format("read sector {}:", sector)));
+  MakeUnreadable(volume.GetEndCopySector());
+  EXPECT_THAT(runtime.Run(GrowVolume(volume, 100 << 20)), Succeeds());
+  MakeUnreadable(Superblock::GetSlotAddress(kUnusedSlot).sector);
+  EXPECT_THAT(runtime.Run(GrowVolume(volume)), Succeeds());
+}
+
+}  // namespace
+}  // namespace diskbound

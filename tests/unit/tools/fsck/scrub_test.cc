@@ -1,0 +1,160 @@
+#include "tools/fsck/scrub.h"
+
+#include "unit/tools/fsck/damage_cases.h"
+
+namespace diskbound {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+class ScrubTest : public testing::Test, public SampleVolume {
+ protected:
+  std::vector<std::string> FindDamagedPaths() {
+    report = runtime.Run(ScrubVolume(volume)).value();
+    std::vector<std::string> paths;
+    paths.reserve(report.problems.size());
+    for (const Problem& problem : report.problems) {
+      paths.push_back(problem.path);
+    }
+    return paths;
+  }
+
+  // Acts as a node that changes the volume just before the first read of `sector`.
+  void ChangeBeforeRead(SectorNumber sector, std::function<void()> change) {
+    device.intercept = [=, this](const Command& command) {
+      if (command.sector == sector && !std::exchange(has_changed, true)) {
+        change();
+      }
+      return std::nullopt;
+    };
+  }
+
+  ScrubReport report;
+  bool has_changed = false;
+  SectorNumber data_sector = GetFirstSector(GetInode(file).extents[1].block);
+};
+
+TEST_F(ScrubTest, ReadsAllReachableDataAndNeverWrites) {
+  const auto sectors = device.sectors;
+  EXPECT_THAT(FindDamagedPaths(), IsEmpty());
+  EXPECT_EQ(report.inode_count, kTileCount + 8);
+  // The tiles, the file, the scene with its 10 nodes, and twice the linked file with its
+  // attributes.
+  EXPECT_EQ(report.read_bytes, (2 * kTileCount + 6 + 70 + 2 * 3) * kBlockSize);
+  EXPECT_TRUE(sectors == device.sectors);
+}
+
+TEST_F(ScrubTest, NamesDamagedFiles) {
+  FlipBit(data_sector);
+  FlipBit(GetFirstSector(GetInode(scene).extents[1].block));
+  FlipBit(GetFirstSector(GetInode(linked).extended_attributes.block));
+  FlipBit(FindLeaf(tiles, "0.png").sector);
+  FlipBit(AddFile(outer, "inode").GetAddress().sector);
+  FlipBit(AddDirectory(outer, "bucket").GetAddress(kRootBucketIndex).sector);
+  EXPECT_THAT(FindDamagedPaths(),
+              UnorderedElementsAre("/outer/inner/file", "/scene", "/linked", "/outer/inner/link",
+                                   "/tiles", "/outer/inode", "/outer/bucket"));
+}
+
+TEST_F(ScrubTest, IgnoresBlocksThatWereFreedAndReused) {
+  ChangeBeforeRead(data_sector, [&] {
+    EditInode(file, [&](Inode& inode) { inode.extents[1] = AddData(2, 2); });
+    FlipBit(data_sector);
+  });
+  EXPECT_THAT(FindDamagedPaths(), IsEmpty());
+  EXPECT_TRUE(has_changed);
+  EXPECT_THAT(report.unverified_paths, IsEmpty());
+}
+
+TEST_F(ScrubTest, NoticesCommitOfIntentThatWasPending) {
+  Inode changed = GetInode(file);
+  changed.extents[1] = AddData(2, 2);
+  PutIntent(file.GetAddress(), {live, 1}, EncodeBody(changed));
+  ChangeBeforeRead(data_sector, [&] {
+    Put(superblock.GetJournalAddress(live), Journal{.last_sequence = 1});
+    FlipBit(data_sector);
+  });
+  EXPECT_THAT(FindDamagedPaths(), IsEmpty());
+  EXPECT_TRUE(has_changed);
+}
+
+TEST_F(ScrubTest, IsNotMisledByForgottenAbort) {
+  const RecordAddress bucket = inner.GetAddress(kRootBucketIndex);
+  const auto original = Get<LeafBucket>(bucket);
+  PutIntent(bucket, {live, 1}, EncodeBody(LeafBucket()));
+  FlipBit(data_sector);
+  ChangeBeforeRead(superblock.GetJournalAddress(live).sector, [&] {
+    Put(bucket, original);
+    Put(superblock.GetJournalAddress(live), Journal{.last_sequence = 1, .forgotten_sequence = 1});
+  });
+  EXPECT_THAT(FindDamagedPaths(), ElementsAre("/outer/inner/file"));
+}
+
+TEST_F(ScrubTest, IgnoresFileThatWasDeleted) {
+  ChangeBeforeRead(file.GetAddress().sector, [&] {
+    RemoveEntry(inner, "file");
+    Put(file.GetAddress(), Tombstone());
+  });
+  EXPECT_THAT(FindDamagedPaths(), IsEmpty());
+  EXPECT_TRUE(has_changed);
+}
+
+TEST_F(ScrubTest, FollowsBucketsThatMerged) {
+  const InodeId tile = ListDirectory(tiles).at("0.png");
+  FlipBit(GetFirstSector(GetInode(tile).extents[0].block));
+  ChangeBeforeRead(GetTileBucket(0).sector, [&] {
+    for (size_t index = 0; index < kSectorsPerBlock; ++index) {
+      Put(GetTileBucket(index), Tombstone());
+    }
+    Put(tiles.GetAddress(kRootBucketIndex), LeafBucket{{{"0.png", tile, DT_REG}}});
+  });
+  EXPECT_THAT(FindDamagedPaths(), ElementsAre("/tiles/0.png"));
+}
+
+TEST_F(ScrubTest, ConfirmsDamageInFileThatChangesElsewhere) {
+  FlipBit(data_sector);
+  const SectorNumber other_sector = GetFirstSector(GetInode(file).extents[0].block);
+  SectorNumber trigger_sector = other_sector;
+  device.intercept = [&](const Command& command) {
+    if (command.sector == trigger_sector) {
+      EditInode(file, [](Inode& inode) { ++inode.change_time; });
+    }
+    return std::nullopt;
+  };
+  EXPECT_THAT(FindDamagedPaths(), ElementsAre("/outer/inner/file"));
+
+  trigger_sector = data_sector;
+  EXPECT_THAT(FindDamagedPaths(), IsEmpty());
+  EXPECT_THAT(report.unverified_paths, ElementsAre("/outer/inner/file"));
+}
+
+TEST_F(ScrubTest, ReportsDamageThatHidesAFileFromNodes) {
+  EditInode(scene, [](Inode& inode) { inode.link_count = 0; });
+  EXPECT_THAT(FindDamagedPaths(), ElementsAre("/scene"));
+
+  EditInode(scene, [](Inode& inode) { inode.link_count = 1; });
+  PutIntent(file.GetAddress(), {live, 1}, EncodeBody(GetInode(file)));
+  FlipBit(superblock.GetJournalAddress(live).sector);
+  ASSERT_THAT(FindDamagedPaths(), ElementsAre("/"));
+  EXPECT_EQ(report.problems[0].type, ProblemType::kMissingJournal);
+}
+
+TEST_F(ScrubTest, KeepsToBandwidth) {
+  constexpr uint64_t kBandwidth = 4096;
+  report = runtime.Run(ScrubVolume(volume, {.bandwidth = kBandwidth})).value();
+  EXPECT_EQ(runtime.Now(), std::chrono::seconds(report.read_bytes / kBandwidth));
+}
+
+TEST(ScrubDamageTest, EndsOnEveryKindOfDamage) {
+  for (const DamageCase& damage : GetDamageCases()) {
+    SampleVolume volume;
+    damage.inject(volume);
+    const ScrubReport report = volume.runtime.Run(ScrubVolume(volume.volume)).value();
+    EXPECT_GE(report.problem_count, damage.lost_file_count) << damage.name;
+  }
+}
+
+}  // namespace
+}  // namespace diskbound

@@ -22,7 +22,7 @@ struct Options {
 Task<Status> RequireEmptyVolume(const AdminVolume& volume) {
   CO_ASSIGN_OR_RETURN(const Bytes table, co_await volume.ReadSlotTable());
   for (const std::optional<Slot>& slot : volume.DecodeSlotTable(table)) {
-    if (!slot || slot->state != SlotState::kFree || slot->settled_usage.block_count != 0) {
+    if (!slot || slot->state != SlotState::kFree || slot->closed_journal_usage.block_count != 0) {
       co_return MakeError(EBUSY, "the volume is mounted or has been written to");
     }
   }
@@ -78,7 +78,7 @@ Task<Status> OccupyVolume(const AdminVolume& volume, const Options& options) {
         co_return Status();
       }));
   co_return co_await volume.Update<Slot>(Superblock::GetSlotAddress(SlotIndex(0)), [&](Slot& slot) {
-    slot.settled_usage.block_count = occupied_count;
+    slot.closed_journal_usage.block_count = occupied_count;
     return true;
   });
 }

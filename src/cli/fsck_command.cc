@@ -43,7 +43,7 @@ nlohmann::ordered_json ConvertToJson(const CheckReport& report) {
           {"capacity_block_count", report.capacity_block_count},
           {"used_block_count", report.used_block_count},
           {"free_block_count", report.free_block_count},
-          {"window_block_count", report.window_block_count},
+          {"window_block_count", report.pool_block_count},
           {"quarantined_block_count", report.quarantined_block_count},
           {"orphan_block_count", report.orphan_block_count},
           {"used_inode_count", report.used_inode_count},
@@ -63,7 +63,7 @@ void PrintReport(const CheckReport& report) {
   fmt::print(
       std::cout, "{}: {} used, {} free, {} in windows, {} in quarantine, {} awaiting reclamation\n",
       format_blocks(report.capacity_block_count), format_blocks(report.used_block_count),
-      format_blocks(report.free_block_count), format_blocks(report.window_block_count),
+      format_blocks(report.free_block_count), format_blocks(report.pool_block_count),
       format_blocks(report.quarantined_block_count), format_blocks(report.orphan_block_count));
   for (const auto& [incarnation, runs] : report.quarantined_runs) {
     fmt::print(std::cout, "incarnation {} has {} in quarantine\n", incarnation,

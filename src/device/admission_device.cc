@@ -13,7 +13,7 @@ constexpr size_t kMinCost = CongestionWindow::kMinSize / 8;
 // A larger command is a bulk command, and always goes out in parts.
 constexpr size_t kMaxPartSize = 256 << 10;
 constexpr size_t kMinPartsPerWindow = 4;
-constexpr Duration kSilenceTimeout = 15s;
+constexpr Duration kResponseTimeout = 15s;
 
 constexpr size_t kInitialMetadataWindowSize = 1 << 20;
 constexpr Duration kMetadataDelayThreshold = 10ms;
@@ -91,7 +91,7 @@ Task<IoStatus> AdmissionDevice::ExecutePart(CommandClass& command_class, Command
   AdmitWaiters(command_class);
   while (!ticket.is_admitted) {
     const uint64_t answer_count = command_class.answer_count;
-    co_await ticket.admission.WaitFor(kSilenceTimeout);
+    co_await ticket.admission.WaitFor(kResponseTimeout);
     if (!ticket.is_admitted && command_class.answer_count == answer_count) {
       co_return IoStatus::kUnknown;
     }

@@ -38,7 +38,7 @@ struct Claim {
 
 // Changed by a bare compare-and-write. Its claims expire unless the owner keeps rewriting it.
 struct ClaimList {
-  static constexpr RecordType kType = RecordType{64};
+  static constexpr RecordType kType = RecordType::kClaimList;
   static constexpr size_t kCapacity = 35;
   void Visit(auto& archive) { archive(latency_microseconds, claims); }
 

@@ -40,7 +40,7 @@ struct InodeBlock {
   BlockNumber block;
 };
 
-// Net change in what inodes own, orphans included and windows not. The sum over all incarnations is
+// Net change in what inodes own, orphans included and pools not. The sum over all incarnations is
 // what the volume holds, apart from the root directory's inode block.
 struct Usage {
   bool operator==(const Usage&) const = default;
@@ -65,8 +65,8 @@ struct Journal {
   static constexpr size_t kMaxConsumedRunCount = 24;
   static constexpr size_t kMaxOrphanCount = 22;
   void Visit(auto& archive) {
-    archive(is_closed, last_sequence, abort_horizon, forgotten_sequence, usage, uncommitted_offsets,
-            consumed_runs, orphans);
+    archive(is_closed, last_sequence, abort_horizon, max_pruned_sequence, usage,
+            uncommitted_offsets, consumed_runs, orphans);
   }
 
   [[nodiscard]] Outcome GetOutcome(uint64_t sequence) const {
@@ -87,13 +87,13 @@ struct Journal {
   // The owner stops listing an aborted transaction once none of its intents exists or can still
   // land. This is the highest such sequence number. Up to it, kCommitted holds
   // only for an intent that was read after the journal.
-  uint64_t forgotten_sequence = 0;
+  uint64_t max_pruned_sequence = 0;
   Usage usage;
   // last_sequence minus the sequence number of each transaction that is running or aborted.
   std::vector<uint32_t> uncommitted_offsets;
 
-  // The ledger: changes of ownership that the slot's area does not show yet.
-  // Blocks that a window record lists although they have been published.
+  // The allocation log: changes of ownership that the slot's area does not show yet.
+  // Blocks that a pool record lists although they have been published.
   std::vector<BlockRun> consumed_runs;
   // Inodes without links that are in no orphan queue.
   std::vector<InodeBlock> orphans;
@@ -134,9 +134,9 @@ struct NodeStatistics {
 enum class SlotState : uint8_t {
   kFree,
   kLive,
-  // Taken over. The journal may still be open and the ledger unsettled.
+  // Taken over. The journal may still be open and the allocation log unsettled.
   kRecovering,
-  // The journal is closed and its orphans adopted, but the window could still receive writes.
+  // The journal is closed and its orphans adopted, but the pool could still receive writes.
   kQuarantined,
 };
 
@@ -145,8 +145,8 @@ struct Slot {
   static constexpr size_t kMaxNodeNameSize = 64;
   static constexpr size_t kMaxOpenInodeCount = 28;
   void Visit(auto& archive) {
-    archive(state, incarnation, recoverer, reservation_key, process, settled_usage, usage,
-            window_block_count, orphan_count, needs_space, heartbeat_count, open_list_version,
+    archive(state, incarnation, recoverer, reservation_key, process, closed_journal_usage, usage,
+            pool_block_count, orphan_count, needs_space, heartbeat_count, open_list_version,
             statistics, node_name, open_inodes, TrailingFlag{is_drained});
   }
 
@@ -161,13 +161,13 @@ struct Slot {
   ProcessIdentity process;
   // The sum of Journal::usage over this slot's incarnations. It includes the most recent one only
   // in the states kFree and kQuarantined.
-  Usage settled_usage;
+  Usage closed_journal_usage;
   // Journal::usage at the last heartbeat in the states kLive and kRecovering, otherwise zero.
   Usage usage;
-  // Hints: the size of the window or quarantine, and the number of orphans awaiting reclamation.
-  uint32_t window_block_count = 0;
+  // Hints: the size of the pool or quarantine, and the number of orphans awaiting reclamation.
+  uint32_t pool_block_count = 0;
   uint32_t orphan_count = 0;
-  // Asks peers to return idle windows and to heartbeat faster.
+  // Asks peers to return idle pools and to heartbeat faster.
   bool needs_space = false;
   uint64_t heartbeat_count = 0;
   // 0 if `open_inodes` lists the open files; otherwise the slot's OpenList records do.

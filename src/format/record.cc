@@ -74,7 +74,7 @@ Sector EncodeRecord(const RecordImage& image, uint64_t volume_key, SectorNumber 
   return bytes;
 }
 
-Sector EncodeBareRecord(RecordAddress address, Bytes body, uint64_t volume_key, uint64_t nonce) {
+Sector EncodePlainRecord(RecordAddress address, Bytes body, uint64_t volume_key, uint64_t nonce) {
   return EncodeRecord({.allocation_id = address.allocation_id,
                        .stamp = {.sequence = nonce},
                        .body = std::move(body)},

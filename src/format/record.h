@@ -47,7 +47,7 @@ enum class RecordType : uint8_t {
   kFlushRequests,
   kAdoptionMarker,
   kOpenList,
-  kWindow,
+  kPool,
   kOrphanQueue,
   kRegion,
   kGroup,
@@ -57,6 +57,7 @@ enum class RecordType : uint8_t {
   kInteriorBucket,
   kSlotBackup,
   kPinList,
+  kClaimList = 64,
 };
 
 // Where a record is, and which use of that sector is meant.
@@ -110,7 +111,7 @@ bool FitsInRecord(const Bytes& body, const Bytes& previous_body);
 Sector EncodeRecord(const RecordImage& image, uint64_t volume_key, SectorNumber sector);
 
 // Returns an image that is not an intent. `nonce` must be random, so that the image never repeats.
-Sector EncodeBareRecord(RecordAddress address, Bytes body, uint64_t volume_key, uint64_t nonce);
+Sector EncodePlainRecord(RecordAddress address, Bytes body, uint64_t volume_key, uint64_t nonce);
 
 // Returns nothing unless `bytes` is a record of this volume that was written for `sector`.
 std::optional<RecordImage> DecodeRecord(const Sector& bytes, uint64_t volume_key,

@@ -26,14 +26,14 @@ struct Group {
   static constexpr RecordType kType = RecordType::kGroup;
   void Visit(auto& archive) { archive(allocated); }
 
-  // Blocks that belong to a window, an inode or the group records.
+  // Blocks that belong to a pool, an inode or the group records.
   BlockMask allocated;
 };
 
 // Blocks of one group that only `owner` may write and publish, less the runs in its journal's
 // `consumed_runs`. A record without blocks is unused.
-struct Window {
-  static constexpr RecordType kType = RecordType::kWindow;
+struct PoolRecord {
+  static constexpr RecordType kType = RecordType::kPool;
   void Visit(auto& archive) { archive(owner, Uint48{group}, blocks); }
 
   Incarnation owner;

@@ -25,7 +25,7 @@ bool HasValidGeometry(const Superblock& superblock) {
   return superblock.lease_period >= std::chrono::milliseconds(100) &&
          superblock.lease_period <= std::chrono::hours(1) &&
          IsInRange(superblock.slot_count, 1, kMaxArraySize) &&
-         IsInRange(superblock.window_record_count, 2, kMaxArraySize) &&
+         IsInRange(superblock.pool_record_count, 2, kMaxArraySize) &&
          IsInRange(superblock.orphan_record_count, 2, kMaxArraySize) &&
          IsInRange(superblock.open_record_count, 1, kMaxArraySize) &&
          IsInRange(superblock.groups_per_region, 1, kMaxArraySize) &&

@@ -25,7 +25,7 @@ using SlotIndex = TypedIndex<struct SlotTag, uint32_t>;
 struct Superblock {
   void Visit(auto& archive) {
     archive(incompatible_features, compatible_features, uuid, volume_key, root_allocation_id,
-            lease_period, slot_count, window_record_count, orphan_record_count, open_record_count,
+            lease_period, slot_count, pool_record_count, orphan_record_count, open_record_count,
             groups_per_region, region_capacity, journal_capacity, extent_node_capacity);
   }
 
@@ -39,7 +39,7 @@ struct Superblock {
   Duration lease_period = std::chrono::seconds(20);
   uint32_t slot_count = 256;
   // Sizes of the arrays in each slot's area.
-  uint32_t window_record_count = 64;
+  uint32_t pool_record_count = 64;
   uint32_t orphan_record_count = 512;
   uint32_t open_record_count = 64;
   uint32_t groups_per_region = 512;
@@ -62,11 +62,11 @@ struct Superblock {
   [[nodiscard]] RecordAddress GetAdoptionMarkerAddress(SlotIndex slot) const {
     return {GetSlotAreaSector(slot) + 1};
   }
-  [[nodiscard]] RecordAddress GetWindowAddress(SlotIndex slot, uint32_t index) const {
+  [[nodiscard]] RecordAddress GetPoolAddress(SlotIndex slot, uint32_t index) const {
     return {GetSlotAreaSector(slot) + kSlotAreaHeaderSize + index};
   }
   [[nodiscard]] RecordAddress GetOrphanQueueAddress(SlotIndex slot, uint32_t index) const {
-    return GetWindowAddress(slot, window_record_count + index);
+    return GetPoolAddress(slot, pool_record_count + index);
   }
   [[nodiscard]] RecordAddress GetOpenListAddress(SlotIndex slot, uint32_t index) const {
     return GetOrphanQueueAddress(slot, orphan_record_count + index);
@@ -125,8 +125,8 @@ struct Superblock {
 
   [[nodiscard]] SectorNumber GetSlotAreaSector(SlotIndex slot) const {
     return kSlotTableSector + slot_count +
-           slot.GetValue() * (kSlotAreaHeaderSize + window_record_count + orphan_record_count +
-                              open_record_count);
+           slot.GetValue() *
+               (kSlotAreaHeaderSize + pool_record_count + orphan_record_count + open_record_count);
   }
 };
 

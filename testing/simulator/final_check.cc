@@ -172,19 +172,19 @@ class FinalCheck {
     return {};
   }
 
-  Status CheckVolumeIsEmpty(const CheckReport& report, bool allows_windows) {
+  Status CheckVolumeIsEmpty(const CheckReport& report, bool allows_pools) {
     if (report.used_inode_count + report.used_block_count + report.orphan_block_count == 0 &&
-        (allows_windows || report.window_block_count == 0) &&
-        (!CanEndQuarantine() || (allows_windows && HadDamagedSlot()) ||
+        (allows_pools || report.pool_block_count == 0) &&
+        (!CanEndQuarantine() || (allows_pools && HadDamagedSlot()) ||
          report.quarantined_block_count == 0)) {
       return {};
     }
     return MakeError(EPROTO,
                      "space did not come back {} unmounting: {} inodes, {} used blocks, {} orphans "
                      "with {} blocks, {} blocks in windows, {} in quarantine",
-                     allows_windows ? "before" : "after", report.used_inode_count,
+                     allows_pools ? "before" : "after", report.used_inode_count,
                      report.used_block_count, report.orphan_inode_count, report.orphan_block_count,
-                     report.window_block_count, report.quarantined_block_count);
+                     report.pool_block_count, report.quarantined_block_count);
   }
 
   Status CheckSpaceStatistics(const CheckReport& report) {

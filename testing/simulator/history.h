@@ -162,7 +162,7 @@ enum class SectorUse : uint8_t {
   // The inode, the state record or a bucket of a directory.
   kDirectory,
   kFileInode,
-  // Bitmaps, windows, orphan queues and new blocks.
+  // Bitmaps, pools, orphan queues and new blocks.
   kAllocation,
   // File data, extent tree nodes, extended attributes and lock lists.
   kContents,

@@ -50,7 +50,7 @@ bool MayCauseError(const History::Refusal& refusal, int error) {
   if (error == EIO) {
     return refusal.error == EIO;
   }
-  // Free blocks are unavailable while no transaction can move them into the window.
+  // Free blocks are unavailable while no transaction can move them into the pool.
   return refusal.error == ENOSPC || refusal.use == SectorUse::kAllocation ||
          refusal.use == SectorUse::kJournal;
 }

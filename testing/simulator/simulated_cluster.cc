@@ -279,12 +279,12 @@ uint64_t SimulatedCluster::CountReleasedQuarantine(const CheckReport& report) co
   uint64_t block_count = 0;
   for (const SlotIndex index : superblock_.GetSlotIndexes()) {
     const Slot slot = view_.ReadRecord<Slot>(Superblock::GetSlotAddress(index)).value_or(Slot());
-    block_count += slot.state == SlotState::kQuarantined ? slot.window_block_count : 0;
+    block_count += slot.state == SlotState::kQuarantined ? slot.pool_block_count : 0;
   }
   return block_count - std::min(block_count, report.quarantined_block_count);
 }
 
-// Windows and orphans count as used, because their blocks may be promised to other operations.
+// Pools and orphans count as used, because their blocks may be promised to other operations.
 bool SimulatedCluster::IsVolumeFull(const Operation& operation) {
   if (!full_volume_time_ || *full_volume_time_ < operation.invocation_time - GetLeasePeriod()) {
     const Result<CheckReport> report = CheckVolumeCopy();

@@ -17,7 +17,7 @@ struct SimulatedClusterOptions {
   LunOptions lun;
   // The LUN is sized for `group_count`, and starts with garbage.
   FormatOptions format = {.slot_count = 8,
-                          .window_record_count = 4,
+                          .pool_record_count = 4,
                           .orphan_record_count = 4,
                           .open_record_count = 2,
                           .extent_node_capacity = 4,

@@ -39,7 +39,7 @@ SimulatedClusterOptions GenerateOptions(Random& random, bool is_nearly_full) {
   // Without a drain, each failed incarnation keeps its slot.
   format.slot_count = lun.supports_drain ? options.node_count + random.ChooseValue({0, 1, 4})
                                          : 10 * options.node_count + 20;
-  format.window_record_count = random.ChooseValue({2, 3, 8});
+  format.pool_record_count = random.ChooseValue({2, 3, 8});
   format.orphan_record_count = random.ChooseValue({2, 2, 8});
   format.open_record_count = random.ChooseValue({2, 4});
   format.extent_node_capacity = random.ChooseValue<uint32_t>({4, 4, 5, kMaxExtentNodeCapacity});

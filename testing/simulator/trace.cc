@@ -13,7 +13,7 @@ std::string FormatBody(const Bytes& body) {
   if (const auto journal = DecodeBody<Journal>(body)) {
     return fmt::format("journal closed={} last={} horizon={} forgotten={} uncommitted_offsets={}",
                        journal->is_closed, journal->last_sequence, journal->abort_horizon,
-                       journal->forgotten_sequence, journal->uncommitted_offsets);
+                       journal->max_pruned_sequence, journal->uncommitted_offsets);
   }
   if (const auto slot = DecodeBody<Slot>(body)) {
     return fmt::format("slot state={} incarnation={} recoverer={} heartbeat={} needs_space={}",
@@ -24,9 +24,9 @@ std::string FormatBody(const Bytes& body) {
     return fmt::format("inode links={} size={} writer={} epoch={}", inode->link_count, inode->size,
                        inode->writer, inode->lock_epoch);
   }
-  if (const auto window = DecodeBody<Window>(body)) {
-    return fmt::format("window owner={} group={} blocks={}", window->owner, window->group,
-                       window->blocks.count());
+  if (const auto pool = DecodeBody<PoolRecord>(body)) {
+    return fmt::format("window owner={} group={} blocks={}", pool->owner, pool->group,
+                       pool->blocks.count());
   }
   return fmt::format("type={} size={}", body.empty() ? 0 : body.front(), body.size());
 }

@@ -69,8 +69,8 @@ std::optional<Bytes> VolumeView::FindExtendedAttribute(const Inode& inode,
   return Bytes(found->value.begin(), found->value.end());
 }
 
-bool VolumeView::IsInWindow(BlockNumber first_block, BlockNumber last_block, SlotIndex slot,
-                            Incarnation owner) const {
+bool VolumeView::IsInPool(BlockNumber first_block, BlockNumber last_block, SlotIndex slot,
+                          Incarnation owner) const {
   const auto journal = ReadRecord<Journal>(superblock_.GetJournalAddress(owner));
   if (!journal || std::ranges::any_of(journal->consumed_runs, [&](const BlockRun& run) {
         return run.block <= last_block && first_block < run.GetEnd();
@@ -78,14 +78,14 @@ bool VolumeView::IsInWindow(BlockNumber first_block, BlockNumber last_block, Slo
     return false;
   }
   uint64_t owned_count = 0;
-  for (uint32_t index = 0; index < superblock_.window_record_count; ++index) {
-    const auto window = ReadRecord<Window>(superblock_.GetWindowAddress(slot, index));
-    if (!window || window->owner != owner) {
+  for (uint32_t index = 0; index < superblock_.pool_record_count; ++index) {
+    const auto pool = ReadRecord<PoolRecord>(superblock_.GetPoolAddress(slot, index));
+    if (!pool || pool->owner != owner) {
       continue;
     }
     for (BlockNumber block = first_block; block <= last_block; ++block) {
-      const uint64_t offset = block - superblock_.GetFirstBlock(window->group);
-      owned_count += offset < kBlocksPerGroup && window->blocks[offset] ? 1 : 0;
+      const uint64_t offset = block - superblock_.GetFirstBlock(pool->group);
+      owned_count += offset < kBlocksPerGroup && pool->blocks[offset] ? 1 : 0;
     }
   }
   return owned_count == last_block - first_block + 1;

@@ -38,9 +38,9 @@ class VolumeView {
   [[nodiscard]] InodeId FindEntry(const EntryName& entry) const;
   [[nodiscard]] std::optional<Bytes> FindExtendedAttribute(const Inode& inode,
                                                            const std::string& name) const;
-  // Whether the blocks are unconsumed blocks in the window of `owner`, which has `slot`.
-  [[nodiscard]] bool IsInWindow(BlockNumber first_block, BlockNumber last_block, SlotIndex slot,
-                                Incarnation owner) const;
+  // Whether the blocks are unconsumed blocks in the pool of `owner`, which has `slot`.
+  [[nodiscard]] bool IsInPool(BlockNumber first_block, BlockNumber last_block, SlotIndex slot,
+                              Incarnation owner) const;
 
  private:
   const SectorStore& store_;

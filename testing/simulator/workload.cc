@@ -256,7 +256,8 @@ Task<> Workload::FillLockList(Client& client) {
   }
 }
 
-// So many concurrent changes from one node that its journal, ledger and orphan queue fill up.
+// So many concurrent changes from one node that its journal, allocation log and orphan queue fill
+// up.
 Task<> Workload::ChurnFiles(Client& client) {
   const InodeId directory = generator_.ChooseDirectory();
   const size_t churn_index = churn_count_++;

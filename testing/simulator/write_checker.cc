@@ -58,8 +58,8 @@ Status WriteChecker::CheckPlainWrite(const LunCommand& command, SectorNumber sec
   if (incarnations != incarnations_by_process_.end()) {
     const BlockNumber last_block = GetContainingBlock(sector + size / kSectorSize - 1);
     for (const Incarnation incarnation : incarnations->second) {
-      if (view_.IsInWindow(GetContainingBlock(sector), last_block, claims_.at(incarnation).slot,
-                           incarnation)) {
+      if (view_.IsInPool(GetContainingBlock(sector), last_block, claims_.at(incarnation).slot,
+                         incarnation)) {
         if (view_.ReadRecord<Journal>(superblock_.GetJournalAddress(incarnation))->is_closed) {
           CountBranch("check.write_into_quarantine");
         }

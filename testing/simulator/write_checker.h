@@ -10,7 +10,7 @@
 namespace diskbound {
 
 // The rules hold for live and for taken-over nodes alike:
-// - A plain write changes only unconsumed blocks in the window or quarantine of its process.
+// - A plain write changes only unconsumed blocks in the pool or quarantine of its process.
 // - A compare-and-write changes a committed value only in a journal, a slot, the volume record or a
 //   hint. Elsewhere it stores an uncommitted intent or the same value.
 // - A closed journal never changes, and neither does the outcome of an intent that is on the LUN.

@@ -24,7 +24,7 @@ Superblock FormatStore(World& world, SectorStore& store) {
   ImmediateDevice device(store);
   CHECK(world.Run(process, FormatVolume(process, device,
                                         {.slot_count = kSlotCount,
-                                         .window_record_count = 4,
+                                         .pool_record_count = 4,
                                          .orphan_record_count = 2,
                                          .open_record_count = 2,
                                          .extent_node_capacity = 4,
@@ -114,7 +114,7 @@ class Generator {
     node.Run(node.filesystem.Sync(file.handle));
   }
 
-  // The ledger's orphan makes the recovery set the adoption marker.
+  // The allocation log's orphan makes the recovery set the adoption marker.
   void CrashIntoQuarantine(TestNode& node) {
     CreateFile(node, {root_, "quarantined"}, "synced before the takeover");
     DeleteFile(node, {root_, "adopted"}, CreateFile(node, {root_, "adopted"}, "adopted"));

@@ -131,8 +131,8 @@ TEST_F(Version1Test, EncodesEveryRecordToTheSameBytes) {
   for (SectorNumber sector(0); sector < SectorNumber(store.GetSectorCount()); ++sector) {
     if (std::optional<RecordImage> record = view.ReadImage(sector)) {
       record->body = ReencodeAs<Tombstone, VolumeRecord, Slot, Journal, FlushRequests,
-                                AdoptionMarker, OpenList, Window, OrphanQueue, Region, Group, Inode,
-                                DirectoryState, LeafBucket, InteriorBucket>(record->body);
+                                AdoptionMarker, OpenList, PoolRecord, OrphanQueue, Region, Group,
+                                Inode, DirectoryState, LeafBucket, InteriorBucket>(record->body);
       EXPECT_EQ(EncodeRecord(*record, superblock.volume_key, sector), store.ReadSector(sector))
           << "sector " << sector;
     }
@@ -198,7 +198,7 @@ TEST_F(Version1Test, PassesTheCheck) {
   EXPECT_EQ(report.directory_count, 4);
   EXPECT_EQ(report.used_inode_count, 17 + kTileCount + kSeparatorCount);
   EXPECT_GT(report.orphan_inode_count, 0);
-  EXPECT_GT(report.window_block_count, 0);
+  EXPECT_GT(report.pool_block_count, 0);
   EXPECT_GT(report.quarantined_block_count, 0);
 }
 
@@ -313,7 +313,7 @@ TEST_F(MountedVersion1Test, RecoversAndKeepsTheContents) {
   node.Run(filesystem.Unmount());
   const CheckReport report = CheckCopy();
   EXPECT_EQ(report.orphan_inode_count, 0);
-  EXPECT_EQ(report.window_block_count, 0);
+  EXPECT_EQ(report.pool_block_count, 0);
 }
 
 }  // namespace

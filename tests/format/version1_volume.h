@@ -11,7 +11,8 @@ inline constexpr SlotIndex kUnmounted(0);
 inline constexpr SlotIndex kQuarantined(1);
 // Crashed between two transactions that reclaim one orphan.
 inline constexpr SlotIndex kReclaiming(2);
-// Crashed with a ledger, open files, locks, unflushed writes and two uncommitted transactions.
+// Crashed with a allocation log, open files, locks, unflushed writes and two uncommitted
+// transactions.
 inline constexpr SlotIndex kWriting(3);
 // Crashed while it waited for a write lock of kWriting.
 inline constexpr SlotIndex kWaiting(4);

@@ -59,7 +59,7 @@ void CheckSuperblock(Sector sector) {
 
 void CheckInput(Bytes input) {
   CheckBodies<Tombstone, VolumeRecord, Slot, Journal, FlushRequests, AdoptionMarker, OpenList,
-              Window, OrphanQueue, Region, Group, Inode, DirectoryState, LeafBucket,
+              PoolRecord, OrphanQueue, Region, Group, Inode, DirectoryState, LeafBucket,
               InteriorBucket>(input);
   input.resize(kBlockSize);
   CheckBlock<ExtentNode>(input);

@@ -45,14 +45,14 @@ Task<Status> Populate(Filesystem& filesystem, std::string directory_name) {
 SectorStore CreateStore() {
   SimulatedClusterOptions options;
   options.format.slot_count = 3;
-  options.format.window_record_count = 2;
+  options.format.pool_record_count = 2;
   options.format.orphan_record_count = 2;
   options.format.open_record_count = 1;
   options.format.group_count = kGroupCount;
   SimulatedCluster cluster(1, options);
   CHECK(cluster.MountAll());
   for (const size_t index : {1, 0}) {
-    // Node 1's orphan reaches its queue, and node 0's stays in the ledger.
+    // Node 1's orphan reaches its queue, and node 0's stays in the allocation log.
     cluster.GetWorld().RunFor(cluster.GetLeasePeriod() / 5);
     SimulatedNode& node = cluster.GetNode(index);
     CHECK(cluster.GetWorld().Run(*node.process, Populate(*node.filesystem, node.name)));

@@ -18,7 +18,7 @@ struct VolumeEdit {
 
 class SampleVolume {
  public:
-  // The first machine of a World left this node live, with a window, a ledger and locks.
+  // The first machine of a World left this node live, with a pool, a allocation log and locks.
   static constexpr const char* kNodeName = "node-0";
 
   SampleVolume();

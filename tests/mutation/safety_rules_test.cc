@@ -51,7 +51,7 @@ class SafetyRuleTest : public FencingModeTest {
 
   // Node 1 looks up a name and finds an intent of node 0, whose reply has been lost. Node 2 aborts
   // and overwrites the intent, and node 0 forgets it, before node 1 has resolved it.
-  void LookUpForgottenIntent(bool caches_journal) {
+  void LookUpPrunedIntent(bool caches_journal) {
     const EntryName entry = {root, "a"};
     const SectorNumber leaf_sector = root.GetAddress(kRootBucketIndex).sector;
     const Superblock& superblock = cluster.GetSuperblock();
@@ -87,14 +87,14 @@ class SafetyRuleTest : public FencingModeTest {
 };
 
 TEST_P(SafetyRuleTest, JournalReadAfterAForgottenIntentDoesNotCommitIt) {
-  LookUpForgottenIntent(false);
+  LookUpPrunedIntent(false);
 }
 
 TEST_P(SafetyRuleTest, JournalCachedDuringTheReadOfAForgottenIntentDoesNotCommitIt) {
-  LookUpForgottenIntent(true);
+  LookUpPrunedIntent(true);
 }
 
-TEST_P(SafetyRuleTest, DrainOnAnotherMachineDoesNotReleaseTheWindow) {
+TEST_P(SafetyRuleTest, DrainOnAnotherMachineDoesNotReleaseThePool) {
   SimulatedNode& node = cluster.GetNode(0);
   cluster.PauseNode(0);
   SimulatedProcess& process = world.StartProcess(world.AddMachine());
@@ -188,7 +188,7 @@ TEST_P(SafetyRuleTest, RenamedFileSurvivesACrash) {
   EXPECT_EQ(cluster.Run(1, {.type = kGetAttributes, .inode = opener.inode}).attributes.size, 9000);
 }
 
-TEST_P(SafetyRuleTest, RestartedHostDrainsBeforeItFreesItsWindow) {
+TEST_P(SafetyRuleTest, RestartedHostDrainsBeforeItFreesItsPool) {
   const Operation& opener = CreateFile(cluster, 0, {root, "unsynced"}, 100'000);
   PlanCommand(0, Command::Kind::kWrite, SectorNumber(0), SectorNumber(UINT64_MAX),
               {.is_held = true});
@@ -203,8 +203,8 @@ TEST_P(SafetyRuleTest, RestartedHostDrainsBeforeItFreesItsWindow) {
 
 INSTANTIATE_TEST_SUITE_P(Fencing, SafetyRuleTest, testing::Bool(), GetFencingModeName);
 
-// Only with reservations do peers free a window.
-TEST(LateRecovererTest, DoesNotFreeAWindowAgainAfterItsBlocksWereReused) {
+// Only with reservations do peers free a pool.
+TEST(LateRecovererTest, DoesNotFreeAPoolAgainAfterItsBlocksWereReused) {
   SimulatedCluster cluster(
       1, {.node_count = 3, .lun = {.has_reservations = true, .command_timeout = 120s}});
   World& world = cluster.GetWorld();
@@ -217,7 +217,7 @@ TEST(LateRecovererTest, DoesNotFreeAWindowAgainAfterItsBlocksWereReused) {
     const Superblock& superblock = cluster.GetSuperblock();
     for (SlotIndex slot(0); slot < SlotIndex(superblock.slot_count) && !late_index; ++slot) {
       if (cluster.GetTakeoverCount() > 0 && command.kind == Command::Kind::kRead &&
-          command.sector == superblock.GetWindowAddress(slot, 0).sector) {
+          command.sector == superblock.GetPoolAddress(slot, 0).sector) {
         plan.reply_delay = 3 * lease_period;
         late_index = cluster.GetNodeIndex(*command.process);
       }

@@ -105,7 +105,7 @@ class VolumeUser {
   std::vector<EntryName> files_;
 };
 
-// Leaves a split directory, an extent tree, a link, and a crashed node's window and orphan.
+// Leaves a split directory, an extent tree, a link, and a crashed node's pool and orphan.
 void PopulateVolume(SimulatedCluster& cluster) {
   const InodeId directory = MakeDirectory(cluster, 0, {cluster.GetRoot(), "x"});
   for (size_t index = 0; index < 3; ++index) {

@@ -45,7 +45,7 @@ const Operation& CreateFragmentedFile(SimulatedCluster& cluster) {
   return opener;
 }
 
-// Leaves node 0 with a window, an orphan and unsynced writes.
+// Leaves node 0 with a pool, an orphan and unsynced writes.
 void PrepareRecovery(SimulatedCluster& cluster) {
   CloseFile(cluster, CreateFile(cluster, 0, MakeRootEntry(cluster, "b"), 9000));
   cluster.Run(0, {.type = kUnlink, .entry = MakeRootEntry(cluster, "b")});

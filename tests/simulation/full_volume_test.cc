@@ -206,7 +206,7 @@ TEST_P(FullVolumeTest, DirectoryChangeGetsSpaceOrNoSpaceFromHealthyPeers) {
   EXPECT_EQ(AddDirectory(0).error, 0);
 }
 
-TEST_P(FullVolumeTest, DirectoryChangeGetsPendingFreesBesideASilentNode) {
+TEST_P(FullVolumeTest, DirectoryChangeGetsPendingFreesBesideAUnresponsiveNode) {
   while (AddDirectory(0).error == 0) {
   }
   cluster.PauseNode(1);
@@ -216,7 +216,7 @@ TEST_P(FullVolumeTest, DirectoryChangeGetsPendingFreesBesideASilentNode) {
   EXPECT_EQ(cluster.GetTakeoverCount(), 0);
 }
 
-TEST_P(FullVolumeTest, DirectoryChangeDoesNotWaitForASilentNode) {
+TEST_P(FullVolumeTest, DirectoryChangeDoesNotWaitForAUnresponsiveNode) {
   while (AddDirectory(0).error == 0) {
   }
   size_t link_count = 0;
@@ -242,7 +242,7 @@ TEST_P(FullVolumeTest, DirectoryChangeDoesNotWaitForASilentNode) {
   EXPECT_EQ(AddDirectoryWithRetries(0), 0);
 }
 
-TEST_P(FullVolumeTest, WriteGetsTheBlocksThatASilentNodeHasDeleted) {
+TEST_P(FullVolumeTest, WriteGetsTheBlocksThatAUnresponsiveNodeHasDeleted) {
   ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
   cluster.PauseNode(1);
   EXPECT_EQ(Append().error, 0);

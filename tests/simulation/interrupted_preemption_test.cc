@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(InterruptedPreemptionTest, SecondRecovererQuarantinesTheWindow) {
+TEST(InterruptedPreemptionTest, SecondRecovererQuarantinesThePool) {
   SimulatedCluster cluster(
       1, {.node_count = 3, .lun = {.has_reservations = true, .max_abort_duration = 1s}});
   World& world = cluster.GetWorld();

@@ -76,7 +76,8 @@ class SimulatedVolumeTest : public testing::Test {
   // No node may be running.
   void WriteRecord(RecordAddress address, const auto& value) {
     lun.GetStore().Write(
-        address.sector, Volume(process, device, superblock).EncodeBare(address, EncodeBody(value)));
+        address.sector,
+        Volume(process, device, superblock).MakePlainImage(address, EncodeBody(value)));
   }
 
   Bytes GenerateBytes(size_t size) {

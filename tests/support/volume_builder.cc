@@ -54,7 +54,7 @@ void VolumeBuilder::SetAllocated(BlockNumber block, uint64_t count, bool is_allo
 
 void VolumeBuilder::ChangeUsage(Usage change) {
   Edit<Slot>(Superblock::GetSlotAddress(SlotIndex(superblock.slot_count - 1)),
-             [&](Slot& slot) { slot.settled_usage += change; });
+             [&](Slot& slot) { slot.closed_journal_usage += change; });
 }
 
 BlockNumber VolumeBuilder::Allocate(uint64_t count, bool is_used) {
@@ -189,13 +189,13 @@ Incarnation VolumeBuilder::AddNodeSlot(SlotIndex slot, SlotState state, const st
   return incarnation;
 }
 
-BlockNumber VolumeBuilder::AddWindow(SlotIndex slot, uint64_t block_count) {
+BlockNumber VolumeBuilder::AddPool(SlotIndex slot, uint64_t block_count) {
   const BlockNumber block = Allocate(block_count, false);
-  Window window = {
+  PoolRecord pool = {
       Get<Slot>(Superblock::GetSlotAddress(slot)).incarnation, superblock.GetGroup(block), {}};
-  window.blocks = BlockMask().set() >> (kBlocksPerGroup - block_count)
-                                           << (block - superblock.GetFirstBlock(window.group));
-  Put(superblock.GetWindowAddress(slot, 0), window);
+  pool.blocks = BlockMask().set() >> (kBlocksPerGroup - block_count)
+                                         << (block - superblock.GetFirstBlock(pool.group));
+  Put(superblock.GetPoolAddress(slot, 0), pool);
   return block;
 }
 

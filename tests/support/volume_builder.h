@@ -16,7 +16,7 @@ namespace diskbound {
 
 inline constexpr FormatOptions kSmallFormat = {.slot_count = 4,
                                                .lease_period = std::chrono::milliseconds(100),
-                                               .window_record_count = 2,
+                                               .pool_record_count = 2,
                                                .orphan_record_count = 2,
                                                .open_record_count = 1,
                                                .extent_node_capacity = 4,
@@ -79,8 +79,8 @@ class VolumeBuilder {
   InodeId AddDirectory(InodeId parent, const std::string& name);
   // Gives `slot` a new incarnation with an empty journal.
   Incarnation AddNodeSlot(SlotIndex slot, SlotState state, const std::string& name = "node");
-  // Gives the first window record of `slot` new blocks, and returns the first.
-  BlockNumber AddWindow(SlotIndex slot, uint64_t block_count);
+  // Gives the first pool record of `slot` new blocks, and returns the first.
+  BlockNumber AddPool(SlotIndex slot, uint64_t block_count);
 
   // Rewrites the record of `slot` at the heartbeat interval, whenever the loop runs.
   void StartHeartbeats(SlotIndex slot);

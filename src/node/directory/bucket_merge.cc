@@ -8,17 +8,17 @@ namespace diskbound {
 namespace {
 
 // Returns the children of `parent`, none pending, or nothing if it is no interior bucket.
-Task<Result<std::vector<SnapshotPointer>>> ReadChildren(TransactionRunner& runner,
-                                                        const Snapshot& parent) {
+Task<Result<std::vector<RecordVersionPointer>>> ReadChildren(TransactionRunner& runner,
+                                                             const RecordVersion& parent) {
   const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(parent.body);
   if (!interior) {
-    co_return std::vector<SnapshotPointer>();
+    co_return std::vector<RecordVersionPointer>();
   }
   CO_ASSIGN_OR_RETURN(
-      std::vector<SnapshotPointer> children,
+      std::vector<RecordVersionPointer> children,
       co_await runner.GetReader().ReadRange(interior->children.GetAddress(), kSectorsPerBlock));
-  for (SnapshotPointer& child : children) {
-    CO_ASSIGN_OR_RETURN(child, co_await runner.Decide(child));
+  for (RecordVersionPointer& child : children) {
+    CO_ASSIGN_OR_RETURN(child, co_await runner.ResolvePendingIntent(child));
   }
   co_return children;
 }
@@ -27,19 +27,21 @@ Task<Result<std::vector<SnapshotPointer>>> ReadChildren(TransactionRunner& runne
 Task<Result<bool>> MergeChildren(TransactionRunner& runner, RecordAddress address) {
   bool is_empty = false;
   CO_RETURN_IF_ERROR(co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer parent, co_await runner.ReadDecided(address));
-    CO_ASSIGN_OR_RETURN(const std::vector<SnapshotPointer> children,
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer parent,
+                        co_await runner.ReadResolvedRecord(address));
+    CO_ASSIGN_OR_RETURN(const std::vector<RecordVersionPointer> children,
                         co_await ReadChildren(runner, *parent));
-    is_empty = children.empty() ? IsEmptyLeaf(*parent)
-                                : std::ranges::all_of(children, [](const SnapshotPointer& child) {
-                                    return IsEmptyLeaf(*child);
-                                  });
+    is_empty = children.empty()
+                   ? IsEmptyLeaf(*parent)
+                   : std::ranges::all_of(children, [](const RecordVersionPointer& child) {
+                       return IsEmptyLeaf(*child);
+                     });
     if (children.empty() || !is_empty) {
       co_return Status();
     }
     CountBranch("trie.merge");
     transaction.Write(transaction.Add(parent, false)->address, LeafBucket());
-    for (const SnapshotPointer& child : children) {
+    for (const RecordVersionPointer& child : children) {
       transaction.Write(transaction.Add(child, false)->address, Tombstone());
     }
     GroupMasks masks;
@@ -52,8 +54,8 @@ Task<Result<bool>> MergeChildren(TransactionRunner& runner, RecordAddress addres
 
 // Merges the subtree of `bucket` from the bottom up. Stops at the first leaf that has an entry, and
 // returns it; otherwise returns null.
-Task<Result<SnapshotPointer>> CollapseSubtree(TransactionRunner& runner, SnapshotPointer bucket,
-                                              size_t depth) {
+Task<Result<RecordVersionPointer>> CollapseSubtree(TransactionRunner& runner,
+                                                   RecordVersionPointer bucket, size_t depth) {
   if (bucket->Is<LeafBucket>()) {
     co_return IsEmptyLeaf(*bucket) ? nullptr : bucket;
   }
@@ -62,10 +64,11 @@ Task<Result<SnapshotPointer>> CollapseSubtree(TransactionRunner& runner, Snapsho
     co_return MakeError(HasErrorCode(interior, ESTALE) ? ErrorKind::kConflict
                                                        : ErrorKind::kCorruption);
   }
-  CO_ASSIGN_OR_RETURN(const std::vector<SnapshotPointer> children,
+  CO_ASSIGN_OR_RETURN(const std::vector<RecordVersionPointer> children,
                       co_await ReadChildren(runner, *bucket));
-  for (const SnapshotPointer& child : children) {
-    CO_ASSIGN_OR_RETURN(SnapshotPointer leaf, co_await CollapseSubtree(runner, child, depth + 1));
+  for (const RecordVersionPointer& child : children) {
+    CO_ASSIGN_OR_RETURN(RecordVersionPointer leaf,
+                        co_await CollapseSubtree(runner, child, depth + 1));
     if (leaf) {
       co_return leaf;
     }
@@ -76,8 +79,8 @@ Task<Result<SnapshotPointer>> CollapseSubtree(TransactionRunner& runner, Snapsho
 
 }  // namespace
 
-bool IsEmptyLeaf(const Snapshot& snapshot) {
-  return snapshot.Is<LeafBucket>() && snapshot.body.size() == sizeof(RecordType);
+bool IsEmptyLeaf(const RecordVersion& version) {
+  return version.Is<LeafBucket>() && version.body.size() == sizeof(RecordType);
 }
 
 Task<> MergeEmptyBuckets(TransactionRunner& runner, std::vector<RecordAddress> ancestors) {
@@ -95,12 +98,12 @@ Task<> MergeEmptyBuckets(TransactionRunner& runner, std::vector<RecordAddress> a
 
 Task<Status> CloseTrie(TransactionRunner& runner, Transaction& transaction, InodeId directory) {
   const RecordAddress address = directory.GetAddress(kRootBucketIndex);
-  CO_ASSIGN_OR_RETURN(const SnapshotPointer root, co_await transaction.Load(address, false));
+  CO_ASSIGN_OR_RETURN(const RecordVersionPointer root, co_await transaction.Load(address, false));
   if (IsEmptyLeaf(*root)) {
     transaction.Write(address, Tombstone());
     co_return Status();
   }
-  CO_ASSIGN_OR_RETURN(const SnapshotPointer leaf, co_await CollapseSubtree(runner, root, 0));
+  CO_ASSIGN_OR_RETURN(const RecordVersionPointer leaf, co_await CollapseSubtree(runner, root, 0));
   if (!leaf) {
     co_return MakeError(ErrorKind::kRestart);
   }

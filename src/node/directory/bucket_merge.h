@@ -6,7 +6,7 @@
 
 namespace diskbound {
 
-bool IsEmptyLeaf(const Snapshot& snapshot);
+bool IsEmptyLeaf(const RecordVersion& version);
 
 // Merges the children of each of `ancestors`, from the last to the first, for as long as they are
 // all empty. A merge only saves space, so errors are ignored. `ancestors` starts at the root.

@@ -9,12 +9,13 @@ namespace {
 // Fails with kConflict if a peer changes the record first.
 Task<Result<DirectoryState>> TryEditState(TransactionRunner& runner, InodeId directory,
                                           absl::FunctionRef<bool(DirectoryState&)> edit) {
-  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
-                      co_await runner.ReadDecided(directory.GetAddress(kDirectoryStateIndex)));
-  CO_ASSIGN_OR_RETURN(DirectoryState state, snapshot->Decode<DirectoryState>());
+  CO_ASSIGN_OR_RETURN(
+      const RecordVersionPointer version,
+      co_await runner.ReadResolvedRecord(directory.GetAddress(kDirectoryStateIndex)));
+  CO_ASSIGN_OR_RETURN(DirectoryState state, version->Decode<DirectoryState>());
   if (edit(state)) {
     CO_ASSIGN_OR_RETURN(const bool is_written,
-                        co_await runner.Overwrite(*snapshot, EncodeBody(state)));
+                        co_await runner.Overwrite(*version, EncodeBody(state)));
     if (!is_written) {
       co_return MakeError(ErrorKind::kConflict);
     }

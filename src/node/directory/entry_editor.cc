@@ -8,11 +8,12 @@ namespace diskbound {
 
 Task<Result<EntryEditor::Position>> EntryEditor::Find(InodeId directory, std::string_view name) {
   CO_ASSIGN_OR_RETURN(Leaf leaf,
-                      co_await trie_.FindLeaf(directory, name, transaction_.AllowsGuesses()));
-  CO_ASSIGN_OR_RETURN(leaf.snapshot, co_await session_.GetRunner().Decide(leaf.snapshot));
-  const RecordAddress address = leaf.snapshot->address;
-  leaf.snapshot = transaction_.Add(leaf.snapshot, leaf.is_guess);
-  std::optional<LeafBucket> bucket = DecodeBody<LeafBucket>(leaf.snapshot->body);
+                      co_await trie_.FindLeaf(directory, name, transaction_.AllowsCachedRecords()));
+  CO_ASSIGN_OR_RETURN(leaf.version,
+                      co_await session_.GetRunner().ResolvePendingIntent(leaf.version));
+  const RecordAddress address = leaf.version->address;
+  leaf.version = transaction_.Add(leaf.version, leaf.is_cached);
+  std::optional<LeafBucket> bucket = DecodeBody<LeafBucket>(leaf.version->body);
   if (!bucket) {
     co_return MakeError(ErrorKind::kRestart);
   }
@@ -20,7 +21,7 @@ Task<Result<EntryEditor::Position>> EntryEditor::Find(InodeId directory, std::st
   const EditedLeaf& edited =
       leaves_.try_emplace(address.sector, EditedLeaf{directory, std::move(leaf)}).first->second;
   // Two allocations of one block: one of the two leaves is out of date.
-  if (edited.leaf.snapshot->address != address) {
+  if (edited.leaf.version->address != address) {
     co_return MakeError(ErrorKind::kRestart);
   }
   const DirectoryEntry* const entry = edited.leaf.Find(name);
@@ -69,7 +70,7 @@ void EntryEditor::UpdateSlowWriterClaim(const EditedLeaf& edited) {
   const ClaimKey key = GetSlowWriterKey(edited.directory);
   const bool has_claim = claims.HasOwnClaim(key);
   const bool is_shared = has_claim
-                             ? edited.leaf.snapshot->stamp.incarnation != session_.GetIncarnation()
+                             ? edited.leaf.version->stamp.incarnation != session_.GetIncarnation()
                              : transaction_.GetAttempt() >= 2;
   if (is_shared && claims.IsSlowNode()) {
     claims.SetClaimDuration(key, session_.GetVolume().GetLatency() * kClaimRoundTrips);
@@ -90,18 +91,18 @@ Task<Status> EntryEditor::WriteLeaf(const EditedLeaf& edited) {
   const bool is_spreading =
       edited.has_new_name && depth < kSpreadDepth &&
       session_.GetReader().GetClaims().HasPeerClaim(GetSlowWriterKey(edited.directory));
-  if (body.size() > LeafBucket::kMaxBodySize || !FitsInRecord(body, leaf.snapshot->body) ||
+  if (body.size() > LeafBucket::kMaxBodySize || !FitsInRecord(body, leaf.version->body) ||
       is_contended || is_spreading) {
     CO_ASSIGN_OR_RETURN(body, co_await Split(leaf.bucket.entries, depth));
   } else if (leaf.bucket.entries.empty() && depth > 0) {
-    transaction_.OnEnd(
-        [&runner = session_.GetRunner(), ancestors = leaf.ancestors](Transaction::Ending ending) {
-          if (ending == Transaction::Ending::kCommitted) {
-            runner.GetChannel().GetTasks().Spawn(MergeEmptyBuckets(runner, ancestors));
-          }
-        });
+    transaction_.OnEnd([&runner = session_.GetRunner(),
+                        ancestors = leaf.ancestors](Transaction::AttemptResult result) {
+      if (result == Transaction::AttemptResult::kCommitted) {
+        runner.GetChannel().GetTasks().Spawn(MergeEmptyBuckets(runner, ancestors));
+      }
+    });
   }
-  transaction_.WriteBody(leaf.snapshot->address, std::move(body));
+  transaction_.WriteBody(leaf.version->address, std::move(body));
   co_return Status();
 }
 
@@ -122,9 +123,9 @@ Task<Result<Bytes>> EntryEditor::Split(const std::vector<DirectoryEntry>& entrie
       CO_ASSIGN_OR_RETURN(body, co_await Split(child.entries, depth + 1));
     }
   }
-  CO_ASSIGN_OR_RETURN(
-      const BlockPointer block,
-      co_await session_.GetAllocator().AllocateRecordBlock(transaction_, Urgency::kHigh));
+  CO_ASSIGN_OR_RETURN(const BlockPointer block,
+                      co_await session_.GetAllocator().AllocateRecordBlock(
+                          transaction_, ReserveAccess::kNodeReserve));
   transaction_.WriteRecords(block, std::move(bodies));
   co_return EncodeBody(InteriorBucket{block});
 }

@@ -9,9 +9,9 @@ namespace {
 
 Task<> PrefetchRange(RecordReader& reader, RecordAddress first, size_t count, size_t level_count) {
   std::vector<Task<>> descents;
-  for (const SnapshotPointer& bucket :
-       (co_await reader.ReadRange(first, count)).value_or(std::vector<SnapshotPointer>())) {
-    reader.Remember(bucket);
+  for (const RecordVersionPointer& bucket :
+       (co_await reader.ReadRange(first, count)).value_or(std::vector<RecordVersionPointer>())) {
+    reader.CacheRecord(bucket);
     if (const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(bucket->body);
         interior && level_count > 1) {
       descents.push_back(PrefetchRange(reader, interior->children.GetAddress(), kSectorsPerBlock,
@@ -41,26 +41,26 @@ RecordAddress HashTrie::Descend(RecordAddress address, uint64_t hash,
   return address;
 }
 
-std::optional<DirectoryEntry> HashTrie::GuessEntry(InodeId directory, std::string_view name) {
+std::optional<DirectoryEntry> HashTrie::FindCachedEntry(InodeId directory, std::string_view name) {
   Leaf leaf;
-  const SnapshotPointer snapshot =
-      reader_.Guess(Descend(directory.GetAddress(kRootBucketIndex),
-                            HashName(name, volume_.GetSuperblock().volume_key), leaf.ancestors));
-  if (snapshot) {
-    leaf.bucket = DecodeBody<LeafBucket>(snapshot->body).value_or(LeafBucket());
+  const RecordVersionPointer version = reader_.FindCachedRecord(
+      Descend(directory.GetAddress(kRootBucketIndex),
+              HashName(name, volume_.GetSuperblock().volume_key), leaf.ancestors));
+  if (version) {
+    leaf.bucket = DecodeBody<LeafBucket>(version->body).value_or(LeafBucket());
   }
   const DirectoryEntry* const entry = leaf.Find(name);
   return entry != nullptr ? std::optional(*entry) : std::nullopt;
 }
 
-Task<Result<SnapshotPointer>> HashTrie::ReadBucket(RecordAddress address, size_t depth) {
+Task<Result<RecordVersionPointer>> HashTrie::ReadBucket(RecordAddress address, size_t depth) {
   // Siblings fill at the same rate and split at about the same time. Above this depth there are too
   // few of them to be worth the larger read.
   constexpr size_t kMinSiblingDepth = 2;
   if (depth < kMinSiblingDepth) {
     co_return co_await reader_.Read(address);
   }
-  co_return co_await reader_.ReadWithSiblings(address, [this](const Snapshot& sibling) {
+  co_return co_await reader_.ReadWithSiblings(address, [this](const RecordVersion& sibling) {
     if (const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(sibling.body)) {
       interiors_.Insert(sibling.address.sector,
                         {sibling.address.allocation_id, interior->children});
@@ -80,7 +80,8 @@ bool HashTrie::ClaimBucket(InodeId directory, RecordAddress address) {
   return true;
 }
 
-Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name, bool may_guess) {
+Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name,
+                                      bool allows_cached) {
   const uint64_t hash = HashName(name, volume_.GetSuperblock().volume_key);
   const RecordAddress root = directory.GetAddress(kRootBucketIndex);
   Leaf leaf;
@@ -90,42 +91,42 @@ Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name, 
   for (;;) {
     if (ClaimBucket(directory, address)) {
       co_await reader_.GetClaims().WaitForPublication();
-      may_guess = false;
+      allows_cached = false;
     }
-    leaf.snapshot = may_guess ? reader_.Guess(address) : nullptr;
-    leaf.is_guess = leaf.snapshot != nullptr;
-    if (!leaf.is_guess) {
-      CO_ASSIGN_OR_RETURN(leaf.snapshot, co_await ReadBucket(address, leaf.ancestors.size()));
+    leaf.version = allows_cached ? reader_.FindCachedRecord(address) : nullptr;
+    leaf.is_cached = leaf.version != nullptr;
+    if (!leaf.is_cached) {
+      CO_ASSIGN_OR_RETURN(leaf.version, co_await ReadBucket(address, leaf.ancestors.size()));
     }
-    if (std::optional<LeafBucket> bucket = DecodeBody<LeafBucket>(leaf.snapshot->body)) {
+    if (std::optional<LeafBucket> bucket = DecodeBody<LeafBucket>(leaf.version->body)) {
       leaf.bucket = std::move(*bucket);
       co_return leaf;
     }
-    const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(leaf.snapshot->body);
+    const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(leaf.version->body);
     if (interior && leaf.ancestors.size() < kMaxTrieDepth) {
       interiors_.Insert(address.sector, {address.allocation_id, interior->children});
       leaf.ancestors.push_back(address);
       address = interior->children.GetAddress(GetChildIndex(hash, leaf.ancestors.size() - 1));
       continue;
     }
-    if (address == root && !leaf.is_guess) {
+    if (address == root && !leaf.is_cached) {
       co_return tl::unexpected(
-          leaf.snapshot->Is<Tombstone>() ? Error{ENOENT} : co_await ExplainMissingRoot(directory));
+          leaf.version->Is<Tombstone>() ? Error{ENOENT} : co_await ClassifyMissingRoot(directory));
     }
     if (address == suspect) {
       co_return ReportDamage(address.sector, "invalid directory bucket");
     }
     CountBranch("trie.stale_path");
-    suspect = leaf.is_guess ? std::nullopt : std::optional(address);
+    suspect = leaf.is_cached ? std::nullopt : std::optional(address);
     for (const RecordAddress& ancestor : std::exchange(leaf.ancestors, {})) {
       interiors_.Erase(ancestor.sector);
     }
     address = root;
-    may_guess = false;
+    allows_cached = false;
   }
 }
 
-Task<Error> HashTrie::ExplainMissingRoot(InodeId directory) {
+Task<Error> HashTrie::ClassifyMissingRoot(InodeId directory) {
   const Result<Inode> inode = co_await reader_.ReadValue<Inode>(directory.GetAddress());
   if (!inode) {
     co_return inode.error().code == ESTALE ? Error{ENOENT} : inode.error();

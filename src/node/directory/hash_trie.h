@@ -19,9 +19,9 @@ struct Leaf {
   // Returns null if the bucket has no entry for `name`.
   [[nodiscard]] const DirectoryEntry* Find(std::string_view name) const;
 
-  SnapshotPointer snapshot;
-  // `snapshot` is from the cache.
-  bool is_guess = false;
+  RecordVersionPointer version;
+  // `version` is from the cache.
+  bool is_cached = false;
   LeafBucket bucket;
   // The interior buckets above the leaf, from the root down.
   std::vector<RecordAddress> ancestors;
@@ -33,15 +33,15 @@ class HashTrie {
  public:
   HashTrie(Volume& volume, RecordReader& reader) : volume_(volume), reader_(reader) {}
 
-  // Returns the leaf that holds or would hold `name`; with `may_guess`, possibly from the cache.
-  // Fails with ENOENT if the directory has been removed.
-  Task<Result<Leaf>> FindLeaf(InodeId directory, std::string_view name, bool may_guess);
+  // Returns the leaf that holds or would hold `name`; with `allows_cached`, possibly from the
+  // cache. Fails with ENOENT if the directory has been removed.
+  Task<Result<Leaf>> FindLeaf(InodeId directory, std::string_view name, bool allows_cached);
 
   // Returns the entry that the cache has for `name`, without any I/O.
-  std::optional<DirectoryEntry> GuessEntry(InodeId directory, std::string_view name);
+  std::optional<DirectoryEntry> FindCachedEntry(InodeId directory, std::string_view name);
 
   // Returns why the root bucket of `directory` is no bucket: ENOENT, ENOTDIR or EIO.
-  Task<Error> ExplainMissingRoot(InodeId directory);
+  Task<Error> ClassifyMissingRoot(InodeId directory);
 
  private:
   static constexpr size_t kMinCachedInteriorCount = 262144;
@@ -58,7 +58,7 @@ class HashTrie {
   // follows a lookup. Returns whether the claim is new.
   bool ClaimBucket(InodeId directory, RecordAddress address);
   // Reads the bucket at `depth`, and caches the interior buckets among its siblings.
-  Task<Result<SnapshotPointer>> ReadBucket(RecordAddress address, size_t depth);
+  Task<Result<RecordVersionPointer>> ReadBucket(RecordAddress address, size_t depth);
 
   Volume& volume_;
   RecordReader& reader_;

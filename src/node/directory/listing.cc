@@ -26,7 +26,7 @@ struct Subtree {
 // One snapshot of each bucket of a trie, none pending.
 struct Pass {
   // Fails with EIO if `bucket` makes the trie too deep, or points to a block for the second time.
-  Status AddBucket(const Snapshot& bucket, const std::vector<RecordAddress>& ancestors) {
+  Status AddBucket(const RecordVersion& bucket, const std::vector<RecordAddress>& ancestors) {
     if (bucket.Is<LeafBucket>()) {
       leaves.emplace_back(bucket.address.sector, bucket.stamp.incarnation, bucket.stamp.sequence);
     } else if (const std::optional<InteriorBucket> interior =
@@ -63,20 +63,20 @@ struct Pass {
 };
 
 // Builds a pass from the snapshots that this node has read or committed, without any I/O.
-Result<Pass> GuessPass(RecordReader& reader, InodeId directory) {
+Result<Pass> BuildCachedPass(RecordReader& reader, InodeId directory) {
   Pass pass;
-  const auto add_guess = [&](RecordAddress address, const std::vector<RecordAddress>& ancestors) {
-    if (const SnapshotPointer guess = reader.Guess(address)) {
-      return pass.AddBucket(*guess, ancestors);
+  const auto add_cached = [&](RecordAddress address, const std::vector<RecordAddress>& ancestors) {
+    if (const RecordVersionPointer cached = reader.FindCachedRecord(address)) {
+      return pass.AddBucket(*cached, ancestors);
     }
     pass.missing.push_back(address);
     return Status();
   };
-  RETURN_IF_ERROR(add_guess(directory.GetAddress(kRootBucketIndex), {}));
+  RETURN_IF_ERROR(add_cached(directory.GetAddress(kRootBucketIndex), {}));
   for (size_t subtree_index = 0; subtree_index < pass.subtrees.size(); ++subtree_index) {
     const Subtree& subtree = pass.subtrees[subtree_index];
     for (size_t index = 0; index < kSectorsPerBlock; ++index) {
-      RETURN_IF_ERROR(add_guess(subtree.children.GetAddress(index), subtree.path));
+      RETURN_IF_ERROR(add_cached(subtree.children.GetAddress(index), subtree.path));
     }
   }
   std::ranges::sort(pass.leaves);
@@ -95,12 +95,12 @@ class Lister {
   Task<Result<Pass>> Run() {
     // A pause costs about a dozen round trips, and a pass over a small directory one.
     constexpr int kUnpausedRetryCount = 2;
-    CO_ASSIGN_OR_RETURN(const Pass guess, GuessPass(runner_.GetReader(), directory_));
-    CO_ASSIGN_OR_RETURN(Pass previous, co_await ReadPass(guess.subtrees));
+    CO_ASSIGN_OR_RETURN(const Pass cached, BuildCachedPass(runner_.GetReader(), directory_));
+    CO_ASSIGN_OR_RETURN(Pass previous, co_await ReadPass(cached.subtrees));
     if (previous.leaves.size() == 1 && previous.missing.empty()) {
       co_return previous;
     }
-    if (previous.Confirms(guess)) {
+    if (previous.Confirms(cached)) {
       CountBranch("listing.guess_confirmed");
       co_return previous;
     }
@@ -157,10 +157,11 @@ class Lister {
   }
 
   Task<Status> ReadRoot(Pass& pass) {
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer root,
-                        co_await runner_.ReadDecided(directory_.GetAddress(kRootBucketIndex)));
+    CO_ASSIGN_OR_RETURN(
+        const RecordVersionPointer root,
+        co_await runner_.ReadResolvedRecord(directory_.GetAddress(kRootBucketIndex)));
     if (!root->Is<LeafBucket>() && !DecodeBody<InteriorBucket>(root->body)) {
-      co_return tl::unexpected(co_await trie_.ExplainMissingRoot(directory_));
+      co_return tl::unexpected(co_await trie_.ClassifyMissingRoot(directory_));
     }
     co_return AddBucket(root, {}, pass);
   }
@@ -173,12 +174,12 @@ class Lister {
 
   Task<Status> ReadSubtree(const Subtree& subtree, Pass& pass) {
     CO_ASSIGN_OR_RETURN(
-        std::vector<SnapshotPointer> children,
+        std::vector<RecordVersionPointer> children,
         co_await runner_.GetReader().ReadRange(subtree.children.GetAddress(), kSectorsPerBlock));
     bool is_empty = true;
-    for (SnapshotPointer& child : children) {
+    for (RecordVersionPointer& child : children) {
       if (child->is_pending) {
-        CO_ASSIGN_OR_RETURN(child, co_await runner_.Decide(child));
+        CO_ASSIGN_OR_RETURN(child, co_await runner_.ResolvePendingIntent(child));
       }
       CO_RETURN_IF_ERROR(AddBucket(child, subtree.path, pass));
       is_empty = is_empty && IsEmptyLeaf(*child);
@@ -190,9 +191,9 @@ class Lister {
   }
 
   // The cached bucket serves the next listing, and saves a lookup of its entries a round trip.
-  Status AddBucket(const SnapshotPointer& bucket, const std::vector<RecordAddress>& ancestors,
+  Status AddBucket(const RecordVersionPointer& bucket, const std::vector<RecordAddress>& ancestors,
                    Pass& pass) {
-    runner_.GetReader().Remember(bucket);
+    runner_.GetReader().CacheRecord(bucket);
     if (bucket->Is<LeafBucket>()) {
       pass.bodies.emplace(bucket->address.sector, bucket->body);
     }

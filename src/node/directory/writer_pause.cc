@@ -99,10 +99,10 @@ uint32_t WriterPause::EncodeLength(Duration length) const {
 }
 
 Task<Status> WaitWhilePaused(TransactionRunner& runner, InodeId directory) {
-  const SnapshotPointer guess =
-      runner.GetReader().Guess(directory.GetAddress(kDirectoryStateIndex));
+  const RecordVersionPointer cached =
+      runner.GetReader().FindCachedRecord(directory.GetAddress(kDirectoryStateIndex));
   const std::optional<DirectoryState> seen =
-      guess ? DecodeBody<DirectoryState>(guess->body) : std::nullopt;
+      cached ? DecodeBody<DirectoryState>(cached->body) : std::nullopt;
   if (!seen || !seen->is_paused) {
     co_return Status();
   }

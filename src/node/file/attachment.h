@@ -20,10 +20,10 @@ struct AttachedList {
 template <typename Entry>
 Task<Result<AttachedList<Entry>>> ReadAttachedList(Session& session, Transaction& transaction,
                                                    InodeId id, Attachment Inode::* field) {
-  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
+  CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
                       co_await transaction.Load(id.GetAddress(), false));
   AttachedList<Entry> list;
-  CO_ASSIGN_OR_RETURN(list.inode, snapshot->Decode<Inode>());
+  CO_ASSIGN_OR_RETURN(list.inode, version->Decode<Inode>());
   CO_RETURN_IF_ERROR(CheckNotReclaimed(list.inode));
   const Attachment attachment = list.inode.*field;
   if (attachment.block == kNoBlock) {
@@ -33,9 +33,9 @@ Task<Result<AttachedList<Entry>>> ReadAttachedList(Session& session, Transaction
       session.GetVolume(), attachment.block, attachment.checksum);
   if (HasErrorKind(contents, ErrorKind::kChecksumMismatch)) {
     // The block was freed and reused, unless the inode is unchanged.
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer current,
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer current,
                         co_await session.GetReader().Read(id.GetAddress()));
-    co_return current->image == snapshot->image
+    co_return current->image == version->image
         ? ReportDamage(GetFirstSector(attachment.block), "checksum mismatch in an attachment")
         : MakeError(ErrorKind::kConflict);
   }
@@ -59,11 +59,12 @@ Task<Status> WriteAttachedList(Session& session, Transaction& transaction, Inode
       co_return MakeError(ENOSPC);
     }
     // A replacement frees as much as it takes, and must work on a full volume.
-    const Urgency urgency = previous.block != kNoBlock ? Urgency::kUrgent : Urgency::kNormal;
+    const ReserveAccess reserve_access =
+        previous.block != kNoBlock ? ReserveAccess::kVolumeReserve : ReserveAccess::kNone;
     Allocator& allocator = session.GetAllocator();
     Task<Result<BlockNumber>> allocation =
         field == &Inode::file_locks ? allocator.AllocateLockBlock(transaction, previous.block)
-                                    : allocator.AllocateBlock(transaction, urgency);
+                                    : allocator.AllocateBlock(transaction, reserve_access);
     CO_ASSIGN_OR_RETURN(const BlockNumber block, co_await std::move(allocation));
     list.inode.*field = {block, ComputeChecksum(*contents, superblock.volume_key)};
     transaction.WriteBlock(block, std::move(*contents));

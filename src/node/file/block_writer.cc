@@ -115,9 +115,10 @@ Task<Result<Reservation>> BlockWriter::ReserveBlocks() {
   // The data must reach the device even if the call that started its commit has returned.
   CallContext detached;
   while (blocks.GetCount() < block_count) {
-    Result<Reservation> more = co_await session_.GetAllocator()
-                                   .Reserve(block_count - blocks.GetCount(), Urgency::kUrgent)
-                                   .WithContext(detached);
+    Result<Reservation> more =
+        co_await session_.GetAllocator()
+            .Reserve(block_count - blocks.GetCount(), ReserveAccess::kVolumeReserve)
+            .WithContext(detached);
     if (more) {
       blocks.TakeFrom(*more, block_count);
     } else if (more.error().kind != ErrorKind::kUnavailable || session_.IsRevoked()) {

@@ -1,4 +1,4 @@
-// Writes data into unpublished blocks of the window.
+// Writes data into unpublished blocks of the pool.
 #pragma once
 
 #include "node/file/staging_inode.h"

@@ -11,7 +11,7 @@ namespace diskbound {
 // A full chunk becomes one maximal extent.
 inline constexpr uint64_t kChunkSize = kMaxExtentSize;
 
-// Holds whole blocks, and one reserved block of the window for each. Offsets count from the start
+// Holds whole blocks, and one reserved block of the pool for each. Offsets count from the start
 // of the chunk.
 class Chunk {
  public:

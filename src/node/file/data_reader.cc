@@ -27,7 +27,7 @@ Task<Result<std::shared_ptr<const ExtentNode>>> DataReader::ReadNode(const Exten
   co_return nodes_.Insert(GetKey(pointer), std::make_shared<const ExtentNode>(std::move(node)));
 }
 
-void DataReader::RememberNode(const Extent& pointer, ExtentNode node) {
+void DataReader::CacheNode(const Extent& pointer, ExtentNode node) {
   nodes_.Insert(GetKey(pointer), std::make_shared<const ExtentNode>(std::move(node)));
 }
 

@@ -26,7 +26,7 @@ class DataReader {
   explicit DataReader(Volume& volume) : volume_(volume) {}
 
   Task<Result<std::shared_ptr<const ExtentNode>>> ReadNode(const Extent& pointer);
-  void RememberNode(const Extent& pointer, ExtentNode node);
+  void CacheNode(const Extent& pointer, ExtentNode node);
 
   // Appends to `found`, in order, the extents that overlap the file blocks [begin, end), and stops
   // once it holds `max_count`.

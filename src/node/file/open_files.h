@@ -77,7 +77,7 @@ class OpenFiles {
   // from close(), and must not publish what is left of it.
   [[nodiscard]] Status CheckPublishable(InodeId id);
   // The file has been emptied, so an earlier loss no longer shows.
-  void ForgetLoss(InodeId id) { incomplete_files_.Erase(id); }
+  void ClearLoss(InodeId id) { incomplete_files_.Erase(id); }
   // Records that fsync has reported the loss that failed the handle `number`, if any.
   void RecordLossReport(uint64_t number);
   // Records that the lock of `writer`, an ended incarnation of this process, hides no loss.

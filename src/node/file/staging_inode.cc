@@ -25,7 +25,7 @@ Task<Status> StagingInode::TryStep(uint64_t max_block_count, Step step) {
       Reservation blocks,
       co_await allocator.Reserve(
           std::min<uint64_t>(max_block_count, Inode::kMaxExtentCount - root_.size()),
-          Urgency::kNormal));
+          ReserveAccess::kNone));
   const ExtentList extents = co_await step(blocks);
   ExtentList root = root_;
   root.insert(root.end(), extents.begin(), extents.end());
@@ -52,10 +52,10 @@ Task<Status> StagingInode::Create() {
   InodeId id;
   CO_RETURN_IF_ERROR(co_await session_.Run(
       [&](Transaction& transaction) -> Task<Status> {
-        CO_ASSIGN_OR_RETURN(id,
-                            co_await AddGarbageInode(session_, transaction, {}, Urgency::kNormal));
+        CO_ASSIGN_OR_RETURN(
+            id, co_await AddGarbageInode(session_, transaction, {}, ReserveAccess::kNone));
         // A transaction must change a record, and this one has no other.
-        co_return co_await session_.GetAllocator().ConsumeInWindowRecords(transaction);
+        co_return co_await session_.GetAllocator().ConsumeInPoolRecords(transaction);
       },
       Visibility::kInternal));
   id_ = id;
@@ -94,7 +94,7 @@ Task<Status> StagingInode::CompactRoot() {
   CO_RETURN_IF_ERROR(co_await session_.Run(
       [&](Transaction& transaction) -> Task<Status> {
         CO_ASSIGN_OR_RETURN(pointer.block, co_await session_.GetAllocator().AllocateBlock(
-                                               transaction, Urgency::kNormal));
+                                               transaction, ReserveAccess::kNone));
         transaction.WriteBlock(pointer.block, contents);
         root.assign(root_.begin(), root_.begin() + first - (replaced_block ? 1 : 0));
         root.push_back(pointer);
@@ -139,12 +139,12 @@ Task<Status> StagingInode::ReleaseExtents(Transaction& transaction) {
 }
 
 Task<Result<InodeId>> AddGarbageInode(Session& session, Transaction& transaction, ExtentList root,
-                                      Urgency urgency) {
-  CO_ASSIGN_OR_RETURN(const InodeId id,
-                      co_await session.GetAllocator().AllocateRecordBlock(transaction, urgency));
+                                      ReserveAccess reserve_access) {
+  CO_ASSIGN_OR_RETURN(const InodeId id, co_await session.GetAllocator().AllocateRecordBlock(
+                                            transaction, reserve_access));
   transaction.WriteRecords(id, {EncodeBody(Inode{.extents = std::move(root)})});
-  transaction.GetLedger().orphans.push_back({id.block});
-  ++transaction.GetLedger().usage.inode_count;
+  transaction.GetAllocationLog().orphans.push_back({id.block});
+  ++transaction.GetAllocationLog().usage.inode_count;
   co_return id;
 }
 

@@ -1,4 +1,4 @@
-// A temporary owner for written blocks that do not fit in the window together.
+// A temporary owner for written blocks that do not fit in the pool together.
 #pragma once
 
 #include "node/file/data_reader.h"
@@ -8,9 +8,9 @@ namespace diskbound {
 
 // Makes `transaction` create an orphan that owns the tree `root`.
 Task<Result<InodeId>> AddGarbageInode(Session& session, Transaction& transaction, ExtentList root,
-                                      Urgency urgency);
+                                      ReserveAccess reserve_access);
 
-// The window holds a limited number of groups, so on a fragmented volume it cannot hold all blocks
+// The pool holds a limited number of groups, so on a fragmented volume it cannot hold all blocks
 // of one write. They move to a garbage inode in steps, and one transaction moves them from there to
 // the file. The inode is an orphan from the start, so a failure or a crash needs no cleanup.
 // journal/fragmented-writes.md has the options.

@@ -203,7 +203,7 @@ Task<Result<ExtentList>> TreeUpdate::Pack(const ExtentList& entries, bool is_rig
         CO_RETURN_IF_ERROR(status);
         pointers[index] = written.front();
         pointers[index].height = std::ranges::max(node.entries, {}, &Extent::height).height + 1;
-        reader_.RememberNode(pointers[index], std::move(node));
+        reader_.CacheNode(pointers[index], std::move(node));
         co_return Status();
       }));
   co_return pointers;
@@ -248,7 +248,8 @@ Task<Status> TreeUpdate::AddTo(Transaction& transaction, Inode& inode) {
     }
   }
   if (!garbage_.empty() && !FreesDirectly()) {
-    CO_RETURN_IF_ERROR(co_await AddGarbageInode(session_, transaction, garbage_, Urgency::kUrgent));
+    CO_RETURN_IF_ERROR(
+        co_await AddGarbageInode(session_, transaction, garbage_, ReserveAccess::kVolumeReserve));
   }
   co_return co_await FreeUsedBlocks(session_.GetRunner(), transaction, freed_);
 }

@@ -174,7 +174,7 @@ void WriteBuffer::ReserveTreeNodes(Reservation& reservation) {
 }
 
 Task<Status> WriteBuffer::ReadBase(uint64_t offset, std::span<uint8_t> destination) {
-  co_return co_await ExplainError(co_await reader_.Read(base_.extents, offset, destination));
+  co_return co_await ClassifyError(co_await reader_.Read(base_.extents, offset, destination));
 }
 
 Task<Status> WriteBuffer::Read(uint64_t offset, std::span<uint8_t> destination) {
@@ -242,7 +242,7 @@ Task<Status> WriteBuffer::ZeroPartOfBlock(uint64_t begin, uint64_t end) {
     co_return Status();
   }
   ExtentList extents;
-  CO_RETURN_IF_ERROR(co_await ExplainError(co_await reader_.FindExtents(
+  CO_RETURN_IF_ERROR(co_await ClassifyError(co_await reader_.FindExtents(
       base_.extents, begin / kBlockSize, begin / kBlockSize + 1, extents)));
   if (extents.empty()) {
     co_return Status();
@@ -274,7 +274,7 @@ Task<Status> WriteBuffer::PublishHole(uint64_t begin, uint64_t end, uint64_t siz
 
 Task<Status> WriteBuffer::Commit(BlockRange removed, const CommitOptions& options) {
   if (IsSmall() && !chunks_.empty() && staging_ == nullptr) {
-    if (Status status = co_await CommitBesideData(removed, options);
+    if (Status status = co_await CommitWithPipelinedWrite(removed, options);
         !HasErrorKind(status, ErrorKind::kUnknownOutcome)) {
       co_return status;
     }
@@ -291,7 +291,8 @@ Task<Status> WriteBuffer::Commit(BlockRange removed, const CommitOptions& option
 }
 
 // Fails with kUnknownOutcome if the data has gone to other blocks than the transaction named.
-Task<Status> WriteBuffer::CommitBesideData(BlockRange removed, const CommitOptions& options) {
+Task<Status> WriteBuffer::CommitWithPipelinedWrite(BlockRange removed,
+                                                   const CommitOptions& options) {
   const auto chunks = std::exchange(chunks_, {});
   Reservation reservation(session_.GetAllocator());
   ExtentList written;
@@ -351,7 +352,7 @@ Task<Status> WriteBuffer::CommitExtents(ExtentList extents, BlockRange removed,
   };
   if (status) {
     status = co_await session_.Run(commit, options.visibility);
-    // A damaged group record or window record must not cost the file its writes.
+    // A damaged group record or pool record must not cost the file its writes.
     if (IsDamage(status) && update.FreesDirectly() && co_await update.DeferFrees()) {
       status = co_await session_.Run(commit, options.visibility);
     }
@@ -361,7 +362,7 @@ Task<Status> WriteBuffer::CommitExtents(ExtentList extents, BlockRange removed,
   }
   if (!status) {
     update.Abandon();
-    co_return co_await ExplainError(std::move(status));
+    co_return co_await ClassifyError(std::move(status));
   }
   base_ = std::move(inode);
   has_unreported_loss_ = false;
@@ -386,7 +387,7 @@ void WriteBuffer::Discard() {
   clean_time_ = session_.GetVolume().GetRuntime().Now();
 }
 
-Task<Status> WriteBuffer::ExplainError(Status status) {
+Task<Status> WriteBuffer::ClassifyError(Status status) {
   if (!HasErrorKind(status, ErrorKind::kChecksumMismatch) &&
       !HasErrorKind(status, ErrorKind::kLockHeld)) {
     co_return status;

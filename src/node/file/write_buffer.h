@@ -21,7 +21,7 @@ struct CommitOptions {
 };
 
 // Writes collect in aligned chunks of one maximal extent. A full chunk is sealed and written to the
-// window in the background, and Publish makes everything part of the file in one transaction. A
+// pool in the background, and Publish makes everything part of the file in one transaction. A
 // small buffer seals nothing: Publish sends its data beside the inode's intent, ahead of this
 // node's bulk data. The caller holds the file's mutex around every call that is not const.
 class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
@@ -53,7 +53,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   void ApplyTo(Inode& inode) const;
 
   // Sets aside the tree nodes that the commit may need after a write of `size` bytes, from
-  // `reservation` and then from the window. Returns false if the window has too few.
+  // `reservation` and then from the pool. Returns false if the pool has too few.
   bool TryReserveCommit(size_t size, Reservation& reservation);
   // Takes the blocks that it needs from `reservation`. `clears_privileges` removes the set-user-ID
   // and set-group-ID bits. After an error nothing has been written. If `owner` is set, it keeps
@@ -67,7 +67,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // Commits the writes. After an error the writes are still there.
   Task<Status> Publish(const CommitOptions& options);
   // Like Write and Publish in one step, for a buffer without writes and for data whose blocks do
-  // not fit in the window. After an error nothing has been written.
+  // not fit in the pool. After an error nothing has been written.
   Task<Status> WriteStaged(uint64_t offset, std::span<const uint8_t> data, StagingInode& staging,
                            bool clears_privileges);
   // Like Publish, for a buffer without writes: turns the bytes [begin, end) into zeros, freeing
@@ -101,13 +101,13 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   static Task<> WriteChunk(std::shared_ptr<WriteBuffer> self, uint64_t index,
                            std::unique_ptr<Chunk> chunk);
   Task<Status> Commit(BlockRange removed, const CommitOptions& options);
-  Task<Status> CommitBesideData(BlockRange removed, const CommitOptions& options);
+  Task<Status> CommitWithPipelinedWrite(BlockRange removed, const CommitOptions& options);
   // Makes `extents` part of the file, if the result of `await_data` is a success.
   Task<Status> CommitExtents(ExtentList extents, BlockRange removed, const CommitOptions& options,
                              absl::FunctionRef<Task<Status>()> await_data);
   // Turns a checksum mismatch or a missing lock into kRevoked, ESTALE or, for damage, EIO. While
   // the lock holds and the inode is not reclaimed, nobody else frees the file's blocks.
-  Task<Status> ExplainError(Status status);
+  Task<Status> ClassifyError(Status status);
 
   Session& session_;
   TaskGroup::Reference session_reference_ = session_.GetChannel().GetTasks().AddReference();

@@ -12,9 +12,9 @@ constexpr Duration kResponseTimeout = std::chrono::milliseconds(1200);
 // a holder that cannot commit one file may be able to commit the others.
 Duration GetMinWaitTime(Session& session, Incarnation holder) {
   const Duration latency = session.GetReader().GetClaims().GetPeerLatency(holder);
-  const bool is_silent = latency == Duration::zero();
-  return is_silent ? latency
-                   : std::min(std::chrono::milliseconds(20) + latency * 12, kResponseTimeout);
+  const bool is_unresponsive = latency == Duration::zero();
+  return is_unresponsive ? latency
+                         : std::min(std::chrono::milliseconds(20) + latency * 12, kResponseTimeout);
 }
 
 Instant GetTimeWithoutOutages(const Volume& volume) {
@@ -29,8 +29,8 @@ Task<Status> AddFlushRequest(Session& session, Incarnation holder, InodeId id) {
   }
   const RecordAddress address = session.GetVolume().GetSuperblock().GetFlushRequestsAddress(*slot);
   // If the record is damaged, the holder still releases the lock when it gets old.
-  Result<BareRecord<FlushRequests>> record =
-      co_await session.GetVolume().ReadBare<FlushRequests>(address);
+  Result<StoredRecord<FlushRequests>> record =
+      co_await session.GetVolume().ReadPlainRecord<FlushRequests>(address);
   if (!record || std::ranges::count(record->value.inodes, InodeBlock{id.block}) > 0 ||
       record->value.inodes.size() >= FlushRequests::kCapacity) {
     co_return Status();
@@ -93,8 +93,8 @@ Task<Status> ServeFlushRequests(Session& session, absl::FunctionRef<void(BlockNu
   Volume& volume = session.GetVolume();
   const RecordAddress address =
       volume.GetSuperblock().GetFlushRequestsAddress(session.GetMembership().GetSlotIndex());
-  CO_ASSIGN_OR_RETURN(BareRecord<FlushRequests> record,
-                      co_await volume.ReadBare<FlushRequests>(address));
+  CO_ASSIGN_OR_RETURN(StoredRecord<FlushRequests> record,
+                      co_await volume.ReadPlainRecord<FlushRequests>(address));
   if (record.value.inodes.empty()) {
     co_return Status();
   }

@@ -99,10 +99,10 @@ Task<Result<Inode>> WriteLocks::Synchronize(Session& session, InodeId id, bool r
 Task<Status> WriteLocks::TryLock(Session& session, Transaction& transaction, InodeId id,
                                  Inode& inode) {
   // The cached inode of a contended file is out of date.
-  CO_ASSIGN_OR_RETURN(
-      const SnapshotPointer snapshot,
-      co_await transaction.Load(id.GetAddress(), transaction.AllowsGuesses() && !IsContended()));
-  CO_ASSIGN_OR_RETURN(inode, snapshot->Decode<Inode>());
+  CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
+                      co_await transaction.Load(
+                          id.GetAddress(), transaction.AllowsCachedRecords() && !IsContended()));
+  CO_ASSIGN_OR_RETURN(inode, version->Decode<Inode>());
   CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
   if (!S_ISREG(inode.mode)) {
     co_return MakeError(S_ISDIR(inode.mode) ? EISDIR : EINVAL);

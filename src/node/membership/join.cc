@@ -109,9 +109,10 @@ Task<Status> CheckFreeSlot(Volume& volume, const std::string& node_name) {
   co_return std::ranges::any_of(table, IsFree) ? Status() : MakeNoSlotError(table);
 }
 
-Task<Result<BareRecord<VolumeRecord>>> ReadAvailableVolumeRecord(Volume& volume) {
-  CO_ASSIGN_OR_RETURN(BareRecord<VolumeRecord> record,
-                      co_await volume.ReadBare<VolumeRecord>(Superblock::GetVolumeAddress()));
+Task<Result<StoredRecord<VolumeRecord>>> ReadAvailableVolumeRecord(Volume& volume) {
+  CO_ASSIGN_OR_RETURN(
+      StoredRecord<VolumeRecord> record,
+      co_await volume.ReadPlainRecord<VolumeRecord>(Superblock::GetVolumeAddress()));
   if (record.value.is_in_maintenance) {
     co_return MakeError(ErrorKind::kJoinRefused,
                         "the volume is in maintenance: mkfs or fsck --repair is running, or was "
@@ -125,7 +126,7 @@ Task<Result<NewIncarnation>> CreateIncarnation(WriteChannel& channel) {
   const Superblock& superblock = volume.GetSuperblock();
   NewIncarnation incarnation;
   for (Backoff backoff(volume, 256);;) {
-    CO_ASSIGN_OR_RETURN(BareRecord<VolumeRecord> record,
+    CO_ASSIGN_OR_RETURN(StoredRecord<VolumeRecord> record,
                         co_await ReadAvailableVolumeRecord(volume));
     VolumeRecord next = record.value;
     incarnation.number = next.next_incarnation++;
@@ -181,7 +182,7 @@ Task<Result<ClaimedSlot>> ClaimSlot(WriteChannel& channel, const Slot& owner) {
     const Slot vacant = candidate->value;
     Slot slot = owner;
     slot.state = SlotState::kLive;
-    slot.settled_usage = vacant.settled_usage;
+    slot.closed_journal_usage = vacant.closed_journal_usage;
     slot.orphan_count = vacant.orphan_count;
     const Result<bool> is_claimed = co_await channel.Replace(address, claim.record, slot);
     if (IsDamage(is_claimed)) {

@@ -26,11 +26,11 @@ Task<Result<std::vector<Predecessor>>> FindPredecessors(Volume& volume, const Ho
 Task<Status> CheckFreeSlot(Volume& volume, const std::string& node_name);
 
 // Fails with kJoinRefused while an offline tool owns the volume.
-Task<Result<BareRecord<VolumeRecord>>> ReadAvailableVolumeRecord(Volume& volume);
+Task<Result<StoredRecord<VolumeRecord>>> ReadAvailableVolumeRecord(Volume& volume);
 
 struct NewIncarnation {
   Incarnation number;
-  BareRecord<Journal> journal;
+  StoredRecord<Journal> journal;
 };
 
 // Takes the next incarnation number and creates its journal.
@@ -38,7 +38,7 @@ Task<Result<NewIncarnation>> CreateIncarnation(WriteChannel& channel);
 
 struct ClaimedSlot {
   SlotIndex index;
-  BareRecord<Slot> record;
+  StoredRecord<Slot> record;
   // Read after the claim.
   SlotTable table;
 };

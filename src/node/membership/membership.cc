@@ -11,9 +11,9 @@ namespace {
 
 // The first heartbeat may have been prepared before the round began. The second is prepared after
 // every earlier lookup has started, and the third after the opens that follow those lookups.
-constexpr uint64_t kRoundHeartbeatCount = 3;
+constexpr uint64_t kGracePeriodHeartbeatCount = 3;
 // Under pressure, a round does not wait for a node that has missed this many heartbeats.
-constexpr int kSkippedSilence = 3;
+constexpr int kUnresponsiveHeartbeatCount = 3;
 // A signal of pressure multiplies the heartbeat rate, for this many heartbeat intervals.
 constexpr int kPressureIntervalCount = 3;
 constexpr int kPressureSpeedup = 10;
@@ -23,7 +23,7 @@ constexpr int kRepeatIntervalCount = 5;
 // slot's last open files for twice as long, by when the node has published them in its next slot.
 constexpr int kMaxDamagedIntervalCount = kSuspicionHeartbeatCount / 2;
 
-bool IsLive(const BareRecord<Slot>& slot) { return slot.value.state == SlotState::kLive; }
+bool IsLive(const StoredRecord<Slot>& slot) { return slot.value.state == SlotState::kLive; }
 
 // The first answer to the copies of one compare-and-write.
 struct Renewal {
@@ -52,7 +52,7 @@ Task<Result<bool>> TakeOverSlot(WriteChannel& channel, SlotIndex index, SlotEntr
   return ReplaceSlot(channel, index, slot, std::move(taken));
 }
 
-Membership::Membership(WriteChannel& channel, SlotIndex slot_index, BareRecord<Slot> slot,
+Membership::Membership(WriteChannel& channel, SlotIndex slot_index, StoredRecord<Slot> slot,
                        SlotTable table)
     : channel_(channel),
       volume_(channel.GetVolume()),
@@ -61,7 +61,7 @@ Membership::Membership(WriteChannel& channel, SlotIndex slot_index, BareRecord<S
       report_prepared_(volume_.GetRuntime()),
       renewed_(volume_.GetRuntime()),
       table_(std::move(table)),
-      silence_(table_.size()),
+      missed_heartbeat_counts_(table_.size()),
       heartbeat_queue_(volume_.GetRuntime()),
       open_lists_(channel, slot_index, slot_.value.incarnation) {}
 
@@ -159,7 +159,7 @@ Task<Status> Membership::SendHeartbeat() {
 
 Task<Status> Membership::RenewSlot(Slot next) {
   const RecordAddress address = Superblock::GetSlotAddress(slot_index_);
-  const Sector desired = volume_.EncodeBare(address, EncodeBody(next));
+  const Sector desired = volume_.MakePlainImage(address, EncodeBody(next));
   const auto renewal = std::make_shared<Renewal>(volume_.GetRuntime());
   // A command's timeout is nearly as long as peers wait, so one lost heartbeat would cost the node
   // its slot. The first copy stays in flight, because it may only be slow.
@@ -175,7 +175,7 @@ Task<Status> Membership::RenewSlot(Slot next) {
     // The other copy may have been first, or an earlier renewal that was refused may have landed.
     Sector image;
     CO_RETURN_IF_ERROR(co_await volume_.Read(address.sector, image, Priority::kHeartbeat));
-    CO_ASSIGN_OR_RETURN(const Slot current, volume_.DecodeBare<Slot>(address, image));
+    CO_ASSIGN_OR_RETURN(const Slot current, volume_.DecodePlainRecord<Slot>(address, image));
     if (current.state != SlotState::kLive || current.incarnation != next.incarnation) {
       CountBranch("membership.slot_lost");
       channel_.Revoke("a peer took over the slot");
@@ -198,17 +198,18 @@ Task<Status> Membership::ObservePeers(bool is_counted) {
     const bool is_unchanged = table[index].image == table_[index].image &&
                               table[index].value.state == table_[index].value.state &&
                               table[index].value.incarnation == table_[index].value.incarnation;
-    silence_[index] = is_unchanged ? silence_[index] + (is_counted ? 1 : 0) : 0;
+    missed_heartbeat_counts_[index] =
+        is_unchanged ? missed_heartbeat_counts_[index] + (is_counted ? 1 : 0) : 0;
   }
   table_ = std::move(table);
   table_number_ = issued_table_count_;
   std::vector<Task<Status>> changes;
   for (const SlotIndex index : table_.GetIndexes()) {
     if (IsLive(table_[index]) && index != slot_index_ &&
-        silence_[index] >= kSuspicionHeartbeatCount) {
+        missed_heartbeat_counts_[index] >= kSuspicionHeartbeatCount) {
       changes.push_back(TakeOverPeer(index));
     } else if (table_[index].is_backup && !table_[index].is_damaged && is_counted &&
-               silence_[index] % kSuspicionHeartbeatCount == 1) {
+               missed_heartbeat_counts_[index] % kSuspicionHeartbeatCount == 1) {
       changes.push_back(RestoreSlot(index));
     }
   }
@@ -227,11 +228,11 @@ Task<Status> Membership::TakeOverPeer(SlotIndex index) {
         "node {:?} took over node {:?} (slot {}, incarnation {}): no heartbeat during {} of its "
         "own",
         slot_.value.node_name, slot.value.node_name, index, slot.value.incarnation,
-        silence_[index]);
+        missed_heartbeat_counts_[index]);
   }
   if (is_taken || slot.is_backup) {
     table_[index] = std::move(slot);
-    silence_[index] = 0;
+    missed_heartbeat_counts_[index] = 0;
   }
   co_return Status();
 }
@@ -273,8 +274,9 @@ bool Membership::IsUnderPressure() const {
   if (volume_.GetRuntime().Now() < pressure_end_) {
     return true;
   }
-  return std::ranges::any_of(
-      table_, [](const BareRecord<Slot>& slot) { return IsLive(slot) && slot.value.needs_space; });
+  return std::ranges::any_of(table_, [](const StoredRecord<Slot>& slot) {
+    return IsLive(slot) && slot.value.needs_space;
+  });
 }
 
 Task<bool> Membership::WaitForHeartbeat() {
@@ -285,7 +287,7 @@ Task<bool> Membership::WaitForHeartbeat() {
   co_return !channel_.IsRevoked();
 }
 
-Task<std::optional<Membership::Round>> Membership::StartRound() {
+Task<std::optional<Membership::GracePeriod>> Membership::StartGracePeriod() {
   // The heartbeat count of a damaged slot is out of date, and would end the round early.
   const auto is_stale = [](const SlotEntry& slot) { return slot.is_damaged && IsLive(slot); };
   for (const uint64_t issued_count = issued_table_count_;
@@ -294,31 +296,35 @@ Task<std::optional<Membership::Round>> Membership::StartRound() {
       co_return std::nullopt;
     }
   }
-  Round round;
+  GracePeriod grace_period;
   for (const SlotIndex index : table_.GetIndexes()) {
     if (const Slot& slot = table_[index].value; IsLive(table_[index])) {
-      round.goals.push_back({index, slot.incarnation, slot.heartbeat_count + kRoundHeartbeatCount});
+      grace_period.targets.push_back(
+          {index, slot.incarnation, slot.heartbeat_count + kGracePeriodHeartbeatCount});
     }
   }
-  co_return round;
+  co_return grace_period;
 }
 
-bool Membership::HasEnded(const Round& round, bool skips_silent_nodes) const {
-  return std::ranges::all_of(round.goals, [&](const Round::Goal& goal) {
-    const SlotEntry& slot = table_[goal.slot];
-    const bool may_skip = skips_silent_nodes && !slot.is_damaged &&
+bool Membership::HasEnded(const GracePeriod& grace_period, bool skips_unresponsive_nodes) const {
+  return std::ranges::all_of(grace_period.targets, [&](const GracePeriod::HeartbeatTarget& target) {
+    const SlotEntry& slot = table_[target.slot];
+    const bool may_skip = skips_unresponsive_nodes && !slot.is_damaged &&
                           std::ranges::count(slot.value.open_inodes, kPinningMarker) == 0;
-    return HasLeft(goal) || slot.value.heartbeat_count >= goal.heartbeat_count ||
-           (may_skip && silence_[goal.slot] >= kSkippedSilence);
+    return HasLeft(target) || slot.value.heartbeat_count >= target.heartbeat_count ||
+           (may_skip && missed_heartbeat_counts_[target.slot] >= kUnresponsiveHeartbeatCount);
   });
 }
 
-bool Membership::HasDeparture(const Round& round) const {
-  return std::ranges::any_of(round.goals, [&](const Round::Goal& goal) { return HasLeft(goal); });
+bool Membership::HasMembershipChanged(const GracePeriod& grace_period) const {
+  return std::ranges::any_of(grace_period.targets, [&](const GracePeriod::HeartbeatTarget& target) {
+    return HasLeft(target);
+  });
 }
 
-bool Membership::HasLeft(const Round::Goal& goal) const {
-  return !IsLive(table_[goal.slot]) || table_[goal.slot].value.incarnation != goal.incarnation;
+bool Membership::HasLeft(const GracePeriod::HeartbeatTarget& target) const {
+  return !IsLive(table_[target.slot]) ||
+         table_[target.slot].value.incarnation != target.incarnation;
 }
 
 }  // namespace diskbound

@@ -29,17 +29,17 @@ class Membership {
   };
 
   // The heartbeat counts that end a round, by slot.
-  struct Round {
-    struct Goal {
+  struct GracePeriod {
+    struct HeartbeatTarget {
       SlotIndex slot;
       Incarnation incarnation;
       uint64_t heartbeat_count;
     };
-    std::vector<Goal> goals;
+    std::vector<HeartbeatTarget> targets;
   };
 
   // `slot` has been claimed, and `table` read after that.
-  Membership(WriteChannel& channel, SlotIndex slot_index, BareRecord<Slot> slot, SlotTable table);
+  Membership(WriteChannel& channel, SlotIndex slot_index, StoredRecord<Slot> slot, SlotTable table);
 
   // Heartbeats and takes over silent peers until the channel is revoked. Revokes the channel when
   // a peer has taken this slot over, or when its sector stays damaged.
@@ -51,7 +51,9 @@ class Membership {
   // The position of this node among the live slots.
   [[nodiscard]] size_t GetRank() const;
   // How many counted heartbeats of this node the slot has stayed unchanged for.
-  [[nodiscard]] int GetSilence(SlotIndex slot) const { return silence_[slot]; }
+  [[nodiscard]] int GetMissedHeartbeatCount(SlotIndex slot) const {
+    return missed_heartbeat_counts_[slot];
+  }
   // Returns the slot of `incarnation`, reading the table again if the last one has none.
   Task<Result<std::optional<SlotIndex>>> FindSlot(Incarnation incarnation);
 
@@ -62,12 +64,12 @@ class Membership {
   // A round ends when every node that is live now has heartbeated three more times. By then it has
   // published every file that it had looked up before this call and still has open. Returns
   // nothing if the channel is revoked.
-  Task<std::optional<Round>> StartRound();
-  // With `skips_silent_nodes`, a node that has missed a few heartbeats is not waited for, if its
-  // last heartbeat lists its open files.
-  [[nodiscard]] bool HasEnded(const Round& round, bool skips_silent_nodes) const;
-  // Whether a node of `round` has unmounted or been taken over.
-  [[nodiscard]] bool HasDeparture(const Round& round) const;
+  Task<std::optional<GracePeriod>> StartGracePeriod();
+  // With `skips_unresponsive_nodes`, a node that has missed a few heartbeats is not waited for, if
+  // its last heartbeat lists its open files.
+  [[nodiscard]] bool HasEnded(const GracePeriod& grace_period, bool skips_unresponsive_nodes) const;
+  // Whether a node of `grace_period` has unmounted or been taken over.
+  [[nodiscard]] bool HasMembershipChanged(const GracePeriod& grace_period) const;
   // Returns false if the channel is revoked.
   Task<bool> WaitForHeartbeat();
 
@@ -78,7 +80,7 @@ class Membership {
   }
 
  private:
-  [[nodiscard]] bool HasLeft(const Round::Goal& goal) const;
+  [[nodiscard]] bool HasLeft(const GracePeriod::HeartbeatTarget& target) const;
   // Sends no command but those on this node's slot.
   Task<> RunRenewals();
   Task<> RunObserver();
@@ -97,7 +99,7 @@ class Membership {
   WriteChannel& channel_;
   Volume& volume_;
   const SlotIndex slot_index_;
-  BareRecord<Slot> slot_;
+  StoredRecord<Slot> slot_;
   Callbacks callbacks_;
   // What the next increment of the heartbeat count publishes.
   std::optional<OpenFileReport> report_;
@@ -107,7 +109,7 @@ class Membership {
   std::optional<bool> unobserved_renewal_;
   WaitQueue renewed_;
   SlotTable table_;
-  IndexedVector<SlotIndex, int> silence_;
+  IndexedVector<SlotIndex, int> missed_heartbeat_counts_;
   // The number of table reads that have been issued, and the number of the one in `table_`.
   uint64_t issued_table_count_ = 0;
   uint64_t table_number_ = 0;

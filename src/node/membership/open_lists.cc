@@ -5,17 +5,17 @@
 
 namespace diskbound {
 
-Task<Result<std::vector<BareRecord<OpenList>>>> OpenLists::ReadOpenLists(SlotIndex slot,
-                                                                         Priority priority) {
+Task<Result<std::vector<StoredRecord<OpenList>>>> OpenLists::ReadOpenLists(SlotIndex slot,
+                                                                           Priority priority) {
   const Superblock& superblock = volume_.GetSuperblock();
   std::vector<Sector> images(superblock.open_record_count);
   CO_RETURN_IF_ERROR(co_await volume_.Read(superblock.GetOpenListAddress(slot, 0).sector,
                                            AsBytes(images), priority));
-  std::vector<BareRecord<OpenList>> lists;
+  std::vector<StoredRecord<OpenList>> lists;
   lists.reserve(images.size());
   for (uint32_t index = 0; index < images.size(); ++index) {
     const RecordAddress address = superblock.GetOpenListAddress(slot, index);
-    CO_ASSIGN_OR_RETURN(OpenList list, volume_.DecodeBare<OpenList>(address, images[index]));
+    CO_ASSIGN_OR_RETURN(OpenList list, volume_.DecodePlainRecord<OpenList>(address, images[index]));
     lists.push_back({images[index], std::move(list)});
   }
   co_return lists;
@@ -24,7 +24,7 @@ Task<Result<std::vector<BareRecord<OpenList>>>> OpenLists::ReadOpenLists(SlotInd
 Task<Status> OpenLists::WriteOpenLists(const std::vector<OpenList>& lists) {
   const Superblock& superblock = volume_.GetSuperblock();
   // Peers free nothing while a record is damaged, so the owner looks for damage at each heartbeat.
-  CO_ASSIGN_OR_RETURN(std::vector<BareRecord<OpenList>> records,
+  CO_ASSIGN_OR_RETURN(std::vector<StoredRecord<OpenList>> records,
                       co_await ReadOpenLists(slot_index_, Priority::kHeartbeat));
   std::vector<uint32_t> changed;
   for (uint32_t index = 0; index < lists.size(); ++index) {
@@ -39,8 +39,8 @@ Task<Status> OpenLists::WriteOpenLists(const std::vector<OpenList>& lists) {
   // A node that has been taken over must not overwrite the lists of the slot's next owner. While
   // its journal is open there is none, so `records` predate anything that such an owner writes.
   CO_ASSIGN_OR_RETURN(
-      const BareRecord<Journal> journal,
-      co_await volume_.ReadBare<Journal>(superblock.GetJournalAddress(incarnation_)));
+      const StoredRecord<Journal> journal,
+      co_await volume_.ReadPlainRecord<Journal>(superblock.GetJournalAddress(incarnation_)));
   if (journal.value.is_closed) {
     channel_.Revoke("a peer closed the journal");
   }
@@ -114,7 +114,7 @@ Task<Result<absl::flat_hash_set<BlockNumber>>> OpenLists::ReadOpenFiles(const Sl
       if (!lists) {
         co_return MakeError(ErrorKind::kUnavailable, "{}", lists.error().ToString());
       }
-      for (const BareRecord<OpenList>& list : *lists) {
+      for (const StoredRecord<OpenList>& list : *lists) {
         for (const InodeBlock& file : list.value.inodes) {
           current.blocks.push_back(file.block);
         }

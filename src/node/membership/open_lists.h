@@ -45,7 +45,8 @@ class OpenLists {
   };
 
   // Fails if any record is damaged.
-  Task<Result<std::vector<BareRecord<OpenList>>>> ReadOpenLists(SlotIndex slot, Priority priority);
+  Task<Result<std::vector<StoredRecord<OpenList>>>> ReadOpenLists(SlotIndex slot,
+                                                                  Priority priority);
   Task<Status> WriteOpenLists(const std::vector<OpenList>& lists);
 
   WriteChannel& channel_;

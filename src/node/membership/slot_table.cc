@@ -18,7 +18,7 @@ std::optional<SlotBackup> DecodeBackup(const Volume& volume, RecordAddress addre
   if (image == Sector()) {
     return std::nullopt;
   }
-  Result<SlotBackup> backup = volume.DecodeBare<SlotBackup>(address, image);
+  Result<SlotBackup> backup = volume.DecodePlainRecord<SlotBackup>(address, image);
   return backup ? std::optional(std::move(*backup)) : std::nullopt;
 }
 
@@ -29,7 +29,8 @@ SlotEntry DecodeEntry(const Volume& volume, SlotIndex index, const Sector& image
     return *previous;
   }
   if (is_readable) {
-    if (Result<Slot> slot = volume.DecodeBare<Slot>(Superblock::GetSlotAddress(index), image)) {
+    if (Result<Slot> slot =
+            volume.DecodePlainRecord<Slot>(Superblock::GetSlotAddress(index), image)) {
       return {{image, std::move(*slot)}};
     }
   }
@@ -123,7 +124,7 @@ Task<Result<Slot>> AdvanceSlotBackup(WriteChannel& channel, SlotIndex index, Slo
   Volume& volume = channel.GetVolume();
   const RecordAddress address = GetSlotBackupAddress(volume.GetSuperblock(), index);
   for (bool is_written = false; !is_written;) {
-    BareRecord<SlotBackup> record;
+    StoredRecord<SlotBackup> record;
     CO_RETURN_IF_ERROR(co_await volume.Read(address.sector, record.image));
     if (std::optional<SlotBackup> backup = DecodeBackup(volume, address, record.image);
         backup && GetProgress(backup->slot) > GetProgress(value)) {

@@ -7,7 +7,7 @@
 namespace diskbound {
 
 // `image` is the last valid image that was seen in the slot's own sector.
-struct SlotEntry : BareRecord<Slot> {
+struct SlotEntry : StoredRecord<Slot> {
   // The sector is corrupt or unreadable, so `value` may be out of date: it comes from an earlier
   // read or from the backup. Without either it is kQuarantined with incarnation 0.
   bool is_damaged = false;

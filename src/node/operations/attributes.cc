@@ -23,7 +23,7 @@ Task<Result<Inode>> ReadLockedInode(std::shared_ptr<WriteBuffer> buffer, InodeId
 
 Task<Result<Attributes>> ReadDirectoryAttributes(Node& node, Session& session, InodeId id) {
   // find, du and rm read a directory's attributes three round trips before they list it.
-  if (!node.reader.Guess(id.GetAddress(kRootBucketIndex))) {
+  if (!node.reader.FindCachedRecord(id.GetAddress(kRootBucketIndex))) {
     node.volume.GetTasks().Spawn(PrefetchBuckets(node.reader, id));
   }
   auto [inode, state] = co_await WhenBoth(session.GetRunner().ReadInode(id),
@@ -44,8 +44,8 @@ Task<Result<Attributes>> ReadAttributes(Node& node, Session& session, InodeId id
       co_return MakeAttributes(id, inode);
     }
   }
-  const SnapshotPointer guess = node.reader.Guess(id.GetAddress());
-  std::optional<Inode> inode = guess ? DecodeBody<Inode>(guess->body) : std::nullopt;
+  const RecordVersionPointer cached = node.reader.FindCachedRecord(id.GetAddress());
+  std::optional<Inode> inode = cached ? DecodeBody<Inode>(cached->body) : std::nullopt;
   if (!inode || !S_ISDIR(inode->mode)) {
     CO_ASSIGN_OR_RETURN(inode, co_await node.locks.ReadFlushedInode(session, id));
   }

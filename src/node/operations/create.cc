@@ -66,9 +66,9 @@ Task<Result<Attributes>> WriteNewInode(Session& session, Transaction& transactio
     bodies.push_back(EncodeBody(LeafBucket()));
   }
   CO_ASSIGN_OR_RETURN(const InodeId id, co_await session.GetAllocator().AllocateRecordBlock(
-                                            transaction, Urgency::kNormal));
+                                            transaction, ReserveAccess::kNone));
   transaction.WriteRecords(id, std::move(bodies));
-  ++transaction.GetLedger().usage.inode_count;
+  ++transaction.GetAllocationLog().usage.inode_count;
   co_return MakeAttributes(id, inode);
 }
 
@@ -179,7 +179,7 @@ Task<Result<Attributes>> CreateSymlink(Node& node, Session& session, const Crede
       node, session, caller, entry,
       [&](Transaction& transaction, const Inode& parent) -> Task<Result<Attributes>> {
         CO_ASSIGN_OR_RETURN(const BlockNumber block, co_await session.GetAllocator().AllocateBlock(
-                                                         transaction, Urgency::kNormal));
+                                                         transaction, ReserveAccess::kNone));
         transaction.WriteBlock(block, contents);
         Inode inode = {.mode = S_IFLNK | ACCESSPERMS, .size = target.size(), .block_count = 1};
         inode.extents.push_back({.block = block, .block_count = 1, .checksum = checksum});

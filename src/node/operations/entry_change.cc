@@ -56,7 +56,7 @@ Task<Status> DropLink(Session& session, Transaction& transaction, InodeId id, In
   inode.change_time =
       AdvanceTime(inode.change_time, session.GetVolume().GetRuntime().GetWallTime());
   if (--inode.link_count == 0) {
-    transaction.GetLedger().orphans.push_back({id.block});
+    transaction.GetAllocationLog().orphans.push_back({id.block});
   }
   transaction.Write(id.GetAddress(), inode);
   co_return Status();

@@ -35,8 +35,8 @@ Task<Status> Filesystem::Mount() {
   }
   const Superblock& superblock = GetSuperblock();
   CO_ASSIGN_OR_RETURN(
-      const BareRecord<VolumeRecord> record,
-      co_await node_->volume.ReadBare<VolumeRecord>(Superblock::GetVolumeAddress()));
+      const StoredRecord<VolumeRecord> record,
+      co_await node_->volume.ReadPlainRecord<VolumeRecord>(Superblock::GetVolumeAddress()));
   const uint64_t group_count = record.value.group_count;
   if (group_count == 0 || superblock.GetRegionCount(group_count) > superblock.region_capacity ||
       superblock.GetFirstBlock(group_count) > GetContainingBlock(device_.GetEndSector())) {

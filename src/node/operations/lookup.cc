@@ -21,10 +21,10 @@ Task<Status> CheckSearchPermission(Session& session, const Credentials& caller, 
 }
 
 bool HasPendingChange(const Leaf& leaf, std::string_view name) {
-  if (!leaf.snapshot->is_pending) {
+  if (!leaf.version->is_pending) {
     return false;
   }
-  std::optional<LeafBucket> bucket = DecodeBody<LeafBucket>(leaf.snapshot->pending_body);
+  std::optional<LeafBucket> bucket = DecodeBody<LeafBucket>(leaf.version->pending_body);
   if (!bucket) {
     return true;
   }
@@ -36,20 +36,21 @@ bool HasPendingChange(const Leaf& leaf, std::string_view name) {
 }
 
 // Waits only for an intent that concerns `name`, so lookups in a busy directory rarely do.
-Task<Result<Leaf>> FindDecidedLeaf(Node& node, Session& session, const EntryName& name) {
+Task<Result<Leaf>> FindResolvedLeaf(Node& node, Session& session, const EntryName& name) {
   CO_ASSIGN_OR_RETURN(Leaf leaf, co_await node.trie.FindLeaf(name.directory, name.name, false));
   if (!HasPendingChange(leaf, name.name)) {
     co_return leaf;
   }
   CountBranch("lookup.waited_for_outcome");
-  CO_RETURN_IF_ERROR(co_await session.GetRunner().WaitForOutcome(leaf.snapshot));
+  CO_RETURN_IF_ERROR(co_await session.GetRunner().WaitForOutcome(leaf.version));
   co_return co_await node.trie.FindLeaf(name.directory, name.name, false);
 }
 
 Task<Result<DirectoryEntry>> FindEntry(Node& node, Session& session, const Credentials& caller,
                                        const EntryName& name) {
-  const auto [permission, leaf] = co_await WhenBoth(
-      CheckSearchPermission(session, caller, name.directory), FindDecidedLeaf(node, session, name));
+  const auto [permission, leaf] =
+      co_await WhenBoth(CheckSearchPermission(session, caller, name.directory),
+                        FindResolvedLeaf(node, session, name));
   if (!permission || !leaf) {
     co_return tl::unexpected(permission ? leaf.error() : permission.error());
   }
@@ -66,9 +67,9 @@ Task<Result<Inode>> ReadTarget(Node& node, std::optional<DirectoryEntry> entry) 
     co_return MakeError(ENOENT);
   }
   if (entry->type == DT_DIR) {
-    if (const SnapshotPointer guess = node.reader.Guess(entry->inode.GetAddress());
-        guess && guess->Is<Inode>()) {
-      co_return guess->Decode<Inode>();
+    if (const RecordVersionPointer cached = node.reader.FindCachedRecord(entry->inode.GetAddress());
+        cached && cached->Is<Inode>()) {
+      co_return cached->Decode<Inode>();
     }
   }
   const std::shared_ptr<const WriteBuffer> buffer = node.FindWriteBuffer(entry->inode);
@@ -96,7 +97,7 @@ Task<Result<Attributes>> LookUpEntry(Node& node, Session& session, const Credent
                                      const EntryName& entry) {
   CO_RETURN_IF_ERROR(CheckName(entry.name));
   // The inode that the cached entry names is read beside the bucket, in the same round trip.
-  std::optional<DirectoryEntry> expected = node.trie.GuessEntry(entry.directory, entry.name);
+  std::optional<DirectoryEntry> expected = node.trie.FindCachedEntry(entry.directory, entry.name);
   for (std::optional<InodeId> missing;;) {
     const uint64_t epoch = node.files.GetEpoch();
     auto [found, inode] =

@@ -33,9 +33,9 @@ Task<Status> ReadContents(Node& node, const std::optional<Inode>& inode, uint64_
                                     &shared);
 }
 
-std::optional<Inode> GuessInode(Node& node, InodeId id) {
-  const SnapshotPointer guess = node.reader.Guess(id.GetAddress());
-  return guess ? DecodeBody<Inode>(guess->body) : std::nullopt;
+std::optional<Inode> FindCachedInode(Node& node, InodeId id) {
+  const RecordVersionPointer cached = node.reader.FindCachedRecord(id.GetAddress());
+  return cached ? DecodeBody<Inode>(cached->body) : std::nullopt;
 }
 
 // Fills `buffer` from the committed file, and returns the inode that the bytes belong to. The data
@@ -107,16 +107,16 @@ Task<Result<size_t>> ReadFile(Node& node, Session& session, FileHandle number, u
       co_return co_await ReadLocked(node, file, offset, buffer);
     }
   }
-  std::optional<Inode> guess = GuessInode(node, file.id);
-  if (guess) {
-    const size_t size = ClipToSize(buffer, offset, guess->size).size();
-    if (const auto range = handle->readahead.RecordRead(offset, size, guess->size)) {
-      node.volume.GetTasks().Spawn(PrefetchAfterDelay(node, guess->extents, *range));
+  std::optional<Inode> cached = FindCachedInode(node, file.id);
+  if (cached) {
+    const size_t size = ClipToSize(buffer, offset, cached->size).size();
+    if (const auto range = handle->readahead.RecordRead(offset, size, cached->size)) {
+      node.volume.GetTasks().Spawn(PrefetchAfterDelay(node, cached->extents, *range));
     }
   }
   CO_ASSIGN_OR_RETURN(
       const Inode inode,
-      co_await ReadCommitted(node, session, file.id, std::move(guess), offset, buffer, shared));
+      co_await ReadCommitted(node, session, file.id, std::move(cached), offset, buffer, shared));
   // A holder of flock or fcntl locks must not see what the next holder wrote after a takeover.
   if (node.advisory_locks.HasLocks(file.id)) {
     CO_RETURN_IF_ERROR(co_await node.advisory_locks.Confirm(file.id, inode));
@@ -130,7 +130,7 @@ Task<Result<std::string>> ReadLinkTarget(Node& node, Session& session, InodeId i
   SharedRanges shared;
   CO_ASSIGN_OR_RETURN(
       const Inode inode,
-      co_await ReadCommitted(node, session, id, GuessInode(node, id), 0, buffer, shared));
+      co_await ReadCommitted(node, session, id, FindCachedInode(node, id), 0, buffer, shared));
   if (!S_ISLNK(inode.mode)) {
     co_return MakeError(EINVAL);
   }

@@ -16,7 +16,7 @@ Task<Status> TruncateFile(Node& node, Session& session, InodeId id, uint64_t siz
     return buffer.PublishHole(size, kMaxFileSize, size, options);
   }));
   if (size == 0) {
-    node.files.ForgetLoss(id);
+    node.files.ClearLoss(id);
   }
   co_return Status();
 }

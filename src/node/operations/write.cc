@@ -83,11 +83,12 @@ Task<Status> WriteToFile(Node& node, Session& session, const Credentials& caller
   const Semaphore::Permit append_permit =
       request.offset ? nullptr : co_await handle->append_mutex.Acquire();
   node.create_lock_policy.RecordWrite();
-  // Before the mutex: a refill of the window may need this file's commit.
-  CO_ASSIGN_OR_RETURN(Reservation reservation,
-                      co_await session.GetAllocator().Reserve(
-                          WriteBuffer::GetReservationSize(request.data.size()), Urgency::kNormal));
-  // The free space is too fragmented for the window to hold the whole write.
+  // Before the mutex: a refill of the pool may need this file's commit.
+  CO_ASSIGN_OR_RETURN(
+      Reservation reservation,
+      co_await session.GetAllocator().Reserve(WriteBuffer::GetReservationSize(request.data.size()),
+                                              ReserveAccess::kNone));
+  // The free space is too fragmented for the pool to hold the whole write.
   if (reservation.GetCount() < WriteBuffer::GetReservationSize(request.data.size())) {
     reservation.Release();
     // A write that cannot complete must not occupy the remaining blocks meanwhile.

@@ -27,7 +27,7 @@ Task<Result<std::optional<SlotEntry>>> ReadEndedSlot(TransactionRunner& runner, 
 }
 
 // Returns whether the commands of `key` are known to have ended. If not, a peer has removed the
-// key, and it is that peer which frees the window.
+// key, and it is that peer which frees the pool.
 Task<Result<bool>> Fence(WriteChannel& channel, uint64_t key) {
   for (Backoff backoff(channel.GetVolume()); !channel.IsRevoked();) {
     const Status status = co_await channel.GetVolume().GetDevice().PreemptAndAbort(key);
@@ -48,7 +48,8 @@ Task<Result<bool>> Fence(WriteChannel& channel, uint64_t key) {
 struct AreaState {
   uint64_t quarantined_block_count = 0;
   size_t orphan_count = 0;
-  // The ledger or the window could not be settled, so the slot must keep naming its incarnation.
+  // The allocation log or the pool could not be settled, so the slot must keep naming its
+  // incarnation.
   bool has_damage = false;
 };
 
@@ -59,7 +60,7 @@ Task<Result<AreaState>> RecoverArea(TransactionRunner& runner, SlotIndex index, 
     CO_RETURN_IF_ERROR(adoption);
   }
   const Result<uint64_t> block_count =
-      co_await SettleWindow(runner, index, slot.incarnation, journal, is_drained);
+      co_await ReleaseOrQuarantinePool(runner, index, slot.incarnation, journal, is_drained);
   if (!IsDamage(block_count)) {
     CO_RETURN_IF_ERROR(block_count);
   }
@@ -67,7 +68,7 @@ Task<Result<AreaState>> RecoverArea(TransactionRunner& runner, SlotIndex index, 
   CO_ASSIGN_OR_RETURN(const PinListSet pin_lists, co_await FindUsedPinLists(runner, index));
   // Any positive count makes a reclaimer examine the area.
   const bool has_uncounted_orphans = pin_lists.any() || !queue.damaged_records.empty();
-  co_return AreaState{.quarantined_block_count = block_count.value_or(slot.window_block_count),
+  co_return AreaState{.quarantined_block_count = block_count.value_or(slot.pool_block_count),
                       .orphan_count = queue.orphans.size() + (has_uncounted_orphans ? 1 : 0),
                       .has_damage = !adoption || !block_count};
 }
@@ -95,18 +96,18 @@ Task<Status> RecoverSlot(TransactionRunner& runner, SlotIndex index, Incarnation
   const bool is_free = quarantined_count == 0 && !area.has_damage;
   // A quarantine can have shrunk, if an earlier release was interrupted.
   while (slot && (slot->value.state == SlotState::kRecovering || is_free ||
-                  quarantined_count < slot->value.window_block_count ||
+                  quarantined_count < slot->value.pool_block_count ||
                   area.orphan_count > slot->value.orphan_count ||
                   (is_drained && !slot->value.is_drained))) {
     Slot settled = slot->value;
     if (settled.state == SlotState::kRecovering) {
-      settled.settled_usage += journal.usage;
+      settled.closed_journal_usage += journal.usage;
     }
     settled.state = is_free ? SlotState::kFree : SlotState::kQuarantined;
     settled.is_drained = !is_free && (is_drained || settled.is_drained);
     settled.usage = {};
     settled.recoverer = kNoIncarnation;
-    settled.window_block_count = quarantined_count;
+    settled.pool_block_count = quarantined_count;
     settled.orphan_count = area.orphan_count;
     settled.needs_space = false;
     settled.open_inodes.clear();

@@ -6,7 +6,7 @@
 namespace diskbound {
 
 // Takes the slot over if `victim` still holds it as live, fences `victim` if the device can, closes
-// its journal, adopts its orphans, and frees or quarantines its window. `is_drained` asserts that
+// its journal, adopts its orphans, and frees or quarantines its pool. `is_drained` asserts that
 // no write of `victim` can land any more. A damaged record in the area leaves the slot in
 // quarantine, and is no error.
 //

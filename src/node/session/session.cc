@@ -49,7 +49,7 @@ void Session::DescribeNode(Slot& slot) {
   slot.statistics = statistics_;
   statistics_.awaited_incarnation = kNoIncarnation;
   slot.usage = runner_.GetJournal().GetJournal().usage;
-  slot.window_block_count = allocator_.GetWindowSize();
+  slot.pool_block_count = allocator_.GetPoolSize();
   slot.orphan_count = reclaimer_.GetBacklog();
 }
 
@@ -67,8 +67,8 @@ Task<Result<OpenFileReport>> Session::ProtectOpenFiles() {
 
 void Session::StartRecoveries() {
   // A recoverer that dies or pauses is not waited for: about two peers join in at each heartbeat.
-  constexpr int kStalledSilence = 2;
-  constexpr int kAbandonedSilence = 6;
+  constexpr int kStalledRecoveryHeartbeatCount = 2;
+  constexpr int kAbandonedRecoveryHeartbeatCount = 6;
   Runtime& runtime = GetVolume().GetRuntime();
   const SlotTable& table = membership_.GetTable();
   const bool retries_damage = runtime.Now() >= retry_time_;
@@ -86,11 +86,11 @@ void Session::StartRecoveries() {
     if (slot.state != SlotState::kRecovering || index == membership_.GetSlotIndex()) {
       continue;
     }
-    const int silence = membership_.GetSilence(index);
+    const int missed_heartbeat_count = membership_.GetMissedHeartbeatCount(index);
     const bool is_assigned = slot.recoverer == GetIncarnation();
-    const bool is_stalled =
-        silence >= kAbandonedSilence ||
-        (silence >= kStalledSilence && runtime.GenerateRandom(membership_.GetLiveCount()) < 2);
+    const bool is_stalled = missed_heartbeat_count >= kAbandonedRecoveryHeartbeatCount ||
+                            (missed_heartbeat_count >= kStalledRecoveryHeartbeatCount &&
+                             runtime.GenerateRandom(membership_.GetLiveCount()) < 2);
     if ((is_assigned || is_stalled) && recoveries_.insert(index).second) {
       CountBranch(is_assigned ? "recovery.started" : "recovery.started_for_stalled_peer");
       GetChannel().GetTasks().Spawn(Recover(index, slot.incarnation));

@@ -1,4 +1,4 @@
-// A live incarnation: its slot, its window and the loops that maintain them.
+// A live incarnation: its slot, its pool and the loops that maintain them.
 #pragma once
 
 #include "node/session/writer.h"
@@ -25,7 +25,7 @@ class Session {
   Session(TransactionRunner& runner, ClaimedSlot slot, uint64_t group_count,
           OrphanQueueContents orphans, Callbacks callbacks);
 
-  // Spawns the background loops, which end when the channel is revoked, and fills the window.
+  // Spawns the background loops, which end when the channel is revoked, and fills the pool.
   Task<> Start();
 
   // Like TransactionRunner::Run, for a body that may allocate blocks and orphan inodes.

@@ -89,7 +89,7 @@ void SessionManager::DestroyIdleIncarnations() {
   });
 }
 
-Task<Result<Writer*>> SessionManager::SettlePredecessors() {
+Task<Result<Writer*>> SessionManager::RecoverPredecessors() {
   CO_ASSIGN_OR_RETURN(const std::vector<Predecessor> predecessors,
                       co_await FindPredecessors(volume_, host_, node_name_));
   std::erase_if(drained_incarnations_, [&](Incarnation incarnation) {
@@ -131,15 +131,16 @@ Task<Result<Writer*>> SessionManager::SettlePredecessors() {
 }
 
 Task<Status> SessionManager::StartSession() {
-  CO_ASSIGN_OR_RETURN(Writer* const writer, co_await SettlePredecessors());
+  CO_ASSIGN_OR_RETURN(Writer* const writer, co_await RecoverPredecessors());
   TransactionRunner& runner = writer->GetRunner();
   const Slot owner = {.incarnation = runner.GetJournal().GetIncarnation(),
                       .reservation_key = writer->GetReservationKey(),
                       .process = host_.GetIdentity(),
                       .node_name = node_name_};
   CO_ASSIGN_OR_RETURN(ClaimedSlot slot, co_await ClaimSlot(runner.GetChannel(), owner));
-  CO_ASSIGN_OR_RETURN(const BareRecord<VolumeRecord> record,
-                      co_await volume_.ReadBare<VolumeRecord>(Superblock::GetVolumeAddress()));
+  CO_ASSIGN_OR_RETURN(
+      const StoredRecord<VolumeRecord> record,
+      co_await volume_.ReadPlainRecord<VolumeRecord>(Superblock::GetVolumeAddress()));
   CO_ASSIGN_OR_RETURN(OrphanQueueContents orphans, co_await ScanOrphanQueue(runner, slot.index));
   spdlog::info("node {:?} joined in slot {} as incarnation {}, fenced by {}", node_name_,
                slot.index, owner.incarnation,
@@ -186,7 +187,7 @@ Task<Status> SessionManager::Leave() {
   is_leaving_ = true;
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   co_await CloseChannels();
-  const Result<Writer*> writer = co_await SettlePredecessors();
+  const Result<Writer*> writer = co_await RecoverPredecessors();
   co_await CloseChannels();
   co_return writer.map([](const Writer*) {});
 }

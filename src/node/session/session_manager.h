@@ -39,7 +39,7 @@ class SessionManager {
   // Destroys the incarnations that nothing refers to. Their channels must be closed.
   void DestroyIdleIncarnations();
   // Creates a writer, and with it recovers the slots of this node's earlier incarnations.
-  Task<Result<Writer*>> SettlePredecessors();
+  Task<Result<Writer*>> RecoverPredecessors();
   Task<Status> TryJoin();
   Task<Status> StartSession();
   Task<> Supervise();

@@ -8,11 +8,11 @@
 namespace diskbound {
 namespace {
 
-constexpr uint64_t kIdleWindowSize = kBlocksPerGroup;
+constexpr uint64_t kIdlePoolSize = kBlocksPerGroup;
 // How many more refills a request waits for once it has waited a lease period.
 constexpr int kMaxOverdueRefillCount = 8;
 
-// The windows of all nodes together aim for at most a quarter of the available blocks.
+// The pools of all nodes together aim for at most a quarter of the available blocks.
 uint64_t GetShareSize(const SpaceSummary& summary, uint64_t node_count) {
   return summary.available_block_count / (4 * node_count);
 }
@@ -27,7 +27,7 @@ void Reservation::TakeFrom(Reservation& source, uint64_t count) {
 
 BlockRun Reservation::TakeRun(uint64_t max_count) {
   is_bulk_ |= max_count >= kMaxExtentBlockCount;
-  const BlockRun run = allocator_.window_.Take(std::min(max_count, count_), is_bulk_);
+  const BlockRun run = allocator_.pool_.Take(std::min(max_count, count_), is_bulk_);
   count_ -= run.count;
   allocator_.reserved_count_ -= run.count;
   allocator_.recent_block_count_ += run.count;
@@ -37,7 +37,7 @@ BlockRun Reservation::TakeRun(uint64_t max_count) {
 void Reservation::Release() {
   if (count_ > 0) {
     allocator_.reserved_count_ -= std::exchange(count_, 0);
-    allocator_.window_changed_.NotifyAll();
+    allocator_.pool_changed_.NotifyAll();
   }
 }
 
@@ -46,12 +46,12 @@ Allocator::Allocator(TransactionRunner& runner, Membership& membership, uint64_t
     : runner_(runner),
       membership_(membership),
       request_commits_(std::move(request_commits)),
-      silence_(runner.GetVolume(), membership),
-      window_(runner, membership.GetSlotIndex(), damage_),
+      missed_heartbeat_counts_(runner.GetVolume(), membership),
+      pool_(runner, membership.GetSlotIndex(), damage_),
       search_(runner, damage_),
       group_count_(group_count),
-      window_changed_(runner.GetVolume().GetRuntime()),
-      demand_size_(kIdleWindowSize) {}
+      pool_changed_(runner.GetVolume().GetRuntime()),
+      demand_size_(kIdlePoolSize) {}
 
 SpaceSummary Allocator::Summarize(const SlotTable& table) const {
   return SummarizeSpace(table, runner_.GetVolume().GetSuperblock(), group_count_,
@@ -61,7 +61,7 @@ SpaceSummary Allocator::Summarize(const SlotTable& table) const {
 Task<Result<SpaceSummary>> Allocator::ReadSummary() {
   Volume& volume = runner_.GetVolume();
   const auto [record, table] =
-      co_await WhenBoth(volume.ReadBare<VolumeRecord>(Superblock::GetVolumeAddress()),
+      co_await WhenBoth(volume.ReadPlainRecord<VolumeRecord>(Superblock::GetVolumeAddress()),
                         ReadSlotTable(volume, membership_.GetTable()));
   if (!record || !table) {
     co_return tl::unexpected(record ? table.error() : record.error());
@@ -71,25 +71,26 @@ Task<Result<SpaceSummary>> Allocator::ReadSummary() {
 }
 
 uint64_t Allocator::GetUnreservedCount() const {
-  const uint64_t usable_count = window_.GetFreeCount() - window_.GetUnusableCount();
+  const uint64_t usable_count = pool_.GetFreeCount() - pool_.GetUnusableCount();
   return usable_count - std::min(usable_count, reserved_count_);
 }
 
-bool Allocator::AwaitsSilentNode() const {
+bool Allocator::AwaitsUnresponsiveNode() const {
   const Volume& volume = runner_.GetVolume();
   // A peer notices the pressure within a heartbeat interval, and acts three fast heartbeats later.
   const Duration timeout = volume.GetSuperblock().GetHeartbeatInterval() * 7 / 5;
-  return is_awaiting_peers_ && silence_.HasSilentPeer() &&
+  return is_awaiting_peers_ && missed_heartbeat_counts_.HasUnresponsivePeer() &&
          volume.GetRuntime().Now() - shortage_start_time_ >= timeout;
 }
 
-bool Allocator::IsWindowIdle() const {
-  return reserved_count_ == 0 && window_.GetSize() == window_.GetFreeCount();
+bool Allocator::IsPoolIdle() const {
+  return reserved_count_ == 0 && pool_.GetSize() == pool_.GetFreeCount();
 }
 
-bool Allocator::CanReserve(uint64_t block_count, Urgency urgency) const {
+bool Allocator::CanReserve(uint64_t block_count, ReserveAccess reserve_access) const {
   return GetUnreservedCount() >=
-         block_count + (urgency == Urgency::kNormal ? kNodeReserveSize + replacement_count_ : 0);
+         block_count +
+             (reserve_access == ReserveAccess::kNone ? kNodeReserveSize + replacement_count_ : 0);
 }
 
 uint64_t Allocator::GetTargetSize() const {
@@ -107,27 +108,27 @@ uint64_t Allocator::GetRefillSize() const {
 }
 
 bool Allocator::AwaitsCommits(const SpaceSummary& summary) const {
-  return window_.GetUnusedRecordCount() == 0 && undrained_runs_.empty() && !IsWindowIdle() &&
-         summary.available_block_count >= summary.window_block_count + GetShortfall();
+  return pool_.GetUnusedRecordCount() == 0 && undrained_runs_.empty() && !IsPoolIdle() &&
+         summary.available_block_count >= summary.pool_block_count + GetShortfall();
 }
 
-Task<Status> Allocator::WaitForRefill(uint64_t block_count, Urgency urgency,
-                                      bool waits_for_silent_nodes) {
+Task<Status> Allocator::WaitForRefill(uint64_t block_count, ReserveAccess reserve_access,
+                                      bool waits_for_unresponsive_nodes) {
   const CallContext& call = co_await GetCallContext();
   const Superblock& superblock = runner_.GetVolume().GetSuperblock();
-  demand_size_ = std::clamp(demand_size_ * 2, kIdleWindowSize,
-                            superblock.window_record_count * kBlocksPerGroup / 2);
-  const auto entry =
-      demands_.insert(block_count + (urgency == Urgency::kNormal ? kNodeReserveSize : 0));
+  demand_size_ = std::clamp(demand_size_ * 2, kIdlePoolSize,
+                            superblock.pool_record_count * kBlocksPerGroup / 2);
+  const auto entry = demands_.insert(
+      block_count + (reserve_access == ReserveAccess::kNone ? kNodeReserveSize : 0));
   const absl::Cleanup remove_demand = [&] { demands_.erase(entry); };
   const uint64_t first_failure_count = refill_failure_count_;
   int overdue_count = 0;
-  const uint64_t window_limit_count = window_limit_count_;
+  const uint64_t pool_limit_count = pool_limit_count_;
   // The refill that is running may have decided before this request was made.
   const uint64_t failure_count = refill_failure_count_ + (is_refilling_ ? 1 : 0);
-  for (const Backoff timer(runner_.GetVolume()); !CanReserve(block_count, urgency);) {
+  for (const Backoff timer(runner_.GetVolume()); !CanReserve(block_count, reserve_access);) {
     // This may use the node reserve, which the bitmap can replace.
-    if (window_limit_count_ > window_limit_count && GetUnreservedCount() > 0) {
+    if (pool_limit_count_ > pool_limit_count && GetUnreservedCount() > 0) {
       break;
     }
     const bool is_overdue = timer.GetElapsedTime() > superblock.lease_period;
@@ -149,12 +150,12 @@ Task<Status> Allocator::WaitForRefill(uint64_t block_count, Urgency urgency,
     const uint64_t refill_count = refill_count_;
     do {
       CO_RETURN_IF_ERROR(call.CheckNotCancelled());
-      if (!waits_for_silent_nodes && AwaitsSilentNode()) {
+      if (!waits_for_unresponsive_nodes && AwaitsUnresponsiveNode()) {
         CountBranch("allocator.silent_node_not_awaited");
         co_return MakeError(ErrorKind::kUnavailable, "the volume is full and a node is silent");
       }
-      co_await window_changed_.WaitFor(superblock.GetHeartbeatInterval() / 10);
-    } while (refill_count_ == refill_count && !CanReserve(block_count, urgency));
+      co_await pool_changed_.WaitFor(superblock.GetHeartbeatInterval() / 10);
+    } while (refill_count_ == refill_count && !CanReserve(block_count, reserve_access));
   }
   co_return Status();
 }
@@ -175,27 +176,29 @@ Task<Status> Allocator::TakeFromVolumeReserve(uint64_t block_count) {
       continue;
     }
     CO_ASSIGN_OR_RETURN(const uint64_t added_count,
-                        co_await window_.Grow(groups, block_count - GetUnreservedCount(),
-                                              /*uses_volume_reserve=*/true));
+                        co_await pool_.Grow(groups, block_count - GetUnreservedCount(),
+                                            /*uses_volume_reserve=*/true));
     step += added_count == 0 ? 1 : 0;
   }
   CountBranch("allocator.volume_reserve_used");
   co_return Status();
 }
 
-Task<Result<Reservation>> Allocator::Reserve(uint64_t block_count, Urgency urgency) {
-  if (!CanReserve(block_count, urgency)) {
+Task<Result<Reservation>> Allocator::Reserve(uint64_t block_count, ReserveAccess reserve_access) {
+  if (!CanReserve(block_count, reserve_access)) {
     // A larger request is for file data, and would use up the volume reserve.
-    const bool may_use_reserve = urgency == Urgency::kUrgent && block_count <= kNodeReserveSize;
+    const bool may_use_reserve =
+        reserve_access == ReserveAccess::kVolumeReserve && block_count <= kNodeReserveSize;
     const bool may_wait = !(co_await GetCallContext()).HoldsDirectoryLock();
     // A rename can be waiting for the commit that makes an urgent request.
-    Status status = co_await WaitForRefill(block_count, urgency, may_wait && !may_use_reserve);
-    const bool is_undecided =
-        HasErrorKind(status, ErrorKind::kUnavailable) && silence_.HasSilentPeer();
+    Status status =
+        co_await WaitForRefill(block_count, reserve_access, may_wait && !may_use_reserve);
+    const bool is_undecided = HasErrorKind(status, ErrorKind::kUnavailable) &&
+                              missed_heartbeat_counts_.HasUnresponsivePeer();
     if (may_use_reserve && (is_undecided || HasErrorCode(status, ENOSPC))) {
       status = co_await TakeFromVolumeReserve(block_count);
       if (is_undecided && HasErrorCode(status, ENOSPC)) {
-        status = co_await WaitForRefill(block_count, urgency, may_wait);
+        status = co_await WaitForRefill(block_count, reserve_access, may_wait);
       }
     }
     CO_RETURN_IF_ERROR(status);
@@ -216,40 +219,41 @@ Reservation Allocator::ReserveAvailable(uint64_t block_count) {
 }
 
 void Allocator::Consume(Transaction& transaction, BlockRun run) {
-  transaction.GetLedger().consumed_runs.push_back(run);
-  transaction.GetLedger().usage.block_count += run.count;
+  transaction.GetAllocationLog().consumed_runs.push_back(run);
+  transaction.GetAllocationLog().usage.block_count += run.count;
 }
 
 void Allocator::ConsumeOrPutBack(Transaction& transaction, BlockNumber block) {
   const BlockRun run = {block, 1};
   Consume(transaction, run);
-  transaction.OnEnd([this, run](Transaction::Ending ending) {
-    if (ending == Transaction::Ending::kAborted) {
+  transaction.OnEnd([this, run](Transaction::AttemptResult result) {
+    if (result == Transaction::AttemptResult::kAborted) {
       PutBack(run);
-    } else if (ending == Transaction::Ending::kAbortedWithStrayWrite) {
+    } else if (result == Transaction::AttemptResult::kAbortedWithStrayWrite) {
       PutBackAfterDrain(run);
-    } else if (ending == Transaction::Ending::kAbortedWithRefusedWrite) {
+    } else if (result == Transaction::AttemptResult::kAbortedWithRefusedWrite) {
       Retire(run);
     }
   });
 }
 
-Task<Result<BlockNumber>> Allocator::AllocateBlock(Transaction& transaction, Urgency urgency) {
-  CO_ASSIGN_OR_RETURN(Reservation reservation, co_await Reserve(1, urgency));
+Task<Result<BlockNumber>> Allocator::AllocateBlock(Transaction& transaction,
+                                                   ReserveAccess reserve_access) {
+  CO_ASSIGN_OR_RETURN(Reservation reservation, co_await Reserve(1, reserve_access));
   const BlockRun run = reservation.TakeRun(1);
   ConsumeOrPutBack(transaction, run.block);
   co_return run.block;
 }
 
 Task<Result<BlockPointer>> Allocator::AllocateRecordBlock(Transaction& transaction,
-                                                          Urgency urgency) {
-  CO_ASSIGN_OR_RETURN(const BlockNumber block, co_await AllocateBlock(transaction, urgency));
+                                                          ReserveAccess reserve_access) {
+  CO_ASSIGN_OR_RETURN(const BlockNumber block, co_await AllocateBlock(transaction, reserve_access));
   co_return BlockPointer{block, runner_.GetVolume().GetRuntime().GenerateRandom() | 1};
 }
 
 void Allocator::PutBack(BlockRun run) {
-  window_.PutBack(run);
-  window_changed_.NotifyAll();
+  pool_.PutBack(run);
+  pool_changed_.NotifyAll();
 }
 
 void Allocator::Retire(BlockRun run) {
@@ -257,7 +261,7 @@ void Allocator::Retire(BlockRun run) {
   const Volume& volume = runner_.GetVolume();
   damage_expiry_time_ =
       volume.GetRuntime().Now() + kRetirementLeasePeriodCount * volume.GetSuperblock().lease_period;
-  window_.Retire(run);
+  pool_.Retire(run);
 }
 
 void Allocator::StartRefill() {
@@ -272,7 +276,7 @@ Task<> Allocator::Prefill() {
   share_size_ = GetShareSize(GetSummary(), kExpectedNodeCount);
   StartRefill();
   while (is_refilling_) {
-    co_await window_changed_.Wait();
+    co_await pool_changed_.Wait();
   }
 }
 
@@ -292,29 +296,29 @@ Task<Status> Allocator::DrainStrayWrites() {
     for (const BlockRun& run : undrained_runs_) {
       groups.insert(superblock.GetGroup(run.block));
     }
-    if (groups.size() * 2 > superblock.window_record_count) {
+    if (groups.size() * 2 > superblock.pool_record_count) {
       runner_.GetChannel().Revoke("writes with unknown outcomes occupy half of the window");
     }
   }
   co_return status;
 }
 
-Task<> Allocator::ShrinkWindow(const SpaceSummary& summary) {
+Task<> Allocator::ShrinkPool(const SpaceSummary& summary) {
   constexpr int kMinIdleHeartbeatCount = 2;
-  // Without pressure, a window may exceed its target by this factor, so that it does not oscillate.
+  // Without pressure, a pool may exceed its target by this factor, so that it does not oscillate.
   constexpr uint64_t kHysteresisFactor = 3;
-  // An idle node keeps only its reserve if a peer needs space and most free blocks are in windows.
+  // An idle node keeps only its reserve if a peer needs space and most free blocks are in pools.
   const bool keeps_only_reserve = membership_.IsUnderPressure() &&
                                   idle_heartbeat_count_ >= kMinIdleHeartbeatCount &&
-                                  summary.available_block_count < 2 * summary.window_block_count;
+                                  summary.available_block_count < 2 * summary.pool_block_count;
   const uint64_t kept_count =
       (keeps_only_reserve ? kNodeReserveSize : GetTargetSize()) + replacement_count_;
   const uint64_t limit = keeps_only_reserve ? kept_count : kHysteresisFactor * kept_count;
   for (bool is_shrinking = demands_.empty() && GetUnreservedCount() > limit; is_shrinking;) {
     CountBranch("allocator.window_shrunk");
-    is_shrinking = co_await window_.Shrink(GetUnreservedCount() - kept_count) && demands_.empty() &&
+    is_shrinking = co_await pool_.Shrink(GetUnreservedCount() - kept_count) && demands_.empty() &&
                    GetUnreservedCount() > kept_count;
-    window_changed_.NotifyAll();
+    pool_changed_.NotifyAll();
   }
 }
 
@@ -322,9 +326,9 @@ Task<> Allocator::ShrinkWindow(const SpaceSummary& summary) {
 Task<> Allocator::Run() {
   // With less than this fraction free, a node checks whether the volume has been grown.
   constexpr uint64_t kNearlyFullDivisor = 64;
-  runner_.GetChannel().GetTasks().Spawn(silence_.Run());
+  runner_.GetChannel().GetTasks().Spawn(missed_heartbeat_counts_.Run());
   while (co_await membership_.WaitForHeartbeat()) {
-    co_await window_.FreeRetiredBlocks();
+    co_await pool_.FreeRetiredBlocks();
     if (runner_.GetVolume().GetRuntime().Now() >= damage_expiry_time_) {
       damage_.ClearBlocks();
     }
@@ -337,11 +341,11 @@ Task<> Allocator::Run() {
     }
     share_size_ = GetShareSize(summary, membership_.GetLiveCount());
     if (recent_block_count_ < demand_size_ / 2) {
-      demand_size_ = std::max(kIdleWindowSize, demand_size_ / 2);
+      demand_size_ = std::max(kIdlePoolSize, demand_size_ / 2);
     }
     idle_heartbeat_count_ =
         std::exchange(recent_block_count_, 0) > 0 ? 0 : idle_heartbeat_count_ + 1;
-    co_await ShrinkWindow(summary);
+    co_await ShrinkPool(summary);
     if (GetUnreservedCount() < kNodeReserveSize && summary.available_block_count > 0) {
       StartRefill();
     }

@@ -42,12 +42,12 @@ Status AddBlocks(const Superblock& superblock, BlockNumber block, uint64_t count
   return {};
 }
 
-void RemoveRuns(const Superblock& superblock, std::span<const BlockRun> runs, Window& window) {
-  const BlockNumber first = superblock.GetFirstBlock(window.group);
+void RemoveRuns(const Superblock& superblock, std::span<const BlockRun> runs, PoolRecord& pool) {
+  const BlockNumber first = superblock.GetFirstBlock(pool.group);
   for (const BlockRun& run : runs) {
     for (BlockNumber block = std::max(run.block, first);
          block < std::min(run.GetEnd(), first + kBlocksPerGroup); ++block) {
-      window.blocks.reset(block - first);
+      pool.blocks.reset(block - first);
     }
   }
 }
@@ -58,12 +58,13 @@ Task<Status> FreeBlocks(TransactionRunner& runner, Transaction& transaction, Gro
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(masks, 64, [&](auto& pair) -> Task<Status> {
     const auto& [index, mask] = pair;
     const RecordAddress address = superblock.GetGroupAddress(index);
-    // A mask from a window record has not passed AddBlocks.
+    // A mask from a pool record has not passed AddBlocks.
     if (mask._Find_first() < superblock.GetGroupRecordBlockCount(index)) {
       co_return ReportDamage(address.sector, "a block of group records has another owner");
     }
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await transaction.Load(address, false));
-    CO_ASSIGN_OR_RETURN(Group group, snapshot->Decode<Group>());
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
+                        co_await transaction.Load(address, false));
+    CO_ASSIGN_OR_RETURN(Group group, version->Decode<Group>());
     if ((group.allocated & mask) != mask) {
       // Not logged here: a transaction that raced with another one gets here too, and is retried.
       co_return MakeError(ErrorKind::kCorruption, "sector {} shows a block in use as free",
@@ -76,8 +77,8 @@ Task<Status> FreeBlocks(TransactionRunner& runner, Transaction& transaction, Gro
     transaction.Write(address, group);
     co_return Status();
   }));
-  transaction.OnEnd([&runner, refilled_regions](Transaction::Ending ending) {
-    if (ending == Transaction::Ending::kCommitted) {
+  transaction.OnEnd([&runner, refilled_regions](Transaction::AttemptResult result) {
+    if (result == Transaction::AttemptResult::kCommitted) {
       for (const uint64_t region : refilled_regions) {
         runner.GetChannel().GetTasks().Spawn(ClearFullHint(runner, region));
       }
@@ -88,7 +89,7 @@ Task<Status> FreeBlocks(TransactionRunner& runner, Transaction& transaction, Gro
 
 Task<Status> FreeUsedBlocks(TransactionRunner& runner, Transaction& transaction, GroupMasks masks) {
   for (const auto& [group, mask] : masks) {
-    transaction.GetLedger().usage.block_count -= static_cast<int64_t>(mask.count());
+    transaction.GetAllocationLog().usage.block_count -= static_cast<int64_t>(mask.count());
   }
   return FreeBlocks(runner, transaction, std::move(masks));
 }
@@ -104,17 +105,19 @@ Task<Status> SetRegionFull(TransactionRunner& runner, uint64_t region, bool is_f
   });
 }
 
-Task<Result<uint64_t>> SettleWindow(TransactionRunner& runner, SlotIndex slot, Incarnation owner,
-                                    const Journal& journal, bool releases) {
+Task<Result<uint64_t>> ReleaseOrQuarantinePool(TransactionRunner& runner, SlotIndex slot,
+                                               Incarnation owner, const Journal& journal,
+                                               bool releases) {
   const Superblock& superblock = runner.GetVolume().GetSuperblock();
-  CO_ASSIGN_OR_RETURN(const std::vector<SnapshotPointer> snapshots,
-                      co_await runner.GetReader().ReadRange(superblock.GetWindowAddress(slot, 0),
-                                                            superblock.window_record_count));
+  CO_ASSIGN_OR_RETURN(const std::vector<RecordVersionPointer> versions,
+                      co_await runner.GetReader().ReadRange(superblock.GetPoolAddress(slot, 0),
+                                                            superblock.pool_record_count));
   uint64_t block_count = 0;
-  const auto settle_record = [&](const SnapshotPointer& snapshot) -> Task<Status> {
+  const auto settle_record = [&](const RecordVersionPointer& version) -> Task<Status> {
     // The delayed commit of an interrupted release must not land after the count is taken.
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer decided, co_await runner.Decide(snapshot));
-    CO_ASSIGN_OR_RETURN(Window seen, decided->Decode<Window>());
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer decided,
+                        co_await runner.ResolvePendingIntent(version));
+    CO_ASSIGN_OR_RETURN(PoolRecord seen, decided->Decode<PoolRecord>());
     if (seen.owner != owner || seen.blocks.none()) {
       co_return Status();
     }
@@ -124,25 +127,25 @@ Task<Result<uint64_t>> SettleWindow(TransactionRunner& runner, SlotIndex slot, I
       co_return Status();
     }
     co_return co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
-      CO_ASSIGN_OR_RETURN(const Window window,
-                          co_await transaction.Read<Window>(snapshot->address));
+      CO_ASSIGN_OR_RETURN(const PoolRecord pool,
+                          co_await transaction.Read<PoolRecord>(version->address));
       // Another recoverer may have been faster, and the slot may have a new owner.
-      if (window.owner != owner) {
+      if (pool.owner != owner) {
         CountBranch("recovery.window_already_released");
         co_return Status();
       }
-      transaction.Write(snapshot->address, Window());
+      transaction.Write(version->address, PoolRecord());
       co_return co_await FreeBlocks(runner, transaction, {{seen.group, seen.blocks}});
     });
   };
   CO_RETURN_IF_ERROR(
-      co_await ForEachConcurrently(snapshots, 16, [&](const auto& snapshot) -> Task<Status> {
-        const Status status = co_await settle_record(snapshot);
+      co_await ForEachConcurrently(versions, 16, [&](const auto& version) -> Task<Status> {
+        const Status status = co_await settle_record(version);
         if (!IsDamage(status)) {
           co_return status;
         }
         CountBranch("recovery.damaged_window_record_kept");
-        Window kept = DecodeBody<Window>(snapshot->body).value_or(Window());
+        PoolRecord kept = DecodeBody<PoolRecord>(version->body).value_or(PoolRecord());
         RemoveRuns(superblock, journal.consumed_runs, kept);
         block_count += std::max<size_t>(kept.blocks.count(), 1);
         co_return Status();

@@ -1,4 +1,4 @@
-// Operations on the free bitmap and on window records that any node may perform.
+// Operations on the free bitmap and on pool records that any node may perform.
 #pragma once
 
 #include <map>
@@ -15,8 +15,8 @@ using GroupMasks = std::map<uint64_t, BlockMask>;
 Status AddBlocks(const Superblock& superblock, BlockNumber block, uint64_t count,
                  GroupMasks& masks);
 
-// Clears in `window` the bits of those `runs` that lie in its group.
-void RemoveRuns(const Superblock& superblock, std::span<const BlockRun> runs, Window& window);
+// Clears in `pool` the bits of those `runs` that lie in its group.
+void RemoveRuns(const Superblock& superblock, std::span<const BlockRun> runs, PoolRecord& pool);
 
 // Marks the blocks as free when `transaction` commits. The same transaction must remove them from
 // their owner. Fails with EIO if one is free already.
@@ -28,11 +28,12 @@ Task<Status> FreeUsedBlocks(TransactionRunner& runner, Transaction& transaction,
 // Sets the hint Region::is_full.
 Task<Status> SetRegionFull(TransactionRunner& runner, uint64_t region, bool is_full);
 
-// Counts what `owner`, whose journal is closed, still has in the window of `slot`. With `releases`,
+// Counts what `owner`, whose journal is closed, still has in the pool of `slot`. With `releases`,
 // which requires that no write of `owner` can land any more, frees it instead. A record that
 // damage keeps from being settled counts as at least one block, so the slot stays in quarantine.
-Task<Result<uint64_t>> SettleWindow(TransactionRunner& runner, SlotIndex slot, Incarnation owner,
-                                    const Journal& journal, bool releases);
+Task<Result<uint64_t>> ReleaseOrQuarantinePool(TransactionRunner& runner, SlotIndex slot,
+                                               Incarnation owner, const Journal& journal,
+                                               bool releases);
 
 // Whether the region of `group` is readable and counts it as initialized. A valid record does not
 // prove that, because an aborted initialization leaves one too.

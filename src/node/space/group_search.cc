@@ -41,8 +41,9 @@ Task<Status> GroupSearch::FindCandidates(bool trusts_hints) {
     co_return Status();
   }
   Volume& volume = runner_.GetVolume();
-  CO_ASSIGN_OR_RETURN(const BareRecord<VolumeRecord> record,
-                      co_await volume.ReadBare<VolumeRecord>(Superblock::GetVolumeAddress()));
+  CO_ASSIGN_OR_RETURN(
+      const StoredRecord<VolumeRecord> record,
+      co_await volume.ReadPlainRecord<VolumeRecord>(Superblock::GetVolumeAddress()));
   group_count_ = record.value.group_count;
   const uint64_t slice_count =
       (volume.GetSuperblock().GetRegionCount(group_count_) + kRegionsPerSlice - 1) /
@@ -61,11 +62,11 @@ Task<Status> GroupSearch::ReadRegionSlice(uint64_t slice, bool trusts_hints) {
   const uint64_t count =
       std::min(kRegionsPerSlice, superblock.GetRegionCount(group_count_) - first);
   CO_ASSIGN_OR_RETURN(
-      const std::vector<SnapshotPointer> snapshots,
+      const std::vector<RecordVersionPointer> versions,
       co_await runner_.GetReader().ReadRange(superblock.GetRegionAddress(first), count));
   for (uint64_t index = 0; index < count; ++index) {
     // A damaged region has been logged, and is left alone.
-    if (const Result<Region> region = snapshots[index]->Decode<Region>();
+    if (const Result<Region> region = versions[index]->Decode<Region>();
         region && !(region->is_full && trusts_hints)) {
       regions_.push_back({first + index, *region});
     }
@@ -154,7 +155,7 @@ Task<Status> GroupSearch::InitializeGroups(uint64_t region, uint32_t max_count,
   CO_RETURN_IF_ERROR(co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
     initialized.clear();
     // Never a guess: an old count would make a damaged group look uninitialized.
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer current,
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer current,
                         co_await transaction.Load(region_address, false));
     CO_ASSIGN_OR_RETURN(record, current->Decode<Region>());
     // A peer may have skipped the damaged group already.
@@ -169,7 +170,7 @@ Task<Status> GroupSearch::InitializeGroups(uint64_t region, uint32_t max_count,
     const uint64_t count =
         std::min<uint64_t>(max_count, GetGroupCount(region) - record.initialized_group_count);
     CO_ASSIGN_OR_RETURN(
-        const std::vector<SnapshotPointer> snapshots,
+        const std::vector<RecordVersionPointer> versions,
         co_await runner_.GetReader().ReadRange(superblock.GetGroupAddress(first), count));
     for (uint64_t index = skips_records ? 0 : count; index-- > 0;) {
       Group group;
@@ -177,8 +178,8 @@ Task<Status> GroupSearch::InitializeGroups(uint64_t region, uint32_t max_count,
         group.allocated.set(bit);
       }
       // A record that exists is left by an aborted attempt, or the region record is out of date.
-      if (!snapshots[index]->Is<Group>()) {
-        auto blank = std::make_shared<Snapshot>(*snapshots[index]);
+      if (!versions[index]->Is<Group>()) {
+        auto blank = std::make_shared<RecordVersion>(*versions[index]);
         blank->body = EncodeBody(group);
         transaction.Lock(transaction.Add(std::move(blank), false)->address);
       }
@@ -202,11 +203,11 @@ Task<Result<size_t>> GroupSearch::AddCandidates(const RegionEntry& region) {
     co_return 0;
   }
   CO_ASSIGN_OR_RETURN(
-      const std::vector<SnapshotPointer> snapshots,
+      const std::vector<RecordVersionPointer> versions,
       co_await runner_.GetReader().ReadRange(superblock.GetGroupAddress(first), group_count));
   size_t count = 0;
-  for (uint64_t index = 0; index < snapshots.size(); ++index) {
-    const Result<Group> group = snapshots[index]->Decode<Group>();
+  for (uint64_t index = 0; index < versions.size(); ++index) {
+    const Result<Group> group = versions[index]->Decode<Group>();
     if (const uint64_t available_count =
             group && !damage_.HasGroup(first + index)
                 ? GetAvailableCount(first + index, *group, damage_.GetBlocks(first + index))

@@ -11,10 +11,10 @@ constexpr uint64_t kLockReserveFloor = kGroupReserveSize / 2;
 
 }  // namespace
 
-// The block never becomes free in the window. If another block took its role, that one would be
+// The block never becomes free in the pool. If another block took its role, that one would be
 // freed into its own group afterwards, and the reserve would not recover.
-Task<Result<std::optional<BlockNumber>>> AllocationWindow::TakeFromBitmap(uint64_t group_index,
-                                                                          uint64_t kept_count) {
+Task<Result<std::optional<BlockNumber>>> AllocationPool::TakeFromBitmap(uint64_t group_index,
+                                                                        uint64_t kept_count) {
   std::optional<BlockNumber> block;
   CO_RETURN_IF_ERROR(co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
     block.reset();
@@ -30,9 +30,9 @@ Task<Result<std::optional<BlockNumber>>> AllocationWindow::TakeFromBitmap(uint64
       co_return Status();
     }
     const size_t bit = free._Find_first();
-    Window& window = EditRecord(edits, *index);
-    window.group = group_index;
-    window.blocks.set(bit);
+    PoolRecord& pool = EditRecord(edits, *index);
+    pool.group = group_index;
+    pool.blocks.set(bit);
     group.allocated.set(bit);
     transaction.Write(address, group);
     block = superblock_.GetFirstBlock(group_index) + bit;
@@ -44,15 +44,16 @@ Task<Result<std::optional<BlockNumber>>> AllocationWindow::TakeFromBitmap(uint64
 Task<Result<BlockNumber>> Allocator::AllocateLockBlock(Transaction& transaction,
                                                        BlockNumber previous_block) {
   // A replacement frees as much as it takes.
-  const Urgency urgency = previous_block != kNoBlock ? Urgency::kUrgent : Urgency::kNormal;
+  const ReserveAccess reserve_access =
+      previous_block != kNoBlock ? ReserveAccess::kVolumeReserve : ReserveAccess::kNone;
   // ENOSPC takes a heartbeat round of all nodes, so it is not awaited on a volume that looks full.
   const auto has_free_space = [&] {
     const SpaceSummary summary = GetSummary();
-    return summary.available_block_count > summary.window_block_count;
+    return summary.available_block_count > summary.pool_block_count;
   };
-  const bool expects_space = CanReserve(1, Urgency::kNormal) || has_free_space();
+  const bool expects_space = CanReserve(1, ReserveAccess::kNone) || has_free_space();
   if (expects_space) {
-    if (Result<BlockNumber> block = co_await AllocateBlock(transaction, Urgency::kNormal);
+    if (Result<BlockNumber> block = co_await AllocateBlock(transaction, ReserveAccess::kNone);
         !HasErrorCode(block, ENOSPC)) {
       co_return block;
     }
@@ -71,9 +72,9 @@ Task<Result<BlockNumber>> Allocator::AllocateLockBlock(Transaction& transaction,
       continue;
     }
     const uint64_t kept_count = group == previous_group ? 0 : kLockReserveFloor;
-    const auto taken = co_await window_.TakeFromBitmap(group, kept_count);
+    const auto taken = co_await pool_.TakeFromBitmap(group, kept_count);
     if (IsDamage(taken)) {
-      co_await window_.ExcludeDamagedRecords();
+      co_await pool_.ExcludeDamagedRecords();
       continue;
     }
     CO_ASSIGN_OR_RETURN(const std::optional<BlockNumber> block, taken);
@@ -83,10 +84,10 @@ Task<Result<BlockNumber>> Allocator::AllocateLockBlock(Transaction& transaction,
       co_return *block;
     }
   }
-  if (expects_space && urgency == Urgency::kNormal) {
+  if (expects_space && reserve_access == ReserveAccess::kNone) {
     co_return MakeError(ENOSPC);
   }
-  co_return co_await AllocateBlock(transaction, urgency);
+  co_return co_await AllocateBlock(transaction, reserve_access);
 }
 
 }  // namespace diskbound

@@ -8,11 +8,11 @@
 namespace diskbound {
 namespace {
 
-// A background fold starts when the ledger has this many orphans.
-constexpr size_t kFoldThreshold = Journal::kMaxOrphanCount * 2 / 3;
+// A background fold starts when the allocation log has this many orphans.
+constexpr size_t kCheckpointThreshold = Journal::kMaxOrphanCount * 2 / 3;
 
 // Fills the queue's records in order from the one at `cursor`. The
-// owner of a slot keeps room for its whole ledger, unless records are damaged.
+// owner of a slot keeps room for its whole allocation log, unless records are damaged.
 Task<Result<std::vector<QueuedOrphan>>> AppendOrphans(const Superblock& superblock,
                                                       Transaction& transaction, SlotIndex slot,
                                                       uint32_t cursor,
@@ -28,13 +28,13 @@ Task<Result<std::vector<QueuedOrphan>>> AppendOrphans(const Superblock& superblo
     if (skipped_records.contains(record)) {
       continue;
     }
-    const Result<SnapshotPointer> loaded =
-        co_await transaction.Load(address, transaction.AllowsGuesses());
+    const Result<RecordVersionPointer> loaded =
+        co_await transaction.Load(address, transaction.AllowsCachedRecords());
     if (IsDamage(loaded)) {
       continue;
     }
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, loaded);
-    Result<OrphanQueue> queue = snapshot->Decode<OrphanQueue>();
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer version, loaded);
+    Result<OrphanQueue> queue = version->Decode<OrphanQueue>();
     if (!queue || queue->inodes.size() >= OrphanQueue::kCapacity) {
       continue;
     }
@@ -81,12 +81,12 @@ Task<Result<std::vector<QueuedOrphan>>> RunAppend(
 Task<Result<OrphanQueueContents>> ScanOrphanQueue(TransactionRunner& runner, SlotIndex slot) {
   const Superblock& superblock = runner.GetVolume().GetSuperblock();
   CO_ASSIGN_OR_RETURN(
-      const std::vector<SnapshotPointer> snapshots,
+      const std::vector<RecordVersionPointer> versions,
       co_await runner.GetReader().ReadRange(superblock.GetOrphanQueueAddress(slot, 0),
                                             superblock.orphan_record_count));
   OrphanQueueContents contents;
-  for (uint32_t record = 0; record < snapshots.size(); ++record) {
-    const Result<OrphanQueue> queue = snapshots[record]->Decode<OrphanQueue>();
+  for (uint32_t record = 0; record < versions.size(); ++record) {
+    const Result<OrphanQueue> queue = versions[record]->Decode<OrphanQueue>();
     if (!queue) {
       contents.damaged_records.insert(record);
       continue;
@@ -162,12 +162,12 @@ std::vector<QueuedOrphan> OrphanQueueWriter::TakeQueued() {
   return std::exchange(queued_, {});
 }
 
-size_t OrphanQueueWriter::GetLedgerCount() const {
+size_t OrphanQueueWriter::GetAllocationLogCount() const {
   return runner_.GetJournal().GetJournal().orphans.size();
 }
 
 Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
-  const size_t count = transaction.GetLedger().orphans.size();
+  const size_t count = transaction.GetAllocationLog().orphans.size();
   if (count == 0) {
     co_return Status();
   }
@@ -178,13 +178,14 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
       on_backlog_();
     }
     const bool is_queue_full = GetCount() + reserved_count_ + count > capacity;
-    if (!is_queue_full && GetLedgerCount() + reserved_count_ + count <= Journal::kMaxOrphanCount) {
+    if (!is_queue_full &&
+        GetAllocationLogCount() + reserved_count_ + count <= Journal::kMaxOrphanCount) {
       break;
     }
     CountBranch(is_queue_full ? "orphans.queue_full" : "orphans.ledger_full");
-    if (GetLedgerCount() > 0 && mutex_.IsAvailable()) {
+    if (GetAllocationLogCount() > 0 && mutex_.IsAvailable()) {
       // After damage the intact records may be full, and reclamation makes room in them.
-      if (const Status status = co_await Fold(); !IsDamage(status)) {
+      if (const Status status = co_await Checkpoint(); !IsDamage(status)) {
         CO_RETURN_IF_ERROR(status);
       } else {
         CO_RETURN_IF_ERROR(co_await backoff.Wait());
@@ -198,39 +199,41 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
     }
   }
   reserved_count_ += count;
-  transaction.OnEnd([this, orphans = transaction.GetLedger().orphans](Transaction::Ending ending) {
-    reserved_count_ -= orphans.size();
-    room_freed_.NotifyAll();
-    if (ending == Transaction::Ending::kCommitted) {
-      entries_.insert(orphans.begin(), orphans.end());
-      committed_.insert(committed_.end(), orphans.begin(), orphans.end());
-    }
-    if (GetLedgerCount() >= kFoldThreshold && mutex_.IsAvailable()) {
-      runner_.GetChannel().GetTasks().Spawn(FoldInBackground());
-    }
-  });
+  transaction.OnEnd(
+      [this, orphans = transaction.GetAllocationLog().orphans](Transaction::AttemptResult result) {
+        reserved_count_ -= orphans.size();
+        room_freed_.NotifyAll();
+        if (result == Transaction::AttemptResult::kCommitted) {
+          entries_.insert(orphans.begin(), orphans.end());
+          committed_.insert(committed_.end(), orphans.begin(), orphans.end());
+        }
+        if (GetAllocationLogCount() >= kCheckpointThreshold && mutex_.IsAvailable()) {
+          runner_.GetChannel().GetTasks().Spawn(CheckpointInBackground());
+        }
+      });
   co_return Status();
 }
 
-Task<> OrphanQueueWriter::FoldInBackground() {
-  // A transaction that finds the ledger full folds it too, and reports the error.
+Task<> OrphanQueueWriter::CheckpointInBackground() {
+  // A transaction that finds the allocation log full folds it too, and reports the error.
   if (mutex_.IsAvailable()) {
-    std::ignore = co_await Fold();
+    std::ignore = co_await Checkpoint();
   }
 }
 
-Task<Status> OrphanQueueWriter::Fold() {
+Task<Status> OrphanQueueWriter::Checkpoint() {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
-  if (GetLedgerCount() == 0) {
+  if (GetAllocationLogCount() == 0) {
     co_return Status();
   }
   const absl::Cleanup notify_waiters = [&] { room_freed_.NotifyAll(); };
   const auto take_orphans = [&](Transaction& transaction) -> Task<Result<std::vector<InodeBlock>>> {
     // Otherwise group commit would delay the fold for unlinks that are waiting for it.
-    if (GetLedgerCount() + reserved_count_ >= kFoldThreshold) {
+    if (GetAllocationLogCount() + reserved_count_ >= kCheckpointThreshold) {
       transaction.SetUrgent();
     }
-    co_return transaction.GetLedger().folded_orphans = runner_.GetJournal().GetJournal().orphans;
+    co_return transaction.GetAllocationLog().checkpointed_orphans =
+        runner_.GetJournal().GetJournal().orphans;
   };
   CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> queued,
                       co_await RunAppend(runner_, slot_, cursor_, unread_records_, take_orphans));

@@ -34,8 +34,8 @@ Task<Result<std::vector<QueuedOrphan>>> ReadOrphanQueue(TransactionRunner& runne
 Task<Status> AdoptOrphans(TransactionRunner& runner, SlotIndex slot, Incarnation owner,
                           const Journal& journal);
 
-// The owner's side of a queue. New orphans enter the journal's ledger, and are folded into the
-// queue in batches.
+// The owner's side of a queue. New orphans enter the journal's allocation log, and are folded into
+// the queue in batches.
 class OrphanQueueWriter {
  public:
   // `contents` is what the queue holds. `on_backlog` is called while entries that await a heartbeat
@@ -43,10 +43,10 @@ class OrphanQueueWriter {
   OrphanQueueWriter(TransactionRunner& runner, SlotIndex slot, OrphanQueueContents contents,
                     std::function<void()> on_backlog);
 
-  // Waits until the ledger and the queue have room for the orphans of `transaction`.
+  // Waits until the allocation log and the queue have room for the orphans of `transaction`.
   Task<Status> PrepareCommit(Transaction& transaction);
-  // Empties the ledger into the queue.
-  Task<Status> Fold();
+  // Empties the allocation log into the queue.
+  Task<Status> Checkpoint();
   // Adds the entries of the records that were damaged at first and are readable now.
   Task<Status> RereadDamagedRecords();
 
@@ -62,13 +62,13 @@ class OrphanQueueWriter {
     --eligible_count_;
     room_freed_.NotifyAll();
   }
-  // The entries of the ledger and the queue.
+  // The entries of the allocation log and the queue.
   [[nodiscard]] size_t GetCount() const { return entries_.size(); }
   [[nodiscard]] bool ContainsOrphan(InodeBlock inode) const { return entries_.contains(inode); }
 
  private:
-  [[nodiscard]] size_t GetLedgerCount() const;
-  Task<> FoldInBackground();
+  [[nodiscard]] size_t GetAllocationLogCount() const;
+  Task<> CheckpointInBackground();
 
   TransactionRunner& runner_;
   const SlotIndex slot_;
@@ -86,7 +86,7 @@ class OrphanQueueWriter {
   uint32_t cursor_ = 0;
   // Held during a fold.
   Semaphore mutex_;
-  // Notified when the ledger or the queue may have room again.
+  // Notified when the allocation log or the queue may have room again.
   WaitQueue room_freed_;
 };
 

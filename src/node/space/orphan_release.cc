@@ -54,7 +54,7 @@ class Release {
         queued.push_back(orphans[index].inode);
       }
     }
-    std::map<InodeBlock, SnapshotPointer> inodes;
+    std::map<InodeBlock, RecordVersionPointer> inodes;
     CO_RETURN_IF_ERROR(
         co_await ForEachConcurrently(queued, kMaxInodeCount, [&](InodeBlock inode) -> Task<Status> {
           CO_ASSIGN_OR_RETURN(inodes[inode], co_await ReadInode(inode));
@@ -95,17 +95,18 @@ class Release {
   }
 
   // The queue owns the block, so the record in it is the orphan's, whatever its allocation id.
-  Task<Result<SnapshotPointer>> ReadInode(InodeBlock inode) {
-    CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot, co_await runner_.GetReader().ReadAnyAllocation(
-                                                      GetFirstSector(inode.block)));
-    co_return co_await runner_.Decide(std::move(snapshot));
+  Task<Result<RecordVersionPointer>> ReadInode(InodeBlock inode) {
+    CO_ASSIGN_OR_RETURN(
+        RecordVersionPointer version,
+        co_await runner_.GetReader().ReadAnyAllocation(GetFirstSector(inode.block)));
+    co_return co_await runner_.ResolvePendingIntent(std::move(version));
   }
 
   // Returns whether the whole inode has been freed.
-  Task<Result<bool>> FreeInode(const SnapshotPointer& snapshot) {
-    const RecordAddress address = transaction_.Add(snapshot, false)->address;
+  Task<Result<bool>> FreeInode(const RecordVersionPointer& version) {
+    const RecordAddress address = transaction_.Add(version, false)->address;
     const InodeId id = {GetContainingBlock(address.sector), address.allocation_id};
-    std::optional<Inode> inode = DecodeBody<Inode>(snapshot->body);
+    std::optional<Inode> inode = DecodeBody<Inode>(version->body);
     if (!inode || inode->link_count != 0 || IsPinned(*inode)) {
       co_return MakeError(ErrorKind::kCorruption, "sector {} holds no orphan", address.sector);
     }
@@ -128,7 +129,7 @@ class Release {
       transaction_.Write(id.GetAddress(kDirectoryStateIndex), Tombstone());
     }
     transaction_.Write(address, Tombstone());
-    --transaction_.GetLedger().usage.inode_count;
+    --transaction_.GetAllocationLog().usage.inode_count;
     CO_RETURN_IF_ERROR(Free(id.block, 1));
     co_return true;
   }

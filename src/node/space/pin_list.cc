@@ -19,10 +19,10 @@ class PinListEditor {
       return sector == SectorNumber(0) || loaded_.contains(sector);
     });
     co_return co_await ForEachConcurrently(sectors, 64, [&](SectorNumber sector) -> Task<Status> {
-      CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot,
+      CO_ASSIGN_OR_RETURN(RecordVersionPointer version,
                           co_await runner_.GetReader().ReadAnyAllocation(sector));
-      CO_ASSIGN_OR_RETURN(snapshot, co_await runner_.Decide(std::move(snapshot)));
-      loaded_[sector] = transaction_.Add(std::move(snapshot), false);
+      CO_ASSIGN_OR_RETURN(version, co_await runner_.ResolvePendingIntent(std::move(version)));
+      loaded_[sector] = transaction_.Add(std::move(version), false);
       co_return Status();
     });
   }
@@ -107,18 +107,19 @@ class PinListEditor {
 
   TransactionRunner& runner_;
   Transaction& transaction_;
-  std::map<SectorNumber, SnapshotPointer> loaded_;
+  std::map<SectorNumber, RecordVersionPointer> loaded_;
 };
 
 // A transaction can only change a sector that holds a record.
 Task<Status> CreatePinList(TransactionRunner& runner, RecordAddress address) {
-  if (const SnapshotPointer known = runner.GetReader().Guess(address);
+  if (const RecordVersionPointer known = runner.GetReader().FindCachedRecord(address);
       known && known->Is<PinList>()) {
     co_return Status();
   }
-  CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await runner.GetReader().Read(address));
-  if (snapshot->image == Sector()) {
-    CO_RETURN_IF_ERROR(co_await runner.Overwrite(*snapshot, EncodeBody(PinList())));
+  CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
+                      co_await runner.GetReader().Read(address));
+  if (version->image == Sector()) {
+    CO_RETURN_IF_ERROR(co_await runner.Overwrite(*version, EncodeBody(PinList())));
   }
   co_return Status();
 }
@@ -127,13 +128,13 @@ Task<Status> CreatePinList(TransactionRunner& runner, RecordAddress address) {
 
 Task<Result<PinListSet>> FindUsedPinLists(TransactionRunner& runner, SlotIndex slot) {
   CO_ASSIGN_OR_RETURN(
-      const std::vector<SnapshotPointer> snapshots,
+      const std::vector<RecordVersionPointer> versions,
       co_await runner.GetReader().ReadRange(
           GetPinListAddress(runner.GetVolume().GetSuperblock(), slot, 0), kPinListCount));
   PinListSet used_lists;
   for (uint32_t index = 0; index < kPinListCount; ++index) {
-    if (snapshots[index]->is_unreadable || snapshots[index]->image != Sector()) {
-      const Result<PinList> list = snapshots[index]->Decode<PinList>();
+    if (versions[index]->is_unreadable || versions[index]->image != Sector()) {
+      const Result<PinList> list = versions[index]->Decode<PinList>();
       used_lists[index] = !list || list->first_block != kNoBlock;
     }
   }
@@ -218,7 +219,7 @@ Task<Status> UnpinOrphans(TransactionRunner& runner, OrphanQueueWriter& queue,
       if (const std::optional<PinLinks> links = editor.GetLinks(GetFirstSector(inode.block))) {
         CountBranch("orphans.unpinned");
         CO_RETURN_IF_ERROR(editor.RemoveElement(inode.block, *links));
-        transaction.GetLedger().orphans.push_back(inode);
+        transaction.GetAllocationLog().orphans.push_back(inode);
       }
     }
     co_return co_await queue.PrepareCommit(transaction);

@@ -40,23 +40,23 @@ Task<> Reclaimer::RunCollector() {
   // An orphan waits about five heartbeats. It may hold a quarter of the free space meanwhile.
   constexpr uint64_t kPressureFactor = 5 * 4;
   // Small orphans share a fold and a release, even if heartbeats are fast.
-  constexpr uint64_t kFoldFactor = 16;
+  constexpr uint64_t kCheckpointFactor = 16;
   Runtime& runtime = runner_.GetVolume().GetRuntime();
   const Duration interval = runner_.GetVolume().GetSuperblock().GetHeartbeatInterval();
-  Instant fold_time{};
+  Instant checkpoint_time{};
   Instant retry_time{};
-  // The blocks of the orphans since `fold_time`.
+  // The blocks of the orphans since `checkpoint_time`.
   uint64_t block_count = 0;
   while (!runner_.GetChannel().IsRevoked()) {
     block_count += co_await EstimateBlockCount(queue_.TakeCommitted());
     if (block_count * kPressureFactor > GetFreeShare()) {
       membership_.SignalPressure();
     }
-    if (block_count * kFoldFactor >= GetFreeShare() ||
-        runtime.Now() - fold_time >= interval * 9 / 10) {
-      fold_time = runtime.Now();
+    if (block_count * kCheckpointFactor >= GetFreeShare() ||
+        runtime.Now() - checkpoint_time >= interval * 9 / 10) {
+      checkpoint_time = runtime.Now();
       block_count = 0;
-      std::ignore = co_await queue_.Fold();
+      std::ignore = co_await queue_.Checkpoint();
     }
     const bool retries_damage = runtime.Now() >= retry_time;
     if (retries_damage) {
@@ -67,9 +67,9 @@ Task<> Reclaimer::RunCollector() {
     }
     std::vector<QueuedOrphan> orphans = queue_.TakeQueued();
     co_await CollectForeignQueues(orphans, retries_damage);
-    std::optional<Membership::Round> round = co_await membership_.StartRound();
-    if (round && !orphans.empty()) {
-      batches_.push_back({std::move(*round), std::move(orphans)});
+    std::optional<Membership::GracePeriod> grace_period = co_await membership_.StartGracePeriod();
+    if (grace_period && !orphans.empty()) {
+      batches_.push_back({std::move(*grace_period), std::move(orphans)});
     }
     // A long sweep must not make the queue look as if it were waiting for heartbeats.
     CollectEligibleBatches();
@@ -88,9 +88,9 @@ Task<uint64_t> Reclaimer::EstimateBlockCount(std::vector<InodeBlock> orphans) {
   std::ignore =
       co_await ForEachConcurrently(orphans, kMaxSampleSize, [&](InodeBlock orphan) -> Task<Status> {
         CO_ASSIGN_OR_RETURN(
-            const SnapshotPointer snapshot,
+            const RecordVersionPointer version,
             co_await runner_.GetReader().ReadAnyAllocation(GetFirstSector(orphan.block)));
-        if (const std::optional<Inode> inode = DecodeBody<Inode>(snapshot->body)) {
+        if (const std::optional<Inode> inode = DecodeBody<Inode>(version->body)) {
           // An orphan with mode 0 holds a large part of a file, and has no block count.
           block_count += 1 + (inode->mode == 0 ? kAmpleBlockCount
                                                : std::min(inode->block_count, kAmpleBlockCount));
@@ -103,7 +103,7 @@ Task<uint64_t> Reclaimer::EstimateBlockCount(std::vector<InodeBlock> orphans) {
 uint64_t Reclaimer::GetFreeShare() const {
   const SpaceSummary summary = allocator_.GetSummary();
   return (summary.available_block_count -
-          std::min(summary.available_block_count, summary.window_block_count)) /
+          std::min(summary.available_block_count, summary.pool_block_count)) /
          membership_.GetLiveCount();
 }
 
@@ -159,8 +159,9 @@ Task<Status> Reclaimer::CollectForeignQueue(SlotIndex index, std::vector<QueuedO
 
 void Reclaimer::CollectEligibleBatches() {
   // A silent node keeps its open files until it is taken over, unless space has run out.
-  const bool skips_silent_nodes = membership_.IsUnderPressure();
-  while (!batches_.empty() && membership_.HasEnded(batches_.front().round, skips_silent_nodes)) {
+  const bool skips_unresponsive_nodes = membership_.IsUnderPressure();
+  while (!batches_.empty() &&
+         membership_.HasEnded(batches_.front().grace_period, skips_unresponsive_nodes)) {
     for (const QueuedOrphan& orphan : batches_.front().orphans) {
       eligible_.push_back(orphan);
       if (orphan.slot == membership_.GetSlotIndex()) {
@@ -198,7 +199,7 @@ Task<Status> Reclaimer::Sweep() {
         open_records[{orphan.slot, orphan.record}].push_back(orphan);
       } else {
         // The collector reads that queue again, and so also finds what a later owner has added.
-        ForgetOrphan(orphan);
+        UntrackOrphan(orphan);
       }
     } else {
       records[{orphan.slot, orphan.record}].push_back(orphan);
@@ -223,7 +224,7 @@ Task<> Reclaimer::RetainOpenOrphans(const OrphansByRecord& records) {
     for (size_t index = 0; index < orphans.size(); ++index) {
       if (outcomes[index] == PinOutcome::kPinned || outcomes[index] == PinOutcome::kAbsent) {
         --open_count_;
-        ForgetOrphan(orphans[index]);
+        UntrackOrphan(orphans[index]);
       } else {
         eligible_.push_back(orphans[index]);
       }
@@ -262,7 +263,7 @@ Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) 
     const Result<size_t> freed_count = co_await ReleaseOrphans(runner_, attempted, last_owner);
     if (freed_count) {
       for (const QueuedOrphan& orphan : attempted.first(*freed_count)) {
-        ForgetOrphan(orphan);
+        UntrackOrphan(orphan);
       }
       orphans.erase(orphans.begin(), orphans.begin() + *freed_count);
       if (const Duration pause = GetPause(runtime.Now() - start); may_pause && pause > Duration()) {
@@ -280,7 +281,7 @@ Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) 
   }
 }
 
-void Reclaimer::ForgetOrphan(const QueuedOrphan& orphan) {
+void Reclaimer::UntrackOrphan(const QueuedOrphan& orphan) {
   if (orphan.slot == membership_.GetSlotIndex()) {
     queue_.Remove(orphan.inode);
   } else if (--foreign_queues_.at(orphan.slot).orphan_count == 0) {

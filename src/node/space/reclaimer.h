@@ -30,7 +30,7 @@ class Reclaimer {
 
  private:
   struct Batch {
-    Membership::Round round;
+    Membership::GracePeriod grace_period;
     std::vector<QueuedOrphan> orphans;
   };
 
@@ -48,7 +48,7 @@ class Reclaimer {
   Task<> RunSweeper();
   // Returns 0 while free space is ample, which spares the reads.
   Task<uint64_t> EstimateBlockCount(std::vector<InodeBlock> orphans);
-  // The free blocks outside windows, divided among the live nodes.
+  // The free blocks outside pools, divided among the live nodes.
   [[nodiscard]] uint64_t GetFreeShare() const;
   Task<> CollectForeignQueues(std::vector<QueuedOrphan>& orphans, bool retries_damage);
   Task<Status> CollectForeignQueue(SlotIndex index, std::vector<QueuedOrphan>& orphans);
@@ -62,7 +62,7 @@ class Reclaimer {
   // `eligible_`.
   Task<> FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause);
   // Called when `orphan` has left this reclaimer's lists.
-  void ForgetOrphan(const QueuedOrphan& orphan);
+  void UntrackOrphan(const QueuedOrphan& orphan);
 
   TransactionRunner& runner_;
   Membership& membership_;

@@ -1,4 +1,4 @@
-// How an Allocator grows its window, and waits for the peers when no group has a free block.
+// How an Allocator grows its pool, and waits for the peers when no group has a free block.
 #include "base/coverage.h"
 #include "node/space/allocator.h"
 
@@ -11,7 +11,7 @@ constexpr size_t kMaxGroupsPerRefill = 8;
 
 Task<> Allocator::Refill() {
   Status status;
-  const Result<bool> has_grown = co_await GrowWindow(true);
+  const Result<bool> has_grown = co_await GrowPool(true);
   if (!has_grown) {
     status = tl::unexpected(has_grown.error());
   } else if (!*has_grown) {
@@ -25,11 +25,11 @@ Task<> Allocator::Refill() {
   }
   is_refilling_ = false;
   ++refill_count_;
-  window_changed_.NotifyAll();
+  pool_changed_.NotifyAll();
 }
 
-Task<Result<bool>> Allocator::GrowWindow(bool trusts_hints) {
-  if (window_.GetUnusedRecordCount() == 0) {
+Task<Result<bool>> Allocator::GrowPool(bool trusts_hints) {
+  if (pool_.GetUnusedRecordCount() == 0) {
     co_return GetShortfall() == 0 ? true : co_await GrowWithoutUnusedRecord(trusts_hints);
   }
   const uint64_t count = GetRefillSize();
@@ -38,13 +38,13 @@ Task<Result<bool>> Allocator::GrowWindow(bool trusts_hints) {
   }
   CO_ASSIGN_OR_RETURN(
       const std::vector<GroupSearch::Candidate> groups,
-      co_await search_.Find(count, std::min(kMaxGroupsPerRefill, window_.GetUnusedRecordCount()),
+      co_await search_.Find(count, std::min(kMaxGroupsPerRefill, pool_.GetUnusedRecordCount()),
                             trusts_hints));
   if (groups.empty()) {
     co_return false;
   }
   // The rest of the last group costs no more compare-and-writes, and leaves no fragment behind.
-  CO_RETURN_IF_ERROR(co_await window_.Grow(groups, count + std::min(share_size_, kBlocksPerGroup)));
+  CO_RETURN_IF_ERROR(co_await pool_.Grow(groups, count + std::min(share_size_, kBlocksPerGroup)));
   co_return true;
 }
 
@@ -52,7 +52,7 @@ Task<Result<bool>> Allocator::GrowWindow(bool trusts_hints) {
 Task<Result<bool>> Allocator::GrowWithoutUnusedRecord(bool trusts_hints) {
   CountBranch("allocator.window_records_exhausted");
   CO_ASSIGN_OR_RETURN(const uint64_t added_count,
-                      co_await window_.Grow(window_.GetGroups(), GetRefillSize()));
+                      co_await pool_.Grow(pool_.GetGroups(), GetRefillSize()));
   if (added_count > 0) {
     co_return true;
   }
@@ -64,15 +64,15 @@ Task<Result<bool>> Allocator::GrowWithoutUnusedRecord(bool trusts_hints) {
   std::ranges::sort(groups, std::greater(), &GroupSearch::Candidate::free_block_count);
   const Duration timeout = runner_.GetVolume().GetSuperblock().GetHeartbeatInterval();
   for (Backoff backoff(runner_.GetVolume());
-       window_.GetUnusedRecordCount() == 0 && GetShortfall() > 0;) {
+       pool_.GetUnusedRecordCount() == 0 && GetShortfall() > 0;) {
     CO_ASSIGN_OR_RETURN(const bool is_evicted,
-                        co_await window_.EvictGroup(std::min<uint64_t>(
+                        co_await pool_.EvictGroup(std::min<uint64_t>(
                             groups.front().free_block_count - 1, GetUnreservedCount())));
     if (is_evicted) {
       CountBranch("allocator.group_evicted");
-    } else if (IsWindowIdle()) {
+    } else if (IsPoolIdle()) {
       CountBranch("allocator.window_limit_reached");
-      ++window_limit_count_;
+      ++pool_limit_count_;
       co_return GetUnreservedCount() > 0;
     } else if (backoff.GetElapsedTime() > timeout) {
       // Slow commits are no shortage of space, so a pressure round would only add load.
@@ -82,7 +82,7 @@ Task<Result<bool>> Allocator::GrowWithoutUnusedRecord(bool trusts_hints) {
       CO_RETURN_IF_ERROR(co_await backoff.Wait());
     }
   }
-  CO_RETURN_IF_ERROR(co_await window_.Grow(groups, GetRefillSize()));
+  CO_RETURN_IF_ERROR(co_await pool_.Grow(groups, GetRefillSize()));
   co_return true;
 }
 
@@ -114,25 +114,25 @@ Task<Status> Allocator::AwaitPeers() {
     shortage_start_time_ = runtime.Now();
   }
   is_awaiting_peers_ = true;
-  window_changed_.NotifyAll();
-  const Status status = co_await RelieveShortfall();
+  pool_changed_.NotifyAll();
+  const Status status = co_await WaitForReclaimedBlocks();
   is_awaiting_peers_ = false;
   shortage_end_time_ = runtime.Now();
   co_return status;
 }
 
-Task<Status> Allocator::RelieveShortfall() {
+Task<Status> Allocator::WaitForReclaimedBlocks() {
   for (SpaceWait wait = StartSpaceWait(); GetShortfall() > 0;) {
     CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await PollFrees(wait));
     // ENOSPC must not rest on an error that was transient.
     if (wait.IsFinal()) {
       damage_.ClearGroups();
-      co_await window_.RestoreRepairedRecords();
+      co_await pool_.RestoreRepairedRecords();
     }
     // Free blocks that no search has found can be in a region that is wrongly marked as full.
-    const bool has_hidden_space = summary.available_block_count > summary.window_block_count;
+    const bool has_hidden_space = summary.available_block_count > summary.pool_block_count;
     CO_ASSIGN_OR_RETURN(const bool has_grown,
-                        co_await GrowWindow(!(wait.IsFinal() && has_hidden_space)));
+                        co_await GrowPool(!(wait.IsFinal() && has_hidden_space)));
     if (has_grown) {
       break;
     }

@@ -7,7 +7,7 @@
 
 namespace diskbound {
 
-// The node reserve: each node keeps this many blocks of its window for metadata, so that it can
+// The node reserve: each node keeps this many blocks of its pool for metadata, so that it can
 // commit accepted writes on a full volume.
 inline constexpr uint64_t kNodeReserveSize = 16;
 

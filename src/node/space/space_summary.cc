@@ -22,12 +22,12 @@ SpaceSummary SummarizeSpace(const SlotTable& table, const Superblock& superblock
   int64_t quarantined_count = 0;
   for (const SlotIndex index : table.GetIndexes()) {
     const Slot& slot = table[index].value;
-    summary.usage += slot.settled_usage;
+    summary.usage += slot.closed_journal_usage;
     summary.usage += index == own_slot ? own_usage : slot.usage;
     if (slot.state == SlotState::kQuarantined) {
-      quarantined_count += slot.window_block_count;
+      quarantined_count += slot.pool_block_count;
     } else {
-      summary.window_block_count += slot.window_block_count;
+      summary.pool_block_count += slot.pool_block_count;
     }
     if (slot.state == SlotState::kLive || slot.state == SlotState::kRecovering) {
       summary.has_pending_frees |= slot.orphan_count > 0 || slot.state == SlotState::kRecovering;

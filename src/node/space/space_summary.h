@@ -9,11 +9,11 @@ namespace diskbound {
 
 struct SpaceSummary {
   Usage usage;
-  // Neither used nor quarantined. The windows of live nodes count as free.
+  // Neither used nor quarantined. The pools of live nodes count as free.
   uint64_t free_block_count = 0;
   // `free_block_count` less the volume reserve.
   uint64_t available_block_count = 0;
-  uint64_t window_block_count = 0;
+  uint64_t pool_block_count = 0;
   // Whether a live node's orphans or a recovery will free blocks without anybody's help.
   bool has_pending_frees = false;
   // Slot::orphan_count of the slots with orphans and without a node, by slot index. The counts

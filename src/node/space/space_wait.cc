@@ -12,21 +12,21 @@ Task<Result<SpaceSummary>> SpaceWait::Poll() {
     co_return MakeError(ErrorKind::kRevoked);
   }
   // A departure closes files, and the owners of such orphans need a round to notice that.
-  if (!round_ || membership_.HasDeparture(*round_)) {
+  if (!grace_period_ || membership_.HasMembershipChanged(*grace_period_)) {
     ownerless_queues_ = FindOwnerlessQueues(membership_.GetTable());
-    round_ = co_await membership_.StartRound();
+    grace_period_ = co_await membership_.StartGracePeriod();
   }
   // Before the read: a summary that is older than the end of the round proves nothing. Nor does
   // the slot of a silent node, which may have freed blocks since its last heartbeat.
-  const bool has_round_ended =
-      round_ && membership_.HasEnded(*round_, /*skips_silent_nodes=*/false);
+  const bool has_grace_period_ended =
+      grace_period_ && membership_.HasEnded(*grace_period_, /*skips_unresponsive_nodes=*/false);
   CO_ASSIGN_OR_RETURN(SpaceSummary summary, co_await read_summary_());
   used_block_count_ = summary.usage.block_count;
-  is_final_ = has_round_ended && !summary.has_pending_frees;
+  is_final_ = has_grace_period_ended && !summary.has_pending_frees;
   // A collector can lower a queue's count before it publishes its usage, which takes a round.
   if (summary.ownerless_queues != ownerless_queues_) {
     CountBranch("allocator.round_restarted_for_ownerless_queue");
-    round_.reset();
+    grace_period_.reset();
     is_final_ = false;
   }
   if (is_final_) {

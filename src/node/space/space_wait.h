@@ -9,7 +9,7 @@
 namespace diskbound {
 
 // One wait for space, of at most a lease period. Peers learn of it from a heartbeat, return their
-// idle windows and reclaim their orphans. A round later, the slot table shows what is still
+// idle pools and reclaim their orphans. A round later, the slot table shows what is still
 // pending.
 class SpaceWait {
  public:
@@ -44,8 +44,8 @@ class SpaceWait {
   Membership& membership_;
   SummaryReader read_summary_;
   Backoff timer_;
-  std::optional<Membership::Round> round_;
-  // SpaceSummary::ownerless_queues from before the start of `round_`.
+  std::optional<Membership::GracePeriod> grace_period_;
+  // SpaceSummary::ownerless_queues from before the start of `grace_period_`.
   std::map<SlotIndex, uint32_t> ownerless_queues_;
   int64_t used_block_count_ = 0;
   bool is_final_ = false;

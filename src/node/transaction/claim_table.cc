@@ -100,7 +100,7 @@ Task<> ClaimTable::RunPublisher(WriteChannel& channel, RecordAddress address) {
     }
     publication_time_ = runtime.Now();
     // The publisher of the next incarnation may change `record_` during the command.
-    BareRecord<ClaimList> record = record_;
+    StoredRecord<ClaimList> record = record_;
     const Result<bool> is_swapped = co_await channel.Replace(address, record, std::move(list));
     if (!is_swapped || (!*is_swapped && !co_await volume_.Read(address.sector, record.image))) {
       // Peers let the claims in a damaged sector expire.
@@ -191,13 +191,14 @@ Task<bool> ClaimTable::WaitUntilUnclaimed(WriteChannel& channel, ClaimKey key,
 }
 
 Duration ClaimTable::GetPeerLatency(Incarnation incarnation) const {
-  constexpr int kMaxSilence = 2;
+  constexpr int kMaxUnansweredTime = 2;
   if (membership_ == nullptr) {
     return {};
   }
   for (const SlotIndex index : membership_->GetTable().GetIndexes()) {
     const Slot& slot = membership_->GetTable()[index].value;
-    if (slot.incarnation == incarnation && membership_->GetSilence(index) <= kMaxSilence) {
+    if (slot.incarnation == incarnation &&
+        membership_->GetMissedHeartbeatCount(index) <= kMaxUnansweredTime) {
       return GetHeartbeatDelay(slot);
     }
   }

@@ -81,7 +81,7 @@ class ClaimTable {
   const Membership* membership_ = nullptr;
   const WriteChannel* publishing_channel_ = nullptr;
   std::map<ClaimKey, OwnClaim> claims_;
-  BareRecord<ClaimList> record_;
+  StoredRecord<ClaimList> record_;
   std::set<SectorNumber> waiter_ids_;
   WaitQueue changed_;
   Instant publication_time_{};

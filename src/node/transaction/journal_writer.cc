@@ -5,7 +5,7 @@
 namespace diskbound {
 
 JournalWriter::JournalWriter(WriteChannel& channel, RecordReader& reader, Incarnation incarnation,
-                             BareRecord<Journal> journal)
+                             StoredRecord<Journal> journal)
     : channel_(channel),
       reader_(reader),
       incarnation_(incarnation),
@@ -23,13 +23,13 @@ Task<JournalWriter::Ticket> JournalWriter::Begin(bool is_urgent) {
   co_return Ticket{last_sequence_, is_urgent, std::move(permit)};
 }
 
-void JournalWriter::Forget(Ticket ticket) {
+void JournalWriter::Prune(Ticket ticket) {
   uncommitted_.erase(ticket.sequence);
   batch_policy_.EndPreparation(ticket.sequence);
-  forgotten_sequence_ = std::max(forgotten_sequence_, ticket.sequence);
+  max_pruned_sequence_ = std::max(max_pruned_sequence_, ticket.sequence);
 }
 
-void JournalWriter::ForgetLater(Ticket ticket, std::function<Task<Status>()> remove_intents) {
+void JournalWriter::PruneLater(Ticket ticket, std::function<Task<Status>()> remove_intents) {
   CountBranch("journal.rollback_deferred");
   batch_policy_.EndPreparation(ticket.sequence);
   if (++deferred_rollback_count_ > Journal::kMaxUncommittedCount / 2) {
@@ -45,7 +45,7 @@ Task<> JournalWriter::RetryRollback(Ticket ticket, std::function<Task<Status>()>
     std::ignore = co_await AbortTransaction(channel_, reader_, {incarnation_, ticket.sequence});
     if (co_await remove_intents()) {
       --deferred_rollback_count_;
-      Forget(std::move(ticket));
+      Prune(std::move(ticket));
       co_return;
     }
     if (last_sequence_ - ticket.sequence > UINT32_MAX / 2) {
@@ -54,7 +54,7 @@ Task<> JournalWriter::RetryRollback(Ticket ticket, std::function<Task<Status>()>
   } while (co_await channel_.Sleep(channel_.GetVolume().GetSuperblock().GetHeartbeatInterval()));
 }
 
-Task<Result<bool>> JournalWriter::Commit(const Ticket& ticket, const LedgerChange& change,
+Task<Result<bool>> JournalWriter::Commit(const Ticket& ticket, const AllocationLogChange& change,
                                          bool is_visible) {
   Runtime& runtime = channel_.GetVolume().GetRuntime();
   Request request{ticket.sequence, ticket.is_urgent, change, co_await GetCallContext(),
@@ -129,20 +129,20 @@ Task<Result<bool>> JournalWriter::WriteBatch(const std::vector<Request*>& batch)
     co_return is_swapped;
   }
   if (is_swapped.value_or(false)) {
-    reader_.RememberJournal(incarnation_, journal_.value);
+    reader_.CacheJournal(incarnation_, journal_.value);
     co_return true;
   }
   // Peers keep the owner's fields, so the journal shows whether an earlier copy of the command
   // succeeded. A host adapter repeats commands unasked, so that holds for a reservation conflict
   // and a refusal too.
   CO_ASSIGN_OR_RETURN(const Sector image, co_await channel_.ReadBack(address.sector));
-  Result<Journal> current = channel_.GetVolume().DecodeBare<Journal>(address, image);
+  Result<Journal> current = channel_.GetVolume().DecodePlainRecord<Journal>(address, image);
   if (!current) {
     channel_.Revoke("cannot decode the journal: " + current.error().ToString());
     co_return MakeError(ErrorKind::kUnknownOutcome);
   }
   journal_ = {image, std::move(*current)};
-  reader_.RememberJournal(incarnation_, journal_.value);
+  reader_.CacheJournal(incarnation_, journal_.value);
   if (journal_.value.is_closed) {
     CountBranch("journal.found_closed");
     channel_.Revoke("a peer closed the journal");
@@ -155,9 +155,9 @@ Journal JournalWriter::BuildJournal(const std::vector<Request*>& batch) const {
   Journal journal = journal_.value;
   for (const Request* request : batch) {
     journal.last_sequence = std::max(journal.last_sequence, request->sequence);
-    ApplyLedgerChange(channel_.GetVolume().GetSuperblock(), request->change, journal);
+    ApplyAllocationLogChange(channel_.GetVolume().GetSuperblock(), request->change, journal);
   }
-  journal.forgotten_sequence = forgotten_sequence_;
+  journal.max_pruned_sequence = max_pruned_sequence_;
   journal.uncommitted_offsets.clear();
   for (const uint64_t sequence : uncommitted_) {
     if (sequence <= journal.last_sequence &&
@@ -172,7 +172,8 @@ Journal JournalWriter::BuildJournal(const std::vector<Request*>& batch) const {
 }
 
 Task<Status> AbortTransaction(WriteChannel& channel, RecordReader& reader, Stamp stamp) {
-  CO_ASSIGN_OR_RETURN(BareRecord<Journal> journal, co_await reader.ReadJournal(stamp.incarnation));
+  CO_ASSIGN_OR_RETURN(StoredRecord<Journal> journal,
+                      co_await reader.ReadJournal(stamp.incarnation));
   if (journal.value.GetOutcome(stamp.sequence) != Outcome::kPending) {
     co_return Status();
   }
@@ -182,7 +183,7 @@ Task<Status> AbortTransaction(WriteChannel& channel, RecordReader& reader, Stamp
   const RecordAddress address =
       channel.GetVolume().GetSuperblock().GetJournalAddress(stamp.incarnation);
   CO_RETURN_IF_ERROR(co_await channel.Replace(address, journal, std::move(aborted)));
-  reader.RememberJournal(stamp.incarnation, journal.value);
+  reader.CacheJournal(stamp.incarnation, journal.value);
   co_return Status();
 }
 
@@ -190,7 +191,7 @@ Task<Result<Journal>> CloseJournal(WriteChannel& channel, RecordReader& reader,
                                    Incarnation incarnation) {
   const RecordAddress address = channel.GetVolume().GetSuperblock().GetJournalAddress(incarnation);
   for (;;) {
-    CO_ASSIGN_OR_RETURN(BareRecord<Journal> journal, co_await reader.ReadJournal(incarnation));
+    CO_ASSIGN_OR_RETURN(StoredRecord<Journal> journal, co_await reader.ReadJournal(incarnation));
     if (journal.value.is_closed) {
       co_return journal.value;
     }

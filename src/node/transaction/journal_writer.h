@@ -4,8 +4,8 @@
 #include <functional>
 #include <set>
 
+#include "node/transaction/allocation_log.h"
 #include "node/transaction/batch_policy.h"
-#include "node/transaction/ledger.h"
 #include "node/transaction/record_reader.h"
 #include "node/volume/write_channel.h"
 
@@ -22,31 +22,32 @@ class JournalWriter {
 
   // `journal` is the incarnation's journal as it is on the device.
   JournalWriter(WriteChannel& channel, RecordReader& reader, Incarnation incarnation,
-                BareRecord<Journal> journal);
+                StoredRecord<Journal> journal);
 
   [[nodiscard]] Incarnation GetIncarnation() const { return incarnation_; }
   // The last image that is known to have been on the device.
   [[nodiscard]] const Journal& GetJournal() const { return journal_.value; }
 
-  // Each ticket ends with a successful Commit or with Forget, unless the channel is revoked. For
+  // Each ticket ends with a successful Commit or with Prune, unless the channel is revoked. For
   // `is_urgent`, see Transaction::SetUrgent.
   Task<Ticket> Begin(bool is_urgent);
   // Returns false if a peer has aborted the transaction, or if the call was cancelled before the
   // commit was sent. With `is_visible`, sending it counts as an effect of the call. Errors are
   // those of WriteChannel::Swap; unless the channel is revoked, the transaction has not committed.
-  Task<Result<bool>> Commit(const Ticket& ticket, const LedgerChange& change, bool is_visible);
+  Task<Result<bool>> Commit(const Ticket& ticket, const AllocationLogChange& change,
+                            bool is_visible);
   // Requires that no intent of the transaction is on the device or can still land.
-  void Forget(Ticket ticket);
+  void Prune(Ticket ticket);
   // For an aborted transaction with an intent in a sector that the device refuses: keeps it listed
   // as uncommitted, and calls `remove_intents` periodically until that succeeds. Revokes the
   // channel if such transactions would fill half of the list.
-  void ForgetLater(Ticket ticket, std::function<Task<Status>()> remove_intents);
+  void PruneLater(Ticket ticket, std::function<Task<Status>()> remove_intents);
 
  private:
   struct Request {
     uint64_t sequence;
     bool is_urgent;
-    const LedgerChange& change;
+    const AllocationLogChange& change;
     CallContext& call;
     bool is_visible;
     Event done;
@@ -62,12 +63,12 @@ class JournalWriter {
   WriteChannel& channel_;
   RecordReader& reader_;
   const Incarnation incarnation_;
-  BareRecord<Journal> journal_;
+  StoredRecord<Journal> journal_;
   Semaphore tickets_;
   WaitQueue request_added_;
   BatchPolicy batch_policy_;
   uint64_t last_sequence_ = 0;
-  uint64_t forgotten_sequence_ = 0;
+  uint64_t max_pruned_sequence_ = 0;
   // The sequence numbers of all tickets.
   std::set<uint64_t> uncommitted_;
   std::vector<Request*> requests_;

@@ -14,21 +14,21 @@ std::optional<RecordImage> DecodeAt(const Volume& volume, RecordAddress address,
                                                                   : std::nullopt;
 }
 
-SnapshotPointer MakeSnapshot(RecordAddress address, const Sector& image,
-                             std::optional<RecordImage> record, Outcome outcome) {
-  auto snapshot = std::make_shared<Snapshot>();
-  snapshot->address = address;
-  snapshot->image = image;
+RecordVersionPointer MakeRecordVersion(RecordAddress address, const Sector& image,
+                                       std::optional<RecordImage> record, Outcome outcome) {
+  auto version = std::make_shared<RecordVersion>();
+  version->address = address;
+  version->image = image;
   if (record) {
-    snapshot->stamp = record->stamp;
-    snapshot->body =
+    version->stamp = record->stamp;
+    version->body =
         std::move(outcome == Outcome::kCommitted ? record->body : *record->previous_body);
-    snapshot->is_pending = outcome == Outcome::kPending;
-    if (snapshot->is_pending) {
-      snapshot->pending_body = std::move(record->body);
+    version->is_pending = outcome == Outcome::kPending;
+    if (version->is_pending) {
+      version->pending_body = std::move(record->body);
     }
   }
-  return snapshot;
+  return version;
 }
 
 // `incarnation` comes from the device.
@@ -64,7 +64,7 @@ Task<Result<SectorRange>> ReadWithNeighbors(Volume& volume, SectorNumber require
 
 }  // namespace
 
-tl::unexpected<Error> Snapshot::GetDecodingError() const {
+tl::unexpected<Error> RecordVersion::GetDecodingError() const {
   if (is_unreadable) {
     return MakeDamageError(ErrorKind::kMediumError, address.sector, "the device refused a read");
   }
@@ -75,73 +75,73 @@ tl::unexpected<Error> Snapshot::GetDecodingError() const {
   return ReportDamage(address.sector, "invalid record");
 }
 
-SnapshotPointer MakeBareSnapshot(const Volume& volume, RecordAddress address, Bytes body) {
-  auto snapshot = std::make_shared<Snapshot>();
-  snapshot->address = address;
-  snapshot->image = volume.EncodeBare(address, body);
-  snapshot->stamp = DecodeAt(volume, address, snapshot->image)->stamp;
-  snapshot->body = std::move(body);
-  return snapshot;
+RecordVersionPointer MakePlainVersion(const Volume& volume, RecordAddress address, Bytes body) {
+  auto version = std::make_shared<RecordVersion>();
+  version->address = address;
+  version->image = volume.MakePlainImage(address, body);
+  version->stamp = DecodeAt(volume, address, version->image)->stamp;
+  version->body = std::move(body);
+  return version;
 }
 
-SnapshotPointer RecordReader::Guess(RecordAddress address) {
-  const SnapshotPointer* const known = snapshots_.Find(address.sector);
+RecordVersionPointer RecordReader::FindCachedRecord(RecordAddress address) {
+  const RecordVersionPointer* const known = versions_.Find(address.sector);
   return known != nullptr && (*known)->address == address ? *known : nullptr;
 }
 
-void RecordReader::Remember(SnapshotPointer snapshot) {
-  if (!snapshot->is_pending && !snapshot->is_unreadable) {
-    const SectorNumber sector = snapshot->address.sector;
-    snapshots_.Insert(sector, std::move(snapshot));
+void RecordReader::CacheRecord(RecordVersionPointer version) {
+  if (!version->is_pending && !version->is_unreadable) {
+    const SectorNumber sector = version->address.sector;
+    versions_.Insert(sector, std::move(version));
   }
 }
 
-Task<Result<SnapshotPointer>> RecordReader::Read(RecordAddress address) {
+Task<Result<RecordVersionPointer>> RecordReader::Read(RecordAddress address) {
   const uint64_t issue_time = ++clock_;
   Sector image;
   CO_RETURN_IF_ERROR(co_await volume_.Read(address.sector, image));
-  if (SnapshotPointer known = Guess(address); known && known->image == image) {
+  if (RecordVersionPointer known = FindCachedRecord(address); known && known->image == image) {
     co_return known;
   }
-  SnapshotPointer snapshot = TryResolve(address, image, issue_time);
-  if (!snapshot) {
-    CO_ASSIGN_OR_RETURN(snapshot, co_await Resolve(address, image, issue_time));
+  RecordVersionPointer version = TryResolve(address, image, issue_time);
+  if (!version) {
+    CO_ASSIGN_OR_RETURN(version, co_await Resolve(address, image, issue_time));
   }
-  Remember(snapshot);
-  co_return snapshot;
+  CacheRecord(version);
+  co_return version;
 }
 
-Task<Result<SnapshotPointer>> RecordReader::ReadWithSiblings(
-    RecordAddress address, absl::FunctionRef<void(const Snapshot&)> visit_sibling) {
+Task<Result<RecordVersionPointer>> RecordReader::ReadWithSiblings(
+    RecordAddress address, absl::FunctionRef<void(const RecordVersion&)> visit_sibling) {
   const uint64_t issue_time = ++clock_;
   CO_ASSIGN_OR_RETURN(const SectorRange block,
                       co_await ReadWithNeighbors(volume_, address.sector,
                                                  GetFirstSector(GetContainingBlock(address.sector)),
                                                  kSectorsPerBlock));
-  CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot,
+  CO_ASSIGN_OR_RETURN(RecordVersionPointer version,
                       co_await Resolve(address, block.GetImage(address.sector), issue_time));
-  Remember(snapshot);
+  CacheRecord(version);
   for (SectorNumber sector = block.first; sector < block.GetEnd(); ++sector) {
     if (sector == address.sector) {
       continue;
     }
-    if (const SnapshotPointer sibling =
+    if (const RecordVersionPointer sibling =
             TryResolve({sector, address.allocation_id}, block.GetImage(sector), issue_time)) {
       visit_sibling(*sibling);
     }
   }
-  co_return snapshot;
+  co_return version;
 }
 
-Task<Result<SnapshotPointer>> RecordReader::ReadAnyAllocation(SectorNumber sector) {
+Task<Result<RecordVersionPointer>> RecordReader::ReadAnyAllocation(SectorNumber sector) {
   const uint64_t issue_time = ++clock_;
   Sector image;
   CO_RETURN_IF_ERROR(co_await volume_.Read(sector, image));
   co_return co_await Resolve({sector, PeekAllocationId(image)}, image, issue_time);
 }
 
-Task<Result<std::vector<SnapshotPointer>>> RecordReader::ReadRange(RecordAddress first,
-                                                                   size_t count) {
+Task<Result<std::vector<RecordVersionPointer>>> RecordReader::ReadRange(RecordAddress first,
+                                                                        size_t count) {
   const uint64_t issue_time = ++clock_;
   std::vector<Sector> images(count);
   CO_ASSIGN_OR_RETURN(const std::vector<size_t> unreadable,
@@ -149,66 +149,68 @@ Task<Result<std::vector<SnapshotPointer>>> RecordReader::ReadRange(RecordAddress
   const auto get_address = [&](size_t index) {
     return RecordAddress{first.sector + index, first.allocation_id};
   };
-  std::vector<SnapshotPointer> snapshots(count);
+  std::vector<RecordVersionPointer> versions(count);
   std::vector<size_t> unresolved;
   for (size_t index = 0; index < count; ++index) {
-    snapshots[index] = TryResolve(get_address(index), images[index], issue_time);
-    if (!snapshots[index]) {
+    versions[index] = TryResolve(get_address(index), images[index], issue_time);
+    if (!versions[index]) {
       unresolved.push_back(index);
     }
   }
   for (const size_t index : unreadable) {
-    snapshots[index] =
-        std::make_shared<Snapshot>(Snapshot{.address = get_address(index), .is_unreadable = true});
+    versions[index] = std::make_shared<RecordVersion>(
+        RecordVersion{.address = get_address(index), .is_unreadable = true});
   }
   constexpr size_t kConcurrency = 8;
   CO_RETURN_IF_ERROR(
       co_await ForEachConcurrently(unresolved, kConcurrency, [&](size_t index) -> Task<Status> {
-        CO_ASSIGN_OR_RETURN(snapshots[index],
+        CO_ASSIGN_OR_RETURN(versions[index],
                             co_await Resolve(get_address(index), images[index], issue_time));
         co_return Status();
       }));
-  co_return snapshots;
+  co_return versions;
 }
 
-RecordReader::Verdict RecordReader::GetVerdict(const Stamp& stamp, uint64_t issue_time) {
+RecordReader::IntentState RecordReader::GetIntentState(const Stamp& stamp, uint64_t issue_time) {
   const KnownJournal* const known = journals_.Find(stamp.incarnation);
   const Outcome outcome =
       known != nullptr ? known->journal.GetOutcome(stamp.sequence) : Outcome::kPending;
   if (outcome != Outcome::kCommitted) {
-    return outcome == Outcome::kAborted ? Verdict::kAborted : Verdict::kUndecided;
+    return outcome == Outcome::kAborted ? IntentState::kAborted : IntentState::kUndecided;
   }
-  const bool may_be_forgotten =
-      stamp.sequence <= known->journal.forgotten_sequence && known->time > issue_time;
-  return may_be_forgotten ? Verdict::kCommittedIfStillPresent : Verdict::kCommitted;
+  const bool may_be_pruned =
+      stamp.sequence <= known->journal.max_pruned_sequence && known->time > issue_time;
+  return may_be_pruned ? IntentState::kCommittedIfStillPresent : IntentState::kCommitted;
 }
 
-SnapshotPointer RecordReader::TryResolve(RecordAddress address, const Sector& image,
-                                         uint64_t issue_time) {
+RecordVersionPointer RecordReader::TryResolve(RecordAddress address, const Sector& image,
+                                              uint64_t issue_time) {
   std::optional<RecordImage> record = DecodeAt(volume_, address, image);
-  const Verdict verdict =
-      record && record->previous_body ? GetVerdict(record->stamp, issue_time) : Verdict::kCommitted;
-  if (verdict != Verdict::kCommitted && verdict != Verdict::kAborted) {
+  const IntentState state = record && record->previous_body
+                                ? GetIntentState(record->stamp, issue_time)
+                                : IntentState::kCommitted;
+  if (state != IntentState::kCommitted && state != IntentState::kAborted) {
     return nullptr;
   }
-  return MakeSnapshot(address, image, std::move(record),
-                      verdict == Verdict::kCommitted ? Outcome::kCommitted : Outcome::kAborted);
+  return MakeRecordVersion(
+      address, image, std::move(record),
+      state == IntentState::kCommitted ? Outcome::kCommitted : Outcome::kAborted);
 }
 
-Task<Result<SnapshotPointer>> RecordReader::Resolve(RecordAddress address, Sector image,
-                                                    uint64_t issue_time) {
+Task<Result<RecordVersionPointer>> RecordReader::Resolve(RecordAddress address, Sector image,
+                                                         uint64_t issue_time) {
   const Instant start = volume_.GetRuntime().Now();
   for (ClaimTable::Handle claim;;) {
-    if (SnapshotPointer snapshot = TryResolve(address, image, issue_time)) {
-      co_return snapshot;
+    if (RecordVersionPointer version = TryResolve(address, image, issue_time)) {
+      co_return version;
     }
     std::optional<RecordImage> record = DecodeAt(volume_, address, image);
-    if (GetVerdict(record->stamp, issue_time) == Verdict::kUndecided) {
+    if (GetIntentState(record->stamp, issue_time) == IntentState::kUndecided) {
       CO_ASSIGN_OR_RETURN(const Journal journal,
                           co_await ReadJournalGroup(record->stamp.incarnation));
       const Outcome outcome = journal.GetOutcome(record->stamp.sequence);
-      if (outcome != Outcome::kCommitted || record->stamp.sequence > journal.forgotten_sequence) {
-        co_return MakeSnapshot(address, image, std::move(record), outcome);
+      if (outcome != Outcome::kCommitted || record->stamp.sequence > journal.max_pruned_sequence) {
+        co_return MakeRecordVersion(address, image, std::move(record), outcome);
       }
     }
     // An aborted transaction leaves the journal only after its intents have left the device.
@@ -217,7 +219,7 @@ Task<Result<SnapshotPointer>> RecordReader::Resolve(RecordAddress address, Secto
     Sector current;
     CO_RETURN_IF_ERROR(co_await volume_.Read(address.sector, current));
     if (current == image) {
-      co_return MakeSnapshot(address, image, std::move(record), Outcome::kCommitted);
+      co_return MakeRecordVersion(address, image, std::move(record), Outcome::kCommitted);
     }
     CountBranch("reader.intent_gone_on_reread");
     image = current;
@@ -227,12 +229,12 @@ Task<Result<SnapshotPointer>> RecordReader::Resolve(RecordAddress address, Secto
   }
 }
 
-Task<Result<BareRecord<Journal>>> RecordReader::ReadJournal(Incarnation incarnation) {
+Task<Result<StoredRecord<Journal>>> RecordReader::ReadJournal(Incarnation incarnation) {
   CO_RETURN_IF_ERROR(CheckIncarnation(volume_.GetSuperblock(), incarnation));
-  CO_ASSIGN_OR_RETURN(
-      BareRecord<Journal> journal,
-      co_await volume_.ReadBare<Journal>(volume_.GetSuperblock().GetJournalAddress(incarnation)));
-  RememberJournal(incarnation, journal.value);
+  CO_ASSIGN_OR_RETURN(StoredRecord<Journal> journal,
+                      co_await volume_.ReadPlainRecord<Journal>(
+                          volume_.GetSuperblock().GetJournalAddress(incarnation)));
+  CacheJournal(incarnation, journal.value);
   co_return journal;
 }
 
@@ -254,16 +256,16 @@ Task<Result<Journal>> RecordReader::ReadJournalGroup(Incarnation incarnation) {
     // An image without new commits would only make the known one look more recent, and cost
     // rereads.
     if (journal && (known == nullptr || known->journal.last_sequence < journal->last_sequence)) {
-      RememberJournal(owner, *journal);
+      CacheJournal(owner, *journal);
     }
   }
   CO_ASSIGN_OR_RETURN(Journal journal,
-                      volume_.DecodeBare<Journal>(address, group.GetImage(address.sector)));
-  RememberJournal(incarnation, journal);
+                      volume_.DecodePlainRecord<Journal>(address, group.GetImage(address.sector)));
+  CacheJournal(incarnation, journal);
   co_return journal;
 }
 
-void RecordReader::RememberJournal(Incarnation incarnation, const Journal& journal) {
+void RecordReader::CacheJournal(Incarnation incarnation, const Journal& journal) {
   journals_.Insert(incarnation, {journal, ++clock_});
 }
 
@@ -272,7 +274,7 @@ Task<Result<bool>> RecordReader::IsJournalClosed(Incarnation incarnation) {
       known != nullptr && known->journal.is_closed) {
     co_return true;
   }
-  CO_ASSIGN_OR_RETURN(const BareRecord<Journal> journal, co_await ReadJournal(incarnation));
+  CO_ASSIGN_OR_RETURN(const StoredRecord<Journal> journal, co_await ReadJournal(incarnation));
   co_return journal.value.is_closed;
 }
 

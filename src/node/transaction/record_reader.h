@@ -13,7 +13,7 @@
 namespace diskbound {
 
 // The value that a record had at some instant during the read that returned it.
-struct Snapshot {
+struct RecordVersion {
   template <typename Body>
   [[nodiscard]] bool Is() const {
     return HasType<Body>(body);
@@ -44,10 +44,10 @@ struct Snapshot {
   [[nodiscard]] tl::unexpected<Error> GetDecodingError() const;
 };
 
-using SnapshotPointer = std::shared_ptr<const Snapshot>;
+using RecordVersionPointer = std::shared_ptr<const RecordVersion>;
 
 // Returns a snapshot with a new image of `body` that is no intent.
-SnapshotPointer MakeBareSnapshot(const Volume& volume, RecordAddress address, Bytes body);
+RecordVersionPointer MakePlainVersion(const Volume& volume, RecordAddress address, Bytes body);
 
 class RecordReader {
  public:
@@ -56,33 +56,33 @@ class RecordReader {
   ClaimTable& GetClaims() { return claims_; }
 
   // Reads the device. Never waits for a transaction and issues no compare-and-write.
-  Task<Result<SnapshotPointer>> Read(RecordAddress address);
+  Task<Result<RecordVersionPointer>> Read(RecordAddress address);
   // Like Read, with one command for the whole block of `address`. Passes each other record of the
   // block that the known journals decide to `visit_sibling`.
-  Task<Result<SnapshotPointer>> ReadWithSiblings(
-      RecordAddress address, absl::FunctionRef<void(const Snapshot&)> visit_sibling);
+  Task<Result<RecordVersionPointer>> ReadWithSiblings(
+      RecordAddress address, absl::FunctionRef<void(const RecordVersion&)> visit_sibling);
   // Like Read, for a caller that knows the sector's owner but not its allocation id.
-  Task<Result<SnapshotPointer>> ReadAnyAllocation(SectorNumber sector);
+  Task<Result<RecordVersionPointer>> ReadAnyAllocation(SectorNumber sector);
   // Reads `count` consecutive records with one command, without remembering them. The values need
   // not be of one instant.
-  Task<Result<std::vector<SnapshotPointer>>> ReadRange(RecordAddress first, size_t count);
+  Task<Result<std::vector<RecordVersionPointer>>> ReadRange(RecordAddress first, size_t count);
 
   template <typename Body>
   Task<Result<Body>> ReadValue(RecordAddress address) {
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await Read(address));
-    co_return snapshot->Decode<Body>();
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer version, co_await Read(address));
+    co_return version->Decode<Body>();
   }
 
   // Returns a snapshot seen earlier, never a pending one, or null. It may be out of date.
-  SnapshotPointer Guess(RecordAddress address);
-  // Keeps `snapshot` for Guess, unless it is pending.
-  void Remember(SnapshotPointer snapshot);
-  void Evict(RecordAddress address) { snapshots_.Erase(address.sector); }
+  RecordVersionPointer FindCachedRecord(RecordAddress address);
+  // Keeps `version` for FindCachedRecord, unless it is pending.
+  void CacheRecord(RecordVersionPointer version);
+  void Evict(RecordAddress address) { versions_.Erase(address.sector); }
 
   // Reads the device, and remembers the result.
-  Task<Result<BareRecord<Journal>>> ReadJournal(Incarnation incarnation);
+  Task<Result<StoredRecord<Journal>>> ReadJournal(Incarnation incarnation);
   // `journal` must have been on the device.
-  void RememberJournal(Incarnation incarnation, const Journal& journal);
+  void CacheJournal(Incarnation incarnation, const Journal& journal);
   // Reads the journal unless it is known to be closed.
   Task<Result<bool>> IsJournalClosed(Incarnation incarnation);
 
@@ -93,27 +93,28 @@ class RecordReader {
     uint64_t time = 0;
   };
   // What a journal says about an intent whose read was issued at a given time.
-  enum class Verdict : uint8_t { kUndecided, kCommitted, kAborted, kCommittedIfStillPresent };
+  enum class IntentState : uint8_t { kUndecided, kCommitted, kAborted, kCommittedIfStillPresent };
 
   // Reads the journals around that of `incarnation` with one command, and remembers them all: a
   // node that meets one peer's recent intent is about to meet the others'.
   Task<Result<Journal>> ReadJournalGroup(Incarnation incarnation);
-  Verdict GetVerdict(const Stamp& stamp, uint64_t issue_time);
+  IntentState GetIntentState(const Stamp& stamp, uint64_t issue_time);
   // Returns null if the known journals do not decide `image`.
-  SnapshotPointer TryResolve(RecordAddress address, const Sector& image, uint64_t issue_time);
+  RecordVersionPointer TryResolve(RecordAddress address, const Sector& image, uint64_t issue_time);
   // Reads the writer's journal, and the record again, as far as needed. `issue_time` is the value
   // of `clock_` when the read of `image` was issued.
-  Task<Result<SnapshotPointer>> Resolve(RecordAddress address, Sector image, uint64_t issue_time);
+  Task<Result<RecordVersionPointer>> Resolve(RecordAddress address, Sector image,
+                                             uint64_t issue_time);
 
   static constexpr size_t kMinCachedJournalCount = 65536;
-  static constexpr size_t kMinCachedSnapshotCount = 16384;
+  static constexpr size_t kMinCachedRecordCount = 16384;
 
   Volume& volume_;
   ClaimTable claims_;
   // Orders record reads against journal images.
   uint64_t clock_ = 0;
   BoundedCache<Incarnation, KnownJournal> journals_{kMinCachedJournalCount};
-  BoundedCache<SectorNumber, SnapshotPointer> snapshots_{kMinCachedSnapshotCount};
+  BoundedCache<SectorNumber, RecordVersionPointer> versions_{kMinCachedRecordCount};
 };
 
 }  // namespace diskbound

@@ -25,9 +25,9 @@ Task<Status> AwaitSteps(std::vector<Task<Status>> steps) {
 }
 
 // An intent, and the body that its rollback restores.
-using PlacedIntents = std::vector<std::pair<SnapshotPointer, Bytes>>;
+using PlacedIntents = std::vector<std::pair<RecordVersionPointer, Bytes>>;
 
-Task<Status> RemoveIntent(TransactionRunner& runner, const Snapshot& intent,
+Task<Status> RemoveIntent(TransactionRunner& runner, const RecordVersion& intent,
                           const Bytes& previous_body) {
   const Result<bool> is_swapped = co_await runner.Overwrite(intent, previous_body);
   if (is_swapped || runner.GetChannel().IsRevoked()) {
@@ -51,22 +51,23 @@ Task<bool> RunAll(std::vector<Task<>> tasks) {
 
 }  // namespace
 
-Task<Result<SnapshotPointer>> Transaction::Load(RecordAddress address, bool may_guess) {
+Task<Result<RecordVersionPointer>> Transaction::Load(RecordAddress address, bool allows_cached) {
   if (const auto found = entries_.find(address); found != entries_.end()) {
     co_return Add(found->second.original, false);
   }
-  if (SnapshotPointer guess = may_guess ? runner_.GetReader().Guess(address) : nullptr) {
-    co_return Add(std::move(guess), true);
+  if (RecordVersionPointer cached =
+          allows_cached ? runner_.GetReader().FindCachedRecord(address) : nullptr) {
+    co_return Add(std::move(cached), true);
   }
-  CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot, co_await runner_.ReadDecided(address));
-  co_return Add(std::move(snapshot), false);
+  CO_ASSIGN_OR_RETURN(RecordVersionPointer version, co_await runner_.ReadResolvedRecord(address));
+  co_return Add(std::move(version), false);
 }
 
-SnapshotPointer Transaction::Add(SnapshotPointer snapshot, bool is_guess) {
-  CHECK(!snapshot->is_pending);
-  const RecordAddress address = snapshot->address;
+RecordVersionPointer Transaction::Add(RecordVersionPointer version, bool is_cached) {
+  CHECK(!version->is_pending);
+  const RecordAddress address = version->address;
   const Entry& entry =
-      entries_.try_emplace(address, Entry{.original = std::move(snapshot), .is_guess = is_guess})
+      entries_.try_emplace(address, Entry{.original = std::move(version), .is_cached = is_cached})
           .first->second;
   return entry.changed ? entry.changed : entry.original;
 }
@@ -74,7 +75,7 @@ SnapshotPointer Transaction::Add(SnapshotPointer snapshot, bool is_guess) {
 void Transaction::WriteBody(RecordAddress address, Bytes body) {
   Entry& entry = entries_.at(address);
   CHECK(!entry.original->body.empty());
-  entry.changed = std::make_shared<Snapshot>();
+  entry.changed = std::make_shared<RecordVersion>();
   entry.changed->address = address;
   entry.changed->body = std::move(body);
 }
@@ -92,8 +93,8 @@ void Transaction::WriteBlock(BlockNumber block, Bytes contents) {
 void Transaction::WriteRecords(BlockPointer block, std::vector<Bytes> bodies) {
   Bytes contents;
   for (size_t index = 0; index < bodies.size(); ++index) {
-    const SnapshotPointer& record = new_records_.emplace_back(
-        MakeBareSnapshot(runner_.GetVolume(), block.GetAddress(index), std::move(bodies[index])));
+    const RecordVersionPointer& record = new_records_.emplace_back(
+        MakePlainVersion(runner_.GetVolume(), block.GetAddress(index), std::move(bodies[index])));
     contents.insert(contents.end(), record->image.begin(), record->image.end());
   }
   WriteBlock(block.block, std::move(contents));
@@ -110,7 +111,7 @@ Task<Status> Transaction::Commit() {
   Status status = call.IsCancelled() ? Status() : co_await Prepare(ticket.sequence);
   if (status && !call.IsCancelled()) {
     const Result<bool> is_committed =
-        (co_await WhenBoth(journal.Commit(ticket, ledger_, is_visible_),
+        (co_await WhenBoth(journal.Commit(ticket, allocation_log_, is_visible_),
                            RunAll(std::move(commit_tasks_))))
             .first;
     status = is_committed.map([](bool) {});
@@ -132,7 +133,7 @@ Task<Status> Transaction::Prepare(uint64_t sequence) {
   for (auto& [address, entry] : entries_) {
     if (entry.changed) {
       steps.push_back(PlaceIntent(entry, sequence));
-    } else if (entry.is_guess) {
+    } else if (entry.is_cached) {
       steps.push_back(Validate(entry));
     }
   }
@@ -143,7 +144,7 @@ Task<Status> Transaction::Prepare(uint64_t sequence) {
 }
 
 Task<Status> Transaction::PlaceIntent(Entry& entry, uint64_t sequence) {
-  Snapshot& intent = *entry.changed;
+  RecordVersion& intent = *entry.changed;
   if (!FitsInRecord(intent.body, entry.original->body)) {
     co_return ReportDamage(intent.address.sector, "the record is too large for its type");
   }
@@ -180,7 +181,7 @@ Task<Status> Transaction::WritePlain(BlockNumber block, const Bytes& contents) {
 }
 
 Task<Status> Transaction::Validate(const Entry& entry) {
-  CO_ASSIGN_OR_RETURN(const SnapshotPointer current,
+  CO_ASSIGN_OR_RETURN(const RecordVersionPointer current,
                       co_await runner_.GetReader().Read(entry.original->address));
   co_return current->image == entry.original->image ? Status() : MakeError(ErrorKind::kConflict);
 }
@@ -203,30 +204,30 @@ Task<> Transaction::RollBack(JournalWriter::Ticket ticket) {
     }
   }
   if (co_await RemoveIntents(runner_, intents)) {
-    runner_.GetJournal().Forget(std::move(ticket));
+    runner_.GetJournal().Prune(std::move(ticket));
   } else if (!runner_.GetChannel().IsRevoked()) {
-    runner_.GetJournal().ForgetLater(
+    runner_.GetJournal().PruneLater(
         std::move(ticket), [&runner = runner_, intents] { return RemoveIntents(runner, intents); });
   }
 }
 
 void Transaction::End(bool is_committed) {
-  Ending ending = has_stray_write_     ? Ending::kAbortedWithStrayWrite
-                  : has_refused_write_ ? Ending::kAbortedWithRefusedWrite
-                                       : Ending::kAborted;
+  AttemptResult result = has_stray_write_     ? AttemptResult::kAbortedWithStrayWrite
+                         : has_refused_write_ ? AttemptResult::kAbortedWithRefusedWrite
+                                              : AttemptResult::kAborted;
   if (is_committed) {
-    ending = Ending::kCommitted;
+    result = AttemptResult::kCommitted;
     for (auto& [address, entry] : entries_) {
       if (entry.changed) {
-        runner_.GetReader().Remember(entry.changed);
+        runner_.GetReader().CacheRecord(entry.changed);
       }
     }
-    for (SnapshotPointer& record : new_records_) {
-      runner_.GetReader().Remember(std::move(record));
+    for (RecordVersionPointer& record : new_records_) {
+      runner_.GetReader().CacheRecord(std::move(record));
     }
   }
   for (const auto& callback : callbacks_) {
-    callback(ending);
+    callback(result);
   }
   permits_.clear();
 }

@@ -15,7 +15,7 @@ class TransactionRunner;
 // instant during the operation.
 class Transaction {
  public:
-  enum class Ending : uint8_t {
+  enum class AttemptResult : uint8_t {
     kCommitted,
     kAborted,
     // Aborted, and one of the plain writes may still land.
@@ -29,18 +29,19 @@ class Transaction {
   // The number of earlier attempts.
   [[nodiscard]] int GetAttempt() const { return attempt_; }
   // Only the first attempt may use cached snapshots.
-  [[nodiscard]] bool AllowsGuesses() const { return attempt_ == 0; }
+  [[nodiscard]] bool AllowsCachedRecords() const { return attempt_ == 0; }
 
   // Returns the record with this transaction's changes, from the cache if allowed.
   template <typename Body>
   Task<Result<Body>> Read(RecordAddress address) {
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await Load(address, AllowsGuesses()));
-    co_return snapshot->Decode<Body>();
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
+                        co_await Load(address, AllowsCachedRecords()));
+    co_return version->Decode<Body>();
   }
-  // Like Read, without decoding. Pass `may_guess` false for records that peers change often.
-  Task<Result<SnapshotPointer>> Load(RecordAddress address, bool may_guess);
-  // Adds a record that was read elsewhere, unless it is present. `snapshot` must not be pending.
-  SnapshotPointer Add(SnapshotPointer snapshot, bool is_guess);
+  // Like Read, without decoding. Pass `allows_cached` false for records that peers change often.
+  Task<Result<RecordVersionPointer>> Load(RecordAddress address, bool allows_cached);
+  // Adds a record that was read elsewhere, unless it is present. `version` must not be pending.
+  RecordVersionPointer Add(RecordVersionPointer version, bool is_cached);
 
   // The record must have been read, and the body must fit beside the previous one.
   template <typename Body>
@@ -50,7 +51,7 @@ class Transaction {
   void WriteBody(RecordAddress address, Bytes body);
   // Makes the commit depend on a record that has been read.
   void Lock(RecordAddress address);
-  // Writes an unpublished block of this node's window before the commit.
+  // Writes an unpublished block of this node's pool before the commit.
   void WriteBlock(BlockNumber block, Bytes contents);
   // Like WriteBlock, for the first records of a block.
   void WriteRecords(BlockPointer block, std::vector<Bytes> bodies);
@@ -65,24 +66,26 @@ class Transaction {
   // Says that the commit changes what users see, so that the call can no longer fail with EAGAIN.
   void SetVisible() { is_visible_ = true; }
 
-  // What the commit adds to the journal's ledger, or removes from it.
-  LedgerChange& GetLedger() { return ledger_; }
+  // What the commit adds to the journal's allocation log, or removes from it.
+  AllocationLogChange& GetAllocationLog() { return allocation_log_; }
   // Keeps `permit` until the attempt has ended.
   void Hold(Semaphore::Permit permit) { permits_.push_back(std::move(permit)); }
   // Runs `task` beside the commit, once every intent is on the device.
   void RunDuringCommit(Task<> task) { commit_tasks_.push_back(std::move(task)); }
   // Calls `callback` when the attempt ends. After an error that revokes the channel, a transaction
   // that is reported as aborted may have committed.
-  void OnEnd(std::function<void(Ending)> callback) { callbacks_.push_back(std::move(callback)); }
+  void OnEnd(std::function<void(AttemptResult)> callback) {
+    callbacks_.push_back(std::move(callback));
+  }
 
  private:
   friend class TransactionRunner;
 
   struct Entry {
-    SnapshotPointer original;
-    bool is_guess = false;
+    RecordVersionPointer original;
+    bool is_cached = false;
     // Set if the record gets an intent.
-    std::shared_ptr<Snapshot> changed;
+    std::shared_ptr<RecordVersion> changed;
     // Whether the intent may be on the device.
     bool is_swapped = false;
   };
@@ -103,15 +106,15 @@ class Transaction {
   std::map<RecordAddress, Entry> entries_;
   std::vector<std::pair<BlockNumber, Bytes>> plain_writes_;
   std::vector<Task<Status>> prerequisites_;
-  std::vector<SnapshotPointer> new_records_;
+  std::vector<RecordVersionPointer> new_records_;
   bool has_stray_write_ = false;
   bool has_refused_write_ = false;
   bool is_urgent_ = false;
   bool is_visible_ = false;
-  LedgerChange ledger_;
+  AllocationLogChange allocation_log_;
   std::vector<Semaphore::Permit> permits_;
   std::vector<Task<>> commit_tasks_;
-  std::vector<std::function<void(Ending)>> callbacks_;
+  std::vector<std::function<void(AttemptResult)>> callbacks_;
 };
 
 }  // namespace diskbound

@@ -117,31 +117,32 @@ std::vector<ClaimKey> TransactionRunner::GetConflictKeys(const Transaction& tran
   return miscompared_keys.empty() ? other_keys : miscompared_keys;
 }
 
-Task<Result<SnapshotPointer>> TransactionRunner::ReadDecided(RecordAddress address) {
-  CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot, co_await reader_.Read(address));
-  co_return co_await Decide(std::move(snapshot));
+Task<Result<RecordVersionPointer>> TransactionRunner::ReadResolvedRecord(RecordAddress address) {
+  CO_ASSIGN_OR_RETURN(RecordVersionPointer version, co_await reader_.Read(address));
+  co_return co_await ResolvePendingIntent(std::move(version));
 }
 
-Task<Result<SnapshotPointer>> TransactionRunner::Decide(SnapshotPointer snapshot) {
-  if (!snapshot->is_pending) {
-    co_return snapshot;
+Task<Result<RecordVersionPointer>> TransactionRunner::ResolvePendingIntent(
+    RecordVersionPointer version) {
+  if (!version->is_pending) {
+    co_return version;
   }
-  for (Backoff backoff(GetVolume(), kMaxPollIntervalFactor); snapshot->is_pending;) {
-    CO_ASSIGN_OR_RETURN(snapshot, co_await WaitForOutcome(snapshot, backoff));
+  for (Backoff backoff(GetVolume(), kMaxPollIntervalFactor); version->is_pending;) {
+    CO_ASSIGN_OR_RETURN(version, co_await WaitForOutcome(version, backoff));
   }
-  co_return snapshot;
+  co_return version;
 }
 
-Task<Result<SnapshotPointer>> TransactionRunner::WaitForOutcome(SnapshotPointer snapshot) {
+Task<Result<RecordVersionPointer>> TransactionRunner::WaitForOutcome(RecordVersionPointer version) {
   Backoff backoff(GetVolume(), kMaxPollIntervalFactor);
-  co_return co_await WaitForOutcome(std::move(snapshot), backoff);
+  co_return co_await WaitForOutcome(std::move(version), backoff);
 }
 
-Task<Result<SnapshotPointer>> TransactionRunner::WaitForOutcome(SnapshotPointer snapshot,
-                                                                Backoff& backoff) {
+Task<Result<RecordVersionPointer>> TransactionRunner::WaitForOutcome(RecordVersionPointer version,
+                                                                     Backoff& backoff) {
   Runtime& runtime = GetVolume().GetRuntime();
-  const Stamp stamp = snapshot->stamp;
-  for (const Instant start = runtime.Now(); snapshot->is_pending && snapshot->stamp == stamp;) {
+  const Stamp stamp = version->stamp;
+  for (const Instant start = runtime.Now(); version->is_pending && version->stamp == stamp;) {
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
     if (channel_.IsRevoked()) {
       co_return MakeError(ErrorKind::kRevoked);
@@ -153,25 +154,25 @@ Task<Result<SnapshotPointer>> TransactionRunner::WaitForOutcome(SnapshotPointer 
       // An unknown outcome of the abort is not one of the call.
       CO_RETURN_IF_ERROR(channel_.IsRevoked() ? MakeError(ErrorKind::kRevoked) : status);
     }
-    CO_ASSIGN_OR_RETURN(snapshot, co_await reader_.Read(snapshot->address));
+    CO_ASSIGN_OR_RETURN(version, co_await reader_.Read(version->address));
   }
-  co_return snapshot;
+  co_return version;
 }
 
 Task<Result<Inode>> TransactionRunner::ReadInode(InodeId id) {
-  CO_ASSIGN_OR_RETURN(SnapshotPointer snapshot, co_await reader_.Read(id.GetAddress()));
-  if (snapshot->is_pending && snapshot->pending_body != snapshot->body) {
-    CO_ASSIGN_OR_RETURN(snapshot, co_await WaitForOutcome(snapshot));
+  CO_ASSIGN_OR_RETURN(RecordVersionPointer version, co_await reader_.Read(id.GetAddress()));
+  if (version->is_pending && version->pending_body != version->body) {
+    CO_ASSIGN_OR_RETURN(version, co_await WaitForOutcome(version));
   }
-  co_return snapshot->Decode<Inode>();
+  co_return version->Decode<Inode>();
 }
 
-Task<Result<bool>> TransactionRunner::Overwrite(const Snapshot& snapshot, Bytes body) {
-  SnapshotPointer next = MakeBareSnapshot(GetVolume(), snapshot.address, std::move(body));
+Task<Result<bool>> TransactionRunner::Overwrite(const RecordVersion& version, Bytes body) {
+  RecordVersionPointer next = MakePlainVersion(GetVolume(), version.address, std::move(body));
   CO_ASSIGN_OR_RETURN(const bool is_swapped,
-                      co_await channel_.Swap(snapshot.address.sector, snapshot.image, next->image));
+                      co_await channel_.Swap(version.address.sector, version.image, next->image));
   if (is_swapped) {
-    reader_.Remember(std::move(next));
+    reader_.CacheRecord(std::move(next));
   }
   co_return is_swapped;
 }

@@ -29,23 +29,23 @@ class TransactionRunner {
   // Yields to the claims of peers, and claims the records on which it keeps losing.
   Task<Status> Run(TransactionBody body);
 
-  // Returns `snapshot`, or if it is pending a later snapshot that is not. Aborts a peer's
+  // Returns `version`, or if it is pending a later snapshot that is not. Aborts a peer's
   // transaction that stays pending for more than a few round trips of either node.
-  Task<Result<SnapshotPointer>> Decide(SnapshotPointer snapshot);
-  // Reads the device, and then calls Decide.
-  Task<Result<SnapshotPointer>> ReadDecided(RecordAddress address);
+  Task<Result<RecordVersionPointer>> ResolvePendingIntent(RecordVersionPointer version);
+  // Reads the device, and then calls ResolvePendingIntent.
+  Task<Result<RecordVersionPointer>> ReadResolvedRecord(RecordAddress address);
 
-  // Like Decide, but returns as soon as the intent in `snapshot` is decided or gone. A call that
-  // has timed out can have a commit in flight. A reply that depends on its intent must wait for
-  // this, or the commit could land after that reply.
-  Task<Result<SnapshotPointer>> WaitForOutcome(SnapshotPointer snapshot);
+  // Like ResolvePendingIntent, but returns as soon as the intent in `version` is decided or gone. A
+  // call that has timed out can have a commit in flight. A reply that depends on its intent must
+  // wait for this, or the commit could land after that reply.
+  Task<Result<RecordVersionPointer>> WaitForOutcome(RecordVersionPointer version);
 
   // Reads an inode for a reply, after WaitForOutcome if a pending intent would change it.
   Task<Result<Inode>> ReadInode(InodeId id);
 
-  // Replaces the image of `snapshot`, which must not be pending, by one without an intent. Returns
+  // Replaces the image of `version`, which must not be pending, by one without an intent. Returns
   // false on a miscompare. No journal fences this, so it is only for hints and for rollbacks.
-  Task<Result<bool>> Overwrite(const Snapshot& snapshot, Bytes body);
+  Task<Result<bool>> Overwrite(const RecordVersion& version, Bytes body);
 
   // Fails with kRevoked unless the journal was still open at some instant during the call.
   Task<Status> ConfirmJournal();
@@ -55,7 +55,7 @@ class TransactionRunner {
   static std::vector<ClaimKey> GetChangedKeys(const Transaction& transaction);
   // The records that may have caused the conflict of `transaction`.
   static std::vector<ClaimKey> GetConflictKeys(const Transaction& transaction);
-  Task<Result<SnapshotPointer>> WaitForOutcome(SnapshotPointer snapshot, Backoff& backoff);
+  Task<Result<RecordVersionPointer>> WaitForOutcome(RecordVersionPointer version, Backoff& backoff);
 
   WriteChannel& channel_;
   RecordReader& reader_;

@@ -21,7 +21,7 @@ class DamageLogFilter final : public spdlog::sinks::dist_sink_mt {
 
  private:
   // A message that has left the cache counts as new.
-  static constexpr size_t kMinRememberedMessageCount = 16384;
+  static constexpr size_t kMinCachedMessageCount = 16384;
 
   struct History {
     spdlog::log_clock::time_point last_output_time;
@@ -30,7 +30,7 @@ class DamageLogFilter final : public spdlog::sinks::dist_sink_mt {
 
   void sink_it_(const spdlog::details::log_msg& message) override;
 
-  BoundedCache<std::string, History> histories_{kMinRememberedMessageCount};
+  BoundedCache<std::string, History> histories_{kMinCachedMessageCount};
 };
 
 }  // namespace diskbound

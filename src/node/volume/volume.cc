@@ -89,9 +89,9 @@ Task<Result<std::vector<size_t>>> Volume::ReadSectors(SectorNumber first_sector,
   co_return lower;
 }
 
-Sector Volume::EncodeBare(RecordAddress address, Bytes body) const {
-  return EncodeBareRecord(address, std::move(body), superblock_.volume_key,
-                          runtime_.GenerateRandom());
+Sector Volume::MakePlainImage(RecordAddress address, Bytes body) const {
+  return EncodePlainRecord(address, std::move(body), superblock_.volume_key,
+                           runtime_.GenerateRandom());
 }
 
 }  // namespace diskbound

@@ -12,7 +12,7 @@ namespace diskbound {
 
 // A record that never holds an intent, with the image to compare against.
 template <typename Body>
-struct BareRecord {
+struct StoredRecord {
   Sector image{};
   Body value;
 };
@@ -51,7 +51,7 @@ class Volume {
                                                 Priority priority = Priority::kMetadata);
 
   template <typename Body>
-  [[nodiscard]] Result<Body> DecodeBare(RecordAddress address, const Sector& image) const {
+  [[nodiscard]] Result<Body> DecodePlainRecord(RecordAddress address, const Sector& image) const {
     const std::optional<RecordImage> record =
         DecodeRecord(image, superblock_.volume_key, address.sector);
     std::optional<Body> value = record ? DecodeBody<Body>(record->body) : std::nullopt;
@@ -62,15 +62,15 @@ class Volume {
   }
 
   template <typename Body>
-  Task<Result<BareRecord<Body>>> ReadBare(RecordAddress address) {
-    BareRecord<Body> record;
+  Task<Result<StoredRecord<Body>>> ReadPlainRecord(RecordAddress address) {
+    StoredRecord<Body> record;
     CO_RETURN_IF_ERROR(co_await Read(address.sector, record.image));
-    CO_ASSIGN_OR_RETURN(record.value, DecodeBare<Body>(address, record.image));
+    CO_ASSIGN_OR_RETURN(record.value, DecodePlainRecord<Body>(address, record.image));
     co_return record;
   }
 
   // Returns an image of `body` without an intent that has never been written before.
-  [[nodiscard]] Sector EncodeBare(RecordAddress address, Bytes body) const;
+  [[nodiscard]] Sector MakePlainImage(RecordAddress address, Bytes body) const;
 
  private:
   // Like Read, without a report of damage.

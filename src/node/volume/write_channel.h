@@ -32,9 +32,9 @@ class WriteChannel {
 
   // Writes `value` over `record`, and on success updates `record`. Returns whether it did.
   template <typename Body>
-  Task<Result<bool>> Replace(RecordAddress address, BareRecord<Body>& record, Body value,
+  Task<Result<bool>> Replace(RecordAddress address, StoredRecord<Body>& record, Body value,
                              Priority priority = Priority::kMetadata) {
-    const Sector desired = volume_.EncodeBare(address, EncodeBody(value));
+    const Sector desired = volume_.MakePlainImage(address, EncodeBody(value));
     CO_ASSIGN_OR_RETURN(const bool is_swapped,
                         co_await Swap(address.sector, record.image, desired, priority));
     if (is_swapped) {

@@ -38,8 +38,8 @@ Task<Status> CreateRegions(const AdminVolume& volume, uint64_t first, uint64_t e
 }
 
 // Returns the record's value, or nothing while an intent in it is pending.
-Task<Result<std::optional<Bytes>>> DecideIntent(const AdminVolume& volume, RecordImage image,
-                                                bool aborts_pending) {
+Task<Result<std::optional<Bytes>>> ResolveIntent(const AdminVolume& volume, RecordImage image,
+                                                 bool aborts_pending) {
   if (!image.previous_body) {
     co_return std::move(image.body);
   }
@@ -65,8 +65,8 @@ Task<Status> ClearFullHint(const AdminVolume& volume, uint64_t region) {
     CO_ASSIGN_OR_RETURN(const Sector bytes, co_await volume.ReadSector(address.sector));
     CO_ASSIGN_OR_RETURN(
         const std::optional<Bytes> body,
-        co_await DecideIntent(volume, volume.DecodeImage(address, bytes).value_or(RecordImage()),
-                              attempt >= kMaxPendingWaitCount));
+        co_await ResolveIntent(volume, volume.DecodeImage(address, bytes).value_or(RecordImage()),
+                               attempt >= kMaxPendingWaitCount));
     if (!body) {
       co_await volume.runtime.Sleep(volume.superblock.GetHeartbeatInterval() /
                                     kMaxPendingWaitCount);

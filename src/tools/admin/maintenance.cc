@@ -225,7 +225,7 @@ Task<Result<SlotsByIndex>> MaintenanceLock::FenceNodes() {
       if (!HasErrorKind(status, ErrorKind::kKeyAlreadyRemoved)) {
         CO_RETURN_IF_ERROR(status);
       } else if (required_slots_.contains(index)) {
-        // Any other slot's window stays in quarantine.
+        // Any other slot's pool stays in quarantine.
         unfenced_slots[index] = slot;
       }
     }

@@ -62,7 +62,7 @@ class MaintenanceLock {
   // before AdminVolume::RunRegistered, which would cut off a node on this host.
   Task<Status> WaitUntilUnused();
   Task<Status> CheckStillUnused() { return monitor_.CheckUnchanged(); }
-  // Call it between WaitUntilUnused() and Acquire() if the blocks of the windows of the slots
+  // Call it between WaitUntilUnused() and Acquire() if the blocks of the pools of the slots
   // `indexes` will get another owner. Fails with EPERM, and names the nodes, if one of the slots is
   // damaged or belongs to a node that cannot be fenced. It writes nothing.
   Status RequireFencing(std::set<SlotIndex> indexes);

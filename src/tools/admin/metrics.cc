@@ -58,7 +58,7 @@ std::vector<Metric> GetNodeMetrics(const NodeStatus& node) {
       MakeMetric("node_heartbeat_delay_seconds", "Duration of the previous heartbeat.",
                  node.GetHeartbeatDelaySeconds()),
       MakeMetric("node_window_bytes", "Space that only this node may allocate, or its quarantine.",
-                 node.GetWindowBytes()),
+                 node.GetPoolBytes()),
       MakeMetric("node_waiting", "1 if the node waited for a peer's lock.",
                  node.is_heartbeating && counts.awaited_incarnation != kNoIncarnation),
       MakeMetric("node_creates_total", "Files created.", counts.create_count),

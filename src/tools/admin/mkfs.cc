@@ -27,7 +27,7 @@ Superblock CreateSuperblock(Runtime& runtime, uint64_t sector_count, const Forma
                            .root_allocation_id = runtime.GenerateRandom() | 1,
                            .lease_period = options.lease_period,
                            .slot_count = options.slot_count,
-                           .window_record_count = options.window_record_count,
+                           .pool_record_count = options.pool_record_count,
                            .orphan_record_count = options.orphan_record_count,
                            .open_record_count = options.open_record_count,
                            .extent_node_capacity = options.extent_node_capacity};
@@ -106,8 +106,8 @@ Bytes GetInitialBody(const Superblock& superblock, SectorNumber sector) {
   if (sector >= superblock.GetOrphanQueueAddress(slot, 0).sector) {
     return EncodeBody(OrphanQueue());
   }
-  if (sector >= superblock.GetWindowAddress(slot, 0).sector) {
-    return EncodeBody(Window());
+  if (sector >= superblock.GetPoolAddress(slot, 0).sector) {
+    return EncodeBody(PoolRecord());
   }
   if (sector == superblock.GetAdoptionMarkerAddress(slot).sector) {
     return EncodeBody(AdoptionMarker());

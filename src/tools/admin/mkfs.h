@@ -21,7 +21,7 @@ struct FormatOptions {
 
   // The remaining fields set the Superblock fields of the same names. All but `journal_capacity`
   // are for tests.
-  uint32_t window_record_count = Superblock().window_record_count;
+  uint32_t pool_record_count = Superblock().pool_record_count;
   uint32_t orphan_record_count = Superblock().orphan_record_count;
   uint32_t open_record_count = Superblock().open_record_count;
   uint32_t extent_node_capacity = Superblock().extent_node_capacity;

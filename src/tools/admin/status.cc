@@ -5,7 +5,7 @@
 namespace diskbound {
 namespace {
 
-constexpr int kSilentHeartbeatCount = 2;
+constexpr int kUnresponsiveHeartbeatCount = 2;
 constexpr int kPollsPerHeartbeat = 10;
 
 NodeRates ComputeRates(const NodeStatistics& earlier, const NodeStatistics& later) {
@@ -57,9 +57,9 @@ NodeStatus StatusMonitor::TrackSlot(SlotIndex index, const Slot& slot) {
   }
   NodeStatus node = {
       .slot_index = index, .slot = slot, .unchanged_duration = now - history.change_time};
-  node.is_heartbeating =
-      slot.state == SlotState::kLive && history.has_changed &&
-      node.unchanged_duration < kSilentHeartbeatCount * volume_.superblock.GetHeartbeatInterval();
+  node.is_heartbeating = slot.state == SlotState::kLive && history.has_changed &&
+                         node.unchanged_duration < kUnresponsiveHeartbeatCount *
+                                                       volume_.superblock.GetHeartbeatInterval();
   node.rates = node.is_heartbeating ? history.rates : NodeRates();
   return node;
 }
@@ -89,7 +89,7 @@ Task<Result<VolumeStatus>> StatusMonitor::Poll() {
       continue;
     }
     const Slot& slot = *slots[index];
-    usage += slot.settled_usage;
+    usage += slot.closed_journal_usage;
     usage += slot.usage;
     status.orphan_count += slot.orphan_count;
     if (slot.state == SlotState::kFree) {
@@ -97,8 +97,8 @@ Task<Result<VolumeStatus>> StatusMonitor::Poll() {
       continue;
     }
     const NodeStatus& node = status.nodes.emplace_back(TrackSlot(index, slot));
-    (slot.state == SlotState::kQuarantined ? status.quarantined_bytes : status.window_bytes) +=
-        node.GetWindowBytes();
+    (slot.state == SlotState::kQuarantined ? status.quarantined_bytes : status.pool_bytes) +=
+        node.GetPoolBytes();
   }
   // One node's heartbeat can show a deletion before another's shows the creation.
   status.used_bytes = std::max<int64_t>(usage.block_count, 0) * kBlockSize;
@@ -112,10 +112,10 @@ Task<Result<VolumeStatus>> StatusMonitor::Observe() {
   const Duration interval = volume_.superblock.GetHeartbeatInterval();
   const auto is_undecided = [&](const NodeStatus& node) {
     return node.slot.state == SlotState::kLive && !node.is_heartbeating &&
-           node.unchanged_duration < kSilentHeartbeatCount * interval;
+           node.unchanged_duration < kUnresponsiveHeartbeatCount * interval;
   };
   Result<VolumeStatus> status = co_await Poll();
-  for (int poll = 0; poll < kSilentHeartbeatCount * kPollsPerHeartbeat && status &&
+  for (int poll = 0; poll < kUnresponsiveHeartbeatCount * kPollsPerHeartbeat && status &&
                      std::ranges::any_of(status->nodes, is_undecided);
        ++poll) {
     co_await volume_.runtime.Sleep(interval / kPollsPerHeartbeat);

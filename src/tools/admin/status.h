@@ -17,9 +17,9 @@ struct NodeRates {
 };
 
 struct NodeStatus {
-  // The size of the window or, if the slot is quarantined, of the quarantine.
-  [[nodiscard]] uint64_t GetWindowBytes() const {
-    return uint64_t{slot.window_block_count} * kBlockSize;
+  // The size of the pool or, if the slot is quarantined, of the quarantine.
+  [[nodiscard]] uint64_t GetPoolBytes() const {
+    return uint64_t{slot.pool_block_count} * kBlockSize;
   }
   [[nodiscard]] double GetHeartbeatDelaySeconds() const {
     return slot.statistics.heartbeat_delay_microseconds / 1e6;
@@ -56,10 +56,10 @@ struct VolumeStatus {
   uint64_t capacity_bytes = 0;
   // Includes deleted files that have not been reclaimed.
   uint64_t used_bytes = 0;
-  // The capacity less what is used or quarantined. It includes `window_bytes`.
+  // The capacity less what is used or quarantined. It includes `pool_bytes`.
   uint64_t free_bytes = 0;
-  // The windows of live and of recovering nodes, as in statfs.
-  uint64_t window_bytes = 0;
+  // The pools of live and of recovering nodes, as in statfs.
+  uint64_t pool_bytes = 0;
   uint64_t quarantined_bytes = 0;
   // What `diskbound grow` would add.
   uint64_t growable_bytes = 0;

@@ -72,7 +72,7 @@ std::string FormatStatus(const VolumeStatus& status) {
   }
   for (const NodeStatus& node : status.nodes) {
     text += fmt::format(kRowFormat, node.slot_index, QuoteText(node.slot.node_name),
-                        node.slot.incarnation, FormatSize(node.GetWindowBytes()),
+                        node.slot.incarnation, FormatSize(node.GetPoolBytes()),
                         node.slot.orphan_count, DescribeState(status, node));
   }
   return text;
@@ -128,7 +128,7 @@ nlohmann::ordered_json ConvertToJson(const VolumeStatus& status) {
                      {"recoverer", node.slot.recoverer},
                      {"awaited_incarnation", counts.awaited_incarnation},
                      {"process_id", node.slot.process.process_id},
-                     {"window_bytes", node.GetWindowBytes()},
+                     {"window_bytes", node.GetPoolBytes()},
                      {"orphan_count", node.slot.orphan_count},
                      {"needs_space", node.slot.needs_space},
                      {"totals",
@@ -159,7 +159,7 @@ nlohmann::ordered_json ConvertToJson(const VolumeStatus& status) {
           {"capacity_bytes", status.capacity_bytes},
           {"used_bytes", status.used_bytes},
           {"free_bytes", status.free_bytes},
-          {"window_bytes", status.window_bytes},
+          {"window_bytes", status.pool_bytes},
           {"quarantined_bytes", status.quarantined_bytes},
           {"growable_bytes", status.growable_bytes},
           {"inode_count", status.inode_count},

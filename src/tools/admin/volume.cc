@@ -159,8 +159,8 @@ Task<Result<bool>> AdminVolume::CompareAndWrite(SectorNumber sector, Sector expe
 }
 
 Sector AdminVolume::EncodeImage(RecordAddress address, Bytes body) const {
-  return EncodeBareRecord(address, std::move(body), superblock.volume_key,
-                          runtime.GenerateRandom());
+  return EncodePlainRecord(address, std::move(body), superblock.volume_key,
+                           runtime.GenerateRandom());
 }
 
 std::optional<RecordImage> AdminVolume::DecodeImage(RecordAddress address,

@@ -74,12 +74,12 @@ void CheckUsage(Analysis& analysis) {
                   fmt::format("the usage counters show {} blocks and {} inodes; found {} and {}",
                               recorded.block_count, recorded.inode_count, actual.block_count,
                               actual.inode_count));
-  analysis.AddFix(
-      EditRecord<Slot>(RepairStage::kAccounting, Superblock::GetSlotAddress(SlotIndex(0)),
-                       [actual, recorded](Slot& slot) {
-                         slot.settled_usage += actual;
-                         slot.settled_usage += {-recorded.block_count, -recorded.inode_count};
-                       }));
+  analysis.AddFix(EditRecord<Slot>(
+      RepairStage::kAccounting, Superblock::GetSlotAddress(SlotIndex(0)),
+      [actual, recorded](Slot& slot) {
+        slot.closed_journal_usage += actual;
+        slot.closed_journal_usage += {-recorded.block_count, -recorded.inode_count};
+      }));
 }
 
 Task<Status> RunPass(Analysis& analysis) {
@@ -95,7 +95,7 @@ Task<Status> RunPass(Analysis& analysis) {
   TreeCheck tree(analysis);
   CO_RETURN_IF_ERROR(co_await tree.CheckRoot());
   CO_RETURN_IF_ERROR(co_await CheckOrphans(analysis));
-  ClaimWindows(analysis);
+  ClaimPools(analysis);
   CO_RETURN_IF_ERROR(co_await CheckSpace(analysis, tree));
   tree.Finish();
   CheckIncarnations(analysis, record);

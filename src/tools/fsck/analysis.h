@@ -52,16 +52,16 @@ struct Suspects {
   absl::flat_hash_map<InodeId, std::string> former_names;
 };
 
-// One element of an orphan queue or of a journal's ledger.
+// One element of an orphan queue or of a journal's allocation log.
 struct OrphanListing {
   BlockNumber block;
   RecordFix removal;
 };
 
-struct WindowListing {
+struct PoolListing {
   RecordAddress address;
   // Without the consumed blocks.
-  Window window;
+  PoolRecord pool;
   bool is_quarantined = false;
 };
 
@@ -116,9 +116,9 @@ struct Analysis {
   // From the slots.
   Usage recorded_usage;
   std::vector<OrphanListing> orphans;
-  std::vector<WindowListing> windows;
-  // A repair resets a window record of these slots, and frees whatever blocks it listed.
-  std::set<SlotIndex> slots_with_lost_window;
+  std::vector<PoolListing> pools;
+  // A repair resets a pool record of these slots, and frees whatever blocks it listed.
+  std::set<SlotIndex> slots_with_lost_pool;
 
   // The plan for a repair.
   std::vector<RecordFix> fixes;

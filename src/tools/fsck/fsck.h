@@ -19,7 +19,7 @@ enum class ProblemType : uint8_t {
   // File data, an extent tree node or an attachment does not match its checksum.
   kBadChecksum,
   kMissingJournal,
-  kBadWindow,
+  kBadPool,
   // A block has two owners.
   kCrossLinkedBlock,
   // A block is allocated and has no owner.
@@ -99,9 +99,9 @@ struct CheckReport {
   // On a volume without problems, the sum of the next five counts.
   uint64_t capacity_block_count = 0;
   uint64_t free_block_count = 0;
-  // Unconsumed blocks in the windows of slots in the state kLive.
-  uint64_t window_block_count = 0;
-  // Unconsumed blocks in the windows of the other slots.
+  // Unconsumed blocks in the pools of slots in the state kLive.
+  uint64_t pool_block_count = 0;
+  // Unconsumed blocks in the pools of the other slots.
   uint64_t quarantined_block_count = 0;
   // Blocks of orphans, their inode blocks included.
   uint64_t orphan_block_count = 0;
@@ -113,8 +113,8 @@ struct CheckReport {
   uint64_t directory_count = 0;
   uint64_t orphan_inode_count = 0;
 
-  // The blocks behind `window_block_count` and `quarantined_block_count`, by owner.
-  std::map<Incarnation, std::vector<BlockRun>> window_runs;
+  // The blocks behind `pool_block_count` and `quarantined_block_count`, by owner.
+  std::map<Incarnation, std::vector<BlockRun>> pool_runs;
   std::map<Incarnation, std::vector<BlockRun>> quarantined_runs;
 
   // An offline tool was interrupted, and no node can mount until a repair has finished.

@@ -1,4 +1,4 @@
-// The check of the inodes that orphan queues and ledgers list.
+// The check of the inodes that orphan queues and allocation logs list.
 #pragma once
 
 #include "tools/fsck/analysis.h"

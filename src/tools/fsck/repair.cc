@@ -47,7 +47,7 @@ class Repair {
       }
       CO_RETURN_IF_ERROR(co_await ScanJournals(record));
       if (!were_hosts_reset) {
-        CO_RETURN_IF_ERROR(lock_.RequireFencing(analysis_->slots_with_lost_window));
+        CO_RETURN_IF_ERROR(lock_.RequireFencing(analysis_->slots_with_lost_pool));
       }
       CO_RETURN_IF_ERROR(co_await volume_.RunRegistered(RepairUnderLock()));
     } else if (!report_.before.missing_labels.empty()) {

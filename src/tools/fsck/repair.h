@@ -17,13 +17,13 @@ struct RepairReport {
 
 // Writes nothing to a clean volume. Otherwise it sets the maintenance flag, closes every journal
 // and changes single sectors by compare-and-write. If it is interrupted, the flag keeps nodes out
-// until another call has finished. Windows stay in quarantine. Detached files and directories move
+// until another call has finished. Pools stay in quarantine. Detached files and directories move
 // to /lost+found, and so do files that have lost extents.
 //
 // Fails like CheckVolume, and with EIO if the device cannot read a sector of metadata.
 // `options.detect_activity` is ignored.
 //
-// The blocks of a damaged window record are unknown and become free. If its node cannot be fenced,
+// The blocks of a damaged pool record are unknown and become free. If its node cannot be fenced,
 // the call fails with EPERM before any repair, unless the operator confirms `were_hosts_reset`.
 Task<Result<RepairReport>> RepairVolume(Runtime& runtime, BlockDevice& device,
                                         CheckOptions options = {}, bool were_hosts_reset = false);

@@ -43,10 +43,10 @@ class SlotCheck {
       journal_ = journal.value_or(Journal());
     }
     AddUsage();
-    CollectLedgerOrphans();
+    CollectAllocationLogOrphans();
     DecodeOrReset<FlushRequests>("flush request list", {first_sector_});
-    for (uint32_t record = 0; record < superblock_.window_record_count; ++record) {
-      CollectWindow(superblock_.GetWindowAddress(index_, record));
+    for (uint32_t record = 0; record < superblock_.pool_record_count; ++record) {
+      CollectPool(superblock_.GetPoolAddress(index_, record));
     }
     for (uint32_t record = 0; record < superblock_.orphan_record_count; ++record) {
       CollectQueuedOrphans(superblock_.GetOrphanQueueAddress(index_, record));
@@ -81,10 +81,10 @@ class SlotCheck {
     return slot.state <= SlotState::kQuarantined &&
            slot.incarnation < superblock_.GetEndIncarnation() &&
            (slot.incarnation != kNoIncarnation || slot.state == SlotState::kFree) &&
-           IsPlausible(slot.settled_usage);
+           IsPlausible(slot.closed_journal_usage);
   }
 
-  // The backup and the windows tell who held the slot. Leaving the rest to a node's recovery keeps
+  // The backup and the pools tell who held the slot. Leaving the rest to a node's recovery keeps
   // them in quarantine.
   void ReconstructSlot(const std::set<Incarnation>& incarnations) {
     const RecordAddress address = Superblock::GetSlotAddress(index_);
@@ -94,20 +94,19 @@ class SlotCheck {
       slot_ = backup->slot;
       slot_.state = slot_.state == SlotState::kLive ? SlotState::kRecovering : slot_.state;
     }
-    for (uint32_t record = 0; record < superblock_.window_record_count; ++record) {
-      const std::optional<Window> window =
-          Decode<Window>(superblock_.GetWindowAddress(index_, record));
-      if (window && window->blocks.any() && window->owner > slot_.incarnation &&
-          window->owner < superblock_.GetEndIncarnation() &&
-          !incarnations.contains(window->owner)) {
-        slot_ = {.state = SlotState::kRecovering, .incarnation = window->owner};
+    for (uint32_t record = 0; record < superblock_.pool_record_count; ++record) {
+      const std::optional<PoolRecord> pool =
+          Decode<PoolRecord>(superblock_.GetPoolAddress(index_, record));
+      if (pool && pool->blocks.any() && pool->owner > slot_.incarnation &&
+          pool->owner < superblock_.GetEndIncarnation() && !incarnations.contains(pool->owner)) {
+        slot_ = {.state = SlotState::kRecovering, .incarnation = pool->owner};
       }
     }
     analysis_.AddFix(ReplaceRecord(kSlotStage, address, slot_));
   }
 
   void AddUsage() {
-    analysis_.recorded_usage += slot_.settled_usage;
+    analysis_.recorded_usage += slot_.closed_journal_usage;
     if (slot_.state != SlotState::kLive && slot_.state != SlotState::kRecovering) {
       return;
     }
@@ -121,11 +120,11 @@ class SlotCheck {
         EditRecord<Journal>(kSlotStage, address, [](Journal& journal) { journal.usage = {}; }));
   }
 
-  void CollectLedgerOrphans() {
+  void CollectAllocationLogOrphans() {
     const RecordAddress address = superblock_.GetAdoptionMarkerAddress(index_);
     const std::optional<AdoptionMarker> marker = Decode<AdoptionMarker>(address);
-    // A closed journal cannot be edited. Advancing the marker drops its whole ledger, and the next
-    // pass frees those orphans.
+    // A closed journal cannot be edited. Advancing the marker drops its whole allocation log, and
+    // the next pass frees those orphans.
     const AdoptionMarker advanced = {slot_.incarnation};
     if (!marker ||
         (slot_.incarnation != kNoIncarnation && marker->incarnation > slot_.incarnation)) {
@@ -179,46 +178,46 @@ class SlotCheck {
     co_return Status();
   }
 
-  void CollectWindow(RecordAddress address) {
-    if (!Decode<Window>(address)) {
-      analysis_.slots_with_lost_window.insert(index_);
+  void CollectPool(RecordAddress address) {
+    if (!Decode<PoolRecord>(address)) {
+      analysis_.slots_with_lost_pool.insert(index_);
     }
-    auto window = DecodeOrReset<Window>("window record", address);
-    if (window.blocks.none()) {
+    auto pool = DecodeOrReset<PoolRecord>("window record", address);
+    if (pool.blocks.none()) {
       return;
     }
     const auto report = [&](std::string_view reason, RecordFix fix) {
-      analysis_.Report(ProblemType::kBadWindow, GetContainingBlock(address.sector),
+      analysis_.Report(ProblemType::kBadPool, GetContainingBlock(address.sector),
                        fmt::format("the window record of slot {} in sector {} has owner {} and "
                                    "group {}, but {}",
-                                   index_, address.sector, window.owner, window.group, reason));
+                                   index_, address.sector, pool.owner, pool.group, reason));
       analysis_.AddFix(std::move(fix));
     };
-    if (window.group >= analysis_.reader.GetGroupCount() || slot_.incarnation == kNoIncarnation) {
-      analysis_.slots_with_lost_window.insert(index_);
+    if (pool.group >= analysis_.reader.GetGroupCount() || slot_.incarnation == kNoIncarnation) {
+      analysis_.slots_with_lost_pool.insert(index_);
       report(
           slot_.incarnation == kNoIncarnation ? "the slot is unused" : "the group does not exist",
-          ReplaceRecord(kSlotStage, address, Window()));
+          ReplaceRecord(kSlotStage, address, PoolRecord()));
       return;
     }
-    if (window.owner != slot_.incarnation) {
+    if (pool.owner != slot_.incarnation) {
       report(fmt::format("the slot has incarnation {}", slot_.incarnation),
              ReplaceRecord(kSlotStage, address,
-                           Window{slot_.incarnation, window.group, window.blocks}));
+                           PoolRecord{slot_.incarnation, pool.group, pool.blocks}));
     }
     if (slot_.state == SlotState::kFree) {
       report("the slot is free",
              EditRecord<Slot>(kSlotStage, Superblock::GetSlotAddress(index_),
                               [](Slot& slot) { slot.state = SlotState::kQuarantined; }));
     }
-    const BlockNumber first_block = superblock_.GetFirstBlock(window.group);
+    const BlockNumber first_block = superblock_.GetFirstBlock(pool.group);
     for (const BlockRun& run : journal_.consumed_runs) {
       const BlockNumber end = std::min(run.GetEnd(), first_block + kBlocksPerGroup);
       for (BlockNumber block = std::max(run.block, first_block); block < end; ++block) {
-        window.blocks.reset(block - first_block);
+        pool.blocks.reset(block - first_block);
       }
     }
-    analysis_.windows.push_back({address, window, slot_.state != SlotState::kLive});
+    analysis_.pools.push_back({address, pool, slot_.state != SlotState::kLive});
   }
 
   Analysis& analysis_;
@@ -244,26 +243,26 @@ Task<Status> CheckSlots(Analysis& analysis) {
                                      });
 }
 
-void ClaimWindows(Analysis& analysis) {
+void ClaimPools(Analysis& analysis) {
   CheckReport& report = analysis.report;
-  for (const auto& [address, window, is_quarantined] : analysis.windows) {
-    const BlockNumber first_block = analysis.superblock.GetFirstBlock(window.group);
-    const BlockMask shared =
-        window.blocks & (analysis.owned_blocks.GetMask(window.group) |
-                         GetGroupRecordMask(analysis.superblock, window.group));
+  for (const auto& [address, pool, is_quarantined] : analysis.pools) {
+    const BlockNumber first_block = analysis.superblock.GetFirstBlock(pool.group);
+    const BlockMask shared = pool.blocks & (analysis.owned_blocks.GetMask(pool.group) |
+                                            GetGroupRecordMask(analysis.superblock, pool.group));
     for (const BlockRun& run : ConvertToRuns(shared, first_block)) {
       analysis.Claim(run.block, run.count);
       analysis.Report(ProblemType::kCrossLinkedBlock, run.block,
                       fmt::format("blocks {} to {} are in a window of incarnation {} and have "
                                   "another owner",
-                                  run.block, run.GetEnd() - 1, window.owner));
-      analysis.AddFix(EditRecord<Window>(RepairStage::kStructure, address,
-                                         [shared](Window& value) { value.blocks &= ~shared; }));
+                                  run.block, run.GetEnd() - 1, pool.owner));
+      analysis.AddFix(
+          EditRecord<PoolRecord>(RepairStage::kStructure, address,
+                                 [shared](PoolRecord& value) { value.blocks &= ~shared; }));
     }
-    for (const BlockRun& run : ConvertToRuns(window.blocks & ~shared, first_block)) {
+    for (const BlockRun& run : ConvertToRuns(pool.blocks & ~shared, first_block)) {
       analysis.Claim(run.block, run.count);
-      (is_quarantined ? report.quarantined_block_count : report.window_block_count) += run.count;
-      (is_quarantined ? report.quarantined_runs : report.window_runs)[window.owner].push_back(run);
+      (is_quarantined ? report.quarantined_block_count : report.pool_block_count) += run.count;
+      (is_quarantined ? report.quarantined_runs : report.pool_runs)[pool.owner].push_back(run);
     }
   }
 }

@@ -5,11 +5,11 @@
 
 namespace diskbound {
 
-// Also collects the usage, the orphans and the windows that they list.
+// Also collects the usage, the orphans and the pools that they list.
 Task<Status> CheckSlots(Analysis& analysis);
 
-// Claims the blocks of the windows. Call it after the inodes have claimed theirs, because a block
+// Claims the blocks of the pools. Call it after the inodes have claimed theirs, because a block
 // that is in both has been published.
-void ClaimWindows(Analysis& analysis);
+void ClaimPools(Analysis& analysis);
 
 }  // namespace diskbound

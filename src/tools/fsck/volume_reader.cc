@@ -64,10 +64,10 @@ std::optional<RecordValue> VolumeReader::TryResolve(std::optional<RecordImage>& 
     outcome = journal ? journal->GetOutcome(image->stamp.sequence) : Outcome::kCommitted;
     const bool may_have_committed_since =
         outcome == Outcome::kPending && issue_time < interval.completion_time;
-    const bool may_be_forgotten_abort = outcome == Outcome::kCommitted && journal &&
-                                        image->stamp.sequence <= journal->forgotten_sequence &&
-                                        completion_time > interval.issue_time;
-    if (mode_ == Mode::kOnline && (may_have_committed_since || may_be_forgotten_abort)) {
+    const bool may_be_pruned_abort = outcome == Outcome::kCommitted && journal &&
+                                     image->stamp.sequence <= journal->max_pruned_sequence &&
+                                     completion_time > interval.issue_time;
+    if (mode_ == Mode::kOnline && (may_have_committed_since || may_be_pruned_abort)) {
       return std::nullopt;
     }
   }

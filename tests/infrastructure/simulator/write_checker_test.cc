@@ -10,7 +10,7 @@ namespace {
 
 using testing::HasSubstr;
 
-// Incarnation 1 of `process` has slot 0, and a window of the first two blocks of group 0.
+// Incarnation 1 of `process` has slot 0, and a pool of the first two blocks of group 0.
 class WriteCheckerTest : public testing::Test {
  protected:
   WriteCheckerTest() {
@@ -25,7 +25,7 @@ class WriteCheckerTest : public testing::Test {
     };
     put_record(Superblock::GetSlotAddress(SlotIndex(0)), Slot());
     put_record(journal, Journal());
-    put_record(window, Window{.owner = Incarnation(1), .blocks = 0b11});
+    put_record(pool, PoolRecord{.owner = Incarnation(1), .blocks = 0b11});
     put_record(region, Region());
     Replace(Superblock::GetSlotAddress(SlotIndex(0)),
             {.body = EncodeBody(Slot{
@@ -55,7 +55,7 @@ class WriteCheckerTest : public testing::Test {
 
   const Superblock superblock = {.slot_count = 1, .region_capacity = 1, .journal_capacity = 4};
   const RecordAddress journal = superblock.GetJournalAddress(Incarnation(1));
-  const RecordAddress window = superblock.GetWindowAddress(SlotIndex(0), 0);
+  const RecordAddress pool = superblock.GetPoolAddress(SlotIndex(0), 0);
   const RecordAddress region = superblock.GetRegionAddress(0);
   const RecordImage intent = {.stamp = {Incarnation(1), 1},
                               .body = EncodeBody(Region{.is_full = true}),
@@ -70,7 +70,7 @@ class WriteCheckerTest : public testing::Test {
   std::string verdict;
 };
 
-TEST_F(WriteCheckerTest, PlainWriteMustHitUnconsumedWindowBlocks) {
+TEST_F(WriteCheckerTest, PlainWriteMustHitUnconsumedPoolBlocks) {
   EXPECT_EQ(WriteBlock(1), "valid");
   EXPECT_THAT(WriteBlock(2), HasSubstr("outside the window"));
   EXPECT_EQ(

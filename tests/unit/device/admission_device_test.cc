@@ -277,10 +277,10 @@ TEST_F(AdmissionDeviceTest, StatusOfPartsPromisesNoMoreThanIsKnown) {
   EXPECT_EQ(write(kOk, kFailed), kFailed);
 }
 
-TEST_F(AdmissionDeviceTest, CommandsBehindASilentDeviceTimeOut) {
-  TimedDevice silent_lun(process_);
-  silent_lun.latency = 1h;
-  AdmissionDevice device(process_, silent_lun);
+TEST_F(AdmissionDeviceTest, CommandsBehindAUnresponsiveDeviceTimeOut) {
+  TimedDevice unresponsive_lun(process_);
+  unresponsive_lun.latency = 1h;
+  AdmissionDevice device(process_, unresponsive_lun);
   world_.Start(process_, device.Write(SectorNumber(0), data_, Priority::kData));
   const auto status = world_.Start(process_, device.Write(SectorNumber(0), data_, Priority::kData));
   world_.RunFor(16s);

@@ -226,7 +226,7 @@ TEST_F(ScsiDeviceTest, HeartbeatPassesAFullQueue) {
   EXPECT_THAT(results, testing::Each(testing::Pointee(IoStatus::kOk)));
 }
 
-TEST_F(ScsiDeviceTest, SilentPathCostsOneHeartbeat) {
+TEST_F(ScsiDeviceTest, UnresponsivePathCostsOneHeartbeat) {
   Initiator& node = Open(2, 1);
   node.host.paths[0].should_hold = IsAnyCommand;
   const Instant start = world.Now();

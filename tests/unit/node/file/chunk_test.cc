@@ -10,7 +10,7 @@ using ChunkTest = SimulatedVolumeTest;
 TEST_F(ChunkTest, HoldsOneReservedBlockForEachBlockWritten) {
   Format({.group_count = 2});
   Session& session = StartSession();
-  Reservation reservation = Run(session.GetAllocator().Reserve(8, Urgency::kNormal)).value();
+  Reservation reservation = Run(session.GetAllocator().Reserve(8, ReserveAccess::kNone)).value();
   size_t chunk_count = 0;
   Chunk chunk(session.GetAllocator(), chunk_count);
   EXPECT_EQ(chunk.Store(kBlockSize - 1, Bytes{1, 2}, nullptr, reservation), 2);

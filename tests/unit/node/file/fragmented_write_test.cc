@@ -5,7 +5,7 @@
 namespace diskbound {
 namespace {
 
-// The window's record count, the capacity of a tree node, and the number of holes in each group.
+// The pool's record count, the capacity of a tree node, and the number of holes in each group.
 using Fragmentation = std::tuple<uint32_t, uint32_t, uint64_t>;
 
 class FragmentedWriteTest : public SimulatedVolumeTest,
@@ -14,7 +14,7 @@ class FragmentedWriteTest : public SimulatedVolumeTest,
   void SetUp() override {
     const auto [record_count, node_capacity, hole_count] = GetParam();
     const uint64_t group_count = 840 / hole_count;
-    Format({.window_record_count = record_count,
+    Format({.pool_record_count = record_count,
             .extent_node_capacity = node_capacity,
             .groups_per_region = 7,
             .group_count = group_count});
@@ -54,7 +54,7 @@ class FragmentedWriteTest : public SimulatedVolumeTest,
   void AddFillerUsage(int64_t sign) {
     Slot slot = ReadRecord<Slot>(Superblock::GetSlotAddress(SlotIndex(0)));
     for (const BlockMask& blocks : filler_) {
-      slot.settled_usage.block_count += sign * static_cast<int64_t>(blocks.count());
+      slot.closed_journal_usage.block_count += sign * static_cast<int64_t>(blocks.count());
     }
     WriteRecord(Superblock::GetSlotAddress(SlotIndex(0)), slot);
   }

@@ -14,9 +14,9 @@ class TreeUpdateTest : public SimulatedVolumeTest {
     Format({.extent_node_capacity = 4, .group_count = 8});
     session = &StartSession();
     ASSERT_OK(Run(session->Run([&](Transaction& transaction) -> Task<Status> {
-      CO_ASSIGN_OR_RETURN(id,
-                          co_await AddGarbageInode(*session, transaction, {}, Urgency::kNormal));
-      co_return co_await session->GetAllocator().ConsumeInWindowRecords(transaction);
+      CO_ASSIGN_OR_RETURN(
+          id, co_await AddGarbageInode(*session, transaction, {}, ReserveAccess::kNone));
+      co_return co_await session->GetAllocator().ConsumeInPoolRecords(transaction);
     })));
     node->files.AddHandle(id, O_RDONLY);
   }

@@ -29,7 +29,7 @@ class LostWritesTest : public NodePairTest {
   OpenedFile file_;
 };
 
-TEST_P(LostWritesTest, RenameAndLinkDoNotWaitForASilentWriter) {
+TEST_P(LostWritesTest, RenameAndLinkDoNotWaitForAUnresponsiveWriter) {
   const Instant start = world_.Now();
   EXPECT_EQ(Rename(second_), EAGAIN);
   EXPECT_EQ(Link(second_), EAGAIN);

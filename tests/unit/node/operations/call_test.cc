@@ -135,7 +135,7 @@ TEST_P(CallTest, SynchronousAppendThatFailsWithEagainAppearsOnceAfterARetry) {
 
 TEST_P(CallTest, ConcurrentAppendsThroughOneHandleKeepTheirOrder) {
   const OpenedFile file = OpenAndAppend(first_, "log", "");
-  // The large appends wait for a refill of the window, which the last one would not need.
+  // The large appends wait for a refill of the pool, which the last one would not need.
   constexpr size_t kLargeCount = 8;
   for (size_t index = 0; index < kLargeCount; ++index) {
     world_.Start(process_, Append(first_, file.handle, std::string(kMaxTransferSize, 'a')));

@@ -174,7 +174,7 @@ TEST_P(SlotDamageTest, EvictClosesTheJournal) {
 TEST_P(SlotDamageTest, RecordInTheAreaOfAVictimDoesNotStopItsRecovery) {
   const RecordAddress area = superblock.GetFlushRequestsAddress(SlotIndex(0));
   for (const RecordAddress record : {superblock.GetAdoptionMarkerAddress(SlotIndex(0)),
-                                     superblock.GetWindowAddress(SlotIndex(0), 0),
+                                     superblock.GetPoolAddress(SlotIndex(0), 0),
                                      superblock.GetOrphanQueueAddress(SlotIndex(0), 0),
                                      GetSlotBackupAddress(superblock, SlotIndex(0)),
                                      GetPinListAddress(superblock, SlotIndex(0), 0)}) {

@@ -20,7 +20,7 @@ TEST_F(AllocatorTest, CancelledCallStopsWaitingForSpace) {
   CallContext call;
   const auto reserve = [&]() -> Task<bool> {
     co_return HasErrorKind(
-        co_await allocator.Reserve(allocator.GetCapacity(), Urgency::kNormal).WithContext(call),
+        co_await allocator.Reserve(allocator.GetCapacity(), ReserveAccess::kNone).WithContext(call),
         ErrorKind::kUnavailable);
   };
   const auto wait_for_blocks = [&]() -> Task<bool> {

@@ -49,11 +49,11 @@ TEST_F(BitmapTest, FreeBlocksRejectsFreeBlocksAndGroupRecords) {
 }
 
 TEST_F(BitmapTest, RemoveRunsIgnoresOtherGroups) {
-  Window window = {.group = 1, .blocks = BlockMask(0b1111)};
+  PoolRecord pool = {.group = 1, .blocks = BlockMask(0b1111)};
   const std::vector<BlockRun> runs = {{superblock.GetFirstBlock(1) + 1, 2},
                                       {superblock.GetFirstBlock(2), 4}};
-  RemoveRuns(superblock, runs, window);
-  EXPECT_EQ(window.blocks, BlockMask(0b1001));
+  RemoveRuns(superblock, runs, pool);
+  EXPECT_EQ(pool.blocks, BlockMask(0b1001));
 }
 
 }  // namespace

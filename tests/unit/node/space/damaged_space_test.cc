@@ -67,7 +67,7 @@ TEST_F(DamagedSpaceTest, RefusedDataMovesAndItsBlockIsNotReused) {
   ExpectCleanVolume();
 }
 
-TEST_F(DamagedSpaceTest, RefusedInodeBlockIsReplacedAndLeavesTheWindow) {
+TEST_F(DamagedSpaceTest, RefusedInodeBlockIsReplacedAndLeavesThePool) {
   Mount();
   const BlockNumber block = OpenFile("first").attributes.id.block + 1;
   DamageSectors(GetFirstSector(block), 1, /*is_readable=*/false);
@@ -163,22 +163,22 @@ TEST_P(DamagedSpaceRecordTest, RegionIsSkipped) {
   ExpectCleanVolume();
 }
 
-TEST_P(DamagedSpaceRecordTest, UnusedWindowRecordsAreSkipped) {
+TEST_P(DamagedSpaceRecordTest, UnusedPoolRecordsAreSkipped) {
   Mount();
-  DamageSectors(superblock.GetWindowAddress(FindLiveSlot().first, 1).sector, 3, GetParam());
+  DamageSectors(superblock.GetPoolAddress(FindLiveSlot().first, 1).sector, 3, GetParam());
   ExpectWritableFiles(20, kMaxTransferSize);
   ASSERT_OK(Run(filesystem.Unmount()));
   ASSERT_OK(Run(filesystem.Mount()));
   ExpectWritableFiles(1, kMaxTransferSize);
 }
 
-TEST_P(DamagedSpaceRecordTest, WindowRecordInUseLosesNoWrites) {
+TEST_P(DamagedSpaceRecordTest, PoolRecordInUseLosesNoWrites) {
   Mount();
   const auto slot = FindLiveSlot();
   const FileHandle handle = OpenFile("dirty").handle;
   const Bytes data = GenerateBytes(kMaxTransferSize);
   ASSERT_OK(Run(filesystem.Write(caller, handle, 0, data)));
-  DamageRecord(superblock.GetWindowAddress(slot.first, 0));
+  DamageRecord(superblock.GetPoolAddress(slot.first, 0));
   ExpectWritableFiles(20, kMaxTransferSize);
   ExpectWritableFiles(50, 100);
   ASSERT_OK(Run(filesystem.Sync(handle)));

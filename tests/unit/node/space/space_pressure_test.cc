@@ -11,7 +11,7 @@ class SpacePressureTest : public testing::Test {
   static SimulatedClusterOptions GetOptions() {
     SimulatedClusterOptions options;
     options.format.orphan_record_count = 2;
-    options.format.window_record_count = 2;
+    options.format.pool_record_count = 2;
     options.lun.command_timeout = 3 * options.format.lease_period;
     return options;
   }
@@ -74,7 +74,7 @@ TEST_F(SpacePressureTest, LongOrphanQueueSignalsOnlyWhileItAwaitsARound) {
   EXPECT_FALSE(ObservePressure());
 }
 
-TEST_F(SpacePressureTest, WindowFullOfSlowWritesDoesNotSignal) {
+TEST_F(SpacePressureTest, PoolFullOfSlowWritesDoesNotSignal) {
   cluster.GetHooks().intercept_command = [](const LunCommand& command, CommandPlan& plan) {
     plan.is_held = command.priority == Priority::kData;
   };
@@ -101,7 +101,7 @@ TEST_F(SpacePressureTest, WindowFullOfSlowWritesDoesNotSignal) {
               Succeeds());
 }
 
-TEST_F(SpacePressureTest, WindowFullOfSlowWritesTimesOutWithRetryableError) {
+TEST_F(SpacePressureTest, PoolFullOfSlowWritesTimesOutWithRetryableError) {
   cluster.GetHooks().intercept_command = [](const LunCommand& command, CommandPlan& plan) {
     plan.is_held = command.priority == Priority::kData;
   };

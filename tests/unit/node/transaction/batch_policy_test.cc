@@ -39,7 +39,7 @@ class BatchPolicyTest : public testing::Test {
     device.sectors[address.sector] = journal.image;
     // The volume measures the latency.
     for (int count = 0; count < 200; ++count) {
-      CHECK(runtime.Run(volume.ReadBare<Journal>(address)).has_value());
+      CHECK(runtime.Run(volume.ReadPlainRecord<Journal>(address)).has_value());
     }
   }
   ~BatchPolicyTest() override { runtime.DestroyTasks(); }
@@ -81,7 +81,7 @@ class BatchPolicyTest : public testing::Test {
   Superblock superblock{.journal_capacity = 64};
   RecordAddress address = superblock.GetJournalAddress(Incarnation(1));
   Volume volume{runtime, device, superblock};
-  BareRecord<Journal> journal{volume.EncodeBare(address, EncodeBody(Journal())), {}};
+  StoredRecord<Journal> journal{volume.MakePlainImage(address, EncodeBody(Journal())), {}};
   WriteChannel channel{volume};
   RecordReader reader{volume};
   JournalWriter writer{channel, reader, Incarnation(1), journal};

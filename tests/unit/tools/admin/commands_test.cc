@@ -126,7 +126,7 @@ TEST_F(OperatorCommandsTest, FailsIfTheReportCannotBeWritten) {
 }
 
 TEST_F(OperatorCommandsTest, RepairOfDamagedQuarantineNeedsConfirmation) {
-  sample.FlipBit(sample.superblock.GetWindowAddress(SampleVolume::kQuarantinedSlot, 0).sector);
+  sample.FlipBit(sample.superblock.GetPoolAddress(SampleVolume::kQuarantinedSlot, 0).sector);
   ASSERT_THAT(sample.CopyTo(server->GetLocation()), Succeeds());
   EXPECT_THAT(Run({"fsck", "--repair"}, 8).standard_error, HasSubstr(R"(: "node" in slot 1;)"));
   Run({"fsck", "--repair", "--hosts-were-reset"}, 1);

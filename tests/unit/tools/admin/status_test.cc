@@ -23,9 +23,9 @@ TEST_F(StatusTest, SumsSpaceOverSlots) {
   const CheckReport report = Check();
   EditSlot(kLiveSlot, [](Slot& slot) {
     slot.usage = {5, 1};
-    slot.window_block_count = 10;
+    slot.pool_block_count = 10;
   });
-  EditSlot(kQuarantinedSlot, [](Slot& slot) { slot.window_block_count = 20; });
+  EditSlot(kQuarantinedSlot, [](Slot& slot) { slot.pool_block_count = 20; });
   const VolumeStatus status = Observe();
   EXPECT_EQ(status.used_bytes,
             (report.used_block_count + report.orphan_block_count + 5) * kBlockSize);
@@ -36,12 +36,12 @@ TEST_F(StatusTest, SumsSpaceOverSlots) {
   EXPECT_EQ(status.free_slot_count, 2);
 }
 
-TEST_F(StatusTest, AgreesWithStatfsOnTheWindowOfASlotInEachState) {
+TEST_F(StatusTest, AgreesWithStatfsOnThePoolOfASlotInEachState) {
   const uint64_t group_count = Get<VolumeRecord>(Superblock::GetVolumeAddress()).group_count;
   for (const SlotState state :
        {SlotState::kLive, SlotState::kRecovering, SlotState::kQuarantined}) {
     AddNodeSlot(SlotIndex(3), state);
-    EditSlot(SlotIndex(3), [](Slot& slot) { slot.window_block_count = 100; });
+    EditSlot(SlotIndex(3), [](Slot& slot) { slot.pool_block_count = 100; });
     SlotTable table(superblock.slot_count);
     for (const SlotIndex index : table.GetIndexes()) {
       table[index].value = Get<Slot>(Superblock::GetSlotAddress(index));
@@ -53,7 +53,7 @@ TEST_F(StatusTest, AgreesWithStatfsOnTheWindowOfASlotInEachState) {
   }
 }
 
-TEST_F(StatusTest, TellsHeartbeatingFromSilentNodes) {
+TEST_F(StatusTest, TellsHeartbeatingFromUnresponsiveNodes) {
   AddNodeSlot(SlotIndex(2), SlotState::kLive, "paused");
   AddNodeSlot(SlotIndex(3), SlotState::kRecovering, "dead");
   EditSlot(SlotIndex(3), [&](Slot& slot) { slot.recoverer = live; });

@@ -18,7 +18,7 @@ inline void PrintTo(const DamageCase& damage, std::ostream* stream) { *stream <<
 
 inline std::vector<DamageCase> GetFixedRecordDamage() {
   using V = SampleVolume;
-  const auto window_address = [](V& v) { return v.superblock.GetWindowAddress(V::kLiveSlot, 0); };
+  const auto pool_address = [](V& v) { return v.superblock.GetPoolAddress(V::kLiveSlot, 0); };
   return {
       {"Superblock", {"bad_superblock"}, 0, [](V& v) { v.FlipBit(kSuperblockSector); }},
       {"ZeroedSuperblock",
@@ -67,15 +67,17 @@ inline std::vector<DamageCase> GetFixedRecordDamage() {
       {"WindowRecord",
        {"bad_record", "leaked_block"},
        0,
-       [=](V& v) { v.FlipBit(window_address(v).sector); }},
+       [=](V& v) { v.FlipBit(pool_address(v).sector); }},
       {"WindowOwner",
        {"bad_window"},
        0,
-       [=](V& v) { v.Edit<Window>(window_address(v), [](Window& window) { ++window.owner; }); }},
+       [=](V& v) { v.Edit<PoolRecord>(pool_address(v), [](PoolRecord& pool) { ++pool.owner; }); }},
       {"WindowGroup",
        {"bad_window", "leaked_block"},
        0,
-       [=](V& v) { v.Edit<Window>(window_address(v), [](Window& window) { window.group = 99; }); }},
+       [=](V& v) {
+         v.Edit<PoolRecord>(pool_address(v), [](PoolRecord& pool) { pool.group = 99; });
+       }},
       {"WindowOfFreeSlot",
        {"bad_window"},
        0,
@@ -87,15 +89,15 @@ inline std::vector<DamageCase> GetFixedRecordDamage() {
        {"cross_linked_block"},
        0,
        [=](V& v) {
-         v.Edit<Window>(window_address(v), [&](Window& window) {
-           window.blocks.set(v.GetInode(v.file).extents[0].block - v.superblock.GetFirstBlock(0));
+         v.Edit<PoolRecord>(pool_address(v), [&](PoolRecord& pool) {
+           pool.blocks.set(v.GetInode(v.file).extents[0].block - v.superblock.GetFirstBlock(0));
          });
        }},
       {"WindowOverGroupRecords",
        {"cross_linked_block"},
        0,
        [=](V& v) {
-         v.Edit<Window>(window_address(v), [](Window& value) { value.blocks.set(0); });
+         v.Edit<PoolRecord>(pool_address(v), [](PoolRecord& value) { value.blocks.set(0); });
        }},
       {"Region",
        {"bad_record"},
@@ -159,7 +161,7 @@ inline std::vector<DamageCase> GetDirectoryDamage() {
       {"EntryForFreeBlock",
        {"dangling_entry"},
        0,
-       [](V& v) { v.AddEntry(v.outer, {"free", {v.window_block, 1}, DT_REG}); }},
+       [](V& v) { v.AddEntry(v.outer, {"free", {v.pool_block, 1}, DT_REG}); }},
       {"EntryOutOfBounds",
        {"dangling_entry"},
        0,

@@ -67,11 +67,11 @@ TEST_F(FsckTest, AccountsForEveryBlockOfCrashedVolume) {
   EXPECT_EQ(report.directory_count, 3);
   EXPECT_EQ(report.orphan_inode_count, 1);
   EXPECT_EQ(report.orphan_block_count, 5);
-  EXPECT_THAT(report.window_runs, ElementsAre(Pair(live, ElementsAre(BlockRun{window_block, 10}))));
+  EXPECT_THAT(report.pool_runs, ElementsAre(Pair(live, ElementsAre(BlockRun{pool_block, 10}))));
   EXPECT_THAT(report.quarantined_runs,
               ElementsAre(Pair(quarantined, ElementsAre(BlockRun{quarantined_block, 20}))));
   EXPECT_EQ(report.capacity_block_count, 15 * kBlocksPerGroup - 4);
-  EXPECT_EQ(report.free_block_count + report.window_block_count + report.quarantined_block_count +
+  EXPECT_EQ(report.free_block_count + report.pool_block_count + report.quarantined_block_count +
                 report.orphan_block_count + report.used_block_count,
             report.capacity_block_count);
 }
@@ -89,8 +89,8 @@ TEST_F(FsckTest, ResolvesIntentsThroughTheirJournal) {
   EXPECT_THAT(GetProblems(), HasSubstr("link_count is 7"));
 }
 
-TEST_F(FsckTest, AppliesLedgerOfJournal) {
-  const InodeId published = {window_block + 4, 1};
+TEST_F(FsckTest, AppliesAllocationLogOfJournal) {
+  const InodeId published = {pool_block + 4, 1};
   Put(published.GetAddress(), Inode{.mode = S_IFREG});
   EditJournal([&](Journal& journal) {
     journal = {
@@ -98,7 +98,7 @@ TEST_F(FsckTest, AppliesLedgerOfJournal) {
   });
   const CheckReport report = Check();
   EXPECT_EQ(FormatProblems(report), "");
-  EXPECT_EQ(report.window_block_count, 9);
+  EXPECT_EQ(report.pool_block_count, 9);
   EXPECT_EQ(report.orphan_inode_count, 2);
 
   Put(superblock.GetAdoptionMarkerAddress(kLiveSlot), AdoptionMarker{live});
@@ -180,7 +180,7 @@ TEST_F(FsckTest, GivesNoVerdictWithoutVolume) {
 
 TEST_F(FsckTest, LimitsListedProblemsAndEscapesNames) {
   for (const char* name : {"a\n", "b\n", "c\n"}) {
-    AddEntry(outer, {name, {window_block, 1}, DT_REG});
+    AddEntry(outer, {name, {pool_block, 1}, DT_REG});
   }
   const CheckReport report =
       runtime.Run(CheckVolume(runtime, device, {.max_listed_problem_count = 2})).value();

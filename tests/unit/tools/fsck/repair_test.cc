@@ -51,11 +51,11 @@ TEST_P(RepairedDamageTest, LeavesCleanVolumeAndKeepsIntactFiles) {
 INSTANTIATE_TEST_SUITE_P(Repair, RepairedDamageTest, testing::ValuesIn(GetDamageCases()),
                          testing::PrintToStringParamName());
 
-TEST(RepairWindowTest, FreesDamagedWindowOnlyIfItsNodeCannotWrite) {
+TEST(RepairPoolTest, FreesDamagedPoolOnlyIfItsNodeCannotWrite) {
   for (const bool has_valid_checksum : {false, true}) {
     SampleVolume volume;
-    const RecordAddress address = volume.superblock.GetWindowAddress(SampleVolume::kLiveSlot, 0);
-    volume.Edit<Window>(address, [](Window& window) { window.group = 99; });
+    const RecordAddress address = volume.superblock.GetPoolAddress(SampleVolume::kLiveSlot, 0);
+    volume.Edit<PoolRecord>(address, [](PoolRecord& pool) { pool.group = 99; });
     if (!has_valid_checksum) {
       volume.FlipBit(address.sector);
     }
@@ -172,7 +172,7 @@ TEST_F(RepairTest, RefusesDeviceThatSomethingElseHasFormatted) {
   EXPECT_EQ(FormatProblems(RunRepair(*this).value().after), "");
 }
 
-TEST_F(RepairTest, FencesPausedNodeAndQuarantinesItsWindow) {
+TEST_F(RepairTest, FencesPausedNodeAndQuarantinesItsPool) {
   const RecordAddress slot_address = Superblock::GetSlotAddress(kLiveSlot);
   Edit<Slot>(slot_address, [](Slot& slot) { slot.reservation_key = 77; });
   Allocate(1);
@@ -206,7 +206,7 @@ TEST_F(RepairTest, ClosesJournalOfNodeWhoseSlotIsDamaged) {
   EXPECT_TRUE(Get<Journal>(superblock.GetJournalAddress(live)).is_closed);
 }
 
-TEST_F(RepairTest, LockExcludesSecondToolUntilItsHolderIsSilent) {
+TEST_F(RepairTest, LockExcludesSecondToolUntilItsHolderIsUnresponsive) {
   MaintenanceLock first(volume);
   ASSERT_THAT(runtime.Run(first.WaitUntilUnused()), Succeeds());
   ASSERT_THAT(runtime.Run(first.Acquire({})), Succeeds());

@@ -65,8 +65,8 @@ struct SampleVolume : VolumeBuilder {
   RecordAddress orphan_queue = superblock.GetOrphanQueueAddress(kLiveSlot, 1);
   Incarnation live = AddNodeSlot(kLiveSlot, SlotState::kLive);
   Incarnation quarantined = AddNodeSlot(kQuarantinedSlot, SlotState::kQuarantined);
-  BlockNumber window_block = AddWindow(kLiveSlot, 10);
-  BlockNumber quarantined_block = AddWindow(kQuarantinedSlot, 20);
+  BlockNumber pool_block = AddPool(kLiveSlot, 10);
+  BlockNumber quarantined_block = AddPool(kQuarantinedSlot, 20);
 };
 
 inline std::string FormatProblems(const CheckReport& report) {

@@ -80,14 +80,14 @@ TEST_F(ScrubTest, NoticesCommitOfIntentThatWasPending) {
   EXPECT_TRUE(has_changed);
 }
 
-TEST_F(ScrubTest, IsNotMisledByForgottenAbort) {
+TEST_F(ScrubTest, IsNotMisledByPrunedAbort) {
   const RecordAddress bucket = inner.GetAddress(kRootBucketIndex);
   const auto original = Get<LeafBucket>(bucket);
   PutIntent(bucket, {live, 1}, EncodeBody(LeafBucket()));
   FlipBit(data_sector);
   ChangeBeforeRead(superblock.GetJournalAddress(live).sector, [&] {
     Put(bucket, original);
-    Put(superblock.GetJournalAddress(live), Journal{.last_sequence = 1, .forgotten_sequence = 1});
+    Put(superblock.GetJournalAddress(live), Journal{.last_sequence = 1, .max_pruned_sequence = 1});
   });
   EXPECT_THAT(FindDamagedPaths(), ElementsAre("/outer/inner/file"));
 }

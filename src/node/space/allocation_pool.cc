@@ -1,4 +1,4 @@
-#include "node/space/window.h"
+#include "node/space/allocation_pool.h"
 
 #include "base/concurrency.h"
 #include "base/coverage.h"
@@ -6,10 +6,10 @@
 namespace diskbound {
 namespace {
 
-// A transaction that consumes more runs than this writes the window records itself.
-constexpr size_t kMaxLedgerRunCount = Journal::kMaxConsumedRunCount / 2;
-// A background fold starts when the ledger has this many runs.
-constexpr size_t kFoldRunCount = Journal::kMaxConsumedRunCount * 2 / 3;
+// A transaction that consumes more runs than this writes the pool records itself.
+constexpr size_t kMaxAllocationLogRunCount = Journal::kMaxConsumedRunCount / 2;
+// A background fold starts when the allocation log has this many runs.
+constexpr size_t kCheckpointRunCount = Journal::kMaxConsumedRunCount * 2 / 3;
 
 // Returns the lowest `count` set bits of `mask`.
 BlockMask SelectBits(const BlockMask& mask, uint64_t count) {
@@ -49,21 +49,21 @@ std::pair<size_t, size_t> FindRun(const BlockMask& mask, size_t max_count) {
 
 }  // namespace
 
-AllocationWindow::AllocationWindow(TransactionRunner& runner, SlotIndex slot, DamageMap& damage)
+AllocationPool::AllocationPool(TransactionRunner& runner, SlotIndex slot, DamageMap& damage)
     : runner_(runner),
       superblock_(runner.GetVolume().GetSuperblock()),
       slot_(slot),
       damage_(damage),
-      segments_(superblock_.window_record_count),
+      segments_(superblock_.pool_record_count),
       mutex_(runner.GetVolume().GetRuntime(), 1) {}
 
-BlockMask AllocationWindow::GetUnconsumedBlocks(const Segment& segment) const {
-  Window window = segment.record;
-  RemoveRuns(superblock_, runner_.GetJournal().GetJournal().consumed_runs, window);
-  return window.blocks;
+BlockMask AllocationPool::GetUnconsumedBlocks(const Segment& segment) const {
+  PoolRecord pool = segment.record;
+  RemoveRuns(superblock_, runner_.GetJournal().GetJournal().consumed_runs, pool);
+  return pool.blocks;
 }
 
-uint64_t AllocationWindow::CountRuns(uint64_t max_count) const {
+uint64_t AllocationPool::CountRuns(uint64_t max_count) const {
   uint64_t count = 0;
   for (size_t index = 0; index < segments_.size() && count < max_count; ++index) {
     const BlockMask& blocks = segments_[index].record.blocks;
@@ -72,7 +72,7 @@ uint64_t AllocationWindow::CountRuns(uint64_t max_count) const {
   return std::min(count, max_count);
 }
 
-uint64_t AllocationWindow::GetSize() const {
+uint64_t AllocationPool::GetSize() const {
   uint64_t size = 0;
   for (const Segment& segment : segments_) {
     size += GetUnconsumedBlocks(segment).count();
@@ -80,7 +80,7 @@ uint64_t AllocationWindow::GetSize() const {
   return size;
 }
 
-size_t AllocationWindow::GetUnusedRecordCount() const {
+size_t AllocationPool::GetUnusedRecordCount() const {
   size_t count = 0;
   for (size_t index = 0; index < segments_.size(); ++index) {
     if (!damaged_indexes_.contains(index) && GetUnconsumedBlocks(segments_[index]).none()) {
@@ -90,7 +90,7 @@ size_t AllocationWindow::GetUnusedRecordCount() const {
   return count;
 }
 
-std::vector<GroupSearch::Candidate> AllocationWindow::GetGroups() const {
+std::vector<GroupSearch::Candidate> AllocationPool::GetGroups() const {
   std::vector<GroupSearch::Candidate> groups;
   for (const Segment& segment : segments_) {
     if (segment.record.blocks.any()) {
@@ -100,9 +100,10 @@ std::vector<GroupSearch::Candidate> AllocationWindow::GetGroups() const {
   return groups;
 }
 
-// Using a segment up before the next one keeps the ledger short and frees its record early. Small
-// allocations go to the most fragmented group, so that deleting a large file frees whole groups.
-AllocationWindow::Segment& AllocationWindow::SelectSegment(bool is_bulk) {
+// Using a segment up before the next one keeps the allocation log short and frees its record early.
+// Small allocations go to the most fragmented group, so that deleting a large file frees whole
+// groups.
+AllocationPool::Segment& AllocationPool::SelectSegment(bool is_bulk) {
   const bool uses_damaged_records = free_count_ == GetUnusableCount();
   const auto is_usable = [&](const Segment& segment) {
     return segment.free.any() &&
@@ -126,7 +127,7 @@ AllocationWindow::Segment& AllocationWindow::SelectSegment(bool is_bulk) {
   return segments_[small_cursor_];
 }
 
-BlockRun AllocationWindow::Take(uint64_t max_count, bool is_bulk) {
+BlockRun AllocationPool::Take(uint64_t max_count, bool is_bulk) {
   CHECK(free_count_ > 0 && max_count > 0);
   Segment& segment = SelectSegment(is_bulk);
   const auto [first_bit, count] = FindRun(segment.free, max_count);
@@ -138,7 +139,7 @@ BlockRun AllocationWindow::Take(uint64_t max_count, bool is_bulk) {
           static_cast<uint16_t>(count)};
 }
 
-void AllocationWindow::PutBack(BlockRun run) {
+void AllocationPool::PutBack(BlockRun run) {
   // After a revocation, even a transaction that was reported as aborted may own its blocks.
   if (runner_.GetChannel().IsRevoked()) {
     return;
@@ -152,20 +153,20 @@ void AllocationWindow::PutBack(BlockRun run) {
   free_count_ += run.count;
 }
 
-std::optional<size_t> AllocationWindow::FindSegment(uint64_t group) const {
+std::optional<size_t> AllocationPool::FindSegment(uint64_t group) const {
   const auto found = std::ranges::find_if(segments_, [&](const Segment& segment) {
     return segment.record.group == group && segment.record.blocks.any();
   });
   return found == segments_.end() ? std::nullopt : std::optional<size_t>(found - segments_.begin());
 }
 
-std::optional<size_t> AllocationWindow::FindUnusedRecord(
+std::optional<size_t> AllocationPool::FindUnusedRecord(
     const Edits& edits, const std::vector<GroupSearch::Candidate>& groups) const {
   // A record that `edits` empties is written anyway. One whose group is among `groups` is left for
   // that group, so that no group gets two.
-  for (const auto& [index, window] : edits) {
-    if (window.blocks.none() &&
-        std::ranges::count(groups, window.group, &GroupSearch::Candidate::group) == 0) {
+  for (const auto& [index, pool] : edits) {
+    if (pool.blocks.none() &&
+        std::ranges::count(groups, pool.group, &GroupSearch::Candidate::group) == 0) {
       return index;
     }
   }
@@ -179,54 +180,56 @@ std::optional<size_t> AllocationWindow::FindUnusedRecord(
   return std::nullopt;
 }
 
-Window& AllocationWindow::EditRecord(Edits& edits, size_t index) const {
+PoolRecord& AllocationPool::EditRecord(Edits& edits, size_t index) const {
   return edits.try_emplace(index, segments_[index].record).first->second;
 }
 
-void AllocationWindow::RemoveConsumed(std::span<const BlockRun> runs, Edits& edits) const {
+void AllocationPool::RemoveConsumed(std::span<const BlockRun> runs, Edits& edits) const {
   for (const BlockRun& run : runs) {
     RemoveRuns(superblock_, {&run, 1},
                EditRecord(edits, FindSegment(superblock_.GetGroup(run.block)).value()));
   }
 }
 
-bool AllocationWindow::IsInDamagedRecord(const BlockRun& run) const {
+bool AllocationPool::IsInDamagedRecord(const BlockRun& run) const {
   return !damaged_indexes_.empty() &&
          damaged_indexes_.contains(FindSegment(superblock_.GetGroup(run.block)).value());
 }
 
-Task<AllocationWindow::Edits> AllocationWindow::BeginEdits(Transaction& transaction) {
+Task<AllocationPool::Edits> AllocationPool::BeginEdits(Transaction& transaction) {
   transaction.Hold(co_await mutex_.Acquire());
   Edits edits;
   // A commit with an unknown outcome revokes the channel and leaves `segments_` out of date.
   if (!runner_.GetChannel().IsRevoked()) {
-    transaction.GetLedger().folded_runs = runner_.GetJournal().GetJournal().consumed_runs;
-    std::erase_if(transaction.GetLedger().folded_runs,
+    transaction.GetAllocationLog().checkpointed_runs =
+        runner_.GetJournal().GetJournal().consumed_runs;
+    std::erase_if(transaction.GetAllocationLog().checkpointed_runs,
                   [&](const BlockRun& run) { return IsInDamagedRecord(run); });
-    RemoveConsumed(transaction.GetLedger().folded_runs, edits);
+    RemoveConsumed(transaction.GetAllocationLog().checkpointed_runs, edits);
   }
   co_return edits;
 }
 
-Task<Status> AllocationWindow::WriteEdits(Transaction& transaction, Edits edits) {
+Task<Status> AllocationPool::WriteEdits(Transaction& transaction, Edits edits) {
   CO_RETURN_IF_ERROR(
       co_await ForEachConcurrently(edits, edits.size(), [&](auto& pair) -> Task<Status> {
-        auto& [index, window] = pair;
+        auto& [index, pool] = pair;
         segments_[index].is_suspect = true;
-        const RecordAddress address = superblock_.GetWindowAddress(slot_, index);
-        CO_ASSIGN_OR_RETURN(const Window current, co_await transaction.Read<Window>(address));
+        const RecordAddress address = superblock_.GetPoolAddress(slot_, index);
+        CO_ASSIGN_OR_RETURN(const PoolRecord current,
+                            co_await transaction.Read<PoolRecord>(address));
         if (current.blocks != segments_[index].record.blocks) {
           co_return MakeError(ErrorKind::kCorruption, "the window record in sector {} changed",
                               address.sector);
         }
-        window.owner = runner_.GetJournal().GetIncarnation();
-        transaction.Write(address, window.blocks.any() ? window : Window());
+        pool.owner = runner_.GetJournal().GetIncarnation();
+        transaction.Write(address, pool.blocks.any() ? pool : PoolRecord());
         co_return Status();
       }));
-  transaction.OnEnd([this, edits = std::move(edits)](Transaction::Ending ending) {
-    if (ending == Transaction::Ending::kCommitted) {
-      for (const auto& [index, window] : edits) {
-        segments_[index].record = window;
+  transaction.OnEnd([this, edits = std::move(edits)](Transaction::AttemptResult result) {
+    if (result == Transaction::AttemptResult::kCommitted) {
+      for (const auto& [index, pool] : edits) {
+        segments_[index].record = pool;
         segments_[index].is_suspect = false;
       }
     }
@@ -234,39 +237,40 @@ Task<Status> AllocationWindow::WriteEdits(Transaction& transaction, Edits edits)
   co_return Status();
 }
 
-Task<> AllocationWindow::FoldInBackground() {
-  // A transaction that finds the ledger full folds it too, and reports the error.
+Task<> AllocationPool::CheckpointInBackground() {
+  // A transaction that finds the allocation log full folds it too, and reports the error.
   const Status status = co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
     co_return co_await WriteEdits(transaction, co_await BeginEdits(transaction));
   });
   if (IsDamage(status)) {
     co_await ExcludeDamagedRecords();
   }
-  is_folding_ = false;
+  is_checkpointing_ = false;
 }
 
-void AllocationWindow::ReserveLedgerRuns(Transaction& transaction, size_t count) {
+void AllocationPool::ReserveAllocationLogRuns(Transaction& transaction, size_t count) {
   reserved_run_count_ += count;
   transaction.OnEnd(
-      [this, count](Transaction::Ending /*ending*/) { reserved_run_count_ -= count; });
+      [this, count](Transaction::AttemptResult /*result*/) { reserved_run_count_ -= count; });
 }
 
-bool AllocationWindow::HasLedgerRoom(size_t count) const {
+bool AllocationPool::HasAllocationLogRoom(size_t count) const {
   return runner_.GetJournal().GetJournal().consumed_runs.size() + reserved_run_count_ + count <=
          Journal::kMaxConsumedRunCount;
 }
 
-Task<Status> AllocationWindow::ConsumeInRecords(Transaction& transaction, bool may_use_ledger) {
-  std::vector<BlockRun>& ledger_runs = transaction.GetLedger().consumed_runs;
-  const std::vector<BlockRun> runs = std::exchange(ledger_runs, {});
+Task<Status> AllocationPool::ConsumeInRecords(Transaction& transaction,
+                                              bool may_use_allocation_log) {
+  std::vector<BlockRun>& allocation_log_runs = transaction.GetAllocationLog().consumed_runs;
+  const std::vector<BlockRun> runs = std::exchange(allocation_log_runs, {});
   Edits edits = co_await BeginEdits(transaction);
   if (runner_.GetChannel().IsRevoked()) {
     co_return MakeError(ErrorKind::kRevoked);
   }
   for (const BlockRun& run : runs) {
-    if (IsInDamagedRecord(run) && may_use_ledger && HasLedgerRoom(1)) {
-      ledger_runs.push_back(run);
-      ReserveLedgerRuns(transaction, 1);
+    if (IsInDamagedRecord(run) && may_use_allocation_log && HasAllocationLogRoom(1)) {
+      allocation_log_runs.push_back(run);
+      ReserveAllocationLogRuns(transaction, 1);
     } else {
       RemoveConsumed({&run, 1}, edits);
     }
@@ -274,9 +278,9 @@ Task<Status> AllocationWindow::ConsumeInRecords(Transaction& transaction, bool m
   co_return co_await WriteEdits(transaction, std::move(edits));
 }
 
-Task<Status> AllocationWindow::PrepareCommit(Transaction& transaction) {
+Task<Status> AllocationPool::PrepareCommit(Transaction& transaction) {
   std::vector<BlockRun> runs;
-  for (const BlockRun& run : transaction.GetLedger().consumed_runs) {
+  for (const BlockRun& run : transaction.GetAllocationLog().consumed_runs) {
     AppendRun(superblock_, run, runs);
   }
   const size_t count = runs.size();
@@ -284,20 +288,20 @@ Task<Status> AllocationWindow::PrepareCommit(Transaction& transaction) {
     co_return Status();
   }
   const size_t used_count = runner_.GetJournal().GetJournal().consumed_runs.size();
-  transaction.GetLedger().consumed_runs = std::move(runs);
-  if (count > kMaxLedgerRunCount || !HasLedgerRoom(count)) {
+  transaction.GetAllocationLog().consumed_runs = std::move(runs);
+  if (count > kMaxAllocationLogRunCount || !HasAllocationLogRoom(count)) {
     CountBranch("window.consumed_without_ledger");
-    co_return co_await ConsumeInRecords(transaction, /*may_use_ledger=*/true);
+    co_return co_await ConsumeInRecords(transaction, /*may_use_allocation_log=*/true);
   }
-  ReserveLedgerRuns(transaction, count);
-  if (used_count >= kFoldRunCount && !std::exchange(is_folding_, true)) {
-    runner_.GetChannel().GetTasks().Spawn(FoldInBackground());
+  ReserveAllocationLogRuns(transaction, count);
+  if (used_count >= kCheckpointRunCount && !std::exchange(is_checkpointing_, true)) {
+    runner_.GetChannel().GetTasks().Spawn(CheckpointInBackground());
   }
   co_return Status();
 }
 
-Task<Result<uint64_t>> AllocationWindow::Grow(const std::vector<GroupSearch::Candidate>& groups,
-                                              uint64_t block_count, bool uses_volume_reserve) {
+Task<Result<uint64_t>> AllocationPool::Grow(const std::vector<GroupSearch::Candidate>& groups,
+                                            uint64_t block_count, bool uses_volume_reserve) {
   const Result<uint64_t> added_count = co_await TryGrow(groups, block_count, uses_volume_reserve);
   if (!IsDamage(added_count)) {
     co_return added_count;
@@ -309,10 +313,10 @@ Task<Result<uint64_t>> AllocationWindow::Grow(const std::vector<GroupSearch::Can
   co_return co_await TryGrow(groups, block_count, uses_volume_reserve);
 }
 
-Task<Result<uint64_t>> AllocationWindow::TryGrow(std::vector<GroupSearch::Candidate> groups,
-                                                 uint64_t block_count, bool uses_volume_reserve) {
+Task<Result<uint64_t>> AllocationPool::TryGrow(std::vector<GroupSearch::Candidate> groups,
+                                               uint64_t block_count, bool uses_volume_reserve) {
   std::erase_if(groups, [&](const GroupSearch::Candidate& candidate) {
-    // A group has at most one window record.
+    // A group has at most one pool record.
     if (const std::optional<size_t> index = FindSegment(candidate.group);
         index && damaged_indexes_.contains(*index)) {
       damage_.AddGroup(candidate.group);
@@ -343,19 +347,19 @@ Task<Result<uint64_t>> AllocationWindow::TryGrow(std::vector<GroupSearch::Candid
       if (!index || count == 0) {
         continue;
       }
-      Window& window = EditRecord(edits, *index);
-      window.group = candidate.group;
+      PoolRecord& pool = EditRecord(edits, *index);
+      pool.group = candidate.group;
       // A block can be published and freed again before this node learns of its own commit.
-      const BlockMask taken = SelectBits(~group.allocated & ~window.blocks & ~refused, count);
+      const BlockMask taken = SelectBits(~group.allocated & ~pool.blocks & ~refused, count);
       remaining_count -= taken.count();
-      window.blocks |= taken;
+      pool.blocks |= taken;
       additions[*index] = taken;
       group.allocated |= taken;
       transaction.Write(address, group);
     }
     CO_RETURN_IF_ERROR(co_await WriteEdits(transaction, std::move(edits)));
-    transaction.OnEnd([this, additions](Transaction::Ending ending) {
-      if (ending == Transaction::Ending::kCommitted) {
+    transaction.OnEnd([this, additions](Transaction::AttemptResult result) {
+      if (result == Transaction::AttemptResult::kCommitted) {
         for (const auto& [index, blocks] : additions) {
           segments_[index].free |= blocks;
           free_count_ += blocks.count();
@@ -367,7 +371,7 @@ Task<Result<uint64_t>> AllocationWindow::TryGrow(std::vector<GroupSearch::Candid
   co_return block_count - remaining_count;
 }
 
-Task<Result<bool>> AllocationWindow::EvictGroup(uint64_t max_block_count) {
+Task<Result<bool>> AllocationPool::EvictGroup(uint64_t max_block_count) {
   std::map<size_t, BlockMask> removals;
   for (size_t index = 0; index < segments_.size(); ++index) {
     const BlockMask& free = segments_[index].free;
@@ -387,7 +391,7 @@ Task<Result<bool>> AllocationWindow::EvictGroup(uint64_t max_block_count) {
   co_return status.map([] { return true; });
 }
 
-Task<Status> AllocationWindow::Shrink(uint64_t block_count) {
+Task<Status> AllocationPool::Shrink(uint64_t block_count) {
   constexpr size_t kMaxGroupCount = 8;
   std::vector<size_t> order;
   for (size_t index = 0; index < segments_.size(); ++index) {
@@ -410,7 +414,7 @@ Task<Status> AllocationWindow::Shrink(uint64_t block_count) {
   co_return co_await FreeSegmentBlocks(std::move(removals));
 }
 
-Task<Status> AllocationWindow::FreeSegmentBlocks(std::map<size_t, BlockMask> removals) {
+Task<Status> AllocationPool::FreeSegmentBlocks(std::map<size_t, BlockMask> removals) {
   for (const auto& [index, blocks] : removals) {
     segments_[index].free &= ~blocks;
     free_count_ -= blocks.count();
@@ -425,7 +429,7 @@ Task<Status> AllocationWindow::FreeSegmentBlocks(std::map<size_t, BlockMask> rem
   co_return status;
 }
 
-Task<Status> AllocationWindow::FreeTakenBlocks(const std::map<size_t, BlockMask>& removals) {
+Task<Status> AllocationPool::FreeTakenBlocks(const std::map<size_t, BlockMask>& removals) {
   const Status status = co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
     Edits edits = co_await BeginEdits(transaction);
     GroupMasks masks;

@@ -7,7 +7,7 @@
 namespace diskbound {
 namespace {
 
-TEST(LedgerTest, FoldsAdjacentRuns) {
+TEST(AllocationLogTest, CheckpointsAdjacentRuns) {
   EventLoop loop;
   MemoryDevice device(1 << 30);
   const Superblock superblock{.journal_capacity = 8};
@@ -15,7 +15,7 @@ TEST(LedgerTest, FoldsAdjacentRuns) {
   WriteChannel channel(volume);
   RecordReader reader(volume);
   JournalWriter writer(channel, reader, Incarnation(1), {});
-  const auto commit = [&](const LedgerChange& change) {
+  const auto commit = [&](const AllocationLogChange& change) {
     const JournalWriter::Ticket ticket = loop.Run(writer.Begin(false));
     EXPECT_TRUE(loop.Run(writer.Commit(ticket, change, /*is_visible=*/false)).value_or(false));
   };
@@ -23,7 +23,7 @@ TEST(LedgerTest, FoldsAdjacentRuns) {
   const BlockNumber block = superblock.GetFirstBlock(1);
   commit({.consumed_runs = {{block, 1}, {block + 2, 3}, {block + 1, 1}}});
   EXPECT_EQ(writer.GetJournal().consumed_runs, (std::vector<BlockRun>{{block, 2}, {block + 2, 3}}));
-  commit({.folded_runs = writer.GetJournal().consumed_runs});
+  commit({.checkpointed_runs = writer.GetJournal().consumed_runs});
   EXPECT_TRUE(writer.GetJournal().consumed_runs.empty());
 }
 

@@ -1,7 +1,7 @@
-// How an AllocationWindow avoids the blocks and records that the device refuses.
+// How an AllocationPool avoids the blocks and records that the device refuses.
 // journal/damaged-space.md has the options.
 #include "base/coverage.h"
-#include "node/space/window.h"
+#include "node/space/allocation_pool.h"
 
 namespace diskbound {
 namespace {
@@ -13,8 +13,9 @@ Task<Result<Body>> ProbeRecord(TransactionRunner& runner, RecordAddress address,
   Body value;
   CO_RETURN_IF_ERROR(co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
     transaction.Hold(co_await mutex.Acquire());
-    CO_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, co_await transaction.Load(address, false));
-    CO_ASSIGN_OR_RETURN(value, snapshot->Decode<Body>());
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
+                        co_await transaction.Load(address, false));
+    CO_ASSIGN_OR_RETURN(value, version->Decode<Body>());
     transaction.Lock(address);
     co_return is_expected(value) ? Status() : MakeError(ErrorKind::kCorruption);
   }));
@@ -23,7 +24,7 @@ Task<Result<Body>> ProbeRecord(TransactionRunner& runner, RecordAddress address,
 
 }  // namespace
 
-uint64_t AllocationWindow::GetUnusableCount() const {
+uint64_t AllocationPool::GetUnusableCount() const {
   uint64_t count = 0;
   for (const size_t index : damaged_indexes_) {
     count += segments_[index].free.count();
@@ -31,7 +32,7 @@ uint64_t AllocationWindow::GetUnusableCount() const {
   return count;
 }
 
-void AllocationWindow::Retire(BlockRun run) {
+void AllocationPool::Retire(BlockRun run) {
   if (runner_.GetChannel().IsRevoked()) {
     return;
   }
@@ -45,7 +46,7 @@ void AllocationWindow::Retire(BlockRun run) {
   }
 }
 
-Task<> AllocationWindow::FreeRetiredBlocks() {
+Task<> AllocationPool::FreeRetiredBlocks() {
   for (size_t index = 0; index < segments_.size(); ++index) {
     const BlockMask blocks = segments_[index].retired;
     if (blocks.any() && CanFreeBlocks(index)) {
@@ -57,41 +58,41 @@ Task<> AllocationWindow::FreeRetiredBlocks() {
   }
 }
 
-bool AllocationWindow::CanFreeBlocks(size_t index) const {
+bool AllocationPool::CanFreeBlocks(size_t index) const {
   return !damaged_indexes_.contains(index) && !damage_.HasGroup(segments_[index].record.group);
 }
 
-Task<> AllocationWindow::ProbeWindowRecord(size_t index) {
-  const Result<Window> window = co_await ProbeRecord<Window>(
-      runner_, superblock_.GetWindowAddress(slot_, index), mutex_,
-      [&](const Window& current) { return current.blocks == segments_[index].record.blocks; });
-  if (window) {
+Task<> AllocationPool::ProbePoolRecord(size_t index) {
+  const Result<PoolRecord> pool = co_await ProbeRecord<PoolRecord>(
+      runner_, superblock_.GetPoolAddress(slot_, index), mutex_,
+      [&](const PoolRecord& current) { return current.blocks == segments_[index].record.blocks; });
+  if (pool) {
     damaged_indexes_.erase(index);
-  } else if (IsDamage(window)) {
+  } else if (IsDamage(pool)) {
     CountBranch("allocator.window_record_excluded");
     damaged_indexes_.insert(index);
   }
   segments_[index].is_suspect = false;
 }
 
-Task<bool> AllocationWindow::ExcludeDamagedRecords() {
+Task<bool> AllocationPool::ExcludeDamagedRecords() {
   bool has_suspect = false;
   for (size_t index = 0; index < segments_.size(); ++index) {
     if (segments_[index].is_suspect) {
       has_suspect = true;
-      co_await ProbeWindowRecord(index);
+      co_await ProbePoolRecord(index);
     }
   }
   co_return has_suspect || !damaged_indexes_.empty();
 }
 
-Task<> AllocationWindow::RestoreRepairedRecords() {
+Task<> AllocationPool::RestoreRepairedRecords() {
   for (const size_t index : std::set(damaged_indexes_)) {
-    co_await ProbeWindowRecord(index);
+    co_await ProbePoolRecord(index);
   }
 }
 
-Task<> AllocationWindow::ExcludeGroupIfDamaged(uint64_t group) {
+Task<> AllocationPool::ExcludeGroupIfDamaged(uint64_t group) {
   if (IsDamage(co_await ProbeRecord<Group>(runner_, superblock_.GetGroupAddress(group), mutex_,
                                            [](const Group& /*current*/) { return true; }))) {
     CountBranch("allocator.group_excluded");

@@ -1,4 +1,4 @@
-// AllocationWindow and GroupSearch, on a slot that no node uses.
+// AllocationPool and GroupSearch, on a slot that no node uses.
 #include "support/simulated_volume.h"
 
 namespace diskbound {
@@ -9,7 +9,7 @@ class GroupSearchTest : public SimulatedVolumeTest {
   static constexpr uint64_t kGroupCount = 6;
 
   void SetUp() override {
-    Format({.window_record_count = 2, .groups_per_region = 2, .group_count = kGroupCount});
+    Format({.pool_record_count = 2, .groups_per_region = 2, .group_count = kGroupCount});
     session = &StartSession();
     search.emplace(session->GetRunner(), damage);
   }
@@ -25,9 +25,9 @@ class GroupSearchTest : public SimulatedVolumeTest {
     return groups;
   }
 
-  // The session's own window has taken the other groups.
+  // The session's own pool has taken the other groups.
   void ExpectEveryFreeGroup(const std::set<uint64_t>& groups) {
-    EXPECT_GE(groups.size(), kGroupCount - superblock.window_record_count);
+    EXPECT_GE(groups.size(), kGroupCount - superblock.pool_record_count);
     for (uint64_t group = 0; group < kGroupCount; ++group) {
       EXPECT_TRUE(groups.contains(group) || CountFreeBlocks(group) < kBlocksPerGroup / 2) << group;
     }
@@ -66,7 +66,7 @@ TEST_F(GroupSearchTest, SkipsDamagedGroupsAndCorrectsHintsOnRequest) {
   ExpectEveryFreeGroup(FindGroups(true));
 }
 
-class AllocationWindowTest : public GroupSearchTest {
+class AllocationPoolTest : public GroupSearchTest {
  protected:
   void SetUp() override {
     GroupSearchTest::SetUp();
@@ -75,56 +75,55 @@ class AllocationWindowTest : public GroupSearchTest {
                   [&](uint64_t group) { return CountFreeBlocks(group) < kBlocksPerGroup / 2; });
     slot =
         SlotIndex((session->GetMembership().GetSlotIndex().GetValue() + 1) % superblock.slot_count);
-    window.emplace(session->GetRunner(), slot, damage);
+    pool.emplace(session->GetRunner(), slot, damage);
   }
 
-  uint64_t GrowWindow(uint64_t group, uint64_t block_count, bool uses_volume_reserve = false) {
-    return Run(window->Grow({{.group = group}}, block_count, uses_volume_reserve)).value();
+  uint64_t GrowPool(uint64_t group, uint64_t block_count, bool uses_volume_reserve = false) {
+    return Run(pool->Grow({{.group = group}}, block_count, uses_volume_reserve)).value();
   }
 
   std::vector<uint64_t> groups;
   SlotIndex slot;
-  std::optional<AllocationWindow> window;
+  std::optional<AllocationPool> pool;
 };
 
-TEST_F(AllocationWindowTest, GrowLeavesTheVolumeReserveUnlessAsked) {
-  GrowWindow(groups[0], kBlocksPerGroup);
+TEST_F(AllocationPoolTest, GrowLeavesTheVolumeReserveUnlessAsked) {
+  GrowPool(groups[0], kBlocksPerGroup);
   EXPECT_EQ(CountFreeBlocks(groups[0]), kGroupReserveSize);
-  EXPECT_EQ(GrowWindow(groups[0], kBlocksPerGroup, /*uses_volume_reserve=*/true),
-            kGroupReserveSize);
+  EXPECT_EQ(GrowPool(groups[0], kBlocksPerGroup, /*uses_volume_reserve=*/true), kGroupReserveSize);
 }
 
-TEST_F(AllocationWindowTest, EvictionFreesTheRecordOfAGroupWithoutTakenBlocks) {
-  ASSERT_EQ(GrowWindow(groups[0], 5), 5);
-  const BlockRun run = window->Take(2, /*is_bulk=*/false);
-  ASSERT_EQ(GrowWindow(groups[1], 9), 9);
-  EXPECT_EQ(GrowWindow(groups[2], 7), 0);
-  EXPECT_FALSE(Run(window->EvictGroup(8)).value());
-  window->PutBack(run);
-  EXPECT_TRUE(Run(window->EvictGroup(8)).value());
-  EXPECT_EQ(GrowWindow(groups[2], 7), 7);
-  EXPECT_EQ(window->GetFreeCount(), 16);
+TEST_F(AllocationPoolTest, EvictionFreesTheRecordOfAGroupWithoutTakenBlocks) {
+  ASSERT_EQ(GrowPool(groups[0], 5), 5);
+  const BlockRun run = pool->Take(2, /*is_bulk=*/false);
+  ASSERT_EQ(GrowPool(groups[1], 9), 9);
+  EXPECT_EQ(GrowPool(groups[2], 7), 0);
+  EXPECT_FALSE(Run(pool->EvictGroup(8)).value());
+  pool->PutBack(run);
+  EXPECT_TRUE(Run(pool->EvictGroup(8)).value());
+  EXPECT_EQ(GrowPool(groups[2], 7), 7);
+  EXPECT_EQ(pool->GetFreeCount(), 16);
 }
 
-TEST_F(AllocationWindowTest, ShrinkKeepsTakenBlocks) {
+TEST_F(AllocationPoolTest, ShrinkKeepsTakenBlocks) {
   const size_t free_count = CountFreeBlocks(groups[0]);
-  GrowWindow(groups[0], 40);
-  EXPECT_EQ(window->Take(32, /*is_bulk=*/true).count, 32);
-  ASSERT_OK(Run(window->Shrink(40)));
-  EXPECT_EQ(window->GetSize(), 32);
+  GrowPool(groups[0], 40);
+  EXPECT_EQ(pool->Take(32, /*is_bulk=*/true).count, 32);
+  ASSERT_OK(Run(pool->Shrink(40)));
+  EXPECT_EQ(pool->GetSize(), 32);
   EXPECT_EQ(CountFreeBlocks(groups[0]), free_count - 32);
-  EXPECT_EQ(ReadRecord<Window>(superblock.GetWindowAddress(slot, 0)).blocks.count(), 32);
+  EXPECT_EQ(ReadRecord<PoolRecord>(superblock.GetPoolAddress(slot, 0)).blocks.count(), 32);
 }
 
-TEST_F(AllocationWindowTest, RetiredBlockIsFreedAndNotTakenAgain) {
-  GrowWindow(groups[0], 1);
-  const BlockRun run = window->Take(1, /*is_bulk=*/false);
-  window->Retire(run);
-  session->GetChannel().GetTasks().Spawn(window->FreeRetiredBlocks());
+TEST_F(AllocationPoolTest, RetiredBlockIsFreedAndNotTakenAgain) {
+  GrowPool(groups[0], 1);
+  const BlockRun run = pool->Take(1, /*is_bulk=*/false);
+  pool->Retire(run);
+  session->GetChannel().GetTasks().Spawn(pool->FreeRetiredBlocks());
   world.RunFor(superblock.GetHeartbeatInterval());
-  EXPECT_EQ(window->GetUnusedRecordCount(), 2);
-  GrowWindow(groups[0], 1);
-  EXPECT_EQ(window->Take(1, /*is_bulk=*/false).block, run.block + 1);
+  EXPECT_EQ(pool->GetUnusedRecordCount(), 2);
+  GrowPool(groups[0], 1);
+  EXPECT_EQ(pool->Take(1, /*is_bulk=*/false).block, run.block + 1);
 }
 
 }  // namespace

@@ -1,16 +1,17 @@
-#include "node/transaction/ledger.h"
+#include "node/transaction/allocation_log.h"
 
 namespace diskbound {
 
-void ApplyLedgerChange(const Superblock& superblock, const LedgerChange& change, Journal& journal) {
+void ApplyAllocationLogChange(const Superblock& superblock, const AllocationLogChange& change,
+                              Journal& journal) {
   journal.usage += change.usage;
   std::vector<BlockRun>& runs = journal.consumed_runs;
   // A run only ever grows at its end, so a folded run is a prefix of an entry.
-  for (const BlockRun& folded : change.folded_runs) {
-    const auto entry = std::ranges::find(runs, folded.block, &BlockRun::block);
-    CHECK(entry != runs.end() && entry->count >= folded.count);
-    entry->block += folded.count;
-    entry->count -= folded.count;
+  for (const BlockRun& checkpointed : change.checkpointed_runs) {
+    const auto entry = std::ranges::find(runs, checkpointed.block, &BlockRun::block);
+    CHECK(entry != runs.end() && entry->count >= checkpointed.count);
+    entry->block += checkpointed.count;
+    entry->count -= checkpointed.count;
     // At once, because an empty entry can have the address of the entry that follows it.
     if (entry->count == 0) {
       runs.erase(entry);
@@ -19,7 +20,7 @@ void ApplyLedgerChange(const Superblock& superblock, const LedgerChange& change,
   for (const BlockRun& run : change.consumed_runs) {
     AppendRun(superblock, run, runs);
   }
-  for (const InodeBlock& orphan : change.folded_orphans) {
+  for (const InodeBlock& orphan : change.checkpointed_orphans) {
     CHECK(std::erase(journal.orphans, orphan) == 1);
   }
   journal.orphans.insert(journal.orphans.end(), change.orphans.begin(), change.orphans.end());

@@ -7,9 +7,9 @@ namespace diskbound {
 
 // Membership counts silence in whole heartbeat intervals, and needs up to three of them to tell a
 // silent peer from a punctual one. This class uses every slot table that the node reads.
-class SilenceMonitor {
+class PeerResponseMonitor {
  public:
-  SilenceMonitor(const Volume& volume, Membership& membership)
+  PeerResponseMonitor(const Volume& volume, Membership& membership)
       : volume_(volume), membership_(membership) {}
 
   // Returns when the channel is revoked.
@@ -31,11 +31,12 @@ class SilenceMonitor {
         oldest_time = std::min(oldest_time, observation.time);
       }
       // Relative to this node's own slot, so that a stall of the device makes no peer look silent.
-      has_silent_peer_ = observations[membership_.GetSlotIndex()].time - oldest_time > timeout;
+      has_unresponsive_peer_ =
+          observations[membership_.GetSlotIndex()].time - oldest_time > timeout;
     }
   }
 
-  [[nodiscard]] bool HasSilentPeer() const { return has_silent_peer_; }
+  [[nodiscard]] bool HasUnresponsivePeer() const { return has_unresponsive_peer_; }
 
  private:
   struct Observation {
@@ -47,7 +48,7 @@ class SilenceMonitor {
 
   const Volume& volume_;
   Membership& membership_;
-  bool has_silent_peer_ = false;
+  bool has_unresponsive_peer_ = false;
 };
 
 }  // namespace diskbound

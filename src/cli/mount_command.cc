@@ -79,9 +79,9 @@ Status Mount(MountArguments arguments) {
   for (const std::string& list : arguments.option_lists) {
     RETURN_IF_ERROR(ParseMountOptions(list, options));
   }
-  if (options.node_name.empty() || options.node_name.size() > Slot::kMaxNodeNameSize) {
+  if (options.node_name.empty() || options.node_name.size() > kMaxNodeNameSize) {
     return MakeError(EINVAL, "the node name has {} bytes; expected 1 to {}",
-                     options.node_name.size(), Slot::kMaxNodeNameSize);
+                     options.node_name.size(), kMaxNodeNameSize);
   }
   SetLogDestination(spdlog::default_logger()->sinks().front());
   return arguments.is_foreground ? RunNode(options, [] {}) : RunNodeInBackground(options);

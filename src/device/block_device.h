@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/limits.h"
 #include "base/result.h"
 #include "base/task.h"
 #include "base/typed_index.h"
@@ -13,8 +14,6 @@
 namespace diskbound {
 
 inline constexpr size_t kSectorSize = 512;
-// The largest read or write that every BlockDevice accepts.
-inline constexpr size_t kMaxTransferSize = 1 << 20;
 
 using Sector = std::array<uint8_t, kSectorSize>;
 // The logical block address of a sector.

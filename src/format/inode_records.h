@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/limits.h"
 #include "format/record.h"
 
 namespace diskbound {
@@ -18,8 +19,6 @@ inline constexpr size_t kDirectoryStateIndex = 1;
 inline constexpr size_t kRootBucketIndex = 2;
 inline constexpr size_t kDirectoryRecordCount = 3;
 
-inline constexpr size_t kMaxNameSize = 255;
-inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 56;
 inline constexpr uint64_t kMaxExtentBlockCount = 32;
 inline constexpr size_t kMaxExtentNodeCapacity = 186;
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/limits.h"
 #include "format/record.h"
 
 namespace diskbound {
@@ -142,7 +143,6 @@ enum class SlotState : uint8_t {
 
 struct Slot {
   static constexpr RecordType kType = RecordType::kSlot;
-  static constexpr size_t kMaxNodeNameSize = 64;
   static constexpr size_t kMaxOpenInodeCount = 28;
   void Visit(auto& archive) {
     archive(state, incarnation, recoverer, reservation_key, process, closed_journal_usage, usage,

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/bounded_cache.h"
+#include "base/limits.h"
 
 namespace diskbound {
 
@@ -21,8 +22,7 @@ class FailedWrites {
   bool IsKernelTruncation(pid_t thread_id) { return thread_ids_.Find(thread_id) != nullptr; }
 
  private:
-  // Far more threads than can fail a write between two requests of one system call.
-  BoundedCache<pid_t, std::monostate> thread_ids_{8192};
+  BoundedCache<pid_t, std::monostate> thread_ids_{kThreadHistorySize};
 };
 
 }  // namespace diskbound

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/bounded_cache.h"
+#include "base/limits.h"
 
 namespace diskbound {
 
@@ -41,8 +42,7 @@ class LookupHistory {
     bool has_ended = false;
   };
 
-  // Far more threads than can send a request between two requests of one rename(2).
-  BoundedCache<pid_t, Sequence> sequences_{8192};
+  BoundedCache<pid_t, Sequence> sequences_{kThreadHistorySize};
 };
 
 }  // namespace diskbound

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/buffer_pool.h"
+#include "base/limits.h"
 #include "base/synchronization.h"
 #include "frontend/fuse/directory_streams.h"
 #include "frontend/fuse/failed_writes.h"
@@ -82,7 +83,7 @@ struct MountState {
   NodeIdTable node_ids;
   LookupHistory lookups;
   // The threads whose system call the kernel is repeating, because its directory was replaced.
-  BoundedCache<pid_t, std::monostate> repeating_threads{8192};
+  BoundedCache<pid_t, std::monostate> repeating_threads{kThreadHistorySize};
   FailedWrites failed_writes;
   SplitWrites split_writes;
   PageInvalidator pages;
@@ -98,9 +99,7 @@ struct MountState {
   // No more requests are accepted.
   bool is_stopping = false;
 
-  // 9 million entries with names of 20 bytes.
-  static constexpr size_t kMaxSnapshotSize = 256 << 20;
-  DirectoryStreams directory_streams{kMaxSnapshotSize, runtime.GenerateRandom()};
+  DirectoryStreams directory_streams{kMaxDirectorySnapshotBytes, runtime.GenerateRandom()};
   // Permission is checked at OPENDIR, and a later chmod does not affect an open directory.
   const Credentials root;
   SharedListings listings{runtime,

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/bounded_cache.h"
+#include "base/limits.h"
 #include "node/api/types.h"
 
 namespace diskbound {
@@ -38,8 +39,7 @@ class SplitWrites {
     PartCount part_count;
   };
 
-  // Far more threads than can write between two requests of one system call.
-  BoundedCache<pid_t, LastRequest> last_requests_{8192};
+  BoundedCache<pid_t, LastRequest> last_requests_{kThreadHistorySize};
 };
 
 }  // namespace diskbound

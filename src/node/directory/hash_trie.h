@@ -1,6 +1,7 @@
 // Finding and caching the buckets of a directory's hash trie.
 #pragma once
 
+#include "base/limits.h"
 #include "format/inode_records.h"
 #include "node/transaction/record_reader.h"
 
@@ -44,8 +45,6 @@ class HashTrie {
   Task<Error> ClassifyMissingRoot(InodeId directory);
 
  private:
-  static constexpr size_t kMinCachedInteriorCount = 262144;
-
   struct CachedInterior {
     uint64_t allocation_id = 0;
     BlockPointer children;
@@ -62,7 +61,7 @@ class HashTrie {
 
   Volume& volume_;
   RecordReader& reader_;
-  BoundedCache<SectorNumber, CachedInterior> interiors_{kMinCachedInteriorCount};
+  BoundedCache<SectorNumber, CachedInterior> interiors_{kInteriorBucketCacheSize};
 };
 
 // Caches the top three levels of the trie, which hold about 800 tile names, with at most ten reads.

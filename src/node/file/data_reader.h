@@ -5,6 +5,7 @@
 
 #include "base/bounded_cache.h"
 #include "base/buffer_pool.h"
+#include "base/limits.h"
 #include "base/synchronization.h"
 #include "node/api/shared_range.h"
 #include "node/volume/immutable_block.h"
@@ -45,9 +46,6 @@ class DataReader {
   Task<> Prefetch(ExtentList root, uint64_t begin, uint64_t end);
 
  private:
-  static constexpr size_t kMaxCachedNodeCount = 2048;
-  static constexpr size_t kMaxCachedLoadCount = 384;
-
   using Key = std::tuple<BlockNumber, uint8_t, uint64_t>;
   static Key GetKey(const Extent& extent) {
     return {extent.block, extent.block_count, extent.checksum};
@@ -65,9 +63,9 @@ class DataReader {
   Task<> RunPrefetch(Extent extent, std::shared_ptr<Load> load);
 
   Volume& volume_;
-  BoundedCache<Key, std::shared_ptr<const ExtentNode>> nodes_{kMaxCachedNodeCount};
-  BoundedCache<Key, std::shared_ptr<Load>> loads_{kMaxCachedLoadCount};
-  BufferPool<kMaxExtentSize, kMaxCachedLoadCount> full_extent_buffers_;
+  BoundedCache<Key, std::shared_ptr<const ExtentNode>> nodes_{kExtentNodeCacheSize};
+  BoundedCache<Key, std::shared_ptr<Load>> loads_{kExtentDataCacheSize};
+  BufferPool<kMaxExtentSize, kExtentDataCacheSize> full_extent_buffers_;
 };
 
 }  // namespace diskbound

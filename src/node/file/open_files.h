@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/bounded_cache.h"
+#include "base/limits.h"
 #include "node/file/readahead.h"
 #include "node/file/write_buffer.h"
 
@@ -88,7 +89,7 @@ class OpenFiles {
   // lookup began, even if it has lost its last link.
   [[nodiscard]] uint64_t GetEpoch() const { return epoch_; }
   void RecordLookup(InodeId id, uint64_t start_epoch) {
-    if (lookups_.size() < kMaxLookupCount || lookups_.contains(id)) {
+    if (lookups_.size() < kMaxRecentLookupCount || lookups_.contains(id)) {
       lookups_[id] = start_epoch;
     }
   }
@@ -99,10 +100,6 @@ class OpenFiles {
   [[nodiscard]] bool IsOpen(InodeBlock inode) const { return handle_counts_.contains(inode.block); }
 
  private:
-  static constexpr size_t kMinLossHistorySize = 65536;
-  // Reached only if epochs stop advancing.
-  static constexpr size_t kMaxLookupCount = size_t{1} << 20;
-
   Runtime& runtime_;
   absl::flat_hash_map<InodeId, std::weak_ptr<File>> files_;
   absl::flat_hash_map<uint64_t, HandlePointer> handles_;
@@ -111,8 +108,8 @@ class OpenFiles {
   uint64_t last_handle_ = 0;
   // Both hold the writer's incarnation. Without an entry, the inode decides, and it errs towards
   // reporting a loss.
-  BoundedCache<InodeId, Incarnation> incomplete_files_{kMinLossHistorySize};
-  BoundedCache<InodeId, Incarnation> clean_locks_{kMinLossHistorySize};
+  BoundedCache<InodeId, Incarnation> incomplete_files_{kLossHistorySize};
+  BoundedCache<InodeId, Incarnation> clean_locks_{kLossHistorySize};
   uint64_t epoch_ = 0;
   // The epoch of each recent lookup. Without an entry, opening an unlinked file fails with ESTALE.
   absl::flat_hash_map<InodeId, uint64_t> lookups_;

@@ -4,17 +4,12 @@
 #include <sys/stat.h>
 
 #include "base/coverage.h"
+#include "base/limits.h"
 #include "node/inode/inode_state.h"
 
 namespace diskbound {
 namespace {
 
-// A write waits while this many sealed chunks (8 MiB) are on their way to the device.
-constexpr size_t kMaxRunningWriteCount = 64;
-// A commit is due at 64 MiB of blocks, at this many extents, or at 96 MiB of chunks on the node.
-constexpr uint64_t kMaxUnpublishedBlockCount = 16384;
-constexpr size_t kMaxUnpublishedExtentCount = 2048;
-constexpr size_t kMaxNodeChunkCount = 768;
 // A buffer with at most this many chunks, none of them sealed, is small.
 constexpr size_t kMaxSmallChunkCount = 3;
 // One tree node is reserved per this many blocks of data, and these for the path to a chunk's leaf.
@@ -41,8 +36,8 @@ uint64_t WriteBuffer::GetReservationSize(size_t size) {
 }
 
 bool WriteBuffer::IsFull() const {
-  return added_block_count_ >= kMaxUnpublishedBlockCount ||
-         written_extents_.size() >= kMaxUnpublishedExtentCount ||
+  return added_block_count_ >= kMaxUncommittedBlockCount ||
+         written_extents_.size() >= kMaxUncommittedExtentCount ||
          (node_chunk_count_ >= kMaxNodeChunkCount && chunks_.size() > 1);
 }
 

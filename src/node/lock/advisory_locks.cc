@@ -96,8 +96,7 @@ Task<Status> AdvisoryLocks::SetUnderMutex(const StatePointer& state, const FileL
   }
   LockTable table = state->table;
   table.Apply(request);
-  if (table.GetLocks().size() >
-      std::max(LockTable::kMaxLockCount, state->table.GetLocks().size())) {
+  if (table.GetLocks().size() > std::max(kMaxLocksPerFile, state->table.GetLocks().size())) {
     co_return MakeError(ENOLCK);
   }
   const bool escalates = state->file->is_mapped && request.range.kind == LockKind::kFcntl &&

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/bounded_cache.h"
+#include "base/limits.h"
 #include "format/inode_records.h"
 #include "node/session/session.h"
 
@@ -38,10 +39,8 @@ class FlushRequester {
   // to commit.
   Task<Instant> GetOldestRequestTime(Session& session, InodeId id, const Inode& inode);
 
-  static constexpr size_t kMinLookupCount = 4096;
-  BoundedCache<InodeId, Instant> lookup_times_{kMinLookupCount};
-  static constexpr size_t kMinOpenRequestCount = 256;
-  BoundedCache<Incarnation, OpenRequest> open_requests_{kMinOpenRequestCount};
+  BoundedCache<InodeId, Instant> lookup_times_{kLookupTimeCacheSize};
+  BoundedCache<Incarnation, OpenRequest> open_requests_{kFlushRequestCacheSize};
 };
 
 // Calls `serve` with each inode block in this node's record, and then empties the record.

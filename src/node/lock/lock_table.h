@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/limits.h"
 #include "node/api/types.h"
 
 namespace diskbound {
@@ -16,8 +17,6 @@ bool HasConflict(const LockRange& first, const LockRange& second);
 
 class LockTable {
  public:
-  static constexpr size_t kMaxLockCount = 16384;
-
   [[nodiscard]] bool IsEmpty() const { return locks_.empty(); }
   [[nodiscard]] const std::vector<FileLock>& GetLocks() const { return locks_; }
 

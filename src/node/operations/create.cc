@@ -7,6 +7,7 @@
 
 #include <climits>
 
+#include "base/limits.h"
 #include "node/api/filesystem.h"
 #include "node/directory/directory_state.h"
 #include "node/inode/inode_state.h"
@@ -18,8 +19,6 @@
 
 namespace diskbound {
 namespace {
-
-constexpr uint32_t kMaxLinkCount = 65000;
 
 // Provides the inode for a new entry, given the directory's inode.
 using TargetProvider = absl::FunctionRef<Task<Result<Attributes>>(Transaction&, const Inode&)>;

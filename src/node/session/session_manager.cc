@@ -35,9 +35,9 @@ Task<Result<Session*>> SessionManager::WaitForSession() {
 }
 
 Task<Status> SessionManager::Join() {
-  if (node_name_.empty() || node_name_.size() > Slot::kMaxNodeNameSize) {
+  if (node_name_.empty() || node_name_.size() > kMaxNodeNameSize) {
     co_return MakeError(EINVAL, "the node name has {} bytes; expected 1 to {}", node_name_.size(),
-                        Slot::kMaxNodeNameSize);
+                        kMaxNodeNameSize);
   }
   // A takeover during the join leaves a command's outcome unknown, or makes its records look
   // damaged. Real damage shows in every attempt.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/bounded_cache.h"
+#include "base/limits.h"
 #include "format/space_records.h"
 
 namespace diskbound {
@@ -15,17 +16,15 @@ class DamageMap {
     const BlockMask* const blocks = blocks_.Find(group);
     return blocks != nullptr ? *blocks : BlockMask();
   }
-  void ClearBlocks() { blocks_ = BoundedCache<uint64_t, BlockMask>(kMinGroupCount); }
+  void ClearBlocks() { blocks_ = BoundedCache<uint64_t, BlockMask>(kDamagedGroupCacheSize); }
 
   void AddGroup(uint64_t group) { groups_.Insert(group, true); }
   [[nodiscard]] bool HasGroup(uint64_t group) { return groups_.Find(group) != nullptr; }
-  void ClearGroups() { groups_ = BoundedCache<uint64_t, bool>(kMinGroupCount); }
+  void ClearGroups() { groups_ = BoundedCache<uint64_t, bool>(kDamagedGroupCacheSize); }
 
  private:
-  static constexpr size_t kMinGroupCount = 4096;
-
-  BoundedCache<uint64_t, BlockMask> blocks_{kMinGroupCount};
-  BoundedCache<uint64_t, bool> groups_{kMinGroupCount};
+  BoundedCache<uint64_t, BlockMask> blocks_{kDamagedGroupCacheSize};
+  BoundedCache<uint64_t, bool> groups_{kDamagedGroupCacheSize};
 };
 
 }  // namespace diskbound

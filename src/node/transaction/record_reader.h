@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/bounded_cache.h"
+#include "base/limits.h"
 #include "format/node_records.h"
 #include "node/transaction/claim_table.h"
 #include "node/volume/volume.h"
@@ -106,15 +107,12 @@ class RecordReader {
   Task<Result<RecordVersionPointer>> Resolve(RecordAddress address, Sector image,
                                              uint64_t issue_time);
 
-  static constexpr size_t kMinCachedJournalCount = 65536;
-  static constexpr size_t kMinCachedRecordCount = 16384;
-
   Volume& volume_;
   ClaimTable claims_;
   // Orders record reads against journal images.
   uint64_t clock_ = 0;
-  BoundedCache<Incarnation, KnownJournal> journals_{kMinCachedJournalCount};
-  BoundedCache<SectorNumber, RecordVersionPointer> versions_{kMinCachedRecordCount};
+  BoundedCache<Incarnation, KnownJournal> journals_{kJournalCacheSize};
+  BoundedCache<SectorNumber, RecordVersionPointer> versions_{kRecordCacheSize};
 };
 
 }  // namespace diskbound

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/bounded_cache.h"
+#include "base/limits.h"
 
 namespace diskbound {
 
@@ -20,9 +21,6 @@ class DamageLogFilter final : public spdlog::sinks::dist_sink_mt {
   explicit DamageLogFilter(spdlog::sink_ptr destination) { add_sink(std::move(destination)); }
 
  private:
-  // A message that has left the cache counts as new.
-  static constexpr size_t kMinCachedMessageCount = 16384;
-
   struct History {
     spdlog::log_clock::time_point last_output_time;
     uint64_t dropped_count = 0;
@@ -30,7 +28,7 @@ class DamageLogFilter final : public spdlog::sinks::dist_sink_mt {
 
   void sink_it_(const spdlog::details::log_msg& message) override;
 
-  BoundedCache<std::string, History> histories_{kMinCachedMessageCount};
+  BoundedCache<std::string, History> histories_{kDamageMessageCacheSize};
 };
 
 }  // namespace diskbound

@@ -1,0 +1,52 @@
+// The limits of a node. The capacities of on-disk records are with their layouts, in format/.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace diskbound {
+
+// Limits that users see. docs/manual/posix.md states them.
+
+inline constexpr size_t kMaxNameSize = 255;
+inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 56;
+inline constexpr uint32_t kMaxLinkCount = 65000;
+inline constexpr size_t kMaxNodeNameSize = 64;
+// The largest command that every BlockDevice accepts, and the largest atomic read or write.
+inline constexpr size_t kMaxTransferSize = 1 << 20;
+// Advisory locks of one node on one file.
+inline constexpr size_t kMaxLocksPerFile = 16384;
+
+// Bounds on a node's memory for uncommitted writes.
+
+// A write waits while this many chunks of its file (8 MiB) are on their way to the device.
+inline constexpr size_t kMaxRunningWriteCount = 64;
+// A file is committed at 64 MiB of blocks, at this many extents, or at 96 MiB of chunks on the
+// node.
+inline constexpr uint64_t kMaxUncommittedBlockCount = 16384;
+inline constexpr size_t kMaxUncommittedExtentCount = 2048;
+inline constexpr size_t kMaxNodeChunkCount = 768;
+
+// Sizes of caches, in entries. A BoundedCache holds between one and two times its size.
+
+inline constexpr size_t kJournalCacheSize = 65536;
+inline constexpr size_t kRecordCacheSize = 16384;
+inline constexpr size_t kInteriorBucketCacheSize = 262144;
+inline constexpr size_t kExtentNodeCacheSize = 2048;
+inline constexpr size_t kExtentDataCacheSize = 384;
+inline constexpr size_t kLossHistorySize = 65536;
+inline constexpr size_t kDamagedGroupCacheSize = 4096;
+inline constexpr size_t kDamageMessageCacheSize = 16384;
+inline constexpr size_t kLookupTimeCacheSize = 4096;
+inline constexpr size_t kFlushRequestCacheSize = 256;
+// Far more threads than can send a request between two requests of one system call.
+inline constexpr size_t kThreadHistorySize = 8192;
+
+// Other bounds on a node's memory.
+
+// Looked-up files that are protected from reclamation until they are opened.
+inline constexpr size_t kMaxRecentLookupCount = size_t{1} << 20;
+// The snapshots of all open directories.
+inline constexpr size_t kMaxDirectorySnapshotBytes = 256 << 20;
+
+}  // namespace diskbound

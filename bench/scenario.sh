@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # shellcheck disable=SC2034 # The scenarios use the variables.
-# Shared by the scenario scripts. docs/benchmarks.md lists the environment variables.
+# Shared by the scenario scripts. docs/internals/benchmarks.md lists the environment variables.
 #
 # A scenario exits with 0 if every answer was right and fsck was clean. Missed performance targets
 # are printed and do not change the exit code.

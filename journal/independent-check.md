@@ -137,7 +137,7 @@ the 40,000 that `bench/peak-publish` aims at, so a takeover at that rate remains
 
 ### 100,000 new seeds
 
-99,999 passed; docs/simulator.md has the counts. Seed 1088039 is a defect of the filesystem, not of the
+99,999 passed; docs/internals/simulator.md has the counts. Seed 1088039 is a defect of the filesystem, not of the
 checker. A `create` waited for space while its node's heartbeats were delayed, and the node was taken
 over. `RelieveShortfall` ignored that `StartRound` had ended with the revocation. The summary then added
 the journal's usage to a slot that already included it, and showed 3,843 of 2,046 blocks in use. So the
@@ -152,7 +152,7 @@ its takeover counts twice in the same way.
 | --- | --- |
 | An unknown outcome expires when the journal closes. | Stricter than before, and what promise 3 demands. |
 | `EIO` from `rename` or `link` after lost writes | **Too lenient.** `HasLostWrites` accepts any write of the process in a failed incarnation, synced or not, to any file, for the rest of the run. It should ask for an unsynced write to the source since its last truncation. The converse is missing too: the search may drop volatile writes before a successful `rename` on the same node, so the simulator would not find the truncated publish above. `EvictionTest` and `test_scenarios` have to. |
-| `EIO` for `ESTALE` on a reclaimed file | Nearly exact: it needs a state without links and a fault. It does not ask for unsynced writes, and for `link` any earlier fault will do. It hides no wrong data. docs/guarantees.md named only `ESTALE` and has been corrected. |
+| `EIO` for `ESTALE` on a reclaimed file | Nearly exact: it needs a state without links and a fault. It does not ask for unsynced writes, and for `link` any earlier fault will do. It hides no wrong data. docs/manual/guarantees.md named only `ESTALE` and has been corrected. |
 | An incarnation fails at its last heartbeat. | Acceptable. It applies only to incarnations that did fail, and is early by the time since that heartbeat. Writes confirmed by `fsync`, `close` or a peer's read still may not vanish. It also applies to crashes, whose exact tick is known. |
 | An operation belongs to the incarnations at both ends. | Right. The promise concerns reads by other nodes, and both incarnations are the writer's node. |
 | A commit belongs to the operations during which it was sent. | Right, and stricter: the late change is now replayed on the model. Only `EIO` or a crash may precede a commit. |
@@ -163,7 +163,7 @@ waits, and the simulated LUN does not repeat commands, so the seeds do not test 
 
 ### The documents
 
-The constants in docs/guarantees.md and README.md match the code: 16 and 3 heartbeats, 2 s to a commit,
+The constants in docs/manual/guarantees.md and README.md match the code: 16 and 3 heartbeats, 2 s to a commit,
 20 ms plus 16 round trips, 64 records of 78 open files, and 16 million journals. Three statements were
 incomplete and have been corrected: the error on a reclaimed file, `EAGAIN` from contention alone, and
 that a silent node also holds up space on a full volume. The SCSI statements were not checked again.
@@ -249,7 +249,7 @@ One machine of 8 cores per run, with nothing else on it:
 | the same: read of the killed node's dirty file | 16.0 s | 15.9 s |
 
 A run without faults (96,188 operations) and the 37 tests of `test_checker`, `test_fencing` and
-`test_scenarios` passed. So did all of the seeds 5,000,000 to 5,099,999; docs/simulator.md has the counts.
+`test_scenarios` passed. So did all of the seeds 5,000,000 to 5,099,999; docs/internals/simulator.md has the counts.
 The Spin model has not changed and did not run again.
 
 ### The changes to existing tests
@@ -260,7 +260,7 @@ The Spin model has not changed and did not run again.
 | The repair tests, the interrupted `mkfs` and the volume fuzzer confirm a reset. | As strict. The confirmation selects the earlier behaviour, and new tests cover the refusal. |
 | `fio` names its files by absolute paths. | Stricter: before, it never touched the mounts. |
 | `EIO` from `rename` or `link` needs a possible loss on that file, and a publication confirms earlier writes. | Stricter. It closes both gaps noted above, and found seed 5046826. |
-| A write may execute after its key's removal while the abort is pending. | Looser, only on the new SCSI-like LUN, as docs/guarantees.md states. The write must still hit its window or quarantine. |
+| A write may execute after its key's removal while the abort is pending. | Looser, only on the new SCSI-like LUN, as docs/manual/guarantees.md states. The write must still hit its window or quarantine. |
 | `EAGAIN` from a lock request, `ENOLCK` and permission errors skip the namespace model. | As strict: they are new results, and the lock and permission checkers judge them. |
 | `fsck --verify-data` skips orphans. | Looser for every test that calls it: only reads now check the data of an open, unlinked file. |
 | The probe of in-kernel LIO must fail instead of warn. | Stricter. |
@@ -363,7 +363,7 @@ The only product change since 26c7d36 is a flag in the exit guard. The machines 
 
 No history had a violation, and each `fsck --verify-data` was clean, with exact inode counts and no
 quarantine. The 41 tests, the Spin model, seed 6065856 and all of the seeds 8,100,000 to 8,199,999 passed;
-docs/simulator.md has the counts.
+docs/internals/simulator.md has the counts.
 
 - **`EIO` after two lease periods does not need a silent LUN.** Of the 1,261 calls with `EIO` on the nodes
   that no fault was aimed at, 10 ended at least 8 s after the nearest outage of the disk server, most of them

@@ -46,11 +46,11 @@ One more GFS2 run failed, with ESTALE from `rename`. No 16-node run of a peer on
 so there is no comparison on that disk. There, Diskbound sent 39 SCSI commands per publish, 25 per
 create, 8.5 per read and 23 per unlink, heartbeats included, to an emulated target that executes
 one compare-and-write at a time. Those rows are from an in-kernel backstore, which Diskbound
-[refuses](../docs/scsi.md#linux-lio); `--disk lio` uses a user-space backstore and had not been measured.
+[refuses](../docs/manual/scsi.md#linux-lio); `--disk lio` uses a user-space backstore and had not been measured.
 
 ## The repeat on an idle host
 
-docs/peers.md has the figures, for commit 0c92013. 24 GiB of the host's memory was touched first,
+docs/manual/peers.md has the figures, for commit 0c92013. 24 GiB of the host's memory was touched first,
 because the first page fault on each page is slow on these virtual machines. The runs were measured in
 pairs, in this order. The last column is the time that the host's virtual CPUs waited for physical ones.
 

@@ -56,7 +56,7 @@ commit after that. The options, of which only the last was built:
 | --- | --- |
 | an intent on the parent in every change | Every create would have to win one sector per directory, which the design exists to avoid. |
 | `chmod` locks every leaf of the trie | Exact, but a transaction of unbounded size. |
-| **each permission must have held at some instant between the invocation and the commit** | Chosen, and stated in docs/guarantees.md. It still rejects any cached mode: a lookup that used the cached inode failed at seed 11. |
+| **each permission must have held at some instant between the invocation and the commit** | Chosen, and stated in docs/manual/guarantees.md. It still rejects any cached mode: a lookup that used the cached inode failed at seed 11. |
 
 Locks have no witness, since a node decides between its own processes in memory. Each grant gives two
 intervals per byte, certainly held and possibly held. The first must not overlap a conflicting one,

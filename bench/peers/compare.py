@@ -1,4 +1,4 @@
-"""Runs the same loads on Diskbound, OCFS2 and GFS2 in qemu guests. See docs/peers.md.
+"""Runs the same loads on Diskbound, OCFS2 and GFS2 in qemu guests. See docs/manual/peers.md.
 
 Prints one JSON line per measurement.
 """

@@ -1,5 +1,6 @@
-// The workloads of `diskbound bench`, described in docs/benchmarks.md. Each adds its measurements
-// to `report` and its failures to the Benchmark. An error result means invalid options.
+// The workloads of `diskbound bench`, described in docs/internals/benchmarks.md. Each adds its
+// measurements to `report` and its failures to the Benchmark. An error result means invalid
+// options.
 #pragma once
 
 #include "testing/load_generator/write_load.h"

@@ -13,7 +13,7 @@ import time
 SOURCE_DIRECTORY = pathlib.Path(__file__).resolve().parent
 BINARY = os.environ.get("DISKBOUND_BINARY", str(SOURCE_DIRECTORY.parents[1] / "build/diskbound"))
 TIMEOUT_SECONDS = 120
-# docs/format.md: the slot table, with the default of 256 slots.
+# docs/internals/format.md: the slot table, with the default of 256 slots.
 FIRST_SLOT_SECTOR = 256
 SECTORS_AFTER_SLOT_TABLE = f"{FIRST_SLOT_SECTOR + 256}-{1 << 60}"
 

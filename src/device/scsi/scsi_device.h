@@ -1,4 +1,4 @@
-// The BlockDevice for a real LUN. docs/scsi.md states what it requires of the array.
+// The BlockDevice for a real LUN. docs/manual/scsi.md states what it requires of the array.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,4 @@
-// Atomic changes to any number of records. docs/architecture.md describes the protocol.
+// Atomic changes to any number of records. docs/internals/architecture.md describes the protocol.
 #pragma once
 
 #include <functional>

@@ -123,17 +123,18 @@ std::string FormatSection(std::string_view title, const std::string& body) {
   return body.empty() ? "" : fmt::format(".SH {}\n{}", title, body);
 }
 
-std::string FormatPage(const CLI::App& command, const std::string& extra_sections) {
+// `sections` is the roff source that follows the synopsis. Its line "@OPTIONS@" is replaced by the
+// options and subcommands of `command`.
+std::string FormatPage(const CLI::App& command, const std::string& sections) {
   const std::string name = GetPageName(command);
+  const std::string options = FormatSection("OPTIONS", FormatOptionList(command)) +
+                              FormatSection("COMMANDS", FormatSubcommands(command));
   return fmt::format(".TH {} 8 \"\" \"Diskbound {}\"\n.ad l\n.nh\n", absl::AsciiStrToUpper(name),
                      DISKBOUND_VERSION) +
          FormatSection("NAME",
                        fmt::format("{} \\- {}\n", name, EscapeRoff(command.get_description()))) +
          FormatSection("SYNOPSIS", FormatSynopsis(command)) +
-         FormatSection("OPTIONS", FormatOptionList(command)) +
-         FormatSection("COMMANDS", FormatSubcommands(command)) + extra_sections +
-         FormatSection("SEE ALSO", command.get_parent() == nullptr ? ".BR mount.diskbound (8)\n"
-                                                                   : ".BR diskbound (8)\n");
+         absl::StrReplaceAll(sections, {{"@OPTIONS@\n", options}});
 }
 
 Status WriteManuals(const CLI::App& application, const std::filesystem::path& source_directory,
@@ -142,12 +143,9 @@ Status WriteManuals(const CLI::App& application, const std::filesystem::path& so
   commands.push_back(&application);
   for (const CLI::App* command : commands) {
     const std::string name = GetPageName(*command);
-    std::string extra_sections;
-    if (const auto path = source_directory / (name + ".roff"); std::filesystem::exists(path)) {
-      ASSIGN_OR_RETURN(extra_sections, ReadTextFile(path));
-    }
+    ASSIGN_OR_RETURN(const std::string sections, ReadTextFile(source_directory / (name + ".roff")));
     RETURN_IF_ERROR(
-        WriteTextFile(output_directory / (name + ".8"), FormatPage(*command, extra_sections)));
+        WriteTextFile(output_directory / (name + ".8"), FormatPage(*command, sections)));
   }
   return {};
 }
@@ -190,8 +188,7 @@ void DefineWriteManuals(CLI::App& application) {
   const auto output_directory = std::make_shared<std::string>();
   CLI::App& command = *application.add_subcommand("write-manuals", "Write the manual pages");
   command.group("");
-  command
-      .add_option("SOURCE_DIRECTORY", *source_directory, "Holds PAGE.roff with further sections")
+  command.add_option("SOURCE_DIRECTORY", *source_directory, "Holds a PAGE.roff for every command")
       ->required()
       ->check(CLI::ExistingDirectory);
   command.add_option("OUTPUT_DIRECTORY", *output_directory, "Receives PAGE.8")->required();

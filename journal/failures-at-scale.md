@@ -216,7 +216,7 @@ had served the files took 2.9 s and looked like a slow mount; it includes the te
 
 ## The release's repetition
 
-docs/manual/performance.md has the figures. Three are worse than before, and none was traced.
+results-against-goals.md has the figures. Three are worse than before, and none was traced.
 
 | scenario | before | at the release | what differed |
 | --- | --- | --- | --- |

@@ -50,7 +50,7 @@ one compare-and-write at a time. Those rows are from an in-kernel backstore, whi
 
 ## The repeat on an idle host
 
-docs/manual/peers.md has the figures, for commit 0c92013. 24 GiB of the host's memory was touched first,
+The last section has the figures, for commit 0c92013. 24 GiB of the host's memory was touched first,
 because the first page fault on each page is slow on these virtual machines. The runs were measured in
 pairs, in this order. The last column is the time that the host's virtual CPUs waited for physical ones.
 
@@ -75,3 +75,35 @@ pairs, in this order. The last column is the time that the host's virtual CPUs w
 - On `lio` Diskbound's guests are about half idle, which points to the emulated target as the limit. The
   target's CPU use was not measured. The peers' `lio` runs had the longest wait, 5% of their CPU time,
   which may favour Diskbound. OCFS2's was stopped after 107 s, when the machine's time ran out.
+
+## Each run, against the targets
+
+### `--disk memory`
+
+| filesystem | run | publish | staged | create | read | unlink | publish p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Diskbound | 1 | 616 | 509 | 1,403 | 1,555 | 1,522 | 0.21 s |
+| | 2 | 669 | 591 | 1,359 | 1,642 | 1,675 | 0.19 s |
+| | 3 | 774 | 605 | 1,297 | 1,675 | 1,704 | 0.18 s |
+| GFS2 | 1 | 48 | 27 | 100 | 660 | 52 | 12 s |
+| | 2 | 52 | 24 | 67 | 793 | 47 | 6.6 s |
+| | 3 | failed: `ESTALE` from `rename` | | | | | |
+| OCFS2 | 1 | 12 | 17 | 4.9 | 105 | 31 | 14 s |
+| | 2 | 9.8 | 15 | 4.2 | 101 | 26 | 14 s |
+| | 3 | 9.8 | 17 | 6.2 | 99 | 31 | 14 s |
+
+GFS2 is the better peer on every workload.
+
+| Diskbound's rate over GFS2's | publish | staged | create | read | unlink |
+| --- | --- | --- | --- | --- | --- |
+| medians | 13 | 23 | 16 | 2.3 | 34 |
+| Diskbound's worst run, GFS2's best | 12 | 19 | 13 | 2.0 | 30 |
+| target | 20, **missed** | | 20, **missed** | above 1, met | above 1, met |
+
+Commit c948efb ran alone on another such host, in three runs: publish 506–581, staged 471–490, create
+1,155–1,181, read 1,252–1,465 and unlink 1,074–1,423. That is about a fifth less on every workload. The peers
+did not run there, so it gives no ratio, and does not show whether the host or the code is slower.
+
+### `--disk lio`
+
+Diskbound misses the targets for publish, create and read. docs/manual/peers.md has the single run.

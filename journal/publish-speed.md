@@ -59,7 +59,7 @@ reads.
 
 ## Changes that landed
 
-Against the baseline, three alternating runs of each; docs/manual/performance.md has the candidate's figures.
+Against the baseline, three alternating runs of each; results-against-goals.md has the candidate's figures.
 
 | change | its own effect |
 | --- | --- |
@@ -166,7 +166,7 @@ ranges. The number of writes per tile by the nodes is the same. It was not bisec
 ### Against the baseline
 
 Three alternating runs of `534a59f` and of the end of this round, whose figures are in
-docs/manual/performance.md. The baseline has no `--preallocate` and a session per process, so part of the
+results-against-goals.md. The baseline has no `--preallocate` and a session per process, so part of the
 difference is the rig. It also met more contention from the host.
 
 | workload | baseline | median ratio |

@@ -14,6 +14,8 @@ class AllocationPool {
   [[nodiscard]] uint64_t GetFreeCount() const { return free_count_; }
   // The free blocks of damaged records. Take uses them only when no other block is free.
   [[nodiscard]] uint64_t GetUnusableCount() const;
+  [[nodiscard]] bool HasDamagedRecord() const { return !damaged_indexes_.empty(); }
+  [[nodiscard]] bool IsInDamagedRecord(const BlockRun& run) const;
   // The number of runs in the pool records, or `max_count` if that is smaller.
   [[nodiscard]] uint64_t CountRuns(uint64_t max_count) const;
   // Free and taken blocks.
@@ -91,7 +93,6 @@ class AllocationPool {
                                  bool uses_volume_reserve);
   [[nodiscard]] bool HasAllocationLogRoom(size_t count) const;
   void ReserveAllocationLogRuns(Transaction& transaction, size_t count);
-  [[nodiscard]] bool IsInDamagedRecord(const BlockRun& run) const;
   // Whether the record at `index` and the record of its group are both undamaged.
   [[nodiscard]] bool CanFreeBlocks(size_t index) const;
   Task<> ProbePoolRecord(size_t index);

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/concurrency.h"
 #include "base/coverage.h"
 #include "format/inode_records.h"
 
@@ -15,6 +16,29 @@ constexpr int kMaxOverdueRefillCount = 8;
 // The pools of all nodes together aim for at most a quarter of the available blocks.
 uint64_t GetShareSize(const SpaceSummary& summary, uint64_t node_count) {
   return summary.available_block_count / (4 * node_count);
+}
+
+// A quarantine ends in the slot's backup if the device refuses the write of the slot.
+// ReadSlotTable does not read the backup of a slot that it already knows as quarantined.
+Task<Status> UpdateQuarantineSizes(Volume& volume, SlotTable& table) {
+  std::vector<SlotIndex> indexes;
+  for (const SlotIndex index : table.GetIndexes()) {
+    if (const SlotEntry& slot = table[index];
+        slot.value.state == SlotState::kQuarantined && !slot.is_backup && !slot.is_damaged) {
+      indexes.push_back(index);
+    }
+  }
+  co_return co_await ForEachConcurrently(indexes, 64, [&](SlotIndex index) -> Task<Status> {
+    const Result<SlotEntry> current = co_await ReadSlot(volume, index);
+    if (IsDamage(current)) {
+      co_return Status();
+    }
+    CO_RETURN_IF_ERROR(current);
+    if (current->is_backup) {
+      table[index].value.pool_block_count = current->value.pool_block_count;
+    }
+    co_return Status();
+  });
 }
 
 }  // namespace
@@ -48,7 +72,7 @@ Allocator::Allocator(TransactionRunner& runner, Membership& membership, uint64_t
       request_commits_(std::move(request_commits)),
       missed_heartbeat_counts_(runner.GetVolume(), membership),
       pool_(runner, membership.GetSlotIndex(), damage_),
-      search_(runner, damage_),
+      search_(runner, damage_, group_count),
       group_count_(group_count),
       pool_changed_(runner.GetVolume().GetRuntime()),
       demand_size_(kIdlePoolSize) {}
@@ -60,13 +84,12 @@ SpaceSummary Allocator::Summarize(const SlotTable& table) const {
 
 Task<Result<SpaceSummary>> Allocator::ReadSummary() {
   Volume& volume = runner_.GetVolume();
-  const auto [record, table] =
-      co_await WhenBoth(volume.ReadPlainRecord<VolumeRecord>(Superblock::GetVolumeAddress()),
-                        ReadSlotTable(volume, membership_.GetTable()));
-  if (!record || !table) {
-    co_return tl::unexpected(record ? table.error() : record.error());
-  }
-  group_count_ = record->value.group_count;
+  auto [group_count, table] = co_await WhenBoth(ReadGroupCount(volume, group_count_),
+                                                ReadSlotTable(volume, membership_.GetTable()));
+  CO_RETURN_IF_ERROR(group_count);
+  CO_RETURN_IF_ERROR(table);
+  group_count_ = std::max(group_count_, *group_count);
+  CO_RETURN_IF_ERROR(co_await UpdateQuarantineSizes(volume, *table));
   co_return Summarize(*table);
 }
 
@@ -195,9 +218,11 @@ Task<Result<Reservation>> Allocator::Reserve(uint64_t block_count, ReserveAccess
         co_await WaitForRefill(block_count, reserve_access, may_wait && !may_use_reserve);
     const bool is_undecided = HasErrorKind(status, ErrorKind::kUnavailable) &&
                               missed_heartbeat_counts_.HasUnresponsivePeer();
-    if (may_use_reserve && (is_undecided || HasErrorCode(status, ENOSPC))) {
-      status = co_await TakeFromVolumeReserve(block_count);
-      if (is_undecided && HasErrorCode(status, ENOSPC)) {
+    if (may_use_reserve && (is_undecided || IsOutOfBlocks(status))) {
+      Status reserve_status = co_await TakeFromVolumeReserve(block_count);
+      if (!HasErrorCode(reserve_status, ENOSPC)) {
+        status = std::move(reserve_status);
+      } else if (is_undecided) {
         status = co_await WaitForRefill(block_count, reserve_access, may_wait);
       }
     }

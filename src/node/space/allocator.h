@@ -86,6 +86,8 @@ class Allocator {
   // Call after a transaction has failed with damage. Returns whether the cause may have been a
   // pool record, which another attempt avoids.
   Task<bool> ExcludeDamagedRecords() { return pool_.ExcludeDamagedRecords(); }
+  // Whether the taken `run` can be consumed only while the allocation log has room for it.
+  [[nodiscard]] bool IsInDamagedRecord(BlockRun run) const { return pool_.IsInDamagedRecord(run); }
 
   void PutBack(BlockRun run);
   // For taken blocks whose write the device has refused.
@@ -144,6 +146,10 @@ class Allocator {
   Task<> Refill();
   // Returns false if no group has a free block that the pool can hold, now or after its commits.
   Task<Result<bool>> GrowPool(bool trusts_hints);
+  // Repeats GrowPool while it finds more damaged groups and a shortfall remains.
+  Task<Result<bool>> GrowPastDamagedGroups(bool trusts_hints);
+  // Whether `summary` shows enough free blocks, and the last search met a damaged record.
+  [[nodiscard]] bool IsShortfallDueToDamage(const SpaceSummary& summary) const;
   Task<Result<bool>> GrowWithoutUnusedRecord(bool trusts_hints);
   SpaceWait StartSpaceWait();
   // Like SpaceWait::Poll, and also accounts for the blocks that this node can free.

@@ -153,6 +153,16 @@ Task<Result<uint64_t>> ReleaseOrQuarantinePool(TransactionRunner& runner, SlotIn
   co_return block_count;
 }
 
+Task<Result<uint64_t>> ReadGroupCount(Volume& volume, uint64_t known_count) {
+  const Result<StoredRecord<VolumeRecord>> record =
+      co_await volume.ReadPlainRecord<VolumeRecord>(Superblock::GetVolumeAddress());
+  if (IsDamage(record)) {
+    co_return known_count;
+  }
+  CO_RETURN_IF_ERROR(record);
+  co_return record->value.group_count;
+}
+
 Task<Result<bool>> IsGroupInitialized(TransactionRunner& runner, uint64_t group) {
   const Superblock& superblock = runner.GetVolume().GetSuperblock();
   const Result<Region> region = co_await runner.GetReader().ReadValue<Region>(

@@ -35,6 +35,10 @@ Task<Result<uint64_t>> ReleaseOrQuarantinePool(TransactionRunner& runner, SlotIn
                                                Incarnation owner, const Journal& journal,
                                                bool releases);
 
+// Returns VolumeRecord::group_count, or `known_count` if that record is damaged. A volume only
+// grows, so an old count is safe.
+Task<Result<uint64_t>> ReadGroupCount(Volume& volume, uint64_t known_count);
+
 // Whether the region of `group` is readable and counts it as initialized. A valid record does not
 // prove that, because an aborted initialization leaves one too.
 Task<Result<bool>> IsGroupInitialized(TransactionRunner& runner, uint64_t group);

@@ -18,13 +18,29 @@ class DamageMap {
   }
   void ClearBlocks() { blocks_ = BoundedCache<uint64_t, BlockMask>(kDamagedGroupCacheSize); }
 
-  void AddGroup(uint64_t group) { groups_.Insert(group, true); }
+  void AddGroup(uint64_t group) {
+    if (!HasGroup(group)) {
+      groups_.Insert(group, true);
+      ++group_count_;
+    }
+  }
+  // For a region record or a group record that a search has skipped.
+  void AddSkippedRecord() { has_skipped_record_ = true; }
   [[nodiscard]] bool HasGroup(uint64_t group) { return groups_.Find(group) != nullptr; }
-  void ClearGroups() { groups_ = BoundedCache<uint64_t, bool>(kDamagedGroupCacheSize); }
+  // Both count what has been added since ClearGroups.
+  [[nodiscard]] size_t GetGroupCount() const { return group_count_; }
+  [[nodiscard]] bool HasDamagedRecord() const { return group_count_ > 0 || has_skipped_record_; }
+  void ClearGroups() {
+    groups_ = BoundedCache<uint64_t, bool>(kDamagedGroupCacheSize);
+    group_count_ = 0;
+    has_skipped_record_ = false;
+  }
 
  private:
   BoundedCache<uint64_t, BlockMask> blocks_{kDamagedGroupCacheSize};
   BoundedCache<uint64_t, bool> groups_{kDamagedGroupCacheSize};
+  size_t group_count_ = 0;
+  bool has_skipped_record_ = false;
 };
 
 }  // namespace diskbound

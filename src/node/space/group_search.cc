@@ -41,10 +41,7 @@ Task<Status> GroupSearch::FindCandidates(bool trusts_hints) {
     co_return Status();
   }
   Volume& volume = runner_.GetVolume();
-  CO_ASSIGN_OR_RETURN(
-      const StoredRecord<VolumeRecord> record,
-      co_await volume.ReadPlainRecord<VolumeRecord>(Superblock::GetVolumeAddress()));
-  group_count_ = record.value.group_count;
+  CO_ASSIGN_OR_RETURN(group_count_, co_await ReadGroupCount(volume, group_count_));
   const uint64_t slice_count =
       (volume.GetSuperblock().GetRegionCount(group_count_) + kRegionsPerSlice - 1) /
       kRegionsPerSlice;
@@ -65,9 +62,9 @@ Task<Status> GroupSearch::ReadRegionSlice(uint64_t slice, bool trusts_hints) {
       const std::vector<RecordVersionPointer> versions,
       co_await runner_.GetReader().ReadRange(superblock.GetRegionAddress(first), count));
   for (uint64_t index = 0; index < count; ++index) {
-    // A damaged region has been logged, and is left alone.
-    if (const Result<Region> region = versions[index]->Decode<Region>();
-        region && !(region->is_full && trusts_hints)) {
+    if (const Result<Region> region = versions[index]->Decode<Region>(); !region) {
+      damage_.AddSkippedRecord();
+    } else if (!region->is_full || !trusts_hints) {
       regions_.push_back({first + index, *region});
     }
   }
@@ -121,6 +118,9 @@ Task<Status> GroupSearch::ExtendFirstRegion(bool may_skip_group) {
   Status status = co_await InitializeGroups(region, kGroupsPerInitialization);
   if (IsDamage(status)) {
     status = co_await InitializeGroups(region, 1);
+  }
+  if (IsDamage(status)) {
+    damage_.AddSkippedRecord();
   }
   // Only in place of ENOSPC: the group stays without a record until a repair, even if the error
   // was transient.
@@ -208,6 +208,9 @@ Task<Result<size_t>> GroupSearch::AddCandidates(const RegionEntry& region) {
   size_t count = 0;
   for (uint64_t index = 0; index < versions.size(); ++index) {
     const Result<Group> group = versions[index]->Decode<Group>();
+    if (!group) {
+      damage_.AddSkippedRecord();
+    }
     if (const uint64_t available_count =
             group && !damage_.HasGroup(first + index)
                 ? GetAvailableCount(first + index, *group, damage_.GetBlocks(first + index))

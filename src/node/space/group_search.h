@@ -18,7 +18,8 @@ class GroupSearch {
     size_t free_block_count = 0;
   };
 
-  GroupSearch(TransactionRunner& runner, DamageMap& damage) : runner_(runner), damage_(damage) {}
+  GroupSearch(TransactionRunner& runner, DamageMap& damage, uint64_t group_count)
+      : runner_(runner), damage_(damage), group_count_(group_count) {}
 
   // Returns at most `max_group_count` distinct groups that recently had free blocks, and no more
   // than it takes to reach `block_count`. Returns none only after a pass over all regions; without
@@ -53,7 +54,7 @@ class GroupSearch {
 
   TransactionRunner& runner_;
   DamageMap& damage_;
-  uint64_t group_count_ = 0;
+  uint64_t group_count_;
   // At most one slice.
   std::deque<RegionEntry> regions_;
   // The result of at most one scan. Taken from the back.

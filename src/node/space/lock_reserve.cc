@@ -52,11 +52,13 @@ Task<Result<BlockNumber>> Allocator::AllocateLockBlock(Transaction& transaction,
     return summary.available_block_count > summary.pool_block_count;
   };
   const bool expects_space = CanReserve(1, ReserveAccess::kNone) || has_free_space();
+  std::optional<Error> first_error;
   if (expects_space) {
-    if (Result<BlockNumber> block = co_await AllocateBlock(transaction, ReserveAccess::kNone);
-        !HasErrorCode(block, ENOSPC)) {
+    Result<BlockNumber> block = co_await AllocateBlock(transaction, ReserveAccess::kNone);
+    if (!IsOutOfBlocks(block)) {
       co_return block;
     }
+    first_error = std::move(block.error());
   }
   Volume& volume = runner_.GetVolume();
   const uint64_t group_count = std::min(group_count_, kReserveGroupCount);
@@ -84,8 +86,8 @@ Task<Result<BlockNumber>> Allocator::AllocateLockBlock(Transaction& transaction,
       co_return *block;
     }
   }
-  if (expects_space && reserve_access == ReserveAccess::kNone) {
-    co_return MakeError(ENOSPC);
+  if (first_error && reserve_access == ReserveAccess::kNone) {
+    co_return tl::unexpected(*first_error);
   }
   co_return co_await AllocateBlock(transaction, reserve_access);
 }

@@ -48,6 +48,23 @@ Task<Result<bool>> Allocator::GrowPool(bool trusts_hints) {
   co_return true;
 }
 
+Task<Result<bool>> Allocator::GrowPastDamagedGroups(bool trusts_hints) {
+  for (;;) {
+    const size_t damaged_count = damage_.GetGroupCount();
+    CO_ASSIGN_OR_RETURN(const bool has_grown, co_await GrowPool(trusts_hints));
+    if (!has_grown || GetShortfall() == 0 || damage_.GetGroupCount() == damaged_count ||
+        damaged_count >= kDamagedGroupCacheSize) {
+      co_return has_grown;
+    }
+  }
+}
+
+bool Allocator::IsShortfallDueToDamage(const SpaceSummary& summary) const {
+  return (damage_.HasDamagedRecord() || pool_.HasDamagedRecord()) &&
+         summary.available_block_count + pool_.GetUnusableCount() >=
+             summary.pool_block_count + GetShortfall();
+}
+
 // Every step adds more blocks than it gives up, so the steps cannot cycle.
 Task<Result<bool>> Allocator::GrowWithoutUnusedRecord(bool trusts_hints) {
   CountBranch("allocator.window_records_exhausted");
@@ -132,14 +149,19 @@ Task<Status> Allocator::WaitForReclaimedBlocks() {
     // Free blocks that no search has found can be in a region that is wrongly marked as full.
     const bool has_hidden_space = summary.available_block_count > summary.pool_block_count;
     CO_ASSIGN_OR_RETURN(const bool has_grown,
-                        co_await GrowPool(!(wait.IsFinal() && has_hidden_space)));
+                        co_await GrowPastDamagedGroups(!(wait.IsFinal() && has_hidden_space)));
     if (has_grown) {
       break;
     }
     if (AwaitsCommits(summary)) {
       wait.ReportPendingBlocks();
     }
-    CO_RETURN_IF_ERROR(co_await wait.CheckCanContinue());
+    const Status status = co_await wait.CheckCanContinue();
+    if (HasErrorCode(status, ENOSPC) && IsShortfallDueToDamage(summary)) {
+      CountBranch("allocator.free_blocks_damaged");
+      co_return MakeError(ErrorKind::kMediumError, "the records of the free blocks are damaged");
+    }
+    CO_RETURN_IF_ERROR(status);
   }
   co_return Status();
 }

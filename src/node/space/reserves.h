@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/result.h"
 #include "format/space_records.h"
 
 namespace diskbound {
@@ -15,6 +16,13 @@ inline constexpr uint64_t kNodeReserveSize = 16;
 // free in the bitmap, for nodes that have used their node reserve or joined too late to get one.
 inline constexpr uint64_t kReserveGroupCount = 64;
 inline constexpr uint64_t kGroupReserveSize = 16;
+
+// Whether `result` says that ordinary allocation has found no block, because the volume is full or
+// because the free blocks have damaged records. The reserves may still have one.
+template <typename T>
+bool IsOutOfBlocks(const Result<T>& result) {
+  return HasErrorCode(result, ENOSPC) || IsDamage(result);
+}
 
 inline uint64_t GetVolumeReserveSize(uint64_t group_count) {
   return std::min(group_count, kReserveGroupCount) * kGroupReserveSize;

@@ -11,7 +11,7 @@ class GroupSearchTest : public SimulatedVolumeTest {
   void SetUp() override {
     Format({.pool_record_count = 2, .groups_per_region = 2, .group_count = kGroupCount});
     session = &StartSession();
-    search.emplace(session->GetRunner(), damage);
+    search.emplace(session->GetRunner(), damage, kGroupCount);
   }
 
   std::set<uint64_t> FindGroups(bool trusts_hints) {

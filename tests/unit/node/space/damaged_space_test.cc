@@ -1,6 +1,7 @@
 // A sector that the device refuses costs no unrelated data and does not stop allocation.
 #include <spdlog/sinks/ostream_sink.h>
 
+#include "format/slot_area.h"
 #include "support/simulated_volume.h"
 
 namespace diskbound {
@@ -20,6 +21,17 @@ class DamagedSpaceTest : public SimulatedVolumeTest {
       ASSERT_OK(WriteFile(name, data)) << "file " << name;
       ASSERT_TRUE(ReadFile(name) == data);
     }
+  }
+
+  // Writes files until no block can be allocated, and returns the last error.
+  Error FillVolume() {
+    Status status;
+    for (const size_t size : {kMaxTransferSize, size_t{0}}) {
+      do {
+        status = WriteFile(std::to_string(file_count_++), Bytes(size));
+      } while (status);
+    }
+    return status.error();
   }
 
   // Returns the index and the incarnation of the live slot.
@@ -111,6 +123,39 @@ TEST_F(DamagedSpaceTest, FullThinPoolIsNoDamage) {
   ExpectCleanVolume();
 }
 
+TEST_F(DamagedSpaceTest, StatisticsDoNotNeedTheVolumeRecord) {
+  Mount();
+  const uint64_t capacity = Run(filesystem.GetSpaceStatistics()).value().capacity;
+  DamageSectors(Superblock::GetVolumeAddress().sector, 1, /*is_readable=*/false);
+  const Result<SpaceStatistics> statistics = Run(filesystem.GetSpaceStatistics());
+  ASSERT_TRUE(statistics.has_value());
+  EXPECT_EQ(statistics->capacity, capacity);
+  EXPECT_GT(refusal_count, 0);
+}
+
+TEST_F(DamagedSpaceTest, AllocationDoesNotNeedTheVolumeRecord) {
+  Mount();
+  DamageSectors(Superblock::GetVolumeAddress().sector, 1, /*is_readable=*/false);
+  EXPECT_EQ(FillVolume().code, ENOSPC);
+  EXPECT_GT(refusal_count, 0);
+}
+
+TEST_F(DamagedSpaceTest, StatisticsIncludeAQuarantineThatEndedInTheSlotBackup) {
+  Format({.group_count = 2});
+  const SlotIndex index(3);
+  Slot slot = {.state = SlotState::kQuarantined};
+  slot.incarnation = Incarnation(60);
+  slot.pool_block_count = 274;
+  WriteRecord(Superblock::GetSlotAddress(index), slot);
+  Allocator& allocator = StartSession().GetAllocator();
+  const uint64_t free_count = Run(allocator.ReadSummary()).value().free_block_count;
+  // A peer writes the backup if the device refuses its write of the slot.
+  slot.state = SlotState::kFree;
+  const uint64_t released_count = std::exchange(slot.pool_block_count, 0);
+  WriteRecord(GetSlotBackupAddress(superblock, index), SlotBackup{slot});
+  EXPECT_EQ(Run(allocator.ReadSummary()).value().free_block_count, free_count + released_count);
+}
+
 // The parameter says whether the damaged sector can be read.
 class DamagedSpaceRecordTest : public DamagedSpaceTest, public testing::WithParamInterface<bool> {
  protected:
@@ -185,6 +230,40 @@ TEST_P(DamagedSpaceRecordTest, PoolRecordInUseLosesNoWrites) {
   EXPECT_TRUE(ReadFile("dirty") == data);
   EXPECT_EQ(FindLiveSlot(), slot);
   ExpectCleanVolume();
+}
+
+TEST_P(DamagedSpaceRecordTest, FreeBlocksOfDamagedGroupsGiveEio) {
+  Mount();
+  ExpectWritableFiles(1, kBlockSize);
+  DamageSectors(superblock.GetGroupAddress(0).sector, 4, GetParam());
+  EXPECT_EQ(FillVolume().code, EIO);
+}
+
+TEST_P(DamagedSpaceRecordTest, FreeBlocksOfDamagedRegionsGiveEioAndAllowTruncation) {
+  Format({.groups_per_region = 1, .group_count = 3});
+  DamageRecord(superblock.GetRegionAddress(1));
+  ASSERT_OK(Run(filesystem.Mount()));
+  const FileHandle handle = OpenFile("locked").handle;
+  EXPECT_EQ(FillVolume().code, EIO);
+  EXPECT_THAT(Run(filesystem.SetLock(
+                  {.range = {.mode = LockMode::kExclusive}, .owner = 1, .handle = handle})),
+              Succeeds());
+  ASSERT_OK(Run(filesystem.Unmount()));
+  // Holds every block outside the volume reserve.
+  Allocator& allocator = StartSession().GetAllocator();
+  std::vector<Reservation> reservations;
+  while (Result<Reservation> reservation = Run(allocator.Reserve(1, ReserveAccess::kNodeReserve))) {
+    reservations.push_back(std::move(*reservation));
+  }
+  EXPECT_TRUE(Run(allocator.Reserve(1, ReserveAccess::kVolumeReserve)).has_value());
+}
+
+TEST_P(DamagedSpaceRecordTest, PoolWithoutAnUndamagedRecordGivesEio) {
+  Format({.group_count = 8});
+  Allocator& allocator = StartSession().GetAllocator();
+  DamageSectors(superblock.GetPoolAddress(FindLiveSlot().first, 0).sector,
+                superblock.pool_record_count, GetParam());
+  EXPECT_TRUE(HasErrorCode(Run(allocator.Reserve(kBlocksPerGroup, ReserveAccess::kNone)), EIO));
 }
 
 INSTANTIATE_TEST_SUITE_P(Readable, DamagedSpaceRecordTest, testing::Bool());

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "format/attachments.h"
-#include "node/file/write_buffer.h"
 #include "node/inode/inode_state.h"
 #include "node/session/session.h"
 #include "node/space/bitmap.h"

@@ -14,6 +14,7 @@ constexpr size_t kMaxRefusedBlockCount = 512;
 }  // namespace
 
 void BlockWriter::Add(uint64_t file_block, std::span<const uint8_t> data) {
+  CHECK(data.size() % kBlockSize == 0 && data.size() <= kMaxExtentSize);
   unassigned_.push_back({{.file_block = file_block}, data});
 }
 
@@ -70,8 +71,10 @@ Task<Status> BlockWriter::WriteAssigned() {
   const std::vector<Piece> pieces = std::exchange(assigned_, {});
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
       pieces, pieces.size(), [&](const Piece& piece) { return WritePiece(piece); }));
-  const bool must_move = !unanswered_.empty() || !refused_.empty();
-  co_return status_&& must_move ? MakeError(ErrorKind::kUnknownOutcome) : status_;
+  if (status_ && HasFailedPieces()) {
+    co_return MakeError(ErrorKind::kUnknownOutcome);
+  }
+  co_return status_;
 }
 
 void BlockWriter::UnassignFailedPieces() {
@@ -140,7 +143,7 @@ Task<Status> BlockWriter::WriteAll() {
   };
   const absl::Cleanup cleanup = end_replacement;
   while (true) {
-    if (!unanswered_.empty() || !refused_.empty()) {
+    if (HasFailedPieces()) {
       UnassignFailedPieces();
       replacement_count = static_cast<int64_t>(GetUnassignedCount());
       allocator.AdjustReplacementCount(replacement_count);

@@ -1,4 +1,4 @@
-// Writes data into unpublished blocks of the pool.
+// Writes data into blocks of the pool that no committed record points to.
 #pragma once
 
 #include "node/file/staging_inode.h"
@@ -43,6 +43,7 @@ class BlockWriter {
   // Assigns as many blocks as `blocks` has.
   ExtentList AssignBlocks(Reservation& blocks);
   Task<Status> WritePiece(Piece piece);
+  [[nodiscard]] bool HasFailedPieces() const { return !unanswered_.empty() || !refused_.empty(); }
   // Disposes of the blocks of the unanswered and the refused pieces, which then need others.
   void UnassignFailedPieces();
   Task<Status> WriteThroughStaging();

@@ -6,6 +6,7 @@ namespace diskbound {
 
 size_t Chunk::Store(size_t offset, std::span<const uint8_t> data,
                     const std::shared_ptr<const void>& owner, Reservation& reservation) {
+  CHECK(!owner_ && offset + data.size() <= kChunkSize);
   if (owner && data.size() == kChunkSize) {
     owner_ = owner;
     data_ = data.data();

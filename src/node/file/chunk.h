@@ -1,4 +1,4 @@
-// The unpublished blocks in one aligned range of a file, in memory.
+// The uncommitted blocks in one aligned range of a file, in memory.
 #pragma once
 
 #include <bitset>

@@ -38,6 +38,8 @@ uint64_t OpenFiles::AddHandle(InodeId id, int flags) {
 void OpenFiles::RemoveHandle(uint64_t number) {
   if (const auto node = handles_.extract(number)) {
     const Handle& handle = *node.mapped();
+    CHECK(handle.file->handle_count > 0);
+    CHECK(!handle.HasFailed() || handle.file->failed_handle_count > 0);
     --handle.file->handle_count;
     if (--handle_counts_[handle.file->id.block] == 0) {
       handle_counts_.erase(handle.file->id.block);
@@ -46,48 +48,20 @@ void OpenFiles::RemoveHandle(uint64_t number) {
   }
 }
 
-Result<HandlePointer> OpenFiles::GetHandle(uint64_t number) {
+HandlePointer OpenFiles::FindHandle(uint64_t number) const {
   const auto found = handles_.find(number);
-  if (found == handles_.end()) {
+  return found == handles_.end() ? nullptr : found->second;
+}
+
+Result<HandlePointer> OpenFiles::GetHandle(uint64_t number) const {
+  HandlePointer handle = FindHandle(number);
+  if (!handle) {
     return MakeError(EBADF);
   }
-  if (found->second->HasFailed()) {
+  if (handle->HasFailed()) {
     return MakeError(ErrorKind::kDataLoss, "writes to the file or locks on it were lost");
   }
-  return found->second;
-}
-
-void OpenFiles::RecordLoss(File& file, Incarnation writer) {
-  file.FailHandles();
-  incomplete_files_.Insert(file.id, writer);
-  clean_locks_.Erase(file.id);
-}
-
-void OpenFiles::RecordLossReport(uint64_t number) {
-  const auto found = handles_.find(number);
-  if (found == handles_.end() || !found->second->HasFailed()) {
-    return;
-  }
-  const File& file = *found->second->file;
-  if (const Incarnation* const writer = incomplete_files_.Find(file.id)) {
-    RecordCleanLock(file.id, *writer);
-  }
-  if (file.buffer) {
-    file.buffer->SetUnreportedLoss(false);
-  }
-}
-
-bool OpenFiles::IsCleanLock(InodeId id, Incarnation writer) {
-  const Incarnation* const clean_writer = clean_locks_.Find(id);
-  return clean_writer != nullptr && *clean_writer == writer;
-}
-
-Status OpenFiles::CheckPublishable(InodeId id) {
-  const std::shared_ptr<File> file = FindFile(id);
-  if (incomplete_files_.Find(id) != nullptr || (file && file->failed_handle_count > 0)) {
-    return MakeError(ErrorKind::kDataLoss, "writes to inode {} were lost", id.block);
-  }
-  return {};
+  return handle;
 }
 
 bool OpenFiles::IsProtected(InodeId id) const {

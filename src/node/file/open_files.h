@@ -3,7 +3,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/bounded_cache.h"
 #include "base/limits.h"
 #include "node/file/readahead.h"
 #include "node/file/write_buffer.h"
@@ -61,7 +60,7 @@ class OpenFiles {
  public:
   explicit OpenFiles(Runtime& runtime) : runtime_(runtime) {}
 
-  // A File exists for as long as somebody refers to it.
+  // A File exists for as long as it is referenced.
   std::shared_ptr<File> GetFile(InodeId id);
   [[nodiscard]] std::shared_ptr<File> FindFile(InodeId id) const;
 
@@ -70,20 +69,9 @@ class OpenFiles {
   uint64_t AddHandle(InodeId id, int flags);
   void RemoveHandle(uint64_t number);
   // Fails with EBADF for an unknown number, and with EIO if the handle's writes have been lost.
-  Result<HandlePointer> GetHandle(uint64_t number);
-
-  // Fails the file's handles, after writes that `writer` accepted have been lost.
-  void RecordLoss(File& file, Incarnation writer);
-  // Fails with EIO for a file that has lost writes or has a failed handle: programs ignore errors
-  // from close(), and must not publish what is left of it.
-  [[nodiscard]] Status CheckPublishable(InodeId id);
-  // The file has been emptied, so an earlier loss no longer shows.
-  void ClearLoss(InodeId id) { incomplete_files_.Erase(id); }
-  // Records that fsync has reported the loss that failed the handle `number`, if any.
-  void RecordLossReport(uint64_t number);
-  // Records that the lock of `writer`, an ended incarnation of this process, hides no loss.
-  void RecordCleanLock(InodeId id, Incarnation writer) { clean_locks_.Insert(id, writer); }
-  [[nodiscard]] bool IsCleanLock(InodeId id, Incarnation writer);
+  [[nodiscard]] Result<HandlePointer> GetHandle(uint64_t number) const;
+  // Returns the handle even if it has failed, or null for an unknown `number`.
+  [[nodiscard]] HandlePointer FindHandle(uint64_t number) const;
 
   // A lookup is the start of an open: the file may be opened until the second heartbeat after the
   // lookup began, even if it has lost its last link.
@@ -106,10 +94,6 @@ class OpenFiles {
   // By inode block, for the blocks that have a handle.
   absl::flat_hash_map<BlockNumber, size_t> handle_counts_;
   uint64_t last_handle_ = 0;
-  // Both hold the writer's incarnation. Without an entry, the inode decides, and it errs towards
-  // reporting a loss.
-  BoundedCache<InodeId, Incarnation> incomplete_files_{kLossHistorySize};
-  BoundedCache<InodeId, Incarnation> clean_locks_{kLossHistorySize};
   uint64_t epoch_ = 0;
   // The epoch of each recent lookup. Without an entry, opening an unlinked file fails with ESTALE.
   absl::flat_hash_map<InodeId, uint64_t> lookups_;

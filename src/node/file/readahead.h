@@ -9,7 +9,7 @@
 
 namespace diskbound {
 
-// The window is four times the length of the sequential run, up to one maximal request. Every
+// The distance is four times the length of the sequential run, up to one maximal request. Every
 // request takes a round trip, so one request ahead is enough, and data that arrived earlier would
 // leave the CPU cache before its reply.
 class Readahead {
@@ -28,11 +28,11 @@ class Readahead {
     run_size_ = (is_sequential ? run_size_ : 0) + size;
     read_end_ = offset + size;
     prefetch_end_ = std::max(is_sequential ? prefetch_end_ : 0, read_end_);
-    const uint64_t window_size = std::min<uint64_t>(kMaxTransferSize, run_size_ * 4);
-    const uint64_t end = std::min(file_size, read_end_ + window_size);
-    // Small reads extend the window in steps of a quarter.
+    const uint64_t distance = std::min<uint64_t>(kMaxTransferSize, run_size_ * 4);
+    const uint64_t end = std::min(file_size, read_end_ + distance);
+    // Small reads extend the prefetched range in steps of a quarter.
     if (!is_sequential || end <= prefetch_end_ ||
-        (end < file_size && end - prefetch_end_ < window_size / 4)) {
+        (end < file_size && end - prefetch_end_ < distance / 4)) {
       return std::nullopt;
     }
     return Range{std::exchange(prefetch_end_, end), end};

@@ -11,7 +11,7 @@ struct BlockRange {
   uint64_t end = 0;
 };
 
-// Writes the new tree nodes at once; the transaction that AddTo is given publishes them.
+// Writes the new tree nodes at once; the transaction that AddTo is given commits them.
 class TreeUpdate {
  public:
   // Nodes are taken from `reservation` first. If `staging` is set, it owns the added extents and
@@ -60,7 +60,7 @@ class TreeUpdate {
   Reservation& reservation_;
   StagingInode* const staging_;
   ExtentList added_;
-  // Sorted and disjoint: everything whose old contents go.
+  // Sorted and disjoint: the blocks that are removed or that `added_` replaces.
   std::vector<BlockRange> ranges_;
   ExtentList root_;
   uint64_t block_count_ = 0;

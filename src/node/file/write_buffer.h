@@ -1,28 +1,16 @@
-// The unpublished writes to a file whose write lock this node holds.
+// The uncommitted writes to a file whose write lock this node holds.
 #pragma once
 
 #include <memory>
 
-#include "node/file/chunk.h"
-#include "node/file/tree_update.h"
+#include "node/file/locked_inode.h"
+#include "node/file/sealed_chunks.h"
 
 namespace diskbound {
 
-// Runs inside the commit, on the inode as it will be written.
-using InodeEdit = absl::FunctionRef<Status(Inode&)>;
-
-inline Status KeepInode(Inode& /*inode*/) { return {}; }
-
-struct CommitOptions {
-  // The commit also releases the write lock, after which the buffer must not be used.
-  bool releases_lock = false;
-  Visibility visibility = Visibility::kVisible;
-  InodeEdit edit = KeepInode;
-};
-
 // Writes collect in aligned chunks of one maximal extent. A full chunk is sealed and written to the
-// pool in the background, and Publish makes everything part of the file in one transaction. A
-// small buffer seals nothing: Publish sends its data beside the inode's intent, ahead of this
+// pool in the background, and Commit makes everything part of the file in one transaction. A small
+// buffer seals nothing: Commit sends its data concurrently with the inode's intent, ahead of this
 // node's bulk data. The caller holds the file's mutex around every call that is not const.
 class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
  public:
@@ -36,20 +24,18 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
 
   [[nodiscard]] Session& GetSession() const { return session_; }
   [[nodiscard]] uint64_t GetSize() const { return size_; }
-  // The inode as this buffer last read or committed it.
-  [[nodiscard]] const Inode& GetCommittedInode() const { return base_; }
-  // Whether the next commit sets Inode::has_lost_writes.
-  [[nodiscard]] bool HasUnreportedLoss() const { return has_unreported_loss_; }
-  void SetUnreportedLoss(bool has_loss) { has_unreported_loss_ = has_loss; }
-  // Whether writes have been accepted that Publish has not committed.
+  [[nodiscard]] LockedInode& GetLockedInode() { return inode_; }
+  // Whether writes have been accepted that Commit has not committed.
   [[nodiscard]] bool HasWrites() const { return has_writes_; }
-  // When the lock was taken or the buffer last published.
+  // When the lock was taken or the buffer last became empty.
   [[nodiscard]] Instant GetCleanTime() const { return clean_time_; }
-  // Whether so much is unpublished that the next write should wait for a commit.
+  // Whether so much is uncommitted that the next write should wait for a commit.
   [[nodiscard]] bool IsFull() const;
-  // Whether Publish must come before a read or write of these bytes.
-  [[nodiscard]] bool OverlapsSealedChunk(uint64_t offset, uint64_t size) const;
-  // Makes `inode` show the unpublished writes.
+  // Whether Commit must come before a read or write of these bytes.
+  [[nodiscard]] bool OverlapsSealedChunk(uint64_t offset, uint64_t size) const {
+    return sealed_chunks_->Overlaps(offset, size);
+  }
+  // Makes `inode` show the uncommitted writes.
   void ApplyTo(Inode& inode) const;
 
   // Sets aside the tree nodes that the commit may need after a write of `size` bytes, from
@@ -61,78 +47,62 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   Task<Status> Write(uint64_t offset, std::span<const uint8_t> data,
                      std::shared_ptr<const void> owner, Reservation& reservation,
                      bool clears_privileges);
+  // Stores `data` for CommitWithHole, without changing the size, the times or HasWrites(). The
+  // commit
+  // takes the blocks from the volume's reserve, so that a full volume allows truncation.
+  Task<Status> StoreUnreserved(uint64_t offset, std::span<const uint8_t> data);
   // `destination` must end within the file.
   Task<Status> Read(uint64_t offset, std::span<uint8_t> destination);
 
-  // Commits the writes. After an error the writes are still there.
-  Task<Status> Publish(const CommitOptions& options);
-  // Like Write and Publish in one step, for a buffer without writes and for data whose blocks do
+  // Commits the writes. After an error the buffer still holds them. After a success with
+  // LockAction::kRelease, it must not be changed again.
+  Task<Status> Commit(const CommitOptions& options);
+  // Like Write and Commit in one step, for a buffer without writes and for data whose blocks do
   // not fit in the pool. After an error nothing has been written.
   Task<Status> WriteStaged(uint64_t offset, std::span<const uint8_t> data, StagingInode& staging,
                            bool clears_privileges);
-  // Like Publish, for a buffer without writes: turns the bytes [begin, end) into zeros, freeing
-  // their whole blocks, and sets the size. After an error nothing has changed.
-  Task<Status> PublishHole(uint64_t begin, uint64_t end, uint64_t size,
-                           const CommitOptions& options);
-  // Forgets the unpublished writes. Only after Publish has failed.
+  // Like Commit, but also frees the blocks in `removed` and sets the size to `file_size`.
+  Task<Status> CommitWithHole(BlockRange removed, uint64_t file_size, const CommitOptions& options);
+  // Drops the uncommitted changes after a failure, and returns their blocks to the pool.
   void Discard();
-
-  // Fails with kRevoked unless the lock was still this node's at some instant during the call.
-  Task<Status> ConfirmLock() { return session_.ConfirmJournal(); }
 
  private:
   [[nodiscard]] bool HasBlockAt(uint64_t offset) const;
   [[nodiscard]] bool IsSmall() const;
-  // Reads the committed contents.
-  Task<Status> ReadBase(uint64_t offset, std::span<uint8_t> destination);
   // Like StoreInChunks, but the rest of a block that is written in part keeps its contents.
   Task<Status> Store(uint64_t offset, std::span<const uint8_t> data,
                      const std::shared_ptr<const void>& owner, Reservation& reservation);
   void StoreInChunks(uint64_t offset, std::span<const uint8_t> data,
                      const std::shared_ptr<const void>& owner, Reservation& reservation);
-  // Stores zeros in the bytes [begin, end) of one block, unless that block is a hole.
-  Task<Status> ZeroPartOfBlock(uint64_t begin, uint64_t end);
   // Moves blocks from `reservation` until the next commit has enough for its tree nodes.
   void ReserveTreeNodes(Reservation& reservation);
   // Moves the chunk out of `chunks_` and starts to write it.
-  void Seal(uint64_t index);
+  void SealChunk(uint64_t index);
   // Seals the full chunks with indexes in [begin, end).
   void SealFullChunks(uint64_t begin, uint64_t end);
-  static Task<> WriteChunk(std::shared_ptr<WriteBuffer> self, uint64_t index,
-                           std::unique_ptr<Chunk> chunk);
-  Task<Status> Commit(BlockRange removed, const CommitOptions& options);
+  // Empties the buffer, whose blocks have another owner by now.
+  void Reset();
+
+  Task<Status> CommitAfterWrites(BlockRange removed, const CommitOptions& options);
   Task<Status> CommitWithPipelinedWrite(BlockRange removed, const CommitOptions& options);
-  // Makes `extents` part of the file, if the result of `await_data` is a success.
-  Task<Status> CommitExtents(ExtentList extents, BlockRange removed, const CommitOptions& options,
-                             absl::FunctionRef<Task<Status>()> await_data);
-  // Turns a checksum mismatch or a missing lock into kRevoked, ESTALE or, for damage, EIO. While
-  // the lock holds and the inode is not reclaimed, nobody else frees the file's blocks.
-  Task<Status> ClassifyError(Status status);
+  // Makes `added` part of the file, if the result of `wait_for_data` is a success.
+  Task<Status> CommitExtents(ExtentList added, BlockRange removed, const CommitOptions& options,
+                             absl::FunctionRef<Task<Status>()> wait_for_data);
 
   Session& session_;
-  TaskGroup::Reference session_reference_ = session_.GetChannel().GetTasks().AddReference();
-  DataReader& reader_;
-  const InodeId id_;
+  LockedInode inode_;
   size_t& node_chunk_count_;
-  // Only its size and extents are current; peers change links and permissions without the lock.
-  Inode base_;
   uint64_t size_;
   bool has_writes_ = false;
   bool clears_privileges_ = false;
-  bool has_unreported_loss_ = false;
   int64_t write_time_ = 0;
   Instant clean_time_;
 
-  // The unsealed chunks, by their index in the file.
-  std::map<uint64_t, std::unique_ptr<Chunk>> chunks_;
-  std::set<uint64_t> sealed_indexes_;
-  // The blocks that sealed chunks have taken. The next commit consumes them.
-  ExtentList written_extents_;
+  // The chunks that are not sealed.
+  ChunkMap chunks_;
+  const std::shared_ptr<SealedChunks> sealed_chunks_;
+  // The number of blocks in `chunks_` and `sealed_chunks_`.
   uint64_t added_block_count_ = 0;
-  size_t running_write_count_ = 0;
-  WaitQueue write_finished_;
-  // The failure of a sealed chunk's write, which fails the next commit.
-  Status write_status_;
   Reservation tree_reservation_;
   // Set during WriteStaged.
   StagingInode* staging_ = nullptr;

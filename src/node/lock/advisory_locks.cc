@@ -59,6 +59,7 @@ Task<Result<std::optional<NodeLock>>> FindPeerConflict(Session& session, Transac
 }  // namespace
 
 Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, LockRange requested) {
+  CHECK(!state.mutex.IsAvailable());
   Session& session = state.session;
   const InodeId id = state.file->id;
   const std::vector<LockRange> ranges = table.Summarize();

@@ -33,7 +33,7 @@ class AdvisoryLocks {
 
   // Fails with kRevoked unless this node's locks on the file held when `inode` was read.
   Task<Status> Confirm(InodeId id, const Inode& inode);
-  // After the session has been revoked: forgets all locks and fails the handles of their files,
+  // After the session has been revoked: drops all locks and fails the handles of their files,
   // except for those that have requested a lock and hold none.
   void DiscardAll();
   [[nodiscard]] const LostLocks& GetLostLocks() const { return lost_locks_; }

@@ -8,6 +8,10 @@
 
 namespace diskbound {
 
+// The longest interval at which a node polls an inode whose write lock a peer holds, in multiples
+// of the device's latency.
+inline constexpr int kWaiterPollFactor = 8;
+
 // Whether the kernel holds the file's inode lock during a call. It does not for read and stat.
 enum class InodeLock : uint8_t { kNotHeld, kHeld };
 

@@ -5,6 +5,7 @@
 #include "node/directory/directory_state.h"
 #include "node/inode/inode_state.h"
 #include "node/inode/permissions.h"
+#include "node/lock/flushed_inode.h"
 #include "node/operations/call.h"
 #include "node/operations/truncate.h"
 
@@ -12,8 +13,8 @@ namespace diskbound {
 namespace {
 
 Task<Result<Inode>> ReadLockedInode(std::shared_ptr<WriteBuffer> buffer, InodeId id) {
-  auto [confirmed, inode] =
-      co_await WhenBoth(buffer->ConfirmLock(), buffer->GetSession().GetRunner().ReadInode(id));
+  auto [confirmed, inode] = co_await WhenBoth(buffer->GetLockedInode().ConfirmLock(),
+                                              buffer->GetSession().GetRunner().ReadInode(id));
   CO_RETURN_IF_ERROR(confirmed);
   if (inode) {
     buffer->ApplyTo(*inode);
@@ -44,10 +45,9 @@ Task<Result<Attributes>> ReadAttributes(Node& node, Session& session, InodeId id
       co_return MakeAttributes(id, inode);
     }
   }
-  const RecordVersionPointer cached = node.reader.FindCachedRecord(id.GetAddress());
-  std::optional<Inode> inode = cached ? DecodeBody<Inode>(cached->body) : std::nullopt;
+  std::optional<Inode> inode = node.FindCachedInode(id);
   if (!inode || !S_ISDIR(inode->mode)) {
-    CO_ASSIGN_OR_RETURN(inode, co_await node.locks.ReadFlushedInode(session, id));
+    CO_ASSIGN_OR_RETURN(inode, co_await ReadFlushedInode(session, node.flush_requester, id));
   }
   if (S_ISDIR(inode->mode)) {
     co_return co_await ReadDirectoryAttributes(node, session, id);
@@ -94,9 +94,9 @@ Task<Status> EditUnderLock(Node& node, Session& session, InodeId id, InodeEdit e
   const std::shared_ptr<File> file = node.files.GetFile(id);
   const Semaphore::Permit permit = co_await file->mutex.Acquire();
   CO_RETURN_IF_ERROR(co_await node.locks.Acquire(session, file));
-  const CommitOptions options = {.releases_lock = true, .edit = edit};
+  const CommitOptions options = {.lock_action = LockAction::kRelease, .edit = edit};
   co_return co_await node.locks.CommitThen(
-      *file, options, [&](WriteBuffer& buffer) { return buffer.Publish(options); });
+      *file, options, [&](WriteBuffer& buffer) { return buffer.Commit(options); });
 }
 
 Task<Result<Attributes>> ChangeAttributes(Node& node, Session& session, const Credentials& caller,
@@ -109,7 +109,7 @@ Task<Result<Attributes>> ChangeAttributes(Node& node, Session& session, const Cr
     CO_ASSIGN_OR_RETURN(const HandlePointer handle, node.files.GetHandle(*changes.handle));
     has_writable_handle = handle->is_writable;
   }
-  const std::shared_ptr<const WriteBuffer> unpublished = node.FindWriteBuffer(id);
+  const std::shared_ptr<const WriteBuffer> buffer = node.FindWriteBuffer(id);
   Inode result;
   const auto edit = [&](Inode& inode) -> Status {
     RETURN_IF_ERROR(ApplyChanges(caller, changes, has_writable_handle, node.GetWallTime(), inode));
@@ -119,12 +119,12 @@ Task<Result<Attributes>> ChangeAttributes(Node& node, Session& session, const Cr
   CO_ASSIGN_OR_RETURN(const bool is_committed,
                       co_await TryEditWithoutLock(session, id, changes, edit));
   if (changes.size) {
-    CO_RETURN_IF_ERROR(
-        co_await TruncateFile(node, session, id, *changes.size, !has_writable_handle, edit));
+    const LockAction lock_action = has_writable_handle ? LockAction::kKeep : LockAction::kRelease;
+    CO_RETURN_IF_ERROR(co_await TruncateFile(node, session, id, *changes.size, lock_action, edit));
   } else if (!is_committed) {
     CO_RETURN_IF_ERROR(co_await EditUnderLock(node, session, id, edit));
-  } else if (unpublished) {
-    unpublished->ApplyTo(result);
+  } else if (buffer) {
+    buffer->ApplyTo(result);
   }
   co_return MakeAttributes(id, result);
 }

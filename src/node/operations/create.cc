@@ -202,7 +202,7 @@ Task<Status> CheckLinkSource(Session& session, const Credentials& caller, InodeI
 Task<Status> PrepareLinkSource(Node& node, Session& session, const Credentials& caller,
                                InodeId id) {
   CO_RETURN_IF_ERROR(co_await CheckLinkSource(session, caller, id));
-  co_return co_await PrepareForPublication(node, session, id, /*releases_lock=*/false);
+  co_return co_await PrepareForPublication(node, session, id, LockAction::kKeep);
 }
 
 Task<Result<Attributes>> CreateLink(Node& node, Session& session, const Credentials& caller,

@@ -8,7 +8,6 @@
 #include "node/directory/writer_pause.h"
 #include "node/inode/inode_state.h"
 #include "node/inode/permissions.h"
-#include "node/lock/lost_writes.h"
 
 namespace diskbound {
 
@@ -17,10 +16,11 @@ Task<Status> PrepareEntryChange(Session& session, const EntryName& name) {
   co_return co_await WaitWhilePaused(session.GetRunner(), name.directory);
 }
 
-Task<Status> PrepareForPublication(Node& node, Session& session, InodeId id, bool releases_lock) {
-  CO_ASSIGN_OR_RETURN(Inode inode, co_await node.locks.Synchronize(session, id, releases_lock));
-  CO_RETURN_IF_ERROR(node.files.CheckPublishable(id));
-  co_return co_await ReportLostWrites(session, node.files, id, std::move(inode));
+Task<Status> PrepareForPublication(Node& node, Session& session, InodeId id,
+                                   LockAction lock_action) {
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await node.locks.Synchronize(session, id, lock_action));
+  CO_RETURN_IF_ERROR(node.lost_writes.CheckPublishable(id));
+  co_return co_await node.lost_writes.ReportLoss(session, id, std::move(inode));
 }
 
 Task<Result<LocatedEntry>> LocateEntry(EntryEditor& editor, const Credentials& caller,

@@ -13,7 +13,8 @@ Task<Status> PrepareEntryChange(Session& session, const EntryName& name);
 
 // Makes the writes to the file `id` durable before it gets a name, since programs publish without
 // fsync. Fails with kDataLoss if some may have been lost. Call it outside the transaction.
-Task<Status> PrepareForPublication(Node& node, Session& session, InodeId id, bool releases_lock);
+Task<Status> PrepareForPublication(Node& node, Session& session, InodeId id,
+                                   LockAction lock_action);
 
 struct LocatedEntry {
   Inode parent;

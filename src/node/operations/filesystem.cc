@@ -47,7 +47,7 @@ Task<Status> Filesystem::Mount() {
 }
 
 Task<Status> Filesystem::Unmount() {
-  const Status flushed = co_await node_->locks.ReleaseAll();
+  const Status flushed = co_await node_->writeback.ReleaseAll();
   CO_RETURN_IF_ERROR(co_await node_->sessions.Leave());
   co_return flushed ? Status() : MakeError(ErrorKind::kDataLoss, "unsynced writes were lost");
 }

@@ -1,5 +1,6 @@
 // Allocate and Seek.
 #include "node/api/filesystem.h"
+#include "node/file/hole_punch.h"
 #include "node/inode/inode_state.h"
 #include "node/inode/permissions.h"
 #include "node/operations/call.h"
@@ -80,7 +81,8 @@ Task<Status> AllocateRange(Node& node, Session& session, const Credentials& call
     }
   }
   const auto edit = [&](Inode& inode) {
-    return ApplyChanges(caller, {.size = inode.size}, true, node.GetWallTime(), inode);
+    return ApplyChanges(caller, {.size = inode.size}, /*has_writable_handle=*/true,
+                        node.GetWallTime(), inode);
   };
   const CommitOptions options = {.edit = edit};
   const uint64_t end = allocation.offset + allocation.size;
@@ -89,8 +91,7 @@ Task<Status> AllocateRange(Node& node, Session& session, const Credentials& call
   CO_RETURN_IF_ERROR(co_await node.locks.Acquire(session, opened->file));
   co_return co_await node.locks.CommitThen(file, options, [&](WriteBuffer& buffer) {
     const uint64_t size = std::max(buffer.GetSize(), allocation.keeps_file_size ? 0 : end);
-    return buffer.PublishHole(allocation.zeroes_range ? allocation.offset : end, end, size,
-                              options);
+    return PunchHole(buffer, allocation.zeroes_range ? allocation.offset : end, end, size, options);
   });
 }
 
@@ -99,7 +100,7 @@ Task<Result<uint64_t>> SeekInFile(Node& node, Session& session, FileHandle handl
   CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(handle));
   const InodeId id = opened->file->id;
   // Only the extent tree is searched, so the writes must be in it.
-  CO_RETURN_IF_ERROR(co_await node.locks.Synchronize(session, id, false));
+  CO_RETURN_IF_ERROR(co_await node.locks.Synchronize(session, id, LockAction::kKeep));
   std::optional<uint32_t> mismatched_epoch;
   for (Backoff backoff(node.volume);;) {
     CO_ASSIGN_OR_RETURN(const Inode inode, co_await node.reader.ReadValue<Inode>(id.GetAddress()));

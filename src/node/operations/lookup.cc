@@ -96,7 +96,7 @@ Task<Result<std::shared_ptr<const Listing>>> ReadListing(Node& node, Session& se
 Task<Result<Attributes>> LookUpEntry(Node& node, Session& session, const Credentials& caller,
                                      const EntryName& entry) {
   CO_RETURN_IF_ERROR(CheckName(entry.name));
-  // The inode that the cached entry names is read beside the bucket, in the same round trip.
+  // The inode that the cached entry names is read in the same round trip as the bucket.
   std::optional<DirectoryEntry> expected = node.trie.FindCachedEntry(entry.directory, entry.name);
   for (std::optional<InodeId> missing;;) {
     const uint64_t epoch = node.files.GetEpoch();
@@ -113,7 +113,7 @@ Task<Result<Attributes>> LookUpEntry(Node& node, Session& session, const Credent
         node.files.RecordLookup(found->inode, epoch);
       }
       if (inode->writer != kNoIncarnation && inode->writer != session.GetIncarnation()) {
-        node.locks.RecordLookup(node.volume, found->inode);
+        node.flush_requester.RecordLookup(node.volume, found->inode);
       }
       co_return MakeAttributes(found->inode, *inode);
     }

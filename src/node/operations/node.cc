@@ -14,19 +14,27 @@ Node::Node(Runtime& runtime, BlockDevice& device, const Superblock& superblock, 
           {.session = {.collect_open_files =
                            [this](size_t max_count) { return files.CollectOpenFiles(max_count); },
                        .is_open = [this](InodeBlock inode) { return files.IsOpen(inode); },
-                       .request_commits = [this] { locks.StartCommits(); }},
+                       .request_commits = [this] { writeback.StartCommits(); }},
            .on_revoked =
                [this] {
                  locks.DiscardAll();
                  advisory_locks.DiscardAll();
                }}),
       files(runtime),
-      locks(runtime, data, files),
+      lost_writes(files),
+      locks(runtime, data, files, lost_writes, flush_requester,
+            [this](Session& session) { writeback.StartPoller(session); }),
+      writeback(runtime, locks),
       advisory_locks(runtime) {}
 
 std::shared_ptr<const WriteBuffer> Node::FindWriteBuffer(InodeId id) const {
   const std::shared_ptr<File> file = files.FindFile(id);
   return file ? file->buffer : nullptr;
+}
+
+std::optional<Inode> Node::FindCachedInode(InodeId id) {
+  const RecordVersionPointer cached = reader.FindCachedRecord(id.GetAddress());
+  return cached ? DecodeBody<Inode>(cached->body) : std::nullopt;
 }
 
 }  // namespace diskbound

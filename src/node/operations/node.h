@@ -5,7 +5,7 @@
 #include "node/api/types.h"
 #include "node/directory/hash_trie.h"
 #include "node/lock/advisory_locks.h"
-#include "node/lock/write_locks.h"
+#include "node/lock/writeback.h"
 #include "node/operations/create_lock_policy.h"
 #include "node/session/session_manager.h"
 
@@ -17,9 +17,11 @@ class Node {
        std::string node_name, std::optional<Duration> io_timeout);
 
   [[nodiscard]] int64_t GetWallTime() const { return volume.GetRuntime().GetWallTime(); }
-  // Returns the buffer of this node's unpublished writes to the file `id`, or null. Call it before
+  // Returns the buffer of this node's uncommitted writes to the file `id`, or null. Call it before
   // reading the inode, because the buffer may be committed and dropped during that read.
   [[nodiscard]] std::shared_ptr<const WriteBuffer> FindWriteBuffer(InodeId id) const;
+  // Returns the cached version of the inode `id`, which may be out of date.
+  [[nodiscard]] std::optional<Inode> FindCachedInode(InodeId id);
 
   AdmissionDevice admission;
   Volume volume;
@@ -28,7 +30,10 @@ class Node {
   DataReader data;
   SessionManager sessions;
   OpenFiles files;
+  LostWrites lost_writes;
+  FlushRequester flush_requester;
   WriteLocks locks;
+  Writeback writeback;
   AdvisoryLocks advisory_locks;
   CreateLockPolicy create_lock_policy;
 };

@@ -7,7 +7,6 @@
 #include "node/api/filesystem.h"
 #include "node/inode/inode_state.h"
 #include "node/inode/permissions.h"
-#include "node/lock/lost_writes.h"
 #include "node/operations/call.h"
 #include "node/operations/path_operations.h"
 #include "node/operations/truncate.h"
@@ -23,20 +22,22 @@ int GetAccessMask(int flags, bool is_execution) {
 
 Task<Status> SyncFile(Node& node, Session& session, FileHandle handle) {
   CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(handle));
-  // A loss that only the buffer records must reach the inode, where ReportLostWrites finds it.
-  if (File& file = *opened->file; file.buffer && file.buffer->HasUnreportedLoss()) {
+  // A loss that only the buffer records must reach the inode, where ReportLoss finds it.
+  if (File& file = *opened->file;
+      file.buffer && file.buffer->GetLockedInode().HasUnreportedLoss()) {
     const Semaphore::Permit permit = co_await file.mutex.Acquire();
     if (file.buffer) {
-      CO_RETURN_IF_ERROR(co_await node.locks.Commit(file, false));
+      CO_RETURN_IF_ERROR(co_await node.locks.Commit(file, LockAction::kKeep));
     }
   }
   // A file that is synced once is usually closed next, and releasing the lock now saves a commit.
   // One that is synced again is usually written again.
-  const bool releases = opened->file->sync_count++ == 0;
+  const LockAction lock_action =
+      opened->file->sync_count++ == 0 ? LockAction::kRelease : LockAction::kKeep;
   CO_ASSIGN_OR_RETURN(Inode inode,
-                      co_await node.locks.Synchronize(session, opened->file->id, releases));
+                      co_await node.locks.Synchronize(session, opened->file->id, lock_action));
   CO_RETURN_IF_ERROR(node.files.GetHandle(handle));
-  co_return co_await ReportLostWrites(session, node.files, opened->file->id, std::move(inode));
+  co_return co_await node.lost_writes.ReportLoss(session, opened->file->id, std::move(inode));
 }
 
 Task<Status> FlushFile(Node& node, Session& /*session*/, FileHandle handle) {
@@ -46,7 +47,7 @@ Task<Status> FlushFile(Node& node, Session& /*session*/, FileHandle handle) {
   CO_RETURN_IF_ERROR(node.files.GetHandle(handle));
   // Without writes, the lock is released in the background, together with others.
   const bool has_writes = file.buffer && file.buffer->HasWrites();
-  co_return has_writes ? co_await node.locks.Commit(file, true) : Status();
+  co_return has_writes ? co_await node.locks.Commit(file, LockAction::kRelease) : Status();
 }
 
 }  // namespace
@@ -71,9 +72,10 @@ Task<Result<FileHandle>> OpenFile(Node& node, Session& session, const Credential
   CO_RETURN_IF_ERROR(CheckPermission(caller, inode, GetAccessMask(flags, is_execution)));
   if ((flags & O_TRUNC) != 0) {
     const auto edit = [&](Inode& current) {
-      return ApplyChanges(caller, {.size = 0}, true, node.GetWallTime(), current);
+      return ApplyChanges(caller, {.size = 0}, /*has_writable_handle=*/true, node.GetWallTime(),
+                          current);
     };
-    CO_RETURN_IF_ERROR(co_await TruncateFile(node, session, id, 0, false, edit));
+    CO_RETURN_IF_ERROR(co_await TruncateFile(node, session, id, 0, LockAction::kKeep, edit));
   }
   CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
   std::move(remove_handle).Cancel();
@@ -89,8 +91,9 @@ Task<Result<FileHandle>> Filesystem::Open(const Credentials& caller, InodeId id,
 
 Task<Status> Filesystem::Sync(FileHandle handle) {
   const Status status = co_await RunCall<SyncFile>(*node_, CallType::kFileChange, handle);
-  if (HasErrorKind(status, ErrorKind::kDataLoss)) {
-    node_->files.RecordLossReport(handle);
+  if (const HandlePointer opened = node_->files.FindHandle(handle);
+      HasErrorKind(status, ErrorKind::kDataLoss) && opened && opened->HasFailed()) {
+    node_->lost_writes.RecordReport(*opened->file);
   }
   co_return status;
 }

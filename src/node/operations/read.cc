@@ -6,6 +6,7 @@
 
 #include "base/coverage.h"
 #include "node/api/filesystem.h"
+#include "node/lock/flushed_inode.h"
 #include "node/operations/call.h"
 #include "node/volume/backoff.h"
 
@@ -33,17 +34,12 @@ Task<Status> ReadContents(Node& node, const std::optional<Inode>& inode, uint64_
                                     &shared);
 }
 
-std::optional<Inode> FindCachedInode(Node& node, InodeId id) {
-  const RecordVersionPointer cached = node.reader.FindCachedRecord(id.GetAddress());
-  return cached ? DecodeBody<Inode>(cached->body) : std::nullopt;
-}
-
 // Fills `buffer` from the committed file, and returns the inode that the bytes belong to. The data
-// that `previous`, the cached inode, names is read beside the inode, in the same round trip.
+// that `previous`, the cached inode, names is read in the same round trip as the inode.
 Task<Result<Inode>> ReadCommitted(Node& node, Session& session, InodeId id,
                                   std::optional<Inode> previous, uint64_t offset,
                                   std::span<uint8_t> buffer, SharedRanges& shared) {
-  auto [inode, status] = co_await WhenBoth(node.locks.ReadFlushedInode(session, id),
+  auto [inode, status] = co_await WhenBoth(ReadFlushedInode(session, node.flush_requester, id),
                                            ReadContents(node, previous, offset, buffer, shared));
   for (Backoff backoff(node.volume);;) {
     if (!inode) {
@@ -62,7 +58,7 @@ Task<Result<Inode>> ReadCommitted(Node& node, Session& session, InodeId id,
     }
     // The blocks were freed and reused, unless the inode still points to them.
     CountBranch("file.read_raced_with_reuse");
-    inode = co_await node.locks.ReadFlushedInode(session, id);
+    inode = co_await ReadFlushedInode(session, node.flush_requester, id);
     if (inode && is_unchanged() && previous->lock_epoch == inode->lock_epoch) {
       spdlog::error("inode {}: {}", id.block, status.error().message);
       co_return MakeError(ErrorKind::kCorruption, "{}", status.error().message);
@@ -77,10 +73,10 @@ Task<Result<size_t>> ReadLocked(Node& node, File& file, uint64_t offset,
   const std::shared_ptr<WriteBuffer> buffer = file.buffer;
   destination = ClipToSize(destination, offset, buffer->GetSize());
   if (!destination.empty() && buffer->OverlapsSealedChunk(offset, destination.size())) {
-    CO_RETURN_IF_ERROR(co_await node.locks.Commit(file, false));
+    CO_RETURN_IF_ERROR(co_await node.locks.Commit(file, LockAction::kKeep));
   }
   const auto [confirmed, status] =
-      co_await WhenBoth(buffer->ConfirmLock(), buffer->Read(offset, destination));
+      co_await WhenBoth(buffer->GetLockedInode().ConfirmLock(), buffer->Read(offset, destination));
   CO_RETURN_IF_ERROR(confirmed);
   co_return status.map([&] { return destination.size(); });
 }
@@ -107,7 +103,7 @@ Task<Result<size_t>> ReadFile(Node& node, Session& session, FileHandle number, u
       co_return co_await ReadLocked(node, file, offset, buffer);
     }
   }
-  std::optional<Inode> cached = FindCachedInode(node, file.id);
+  std::optional<Inode> cached = node.FindCachedInode(file.id);
   if (cached) {
     const size_t size = ClipToSize(buffer, offset, cached->size).size();
     if (const auto range = handle->readahead.RecordRead(offset, size, cached->size)) {
@@ -130,7 +126,7 @@ Task<Result<std::string>> ReadLinkTarget(Node& node, Session& session, InodeId i
   SharedRanges shared;
   CO_ASSIGN_OR_RETURN(
       const Inode inode,
-      co_await ReadCommitted(node, session, id, FindCachedInode(node, id), 0, buffer, shared));
+      co_await ReadCommitted(node, session, id, node.FindCachedInode(id), 0, buffer, shared));
   if (!S_ISLNK(inode.mode)) {
     co_return MakeError(EINVAL);
   }

@@ -39,7 +39,7 @@ class RenameOperation {
     while (HasErrorKind(status, ErrorKind::kLockHeld)) {
       CountBranch("rename.source_flushed");
       status =
-          co_await PrepareForPublication(node_, session_, unsynchronized_, /*releases_lock=*/true);
+          co_await PrepareForPublication(node_, session_, unsynchronized_, LockAction::kRelease);
       if (status || HasErrorCode(status, ESTALE)) {
         synchronized_.insert(unsynchronized_);
         status = co_await session_.Run(attempt);
@@ -110,7 +110,7 @@ class RenameOperation {
       unsynchronized_ = side.GetId();
       return MakeError(ErrorKind::kLockHeld);
     }
-    return node_.files.CheckPublishable(side.GetId());
+    return node_.lost_writes.CheckPublishable(side.GetId());
   }
 
   // Locks the ancestors of `destination`, so that no concurrent move can close a cycle.

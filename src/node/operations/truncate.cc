@@ -1,9 +1,11 @@
 #include "node/operations/truncate.h"
 
+#include "node/file/hole_punch.h"
+
 namespace diskbound {
 
-Task<Status> TruncateFile(Node& node, Session& session, InodeId id, uint64_t size, bool releases,
-                          InodeEdit edit) {
+Task<Status> TruncateFile(Node& node, Session& session, InodeId id, uint64_t size,
+                          LockAction lock_action, InodeEdit edit) {
   const std::shared_ptr<File> file = node.files.GetFile(id);
   const Semaphore::Permit permit = co_await file->mutex.Acquire();
   CO_RETURN_IF_ERROR(co_await node.locks.Acquire(session, file));
@@ -11,12 +13,12 @@ Task<Status> TruncateFile(Node& node, Session& session, InodeId id, uint64_t siz
     inode.has_lost_writes &= size > 0;
     return edit(inode);
   };
-  const CommitOptions options = {.releases_lock = releases, .edit = edit_truncated};
+  const CommitOptions options = {.lock_action = lock_action, .edit = edit_truncated};
   CO_RETURN_IF_ERROR(co_await node.locks.CommitThen(*file, options, [&](WriteBuffer& buffer) {
-    return buffer.PublishHole(size, kMaxFileSize, size, options);
+    return PunchHole(buffer, size, kMaxFileSize, size, options);
   }));
   if (size == 0) {
-    node.files.ClearLoss(id);
+    node.lost_writes.ClearLoss(id);
   }
   co_return Status();
 }

@@ -5,9 +5,9 @@
 
 namespace diskbound {
 
-// Sets the size of a regular file under its write lock, and applies `edit` in the same transaction.
-// With `releases`, that transaction also releases the lock.
-Task<Status> TruncateFile(Node& node, Session& session, InodeId id, uint64_t size, bool releases,
-                          InodeEdit edit);
+// Sets the size of a regular file under its write lock, and applies `edit` and `lock_action` in the
+// same transaction.
+Task<Status> TruncateFile(Node& node, Session& session, InodeId id, uint64_t size,
+                          LockAction lock_action, InodeEdit edit);
 
 }  // namespace diskbound

@@ -42,17 +42,18 @@ Task<Status> WriteLocked(Node& node, const Credentials& caller, const Handle& ha
   }
   // Peers look a file up without waiting for its writes, and must not pair new contents with the
   // old set-user-ID bit. Setting that bit takes the write lock, so the committed inode shows it.
-  const bool clears_privileges = !IsRoot(caller) && HasPrivileges(buffer->GetCommittedInode());
+  const bool clears_privileges =
+      !IsRoot(caller) && HasPrivileges(buffer->GetLockedInode().GetValue());
   const bool is_synchronous =
       handle.is_synchronous || request.options.is_synchronous || clears_privileges;
   if (buffer->IsFull() || buffer->OverlapsSealedChunk(position, request.data.size()) ||
       (is_synchronous && buffer->HasWrites())) {
-    CO_RETURN_IF_ERROR(co_await node.locks.Commit(file, false));
+    CO_RETURN_IF_ERROR(co_await node.locks.Commit(file, LockAction::kKeep));
   }
   if (reservation.GetCount() == 0 || !buffer->TryReserveCommit(request.data.size(), reservation)) {
     reservation.Release();
     if (buffer->HasWrites()) {
-      CO_RETURN_IF_ERROR(co_await node.locks.Commit(file, false));
+      CO_RETURN_IF_ERROR(co_await node.locks.Commit(file, LockAction::kKeep));
     }
     co_return co_await WriteThroughStagingInode(node, *buffer, position, request.data,
                                                 clears_privileges);
@@ -63,7 +64,7 @@ Task<Status> WriteLocked(Node& node, const Credentials& caller, const Handle& ha
     co_return Status();
   }
   // The buffer holds only this write, and the mutex has hidden it, so a failure can withdraw it.
-  const Status status = co_await buffer->Publish({});
+  const Status status = co_await buffer->Commit({});
   if (!status) {
     CountBranch("file.synchronous_write_withdrawn");
     buffer->Discard();

@@ -34,7 +34,7 @@ TEST(ReadaheadTest, SmallReadsPrefetchEachByteOnceInFewSteps) {
   EXPECT_LT(step_count, 40);
 }
 
-TEST(ReadaheadTest, SeekRestartsTheWindow) {
+TEST(ReadaheadTest, SeekResetsTheDistance) {
   Readahead readahead;
   ASSERT_TRUE(readahead.RecordRead(0, kMebibyte, kFileSize));
   EXPECT_EQ(readahead.RecordRead(1000, 100, kFileSize), std::nullopt);

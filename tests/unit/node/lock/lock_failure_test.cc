@@ -183,7 +183,7 @@ TEST_P(LockFailureTest, LateNodeLocksFilesOfAFullVolumeAndCanStillTruncate) {
   const OpenedFile filler = OpenFile(1, "filler");
 
   // A writer must not be able to take the blocks that unlocks free.
-  for (int round = 0; round < 3; ++round) {
+  for (int iteration = 0; iteration < 3; ++iteration) {
     set_locks(0, LockMode::kUnlocked);
     set_locks(1, LockMode::kUnlocked);
     FillVolume();

@@ -5,7 +5,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// `first_` has unsynced writes to "file", and has just fallen silent.
+// `first_` has unsynced writes to "file", and has just become unresponsive.
 class LostWritesTest : public NodePairTest {
  protected:
   void SetUp() override {
@@ -29,7 +29,7 @@ class LostWritesTest : public NodePairTest {
   OpenedFile file_;
 };
 
-TEST_P(LostWritesTest, RenameAndLinkDoNotWaitForAUnresponsiveWriter) {
+TEST_P(LostWritesTest, RenameAndLinkDoNotWaitForAnUnresponsiveWriter) {
   const Instant start = world_.Now();
   EXPECT_EQ(Rename(second_), EAGAIN);
   EXPECT_EQ(Link(second_), EAGAIN);

@@ -1,0 +1,81 @@
+#include "node/file/locked_inode.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/inode/inode_state.h"
+
+namespace diskbound {
+
+LockedInode::LockedInode(Session& session, DataReader& reader, InodeId id, Inode inode)
+    : session_(session), reader_(reader), id_(id), inode_(std::move(inode)) {
+  CHECK(inode_.writer == session.GetIncarnation());
+}
+
+Task<Status> LockedInode::Read(uint64_t offset, std::span<uint8_t> destination) {
+  co_return co_await ClassifyError(co_await reader_.Read(inode_.extents, offset, destination));
+}
+
+Task<Result<bool>> LockedInode::IsHole(uint64_t file_block) {
+  ExtentList extents;
+  CO_RETURN_IF_ERROR(co_await ClassifyError(
+      co_await reader_.FindExtents(inode_.extents, file_block, file_block + 1, extents)));
+  co_return extents.empty();
+}
+
+Task<Status> LockedInode::Commit(ExtentChange change, const CommitOptions& options,
+                                 absl::FunctionRef<Task<Status>()> wait_for_data) {
+  CHECK(inode_.writer == session_.GetIncarnation());
+  std::ranges::sort(change.added, {}, &Extent::file_block);
+  TreeUpdate update(session_, reader_, change.tree_reservation, change.staging);
+  Status status = co_await update.Build(inode_, std::move(change.added), change.removed);
+  Inode inode;
+  const auto commit = [&](Transaction& transaction) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(inode, co_await transaction.Read<Inode>(id_.GetAddress()));
+    CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
+    if (inode.writer != session_.GetIncarnation()) {
+      co_return MakeError(ErrorKind::kLockHeld, "the inode does not name its lock holder");
+    }
+    if (options.lock_action == LockAction::kRelease) {
+      inode.writer = kNoIncarnation;
+    }
+    ++inode.lock_epoch;
+    inode.has_lost_writes |= has_unreported_loss_;
+    CO_RETURN_IF_ERROR(options.edit(inode));
+    CO_RETURN_IF_ERROR(co_await update.AddTo(transaction, inode));
+    transaction.Write(id_.GetAddress(), inode);
+    transaction.AddPrerequisite(wait_for_data());
+    co_return Status();
+  };
+  if (status) {
+    status = co_await session_.Run(commit, options.visibility);
+    // A damaged group record or pool record must not cost the file its writes.
+    if (IsDamage(status) && update.FreesDirectly() && co_await update.DeferFrees()) {
+      status = co_await session_.Run(commit, options.visibility);
+    }
+    if (IsDamage(status) && co_await session_.GetAllocator().ExcludeDamagedRecords()) {
+      status = co_await session_.Run(commit, options.visibility);
+    }
+  }
+  if (!status) {
+    update.Abandon();
+    co_return co_await ClassifyError(std::move(status));
+  }
+  inode_ = std::move(inode);
+  has_unreported_loss_ = false;
+  co_return Status();
+}
+
+Task<Status> LockedInode::ClassifyError(Status status) {
+  if (!HasErrorKind(status, ErrorKind::kChecksumMismatch) &&
+      !HasErrorKind(status, ErrorKind::kLockHeld)) {
+    co_return status;
+  }
+  CO_RETURN_IF_ERROR(co_await ConfirmLock());
+  CO_ASSIGN_OR_RETURN(const Inode inode,
+                      co_await session_.GetReader().ReadValue<Inode>(id_.GetAddress()));
+  CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
+  spdlog::error("inode {}: {}", id_.block, status.error().ToString());
+  co_return MakeError(ErrorKind::kCorruption, "{}", status.error().ToString());
+}
+
+}  // namespace diskbound

@@ -1,0 +1,72 @@
+// The committed state of a file whose write lock this node holds, and the transaction that changes
+// it.
+#pragma once
+
+#include "node/file/tree_update.h"
+
+namespace diskbound {
+
+// What a commit does with the file's write lock.
+enum class LockAction : uint8_t { kKeep, kRelease };
+
+// Runs inside the commit, on the inode as it will be written.
+using InodeEdit = absl::FunctionRef<Status(Inode&)>;
+
+inline Status KeepInode(Inode& /*inode*/) { return {}; }
+
+struct CommitOptions {
+  LockAction lock_action = LockAction::kKeep;
+  Visibility visibility = Visibility::kVisible;
+  InodeEdit edit = KeepInode;
+};
+
+// The arguments of a TreeUpdate.
+struct ExtentChange {
+  // In any order.
+  ExtentList added;
+  BlockRange removed;
+  Reservation& tree_reservation;
+  StagingInode* staging = nullptr;
+};
+
+// Calls fail with kRevoked if the lock has become void, and with ESTALE if the file has been
+// reclaimed.
+class LockedInode {
+ public:
+  // `inode` is the committed inode, locked by `session`.
+  LockedInode(Session& session, DataReader& reader, InodeId id, Inode inode);
+
+  [[nodiscard]] Session& GetSession() const { return session_; }
+  // The inode as of the lock's acquisition or the last commit. Its size and extents are current;
+  // peers change links and permissions without the lock.
+  [[nodiscard]] const Inode& GetValue() const { return inode_; }
+  // Whether the next commit sets Inode::has_lost_writes.
+  [[nodiscard]] bool HasUnreportedLoss() const { return has_unreported_loss_; }
+  void AddUnreportedLoss() { has_unreported_loss_ = true; }
+  void ClearUnreportedLoss() { has_unreported_loss_ = false; }
+
+  // Fails with kRevoked unless the lock was still this node's at some instant during the call.
+  Task<Status> ConfirmLock() { return session_.ConfirmJournal(); }
+  // Reads the committed contents.
+  Task<Status> Read(uint64_t offset, std::span<uint8_t> destination);
+  Task<Result<bool>> IsHole(uint64_t file_block);
+
+  // Applies `change` and `options` in one transaction, which commits only after `wait_for_data`
+  // has succeeded. After an error, the caller still owns the blocks of `change.added`.
+  Task<Status> Commit(ExtentChange change, const CommitOptions& options,
+                      absl::FunctionRef<Task<Status>()> wait_for_data);
+
+ private:
+  // Turns a checksum mismatch or a missing lock into kRevoked, ESTALE or kCorruption. While
+  // the lock holds and the inode is not reclaimed, no peer frees the file's blocks.
+  Task<Status> ClassifyError(Status status);
+
+  Session& session_;
+  TaskGroup::Reference session_reference_ = session_.GetChannel().GetTasks().AddReference();
+  DataReader& reader_;
+  const InodeId id_;
+  Inode inode_;
+  bool has_unreported_loss_ = false;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,57 @@
+// The chunks of a file that are being written to the device, or have been, and await a commit.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "node/file/chunk.h"
+
+namespace diskbound {
+
+// Keyed by the chunk's index in the file.
+using ChunkMap = std::map<uint64_t, std::unique_ptr<Chunk>>;
+
+// A sealed chunk can be neither read nor changed until its commit, because its memory is freed
+// once it is written. Each running write holds a reference to this object.
+class SealedChunks : public std::enable_shared_from_this<SealedChunks> {
+ public:
+  explicit SealedChunks(Session& session)
+      : session_(session), write_finished_(session.GetVolume().GetRuntime()) {}
+
+  [[nodiscard]] bool IsEmpty() const { return indexes_.empty(); }
+  // Whether a commit must come before more chunks are added.
+  [[nodiscard]] bool IsFull() const;
+  // Whether a chunk overlaps the `size` bytes at the file offset `offset`.
+  [[nodiscard]] bool Overlaps(uint64_t offset, uint64_t size) const;
+
+  // Writes `chunk` in the background. If `staging` is set, it owns the blocks.
+  void StartWrite(uint64_t index, std::unique_ptr<Chunk> chunk, StagingInode* staging);
+  // Adds `chunks`, which the caller has written to `extents` with the result `status`.
+  // Requires IsEmpty().
+  void AddWritten(const ChunkMap& chunks, ExtentList extents, Status status);
+  // Waits until at most `max_count` writes are running.
+  Task<> WaitForWrites(size_t max_count);
+  // Returns the extents of all chunks once they are on the device.
+  Task<Result<ExtentList>> FinishWrites();
+
+  // Returns the chunks' blocks to the pool. Requires that no write is running.
+  void PutBackBlocks();
+  // Removes the chunks, whose blocks have another owner by now. Requires that no write is running.
+  void Clear();
+
+ private:
+  static Task<> WriteChunk(std::shared_ptr<SealedChunks> self, uint64_t index,
+                           std::unique_ptr<Chunk> chunk, StagingInode* staging);
+
+  Session& session_;
+  std::set<uint64_t> indexes_;
+  // The blocks that the chunks have taken, including those of failed writes.
+  ExtentList extents_;
+  size_t running_write_count_ = 0;
+  WaitQueue write_finished_;
+  // The error of a failed write, which FinishWrites returns.
+  Status write_status_;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,101 @@
+// The commit paths of WriteBuffer: pipelined for a small buffer, sequential for a large one, and
+// staged for a write whose blocks do not fit in the pool. All end in LockedInode::Commit.
+#include "base/coverage.h"
+#include "node/file/write_buffer.h"
+
+namespace diskbound {
+
+Task<Status> WriteBuffer::Commit(const CommitOptions& options) {
+  co_return co_await CommitWithHole(BlockRange(), size_, options);
+}
+
+Task<Status> WriteBuffer::CommitWithHole(BlockRange removed, uint64_t file_size,
+                                         const CommitOptions& options) {
+  size_ = file_size;
+  if (IsSmall() && !chunks_.empty() && staging_ == nullptr) {
+    if (Status status = co_await CommitWithPipelinedWrite(removed, options);
+        !HasErrorKind(status, ErrorKind::kUnknownOutcome)) {
+      co_return status;
+    }
+  }
+  co_return co_await CommitAfterWrites(removed, options);
+}
+
+Task<Status> WriteBuffer::WriteStaged(uint64_t offset, std::span<const uint8_t> data,
+                                      StagingInode& staging, bool clears_privileges) {
+  CHECK(!has_writes_);
+  tree_reservation_.Release();
+  staging_ = &staging;
+  Reservation empty_reservation(session_.GetAllocator());
+  Status status = co_await Write(offset, data, nullptr, empty_reservation, clears_privileges);
+  if (status) {
+    status = co_await Commit({});
+  }
+  staging_ = nullptr;
+  if (!status) {
+    // `staging` owns the blocks, so they do not return to the pool.
+    Reset();
+  }
+  co_return status;
+}
+
+// Fails with kUnknownOutcome if the data has gone to other blocks than the transaction named.
+Task<Status> WriteBuffer::CommitWithPipelinedWrite(BlockRange removed,
+                                                   const CommitOptions& options) {
+  const auto chunks = std::exchange(chunks_, {});
+  Reservation reservation(session_.GetAllocator());
+  ExtentList written;
+  BlockWriter writer(session_, reservation, Priority::kMetadata, written);
+  for (const auto& [index, chunk] : chunks) {
+    reservation.TakeFrom(chunk->GetReservation(), UINT64_MAX);
+    chunk->AddTo(writer, index);
+  }
+  Status status = MakeError(ErrorKind::kUnknownOutcome);
+  // The blocks of StoreUnreserved have no reservation, so they cannot be assigned yet.
+  if (reservation.GetCount() == added_block_count_) {
+    Event data_written(session_.GetVolume().GetRuntime());
+    Status data_status;
+    const auto write_data = [&]() -> Task<Status> {
+      data_status = co_await writer.WriteAssigned();
+      data_written.Set();
+      co_return data_status;
+    };
+    const auto wait_for_data = [&]() -> Task<Status> {
+      co_await data_written.Wait();
+      co_return data_status;
+    };
+    Task<Status> commit = CommitExtents(writer.AssignBlocks(), removed, options, wait_for_data);
+    status = (co_await WhenBoth(write_data(), std::move(commit))).second;
+  }
+  if (!status) {
+    CountBranch("file.pipelined_commit_failed");
+    const Status write_status = co_await writer.WriteAll();
+    sealed_chunks_->AddWritten(chunks, std::move(written), write_status);
+  }
+  co_return status;
+}
+
+Task<Status> WriteBuffer::CommitAfterWrites(BlockRange removed, const CommitOptions& options) {
+  while (!chunks_.empty()) {
+    SealChunk(chunks_.begin()->first);
+  }
+  CO_ASSIGN_OR_RETURN(ExtentList extents, co_await sealed_chunks_->FinishWrites());
+  co_return co_await CommitExtents(std::move(extents), removed, options,
+                                   []() -> Task<Status> { co_return Status(); });
+}
+
+Task<Status> WriteBuffer::CommitExtents(ExtentList added, BlockRange removed,
+                                        const CommitOptions& options,
+                                        absl::FunctionRef<Task<Status>()> wait_for_data) {
+  const auto edit = [&](Inode& inode) {
+    ApplyTo(inode);
+    return options.edit(inode);
+  };
+  CO_RETURN_IF_ERROR(
+      co_await inode_.Commit({std::move(added), removed, tree_reservation_, staging_},
+                             {options.lock_action, options.visibility, edit}, wait_for_data));
+  Reset();
+  co_return Status();
+}
+
+}  // namespace diskbound

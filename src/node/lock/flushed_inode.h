@@ -1,0 +1,12 @@
+// Coherent reads of an inode whose write lock a peer may hold.
+#pragma once
+
+#include "node/lock/flush_requests.h"
+
+namespace diskbound {
+
+// Returns a committed inode that includes every write that a peer completed before the call.
+Task<Result<Inode>> ReadFlushedInode(Session& session, FlushRequester& requester, InodeId id,
+                                     InodeLock inode_lock = InodeLock::kNotHeld);
+
+}  // namespace diskbound

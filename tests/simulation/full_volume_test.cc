@@ -194,6 +194,26 @@ TEST_P(FullVolumeTest, LoweredCountOfAnOwnerlessQueueDoesNotProveNoSpace) {
   EXPECT_TRUE(is_count_lowered);
 }
 
+TEST_P(FullVolumeTest, OrphanThatIsFreedBeforeItsUnlinkReturnsDoesNotStayPending) {
+  // The update of the directory's times runs concurrently with the commit.
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.sector == root.GetAddress(kDirectoryStateIndex).sector;
+  };
+  cluster.RecordFault(cluster.GetLeasePeriod());
+  const auto unlink =
+      cluster.GetWorld().Start(*cluster.GetNode(1).process,
+                               cluster.Execute(1, {.type = kUnlink, .entry = {root, "victim"}}));
+  const VolumeView view(cluster.GetLun().GetStore(), cluster.GetSuperblock());
+  ASSERT_OK(cluster.WaitUntil([&] { return !view.ReadRecord<Inode>(victim.GetAddress()); },
+                              cluster.GetLeasePeriod(), "the reclamation"));
+  cluster.GetWorld().RunFor(cluster.GetSuperblock().GetHeartbeatInterval());
+  ASSERT_FALSE(unlink->has_value());
+  cluster.Heal();
+  while (Append().error == 0) {
+  }
+  ExpectPromptNoSpace(Append());
+}
+
 TEST_P(FullVolumeTest, DirectoryChangeGetsSpaceOrNoSpaceFromHealthyPeers) {
   while (AddDirectory(0).error == 0) {
   }

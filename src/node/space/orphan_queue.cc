@@ -162,6 +162,19 @@ std::vector<QueuedOrphan> OrphanQueueWriter::TakeQueued() {
   return std::exchange(queued_, {});
 }
 
+void OrphanQueueWriter::Remove(InodeBlock inode) {
+  CHECK(eligible_count_ > 0);
+  --eligible_count_;
+  EraseEntry(inode);
+  room_freed_.NotifyAll();
+}
+
+void OrphanQueueWriter::EraseEntry(InodeBlock inode) {
+  const auto entry = entries_.find(inode);
+  CHECK(entry != entries_.end());
+  entries_.erase(entry);
+}
+
 size_t OrphanQueueWriter::GetAllocationLogCount() const {
   return runner_.GetJournal().GetJournal().orphans.size();
 }
@@ -177,7 +190,7 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
     if (GetCount() - eligible_count_ > capacity / 2) {
       on_backlog_();
     }
-    const bool is_queue_full = GetCount() + reserved_count_ + count > capacity;
+    const bool is_queue_full = GetCount() + count > capacity;
     if (!is_queue_full &&
         GetAllocationLogCount() + reserved_count_ + count <= Journal::kMaxOrphanCount) {
       break;
@@ -199,18 +212,23 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
     }
   }
   reserved_count_ += count;
-  transaction.OnEnd(
-      [this, orphans = transaction.GetAllocationLog().orphans](Transaction::AttemptResult result) {
-        reserved_count_ -= orphans.size();
-        room_freed_.NotifyAll();
-        if (result == Transaction::AttemptResult::kCommitted) {
-          entries_.insert(orphans.begin(), orphans.end());
-          committed_.insert(committed_.end(), orphans.begin(), orphans.end());
-        }
-        if (GetAllocationLogCount() >= kCheckpointThreshold && mutex_.IsAvailable()) {
-          runner_.GetChannel().GetTasks().Spawn(CheckpointInBackground());
-        }
-      });
+  // The reclaimer can free an orphan between the commit and the end of the attempt.
+  const std::vector<InodeBlock>& orphans = transaction.GetAllocationLog().orphans;
+  entries_.insert(orphans.begin(), orphans.end());
+  transaction.OnEnd([this, orphans](Transaction::AttemptResult result) {
+    reserved_count_ -= orphans.size();
+    room_freed_.NotifyAll();
+    if (result == Transaction::AttemptResult::kCommitted) {
+      committed_.insert(committed_.end(), orphans.begin(), orphans.end());
+    } else {
+      for (const InodeBlock orphan : orphans) {
+        EraseEntry(orphan);
+      }
+    }
+    if (GetAllocationLogCount() >= kCheckpointThreshold && mutex_.IsAvailable()) {
+      runner_.GetChannel().GetTasks().Spawn(CheckpointInBackground());
+    }
+  });
   co_return Status();
 }
 

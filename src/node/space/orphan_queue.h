@@ -57,18 +57,15 @@ class OrphanQueueWriter {
   // Reports that the round of an entry has ended, which makes it eligible for reclamation.
   void MarkEligible() { ++eligible_count_; }
   // Reports that an eligible entry has left the queue.
-  void Remove(InodeBlock inode) {
-    entries_.extract(inode);
-    --eligible_count_;
-    room_freed_.NotifyAll();
-  }
-  // The entries of the allocation log and the queue.
+  void Remove(InodeBlock inode);
+  // The orphans in the queue, in the allocation log and in transactions that are committing.
   [[nodiscard]] size_t GetCount() const { return entries_.size(); }
   [[nodiscard]] bool ContainsOrphan(InodeBlock inode) const { return entries_.contains(inode); }
 
  private:
   [[nodiscard]] size_t GetAllocationLogCount() const;
   Task<> CheckpointInBackground();
+  void EraseEntry(InodeBlock inode);
 
   TransactionRunner& runner_;
   const SlotIndex slot_;

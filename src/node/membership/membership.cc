@@ -208,7 +208,8 @@ Task<Status> Membership::ObservePeers(bool is_counted) {
     if (IsLive(table_[index]) && index != slot_index_ &&
         missed_heartbeat_counts_[index] >= kSuspicionHeartbeatCount) {
       changes.push_back(TakeOverPeer(index));
-    } else if (table_[index].is_backup && !table_[index].is_damaged && is_counted &&
+    } else if ((table_[index].is_backup || table_[index].value.state == SlotState::kQuarantined) &&
+               !table_[index].is_damaged && is_counted &&
                missed_heartbeat_counts_[index] % kSuspicionHeartbeatCount == 1) {
       changes.push_back(RestoreSlot(index));
     }
@@ -238,6 +239,14 @@ Task<Status> Membership::TakeOverPeer(SlotIndex index) {
 }
 
 Task<Status> Membership::RestoreSlot(SlotIndex index) {
+  // A sector that refuses writes looks valid, and ReadSlotTable skips a quarantined slot's backup.
+  if (!table_[index].is_backup) {
+    CO_ASSIGN_OR_RETURN(SlotEntry current, co_await ReadSlot(volume_, index));
+    if (!current.is_backup || current.is_damaged) {
+      co_return Status();
+    }
+    table_[index] = std::move(current);
+  }
   SlotEntry slot = table_[index];
   CO_RETURN_IF_ERROR(
       co_await channel_.Replace<Slot>(Superblock::GetSlotAddress(index), slot, slot.value));

@@ -199,6 +199,27 @@ TEST_P(SlotDamageTest, RecordInTheAreaOfAVictimDoesNotStopItsRecovery) {
   }
 }
 
+TEST_P(SlotDamageTest, PeersNoticeAQuarantineThatEndedInTheBackup) {
+  const RecordAddress address = FindSlotAddress(1);
+  const RecordAddress marker = superblock.GetAdoptionMarkerAddress(FindSlotIndex(cluster, 1));
+  const InodeId orphan = CreateOrphan(1);
+  cluster.CrashNode(1);
+  DamageSector(marker);
+  RunForLeasePeriods(2);
+  ASSERT_EQ(view.ReadRecord<Slot>(address).value().state, SlotState::kQuarantined);
+  RestoreSector(marker);
+  cluster.GetHooks().intercept_command = [=](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = CoversRecord(command, address) && command.kind != Command::Kind::kRead;
+  };
+  ASSERT_OK(cluster.MountAll());
+  cluster.CrashNode(1);
+  RunForLeasePeriods(3);
+  EXPECT_TRUE(IsReclaimed(orphan));
+  cluster.Heal();
+  RunForLeasePeriods(1);
+  EXPECT_EQ(view.ReadRecord<Slot>(address).value().state, SlotState::kFree);
+}
+
 TEST_P(SlotDamageTest, OrphanQueueRecordDoesNotStopUnlinks) {
   const RecordAddress address = superblock.GetOrphanQueueAddress(FindSlotIndex(cluster, 1), 1);
   DamageSector(address);

@@ -226,13 +226,29 @@ TEST_P(FullVolumeTest, DirectoryChangeGetsSpaceOrNoSpaceFromHealthyPeers) {
   EXPECT_EQ(AddDirectory(0).error, 0);
 }
 
-TEST_P(FullVolumeTest, DirectoryChangeGetsPendingFreesBesideAUnresponsiveNode) {
+TEST_P(FullVolumeTest, DirectoryChangeGetsPendingFreesAfterTheTakeoverOfAPausedNode) {
   while (AddDirectory(0).error == 0) {
   }
+  const Instant pause_time = cluster.GetWorld().Now();
   cluster.PauseNode(1);
   cluster.GetWorld().RunFor(cluster.GetLeasePeriod() / 4);
   ASSERT_EQ(cluster.Run(2, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
-  EXPECT_EQ(AddDirectory(0).error, 0);
+  EXPECT_EQ(AddDirectoryWithRetries(0), 0);
+  EXPECT_EQ(cluster.GetTakeoverCount(), 1);
+  EXPECT_LT(cluster.GetWorld().Now() - pause_time, cluster.GetLeasePeriod());
+}
+
+TEST_P(FullVolumeTest, PausedNodeKeepsAnUnlinkedFileThatItHasNotReportedYet) {
+  const Operation& opener = cluster.Run(1, {.type = kOpen, .inode = victim, .flags = O_RDONLY});
+  cluster.PauseNode(1);
+  ASSERT_EQ(cluster.Run(2, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  const auto append = StartAppend(filler);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod() / 2);
+  cluster.Heal();
+  ASSERT_OK(cluster.WaitUntil([&] { return append->has_value(); }, cluster.GetLeasePeriod(),
+                              "the append"));
+  EXPECT_EQ((**append)->error, ENOSPC);
+  EXPECT_EQ(cluster.Run(1, {.type = kRead, .opener = &opener, .offset = 0, .size = 1}).error, 0);
   EXPECT_EQ(cluster.GetTakeoverCount(), 0);
 }
 

@@ -12,8 +12,6 @@ namespace {
 // The first heartbeat may have been prepared before the round began. The second is prepared after
 // every earlier lookup has started, and the third after the opens that follow those lookups.
 constexpr uint64_t kGracePeriodHeartbeatCount = 3;
-// Under pressure, a round does not wait for a node that has missed this many heartbeats.
-constexpr int kUnresponsiveHeartbeatCount = 3;
 // A signal of pressure multiplies the heartbeat rate, for this many heartbeat intervals.
 constexpr int kPressureIntervalCount = 3;
 constexpr int kPressureSpeedup = 10;
@@ -315,13 +313,9 @@ Task<std::optional<Membership::GracePeriod>> Membership::StartGracePeriod() {
   co_return grace_period;
 }
 
-bool Membership::HasEnded(const GracePeriod& grace_period, bool skips_unresponsive_nodes) const {
+bool Membership::HasEnded(const GracePeriod& grace_period) const {
   return std::ranges::all_of(grace_period.targets, [&](const GracePeriod::HeartbeatTarget& target) {
-    const SlotEntry& slot = table_[target.slot];
-    const bool may_skip = skips_unresponsive_nodes && !slot.is_damaged &&
-                          std::ranges::count(slot.value.open_inodes, kPinningMarker) == 0;
-    return HasLeft(target) || slot.value.heartbeat_count >= target.heartbeat_count ||
-           (may_skip && missed_heartbeat_counts_[target.slot] >= kUnresponsiveHeartbeatCount);
+    return HasLeft(target) || table_[target.slot].value.heartbeat_count >= target.heartbeat_count;
   });
 }
 

@@ -65,9 +65,7 @@ class Membership {
   // published every file that it had looked up before this call and still has open. Returns
   // nothing if the channel is revoked.
   Task<std::optional<GracePeriod>> StartGracePeriod();
-  // With `skips_unresponsive_nodes`, a node that has missed a few heartbeats is not waited for, if
-  // its last heartbeat lists its open files.
-  [[nodiscard]] bool HasEnded(const GracePeriod& grace_period, bool skips_unresponsive_nodes) const;
+  [[nodiscard]] bool HasEnded(const GracePeriod& grace_period) const;
   // Whether a node of `grace_period` has unmounted or been taken over.
   [[nodiscard]] bool HasMembershipChanged(const GracePeriod& grace_period) const;
   // Returns false if the channel is revoked.

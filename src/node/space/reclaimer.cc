@@ -158,10 +158,7 @@ Task<Status> Reclaimer::CollectForeignQueue(SlotIndex index, std::vector<QueuedO
 }
 
 void Reclaimer::CollectEligibleBatches() {
-  // A silent node keeps its open files until it is taken over, unless space has run out.
-  const bool skips_unresponsive_nodes = membership_.IsUnderPressure();
-  while (!batches_.empty() &&
-         membership_.HasEnded(batches_.front().grace_period, skips_unresponsive_nodes)) {
+  while (!batches_.empty() && membership_.HasEnded(batches_.front().grace_period)) {
     for (const QueuedOrphan& orphan : batches_.front().orphans) {
       eligible_.push_back(orphan);
       if (orphan.slot == membership_.GetSlotIndex()) {

@@ -18,8 +18,7 @@ Task<Result<SpaceSummary>> SpaceWait::Poll() {
   }
   // Before the read: a summary that is older than the end of the round proves nothing. Nor does
   // the slot of a silent node, which may have freed blocks since its last heartbeat.
-  const bool has_grace_period_ended =
-      grace_period_ && membership_.HasEnded(*grace_period_, /*skips_unresponsive_nodes=*/false);
+  const bool has_grace_period_ended = grace_period_ && membership_.HasEnded(*grace_period_);
   CO_ASSIGN_OR_RETURN(SpaceSummary summary, co_await read_summary_());
   used_block_count_ = summary.usage.block_count;
   is_final_ = has_grace_period_ended && !summary.has_pending_frees;

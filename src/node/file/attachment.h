@@ -2,6 +2,7 @@
 #pragma once
 
 #include "format/attachments.h"
+#include "node/file/checksum_mismatch.h"
 #include "node/inode/inode_state.h"
 #include "node/session/session.h"
 #include "node/space/bitmap.h"
@@ -31,12 +32,7 @@ Task<Result<AttachedList<Entry>>> ReadAttachedList(Session& session, Transaction
   auto contents = co_await ReadImmutableBlock<AttachmentContents<Entry>>(
       session.GetVolume(), attachment.block, attachment.checksum);
   if (HasErrorKind(contents, ErrorKind::kChecksumMismatch)) {
-    // The block was freed and reused, unless the inode is unchanged.
-    CO_ASSIGN_OR_RETURN(const RecordVersionPointer current,
-                        co_await session.GetReader().Read(id.GetAddress()));
-    co_return current->image == version->image
-        ? ReportDamage(GetFirstSector(attachment.block), "checksum mismatch in an attachment")
-        : MakeError(ErrorKind::kConflict);
+    co_return co_await ClassifyChecksumMismatch(session.GetReader(), *version, contents.error());
   }
   if (!contents) {
     co_return tl::unexpected(contents.error());

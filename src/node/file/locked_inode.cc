@@ -1,7 +1,6 @@
 #include "node/file/locked_inode.h"
 
-#include <spdlog/spdlog.h>
-
+#include "node/file/checksum_mismatch.h"
 #include "node/inode/inode_state.h"
 
 namespace diskbound {
@@ -66,16 +65,18 @@ Task<Status> LockedInode::Commit(ExtentChange change, const CommitOptions& optio
 }
 
 Task<Status> LockedInode::ClassifyError(Status status) {
-  if (!HasErrorKind(status, ErrorKind::kChecksumMismatch) &&
-      !HasErrorKind(status, ErrorKind::kLockHeld)) {
-    co_return status;
+  if (HasErrorKind(status, ErrorKind::kChecksumMismatch)) {
+    // While the lock holds, the extents cannot change, so another read would also return `status`.
+    const auto repeat_mismatch = [&](const Inode& /*inode*/) -> Task<Status> {
+      CO_RETURN_IF_ERROR(co_await ConfirmLock());
+      co_return status;
+    };
+    CO_RETURN_IF_ERROR(co_await ReadInodeAndBlocks(session_, id_, repeat_mismatch));
+  } else if (HasErrorKind(status, ErrorKind::kLockHeld)) {
+    CO_RETURN_IF_ERROR(co_await ConfirmLock());
+    co_return ReportDamage(id_.GetAddress().sector, status.error().ToString());
   }
-  CO_RETURN_IF_ERROR(co_await ConfirmLock());
-  CO_ASSIGN_OR_RETURN(const Inode inode,
-                      co_await session_.GetReader().ReadValue<Inode>(id_.GetAddress()));
-  CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
-  spdlog::error("inode {}: {}", id_.block, status.error().ToString());
-  co_return MakeError(ErrorKind::kCorruption, "{}", status.error().ToString());
+  co_return status;
 }
 
 }  // namespace diskbound

@@ -1,10 +1,10 @@
 // Allocate and Seek.
 #include "node/api/filesystem.h"
+#include "node/file/checksum_mismatch.h"
 #include "node/file/hole_punch.h"
 #include "node/inode/inode_state.h"
 #include "node/inode/permissions.h"
 #include "node/operations/call.h"
-#include "node/volume/backoff.h"
 
 namespace diskbound {
 namespace {
@@ -101,20 +101,13 @@ Task<Result<uint64_t>> SeekInFile(Node& node, Session& session, FileHandle handl
   const InodeId id = opened->file->id;
   // Only the extent tree is searched, so the writes must be in it.
   CO_RETURN_IF_ERROR(co_await node.locks.Synchronize(session, id, LockAction::kKeep));
-  std::optional<uint32_t> mismatched_epoch;
-  for (Backoff backoff(node.volume);;) {
-    CO_ASSIGN_OR_RETURN(const Inode inode, co_await node.reader.ReadValue<Inode>(id.GetAddress()));
-    CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
-    const Result<uint64_t> found = co_await FindOffset(node.data, inode, offset, target);
-    if (!HasErrorKind(found, ErrorKind::kChecksumMismatch)) {
-      co_return found;
-    }
-    // A tree node was freed and reused, unless there has been no commit since.
-    if (std::exchange(mismatched_epoch, inode.lock_epoch) == inode.lock_epoch) {
-      co_return MakeError(ErrorKind::kCorruption, "{}", found.error().message);
-    }
-    CO_RETURN_IF_ERROR(co_await backoff.Wait());
-  }
+  uint64_t found_offset = 0;
+  CO_RETURN_IF_ERROR(
+      co_await ReadInodeAndBlocks(session, id, [&](const Inode& inode) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(found_offset, co_await FindOffset(node.data, inode, offset, target));
+        co_return Status();
+      }));
+  co_return found_offset;
 }
 
 }  // namespace

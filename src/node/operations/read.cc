@@ -1,14 +1,12 @@
 // Read and ReadLink.
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <climits>
 
-#include "base/coverage.h"
 #include "node/api/filesystem.h"
+#include "node/file/checksum_mismatch.h"
 #include "node/lock/flushed_inode.h"
 #include "node/operations/call.h"
-#include "node/volume/backoff.h"
 
 namespace diskbound {
 namespace {
@@ -41,30 +39,20 @@ Task<Result<Inode>> ReadCommitted(Node& node, Session& session, InodeId id,
                                   std::span<uint8_t> buffer, SharedRanges& shared) {
   auto [inode, status] = co_await WhenBoth(ReadFlushedInode(session, node.flush_requester, id),
                                            ReadContents(node, previous, offset, buffer, shared));
-  for (Backoff backoff(node.volume);;) {
-    if (!inode) {
-      co_return inode;
-    }
-    const auto is_unchanged = [&] {
-      return previous && previous->extents == inode->extents && previous->size == inode->size;
-    };
-    if (status && is_unchanged()) {
-      co_return inode;
-    }
-    previous = *inode;
-    status = co_await ReadContents(node, previous, offset, buffer, shared);
-    if (!HasErrorKind(status, ErrorKind::kChecksumMismatch)) {
-      co_return status.map([&] { return *previous; });
-    }
-    // The blocks were freed and reused, unless the inode still points to them.
-    CountBranch("file.read_raced_with_reuse");
-    inode = co_await ReadFlushedInode(session, node.flush_requester, id);
-    if (inode && is_unchanged() && previous->lock_epoch == inode->lock_epoch) {
-      spdlog::error("inode {}: {}", id.block, status.error().message);
-      co_return MakeError(ErrorKind::kCorruption, "{}", status.error().message);
-    }
-    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+  if (!inode || (status && previous && previous->extents == inode->extents &&
+                 previous->size == inode->size)) {
+    co_return inode;
   }
+  const auto read_contents = [&](const Inode& current) -> Task<Status> {
+    co_return co_await ReadContents(node, current, offset, buffer, shared);
+  };
+  status = co_await read_contents(*inode);
+  if (HasErrorKind(status, ErrorKind::kChecksumMismatch)) {
+    // A later version of `inode` also includes the writes that this call must see.
+    co_return co_await ReadInodeAndBlocks(session, id, read_contents);
+  }
+  CO_RETURN_IF_ERROR(status);
+  co_return inode;
 }
 
 // Reads a file whose write lock this node holds. Requires the file's mutex.

@@ -1,0 +1,43 @@
+#include "node/file/checksum_mismatch.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.h"
+#include "node/inode/inode_state.h"
+#include "node/volume/backoff.h"
+
+namespace diskbound {
+
+Task<tl::unexpected<Error>> ClassifyChecksumMismatch(RecordReader& reader,
+                                                     const RecordVersion& version,
+                                                     const Error& mismatch) {
+  CO_ASSIGN_OR_RETURN(const RecordVersionPointer current, co_await reader.Read(version.address));
+  // `image` names its transaction, so it differs even if a pointer has changed and changed back.
+  // The commit of an intent changes only `body`.
+  if (current->image != version.image || current->body != version.body) {
+    CountBranch("file.read_raced_with_reuse");
+    co_return MakeError(ErrorKind::kConflict);
+  }
+  spdlog::error("inode {}: {}", GetContainingBlock(version.address.sector), mismatch.message);
+  co_return MakeError(ErrorKind::kCorruption, "{}", mismatch.message);
+}
+
+Task<Result<Inode>> ReadInodeAndBlocks(Session& session, InodeId id,
+                                       absl::FunctionRef<Task<Status>(const Inode&)> read_blocks) {
+  RecordReader& reader = session.GetReader();
+  for (Backoff backoff(session.GetVolume());;) {
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer version, co_await reader.Read(id.GetAddress()));
+    CO_ASSIGN_OR_RETURN(Inode inode, version->Decode<Inode>());
+    CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
+    Status status = co_await read_blocks(inode);
+    if (HasErrorKind(status, ErrorKind::kChecksumMismatch)) {
+      status = co_await ClassifyChecksumMismatch(reader, *version, status.error());
+    }
+    if (!HasErrorKind(status, ErrorKind::kConflict)) {
+      co_return status.map([&] { return std::move(inode); });
+    }
+    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+  }
+}
+
+}  // namespace diskbound

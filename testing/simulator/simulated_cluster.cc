@@ -234,6 +234,11 @@ Task<const Operation*> SimulatedCluster::Execute(size_t index, Operation request
 
   const Status status = co_await RunOperation(*node.filesystem, operation);
   operation.error = status ? 0 : status.error().code;
+  // A loss that fsync or close reports as ENOSPC must pass the checks of any other loss.
+  if (HasErrorKind(status, ErrorKind::kDataLoss) && operation.error == ENOSPC &&
+      (operation.type == OperationType::kSync || operation.type == OperationType::kFlush)) {
+    operation.error = EIO;
+  }
   operation.error_kind = status ? ErrorKind::kPosix : status.error().kind;
   operation.incarnation = write_checker_.GetIncarnation(node.process);
   operation.return_tick = ++tick_;

@@ -22,6 +22,8 @@ struct File {
   // since before that.
   uint64_t loss_count = 0;
   size_t failed_handle_count = 0;
+  // The errno value with which fsync and close report the last loss.
+  int loss_errno = EIO;
   // The number of Sync calls on any handle.
   uint64_t sync_count = 0;
   // Whether the kernel has read the file into its page cache, as it does for a memory mapping.
@@ -31,7 +33,8 @@ struct File {
   // After a peer has asked for the lock, this node does not take it again before this time.
   Instant yield_end{};
 
-  void FailHandles() {
+  void FailHandles(int error_code = EIO) {
+    loss_errno = error_code;
     ++loss_count;
     failed_handle_count = handle_count;
   }

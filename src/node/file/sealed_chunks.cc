@@ -1,10 +1,13 @@
 #include "node/file/sealed_chunks.h"
 
+#include "base/coverage.h"
 #include "base/limits.h"
 
 namespace diskbound {
 
-bool SealedChunks::IsFull() const { return extents_.size() >= kMaxUncommittedExtentCount; }
+bool SealedChunks::IsFull() const {
+  return extents_.size() >= kMaxUncommittedExtentCount || !refused_chunks_.empty();
+}
 
 bool SealedChunks::Overlaps(uint64_t offset, uint64_t size) const {
   const auto next = indexes_.lower_bound(offset / kChunkSize);
@@ -23,19 +26,45 @@ Task<> SealedChunks::WriteChunk(std::shared_ptr<SealedChunks> self, uint64_t ind
   BlockWriter writer(self->session_, chunk->GetReservation(), Priority::kData, self->extents_,
                      staging);
   chunk->AddTo(writer, index);
-  if (Status status = co_await writer.WriteAll(); !status) {
-    self->write_status_ = std::move(status);
+  const Status status = co_await writer.WriteAll();
+  if (staging == nullptr) {
+    self->RecordResult(index, std::move(chunk), status);
+  } else if (!status) {
+    self->write_status_ = status;
   }
   --self->running_write_count_;
   self->write_finished_.NotifyAll();
 }
 
-void SealedChunks::AddWritten(const ChunkMap& chunks, ExtentList extents, Status status) {
+void SealedChunks::RecordResult(uint64_t index, std::unique_ptr<Chunk> chunk,
+                                const Status& status) {
+  if (HasErrorCode(status, ENOSPC)) {
+    refused_chunks_[index] = std::move(chunk);
+    no_space_error_ = status.error();
+  } else if (!status) {
+    write_status_ = status;
+  }
+}
+
+void SealedChunks::RestartRefusedWrites() {
+  for (const Extent& extent : std::exchange(extents_, {})) {
+    if (refused_chunks_.contains(extent.file_block / kMaxExtentBlockCount)) {
+      session_.GetAllocator().PutBack(GetRun(extent));
+    } else {
+      extents_.push_back(extent);
+    }
+  }
+  for (auto& [index, chunk] : std::exchange(refused_chunks_, {})) {
+    StartWrite(index, std::move(chunk), /*staging=*/nullptr);
+  }
+}
+
+void SealedChunks::AddWritten(ChunkMap chunks, ExtentList extents, const Status& status) {
   CHECK(IsEmpty());
   extents_ = std::move(extents);
-  write_status_ = std::move(status);
-  for (const auto& [index, chunk] : chunks) {
+  for (auto& [index, chunk] : chunks) {
     indexes_.insert(index);
+    RecordResult(index, std::move(chunk), status);
   }
 }
 
@@ -47,7 +76,15 @@ Task<> SealedChunks::WaitForWrites(size_t max_count) {
 
 Task<Result<ExtentList>> SealedChunks::FinishWrites() {
   co_await WaitForWrites(/*max_count=*/0);
+  if (write_status_ && !refused_chunks_.empty()) {
+    CountBranch("file.refused_chunks_rewritten");
+    RestartRefusedWrites();
+    co_await WaitForWrites(/*max_count=*/0);
+  }
   CO_RETURN_IF_ERROR(write_status_);
+  if (!refused_chunks_.empty()) {
+    co_return tl::unexpected(no_space_error_);
+  }
   co_return extents_;
 }
 
@@ -62,6 +99,7 @@ void SealedChunks::Clear() {
   CHECK(running_write_count_ == 0);
   indexes_.clear();
   extents_.clear();
+  refused_chunks_.clear();
   write_status_ = {};
 }
 

@@ -29,10 +29,11 @@ class SealedChunks : public std::enable_shared_from_this<SealedChunks> {
   void StartWrite(uint64_t index, std::unique_ptr<Chunk> chunk, StagingInode* staging);
   // Adds `chunks`, which the caller has written to `extents` with the result `status`.
   // Requires IsEmpty().
-  void AddWritten(const ChunkMap& chunks, ExtentList extents, Status status);
+  void AddWritten(ChunkMap chunks, ExtentList extents, const Status& status);
   // Waits until at most `max_count` writes are running.
   Task<> WaitForWrites(size_t max_count);
-  // Returns the extents of all chunks once they are on the device.
+  // Returns the extents of all chunks once they are on the device. Repeats the writes that failed
+  // with ENOSPC, because a full thin pool may have grown since.
   Task<Result<ExtentList>> FinishWrites();
 
   // Returns the chunks' blocks to the pool. Requires that no write is running.
@@ -44,13 +45,20 @@ class SealedChunks : public std::enable_shared_from_this<SealedChunks> {
   static Task<> WriteChunk(std::shared_ptr<SealedChunks> self, uint64_t index,
                            std::unique_ptr<Chunk> chunk, StagingInode* staging);
 
+  // Records the `status` of the write of `chunk`, whose blocks this object owns.
+  void RecordResult(uint64_t index, std::unique_ptr<Chunk> chunk, const Status& status);
+  void RestartRefusedWrites();
+
   Session& session_;
   std::set<uint64_t> indexes_;
   // The blocks that the chunks have taken, including those of failed writes.
   ExtentList extents_;
   size_t running_write_count_ = 0;
   WaitQueue write_finished_;
-  // The error of a failed write, which FinishWrites returns.
+  // The chunks whose write failed with ENOSPC, and the last of those errors.
+  ChunkMap refused_chunks_;
+  Error no_space_error_;
+  // The error of any other failed write, which FinishWrites returns.
   Status write_status_;
 };
 

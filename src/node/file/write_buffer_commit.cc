@@ -42,7 +42,7 @@ Task<Status> WriteBuffer::WriteStaged(uint64_t offset, std::span<const uint8_t> 
 // Fails with kUnknownOutcome if the data has gone to other blocks than the transaction named.
 Task<Status> WriteBuffer::CommitWithPipelinedWrite(BlockRange removed,
                                                    const CommitOptions& options) {
-  const auto chunks = std::exchange(chunks_, {});
+  ChunkMap chunks = std::exchange(chunks_, {});
   Reservation reservation(session_.GetAllocator());
   ExtentList written;
   BlockWriter writer(session_, reservation, Priority::kMetadata, written);
@@ -70,7 +70,7 @@ Task<Status> WriteBuffer::CommitWithPipelinedWrite(BlockRange removed,
   if (!status) {
     CountBranch("file.pipelined_commit_failed");
     const Status write_status = co_await writer.WriteAll();
-    sealed_chunks_->AddWritten(chunks, std::move(written), write_status);
+    sealed_chunks_->AddWritten(std::move(chunks), std::move(written), write_status);
   }
   co_return status;
 }

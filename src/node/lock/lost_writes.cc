@@ -7,8 +7,8 @@
 
 namespace diskbound {
 
-void LostWrites::RecordLoss(File& file, Incarnation writer) {
-  file.FailHandles();
+void LostWrites::RecordLoss(File& file, Incarnation writer, int error_code) {
+  file.FailHandles(error_code);
   incomplete_files_.Insert(file.id, writer);
   clean_locks_.Erase(file.id);
 }
@@ -16,7 +16,7 @@ void LostWrites::RecordLoss(File& file, Incarnation writer) {
 void LostWrites::RecordFailedCommit(File& file, WriteBuffer& buffer, const Error& error) {
   CountBranch("file.commit_failed");
   spdlog::error("inode {}: unsynced writes are lost: {}", file.id.block, error.ToString());
-  RecordLoss(file, buffer.GetSession().GetIncarnation());
+  RecordLoss(file, buffer.GetSession().GetIncarnation(), error.code == ENOSPC ? ENOSPC : EIO);
   buffer.GetLockedInode().AddUnreportedLoss();
 }
 
@@ -25,7 +25,7 @@ void LostWrites::RecordRevokedLock(File& file, WriteBuffer& buffer) {
   if (buffer.HasWrites()) {
     CountBranch("file.writes_lost_to_takeover");
     spdlog::warn("inode {}: unsynced writes are lost with the incarnation", file.id.block);
-    RecordLoss(file, writer);
+    RecordLoss(file, writer, EIO);
   } else if (!buffer.GetLockedInode().HasUnreportedLoss()) {
     clean_locks_.Insert(file.id, writer);
   }

@@ -34,7 +34,7 @@ class LostWrites {
   Task<Status> ReportLoss(Session& session, InodeId id, Inode inode);
 
  private:
-  void RecordLoss(File& file, Incarnation writer);
+  void RecordLoss(File& file, Incarnation writer, int error_code);
   [[nodiscard]] bool IsCleanLock(InodeId id, Incarnation writer);
 
   const OpenFiles& files_;

@@ -20,6 +20,11 @@ int GetAccessMask(int flags, bool is_execution) {
          ((flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC) != 0 ? W_OK : 0);
 }
 
+// Whether `status` is the error of `handle` having failed. `handle` may be null.
+bool IsHandleFailure(const HandlePointer& handle, const Status& status) {
+  return HasErrorKind(status, ErrorKind::kDataLoss) && handle && handle->HasFailed();
+}
+
 Task<Status> SyncFile(Node& node, Session& session, FileHandle handle) {
   CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(handle));
   // A loss that only the buffer records must reach the inode, where ReportLoss finds it.
@@ -90,20 +95,25 @@ Task<Result<FileHandle>> Filesystem::Open(const Credentials& caller, InodeId id,
 }
 
 Task<Status> Filesystem::Sync(FileHandle handle) {
-  const Status status = co_await RunCall<SyncFile>(*node_, CallType::kFileChange, handle);
+  Status status = co_await RunCall<SyncFile>(*node_, CallType::kFileChange, handle);
   if (const HandlePointer opened = node_->files.FindHandle(handle);
-      HasErrorKind(status, ErrorKind::kDataLoss) && opened && opened->HasFailed()) {
+      IsHandleFailure(opened, status)) {
     node_->lost_writes.RecordReport(*opened->file);
+    status.error().code = opened->file->loss_errno;
   }
   co_return status;
 }
 
 Task<Status> Filesystem::Flush(FileHandle handle) {
-  CO_ASSIGN_OR_RETURN(const HandlePointer opened, node_->files.GetHandle(handle));
-  if (!opened->is_writable || !opened->file->buffer) {
-    co_return Status();
+  const HandlePointer opened = node_->files.FindHandle(handle);
+  Status status = node_->files.GetHandle(handle).map([](const HandlePointer&) {});
+  if (status && opened->is_writable && opened->file->buffer) {
+    status = co_await RunCall<FlushFile>(*node_, CallType::kFileChange, handle);
   }
-  co_return co_await RunCall<FlushFile>(*node_, CallType::kFileChange, handle);
+  if (IsHandleFailure(opened, status)) {
+    status.error().code = opened->file->loss_errno;
+  }
+  co_return status;
 }
 
 void Filesystem::Release(FileHandle handle) {

@@ -1,0 +1,78 @@
+#include "support/node_pair_fixture.h"
+
+namespace diskbound {
+namespace {
+
+using namespace std::chrono_literals;
+
+// `first_` has accepted a large write to "file", and a full thin pool has refused its chunks.
+class FullThinPoolTest : public NodePairTest {
+ protected:
+  void SetUp() override {
+    NodePairTest::SetUp();
+    handle_ = OpenAndAppend(first_, "file", "").handle;
+    InterceptFirst([this](const LunCommand& command, CommandPlan& plan) {
+      plan.is_refused = command.kind == Command::Kind::kWrite;
+      plan.refusal_status = IoStatus::kNoSpace;
+      refusal_count_ += plan.is_refused ? 1 : 0;
+    });
+    ASSERT_OK(Run(first_.Write(root_, handle_, 0, data_)));
+    world_.RunFor(100ms);
+    ASSERT_GT(refusal_count_, 0);
+  }
+
+  void AddSpace() {
+    InterceptFirst([](const LunCommand& /*command*/, CommandPlan& /*plan*/) {});
+  }
+  void WaitForBackgroundCommit() { world_.RunFor(kLeasePeriod); }
+  void ExpectDataIntact() {
+    Bytes contents(data_.size());
+    EXPECT_EQ(RunForErrno(first_.Read(handle_, 0, contents)), 0);
+    EXPECT_TRUE(contents == data_);
+    EXPECT_EQ(RunForErrno(first_.Sync(handle_)), 0);
+    EXPECT_TRUE(ReadText(second_, "file") == std::string(kBlockSize, 'x'));
+  }
+
+  const Bytes data_ = Bytes(kMaxTransferSize, 'x');
+  FileHandle handle_ = 0;
+  size_t refusal_count_ = 0;
+};
+
+TEST_P(FullThinPoolTest, ReadSucceedsOnceThereIsSpace) {
+  AddSpace();
+  ExpectDataIntact();
+}
+
+TEST_P(FullThinPoolTest, SyncSucceedsOnceThereIsSpace) {
+  AddSpace();
+  EXPECT_EQ(RunForErrno(first_.Sync(handle_)), 0);
+  ExpectDataIntact();
+}
+
+TEST_P(FullThinPoolTest, BackgroundCommitSucceedsOnceThereIsSpace) {
+  AddSpace();
+  WaitForBackgroundCommit();
+  ExpectDataIntact();
+}
+
+TEST_P(FullThinPoolTest, NextWriteReportsNoSpace) {
+  EXPECT_EQ(RunForErrno(Append(first_, handle_, "more")), ENOSPC);
+}
+
+TEST_P(FullThinPoolTest, SyncAndCloseReportNoSpaceAfterAFailedBackgroundCommit) {
+  WaitForBackgroundCommit();
+  AddSpace();
+  Bytes contents(1);
+  EXPECT_EQ(RunForErrno(first_.Read(handle_, 0, contents)), EIO);
+  EXPECT_EQ(RunForErrno(first_.Sync(handle_)), ENOSPC);
+  EXPECT_EQ(RunForErrno(first_.Flush(handle_)), ENOSPC);
+  first_.Release(handle_);
+  EXPECT_EQ(ReadText(first_, "file"), "");
+  WriteDurably(first_, "file", "rewritten");
+  EXPECT_EQ(ReadText(second_, "file"), "rewritten");
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, FullThinPoolTest, testing::Bool(), GetFencingModeName);
+
+}  // namespace
+}  // namespace diskbound

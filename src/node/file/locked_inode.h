@@ -37,6 +37,7 @@ class LockedInode {
   LockedInode(Session& session, DataReader& reader, InodeId id, Inode inode);
 
   [[nodiscard]] Session& GetSession() const { return session_; }
+  [[nodiscard]] DataReader& GetReader() const { return reader_; }
   // The inode as of the lock's acquisition or the last commit. Its size and extents are current;
   // peers change links and permissions without the lock.
   [[nodiscard]] const Inode& GetValue() const { return inode_; }

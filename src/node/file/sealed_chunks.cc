@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "base/limits.h"
+#include "node/file/extent_relocation.h"
 
 namespace diskbound {
 
@@ -86,6 +87,11 @@ Task<Result<ExtentList>> SealedChunks::FinishWrites() {
     co_return tl::unexpected(no_space_error_);
   }
   co_return extents_;
+}
+
+Task<bool> SealedChunks::RelocateBlocks(DataReader& reader) {
+  CHECK(running_write_count_ == 0);
+  return RelocateExtents(session_, reader, extents_);
 }
 
 void SealedChunks::PutBackBlocks() {

@@ -35,6 +35,8 @@ class SealedChunks : public std::enable_shared_from_this<SealedChunks> {
   // Returns the extents of all chunks once they are on the device. Repeats the writes that failed
   // with ENOSPC, because a full thin pool may have grown since.
   Task<Result<ExtentList>> FinishWrites();
+  // Applies RelocateExtents to the chunks. Requires that no write is running.
+  Task<bool> RelocateBlocks(DataReader& reader);
 
   // Returns the chunks' blocks to the pool. Requires that no write is running.
   void PutBackBlocks();

@@ -12,13 +12,19 @@ Task<Status> WriteBuffer::Commit(const CommitOptions& options) {
 Task<Status> WriteBuffer::CommitWithHole(BlockRange removed, uint64_t file_size,
                                          const CommitOptions& options) {
   size_ = file_size;
-  if (IsSmall() && !chunks_.empty() && staging_ == nullptr) {
-    if (Status status = co_await CommitWithPipelinedWrite(removed, options);
-        !HasErrorKind(status, ErrorKind::kUnknownOutcome)) {
-      co_return status;
-    }
+  const bool is_pipelined = IsSmall() && !chunks_.empty() && staging_ == nullptr;
+  Status status;
+  if (is_pipelined) {
+    status = co_await CommitWithPipelinedWrite(removed, options);
   }
-  co_return co_await CommitAfterWrites(removed, options);
+  if (!is_pipelined || HasErrorKind(status, ErrorKind::kUnknownOutcome)) {
+    status = co_await CommitAfterWrites(removed, options);
+  }
+  if (IsDamage(status) && staging_ == nullptr &&
+      co_await sealed_chunks_->RelocateBlocks(inode_.GetReader())) {
+    status = co_await CommitAfterWrites(removed, options);
+  }
+  co_return status;
 }
 
 Task<Status> WriteBuffer::WriteStaged(uint64_t offset, std::span<const uint8_t> data,

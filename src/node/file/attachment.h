@@ -21,7 +21,7 @@ template <typename Entry>
 Task<Result<AttachedList<Entry>>> ReadAttachedList(Session& session, Transaction& transaction,
                                                    InodeId id, Attachment Inode::* field) {
   CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
-                      co_await transaction.Load(id.GetAddress(), false));
+                      co_await transaction.Load(id.GetAddress(), /*allows_cached=*/false));
   AttachedList<Entry> list;
   CO_ASSIGN_OR_RETURN(list.inode, version->Decode<Inode>());
   CO_RETURN_IF_ERROR(CheckNotReclaimed(list.inode));

@@ -63,7 +63,7 @@ class BlockWriter {
   // Single blocks.
   std::vector<Piece> refused_;
   size_t refused_block_count_ = 0;
-  // The first error that another attempt would not cure.
+  // The first error that is not retried.
   Status status_;
 };
 

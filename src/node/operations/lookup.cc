@@ -37,13 +37,14 @@ bool HasPendingChange(const Leaf& leaf, std::string_view name) {
 
 // Waits only for an intent that concerns `name`, so lookups in a busy directory rarely do.
 Task<Result<Leaf>> FindResolvedLeaf(Node& node, Session& session, const EntryName& name) {
-  CO_ASSIGN_OR_RETURN(Leaf leaf, co_await node.trie.FindLeaf(name.directory, name.name, false));
+  CO_ASSIGN_OR_RETURN(
+      Leaf leaf, co_await node.trie.FindLeaf(name.directory, name.name, /*allows_cached=*/false));
   if (!HasPendingChange(leaf, name.name)) {
     co_return leaf;
   }
   CountBranch("lookup.waited_for_outcome");
   CO_RETURN_IF_ERROR(co_await session.GetRunner().WaitForOutcome(leaf.version));
-  co_return co_await node.trie.FindLeaf(name.directory, name.name, false);
+  co_return co_await node.trie.FindLeaf(name.directory, name.name, /*allows_cached=*/false);
 }
 
 Task<Result<DirectoryEntry>> FindEntry(Node& node, Session& session, const Credentials& caller,

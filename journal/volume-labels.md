@@ -26,24 +26,27 @@ block. It also erases the swap signature in sector 7, which it used to leave beh
 
 The cost is a misleading name in `lsblk`. The sector therefore also holds a sentence that names Diskbound.
 
-## The end copy
+## The second copy of the superblock
 
-It is in the device's last sector, the only far address that can be found without a superblock. Groups are
-4 MiB and aligned to 1 MiB, so on about one in four devices the data area would end exactly there. `mkfs` and
-`grow` then omit one group. An existing volume of that kind gets no copy until its device grows.
+It is in the last sector before the data area. The data area starts at the first multiple of 1 MiB beyond the
+journal table, so every format 1 volume has that sector free, and no `grow` moves it. With the default 256 slots it
+is more than 80 MiB from the start.
 
-The copy survives a deliberate reuse of the device, so a repair could now find a volume under a new Btrfs,
+| location | result |
+| --- | --- |
+| The device's last sector | Built first, and removed. `grow` has no lock. One that stalled before its write could resume after a second `grow` had made the sector file data. A compare-and-write, a second read of the volume record and an undo narrowed the race, but a kill before the undo still damaged a file that had zeros there. It also cost one group on about one in four devices. |
+| The last sector, written only under the maintenance lock | Not built. The lock is a lease, so a paused holder has the same race, and a volume grown online would have no copy. |
+| A spare group record of the last region | Not built. A complete region may have none. |
+| The last sector before the data area | Chosen. The address and the contents are constant, so the write needs no lock. |
+
+We had assumed that the last sector was the only distant address that can be found without a superblock. A search
+finds this one: it reads the last sector of each MiB, and accepts a superblock whose layout puts the copy there.
+It ends at 16 GiB, twice the largest default metadata area, which is 16,384 reads for `mkfs` on a large blank device.
+It does not reach the copy of a volume with more than about 33 million incarnations. An overwrite that reaches the
+copy has also destroyed every journal.
+
+The copy can survive a deliberate reuse of the device, so a repair could find a volume under a new Btrfs,
 which leaves the first block empty. If the volume record and both superblocks at the start are gone, the repair
-requires zeros in the first 128 KiB.
+requires zeros in the first 128 KiB. `mkfs` erases the copy of the volume that it replaces.
 
 A missing label is not a problem for `fsck`, because monitoring would otherwise report every existing volume.
-
-### A remaining race
-
-`grow` runs without a lock. One that stalls just before it writes the copy could resume after the LUN has been
-enlarged again and a second `grow` has made that sector part of the data area. It writes by compare-and-write,
-so it changes a file only if the file has the sector's earlier bytes there. It then reads the volume record
-again and restores the bytes. If it is killed between those two commands, the extent fails its checksum.
-
-Closing that needs an address that never becomes file data. The spare group records of the last region are
-such addresses, but a complete region may have none.

@@ -129,17 +129,15 @@ Task<Result<GrowReport>> GrowVolume(const AdminVolume& volume, std::optional<uin
     co_return MakeMaintenanceError();
   }
   const uint64_t limit = volume.GetMaxGroupCount();
-  const uint64_t requested_count =
+  const uint64_t group_count =
       size ? volume.CountGroupsWithin(BlockNumber(*size / kBlockSize)) : limit;
-  if (requested_count < record.group_count || requested_count > limit) {
+  if (group_count < record.group_count || group_count > limit) {
     co_return MakeError(EINVAL,
                         "the volume covers {} of the device, cannot shrink, and can grow to {} as "
                         "this host sees the device",
                         FormatSize(GetByteOffset(superblock.GetFirstBlock(record.group_count))),
                         FormatSize(GetByteOffset(superblock.GetFirstBlock(limit))));
   }
-  const uint64_t group_count = std::max<uint64_t>(
-      record.group_count, std::min(requested_count, volume.GetTargetGroupCount()));
   // A SCSI registration belongs to the host. If a node on this host has one, these writes pass,
   // and registering would cut that node off.
   Status status = co_await ExtendVolume(volume, record.group_count, group_count);

@@ -1,5 +1,6 @@
-// The labels of a volume: a signature that libblkid knows, and a copy of the superblock in the
-// device's last sector. Nodes use neither, and a volume without them is consistent.
+// The labels of a volume: a signature that libblkid knows, and the second copy of the superblock.
+// Nodes use neither, and a volume without them is consistent. Both precede the data area and have
+// constant contents, so a write of a label is harmless however late it lands.
 #pragma once
 
 #include "tools/admin/volume.h"
@@ -18,12 +19,10 @@ struct Label {
   std::string_view description;
 };
 
-// Omits the end copy if `group_count` groups cover the last sector.
-std::vector<Label> GetLabels(const AdminVolume& volume, uint64_t group_count);
+std::vector<Label> GetLabels(const Superblock& superblock);
 
 // Describes the labels that are missing, damaged or unreadable.
-Task<Result<std::vector<std::string>>> FindMissingLabels(const AdminVolume& volume,
-                                                         uint64_t group_count);
+Task<Result<std::vector<std::string>>> FindMissingLabels(const AdminVolume& volume);
 
 // Writes the labels that are missing or damaged, apart from those in unreadable sectors, and
 // returns how many. Nodes may be using the volume.

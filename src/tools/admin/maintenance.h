@@ -75,6 +75,7 @@ class MaintenanceLock {
   Task<Status> Renew(VolumeRecord record);
   Task<Status> Release();
 
+  [[nodiscard]] const Superblock& GetSuperblock() const { return volume_.superblock; }
   [[nodiscard]] const VolumeRecord& GetRecord() const { return record_; }
 
  private:

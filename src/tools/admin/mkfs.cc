@@ -55,8 +55,8 @@ Result<uint64_t> ChooseGroupCount(const AdminVolume& volume, const FormatOptions
   const uint64_t limit = volume.GetMaxGroupCount();
   const uint64_t device_size = volume.device.GetSectorCount() * kSectorSize;
   const uint64_t size = options.size == 0 ? device_size : options.size;
-  const uint64_t group_count = options.group_count.value_or(std::min(
-      volume.GetTargetGroupCount(), volume.CountGroupsWithin(BlockNumber(size / kBlockSize))));
+  const uint64_t group_count = options.group_count.value_or(
+      std::min(limit, volume.CountGroupsWithin(BlockNumber(size / kBlockSize))));
   if (size > device_size) {
     return MakeError(ENOSPC, "the size of {} exceeds the device's {}", FormatSize(size),
                      FormatSize(device_size));
@@ -151,17 +151,19 @@ Task<Status> WriteHeader(const AdminVolume& volume, uint64_t group_count) {
 
 Task<Status> WriteVolume(const AdminVolume& volume, uint64_t group_count,
                          std::optional<MaintenanceLock>& old_volume_lock) {
+  // The copies are erased first, so that an interrupted format never looks like a damaged
+  // superblock.
+  const Sector zeros{};
   if (old_volume_lock) {
     CO_RETURN_IF_ERROR(co_await old_volume_lock->Acquire({}));
+    CO_RETURN_IF_ERROR(
+        co_await volume.WriteSectors(GetSecondCopySector(old_volume_lock->GetSuperblock()), zeros));
   }
-  // The copies go first, so that an interrupted format never looks like a damaged superblock.
-  const Sector zeros{};
-  CO_RETURN_IF_ERROR(co_await volume.WriteSectors(volume.GetEndCopySector(), zeros));
   CO_RETURN_IF_ERROR(co_await volume.WriteSectors(kSuperblockCopySector, zeros));
   CO_RETURN_IF_ERROR(co_await volume.WriteSectors(kSuperblockSector, zeros));
   CO_RETURN_IF_ERROR(co_await WriteHeader(volume, group_count));
   CO_RETURN_IF_ERROR(co_await WriteTables(volume, group_count));
-  for (const Label& label : GetLabels(volume, group_count)) {
+  for (const Label& label : GetLabels(volume.superblock)) {
     CO_RETURN_IF_ERROR(co_await volume.WriteSectors(label.sector, label.contents));
   }
   const Sector superblock = EncodeSuperblock(volume.superblock);

@@ -79,7 +79,7 @@ Task<Result<VolumeStatus>> StatusMonitor::Poll() {
   status.is_low_on_incarnations =
       status.remaining_incarnation_count <= superblock.journal_capacity / 4;
   status.growable_bytes = SubtractSaturating(
-      superblock.GetCapacity(volume_.GetTargetGroupCount()) * kBlockSize, status.capacity_bytes);
+      superblock.GetCapacity(volume_.GetMaxGroupCount()) * kBlockSize, status.capacity_bytes);
 
   Usage usage;
   const IndexedVector<SlotIndex, std::optional<Slot>> slots = volume_.DecodeSlotTable(table);

@@ -44,6 +44,41 @@ Task<IoStatus> RetryUntilAnswered(Runtime& runtime, std::function<Task<IoStatus>
   co_return status;
 }
 
+// Returns nothing if `sector` is unreadable or holds no superblock.
+Task<Result<std::optional<Superblock>>> ReadSuperblockCopy(const AdminVolume& volume,
+                                                           SectorNumber sector) {
+  const Result<Superblock> copy = (co_await volume.ReadSector(sector)).and_then(DecodeSuperblock);
+  if (HasErrorKind(copy, ErrorKind::kUnavailable)) {
+    co_return tl::unexpected(copy.error());
+  }
+  co_return copy ? std::optional(*copy) : std::nullopt;
+}
+
+// The data area starts at a multiple of 1 MiB, so this reads the last sector of each MiB.
+Task<Result<std::optional<Superblock>>> FindSecondCopy(const AdminVolume& volume) {
+  constexpr uint64_t kStride = (1 << 20) / kSectorSize;
+  // Twice the largest metadata area that mkfs creates by default.
+  constexpr uint64_t kMaxSearchSectorCount = (uint64_t{16} << 30) / kSectorSize;
+  constexpr size_t kSearchConcurrency = 128;
+  std::optional<Superblock> found;
+  const auto check_candidate = [&](uint64_t index) -> Task<Status> {
+    if (found) {
+      co_return Status();
+    }
+    const SectorNumber sector((index + 1) * kStride - 1);
+    CO_ASSIGN_OR_RETURN(const auto copy, co_await ReadSuperblockCopy(volume, sector));
+    // A file can contain the superblock of another volume.
+    if (copy && GetSecondCopySector(*copy) == sector) {
+      found = copy;
+    }
+    co_return Status();
+  };
+  CO_RETURN_IF_ERROR(co_await RunConcurrently(
+      std::min(volume.device.GetSectorCount(), kMaxSearchSectorCount) / kStride, kSearchConcurrency,
+      check_candidate));
+  co_return found;
+}
+
 }  // namespace
 
 Task<Status> RunConcurrently(uint64_t count, size_t concurrency,
@@ -65,17 +100,15 @@ Task<Result<AdminVolume>> AdminVolume::OpenWithFallback(Runtime& runtime, BlockD
     co_return primary;
   }
   AdminVolume volume = {runtime, device, {}};
-  for (const SectorNumber sector : {kSuperblockCopySector, volume.GetEndCopySector()}) {
-    const Result<Superblock> copy = (co_await volume.ReadSector(sector)).and_then(DecodeSuperblock);
-    if (HasErrorKind(copy, ErrorKind::kUnavailable)) {
-      co_return tl::unexpected(copy.error());
-    }
-    if (copy) {
-      volume.superblock = *copy;
-      co_return volume.GetDeviceGroupCount() == 0 ? primary : volume;
-    }
+  CO_ASSIGN_OR_RETURN(auto copy, co_await ReadSuperblockCopy(volume, kSuperblockCopySector));
+  if (!copy) {
+    CO_ASSIGN_OR_RETURN(copy, co_await FindSecondCopy(volume));
   }
-  co_return primary;
+  if (!copy) {
+    co_return primary;
+  }
+  volume.superblock = *copy;
+  co_return volume.GetDeviceGroupCount() == 0 ? primary : volume;
 }
 
 Task<Status> AdminVolume::ReadInto(SectorNumber sector, std::span<uint8_t> bytes, Priority priority,
@@ -198,11 +231,6 @@ uint64_t AdminVolume::GetDeviceGroupCount() const {
 uint64_t AdminVolume::GetMaxGroupCount() const {
   return std::min(GetDeviceGroupCount(),
                   uint64_t{superblock.region_capacity} * superblock.groups_per_region);
-}
-
-uint64_t AdminVolume::GetTargetGroupCount() const {
-  return std::min(GetMaxGroupCount(),
-                  std::max<uint64_t>(CountGroupsWithin(GetContainingBlock(GetEndCopySector())), 1));
 }
 
 std::string AdminVolume::FormatUuid() const {

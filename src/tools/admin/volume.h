@@ -14,6 +14,12 @@ namespace diskbound {
 
 inline constexpr uint64_t kMaxTransferSectorCount = kMaxTransferSize / kSectorSize;
 
+// The location of the superblock's second copy: the last sector of the padding between the journal
+// table and the data area. The padding is never empty, and no value of group_count covers it.
+inline SectorNumber GetSecondCopySector(const Superblock& superblock) {
+  return GetFirstSector(superblock.GetFirstBlock(0)) - 1;
+}
+
 // ForEachConcurrently over the indexes below `count`.
 Task<Status> RunConcurrently(uint64_t count, size_t concurrency,
                              std::function<Task<Status>(uint64_t)> action);
@@ -107,10 +113,6 @@ struct AdminVolume {
   [[nodiscard]] uint64_t GetDeviceGroupCount() const;
   // The number of groups that both the device and the region table can hold.
   [[nodiscard]] uint64_t GetMaxGroupCount() const;
-  // Like GetMaxGroupCount, less a group that would cover the end copy, unless it is the only one.
-  [[nodiscard]] uint64_t GetTargetGroupCount() const;
-  // The location of the superblock's second copy, if the data area ends before it.
-  [[nodiscard]] SectorNumber GetEndCopySector() const { return device.GetEndSector() - 1; }
 
   [[nodiscard]] std::string FormatUuid() const;
 

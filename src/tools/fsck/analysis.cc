@@ -31,12 +31,7 @@ Task<Result<VolumeRecord>> CheckVolumeRecord(Analysis& analysis) {
   const std::optional<VolumeRecord> record = value.Decode<VolumeRecord>();
   if (!record || record->group_count == 0) {
     analysis.ReportBadRecord("volume record", address);
-    const AdminVolume& volume = analysis.volume;
-    CO_ASSIGN_OR_RETURN(const Bytes last_sector,
-                        co_await volume.ReadSectorsOrZeros(volume.GetEndCopySector(), 1));
-    const bool has_end_copy = CopySector(last_sector) == EncodeSuperblock(volume.superblock);
-    co_return VolumeRecord{analysis.superblock.GetEndIncarnation(),
-                           has_end_copy ? volume.GetTargetGroupCount() : max_group_count};
+    co_return VolumeRecord{analysis.superblock.GetEndIncarnation(), max_group_count};
   }
   if (record->group_count > max_group_count) {
     co_return MakeError(EUCLEAN, "the volume has {} groups, but the device can hold only {}",
@@ -85,8 +80,7 @@ void CheckUsage(Analysis& analysis) {
 Task<Status> RunPass(Analysis& analysis) {
   CO_RETURN_IF_ERROR(co_await CheckSuperblocks(analysis));
   CO_ASSIGN_OR_RETURN(const VolumeRecord record, co_await CheckVolumeRecord(analysis));
-  CO_ASSIGN_OR_RETURN(analysis.report.missing_labels,
-                      co_await FindMissingLabels(analysis.volume, record.group_count));
+  CO_ASSIGN_OR_RETURN(analysis.report.missing_labels, co_await FindMissingLabels(analysis.volume));
   analysis.reader.SetGroupCount(record.group_count);
   analysis.report.is_in_maintenance = record.is_in_maintenance;
   analysis.report.capacity_block_count = analysis.superblock.GetCapacity(record.group_count);

@@ -144,8 +144,7 @@ class Repair {
   Task<Status> WriteLabels() {
     CO_ASSIGN_OR_RETURN(const uint64_t written_count, co_await RestoreLabels(volume_));
     report_.written_sector_count += written_count;
-    CO_ASSIGN_OR_RETURN(analysis_->report.missing_labels,
-                        co_await FindMissingLabels(volume_, analysis_->reader.GetGroupCount()));
+    CO_ASSIGN_OR_RETURN(analysis_->report.missing_labels, co_await FindMissingLabels(volume_));
     co_return Status();
   }
 

@@ -40,9 +40,6 @@ class LabelsTest : public testing::Test, public SampleVolume {
   }
 
   Result<RepairReport> RunRepair() { return runtime.Run(RepairVolume(runtime, device, {}, false)); }
-  [[nodiscard]] bool HasEndCopy() const {
-    return device.GetSector(device.GetEndSector() - 1) == EncodeSuperblock(superblock);
-  }
   [[nodiscard]] uint64_t GetGroupCount() const {
     return Get<VolumeRecord>(Superblock::GetVolumeAddress()).group_count;
   }
@@ -73,7 +70,7 @@ TEST_F(LabelsTest, VolumeWithoutLabelsIsCleanAndRepairOrGrowAddsOnlyThem) {
   const auto labelled_sectors = device.sectors;
   for (const bool uses_repair : {true, false}) {
     device.sectors.erase(kSignatureSector);
-    device.sectors.erase(volume.GetEndCopySector());
+    device.sectors.erase(GetSecondCopySector(superblock));
     EXPECT_THAT(RunOnImage({"blkid", "--probe"}), ExitsWith(2));
     EXPECT_FALSE(Check().NeedsRepair());
     EXPECT_THAT(Check().missing_labels, SizeIs(2));
@@ -86,7 +83,7 @@ TEST_F(LabelsTest, VolumeWithoutLabelsIsCleanAndRepairOrGrowAddsOnlyThem) {
   }
 }
 
-TEST_F(LabelsTest, RepairRestoresBothSuperblocksFromEndCopyAfterGrow) {
+TEST_F(LabelsTest, RepairRestoresBothSuperblocksFromSecondCopyAfterGrow) {
   device.Resize(128 << 20);
   ASSERT_THAT(runtime.Run(GrowVolume(volume)), Succeeds());
   const uint64_t inode_count = Check().used_inode_count;
@@ -98,7 +95,7 @@ TEST_F(LabelsTest, RepairRestoresBothSuperblocksFromEndCopyAfterGrow) {
   EXPECT_EQ(report.used_inode_count, inode_count);
 }
 
-TEST_F(LabelsTest, RepairFromEndCopyRefusesToDestroyAnotherFormat) {
+TEST_F(LabelsTest, RepairFromSecondCopyRefusesToDestroyAnotherFormat) {
   EraseHeader();
   device.sectors[kSuperblockCopySector].fill('B');  // Where Btrfs has its superblock.
   const auto sectors = device.sectors;
@@ -108,44 +105,64 @@ TEST_F(LabelsTest, RepairFromEndCopyRefusesToDestroyAnotherFormat) {
   EXPECT_EQ(FormatProblems(RunRepair().value().after), "");
 }
 
-TEST_F(LabelsTest, MkfsGrowAndRepairKeepTheDataAreaOffTheEndCopy) {
+TEST_F(LabelsTest, DataAreaCanEndAtTheLastSectorOfTheDevice) {
   const uint64_t size = GetByteOffset(superblock.GetFirstBlock(20));
-  EXPECT_EQ(VolumeBuilder(size).Get<VolumeRecord>(Superblock::GetVolumeAddress()).group_count, 19);
+  EXPECT_EQ(VolumeBuilder(size).Get<VolumeRecord>(Superblock::GetVolumeAddress()).group_count, 20);
   device.Resize(size);
   ASSERT_THAT(runtime.Run(GrowVolume(volume, size)), Succeeds());
-  EXPECT_EQ(GetGroupCount(), 19);
+  EXPECT_EQ(GetGroupCount(), 20);
   EXPECT_EQ(runtime.Run(StatusMonitor(volume).Poll()).value().growable_bytes, 0);
   FlipBit(Superblock::GetVolumeAddress().sector);
   EXPECT_EQ(FormatProblems(RunRepair().value().after), "");
-  EXPECT_EQ(GetGroupCount(), 19);
-  EXPECT_TRUE(HasEndCopy());
+  EXPECT_EQ(GetGroupCount(), 20);
+  EXPECT_THAT(Check().missing_labels, IsEmpty());
 }
 
-TEST_F(LabelsTest, DataAreaThatCoversTheLastSectorGetsNoEndCopy) {
-  device.Resize(GetByteOffset(superblock.GetFirstBlock(GetGroupCount())));
-  device.sectors.erase(kSignatureSector);
-  EXPECT_EQ(RunRepair().value().written_sector_count, 1);
-  EXPECT_THAT(runtime.Run(GrowVolume(volume)), Succeeds());
-  EXPECT_FALSE(HasEndCopy());
-}
-
-TEST_F(LabelsTest, DelayedEndCopyDoesNotStayInTheDataAreaOfALaterGrow) {
-  device.Resize(128 << 20);
-  const SectorNumber sector = volume.GetEndCopySector();
-  bool has_grown = false;
+// Any of these writes can be delayed until a later grow has made the rest of the device file data.
+TEST_F(LabelsTest, ToolsWithoutTheMaintenanceLockWriteOnlyBeforeTheDataArea) {
   device.intercept = [&](const Command& command) {
-    if (command.kind != Command::Kind::kRead && command.sector == sector &&
-        !std::exchange(has_grown, true)) {
-      device.Resize(256 << 20);
-      VirtualRuntime other(1);
-      EXPECT_THAT(other.Run(GrowVolume({other, device, superblock})), Succeeds());
+    if (command.kind != Command::Kind::kRead) {
+      EXPECT_LT(GetContainingBlock(command.sector), superblock.GetFirstBlock(0));
     }
     return std::nullopt;
   };
+  device.Resize(128 << 20);
+  device.sectors.erase(GetSecondCopySector(superblock));
   ASSERT_THAT(runtime.Run(GrowVolume(volume)), Succeeds());
-  EXPECT_TRUE(has_grown);
-  EXPECT_TRUE(IsZero(device.GetSector(sector)));
-  EXPECT_TRUE(HasEndCopy());
+  EXPECT_THAT(Check().missing_labels, IsEmpty());
+  device.Resize(256 << 20);
+  device.sectors.erase(GetSecondCopySector(superblock));
+  EXPECT_EQ(RunRepair().value().written_sector_count, 1);
+}
+
+TEST_F(LabelsTest, SecondCopyFollowsTheJournalTableAtEveryAlignment) {
+  Superblock layout = superblock;
+  for (layout.journal_capacity = 2; layout.journal_capacity < 5000; ++layout.journal_capacity) {
+    ASSERT_GT(GetSecondCopySector(layout),
+              layout.GetJournalAddress(layout.GetEndIncarnation() - 1).sector);
+  }
+}
+
+TEST_F(LabelsTest, SuperblockInFileDataIsNotUsedAsTheSecondCopy) {
+  EraseHeader();
+  device.sectors.erase(GetSecondCopySector(superblock));
+  device.sectors[GetFirstSector(superblock.GetFirstBlock(1)) - 1] = EncodeSuperblock(superblock);
+  EXPECT_TRUE(HasErrorCode(RunRepair(), EMEDIUMTYPE));
+}
+
+TEST_F(LabelsTest, MkfsErasesTheSecondCopyOfThePreviousVolume) {
+  MemoryDevice lun(64 << 20);
+  for (const uint32_t journal_capacity : {8192, 32768}) {
+    ASSERT_THAT(
+        runtime.Run(FormatVolume(
+            runtime, lun, {.slot_count = 2, .force = true, .journal_capacity = journal_capacity})),
+        Succeeds());
+  }
+  lun.sectors.erase(kSuperblockSector);
+  lun.sectors.erase(kSuperblockCopySector);
+  EXPECT_EQ(
+      runtime.Run(AdminVolume::OpenWithFallback(runtime, lun)).value().superblock.journal_capacity,
+      32768);
 }
 
 }  // namespace

@@ -90,7 +90,7 @@ TEST_F(ToolMediumErrorTest, CheckGivesAVerdictAndRepairNamesTheSector) {
 
 TEST_F(ToolMediumErrorTest, RepairIgnoresSectorsThatTheVolumeDoesNotNeed) {
   for (const SectorNumber sector :
-       {SectorNumber{5}, superblock.GetJournalTableSector(), volume.GetEndCopySector()}) {
+       {SectorNumber{5}, superblock.GetJournalTableSector(), GetSecondCopySector(superblock)}) {
     MakeUnreadable(sector);
     FlipBit(kSuperblockCopySector);
     EXPECT_THAT(runtime.Run(RepairVolume(runtime, device, {}, false)), Succeeds());
@@ -104,7 +104,7 @@ TEST_F(ToolMediumErrorTest, GrowFailsOnlyForARecordThatItMustCreateAndNamesIt) {
   MakeUnreadable(sector);
   EXPECT_THAT(GetErrorText(runtime.Run(GrowVolume(volume))),
               HasSubstr(fmt::format("read sector {}:", sector)));
-  MakeUnreadable(volume.GetEndCopySector());
+  MakeUnreadable(GetSecondCopySector(superblock));
   EXPECT_THAT(runtime.Run(GrowVolume(volume, 100 << 20)), Succeeds());
   MakeUnreadable(Superblock::GetSlotAddress(kUnusedSlot).sector);
   EXPECT_THAT(runtime.Run(GrowVolume(volume)), Succeeds());

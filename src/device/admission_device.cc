@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "device/command_parts.h"
+
 namespace diskbound {
 namespace {
 
@@ -19,17 +21,6 @@ constexpr size_t kInitialMetadataWindowSize = 1 << 20;
 constexpr Duration kMetadataDelayThreshold = 10ms;
 constexpr size_t kInitialDataWindowSize = 256 << 10;
 constexpr Duration kDataDelayThreshold = 1500us;
-
-// kReservationConflict promises that nothing was written, so it needs every part to agree.
-IoStatus CombineStatuses(const std::vector<IoStatus>& statuses) {
-  if (std::ranges::equal(statuses, std::vector(statuses.size(), statuses.front()))) {
-    return statuses.front();
-  }
-  const bool is_settled = std::ranges::all_of(statuses, [](IoStatus status) {
-    return status == IoStatus::kOk || status == IoStatus::kFailed;
-  });
-  return is_settled ? IoStatus::kFailed : IoStatus::kUnknown;
-}
 
 }  // namespace
 
@@ -62,26 +53,16 @@ Task<IoStatus> AdmissionDevice::Execute(Command command) {
       std::clamp(std::bit_floor(command_class.window.GetSize() / kMinPartsPerWindow),
                  CongestionWindow::kMinSize, kMaxPartSize);
   if (command.GetSize() > part_size) {
-    return ExecuteInParts(command_class, command, part_size);
+    return SplitAndExecute(command_class, command, part_size);
   }
   return ExecutePart(command_class, command, /*is_bulk=*/false);
 }
 
-Task<IoStatus> AdmissionDevice::ExecuteInParts(CommandClass& command_class, Command command,
-                                               size_t part_size) {
-  std::vector<Task<IoStatus>> parts;
-  for (size_t offset = 0; offset < command.GetSize(); offset += part_size) {
-    const size_t size = std::min(part_size, command.GetSize() - offset);
-    Command part = command;
-    part.sector += offset / kSectorSize;
-    if (command.kind == Command::Kind::kRead) {
-      part.destination = command.destination.subspan(offset, size);
-    } else {
-      part.source = command.source.subspan(offset, size);
-    }
-    parts.push_back(ExecutePart(command_class, part, command.GetSize() > kMaxPartSize));
-  }
-  co_return CombineStatuses(co_await WhenAll(std::move(parts)));
+Task<IoStatus> AdmissionDevice::SplitAndExecute(CommandClass& command_class, Command command,
+                                                size_t part_size) {
+  const bool is_bulk = command.GetSize() > kMaxPartSize;
+  co_return co_await ExecuteInParts(
+      command, part_size, [&](Command part) { return ExecutePart(command_class, part, is_bulk); });
 }
 
 Task<IoStatus> AdmissionDevice::ExecutePart(CommandClass& command_class, Command command,

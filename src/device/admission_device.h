@@ -59,7 +59,7 @@ class AdmissionDevice final : public BlockDevice {
     size_t next_queue_index = 0;
   };
 
-  Task<IoStatus> ExecuteInParts(CommandClass& command_class, Command command, size_t part_size);
+  Task<IoStatus> SplitAndExecute(CommandClass& command_class, Command command, size_t part_size);
   Task<IoStatus> ExecutePart(CommandClass& command_class, Command command, bool is_bulk);
   static void AdmitWaiters(CommandClass& command_class);
 

@@ -4,29 +4,12 @@
 
 #include <algorithm>
 
+#include "device/command_parts.h"
+#include "device/retry.h"
 #include "device/scsi/sg_transport.h"
 
 namespace diskbound::scsi {
 namespace {
-
-template <typename Byte>
-std::span<Byte> GetSlice(std::span<Byte> buffer, size_t offset, size_t size) {
-  return buffer.empty() ? buffer : buffer.subspan(offset, std::min(size, buffer.size() - offset));
-}
-
-IoStatus CombineStatuses(const std::vector<IoStatus>& statuses) {
-  if (std::ranges::count(statuses, statuses.front()) == std::ssize(statuses)) {
-    return statuses.front();
-  }
-  // kReservationConflict would promise that no part took effect.
-  for (const IoStatus status : {IoStatus::kUnknown, IoStatus::kReservationConflict}) {
-    if (std::ranges::count(statuses, status) > 0) {
-      return IoStatus::kUnknown;
-    }
-  }
-  return std::ranges::count(statuses, IoStatus::kFailed) > 0 ? IoStatus::kFailed
-                                                             : IoStatus::kNoSpace;
-}
 
 auto FindUnverifiedCheck(const LunReport& report) {
   return std::ranges::find(report.checks, ProbeCheck::Verdict::kUnverified, &ProbeCheck::verdict);
@@ -64,15 +47,8 @@ Task<IoStatus> ScsiDevice::Execute(Command command) {
   if (size <= limit) {
     co_return co_await ExecuteTransfer(command);
   }
-  std::vector<Task<IoStatus>> transfers;
-  for (size_t offset = 0; offset < size; offset += limit) {
-    Command part = command;
-    part.sector += offset / kSectorSize;
-    part.destination = GetSlice(command.destination, offset, limit);
-    part.source = GetSlice(command.source, offset, limit);
-    transfers.push_back(ExecuteTransfer(part));
-  }
-  co_return CombineStatuses(co_await WhenAll(std::move(transfers)));
+  co_return co_await ExecuteInParts(command, limit,
+                                    [&](Command part) { return ExecuteTransfer(part); });
 }
 
 Task<IoStatus> ScsiDevice::ExecuteTransfer(Command command) {
@@ -104,7 +80,7 @@ Task<IoStatus> ScsiDevice::ExecuteTransfer(Command command) {
       if (command.kind != Command::Kind::kCompareAndWrite) {
         co_return IoStatus::kFailed;
       }
-      co_return co_await ResolveMiscompare(command);
+      co_return co_await VerifyMiscompare(command);
     case Outcome::kReservationConflict:
       co_return IoStatus::kReservationConflict;
     case Outcome::kRejected:
@@ -130,15 +106,17 @@ IoStatus ScsiDevice::ReportRejection(const Command& command, const Reply& reply)
   return IoStatus::kNoSpace;
 }
 
-Task<IoStatus> ScsiDevice::ResolveMiscompare(Command command) {
+Task<IoStatus> ScsiDevice::VerifyMiscompare(Command command) {
   if (options_.has_repeating_images) {
     co_return IoStatus::kMiscompare;
   }
-  Sector contents{};
-  if (co_await Read(command.sector, contents, command.priority) != IoStatus::kOk) {
-    co_return IoStatus::kUnknown;
-  }
-  co_return std::ranges::equal(contents, command.source) ? IoStatus::kOk : IoStatus::kMiscompare;
+  co_return co_await ResolveMiscompare(command.source, [&]() -> Task<Result<Sector>> {
+    Sector contents{};
+    if (co_await Read(command.sector, contents, command.priority) != IoStatus::kOk) {
+      co_return MakeError(EIO);
+    }
+    co_return contents;
+  });
 }
 
 Task<Status> ScsiDevice::Drain() {

@@ -57,7 +57,7 @@ class ScsiDevice final : public BlockDevice {
   // Logs a command that ended with Outcome::kRejected, and returns its status.
   IoStatus ReportRejection(const Command& command, const Reply& reply);
   // Returns the outcome of a COMPARE AND WRITE whose last copy miscompared.
-  Task<IoStatus> ResolveMiscompare(Command command);
+  Task<IoStatus> VerifyMiscompare(Command command);
   // Makes durable what this host read while it was not registered.
   Task<Status> SynchronizeEarlierReads();
   Task<> MonitorPaths();

@@ -1,6 +1,7 @@
 #include "node/volume/volume.h"
 
 #include "base/coverage.h"
+#include "device/command_parts.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
@@ -62,31 +63,21 @@ Task<Status> Volume::Read(SectorNumber sector, std::span<uint8_t> destination, P
       ErrorKind::kMediumError);
 }
 
-// Bisection finds one refused sector among n with 2 log n commands.
 Task<Result<std::vector<size_t>>> Volume::ReadSectors(SectorNumber first_sector,
                                                       std::span<Sector> destination,
                                                       Priority priority) {
-  const Status status = co_await (
-      destination.size() == 1 ? Read(first_sector, AsBytes(destination), priority)
-                              : ReadWithRetries(first_sector, AsBytes(destination), priority));
-  if (!HasErrorKind(status, ErrorKind::kMediumError)) {
-    co_return status.map([] { return std::vector<size_t>(); });
-  }
-  if (destination.size() == 1) {
-    destination.front() = {};
-    co_return std::vector<size_t>(1, 0);
-  }
-  const size_t middle = destination.size() / 2;
-  auto [lower, upper] =
-      co_await WhenBoth(ReadSectors(first_sector, destination.first(middle), priority),
-                        ReadSectors(first_sector + middle, destination.subspan(middle), priority));
-  if (!lower || !upper) {
-    co_return lower ? upper : lower;
-  }
-  for (const size_t index : *upper) {
-    lower->push_back(middle + index);
-  }
-  co_return lower;
+  // Only the refusal of a single sector is logged as damage.
+  const auto read = [&](SectorNumber sector, std::span<uint8_t> part) {
+    return part.size() == kSectorSize ? Read(sector, part, priority)
+                                      : ReadWithRetries(sector, part, priority);
+  };
+  CO_ASSIGN_OR_RETURN(const std::vector<SectorNumber> unreadable_sectors,
+                      co_await ReadWithBisection(first_sector, AsBytes(destination),
+                                                 BisectionOrder::kConcurrent, read));
+  std::vector<size_t> indexes(unreadable_sectors.size());
+  std::ranges::transform(unreadable_sectors, indexes.begin(),
+                         [&](SectorNumber sector) { return sector - first_sector; });
+  co_return indexes;
 }
 
 Sector Volume::MakePlainImage(RecordAddress address, Bytes body) const {

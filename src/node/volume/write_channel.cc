@@ -1,6 +1,7 @@
 #include "node/volume/write_channel.h"
 
 #include "base/coverage.h"
+#include "device/retry.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
@@ -39,36 +40,30 @@ Task<Result<bool>> WriteChannel::Swap(SectorNumber sector, const Sector& expecte
                            .sector = sector,
                            .source = desired,
                            .expected = expected};
-  IoStatus status = co_await Execute(command);
-  const bool was_unknown = status == IoStatus::kUnknown;
-  while (status == IoStatus::kUnknown) {
+  const auto retry_always = [&](int /*attempt_count*/) -> Task<bool> {
     CountBranch("channel.swap_resent");
+    // After a revocation, Execute ends the retries with kReservationConflict.
     co_await Sleep(volume_.GetLatency());
-    status = co_await Execute(command);
-  }
-  if (status == IoStatus::kOk) {
     co_return true;
+  };
+  const auto [status, was_resent] = co_await CompareAndWriteWithRetries(
+      desired, [&] { return Execute(command); }, retry_always,
+      [&] { return ReadBack(sector, priority); });
+  if (status == IoStatus::kOk || status == IoStatus::kMiscompare) {
+    co_return status == IoStatus::kOk;
   }
   if (status == IoStatus::kFailed || status == IoStatus::kNoSpace) {
     CountBranch("channel.swap_refused");
     // `expected` may still be there, so only a drain stops an earlier copy.
-    if (was_unknown && !co_await volume_.GetDevice().Drain()) {
+    if (was_resent && !co_await volume_.GetDevice().Drain()) {
       Revoke(fmt::format("a compare-and-write of sector {} has an unknown outcome", sector));
       co_return MakeError(ErrorKind::kUnknownOutcome, "{}", reason_);
     }
     co_return ReportRefusal(status, sector, "compare-and-write");
   }
-  if (status == IoStatus::kReservationConflict) {
-    co_return MakeError(was_unknown ? ErrorKind::kUnknownOutcome : ErrorKind::kRevoked, "{}",
-                        reason_);
-  }
-  if (!was_unknown) {
-    co_return false;
-  }
-  // The miscompare may have been against an earlier copy of this very command.
-  CO_ASSIGN_OR_RETURN(const Sector current, co_await ReadBack(sector, priority));
-  CountBranch(current == desired ? "channel.own_image_recognized" : "channel.swap_superseded");
-  co_return current == desired;
+  // The cause is a reservation conflict or a failure of ReadBack.
+  CHECK(IsRevoked());
+  co_return MakeError(was_resent ? ErrorKind::kUnknownOutcome : ErrorKind::kRevoked, "{}", reason_);
 }
 
 Task<Result<Sector>> WriteChannel::ReadBack(SectorNumber sector, Priority priority) {

@@ -5,12 +5,13 @@
 #include <ranges>
 
 #include "base/concurrency.h"
+#include "device/command_parts.h"
+#include "device/retry.h"
 
 namespace diskbound {
 namespace {
 
 constexpr int kMaxAttemptCount = 10;
-constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 // Eight physical sectors of 4 KiB. More in one range indicate a failure of the device.
 constexpr size_t kMaxUnreadableSectorCount = 64;
 
@@ -31,17 +32,8 @@ Status ConvertIoStatus(IoStatus status, std::string_view operation, SectorNumber
     case IoStatus::kFailed:
       break;
   }
-  return MakeError(EIO, "cannot {} sector {}: the device refused the command", operation, sector);
-}
-
-// For a command whose first attempt had no answer. Returns kUnknown after kMaxAttemptCount in all.
-Task<IoStatus> RetryUntilAnswered(Runtime& runtime, std::function<Task<IoStatus>()> send) {
-  IoStatus status = IoStatus::kUnknown;
-  for (int attempt = 1; status == IoStatus::kUnknown && attempt < kMaxAttemptCount; ++attempt) {
-    co_await runtime.Sleep(kRetryDelay);
-    status = co_await send();
-  }
-  co_return status;
+  return MakeError(ErrorKind::kMediumError, "cannot {} sector {}: the device refused the command",
+                   operation, sector);
 }
 
 // Returns nothing if `sector` is unreadable or holds no superblock.
@@ -113,26 +105,24 @@ Task<Result<AdminVolume>> AdminVolume::OpenWithFallback(Runtime& runtime, BlockD
 
 Task<Status> AdminVolume::ReadInto(SectorNumber sector, std::span<uint8_t> bytes, Priority priority,
                                    std::vector<SectorNumber>* unreadable_sectors) const {
-  for (size_t offset = 0; offset < bytes.size(); offset += kMaxTransferSize) {
-    const SectorNumber first = sector + offset / kSectorSize;
-    const auto part = bytes.subspan(offset, std::min(bytes.size() - offset, kMaxTransferSize));
-    const auto read = [&] { return device.Read(first, part, priority); };
-    IoStatus status = co_await read();
-    if (status == IoStatus::kUnknown) {
-      status = co_await RetryUntilAnswered(runtime, read);
+  const auto read = [&](SectorNumber first, std::span<uint8_t> part) -> Task<Status> {
+    const RetryResult result =
+        co_await SendWithRetries([&] { return device.Read(first, part, priority); },
+                                 BoundedRetryPolicy{runtime, kMaxAttemptCount});
+    Status status = ConvertIoStatus(result.status, "read", first);
+    if (IsDamage(status) && part.size() == kSectorSize && unreadable_sectors == nullptr) {
+      // Any kind but kMediumError ends the bisection.
+      status.error().kind = ErrorKind::kPosix;
     }
-    if (status == IoStatus::kFailed && part.size() > kSectorSize) {
-      const uint64_t half_count = part.size() / kSectorSize / 2;
-      CO_RETURN_IF_ERROR(co_await ReadInto(first, part.first(half_count * kSectorSize), priority,
-                                           unreadable_sectors));
-      CO_RETURN_IF_ERROR(co_await ReadInto(first + half_count,
-                                           part.subspan(half_count * kSectorSize), priority,
-                                           unreadable_sectors));
-    } else if (status == IoStatus::kFailed && unreadable_sectors != nullptr) {
-      std::ranges::fill(part, 0);
-      unreadable_sectors->push_back(first);
-    } else {
-      CO_RETURN_IF_ERROR(ConvertIoStatus(status, "read", first));
+    co_return status;
+  };
+  for (size_t offset = 0; offset < bytes.size(); offset += kMaxTransferSize) {
+    const auto part = bytes.subspan(offset, std::min(bytes.size() - offset, kMaxTransferSize));
+    CO_ASSIGN_OR_RETURN(const std::vector<SectorNumber> refused_sectors,
+                        co_await ReadWithBisection(sector + offset / kSectorSize, part,
+                                                   BisectionOrder::kSequential, read));
+    if (unreadable_sectors != nullptr) {
+      std::ranges::copy(refused_sectors, std::back_inserter(*unreadable_sectors));
     }
   }
   co_return Status();
@@ -163,32 +153,25 @@ Task<Result<Sector>> AdminVolume::ReadSector(SectorNumber sector) const {
 }
 
 Task<Status> AdminVolume::WriteSectors(SectorNumber sector, std::span<const uint8_t> bytes) const {
-  IoStatus status = co_await device.Write(sector, bytes);
-  if (status == IoStatus::kUnknown) {
-    status = co_await RetryUntilAnswered(runtime, [&]() -> Task<IoStatus> {
-      if (!co_await device.Drain()) {
-        co_return IoStatus::kUnknown;
-      }
-      co_return co_await device.Write(sector, bytes);
-    });
-  }
-  co_return ConvertIoStatus(status, "write", sector);
+  bool was_sent = false;
+  const auto send = [&]() -> Task<IoStatus> {
+    if (std::exchange(was_sent, true) && !co_await device.Drain()) {
+      co_return IoStatus::kUnknown;
+    }
+    co_return co_await device.Write(sector, bytes);
+  };
+  const RetryResult result =
+      co_await SendWithRetries(send, BoundedRetryPolicy{runtime, kMaxAttemptCount});
+  co_return ConvertIoStatus(result.status, "write", sector);
 }
 
 Task<Result<bool>> AdminVolume::CompareAndWrite(SectorNumber sector, Sector expected,
                                                 Sector desired) const {
-  const auto send = [&] { return device.CompareAndWrite(sector, expected, desired); };
-  IoStatus status = co_await send();
-  const bool was_unknown = status == IoStatus::kUnknown;
-  if (was_unknown) {
-    status = co_await RetryUntilAnswered(runtime, send);
-  }
-  CO_RETURN_IF_ERROR(ConvertIoStatus(status, "compare and write", sector));
-  if (status == IoStatus::kMiscompare && was_unknown) {
-    CO_ASSIGN_OR_RETURN(const Sector current, co_await ReadSector(sector));
-    co_return current == desired;
-  }
-  co_return status == IoStatus::kOk;
+  const RetryResult result = co_await CompareAndWriteWithRetries(
+      desired, [&] { return device.CompareAndWrite(sector, expected, desired); },
+      BoundedRetryPolicy{runtime, kMaxAttemptCount}, [&] { return ReadSector(sector); });
+  CO_RETURN_IF_ERROR(ConvertIoStatus(result.status, "compare and write", sector));
+  co_return result.status == IoStatus::kOk;
 }
 
 Sector AdminVolume::EncodeImage(RecordAddress address, Bytes body) const {

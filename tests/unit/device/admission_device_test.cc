@@ -275,6 +275,8 @@ TEST_F(AdmissionDeviceTest, StatusOfPartsPromisesNoMoreThanIsKnown) {
   EXPECT_EQ(write(kOk, kReservationConflict), kUnknown);
   EXPECT_EQ(write(kFailed, kUnknown), kUnknown);
   EXPECT_EQ(write(kOk, kFailed), kFailed);
+  EXPECT_EQ(write(kOk, kNoSpace), kNoSpace);
+  EXPECT_EQ(write(kNoSpace, kFailed), kFailed);
 }
 
 TEST_F(AdmissionDeviceTest, CommandsBehindAUnresponsiveDeviceTimeOut) {

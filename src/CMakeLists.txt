@@ -5,7 +5,8 @@ add_module(base LIBRARIES
   fmt::fmt spdlog::spdlog Threads::Threads PkgConfig::xxhash)
 add_module(device USES base LIBRARIES PkgConfig::sodium)
 add_module(format USES base device)
-set(shared base device format)
+add_module(protocol USES base device format)
+set(shared base device format protocol)
 
 add_module(node/api USES ${shared})
 add_module(node/inode USES base format node/api)
@@ -24,7 +25,7 @@ add_module(node/operations USES ${session_layers} node/directory node/file node/
 add_module(frontend/fuse USES ${shared} node/api LIBRARIES diskbound_node_operations PkgConfig::fuse3)
 
 add_module(tools/admin USES ${shared})
-# The check shares no logic with the node whose work it checks.
+# The check uses no module of the node whose work it checks.
 add_module(tools/fsck USES ${shared} tools/admin)
 add_module(tools/eviction USES ${shared} node/volume node/membership node/session)
 

@@ -77,26 +77,4 @@ Result<Superblock> DecodeSuperblock(const Sector& bytes) {
   return superblock;
 }
 
-Task<Result<Superblock>> ReadSuperblock(Runtime& runtime, BlockDevice& device,
-                                        int max_attempt_count) {
-  constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
-  Sector bytes{};
-  IoStatus status = co_await device.Read(kSuperblockSector, bytes);
-  for (int attempt = 1; status == IoStatus::kUnknown && attempt < max_attempt_count; ++attempt) {
-    co_await runtime.Sleep(kRetryDelay);
-    status = co_await device.Read(kSuperblockSector, bytes);
-  }
-  if (status != IoStatus::kOk) {
-    co_return MakeError(
-        status == IoStatus::kUnknown ? ErrorKind::kUnavailable : ErrorKind::kMediumError,
-        "cannot read sector {}", kSuperblockSector);
-  }
-  CO_ASSIGN_OR_RETURN(const Superblock superblock, DecodeSuperblock(bytes));
-  if (GetFirstSector(superblock.GetFirstBlock(1)) > device.GetEndSector()) {
-    co_return MakeError(EUCLEAN, "the device has {} sectors, fewer than the volume needs",
-                        device.GetSectorCount());
-  }
-  co_return superblock;
-}
-
 }  // namespace diskbound

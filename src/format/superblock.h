@@ -136,9 +136,4 @@ Sector EncodeSuperblock(const Superblock& superblock);
 // version or feature, and with EUCLEAN if it is damaged.
 Result<Superblock> DecodeSuperblock(const Sector& bytes);
 
-// Reads and decodes the superblock, and checks that the device can hold its metadata. Fails
-// with EAGAIN if none of `max_attempt_count` reads gets an answer.
-Task<Result<Superblock>> ReadSuperblock(Runtime& runtime, BlockDevice& device,
-                                        int max_attempt_count = 2);
-
 }  // namespace diskbound

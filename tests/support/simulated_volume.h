@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/operations/node.h"
+#include "protocol/read_superblock.h"
 #include "support/scenario_support.h"
 
 namespace diskbound {

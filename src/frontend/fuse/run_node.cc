@@ -11,6 +11,7 @@
 #include "device/open_device.h"
 #include "frontend/fuse/linux_host.h"
 #include "frontend/fuse/session.h"
+#include "protocol/read_superblock.h"
 
 namespace diskbound {
 namespace {

@@ -1,6 +1,7 @@
 #include "node/api/filesystem.h"
 
 #include "node/operations/call.h"
+#include "protocol/read_superblock.h"
 
 namespace diskbound {
 namespace {

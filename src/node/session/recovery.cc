@@ -3,43 +3,64 @@
 #include <spdlog/spdlog.h>
 
 #include "base/coverage.h"
-#include "node/membership/membership.h"
+#include "node/membership/slot_table.h"
 #include "node/space/bitmap.h"
 #include "node/space/pin_list.h"
 #include "node/volume/backoff.h"
+#include "protocol/fencing.h"
 
 namespace diskbound {
 namespace {
 
-// Returns the slot once it is not live, or nothing if `victim` has left it.
-Task<Result<std::optional<SlotEntry>>> ReadEndedSlot(TransactionRunner& runner, SlotIndex index,
-                                                     Incarnation victim) {
-  for (;;) {
-    CO_ASSIGN_OR_RETURN(SlotEntry slot, co_await ReadSlot(runner.GetVolume(), index));
-    if (slot.value.incarnation != victim || slot.value.state == SlotState::kFree) {
-      co_return std::nullopt;
-    }
-    if (slot.value.state != SlotState::kLive) {
-      co_return slot;
-    }
-    CO_RETURN_IF_ERROR(co_await TakeOverSlot(runner.GetChannel(), index, slot, kNoIncarnation));
-  }
-}
+class NodeSlotAccess final : public RecordAccess<Slot> {
+ public:
+  NodeSlotAccess(WriteChannel& channel, SlotIndex index) : channel_(channel), index_(index) {}
 
-// Returns whether the commands of `key` are known to have ended. If not, a peer has removed the
-// key, and it is that peer which frees the pool.
-Task<Result<bool>> Fence(WriteChannel& channel, uint64_t key) {
+  Task<Result<Slot>> Read() override {
+    CO_ASSIGN_OR_RETURN(entry_, co_await ReadSlot(channel_.GetVolume(), index_));
+    co_return entry_.value;
+  }
+  Task<Result<bool>> Replace(Slot value) override {
+    return ReplaceSlot(channel_, index_, entry_, std::move(value));
+  }
+  [[nodiscard]] const Slot& GetLastValue() const { return entry_.value; }
+
+ private:
+  WriteChannel& channel_;
+  SlotIndex index_;
+  SlotEntry entry_;
+};
+
+class NodeJournalAccess final : public RecordAccess<Journal> {
+ public:
+  NodeJournalAccess(TransactionRunner& runner, Incarnation incarnation)
+      : runner_(runner), incarnation_(incarnation) {}
+
+  Task<Result<Journal>> Read() override {
+    CO_ASSIGN_OR_RETURN(record_, co_await runner_.GetReader().ReadJournal(incarnation_));
+    co_return record_.value;
+  }
+  Task<Result<bool>> Replace(Journal value) override {
+    const RecordAddress address =
+        runner_.GetVolume().GetSuperblock().GetJournalAddress(incarnation_);
+    return runner_.GetChannel().Replace(address, record_, std::move(value));
+  }
+
+ private:
+  TransactionRunner& runner_;
+  Incarnation incarnation_;
+  StoredRecord<Journal> record_;
+};
+
+Task<Status> PreemptWithRetries(WriteChannel& channel, uint64_t key) {
   for (Backoff backoff(channel.GetVolume()); !channel.IsRevoked();) {
     const Status status = co_await channel.GetVolume().GetDevice().PreemptAndAbort(key);
     if (HasErrorKind(status, ErrorKind::kNotRegistered)) {
       channel.Revoke("a peer removed this node's reservation key");
     } else if (HasErrorKind(status, ErrorKind::kUnavailable)) {
       CO_RETURN_IF_ERROR(co_await backoff.Wait());
-    } else if (HasErrorKind(status, ErrorKind::kKeyAlreadyRemoved)) {
-      CountBranch("recovery.key_already_removed");
-      co_return false;
     } else {
-      co_return status.map([] { return true; });
+      co_return status;
     }
   }
   co_return MakeError(ErrorKind::kRevoked);
@@ -48,8 +69,7 @@ Task<Result<bool>> Fence(WriteChannel& channel, uint64_t key) {
 struct AreaState {
   uint64_t quarantined_block_count = 0;
   size_t orphan_count = 0;
-  // The allocation log or the pool could not be settled, so the slot must keep naming its
-  // incarnation.
+  // The orphans or the pool could not be recovered, so the slot must keep naming its incarnation.
   bool has_damage = false;
 };
 
@@ -73,54 +93,71 @@ Task<Result<AreaState>> RecoverArea(TransactionRunner& runner, SlotIndex index, 
                       .has_damage = !adoption || !block_count};
 }
 
+// The value of `slot` after a recovery that left its area in the state `area`.
+Slot MakeRecoveredSlot(Slot slot, const AreaState& area, const FencedIncarnation& fenced) {
+  CHECK(fenced.journal.is_closed);
+  CHECK(slot.state == SlotState::kRecovering || slot.state == SlotState::kQuarantined);
+  if (slot.state == SlotState::kRecovering) {
+    slot.closed_journal_usage += fenced.journal.usage;
+  }
+  const bool is_free = area.quarantined_block_count == 0 && !area.has_damage;
+  slot.state = is_free ? SlotState::kFree : SlotState::kQuarantined;
+  slot.is_drained = !is_free && (fenced.is_drained || slot.is_drained);
+  slot.usage = {};
+  slot.recoverer = kNoIncarnation;
+  slot.pool_block_count = area.quarantined_block_count;
+  slot.orphan_count = area.orphan_count;
+  slot.needs_space = false;
+  slot.open_inodes.clear();
+  return slot;
+}
+
+// Whether `recovered` records progress that `current` lacks. A quarantine can have shrunk, if an
+// earlier release was interrupted.
+bool AdvancesRecovery(const Slot& recovered, const Slot& current) {
+  return recovered.state != current.state ||
+         recovered.pool_block_count < current.pool_block_count ||
+         recovered.orphan_count > current.orphan_count ||
+         recovered.is_drained != current.is_drained;
+}
+
 }  // namespace
 
 Task<Status> RecoverSlot(TransactionRunner& runner, SlotIndex index, Incarnation victim,
                          bool is_drained) {
   WriteChannel& channel = runner.GetChannel();
-  CO_ASSIGN_OR_RETURN(std::optional<SlotEntry> slot, co_await ReadEndedSlot(runner, index, victim));
-  if (!slot) {
+  NodeSlotAccess slot_access(channel, index);
+  NodeJournalAccess journal_access(runner, victim);
+  const FencingAccess access = {
+      .slot = slot_access,
+      .journal = journal_access,
+      .has_reservations = runner.GetVolume().GetDevice().HasReservations(),
+      .preempt = [&](uint64_t key) { return PreemptWithRetries(channel, key); }};
+  CO_ASSIGN_OR_RETURN(std::optional<FencedIncarnation> fenced,
+                      co_await FenceIncarnation(access, victim));
+  if (!fenced) {
     co_return Status();
   }
-  if (slot->value.is_drained) {
-    is_drained = true;
-  } else if (runner.GetVolume().GetDevice().HasReservations() && slot->value.reservation_key != 0) {
-    CO_ASSIGN_OR_RETURN(const bool is_fenced, co_await Fence(channel, slot->value.reservation_key));
-    is_drained = is_drained || is_fenced;
-  }
-  CO_ASSIGN_OR_RETURN(const Journal journal,
-                      co_await CloseJournal(channel, runner.GetReader(), victim));
-  CO_ASSIGN_OR_RETURN(const AreaState area,
-                      co_await RecoverArea(runner, index, slot->value, journal, is_drained));
-  const uint64_t quarantined_count = area.quarantined_block_count;
-  const bool is_free = quarantined_count == 0 && !area.has_damage;
-  // A quarantine can have shrunk, if an earlier release was interrupted.
-  while (slot && (slot->value.state == SlotState::kRecovering || is_free ||
-                  quarantined_count < slot->value.pool_block_count ||
-                  area.orphan_count > slot->value.orphan_count ||
-                  (is_drained && !slot->value.is_drained))) {
-    Slot settled = slot->value;
-    if (settled.state == SlotState::kRecovering) {
-      settled.closed_journal_usage += journal.usage;
-    }
-    settled.state = is_free ? SlotState::kFree : SlotState::kQuarantined;
-    settled.is_drained = !is_free && (is_drained || settled.is_drained);
-    settled.usage = {};
-    settled.recoverer = kNoIncarnation;
-    settled.pool_block_count = quarantined_count;
-    settled.orphan_count = area.orphan_count;
-    settled.needs_space = false;
-    settled.open_inodes.clear();
-    CO_ASSIGN_OR_RETURN(const bool is_settled,
-                        co_await ReplaceSlot(channel, index, *slot, settled));
-    if (is_settled) {
-      CountBranch(is_free ? "recovery.released" : "recovery.quarantined");
-      spdlog::info("settled slot {} of node {:?} (incarnation {}): {} blocks in quarantine", index,
-                   settled.node_name, victim, quarantined_count);
+  fenced->is_drained = fenced->is_drained || is_drained;
+  std::optional<Slot> slot = slot_access.GetLastValue();
+  CO_ASSIGN_OR_RETURN(
+      const AreaState area,
+      co_await RecoverArea(runner, index, *slot, fenced->journal, fenced->is_drained));
+  while (slot) {
+    const Slot recovered = MakeRecoveredSlot(*slot, area, *fenced);
+    if (!AdvancesRecovery(recovered, *slot)) {
       break;
     }
-    CountBranch("recovery.settlement_raced");
-    CO_ASSIGN_OR_RETURN(slot, co_await ReadEndedSlot(runner, index, victim));
+    CO_ASSIGN_OR_RETURN(const bool is_replaced, co_await slot_access.Replace(recovered));
+    if (is_replaced) {
+      CountBranch(recovered.state == SlotState::kFree ? "recovery.released"
+                                                      : "recovery.quarantined");
+      spdlog::info("recovered slot {} of node {:?} (incarnation {}): {} blocks in quarantine",
+                   index, recovered.node_name, victim, area.quarantined_block_count);
+      break;
+    }
+    CountBranch("recovery.slot_update_raced");
+    CO_ASSIGN_OR_RETURN(slot, co_await EndLease(slot_access, victim));
   }
   co_return Status();
 }

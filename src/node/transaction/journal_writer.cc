@@ -40,8 +40,7 @@ void JournalWriter::PruneLater(Ticket ticket, std::function<Task<Status>()> remo
 
 Task<> JournalWriter::RetryRollback(Ticket ticket, std::function<Task<Status>()> remove_intents) {
   do {
-    // Until it is aborted, this node's readers wait for the intent. The next iteration repeats
-    // this.
+    // Readers wait for the intent until it is aborted. The next iteration retries a failure.
     std::ignore = co_await AbortTransaction(channel_, reader_, {incarnation_, ticket.sequence});
     if (co_await remove_intents()) {
       --deferred_rollback_count_;
@@ -185,20 +184,6 @@ Task<Status> AbortTransaction(WriteChannel& channel, RecordReader& reader, Stamp
   CO_RETURN_IF_ERROR(co_await channel.Replace(address, journal, std::move(aborted)));
   reader.CacheJournal(stamp.incarnation, journal.value);
   co_return Status();
-}
-
-Task<Result<Journal>> CloseJournal(WriteChannel& channel, RecordReader& reader,
-                                   Incarnation incarnation) {
-  const RecordAddress address = channel.GetVolume().GetSuperblock().GetJournalAddress(incarnation);
-  for (;;) {
-    CO_ASSIGN_OR_RETURN(StoredRecord<Journal> journal, co_await reader.ReadJournal(incarnation));
-    if (journal.value.is_closed) {
-      co_return journal.value;
-    }
-    Journal closed = journal.value;
-    closed.is_closed = true;
-    CO_RETURN_IF_ERROR(co_await channel.Replace(address, journal, std::move(closed)));
-  }
 }
 
 }  // namespace diskbound

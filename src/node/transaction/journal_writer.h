@@ -79,8 +79,4 @@ class JournalWriter {
 // Tries once to abort the transaction `stamp` in its owner's journal, if it is pending.
 Task<Status> AbortTransaction(WriteChannel& channel, RecordReader& reader, Stamp stamp);
 
-// Closes the journal of `incarnation`, if it is open, and returns its final contents.
-Task<Result<Journal>> CloseJournal(WriteChannel& channel, RecordReader& reader,
-                                   Incarnation incarnation);
-
 }  // namespace diskbound

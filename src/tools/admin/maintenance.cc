@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/fencing.h"
 #include "tools/admin/text.h"
 
 namespace diskbound {
@@ -55,6 +56,46 @@ Status CheckComparable(RecordAddress address, std::span<const uint8_t> previous,
   }
   return {};
 }
+
+template <typename Body>
+class OfflineAccess : public RecordAccess<Body> {
+ public:
+  OfflineAccess(const AdminVolume& volume, RecordAddress address)
+      : volume_(volume), address_(address) {}
+
+  Task<Result<Body>> Read() override {
+    CO_ASSIGN_OR_RETURN(image_, co_await volume_.ReadSector(address_.sector));
+    if (std::optional<Body> body = volume_.Decode<Body>(address_, image_)) {
+      co_return std::move(*body);
+    }
+    co_return AdminVolume::MakeDamageError(address_);
+  }
+  Task<Result<bool>> Replace(Body value) override {
+    if (++attempt_count_ > AdminVolume::kMaxConflictCount) {
+      co_return MakeVolumeChangedError();
+    }
+    co_return co_await volume_.CompareAndWrite(address_.sector, image_,
+                                               volume_.EncodeImage(address_, EncodeBody(value)));
+  }
+
+ private:
+  const AdminVolume& volume_;
+  RecordAddress address_;
+  Sector image_{};
+  int attempt_count_ = 0;
+};
+
+// Reads a damaged journal as closed: its owner's next commit miscompares.
+class OfflineJournalAccess final : public OfflineAccess<Journal> {
+ public:
+  OfflineJournalAccess(const AdminVolume& volume, Incarnation incarnation)
+      : OfflineAccess(volume, volume.superblock.GetJournalAddress(incarnation)) {}
+
+  Task<Result<Journal>> Read() override {
+    const Result<Journal> journal = co_await OfflineAccess::Read();
+    co_return HasErrorCode(journal, EUCLEAN) ? Journal{.is_closed = true} : journal;
+  }
+};
 
 }  // namespace
 
@@ -137,10 +178,9 @@ Task<Status> ActivityMonitor::StartAndWatchBriefly() {
 }
 
 Task<Status> CloseJournalOffline(const AdminVolume& volume, Incarnation incarnation) {
-  const Status status = co_await volume.Update<Journal>(
-      volume.superblock.GetJournalAddress(incarnation),
-      [](Journal& journal) { return !std::exchange(journal.is_closed, true); });
-  co_return HasErrorCode(status, EUCLEAN) ? Status() : status;
+  OfflineJournalAccess access(volume, incarnation);
+  CO_RETURN_IF_ERROR(co_await CloseJournal(access));
+  co_return Status();
 }
 
 Task<Status> MaintenanceLock::WaitUntilUnused() {
@@ -210,26 +250,20 @@ Task<Result<SlotsByIndex>> MaintenanceLock::FenceNodes() {
       co_return Status();
     }
     const Slot& slot = *slots[index];
-    // The slot goes first: a node that resumes must not renew its lease over a closed journal.
-    CO_RETURN_IF_ERROR(
-        co_await volume_.Update<Slot>(Superblock::GetSlotAddress(index), [&](Slot& current) {
-          if (current.incarnation != slot.incarnation || current.state != SlotState::kLive) {
-            return false;
-          }
-          current.state = SlotState::kRecovering;
-          current.recoverer = kNoIncarnation;
-          return true;
-        }));
-    if (CanBeFenced(volume_, slot)) {
-      const Status status = co_await volume_.device.PreemptAndAbort(slot.reservation_key);
-      if (!HasErrorKind(status, ErrorKind::kKeyAlreadyRemoved)) {
-        CO_RETURN_IF_ERROR(status);
-      } else if (required_slots_.contains(index)) {
-        // Any other slot's pool stays in quarantine.
-        unfenced_slots[index] = slot;
-      }
+    OfflineAccess<Slot> slot_access(volume_, Superblock::GetSlotAddress(index));
+    OfflineJournalAccess journal_access(volume_, slot.incarnation);
+    const FencingAccess access = {
+        .slot = slot_access,
+        .journal = journal_access,
+        .has_reservations = volume_.device.HasReservations(),
+        .preempt = [&](uint64_t key) { return volume_.device.PreemptAndAbort(key); }};
+    CO_ASSIGN_OR_RETURN(const std::optional<FencedIncarnation> fenced,
+                        co_await FenceIncarnation(access, slot.incarnation));
+    // The pool of a slot outside `required_slots_` stays in quarantine.
+    if (required_slots_.contains(index) && !(fenced && fenced->is_drained)) {
+      unfenced_slots[index] = slot;
     }
-    co_return co_await CloseJournalOffline(volume_, slot.incarnation);
+    co_return Status();
   };
   CO_RETURN_IF_ERROR(co_await RunConcurrently(slots.size(), kNodeConcurrency, fence_node));
   co_return unfenced_slots;

@@ -7,6 +7,7 @@
 #include "base/concurrency.h"
 #include "device/command_parts.h"
 #include "device/retry.h"
+#include "protocol/read_superblock.h"
 
 namespace diskbound {
 namespace {

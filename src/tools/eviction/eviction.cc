@@ -2,6 +2,7 @@
 
 #include "node/session/recovery.h"
 #include "node/session/writer.h"
+#include "protocol/read_superblock.h"
 
 namespace diskbound {
 namespace {

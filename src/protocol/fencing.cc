@@ -1,0 +1,63 @@
+#include "protocol/fencing.h"
+
+#include "base/coverage.h"
+#include "format/slot_state.h"
+
+namespace diskbound {
+namespace {
+
+// Returns whether the commands of the owner of `slot` are known to have ended.
+Task<Result<bool>> EndCommands(const FencingAccess& access, const Slot& slot) {
+  if (slot.is_drained || !access.has_reservations || slot.reservation_key == 0) {
+    co_return slot.is_drained;
+  }
+  const Status status = co_await access.preempt(slot.reservation_key);
+  if (HasErrorKind(status, ErrorKind::kKeyAlreadyRemoved)) {
+    // Only the host that removed the key knows when its preemption has completed.
+    CountBranch("recovery.key_already_removed");
+    co_return false;
+  }
+  co_return status.map([] { return true; });
+}
+
+}  // namespace
+
+Task<Result<std::optional<Slot>>> EndLease(RecordAccess<Slot>& access, Incarnation victim) {
+  for (;;) {
+    CO_ASSIGN_OR_RETURN(Slot slot, co_await access.Read());
+    if (slot.incarnation != victim || slot.state == SlotState::kFree) {
+      co_return std::nullopt;
+    }
+    if (slot.state != SlotState::kLive) {
+      co_return slot;
+    }
+    CO_RETURN_IF_ERROR(
+        co_await access.Replace(MakeRecoveringSlot(std::move(slot), kNoIncarnation)));
+  }
+}
+
+Task<Result<Journal>> CloseJournal(RecordAccess<Journal>& access) {
+  for (;;) {
+    CO_ASSIGN_OR_RETURN(Journal journal, co_await access.Read());
+    if (journal.is_closed) {
+      co_return journal;
+    }
+    journal.is_closed = true;
+    CO_RETURN_IF_ERROR(co_await access.Replace(std::move(journal)));
+  }
+}
+
+Task<Result<std::optional<FencedIncarnation>>> FenceIncarnation(const FencingAccess& access,
+                                                                Incarnation victim) {
+  // The slot changes first: a node that resumes must not renew its lease over a closed journal.
+  CO_ASSIGN_OR_RETURN(const std::optional<Slot> slot, co_await EndLease(access.slot, victim));
+  if (!slot) {
+    co_return std::nullopt;
+  }
+  FencedIncarnation fenced;
+  CO_ASSIGN_OR_RETURN(fenced.is_drained, co_await EndCommands(access, *slot));
+  CO_ASSIGN_OR_RETURN(fenced.journal, co_await CloseJournal(access.journal));
+  co_return fenced;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,50 @@
+// The steps that end an incarnation, for a node's recovery and for the offline tools.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "format/node_records.h"
+
+namespace diskbound {
+
+// The caller's I/O on one record that is never an intent.
+template <typename Body>
+class RecordAccess {
+ public:
+  virtual ~RecordAccess() = default;
+
+  virtual Task<Result<Body>> Read() = 0;
+  // Writes `value` unless the record has changed since the last Read. Returns whether it did.
+  virtual Task<Result<bool>> Replace(Body value) = 0;
+};
+
+struct FencingAccess {
+  RecordAccess<Slot>& slot;
+  RecordAccess<Journal>& journal;
+  bool has_reservations = false;
+  // BlockDevice::PreemptAndAbort, with the caller's retries.
+  std::function<Task<Status>(uint64_t key)> preempt;
+};
+
+struct FencedIncarnation {
+  // Closed, and therefore final.
+  Journal journal;
+  // No write of the incarnation can land any more.
+  bool is_drained = false;
+};
+
+// Takes the slot over if `victim` holds it as live. Returns its value afterwards, or nothing if
+// `victim` has left the slot.
+Task<Result<std::optional<Slot>>> EndLease(RecordAccess<Slot>& access, Incarnation victim);
+
+// Aborts every transaction that the journal does not show as committed, and returns its final
+// value.
+Task<Result<Journal>> CloseJournal(RecordAccess<Journal>& access);
+
+// Ends the lease of `victim`, preempts its key and closes its journal. Returns nothing if `victim`
+// has left the slot. Any number of callers may run it concurrently.
+Task<Result<std::optional<FencedIncarnation>>> FenceIncarnation(const FencingAccess& access,
+                                                                Incarnation victim);
+
+}  // namespace diskbound

@@ -1,7 +1,7 @@
 // diskbound grow: extends a volume over more of its device.
 #include "base/units.h"
 #include "cli/device_command.h"
-#include "tools/admin/grow.h"
+#include "tools/grow/grow.h"
 
 namespace diskbound {
 namespace {

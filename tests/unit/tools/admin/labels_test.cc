@@ -4,9 +4,9 @@
 
 #include "support/run_diskbound.h"
 #include "support/temporary_directory.h"
-#include "tools/admin/grow.h"
 #include "tools/admin/status.h"
 #include "tools/fsck/repair.h"
+#include "tools/grow/grow.h"
 #include "unit/tools/fsck/sample_volume.h"
 
 namespace diskbound {

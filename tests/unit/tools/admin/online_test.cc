@@ -6,10 +6,10 @@
 #include "node/api/filesystem.h"
 #include "support/run_diskbound.h"
 #include "testing/simulator/simulated_device.h"
-#include "tools/admin/grow.h"
 #include "tools/admin/status.h"
 #include "tools/fsck/repair.h"
 #include "tools/fsck/scrub.h"
+#include "tools/grow/grow.h"
 #include "unit/tools/fsck/sample_volume.h"
 
 namespace diskbound {

@@ -1,8 +1,8 @@
 // The operator's tools on a device with a medium error in one sector.
 #include "support/run_diskbound.h"
-#include "tools/admin/grow.h"
 #include "tools/admin/status.h"
 #include "tools/fsck/repair.h"
+#include "tools/grow/grow.h"
 #include "unit/tools/fsck/sample_volume.h"
 
 namespace diskbound {

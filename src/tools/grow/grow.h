@@ -13,7 +13,7 @@ struct GrowReport {
 };
 
 // Extends the volume over the first `size` bytes of the device, or over as much of it as it can.
-// Also writes missing labels (admin/labels.h), even if the size does not change.
+// Also writes missing labels (tools/admin/labels.h), even if the size does not change.
 // Safe to interrupt, to pause and to run on several hosts at once. Fails with EINVAL if `size` is
 // below the volume's size or above its limit, and with EBUSY if the volume is in maintenance.
 Task<Result<GrowReport>> GrowVolume(const AdminVolume& volume, std::optional<uint64_t> size = {});

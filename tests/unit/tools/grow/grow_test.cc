@@ -1,4 +1,4 @@
-#include "tools/admin/grow.h"
+#include "tools/grow/grow.h"
 
 #include "support/reserving_device.h"
 #include "support/run_diskbound.h"

@@ -1,7 +1,8 @@
-#include "tools/admin/grow.h"
+#include "tools/grow/grow.h"
 
 #include "base/units.h"
 #include "format/space_records.h"
+#include "node/transaction/record_reader.h"
 #include "tools/admin/labels.h"
 
 namespace diskbound {
@@ -37,49 +38,41 @@ Task<Status> CreateRegions(const AdminVolume& volume, uint64_t first, uint64_t e
   co_return Status();
 }
 
-// Returns the record's value, or nothing while an intent in it is pending.
-Task<Result<std::optional<Bytes>>> ResolveIntent(const AdminVolume& volume, RecordImage image,
-                                                 bool aborts_pending) {
-  if (!image.previous_body) {
-    co_return std::move(image.body);
-  }
-  const uint64_t sequence = image.stamp.sequence;
-  Outcome outcome{};
-  CO_RETURN_IF_ERROR(co_await volume.Update<Journal>(
-      volume.superblock.GetJournalAddress(image.stamp.incarnation), [&](Journal& journal) {
-        outcome = journal.GetOutcome(sequence);
-        journal.abort_horizon = std::max(journal.abort_horizon, sequence);
-        return outcome == Outcome::kPending && aborts_pending;
-      }));
-  if (outcome == Outcome::kPending) {
-    co_return std::nullopt;
-  }
-  co_return outcome == Outcome::kCommitted ? std::move(image.body) : *image.previous_body;
+Task<Status> AbortIfPending(const AdminVolume& volume, Stamp stamp) {
+  return volume.Update<Journal>(volume.superblock.GetJournalAddress(stamp.incarnation),
+                                [stamp](Journal& journal) {
+                                  if (journal.GetOutcome(stamp.sequence) != Outcome::kPending) {
+                                    return false;
+                                  }
+                                  journal.abort_horizon = stamp.sequence;
+                                  return true;
+                                });
 }
 
-// A change of one record that depends on no other needs no journal: it replaces a decided image.
-// The compare also proves that the intent outlived the read of its journal.
+// A change of one record that depends on no other needs no journal: it replaces a resolved image.
+// The writes do not use a WriteChannel, which would resend them for as long as the device is down.
 Task<Status> ClearFullHint(const AdminVolume& volume, uint64_t region) {
   const RecordAddress address = volume.superblock.GetRegionAddress(region);
+  Volume node_volume(volume.runtime, volume.device, volume.superblock);
+  RecordReader reader(node_volume);
   for (int attempt = 0; attempt < AdminVolume::kMaxConflictCount; ++attempt) {
-    CO_ASSIGN_OR_RETURN(const Sector bytes, co_await volume.ReadSector(address.sector));
-    CO_ASSIGN_OR_RETURN(
-        const std::optional<Bytes> body,
-        co_await ResolveIntent(volume, volume.DecodeImage(address, bytes).value_or(RecordImage()),
-                               attempt >= kMaxPendingWaitCount));
-    if (!body) {
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer version, co_await reader.Read(address));
+    if (version->is_pending) {
+      if (attempt >= kMaxPendingWaitCount) {
+        CO_RETURN_IF_ERROR(co_await AbortIfPending(volume, version->stamp));
+      }
       co_await volume.runtime.Sleep(volume.superblock.GetHeartbeatInterval() /
                                     kMaxPendingWaitCount);
       continue;
     }
-    std::optional<Region> record = DecodeBody<Region>(*body);
+    std::optional<Region> record = DecodeBody<Region>(version->body);
     if (!record) {
       co_return AdminVolume::MakeDamageError(address);
     }
     record->is_full = false;
     CO_ASSIGN_OR_RETURN(
         const bool is_written,
-        co_await volume.CompareAndWrite(address.sector, bytes,
+        co_await volume.CompareAndWrite(address.sector, version->image,
                                         volume.EncodeImage(address, EncodeBody(*record))));
     if (is_written) {
       co_return Status();

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "format/slot_area.h"
+#include "format/slot_state.h"
+
 namespace diskbound {
 namespace {
 
@@ -30,6 +33,24 @@ uint64_t SubtractSaturating(uint64_t minuend, uint64_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
 }
 
+// Whether the slot is live and has not yet been seen unchanged for kUnresponsiveHeartbeatCount
+// heartbeat intervals.
+bool MayBeHeartbeating(const NodeStatus& node, const Superblock& superblock) {
+  return node.slot.state == SlotState::kLive &&
+         node.unchanged_duration < kUnresponsiveHeartbeatCount * superblock.GetHeartbeatInterval();
+}
+
+// Returns nothing if the backup has never been written or is damaged.
+Task<Result<std::optional<Slot>>> ReadSlotBackup(const AdminVolume& volume, SlotIndex index) {
+  const RecordAddress address = GetSlotBackupAddress(volume.superblock, index);
+  CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await volume.ReadSectorsOrZeros(address.sector, 1));
+  const std::optional<SlotBackup> backup = volume.Decode<SlotBackup>(address, bytes);
+  if (!backup || backup->slot.state > SlotState::kQuarantined) {
+    co_return std::nullopt;
+  }
+  co_return backup->slot;
+}
+
 }  // namespace
 
 std::string_view GetSlotStateName(SlotState state) {
@@ -53,15 +74,37 @@ NodeStatus StatusMonitor::TrackSlot(SlotIndex index, const Slot& slot) {
   if (!history.slot || history.slot->incarnation != slot.incarnation) {
     history = {.slot = slot, .change_time = now};
   } else if (history.slot->heartbeat_count != slot.heartbeat_count) {
-    history = {slot, now, true, ComputeRates(history.slot->statistics, slot.statistics)};
+    history = {.slot = slot,
+               .change_time = now,
+               .has_changed = true,
+               .rates = ComputeRates(history.slot->statistics, slot.statistics)};
   }
   NodeStatus node = {
       .slot_index = index, .slot = slot, .unchanged_duration = now - history.change_time};
-  node.is_heartbeating = slot.state == SlotState::kLive && history.has_changed &&
-                         node.unchanged_duration < kUnresponsiveHeartbeatCount *
-                                                       volume_.superblock.GetHeartbeatInterval();
+  node.is_heartbeating = history.has_changed && MayBeHeartbeating(node, volume_.superblock);
   node.rates = node.is_heartbeating ? history.rates : NodeRates();
   return node;
+}
+
+Task<Result<std::optional<NodeStatus>>> StatusMonitor::ResolveSlot(
+    SlotIndex index, const std::optional<Slot>& slot) {
+  std::optional<NodeStatus> node;
+  if (slot) {
+    node = TrackSlot(index, *slot);
+    // Otherwise the sector may refuse writes, and a recovery then advances only the backup.
+    if (slot->state == SlotState::kFree || MayBeHeartbeating(*node, volume_.superblock)) {
+      co_return node;
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const std::optional<Slot> backup, co_await ReadSlotBackup(volume_, index));
+  if (!backup || (slot && (backup->incarnation != slot->incarnation ||
+                           GetSlotProgress(*backup) <= GetSlotProgress(*slot)))) {
+    co_return node;
+  }
+  co_return NodeStatus{
+      .slot_index = index,
+      .slot = *backup,
+      .unchanged_duration = (node ? *node : TrackSlot(index, *backup)).unchanged_duration};
 }
 
 Task<Result<VolumeStatus>> StatusMonitor::Poll() {
@@ -81,38 +124,38 @@ Task<Result<VolumeStatus>> StatusMonitor::Poll() {
   status.growable_bytes = SubtractSaturating(
       superblock.GetCapacity(volume_.GetMaxGroupCount()) * kBlockSize, status.capacity_bytes);
 
-  Usage usage;
+  SpaceTotals totals;
   const IndexedVector<SlotIndex, std::optional<Slot>> slots = volume_.DecodeSlotTable(table);
   for (const SlotIndex index : slots.GetIndexes()) {
     if (!slots[index]) {
       status.damaged_slots.push_back(index);
+    }
+    CO_ASSIGN_OR_RETURN(std::optional<NodeStatus> node, co_await ResolveSlot(index, slots[index]));
+    if (!node) {
       continue;
     }
-    const Slot& slot = *slots[index];
-    usage += slot.closed_journal_usage;
-    usage += slot.usage;
-    status.orphan_count += slot.orphan_count;
-    if (slot.state == SlotState::kFree) {
+    totals.AddSlot(node->slot, node->slot.usage);
+    status.orphan_count += node->slot.orphan_count;
+    if (node->slot.state != SlotState::kFree) {
+      status.nodes.push_back(std::move(*node));
+    } else if (slots[index]) {
       ++status.free_slot_count;
-      continue;
     }
-    const NodeStatus& node = status.nodes.emplace_back(TrackSlot(index, slot));
-    (slot.state == SlotState::kQuarantined ? status.quarantined_bytes : status.pool_bytes) +=
-        node.GetPoolBytes();
   }
   // One node's heartbeat can show a deletion before another's shows the creation.
-  status.used_bytes = std::max<int64_t>(usage.block_count, 0) * kBlockSize;
-  status.inode_count = std::max<int64_t>(usage.inode_count, 0);
+  status.used_bytes = std::max<int64_t>(totals.usage.block_count, 0) * kBlockSize;
+  status.inode_count = std::max<int64_t>(totals.usage.inode_count, 0);
+  status.pool_bytes = totals.pool_block_count * kBlockSize;
+  status.quarantined_bytes = totals.quarantined_block_count * kBlockSize;
   status.free_bytes =
-      SubtractSaturating(status.capacity_bytes, status.used_bytes + status.quarantined_bytes);
+      totals.GetFreeBlockCount(superblock.GetCapacity(record.group_count)) * kBlockSize;
   co_return status;
 }
 
 Task<Result<VolumeStatus>> StatusMonitor::Observe() {
   const Duration interval = volume_.superblock.GetHeartbeatInterval();
   const auto is_undecided = [&](const NodeStatus& node) {
-    return node.slot.state == SlotState::kLive && !node.is_heartbeating &&
-           node.unchanged_duration < kUnresponsiveHeartbeatCount * interval;
+    return !node.is_heartbeating && MayBeHeartbeating(node, volume_.superblock);
   };
   Result<VolumeStatus> status = co_await Poll();
   for (int poll = 0; poll < kUnresponsiveHeartbeatCount * kPollsPerHeartbeat && status &&

@@ -45,7 +45,7 @@ struct VolumeStatus {
   Duration lease_period{};
   uint32_t slot_count = 0;
   uint32_t free_slot_count = 0;
-  // The slots whose record is damaged or unreadable.
+  // The slots whose record is damaged or unreadable. The other fields use their backups.
   std::vector<SlotIndex> damaged_slots;
   // Each mount, unmount, rejoin and eviction uses one, and none is ever returned.
   uint64_t remaining_incarnation_count = 0;
@@ -70,7 +70,8 @@ struct VolumeStatus {
   std::vector<NodeStatus> nodes;
 };
 
-// Each poll costs two reads. It never writes.
+// Each poll costs two reads, and one per slot that is damaged, or in use without heartbeats. It
+// never writes.
 class StatusMonitor {
  public:
   explicit StatusMonitor(const AdminVolume& volume)
@@ -90,6 +91,10 @@ class StatusMonitor {
   };
 
   NodeStatus TrackSlot(SlotIndex index, const Slot& slot);
+  // Like TrackSlot, but uses the backup if `slot` is empty, which means damaged, or is older.
+  // Returns nothing if neither has a value.
+  Task<Result<std::optional<NodeStatus>>> ResolveSlot(SlotIndex index,
+                                                      const std::optional<Slot>& slot);
 
   const AdminVolume& volume_;
   IndexedVector<SlotIndex, SlotHistory> histories_;

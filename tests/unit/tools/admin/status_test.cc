@@ -1,3 +1,4 @@
+#include "format/slot_area.h"
 #include "node/space/space_summary.h"
 #include "tools/admin/metrics.h"
 #include "tools/admin/status_format.h"
@@ -97,6 +98,29 @@ TEST_F(StatusTest, WarnsWhenAQuarterOfTheIncarnationsRemain) {
 TEST_F(StatusTest, ShowsDamagedSlot) {
   FlipBit(Superblock::GetSlotAddress(SlotIndex(2)).sector);
   EXPECT_THAT(FormatStatus(Observe()), HasSubstr("damaged slots: 2;"));
+}
+
+TEST_F(StatusTest, UsesTheBackupOfADamagedSlot) {
+  const RecordAddress address = Superblock::GetSlotAddress(kQuarantinedSlot);
+  EditSlot(kQuarantinedSlot, [](Slot& slot) {
+    slot.closed_journal_usage = {500, 7};
+    slot.pool_block_count = 20;
+  });
+  const VolumeStatus expected = Observe();
+  Put(GetSlotBackupAddress(superblock, kQuarantinedSlot), SlotBackup{Get<Slot>(address)});
+  FlipBit(address.sector);
+  const VolumeStatus status = Observe();
+  EXPECT_THAT(status.damaged_slots, testing::ElementsAre(kQuarantinedSlot));
+  EXPECT_EQ(status.used_bytes, expected.used_bytes);
+  EXPECT_EQ(status.free_bytes, expected.free_bytes);
+  EXPECT_EQ(status.CountNodes(SlotState::kQuarantined), 1);
+}
+
+TEST_F(StatusTest, ShowsARecoveryThatOnlyTheBackupRecords) {
+  Slot slot = Get<Slot>(Superblock::GetSlotAddress(kLiveSlot));
+  slot.state = SlotState::kQuarantined;
+  Put(GetSlotBackupAddress(superblock, kLiveSlot), SlotBackup{slot});
+  EXPECT_EQ(Observe().FindNode(live)->slot.state, SlotState::kQuarantined);
 }
 
 TEST_F(StatusTest, KeepsNodeNamesText) {

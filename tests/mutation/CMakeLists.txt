@@ -16,7 +16,8 @@ set(scsi_test_sources durability reservations shared_registration)
 list(TRANSFORM scsi_test_sources REPLACE ".+" "${tests}/unit/device/scsi/\\0_test.cc")
 
 add_executable(simulated_tests EXCLUDE_FROM_ALL
-  ${scsi_test_sources} safety_rules_test.cc ${node_test_sources} seeds.cc ${support_sources})
+  ${scsi_test_sources} ${tests}/unit/tools/admin/labels_test.cc safety_rules_test.cc
+  ${node_test_sources} seeds.cc ${support_sources})
 # With the options of diskbound_tests, ccache supplies the objects that both programs have.
 foreach(property COMPILE_DEFINITIONS INCLUDE_DIRECTORIES LINK_LIBRARIES)
   get_target_property(value diskbound_tests ${property})

@@ -79,7 +79,7 @@ void IgnoreLeadingZeros(CLI::App& command) {
 
 void PrintJson(const nlohmann::ordered_json& value) {
   fmt::print(std::cout, "{}\n",
-             value.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+             value.dump(2, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace));
 }
 
 }  // namespace diskbound

@@ -44,7 +44,7 @@ void DefineMkfs(CLI::App& application) {
                   "The number of nodes that can mount at once, quarantined ones included")
       ->capture_default_str();
   AddDurationOption(command, "--lease-period", arguments->options.lease_period,
-                    "The time within which a silent node is taken over (default: 20s)");
+                    "The time within which an unresponsive node is taken over (default: 20s)");
   AddSizeOption(command, "--size", arguments->options.size,
                 "How much of the device to use (default: all of it)");
   command

@@ -10,28 +10,28 @@
 namespace diskbound {
 namespace {
 
-const char* GetVerdictName(ProbeCheck::Verdict verdict) {
+const char* GetSeverityName(ProbeCheck::Severity severity) {
   constexpr std::array kNames = {"passed", "warning", "unverified", "failed"};
-  return kNames[static_cast<size_t>(verdict)];
+  return kNames[static_cast<size_t>(severity)];
 }
 
 Status RunProbe(const std::string& location, bool prints_json) {
   ASSIGN_OR_RETURN(
       const std::vector<ProbeCheck> checks,
       ProbeDevice({.location = location, .initiator_name = fmt::format("probe-{}", getpid())}));
-  const ProbeCheck& worst = *std::ranges::max_element(checks, {}, &ProbeCheck::verdict);
-  const bool is_fit = worst.verdict <= ProbeCheck::Verdict::kWarning;
+  const ProbeCheck& worst = *std::ranges::max_element(checks, {}, &ProbeCheck::severity);
+  const bool is_fit = worst.severity <= ProbeCheck::Severity::kWarning;
   if (prints_json) {
     nlohmann::ordered_json report = {{"device", location}, {"fit", is_fit}};
     for (const ProbeCheck& check : checks) {
       report["checks"].push_back({{"name", check.name},
-                                  {"verdict", GetVerdictName(check.verdict)},
+                                  {"verdict", GetSeverityName(check.severity)},
                                   {"detail", check.detail}});
     }
     PrintJson(report);
   } else {
     for (const ProbeCheck& check : checks) {
-      fmt::print(std::cout, "{:<10}  {:<26}  {}\n", GetVerdictName(check.verdict), check.name,
+      fmt::print(std::cout, "{:<10}  {:<26}  {}\n", GetSeverityName(check.severity), check.name,
                  check.detail);
     }
     if (is_fit) {
@@ -41,7 +41,7 @@ Status RunProbe(const std::string& location, bool prints_json) {
   if (!is_fit) {
     std::fflush(stdout);
     return MakeError(ENOTSUP, "{} is {}: {}", location,
-                     worst.verdict == ProbeCheck::Verdict::kFailed ? "unfit" : "unverified",
+                     worst.severity == ProbeCheck::Severity::kFailed ? "unfit" : "unverified",
                      worst.detail);
   }
   return {};

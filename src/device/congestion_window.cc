@@ -11,18 +11,18 @@ namespace {
 constexpr Duration kMinEpochDuration = std::chrono::milliseconds(250);
 constexpr int kMinEpochDecreaseCount = 3;
 
-// Growth per round. The constant part evens out the nodes' shares, and the proportional part lets
+// Growth per period. The constant part evens out the nodes' shares, and the proportional part lets
 // a single node fill an idle LUN quickly.
 constexpr size_t kAdditiveIncrease = 8 << 10;
 constexpr size_t kSlowGrowthDivisor = 256;
 constexpr size_t kFastGrowthDivisor = 16;
-constexpr int kRoundsBeforeFastGrowth = 16;
+constexpr int kPeriodsBeforeFastGrowth = 16;
 constexpr size_t kStartGrowthDivisor = 4;
 
-// A backoff decreases the window only in its second round, so that the other nodes cross their
+// A backoff decreases the window only in its second period, so that the other nodes cross their
 // thresholds too. The window then stays as it is while the queue empties.
-constexpr int kDecreaseRound = 2;
-constexpr int kBackoffRoundCount = 5;
+constexpr int kDecreasePeriod = 2;
+constexpr int kBackoffPeriodCount = 5;
 // Below 1, so that a base latency that was measured too high is corrected with each decrease.
 constexpr double kDrainFactor = 0.9;
 constexpr double kRepeatFactor = 0.95;
@@ -34,25 +34,26 @@ constexpr double kThresholdExponent = -0.06;
 
 }  // namespace
 
-// A round counts by its mean. Its minimum would favour large windows, which have more samples.
+// `round_trip` is the mean of a period: the minimum would favour large windows, with more samples.
 void CongestionWindow::AddSample(Instant send_time, Instant now) {
   const Duration sample = std::max(now - send_time, Duration(1));
   const Duration difference = std::chrono::abs(sample - std::exchange(previous_sample_, sample));
   jitter_ += (std::min(difference, 3 * delay_threshold_) - jitter_) / kJitterAveragingCount;
-  round_sum_ += sample;
-  ++round_sample_count_;
-  if (send_time < round_start_) {
+  period_sum_ += sample;
+  ++period_sample_count_;
+  if (send_time < period_start_) {
     return;
   }
-  const Duration round_trip = std::exchange(round_sum_, {}) / std::exchange(round_sample_count_, 0);
+  const Duration round_trip =
+      std::exchange(period_sum_, {}) / std::exchange(period_sample_count_, 0);
   // If a decrease has revealed a lower base latency, there may be more queue below it.
-  if (backoff_round_ == kBackoffRoundCount - 1 &&
+  if (backoff_period_ == kBackoffPeriodCount - 1 &&
       round_trip < base_latency_before_decrease_ * kRepeatFactor) {
-    backoff_round_ = kDecreaseRound - 1;
+    backoff_period_ = kDecreasePeriod - 1;
   }
   UpdateBaseLatency(round_trip, now);
   AdjustSize(round_trip);
-  round_start_ = now;
+  period_start_ = now;
   is_limiting_ = false;
 }
 
@@ -73,21 +74,21 @@ void CongestionWindow::AdjustSize(Duration round_trip) {
   is_starting_ = is_starting_ && delay < threshold / 2;
   if (is_starting_) {
     size_ += is_limiting_ ? size_ / kStartGrowthDivisor : 0;
-  } else if (backoff_round_ > 0 || delay > threshold) {
-    backoff_round_ = (backoff_round_ + 1) % kBackoffRoundCount;
-    rounds_without_queue_ = 0;
-    if (backoff_round_ == kDecreaseRound) {
+  } else if (backoff_period_ > 0 || delay > threshold) {
+    backoff_period_ = (backoff_period_ + 1) % kBackoffPeriodCount;
+    periods_without_queue_ = 0;
+    if (backoff_period_ == kDecreasePeriod) {
       size_ *= kDrainFactor * base_latency_.count() / round_trip.count();
       size_ -= std::min(size_, kMinSize / 2);  // Or rounding to whole commands undoes the factor.
       ++epoch_decrease_count_;
       base_latency_before_decrease_ = base_latency_;
-    } else if (backoff_round_ == 1 && is_limiting_) {
+    } else if (backoff_period_ == 1 && is_limiting_) {
       size_ += kAdditiveIncrease;
     }
   } else if (is_limiting_) {
-    rounds_without_queue_ =
-        delay > threshold / 4 ? 0 : std::min(rounds_without_queue_ + 1, kRoundsBeforeFastGrowth);
-    const bool is_fast = rounds_without_queue_ == kRoundsBeforeFastGrowth;
+    periods_without_queue_ =
+        delay > threshold / 4 ? 0 : std::min(periods_without_queue_ + 1, kPeriodsBeforeFastGrowth);
+    const bool is_fast = periods_without_queue_ == kPeriodsBeforeFastGrowth;
     size_ += kAdditiveIncrease + size_ / (is_fast ? kFastGrowthDivisor : kSlowGrowthDivisor);
   }
   size_ = std::clamp(size_, kMinSize, kMaxSize);

@@ -35,16 +35,16 @@ class CongestionWindow {
   // The mean difference between consecutive samples, which noise raises and a queue does not.
   Duration jitter_{};
 
-  // A round ends when a command that was sent in it completes.
-  Instant round_start_ = Instant::min();
-  Duration round_sum_{};
-  int round_sample_count_ = 0;
+  // A sampling period ends when a command that was sent in it completes.
+  Instant period_start_ = Instant::min();
+  Duration period_sum_{};
+  int period_sample_count_ = 0;
   bool is_limiting_ = false;
-  // Slow start: no round has shown a queue yet.
+  // Slow start: no period has shown a queue yet.
   bool is_starting_ = true;
-  // Counts the rounds of a backoff from 1; 0 between backoffs.
-  int backoff_round_ = 0;
-  int rounds_without_queue_ = 0;
+  // Counts the periods of a backoff from 1; 0 between backoffs.
+  int backoff_period_ = 0;
+  int periods_without_queue_ = 0;
 
   // The base latency is the lowest round trip of this epoch and the one before.
   Instant epoch_start_{};

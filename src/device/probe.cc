@@ -10,7 +10,7 @@
 namespace diskbound {
 namespace {
 
-using Verdict = ProbeCheck::Verdict;
+using Severity = ProbeCheck::Severity;
 
 Task<ProbeCheck> CheckRead(Runtime& runtime, BlockDevice& device) {
   const uint64_t capacity = device.GetSectorCount() * kSectorSize;
@@ -18,11 +18,11 @@ Task<ProbeCheck> CheckRead(Runtime& runtime, BlockDevice& device) {
   const SectorNumber sector = device.GetEndSector() - buffer.size() / kSectorSize;
   const Instant start = runtime.Now();
   if (co_await device.Read(sector, buffer) != IoStatus::kOk) {
-    co_return ProbeCheck{"read", Verdict::kFailed,
+    co_return ProbeCheck{"read", Severity::kFailed,
                          fmt::format("cannot read {} bytes at sector {}", buffer.size(), sector)};
   }
   co_return ProbeCheck{
-      "read", Verdict::kPassed,
+      "read", Severity::kPassed,
       fmt::format("the last {} of {} in {} us", FormatSize(buffer.size()), FormatSize(capacity),
                   (runtime.Now() - start) / std::chrono::microseconds(1))};
 }
@@ -36,7 +36,7 @@ Task<ProbeCheck> CheckCompareAndWrite(Runtime& runtime, BlockDevice& device, std
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     Sector contents{};
     if (co_await device.Read(SectorNumber(0), contents) != IoStatus::kOk) {
-      co_return ProbeCheck{name, Verdict::kFailed, "cannot read sector 0"};
+      co_return ProbeCheck{name, Severity::kFailed, "cannot read sector 0"};
     }
     Sector expected = contents;
     expected.back() ^= last_byte_mask;
@@ -44,21 +44,21 @@ Task<ProbeCheck> CheckCompareAndWrite(Runtime& runtime, BlockDevice& device, std
     const IoStatus status = co_await device.CompareAndWrite(SectorNumber(0), expected, contents);
     if (status == expected_status) {
       co_return ProbeCheck{
-          name, Verdict::kPassed,
+          name, Severity::kPassed,
           fmt::format("{} in {} us", status == IoStatus::kOk ? "applied" : "refused",
                       (runtime.Now() - start) / std::chrono::microseconds(1))};
     }
     if (status == IoStatus::kReservationConflict) {
-      co_return ProbeCheck{name, Verdict::kUnverified, "other initiators have reserved the LUN"};
+      co_return ProbeCheck{name, Severity::kUnverified, "other initiators have reserved the LUN"};
     }
     if (status == IoStatus::kOk) {
-      co_return ProbeCheck{name, Verdict::kFailed, "applied although the last byte differed"};
+      co_return ProbeCheck{name, Severity::kFailed, "applied although the last byte differed"};
     }
     if (status != IoStatus::kMiscompare) {
-      co_return ProbeCheck{name, Verdict::kFailed, "the command failed or had no answer"};
+      co_return ProbeCheck{name, Severity::kFailed, "the command failed or had no answer"};
     }
   }
-  co_return ProbeCheck{name, Verdict::kFailed, "refused although the contents were equal"};
+  co_return ProbeCheck{name, Severity::kFailed, "refused although the contents were equal"};
 }
 
 Task<Result<std::vector<ProbeCheck>>> ProbeScsiDevice(Runtime& runtime, scsi::ScsiDevice& device) {
@@ -73,7 +73,7 @@ Task<Result<std::vector<ProbeCheck>>> ProbeScsiDevice(Runtime& runtime, scsi::Sc
       needs_key ? co_await device.Register(runtime.GenerateRandom() | 1) : Status();
   std::vector<ProbeCheck> checks = device.GetChecks();
   if (!registration) {
-    checks.push_back({"registration", Verdict::kUnverified, registration.error().ToString()});
+    checks.push_back({"registration", Severity::kUnverified, registration.error().ToString()});
   } else if (!device.IsUnverified()) {
     std::ranges::move(co_await ProbeCommands(runtime, device), std::back_inserter(checks));
   }
@@ -83,15 +83,15 @@ Task<Result<std::vector<ProbeCheck>>> ProbeScsiDevice(Runtime& runtime, scsi::Sc
 
 Task<Result<std::vector<ProbeCheck>>> ProbeDiskServer(Runtime& runtime, BlockDevice& device) {
   std::vector<ProbeCheck> checks = co_await ProbeCommands(runtime, device);
-  const bool needs_key = checks.back().verdict == Verdict::kUnverified;
+  const bool needs_key = checks.back().severity == Severity::kUnverified;
   if (needs_key) {
     CO_RETURN_IF_ERROR(co_await device.Register(runtime.GenerateRandom() | 1));
     checks = co_await ProbeCommands(runtime, device);
     CO_RETURN_IF_ERROR(co_await device.Register(0));
   }
   checks.push_back(device.HasReservations()
-                       ? ProbeCheck{"reservations", Verdict::kPassed, "supported"}
-                       : ProbeCheck{"reservations", Verdict::kWarning,
+                       ? ProbeCheck{"reservations", Severity::kPassed, "supported"}
+                       : ProbeCheck{"reservations", Severity::kWarning,
                                     "the disk server runs without --reservations"});
   co_return checks;
 }

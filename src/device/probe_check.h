@@ -7,8 +7,8 @@
 namespace diskbound {
 
 struct ProbeCheck {
-  // In order of severity.
-  enum class Verdict : uint8_t {
+  // In ascending order.
+  enum class Severity : uint8_t {
     kPassed,
     kWarning,     // The LUN is usable, with the limitation that `detail` states.
     kUnverified,  // The test could not run.
@@ -16,7 +16,7 @@ struct ProbeCheck {
   };
 
   std::string name;
-  Verdict verdict = Verdict::kPassed;
+  Severity severity = Severity::kPassed;
   std::string detail;
 };
 

@@ -36,7 +36,7 @@ struct Claim {
   uint64_t ticket = 0;
 };
 
-// Changed by a bare compare-and-write. Its claims expire unless the owner keeps rewriting it.
+// Changed by a plain compare-and-write. Its claims expire unless the owner keeps rewriting it.
 struct ClaimList {
   static constexpr RecordType kType = RecordType::kClaimList;
   static constexpr size_t kCapacity = 35;

@@ -98,7 +98,7 @@ struct Inode {
   bool has_lost_writes = false;
 };
 
-// Changed by a bare compare-and-write as well as by transactions.
+// Changed by a plain compare-and-write as well as by transactions.
 struct DirectoryState {
   static constexpr RecordType kType = RecordType::kDirectoryState;
   void Visit(auto& archive) {

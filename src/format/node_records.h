@@ -1,4 +1,4 @@
-// Records that describe nodes. All but the adoption marker are changed by a bare compare-and-write
+// Records that describe nodes. All but the adoption marker are changed by a plain compare-and-write
 // and are never intents.
 #pragma once
 
@@ -94,7 +94,7 @@ struct Journal {
   std::vector<uint32_t> uncommitted_offsets;
 
   // The allocation log: changes of ownership that the slot's area does not show yet.
-  // Blocks that a pool record lists although they have been published.
+  // Blocks that a pool record lists although they have been committed.
   std::vector<BlockRun> consumed_runs;
   // Inodes without links that are in no orphan queue.
   std::vector<InodeBlock> orphans;
@@ -111,7 +111,7 @@ struct ProcessIdentity {
   uint64_t start_time = 0;
 };
 
-// Published with each heartbeat for `status` and `top`. Counts are since the incarnation joined.
+// Reported with each heartbeat for `status` and `top`. Counts are since the incarnation joined.
 struct NodeStatistics {
   void Visit(auto& archive) {
     archive(wall_time, create_count, rename_count, unlink_count, read_bytes, written_bytes,
@@ -135,7 +135,7 @@ struct NodeStatistics {
 enum class SlotState : uint8_t {
   kFree,
   kLive,
-  // Taken over. The journal may still be open and the allocation log unsettled.
+  // Taken over. The journal may still be open and the allocation log not yet applied.
   kRecovering,
   // The journal is closed and its orphans adopted, but the pool could still receive writes.
   kQuarantined,

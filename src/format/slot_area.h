@@ -21,7 +21,7 @@ struct SlotBackup {
 
 // The head of a doubly linked list that owns orphans which are open, in place of an orphan queue.
 // The links are in the inodes, so the list has no capacity and needs no block. Created empty by a
-// bare compare-and-write, and then changed only by transactions.
+// plain compare-and-write, and then changed only by transactions.
 struct PinList {
   static constexpr RecordType kType = RecordType::kPinList;
   void Visit(auto& archive) { archive(Uint48{first_block}); }

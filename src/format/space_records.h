@@ -30,7 +30,7 @@ struct Group {
   BlockMask allocated;
 };
 
-// Blocks of one group that only `owner` may write and publish, less the runs in its journal's
+// Blocks of one group that only `owner` may write and commit, less the runs in its journal's
 // `consumed_runs`. A record without blocks is unused.
 struct PoolRecord {
   static constexpr RecordType kType = RecordType::kPool;

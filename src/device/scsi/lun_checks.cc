@@ -10,7 +10,7 @@
 namespace diskbound::scsi {
 namespace {
 
-using Verdict = ProbeCheck::Verdict;
+using Severity = ProbeCheck::Severity;
 
 // With less, Path::HasCapacity cannot keep a slot free for a heartbeat.
 constexpr size_t kMinQueueDepth = 4;
@@ -28,7 +28,7 @@ Task<Result<ProbeCheck>> CheckDeviceType(PathSet& paths, LunProperties& properti
   std::ranges::replace(model, '\0', ' ');
   absl::RemoveExtraAsciiWhitespace(&model);
   if (data[0] != 0) {
-    co_return ProbeCheck{"device type", Verdict::kFailed,
+    co_return ProbeCheck{"device type", Severity::kFailed,
                          fmt::format("peripheral type {:#04x} is not a connected disk", data[0])};
   }
   // A defect that no harmless command can reveal; journal/lio-compare-and-write.md has the
@@ -36,7 +36,7 @@ Task<Result<ProbeCheck>> CheckDeviceType(PathSet& paths, LunProperties& properti
   if (model.starts_with("LIO-ORG") && !model.starts_with("LIO-ORG TCMU")) {
     properties.has_atomicity_defect = true;
     co_return ProbeCheck{
-        "device type", Verdict::kFailed,
+        "device type", Severity::kFailed,
         "on LIO's in-kernel backstores (as of Linux 6.12), COMPARE AND WRITE is no longer atomic "
         "once a fenced node has sent one, which corrupts a volume"};
   }
@@ -45,10 +45,10 @@ Task<Result<ProbeCheck>> CheckDeviceType(PathSet& paths, LunProperties& properti
   const bool has_explicit_alua = IsBitSet(data, 5, 5);
   if (has_explicit_alua && !has_implicit_alua) {
     co_return ProbeCheck{
-        "device type", Verdict::kWarning,
+        "device type", Severity::kWarning,
         "the array has only explicit ALUA, so nodes cannot fail over to a standby port"};
   }
-  co_return ProbeCheck{"device type", Verdict::kPassed, "SCSI disk " + absl::CHexEscape(model)};
+  co_return ProbeCheck{"device type", Severity::kPassed, "SCSI disk " + absl::CHexEscape(model)};
 }
 
 Task<Result<ProbeCheck>> CheckPathStates(PathSet& paths, LunProperties& /*properties*/) {
@@ -60,7 +60,7 @@ Task<Result<ProbeCheck>> CheckPathStates(PathSet& paths, LunProperties& /*proper
             ? fmt::format("{} (queue depth {})", path->GetInfo().name, path->GetInfo().queue_depth)
             : fmt::format("{} (no answer)", path->GetInfo().name));
     if (!path->IsInService() || path->GetInfo().queue_depth < kMinQueueDepth) {
-      check.verdict = Verdict::kWarning;
+      check.severity = Severity::kWarning;
     }
   }
   check.detail = fmt::format("{}", fmt::join(descriptions, ", "));
@@ -73,23 +73,23 @@ Task<Result<ProbeCheck>> CheckSectorSize(PathSet& paths, LunProperties& properti
   const uint64_t sector_size = LoadBigEndian(data, 8, 4);
   if (sector_size != kSectorSize) {
     co_return ProbeCheck{
-        "sector size", Verdict::kFailed,
+        "sector size", Severity::kFailed,
         fmt::format(
             "the logical sector size is {} bytes; compare-and-write needs 512 (512n or 512e)",
             sector_size)};
   }
   properties.sector_count = LoadBigEndian(data, 0, 8) + 1;
   properties.is_thin = IsBitSet(data, 14, 7);  // LBPME
-  co_return ProbeCheck{"sector size", Verdict::kPassed, "512 bytes"};
+  co_return ProbeCheck{"sector size", Severity::kPassed, "512 bytes"};
 }
 
 Task<Result<ProbeCheck>> CheckProvisioning(PathSet& /*paths*/, LunProperties& properties) {
   if (properties.is_thin) {
-    co_return ProbeCheck{"provisioning", Verdict::kWarning,
+    co_return ProbeCheck{"provisioning", Severity::kWarning,
                          "the LUN is thin and deleted files are not unmapped, so its pool needs "
                          "room for the whole LUN"};
   }
-  co_return ProbeCheck{"provisioning", Verdict::kPassed,
+  co_return ProbeCheck{"provisioning", Severity::kPassed,
                        "the LUN does not report thin provisioning"};
 }
 
@@ -111,7 +111,7 @@ Task<Result<ProbeCheck>> CheckTransferLimit(PathSet& paths, LunProperties& prope
   const size_t target_limit = LoadBigEndian(page, 8, 4) * kSectorSize;
   properties.max_transfer_size =
       std::min(paths.GetMaxTransferSize(), target_limit == 0 ? kMaxTransferSize : target_limit);
-  co_return ProbeCheck{"transfer limit", Verdict::kPassed,
+  co_return ProbeCheck{"transfer limit", Severity::kPassed,
                        fmt::format("{} bytes per command", properties.max_transfer_size)};
 }
 
@@ -123,19 +123,19 @@ bool IsWriteAccessDenied(const Reply& reply) {
 Task<Result<ProbeCheck>> CheckSynchronizeCache(PathSet& paths, LunProperties& properties) {
   const Reply reply = co_await paths.Send(EncodeSynchronizeCache(), Priority::kMetadata);
   if (IsWriteAccessDenied(reply)) {
-    co_return ProbeCheck{kDurabilityCheckName, Verdict::kUnverified,
+    co_return ProbeCheck{kDurabilityCheckName, Severity::kUnverified,
                          "this host may not send SYNCHRONIZE CACHE: " + reply.description};
   }
   if (reply.sense_key == SenseKey::kIllegalRequest) {
     co_return ProbeCheck{
-        kDurabilityCheckName, Verdict::kFailed,
+        kDurabilityCheckName, Severity::kFailed,
         "the LUN may have a volatile write cache, and supports neither FUA nor SYNCHRONIZE CACHE"};
   }
   if (reply.outcome != Outcome::kGood) {
     co_return MakeCommandError("SYNCHRONIZE CACHE", reply);
   }
   properties.durability = DurabilityPolicy{.synchronizes_cache = true};
-  co_return ProbeCheck{kDurabilityCheckName, Verdict::kPassed,
+  co_return ProbeCheck{kDurabilityCheckName, Severity::kPassed,
                        "write cache without FUA: SYNCHRONIZE CACHE follows each command"};
 }
 
@@ -146,12 +146,12 @@ Task<Result<ProbeCheck>> CheckDurability(PathSet& paths, LunProperties& properti
   if (LoadBigEndian(page, 1, 1) == static_cast<uint8_t>(VpdPage::kExtendedInquiry) &&
       IsBitSet(page, 6, 1) && !IsBitSet(page, 6, 0)) {
     properties.durability = DurabilityPolicy();
-    co_return ProbeCheck{kDurabilityCheckName, Verdict::kPassed,
+    co_return ProbeCheck{kDurabilityCheckName, Severity::kPassed,
                          "non-volatile cache, FUA not needed"};
   }
   Reply reply = co_await paths.Send(EncodeCachingModeSense(), Priority::kMetadata);
   if (reply.outcome == Outcome::kReservationConflict) {
-    co_return ProbeCheck{kDurabilityCheckName, Verdict::kUnverified,
+    co_return ProbeCheck{kDurabilityCheckName, Severity::kUnverified,
                          "other hosts have reserved the LUN"};
   }
   if (reply.sense_key == SenseKey::kIllegalRequest) {
@@ -171,13 +171,13 @@ Task<Result<ProbeCheck>> CheckDurability(PathSet& paths, LunProperties& properti
   properties.durability =
       DurabilityPolicy{.reads_with_fua = has_write_cache, .writes_with_fua = has_fua};
   co_return ProbeCheck{
-      kDurabilityCheckName, Verdict::kPassed,
+      kDurabilityCheckName, Severity::kPassed,
       fmt::format("write cache {}, FUA {}", has_write_cache ? "enabled" : "disabled",
                   has_fua ? "supported" : "not needed")};
 }
 
 ProbeCheck MakeReservationWarning(std::string_view reason) {
-  return {"reservations", Verdict::kWarning,
+  return {"reservations", Severity::kWarning,
           fmt::format("{}; a failed node's write windows will stay in quarantine "
                       "until an operator releases them",
                       reason)};
@@ -201,7 +201,7 @@ Task<Result<ProbeCheck>> CheckReservationCapabilities(PathSet& paths, LunPropert
         "Write Exclusive, All Registrants reservations are not supported");
   }
   properties.has_reservations = true;
-  co_return ProbeCheck{"reservations", Verdict::kPassed,
+  co_return ProbeCheck{"reservations", Severity::kPassed,
                        "Write Exclusive, All Registrants, with APTPL"};
 }
 
@@ -250,21 +250,21 @@ Task<Result<bool>> IsExcludedByReservation(PathSet& paths) {
 Task<Result<ProbeCheck>> CheckCompareAndWrite(PathSet& paths, LunProperties& properties) {
   const std::string name = "compare-and-write support";
   if (!properties.durability) {
-    co_return ProbeCheck{name, Verdict::kUnverified, "the durability check must pass first"};
+    co_return ProbeCheck{name, Severity::kUnverified, "the durability check must pass first"};
   }
   const bool has_fua = properties.durability->writes_with_fua;
   // A COMPARE AND WRITE that meets a reservation conflict provokes LIO's defect.
   if (properties.has_reservations && paths.GetKey() == 0) {
     CO_ASSIGN_OR_RETURN(const bool is_excluded, co_await IsExcludedByReservation(paths));
     if (is_excluded) {
-      co_return ProbeCheck{name, Verdict::kUnverified, "other hosts have reserved the LUN"};
+      co_return ProbeCheck{name, Severity::kUnverified, "other hosts have reserved the LUN"};
     }
   }
 
   Sector contents{};
-  CO_ASSIGN_OR_RETURN(
-      const Buffer data,
-      co_await paths.Query("READ(16)", EncodeCommand({.destination = contents}, false)));
+  CO_ASSIGN_OR_RETURN(const Buffer data,
+                      co_await paths.Query("READ(16)", EncodeCommand({.destination = contents},
+                                                                     /*force_unit_access=*/false)));
   if (data.size() != kSectorSize) {
     co_return MakeError(EIO, "READ(16) returned {} of {} bytes", data.size(), kSectorSize);
   }
@@ -277,18 +277,18 @@ Task<Result<ProbeCheck>> CheckCompareAndWrite(PathSet& paths, LunProperties& pro
       Priority::kMetadata);
 
   if (reply.outcome == Outcome::kMiscompare) {
-    co_return ProbeCheck{name, Verdict::kPassed, "the LUN executes COMPARE AND WRITE"};
+    co_return ProbeCheck{name, Severity::kPassed, "the LUN executes COMPARE AND WRITE"};
   }
   if (reply.outcome == Outcome::kGood) {
-    co_return ProbeCheck{name, Verdict::kFailed,
+    co_return ProbeCheck{name, Severity::kFailed,
                          "COMPARE AND WRITE succeeded although the contents differed"};
   }
   if (IsWriteAccessDenied(reply)) {
-    co_return ProbeCheck{name, Verdict::kUnverified,
+    co_return ProbeCheck{name, Severity::kUnverified,
                          "this host may not write: " + reply.description};
   }
   if (reply.sense_key == SenseKey::kIllegalRequest) {
-    co_return ProbeCheck{name, Verdict::kFailed,
+    co_return ProbeCheck{name, Severity::kFailed,
                          fmt::format("the LUN rejects COMPARE AND WRITE{}: {}",
                                      has_fua ? " with FUA" : "", reply.description)};
   }
@@ -310,7 +310,7 @@ Task<Result<LunReport>> InspectLun(PathSet& paths, const DeviceOptions& options)
     CO_ASSIGN_OR_RETURN(report.checks.emplace_back(), co_await run_check(paths, report.properties));
     const bool is_allowed = run_check == CheckDeviceType && options.allows_atomicity_defect &&
                             report.properties.has_atomicity_defect;
-    if (report.checks.back().verdict == Verdict::kFailed && !is_allowed) {
+    if (report.checks.back().severity == Severity::kFailed && !is_allowed) {
       co_return report;
     }
   }
@@ -320,13 +320,13 @@ Task<Result<LunReport>> InspectLun(PathSet& paths, const DeviceOptions& options)
 Task<Status> CompleteInspection(PathSet& paths, LunReport& report) {
   for (size_t index = 0; index < report.checks.size(); ++index) {
     ProbeCheck& check = report.checks[index];
-    if (check.verdict != Verdict::kUnverified) {
+    if (check.severity != Severity::kUnverified) {
       continue;
     }
     const auto run_check =
         check.name == kDurabilityCheckName ? CheckDurability : CheckCompareAndWrite;
     CO_ASSIGN_OR_RETURN(check, co_await run_check(paths, report.properties));
-    if (check.verdict == Verdict::kFailed) {
+    if (check.severity == Severity::kFailed) {
       report.checks.resize(index + 1);
     }
   }

@@ -13,7 +13,7 @@ namespace diskbound::scsi {
 // A write is overdue from its timeout until the host returns it. It is lost if the host returns it
 // without a status, which the host does only after it has aborted the command or lost the nexus.
 // SAM requires a target to end such commands before it confirms the abort or accepts a new login,
-// so a later answer on the same path settles a lost write.
+// so a later answer on the same path proves that a lost write has ended.
 //
 // An array can map another LUN to a working path, and announces that with a unit attention. After
 // any unit attention the path therefore carries only INQUIRY until it has reported the expected LUN
@@ -35,7 +35,7 @@ class Path {
   // Sends a control command, and again for as long as the outcome is kRetry.
   Task<Reply> SendWithRetry(Request request, Duration timeout);
 
-  // Like CheckIdentity. Success also puts the path in service and settles its lost writes.
+  // Like CheckIdentity. Success also puts the path in service and drains its lost writes.
   Task<Status> Verify(Duration timeout);
   // Checks that the path answers and leads to the expected LUN. If it leads to another, the path
   // leaves service and the error is EXDEV.
@@ -55,7 +55,7 @@ class Path {
   // Whether the port answered NOT READY within the last second.
   [[nodiscard]] bool IsNotReady() const { return runtime_.Now() < not_ready_until_; }
   // Whether every write that had no answer has ended.
-  [[nodiscard]] bool IsSettled() const { return overdue_write_count_ == 0 && !has_lost_write_; }
+  [[nodiscard]] bool IsDrained() const { return overdue_write_count_ == 0 && !has_lost_write_; }
   [[nodiscard]] size_t GetInFlightCount() const;
   // Data and metadata each get under half of the kernel's queue, so that neither starves the other
   // and a heartbeat never waits for a slot.

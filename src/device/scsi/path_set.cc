@@ -53,7 +53,7 @@ void PathSet::UpdatePathList() {
     const bool is_gone =
         !path->IsInService() && path->GetInFlightCount() == 0 &&
         std::ranges::find(listed, path->GetInfo().name, &PathInfo::name) == listed.end();
-    has_orphaned_write_ |= is_gone && !path->IsSettled();
+    has_orphaned_write_ |= is_gone && !path->IsDrained();
     return is_gone;
   });
   for (const PathInfo& info : listed) {
@@ -115,7 +115,8 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
       continue;
     }
     Path& path = **selected;
-    // A read can be repeated elsewhere, and a heartbeat must not spend the lease on a silent path.
+    // A read can be repeated elsewhere, and a heartbeat must not spend the lease on an unresponsive
+    // path.
     const bool can_fail_over =
         (!is_write || priority == Priority::kHeartbeat) && HasAlternative(path, needs_write_path);
     const Duration timeout =
@@ -181,14 +182,14 @@ Task<Status> PathSet::VerifyAllPaths() {
   co_return {};
 }
 
-Task<Status> PathSet::WaitUntilSettled() {
+Task<Status> PathSet::WaitUntilDrained() {
   CO_RETURN_IF_ERROR(co_await Query("INQUIRY", EncodeInquiry()));
   const Instant deadline = runtime_.Now() + GetPathTimeout();
   for (const auto& path : PathList(paths_)) {
-    while (!path->IsSettled() && runtime_.Now() < deadline) {
+    while (!path->IsDrained() && runtime_.Now() < deadline) {
       co_await runtime_.Sleep(kRetryDelay);
     }
-    if (!path->IsSettled()) {
+    if (!path->IsDrained()) {
       co_return MakeError(ErrorKind::kCannotDrain,
                           "a write on path {} has no answer and may still take effect",
                           path->GetInfo().name);

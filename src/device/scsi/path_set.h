@@ -36,7 +36,7 @@ class PathSet {
   Task<Status> VerifyAllPaths();
   // Waits for the writes that had no answer. Fails with EAGAIN if no path answers, and with ENOTSUP
   // if such a write is on a path that does not.
-  Task<Status> WaitUntilSettled();
+  Task<Status> WaitUntilDrained();
 
   // Restricts writes to the paths whose confirmed_key is `key`. 0 lifts the restriction.
   void SetKey(uint64_t key) { key_ = key; }
@@ -78,7 +78,7 @@ class PathSet {
   size_t max_transfer_size_ = kMaxTransferSize;
   uint64_t key_ = 0;
   size_t rotation_ = 0;
-  // A path left the host's list with a lost write, which nothing can settle any more.
+  // A path left the host's list with a lost write, which nothing can drain any more.
   bool has_orphaned_write_ = false;
 };
 

@@ -12,7 +12,7 @@ namespace diskbound::scsi {
 namespace {
 
 auto FindUnverifiedCheck(const LunReport& report) {
-  return std::ranges::find(report.checks, ProbeCheck::Verdict::kUnverified, &ProbeCheck::verdict);
+  return std::ranges::find(report.checks, ProbeCheck::Severity::kUnverified, &ProbeCheck::severity);
 }
 
 }  // namespace
@@ -34,7 +34,7 @@ bool ScsiDevice::IsUnverified() const {
 }
 
 Status ScsiDevice::CheckFitness() const {
-  if (report_.checks.back().verdict == ProbeCheck::Verdict::kFailed) {
+  if (report_.checks.back().severity == ProbeCheck::Severity::kFailed) {
     return MakeError(ENOTSUP, "the LUN is unfit for a volume: {}", report_.checks.back().detail);
   }
   return {};
@@ -129,7 +129,7 @@ Task<Status> ScsiDevice::Drain() {
     CO_RETURN_IF_ERROR(paths_.GetTransport().ClaimExclusiveUse());
     CO_RETURN_IF_ERROR(co_await paths_.VerifyAllPaths());
   }
-  co_return co_await paths_.WaitUntilSettled();
+  co_return co_await paths_.WaitUntilDrained();
 }
 
 Task<Status> ScsiDevice::Register(uint64_t key) {
@@ -197,7 +197,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> OpenScsiDevice(EventLoop& loop, Devic
     co_return MakeError(status.error().code, "{}: {}", options.location, status.error().ToString());
   }
   for (const ProbeCheck& check : device->GetChecks()) {
-    if (check.verdict == ProbeCheck::Verdict::kWarning) {
+    if (check.severity == ProbeCheck::Severity::kWarning) {
       spdlog::warn("{}: {}: {}", options.location, check.name, check.detail);
     }
   }

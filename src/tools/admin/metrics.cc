@@ -10,8 +10,8 @@ namespace {
 // Prometheus rejects a whole file for one label that is not UTF-8.
 std::string EscapeLabel(const std::string& text) {
   const auto valid_text =
-      nlohmann::json::parse(
-          nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace))
+      nlohmann::json::parse(nlohmann::json(text).dump(-1, ' ', /*ensure_ascii=*/false,
+                                                      nlohmann::json::error_handler_t::replace))
           .get<std::string>();
   return absl::StrReplaceAll(valid_text, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}});
 }

@@ -44,7 +44,7 @@ struct AdminVolume {
   // A write with an unknown outcome is repeated only after the device has drained it.
   [[nodiscard]] Task<Status> WriteSectors(SectorNumber sector,
                                           std::span<const uint8_t> bytes) const;
-  // Returns whether the sector held `expected`. An unknown outcome is settled by resending, so
+  // Returns whether the sector held `expected`. An unknown outcome is resolved by resending, so
   // false may also mean that `desired` was written and then replaced by somebody else.
   [[nodiscard]] Task<Result<bool>> CompareAndWrite(SectorNumber sector, Sector expected,
                                                    Sector desired) const;

@@ -119,13 +119,15 @@ Task<Result<std::vector<RecoveredSlot>>> RecoverNode(Runtime& runtime, BlockDevi
 
 Task<Result<std::vector<RecoveredSlot>>> EvictNode(Runtime& runtime, BlockDevice& device,
                                                    std::string node_name) {
-  return RecoverNode(runtime, device, std::move(node_name), false, std::nullopt);
+  return RecoverNode(runtime, device, std::move(node_name), /*releases_quarantine=*/false,
+                     std::nullopt);
 }
 
 Task<Result<std::vector<RecoveredSlot>>> ReleaseQuarantine(Runtime& runtime, BlockDevice& device,
                                                            std::string node_name,
                                                            std::optional<SlotIndex> slot_index) {
-  return RecoverNode(runtime, device, std::move(node_name), true, slot_index);
+  return RecoverNode(runtime, device, std::move(node_name), /*releases_quarantine=*/true,
+                     slot_index);
 }
 
 }  // namespace diskbound

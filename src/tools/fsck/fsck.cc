@@ -36,7 +36,7 @@ Task<Result<CheckReport>> CheckVolume(Runtime& runtime, BlockDevice& device, Che
   }
   Suspects suspects(volume);
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Analysis> analysis,
-                      co_await AnalyzeVolume(volume, options, suspects, false));
+                      co_await AnalyzeVolume(volume, options, suspects, /*plans_repair=*/false));
   if (options.detect_activity) {
     // A node whose heartbeats are delayed must not cause a report of damage.
     CO_RETURN_IF_ERROR(co_await monitor.Watch(

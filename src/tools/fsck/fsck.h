@@ -123,7 +123,7 @@ struct CheckReport {
   std::vector<std::string> missing_labels;
 };
 
-// Damage is part of the report. An error means that there is no verdict: the device holds no
+// Damage is part of the report. An error means that there is no report: the device holds no
 // readable volume (see DecodeSuperblock), is unreachable (EAGAIN) or is in use (EBUSY).
 Task<Result<CheckReport>> CheckVolume(Runtime& runtime, BlockDevice& device,
                                       CheckOptions options = {});

@@ -38,7 +38,7 @@ Task<Status> CheckOrphan(Analysis& analysis, const OrphanListing& listing) {
   ++report.orphan_inode_count;
   report.orphan_block_count += analysis.ClaimRecordBlock(file, listing.block);
   CO_ASSIGN_OR_RETURN(const FileSummary summary,
-                      co_await CheckFileContents(analysis, file, *inode, true));
+                      co_await CheckFileContents(analysis, file, *inode, /*is_orphan=*/true));
   report.orphan_block_count += summary.block_count;
   if (summary.has_damaged_tree) {
     analysis.AddFix(listing.removal);

@@ -18,10 +18,10 @@ Task<Status> CheckPlainFile(Analysis& analysis, PlainFile& plain, const RecordVa
   const PathNode file(plain.directory, plain.entry.name, id);
   analysis.report.used_block_count += analysis.ClaimRecordBlock(file, id.block);
   CO_ASSIGN_OR_RETURN(const FileSummary summary,
-                      co_await CheckFileContents(analysis, file, *inode, false));
+                      co_await CheckFileContents(analysis, file, *inode, /*is_orphan=*/false));
   analysis.report.used_block_count += summary.block_count;
-  plain.verdict =
-      summary.has_damaged_tree ? PlainFile::Verdict::kDamagedTree : PlainFile::Verdict::kChecked;
+  plain.state =
+      summary.has_damaged_tree ? PlainFile::State::kDamagedTree : PlainFile::State::kChecked;
   co_return Status();
 }
 

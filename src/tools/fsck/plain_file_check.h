@@ -7,7 +7,7 @@
 namespace diskbound {
 
 struct PlainFile {
-  enum class Verdict : uint8_t {
+  enum class State : uint8_t {
     // The inode is something else, or has been seen before. Nothing was claimed or reported.
     kUnchecked,
     kChecked,
@@ -17,14 +17,14 @@ struct PlainFile {
   const std::shared_ptr<PathNode>& directory;
   // Its inode's block must be allocatable.
   const DirectoryEntry& entry;
-  Verdict verdict = Verdict::kUnchecked;
+  State state = State::kUnchecked;
 };
 
 class PlainFileCheck {
  public:
   explicit PlainFileCheck(Analysis& analysis);
 
-  // Sets the verdicts. It counts the files' blocks, but not their inodes.
+  // Sets each PlainFile::state. Counts the files' blocks, but not their inodes.
   Task<Status> Check(std::vector<PlainFile>& files);
   // Moves the workers' findings to the analysis. No call of Check may be running.
   void CollectFindings();

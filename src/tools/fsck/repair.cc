@@ -63,7 +63,8 @@ class Repair {
   Task<Status> Analyze(const CheckOptions& options) {
     // Two block sets of a large volume need not fit in memory.
     analysis_.reset();
-    CO_ASSIGN_OR_RETURN(analysis_, co_await AnalyzeVolume(volume_, options, suspects_, true));
+    CO_ASSIGN_OR_RETURN(analysis_,
+                        co_await AnalyzeVolume(volume_, options, suspects_, /*plans_repair=*/true));
     if (const std::optional<SectorNumber> sector = analysis_->reader.GetUnreadableSector()) {
       co_return MakeError(EIO,
                           "the device cannot read sector {}. If the sector is lost for good, "
@@ -185,7 +186,7 @@ class Repair {
     }
     // Nodes may mount a volume with remaining problems, if they cannot allocate a block in use.
     const bool has_inconsistent_regions = !analysis_->inconsistent_regions.empty();
-    CO_RETURN_IF_ERROR(co_await RebuildRegions(false));
+    CO_RETURN_IF_ERROR(co_await RebuildRegions(/*frees_leaks=*/false));
     if (has_inconsistent_regions || options_.verify_data) {
       CO_RETURN_IF_ERROR(co_await Analyze(options_));
     }
@@ -206,7 +207,7 @@ class Repair {
     const RepairStage stage = FindEarliestStage(*analysis_);
     // A later pass finds an inode that this one detaches only if its block is marked allocated.
     if (stage == RepairStage::kStructure) {
-      CO_RETURN_IF_ERROR(co_await RebuildRegions(false));
+      CO_RETURN_IF_ERROR(co_await RebuildRegions(/*frees_leaks=*/false));
     }
     for (const RecordFix& fix : analysis_->fixes) {
       if (fix.stage == stage) {
@@ -216,7 +217,8 @@ class Repair {
     if (stage == RepairStage::kSalvage) {
       co_return co_await SalvageLostInodes(*analysis_, writer_, report_);
     }
-    co_return stage == RepairStage::kAccounting ? co_await RebuildRegions(true) : Status();
+    co_return stage == RepairStage::kAccounting ? co_await RebuildRegions(/*frees_leaks=*/true)
+                                                : Status();
   }
 
   Task<Status> RebuildRegions(bool frees_leaks) {

@@ -182,13 +182,13 @@ class SlotCheck {
     if (!Decode<PoolRecord>(address)) {
       analysis_.slots_with_lost_pool.insert(index_);
     }
-    auto pool = DecodeOrReset<PoolRecord>("window record", address);
+    auto pool = DecodeOrReset<PoolRecord>("pool record", address);
     if (pool.blocks.none()) {
       return;
     }
     const auto report = [&](std::string_view reason, RecordFix fix) {
       analysis_.Report(ProblemType::kBadPool, GetContainingBlock(address.sector),
-                       fmt::format("the window record of slot {} in sector {} has owner {} and "
+                       fmt::format("the pool record of slot {} in sector {} has owner {} and "
                                    "group {}, but {}",
                                    index_, address.sector, pool.owner, pool.group, reason));
       analysis_.AddFix(std::move(fix));
@@ -252,7 +252,7 @@ void ClaimPools(Analysis& analysis) {
     for (const BlockRun& run : ConvertToRuns(shared, first_block)) {
       analysis.Claim(run.block, run.count);
       analysis.Report(ProblemType::kCrossLinkedBlock, run.block,
-                      fmt::format("blocks {} to {} are in a window of incarnation {} and have "
+                      fmt::format("blocks {} to {} are in a pool of incarnation {} and have "
                                   "another owner",
                                   run.block, run.GetEnd() - 1, pool.owner));
       analysis.AddFix(

@@ -9,7 +9,7 @@ namespace diskbound {
 Task<Status> CheckSlots(Analysis& analysis);
 
 // Claims the blocks of the pools. Call it after the inodes have claimed theirs, because a block
-// that is in both has been published.
+// that is in both has been committed.
 void ClaimPools(Analysis& analysis);
 
 }  // namespace diskbound

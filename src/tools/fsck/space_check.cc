@@ -149,7 +149,7 @@ class SpaceCheck {
     CO_ASSIGN_OR_RETURN(const RegionState state, co_await ReadRegion(analysis_, region));
     for (size_t index = 0; index < state.groups.size(); ++index) {
       const std::optional<Group>& record = state.groups[index];
-      // Free blocks can hold inodes that were written and never published. They are searched only
+      // Free blocks can hold inodes that were written and never committed. They are searched only
       // where the bitmap is lost and inodes are missing.
       if (record ||
           analysis_.recorded_usage.inode_count > static_cast<int64_t>(analysis_.GetInodeCount())) {

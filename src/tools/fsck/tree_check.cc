@@ -43,12 +43,12 @@ Task<Status> TreeCheck::CheckBatch(std::vector<Item> batch) {
   CO_RETURN_IF_ERROR(co_await plain_files_.Check(files));
   std::vector<Item> unchecked(std::move_iterator(others.begin()), std::move_iterator(others.end()));
   for (size_t index = 0; index < files.size(); ++index) {
-    if (files[index].verdict == PlainFile::Verdict::kUnchecked) {
+    if (files[index].state == PlainFile::State::kUnchecked) {
       unchecked.push_back(std::move(batch[index]));
       continue;
     }
     ++analysis_.report.used_inode_count;
-    if (files[index].verdict == PlainFile::Verdict::kDamagedTree) {
+    if (files[index].state == PlainFile::State::kDamagedTree) {
       analysis_.suspects.damaged_files.insert(files[index].entry.inode);
     }
     RemoveEntryIfDamaged(std::get<EntryItem>(batch[index]));
@@ -119,7 +119,7 @@ Task<Status> TreeCheck::CheckInode(const PathNode& file, const Inode& inode) {
   }
   link_counts_.CountFirstLink(file, inode);
   CO_ASSIGN_OR_RETURN(const FileSummary summary,
-                      co_await CheckFileContents(analysis_, file, inode, false));
+                      co_await CheckFileContents(analysis_, file, inode, /*is_orphan=*/false));
   report.used_block_count += summary.block_count;
   if (summary.has_damaged_tree) {
     analysis_.suspects.damaged_files.insert(file.id);

@@ -37,7 +37,7 @@ class TrieCheck {
 
   Task<Status> CheckDirectory(Directory directory);
   Task<Status> CheckTrieBlock(TrieItem item);
-  // Plans the removal, and remembers the name for lost+found.
+  // Plans the removal, and records the name for lost+found.
   void RemoveEntry(const EntryItem& item);
 
  private:

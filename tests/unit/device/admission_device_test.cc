@@ -279,7 +279,7 @@ TEST_F(AdmissionDeviceTest, StatusOfPartsPromisesNoMoreThanIsKnown) {
   EXPECT_EQ(write(kNoSpace, kFailed), kFailed);
 }
 
-TEST_F(AdmissionDeviceTest, CommandsBehindAUnresponsiveDeviceTimeOut) {
+TEST_F(AdmissionDeviceTest, CommandsBehindAnUnresponsiveDeviceTimeOut) {
   TimedDevice unresponsive_lun(process_);
   unresponsive_lun.latency = 1h;
   AdmissionDevice device(process_, unresponsive_lun);

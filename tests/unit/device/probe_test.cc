@@ -13,22 +13,22 @@ namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
-using enum ProbeCheck::Verdict;
+using enum ProbeCheck::Severity;
 
-std::vector<ProbeCheck::Verdict> GetVerdicts(MemoryDevice& device) {
+std::vector<ProbeCheck::Severity> GetSeverities(MemoryDevice& device) {
   EventLoop loop;
-  std::vector<ProbeCheck::Verdict> verdicts;
+  std::vector<ProbeCheck::Severity> severities;
   for (const ProbeCheck& check : loop.Run(ProbeCommands(loop, device))) {
-    verdicts.push_back(check.verdict);
+    severities.push_back(check.severity);
   }
-  return verdicts;
+  return severities;
 }
 
 TEST(ProbeTest, PassesWithoutChangingData) {
   MemoryDevice device(1 << 30);
   device.sectors[SectorNumber(0)].fill(7);
   const auto initial_sectors = device.sectors;
-  EXPECT_THAT(GetVerdicts(device), ElementsAre(kPassed, kPassed, kPassed));
+  EXPECT_THAT(GetSeverities(device), ElementsAre(kPassed, kPassed, kPassed));
   EXPECT_EQ(device.sectors, initial_sectors);
 }
 
@@ -38,11 +38,11 @@ TEST(ProbeTest, DetectsAComparisonWithAConstantResult) {
   device.intercept = [&](const Command& command) {
     return command.kind == Command::Kind::kRead ? std::nullopt : std::optional(status);
   };
-  EXPECT_THAT(GetVerdicts(device), ElementsAre(kPassed, kFailed, kPassed));
+  EXPECT_THAT(GetSeverities(device), ElementsAre(kPassed, kFailed, kPassed));
   status = IoStatus::kMiscompare;
-  EXPECT_THAT(GetVerdicts(device), ElementsAre(kPassed, kPassed, kFailed));
+  EXPECT_THAT(GetSeverities(device), ElementsAre(kPassed, kPassed, kFailed));
   status = IoStatus::kReservationConflict;
-  EXPECT_THAT(GetVerdicts(device), ElementsAre(kPassed, kUnverified, kUnverified));
+  EXPECT_THAT(GetSeverities(device), ElementsAre(kPassed, kUnverified, kUnverified));
 }
 
 TEST(ProbeTest, RejectsAPathThatIsNoBlockDevice) {

@@ -146,10 +146,10 @@ TEST_F(ScsiDurabilityTest, ModeSenseThatConflictsIsRepeatedOnARegisteredPath) {
   MockHost& host = target.AddHost(2);
   host.paths[0].info.is_optimized = false;
   Initiator& node = Open(host);
-  ASSERT_EQ(node.GetVerdict("durability"), ProbeCheck::Verdict::kUnverified);
+  ASSERT_EQ(node.GetSeverity("durability"), ProbeCheck::Severity::kUnverified);
   EXPECT_EQ(node.ReadValue(SectorNumber(1)), 0);
   ASSERT_THAT(node.Register(2), Succeeds());
-  EXPECT_EQ(node.GetVerdict("durability"), ProbeCheck::Verdict::kPassed);
+  EXPECT_EQ(node.GetSeverity("durability"), ProbeCheck::Severity::kPassed);
   EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kOk);
   EXPECT_EQ(GetValueAfterPowerLoss(SectorNumber(1)), 1);
 }
@@ -158,7 +158,7 @@ TEST_F(ScsiDurabilityTest, SendsNoWriteWhileDurabilityIsUnverified) {
   target.restricts_mode_sense = true;
   Open(1, 1);
   Initiator& tool = Open(1);
-  ASSERT_EQ(tool.GetVerdict("durability"), ProbeCheck::Verdict::kUnverified);
+  ASSERT_EQ(tool.GetSeverity("durability"), ProbeCheck::Severity::kUnverified);
   Open(tool.host, 2);
   EXPECT_EQ(tool.Write(SectorNumber(1), 1), IoStatus::kReservationConflict);
   EXPECT_EQ(GetValue(SectorNumber(1)), 0);

@@ -335,11 +335,11 @@ TEST_F(ScsiDeviceTest, InKernelLioBackstoreFailsItsCheckAndOpensOnlyOnRequest) {
   Initiator& probe = initiators.emplace_back(world, target, target.AddHost(1),
                                              DeviceOptions{.allows_atomicity_defect = true});
   ASSERT_THAT(probe.Run(probe.device.Open()), Succeeds());
-  EXPECT_EQ(probe.device.GetChecks().front().verdict, ProbeCheck::Verdict::kFailed);
+  EXPECT_EQ(probe.device.GetChecks().front().severity, ProbeCheck::Severity::kFailed);
   EXPECT_EQ(probe.device.GetChecks().back().name, "compare-and-write support");
 
   target.model = "LIO-ORG TCMU device";
-  EXPECT_EQ(Open(1).device.GetChecks().front().verdict, ProbeCheck::Verdict::kPassed);
+  EXPECT_EQ(Open(1).device.GetChecks().front().severity, ProbeCheck::Severity::kPassed);
 }
 
 TEST_F(ScsiDeviceTest, DrainOfEarlierProcessesNeedsTheClaimEveryPathAndReservations) {
@@ -445,15 +445,15 @@ TEST_F(ScsiFitnessTest, UnmappedLunIsNotALunWithoutReservations) {
 
 TEST_F(ScsiFitnessTest, WarnsOfAnArrayThatNeedsExplicitFailover) {
   target.alua_support = 3;
-  EXPECT_EQ(Open(2).device.GetChecks().front().verdict, ProbeCheck::Verdict::kPassed);
+  EXPECT_EQ(Open(2).device.GetChecks().front().severity, ProbeCheck::Severity::kPassed);
   target.alua_support = 2;
-  EXPECT_EQ(Open(2).device.GetChecks().front().verdict, ProbeCheck::Verdict::kWarning);
+  EXPECT_EQ(Open(2).device.GetChecks().front().severity, ProbeCheck::Severity::kWarning);
 }
 
 TEST_F(ScsiFitnessTest, WarnsOfThinProvisioning) {
-  EXPECT_EQ(Open(1).GetVerdict("provisioning"), ProbeCheck::Verdict::kPassed);
+  EXPECT_EQ(Open(1).GetSeverity("provisioning"), ProbeCheck::Severity::kPassed);
   target.is_thin = true;
-  EXPECT_EQ(Open(1).GetVerdict("provisioning"), ProbeCheck::Verdict::kWarning);
+  EXPECT_EQ(Open(1).GetSeverity("provisioning"), ProbeCheck::Severity::kWarning);
 }
 
 TEST_F(ScsiFitnessTest, IncompleteReservationsAreNotUsed) {

@@ -57,9 +57,9 @@ struct Initiator {
     return Run(device.Read(sector, contents)) == IoStatus::kOk ? std::optional(contents[0])
                                                                : std::nullopt;
   }
-  [[nodiscard]] std::optional<ProbeCheck::Verdict> GetVerdict(std::string_view check_name) const {
+  [[nodiscard]] std::optional<ProbeCheck::Severity> GetSeverity(std::string_view check_name) const {
     const auto check = std::ranges::find(device.GetChecks(), check_name, &ProbeCheck::name);
-    return check == device.GetChecks().end() ? std::nullopt : std::optional(check->verdict);
+    return check == device.GetChecks().end() ? std::nullopt : std::optional(check->severity);
   }
   Status Register(uint64_t key) { return Run(device.Register(key)); }
   Status Preempt(uint64_t key) { return Run(device.PreemptAndAbort(key)); }

@@ -39,7 +39,9 @@ class LabelsTest : public testing::Test, public SampleVolume {
     return output;
   }
 
-  Result<RepairReport> RunRepair() { return runtime.Run(RepairVolume(runtime, device, {}, false)); }
+  Result<RepairReport> RunRepair() {
+    return runtime.Run(RepairVolume(runtime, device, {}, /*were_hosts_reset=*/false));
+  }
   [[nodiscard]] uint64_t GetGroupCount() const {
     return Get<VolumeRecord>(Superblock::GetVolumeAddress()).group_count;
   }

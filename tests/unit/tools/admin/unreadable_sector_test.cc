@@ -74,7 +74,7 @@ TEST_F(ToolMediumErrorTest, MkfsTellsABlankDeviceFromAnUnreadableOne) {
   EXPECT_THAT(runtime.Run(FormatVolume(runtime, device, kSmallFormat)), Succeeds());
 }
 
-TEST_F(ToolMediumErrorTest, CheckGivesAVerdictAndRepairNamesTheSector) {
+TEST_F(ToolMediumErrorTest, CheckGivesAReportAndRepairNamesTheSector) {
   for (const SectorNumber sector :
        {kSuperblockSector, kSuperblockCopySector, Superblock::GetVolumeAddress().sector,
         Superblock::GetSlotAddress(kUnusedSlot).sector, superblock.GetRegionAddress(2).sector,
@@ -83,8 +83,9 @@ TEST_F(ToolMediumErrorTest, CheckGivesAVerdictAndRepairNamesTheSector) {
     const Result<CheckReport> report = runtime.Run(CheckVolume(runtime, device));
     ASSERT_THAT(report, Succeeds());
     EXPECT_THAT(FormatProblems(*report), HasSubstr(fmt::format("sector {} is damaged", sector)));
-    EXPECT_THAT(GetErrorText(runtime.Run(RepairVolume(runtime, device, {}, true))),
-                HasSubstr(fmt::format("cannot read sector {}.", sector)));
+    EXPECT_THAT(
+        GetErrorText(runtime.Run(RepairVolume(runtime, device, {}, /*were_hosts_reset=*/true))),
+        HasSubstr(fmt::format("cannot read sector {}.", sector)));
   }
 }
 
@@ -93,7 +94,8 @@ TEST_F(ToolMediumErrorTest, RepairIgnoresSectorsThatTheVolumeDoesNotNeed) {
        {SectorNumber{5}, superblock.GetJournalTableSector(), GetSecondCopySector(superblock)}) {
     MakeUnreadable(sector);
     FlipBit(kSuperblockCopySector);
-    EXPECT_THAT(runtime.Run(RepairVolume(runtime, device, {}, false)), Succeeds());
+    EXPECT_THAT(runtime.Run(RepairVolume(runtime, device, {}, /*were_hosts_reset=*/false)),
+                Succeeds());
     EXPECT_EQ(FormatProblems(Check()), "");
   }
 }

@@ -64,28 +64,28 @@ inline std::vector<DamageCase> GetFixedRecordDamage() {
        {"bad_record"},
        0,
        [](V& v) { v.FlipBit(v.superblock.GetOpenListAddress(SlotIndex(2), 0).sector); }},
-      {"WindowRecord",
+      {"PoolRecord",
        {"bad_record", "leaked_block"},
        0,
        [=](V& v) { v.FlipBit(pool_address(v).sector); }},
-      {"WindowOwner",
+      {"PoolOwner",
        {"bad_window"},
        0,
        [=](V& v) { v.Edit<PoolRecord>(pool_address(v), [](PoolRecord& pool) { ++pool.owner; }); }},
-      {"WindowGroup",
+      {"PoolGroup",
        {"bad_window", "leaked_block"},
        0,
        [=](V& v) {
          v.Edit<PoolRecord>(pool_address(v), [](PoolRecord& pool) { pool.group = 99; });
        }},
-      {"WindowOfFreeSlot",
+      {"PoolOfFreeSlot",
        {"bad_window"},
        0,
        [](V& v) {
          v.Edit<Slot>(Superblock::GetSlotAddress(V::kQuarantinedSlot),
                       [](Slot& slot) { slot.state = SlotState::kFree; });
        }},
-      {"WindowOverFile",
+      {"PoolOverFile",
        {"cross_linked_block"},
        0,
        [=](V& v) {
@@ -93,7 +93,7 @@ inline std::vector<DamageCase> GetFixedRecordDamage() {
            pool.blocks.set(v.GetInode(v.file).extents[0].block - v.superblock.GetFirstBlock(0));
          });
        }},
-      {"WindowOverGroupRecords",
+      {"PoolOverGroupRecords",
        {"cross_linked_block"},
        0,
        [=](V& v) {
@@ -347,7 +347,7 @@ inline std::vector<DamageCase> GetDamageCases() {
 
 // Changes a few bytes in the bodies of `count` records and gives them valid checksums, so that the
 // damage reaches the logic behind the decoder. The volume record is spared, because a volume that
-// is larger than its device gets no verdict.
+// is larger than its device gets no report.
 inline void MutateRecords(SampleVolume& volume, std::mt19937_64& random, int count) {
   std::map<SectorNumber, RecordImage> records;
   for (const auto& [sector, bytes] : volume.device.sectors) {

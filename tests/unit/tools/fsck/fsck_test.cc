@@ -90,11 +90,11 @@ TEST_F(FsckTest, ResolvesIntentsThroughTheirJournal) {
 }
 
 TEST_F(FsckTest, AppliesAllocationLogOfJournal) {
-  const InodeId published = {pool_block + 4, 1};
-  Put(published.GetAddress(), Inode{.mode = S_IFREG});
+  const InodeId committed = {pool_block + 4, 1};
+  Put(committed.GetAddress(), Inode{.mode = S_IFREG});
   EditJournal([&](Journal& journal) {
     journal = {
-        .usage = {1, 1}, .consumed_runs = {{published.block, 1}}, .orphans = {{published.block}}};
+        .usage = {1, 1}, .consumed_runs = {{committed.block, 1}}, .orphans = {{committed.block}}};
   });
   const CheckReport report = Check();
   EXPECT_EQ(FormatProblems(report), "");
@@ -103,7 +103,7 @@ TEST_F(FsckTest, AppliesAllocationLogOfJournal) {
 
   Put(superblock.GetAdoptionMarkerAddress(kLiveSlot), AdoptionMarker{live});
   EXPECT_THAT(GetProblems(), HasSubstr("leaked_inode"));
-  Put(superblock.GetOrphanQueueAddress(kLiveSlot, 0), OrphanQueue{{{published.block}}});
+  Put(superblock.GetOrphanQueueAddress(kLiveSlot, 0), OrphanQueue{{{committed.block}}});
   EXPECT_EQ(GetProblems(), "");
 }
 
@@ -171,7 +171,7 @@ TEST_F(FsckTest, RefusesVolumeWithHeartbeats) {
   EXPECT_TRUE(HasErrorCode(runtime.Run(CheckVolume(runtime, device)), EBUSY));
 }
 
-TEST_F(FsckTest, GivesNoVerdictWithoutVolume) {
+TEST_F(FsckTest, GivesNoReportWithoutVolume) {
   device.Resize(32 << 20);
   EXPECT_TRUE(HasErrorCode(runtime.Run(CheckVolume(runtime, device)), EUCLEAN));
   device.sectors.clear();

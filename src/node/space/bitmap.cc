@@ -11,7 +11,7 @@ Task<> ClearFullHint(TransactionRunner& runner, uint64_t region) {
   const Result<Region> current = co_await runner.GetReader().ReadValue<Region>(
       runner.GetVolume().GetSuperblock().GetRegionAddress(region));
   if (current && current->is_full) {
-    std::ignore = co_await SetRegionFull(runner, region, false);
+    std::ignore = co_await SetRegionFull(runner, region, /*is_full=*/false);
   }
 }
 
@@ -63,7 +63,7 @@ Task<Status> FreeBlocks(TransactionRunner& runner, Transaction& transaction, Gro
       co_return ReportDamage(address.sector, "a block of group records has another owner");
     }
     CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
-                        co_await transaction.Load(address, false));
+                        co_await transaction.Load(address, /*allows_cached=*/false));
     CO_ASSIGN_OR_RETURN(Group group, version->Decode<Group>());
     if ((group.allocated & mask) != mask) {
       // Not logged here: a transaction that raced with another one gets here too, and is retried.
@@ -113,11 +113,11 @@ Task<Result<uint64_t>> ReleaseOrQuarantinePool(TransactionRunner& runner, SlotIn
                       co_await runner.GetReader().ReadRange(superblock.GetPoolAddress(slot, 0),
                                                             superblock.pool_record_count));
   uint64_t block_count = 0;
-  const auto settle_record = [&](const RecordVersionPointer& version) -> Task<Status> {
+  const auto release_or_count = [&](const RecordVersionPointer& version) -> Task<Status> {
     // The delayed commit of an interrupted release must not land after the count is taken.
-    CO_ASSIGN_OR_RETURN(const RecordVersionPointer decided,
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer resolved,
                         co_await runner.ResolvePendingIntent(version));
-    CO_ASSIGN_OR_RETURN(PoolRecord seen, decided->Decode<PoolRecord>());
+    CO_ASSIGN_OR_RETURN(PoolRecord seen, resolved->Decode<PoolRecord>());
     if (seen.owner != owner || seen.blocks.none()) {
       co_return Status();
     }
@@ -131,7 +131,7 @@ Task<Result<uint64_t>> ReleaseOrQuarantinePool(TransactionRunner& runner, SlotIn
                           co_await transaction.Read<PoolRecord>(version->address));
       // Another recoverer may have been faster, and the slot may have a new owner.
       if (pool.owner != owner) {
-        CountBranch("recovery.window_already_released");
+        CountBranch("recovery.pool_already_released");
         co_return Status();
       }
       transaction.Write(version->address, PoolRecord());
@@ -140,11 +140,11 @@ Task<Result<uint64_t>> ReleaseOrQuarantinePool(TransactionRunner& runner, SlotIn
   };
   CO_RETURN_IF_ERROR(
       co_await ForEachConcurrently(versions, 16, [&](const auto& version) -> Task<Status> {
-        const Status status = co_await settle_record(version);
+        const Status status = co_await release_or_count(version);
         if (!IsDamage(status)) {
           co_return status;
         }
-        CountBranch("recovery.damaged_window_record_kept");
+        CountBranch("recovery.damaged_pool_record_kept");
         PoolRecord kept = DecodeBody<PoolRecord>(version->body).value_or(PoolRecord());
         RemoveRuns(superblock, journal.consumed_runs, kept);
         block_count += std::max<size_t>(kept.blocks.count(), 1);

@@ -11,6 +11,9 @@ namespace diskbound {
 // A set of blocks, by group.
 using GroupMasks = std::map<uint64_t, BlockMask>;
 
+// The number of maximal sequences of set bits in `mask`.
+inline size_t GetRunCount(const BlockMask& mask) { return (mask & ~(mask << 1)).count(); }
+
 // Fails with EIO if the blocks lie outside the data area, hold group records or are in `masks`.
 Status AddBlocks(const Superblock& superblock, BlockNumber block, uint64_t count,
                  GroupMasks& masks);
@@ -29,8 +32,8 @@ Task<Status> FreeUsedBlocks(TransactionRunner& runner, Transaction& transaction,
 Task<Status> SetRegionFull(TransactionRunner& runner, uint64_t region, bool is_full);
 
 // Counts what `owner`, whose journal is closed, still has in the pool of `slot`. With `releases`,
-// which requires that no write of `owner` can land any more, frees it instead. A record that
-// damage keeps from being settled counts as at least one block, so the slot stays in quarantine.
+// which requires that no write of `owner` can land any more, frees it instead. A damaged
+// record counts as at least one block, so the slot stays in quarantine.
 Task<Result<uint64_t>> ReleaseOrQuarantinePool(TransactionRunner& runner, SlotIndex slot,
                                                Incarnation owner, const Journal& journal,
                                                bool releases);

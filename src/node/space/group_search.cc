@@ -94,7 +94,8 @@ Task<Status> GroupSearch::ScanQueuedRegions(bool trusts_hints) {
     }
     CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
         batch, 32, [&](const RegionEntry& region) { return ScanRegion(region); }));
-    // A hint costs two transactions in its life, which pays only where it saves a fruitless scan.
+    // Setting and clearing `is_full` costs two transactions, so only a scan without a result sets
+    // it.
     if (candidates_.empty()) {
       CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
           batch, 8, [&](const RegionEntry& region) { return MarkFull(region); }));
@@ -154,9 +155,10 @@ Task<Status> GroupSearch::InitializeGroups(uint64_t region, uint32_t max_count,
   std::vector<Candidate> initialized;
   CO_RETURN_IF_ERROR(co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
     initialized.clear();
-    // Never a guess: an old count would make a damaged group look uninitialized.
+    // Bypass the cache: a stale `initialized_group_count` would reinitialize a corrupt group
+    // record.
     CO_ASSIGN_OR_RETURN(const RecordVersionPointer current,
-                        co_await transaction.Load(region_address, false));
+                        co_await transaction.Load(region_address, /*allows_cached=*/false));
     CO_ASSIGN_OR_RETURN(record, current->Decode<Region>());
     // A peer may have skipped the damaged group already.
     const bool has_advanced =
@@ -181,7 +183,7 @@ Task<Status> GroupSearch::InitializeGroups(uint64_t region, uint32_t max_count,
       if (!versions[index]->Is<Group>()) {
         auto blank = std::make_shared<RecordVersion>(*versions[index]);
         blank->body = EncodeBody(group);
-        transaction.Lock(transaction.Add(std::move(blank), false)->address);
+        transaction.Lock(transaction.Add(std::move(blank), /*is_cached=*/false)->address);
       }
       initialized.push_back({first + index, GetAvailableCount(first + index, group)});
     }
@@ -227,7 +229,7 @@ Task<Status> GroupSearch::ScanRegion(const RegionEntry& region) {
   CO_ASSIGN_OR_RETURN(const size_t count, co_await AddCandidates(region));
   if (count > 0 && region.record.is_full) {
     CountBranch("allocator.region_hint_corrected");
-    co_return co_await SetHint(region.index, false);
+    co_return co_await SetHint(region.index, /*is_full=*/false);
   }
   co_return Status();
 }
@@ -237,7 +239,7 @@ Task<Status> GroupSearch::MarkFull(RegionEntry region) {
     co_return Status();
   }
   CountBranch("allocator.region_marked_full");
-  CO_RETURN_IF_ERROR(co_await SetHint(region.index, true));
+  CO_RETURN_IF_ERROR(co_await SetHint(region.index, /*is_full=*/true));
   // A node that frees a block looks at the hint afterwards, so one of the two sees the other.
   co_return co_await ScanRegion(region);
 }

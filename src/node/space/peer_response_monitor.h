@@ -5,8 +5,8 @@
 
 namespace diskbound {
 
-// Membership counts silence in whole heartbeat intervals, and needs up to three of them to tell a
-// silent peer from a punctual one. This class uses every slot table that the node reads.
+// Membership counts missed heartbeats in whole intervals, and needs up to three of them to detect
+// an unresponsive peer. This class uses every slot table that the node reads.
 class PeerResponseMonitor {
  public:
   PeerResponseMonitor(const Volume& volume, Membership& membership)
@@ -30,7 +30,7 @@ class PeerResponseMonitor {
         }
         oldest_time = std::min(oldest_time, observation.time);
       }
-      // Relative to this node's own slot, so that a stall of the device makes no peer look silent.
+      // Relative to this node's own slot, so that a stall of the device does not count.
       has_unresponsive_peer_ =
           observations[membership_.GetSlotIndex()].time - oldest_time > timeout;
     }

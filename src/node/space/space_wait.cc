@@ -11,20 +11,21 @@ Task<Result<SpaceSummary>> SpaceWait::Poll() {
   if (!co_await membership_.WaitForHeartbeat()) {
     co_return MakeError(ErrorKind::kRevoked);
   }
-  // A departure closes files, and the owners of such orphans need a round to notice that.
+  // A node that leaves closes its files, and the orphans' owners need a grace period to notice
+  // that.
   if (!grace_period_ || membership_.HasMembershipChanged(*grace_period_)) {
     ownerless_queues_ = FindOwnerlessQueues(membership_.GetTable());
     grace_period_ = co_await membership_.StartGracePeriod();
   }
-  // Before the read: a summary that is older than the end of the round proves nothing. Nor does
-  // the slot of a silent node, which may have freed blocks since its last heartbeat.
+  // Evaluated before the read, because `summary` must be more recent than the end of
+  // `grace_period_`. An unresponsive node may have freed blocks since its last heartbeat.
   const bool has_grace_period_ended = grace_period_ && membership_.HasEnded(*grace_period_);
-  CO_ASSIGN_OR_RETURN(SpaceSummary summary, co_await read_summary_());
+  CO_ASSIGN_OR_RETURN(SpaceSummary summary, co_await monitor_.ReadSummary());
   used_block_count_ = summary.usage.block_count;
   is_final_ = has_grace_period_ended && !summary.has_pending_frees;
-  // A collector can lower a queue's count before it publishes its usage, which takes a round.
+  // A collector can lower a queue's count before it reports its usage, which takes a grace period.
   if (summary.ownerless_queues != ownerless_queues_) {
-    CountBranch("allocator.round_restarted_for_ownerless_queue");
+    CountBranch("allocator.grace_period_restarted_for_ownerless_queue");
     grace_period_.reset();
     is_final_ = false;
   }
@@ -55,7 +56,7 @@ Task<Status> SpaceWait::CheckCanContinue() {
 Task<Result<bool>> SpaceWait::IsStillFull() {
   const Volume& volume = runner_.GetVolume();
   const Instant start = volume.GetRuntime().Now();
-  CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await read_summary_());
+  CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await monitor_.ReadSummary());
   // After a takeover, the summary counts this incarnation's usage twice.
   CO_RETURN_IF_ERROR(co_await runner_.ConfirmJournal());
   co_return !summary.has_pending_frees && summary.usage.block_count >= used_block_count_ &&
@@ -71,7 +72,7 @@ Task<Result<bool>> SpaceWait::HasOwnerlessFrees(const SpaceSummary& summary) {
   for (const auto& [slot, orphan_count] : summary.ownerless_queues) {
     CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> orphans,
                         co_await ReadOrphanQueue(runner_, slot));
-    // The node that freed the missing orphans may not have published its usage or cleared the
+    // The node that freed the missing orphans may not have reported its usage or cleared the
     // region's hint yet. It lowers the slot's count afterwards.
     if (orphans.size() < orphan_count ||
         std::ranges::any_of(orphans, [&](const QueuedOrphan& orphan) {

@@ -2,24 +2,19 @@
 #pragma once
 
 #include "node/membership/membership.h"
-#include "node/space/space_summary.h"
+#include "node/space/space_monitor.h"
 #include "node/transaction/transaction_runner.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
 
 // One wait for space, of at most a lease period. Peers learn of it from a heartbeat, return their
-// idle pools and reclaim their orphans. A round later, the slot table shows what is still
+// idle pools and reclaim their orphans. A grace period later, the slot table shows what is still
 // pending.
 class SpaceWait {
  public:
-  using SummaryReader = std::function<Task<Result<SpaceSummary>>()>;
-
-  SpaceWait(TransactionRunner& runner, Membership& membership, SummaryReader read_summary)
-      : runner_(runner),
-        membership_(membership),
-        read_summary_(std::move(read_summary)),
-        timer_(runner.GetVolume()) {}
+  SpaceWait(TransactionRunner& runner, Membership& membership, SpaceMonitor& monitor)
+      : runner_(runner), membership_(membership), monitor_(monitor), timer_(runner.GetVolume()) {}
 
   // Signals pressure, and reads the summary after the next heartbeat.
   Task<Result<SpaceSummary>> Poll();
@@ -42,8 +37,8 @@ class SpaceWait {
 
   TransactionRunner& runner_;
   Membership& membership_;
-  SummaryReader read_summary_;
-  Backoff timer_;
+  SpaceMonitor& monitor_;
+  WaitTimer timer_;
   std::optional<Membership::GracePeriod> grace_period_;
   // SpaceSummary::ownerless_queues from before the start of `grace_period_`.
   std::map<SlotIndex, uint32_t> ownerless_queues_;

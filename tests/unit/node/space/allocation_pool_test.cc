@@ -42,12 +42,12 @@ class GroupSearchTest : public SimulatedVolumeTest {
 };
 
 TEST_F(GroupSearchTest, ReturnsNoMoreGroupsThanNeeded) {
-  EXPECT_EQ(Run(search->Find(1, kGroupCount, true)).value().size(), 1);
-  EXPECT_EQ(Run(search->Find(UINT64_MAX, 1, true)).value().size(), 1);
+  EXPECT_EQ(Run(search->Find(1, kGroupCount, /*trusts_hints=*/true)).value().size(), 1);
+  EXPECT_EQ(Run(search->Find(UINT64_MAX, 1, /*trusts_hints=*/true)).value().size(), 1);
 }
 
 TEST_F(GroupSearchTest, InitializesEveryGroup) {
-  ExpectEveryFreeGroup(FindGroups(true));
+  ExpectEveryFreeGroup(FindGroups(/*trusts_hints=*/true));
   for (uint64_t region = 0; region < kGroupCount / 2; ++region) {
     EXPECT_EQ(ReadRecord<Region>(superblock.GetRegionAddress(region)).initialized_group_count, 2);
   }
@@ -55,27 +55,28 @@ TEST_F(GroupSearchTest, InitializesEveryGroup) {
 }
 
 TEST_F(GroupSearchTest, SkipsDamagedGroupsAndCorrectsHintsOnRequest) {
-  FindGroups(true);
+  FindGroups(/*trusts_hints=*/true);
   for (uint64_t group = 0; group < kGroupCount; ++group) {
     damage.AddGroup(group);
   }
-  EXPECT_THAT(FindGroups(true), testing::IsEmpty());
+  EXPECT_THAT(FindGroups(/*trusts_hints=*/true), testing::IsEmpty());
   damage.ClearGroups();
-  EXPECT_THAT(FindGroups(true), testing::IsEmpty());
-  ExpectEveryFreeGroup(FindGroups(false));
-  ExpectEveryFreeGroup(FindGroups(true));
+  EXPECT_THAT(FindGroups(/*trusts_hints=*/true), testing::IsEmpty());
+  ExpectEveryFreeGroup(FindGroups(/*trusts_hints=*/false));
+  ExpectEveryFreeGroup(FindGroups(/*trusts_hints=*/true));
 }
 
 class AllocationPoolTest : public GroupSearchTest {
  protected:
   void SetUp() override {
     GroupSearchTest::SetUp();
-    std::ranges::copy(FindGroups(true), std::back_inserter(groups));
+    std::ranges::copy(FindGroups(/*trusts_hints=*/true), std::back_inserter(groups));
     std::erase_if(groups,
                   [&](uint64_t group) { return CountFreeBlocks(group) < kBlocksPerGroup / 2; });
     slot =
         SlotIndex((session->GetMembership().GetSlotIndex().GetValue() + 1) % superblock.slot_count);
-    pool.emplace(session->GetRunner(), slot, damage);
+    records.emplace(session->GetRunner(), slot);
+    pool.emplace(session->GetRunner(), *records, damage);
   }
 
   uint64_t GrowPool(uint64_t group, uint64_t block_count, bool uses_volume_reserve = false) {
@@ -84,6 +85,7 @@ class AllocationPoolTest : public GroupSearchTest {
 
   std::vector<uint64_t> groups;
   SlotIndex slot;
+  std::optional<PoolRecords> records;
   std::optional<AllocationPool> pool;
 };
 
@@ -110,7 +112,7 @@ TEST_F(AllocationPoolTest, ShrinkKeepsTakenBlocks) {
   GrowPool(groups[0], 40);
   EXPECT_EQ(pool->Take(32, /*is_bulk=*/true).count, 32);
   ASSERT_OK(Run(pool->Shrink(40)));
-  EXPECT_EQ(pool->GetSize(), 32);
+  EXPECT_EQ(records->GetUnconsumedCount(), 32);
   EXPECT_EQ(CountFreeBlocks(groups[0]), free_count - 32);
   EXPECT_EQ(ReadRecord<PoolRecord>(superblock.GetPoolAddress(slot, 0)).blocks.count(), 32);
 }
@@ -121,7 +123,7 @@ TEST_F(AllocationPoolTest, RetiredBlockIsFreedAndNotTakenAgain) {
   pool->Retire(run);
   session->GetChannel().GetTasks().Spawn(pool->FreeRetiredBlocks());
   world.RunFor(superblock.GetHeartbeatInterval());
-  EXPECT_EQ(pool->GetUnusedRecordCount(), 2);
+  EXPECT_EQ(records->GetUnusedRecordCount(), 2);
   GrowPool(groups[0], 1);
   EXPECT_EQ(pool->Take(1, /*is_bulk=*/false).block, run.block + 1);
 }

@@ -9,7 +9,7 @@ using AllocatorTest = SimulatedVolumeTest;
 
 TEST_F(AllocatorTest, CancelledCallStopsWaitingForSpace) {
   Format({.group_count = 2});
-  // A silent peer keeps the wait undecided until its takeover.
+  // An unresponsive peer keeps the wait undecided until its takeover.
   SimulatedProcess& peer_process = world.StartProcess(world.AddMachine());
   SimulatedDevice peer_device(lun, peer_process, "peer");
   Filesystem peer(peer_process, peer_device, peer_process, "peer");

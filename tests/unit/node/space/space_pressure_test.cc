@@ -62,7 +62,7 @@ TEST_F(SpacePressureTest, OnlyLargeOrphansSignalOnANearlyFullVolume) {
   EXPECT_TRUE(ObservePressure());
 }
 
-TEST_F(SpacePressureTest, LongOrphanQueueSignalsOnlyWhileItAwaitsARound) {
+TEST_F(SpacePressureTest, LongOrphanQueueSignalsOnlyWhileItAwaitsAGracePeriod) {
   for (size_t index = 0; index < OrphanQueue::kCapacity + 4; ++index) {
     // The file stays open, and so in the queue.
     CreateFile(cluster, 0, {root, "open"}, 0);

@@ -1,0 +1,106 @@
+#include "node/space/pool_grower.h"
+
+#include "base/coverage.h"
+#include "node/volume/backoff.h"
+
+namespace diskbound {
+namespace {
+
+constexpr size_t kMaxGroupsPerRefill = 8;
+
+}  // namespace
+
+uint64_t PoolGrower::GetRefillSize() const {
+  const uint64_t target = size_policy_.GetTargetSize();
+  return reservations_.GetShortfall() + target -
+         std::min(target, reservations_.GetUnreservedCount());
+}
+
+Task<Result<bool>> PoolGrower::GrowPool(bool trusts_hints) {
+  if (records_.GetUnusedRecordCount() == 0) {
+    co_return reservations_.GetShortfall() == 0 ? true
+                                                : co_await GrowWithoutUnusedRecord(trusts_hints);
+  }
+  const uint64_t count = GetRefillSize();
+  if (count == 0) {
+    co_return true;
+  }
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<GroupSearch::Candidate> groups,
+      co_await search_.Find(count, std::min(kMaxGroupsPerRefill, records_.GetUnusedRecordCount()),
+                            trusts_hints));
+  if (groups.empty()) {
+    co_return false;
+  }
+  // The rest of the last group costs no more compare-and-writes, and leaves no fragment behind.
+  CO_RETURN_IF_ERROR(
+      co_await pool_.Grow(groups, count + std::min(size_policy_.GetShareSize(), kBlocksPerGroup)));
+  co_return true;
+}
+
+// Every step adds more blocks than it gives up, so the steps cannot cycle.
+Task<Result<bool>> PoolGrower::GrowWithoutUnusedRecord(bool trusts_hints) {
+  CountBranch("allocator.pool_records_exhausted");
+  CO_ASSIGN_OR_RETURN(const uint64_t added_count,
+                      co_await pool_.Grow(records_.GetGroups(), GetRefillSize()));
+  if (added_count > 0) {
+    co_return true;
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<GroupSearch::Candidate> groups,
+                      co_await search_.Find(UINT64_MAX, kMaxGroupsPerRefill, trusts_hints));
+  if (groups.empty()) {
+    co_return false;
+  }
+  std::ranges::sort(groups, std::greater(), &GroupSearch::Candidate::free_block_count);
+  const Duration timeout = runner_.GetVolume().GetSuperblock().GetHeartbeatInterval();
+  for (Backoff backoff(runner_.GetVolume());
+       records_.GetUnusedRecordCount() == 0 && reservations_.GetShortfall() > 0;) {
+    CO_ASSIGN_OR_RETURN(const bool is_evicted, co_await pool_.EvictGroup(std::min<uint64_t>(
+                                                   groups.front().free_block_count - 1,
+                                                   reservations_.GetUnreservedCount())));
+    if (is_evicted) {
+      CountBranch("allocator.group_evicted");
+    } else if (reservations_.IsPoolIdle()) {
+      CountBranch("allocator.pool_limit_reached");
+      ++pool_limit_count_;
+      co_return reservations_.GetUnreservedCount() > 0;
+    } else if (backoff.GetElapsedTime() > timeout) {
+      // Slow commits are no shortage of space, so signaling pressure would only add load.
+      co_return AwaitsCommits(monitor_.GetSummary());
+    } else {
+      request_commits_();
+      CO_RETURN_IF_ERROR(co_await backoff.Wait());
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await pool_.Grow(groups, GetRefillSize()));
+  co_return true;
+}
+
+Task<Result<bool>> PoolGrower::GrowPastDamagedGroups(bool trusts_hints) {
+  for (;;) {
+    const size_t damaged_count = damage_.GetGroupCount();
+    CO_ASSIGN_OR_RETURN(const bool has_grown, co_await GrowPool(trusts_hints));
+    if (!has_grown || reservations_.GetShortfall() == 0 ||
+        damage_.GetGroupCount() == damaged_count || damaged_count >= kDamagedGroupCacheSize) {
+      co_return has_grown;
+    }
+  }
+}
+
+bool PoolGrower::AwaitsCommits(const SpaceSummary& summary) const {
+  return records_.GetUnusedRecordCount() == 0 && !drain_.HasRuns() && !reservations_.IsPoolIdle() &&
+         summary.available_block_count >= summary.pool_block_count + reservations_.GetShortfall();
+}
+
+bool PoolGrower::IsShortfallDueToDamage(const SpaceSummary& summary) const {
+  return (damage_.HasDamagedRecord() || !records_.GetDamagedIndexes().empty()) &&
+         summary.available_block_count + pool_.GetUnusableCount() >=
+             summary.pool_block_count + reservations_.GetShortfall();
+}
+
+Task<> PoolGrower::RetryDamagedRecords() {
+  damage_.ClearGroups();
+  co_await records_.RestoreRepairedRecords();
+}
+
+}  // namespace diskbound

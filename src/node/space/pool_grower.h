@@ -1,0 +1,61 @@
+// Chooses the groups from which the pool takes more blocks.
+#pragma once
+
+#include "node/space/commit_request.h"
+#include "node/space/pool_size_policy.h"
+#include "node/space/space_monitor.h"
+#include "node/space/stray_write_drain.h"
+
+namespace diskbound {
+
+// One call at a time. `trusts_hints` is as for GroupSearch::Find.
+class PoolGrower {
+ public:
+  PoolGrower(TransactionRunner& runner, AllocationPool& pool, DamageMap& damage,
+             const ReservationTracker& reservations, const PoolSizePolicy& size_policy,
+             const SpaceMonitor& monitor, const StrayWriteDrain& drain,
+             CommitRequest request_commits)
+      : runner_(runner),
+        pool_(pool),
+        records_(pool.GetRecords()),
+        damage_(damage),
+        reservations_(reservations),
+        size_policy_(size_policy),
+        monitor_(monitor),
+        drain_(drain),
+        request_commits_(std::move(request_commits)),
+        search_(runner, damage, monitor.GetGroupCount()) {}
+
+  // Takes one step toward the shortfall plus the target size. Returns false if no group has a free
+  // block that the pool can hold, now or after this node's commits.
+  Task<Result<bool>> GrowPool(bool trusts_hints);
+  // Repeats GrowPool while that finds more damaged groups and a shortfall remains.
+  Task<Result<bool>> GrowPastDamagedGroups(bool trusts_hints);
+  // Makes the next GrowPool try the excluded groups and pool records again.
+  Task<> RetryDamagedRecords();
+
+  // Whether `summary` shows enough free blocks, but every pool record is used until commits end.
+  [[nodiscard]] bool AwaitsCommits(const SpaceSummary& summary) const;
+  // Whether `summary` shows enough free blocks, and a record has been found damaged.
+  [[nodiscard]] bool IsShortfallDueToDamage(const SpaceSummary& summary) const;
+  // How often GrowPool has found free blocks that an idle pool has no record for.
+  [[nodiscard]] uint64_t GetPoolLimitCount() const { return pool_limit_count_; }
+
+ private:
+  [[nodiscard]] uint64_t GetRefillSize() const;
+  Task<Result<bool>> GrowWithoutUnusedRecord(bool trusts_hints);
+
+  TransactionRunner& runner_;
+  AllocationPool& pool_;
+  PoolRecords& records_;
+  DamageMap& damage_;
+  const ReservationTracker& reservations_;
+  const PoolSizePolicy& size_policy_;
+  const SpaceMonitor& monitor_;
+  const StrayWriteDrain& drain_;
+  CommitRequest request_commits_;
+  GroupSearch search_;
+  uint64_t pool_limit_count_ = 0;
+};
+
+}  // namespace diskbound

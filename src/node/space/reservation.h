@@ -1,0 +1,90 @@
+// Promises of free blocks in the pool, which let a write be accepted before it has its blocks.
+#pragma once
+
+#include <set>
+
+#include "node/space/allocation_pool.h"
+
+namespace diskbound {
+
+class Allocator;
+
+// Which of the reserves in reserves.h a request may use.
+enum class ReserveAccess : uint8_t {
+  kNone,
+  // The node reserve. For growth that a user can repeat without limit, such as a directory's.
+  kNodeReserve,
+  // Both reserves. For changes that free or replace blocks, and for commits of accepted writes.
+  kVolumeReserve,
+};
+
+// Counts the free blocks of the pool that are reserved, and those that callers are waiting for.
+class ReservationTracker {
+ public:
+  using Demand = std::multiset<uint64_t>::const_iterator;
+
+  ReservationTracker(Runtime& runtime, AllocationPool& pool) : pool_(pool), changed_(runtime) {}
+
+  [[nodiscard]] uint64_t GetUnreservedCount() const;
+  [[nodiscard]] bool CanReserve(uint64_t block_count, ReserveAccess reserve_access) const;
+  [[nodiscard]] bool HasReservations() const { return reserved_count_ > 0; }
+  // Whether no block of the pool is reserved or taken.
+  [[nodiscard]] bool IsPoolIdle() const;
+  // Makes the taken `run` free and unreserved.
+  void PutBack(BlockRun run);
+  // Returns the number of blocks that have been taken since the previous call.
+  uint64_t ResetTakenCount() { return std::exchange(taken_count_, 0); }
+
+  // Registers a caller that waits until CanReserve(block_count, reserve_access).
+  Demand AddDemand(uint64_t block_count, ReserveAccess reserve_access);
+  void RemoveDemand(Demand demand) { demands_.erase(demand); }
+  [[nodiscard]] bool HasDemands() const { return !demands_.empty(); }
+  // How many blocks the pool lacks for the largest demand.
+  [[nodiscard]] uint64_t GetShortfall() const;
+
+  [[nodiscard]] uint64_t GetReplacementCount() const { return replacement_count_; }
+  void AdjustReplacementCount(int64_t difference);
+
+  // Notified whenever a waiting caller may be able to continue.
+  WaitQueue& GetWaitQueue() { return changed_; }
+
+ private:
+  friend class Reservation;
+
+  AllocationPool& pool_;
+  // The sum of Reservation::GetCount().
+  uint64_t reserved_count_ = 0;
+  // The blocks that accepted writes need in place of blocks that await a drain or are retired.
+  uint64_t replacement_count_ = 0;
+  uint64_t taken_count_ = 0;
+  // The number of unreserved blocks that each waiting caller needs.
+  std::multiset<uint64_t> demands_;
+  WaitQueue changed_;
+};
+
+// A promise of free blocks in the pool. The destructor releases those that have not been taken.
+class Reservation {
+ public:
+  // An empty reservation.
+  explicit Reservation(Allocator& allocator);
+  // Requires `count` <= tracker.GetUnreservedCount().
+  Reservation(ReservationTracker& tracker, uint64_t count);
+  Reservation(Reservation&& other) noexcept
+      : tracker_(other.tracker_), count_(std::exchange(other.count_, 0)) {}
+  ~Reservation() { Release(); }
+
+  [[nodiscard]] uint64_t GetCount() const { return count_; }
+  // Moves up to `count` blocks from `source`, which belongs to the same allocator.
+  void TakeFrom(Reservation& source, uint64_t count);
+  // Takes between 1 and `max_count` contiguous blocks. GetCount() must be positive.
+  BlockRun TakeRun(uint64_t max_count);
+  void Release();
+
+ private:
+  ReservationTracker& tracker_;
+  uint64_t count_;
+  // Set by a request for a whole extent. The smaller requests that follow complete that extent.
+  bool is_bulk_ = false;
+};
+
+}  // namespace diskbound

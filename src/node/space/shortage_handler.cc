@@ -1,0 +1,88 @@
+#include "node/space/shortage_handler.h"
+
+#include "base/coverage.h"
+
+namespace diskbound {
+
+Task<Status> ShortageHandler::HandleShortage() {
+  // Peers stay under pressure for this long after a wait.
+  constexpr int kMaxGapIntervalCount = 3;
+  if (reservations_.GetShortfall() == 0) {
+    co_return Status();
+  }
+  Runtime& runtime = runner_.GetVolume().GetRuntime();
+  const Duration interval = runner_.GetVolume().GetSuperblock().GetHeartbeatInterval();
+  if (!shortage_end_time_ ||
+      runtime.Now() - *shortage_end_time_ > kMaxGapIntervalCount * interval) {
+    shortage_start_time_ = runtime.Now();
+  }
+  CHECK(!is_awaiting_peers_);
+  is_awaiting_peers_ = true;
+  reservations_.GetWaitQueue().NotifyAll();
+  const Status status = co_await WaitForReclaimedBlocks();
+  is_awaiting_peers_ = false;
+  shortage_end_time_ = runtime.Now();
+  co_return status;
+}
+
+Task<Status> ShortageHandler::WaitForReclaimedBlocks() {
+  for (SpaceWait wait(runner_, membership_, monitor_); reservations_.GetShortfall() > 0;) {
+    CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await PollFrees(wait));
+    // The last search includes the damaged records, whose errors may have been transient.
+    if (wait.IsFinal()) {
+      co_await grower_.RetryDamagedRecords();
+    }
+    // Free blocks that no search has found can be in a region that is wrongly marked as full.
+    const bool has_hidden_space = summary.available_block_count > summary.pool_block_count;
+    CO_ASSIGN_OR_RETURN(const bool has_grown, co_await grower_.GrowPastDamagedGroups(
+                                                  !(wait.IsFinal() && has_hidden_space)));
+    if (has_grown) {
+      break;
+    }
+    if (grower_.AwaitsCommits(summary)) {
+      wait.ReportPendingBlocks();
+    }
+    const Status status = co_await wait.CheckCanContinue();
+    if (HasErrorCode(status, ENOSPC) && grower_.IsShortfallDueToDamage(summary)) {
+      CountBranch("allocator.free_blocks_damaged");
+      co_return MakeError(ErrorKind::kMediumError, "the records of the free blocks are damaged");
+    }
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_return Status();
+}
+
+Task<Status> ShortageHandler::WaitForFreeBlocks(uint64_t block_count) {
+  if (block_count > monitor_.GetCapacity()) {
+    co_return MakeError(ENOSPC);
+  }
+  for (SpaceWait wait(runner_, membership_, monitor_);;) {
+    CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
+    CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await PollFrees(wait));
+    if (block_count <= summary.available_block_count) {
+      co_return Status();
+    }
+    CO_RETURN_IF_ERROR(co_await wait.CheckCanContinue());
+  }
+}
+
+Task<Result<SpaceSummary>> ShortageHandler::PollFrees(SpaceWait& wait) {
+  if (reservations_.HasReservations()) {
+    request_commits_();
+  }
+  Result<SpaceSummary> summary = co_await wait.Poll();
+  if (drain_.HasPendingFrees()) {
+    wait.ReportPendingBlocks();
+  }
+  co_return summary;
+}
+
+bool ShortageHandler::AwaitsUnresponsiveNode() const {
+  const Volume& volume = runner_.GetVolume();
+  // A peer notices the pressure within a heartbeat interval, and acts three fast heartbeats later.
+  const Duration timeout = volume.GetSuperblock().GetHeartbeatInterval() * 7 / 5;
+  return is_awaiting_peers_ && peers_.HasUnresponsivePeer() &&
+         volume.GetRuntime().Now() - shortage_start_time_ >= timeout;
+}
+
+}  // namespace diskbound

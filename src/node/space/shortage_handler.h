@@ -1,0 +1,56 @@
+// Waits for blocks when the bitmap has none, and decides between ENOSPC, EIO and EAGAIN.
+#pragma once
+
+#include "node/space/peer_response_monitor.h"
+#include "node/space/pool_grower.h"
+#include "node/space/space_wait.h"
+
+namespace diskbound {
+
+// SpaceWait supplies the evidence about the peers. This class adds what only this node knows: its
+// uncommitted writes, its undrained blocks and the damage that it has found.
+class ShortageHandler {
+ public:
+  ShortageHandler(TransactionRunner& runner, Membership& membership, SpaceMonitor& monitor,
+                  ReservationTracker& reservations, const StrayWriteDrain& drain,
+                  PoolGrower& grower, const PeerResponseMonitor& peers,
+                  CommitRequest request_commits)
+      : runner_(runner),
+        membership_(membership),
+        monitor_(monitor),
+        reservations_(reservations),
+        drain_(drain),
+        grower_(grower),
+        peers_(peers),
+        request_commits_(std::move(request_commits)) {}
+
+  // Call when PoolGrower has found no free block, one call at a time. Waits until the pool has
+  // grown or has no shortfall. Fails as Allocator::Reserve does.
+  Task<Status> HandleShortage();
+  // See Allocator::WaitForFreeBlocks.
+  Task<Status> WaitForFreeBlocks(uint64_t block_count);
+  // Whether the responsive peers have had time to return their blocks, and HandleShortage still
+  // waits for an unresponsive one.
+  [[nodiscard]] bool AwaitsUnresponsiveNode() const;
+
+ private:
+  // Like SpaceWait::Poll, and also accounts for the blocks that this node can free.
+  Task<Result<SpaceSummary>> PollFrees(SpaceWait& wait);
+  Task<Status> WaitForReclaimedBlocks();
+
+  TransactionRunner& runner_;
+  Membership& membership_;
+  SpaceMonitor& monitor_;
+  ReservationTracker& reservations_;
+  const StrayWriteDrain& drain_;
+  PoolGrower& grower_;
+  const PeerResponseMonitor& peers_;
+  CommitRequest request_commits_;
+  // Whether WaitForReclaimedBlocks is running.
+  bool is_awaiting_peers_ = false;
+  // The start and the end of the last series of such waits in quick succession.
+  Instant shortage_start_time_{};
+  std::optional<Instant> shortage_end_time_;
+};
+
+}  // namespace diskbound

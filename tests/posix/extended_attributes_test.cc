@@ -78,24 +78,17 @@ using ExtendedAttributesTimeoutTest = ShortLeaseFixture;
 
 TEST_F(ExtendedAttributesTimeoutTest, TimeoutIsNotReportedAsUnsupported) {
   WriteFile(GetPath(0, "file"), "");
-  const File slow_file(GetPath(0, "file"), O_RDONLY);
-  const File busy_file(GetPath(1, "file"), O_RDONLY);
-  // Node 1 changes the inode while each intent of node 0 is delayed, so that all of them
-  // miscompare.
-  ASSERT_THAT(RunDiskbound({"fault", GetCluster().GetDevice(), "--initiator=node-0", "--kind=caw",
-                            "--latency=50ms"}),
-              ExitsWith(0));
-  const std::jthread peer([&](const std::stop_token& token) {
-    while (!token.stop_requested()) {
-      futimens(busy_file.Get(), nullptr);
-    }
-  });
+  const File file(GetPath(0, "file"), O_RDONLY);
+  // The outage outlasts the default io_timeout of two lease periods.
+  ASSERT_THAT(GetCluster().Pause(ClusterMember::ForDiskServer()), Succeeds());
+  EXPECT_EQ(GetErrno(fsetxattr(file.Get(), "user.name", "", 0, 0)), EBUSY);
+  ASSERT_THAT(GetCluster().Resume(ClusterMember::ForDiskServer()), Succeeds());
   int error = 0;
   EXPECT_TRUE(WaitUntil([&] {
-    error = GetErrno(fsetxattr(slow_file.Get(), "user.name", "", 0, 0));
-    return error != 0 && error != EIO;
+    error = GetErrno(fgetxattr(file.Get(), "user.name", nullptr, 0));
+    return error != EAGAIN;
   }));
-  EXPECT_EQ(error, EBUSY);
+  EXPECT_EQ(error, ENODATA);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/coverage.h"
+#include "node/volume/backoff.h"
 
 namespace diskbound {
 namespace {
@@ -68,16 +69,14 @@ Task<Result<RecordVersionPointer>> HashTrie::ReadBucket(RecordAddress address, s
   });
 }
 
-bool HashTrie::ClaimBucket(InodeId directory, RecordAddress address) {
+bool HashTrie::ClaimBucket(RecordAddress address) {
   // The two lookups of a rename, and its transaction.
   constexpr int kClaimRoundTrips = 10;
   ClaimTable& claims = reader_.GetClaims();
   const ClaimKey key = {ClaimType::kRecord, address.sector};
-  if (!claims.HasOwnClaim(GetSlowWriterKey(directory)) || claims.HasOwnClaim(key)) {
-    return false;
-  }
+  const bool is_new = !claims.HasOwnClaim(key);
   claims.SetClaimDuration(key, volume_.GetLatency() * kClaimRoundTrips);
-  return true;
+  return is_new;
 }
 
 Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name,
@@ -88,9 +87,15 @@ Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name,
   RecordAddress address = Descend(root, hash, leaf.ancestors);
   // An address that held no bucket. If fresh reads lead to it again, it is damaged.
   std::optional<RecordAddress> suspect;
+  ClaimTable& claims = reader_.GetClaims();
+  const WaitTimer timer(volume_);
+  int stale_path_count = 0;
+  // Set once peers merge buckets faster than this call descends. A claim on a bucket delays the
+  // merge of its children, so each further descent gets at least one level deeper.
+  bool is_starving = false;
   for (;;) {
-    if (ClaimBucket(directory, address)) {
-      co_await reader_.GetClaims().WaitForPublication();
+    if ((is_starving || claims.HasOwnClaim(GetSlowWriterKey(directory))) && ClaimBucket(address)) {
+      co_await claims.WaitForPublication();
       allows_cached = false;
     }
     leaf.version = allows_cached ? reader_.FindCachedRecord(address) : nullptr;
@@ -117,6 +122,11 @@ Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name,
       co_return ReportDamage(address.sector, "invalid directory bucket");
     }
     CountBranch("trie.stale_path");
+    // The first stale path comes from `interiors_`, unless an earlier attempt has claimed
+    // `address`.
+    is_starving |=
+        claims.HasOwnClaim({ClaimType::kRecord, address.sector}) ||
+        (++stale_path_count > 1 && timer.GetElapsedTime() >= ClaimTable::kStarvationTime);
     suspect = leaf.is_cached ? std::nullopt : std::optional(address);
     for (const RecordAddress& ancestor : std::exchange(leaf.ancestors, {})) {
       interiors_.Erase(ancestor.sector);

@@ -53,9 +53,9 @@ class HashTrie {
   // Follows cached interior buckets from `address`.
   RecordAddress Descend(RecordAddress address, uint64_t hash,
                         std::vector<RecordAddress>& ancestors);
-  // If this node is a slow writer of `directory`, claims the bucket for the change that usually
+  // Claims the bucket at `address` for the rest of the descent, and for the change that usually
   // follows a lookup. Returns whether the claim is new.
-  bool ClaimBucket(InodeId directory, RecordAddress address);
+  bool ClaimBucket(RecordAddress address);
   // Reads the bucket at `depth`, and caches the interior buckets among its siblings.
   Task<Result<RecordVersionPointer>> ReadBucket(RecordAddress address, size_t depth);
 

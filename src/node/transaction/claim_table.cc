@@ -9,6 +9,11 @@ namespace {
 // How often a node that runs transactions reads the table while peers have claims.
 constexpr Duration kActivePollInterval = std::chrono::milliseconds(5);
 
+// An attempt that takes longer waits for something else, such as space, and must not delay peers.
+Duration GetMaxAttemptTime(Duration latency) {
+  return ClaimTable::kStarvationTime * 3 + latency * 12;
+}
+
 Duration GetHeartbeatDelay(const Slot& slot) {
   return std::chrono::microseconds(slot.statistics.heartbeat_delay_microseconds);
 }
@@ -46,13 +51,14 @@ ClaimTable::OwnClaim& ClaimTable::EditClaim(ClaimKey key) {
 
 ClaimTable::Handle ClaimTable::AddClaim(ClaimKey key) {
   ++EditClaim(key).handle_count;
-  return {this, [key](ClaimTable* table) {
-            OwnClaim& claim = table->claims_.at(key);
-            if (--claim.handle_count == 0) {
-              table->claims_.erase(key);
-              table->changed_.NotifyAll();
-            }
-          }};
+  return {
+      this, [key](ClaimTable* table) {
+        OwnClaim& claim = table->claims_.at(key);
+        if (--claim.handle_count == 0 && claim.expiry_time <= table->volume_.GetRuntime().Now()) {
+          table->claims_.erase(key);
+          table->changed_.NotifyAll();
+        }
+      }};
 }
 
 void ClaimTable::SetClaimDuration(ClaimKey key, Duration duration) {
@@ -70,8 +76,7 @@ std::vector<Claim> ClaimTable::CollectClaims() {
   });
   std::vector<Claim> claims;
   claims.reserve(claims_.size());
-  // An attempt that takes longer waits for something else, such as space, and must not delay peers.
-  const Duration max_attempt_time = kStarvationTime * 3 + volume_.GetLatency() * 12;
+  const Duration max_attempt_time = GetMaxAttemptTime(volume_.GetLatency());
   for (const auto& [key, claim] : claims_) {
     if (key.type != ClaimType::kRecord || now - claim.request_time < max_attempt_time) {
       claims.push_back({key, claim.ticket});
@@ -92,7 +97,8 @@ Task<> ClaimTable::RunPublisher(WriteChannel& channel, RecordAddress address) {
       if (list.claims.empty()) {
         break;
       }
-      const Instant renewal_time = publication_time_ + GetClaimTimeout(list) / 3;
+      const Instant renewal_time =
+          publication_time_ + GetClaimTimeout(volume_, volume_.GetLatency()) / 3;
       if (runtime.Now() < renewal_time) {
         co_await changed_.WaitFor(renewal_time - runtime.Now());
         continue;
@@ -135,12 +141,14 @@ Task<> ClaimTable::Refresh(Duration max_age) {
 }
 
 void ClaimTable::RecordAttempt() {
-  // A node that makes few attempts starves nobody, so it needs no timer.
   constexpr uint64_t kAttemptsPerPoll = 32;
-  const bool is_active = peers_.HasRecentClaims();
-  const Duration max_age =
-      is_active ? std::max(kActivePollInterval, volume_.GetLatency() * 4) : kStarvationTime * 2;
-  if ((++attempt_count_ >= kAttemptsPerPoll || is_active) && peers_.IsRefreshDue(max_age)) {
+  // Many nodes that each make few attempts can starve a peer together.
+  constexpr Duration kMaxPollInterval = std::chrono::seconds(1);
+  Duration max_age = ++attempt_count_ >= kAttemptsPerPoll ? kStarvationTime * 2 : kMaxPollInterval;
+  if (peers_.HasRecentClaims()) {
+    max_age = std::max(kActivePollInterval, volume_.GetLatency() * 4);
+  }
+  if (peers_.IsRefreshDue(max_age)) {
     attempt_count_ = 0;
     volume_.GetTasks().Spawn(Refresh(max_age));
   }
@@ -159,6 +167,12 @@ size_t ClaimTable::CountPredecessors(ClaimKey key, std::span<const ClaimKey> rel
     }
   }
   return peers_.CountPredecessors({key, ticket}, GetRecordIndex());
+}
+
+Duration ClaimTable::GetMaxYieldTime(ClaimKey key) const {
+  constexpr Duration kMinYieldTime = std::chrono::milliseconds(1500);
+  return std::min(std::max(kMinYieldTime, GetMaxAttemptTime(peers_.GetMaxClaimantLatency(key))),
+                  GetMaxPeerWaitTime(volume_));
 }
 
 Task<> ClaimTable::WaitForPredecessors(ClaimKey key, std::span<const ClaimKey> related_keys) {

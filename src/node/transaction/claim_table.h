@@ -19,7 +19,7 @@ class Membership;
 // journal/starvation.md.
 class ClaimTable {
  public:
-  // A claim is withdrawn when its last handle is destroyed.
+  // A claim is withdrawn once it has no handle and its duration has passed.
   using Handle = std::unique_ptr<ClaimTable, std::function<void(ClaimTable*)>>;
 
   // An operation makes a claim once it has been contending for this long.
@@ -39,11 +39,13 @@ class ClaimTable {
   // Returns when a command that is sent next is likely to execute after peers have seen the claims.
   Task<> WaitForPublication();
 
-  // Counts an attempt of a transaction. A node that makes many reads the table in the background.
+  // Counts an attempt of a transaction. Reads the table in the background if a poll is due.
   void RecordAttempt();
   // The number of peers' claims on `key` that precede every claim of this node on `related_keys`.
   [[nodiscard]] size_t CountPredecessors(ClaimKey key,
                                          std::span<const ClaimKey> related_keys) const;
+  // A transaction of this age ignores the claims on `key`, because calls may be queued behind it.
+  [[nodiscard]] Duration GetMaxYieldTime(ClaimKey key) const;
   // Waits until CountPredecessors is 0, for at most kStarvationTime plus a poll of the table.
   Task<> WaitForPredecessors(ClaimKey key, std::span<const ClaimKey> related_keys);
   // Waits until no node claims `key`. Returns false if `channel` is revoked, or at once if another

@@ -2,10 +2,13 @@
 
 namespace diskbound {
 
-Duration GetClaimTimeout(const ClaimList& list) {
-  using std::chrono::milliseconds;
-  const Duration latency = std::chrono::microseconds(list.latency_microseconds);
-  return std::min<Duration>(milliseconds(300) + latency * 5, milliseconds(800));
+Duration GetMaxPeerWaitTime(const Volume& volume) {
+  return volume.GetSuperblock().lease_period / 4;
+}
+
+Duration GetClaimTimeout(const Volume& volume, Duration latency) {
+  return std::min<Duration>(std::chrono::milliseconds(300) + latency * 5,
+                            GetMaxPeerWaitTime(volume));
 }
 
 bool PeerClaims::IsRefreshDue(Duration max_age) const {
@@ -26,7 +29,9 @@ Task<> PeerClaims::Refresh(size_t record_count, size_t own_index) {
           images[index], volume_.GetSuperblock().volume_key, kClaimTableSector + index);
       const ClaimList list =
           (image ? DecodeBody<ClaimList>(image->body) : std::nullopt).value_or(ClaimList());
-      record = {images[index], read_time_ + GetClaimTimeout(list), list.claims};
+      const Duration latency = std::chrono::microseconds(list.latency_microseconds);
+      record = {images[index], read_time_ + GetClaimTimeout(volume_, latency), latency,
+                list.claims};
     }
     if (index == own_index || read_time_ >= record.expiry_time) {
       record.claims.clear();
@@ -39,6 +44,16 @@ Task<> PeerClaims::Refresh(size_t record_count, size_t own_index) {
 }
 
 bool PeerClaims::HasRecentClaims() const { return volume_.GetRuntime().Now() < activity_end_; }
+
+Duration PeerClaims::GetMaxClaimantLatency(ClaimKey key) const {
+  Duration latency{};
+  for (const Record& record : records_) {
+    if (std::ranges::count(record.claims, key, &Claim::key) > 0) {
+      latency = std::max(latency, record.latency);
+    }
+  }
+  return latency;
+}
 
 size_t PeerClaims::CountPredecessors(const Claim& claim, size_t index) const {
   size_t count = 0;

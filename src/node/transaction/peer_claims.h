@@ -6,8 +6,10 @@
 
 namespace diskbound {
 
-// For how long peers honour the claims of `list` after they have first read its image.
-Duration GetClaimTimeout(const ClaimList& list);
+// The upper bound of each timeout that grows with a peer's latency.
+Duration GetMaxPeerWaitTime(const Volume& volume);
+// For how long peers honour the claims of a node with `latency`, from their first read of an image.
+Duration GetClaimTimeout(const Volume& volume, Duration latency);
 
 class PeerClaims {
  public:
@@ -22,12 +24,15 @@ class PeerClaims {
   [[nodiscard]] bool HasRecentClaims() const;
   // The number of claims that had priority, at the last read, over `claim` in the record `index`.
   [[nodiscard]] size_t CountPredecessors(const Claim& claim, size_t index) const;
+  // The highest latency among the peers that claim `key`, or zero.
+  [[nodiscard]] Duration GetMaxClaimantLatency(ClaimKey key) const;
   [[nodiscard]] uint64_t GetMaxTicket() const { return max_ticket_; }
 
  private:
   struct Record {
     Sector image{};
     Instant expiry_time{};
+    Duration latency{};
     std::vector<Claim> claims;
   };
 

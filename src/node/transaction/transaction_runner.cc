@@ -9,17 +9,11 @@ namespace {
 constexpr int kMaxPollIntervalFactor = 16;
 
 // A live owner finishes within six of its round trips, which include the delay of group commit,
-// plus its scheduling delay. The limit bounds the wait for a slow owner that has died.
+// plus its scheduling delay. `owner_latency` is zero once the owner has stopped heartbeating.
 Duration GetAbortTimeout(const Volume& volume, Duration owner_latency) {
-  constexpr Duration kMaxOwnerTime = std::chrono::milliseconds(800);
   return volume.GetSuperblock().GetHeartbeatInterval() / 50 +
-         std::max(volume.GetLatency() * 16, std::min(owner_latency * 6, kMaxOwnerTime));
-}
-
-// A transaction of this age ignores claims, because other calls may be queued behind it.
-Duration GetMaxYieldTime(const Volume& volume) {
-  return std::min<Duration>(std::chrono::milliseconds(1500),
-                            volume.GetSuperblock().lease_period / 4);
+         std::max(volume.GetLatency() * 16,
+                  std::min(owner_latency * 6, GetMaxPeerWaitTime(volume)));
 }
 
 // Errors that say nothing about the records that were read.
@@ -51,10 +45,11 @@ Task<Status> TransactionRunner::Run(TransactionBody body) {
     claims.RecordAttempt();
     Status status = co_await body(transaction);
     const std::vector<ClaimKey> keys = GetChangedKeys(transaction);
-    const auto claimed_key = std::ranges::find_if(
-        keys, [&](ClaimKey key) { return claims.CountPredecessors(key, keys) > 0; });
-    if (status && claimed_key != keys.end() &&
-        backoff.GetElapsedTime() < GetMaxYieldTime(GetVolume())) {
+    const auto claimed_key = std::ranges::find_if(keys, [&](ClaimKey key) {
+      return claims.CountPredecessors(key, keys) > 0 &&
+             backoff.GetElapsedTime() < claims.GetMaxYieldTime(key);
+    });
+    if (status && claimed_key != keys.end()) {
       transaction.End(false);
       claim_if_starving(*claimed_key);
       co_await claims.WaitForPredecessors(*claimed_key, keys);

@@ -1,4 +1,4 @@
-// The progress of a node with 100 ms of latency beside fast peers, and theirs after its death.
+// The progress of a node with a high latency beside fast peers, and theirs after its death.
 #include "support/contention_fixture.h"
 
 namespace diskbound {
@@ -44,6 +44,11 @@ class StarvationTest : public ContentionFixture {
     }
     const Status status = co_await filesystem.Unlink(caller, entry);
     co_return HasErrorCode(status, ENOENT) ? Status() : status;
+  }
+
+  Task<Status> ChangeRootMode(Filesystem& filesystem) {
+    CO_RETURN_IF_ERROR(co_await filesystem.SetAttributes(caller, root, {.mode = 0755}));
+    co_return Status();
   }
 
   // Runs `step` on every node, and returns the result of the slow one.
@@ -117,9 +122,8 @@ TEST_F(StarvationTest, IntentAndClaimsOfDeadSlowNodeDelayPeersBriefly) {
     }
   });
   for (size_t index = 0; index < kClusterSize; ++index) {
-    StartLoop(index, [this](Filesystem& filesystem, const std::string&) -> Task<Status> {
-      CO_RETURN_IF_ERROR(co_await filesystem.SetAttributes(caller, root, {.mode = 0755}));
-      co_return Status();
+    StartLoop(index, [this](Filesystem& filesystem, const std::string&) {
+      return ChangeRootMode(filesystem);
     });
   }
   GetWorld().RunFor(10s);
@@ -130,6 +134,66 @@ TEST_F(StarvationTest, IntentAndClaimsOfDeadSlowNodeDelayPeersBriefly) {
     RecordProperty(fmt::format("node{}", index), std::to_string(loops[index].max_step_time / 1ms));
     EXPECT_EQ(loops[index].error_count, 0);
     EXPECT_LT(loops[index].max_step_time / 1ms, 1700);
+  }
+}
+
+TEST_F(StarvationTest, SlowLookupEndsWhilePeerSplitsAndMergesTheTrie) {
+  // The root is nearly always an interior bucket, whose children last less than 2 * kSlowLatency.
+  StartLoop(1, [this](Filesystem& filesystem, std::string prefix) -> Task<Status> {
+    Runtime& runtime = *cluster->GetNode(1).process;
+    std::vector<EntryName> entries;
+    for (char letter = 'a'; letter <= 'c'; ++letter) {
+      entries.push_back({root, prefix + std::string(200, letter)});
+      CO_RETURN_IF_ERROR(co_await filesystem.MakeNode(caller, entries.back(), S_IFREG));
+    }
+    co_await runtime.Sleep(120ms);
+    for (const EntryName& entry : entries) {
+      CO_RETURN_IF_ERROR(co_await filesystem.Unlink(caller, entry));
+    }
+    while (!ReadRecord<LeafBucket>(root.GetAddress(kRootBucketIndex))) {
+      co_await runtime.Sleep(100us);
+    }
+    co_return Status();
+  });
+  const LoopResult& lookups =
+      StartLoop(0, [this](Filesystem& filesystem, std::string name) -> Task<Status> {
+        const Result<Attributes> result = co_await filesystem.Lookup(caller, {root, name});
+        EXPECT_TRUE(HasErrorCode(result, ENOENT));
+        co_return Status();
+      });
+  StopLoopsAfter(20s);
+  EXPECT_LT(lookups.max_step_time / 1ms, 4000);
+  EXPECT_EQ(loops.front().error_count, 0);
+}
+
+TEST_F(StarvationTest, NodeWithOneSecondOfLatencyWinsAContendedRecord) {
+  cluster->GetLun().GetOptions().max_latency = 4ms;
+  InterceptFirstNode(1s);
+  GetWorld().RunFor(20s);
+  const Step step = [this](Filesystem& filesystem, const std::string&) {
+    return ChangeRootMode(filesystem);
+  };
+  EXPECT_LT(RunOnAllNodes(step, 30s).max_step_time / 1ms, 15000);
+}
+
+using ManyPeersStarvationTest = ContentionFixture;
+
+TEST_F(ManyPeersStarvationTest, PeersThatEachMakeFewAttemptsYield) {
+  constexpr size_t kNodeCount = 16;
+  ASSERT_NO_FATAL_FAILURE(StartNodes(kNodeCount));
+  SlowDownFirstNode();
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    StartLoop(index, [this, index](Filesystem& filesystem, const std::string&) -> Task<Status> {
+      CO_RETURN_IF_ERROR(co_await filesystem.SetAttributes(caller, root, {.mode = 0755}));
+      co_await cluster->GetNode(index).process->Sleep(1600ms);
+      co_return Status();
+    });
+    GetWorld().RunFor(100ms);
+  }
+  StopLoopsAfter(30s);
+  for (const LoopResult& loop : loops) {
+    EXPECT_EQ(loop.error_count, 0);
+    EXPECT_LT(loop.max_step_time / 1ms, 6000);
   }
 }
 

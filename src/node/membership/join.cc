@@ -1,7 +1,7 @@
 #include "node/membership/join.h"
 
 #include "base/coverage.h"
-#include "node/membership/membership.h"
+#include "node/membership/failure_detector.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
@@ -56,7 +56,7 @@ Status CheckNameUnclaimed(const SlotTable& table, const std::string& node_name,
   for (const SlotIndex index : table.GetIndexes()) {
     const Slot& other = table[index].value;
     if (index != own_index && other.state == SlotState::kLive && other.node_name == node_name) {
-      // It may also be the delayed claim of a process that has ended. The next attempt tells.
+      // It may also be the delayed claim of a process that has ended. The next attempt checks.
       CountBranch("join.name_claimed_meanwhile");
       return MakeError(ErrorKind::kUnavailable, "node name {:?} was claimed in slot {} meanwhile",
                        node_name, index);
@@ -125,7 +125,7 @@ Task<Result<NewIncarnation>> CreateIncarnation(WriteChannel& channel) {
   Volume& volume = channel.GetVolume();
   const Superblock& superblock = volume.GetSuperblock();
   NewIncarnation incarnation;
-  for (Backoff backoff(volume, 256);;) {
+  for (Backoff backoff(volume, /*max_factor=*/256);;) {
     CO_ASSIGN_OR_RETURN(StoredRecord<VolumeRecord> record,
                         co_await ReadAvailableVolumeRecord(volume));
     VolumeRecord next = record.value;

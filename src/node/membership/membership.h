@@ -1,119 +1,69 @@
-// One incarnation's heartbeats, and its view of its peers.
+// One incarnation's membership of the cluster: the interface of this directory to the layers above.
 #pragma once
 
-#include <functional>
-
-#include "node/membership/open_lists.h"
+#include "node/membership/grace_period.h"
+#include "node/membership/lease_renewer.h"
 
 namespace diskbound {
 
-// The number of an observer's own heartbeats, a heartbeat interval apart, during which a slot must
-// stay unchanged to be taken over. A stall of the whole device stops the count.
-inline constexpr int kSuspicionHeartbeatCount = 16;
-
-// Changes a live slot to kRecovering. Returns false if `slot` was out of date.
-Task<Result<bool>> TakeOverSlot(WriteChannel& channel, SlotIndex index, SlotEntry& slot,
-                                Incarnation recoverer);
-
+// A takeover has these steps:
+// 1. The victim's LeaseRenewer stops changing its slot.
+// 2. A peer's FailureDetector counts the missed heartbeats, and changes the slot to kRecovering.
+// 3. That peer's RecoveryScheduler runs RecoverSlot, which fences the victim and closes its
+// journal.
+// 4. If the victim resumes, its next renewal or commit fails and revokes its WriteChannel. Its
+//    SessionManager then rejoins as a new incarnation.
 class Membership {
  public:
-  struct Callbacks {
-    // Fills in the usage and the statistics that the next heartbeat publishes.
-    std::function<void(Slot&)> describe_node;
-    // Protects the files that are open now. One call at a time; the lease is renewed meanwhile.
-    std::function<Task<Result<OpenFileReport>>()> protect_open_files;
-    // Called after each heartbeat, once the slot table has been read.
-    std::function<void()> on_heartbeat;
-    // Called at each heartbeat while this slot is damaged, which will end the incarnation.
-    std::function<void()> on_slot_damage;
-  };
-
-  // The heartbeat counts that end a round, by slot.
-  struct GracePeriod {
-    struct HeartbeatTarget {
-      SlotIndex slot;
-      Incarnation incarnation;
-      uint64_t heartbeat_count;
-    };
-    std::vector<HeartbeatTarget> targets;
-  };
-
   // `slot` has been claimed, and `table` read after that.
-  Membership(WriteChannel& channel, SlotIndex slot_index, StoredRecord<Slot> slot, SlotTable table);
+  Membership(WriteChannel& channel, SlotIndex slot_index, StoredRecord<Slot> slot, SlotTable table,
+             LeaseRenewer::Callbacks callbacks);
 
-  // Heartbeats and takes over silent peers until the channel is revoked. Revokes the channel when
-  // a peer has taken this slot over, or when its sector stays damaged.
-  Task<> Run(Callbacks callbacks);
+  // Runs LeaseRenewer and FailureDetector until the channel is revoked.
+  Task<> Run(std::function<void()> on_table_read);
 
   [[nodiscard]] SlotIndex GetSlotIndex() const { return slot_index_; }
-  [[nodiscard]] const SlotTable& GetTable() const { return table_; }
+  // The number of live slots, and at least 1.
   [[nodiscard]] size_t GetLiveCount() const;
-  // The position of this node among the live slots.
-  [[nodiscard]] size_t GetRank() const;
-  // How many counted heartbeats of this node the slot has stayed unchanged for.
-  [[nodiscard]] int GetMissedHeartbeatCount(SlotIndex slot) const {
-    return missed_heartbeat_counts_[slot];
-  }
+  // Whether this node does the background work for `slot`, which has no live owner. Nodes whose
+  // tables differ can disagree.
+  [[nodiscard]] bool IsResponsibleFor(SlotIndex slot) const;
   // Returns the slot of `incarnation`, reading the table again if the last one has none.
   Task<Result<std::optional<SlotIndex>>> FindSlot(Incarnation incarnation);
 
-  // Makes every node heartbeat ten times as often, for the next few heartbeat intervals.
-  void SignalPressure();
-  [[nodiscard]] bool IsUnderPressure() const;
+  // See FailureDetector.
+  [[nodiscard]] const SlotTable& GetTable() const { return detector_.GetTable(); }
+  [[nodiscard]] int GetMissedHeartbeatCount(SlotIndex slot) const {
+    return detector_.GetMissedHeartbeatCount(slot);
+  }
+  Task<bool> WaitForHeartbeat() { return detector_.WaitForHeartbeat(); }
 
-  // A round ends when every node that is live now has heartbeated three more times. By then it has
-  // published every file that it had looked up before this call and still has open. Returns
-  // nothing if the channel is revoked.
-  Task<std::optional<GracePeriod>> StartGracePeriod();
-  [[nodiscard]] bool HasEnded(const GracePeriod& grace_period) const;
-  // Whether a node of `grace_period` has unmounted or been taken over.
-  [[nodiscard]] bool HasMembershipChanged(const GracePeriod& grace_period) const;
-  // Returns false if the channel is revoked.
-  Task<bool> WaitForHeartbeat();
+  // See SpacePressure.
+  void SignalPressure() { pressure_.Signal(); }
+  [[nodiscard]] bool IsUnderPressure() const { return pressure_.IsSignaledByAnyNode(); }
 
+  // See GracePeriod.
+  Task<std::optional<GracePeriod>> StartGracePeriod() { return GracePeriod::Start(detector_); }
+  [[nodiscard]] bool HasEnded(const GracePeriod& grace_period) const {
+    return grace_period.HasEnded(GetTable());
+  }
+  [[nodiscard]] bool HasMembershipChanged(const GracePeriod& grace_period) const {
+    return grace_period.HasMembershipChanged(GetTable());
+  }
+
+  // See OpenLists.
   OpenLists& GetOpenLists() { return open_lists_; }
-  // The blocks of the open files that live nodes listed at their last heartbeats.
   Task<Result<absl::flat_hash_set<BlockNumber>>> ReadOpenFiles() {
-    return open_lists_.ReadOpenFiles(table_);
+    return open_lists_.ReadOpenFiles(GetTable());
   }
 
  private:
-  [[nodiscard]] bool HasLeft(const GracePeriod::HeartbeatTarget& target) const;
-  // Sends no command but those on this node's slot.
-  Task<> RunRenewals();
-  Task<> RunObserver();
-  // Sets `report_`, unless that fails.
-  Task<> PrepareReport();
-  Task<Status> SendHeartbeat();
-  // Fails with kRevoked if a peer has taken the slot over.
-  Task<Status> RenewSlot(Slot next);
-  // Reads the slot table and takes over silent peers. `is_counted` is set once per heartbeat
-  // interval, so that the faster heartbeats under pressure do not shorten the lease.
-  Task<Status> ObservePeers(bool is_counted);
-  Task<Status> TakeOverPeer(SlotIndex index);
-  // Copies a slot's backup to its sector, in case that accepts writes again.
-  Task<Status> RestoreSlot(SlotIndex index);
-
-  WriteChannel& channel_;
   Volume& volume_;
   const SlotIndex slot_index_;
-  StoredRecord<Slot> slot_;
-  Callbacks callbacks_;
-  // What the next increment of the heartbeat count publishes.
-  std::optional<OpenFileReport> report_;
-  bool is_preparing_report_ = false;
-  WaitQueue report_prepared_;
-  // Set by a renewal that the observer has not followed with a read yet: whether it is counted.
-  std::optional<bool> unobserved_renewal_;
-  WaitQueue renewed_;
-  SlotTable table_;
-  IndexedVector<SlotIndex, int> missed_heartbeat_counts_;
-  // The number of table reads that have been issued, and the number of the one in `table_`.
-  uint64_t issued_table_count_ = 0;
-  uint64_t table_number_ = 0;
-  WaitQueue heartbeat_queue_;
-  Instant pressure_end_{};
   OpenLists open_lists_;
+  FailureDetector detector_;
+  SpacePressure pressure_;
+  LeaseRenewer renewer_;
 };
 
 }  // namespace diskbound

@@ -61,10 +61,11 @@ Task<Status> OpenLists::WriteOpenLists(const std::vector<OpenList>& lists) {
 
 // A file keeps its record for as long as it is open, so a reader cannot miss it while the records
 // change.
-Task<Result<std::optional<OpenFileReport>>> OpenLists::PublishOpenFiles(
+Task<Result<std::optional<OpenFileReport>>> OpenLists::ReportOpenFiles(
     std::vector<InodeBlock> files) {
   // Fibonacci hashing: the inodes of files of equal size are a constant number of blocks apart.
   constexpr uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;
+  CHECK(std::ranges::is_sorted(files));
   if (files.size() <= Slot::kMaxOpenInodeCount) {
     co_return OpenFileReport{.open_inodes = std::move(files)};
   }

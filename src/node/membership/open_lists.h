@@ -29,11 +29,11 @@ class OpenLists {
     return volume_.GetSuperblock().open_record_count * OpenList::kCapacity;
   }
 
-  // Returns the report that publishes the sorted `files`, or nothing if a record overflows or is
+  // Returns the report that lists the sorted `files`, or nothing if a record overflows or is
   // damaged. One call at a time.
-  Task<Result<std::optional<OpenFileReport>>> PublishOpenFiles(std::vector<InodeBlock> files);
+  Task<Result<std::optional<OpenFileReport>>> ReportOpenFiles(std::vector<InodeBlock> files);
 
-  // Returns the blocks that the live slots of `table` have published. Fails with kUnavailable if
+  // Returns the blocks that the live slots of `table` have reported. Fails with kUnavailable if
   // damage hides some of them.
   Task<Result<absl::flat_hash_set<BlockNumber>>> ReadOpenFiles(const SlotTable& table);
 

@@ -120,6 +120,15 @@ Task<Result<bool>> ReplaceSlot(WriteChannel& channel, SlotIndex index, SlotEntry
   co_return GetProgress(slot.value) == GetProgress(value);
 }
 
+Task<Result<bool>> TakeOverSlot(WriteChannel& channel, SlotIndex index, SlotEntry& slot,
+                                Incarnation recoverer) {
+  CHECK(IsLive(slot));
+  Slot taken = slot.value;
+  taken.state = SlotState::kRecovering;
+  taken.recoverer = recoverer;
+  return ReplaceSlot(channel, index, slot, std::move(taken));
+}
+
 Task<Result<Slot>> AdvanceSlotBackup(WriteChannel& channel, SlotIndex index, Slot value) {
   Volume& volume = channel.GetVolume();
   const RecordAddress address = GetSlotBackupAddress(volume.GetSuperblock(), index);

@@ -15,6 +15,8 @@ struct SlotEntry : StoredRecord<Slot> {
   bool is_backup = false;
 };
 
+inline bool IsLive(const SlotEntry& slot) { return slot.value.state == SlotState::kLive; }
+
 using SlotTable = IndexedVector<SlotIndex, SlotEntry>;
 
 // Decodes only the slots that differ from `previous`, which may be empty. Damage is no error.
@@ -27,6 +29,10 @@ Task<Result<SlotEntry>> ReadSlot(Volume& volume, SlotIndex index);
 // Changes a slot that the caller does not own, in its backup if the sector is damaged or refuses
 // the write. Returns false if `slot` was out of date, and may then update it.
 Task<Result<bool>> ReplaceSlot(WriteChannel& channel, SlotIndex index, SlotEntry& slot, Slot value);
+
+// Changes the live `slot` to kRecovering. Returns false if `slot` was out of date.
+Task<Result<bool>> TakeOverSlot(WriteChannel& channel, SlotIndex index, SlotEntry& slot,
+                                Incarnation recoverer);
 
 // Writes `value` to the backup unless that has a later incarnation or state. Returns the backup's
 // value afterwards.

@@ -1,6 +1,7 @@
 // A live incarnation: its slot, its pool and the loops that maintain them.
 #pragma once
 
+#include "node/session/recovery_scheduler.h"
 #include "node/session/writer.h"
 #include "node/space/reclaimer.h"
 
@@ -17,7 +18,7 @@ class Session {
     // Called once per increment of the heartbeat count.
     std::function<std::optional<std::vector<InodeBlock>>(size_t)> collect_open_files;
     std::function<bool(InodeBlock)> is_open;
-    // Asks for the blocks that files have taken or reserved to be published soon.
+    // Asks for the blocks that files have taken or reserved to be committed soon.
     std::function<void()> request_commits;
   };
 
@@ -45,22 +46,18 @@ class Session {
 
  private:
   void DescribeNode(Slot& slot);
+  // Lists the open files, or else pins those that are orphans.
   Task<Result<OpenFileReport>> ProtectOpenFiles();
-  void StartRecoveries();
-  Task<> Recover(SlotIndex index, Incarnation victim);
 
   TransactionRunner& runner_;
   Callbacks callbacks_;
   Membership membership_;
+  RecoveryScheduler recoveries_;
   Allocator allocator_;
   OrphanQueueWriter orphans_;
   OrphanPinner pinner_;
   Reclaimer reclaimer_;
   NodeStatistics statistics_;
-  // The slots that this node is recovering.
-  std::set<SlotIndex> recoveries_;
-  // When the recoveries that met damage are repeated next.
-  Instant retry_time_{};
 };
 
 }  // namespace diskbound

@@ -46,7 +46,7 @@ Task<Status> SessionManager::Join() {
   for (Backoff backoff(volume_);;) {
     const Status status = co_await TryJoin();
     if (status) {
-      volume_.GetTasks().Spawn(Supervise());
+      volume_.GetTasks().Spawn(RejoinAfterRevocations());
     }
     if (!HasErrorKind(status, ErrorKind::kUnavailable) &&
         !HasErrorKind(status, ErrorKind::kRevoked) &&
@@ -64,7 +64,7 @@ Task<Status> SessionManager::TryJoin() {
     has_slotless_key_ = false;
     co_return status;
   }
-  co_await CloseChannels();
+  co_await CloseNewestWriter();
   // Of two mounts that start together on one initiator, this one may have replaced the other's key,
   // which peers could then not preempt. Without a registration, the other rejoins with a new key.
   if (HasErrorKind(status, ErrorKind::kJoinRefused) && std::exchange(has_slotless_key_, false)) {
@@ -73,7 +73,7 @@ Task<Status> SessionManager::TryJoin() {
   co_return status;
 }
 
-Task<> SessionManager::CloseChannels() {
+Task<> SessionManager::CloseNewestWriter() {
   if (!incarnations_.empty()) {
     Writer& writer = *incarnations_.back().writer;
     co_await writer.Close();
@@ -85,7 +85,9 @@ Task<> SessionManager::CloseChannels() {
 
 void SessionManager::DestroyIdleIncarnations() {
   incarnations_.remove_if([](const IncarnationState& incarnation) {
-    return incarnation.writer->GetRunner().GetChannel().GetTasks().IsIdle();
+    WriteChannel& channel = incarnation.writer->GetRunner().GetChannel();
+    CHECK(channel.IsRevoked());
+    return channel.GetTasks().IsIdle();
   });
 }
 
@@ -131,6 +133,7 @@ Task<Result<Writer*>> SessionManager::RecoverPredecessors() {
 }
 
 Task<Status> SessionManager::StartSession() {
+  CHECK(GetSession() == nullptr);
   CO_ASSIGN_OR_RETURN(Writer* const writer, co_await RecoverPredecessors());
   TransactionRunner& runner = writer->GetRunner();
   const Slot owner = {.incarnation = runner.GetJournal().GetIncarnation(),
@@ -153,7 +156,7 @@ Task<Status> SessionManager::StartSession() {
   co_return Status();
 }
 
-Task<> SessionManager::Supervise() {
+Task<> SessionManager::RejoinAfterRevocations() {
   const Duration interval = volume_.GetSuperblock().GetHeartbeatInterval();
   for (;;) {
     TransactionRunner& runner = incarnations_.back().writer->GetRunner();
@@ -169,7 +172,7 @@ Task<> SessionManager::Supervise() {
     spdlog::warn("node {:?} lost incarnation {} and rejoins: {}", node_name_,
                  runner.GetJournal().GetIncarnation(), channel.GetRevocationReason());
     reference.reset();
-    co_await CloseChannels();
+    co_await CloseNewestWriter();
     // Each failed attempt can use up an incarnation number, so attempts slow down.
     for (Duration delay = interval / 8; !is_leaving_; delay = std::min(delay * 2, interval * 20)) {
       const Status status = co_await TryJoin();
@@ -186,9 +189,9 @@ Task<> SessionManager::Supervise() {
 Task<Status> SessionManager::Leave() {
   is_leaving_ = true;
   const Semaphore::Permit permit = co_await mutex_.Acquire();
-  co_await CloseChannels();
+  co_await CloseNewestWriter();
   const Result<Writer*> writer = co_await RecoverPredecessors();
-  co_await CloseChannels();
+  co_await CloseNewestWriter();
   co_return writer.map([](const Writer*) {});
 }
 

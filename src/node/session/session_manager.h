@@ -19,7 +19,9 @@ class SessionManager {
   SessionManager(Volume& volume, RecordReader& reader, const Host& host, std::string node_name,
                  Callbacks callbacks);
 
+  // Starts the first session. From then on the node rejoins by itself, until Leave.
   Task<Status> Join();
+  // Ends the session and releases its slot.
   Task<Status> Leave();
 
   // The current session, or null while the node rejoins.
@@ -40,10 +42,13 @@ class SessionManager {
   void DestroyIdleIncarnations();
   // Creates a writer, and with it recovers the slots of this node's earlier incarnations.
   Task<Result<Writer*>> RecoverPredecessors();
+  // Calls StartSession, and closes its writer if that fails.
   Task<Status> TryJoin();
   Task<Status> StartSession();
-  Task<> Supervise();
-  Task<> CloseChannels();
+  // Starts a new session whenever the current one is revoked, until `is_leaving_` is set.
+  Task<> RejoinAfterRevocations();
+  // The earlier writers are already closed.
+  Task<> CloseNewestWriter();
 
   Volume& volume_;
   RecordReader& reader_;
@@ -55,7 +60,7 @@ class SessionManager {
   // Ended incarnations of this process that still have a slot, and whose writes all got an answer.
   std::set<Incarnation> drained_incarnations_;
   WaitQueue session_started_;
-  // Held while the node joins or leaves.
+  // Held while the node rejoins or leaves.
   Semaphore mutex_;
   bool is_leaving_ = false;
   // A key has been registered by an attempt to join that has not succeeded.

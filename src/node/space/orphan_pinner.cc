@@ -27,8 +27,8 @@ Task<> OrphanPinner::Run() {
   } while (co_await membership_.WaitForHeartbeat());
 }
 
-// An orphan is in its queue before its round starts, and the third heartbeat of the round is
-// prepared after that. So this call sees the orphan before any reclaimer may free it.
+// An orphan is in its queue before its grace period starts, and the third heartbeat of the grace
+// period is prepared after that. So this call sees the orphan before any reclaimer may free it.
 Task<Result<OpenFileReport>> OrphanPinner::PinOpenOrphans() {
   CountBranch("orphans.queues_scanned");
   CO_ASSIGN_OR_RETURN(const SlotTable table,
@@ -121,8 +121,8 @@ Task<Status> OrphanPinner::UnpinClosedOrphans() {
   for (size_t count = std::min(pinned_.size(), kMaxCheckCount); count > 0; --count) {
     const InodeBlock inode = pinned_.front();
     pinned_.pop_front();
-    // While the queue lists it, the reclaimer could take its new entry for the one whose round has
-    // ended.
+    // While the queue lists it, the reclaimer could take its new entry for the one whose grace
+    // period has ended.
     if (is_open_(inode) || listed_files.contains(inode.block) || queue_.ContainsOrphan(inode)) {
       pinned_.push_back(inode);
     } else {

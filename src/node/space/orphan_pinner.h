@@ -9,7 +9,7 @@
 namespace diskbound {
 
 // No reclaimer sees a pinned orphan. Once it is closed, or its pinner has left, it becomes a new
-// orphan again, and any other node that has it open protects it during the following round.
+// orphan again, and any other node that has it open protects it during the following grace period.
 class OrphanPinner {
  public:
   // `is_open` says whether this node has a handle on the inode.

@@ -8,11 +8,11 @@
 namespace diskbound {
 namespace {
 
-// A background fold starts when the allocation log has this many orphans.
+// A background checkpoint starts when the allocation log has this many orphans.
 constexpr size_t kCheckpointThreshold = Journal::kMaxOrphanCount * 2 / 3;
 
-// Fills the queue's records in order from the one at `cursor`. The
-// owner of a slot keeps room for its whole allocation log, unless records are damaged.
+// Fills the queue's records in order from the one at `cursor`. The owner of a slot keeps room for
+// its whole allocation log, unless records are damaged.
 Task<Result<std::vector<QueuedOrphan>>> AppendOrphans(const Superblock& superblock,
                                                       Transaction& transaction, SlotIndex slot,
                                                       uint32_t cursor,
@@ -157,7 +157,8 @@ Task<Status> OrphanQueueWriter::RereadDamagedRecords() {
 }
 
 std::vector<QueuedOrphan> OrphanQueueWriter::TakeQueued() {
-  // Later orphans go to another record, so that their folds do not collide with this reclamation.
+  // Later orphans go to another record, so that their checkpoints do not collide with this
+  // reclamation.
   cursor_ += queued_.empty() ? 0 : 1;
   return std::exchange(queued_, {});
 }
@@ -216,6 +217,7 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
   const std::vector<InodeBlock>& orphans = transaction.GetAllocationLog().orphans;
   entries_.insert(orphans.begin(), orphans.end());
   transaction.OnEnd([this, orphans](Transaction::AttemptResult result) {
+    CHECK(reserved_count_ >= orphans.size());
     reserved_count_ -= orphans.size();
     room_freed_.NotifyAll();
     if (result == Transaction::AttemptResult::kCommitted) {
@@ -233,7 +235,7 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
 }
 
 Task<> OrphanQueueWriter::CheckpointInBackground() {
-  // A transaction that finds the allocation log full folds it too, and reports the error.
+  // A transaction that finds the allocation log full checkpoints it too, and reports the error.
   if (mutex_.IsAvailable()) {
     std::ignore = co_await Checkpoint();
   }
@@ -246,7 +248,7 @@ Task<Status> OrphanQueueWriter::Checkpoint() {
   }
   const absl::Cleanup notify_waiters = [&] { room_freed_.NotifyAll(); };
   const auto take_orphans = [&](Transaction& transaction) -> Task<Result<std::vector<InodeBlock>>> {
-    // Otherwise group commit would delay the fold for unlinks that are waiting for it.
+    // Otherwise group commit would delay the checkpoint for unlinks that are waiting for it.
     if (GetAllocationLogCount() + reserved_count_ >= kCheckpointThreshold) {
       transaction.SetUrgent();
     }
@@ -255,6 +257,7 @@ Task<Status> OrphanQueueWriter::Checkpoint() {
   };
   CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> queued,
                       co_await RunAppend(runner_, slot_, cursor_, unread_records_, take_orphans));
+  CHECK(!queued.empty());
   cursor_ = queued.back().record;
   queued_.insert(queued_.end(), queued.begin(), queued.end());
   co_return Status();

@@ -34,12 +34,12 @@ Task<Result<std::vector<QueuedOrphan>>> ReadOrphanQueue(TransactionRunner& runne
 Task<Status> AdoptOrphans(TransactionRunner& runner, SlotIndex slot, Incarnation owner,
                           const Journal& journal);
 
-// The owner's side of a queue. New orphans enter the journal's allocation log, and are folded into
-// the queue in batches.
+// The owner's side of a queue. New orphans enter the journal's allocation log, and are checkpointed
+// into the queue in batches.
 class OrphanQueueWriter {
  public:
-  // `contents` is what the queue holds. `on_backlog` is called while entries that await a heartbeat
-  // round fill more than half of it.
+  // `contents` is what the queue holds. `on_backlog` is called while entries that await a grace
+  // period fill more than half of it.
   OrphanQueueWriter(TransactionRunner& runner, SlotIndex slot, OrphanQueueContents contents,
                     std::function<void()> on_backlog);
 
@@ -54,8 +54,11 @@ class OrphanQueueWriter {
   std::vector<QueuedOrphan> TakeQueued();
   // Returns the orphans that have been committed since the last call.
   std::vector<InodeBlock> TakeCommitted() { return std::exchange(committed_, {}); }
-  // Reports that the round of an entry has ended, which makes it eligible for reclamation.
-  void MarkEligible() { ++eligible_count_; }
+  // Reports that the grace period of an entry has ended, which makes it eligible for reclamation.
+  void MarkEligible() {
+    CHECK(eligible_count_ < entries_.size());
+    ++eligible_count_;
+  }
   // Reports that an eligible entry has left the queue.
   void Remove(InodeBlock inode);
   // The orphans in the queue, in the allocation log and in transactions that are committing.
@@ -79,9 +82,9 @@ class OrphanQueueWriter {
   size_t eligible_count_ = 0;
   // Orphans of transactions that are committing.
   size_t reserved_count_ = 0;
-  // The queue record that the next fold tries first.
+  // The queue record that the next checkpoint tries first.
   uint32_t cursor_ = 0;
-  // Held during a fold.
+  // Held during a checkpoint.
   Semaphore mutex_;
   // Notified when the allocation log or the queue may have room again.
   WaitQueue room_freed_;

@@ -21,9 +21,10 @@ constexpr size_t kMaxBatchGroupCount = 4;
 constexpr size_t kMaxGroupCount = 32;
 constexpr size_t kMaxTreeHeight = 14;
 
-class Release {
+// One attempt of the transaction.
+class OrphanRelease {
  public:
-  Release(TransactionRunner& runner, Transaction& transaction)
+  OrphanRelease(TransactionRunner& runner, Transaction& transaction)
       : runner_(runner),
         transaction_(transaction),
         max_shared_count_(kMaxSharedGroupCounts[std::min<size_t>(
@@ -35,7 +36,8 @@ class Release {
         GetSuperblock().GetOrphanQueueAddress(orphans.front().slot, orphans.front().record);
     CO_ASSIGN_OR_RETURN(OrphanQueue queue, co_await transaction_.Read<OrphanQueue>(queue_address));
     if (last_owner) {
-      // A later owner may have queued one of the blocks again, and that entry has had no round.
+      // A later owner may have queued one of the blocks again, and that entry has had no grace
+      // period.
       CO_ASSIGN_OR_RETURN(const SlotEntry slot,
                           co_await ReadSlot(runner_.GetVolume(), orphans.front().slot));
       if (slot.value.incarnation != *last_owner) {
@@ -90,7 +92,7 @@ class Release {
         std::ranges::count_if(masks_, [](const auto& pair) { return !pair.second.all(); });
     return shared_count > max_shared_count || masks_.size() >= kMaxGroupCount;
   }
-  Status Free(BlockNumber block, uint64_t count) {
+  Status FreeBlocks(BlockNumber block, uint64_t count) {
     return AddBlocks(GetSuperblock(), block, count, masks_);
   }
 
@@ -104,7 +106,7 @@ class Release {
 
   // Returns whether the whole inode has been freed.
   Task<Result<bool>> FreeInode(const RecordVersionPointer& version) {
-    const RecordAddress address = transaction_.Add(version, false)->address;
+    const RecordAddress address = transaction_.Add(version, /*is_cached=*/false)->address;
     const InodeId id = {GetContainingBlock(address.sector), address.allocation_id};
     std::optional<Inode> inode = DecodeBody<Inode>(version->body);
     if (!inode || inode->link_count != 0 || IsPinned(*inode)) {
@@ -119,7 +121,7 @@ class Release {
     }
     for (const Attachment& attachment : {inode->extended_attributes, inode->file_locks}) {
       if (attachment.block != kNoBlock) {
-        CO_RETURN_IF_ERROR(Free(attachment.block, 1));
+        CO_RETURN_IF_ERROR(FreeBlocks(attachment.block, 1));
       }
     }
     // rmdir has already turned the root bucket into a tombstone.
@@ -130,7 +132,7 @@ class Release {
     }
     transaction_.Write(address, Tombstone());
     --transaction_.GetAllocationLog().usage.inode_count;
-    CO_RETURN_IF_ERROR(Free(id.block, 1));
+    CO_RETURN_IF_ERROR(FreeBlocks(id.block, 1));
     co_return true;
   }
 
@@ -161,7 +163,7 @@ class Release {
         }
         cursor.resize(depth + 1);
       }
-      CO_RETURN_IF_ERROR(Free(entry.block, entry.block_count));
+      CO_RETURN_IF_ERROR(FreeBlocks(entry.block, entry.block_count));
     }
     co_return true;
   }
@@ -177,9 +179,10 @@ class Release {
 Task<Result<size_t>> ReleaseOrphans(TransactionRunner& runner,
                                     std::span<const QueuedOrphan> orphans,
                                     std::optional<Incarnation> last_owner) {
+  CHECK(!orphans.empty());
   size_t freed_count = 0;
   const Status status = co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
-    Release release(runner, transaction);
+    OrphanRelease release(runner, transaction);
     CO_ASSIGN_OR_RETURN(
         freed_count,
         co_await release.Run(orphans.first(std::min(orphans.size(), kMaxInodeCount)), last_owner));

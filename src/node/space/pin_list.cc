@@ -22,7 +22,7 @@ class PinListEditor {
       CO_ASSIGN_OR_RETURN(RecordVersionPointer version,
                           co_await runner_.GetReader().ReadAnyAllocation(sector));
       CO_ASSIGN_OR_RETURN(version, co_await runner_.ResolvePendingIntent(std::move(version)));
-      loaded_[sector] = transaction_.Add(std::move(version), false);
+      loaded_[sector] = transaction_.Add(std::move(version), /*is_cached=*/false);
       co_return Status();
     });
   }
@@ -82,7 +82,7 @@ class PinListEditor {
   // Includes the transaction's changes.
   template <typename Body>
   std::optional<Body> DecodeRecord(SectorNumber sector) {
-    return DecodeBody<Body>(transaction_.Add(loaded_.at(sector), false)->body);
+    return DecodeBody<Body>(transaction_.Add(loaded_.at(sector), /*is_cached=*/false)->body);
   }
 
   void SetLinks(SectorNumber sector, PinLinks links) {
@@ -161,6 +161,7 @@ Task<Result<std::vector<InodeBlock>>> ReadPinList(TransactionRunner& runner, Rec
 
 Task<Result<std::vector<PinOutcome>>> PinOrphans(TransactionRunner& runner, RecordAddress address,
                                                  std::span<const QueuedOrphan> orphans) {
+  CHECK(!orphans.empty());
   CO_RETURN_IF_ERROR(co_await CreatePinList(runner, address));
   const RecordAddress queue_address = runner.GetVolume().GetSuperblock().GetOrphanQueueAddress(
       orphans.front().slot, orphans.front().record);
@@ -170,7 +171,7 @@ Task<Result<std::vector<PinOutcome>>> PinOrphans(TransactionRunner& runner, Reco
     if (transaction.GetAttempt() > 0) {
       orphans = orphans.first((orphans.size() + 1) / 2);
     }
-    CO_RETURN_IF_ERROR(co_await transaction.Load(queue_address, false));
+    CO_RETURN_IF_ERROR(co_await transaction.Load(queue_address, /*allows_cached=*/false));
     CO_ASSIGN_OR_RETURN(OrphanQueue queue, co_await transaction.Read<OrphanQueue>(queue_address));
     std::set<SectorNumber> sectors = {address.sector};
     for (const QueuedOrphan& orphan : orphans) {
@@ -202,6 +203,7 @@ Task<Result<std::vector<PinOutcome>>> PinOrphans(TransactionRunner& runner, Reco
 
 Task<Status> UnpinOrphans(TransactionRunner& runner, OrphanQueueWriter& queue,
                           std::span<const InodeBlock> inodes) {
+  CHECK(inodes.size() <= kMaxUnpinCount);
   co_return co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
     PinListEditor editor(runner, transaction);
     std::set<SectorNumber> sectors;

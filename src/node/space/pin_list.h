@@ -33,7 +33,7 @@ Task<Result<std::vector<PinOutcome>>> PinOrphans(TransactionRunner& runner, Reco
 inline constexpr size_t kMaxUnpinCount = Journal::kMaxOrphanCount * 2 / 3;
 
 // Moves those of at most kMaxUnpinCount `inodes` that are in any list to this node's allocation
-// log. That is safe at any time, because they then wait for a heartbeat round like new orphans.
+// log. That is safe at any time, because they then wait for a grace period like new orphans.
 Task<Status> UnpinOrphans(TransactionRunner& runner, OrphanQueueWriter& queue,
                           std::span<const InodeBlock> inodes);
 

@@ -4,8 +4,8 @@
 
 #include "base/concurrency.h"
 #include "base/coverage.h"
-#include "format/inode_records.h"
 #include "node/space/orphan_release.h"
+#include "node/space/orphan_size.h"
 
 namespace diskbound {
 namespace {
@@ -39,7 +39,7 @@ size_t Reclaimer::GetBacklog() const {
 Task<> Reclaimer::RunCollector() {
   // An orphan waits about five heartbeats. It may hold a quarter of the free space meanwhile.
   constexpr uint64_t kPressureFactor = 5 * 4;
-  // Small orphans share a fold and a release, even if heartbeats are fast.
+  // Small orphans share a checkpoint and a release, even if heartbeats are fast.
   constexpr uint64_t kCheckpointFactor = 16;
   Runtime& runtime = runner_.GetVolume().GetRuntime();
   const Duration interval = runner_.GetVolume().GetSuperblock().GetHeartbeatInterval();
@@ -48,7 +48,10 @@ Task<> Reclaimer::RunCollector() {
   // The blocks of the orphans since `checkpoint_time`.
   uint64_t block_count = 0;
   while (!runner_.GetChannel().IsRevoked()) {
-    block_count += co_await EstimateBlockCount(queue_.TakeCommitted());
+    if (std::vector<InodeBlock> committed = queue_.TakeCommitted(); !HasAmpleSpace()) {
+      block_count += co_await EstimateOrphanBlockCount(runner_.GetReader(), std::move(committed),
+                                                       kAmpleBlockCount);
+    }
     if (block_count * kPressureFactor > GetFreeShare()) {
       membership_.SignalPressure();
     }
@@ -66,8 +69,8 @@ Task<> Reclaimer::RunCollector() {
       std::ignore = co_await queue_.RereadDamagedRecords();
     }
     std::vector<QueuedOrphan> orphans = queue_.TakeQueued();
-    co_await CollectForeignQueues(orphans, retries_damage);
-    std::optional<Membership::GracePeriod> grace_period = co_await membership_.StartGracePeriod();
+    co_await ownerless_queues_.CollectOrphans(orphans, retries_damage);
+    std::optional<GracePeriod> grace_period = co_await membership_.StartGracePeriod();
     if (grace_period && !orphans.empty()) {
       batches_.push_back({std::move(*grace_period), std::move(orphans)});
     }
@@ -76,28 +79,9 @@ Task<> Reclaimer::RunCollector() {
   }
 }
 
-Task<uint64_t> Reclaimer::EstimateBlockCount(std::vector<InodeBlock> orphans) {
-  constexpr size_t kMaxSampleSize = 32;
-  const size_t orphan_count = orphans.size();
-  if (orphan_count == 0 || allocator_.GetSummary().available_block_count >=
-                               std::min(kAmpleBlockCount, allocator_.GetCapacity() / 4)) {
-    co_return 0;
-  }
-  orphans.resize(std::min(orphan_count, kMaxSampleSize));
-  uint64_t block_count = 0;
-  std::ignore =
-      co_await ForEachConcurrently(orphans, kMaxSampleSize, [&](InodeBlock orphan) -> Task<Status> {
-        CO_ASSIGN_OR_RETURN(
-            const RecordVersionPointer version,
-            co_await runner_.GetReader().ReadAnyAllocation(GetFirstSector(orphan.block)));
-        if (const std::optional<Inode> inode = DecodeBody<Inode>(version->body)) {
-          // An orphan with mode 0 holds a large part of a file, and has no block count.
-          block_count += 1 + (inode->mode == 0 ? kAmpleBlockCount
-                                               : std::min(inode->block_count, kAmpleBlockCount));
-        }
-        co_return Status();
-      });
-  co_return (block_count * orphan_count) / orphans.size();
+bool Reclaimer::HasAmpleSpace() const {
+  return allocator_.GetSummary().available_block_count >=
+         std::min(kAmpleBlockCount, allocator_.GetCapacity() / 4);
 }
 
 uint64_t Reclaimer::GetFreeShare() const {
@@ -111,50 +95,6 @@ Task<> Reclaimer::RunSweeper() {
   while (co_await membership_.WaitForHeartbeat()) {
     std::ignore = co_await Sweep();
   }
-}
-
-Task<> Reclaimer::CollectForeignQueues(std::vector<QueuedOrphan>& orphans, bool retries_damage) {
-  for (const SlotIndex index : membership_.GetTable().GetIndexes()) {
-    const Slot& slot = membership_.GetTable()[index].value;
-    const bool is_assigned = slot.orphan_count > 0 &&
-                             index.GetValue() % membership_.GetLiveCount() == membership_.GetRank();
-    if ((is_assigned || (retries_damage && damaged_slots_.contains(index))) &&
-        slot.state != SlotState::kLive && slot.state != SlotState::kRecovering &&
-        index != membership_.GetSlotIndex() && !foreign_queues_.contains(index)) {
-      std::ignore = co_await CollectForeignQueue(index, orphans);
-    }
-  }
-}
-
-Task<Status> Reclaimer::CollectForeignQueue(SlotIndex index, std::vector<QueuedOrphan>& orphans) {
-  const SlotEntry slot = membership_.GetTable()[index];
-  CO_ASSIGN_OR_RETURN(const OrphanQueueContents contents, co_await ScanOrphanQueue(runner_, index));
-  CO_ASSIGN_OR_RETURN(const bool has_pinned_orphans, co_await pinner_.AdoptLists(index));
-  if (!contents.damaged_records.empty()) {
-    damaged_slots_.insert(index);
-  }
-  // Nodes that pin read the queue only if the slot counts an orphan, so that precedes the round.
-  if (const size_t count = contents.orphans.size() + (has_pinned_orphans ? 1 : 0);
-      count != slot.value.orphan_count) {
-    Slot updated = slot.value;
-    updated.orphan_count = count;
-    const bool was_counted = slot.value.orphan_count > 0;
-    SlotEntry current = slot;
-    const Result<bool> is_replaced =
-        co_await ReplaceSlot(runner_.GetChannel(), index, current, std::move(updated));
-    if (!was_counted && (!is_replaced.value_or(false) || current.is_backup != slot.is_backup)) {
-      co_return Status();
-    }
-  }
-  if (contents.damaged_records.empty()) {
-    damaged_slots_.erase(index);
-  }
-  if (!contents.orphans.empty()) {
-    CountBranch("reclaimer.foreign_queue_collected");
-    foreign_queues_[index] = {slot.value.incarnation, contents.orphans.size()};
-    orphans.insert(orphans.end(), contents.orphans.begin(), contents.orphans.end());
-  }
-  co_return Status();
 }
 
 void Reclaimer::CollectEligibleBatches() {
@@ -175,7 +115,8 @@ Task<Status> Reclaimer::Sweep() {
     open_count_ = 0;
     co_return Status();
   }
-  // The collector appends orphans during the read, and `open_files` may predate their round.
+  // The collector appends orphans during the read, and `open_files` may predate the end of their
+  // grace period.
   const size_t eligible_count = eligible_.size();
   CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<BlockNumber> open_files,
                       co_await membership_.ReadOpenFiles());
@@ -204,7 +145,7 @@ Task<Status> Reclaimer::Sweep() {
   }
   co_await RetainOpenOrphans(open_records);
   co_return co_await ForEachConcurrently(records, concurrency, [&](auto& pair) -> Task<Status> {
-    co_await FreeRecord(std::move(pair.second), concurrency == 1);
+    co_await FreeRecord(std::move(pair.second), /*may_pause=*/concurrency == 1);
     co_return Status();
   });
 }
@@ -220,6 +161,7 @@ Task<> Reclaimer::RetainOpenOrphans(const OrphansByRecord& records) {
     }
     for (size_t index = 0; index < orphans.size(); ++index) {
       if (outcomes[index] == PinOutcome::kPinned || outcomes[index] == PinOutcome::kAbsent) {
+        CHECK(open_count_ > 0);
         --open_count_;
         UntrackOrphan(orphans[index]);
       } else {
@@ -229,9 +171,10 @@ Task<> Reclaimer::RetainOpenOrphans(const OrphansByRecord& records) {
   }
 }
 
-// After a silent node has held up a round, all nodes free their orphans at the same time, and would
-// saturate the LUN's compare-and-writes. If each of N nodes pauses for N / kClusterConcurrency
-// times the duration of its release, fewer than about kClusterConcurrency releases are in flight.
+// After an unresponsive node has delayed a grace period, all nodes free their orphans at the same
+// time, and would saturate the LUN's compare-and-writes. If each of N nodes pauses for N /
+// kClusterConcurrency times the duration of its release, fewer than about kClusterConcurrency
+// releases are in flight.
 Duration Reclaimer::GetPause(Duration release_duration) const {
   constexpr size_t kClusterConcurrency = 16;
   // With no more available blocks than this, writers may be waiting for the orphans' blocks.
@@ -246,11 +189,12 @@ Duration Reclaimer::GetPause(Duration release_duration) const {
 
 Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) {
   Runtime& runtime = runner_.GetVolume().GetRuntime();
+  CHECK(!orphans.empty());
   std::ranges::sort(orphans, {}, &QueuedOrphan::inode);
   const SlotIndex slot = orphans.front().slot;
   const std::optional<Incarnation> last_owner =
       slot == membership_.GetSlotIndex() ? std::nullopt
-                                         : std::optional(foreign_queues_.at(slot).last_owner);
+                                         : std::optional(ownerless_queues_.GetLastOwner(slot));
   // After damage the orphans are freed one by one, so that only the damaged one stays.
   size_t max_count = orphans.size();
   while (!orphans.empty()) {
@@ -281,8 +225,8 @@ Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) 
 void Reclaimer::UntrackOrphan(const QueuedOrphan& orphan) {
   if (orphan.slot == membership_.GetSlotIndex()) {
     queue_.Remove(orphan.inode);
-  } else if (--foreign_queues_.at(orphan.slot).orphan_count == 0) {
-    foreign_queues_.erase(orphan.slot);
+  } else {
+    ownerless_queues_.UntrackOrphan(orphan.slot);
   }
 }
 

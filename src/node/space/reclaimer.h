@@ -4,13 +4,13 @@
 #include <deque>
 
 #include "node/space/allocator.h"
-#include "node/space/orphan_pinner.h"
+#include "node/space/ownerless_queues.h"
 
 namespace diskbound {
 
-// Works like RCU: an orphan waits for a heartbeat round, by the end of which every node has listed
-// or pinned it if it is open there. It handles this node's queue, and a share of the queues of
-// slots that have no live owner. Safety does not depend on the round: a reader that is too late
+// Works like RCU: an orphan waits for a grace period, by the end of which every node has listed or
+// pinned it if it is open there. It handles this node's queue, and a share of the queues of slots
+// that have no live owner. Safety does not depend on the grace period: a reader that is too late
 // gets ESTALE.
 class Reclaimer {
  public:
@@ -20,7 +20,8 @@ class Reclaimer {
         membership_(membership),
         allocator_(allocator),
         queue_(queue),
-        pinner_(pinner) {}
+        pinner_(pinner),
+        ownerless_queues_(runner, membership, pinner) {}
 
   // Collects and frees orphans until the channel is revoked.
   Task<> Run();
@@ -30,28 +31,21 @@ class Reclaimer {
 
  private:
   struct Batch {
-    Membership::GracePeriod grace_period;
+    GracePeriod grace_period;
     std::vector<QueuedOrphan> orphans;
   };
 
-  struct ForeignQueue {
-    Incarnation last_owner;
-    // How many of its orphans are in this reclaimer's lists.
-    size_t orphan_count = 0;
-  };
   // By slot and record index.
   using OrphansByRecord = std::map<std::pair<SlotIndex, uint32_t>, std::vector<QueuedOrphan>>;
 
-  // Starts a round for each batch of new orphans.
+  // Starts a grace period for each batch of new orphans.
   Task<> RunCollector();
-  // Frees the orphans whose round has ended.
+  // Frees the orphans whose grace period has ended.
   Task<> RunSweeper();
-  // Returns 0 while free space is ample, which spares the reads.
-  Task<uint64_t> EstimateBlockCount(std::vector<InodeBlock> orphans);
+  // Whether so much is free that the size of new orphans need not be read.
+  [[nodiscard]] bool HasAmpleSpace() const;
   // The free blocks outside pools, divided among the live nodes.
   [[nodiscard]] uint64_t GetFreeShare() const;
-  Task<> CollectForeignQueues(std::vector<QueuedOrphan>& orphans, bool retries_damage);
-  Task<Status> CollectForeignQueue(SlotIndex index, std::vector<QueuedOrphan>& orphans);
   void CollectEligibleBatches();
   Task<Status> Sweep();
   // Returns the open orphans of this node's queue to `eligible_`, or pins them if they are many.
@@ -69,16 +63,13 @@ class Reclaimer {
   Allocator& allocator_;
   OrphanQueueWriter& queue_;
   OrphanPinner& pinner_;
+  OwnerlessQueues ownerless_queues_;
   // An entry of a queue is in at most one of these three lists, so the queues bound them.
   std::deque<Batch> batches_;
-  // Orphans whose round has ended.
+  // Orphans whose grace period has ended.
   std::vector<QueuedOrphan> eligible_;
   // Orphans whose release has met damage, until the next retry.
   std::vector<QueuedOrphan> damaged_;
-  // By slot.
-  std::map<SlotIndex, ForeignQueue> foreign_queues_;
-  // The slots without an owner whose queue had a damaged record.
-  std::set<SlotIndex> damaged_slots_;
   // The open orphans of this node's queue.
   size_t open_count_ = 0;
 };

@@ -39,7 +39,7 @@ class SpaceWait {
   Membership& membership_;
   SpaceMonitor& monitor_;
   WaitTimer timer_;
-  std::optional<Membership::GracePeriod> grace_period_;
+  std::optional<GracePeriod> grace_period_;
   // SpaceSummary::ownerless_queues from before the start of `grace_period_`.
   std::map<SlotIndex, uint32_t> ownerless_queues_;
   int64_t used_block_count_ = 0;

@@ -1,0 +1,48 @@
+#include "node/membership/grace_period.h"
+
+namespace diskbound {
+namespace {
+
+// The first heartbeat may have been prepared before the grace period began. The second is prepared
+// after every earlier lookup has started, and the third after the opens that follow those lookups.
+constexpr uint64_t kGracePeriodHeartbeatCount = 3;
+
+// The heartbeat count of a damaged slot is out of date, and would end the grace period early.
+bool HasStaleHeartbeatCount(const SlotEntry& slot) { return slot.is_damaged && IsLive(slot); }
+
+}  // namespace
+
+GracePeriod::GracePeriod(const SlotTable& table) {
+  CHECK(std::ranges::none_of(table, HasStaleHeartbeatCount));
+  for (const SlotIndex index : table.GetIndexes()) {
+    if (const Slot& slot = table[index].value; IsLive(table[index])) {
+      targets_.push_back(
+          {index, slot.incarnation, slot.heartbeat_count + kGracePeriodHeartbeatCount});
+    }
+  }
+}
+
+Task<std::optional<GracePeriod>> GracePeriod::Start(FailureDetector& detector) {
+  const uint64_t earlier_read_number = detector.GetIssuedReadNumber();
+  while (detector.GetCompletedReadNumber() <= earlier_read_number ||
+         std::ranges::any_of(detector.GetTable(), HasStaleHeartbeatCount)) {
+    if (!co_await detector.WaitForHeartbeat()) {
+      co_return std::nullopt;
+    }
+  }
+  co_return GracePeriod(detector.GetTable());
+}
+
+bool GracePeriod::HasEnded(const SlotTable& table) const {
+  return std::ranges::all_of(targets_, [&](const HeartbeatTarget& target) {
+    return target.HasLeft(table) ||
+           table[target.slot].value.heartbeat_count >= target.heartbeat_count;
+  });
+}
+
+bool GracePeriod::HasMembershipChanged(const SlotTable& table) const {
+  return std::ranges::any_of(targets_,
+                             [&](const HeartbeatTarget& target) { return target.HasLeft(table); });
+}
+
+}  // namespace diskbound

@@ -1,0 +1,30 @@
+#include "node/membership/open_file_reporter.h"
+
+#include <spdlog/spdlog.h>
+
+namespace diskbound {
+
+Task<> OpenFileReporter::RequestReport() {
+  if (!report_ && !std::exchange(is_preparing_, true)) {
+    channel_.GetTasks().Spawn(PrepareReport());
+    co_await prepared_.WaitFor(channel_.GetVolume().GetSuperblock().GetHeartbeatInterval() / 4);
+  }
+}
+
+void OpenFileReporter::AcknowledgeReport() {
+  CHECK(report_.has_value());
+  report_.reset();
+}
+
+Task<> OpenFileReporter::PrepareReport() {
+  CHECK(is_preparing_);
+  if (Result<OpenFileReport> report = co_await protect_open_files_()) {
+    report_ = std::move(*report);
+  } else if (!channel_.IsRevoked()) {
+    spdlog::warn("cannot report the open files: {}", report.error().ToString());
+  }
+  is_preparing_ = false;
+  prepared_.NotifyAll();
+}
+
+}  // namespace diskbound

@@ -1,0 +1,29 @@
+// A node's request for faster heartbeats on all nodes, which shortens grace periods.
+#pragma once
+
+#include "node/membership/failure_detector.h"
+
+namespace diskbound {
+
+class SpacePressure {
+ public:
+  // The factor by which pressure multiplies the heartbeat rate.
+  static constexpr int kHeartbeatRateFactor = 10;
+
+  SpacePressure(const Volume& volume, const FailureDetector& detector)
+      : volume_(volume), detector_(detector) {}
+
+  // Sets Slot::needs_space in this node's heartbeats of the next kSignalIntervalCount intervals.
+  void Signal();
+  [[nodiscard]] bool IsSignaledLocally() const { return volume_.GetRuntime().Now() < end_time_; }
+  [[nodiscard]] bool IsSignaledByAnyNode() const;
+
+ private:
+  static constexpr int kSignalIntervalCount = 3;
+
+  const Volume& volume_;
+  const FailureDetector& detector_;
+  Instant end_time_{};
+};
+
+}  // namespace diskbound

@@ -1,0 +1,13 @@
+// Estimates how much space orphans hold, by reading a sample of their inodes.
+#pragma once
+
+#include "node/transaction/record_reader.h"
+
+namespace diskbound {
+
+// No orphan counts as more than `max_block_count` blocks besides its inode. Read errors lower the
+// estimate.
+Task<uint64_t> EstimateOrphanBlockCount(RecordReader& reader, std::vector<InodeBlock> orphans,
+                                        uint64_t max_block_count);
+
+}  // namespace diskbound

@@ -1,0 +1,62 @@
+#include "node/space/ownerless_queues.h"
+
+#include "base/coverage.h"
+
+namespace diskbound {
+
+Task<> OwnerlessQueues::CollectOrphans(std::vector<QueuedOrphan>& orphans, bool retries_damage) {
+  for (const SlotIndex index : membership_.GetTable().GetIndexes()) {
+    const Slot& slot = membership_.GetTable()[index].value;
+    const bool is_ownerless = slot.state != SlotState::kLive &&
+                              slot.state != SlotState::kRecovering &&
+                              index != membership_.GetSlotIndex();
+    const bool needs_read = (slot.orphan_count > 0 && membership_.IsResponsibleFor(index)) ||
+                            (retries_damage && damaged_slots_.contains(index));
+    if (is_ownerless && needs_read && !queues_.contains(index)) {
+      // The next call repeats a read that has failed.
+      std::ignore = co_await CollectQueue(index, orphans);
+    }
+  }
+}
+
+Task<Status> OwnerlessQueues::CollectQueue(SlotIndex index, std::vector<QueuedOrphan>& orphans) {
+  const SlotEntry slot = membership_.GetTable()[index];
+  CO_ASSIGN_OR_RETURN(const OrphanQueueContents contents, co_await ScanOrphanQueue(runner_, index));
+  CO_ASSIGN_OR_RETURN(const bool has_pinned_orphans, co_await pinner_.AdoptLists(index));
+  if (!contents.damaged_records.empty()) {
+    damaged_slots_.insert(index);
+  }
+  // Nodes that pin read the queue only if the slot's `orphan_count` is positive, so that is set
+  // before the grace period starts.
+  if (const size_t count = contents.orphans.size() + (has_pinned_orphans ? 1 : 0);
+      count != slot.value.orphan_count) {
+    Slot updated = slot.value;
+    updated.orphan_count = count;
+    const bool was_counted = slot.value.orphan_count > 0;
+    SlotEntry current = slot;
+    const Result<bool> is_replaced =
+        co_await ReplaceSlot(runner_.GetChannel(), index, current, std::move(updated));
+    if (!was_counted && (!is_replaced.value_or(false) || current.is_backup != slot.is_backup)) {
+      co_return Status();
+    }
+  }
+  if (contents.damaged_records.empty()) {
+    damaged_slots_.erase(index);
+  }
+  if (!contents.orphans.empty()) {
+    CountBranch("reclaimer.foreign_queue_collected");
+    queues_[index] = {slot.value.incarnation, contents.orphans.size()};
+    orphans.insert(orphans.end(), contents.orphans.begin(), contents.orphans.end());
+  }
+  co_return Status();
+}
+
+void OwnerlessQueues::UntrackOrphan(SlotIndex slot) {
+  size_t& orphan_count = queues_.at(slot).orphan_count;
+  CHECK(orphan_count > 0);
+  if (--orphan_count == 0) {
+    queues_.erase(slot);
+  }
+}
+
+}  // namespace diskbound

@@ -4,6 +4,7 @@
 
 #include "base/concurrency.h"
 #include "base/coverage.h"
+#include "format/slot_state.h"
 
 namespace diskbound {
 
@@ -95,8 +96,11 @@ void FailureDetector::UpdateTable(SlotTable table, bool is_counted) {
 
 Task<Status> FailureDetector::TakeOverPeer(SlotIndex index) {
   SlotEntry slot = table_[index];
-  CO_ASSIGN_OR_RETURN(const bool is_taken,
-                      co_await TakeOverSlot(channel_, index, slot, incarnation_));
+  CHECK(IsLive(slot));
+  // Miscompares if the peer has renewed its lease, or another node has taken it over.
+  CO_ASSIGN_OR_RETURN(
+      const bool is_taken,
+      co_await ReplaceSlot(channel_, index, slot, MakeRecoveringSlot(slot.value, incarnation_)));
   CountBranch(is_taken ? "membership.takeover" : "membership.takeover_lost");
   if (is_taken) {
     spdlog::warn(

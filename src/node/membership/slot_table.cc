@@ -3,15 +3,10 @@
 #include "base/concurrency.h"
 #include "base/coverage.h"
 #include "format/slot_area.h"
+#include "format/slot_state.h"
 
 namespace diskbound {
 namespace {
-
-// Increases with every change of a slot's owner or state.
-std::pair<Incarnation, int> GetProgress(const Slot& slot) {
-  return {slot.incarnation,
-          slot.state == SlotState::kFree ? INT_MAX : static_cast<int>(slot.state)};
-}
 
 std::optional<SlotBackup> DecodeBackup(const Volume& volume, RecordAddress address,
                                        const Sector& image) {
@@ -50,7 +45,7 @@ Task<Status> ApplyBackup(Volume& volume, SlotIndex index, SlotEntry& entry, Prio
   if (!backup || (!entry.is_damaged && backup->slot.incarnation != entry.value.incarnation)) {
     co_return Status();
   }
-  const auto order = GetProgress(backup->slot) <=> GetProgress(entry.value);
+  const auto order = GetSlotProgress(backup->slot) <=> GetSlotProgress(entry.value);
   if (std::is_gt(order) || (std::is_eq(order) && entry.is_backup)) {
     entry.value = std::move(backup->slot);
     entry.is_backup = true;
@@ -117,16 +112,7 @@ Task<Result<bool>> ReplaceSlot(WriteChannel& channel, SlotIndex index, SlotEntry
   CountBranch("membership.backup_replaced");
   CO_ASSIGN_OR_RETURN(slot.value, co_await AdvanceSlotBackup(channel, index, value));
   slot.is_backup = true;
-  co_return GetProgress(slot.value) == GetProgress(value);
-}
-
-Task<Result<bool>> TakeOverSlot(WriteChannel& channel, SlotIndex index, SlotEntry& slot,
-                                Incarnation recoverer) {
-  CHECK(IsLive(slot));
-  Slot taken = slot.value;
-  taken.state = SlotState::kRecovering;
-  taken.recoverer = recoverer;
-  return ReplaceSlot(channel, index, slot, std::move(taken));
+  co_return GetSlotProgress(slot.value) == GetSlotProgress(value);
 }
 
 Task<Result<Slot>> AdvanceSlotBackup(WriteChannel& channel, SlotIndex index, Slot value) {
@@ -136,7 +122,7 @@ Task<Result<Slot>> AdvanceSlotBackup(WriteChannel& channel, SlotIndex index, Slo
     StoredRecord<SlotBackup> record;
     CO_RETURN_IF_ERROR(co_await volume.Read(address.sector, record.image));
     if (std::optional<SlotBackup> backup = DecodeBackup(volume, address, record.image);
-        backup && GetProgress(backup->slot) > GetProgress(value)) {
+        backup && GetSlotProgress(backup->slot) > GetSlotProgress(value)) {
       co_return std::move(backup->slot);
     }
     CO_ASSIGN_OR_RETURN(is_written, co_await channel.Replace(address, record, SlotBackup{value}));

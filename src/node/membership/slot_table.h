@@ -30,10 +30,6 @@ Task<Result<SlotEntry>> ReadSlot(Volume& volume, SlotIndex index);
 // the write. Returns false if `slot` was out of date, and may then update it.
 Task<Result<bool>> ReplaceSlot(WriteChannel& channel, SlotIndex index, SlotEntry& slot, Slot value);
 
-// Changes the live `slot` to kRecovering. Returns false if `slot` was out of date.
-Task<Result<bool>> TakeOverSlot(WriteChannel& channel, SlotIndex index, SlotEntry& slot,
-                                Incarnation recoverer);
-
 // Writes `value` to the backup unless that has a later incarnation or state. Returns the backup's
 // value afterwards.
 Task<Result<Slot>> AdvanceSlotBackup(WriteChannel& channel, SlotIndex index, Slot value);

@@ -115,8 +115,8 @@ Task<Status> LeaseRenewer::RenewSlot(Slot next) {
   CO_ASSIGN_OR_RETURN(const bool is_swapped, renewal->is_swapped);
   if (!is_swapped) {
     // The other copy may have been first, or an earlier renewal that was refused may have landed.
-    Sector image;
-    CO_RETURN_IF_ERROR(co_await volume_.Read(address.sector, image, Priority::kHeartbeat));
+    CO_ASSIGN_OR_RETURN(const Sector image,
+                        co_await channel_.ReadBack(address.sector, Priority::kHeartbeat));
     CO_ASSIGN_OR_RETURN(const Slot current, volume_.DecodePlainRecord<Slot>(address, image));
     if (current.state != SlotState::kLive || current.incarnation != next.incarnation) {
       CountBranch("membership.slot_lost");

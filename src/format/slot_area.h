@@ -32,7 +32,7 @@ struct PinList {
 
 inline constexpr uint32_t kPinListCount = 5;
 
-// What Inode::parent holds in a regular file that is in a PinList. It is zero in any other.
+// What Inode::parent holds in an orphan that is in a PinList. It is zero in any other file.
 struct PinLinks {
   static PinLinks Load(const Inode& inode) {
     return {.previous_sector = SectorNumber(inode.parent.allocation_id),
@@ -46,8 +46,11 @@ struct PinLinks {
   BlockNumber next_block;
 };
 
+// A node has handles only on regular files and on staging inodes, whose mode is 0.
+inline bool CanBePinned(const Inode& inode) { return S_ISREG(inode.mode) || inode.mode == 0; }
+
 inline bool IsPinned(const Inode& inode) {
-  return S_ISREG(inode.mode) && inode.link_count == 0 &&
+  return CanBePinned(inode) && inode.link_count == 0 &&
          PinLinks::Load(inode).previous_sector != SectorNumber(0);
 }
 

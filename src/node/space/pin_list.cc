@@ -42,14 +42,14 @@ class PinListEditor {
     return links ? Result<BlockNumber>(links->next_block) : MakeLinkError(sector);
   }
 
-  // Returns false, without a change, if the orphan in `block` is no regular file.
+  // Returns false, without a change, if the orphan in `block` cannot be pinned.
   Result<bool> PushFront(SectorNumber list_sector, BlockNumber block) {
     const SectorNumber sector = GetFirstSector(block);
     const std::optional<Inode> inode = DecodeRecord<Inode>(sector);
     if (!inode || inode->link_count != 0 || IsPinned(*inode)) {
       return MakeError(ErrorKind::kCorruption, "sector {} holds no queued orphan", sector);
     }
-    if (!S_ISREG(inode->mode)) {
+    if (!CanBePinned(*inode)) {
       return false;
     }
     ASSIGN_OR_RETURN(const BlockNumber next_block, GetNextBlock(list_sector));
@@ -189,7 +189,7 @@ Task<Result<std::vector<PinOutcome>>> PinOrphans(TransactionRunner& runner, Reco
       }
       CO_ASSIGN_OR_RETURN(const bool is_pinned,
                           editor.PushFront(address.sector, orphan.inode.block));
-      outcomes.push_back(is_pinned ? PinOutcome::kPinned : PinOutcome::kNotRegular);
+      outcomes.push_back(is_pinned ? PinOutcome::kPinned : PinOutcome::kNotPinnable);
       if (is_pinned) {
         CountBranch("orphans.pinned");
         std::erase(queue.inodes, orphan.inode);

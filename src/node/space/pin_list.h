@@ -21,8 +21,8 @@ enum class PinOutcome : uint8_t {
   kPinned,
   // The queue record no longer lists the orphan.
   kAbsent,
-  // The orphan is no regular file, so no handle is open on it. It stays in the queue.
-  kNotRegular,
+  // The orphan fails CanBePinned, so no handle is open on it. It stays in the queue.
+  kNotPinnable,
 };
 
 // Runs one transaction that moves a non-empty prefix of `orphans`, which are in one queue record,

@@ -29,7 +29,7 @@ own. Excluded records are tried again before `ENOSPC`.
 - **Region.** An unreadable one is skipped. The initialized groups of an unwritable one are still used.
 - **Window record.** My first idea was to copy it to an unused record. That is unsafe: if the old sector
   becomes readable, recovery frees published blocks. Its consumed runs stay in the ledger instead, and its free
-  blocks serve only earlier reservations. A commit still fails if it has more runs in that record than the
-  ledger, which holds 24, has room for.
+  blocks serve only earlier reservations. A commit with more runs in that record than the
+  ledger, which holds 24, has room for copies its data; see [allocator-split.md](allocator-split.md).
 - **Recovery** leaves a slot with a damaged window record in quarantine. Freeing the slot would leak the blocks
   after a transient error.

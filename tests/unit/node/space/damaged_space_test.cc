@@ -153,6 +153,7 @@ TEST_F(DamagedSpaceTest, StatisticsIncludeAQuarantineThatEndedInTheSlotBackup) {
   slot.state = SlotState::kFree;
   const uint64_t released_count = std::exchange(slot.pool_block_count, 0);
   WriteRecord(GetSlotBackupAddress(superblock, index), SlotBackup{slot});
+  world.RunFor(superblock.lease_period);
   EXPECT_EQ(Run(allocator.ReadSummary()).value().free_block_count, free_count + released_count);
 }
 
@@ -239,7 +240,7 @@ TEST_P(DamagedSpaceRecordTest, FreeBlocksOfDamagedGroupsGiveEio) {
   EXPECT_EQ(FillVolume().code, EIO);
 }
 
-TEST_P(DamagedSpaceRecordTest, FreeBlocksOfDamagedRegionsGiveEioAndAllowTruncation) {
+TEST_P(DamagedSpaceRecordTest, FreeBlocksOfDamagedRegionsGiveEioAndLeaveTheReservesUsable) {
   Format({.groups_per_region = 1, .group_count = 3});
   DamageRecord(superblock.GetRegionAddress(1));
   ASSERT_OK(Run(filesystem.Mount()));
@@ -264,6 +265,30 @@ TEST_P(DamagedSpaceRecordTest, PoolWithoutAnUndamagedRecordGivesEio) {
   DamageSectors(superblock.GetPoolAddress(FindLiveSlot().first, 0).sector,
                 superblock.pool_record_count, GetParam());
   EXPECT_TRUE(HasErrorCode(Run(allocator.Reserve(kBlocksPerGroup, ReserveAccess::kNone)), EIO));
+}
+
+TEST_P(DamagedSpaceRecordTest, CommitWithMoreRunsThanTheAllocationLogLosesNoWrites) {
+  Mount();
+  const FileHandle handle = OpenFile("dirty").handle;
+  // The device refuses every other block, so that each written block is a run of its own.
+  device.intercept = [](const Command& command) {
+    const bool is_refused =
+        command.kind == Command::Kind::kWrite &&
+        (command.GetSize() > kBlockSize || command.sector.GetValue() / kSectorsPerBlock % 2 == 0);
+    return is_refused ? std::optional(IoStatus::kFailed) : std::nullopt;
+  };
+  const Bytes data = GenerateBytes(kMaxTransferSize / 2);
+  ASSERT_OK(Run(filesystem.Write(caller, handle, 0, data)));
+  world.RunFor(superblock.GetHeartbeatInterval() / 10);
+  const SlotIndex slot = FindLiveSlot().first;
+  uint32_t used_record_count = 0;
+  while (ReadRecord<PoolRecord>(superblock.GetPoolAddress(slot, used_record_count)).blocks.any()) {
+    ++used_record_count;
+  }
+  DamageSectors(superblock.GetPoolAddress(slot, 0).sector, used_record_count, GetParam());
+  ASSERT_OK(Run(filesystem.Sync(handle)));
+  EXPECT_TRUE(ReadFile("dirty") == data);
+  ExpectCleanVolume();
 }
 
 INSTANTIATE_TEST_SUITE_P(Readable, DamagedSpaceRecordTest, testing::Bool());

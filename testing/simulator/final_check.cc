@@ -57,7 +57,7 @@ class FinalCheck {
   // A node that has left a damaged slot may end that slot's quarantine only when it unmounts.
   bool HadDamagedSlot() {
     return std::ranges::any_of(cluster_.GetHistory().refusals, [](const auto& entry) {
-      return entry.first.use == SectorUse::kMembership;
+      return entry.first.use == SectorUse::kMembership && entry.first.error == EIO;
     });
   }
 

@@ -141,7 +141,8 @@ struct Operation {
   // When `handle` was released.
   Tick release_tick = kNever;
   Instant release_time{};
-  // Set after ENOSPC or ENOLCK if little of the volume was free.
+  // Whether little of the volume was free at some instant. Evaluated only after ENOSPC, ENOLCK or a
+  // timeout without a fault.
   bool was_volume_full = false;
 
   // When the LUN showed a change of the operation's entries or inode, and their new values.

@@ -93,8 +93,13 @@ bool IsReclamationError(const IndexedHistory& index, const Operation& operation)
           (operation.error == EIO && !IsIoErrorExplained(index, operation)));
 }
 
-// A change may wait only this long for the commit of a peer, which cannot meet that deadline
-// while a burst of changes delays all of its commits.
+// Whether the kernel would hold the lock of a directory or an inode exclusively.
+bool HoldsKernelLock(const Operation& operation) {
+  return operation.MayChangeNamespace() || operation.IsTruncation() || operation.type == kAllocate;
+}
+
+// Under a kernel lock, a call waits only `kResponseTimeout` for the commit of a peer, which cannot
+// meet that deadline while a burst of changes delays all of its commits.
 bool HasOverloadedPeer(const History& history, const Operation& operation) {
   constexpr Duration kResponseTimeout = std::chrono::milliseconds(1200);
   return std::ranges::any_of(history.operations, [&](const Operation& other) {
@@ -104,11 +109,22 @@ bool HasOverloadedPeer(const History& history, const Operation& operation) {
   });
 }
 
-bool IsTimeoutExplained(const History& history, const Operation& operation) {
-  const OperationType type = operation.type;
-  if (!operation.IsQuery() && HasOverloadedPeer(history, operation)) {
+bool IsTimeoutDueToLoad(const History& history, const Operation& operation) {
+  if (HoldsKernelLock(operation) && HasOverloadedPeer(history, operation)) {
+    CountBranch("check.timeout_beside_overloaded_peer");
     return true;
   }
+  // A wait for space times out if other requests take the blocks that are freed.
+  if (!operation.IsQuery() && operation.was_volume_full &&
+      HasWaitedFor(operation, history.lease_period)) {
+    CountBranch("check.timeout_on_full_volume");
+    return true;
+  }
+  return false;
+}
+
+bool IsTimeoutDueToFault(const History& history, const Operation& operation) {
+  const OperationType type = operation.type;
   const bool may_wait_for_peer =
       !operation.IsQuery() || type == kRead || type == kGetAttributes || type == kList;
   // A change may give up early on an unresponsive node, and may share a wait for space that began
@@ -141,7 +157,8 @@ bool IsErrorExplained(const IndexedHistory& index, const Operation& operation) {
   switch (operation.error) {
     case EAGAIN:
       // CheckLockHistory decides about a refused lock.
-      return operation.type == kSetLock || IsTimeoutExplained(history, operation);
+      return operation.type == kSetLock || IsTimeoutDueToFault(history, operation) ||
+             IsTimeoutDueToLoad(history, operation);
     case EIO:
       return IsIoErrorExplained(index, operation);
     case ENOSPC:

@@ -46,15 +46,6 @@ bool MayUseSector(const CommitTimeline& timeline, const Operation& operation,
   return false;
 }
 
-bool MayCauseError(const History::Refusal& refusal, int error) {
-  if (error == EIO) {
-    return refusal.error == EIO;
-  }
-  // Free blocks are unavailable while no transaction can move them into the pool.
-  return refusal.error == ENOSPC || refusal.use == SectorUse::kAllocation ||
-         refusal.use == SectorUse::kJournal;
-}
-
 }  // namespace
 
 SectorUse GetSectorUse(const VolumeView& view, SectorNumber sector) {
@@ -85,8 +76,8 @@ bool MayNeedRefusedSector(const History& history, const CommitTimeline& timeline
          std::ranges::any_of(history.refusals, [&](const auto& entry) {
            const auto& [refusal, first_time] = entry;
            return refusal.process_id == operation.process_id &&
-                  MayCauseError(refusal, operation.error) && first_time <= operation.return_time &&
-                  MayUseSector(timeline, operation, refusal);
+                  (refusal.error == EIO) == (operation.error == EIO) &&
+                  first_time <= operation.return_time && MayUseSector(timeline, operation, refusal);
          });
 }
 

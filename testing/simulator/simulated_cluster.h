@@ -1,11 +1,10 @@
 // Real Filesystem nodes on a formatted simulated LUN, with every operation and write recorded.
 #pragma once
 
-#include <set>
-
 #include "node/api/filesystem.h"
-#include "testing/simulator/history.h"
+#include "testing/simulator/history_recorder.h"
 #include "testing/simulator/simulated_device.h"
+#include "testing/simulator/space_checker.h"
 #include "testing/simulator/write_checker.h"
 #include "tools/admin/mkfs.h"
 #include "tools/fsck/fsck.h"
@@ -68,8 +67,8 @@ class SimulatedCluster {
   Hooks& GetHooks() { return hooks_; }
   [[nodiscard]] const Superblock& GetSuperblock() const { return superblock_; }
   [[nodiscard]] Duration GetLeasePeriod() const { return superblock_.lease_period; }
-  [[nodiscard]] InodeId GetRoot() const { return history_.root; }
-  [[nodiscard]] const History& GetHistory() const { return history_; }
+  [[nodiscard]] InodeId GetRoot() const { return superblock_.GetRootInode(); }
+  [[nodiscard]] const History& GetHistory() const { return recorder_.GetHistory(); }
   [[nodiscard]] size_t GetNodeCount() const { return nodes_.size(); }
   SimulatedNode& GetNode(size_t index) { return nodes_.at(index); }
   [[nodiscard]] size_t GetNodeIndex(const SimulatedProcess& process) const;
@@ -108,6 +107,8 @@ class SimulatedCluster {
   Status WaitUntil(const std::function<bool()>& is_done, Duration timeout, const char* description);
   // Runs fsck on a copy of the LUN. A problem is an error.
   Result<CheckReport> CheckVolumeCopy(bool verify_data = false);
+  // As SpaceChecker::WasVolumeFull.
+  bool WasVolumeFull(Instant start, uint64_t size);
 
  private:
   Task<> Mount(size_t index);
@@ -116,33 +117,21 @@ class SimulatedCluster {
   // Ends the node's process once the running task has yielded, unless it has ended by then.
   void ScheduleExit(size_t index, std::optional<Duration> restart_delay);
   void ObserveWrite(const LunCommand& command, SectorNumber sector, std::span<const uint8_t> bytes);
-  void ObserveRefusal(const LunCommand& command, const CommandPlan& plan);
-  void ObserveCommit(const LunCommand& command, const VolumeView& after);
-  void ObserveJournalClose(Incarnation incarnation, const VolumeView& after);
   void ObserveSlotChange(const LunCommand& command, const std::optional<Slot>& before,
                          const Slot& after);
-  [[nodiscard]] bool HasRefusal(const SimulatedProcess& process, int error) const;
-  [[nodiscard]] uint64_t CountReleasedQuarantine(const CheckReport& report) const;
-  bool IsVolumeFull(const Operation& operation);
+  [[nodiscard]] bool IsDueToRefusal(const SimulatedProcess& process, const Error& error) const;
 
   World world_;
   SimulatedLun lun_;
   Superblock superblock_;
   VolumeView view_{lun_.GetStore(), superblock_};
   WriteChecker write_checker_{lun_, superblock_};
-  History history_;
+  SpaceChecker space_checker_{view_, superblock_};
+  HistoryRecorder recorder_;
   Hooks hooks_;
   Status status_;
-  Tick tick_ = 0;
   uint64_t digest_ = 0;
   size_t takeover_count_ = 0;
-  // Running operations, and those that failed with EAGAIN or EIO, whose tasks may still run.
-  std::map<const SimulatedProcess*, std::vector<Operation*>> unfinished_operations_;
-  // The latest transaction of each process that has stored an intent.
-  std::map<const SimulatedProcess*, TransactionId> last_transactions_;
-  // When each incarnation sent its last heartbeat.
-  std::map<Incarnation, Tick> heartbeat_ticks_;
-  std::optional<Instant> full_volume_time_;
   std::vector<SimulatedNode> nodes_;
 };
 

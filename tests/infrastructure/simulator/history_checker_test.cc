@@ -421,10 +421,12 @@ TEST_F(HistoryCheckerTest, RejectsLossByAMediumErrorInAnotherInode) {
   ExpectVerdict("valid");
 }
 
-TEST_F(HistoryCheckerTest, UnreadableDataDoesNotExplainEnospc) {
+TEST_F(HistoryCheckerTest, MediumErrorDoesNotExplainEnospc) {
   history.faults.push_back({});
   Append().error = ENOSPC;
-  history.refusals[{.use = SectorUse::kContents}] = {};
+  for (const SectorUse use : {SectorUse::kContents, SectorUse::kAllocation, SectorUse::kJournal}) {
+    history.refusals[{.use = use}] = {};
+  }
   ExpectVerdict("no fault explains");
   history.refusals[{.use = SectorUse::kAllocation, .error = ENOSPC}] = {};
   ExpectVerdict("valid");
@@ -453,6 +455,31 @@ TEST_F(HistoryCheckerTest, RenameTimesOutWithoutAFaultOnlyBesideAnOverloadedPeer
   ExpectVerdict("no fault explains");
   history.operations.back().return_time = 2s;
   ExpectVerdict("valid");
+}
+
+TEST_F(HistoryCheckerTest, OverloadedPeerDoesNotExplainTheTimeoutOfAWrite) {
+  Operation& write = Invoke({.type = kWrite,
+                             .inode = kFile,
+                             .opener = peer_opener,
+                             .size = 1,
+                             .error = EAGAIN,
+                             .node_index = 1},
+                            Incarnation(2));
+  ChangeMode(kRoot, 0700);
+  history.operations.back().return_time = 2s;
+  write.return_tick = ++tick;
+  ExpectVerdict("no fault explains");
+}
+
+TEST_F(HistoryCheckerTest, FullVolumeExplainsATimeoutOnlyAfterALeasePeriod) {
+  Operation& write = Append();
+  write.error = EAGAIN;
+  write.was_volume_full = true;
+  ExpectVerdict("no fault explains");
+  write.return_time = history.lease_period;
+  ExpectVerdict("valid");
+  write.was_volume_full = false;
+  ExpectVerdict("no fault explains");
 }
 
 TEST_F(HistoryCheckerTest, RejectsEarlyAndLateTimeouts) {

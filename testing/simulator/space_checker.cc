@@ -1,0 +1,64 @@
+#include "testing/simulator/space_checker.h"
+
+#include "format/space_records.h"
+
+namespace diskbound {
+namespace {
+
+// A request also needs the node's reserve of 16 blocks, and blocks for its metadata.
+constexpr uint64_t kOverheadBlockCount = 32;
+// The volume reserve is at most this fraction of the capacity.
+constexpr uint64_t kVolumeReserveDivisor = 64;
+
+}  // namespace
+
+void SpaceChecker::RecordIntent(SectorNumber sector, const RecordImage& image) {
+  if (HasType<Group>(image.body)) {
+    pending_sectors_.insert(sector);
+  }
+}
+
+void SpaceChecker::RecordCommit(const VolumeView& after, Instant now) {
+  int64_t freed_block_count = 0;
+  for (const SectorNumber sector : pending_sectors_) {
+    const std::optional<Group> old_group = view_.ReadRecord<Group>({sector});
+    const std::optional<Group> new_group = after.ReadRecord<Group>({sector});
+    if (old_group && new_group) {
+      freed_block_count += static_cast<int64_t>(old_group->allocated.count()) -
+                           static_cast<int64_t>(new_group->allocated.count());
+    }
+  }
+  if (freed_block_count != 0) {
+    changes_.push_back({now, freed_block_count});
+  }
+  std::erase_if(pending_sectors_, [&](SectorNumber sector) {
+    const std::optional<RecordImage> image = after.ReadImage(sector);
+    return !image || !image->previous_body || after.GetOutcome(image->stamp) != Outcome::kPending;
+  });
+}
+
+// Nodes learn that a quarantine has ended only from its slot, which changes after the bitmap.
+uint64_t SpaceChecker::CountReleasedQuarantine(const CheckReport& report) const {
+  uint64_t block_count = 0;
+  for (const SlotIndex index : superblock_.GetSlotIndexes()) {
+    const Slot slot = view_.ReadRecord<Slot>(Superblock::GetSlotAddress(index)).value_or(Slot());
+    block_count += slot.state == SlotState::kQuarantined ? slot.pool_block_count : 0;
+  }
+  return block_count - std::min(block_count, report.quarantined_block_count);
+}
+
+bool SpaceChecker::WasVolumeFull(const CheckReport& report, Instant start, uint64_t size) const {
+  int64_t freed_count = 0;
+  int64_t max_freed_count = 0;
+  for (auto change = changes_.rbegin(); change != changes_.rend() && change->time >= start;
+       ++change) {
+    freed_count += change->freed_block_count;
+    max_freed_count = std::max(max_freed_count, freed_count);
+  }
+  return report.free_block_count <=
+         std::max<uint64_t>(max_freed_count, CountReleasedQuarantine(report)) +
+             report.capacity_block_count / kVolumeReserveDivisor + kOverheadBlockCount +
+             size / kBlockSize;
+}
+
+}  // namespace diskbound

@@ -18,7 +18,8 @@ Task<Result<bool>> LockedInode::IsHole(uint64_t file_block) {
   ExtentList extents;
   CO_RETURN_IF_ERROR(co_await ClassifyError(
       co_await reader_.FindExtents(inode_.extents, file_block, file_block + 1, extents)));
-  co_return extents.empty();
+  const bool is_hole = extents.empty();
+  co_return is_hole;
 }
 
 Task<Status> LockedInode::Commit(ExtentChange change, const CommitOptions& options,

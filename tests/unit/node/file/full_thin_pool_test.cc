@@ -12,7 +12,8 @@ class FullThinPoolTest : public NodePairTest {
     NodePairTest::SetUp();
     handle_ = OpenAndAppend(first_, "file", "").handle;
     InterceptFirst([this](const LunCommand& command, CommandPlan& plan) {
-      plan.is_refused = command.kind == Command::Kind::kWrite;
+      // Tree nodes are accepted, so that only the data can fail a commit.
+      plan.is_refused = command.kind == Command::Kind::kWrite && command.data.size() > kBlockSize;
       plan.refusal_status = IoStatus::kNoSpace;
       refusal_count_ += plan.is_refused ? 1 : 0;
     });

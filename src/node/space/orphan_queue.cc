@@ -196,7 +196,7 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
         GetAllocationLogCount() + reserved_count_ + count <= Journal::kMaxOrphanCount) {
       break;
     }
-    CountBranch(is_queue_full ? "orphans.queue_full" : "orphans.ledger_full");
+    CountBranch(is_queue_full ? "orphans.queue_full" : "orphans.allocation_log_full");
     if (GetAllocationLogCount() > 0 && mutex_.IsAvailable()) {
       // After damage the intact records may be full, and reclamation makes room in them.
       if (const Status status = co_await Checkpoint(); !IsDamage(status)) {

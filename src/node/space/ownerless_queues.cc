@@ -44,7 +44,7 @@ Task<Status> OwnerlessQueues::CollectQueue(SlotIndex index, std::vector<QueuedOr
     damaged_slots_.erase(index);
   }
   if (!contents.orphans.empty()) {
-    CountBranch("reclaimer.foreign_queue_collected");
+    CountBranch("reclaimer.ownerless_queue_collected");
     queues_[index] = {slot.value.incarnation, contents.orphans.size()};
     orphans.insert(orphans.end(), contents.orphans.begin(), contents.orphans.end());
   }

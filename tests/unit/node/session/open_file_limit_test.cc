@@ -132,7 +132,7 @@ TEST_P(OpenFileLimitTest, ReclaimsAndKeepsFilesWithAnUnreadableOpenList) {
   EXPECT_EQ(CountReadableFiles(openers, 1), kListedCount);
 }
 
-TEST_P(OpenFileLimitTest, KeepsFilesWhoseOpenListIsCorruptedAfterItsPublication) {
+TEST_P(OpenFileLimitTest, KeepsFilesWhoseOpenListIsCorruptedAfterItsWrite) {
   constexpr size_t kListedCount = Slot::kMaxOpenInodeCount + 2;
   const Openers openers = CreateOrphans(kListedCount, {1});
   ASSERT_EQ(CountOrphansAfterReclamation(), kListedCount);

@@ -112,6 +112,35 @@ TEST_P(RefusedSectorTest, VolumeReserveExcludesGroupsWhoseInitializationFailed) 
   }
 }
 
+TEST_P(RefusedSectorTest, AllocationResumesAfterMediumErrorsWhileFreesArePending) {
+  const Operation& opener = CreateFile(cluster, 0, entry, 0);
+  Operation append = {.type = kWrite, .opener = &opener, .size = kMaxTransferSize};
+  const Superblock& superblock = cluster.GetSuperblock();
+  const EntryName deleted_entry = {cluster.GetRoot(), "deleted"};
+  const InodeId deleted = CloseFile(cluster, CreateFile(cluster, 1, deleted_entry, kBlockSize));
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = deleted_entry}).error, 0);
+  bool has_medium_errors = true;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    // As on a busy cluster, some free is always pending.
+    plan.is_held = command.sector == deleted.GetAddress().sector;
+    for (const SlotIndex slot : superblock.GetSlotIndexes()) {
+      plan.is_refused |=
+          has_medium_errors && command.kind == Command::Kind::kCompareAndWrite &&
+          command.sector - superblock.GetPoolAddress(slot, 0).sector < superblock.pool_record_count;
+    }
+  };
+  cluster.RecordFault(20 * cluster.GetLeasePeriod());
+  // Each failed refill excludes at least one pool record.
+  for (uint32_t error_count = 0; error_count < superblock.pool_record_count;) {
+    error_count += cluster.Run(0, append).error != 0 ? 1 : 0;
+  }
+  has_medium_errors = false;
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  append.opener = &cluster.Run(0, {.type = kOpen, .inode = opener.inode, .flags = O_RDWR});
+  EXPECT_EQ(cluster.Run(0, append).error, 0);
+  cluster.Heal();
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, RefusedSectorTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

@@ -87,6 +87,11 @@ Task<Result<bool>> PoolGrower::GrowPastDamagedGroups(bool trusts_hints) {
   }
 }
 
+bool PoolGrower::HasShortfallAndDamage() const {
+  return reservations_.GetShortfall() > 0 &&
+         (damage_.GetGroupCount() > 0 || !records_.GetDamagedIndexes().empty());
+}
+
 bool PoolGrower::AwaitsCommits(const SpaceSummary& summary) const {
   return records_.GetUnusedRecordCount() == 0 && !drain_.HasRuns() && !reservations_.IsPoolIdle() &&
          summary.available_block_count >= summary.pool_block_count + reservations_.GetShortfall();

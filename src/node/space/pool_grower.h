@@ -34,6 +34,9 @@ class PoolGrower {
   // Makes the next GrowPool try the excluded groups and pool records again.
   Task<> RetryDamagedRecords();
 
+  [[nodiscard]] bool HasNoUnusedRecord() const { return records_.GetUnusedRecordCount() == 0; }
+  // Whether a request lacks blocks while a group or a pool record is excluded.
+  [[nodiscard]] bool HasShortfallAndDamage() const;
   // Whether `summary` shows enough free blocks, but every pool record is used until commits end.
   [[nodiscard]] bool AwaitsCommits(const SpaceSummary& summary) const;
   // Whether `summary` shows enough free blocks, and a record has been found damaged.

@@ -34,7 +34,14 @@ Task<> PoolRefiller::WaitUntilIdle() {
 Task<> PoolRefiller::RunRefill() {
   CHECK(is_refilling_);
   Status status;
-  const Result<bool> has_grown = co_await grower_.GrowPool(/*trusts_hints=*/true);
+  Result<bool> has_grown = co_await grower_.GrowPool(/*trusts_hints=*/true);
+  // The errors may have been transient, or those of the journal through which records are probed.
+  if (has_grown && (!*has_grown || grower_.HasNoUnusedRecord()) &&
+      grower_.HasShortfallAndDamage()) {
+    CountBranch("allocator.damaged_records_retried");
+    co_await grower_.RetryDamagedRecords();
+    has_grown = co_await grower_.GrowPastDamagedGroups(/*trusts_hints=*/true);
+  }
   if (!has_grown) {
     status = tl::unexpected(has_grown.error());
   } else if (!*has_grown) {

@@ -7,7 +7,8 @@ namespace {
 using enum OperationType;
 using SpaceWaitTakeoverTest = FencingModeTest;
 
-// The writer stops at each of its reads in turn, while a peer takes it over and frees space.
+// The reply to each read of the writer is delayed in turn, while a peer takes it over and frees
+// space. Its heartbeats are held, so only its journal shows it the takeover.
 TEST_P(SpaceWaitTakeoverTest, NodeThatIsTakenOverWhileItWaitsForSpaceDoesNotReportEnospc) {
   for (int read_index = 0;; ++read_index) {
     SCOPED_TRACE(read_index);
@@ -29,8 +30,14 @@ TEST_P(SpaceWaitTakeoverTest, NodeThatIsTakenOverWhileItWaitsForSpaceDoesNotRepo
     SimulatedProcess& writer = *cluster.GetNode(0).process;
     int read_count = 0;
     cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
-      plan.is_held = command.process == &writer && command.kind == Command::Kind::kRead &&
-                     command.priority != Priority::kHeartbeat && read_count++ == read_index;
+      if (command.process != &writer) {
+        return;
+      }
+      if (command.priority == Priority::kHeartbeat) {
+        plan.is_held = read_count > read_index;
+      } else if (command.kind == Command::Kind::kRead && read_count++ == read_index) {
+        plan.reply_delay = cluster.GetLeasePeriod() * 3 / 2;
+      }
     };
     const auto write = world.Start(writer, cluster.Execute(0, append));
     ASSERT_OK(cluster.WaitUntil([&] { return read_count > read_index || write->has_value(); },
@@ -40,9 +47,10 @@ TEST_P(SpaceWaitTakeoverTest, NodeThatIsTakenOverWhileItWaitsForSpaceDoesNotRepo
       EXPECT_GT(read_index, 1);
       return;
     }
-    cluster.PauseNode(0);
+    cluster.RecordFault(2 * cluster.GetLeasePeriod());
+    world.RunFor(cluster.GetLeasePeriod() / 100);
     ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = victim}).error, 0);
-    world.RunFor(cluster.GetLeasePeriod() * 3 / 2);
+    world.RunFor(cluster.GetLeasePeriod() * 8 / 5);
     ASSERT_EQ(cluster.GetTakeoverCount(), 1);
     cluster.Heal();
     ASSERT_OK(cluster.WaitUntil([&] { return write->has_value(); }, cluster.GetLeasePeriod(),

@@ -19,7 +19,7 @@ struct File {
   // Handles whose Open has not returned. They do not show that the file is safe from reclamation.
   size_t opening_count = 0;
   // How often accepted writes or advisory locks have been lost, and how many handles have been open
-  // since before that.
+  // since before that. An Open that is still running does not count: it may have timed out.
   uint64_t loss_count = 0;
   size_t failed_handle_count = 0;
   // The errno value with which fsync and close report the last loss.
@@ -36,7 +36,7 @@ struct File {
   void FailHandles(int error_code = EIO) {
     loss_errno = error_code;
     ++loss_count;
-    failed_handle_count = handle_count;
+    failed_handle_count = handle_count - opening_count;
   }
 };
 

@@ -10,16 +10,35 @@ Task<Status> SetAdvisoryLock(Node& node, Session& session, const FileLock& reque
   co_return co_await node.advisory_locks.Set(session, opened, request);
 }
 
-// If the list cannot be changed now, the lock is removed in the background.
-Task<Status> RemoveAdvisoryLock(Node& node, FileLock request) {
+FileLock MakeUnlockRequest(FileLock request) {
   request.range.mode = LockMode::kUnlocked;
-  const Status status = co_await RunCall<SetAdvisoryLock>(node, CallType::kFileChange, request);
-  if (status || HasErrorCode(status, ENOLCK)) {
-    co_return status;
+  return request;
+}
+
+// As in Linux, a refused flock gives up the old lock; otherwise two upgrades would deadlock. Once
+// `*is_refused` is set, the result is that of the unlock. Both steps share the call's timeout.
+Task<Status> SetOrRemoveLock(Node& node, Session& session, const FileLock& request,
+                             const std::shared_ptr<bool>& is_refused) {
+  if (!*is_refused) {
+    const Status status = co_await SetAdvisoryLock(node, session, request);
+    if (request.range.kind != LockKind::kFlock || !HasErrorKind(status, ErrorKind::kLockHeld)) {
+      co_return status;
+    }
+    CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
+    *is_refused = true;
   }
-  CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(request.handle));
-  node.advisory_locks.ReleaseRange(opened->file->id, request);
-  co_return Status();
+  const FileLock unlock = MakeUnlockRequest(request);
+  co_return co_await SetAdvisoryLock(node, session, unlock);
+}
+
+// If `status` shows that the list could not be changed, the lock is removed in the background.
+Status FinishUnlock(Node& node, const FileLock& request, const Status& status) {
+  if (status || HasErrorCode(status, ENOLCK)) {
+    return status;
+  }
+  ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(request.handle));
+  node.advisory_locks.ReleaseRange(opened->file->id, MakeUnlockRequest(request));
+  return {};
 }
 
 Task<Result<std::optional<FileLock>>> TestAdvisoryLock(Node& node, Session& session,
@@ -36,13 +55,15 @@ Task<Status> ReleaseOwnerLocks(Node& node, InodeId id, uint64_t owner) {
 }  // namespace
 
 Task<Status> Filesystem::SetLock(const FileLock& request) {
+  const auto is_refused = std::make_shared<bool>(false);
+  const Status status =
+      co_await RunCall<SetOrRemoveLock>(*node_, CallType::kFileChange, request, is_refused);
   if (request.range.mode == LockMode::kUnlocked) {
-    co_return co_await RemoveAdvisoryLock(*node_, request);
+    co_return FinishUnlock(*node_, request, status);
   }
-  const Status status = co_await RunCall<SetAdvisoryLock>(*node_, CallType::kFileChange, request);
-  if (request.range.kind == LockKind::kFlock && HasErrorKind(status, ErrorKind::kLockHeld)) {
-    // As in Linux, a conversion gives up the old lock; otherwise two upgrades would deadlock.
-    CO_RETURN_IF_ERROR(co_await RemoveAdvisoryLock(*node_, request));
+  if (*is_refused) {
+    CO_RETURN_IF_ERROR(FinishUnlock(*node_, request, status));
+    co_return MakeError(ErrorKind::kLockHeld);
   }
   co_return HasErrorCode(status, ENOSPC) ? MakeError(ENOLCK) : status;
 }

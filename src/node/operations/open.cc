@@ -65,7 +65,10 @@ Task<Result<FileHandle>> OpenFile(Node& node, Session& session, const Credential
   absl::Cleanup remove_handle = [&] { node.files.RemoveHandle(handle); };
   const std::shared_ptr<File> file = node.files.GetFile(id);
   ++file->opening_count;
-  const absl::Cleanup end_opening = [&] { --file->opening_count; };
+  const absl::Cleanup end_opening = [&, loss_count = file->loss_count] {
+    --file->opening_count;
+    file->failed_handle_count += file->loss_count != loss_count ? 1 : 0;
+  };
   CO_ASSIGN_OR_RETURN(const Inode inode, co_await session.GetRunner().ReadInode(id));
   CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
   if (inode.link_count == 0 && !is_protected) {

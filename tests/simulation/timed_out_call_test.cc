@@ -1,0 +1,80 @@
+// What a call that has timed out leaves behind, and the timeout of a call with several steps.
+#include "support/scenario_support.h"
+
+namespace diskbound {
+namespace {
+
+using enum OperationType;
+
+class TimedOutCallTest : public FencingModeTest {
+ protected:
+  static SimulatedClusterOptions GetSlowDeviceOptions() {
+    SimulatedClusterOptions options = GetOptions(2);
+    options.lun.command_timeout = 10 * options.format.lease_period;
+    options.io_timeout = options.format.lease_period / 5;
+    return options;
+  }
+
+  void SetUp() override {
+    ASSERT_OK(cluster.MountAll());
+    opener = &CreateFile(cluster, 0, entry, 0);
+    cluster.RecordFault(10 * cluster.GetLeasePeriod());
+  }
+  void TearDown() override { ASSERT_OK(RunFinalCheck(cluster)); }
+
+  const Operation& SetFlock(const Operation& owner, LockMode mode) {
+    return cluster.Run(
+        owner.node_index,
+        {.type = kSetLock, .opener = &owner, .lock = {.kind = LockKind::kFlock, .mode = mode}});
+  }
+
+  SimulatedCluster cluster{1, GetSlowDeviceOptions()};
+  const EntryName entry = {cluster.GetRoot(), "file"};
+  const Operation* opener = nullptr;
+  bool has_delayed_read = false;
+};
+
+TEST_P(TimedOutCallTest, FailedOpenDoesNotCountAsAHandleWithALostLock) {
+  ASSERT_EQ(SetFlock(*opener, LockMode::kShared).error, 0);
+  ASSERT_EQ(cluster.Run(1, {.type = kGetAttributes, .inode = opener->inode}).error, 0);
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.sector == opener->inode.GetAddress().sector &&
+                   !std::exchange(has_delayed_read, true);
+  };
+  ASSERT_EQ(cluster.Run(0, {.type = kOpen, .inode = opener->inode}).error, EAGAIN);
+  cluster.PauseNode(0);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  cluster.ResumeNode(0);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  const Operation rename = {.type = kRename, .entry = entry, .target = {cluster.GetRoot(), "new"}};
+  EXPECT_EQ(cluster.Run(0, rename).error, EIO);
+  cluster.Release(*opener);
+  EXPECT_EQ(cluster.Run(0, rename).error, 0);
+}
+
+TEST_P(TimedOutCallTest, RefusedFlockConversionHasOneTimeout) {
+  const Operation& peer = cluster.Run(1, {.type = kOpen, .inode = opener->inode, .flags = O_RDWR});
+  ASSERT_EQ(SetFlock(*opener, LockMode::kShared).error, 0);
+  ASSERT_EQ(SetFlock(peer, LockMode::kShared).error, 0);
+  cluster.GetWorld().RunFor(2 * cluster.GetLeasePeriod());
+  // The conflict shows just before the timeout, and the removal of the shared lock stalls.
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    if (command.sector == opener->inode.GetAddress().sector) {
+      plan.is_held = command.kind == Command::Kind::kCompareAndWrite;
+      if (!std::exchange(has_delayed_read, true)) {
+        plan.reply_delay = cluster.GetLeasePeriod() * 9 / 5;
+      }
+    }
+  };
+  const Operation& conversion = SetFlock(*opener, LockMode::kExclusive);
+  EXPECT_EQ(conversion.error_kind, ErrorKind::kLockHeld);
+  EXPECT_LT(conversion.return_time - conversion.invocation_time, cluster.GetLeasePeriod() * 9 / 4);
+  cluster.Heal();
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod() / 10);
+  EXPECT_EQ(SetFlock(peer, LockMode::kExclusive).error, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, TimedOutCallTest, testing::Bool(), GetFencingModeName);
+
+}  // namespace
+}  // namespace diskbound

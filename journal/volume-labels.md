@@ -42,6 +42,8 @@ is more than 80 MiB from the start.
 We had assumed that the last sector was the only distant address that can be found without a superblock. A search
 finds this one: it reads the last sector of each MiB, and accepts a superblock whose layout puts the copy there.
 It ends at 16 GiB, twice the largest default metadata area, which is 16,384 reads for `mkfs` on a large blank device.
+On `disk-server --size 1T --memory --latency 1ms` and a busy 32-core host, `mkfs` took 0.33 to 0.41 s in three runs,
+against 0.15 to 0.19 s for the previous release.
 It does not reach the copy of a volume with more than about 33 million incarnations. An overwrite that reaches the
 copy has also destroyed every journal.
 

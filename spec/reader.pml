@@ -29,7 +29,7 @@ inline read_record(record_index) {
         break
 #ifndef MUTATE_NO_REREAD
       :: IS_COMMITTED(CACHED_JOURNAL, INTENT_SEQUENCE) && !is_journal_older &&
-         INTENT_SEQUENCE <= FORGOTTEN(CACHED_JOURNAL)
+         INTENT_SEQUENCE <= MAX_PRUNED(CACHED_JOURNAL)
 #endif
       :: else -> value = BODY(image); break
       fi

@@ -33,7 +33,7 @@
 #define SEQUENCE(transaction) ((transaction) - 2 * NODE(transaction))
 #define JOURNAL(node) (RECORD_COUNT + (node))
 
-/* A record image. Stamps 1 to 3 are intents; the cleanup of transaction t has stamp 4 + t. */
+/* A record image. Stamps 1 to 3 are intents; the rollback of transaction t has stamp 4 + t. */
 #define RECORD_IMAGE(stamp, body, previous) ((stamp) << 2 | (body) << 1 | (previous))
 #define STAMP(image) ((image) >> 2)
 #define BODY(image) ((image) >> 1 & 1)
@@ -41,12 +41,12 @@
 #define IS_INTENT(image) (STAMP(image) >= 1 && STAMP(image) <= TRANSACTION_COUNT)
 
 /* A journal image. `uncommitted` has one bit per sequence number. */
-#define JOURNAL_IMAGE(uncommitted, forgotten, horizon, last) \
-  ((uncommitted) << 7 | (forgotten) << 5 | (horizon) << 3 | (last) << 1)
+#define JOURNAL_IMAGE(uncommitted, max_pruned, horizon, last) \
+  ((uncommitted) << 7 | (max_pruned) << 5 | (horizon) << 3 | (last) << 1)
 #define IS_CLOSED(journal) ((journal) & 1)
 #define LAST(journal) ((journal) >> 1 & 3)
 #define HORIZON(journal) ((journal) >> 3 & 3)
-#define FORGOTTEN(journal) ((journal) >> 5 & 3)
+#define MAX_PRUNED(journal) ((journal) >> 5 & 3)
 #define UNCOMMITTED(journal) ((journal) >> 7)
 #define WITH_HORIZON(journal, horizon) ((journal) & ~(3 << 3) | (horizon) << 3)
 #define IS_COMMITTED(journal, sequence) \
@@ -66,7 +66,7 @@ short delayed_expected;
 short delayed_desired;
 
 /* What each node knows about its own transactions. */
-mtype = { RUNNING, READY, COMMITTED, ABORTED, CLEANED };
+mtype = { RUNNING, READY, COMMITTED, ABORTED, ROLLED_BACK };
 mtype state[TRANSACTION_COUNT + 1] = RUNNING;
 bool may_have_had_intents[TRANSACTION_COUNT + 1];
 
@@ -101,7 +101,7 @@ inline apply_commits(journal_node) {
     if
     :: NODE(ghost_index) == journal_node &&
        (requested_transactions & ~committed_transactions & BIT(ghost_index)) &&
-       state[ghost_index] != CLEANED &&
+       state[ghost_index] != ROLLED_BACK &&
        IS_COMMITTED(disk[JOURNAL(journal_node)], SEQUENCE(ghost_index)) ->
       assert(state[ghost_index] == READY);
       assert(journal_node != 0 || !is_taken_over);

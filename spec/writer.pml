@@ -74,7 +74,7 @@ read_again:
       /* The first copy may have landed, and may already have been aborted and overwritten. */
       is_success = is_success || (was_resent && disk[index] == OWN_INTENT(index));
 #endif
-#ifdef MUTATE_FORGET_OVERWRITTEN_INTENT
+#ifdef MUTATE_IGNORE_OVERWRITTEN_INTENT
       was_resent = false;
 #endif
       may_have_had_intents[transaction] =
@@ -104,7 +104,7 @@ read_again:
   :: atomic {
       state[transaction] == ABORTED -> assert(!(committed_transactions & BIT(transaction)))
     }
-#ifndef MUTATE_NO_CLEANUP
+#ifndef MUTATE_NO_ROLLBACK
     do
     :: atomic { landed_mask -> select_record(landed_mask) }
       send_caw(index, OWN_INTENT(index),
@@ -112,7 +112,7 @@ read_again:
     :: else -> break
     od;
 #endif
-    state[transaction] = CLEANED
+    state[transaction] = ROLLED_BACK
   fi
 }
 
@@ -121,10 +121,10 @@ read_again:
 #define HAS_READY_TRANSACTION \
   (state[FIRST_TRANSACTION] == READY || state[LAST_TRANSACTION] == READY)
 
-/* Sets `desired_journal` to commit `batch_mask` and to forget every cleaned transaction. */
+/* Sets `desired_journal` to commit `batch_mask` and to prune every rolled-back transaction. */
 inline build_journal() {
   last = LAST(journal);
-  forgotten = FORGOTTEN(journal);
+  max_pruned = MAX_PRUNED(journal);
   for (member : FIRST_TRANSACTION .. LAST_TRANSACTION) {
     if
     :: state[member] == READY ->
@@ -135,9 +135,10 @@ inline build_journal() {
   }
   for (member : FIRST_TRANSACTION .. LAST_TRANSACTION) {
     if
-#ifndef MUTATE_NO_FORGOTTEN_SEQUENCE
-    :: state[member] == CLEANED && may_have_had_intents[member] && SEQUENCE(member) > forgotten ->
-      forgotten = SEQUENCE(member)
+#ifndef MUTATE_NO_PRUNED_SEQUENCE
+    :: state[member] == ROLLED_BACK && may_have_had_intents[member] &&
+       SEQUENCE(member) > max_pruned ->
+      max_pruned = SEQUENCE(member)
 #endif
 #ifndef MUTATE_RUNNING_NOT_LISTED
     :: state[member] == RUNNING && SEQUENCE(member) <= last ->
@@ -148,12 +149,12 @@ inline build_journal() {
     :: else
     fi
   }
-  desired_journal = JOURNAL_IMAGE(uncommitted, forgotten, HORIZON(journal), last);
-  last = 0; forgotten = 0; uncommitted = 0; member = 0
+  desired_journal = JOURNAL_IMAGE(uncommitted, max_pruned, HORIZON(journal), last);
+  last = 0; max_pruned = 0; uncommitted = 0; member = 0
 }
 
 /* Decides the node's ready transactions from `journal`, a definite image of its journal. */
-inline settle_transactions() {
+inline complete_transactions() {
   for (member : FIRST_TRANSACTION .. LAST_TRANSACTION) {
     if
 #ifdef MUTATE_COMMIT_MISCOMPARE_IS_ABORT
@@ -182,7 +183,7 @@ proctype CommitTransactions(byte node) {
   CAW_VARIABLES;
   short journal;
   short desired_journal;
-  byte batch_mask, member, last, forgotten, uncommitted;
+  byte batch_mask, member, last, max_pruned, uncommitted;
 end:
   do
   :: d_step {
@@ -201,7 +202,7 @@ end:
       journal = (is_success -> desired_journal : disk[JOURNAL(node)])
     :: else
     fi;
-    d_step { settle_transactions(); skip }
+    d_step { complete_transactions(); skip }
   od
 }
 

@@ -20,7 +20,7 @@ foreach(suite dead_writer limits medium_errors scenarios timeouts)
   set_property(TEST history.${suite}_with_reservations
                APPEND PROPERTY ENVIRONMENT CLUSTER_OPTIONS=--reservations)
 endforeach()
-add_history_test(no_faults run_history.py --rounds 0 --final-seconds 10 --lease-seconds 20)
+add_history_test(no_faults run_history.py --repeats 0 --final-seconds 10 --lease-seconds 20)
 add_history_test(faults run_history.py)
 add_history_test(faults_with_reservations run_history.py --reservations)
 add_history_test(faults_on_full_volume run_history.py --size 512M --fill)

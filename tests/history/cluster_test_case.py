@@ -6,9 +6,8 @@ import time
 import unittest
 
 from client import open_descriptor
-from contents import write_all
-
 from cluster import TIMEOUT_SECONDS, start_cluster
+from contents import write_all
 
 
 def get_error_name(function, *arguments):

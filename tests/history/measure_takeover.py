@@ -11,9 +11,8 @@ import os
 import time
 
 from client import open_descriptor
-from contents import encode_value, write_all
-
 from cluster import start_cluster, start_file_holder
+from contents import encode_value, write_all
 
 KILLED_NODE = 0
 PAUSED_NODE = 1

@@ -15,10 +15,9 @@ import time
 import faults
 from checker import check_history, get_forbidden_errors
 from client import Client
+from cluster import SOURCE_DIRECTORY, TIMEOUT_SECONDS, start_cluster, start_process
 from history import FAULT_WORKLOAD
 from recorder import create_directories, record_final_reads, run_concurrently
-
-from cluster import SOURCE_DIRECTORY, TIMEOUT_SECONDS, start_cluster, start_process
 
 
 def check_members(cluster):
@@ -109,7 +108,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--lease-seconds", type=int, default=2)
-    parser.add_argument("--rounds", type=int, default=1, help="times that each fault is injected")
+    parser.add_argument("--repeats", type=int, default=1, help="times that each fault is injected")
     parser.add_argument("--crashes", type=int, default=0, help="additional node restarts")
     parser.add_argument("--final-seconds", type=float, default=2, help="load after the last fault")
     parser.add_argument("--fill", action="store_true", help="fill the volume; use a small --size")
@@ -118,14 +117,14 @@ def main():
     with start_cluster(options.nodes, options.lease_seconds, *cluster_arguments) as cluster:
 
         def inject_faults(collector_address):
-            for _ in range(options.rounds):
+            for _ in range(options.repeats):
                 inject_every_fault(cluster, collector_address)
             restart_nodes_repeatedly(cluster, options.crashes)
             time.sleep(options.final_seconds)
 
         history_path = cluster.directory / "history.jsonl"
         record_history(cluster, history_path, inject_faults, options.fill)
-        forbidden_errors = get_forbidden_errors(options.rounds + options.crashes > 0, options.fill)
+        forbidden_errors = get_forbidden_errors(options.repeats + options.crashes > 0, options.fill)
         violation_count = check_history(history_path, forbidden_errors)
         check_space(cluster)
         assert violation_count == 0, f"{violation_count} violations in {history_path}"

@@ -64,7 +64,7 @@ class CheckerTest(unittest.TestCase):
     def test_search_agrees_with_enumeration(self):
         generator = random.Random(1)
         model = ReplaceWorkload()
-        verdicts = []
+        results = []
         for _ in range(1500):
             times = generator.sample(range(10), 10)
             operations = []
@@ -81,9 +81,9 @@ class CheckerTest(unittest.TestCase):
                 start, end = sorted(times[2 * index : 2 * index + 2])
                 end = generator.choice([end, math.inf]) if call[2] == "EIO" else end
                 operations.append(Operation("", "", "", *call[:2], start, end, call[2]))
-            verdicts.append(is_linearizable_by_enumeration(model, operations))
-            self.assertEqual(not find_violations(model, operations), verdicts[-1], operations)
-        self.assertGreater(min(verdicts.count(True), verdicts.count(False)), 300)
+            results.append(is_linearizable_by_enumeration(model, operations))
+            self.assertEqual(not find_violations(model, operations), results[-1], operations)
+        self.assertGreater(min(results.count(True), results.count(False)), 300)
 
     def test_damaged_contents_are_detected(self):
         data = encode_file(3)

@@ -6,14 +6,13 @@ import os
 import time
 
 from client import open_descriptor
+from cluster import start_file_holder
 from cluster_test_case import (
     ClusterTestCase,
     call_with_retries,
     get_error_name,
     publish_file,
 )
-
-from cluster import start_file_holder
 
 
 def sync_file(path, _target):

@@ -8,12 +8,11 @@ import threading
 import time
 
 from client import open_descriptor
+from cluster import wait_until
 from cluster_test_case import ClusterTestCase, get_error_name, write_file
 from contents import decode_cells, encode_value
 from file_workloads import punch_hole
 from recorder import run_concurrently
-
-from cluster import wait_until
 
 BLOCK_SIZE = 4096
 

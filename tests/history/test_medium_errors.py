@@ -5,15 +5,6 @@ import os
 import time
 
 from client import open_descriptor
-from cluster_test_case import (
-    ClusterTestCase,
-    call_with_retries,
-    get_error_name,
-    get_inode_sector,
-    select_sector,
-    write_file,
-)
-
 from cluster import (
     FIRST_SLOT_SECTOR,
     get_node_name,
@@ -21,6 +12,14 @@ from cluster import (
     run_test_program,
     start_file_holder,
     wait_until,
+)
+from cluster_test_case import (
+    ClusterTestCase,
+    call_with_retries,
+    get_error_name,
+    get_inode_sector,
+    select_sector,
+    write_file,
 )
 
 UNUSED_SLOT_SELECTION = select_sector(FIRST_SLOT_SECTOR + 244)

@@ -11,10 +11,6 @@ import threading
 import time
 
 from client import open_descriptor
-from cluster_test_case import ClusterTestCase
-from contents import decode_cells, encode_file, encode_value, read_all
-from recorder import run_concurrently
-
 from cluster import (
     BINARY,
     TIMEOUT_SECONDS,
@@ -23,6 +19,9 @@ from cluster import (
     start_process,
     wait_until,
 )
+from cluster_test_case import ClusterTestCase
+from contents import decode_cells, encode_file, encode_value, read_all
+from recorder import run_concurrently
 
 
 def write_without_privileges(descriptor):

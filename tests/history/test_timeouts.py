@@ -11,6 +11,7 @@ import threading
 import time
 
 from client import open_descriptor
+from cluster import SECTORS_AFTER_SLOT_TABLE, start_file_holder
 from cluster_test_case import (
     ClusterTestCase,
     call_with_retries,
@@ -21,8 +22,6 @@ from cluster_test_case import (
     write_file,
 )
 from recorder import run_concurrently
-
-from cluster import SECTORS_AFTER_SLOT_TABLE, start_file_holder
 
 OLD_CONTENTS = b"old contents"
 NEW_CONTENTS = b"new contents, synced"

@@ -28,7 +28,7 @@ expect_equal_tree() {
   create_archive "$1" | cmp - expected.tar
 }
 
-# A negative window makes rsync compare nanoseconds.
+# A negative --modify-window makes rsync compare nanoseconds.
 rsync_options=(--archive --hard-links --xattrs --modify-window=-1)
 rsync "${rsync_options[@]}" --sparse tree/ "$first_mount/rsync/"
 expect_equal_tree "$second_mount/rsync"

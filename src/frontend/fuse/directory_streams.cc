@@ -19,6 +19,7 @@ void VisitEntryFields(auto& archive, DirectoryEntry& entry) {
 void DirectoryStreams::ResetStream(uint64_t handle) {
   if (const auto stream = digests_.extract(handle)) {
     DirectorySnapshot& snapshot = snapshots_.at(stream.mapped());
+    CHECK(snapshot.stream_count > 0);
     if (--snapshot.stream_count == 0) {
       EvictSnapshot(snapshot);
       snapshots_.erase(stream.mapped());
@@ -73,6 +74,7 @@ void DirectoryStreams::EvictSnapshot(DirectorySnapshot& snapshot) {
     last_listing_.reset();
   }
   for (const Bytes& page : std::exchange(snapshot.pages, {})) {
+    CHECK(size_ >= page.size());
     size_ -= page.size();
   }
 }
@@ -108,6 +110,7 @@ void DirectoryStreams::VisitEntries(uint64_t handle, size_t first_index, Visitor
     }
     return;
   }
+  CHECK(!snapshot.pages.empty());
   eviction_order_.splice(eviction_order_.end(), eviction_order_, snapshot.eviction_position);
   Decoder decoder({});
   DirectoryEntry entry;

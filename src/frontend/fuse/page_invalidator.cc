@@ -16,6 +16,7 @@ Status PageInvalidator::Prepare() {
 }
 
 Task<> PageInvalidator::Invalidate(uint64_t node_id) {
+  CHECK(exit_guard_ != nullptr);
   // libfuse would send this through the session's own descriptor.
   const struct {
     fuse_out_header header;

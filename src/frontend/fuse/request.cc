@@ -15,6 +15,7 @@ Request::Request(fuse_req_t request)
 }
 
 Request::~Request() {
+  CHECK(mount_.running_request_count > 0);
   if (--mount_.running_request_count == 0) {
     mount_.idle_queue.NotifyAll();
   }
@@ -45,7 +46,10 @@ void Request::AttributeToThread(pid_t thread_id) {
   };
 }
 
-bool Request::IsInterrupted() const { return fuse_req_interrupted(request_) != 0; }
+bool Request::IsInterrupted() const {
+  CHECK(request_ != nullptr);
+  return fuse_req_interrupted(request_) != 0;
+}
 
 // FUSE does not send the groups; libfuse reads them from /proc.
 std::optional<bool> Request::HasSupplementaryGroup(gid_t gid) {

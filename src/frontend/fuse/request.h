@@ -55,7 +55,7 @@ class Request {
   void MarkAsWrite() { is_write_ = true; }
   // Makes the lost locks of `thread_id` count as the caller's.
   void AttributeToThread(pid_t thread_id);
-  // Whether the caller has received a signal.
+  // Whether the caller has received a signal. The request must be unanswered.
   [[nodiscard]] bool IsInterrupted() const;
 
  private:

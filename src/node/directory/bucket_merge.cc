@@ -40,12 +40,12 @@ Task<Result<bool>> MergeChildren(TransactionRunner& runner, RecordAddress addres
       co_return Status();
     }
     CountBranch("trie.merge");
-    transaction.Write(transaction.Add(parent, false)->address, LeafBucket());
+    transaction.Write(transaction.Add(parent, /*is_cached=*/false)->address, LeafBucket());
     for (const RecordVersionPointer& child : children) {
-      transaction.Write(transaction.Add(child, false)->address, Tombstone());
+      transaction.Write(transaction.Add(child, /*is_cached=*/false)->address, Tombstone());
     }
     GroupMasks masks;
-    CO_RETURN_IF_ERROR(AddBlocks(runner.GetVolume().GetSuperblock(),
+    CO_RETURN_IF_ERROR(AddBlocks(runner.GetSuperblock(),
                                  GetContainingBlock(children.front()->address.sector), 1, masks));
     co_return co_await FreeUsedBlocks(runner, transaction, std::move(masks));
   }));
@@ -84,7 +84,7 @@ bool IsEmptyLeaf(const RecordVersion& version) {
 }
 
 Task<> MergeEmptyBuckets(TransactionRunner& runner, std::vector<RecordAddress> ancestors) {
-  ClaimTable& claims = runner.GetReader().GetClaims();
+  ClaimTable& claims = runner.GetClaims();
   for (; !ancestors.empty(); ancestors.pop_back()) {
     const ClaimKey key = {ClaimType::kSlowWriter, ancestors.front().sector};
     const bool may_merge =
@@ -98,7 +98,8 @@ Task<> MergeEmptyBuckets(TransactionRunner& runner, std::vector<RecordAddress> a
 
 Task<Status> CloseTrie(TransactionRunner& runner, Transaction& transaction, InodeId directory) {
   const RecordAddress address = directory.GetAddress(kRootBucketIndex);
-  CO_ASSIGN_OR_RETURN(const RecordVersionPointer root, co_await transaction.Load(address, false));
+  CO_ASSIGN_OR_RETURN(const RecordVersionPointer root,
+                      co_await transaction.Load(address, /*allows_cached=*/false));
   if (IsEmptyLeaf(*root)) {
     transaction.Write(address, Tombstone());
     co_return Status();
@@ -107,7 +108,7 @@ Task<Status> CloseTrie(TransactionRunner& runner, Transaction& transaction, Inod
   if (!leaf) {
     co_return MakeError(ErrorKind::kRestart);
   }
-  transaction.Add(leaf, false);
+  transaction.Add(leaf, /*is_cached=*/false);
   co_return MakeError(ENOTEMPTY);
 }
 

@@ -13,7 +13,7 @@ bool IsEmptyLeaf(const RecordVersion& version);
 // Merges above kSpreadDepth wait until the directory has no slow writer.
 Task<> MergeEmptyBuckets(TransactionRunner& runner, std::vector<RecordAddress> ancestors);
 
-// Turns the root bucket of `directory` into a tombstone, which defeats every racing insertion.
+// Turns the root bucket of `directory` into a tombstone, which conflicts with every insertion.
 // Fails with ENOTEMPTY if the directory has an entry.
 Task<Status> CloseTrie(TransactionRunner& runner, Transaction& transaction, InodeId directory);
 

@@ -32,7 +32,7 @@ Task<Result<DirectoryState>> EditDirectoryState(TransactionRunner& runner, Inode
   Backoff backoff(runner.GetVolume(), /*max_factor=*/8);
   for (bool is_first = true;; is_first = false) {
     const Result<DirectoryState> state = co_await TryEditState(runner, directory, edit);
-    if (!state && runner.GetChannel().IsRevoked()) {
+    if (!state && runner.IsRevoked()) {
       co_return MakeError(ErrorKind::kRevoked);
     }
     if (HasErrorKind(state, ErrorKind::kMediumError) ? ++refusal_count == kMaxRefusalCount
@@ -57,7 +57,7 @@ Task<> TouchDirectory(TransactionRunner& runner, InodeId directory) {
   // The change commits whatever happens here; an error means that the incarnation is ending or the
   // state record is damaged.
   std::ignore = co_await EditDirectoryState(runner, directory, [&](DirectoryState& state) {
-    const int64_t now = runner.GetVolume().GetRuntime().GetWallTime();
+    const int64_t now = runner.GetRuntime().GetWallTime();
     first_time = first_time.value_or(state.change_time);
     const bool was_advanced = state.change_time != *first_time;
     if (was_advanced || (!state.is_observed && state.change_time > now - kMaxAge)) {

@@ -1,7 +1,7 @@
 // A directory's state record, and the times in it.
 //
-// No change to a directory has to win its state record. The times work like Linux's multigrain
-// timestamps: a reader marks them as observed, and only a change that finds them observed or old
+// No change to a directory conflicts on its state record. The times work like Linux's multigrain
+// timestamps: a reader sets `is_observed`, and only a change that finds them observed or old
 // advances them.
 #pragma once
 
@@ -18,7 +18,7 @@ Task<Result<DirectoryState>> EditDirectoryState(TransactionRunner& runner, Inode
 // Returns times that the next change will not repeat.
 Task<Result<DirectoryState>> ObserveDirectory(TransactionRunner& runner, InodeId directory);
 
-// Advances the times if need be. It runs once the change's intents are on the device, so a listing
+// Advances observed or old times. It runs once the change's intents are on the device, so a listing
 // after any observation that this call misses waits for the change.
 Task<> TouchDirectory(TransactionRunner& runner, InodeId directory);
 

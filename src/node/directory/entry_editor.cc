@@ -9,8 +9,7 @@ namespace diskbound {
 Task<Result<EntryEditor::Position>> EntryEditor::Find(InodeId directory, std::string_view name) {
   CO_ASSIGN_OR_RETURN(Leaf leaf,
                       co_await trie_.FindLeaf(directory, name, transaction_.AllowsCachedRecords()));
-  CO_ASSIGN_OR_RETURN(leaf.version,
-                      co_await session_.GetRunner().ResolvePendingIntent(leaf.version));
+  CO_ASSIGN_OR_RETURN(leaf.version, co_await runner_.ResolvePendingIntent(leaf.version));
   const RecordAddress address = leaf.version->address;
   leaf.version = transaction_.Add(leaf.version, leaf.is_cached);
   std::optional<LeafBucket> bucket = DecodeBody<LeafBucket>(leaf.version->body);
@@ -57,7 +56,7 @@ Task<Status> EntryEditor::Finish() {
       UpdateSlowWriterClaim(edited);
       CO_RETURN_IF_ERROR(co_await WriteLeaf(edited));
       if (directories.insert(edited.directory).second) {
-        transaction_.RunDuringCommit(TouchDirectory(session_.GetRunner(), edited.directory));
+        transaction_.RunDuringCommit(TouchDirectory(runner_, edited.directory));
       }
     }
   }
@@ -66,7 +65,7 @@ Task<Status> EntryEditor::Finish() {
 
 void EntryEditor::UpdateSlowWriterClaim(const EditedLeaf& edited) {
   constexpr int kClaimRoundTrips = 100;
-  ClaimTable& claims = session_.GetReader().GetClaims();
+  ClaimTable& claims = runner_.GetClaims();
   const ClaimKey key = GetSlowWriterKey(edited.directory);
   const bool has_claim = claims.HasOwnClaim(key);
   const bool is_shared = has_claim
@@ -88,19 +87,18 @@ Task<Status> EntryEditor::WriteLeaf(const EditedLeaf& edited) {
   const bool is_contended = edited.has_new_name && depth < kMaxContentionDepth &&
                             transaction_.GetAttempt() >= (depth < kSmallDirectoryDepth ? 2 : 1) &&
                             leaf.bucket.entries.size() > 1;
-  const bool is_spreading =
-      edited.has_new_name && depth < kSpreadDepth &&
-      session_.GetReader().GetClaims().HasPeerClaim(GetSlowWriterKey(edited.directory));
+  const bool is_spreading = edited.has_new_name && depth < kSpreadDepth &&
+                            runner_.GetClaims().HasPeerClaim(GetSlowWriterKey(edited.directory));
   if (body.size() > LeafBucket::kMaxBodySize || !FitsInRecord(body, leaf.version->body) ||
       is_contended || is_spreading) {
     CO_ASSIGN_OR_RETURN(body, co_await Split(leaf.bucket.entries, depth));
   } else if (leaf.bucket.entries.empty() && depth > 0) {
-    transaction_.OnEnd([&runner = session_.GetRunner(),
-                        ancestors = leaf.ancestors](Transaction::AttemptResult result) {
-      if (result == Transaction::AttemptResult::kCommitted) {
-        runner.GetChannel().GetTasks().Spawn(MergeEmptyBuckets(runner, ancestors));
-      }
-    });
+    transaction_.OnEnd(
+        [&runner = runner_, ancestors = leaf.ancestors](Transaction::AttemptResult result) {
+          if (result == Transaction::AttemptResult::kCommitted) {
+            runner.GetTasks().Spawn(MergeEmptyBuckets(runner, ancestors));
+          }
+        });
   }
   transaction_.WriteBody(leaf.version->address, std::move(body));
   co_return Status();
@@ -113,7 +111,7 @@ Task<Result<Bytes>> EntryEditor::Split(const std::vector<DirectoryEntry>& entrie
   CountBranch("trie.split");
   std::array<LeafBucket, kSectorsPerBlock> children;
   for (const DirectoryEntry& entry : entries) {
-    const uint64_t hash = HashName(entry.name, session_.GetVolume().GetSuperblock().volume_key);
+    const uint64_t hash = HashName(entry.name, runner_.GetSuperblock().volume_key);
     children.at(GetChildIndex(hash, depth)).entries.push_back(entry);
   }
   std::vector<Bytes> bodies;

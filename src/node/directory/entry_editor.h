@@ -17,7 +17,7 @@ class EntryEditor {
   };
 
   EntryEditor(Session& session, HashTrie& trie, Transaction& transaction)
-      : session_(session), trie_(trie), transaction_(transaction) {}
+      : session_(session), runner_(session.GetRunner()), trie_(trie), transaction_(transaction) {}
 
   [[nodiscard]] Transaction& GetTransaction() const { return transaction_; }
 
@@ -39,7 +39,7 @@ class EntryEditor {
     bool has_new_name = false;
   };
 
-  // Tells peers that this node is slow once it has lost twice, and for as long as they change the
+  // Tells peers that this node is slow after two conflicts, and for as long as they change the
   // same leaves.
   void UpdateSlowWriterClaim(const EditedLeaf& edited);
   Task<Status> WriteLeaf(const EditedLeaf& edited);
@@ -47,6 +47,7 @@ class EntryEditor {
   Task<Result<Bytes>> Split(const std::vector<DirectoryEntry>& entries, size_t depth);
 
   Session& session_;
+  TransactionRunner& runner_;
   HashTrie& trie_;
   Transaction& transaction_;
   std::map<SectorNumber, EditedLeaf> leaves_;

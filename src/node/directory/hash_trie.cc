@@ -95,7 +95,7 @@ Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name,
   bool is_starving = false;
   for (;;) {
     if ((is_starving || claims.HasOwnClaim(GetSlowWriterKey(directory))) && ClaimBucket(address)) {
-      co_await claims.WaitForPublication();
+      co_await claims.WaitUntilVisible();
       allows_cached = false;
     }
     leaf.version = allows_cached ? reader_.FindCachedRecord(address) : nullptr;

@@ -23,7 +23,7 @@ struct Subtree {
   BlockPointer children;
 };
 
-// One snapshot of each bucket of a trie, none pending.
+// One version of each bucket of a trie, none pending.
 struct Pass {
   // Fails with EIO if `bucket` makes the trie too deep, or points to a block for the second time.
   Status AddBucket(const RecordVersion& bucket, const std::vector<RecordAddress>& ancestors) {
@@ -62,7 +62,7 @@ struct Pass {
   std::vector<std::vector<RecordAddress>> mergeable;
 };
 
-// Builds a pass from the snapshots that this node has read or committed, without any I/O.
+// Builds a pass from the versions that this node has read or committed, without any I/O.
 Result<Pass> BuildCachedPass(RecordReader& reader, InodeId directory) {
   Pass pass;
   const auto add_cached = [&](RecordAddress address, const std::vector<RecordAddress>& ancestors) {
@@ -87,7 +87,7 @@ class Lister {
  public:
   Lister(TransactionRunner& runner, HashTrie& trie, InodeId directory, WriterPause& pause)
       : runner_(runner),
-        runtime_(runner.GetVolume().GetRuntime()),
+        runtime_(runner.GetRuntime()),
         trie_(trie),
         directory_(directory),
         pause_(pause) {}
@@ -101,7 +101,7 @@ class Lister {
       co_return previous;
     }
     if (previous.Confirms(cached)) {
-      CountBranch("listing.guess_confirmed");
+      CountBranch("listing.cached_pass_confirmed");
       co_return previous;
     }
     int retry_count = 0;
@@ -220,7 +220,7 @@ Task<Result<std::vector<DirectoryEntry>>> ReadEntries(TransactionRunner& runner,
   }
   // Left behind by a node that ended between a removal and its merge.
   for (const std::vector<RecordAddress>& path : pass->mergeable) {
-    runner.GetChannel().GetTasks().Spawn(MergeEmptyBuckets(runner, path));
+    runner.GetTasks().Spawn(MergeEmptyBuckets(runner, path));
   }
   std::vector<DirectoryEntry> entries;
   for (const auto& [sector, body] : pass->bodies) {

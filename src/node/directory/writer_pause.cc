@@ -55,13 +55,12 @@ Task<Status> WriterPause::Request(Duration pass_time) {
     CountBranch("listing.writers_paused");
     ++pause_count_;
     own_pause_id_ = result.pause_id;
-    start_time_ = GetRuntime().Now();
+    start_time_ = runner_.GetRuntime().Now();
     if (length > kRenewalTimeout) {
-      runner_.GetChannel().GetTasks().Spawn(
-          RenewPause(runner_, directory_, result.pause_id,
-                     std::chrono::microseconds(result.pause_microseconds)));
+      runner_.GetTasks().Spawn(RenewPause(runner_, directory_, result.pause_id,
+                                          std::chrono::microseconds(result.pause_microseconds)));
     }
-    co_await GetRuntime().Sleep(volume.GetLatency() * kDrainRoundTrips);
+    co_await runner_.GetRuntime().Sleep(volume.GetLatency() * kDrainRoundTrips);
   }
   co_return Status();
 }
@@ -76,13 +75,13 @@ Task<> WriterPause::End() {
       return false;
     }
     state.is_paused = false;
-    state.pause_microseconds = EncodeLength(GetRuntime().Now() - start_time_);
+    state.pause_microseconds = EncodeLength(runner_.GetRuntime().Now() - start_time_);
     return true;
   });
 }
 
 bool WriterPause::IsDue(const DirectoryState& state, Duration pass_time) {
-  const Instant now = GetRuntime().Now();
+  const Instant now = runner_.GetRuntime().Now();
   if (!seen_state_ || state.pause_id != seen_state_->pause_id ||
       state.is_paused != seen_state_->is_paused) {
     // The first state is taken to have lasted for the two passes before this call.
@@ -94,7 +93,7 @@ bool WriterPause::IsDue(const DirectoryState& state, Duration pass_time) {
 }
 
 uint32_t WriterPause::EncodeLength(Duration length) const {
-  const Duration max_length = runner_.GetVolume().GetSuperblock().lease_period / 4;
+  const Duration max_length = runner_.GetSuperblock().lease_period / 4;
   return std::min(length, max_length) / std::chrono::microseconds(1);
 }
 

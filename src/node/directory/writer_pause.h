@@ -23,7 +23,6 @@ class WriterPause {
   bool IsDue(const DirectoryState& state, Duration pass_time);
   // Limits `length` to a quarter of the lease period, and returns it in microseconds.
   [[nodiscard]] uint32_t EncodeLength(Duration length) const;
-  [[nodiscard]] Runtime& GetRuntime() const { return runner_.GetVolume().GetRuntime(); }
 
   TransactionRunner& runner_;
   const InodeId directory_;

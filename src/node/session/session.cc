@@ -1,6 +1,19 @@
 #include "node/session/session.h"
 
 namespace diskbound {
+namespace {
+
+SlotView MakeSlotView(const Membership& membership) {
+  return {.own_index = membership.GetSlotIndex(),
+          .slot_count = membership.GetTable().size(),
+          .get_slot = [&](SlotIndex index) -> const Slot& {
+            return membership.GetTable()[index].value;
+          },
+          .get_missed_heartbeat_count =
+              [&](SlotIndex index) { return membership.GetMissedHeartbeatCount(index); }};
+}
+
+}  // namespace
 
 Session::Session(TransactionRunner& runner, ClaimedSlot slot, uint64_t group_count,
                  OrphanQueueContents orphans, Callbacks callbacks)
@@ -19,7 +32,7 @@ Session::Session(TransactionRunner& runner, ClaimedSlot slot, uint64_t group_cou
 Task<> Session::Start() {
   TaskGroup& tasks = GetChannel().GetTasks();
   tasks.Spawn(membership_.Run([this] { recoveries_.StartRecoveries(); }));
-  tasks.Spawn(GetReader().GetClaims().Run(GetChannel(), membership_));
+  tasks.Spawn(runner_.GetClaims().Run(GetChannel(), MakeSlotView(membership_)));
   tasks.Spawn(allocator_.Run());
   tasks.Spawn(pinner_.Run());
   tasks.Spawn(reclaimer_.Run());

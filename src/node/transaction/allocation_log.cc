@@ -6,7 +6,7 @@ void ApplyAllocationLogChange(const Superblock& superblock, const AllocationLogC
                               Journal& journal) {
   journal.usage += change.usage;
   std::vector<BlockRun>& runs = journal.consumed_runs;
-  // A run only ever grows at its end, so a folded run is a prefix of an entry.
+  // A run only ever grows at its end, so a checkpointed run is a prefix of an entry.
   for (const BlockRun& checkpointed : change.checkpointed_runs) {
     const auto entry = std::ranges::find(runs, checkpointed.block, &BlockRun::block);
     CHECK(entry != runs.end() && entry->count >= checkpointed.count);

@@ -17,7 +17,7 @@ struct AllocationLogChange {
   std::vector<InodeBlock> checkpointed_orphans;
 };
 
-// The folded entries of `change` must be in `journal`.
+// The checkpointed entries of `change` must be in `journal`.
 void ApplyAllocationLogChange(const Superblock& superblock, const AllocationLogChange& change,
                               Journal& journal);
 

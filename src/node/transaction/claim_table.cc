@@ -1,7 +1,6 @@
 #include "node/transaction/claim_table.h"
 
 #include "base/coverage.h"
-#include "node/membership/membership.h"
 
 namespace diskbound {
 namespace {
@@ -20,18 +19,20 @@ Duration GetHeartbeatDelay(const Slot& slot) {
 
 }  // namespace
 
-Task<> ClaimTable::Run(WriteChannel& channel, const Membership& membership) {
+Task<> ClaimTable::Run(WriteChannel& channel, SlotView slots) {
+  CHECK(slots.own_index.GetValue() < slots.slot_count);
   channel_ = &channel;
-  membership_ = &membership;
+  slots_ = std::move(slots);
   co_await channel.WaitUntilClosed();
   if (channel_ == &channel) {
     channel_ = nullptr;
-    membership_ = nullptr;
+    slots_.reset();
   }
 }
 
 uint32_t ClaimTable::GetRecordIndex() const {
-  return membership_->GetSlotIndex().GetValue() % kClaimRecordCount;
+  CHECK(slots_);
+  return slots_->own_index.GetValue() % kClaimRecordCount;
 }
 
 ClaimTable::OwnClaim& ClaimTable::EditClaim(ClaimKey key) {
@@ -43,22 +44,24 @@ ClaimTable::OwnClaim& ClaimTable::EditClaim(ClaimKey key) {
   claim->second.request_time = volume_.GetRuntime().Now();
   changed_.NotifyAll();
   if (channel_ != nullptr && !channel_->IsRevoked() &&
-      std::exchange(publishing_channel_, channel_) != channel_) {
-    channel_->GetTasks().Spawn(RunPublisher(*channel_, {kClaimTableSector + GetRecordIndex()}));
+      std::exchange(writer_channel_, channel_) != channel_) {
+    channel_->GetTasks().Spawn(RunRecordWriter(*channel_, {kClaimTableSector + GetRecordIndex()}));
   }
   return claim->second;
 }
 
 ClaimTable::Handle ClaimTable::AddClaim(ClaimKey key) {
   ++EditClaim(key).handle_count;
-  return {
-      this, [key](ClaimTable* table) {
-        OwnClaim& claim = table->claims_.at(key);
-        if (--claim.handle_count == 0 && claim.expiry_time <= table->volume_.GetRuntime().Now()) {
-          table->claims_.erase(key);
-          table->changed_.NotifyAll();
-        }
-      }};
+  return {this, [key](ClaimTable* table) { table->ReleaseHandle(key); }};
+}
+
+void ClaimTable::ReleaseHandle(ClaimKey key) {
+  OwnClaim& claim = claims_.at(key);
+  CHECK(claim.handle_count > 0);
+  if (--claim.handle_count == 0 && claim.expiry_time <= volume_.GetRuntime().Now()) {
+    claims_.erase(key);
+    changed_.NotifyAll();
+  }
 }
 
 void ClaimTable::SetClaimDuration(ClaimKey key, Duration duration) {
@@ -87,7 +90,7 @@ std::vector<Claim> ClaimTable::CollectClaims() {
   return claims;
 }
 
-Task<> ClaimTable::RunPublisher(WriteChannel& channel, RecordAddress address) {
+Task<> ClaimTable::RunRecordWriter(WriteChannel& channel, RecordAddress address) {
   Runtime& runtime = volume_.GetRuntime();
   // The delay lets one command withdraw an operation's claims and add those of the next.
   while (co_await channel.Sleep(volume_.GetLatency() / 16)) {
@@ -97,15 +100,14 @@ Task<> ClaimTable::RunPublisher(WriteChannel& channel, RecordAddress address) {
       if (list.claims.empty()) {
         break;
       }
-      const Instant renewal_time =
-          publication_time_ + GetClaimTimeout(volume_, volume_.GetLatency()) / 3;
+      const Instant renewal_time = write_time_ + GetClaimTimeout(volume_, volume_.GetLatency()) / 3;
       if (runtime.Now() < renewal_time) {
         co_await changed_.WaitFor(renewal_time - runtime.Now());
         continue;
       }
     }
-    publication_time_ = runtime.Now();
-    // The publisher of the next incarnation may change `record_` during the command.
+    write_time_ = runtime.Now();
+    // The next incarnation's RunRecordWriter may change `record_` during the command.
     StoredRecord<ClaimList> record = record_;
     const Result<bool> is_swapped = co_await channel.Replace(address, record, std::move(list));
     if (!is_swapped || (!*is_swapped && !co_await volume_.Read(address.sector, record.image))) {
@@ -115,26 +117,25 @@ Task<> ClaimTable::RunPublisher(WriteChannel& channel, RecordAddress address) {
     }
     record_ = std::move(record);
   }
-  if (publishing_channel_ == &channel) {
-    publishing_channel_ = nullptr;
+  if (writer_channel_ == &channel) {
+    writer_channel_ = nullptr;
   }
 }
 
-Task<> ClaimTable::WaitForPublication() {
+Task<> ClaimTable::WaitUntilVisible() {
   Runtime& runtime = volume_.GetRuntime();
-  // The publisher has one command in flight at a time.
-  const Instant send_time = std::max(runtime.Now(), publication_time_ + volume_.GetLatency());
+  // RunRecordWriter has one command in flight at a time.
+  const Instant send_time = std::max(runtime.Now(), write_time_ + volume_.GetLatency());
   co_await runtime.Sleep(send_time - runtime.Now() + volume_.GetLatency() / 8 +
                          kActivePollInterval);
 }
 
 Task<> ClaimTable::Refresh(Duration max_age) {
-  if (membership_ == nullptr || !peers_.IsRefreshDue(max_age)) {
+  if (!slots_ || !peers_.IsRefreshDue(max_age)) {
     co_return;
   }
-  const SlotTable& slots = membership_->GetTable();
-  size_t slot_count = slots.size();
-  while (slot_count > 1 && slots[SlotIndex(slot_count - 1)].value.state != SlotState::kLive) {
+  size_t slot_count = slots_->slot_count;
+  while (slot_count > 1 && slots_->get_slot(SlotIndex(slot_count - 1)).state != SlotState::kLive) {
     --slot_count;
   }
   co_await peers_.Refresh(std::min<size_t>(slot_count, kClaimRecordCount), GetRecordIndex());
@@ -157,7 +158,7 @@ void ClaimTable::RecordAttempt() {
 bool ClaimTable::HasPeerClaim(ClaimKey key) const { return CountPredecessors(key, {}) > 0; }
 
 size_t ClaimTable::CountPredecessors(ClaimKey key, std::span<const ClaimKey> related_keys) const {
-  if (membership_ == nullptr || !peers_.HasRecentClaims()) {
+  if (!slots_ || !peers_.HasRecentClaims()) {
     return 0;
   }
   uint64_t ticket = UINT64_MAX;
@@ -205,14 +206,11 @@ Task<bool> ClaimTable::WaitUntilUnclaimed(WriteChannel& channel, ClaimKey key,
 }
 
 Duration ClaimTable::GetPeerLatency(Incarnation incarnation) const {
-  constexpr int kMaxUnansweredTime = 2;
-  if (membership_ == nullptr) {
-    return {};
-  }
-  for (const SlotIndex index : membership_->GetTable().GetIndexes()) {
-    const Slot& slot = membership_->GetTable()[index].value;
+  constexpr int kMaxMissedHeartbeatCount = 2;
+  for (size_t index = 0; slots_ && index < slots_->slot_count; ++index) {
+    const Slot& slot = slots_->get_slot(SlotIndex(index));
     if (slot.incarnation == incarnation &&
-        membership_->GetMissedHeartbeatCount(index) <= kMaxUnansweredTime) {
+        slots_->get_missed_heartbeat_count(SlotIndex(index)) <= kMaxMissedHeartbeatCount) {
       return GetHeartbeatDelay(slot);
     }
   }
@@ -221,18 +219,21 @@ Duration ClaimTable::GetPeerLatency(Incarnation incarnation) const {
 
 bool ClaimTable::IsSlowNode() const {
   constexpr int kMinLatencyRatio = 8;
-  if (membership_ == nullptr) {
+  if (!slots_) {
     return false;
   }
-  const SlotTable& slots = membership_->GetTable();
-  // The first includes queueing in this node, and the second is a single sample.
+  // GetLatency includes queueing in this node, and the heartbeat delay is a single sample.
   const Duration latency =
-      std::min(volume_.GetLatency(), GetHeartbeatDelay(slots[membership_->GetSlotIndex()].value));
-  const size_t faster_count = std::ranges::count_if(slots, [&](const auto& slot) {
-    return slot.value.state == SlotState::kLive &&
-           GetHeartbeatDelay(slot.value) * kMinLatencyRatio < latency;
-  });
-  return latency > kActivePollInterval * 2 && faster_count * 2 >= membership_->GetLiveCount();
+      std::min(volume_.GetLatency(), GetHeartbeatDelay(slots_->get_slot(slots_->own_index)));
+  size_t live_count = 0;
+  size_t faster_count = 0;
+  for (size_t index = 0; index < slots_->slot_count; ++index) {
+    if (const Slot& slot = slots_->get_slot(SlotIndex(index)); slot.state == SlotState::kLive) {
+      ++live_count;
+      faster_count += GetHeartbeatDelay(slot) * kMinLatencyRatio < latency ? 1 : 0;
+    }
+  }
+  return latency > kActivePollInterval * 2 && faster_count > 0 && faster_count * 2 >= live_count;
 }
 
 }  // namespace diskbound

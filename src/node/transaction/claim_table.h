@@ -6,17 +6,24 @@
 #include <memory>
 #include <set>
 
+#include "format/node_records.h"
 #include "node/transaction/peer_claims.h"
 #include "node/volume/write_channel.h"
 
 namespace diskbound {
 
-class Membership;
+// This node's last read of the slot table.
+struct SlotView {
+  SlotIndex own_index;
+  size_t slot_count = 0;
+  std::function<const Slot&(SlotIndex)> get_slot;
+  std::function<int(SlotIndex)> get_missed_heartbeat_count;
+};
 
 // A node with a high latency never wins a compare-and-write on a record that peers keep changing,
 // but it can always write its own ClaimList. Tickets work as in Lamport's bakery algorithm. Claims
 // affect only progress: a peer that misses one costs its owner another attempt. See
-// journal/starvation.md.
+// journal/starvation.md and journal/starvation-limits.md.
 class ClaimTable {
  public:
   // A claim is withdrawn once it has no handle and its duration has passed.
@@ -28,8 +35,8 @@ class ClaimTable {
   explicit ClaimTable(Volume& volume)
       : volume_(volume), peers_(volume), changed_(volume.GetRuntime()) {}
 
-  // Publishes claims through `channel` until it is closed. At other times they have no effect.
-  Task<> Run(WriteChannel& channel, const Membership& membership);
+  // Writes claims through `channel` until it is closed. At other times they have no effect.
+  Task<> Run(WriteChannel& channel, SlotView slots);
 
   [[nodiscard]] Handle AddClaim(ClaimKey key);
   // Keeps a claim on `key` for `duration` from now, which replaces any earlier duration.
@@ -37,7 +44,7 @@ class ClaimTable {
   [[nodiscard]] bool HasOwnClaim(ClaimKey key) const { return claims_.contains(key); }
   [[nodiscard]] bool HasPeerClaim(ClaimKey key) const;
   // Returns when a command that is sent next is likely to execute after peers have seen the claims.
-  Task<> WaitForPublication();
+  Task<> WaitUntilVisible();
 
   // Counts an attempt of a transaction. Reads the table in the background if a poll is due.
   void RecordAttempt();
@@ -67,12 +74,13 @@ class ClaimTable {
   };
 
   [[nodiscard]] uint32_t GetRecordIndex() const;
-  // Adds the claim if it is missing, and wakes the publisher.
+  // Adds the claim if it is missing, and wakes RunRecordWriter.
   OwnClaim& EditClaim(ClaimKey key);
+  void ReleaseHandle(ClaimKey key);
   // Removes the claims that have ended, and returns the oldest others.
   std::vector<Claim> CollectClaims();
-  // Runs while this node has claims.
-  Task<> RunPublisher(WriteChannel& channel, RecordAddress address);
+  // Keeps this node's record at `address` current for as long as it has claims.
+  Task<> RunRecordWriter(WriteChannel& channel, RecordAddress address);
   // Reads the peers' claims, unless the last read is less than `max_age` old.
   Task<> Refresh(Duration max_age);
 
@@ -80,14 +88,17 @@ class ClaimTable {
   PeerClaims peers_;
   // Both are set during Run.
   WriteChannel* channel_ = nullptr;
-  const Membership* membership_ = nullptr;
-  const WriteChannel* publishing_channel_ = nullptr;
+  std::optional<SlotView> slots_;
+  // The channel of the running RunRecordWriter, if any.
+  const WriteChannel* writer_channel_ = nullptr;
   std::map<ClaimKey, OwnClaim> claims_;
   StoredRecord<ClaimList> record_;
   std::set<SectorNumber> waiter_ids_;
   WaitQueue changed_;
-  Instant publication_time_{};
+  // When the last write of `record_` was issued.
+  Instant write_time_{};
   uint64_t last_ticket_ = 0;
+  // Since RecordAttempt last started a read.
   uint64_t attempt_count_ = 0;
 };
 

@@ -253,8 +253,7 @@ Task<Result<Journal>> RecordReader::ReadJournalGroup(Incarnation incarnation) {
     const std::optional<Journal> journal =
         record ? DecodeBody<Journal>(record->body) : std::nullopt;
     const KnownJournal* const known = journals_.Find(owner);
-    // An image without new commits would only make the known one look more recent, and cost
-    // rereads.
+    // An image without new commits would only advance `known->time`, which costs rereads.
     if (journal && (known == nullptr || known->journal.last_sequence < journal->last_sequence)) {
       CacheJournal(owner, *journal);
     }

@@ -34,7 +34,7 @@ struct RecordVersion {
   Stamp stamp;
   // Empty if the sector does not hold the record that `address` names.
   Bytes body;
-  // The device refused to read the sector. Only ReadRange returns such a snapshot.
+  // The device refused to read the sector. Only ReadRange returns such a version.
   bool is_unreadable = false;
   // The image is an intent that may still commit, so nobody may write over it.
   bool is_pending = false;
@@ -47,7 +47,7 @@ struct RecordVersion {
 
 using RecordVersionPointer = std::shared_ptr<const RecordVersion>;
 
-// Returns a snapshot with a new image of `body` that is no intent.
+// Returns a version with a new image of `body` that is no intent.
 RecordVersionPointer MakePlainVersion(const Volume& volume, RecordAddress address, Bytes body);
 
 class RecordReader {
@@ -64,7 +64,7 @@ class RecordReader {
       RecordAddress address, absl::FunctionRef<void(const RecordVersion&)> visit_sibling);
   // Like Read, for a caller that knows the sector's owner but not its allocation id.
   Task<Result<RecordVersionPointer>> ReadAnyAllocation(SectorNumber sector);
-  // Reads `count` consecutive records with one command, without remembering them. The values need
+  // Reads `count` consecutive records with one command, without caching them. The values need
   // not be of one instant.
   Task<Result<std::vector<RecordVersionPointer>>> ReadRange(RecordAddress first, size_t count);
 
@@ -74,13 +74,13 @@ class RecordReader {
     co_return version->Decode<Body>();
   }
 
-  // Returns a snapshot seen earlier, never a pending one, or null. It may be out of date.
+  // Returns a version seen earlier, never a pending one, or null. It may be out of date.
   RecordVersionPointer FindCachedRecord(RecordAddress address);
   // Keeps `version` for FindCachedRecord, unless it is pending.
   void CacheRecord(RecordVersionPointer version);
   void Evict(RecordAddress address) { versions_.Erase(address.sector); }
 
-  // Reads the device, and remembers the result.
+  // Reads the device, and caches the result.
   Task<Result<StoredRecord<Journal>>> ReadJournal(Incarnation incarnation);
   // `journal` must have been on the device.
   void CacheJournal(Incarnation incarnation, const Journal& journal);
@@ -96,7 +96,7 @@ class RecordReader {
   // What a journal says about an intent whose read was issued at a given time.
   enum class IntentState : uint8_t { kUndecided, kCommitted, kAborted, kCommittedIfStillPresent };
 
-  // Reads the journals around that of `incarnation` with one command, and remembers them all: a
+  // Reads the journals around that of `incarnation` with one command, and caches them all: a
   // node that meets one peer's recent intent is about to meet the others'.
   Task<Result<Journal>> ReadJournalGroup(Incarnation incarnation);
   IntentState GetIntentState(const Stamp& stamp, uint64_t issue_time);

@@ -9,8 +9,13 @@ namespace {
 
 // A conflict means a stale read set, and the next attempt may not need a refused sector in it.
 int GetSeverity(const Status& status) {
-  const bool is_refused = IsDamage(status) || HasErrorCode(status, ENOSPC);
-  return status ? 0 : is_refused ? 1 : HasErrorKind(status, ErrorKind::kConflict) ? 2 : 3;
+  if (status) {
+    return 0;
+  }
+  if (IsDamage(status) || HasErrorCode(status, ENOSPC)) {
+    return 1;
+  }
+  return HasErrorKind(status, ErrorKind::kConflict) ? 2 : 3;
 }
 
 // Returns the most severe result.
@@ -30,7 +35,7 @@ using PlacedIntents = std::vector<std::pair<RecordVersionPointer, Bytes>>;
 Task<Status> RemoveIntent(TransactionRunner& runner, const RecordVersion& intent,
                           const Bytes& previous_body) {
   const Result<bool> is_swapped = co_await runner.Overwrite(intent, previous_body);
-  if (is_swapped || runner.GetChannel().IsRevoked()) {
+  if (is_swapped || runner.IsRevoked()) {
     co_return is_swapped.map([](bool) {});
   }
   Sector current{};
@@ -53,14 +58,14 @@ Task<bool> RunAll(std::vector<Task<>> tasks) {
 
 Task<Result<RecordVersionPointer>> Transaction::Load(RecordAddress address, bool allows_cached) {
   if (const auto found = entries_.find(address); found != entries_.end()) {
-    co_return Add(found->second.original, false);
+    co_return Add(found->second.original, /*is_cached=*/false);
   }
   if (RecordVersionPointer cached =
           allows_cached ? runner_.GetReader().FindCachedRecord(address) : nullptr) {
-    co_return Add(std::move(cached), true);
+    co_return Add(std::move(cached), /*is_cached=*/true);
   }
   CO_ASSIGN_OR_RETURN(RecordVersionPointer version, co_await runner_.ReadResolvedRecord(address));
-  co_return Add(std::move(version), false);
+  co_return Add(std::move(version), /*is_cached=*/false);
 }
 
 RecordVersionPointer Transaction::Add(RecordVersionPointer version, bool is_cached) {
@@ -91,6 +96,7 @@ void Transaction::WriteBlock(BlockNumber block, Bytes contents) {
 }
 
 void Transaction::WriteRecords(BlockPointer block, std::vector<Bytes> bodies) {
+  CHECK(!bodies.empty() && bodies.size() <= kSectorsPerBlock);
   Bytes contents;
   for (size_t index = 0; index < bodies.size(); ++index) {
     const RecordVersionPointer& record = new_records_.emplace_back(
@@ -102,7 +108,7 @@ void Transaction::WriteRecords(BlockPointer block, std::vector<Bytes> bodies) {
 
 Task<Status> Transaction::Commit() {
   if (std::ranges::none_of(entries_, [](const auto& pair) { return bool{pair.second.changed}; })) {
-    CHECK(plain_writes_.empty());
+    CHECK(plain_writes_.empty() && prerequisites_.empty());
     co_return co_await ValidateAll();
   }
   JournalWriter& journal = runner_.GetJournal();
@@ -120,7 +126,7 @@ Task<Status> Transaction::Commit() {
     }
   }
   co_await RollBack(std::move(ticket));
-  if (runner_.GetChannel().IsRevoked()) {
+  if (runner_.IsRevoked()) {
     // The journal never commits this sequence number, so whatever is left is inert.
     co_return MakeError(ErrorKind::kRevoked);
   }
@@ -149,12 +155,11 @@ Task<Status> Transaction::PlaceIntent(Entry& entry, uint64_t sequence) {
     co_return ReportDamage(intent.address.sector, "the record is too large for its type");
   }
   intent.stamp = {runner_.GetJournal().GetIncarnation(), sequence};
-  intent.image =
-      EncodeRecord({.allocation_id = intent.address.allocation_id,
-                    .stamp = intent.stamp,
-                    .body = intent.body,
-                    .previous_body = entry.original->body},
-                   runner_.GetVolume().GetSuperblock().volume_key, intent.address.sector);
+  intent.image = EncodeRecord({.allocation_id = intent.address.allocation_id,
+                               .stamp = intent.stamp,
+                               .body = intent.body,
+                               .previous_body = entry.original->body},
+                              runner_.GetSuperblock().volume_key, intent.address.sector);
   const Result<bool> is_swapped = co_await runner_.GetChannel().Swap(
       intent.address.sector, entry.original->image, intent.image);
   entry.is_swapped = is_swapped.value_or(true);
@@ -205,7 +210,7 @@ Task<> Transaction::RollBack(JournalWriter::Ticket ticket) {
   }
   if (co_await RemoveIntents(runner_, intents)) {
     runner_.GetJournal().Prune(std::move(ticket));
-  } else if (!runner_.GetChannel().IsRevoked()) {
+  } else if (!runner_.IsRevoked()) {
     runner_.GetJournal().PruneLater(
         std::move(ticket), [&runner = runner_, intents] { return RemoveIntents(runner, intents); });
   }
@@ -216,9 +221,11 @@ void Transaction::End(bool is_committed) {
                          : has_refused_write_ ? AttemptResult::kAbortedWithRefusedWrite
                                               : AttemptResult::kAborted;
   if (is_committed) {
+    CHECK(!has_stray_write_ && !has_refused_write_);
     result = AttemptResult::kCommitted;
     for (auto& [address, entry] : entries_) {
       if (entry.changed) {
+        CHECK(entry.is_swapped);
         runner_.GetReader().CacheRecord(entry.changed);
       }
     }

@@ -28,7 +28,7 @@ class Transaction {
 
   // The number of earlier attempts.
   [[nodiscard]] int GetAttempt() const { return attempt_; }
-  // Only the first attempt may use cached snapshots.
+  // Only the first attempt may use cached versions.
   [[nodiscard]] bool AllowsCachedRecords() const { return attempt_ == 0; }
 
   // Returns the record with this transaction's changes, from the cache if allowed.
@@ -51,7 +51,7 @@ class Transaction {
   void WriteBody(RecordAddress address, Bytes body);
   // Makes the commit depend on a record that has been read.
   void Lock(RecordAddress address);
-  // Writes an unpublished block of this node's pool before the commit.
+  // Writes an unreferenced block of this node's pool before the commit.
   void WriteBlock(BlockNumber block, Bytes contents);
   // Like WriteBlock, for the first records of a block.
   void WriteRecords(BlockPointer block, std::vector<Bytes> bodies);

@@ -26,7 +26,7 @@ bool IsTransient(const Error& error) {
 
 Task<Status> TransactionRunner::Run(TransactionBody body) {
   constexpr int kMaxImmediateAttemptCount = 4;
-  ClaimTable& claims = reader_.GetClaims();
+  ClaimTable& claims = GetClaims();
   std::map<ClaimKey, ClaimTable::Handle> claim_handles;
   Backoff backoff(GetVolume());
   // Peers wait for a transaction that has claims, so its delays do not grow.
@@ -50,26 +50,12 @@ Task<Status> TransactionRunner::Run(TransactionBody body) {
              backoff.GetElapsedTime() < claims.GetMaxYieldTime(key);
     });
     if (status && claimed_key != keys.end()) {
-      transaction.End(false);
+      transaction.End(/*is_committed=*/false);
       claim_if_starving(*claimed_key);
       co_await claims.WaitForPredecessors(*claimed_key, keys);
       continue;
     }
-    if (status) {
-      status = co_await transaction.Commit();
-    } else if (!IsTransient(status.error())) {
-      if (Status valid = co_await transaction.ValidateAll(); !valid) {
-        CountBranch("transaction.error_from_stale_read");
-        status = std::move(valid);
-      }
-    }
-    // Records that only this incarnation may change look damaged once it has been taken over.
-    if (HasErrorKind(status, ErrorKind::kCorruption) && !channel_.IsRevoked() &&
-        HasErrorKind(co_await ConfirmJournal(), ErrorKind::kRevoked)) {
-      status = MakeError(ErrorKind::kRevoked);
-    }
-    transaction.End(status.has_value());
-    commit_count_ += status ? 1 : 0;
+    status = co_await FinishAttempt(transaction, std::move(status));
     const bool is_conflict = HasErrorKind(status, ErrorKind::kConflict);
     if (!is_conflict && !HasErrorKind(status, ErrorKind::kRestart)) {
       // Ends the claims that lookups made for this transaction.
@@ -81,7 +67,7 @@ Task<Status> TransactionRunner::Run(TransactionBody body) {
       co_return status;
     }
     conflict_count_ += is_conflict ? 1 : 0;
-    // The first conflict usually means no more than a stale guess.
+    // The first conflict usually means no more than a stale cached record.
     if (attempt >= (is_conflict ? 1 : kMaxImmediateAttemptCount)) {
       if (is_conflict) {
         std::ranges::for_each(GetConflictKeys(transaction), claim_if_starving);
@@ -89,6 +75,25 @@ Task<Status> TransactionRunner::Run(TransactionBody body) {
       CO_RETURN_IF_ERROR(co_await (claim_handles.empty() ? backoff : claimant_backoff).Wait());
     }
   }
+}
+
+Task<Status> TransactionRunner::FinishAttempt(Transaction& transaction, Status status) {
+  if (status) {
+    status = co_await transaction.Commit();
+  } else if (!IsTransient(status.error())) {
+    if (Status valid = co_await transaction.ValidateAll(); !valid) {
+      CountBranch("transaction.error_from_stale_read");
+      status = std::move(valid);
+    }
+  }
+  // Records that only this incarnation may change look damaged once it has been taken over.
+  if (HasErrorKind(status, ErrorKind::kCorruption) && !channel_.IsRevoked() &&
+      HasErrorKind(co_await ConfirmJournal(), ErrorKind::kRevoked)) {
+    status = MakeError(ErrorKind::kRevoked);
+  }
+  transaction.End(status.has_value());
+  commit_count_ += status ? 1 : 0;
+  co_return status;
 }
 
 std::vector<ClaimKey> TransactionRunner::GetChangedKeys(const Transaction& transaction) {
@@ -135,7 +140,7 @@ Task<Result<RecordVersionPointer>> TransactionRunner::WaitForOutcome(RecordVersi
 
 Task<Result<RecordVersionPointer>> TransactionRunner::WaitForOutcome(RecordVersionPointer version,
                                                                      Backoff& backoff) {
-  Runtime& runtime = GetVolume().GetRuntime();
+  Runtime& runtime = GetRuntime();
   const Stamp stamp = version->stamp;
   for (const Instant start = runtime.Now(); version->is_pending && version->stamp == stamp;) {
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
@@ -144,7 +149,7 @@ Task<Result<RecordVersionPointer>> TransactionRunner::WaitForOutcome(RecordVersi
     }
     if (stamp.incarnation != journal_.GetIncarnation() &&
         runtime.Now() - start >
-            GetAbortTimeout(GetVolume(), reader_.GetClaims().GetPeerLatency(stamp.incarnation))) {
+            GetAbortTimeout(GetVolume(), GetClaims().GetPeerLatency(stamp.incarnation))) {
       const Status status = co_await AbortTransaction(channel_, reader_, stamp);
       // An unknown outcome of the abort is not one of the call.
       CO_RETURN_IF_ERROR(channel_.IsRevoked() ? MakeError(ErrorKind::kRevoked) : status);
@@ -163,6 +168,7 @@ Task<Result<Inode>> TransactionRunner::ReadInode(InodeId id) {
 }
 
 Task<Result<bool>> TransactionRunner::Overwrite(const RecordVersion& version, Bytes body) {
+  CHECK(!version.is_pending);
   RecordVersionPointer next = MakePlainVersion(GetVolume(), version.address, std::move(body));
   CO_ASSIGN_OR_RETURN(const bool is_swapped,
                       co_await channel_.Swap(version.address.sector, version.image, next->image));

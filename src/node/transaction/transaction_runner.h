@@ -18,18 +18,23 @@ class TransactionRunner {
       : channel_(channel), reader_(reader), journal_(journal) {}
 
   [[nodiscard]] Volume& GetVolume() const { return channel_.GetVolume(); }
+  [[nodiscard]] const Superblock& GetSuperblock() const { return GetVolume().GetSuperblock(); }
+  [[nodiscard]] Runtime& GetRuntime() const { return GetVolume().GetRuntime(); }
   [[nodiscard]] WriteChannel& GetChannel() const { return channel_; }
+  [[nodiscard]] TaskGroup& GetTasks() const { return channel_.GetTasks(); }
+  [[nodiscard]] bool IsRevoked() const { return channel_.IsRevoked(); }
+  [[nodiscard]] ClaimTable& GetClaims() const { return reader_.GetClaims(); }
   [[nodiscard]] RecordReader& GetReader() const { return reader_; }
   [[nodiscard]] JournalWriter& GetJournal() const { return journal_; }
   [[nodiscard]] uint64_t GetCommitCount() const { return commit_count_; }
   [[nodiscard]] uint64_t GetConflictCount() const { return conflict_count_; }
 
   // Calls `body` and commits its changes, again after each conflict, for at most a lease period.
-  // An error of `body`, or a success without changes, rests on records of one instant.
-  // Yields to the claims of peers, and claims the records on which it keeps losing.
+  // Validates the read set before it returns an error of `body` or a success without changes.
+  // Yields to the claims of peers, and claims the records on which it keeps conflicting.
   Task<Status> Run(TransactionBody body);
 
-  // Returns `version`, or if it is pending a later snapshot that is not. Aborts a peer's
+  // Returns `version`, or if it is pending a later version that is not. Aborts a peer's
   // transaction that stays pending for more than a few round trips of either node.
   Task<Result<RecordVersionPointer>> ResolvePendingIntent(RecordVersionPointer version);
   // Reads the device, and then calls ResolvePendingIntent.
@@ -51,6 +56,9 @@ class TransactionRunner {
   Task<Status> ConfirmJournal();
 
  private:
+  // Commits `transaction` if its body has returned a successful `status`, and otherwise validates
+  // its read set. Then ends it.
+  Task<Status> FinishAttempt(Transaction& transaction, Status status);
   // The records that `transaction` changes.
   static std::vector<ClaimKey> GetChangedKeys(const Transaction& transaction);
   // The records that may have caused the conflict of `transaction`.

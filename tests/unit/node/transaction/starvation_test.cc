@@ -84,14 +84,14 @@ class StarvationTest : public ContentionFixture {
 };
 
 TEST_F(StarvationTest, SlowNodeKeepsHalfOfItsRateInSmallDirectory) {
-  ExpectHalfOfSoloRate(true);
+  ExpectHalfOfSoloRate(/*removes_files=*/true);
   GetWorld().RunFor(20s);
   EXPECT_TRUE(ReadRecord<LeafBucket>(root.GetAddress(kRootBucketIndex)))
       << "the deferred merges did not run";
 }
 
 TEST_F(StarvationTest, SlowNodeKeepsHalfOfItsRateInGrowingDirectory) {
-  ExpectHalfOfSoloRate(false);
+  ExpectHalfOfSoloRate(/*removes_files=*/false);
 }
 
 TEST_F(StarvationTest, SlowNodeProgressesInRaceForOneName) {

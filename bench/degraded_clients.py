@@ -166,7 +166,7 @@ def measure_appenders(cluster: Cluster) -> Report:
 
 
 def measure_rejoins(cluster: Cluster) -> Report:
-    """Node 0 is evicted repeatedly. The first round lets its caches and its heap fill."""
+    """Node 0 is evicted repeatedly. The first eviction lets its caches and its heap fill."""
     rejoin_count = 100
     process_id = int((cluster.directory / "run/node-0.pid").read_text())
     resident_sizes = []

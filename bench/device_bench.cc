@@ -48,15 +48,15 @@ class Stream {
     latencies_ = &latencies;
     std::ranges::generate(data_, [this] { return loop_.GenerateRandom(); });
     CHECK(co_await device_.Read(first_sector_, record_) == IoStatus::kOk);
-    for (uint64_t round = 0; loop_.Now() < end_time; ++round) {
+    for (uint64_t iteration = 0; loop_.Now() < end_time; ++iteration) {
       if (options_.workload == "tile") {
-        co_await PublishTile(round);
+        co_await PublishTile(iteration);
       } else if (options_.workload == "caw") {
         co_await UpdateRecord();
       } else if (options_.workload == "read") {
         co_await ReadRecord();
       } else {
-        co_await WriteData(round, kMaxTransferSize);
+        co_await WriteData(iteration, kMaxTransferSize);
       }
     }
     if (last_sector_ != SectorNumber(0)) {
@@ -88,16 +88,16 @@ class Stream {
     co_await Measure(device_.CompareAndWrite(first_sector_, expected, record_));
   }
 
-  Task<> WriteData(uint64_t round, size_t size) {
+  Task<> WriteData(uint64_t iteration, size_t size) {
     last_size_ = size;
     last_sector_ = first_sector_ + kSectorsPerTransfer +
-                   round * size % (options_.span_mib << 20) / kSectorSize;
-    std::memcpy(data_.data(), &round, sizeof(round));
+                   iteration * size % (options_.span_mib << 20) / kSectorSize;
+    std::memcpy(data_.data(), &iteration, sizeof(iteration));
     co_await Measure(device_.Write(last_sector_, std::span(data_).first(size), Priority::kData));
   }
 
-  Task<> PublishTile(uint64_t round) {
-    co_await WriteData(round, kTileSize);
+  Task<> PublishTile(uint64_t iteration) {
+    co_await WriteData(iteration, kTileSize);
     for (size_t caw_index = 0; caw_index < kCawsPerTile; ++caw_index) {
       for (size_t read_index = 0; read_index < kReadsPerCaw; ++read_index) {
         co_await ReadRecord();

@@ -106,13 +106,13 @@ query_report() {
 
 # print_figure DESCRIPTION VALUE [OPERATOR TARGET]: VALUE and TARGET are jq expressions.
 print_figure() {
-  local value verdict='' target=''
+  local value outcome='' target=''
   value=$(jq -n "($2) * 1000 | round / 1000")
   if (($# > 2)); then
     target=" (target $3 $(jq -n "($4) * 1000 | round / 1000"))"
-    verdict=$(jq -nr "if ($2) $3 ($4) then \"met\" else \"MISSED\" end")
+    outcome=$(jq -nr "if ($2) $3 ($4) then \"met\" else \"MISSED\" end")
   fi
-  printf '%-7s%s: %s%s\n' "$verdict" "$1" "$value" "$target" >>"$results_directory/targets.txt"
+  printf '%-7s%s: %s%s\n' "$outcome" "$1" "$value" "$target" >>"$results_directory/targets.txt"
 }
 
 # print_result NAME DESCRIPTION FILTER [OPERATOR TARGET]: print_figure for a value in a report.

@@ -37,7 +37,7 @@ their tests later, each with an entry in the mutation check:
 | mistake | test | how |
 | --- | --- | --- |
 | an earlier refill's `ENOSPC` | `OverdueWriteIgnoresAnEarlierNoSpaceDecision` | The read of the journal that follows the decision is held for over a lease period. |
-| an old table with a finished round | `SlotTableFromBeforeTheRoundEndedDoesNotProveNoSpace` | A peer's heartbeat lands after the read, and the reply arrives after the round. |
+| an old table with a finished round | `SlotTableFromBeforeTheGracePeriodEndedDoesNotProveNoSpace` | A peer's heartbeat lands after the read, and the reply arrives after the round. |
 | slow commits | `WindowFullOfSlowWritesTimesOutWithRetryableError` | Data writes are held for two lease periods. |
 
 ## A free that no slot shows
@@ -55,7 +55,7 @@ count and its usage together.
 | **A queue that is shorter than its slot's count is pending, and its collector lowers the count to the queue's length** | Chosen. If the collector dies, its successor starts after the takeover. |
 
 Waiting for silent nodes does not cover this, because the node can fall silent after the round has ended.
-`UnpublishedFreeFromAnOwnerlessQueueIsPending` does that, and fails without the fix.
+`UnreportedFreeFromAnOwnerlessQueueIsPending` does that, and fails without the fix.
 
 The collector can also lower the count up to a heartbeat before it publishes its usage. If the clearing of
 the hint is delayed too, the waiter sees the free nowhere. A waiter therefore starts a new round whenever

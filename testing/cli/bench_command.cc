@@ -25,7 +25,7 @@ Status RunWorkload(const std::string& name, const BenchmarkOptions& options, boo
     std::ignore = benchmark->GetMount(0).RemoveDirectory("");
     return status;
   }
-  benchmark->AppendVerdict(report);
+  benchmark->AppendVerificationResult(report);
   if (is_json) {
     PrintJson(report);
   } else {

@@ -192,7 +192,7 @@ Status Benchmark::CallOtherNode(size_t excluded_node,
   }
 }
 
-void Benchmark::AppendVerdict(Json& report) {
+void Benchmark::AppendVerificationResult(Json& report) {
   const std::vector<FaultRecord> faults = GetFaults();
   std::map<std::string, uint64_t> error_counts;
   for (const ErrorRecord& record : errors_) {

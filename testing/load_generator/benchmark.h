@@ -78,7 +78,7 @@ class Benchmark {
   static bool IsAvailabilityError(int code);
 
   // Appends "errors", "failure_count", "failures" and "passed" to `report`.
-  void AppendVerdict(Json& report);
+  void AppendVerificationResult(Json& report);
 
  private:
   struct alignas(64) Node {

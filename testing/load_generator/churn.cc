@@ -11,9 +11,9 @@ using namespace std::chrono_literals;
 constexpr int64_t kBlockSize = 4096;
 constexpr Duration kUsageSamplingPeriod = 200ms;
 constexpr double kFillTolerancePercent = 0.05;
-constexpr size_t kMaxFillRoundCount = 50;
-// Metadata takes space too, so a round of the fill writes only part of what is missing.
-constexpr double kFillRoundShare = 0.8;
+constexpr size_t kMaxFillIterationCount = 50;
+// Metadata takes space too, so an iteration of the fill writes only part of what is missing.
+constexpr double kFillIterationShare = 0.8;
 
 int64_t GetAllocatedSize(const FileRecord& file) {
   return (file.size + kBlockSize - 1) / kBlockSize * kBlockSize;
@@ -81,27 +81,27 @@ class Churn {
   }
 
   Result<SpaceUsage> Fill(Json& report) {
-    for (size_t round = 0;; ++round) {
+    for (size_t iteration = 0;; ++iteration) {
       ASSIGN_OR_RETURN(const SpaceUsage usage,
-                       benchmark_.GetMount(0).WaitForSettledSpaceUsage(options_.settle_time));
+                       benchmark_.GetMount(0).WaitForStableSpaceUsage(options_.settle_time));
       const double missing_percent = options_.used_percent - usage.GetUsedPercent();
-      if (missing_percent <= kFillTolerancePercent && round == 0) {
+      if (missing_percent <= kFillTolerancePercent && iteration == 0) {
         return MakeError(EINVAL, "the volume is already {:.1f}% full", usage.GetUsedPercent());
       }
       if (missing_percent <= kFillTolerancePercent || benchmark_.IsAborted()) {
         return usage;
       }
-      if (round == kMaxFillRoundCount) {
-        return MakeError(EIO, "statfs does not follow the writes: {:.1f}% used after {} rounds",
-                         usage.GetUsedPercent(), round);
+      if (iteration == kMaxFillIterationCount) {
+        return MakeError(EIO, "statfs does not follow the writes: {:.1f}% used after {} iterations",
+                         usage.GetUsedPercent(), iteration);
       }
       Phase phase(benchmark_, "fill");
       const double capacity = usage.used_bytes + usage.available_bytes;
-      AddWriters(phase, capacity * missing_percent / 100 * kFillRoundShare,
+      AddWriters(phase, capacity * missing_percent / 100 * kFillIterationShare,
                  [](Worker&, int64_t) {});
-      // Only the first round is long enough to measure.
+      // Only the first iteration is long enough to measure.
       Json discarded_report;
-      phase.Run(round == 0 ? report : discarded_report);
+      phase.Run(iteration == 0 ? report : discarded_report);
     }
   }
 

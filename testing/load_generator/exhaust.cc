@@ -81,7 +81,7 @@ class Exhaustion {
 
 Status RunExhaust(Benchmark& benchmark, ExhaustOptions options, Json& report) {
   ASSIGN_OR_RETURN(const SpaceUsage usage,
-                   benchmark.GetMount(0).WaitForSettledSpaceUsage(options.settle_time));
+                   benchmark.GetMount(0).WaitForStableSpaceUsage(options.settle_time));
   Exhaustion exhaustion(benchmark);
   const uint64_t written_bytes =
       exhaustion.WriteUntilFull(options.file_size, options.is_sparse, report);

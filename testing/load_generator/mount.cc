@@ -17,7 +17,7 @@ namespace {
 constexpr int kMaxRetryCount = 5;
 constexpr int kRootFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
 constexpr uint64_t kPageSize = 4096;
-constexpr int kMaxSettleAttemptCount = 100;
+constexpr int kMaxSpacePollCount = 100;
 
 // Page-aligned, since FUSE splits a request that spans more than 256 pages.
 std::span<uint8_t> GetThreadBuffer(size_t size) {
@@ -228,9 +228,9 @@ Result<SpaceUsage> Mount::GetSpaceUsage() {
                     .available_bytes = space.f_bavail * space.f_frsize};
 }
 
-Result<SpaceUsage> Mount::WaitForSettledSpaceUsage(Duration settle_time) {
+Result<SpaceUsage> Mount::WaitForStableSpaceUsage(Duration settle_time) {
   ASSIGN_OR_RETURN(SpaceUsage previous, GetSpaceUsage());
-  for (int attempt = 0; attempt < kMaxSettleAttemptCount; ++attempt) {
+  for (int attempt = 0; attempt < kMaxSpacePollCount; ++attempt) {
     SleepUntil(GetTime() + settle_time);
     ASSIGN_OR_RETURN(const SpaceUsage usage, GetSpaceUsage());
     if (std::exchange(previous, usage).available_bytes == usage.available_bytes) {

@@ -73,7 +73,7 @@ class Mount {
   Result<SpaceUsage> GetSpaceUsage();
   // Returns the usage once it has not changed for `settle_time`. On a cluster filesystem, statfs
   // lags behind the other nodes' writes and deletions.
-  Result<SpaceUsage> WaitForSettledSpaceUsage(Duration settle_time);
+  Result<SpaceUsage> WaitForStableSpaceUsage(Duration settle_time);
 
  private:
   Mount(std::filesystem::path mount_point, std::string prefix, int root)

@@ -47,14 +47,14 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
     }
   }
   for (size_t count = random_.GenerateBetween(1, 8); count > 0; --count) {
-    Schedule(random_.ChooseElement(workload.GetRoundStarts()) - world_.Now(), [this] {
+    Schedule(random_.ChooseElement(workload.GetPhaseStarts()) - world_.Now(), [this] {
       triggers_.push_back(
           {random_.ChooseElement(enabled_faults_), random_.GenerateLogarithmic(4, 300)});
     });
   }
   remaining_recoverer_fault_count_ = random_.ChooseValue({0, 1, 3});
   if (random_.GenerateBool(0.5)) {
-    Schedule(random_.ChooseElement(workload.GetRoundStarts()) - world_.Now(),
+    Schedule(random_.ChooseElement(workload.GetPhaseStarts()) - world_.Now(),
              [this] { EnableCommandFaults(); });
   }
   cluster.GetHooks().intercept_command = std::bind_front(&FaultInjector::InterceptCommand, this);

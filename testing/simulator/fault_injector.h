@@ -6,7 +6,7 @@
 
 namespace diskbound {
 
-// Faults start after a random number of commands from the start of a round or of a takeover, and
+// Faults start after a random number of commands from the start of a phase or of a takeover, and
 // mostly hit the sender of that command, so they fall inside operations and recoveries.
 class FaultInjector {
  public:

@@ -30,7 +30,7 @@ class FinalCheck {
     RETURN_IF_ERROR(cluster_.MountAll());
     RETURN_IF_ERROR(ReadTree(cluster_.GetRoot()));
     RETURN_IF_ERROR(CheckHistory(cluster_.GetHistory()));
-    ASSIGN_OR_RETURN(const CheckReport report, cluster_.CheckVolumeCopy(true));
+    ASSIGN_OR_RETURN(const CheckReport report, cluster_.CheckVolumeCopy(/*verify_data=*/true));
     if (report.used_inode_count != inodes_.size()) {
       return MakeError(EPROTO, "fsck counts {} inodes, and listings {}", report.used_inode_count,
                        inodes_.size());
@@ -181,7 +181,7 @@ class FinalCheck {
     }
     return MakeError(EPROTO,
                      "space did not come back {} unmounting: {} inodes, {} used blocks, {} orphans "
-                     "with {} blocks, {} blocks in windows, {} in quarantine",
+                     "with {} blocks, {} blocks in pools, {} in quarantine",
                      allows_pools ? "before" : "after", report.used_inode_count,
                      report.used_block_count, report.orphan_inode_count, report.orphan_block_count,
                      report.pool_block_count, report.quarantined_block_count);
@@ -206,8 +206,9 @@ class FinalCheck {
       world_.RunFor(interval);
       RETURN_IF_ERROR(cluster_.GetStatus());
       ASSIGN_OR_RETURN(const CheckReport report, cluster_.CheckVolumeCopy());
-      Status status =
-          CheckVolumeIsEmpty(report, true).and_then([&] { return CheckSpaceStatistics(report); });
+      Status status = CheckVolumeIsEmpty(report, /*allows_pools=*/true).and_then([&] {
+        return CheckSpaceStatistics(report);
+      });
       if (status || world_.Now() > deadline) {
         return status;
       }
@@ -224,7 +225,7 @@ class FinalCheck {
                                          "a node to unmount"));
     }
     ASSIGN_OR_RETURN(const CheckReport report, cluster_.CheckVolumeCopy());
-    return CheckVolumeIsEmpty(report, false);
+    return CheckVolumeIsEmpty(report, /*allows_pools=*/false);
   }
 
   SimulatedCluster& cluster_;

@@ -82,8 +82,8 @@ bool IsIoErrorExplained(const IndexedHistory& index, const Operation& operation)
           HasCommitTimedOut(history, operation));
 }
 
-// A file without links may be reclaimed under a silent node, which then loses its writes. Only that
-// can explain such an error, and CheckNamespace confirms that the file had no links.
+// A file without links may be reclaimed under an unresponsive node, which then loses its writes.
+// Only that can explain such an error, and CheckNamespace confirms that the file had no links.
 bool IsReclamationError(const IndexedHistory& index, const Operation& operation) {
   if (operation.type == kLink && operation.error == EIO) {
     return !IsIoErrorExplained(index, operation);

@@ -13,9 +13,9 @@ using enum OperationType;
 using Ownership = CommitTimeline::Ownership;
 
 // What a condition can have evaluated to during an operation.
-struct Verdict {
+struct Evaluation {
   // Holds if either holds.
-  friend Verdict operator|(Verdict left, Verdict right) {
+  friend Evaluation operator|(Evaluation left, Evaluation right) {
     return {left.may_hold || right.may_hold, left.may_fail && right.may_fail};
   }
 
@@ -37,13 +37,14 @@ class Requirements {
   }
 
   [[nodiscard]] bool MayAllHold() const {
-    return std::ranges::all_of(verdicts_, [](const auto& pair) { return pair.second.may_hold; });
+    return std::ranges::all_of(evaluations_, [](const auto& pair) { return pair.second.may_hold; });
   }
   [[nodiscard]] bool MayFailWith(int error) const {
-    return std::ranges::any_of(
-        verdicts_, [&](const auto& pair) { return pair.first == error && pair.second.may_fail; });
+    return std::ranges::any_of(evaluations_, [&](const auto& pair) {
+      return pair.first == error && pair.second.may_fail;
+    });
   }
-  [[nodiscard]] Verdict EvaluateAccess(InodeId inode, int mask) const {
+  [[nodiscard]] Evaluation EvaluateAccess(InodeId inode, int mask) const {
     return Evaluate(inode, [&](const Ownership& ownership) {
       const uint32_t caller = operation_.caller;
       const int shift = ownership.uid == caller ? 6 : ownership.gid == caller ? 3 : 0;
@@ -52,26 +53,26 @@ class Requirements {
   }
 
  private:
-  [[nodiscard]] Verdict Evaluate(InodeId inode, const auto& condition) const {
+  [[nodiscard]] Evaluation Evaluate(InodeId inode, const auto& condition) const {
     const std::vector<Ownership> ownerships = timeline_.GetOwnerships(inode, operation_);
     return {std::ranges::any_of(ownerships, condition),
             !std::ranges::all_of(ownerships, condition)};
   }
-  [[nodiscard]] Verdict EvaluateOwner(InodeId inode) const {
+  [[nodiscard]] Evaluation EvaluateOwner(InodeId inode) const {
     return Evaluate(inode,
                     [&](const Ownership& ownership) { return ownership.uid == operation_.caller; });
   }
-  [[nodiscard]] Verdict EvaluateFile(InodeId inode) const {
+  [[nodiscard]] Evaluation EvaluateFile(InodeId inode) const {
     return Evaluate(inode, [](const Ownership& ownership) { return !S_ISDIR(ownership.mode); });
   }
   // Holds unless `inode` has the sticky bit and belongs to somebody else.
-  [[nodiscard]] Verdict EvaluateStickyBit(InodeId inode) const {
+  [[nodiscard]] Evaluation EvaluateStickyBit(InodeId inode) const {
     return Evaluate(inode, [&](const Ownership& ownership) {
       return (ownership.mode & S_ISVTX) == 0 || ownership.uid == operation_.caller;
     });
   }
 
-  void Require(int error, Verdict verdict) { verdicts_.emplace_back(error, verdict); }
+  void Require(int error, Evaluation evaluation) { evaluations_.emplace_back(error, evaluation); }
   void RequireAccess(InodeId inode, int mask) { Require(EACCES, EvaluateAccess(inode, mask)); }
 
   void RequireRemoval(const EntryName& entry, bool moves_inode) {
@@ -145,7 +146,7 @@ class Requirements {
   const CommitTimeline& timeline_;
   const Operation& operation_;
   // With the error for a condition that fails.
-  std::vector<std::pair<int, Verdict>> verdicts_;
+  std::vector<std::pair<int, Evaluation>> evaluations_;
 };
 
 }  // namespace

@@ -121,7 +121,7 @@ class Simulation {
       RETURN_IF_ERROR(cluster_.WaitUntil([&] { return is_filled->has_value(); },
                                          20 * cluster_.GetLeasePeriod(), "the volume to fill"));
     }
-    workload_->ScheduleRounds();
+    workload_->SchedulePhases();
     return {};
   }
 
@@ -133,12 +133,12 @@ class Simulation {
       world_.Start(*cluster_.GetNode(index).process, workload_->RunClients(index));
     }
     for (int count = 0; count < kConcurrentFsckCount; ++count) {
-      const Duration delay = random_.ChooseElement(workload_->GetRoundStarts()) - world_.Now() +
+      const Duration delay = random_.ChooseElement(workload_->GetPhaseStarts()) - world_.Now() +
                              random_.GenerateDuration(options_.lun.max_latency, lease_period);
       world_.Schedule(delay, [this] { std::ignore = cluster_.CheckVolumeCopy(); });
     }
     world_.RunUntil([&] { return !cluster_.GetStatus(); },
-                    workload_->GetRoundStarts().back() - world_.Now() +
+                    workload_->GetPhaseStarts().back() - world_.Now() +
                         random_.GenerateDuration(lease_period / 10, 2 * lease_period));
     injector_->Stop();
     workload_->Stop();

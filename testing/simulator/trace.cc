@@ -25,7 +25,7 @@ std::string FormatBody(const Bytes& body) {
                        inode->writer, inode->lock_epoch);
   }
   if (const auto pool = DecodeBody<PoolRecord>(body)) {
-    return fmt::format("window owner={} group={} blocks={}", pool->owner, pool->group,
+    return fmt::format("pool owner={} group={} blocks={}", pool->owner, pool->group,
                        pool->blocks.count());
   }
   return fmt::format("type={} size={}", body.empty() ? 0 : body.front(), body.size());

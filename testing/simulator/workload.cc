@@ -24,20 +24,20 @@ Workload::Workload(SimulatedCluster& cluster)
       options_(GenerateWorkloadOptions(random_, cluster.GetNodeCount())),
       generator_(random_, options_, cluster.GetRoot()) {}
 
-void Workload::ScheduleRounds() {
+void Workload::SchedulePhases() {
   if (options_.user_probability > 0) {
     cluster_.Run(0, {.type = kChangeMode, .inode = cluster_.GetRoot(), .mode = ACCESSPERMS});
   }
   Instant start = cluster_.GetWorld().Now();
   const Duration lease_period = cluster_.GetLeasePeriod();
   for (size_t count = random_.GenerateBetween(2, 10); count > 0; --count) {
-    round_starts_.push_back(start);
+    phase_starts_.push_back(start);
     start += random_.GenerateDuration(lease_period / 50, lease_period * 3 / 2);
   }
   const size_t client_count = options_.clients_per_node * cluster_.GetNodeCount();
-  operations_per_client_round_ =
+  operations_per_client_phase_ =
       static_cast<double>(random_.GenerateLogarithmic(60, 600) + 3 * cluster_.GetNodeCount()) /
-      static_cast<double>(client_count * round_starts_.size());
+      static_cast<double>(client_count * phase_starts_.size());
 }
 
 Task<> Workload::FillVolume(uint64_t free_block_count) {
@@ -91,11 +91,11 @@ Task<> Workload::RunClient(size_t node_index) {
   const World& world = cluster_.GetWorld();
   const Duration max_think_time = 8 * cluster_.GetLun().GetOptions().max_latency;
   Client client = {node_index};
-  // A node that has just mounted joins the round that started last.
-  const size_t first_round =
-      std::ranges::upper_bound(round_starts_, world.Now()) - round_starts_.begin();
+  // A node that has just mounted joins the phase that started last.
+  const size_t first_phase =
+      std::ranges::upper_bound(phase_starts_, world.Now()) - phase_starts_.begin();
   for (const Instant start :
-       std::span(round_starts_).subspan(std::max<size_t>(first_round, 1) - 1)) {
+       std::span(phase_starts_).subspan(std::max<size_t>(first_phase, 1) - 1)) {
     co_await runtime.Sleep(start - world.Now());
     if (options_.open_file_count > 0 && !has_opened_many_files_ && random_.GenerateBool(0.1)) {
       co_await OpenManyFiles(client);
@@ -106,7 +106,7 @@ Task<> Workload::RunClient(size_t node_index) {
     if (options_.churns_files && churn_count_ < kMaxChurnCount && random_.GenerateBool(0.3)) {
       co_await ChurnFiles(client);
     }
-    for (double count = operations_per_client_round_; random_.GenerateBool(count); --count) {
+    for (double count = operations_per_client_phase_; random_.GenerateBool(count); --count) {
       if (is_stopped_ || remount_downtimes_.contains(node_index)) {
         co_return;
       }

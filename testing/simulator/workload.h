@@ -6,22 +6,22 @@
 
 namespace diskbound {
 
-// Clients work in rounds that start at the same instants on all nodes, so that they contend, with
+// Clients work in phases that start at the same instants on all nodes, so that they contend, with
 // idle time in between, so that leases run out. All share one RequestGenerator.
 class Workload {
  public:
   explicit Workload(SimulatedCluster& cluster);
 
-  [[nodiscard]] const std::vector<Instant>& GetRoundStarts() const { return round_starts_; }
+  [[nodiscard]] const std::vector<Instant>& GetPhaseStarts() const { return phase_starts_; }
   [[nodiscard]] bool HasRunningClients() const { return running_node_count_ > 0; }
 
   // Creates files on node 0 until only about `free_block_count` blocks are left.
   Task<> FillVolume(uint64_t free_block_count);
-  // The first round starts now.
-  void ScheduleRounds();
+  // The first phase starts now.
+  void SchedulePhases();
   // Makes the clients return after their running operations.
   void Stop() { is_stopped_ = true; }
-  // Runs the node's clients through the remaining rounds.
+  // Runs the node's clients through the remaining phases.
   Task<> RunClients(size_t node_index);
   // Makes the node unmount after its running operations, and start again after `downtime`.
   void RequestRemount(size_t node_index, Duration downtime);
@@ -56,8 +56,8 @@ class Workload {
   Random random_;
   const WorkloadOptions options_;
   RequestGenerator generator_;
-  std::vector<Instant> round_starts_;
-  double operations_per_client_round_ = 0;
+  std::vector<Instant> phase_starts_;
+  double operations_per_client_phase_ = 0;
   std::map<InodeId, FileState> file_states_;
   std::map<size_t, Duration> remount_downtimes_;
   size_t running_node_count_ = 0;

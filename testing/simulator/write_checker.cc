@@ -67,7 +67,7 @@ Status WriteChecker::CheckPlainWrite(const LunCommand& command, SectorNumber sec
       }
     }
   }
-  return MakeError(EPROTO, "a plain write executed outside the window of its process");
+  return MakeError(EPROTO, "a plain write executed outside the pool of its process");
 }
 
 Status WriteChecker::CheckCompareAndWrite(const LunCommand& command) {

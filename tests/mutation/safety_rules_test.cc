@@ -107,7 +107,7 @@ TEST_P(SafetyRuleTest, DrainOnAnotherMachineDoesNotReleaseThePool) {
   EXPECT_EQ(cluster.CheckVolumeCopy().value().quarantined_block_count == 0, has_reservations);
 }
 
-TEST_P(SafetyRuleTest, OrphanWaitsForANodeThatHasNotPublishedItsOpen) {
+TEST_P(SafetyRuleTest, OrphanWaitsForANodeThatHasNotReportedItsOpen) {
   const InodeId file = CloseFile(cluster, CreateFile(cluster, 0, {root, "a"}, 9000));
   const Operation& opener = cluster.Run(1, {.type = kOpen, .inode = file, .flags = O_RDONLY});
   cluster.PauseNode(1);

@@ -150,7 +150,7 @@ void RunAgedVolume(uint64_t seed) {
   is_filling = false;
   fmt::print(
       "| load | GB/s | tiles and scenes/s | CAWs/s | miscompares | {} |\n",
-      "slot | journal | window | orphan queue | region | group | inode | data writes/s | reads/s");
+      "slot | journal | pool | orphan queue | region | group | inode | data writes/s | reads/s");
   fmt::print("| {} |\n", fmt::join(std::vector<std::string>(14, "---"), " | "));
   const auto measure = [&](const char* name, double tile_rate, double scene_rate) {
     constexpr std::chrono::seconds kDuration = 10s;
@@ -163,8 +163,7 @@ void RunAgedVolume(uint64_t seed) {
                counters.caw_count / kDuration.count(),
                100.0 * counters.miscompare_count / counters.caw_count);
     using enum RecordType;
-    for (const RecordType type :
-         {kSlot, kJournal, kWindow, kOrphanQueue, kRegion, kGroup, kInode}) {
+    for (const RecordType type : {kSlot, kJournal, kPool, kOrphanQueue, kRegion, kGroup, kInode}) {
       fmt::print(" {} |", counters.caw_counts[type] / kDuration.count());
     }
     fmt::print(" {} | {} |\n", counters.data_write_count / kDuration.count(),

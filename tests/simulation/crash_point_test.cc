@@ -133,7 +133,7 @@ class CrashPointTest : public FencingModeTest {
       ReuseSpace(cluster, *victim == 1 ? 2 : 1);
       cluster.GetLun().ReleaseHeldCommands();
       world.RunFor(10ms);
-      ASSERT_OK(cluster.CheckVolumeCopy(true));
+      ASSERT_OK(cluster.CheckVolumeCopy(/*verify_data=*/true));
       cluster.ResumeNode(*victim);
     }
     world.RunFor(cluster.GetLeasePeriod() / 4);

@@ -102,7 +102,7 @@ class DuplicateNameTest : public FencingModeTest {
       EXPECT_THAT(cluster.GetLun().GetReservations().GetKeys(),
                   testing::Contains(testing::Pair(winner.initiator, slots[0].reservation_key)));
     }
-    ASSERT_OK(cluster.CheckVolumeCopy(true));
+    ASSERT_OK(cluster.CheckVolumeCopy(/*verify_data=*/true));
   }
 };
 

@@ -150,7 +150,7 @@ TEST_P(FieldFailureTest, TimedOutWriteCannotDamageReusedSpace) {
   CloseFile(cluster, filler);
   cluster.GetLun().ReleaseHeldCommands();
   world.RunFor(1s);
-  ASSERT_OK(cluster.CheckVolumeCopy(true));
+  ASSERT_OK(cluster.CheckVolumeCopy(/*verify_data=*/true));
 }
 
 TEST_P(FieldFailureTest, PausedNodeStaysFencedAfterEveryPeerHasUnmounted) {
@@ -167,8 +167,8 @@ TEST_P(FieldFailureTest, PausedNodeStaysFencedAfterEveryPeerHasUnmounted) {
 }
 
 TEST_P(FieldFailureTest, OnlyOneOfTwoCrossingDirectoryMovesSucceeds) {
-  for (int round = 0; round < 40; ++round) {
-    const InodeId parent = MakeDirectory(cluster, 2, {root, std::to_string(round)});
+  for (int iteration = 0; iteration < 40; ++iteration) {
+    const InodeId parent = MakeDirectory(cluster, 2, {root, std::to_string(iteration)});
     const InodeId left = MakeDirectory(cluster, 2, {parent, "left"});
     const InodeId right = MakeDirectory(cluster, 2, {parent, "right"});
     const InodeId below_left =
@@ -183,8 +183,8 @@ TEST_P(FieldFailureTest, OnlyOneOfTwoCrossingDirectoryMovesSucceeds) {
 
 TEST_P(FieldFailureTest, CreateRacesRemovalAndRenameOfItsParent) {
   std::set<bool> outcomes;
-  for (int round = 0; round < 100; ++round) {
-    const EntryName entry = {root, std::to_string(round)};
+  for (int iteration = 0; iteration < 100; ++iteration) {
+    const EntryName entry = {root, std::to_string(iteration)};
     const InodeId directory = MakeDirectory(cluster, 3, entry);
     const std::vector<int> errors =
         Race({{.type = kCreate, .entry = {directory, "a"}, .flags = O_RDWR},
@@ -199,7 +199,7 @@ TEST_P(FieldFailureTest, CreateRacesRemovalAndRenameOfItsParent) {
 
 TEST_P(FieldFailureTest, AllNodesCreateAndRemoveOneTree) {
   RunOnAllNodes([&](size_t index) -> Task<> {
-    for (int round = 0; round < 20; ++round) {
+    for (int iteration = 0; iteration < 20; ++iteration) {
       InodeId directory = root;
       for (size_t depth = 0; depth < 4 && directory != InodeId(); ++depth) {
         const EntryName entry = {directory, MakeLongName(depth < 2 ? 0 : index)};

@@ -131,7 +131,7 @@ TEST_P(FullVolumeTest, OrphanOfAnUnmountedNodeIsPendingOnlyOnceItIsClosed) {
   ExpectRetryableErrorDuringStalledReclamation();
 }
 
-TEST_P(FullVolumeTest, UnpublishedFreeFromAnOwnerlessQueueIsPending) {
+TEST_P(FullVolumeTest, UnreportedFreeFromAnOwnerlessQueueIsPending) {
   const Operation& opener = MakeOwnerlessOrphanOnFullVolume();
   // The node that frees the file stops after its commit, before it clears the region's hint.
   const Superblock& superblock = cluster.GetSuperblock();
@@ -140,7 +140,7 @@ TEST_P(FullVolumeTest, UnpublishedFreeFromAnOwnerlessQueueIsPending) {
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
     if (reclaimer == nullptr && command.sector == victim.GetAddress().sector) {
       reclaimer = command.process;
-      // The waiter's round ends before the free.
+      // The waiter's grace period ends before the free.
       plan.request_delay = superblock.GetHeartbeatInterval() * 3 / 2;
     }
     if (command.process == reclaimer) {
@@ -252,7 +252,7 @@ TEST_P(FullVolumeTest, PausedNodeKeepsAnUnlinkedFileThatItHasNotReportedYet) {
   EXPECT_EQ(cluster.GetTakeoverCount(), 0);
 }
 
-TEST_P(FullVolumeTest, DirectoryChangeDoesNotWaitForAUnresponsiveNode) {
+TEST_P(FullVolumeTest, DirectoryChangeDoesNotWaitForAnUnresponsiveNode) {
   while (AddDirectory(0).error == 0) {
   }
   size_t link_count = 0;
@@ -278,7 +278,7 @@ TEST_P(FullVolumeTest, DirectoryChangeDoesNotWaitForAUnresponsiveNode) {
   EXPECT_EQ(AddDirectoryWithRetries(0), 0);
 }
 
-TEST_P(FullVolumeTest, WriteGetsTheBlocksThatAUnresponsiveNodeHasDeleted) {
+TEST_P(FullVolumeTest, WriteGetsTheBlocksThatAnUnresponsiveNodeHasDeleted) {
   ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
   cluster.PauseNode(1);
   EXPECT_EQ(Append().error, 0);
@@ -327,14 +327,15 @@ TEST_P(FullVolumeTest, DelayedNoSpaceDecisionIsNotReported) {
   EXPECT_EQ(Append().error, 0);
 }
 
-TEST_P(FullVolumeTest, SlotTableFromBeforeTheRoundEndedDoesNotProveNoSpace) {
+TEST_P(FullVolumeTest, SlotTableFromBeforeTheGracePeriodEndedDoesNotProveNoSpace) {
   ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
-  // Node 0 reads the table before node 1 has published its orphan, and gets it after the round.
+  // Node 0 reads the table before node 1 has reported its orphan, and gets it after the grace
+  // period.
   const Duration interval = cluster.GetSuperblock().GetHeartbeatInterval();
-  const Instant publication_time = cluster.GetWorld().Now() + 2 * interval;
+  const Instant report_time = cluster.GetWorld().Now() + 2 * interval;
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
     plan.is_held = command.sector == victim.GetAddress().sector;
-    const Duration delay = publication_time - cluster.GetWorld().Now();
+    const Duration delay = report_time - cluster.GetWorld().Now();
     if (delay <= Duration::zero()) {
       return;
     }

@@ -1,4 +1,4 @@
-// An orphan is freed only on open-file lists that were read after its heartbeat round had ended.
+// An orphan is freed only on open-file lists that were read after its grace period had ended.
 #include "support/scenario_support.h"
 
 namespace diskbound {
@@ -26,7 +26,7 @@ class OpenOrphanTest : public FencingModeTest {
   const InodeId root = cluster.GetRoot();
 };
 
-TEST_P(OpenOrphanTest, SurvivesARoundThatEndsDuringASlowReadOfTheOpenLists) {
+TEST_P(OpenOrphanTest, SurvivesAGracePeriodThatEndsDuringASlowReadOfTheOpenLists) {
   ASSERT_OK(cluster.MountAll());
   // Node 1 has more open files than its slot holds. One is an orphan, so node 0 keeps sweeping.
   for (size_t index = 0; index <= Slot::kMaxOpenInodeCount; ++index) {
@@ -55,7 +55,7 @@ TEST_P(OpenOrphanTest, SurvivesARoundThatEndsDuringASlowReadOfTheOpenLists) {
   ASSERT_OK(RunFinalCheck(cluster));
 }
 
-TEST_P(OpenOrphanTest, SurvivesWhileItsNodeCannotPublishTheOpenLists) {
+TEST_P(OpenOrphanTest, SurvivesWhileItsNodeCannotWriteTheOpenLists) {
   ASSERT_OK(cluster.MountAll());
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
     plan.is_refused = IsOpenListRead(command) && command.process == cluster.GetNode(1).process;
@@ -63,8 +63,8 @@ TEST_P(OpenOrphanTest, SurvivesWhileItsNodeCannotPublishTheOpenLists) {
   for (size_t index = 0; index < Slot::kMaxOpenInodeCount; ++index) {
     CreateOpenFile(std::to_string(index));
   }
-  const Operation& opener = CreateOpenFile("unpublished");
-  ASSERT_EQ(cluster.Run(0, {.type = kUnlink, .entry = {root, "unpublished"}}).error, 0);
+  const Operation& opener = CreateOpenFile("unlisted");
+  ASSERT_EQ(cluster.Run(0, {.type = kUnlink, .entry = {root, "unlisted"}}).error, 0);
   cluster.GetWorld().RunFor(2 * cluster.GetLeasePeriod());
 
   EXPECT_EQ(

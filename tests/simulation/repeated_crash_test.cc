@@ -53,7 +53,7 @@ TEST_P(RepeatedCrashTest, SpaceAndInodesAreExactAfterOneThousandCrashes) {
     if (crash_count % 100 == 0) {
       ASSERT_OK(cluster.MountAll());
       world.RunFor(cluster.GetLeasePeriod() / 2);
-      const Result<CheckReport> report = cluster.CheckVolumeCopy(true);
+      const Result<CheckReport> report = cluster.CheckVolumeCopy(/*verify_data=*/true);
       ASSERT_OK(report);
       EXPECT_EQ(report->quarantined_block_count, 0);
     }

@@ -37,15 +37,15 @@ INSTANTIATE_TEST_SUITE_P(Stores, DiskCommandTest, testing::Bool(), [](const auto
 TEST_P(DiskCommandTest, RandomTransfersMatchAModel) {
   BlockDevice& device = Connect("node");
   ASSERT_EQ(device.GetSectorCount(), kSectorCount);
-  constexpr uint64_t kWindowSectors = 6000;
+  constexpr uint64_t kRangeSectorCount = 6000;
   constexpr SectorNumber kSegmentBoundary((uint64_t{16} << 40) / kSectorSize);
   std::mt19937_64 random(1);
-  for (const SectorNumber base : {SectorNumber(0), kSegmentBoundary - kWindowSectors / 2,
-                                  SectorNumber(kSectorCount - kWindowSectors)}) {
-    std::vector<uint8_t> model(kWindowSectors * kSectorSize);
+  for (const SectorNumber base : {SectorNumber(0), kSegmentBoundary - kRangeSectorCount / 2,
+                                  SectorNumber(kSectorCount - kRangeSectorCount)}) {
+    std::vector<uint8_t> model(kRangeSectorCount * kSectorSize);
     for (int step = 0; step < 100; ++step) {
       const size_t count = 1 + random() % (step % 3 == 0 ? 2048 : 20);
-      const size_t offset = random() % (kWindowSectors - count + 1);
+      const size_t offset = random() % (kRangeSectorCount - count + 1);
       const auto range = std::span(model).subspan(offset * kSectorSize, count * kSectorSize);
       if (step % 2 == 0) {
         std::ranges::generate(range, std::ref(random));

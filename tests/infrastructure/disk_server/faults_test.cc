@@ -47,7 +47,7 @@ class DiskFaultTest : public ServerFixture {
 TEST_F(DiskFaultTest, ProfileDelaysCommandsAndCountsBusyTime) {
   BlockDevice& device = Connect("node");
   SetProfile({.latency_ns = 300'000});
-  for (int round = 0; round < 200; ++round) {
+  for (int iteration = 0; iteration < 200; ++iteration) {
     ASSERT_GE(MeasureCompareAndWrites(device, 1), 300us);
   }
   SetProfile({.caw_rate = 1000});

@@ -82,7 +82,7 @@ TEST_F(DiskServerProcessTest, AcknowledgedCommandsSurviveKillsUnderLoad) {
     loop_.Spawn(CountUp(Connect(std::to_string(index)),
                         SectorNumber(index * (kSectorCount / counts.size())), counts[index]));
   }
-  for (int round = 0; round < 6; ++round) {
+  for (int iteration = 0; iteration < 6; ++iteration) {
     KillAndRestart();
     counts = {};
     WaitUntil([&] { return std::ranges::min(counts) >= 5; });

@@ -50,7 +50,7 @@ class VerificationTest : public testing::Test {
   // Returns the failures, as one string.
   std::string Verify() {
     files_->VerifyAll(report_);
-    benchmark_->AppendVerdict(report_);
+    benchmark_->AppendVerificationResult(report_);
     EXPECT_EQ(report_["passed"], report_["failures"].empty());
     return report_["failures"].dump();
   }

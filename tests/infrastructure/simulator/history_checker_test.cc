@@ -105,12 +105,12 @@ class HistoryCheckerTest : public testing::Test {
     return Complete({.type = kRename, .entry = {kRoot, name}, .target = {kRoot, "z"}, .error = EIO},
                     Incarnation(3));
   }
-  std::string GetVerdict() {
+  std::string GetCheckResult() {
     const Status status = CheckHistory(history);
     return status ? "valid" : status.error().ToString();
   }
-  void ExpectVerdict(const std::string& text) {
-    EXPECT_THAT(GetVerdict(), testing::HasSubstr(text));
+  void ExpectCheckResult(const std::string& text) {
+    EXPECT_THAT(GetCheckResult(), testing::HasSubstr(text));
   }
 
   History history{.root = kRoot, .lease_period = 20s};
@@ -125,32 +125,32 @@ TEST_F(HistoryCheckerTest, RejectsStaleLookup) {
   Commit({.type = kUnlink, .entry = {kRoot, "a"}}, {});
   const Tick after_unlink = ++tick;
   lookup.return_tick = ++tick;
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   lookup.invocation_tick = after_unlink;
-  ExpectVerdict("no state");
+  ExpectCheckResult("no state");
 }
 
 TEST_F(HistoryCheckerTest, RejectsListingWithBothOrNeitherNameOfARename) {
   Operation& list = Invoke({.type = kList, .inode = kRoot}, Incarnation(2));
   Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {.target = kFile});
   list.return_tick = ++tick;
-  ExpectVerdict("no state");
+  ExpectCheckResult("no state");
   list.listing.entries.push_back({"a", kFile, DT_REG});
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   list.listing.entries.push_back({"b", kFile, DT_REG});
-  ExpectVerdict("no state");
+  ExpectCheckResult("no state");
 }
 
 TEST_F(HistoryCheckerTest, RejectsHalfOfARename) {
   Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {kFile, kFile});
-  ExpectVerdict("model rejects");
+  ExpectCheckResult("model rejects");
 }
 
 TEST_F(HistoryCheckerTest, RejectsTwoExclusiveCreatesOfOneName) {
   Commit(
       {.type = kCreate, .entry = {kRoot, "a"}, .flags = O_EXCL, .attributes = {.id = kDirectory}},
       {.entry = kDirectory});
-  ExpectVerdict("model rejects");
+  ExpectCheckResult("model rejects");
 }
 
 TEST_F(HistoryCheckerTest, RejectsDirectoryCycle) {
@@ -158,31 +158,31 @@ TEST_F(HistoryCheckerTest, RejectsDirectoryCycle) {
   MakeDirectory("y", kOtherDirectory);
   Commit({.type = kRename, .entry = {kRoot, "x"}, .target = {kOtherDirectory, "x"}},
          {.target = kDirectory});
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   Commit({.type = kRename, .entry = {kRoot, "y"}, .target = {kDirectory, "y"}},
          {.target = kOtherDirectory});
-  ExpectVerdict("model rejects");
+  ExpectCheckResult("model rejects");
 }
 
 TEST_F(HistoryCheckerTest, RejectsRemovalOfADirectoryWithEntries) {
   MakeDirectory("x", kDirectory);
   Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kDirectory, "a"}}, {.target = kFile});
   Commit({.type = kRemoveDirectory, .entry = {kRoot, "x"}}, {});
-  ExpectVerdict("model rejects");
+  ExpectCheckResult("model rejects");
 }
 
 TEST_F(HistoryCheckerTest, RejectsSuccessThatWasNotCommitted) {
   Complete({.type = kUnlink, .entry = {kRoot, "a"}});
-  ExpectVerdict("no state");
+  ExpectCheckResult("no state");
 }
 
 TEST_F(HistoryCheckerTest, RejectsEffectOfARetryableError) {
   Operation& unlink = Commit({.type = kUnlink, .entry = {kRoot, "a"}}, {});
   FailFirstIncarnation();
   unlink.error = EAGAIN;
-  ExpectVerdict("took effect");
+  ExpectCheckResult("took effect");
   unlink.return_tick = kNever;
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
 }
 
 TEST_F(HistoryCheckerTest, RejectsErrorsWithoutAFault) {
@@ -190,12 +190,12 @@ TEST_F(HistoryCheckerTest, RejectsErrorsWithoutAFault) {
   Operation& read = ReadOnPeer({});
   for (const int error : {EAGAIN, EIO, ENOSPC, ESTALE}) {
     read.error = error;
-    ExpectVerdict("no fault explains");
+    ExpectCheckResult("no fault explains");
   }
   FailFirstIncarnation();
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   Complete({.type = kLookup, .entry = {kRoot, "a"}, .error = EIO}, Incarnation(2));
-  ExpectVerdict("no fault explains");
+  ExpectCheckResult("no fault explains");
 }
 
 TEST_F(HistoryCheckerTest, RejectsFailedHandleOfALinkedFileOnAHealthyNode) {
@@ -203,17 +203,17 @@ TEST_F(HistoryCheckerTest, RejectsFailedHandleOfALinkedFileOnAHealthyNode) {
   Operation& read = ReadOnPeer({});
   for (const int error : {ESTALE, EIO}) {
     read.error = error;
-    ExpectVerdict("no state");
+    ExpectCheckResult("no state");
   }
 }
 
 TEST_F(HistoryCheckerTest, RejectsWrongData) {
   Operation& read = ReadOnPeer({&Append()});
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   read.data[99] = 0;
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
   read.data.clear();
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
 }
 
 TEST_F(HistoryCheckerTest, OrdersOnlyConcurrentAppendsFreely) {
@@ -221,11 +221,11 @@ TEST_F(HistoryCheckerTest, OrdersOnlyConcurrentAppendsFreely) {
   const Operation& second = Append(Incarnation(2));
   const Tick after_second = ++tick;
   ReadOnPeer({&second, &first});
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
   first.return_tick = after_second;
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   ReadOnPeer({&first, &second});
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
 }
 
 TEST_F(HistoryCheckerTest, CrashLosesOnlyASuffixOfUnsyncedWrites) {
@@ -235,20 +235,20 @@ TEST_F(HistoryCheckerTest, CrashLosesOnlyASuffixOfUnsyncedWrites) {
   const Operation& third = Append();
   FailFirstIncarnation();
   Operation& read = ReadOnPeer({&synced, &second});
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   SetReadResult(read, {&synced});
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   SetReadResult(read, {&synced, &third});
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
   SetReadResult(read, {});
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
 }
 
 TEST_F(HistoryCheckerTest, RejectsLossOfAWriteThatAPeerRead) {
   ReadOnPeer({&Append()});
   FailFirstIncarnation();
   ReadOnPeer({});
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
 }
 
 TEST_F(HistoryCheckerTest, RejectsLossOfARenamedFile) {
@@ -256,7 +256,7 @@ TEST_F(HistoryCheckerTest, RejectsLossOfARenamedFile) {
   Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {.target = kFile});
   FailFirstIncarnation();
   ReadOnPeer({});
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
 }
 
 TEST_F(HistoryCheckerTest, RejectsSyncThatHidesALoss) {
@@ -264,9 +264,9 @@ TEST_F(HistoryCheckerTest, RejectsSyncThatHidesALoss) {
   FailFirstIncarnation();
   ReadOnPeer({});
   Operation& sync = Complete({.type = kSync, .inode = kFile, .opener = opener}, Incarnation(3));
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
   sync.error = EIO;
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
 }
 
 TEST_F(HistoryCheckerTest, RejectsReturnOfALostWrite) {
@@ -274,7 +274,7 @@ TEST_F(HistoryCheckerTest, RejectsReturnOfALostWrite) {
   FailFirstIncarnation();
   ReadOnPeer({});
   ReadOnPeer({&write});
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
 }
 
 TEST_F(HistoryCheckerTest, InterruptedWriteTakesEffectAtMostOnce) {
@@ -283,9 +283,9 @@ TEST_F(HistoryCheckerTest, InterruptedWriteTakesEffectAtMostOnce) {
   FailFirstIncarnation();
   ReadOnPeer({});
   ReadOnPeer({&write});
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   ReadOnPeer({&write, &write});
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
 }
 
 TEST_F(HistoryCheckerTest, RejectsRenameThatHidesALoss) {
@@ -295,9 +295,9 @@ TEST_F(HistoryCheckerTest, RejectsRenameThatHidesALoss) {
   Operation& rename =
       Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {.target = kFile});
   rename.first_incarnation = rename.incarnation = Incarnation(3);
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
   rename.process_id = 2;
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
 }
 
 TEST_F(HistoryCheckerTest, OnlyAPeerMayRenameAFileWhoseLossHasBeenReported) {
@@ -308,9 +308,9 @@ TEST_F(HistoryCheckerTest, OnlyAPeerMayRenameAFileWhoseLossHasBeenReported) {
   Operation& rename =
       Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {.target = kFile});
   rename.first_incarnation = rename.incarnation = Incarnation(3);
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
   rename.process_id = 2;
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
 }
 
 TEST_F(HistoryCheckerTest, FirstSyncOnAPeerMustReportALoss) {
@@ -319,11 +319,11 @@ TEST_F(HistoryCheckerTest, FirstSyncOnAPeerMustReportALoss) {
   ReadOnPeer({});
   Operation& first = SyncOnPeer();
   SyncOnPeer();
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
   first.error = EIO;
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   SyncOnPeer().error = EIO;
-  ExpectVerdict("no state");
+  ExpectCheckResult("no state");
 }
 
 TEST_F(HistoryCheckerTest, TruncationToZeroClearsALoss) {
@@ -331,26 +331,26 @@ TEST_F(HistoryCheckerTest, TruncationToZeroClearsALoss) {
   FailLockHolder();
   Complete({.type = kTruncate, .inode = kFile}, Incarnation(2));
   Operation& sync = SyncOnPeer();
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   sync.error = EIO;
-  ExpectVerdict("no state");
+  ExpectCheckResult("no state");
 }
 
 TEST_F(HistoryCheckerTest, RejectsLossReportWithoutAVoidLock) {
   FailLockHolder();
   SyncOnPeer().error = EIO;
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   history.void_locks.clear();
-  ExpectVerdict("no state");
+  ExpectCheckResult("no state");
 }
 
 TEST_F(HistoryCheckerTest, RejectsLossOfASynchronousWrite) {
   Append();
   FailLockHolder();
   ReadOnPeer({});
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   history.operations.front().flags |= O_SYNC;
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
 }
 
 TEST_F(HistoryCheckerTest, RejectsRetriedAppendThatAppearsTwice) {
@@ -358,18 +358,18 @@ TEST_F(HistoryCheckerTest, RejectsRetriedAppendThatAppearsTwice) {
   TimeOut(first, EAGAIN);
   const Operation& retry = Append();
   Operation& read = ReadOnPeer({&retry});
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   SetReadResult(read, {&first, &retry});
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
 }
 
 TEST_F(HistoryCheckerTest, RejectsFailedTruncationThatFollowsALaterWrite) {
   TimeOut(Complete({.type = kTruncate, .inode = kFile}), EIO);
   history.failure_ticks[Incarnation(1)] = 0;
   Operation& read = ReadOnPeer({&Append(Incarnation(2))});
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   SetReadResult(read, {});
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
 }
 
 TEST_F(HistoryCheckerTest, RejectsFailedUnlinkThatFollowsALaterLookup) {
@@ -380,20 +380,20 @@ TEST_F(HistoryCheckerTest, RejectsFailedUnlinkThatFollowsALaterLookup) {
   Operation& lookup = Complete(
       {.type = kLookup, .entry = {kRoot, "a"}, .attributes = opener->attributes}, Incarnation(2));
   unlink.commit_tick = ++tick;
-  ExpectVerdict("after a later one");
+  ExpectCheckResult("after a later one");
   lookup.invocation_tick = before_return;
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
 }
 
 TEST_F(HistoryCheckerTest, LookupTimesOutOnlyAfterAWaitAndAFaultOfItsNode) {
   Operation& lookup = Complete({.type = kLookup, .entry = {kRoot, "a"}});
   TimeOut(lookup, EAGAIN);
   history.faults.back().node_index = 1;
-  ExpectVerdict("no fault explains");
+  ExpectCheckResult("no fault explains");
   lookup.node_index = 1;
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   lookup.return_time = history.lease_period / 2;
-  ExpectVerdict("no fault explains");
+  ExpectCheckResult("no fault explains");
 }
 
 TEST_F(HistoryCheckerTest, MediumErrorFailsOnlyOperationsThatNeedItsSector) {
@@ -406,9 +406,9 @@ TEST_F(HistoryCheckerTest, MediumErrorFailsOnlyOperationsThatNeedItsSector) {
     history.refusals[{.use = use, .block = kDirectory.block}] = {};
   }
   history.refusals[{.process_id = 2, .use = SectorUse::kFileInode, .block = kFile.block}] = {};
-  ExpectVerdict("no state");
+  ExpectCheckResult("no state");
   history.refusals[{.use = SectorUse::kFileInode, .block = kFile.block}] = {};
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
 }
 
 TEST_F(HistoryCheckerTest, RejectsLossByAMediumErrorInAnotherInode) {
@@ -416,9 +416,9 @@ TEST_F(HistoryCheckerTest, RejectsLossByAMediumErrorInAnotherInode) {
   Append();
   ReadOnPeer({});
   history.refusals[{.use = SectorUse::kFileInode, .block = kDirectory.block}] = {};
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
   history.refusals[{.use = SectorUse::kFileInode, .block = kFile.block}] = {};
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
 }
 
 TEST_F(HistoryCheckerTest, MediumErrorDoesNotExplainEnospc) {
@@ -427,9 +427,9 @@ TEST_F(HistoryCheckerTest, MediumErrorDoesNotExplainEnospc) {
   for (const SectorUse use : {SectorUse::kContents, SectorUse::kAllocation, SectorUse::kJournal}) {
     history.refusals[{.use = use}] = {};
   }
-  ExpectVerdict("no fault explains");
+  ExpectCheckResult("no fault explains");
   history.refusals[{.use = SectorUse::kAllocation, .error = ENOSPC}] = {};
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
 }
 
 TEST_F(HistoryCheckerTest, RejectsEnolckBeforeTheLockListIsFull) {
@@ -438,9 +438,9 @@ TEST_F(HistoryCheckerTest, RejectsEnolckBeforeTheLockListIsFull) {
   }
   Operation& last = Lock(Incarnation(1), LockMode::kExclusive);
   Lock(Incarnation(2), LockMode::kExclusive, 1).error = ENOLCK;
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   last.error = ENOLCK;
-  ExpectVerdict("no fault explains");
+  ExpectCheckResult("no fault explains");
 }
 
 TEST_F(HistoryCheckerTest, RenameTimesOutWithoutAFaultOnlyBesideAnOverloadedPeer) {
@@ -452,9 +452,9 @@ TEST_F(HistoryCheckerTest, RenameTimesOutWithoutAFaultOnlyBesideAnOverloadedPeer
                              Incarnation(2));
   ChangeMode(kRoot, 0700);
   rename.return_tick = ++tick;
-  ExpectVerdict("no fault explains");
+  ExpectCheckResult("no fault explains");
   history.operations.back().return_time = 2s;
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
 }
 
 TEST_F(HistoryCheckerTest, OverloadedPeerDoesNotExplainTheTimeoutOfAWrite) {
@@ -468,30 +468,30 @@ TEST_F(HistoryCheckerTest, OverloadedPeerDoesNotExplainTheTimeoutOfAWrite) {
   ChangeMode(kRoot, 0700);
   history.operations.back().return_time = 2s;
   write.return_tick = ++tick;
-  ExpectVerdict("no fault explains");
+  ExpectCheckResult("no fault explains");
 }
 
 TEST_F(HistoryCheckerTest, FullVolumeExplainsATimeoutOnlyAfterALeasePeriod) {
   Operation& write = Append();
   write.error = EAGAIN;
   write.was_volume_full = true;
-  ExpectVerdict("no fault explains");
+  ExpectCheckResult("no fault explains");
   write.return_time = history.lease_period;
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   write.was_volume_full = false;
-  ExpectVerdict("no fault explains");
+  ExpectCheckResult("no fault explains");
 }
 
 TEST_F(HistoryCheckerTest, RejectsEarlyAndLateTimeouts) {
   Operation& unlink = Complete({.type = kUnlink, .entry = {kRoot, "a"}});
   TimeOut(unlink, EIO);
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   unlink.return_time = history.io_timeout / 2;
-  ExpectVerdict("no fault explains");
+  ExpectCheckResult("no fault explains");
   unlink.return_time = 4 * history.io_timeout;
-  ExpectVerdict("exceeded its timeout");
+  ExpectCheckResult("exceeded its timeout");
   unlink.pause_duration = history.io_timeout;
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
 }
 
 TEST_F(HistoryCheckerTest, AllowsRefusedRenameOnlyOfTheFileThatLostWrites) {
@@ -499,9 +499,9 @@ TEST_F(HistoryCheckerTest, AllowsRefusedRenameOnlyOfTheFileThatLostWrites) {
   Append();
   FailFirstIncarnation();
   FailRename("a");
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   FailRename("x");
-  ExpectVerdict("no fault explains");
+  ExpectCheckResult("no fault explains");
 }
 
 TEST_F(HistoryCheckerTest, RejectsRefusedRenameOfASyncedFile) {
@@ -509,7 +509,7 @@ TEST_F(HistoryCheckerTest, RejectsRefusedRenameOfASyncedFile) {
   Complete({.type = kSync, .inode = kFile, .opener = opener});
   FailFirstIncarnation();
   FailRename("a");
-  ExpectVerdict("no fault explains");
+  ExpectCheckResult("no fault explains");
 }
 
 TEST_F(HistoryCheckerTest, RejectsDataInAZeroedRange) {
@@ -522,9 +522,9 @@ TEST_F(HistoryCheckerTest, RejectsDataInAZeroedRange) {
             .size = 20});
   Operation& read = ReadOnPeer({&write});
   read.data.resize(110);
-  ExpectVerdict("no order");
+  ExpectCheckResult("no order");
   std::fill(read.data.begin() + 90, read.data.end(), 0);
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
 }
 
 TEST_F(HistoryCheckerTest, RejectsRemovedExtendedAttribute) {
@@ -535,9 +535,9 @@ TEST_F(HistoryCheckerTest, RejectsRemovedExtendedAttribute) {
   Operation& get = Complete(
       {.type = kGetExtendedAttribute, .inode = kFile, .attribute_name = "user.a"}, Incarnation(2));
   SetReadResult(get, {&set});
-  ExpectVerdict("no state");
+  ExpectCheckResult("no state");
   get.error = ENODATA;
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
 }
 
 TEST_F(HistoryCheckerTest, RejectsLookupUnderRevokedSearchPermission) {
@@ -545,27 +545,27 @@ TEST_F(HistoryCheckerTest, RejectsLookupUnderRevokedSearchPermission) {
   ChangeMode(kRoot, 0700);
   Operation& lookup = Complete(
       {.type = kLookup, .entry = {kRoot, "b"}, .caller = kUser, .error = EACCES}, Incarnation(2));
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   lookup.error = ENOENT;
-  ExpectVerdict("was not denied");
+  ExpectCheckResult("was not denied");
   lookup.invocation_tick = before_change;
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
 }
 
 TEST_F(HistoryCheckerTest, RejectsDenialUnderGrantedPermission) {
   const Operation denied = {
       .type = kUnlink, .entry = {kRoot, "a"}, .caller = kUser, .error = EACCES};
   Complete(denied, Incarnation(2));
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   ChangeMode(kRoot, 0777);
   Complete(denied, Incarnation(2));
-  ExpectVerdict("with permission was denied");
+  ExpectCheckResult("with permission was denied");
 }
 
 TEST_F(HistoryCheckerTest, RejectsRemovalOfAnotherUsersFileFromAStickyDirectory) {
   ChangeMode(kRoot, S_ISVTX | 0777);
   Commit({.type = kUnlink, .entry = {kRoot, "a"}, .caller = kUser}, {});
-  ExpectVerdict("was not denied");
+  ExpectCheckResult("was not denied");
 }
 
 TEST_F(HistoryCheckerTest, RejectsConflictingLocks) {
@@ -573,19 +573,19 @@ TEST_F(HistoryCheckerTest, RejectsConflictingLocks) {
   Lock(Incarnation(2), LockMode::kShared);
   Lock(Incarnation(2), LockMode::kExclusive, 1);
   Operation& upgrade = Lock(Incarnation(2), LockMode::kExclusive);
-  ExpectVerdict("missed a conflicting lock");
+  ExpectCheckResult("missed a conflicting lock");
   upgrade.error = EAGAIN;
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
   Lock(Incarnation(1), LockMode::kUnlocked);
   Lock(Incarnation(2), LockMode::kExclusive).error = EAGAIN;
-  ExpectVerdict("no lock explains");
+  ExpectCheckResult("no lock explains");
 }
 
 TEST_F(HistoryCheckerTest, RejectsTwoConcurrentGrants) {
   Operation& first = Lock(Incarnation(1), LockMode::kExclusive);
   Lock(Incarnation(2), LockMode::kExclusive);
   first.return_tick = ++tick;
-  ExpectVerdict("held at once");
+  ExpectCheckResult("held at once");
 }
 
 TEST_F(HistoryCheckerTest, LockEndsWithItsJournalAndFailsItsHandle) {
@@ -594,9 +594,9 @@ TEST_F(HistoryCheckerTest, LockEndsWithItsJournalAndFailsItsHandle) {
   history.journal_close_ticks[Incarnation(1)] = ++tick;
   Lock(Incarnation(2), LockMode::kExclusive);
   Operation& sync = Complete({.type = kSync, .inode = kFile, .opener = opener}, Incarnation(3));
-  ExpectVerdict("hid the loss");
+  ExpectCheckResult("hid the loss");
   sync.error = EIO;
-  ExpectVerdict("valid");
+  ExpectCheckResult("valid");
 }
 
 }  // namespace

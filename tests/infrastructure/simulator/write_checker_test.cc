@@ -18,7 +18,7 @@ class WriteCheckerTest : public testing::Test {
         [this](const LunCommand& command, CommandPlan&) { checker.RecordSubmission(command); });
     lun.SetWriteObserver([this](const LunCommand& command, SectorNumber sector, auto bytes) {
       const Status status = checker.CheckWrite(command, sector, bytes);
-      verdict = status ? "valid" : status.error().ToString();
+      check_result = status ? "valid" : status.error().ToString();
     });
     const auto put_record = [&](RecordAddress address, const auto& body) {
       lun.GetStore().Write(address.sector, Encode(address, {.body = EncodeBody(body)}));
@@ -36,21 +36,21 @@ class WriteCheckerTest : public testing::Test {
     return EncodeRecord(image, superblock.volume_key, address.sector);
   }
   std::string Replace(RecordAddress address, const RecordImage& image, bool is_peer = false) {
-    verdict = "not executed";
+    check_result = "not executed";
     world.Run(is_peer ? peer_process : process,
               (is_peer ? peer : device)
                   .CompareAndWrite(address.sector, lun.GetStore().ReadSector(address.sector),
                                    Encode(address, image)));
-    return verdict;
+    return check_result;
   }
   std::string ReplaceJournal(const Journal& value, bool is_peer = false) {
     return Replace(journal, {.body = EncodeBody(value)}, is_peer);
   }
   std::string WriteBlock(uint64_t offset) {
-    verdict = "not executed";
+    check_result = "not executed";
     world.Run(process, device.Write(GetFirstSector(superblock.GetFirstBlock(0) + offset),
                                     Bytes(kBlockSize)));
-    return verdict;
+    return check_result;
   }
 
   const Superblock superblock = {.slot_count = 1, .region_capacity = 1, .journal_capacity = 4};
@@ -67,17 +67,17 @@ class WriteCheckerTest : public testing::Test {
   SimulatedDevice device{lun, process, "first"};
   SimulatedProcess& peer_process = world.StartProcess(world.AddMachine());
   SimulatedDevice peer{lun, peer_process, "second"};
-  std::string verdict;
+  std::string check_result;
 };
 
 TEST_F(WriteCheckerTest, PlainWriteMustHitUnconsumedPoolBlocks) {
   EXPECT_EQ(WriteBlock(1), "valid");
-  EXPECT_THAT(WriteBlock(2), HasSubstr("outside the window"));
+  EXPECT_THAT(WriteBlock(2), HasSubstr("outside the pool"));
   EXPECT_EQ(
       ReplaceJournal({.is_closed = true, .consumed_runs = {{superblock.GetFirstBlock(0), 1}}}),
       "valid");
   EXPECT_EQ(WriteBlock(1), "valid");
-  EXPECT_THAT(WriteBlock(0), HasSubstr("outside the window"));
+  EXPECT_THAT(WriteBlock(0), HasSubstr("outside the pool"));
 }
 
 TEST_F(WriteCheckerTest, ValueChangesOnlyThroughACommit) {

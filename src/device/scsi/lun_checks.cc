@@ -178,8 +178,8 @@ Task<Result<ProbeCheck>> CheckDurability(PathSet& paths, LunProperties& properti
 
 ProbeCheck MakeReservationWarning(std::string_view reason) {
   return {"reservations", Severity::kWarning,
-          fmt::format("{}; a failed node's write windows will stay in quarantine "
-                      "until an operator releases them",
+          fmt::format("{}; a failed node's pool will stay in quarantine "
+                      "until an operator releases it",
                       reason)};
 }
 

@@ -21,8 +21,9 @@ class Writer {
   // 0 without reservations.
   [[nodiscard]] uint64_t GetReservationKey() const { return reservation_key_; }
 
-  // Ends a writer that has no slot. Its key stays registered: a reservation ends with its last key,
-  // and a preempted node that resumed after that could write into blocks that have been reused.
+  // Revokes the channel and waits for its commands; the journal and any slot are unchanged. The key
+  // stays registered: a reservation ends with its last key, and a preempted node that resumed after
+  // that could write into blocks that have been reused.
   Task<> Close();
 
  private:
@@ -44,8 +45,9 @@ enum class Registration : uint8_t {
   kExisting,
 };
 
-// Registers a new key if the device has reservations, and creates an incarnation. Every earlier
-// channel of this process must be closed. The result must outlive its channel's tasks.
+// Creates an incarnation. With Registration::kNew on a device that has reservations, first drains
+// the device and registers a new key. Every earlier channel of this process must be closed. The
+// result must outlive its channel's tasks.
 Task<Result<std::unique_ptr<Writer>>> CreateWriter(Volume& volume, RecordReader& reader,
                                                    Registration registration);
 

@@ -1,4 +1,5 @@
-// Read access to a formatted device, shared by every incarnation of one node.
+// A formatted device, shared by every incarnation of one node. Callers read from it directly, and
+// write through a WriteChannel.
 #pragma once
 
 #include "base/runtime.h"

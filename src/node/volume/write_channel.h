@@ -7,7 +7,7 @@
 
 namespace diskbound {
 
-// Every command that changes the device goes through a channel, so that a node can end one
+// Every write and compare-and-write goes through a channel, so that a node can end one
 // incarnation's writes before it registers and joins as the next.
 class WriteChannel {
  public:

@@ -89,7 +89,15 @@ class FinalCheck {
 
   Status RemoveEverything() {
     for (const Operation& removal : removals_) {
-      RETURN_IF_ERROR(Execute(ChooseNode(), removal));
+      Result<const Operation*> result = Execute(ChooseNode(), removal);
+      // After a late takeover, `removal` may have taken effect.
+      if (HasErrorCode(result, EIO)) {
+        result = Execute(ChooseNode(), removal);
+        if (HasErrorCode(result, ENOENT) || HasErrorCode(result, ENODATA)) {
+          continue;
+        }
+      }
+      RETURN_IF_ERROR(result);
     }
     for (size_t index = 0; index < cluster_.GetNodeCount(); ++index) {
       cluster_.ReleaseAll(index);

@@ -129,7 +129,7 @@ class Requirements {
         return RequireAccess(entry.directory, W_OK);
       case kUnlink:
       case kRemoveDirectory:
-        return RequireRemoval(entry, false);
+        return RequireRemoval(entry, /*moves_inode=*/false);
       case kRename:
         if (!left_entries) {
           const bool changes_parent = entry.directory != operation_.target.directory;

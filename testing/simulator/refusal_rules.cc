@@ -46,6 +46,12 @@ bool MayUseSector(const CommitTimeline& timeline, const Operation& operation,
   return false;
 }
 
+// If the LUN refuses the repetition of a command that timed out, the outcome remains unknown.
+bool MayCauseError(const History::Refusal& refusal, const Operation& operation) {
+  return (refusal.error == EIO) == (operation.error == EIO) ||
+         operation.error_kind == ErrorKind::kUnknownOutcome;
+}
+
 }  // namespace
 
 SectorUse GetSectorUse(const VolumeView& view, SectorNumber sector) {
@@ -75,8 +81,7 @@ bool MayNeedRefusedSector(const History& history, const CommitTimeline& timeline
   return history.HasFaultBetween(operation.invocation_time, operation.return_time) &&
          std::ranges::any_of(history.refusals, [&](const auto& entry) {
            const auto& [refusal, first_time] = entry;
-           return refusal.process_id == operation.process_id &&
-                  (refusal.error == EIO) == (operation.error == EIO) &&
+           return refusal.process_id == operation.process_id && MayCauseError(refusal, operation) &&
                   first_time <= operation.return_time && MayUseSector(timeline, operation, refusal);
          });
 }

@@ -106,11 +106,17 @@ class DuplicateNameTest : public FencingModeTest {
   }
 };
 
-TEST_P(DuplicateNameTest, OneOfTwoProcessesOfAHostMounts) { RunRaces(true, true); }
+TEST_P(DuplicateNameTest, OneOfTwoProcessesOfAHostMounts) {
+  RunRaces(/*shares_machine=*/true, /*shares_initiator=*/true);
+}
 
-TEST_P(DuplicateNameTest, OneOfTwoHostsMounts) { RunRaces(false, false); }
+TEST_P(DuplicateNameTest, OneOfTwoHostsMounts) {
+  RunRaces(/*shares_machine=*/false, /*shares_initiator=*/false);
+}
 
-TEST_P(DuplicateNameTest, OneOfTwoHostsWithOneInitiatorNameMounts) { RunRaces(false, true); }
+TEST_P(DuplicateNameTest, OneOfTwoHostsWithOneInitiatorNameMounts) {
+  RunRaces(/*shares_machine=*/false, /*shares_initiator=*/true);
+}
 
 INSTANTIATE_TEST_SUITE_P(Fencing, DuplicateNameTest, testing::Bool(), GetFencingModeName);
 

@@ -62,7 +62,7 @@ BlockNumber VolumeBuilder::Allocate(uint64_t count, bool is_used) {
   const BlockNumber block = std::max(
       next_block_, superblock.GetFirstBlock(group) + superblock.GetGroupRecordBlockCount(group));
   next_block_ = block + count;
-  SetAllocated(block, count, true);
+  SetAllocated(block, count, /*is_allocated=*/true);
   if (is_used) {
     ChangeUsage({.block_count = static_cast<int64_t>(count)});
   }
@@ -190,7 +190,7 @@ Incarnation VolumeBuilder::AddNodeSlot(SlotIndex slot, SlotState state, const st
 }
 
 BlockNumber VolumeBuilder::AddPool(SlotIndex slot, uint64_t block_count) {
-  const BlockNumber block = Allocate(block_count, false);
+  const BlockNumber block = Allocate(block_count, /*is_used=*/false);
   PoolRecord pool = {
       Get<Slot>(Superblock::GetSlotAddress(slot)).incarnation, superblock.GetGroup(block), {}};
   pool.blocks = BlockMask().set() >> (kBlocksPerGroup - block_count)

@@ -141,6 +141,91 @@ TEST_P(RefusedSectorTest, AllocationResumesAfterMediumErrorsWhileFreesArePending
   cluster.Heal();
 }
 
+TEST_P(RefusedSectorTest, SyncThatOverlapsATakeoverReportsALossThatTheInodeDoesNotShow) {
+  const Operation& writer = CreateFile(cluster, 0, entry, 5000);
+  bool holds_commands = false;
+  size_t held_count = 0;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.kind == Command::Kind::kCompareAndWrite &&
+                      command.sector == writer.inode.GetAddress().sector;
+    plan.refusal_status = IoStatus::kNoSpace;
+    plan.is_held = plan.is_refused && holds_commands;
+    held_count += plan.is_held ? 1 : 0;
+  };
+  cluster.RecordFault(3 * cluster.GetLeasePeriod());
+  ASSERT_EQ(cluster.Run(0, {.type = kFlush, .opener = &writer}).error, ENOSPC);
+  const Operation& reader = cluster.Run(0, {.type = kOpen, .inode = writer.inode});
+  holds_commands = true;
+  ASSERT_OK(cluster.WaitUntil([&] { return held_count > 0; }, cluster.GetLeasePeriod(),
+                              "the release of the lock"));
+  World& world = cluster.GetWorld();
+  const auto sync = world.Start(*cluster.GetNode(0).process,
+                                cluster.Execute(0, {.type = kSync, .opener = &reader}));
+  world.RunFor(cluster.GetLeasePeriod() / 100);
+  cluster.PauseNode(0);
+  world.RunFor(cluster.GetLeasePeriod());
+  cluster.Heal();
+  ASSERT_OK(
+      cluster.WaitUntil([&] { return sync->has_value(); }, cluster.GetLeasePeriod(), "the sync"));
+  EXPECT_EQ((**sync)->error, EIO);
+}
+
+TEST_P(RefusedSectorTest, UnreadableOrphanIsReclaimedAfterTheNodeThatFoundItHasLeft) {
+  const Superblock& superblock = cluster.GetSuperblock();
+  const Operation& opener = CreateFile(cluster, 0, entry, 0);
+  ASSERT_EQ(cluster.Run(0, {.type = kUnlink, .entry = opener.entry}).error, 0);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    for (const SlotIndex slot : superblock.GetSlotIndexes()) {
+      plan.is_refused |= command.sector - superblock.GetOrphanQueueAddress(slot, 0).sector <
+                         superblock.orphan_record_count;
+    }
+  };
+  cluster.RecordFault(4 * cluster.GetLeasePeriod());
+  cluster.CrashNode(0);
+  cluster.GetWorld().RunFor(3 * cluster.GetLeasePeriod());
+  cluster.CrashNode(1);
+  cluster.Heal();
+  ASSERT_EQ(cluster.CheckVolumeCopy().value().orphan_inode_count, 1);
+  cluster.StartNode(1);
+  cluster.GetWorld().RunFor(5 * cluster.GetLeasePeriod());
+  EXPECT_EQ(cluster.CheckVolumeCopy().value().orphan_inode_count, 0);
+}
+
+TEST_P(RefusedSectorTest, IncarnationClaimsOnlyOneSlot) {
+  for (const size_t index : {0, 1}) {
+    cluster.GetWorld().Run(*cluster.GetNode(index).process, cluster.Unmount(index));
+  }
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  // The claim executes, its reply is lost, and then its sector fails.
+  std::optional<SectorNumber> claimed_sector;
+  const Superblock& superblock = cluster.GetSuperblock();
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    if (claimed_sector) {
+      plan.refused_sector_offset = *claimed_sector - command.sector;
+      plan.is_refused = *claimed_sector - command.sector < command.data.size() / kSectorSize;
+    } else if (command.process == cluster.GetNode(0).process &&
+               command.kind == Command::Kind::kCompareAndWrite &&
+               command.sector - kSlotTableSector < superblock.slot_count) {
+      claimed_sector = command.sector;
+      plan.is_reply_lost = true;
+    }
+  };
+  cluster.RecordFault(5 * cluster.GetLeasePeriod());
+  cluster.StartNode(0);
+  ASSERT_OK(cluster.WaitUntil([&] { return cluster.GetNode(0).is_mounted; },
+                              5 * cluster.GetLeasePeriod(), "the mount"));
+  cluster.Heal();
+  const VolumeView view(cluster.GetLun().GetStore(), superblock);
+  ASSERT_TRUE(claimed_sector);
+  std::set<Incarnation> owners;
+  for (const SlotIndex index : superblock.GetSlotIndexes()) {
+    const Incarnation owner =
+        view.ReadRecord<Slot>(Superblock::GetSlotAddress(index)).value_or(Slot()).incarnation;
+    EXPECT_TRUE(owner == kNoIncarnation || owners.insert(owner).second);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, RefusedSectorTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

@@ -67,6 +67,11 @@ Task<Result<bool>> LostWrites::ReleaseVoidLock(Session& session, InodeId id, Ino
 
 Task<Status> LostWrites::ReportLoss(Session& session, InodeId id, Inode inode) {
   CO_RETURN_IF_ERROR(co_await ReleaseVoidLock(session, id, inode));
+  // A revocation drops the buffer, which may have held the only record of a loss. The next session
+  // finds the void lock instead.
+  if (inode.writer == session.GetIncarnation() && session.IsRevoked()) {
+    co_return MakeError(ErrorKind::kRevoked);
+  }
   bool has_loss = inode.has_lost_writes;
   if (has_loss) {
     // The commit is visible: once the evidence may be gone, the call must not fail with EAGAIN.

@@ -186,6 +186,11 @@ Task<Result<ClaimedSlot>> ClaimSlot(WriteChannel& channel, const Slot& owner) {
     slot.orphan_count = vacant.orphan_count;
     const Result<bool> is_claimed = co_await channel.Replace(address, claim.record, slot);
     if (IsDamage(is_claimed)) {
+      // A copy of the refused command may have landed, and an incarnation must not own two slots.
+      if (!candidate->is_backup && !co_await volume.ReadPlainRecord<Slot>(address)) {
+        co_return MakeError(ErrorKind::kUnknownOutcome,
+                            "slot {} became unreadable during its claim", claim.index);
+      }
       CountBranch("join.unwritable_slot_skipped");
       unwritable_indexes.push_back(claim.index);
       continue;

@@ -10,8 +10,15 @@ Task<> OwnerlessQueues::CollectOrphans(std::vector<QueuedOrphan>& orphans, bool 
     const bool is_ownerless = slot.state != SlotState::kLive &&
                               slot.state != SlotState::kRecovering &&
                               index != membership_.GetSlotIndex();
+    // `orphan_count` omits damaged records, and the node that found those may have left. So a used
+    // slot is read once, and a quarantined one, which no mount claims, periodically.
+    const bool is_unverified =
+        slot.state == SlotState::kQuarantined ||
+        (slot.incarnation != kNoIncarnation && !scanned_slots_.contains(index));
+    const bool may_have_damage =
+        damaged_slots_.contains(index) || (is_unverified && membership_.IsResponsibleFor(index));
     const bool needs_read = (slot.orphan_count > 0 && membership_.IsResponsibleFor(index)) ||
-                            (retries_damage && damaged_slots_.contains(index));
+                            (retries_damage && may_have_damage);
     if (is_ownerless && needs_read && !queues_.contains(index)) {
       // The next call repeats a read that has failed.
       std::ignore = co_await CollectQueue(index, orphans);
@@ -23,6 +30,7 @@ Task<Status> OwnerlessQueues::CollectQueue(SlotIndex index, std::vector<QueuedOr
   const SlotEntry slot = membership_.GetTable()[index];
   CO_ASSIGN_OR_RETURN(const OrphanQueueContents contents, co_await ScanOrphanQueue(runner_, index));
   CO_ASSIGN_OR_RETURN(const bool has_pinned_orphans, co_await pinner_.AdoptLists(index));
+  scanned_slots_.insert(index);
   if (!contents.damaged_records.empty()) {
     damaged_slots_.insert(index);
   }

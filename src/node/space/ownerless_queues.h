@@ -35,6 +35,8 @@ class OwnerlessQueues {
   std::map<SlotIndex, TrackedQueue> queues_;
   // The slots whose queue had a damaged record at its last read.
   std::set<SlotIndex> damaged_slots_;
+  // The slots whose queues this incarnation has read.
+  std::set<SlotIndex> scanned_slots_;
 };
 
 }  // namespace diskbound

@@ -18,9 +18,9 @@ void RecoveryScheduler::StartRecoveries() {
   const SlotTable& table = membership_.GetTable();
   for (const SlotIndex index : table.GetIndexes()) {
     const Slot& slot = table[index].value;
-    // Only damage keeps a slot with `is_drained` in quarantine.
-    if (retries_damage && slot.is_drained && membership_.IsResponsibleFor(index) &&
-        StartRecovery(index, slot.incarnation)) {
+    // Damage may have ended, or an interrupted release may have left `pool_block_count` too high.
+    if (retries_damage && slot.state == SlotState::kQuarantined &&
+        membership_.IsResponsibleFor(index) && StartRecovery(index, slot.incarnation)) {
       CountBranch("recovery.repeated_after_damage");
     }
     if (slot.state != SlotState::kRecovering || index == membership_.GetSlotIndex()) {

@@ -1,0 +1,39 @@
+// A quarantined slot's `pool_block_count` is lowered only after its blocks have been freed.
+#include "support/scenario_support.h"
+
+namespace diskbound {
+namespace {
+
+using QuarantineCountTest = FencingModeTest;
+
+TEST_P(QuarantineCountTest, PeerCorrectsTheCountAfterAnInterruptedRelease) {
+  SimulatedCluster cluster(1, GetOptions(2));
+  World& world = cluster.GetWorld();
+  ASSERT_OK(cluster.MountAll());
+  cluster.CrashNode(0);
+  world.RunFor(2 * cluster.GetLeasePeriod());
+  ASSERT_GT(cluster.CheckVolumeCopy().value().quarantined_block_count, 0);
+
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_request_lost = command.process == cluster.GetNode(0).process &&
+                           command.kind == Command::Kind::kCompareAndWrite &&
+                           command.sector - kSlotTableSector < cluster.GetSuperblock().slot_count;
+  };
+  cluster.StartNode(0);
+  world.RunFor(cluster.GetLeasePeriod() / 2);
+  cluster.CrashNode(0);
+  ASSERT_EQ(cluster.CheckVolumeCopy().value().quarantined_block_count, 0);
+
+  world.RunFor(2 * cluster.GetLeasePeriod());
+  const SimulatedNode& peer = cluster.GetNode(1);
+  const SpaceStatistics statistics =
+      world.Run(*peer.process, peer.filesystem->GetSpaceStatistics()).value();
+  EXPECT_EQ(statistics.free_block_count, statistics.capacity);
+  ASSERT_OK(RunFinalCheck(cluster));
+}
+
+// With reservations, a takeover leaves no quarantine.
+INSTANTIATE_TEST_SUITE_P(Fencing, QuarantineCountTest, testing::Values(false), GetFencingModeName);
+
+}  // namespace
+}  // namespace diskbound

@@ -21,25 +21,36 @@ Instant GetTimeWithoutOutages(const Volume& volume) {
   return volume.GetRuntime().Now() - volume.GetOutageTime();
 }
 
-Task<Status> AddFlushRequest(Session& session, Incarnation holder, InodeId id) {
+bool ListsInode(const FlushRequests& requests, InodeId id) {
+  return std::ranges::count(requests.inodes, InodeBlock{id.block}) > 0;
+}
+
+Task<Result<FlushRequestResult>> AddFlushRequest(Session& session, Incarnation holder, InodeId id) {
   CO_ASSIGN_OR_RETURN(const std::optional<SlotIndex> slot,
                       co_await session.GetMembership().FindSlot(holder));
   if (!slot) {
-    co_return Status();
+    co_return FlushRequestResult();
   }
   const RecordAddress address = session.GetVolume().GetSuperblock().GetFlushRequestsAddress(*slot);
   // If the record is damaged, the holder still releases the lock when it gets old.
   Result<StoredRecord<FlushRequests>> record =
       co_await session.GetVolume().ReadPlainRecord<FlushRequests>(address);
-  if (!record || std::ranges::count(record->value.inodes, InodeBlock{id.block}) > 0 ||
-      record->value.inodes.size() >= FlushRequests::kCapacity) {
-    co_return Status();
+  if (!record) {
+    co_return FlushRequestResult();
+  }
+  FlushRequestResult result = {record->value, ListsInode(record->value, id)};
+  if (result.is_listed || record->value.inodes.size() >= FlushRequests::kCapacity) {
+    co_return result;
   }
   CountBranch("file.flush_requested");
   FlushRequests requests = record->value;
   requests.inodes.push_back({id.block});
   std::ignore = co_await session.GetChannel().Replace(address, *record, std::move(requests));
-  co_return session.IsRevoked() ? MakeError(ErrorKind::kRevoked) : Status();
+  if (session.IsRevoked()) {
+    co_return MakeError(ErrorKind::kRevoked);
+  }
+  result.is_listed = ListsInode(record->value, id);
+  co_return result;
 }
 
 }  // namespace
@@ -48,19 +59,26 @@ void FlushRequester::RecordLookup(const Volume& volume, InodeId id) {
   lookup_times_.Insert(id, GetTimeWithoutOutages(volume));
 }
 
-Task<Instant> FlushRequester::GetOldestRequestTime(Session& session, InodeId id,
-                                                   const Inode& inode) {
-  const OpenRequest request = {id, inode.lock_epoch, GetTimeWithoutOutages(session.GetVolume())};
+Task<Instant> FlushRequester::GetOldestRequestTime(Session& session, InodeId id, const Inode& inode,
+                                                   const FlushRequestResult& result) {
+  OpenRequest request = {id, inode.lock_epoch, GetTimeWithoutOutages(session.GetVolume())};
   if (const OpenRequest* const found = open_requests_.Find(inode.writer)) {
     const OpenRequest oldest = *found;
     Result<Inode> current = inode;
     if (oldest.id != id) {
       current = co_await session.GetReader().ReadValue<Inode>(oldest.id.GetAddress());
     }
-    if (current && current->writer == inode.writer && current->lock_epoch == oldest.lock_epoch) {
-      co_return oldest.start_time;
+    const bool is_acknowledged = oldest.was_listed && result.previous_requests &&
+                                 !ListsInode(*result.previous_requests, oldest.id);
+    if (!is_acknowledged && current && current->writer == inode.writer &&
+        current->lock_epoch == oldest.lock_epoch) {
+      if (oldest.was_listed || oldest.id != id) {
+        co_return oldest.start_time;
+      }
+      request = oldest;
     }
   }
+  request.was_listed = result.is_listed;
   open_requests_.Insert(inode.writer, request);
   co_return request.start_time;
 }
@@ -72,13 +90,14 @@ Task<Status> FlushRequester::RequestFlush(Session& session, InodeId id, const In
   }
   const Incarnation holder = inode.writer;
   session.GetStatistics().awaited_incarnation = holder;
-  CO_RETURN_IF_ERROR(co_await AddFlushRequest(session, holder, id));
+  CO_ASSIGN_OR_RETURN(const FlushRequestResult result,
+                      co_await AddFlushRequest(session, holder, id));
   const bool holds_directory_lock = (co_await GetCallContext()).HoldsDirectoryLock();
   if (!holds_directory_lock && inode_lock == InodeLock::kNotHeld) {
     co_return Status();
   }
   const Volume& volume = session.GetVolume();
-  const Instant request_time = co_await GetOldestRequestTime(session, id, inode);
+  const Instant request_time = co_await GetOldestRequestTime(session, id, inode, result);
   const Instant* const lookup_time = lookup_times_.Find(id);
   if ((holds_directory_lock || (lookup_time != nullptr && *lookup_time > request_time)) &&
       GetTimeWithoutOutages(volume) - request_time > kResponseTimeout + volume.GetLatency() * 16 &&
@@ -89,19 +108,22 @@ Task<Status> FlushRequester::RequestFlush(Session& session, InodeId id, const In
   co_return Status();
 }
 
-Task<Status> ServeFlushRequests(Session& session, absl::FunctionRef<void(BlockNumber)> serve) {
+Task<Status> ServeFlushRequests(Session& session, absl::FunctionRef<bool(BlockNumber)> serve) {
   Volume& volume = session.GetVolume();
   const RecordAddress address =
       volume.GetSuperblock().GetFlushRequestsAddress(session.GetMembership().GetSlotIndex());
   CO_ASSIGN_OR_RETURN(StoredRecord<FlushRequests> record,
                       co_await volume.ReadPlainRecord<FlushRequests>(address));
-  if (record.value.inodes.empty()) {
-    co_return Status();
-  }
+  FlushRequests remaining;
   for (const InodeBlock& inode : record.value.inodes) {
-    serve(inode.block);
+    if (!serve(inode.block)) {
+      remaining.inodes.push_back(inode);
+    }
   }
-  CO_RETURN_IF_ERROR(co_await session.GetChannel().Replace(address, record, FlushRequests()));
+  if (remaining.inodes.size() < record.value.inodes.size()) {
+    CO_RETURN_IF_ERROR(
+        co_await session.GetChannel().Replace(address, record, std::move(remaining)));
+  }
   co_return Status();
 }
 

@@ -15,6 +15,14 @@ inline constexpr int kWaiterPollFactor = 8;
 // Whether the kernel holds the file's inode lock during a call. It does not for read and stat.
 enum class InodeLock : uint8_t { kNotHeld, kHeld };
 
+// What an attempt to add a flush request found.
+struct FlushRequestResult {
+  // The holder's record before the attempt, if it was readable.
+  std::optional<FlushRequests> previous_requests;
+  // Whether the record lists the inode after the attempt.
+  bool is_listed = false;
+};
+
 class FlushRequester {
  public:
   // Records that a lookup has returned `id`. A rename, link or unlink may follow, which waits for
@@ -36,18 +44,21 @@ class FlushRequester {
     uint32_t lock_epoch = 0;
     // Excludes outages of the device.
     Instant start_time{};
+    // Whether the holder's record has listed `id` since `start_time`.
+    bool was_listed = false;
   };
 
   // Returns since when the holder of `inode` has left a request, for this file or another,
-  // unserved. The inode is the evidence, since a holder that empties its record may still be unable
-  // to commit.
-  Task<Instant> GetOldestRequestTime(Session& session, InodeId id, const Inode& inode);
+  // without a commit or an acknowledgement.
+  Task<Instant> GetOldestRequestTime(Session& session, InodeId id, const Inode& inode,
+                                     const FlushRequestResult& result);
 
   BoundedCache<InodeId, Instant> lookup_times_{kLookupTimeCacheSize};
   BoundedCache<Incarnation, OpenRequest> open_requests_{kFlushRequestCacheSize};
 };
 
-// Calls `serve` with each inode block in this node's record, and then empties the record.
-Task<Status> ServeFlushRequests(Session& session, absl::FunctionRef<void(BlockNumber)> serve);
+// Calls `serve` with each inode block in this node's record, and removes those for which it returns
+// true. A removal acknowledges the request: it tells the requester that the commit is advancing.
+Task<Status> ServeFlushRequests(Session& session, absl::FunctionRef<bool(BlockNumber)> serve);
 
 }  // namespace diskbound

@@ -22,9 +22,14 @@ Task<IoStatus> WriteChannel::Execute(Command command) {
   if (IsRevoked()) {
     co_return IoStatus::kReservationConflict;
   }
-  ++command_count_;
+  const auto entry = running_command_numbers_.insert(next_command_number_++).first;
   const IoStatus status = co_await volume_.Execute(command);
-  if (--command_count_ == 0) {
+  if (entry == running_command_numbers_.begin() && command.priority != Priority::kHeartbeat &&
+      (status == IoStatus::kOk || status == IoStatus::kMiscompare)) {
+    ++progress_count_;
+  }
+  running_command_numbers_.erase(entry);
+  if (running_command_numbers_.empty()) {
     idle_.NotifyAll();
   }
   if (status == IoStatus::kReservationConflict) {
@@ -111,7 +116,7 @@ void WriteChannel::Revoke(std::string reason) {
 
 Task<> WriteChannel::WaitUntilClosed() {
   co_await revoked_.Wait();
-  while (command_count_ > 0) {
+  while (!running_command_numbers_.empty()) {
     co_await idle_.Wait();
   }
 }

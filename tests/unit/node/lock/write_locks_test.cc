@@ -141,6 +141,47 @@ TEST_F(LockHolderTest, RenameWaitsForSlowHolder) {
   }
 }
 
+TEST_F(LockHolderTest, RenameWaitsForHolderWithQueuedWrites) {
+  const OpenedFile file = CreateDirtyFile("file");
+  // Node 0 writes 1 MB/s.
+  Instant queue_end{};
+  InterceptFirstNode(0s, [&](const LunCommand& command, CommandPlan& plan) {
+    if (command.kind == Command::Kind::kWrite) {
+      queue_end = std::max(queue_end, GetWorld().Now()) + std::ssize(command.data) * 1us;
+      plan.request_delay += queue_end - GetWorld().Now();
+    }
+  });
+  const Bytes data(512 << 10, 'x');
+  for (int index = 0; index < 8; ++index) {
+    ASSERT_OK(RunTask(0, GetFilesystem(0).Write(caller, file.handle, std::nullopt, data)));
+  }
+  const Instant start = GetWorld().Now();
+  const Status status = RenameOnPeer("file");
+  InterceptFirstNode(0s);
+  ASSERT_OK(status);
+  EXPECT_GT((GetWorld().Now() - start) / 1ms, 3000);
+}
+
+TEST_F(LockHolderTest, OtherWritesDoNotHideHoldersUnansweredWrite) {
+  CreateDirtyFile("file");
+  const FileHandle other_handle = CreateDirtyFile("other").handle;
+  InterceptFirstNode(0s, [write_count = 0](const LunCommand& command, CommandPlan& plan) mutable {
+    plan.is_held = command.kind == Command::Kind::kWrite && ++write_count == 1;
+  });
+  const EntryName source = {root, "file"};
+  const EntryName target = {root, "file.new"};
+  const auto rename =
+      GetWorld().Start(*cluster->GetNode(1).process,
+                       GetFilesystem(1).Rename(caller, source, target, RenameMode::kNoReplace));
+  for (int index = 0; index < 18; ++index) {
+    GetWorld().RunFor(100ms);
+    ASSERT_OK(RunTask(0, GetFilesystem(0).Write(caller, other_handle, 0, record)));
+    ASSERT_OK(RunTask(0, GetFilesystem(0).Sync(other_handle)));
+  }
+  ASSERT_TRUE(rename->has_value());
+  EXPECT_TRUE(HasErrorCode(**rename, EAGAIN));
+}
+
 TEST_F(LockHolderTest, RefusedFlushRequestOnlyDelaysReader) {
   const OpenedFile file = CreateDirtyFile("file");
   cluster->GetHooks().intercept_command = [this](const LunCommand& command, CommandPlan& plan) {

@@ -481,3 +481,45 @@ and the others flash.
 The 14 is probably too low: calls on another cluster stalled for 30 s during that run. In an earlier
 run of the appenders on 3cc2a31, one append waited 20.3 s and was not stored, which fits `EAGAIN`.
 Fairness costs the appenders a fifth of their total rate.
+
+## A second check with other scripts
+
+New scripts ran on 9dbf245 through real mounts, with `cluster up --memory`, on a 32-core virtual machine whose
+load average was above 45 from other work. `fsck` was clean after every run.
+
+One regression was found: **without any fault, a peer's `rename` or `link` failed with `EAGAIN`.** Writers
+streamed 512 KiB writes for 12 s, while peers renamed and linked two files per writing node. The lease period was
+20 s, without reservations. Each cell gives the failed calls, of all calls.
+
+| profile, writing nodes, files per node | 3cc2a31 | 9dbf245 | [fixed](waits-under-directory-locks.md) |
+| --- | --- | --- | --- |
+| slow, 1, 32 | 0 of 8; 0 of 8; 0 of 6 | 21 of 22; 11 of 18; 18 of 20 | 0 of 24; 0 of 8; 0 of 5 |
+| slow, 16, 4 | 0 of 180 | 20 of 191 | 0 of 212 |
+| modest, 2, 48 | 0 of 25 | 6 of 35 | 0 of 31 |
+
+Such a call takes up to 7.0 s after the fix and up to 9.3 s on 3cc2a31, and holds the directory's lock meanwhile.
+
+These found no violation. Each ran in both fencing modes, though not in every combination, and some ran after the fix.
+
+| scenario | lease periods | result |
+| --- | --- | --- |
+| 7 kinds of call time out (stalled or held commands, dropped replies); a peer rewrites in place, with `O_TRUNC` or by rename | 4, 6, 20 s | 0 of 155 files lost; 149 calls gave `EAGAIN`, and 6 with a held commit `EIO` |
+| `O_SYNC` and `O_DSYNC` appenders retry, with `io_timeout=700ms` | 4, 6 s | 39,398 records, none lost or repeated |
+| a killed, paused or stalled writer; a peer renames, links, syncs, unlinks, replaces and truncates its files | 6, 20 s | the first three give `EIO`; unrelated calls take at most 1.21 s |
+| unprivileged lock holders resume: `flock`, `flock -o`, `flock -s`, a shell descriptor, `fcntl` | 4, 6 s | the successor's file is intact |
+| SQLite, h5py and GeoPackage readers on a full volume; a 1 MB write into 900 single blocks | 4, 6 s | all succeed, apart from the WAL case below |
+| 100,000 open files, half of them unlinked by a peer | 4, 6 s | all readable after three lease periods |
+| 64 appenders, with `stat` on every node | 20 s | no error |
+| a 100 ms node publishes for 30 s | 20 s | 46 steps alone, 32 and 30 beside five fast nodes |
+| an outage of five lease periods, with `io_timeout=60s` | 4 s | no error |
+| 64 mounts publish and retry through an outage of three lease periods | 6 s | 0 of 11,261 files lost |
+| `run_history.py`: 10 nodes before the fix, 16 after it | 4, 6 s | 350,617 and 160,831 operations, 0 violations |
+
+On a full volume, SQLite cannot open a WAL database that nobody has open, because it must allocate the `-shm` file.
+A full tmpfs gives the same error. On both, a database that another process has open stays readable.
+
+The replaced `TimeoutIsNotReportedAsUnsupported` is at least as strict as before. It still requires `EBUSY`, no
+longer tolerates an earlier success or `EIO`, and also requires that the attribute is absent. The old version
+produced its timeout by starvation, which is now a defect.
+
+The SCSI back end was not checked.

@@ -17,8 +17,18 @@ after 1.2 s. A timeout per file was rejected, because 16 files would take 19 s. 
 file was rejected too, because one bad inode would fail the renames of all other files. So a call gives a
 holder that still heartbeats 20 ms plus 12 of its round trips.
 
-The cost: if a healthy holder needs more than 1.2 s for a commit, a peer's rename gets EAGAIN and must
-be repeated.
+That failed a peer's rename whenever a healthy holder needed more than 1.2 s for a commit, which ordinary
+streaming causes ([measurements](independent-check.md#a-second-check-with-other-scripts)). So the removal of a
+request from the record now restarts the timeout, and the holder removes a repeated request only after progress.
+
+| evidence of progress | decision |
+| --- | --- |
+| heartbeats | not built: they continue while data writes stall |
+| any answered command | rejected: other files hide one unanswered write (mutant `unanswered_holder_write`) |
+| **an answer to the oldest running command** | chosen |
+
+The first attempt examined the record after adding the request again, and so never saw a removal. If another
+node adds the request again first, a requester still misses that removal; it needs to see one in 1.2 s.
 
 A write, `fsync` or truncation waits under the kernel's inode lock, and a rename, link or unlink of that
 file then waits for it under the directory lock. The node sees only their lookup. So such a waiter also

@@ -9,14 +9,14 @@
 #include "base/limits.h"
 #include "base/synchronization.h"
 #include "frontend/fuse/directory_streams.h"
-#include "frontend/fuse/failed_writes.h"
 #include "frontend/fuse/handle_holders.h"
 #include "frontend/fuse/libfuse.h"
-#include "frontend/fuse/lookup_history.h"
 #include "frontend/fuse/node_id_table.h"
-#include "frontend/fuse/page_invalidator.h"
 #include "frontend/fuse/shared_listings.h"
-#include "frontend/fuse/split_writes.h"
+#include "frontend/fuse/workarounds/failed_writes.h"
+#include "frontend/fuse/workarounds/lookup_history.h"
+#include "frontend/fuse/workarounds/page_invalidator.h"
+#include "frontend/fuse/workarounds/split_writes.h"
 #include "node/api/filesystem.h"
 
 namespace diskbound {

@@ -1,4 +1,4 @@
-#include "frontend/fuse/exit_guard.h"
+#include "frontend/fuse/workarounds/exit_guard.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>

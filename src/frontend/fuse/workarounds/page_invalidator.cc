@@ -1,4 +1,4 @@
-#include "frontend/fuse/page_invalidator.h"
+#include "frontend/fuse/workarounds/page_invalidator.h"
 
 #include <linux/fuse.h>
 #include <unistd.h>

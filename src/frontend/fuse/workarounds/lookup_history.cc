@@ -1,4 +1,4 @@
-#include "frontend/fuse/lookup_history.h"
+#include "frontend/fuse/workarounds/lookup_history.h"
 
 namespace diskbound {
 

@@ -3,7 +3,7 @@
 
 #include "base/event_loop.h"
 #include "base/synchronization.h"
-#include "frontend/fuse/exit_guard.h"
+#include "frontend/fuse/workarounds/exit_guard.h"
 
 namespace diskbound {
 

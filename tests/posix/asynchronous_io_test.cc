@@ -1,6 +1,8 @@
 // Writes through io_submit(2), which the kernel sends and cleans up differently from write(2).
 #include <linux/aio_abi.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
+#include <sys/xattr.h>
 
 #include "posix/posix_fixture.h"
 
@@ -13,7 +15,7 @@ using AsynchronousIoTest = PosixFixture;
 constexpr off_t kInvalidOffset = off_t{1} << 60;
 
 // Submits one write and waits for it. Returns the number of bytes written, or the negated errno.
-int64_t WriteAsynchronously(const File& file, off_t offset, const std::string& data) {
+int64_t WriteAsynchronously(const File& file, off_t offset, std::string_view data) {
   aio_context_t context = 0;
   EXPECT_EQ(GetErrno(syscall(SYS_io_setup, 1, &context)), 0);
   iocb request{.aio_lio_opcode = IOCB_CMD_PWRITE,
@@ -34,6 +36,36 @@ TEST_F(AsynchronousIoTest, FailedWriteKeepsAnotherNodesData) {
   WriteFile(GetPath(1, "file"), "contents");
   EXPECT_EQ(WriteAsynchronously(file, kInvalidOffset, "x"), -EFBIG);
   EXPECT_EQ(ReadFile(GetPath(1, "file")), "contents");
+}
+
+// The kernel sends no WRITE. Most of the preceding calls send a GETXATTR, as ftruncate(2) does.
+TEST_F(AsynchronousIoTest, WriteFromUnreadableBufferKeepsAnotherNodesData) {
+  const std::map<std::string, std::function<void(int descriptor)>> preceding_calls = {
+      {"none", [](int) {}},
+      {"open", [&](int) { std::ignore = File(GetPath(0, "open"), O_WRONLY | O_TRUNC); }},
+      {"ftruncate", [](int descriptor) { EXPECT_EQ(ftruncate(descriptor, 1), 0); }},
+      {"fallocate", [](int descriptor) { EXPECT_EQ(fallocate(descriptor, 0, 0, 1), 0); }},
+      {"fchown", [](int descriptor) { EXPECT_EQ(fchown(descriptor, -1, -1), 0); }},
+      {"fgetxattr", [](int descriptor) { fgetxattr(descriptor, "user.name", nullptr, 0); }}};
+  void* const buffer = mmap(nullptr, 4, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  for (const auto& [name, make_call] : preceding_calls) {
+    const File peer(GetPath(1, name), O_RDWR | O_CREAT | O_SYNC);
+    const File file(GetPath(0, name), O_WRONLY | O_TRUNC | O_DIRECT);
+    make_call(file.Get());
+    peer.Write(0, "contents");
+    EXPECT_EQ(WriteAsynchronously(file, 0, {static_cast<char*>(buffer), 4}), -EFAULT) << name;
+    EXPECT_EQ(peer.ReadAll(), "contents") << name;
+  }
+  munmap(buffer, 4);
+}
+
+TEST_F(AsynchronousIoTest, FtruncateSucceedsAfterTruncatingOpen) {
+  // The first open creates the file.
+  for (const off_t size : {1, 2}) {
+    const File file(GetPath(0, "file"), O_WRONLY | O_CREAT | O_TRUNC);
+    EXPECT_EQ(GetErrno(ftruncate(file.Get(), size)), 0);
+    EXPECT_EQ(GetStat(GetPath(1, "file")).st_size, size);
+  }
 }
 
 TEST_F(AsynchronousIoTest, FtruncateSucceedsAfterAFailedWrite) {

@@ -39,8 +39,13 @@ Task<Status> SetAttributes(Request& request, fuse_ino_t node_id, struct stat val
       .access_time = select_time(FUSE_SET_ATTR_ATIME, FUSE_SET_ATTR_ATIME_NOW, values.st_atim),
       .modification_time =
           select_time(FUSE_SET_ATTR_MTIME, FUSE_SET_ATTR_MTIME_NOW, values.st_mtim)};
+  MountState& mount = request.GetMount();
+  const pid_t thread_id = request.GetThreadId();
+  // With thread id 0, a call that sends no query must not consume that of another caller.
+  const bool follows_query = (thread_id != 0 || changes.size || changes.uid || changes.gid) &&
+                             mount.truncation_filter.ConsumeQuery(thread_id, node_id);
   if (changes.size && file.fh != 0) {
-    if (request.GetMount().failed_writes.IsKernelTruncation(request.GetThreadId())) {
+    if (!follows_query) {
       // The kernel ignores the error.
       co_return MakeError(EAGAIN);
     }

@@ -17,7 +17,9 @@ Status ReplyWithBytes(Request& request, const std::string& bytes, size_t capacit
 }
 
 Task<Status> GetAttribute(Request& request, fuse_ino_t node_id, std::string name, size_t capacity) {
-  request.GetMount().failed_writes.RecordAttributeQuery(request.GetThreadId());
+  if (name == "security.capability" && capacity == 0) {
+    request.GetMount().truncation_filter.RecordCapabilityQuery(request.GetThreadId(), node_id);
+  }
   CO_ASSIGN_OR_RETURN(const std::string value,
                       co_await request.GetFilesystem().GetExtendedAttribute(
                           request.GetCaller(), request.GetInode(node_id), name));

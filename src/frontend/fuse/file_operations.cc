@@ -31,6 +31,9 @@ Task<Status> Open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await request.GetFilesystem().Open(
                                                    request.GetCaller(), request.GetInode(node_id),
                                                    file.flags, (file.flags & kExecutionFlag) != 0));
+  if ((file.flags & O_TRUNC) != 0) {
+    request.GetMount().truncation_filter.IgnoreNextQuery(request.GetThreadId(), node_id);
+  }
   ReplyWithOpenedFile(request, request.GetInode(node_id), handle);
   co_return Status();
 }
@@ -77,7 +80,6 @@ Task<Status> Write(Request& request, fuse_ino_t node_id, RequestBufferPool::Buff
                    std::span<const uint8_t> data, off_t offset, fuse_file_info file) {
   // The kernel derives the offset of an append from its cached size, which misses other nodes.
   const bool is_append = (file.flags & O_APPEND) != 0 && !file.writepage;
-  request.MarkAsWrite();
   MountState& mount = request.GetMount();
   if (file.writepage) {
     // The kernel writes a mapping's pages back on behalf of no process.
@@ -94,6 +96,9 @@ Task<Status> Write(Request& request, fuse_ino_t node_id, RequestBufferPool::Buff
   const Status status = co_await WriteAndReply(
       request, file.fh, is_append ? std::nullopt : std::optional<uint64_t>(offset), data,
       std::move(options));
+  if (!status) {
+    mount.truncation_filter.DiscardQueries(request.GetThreadId(), node_id);
+  }
   co_return *part_count > 1 ? ConvertRetryToIoError(status, "a write of several requests") : status;
 }
 
@@ -107,10 +112,10 @@ void DispatchWrite(fuse_req_t request, fuse_ino_t node_id, const char* data, siz
 // Copies at most kMaxTransferSize bytes per call. The kernel's own copy would read the source
 // through the page cache, which misses other nodes' writes.
 Task<Status> CopyRange(Request& request, fuse_ino_t /*source_node_id*/, off_t source_offset,
-                       fuse_file_info source_file, fuse_ino_t /*target_node_id*/,
-                       off_t target_offset, fuse_file_info target_file, size_t size,
-                       int /*flags*/) {
+                       fuse_file_info source_file, fuse_ino_t target_node_id, off_t target_offset,
+                       fuse_file_info target_file, size_t size, int /*flags*/) {
   MountState& mount = request.GetMount();
+  mount.truncation_filter.ConsumeQuery(request.GetThreadId(), target_node_id);
   RequestBufferPool::Buffer buffer = mount.buffers.Acquire();
   const std::span data(buffer->data(), std::min(size, kMaxTransferSize));
   CO_ASSIGN_OR_RETURN(size, co_await mount.filesystem.Read(source_file.fh, source_offset, data));
@@ -124,8 +129,9 @@ Task<Status> Sync(Request& request, fuse_ino_t /*node_id*/, int /*is_data_only*/
   return request.GetFilesystem().Sync(file.fh);
 }
 
-Task<Status> Allocate(Request& request, fuse_ino_t /*node_id*/, int mode, off_t offset, off_t size,
+Task<Status> Allocate(Request& request, fuse_ino_t node_id, int mode, off_t offset, off_t size,
                       fuse_file_info file) {
+  request.GetMount().truncation_filter.ConsumeQuery(request.GetThreadId(), node_id);
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) {
     co_return MakeError(EOPNOTSUPP);

@@ -32,13 +32,7 @@ Result<EntryName> Request::GetEntryName(fuse_ino_t directory, std::string name) 
   return EntryName{GetInode(directory), std::move(name)};
 }
 
-bool Request::ReplyWithStatus(int code) {
-  const bool is_received = Reply(fuse_reply_err, code);
-  if (is_received && is_write_ && code != 0) {
-    mount_.failed_writes.RecordFailure(thread_id_);
-  }
-  return is_received;
-}
+bool Request::ReplyWithStatus(int code) { return Reply(fuse_reply_err, code); }
 
 void Request::AttributeToThread(pid_t thread_id) {
   caller_.has_lost_lock = [&holders = mount_.holders, thread_id](LostLocks lost_locks) {

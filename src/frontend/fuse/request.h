@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "base/buffer_pool.h"
@@ -13,10 +14,10 @@
 #include "frontend/fuse/libfuse.h"
 #include "frontend/fuse/node_id_table.h"
 #include "frontend/fuse/shared_listings.h"
-#include "frontend/fuse/workarounds/failed_writes.h"
 #include "frontend/fuse/workarounds/lookup_history.h"
 #include "frontend/fuse/workarounds/page_invalidator.h"
 #include "frontend/fuse/workarounds/split_writes.h"
+#include "frontend/fuse/workarounds/truncation_filter.h"
 #include "node/api/filesystem.h"
 
 namespace diskbound {
@@ -51,8 +52,6 @@ class Request {
   }
   // Like Reply, with an errno value or 0.
   bool ReplyWithStatus(int code);
-  // Makes an error reply count in MountState::failed_writes.
-  void MarkAsWrite() { is_write_ = true; }
   // Makes the lost locks of `thread_id` count as the caller's.
   void AttributeToThread(pid_t thread_id);
   // Whether the caller has received a signal. The request must be unanswered.
@@ -64,7 +63,6 @@ class Request {
   MountState& mount_;
   fuse_req_t request_;
   const pid_t thread_id_;
-  bool is_write_ = false;
   Credentials caller_;
   std::optional<std::vector<gid_t>> supplementary_groups_;
 };
@@ -84,7 +82,7 @@ struct MountState {
   LookupHistory lookups;
   // The threads whose system call the kernel is repeating, because its directory was replaced.
   BoundedCache<pid_t, std::monostate> repeating_threads{kThreadHistorySize};
-  FailedWrites failed_writes;
+  TruncationFilter truncation_filter;
   SplitWrites split_writes;
   PageInvalidator pages;
   HandleHolders holders;

@@ -29,7 +29,7 @@ void Initialize(void* mount, fuse_conn_info* connection) {
 
 // libfuse 3.14 sends none of these INIT flags, whatever fuse_conn_info::want says. A kernel ignores
 // the flags that it does not know. FUSE_HANDLE_KILLPRIV_V2 would let it omit the GETXATTR that
-// FailedWrites relies on.
+// TruncationFilter relies on.
 ssize_t SendReply(int descriptor, iovec* parts, int part_count, void* mount) {
   if (std::exchange(static_cast<MountState*>(mount)->is_init_reply_next, false) &&
       part_count == 2) {
@@ -137,6 +137,9 @@ void FuseSession::ReceiveRequest() {
       // A security module reads the label of a new inode as part of its lookup.
       if (header.opcode != FUSE_LOOKUP && header.opcode != FUSE_GETXATTR) {
         mount_.lookups.EndSequence(header.pid);
+      }
+      if (header.pid != 0 && header.opcode != FUSE_SETATTR && header.opcode != FUSE_GETXATTR) {
+        mount_.truncation_filter.DiscardQueries(header.pid, header.nodeid);
       }
       const fuse_buf request{.size = size, .mem = mount_.receive_buffer->data()};
       fuse_session_process_buf(session_, &request);

@@ -4,6 +4,7 @@
 
 #include "frontend/fuse/dispatch.h"
 #include "frontend/fuse/replies.h"
+#include "frontend/fuse/workarounds/size_refresh.h"
 
 namespace diskbound {
 namespace {
@@ -17,8 +18,8 @@ int64_t ConvertToNanoseconds(const timespec& time) {
 
 Task<Status> GetAttributes(Request& request, fuse_ino_t node_id, fuse_file_info /*file*/) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await request.GetFilesystem().GetAttributes(request.GetInode(node_id)));
-  ReplyWithAttributes(request, attributes);
+                      co_await RefreshSize(request.GetMount(), node_id));
+  ReplyWithAttributes(request, node_id, attributes);
   co_return Status();
 }
 
@@ -46,6 +47,7 @@ Task<Status> SetAttributes(Request& request, fuse_ino_t node_id, struct stat val
                              mount.truncation_filter.ConsumeQuery(thread_id, node_id);
   if (changes.size && file.fh != 0) {
     if (!follows_query) {
+      mount.kernel_cache.RecordRepliedSize(node_id, *changes.size);
       // The kernel ignores the error.
       co_return MakeError(EAGAIN);
     }
@@ -54,7 +56,10 @@ Task<Status> SetAttributes(Request& request, fuse_ino_t node_id, struct stat val
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await request.GetFilesystem().SetAttributes(
                           request.GetCaller(), request.GetInode(node_id), changes));
-  ReplyWithAttributes(request, attributes);
+  if (changes.size) {
+    co_await mount.kernel_cache.RecordTruncation(node_id, attributes.size);
+  }
+  ReplyWithAttributes(request, node_id, attributes);
   co_return Status();
 }
 

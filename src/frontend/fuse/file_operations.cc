@@ -3,6 +3,7 @@
 
 #include "frontend/fuse/dispatch.h"
 #include "frontend/fuse/replies.h"
+#include "frontend/fuse/workarounds/size_refresh.h"
 
 namespace diskbound {
 namespace {
@@ -23,18 +24,37 @@ Task<Status> Create(Request& request, fuse_ino_t parent, std::string name, mode_
   CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
   CO_ASSIGN_OR_RETURN(const OpenedFile created, co_await request.GetFilesystem().Create(
                                                     request.GetCaller(), entry, mode, file.flags));
-  ReplyWithCreatedFile(request, created);
+  ReplyWithCreatedFile(request, created, file.flags);
+  co_return Status();
+}
+
+// The kernel holds no directory lock during an OPEN, so waiting for a peer delays no other call.
+Task<Status> PushSizeAtOpen(MountState& mount, fuse_ino_t node_id, FileHandle handle,
+                            uint32_t truncation_count) {
+  if (const std::optional<uint64_t> size = mount.filesystem.GetSizeAtOpen(handle)) {
+    co_return co_await mount.kernel_cache.PushSize(node_id, *size, truncation_count);
+  }
+  CO_RETURN_IF_ERROR(co_await RefreshSize(mount, node_id));
   co_return Status();
 }
 
 Task<Status> Open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
-  CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await request.GetFilesystem().Open(
+  MountState& mount = request.GetMount();
+  const uint32_t truncation_count = mount.node_ids.GetKernelFile(node_id).truncation_count;
+  CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await mount.filesystem.Open(
                                                    request.GetCaller(), request.GetInode(node_id),
                                                    file.flags, (file.flags & kExecutionFlag) != 0));
   if ((file.flags & O_TRUNC) != 0) {
-    request.GetMount().truncation_filter.IgnoreNextQuery(request.GetThreadId(), node_id);
+    co_await mount.kernel_cache.RecordTruncation(node_id, 0);
+    mount.truncation_filter.IgnoreNextQuery(request.GetThreadId(), node_id);
+  } else if ((file.flags & O_ACCMODE) != O_WRONLY) {
+    if (Status status = co_await PushSizeAtOpen(mount, node_id, handle, truncation_count);
+        !status) {
+      mount.filesystem.Release(handle);
+      co_return status;
+    }
   }
-  ReplyWithOpenedFile(request, request.GetInode(node_id), handle);
+  ReplyWithOpenedFile(request, node_id, handle, file.flags);
   co_return Status();
 }
 
@@ -53,12 +73,13 @@ std::vector<iovec> GatherParts(std::span<uint8_t> buffer, SharedRanges& shared) 
   return parts;
 }
 
-Task<Status> Read(Request& request, fuse_ino_t /*node_id*/, size_t size, off_t offset,
+Task<Status> Read(Request& request, fuse_ino_t node_id, size_t size, off_t offset,
                   fuse_file_info file) {
   CHECK(size <= kMaxTransferSize);
   // Only a read into the page cache has no owner.
   if (file.lock_owner == 0) {
     request.GetFilesystem().RecordMapping(file.fh);
+    request.GetMount().kernel_cache.RecordPageRead(node_id);
   }
   CO_ASSIGN_OR_RETURN(ReadResult result,
                       co_await request.GetFilesystem().ReadShared(file.fh, offset, size));
@@ -96,7 +117,11 @@ Task<Status> Write(Request& request, fuse_ino_t node_id, RequestBufferPool::Buff
   const Status status = co_await WriteAndReply(
       request, file.fh, is_append ? std::nullopt : std::optional<uint64_t>(offset), data,
       std::move(options));
-  if (!status) {
+  if (file.writepage) {
+    mount.node_ids.GetKernelFile(node_id).failed_writeback_count += status ? 0 : 1;
+  } else if (status) {
+    mount.kernel_cache.RecordWrite(node_id, offset + data.size());
+  } else {
     mount.truncation_filter.DiscardQueries(request.GetThreadId(), node_id);
   }
   co_return *part_count > 1 ? ConvertRetryToIoError(status, "a write of several requests") : status;
@@ -119,9 +144,13 @@ Task<Status> CopyRange(Request& request, fuse_ino_t /*source_node_id*/, off_t so
   RequestBufferPool::Buffer buffer = mount.buffers.Acquire();
   const std::span data(buffer->data(), std::min(size, kMaxTransferSize));
   CO_ASSIGN_OR_RETURN(size, co_await mount.filesystem.Read(source_file.fh, source_offset, data));
-  co_return co_await WriteAndReply(
+  CO_RETURN_IF_ERROR(co_await WriteAndReply(
       request, target_file.fh, target_offset, data.first(size),
-      {.owner = std::move(buffer), .is_synchronous = mount.has_sync_option});
+      {.owner = std::move(buffer), .is_synchronous = mount.has_sync_option}));
+  if (size > 0) {
+    mount.kernel_cache.RecordWrite(target_node_id, target_offset + size);
+  }
+  co_return Status();
 }
 
 Task<Status> Sync(Request& request, fuse_ino_t /*node_id*/, int /*is_data_only*/,
@@ -140,7 +169,12 @@ Task<Status> Allocate(Request& request, fuse_ino_t node_id, int mode, off_t offs
                               .size = static_cast<uint64_t>(size),
                               .zeroes_range = (mode & kZeroingModes) != 0,
                               .keeps_file_size = (mode & FALLOC_FL_KEEP_SIZE) != 0};
-  co_return co_await request.GetFilesystem().Allocate(request.GetCaller(), file.fh, allocation);
+  CO_RETURN_IF_ERROR(
+      co_await request.GetFilesystem().Allocate(request.GetCaller(), file.fh, allocation));
+  if (!allocation.keeps_file_size) {
+    request.GetMount().kernel_cache.RecordWrite(node_id, allocation.offset + allocation.size);
+  }
+  co_return Status();
 }
 
 // The kernel sends only SEEK_DATA and SEEK_HOLE.
@@ -167,6 +201,7 @@ Task<Status> Flush(Request& request, fuse_ino_t node_id, fuse_file_info file) {
 Task<Status> Release(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   request.GetMount().holders.RecordRelease(request.GetInode(node_id), file.fh);
   request.GetFilesystem().Release(file.fh);
+  request.GetMount().kernel_cache.RecordRelease(node_id, file.flags);
   co_return Status();
 }
 

@@ -3,6 +3,7 @@
 #include <sys/file.h>
 
 #include "frontend/fuse/dispatch.h"
+#include "frontend/fuse/workarounds/size_refresh.h"
 
 namespace diskbound {
 namespace {
@@ -25,16 +26,12 @@ FileLock ConvertToFileLock(const fuse_file_info& file, const struct flock& lock)
           .process_id = static_cast<uint32_t>(lock.l_pid)};
 }
 
-bool NeedsInvalidator(const MountState& mount, const FileLock& lock) {
-  return lock.range.mode != LockMode::kUnlocked && mount.filesystem.IsMapped(lock.handle);
-}
-
 Task<Status> WaitForLock(Request& request, const FileLock& lock, bool is_blocking) {
   MountState& mount = request.GetMount();
   for (Duration interval = kMinPollInterval;; interval = std::min(interval * 2, kMaxPollInterval)) {
-    // Before the lock, because a request that has gained one must not fail.
-    if (NeedsInvalidator(mount, lock)) {
-      CO_RETURN_IF_ERROR(mount.pages.Prepare());
+    // Before the lock, because a later failure also ends the owner's earlier locks in the range.
+    if (lock.range.mode != LockMode::kUnlocked && mount.filesystem.IsMapped(lock.handle)) {
+      CO_RETURN_IF_ERROR(mount.notifier.Prepare());
     }
     const Status status = co_await mount.filesystem.SetLock(lock);
     if (!is_blocking || !HasErrorCode(status, EAGAIN)) {
@@ -51,33 +48,46 @@ Task<Status> WaitForLock(Request& request, const FileLock& lock, bool is_blockin
   }
 }
 
-// As on NFS, a lock makes the file's mappings current. A request that has not gained a lock for the
-// node still waits for the invalidation of the one that has.
-Task<Status> ApplyLock(Request& request, fuse_ino_t node_id, FileLock lock, bool is_blocking) {
-  MountState& mount = request.GetMount();
-  if (lock.range.mode != LockMode::kUnlocked) {
-    mount.holders.RecordLockRequest(request.GetInode(node_id), lock.handle, request.GetThreadId());
-  }
-  CO_RETURN_IF_ERROR(co_await WaitForLock(request, lock, is_blocking));
-  if (!NeedsInvalidator(mount, lock)) {
+// As on NFS, a lock makes the file's pages and size current. A request that has not gained a lock
+// for the node repeats the work of the one that has, unless that has finished.
+Task<Status> RefreshLockedFile(MountState& mount, fuse_ino_t node_id, FileHandle handle) {
+  KernelFile& file = mount.node_ids.GetKernelFile(node_id);
+  file.lock_count += mount.filesystem.TakeStalePages(handle) ? 1 : 0;
+  const uint64_t lock_count = file.lock_count;
+  if (file.refreshed_lock_count == lock_count) {
     co_return Status();
   }
-  for (;; co_await mount.runtime.Sleep(kMaxPollInterval)) {
-    const Semaphore::Permit permit = co_await mount.pages.Lock();
-    if (mount.is_stopping) {
-      // The owner's earlier locks in the range are about to end too.
-      lock.range.mode = LockMode::kUnlocked;
-      CO_RETURN_IF_ERROR(co_await mount.filesystem.SetLock(lock));
-      co_return MakeError(ENOLCK);
-    }
-    // Can fail only if the file was first mapped during SetLock.
-    if (mount.pages.Prepare()) {
-      if (mount.filesystem.TakeStalePages(lock.handle)) {
-        co_await mount.pages.Invalidate(node_id);
-      }
-      co_return Status();
-    }
+  if (file.has_pages) {
+    CO_RETURN_IF_ERROR(co_await mount.notifier.InvalidatePages(node_id));
   }
+  Result<Attributes> attributes = co_await RefreshSize(mount, node_id);
+  if (HasErrorCode(attributes, EAGAIN)) {
+    // The takeover of a failed writer can take slightly longer than one wait.
+    attributes = co_await RefreshSize(mount, node_id);
+  }
+  CO_RETURN_IF_ERROR(attributes);
+  file.refreshed_lock_count = std::max(file.refreshed_lock_count, lock_count);
+  co_return Status();
+}
+
+Task<Status> ApplyLock(Request& request, fuse_ino_t node_id, FileLock lock, bool is_blocking) {
+  MountState& mount = request.GetMount();
+  if (lock.range.mode == LockMode::kUnlocked) {
+    co_return co_await WaitForLock(request, lock, is_blocking);
+  }
+  mount.holders.RecordLockRequest(request.GetInode(node_id), lock.handle, request.GetThreadId());
+  CO_RETURN_IF_ERROR(co_await WaitForLock(request, lock, is_blocking));
+  const Status status = co_await RefreshLockedFile(mount, node_id, lock.handle);
+  if (status) {
+    co_return status;
+  }
+  // A request that fails gains no lock. EIO reports that earlier locks in the range are lost too.
+  lock.range.mode = LockMode::kUnlocked;
+  CO_RETURN_IF_ERROR(co_await mount.filesystem.SetLock(lock));
+  co_return mount.is_stopping
+      ? MakeError(ENOLCK)
+      : MakeError(EIO, "cannot refresh the kernel's cache of a locked file: {}",
+                  status.error().ToString());
 }
 
 Task<Status> SetRangeLock(Request& request, fuse_ino_t node_id, fuse_file_info file,

@@ -9,12 +9,33 @@
 namespace diskbound {
 namespace {
 
+// Whether `previous` and the lookup that has found `attributes` name two hard links of a file that
+// is in use. A second node id would give that file a second page cache or pipe.
+Task<bool> IsLinkOfFileInUse(Request& request, const LookupHistory::Lookup& previous,
+                             const Attributes& attributes) {
+  MountState& mount = request.GetMount();
+  if (previous.node_id == 0 || request.GetInode(previous.node_id) != attributes.id ||
+      (S_ISREG(attributes.mode) &&
+       mount.node_ids.GetKernelFile(previous.node_id).handle_count == 0)) {
+    co_return false;
+  }
+  const EntryName entry{request.GetInode(previous.parent_node_id), previous.name};
+  const Result<Attributes> current = co_await mount.filesystem.Lookup(mount.root, entry);
+  co_return current && current->id == attributes.id &&
+      current->change_time == attributes.change_time;
+}
+
 Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
   CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
   LookupHistory& lookups = request.GetMount().lookups;
-  const uint64_t excluded_node_id = lookups.StartLookup(request.GetThreadId(), parent, entry.name);
+  const LookupHistory::Lookup previous =
+      lookups.StartLookup(request.GetThreadId(), parent, entry.name);
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await request.GetFilesystem().Lookup(request.GetCaller(), entry));
+  uint64_t excluded_node_id = previous.node_id;
+  if (attributes.link_count > 1 && co_await IsLinkOfFileInUse(request, previous, attributes)) {
+    excluded_node_id = 0;
+  }
   if (const uint64_t node_id = ReplyWithEntry(request, parent, attributes, excluded_node_id)) {
     lookups.FinishLookup(request.GetThreadId(), node_id);
   }
@@ -59,6 +80,8 @@ Task<Status> ReadLink(Request& request, fuse_ino_t node_id) {
 
 Task<Status> Link(Request& request, fuse_ino_t node_id, fuse_ino_t parent, std::string name) {
   CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
+  CO_RETURN_IF_ERROR(
+      co_await request.GetMount().kernel_cache.WriteBackPages(request.GetInode(node_id)));
   CO_ASSIGN_OR_RETURN(
       const Attributes attributes,
       co_await request.GetFilesystem().Link(request.GetCaller(), request.GetInode(node_id), entry));
@@ -115,6 +138,17 @@ Result<RenameMode> GetRenameMode(unsigned flags) {
   }
 }
 
+// `node_id` is what the caller's lookup of `entry` has returned, or 0 if that is unknown.
+Task<Status> WriteBackEntryPages(Request& request, uint64_t node_id, const EntryName& entry) {
+  MountState& mount = request.GetMount();
+  if (node_id != 0) {
+    co_return co_await mount.kernel_cache.WriteBackPages(request.GetInode(node_id));
+  }
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await mount.filesystem.Lookup(request.GetCaller(), entry));
+  co_return co_await mount.kernel_cache.WriteBackPages(attributes.id);
+}
+
 Task<Status> Rename(Request& request, fuse_ino_t source_parent, std::string source_name,
                     fuse_ino_t target_parent, std::string target_name, unsigned flags) {
   CO_ASSIGN_OR_RETURN(const RenameMode mode, GetRenameMode(flags));
@@ -126,6 +160,12 @@ Task<Status> Rename(Request& request, fuse_ino_t source_parent, std::string sour
   const pid_t thread_id = request.GetThreadId();
   const uint64_t source_node_id = mount.lookups.FindNodeId(thread_id, source_parent, source.name);
   const uint64_t target_node_id = mount.lookups.FindNodeId(thread_id, target_parent, target.name);
+  if (mount.kernel_cache.MayHaveDirtyPages()) {
+    CO_RETURN_IF_ERROR(co_await WriteBackEntryPages(request, source_node_id, source));
+    if (mode == RenameMode::kExchange) {
+      CO_RETURN_IF_ERROR(co_await WriteBackEntryPages(request, target_node_id, target));
+    }
+  }
   const auto rename = [&] {
     return mount.filesystem.Rename(request.GetCaller(), source, target, mode);
   };

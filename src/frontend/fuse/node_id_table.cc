@@ -14,7 +14,7 @@ uint64_t NodeIdTable::AddLookup(const Key& key, uint64_t excluded_node_id) {
     node_id = free_node_ids_.back();
     free_node_ids_.pop_back();
     CHECK(entries_[node_id - 1].lookup_count == 0);
-    entries_[node_id - 1].key = key;
+    entries_[node_id - 1] = {.key = key};
   }
   ++entries_[node_id - 1].lookup_count;
   return node_id;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "format/inode_records.h"
+#include "frontend/fuse/workarounds/kernel_file.h"
 
 namespace diskbound {
 
@@ -33,6 +34,8 @@ class NodeIdTable {
   // Adds 1 to the lookup count of the node id of `key`, and returns that id. If it would be
   // `excluded_node_id`, which may be any number, `key` gets a new node id from now on.
   uint64_t AddLookup(const Key& key, uint64_t excluded_node_id = 0);
+  // Keeps `node_id` valid until a matching RemoveLookups.
+  void AddReference(uint64_t node_id) { ++entries_.at(node_id - 1).lookup_count; }
   void RemoveLookups(uint64_t node_id, uint64_t count);
   // Records that the kernel has moved `node_id`, if it is a directory. Ignores an invalid id.
   void SetParent(uint64_t node_id, uint64_t parent_node_id);
@@ -43,11 +46,14 @@ class NodeIdTable {
   [[nodiscard]] InodeId GetInode(uint64_t node_id) const {
     return entries_.at(node_id - 1).key.inode;
   }
+  // The reference stays valid. Its value is reset when the node id is reused.
+  KernelFile& GetKernelFile(uint64_t node_id) { return entries_.at(node_id - 1).file; }
 
  private:
   struct Entry {
     Key key;
     uint64_t lookup_count = 0;
+    KernelFile file;
   };
 
   // Returns whether `node_id` was the current node id of its key.

@@ -43,7 +43,8 @@ fuse_file_info MakeFileInfo(FileHandle handle) {
 
 }  // namespace
 
-void ReplyWithAttributes(Request& request, const Attributes& attributes) {
+void ReplyWithAttributes(Request& request, fuse_ino_t node_id, const Attributes& attributes) {
+  request.GetMount().kernel_cache.RecordRepliedSize(node_id, attributes.size);
   const struct stat status = ConvertToStat(attributes);
   request.Reply(fuse_reply_attr, &status, 0.0);
 }
@@ -53,6 +54,7 @@ uint64_t ReplyWithEntry(Request& request, fuse_ino_t parent, const Attributes& a
   NodeIdTable& node_ids = request.GetMount().node_ids;
   const NodeIdTable::Key key{attributes.id, S_ISDIR(attributes.mode) ? parent : 0};
   const fuse_entry_param entry = MakeEntry(node_ids.AddLookup(key, excluded_node_id), attributes);
+  request.GetMount().kernel_cache.RecordRepliedSize(entry.ino, attributes.size);
   if (!request.Reply(fuse_reply_entry, &entry)) {
     node_ids.RemoveLookups(entry.ino, 1);
     return 0;
@@ -60,22 +62,25 @@ uint64_t ReplyWithEntry(Request& request, fuse_ino_t parent, const Attributes& a
   return entry.ino;
 }
 
-void ReplyWithOpenedFile(Request& request, InodeId id, FileHandle handle) {
+void ReplyWithOpenedFile(Request& request, fuse_ino_t node_id, FileHandle handle, int flags) {
   MountState& mount = request.GetMount();
   const fuse_file_info file = MakeFileInfo(handle);
   if (request.Reply(fuse_reply_open, &file)) {
-    mount.holders.RecordOpen(id, handle, request.GetThreadId());
+    mount.kernel_cache.RecordOpen(node_id, flags);
+    mount.holders.RecordOpen(request.GetInode(node_id), handle, request.GetThreadId());
   } else {
     mount.filesystem.Release(handle);
   }
 }
 
-void ReplyWithCreatedFile(Request& request, const OpenedFile& created) {
+void ReplyWithCreatedFile(Request& request, const OpenedFile& created, int flags) {
   MountState& mount = request.GetMount();
   const fuse_entry_param entry =
       MakeEntry(mount.node_ids.AddLookup({created.attributes.id}), created.attributes);
   const fuse_file_info file = MakeFileInfo(created.handle);
   if (request.Reply(fuse_reply_create, &entry, &file)) {
+    mount.kernel_cache.RecordRepliedSize(entry.ino, created.attributes.size);
+    mount.kernel_cache.RecordOpen(entry.ino, flags);
     mount.holders.RecordOpen(created.attributes.id, created.handle, request.GetThreadId());
   } else {
     mount.node_ids.RemoveLookups(entry.ino, 1);

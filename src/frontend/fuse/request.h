@@ -14,8 +14,8 @@
 #include "frontend/fuse/libfuse.h"
 #include "frontend/fuse/node_id_table.h"
 #include "frontend/fuse/shared_listings.h"
+#include "frontend/fuse/workarounds/kernel_cache.h"
 #include "frontend/fuse/workarounds/lookup_history.h"
-#include "frontend/fuse/workarounds/page_invalidator.h"
 #include "frontend/fuse/workarounds/split_writes.h"
 #include "frontend/fuse/workarounds/truncation_filter.h"
 #include "node/api/filesystem.h"
@@ -73,7 +73,7 @@ struct MountState {
       : runtime(loop),
         filesystem(mounted_filesystem),
         node_ids(filesystem.GetSuperblock().GetRootInode()),
-        pages(loop),
+        notifier(loop),
         holders(loop) {}
 
   Runtime& runtime;
@@ -84,7 +84,8 @@ struct MountState {
   BoundedCache<pid_t, std::monostate> repeating_threads{kThreadHistorySize};
   TruncationFilter truncation_filter;
   SplitWrites split_writes;
-  PageInvalidator pages;
+  KernelNotifier notifier;
+  KernelCache kernel_cache{runtime, node_ids, notifier};
   HandleHolders holders;
 
   RequestBufferPool buffers;

@@ -100,7 +100,7 @@ Status FuseSession::Attach(const MountOptions& options) {
   mount_point_ = options.mount_point;
   // There is no device if the mount has been detached already.
   mount_.holders.Attach(FindMountDevice(mount_point_).value_or(""));
-  mount_.pages.Attach(fuse_session_fd(session_));
+  mount_.notifier.Attach(fuse_session_fd(session_));
   mount_.has_sync_option = std::ranges::count(options.kernel_options, "sync") > 0;
   // One stream retains 8 full buffers, beside the one that receives.
   mount_.buffers.Prefault(9);
@@ -110,7 +110,7 @@ Status FuseSession::Attach(const MountOptions& options) {
 }
 
 Task<> FuseSession::Stop() {
-  const Semaphore::Permit permit = co_await mount_.pages.Lock();
+  co_await mount_.notifier.Stop();
   mount_.is_stopping = true;
   if (descriptor_.is_open()) {
     descriptor_.cancel();
@@ -169,7 +169,7 @@ void FuseSession::Detach() {
       close(unconnected_descriptor);
     }
   }
-  mount_.pages.Detach();
+  mount_.notifier.Detach();
   fuse_session_unmount(session_);
 }
 

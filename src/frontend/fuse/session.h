@@ -20,7 +20,7 @@ class FuseSession {
 
   // Mounts at `options.mount_point`, an absolute path, and starts to serve requests.
   Status Attach(const MountOptions& options);
-  // Stops accepting requests, once no invalidation of pages depends on them. The kernel's unmount
+  // Stops accepting requests, once no notification depends on them. The kernel's unmount
   // has the same effect.
   Task<> Stop();
   // Returns once the session has stopped, has answered every accepted request and is unmounted.

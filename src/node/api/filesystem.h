@@ -87,6 +87,9 @@ class Filesystem {
   // `is_execution` it requires execute permission instead of read permission.
   Task<Result<FileHandle>> Open(const Credentials& caller, InodeId id, int flags,
                                 bool is_execution = false);
+  // Returns the file's size during the Open that returned `handle`, without a command. Returns
+  // nothing if a peer may have had unsynced writes.
+  [[nodiscard]] std::optional<uint64_t> GetSizeAtOpen(FileHandle handle) const;
   // Returns the number of bytes read, which is short only at the end of the file.
   Task<Result<size_t>> Read(FileHandle handle, uint64_t offset, std::span<uint8_t> buffer);
   // Like Read, without copying bytes that the node has cached.
@@ -126,8 +129,8 @@ class Filesystem {
   // an exclusive fcntl lock of this node then conflicts with every fcntl lock of other nodes.
   void RecordMapping(FileHandle handle);
   [[nodiscard]] bool IsMapped(FileHandle handle) const;
-  // Returns whether this node has gained a lock on the mapped file since the previous call. Other
-  // nodes may have changed the range before that, so the caller must drop the cached pages.
+  // Returns whether this node has gained a lock on the file since the previous call. Other nodes
+  // may have changed the file before that, so the caller must refresh the cached pages and size.
   bool TakeStalePages(FileHandle handle);
   // Removes the fcntl locks of `owner`. Sends no command if this node has no lock on the file.
   Task<> ReleaseLocks(InodeId id, uint64_t owner);

@@ -28,7 +28,7 @@ struct File {
   uint64_t sync_count = 0;
   // Whether the kernel has read the file into its page cache, as it does for a memory mapping.
   bool is_mapped = false;
-  // This node has gained a lock since the kernel last dropped those pages.
+  // This node has gained a lock since the kernel's pages and size were last refreshed.
   bool has_stale_pages = false;
   // After a peer has asked for the lock, this node does not take it again before this time.
   Instant yield_end{};
@@ -53,6 +53,8 @@ struct Handle {
   // the parts reach the file in the order of their arrival.
   Semaphore append_mutex;
   Readahead readahead;
+  // As Filesystem::GetSizeAtOpen returns it.
+  std::optional<uint64_t> size_at_open;
 };
 
 // Shared, because the work of a cancelled call can outlast the handle's release.

@@ -113,7 +113,7 @@ Task<Status> AdvisoryLocks::SetUnderMutex(const StatePointer& state, const FileL
   if (state->session.IsRevoked()) {
     co_return MakeError(ErrorKind::kRevoked);
   }
-  state->file->has_stale_pages |= extends_node_locks && state->file->is_mapped;
+  state->file->has_stale_pages |= extends_node_locks;
   if ((co_await GetCallContext()).IsCancelled()) {
     // The caller has got an error. The table keeps only what both versions of the list cover.
     CountBranch("advisory_lock.late_grant_withdrawn");

@@ -69,7 +69,9 @@ Task<Result<FileHandle>> OpenFile(Node& node, Session& session, const Credential
     --file->opening_count;
     file->failed_handle_count += file->loss_count != loss_count ? 1 : 0;
   };
-  CO_ASSIGN_OR_RETURN(const Inode inode, co_await session.GetRunner().ReadInode(id));
+  // Taken before the read, because a commit during it drops the buffer.
+  const std::shared_ptr<const WriteBuffer> buffer = file->buffer;
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await session.GetRunner().ReadInode(id));
   CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
   if (inode.link_count == 0 && !is_protected) {
     co_return MakeError(ESTALE);
@@ -86,6 +88,12 @@ Task<Result<FileHandle>> OpenFile(Node& node, Session& session, const Credential
     CO_RETURN_IF_ERROR(co_await TruncateFile(node, session, id, 0, LockAction::kKeep, edit));
   }
   CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
+  if (inode.writer == kNoIncarnation || inode.writer == session.GetIncarnation()) {
+    if (buffer && inode.writer != kNoIncarnation) {
+      buffer->ApplyTo(inode);
+    }
+    node.files.FindHandle(handle)->size_at_open = (flags & O_TRUNC) != 0 ? 0 : inode.size;
+  }
   std::move(remove_handle).Cancel();
   co_return handle;
 }
@@ -95,6 +103,11 @@ Task<Result<FileHandle>> Filesystem::Open(const Credentials& caller, InodeId id,
   return RunCall<OpenFile>(*node_,
                            (flags & O_TRUNC) != 0 ? CallType::kFileChange : CallType::kQuery,
                            caller, id, flags, is_execution);
+}
+
+std::optional<uint64_t> Filesystem::GetSizeAtOpen(FileHandle handle) const {
+  const HandlePointer opened = node_->files.FindHandle(handle);
+  return opened ? opened->size_at_open : std::nullopt;
 }
 
 Task<Status> Filesystem::Sync(FileHandle handle) {

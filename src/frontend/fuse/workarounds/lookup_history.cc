@@ -2,8 +2,8 @@
 
 namespace diskbound {
 
-uint64_t LookupHistory::StartLookup(pid_t thread_id, uint64_t parent_node_id,
-                                    const std::string& name) {
+LookupHistory::Lookup LookupHistory::StartLookup(pid_t thread_id, uint64_t parent_node_id,
+                                                 const std::string& name) {
   Sequence* sequence = sequences_.Find(thread_id);
   if (sequence == nullptr || sequence->has_ended) {
     sequence = &sequences_.Insert(thread_id, {});
@@ -12,7 +12,7 @@ uint64_t LookupHistory::StartLookup(pid_t thread_id, uint64_t parent_node_id,
     sequence->previous = std::move(sequence->latest);
   }
   sequence->latest = {parent_node_id, name};
-  return sequence->previous.node_id;
+  return sequence->previous;
 }
 
 void LookupHistory::FinishLookup(pid_t thread_id, uint64_t node_id) {

@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "posix/posix_fixture.h"
+#include "testing/local_cluster/fuse_mount.h"
 
 namespace diskbound {
 namespace {
@@ -194,6 +195,20 @@ TEST_F(MappedPagesTest, RenameAndLinkPublishStores) {
   EXPECT_EQ(ReadFile(GetPath(1, "other")), "OLD");
 }
 
+TEST_F(MappedPagesTest, RenameDoesNotWaitForAPausedWriterAndKeepsStores) {
+  const File file(GetPath(0, "file"), O_RDWR);
+  const SharedMapping mapping(file);
+  mapping.GetData()[0] = 'O';
+  const File peer(GetPath(1, "file"), O_WRONLY);
+  peer.Write(2, "d");
+  ASSERT_THAT(GetCluster().Pause(ClusterMember::ForNode(1)), Succeeds());
+  EXPECT_EQ(Rename(GetPath(0, "file"), GetPath(0, "renamed")), EAGAIN);
+  ASSERT_THAT(GetCluster().Resume(ClusterMember::ForNode(1)), Succeeds());
+  EXPECT_EQ(GetErrno(fsync(peer.Get())), 0);
+  EXPECT_EQ(Rename(GetPath(0, "file"), GetPath(0, "renamed")), 0);
+  EXPECT_EQ(ReadFile(GetPath(1, "renamed")), "Old");
+}
+
 TEST_F(MappedPagesTest, StoreUnderLockReachesRangeThatAnotherNodeAppended) {
   const File file(GetPath(0, "file"), O_RDWR);
   const SharedMapping mapping(file);
@@ -233,13 +248,14 @@ TEST_F(MappedPagesTest, NodeExitsAfterSigkillDuringNotifications) {
   ASSERT_THAT(GetCluster().Restart(ClusterMember::ForNode(0)), Succeeds());
 }
 
-// The fixture checks that the node exits cleanly.
 TEST_F(MappedPagesTest, NodeUnmountsAfterSigtermDuringNotifications) {
   const File file(GetPath(0, "file"), O_RDONLY);
   StopNodeUnderLoad([&] {
     ASSERT_EQ(GetErrno(kill(ReadNodePid(GetDirectory(), 0), SIGTERM)), 0);
     EXPECT_TRUE(WaitUntil([&] { return GetErrno(fsync(file.Get())) == ENOTCONN; }));
   });
+  EXPECT_TRUE(WaitUntil([&] { return !IsMounted(GetMountPoint(0)); }));
+  ASSERT_THAT(GetCluster().Restart(ClusterMember::ForNode(0)), Succeeds());
 }
 
 }  // namespace

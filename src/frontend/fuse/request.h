@@ -85,7 +85,7 @@ struct MountState {
   TruncationFilter truncation_filter;
   SplitWrites split_writes;
   KernelNotifier notifier;
-  KernelCache kernel_cache{runtime, node_ids, notifier};
+  KernelCache kernel_cache{runtime, filesystem, node_ids, notifier};
   HandleHolders holders;
 
   RequestBufferPool buffers;

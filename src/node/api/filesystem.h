@@ -75,6 +75,8 @@ class Filesystem {
   // EAGAIN after about a second if that node does not respond.
   Task<Status> Rename(const Credentials& caller, const EntryName& source, const EntryName& target,
                       RenameMode mode);
+  // Makes the peer that is writing the file commit. Waits for it only as long as Rename does.
+  Task<Status> FlushPeerWrites(InodeId id);
   // Returns the entries of one instant. Requires read permission.
   Task<Result<std::shared_ptr<const Listing>>> ListDirectory(const Credentials& caller, InodeId id);
 

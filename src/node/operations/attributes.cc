@@ -141,6 +141,11 @@ Task<Result<Attributes>> Filesystem::GetAttributes(InodeId id) {
   return RunCall<ReadAttributes>(*node_, CallType::kQuery, id);
 }
 
+Task<Status> Filesystem::FlushPeerWrites(InodeId id) {
+  CO_RETURN_IF_ERROR(co_await RunCall<ReadAttributes>(*node_, CallType::kDirectoryChange, id));
+  co_return Status();
+}
+
 Task<Result<Attributes>> Filesystem::SetAttributes(const Credentials& caller, InodeId id,
                                                    const AttributeChanges& changes) {
   return RunCall<ChangeAttributes>(*node_, CallType::kFileChange, caller, id, changes);

@@ -105,6 +105,10 @@ Task<Status> KernelCache::PushSize(uint64_t node_id, uint64_t size, uint32_t tru
 }
 
 Task<Status> KernelCache::WriteBackPages(InodeId inode) {
+  if (writable_node_ids_.contains(inode)) {
+    // Otherwise the writeback would wait for a failed writer while the caller locks a directory.
+    CO_RETURN_IF_ERROR(co_await filesystem_.FlushPeerWrites(inode));
+  }
   const auto found = writable_node_ids_.find(inode);
   if (found == writable_node_ids_.end()) {
     co_return Status();

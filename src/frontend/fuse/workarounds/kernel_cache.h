@@ -7,6 +7,7 @@
 
 #include "frontend/fuse/node_id_table.h"
 #include "frontend/fuse/workarounds/kernel_notifier.h"
+#include "node/api/filesystem.h"
 
 namespace diskbound {
 
@@ -16,8 +17,9 @@ namespace diskbound {
 // the size with a notification. journal/kernel-sizes.md has the alternatives.
 class KernelCache {
  public:
-  KernelCache(Runtime& runtime, NodeIdTable& node_ids, KernelNotifier& notifier)
-      : runtime_(runtime), node_ids_(node_ids), notifier_(notifier) {}
+  KernelCache(Runtime& runtime, Filesystem& filesystem, NodeIdTable& node_ids,
+              KernelNotifier& notifier)
+      : runtime_(runtime), filesystem_(filesystem), node_ids_(node_ids), notifier_(notifier) {}
 
   // `flags` are those of open(2).
   void RecordOpen(uint64_t node_id, int flags);
@@ -35,7 +37,8 @@ class KernelCache {
   Task<Status> PushSize(uint64_t node_id, uint64_t size, uint32_t truncation_count);
 
   [[nodiscard]] bool MayHaveDirtyPages() const { return !writable_node_ids_.empty(); }
-  // Makes the kernel send the stores to mappings of `inode`. Fails with EIO if a WRITE has failed.
+  // Makes the kernel send the stores to mappings of `inode`. Fails with EIO if a WRITE has failed,
+  // and with EAGAIN if another writer of the file does not respond.
   Task<Status> WriteBackPages(InodeId inode);
 
  private:
@@ -50,6 +53,7 @@ class KernelCache {
   void UpdateWritableNodeIds(uint64_t node_id);
 
   Runtime& runtime_;
+  Filesystem& filesystem_;
   NodeIdTable& node_ids_;
   KernelNotifier& notifier_;
   // At most one for each running request.

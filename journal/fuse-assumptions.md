@@ -36,6 +36,7 @@ Its SETATTR has the same fields as that of `ftruncate`.
 `FUSE_HANDLE_KILLPRIV_V2` lets the kernel cache the GETXATTR's answer, so the mount no longer sets it.
 100 writes still took 100 requests; `fallocate` and `copy_file_range` should take one more per call.
 A write that fails inside the kernel, for example with EFAULT, sends no WRITE and still truncates.
+Since fixed: kernel-sizes.md.
 
 ## The manual's caveats
 

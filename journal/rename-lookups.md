@@ -17,7 +17,7 @@ the kernel looks a name up again when revalidation returns another node id.
 
 The cost: the file has two kernel inodes until the older one is closed, so a mapping from before the
 race and one from after it do not share pages. Callers outside the node's PID namespace all have
-thread id 0, and share one history.
+thread id 0, and share one history. kernel-sizes.md exempts the hard links of an open file.
 
 **A second defect of this kind needed no race.** The kernel keeps one dentry per directory. When a
 lookup finds it under another parent, `d_splice_alias` must try the rename mutex, which a rename

@@ -41,6 +41,7 @@ the node under `unshare --pid`, four threads opened and truncated one file 800 t
 - **A truncation cancels older pushes and waits for them**, or the kernel's size would be too large. A push
   can wait for a page whose writeback the truncation has suspended, so that wait ends after 1,000 polls of 1 ms.
   The size is raised before the page is locked, so only a thread that has not run by then pushes late.
+  Kernel stacks showed that cycle with six threads on one mapped file: 2 of 209 truncations took 1.1 s.
 - **Up to 32 notifications run at once.** With one, a page that waits for a dead node would delay `stat` of other files.
 - **OPEN makes a peer's writer commit**, unless it has `O_WRONLY` or `O_TRUNC`. It holds no directory lock. The size of
   a file without such a writer comes from the read that OPEN already made.

@@ -244,8 +244,10 @@ TEST_F(MappedPagesTest, MappingsSharePagesAfterLookupsOfTwoHardLinks) {
 }
 
 TEST_F(MappedPagesTest, NodeExitsAfterSigkillDuringNotifications) {
-  StopNodeUnderLoad([&] { EXPECT_THAT(GetCluster().Kill(ClusterMember::ForNode(0)), Succeeds()); });
-  ASSERT_THAT(GetCluster().Restart(ClusterMember::ForNode(0)), Succeeds());
+  StopNodeUnderLoad([&] {
+    ASSERT_THAT(GetCluster().Kill(ClusterMember::ForNode(0)), Succeeds());
+    ASSERT_THAT(GetCluster().Restart(ClusterMember::ForNode(0)), Succeeds());
+  });
 }
 
 TEST_F(MappedPagesTest, NodeUnmountsAfterSigtermDuringNotifications) {

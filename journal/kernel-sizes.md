@@ -2,7 +2,7 @@
 
 **Problem.** A script of 46 cases compared three mounts with a local filesystem: 1 passed, 43 gave a
 wrong result without an error, 1 raised SIGBUS and 1 was not run. This entry covers the cases that one
-node can fix without a new protocol or record. Afterwards 15 pass, 30 are wrong and 1 is not run.
+node can fix without a new protocol or record. Afterwards 14 pass, 31 are wrong and 1 is not run.
 
 Everything ran on one virtual machine with a modified Linux 7.3, on a disk server with `--memory`.
 Nothing was run on a distribution's kernel. Verdicts without a result are reasoned.

@@ -55,16 +55,18 @@ class MediumErrorTest(ClusterTestCase):
         selection = select_sector(get_inode_sector(local / "file"))
         with start_file_holder() as call:
             writer = call(os.open, local / "file", os.O_WRONLY)
-            reader = call(os.open, peer / "file", os.O_RDONLY)
+            # An open for reading would ask node 0 to release the write lock, and the read of its
+            # next acquisition could consume the fault.
+            observer = call(os.open, peer / "file", os.O_WRONLY)
             self.cluster.run_fault_command(0, "--fail", "--kind", "read", "--count", 1, *selection)
             # The second fsync keeps the write lock.
             for _ in range(2):
                 call(os.write, writer, bytes(4096))
                 call(os.fsync, writer)
             # The release then conflicts, and reads the inode.
-            call(os.fchmod, reader, 0o600)
+            call(os.fchmod, observer, 0o600)
             self.assertIn(get_error_name(call, os.close, writer), (None, "EIO"))
-            self.assertEqual(call(os.fstat, reader).st_size, 8192)
+            self.assertEqual(call(os.fstat, observer).st_size, 8192)
 
     def test_bad_sector_in_an_unused_slot_prevents_no_takeover_or_mount(self):
         local, peer = self.start_nodes()

@@ -9,9 +9,8 @@ import subprocess
 import tempfile
 import unittest
 
-from hosts import Host, start_target
-
 from cluster import TIMEOUT_SECONDS, start_process, wait_until
+from hosts import Host, start_target
 
 THREAD_COUNT = 2
 UNLIMITED_COUNT = 1 << 32

@@ -179,10 +179,10 @@ TEST_F(StarvationTest, NodeWithOneSecondOfLatencyWinsAContendedRecord) {
 using ManyPeersStarvationTest = ContentionFixture;
 
 TEST_F(ManyPeersStarvationTest, PeersThatEachMakeFewAttemptsYield) {
-  constexpr size_t kNodeCount = 16;
-  ASSERT_NO_FATAL_FAILURE(StartNodes(kNodeCount));
+  constexpr size_t kClusterSize = 16;
+  ASSERT_NO_FATAL_FAILURE(StartNodes(kClusterSize));
   SlowDownFirstNode();
-  for (size_t index = 0; index < kNodeCount; ++index) {
+  for (size_t index = 0; index < kClusterSize; ++index) {
     StartLoop(index, [this, index](Filesystem& filesystem, const std::string&) -> Task<Status> {
       CO_RETURN_IF_ERROR(co_await filesystem.SetAttributes(caller, root, {.mode = 0755}));
       co_await cluster->GetNode(index).process->Sleep(1600ms);

@@ -1,21 +1,28 @@
 # The parts of membership, and orphans that never came back
 
-## A grace period waits for every live node
+## Whether a grace period waits for an unresponsive node
 
-Under space pressure a grace period skipped a node that had missed three heartbeats. A node that
-opened a file, paused for 3 s and was never taken over then got `ESTALE` if a peer had unlinked it.
+Under space pressure a grace period skips a node that has missed three heartbeats. A node that opens a
+file, pauses for 3 s before its next heartbeat and is never taken over gets `ESTALE` if a peer has
+unlinked that file.
 
 | option | result |
 | --- | --- |
-| Keep skipping, and document it | Loses an open file's data without any failure. |
-| Skip only for files that the node cannot have opened | Unknowable: an open writes nothing to the LUN. |
-| **Wait until the takeover** | Chosen. |
+| Wait until the takeover | Built as commit b6df807, and reverted: see below. |
+| Skip only for files that the node cannot have opened | Unknowable, because an open writes nothing to the LUN. Files created after the node's last heartbeats would qualify if opens required a recent heartbeat, but that needs a clock and a creation time. |
+| **Skip the node, and honour the open files of its last heartbeat** | Kept. The loss is an error on a deleted file, the same as after a pause of 16 s. |
 
-The cost: while a node is unresponsive, no newly deleted file is freed, for up to 16 s. On a full
-volume writes wait and directory changes fail with `EAGAIN` meanwhile, and a node that fills its orphan
-queue waits too. In `DirectoryChangeGetsPendingFreesAfterTheTakeoverOfAPausedNode` the space returns
-within a lease period of the pause. Throughput beside a paused node on a nearly full volume was not
-measured again.
+Waiting passed every test, and we first chose it. But no deleted file is freed for 16 s, and a nearly
+full volume under ingest fills in less. `bench/lab-day` at a quarter of its size (`NODES=16 LUN_SIZE=100G
+INGEST_RATE=750M DURATION=45`, one killed node, 32 cores, three alternating runs):
+
+| | skipping (3cc2a31) | waiting (1929474) |
+| --- | --- | --- |
+| runs in which healthy nodes got `EAGAIN` | 0 | 2, with 62 and 86 failed calls |
+| their longest publish | 77 to 105 ms | 10.5 s in the remaining run |
+
+A node that deletes more than 1,250 files a second would also fill its orphan queue within those 16 s,
+on any volume.
 
 ## Two causes of orphans that were never reclaimed
 

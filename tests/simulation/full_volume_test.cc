@@ -226,20 +226,18 @@ TEST_P(FullVolumeTest, DirectoryChangeGetsSpaceOrNoSpaceFromHealthyPeers) {
   EXPECT_EQ(AddDirectory(0).error, 0);
 }
 
-TEST_P(FullVolumeTest, DirectoryChangeGetsPendingFreesAfterTheTakeoverOfAPausedNode) {
+TEST_P(FullVolumeTest, DirectoryChangeGetsPendingFreesBesideAnUnresponsiveNode) {
   while (AddDirectory(0).error == 0) {
   }
-  const Instant pause_time = cluster.GetWorld().Now();
   cluster.PauseNode(1);
   cluster.GetWorld().RunFor(cluster.GetLeasePeriod() / 4);
   ASSERT_EQ(cluster.Run(2, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
-  EXPECT_EQ(AddDirectoryWithRetries(0), 0);
-  EXPECT_EQ(cluster.GetTakeoverCount(), 1);
-  EXPECT_LT(cluster.GetWorld().Now() - pause_time, cluster.GetLeasePeriod());
+  EXPECT_EQ(AddDirectory(0).error, 0);
 }
 
-TEST_P(FullVolumeTest, PausedNodeKeepsAnUnlinkedFileThatItHasNotReportedYet) {
+TEST_P(FullVolumeTest, PausedNodeKeepsAnUnlinkedFileThatItHasReported) {
   const Operation& opener = cluster.Run(1, {.type = kOpen, .inode = victim, .flags = O_RDONLY});
+  cluster.GetWorld().RunFor(cluster.GetSuperblock().GetHeartbeatInterval() * 2);
   cluster.PauseNode(1);
   ASSERT_EQ(cluster.Run(2, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
   const auto append = StartAppend(filler);

@@ -98,7 +98,7 @@ Task<> Writeback::CommitInBackground(std::shared_ptr<File> file, LockAction lock
   const Status status = co_await CommitIfLocked(file, lock_action);
   if (const auto lock = locks_.GetHeldLocks().find(file->id); lock != locks_.GetHeldLocks().end()) {
     lock->second.is_committing = false;
-    if (IsDamage(status)) {
+    if (IsDamage(status) || HasErrorCode(status, ENOSPC)) {
       CountBranch("file.release_repeated");
       lock->second.retry_time =
           runtime_.Now() +

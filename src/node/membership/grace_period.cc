@@ -1,11 +1,15 @@
 #include "node/membership/grace_period.h"
 
+#include "format/slot_area.h"
+
 namespace diskbound {
 namespace {
 
 // The first heartbeat may have been prepared before the grace period began. The second is prepared
 // after every earlier lookup has started, and the third after the opens that follow those lookups.
 constexpr uint64_t kGracePeriodHeartbeatCount = 3;
+// A node that has missed this many heartbeats is unresponsive.
+constexpr int kUnresponsiveHeartbeatCount = 3;
 
 // The heartbeat count of a damaged slot is out of date, and would end the grace period early.
 bool HasStaleHeartbeatCount(const SlotEntry& slot) { return slot.is_damaged && IsLive(slot); }
@@ -34,9 +38,18 @@ Task<std::optional<GracePeriod>> GracePeriod::Start(FailureDetector& detector) {
 }
 
 bool GracePeriod::HasEnded(const SlotTable& table) const {
+  return std::ranges::all_of(
+      targets_, [&](const HeartbeatTarget& target) { return target.IsReached(table); });
+}
+
+bool GracePeriod::HasEndedForResponsiveNodes(const FailureDetector& detector) const {
   return std::ranges::all_of(targets_, [&](const HeartbeatTarget& target) {
-    return target.HasLeft(table) ||
-           table[target.slot].value.heartbeat_count >= target.heartbeat_count;
+    const SlotEntry& slot = detector.GetTable()[target.slot];
+    const bool lists_open_files =
+        !slot.is_damaged && std::ranges::count(slot.value.open_inodes, kPinningMarker) == 0;
+    return target.IsReached(detector.GetTable()) ||
+           (lists_open_files &&
+            detector.GetMissedHeartbeatCount(target.slot) >= kUnresponsiveHeartbeatCount);
   });
 }
 

@@ -17,6 +17,9 @@ class GracePeriod {
   static Task<std::optional<GracePeriod>> Start(FailureDetector& detector);
 
   [[nodiscard]] bool HasEnded(const SlotTable& table) const;
+  // Like HasEnded, but does not wait for an unresponsive node whose slot lists its open files. That
+  // leaves the files unprotected that the node has opened since its last heartbeat.
+  [[nodiscard]] bool HasEndedForResponsiveNodes(const FailureDetector& detector) const;
   // Whether a node that was live at the start has unmounted or been taken over.
   [[nodiscard]] bool HasMembershipChanged(const SlotTable& table) const;
 
@@ -24,6 +27,9 @@ class GracePeriod {
   struct HeartbeatTarget {
     [[nodiscard]] bool HasLeft(const SlotTable& table) const {
       return !IsLive(table[slot]) || table[slot].value.incarnation != incarnation;
+    }
+    [[nodiscard]] bool IsReached(const SlotTable& table) const {
+      return HasLeft(table) || table[slot].value.heartbeat_count >= heartbeat_count;
     }
 
     SlotIndex slot;

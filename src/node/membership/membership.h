@@ -47,6 +47,9 @@ class Membership {
   [[nodiscard]] bool HasEnded(const GracePeriod& grace_period) const {
     return grace_period.HasEnded(GetTable());
   }
+  [[nodiscard]] bool HasEndedForResponsiveNodes(const GracePeriod& grace_period) const {
+    return grace_period.HasEndedForResponsiveNodes(detector_);
+  }
   [[nodiscard]] bool HasMembershipChanged(const GracePeriod& grace_period) const {
     return grace_period.HasMembershipChanged(GetTable());
   }

@@ -98,7 +98,13 @@ Task<> Reclaimer::RunSweeper() {
 }
 
 void Reclaimer::CollectEligibleBatches() {
-  while (!batches_.empty() && membership_.HasEnded(batches_.front().grace_period)) {
+  // Under space pressure, waiting for an unresponsive node would stop every writer until its
+  // takeover (journal/membership-split.md).
+  const auto has_ended = [this](const GracePeriod& grace_period) {
+    return membership_.IsUnderPressure() ? membership_.HasEndedForResponsiveNodes(grace_period)
+                                         : membership_.HasEnded(grace_period);
+  };
+  while (!batches_.empty() && has_ended(batches_.front().grace_period)) {
     for (const QueuedOrphan& orphan : batches_.front().orphans) {
       eligible_.push_back(orphan);
       if (orphan.slot == membership_.GetSlotIndex()) {

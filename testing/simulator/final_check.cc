@@ -54,13 +54,6 @@ class FinalCheck {
     return options.has_reservations || options.supports_drain;
   }
 
-  // A node that has left a damaged slot may end that slot's quarantine only when it unmounts.
-  bool HadDamagedSlot() {
-    return std::ranges::any_of(cluster_.GetHistory().refusals, [](const auto& entry) {
-      return entry.first.use == SectorUse::kMembership && entry.first.error == EIO;
-    });
-  }
-
   // Returns the operation whatever its result. CheckHistory decides whether an error is explained.
   Result<const Operation*> ExecuteOnce(size_t index, Operation request) {
     const auto result =
@@ -183,8 +176,7 @@ class FinalCheck {
   Status CheckVolumeIsEmpty(const CheckReport& report, bool allows_pools) {
     if (report.used_inode_count + report.used_block_count + report.orphan_block_count == 0 &&
         (allows_pools || report.pool_block_count == 0) &&
-        (!CanEndQuarantine() || (allows_pools && HadDamagedSlot()) ||
-         report.quarantined_block_count == 0)) {
+        (!CanEndQuarantine() || report.quarantined_block_count == 0)) {
       return {};
     }
     return MakeError(EPROTO,

@@ -144,6 +144,8 @@ struct Operation {
   // Whether little of the volume was free at some instant. Evaluated only after ENOSPC, ENOLCK or a
   // timeout without a fault.
   bool was_volume_full = false;
+  // Whether any block returned to the bitmap during the operation.
+  bool were_blocks_freed = false;
 
   // When the LUN showed a change of the operation's entries or inode, and their new values.
   Tick commit_tick = kNever;

@@ -93,29 +93,9 @@ bool IsReclamationError(const IndexedHistory& index, const Operation& operation)
           (operation.error == EIO && !IsIoErrorExplained(index, operation)));
 }
 
-// Whether the kernel would hold the lock of a directory or an inode exclusively.
-bool HoldsKernelLock(const Operation& operation) {
-  return operation.MayChangeNamespace() || operation.IsTruncation() || operation.type == kAllocate;
-}
-
-// Under a kernel lock, a call waits only `kResponseTimeout` for the commit of a peer, which cannot
-// meet that deadline while a burst of changes delays all of its commits.
-bool HasOverloadedPeer(const History& history, const Operation& operation) {
-  constexpr Duration kResponseTimeout = std::chrono::milliseconds(1200);
-  return std::ranges::any_of(history.operations, [&](const Operation& other) {
-    return other.node_index != operation.node_index && other.commit_tick != kNever &&
-           other.invocation_tick < operation.return_tick &&
-           other.return_tick > operation.invocation_tick && HasWaitedFor(other, kResponseTimeout);
-  });
-}
-
+// A wait for space times out if other requests take the blocks that are freed.
 bool IsTimeoutDueToLoad(const History& history, const Operation& operation) {
-  if (HoldsKernelLock(operation) && HasOverloadedPeer(history, operation)) {
-    CountBranch("check.timeout_beside_overloaded_peer");
-    return true;
-  }
-  // A wait for space times out if other requests take the blocks that are freed.
-  if (!operation.IsQuery() && operation.was_volume_full &&
+  if (!operation.IsQuery() && operation.was_volume_full && operation.were_blocks_freed &&
       HasWaitedFor(operation, history.lease_period)) {
     CountBranch("check.timeout_on_full_volume");
     return true;

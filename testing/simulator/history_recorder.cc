@@ -43,6 +43,11 @@ void HistoryRecorder::RecordReturn(const SimulatedProcess& process, Operation& o
   }
   operation.error_kind = status ? ErrorKind::kPosix : status.error().kind;
   operation.incarnation = write_checker_.GetIncarnation(&process);
+  // A node that has left a damaged slot rejoins before any peer can take that slot over.
+  const Operation& first = operation.opener != nullptr ? *operation.opener : operation;
+  if (first.first_incarnation != operation.incarnation) {
+    RecordFailure(first.first_incarnation);
+  }
   operation.return_tick = ++tick_;
   operation.return_time = world_.Now();
   operation.last_transaction = last_transactions_[&process];

@@ -115,7 +115,7 @@ bool MayRefusePublication(const History& history, const FileOperations& operatio
     // An O_SYNC write may report its loss after the node has rejoined.
     const bool has_failed =
         history.GetFailureTick(other->incarnation) < publication.return_tick ||
-        (other->error == EIO &&
+        (other->IsSynchronousWrite() && other->error == EIO &&
          history.GetFailureTick(other->first_incarnation) < publication.return_tick);
     if (other->type == kSetLock) {
       return has_failed && has_failed_handle(*other);

@@ -108,11 +108,14 @@ Task<> SimulatedCluster::Unmount(size_t index) {
   node.is_mounted = false;
   node.is_unmounting = true;
   const Instant start = world_.Now();
+  const Incarnation first_incarnation = write_checker_.GetIncarnation(node.process);
   if (const Status status = co_await node.filesystem->Unmount(); !status) {
     CountBranch("result.unmount_failed");
     if (!GetHistory().HasFaultBetween(start, world_.Now())) {
       ReportViolation(fmt::format("{} cannot unmount: {}", node.name, status.error().ToString()));
     }
+    // The node may have rejoined during the unmount.
+    RecordFailure(first_incarnation);
     RecordFailure(write_checker_.GetIncarnation(node.process));
   }
   ScheduleExit(index, std::nullopt);
@@ -221,6 +224,7 @@ Task<const Operation*> SimulatedCluster::Execute(size_t index, Operation request
   operation.was_volume_full =
       (operation.error == ENOSPC || operation.error == ENOLCK || is_unexplained_timeout) &&
       WasVolumeFull(operation.invocation_time, operation.size);
+  operation.were_blocks_freed = space_checker_.HasFreedBlocksSince(operation.invocation_time);
   if (operation.handle != 0) {
     node.open_handles[operation.handle] = &operation;
   }

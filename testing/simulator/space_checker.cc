@@ -31,6 +31,9 @@ void SpaceChecker::RecordCommit(const VolumeView& after, Instant now) {
   if (freed_block_count != 0) {
     changes_.push_back({now, freed_block_count});
   }
+  if (freed_block_count > 0) {
+    last_free_time_ = now;
+  }
   std::erase_if(pending_sectors_, [&](SectorNumber sector) {
     const std::optional<RecordImage> image = after.ReadImage(sector);
     return !image || !image->previous_body || after.GetOutcome(image->stamp) != Outcome::kPending;

@@ -22,6 +22,7 @@ class SpaceChecker {
   // describes the current LUN. Pools and orphans count as used, because their blocks may be
   // promised to other operations.
   [[nodiscard]] bool WasVolumeFull(const CheckReport& report, Instant start, uint64_t size) const;
+  [[nodiscard]] bool HasFreedBlocksSince(Instant start) const { return last_free_time_ > start; }
 
  private:
   struct BitmapChange {
@@ -37,6 +38,7 @@ class SpaceChecker {
   // The group records whose last intent may still be pending.
   std::set<SectorNumber> pending_sectors_;
   std::vector<BitmapChange> changes_;
+  Instant last_free_time_{};
 };
 
 }  // namespace diskbound

@@ -347,6 +347,73 @@ TEST_P(FullVolumeTest, SlotTableFromBeforeTheGracePeriodEndedDoesNotProveNoSpace
   EXPECT_EQ(Append().error, EAGAIN);
 }
 
+TEST_P(FullVolumeTest, PoolReleaseWithADelayedReplyIsPending) {
+  // Node 1 takes free blocks into its pool, and the others use up the bitmap.
+  ASSERT_EQ(cluster.Run(0, {.type = kTruncate, .inode = filler->inode, .size = 0}).error, 0);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  CloseFile(cluster, CreateFile(cluster, 1, {root, "small"}, 4 * kBlockSize));
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  bool has_released = false;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    if (command.process == cluster.GetNode(1).process && IsCommit(command) &&
+        !std::exchange(has_released, true)) {
+      plan.reply_delay = cluster.GetLeasePeriod() / 2;
+    }
+  };
+  cluster.RecordFault(cluster.GetLeasePeriod());
+  const Operation append = {.type = kWrite, .opener = filler, .size = 4 * kBlockSize};
+  while (cluster.Run(0, append).error == 0) {
+  }
+  ASSERT_TRUE(has_released);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  EXPECT_EQ(cluster.Run(0, append).error, ENOSPC);
+}
+
+TEST_P(FullVolumeTest, WriteGetsTheBlocksOfAnOrphanRightAfterItsMediumErrorEnds) {
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
+  bool was_refused = false;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.sector == victim.GetAddress().sector;
+    was_refused |= plan.is_refused;
+  };
+  cluster.RecordFault(3 * cluster.GetLeasePeriod());
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  ExpectPromptNoSpace(Append());
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod() / 2);
+  was_refused = false;
+  ASSERT_OK(cluster.WaitUntil([&] { return was_refused; }, cluster.GetLeasePeriod(), "a retry"));
+  cluster.GetWorld().RunFor(cluster.GetSuperblock().GetHeartbeatInterval());
+  cluster.Heal();
+  EXPECT_EQ(Append().error, 0);
+}
+
+TEST_P(FullVolumeTest, RenameWaitsForAHolderWhoseCommitWaitsForSpace) {
+  const InodeId orphan = CloseFile(cluster, *filler);
+  ASSERT_EQ(cluster.Run(0, {.type = kTruncate, .inode = victim, .size = 0}).error, 0);
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = {root, "filler"}}).error, 0);
+  const Operation& opener = CreateFile(cluster, 0, {root, "new"}, 0);
+  // The commit has to move refused data to blocks that only the reclamation of `orphan` can supply.
+  constexpr size_t kFileSize = kMaxTransferSize * 3 / 4;
+  const Instant free_time = cluster.GetWorld().Now() + cluster.GetLeasePeriod() / 2;
+  size_t refused_size = 0;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    if (command.sector == orphan.GetAddress().sector) {
+      plan.request_delay = std::max(plan.request_delay, free_time - cluster.GetWorld().Now());
+    } else if (command.kind == Command::Kind::kWrite && refused_size < kFileSize) {
+      plan.is_refused = true;
+      // A refused write is bisected down to single blocks.
+      refused_size += command.data.size() == kBlockSize ? kBlockSize : 0;
+    }
+  };
+  cluster.RecordFault(cluster.GetLeasePeriod());
+  ASSERT_EQ(cluster.Run(0, {.type = kWrite, .opener = &opener, .size = kFileSize}).error, 0);
+  const Operation& rename =
+      cluster.Run(2, {.type = kRename, .entry = {root, "new"}, .target = {root, "published"}});
+  EXPECT_EQ(rename.error, 0);
+  EXPECT_GT(rename.return_time, free_time);
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, FullVolumeTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

@@ -1,5 +1,8 @@
 // Cases that random seeds with refused commands have found.
+#include "format/slot_area.h"
 #include "support/scenario_support.h"
+#include "testing/simulator/history_checker.h"
+#include "unit/node/session/slot_support.h"
 
 namespace diskbound {
 namespace {
@@ -224,6 +227,54 @@ TEST_P(RefusedSectorTest, IncarnationClaimsOnlyOneSlot) {
         view.ReadRecord<Slot>(Superblock::GetSlotAddress(index)).value_or(Slot()).incarnation;
     EXPECT_TRUE(owner == kNoIncarnation || owners.insert(owner).second);
   }
+}
+
+// Refuses every command on the slot of node 1 and on its backup, until the node has another slot.
+void MoveNodeOffItsSlot(SimulatedCluster& cluster) {
+  const SlotIndex slot = FindSlotIndex(cluster, 1);
+  const RecordAddress backup = GetSlotBackupAddress(cluster.GetSuperblock(), slot);
+  cluster.GetHooks().intercept_command = [=](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused =
+        CoversRecord(command, Superblock::GetSlotAddress(slot)) || CoversRecord(command, backup);
+  };
+  cluster.RecordFault(3 * cluster.GetLeasePeriod());
+  cluster.GetWorld().RunFor(2 * cluster.GetLeasePeriod());
+}
+
+TEST_P(RefusedSectorTest, MountedNodeEndsTheQuarantineOfASlotThatItsRejoinCouldNotRead) {
+  MoveNodeOffItsSlot(cluster);
+  MakeDirectory(cluster, 1, entry);
+  cluster.Heal();
+  cluster.GetWorld().RunFor(3 * cluster.GetLeasePeriod());
+  ASSERT_EQ(cluster.GetTakeoverCount(), 1);
+  EXPECT_EQ(cluster.CheckVolumeCopy().value().quarantined_block_count, 0);
+}
+
+TEST_P(RefusedSectorTest, HistoryExplainsALossBeforeTheTakeoverOfAnAbandonedSlot) {
+  const Operation& opener = CreateFile(cluster, 1, entry, 1);
+  ASSERT_EQ(cluster
+                .Run(1, {.type = kSetLock,
+                         .opener = &opener,
+                         .lock = {.kind = LockKind::kFlock, .mode = LockMode::kExclusive}})
+                .error,
+            0);
+  MoveNodeOffItsSlot(cluster);
+  EXPECT_EQ(cluster.Run(1, {.type = kRead, .opener = &opener, .offset = 0, .size = 1}).error, EIO);
+  ASSERT_EQ(cluster.GetTakeoverCount(), 0);
+  ASSERT_OK(CheckHistory(cluster.GetHistory()));
+}
+
+TEST_P(RefusedSectorTest, HistoryExplainsALossThatAnUnmountReportsAfterARejoin) {
+  CreateFile(cluster, 1, entry, 1);
+  const RecordAddress slot = Superblock::GetSlotAddress(FindSlotIndex(cluster, 1));
+  cluster.GetHooks().intercept_command = [=](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = CoversRecord(command, slot);
+    plan.is_request_lost = command.kind == Command::Kind::kWrite;
+  };
+  cluster.RecordFault(3 * cluster.GetLeasePeriod());
+  cluster.GetWorld().Run(*cluster.GetNode(1).process, cluster.Unmount(1));
+  cluster.GetWorld().RunFor({});
+  EXPECT_EQ(cluster.Run(0, {.type = kLookup, .entry = entry}).attributes.size, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, RefusedSectorTest, testing::Bool(), GetFencingModeName);

@@ -49,8 +49,12 @@ Task<> Writeback::RunPoller(Session& session) {
     // Most locks are released within `interval`, before a peer can have requested them.
     if (has_old_lock) {
       const auto serve = [&](BlockNumber inode_block) {
-        return ServeRequest(volume, inode_block,
-                            session.GetChannel().GetProgressCount() != progress_count);
+        const WriteChannel& channel = session.GetChannel();
+        // A commit that waits for space sends no command, but is not stalled.
+        return ServeRequest(
+            volume, inode_block,
+            channel.GetProgressCount() != progress_count ||
+                (session.GetAllocator().AwaitsResponsiveNodes() && !channel.HasRunningCommand()));
       };
       // The next iteration repeats a poll that failed.
       std::ignore = co_await ServeFlushRequests(session, serve);

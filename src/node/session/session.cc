@@ -59,7 +59,8 @@ void Session::DescribeNode(Slot& slot) {
   statistics_.awaited_incarnation = kNoIncarnation;
   slot.usage = runner_.GetJournal().GetJournal().usage;
   slot.pool_block_count = allocator_.GetPoolSize();
-  slot.orphan_count = reclaimer_.GetBacklog();
+  // A positive count tells a node that waits for space that a free is pending.
+  slot.orphan_count = reclaimer_.GetBacklog() + (allocator_.IsShrinking() ? 1 : 0);
 }
 
 Task<Result<OpenFileReport>> Session::ProtectOpenFiles() {

@@ -151,9 +151,48 @@ Task<Status> SessionManager::StartSession() {
   std::unique_ptr<Session>& session = incarnations_.back().session;
   session = std::make_unique<Session>(runner, std::move(slot), record.value.group_count,
                                       std::move(orphans), callbacks_.session);
+  runner.GetChannel().GetTasks().Spawn(RunQuarantineRelease(*session));
   co_await session->Start();
   session_started_.NotifyAll();
   co_return Status();
+}
+
+Task<> SessionManager::RunQuarantineRelease(Session& session) {
+  Membership& membership = session.GetMembership();
+  // The last incarnation of each slot for which an attempt has completed.
+  std::map<SlotIndex, Incarnation> attempted;
+  while (co_await membership.WaitForHeartbeat()) {
+    for (const SlotIndex index : volume_.GetSuperblock().GetSlotIndexes()) {
+      const Slot& slot = membership.GetTable()[index].value;
+      const Incarnation incarnation = slot.incarnation;
+      if (slot.state != SlotState::kQuarantined || slot.is_drained ||
+          slot.node_name != node_name_ || attempted[index] == incarnation) {
+        continue;
+      }
+      if (co_await ReleaseQuarantine(session, incarnation)) {
+        attempted[index] = incarnation;
+      }
+    }
+  }
+}
+
+Task<Status> SessionManager::ReleaseQuarantine(Session& session, Incarnation incarnation) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Predecessor> predecessors,
+                      co_await FindPredecessors(volume_, host_, node_name_));
+  const auto predecessor = std::ranges::find(predecessors, incarnation, &Predecessor::incarnation);
+  if (predecessor == predecessors.end()) {
+    co_return MakeError(ErrorKind::kUnavailable, "no readable slot names incarnation {}",
+                        incarnation);
+  }
+  if (!predecessor->is_local) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_drained, co_await DrainDevice(volume_));
+  if (!is_drained) {
+    co_return Status();
+  }
+  CountBranch("session.quarantine_released_after_join");
+  co_return co_await RecoverSlot(session.GetRunner(), predecessor->slot, incarnation, is_drained);
 }
 
 Task<> SessionManager::RejoinAfterRevocations() {

@@ -45,6 +45,9 @@ class SessionManager {
   // Calls StartSession, and closes its writer if that fails.
   Task<Status> TryJoin();
   Task<Status> StartSession();
+  // Ends the quarantine of each earlier incarnation whose slot was unreadable during the join.
+  Task<> RunQuarantineRelease(Session& session);
+  Task<Status> ReleaseQuarantine(Session& session, Incarnation incarnation);
   // Starts a new session whenever the current one is revoked, until `is_leaving_` is set.
   Task<> RejoinAfterRevocations();
   // The earlier writers are already closed.

@@ -155,10 +155,10 @@ Task<> Allocator::ShrinkPool(const SpaceSummary& summary) {
   const auto has_surplus = [&](uint64_t count) {
     return !reservations_.HasDemands() && reservations_.GetUnreservedCount() > count;
   };
-  for (bool is_shrinking = has_surplus(limit); is_shrinking;) {
+  for (is_shrinking_ = has_surplus(limit); is_shrinking_;) {
     CountBranch("allocator.pool_shrunk");
-    is_shrinking = co_await pool_.Shrink(reservations_.GetUnreservedCount() - kept_count) &&
-                   has_surplus(kept_count);
+    is_shrinking_ = co_await pool_.Shrink(reservations_.GetUnreservedCount() - kept_count) &&
+                    has_surplus(kept_count);
     reservations_.GetWaitQueue().NotifyAll();
   }
 }

@@ -75,6 +75,10 @@ class Allocator {
   Task<> Run();
 
   [[nodiscard]] uint64_t GetPoolSize() const { return records_.GetUnconsumedCount(); }
+  // Whether blocks are being returned to the bitmap. GetPoolSize may then count some that are free.
+  [[nodiscard]] bool IsShrinking() const { return is_shrinking_; }
+  // Whether a request waits for frees, and no unresponsive node delays them.
+  [[nodiscard]] bool AwaitsResponsiveNodes() const { return shortage_.AwaitsResponsiveNodes(); }
   [[nodiscard]] uint64_t GetCapacity() const { return monitor_.GetCapacity(); }
   // Also updates the capacity, in case the volume has grown.
   Task<Result<SpaceSummary>> ReadSummary() { return monitor_.ReadSummary(); }
@@ -107,6 +111,7 @@ class Allocator {
   VolumeReserve volume_reserve_;
   // When the refused blocks are removed from `damage_`, in case the device has been repaired.
   Instant damage_expiry_time_{};
+  bool is_shrinking_ = false;
 };
 
 }  // namespace diskbound

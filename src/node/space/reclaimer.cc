@@ -93,6 +93,9 @@ uint64_t Reclaimer::GetFreeShare() const {
 
 Task<> Reclaimer::RunSweeper() {
   while (co_await membership_.WaitForHeartbeat()) {
+    if (!damaged_.empty() && membership_.IsUnderPressure()) {
+      co_await ProbeDamagedOrphan();
+    }
     std::ignore = co_await Sweep();
   }
 }
@@ -197,10 +200,7 @@ Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) 
   Runtime& runtime = runner_.GetVolume().GetRuntime();
   CHECK(!orphans.empty());
   std::ranges::sort(orphans, {}, &QueuedOrphan::inode);
-  const SlotIndex slot = orphans.front().slot;
-  const std::optional<Incarnation> last_owner =
-      slot == membership_.GetSlotIndex() ? std::nullopt
-                                         : std::optional(ownerless_queues_.GetLastOwner(slot));
+  const std::optional<Incarnation> last_owner = GetLastOwner(orphans.front().slot);
   // After damage the orphans are freed one by one, so that only the damaged one stays.
   size_t max_count = orphans.size();
   while (!orphans.empty()) {
@@ -226,6 +226,33 @@ Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) 
       orphans.erase(orphans.begin());
     }
   }
+}
+
+Task<> Reclaimer::ProbeDamagedOrphan() {
+  std::ranges::rotate(damaged_, damaged_.begin() + 1);
+  const QueuedOrphan orphan = damaged_.front();
+  const Result<size_t> freed_count =
+      co_await ReleaseOrphans(runner_, std::span(&orphan, 1), GetLastOwner(orphan.slot));
+  if (!freed_count) {
+    co_return;
+  }
+  CountBranch("reclaimer.damage_ended_under_pressure");
+  // The collector may have moved `orphan` to `eligible_` already.
+  std::ranges::copy(std::exchange(damaged_, {}), std::back_inserter(eligible_));
+  if (*freed_count > 0) {
+    const auto entry = std::ranges::find_if(eligible_, [&](const QueuedOrphan& other) {
+      return other.slot == orphan.slot && other.record == orphan.record &&
+             other.inode == orphan.inode;
+    });
+    CHECK(entry != eligible_.end());
+    eligible_.erase(entry);
+    UntrackOrphan(orphan);
+  }
+}
+
+std::optional<Incarnation> Reclaimer::GetLastOwner(SlotIndex slot) const {
+  return slot == membership_.GetSlotIndex() ? std::nullopt
+                                            : std::optional(ownerless_queues_.GetLastOwner(slot));
 }
 
 void Reclaimer::UntrackOrphan(const QueuedOrphan& orphan) {

@@ -55,6 +55,11 @@ class Reclaimer {
   // `orphans` are in one queue record. Those that fail for a transient reason return to
   // `eligible_`.
   Task<> FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause);
+  // Tries to free one of `damaged_`, and makes all of them eligible if that succeeds. They stay out
+  // of the backlog meanwhile, so that permanent damage does not delay ENOSPC.
+  Task<> ProbeDamagedOrphan();
+  // The `last_owner` argument of ReleaseOrphans for the queue of `slot`.
+  [[nodiscard]] std::optional<Incarnation> GetLastOwner(SlotIndex slot) const;
   // Called when `orphan` has left this reclaimer's lists.
   void UntrackOrphan(const QueuedOrphan& orphan);
 

@@ -32,6 +32,9 @@ class ShortageHandler {
   // Whether the responsive peers have had time to return their blocks, and HandleShortage still
   // waits for an unresponsive one.
   [[nodiscard]] bool AwaitsUnresponsiveNode() const;
+  [[nodiscard]] bool AwaitsResponsiveNodes() const {
+    return is_awaiting_peers_ && !AwaitsUnresponsiveNode();
+  }
 
  private:
   // Like SpaceWait::Poll, and also accounts for the blocks that this node can free.

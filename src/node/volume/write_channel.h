@@ -66,6 +66,7 @@ class WriteChannel {
   // Counts the answers to the oldest running command, other than heartbeats. It advances while a
   // queue of commands drains, and stops while any command stays unanswered.
   [[nodiscard]] uint64_t GetProgressCount() const { return progress_count_; }
+  [[nodiscard]] bool HasRunningCommand() const { return !running_command_numbers_.empty(); }
 
  private:
   Task<IoStatus> Execute(Command command);

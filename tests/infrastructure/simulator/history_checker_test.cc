@@ -443,7 +443,7 @@ TEST_F(HistoryCheckerTest, RejectsEnolckBeforeTheLockListIsFull) {
   ExpectCheckResult("no fault explains");
 }
 
-TEST_F(HistoryCheckerTest, RenameTimesOutWithoutAFaultOnlyBesideAnOverloadedPeer) {
+TEST_F(HistoryCheckerTest, OverloadedPeerDoesNotExplainTheTimeoutOfARename) {
   Operation& rename = Invoke({.type = kRename,
                               .entry = {kRoot, "a"},
                               .target = {kRoot, "b"},
@@ -452,9 +452,8 @@ TEST_F(HistoryCheckerTest, RenameTimesOutWithoutAFaultOnlyBesideAnOverloadedPeer
                              Incarnation(2));
   ChangeMode(kRoot, 0700);
   rename.return_tick = ++tick;
-  ExpectCheckResult("no fault explains");
   history.operations.back().return_time = 2s;
-  ExpectCheckResult("valid");
+  ExpectCheckResult("no fault explains");
 }
 
 TEST_F(HistoryCheckerTest, OverloadedPeerDoesNotExplainTheTimeoutOfAWrite) {
@@ -471,13 +470,17 @@ TEST_F(HistoryCheckerTest, OverloadedPeerDoesNotExplainTheTimeoutOfAWrite) {
   ExpectCheckResult("no fault explains");
 }
 
-TEST_F(HistoryCheckerTest, FullVolumeExplainsATimeoutOnlyAfterALeasePeriod) {
+TEST_F(HistoryCheckerTest, FullVolumeExplainsATimeoutOnlyAfterALeasePeriodWithFrees) {
   Operation& write = Append();
   write.error = EAGAIN;
   write.was_volume_full = true;
+  write.were_blocks_freed = true;
   ExpectCheckResult("no fault explains");
   write.return_time = history.lease_period;
   ExpectCheckResult("valid");
+  write.were_blocks_freed = false;
+  ExpectCheckResult("no fault explains");
+  write.were_blocks_freed = true;
   write.was_volume_full = false;
   ExpectCheckResult("no fault explains");
 }

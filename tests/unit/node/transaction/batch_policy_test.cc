@@ -106,8 +106,10 @@ TEST_F(BatchPolicyTest, OrdinaryCommitDoesNotOccupyTheJournalAheadOfAnUrgentOne)
 }
 
 TEST_F(BatchPolicyTest, StalledTransactionsDelayOthersOnlyBriefly) {
-  // A peer aborts a transaction that stays pending for 16 round trips.
-  EXPECT_LT(RunTransactions({{0, 1}, {0, 1000, true}, {0, 1000}})[0], 16);
+  // A delay of at most 4 round trips, and the commit itself.
+  EXPECT_LE(RunTransactions({{0, 1}, {0, 1000, true}, {0, 1000}})[0], 4 + 1);
+  // Without a stalled urgent transaction, the delay is at most 1 round trip.
+  EXPECT_LE(RunTransactions({{0, 1}, {0, 1000}, {0, 1000}})[0], 1 + 1);
 }
 
 TEST_F(BatchPolicyTest, BusyDirectoryNeedsAboutOneCommitPerChange) {

@@ -36,6 +36,43 @@ SCSI the missing key leads to a quarantine.
 Only the preempted node's write could have damaged synced data. It needs two nodes, a remount and a
 pause that spans both the takeover and the unmount, and no scripted test had that combination.
 
+## Rare defects
+
+These came from seeds above 20,000,000, with medium errors and call timeouts among the faults. Before
+the last five were fixed, about 1 seed in 160,000 failed.
+
+| symptom | root cause | fix |
+| --- | --- | --- |
+| a pinned orphan is never freed, and a full volume gives `EAGAIN` | An attempt can end long after its commit. It then counted an orphan that the reclaimer had already removed. | Count the orphan before the commit. |
+| a node never allocates again after a medium error | Excluded allocation records were retried only before `ENOSPC`, which any pending free postponed. | Retry them as soon as a request lacks blocks. |
+| a refused `flock` exceeds its timeout | The removal of the old lock had a timeout of its own. | One timeout covers both steps. |
+| `EIO` from the `rename` of a file without descriptors | An open that had timed out counted as a failed handle until its read completed. | Ignore such opens. |
+| **`fsync` succeeds although writes were lost** | It overlapped the end of its incarnation, and only the dropped buffer recorded the loss. | That `fsync` fails. |
+| an incarnation owns two slots | A join claimed a second slot after a refusal, although an earlier copy of its first claim had landed. | A claim that cannot be read back ends the attempt. |
+| an orphan leaks | Only the node that had found an ownerless queue damaged read it again. | Other nodes read it again too. |
+| `statfs` omits a released quarantine | Its host failed between the release and the update of the slot. | Recount quarantined slots periodically. |
+| `EAGAIN` without a fault | A healthy lock holder needed over 1.2 s to commit. | The holder acknowledges flush requests while its commands complete. |
+| `EAGAIN` from `link` without a fault (seed 34546268) | The holder's write waited for space, and so did the release of its lock. | A wait for the frees of responsive nodes counts as progress. |
+| `ENOSPC` with 90 or 111 blocks free (seeds 32686185, 32641573) | A peer's release of pool blocks had committed without its knowledge. Its slot still counted them, and the region was still marked as full. | A shrinking pool counts as a pending free. |
+| `ENOSPC` on a volume without files (seed 34441354) | Orphans that had met a medium error were retried only every half lease period. | Under space pressure, probe one after each heartbeat. Counting them as pending instead would turn `ENOSPC` into `EAGAIN` under permanent damage. |
+| a node cannot rejoin, because no slot is free (seed 34599236) | A peer had moved off an unreadable slot, and would have ended that quarantine only at its unmount. | A mounted node drains the device and releases its own quarantine. |
+
+## Review of the checker's tolerances
+
+| tolerance | result |
+| --- | --- |
+| A refusal of any kind explains an unknown outcome in the same process. | Kept: a refused repetition says nothing about the copy that timed out. |
+| `ENOSPC` is judged by the fewest free blocks during the call. | Kept: a result has to hold only at one instant of its call. |
+| A full volume explains `EAGAIN` after a lease period. | Narrowed to calls during which blocks were freed. It would have accepted a free that stays pending for ever. |
+| A write that fails with `EIO` may report its loss after a rejoin. | Narrowed to `O_SYNC` writes. |
+| The final check repeats a removal once after `EIO`. | Kept: the history check must explain both results. |
+| A slow commit of a peer explains `EAGAIN`. | Removed. |
+| After a damaged slot, a quarantine may last until the unmount. | Removed. It hid the last defect above. |
+
+Two false alarms came from incarnations whose end was not recorded: one that had left a damaged slot
+and was not taken over yet (seed 34576760), and one that ended during an unmount, which reported the
+loss (seed 40133089). Both are recorded now.
+
 ## Limits that were accepted
 
 - On a device that cannot drain, the blocks of a timed-out write never come back. If the volume is

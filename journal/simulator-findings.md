@@ -39,7 +39,7 @@ pause that spans both the takeover and the unmount, and no scripted test had tha
 ## Rare defects
 
 These came from seeds above 20,000,000, with medium errors and call timeouts among the faults. Before
-the last five were fixed, about 1 seed in 160,000 failed.
+the last six were fixed, about 1 seed in 160,000 failed.
 
 | symptom | root cause | fix |
 | --- | --- | --- |
@@ -56,6 +56,10 @@ the last five were fixed, about 1 seed in 160,000 failed.
 | `ENOSPC` with 90 or 111 blocks free (seeds 32686185, 32641573) | A peer's release of pool blocks had committed without its knowledge. Its slot still counted them, and the region was still marked as full. | A shrinking pool counts as a pending free. |
 | `ENOSPC` on a volume without files (seed 34441354) | Orphans that had met a medium error were retried only every half lease period. | Under space pressure, probe one after each heartbeat. Counting them as pending instead would turn `ENOSPC` into `EAGAIN` under permanent damage. |
 | a node cannot rejoin, because no slot is free (seed 34599236) | A peer had moved off an unreadable slot, and would have ended that quarantine only at its unmount. | A mounted node drains the device and releases its own quarantine. |
+| `EIO` from a read of an intact file (seed 42427771) | A slow read reached a bad sector in blocks that a truncation had freed. | Reread the inode after a medium error, as after a checksum mismatch. |
+
+Not fixed: on a device that cannot drain, repeated rejoins can leave every slot in quarantine, and no
+node can then join until an operator releases one (seed 42446057, with 40 slots).
 
 ## Review of the checker's tolerances
 
@@ -67,7 +71,7 @@ the last five were fixed, about 1 seed in 160,000 failed.
 | A write that fails with `EIO` may report its loss after a rejoin. | Narrowed to `O_SYNC` writes. |
 | The final check repeats a removal once after `EIO`. | Kept: the history check must explain both results. |
 | A slow commit of a peer explains `EAGAIN`. | Removed. |
-| After a damaged slot, a quarantine may last until the unmount. | Removed. It hid the last defect above. |
+| After a damaged slot, a quarantine may last until the unmount. | Removed. It hid the quarantine that kept a node out. |
 
 Two false alarms came from incarnations whose end was not recorded: one that had left a damaged slot
 and was not taken over yet (seed 34576760), and one that ended during an unmount, which reported the

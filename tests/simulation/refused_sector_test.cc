@@ -277,6 +277,29 @@ TEST_P(RefusedSectorTest, HistoryExplainsALossThatAnUnmountReportsAfterARejoin) 
   EXPECT_EQ(cluster.Run(0, {.type = kLookup, .entry = entry}).attributes.size, 0);
 }
 
+TEST_P(RefusedSectorTest, MediumErrorInAFreedBlockDoesNotFailARead) {
+  const InodeId file = CloseFile(cluster, CreateFile(cluster, 0, entry, kBlockSize));
+  const VolumeView view(cluster.GetLun().GetStore(), cluster.GetSuperblock());
+  const BlockNumber block = view.ReadRecord<Inode>(file.GetAddress()).value().extents.front().block;
+  const Operation& opener = cluster.Run(1, {.type = kOpen, .inode = file});
+  bool was_refused = false;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    if (command.sector == GetFirstSector(block)) {
+      was_refused = plan.is_refused = true;
+      plan.request_delay = cluster.GetLeasePeriod() / 50;
+    }
+  };
+  cluster.RecordFault(cluster.GetLeasePeriod());
+  const auto read = cluster.GetWorld().Start(
+      *cluster.GetNode(1).process,
+      cluster.Execute(1, {.type = kRead, .opener = &opener, .offset = 0, .size = kBlockSize}));
+  ASSERT_OK(cluster.WaitUntil([&] { return was_refused; }, cluster.GetLeasePeriod(), "a refusal"));
+  ASSERT_EQ(cluster.Run(0, {.type = kTruncate, .inode = file, .size = 0}).error, 0);
+  ASSERT_OK(
+      cluster.WaitUntil([&] { return read->has_value(); }, cluster.GetLeasePeriod(), "the read"));
+  EXPECT_EQ((**read)->error, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, RefusedSectorTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

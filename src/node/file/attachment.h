@@ -31,8 +31,8 @@ Task<Result<AttachedList<Entry>>> ReadAttachedList(Session& session, Transaction
   }
   auto contents = co_await ReadImmutableBlock<AttachmentContents<Entry>>(
       session.GetVolume(), attachment.block, attachment.checksum);
-  if (HasErrorKind(contents, ErrorKind::kChecksumMismatch)) {
-    co_return co_await ClassifyChecksumMismatch(session.GetReader(), *version, contents.error());
+  if (MayBeStaleRead(contents)) {
+    co_return co_await ClassifyReadError(session.GetReader(), *version, contents.error());
   }
   if (!contents) {
     co_return tl::unexpected(contents.error());

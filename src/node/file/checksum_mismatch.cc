@@ -8,9 +8,8 @@
 
 namespace diskbound {
 
-Task<tl::unexpected<Error>> ClassifyChecksumMismatch(RecordReader& reader,
-                                                     const RecordVersion& version,
-                                                     const Error& mismatch) {
+Task<tl::unexpected<Error>> ClassifyReadError(RecordReader& reader, const RecordVersion& version,
+                                              const Error& error) {
   CO_ASSIGN_OR_RETURN(const RecordVersionPointer current, co_await reader.Read(version.address));
   // `image` names its transaction, so it differs even if a pointer has changed and changed back.
   // The commit of an intent changes only `body`.
@@ -18,8 +17,11 @@ Task<tl::unexpected<Error>> ClassifyChecksumMismatch(RecordReader& reader,
     CountBranch("file.read_raced_with_reuse");
     co_return MakeError(ErrorKind::kConflict);
   }
-  spdlog::error("inode {}: {}", GetContainingBlock(version.address.sector), mismatch.message);
-  co_return MakeError(ErrorKind::kCorruption, "{}", mismatch.message);
+  if (error.kind == ErrorKind::kMediumError) {
+    co_return tl::unexpected(error);
+  }
+  spdlog::error("inode {}: {}", GetContainingBlock(version.address.sector), error.message);
+  co_return MakeError(ErrorKind::kCorruption, "{}", error.message);
 }
 
 Task<Result<Inode>> ReadInodeAndBlocks(Session& session, InodeId id,
@@ -30,8 +32,8 @@ Task<Result<Inode>> ReadInodeAndBlocks(Session& session, InodeId id,
     CO_ASSIGN_OR_RETURN(Inode inode, version->Decode<Inode>());
     CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
     Status status = co_await read_blocks(inode);
-    if (HasErrorKind(status, ErrorKind::kChecksumMismatch)) {
-      status = co_await ClassifyChecksumMismatch(reader, *version, status.error());
+    if (MayBeStaleRead(status)) {
+      status = co_await ClassifyReadError(reader, *version, status.error());
     }
     if (!HasErrorKind(status, ErrorKind::kConflict)) {
       co_return status.map([&] { return std::move(inode); });

@@ -1,7 +1,7 @@
-// Tells damage from the reuse of a block, after a checksum mismatch.
+// Tells damage from the reuse of a block, after a checksum mismatch or a medium error.
 //
 // Readers take no lock, so a block can be freed and rewritten between the read of an inode and the
-// read of the block. A mismatch is damage only if the inode is unchanged afterwards.
+// read of the block. Either error is damage to the file only if the inode is unchanged afterwards.
 #pragma once
 
 #include "format/inode_records.h"
@@ -9,14 +9,21 @@
 
 namespace diskbound {
 
-// Rereads the inode whose `version` led to `mismatch`. Returns kConflict if the inode has changed,
-// and otherwise logs the damage and returns kCorruption.
-Task<tl::unexpected<Error>> ClassifyChecksumMismatch(RecordReader& reader,
-                                                     const RecordVersion& version,
-                                                     const Error& mismatch);
+// Whether `result` can come from reading a block that no longer belongs to the file.
+template <typename T>
+bool MayBeStaleRead(const Result<T>& result) {
+  return HasErrorKind(result, ErrorKind::kChecksumMismatch) ||
+         HasErrorKind(result, ErrorKind::kMediumError);
+}
 
-// Reads the inode `id` and calls `read_blocks` with it, again after each checksum mismatch that is
-// not damage. Returns the inode for which `read_blocks` succeeded.
+// Rereads the inode whose `version` led to `error`, which satisfies MayBeStaleRead. Returns
+// kConflict if the inode has changed. Otherwise it returns a medium error unchanged, and logs a
+// mismatch and returns kCorruption.
+Task<tl::unexpected<Error>> ClassifyReadError(RecordReader& reader, const RecordVersion& version,
+                                              const Error& error);
+
+// Reads the inode `id` and calls `read_blocks` with it, again after each stale read. Returns the
+// inode for which `read_blocks` succeeded.
 Task<Result<Inode>> ReadInodeAndBlocks(Session& session, InodeId id,
                                        absl::FunctionRef<Task<Status>(const Inode&)> read_blocks);
 

@@ -47,7 +47,7 @@ Task<Result<Inode>> ReadCommitted(Node& node, Session& session, InodeId id,
     co_return co_await ReadContents(node, current, offset, buffer, shared);
   };
   status = co_await read_contents(*inode);
-  if (HasErrorKind(status, ErrorKind::kChecksumMismatch)) {
+  if (MayBeStaleRead(status)) {
     // A later version of `inode` also includes the writes that this call must see.
     co_return co_await ReadInodeAndBlocks(session, id, read_contents);
   }

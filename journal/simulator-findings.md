@@ -55,7 +55,7 @@ the last six were fixed, about 1 seed in 160,000 failed.
 | `EAGAIN` from `link` without a fault (seed 34546268) | The holder's write waited for space, and so did the release of its lock. | A wait for the frees of responsive nodes counts as progress. |
 | `ENOSPC` with 90 or 111 blocks free (seeds 32686185, 32641573) | A peer's release of pool blocks had committed without its knowledge. Its slot still counted them, and the region was still marked as full. | A shrinking pool counts as a pending free. |
 | `ENOSPC` on a volume without files (seed 34441354) | Orphans that had met a medium error were retried only every half lease period. | Under space pressure, probe one after each heartbeat. Counting them as pending instead would turn `ENOSPC` into `EAGAIN` under permanent damage. |
-| a node cannot rejoin, because no slot is free (seed 34599236) | A peer had moved off an unreadable slot, and would have ended that quarantine only at its unmount. | A mounted node drains the device and releases its own quarantine. |
+| a node cannot rejoin, because no slot is free (seed 34599236) | A peer had moved off an unreadable slot, and would have ended that quarantine only at its unmount. | A mounted node drains the device and releases its own quarantine. One attempt was not enough during a medium error (seed 43106138), so it repeats that every half lease period. |
 | `EIO` from a read of an intact file (seed 42427771) | A slow read reached a bad sector in blocks that a truncation had freed. | Reread the inode after a medium error, as after a checksum mismatch. |
 
 Not fixed: on a device that cannot drain, repeated rejoins can leave every slot in quarantine, and no
@@ -75,7 +75,8 @@ node can then join until an operator releases one (seed 42446057, with 40 slots)
 
 Two false alarms came from incarnations whose end was not recorded: one that had left a damaged slot
 and was not taken over yet (seed 34576760), and one that ended during an unmount, which reported the
-loss (seed 40133089). Both are recorded now.
+loss (seed 40133089). Both are recorded now. A third remains: a node that ends its incarnation because
+its slot is damaged, and then unmounts without an error (seed 42157607).
 
 ## Limits that were accepted
 

@@ -158,41 +158,41 @@ Task<Status> SessionManager::StartSession() {
 }
 
 Task<> SessionManager::RunQuarantineRelease(Session& session) {
-  Membership& membership = session.GetMembership();
-  // The last incarnation of each slot for which an attempt has completed.
-  std::map<SlotIndex, Incarnation> attempted;
-  while (co_await membership.WaitForHeartbeat()) {
-    for (const SlotIndex index : volume_.GetSuperblock().GetSlotIndexes()) {
-      const Slot& slot = membership.GetTable()[index].value;
-      const Incarnation incarnation = slot.incarnation;
-      if (slot.state != SlotState::kQuarantined || slot.is_drained ||
-          slot.node_name != node_name_ || attempted[index] == incarnation) {
-        continue;
-      }
-      if (co_await ReleaseQuarantine(session, incarnation)) {
-        attempted[index] = incarnation;
-      }
-    }
+  while (co_await session.GetChannel().Sleep(GetDamageRetryDelay(volume_.GetSuperblock()))) {
+    // The next iteration repeats a release that failed, or that damage left incomplete.
+    std::ignore = co_await ReleaseQuarantine(session);
   }
 }
 
-Task<Status> SessionManager::ReleaseQuarantine(Session& session, Incarnation incarnation) {
-  CO_ASSIGN_OR_RETURN(const std::vector<Predecessor> predecessors,
-                      co_await FindPredecessors(volume_, host_, node_name_));
-  const auto predecessor = std::ranges::find(predecessors, incarnation, &Predecessor::incarnation);
-  if (predecessor == predecessors.end()) {
-    co_return MakeError(ErrorKind::kUnavailable, "no readable slot names incarnation {}",
-                        incarnation);
+Task<Status> SessionManager::ReleaseQuarantine(Session& session) {
+  std::set<Incarnation> quarantined;
+  for (const SlotEntry& entry : session.GetMembership().GetTable()) {
+    if (entry.value.state == SlotState::kQuarantined && !entry.value.is_drained &&
+        entry.value.node_name == node_name_) {
+      quarantined.insert(entry.value.incarnation);
+    }
   }
-  if (!predecessor->is_local) {
+  if (quarantined.empty()) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<Predecessor> predecessors,
+                      co_await FindPredecessors(volume_, host_, node_name_));
+  std::erase_if(predecessors, [&](const Predecessor& predecessor) {
+    return !predecessor.is_local || !quarantined.contains(predecessor.incarnation);
+  });
+  if (predecessors.empty()) {
     co_return Status();
   }
   CO_ASSIGN_OR_RETURN(const bool is_drained, co_await DrainDevice(volume_));
   if (!is_drained) {
     co_return Status();
   }
-  CountBranch("session.quarantine_released_after_join");
-  co_return co_await RecoverSlot(session.GetRunner(), predecessor->slot, incarnation, is_drained);
+  for (const Predecessor& predecessor : predecessors) {
+    CountBranch("session.quarantine_released_after_join");
+    CO_RETURN_IF_ERROR(co_await RecoverSlot(session.GetRunner(), predecessor.slot,
+                                            predecessor.incarnation, is_drained));
+  }
+  co_return Status();
 }
 
 Task<> SessionManager::RejoinAfterRevocations() {

@@ -47,7 +47,7 @@ class SessionManager {
   Task<Status> StartSession();
   // Ends the quarantine of each earlier incarnation whose slot was unreadable during the join.
   Task<> RunQuarantineRelease(Session& session);
-  Task<Status> ReleaseQuarantine(Session& session, Incarnation incarnation);
+  Task<Status> ReleaseQuarantine(Session& session);
   // Starts a new session whenever the current one is revoked, until `is_leaving_` is set.
   Task<> RejoinAfterRevocations();
   // The earlier writers are already closed.

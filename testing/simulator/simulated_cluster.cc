@@ -285,7 +285,8 @@ void SimulatedCluster::ObserveWrite(const LunCommand& command, SectorNumber sect
       ReportViolation(status.error().ToString());
     }
     if (journal->is_closed) {
-      recorder_.RecordJournalClose(superblock_.GetJournalOwner(sector), after);
+      recorder_.RecordJournalClose(superblock_.GetJournalOwner({sector, image.allocation_id}),
+                                   after);
     }
   } else if (const std::optional<Slot> slot = DecodeBody<Slot>(body)) {
     ObserveSlotChange(command, view_.ReadRecord<Slot>({sector}), *slot);

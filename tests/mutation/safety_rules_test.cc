@@ -62,7 +62,7 @@ class SafetyRuleTest : public FencingModeTest {
       PlanCommand(1, Command::Kind::kRead, leaf_sector, leaf_sector, {.reply_delay = 5s});
     } else {
       PlanCommand(1, Command::Kind::kRead, superblock.GetJournalTableSector(),
-                  superblock.GetJournalAddress(superblock.GetEndIncarnation() - 1).sector,
+                  superblock.GetJournalTableSector() + (superblock.GetJournalCount() - 1),
                   {.request_delay = 5s});
     }
     const auto lookup = Start(1, {.type = kLookup, .entry = entry});

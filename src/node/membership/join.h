@@ -33,7 +33,7 @@ struct NewIncarnation {
   StoredRecord<Journal> journal;
 };
 
-// Takes the next incarnation number and creates its journal.
+// Takes incarnation numbers until it can create the journal of one.
 Task<Result<NewIncarnation>> CreateIncarnation(WriteChannel& channel);
 
 struct ClaimedSlot {

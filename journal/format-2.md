@@ -1,5 +1,15 @@
 # Format 2 and its upgrade
 
+**This design is not in the product.** Commits ebf8bfc and ee90f4d build it, and the commit after them reverts it;
+reverting that one brings it back. It passed the tests, its 17 mutants and 50,000 seeds. It is withheld because an
+upgrade cannot be undone, and these are still missing:
+
+- Crashes can still use a volume up, and the loss of a live node's journal can still make the root unreadable
+  (`journal-ring.md`).
+- The Spin model does not cover the ring, nobody but its author has reviewed it, and it has not run under the
+  sanitizers or on LIO. One new exemption in `WriteChecker` needs that review.
+- Read leases, lock delegations and the change time of a renamed file, which should share the one migration.
+
 ## Problem
 
 Journal reuse (`journal-ring.md`) changes addresses, and leases, projects and region maps need new fields. Format 1

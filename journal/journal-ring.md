@@ -1,5 +1,7 @@
 # Reusing journals, and surviving the loss of one
 
+**This design is not in the product.** `format-2.md` names its commits and says what it lacks.
+
 ## Problem
 
 Intents stay on the device after their commit, so format 1 kept one journal sector per incarnation for good. A volume

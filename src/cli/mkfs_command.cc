@@ -51,7 +51,7 @@ void DefineMkfs(CLI::App& application) {
       .add_option_function<uint32_t>(
           "--incarnations",
           [arguments](uint32_t count) { arguments->options.journal_capacity = count + 1; },
-          "The sectors of the journal table; each records about 8 crashes, and unmounts need none "
+          "The number of mounts, unmounts and rejoins in the volume's life; each takes 512 bytes "
           "(default: 8191 to 16 million, by the size of the device)")
       ->check(CLI::Range(kMinIncarnationCount, kMaxIncarnationCount));
   CLI::Option* force =

@@ -61,7 +61,7 @@ struct Inode {
   void Visit(auto& archive) {
     archive(mode, uid, gid, link_count, device_number, size, Uint48{block_count}, access_time,
             modification_time, change_time, writer, lock_epoch, parent, extended_attributes,
-            file_locks, extents, reclaim_cursor, TrailingFields(unknown_fields, has_lost_writes));
+            file_locks, extents, reclaim_cursor, TrailingFlag{has_lost_writes});
   }
 
   // As st_mode. 0 marks a garbage inode: an orphan that holds blocks removed from a file.
@@ -96,15 +96,13 @@ struct Inode {
   std::vector<uint8_t> reclaim_cursor;
   // An earlier holder of the write lock may have lost writes, and no call has reported that yet.
   bool has_lost_writes = false;
-  Bytes unknown_fields;
 };
 
 // Changed by a plain compare-and-write as well as by transactions.
 struct DirectoryState {
   static constexpr RecordType kType = RecordType::kDirectoryState;
   void Visit(auto& archive) {
-    archive(modification_time, change_time, is_observed, is_paused, pause_id, pause_microseconds,
-            TrailingFields(unknown_fields));
+    archive(modification_time, change_time, is_observed, is_paused, pause_id, pause_microseconds);
   }
 
   int64_t modification_time = 0;
@@ -115,7 +113,6 @@ struct DirectoryState {
   bool is_paused = false;
   uint32_t pause_id = 0;
   uint32_t pause_microseconds = 0;
-  Bytes unknown_fields;
 };
 
 struct DirectoryEntry {

@@ -13,9 +13,7 @@ namespace diskbound {
 
 struct VolumeRecord {
   static constexpr RecordType kType = RecordType::kVolume;
-  void Visit(auto& archive) {
-    archive(next_incarnation, group_count, is_in_maintenance, TrailingFields(unknown_fields));
-  }
+  void Visit(auto& archive) { archive(next_incarnation, group_count, is_in_maintenance); }
 
   Incarnation next_incarnation = kFirstIncarnation;
   // Only grows.
@@ -23,7 +21,6 @@ struct VolumeRecord {
   // Set by an offline tool before it looks for live nodes. A node that finds it set, before or
   // after claiming its slot, does not join.
   bool is_in_maintenance = false;
-  Bytes unknown_fields;
 };
 
 // Contiguous blocks within one group.
@@ -61,8 +58,8 @@ struct Usage {
 
 enum class Outcome : uint8_t { kPending, kCommitted, kAborted };
 
-// Decides every transaction of one incarnation, until a JournalArchive does. Peers only set
-// `is_closed` and raise `abort_horizon`. A closed journal never changes, but can be replaced.
+// Decides every transaction of one incarnation, for the life of the volume. Peers only set
+// `is_closed` and raise `abort_horizon`. A closed journal never changes.
 struct Journal {
   static constexpr RecordType kType = RecordType::kJournal;
   static constexpr size_t kMaxUncommittedCount = 24;
@@ -80,11 +77,6 @@ struct Journal {
       return Outcome::kCommitted;
     }
     return is_closed || sequence <= abort_horizon ? Outcome::kAborted : Outcome::kPending;
-  }
-
-  // Whether the recovery of a slot needs more of this journal than an archive keeps.
-  [[nodiscard]] bool HasAllocationState() const {
-    return usage != Usage() || !consumed_runs.empty() || !orphans.empty();
   }
 
   bool is_closed = false;
@@ -149,17 +141,13 @@ enum class SlotState : uint8_t {
   kQuarantined,
 };
 
-// Increases with each release whose peers must know that a node runs it.
-inline constexpr uint16_t kNodeVersion = 1;
-
 struct Slot {
   static constexpr RecordType kType = RecordType::kSlot;
   static constexpr size_t kMaxOpenInodeCount = 28;
   void Visit(auto& archive) {
     archive(state, incarnation, recoverer, reservation_key, process, closed_journal_usage, usage,
             pool_block_count, orphan_count, needs_space, heartbeat_count, open_list_version,
-            statistics, node_name, open_inodes,
-            TrailingFields(unknown_fields, is_drained, node_version));
+            statistics, node_name, open_inodes, TrailingFlag{is_drained});
   }
 
   SlotState state = SlotState::kFree;
@@ -191,9 +179,6 @@ struct Slot {
   // In the state kQuarantined: no write of the incarnation can land any more, and only a damaged
   // record has kept the recovery from freeing the slot.
   bool is_drained = false;
-  // The kNodeVersion of the owner, or 0 if it wrote format 1.
-  uint16_t node_version = 0;
-  Bytes unknown_fields;
 };
 
 template <RecordType Type, size_t Capacity>

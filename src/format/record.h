@@ -41,9 +41,9 @@ inline constexpr Incarnation kFirstIncarnation(1);
 // The first byte of every body.
 enum class RecordType : uint8_t {
   kTombstone = 1,
-  kFormat1Volume,
-  kFormat1Slot,
-  kFormat1Journal,
+  kVolume,
+  kSlot,
+  kJournal,
   kFlushRequests,
   kAdoptionMarker,
   kOpenList,
@@ -55,41 +55,17 @@ enum class RecordType : uint8_t {
   kDirectoryState,
   kLeafBucket,
   kInteriorBucket,
-  kFormat1SlotBackup,
-  kPinList,
-  kVolume,
-  kSlot,
-  kJournal,
   kSlotBackup,
-  kJournalArchive,
+  kPinList,
   kClaimList = 64,
 };
-
-// The records through which a process joins, commits or takes over have other types in format 1,
-// so that a paused process of that format cannot use them after an upgrade. The fields are the
-// same.
-constexpr RecordType GetFormat1Type(RecordType type) {
-  switch (type) {
-    case RecordType::kVolume:
-      return RecordType::kFormat1Volume;
-    case RecordType::kSlot:
-      return RecordType::kFormat1Slot;
-    case RecordType::kJournal:
-      return RecordType::kFormat1Journal;
-    case RecordType::kSlotBackup:
-      return RecordType::kFormat1SlotBackup;
-    default:
-      return type;
-  }
-}
 
 // Where a record is, and which use of that sector is meant.
 struct RecordAddress {
   auto operator<=>(const RecordAddress&) const = default;
 
   SectorNumber sector;
-  // Random, and shared by the records of one allocated block. For a journal, see
-  // Superblock::GetJournalAddress. 0 for other records at fixed addresses.
+  // Random, and shared by the records of one allocated block. 0 for records at fixed addresses.
   uint64_t allocation_id = 0;
 };
 
@@ -147,14 +123,9 @@ uint64_t PeekAllocationId(const Sector& bytes);
 // The checksum of file data, extent tree nodes and attachments.
 uint64_t ComputeChecksum(std::span<const uint8_t> data, uint64_t volume_key);
 
-inline bool HasType(const Bytes& body, RecordType type) {
-  return !body.empty() && body.front() == static_cast<uint8_t>(type);
-}
-
-// Accepts the type of either format.
 template <typename Body>
 bool HasType(const Bytes& body) {
-  return HasType(body, Body::kType) || HasType(body, GetFormat1Type(Body::kType));
+  return !body.empty() && body.front() == static_cast<uint8_t>(Body::kType);
 }
 
 template <typename Body>

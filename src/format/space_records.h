@@ -13,16 +13,13 @@ static_assert(sizeof(BlockMask) == kBlocksPerGroup / 8);
 
 struct Region {
   static constexpr RecordType kType = RecordType::kRegion;
-  void Visit(auto& archive) {
-    archive(initialized_group_count, is_full, TrailingFields(unknown_fields));
-  }
+  void Visit(auto& archive) { archive(initialized_group_count, is_full); }
 
   // Groups below this index have records. The others are entirely free, whatever their sectors
   // hold, apart from the blocks of the group records.
   uint32_t initialized_group_count = 0;
   // A hint that no group has a free block.
   bool is_full = false;
-  Bytes unknown_fields;
 };
 
 struct Group {

@@ -9,7 +9,7 @@ namespace {
 
 using Magic = std::array<char, 16>;
 constexpr Magic kMagic = {"DISKBOUND"};
-
+constexpr uint64_t kKnownIncompatibleFeatures = 0;
 constexpr size_t kChecksumOffset = kSectorSize - sizeof(uint64_t);
 
 uint64_t ComputeSuperblockChecksum(const Sector& bytes) {
@@ -30,9 +30,6 @@ bool HasValidGeometry(const Superblock& superblock) {
          IsInRange(superblock.open_record_count, 1, kMaxArraySize) &&
          IsInRange(superblock.groups_per_region, 1, kMaxArraySize) &&
          superblock.region_capacity >= 1 && superblock.journal_capacity >= 2 &&
-         ((superblock.IsFormat1() && superblock.journal_ring_size == 0) ||
-          IsInRange(superblock.journal_ring_size, kMinJournalRingSize,
-                    superblock.GetMaxJournalRingSize())) &&
          IsInRange(superblock.extent_node_capacity, 4, kMaxExtentNodeCapacity);
 }
 
@@ -41,7 +38,7 @@ bool HasValidGeometry(const Superblock& superblock) {
 Sector EncodeSuperblock(const Superblock& superblock) {
   Bytes fields;
   Encoder encoder(fields);
-  encoder(kMagic, superblock.format_version, superblock);
+  encoder(kMagic, kFormatVersion, superblock);
   Sector bytes{};
   std::ranges::copy(fields, bytes.begin());
   const uint64_t checksum = ComputeSuperblockChecksum(bytes);
@@ -51,9 +48,10 @@ Sector EncodeSuperblock(const Superblock& superblock) {
 
 Result<Superblock> DecodeSuperblock(const Sector& bytes) {
   Magic magic{};
+  uint32_t version = 0;
   Superblock superblock;
   Decoder decoder(bytes);
-  decoder(magic, superblock.format_version, superblock);
+  decoder(magic, version, superblock);
   if (magic != kMagic) {
     return MakeError(EMEDIUMTYPE, "the device holds no Diskbound volume: sector {} has no magic",
                      kSuperblockSector);
@@ -64,37 +62,19 @@ Result<Superblock> DecodeSuperblock(const Sector& bytes) {
     return MakeError(EUCLEAN, "the superblock in sector {} is damaged: checksum mismatch",
                      kSuperblockSector);
   }
-  if (!IsInRange(superblock.format_version, 1, kFormatVersion)) {
-    return MakeError(EPROTONOSUPPORT,
-                     "the volume has format version {}; this release reads 1 to {}",
-                     superblock.format_version, kFormatVersion);
+  if (version != kFormatVersion) {
+    return MakeError(EPROTONOSUPPORT, "the volume has format version {}; this release reads {}",
+                     version, kFormatVersion);
   }
-  const uint64_t known_features = superblock.IsFormat1() ? kUpgradeInProgress : 0;
-  if ((superblock.incompatible_features & ~known_features) != 0) {
+  if ((superblock.incompatible_features & ~kKnownIncompatibleFeatures) != 0) {
     return MakeError(EPROTONOSUPPORT, "the volume uses unknown features {:#x}",
-                     superblock.incompatible_features & ~known_features);
+                     superblock.incompatible_features & ~kKnownIncompatibleFeatures);
   }
   if (!HasValidGeometry(superblock)) {
     return MakeError(EUCLEAN, "the superblock in sector {} has parameters out of range",
                      kSuperblockSector);
   }
   return superblock;
-}
-
-Status RequireCurrentFormat(const Superblock& superblock) {
-  if (superblock.IsUpgradeInProgress()) {
-    return MakeError(EPROTONOSUPPORT,
-                     "the upgrade of the volume to format version {} is unfinished; run `diskbound "
-                     "upgrade` again",
-                     kFormatVersion);
-  }
-  if (superblock.format_version != kFormatVersion) {
-    return MakeError(EPROTONOSUPPORT,
-                     "the volume has format version {}, and this release needs {}; unmount it on "
-                     "every node and run `diskbound upgrade`",
-                     superblock.format_version, kFormatVersion);
-  }
-  return {};
 }
 
 }  // namespace diskbound

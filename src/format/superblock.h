@@ -1,8 +1,8 @@
 // The immutable description of a volume, and the addresses that follow from it.
 //
 // In order, a volume holds: the superblock; the volume record; the root directory's inode block; a
-// copy of the superblock; the slot table; one area per slot; the region table; the journal
-// table; the data area. The data area is a row of groups, and a region is a run of groups
+// copy of the superblock; the slot table; one area per slot; the region table; one journal per
+// incarnation; the data area. The data area is a row of groups, and a region is a run of groups
 // whose first blocks hold their group records.
 #pragma once
 
@@ -13,14 +13,7 @@
 
 namespace diskbound {
 
-inline constexpr uint32_t kFormatVersion = 2;
-// An incompatible feature of format 1: some of the records already have format 2.
-inline constexpr uint64_t kUpgradeInProgress = 1;
-inline constexpr uint32_t kArchiveCopyCount = 2;
-// A journal and the copies of its archive.
-inline constexpr uint32_t kSectorsPerRingIndex = 1 + kArchiveCopyCount;
-// A mount, and the incarnation that unmounts it.
-inline constexpr uint32_t kMinJournalRingSize = 2;
+inline constexpr uint32_t kFormatVersion = 1;
 inline constexpr SectorNumber kSuperblockSector(0);
 inline constexpr SectorNumber kSuperblockCopySector(128);
 inline constexpr SectorNumber kSlotTableSector(256);
@@ -33,12 +26,8 @@ struct Superblock {
   void Visit(auto& archive) {
     archive(incompatible_features, compatible_features, uuid, volume_key, root_allocation_id,
             lease_period, slot_count, pool_record_count, orphan_record_count, open_record_count,
-            groups_per_region, region_capacity, journal_capacity, extent_node_capacity,
-            journal_ring_size);
+            groups_per_region, region_capacity, journal_capacity, extent_node_capacity);
   }
-
-  // Precedes the other fields on the device.
-  uint32_t format_version = kFormatVersion;
 
   // A release refuses a volume with an incompatible feature that it does not know.
   uint64_t incompatible_features = 0;
@@ -56,18 +45,10 @@ struct Superblock {
   uint32_t groups_per_region = 512;
   // The region table has room for growth; only regions in use have records.
   uint32_t region_capacity = 0;
-  // The sectors of the journal table, without the padding that aligns the data area. In format 1,
-  // incarnations are numbered from 1 to journal_capacity - 1.
+  // Incarnations are numbered from 1 to journal_capacity - 1.
   uint32_t journal_capacity = 0;
   // Entries per extent tree node. Tests lower it to get deep trees from small files.
   uint32_t extent_node_capacity = 186;
-  // The number of journals. In format 1 it is 0, or the value that an upgrade has chosen.
-  uint32_t journal_ring_size = 0;
-
-  [[nodiscard]] bool IsFormat1() const { return format_version == 1; }
-  [[nodiscard]] bool IsUpgradeInProgress() const {
-    return (incompatible_features & kUpgradeInProgress) != 0;
-  }
 
   [[nodiscard]] static RecordAddress GetVolumeAddress() { return {SectorNumber(8)}; }
   [[nodiscard]] BlockPointer GetRootInode() const { return {BlockNumber(2), root_allocation_id}; }
@@ -93,38 +74,17 @@ struct Superblock {
   [[nodiscard]] RecordAddress GetRegionAddress(uint64_t region) const {
     return {GetSlotAreaSector(SlotIndex(slot_count)) + region};
   }
-  // The first number that is never issued.
-  [[nodiscard]] Incarnation GetEndIncarnation() const {
-    return Incarnation(IsFormat1() ? journal_capacity : UINT32_MAX);
-  }
-  [[nodiscard]] uint32_t GetJournalCount() const {
-    return IsFormat1() ? journal_capacity : journal_ring_size;
-  }
-  // The ring can use the padding of the journal table, apart from the label in its last sector.
-  [[nodiscard]] uint32_t GetMaxJournalRingSize() const {
-    return (GetFirstSector(GetFirstBlock(0)) - GetJournalTableSector() - 1) / kSectorsPerRingIndex;
-  }
-  [[nodiscard]] uint32_t GetRingIndex(Incarnation incarnation) const {
-    return incarnation.GetValue() % GetJournalCount();
-  }
+  // The first incarnation that has no journal.
+  [[nodiscard]] Incarnation GetEndIncarnation() const { return Incarnation(journal_capacity); }
   [[nodiscard]] SectorNumber GetJournalTableSector() const {
     return GetRegionAddress(region_capacity).sector;
   }
-  // The allocation id distinguishes the incarnations that share a sector.
   [[nodiscard]] RecordAddress GetJournalAddress(Incarnation incarnation) const {
-    return {GetJournalTableSector() + GetRingIndex(incarnation),
-            incarnation.GetValue() / GetJournalCount()};
+    return {GetJournalTableSector() + incarnation.GetValue()};
   }
-  // The inverse of GetJournalAddress.
-  [[nodiscard]] Incarnation GetJournalOwner(RecordAddress address) const {
-    return Incarnation(address.allocation_id * GetJournalCount() +
-                       (address.sector - GetJournalTableSector()));
-  }
-  // Format 1 has no archives.
-  [[nodiscard]] std::array<RecordAddress, kArchiveCopyCount> GetArchiveAddresses(
-      Incarnation incarnation) const {
-    const SectorNumber first = GetJournalAddress(incarnation).sector + journal_ring_size;
-    return {RecordAddress{first}, RecordAddress{first + journal_ring_size}};
+  // `sector` must be in the journal table.
+  [[nodiscard]] Incarnation GetJournalOwner(SectorNumber sector) const {
+    return Incarnation(sector - GetJournalTableSector());
   }
   [[nodiscard]] RecordAddress GetGroupAddress(uint64_t group) const {
     const uint64_t index = group % groups_per_region;
@@ -133,7 +93,8 @@ struct Superblock {
 
   [[nodiscard]] BlockNumber GetFirstBlock(uint64_t group) const {
     constexpr uint64_t kAlignment = 256;
-    const BlockNumber metadata_end = GetContainingBlock(GetJournalTableSector() + journal_capacity);
+    const BlockNumber metadata_end =
+        GetContainingBlock(GetJournalAddress(GetEndIncarnation()).sector);
     return BlockNumber((metadata_end.GetValue() / kAlignment + 1) * kAlignment) +
            group * kBlocksPerGroup;
   }
@@ -174,8 +135,5 @@ Sector EncodeSuperblock(const Superblock& superblock);
 // Fails with EMEDIUMTYPE if `bytes` is no Diskbound superblock, with EPROTONOSUPPORT for an unknown
 // version or feature, and with EUCLEAN if it is damaged.
 Result<Superblock> DecodeSuperblock(const Sector& bytes);
-
-// Fails with EPROTONOSUPPORT, and names the command to run, unless the format is kFormatVersion.
-Status RequireCurrentFormat(const Superblock& superblock);
 
 }  // namespace diskbound

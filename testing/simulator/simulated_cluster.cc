@@ -285,8 +285,7 @@ void SimulatedCluster::ObserveWrite(const LunCommand& command, SectorNumber sect
       ReportViolation(status.error().ToString());
     }
     if (journal->is_closed) {
-      recorder_.RecordJournalClose(superblock_.GetJournalOwner({sector, image.allocation_id}),
-                                   after);
+      recorder_.RecordJournalClose(superblock_.GetJournalOwner(sector), after);
     }
   } else if (const std::optional<Slot> slot = DecodeBody<Slot>(body)) {
     ObserveSlotChange(command, view_.ReadRecord<Slot>({sector}), *slot);

@@ -44,9 +44,7 @@ SimulatedClusterOptions GenerateOptions(Random& random, bool is_nearly_full) {
   format.open_record_count = random.ChooseValue({2, 4});
   format.extent_node_capacity = random.ChooseValue<uint32_t>({4, 4, 5, kMaxExtentNodeCapacity});
   format.groups_per_region = random.ChooseValue({1, 2, 9});
-  // One journal for each slot, and hardly enough for the nodes that are joining or leaving.
-  format.journal_ring_size = format.slot_count + options.node_count + random.ChooseValue({0, 1, 3});
-  format.journal_capacity = *format.journal_ring_size * kSectorsPerRingIndex;
+  format.journal_capacity = 2048;
   format.group_count = is_nearly_full ? random.GenerateLogarithmic(1, 2) + options.node_count / 16
                                       : random.GenerateLogarithmic(2, 64) + options.node_count / 4;
   return options;
@@ -89,7 +87,6 @@ class Simulation {
           options_.lun.has_reservations, options_.lun.supports_drain, *options_.io_timeout / 1ms);
     });
     RETURN_IF_ERROR(StartNodes());
-    RewindJournalRing();
     RETURN_IF_ERROR(RunWorkload());
     if (random_.GenerateBool(0.2)) {
       CountBranch("fault.cluster_crash");
@@ -126,22 +123,6 @@ class Simulation {
     }
     workload_->SchedulePhases();
     return {};
-  }
-
-  // Skips incarnation numbers, as failed joins do, so that each join tries the ring from its start
-  // and replaces the first journal that it can.
-  void RewindJournalRing() {
-    const Superblock& superblock = cluster_.GetSuperblock();
-    SectorStore& store = cluster_.GetLun().GetStore();
-    const RecordAddress address = Superblock::GetVolumeAddress();
-    VolumeRecord record = VolumeView(store, superblock).ReadRecord<VolumeRecord>(address).value();
-    if (const uint32_t index = superblock.GetRingIndex(record.next_incarnation); index != 0) {
-      record.next_incarnation += superblock.journal_ring_size - index;
-      store.Write(address.sector, EncodePlainRecord(address, EncodeBody(record),
-                                                    superblock.volume_key, random_.Generate()));
-    }
-    world_.Schedule(random_.GenerateDuration(options_.lun.max_latency, cluster_.GetLeasePeriod()),
-                    [this] { RewindJournalRing(); });
   }
 
   Status RunWorkload() {

@@ -24,26 +24,11 @@ std::optional<RecordImage> VolumeView::ReadImage(SectorNumber sector) const {
                       superblock_.volume_key, sector);
 }
 
-std::optional<Journal> VolumeView::ReadJournal(Incarnation incarnation) const {
-  std::optional<Journal> journal = ReadRecord<Journal>(superblock_.GetJournalAddress(incarnation));
-  if (journal || superblock_.IsFormat1()) {
-    return journal;
-  }
-  for (const RecordAddress address : superblock_.GetArchiveAddresses(incarnation)) {
-    journal =
-        ReadRecord<JournalArchive>(address).value_or(JournalArchive()).FindJournal(incarnation);
-    if (journal && journal->is_closed) {
-      return journal;
-    }
-  }
-  return std::nullopt;
-}
-
 Outcome VolumeView::GetOutcome(const Stamp& stamp) const {
   if (TransactionId(stamp.incarnation, stamp.sequence) > last_transaction_) {
     return VolumeView(store_, superblock_).GetOutcome(stamp);
   }
-  const auto journal = ReadJournal(stamp.incarnation);
+  const auto journal = ReadRecord<Journal>(superblock_.GetJournalAddress(stamp.incarnation));
   return journal ? journal->GetOutcome(stamp.sequence) : Outcome::kPending;
 }
 
@@ -86,7 +71,7 @@ std::optional<Bytes> VolumeView::FindExtendedAttribute(const Inode& inode,
 
 bool VolumeView::IsInPool(BlockNumber first_block, BlockNumber last_block, SlotIndex slot,
                           Incarnation owner) const {
-  const auto journal = ReadJournal(owner);
+  const auto journal = ReadRecord<Journal>(superblock_.GetJournalAddress(owner));
   if (!journal || std::ranges::any_of(journal->consumed_runs, [&](const BlockRun& run) {
         return run.block <= last_block && first_block < run.GetEnd();
       })) {

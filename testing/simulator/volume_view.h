@@ -1,7 +1,7 @@
 // Reads committed values straight from a simulated LUN. It shares only the format with the nodes.
 #pragma once
 
-#include "format/journal_archive.h"
+#include "format/node_records.h"
 #include "format/superblock.h"
 #include "node/api/types.h"
 #include "testing/simulator/history.h"
@@ -21,8 +21,6 @@ class VolumeView {
   [[nodiscard]] VolumeView LimitCommits(TransactionId last_transaction) const;
 
   [[nodiscard]] std::optional<RecordImage> ReadImage(SectorNumber sector) const;
-  // From the ring, or else from an archive that has the journal as closed.
-  [[nodiscard]] std::optional<Journal> ReadJournal(Incarnation incarnation) const;
   [[nodiscard]] Outcome GetOutcome(const Stamp& stamp) const;
   [[nodiscard]] const Bytes& GetCommittedBody(const RecordImage& image) const;
 

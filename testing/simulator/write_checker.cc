@@ -42,9 +42,7 @@ const SimulatedProcess* WriteChecker::FindProcess(Incarnation incarnation) const
 
 Status WriteChecker::CheckWrite(const LunCommand& command, SectorNumber sector,
                                 std::span<const uint8_t> bytes) {
-  if (command.id < command_keys_.size() && fenced_keys_.contains(command_keys_[command.id]) &&
-      (command.kind == Command::Kind::kWrite ||
-       !exempt_keys_.contains(command_keys_[command.id]))) {
+  if (command.id < command_keys_.size() && fenced_keys_.contains(command_keys_[command.id])) {
     if (!lun_.IsAbortPending(command_keys_[command.id])) {
       return MakeError(EPROTO, "a write executed although its reservation key had been taken over");
     }
@@ -62,7 +60,7 @@ Status WriteChecker::CheckPlainWrite(const LunCommand& command, SectorNumber sec
     for (const Incarnation incarnation : incarnations->second) {
       if (view_.IsInPool(GetContainingBlock(sector), last_block, claims_.at(incarnation).slot,
                          incarnation)) {
-        if (view_.ReadJournal(incarnation)->is_closed) {
+        if (view_.ReadRecord<Journal>(superblock_.GetJournalAddress(incarnation))->is_closed) {
           CountBranch("check.write_into_quarantine");
         }
         return {};
@@ -88,18 +86,9 @@ Status WriteChecker::CheckCompareAndWrite(const LunCommand& command) {
     if (view_.GetOutcome(after->stamp) == Outcome::kCommitted) {
       return MakeError(EPROTO, "an intent was stored that its journal shows as committed");
     }
-    for (const RecordAddress address : superblock_.GetArchiveAddresses(after->stamp.incarnation)) {
-      RETURN_IF_ERROR(CheckArchivedOutcome(ReadArchive(address), after->stamp));
-    }
   }
   if (const auto journal = DecodeBody<Journal>(after->body)) {
-    if (before && before->allocation_id != after->allocation_id) {
-      RETURN_IF_ERROR(CheckJournalReplacement({sector, before->allocation_id}));
-    }
-    return CheckJournalChange(command, {sector, after->allocation_id}, *journal);
-  }
-  if (const auto archive = DecodeBody<JournalArchive>(after->body)) {
-    return CheckArchiveChange(sector, *archive);
+    return CheckJournalChange(command, *journal);
   }
   if (const auto slot = DecodeBody<Slot>(after->body); slot && slot->state == SlotState::kLive) {
     const SlotIndex index(sector - kSlotTableSector);
@@ -125,61 +114,9 @@ Status WriteChecker::CheckCompareAndWrite(const LunCommand& command) {
   return {};
 }
 
-JournalArchive WriteChecker::ReadArchive(RecordAddress address) const {
-  return view_.ReadRecord<JournalArchive>(address).value_or(JournalArchive());
-}
-
-Status WriteChecker::CheckArchivedOutcome(const JournalArchive& archive, Stamp stamp) const {
-  const Outcome outcome =
-      archive.FindJournal(stamp.incarnation).value_or(Journal()).GetOutcome(stamp.sequence);
-  if (outcome != Outcome::kPending && outcome != view_.GetOutcome(stamp)) {
-    return MakeError(EPROTO, "an archive has the wrong outcome for the intent {}:{}",
-                     stamp.incarnation, stamp.sequence);
-  }
-  return {};
-}
-
-Status WriteChecker::CheckArchiveChange(SectorNumber sector, const JournalArchive& after) const {
-  for (const auto& [incarnation, sequences] : intents_) {
-    if (std::ranges::count(superblock_.GetArchiveAddresses(incarnation), RecordAddress{sector}) ==
-        0) {
-      continue;
-    }
-    if (!after.FindJournal(incarnation)) {
-      return MakeError(EPROTO, "an archive dropped incarnation {}", incarnation);
-    }
-    for (const auto& [intent_sector, sequence] : sequences) {
-      RETURN_IF_ERROR(CheckArchivedOutcome(after, {incarnation, sequence}));
-    }
-  }
-  return {};
-}
-
-Status WriteChecker::CheckJournalReplacement(RecordAddress address) const {
-  const Incarnation owner = superblock_.GetJournalOwner(address);
-  const Journal journal = view_.ReadRecord<Journal>(address).value_or(Journal());
-  for (const RecordAddress copy : superblock_.GetArchiveAddresses(owner)) {
-    if (!journal.is_closed || !ReadArchive(copy).FindJournal(owner).value_or(Journal()).is_closed) {
-      return MakeError(
-          EPROTO, "the journal of incarnation {} was replaced before it was closed and archived",
-          owner);
-    }
-  }
-  if (const auto claim = claims_.find(owner); claim != claims_.end()) {
-    const auto slot = view_.ReadRecord<Slot>(Superblock::GetSlotAddress(claim->second.slot));
-    if (slot && slot->incarnation == owner && slot->state != SlotState::kFree &&
-        journal.HasAllocationState()) {
-      return MakeError(
-          EPROTO, "the journal of incarnation {} was replaced while its slot needed it", owner);
-    }
-  }
-  return {};
-}
-
-Status WriteChecker::CheckJournalChange(const LunCommand& command, RecordAddress address,
-                                        const Journal& after) {
-  const Incarnation incarnation = superblock_.GetJournalOwner(address);
-  const Journal before = view_.ReadJournal(incarnation).value_or(Journal());
+Status WriteChecker::CheckJournalChange(const LunCommand& command, const Journal& after) {
+  const Incarnation incarnation = superblock_.GetJournalOwner(command.sector);
+  const Journal before = view_.ReadRecord<Journal>({command.sector}).value_or(Journal());
   if (before.is_closed) {
     return MakeError(EPROTO, "the closed journal of incarnation {} changed", incarnation);
   }
@@ -191,18 +128,9 @@ Status WriteChecker::CheckJournalChange(const LunCommand& command, RecordAddress
     }
   }
   const auto claim = claims_.find(incarnation);
-  if (claim == claims_.end()) {
-    return {};
-  }
-  Claim& owner = claim->second;
-  if (owner.process == command.process) {
-    owner.has_committed = true;
-  } else if (after.is_closed && owner.reservation_key != 0) {
-    const auto slot = view_.ReadRecord<Slot>(Superblock::GetSlotAddress(owner.slot));
-    fenced_keys_.insert(owner.reservation_key);
-    if (!owner.has_committed && slot && slot->state == SlotState::kLive) {
-      exempt_keys_.insert(owner.reservation_key);
-    }
+  if (after.is_closed && claim != claims_.end() && claim->second.process != command.process &&
+      claim->second.reservation_key != 0) {
+    fenced_keys_.insert(claim->second.reservation_key);
   }
   return {};
 }

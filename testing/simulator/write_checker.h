@@ -14,11 +14,8 @@ namespace diskbound {
 // - A compare-and-write changes a committed value only in a journal, a slot, the volume record or a
 //   hint. Elsewhere it stores an uncommitted intent or the same value.
 // - A closed journal never changes, and neither does the outcome of an intent that is on the LUN.
-// - A journal is replaced only when it is closed, both copies of its archive have its outcome, and
-//   no slot needs its allocation state. No copy ever contradicts a journal about an intent.
 // - With reservations, nothing executes that was sent under the key of an incarnation whose journal
-//   another process has closed. The exception is a join that closes a journal for its sector while
-//   the owner claims a slot: that owner has committed nothing since, so it has no pool and no lock.
+//   another process has closed.
 class WriteChecker {
  public:
   WriteChecker(SimulatedLun& lun, const Superblock& superblock)
@@ -39,18 +36,12 @@ class WriteChecker {
     const SimulatedProcess* process;
     SlotIndex slot;
     uint64_t reservation_key;
-    // The process has changed the journal since the claim.
-    bool has_committed = false;
   };
 
   [[nodiscard]] Status CheckPlainWrite(const LunCommand& command, SectorNumber sector,
                                        size_t size) const;
   Status CheckCompareAndWrite(const LunCommand& command);
-  Status CheckJournalChange(const LunCommand& command, RecordAddress address, const Journal& after);
-  [[nodiscard]] Status CheckJournalReplacement(RecordAddress address) const;
-  [[nodiscard]] Status CheckArchiveChange(SectorNumber sector, const JournalArchive& after) const;
-  [[nodiscard]] Status CheckArchivedOutcome(const JournalArchive& archive, Stamp stamp) const;
-  [[nodiscard]] JournalArchive ReadArchive(RecordAddress address) const;
+  Status CheckJournalChange(const LunCommand& command, const Journal& after);
 
   SimulatedLun& lun_;
   const Superblock& superblock_;
@@ -63,8 +54,6 @@ class WriteChecker {
   // By command id: the last key that its initiator had registered.
   std::vector<uint64_t> command_keys_;
   std::set<uint64_t> fenced_keys_;
-  // The keys to which the exception applies. It covers no plain write.
-  std::set<uint64_t> exempt_keys_;
 };
 
 }  // namespace diskbound

@@ -10,13 +10,10 @@
 #include "format/space_records.h"
 #include "format/version1_volume.h"
 #include "support/run_diskbound.h"
-#include "support/simulated_volume.h"
 #include "support/temporary_directory.h"
 #include "testing/simulator/volume_view.h"
-#include "tools/admin/upgrade.h"
 #include "tools/fsck/extract.h"
 #include "tools/fsck/fsck.h"
-#include "tools/fsck/repair.h"
 
 namespace diskbound::version1 {
 namespace {
@@ -65,7 +62,6 @@ template <typename... Bodies>
 Bytes ReencodeAs(const Bytes& body) {
   Bytes result;
   ((result = HasType<Bodies>(body) ? EncodeBody(DecodeBody<Bodies>(body).value()) : result), ...);
-  result.at(0) = static_cast<uint8_t>(GetFormat1Type(RecordType{result.at(0)}));
   return result;
 }
 
@@ -104,60 +100,11 @@ class Version1Test : public testing::Test {
     return report;
   }
 
-  // The device stops answering after `command_limit` commands. Returns the previous version.
-  Result<uint32_t> Upgrade(uint64_t command_limit = UINT64_MAX) {
-    ImmediateDevice store_device(lun.GetStore());
-    InterceptedDevice device(store_device);
-    uint64_t command_count = 0;
-    device.intercept = [&](const Command& command) {
-      EXPECT_LT(command.sector, GetFirstSector(superblock.GetFirstBlock(0)));
-      return command_count++ < command_limit ? std::nullopt : std::optional(IoStatus::kUnknown);
-    };
-    SimulatedProcess& process = world.StartProcess(machine);
-    Result<uint32_t> result = world.Run(process, UpgradeVolume(process, device));
-    superblock = DecodeSuperblock(lun.GetStore().ReadSector(kSuperblockSector)).value();
-    return result;
-  }
-  Status MountAndUnmount() {
-    SimulatedProcess& process = world.StartProcess(machine);
-    SimulatedDevice device(lun, process, "reader");
-    Filesystem filesystem(process, device, process, "reader");
-    Status status = world.Run(process, filesystem.Mount());
-    if (status) {
-      status = world.Run(process, filesystem.Unmount());
-    }
-    process.Crash();
-    return status;
-  }
-  // Whether each intent is committed, by its sector.
-  [[nodiscard]] std::map<SectorNumber, bool> ResolveIntents(
-      const std::vector<SectorNumber>& sectors) const {
-    std::map<SectorNumber, bool> outcomes;
-    for (const SectorNumber sector : sectors) {
-      outcomes[sector] =
-          view.GetOutcome(view.ReadImage(sector).value().stamp) == Outcome::kCommitted;
-    }
-    return outcomes;
-  }
-  void WriteFormat1Record(RecordAddress address, const auto& value) {
-    Bytes body = EncodeBody(value);
-    body.front() = static_cast<uint8_t>(GetFormat1Type(value.kType));
-    lun.GetStore().Write(address.sector,
-                         EncodePlainRecord(address, body, superblock.volume_key, 1));
-  }
-  // Issues incarnations up to `end`, with the open journals that unmounts leave.
-  void IssueIncarnations(Incarnation end) {
-    VolumeRecord record = view.ReadRecord<VolumeRecord>(Superblock::GetVolumeAddress()).value();
-    for (; record.next_incarnation < end; ++record.next_incarnation) {
-      WriteFormat1Record(superblock.GetJournalAddress(record.next_incarnation), Journal());
-    }
-    WriteFormat1Record(Superblock::GetVolumeAddress(), record);
-  }
-
   World world{2};
   SimulatedMachine& machine = world.AddMachine();
   SimulatedLun lun{world, LoadImage(), {}};
-  Superblock superblock = DecodeSuperblock(lun.GetStore().ReadSector(SectorNumber(0))).value();
+  const Superblock superblock =
+      DecodeSuperblock(lun.GetStore().ReadSector(SectorNumber(0))).value();
   const VolumeView view{lun.GetStore(), superblock};
   const InodeId root = superblock.GetRootInode();
 };
@@ -281,79 +228,9 @@ TEST_F(Version1Test, ExtractsTheCommittedContents) {
   EXPECT_TRUE(is_socket(files / "types/socket"));
 }
 
-TEST_F(Version1Test, MountNamesTheUpgradeCommand) {
-  const Status status = MountAndUnmount();
-  ASSERT_TRUE(HasErrorCode(status, EPROTONOSUPPORT));
-  EXPECT_THAT(status.error().ToString(), testing::HasSubstr("diskbound upgrade"));
-}
-
-TEST_F(Version1Test, UpgradeOfACurrentVolumeOnlyReadsTheSuperblock) {
-  EXPECT_EQ(Upgrade(), 1);
-  EXPECT_EQ(Upgrade(/*command_limit=*/1), 2);
-}
-
-TEST_F(Version1Test, UpgradeLeavesNoRecordThroughWhichAnOldProcessCanAct) {
-  ASSERT_THAT(Upgrade(), Succeeds());
-  for (const RecordImage& record : ReadAllRecords()) {
-    EXPECT_THAT(RecordType{record.body.at(0)},
-                Not(testing::AnyOf(RecordType::kFormat1Volume, RecordType::kFormat1Slot,
-                                   RecordType::kFormat1Journal, RecordType::kFormat1SlotBackup)));
-    EXPECT_TRUE(!record.previous_body || view.GetOutcome(record.stamp) != Outcome::kPending);
-  }
-}
-
-TEST_F(Version1Test, UpgradeResumesAfterACrashAtEveryCommand) {
-  const SectorStore original = lun.GetStore();
-  const CheckReport expected = CheckCopy();
-  std::vector<SectorNumber> sectors;
-  for (SectorNumber sector(0); sector < SectorNumber(original.GetSectorCount()); ++sector) {
-    if (view.ReadImage(sector).value_or(RecordImage()).previous_body) {
-      sectors.push_back(sector);
-    }
-  }
-  const std::map<SectorNumber, bool> expected_outcomes = ResolveIntents(sectors);
-  uint64_t command_limit = 0;
-  for (; !Upgrade(command_limit) && !HasFailure(); ++command_limit) {
-    SCOPED_TRACE(command_limit);
-    EXPECT_TRUE(HasErrorCode(MountAndUnmount(), EPROTONOSUPPORT));
-    ASSERT_EQ(Upgrade(), 1);
-    EXPECT_EQ(ResolveIntents(sectors), expected_outcomes);
-    const CheckReport report = CheckCopy();
-    EXPECT_FALSE(report.is_in_maintenance);
-    EXPECT_EQ(report.quarantined_block_count,
-              expected.quarantined_block_count + expected.pool_block_count);
-    lun.GetStore() = original;
-  }
-  EXPECT_GT(command_limit, 100);
-}
-
-TEST_F(Version1Test, UpgradedVolumeMountsAfterAllIncarnationsWereUsed) {
-  IssueIncarnations(superblock.GetEndIncarnation());
-  ASSERT_THAT(Upgrade(), Succeeds());
-  for (uint32_t count = 0; count < superblock.journal_ring_size; ++count) {
-    ASSERT_THAT(MountAndUnmount(), Succeeds());
-  }
-  CheckCopy();
-}
-
-TEST_F(Version1Test, UpgradeRefusesADamagedSlotUntilItIsRepaired) {
-  lun.GetStore().Write(Superblock::GetSlotAddress(kWriting).sector, Sector());
-  EXPECT_TRUE(HasErrorCode(Upgrade(), EUCLEAN));
-  ImmediateDevice device(lun.GetStore());
-  SimulatedProcess& process = world.StartProcess(machine);
-  ASSERT_THAT(world.Run(process, RepairVolume(process, device)), Succeeds());
-  EXPECT_TRUE(HasType(view.ReadImage(Superblock::GetSlotAddress(kWriting).sector).value().body,
-                      RecordType::kFormat1Slot));
-  EXPECT_EQ(Upgrade(), 1);
-  CheckCopy();
-}
-
 class MountedVersion1Test : public Version1Test {
  protected:
-  void SetUp() override {
-    ASSERT_THAT(Upgrade(), Succeeds());
-    node.Run(filesystem.Mount());
-  }
+  void SetUp() override { node.Run(filesystem.Mount()); }
 
   Attributes Lookup(InodeId directory, const std::string& name) {
     return node.Run(filesystem.Lookup(caller, {directory, name}));
@@ -412,14 +289,12 @@ class MountedVersion1Test : public Version1Test {
   const Credentials caller;
 };
 
-TEST_F(MountedVersion1Test, UpgradeEndsTheLockOfACrashedNode) {
+TEST_F(MountedVersion1Test, CrashedNodeKeepsItsLockUntilTheTakeover) {
   const FileHandle handle = node.Run(filesystem.Open(caller, Lookup(root, "locked").id, O_RDWR));
   const FileLock request = {.range = {.mode = LockMode::kShared}, .owner = 1, .handle = handle};
-  const Inode inode = view.ReadRecord<Inode>(Lookup(root, "locked").id.GetAddress()).value();
-  Bytes block(kBlockSize);
-  lun.GetStore().Read(GetFirstSector(inode.file_locks.block), block);
-  EXPECT_EQ(DecodeBlock<AttachmentContents<NodeLock>>(block).value().entries.at(0).range,
+  EXPECT_EQ(node.Run(filesystem.FindConflictingLock(request)).value().range,
             (LockRange{.mode = LockMode::kExclusive, .first_offset = 10, .last_offset = 19}));
+  WaitForRecovery();
   EXPECT_FALSE(node.Run(filesystem.FindConflictingLock(request)).has_value());
 }
 

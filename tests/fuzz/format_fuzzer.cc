@@ -1,6 +1,5 @@
 // The on-disk decoders. Whatever one accepts must encode to something that decodes to the same.
 #include "format/attachments.h"
-#include "format/journal_archive.h"
 #include "format/node_records.h"
 #include "format/space_records.h"
 
@@ -44,10 +43,8 @@ void CheckRecord(Sector sector) {
 // The input is a difference from a valid superblock.
 void CheckSuperblock(Sector sector) {
   constexpr size_t kChecksumOffset = kSectorSize - sizeof(uint64_t);
-  std::ranges::transform(
-      sector,
-      EncodeSuperblock({.region_capacity = 1, .journal_capacity = 2, .journal_ring_size = 2}),
-      sector.begin(), std::bit_xor());
+  std::ranges::transform(sector, EncodeSuperblock({.region_capacity = 1, .journal_capacity = 2}),
+                         sector.begin(), std::bit_xor());
   const uint64_t checksum = ComputeChecksum(std::span(sector).first(kChecksumOffset), 0);
   std::memcpy(&sector[kChecksumOffset], &checksum, sizeof(checksum));
   if (const Result<Superblock> superblock = DecodeSuperblock(sector)) {
@@ -55,14 +52,14 @@ void CheckSuperblock(Sector sector) {
     CHECK(EncodeSuperblock(DecodeSuperblock(encoded).value()) == encoded);
     CHECK(superblock->GetHeartbeatInterval() > Duration::zero());
     CHECK(superblock->GetCapacity(1) > 0);
-    CHECK(superblock->GetJournalTableSector() + (superblock->GetJournalCount() - 1) <
+    CHECK(superblock->GetJournalAddress(superblock->GetEndIncarnation() - 1).sector <
           superblock->GetGroupAddress(0).sector);
   }
 }
 
 void CheckInput(Bytes input) {
-  CheckBodies<Tombstone, JournalArchive, VolumeRecord, Slot, Journal, FlushRequests, AdoptionMarker,
-              OpenList, PoolRecord, OrphanQueue, Region, Group, Inode, DirectoryState, LeafBucket,
+  CheckBodies<Tombstone, VolumeRecord, Slot, Journal, FlushRequests, AdoptionMarker, OpenList,
+              PoolRecord, OrphanQueue, Region, Group, Inode, DirectoryState, LeafBucket,
               InteriorBucket>(input);
   input.resize(kBlockSize);
   CheckBlock<ExtentNode>(input);

@@ -17,7 +17,6 @@ list(TRANSFORM scsi_test_sources REPLACE ".+" "${tests}/unit/device/scsi/\\0_tes
 
 add_executable(simulated_tests EXCLUDE_FROM_ALL
   ${scsi_test_sources} ${tests}/unit/tools/admin/labels_test.cc safety_rules_test.cc
-  ${tests}/format/journal_conversion_test.cc
   ${node_test_sources} seeds.cc ${support_sources})
 # With the options of diskbound_tests, ccache supplies the objects that both programs have.
 foreach(property COMPILE_DEFINITIONS INCLUDE_DIRECTORIES LINK_LIBRARIES)

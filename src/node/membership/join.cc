@@ -2,7 +2,6 @@
 
 #include "base/coverage.h"
 #include "node/membership/failure_detector.h"
-#include "node/membership/journal_ring.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
@@ -70,70 +69,7 @@ Status CheckNameUnclaimed(const SlotTable& table, const std::string& node_name,
 Task<Status> CheckExclusion(Volume& volume, const ClaimedSlot& claim) {
   CO_RETURN_IF_ERROR(CheckNameUnclaimed(claim.table, claim.record.value.node_name, claim.index));
   CO_RETURN_IF_ERROR(co_await ReadAvailableVolumeRecord(volume));
-  // A later release may have turned on a feature since this process read the superblock. A rejoin
-  // does not depend on that sector otherwise.
-  Sector image;
-  CO_RETURN_IF_ERROR(co_await volume.ReadSectors(kSuperblockSector, {&image, 1}));
-  if (const Result<Superblock> current = DecodeSuperblock(image);
-      HasErrorCode(current, EPROTONOSUPPORT)) {
-    co_return MakeError(ErrorKind::kJoinRefused, "{}", current.error().ToString());
-  }
   co_return Status();
-}
-
-Task<Result<Incarnation>> TakeIncarnationNumber(WriteChannel& channel) {
-  Volume& volume = channel.GetVolume();
-  for (Backoff backoff(volume, /*max_factor=*/256);;) {
-    CO_ASSIGN_OR_RETURN(StoredRecord<VolumeRecord> record,
-                        co_await ReadAvailableVolumeRecord(volume));
-    VolumeRecord next = record.value;
-    const Incarnation number = next.next_incarnation++;
-    if (number >= volume.GetSuperblock().GetEndIncarnation()) {
-      co_return MakeError(ENOSPC,
-                          "the volume has used all of its {} incarnation numbers, so nothing can "
-                          "mount it; `diskbound extract` copies its files out",
-                          number - 1);
-    }
-    CO_ASSIGN_OR_RETURN(const bool is_taken,
-                        co_await channel.Replace(Superblock::GetVolumeAddress(), record, next));
-    if (is_taken) {
-      co_return number;
-    }
-    CO_RETURN_IF_ERROR(co_await backoff.Wait());
-  }
-}
-
-// Fails with kConflict if concurrent joins have taken some of the numbers that it would have tried.
-Task<Result<NewIncarnation>> SearchJournalRing(WriteChannel& channel) {
-  constexpr uint32_t kMaxUnusableSectorCount = 1024;
-  const Superblock& superblock = channel.GetVolume().GetSuperblock();
-  const uint32_t sector_count =
-      std::min(superblock.journal_ring_size, superblock.slot_count + kMaxUnusableSectorCount);
-  Status damage;
-  std::vector<Incarnation> numbers;
-  // The second cycle of a small ring closes the journals of processes that died without a slot.
-  for (uint32_t attempt = 0; attempt < 2 * sector_count; ++attempt) {
-    CO_ASSIGN_OR_RETURN(const Incarnation number, co_await TakeIncarnationNumber(channel));
-    numbers.push_back(number);
-    Result<std::optional<StoredRecord<Journal>>> journal =
-        co_await TryCreateJournal(channel, number);
-    if (IsDamage(journal)) {
-      damage = tl::unexpected(std::move(journal.error()));
-      continue;
-    }
-    CO_RETURN_IF_ERROR(journal);
-    if (*journal) {
-      co_return NewIncarnation{number, std::move(**journal)};
-    }
-  }
-  if (numbers.back() - numbers.front() >= numbers.size()) {
-    co_return MakeError(ErrorKind::kConflict);
-  }
-  CO_RETURN_IF_ERROR(damage);
-  co_return MakeError(ENOSPC,
-                      "none of {} journals can be reused: slots need them, a slot is damaged, or "
-                      "their archives are full; see `diskbound status`",
-                      sector_count);
 }
 
 }  // namespace
@@ -186,13 +122,35 @@ Task<Result<StoredRecord<VolumeRecord>>> ReadAvailableVolumeRecord(Volume& volum
 }
 
 Task<Result<NewIncarnation>> CreateIncarnation(WriteChannel& channel) {
-  for (Backoff backoff(channel.GetVolume(), /*max_factor=*/256);;) {
-    Result<NewIncarnation> incarnation = co_await SearchJournalRing(channel);
-    if (!HasErrorKind(incarnation, ErrorKind::kConflict)) {
-      co_return incarnation;
+  Volume& volume = channel.GetVolume();
+  const Superblock& superblock = volume.GetSuperblock();
+  NewIncarnation incarnation;
+  for (Backoff backoff(volume, /*max_factor=*/256);;) {
+    CO_ASSIGN_OR_RETURN(StoredRecord<VolumeRecord> record,
+                        co_await ReadAvailableVolumeRecord(volume));
+    VolumeRecord next = record.value;
+    incarnation.number = next.next_incarnation++;
+    if (incarnation.number >= superblock.GetEndIncarnation()) {
+      co_return MakeError(ENOSPC,
+                          "the volume has used all of its {} incarnation numbers, so nothing can "
+                          "mount it; `diskbound extract` copies its files out",
+                          superblock.journal_capacity - 1);
+    }
+    CO_ASSIGN_OR_RETURN(const bool is_taken,
+                        co_await channel.Replace(Superblock::GetVolumeAddress(), record, next));
+    if (is_taken) {
+      break;
     }
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
   }
+  const RecordAddress address = superblock.GetJournalAddress(incarnation.number);
+  CO_RETURN_IF_ERROR(co_await volume.Read(address.sector, incarnation.journal.image));
+  CO_ASSIGN_OR_RETURN(const bool is_created,
+                      co_await channel.Replace(address, incarnation.journal, Journal()));
+  if (!is_created) {
+    co_return ReportDamage(address.sector, "an unused journal sector changed");
+  }
+  co_return incarnation;
 }
 
 Task<Result<ClaimedSlot>> ClaimSlot(WriteChannel& channel, const Slot& owner) {

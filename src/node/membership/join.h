@@ -33,7 +33,7 @@ struct NewIncarnation {
   StoredRecord<Journal> journal;
 };
 
-// Takes incarnation numbers until it can create the journal of one.
+// Takes the next incarnation number and creates its journal.
 Task<Result<NewIncarnation>> CreateIncarnation(WriteChannel& channel);
 
 struct ClaimedSlot {

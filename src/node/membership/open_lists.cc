@@ -2,7 +2,6 @@
 
 #include "base/concurrency.h"
 #include "base/coverage.h"
-#include "node/volume/journal_table.h"
 
 namespace diskbound {
 
@@ -39,8 +38,9 @@ Task<Status> OpenLists::WriteOpenLists(const std::vector<OpenList>& lists) {
   }
   // A node that has been taken over must not overwrite the lists of the slot's next owner. While
   // its journal is open there is none, so `records` predate anything that such an owner writes.
-  CO_ASSIGN_OR_RETURN(const StoredRecord<Journal> journal,
-                      co_await ReadJournalRecord(volume_, incarnation_));
+  CO_ASSIGN_OR_RETURN(
+      const StoredRecord<Journal> journal,
+      co_await volume_.ReadPlainRecord<Journal>(superblock.GetJournalAddress(incarnation_)));
   if (journal.value.is_closed) {
     channel_.Revoke("a peer closed the journal");
   }

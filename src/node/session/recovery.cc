@@ -7,7 +7,6 @@
 #include "node/space/bitmap.h"
 #include "node/space/pin_list.h"
 #include "node/volume/backoff.h"
-#include "node/volume/journal_table.h"
 #include "protocol/fencing.h"
 
 namespace diskbound {
@@ -25,7 +24,6 @@ class NodeSlotAccess final : public RecordAccess<Slot> {
     return ReplaceSlot(channel_, index_, entry_, std::move(value));
   }
   [[nodiscard]] const Slot& GetLastValue() const { return entry_.value; }
-  [[nodiscard]] bool IsBackup() const { return entry_.is_backup; }
 
  private:
   WriteChannel& channel_;
@@ -125,20 +123,6 @@ bool AdvancesRecovery(const Slot& recovered, const Slot& current) {
 
 }  // namespace
 
-Task<Status> SettleIncarnation(TransactionRunner& runner, Incarnation incarnation) {
-  NodeJournalAccess access(runner, incarnation);
-  CO_ASSIGN_OR_RETURN(Journal journal, co_await CloseJournal(access));
-  CountBranch("archive.incarnation_settled");
-  co_return co_await ArchiveJournal(runner.GetChannel(), incarnation, std::move(journal),
-                                    /*is_settled=*/true);
-}
-
-Task<> SettleSlotlessIncarnation(TransactionRunner& runner) {
-  if (runner.GetJournal().AreAllIntentsCommitted()) {
-    std::ignore = co_await SettleIncarnation(runner, runner.GetJournal().GetIncarnation());
-  }
-}
-
 Task<Status> RecoverSlot(TransactionRunner& runner, SlotIndex index, Incarnation victim,
                          bool is_drained) {
   WriteChannel& channel = runner.GetChannel();
@@ -154,7 +138,6 @@ Task<Status> RecoverSlot(TransactionRunner& runner, SlotIndex index, Incarnation
   if (!fenced) {
     co_return Status();
   }
-  CO_RETURN_IF_ERROR(co_await ArchiveJournal(channel, victim, fenced->journal));
   fenced->is_drained = fenced->is_drained || is_drained;
   std::optional<Slot> slot = slot_access.GetLastValue();
   CO_ASSIGN_OR_RETURN(
@@ -171,10 +154,6 @@ Task<Status> RecoverSlot(TransactionRunner& runner, SlotIndex index, Incarnation
                                                       : "recovery.quarantined");
       spdlog::info("recovered slot {} of node {:?} (incarnation {}): {} blocks in quarantine",
                    index, recovered.node_name, victim, area.quarantined_block_count);
-      // Without this, the journal is reused only while no slot is damaged.
-      if (recovered.state == SlotState::kFree && !slot_access.IsBackup()) {
-        std::ignore = co_await ArchiveSlotRelease(channel, victim);
-      }
       break;
     }
     CountBranch("recovery.slot_update_raced");

@@ -15,12 +15,4 @@ namespace diskbound {
 Task<Status> RecoverSlot(TransactionRunner& runner, SlotIndex index, Incarnation victim,
                          bool is_drained);
 
-// Closes the journal of `incarnation` and frees its entry in the archive. It must belong to this
-// process, start no more transactions, and satisfy JournalWriter::AreAllIntentsCommitted.
-Task<Status> SettleIncarnation(TransactionRunner& runner, Incarnation incarnation);
-
-// Settles the incarnation of `runner` itself, if possible, after its last transaction. A failure
-// only leaves an entry in the archive.
-Task<> SettleSlotlessIncarnation(TransactionRunner& runner);
-
 }  // namespace diskbound

@@ -77,32 +77,8 @@ Task<> SessionManager::CloseNewestWriter() {
   if (!incarnations_.empty()) {
     Writer& writer = *incarnations_.back().writer;
     co_await writer.Close();
-    const JournalWriter& journal = writer.GetRunner().GetJournal();
     if (!writer.GetRunner().GetChannel().HasUnknownWrite()) {
-      drained_incarnations_.insert(journal.GetIncarnation());
-    }
-    if (incarnations_.back().session) {
-      last_journal_ = {journal.GetIncarnation(), journal.GetJournal()};
-    }
-    constexpr size_t kMaxSettleableCount = 1024;
-    if (journal.AreAllIntentsCommitted() && settleable_incarnations_.size() < kMaxSettleableCount) {
-      settleable_incarnations_.insert(journal.GetIncarnation());
-    }
-  }
-}
-
-// A failure only leaves an entry or an older backup in an archive.
-Task<> SessionManager::ArchiveEndedIncarnations(TransactionRunner& runner,
-                                                std::span<const Predecessor> predecessors) {
-  if (const std::optional<OwnedJournal> last = std::exchange(last_journal_, std::nullopt)) {
-    std::ignore = co_await ArchiveJournal(runner.GetChannel(), last->owner, last->journal);
-  }
-  for (const Incarnation incarnation : std::set(settleable_incarnations_)) {
-    if (std::ranges::count(predecessors, incarnation, &Predecessor::incarnation) == 0) {
-      settleable_incarnations_.erase(incarnation);
-      if (!co_await SettleIncarnation(runner, incarnation)) {
-        break;
-      }
+      drained_incarnations_.insert(writer.GetRunner().GetJournal().GetIncarnation());
     }
   }
 }
@@ -131,7 +107,7 @@ Task<Result<Writer*>> SessionManager::RecoverPredecessors() {
   const auto has_no_stray_write = [&](const Predecessor& predecessor) {
     return predecessor.is_local && (is_drained || !needs_drain(predecessor));
   };
-  // A join that cannot get a slot must not leave an entry in a journal archive.
+  // Incarnation numbers are finite, so a join that cannot get a slot must not take one.
   if (!is_leaving_ && std::ranges::all_of(predecessors, [&](const Predecessor& predecessor) {
         return predecessor.awaits_drain && !has_no_stray_write(predecessor);
       })) {
@@ -143,7 +119,6 @@ Task<Result<Writer*>> SessionManager::RecoverPredecessors() {
   incarnations_.push_back({.writer = std::move(created)});
   Writer& writer = *incarnations_.back().writer;
   has_slotless_key_ = writer.GetReservationKey() != 0;
-  co_await ArchiveEndedIncarnations(writer.GetRunner(), predecessors);
   for (const Predecessor& predecessor : predecessors) {
     if (!is_leaving_) {
       CountBranch("join.predecessor_recovered");
@@ -154,7 +129,6 @@ Task<Result<Writer*>> SessionManager::RecoverPredecessors() {
                                             predecessor.incarnation,
                                             has_no_stray_write(predecessor)));
   }
-  co_await ArchiveEndedIncarnations(writer.GetRunner(), {});
   co_return &writer;
 }
 
@@ -165,8 +139,7 @@ Task<Status> SessionManager::StartSession() {
   const Slot owner = {.incarnation = runner.GetJournal().GetIncarnation(),
                       .reservation_key = writer->GetReservationKey(),
                       .process = host_.GetIdentity(),
-                      .node_name = node_name_,
-                      .node_version = kNodeVersion};
+                      .node_name = node_name_};
   CO_ASSIGN_OR_RETURN(ClaimedSlot slot, co_await ClaimSlot(runner.GetChannel(), owner));
   CO_ASSIGN_OR_RETURN(
       const StoredRecord<VolumeRecord> record,
@@ -256,21 +229,9 @@ Task<Status> SessionManager::Leave() {
   is_leaving_ = true;
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   co_await CloseNewestWriter();
-  for (Backoff backoff(volume_);;) {
-    const Result<Writer*> writer = co_await RecoverPredecessors();
-    if (writer) {
-      co_await SettleSlotlessIncarnation((*writer)->GetRunner());
-    }
-    co_await CloseNewestWriter();
-    // A peer that needs the sector can close the journal of an incarnation without a slot.
-    if (!HasErrorKind(writer, ErrorKind::kRevoked) || incarnations_.empty() ||
-        incarnations_.back().session ||
-        !incarnations_.back().writer->GetRunner().GetJournal().GetJournal().is_closed) {
-      co_return writer.map([](const Writer*) {});
-    }
-    CountBranch("session.leave_repeated");
-    CO_RETURN_IF_ERROR(co_await backoff.Wait());
-  }
+  const Result<Writer*> writer = co_await RecoverPredecessors();
+  co_await CloseNewestWriter();
+  co_return writer.map([](const Writer*) {});
 }
 
 }  // namespace diskbound

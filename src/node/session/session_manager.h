@@ -4,7 +4,6 @@
 #include <list>
 
 #include "node/session/session.h"
-#include "node/volume/journal_table.h"
 
 namespace diskbound {
 
@@ -53,10 +52,6 @@ class SessionManager {
   Task<> RejoinAfterRevocations();
   // The earlier writers are already closed.
   Task<> CloseNewestWriter();
-  // Tells the archives what only this process knows about its ended incarnations. Those in
-  // `predecessors` are not settled yet, because a slot must change before its journal is closed.
-  Task<> ArchiveEndedIncarnations(TransactionRunner& runner,
-                                  std::span<const Predecessor> predecessors);
 
   Volume& volume_;
   RecordReader& reader_;
@@ -67,10 +62,6 @@ class SessionManager {
   std::list<IncarnationState> incarnations_;
   // Ended incarnations of this process that still have a slot, and whose writes all got an answer.
   std::set<Incarnation> drained_incarnations_;
-  // Ended incarnations of this process that the next one can settle.
-  std::set<Incarnation> settleable_incarnations_;
-  // The journal of the last session, until the next incarnation has written it as a backup.
-  std::optional<OwnedJournal> last_journal_;
   WaitQueue session_started_;
   // Held while the node rejoins or leaves.
   Semaphore mutex_;

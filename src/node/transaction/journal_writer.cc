@@ -1,7 +1,6 @@
 #include "node/transaction/journal_writer.h"
 
 #include "base/coverage.h"
-#include "node/volume/journal_table.h"
 
 namespace diskbound {
 
@@ -22,17 +21,6 @@ Task<JournalWriter::Ticket> JournalWriter::Begin(bool is_urgent) {
     batch_policy_.BeginUrgent(last_sequence_, uncommitted_.size() - deferred_rollback_count_ > 1);
   }
   co_return Ticket{last_sequence_, is_urgent, std::move(permit)};
-}
-
-Task<> JournalWriter::WriteBackups() {
-  const Duration interval = channel_.GetVolume().GetSuperblock().lease_period / 4;
-  for (Sector archived_image{}; co_await channel_.Sleep(interval);) {
-    const Sector image = journal_.image;
-    if (image != archived_image &&
-        co_await ArchiveJournal(channel_, incarnation_, journal_.value)) {
-      archived_image = image;
-    }
-  }
 }
 
 void JournalWriter::Prune(Ticket ticket) {
@@ -116,7 +104,6 @@ Task<> JournalWriter::RunCommitLoop() {
     const Result<bool> result = co_await WriteBatch(batch);
     const bool may_have_committed =
         result ? *result : HasErrorKind(result, ErrorKind::kUnknownOutcome);
-    has_unknown_outcome_ = has_unknown_outcome_ || (may_have_committed && !result);
     for (Request* request : batch) {
       if (may_have_committed) {
         uncommitted_.erase(request->sequence);
@@ -148,14 +135,7 @@ Task<Result<bool>> JournalWriter::WriteBatch(const std::vector<Request*>& batch)
   // succeeded. A host adapter repeats commands unasked, so that holds for a reservation conflict
   // and a refusal too.
   CO_ASSIGN_OR_RETURN(const Sector image, co_await channel_.ReadBack(address.sector));
-  Volume& volume = channel_.GetVolume();
-  Result<Journal> current;
-  if (auto found = DecodeJournal(volume.GetSuperblock(), address.sector, image);
-      found && found->owner == incarnation_) {
-    current = std::move(found->journal);
-  } else {
-    current = co_await ReadFinalJournal(volume, incarnation_);
-  }
+  Result<Journal> current = channel_.GetVolume().DecodePlainRecord<Journal>(address, image);
   if (!current) {
     channel_.Revoke("cannot decode the journal: " + current.error().ToString());
     co_return MakeError(ErrorKind::kUnknownOutcome);

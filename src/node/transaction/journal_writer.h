@@ -28,13 +28,6 @@ class JournalWriter {
   // The last image that is known to have been on the device.
   [[nodiscard]] const Journal& GetJournal() const { return journal_.value; }
 
-  // Whether every intent that is on the device or can still land is known to be committed.
-  [[nodiscard]] bool AreAllIntentsCommitted() const {
-    return uncommitted_.empty() && !has_unknown_outcome_;
-  }
-  // Copies the journal to its archive periodically, if it has new commits, until the revocation.
-  Task<> WriteBackups();
-
   // Each ticket ends with a successful Commit or with Prune, unless the channel is revoked. For
   // `is_urgent`, see Transaction::SetUrgent.
   Task<Ticket> Begin(bool is_urgent);
@@ -81,8 +74,6 @@ class JournalWriter {
   std::vector<Request*> requests_;
   size_t deferred_rollback_count_ = 0;
   bool is_committing_ = false;
-  // A transaction has left `uncommitted_` although its commit may have failed.
-  bool has_unknown_outcome_ = false;
 };
 
 // Tries once to abort the transaction `stamp` in its owner's journal, if it is pending.

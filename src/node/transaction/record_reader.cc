@@ -2,7 +2,6 @@
 
 #include "base/concurrency.h"
 #include "base/coverage.h"
-#include "node/volume/journal_table.h"
 
 namespace diskbound {
 namespace {
@@ -36,7 +35,7 @@ RecordVersionPointer MakeRecordVersion(RecordAddress address, const Sector& imag
 Status CheckIncarnation(const Superblock& superblock, Incarnation incarnation) {
   if (incarnation == kNoIncarnation || incarnation >= superblock.GetEndIncarnation()) {
     return MakeError(ErrorKind::kCorruption, "a record names incarnation {}; expected 1 to {}",
-                     incarnation, superblock.GetEndIncarnation() - 1);
+                     incarnation, superblock.journal_capacity - 1);
   }
   return {};
 }
@@ -207,7 +206,8 @@ Task<Result<RecordVersionPointer>> RecordReader::Resolve(RecordAddress address, 
     }
     std::optional<RecordImage> record = DecodeAt(volume_, address, image);
     if (GetIntentState(record->stamp, issue_time) == IntentState::kUndecided) {
-      CO_ASSIGN_OR_RETURN(const Journal journal, co_await ReadJournalGroup(record->stamp));
+      CO_ASSIGN_OR_RETURN(const Journal journal,
+                          co_await ReadJournalGroup(record->stamp.incarnation));
       const Outcome outcome = journal.GetOutcome(record->stamp.sequence);
       if (outcome != Outcome::kCommitted || record->stamp.sequence > journal.max_pruned_sequence) {
         co_return MakeRecordVersion(address, image, std::move(record), outcome);
@@ -232,46 +232,36 @@ Task<Result<RecordVersionPointer>> RecordReader::Resolve(RecordAddress address, 
 Task<Result<StoredRecord<Journal>>> RecordReader::ReadJournal(Incarnation incarnation) {
   CO_RETURN_IF_ERROR(CheckIncarnation(volume_.GetSuperblock(), incarnation));
   CO_ASSIGN_OR_RETURN(StoredRecord<Journal> journal,
-                      co_await ReadJournalRecord(volume_, incarnation));
+                      co_await volume_.ReadPlainRecord<Journal>(
+                          volume_.GetSuperblock().GetJournalAddress(incarnation)));
   CacheJournal(incarnation, journal.value);
   co_return journal;
 }
 
-Task<Result<Journal>> RecordReader::ReadJournalGroup(Stamp stamp) {
+Task<Result<Journal>> RecordReader::ReadJournalGroup(Incarnation incarnation) {
   constexpr uint32_t kGroupSize = 32;
   const Superblock& superblock = volume_.GetSuperblock();
-  CO_RETURN_IF_ERROR(CheckIncarnation(superblock, stamp.incarnation));
-  const uint32_t first_index = superblock.GetRingIndex(stamp.incarnation) / kGroupSize * kGroupSize;
-  Result<SectorRange> result =
-      co_await ReadWithNeighbors(volume_, superblock.GetJournalAddress(stamp.incarnation).sector,
-                                 superblock.GetJournalTableSector() + first_index,
-                                 std::min(kGroupSize, superblock.GetJournalCount() - first_index));
-  CO_ASSIGN_OR_RETURN(const SectorRange group,
-                      IsDamage(result) ? SectorRange() : std::move(result));
-  std::optional<Journal> journal;
+  CO_RETURN_IF_ERROR(CheckIncarnation(superblock, incarnation));
+  const RecordAddress address = superblock.GetJournalAddress(incarnation);
+  CO_ASSIGN_OR_RETURN(
+      const SectorRange group,
+      co_await ReadWithNeighbors(volume_, address.sector,
+                                 address.sector - incarnation.GetValue() % kGroupSize, kGroupSize));
   for (SectorNumber sector = group.first; sector < group.GetEnd(); ++sector) {
-    std::optional<OwnedJournal> found = DecodeJournal(superblock, sector, group.GetImage(sector));
-    if (!found) {
-      continue;
-    }
-    const KnownJournal* const known = journals_.Find(found->owner);
-    if (found->owner == stamp.incarnation) {
-      journal = std::move(found->journal);
-    } else if (known == nullptr || known->journal.last_sequence < found->journal.last_sequence) {
-      // An image without new commits would only advance `known->time`, which costs rereads.
-      CacheJournal(found->owner, found->journal);
+    const Incarnation owner = superblock.GetJournalOwner(sector);
+    const std::optional<RecordImage> record = DecodeAt(volume_, {sector}, group.GetImage(sector));
+    const std::optional<Journal> journal =
+        record ? DecodeBody<Journal>(record->body) : std::nullopt;
+    const KnownJournal* const known = journals_.Find(owner);
+    // An image without new commits would only advance `known->time`, which costs rereads.
+    if (journal && (known == nullptr || known->journal.last_sequence < journal->last_sequence)) {
+      CacheJournal(owner, *journal);
     }
   }
-  if (!journal) {
-    // What a backup shows as pending may have committed since.
-    const auto decides_stamp = [&](const Journal& archived) {
-      return archived.GetOutcome(stamp.sequence) != Outcome::kPending;
-    };
-    CO_ASSIGN_OR_RETURN(journal,
-                        co_await ReadArchivedJournal(volume_, stamp.incarnation, decides_stamp));
-  }
-  CacheJournal(stamp.incarnation, *journal);
-  co_return std::move(*journal);
+  CO_ASSIGN_OR_RETURN(Journal journal,
+                      volume_.DecodePlainRecord<Journal>(address, group.GetImage(address.sector)));
+  CacheJournal(incarnation, journal);
+  co_return journal;
 }
 
 void RecordReader::CacheJournal(Incarnation incarnation, const Journal& journal) {
@@ -283,14 +273,8 @@ Task<Result<bool>> RecordReader::IsJournalClosed(Incarnation incarnation) {
       known != nullptr && known->journal.is_closed) {
     co_return true;
   }
-  const Result<StoredRecord<Journal>> journal = co_await ReadJournal(incarnation);
-  if (IsDamage(journal)) {
-    CO_ASSIGN_OR_RETURN(const Journal archived, co_await ReadFinalJournal(volume_, incarnation));
-    CacheJournal(incarnation, archived);
-    co_return true;
-  }
-  CO_RETURN_IF_ERROR(journal);
-  co_return journal->value.is_closed;
+  CO_ASSIGN_OR_RETURN(const StoredRecord<Journal> journal, co_await ReadJournal(incarnation));
+  co_return journal.value.is_closed;
 }
 
 }  // namespace diskbound

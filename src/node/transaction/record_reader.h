@@ -96,10 +96,9 @@ class RecordReader {
   // What a journal says about an intent whose read was issued at a given time.
   enum class IntentState : uint8_t { kUndecided, kCommitted, kAborted, kCommittedIfStillPresent };
 
-  // Reads the journals around that of `stamp` with one command, and caches them all: a
+  // Reads the journals around that of `incarnation` with one command, and caches them all: a
   // node that meets one peer's recent intent is about to meet the others'.
-  // If the sector lacks the journal, the result comes from the archive and decides `stamp`.
-  Task<Result<Journal>> ReadJournalGroup(Stamp stamp);
+  Task<Result<Journal>> ReadJournalGroup(Incarnation incarnation);
   IntentState GetIntentState(const Stamp& stamp, uint64_t issue_time);
   // Returns null if the known journals do not decide `image`.
   RecordVersionPointer TryResolve(RecordAddress address, const Sector& image, uint64_t issue_time);

@@ -55,10 +55,7 @@ class Volume {
   [[nodiscard]] Result<Body> DecodePlainRecord(RecordAddress address, const Sector& image) const {
     const std::optional<RecordImage> record =
         DecodeRecord(image, superblock_.volume_key, address.sector);
-    // A record with a type of format 1 comes from a process that was paused during the upgrade.
-    const bool is_valid = record && record->allocation_id == address.allocation_id &&
-                          HasType(record->body, Body::kType);
-    std::optional<Body> value = is_valid ? DecodeBody<Body>(record->body) : std::nullopt;
+    std::optional<Body> value = record ? DecodeBody<Body>(record->body) : std::nullopt;
     if (!value) {
       return ReportDamage(address.sector, "invalid record");
     }

@@ -185,13 +185,6 @@ Task<Status> CloseJournalOffline(const AdminVolume& volume, Incarnation incarnat
 
 Task<Status> MaintenanceLock::WaitUntilUnused() {
   CO_RETURN_IF_ERROR(co_await monitor_.Start());
-  // An upgrade that ends after this read has changed the volume record since Start().
-  CO_ASSIGN_OR_RETURN(const Sector image, co_await ReadRecordOrZeros(volume_, {kSuperblockSector}));
-  if (const Result<Superblock> current = DecodeSuperblock(image);
-      current && current->uuid == volume_.superblock.uuid &&
-      image != EncodeSuperblock(volume_.superblock)) {
-    co_return MakeVolumeChangedError();
-  }
   co_return co_await monitor_.Watch(volume_.superblock.lease_period);
 }
 

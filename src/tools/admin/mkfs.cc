@@ -40,14 +40,6 @@ Superblock CreateSuperblock(Runtime& runtime, uint64_t sector_count, const Forma
       std::min<uint64_t>(region_count * kGrowthFactor, UINT32_MAX));
   superblock.journal_capacity = options.journal_capacity.value_or(
       std::clamp(sector_count / kSectorsPerJournal, kMinJournalCapacity, kMaxJournalCapacity));
-  if (!options.journal_ring_size) {
-    // Every slot's node may be unmounting at once.
-    superblock.journal_capacity =
-        std::max(superblock.journal_capacity,
-                 options.slot_count * kMinJournalRingSize * kSectorsPerRingIndex);
-  }
-  superblock.journal_ring_size =
-      options.journal_ring_size.value_or(superblock.GetMaxJournalRingSize());
   return superblock;
 }
 
@@ -205,7 +197,7 @@ Task<Status> FormatVolume(Runtime& runtime, BlockDevice& device, FormatOptions o
                               CreateSuperblock(runtime, device.GetSectorCount(), options)};
   CO_ASSIGN_OR_RETURN(const uint64_t group_count, ChooseGroupCount(volume, options));
 
-  const Result<AdminVolume> old_volume = co_await AdminVolume::OpenInAnyState(runtime, device);
+  const Result<AdminVolume> old_volume = co_await AdminVolume::OpenWithFallback(runtime, device);
   if (HasErrorCode(old_volume, EPROTONOSUPPORT)) {
     co_return MakeError(EPROTONOSUPPORT, "cannot tell whether the volume is in use: {}",
                         old_volume.error().ToString());

@@ -29,7 +29,6 @@ struct FormatOptions {
   std::optional<uint32_t> groups_per_region;
   std::optional<uint32_t> region_capacity;
   std::optional<uint32_t> journal_capacity;
-  std::optional<uint32_t> journal_ring_size;
   // Sets VolumeRecord::group_count. It takes precedence over `size`.
   std::optional<uint64_t> group_count;
 };

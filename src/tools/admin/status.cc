@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "format/journal_archive.h"
 #include "format/slot_area.h"
 #include "format/slot_state.h"
 
@@ -50,37 +49,6 @@ Task<Result<std::optional<Slot>>> ReadSlotBackup(const AdminVolume& volume, Slot
     co_return std::nullopt;
   }
   co_return backup->slot;
-}
-
-// How many incarnations a volume can have if none of them is ever settled.
-struct IncarnationCounts {
-  uint64_t total_count = 0;
-  uint64_t remaining_count = 0;
-};
-
-// The archives fill evenly, so those that were used last give an estimate that errs on the low
-// side.
-Task<Result<IncarnationCounts>> CountIncarnations(const AdminVolume& volume, Incarnation next) {
-  const Superblock& superblock = volume.superblock;
-  const uint64_t number_count = superblock.GetEndIncarnation().GetValue();
-  const uint64_t unused_number_count = SubtractSaturating(number_count, next.GetValue());
-  if (superblock.IsFormat1()) {
-    co_return IncarnationCounts{number_count, unused_number_count};
-  }
-  const uint64_t ring_size = superblock.journal_ring_size;
-  const uint64_t sample_count = std::min<uint64_t>(ring_size, 64);
-  const Incarnation first(SubtractSaturating(superblock.GetRingIndex(next), sample_count));
-  const SectorNumber sector = superblock.GetArchiveAddresses(first).front().sector;
-  CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await volume.ReadSectorsOrZeros(sector, sample_count));
-  uint64_t free_count = 0;
-  for (uint64_t index = 0; index < sample_count; ++index) {
-    free_count += volume.Decode<JournalArchive>({sector + index}, GetSector(bytes, index))
-                      .value_or(JournalArchive())
-                      .CountFreeEntries();
-  }
-  co_return IncarnationCounts{
-      std::min(number_count, JournalArchive().CountFreeEntries() * ring_size),
-      std::min(unused_number_count, free_count * ring_size / sample_count)};
 }
 
 }  // namespace
@@ -144,17 +112,15 @@ Task<Result<VolumeStatus>> StatusMonitor::Poll() {
   CO_ASSIGN_OR_RETURN(const VolumeRecord record,
                       co_await volume_.Read<VolumeRecord>(Superblock::GetVolumeAddress()));
   CO_ASSIGN_OR_RETURN(const Bytes table, co_await volume_.ReadSlotTable());
-  CO_ASSIGN_OR_RETURN(const IncarnationCounts incarnations,
-                      co_await CountIncarnations(volume_, record.next_incarnation));
   VolumeStatus status = {.uuid = volume_.FormatUuid(),
-                         .format_version = superblock.format_version,
                          .lease_period = superblock.lease_period,
                          .slot_count = superblock.slot_count,
-                         .remaining_incarnation_count = incarnations.remaining_count,
+                         .remaining_incarnation_count = SubtractSaturating(
+                             superblock.journal_capacity, record.next_incarnation.GetValue()),
                          .is_in_maintenance = record.is_in_maintenance,
                          .capacity_bytes = superblock.GetCapacity(record.group_count) * kBlockSize};
   status.is_low_on_incarnations =
-      status.remaining_incarnation_count <= incarnations.total_count / 4;
+      status.remaining_incarnation_count <= superblock.journal_capacity / 4;
   status.growable_bytes = SubtractSaturating(
       superblock.GetCapacity(volume_.GetMaxGroupCount()) * kBlockSize, status.capacity_bytes);
 

@@ -42,7 +42,6 @@ struct VolumeStatus {
   [[nodiscard]] size_t CountNodes(SlotState state) const;
 
   std::string uuid;
-  uint32_t format_version = kFormatVersion;
   Duration lease_period{};
   uint32_t slot_count = 0;
   uint32_t free_slot_count = 0;

@@ -45,13 +45,9 @@ std::string FormatSummary(const VolumeStatus& status) {
   if (status.growable_bytes > 0) {
     text += fmt::format("`diskbound grow` can add {}\n", FormatSize(status.growable_bytes));
   }
-  if (status.format_version < kFormatVersion) {
-    text +=
-        fmt::format("format version {}: this release mounts the volume after `diskbound upgrade`\n",
-                    status.format_version);
-  } else if (status.is_low_on_incarnations) {
+  if (status.is_low_on_incarnations) {
     text += fmt::format(
-        "warning: {} incarnations remain, and nothing can mount once crashes have used them; copy "
+        "warning: {} incarnation numbers remain, and nothing can mount once they are used; copy "
         "the files to a new volume, from a mount or with `diskbound extract`\n",
         status.remaining_incarnation_count);
   }
@@ -125,7 +121,6 @@ nlohmann::ordered_json ConvertToJson(const VolumeStatus& status) {
     nodes.push_back({{"slot", node.slot_index},
                      {"name", node.slot.node_name},
                      {"incarnation", node.slot.incarnation},
-                     {"node_version", node.slot.node_version},
                      {"state", GetSlotStateName(node.slot.state)},
                      {"is_heartbeating", node.is_heartbeating},
                      {"unchanged_seconds", ConvertToSeconds(node.unchanged_duration)},
@@ -158,7 +153,6 @@ nlohmann::ordered_json ConvertToJson(const VolumeStatus& status) {
           {"slot_count", status.slot_count},
           {"free_slot_count", status.free_slot_count},
           {"damaged_slots", status.damaged_slots},
-          {"format_version", status.format_version},
           {"remaining_incarnation_count", status.remaining_incarnation_count},
           {"is_low_on_incarnations", status.is_low_on_incarnations},
           {"is_in_maintenance", status.is_in_maintenance},

@@ -72,14 +72,6 @@ Task<Result<std::optional<Superblock>>> FindSecondCopy(const AdminVolume& volume
   co_return found;
 }
 
-// Neither format describes the journal table of such a volume.
-Result<AdminVolume> RefuseUnfinishedUpgrade(const AdminVolume& volume) {
-  if (volume.superblock.IsUpgradeInProgress()) {
-    RETURN_IF_ERROR(RequireCurrentFormat(volume.superblock));
-  }
-  return volume;
-}
-
 }  // namespace
 
 Task<Status> RunConcurrently(uint64_t count, size_t concurrency,
@@ -91,18 +83,11 @@ Task<Status> RunConcurrently(uint64_t count, size_t concurrency,
 Task<Result<AdminVolume>> AdminVolume::Open(Runtime& runtime, BlockDevice& device) {
   CO_ASSIGN_OR_RETURN(const Superblock superblock,
                       co_await ReadSuperblock(runtime, device, kMaxAttemptCount));
-  co_return RefuseUnfinishedUpgrade({runtime, device, superblock});
+  co_return AdminVolume{runtime, device, superblock};
 }
 
 Task<Result<AdminVolume>> AdminVolume::OpenWithFallback(Runtime& runtime, BlockDevice& device) {
-  co_return (co_await OpenInAnyState(runtime, device)).and_then(RefuseUnfinishedUpgrade);
-}
-
-Task<Result<AdminVolume>> AdminVolume::OpenInAnyState(Runtime& runtime, BlockDevice& device) {
-  Result<AdminVolume> primary = (co_await ReadSuperblock(runtime, device, kMaxAttemptCount))
-                                    .map([&](const Superblock& superblock) {
-                                      return AdminVolume{runtime, device, superblock};
-                                    });
+  Result<AdminVolume> primary = co_await Open(runtime, device);
   if (primary || HasErrorKind(primary, ErrorKind::kUnavailable) ||
       HasErrorCode(primary, EPROTONOSUPPORT)) {
     co_return primary;
@@ -191,9 +176,6 @@ Task<Result<bool>> AdminVolume::CompareAndWrite(SectorNumber sector, Sector expe
 }
 
 Sector AdminVolume::EncodeImage(RecordAddress address, Bytes body) const {
-  if (superblock.IsFormat1() && !body.empty()) {
-    body.front() = static_cast<uint8_t>(GetFormat1Type(RecordType{body.front()}));
-  }
   return EncodePlainRecord(address, std::move(body), superblock.volume_key,
                            runtime.GenerateRandom());
 }

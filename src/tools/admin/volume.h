@@ -31,8 +31,6 @@ struct AdminVolume {
   static Task<Result<AdminVolume>> Open(Runtime& runtime, BlockDevice& device);
   // Like Open, but uses the first intact copy if the superblock is damaged.
   static Task<Result<AdminVolume>> OpenWithFallback(Runtime& runtime, BlockDevice& device);
-  // Like OpenWithFallback, and also accepts a volume whose upgrade is unfinished.
-  static Task<Result<AdminVolume>> OpenInAnyState(Runtime& runtime, BlockDevice& device);
 
   // Bisects a refused read, so an error names the first unreadable sector. With
   // `unreadable_sectors`, such sectors are appended to it and read as zeros instead.

@@ -40,39 +40,15 @@ Task<Result<VolumeRecord>> CheckVolumeRecord(Analysis& analysis) {
   co_return *record;
 }
 
-// Makes both copies of the archive commit every intent of `incarnation`.
-void CommitAllInArchive(Analysis& analysis, Incarnation incarnation) {
-  const auto edit = [incarnation](Bytes& body) {
-    JournalArchive archive =
-        DecodeBody<JournalArchive>(body).value_or(JournalArchive{incarnation, incarnation});
-    archive.first_incarnation = std::min(archive.first_incarnation, incarnation);
-    archive.last_incarnation = std::max(archive.last_incarnation, incarnation);
-    archive.MarkSettled(incarnation);
-    body = EncodeBody(archive);
-  };
-  for (const RecordAddress address : analysis.superblock.GetArchiveAddresses(incarnation)) {
-    analysis.AddFix({RepairStage::kFixedRecords, address, edit});
-  }
-}
-
 void CheckIncarnations(Analysis& analysis, const VolumeRecord& record) {
-  for (const auto& [sector, archive] : analysis.reader.GetDamagedArchives()) {
-    analysis.ReportBadRecord("copy of a journal archive", {sector});
-    analysis.AddFix(ReplaceRecord(RepairStage::kFixedRecords, {sector}, archive));
-  }
-  for (const auto& [incarnation, missing] : analysis.reader.GetMissingJournals()) {
+  for (const Incarnation incarnation : analysis.reader.GetMissingJournals()) {
     const RecordAddress address = analysis.superblock.GetJournalAddress(incarnation);
     analysis.Report(ProblemType::kMissingJournal, GetContainingBlock(address.sector),
                     fmt::format("the journal of incarnation {} in sector {} is damaged",
                                 incarnation, address.sector));
     // All but a few of the intents that exist at any time are committed.
-    if (missing.is_replaced) {
-      CommitAllInArchive(analysis, incarnation);
-    } else {
-      analysis.AddFix(ReplaceRecord(
-          RepairStage::kFixedRecords, address,
-          missing.archived.value_or(Journal{.is_closed = true, .last_sequence = INT64_MAX})));
-    }
+    analysis.AddFix(ReplaceRecord(RepairStage::kFixedRecords, address,
+                                  Journal{.is_closed = true, .last_sequence = INT64_MAX}));
   }
   if (analysis.reader.GetHighestIncarnation() >= record.next_incarnation) {
     analysis.Report(ProblemType::kBadRecord, kNoBlock,

@@ -17,7 +17,7 @@ Task<Status> DirectoryWalk::Run(std::function<Task<Status>(Link)> visit) {
     auto* const link = std::get_if<Link>(&item);
     return link ? visit(std::move(*link)) : ReadTrieBlock(std::get<TrieBlock>(std::move(item)));
   }));
-  for (const auto& [incarnation, missing] : reader_.GetMissingJournals()) {
+  for (const Incarnation incarnation : reader_.GetMissingJournals()) {
     report_problem_(ProblemType::kMissingJournal, *root,
                     fmt::format("the journal of incarnation {} is damaged, so its unfinished "
                                 "changes were taken as committed",

@@ -96,7 +96,7 @@ class Repair {
   // Finds the open journals and the highest incarnation. Without the volume `record`, only the
   // journals show which numbers were issued, so all of them must be readable.
   Task<Status> ScanJournals(const Result<VolumeRecord>& record) {
-    const uint64_t end = std::min(superblock_.GetJournalCount(),
+    const uint64_t end = std::min(superblock_.journal_capacity,
                                   record ? record->next_incarnation.GetValue() : UINT32_MAX);
     const auto scan_chunk = [&](uint64_t chunk) -> Task<Status> {
       const Incarnation first(chunk * kMaxTransferSectorCount);
@@ -105,11 +105,9 @@ class Repair {
       CO_ASSIGN_OR_RETURN(const Bytes bytes,
                           co_await (record ? volume_.ReadSectorsOrZeros(sector, count)
                                            : volume_.ReadSectors(sector, count)));
-      for (uint64_t index = 0; index < count; ++index) {
-        const Sector image = CopySector(GetSector(bytes, index));
-        const RecordAddress address = {sector + index, PeekAllocationId(image)};
-        if (const auto journal = volume_.Decode<Journal>(address, image)) {
-          const Incarnation incarnation = superblock_.GetJournalOwner(address);
+      for (Incarnation incarnation = first; incarnation < first + count; ++incarnation) {
+        if (const auto journal = volume_.Decode<Journal>(superblock_.GetJournalAddress(incarnation),
+                                                         GetSector(bytes, incarnation - first))) {
           highest_incarnation_ = std::max(highest_incarnation_, incarnation);
           if (!journal->is_closed) {
             open_journals_.push_back(incarnation);

@@ -39,8 +39,7 @@ class SlotCheck {
     }
     if (slot_.incarnation != kNoIncarnation) {
       CO_ASSIGN_OR_RETURN(const std::optional<Journal> journal,
-                          co_await analysis_.reader.ReadJournal(slot_.incarnation,
-                                                                slot_.state != SlotState::kFree));
+                          co_await analysis_.reader.ReadJournal(slot_.incarnation));
       journal_ = journal.value_or(Journal());
     }
     AddUsage();

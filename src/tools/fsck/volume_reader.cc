@@ -20,70 +20,22 @@ Task<Status> VolumeReader::FetchJournal(Incarnation incarnation) {
   const uint64_t issue_time = ++clock_;
   Sector bytes;
   CO_RETURN_IF_ERROR(co_await ReadMetadata(address.sector, bytes));
-  std::optional<Journal> journal = volume_.Decode<Journal>(address, bytes);
-  SectorState state = SectorState::kPresent;
-  if (!journal) {
-    const bool is_replaced =
-        !volume_.superblock.IsFormat1() &&
-        volume_.Decode<Journal>({address.sector, PeekAllocationId(bytes)}, bytes);
-    state = is_replaced ? SectorState::kReplaced : SectorState::kDamaged;
-    CO_ASSIGN_OR_RETURN(journal, co_await ReadArchivedJournal(incarnation));
-  } else if (mode_ == Mode::kOffline) {
-    // Finds a damaged copy before it is needed.
-    CO_RETURN_IF_ERROR(co_await ReadArchivedJournal(incarnation));
-  }
   CachedJournal& cached = journals_[incarnation];
   if (issue_time > cached.issue_time) {
-    cached = {std::move(journal), state, issue_time, ++clock_};
+    cached = {volume_.Decode<Journal>(address, bytes), issue_time, ++clock_};
+  }
+  if (!cached.journal) {
+    missing_journals_.insert(incarnation);
   }
   highest_incarnation_ = std::max(highest_incarnation_, incarnation);
   co_return Status();
 }
 
-Task<Result<std::optional<Journal>>> VolumeReader::ReadArchivedJournal(Incarnation incarnation) {
-  std::optional<Journal> best;
-  if (volume_.superblock.IsFormat1()) {
-    co_return best;
-  }
-  std::optional<SectorNumber> damaged_sector;
-  JournalArchive best_archive;
-  for (const RecordAddress address : volume_.superblock.GetArchiveAddresses(incarnation)) {
-    Sector bytes;
-    CO_RETURN_IF_ERROR(co_await ReadMetadata(address.sector, bytes));
-    std::optional<JournalArchive> archive = volume_.Decode<JournalArchive>(address, bytes);
-    if (!archive) {
-      damaged_sector = address.sector;
-      continue;
-    }
-    std::optional<Journal> journal = archive->FindJournal(incarnation);
-    if (journal && (!best || std::tie(journal->is_closed, journal->last_sequence) >
-                                 std::tie(best->is_closed, best->last_sequence))) {
-      best = std::move(journal);
-      best_archive = std::move(*archive);
-    }
-  }
-  if (damaged_sector && best) {
-    damaged_archives_[*damaged_sector] = std::move(best_archive);
-  }
-  co_return best;
-}
-
-void VolumeReader::AddMissingJournal(Incarnation incarnation, const CachedJournal& cached) {
-  missing_journals_[incarnation] = {
-      .is_replaced = cached.state == SectorState::kReplaced,
-      .archived = cached.IsComplete() ? cached.journal : std::nullopt};
-}
-
-Task<Result<std::optional<Journal>>> VolumeReader::ReadJournal(Incarnation incarnation,
-                                                               bool needs_allocation_state) {
+Task<Result<std::optional<Journal>>> VolumeReader::ReadJournal(Incarnation incarnation) {
   if (mode_ == Mode::kOnline || !journals_.contains(incarnation)) {
     CO_RETURN_IF_ERROR(co_await FetchJournal(incarnation));
   }
-  const CachedJournal& cached = journals_.at(incarnation);
-  if (!cached.IsComplete() || (needs_allocation_state && cached.state == SectorState::kDamaged)) {
-    AddMissingJournal(incarnation, cached);
-  }
-  co_return cached.journal;
+  co_return journals_.at(incarnation).journal;
 }
 
 std::optional<RecordImage> VolumeReader::DecodeImage(SectorNumber sector,
@@ -108,12 +60,8 @@ std::optional<RecordValue> VolumeReader::TryResolve(std::optional<RecordImage>& 
     if (found == journals_.end()) {
       return std::nullopt;
     }
-    const auto& [journal, state, issue_time, completion_time] = found->second;
-    if (found->second.IsComplete()) {
-      outcome = journal->GetOutcome(image->stamp.sequence);
-    } else {
-      AddMissingJournal(found->first, found->second);
-    }
+    const auto& [journal, issue_time, completion_time] = found->second;
+    outcome = journal ? journal->GetOutcome(image->stamp.sequence) : Outcome::kCommitted;
     const bool may_have_committed_since =
         outcome == Outcome::kPending && issue_time < interval.completion_time;
     const bool may_be_pruned_abort = outcome == Outcome::kCommitted && journal &&

@@ -4,12 +4,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
 #include <set>
 
 #include "base/synchronization.h"
 #include "format/inode_records.h"
-#include "format/journal_archive.h"
 #include "tools/admin/volume.h"
 
 namespace diskbound {
@@ -33,13 +31,6 @@ struct RecordValue {
   Bytes body;
 };
 
-struct MissingJournal {
-  // The sector holds the journal of another incarnation.
-  bool is_replaced = false;
-  // The outcome, if the archive has it.
-  std::optional<Journal> archived;
-};
-
 class VolumeReader {
  public:
   // With kOffline, each journal is read once. With kOnline, each value that is returned was the
@@ -55,10 +46,8 @@ class VolumeReader {
   Task<Result<std::vector<RecordValue>>> ReadRecords(SectorNumber sector, uint64_t count);
   // Reads scattered sectors concurrently, which costs less processor time than ReadRecord.
   Task<Result<std::vector<RecordValue>>> ReadBatch(const std::vector<SectorNumber>& sectors);
-  // Returns the journal of a slot's incarnation, or nothing if it is missing. A slot that
-  // `needs_allocation_state` cannot use the archive in place of a damaged journal.
-  Task<Result<std::optional<Journal>>> ReadJournal(Incarnation incarnation,
-                                                   bool needs_allocation_state);
+  // Returns nothing if the journal is missing.
+  Task<Result<std::optional<Journal>>> ReadJournal(Incarnation incarnation);
 
   // Returns nothing if the blocks are out of bounds, are unreadable or do not match the checksum.
   Task<Result<std::optional<Bytes>>> ReadExtent(Extent extent);
@@ -71,35 +60,23 @@ class VolumeReader {
   // Whether `extent` has a valid length and may be read.
   [[nodiscard]] bool IsInBounds(const Extent& extent) const;
 
-  // The intents of these incarnations were taken as committed, unless an archive decided them.
-  [[nodiscard]] const std::map<Incarnation, MissingJournal>& GetMissingJournals() const {
+  // The intents of these incarnations were taken as committed.
+  [[nodiscard]] const std::set<Incarnation>& GetMissingJournals() const {
     return missing_journals_;
-  }
-  // The damaged copies of the archives that were read, each with the value of the other copy.
-  [[nodiscard]] const std::map<SectorNumber, JournalArchive>& GetDamagedArchives() const {
-    return damaged_archives_;
   }
   [[nodiscard]] Incarnation GetHighestIncarnation() const { return highest_incarnation_; }
   // The first unreadable sector, apart from file data.
   [[nodiscard]] std::optional<SectorNumber> GetUnreadableSector() const {
     return unreadable_sector_;
   }
-  // Adds what the four calls above return for `other`.
+  // Adds what the three calls above return for `other`.
   void MergeFindings(const VolumeReader& other);
 
  private:
   static constexpr size_t kMaxDataReadCount = 64;
 
-  enum class SectorState : uint8_t { kPresent, kReplaced, kDamaged };
   struct CachedJournal {
-    // Whether `journal` decides every transaction that the journal itself would.
-    [[nodiscard]] bool IsComplete() const {
-      return state == SectorState::kPresent || (journal && journal->is_closed);
-    }
-
-    // From the archive unless `state` is kPresent.
     std::optional<Journal> journal;
-    SectorState state = SectorState::kPresent;
     // The value of `clock_` when the read was issued, and when it completed.
     uint64_t issue_time = 0;
     uint64_t completion_time = 0;
@@ -111,9 +88,6 @@ class VolumeReader {
   };
 
   Task<Status> FetchJournal(Incarnation incarnation);
-  // Returns the more advanced of the two copies.
-  Task<Result<std::optional<Journal>>> ReadArchivedJournal(Incarnation incarnation);
-  void AddMissingJournal(Incarnation incarnation, const CachedJournal& cached);
   [[nodiscard]] std::optional<RecordImage> DecodeImage(SectorNumber sector,
                                                        const Sector& bytes) const;
   // Consumes `image` if the cached journals decide it.
@@ -132,8 +106,7 @@ class VolumeReader {
   // Orders the reads of records and journals.
   uint64_t clock_ = 0;
   absl::flat_hash_map<Incarnation, CachedJournal> journals_;
-  std::map<Incarnation, MissingJournal> missing_journals_;
-  std::map<SectorNumber, JournalArchive> damaged_archives_;
+  std::set<Incarnation> missing_journals_;
   Incarnation highest_incarnation_;
   std::optional<SectorNumber> unreadable_sector_;
 };

@@ -116,7 +116,6 @@ Task<Status> ExtendVolume(const AdminVolume& volume, uint64_t old_count, uint64_
 
 Task<Result<GrowReport>> GrowVolume(const AdminVolume& volume, std::optional<uint64_t> size) {
   const Superblock& superblock = volume.superblock;
-  CO_RETURN_IF_ERROR(RequireCurrentFormat(superblock));
   CO_ASSIGN_OR_RETURN(const VolumeRecord record,
                       co_await volume.Read<VolumeRecord>(Superblock::GetVolumeAddress()));
   if (record.is_in_maintenance) {

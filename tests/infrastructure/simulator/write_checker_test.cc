@@ -53,8 +53,7 @@ class WriteCheckerTest : public testing::Test {
     return check_result;
   }
 
-  const Superblock superblock = {
-      .slot_count = 1, .region_capacity = 1, .journal_capacity = 4, .journal_ring_size = 4};
+  const Superblock superblock = {.slot_count = 1, .region_capacity = 1, .journal_capacity = 4};
   const RecordAddress journal = superblock.GetJournalAddress(Incarnation(1));
   const RecordAddress pool = superblock.GetPoolAddress(SlotIndex(0), 0);
   const RecordAddress region = superblock.GetRegionAddress(0);

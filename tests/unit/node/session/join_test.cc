@@ -60,22 +60,7 @@ TEST_F(JoinTest, MountRepeatsALostReadOfTheSuperblock) {
     plan.is_request_lost = command.sector == kSuperblockSector && read_count++ == 0;
   };
   EXPECT_TRUE(Mount(*cluster_->GetNode(0).machine, cluster_->GetNode(0).name));
-  // The join reads it once more after its claim.
-  EXPECT_EQ(read_count, 3);
-}
-
-TEST_F(JoinTest, FeatureThatIsTurnedOnDuringAJoinRefusesIt) {
-  StartCluster({});
-  cluster_->CrashNode(0);
-  Superblock superblock = cluster_->GetSuperblock();
-  superblock.incompatible_features = 2;
-  cluster_->GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& /*plan*/) {
-    if (command.kind == Command::Kind::kCompareAndWrite) {
-      cluster_->GetLun().GetStore().Write(kSuperblockSector, EncodeSuperblock(superblock));
-    }
-  };
-  EXPECT_TRUE(HasErrorKind(Mount(*cluster_->GetNode(0).machine, cluster_->GetNode(0).name),
-                           ErrorKind::kJoinRefused));
+  EXPECT_EQ(read_count, 2);
 }
 
 // As with a multipath map of which one path is down.

@@ -10,7 +10,7 @@ namespace {
 TEST(AllocationLogTest, CheckpointsAdjacentRuns) {
   EventLoop loop;
   MemoryDevice device(1 << 30);
-  const Superblock superblock{.journal_capacity = 8, .journal_ring_size = 8};
+  const Superblock superblock{.journal_capacity = 8};
   Volume volume(loop, device, superblock);
   WriteChannel channel(volume);
   RecordReader reader(volume);

@@ -78,7 +78,7 @@ class BatchPolicyTest : public testing::Test {
 
   VirtualRuntime runtime;
   ConstantLatencyDevice device{runtime};
-  Superblock superblock{.journal_capacity = 64, .journal_ring_size = 64};
+  Superblock superblock{.journal_capacity = 64};
   RecordAddress address = superblock.GetJournalAddress(Incarnation(1));
   Volume volume{runtime, device, superblock};
   StoredRecord<Journal> journal{volume.MakePlainImage(address, EncodeBody(Journal())), {}};

@@ -54,22 +54,15 @@ TEST_F(OperatorCommandsTest, MkfsNamesNodesThatCannotBeFenced) {
 TEST_F(OperatorCommandsTest, MkfsSetsTheNumberOfIncarnations) {
   Run({"mkfs", "--slots", "4", "--incarnations", "20000"});
   const nlohmann::json status = RunJson({"status"});
-  // With its padding, the table has 7,150 journals, and each archive holds 25 entries.
-  EXPECT_EQ(status["remaining_incarnation_count"], 7150 * 25);
+  EXPECT_EQ(status["remaining_incarnation_count"], 20000);
   EXPECT_EQ(status["is_low_on_incarnations"], false);
-}
-
-TEST_F(OperatorCommandsTest, UpgradeSucceedsOnACurrentVolume) {
-  Run({"mkfs", "--slots", "4"});
-  EXPECT_EQ(RunJson({"status"})["format_version"], 2);
-  EXPECT_EQ(RunJson({"upgrade"})["previous_format_version"], 2);
 }
 
 TEST_F(OperatorCommandsTest, LeadingZerosDoNotMakeANumberOctal) {
   Run({"mkfs", "--slots", "009", "--incarnations", "020000"});
   const nlohmann::json status = RunJson({"status"});
   EXPECT_EQ(status["slot_count"], 9);
-  EXPECT_EQ(status["remaining_incarnation_count"], 6751 * 25);
+  EXPECT_EQ(status["remaining_incarnation_count"], 20000);
 }
 
 TEST_F(OperatorCommandsTest, ExtractsFilesOnceNoIncarnationRemains) {
@@ -78,9 +71,8 @@ TEST_F(OperatorCommandsTest, ExtractsFilesOnceNoIncarnationRemains) {
   });
   ASSERT_THAT(sample.CopyTo(server->GetLocation()), Succeeds());
   const TemporaryDirectory directory;
-  EXPECT_THAT(
-      Run({"mount", directory.GetPath()}, 1).standard_error,
-      testing::ContainsRegex("used all of its 4294967294 incarnation numbers.*diskbound extract"));
+  EXPECT_THAT(Run({"mount", directory.GetPath()}, 1).standard_error,
+              testing::ContainsRegex("used all of its 63 incarnation numbers.*diskbound extract"));
   Run({"fsck"});
 
   const std::string output = directory.GetPath() / "all";

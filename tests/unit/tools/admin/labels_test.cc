@@ -141,7 +141,7 @@ TEST_F(LabelsTest, SecondCopyFollowsTheJournalTableAtEveryAlignment) {
   Superblock layout = superblock;
   for (layout.journal_capacity = 2; layout.journal_capacity < 5000; ++layout.journal_capacity) {
     ASSERT_GT(GetSecondCopySector(layout),
-              layout.GetJournalTableSector() + (layout.journal_capacity - 1));
+              layout.GetJournalAddress(layout.GetEndIncarnation() - 1).sector);
   }
 }
 

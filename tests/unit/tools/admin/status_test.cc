@@ -33,7 +33,7 @@ TEST_F(StatusTest, SumsSpaceOverSlots) {
   EXPECT_EQ(status.inode_count, report.used_inode_count + report.orphan_inode_count + 1);
   EXPECT_EQ(status.quarantined_bytes, 20 * kBlockSize);
   EXPECT_EQ(status.free_bytes, (report.free_block_count + 10 - 5) * kBlockSize);
-  EXPECT_EQ(status.remaining_incarnation_count, 25 * superblock.journal_ring_size);
+  EXPECT_EQ(status.remaining_incarnation_count, 61);
   EXPECT_EQ(status.free_slot_count, 2);
 }
 
@@ -89,12 +89,9 @@ TEST_F(StatusTest, WarnsWhenAQuarterOfTheIncarnationsRemain) {
     });
     return Observe();
   };
-  const uint32_t quarter = 25 * superblock.journal_ring_size / 4;
-  EXPECT_THAT(FormatStatus(observe_with_remainder(quarter + 1)),
-              testing::Not(HasSubstr("warning")));
-  const VolumeStatus status = observe_with_remainder(quarter);
-  EXPECT_THAT(FormatStatus(status),
-              HasSubstr(fmt::format("warning: {} incarnations remain", quarter)));
+  EXPECT_THAT(FormatStatus(observe_with_remainder(17)), testing::Not(HasSubstr("warning")));
+  const VolumeStatus status = observe_with_remainder(16);
+  EXPECT_THAT(FormatStatus(status), HasSubstr("warning: 16 incarnation numbers remain"));
   EXPECT_THAT(FormatMetrics(status), ContainsRegex("\ndiskbound_low_on_incarnations[^ ]* 1\n"));
 }
 

@@ -99,8 +99,14 @@ TEST_P(OpenFileLimitTest, KeepsFilesUntilTheSecondNodeClosesThem) {
 
 TEST_P(OpenFileLimitTest, FreesTheFilesOfADeadNodeUnlessAPeerHasThemOpen) {
   constexpr size_t kSharedCount = 10;
-  for (const bool restarts : {false, true}) {
+  const SlotIndex slot_index = FindSlotIndex(cluster, 1);
+  // A peer reads the area of a free slot once whatever its `orphan_count`, so only the second crash
+  // in that slot depends on the count that recovery sets.
+  for (const bool restarts : {false, false, true}) {
     ASSERT_OK(cluster.MountAll());
+    if (GetParam()) {
+      ASSERT_EQ(FindSlotIndex(cluster, 1), slot_index);
+    }
     CreateOrphans(kFileCount, {1});
     const Openers openers = CreateOrphans(kSharedCount, {1, 2});
     EXPECT_EQ(CountOrphansAfterReclamation(), kFileCount + kSharedCount);

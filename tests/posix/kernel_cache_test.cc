@@ -209,6 +209,28 @@ TEST_F(MappedPagesTest, RenameDoesNotWaitForAPausedWriterAndKeepsStores) {
   EXPECT_EQ(ReadFile(GetPath(1, "renamed")), "Old");
 }
 
+TEST_F(MappedPagesTest, LocksThatWaitForAPausedWriterDoNotDelayOtherFiles) {
+  // Exceeds KernelNotifier::kMaxNotificationCount.
+  constexpr size_t kThreadCount = 40;
+  const File other(GetPath(0, "other"), O_RDONLY | O_CREAT);
+  WriteFile(GetPath(1, "other"), "longer");
+  const File file(GetPath(0, "file"), O_RDWR);
+  const SharedMapping mapping(file);
+  mapping.GetData()[0] = 'O';
+  const File peer(GetPath(1, "file"), O_WRONLY);
+  peer.Write(2, "d");
+  ASSERT_THAT(GetCluster().Pause(ClusterMember::ForNode(1)), Succeeds());
+  std::array<std::jthread, kThreadCount> threads;
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] { EXPECT_EQ(GetErrno(flock(file.Get(), LOCK_SH)), 0); });
+  }
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  EXPECT_EQ(other.GetStat().st_size, 6);
+  ASSERT_THAT(GetCluster().Resume(ClusterMember::ForNode(1)), Succeeds());
+  // Fails with EIO if the fstat has waited for the takeover of node 1.
+  EXPECT_EQ(GetErrno(fsync(peer.Get())), 0);
+}
+
 TEST_F(MappedPagesTest, StoreUnderLockReachesRangeThatAnotherNodeAppended) {
   const File file(GetPath(0, "file"), O_RDWR);
   const SharedMapping mapping(file);

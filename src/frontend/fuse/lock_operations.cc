@@ -57,15 +57,16 @@ Task<Status> RefreshLockedFile(MountState& mount, fuse_ino_t node_id, FileHandle
   if (file.refreshed_lock_count == lock_count) {
     co_return Status();
   }
-  if (file.has_pages) {
-    CO_RETURN_IF_ERROR(co_await mount.notifier.InvalidatePages(node_id));
-  }
   Result<Attributes> attributes = co_await RefreshSize(mount, node_id);
   if (HasErrorCode(attributes, EAGAIN)) {
     // The takeover of a failed writer can take slightly longer than one wait.
     attributes = co_await RefreshSize(mount, node_id);
   }
   CO_RETURN_IF_ERROR(attributes);
+  // After RefreshSize, or the writeback would occupy a notifier thread until a writer's takeover.
+  if (file.has_pages) {
+    CO_RETURN_IF_ERROR(co_await mount.notifier.InvalidatePages(node_id));
+  }
   file.refreshed_lock_count = std::max(file.refreshed_lock_count, lock_count);
   co_return Status();
 }

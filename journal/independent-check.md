@@ -523,3 +523,67 @@ longer tolerates an earlier success or `EIO`, and also requires that the attribu
 produced its timeout by starvation, which is now a defect.
 
 The SCSI back end was not checked.
+
+## The check after the size pushes
+
+It ran on d3e447d, on one virtual machine of 32 cores that was shared with builds. Each figure is one run.
+The SCSI back end, separate machines and the sanitizers were not checked.
+
+### Findings
+
+Both were measured with `cluster up --nodes 3 --memory` and a lease period of 20 s.
+
+| call after a writer's node is killed | 3cc2a31 | d3e447d | d72aab2 |
+| --- | --- | --- | --- |
+| `fstat` of an unrelated file that a live peer has extended, while 40 processes lock dirty mapped files of that writer | 0.01 s | 14.8 s | under 0.01 s |
+| `open` for reading or `flock(LOCK_NB)` of that writer's file | 0.01 s | 15.8 s | 15.3 s |
+
+In the first, the writebacks occupied all 32 notifier threads until the takeover. A lock now waits for the writer
+before it drops pages. More threads would only raise the number of locks that it takes. The checker wrote
+this fix and its test, so neither has had an independent review. The second is the cost of
+[pushing sizes](kernel-sizes.md), and remains.
+
+### Results
+
+| `run_history.py --nodes 16` | three commands | `--reservations` |
+| --- | --- | --- |
+| d3e447d | 68,609 operations, 0 violations | 62,680, 2 |
+| d3e447d, `--repeats 3` | 157,893, 1 | 138,105, 0 |
+| d72aab2, `--repeats 2` | 195,187, 0 | 210,135, 0 |
+
+All three violations were `EIO` just after a takeover, while the node logged that the caller had a lost lock. That is
+documented behaviour: the recorder ran `locks` in the process of the other workloads, which d72aab2 no longer
+does. `fsck` was clean after every run.
+
+| `bench/array-outage`: 64 mounts, 60 s | three commands | reservations |
+| --- | --- | --- |
+| tiles verified, of 48,000 planned | 48,000 | 48,000 |
+| calls repeated after `EAGAIN` | 566 | 539 |
+| calls that failed with `EIO` | 18 | 52 |
+
+6a37186 had 5 and 1 calls with `EIO`. The cause of the difference was not determined.
+
+| check | result |
+| --- | --- |
+| `ftruncate` in 130 combinations of mode bits, open flags, preceding call and user, also with `suid` and `default_permissions` | all correct |
+| 8 threads on two nodes open and truncate one file, with timer signals | 3,409 iterations, no error |
+| SQLite on three nodes, three rollback journal modes, with and without a mapping | 265 commits, all present; integrity check passes |
+| readers map a file that a peer appends to | correct; SIGBUS on 3cc2a31 |
+| `rename` of a file with dirty mapped pages, then a peer's read | 733 of 733 correct; 0 of 717 on 3cc2a31 |
+| 10 SIGKILLs and 10 SIGTERMs during stores, truncations, links and locks | the node exits within 0.2 s; no client hangs |
+| pjdfstest, without and with `default_permissions` | 8,779 and 8,794 of 8,798; the failures are the documented ones |
+| `fsx -N 20000`, and `fsx -N 4000 -l 8000000 -o 1500000 -c 20` | pass |
+
+Wrong guess: that the kernel sends a request between the capability query and the SETATTR of a set-user-ID file, which
+would make the filter refuse a real `ftruncate`. No such call failed.
+
+### The changed tests
+
+| change | verdict |
+| --- | --- |
+| The peer opens with `O_WRONLY` in `test_read_error_during_a_release_leaks_no_write_lock`. | As strict. It still fails on 3cc2a31, and in 3 of 3 runs the injected error came after the `fchmod`. The test does not assert that. |
+| The simulator records a failure when an operation spans two incarnations. | Correct, but it does not itself require a fault; only the takeover check does. In 6,000 seeds it added a failure twice without a refused membership sector, both times after a medium error had ended a rejoin. |
+| A failed unmount also records its first incarnation. | As strict: the unmount still needs a fault. The commit's other changes to the checker are stricter. |
+| `DirectoryChangeGetsPendingFreesBesideAnUnresponsiveNode` | Stricter: the first attempt must succeed. |
+| `PausedNodeKeepsAnUnlinkedFileThatItHasReported` | **Weaker.** It no longer covers a file opened after the last heartbeat, because under space pressure the product no longer protects one. It matches the exception in promise 2. |
+| The recorder runs `locks` in a child process. | As strict: the checker is unchanged, and a failure of the child fails the recorder. |

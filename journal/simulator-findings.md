@@ -215,3 +215,7 @@ was the last false alarm in the table above, and passes with its fix.
    16939017 volume.read_retried
      993322 window.consumed_without_ledger
 ```
+
+## The last run
+
+On commit 52b28e4, all of the seeds 50,000,000 to 50,099,999 pass, at the first attempt (digest bb2bd0f15be74f0c).

@@ -1,8 +1,8 @@
-# In a sanitizer build, compiles the sources of `target` as one translation unit per directory, so
+# In a unity build, compiles the sources of `target` as one translation unit per directory, so
 # that headers and templates are compiled once (journal/ci-schedule.md). A name in an unnamed
 # namespace must therefore be unique in its directory.
 function(combine_sources_by_directory target)
-  if(NOT DISKBOUND_SANITIZERS)
+  if(NOT DISKBOUND_SANITIZERS AND NOT DISKBOUND_UNITY_BUILD)
     return()
   endif()
   set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP)

@@ -77,19 +77,26 @@ class VariantBuilder:
         self.link_command = [word for word in shlex.split(line) if word not in (":", "&&")]
 
     def build(self, variant: Variant, output_directory: Path) -> Path:
-        objects = []
+        # A substitution leaves unused variables behind.
+        options = ["-w"]
         for index, (path, text) in enumerate(variant.sources.items()):
             copy = output_directory / f"{index}-{path.name}"
             copy.write_text(text)
-            command = shlex.split(self.compile_commands[path])
-            command[command.index(str(path))] = str(copy)
-            objects.append(copy.with_suffix(".o"))
-            # A substitution leaves unused variables behind.
-            self.run_command([*command, "-w"], objects[-1])
+            options += ["-Xclang", "-remap-file", "-Xclang", f"{path};{copy}"]
+        objects = []
+        for index, unit in enumerate({self.find_unit(path) for path in variant.sources}):
+            objects.append(output_directory / f"{index}.o")
+            self.run_command([*shlex.split(self.compile_commands[unit]), *options], objects[-1])
         # The linker takes a member of the library only for symbols that are still undefined.
         program = output_directory / self.program.name
         self.run_command([self.link_command[0], *objects, *self.link_command[1:]], program)
         return program
+
+    def find_unit(self, source: Path) -> Path:
+        """Returns `source`, or in a unity build the generated file that includes it."""
+        if source in self.compile_commands:
+            return source
+        return next(unit for unit in self.compile_commands if f'"{source}"' in unit.read_text())
 
     def run_command(self, command: list, output: Path) -> None:
         command[command.index("-o") + 1] = output

@@ -1,0 +1,37 @@
+// What a node asks of a front end whose kernel caches the sizes and pages of files.
+#pragma once
+
+#include <functional>
+
+#include "node/api/types.h"
+
+namespace diskbound {
+
+// The node holds no file's mutex during these calls, so the front end may call Filesystem to write
+// pages back. Calls for one file may overlap, except BeginRelease.
+class CacheHooks {
+ public:
+  // Returns the file's current attributes without waiting for a peer or for the file's mutex.
+  using AttributeReader = std::function<Task<Result<Attributes>>()>;
+
+  virtual ~CacheHooks() = default;
+
+  // Writes back and removes every page that was cached before the call. A peer may be waiting for
+  // it, so neither this call nor SetSize may wait for a request that waits for a peer.
+  virtual Task<> DropPages(InodeId id) = 0;
+  // Sets the kernel's size to what `read_attributes` returns, and fails if that fails. Updates of
+  // one kernel inode must not overlap, from the read to the end.
+  virtual Task<Status> SetSize(InodeId id, AttributeReader read_attributes) = 0;
+
+  // Precedes the release of the write lock of an open file, unless a call on the file releases it.
+  // With `needs_barrier`, waits until no write(2) has only some of its parts written. From its
+  // return until EndRelease, the front end defers writes other than those of pages.
+  virtual Task<> BeginRelease(InodeId id, bool needs_barrier) = 0;
+  virtual void EndRelease(InodeId id) = 0;
+
+  // The node was taken over while the file had writable pages. They must never be written back or
+  // served to a later open.
+  virtual void RetireFile(InodeId id) = 0;
+};
+
+}  // namespace diskbound

@@ -7,11 +7,13 @@
 #include <set>
 
 #include "base/text_file.h"
+#include "format/format1.h"
 #include "format/space_records.h"
 #include "format/version1_volume.h"
 #include "support/run_diskbound.h"
 #include "support/temporary_directory.h"
 #include "testing/simulator/volume_view.h"
+#include "tools/admin/upgrade.h"
 #include "tools/fsck/extract.h"
 #include "tools/fsck/fsck.h"
 
@@ -113,7 +115,9 @@ TEST_F(Version1Test, HoldsEveryRecordTypeAndUncommittedIntents) {
   std::set<int> types;
   std::set<uint64_t> pending_sequences;
   for (const RecordImage& record : ReadAllRecords()) {
-    types.insert(view.GetCommittedBody(record).at(0));
+    Bytes body = view.GetCommittedBody(record);
+    ConvertToFormat1(body);
+    types.insert(body.at(0));
     if (record.previous_body && view.GetOutcome(record.stamp) == Outcome::kPending &&
         record.stamp.incarnation == ReadSlot(kWriting).incarnation) {
       pending_sequences.insert(record.stamp.sequence);
@@ -133,6 +137,7 @@ TEST_F(Version1Test, EncodesEveryRecordToTheSameBytes) {
       record->body = ReencodeAs<Tombstone, VolumeRecord, Slot, Journal, FlushRequests,
                                 AdoptionMarker, OpenList, PoolRecord, OrphanQueue, Region, Group,
                                 Inode, DirectoryState, LeafBucket, InteriorBucket>(record->body);
+      ConvertToFormat1(record->body);
       EXPECT_EQ(EncodeRecord(*record, superblock.volume_key, sector), store.ReadSector(sector))
           << "sector " << sector;
     }
@@ -230,7 +235,10 @@ TEST_F(Version1Test, ExtractsTheCommittedContents) {
 
 class MountedVersion1Test : public Version1Test {
  protected:
-  void SetUp() override { node.Run(filesystem.Mount()); }
+  void SetUp() override {
+    node.Run(UpgradeVolume(node.process, node.device));
+    node.Run(filesystem.Mount());
+  }
 
   Attributes Lookup(InodeId directory, const std::string& name) {
     return node.Run(filesystem.Lookup(caller, {directory, name}));
@@ -289,12 +297,9 @@ class MountedVersion1Test : public Version1Test {
   const Credentials caller;
 };
 
-TEST_F(MountedVersion1Test, CrashedNodeKeepsItsLockUntilTheTakeover) {
+TEST_F(MountedVersion1Test, UpgradeEndsTheLockOfACrashedNode) {
   const FileHandle handle = node.Run(filesystem.Open(caller, Lookup(root, "locked").id, O_RDWR));
   const FileLock request = {.range = {.mode = LockMode::kShared}, .owner = 1, .handle = handle};
-  EXPECT_EQ(node.Run(filesystem.FindConflictingLock(request)).value().range,
-            (LockRange{.mode = LockMode::kExclusive, .first_offset = 10, .last_offset = 19}));
-  WaitForRecovery();
   EXPECT_FALSE(node.Run(filesystem.FindConflictingLock(request)).has_value());
 }
 

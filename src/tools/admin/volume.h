@@ -14,12 +14,6 @@ namespace diskbound {
 
 inline constexpr uint64_t kMaxTransferSectorCount = kMaxTransferSize / kSectorSize;
 
-// The location of the superblock's second copy: the last sector of the padding between the journal
-// table and the data area. The padding is never empty, and no value of group_count covers it.
-inline SectorNumber GetSecondCopySector(const Superblock& superblock) {
-  return GetFirstSector(superblock.GetFirstBlock(0)) - 1;
-}
-
 // ForEachConcurrently over the indexes below `count`.
 Task<Status> RunConcurrently(uint64_t count, size_t concurrency,
                              std::function<Task<Status>(uint64_t)> action);

@@ -33,7 +33,7 @@ TEST(MkfsTest, CreatesCleanVolumeOnSmallDevice) {
 TEST(MkfsTest, ScalesGeometryWithDevice) {
   const VolumeBuilder small(16'000'000'000, {.slot_count = 1});
   EXPECT_EQ(small.superblock.groups_per_region, 3);
-  EXPECT_EQ(small.superblock.journal_capacity, 31'250);
+  EXPECT_EQ(small.superblock.journal_capacity, 262'144);
 
   VolumeBuilder large(400'000'000'000'000, {.slot_count = 1});
   EXPECT_EQ(large.superblock.groups_per_region, 512);

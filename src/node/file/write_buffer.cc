@@ -38,9 +38,10 @@ void WriteBuffer::ApplyTo(Inode& inode) const {
   inode.size = size_;
   inode.block_count =
       std::min(inode_.GetValue().block_count + added_block_count_, GetBlockCount(size_));
-  if (has_writes_) {
+  if (HasWrites()) {
     inode.modification_time = write_time_;
-    inode.change_time = std::max(inode.change_time, write_time_);
+    // Each write also advances a change time that is ahead of the clock.
+    inode.change_time = std::max({inode.change_time + write_count_, write_time_, min_change_time_});
   }
   if (clears_privileges_) {
     ClearPrivileges(inode);
@@ -113,9 +114,10 @@ Task<Status> WriteBuffer::Write(uint64_t offset, std::span<const uint8_t> data,
     co_return MakeError(ErrorKind::kRevoked);
   }
   const uint64_t end = offset + data.size();
-  write_time_ = AdvanceTime(has_writes_ ? write_time_ : inode_.GetValue().change_time,
-                            session_.GetVolume().GetRuntime().GetWallTime());
-  has_writes_ = true;
+  const int64_t now = session_.GetVolume().GetRuntime().GetWallTime();
+  write_time_ =
+      HasWrites() ? AdvanceTime(write_time_, now) : AdvanceModificationTime(inode_.GetValue(), now);
+  ++write_count_;
   clears_privileges_ |= clears_privileges;
   size_ = std::max(size_, end);
   ReserveTreeNodes(reservation);
@@ -197,7 +199,7 @@ void WriteBuffer::Reset() {
   added_block_count_ = 0;
   tree_reservation_.Release();
   size_ = inode_.GetValue().size;
-  has_writes_ = false;
+  write_count_ = 0;
   clears_privileges_ = false;
   clean_time_ = session_.GetVolume().GetRuntime().Now();
 }

@@ -29,7 +29,7 @@ Task<Status> WriteBuffer::CommitWithHole(BlockRange removed, uint64_t file_size,
 
 Task<Status> WriteBuffer::WriteStaged(uint64_t offset, std::span<const uint8_t> data,
                                       StagingInode& staging, bool clears_privileges) {
-  CHECK(!has_writes_);
+  CHECK(!HasWrites());
   tree_reservation_.Release();
   staging_ = &staging;
   Reservation empty_reservation(session_.GetAllocator());

@@ -18,6 +18,10 @@ int64_t AdvanceTime(int64_t previous, int64_t now) {
   return now > previous || previous > now + kMaxSkew ? now : previous + 1;
 }
 
+int64_t AdvanceModificationTime(const Inode& inode, int64_t now) {
+  return AdvanceTime(std::min(inode.modification_time, inode.change_time), now);
+}
+
 Status CheckNotReclaimed(const Inode& inode) {
   return inode.reclaim_cursor.empty() ? Status() : MakeError(ESTALE);
 }

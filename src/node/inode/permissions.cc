@@ -94,7 +94,8 @@ Status CheckRemoval(const Credentials& caller, const Inode& directory, const Ino
 
 Status ApplyChanges(const Credentials& caller, const AttributeChanges& changes,
                     bool has_writable_handle, int64_t now, Inode& inode) {
-  now = AdvanceTime(inode.change_time, now);
+  const int64_t change_time = AdvanceTime(inode.change_time, now);
+  now = AdvanceModificationTime(inode, now);
   RETURN_IF_ERROR(CheckTimeChange(caller, changes, inode));
   if (changes.size) {
     if (!S_ISREG(inode.mode)) {
@@ -125,7 +126,7 @@ Status ApplyChanges(const Credentials& caller, const AttributeChanges& changes,
   };
   apply_time(changes.access_time, inode.access_time);
   apply_time(changes.modification_time, inode.modification_time);
-  inode.change_time = now;
+  inode.change_time = change_time;
   return {};
 }
 

@@ -17,6 +17,7 @@ add_module(node/space USES ${shared} node/volume node/membership node/transactio
 add_module(node/session USES ${shared} node/api node/volume node/membership node/transaction node/space)
 set(session_layers ${shared} node/api node/inode node/volume node/transaction node/space node/session)
 add_module(node/directory USES ${session_layers})
+add_module(node/keys USES ${session_layers} node/membership)
 add_module(node/file USES ${session_layers})
 add_module(node/lock USES ${session_layers} node/file)
 # Implements node/api/filesystem.h, so the users of that header link it.

@@ -1,0 +1,82 @@
+// The key table, in which each node records what it caches, and the requests that recall it. These
+// records are never intents, and a closed journal voids them. Any other contents of their sectors
+// count as damage, which the slot's owner repairs.
+#pragma once
+
+#include <algorithm>
+
+#include "format/inode_records.h"
+#include "format/superblock.h"
+
+namespace diskbound {
+
+enum class KeyKind : uint8_t {
+  // Only in requests: Inode::writer records its holder.
+  kWriteLock,
+  // The kernel caches the file's size for a descriptor.
+  kSize,
+  // The kernel may cache pages of the file.
+  kPages,
+  // The kernel caches the directory's path for a working directory.
+  kPath,
+};
+
+struct Key {
+  auto operator<=>(const Key&) const = default;
+  void Visit(auto& archive) { archive(inode, kind); }
+
+  // Allocation ids are random, so their bits need no hash. An inode's keys share a row.
+  [[nodiscard]] uint32_t GetRow() const { return (inode.allocation_id >> 8) % kKeyRowCount; }
+  [[nodiscard]] uint32_t GetFingerprint() const {
+    return static_cast<uint32_t>(inode.allocation_id >> 32) + static_cast<uint8_t>(kind);
+  }
+
+  InodeId inode;
+  KeyKind kind = KeyKind::kWriteLock;
+};
+
+// The keys of one slot in one row.
+struct KeyList {
+  static constexpr RecordType kType = RecordType::kKeyList;
+  static constexpr size_t kCapacity = 112;
+  static constexpr size_t kFilterSize = kCapacity * sizeof(uint32_t);
+  bool operator==(const KeyList&) const = default;
+  void Visit(auto& archive) { archive(holder, fingerprints, LongSequence<Bytes>{filter}); }
+
+  static KeyList Make(Incarnation holder, std::vector<uint32_t> fingerprints);
+  [[nodiscard]] bool IsEmpty() const { return fingerprints.empty() && filter.empty(); }
+  // May be true for a fingerprint that was not added.
+  [[nodiscard]] bool Contains(uint32_t fingerprint) const;
+
+  Incarnation holder;
+  std::vector<uint32_t> fingerprints;
+  // A Bloom filter that replaces more than kCapacity fingerprints, or empty.
+  Bytes filter;
+};
+
+struct RecallRequest {
+  auto operator<=>(const RecallRequest&) const = default;
+  void Visit(auto& archive) { archive(key, nonce); }
+
+  Key key;
+  // Random, so that a recall that began earlier does not answer this one. 0 for a write lock, whose
+  // requesters watch the inode and share one request.
+  uint32_t nonce = 0;
+};
+
+// The requests to the owner of a slot, who removes each once it has been served.
+struct RequestList {
+  static constexpr RecordType kType = RecordType::kRequestList;
+  static constexpr size_t kCapacity = 24;
+  // A write lock's release can wait for the recall of a key, so its requests must leave room.
+  static constexpr size_t kWriteLockCapacity = 18;
+  void Visit(auto& archive) { archive(holder, generation, requests); }
+
+  // The incarnation that `requests` are for. No other serves them.
+  Incarnation holder;
+  // Random, and replaced whenever requests are lost instead of served.
+  uint64_t generation = 0;
+  std::vector<RecallRequest> requests;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,115 @@
+#include "node/keys/key_holder.h"
+
+#include "base/concurrency.h"
+#include "base/coverage.h"
+
+namespace diskbound {
+
+void KeyHolder::StartSession(Session& session) {
+  const auto state = std::make_shared<SessionState>(SessionState{.session = session});
+  state_ = state;
+  state->server = std::make_shared<RequestServer>(
+      session, [this, weak_state = state_](Session& /*session*/, Key key) {
+        return ServeRecall(weak_state.lock(), key);
+      });
+  TaskGroup& tasks = session.GetChannel().GetTasks();
+  for (uint32_t row = 0; row < kKeyRowCount; ++row) {
+    state->rows.emplace_back(session, row, sets_[row]);
+    for (const Key key : sets_[row].CollectKeys()) {
+      tasks.Spawn(RestoreKey(state, key));
+    }
+  }
+  tasks.Spawn(RunServer(state));
+  tasks.Spawn(RunSweeper(state));
+}
+
+Task<Result<KeyReference>> KeyHolder::Acquire(Session& session, Key key) {
+  CHECK(key.kind != KeyKind::kWriteLock);
+  if (session.IsRevoked()) {
+    co_return MakeError(ErrorKind::kRevoked);
+  }
+  const StatePointer state = state_.lock();
+  CHECK(state && &state->session == &session);
+  KeyReference reference = AddKey(key);
+  KeyRow& row = state->rows[key.GetRow()];
+  const bool was_empty = row.IsEmpty();
+  const Status status = co_await row.StoreKey(key);
+  // The outcome of a key's write does not matter once its incarnation has ended.
+  if (session.IsRevoked()) {
+    co_return MakeError(ErrorKind::kRevoked);
+  }
+  CO_RETURN_IF_ERROR(status);
+  if (was_empty) {
+    state->server->Reschedule();
+  }
+  co_return reference;
+}
+
+void KeyHolder::StartPoll() {
+  if (const StatePointer state = state_.lock()) {
+    state->server->StartPoll();
+  }
+}
+
+Task<Status> KeyHolder::CallHandler(Session& session, Key key) {
+  const auto handler = handlers_.find(key.kind);
+  co_return handler == handlers_.end() ? Status() : co_await handler->second(session, key);
+}
+
+Task<Status> KeyHolder::ServeRecall(StatePointer state, Key key) {
+  if (!state) {
+    co_return MakeError(ErrorKind::kRevoked);
+  }
+  if (key.kind == KeyKind::kWriteLock) {
+    co_return co_await CallHandler(state->session, key);
+  }
+  const KeySet& keys = sets_[key.GetRow()];
+  KeyRow& row = state->rows[key.GetRow()];
+  if (keys.HasReference(key)) {
+    CO_RETURN_IF_ERROR(co_await CallHandler(state->session, key));
+  }
+  // A key that stays after a failure only causes further recalls.
+  if (!row.IsStored(key)) {
+    std::ignore = co_await row.Repair();
+  } else if (!keys.HasReference(key)) {
+    std::ignore = co_await row.Update();
+  }
+  co_return Status();
+}
+
+Task<> KeyHolder::RestoreKey(StatePointer state, Key key) {
+  Session& session = state->session;
+  const Duration retry_delay = session.GetVolume().GetSuperblock().GetHeartbeatInterval() / 10;
+  CountBranch("keys.restored_after_rejoin");
+  while (sets_[key.GetRow()].HasReference(key)) {
+    const Result<KeyReference> reference = co_await Acquire(session, key);
+    const Status status = co_await CallHandler(session, key);
+    if ((reference && status) || !co_await session.GetChannel().Sleep(retry_delay)) {
+      break;
+    }
+  }
+}
+
+Task<> KeyHolder::RunServer(StatePointer state) {
+  const Duration interval = state->session.GetVolume().GetSuperblock().GetHeartbeatInterval();
+  // Without keys, a request comes only from a peer that has met a damaged KeyList.
+  co_await state->server->Run([&] {
+    return std::ranges::all_of(state->rows, &KeyRow::IsEmpty) ? interval : interval / 10;
+  });
+}
+
+Task<> KeyHolder::RunSweeper(StatePointer state) {
+  Session& session = state->session;
+  const auto update_row = [](KeyRow& row) -> Task<Status> {
+    // The next iteration repeats an update that failed.
+    std::ignore = co_await row.Update();
+    co_return Status();
+  };
+  do {
+    std::ignore = co_await ForEachConcurrently(state->rows, kKeyRowCount, update_row);
+  } while (co_await session.GetChannel().Sleep(
+      session.GetVolume().GetSuperblock().GetHeartbeatInterval()));
+  state->server->Reschedule();
+}
+
+}  // namespace diskbound

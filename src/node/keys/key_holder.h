@@ -1,0 +1,59 @@
+// The holder's side of keys: the interface of this directory, together with recall.h.
+#pragma once
+
+#include <deque>
+
+#include "node/keys/key_row.h"
+#include "node/keys/request_server.h"
+
+namespace diskbound {
+
+// A node stores a key before it reads what it will cache. Whoever changes that object first makes
+// the change visible, by a commit, a write lock or an intent, and then calls RecallKey. So either
+// the holder's read sees the change, or the recall finds the key and runs the holder's handler.
+//
+// A takeover voids the keys. The next incarnation stores those that still have a reference, and
+// then runs their handlers, because it may have missed recalls.
+class KeyHolder {
+ public:
+  // `handler` serves the recalls of keys of `kind` that have a reference, and all requests for
+  // write locks. It must not wait for a peer. If it drops the last reference, the key leaves the
+  // table before the recall returns.
+  void SetHandler(KeyKind kind, RecallHandler handler) { handlers_[kind] = std::move(handler); }
+
+  // Must precede every other use of `session`.
+  void StartSession(Session& session);
+
+  // Returns once peers find `key`: at once if they already do, and otherwise after one
+  // compare-and-write, which concurrent calls for its row share. A key without a reference leaves
+  // the table at the next heartbeat, recall or write of its row.
+  Task<Result<KeyReference>> Acquire(Session& session, Key key);
+  // Like Acquire, but the key is only stored by the next write of its row.
+  [[nodiscard]] KeyReference AddKey(Key key) { return sets_[key.GetRow()].AddKey(key); }
+
+  // Reads the requests now. Without this call, they are read ten times per heartbeat interval while
+  // the node has keys, and otherwise once.
+  void StartPoll();
+
+ private:
+  struct SessionState {
+    Session& session;
+    std::deque<KeyRow> rows;
+    std::shared_ptr<RequestServer> server;
+  };
+  using StatePointer = std::shared_ptr<SessionState>;
+
+  Task<Status> CallHandler(Session& session, Key key);
+  Task<Status> ServeRecall(StatePointer state, Key key);
+  // Stores `key` of an earlier incarnation, and runs its handler.
+  Task<> RestoreKey(StatePointer state, Key key);
+  static Task<> RunServer(StatePointer state);
+  // Reads the rows, and then removes unused keys at each heartbeat.
+  static Task<> RunSweeper(StatePointer state);
+
+  std::map<KeyKind, RecallHandler> handlers_;
+  std::array<KeySet, kKeyRowCount> sets_;
+  std::weak_ptr<SessionState> state_;
+};
+
+}  // namespace diskbound

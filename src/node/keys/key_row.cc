@@ -1,0 +1,121 @@
+#include "node/keys/key_row.h"
+
+#include "base/coverage.h"
+#include "node/volume/backoff.h"
+
+namespace diskbound {
+
+KeyReference KeySet::AddKey(Key key) {
+  std::weak_ptr<Key>& entry = keys_[{key.inode.allocation_id, key.kind}];
+  std::shared_ptr<Key> reference = entry.lock();
+  if (!reference) {
+    entry = reference = std::make_shared<Key>();
+  }
+  *reference = key;
+  return reference;
+}
+
+bool KeySet::HasReference(Key key) const {
+  const auto entry = keys_.find({key.inode.allocation_id, key.kind});
+  return entry != keys_.end() && !entry->second.expired();
+}
+
+std::vector<Key> KeySet::CollectKeys() {
+  std::erase_if(keys_, [](const auto& entry) { return entry.second.expired(); });
+  std::vector<Key> keys;
+  keys.reserve(keys_.size());
+  for (const auto& [id, key] : keys_) {
+    keys.push_back(*key.lock());
+  }
+  return keys;
+}
+
+KeyRow::KeyRow(Session& session, uint32_t row, KeySet& keys)
+    : session_(session),
+      keys_(keys),
+      sector_(session, session.GetVolume().GetSuperblock().GetKeyAddress(
+                           row, session.GetMembership().GetSlotIndex())),
+      mutex_(session.GetVolume().GetRuntime(), 1) {}
+
+bool KeyRow::IsStored(Key key) const {
+  return !IsEmpty() && stored_->Contains(key.GetFingerprint()) &&
+         (!pending_ || pending_->Contains(key.GetFingerprint()));
+}
+
+bool KeyRow::IsEmpty() const {
+  return !stored_ || stored_->holder != session_.GetIncarnation() || stored_->IsEmpty();
+}
+
+Task<Status> KeyRow::StoreKey(Key key) {
+  if (IsStored(key)) {
+    co_return Status();
+  }
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  if (!IsStored(key)) {
+    CO_RETURN_IF_ERROR(co_await Write());
+  }
+  co_return Status();
+}
+
+Task<Status> KeyRow::Update() {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  co_return co_await Write();
+}
+
+Task<Status> KeyRow::Repair() {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  CO_RETURN_IF_ERROR(co_await Load());
+  co_return co_await Write();
+}
+
+Task<Status> KeyRow::Load() {
+  CO_RETURN_IF_ERROR(co_await sector_.Read());
+  stored_ = sector_.Decode<KeyList>();
+  // A damaged sector does not show a later owner. While the journal is open there is none, so the
+  // image predates anything that such an owner writes.
+  if (!stored_ || stored_->holder > session_.GetIncarnation()) {
+    CountBranch("keys.ownership_confirmed");
+    if (const Status status = co_await session_.ConfirmJournal(); !status) {
+      sector_.DiscardImage();
+      co_return status;
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> KeyRow::TryWrite() {
+  if (!sector_.HasImage()) {
+    CO_RETURN_IF_ERROR(co_await Load());
+  }
+  std::vector<uint32_t> fingerprints;
+  std::ranges::transform(keys_.CollectKeys(), std::back_inserter(fingerprints),
+                         &Key::GetFingerprint);
+  KeyList list = KeyList::Make(session_.GetIncarnation(), std::move(fingerprints));
+  if (stored_ && (list == *stored_ || (list.IsEmpty() && stored_->IsEmpty()))) {
+    co_return Status();
+  }
+  pending_ = std::move(list);
+  const Result<bool> is_swapped = co_await sector_.Replace(EncodeBody(*pending_));
+  stored_ = std::exchange(pending_, std::nullopt);
+  if (!is_swapped.value_or(false)) {
+    stored_.reset();
+    CO_RETURN_IF_ERROR(is_swapped);
+    co_return MakeError(ErrorKind::kConflict);
+  }
+  co_return Status();
+}
+
+Task<Status> KeyRow::Write() {
+  constexpr int kMaxRefusalCount = 8;
+  int refusal_count = 0;
+  for (Backoff backoff(session_.GetVolume());;) {
+    const Status status = co_await TryWrite();
+    if (!HasErrorKind(status, ErrorKind::kConflict) &&
+        (!IsDamage(status) || ++refusal_count == kMaxRefusalCount)) {
+      co_return status;
+    }
+    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+  }
+}
+
+}  // namespace diskbound

@@ -1,0 +1,59 @@
+// This node's keys in one row of the key table.
+#pragma once
+
+#include <map>
+
+#include "format/key_records.h"
+#include "node/keys/owned_sector.h"
+
+namespace diskbound {
+
+// Keeps a key in the table for as long as a copy exists, also under later incarnations.
+using KeyReference = std::shared_ptr<const Key>;
+
+// The keys that the node needs in one row. It outlives incarnations, and does no I/O.
+class KeySet {
+ public:
+  // An allocation id identifies an inode, so a key can be added before its block is known.
+  KeyReference AddKey(Key key);
+  [[nodiscard]] bool HasReference(Key key) const;
+  // Forgets the keys without a reference, and returns the others.
+  std::vector<Key> CollectKeys();
+
+ private:
+  std::map<std::pair<uint64_t, KeyKind>, std::weak_ptr<Key>> keys_;
+};
+
+// Stores a KeySet in one incarnation's sector, with one compare-and-write at a time.
+class KeyRow {
+ public:
+  KeyRow(Session& session, uint32_t row, KeySet& keys);
+
+  // Whether peers find `key` in the sector, whatever the outcome of a running write.
+  [[nodiscard]] bool IsStored(Key key) const;
+  [[nodiscard]] bool IsEmpty() const;
+
+  // Returns once `key`, which must have a reference, is stored.
+  Task<Status> StoreKey(Key key);
+  // Makes the sector hold exactly the keys with a reference.
+  Task<Status> Update();
+  // Like Update, but reads the sector first, and so finds damage.
+  Task<Status> Repair();
+
+ private:
+  // These require `mutex_`. TryWrite fails with kConflict if the image was out of date.
+  Task<Status> Load();
+  Task<Status> TryWrite();
+  Task<Status> Write();
+
+  Session& session_;
+  KeySet& keys_;
+  OwnedSector sector_;
+  Semaphore mutex_;
+  // The sector's value as of the last command; nothing if it is damaged or unknown.
+  std::optional<KeyList> stored_;
+  // The value of the running write.
+  std::optional<KeyList> pending_;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,168 @@
+#include "node/keys/recall.h"
+
+#include "base/concurrency.h"
+#include "base/coverage.h"
+#include "node/membership/slot_table.h"
+#include "node/volume/backoff.h"
+
+namespace diskbound {
+namespace {
+
+// One request to one peer.
+class PeerRequest {
+ public:
+  PeerRequest(Session& session, PeerHolder holder, RecallRequest request)
+      : session_(session),
+        holder_(holder.incarnation),
+        address_(session.GetVolume().GetSuperblock().GetFlushRequestsAddress(holder.slot)),
+        request_(request) {}
+
+  // Returns whether the peer has served the request. If not, tries to add it unless it is listed.
+  // Damage only delays the request, because the peer repairs its record.
+  Task<Result<bool>> Poll() {
+    session_.GetStatistics().awaited_incarnation = holder_;
+    const Result<bool> is_served = co_await ReadAndPost();
+    if (session_.IsRevoked()) {
+      co_return MakeError(ErrorKind::kRevoked);
+    }
+    co_return is_served.value_or(false);
+  }
+
+ private:
+  Task<Result<bool>> ReadAndPost() {
+    Volume& volume = session_.GetVolume();
+    CO_ASSIGN_OR_RETURN(StoredRecord<RequestList> record,
+                        co_await volume.ReadPlainRecord<RequestList>(address_));
+    RequestList list = record.value;
+    if (list.holder > holder_) {
+      co_return false;
+    }
+    if (list.holder < holder_) {
+      list = {.holder = holder_, .generation = volume.GetRuntime().GenerateRandom()};
+    }
+    bool is_listed = std::ranges::count(list.requests, request_) > 0;
+    if (!is_listed && listed_generation_ == list.generation) {
+      co_return true;
+    }
+    const bool is_write_lock = request_.key.kind == KeyKind::kWriteLock;
+    if (!is_listed && list.requests.size() < (is_write_lock ? RequestList::kWriteLockCapacity
+                                                            : RequestList::kCapacity)) {
+      CountBranch(is_write_lock ? "file.flush_requested" : "keys.recall_requested");
+      list.requests.push_back(request_);
+      CO_ASSIGN_OR_RETURN(is_listed,
+                          co_await session_.GetChannel().Replace(address_, record, list));
+    }
+    listed_generation_ = is_listed ? std::optional(list.generation) : std::nullopt;
+    co_return false;
+  }
+
+  Session& session_;
+  const Incarnation holder_;
+  const RecordAddress address_;
+  const RecallRequest request_;
+  // RequestList::generation, if the record listed the request at the last poll.
+  std::optional<uint64_t> listed_generation_;
+};
+
+// Sends no command for a peer that was live at the last read of the slot table.
+Task<bool> MayBeLive(Session& session, PeerHolder holder) {
+  if (const SlotEntry& slot = session.GetMembership().GetTable()[holder.slot];
+      IsLive(slot) && slot.value.incarnation == holder.incarnation) {
+    co_return true;
+  }
+  const Result<bool> is_closed = co_await session.GetReader().IsJournalClosed(holder.incarnation);
+  co_return !is_closed.value_or(false);
+}
+
+Task<Status> FindHoldersInRun(Session& session, Key key, KeyRowRun run,
+                              std::vector<PeerHolder>& holders) {
+  Volume& volume = session.GetVolume();
+  std::vector<Sector> images(run.slot_count);
+  CO_RETURN_IF_ERROR(co_await volume.ReadSectors(run.sector, images));
+  for (uint32_t index = 0; index < run.slot_count; ++index) {
+    PeerHolder holder = {.slot = run.first_slot + index};
+    const auto list = volume.DecodePlainRecord<KeyList>({run.sector + index}, images[index]);
+    if (!list) {
+      CountBranch("keys.damaged_list_met");
+      CO_ASSIGN_OR_RETURN(const SlotEntry slot, co_await ReadSlot(volume, holder.slot));
+      holder.incarnation = slot.value.incarnation;
+    } else if (list->Contains(key.GetFingerprint())) {
+      holder.incarnation = list->holder;
+    }
+    if (holder.incarnation == kNoIncarnation || holder.incarnation == session.GetIncarnation()) {
+      continue;
+    }
+    if (co_await MayBeLive(session, holder)) {
+      holders.push_back(holder);
+    }
+  }
+  co_return Status();
+}
+
+// Whether `holder` is known to have removed `key` or to have been taken over.
+Task<bool> HasLostKey(Session& session, Key key, PeerHolder holder) {
+  Volume& volume = session.GetVolume();
+  const auto [is_closed, list] =
+      co_await WhenBoth(session.GetReader().IsJournalClosed(holder.incarnation),
+                        volume.ReadPlainRecord<KeyList>(
+                            volume.GetSuperblock().GetKeyAddress(key.GetRow(), holder.slot)));
+  co_return is_closed.value_or(false) || (list && !list->value.Contains(key.GetFingerprint()));
+}
+
+Task<Status> RecallHolder(Session& session, Key key, PeerHolder holder) {
+  Volume& volume = session.GetVolume();
+  const auto nonce = static_cast<uint32_t>(volume.GetRuntime().GenerateRandom());
+  // A holder polls at this interval.
+  const Duration response_time = volume.GetSuperblock().GetHeartbeatInterval() / 10;
+  PeerRequest request(session, holder, {key, nonce});
+  for (Backoff backoff(volume, kWaiterPollFactor);;) {
+    CO_ASSIGN_OR_RETURN(const bool is_served, co_await request.Poll());
+    if (is_served) {
+      co_return Status();
+    }
+    if (backoff.GetElapsedTime() > response_time) {
+      if (co_await HasLostKey(session, key, holder)) {
+        co_return Status();
+      }
+      co_await volume.GetRuntime().Sleep(std::min(backoff.GetElapsedTime() / 16, response_time));
+    }
+    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+  }
+}
+
+}  // namespace
+
+Task<Result<std::vector<PeerHolder>>> FindHolders(Session& session, Key key) {
+  std::vector<PeerHolder> holders;
+  std::vector<KeyRowRun> runs = session.GetVolume().GetSuperblock().GetKeyRowRuns(key.GetRow());
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(runs, runs.size(), [&](KeyRowRun run) {
+    return FindHoldersInRun(session, key, run, holders);
+  }));
+  co_return holders;
+}
+
+Task<Status> RecallHolders(Session& session, Key key, std::vector<PeerHolder> holders) {
+  co_return co_await ForEachConcurrently(holders, holders.size(), [&](PeerHolder holder) {
+    return RecallHolder(session, key, holder);
+  });
+}
+
+Task<Status> RecallKey(Session& session, Key key) {
+  CO_ASSIGN_OR_RETURN(std::vector<PeerHolder> holders, co_await FindHolders(session, key));
+  co_return co_await RecallHolders(session, key, std::move(holders));
+}
+
+Task<Status> RequestWriteLock(Session& session, InodeId id, Incarnation holder) {
+  if (session.IsRevoked()) {
+    co_return MakeError(ErrorKind::kRevoked);
+  }
+  CO_ASSIGN_OR_RETURN(const std::optional<SlotIndex> slot,
+                      co_await session.GetMembership().FindSlot(holder));
+  if (slot) {
+    PeerRequest request(session, {*slot, holder}, {.key = {id, KeyKind::kWriteLock}});
+    CO_RETURN_IF_ERROR(co_await request.Poll());
+  }
+  co_return Status();
+}
+
+}  // namespace diskbound

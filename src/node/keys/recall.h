@@ -1,0 +1,33 @@
+// The requester's side of keys and write locks. Calls fail with kRevoked once `session` has ended.
+#pragma once
+
+#include "format/key_records.h"
+#include "node/session/session.h"
+
+namespace diskbound {
+
+// The longest interval at which a node polls for the answer to a request, in multiples of the
+// device's latency.
+inline constexpr int kWaiterPollFactor = 8;
+
+struct PeerHolder {
+  SlotIndex slot;
+  Incarnation incarnation;
+};
+
+// Reads the row of `key`, and returns every live peer that had stored it before the call. A damaged
+// sector matches every key.
+Task<Result<std::vector<PeerHolder>>> FindHolders(Session& session, Key key);
+
+// Returns once each of `holders` has run its handler for `key` from start to end during this call,
+// has removed the key, or has been taken over. Fails with kUnavailable after a lease period.
+Task<Status> RecallHolders(Session& session, Key key, std::vector<PeerHolder> holders);
+
+// Both steps. It costs one read if no peer holds `key`, and ignores this node's own key.
+Task<Status> RecallKey(Session& session, Key key);
+
+// Asks `holder` to commit and release the write lock of `id`, without waiting. A request can be
+// dropped, so the caller repeats it until the inode changes.
+Task<Status> RequestWriteLock(Session& session, InodeId id, Incarnation holder);
+
+}  // namespace diskbound

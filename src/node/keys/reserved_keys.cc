@@ -1,0 +1,36 @@
+#include "node/keys/reserved_keys.h"
+
+namespace diskbound {
+
+uint64_t ReservedKeys::TakeAllocationId(Volume& volume) {
+  Runtime& runtime = volume.GetRuntime();
+  expiry_time_ = runtime.Now() + volume.GetSuperblock().GetHeartbeatInterval() * 2;
+  if (batch_.empty()) {
+    volume.GetTasks().Spawn(ExpireBatch(volume));
+  }
+  if (taken_count_ == batch_.size()) {
+    // In the same row, one write replaces the old batch by the new one.
+    const uint64_t row =
+        batch_.empty() ? runtime.GenerateRandom(kKeyRowCount) : batch_.front()->GetRow();
+    batch_.clear();
+    taken_count_ = 0;
+    while (batch_.size() < kBatchSize) {
+      if (const Key key = {{kNoBlock, runtime.GenerateRandom() | 1}, KeyKind::kSize};
+          key.GetRow() == row) {
+        batch_.push_back(keys_.AddKey(key));
+      }
+    }
+  }
+  return batch_[taken_count_++]->inode.allocation_id;
+}
+
+Task<> ReservedKeys::ExpireBatch(Volume& volume) {
+  Runtime& runtime = volume.GetRuntime();
+  while (runtime.Now() < expiry_time_) {
+    co_await runtime.Sleep(expiry_time_ - runtime.Now());
+  }
+  batch_.clear();
+  taken_count_ = 0;
+}
+
+}  // namespace diskbound

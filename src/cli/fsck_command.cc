@@ -74,7 +74,8 @@ void PrintReport(const CheckReport& report) {
   }
   if (report.is_in_maintenance) {
     fmt::print(std::cout,
-               "an offline tool was interrupted; run `diskbound fsck --repair` before mounting\n");
+               "an offline tool was interrupted; run `diskbound fsck --repair`, or the interrupted "
+               "`diskbound upgrade`, before mounting\n");
   }
   if (!report.IsClean()) {
     fmt::print(std::cout, "the volume has {} problems\n", report.problem_count);

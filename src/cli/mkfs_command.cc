@@ -52,7 +52,7 @@ void DefineMkfs(CLI::App& application) {
           "--incarnations",
           [arguments](uint32_t count) { arguments->options.journal_capacity = count + 1; },
           "The number of mounts, unmounts and rejoins in the volume's life; each takes 512 bytes "
-          "(default: 8191 to 16 million, by the size of the device)")
+          "(default: 16383 to 16 million, by the size of the device)")
       ->check(CLI::Range(kMinIncarnationCount, kMaxIncarnationCount));
   CLI::Option* force =
       command.add_flag("--force", arguments->options.force, "Destroy the data on the device");

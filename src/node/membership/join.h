@@ -25,8 +25,9 @@ Task<Result<std::vector<Predecessor>>> FindPredecessors(Volume& volume, const Ho
 // Reads only. Fails with EUSERS if no slot is free, and with kUnavailable if `node_name` is live.
 Task<Status> CheckFreeSlot(Volume& volume, const std::string& node_name);
 
-// Fails with kJoinRefused while an offline tool owns the volume.
-Task<Result<StoredRecord<VolumeRecord>>> ReadAvailableVolumeRecord(Volume& volume);
+// Fails with kJoinRefused while an offline tool owns the volume, and with EPROTONOSUPPORT if it
+// has another format version.
+Task<Status> CheckVolumeIsAvailable(Volume& volume);
 
 struct NewIncarnation {
   Incarnation number;

@@ -36,7 +36,7 @@ Task<Result<bool>> DrainDevice(Volume& volume) {
 
 Task<Result<std::unique_ptr<Writer>>> CreateWriter(Volume& volume, RecordReader& reader,
                                                    Registration registration) {
-  CO_RETURN_IF_ERROR(co_await ReadAvailableVolumeRecord(volume));
+  CO_RETURN_IF_ERROR(co_await CheckVolumeIsAvailable(volume));
   uint64_t key = 0;
   if (volume.GetDevice().HasReservations() && registration == Registration::kNew) {
     // A registration belongs to the path, so a new key would readmit earlier commands. A path that

@@ -52,7 +52,9 @@ std::string FormatSummary(const VolumeStatus& status) {
         status.remaining_incarnation_count);
   }
   if (status.is_in_maintenance) {
-    text += "in maintenance: no node can mount until `diskbound fsck --repair` has finished\n";
+    text +=
+        "in maintenance: no node can mount until `diskbound fsck --repair` or `diskbound upgrade` "
+        "has finished\n";
   }
   if (!status.damaged_slots.empty()) {
     text += fmt::format("damaged slots: {}; run `diskbound fsck`\n",

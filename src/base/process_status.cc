@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <csignal>
+
 #include "base/text_file.h"
 
 namespace diskbound {
@@ -23,6 +25,23 @@ std::optional<ProcessStatus> ReadProcessStatus(const std::filesystem::path& dire
   }
   status.state = fields[kStateIndex].front();
   return status;
+}
+
+bool HasPendingFatalSignal(const std::filesystem::path& directory) {
+  // Not "stat", whose reader waits for a lock that execve holds during its filesystem calls.
+  const std::string text = ReadTextFile(directory / "status").value_or("");
+  const auto parse_mask = [&](std::string_view field) -> uint64_t {
+    const size_t index = text.find(field);
+    return index == std::string::npos ? 0 : std::strtoull(&text[index + field.size()], nullptr, 16);
+  };
+  uint64_t signals = (parse_mask("\nSigPnd:") | parse_mask("\nShdPnd:")) &
+                     ~(parse_mask("\nSigBlk:") | parse_mask("\nSigIgn:") | parse_mask("\nSigCgt:"));
+  // By default, these are ignored or stop the process.
+  for (const int number :
+       {SIGCHLD, SIGCONT, SIGURG, SIGWINCH, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU}) {
+    signals &= ~(uint64_t{1} << (number - 1));
+  }
+  return signals != 0;
 }
 
 }  // namespace diskbound

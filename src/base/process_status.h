@@ -19,4 +19,8 @@ struct ProcessStatus {
 // /proc hides it.
 std::optional<ProcessStatus> ReadProcessStatus(const std::filesystem::path& directory);
 
+// Whether a pending signal will end the thread as soon as its system call returns. `directory` is
+// /proc/TID. Returns false if the thread does not exist or /proc hides it.
+bool HasPendingFatalSignal(const std::filesystem::path& directory);
+
 }  // namespace diskbound

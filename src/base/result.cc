@@ -15,8 +15,11 @@ int GetErrno(ErrorKind kind) {
     case ErrorKind::kRevoked:
     case ErrorKind::kConflict:
     case ErrorKind::kRestart:
+      return ETIMEDOUT;
     case ErrorKind::kLockHeld:
       return EAGAIN;
+    case ErrorKind::kDeferred:
+      return ESTALE;
     case ErrorKind::kChecksumMismatch:
     case ErrorKind::kCorruption:
     case ErrorKind::kMediumError:

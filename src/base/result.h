@@ -18,7 +18,7 @@ enum class ErrorKind : uint8_t {
   // Error::code says everything: the result of a system call, or a POSIX result such as ENOENT.
   kPosix,
 
-  // These had no effect, and map to EAGAIN.
+  // These had no effect, and map to ETIMEDOUT.
   // The device or a peer did not respond in time, or the call has been cancelled.
   kUnavailable,
   // The incarnation has ended. The work may be repeated under the next one.
@@ -26,8 +26,12 @@ enum class ErrorKind : uint8_t {
   // A transaction needs another attempt: after a delay, or at once.
   kConflict,
   kRestart,
-  // Another owner holds a write lock or an advisory lock.
+
+  // Another owner holds a write lock or an advisory lock. Only this maps to EAGAIN, which language
+  // runtimes take for an empty pipe.
   kLockHeld,
+  // The call had no effect, and must be repeated after CallWaiter::deferred_wait: ESTALE.
+  kDeferred,
 
   // These map to EIO.
   // A block does not match its pointer. It has been freed and reused, or, if the pointer is still

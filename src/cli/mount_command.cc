@@ -106,7 +106,7 @@ void DefineMount(CLI::App& application) {
       .add_option("-o,--options", arguments->option_lists,
                   "Comma-separated: ro, noexec, sync, suid, dev, allow_other, default_permissions, "
                   "node_name=NAME, io_timeout=DURATION (how long a call waits for a LUN that does "
-                  "not answer; default: two lease periods, and at least 360s on SCSI)")
+                  "not answer; default: no limit)")
       ->type_name("LIST")
       ->allow_extra_args(false);
   SetAction(command, [arguments] { return Mount(*arguments); });

@@ -116,7 +116,7 @@ void Benchmark::Abort(const std::string& message) {
 }
 
 bool Benchmark::IsAvailabilityError(int code) {
-  return code == EIO || code == EAGAIN || code == ESTALE || code == ENOTCONN ||
+  return code == EIO || code == ETIMEDOUT || code == ESTALE || code == ENOTCONN ||
          code == ECONNABORTED;
 }
 
@@ -205,7 +205,7 @@ void Benchmark::AppendVerificationResult(Json& report) {
   }
   for (const Node& node : nodes_) {
     if (node.mount->GetRetryCount() > 0) {
-      error_counts["EAGAIN_retried"] += node.mount->GetRetryCount();
+      error_counts["ETIMEDOUT_retried"] += node.mount->GetRetryCount();
     }
   }
   report["errors"] = error_counts;

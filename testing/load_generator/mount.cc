@@ -60,7 +60,7 @@ Result<int64_t> Mount::Call(std::string_view action, std::string_view path, Func
     if (const int64_t result = function(); result >= 0) {
       return result;
     }
-    if (errno != EAGAIN || attempt == kMaxRetryCount) {
+    if (errno != ETIMEDOUT || attempt == kMaxRetryCount) {
       return HandleFailure(action, path);
     }
     ++retry_count_;

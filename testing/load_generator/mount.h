@@ -43,7 +43,7 @@ struct SpaceUsage {
   uint64_t available_bytes = 0;
 };
 
-// Thread-safe. Calls that fail with EAGAIN are repeated a few times, and counted.
+// Thread-safe. Calls that fail with ETIMEDOUT are repeated a few times, and counted.
 //
 // Paths are resolved from a descriptor of the mount point. While a killed node is being remounted,
 // calls therefore fail with ENOTCONN and never reach the directory underneath the mount.

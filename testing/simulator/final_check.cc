@@ -72,7 +72,7 @@ class FinalCheck {
       if (operation->error == 0) {
         return operation;
       }
-      if (operation->error != EAGAIN || world_.Now() >= deadline) {
+      if (operation->error != ETIMEDOUT || world_.Now() >= deadline) {
         RETURN_IF_ERROR(CheckHistory(cluster_.GetHistory()));
         return MakeError(operation->error, "an operation failed after the faults ended: {}",
                          operation->ToString());

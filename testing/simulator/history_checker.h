@@ -15,7 +15,8 @@ namespace diskbound {
 //   its entries or inode. No operation exceeds its timeout.
 // - Linearizability and durability of each file's contents (see CheckFileHistory).
 // - Permissions (see CheckPermissions) and advisory locks (see CheckLockHistory).
-// - EAGAIN, EIO, ENOSPC, ENOLCK and ESTALE on an open file occur only where a fault explains them.
+// - ETIMEDOUT, EIO, ENOSPC, ENOLCK and ESTALE on an open file occur only where a fault explains
+// them.
 Status CheckHistory(const History& history);
 
 }  // namespace diskbound

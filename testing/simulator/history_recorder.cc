@@ -51,7 +51,7 @@ void HistoryRecorder::RecordReturn(const SimulatedProcess& process, Operation& o
   operation.return_tick = ++tick_;
   operation.return_time = world_.Now();
   operation.last_transaction = last_transactions_[&process];
-  if (operation.error != EAGAIN && operation.error != EIO) {
+  if (operation.error != ETIMEDOUT && operation.error != EIO) {
     std::erase(unfinished_operations_[&process], &operation);
   }
   Trace(world_, [&] {

@@ -47,7 +47,7 @@ class HistoryRecorder {
   const VolumeView& view_;
   const WriteChecker& write_checker_;
   Tick tick_ = 0;
-  // Running operations, and those that failed with EAGAIN or EIO, whose tasks may still run.
+  // Running operations, and those that failed with ETIMEDOUT or EIO, whose tasks may still run.
   std::map<const SimulatedProcess*, std::vector<Operation*>> unfinished_operations_;
   // The latest transaction of each process that has stored an intent.
   std::map<const SimulatedProcess*, TransactionId> last_transactions_;

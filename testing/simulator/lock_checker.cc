@@ -39,7 +39,8 @@ Hold MakeHold(const History& history, const FileOperations& operations, const Op
       continue;
     }
     // A refused conversion of a flock lock releases it, unless that times out as well.
-    const bool is_refused_flock = later->error == EAGAIN && grant.lock.kind == LockKind::kFlock;
+    const bool is_refused_flock = (later->error == EAGAIN || later->error == ETIMEDOUT) &&
+                                  grant.lock.kind == LockKind::kFlock;
     if (later->HasSucceeded() || later->HasUnknownOutcome() || is_refused_flock) {
       hold.owner_end = std::min(hold.owner_end, later->invocation_tick);
     }

@@ -55,13 +55,13 @@ void CountResults(const History& history) {
     CountBranch(operation.return_tick == kNever
                     ? (operation.commit_tick == kNever ? "result.interrupted"
                                                        : "result.interrupted_and_committed")
-                : operation.error == 0      ? "result.success"
-                : operation.error == EAGAIN ? "result.EAGAIN"
-                : operation.error == EIO    ? "result.EIO"
-                : operation.error == ENOSPC ? "result.ENOSPC"
-                : operation.error == EACCES ? "result.EACCES"
-                : operation.error == ESTALE ? "result.ESTALE"
-                                            : "result.other_error");
+                : operation.error == 0         ? "result.success"
+                : operation.error == ETIMEDOUT ? "result.ETIMEDOUT"
+                : operation.error == EIO       ? "result.EIO"
+                : operation.error == ENOSPC    ? "result.ENOSPC"
+                : operation.error == EACCES    ? "result.EACCES"
+                : operation.error == ESTALE    ? "result.ESTALE"
+                                               : "result.other_error");
   }
 }
 

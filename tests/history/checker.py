@@ -39,7 +39,7 @@ def check_workload(workload_name, operations, forbidden_errors):
 
 
 def find_unexplained_eio(operations, faults):
-    """A call on a node without a fault may wait for other nodes, but then fails with EAGAIN."""
+    """A call on a node without a fault may wait for other nodes, but then fails with ETIMEDOUT."""
     if not faults:
         return []
     call_timeout = 2 * faults[0].arguments[0]
@@ -48,6 +48,8 @@ def find_unexplained_eio(operations, faults):
         node_index = call.client.partition("/")[0]
         return (
             call.function in SYNC_FUNCTIONS
+            # An append times out with EIO, because it may be part of an asynchronous write.
+            or call.function == "append_cell"
             or (call.workload in SESSION_WORKLOADS and call.duration < call_timeout)
             or any(
                 fault.key in (None, node_index)
@@ -67,8 +69,8 @@ def find_unexplained_eio(operations, faults):
 def get_forbidden_errors(has_faults, is_volume_filled):
     fault_errors = frozenset() if has_faults else FAULT_ERRORS
     if is_volume_filled:
-        # A wait for space can end with EAGAIN.
-        return fault_errors - FULL_VOLUME_ERRORS - {"EAGAIN"}
+        # A wait for space can end with ETIMEDOUT.
+        return fault_errors - FULL_VOLUME_ERRORS - {"ETIMEDOUT"}
     return fault_errors | FULL_VOLUME_ERRORS
 
 
@@ -100,7 +102,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("history_path")
     parser.add_argument(
-        "--no-faults", action="store_true", help="count EAGAIN, ESTALE and EIO as violations"
+        "--no-faults", action="store_true", help="count ETIMEDOUT, ESTALE and EIO as violations"
     )
     parser.add_argument("--fill", action="store_true", help="accept ENOSPC and ENOLCK")
     options = parser.parse_args()

@@ -84,9 +84,9 @@ class Client:
         return result
 
     def record_call_with_retries(self, *call):
-        """Repeats the call with the same arguments after EAGAIN."""
+        """Repeats the call with the same arguments after ETIMEDOUT."""
         for _ in range(1 + MAX_RETRY_COUNT):
-            if (result := self.record_call(*call)) != "EAGAIN":
+            if (result := self.record_call(*call)) != "ETIMEDOUT":
                 break
         return result
 

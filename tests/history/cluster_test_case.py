@@ -19,7 +19,7 @@ def get_error_name(function, *arguments):
     return None
 
 
-def call_with_retries(function, *arguments, error_numbers=(errno.EAGAIN,)):
+def call_with_retries(function, *arguments, error_numbers=(errno.ETIMEDOUT,)):
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while True:
         try:

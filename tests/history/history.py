@@ -6,7 +6,7 @@ import math
 
 FULL_VOLUME_ERRORS = frozenset({"ENOSPC", "ENOLCK"})
 # filesystem.h: an operation that fails with one of these had no effect.
-RETRYABLE_ERRORS = FULL_VOLUME_ERRORS | {"EAGAIN", "ESTALE"}
+RETRYABLE_ERRORS = FULL_VOLUME_ERRORS | {"ETIMEDOUT", "ESTALE"}
 # The operation may have taken effect. UNANSWERED means no completion event.
 UNKNOWN_ERRORS = frozenset({"EIO", "ENOTCONN", "ECONNABORTED", "UNANSWERED"})
 FAULT_ERRORS = RETRYABLE_ERRORS | UNKNOWN_ERRORS

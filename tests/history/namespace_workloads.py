@@ -165,13 +165,7 @@ class AttributeWorkload(LinearizableWorkload):
         os.unlink(self.get_path(root, f"{key}.link"))
 
     def set_attribute(self, root, key, value, flags):
-        try:
-            os.setxattr(self.get_path(root, key), self.ATTRIBUTE_NAME, b"%d" % value, flags)
-        except OSError as error:
-            # The node replies EBUSY for EAGAIN, which the kernel would turn into EOPNOTSUPP.
-            if error.errno == errno.EBUSY:
-                raise OSError(errno.EAGAIN, "setxattr timed out") from error
-            raise
+        os.setxattr(self.get_path(root, key), self.ATTRIBUTE_NAME, b"%d" % value, flags)
 
     def remove_attribute(self, root, key):
         os.removexattr(self.get_path(root, key), self.ATTRIBUTE_NAME)

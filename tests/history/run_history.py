@@ -114,6 +114,8 @@ def main():
     parser.add_argument("--fill", action="store_true", help="fill the volume; use a small --size")
     options, cluster_arguments = parser.parse_known_args()
 
+    # Without a limit, no call would time out in an outage.
+    cluster_arguments += ["-o", f"io_timeout={2 * options.lease_seconds}s"]
     with start_cluster(options.nodes, options.lease_seconds, *cluster_arguments) as cluster:
 
         def inject_faults(collector_address):

@@ -94,7 +94,7 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(decode_cells(cells, 16), [5, 0, CORRUPT])
 
     def test_published_file_is_durable(self):
-        for result, accepted in ((None, [6]), ("EAGAIN", [5]), ("EIO", [5, 6])):
+        for result, accepted in ((None, [6]), ("ETIMEDOUT", [5]), ("EIO", [5, 6])):
             calls = [("a", "publish_file", (5,), None), ("b", "publish_file", (6,), result)]
             rejected = {5, 6, None, CORRUPT, "EIO"} - set(accepted)
             self.check_final_results("replace", calls, accepted, rejected)
@@ -181,7 +181,7 @@ class CheckerTest(unittest.TestCase):
         self.check_final_results("attributes", calls, [(0o640, 2, 5)], rejected)
 
     def test_failed_call_takes_no_effect_after_a_later_call(self):
-        for error in ("EAGAIN", "EIO", "ECONNABORTED"):
+        for error in ("ETIMEDOUT", "EIO", "ECONNABORTED"):
             calls = [("a", "publish_file", (5,), None), ("a", "unlink_file", (), error)]
             later_change, later_read = ("b", "publish_file", (6,), None), ("b", "read_file", (), 5)
             self.check_final_results("tiles", [*calls, later_change], [6], [None, 5])
@@ -203,7 +203,7 @@ class CheckerTest(unittest.TestCase):
         self.check_final_results("rewrite", calls, [()], [(5,)])
 
     def test_retried_synchronous_append_is_stored_exactly_once(self):
-        appends = [("append_cell", (5,), result) for result in ("EAGAIN", None)]
+        appends = [("append_cell", (5,), result) for result in ("ETIMEDOUT", None)]
         calls = build_session("a", *appends, sync_result="EIO", flags=os.O_SYNC)
         self.check_final_results("append", calls, [(5,)], [(), (5, 5)])
         self.check_final_results("append", build_session("a", appends[0]), [()], [(5,)])
@@ -217,7 +217,7 @@ class CheckerTest(unittest.TestCase):
         calls = [("a", "open_file", (0,), None), ("a", "append_cell", (5,), None)]
         calls.append(("b", "open_file", (0,), None))
         for function in ("sync_file", "link_file", "rename_link"):
-            for results in ([None], ["EAGAIN", None], [None, "EIO"], ["EIO", None]):
+            for results in ([None], ["ETIMEDOUT", None], [None, "EIO"], ["EIO", None]):
                 syncs = [("b", function, (), result) for result in results]
                 expectations = ([(5,), ()], []) if results[0] == "EIO" else ([(5,)], [()])
                 self.check_final_results("append", calls + syncs, *expectations)

@@ -9,7 +9,6 @@ from client import open_descriptor
 from cluster import start_file_holder
 from cluster_test_case import (
     ClusterTestCase,
-    call_with_retries,
     get_error_name,
     publish_file,
 )
@@ -36,7 +35,7 @@ class DeadWriterTest(ClusterTestCase):
         self.cluster.end_faults()
 
     def publish_during_sync_calls(self, function_names):
-        """Node 1 retries each function on the file of that name, and publishes tiles meanwhile.
+        """Node 1 calls each function on the file of that name, and publishes tiles meanwhile.
 
         Then restarts node 0, and returns the errors of the functions.
         """
@@ -44,8 +43,9 @@ class DeadWriterTest(ClusterTestCase):
         (peer / "products").mkdir()
 
         def call_function(name):
-            paths = (peer / name, peer / "products" / name)
-            return get_error_name(call_with_retries, SYNC_FUNCTIONS[name], *paths)
+            # The lookup of a path's last component holds the directory lock.
+            paths = (peer / "products/.." / name, peer / "products" / name)
+            return get_error_name(SYNC_FUNCTIONS[name], *paths)
 
         with concurrent.futures.ThreadPoolExecutor() as executor:
             errors = executor.map(call_function, function_names)
@@ -63,15 +63,19 @@ class DeadWriterTest(ClusterTestCase):
         self.kill_writer(["rename", "link"])
         self.assertEqual(self.publish_during_sync_calls(["rename", "link"]), ["EIO", "EIO"])
 
-    def test_rename_behind_the_inode_lock_of_its_file_delays_no_other_publication(self):
-        _, peer = self.start_nodes(lease_period=30)
-        self.kill_writer(["rename"])
+    def test_rename_behind_the_inode_lock_of_its_file_fails_no_other_call(self):
+        _, peer = self.start_nodes(lease_period=10)
+        self.kill_writer(["file"])
+        start_time = time.monotonic()
         with concurrent.futures.ThreadPoolExecutor() as executor:
             # The kernel holds the inode lock during this call, as during write and fsync.
-            error = executor.submit(get_error_name, os.utime, peer / "rename")
+            utime_error = executor.submit(get_error_name, os.utime, peer / "file")
             time.sleep(0.2)
-            self.assertEqual(self.publish_during_sync_calls(["rename"]), ["EIO"])
-        self.assertIn(error.result(), (None, "EAGAIN"))
+            rename_error = executor.submit(get_error_name, os.rename, peer / "file", peer / "new")
+            time.sleep(0.2)
+            publish_file(peer / "tile", b"tile")
+        self.assertEqual((utime_error.result(), rename_error.result()), (None, "EIO"))
+        self.assertLess(time.monotonic() - start_time, self.cluster.lease_period)
 
     def test_first_rename_link_or_fsync_on_any_node_reports_the_loss(self):
         mount_points = self.start_nodes()

@@ -1,4 +1,4 @@
-"""A call that has returned changes nothing later, and EAGAIN means that it changed nothing."""
+"""A call that has returned changes nothing later, and ETIMEDOUT means that it changed nothing."""
 
 import collections
 import contextlib
@@ -25,7 +25,7 @@ from recorder import run_concurrently
 
 OLD_CONTENTS = b"old contents"
 NEW_CONTENTS = b"new contents, synced"
-TIMEOUT_ERRORS = {"EAGAIN", "EIO"}
+TIMEOUT_ERRORS = {"ETIMEDOUT", "EIO"}
 
 
 def open_with_truncation(path):
@@ -33,10 +33,14 @@ def open_with_truncation(path):
 
 
 def rewrite_file(path):
-    call_with_retries(write_file, path, NEW_CONTENTS, error_numbers=(errno.EAGAIN, errno.EIO))
+    call_with_retries(write_file, path, NEW_CONTENTS, error_numbers=(errno.ETIMEDOUT, errno.EIO))
 
 
 class TimeoutTest(ClusterTestCase):
+    def start_nodes(self, node_count=2, lease_period=4, options=()):
+        options = [*options, "-o", f"io_timeout={2 * lease_period}s"]
+        return super().start_nodes(node_count, lease_period, options)
+
     def prepare_calls(self, mount_point, call_in_holder):
         """Returns five calls by name. Each would destroy the contents of NAME/file.
 
@@ -112,7 +116,7 @@ class TimeoutTest(ClusterTestCase):
                 call_with_retries(replace_file, peer / name / "file", NEW_CONTENTS)
             self.wait_for_late_effects()
         self.assert_new_contents(calls)
-        self.assertEqual(set(errors), {"EAGAIN"})
+        self.assertEqual(set(errors), {"ETIMEDOUT"})
 
     def test_commit_in_flight_does_not_land_after_a_later_call(self):
         local, peer = self.start_nodes(options=["--trace", "{directory}/trace"])
@@ -166,7 +170,7 @@ class TimeoutTest(ClusterTestCase):
             error = get_error_name(os.write, descriptor, b"C")
             has_returned.set()
             if error is not None:
-                self.assertEqual(error, "EAGAIN")
+                self.assertEqual(error, "EIO")
                 call_with_retries(os.write, descriptor, b"C")
 
         with (
@@ -185,12 +189,12 @@ class TimeoutTest(ClusterTestCase):
             descriptor = call(os.open, local / "log", flags)
             call(os.write, descriptor, b"A")
             self.cluster.run_fault_command(0, "--stall", "--kind", "write")
-            self.assertEqual(get_error_name(call, os.write, descriptor, b"B"), "EAGAIN")
+            self.assertEqual(get_error_name(call, os.write, descriptor, b"B"), "EIO")
             self.cluster.end_faults()
             call(os.write, descriptor, b"C")
         self.assertEqual((peer / "log").read_bytes(), b"AC")
 
-    def test_waits_that_add_up_end_with_eagain(self):
+    def test_waits_that_add_up_end_with_etimedout(self):
         local, peer = self.start_nodes(lease_period=2)
         target = "/".join(["ancestor"] * 40)
         for path in (target, "parent", "source"):
@@ -201,6 +205,6 @@ class TimeoutTest(ClusterTestCase):
             selection = ["--kind", "read,caw", "--sectors", SECTORS_AFTER_SLOT_TABLE]
             self.cluster.run_fault_command(0, "--latency", "300ms", *selection)
             error = get_error_name(lambda: os.rename(local / "source", "moved", dst_dir_fd=parent))
-        self.assertEqual(error, "EAGAIN")
+        self.assertEqual(error, "ETIMEDOUT")
         self.wait_for_late_effects()
         self.assertEqual(os.listdir(peer / target), [])

@@ -87,7 +87,7 @@ TEST_F(AsynchronousIoTest, PartsOfALargeAppendStayInOrder) {
   EXPECT_TRUE(ReadFile(GetPath(1, "file")) == data);
 }
 
-// EAGAIN promises that a system call had no effect.
+// ETIMEDOUT promises that a system call had no effect.
 class PartialEffectTest : public BothFencingModesFixture {
  protected:
   void SetFault(std::vector<std::string> arguments) {

@@ -79,14 +79,14 @@ using ExtendedAttributesTimeoutTest = ShortLeaseFixture;
 TEST_F(ExtendedAttributesTimeoutTest, TimeoutIsNotReportedAsUnsupported) {
   WriteFile(GetPath(0, "file"), "");
   const File file(GetPath(0, "file"), O_RDONLY);
-  // The outage outlasts the default io_timeout of two lease periods.
+  // The outage outlasts io_timeout.
   ASSERT_THAT(GetCluster().Pause(ClusterMember::ForDiskServer()), Succeeds());
-  EXPECT_EQ(GetErrno(fsetxattr(file.Get(), "user.name", "", 0, 0)), EBUSY);
+  EXPECT_EQ(GetErrno(fsetxattr(file.Get(), "user.name", "", 0, 0)), ETIMEDOUT);
   ASSERT_THAT(GetCluster().Resume(ClusterMember::ForDiskServer()), Succeeds());
   int error = 0;
   EXPECT_TRUE(WaitUntil([&] {
     error = GetErrno(fgetxattr(file.Get(), "user.name", nullptr, 0));
-    return error != EAGAIN;
+    return error != ETIMEDOUT;
   }));
   EXPECT_EQ(error, ENODATA);
 }

@@ -195,17 +195,23 @@ TEST_F(MappedPagesTest, RenameAndLinkPublishStores) {
   EXPECT_EQ(ReadFile(GetPath(1, "other")), "OLD");
 }
 
-TEST_F(MappedPagesTest, RenameDoesNotWaitForAPausedWriterAndKeepsStores) {
+TEST_F(MappedPagesTest, RenameWaitsForAPausedWriterOutsideTheDirectoryLockAndKeepsStores) {
+  // The lookup of a path's last component holds the directory lock.
+  MakeDirectory(GetPath(0, "directory"));
   const File file(GetPath(0, "file"), O_RDWR);
   const SharedMapping mapping(file);
   mapping.GetData()[0] = 'O';
   const File peer(GetPath(1, "file"), O_WRONLY);
   peer.Write(2, "d");
   ASSERT_THAT(GetCluster().Pause(ClusterMember::ForNode(1)), Succeeds());
-  EXPECT_EQ(Rename(GetPath(0, "file"), GetPath(0, "renamed")), EAGAIN);
+  std::jthread rename(
+      [&] { EXPECT_EQ(Rename(GetPath(0, "directory/../file"), GetPath(0, "renamed")), 0); });
+  std::this_thread::sleep_for(std::chrono::seconds(2));
+  // If this waited for the takeover, the peer's write would be lost.
+  MakeDirectory(GetPath(0, "other"));
   ASSERT_THAT(GetCluster().Resume(ClusterMember::ForNode(1)), Succeeds());
   EXPECT_EQ(GetErrno(fsync(peer.Get())), 0);
-  EXPECT_EQ(Rename(GetPath(0, "file"), GetPath(0, "renamed")), 0);
+  rename.join();
   EXPECT_EQ(ReadFile(GetPath(1, "renamed")), "Old");
 }
 

@@ -164,12 +164,12 @@ TEST_F(MountTest, InvalidIoTimeoutIsRefused) {
   }
 }
 
-TEST_F(MountTest, IoTimeoutOutlastsAnOutageThatFailsTheDefault) {
+TEST_F(MountTest, DefaultMountOutlastsAnOutageThatExceedsIoTimeout) {
   WriteFile(GetPath(0, "file"), "contents");
-  Process process = MountInForeground("io_timeout=1h");
+  Process process = MountInForeground();
   ASSERT_THAT(GetCluster().Pause(ClusterMember::ForDiskServer()), Succeeds());
   auto contents = std::async([&] { return ReadFile(GetExtraMountPoint() + "/file"); });
-  EXPECT_EQ(File(GetPath(0, "file"), O_RDONLY).GetOpenError(), EAGAIN);
+  EXPECT_EQ(File(GetPath(0, "file"), O_RDONLY).GetOpenError(), ETIMEDOUT);
   EXPECT_EQ(contents.wait_for(std::chrono::seconds(1)), std::future_status::timeout);
   ASSERT_THAT(GetCluster().Resume(ClusterMember::ForDiskServer()), Succeeds());
   EXPECT_EQ(contents.get(), "contents");
@@ -292,7 +292,7 @@ TEST_F(MountTest, UnreachableLunFailsRequestsAndThenRecovers) {
   file.Write(0, "C");
   ASSERT_THAT(GetCluster().Pause(ClusterMember::ForDiskServer()), Succeeds());
   // The change cannot be withdrawn once it has been sent, so only the request timeout ends it.
-  EXPECT_THAT(GetErrno(fchmod(file.Get(), 0600)), testing::AnyOf(EIO, EAGAIN));
+  EXPECT_THAT(GetErrno(fchmod(file.Get(), 0600)), testing::AnyOf(EIO, ETIMEDOUT));
   ASSERT_THAT(GetCluster().Resume(ClusterMember::ForDiskServer()), Succeeds());
   EXPECT_EQ(ReadFile(GetPath(1, "file")), "Contents");
 }

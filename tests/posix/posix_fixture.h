@@ -54,6 +54,7 @@ class ShortLeaseFixture : public PosixFixture {
 
   [[nodiscard]] ClusterOptions GetClusterOptions() const override {
     return {.disk_server_arguments = {"--memory", "--size=20T"},
+            .mount_arguments = {"-o", "io_timeout=4s"},
             .lease_period = kLeasePeriod,
             .slot_count = kSlotCount};
   }

@@ -1,4 +1,5 @@
-// ENOSPC means that no space is on its way back. A wait for space that times out gives EAGAIN.
+// ENOSPC means that no space is on its way back. A wait for space that times out gives ETIMEDOUT.
+#include "support/run_with_waiter.h"
 #include "support/scenario_support.h"
 
 namespace diskbound {
@@ -49,17 +50,6 @@ class FullVolumeTest : public FencingModeTest {
         node_index, {.type = kMakeDirectory, .entry = {root, std::to_string(directory_count++)}});
   }
 
-  // Repeats AddDirectory while it fails with EAGAIN, for up to two lease periods.
-  int AddDirectoryWithRetries(size_t node_index) {
-    const Instant deadline = cluster.GetWorld().Now() + 2 * cluster.GetLeasePeriod();
-    int error = AddDirectory(node_index).error;
-    while (error == EAGAIN && cluster.GetWorld().Now() < deadline) {
-      cluster.GetWorld().RunFor(cluster.GetLeasePeriod() / 100);
-      error = AddDirectory(node_index).error;
-    }
-    return error;
-  }
-
   // Leaves `victim` in the queue of an unmounted node, and returns the operation that has it open.
   const Operation& MakeOwnerlessOrphanOnFullVolume() {
     const Operation& opener = cluster.Run(2, {.type = kOpen, .inode = victim, .flags = O_RDONLY});
@@ -91,7 +81,7 @@ class FullVolumeTest : public FencingModeTest {
       plan.is_held = command.sector == victim.GetAddress().sector;
     };
     cluster.RecordFault(2 * cluster.GetLeasePeriod());
-    EXPECT_EQ(Append().error, EAGAIN);
+    EXPECT_EQ(Append().error, ETIMEDOUT);
     cluster.Heal();
     EXPECT_EQ(Append().error, 0);
   }
@@ -250,7 +240,7 @@ TEST_P(FullVolumeTest, PausedNodeKeepsAnUnlinkedFileThatItHasReported) {
   EXPECT_EQ(cluster.GetTakeoverCount(), 0);
 }
 
-TEST_P(FullVolumeTest, DirectoryChangeDoesNotWaitForAnUnresponsiveNode) {
+TEST_P(FullVolumeTest, DirectoryChangeIsDeferredBesideAnUnresponsiveNode) {
   while (AddDirectory(0).error == 0) {
   }
   size_t link_count = 0;
@@ -261,19 +251,24 @@ TEST_P(FullVolumeTest, DirectoryChangeDoesNotWaitForAnUnresponsiveNode) {
     ++link_count;
   }
   const Duration interval = cluster.GetSuperblock().GetHeartbeatInterval();
-  const auto expect_retryable_error = [](const Operation& operation, Duration timeout) {
-    EXPECT_EQ(operation.error, EAGAIN);
-    EXPECT_LT(operation.return_time - operation.invocation_time, timeout);
+  Filesystem& filesystem = *cluster.GetNode(0).filesystem;
+  const auto expect_deferral = [&](auto call) {
+    CallWaiter waiter{.may_defer = true};
+    const Instant start = cluster.GetWorld().Now();
+    EXPECT_TRUE(HasErrorKind(
+        cluster.GetWorld().Run(*cluster.GetNode(0).process, RunWithWaiter(waiter, std::move(call))),
+        ErrorKind::kDeferred));
+    // 50 ms on a clock that may be 3% slow.
+    EXPECT_LT(cluster.GetWorld().Now() - start, std::chrono::milliseconds(52));
   };
   cluster.PauseNode(1);
-  expect_retryable_error(AddDirectory(0), interval * 8 / 5);
-  expect_retryable_error(AddDirectory(0), interval / 20);
-  expect_retryable_error(cluster.Run(0, make_link()), interval / 20);
-  cluster.GetWorld().RunFor(2 * interval);
-  expect_retryable_error(cluster.Run(0, {.type = kCreate, .entry = {root, "new"}, .flags = O_RDWR}),
-                         interval / 20);
+  expect_deferral(filesystem.MakeNode({}, {root, "first"}, S_IFDIR | 0755, 0));
+  expect_deferral(filesystem.MakeNode({}, {root, "second"}, S_IFDIR | 0755, 0));
+  expect_deferral(filesystem.Link({}, victim, make_link().entry));
+  cluster.GetWorld().RunFor(5 * interval);
+  expect_deferral(filesystem.Create({}, {root, "new"}, 0644, O_RDWR));
   ASSERT_EQ(cluster.Run(0, {.type = kTruncate, .inode = victim, .size = 0}).error, 0);
-  EXPECT_EQ(AddDirectoryWithRetries(0), 0);
+  EXPECT_EQ(AddDirectory(0).error, 0);
 }
 
 TEST_P(FullVolumeTest, WriteGetsTheBlocksThatAnUnresponsiveNodeHasDeleted) {
@@ -320,8 +315,8 @@ TEST_P(FullVolumeTest, DelayedNoSpaceDecisionIsNotReported) {
   cluster.Heal();
   ASSERT_OK(cluster.WaitUntil([&] { return first->has_value() && second->has_value(); },
                               cluster.GetLeasePeriod(), "both writes"));
-  EXPECT_EQ((**first)->error, EAGAIN);
-  EXPECT_EQ((**second)->error, EAGAIN);
+  EXPECT_EQ((**first)->error, ETIMEDOUT);
+  EXPECT_EQ((**second)->error, ETIMEDOUT);
   EXPECT_EQ(Append().error, 0);
 }
 
@@ -344,7 +339,7 @@ TEST_P(FullVolumeTest, SlotTableFromBeforeTheGracePeriodEndedDoesNotProveNoSpace
     }
   };
   cluster.RecordFault(2 * cluster.GetLeasePeriod());
-  EXPECT_EQ(Append().error, EAGAIN);
+  EXPECT_EQ(Append().error, ETIMEDOUT);
 }
 
 TEST_P(FullVolumeTest, PoolReleaseWithADelayedReplyIsPending) {

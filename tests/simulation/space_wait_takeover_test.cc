@@ -55,7 +55,7 @@ TEST_P(SpaceWaitTakeoverTest, NodeThatIsTakenOverWhileItWaitsForSpaceDoesNotRepo
     cluster.Heal();
     ASSERT_OK(cluster.WaitUntil([&] { return write->has_value(); }, cluster.GetLeasePeriod(),
                                 "the write"));
-    EXPECT_THAT((**write)->error, testing::AnyOf(0, EAGAIN));
+    EXPECT_THAT((**write)->error, testing::AnyOf(0, ETIMEDOUT));
   }
 }
 

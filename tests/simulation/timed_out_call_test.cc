@@ -41,7 +41,7 @@ TEST_P(TimedOutCallTest, FailedOpenDoesNotCountAsAHandleWithALostLock) {
     plan.is_held = command.sector == opener->inode.GetAddress().sector &&
                    !std::exchange(has_delayed_read, true);
   };
-  ASSERT_EQ(cluster.Run(0, {.type = kOpen, .inode = opener->inode}).error, EAGAIN);
+  ASSERT_EQ(cluster.Run(0, {.type = kOpen, .inode = opener->inode}).error, ETIMEDOUT);
   cluster.PauseNode(0);
   cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
   cluster.ResumeNode(0);

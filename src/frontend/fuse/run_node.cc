@@ -47,7 +47,7 @@ Task<> LeaveCluster(Filesystem& filesystem, Status& status, Event& finished) {
 }
 
 Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions& options,
-                     const std::function<void()>& report_mounted) {
+                     Duration leave_timeout, const std::function<void()>& report_mounted) {
   FuseSession session(loop, filesystem);
   Event has_left(loop);
   Status leave_status =
@@ -69,8 +69,7 @@ Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions
     spdlog::info("unmounted {}", options.mount_point);
   }
   loop.Spawn(LeaveCluster(filesystem, leave_status, has_left));
-  loop.Run(has_left.WaitFor(
-      std::max<Duration>(2 * filesystem.GetSuperblock().lease_period, filesystem.GetIoTimeout())));
+  loop.Run(has_left.WaitFor(leave_timeout));
   return attach_status ? leave_status : attach_status;
 }
 
@@ -90,7 +89,9 @@ Status RunNode(MountOptions options, const std::function<void()>& report_mounted
   Filesystem filesystem(loop, *device, host, options.node_name, options.io_timeout);
   const absl::Cleanup destroy_tasks = [&] { loop.DestroyTasks(); };
   RETURN_IF_ERROR(loop.Run(RetryWhileNodeLeaves(loop, [&] { return filesystem.Mount(); })));
-  return ServeAndLeave(loop, filesystem, options, report_mounted);
+  const Duration leave_timeout = std::max<Duration>(
+      2 * lease_period, options.io_timeout.value_or(device->GetFailoverTimeout()));
+  return ServeAndLeave(loop, filesystem, options, leave_timeout, report_mounted);
 }
 
 }  // namespace diskbound

@@ -20,6 +20,9 @@ struct StoredRecord {
 
 class Volume {
  public:
+  // Never expires, and does not overflow in a sum.
+  static constexpr Duration kNoIoTimeout = std::chrono::years(100);
+
   // `io_timeout` limits each wait for a device that does not answer. Its default is two lease
   // periods, or the device's failover timeout if that is longer.
   Volume(Runtime& runtime, BlockDevice& device, const Superblock& superblock,

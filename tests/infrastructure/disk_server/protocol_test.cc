@@ -152,7 +152,7 @@ TEST_F(DiskProtocolTest, ClientRefusesAnotherLunAtTheSameAddress) {
   StartServer();
   EXPECT_EQ(Write(device, SectorNumber(0), 1), kUnknown);
   EXPECT_EQ(Write(device, SectorNumber(0), 1), kUnknown);
-  EXPECT_TRUE(HasErrorCode(loop_.Run(device.Drain()), EAGAIN));
+  EXPECT_TRUE(HasErrorCode(loop_.Run(device.Drain()), ETIMEDOUT));
   EXPECT_EQ(Read(Connect("other"), SectorNumber(0)), 0);
 }
 

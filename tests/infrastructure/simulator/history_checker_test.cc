@@ -179,7 +179,7 @@ TEST_F(HistoryCheckerTest, RejectsSuccessThatWasNotCommitted) {
 TEST_F(HistoryCheckerTest, RejectsEffectOfARetryableError) {
   Operation& unlink = Commit({.type = kUnlink, .entry = {kRoot, "a"}}, {});
   FailFirstIncarnation();
-  unlink.error = EAGAIN;
+  unlink.error = ETIMEDOUT;
   ExpectCheckResult("took effect");
   unlink.return_tick = kNever;
   ExpectCheckResult("valid");
@@ -188,7 +188,7 @@ TEST_F(HistoryCheckerTest, RejectsEffectOfARetryableError) {
 TEST_F(HistoryCheckerTest, RejectsErrorsWithoutAFault) {
   Commit({.type = kUnlink, .entry = {kRoot, "a"}}, {});
   Operation& read = ReadOnPeer({});
-  for (const int error : {EAGAIN, EIO, ENOSPC, ESTALE}) {
+  for (const int error : {EAGAIN, ETIMEDOUT, EIO, ENOSPC, ESTALE}) {
     read.error = error;
     ExpectCheckResult("no fault explains");
   }
@@ -355,7 +355,7 @@ TEST_F(HistoryCheckerTest, RejectsLossOfASynchronousWrite) {
 
 TEST_F(HistoryCheckerTest, RejectsRetriedAppendThatAppearsTwice) {
   Operation& first = Append();
-  TimeOut(first, EAGAIN);
+  TimeOut(first, ETIMEDOUT);
   const Operation& retry = Append();
   Operation& read = ReadOnPeer({&retry});
   ExpectCheckResult("valid");
@@ -387,7 +387,7 @@ TEST_F(HistoryCheckerTest, RejectsFailedUnlinkThatFollowsALaterLookup) {
 
 TEST_F(HistoryCheckerTest, LookupTimesOutOnlyAfterAWaitAndAFaultOfItsNode) {
   Operation& lookup = Complete({.type = kLookup, .entry = {kRoot, "a"}});
-  TimeOut(lookup, EAGAIN);
+  TimeOut(lookup, ETIMEDOUT);
   history.faults.back().node_index = 1;
   ExpectCheckResult("no fault explains");
   lookup.node_index = 1;
@@ -447,7 +447,7 @@ TEST_F(HistoryCheckerTest, OverloadedPeerDoesNotExplainTheTimeoutOfARename) {
   Operation& rename = Invoke({.type = kRename,
                               .entry = {kRoot, "a"},
                               .target = {kRoot, "b"},
-                              .error = EAGAIN,
+                              .error = ETIMEDOUT,
                               .node_index = 1},
                              Incarnation(2));
   ChangeMode(kRoot, 0700);
@@ -461,7 +461,7 @@ TEST_F(HistoryCheckerTest, OverloadedPeerDoesNotExplainTheTimeoutOfAWrite) {
                              .inode = kFile,
                              .opener = peer_opener,
                              .size = 1,
-                             .error = EAGAIN,
+                             .error = ETIMEDOUT,
                              .node_index = 1},
                             Incarnation(2));
   ChangeMode(kRoot, 0700);
@@ -472,7 +472,7 @@ TEST_F(HistoryCheckerTest, OverloadedPeerDoesNotExplainTheTimeoutOfAWrite) {
 
 TEST_F(HistoryCheckerTest, FullVolumeExplainsATimeoutOnlyAfterALeasePeriodWithFrees) {
   Operation& write = Append();
-  write.error = EAGAIN;
+  write.error = ETIMEDOUT;
   write.was_volume_full = true;
   write.were_blocks_freed = true;
   ExpectCheckResult("no fault explains");

@@ -27,7 +27,7 @@ TEST_P(SimulatedClusterTest, RejectsATransactionThatStartsAfterItsOperationHasRe
     plan.is_held = command.sector == file.GetAddress().sector;
   };
   cluster.RecordFault(4 * cluster.GetLeasePeriod());
-  ASSERT_EQ(cluster.Run(0, {.type = kUnlink, .entry = entry}).error, EAGAIN);
+  ASSERT_EQ(cluster.Run(0, {.type = kUnlink, .entry = entry}).error, ETIMEDOUT);
   cluster.Heal();
   world.RunFor(cluster.GetLeasePeriod());
   ASSERT_OK(cluster.GetStatus());

@@ -118,7 +118,7 @@ TEST_F(SimulatedLunTest, TornWriteChangesSomeWholeSectors) {
 TEST_F(SimulatedLunTest, DeviceIsUnreachableAfterACrash) {
   lun.Crash(60s);
   EXPECT_EQ(world.Run(process, device.Write(SectorNumber(3), ones)), IoStatus::kUnknown);
-  EXPECT_TRUE(HasErrorCode(world.Run(process, device.Drain()), EAGAIN));
+  EXPECT_TRUE(HasErrorCode(world.Run(process, device.Drain()), ETIMEDOUT));
   lun.Heal();
   EXPECT_EQ(world.Run(process, device.Write(SectorNumber(3), ones)), IoStatus::kOk);
 }

@@ -135,8 +135,8 @@ TEST_F(ScsiReservationsTest, AbsentKeyProvesNothingWhileAPreemptionIsRunning) {
     victim_path.key = request.IsWrite() ? 0 : victim_path.key;
     return request.IsWrite();
   };
-  EXPECT_THAT(winner.Preempt(1), FailsWithCode(EAGAIN));
-  EXPECT_THAT(winner.Preempt(1), FailsWithCode(EAGAIN));
+  EXPECT_THAT(winner.Preempt(1), FailsWithCode(ETIMEDOUT));
+  EXPECT_THAT(winner.Preempt(1), FailsWithCode(ETIMEDOUT));
   target.Release(path);
   EXPECT_THAT(winner.Preempt(1), FailsWithCode(ENOENT));
 }
@@ -146,7 +146,7 @@ TEST_F(ScsiReservationsTest, LostPreemptionDoesNotClaimThePreemptionOfAPeer) {
   Initiator& node = Open(1, 2);
   MockPath& path = node.host.paths[0];
   path.should_hold = IsPreemption;
-  EXPECT_THAT(node.Preempt(1), FailsWithCode(EAGAIN));
+  EXPECT_THAT(node.Preempt(1), FailsWithCode(ETIMEDOUT));
   target.Drop(path);
   EXPECT_THAT(Open(1, 3).Preempt(1), Succeeds());
   EXPECT_THAT(node.Preempt(1), FailsWithCode(ENOENT));
@@ -165,7 +165,7 @@ TEST_F(ScsiReservationsTest, PreemptionLostOnAFailedPathDoesNotBlockTheRecovery)
     }
     return std::nullopt;
   };
-  EXPECT_THAT(node.Preempt(1), FailsWithCode(EAGAIN));
+  EXPECT_THAT(node.Preempt(1), FailsWithCode(ETIMEDOUT));
   EXPECT_THAT(node.Preempt(1), FailsWithCode(ENOENT));
 }
 

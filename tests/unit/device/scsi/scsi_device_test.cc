@@ -368,7 +368,7 @@ TEST_F(ScsiDeviceTest, DrainNeedsAnAnswerOnThePathThatLostAWrite) {
   EXPECT_NE(node.Write(SectorNumber(1), 1), node.Write(SectorNumber(2), 1));
   EXPECT_THAT(node.Drain(), FailsWithCode(ENOTSUP));
   node.host.paths[1].is_down = true;
-  EXPECT_THAT(node.Drain(), FailsWithCode(EAGAIN));
+  EXPECT_THAT(node.Drain(), FailsWithCode(ETIMEDOUT));
   path.is_down = false;
   EXPECT_THAT(node.Drain(), Succeeds());
 }

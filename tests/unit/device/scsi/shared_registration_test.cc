@@ -43,7 +43,7 @@ TEST_F(SharedRegistrationTest, NewKeyAvoidsTheAdapterOfAHeldWrite) {
 TEST_F(SharedRegistrationTest, RegistrationOfAWholeHostWaitsForAHeldWrite) {
   target.registration_scope = MockTarget::RegistrationScope::kHost;
   Initiator& victim = FenceWithHeldWrite();
-  EXPECT_THAT(victim.Register(3), FailsWithCode(EAGAIN));
+  EXPECT_THAT(victim.Register(3), FailsWithCode(ETIMEDOUT));
   world.RunFor(60s);
   target.Release(host.paths[1]);
   EXPECT_EQ(GetValue(SectorNumber(1)), 0);
@@ -57,7 +57,7 @@ TEST_F(SharedRegistrationTest, PathsThatWereNeverComparedCountAsShared) {
   Initiator& victim = FenceWithHeldWrite();
   host.paths[2].is_down = false;
   world.RunFor(10s);
-  EXPECT_THAT(victim.Register(3), FailsWithCode(EAGAIN));
+  EXPECT_THAT(victim.Register(3), FailsWithCode(ETIMEDOUT));
   target.Release(host.paths[1]);
   EXPECT_EQ(GetValue(SectorNumber(1)), 0);
 }

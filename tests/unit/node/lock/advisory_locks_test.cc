@@ -47,7 +47,8 @@ class AdvisoryLocksTest : public testing::TestWithParam<uint64_t> {
       if (const Result<OpenedFile> file =
               co_await node.filesystem->Create(caller_, entry, 0644, O_RDWR)) {
         const Status status = co_await Increment(node, file->handle, owner);
-        EXPECT_TRUE(status || status.error().code == EIO || status.error().code == EAGAIN)
+        EXPECT_TRUE(status || status.error().code == EIO || status.error().code == EAGAIN ||
+                    status.error().code == ETIMEDOUT)
             << status.error().ToString();
         node.filesystem->Release(file->handle);
       }

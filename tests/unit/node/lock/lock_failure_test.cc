@@ -147,7 +147,7 @@ TEST_P(LockFailureTest, UpgradeThatTimesOutKeepsOnlyTheOldLock) {
     EXPECT_EQ(SetLock(1, peer, LockMode::kShared), error == 0 ? EAGAIN : 0);
     ASSERT_EQ(SetLock(1, peer, LockMode::kUnlocked), 0);
   }
-  EXPECT_EQ(errors, std::set({0, EAGAIN, EIO}));
+  EXPECT_EQ(errors, std::set({0, ETIMEDOUT, EIO}));
 }
 
 TEST_P(LockFailureTest, UnlockThatTimesOutTakesEffect) {

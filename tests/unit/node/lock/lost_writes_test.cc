@@ -29,14 +29,15 @@ class LostWritesTest : public NodePairTest {
   OpenedFile file_;
 };
 
-TEST_P(LostWritesTest, RenameAndLinkDoNotWaitForAnUnresponsiveWriter) {
-  const Instant start = world_.Now();
-  EXPECT_EQ(Rename(second_), EAGAIN);
-  EXPECT_EQ(Link(second_), EAGAIN);
-  EXPECT_EQ(Rename(second_), EAGAIN);
-  EXPECT_LT(world_.Now() - start, 1500ms);
+TEST_P(LostWritesTest, RenameWaitsForAnUnresponsiveWriter) {
+  const EntryName source = MakeName("file");
+  const EntryName target = MakeName("published");
+  const auto rename =
+      world_.Start(process_, second_.Rename(root_, source, target, RenameMode::kReplace));
+  world_.RunFor(10s);
+  ASSERT_FALSE(rename->has_value());
   Heal();
-  EXPECT_EQ(Rename(second_), 0);
+  ASSERT_OK(rename->value());
   EXPECT_EQ(ReadText(second_, "published"), "unsynced");
 }
 

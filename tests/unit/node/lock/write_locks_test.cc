@@ -1,5 +1,6 @@
 // The handover of write locks: its fairness, and holders that are slow or cannot commit.
 #include "support/contention_fixture.h"
+#include "support/run_with_waiter.h"
 
 namespace diskbound {
 namespace {
@@ -87,13 +88,14 @@ class LockHolderTest : public ContentionFixture {
  protected:
   void SetUp() override { ASSERT_NO_FATAL_FAILURE(StartNodes(2)); }
 
-  Status RenameOnPeer(const std::string& name) {
-    return RunTask(1, GetFilesystem(1).Rename(caller, {root, name}, {root, name + ".new"},
-                                              RenameMode::kNoReplace));
+  Status RenameOnPeer(const std::string& name, CallWaiter waiter = {}) {
+    return RunTask(1, RunWithWaiter(waiter, GetFilesystem(1).Rename(caller, {root, name},
+                                                                    {root, name + ".new"},
+                                                                    RenameMode::kNoReplace)));
   }
 };
 
-TEST_F(LockHolderTest, RenamesShareOneTimeoutIfHolderCannotCommit) {
+TEST_F(LockHolderTest, RenamesAreDeferredIfHolderCannotCommit) {
   constexpr int kFileCount = 8;
   for (int index = 0; index < kFileCount; ++index) {
     CreateDirtyFile(std::to_string(index));
@@ -103,8 +105,9 @@ TEST_F(LockHolderTest, RenamesShareOneTimeoutIfHolderCannotCommit) {
   });
   const Instant start = GetWorld().Now();
   for (int index = 0; index < kFileCount; ++index) {
-    ASSERT_TRUE(HasErrorCode(RenameOnPeer(std::to_string(index)), EAGAIN));
-    ASSERT_LT((GetWorld().Now() - start) / 1ms, 2000);
+    ASSERT_TRUE(HasErrorKind(RenameOnPeer(std::to_string(index), {.may_defer = true}),
+                             ErrorKind::kDeferred));
+    ASSERT_LT((GetWorld().Now() - start) / 1ms, 500);
   }
   InterceptFirstNode(0s);
   cluster->GetLun().ReleaseHeldCommands();
@@ -112,25 +115,21 @@ TEST_F(LockHolderTest, RenamesShareOneTimeoutIfHolderCannotCommit) {
   ASSERT_OK(RenameOnPeer("0"));
 }
 
-TEST_F(LockHolderTest, WriteStopsWaitingForDeadHolderAfterLookup) {
-  const InodeId id = CreateDirtyFile("file").attributes.id;
-  cluster->CrashNode(0);
+TEST_F(LockHolderTest, WriteWaitsForTakeoverOfDeadHolderDespiteLookup) {
+  const OpenedFile file = CreateDirtyFile("file");
   Filesystem& peer = GetFilesystem(1);
-  ASSERT_OK(RunTask(1, peer.Lookup(caller, {root, "file"})));
-  const FileHandle handle = RunTask(1, peer.Open(caller, id, O_WRONLY)).value();
+  const FileHandle handle = RunTask(1, peer.Open(caller, file.attributes.id, O_WRONLY)).value();
+  ASSERT_OK(RunTask(0, GetFilesystem(0).Write(caller, file.handle, 0, record)));
+  cluster->CrashNode(0);
   const auto write =
       GetWorld().Start(*cluster->GetNode(1).process, peer.Write(caller, handle, 0, record));
   GetWorld().RunFor(3s);
-  ASSERT_FALSE(write->has_value());
-
-  const Instant start = GetWorld().Now();
   ASSERT_OK(RunTask(1, peer.Lookup(caller, {root, "file"})));
-  ASSERT_TRUE(GetWorld().RunUntil([&] { return write->has_value(); }, 100ms));
-  EXPECT_TRUE(HasErrorCode(**write, EAGAIN));
-  EXPECT_TRUE(HasErrorCode(RunTask(1, peer.Sync(handle)), EAGAIN));
-  EXPECT_LT((GetWorld().Now() - start) / 1ms, 200);
-  // A stat holds no kernel lock, so it waits for the takeover.
-  ASSERT_OK(RunTask(1, peer.GetAttributes(id)));
+  GetWorld().RunFor(3s);
+  ASSERT_FALSE(write->has_value());
+  ASSERT_TRUE(
+      GetWorld().RunUntil([&] { return write->has_value(); }, cluster->GetLeasePeriod() - 6s));
+  ASSERT_OK(**write);
 }
 
 TEST_F(LockHolderTest, RenameWaitsForSlowHolder) {
@@ -162,7 +161,7 @@ TEST_F(LockHolderTest, RenameWaitsForHolderWithQueuedWrites) {
   EXPECT_GT((GetWorld().Now() - start) / 1ms, 3000);
 }
 
-TEST_F(LockHolderTest, OtherWritesDoNotHideHoldersUnansweredWrite) {
+TEST_F(LockHolderTest, RenameWaitsUntilHolderRepeatsAnUnansweredWrite) {
   CreateDirtyFile("file");
   const FileHandle other_handle = CreateDirtyFile("other").handle;
   InterceptFirstNode(0s, [write_count = 0](const LunCommand& command, CommandPlan& plan) mutable {
@@ -173,13 +172,15 @@ TEST_F(LockHolderTest, OtherWritesDoNotHideHoldersUnansweredWrite) {
   const auto rename =
       GetWorld().Start(*cluster->GetNode(1).process,
                        GetFilesystem(1).Rename(caller, source, target, RenameMode::kNoReplace));
-  for (int index = 0; index < 18; ++index) {
+  const Instant start = GetWorld().Now();
+  while (!rename->has_value()) {
+    ASSERT_LT(GetWorld().Now() - start, cluster->GetLeasePeriod());
     GetWorld().RunFor(100ms);
     ASSERT_OK(RunTask(0, GetFilesystem(0).Write(caller, other_handle, 0, record)));
     ASSERT_OK(RunTask(0, GetFilesystem(0).Sync(other_handle)));
   }
-  ASSERT_TRUE(rename->has_value());
-  EXPECT_TRUE(HasErrorCode(**rename, EAGAIN));
+  EXPECT_GT(GetWorld().Now() - start, 5s);
+  ASSERT_OK(**rename);
 }
 
 TEST_F(LockHolderTest, RefusedFlushRequestOnlyDelaysReader) {

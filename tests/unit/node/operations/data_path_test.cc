@@ -76,13 +76,13 @@ TEST_F(DataPathTest, SyncOfASmallFileTakesAtMostTwoRoundTrips) {
 }
 
 TEST_F(DataPathTest, SmallFileIsNotCommittedBeforeItsDataIsWritten) {
+  const FileHandle handle = Run(reader_.Open(root_, file_.attributes.id, O_RDONLY)).value();
   const Bytes data = GenerateBytes(30'000);
   InterceptNextWrite({.is_held = true});
   ASSERT_TRUE(Run(writer_.Write(root_, file_.handle, 0, data)));
   const auto sync = world_.Start(process_, writer_.Sync(file_.handle));
   world_.RunFor(10 * kRoundTrip);
   Bytes buffer(data.size());
-  const FileHandle handle = Run(reader_.Open(root_, file_.attributes.id, O_RDONLY)).value();
   const auto read = world_.Start(process_, reader_.Read(handle, 0, buffer));
   world_.RunFor(1s);
   EXPECT_FALSE(*sync);

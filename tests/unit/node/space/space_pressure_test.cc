@@ -121,7 +121,7 @@ TEST_F(SpacePressureTest, PoolFullOfSlowWritesTimesOutWithRetryableError) {
   cluster.GetWorld().RunFor(2 * cluster.GetLeasePeriod());
   cluster.Heal();
   cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
-  EXPECT_THAT(errors, testing::ElementsAre(0, EAGAIN));
+  EXPECT_THAT(errors, testing::ElementsAre(0, ETIMEDOUT));
 }
 
 }  // namespace

@@ -187,7 +187,7 @@ TEST(MkfsTest, DoesNotRepeatWriteThatCouldStillLand) {
     const bool is_lost = command.kind == Command::Kind::kWrite && ++write_count == 1;
     return is_lost ? std::optional(IoStatus::kUnknown) : std::nullopt;
   };
-  EXPECT_TRUE(HasErrorCode(runtime.Run(FormatVolume(runtime, device, kSmallFormat)), EAGAIN));
+  EXPECT_TRUE(HasErrorCode(runtime.Run(FormatVolume(runtime, device, kSmallFormat)), ETIMEDOUT));
   EXPECT_EQ(write_count, 1);
 }
 

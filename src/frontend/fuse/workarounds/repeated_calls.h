@@ -1,0 +1,49 @@
+// Makes the kernel repeat a system call, so that a wait for a peer holds no directory lock.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <sys/types.h>
+
+#include "base/bounded_cache.h"
+#include "base/limits.h"
+#include "base/peer_wait.h"
+#include "base/runtime.h"
+#include "node/api/types.h"
+
+namespace diskbound {
+
+// After ESTALE, the VFS drops its locks and repeats a system call that takes a path, exactly once.
+// So a change that is blocked in WaitForPeer answers ESTALE, and the first request of the second
+// path walk awaits the end of that wait. journal/calls-wait.md has the alternatives.
+class RepeatedCalls {
+ public:
+  explicit RepeatedCalls(Runtime& runtime) : runtime_(runtime) {}
+
+  // Whether the kernel is known to repeat the thread's system call after ESTALE.
+  [[nodiscard]] bool MayRepeat(pid_t thread_id);
+  // Records that the thread gets ESTALE for another reason, which uses up the repetition.
+  void RecordRepetition(pid_t thread_id);
+
+  // Runs `change`, for a request whose system call the kernel repeats after ESTALE. `subject` is
+  // the same for both requests. The current CallContext must have a waiter.
+  Task<Status> RunChange(pid_t thread_id, const EntryName& subject,
+                         absl::FunctionRef<Task<Status>()> change);
+  // Awaits the wait that the thread's last change has deferred, if any.
+  Task<> FinishDeferredWait(pid_t thread_id);
+
+ private:
+  struct Repetition {
+    EntryName subject;
+    DeferredWait wait;
+    // The result of `wait`, and the time of its end.
+    Status wait_status;
+    Instant wait_end_time{};
+  };
+
+  Runtime& runtime_;
+  // An entry outlasts its system call if the second path walk fails. The thread's next change then
+  // waits under the kernel's locks.
+  BoundedCache<pid_t, Repetition> repetitions_{kThreadHistorySize};
+};
+
+}  // namespace diskbound

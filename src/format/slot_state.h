@@ -14,6 +14,12 @@ inline std::pair<Incarnation, int> GetSlotProgress(const Slot& slot) {
           slot.state == SlotState::kFree ? INT_MAX : static_cast<int>(slot.state)};
 }
 
+// Whether both values show the same live incarnation, and `slot` has its later report.
+inline bool HasLaterHeartbeat(const Slot& slot, const Slot& other) {
+  return slot.state == SlotState::kLive && GetSlotProgress(slot) == GetSlotProgress(other) &&
+         slot.heartbeat_count > other.heartbeat_count;
+}
+
 // The value of `slot` after a takeover by `recoverer`.
 inline Slot MakeRecoveringSlot(Slot slot, Incarnation recoverer) {
   slot.state = SlotState::kRecovering;

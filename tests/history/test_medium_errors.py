@@ -1,6 +1,7 @@
 """A sector that fails affects only the calls that need it."""
 
 import fcntl
+import json
 import os
 import time
 
@@ -92,7 +93,7 @@ class MediumErrorTest(ClusterTestCase):
         for field in ("incarnation", "state"):
             self.assertEqual(current_slot.get(field), slot[field])
 
-    def test_locks_end_after_the_slot_of_their_live_holder_is_corrupted(self):
+    def test_live_node_keeps_its_locks_after_its_slot_is_corrupted(self):
         local, peer = self.start_nodes()
         with start_file_holder() as call:
             call(fcntl.flock, call(os.open, local / "lock", os.O_CREAT), fcntl.LOCK_EX)
@@ -100,9 +101,15 @@ class MediumErrorTest(ClusterTestCase):
             # With reservations, only a registered initiator may write.
             run_test_program("overwrite_sector", self.cluster.device, get_node_name(1), sector)
             time.sleep(self.cluster.lease_period)
+            with open_descriptor(peer / "lock", os.O_RDONLY) as descriptor:
+                error = get_error_name(fcntl.flock, descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            self.assertEqual(error, "EAGAIN")
+            self.assertTrue(self.cluster.find_slot(0)["is_heartbeating"])
         self.wait_for_lock(peer / "lock")
         call_with_retries(write_file, local / "file", b"data")
         self.assertEqual((peer / "file").read_bytes(), b"data")
         # Only an offline repair rewrites the slot.
         self.cluster.stop_nodes()
-        run_diskbound("fsck", self.cluster.device, "--repair", exit_code=1)
+        output = run_diskbound("fsck", self.cluster.device, "--repair", "--json", exit_code=1)
+        (problem,) = json.loads(output)["problems"]
+        self.assertIn(f"record of slot {sector - FIRST_SLOT_SECTOR}", problem["description"])

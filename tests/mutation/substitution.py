@@ -35,7 +35,7 @@ def compile_pattern(text: str) -> re.Pattern[str]:
 def load_variants(table_name: str, names: Sequence[str] = ()) -> list[Variant]:
     """Returns the variants `names`, or all if that is empty. `table_name` may be a pattern.
 
-    Exits with every substitution whose old text does not occur exactly once in a .cc file.
+    Exits with every substitution whose old text does not occur exactly once.
     """
     variants = []
     errors = []
@@ -46,10 +46,10 @@ def load_variants(table_name: str, names: Sequence[str] = ()) -> list[Variant]:
             path = SOURCE_DIRECTORY / relative_path
             text = sources.get(path) or path.read_text()
             parts = compile_pattern(old_text).split(text)
-            if path.suffix != ".cc" or len(parts) != 2:
+            if len(parts) != 2:
                 errors.append(
                     f"{table_name}: {name}: src/{relative_path} has {len(parts) - 1} "
-                    f"occurrences of {old_text!r}; expected 1, in a .cc file"
+                    f"occurrences of {old_text!r}; expected 1"
                 )
             sources[path] = new_text.join(parts)
         variants.append(Variant(name, section["description"], sources, section.get("test", "")))
@@ -84,7 +84,7 @@ class VariantBuilder:
             copy.write_text(text)
             options += ["-Xclang", "-remap-file", "-Xclang", f"{path};{copy}"]
         objects = []
-        for index, unit in enumerate({self.find_unit(path) for path in variant.sources}):
+        for index, unit in enumerate(set().union(*map(self.find_units, variant.sources))):
             objects.append(output_directory / f"{index}.o")
             self.run_command([*shlex.split(self.compile_commands[unit]), *options], objects[-1])
         # The linker takes a member of the library only for symbols that are still undefined.
@@ -92,11 +92,19 @@ class VariantBuilder:
         self.run_command([self.link_command[0], *objects, *self.link_command[1:]], program)
         return program
 
-    def find_unit(self, source: Path) -> Path:
-        """Returns `source`, or in a unity build the generated file that includes it."""
-        if source in self.compile_commands:
-            return source
-        return next(unit for unit in self.compile_commands if f'"{source}"' in unit.read_text())
+    def find_units(self, source: Path) -> set[Path]:
+        """Returns the translation units that are `source` or include it."""
+        output = subprocess.check_output(
+            ["ninja", "-t", "deps"], cwd=self.build_directory, text=True
+        )
+        units = set()
+        # A record is a line about an object, and then its inputs, which start with its unit.
+        for record in output.split("\n\n"):
+            inputs = [line.strip() for line in record.splitlines()[1:]]
+            candidates = (path for path in inputs if path.endswith(source.name))
+            if any((self.build_directory / path).resolve() == source for path in candidates):
+                units.add((self.build_directory / inputs[0]).resolve())
+        return units & self.compile_commands.keys()
 
     def run_command(self, command: list, output: Path) -> None:
         command[command.index("-o") + 1] = output

@@ -266,15 +266,36 @@ TEST_P(RefusedSectorTest, HistoryExplainsALossBeforeTheTakeoverOfAnAbandonedSlot
 
 TEST_P(RefusedSectorTest, HistoryExplainsALossThatAnUnmountReportsAfterARejoin) {
   CreateFile(cluster, 1, entry, 1);
-  const RecordAddress slot = Superblock::GetSlotAddress(FindSlotIndex(cluster, 1));
+  const SlotIndex slot = FindSlotIndex(cluster, 1);
+  const RecordAddress backup = GetSlotBackupAddress(cluster.GetSuperblock(), slot);
   cluster.GetHooks().intercept_command = [=](const LunCommand& command, CommandPlan& plan) {
-    plan.is_refused = CoversRecord(command, slot);
+    plan.is_refused = CoversRecord(command, Superblock::GetSlotAddress(slot)) ||
+                      (CoversRecord(command, backup) && command.priority == Priority::kHeartbeat);
     plan.is_request_lost = command.kind == Command::Kind::kWrite;
   };
   cluster.RecordFault(3 * cluster.GetLeasePeriod());
   cluster.GetWorld().Run(*cluster.GetNode(1).process, cluster.Unmount(1));
   cluster.GetWorld().RunFor({});
   EXPECT_EQ(cluster.Run(0, {.type = kLookup, .entry = entry}).attributes.size, 0);
+}
+
+TEST_P(RefusedSectorTest, UnmountFromADamagedSlotLosesNoWrites) {
+  const Operation& opener = CreateFile(cluster, 1, entry, 1);
+  const RecordAddress slot = Superblock::GetSlotAddress(FindSlotIndex(cluster, 1));
+  const Instant end = cluster.GetWorld().Now() + cluster.GetLeasePeriod() * 3 / 4;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = CoversRecord(command, slot);
+    plan.is_request_lost =
+        CoversRecord(command, opener.inode.GetAddress()) && cluster.GetWorld().Now() < end;
+  };
+  cluster.RecordFault(2 * cluster.GetLeasePeriod());
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  cluster.GetWorld().Run(*cluster.GetNode(1).process, cluster.Unmount(1));
+  cluster.GetWorld().RunFor({});
+  const EntryName target = {cluster.GetRoot(), "published"};
+  EXPECT_EQ(cluster.Run(0, {.type = kRename, .entry = entry, .target = target}).error, 0);
+  EXPECT_EQ(cluster.Run(0, {.type = kLookup, .entry = target}).attributes.size, 1);
+  cluster.Heal();
 }
 
 TEST_P(RefusedSectorTest, MediumErrorInAFreedBlockDoesNotFailARead) {

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/concurrency.h"
 #include "base/coverage.h"
 #include "format/slot_state.h"
 
@@ -17,19 +16,21 @@ FailureDetector::FailureDetector(WriteChannel& channel, SlotIndex slot_index, co
       node_name_(owner.node_name),
       table_(std::move(table)),
       missed_heartbeat_counts_(table_.size()),
+      report_counts_(table_.size()),
       renewed_(volume_.GetRuntime()),
       table_read_(volume_.GetRuntime()) {
   CHECK(slot_index_.GetValue() < table_.size());
 }
 
 Task<> FailureDetector::Run(std::function<void()> on_table_read) {
+  on_table_read_ = std::move(on_table_read);
   while (!channel_.IsRevoked()) {
     if (!std::exchange(has_renewal_, false)) {
       co_await renewed_.Wait();
       continue;
     }
     if (co_await ObservePeers(std::exchange(has_counted_renewal_, false))) {
-      on_table_read();
+      on_table_read_();
     }
     table_read_.NotifyAll();
   }
@@ -60,42 +61,69 @@ Task<Status> FailureDetector::ObservePeers(bool is_counted) {
   CO_ASSIGN_OR_RETURN(SlotTable table,
                       co_await ReadSlotTable(volume_, table_, Priority::kHeartbeat));
   UpdateTable(std::move(table), is_counted);
-  std::vector<Task<Status>> changes;
   for (const SlotIndex index : table_.GetIndexes()) {
+    if (changing_slots_.contains(index)) {
+      continue;
+    }
     const SlotEntry& slot = table_[index];
     const int missed_count = missed_heartbeat_counts_[index];
     const bool may_be_superseded = slot.is_backup || slot.value.state == SlotState::kQuarantined;
     if (IsLive(slot) && index != slot_index_ && missed_count >= kSuspicionHeartbeatCount) {
-      changes.push_back(TakeOverPeer(index));
+      changing_slots_.insert(index);
+      channel_.GetTasks().Spawn(ChangeSlot(index, TakeOverPeer(index, slot)));
     } else if (may_be_superseded && !slot.is_damaged && is_counted &&
                missed_count % kSuspicionHeartbeatCount == 1) {
-      changes.push_back(RestoreSlot(index));
+      changing_slots_.insert(index);
+      channel_.GetTasks().Spawn(ChangeSlot(index, RestoreSlot(index, slot)));
     }
   }
-  // A later heartbeat repeats a change that has failed.
-  co_await WhenAll(std::move(changes));
   co_return Status();
+}
+
+Task<> FailureDetector::ChangeSlot(SlotIndex index, Task<Status> change) {
+  // A later heartbeat repeats a change that has failed.
+  std::ignore = co_await std::move(change);
+  changing_slots_.erase(index);
+}
+
+void FailureDetector::StoreSlot(SlotIndex index, SlotEntry slot) {
+  if (GetSlotProgress(slot.value) > GetSlotProgress(table_[index].value)) {
+    table_[index] = std::move(slot);
+    missed_heartbeat_counts_[index] = 0;
+    on_table_read_();
+  }
 }
 
 void FailureDetector::UpdateTable(SlotTable table, bool is_counted) {
   CHECK(table.size() == table_.size());
   for (const SlotIndex index : table.GetIndexes()) {
+    const SlotEntry& before = table_[index];
+    SlotEntry& after = table[index];
     // A change through the backup leaves `image` as it was.
-    const bool is_unchanged = table[index].image == table_[index].image &&
-                              table[index].value.state == table_[index].value.state &&
-                              table[index].value.incarnation == table_[index].value.incarnation;
-    if (!is_unchanged) {
+    bool has_changed = after.image != before.image ||
+                       GetSlotProgress(after.value) != GetSlotProgress(before.value);
+    // The age of a change is unknown if the previous read did not show that sector.
+    if (!before.is_damaged && after.sector_heartbeat_count > before.sector_heartbeat_count) {
+      ++report_counts_[index].sector_count;
+    }
+    if (HasBackupChanged(before, after)) {
+      has_changed = true;
+      if (after.backup_heartbeat->heartbeat_count > before.backup_heartbeat->heartbeat_count) {
+        ++report_counts_[index].backup_count;
+      }
+    }
+    if (has_changed || HasLaterHeartbeat(after.value, before.value)) {
       missed_heartbeat_counts_[index] = 0;
     } else if (is_counted) {
       ++missed_heartbeat_counts_[index];
     }
+    after.is_overdue = missed_heartbeat_counts_[index] > 0;
   }
   table_ = std::move(table);
   completed_read_number_ = issued_read_number_;
 }
 
-Task<Status> FailureDetector::TakeOverPeer(SlotIndex index) {
-  SlotEntry slot = table_[index];
+Task<Status> FailureDetector::TakeOverPeer(SlotIndex index, SlotEntry slot) {
   CHECK(IsLive(slot));
   // Miscompares if the peer has renewed its lease, or another node has taken it over.
   CO_ASSIGN_OR_RETURN(
@@ -104,30 +132,26 @@ Task<Status> FailureDetector::TakeOverPeer(SlotIndex index) {
   CountBranch(is_taken ? "membership.takeover" : "membership.takeover_lost");
   if (is_taken) {
     spdlog::warn(
-        "node {:?} took over node {:?} (slot {}, incarnation {}): no heartbeat during {} of its "
-        "own",
-        node_name_, slot.value.node_name, index, slot.value.incarnation,
-        missed_heartbeat_counts_[index]);
+        "node {:?} took over node {:?} (slot {}, incarnation {}): no heartbeat for {} intervals",
+        node_name_, slot.value.node_name, index, slot.value.incarnation, kSuspicionHeartbeatCount);
   }
-  if (is_taken || slot.is_backup) {
-    table_[index] = std::move(slot);
-    missed_heartbeat_counts_[index] = 0;
-  }
+  StoreSlot(index, std::move(slot));
   co_return Status();
 }
 
-Task<Status> FailureDetector::RestoreSlot(SlotIndex index) {
+Task<Status> FailureDetector::RestoreSlot(SlotIndex index, SlotEntry slot) {
   // A sector that refuses writes looks valid, and ReadSlotTable skips a quarantined slot's backup.
-  if (!table_[index].is_backup) {
+  if (!slot.is_backup) {
     CO_ASSIGN_OR_RETURN(SlotEntry current, co_await ReadSlot(volume_, index));
     if (!current.is_backup || current.is_damaged) {
       co_return Status();
     }
-    table_[index] = std::move(current);
+    slot = std::move(current);
+    StoreSlot(index, slot);
   }
-  SlotEntry slot = table_[index];
-  CO_RETURN_IF_ERROR(
-      co_await channel_.Replace<Slot>(Superblock::GetSlotAddress(index), slot, slot.value));
+  CO_RETURN_IF_ERROR(co_await channel_.Replace<Slot>(Superblock::GetSlotAddress(index), slot,
+                                                     slot.value, Priority::kMetadata,
+                                                     LateSwap::kTolerated));
   co_return Status();
 }
 

@@ -2,14 +2,22 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "node/membership/slot_table.h"
 
 namespace diskbound {
 
-// The number of an observer's own heartbeats, a heartbeat interval apart, during which a slot must
-// stay unchanged to be taken over. A stall of the whole device stops the count.
+// The number of heartbeat intervals during which a slot and its backup must stay unchanged to be
+// taken over. A stall of the observer's own heartbeats stops the count.
 inline constexpr int kSuspicionHeartbeatCount = 16;
+
+// How often two consecutive reads have shown different reports in a slot's sector, and in its
+// backup.
+struct ReportCounts {
+  uint64_t sector_count = 0;
+  uint64_t backup_count = 0;
+};
 
 // A takeover here only changes the slot to kRecovering, which fails the victim's next renewal.
 // RecoveryScheduler then fences the victim and recovers the slot.
@@ -18,7 +26,8 @@ class FailureDetector {
   // `table` was read after `owner` had claimed `slot_index`.
   FailureDetector(WriteChannel& channel, SlotIndex slot_index, const Slot& owner, SlotTable table);
 
-  // Calls `on_table_read` after each read of the slot table. Returns when the channel is revoked.
+  // Calls `on_table_read` after each read of the slot table and each takeover. Returns when the
+  // channel is revoked.
   Task<> Run(std::function<void()> on_table_read);
 
   // Reports that this node has renewed its lease. `is_counted` is set once per heartbeat interval,
@@ -32,6 +41,7 @@ class FailureDetector {
   [[nodiscard]] int GetMissedHeartbeatCount(SlotIndex slot) const {
     return missed_heartbeat_counts_[slot];
   }
+  [[nodiscard]] ReportCounts GetReportCounts(SlotIndex slot) const { return report_counts_[slot]; }
   // Reads of the slot table are numbered from 1. These are the last one issued, and the one that
   // GetTable() returns.
   [[nodiscard]] uint64_t GetIssuedReadNumber() const { return issued_read_number_; }
@@ -44,9 +54,13 @@ class FailureDetector {
  private:
   Task<Status> ObservePeers(bool is_counted);
   void UpdateTable(SlotTable table, bool is_counted);
-  Task<Status> TakeOverPeer(SlotIndex index);
+  // Runs in the background, because a slow sector must not stop the reads of the table.
+  Task<> ChangeSlot(SlotIndex index, Task<Status> change);
+  // Stores `slot` unless a read has shown a later value meanwhile.
+  void StoreSlot(SlotIndex index, SlotEntry slot);
+  Task<Status> TakeOverPeer(SlotIndex index, SlotEntry slot);
   // If the slot's backup supersedes its sector, copies it there, in case writes succeed again.
-  Task<Status> RestoreSlot(SlotIndex index);
+  Task<Status> RestoreSlot(SlotIndex index, SlotEntry slot);
 
   WriteChannel& channel_;
   Volume& volume_;
@@ -55,6 +69,9 @@ class FailureDetector {
   const std::string node_name_;
   SlotTable table_;
   IndexedVector<SlotIndex, int> missed_heartbeat_counts_;
+  IndexedVector<SlotIndex, ReportCounts> report_counts_;
+  std::set<SlotIndex> changing_slots_;
+  std::function<void()> on_table_read_;
   uint64_t issued_read_number_ = 0;
   uint64_t completed_read_number_ = 0;
   // Whether a renewal, and a counted one, has been reported since the last read was issued.

@@ -11,35 +11,37 @@ constexpr uint64_t kGracePeriodHeartbeatCount = 3;
 // A node that has missed this many heartbeats is unresponsive.
 constexpr int kUnresponsiveHeartbeatCount = 3;
 
-// The heartbeat count of a damaged slot is out of date, and would end the grace period early.
-bool HasStaleHeartbeatCount(const SlotEntry& slot) { return slot.is_damaged && IsLive(slot); }
-
 }  // namespace
 
-GracePeriod::GracePeriod(const SlotTable& table) {
-  CHECK(std::ranges::none_of(table, HasStaleHeartbeatCount));
+bool GracePeriod::HeartbeatTarget::IsReached(const FailureDetector& detector) const {
+  const ReportCounts counts = detector.GetReportCounts(slot);
+  return HasLeft(detector.GetTable()) ||
+         std::max(counts.sector_count - start_counts.sector_count,
+                  counts.backup_count - start_counts.backup_count) >= kGracePeriodHeartbeatCount;
+}
+
+GracePeriod::GracePeriod(const FailureDetector& detector) {
+  const SlotTable& table = detector.GetTable();
   for (const SlotIndex index : table.GetIndexes()) {
-    if (const Slot& slot = table[index].value; IsLive(table[index])) {
-      targets_.push_back(
-          {index, slot.incarnation, slot.heartbeat_count + kGracePeriodHeartbeatCount});
+    if (IsLive(table[index])) {
+      targets_.push_back({index, table[index].value.incarnation, detector.GetReportCounts(index)});
     }
   }
 }
 
 Task<std::optional<GracePeriod>> GracePeriod::Start(FailureDetector& detector) {
   const uint64_t earlier_read_number = detector.GetIssuedReadNumber();
-  while (detector.GetCompletedReadNumber() <= earlier_read_number ||
-         std::ranges::any_of(detector.GetTable(), HasStaleHeartbeatCount)) {
+  while (detector.GetCompletedReadNumber() <= earlier_read_number) {
     if (!co_await detector.WaitForHeartbeat()) {
       co_return std::nullopt;
     }
   }
-  co_return GracePeriod(detector.GetTable());
+  co_return GracePeriod(detector);
 }
 
-bool GracePeriod::HasEnded(const SlotTable& table) const {
+bool GracePeriod::HasEnded(const FailureDetector& detector) const {
   return std::ranges::all_of(
-      targets_, [&](const HeartbeatTarget& target) { return target.IsReached(table); });
+      targets_, [&](const HeartbeatTarget& target) { return target.IsReached(detector); });
 }
 
 bool GracePeriod::HasEndedForResponsiveNodes(const FailureDetector& detector) const {
@@ -47,7 +49,7 @@ bool GracePeriod::HasEndedForResponsiveNodes(const FailureDetector& detector) co
     const SlotEntry& slot = detector.GetTable()[target.slot];
     const bool lists_open_files =
         !slot.is_damaged && std::ranges::count(slot.value.open_inodes, kPinningMarker) == 0;
-    return target.IsReached(detector.GetTable()) ||
+    return target.IsReached(detector) ||
            (lists_open_files &&
             detector.GetMissedHeartbeatCount(target.slot) >= kUnresponsiveHeartbeatCount);
   });

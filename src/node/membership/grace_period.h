@@ -5,18 +5,18 @@
 
 namespace diskbound {
 
-// Ends when each node that was live at its start has incremented its heartbeat count three times,
-// has unmounted, or has been taken over. A node that is still live has then reported every file
-// that it had looked up before the start and still has open.
+// Ends when each node that was live at its start has shown three new reports in one of its two
+// sectors, has unmounted, or has been taken over. A node that is still live has then reported every
+// file that it had looked up before the start and still has open.
 class GracePeriod {
  public:
-  // `table` comes from a read that was issued after the start, and has no damaged live slot.
-  explicit GracePeriod(const SlotTable& table);
+  // The table of `detector` comes from a read that was issued after the start.
+  explicit GracePeriod(const FailureDetector& detector);
 
   // Waits for such a table. Returns nothing if the channel is revoked.
   static Task<std::optional<GracePeriod>> Start(FailureDetector& detector);
 
-  [[nodiscard]] bool HasEnded(const SlotTable& table) const;
+  [[nodiscard]] bool HasEnded(const FailureDetector& detector) const;
   // Like HasEnded, but does not wait for an unresponsive node whose slot lists its open files. That
   // leaves the files unprotected that the node has opened since its last heartbeat.
   [[nodiscard]] bool HasEndedForResponsiveNodes(const FailureDetector& detector) const;
@@ -28,13 +28,11 @@ class GracePeriod {
     [[nodiscard]] bool HasLeft(const SlotTable& table) const {
       return !IsLive(table[slot]) || table[slot].value.incarnation != incarnation;
     }
-    [[nodiscard]] bool IsReached(const SlotTable& table) const {
-      return HasLeft(table) || table[slot].value.heartbeat_count >= heartbeat_count;
-    }
+    [[nodiscard]] bool IsReached(const FailureDetector& detector) const;
 
     SlotIndex slot;
     Incarnation incarnation;
-    uint64_t heartbeat_count = 0;
+    ReportCounts start_counts;
   };
 
   std::vector<HeartbeatTarget> targets_;

@@ -1,15 +1,18 @@
 #include "node/membership/lease_renewer.h"
 
 #include "base/coverage.h"
+#include "format/slot_state.h"
 
 namespace diskbound {
 namespace {
 
 // A renewal without an answer is sent again after this many heartbeat intervals.
 constexpr int kRepeatIntervalCount = 5;
-// A node leaves a slot that has been damaged for this many heartbeat intervals. Peers honor the
-// slot's last open files for twice as long, by when the node has reported them in its next slot.
+// A node leaves a slot whose two sectors have been damaged for this many heartbeat intervals, which
+// is before its peers would take it over.
 constexpr int kMaxDamagedIntervalCount = kSuspicionHeartbeatCount / 2;
+// Up to this many heartbeat intervals, a delay of consecutive heartbeats is no stall of the device.
+constexpr int kMaxSteadyDelayIntervalCount = kSuspicionHeartbeatCount * 3 / 4;
 
 // The first answer to the copies of one compare-and-write.
 struct Renewal {
@@ -21,7 +24,8 @@ struct Renewal {
 
 Task<> SendRenewal(WriteChannel& channel, SectorNumber sector, Sector expected, Sector desired,
                    std::shared_ptr<Renewal> renewal) {
-  Result<bool> is_swapped = co_await channel.Swap(sector, expected, desired, Priority::kHeartbeat);
+  Result<bool> is_swapped =
+      co_await channel.Swap(sector, expected, desired, Priority::kHeartbeat, LateSwap::kTolerated);
   if (!renewal->answered.IsSet()) {
     renewal->is_swapped = std::move(is_swapped);
     renewal->answered.Set();
@@ -45,84 +49,146 @@ LeaseRenewer::LeaseRenewer(WriteChannel& channel, SlotIndex slot_index, StoredRe
 }
 
 Task<> LeaseRenewer::Run() {
-  Runtime& runtime = volume_.GetRuntime();
+  const Runtime& runtime = volume_.GetRuntime();
   const Duration interval = volume_.GetSuperblock().GetHeartbeatInterval();
-  Instant next_counted_time = runtime.Now() + interval;
-  int damaged_interval_count = 0;
-  while (!channel_.IsRevoked()) {
-    const Instant start = runtime.Now();
-    const bool is_counted = start >= next_counted_time;
-    next_counted_time = is_counted ? start + interval : next_counted_time;
-    const Status status = co_await SendHeartbeat();
-    if (status) {
-      detector_.NotifyRenewal(is_counted);
+  next_counted_time_ = runtime.Now() + interval;
+  Instant undamaged_time = runtime.Now();
+  while (!channel_.IsRevoked() && CheckOwnership(detector_.GetTable()[slot_index_].value)) {
+    const Status status = co_await SendHeartbeat(sector_series_, &LeaseRenewer::RenewSlot);
+    const bool is_damaged = IsDamage(status) || detector_.GetTable()[slot_index_].is_damaged;
+    if (!status || is_damaged) {
+      StartBackupHeartbeats();
+    } else if (last_delay_ < interval) {
+      needs_backup_ = false;
     }
-    if (IsDamage(status) || detector_.GetTable()[slot_index_].is_damaged) {
+    if (is_damaged && is_backup_damaged_) {
       callbacks_.on_slot_damage();
-      if (is_counted && ++damaged_interval_count >= kMaxDamagedIntervalCount) {
+      if (runtime.Now() - undamaged_time >= interval * kMaxDamagedIntervalCount) {
         CountBranch("membership.damaged_slot_left");
-        channel_.Revoke(fmt::format("the sector of slot {} is damaged", slot_index_));
+        channel_.Revoke(fmt::format("slot {} and its backup are damaged", slot_index_));
       }
     } else {
-      damaged_interval_count = 0;
+      undamaged_time = runtime.Now();
     }
-    const Duration step = interval / SpacePressure::kHeartbeatRateFactor;
-    while (co_await channel_.Sleep(std::min(step, next_counted_time - runtime.Now())) &&
-           runtime.Now() < next_counted_time && !pressure_.IsSignaledByAnyNode()) {
-    }
+    co_await SleepUntilDue(sector_series_);
   }
   detector_.NotifyRevocation();
 }
 
-Task<Status> LeaseRenewer::SendHeartbeat() {
-  Runtime& runtime = volume_.GetRuntime();
+void LeaseRenewer::StartBackupHeartbeats() {
+  needs_backup_ = true;
+  if (!std::exchange(is_backup_running_, true)) {
+    channel_.GetTasks().Spawn(RunBackupHeartbeats());
+  }
+}
+
+Task<> LeaseRenewer::RunBackupHeartbeats() {
+  while (needs_backup_ && !channel_.IsRevoked()) {
+    CountBranch("membership.backup_heartbeat");
+    const Status status = co_await SendHeartbeat(backup_series_, &LeaseRenewer::RenewBackup);
+    is_backup_damaged_ = IsDamage(status);
+    co_await SleepUntilDue(backup_series_);
+  }
+  is_backup_damaged_ = false;
+  is_backup_running_ = false;
+}
+
+Task<> LeaseRenewer::SleepUntilDue(const HeartbeatSeries& series) {
+  const Runtime& runtime = volume_.GetRuntime();
+  const Duration step =
+      volume_.GetSuperblock().GetHeartbeatInterval() / SpacePressure::kHeartbeatRateFactor;
+  while (co_await channel_.Sleep(std::min(step, series.due_time - runtime.Now())) &&
+         runtime.Now() < series.due_time && !pressure_.IsSignaledByAnyNode()) {
+  }
+}
+
+Task<Status> LeaseRenewer::SendHeartbeat(HeartbeatSeries& series, WriteFunction write) {
+  const Instant start = volume_.GetRuntime().Now();
+  if (start >= series.due_time) {
+    series.due_time = start + volume_.GetSuperblock().GetHeartbeatInterval();
+  }
   // A report that is not ready in time goes into a later heartbeat.
   co_await reporter_.RequestReport();
+  if (reporter_.GetLatestReport().number >= series.min_report_number) {
+    series.report = reporter_.GetLatestReport();
+  }
   Slot next = slot_.value;
   next.needs_space = pressure_.IsSignaledLocally();
+  next.statistics.heartbeat_delay_microseconds =
+      std::min<int64_t>(last_delay_.count() / 1000, UINT32_MAX);
   callbacks_.describe_node(next);
   // Any new image renews the lease, but only `heartbeat_count` advances grace periods.
-  const std::optional<OpenFileReport>& report = reporter_.GetReport();
-  const bool has_report = report.has_value();
-  next.heartbeat_count += has_report ? 1 : 0;
-  if (report) {
-    next.open_list_version = report->open_list_version;
-    next.open_inodes = report->open_inodes;
+  next.heartbeat_count = series.report.number;
+  next.open_list_version = series.report.report.open_list_version;
+  next.open_inodes = series.report.report.open_inodes;
+  const Status status = co_await (this->*write)(std::move(next));
+  series.min_report_number = reporter_.GetNextNumber();
+  if (status) {
+    NotifyDetector(start);
   }
+  co_return status;
+}
+
+void LeaseRenewer::NotifyDetector(Instant time) {
+  const bool is_counted = time >= next_counted_time_;
+  if (is_counted) {
+    next_counted_time_ = time + volume_.GetSuperblock().GetHeartbeatInterval();
+  }
+  detector_.NotifyRenewal(is_counted);
+}
+
+Status LeaseRenewer::CheckOwnership(const Slot& current) {
+  if (GetSlotProgress(current) <= GetSlotProgress(slot_.value)) {
+    return {};
+  }
+  CountBranch("membership.slot_lost");
+  channel_.Revoke("a peer took over the slot");
+  return MakeError(ErrorKind::kRevoked);
+}
+
+Task<Status> LeaseRenewer::RenewBackup(Slot next) {
+  CO_RETURN_IF_ERROR(CheckOwnership(detector_.GetTable()[slot_index_].value));
+  CO_ASSIGN_OR_RETURN(
+      const Slot current,
+      co_await AdvanceSlotBackup(channel_, slot_index_, std::move(next), Priority::kHeartbeat));
+  co_return CheckOwnership(current);
+}
+
+Task<Result<bool>> LeaseRenewer::SwapSlot(const Sector& desired) {
+  Runtime& runtime = volume_.GetRuntime();
+  const Duration interval = volume_.GetSuperblock().GetHeartbeatInterval();
+  const SectorNumber sector = Superblock::GetSlotAddress(slot_index_).sector;
   const Instant start = runtime.Now();
-  CO_RETURN_IF_ERROR(co_await RenewSlot(std::move(next)));
-  if (has_report) {
-    reporter_.AcknowledgeReport();
+  const auto renewal = std::make_shared<Renewal>(runtime);
+  channel_.GetTasks().Spawn(SendRenewal(channel_, sector, slot_.image, desired, renewal));
+  for (int interval_count = 1; !co_await renewal->answered.WaitFor(interval); ++interval_count) {
+    StartBackupHeartbeats();
+    // A delay that the previous heartbeat had too is no stall, so the peers' leases keep running.
+    if (runtime.Now() - start <= last_delay_ &&
+        last_delay_ <= interval * kMaxSteadyDelayIntervalCount) {
+      NotifyDetector(runtime.Now());
+    }
+    // A command's timeout is nearly as long as peers wait, and the backup may be damaged. The first
+    // copy stays in flight, because it may only be slow.
+    if (interval_count == kRepeatIntervalCount) {
+      CountBranch("membership.heartbeat_repeated");
+      channel_.GetTasks().Spawn(SendRenewal(channel_, sector, slot_.image, desired, renewal));
+    }
   }
-  slot_.value.statistics.heartbeat_delay_microseconds =
-      std::min<int64_t>((runtime.Now() - start).count() / 1000, UINT32_MAX);
-  co_return Status();
+  last_delay_ = runtime.Now() - start;
+  co_return renewal->is_swapped;
 }
 
 Task<Status> LeaseRenewer::RenewSlot(Slot next) {
   const RecordAddress address = Superblock::GetSlotAddress(slot_index_);
   const Sector desired = volume_.MakePlainImage(address, EncodeBody(next));
-  const auto renewal = std::make_shared<Renewal>(volume_.GetRuntime());
-  // A command's timeout is nearly as long as peers wait, so one lost heartbeat would cost the node
-  // its slot. The first copy stays in flight, because it may only be slow.
-  channel_.GetTasks().Spawn(SendRenewal(channel_, address.sector, slot_.image, desired, renewal));
-  if (!co_await renewal->answered.WaitFor(volume_.GetSuperblock().GetHeartbeatInterval() *
-                                          kRepeatIntervalCount)) {
-    CountBranch("membership.heartbeat_repeated");
-    channel_.GetTasks().Spawn(SendRenewal(channel_, address.sector, slot_.image, desired, renewal));
-    co_await renewal->answered.Wait();
-  }
-  CO_ASSIGN_OR_RETURN(const bool is_swapped, renewal->is_swapped);
+  CO_ASSIGN_OR_RETURN(const bool is_swapped, co_await SwapSlot(desired));
   if (!is_swapped) {
     // The other copy may have been first, or an earlier renewal that was refused may have landed.
-    CO_ASSIGN_OR_RETURN(const Sector image,
-                        co_await channel_.ReadBack(address.sector, Priority::kHeartbeat));
+    Sector image;
+    CO_RETURN_IF_ERROR(co_await volume_.Read(address.sector, image, Priority::kHeartbeat));
     CO_ASSIGN_OR_RETURN(const Slot current, volume_.DecodePlainRecord<Slot>(address, image));
-    if (current.state != SlotState::kLive || current.incarnation != next.incarnation) {
-      CountBranch("membership.slot_lost");
-      channel_.Revoke("a peer took over the slot");
-      co_return MakeError(ErrorKind::kRevoked);
-    }
+    CO_RETURN_IF_ERROR(CheckOwnership(current));
     if (image != desired) {
       slot_.image = image;
       co_return MakeError(ErrorKind::kConflict);

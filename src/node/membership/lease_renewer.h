@@ -6,14 +6,17 @@
 
 namespace diskbound {
 
-// Waits for no command but those on this node's slot, so other slow I/O cannot cost it the lease.
+// A heartbeat waits for other I/O for at most a quarter of an interval. While the slot's sector is
+// late or fails, the heartbeats also go to the slot's backup, so that one sector costs neither the
+// lease nor the progress of grace periods.
 class LeaseRenewer {
  public:
   struct Callbacks {
     // Fills in the usage and the statistics that the next heartbeat reports.
     std::function<void(Slot&)> describe_node;
     OpenFileReporter::ReportFunction protect_open_files;
-    // Called at each heartbeat while the slot is damaged, which will end the incarnation.
+    // Called at each heartbeat while the slot and its backup are damaged, which will end the
+    // incarnation.
     std::function<void()> on_slot_damage;
   };
 
@@ -22,13 +25,33 @@ class LeaseRenewer {
                FailureDetector& detector, const SpacePressure& pressure, Callbacks callbacks);
 
   // Heartbeats until the channel is revoked. Revokes it when a peer has taken the slot over, or
-  // when the slot's sector stays damaged.
+  // when both the slot's sector and its backup stay damaged.
   Task<> Run();
 
  private:
-  Task<Status> SendHeartbeat();
-  // Fails with kRevoked if a peer has taken the slot over.
+  // The heartbeats in one of the two sectors.
+  struct HeartbeatSeries {
+    // What the last heartbeat carried.
+    NumberedReport report;
+    // GracePeriod requires that a report be started after the previous heartbeat of its series.
+    uint64_t min_report_number = 0;
+    // When the next heartbeat is due without space pressure.
+    Instant due_time{};
+  };
+  using WriteFunction = Task<Status> (LeaseRenewer::*)(Slot);
+
+  void StartBackupHeartbeats();
+  Task<> RunBackupHeartbeats();
+  Task<Status> SendHeartbeat(HeartbeatSeries& series, WriteFunction write);
+  Task<> SleepUntilDue(const HeartbeatSeries& series);
+  // Has the detector read the slot table, and count `time` if it begins a new heartbeat interval.
+  void NotifyDetector(Instant time);
+  // Both fail with kRevoked if a peer has taken the slot over.
   Task<Status> RenewSlot(Slot next);
+  Task<Status> RenewBackup(Slot next);
+  Task<Result<bool>> SwapSlot(const Sector& desired);
+  // Revokes the channel if `current` is a value of the slot from after a takeover.
+  Status CheckOwnership(const Slot& current);
 
   WriteChannel& channel_;
   Volume& volume_;
@@ -38,6 +61,14 @@ class LeaseRenewer {
   const SpacePressure& pressure_;
   Callbacks callbacks_;
   OpenFileReporter reporter_;
+  HeartbeatSeries sector_series_;
+  HeartbeatSeries backup_series_;
+  Instant next_counted_time_{};
+  // How long the last compare-and-write of the slot's sector took.
+  Duration last_delay_{};
+  bool needs_backup_ = false;
+  bool is_backup_running_ = false;
+  bool is_backup_damaged_ = false;
 };
 
 }  // namespace diskbound

@@ -45,7 +45,7 @@ class Membership {
   // See GracePeriod.
   Task<std::optional<GracePeriod>> StartGracePeriod() { return GracePeriod::Start(detector_); }
   [[nodiscard]] bool HasEnded(const GracePeriod& grace_period) const {
-    return grace_period.HasEnded(GetTable());
+    return grace_period.HasEnded(detector_);
   }
   [[nodiscard]] bool HasEndedForResponsiveNodes(const GracePeriod& grace_period) const {
     return grace_period.HasEndedForResponsiveNodes(detector_);

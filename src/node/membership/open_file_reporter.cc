@@ -5,21 +5,16 @@
 namespace diskbound {
 
 Task<> OpenFileReporter::RequestReport() {
-  if (!report_ && !std::exchange(is_preparing_, true)) {
-    channel_.GetTasks().Spawn(PrepareReport());
+  if (!std::exchange(is_preparing_, true)) {
+    channel_.GetTasks().Spawn(PrepareReport(next_number_++));
     co_await prepared_.WaitFor(channel_.GetVolume().GetSuperblock().GetHeartbeatInterval() / 4);
   }
 }
 
-void OpenFileReporter::AcknowledgeReport() {
-  CHECK(report_.has_value());
-  report_.reset();
-}
-
-Task<> OpenFileReporter::PrepareReport() {
+Task<> OpenFileReporter::PrepareReport(uint64_t number) {
   CHECK(is_preparing_);
   if (Result<OpenFileReport> report = co_await protect_open_files_()) {
-    report_ = std::move(*report);
+    latest_ = {number, std::move(*report)};
   } else if (!channel_.IsRevoked()) {
     spdlog::warn("cannot report the open files: {}", report.error().ToString());
   }

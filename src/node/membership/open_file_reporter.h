@@ -7,6 +7,12 @@
 
 namespace diskbound {
 
+struct NumberedReport {
+  // Counts the reports that the incarnation has started.
+  uint64_t number = 0;
+  OpenFileReport report;
+};
+
 class OpenFileReporter {
  public:
   // Protects the files that are open now. Calls do not overlap.
@@ -17,21 +23,21 @@ class OpenFileReporter {
         protect_open_files_(std::move(protect_open_files)),
         prepared_(channel.GetVolume().GetRuntime()) {}
 
-  // Unless a report is ready or in preparation, starts one and waits for it, for at most a quarter
-  // of a heartbeat interval.
+  // Starts a report unless one is in preparation, and then waits for it, for at most a quarter of a
+  // heartbeat interval.
   Task<> RequestReport();
-  // The report that is ready and not yet on the device.
-  [[nodiscard]] const std::optional<OpenFileReport>& GetReport() const { return report_; }
-  // Called when the report is on the device. Only then does the next one start.
-  void AcknowledgeReport();
+  [[nodiscard]] const NumberedReport& GetLatestReport() const { return latest_; }
+  // The number of the next report to start.
+  [[nodiscard]] uint64_t GetNextNumber() const { return next_number_; }
 
  private:
-  // Sets `report_`, unless `protect_open_files_` fails.
-  Task<> PrepareReport();
+  // Sets `latest_`, unless `protect_open_files_` fails.
+  Task<> PrepareReport(uint64_t number);
 
   WriteChannel& channel_;
   ReportFunction protect_open_files_;
-  std::optional<OpenFileReport> report_;
+  NumberedReport latest_;
+  uint64_t next_number_ = 1;
   bool is_preparing_ = false;
   WaitQueue prepared_;
 };

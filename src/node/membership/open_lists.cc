@@ -99,9 +99,6 @@ Task<Result<absl::flat_hash_set<BlockNumber>>> OpenLists::ReadOpenFiles(const Sl
       overflows.push_back({index, {slot.incarnation, slot.open_list_version}});
     }
     if (slot.state == SlotState::kLive) {
-      if (table[index].is_backup) {
-        co_return MakeError(ErrorKind::kUnavailable, "live slot {} is damaged", index);
-      }
       for (const InodeBlock& file : slot.open_inodes) {
         blocks.insert(file.block);
       }

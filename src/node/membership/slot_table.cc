@@ -26,7 +26,13 @@ SlotEntry DecodeEntry(const Volume& volume, SlotIndex index, const Sector& image
   if (is_readable) {
     if (Result<Slot> slot =
             volume.DecodePlainRecord<Slot>(Superblock::GetSlotAddress(index), image)) {
-      return {{image, std::move(*slot)}};
+      SlotEntry entry = {{image, std::move(*slot)}};
+      entry.sector_heartbeat_count = entry.value.heartbeat_count;
+      // A late heartbeat must not replace the newer open files that the backup has shown.
+      if (previous != nullptr && HasLaterHeartbeat(previous->value, entry.value)) {
+        entry.value = previous->value;
+      }
+      return entry;
     }
   }
   CountBranch("membership.slot_damaged");
@@ -46,9 +52,15 @@ Task<Status> ApplyBackup(Volume& volume, SlotIndex index, SlotEntry& entry, Prio
     co_return Status();
   }
   const auto order = GetSlotProgress(backup->slot) <=> GetSlotProgress(entry.value);
-  if (std::is_gt(order) || (std::is_eq(order) && entry.is_backup)) {
+  const bool is_live = backup->slot.state == SlotState::kLive;
+  if (is_live && std::is_gteq(order)) {
+    entry.backup_heartbeat = {ComputeChecksum(image, 0), backup->slot.heartbeat_count};
+  }
+  if (std::is_gt(order) || (std::is_eq(order) && entry.is_backup && !is_live)) {
     entry.value = std::move(backup->slot);
     entry.is_backup = true;
+  } else if (HasLaterHeartbeat(backup->slot, entry.value)) {
+    entry.value = std::move(backup->slot);
   }
   co_return Status();
 }
@@ -65,16 +77,19 @@ Task<Result<SlotTable>> ReadSlots(Volume& volume, SlotIndex first_index, uint32_
   std::vector<uint32_t> backup_offsets;
   for (uint32_t offset = 0; offset < count; ++offset) {
     const SlotEntry* const known = previous.empty() ? nullptr : &previous[SlotIndex(offset)];
-    const SlotEntry& entry = table.emplace_back(
+    SlotEntry& entry = table.emplace_back(
         DecodeEntry(volume, first_index + offset, images[offset],
                     !std::ranges::binary_search(unreadable_offsets, offset), known));
-    // A sector that refuses writes looks valid. For a live slot that an observer already knows,
-    // the takeover finds that out, so a heartbeat normally reads no backup.
+    entry.backup_heartbeat.reset();
+    const bool may_heartbeat_in_backup =
+        IsLive(entry) &&
+        (entry.is_overdue || entry.value.heartbeat_count > entry.sector_heartbeat_count);
+    // A sector that refuses writes looks valid.
     const bool may_be_superseded =
         known == nullptr ? entry.value.state != SlotState::kFree
                          : known->is_backup || (entry.value.state == SlotState::kRecovering &&
                                                 entry.image == known->image);
-    if (entry.is_damaged || may_be_superseded) {
+    if (entry.is_damaged || may_be_superseded || may_heartbeat_in_backup) {
       backup_offsets.push_back(offset);
     }
   }
@@ -103,8 +118,8 @@ Task<Result<SlotEntry>> ReadSlot(Volume& volume, SlotIndex index) {
 Task<Result<bool>> ReplaceSlot(WriteChannel& channel, SlotIndex index, SlotEntry& slot,
                                Slot value) {
   if (!slot.is_damaged && !slot.is_backup) {
-    const Result<bool> is_replaced =
-        co_await channel.Replace<Slot>(Superblock::GetSlotAddress(index), slot, value);
+    const Result<bool> is_replaced = co_await channel.Replace<Slot>(
+        Superblock::GetSlotAddress(index), slot, value, Priority::kMetadata, LateSwap::kTolerated);
     if (!IsDamage(is_replaced)) {
       co_return is_replaced;
     }
@@ -115,17 +130,19 @@ Task<Result<bool>> ReplaceSlot(WriteChannel& channel, SlotIndex index, SlotEntry
   co_return GetSlotProgress(slot.value) == GetSlotProgress(value);
 }
 
-Task<Result<Slot>> AdvanceSlotBackup(WriteChannel& channel, SlotIndex index, Slot value) {
+Task<Result<Slot>> AdvanceSlotBackup(WriteChannel& channel, SlotIndex index, Slot value,
+                                     Priority priority) {
   Volume& volume = channel.GetVolume();
   const RecordAddress address = GetSlotBackupAddress(volume.GetSuperblock(), index);
   for (bool is_written = false; !is_written;) {
     StoredRecord<SlotBackup> record;
-    CO_RETURN_IF_ERROR(co_await volume.Read(address.sector, record.image));
+    CO_RETURN_IF_ERROR(co_await volume.Read(address.sector, record.image, priority));
     if (std::optional<SlotBackup> backup = DecodeBackup(volume, address, record.image);
         backup && GetSlotProgress(backup->slot) > GetSlotProgress(value)) {
       co_return std::move(backup->slot);
     }
-    CO_ASSIGN_OR_RETURN(is_written, co_await channel.Replace(address, record, SlotBackup{value}));
+    CO_ASSIGN_OR_RETURN(is_written, co_await channel.Replace(address, record, SlotBackup{value},
+                                                             priority, LateSwap::kTolerated));
   }
   co_return value;
 }

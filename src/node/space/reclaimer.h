@@ -28,6 +28,7 @@ class Reclaimer {
 
   // The orphans of this node's queue that are neither open nor damaged.
   [[nodiscard]] size_t GetBacklog() const;
+  [[nodiscard]] size_t GetOpenCount() const { return open_count_; }
 
  private:
   struct Batch {

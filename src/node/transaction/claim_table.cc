@@ -109,7 +109,8 @@ Task<> ClaimTable::RunRecordWriter(WriteChannel& channel, RecordAddress address)
     write_time_ = runtime.Now();
     // The next incarnation's RunRecordWriter may change `record_` during the command.
     StoredRecord<ClaimList> record = record_;
-    const Result<bool> is_swapped = co_await channel.Replace(address, record, std::move(list));
+    const Result<bool> is_swapped = co_await channel.Replace(
+        address, record, std::move(list), Priority::kMetadata, LateSwap::kTolerated);
     if (!is_swapped || (!*is_swapped && !co_await volume_.Read(address.sector, record.image))) {
       // Peers let the claims in a damaged sector expire.
       record.value = {};

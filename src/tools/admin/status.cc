@@ -4,6 +4,7 @@
 
 #include "format/slot_area.h"
 #include "format/slot_state.h"
+#include "tools/admin/volume_record.h"
 
 namespace diskbound {
 namespace {
@@ -17,7 +18,7 @@ NodeRates ComputeRates(const NodeStatistics& earlier, const NodeStatistics& late
   if (seconds <= 0) {
     return {};
   }
-  const auto compute_rate = [&](uint64_t NodeStatistics::* count) {
+  const auto compute_rate = [&](uint64_t NodeStatistics::*count) {
     return (later.*count - std::min(earlier.*count, later.*count)) / seconds;
   };
   return {.creates = compute_rate(&NodeStatistics::create_count),
@@ -73,7 +74,7 @@ NodeStatus StatusMonitor::TrackSlot(SlotIndex index, const Slot& slot) {
   const Instant now = volume_.runtime.Now();
   if (!history.slot || history.slot->incarnation != slot.incarnation) {
     history = {.slot = slot, .change_time = now};
-  } else if (history.slot->heartbeat_count != slot.heartbeat_count) {
+  } else if (history.slot->heartbeat_count < slot.heartbeat_count) {
     history = {.slot = slot,
                .change_time = now,
                .has_changed = true,
@@ -91,26 +92,29 @@ Task<Result<std::optional<NodeStatus>>> StatusMonitor::ResolveSlot(
   std::optional<NodeStatus> node;
   if (slot) {
     node = TrackSlot(index, *slot);
-    // Otherwise the sector may refuse writes, and a recovery then advances only the backup.
-    if (slot->state == SlotState::kFree || MayBeHeartbeating(*node, volume_.superblock)) {
+    // Otherwise the heartbeats or a recovery may be advancing only the backup.
+    if (slot->state == SlotState::kFree ||
+        (MayBeHeartbeating(*node, volume_.superblock) &&
+         node->unchanged_duration <= volume_.superblock.GetHeartbeatInterval() &&
+         !HasLaterHeartbeat(*histories_[index].slot, *slot))) {
       co_return node;
     }
   }
   CO_ASSIGN_OR_RETURN(const std::optional<Slot> backup, co_await ReadSlotBackup(volume_, index));
-  if (!backup || (slot && (backup->incarnation != slot->incarnation ||
-                           GetSlotProgress(*backup) <= GetSlotProgress(*slot)))) {
+  if (backup && (!slot || HasLaterHeartbeat(*backup, *slot))) {
+    co_return TrackSlot(index, *backup);
+  }
+  if (!backup || backup->incarnation != slot->incarnation ||
+      GetSlotProgress(*backup) <= GetSlotProgress(*slot)) {
     co_return node;
   }
   co_return NodeStatus{
-      .slot_index = index,
-      .slot = *backup,
-      .unchanged_duration = (node ? *node : TrackSlot(index, *backup)).unchanged_duration};
+      .slot_index = index, .slot = *backup, .unchanged_duration = node->unchanged_duration};
 }
 
 Task<Result<VolumeStatus>> StatusMonitor::Poll() {
   const Superblock& superblock = volume_.superblock;
-  CO_ASSIGN_OR_RETURN(const VolumeRecord record,
-                      co_await volume_.Read<VolumeRecord>(Superblock::GetVolumeAddress()));
+  CO_ASSIGN_OR_RETURN(const VolumeRecord record, co_await ReadVolumeRecord(volume_));
   CO_ASSIGN_OR_RETURN(const Bytes table, co_await volume_.ReadSlotTable());
   VolumeStatus status = {.uuid = volume_.FormatUuid(),
                          .lease_period = superblock.lease_period,
@@ -135,7 +139,7 @@ Task<Result<VolumeStatus>> StatusMonitor::Poll() {
       continue;
     }
     totals.AddSlot(node->slot, node->slot.usage);
-    status.orphan_count += node->slot.orphan_count;
+    status.orphan_count += node->slot.orphan_count + node->slot.open_orphan_count;
     if (node->slot.state != SlotState::kFree) {
       status.nodes.push_back(std::move(*node));
     } else if (slots[index]) {

@@ -37,5 +37,72 @@ TEST(HeartbeatTest, RenewalWaitsForNoOtherCommand) {
   EXPECT_EQ(cluster.GetTakeoverCount(), 0);
 }
 
+// The parameter says whether the heartbeats in the slots' backups are late too.
+class LateHeartbeatTest : public testing::TestWithParam<bool> {
+ protected:
+  void SetUp() override { ASSERT_OK(cluster.MountAll()); }
+
+  void DelayHeartbeats() {
+    cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+      if (command.kind == Command::Kind::kCompareAndWrite &&
+          (command.sector - kSlotTableSector < cluster.GetSuperblock().slot_count ||
+           (GetParam() && command.priority == Priority::kHeartbeat))) {
+        plan.request_delay = lease_period / 2;
+      }
+    };
+  }
+
+  SimulatedCluster cluster{1,
+                           {.node_count = 3, .lun = {.command_timeout = std::chrono::seconds(19)}}};
+  const Duration lease_period = cluster.GetLeasePeriod();
+  const VolumeView view{cluster.GetLun().GetStore(), cluster.GetSuperblock()};
+  const EntryName entry = {cluster.GetRoot(), "file"};
+};
+
+TEST_P(LateHeartbeatTest, OnlyTheDeadNodeIsTakenOverWithinTwoLeasePeriods) {
+  const RecordAddress journal =
+      cluster.GetSuperblock().GetJournalAddress(CreateFile(cluster, 1, entry, 0).incarnation);
+  DelayHeartbeats();
+  // The node dies just after it has sent a heartbeat.
+  cluster.GetWorld().RunFor(lease_period * 5 + lease_period / 16);
+  cluster.CrashNode(1);
+  ASSERT_OK(cluster.WaitUntil([&] { return view.ReadRecord<Journal>(journal).value().is_closed; },
+                              2 * lease_period, "the takeover"));
+  cluster.GetWorld().RunFor(lease_period * 5);
+  EXPECT_EQ(cluster.GetTakeoverCount(), 1);
+}
+
+TEST_P(LateHeartbeatTest, FollowingStallOfAllWritesEvictsNobody) {
+  DelayHeartbeats();
+  cluster.GetWorld().RunFor(lease_period * 2);
+  const Instant end = cluster.GetWorld().Now() + 3 * lease_period;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    if (command.kind != Command::Kind::kRead && cluster.GetWorld().Now() < end) {
+      plan.request_delay += end - cluster.GetWorld().Now();
+    }
+  };
+  cluster.GetWorld().RunFor(lease_period * 5);
+  EXPECT_EQ(cluster.GetTakeoverCount(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Backups, LateHeartbeatTest, testing::Bool());
+
+using LateSlotTableTest = LateHeartbeatTest;
+
+TEST_P(LateSlotTableTest, ReclamationContinuesAndKeepsOpenFiles) {
+  DelayHeartbeats();
+  for (int count = 0; count < 10; ++count) {
+    const Operation& opener = CreateFile(cluster, 1, entry, 0);
+    ASSERT_EQ(cluster.Run(0, {.type = OperationType::kUnlink, .entry = entry}).error, 0);
+    const InodeId closed = CloseFile(cluster, CreateFile(cluster, 1, entry, 1));
+    ASSERT_EQ(cluster.Run(0, {.type = OperationType::kUnlink, .entry = entry}).error, 0);
+    cluster.GetWorld().RunFor(lease_period * 9 / 20);
+    EXPECT_FALSE(view.ReadRecord<Inode>(closed.GetAddress()));
+    EXPECT_TRUE(view.ReadRecord<Inode>(opener.inode.GetAddress()));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Backups, LateSlotTableTest, testing::Values(false));
+
 }  // namespace
 }  // namespace diskbound

@@ -125,20 +125,53 @@ TEST_P(SlotDamageTest, DeadNodeLosesItsLocks) {
   ExpectRecoveryAfterRestoration(address);
 }
 
-TEST_P(SlotDamageTest, LiveNodeMovesWithItsWritesAndOpenFiles) {
+TEST_P(SlotDamageTest, LiveNodeKeepsItsIncarnationWritesAndOpenFiles) {
   const RecordAddress address = FindSlotAddress(1);
-  const Incarnation incarnation = view.ReadRecord<Slot>(address).value().incarnation;
   const Operation& early_opener = CreateOpenOrphan();
   RunForLeasePeriods(1);
   DamageSector(address);
   const Operation& late_opener = CreateOpenOrphan();
+  // Some write is uncommitted at every instant.
+  for (int count = 0; count < 400; ++count) {
+    ASSERT_EQ(cluster.Run(1, {.type = kWrite, .opener = &late_opener, .size = 1}).error, 0);
+    cluster.GetWorld().RunFor(cluster.GetLeasePeriod() / 200);
+  }
+  // This observer has never seen the slot intact.
+  cluster.CrashNode(0);
+  ASSERT_OK(cluster.MountAll());
   RunForLeasePeriods(2);
-  EXPECT_TRUE(
-      view.ReadRecord<Journal>(superblock.GetJournalAddress(incarnation)).value().is_closed);
+  const Operation& sync = cluster.Run(1, {.type = kSync, .opener = &late_opener});
+  EXPECT_EQ(sync.error, 0);
+  EXPECT_EQ(sync.incarnation, early_opener.incarnation);
   EXPECT_EQ(ReadFirstByte(early_opener), 0);
   EXPECT_EQ(ReadFirstByte(late_opener), 0);
   ExpectWorkingCluster();
   ExpectRecoveryAfterRestoration(address);
+}
+
+TEST_P(SlotDamageTest, LiveNodeMovesWithItsWritesIfTheBackupIsDamagedToo) {
+  const SlotIndex slot = FindSlotIndex(cluster, 1);
+  const Operation& early_opener = CreateOpenOrphan();
+  RunForLeasePeriods(1);
+  DamageSector(Superblock::GetSlotAddress(slot));
+  auto& intercept = cluster.GetHooks().intercept_command;
+  intercept = [&, slot, damage_slot = intercept](const LunCommand& command, CommandPlan& plan) {
+    if (damage_slot) {
+      damage_slot(command, plan);
+    }
+    plan.is_refused |= command.priority == Priority::kHeartbeat &&
+                       CoversRecord(command, GetSlotBackupAddress(superblock, slot));
+  };
+  const Operation& late_opener = CreateOpenOrphan();
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod() * 3 / 5);
+  EXPECT_TRUE(view.ReadRecord<Journal>(superblock.GetJournalAddress(early_opener.incarnation))
+                  .value()
+                  .is_closed);
+  RunForLeasePeriods(2);
+  EXPECT_EQ(ReadFirstByte(early_opener), 0);
+  EXPECT_EQ(ReadFirstByte(late_opener), 0);
+  ExpectWorkingCluster();
+  ExpectRecoveryAfterRestoration(Superblock::GetSlotAddress(slot));
 }
 
 TEST_P(SlotDamageTest, TransientDamageCostsNoIncarnationAndNoOpenFile) {
@@ -154,6 +187,17 @@ TEST_P(SlotDamageTest, TransientDamageCostsNoIncarnationAndNoOpenFile) {
   EXPECT_EQ(view.ReadRecord<Slot>(FindSlotAddress(1)).value().incarnation, incarnation);
   EXPECT_EQ(ReadFirstByte(early_opener), 0);
   EXPECT_EQ(ReadFirstByte(late_opener), 0);
+}
+
+TEST_P(SlotDamageTest, HeartbeatsInTheBackupExcludeASecondMount) {
+  cluster.GetWorld().Run(*cluster.GetNode(0).process, cluster.Unmount(0));
+  DamageSector(FindSlotAddress(1));
+  RunForLeasePeriods(5);
+  SimulatedProcess& tool = cluster.GetWorld().StartProcess(cluster.GetWorld().AddMachine());
+  SimulatedDevice device(cluster.GetLun(), tool, "tool");
+  Filesystem filesystem(tool, device, tool, cluster.GetNode(1).name);
+  EXPECT_TRUE(HasErrorCode(cluster.GetWorld().Run(tool, filesystem.Mount()), EBUSY));
+  tool.Crash();
 }
 
 TEST_P(SlotDamageTest, EvictClosesTheJournal) {

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "node/file/attachment.h"
+#include "node/volume/backoff.h"
 
 namespace diskbound {
 namespace {
@@ -56,6 +57,30 @@ Task<Result<std::optional<NodeLock>>> FindPeerConflict(Session& session, Transac
   }
 }
 
+bool HasClosingMark(const LockList& list, const NodeLock& lock) {
+  return std::ranges::count(list.entries, NodeLock{lock.holder, MakeClosingMark(lock.range.kind)}) >
+         0;
+}
+
+// Bounds the time from the reply to a FLUSH until the kernel queues the RELEASE. An exiting process
+// first flushes all its other files.
+Duration GetMarkLifetime(const Volume& volume) {
+  return std::max<Duration>(std::chrono::seconds(2), 256 * volume.GetLatency());
+}
+
+// The time that a holder gets for serving a RELEASE that was queued before the peer's request.
+Duration GetClosingTimeout(const Volume& volume) {
+  return std::chrono::milliseconds(250) + 32 * volume.GetLatency();
+}
+
+// Sleeps before another attempt. Returns false if the marked lock must count as held.
+Task<bool> WaitForClosingLock(const Volume& volume, Backoff& backoff) {
+  if (backoff.GetElapsedTime() >= GetClosingTimeout(volume)) {
+    co_return false;
+  }
+  co_return (co_await backoff.Wait()).has_value();
+}
+
 }  // namespace
 
 Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, LockRange requested) {
@@ -66,22 +91,28 @@ Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, Loc
   if (ranges == state.listed_ranges) {
     co_return requested.mode == LockMode::kUnlocked ? Status() : co_await session.ConfirmJournal();
   }
+  const size_t lock_count =
+      ranges.size() - std::ranges::count(ranges, LockMode::kUnlocked, &LockRange::mode);
   LockList list;
   const Status status = co_await session.Run([&](Transaction& transaction) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const std::optional<NodeLock> conflict,
                         co_await FindPeerConflict(session, transaction, id, requested, list));
     if (conflict) {
       session.GetStatistics().awaited_incarnation = conflict->holder;
+      state.has_closing_conflict = HasClosingMark(list, *conflict);
       co_return MakeError(ErrorKind::kLockHeld);
     }
     if (list.entries.size() + ranges.size() > NodeLock::kMaxCount) {
       CO_RETURN_IF_ERROR(co_await RemoveVoidLocks(session, list.entries));
     }
-    if (list.entries.size() + ranges.size() > NodeLock::kMaxCount) {
+    if (list.entries.size() + lock_count > NodeLock::kMaxCount) {
       co_return MakeError(ENOLCK);
     }
+    const bool includes_marks = list.entries.size() + ranges.size() <= NodeLock::kMaxCount;
     for (const LockRange& range : ranges) {
-      list.entries.push_back({session.GetIncarnation(), range});
+      if (includes_marks || range.mode != LockMode::kUnlocked) {
+        list.entries.push_back({session.GetIncarnation(), range});
+      }
     }
     co_return co_await WriteAttachedList(session, transaction, id, &Inode::file_locks, list);
   });
@@ -135,8 +166,19 @@ Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const Fi
   }
   requesters_[request.handle] = {std::move(handle), request.owner};
   const StatePointer state = states_[id];
-  const Semaphore::Permit permit = co_await state->mutex.Acquire();
-  const Status status = co_await SetUnderMutex(state, request);
+  Status status;
+  for (Backoff backoff(session.GetVolume());;) {
+    Semaphore::Permit permit = co_await state->mutex.Acquire();
+    state->has_closing_conflict = false;
+    status = co_await SetUnderMutex(state, request);
+    if (!HasErrorKind(status, ErrorKind::kLockHeld) || !state->has_closing_conflict) {
+      break;
+    }
+    permit.reset();
+    if (!co_await WaitForClosingLock(session.GetVolume(), backoff)) {
+      break;
+    }
+  }
   EraseIfUnused(state);
   co_return status;
 }
@@ -152,12 +194,20 @@ Task<Result<std::optional<FileLock>>> AdvisoryLocks::FindConflict(Session& sessi
     }
   }
   std::optional<NodeLock> conflict;
-  CO_RETURN_IF_ERROR(co_await session.Run([&](Transaction& transaction) -> Task<Status> {
+  for (Backoff backoff(session.GetVolume());;) {
     LockList list;
-    CO_ASSIGN_OR_RETURN(conflict,
-                        co_await FindPeerConflict(session, transaction, id, request.range, list));
-    co_return Status();
-  }));
+    CO_RETURN_IF_ERROR(co_await session.Run([&](Transaction& transaction) -> Task<Status> {
+      CO_ASSIGN_OR_RETURN(conflict,
+                          co_await FindPeerConflict(session, transaction, id, request.range, list));
+      co_return Status();
+    }));
+    if (!conflict || !HasClosingMark(list, *conflict)) {
+      break;
+    }
+    if (!co_await WaitForClosingLock(session.GetVolume(), backoff)) {
+      break;
+    }
+  }
   co_return conflict ? std::optional(FileLock{.range = conflict->range}) : std::nullopt;
 }
 
@@ -187,11 +237,25 @@ void AdvisoryLocks::StartRelease(const StatePointer& state, std::function<void(L
   state->session.GetChannel().GetTasks().Spawn(Release(state, std::move(remove), delay));
 }
 
-Task<> AdvisoryLocks::ReleaseOwner(InodeId id, uint64_t owner) {
+Task<> AdvisoryLocks::ExpireMarks(Session& session, InodeId id, Duration delay) {
+  if (co_await session.GetChannel().Sleep(delay) && HasLocks(id)) {
+    StartRelease(states_[id],
+                 [this](LockTable& table) { table.RemoveExpiredMarks(runtime_.Now()); });
+  }
+}
+
+Task<> AdvisoryLocks::ReleaseOwner(InodeId id, uint64_t owner, FileHandle closed_handle) {
   if (HasLocks(id)) {
-    const TaskGroup::Reference reference =
-        states_[id]->session.GetChannel().GetTasks().AddReference();
-    co_await Release(states_[id], [owner](LockTable& table) { table.Apply({.owner = owner}); }, {});
+    Session& session = states_[id]->session;
+    const TaskGroup::Reference reference = session.GetChannel().GetTasks().AddReference();
+    const auto close_descriptor = [&](LockTable& table) {
+      table.Apply({.owner = owner});
+      const Duration lifetime = GetMarkLifetime(session.GetVolume());
+      if (table.MarkClosing(closed_handle, runtime_.Now() + lifetime)) {
+        session.GetChannel().GetTasks().Spawn(ExpireMarks(session, id, lifetime));
+      }
+    };
+    co_await Release(states_[id], close_descriptor, {});
   }
 }
 

@@ -13,6 +13,10 @@ namespace diskbound {
 // Programs such as SQLite in WAL mode guard a shared mapping with fcntl locks, but a mapping is not
 // coherent between nodes. So an exclusive fcntl lock on a mapped file is escalated: it excludes the
 // fcntl locks of all other nodes, on any range, until this node has none left on the file.
+//
+// flock and OFD locks end with their handle, which the kernel releases only after the last close(2)
+// has returned. So every close marks the handle's locks in the list, and a peer that conflicts with
+// marked locks waits briefly for their removal. journal/locks-after-close.md has the alternatives.
 class AdvisoryLocks {
  public:
   explicit AdvisoryLocks(Runtime& runtime) : runtime_(runtime) {}
@@ -27,7 +31,8 @@ class AdvisoryLocks {
                                                      const FileLock& request);
 
   // These always remove the locks. If the list cannot be changed now, it is in the background.
-  Task<> ReleaseOwner(InodeId id, uint64_t owner);
+  // ReleaseOwner also marks the remaining locks of `closed_handle` as closing.
+  Task<> ReleaseOwner(InodeId id, uint64_t owner, FileHandle closed_handle);
   void ReleaseHandle(FileHandle handle);
   void ReleaseRange(InodeId id, const FileLock& unlock);
 
@@ -49,6 +54,8 @@ class AdvisoryLocks {
     std::vector<LockRange> listed_ranges;
     // A version of the list that contains those entries.
     Attachment confirmed_list;
+    // Whether the request that holds `mutex` has met a conflicting lock with a closing mark.
+    bool has_closing_conflict = false;
     TaskGroup::Reference session_reference = session.GetChannel().GetTasks().AddReference();
   };
   using StatePointer = std::shared_ptr<State>;
@@ -59,7 +66,8 @@ class AdvisoryLocks {
     uint64_t owner = 0;
   };
 
-  // Makes the list match `table`, unless a peer's lock conflicts with `requested`.
+  // Makes the list match `table`, unless a peer's lock conflicts with `requested`. Closing marks
+  // are omitted from a full list.
   static Task<Status> UpdateList(State& state, const LockTable& table, LockRange requested);
   Task<Status> SetUnderMutex(const StatePointer& state, const FileLock& request);
   // Runs Release in the background.
@@ -67,6 +75,7 @@ class AdvisoryLocks {
                     Duration delay = {});
   // After `delay`, applies `remove` to the table and updates the list, again if that fails.
   Task<> Release(StatePointer state, std::function<void(LockTable&)> remove, Duration delay);
+  Task<> ExpireMarks(Session& session, InodeId id, Duration delay);
   // `state` is the caller's only reference.
   void EraseIfUnused(const StatePointer& state);
 

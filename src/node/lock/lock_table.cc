@@ -79,6 +79,18 @@ void LockTable::RemoveHandle(FileHandle handle) {
   EndUnusedEscalation();
 }
 
+bool LockTable::MarkClosing(FileHandle handle, Instant expiry_time) {
+  if (std::ranges::find(locks_, handle, &FileLock::handle) == locks_.end()) {
+    return false;
+  }
+  mark_expiry_times_[handle] = expiry_time;
+  return true;
+}
+
+void LockTable::RemoveExpiredMarks(Instant now) {
+  std::erase_if(mark_expiry_times_, [now](const auto& mark) { return mark.second <= now; });
+}
+
 void LockTable::EndUnusedEscalation() {
   is_escalated_ = is_escalated_ && std::ranges::any_of(locks_, [](const FileLock& lock) {
                     return lock.range.kind == LockKind::kFcntl;
@@ -90,6 +102,11 @@ std::vector<LockRange> LockTable::Summarize() const {
   std::ranges::transform(locks_, ranges.begin(), [this](const FileLock& lock) {
     return is_escalated_ && lock.range.kind == LockKind::kFcntl ? kEscalatedRange : lock.range;
   });
+  for (const FileLock& lock : locks_) {
+    if (mark_expiry_times_.contains(lock.handle)) {
+      ranges.push_back(MakeClosingMark(lock.range.kind));
+    }
+  }
   std::ranges::sort(ranges);
   std::vector<LockRange> summary;
   for (const LockRange& range : ranges) {

@@ -1,16 +1,21 @@
 // The flock and fcntl locks that the processes of one node hold on one file.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
 #include "base/limits.h"
+#include "base/runtime.h"
 #include "node/api/types.h"
 
 namespace diskbound {
 
 // What an escalated table holds against other nodes.
 inline constexpr LockRange kEscalatedRange = {LockKind::kFcntl, LockMode::kExclusive};
+
+// Tells other nodes that the holder's locks of `kind` may be about to end. Conflicts with nothing.
+inline LockRange MakeClosingMark(LockKind kind) { return {kind, LockMode::kUnlocked}; }
 
 // Whether two different owners cannot hold `first` and `second` at once.
 bool HasConflict(const LockRange& first, const LockRange& second);
@@ -31,8 +36,13 @@ class LockTable {
   // Makes the fcntl locks, of which there must be one, exclude other nodes from the whole file
   // until the last of them is removed. Conflicts within this table stay as they are.
   void Escalate() { is_escalated_ = true; }
+  // Records the close of a descriptor of `handle`, if a lock was set through it. Returns whether
+  // so.
+  bool MarkClosing(FileHandle handle, Instant expiry_time);
+  void RemoveExpiredMarks(Instant now);
 
-  // Returns the fewest ranges that exclude other nodes as these locks do, sorted.
+  // Returns the fewest ranges that exclude other nodes as these locks do, sorted. They include a
+  // closing mark for each kind of lock that a marked handle has.
   [[nodiscard]] std::vector<LockRange> Summarize() const;
 
  private:
@@ -40,6 +50,7 @@ class LockTable {
 
   std::vector<FileLock> locks_;
   bool is_escalated_ = false;
+  std::map<FileHandle, Instant> mark_expiry_times_;
 };
 
 }  // namespace diskbound

@@ -1,0 +1,66 @@
+// Locks that end with their handle, whose release follows the last close after a delay.
+#include "support/node_pair_fixture.h"
+
+namespace diskbound {
+namespace {
+
+using namespace std::chrono_literals;
+
+// `first_` holds an exclusive flock lock, and has closed a descriptor of its handle.
+class ClosingLockTest : public NodePairTest {
+ protected:
+  void SetUp() override {
+    NodePairTest::SetUp();
+    const InodeId id = WriteDurably(first_, "file", "");
+    held_lock_.handle = Run(first_.Open(root_, id, O_RDONLY)).value();
+    request_.handle = Run(second_.Open(root_, id, O_RDONLY)).value();
+    ASSERT_OK(Run(first_.SetLock(held_lock_)));
+    ASSERT_OK(Run(CloseDescriptor(id)));
+  }
+
+  Task<Status> CloseDescriptor(InodeId id) {
+    co_await first_.ReleaseLocks(id, /*owner=*/2, held_lock_.handle);
+    co_return Status();
+  }
+
+  Task<> ReleaseHandleAfterDelay() {
+    co_await process_.Sleep(100ms);
+    first_.Release(held_lock_.handle);
+  }
+
+  // Returns how long `second_` takes to refuse `request_`.
+  Duration MeasureRefusal() {
+    const Instant start_time = process_.Now();
+    EXPECT_EQ(RunForErrno(second_.SetLock(request_)), EAGAIN);
+    return process_.Now() - start_time;
+  }
+
+  FileLock held_lock_ = {.range = {LockKind::kFlock, LockMode::kExclusive}, .owner = 1};
+  FileLock request_ = held_lock_;
+};
+
+TEST_P(ClosingLockTest, RequestWaitsForTheRelease) {
+  process_.Spawn(ReleaseHandleAfterDelay());
+  EXPECT_EQ(RunForErrno(second_.SetLock(request_)), 0);
+}
+
+TEST_P(ClosingLockTest, QueryWaitsForTheRelease) {
+  process_.Spawn(ReleaseHandleAfterDelay());
+  EXPECT_FALSE(Run(second_.FindConflictingLock(request_)).value());
+}
+
+TEST_P(ClosingLockTest, LockOutlastsItsMarkWhileAnotherDescriptorIsOpen) {
+  EXPECT_LT(MeasureRefusal(), 1s);
+  world_.RunFor(3s);
+  EXPECT_LT(MeasureRefusal(), 50ms);
+}
+
+TEST_P(ClosingLockTest, MarkOfAStalledHolderDelaysARequestOnlyBriefly) {
+  StallFirst();
+  EXPECT_LT(MeasureRefusal(), 1s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, ClosingLockTest, testing::Values(false), GetFencingModeName);
+
+}  // namespace
+}  // namespace diskbound

@@ -34,7 +34,8 @@ class ProgramsTest : public ScriptTest, public testing::WithParamInterface<std::
 TEST_P(ProgramsTest, ResultEqualsThatOnALocalDisk) { RunScript(GetParam()); }
 
 INSTANTIATE_TEST_SUITE_P(, ProgramsTest,
-                         testing::Values("fio", "gdal", "git", "rsync_and_tar", "sqlite"),
+                         testing::Values("fio", "gdal", "git", "incremental_tar", "rsync_and_tar",
+                                         "sqlite"),
                          [](const auto& parameter) { return parameter.param; });
 
 }  // namespace

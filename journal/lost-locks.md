@@ -46,7 +46,25 @@ at any time.
   until it locks that descriptor itself or the lost one is closed.
 - Callers outside the node's PID namespace all have the id 0. If one of them has lost a lock, all are refused.
 - A node that may not read a process's descriptors refuses it only if it opened or locked the lost handle.
-- The writeback of a mapping is attributed to the thread that opened the file.
+- A holder that has inherited a mapping through a process that has exited, and has no descriptor of the mapped
+  file, is not found.
+
+## Mappings
+
+A page writeback names no process. Attributing it to the handle's opener let a forked child with a lost lock
+overwrite its successor's synced data.
+
+| option | verdict |
+| --- | --- |
+| Refuse every writeback while a lost lock is open | Unrelated programs would lose stores, silently unless they call `msync`. |
+| Read `/proc/PID/maps` | Exact, but it can block behind a `munmap` that waits for that writeback (reasoned, not tried). |
+| **Refuse if a holder has the file open, or is an ancestor or descendant of a thread that opened it with `O_RDWR`** | Chosen. If such a thread has exited, its descendants are unknown, and the writeback is refused. |
+
+A store can also stay in the page cache until the lock is closed. So closing a failed descriptor first writes
+all mapped pages back.
+
+Two errors of the inspection are fixed too. If the mount's device number was unknown, no descriptor matched; now
+those of every mount do. With `hidepid=1`, EPERM made every process below another user's a holder.
 
 ## Requests that fail
 

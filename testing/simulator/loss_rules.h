@@ -11,12 +11,8 @@ namespace diskbound {
 Tick GetLossTick(const History& history, const FileOperations& operations,
                  const Operation& operation);
 
-// Whether the node of `publication`, a rename or a link, may have lost writes to the file or locks
-// on it, so that it must answer with EIO.
-bool MayRefusePublication(const History& history, const FileOperations& operations,
-                          const Operation& publication);
-
-// Whether the LUN may have shown `barrier`, on any node, that a writer of the file `inode` failed.
+// Whether `barrier`, an fsync, rename or link of the file `inode`, may fail with EIO because of
+// lost writes. A rename or link also fails while its node has a handle that has lost a lock.
 bool MayReportLoss(const History& history, InodeId inode, const FileOperations& operations,
                    const Operation& barrier);
 

@@ -11,6 +11,7 @@ from recorder import WORKLOADS
 MAX_PRINTED_VIOLATION_COUNT = 5
 # These include an fsync, link or rename of a written file, which reports any node's lost writes.
 SYNC_FUNCTIONS = ("sync_file", "link_file", "rename_link", "publish_file", "swap_cell")
+QUERY_PREFIXES = ("read_", "list_", "get_")
 # Their descriptors fail after their node's takeover, which may be noticed after the fault's end.
 SESSION_WORKLOADS = ("overwrite", "rewrite", "append")
 
@@ -38,25 +39,47 @@ def check_workload(workload_name, operations, forbidden_errors):
     ]
 
 
-def find_unexplained_eio(operations, faults):
+def get_node_index(call):
+    return call.client.partition("/")[0]
+
+
+def are_concurrent(first, second):
+    return first.start < second.end and second.start < first.end
+
+
+def find_unexplained_eio(operations, faults, all_operations=()):
     """A call on a node without a fault may wait for other nodes, but then fails with ETIMEDOUT."""
     if not faults:
         return []
     call_timeout = 2 * faults[0].arguments[0]
 
+    def overlaps_fault(call):
+        return any(
+            fault.key in (None, get_node_index(call)) and are_concurrent(fault, call)
+            for fault in faults
+        )
+
+    # Until it is closed, a lost lock fails every change by the recorder's process.
+    lock_losers = [
+        call
+        for call in all_operations
+        if call.function == "swap_cell" and (call.result == "EIO" or overlaps_fault(call))
+    ]
+
+    def may_have_lost_lock(call):
+        return not call.function.startswith(QUERY_PREFIXES) and any(
+            get_node_index(loser) == get_node_index(call) and are_concurrent(loser, call)
+            for loser in lock_losers
+        )
+
     def is_explained(call):
-        node_index = call.client.partition("/")[0]
         return (
             call.function in SYNC_FUNCTIONS
             # An append times out with EIO, because it may be part of an asynchronous write.
             or call.function == "append_cell"
             or (call.workload in SESSION_WORKLOADS and call.duration < call_timeout)
-            or any(
-                fault.key in (None, node_index)
-                and fault.start < call.end
-                and call.start < fault.end
-                for fault in faults
-            )
+            or overlaps_fault(call)
+            or may_have_lost_lock(call)
         )
 
     return [
@@ -82,7 +105,7 @@ def check_history(history_path, forbidden_errors):
     for name in WORKLOADS:
         operations = [operation for operation in history if operation.workload == name]
         violations = check_workload(name, operations, forbidden_errors)
-        violations += find_unexplained_eio(operations, faults)
+        violations += find_unexplained_eio(operations, faults, history)
         violation_count += len(violations)
         errors = collections.Counter(
             call.result for call in operations if call.result in FAULT_ERRORS

@@ -477,16 +477,35 @@ class AppendWorkload(SessionWorkload):
                     yield f"lost after {call.function}: {lost_append}"
 
     def find_unreported_losses(self, operations, stored_values):
-        """After a lost append, no sync call on any node succeeds before one has failed."""
-        syncs = [call for call in operations if call.function in self.SYNC_FUNCTIONS]
-        reports = [call for call in syncs if call.result in UNKNOWN_ERRORS]
-        for append in operations:
-            is_acknowledged = append.function == "append_cell" and append.is_success
-            if not is_acknowledged or append.arguments[0] in stored_values:
-                continue
-            successes = [call for call in syncs if call.is_success and call.start > append.end]
-            first = min(successes, key=lambda call: call.end, default=None)
-            if first and not any(
-                report.end > append.start and report.start < first.end for report in reports
-            ):
-                yield f"{first} did not report the loss of {append}"
+        """After a lost append, link and rename fail until another append has been stored, and the
+        first fsync fails through each descriptor that was open before.
+        """
+        sessions = [session for session, _ in split_sessions(operations)]
+        appends = [call for call in operations if call.function == "append_cell"]
+        stored_appends = [call for call in appends if call.arguments[0] in stored_values]
+
+        def must_fail(call, session, loss_start):
+            if call.function != "sync_file":
+                return not any(
+                    other.end > loss_start and other.start < call.end for other in stored_appends
+                )
+            return session[0].end < loss_start and not any(
+                other.function == "sync_file" and other.result == "EIO" and other.end < call.start
+                for other in session
+            )
+
+        for writer_session in sessions:
+            calls = [call for call in writer_session if call.function == "append_cell"]
+            losses = [
+                call for call in calls if call.is_success and call.arguments[0] not in stored_values
+            ]
+            for session in sessions if losses else ():
+                for call in session:
+                    # A node accepts appends after its takeover, so the loss may precede losses[0].
+                    if (
+                        call.function in self.SYNC_FUNCTIONS
+                        and call.is_success
+                        and call.start > losses[0].end
+                        and must_fail(call, session, loss_start=calls[0].start)
+                    ):
+                        yield f"{call} did not report the loss of {losses[0]}"

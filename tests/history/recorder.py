@@ -4,7 +4,6 @@
 import argparse
 import concurrent.futures
 import contextlib
-import multiprocessing
 import os
 import signal
 import threading
@@ -58,31 +57,6 @@ def run_concurrently(function, arguments):
         return list(executor.map(function, arguments))
 
 
-@contextlib.contextmanager
-def run_in_child_process(function, *arguments):
-    """The child inherits signal handlers, and gets SIGTERM when the block or its parent ends."""
-
-    def terminate_after_parent():
-        multiprocessing.parent_process().join()
-        os.kill(os.getpid(), signal.SIGTERM)
-
-    def run_child():
-        threading.Thread(target=terminate_after_parent, daemon=True).start()
-        # The main thread receives the signal, which must not interrupt a recorded call.
-        with concurrent.futures.ThreadPoolExecutor(1) as executor:
-            executor.submit(function, *arguments).result()
-
-    process = multiprocessing.get_context("fork").Process(target=run_child)
-    process.start()
-    try:
-        yield
-    finally:
-        process.terminate()
-        process.join()
-    if process.exitcode != 0:
-        raise RuntimeError(f"child process {process.pid} exited with {process.exitcode}")
-
-
 def record_load(collector_address, mount_point, node_index, node_count, fills_volume):
     """Runs one client per workload, and two that only list, until SIGTERM."""
     stop_event = threading.Event()
@@ -101,10 +75,7 @@ def record_load(collector_address, mount_point, node_index, node_count, fills_vo
     workload_classes = [*WORKLOADS.values(), NameListingWorkload, NameListingWorkload]
     if fills_volume:
         workload_classes.append(FillWorkload)
-    # A lost lock fails every change by its process and that process's descendants with EIO.
-    workload_classes.remove(LockWorkload)
-    with run_in_child_process(run_client, LockWorkload):
-        run_concurrently(run_client, workload_classes)
+    run_concurrently(run_client, workload_classes)
 
 
 def record_final_reads(collector_address, mount_points, history_path):

@@ -213,14 +213,33 @@ class CheckerTest(unittest.TestCase):
         calls += build_session("b", ("append_cell", (6,), None))
         self.check_final_results("append", calls, [(6,), (5, 6)], [(6, 5)])
 
-    def test_first_sync_call_after_a_lost_append_fails(self):
-        calls = [("a", "open_file", (0,), None), ("a", "append_cell", (5,), None)]
-        calls.append(("b", "open_file", (0,), None))
+    def test_sync_calls_after_a_lost_append_fail(self):
+        calls = [("b", "open_file", (0,), None), ("a", "open_file", (0,), None)]
+        calls.append(("a", "append_cell", (5,), None))
         for function in ("sync_file", "link_file", "rename_link"):
             for results in ([None], ["ETIMEDOUT", None], [None, "EIO"], ["EIO", None]):
                 syncs = [("b", function, (), result) for result in results]
-                expectations = ([(5,), ()], []) if results[0] == "EIO" else ([(5,)], [()])
+                is_reported = results[0] == "EIO" and function == "sync_file"
+                expectations = ([(5,), ()], []) if is_reported else ([(5,)], [()])
                 self.check_final_results("append", calls + syncs, *expectations)
+
+    def test_later_append_hides_a_loss_from_link_but_not_from_an_older_descriptor(self):
+        calls = [("b", "open_file", (0,), None), ("a", "open_file", (0,), None)]
+        calls += [("a", "append_cell", (5,), None), ("b", "append_cell", (6,), None)]
+        self.check_final_results("append", [*calls, ("b", "link_file", (), None)], [(6,)], [])
+        self.check_final_results("append", [*calls, ("b", "sync_file", (), None)], [(5, 6)], [(6,)])
+
+    def test_lost_lock_explains_eio_only_of_a_concurrent_change_on_its_node(self):
+        faults = [Operation("", "faults", "1", "evict_running_node", (2,), 1, 3)]
+        swap = Operation("1/a", "locks", "", "swap_cell", (), 2, 10, "EIO")
+        for client, function, start, is_explained in (
+            ("1/b", "create_file", 5, True),
+            ("2/b", "create_file", 5, False),
+            ("1/b", "create_file", 11, False),
+            ("1/b", "read_file", 5, False),
+        ):
+            call = Operation(client, "names", "", function, (), start, start + 1, "EIO")
+            self.assertEqual(not find_unexplained_eio([call], faults, [swap]), is_explained, call)
 
     def test_timeout_with_eio_needs_a_fault_of_the_callers_node(self):
         call = Operation("1/a", "overwrite", "", "write_cells", (), 10, 20, "EIO", duration=4.1)

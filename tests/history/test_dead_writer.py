@@ -2,11 +2,12 @@
 
 import concurrent.futures
 import itertools
+import json
 import os
 import time
 
 from client import open_descriptor
-from cluster import start_file_holder
+from cluster import run_diskbound, start_file_holder
 from cluster_test_case import (
     ClusterTestCase,
     get_error_name,
@@ -14,12 +15,7 @@ from cluster_test_case import (
 )
 
 
-def sync_file(path, _target):
-    with open_descriptor(path, os.O_RDONLY) as descriptor:
-        os.fsync(descriptor)
-
-
-SYNC_FUNCTIONS = {"rename": os.rename, "link": os.link, "fsync": sync_file}
+SYNC_FUNCTIONS = {"rename": os.rename, "link": os.link}
 
 
 class DeadWriterTest(ClusterTestCase):
@@ -77,9 +73,9 @@ class DeadWriterTest(ClusterTestCase):
         self.assertEqual((utime_error.result(), rename_error.result()), (None, "EIO"))
         self.assertLess(time.monotonic() - start_time, self.cluster.lease_period)
 
-    def test_first_rename_link_or_fsync_on_any_node_reports_the_loss(self):
+    def test_rename_and_link_fail_on_every_node_until_the_mark_is_removed(self):
         mount_points = self.start_nodes()
-        cases = list(itertools.product(SYNC_FUNCTIONS, range(2), ("none", "read", "append")))
+        cases = list(itertools.product(SYNC_FUNCTIONS, range(2), ("none", "read", "write")))
         names = ["-".join(map(str, case)) for case in cases]
         self.kill_writer(names)
         self.cluster.wait_for_recovery(0)
@@ -88,13 +84,18 @@ class DeadWriterTest(ClusterTestCase):
         for name, (function_name, node_index, earlier_access) in zip(names, cases, strict=True):
             if earlier_access == "read":
                 self.assertEqual((mount_points[1] / name).read_bytes(), b"")
-            elif earlier_access == "append":
-                with open_descriptor(mount_points[1] / name, os.O_WRONLY | os.O_APPEND) as output:
+            elif earlier_access == "write":
+                with open_descriptor(mount_points[1] / name, os.O_WRONLY) as output:
                     os.write(output, b"y")
-            source, target = (mount_points[node_index] / f"{name}{end}" for end in ("", ".new"))
-            errors[name] = get_error_name(SYNC_FUNCTIONS[function_name], source, target)
-        self.assertEqual(errors, dict.fromkeys(names, "EIO"))
+                    os.fsync(output)
+            paths = [mount_points[node_index] / f"{name}{end}" for end in ("", ".new")]
+            errors[name] = [get_error_name(SYNC_FUNCTIONS[function_name], *paths) for _ in range(2)]
+        self.assertEqual(errors, {name: ["EIO", "EIO"] for name in names})
         self.assertCountEqual(os.listdir(mount_points[1]), names)
-        # Each loss is reported once, so that the rest of the file can be kept.
+        report = json.loads(run_diskbound("scrub", self.cluster.device, "--json"))
+        self.assertCountEqual(report["lost_write_paths"], [f"/{name}" for name in names])
+        log = (self.cluster.directory / "log/node-1.log").read_text()
+        self.assertIn('cannot rename "rename-1-none"', log)
         for name in names:
+            os.removexattr(mount_points[1] / name, "user.diskbound.lost_writes")
             os.rename(mount_points[1] / name, mount_points[1] / f"{name}.kept")

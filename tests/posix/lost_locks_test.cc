@@ -14,7 +14,7 @@ namespace {
 constexpr std::string_view kShellWait =
     R"(touch "$CONTROL/ready"; until [ -e "$CONTROL/continue" ]; do sleep 0.05; done)";
 constexpr std::string_view kPythonPrelude = R"(
-import fcntl, os
+import fcntl, mmap, os
 from concurrent.futures import ThreadPoolExecutor
 def wait_for_takeover(): os.system(os.environ["WAIT"])
 def publish_catalog(): os.rename("stale", "catalog")
@@ -24,6 +24,9 @@ def open_lock(lock_function=fcntl.flock):
     file = open("lock", "a")
     lock_function(file, fcntl.LOCK_EX)
     return file
+def map_catalog(): return mmap.mmap(os.open("catalog", os.O_RDWR), 0)
+def continue_in_child():
+    if os.fork() != 0: os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
 )";
 
 class LostLockTest : public BothFencingModesFixture {
@@ -142,6 +145,29 @@ TEST_P(LostLockTest, ProcessesWithoutALostLockKeepWorking) {
   for (const std::string name : {"waiter", "newcomer", "closer", "other_mount", "holder"}) {
     ContinueScript(name);
     ExpectResult(name, /*is_refused=*/name == "holder");
+  }
+}
+
+TEST_P(LostLockTest, StoresToAMappingAreRefusedOnlyIfAHolderMayShareIt) {
+  const std::string store = R"(wait_for_takeover(); mapping[:5] = b"stale"; )";
+  const std::string sync = R"(mapping.flush(); os.truncate("catalog", 5))";
+  StartScript(
+      "inherited",
+      MakePythonScript("mapping = map_catalog(); continue_in_child(); file = open_lock(); " +
+                       store + sync));
+  StartScript("exited_opener",
+              MakePythonScript("mapping = run_in_thread(map_catalog); file = open_lock(); " +
+                               store + sync));
+  // `del` closes the file and ignores the error.
+  StartScript("closed_first", MakePythonScript("mapping = map_catalog(); file = open_lock(); " +
+                                               store + "del file; " + sync));
+  StartScript("unrelated", MakePythonScript("mapping = map_catalog(); " + store + sync));
+  TakeOverLock("inherited");
+  ResumeNode();
+  WriteFile(GetPath(0, "rejoined"), "contents");
+  for (const std::string name : {"unrelated", "inherited", "exited_opener", "closed_first"}) {
+    ContinueScript(name);
+    ExpectResult(name, /*is_refused=*/name != "unrelated");
   }
 }
 

@@ -56,12 +56,18 @@ TEST_P(RefusedSectorTest, ReportOfOneLossDoesNotCoverTheNext) {
   ASSERT_EQ(cluster.Run(0, {.type = kSync, .opener = &first}).error, EIO);
   cluster.Heal();
   const Operation open = {.type = kOpen, .inode = first.inode, .flags = O_RDWR};
-  ASSERT_EQ(cluster.Run(0, {.type = kWrite, .opener = &cluster.Run(0, open), .size = 1}).error, 0);
+  const Operation& peer_opener = cluster.Run(1, open);
+  const Operation& second = cluster.Run(0, open);
+  ASSERT_EQ(cluster.Run(0, {.type = kWrite, .opener = &second, .size = 1}).error, 0);
   cluster.PauseNode(0);
   cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
   cluster.ResumeNode(0);
   cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
-  EXPECT_EQ(cluster.Run(0, {.type = kSync, .opener = &cluster.Run(0, open)}).error, EIO);
+  EXPECT_EQ(cluster.Run(0, {.type = kSync, .opener = &second}).error, EIO);
+  // Node 0 replaces its own void lock, and must record the loss for its peer.
+  const Operation& third = cluster.Run(0, open);
+  ASSERT_EQ(cluster.Run(0, {.type = kWrite, .opener = &third, .offset = 0, .size = 1}).error, 0);
+  EXPECT_EQ(cluster.Run(1, {.type = kSync, .opener = &peer_opener}).error, EIO);
 }
 
 TEST_P(RefusedSectorTest, SynchronousAppendWithAnUnknownOutcomeIsNotRepeated) {

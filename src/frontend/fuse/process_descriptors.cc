@@ -71,10 +71,17 @@ std::vector<pid_t> ListAncestry(pid_t thread_id) {
 }
 
 bool HasThread(pid_t process_id, pid_t thread_id) {
-  return access(fmt::format("/proc/{}/task/{}", process_id, thread_id).c_str(), F_OK) == 0;
+  return process_id == thread_id ||
+         access(fmt::format("/proc/{}/task/{}", process_id, thread_id).c_str(), F_OK) == 0;
 }
 
-Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id, const std::string& device,
+bool HasThreadExited(pid_t thread_id) {
+  const std::string status = ReadProcessFile(thread_id, "status");
+  return status.empty() || status.find("\nState:\tZ") != std::string::npos;
+}
+
+Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id,
+                                                       const std::optional<std::string>& device,
                                                        const std::set<uint64_t>& inode_numbers) {
   std::vector<ProcessDescriptor> descriptors;
   std::error_code error;
@@ -93,8 +100,9 @@ Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id, const s
     if (inode_numbers.contains(inode_number) &&
         (ParseField(*information, "flags", 8) & O_PATH) == 0 &&
         std::filesystem::read_symlink(entry->path(), link_error).is_absolute() &&
-        FindDevice(ReadProcessFile(process_id, "mountinfo"), *information).value_or(device) ==
-            device) {
+        (!device ||
+         FindDevice(ReadProcessFile(process_id, "mountinfo"), *information).value_or(*device) ==
+             *device)) {
       descriptors.push_back(
           {process_id, static_cast<int>(ParseLeadingNumber(number)), inode_number});
     }

@@ -26,10 +26,14 @@ std::optional<std::string> FindMountDevice(const std::string& mount_point);
 std::vector<pid_t> ListAncestry(pid_t thread_id);
 // `process_id` may be any thread of its process.
 bool HasThread(pid_t process_id, pid_t thread_id);
+// Whether the thread has ended, so that its children have another parent.
+bool HasThreadExited(pid_t thread_id);
 
 // Returns the descriptors, other than O_PATH ones, of the files `inode_numbers` on `device`. A
 // mount that the process does not see, as after `umount -l` or chroot(2), counts as `device`.
-Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id, const std::string& device,
+// Without `device`, every mount counts.
+Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id,
+                                                       const std::optional<std::string>& device,
                                                        const std::set<uint64_t>& inode_numbers);
 
 // Whether both are known to refer to one open file description. Blocks while either process is in

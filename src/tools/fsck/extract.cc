@@ -131,6 +131,10 @@ class Extraction {
       ReportFailure(path, fmt::format("its mode {:#o} is not valid", inode.mode));
       co_return Status();
     }
+    // No node is using the volume, so the holder of any write lock has failed.
+    if (inode.has_lost_writes || inode.writer != kNoIncarnation) {
+      ReportFailure(path, "it may lack unsynced writes, because a node failed while writing it");
+    }
     if (!S_ISDIR(inode.mode) && inode.link_count > 1 && !first_links_.emplace(id, path).second) {
       further_links_.emplace_back(path, id);
       co_return Status();

@@ -21,7 +21,8 @@ struct ExtractOptions {
   std::string output_directory;
   // The files and directory trees to copy, as paths from the root of the volume.
   std::vector<std::string> paths = {"/"};
-  // Called for each file whose contents or attributes were not copied.
+  // Called for each file whose contents or attributes were not copied, or that may have lost
+  // writes.
   std::function<void(const std::string& path, const std::string& reason)> report_failure;
   // Called about once a second, if set.
   std::function<void(const ExtractReport&)> report_progress;

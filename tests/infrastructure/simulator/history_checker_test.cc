@@ -300,17 +300,55 @@ TEST_F(HistoryCheckerTest, RejectsRenameThatHidesALoss) {
   ExpectCheckResult("no order");
 }
 
-TEST_F(HistoryCheckerTest, OnlyAPeerMayRenameAFileWhoseLossHasBeenReported) {
+TEST_F(HistoryCheckerTest, NeitherAReportNorAPositionalWriteLetsAnyNodeRenameAMarkedFile) {
   Append();
   FailLockHolder();
   ReadOnPeer({});
   SyncOnPeer().error = EIO;
+  Operation& write = Append(Incarnation(2));
   Operation& rename =
       Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {.target = kFile});
   rename.first_incarnation = rename.incarnation = Incarnation(3);
+  ExpectCheckResult("valid");
+  write.offset = 0;
   ExpectCheckResult("no order");
   rename.process_id = 2;
+  ExpectCheckResult("no order");
+}
+
+TEST_F(HistoryCheckerTest, RejectsRefusedRenameAfterAPeerHasClearedTheMark) {
+  Append();
+  FailLockHolder();
+  history.operations.front().release_tick = ++tick;
+  Operation& truncation =
+      Complete({.type = kTruncate, .inode = kFile, .size = 1, .process_id = 2}, Incarnation(2));
+  FailRename("a");
   ExpectCheckResult("valid");
+  truncation.size = 0;
+  ExpectCheckResult("no fault explains");
+}
+
+TEST_F(HistoryCheckerTest, FailedSynchronousWriteDoesNotExplainARefusedRenameOnItsNode) {
+  history.operations.front().flags |= O_SYNC;
+  Operation& write = Invoke({.type = kWrite, .inode = kFile, .opener = opener, .size = 1});
+  FailLockHolder();
+  write.return_tick = ++tick;
+  write.error = EIO;
+  Operation& rename = FailRename("a");
+  ExpectCheckResult("no fault explains");
+  rename.process_id = 2;
+  ExpectCheckResult("valid");
+}
+
+TEST_F(HistoryCheckerTest, RejectsLossReportThroughALaterHandle) {
+  Append();
+  FailLockHolder();
+  ReadOnPeer({});
+  peer_opener = &Complete({.type = kOpen, .inode = kFile, .flags = O_RDWR}, Incarnation(2));
+  Operation& sync = SyncOnPeer();
+  ExpectCheckResult("valid");
+  sync.error = EIO;
+  ExpectCheckResult("no state");
 }
 
 TEST_F(HistoryCheckerTest, FirstSyncOnAPeerMustReportALoss) {
@@ -321,6 +359,7 @@ TEST_F(HistoryCheckerTest, FirstSyncOnAPeerMustReportALoss) {
   SyncOnPeer();
   ExpectCheckResult("no order");
   first.error = EIO;
+  first.error_kind = ErrorKind::kDataLoss;
   ExpectCheckResult("valid");
   SyncOnPeer().error = EIO;
   ExpectCheckResult("no state");
@@ -500,7 +539,7 @@ TEST_F(HistoryCheckerTest, RejectsEarlyAndLateTimeouts) {
 TEST_F(HistoryCheckerTest, AllowsRefusedRenameOnlyOfTheFileThatLostWrites) {
   MakeDirectory("x", kDirectory);
   Append();
-  FailFirstIncarnation();
+  FailLockHolder();
   FailRename("a");
   ExpectCheckResult("valid");
   FailRename("x");

@@ -41,46 +41,20 @@ TEST_P(LostWritesTest, RenameWaitsForAnUnresponsiveWriter) {
   EXPECT_EQ(ReadText(second_, "published"), "unsynced");
 }
 
-TEST_P(LostWritesTest, FirstRenameReportsTheLoss) {
-  WaitForTakeover();
-  EXPECT_EQ(Rename(second_), EIO);
-  EXPECT_EQ(RunForErrno(second_.Lookup(root_, MakeName("published"))), ENOENT);
-  EXPECT_EQ(Rename(second_), 0);
-}
-
-TEST_P(LostWritesTest, FirstLinkReportsTheLoss) {
-  WaitForTakeover();
-  EXPECT_EQ(Link(second_), EIO);
-  EXPECT_EQ(Link(second_), 0);
-}
-
-TEST_P(LostWritesTest, SyncWaitsForTheTakeoverAndReportsTheLoss) {
-  EXPECT_EQ(Sync(second_), EIO);
-  EXPECT_EQ(Sync(second_), 0);
-}
-
-TEST_P(LostWritesTest, LossOutlastsAnotherWriter) {
-  WaitForTakeover();
-  const OpenedFile file = OpenAndAppend(second_, "file", "later", 0);
-  ASSERT_OK(Run(second_.Flush(file.handle)));
-  second_.Release(file.handle);
-  EXPECT_EQ(Rename(second_), EIO);
-  EXPECT_EQ(ReadText(second_, "file"), "later");
-}
-
 TEST_P(LostWritesTest, RewriteClearsTheLoss) {
   WaitForTakeover();
   OpenAndAppend(second_, "file", "rewritten");
   EXPECT_EQ(Rename(second_), 0);
 }
 
-TEST_P(LostWritesTest, WriterReportsItsOwnLossToOneSync) {
+TEST_P(LostWritesTest, WriterReportsItsOwnLossThroughItsHandle) {
   WaitForTakeover();
   Heal();
   EXPECT_EQ(RunForErrno(first_.Sync(file_.handle)), EIO);
   first_.Release(file_.handle);
   EXPECT_EQ(Sync(first_), 0);
   EXPECT_EQ(Rename(first_), EIO);
+  EXPECT_EQ(Link(first_), EIO);
 }
 
 TEST_P(LostWritesTest, WriterThatHadCommittedEverythingReportsNoLoss) {

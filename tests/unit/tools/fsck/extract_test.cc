@@ -61,7 +61,7 @@ struct ExtractedVolume : SampleVolume {
 };
 
 struct stat GetFileStatus(const fs::path& path) {
-  struct stat status{};
+  struct stat status {};
   EXPECT_EQ(lstat(path.c_str(), &status), 0) << path;
   return status;
 }
@@ -83,6 +83,15 @@ TEST_F(ExtractTest, CopiesEveryFileOfAVolumeThatNoNodeCanJoinAndNeverWrites) {
   EXPECT_FALSE(exists(output / "incomplete"));
   EXPECT_EQ(GetFileStatus(output).st_mode, S_IFDIR | 0700);
   EXPECT_TRUE(sectors == device.sectors);
+}
+
+TEST_F(ExtractTest, CopiesAndReportsFilesThatMayHaveLostWrites) {
+  EditInode(file, [](Inode& inode) { inode.has_lost_writes = true; });
+  EditInode(scene, [&](Inode& inode) { inode.writer = live; });
+  ASSERT_THAT(Extract(), Succeeds());
+  EXPECT_THAT(failures, ElementsAre(Pair("/outer/inner/file", HasSubstr("unsynced writes")),
+                                    Pair("/scene", HasSubstr("unsynced writes"))));
+  EXPECT_TRUE(ReadOutput() == ReadAllFiles());
 }
 
 TEST_F(ExtractTest, KeepsAttributesAndHoles) {
@@ -190,7 +199,7 @@ TEST(ExtractInterruptionTest, LeavesOnlyWholeFiles) {
     const Result<ExtractReport> report = volume.Extract();
     is_finished = report.has_value();
     const Files copied = volume.ReadOutput();
-    EXPECT_TRUE(is_finished ? copied == expected : HasErrorCode(report, EAGAIN));
+    EXPECT_TRUE(is_finished ? copied == expected : HasErrorCode(report, ETIMEDOUT));
     EXPECT_TRUE(std::ranges::includes(expected, copied));
     partial_copy_count += !copied.empty() && copied.size() < expected.size() ? 1 : 0;
   }

@@ -58,6 +58,14 @@ TEST_F(ScrubTest, NamesDamagedFiles) {
                                    "/tiles", "/outer/inode", "/outer/bucket"));
 }
 
+TEST_F(ScrubTest, ListsFilesWithTheMarkOrAVoidLock) {
+  EditInode(file, [](Inode& inode) { inode.has_lost_writes = true; });
+  EditInode(scene, [&](Inode& inode) { inode.writer = quarantined; });
+  EditInode(linked, [&](Inode& inode) { inode.writer = live; });
+  EXPECT_THAT(FindDamagedPaths(), IsEmpty());
+  EXPECT_THAT(report.lost_write_paths, UnorderedElementsAre("/outer/inner/file", "/scene"));
+}
+
 TEST_F(ScrubTest, IgnoresBlocksThatWereFreedAndReused) {
   ChangeBeforeRead(data_sector, [&] {
     EditInode(file, [&](Inode& inode) { inode.extents[1] = AddData(2, 2); });

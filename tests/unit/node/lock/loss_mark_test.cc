@@ -1,0 +1,168 @@
+#include "support/node_pair_fixture.h"
+
+namespace diskbound {
+namespace {
+
+// `first_` has unsynced writes to "file", and has just become unresponsive. `peer_handle_` is a
+// handle of `second_` from before those writes.
+class LossMarkTest : public NodePairTest {
+ protected:
+  static constexpr const char* kMarkName = "user.diskbound.lost_writes";
+
+  void SetUp() override {
+    NodePairTest::SetUp();
+    id_ = WriteDurably(first_, "file", "synced");
+    peer_handle_ = Open(second_);
+    writer_handle_ = OpenAndOverwrite(first_);
+    StallFirst();
+  }
+
+  void WaitForTakeover() { world_.RunFor(kLeasePeriod); }
+  void RejoinAfterTakeover() {
+    WaitForTakeover();
+    Heal();
+    first_.Release(writer_handle_);
+  }
+  FileHandle Open(Filesystem& node, int flags = O_RDWR) {
+    return Run(node.Open(root_, id_, flags)).value();
+  }
+  FileHandle OpenAndOverwrite(Filesystem& node, int flags = O_RDWR) {
+    const FileHandle handle = Open(node, flags);
+    CHECK(Run(node.Write(root_, handle, 0, Bytes{'S'})));
+    return handle;
+  }
+  int Rename(Filesystem& node) {
+    return RunForErrno(
+        node.Rename(root_, MakeName("file"), MakeName("published"), RenameMode::kReplace));
+  }
+  int Link(Filesystem& node) { return RunForErrno(node.Link(root_, id_, MakeName("link"))); }
+  int Sync(Filesystem& node, FileHandle handle) { return RunForErrno(node.Sync(handle)); }
+  int RemoveMark(Filesystem& node, const Credentials& caller = {}) {
+    return RunForErrno(node.RemoveExtendedAttribute(caller, id_, kMarkName));
+  }
+  void RefuseDataWritesOfFirst() {
+    InterceptFirst([](const LunCommand& command, CommandPlan& plan) {
+      plan.is_refused = command.kind == Command::Kind::kWrite;
+      plan.refusal_status = IoStatus::kNoSpace;
+    });
+  }
+
+  InodeId id_;
+  FileHandle peer_handle_ = 0;
+  FileHandle writer_handle_ = 0;
+};
+
+TEST_P(LossMarkTest, EveryRenameAndLinkFailsOnEveryNode) {
+  RejoinAfterTakeover();
+  for (Filesystem* node : {&second_, &first_, &second_, &first_}) {
+    EXPECT_EQ(Rename(*node), EIO);
+    EXPECT_EQ(Link(*node), EIO);
+    EXPECT_EQ(ReadText(*node, "file"), "synced");
+  }
+}
+
+TEST_P(LossMarkTest, SyncReportsTheLossOnceAndOnlyThroughAnOlderHandle) {
+  EXPECT_EQ(Sync(second_, peer_handle_), EIO);
+  EXPECT_EQ(Sync(second_, peer_handle_), 0);
+  EXPECT_EQ(Sync(second_, OpenAndOverwrite(second_)), 0);
+  EXPECT_EQ(Sync(second_, peer_handle_), 0);
+  EXPECT_EQ(Rename(second_), EIO);
+}
+
+TEST_P(LossMarkTest, SyncReportsASecondLossOfAMarkedFile) {
+  RejoinAfterTakeover();
+  const FileHandle handle = Open(second_);
+  EXPECT_EQ(Sync(second_, peer_handle_), EIO);
+  OpenAndOverwrite(first_);
+  StallFirst();
+  EXPECT_EQ(Sync(second_, handle), EIO);
+  EXPECT_EQ(Sync(second_, peer_handle_), EIO);
+}
+
+TEST_P(LossMarkTest, AppendClearsTheMarkButNotTheReportToAnOlderHandle) {
+  WaitForTakeover();
+  // The append finds the lock held.
+  ASSERT_OK(Run(Append(second_, OpenAndOverwrite(second_), " later")));
+  EXPECT_EQ(Rename(second_), 0);
+  EXPECT_EQ(Sync(second_, peer_handle_), EIO);
+}
+
+TEST_P(LossMarkTest, FailedAppendKeepsTheMark) {
+  RejoinAfterTakeover();
+  RefuseDataWritesOfFirst();
+  EXPECT_EQ(RunForErrno(Append(first_, Open(first_, O_RDWR | O_SYNC), "refused")), ENOSPC);
+  Heal();
+  EXPECT_EQ(Rename(second_), EIO);
+}
+
+TEST_P(LossMarkTest, RewriteOnAPeerClearsTheLossForEveryNode) {
+  RejoinAfterTakeover();
+  WriteDurably(second_, "file", "rewritten");
+  EXPECT_EQ(Rename(first_), 0);
+  EXPECT_EQ(Sync(second_, peer_handle_), 0);
+}
+
+TEST_P(LossMarkTest, UserWithWritePermissionRemovesTheMark) {
+  WaitForTakeover();
+  ASSERT_OK(Run(second_.SetAttributes(root_, id_, {.mode = 0644})));
+  EXPECT_EQ(RemoveMark(second_, {.uid = 1, .gid = 1}), EACCES);
+  EXPECT_EQ(RunForErrno(second_.SetExtendedAttribute(root_, id_, kMarkName, "", 0)), EPERM);
+  EXPECT_EQ(RemoveMark(second_), 0);
+  EXPECT_EQ(RemoveMark(second_), ENODATA);
+  EXPECT_EQ(Rename(second_), 0);
+}
+
+TEST_P(LossMarkTest, FileThatWasSyncedRepeatedlyIsNotMarked) {
+  Heal();
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_OK(Run(Append(first_, writer_handle_, "more")));
+    ASSERT_EQ(Sync(first_, writer_handle_), 0);
+  }
+  StallFirst();
+  WaitForTakeover();
+  EXPECT_EQ(Rename(second_), 0);
+}
+
+TEST_P(LossMarkTest, UnacknowledgedSynchronousWriteIsNoLoss) {
+  Heal();
+  const FileHandle handle = OpenAndOverwrite(first_, O_RDWR | O_SYNC);
+  StallFirst();
+  const auto write = world_.Start(process_, Append(first_, handle, " second"));
+  WaitForTakeover();
+  Heal();
+  ASSERT_TRUE(write->has_value());
+  EXPECT_EQ(Sync(first_, handle), 0);
+  EXPECT_EQ(Rename(first_), 0);
+  EXPECT_EQ(ReadText(second_, "published"), **write ? "Synced second" : "Synced");
+}
+
+TEST_P(LossMarkTest, CleanLockOfOneIncarnationDoesNotHideTheLossOfAnother) {
+  Heal();
+  OpenAndOverwrite(first_, O_RDWR | O_SYNC);
+  StallFirst();
+  RejoinAfterTakeover();
+  ASSERT_EQ(Sync(first_, OpenAndOverwrite(first_)), 0);
+  ASSERT_EQ(Link(second_), 0);
+  OpenAndOverwrite(second_);
+  lun_.SetInterceptor([](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.initiator == "second";
+  });
+  WaitForTakeover();
+  EXPECT_EQ(Rename(first_), EIO);
+}
+
+TEST_P(LossMarkTest, FailedSynchronousWriteDoesNotSilentlyDiscardEarlierWrites) {
+  Heal();
+  const FileHandle synchronous_handle = Open(first_, O_RDWR | O_SYNC);
+  ASSERT_OK(Run(Append(first_, writer_handle_, " accepted")));
+  RefuseDataWritesOfFirst();
+  EXPECT_EQ(RunForErrno(Append(first_, synchronous_handle, " refused")), ENOSPC);
+  Heal();
+  EXPECT_EQ(Sync(first_, writer_handle_), ENOSPC);
+  EXPECT_EQ(Rename(second_), EIO);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, LossMarkTest, testing::Bool(), GetFencingModeName);
+
+}  // namespace
+}  // namespace diskbound

@@ -52,16 +52,17 @@ TEST_P(EvictionTest, RunningNodeReportsLostWritesAndRejoins) {
   cluster_.RecordFault(cluster_.GetLeasePeriod());
   ASSERT_TRUE(Evict(cluster_.GetNode(0).name));
   EXPECT_EQ(cluster_.Run(0, {.type = OperationType::kSync, .opener = &file}).error, EIO);
-  const Operation rename = {
-      .type = OperationType::kRename, .entry = entry, .target = {cluster_.GetRoot(), "published"}};
-  EXPECT_EQ((**flush)->error, EIO);
-  EXPECT_EQ(cluster_.Run(0, rename).error, EIO);
-  // The commit has taken effect, so the file has no mark.
   cluster_.Release(file);
-  EXPECT_EQ(cluster_.Run(0, rename).error, 0);
+  const EntryName target = {cluster_.GetRoot(), "published"};
   EXPECT_EQ(
-      cluster_.Run(1, {.type = OperationType::kGetAttributes, .inode = file.inode}).attributes.size,
-      10);
+      cluster_.Run(0, {.type = OperationType::kRename, .entry = entry, .target = target}).error,
+      EIO);
+  EXPECT_EQ(
+      cluster_.Run(0, {.type = OperationType::kRename, .entry = entry, .target = target}).error,
+      EIO)
+      << "a retry must not publish the file either";
+  EXPECT_EQ(cluster_.Run(0, {.type = OperationType::kUnlink, .entry = entry}).error, 0);
+  EXPECT_EQ(GetQuarantinedBlockCount(), 0);
 }
 
 TEST_P(EvictionTest, FlushAgreesWithRenameIfTheCommitIsAnsweredAfterTheTakeover) {
@@ -86,11 +87,16 @@ TEST_P(EvictionTest, FlushAgreesWithRenameIfTheCommitIsAnsweredAfterTheTakeover)
   ASSERT_TRUE(is_delayed && Evict(cluster_.GetNode(0).name));
   ASSERT_TRUE(cluster_.WaitUntil([&] { return flush->has_value(); }, cluster_.GetLeasePeriod(),
                                  "the flush returns"));
+  const Operation rename = {
+      .type = OperationType::kRename, .entry = entry, .target = {cluster_.GetRoot(), "published"}};
+  EXPECT_EQ((**flush)->error, EIO);
+  EXPECT_EQ(cluster_.Run(0, rename).error, EIO);
+  // The commit has taken effect, so the file has no mark.
   cluster_.Release(file);
-  const EntryName target = {cluster_.GetRoot(), "published"};
+  EXPECT_EQ(cluster_.Run(0, rename).error, 0);
   EXPECT_EQ(
-      cluster_.Run(0, {.type = OperationType::kRename, .entry = entry, .target = target}).error,
-      (**flush)->error);
+      cluster_.Run(1, {.type = OperationType::kGetAttributes, .inode = file.inode}).attributes.size,
+      10);
 }
 
 TEST_P(EvictionTest, RefusesUnknownNode) { EXPECT_TRUE(HasErrorCode(Evict("absent"), ENOENT)); }

@@ -158,8 +158,8 @@ Tick History::GetExpiryTick(const Operation& operation) const {
 
 bool History::MayHaveDiscardedWrites(const Operation& operation, Instant start, Instant end) const {
   const auto affects_commit = [&](const auto& entry) {
-    const auto& [refusal, first_time] = entry;
-    return refusal.process_id == operation.process_id && first_time <= end &&
+    const auto& [refusal, interval] = entry;
+    return refusal.process_id == operation.process_id && MayAffect(interval, start, end) &&
            refusal.use != SectorUse::kMembership && refusal.use != SectorUse::kDirectory &&
            (refusal.use != SectorUse::kFileInode || refusal.block == operation.inode.block);
   };
@@ -169,7 +169,7 @@ bool History::MayHaveDiscardedWrites(const Operation& operation, Instant start, 
 
 bool History::HasFaultBetween(Instant start, Instant end, std::optional<size_t> node_index) const {
   return std::ranges::any_of(faults, [&](const Interval& fault) {
-    return fault.start <= end && start - 2 * lease_period <= fault.end &&
+    return MayAffect(fault, start, end) &&
            (!node_index || !fault.node_index || fault.node_index == node_index);
   });
 }

@@ -206,6 +206,10 @@ struct History {
   // refused a sector of the commit, or a write that timed out took the last free blocks for good.
   [[nodiscard]] bool MayHaveDiscardedWrites(const Operation& operation, Instant start,
                                             Instant end) const;
+  // Whether `fault` overlaps `start` to `end`, or its recovery could.
+  [[nodiscard]] bool MayAffect(const Interval& fault, Instant start, Instant end) const {
+    return fault.start <= end && start - 2 * lease_period <= fault.end;
+  }
   // Whether a fault was active between `start` and `end`, or ended so shortly before that its
   // recovery could still be running. With `node_index`, the faults of other nodes do not count.
   [[nodiscard]] bool HasFaultBetween(Instant start, Instant end,
@@ -221,8 +225,8 @@ struct History {
   std::map<Incarnation, Tick> journal_close_ticks;
   std::vector<VoidLock> void_locks;
   std::vector<Interval> faults;
-  // When each first occurred.
-  std::map<Refusal, Instant> refusals;
+  // When each first and last occurred.
+  std::map<Refusal, Interval> refusals;
 };
 
 }  // namespace diskbound

@@ -111,7 +111,8 @@ void HistoryRecorder::RecordRefusal(const LunCommand& command, const CommandPlan
       .block = GetContainingBlock(sector),
       .error = plan.refusal_status == IoStatus::kNoSpace ? ENOSPC : EIO};
   CountBranch(kCounterNames.at(static_cast<size_t>(refusal.use)));
-  history_.refusals.emplace(refusal, world_.Now());
+  history_.refusals.try_emplace(refusal, History::Interval{.start = world_.Now()})
+      .first->second.end = world_.Now();
 }
 
 Status HistoryRecorder::RecordCommit(const SimulatedProcess& process, const VolumeView& after) {

@@ -97,6 +97,52 @@ TEST_P(OpenFileLimitTest, KeepsFilesUntilTheSecondNodeClosesThem) {
   EXPECT_EQ(CountOrphansAfterReclamation(), 0);
 }
 
+TEST_P(OpenFileLimitTest, KeepsAFileInTheQueueOfAnUnmountedNode) {
+  CreateOrphans(kFileCount, {1});
+  ASSERT_EQ(CountOrphansAfterReclamation(), kFileCount);
+  const Openers openers = CreateOrphans(1, {1});
+  cluster.GetWorld().Run(*cluster.GetNode(0).process, cluster.Unmount(0));
+  EXPECT_EQ(CountOrphansAfterReclamation(), kFileCount + 1);
+  EXPECT_EQ(CountReadableFiles(openers, 1), 1);
+}
+
+TEST_P(OpenFileLimitTest, KeepsAFileInTheQueueOfASlotThatItsNodeLastSawFree) {
+  CreateOrphans(kFileCount, {1});
+  ASSERT_EQ(CountOrphansAfterReclamation(), kFileCount);
+  const SlotIndex slot = FindSlotIndex(cluster, 0);
+  cluster.GetWorld().Run(*cluster.GetNode(0).process, cluster.Unmount(0));
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  RefuseSector(Superblock::GetSlotAddress(slot), 1);
+  ASSERT_OK(cluster.MountAll());
+  ASSERT_EQ(FindSlotIndex(cluster, 0), slot);
+  const Openers openers = CreateOrphans(1, {1});
+  EXPECT_EQ(CountOrphansAfterReclamation(), kFileCount + 1);
+  EXPECT_EQ(CountReadableFiles(openers, 1), 1);
+}
+
+TEST_P(OpenFileLimitTest, KeepsAFileThatAnotherNodePinsAndClosesWithinItsGracePeriod) {
+  const auto run_for_intervals = [&](int count) {
+    cluster.GetWorld().RunFor(count * superblock.GetHeartbeatInterval());
+  };
+  CreateOrphans(kFileCount, {0, 1});
+  ASSERT_EQ(CountOrphansAfterReclamation(), kFileCount);
+  const Openers openers = CreateOrphans(1, {0, 1});
+  // Node 2 prolongs the grace period. Node 1 reports only while node 0 has the file pinned.
+  cluster.PauseNode(2);
+  cluster.PauseNode(1);
+  run_for_intervals(3);
+  cluster.ResumeNode(1);
+  run_for_intervals(5);
+  cluster.PauseNode(1);
+  cluster.Release(*openers[0]);
+  run_for_intervals(3);
+  cluster.ResumeNode(2);
+  run_for_intervals(6);
+  cluster.ResumeNode(1);
+  EXPECT_EQ(CountOrphansAfterReclamation(), kFileCount + 1);
+  EXPECT_EQ(CountReadableFiles(openers, 1), 1);
+}
+
 TEST_P(OpenFileLimitTest, FreesTheFilesOfADeadNodeUnlessAPeerHasThemOpen) {
   constexpr size_t kSharedCount = 10;
   const SlotIndex slot_index = FindSlotIndex(cluster, 1);

@@ -288,6 +288,13 @@ TEST_P(DamagedSpaceRecordTest, CommitWithMoreRunsThanTheAllocationLogLosesNoWrit
   DamageSectors(superblock.GetPoolAddress(slot, 0).sector, used_record_count, GetParam());
   ASSERT_OK(Run(filesystem.Sync(handle)));
   EXPECT_TRUE(ReadFile("dirty") == data);
+  // The blocks that the data has left return to the bitmap once their record works again.
+  device.intercept = nullptr;
+  world.RunFor(2 * superblock.lease_period);
+  FillVolume();
+  world.RunFor(superblock.lease_period);
+  EXPECT_LT(ReadRecord<Slot>(Superblock::GetSlotAddress(slot)).pool_block_count,
+            data.size() / kBlockSize / 2);
   ExpectCleanVolume();
 }
 

@@ -112,6 +112,22 @@ TEST_P(LockContentionTest, FlockIsSharedOrExclusive) {
   EXPECT_EQ(Flock(contender, LOCK_EX), 0);
 }
 
+TEST_P(LockContentionTest, NonBlockingLockSucceedsOnceTheHolderHasClosedTheFile) {
+  const File contender = OpenAsContender();
+  for (int round = 0; round < 200; ++round) {
+    File holder = OpenAsHolder();
+    ASSERT_EQ(Flock(holder, LOCK_EX | LOCK_NB), 0);
+    ASSERT_EQ(SetLock(holder, F_OFD_SETLK, F_WRLCK), 0);
+    ASSERT_EQ(holder.Close(), 0);
+    ASSERT_EQ(round % 2 == 0 ? Flock(contender, LOCK_EX | LOCK_NB)
+                             : SetLock(contender, F_OFD_SETLK, F_WRLCK),
+              0)
+        << "round " << round;
+    ASSERT_EQ(Flock(contender, LOCK_UN), 0);
+    ASSERT_EQ(SetLock(contender, F_OFD_SETLK, F_UNLCK), 0);
+  }
+}
+
 TEST_P(LockContentionTest, RangesConflictOnlyWhereTheyOverlap) {
   const File holder = OpenAsHolder();
   const File contender = OpenAsContender();

@@ -227,6 +227,19 @@ TEST_F(KernelPermissionsTest, ModeBitsGuardFifosAndDevices) {
   });
 }
 
+TEST_F(PermissionsTest, ModeBitsGuardTheOpenOfAFifoButNotItsLookup) {
+  EXPECT_EQ(GetErrno(mkfifo(GetPath(0, "readable").c_str(), 0644)), 0);
+  EXPECT_EQ(GetErrno(mkfifo(GetPath(0, "private").c_str(), 0600)), 0);
+  RunAs(GetOtherUser(), [&] {
+    EXPECT_EQ(File(GetPath(1, "readable"), O_RDONLY | O_NONBLOCK).GetOpenError(), 0);
+    EXPECT_EQ(File(GetPath(1, "readable"), O_RDWR).GetOpenError(), EACCES);
+    EXPECT_EQ(File(GetPath(1, "private"), O_RDONLY | O_NONBLOCK).GetOpenError(), EACCES);
+    EXPECT_EQ(File(GetPath(1, "private"), O_PATH).GetOpenError(), 0);
+    EXPECT_EQ(File(GetPath(1, "private"), O_WRONLY | O_CREAT | O_EXCL).GetOpenError(), EEXIST);
+    EXPECT_EQ(GetStat(GetPath(1, "private")).st_mode, S_IFIFO | 0600);
+  });
+}
+
 TEST_F(PermissionsTest, DeviceNodeKeepsItsNumber) {
   EXPECT_EQ(GetErrno(mknod(GetPath(0, "device").c_str(), S_IFCHR | 0600, makedev(300, 70000))), 0);
   EXPECT_EQ(GetStat(GetPath(1, "device")).st_rdev, makedev(300, 70000));

@@ -1,0 +1,102 @@
+#include "frontend/fuse/workarounds/system_call.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include <sstream>
+#include <thread>
+
+#include "base/text_file.h"
+
+namespace diskbound {
+namespace {
+
+std::string ReadThreadFile(pid_t thread_id, std::string_view name) {
+  return ReadTextFile(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name)).value_or("");
+}
+
+// A thread that has queued a request may be runnable for any time before it sleeps, but uses almost
+// no CPU time until then. Returns an empty string for a thread that does not wait.
+std::string ReadCallLine(pid_t thread_id) {
+  constexpr Duration kMaxRunTime = std::chrono::milliseconds(10);
+  std::optional<Duration> first_run_time;
+  while (true) {
+    std::string line = ReadThreadFile(thread_id, "syscall");
+    if (!line.starts_with("running")) {
+      return line;
+    }
+    int64_t nanoseconds = 0;
+    std::istringstream(ReadThreadFile(thread_id, "schedstat")) >> nanoseconds;
+    // Without CONFIG_SCHED_INFO, assume that the thread gets 1% of a CPU.
+    const Duration run_time = nanoseconds > 0
+                                  ? Duration(nanoseconds)
+                                  : std::chrono::steady_clock::now().time_since_epoch() / 100;
+    first_run_time = std::min(first_run_time.value_or(run_time), run_time);
+    if (run_time - *first_run_time > kMaxRunTime) {
+      return "";
+    }
+    std::this_thread::sleep_for(std::chrono::microseconds(20));
+  }
+}
+
+bool ReadsAtFilePosition(const SystemCall& call) {
+  return call.number == SYS_read || call.number == SYS_readv ||
+         (call.number == SYS_preadv2 && call.arguments[3] == UINT64_MAX);
+}
+
+SystemCall InspectThread(pid_t thread_id) {
+  SystemCall call;
+  std::istringstream line(ReadCallLine(thread_id));
+  line >> call.number >> std::hex;
+  for (uint64_t& argument : call.arguments) {
+    line >> argument;
+  }
+  if (!line) {
+    return {};
+  }
+  if (ReadsAtFilePosition(call)) {
+    std::istringstream information(
+        ReadThreadFile(thread_id, fmt::format("fdinfo/{}", static_cast<int>(call.arguments[0]))));
+    std::string label;
+    if (uint64_t position = 0; information >> label >> position && label == "pos:") {
+      call.file_position = position;
+    }
+  }
+  return call;
+}
+
+}  // namespace
+
+int SystemCall::GetWriteFlags() const {
+  return number == SYS_pwritev2 ? static_cast<int>(arguments[5]) : 0;
+}
+
+std::optional<uint64_t> SystemCall::GetReadOffset() const {
+  if (ReadsAtFilePosition(*this)) {
+    return file_position;
+  }
+  const bool has_offset = number == SYS_pread64 || number == SYS_preadv || number == SYS_preadv2;
+  return has_offset ? std::optional(arguments[3]) : std::nullopt;
+}
+
+std::optional<int> SystemCall::GetOpenFlags() const {
+  switch (number) {
+#ifdef SYS_open
+    case SYS_open:
+      return static_cast<int>(arguments[1]);
+    case SYS_creat:
+      return O_CREAT | O_WRONLY | O_TRUNC;
+#endif
+    case SYS_openat:
+      return static_cast<int>(arguments[2]);
+    default:
+      return std::nullopt;
+  }
+}
+
+Task<SystemCall> ReadSystemCall(WorkerPool& workers, pid_t thread_id) {
+  const auto inspect = [thread_id] { return InspectThread(thread_id); };
+  co_return (co_await workers.RunFunction(inspect)).value_or(SystemCall());
+}
+
+}  // namespace diskbound

@@ -1,0 +1,33 @@
+// The arguments of a caller's system call, some of which FUSE does not pass on.
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <optional>
+
+#include "frontend/fuse/worker_pool.h"
+
+namespace diskbound {
+
+struct SystemCall {
+  // Returns the RWF flags of pwritev2(2), and 0 for any other call.
+  [[nodiscard]] int GetWriteFlags() const;
+  // Returns the file offset at which a call of the read(2) family started.
+  [[nodiscard]] std::optional<uint64_t> GetReadOffset() const;
+  // Returns the flags of open(2), creat(2) or openat(2).
+  [[nodiscard]] std::optional<int> GetOpenFlags() const;
+
+  // -1 if the call is unknown.
+  int64_t number = -1;
+  std::array<uint64_t, 6> arguments{};
+  // Set for a read at the file position, which the kernel advances only when the call returns.
+  std::optional<uint64_t> file_position;
+};
+
+// Returns the call in which `thread_id` sleeps. The sender of an asynchronous request may be in any
+// call, or in none. Reads /proc/TID/syscall, which takes ptrace permission and two thread switches,
+// so use it only if the request is ambiguous. journal/system-call-arguments.md lists the uses.
+Task<SystemCall> ReadSystemCall(WorkerPool& workers, pid_t thread_id);
+
+}  // namespace diskbound

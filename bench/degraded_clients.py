@@ -4,7 +4,6 @@
 import argparse
 import collections
 import concurrent.futures
-import contextlib
 import dataclasses
 import errno
 import functools
@@ -53,7 +52,7 @@ def repeat_operation(duration: float, operation: Operation) -> LoopResult:
             operation()
             result.success_count += 1
         except OSError as error:
-            if error.errno not in (errno.EAGAIN, errno.EIO):
+            if error.errno not in (errno.ETIMEDOUT, errno.EIO):
                 raise
             result.error_count += 1
         result.max_seconds = max(result.max_seconds, time.monotonic() - start_time)
@@ -81,18 +80,11 @@ def create_and_unlink(directory: Path) -> None:
 
 def append_record(path: Path, node_index: int) -> None:
     with open(path, "ab", buffering=0) as file:
-        # file.write() would return None for EAGAIN.
         os.write(file.fileno(), node_index.to_bytes(RECORD_SIZE))
 
 
 def write_without_sync(path: Path) -> None:
     os.write(os.open(path, os.O_CREAT | os.O_WRONLY), bytes(5000))
-
-
-def rename_with_retries(source: Path, target: Path) -> None:
-    while True:
-        with contextlib.suppress(BlockingIOError):
-            return os.rename(source, target)
 
 
 def measure_dead_writer(cluster: Cluster) -> Report:
@@ -104,7 +96,7 @@ def measure_dead_writer(cluster: Cluster) -> Report:
         executor.submit(write_without_sync, victim / "staging/dirty").result()
         cluster.control_node("kill")
         rename = executor.submit(
-            rename_with_retries, peer / "staging/dirty", peer / "products/dirty"
+            os.rename, peer / "staging/dirty", peer / "products/dirty"
         )
         directories = [("staging", "products"), ("other", "."), ("other", "other")]
         results = run_loops(

@@ -1,5 +1,7 @@
 # System calls that take several requests
 
+Superseded by [calls-wait.md](calls-wait.md).
+
 EAGAIN promises that a call had no effect. `Filesystem` keeps that promise for one request, but the kernel
 combines the results of several.
 

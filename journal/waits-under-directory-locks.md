@@ -1,5 +1,7 @@
 # Waits for a peer under the kernel's directory lock
 
+Superseded by [calls-wait.md](calls-wait.md).
+
 Every other change in the directory queues behind such a wait, so it must end in about a second.
 
 ## The holder of a write lock

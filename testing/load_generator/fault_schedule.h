@@ -20,8 +20,8 @@ struct ScheduledFault {
   std::optional<Duration> duration;
   // The default is nodes 1, 2, 3 and so on, in the order of the faults.
   std::optional<size_t> node_index;
-  // Set by ExpandFaults() for a disk server fault that lasts for the default `io_timeout` of two
-  // lease periods, or longer. Calls may then fail on every node.
+  // Set by ExpandFaults() for a disk server fault that lasts two lease periods or longer. With
+  // `io_timeout`, calls may then fail on every node.
   bool is_outage = false;
 };
 

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "base/peer_wait.h"
+
 namespace diskbound {
 namespace {
 
@@ -139,6 +141,17 @@ Task<Status> RunOperation(Filesystem& filesystem, Operation& operation) {
     }
   }
   co_return Status();
+}
+
+Task<Status> RunDeferrableOperation(Filesystem& filesystem, Operation& operation) {
+  CallWaiter waiter{.may_defer = true};
+  CallContext context;
+  context.waiter = &waiter;
+  const Status status = co_await RunOperation(filesystem, operation).WithContext(context);
+  if (waiter.deferred_wait) {
+    std::ignore = co_await waiter.deferred_wait();
+  }
+  co_return status;
 }
 
 }  // namespace diskbound

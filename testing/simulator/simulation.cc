@@ -23,7 +23,8 @@ SimulatedClusterOptions GenerateOptions(Random& random, bool is_nearly_full) {
                                                    : random.GenerateLogarithmic(2, 6);
   FormatOptions& format = options.format;
   format.lease_period = random.ChooseValue<Duration>({2s, 5s, 20s});
-  options.io_timeout = format.lease_period * random.ChooseValue({1, 2, 5, 20, 20}) / 10;
+  options.io_timeout = format.lease_period * random.ChooseValue({1, 2, 5, 20, 20, 10000}) / 10;
+  options.defers_changes = true;
 
   LunOptions& lun = options.lun;
   lun.has_reservations = random.GenerateBool(0.5);

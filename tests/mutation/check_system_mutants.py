@@ -11,6 +11,7 @@ from pathlib import Path
 from check_mutants import TIMEOUT_SECONDS, find_failure, print_verdict
 from substitution import TABLE_DIRECTORY, Variant, VariantBuilder, load_variants
 
+HISTORY_DIRECTORY = TABLE_DIRECTORY.parent / "history"
 LIO_DIRECTORY = TABLE_DIRECTORY.parent / "lio"
 
 
@@ -23,6 +24,24 @@ def run_program_test(build_directory: Path, variant: Variant, directory: Path) -
     return find_failure(build_directory / "tests/diskbound_tests", environment)
 
 
+def run_python_test(directory: Path, test_name: str, environment: dict[str, str]) -> str | None:
+    result = subprocess.run(
+        [sys.executable, "-m", "unittest", "discover", "-k", test_name],
+        cwd=directory,
+        env=os.environ | environment,
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_SECONDS,
+        check=False,
+    )
+    # Guests that do not boot say nothing about the defect.
+    if "\nRan 1 test " not in result.stderr:
+        raise SystemExit(f"{test_name} did not run:\n{result.stderr}")
+    if result.returncode == 0:
+        return None
+    return f"{test_name}: {re.findall(r'(?m)^[A-Za-z.]+(?:Error|Expired): .*', result.stderr)[0][:200]}"
+
+
 def run_lio_test(build_directory: Path, variant: Variant, directory: Path) -> str | None:
     programs = [
         VariantBuilder(build_directory, target).build(variant, directory)
@@ -31,26 +50,21 @@ def run_lio_test(build_directory: Path, variant: Variant, directory: Path) -> st
     programs += [build_directory / "tests" / name for name in ("memory_backstore", "node_load")]
     (directory / "unpacked").symlink_to(build_directory / "guest-image/unpacked")
     subprocess.run([LIO_DIRECTORY / "build_image.sh", directory, *programs], check=True)
-    result = subprocess.run(
-        [sys.executable, "-m", "unittest", "discover", "-k", variant.test_name],
-        cwd=LIO_DIRECTORY,
-        env=os.environ | {"GUEST_IMAGE_DIRECTORY": str(directory)},
-        capture_output=True,
-        text=True,
-        timeout=TIMEOUT_SECONDS,
-        check=False,
-    )
-    # Guests that do not boot say nothing about the defect.
-    if "\nRan 1 test " not in result.stderr:
-        raise SystemExit(f"{variant.test_name} did not run:\n{result.stderr}")
-    if result.returncode == 0:
-        return None
-    return f"{variant.test_name}: {re.findall(r'(?m)^[A-Za-z.]+Error: .*', result.stderr)[0][:200]}"
+    environment = {"GUEST_IMAGE_DIRECTORY": str(directory)}
+    return run_python_test(LIO_DIRECTORY, variant.test_name, environment)
+
+
+def run_history_test(build_directory: Path, variant: Variant, directory: Path) -> str | None:
+    binary = VariantBuilder(build_directory, "diskbound").build(variant, directory)
+    test_name = variant.test_name.removeprefix("history.")
+    return run_python_test(HISTORY_DIRECTORY, test_name, {"DISKBOUND_BINARY": str(binary)})
 
 
 def run_test(build_directory: Path, variant: Variant) -> str | None:
     """Returns the test's failure, or None if it passes."""
     run = run_lio_test if variant.test_name.startswith("test_") else run_program_test
+    if variant.test_name.startswith("history."):
+        run = run_history_test
     with tempfile.TemporaryDirectory() as directory:
         return run(build_directory, variant, Path(directory))
 

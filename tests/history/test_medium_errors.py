@@ -55,15 +55,13 @@ class MediumErrorTest(ClusterTestCase):
         write_file(local / "file", b"")
         selection = select_sector(get_inode_sector(local / "file"))
         with start_file_holder() as call:
-            writer = call(os.open, local / "file", os.O_WRONLY)
-            # An open for reading would ask node 0 to release the write lock, and the read of its
-            # next acquisition could consume the fault.
             observer = call(os.open, peer / "file", os.O_WRONLY)
+            # A synchronous write keeps the write lock. The read of its acquisition must not consume
+            # the fault.
+            writer = call(os.open, local / "file", os.O_WRONLY | os.O_SYNC)
+            call(os.write, writer, bytes(4096))
             self.cluster.run_fault_command(0, "--fail", "--kind", "read", "--count", 1, *selection)
-            # The second fsync keeps the write lock.
-            for _ in range(2):
-                call(os.write, writer, bytes(4096))
-                call(os.fsync, writer)
+            call(os.write, writer, bytes(4096))
             # The release then conflicts, and reads the inode.
             call(os.fchmod, observer, 0o600)
             self.assertIn(get_error_name(call, os.close, writer), (None, "EIO"))

@@ -99,7 +99,7 @@ class PeerWaitTest(WaitTestCase):
 
     def test_append_waits_in_open_without_blocking_the_directory(self):
         writer, local = self.start_with_stalled_writer()
-        os.link(local / "first", local / "link")
+        reader = self.stack.enter_context((local / "first").open("rb"))
         self.write_unsynced(writer / "first")
 
         def append_line():
@@ -113,7 +113,7 @@ class PeerWaitTest(WaitTestCase):
         self.assert_waiting(calls)
         self.cluster.end_faults()
         self.assert_succeed(calls)
-        self.assertEqual((local / "link").read_bytes(), b"unsynced line line")
+        self.assertEqual(reader.read(), b"unsynced line line")
 
     def test_rename_and_read_time_out_behind_a_live_writer(self):
         writer, local = self.start_with_stalled_writer(lease_period=4)

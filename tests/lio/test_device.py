@@ -295,7 +295,7 @@ class DeviceTest(LioFixture):
         shell = self.open_shell(self.nodes[0], 1, timeout="3s")
         self.stall_backing_store()
         self.assertEqual(shell.run_request("write 32 1"), "unknown")
-        self.assertIn(shell.run_request("drain"), ("EAGAIN", "EOPNOTSUPP"))
+        self.assertIn(shell.run_request("drain"), ("ETIMEDOUT", "EOPNOTSUPP"))
         self.target.set_backing_store_stalled(is_stalled=False)
         wait_until(lambda: shell.run_request("drain") == "ok", "the write has ended")
         self.assertEqual(shell.run_request("read 32"), "1")

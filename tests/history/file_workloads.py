@@ -26,7 +26,7 @@ from contents import (
     read_all,
     write_all,
 )
-from history import FAULT_ERRORS, RETRYABLE_ERRORS, UNKNOWN_ERRORS
+from history import FAULT_ERRORS, RETRYABLE_ERRORS
 from namespace_workloads import LIBC, LinearizableWorkload, rename_with_flags
 
 FALLOC_FL_KEEP_SIZE = 1

@@ -14,7 +14,6 @@ from cluster_test_case import (
     publish_file,
 )
 
-
 SYNC_FUNCTIONS = {"rename": os.rename, "link": os.link}
 
 

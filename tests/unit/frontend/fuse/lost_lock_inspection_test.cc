@@ -17,7 +17,7 @@ namespace {
 TEST(LostLockInspectionTest, FindsTheHolderIfTheDeviceOfTheMountIsUnknown) {
   const TemporaryDirectory directory;
   const int descriptor = open((directory.GetPath() / "lock").c_str(), O_CREAT | O_RDWR, 0600);
-  struct stat status {};
+  struct stat status{};
   ASSERT_EQ(fstat(descriptor, &status), 0);
   const LostLockInspection inspection = {
       .handles = {{status.st_ino, /*has_lost_lock=*/true, {getpid(), getpid()}}}};

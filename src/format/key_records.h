@@ -19,6 +19,8 @@ enum class KeyKind : uint8_t {
   kPages,
   // The kernel caches the directory's path for a working directory.
   kPath,
+  // The node has a handle without a size key. Never recalled: it only prevents reclamation.
+  kOpen,
 };
 
 struct Key {

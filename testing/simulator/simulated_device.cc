@@ -29,6 +29,8 @@ Task<IoStatus> SimulatedDevice::Execute(Command command) {
   request->expected.assign(command.expected.begin(), command.expected.end());
 
   const IoStatus status = co_await lun_.Submit(request);
+  unknown_write_count_ +=
+      command.kind == Command::Kind::kWrite && status == IoStatus::kUnknown ? 1 : 0;
   if (command.kind != Command::Kind::kRead) {
     // A real transport reads the buffers at any time until the command completes.
     CHECK(std::memcmp(command.source.data(), request->data.data(), size) == 0);

@@ -18,6 +18,9 @@ class SimulatedDevice final : public BlockDevice {
   Task<Status> Register(uint64_t key) override;
   Task<Status> PreemptAndAbort(uint64_t victim_key) override;
 
+  // The plain writes that have ended with an unknown outcome.
+  [[nodiscard]] uint64_t GetUnknownWriteCount() const { return unknown_write_count_; }
+
  private:
   [[nodiscard]] SimulatedLun::RequestPointer CreateRequest() const;
   Task<Status> ExecuteControl(std::function<Status()> control);
@@ -25,6 +28,7 @@ class SimulatedDevice final : public BlockDevice {
   SimulatedLun& lun_;
   SimulatedProcess& process_;
   std::string initiator_;
+  uint64_t unknown_write_count_ = 0;
   // The keys that this device has removed.
   std::shared_ptr<std::set<uint64_t>> preempted_keys_ = std::make_shared<std::set<uint64_t>>();
 };

@@ -11,6 +11,10 @@ constexpr uint64_t kGracePeriodHeartbeatCount = 3;
 // A node that has missed this many heartbeats is unresponsive.
 constexpr int kUnresponsiveHeartbeatCount = 3;
 
+bool ListsOpenFiles(const Slot& slot) {
+  return slot.heartbeat_count > 0 && std::ranges::count(slot.open_inodes, kPinningMarker) == 0;
+}
+
 }  // namespace
 
 bool GracePeriod::HeartbeatTarget::IsReached(const FailureDetector& detector) const {
@@ -46,13 +50,22 @@ bool GracePeriod::HasEnded(const FailureDetector& detector) const {
 
 bool GracePeriod::HasEndedForResponsiveNodes(const FailureDetector& detector) const {
   return std::ranges::all_of(targets_, [&](const HeartbeatTarget& target) {
-    const SlotEntry& slot = detector.GetTable()[target.slot];
-    const bool lists_open_files =
-        !slot.is_damaged && std::ranges::count(slot.value.open_inodes, kPinningMarker) == 0;
     return target.IsReached(detector) ||
-           (lists_open_files &&
+           (ListsOpenFiles(detector.GetTable()[target.slot].value) &&
             detector.GetMissedHeartbeatCount(target.slot) >= kUnresponsiveHeartbeatCount);
   });
+}
+
+std::vector<SkippedNode> GracePeriod::GetAwaitedNodes(const FailureDetector& detector) const {
+  std::vector<SkippedNode> nodes;
+  for (const HeartbeatTarget& target : targets_) {
+    if (!target.IsReached(detector)) {
+      const Slot& slot = detector.GetTable()[target.slot].value;
+      nodes.push_back(
+          {target.slot, target.incarnation, slot.heartbeat_count, ListsOpenFiles(slot)});
+    }
+  }
+  return nodes;
 }
 
 bool GracePeriod::HasMembershipChanged(const SlotTable& table) const {

@@ -5,6 +5,16 @@
 
 namespace diskbound {
 
+// A live node that a grace period still waits for.
+struct SkippedNode {
+  SlotIndex slot;
+  Incarnation incarnation;
+  // Slot::heartbeat_count in the slot table.
+  uint64_t report_number = 0;
+  // Whether that report lists the node's open files.
+  bool lists_open_files = false;
+};
+
 // Ends when each node that was live at its start has shown three new reports in one of its two
 // sectors, has unmounted, or has been taken over. A node that is still live has then reported every
 // file that it had looked up before the start and still has open.
@@ -17,9 +27,10 @@ class GracePeriod {
   static Task<std::optional<GracePeriod>> Start(FailureDetector& detector);
 
   [[nodiscard]] bool HasEnded(const FailureDetector& detector) const;
-  // Like HasEnded, but does not wait for an unresponsive node whose slot lists its open files. That
-  // leaves the files unprotected that the node has opened since its last heartbeat.
+  // Like HasEnded, but does not wait for an unresponsive node whose slot lists its open files. The
+  // caller must then find the files that the node has opened since its last heartbeat.
   [[nodiscard]] bool HasEndedForResponsiveNodes(const FailureDetector& detector) const;
+  [[nodiscard]] std::vector<SkippedNode> GetAwaitedNodes(const FailureDetector& detector) const;
   // Whether a node that was live at the start has unmounted or been taken over.
   [[nodiscard]] bool HasMembershipChanged(const SlotTable& table) const;
 

@@ -28,6 +28,8 @@ class LeaseRenewer {
   // when both the slot's sector and its backup stay damaged.
   Task<> Run();
 
+  [[nodiscard]] uint64_t GetNextReportNumber() const { return reporter_.GetNextNumber(); }
+
  private:
   // The heartbeats in one of the two sectors.
   struct HeartbeatSeries {

@@ -50,9 +50,15 @@ class Membership {
   [[nodiscard]] bool HasEndedForResponsiveNodes(const GracePeriod& grace_period) const {
     return grace_period.HasEndedForResponsiveNodes(detector_);
   }
+  [[nodiscard]] std::vector<SkippedNode> GetAwaitedNodes(const GracePeriod& grace_period) const {
+    return grace_period.GetAwaitedNodes(detector_);
+  }
   [[nodiscard]] bool HasMembershipChanged(const GracePeriod& grace_period) const {
     return grace_period.HasMembershipChanged(GetTable());
   }
+
+  // Slot::heartbeat_count of the first report that will include a file opened now.
+  [[nodiscard]] uint64_t GetNextReportNumber() const { return renewer_.GetNextReportNumber(); }
 
   // See OpenLists.
   OpenLists& GetOpenLists() { return open_lists_; }

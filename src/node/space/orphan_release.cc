@@ -21,6 +21,15 @@ constexpr size_t kMaxBatchGroupCount = 4;
 constexpr size_t kMaxGroupCount = 32;
 constexpr size_t kMaxTreeHeight = 14;
 
+Task<Result<bool>> ApplyFilter(const OrphanFilter& must_retain, const RecordVersion& version) {
+  const std::optional<Inode> inode = must_retain ? DecodeBody<Inode>(version.body) : std::nullopt;
+  if (!inode) {
+    co_return false;
+  }
+  co_return co_await must_retain(
+      {GetContainingBlock(version.address.sector), version.address.allocation_id}, *inode);
+}
+
 // One attempt of the transaction.
 class OrphanRelease {
  public:
@@ -30,8 +39,9 @@ class OrphanRelease {
         max_shared_count_(kMaxSharedGroupCounts[std::min<size_t>(
             transaction.GetAttempt(), kMaxSharedGroupCounts.size() - 1)]) {}
 
-  Task<Result<size_t>> Run(std::span<const QueuedOrphan> orphans,
-                           std::optional<Incarnation> last_owner) {
+  Task<Result<ReleaseResult>> Run(std::span<const QueuedOrphan> orphans,
+                                  std::optional<Incarnation> last_owner,
+                                  const OrphanFilter& must_retain) {
     const RecordAddress queue_address =
         GetSuperblock().GetOrphanQueueAddress(orphans.front().slot, orphans.front().record);
     CO_ASSIGN_OR_RETURN(OrphanQueue queue, co_await transaction_.Read<OrphanQueue>(queue_address));
@@ -41,7 +51,7 @@ class OrphanRelease {
       CO_ASSIGN_OR_RETURN(const SlotEntry slot,
                           co_await ReadSlot(runner_.GetVolume(), orphans.front().slot));
       if (slot.value.incarnation != *last_owner) {
-        co_return orphans.size();
+        co_return ReleaseResult{.finished_count = orphans.size()};
       }
     }
     const size_t max_batch_count = std::min(max_shared_count_, kMaxBatchGroupCount);
@@ -56,13 +66,19 @@ class OrphanRelease {
         queued.push_back(orphans[index].inode);
       }
     }
+    ReleaseResult result;
     std::map<InodeBlock, RecordVersionPointer> inodes;
     CO_RETURN_IF_ERROR(
         co_await ForEachConcurrently(queued, kMaxInodeCount, [&](InodeBlock inode) -> Task<Status> {
-          CO_ASSIGN_OR_RETURN(inodes[inode], co_await ReadInode(inode));
+          CO_ASSIGN_OR_RETURN(RecordVersionPointer version, co_await ReadInode(inode));
+          CO_ASSIGN_OR_RETURN(const bool is_retained, co_await ApplyFilter(must_retain, *version));
+          if (is_retained) {
+            result.retained_inodes.insert(inode);
+          } else {
+            inodes[inode] = std::move(version);
+          }
           co_return Status();
         }));
-    size_t freed_count = 0;
     for (const QueuedOrphan& orphan : orphans) {
       if (inodes.contains(orphan.inode)) {
         if (IsFull(max_batch_count)) {
@@ -77,10 +93,10 @@ class OrphanRelease {
           break;
         }
       }
-      ++freed_count;
+      ++result.finished_count;
     }
     CO_RETURN_IF_ERROR(co_await FreeUsedBlocks(runner_, transaction_, std::move(masks_)));
-    co_return freed_count;
+    co_return result;
   }
 
  private:
@@ -176,16 +192,17 @@ class OrphanRelease {
 
 }  // namespace
 
-Task<Result<size_t>> ReleaseOrphans(TransactionRunner& runner,
-                                    std::span<const QueuedOrphan> orphans,
-                                    std::optional<Incarnation> last_owner) {
+Task<Result<ReleaseResult>> ReleaseOrphans(TransactionRunner& runner,
+                                           std::span<const QueuedOrphan> orphans,
+                                           std::optional<Incarnation> last_owner,
+                                           OrphanFilter must_retain) {
   CHECK(!orphans.empty());
-  size_t freed_count = 0;
+  ReleaseResult result;
   const Status status = co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
     OrphanRelease release(runner, transaction);
     CO_ASSIGN_OR_RETURN(
-        freed_count,
-        co_await release.Run(orphans.first(std::min(orphans.size(), kMaxInodeCount)), last_owner));
+        result, co_await release.Run(orphans.first(std::min(orphans.size(), kMaxInodeCount)),
+                                     last_owner, must_retain));
     co_return Status();
   });
   // The records that led to a mismatch were still in place afterwards, so it is damage.
@@ -193,7 +210,7 @@ Task<Result<size_t>> ReleaseOrphans(TransactionRunner& runner,
     co_return MakeError(ErrorKind::kCorruption, "{}", status.error().ToString());
   }
   CO_RETURN_IF_ERROR(status);
-  co_return freed_count;
+  co_return result;
 }
 
 }  // namespace diskbound

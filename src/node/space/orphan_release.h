@@ -1,17 +1,29 @@
 // The transaction that returns the blocks of orphans to the bitmap.
 #pragma once
 
+#include "format/inode_records.h"
 #include "node/space/orphan_queue.h"
 
 namespace diskbound {
 
-// Runs one transaction of bounded size on `orphans`, which are in one queue record. Returns how
-// many at the front are now gone from the queue; if none, the first has been freed in part. It
+// Returns whether an orphan must stay in its queue. Called after the transaction has read the
+// inode.
+using OrphanFilter = std::function<Task<Result<bool>>(InodeId, const Inode&)>;
+
+struct ReleaseResult {
+  // How many orphans at the front are now gone from the queue or in `retained_inodes`. If none, the
+  // first has been freed in part.
+  size_t finished_count = 0;
+  std::set<InodeBlock> retained_inodes;
+};
+
+// Runs one transaction of bounded size on `orphans`, which are in one queue record. It
 // allocates nothing, and is safe when other nodes work on the same orphans. If the slot is not
 // this node's, `last_owner` is its incarnation when `orphans` were read. After a change of owner
-// the call frees nothing and counts the orphans as gone.
-Task<Result<size_t>> ReleaseOrphans(TransactionRunner& runner,
-                                    std::span<const QueuedOrphan> orphans,
-                                    std::optional<Incarnation> last_owner);
+// the call frees nothing and counts the orphans as gone. `must_retain` may be empty.
+Task<Result<ReleaseResult>> ReleaseOrphans(TransactionRunner& runner,
+                                           std::span<const QueuedOrphan> orphans,
+                                           std::optional<Incarnation> last_owner,
+                                           OrphanFilter must_retain);
 
 }  // namespace diskbound

@@ -4,8 +4,8 @@
 
 #include "base/concurrency.h"
 #include "base/coverage.h"
-#include "node/space/orphan_release.h"
 #include "node/space/orphan_size.h"
+#include "node/space/unreported_opens.h"
 
 namespace diskbound {
 namespace {
@@ -102,7 +102,7 @@ Task<> Reclaimer::RunSweeper() {
 
 void Reclaimer::CollectEligibleBatches() {
   // Under space pressure, waiting for an unresponsive node would stop every writer until its
-  // takeover (journal/membership-split.md).
+  // takeover (journal/unreported-opens.md).
   const auto has_ended = [this](const GracePeriod& grace_period) {
     return membership_.IsUnderPressure() ? membership_.HasEndedForResponsiveNodes(grace_period)
                                          : membership_.HasEnded(grace_period);
@@ -114,8 +114,30 @@ void Reclaimer::CollectEligibleBatches() {
         queue_.MarkEligible();
       }
     }
+    last_grace_period_ = std::move(batches_.front().grace_period);
     batches_.pop_front();
   }
+}
+
+OrphanFilter Reclaimer::MakeUnreportedOpenFilter() {
+  std::vector<SkippedNode> nodes = membership_.GetAwaitedNodes(last_grace_period_.value());
+  if (nodes.empty()) {
+    return nullptr;
+  }
+  return [this, nodes = std::move(nodes)](InodeId id, const Inode& inode) -> Task<Result<bool>> {
+    // This node can be one of `nodes`, and its staging inodes have neither keys nor stamps.
+    if (is_open_({id.block})) {
+      co_return true;
+    }
+    co_return co_await MayBeOpenUnreported(runner_.GetVolume(), nodes, id, inode);
+  };
+}
+
+bool Reclaimer::IsReportedOpen(const QueuedOrphan& orphan,
+                               const absl::flat_hash_set<BlockNumber>& open_files) const {
+  const InodeBlock marker = MakeHeldQueueMarker(
+      runner_.GetVolume().GetSuperblock().GetOrphanQueueAddress(orphan.slot, orphan.record));
+  return open_files.contains(orphan.inode.block) || open_files.contains(marker.block);
 }
 
 Task<Status> Reclaimer::Sweep() {
@@ -127,19 +149,17 @@ Task<Status> Reclaimer::Sweep() {
   // The collector appends orphans during the read, and `open_files` may predate the end of their
   // grace period.
   const size_t eligible_count = eligible_.size();
+  const OrphanFilter must_retain = MakeUnreportedOpenFilter();
   CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<BlockNumber> open_files,
                       co_await membership_.ReadOpenFiles());
   const std::vector<QueuedOrphan> orphans(eligible_.begin(), eligible_.begin() + eligible_count);
   eligible_.erase(eligible_.begin(), eligible_.begin() + eligible_count);
   const size_t concurrency = std::min(kMaxConcurrency, 1 + eligible_count / kOrphansPerWorker);
-  const Superblock& superblock = runner_.GetVolume().GetSuperblock();
   OrphansByRecord records;
   OrphansByRecord open_records;
   open_count_ = 0;
   for (const QueuedOrphan& orphan : orphans) {
-    const InodeBlock marker =
-        MakeHeldQueueMarker(superblock.GetOrphanQueueAddress(orphan.slot, orphan.record));
-    if (open_files.contains(orphan.inode.block) || open_files.contains(marker.block)) {
+    if (IsReportedOpen(orphan, open_files)) {
       CountBranch("reclaimer.orphan_still_open");
       if (orphan.slot == membership_.GetSlotIndex()) {
         ++open_count_;
@@ -154,7 +174,7 @@ Task<Status> Reclaimer::Sweep() {
   }
   co_await RetainOpenOrphans(open_records);
   co_return co_await ForEachConcurrently(records, concurrency, [&](auto& pair) -> Task<Status> {
-    co_await FreeRecord(std::move(pair.second), /*may_pause=*/concurrency == 1);
+    co_await FreeRecord(std::move(pair.second), must_retain, /*may_pause=*/concurrency == 1);
     co_return Status();
   });
 }
@@ -196,7 +216,8 @@ Duration Reclaimer::GetPause(Duration release_duration) const {
                             runner_.GetVolume().GetSuperblock().GetHeartbeatInterval() / 10);
 }
 
-Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) {
+Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, OrphanFilter must_retain,
+                             bool may_pause) {
   Runtime& runtime = runner_.GetVolume().GetRuntime();
   CHECK(!orphans.empty());
   std::ranges::sort(orphans, {}, &QueuedOrphan::inode);
@@ -207,21 +228,27 @@ Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) 
     const std::span<const QueuedOrphan> attempted =
         std::span(orphans).first(std::min(max_count, orphans.size()));
     const Instant start = runtime.Now();
-    const Result<size_t> freed_count = co_await ReleaseOrphans(runner_, attempted, last_owner);
-    if (freed_count) {
-      for (const QueuedOrphan& orphan : attempted.first(*freed_count)) {
-        UntrackOrphan(orphan);
+    const Result<ReleaseResult> release =
+        co_await ReleaseOrphans(runner_, attempted, last_owner, must_retain);
+    if (release) {
+      for (const QueuedOrphan& orphan : attempted.first(release->finished_count)) {
+        if (release->retained_inodes.contains(orphan.inode)) {
+          CountBranch("reclaimer.orphan_open_unreported");
+          eligible_.push_back(orphan);
+        } else {
+          UntrackOrphan(orphan);
+        }
       }
-      orphans.erase(orphans.begin(), orphans.begin() + *freed_count);
+      orphans.erase(orphans.begin(), orphans.begin() + release->finished_count);
       if (const Duration pause = GetPause(runtime.Now() - start); may_pause && pause > Duration()) {
         co_await runner_.GetChannel().Sleep(pause);
       }
-    } else if (!IsDamage(freed_count) || runner_.GetChannel().IsRevoked()) {
+    } else if (!IsDamage(release) || runner_.GetChannel().IsRevoked()) {
       eligible_.insert(eligible_.end(), orphans.begin(), orphans.end());
       co_return;
     } else if (std::exchange(max_count, 1) == 1) {
       spdlog::error("cannot reclaim the inode in block {}: {}", orphans.front().inode.block,
-                    freed_count.error().ToString());
+                    release.error().ToString());
       damaged_.push_back(orphans.front());
       orphans.erase(orphans.begin());
     }
@@ -229,17 +256,23 @@ Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause) 
 }
 
 Task<> Reclaimer::ProbeDamagedOrphan() {
+  // The damage may have kept the filter from seeing that the orphan is open.
+  OrphanFilter must_retain = MakeUnreportedOpenFilter();
   std::ranges::rotate(damaged_, damaged_.begin() + 1);
   const QueuedOrphan orphan = damaged_.front();
-  const Result<size_t> freed_count =
-      co_await ReleaseOrphans(runner_, std::span(&orphan, 1), GetLastOwner(orphan.slot));
-  if (!freed_count) {
+  const auto open_files = co_await membership_.ReadOpenFiles();
+  if (!open_files || IsReportedOpen(orphan, *open_files)) {
+    co_return;
+  }
+  const Result<ReleaseResult> release = co_await ReleaseOrphans(
+      runner_, std::span(&orphan, 1), GetLastOwner(orphan.slot), std::move(must_retain));
+  if (!release) {
     co_return;
   }
   CountBranch("reclaimer.damage_ended_under_pressure");
   // The collector may have moved `orphan` to `eligible_` already.
   std::ranges::copy(std::exchange(damaged_, {}), std::back_inserter(eligible_));
-  if (*freed_count > 0) {
+  if (release->finished_count > 0 && release->retained_inodes.empty()) {
     const auto entry = std::ranges::find_if(eligible_, [&](const QueuedOrphan& other) {
       return other.slot == orphan.slot && other.record == orphan.record &&
              other.inode == orphan.inode;

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "node/space/allocator.h"
+#include "node/space/orphan_release.h"
 #include "node/space/ownerless_queues.h"
 
 namespace diskbound {
@@ -14,13 +15,15 @@ namespace diskbound {
 // gets ESTALE.
 class Reclaimer {
  public:
+  // `is_open` says whether this node has a handle on the inode.
   Reclaimer(TransactionRunner& runner, Membership& membership, Allocator& allocator,
-            OrphanQueueWriter& queue, OrphanPinner& pinner)
+            OrphanQueueWriter& queue, OrphanPinner& pinner, std::function<bool(InodeBlock)> is_open)
       : runner_(runner),
         membership_(membership),
         allocator_(allocator),
         queue_(queue),
         pinner_(pinner),
+        is_open_(std::move(is_open)),
         ownerless_queues_(runner, membership, pinner) {}
 
   // Collects and frees orphans until the channel is revoked.
@@ -48,6 +51,10 @@ class Reclaimer {
   // The free blocks outside pools, divided among the live nodes.
   [[nodiscard]] uint64_t GetFreeShare() const;
   void CollectEligibleBatches();
+  // Returns the filter for the files that skipped nodes have opened since their current reports.
+  OrphanFilter MakeUnreportedOpenFilter();
+  [[nodiscard]] bool IsReportedOpen(const QueuedOrphan& orphan,
+                                    const absl::flat_hash_set<BlockNumber>& open_files) const;
   Task<Status> Sweep();
   // Returns the open orphans of this node's queue to `eligible_`, or pins them if they are many.
   Task<> RetainOpenOrphans(const OrphansByRecord& records);
@@ -55,7 +62,7 @@ class Reclaimer {
   [[nodiscard]] Duration GetPause(Duration release_duration) const;
   // `orphans` are in one queue record. Those that fail for a transient reason return to
   // `eligible_`.
-  Task<> FreeRecord(std::vector<QueuedOrphan> orphans, bool may_pause);
+  Task<> FreeRecord(std::vector<QueuedOrphan> orphans, OrphanFilter must_retain, bool may_pause);
   // Tries to free one of `damaged_`, and makes all of them eligible if that succeeds. They stay out
   // of the backlog meanwhile, so that permanent damage does not delay ENOSPC.
   Task<> ProbeDamagedOrphan();
@@ -69,7 +76,10 @@ class Reclaimer {
   Allocator& allocator_;
   OrphanQueueWriter& queue_;
   OrphanPinner& pinner_;
+  std::function<bool(InodeBlock)> is_open_;
   OwnerlessQueues ownerless_queues_;
+  // That of the last eligible batch. It awaits every node that an earlier one still awaits.
+  std::optional<GracePeriod> last_grace_period_;
   // An entry of a queue is in at most one of these three lists, so the queues bound them.
   std::deque<Batch> batches_;
   // Orphans whose grace period has ended.

@@ -89,7 +89,8 @@ Status Run(const Options& options) {
       const std::unique_ptr<BlockDevice> device,
       loop.Run(OpenDevice(loop, {.location = options.location, .initiator_name = "occupy"})));
   ASSIGN_OR_RETURN(const AdminVolume volume, loop.Run(AdminVolume::Open(loop, *device)));
-  Status status = loop.Run(volume.RunRegistered(OccupyVolume(volume, options)));
+  Status status =
+      loop.Run(volume.RunRegistered(OccupyVolume(volume, options), loop.GenerateRandom() | 1));
   loop.DestroyTasks();
   return status;
 }

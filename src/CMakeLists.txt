@@ -29,7 +29,7 @@ add_module(tools/admin USES ${shared})
 # The check uses no module of the node whose work it checks.
 add_module(tools/fsck USES ${shared} tools/admin)
 add_module(tools/grow USES ${shared} node/volume node/transaction tools/admin)
-add_module(tools/eviction USES ${shared} node/volume node/membership node/session)
+add_module(tools/eviction USES ${shared} node/volume node/membership node/session tools/admin)
 
 add_module(cli OBJECT
   USES ${shared} node/volume frontend/fuse tools/admin tools/fsck tools/grow tools/eviction)

@@ -1,5 +1,7 @@
 #include "cli/device_command.h"
 
+#include <random>
+
 #include "base/leaving_node.h"
 #include "device/open_device.h"
 
@@ -8,6 +10,8 @@ namespace diskbound {
 CLI::App& AddDeviceCommand(CLI::App& application, const std::string& name,
                            const std::string& description, DeviceArguments& arguments) {
   arguments.command_name = name;
+  std::random_device random;
+  arguments.writer_name = fmt::format("{}-{:08x}{:08x}", name, random(), random());
   CLI::App& command = *application.add_subcommand(name, description);
   command
       .add_option("DEVICE", arguments.location, "A SCSI disk, a multipath map or tcp://HOST:PORT")
@@ -22,7 +26,7 @@ void AddJsonFlag(CLI::App& command, DeviceArguments& arguments) {
 CLI::Option* AddHostsWereResetFlag(CLI::App& command, bool& were_hosts_reset) {
   return command.add_flag(
       "--hosts-were-reset", were_hosts_reset,
-      "Confirm that the hosts of the nodes that a refusal has listed have been "
+      "Confirm that the hosts of the nodes and tools that a refusal has listed have been "
       "reset or powered off. If one has not, its delayed writes can destroy files");
 }
 
@@ -32,9 +36,7 @@ Status RunOnDevice(const DeviceArguments& arguments, DeviceAccess access,
   // Writers drain and register, which affects every process with their name. Readers share a name,
   // because the disk server keeps an entry per name.
   const std::string initiator_name =
-      access == DeviceAccess::kRead
-          ? arguments.command_name
-          : fmt::format("{}-{:016x}", arguments.command_name, loop.GenerateRandom());
+      access == DeviceAccess::kRead ? arguments.command_name : arguments.writer_name;
   const DeviceOptions options = {.location = arguments.location,
                                  .initiator_name = initiator_name,
                                  .is_exclusive = access == DeviceAccess::kExclusive,

@@ -11,6 +11,8 @@ namespace diskbound {
 
 struct DeviceArguments {
   std::string command_name;
+  // The initiator name under which this process writes.
+  std::string writer_name;
   std::string location;
   bool prints_json = false;
 };

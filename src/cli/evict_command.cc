@@ -1,6 +1,7 @@
 // diskbound evict and diskbound release-quarantine: an operator's recovery of one node.
 #include "base/units.h"
 #include "cli/device_command.h"
+#include "cli/tool_process.h"
 #include "tools/admin/text.h"
 #include "tools/eviction/eviction.h"
 
@@ -55,7 +56,8 @@ void DefineEvict(CLI::App& application) {
                  "Take over a node now; if it is running, it loses its unsynced writes and rejoins",
                  std::make_shared<EvictArguments>(),
                  [](Runtime& runtime, BlockDevice& device, const EvictArguments& arguments) {
-                   return EvictNode(runtime, device, arguments.node_name);
+                   return EvictNode(runtime, device, arguments.node_name,
+                                    DescribeToolProcess(arguments, device));
                  });
 }
 
@@ -65,7 +67,8 @@ void DefineReleaseQuarantine(CLI::App& application) {
       application, "release-quarantine", "Free the blocks and slots that a node left in quarantine",
       arguments, [](Runtime& runtime, BlockDevice& device, const EvictArguments& parsed) {
         return ReleaseQuarantine(runtime, device, parsed.node_name,
-                                 std::optional<SlotIndex>(parsed.slot_index));
+                                 std::optional<SlotIndex>(parsed.slot_index),
+                                 DescribeToolProcess(parsed, device));
       });
   command.add_flag("--host-was-reset")
       ->description(

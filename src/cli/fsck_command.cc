@@ -3,6 +3,7 @@
 #include "base/units.h"
 #include "cli/check_command.h"
 #include "cli/device_command.h"
+#include "cli/tool_process.h"
 #include "device/open_device.h"
 #include "tools/admin/text.h"
 #include "tools/fsck/repair.h"
@@ -102,7 +103,8 @@ Task<Status> RepairDevice(Runtime& runtime, BlockDevice& device, const FsckArgum
                           CheckExitCode& code) {
   CO_ASSIGN_OR_RETURN(
       const RepairReport report,
-      co_await RepairVolume(runtime, device, arguments.options, arguments.were_hosts_reset));
+      co_await RepairVolume(runtime, device, arguments.options, arguments.were_hosts_reset,
+                            DescribeToolProcess(arguments, device)));
   const bool was_clean = !report.before.NeedsRepair();
   if (arguments.prints_json) {
     nlohmann::ordered_json json = ConvertToJson(report.after);

@@ -1,6 +1,7 @@
 // diskbound grow: extends a volume over more of its device.
 #include "base/units.h"
 #include "cli/device_command.h"
+#include "cli/tool_process.h"
 #include "tools/grow/grow.h"
 
 namespace diskbound {
@@ -8,14 +9,16 @@ namespace {
 
 struct GrowArguments : DeviceArguments {
   uint64_t size = 0;
+  bool were_hosts_reset = false;
   const CLI::Option* size_option = nullptr;
 };
 
 Task<Status> Grow(const AdminVolume& volume, const GrowArguments& arguments) {
   CO_ASSIGN_OR_RETURN(
       const GrowReport report,
-      co_await GrowVolume(volume,
-                          *arguments.size_option ? std::optional(arguments.size) : std::nullopt));
+      co_await GrowVolume(
+          volume, *arguments.size_option ? std::optional(arguments.size) : std::nullopt,
+          arguments.were_hosts_reset, DescribeToolProcess(arguments, volume.device)));
   if (arguments.prints_json) {
     PrintJson({{"previous_capacity_bytes", report.previous_capacity_bytes},
                {"capacity_bytes", report.capacity_bytes},
@@ -36,6 +39,7 @@ void DefineGrow(CLI::App& application) {
       application, "grow", "Extend a volume, mounted or not, over more of its device", *arguments);
   arguments->size_option = AddSizeOption(command, "--size", arguments->size,
                                          "How much of the device to use (default: all of it)");
+  AddHostsWereResetFlag(command, arguments->were_hosts_reset);
   AddJsonFlag(command, *arguments);
   SetVolumeAction(command, arguments, DeviceAccess::kWrite, Grow);
 }

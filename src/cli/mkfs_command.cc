@@ -2,6 +2,7 @@
 #include "base/leaving_node.h"
 #include "base/units.h"
 #include "cli/device_command.h"
+#include "cli/tool_process.h"
 #include "tools/admin/mkfs.h"
 
 namespace diskbound {
@@ -16,8 +17,9 @@ struct MkfsArguments : DeviceArguments {
 };
 
 Task<Status> FormatDevice(Runtime& runtime, BlockDevice& device, const MkfsArguments& arguments) {
-  CO_RETURN_IF_ERROR(co_await RetryWhileNodeLeaves(
-      runtime, [&] { return FormatVolume(runtime, device, arguments.options); }));
+  CO_RETURN_IF_ERROR(co_await RetryWhileNodeLeaves(runtime, [&] {
+    return FormatVolume(runtime, device, arguments.options, DescribeToolProcess(arguments, device));
+  }));
   CO_ASSIGN_OR_RETURN(const AdminVolume volume, co_await AdminVolume::Open(runtime, device));
   const Superblock& superblock = volume.superblock;
   CO_ASSIGN_OR_RETURN(const VolumeRecord record,

@@ -7,6 +7,7 @@
 #include <netinet/tcp.h>
 
 #include <cstring>
+#include <fstream>
 #include <system_error>
 
 #include "testing/disk_server/file.h"
@@ -73,6 +74,18 @@ Result<inet_diag_msg> FindSocket(const inet_diag_req_v2& query) {
   return reply.body;
 }
 
+// The kernel reports every user whom this user namespace does not map as the overflow user.
+bool MayBeUnmappedUser(uid_t user) {
+  uid_t overflow_user = 65534;
+  std::ifstream("/proc/sys/kernel/overflowuid") >> overflow_user;
+  uint64_t mapped_count = 0;
+  std::ifstream ranges("/proc/self/uid_map");
+  for (uint64_t inner = 0, outer = 0, count = 0; ranges >> inner >> outer >> count;) {
+    mapped_count += count;
+  }
+  return user == overflow_user && mapped_count < UINT32_MAX;
+}
+
 }  // namespace
 
 Result<uid_t> GetPeerUser(int descriptor) {
@@ -84,6 +97,10 @@ Result<uid_t> GetPeerUser(int descriptor) {
   }
   // After a reset, another user's connection may have taken the same pair of addresses.
   RETURN_IF_ERROR(BuildPeerQuery(descriptor));
+  if (MayBeUnmappedUser(peer.idiag_uid)) {
+    return MakeError(EOVERFLOW, "user {} also stands for all users outside the server's namespace",
+                     peer.idiag_uid);
+  }
   return peer.idiag_uid;
 }
 

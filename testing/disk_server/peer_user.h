@@ -8,7 +8,7 @@
 namespace diskbound::disk_server {
 
 // Returns the owner of the socket that `descriptor` is connected to. Fails unless that socket is on
-// this host and still open.
+// this host and still open, and its owner is known to be in this user namespace.
 Result<uid_t> GetPeerUser(int descriptor);
 
 }  // namespace diskbound::disk_server

@@ -246,11 +246,13 @@ Status VolumeBuilder::CopyTo(const std::string& location) const {
                    loop.Run(OpenDevice(loop, {.location = location, .initiator_name = "builder"})));
   const AdminVolume copy = {loop, *target, superblock};
   auto next = device.sectors.begin();
-  Status status = loop.Run(copy.RunRegistered(
-      RunConcurrently(device.sectors.size(), kConcurrency, [&](uint64_t /*index*/) {
-        const auto& [sector, bytes] = *next++;
-        return copy.WriteSectors(sector, bytes);
-      })));
+  Status status =
+      loop.Run(copy.RunRegistered(RunConcurrently(device.sectors.size(), kConcurrency,
+                                                  [&](uint64_t /*index*/) {
+                                                    const auto& [sector, bytes] = *next++;
+                                                    return copy.WriteSectors(sector, bytes);
+                                                  }),
+                                  /*key=*/1));
   loop.DestroyTasks();
   return status;
 }

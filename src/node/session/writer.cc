@@ -34,16 +34,21 @@ Task<Result<bool>> DrainDevice(Volume& volume) {
   co_return status.has_value();
 }
 
+Task<Result<uint64_t>> RegisterNewKey(Volume& volume) {
+  // A registration belongs to the path, so a new key would readmit earlier commands. A path that
+  // cannot be drained does not get the key, and must not keep the node out.
+  CO_RETURN_IF_ERROR(co_await DrainDevice(volume));
+  const uint64_t key = volume.GetRuntime().GenerateRandom() | 1;
+  CO_RETURN_IF_ERROR(co_await RegisterKey(volume, key));
+  co_return key;
+}
+
 Task<Result<std::unique_ptr<Writer>>> CreateWriter(Volume& volume, RecordReader& reader,
                                                    Registration registration) {
   CO_RETURN_IF_ERROR(co_await CheckVolumeIsAvailable(volume));
   uint64_t key = 0;
   if (volume.GetDevice().HasReservations() && registration == Registration::kNew) {
-    // A registration belongs to the path, so a new key would readmit earlier commands. A path that
-    // cannot be drained does not get the key, and must not keep the node out.
-    CO_RETURN_IF_ERROR(co_await DrainDevice(volume));
-    key = volume.GetRuntime().GenerateRandom() | 1;
-    CO_RETURN_IF_ERROR(co_await RegisterKey(volume, key));
+    CO_ASSIGN_OR_RETURN(key, co_await RegisterNewKey(volume));
   }
   auto channel = std::make_unique<WriteChannel>(volume);
   CO_ASSIGN_OR_RETURN(NewIncarnation incarnation, co_await CreateIncarnation(*channel));

@@ -39,6 +39,9 @@ Task<Status> RegisterKey(Volume& volume, uint64_t key);
 // Calls BlockDevice::Drain until it gives an answer. Returns false if the device cannot drain.
 Task<Result<bool>> DrainDevice(Volume& volume);
 
+// Drains the device and registers a random key, which it returns.
+Task<Result<uint64_t>> RegisterNewKey(Volume& volume);
+
 enum class Registration : uint8_t {
   kNew,
   // Uses the key that this host has, if any. Without one, writes fail with kRevoked.

@@ -75,10 +75,30 @@ Task<Status> OrphanPinner::PinQueue(SlotIndex slot, OpenFileReport& report) {
 
 // A list that is being emptied would return its new elements to the queue at once.
 RecordAddress OrphanPinner::SelectList() {
+  if (borrowed_slot_ && membership_.GetTable()[*borrowed_slot_].value.state != SlotState::kLive) {
+    borrowed_slot_.reset();
+  }
+  if (borrowed_slot_) {
+    return GetPinListAddress(superblock_, *borrowed_slot_, list_index_);
+  }
   while (inherited_lists_[list_index_] && !inherited_lists_.all()) {
     list_index_ = (list_index_ + 1) % kPinListCount;
   }
   return GetPinListAddress(superblock_, membership_.GetSlotIndex(), list_index_);
+}
+
+// Any list protects its elements. If this node ends without unpinning them, they stay until the
+// owner of that slot has left too.
+void OrphanPinner::BorrowListsOfNextLiveSlot() {
+  const SlotTable& table = membership_.GetTable();
+  const SlotIndex current = borrowed_slot_.value_or(membership_.GetSlotIndex());
+  for (uint32_t offset = 1; offset < table.size(); ++offset) {
+    const SlotIndex index((current.GetValue() + offset) % table.size());
+    if (table[index].value.state == SlotState::kLive && index != membership_.GetSlotIndex()) {
+      borrowed_slot_ = index;
+      return;
+    }
+  }
 }
 
 Task<std::vector<std::optional<PinOutcome>>> OrphanPinner::PinRecord(
@@ -101,6 +121,9 @@ Task<std::vector<std::optional<PinOutcome>>> OrphanPinner::PinRecord(
       list_index_ = (list_index_ + 1) % kPinListCount;
       if (std::exchange(max_count, 1) == 1) {
         outcomes.emplace_back();
+      } else if (co_await AreAllPinListsUnreadable(
+                     runner_, borrowed_slot_.value_or(membership_.GetSlotIndex()))) {
+        BorrowListsOfNextLiveSlot();
       }
     } else {
       outcomes.resize(orphans.size());

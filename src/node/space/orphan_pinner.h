@@ -30,6 +30,7 @@ class OrphanPinner {
   // expected to release orphans.
   Task<Result<bool>> AdoptLists(SlotIndex slot);
 
+  [[nodiscard]] size_t GetPinnedCount() const { return pinned_.size(); }
   // Whether orphans are on their way from a list to this node's queue.
   [[nodiscard]] bool IsUnpinning() const { return is_unpinning_; }
   // Whether an abandoned list waits for the reclaimer to notice that an orphan has left its queue.
@@ -39,6 +40,7 @@ class OrphanPinner {
   // Adds what must stay protected in the queue of `slot` to `report`.
   Task<Status> PinQueue(SlotIndex slot, OpenFileReport& report);
   RecordAddress SelectList();
+  void BorrowListsOfNextLiveSlot();
   Task<Status> UnpinClosedOrphans();
   Task<> EmptyAbandonedLists();
   // Both return whether nothing is left to do for `slot`.
@@ -56,6 +58,8 @@ class OrphanPinner {
   // node, or was at its last check.
   std::deque<InodeBlock> pinned_;
   uint32_t list_index_ = 0;
+  // The peer whose lists this node uses because its own are unreadable.
+  std::optional<SlotIndex> borrowed_slot_;
   // This slot's lists that may still have elements from an earlier owner.
   PinListSet inherited_lists_;
   // The slots whose lists are to be emptied, with the time of the next attempt after damage.

@@ -110,7 +110,8 @@ class PinListEditor {
   std::map<SectorNumber, RecordVersionPointer> loaded_;
 };
 
-// A transaction can only change a sector that holds a record.
+// A transaction can only change a sector that holds a record. The elements of a corrupt list are
+// unreachable anyway, so an empty list replaces it.
 Task<Status> CreatePinList(TransactionRunner& runner, RecordAddress address) {
   if (const RecordVersionPointer known = runner.GetReader().FindCachedRecord(address);
       known && known->Is<PinList>()) {
@@ -118,7 +119,8 @@ Task<Status> CreatePinList(TransactionRunner& runner, RecordAddress address) {
   }
   CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
                       co_await runner.GetReader().Read(address));
-  if (version->image == Sector()) {
+  const uint64_t volume_key = runner.GetVolume().GetSuperblock().volume_key;
+  if (!version->is_unreadable && !DecodeRecord(version->image, volume_key, address.sector)) {
     CO_RETURN_IF_ERROR(co_await runner.Overwrite(*version, EncodeBody(PinList())));
   }
   co_return Status();
@@ -139,6 +141,13 @@ Task<Result<PinListSet>> FindUsedPinLists(TransactionRunner& runner, SlotIndex s
     }
   }
   co_return used_lists;
+}
+
+Task<bool> AreAllPinListsUnreadable(TransactionRunner& runner, SlotIndex slot) {
+  const Result<std::vector<RecordVersionPointer>> versions = co_await runner.GetReader().ReadRange(
+      GetPinListAddress(runner.GetVolume().GetSuperblock(), slot, 0), kPinListCount);
+  co_return versions ? std::ranges::all_of(*versions, &RecordVersion::is_unreadable)
+                     : IsDamage(versions);
 }
 
 Task<Result<std::vector<InodeBlock>>> ReadPinList(TransactionRunner& runner, RecordAddress address,

@@ -13,6 +13,9 @@ using PinListSet = std::bitset<kPinListCount>;
 // Returns the lists of `slot` that have an element or are damaged.
 Task<Result<PinListSet>> FindUsedPinLists(TransactionRunner& runner, SlotIndex slot);
 
+// The lists of a slot can share one physical sector.
+Task<bool> AreAllPinListsUnreadable(TransactionRunner& runner, SlotIndex slot);
+
 // Returns up to `max_count` elements from the front of the list at `address`.
 Task<Result<std::vector<InodeBlock>>> ReadPinList(TransactionRunner& runner, RecordAddress address,
                                                   size_t max_count);

@@ -1,6 +1,6 @@
 // The labels of a volume: a signature that libblkid knows, and the second copy of the superblock.
 // Nodes use neither, and a volume without them is consistent. Both precede the data area and have
-// constant contents, so a write of a label is harmless however late it lands.
+// constant contents, so a write of a label is harmless for as long as the volume exists.
 #pragma once
 
 #include "tools/admin/volume.h"

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "format/inode_records.h"
-#include "tools/admin/volume.h"
+#include "tools/admin/tool_fence.h"
 
 namespace diskbound {
 
@@ -35,10 +35,11 @@ struct FormatOptions {
 
 // Fails without changing any file with EINVAL for options out of range, ENOSPC if the device is
 // too small, EEXIST if it holds data and `force` is not set, EBUSY if it holds a volume that is in
-// use, and EPERM if a node of that volume cannot be fenced and `were_hosts_reset` is not set. If a
+// use, and EPERM if a node or tool cannot be fenced and `were_hosts_reset` is not set. If a
 // slot of that volume is live but unresponsive, the check takes one lease period. An interrupted
 // call leaves the old volume, possibly in maintenance, or no volume.
-Task<Status> FormatVolume(Runtime& runtime, BlockDevice& device, FormatOptions options);
+Task<Status> FormatVolume(Runtime& runtime, BlockDevice& device, FormatOptions options,
+                          ToolProcess process = {});
 
 // The inode block of a directory without entries that root owns.
 Bytes EncodeEmptyDirectory(const AdminVolume& volume, InodeId id, InodeId parent,

@@ -110,9 +110,11 @@ struct AdminVolume {
 
   [[nodiscard]] std::string FormatUuid() const;
 
-  // Runs `action`. On a device with reservations, it registers a random key first and unregisters
+  // Runs `action`. On a device with reservations, it registers `key` first and unregisters
   // afterwards, which also removes the registration of a node that has the same initiator.
-  [[nodiscard]] Task<Status> RunRegistered(Task<Status> action) const;
+  [[nodiscard]] Task<Status> RunRegistered(Task<Status> action, uint64_t key) const;
+  // Succeeds once no write or compare-and-write of this object can take effect any more.
+  [[nodiscard]] Task<Status> DrainUnansweredWrites() const;
 
   static tl::unexpected<Error> MakeDamageError(RecordAddress address);
 
@@ -121,6 +123,8 @@ struct AdminVolume {
   Runtime& runtime;
   BlockDevice& device;
   Superblock superblock;
+  // A command has had no answer, and could take effect whatever has happened since.
+  mutable bool has_unanswered_write = false;
 };
 
 inline std::span<const uint8_t> GetSector(std::span<const uint8_t> bytes, uint64_t index) {

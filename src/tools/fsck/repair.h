@@ -1,6 +1,7 @@
 // The repair of a volume that no node is using.
 #pragma once
 
+#include "tools/admin/tool_fence.h"
 #include "tools/fsck/fsck.h"
 
 namespace diskbound {
@@ -25,7 +26,9 @@ struct RepairReport {
 //
 // The blocks of a damaged pool record are unknown and become free. If its node cannot be fenced,
 // the call fails with EPERM before any repair, unless the operator confirms `were_hosts_reset`.
+// The same holds for an interrupted tool that cannot be fenced.
 Task<Result<RepairReport>> RepairVolume(Runtime& runtime, BlockDevice& device,
-                                        CheckOptions options = {}, bool were_hosts_reset = false);
+                                        CheckOptions options = {}, bool were_hosts_reset = false,
+                                        ToolProcess process = {});
 
 }  // namespace diskbound

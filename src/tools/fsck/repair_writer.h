@@ -7,7 +7,7 @@
 namespace diskbound {
 
 // Every write is a compare-and-write against an image that was read while the maintenance lock was
-// held. A repair that resumes after another has taken over cannot overwrite anything newer.
+// held. Such an image can return as file data, so the next repair fences this one (ToolFence).
 class RepairWriter {
  public:
   RepairWriter(const AdminVolume& volume, MaintenanceLock& lock)

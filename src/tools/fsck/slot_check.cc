@@ -54,9 +54,15 @@ class SlotCheck {
     for (uint32_t record = 0; record < superblock_.open_record_count; ++record) {
       DecodeOrReset<OpenList>("open file list", superblock_.GetOpenListAddress(index_, record));
     }
+    CO_ASSIGN_OR_RETURN(const Bytes pin_lists,
+                        co_await analysis_.volume.ReadSectorsOrZeros(
+                            GetPinListAddress(superblock_, index_, 0).sector, kPinListCount));
     for (uint32_t list = 0; list < kPinListCount; ++list) {
-      CO_RETURN_IF_ERROR(
-          co_await CollectPinnedOrphans(GetPinListAddress(superblock_, index_, list)));
+      // Zeros stand for a list that has never been written.
+      if (!IsZero(GetSector(pin_lists, list))) {
+        CO_RETURN_IF_ERROR(
+            co_await CollectPinnedOrphans(GetPinListAddress(superblock_, index_, list)));
+      }
     }
     co_return Status();
   }
@@ -152,7 +158,7 @@ class SlotCheck {
   // as it does those of a list whose own record is damaged.
   Task<Status> CollectPinnedOrphans(RecordAddress address) {
     RecordFix truncation = ReplaceRecord(RepairStage::kStructure, address, PinList());
-    for (BlockNumber block = Decode<PinList>(address).value_or(PinList()).first_block;
+    for (BlockNumber block = DecodeOrReset<PinList>("pin list", address).first_block;
          block != kNoBlock;) {
       RecordValue value;
       if (analysis_.reader.IsAllocatable(block)) {

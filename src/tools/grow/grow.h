@@ -1,7 +1,7 @@
 // Enlargement of a volume while nodes use it.
 #pragma once
 
-#include "tools/admin/volume.h"
+#include "tools/admin/tool_fence.h"
 
 namespace diskbound {
 
@@ -16,6 +16,7 @@ struct GrowReport {
 // Also writes missing labels (tools/admin/labels.h), even if the size does not change.
 // Safe to interrupt, to pause and to run on several hosts at once. Fails with EINVAL if `size` is
 // below the volume's size or above its limit, and with EBUSY if the volume is in maintenance.
-Task<Result<GrowReport>> GrowVolume(const AdminVolume& volume, std::optional<uint64_t> size = {});
+Task<Result<GrowReport>> GrowVolume(const AdminVolume& volume, std::optional<uint64_t> size = {},
+                                    bool were_hosts_reset = false, ToolProcess process = {});
 
 }  // namespace diskbound

@@ -54,6 +54,23 @@ TEST_P(DiskAccessTest, WithoutTokenRefusesCommandsAndControlRequestsOfAnotherUse
   EXPECT_THAT(get_status(), Succeeds());
 }
 
+TEST_P(DiskAccessTest, ServerThatRunsAsTheOverflowUserRefusesUnmappedUsers) {
+  if (GetValue(RunCommand({"unshare", "--map-user=65534", "true"})).exit_code != 0) {
+    GTEST_SKIP() << "user namespaces are unavailable";
+  }
+  constexpr const char* kScript = R"(
+    exec 3< <(exec unshare --map-user=65534 "$0" disk-server --memory --size 1M --threads 1 --listen "$1")
+    trap "kill $!" EXIT
+    read -r _ _ location <&3
+    exec 4<"$0"
+    setpriv --reuid "$2" /proc/self/fd/4 fault "$location")";
+  const CommandOutput output =
+      GetValue(RunCommand({"bash", "-c", kScript, DISKBOUND_BINARY, options_.listen_address,
+                           std::to_string(kOtherUser)}));
+  EXPECT_EQ(output.exit_code, 1);
+  EXPECT_THAT(output.standard_error, testing::HasSubstr("outside the server's namespace"));
+}
+
 TEST_P(DiskAccessTest, WithoutTokenAdmitsItsOwnUserAndRoot) {
   // The build directory may be inaccessible to the server's user.
   const std::filesystem::path binary = directory_.GetPath() / "diskbound";

@@ -81,6 +81,8 @@ TEST_F(LabelsTest, VolumeWithoutLabelsIsCleanAndRepairOrGrowAddsOnlyThem) {
     } else {
       EXPECT_THAT(runtime.Run(GrowVolume(volume)), Succeeds());
     }
+    EXPECT_TRUE(runtime.Run(ReadToolTable(volume)).value().entries.empty());
+    device.sectors[kToolTableSector] = labelled_sectors.at(kToolTableSector);
     EXPECT_TRUE(device.sectors == labelled_sectors);
   }
 }

@@ -191,5 +191,22 @@ TEST(MkfsTest, DoesNotRepeatWriteThatCouldStillLand) {
   EXPECT_EQ(write_count, 1);
 }
 
+TEST(MkfsBesideLeavingNodeTest, FailsWithTheErrorThatTheCommandRetries) {
+  VolumeBuilder builder;
+  builder.AddNodeSlot(SlotIndex(0), SlotState::kRecovering);
+  const auto finish_leaving = [&]() -> Task<Status> {
+    co_await builder.runtime.Sleep(kSmallFormat.lease_period / 2);
+    builder.Edit<Slot>(Superblock::GetSlotAddress(SlotIndex(0)),
+                       [](Slot& slot) { slot.state = SlotState::kFree; });
+    co_return Status();
+  };
+  FormatOptions options = kSmallFormat;
+  options.force = true;
+  const auto format_volume = [&] { return FormatVolume(builder.runtime, builder.device, options); };
+  EXPECT_TRUE(
+      HasErrorCode(builder.runtime.Run(WhenBoth(format_volume(), finish_leaving())).first, EBUSY));
+  EXPECT_THAT(builder.runtime.Run(format_volume()), Succeeds());
+}
+
 }  // namespace
 }  // namespace diskbound

@@ -1,6 +1,7 @@
 // Each kind of damage, for the tests of the check and of the repair.
 #pragma once
 
+#include "format/slot_area.h"
 #include "unit/tools/fsck/sample_volume.h"
 
 namespace diskbound {
@@ -42,6 +43,10 @@ inline std::vector<DamageCase> GetFixedRecordDamage() {
        {"bad_record"},
        0,
        [](V& v) { v.FlipBit(Superblock::GetSlotAddress(V::kQuarantinedSlot).sector); }},
+      {"PinList",
+       {"bad_record"},
+       0,
+       [](V& v) { v.FlipBit(GetPinListAddress(v.superblock, V::kLiveSlot, 1).sector); }},
       {"SlotWithUsage",
        {"bad_record", "wrong_usage"},
        0,

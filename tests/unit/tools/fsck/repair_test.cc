@@ -98,7 +98,8 @@ TEST(RepairInterruptionTest, SecondRunFinishesAfterAnyWrite) {
     };
     is_finished = RunRepair(volume).has_value();
     volume.device.intercept = nullptr;
-    EXPECT_EQ(volume.Check().is_in_maintenance, !is_finished && write_limit > 0);
+    // The first write lists the repair in the tool table.
+    EXPECT_EQ(volume.Check().is_in_maintenance, !is_finished && write_limit > 1);
     ASSERT_THAT(RunRepair(volume), Succeeds());
     ASSERT_NO_FATAL_FAILURE(ExpectRepaired(volume, files, 1));
   }

@@ -1,5 +1,6 @@
 #include "tools/grow/grow.h"
 
+#include "base/units.h"
 #include "support/reserving_device.h"
 #include "support/run_diskbound.h"
 #include "unit/tools/fsck/sample_volume.h"
@@ -103,6 +104,18 @@ TEST_F(GrowTest, RegistersOnlyIfHostHasNoRegistration) {
   ASSERT_THAT(runtime.Run(GrowVolume(reserved_volume)), Succeeds());
   EXPECT_EQ(reserved.key, 77);
   EXPECT_EQ(GetGroupCount(), 31);
+}
+
+TEST(GrowSizeTest, AcceptsTheCapacityThatStatusShows) {
+  VolumeBuilder builder;
+  const uint64_t capacity = builder.Check().capacity_block_count * kBlockSize;
+  std::string text = FormatSize(capacity);
+  std::erase(text, ' ');
+  for (const uint64_t size : {capacity, ParseSize(text).value()}) {
+    const Result<GrowReport> report = builder.runtime.Run(GrowVolume(builder.volume, size));
+    ASSERT_THAT(report, Succeeds());
+    EXPECT_EQ(report->capacity_bytes, capacity);
+  }
 }
 
 }  // namespace

@@ -61,10 +61,11 @@ TEST_F(SystemCallTest, LargeReadDoesNotSeeALaterWriteWithoutAnEarlierOne) {
   constexpr size_t kFileSize = kCounterCount * sizeof(uint64_t);
   WriteFile(GetPath(0, "file"), std::string(kFileSize, '\0'));
   const File reader(GetPath(0, "file"), O_RDONLY);
+  uint64_t counter = 1;
   for (const size_t writer_index : {1, 0}) {
     const File writer(GetPath(writer_index, "file"), O_WRONLY);
     const std::jthread writing_thread([&](const std::stop_token& stop_token) {
-      for (uint64_t counter = 1; !stop_token.stop_requested(); ++counter) {
+      for (; !stop_token.stop_requested(); ++counter) {
         for (const off_t offset : {size_t{0}, kFileSize - sizeof(counter)}) {
           EXPECT_EQ(pwrite(writer.Get(), &counter, sizeof(counter), offset), sizeof(counter));
         }

@@ -38,9 +38,7 @@ class SlotCheck {
       ReconstructSlot(incarnations);
     }
     if (slot_.incarnation != kNoIncarnation) {
-      CO_ASSIGN_OR_RETURN(const std::optional<Journal> journal,
-                          co_await analysis_.reader.ReadJournal(slot_.incarnation));
-      journal_ = journal.value_or(Journal());
+      CO_ASSIGN_OR_RETURN(journal_, co_await analysis_.reader.ReadJournal(slot_.incarnation));
     }
     AddUsage();
     CollectAllocationLogOrphans();

@@ -1,77 +1,88 @@
-# Format 2 and its upgrade
-
-**This design is not in the product.** Commits ebf8bfc and ee90f4d build it, and the commit after them reverts it;
-reverting that one brings it back. It passed the tests, its 17 mutants and 50,000 seeds. It is withheld because an
-upgrade cannot be undone, and these are still missing:
-
-- Crashes can still use a volume up, and the loss of a live node's journal can still make the root unreadable
-  (`journal-ring.md`).
-- The Spin model does not cover the ring, nobody but its author has reviewed it, and it has not run under the
-  sanitizers or on LIO. One new exemption in `WriteChecker` needs that review.
-- Read leases, lock delegations and the change time of a renamed file, which should share the one migration.
+# Format 2: one version number, backups, and an offline upgrade
 
 ## Problem
 
-Journal reuse (`journal-ring.md`) changes addresses, and leases, projects and region maps need new fields. Format 1
-dropped unknown trailing bytes when it rewrote a record. A node reads the superblock once, so a version number does
-not stop a process that was paused during a migration.
+Keys need a table on the LUN, and a node that ignores them gives wrong answers, so old processes must be excluded. A
+node reads the superblock once, and can be paused for any time. Separately, one unreadable sector could stop a volume: a
+closed journal (the root gave `EIO`), the volume record or sector 0 (no mount, `status` or `evict`).
 
-## Stopping a paused process of format 1
+## The first attempt
+
+`format-2-first-attempt.md` and `journal-ring.md` describe it. A review with real binaries and Spin found seven bugs.
+
+| bug | test that now covers it |
+| --- | --- |
+| One bad sector or a full thin pool left a volume that neither release mounts. | `SkipsARefusedSectorThatMayWorkAgainLater`, `FullThinPoolLeavesAVolumeThatOneReleaseMounts` |
+| The upgrade cleared the flag of an interrupted repair, and nodes overwrote a file. | `KeepsTheFlagOfAnInterruptedRepair` |
+| Feature bits were checked after a join's recovery had committed. | `NodeThatIsPausedAtAnyWriteCommitsNothingAfterwards` |
+| A join replaced the last good copy of an outcome by a stale one. | `EarlierJournalDoesNotReplaceItsBackup`, `BackupDoesNotReplaceALaterJournal` |
+| A killed upgrade's delayed superblock CAW landed during the next one. | `DelayedSuperblockWriteDuringTheNextUpgradeIsHarmless` |
+| `fsck` lost a worker thread's findings about journals. | `IsReportedAndRepairedByWorkerThreads/JournalOfIntent` |
+| An aborted intent became committed. | `AbortedUnlinkStaysAborted...`, `RepairKeepsAnAbortThatOnlyAnOpenBackupShows` |
+
+## Journals
+
+| | ring with archives | one backup per journal (built) |
+| --- | --- | --- |
+| lines in the prototypes: journals; upgrade | 915; 570 | 160; 360 |
+| lost journal of an unmounted or idle node | readable | readable |
+| of a node killed just after a commit | `EIO` | `EIO` |
+| limit on 400 TB | 133 million crashes | 16 million incarnations |
+
+With 64 daily restarts the ring would first wrap after 114 years. A backup is a value that the journal has had, so it is
+as right as a cached journal, and needs no new reasoning. Backups end when half of the table is used, so `mkfs` now
+gives small volumes 16,384 to 262,144 journals instead of 8,192.
+
+The prototype's repair ignored an open backup and committed everything, including transactions that the backup showed
+as aborted and that nodes had acted on. The repair now keeps those aborts.
+
+## Excluding old processes
+
+Measured with 3cc2a31 and 6eb1039. Each row adds to the previous one.
+
+| the upgrade | a mounted node resumes | a node resumes before creating its journal |
+| --- | --- | --- |
+| sets a superblock bit as ext4 does, takes over slots, closes journals | rejoins and commits | commits |
+| changes the volume record's type | no commit | commits a recovery |
+| changes the types of slots, their backups and journals (built) | no commit | no commit |
+
+Later versions need only the three rules of `spec/format_gate.pml`. One increasing version won over feature flags
+because a node then has one format. The cost is unmounting every node for such a release.
+
+## The key table on an upgraded volume
+
+It needs 32 sectors per slot: 8,192 by default, which is the whole journal table of a default volume under 4 GB.
 
 | option | verdict |
 | --- | --- |
-| Leave its maintenance flag set for good | Stops a join, but not a process that is past that check. It could take over new nodes, and format 1 would take a later journal in its sector for its own. |
-| New type numbers for the volume record, slots, slot backups and journals | Built. The process can decode nothing through which it commits, joins or takes over. |
-| New type numbers for all records | Rewrites every inode and bucket. |
+| Blocks of the data area | A full volume has none. |
+| The areas of the last 5% of the slots | A volume with 64 slots would lose 4 nodes. |
+| Compact the slot areas | Moves intents and pin lists, whose addresses are in checksums and inodes. |
+| Fewer rows | Still fails on a nearly exhausted volume, and takes half of a small one's remaining mounts. |
+| The padding and the last journals | Built, if it takes at most a quarter of the unused journals: by default, from about 17 GB. One read per row. |
+| 32 of each slot's 64 open file lists | Built for all other volumes. A row takes one concurrent read per 32 slots, and a node pins orphans from about 2,500 open files instead of 5,000. An old node writes no list that it cannot decode. |
 
-The fields of those four records are the same in both formats. The tools decode either number and
-`AdminVolume::EncodeImage` writes that of the volume's format, so even `fsck --repair` works on format 1. The upgrade
-needs that, because it refuses a damaged slot.
+## Bad sectors during the upgrade
 
-The plan was to write the superblock last. But the old release tells the operator of a volume in maintenance to run
-`fsck --repair`, which would take converted journals for lost ones and commit all their intents. The upgrade therefore
-sets an incompatible feature bit first.
+The prototype refused to upgrade after any refused sector, and only tools knew the old type numbers. Skipping a sector
+then had a cost: a journal that became readable again would have been damage for nodes, but not for `fsck`. Decoding both
+numbers in `DecodeRecord` removed that case and a second decoder. The new numbers exist to stop old readers, not new ones.
 
-## Tests with volumes of the released binary
+Two cases still refuse, and leave the old format:
 
-On the disk server, with a lease period of 4 s. In the first three, one node was killed earlier and two in the middle
-of publishing, and a fourth was stopped across the upgrade and then resumed. Its write, `mkdir` and `rm` failed, and it
-could not rejoin. In each, all checksums matched and `fsck --verify-data` was clean.
+- The journal of a node that has not left cannot be closed, so the node could commit if the sector recovers. The
+  operator resets that host and passes `--hosts-were-reset`.
+- Sector 0 is readable but refuses writes. An old `fsck --repair` would accept it and replace every converted journal.
 
-| volume | upgrade |
+The upgrade preempts no node's key. The first mount's recovery would find it gone, and could not free that pool.
+
+## The volume record's backup
+
+| option | verdict |
 | --- | --- |
-| 400 TB, without reservations; all 4 quarantines were kept | 4.1 s, of which 4 s is the wait for the lease |
-| 400 TB, with reservations | 4.2 s |
-| 600 MB, full, with all 24 incarnations used | 4.1 s |
-| 20 GB, with all 3,000 incarnations used by 1,667 mounts that each wrote a file; 1,600 more followed the upgrade, and every fifth was killed | 4.1 s |
+| A constant copy, and a scan of the journal table for the next number | A corrupt journal looks unused. Its reuse would abort committed intents. |
+| Require a CAW on both copies | Then either sector stops joins. |
+| CAW the record, or the backup if that is damaged; then advance the backup (built) | One more CAW per join. Hosts can disagree about the damage, so the journal's creation decides between two takers of a number. |
 
-## Planned fields
-
-None of these exists yet. Each has zero as its default and is appended to a record's `TrailingFields`. A feature that
-older nodes must not ignore, such as a lease, is turned on only when every slot in use has a high enough
-`node_version`. It also sets a bit in `incompatible_features`, which a node checks again at each join.
-
-An intent holds a body and the range that differs, so a record that transactions change can have 236 bytes. An inode
-has up to 222, with `has_lost_writes`.
-
-| record | bytes used, of | field | bytes |
-| --- | --- | --- | --- |
-| inode | 222 of 236 | inode lease counter, contents lease counter | 4 + 4 |
-| | | flags: mutable, immutable, append-only, has an extension record | 2 |
-| | | project id | 4 |
-| inode extension, a new type in sector 3 of the inode's block | 0 of 236 | a file's parent, and its name's hash | 14 + 8 |
-| | | holders of tokens and delegations, the time of a move to the trash | the rest |
-| region | 6 of 236 | one bit per group, for the 512 that `mkfs` allows | 64 |
-| volume record | 14 of 472 | pointer to the project table | 14 |
-| slot | about 400 of 472 | cache and latency counters | up to 64 |
-
-A linked regular file can also keep its parent in `Inode::parent`, which only pinned orphans use. An unlink must then
-clear it, because `IsPinned` tests that field. Lists without a count, such as leaf buckets and orphan queues, have no
-trailing fields. A change to those takes a new type number, and a bucket converts when it is next written.
-
-## A rename time in the entry
-
-Not built. It takes 8 bytes per entry in a new bucket type. The hard part is `fstat`, which has only the inode: a
-descriptor that another node opened before the rename cannot find the new entry. One way is for a node to remember
-through which entry it found an inode, to read that entry with the inode, and to advance the inode's own time if the
-entry is gone. That needs the kernel's lookup counts below `Filesystem`.
+Nodes use the superblock's copy only if sector 0 is unreadable or has an earlier version. Other contents there may be a
+partition table or a filesystem that has replaced the volume.

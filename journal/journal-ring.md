@@ -1,6 +1,6 @@
 # Reusing journals, and surviving the loss of one
 
-**This design is not in the product.** `format-2.md` names its commits and says what it lacks.
+**This design is not in the product.** `format-2-first-attempt.md` names its commits and says what it lacks.
 
 ## Problem
 

@@ -8,7 +8,7 @@ target_include_directories(diskbound_tests PRIVATE .)
 target_link_libraries(diskbound_tests PRIVATE diskbound_libraries GTest::gmock GTest::gtest_main)
 target_compile_definitions(diskbound_tests PRIVATE DISKBOUND_BINARY="$<TARGET_FILE:diskbound>")
 target_compile_definitions(diskbound_tests PRIVATE CEILING_BINARY="$<TARGET_FILE:ceiling_filesystem>")
-set_property(SOURCE format/version1_test.cc posix/programs_test.cc
+set_property(SOURCE format/frozen_volume_test.cc format/upgrade_test.cc posix/programs_test.cc
              PROPERTY COMPILE_DEFINITIONS TEST_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}")
 add_dependencies(diskbound_tests diskbound ceiling_filesystem)
 gtest_discover_tests(diskbound_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 900)
@@ -23,6 +23,8 @@ set_target_properties(node_load PROPERTIES EXCLUDE_FROM_ALL OFF)
 add_executable(generate_volume format/generate_volume.cc)
 target_include_directories(generate_volume PRIVATE .)
 target_link_libraries(generate_volume PRIVATE diskbound_libraries)
+add_custom_target(freeze_volume COMMAND generate_volume > volume.img
+  COMMAND gzip -9 < volume.img > ${CMAKE_CURRENT_SOURCE_DIR}/format/version2.img.gz)
 
 add_test(NAME ci.stages COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/ci/check-stages)
 

@@ -1,6 +1,6 @@
 // Writes the raw image of a crashed volume with every type of record and block to standard output.
-// version1.img.gz is its output, through `gzip -9`. Never regenerate that file: it stands for the
-// volumes that users have. A new format version gets an image of its own.
+// The build target freeze_volume stores it as versionN.img.gz. Run that only while version N is
+// unreleased: afterwards the image stands for the volumes that users have.
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
@@ -8,16 +8,16 @@
 
 #include <iostream>
 
-#include "format/version1_volume.h"
+#include "format/frozen_volume.h"
 #include "testing/simulator/volume_view.h"
 #include "tools/admin/mkfs.h"
 
-namespace diskbound::version1 {
+namespace diskbound::frozen {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t kDeviceSize = uint64_t{57} << 20;
+constexpr uint64_t kDeviceSize = uint64_t{113} << 20;
 
 Superblock FormatStore(World& world, SectorStore& store) {
   SimulatedProcess& process = world.StartProcess(world.AddMachine());
@@ -129,13 +129,17 @@ class Generator {
     const OpenedFile file = CreateFile(node, {root_, "orphan"}, "orphan");
     const std::string zeros(size_t{1} << 20, '\0');
     for (size_t index = 0; index < kSeparatorCount; ++index) {
-      Write(node, file, index * zeros.size(), zeros);
+      for (size_t part = 3 * index; part < 3 * (index + 1); ++part) {
+        Write(node, file, part * zeros.size(), zeros);
+      }
       node.Run(node.filesystem.Sync(file.handle));
       MakeNode(node, {directory, std::to_string(index)}, S_IFREG | 0644);
     }
     DeleteFile(node, {root_, "orphan"}, file);
     WaitUntil([&] {
-      return !view_.ReadRecord<Inode>(file.attributes.id.GetAddress())->reclaim_cursor.empty();
+      return !view_.ReadRecord<Inode>(file.attributes.id.GetAddress())
+                  .value()
+                  .reclaim_cursor.empty();
     });
     node.process.Crash();
   }
@@ -213,13 +217,13 @@ class Generator {
 };
 
 }  // namespace
-}  // namespace diskbound::version1
+}  // namespace diskbound::frozen
 
 int main() try {
   // The default logger writes to standard output.
   spdlog::set_level(spdlog::level::off);
-  diskbound::version1::Generator generator;
-  diskbound::Bytes image(diskbound::version1::kDeviceSize);
+  diskbound::frozen::Generator generator;
+  diskbound::Bytes image(diskbound::frozen::kDeviceSize);
   generator.Generate().Read(diskbound::SectorNumber(0), image);
   std::cout.write(reinterpret_cast<const char*>(image.data()), std::ssize(image)).flush();
   return std::cout ? EXIT_SUCCESS : EXIT_FAILURE;

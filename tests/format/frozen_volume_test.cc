@@ -1,5 +1,5 @@
-// This build must read a volume that the first release wrote. If a test here fails, the change has
-// broken format version 1: fix the change, and never regenerate version1.img.gz.
+// This build must read a volume of each released format. If a test here fails, the change has
+// broken that format: fix the change, and never regenerate the image of a released version.
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -8,8 +8,10 @@
 
 #include "base/text_file.h"
 #include "format/format1.h"
+#include "format/key_records.h"
+#include "format/slot_area.h"
 #include "format/space_records.h"
-#include "format/version1_volume.h"
+#include "format/test_volume.h"
 #include "support/run_diskbound.h"
 #include "support/temporary_directory.h"
 #include "testing/simulator/volume_view.h"
@@ -17,23 +19,13 @@
 #include "tools/fsck/extract.h"
 #include "tools/fsck/fsck.h"
 
-namespace diskbound::version1 {
+namespace diskbound::frozen {
 namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Not;
 using testing::UnorderedElementsAre;
-
-SectorStore LoadImage() {
-  const auto path = std::filesystem::path(TEST_DIRECTORY) / "format/version1.img.gz";
-  const CommandOutput output =
-      RunCommand({"gzip", "--decompress", "--stdout", path}, std::chrono::minutes(5)).value();
-  CHECK(output.exit_code == 0);
-  SectorStore store(output.standard_output.size() / kSectorSize);
-  store.Write(SectorNumber(0), ViewAsBytes(output.standard_output));
-  return store;
-}
 
 // The contents of every regular file of the image, by its path from the root.
 std::map<std::filesystem::path, std::string> GetExpectedFiles() {
@@ -67,9 +59,9 @@ Bytes ReencodeAs(const Bytes& body) {
   return result;
 }
 
-class Version1Test : public testing::Test {
+class FrozenVolumeTest : public testing::TestWithParam<uint32_t> {
  protected:
-  Version1Test() {
+  FrozenVolumeTest() {
     // No node of the image ran on this machine.
     machine.machine_id = 1000;
   }
@@ -90,6 +82,12 @@ class Version1Test : public testing::Test {
     }
     return records;
   }
+  static Bytes GetStoredBody(Bytes body) {
+    if (GetParam() == 1) {
+      ConvertToFormat1(body);
+    }
+    return body;
+  }
   CheckReport CheckCopy() {
     SectorStore copy = lun.GetStore();
     ImmediateDevice device(copy);
@@ -104,47 +102,53 @@ class Version1Test : public testing::Test {
 
   World world{2};
   SimulatedMachine& machine = world.AddMachine();
-  SimulatedLun lun{world, LoadImage(), {}};
+  SimulatedLun lun{
+      world, LoadImage(fmt::format("{}/format/version{}.img.gz", TEST_DIRECTORY, GetParam())), {}};
   const Superblock superblock =
       DecodeSuperblock(lun.GetStore().ReadSector(SectorNumber(0))).value();
   const VolumeView view{lun.GetStore(), superblock};
   const InodeId root = superblock.GetRootInode();
 };
 
-TEST_F(Version1Test, HoldsEveryRecordTypeAndUncommittedIntents) {
+TEST_P(FrozenVolumeTest, HoldsEveryRecordTypeAndUncommittedIntents) {
   std::set<int> types;
   std::set<uint64_t> pending_sequences;
   for (const RecordImage& record : ReadAllRecords()) {
-    Bytes body = view.GetCommittedBody(record);
-    ConvertToFormat1(body);
-    types.insert(body.at(0));
+    types.insert(GetStoredBody(view.GetCommittedBody(record)).at(0));
     if (record.previous_body && view.GetOutcome(record.stamp) == Outcome::kPending &&
         record.stamp.incarnation == ReadSlot(kWriting).incarnation) {
       pending_sequences.insert(record.stamp.sequence);
     }
   }
-  EXPECT_THAT(types, ElementsAre(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15));
+  if (GetParam() == 1) {
+    EXPECT_THAT(types, ElementsAre(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15));
+  } else {
+    EXPECT_THAT(types,
+                ElementsAre(1, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 18, 19, 20, 21, 22, 23));
+  }
   const uint64_t last_sequence = ReadJournal(kWriting).last_sequence;
   EXPECT_THAT(pending_sequences,
               ElementsAre(testing::Lt(last_sequence), testing::Gt(last_sequence)));
 }
 
-TEST_F(Version1Test, EncodesEveryRecordToTheSameBytes) {
+TEST_P(FrozenVolumeTest, EncodesEveryRecordToTheSameBytes) {
   const SectorStore& store = lun.GetStore();
   EXPECT_EQ(EncodeSuperblock(superblock), store.ReadSector(kSuperblockSector));
   for (SectorNumber sector(0); sector < SectorNumber(store.GetSectorCount()); ++sector) {
     if (std::optional<RecordImage> record = view.ReadImage(sector)) {
-      record->body = ReencodeAs<Tombstone, VolumeRecord, Slot, Journal, FlushRequests,
-                                AdoptionMarker, OpenList, PoolRecord, OrphanQueue, Region, Group,
-                                Inode, DirectoryState, LeafBucket, InteriorBucket>(record->body);
-      ConvertToFormat1(record->body);
+      record->body =
+          ReencodeAs<Tombstone, VolumeRecord, Slot, Journal, FlushRequests, AdoptionMarker,
+                     OpenList, PoolRecord, OrphanQueue, Region, Group, Inode, DirectoryState,
+                     LeafBucket, InteriorBucket, SlotBackup, JournalBackup, KeyList, RequestList>(
+              record->body);
+      record->body = GetStoredBody(record->body);
       EXPECT_EQ(EncodeRecord(*record, superblock.volume_key, sector), store.ReadSector(sector))
           << "sector " << sector;
     }
   }
 }
 
-TEST_F(Version1Test, HoldsEveryKindOfInodeAndBlock) {
+TEST_P(FrozenVolumeTest, HoldsEveryKindOfInodeAndBlock) {
   std::set<uint32_t> file_types;
   std::set<int> tree_heights;
   std::set<std::string> features;
@@ -174,7 +178,7 @@ TEST_F(Version1Test, HoldsEveryKindOfInodeAndBlock) {
               ElementsAre("extended attributes", "file locks", "reclaim cursor", "write lock"));
 }
 
-TEST_F(Version1Test, HoldsNodesInEveryState) {
+TEST_P(FrozenVolumeTest, HoldsNodesInEveryState) {
   EXPECT_EQ(ReadSlot(kUnmounted).state, SlotState::kFree);
   EXPECT_EQ(ReadSlot(kQuarantined).state, SlotState::kQuarantined);
   EXPECT_EQ(ReadSlot(kRecovering).state, SlotState::kRecovering);
@@ -198,7 +202,7 @@ TEST_F(Version1Test, HoldsNodesInEveryState) {
               Not(IsEmpty()));
 }
 
-TEST_F(Version1Test, PassesTheCheck) {
+TEST_P(FrozenVolumeTest, PassesTheCheck) {
   const CheckReport report = CheckCopy();
   EXPECT_EQ(report.directory_count, 4);
   EXPECT_EQ(report.used_inode_count, 17 + kTileCount + kSeparatorCount);
@@ -207,19 +211,23 @@ TEST_F(Version1Test, PassesTheCheck) {
   EXPECT_GT(report.quarantined_block_count, 0);
 }
 
-TEST_F(Version1Test, ExtractsTheCommittedContents) {
+TEST_P(FrozenVolumeTest, ExtractsTheCommittedContents) {
   const TemporaryDirectory directory;
   const std::filesystem::path files = directory.GetPath() / "output/files";
   ImmediateDevice device(lun.GetStore());
   SimulatedProcess& process = world.StartProcess(machine);
-  const auto report_failure = [](const std::string& path, const std::string& reason) {
+  std::vector<std::string> failures;
+  const auto report_failure = [&](const std::string& path, const std::string& reason) {
     // Owners and device files need privileges that the test may lack.
-    EXPECT_THAT(reason, testing::EndsWith(std::strerror(EPERM))) << path;
+    if (!reason.ends_with(std::strerror(EPERM))) {
+      failures.push_back(path + ": " + reason);
+    }
   };
   ASSERT_THAT(world.Run(process, ExtractFiles(process, device,
                                               {.output_directory = files.parent_path(),
                                                .report_failure = report_failure})),
               Succeeds());
+  EXPECT_THAT(failures, ElementsAre(testing::StartsWith("/dirty: it may lack unsynced")));
   std::map<std::filesystem::path, std::string> contents;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(files)) {
     if (is_regular_file(entry.symlink_status())) {
@@ -233,7 +241,7 @@ TEST_F(Version1Test, ExtractsTheCommittedContents) {
   EXPECT_TRUE(is_socket(files / "types/socket"));
 }
 
-class MountedVersion1Test : public Version1Test {
+class MountedFrozenVolumeTest : public FrozenVolumeTest {
  protected:
   void SetUp() override {
     node.Run(UpgradeVolume(node.process, node.device));
@@ -297,13 +305,18 @@ class MountedVersion1Test : public Version1Test {
   const Credentials caller;
 };
 
-TEST_F(MountedVersion1Test, UpgradeEndsTheLockOfACrashedNode) {
+TEST_P(MountedFrozenVolumeTest, CrashedNodeKeepsItsLockUntilTheTakeoverOrUpgrade) {
   const FileHandle handle = node.Run(filesystem.Open(caller, Lookup(root, "locked").id, O_RDWR));
   const FileLock request = {.range = {.mode = LockMode::kShared}, .owner = 1, .handle = handle};
+  if (GetParam() == kFormatVersion) {
+    EXPECT_EQ(node.Run(filesystem.FindConflictingLock(request)).value().range,
+              (LockRange{.mode = LockMode::kExclusive, .first_offset = 10, .last_offset = 19}));
+    WaitForRecovery();
+  }
   EXPECT_FALSE(node.Run(filesystem.FindConflictingLock(request)).has_value());
 }
 
-TEST_F(MountedVersion1Test, RecoversAndKeepsTheContents) {
+TEST_P(MountedFrozenVolumeTest, RecoversAndKeepsTheContents) {
   WaitForRecovery();
   const OpenedFile file = node.Run(filesystem.Create(caller, {root, "new"}, 0644, O_RDWR));
   node.Run(filesystem.Write(caller, file.handle, 0, ViewAsBytes("new")));
@@ -321,5 +334,10 @@ TEST_F(MountedVersion1Test, RecoversAndKeepsTheContents) {
   EXPECT_EQ(report.pool_block_count, 0);
 }
 
+INSTANTIATE_TEST_SUITE_P(Versions, FrozenVolumeTest, testing::Range(1U, kFormatVersion + 1),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Versions, MountedFrozenVolumeTest, testing::Range(1U, kFormatVersion + 1),
+                         testing::PrintToStringParamName());
+
 }  // namespace
-}  // namespace diskbound::version1
+}  // namespace diskbound::frozen

@@ -1,10 +1,10 @@
-// What generate_volume.cc has written to version1.img.gz and version1_test.cc expects to read.
+// What generate_volume.cc has written to versionN.img.gz and frozen_volume_test.cc expects to read.
 #pragma once
 
 #include "node/api/filesystem.h"
 #include "testing/simulator/simulated_device.h"
 
-namespace diskbound::version1 {
+namespace diskbound::frozen {
 
 // The index of each node's slot, named after the state in which the image shows the node.
 inline constexpr SlotIndex kUnmounted(0);
@@ -67,4 +67,4 @@ struct TestNode {
   Filesystem filesystem;
 };
 
-}  // namespace diskbound::version1
+}  // namespace diskbound::frozen

@@ -1,7 +1,5 @@
 #include "node/api/types.h"
 
-#include <sys/stat.h>
-
 namespace diskbound {
 
 Attributes MakeAttributes(InodeId id, const Inode& inode) {
@@ -10,7 +8,7 @@ Attributes MakeAttributes(InodeId id, const Inode& inode) {
           .uid = inode.uid,
           .gid = inode.gid,
           .link_count = inode.link_count,
-          .device_number = S_ISREG(inode.mode) ? 0 : inode.device_number,
+          .device_number = inode.device_number,
           .size = inode.size,
           .block_count = inode.block_count,
           .access_time = inode.access_time,

@@ -3,11 +3,15 @@
 #include <sys/stat.h>
 
 #include "base/concurrency.h"
-#include "format/creation_stamp.h"
 #include "format/key_records.h"
 
 namespace diskbound {
 namespace {
+
+bool MayBeCreatedAfterReport(const Inode& inode, const SkippedNode& node) {
+  return inode.creator == node.incarnation &&
+         static_cast<int32_t>(inode.creator_report_number - node.report_number) > 0;
+}
 
 Task<Result<bool>> MayHoldOpenKey(Volume& volume, const SkippedNode& node, InodeId id) {
   const Key open_key = {id, KeyKind::kOpen};
@@ -32,8 +36,7 @@ Task<Result<bool>> MayBeOpenUnreported(Volume& volume, std::span<const SkippedNo
     co_return false;
   }
   bool may_be_open = std::ranges::any_of(nodes, [&](const SkippedNode& node) {
-    return !node.lists_open_files ||
-           MayBeCreatedAfterReport(inode, node.incarnation, node.report_number);
+    return !node.lists_open_files || MayBeCreatedAfterReport(inode, node);
   });
   CO_RETURN_IF_ERROR(
       co_await ForEachConcurrently(nodes, 16, [&](const SkippedNode& node) -> Task<Status> {

@@ -1,5 +1,6 @@
 // One damaged sector in the slot table or in a slot's area.
 #include "format/slot_area.h"
+#include "tools/admin/maintenance.h"
 #include "tools/eviction/eviction.h"
 #include "unit/node/session/slot_support.h"
 
@@ -189,12 +190,15 @@ TEST_P(SlotDamageTest, TransientDamageCostsNoIncarnationAndNoOpenFile) {
   EXPECT_EQ(ReadFirstByte(late_opener), 0);
 }
 
-TEST_P(SlotDamageTest, HeartbeatsInTheBackupExcludeASecondMount) {
+TEST_P(SlotDamageTest, HeartbeatsInTheBackupExcludeToolsAndASecondMount) {
   cluster.GetWorld().Run(*cluster.GetNode(0).process, cluster.Unmount(0));
   DamageSector(FindSlotAddress(1));
   RunForLeasePeriods(5);
   SimulatedProcess& tool = cluster.GetWorld().StartProcess(cluster.GetWorld().AddMachine());
   SimulatedDevice device(cluster.GetLun(), tool, "tool");
+  const AdminVolume volume{tool, device, superblock};
+  ActivityMonitor monitor(volume);
+  EXPECT_TRUE(HasErrorCode(cluster.GetWorld().Run(tool, monitor.StartAndWatchBriefly()), EBUSY));
   Filesystem filesystem(tool, device, tool, cluster.GetNode(1).name);
   EXPECT_TRUE(HasErrorCode(cluster.GetWorld().Run(tool, filesystem.Mount()), EBUSY));
   tool.Crash();

@@ -103,9 +103,10 @@ class PeerWaitTest(WaitTestCase):
         self.write_unsynced(writer / "first")
 
         def append_line():
-            # open() calls lseek(SEEK_END), which holds the inode lock that unlink needs.
-            with open(local / "first", "ab", buffering=0) as file:
-                self.assertEqual(file.write(b" line"), 5)
+            # As fopen does. lseek holds the inode lock that unlink needs.
+            with open_descriptor(local / "first", os.O_WRONLY | os.O_APPEND) as descriptor:
+                os.lseek(descriptor, 0, os.SEEK_END)
+                os.write(descriptor, b" line")
 
         calls = [self.start_call(append_line) for _ in range(2)]
         time.sleep(2)

@@ -7,7 +7,7 @@
 namespace diskbound {
 
 // Reads and decodes the superblock, or its first copy if it is unreadable, and checks that the
-// device can hold its metadata. Fails with EAGAIN if none of `max_attempt_count` reads gets an
+// device can hold its metadata. Fails with ETIMEDOUT if none of `max_attempt_count` reads gets an
 // answer.
 Task<Result<Superblock>> ReadSuperblock(Runtime& runtime, BlockDevice& device,
                                         int max_attempt_count = 2);

@@ -104,7 +104,10 @@ class VariantBuilder:
             candidates = (path for path in inputs if path.endswith(source.name))
             if any((self.build_directory / path).resolve() == source for path in candidates):
                 units.add((self.build_directory / inputs[0]).resolve())
-        return units & self.compile_commands.keys()
+        units &= self.compile_commands.keys()
+        if not units:
+            raise SystemExit(f"no translation unit of {self.build_directory} includes {source}")
+        return units
 
     def run_command(self, command: list, output: Path) -> None:
         command[command.index("-o") + 1] = output

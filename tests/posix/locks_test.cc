@@ -281,13 +281,13 @@ TEST_P(FullVolumeLockTest, NodeThatMountsAFullVolumeLocksManyFiles) {
   }
   File filler(GetPath(0, "filler"), kOpenFlags);
   const std::string data(128 << 10, 'x');
-  while (write(filler.Get(), data.data(), data.size()) > 0 || errno == EAGAIN) {
+  while (write(filler.Get(), data.data(), data.size()) > 0 || errno == ETIMEDOUT) {
   }
   ASSERT_EQ(filler.Close(), 0);
   int directory_count = 0;
   const auto fill_volume = [&] {
     int error = 0;
-    while (error == 0 || error == EAGAIN) {
+    while (error == 0 || error == ETIMEDOUT) {
       error = GetErrno(mkdir(GetPath(0, fmt::format("d{}", directory_count++)).c_str(), 0755));
     }
     EXPECT_EQ(error, ENOSPC);

@@ -31,11 +31,11 @@ class PathSet {
   // Sends a command that changes nothing, and returns its data.
   Task<Result<Buffer>> Query(std::string command_name, Request request);
 
-  // Has every path answer a new command. Fails with EAGAIN if none does, and with ENOTSUP if only
-  // some do.
+  // Has every path answer a new command. Fails with ETIMEDOUT if none does, and with ENOTSUP if
+  // only some do.
   Task<Status> VerifyAllPaths();
-  // Waits for the writes that had no answer. Fails with EAGAIN if no path answers, and with ENOTSUP
-  // if such a write is on a path that does not.
+  // Waits for the writes that had no answer. Fails with ETIMEDOUT if no path answers, and with
+  // ENOTSUP if such a write is on a path that does not.
   Task<Status> WaitUntilDrained();
 
   // Restricts writes to the paths whose confirmed_key is `key`. 0 lifts the restriction.

@@ -55,7 +55,7 @@ struct Reply {
 
 Reply ClassifyResponse(Response response);
 
-// Returns the error for a `reply` other than kGood: EIO if it is permanent, else EAGAIN.
+// Returns the error for a `reply` other than kGood: EIO if it is permanent, else ETIMEDOUT.
 tl::unexpected<Error> MakeCommandError(std::string_view command_name, const Reply& reply);
 
 // Returns the big-endian integer at `offset`. Bytes past the end of `data` read as 0.

@@ -18,8 +18,8 @@ inline constexpr uint64_t kMaxTransferSectorCount = kMaxTransferSize / kSectorSi
 Task<Status> RunConcurrently(uint64_t count, size_t concurrency,
                              std::function<Task<Status>(uint64_t)> action);
 
-// The calls fail with EAGAIN if the device stays unreachable, with EIO if it refuses a command and
-// with EACCES on a reservation conflict.
+// The calls fail with ETIMEDOUT if the device stays unreachable, with EIO if it refuses a command
+// and with EACCES on a reservation conflict.
 struct AdminVolume {
   // Fails like ReadSuperblock.
   static Task<Result<AdminVolume>> Open(Runtime& runtime, BlockDevice& device);

@@ -124,7 +124,7 @@ struct CheckReport {
 };
 
 // Damage is part of the report. An error means that there is no report: the device holds no
-// readable volume (see DecodeSuperblock), is unreachable (EAGAIN) or is in use (EBUSY).
+// readable volume (see DecodeSuperblock), is unreachable (ETIMEDOUT) or is in use (EBUSY).
 Task<Result<CheckReport>> CheckVolume(Runtime& runtime, BlockDevice& device,
                                       CheckOptions options = {});
 

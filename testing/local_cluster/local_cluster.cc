@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <future>
 
 #include "base/text_file.h"
 #include "testing/local_cluster/fuse_mount.h"
@@ -200,7 +201,8 @@ Status LocalCluster::StopMembers(const std::vector<ClusterMember>& members, Dura
     problems.push_back(
         fmt::format("{} {}; see {}", member.GetName(), problem, GetLogPath(member).native()));
   };
-  Status status;
+  // An unmount can last until its node has left or has been killed.
+  std::vector<std::future<Status>> unmounts;
   std::vector<std::pair<ClusterMember, Process>> stopping;
   for (const ClusterMember member : members) {
     Result<Process> process = processes_.Open(member);
@@ -212,8 +214,8 @@ Status LocalCluster::StopMembers(const std::vector<ClusterMember>& members, Dura
     }
     // A node leaves when it is unmounted. One that has no mount yet, like the server, on SIGTERM.
     if (member.node_index && IsMounted(GetMountPoint(*member.node_index))) {
-      const Status detached = DetachMount(GetMountPoint(*member.node_index));
-      status = status ? detached : status;
+      unmounts.push_back(
+          std::async(std::launch::async, DetachMount, GetMountPoint(*member.node_index)));
     } else if (process) {
       process->SendSignal(SIGTERM);
     }
@@ -235,7 +237,10 @@ Status LocalCluster::StopMembers(const std::vector<ClusterMember>& members, Dura
       std::ignore = DetachMount(GetMountPoint(*member.node_index));
     }
   }
-  return status;
+  for (std::future<Status>& unmount : unmounts) {
+    RETURN_IF_ERROR(unmount.get());
+  }
+  return {};
 }
 
 Result<std::vector<std::string>> LocalCluster::StopNodes() const {

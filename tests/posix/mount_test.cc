@@ -109,7 +109,9 @@ TEST_F(MountTest, CommandsWaitForNodeThatIsLeaving) {
     WriteFile(GetExtraMountPoint() + "/file", "contents");
     // The node begins to leave only after the command has found its slot live.
     process.SendSignal(SIGSTOP);
-    ASSERT_THAT(DetachMount(GetExtraMountPoint()), Succeeds());
+    const std::jthread unmounter(
+        [&] { EXPECT_THAT(DetachMount(GetExtraMountPoint()), Succeeds()); });
+    EXPECT_TRUE(WaitUntil([&] { return !IsMounted(GetExtraMountPoint()); }));
     const std::jthread resumer([&] {
       std::this_thread::sleep_for(std::chrono::milliseconds(500));
       process.SendSignal(SIGCONT);

@@ -4,7 +4,7 @@
 #include <asio/posix/stream_descriptor.hpp>
 
 #include "base/event_loop.h"
-#include "frontend/fuse/mount_options.h"
+#include "frontend/fuse/block_mount.h"
 #include "frontend/fuse/request.h"
 
 namespace diskbound {
@@ -24,11 +24,15 @@ class FuseSession {
   // has the same effect.
   Task<> Stop();
   // Returns once the session has stopped, has answered every accepted request and is unmounted.
+  // An umount(2) of a fuseblk mount returns only when the session is destroyed.
   Task<> ServeUntilStopped();
 
  private:
+  // Returns the descriptor of /dev/fuse, or -1.
+  int Mount(const MountOptions& options);
   void ReceiveRequest();
   void Detach();
+  void DetachBlockMount(int descriptor);
 
   MountState mount_;
   std::string mount_point_;
@@ -36,6 +40,9 @@ class FuseSession {
   // Borrows the descriptor of `session_`.
   asio::posix::stream_descriptor descriptor_;
   Event stopped_;
+  std::optional<BlockMount> block_mount_;
+  // The DESTROY request for whose reply umount(2) waits.
+  std::optional<uint64_t> destroy_request_id_;
 };
 
 }  // namespace diskbound

@@ -40,6 +40,8 @@ class KernelCache {
   // Makes the kernel send the stores to mappings of `inode`. Fails with EIO if a WRITE has failed,
   // and with EAGAIN if another writer of the file does not respond.
   Task<Status> WriteBackPages(InodeId inode);
+  // WriteBackPages for every inode, even after a failure.
+  Task<Status> WriteBackAllPages();
 
  private:
   struct Push {

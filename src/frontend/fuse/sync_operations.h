@@ -1,0 +1,16 @@
+// FSYNCDIR and SYNCFS.
+#pragma once
+
+#include <cstddef>
+
+#include "frontend/fuse/libfuse.h"
+
+namespace diskbound {
+
+void AddSyncOperations(fuse_lowlevel_ops& operations);
+
+// libfuse would answer SYNCFS with ENOSYS, after which the kernel never sends it again. This turns
+// the SYNCFS in `buffer` into an FSYNCDIR that stands for the whole mount, and returns its size.
+size_t ConvertSyncfsRequest(void* buffer);
+
+}  // namespace diskbound

@@ -97,16 +97,20 @@ class VariantBuilder:
         output = subprocess.check_output(
             ["ninja", "-t", "deps"], cwd=self.build_directory, text=True
         )
-        units = set()
-        # A record is a line about an object, and then its inputs, which start with its unit.
+        objects = set()
+        # A record is a line that starts with an object's path, and then its inputs.
         for record in output.split("\n\n"):
             inputs = [line.strip() for line in record.splitlines()[1:]]
             candidates = (path for path in inputs if path.endswith(source.name))
             if any((self.build_directory / path).resolve() == source for path in candidates):
-                units.add((self.build_directory / inputs[0]).resolve())
-        units &= self.compile_commands.keys()
+                objects.add(record.partition(": ")[0])
+        units = {
+            unit
+            for unit, command in self.compile_commands.items()
+            if not objects.isdisjoint(shlex.split(command))
+        }
         if not units:
-            raise SystemExit(f"no translation unit of {self.build_directory} includes {source}")
+            raise subprocess.SubprocessError(f"no object of the build depends on {source}")
         return units
 
     def run_command(self, command: list, output: Path) -> None:

@@ -160,7 +160,8 @@ bool History::MayHaveDiscardedWrites(const Operation& operation, Instant start, 
   const auto affects_commit = [&](const auto& entry) {
     const auto& [refusal, interval] = entry;
     return refusal.process_id == operation.process_id && MayAffect(interval, start, end) &&
-           refusal.use != SectorUse::kMembership && refusal.use != SectorUse::kDirectory &&
+           refusal.use != SectorUse::kMembership && refusal.use != SectorUse::kKeys &&
+           refusal.use != SectorUse::kDirectory &&
            (refusal.use != SectorUse::kFileInode || refusal.block == operation.inode.block);
   };
   return HasFaultBetween(start, end) &&

@@ -161,6 +161,7 @@ tl::unexpected<Error> MakeViolation(const char* description, const Operation& op
 enum class SectorUse : uint8_t {
   // Slots and flush requests, which no operation needs.
   kMembership,
+  kKeys,
   kJournal,
   // The inode, the state record or a bucket of a directory.
   kDirectory,

@@ -124,7 +124,7 @@ TEST_P(FrozenVolumeTest, HoldsEveryRecordTypeAndUncommittedIntents) {
     EXPECT_THAT(types, ElementsAre(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15));
   } else {
     EXPECT_THAT(types,
-                ElementsAre(1, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 18, 19, 20, 21, 22, 23));
+                ElementsAre(1, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 18, 19, 20, 21, 22, 23, 24));
   }
   const uint64_t last_sequence = ReadJournal(kWriting).last_sequence;
   EXPECT_THAT(pending_sequences,
@@ -195,9 +195,15 @@ TEST_P(FrozenVolumeTest, HoldsNodesInEveryState) {
   EXPECT_THAT(journal.uncommitted_offsets, Not(IsEmpty()));
   EXPECT_THAT(journal.consumed_runs, Not(IsEmpty()));
   EXPECT_THAT(journal.orphans, Not(IsEmpty()));
-  EXPECT_THAT(
-      view.ReadRecord<FlushRequests>(superblock.GetFlushRequestsAddress(kWriting)).value().inodes,
-      ElementsAre(InodeBlock{view.FindEntry({root, "dirty"}).block}));
+  const RecordAddress request_address = superblock.GetFlushRequestsAddress(kWriting);
+  const InodeId dirty_file = view.FindEntry({root, "dirty"});
+  if (GetParam() == 1) {
+    EXPECT_THAT(view.ReadRecord<FlushRequests>(request_address).value().inodes,
+                ElementsAre(InodeBlock{dirty_file.block}));
+  } else {
+    EXPECT_THAT(view.ReadRecord<RequestList>(request_address).value().requests,
+                ElementsAre(RecallRequest{.key = {dirty_file, KeyKind::kWriteLock}}));
+  }
   EXPECT_THAT(view.ReadRecord<OpenList>(superblock.GetOpenListAddress(kWriting, 0)).value().inodes,
               Not(IsEmpty()));
 }

@@ -9,6 +9,7 @@
 #include <iostream>
 
 #include "format/frozen_volume.h"
+#include "format/key_records.h"
 #include "testing/simulator/volume_view.h"
 #include "tools/admin/mkfs.h"
 
@@ -197,7 +198,7 @@ class Generator {
   void CrashWhileWaiting(TestNode& node, InodeId dirty_file) {
     world_.Start(node.process, node.filesystem.GetAttributes(dirty_file));
     const RecordAddress address = superblock_.GetFlushRequestsAddress(kWriting);
-    WaitUntil([&] { return !view_.ReadRecord<FlushRequests>(address)->inodes.empty(); });
+    WaitUntil([&] { return !view_.ReadRecord<RequestList>(address)->requests.empty(); });
     node.process.Crash();
   }
 

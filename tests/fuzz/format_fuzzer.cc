@@ -1,5 +1,6 @@
 // The on-disk decoders. Whatever one accepts must encode to something that decodes to the same.
 #include "format/attachments.h"
+#include "format/key_records.h"
 #include "format/node_records.h"
 #include "format/space_records.h"
 
@@ -58,8 +59,8 @@ void CheckSuperblock(Sector sector) {
 }
 
 void CheckInput(Bytes input) {
-  CheckBodies<Tombstone, VolumeRecord, Slot, Journal, FlushRequests, AdoptionMarker, OpenList,
-              PoolRecord, OrphanQueue, Region, Group, Inode, DirectoryState, LeafBucket,
+  CheckBodies<Tombstone, VolumeRecord, Slot, Journal, KeyList, RequestList, AdoptionMarker,
+              OpenList, PoolRecord, OrphanQueue, Region, Group, Inode, DirectoryState, LeafBucket,
               InteriorBucket>(input);
   input.resize(kBlockSize);
   CheckBlock<ExtentNode>(input);

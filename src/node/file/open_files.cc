@@ -40,7 +40,9 @@ void OpenFiles::RemoveHandle(uint64_t number) {
     const Handle& handle = *node.mapped();
     CHECK(handle.file->handle_count > 0);
     CHECK(!handle.HasFailed() || handle.file->failed_handle_count > 0);
-    --handle.file->handle_count;
+    if (--handle.file->handle_count == 0) {
+      handle.file->size_key = handle.file->page_key = nullptr;
+    }
     if (--handle_counts_[handle.file->id.block] == 0) {
       handle_counts_.erase(handle.file->id.block);
     }

@@ -50,7 +50,8 @@ class PeerRequest {
       CountBranch(is_write_lock ? "file.flush_requested" : "keys.recall_requested");
       list.requests.push_back(request_);
       CO_ASSIGN_OR_RETURN(is_listed,
-                          co_await session_.GetChannel().Replace(address_, record, list));
+                          co_await session_.GetChannel().Replace(
+                              address_, record, list, Priority::kMetadata, LateSwap::kTolerated));
     }
     listed_generation_ = is_listed ? std::optional(list.generation) : std::nullopt;
     co_return false;

@@ -12,6 +12,8 @@ class SessionManager {
  public:
   struct Callbacks {
     Session::Callbacks session;
+    // Called with each new session, before any call can use it.
+    std::function<void(Session&)> on_started = [](Session& /*session*/) {};
     // Called after a session has been revoked, before the next one starts.
     std::function<void()> on_revoked;
   };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "format/slot_area.h"
+#include "tools/fsck/key_check.h"
 
 namespace diskbound {
 namespace {
@@ -42,7 +43,6 @@ class SlotCheck {
     }
     AddUsage();
     CollectAllocationLogOrphans();
-    DecodeOrReset<FlushRequests>("flush request list", {first_sector_});
     for (uint32_t record = 0; record < superblock_.pool_record_count; ++record) {
       CollectPool(superblock_.GetPoolAddress(index_, record));
     }
@@ -236,6 +236,7 @@ class SlotCheck {
 }  // namespace
 
 Task<Status> CheckSlots(Analysis& analysis) {
+  CO_RETURN_IF_ERROR(co_await CheckKeyRecords(analysis));
   CO_ASSIGN_OR_RETURN(
       const std::vector<RecordValue> slots,
       co_await analysis.reader.ReadRecords(kSlotTableSector, analysis.superblock.slot_count));

@@ -1,4 +1,5 @@
 // The handover of write locks: its fairness, and holders that are slow or cannot commit.
+#include "format/key_records.h"
 #include "support/contention_fixture.h"
 #include "support/run_with_waiter.h"
 
@@ -186,7 +187,7 @@ TEST_F(LockHolderTest, RenameWaitsUntilHolderRepeatsAnUnansweredWrite) {
 TEST_F(LockHolderTest, RefusedFlushRequestOnlyDelaysReader) {
   const OpenedFile file = CreateDirtyFile("file");
   cluster->GetHooks().intercept_command = [this](const LunCommand& command, CommandPlan& plan) {
-    plan.is_refused = WritesRecord<FlushRequests>(command);
+    plan.is_refused = WritesRecord<RequestList>(command);
   };
   const Result<Attributes> attributes =
       RunTask(1, GetFilesystem(1).GetAttributes(file.attributes.id));

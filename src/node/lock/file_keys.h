@@ -1,0 +1,38 @@
+// The keys of open files, and the refreshes of the kernel's cache that their recalls cause.
+#pragma once
+
+#include "node/api/cache_hooks.h"
+#include "node/file/open_files.h"
+#include "node/keys/key_holder.h"
+
+namespace diskbound {
+
+// A file keeps its keys until its last handle is released. A recall leaves them in the table.
+class FileKeys {
+ public:
+  FileKeys(KeyHolder& keys, const OpenFiles& files);
+
+  // Without hooks no kernel caches anything, and the node takes no keys.
+  void SetHooks(CacheHooks* hooks) { hooks_ = hooks; }
+  [[nodiscard]] CacheHooks* GetHooks() const { return hooks_; }
+
+  // Whether the kernel uses its cached size for a descriptor with the open(2) flags `flags`.
+  [[nodiscard]] bool NeedsSizeKey(int flags) const;
+  // Both must precede the read of the inode that the kernel's cache is filled from.
+  Task<Status> AcquireSizeKey(Session& session, std::shared_ptr<File> file);
+  Task<Status> AcquirePageKey(Session& session, std::shared_ptr<File> file);
+
+ private:
+  // Takes no file's mutex, whose holder may be waiting for the requester.
+  Task<Status> RefreshCache(Session& session, Key key);
+
+  KeyHolder& keys_;
+  const OpenFiles& files_;
+  CacheHooks* hooks_ = nullptr;
+};
+
+// Returns an inode of `file`, which has a size key, whose size is not older than that of any
+// refresh so far. Every later change of the size is followed by a push.
+Task<Result<Inode>> ReadInodeUnderSizeKey(Session& session, const File& file);
+
+}  // namespace diskbound

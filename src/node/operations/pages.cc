@@ -1,0 +1,91 @@
+// The calls of a front end that keeps its kernel's page cache coherent.
+#include "node/api/filesystem.h"
+#include "node/inode/inode_state.h"
+#include "node/keys/recall.h"
+#include "node/operations/call.h"
+#include "node/volume/backoff.h"
+
+namespace diskbound {
+namespace {
+
+// Returns the inode if this node holds the write lock and is not releasing it.
+Task<Result<std::optional<Inode>>> PrepareUnderLock(Node& node, Session& session, FileHandle handle,
+                                                    const std::shared_ptr<File>& file,
+                                                    bool is_writable) {
+  const Semaphore::Permit permit = co_await file->mutex.Acquire();
+  CO_RETURN_IF_ERROR(node.files.GetHandle(handle));
+  if (is_writable && file->release_state != ReleaseState::kClosed) {
+    CO_RETURN_IF_ERROR(co_await node.locks.Acquire(session, file));
+  }
+  if (!file->buffer || file->release_state == ReleaseState::kClosed) {
+    co_return std::nullopt;
+  }
+  if (is_writable && !file->HasWritablePages()) {
+    file->buffer->GetLockedInode().SetWritablePages(true);
+    file->first_page_time.reset();
+  }
+  co_return file->GetBufferedInode();
+}
+
+// Returns the inode if no live peer holds the write lock, and otherwise requests its release.
+Task<Result<std::optional<Inode>>> PrepareWithoutLock(Session& session, const File& file) {
+  for (Incarnation ended_holder;;) {
+    const uint64_t lock_count = file.lock_count;
+    CO_ASSIGN_OR_RETURN(Inode inode, co_await session.GetRunner().ReadInode(file.id));
+    CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
+    if (file.buffer || file.lock_count != lock_count) {
+      co_return std::nullopt;
+    }
+    if (inode.writer == kNoIncarnation || inode.writer == ended_holder ||
+        inode.writer == session.GetIncarnation()) {
+      co_return inode;
+    }
+    CO_ASSIGN_OR_RETURN(const bool is_closed,
+                        co_await session.GetReader().IsJournalClosed(inode.writer));
+    if (!is_closed) {
+      CO_RETURN_IF_ERROR(co_await RequestWriteLock(session, file.id, inode.writer));
+      co_return std::nullopt;
+    }
+    // The holder may have committed between the two reads.
+    ended_holder = inode.writer;
+  }
+}
+
+Task<Result<Attributes>> PreparePages(Node& node, Session& session, FileHandle handle,
+                                      bool is_writable) {
+  CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(handle));
+  const std::shared_ptr<File>& file = opened->file;
+  CO_RETURN_IF_ERROR(co_await node.file_keys.AcquirePageKey(session, file));
+  ClaimTable::Handle claim;
+  for (Backoff backoff(node.volume, kWaiterPollFactor);;) {
+    CO_ASSIGN_OR_RETURN(const std::optional<Inode> inode,
+                        co_await (is_writable || file->buffer
+                                      ? PrepareUnderLock(node, session, handle, file, is_writable)
+                                      : PrepareWithoutLock(session, *file)));
+    if (inode) {
+      co_return MakeAttributes(file->id, *inode);
+    }
+    // Writers that hand the lock to each other leave it free only for a claimant.
+    if (!claim && backoff.GetElapsedTime() >= ClaimTable::kStarvationTime) {
+      claim = session.GetReader().GetClaims().AddClaim(
+          {ClaimType::kWriteLock, file->id.GetAddress().sector});
+    }
+    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+  }
+}
+
+}  // namespace
+
+void Filesystem::SetCacheHooks(CacheHooks* hooks) { node_->file_keys.SetHooks(hooks); }
+
+Task<Result<Attributes>> Filesystem::PreparePageRead(FileHandle handle, bool is_writable) {
+  return RunCall<PreparePages>(*node_, CallType::kQuery, handle, is_writable);
+}
+
+void Filesystem::SetPartialWrite(FileHandle handle, bool may_be_partial) {
+  if (const HandlePointer opened = node_->files.FindHandle(handle)) {
+    opened->file->may_have_partial_write = may_be_partial;
+  }
+}
+
+}  // namespace diskbound

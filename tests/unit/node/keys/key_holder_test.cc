@@ -1,0 +1,218 @@
+// The key table and the request lists: their costs, damage, and changes of a slot's owner.
+#include "node/keys/reserved_keys.h"
+#include "support/key_fixture.h"
+
+namespace diskbound {
+namespace {
+
+using namespace std::chrono_literals;
+using enum Command::Kind;
+
+class KeyTableTest : public KeyFixture {
+ protected:
+  // Starts a truncation by `second_`, and returns once `first_` is serving its recall.
+  auto StartSlowRecall(uint64_t size) {
+    first_hooks_.size_delay = 2s;
+    auto result = world_.Start(process_, Truncate(second_, size));
+    CHECK(world_.RunUntil([&] { return first_hooks_.size_read_count > 0; }, 1s));
+    world_.RunFor(50ms);
+    return result;
+  }
+  RequestList ReadRequests() {
+    return GetView().ReadRecord<RequestList>(GetFirstRequestAddress()).value();
+  }
+};
+
+TEST(KeyListTest, ContainsEveryFingerprintAndFitsInARecord) {
+  Random random(1);
+  for (const size_t count : {KeyList::kCapacity, KeyList::kCapacity + 1, size_t{300}}) {
+    std::vector<uint32_t> fingerprints(count);
+    std::ranges::generate(fingerprints, [&] { return static_cast<uint32_t>(random.Generate()); });
+    const Bytes body = EncodeBody(KeyList::Make(kFirstIncarnation, fingerprints));
+    EXPECT_LE(body.size(), kRecordCapacity);
+    const KeyList list = DecodeBody<KeyList>(body).value();
+    EXPECT_TRUE(std::ranges::all_of(fingerprints, std::bind_front(&KeyList::Contains, list)));
+    size_t false_positive_count = 0;
+    for (int index = 0; index < 10000; ++index) {
+      false_positive_count += list.Contains(static_cast<uint32_t>(random.Generate())) ? 1 : 0;
+    }
+    EXPECT_LE(false_positive_count, count > KeyList::kCapacity ? 200 : 0);
+  }
+  EXPECT_LE(EncodeBody(RequestList{.requests{RequestList::kCapacity}}).size(), kRecordCapacity);
+}
+
+TEST_P(KeyTableTest, OnlyTheFirstOpenSendsACommand) {
+  CountKeyCommands();
+  OpenFile(first_, O_WRONLY);
+  EXPECT_FALSE(IsStoredByFirst(KeyKind::kSize));
+  OpenFile(first_, O_WRONLY | O_APPEND);
+  EXPECT_TRUE(IsStoredByFirst(KeyKind::kSize));
+  OpenFile(first_, O_RDONLY);
+  world_.RunFor(5 * kHeartbeatInterval);
+  EXPECT_EQ(key_command_counts_[kCompareAndWrite], 1);
+  EXPECT_EQ(key_command_counts_[kRead] + key_command_counts_[kWrite], 0);
+}
+
+TEST_P(KeyTableTest, KeysLastUntilTheLastHandleIsReleased) {
+  const FileHandle handle = OpenFile(first_, O_RDONLY);
+  first_.Release(MapFile(first_, O_RDONLY));
+  world_.RunFor(2 * kHeartbeatInterval);
+  EXPECT_TRUE(IsStoredByFirst(KeyKind::kSize) && IsStoredByFirst(KeyKind::kPages));
+  first_.Release(handle);
+  world_.RunFor(2 * kHeartbeatInterval);
+  EXPECT_FALSE(IsStoredByFirst(KeyKind::kSize) || IsStoredByFirst(KeyKind::kPages));
+}
+
+TEST_P(KeyTableTest, ReadWritePublishesShareOneCommand) {
+  CountKeyCommands();
+  for (size_t index = 0; index < 2 * ReservedKeys::kBatchSize; ++index) {
+    WriteDurably(first_, "tile.tmp", "pixels");
+    ASSERT_OK(Run(first_.Rename(root_, MakeName("tile.tmp"), MakeName(fmt::format("{}", index)),
+                                RenameMode::kReplace)));
+    world_.RunFor(100ms);
+  }
+  EXPECT_EQ(key_command_counts_[kCompareAndWrite], 2);
+  EXPECT_EQ(key_command_counts_[kRead] + key_command_counts_[kWrite], 0);
+}
+
+TEST_P(KeyTableTest, PollingFollowsTheKeys) {
+  const SectorNumber sector = GetFirstRequestAddress().sector;
+  size_t poll_count = 0;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& /*plan*/) {
+    poll_count += command.sector == sector ? 1 : 0;
+  });
+  world_.RunFor(10 * kHeartbeatInterval);
+  EXPECT_LE(std::exchange(poll_count, 0), 10);
+  OpenFile(first_, O_RDONLY);
+  world_.RunFor(10 * kHeartbeatInterval);
+  EXPECT_NEAR(poll_count, 100, 2);
+}
+
+TEST_P(KeyTableTest, OpenDuringTheRemovalOfItsKeyStoresItAgain) {
+  first_.Release(OpenFile(first_, O_RDONLY));
+  bool is_removing = false;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    if (IsInKeyTable(command) && !std::exchange(is_removing, true)) {
+      plan.reply_delay = 500ms;
+    }
+  });
+  ASSERT_TRUE(world_.RunUntil([&] { return is_removing; }, 2s));
+  world_.RunFor(10ms);
+  OpenFile(first_, O_RDONLY);
+  EXPECT_TRUE(IsStoredByFirst(KeyKind::kSize));
+}
+
+TEST_P(KeyTableTest, DelayedWriteCannotRemoveALaterKey) {
+  bool is_delayed = false;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    if (IsInKeyTable(command) && !std::exchange(is_delayed, true)) {
+      plan.is_held = plan.is_abandoned_early = true;
+    }
+  });
+  MapFile(first_, O_RDONLY);
+  lun_.ReleaseHeldCommands();
+  world_.RunFor(10ms);
+  EXPECT_TRUE(IsStoredByFirst(KeyKind::kPages));
+}
+
+TEST_P(KeyTableTest, DamagedKeyListMatchesAndIsRepaired) {
+  OpenFile(first_, O_RDONLY);
+  lun_.GetStore().Write(GetFirstKeyAddress().sector, Sector{});
+  ASSERT_OK(Run(Truncate(second_, 1)));
+  EXPECT_EQ(first_hooks_.sizes[file_], 1);
+  // The recall of the pages key, which the node does not hold, has revealed the damage.
+  EXPECT_TRUE(IsStoredByFirst(KeyKind::kSize));
+}
+
+TEST_P(KeyTableTest, NodeWithoutKeysAnswersForItsDamagedKeyList) {
+  lun_.GetStore().Write(GetFirstKeyAddress().sector, Sector{});
+  EXPECT_LT(MeasureDuration(Truncate(second_, 1)), 2 * kHeartbeatInterval);
+  EXPECT_TRUE(GetView().ReadRecord<KeyList>(GetFirstKeyAddress()));
+}
+
+TEST_P(KeyTableTest, UnreadableSectorsAreRewritten) {
+  std::set<SectorNumber> unreadable = {GetFirstKeyAddress().sector,
+                                       GetFirstRequestAddress().sector};
+  lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    if (command.kind == kWrite) {
+      unreadable.erase(command.sector);
+    }
+    plan.is_refused = unreadable.contains(command.sector);
+  });
+  OpenFile(first_, O_RDONLY);
+  ASSERT_OK(Run(Truncate(second_, 1)));
+  EXPECT_EQ(first_hooks_.sizes[file_], 1);
+  EXPECT_THAT(unreadable, testing::IsEmpty());
+}
+
+TEST_P(KeyTableTest, LostRequestIsNotTakenForServed) {
+  OpenFile(first_, O_RDONLY);
+  const auto result = StartSlowRecall(1);
+  // The state after damage, its repair, and another node's request.
+  StoreRecord(GetFirstRequestAddress(), RequestList{ReadRequests().holder, 1});
+  ASSERT_TRUE(world_.RunUntil([&] { return result->has_value(); }, kLeasePeriod));
+  EXPECT_EQ(first_hooks_.sizes[file_], 1);
+}
+
+TEST_P(KeyTableTest, RunningRefreshDoesNotAnswerALaterRecall) {
+  OpenFile(first_, O_RDONLY);
+  StartSlowRecall(2);
+  ASSERT_OK(Run(Truncate(second_, 1)));
+  EXPECT_EQ(first_hooks_.sizes[file_], 1);
+}
+
+TEST_P(KeyTableTest, RequestsForTheNextOwnerOfTheSlotStay) {
+  OpenFile(first_, O_RDONLY);
+  StoreRecord(GetFirstRequestAddress(),
+              RequestList{Incarnation(100), 1, {{{file_, KeyKind::kSize}, 1}}});
+  world_.RunFor(2 * kHeartbeatInterval);
+  EXPECT_EQ(ReadRequests().requests.size(), 1);
+}
+
+TEST_P(KeyTableTest, EndedIncarnationLeavesTheKeysOfTheNextOwner) {
+  const RecordAddress address = GetFirstKeyAddress();
+  const Superblock& superblock = first_.GetSuperblock();
+  const RecordAddress journal_address = superblock.GetJournalAddress(
+      GetView().ReadRecord<Slot>(Superblock::GetSlotAddress(FindFirstSlot()))->incarnation);
+  Journal journal = GetView().ReadRecord<Journal>(journal_address).value();
+  journal.is_closed = true;
+  StoreRecord(journal_address, journal);
+  const KeyList next_keys = KeyList::Make(Incarnation(100), {1});
+  StoreRecord(address, next_keys);
+  // Keeps the node from rejoining.
+  InterceptFirst([](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.sector == Superblock::GetVolumeAddress().sector;
+  });
+  world_.Start(process_, first_.Open(root_, file_, O_RDONLY));
+  world_.RunFor(100ms);
+  EXPECT_EQ(GetView().ReadRecord<KeyList>(address), next_keys);
+}
+
+TEST_P(KeyTableTest, RecallEndsWhenTheKeyIsRemoved) {
+  first_.Release(OpenFile(first_, O_RDONLY));
+  const SectorNumber sector = GetFirstRequestAddress().sector;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.sector == sector;
+  });
+  EXPECT_LT(MeasureDuration(Truncate(second_, 1)), 2 * kHeartbeatInterval);
+}
+
+TEST_P(KeyTableTest, StalledHolderDelaysOnlyItsFilesAndRefreshesAfterRejoining) {
+  WriteDurably(second_, "other", "old");
+  MapFile(first_, O_RDONLY);
+  StallFirst();
+  const Instant start = world_.Now();
+  WriteDurably(second_, "other", "longer");
+  EXPECT_LT(world_.Now() - start, 100ms);
+  EXPECT_GT(MeasureDuration(Truncate(second_, 1)), kLeasePeriod / 2);
+  Heal();
+  EXPECT_THAT(first_hooks_.events, testing::Contains("drop"));
+  EXPECT_EQ(first_hooks_.sizes[file_], 1);
+  ASSERT_OK(Run(Truncate(second_, 2)));
+  EXPECT_EQ(first_hooks_.sizes[file_], 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, KeyTableTest, testing::Bool(), GetFencingModeName);
+
+}  // namespace
+}  // namespace diskbound

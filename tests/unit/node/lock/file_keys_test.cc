@@ -1,0 +1,195 @@
+// When the write lock's holder recalls pages, pushes sizes, and involves its kernel in a release.
+#include "support/key_fixture.h"
+
+namespace diskbound {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+class FileKeysTest : public KeyFixture {
+ protected:
+  FileHandle AppendOnSecond(int flags = O_WRONLY) {
+    const FileHandle handle = OpenFile(second_, flags);
+    CHECK(Run(Append(second_, handle, "er")));
+    return handle;
+  }
+  // Appends 128 KiB every 5 ms for 2 s.
+  Task<Status> WriteStream(FileHandle handle) {
+    const Bytes data(128 << 10);
+    for (int count = 0; count < 400; ++count) {
+      CO_RETURN_IF_ERROR(co_await first_.Write(root_, handle, std::nullopt, data));
+      co_await process_.Sleep(5ms);
+    }
+    co_return Status();
+  }
+};
+
+TEST_P(FileKeysTest, WriteWaitsUntilPeersHaveDroppedTheirPages) {
+  MapFile(first_, O_RDONLY);
+  first_hooks_.drop_delay = 3s;
+  AppendOnSecond();
+  EXPECT_THAT(first_hooks_.events, ElementsAre("drop"));
+}
+
+TEST_P(FileKeysTest, FailedRecallOfPagesIsRepeatedByTheNextWrite) {
+  MapFile(first_, O_RDONLY);
+  first_hooks_.drop_delay = 10 * kLeasePeriod;
+  const FileHandle handle = OpenFile(second_, O_WRONLY);
+  // Keeps the lock from being released in between.
+  world_.Schedule(1s, [this] {
+    lun_.SetInterceptor([this](const LunCommand& command, CommandPlan& plan) {
+      plan.is_refused = command.kind == Command::Kind::kCompareAndWrite &&
+                        command.sector == file_.GetAddress().sector;
+    });
+  });
+  EXPECT_EQ(RunForErrno(Append(second_, handle, "er")), ETIMEDOUT);
+  first_hooks_.drop_delay = 1s;
+  ASSERT_OK(Run(Append(second_, handle, "er")));
+  EXPECT_THAT(first_hooks_.events, ElementsAre("drop"));
+}
+
+TEST_P(FileKeysTest, PageReadWaitsUntilNoPeerHoldsTheLock) {
+  const FileHandle handle = OpenFile(first_, O_RDONLY);
+  AppendOnSecond();
+  EXPECT_EQ(Run(first_.PreparePageRead(handle, false))->size, 5);
+  EXPECT_EQ(ReadStoredInode().writer, kNoIncarnation);
+}
+
+TEST_P(FileKeysTest, GrowthIsPushedBySyncFlushLinkAndAllocate) {
+  OpenFile(first_, O_RDONLY);
+  const FileHandle handle = AppendOnSecond();
+  EXPECT_EQ(first_hooks_.size_read_count, 0);
+  ASSERT_OK(Run(second_.Sync(handle)));
+  EXPECT_EQ(first_hooks_.sizes[file_], 5);
+  ASSERT_OK(Run(second_.Flush(AppendOnSecond())));
+  EXPECT_EQ(first_hooks_.sizes[file_], 7);
+  AppendOnSecond(O_WRONLY | O_SYNC);
+  EXPECT_EQ(first_hooks_.sizes[file_], 9);
+  AppendOnSecond();
+  ASSERT_OK(Run(second_.Link(root_, file_, MakeName("link"))));
+  EXPECT_EQ(first_hooks_.sizes[file_], 11);
+  ASSERT_OK(Run(second_.Allocate(root_, handle, {.size = 100})));
+  EXPECT_EQ(first_hooks_.sizes[file_], 100);
+}
+
+TEST_P(FileKeysTest, UnsyncedGrowthIsPushedInTheBackground) {
+  OpenFile(first_, O_RDONLY);
+  AppendOnSecond();
+  world_.RunFor(4 * kHeartbeatInterval);
+  EXPECT_EQ(first_hooks_.sizes[file_], 5);
+}
+
+TEST_P(FileKeysTest, FlushPushesGrowthThatARequestHasCommitted) {
+  OpenFile(first_, O_RDONLY);
+  const FileHandle handle = AppendOnSecond();
+  ASSERT_OK(Run(first_.GetAttributes(file_)));
+  world_.RunFor(10ms);
+  ASSERT_OK(Run(second_.Flush(handle)));
+  EXPECT_EQ(first_hooks_.sizes[file_], 5);
+}
+
+TEST_P(FileKeysTest, SyncPushesTheGrowthOfAPeer) {
+  const FileHandle handle = OpenFile(first_, O_WRONLY);
+  AppendOnSecond(O_RDWR);
+  ASSERT_OK(Run(first_.Sync(handle)));
+  EXPECT_EQ(second_hooks_.sizes[file_], 5);
+}
+
+TEST_P(FileKeysTest, CreatorHasASizeKey) {
+  const OpenedFile created = OpenAndAppend(first_, "new", "text");
+  file_ = created.attributes.id;
+  EXPECT_TRUE(IsStoredByFirst(KeyKind::kSize));
+  world_.RunFor(5 * kHeartbeatInterval);
+  ASSERT_OK(Run(Truncate(second_, 1)));
+  EXPECT_EQ(first_hooks_.sizes[file_], 1);
+}
+
+TEST_P(FileKeysTest, OpenWaitsForTheFirstCommitWhichPushesNothing) {
+  file_ = OpenAndAppend(second_, "new", "text").attributes.id;
+  EXPECT_EQ(first_.GetSizeAtOpen(OpenFile(first_, O_WRONLY | O_APPEND)), 4);
+}
+
+TEST_P(FileKeysTest, OpenRepeatsAReadThatARefreshHasOvertaken) {
+  bool is_delayed = false;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    if (command.sector == file_.GetAddress().sector && !std::exchange(is_delayed, true)) {
+      plan.reply_delay = 900ms;
+    }
+  });
+  const auto handle = world_.Start(process_, first_.Open(root_, file_, O_RDONLY));
+  world_.RunFor(10ms);
+  ASSERT_OK(Run(Truncate(second_, 1)));
+  world_.RunFor(1s);
+  EXPECT_EQ(first_.GetSizeAtOpen(handle->value().value()), 1);
+}
+
+TEST_P(FileKeysTest, RefreshIsServedWhileAWriteWaitsForTheRequester) {
+  const FileHandle first_handle = OpenFile(first_, O_WRONLY);
+  const FileHandle second_handle = OpenFile(second_, O_WRONLY);
+  MapFile(first_, O_RDONLY);
+  MapFile(second_, O_RDONLY);
+  const auto result = world_.Start(process_, Append(first_, first_handle, "1"));
+  EXPECT_LT(MeasureDuration(Append(second_, second_handle, "2")), 1s);
+  world_.RunFor(1s);
+  ASSERT_OK(result->value());
+}
+
+TEST_P(FileKeysTest, WritablePagesKeepTheLockAndTheEpochUntilTheyAreDropped) {
+  const FileHandle handle = MapFile(first_, O_RDWR);
+  const Inode locked = ReadStoredInode();
+  ASSERT_NE(locked.writer, kNoIncarnation);
+  ASSERT_OK(Run(Append(first_, handle, "er")));
+  ASSERT_OK(Run(first_.Sync(handle)));
+  ASSERT_OK(Run(Truncate(first_, 4)));
+  world_.RunFor(5 * kHeartbeatInterval);
+  EXPECT_EQ(ReadStoredInode().writer, locked.writer);
+  EXPECT_EQ(ReadStoredInode().lock_epoch, locked.lock_epoch);
+  EXPECT_EQ(ReadText(second_, "file"), "olde");
+  EXPECT_THAT(first_hooks_.events, ElementsAre("begin", "drop", "end"));
+}
+
+TEST_P(FileKeysTest, PartialWriteKeepsTheLockUntilTheBarrier) {
+  const FileHandle handle = AppendOnSecond();
+  second_.SetPartialWrite(handle, true);
+  ASSERT_OK(Run(second_.Flush(handle)));
+  EXPECT_NE(ReadStoredInode().writer, kNoIncarnation);
+  ASSERT_OK(Run(Truncate(first_, 1)));
+  EXPECT_THAT(second_hooks_.events, ElementsAre("barrier", "end"));
+}
+
+TEST_P(FileKeysTest, WritablePagesAreKeptUntilTheFirstHasBeenRead) {
+  const FileHandle handle = OpenFile(first_, O_RDWR);
+  ASSERT_OK(Run(first_.PreparePageRead(handle, true)));
+  const auto attributes = world_.Start(process_, second_.GetAttributes(file_));
+  world_.RunFor(300ms);
+  ASSERT_OK(Run(first_.ReadShared(handle, 0, kBlockSize)));
+  EXPECT_THAT(first_hooks_.events, testing::IsEmpty());
+  world_.RunFor(100ms);
+  EXPECT_TRUE(attributes->has_value());
+}
+
+TEST_P(FileKeysTest, StreamKeepsTheLockForAHeartbeatInterval) {
+  const auto result = world_.Start(process_, WriteStream(OpenFile(first_, O_WRONLY)));
+  world_.RunFor(200ms);
+  const Duration wait_time = MeasureDuration(second_.GetAttributes(file_));
+  EXPECT_GT(wait_time, 700ms);
+  EXPECT_LT(wait_time, kHeartbeatInterval);
+  ASSERT_TRUE(world_.RunUntil([&] { return result->has_value(); }, kLeasePeriod));
+  EXPECT_LT(MeasureDuration(second_.GetAttributes(file_)), 100ms);
+}
+
+TEST_P(FileKeysTest, TakeoverRetiresWritablePagesAndFailsTheirHandles) {
+  const FileHandle handle = MapFile(first_, O_RDWR);
+  StallFirst();
+  world_.RunFor(kLeasePeriod);
+  Heal();
+  ASSERT_THAT(first_hooks_.events, testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(first_hooks_.events.front(), "retire");
+  EXPECT_EQ(RunForErrno(Append(first_, handle, "stale")), EIO);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, FileKeysTest, testing::Bool(), GetFencingModeName);
+
+}  // namespace
+}  // namespace diskbound

@@ -16,7 +16,7 @@ Four results were silently wrong because a FUSE request lacks an argument of its
 | use | `/proc` is read only if |
 | --- | --- |
 | `WritePositions` | the offset is not the file's size, and either the handle has `O_APPEND` or the kernel may have cached that offset as the size since the handle's previous write |
-| `SplitReads` | the read starts where the thread's previous one ended, and the file has changed since |
+| `SplitReads` | the read starts where the thread's previous one ended, and the file has changed during its last two reads |
 | `CheckFifoPermission` | a user other than root has looked up a FIFO |
 
 ## Options
@@ -33,7 +33,12 @@ The file says "running" until the caller sleeps, which on a busy host can take a
 turn an append into an overwrite under load. So the limit is on the caller's CPU time: a thread that has run for 10 ms
 is not waiting for this request.
 
+The first version read the current contents for every part, and only then went back to the first part's version.
+Each part so waited for a continuous writer: an 8 MiB read took 4 to 9 of the writer's 1 s turns. Once the file is
+known to be changing, the inspection now comes first.
+
 ## What remains
 
 AIO, io_uring and `openat2` keep their arguments in memory, not in registers. Reading that memory can fault on this
 very mount. 32-bit programs have other call numbers. These callers, and those that the node may not trace, behave as before.
+A `readv` of more than 256 small buffers is not isolated if its own node has uncommitted writes to the file.

@@ -6,28 +6,41 @@ namespace diskbound {
 
 Task<Result<ReadResult>> SplitReads::ReadPart(pid_t thread_id, FileHandle handle, uint64_t offset,
                                               size_t size) {
-  ReadOptions continuation;
-  if (Part* const previous = previous_parts_.Find(thread_id)) {
-    if (previous->handle == handle && previous->end_offset == offset) {
-      continuation.version = std::move(previous->version);
-    }
-    previous_parts_.Erase(thread_id);
+  std::optional<Part> previous;
+  if (Part* const part = previous_parts_.Find(thread_id);
+      part != nullptr && part->handle == handle) {
+    previous = std::move(*part);
   }
-  // With one buffer, each part but the last has the most pages, of which the first may be partial.
-  const ReadOptions options = {.needs_version = size > kMaxTransferSize - kBlockSize};
-  CO_ASSIGN_OR_RETURN(ReadResult result,
-                      co_await filesystem_.ReadShared(handle, offset, size, options));
-  if (continuation.version && continuation.version != result.version) {
-    const SystemCall call = co_await ReadSystemCall(workers_, thread_id);
-    if (call.GetReadOffset().value_or(offset) < offset) {
-      CO_ASSIGN_OR_RETURN(result,
-                          co_await filesystem_.ReadShared(handle, offset, size, continuation));
+  previous_parts_.Erase(thread_id);
+  const bool is_adjacent = previous && previous->end_offset == offset;
+  // A read of a changing file's current version waits for its writer, so the inspection comes
+  // first.
+  const bool inspects_first = is_adjacent && previous->is_changing;
+  bool is_continuation = inspects_first && co_await IsContinuation(thread_id, offset);
+  bool is_changing = is_continuation;
+  ReadResult result;
+  if (!is_continuation) {
+    // With one buffer, each part but the last has the most pages, and the first may be partial.
+    const ReadOptions options = {.needs_version = size > kMaxTransferSize - kBlockSize};
+    CO_ASSIGN_OR_RETURN(result, co_await filesystem_.ReadShared(handle, offset, size, options));
+    is_changing = previous && previous->version != result.version;
+    if (is_changing && is_adjacent && !inspects_first) {
+      is_continuation = co_await IsContinuation(thread_id, offset);
     }
+  }
+  if (previous && is_continuation) {
+    const ReadOptions options = {.version = std::move(previous->version)};
+    CO_ASSIGN_OR_RETURN(result, co_await filesystem_.ReadShared(handle, offset, size, options));
   }
   if (result.size == size && result.version) {
-    previous_parts_.Insert(thread_id, {handle, offset + size, *result.version});
+    previous_parts_.Insert(thread_id, {handle, offset + size, *result.version, is_changing});
   }
   co_return result;
+}
+
+Task<bool> SplitReads::IsContinuation(pid_t thread_id, uint64_t offset) {
+  const SystemCall call = co_await ReadSystemCall(workers_, thread_id);
+  co_return call.GetReadOffset().value_or(offset) < offset;
 }
 
 }  // namespace diskbound

@@ -8,7 +8,7 @@
 
 namespace diskbound {
 
-// No request says that it is a part. That matters only if the file has changed between two adjacent
+// No request says that it is a part. That matters only if the file has changed between two
 // reads of one thread, and only then is the thread's system call inspected.
 class SplitReads {
  public:
@@ -25,7 +25,12 @@ class SplitReads {
     FileHandle handle = 0;
     uint64_t end_offset = 0;
     FileVersion version;
+    // Whether the file had changed since the thread's read before this one.
+    bool is_changing = false;
   };
+
+  // Whether the thread's system call has started before `offset`.
+  Task<bool> IsContinuation(pid_t thread_id, uint64_t offset);
 
   Filesystem& filesystem_;
   WorkerPool& workers_;

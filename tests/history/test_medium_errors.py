@@ -109,5 +109,5 @@ class MediumErrorTest(ClusterTestCase):
         # Only an offline repair rewrites the slot.
         self.cluster.stop_nodes()
         output = run_diskbound("fsck", self.cluster.device, "--repair", "--json", exit_code=1)
-        (problem,) = json.loads(output)["problems"]
+        (problem,) = json.loads(output)["repair"]["problems"]
         self.assertIn(f"record of slot {sector - FIRST_SLOT_SECTOR}", problem["description"])

@@ -223,11 +223,11 @@ TEST_P(FullVolumeTest, DirectoryChangeGetsPendingFreesBesideAnUnresponsiveNode) 
   cluster.GetWorld().RunFor(cluster.GetLeasePeriod() / 4);
   ASSERT_EQ(cluster.Run(2, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
   EXPECT_EQ(AddDirectory(0).error, 0);
+  EXPECT_EQ(cluster.GetTakeoverCount(), 0);
 }
 
-TEST_P(FullVolumeTest, PausedNodeKeepsAnUnlinkedFileThatItHasReported) {
+TEST_P(FullVolumeTest, PausedNodeKeepsAnUnlinkedFileThatItHasNotReportedYet) {
   const Operation& opener = cluster.Run(1, {.type = kOpen, .inode = victim, .flags = O_RDONLY});
-  cluster.GetWorld().RunFor(cluster.GetSuperblock().GetHeartbeatInterval() * 2);
   cluster.PauseNode(1);
   ASSERT_EQ(cluster.Run(2, {.type = kUnlink, .entry = {root, "victim"}}).error, 0);
   const auto append = StartAppend(filler);

@@ -7,8 +7,8 @@ namespace diskbound {
 Task<> OpenFileReporter::RequestReport() {
   if (!std::exchange(is_preparing_, true)) {
     channel_.GetTasks().Spawn(PrepareReport(next_number_++));
-    co_await prepared_.WaitFor(channel_.GetVolume().GetSuperblock().GetHeartbeatInterval() / 4);
   }
+  co_await prepared_.WaitFor(channel_.GetVolume().GetSuperblock().GetHeartbeatInterval() / 4);
 }
 
 Task<> OpenFileReporter::PrepareReport(uint64_t number) {

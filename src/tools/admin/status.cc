@@ -102,6 +102,11 @@ Task<Result<std::optional<NodeStatus>>> StatusMonitor::ResolveSlot(
   }
   CO_ASSIGN_OR_RETURN(const std::optional<Slot> backup, co_await ReadSlotBackup(volume_, index));
   if (backup && (!slot || HasLaterHeartbeat(*backup, *slot))) {
+    // The first heartbeat that is seen in the backup may be old.
+    if (slot && !HasLaterHeartbeat(*histories_[index].slot, *slot)) {
+      histories_[index].slot = backup;
+      histories_[index].change_time = volume_.runtime.Now();
+    }
     co_return TrackSlot(index, *backup);
   }
   if (!backup || backup->incarnation != slot->incarnation ||

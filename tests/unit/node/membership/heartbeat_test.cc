@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "base/concurrency.h"
+#include "node/membership/open_file_reporter.h"
 #include "unit/node/session/slot_support.h"
 
 namespace diskbound {
@@ -35,6 +37,23 @@ TEST(HeartbeatTest, RenewalWaitsForNoOtherCommand) {
   };
   cluster.GetWorld().RunFor(cluster.GetLeasePeriod() * 3);
   EXPECT_EQ(cluster.GetTakeoverCount(), 0);
+}
+
+TEST(HeartbeatTest, SimultaneousHeartbeatsBothGetAReport) {
+  SimulatedCluster cluster(1, {});
+  SimulatedProcess& process = cluster.GetWorld().StartProcess(cluster.GetWorld().AddMachine());
+  SimulatedDevice device(cluster.GetLun(), process, "reporter");
+  Volume volume(process, device, cluster.GetSuperblock());
+  WriteChannel channel(volume);
+  OpenFileReporter reporter(channel,
+                            []() -> Task<Result<OpenFileReport>> { co_return OpenFileReport(); });
+  const auto request_report = [&]() -> Task<uint64_t> {
+    co_await reporter.RequestReport();
+    co_return reporter.GetLatestReport().number;
+  };
+  EXPECT_THAT(cluster.GetWorld().Run(process, WhenBoth(request_report(), request_report())),
+              testing::Pair(1, 1));
+  process.Crash();
 }
 
 // The parameter says whether the heartbeats in the slots' backups are late too.

@@ -11,8 +11,11 @@ using namespace std::chrono_literals;
 // The parameter is whether the LUN has persistent reservations.
 class MainJobTest : public ClusterFixture, public testing::WithParamInterface<bool> {
  protected:
-  void SetUp() override {
-    ClusterOptions options{.node_count = 4, .profile = "flash", .lease_period = 4s};
+  void StartNodes(const std::vector<std::string>& mount_arguments = {}) {
+    ClusterOptions options{.node_count = 4,
+                           .profile = "flash",
+                           .mount_arguments = mount_arguments,
+                           .lease_period = 4s};
     if (GetParam()) {
       options.disk_server_arguments = {"--reservations"};
     }
@@ -32,6 +35,7 @@ class MainJobTest : public ClusterFixture, public testing::WithParamInterface<bo
 };
 
 TEST_P(MainJobTest, LosesNoTileAcrossKillPauseAndDiskServerRestart) {
+  ASSERT_NO_FATAL_FAILURE(StartNodes());
   nlohmann::json report = RunJob({"--duration=14s", "--fault=kill-node@1s", "--fault=pause-node@2s",
                                   "--fault=kill-disk-server@11s"});
   nlohmann::json& tiles = report["phases"]["publish"]["tiles"];
@@ -43,9 +47,17 @@ TEST_P(MainJobTest, LosesNoTileAcrossKillPauseAndDiskServerRestart) {
 }
 
 TEST_P(MainJobTest, PublishesEveryTileAcrossOutageOfThreeLeasePeriods) {
+  ASSERT_NO_FATAL_FAILURE(StartNodes({"-o", "io_timeout=8s"}));
   nlohmann::json report = RunJob({"--duration=15s", "--fault=pause-disk-server@2s+12s"});
   EXPECT_FALSE(report["errors"].empty());
   EXPECT_EQ(report["phases"]["publish"]["tiles"]["count"], 600);
+  EXPECT_EQ(report["phases"]["read_tiles"]["tiles"]["count"], 600);
+}
+
+TEST_P(MainJobTest, OutageFailsNoCallByDefault) {
+  ASSERT_NO_FATAL_FAILURE(StartNodes());
+  nlohmann::json report = RunJob({"--duration=15s", "--fault=pause-disk-server@2s+12s"});
+  EXPECT_TRUE(report["errors"].empty()) << report["errors"];
   EXPECT_EQ(report["phases"]["read_tiles"]["tiles"]["count"], 600);
 }
 

@@ -66,6 +66,9 @@ PROGRAMS = {
     "python_replace": Program(
         make_python_script('os.replace("source", "target")'), is_publisher=True
     ),
+    "perl_move": Program(
+        """perl -MFile::Copy -e 'move("source", "target") or die $!' """, is_publisher=True
+    ),
     "cat": Program("cat <&3 >target"),
     "cp": Program("cp source target"),
     "dd": Program("dd if=source of=target bs=64K conv=fsync"),

@@ -75,6 +75,8 @@ class BothFencingModesFixture : public ShortLeaseFixture, public testing::WithPa
 // Returns errno if `result`, from a system call, is negative, and 0 otherwise.
 inline int GetErrno(int64_t result) { return result < 0 ? errno : 0; }
 
+// The namespace separates the symbols of this class from those of the node's File.
+inline namespace posix_test {
 class File {
  public:
   File(const std::string& path, int flags, mode_t mode = 0644)
@@ -111,6 +113,7 @@ class File {
   int descriptor_;
   int open_error_;
 };
+}  // namespace posix_test
 
 inline void WriteFile(const std::string& path, const std::string& data, mode_t mode = 0644) {
   File file(path, O_WRONLY | O_CREAT | O_TRUNC, mode);

@@ -25,6 +25,10 @@ Task<Status> CheckRecordsOfSlots(Analysis& analysis, std::string_view name, KeyR
 Task<Status> CheckKeyRecords(Analysis& analysis) {
   constexpr size_t kConcurrency = 16;
   const Superblock& superblock = analysis.superblock;
+  // Format 1 has only hints in place of request lists, and `upgrade` replaces those.
+  if (superblock.key_table_layout == KeyTableLayout::kNone) {
+    co_return Status();
+  }
   CO_RETURN_IF_ERROR(
       co_await RunConcurrently(kKeyRowCount, kConcurrency, [&](uint64_t row) -> Task<Status> {
         for (const KeyRowRun run : superblock.GetKeyRowRuns(row)) {

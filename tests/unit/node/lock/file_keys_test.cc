@@ -14,9 +14,9 @@ class FileKeysTest : public KeyFixture {
     CHECK(Run(Append(second_, handle, "er")));
     return handle;
   }
-  // Appends 128 KiB every 5 ms for 2 s.
-  Task<Status> WriteStream(FileHandle handle) {
-    const Bytes data(128 << 10);
+  // Appends `size` bytes every 5 ms for 2 s.
+  Task<Status> AppendContinuously(FileHandle handle, size_t size) {
+    const Bytes data(size);
     for (int count = 0; count < 400; ++count) {
       CO_RETURN_IF_ERROR(co_await first_.Write(root_, handle, std::nullopt, data));
       co_await process_.Sleep(5ms);
@@ -152,8 +152,10 @@ TEST_P(FileKeysTest, WritablePagesKeepTheLockAndTheEpochUntilTheyAreDropped) {
 TEST_P(FileKeysTest, PartialWriteKeepsTheLockUntilTheBarrier) {
   const FileHandle handle = AppendOnSecond();
   second_.SetPartialWrite(handle, true);
+  const uint32_t lock_epoch = ReadStoredInode().lock_epoch;
   ASSERT_OK(Run(second_.Flush(handle)));
   EXPECT_NE(ReadStoredInode().writer, kNoIncarnation);
+  EXPECT_EQ(ReadStoredInode().lock_epoch, lock_epoch);
   ASSERT_OK(Run(Truncate(first_, 1)));
   EXPECT_THAT(second_hooks_.events, ElementsAre("barrier", "end"));
 }
@@ -170,12 +172,24 @@ TEST_P(FileKeysTest, WritablePagesAreKeptUntilTheFirstHasBeenRead) {
 }
 
 TEST_P(FileKeysTest, StreamKeepsTheLockForAHeartbeatInterval) {
-  const auto result = world_.Start(process_, WriteStream(OpenFile(first_, O_WRONLY)));
+  const auto result = world_.Start(process_, AppendContinuously(OpenFile(first_, O_WRONLY), 128 << 10));
   world_.RunFor(200ms);
   const Duration wait_time = MeasureDuration(second_.GetAttributes(file_));
   EXPECT_GT(wait_time, 700ms);
   EXPECT_LT(wait_time, kHeartbeatInterval);
   ASSERT_TRUE(world_.RunUntil([&] { return result->has_value(); }, kLeasePeriod));
+  EXPECT_LT(MeasureDuration(second_.GetAttributes(file_)), 100ms);
+}
+
+TEST_P(FileKeysTest, SmallWritesDoNotProlongAStream) {
+  const FileHandle handle = OpenFile(first_, O_WRONLY);
+  ASSERT_OK(Run(AppendContinuously(handle, 4096)));
+  world_.Start(process_, AppendContinuously(handle, 8));
+  world_.Schedule(1900ms, [&] { world_.Start(process_, AppendContinuously(handle, 8)); });
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_OK(Run(second_.GetAttributes(file_)));
+    world_.RunFor(100ms);
+  }
   EXPECT_LT(MeasureDuration(second_.GetAttributes(file_)), 100ms);
 }
 

@@ -172,7 +172,8 @@ TEST_P(FileKeysTest, WritablePagesAreKeptUntilTheFirstHasBeenRead) {
 }
 
 TEST_P(FileKeysTest, StreamKeepsTheLockForAHeartbeatInterval) {
-  const auto result = world_.Start(process_, AppendContinuously(OpenFile(first_, O_WRONLY), 128 << 10));
+  const auto result =
+      world_.Start(process_, AppendContinuously(OpenFile(first_, O_WRONLY), 128 << 10));
   world_.RunFor(200ms);
   const Duration wait_time = MeasureDuration(second_.GetAttributes(file_));
   EXPECT_GT(wait_time, 700ms);

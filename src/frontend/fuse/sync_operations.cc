@@ -20,6 +20,7 @@ Task<Status> SyncDirectoryOrMount(Request& request, fuse_ino_t node_id, int /*is
   }
   // sync(2) only starts the writeback of mapped pages.
   const Status status = co_await request.GetMount().kernel_cache.WriteBackAllPages();
+  CO_RETURN_IF_ERROR(co_await request.GetFilesystem().SyncAllFiles());
   co_return status;
 }
 

@@ -1,0 +1,45 @@
+// sync(2) and syncfs(2).
+#include "node/api/filesystem.h"
+#include "node/operations/call.h"
+
+namespace diskbound {
+namespace {
+
+Task<Status> CommitBufferedWrites(Node& node, std::shared_ptr<File> file) {
+  const Semaphore::Permit permit = co_await file->mutex.Acquire();
+  if (!file->buffer || !file->buffer->HasWrites()) {
+    co_return Status();
+  }
+  co_return co_await node.locks.Commit(*file, LockAction::kKeep);
+}
+
+Task<Status> CommitAllFiles(Node& node, Session& /*session*/) {
+  std::vector<Task<Status>> commits;
+  commits.reserve(node.locks.GetHeldLocks().size());
+  for (const auto& [id, lock] : node.locks.GetHeldLocks()) {
+    commits.push_back(CommitBufferedWrites(node, lock.file));
+  }
+  for (const Status& status : co_await WhenAll(std::move(commits))) {
+    // ESTALE: the file has been deleted and freed.
+    if (!HasErrorCode(status, ESTALE)) {
+      CO_RETURN_IF_ERROR(status);
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> Filesystem::SyncAllFiles() {
+  // An idle mount must not delay sync(2) or umount(2) during an outage.
+  if (std::ranges::any_of(node_->locks.GetHeldLocks(), [](const auto& entry) {
+        return entry.second.file->buffer->HasWrites();
+      })) {
+    CO_RETURN_IF_ERROR(co_await RunCall<CommitAllFiles>(*node_, CallType::kFileChange));
+  }
+  co_return node_->files.HasFailedWritableHandle()
+      ? MakeError(ErrorKind::kDataLoss, "an open file has lost unsynced writes")
+      : Status();
+}
+
+}  // namespace diskbound

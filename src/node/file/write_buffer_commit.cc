@@ -97,9 +97,9 @@ Task<Status> WriteBuffer::CommitExtents(ExtentList added, BlockRange removed,
     ApplyTo(inode);
     return options.edit(inode);
   };
-  CO_RETURN_IF_ERROR(
-      co_await inode_.Commit({std::move(added), removed, tree_reservation_, staging_},
-                             {options.lock_action, options.visibility, edit}, wait_for_data));
+  CO_RETURN_IF_ERROR(co_await inode_.Commit(
+      {std::move(added), removed, tree_reservation_, staging_},
+      {options.lock_action, options.visibility, edit, options.may_split_write}, wait_for_data));
   Reset();
   co_return Status();
 }

@@ -42,9 +42,9 @@ TEST(KeyListTest, ContainsEveryFingerprintAndFitsInARecord) {
 }
 
 TEST_P(KeyTableTest, OnlyTheFirstOpenSendsACommand) {
-  CountKeyCommands();
   OpenFile(first_, O_WRONLY);
   EXPECT_FALSE(IsStoredByFirst(KeyKind::kSize));
+  CountKeyCommands();
   OpenFile(first_, O_WRONLY | O_APPEND);
   EXPECT_TRUE(IsStoredByFirst(KeyKind::kSize));
   OpenFile(first_, O_RDONLY);

@@ -23,7 +23,8 @@ add_module(node/lock USES ${session_layers} node/keys node/file)
 # Implements node/api/filesystem.h, so the users of that header link it.
 add_module(node/operations USES ${session_layers} node/directory node/keys node/file node/lock)
 
-add_module(frontend/fuse USES ${shared} node/api LIBRARIES diskbound_node_operations PkgConfig::fuse3)
+add_module(node/cache USES ${shared} node/api LIBRARIES diskbound_node_operations)
+add_module(frontend/fuse USES ${shared} node/api node/cache LIBRARIES PkgConfig::fuse3)
 
 add_module(tools/admin USES ${shared})
 # The check uses no module of the node whose work it checks.

@@ -28,6 +28,7 @@ add_custom_target(freeze_volume COMMAND generate_volume > volume.img
 
 add_test(NAME ci.stages COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/ci/check-stages)
 
+add_subdirectory(coherence)
 add_subdirectory(history)
 add_subdirectory(istgt)
 add_subdirectory(mutation)

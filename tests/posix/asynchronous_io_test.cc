@@ -46,6 +46,10 @@ TEST_F(AsynchronousIoTest, WriteFromUnreadableBufferKeepsAnotherNodesData) {
       {"ftruncate", [](int descriptor) { EXPECT_EQ(ftruncate(descriptor, 1), 0); }},
       {"fallocate", [](int descriptor) { EXPECT_EQ(fallocate(descriptor, 0, 0, 1), 0); }},
       {"fchown", [](int descriptor) { EXPECT_EQ(fchown(descriptor, -1, -1), 0); }},
+      {"capability",
+       [](int descriptor) { fgetxattr(descriptor, "security.capability", nullptr, 0); }},
+      {"other_capability",
+       [&](int) { getxattr(GetMountPoint(0).c_str(), "security.capability", nullptr, 0); }},
       {"fgetxattr", [](int descriptor) { fgetxattr(descriptor, "user.name", nullptr, 0); }}};
   void* const buffer = mmap(nullptr, 4, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   for (const auto& [name, make_call] : preceding_calls) {

@@ -6,7 +6,9 @@
 #include <atomic>
 #include <csignal>
 #include <fstream>
+#include <future>
 
+#include "posix/helper_process_id.h"
 #include "posix/posix_fixture.h"
 #include "testing/local_cluster/fuse_mount.h"
 
@@ -100,29 +102,37 @@ TEST_F(KernelSizeTest, ConcurrentStatDoesNotUndoATruncation) {
   }
 }
 
-// The first notification starts the exit guard's process.
+// A notification would wait for the stopped helper process.
 TEST_F(KernelSizeTest, PublishingAndReadingSendNoNotification) {
-  const auto has_exit_guard = [&](size_t node_index) {
-    const pid_t process_id = ReadNodePid(GetDirectory(), node_index);
-    pid_t child_id = 0;
-    std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", process_id));
-    return static_cast<bool>(children >> child_id);
+  const auto signal_helpers = [&](int signal_number) {
+    for (const size_t node_index : {0, 1}) {
+      const pid_t helper_id = FindHelperProcessId(ReadNodePid(GetDirectory(), node_index));
+      ASSERT_GT(helper_id, 1);
+      EXPECT_EQ(GetErrno(kill(helper_id, signal_number)), 0);
+    }
   };
-  {
-    const File file(GetPath(0, "temporary"), O_RDWR | O_CREAT);
+  signal_helpers(SIGSTOP);
+  auto publication = std::async(std::launch::async, [&] {
+    File file(GetPath(0, "temporary"), O_RDWR | O_CREAT);
     file.Write(0, "tile");
     EXPECT_EQ(file.GetStat().st_size, 4);
     EXPECT_EQ(GetErrno(fsync(file.Get())), 0);
     EXPECT_EQ(Rename(GetPath(0, "temporary"), GetPath(0, "tile")), 0);
-  }
-  for (const size_t node_index : {0, 1}) {
-    EXPECT_EQ(ReadFile(GetPath(node_index, "tile")), "tile");
-    EXPECT_FALSE(has_exit_guard(node_index));
-  }
+    EXPECT_EQ(file.Close(), 0);
+    for (const size_t node_index : {0, 1}) {
+      EXPECT_EQ(ReadFile(GetPath(node_index, "tile")), "tile");
+    }
+  });
+  EXPECT_EQ(publication.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  signal_helpers(SIGCONT);
+
   const File reader(GetPath(1, "tile"), O_RDONLY);
-  WriteFile(GetPath(0, "tile"), "longer");
-  EXPECT_EQ(reader.ReadAll(), "longer");
-  EXPECT_TRUE(has_exit_guard(1));
+  signal_helpers(SIGSTOP);
+  auto extension = std::async(std::launch::async, [&] { WriteFile(GetPath(0, "tile"), "longer"); });
+  EXPECT_EQ(extension.wait_for(std::chrono::milliseconds(500)), std::future_status::timeout);
+  signal_helpers(SIGCONT);
+  extension.wait();
+  EXPECT_EQ(GetKernelSize(reader), 6);
 }
 
 using FailedWriterTest = ShortLeaseFixture;
@@ -216,7 +226,6 @@ TEST_F(MappedPagesTest, RenameWaitsForAPausedWriterOutsideTheDirectoryLockAndKee
 }
 
 TEST_F(MappedPagesTest, LocksThatWaitForAPausedWriterDoNotDelayOtherFiles) {
-  // Exceeds KernelNotifier::kMaxNotificationCount.
   constexpr size_t kThreadCount = 40;
   const File other(GetPath(0, "other"), O_RDONLY | O_CREAT);
   WriteFile(GetPath(1, "other"), "longer");

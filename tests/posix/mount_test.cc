@@ -1,12 +1,12 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
-#include <sys/resource.h>
 
 #include <csignal>
 #include <future>
 
 #include "base/process_status.h"
+#include "posix/helper_process_id.h"
 #include "posix/posix_fixture.h"
 #include "testing/local_cluster/fuse_mount.h"
 
@@ -193,23 +193,33 @@ TEST_F(MountTest, SigtermAfterALazyUnmountKeepsALaterMount) {
   ExpectCleanExit(later_process);
 }
 
-TEST_F(MountTest, LockRequestThatCannotStartTheExitGuardHoldsNoLock) {
-  WriteFile(GetPath(0, "file"), "contents");
+TEST_F(MountTest, HelperProcessStartsBeforeTheDeviceIsUsed) {
+  ASSERT_THAT(GetCluster().Pause(ClusterMember::ForDiskServer()), Succeeds());
+  Result<Process> process =
+      Process::Spawn({.arguments = {DISKBOUND_BINARY, "mount", GetCluster().GetDevice(),
+                                    GetExtraMountPoint(), "--foreground"},
+                      .error_path = GetDirectory() / "log" / "extra.log"});
+  ASSERT_THAT(process, Succeeds());
+  EXPECT_TRUE(WaitUntil([&] { return FindHelperProcessId(process->GetPid()) != 0; }));
+  process->SendSignal(SIGKILL);
+  EXPECT_TRUE(process->WaitForExit(std::chrono::minutes(1)));
+  ASSERT_THAT(GetCluster().Resume(ClusterMember::ForDiskServer()), Succeeds());
+}
+
+// Without the helper, the node could not keep the kernel's pages coherent.
+TEST_F(MountTest, NodeWhoseHelperProcessEndsCommitsUnlocksAndUnmounts) {
   Process process = MountInForeground();
-  const File file(GetExtraMountPoint() + "/file", O_RDWR);
-  void* mapping = mmap(nullptr, 8, PROT_READ, MAP_PRIVATE, file.Get(), 0);
-  ASSERT_NE(mapping, MAP_FAILED);
-  EXPECT_STREQ(static_cast<char*>(mapping), "contents");
-  rlimit limit{};
-  ASSERT_EQ(prlimit(process.GetPid(), RLIMIT_NOFILE, nullptr, &limit), 0);
-  const rlimit no_descriptors = {0, limit.rlim_max};
-  ASSERT_EQ(prlimit(process.GetPid(), RLIMIT_NOFILE, &no_descriptors, nullptr), 0);
-  EXPECT_EQ(GetErrno(flock(file.Get(), LOCK_EX)), EMFILE);
-  ASSERT_EQ(prlimit(process.GetPid(), RLIMIT_NOFILE, &limit, nullptr), 0);
+  const File file(GetExtraMountPoint() + "/file", O_RDWR | O_CREAT);
+  EXPECT_EQ(GetErrno(flock(file.Get(), LOCK_EX)), 0);
+  file.Write(0, "contents");
+  const pid_t helper_id = FindHelperProcessId(process.GetPid());
+  ASSERT_GT(helper_id, 1);
+  ASSERT_EQ(GetErrno(kill(helper_id, SIGKILL)), 0);
+  EXPECT_TRUE(process.WaitForExit(std::chrono::minutes(1)));
+  EXPECT_EQ(process.GetExitCode(), 1);
+  EXPECT_FALSE(IsMounted(GetExtraMountPoint()));
   EXPECT_EQ(GetErrno(flock(File(GetPath(0, "file"), O_RDONLY).Get(), LOCK_EX | LOCK_NB)), 0);
-  munmap(mapping, 8);
-  process.SendSignal(SIGTERM);
-  ExpectCleanExit(process);
+  EXPECT_EQ(ReadFile(GetPath(0, "file")), "contents");
 }
 
 TEST_F(MountTest, KernelLimitsReadsToTheNodesBufferSize) {
@@ -274,15 +284,18 @@ TEST_F(MountTest, NodeThatIsKilledWhileItDropsMappedPagesExits) {
   ASSERT_THAT(
       RunDiskbound({"fault", GetCluster().GetDevice(), "--initiator=extra", "--latency=50ms"}),
       ExitsWith(0));
-  const auto count_threads = [&] {
-    return ReadProcessStatus(fmt::format("/proc/{}", process.GetPid())).value().thread_count;
-  };
-  const uint32_t idle_thread_count = count_threads();
-  auto result = std::async([&] { return GetErrno(flock(file.Get(), LOCK_EX)); });
-  EXPECT_TRUE(WaitUntil([&] { return count_threads() >= idle_thread_count + 2; }));
+  const std::string helper_directory =
+      fmt::format("/proc/{}", FindHelperProcessId(process.GetPid()));
+  auto result = std::async(
+      [&] { return Rename(GetExtraMountPoint() + "/file", GetExtraMountPoint() + "/renamed"); });
+  EXPECT_TRUE(
+      WaitUntil([&] { return ReadProcessStatus(helper_directory).value().thread_count > 1; }));
   process.SendSignal(SIGKILL);
   EXPECT_TRUE(process.WaitForExit(std::chrono::minutes(1)));
-  // Ends the wait of flock if the process has not exited.
+  EXPECT_TRUE(WaitUntil([&] {
+    return ReadProcessStatus(helper_directory).value_or(ProcessStatus{.state = 'Z'}).state == 'Z';
+  }));
+  // Ends the wait of rename if the processes have not exited.
   umount2(GetExtraMountPoint().c_str(), MNT_FORCE);
   EXPECT_THAT(result.get(), testing::AnyOf(ENOTCONN, ECONNABORTED));
   munmap(mapping, kSize);

@@ -46,9 +46,26 @@ Task<> LeaveCluster(Filesystem& filesystem, Status& status, Event& finished) {
   finished.Set();
 }
 
+Status AttachAndServe(EventLoop& loop, FuseSession& session, const MountOptions& options,
+                      const std::function<void()>& report_mounted) {
+  RETURN_IF_ERROR(session.Attach(options));
+  const Status test_status = loop.Run(session.TestKernel());
+  if (test_status) {
+    report_mounted();
+    spdlog::info("mounted {} at {}", options.device_location, options.mount_point);
+  } else {
+    session.Stop();
+  }
+  const Status stop_status = loop.Run(session.ServeUntilStopped());
+  RETURN_IF_ERROR(test_status);
+  spdlog::info("unmounted {}", options.mount_point);
+  return stop_status;
+}
+
 Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions& options,
-                     Duration leave_timeout, const std::function<void()>& report_mounted) {
-  FuseSession session(loop, filesystem);
+                     int helper_socket, Duration leave_timeout,
+                     const std::function<void()>& report_mounted) {
+  FuseSession session(loop, filesystem, helper_socket);
   Event has_left(loop);
   Status leave_status =
       MakeError(ETIMEDOUT, "cannot leave the cluster within io_timeout: {} does not answer",
@@ -58,19 +75,13 @@ Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions
   asio::signal_set signals(loop.GetContext(), SIGTERM, SIGINT, SIGHUP);
   signals.async_wait([&](const asio::error_code& error, int /*signal*/) {
     if (!error) {
-      loop.Spawn(session.Stop());
+      session.Stop();
     }
   });
-  const Status attach_status = session.Attach(options);
-  if (attach_status) {
-    report_mounted();
-    spdlog::info("mounted {} at {}", options.device_location, options.mount_point);
-    loop.Run(session.ServeUntilStopped());
-    spdlog::info("unmounted {}", options.mount_point);
-  }
+  const Status serve_status = AttachAndServe(loop, session, options, report_mounted);
   loop.Spawn(LeaveCluster(filesystem, leave_status, has_left));
   loop.Run(has_left.WaitFor(leave_timeout));
-  return attach_status ? leave_status : attach_status;
+  return serve_status ? leave_status : serve_status;
 }
 
 }  // namespace
@@ -78,6 +89,7 @@ Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions
 Status RunNode(MountOptions options, const std::function<void()>& report_mounted) {
   std::signal(SIGPIPE, SIG_IGN);
   ASSIGN_OR_RETURN(options.mount_point, ResolveMountPoint(options.mount_point));
+  ASSIGN_OR_RETURN(const int helper_socket, HelperProcess::Start());
   ASSIGN_OR_RETURN(const Duration lease_period, ReadLeasePeriod(options));
 
   const LinuxHost host;
@@ -91,7 +103,7 @@ Status RunNode(MountOptions options, const std::function<void()>& report_mounted
   RETURN_IF_ERROR(loop.Run(RetryWhileNodeLeaves(loop, [&] { return filesystem.Mount(); })));
   const Duration leave_timeout = std::max<Duration>(
       2 * lease_period, options.io_timeout.value_or(device->GetFailoverTimeout()));
-  return ServeAndLeave(loop, filesystem, options, leave_timeout, report_mounted);
+  return ServeAndLeave(loop, filesystem, options, helper_socket, leave_timeout, report_mounted);
 }
 
 }  // namespace diskbound

@@ -13,19 +13,22 @@ namespace diskbound {
 class FuseSession {
  public:
   // `filesystem` has joined the cluster. Call loop.DestroyTasks() before the destructor.
-  FuseSession(EventLoop& loop, Filesystem& filesystem);
+  // `helper_socket` is from HelperProcess::Start.
+  FuseSession(EventLoop& loop, Filesystem& filesystem, int helper_socket);
   FuseSession(const FuseSession&) = delete;
   FuseSession& operator=(const FuseSession&) = delete;
   ~FuseSession();
 
   // Mounts at `options.mount_point`, an absolute path, and starts to serve requests.
   Status Attach(const MountOptions& options);
-  // Stops accepting requests, once no notification depends on them. The kernel's unmount
-  // has the same effect.
-  Task<> Stop();
+  // Fails if the kernel lacks a behaviour on which the mount relies. Requires Attach().
+  Task<Status> TestKernel();
+  // Stops accepting requests. The kernel's unmount has the same effect.
+  void Stop();
   // Returns once the session has stopped, has answered every accepted request and is unmounted.
   // An umount(2) of a fuseblk mount returns only when the session is destroyed.
-  Task<> ServeUntilStopped();
+  // Fails if the session has stopped because the helper process ended.
+  Task<Status> ServeUntilStopped();
 
  private:
   // Returns the descriptor of /dev/fuse, or -1.
@@ -43,6 +46,7 @@ class FuseSession {
   std::optional<BlockMount> block_mount_;
   // The DESTROY request for whose reply umount(2) waits.
   std::optional<uint64_t> destroy_request_id_;
+  Status stop_status_;
 };
 
 }  // namespace diskbound

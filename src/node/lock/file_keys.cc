@@ -5,21 +5,6 @@
 #include "node/lock/flushed_inode.h"
 
 namespace diskbound {
-namespace {
-
-Task<Result<Attributes>> ReadAttributesWithoutMutex(Session& session, std::shared_ptr<File> file) {
-  while (!file->buffer) {
-    const uint64_t lock_count = file->lock_count;
-    CO_ASSIGN_OR_RETURN(const Inode inode, co_await session.GetRunner().ReadInode(file->id));
-    // Otherwise this node may have changed the size during the read.
-    if (file->lock_count == lock_count) {
-      co_return MakeAttributes(file->id, inode);
-    }
-  }
-  co_return MakeAttributes(file->id, file->GetBufferedInode());
-}
-
-}  // namespace
 
 FileKeys::FileKeys(KeyHolder& keys, const OpenFiles& files) : keys_(keys), files_(files) {
   for (const KeyKind kind : {KeyKind::kSize, KeyKind::kPages}) {
@@ -71,6 +56,18 @@ Task<Result<Inode>> ReadInodeUnderSizeKey(Session& session, const File& file) {
       co_return inode;
     }
   }
+}
+
+Task<Result<Attributes>> ReadAttributesWithoutMutex(Session& session, std::shared_ptr<File> file) {
+  while (!file->buffer) {
+    const uint64_t lock_count = file->lock_count;
+    CO_ASSIGN_OR_RETURN(const Inode inode, co_await session.GetRunner().ReadInode(file->id));
+    // Otherwise this node may have changed the size during the read.
+    if (file->lock_count == lock_count) {
+      co_return MakeAttributes(file->id, inode);
+    }
+  }
+  co_return MakeAttributes(file->id, file->GetBufferedInode());
 }
 
 }  // namespace diskbound

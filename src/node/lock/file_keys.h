@@ -35,4 +35,7 @@ class FileKeys {
 // refresh so far. Every later change of the size is followed by a push.
 Task<Result<Inode>> ReadInodeUnderSizeKey(Session& session, const File& file);
 
+// Implements Filesystem::PeekAttributes.
+Task<Result<Attributes>> ReadAttributesWithoutMutex(Session& session, std::shared_ptr<File> file);
+
 }  // namespace diskbound

@@ -74,7 +74,15 @@ Task<Result<Attributes>> PreparePages(Node& node, Session& session, FileHandle h
   }
 }
 
+Task<Result<Attributes>> PeekFileAttributes(Node& node, Session& session, InodeId id) {
+  return ReadAttributesWithoutMutex(session, node.files.GetFile(id));
+}
+
 }  // namespace
+
+Task<Result<Attributes>> Filesystem::PeekAttributes(InodeId id) {
+  return RunCall<PeekFileAttributes>(*node_, CallType::kQuery, id);
+}
 
 void Filesystem::SetCacheHooks(CacheHooks* hooks) { node_->file_keys.SetHooks(hooks); }
 

@@ -1,0 +1,182 @@
+#include "frontend/fuse/workarounds/helper_calls.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <glob.h>
+#include <linux/fuse.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <span>
+
+namespace diskbound {
+namespace {
+
+// `expected_errno` is the error with which the notification ends after it has had its effect.
+template <typename Body>
+Status SendNotification(const HelperMount& mount, fuse_notify_code code, Body body,
+                        iovec payload = {}, int expected_errno = 0) {
+  fuse_out_header header{
+      .len = static_cast<uint32_t>(sizeof(header) + sizeof(body) + payload.iov_len), .error = code};
+  const std::array<iovec, 3> parts = {{{&header, sizeof(header)}, {&body, sizeof(body)}, payload}};
+  if (writev(mount.fuse_descriptor, parts.data(), parts.size()) < 0 && errno != expected_errno) {
+    return MakeError(errno);
+  }
+  return {};
+}
+
+Result<struct statx> ReadStatus(int directory, const char* path, int flags = AT_STATX_DONT_SYNC) {
+  struct statx status{};
+  if (statx(directory, path, AT_EMPTY_PATH | flags, STATX_INO | STATX_SIZE, &status) != 0) {
+    return MakeError(errno);
+  }
+  return status;
+}
+
+dev_t GetDevice(const struct statx& status) {
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+// Fails with ENODEV if the mount point holds another filesystem, as after `umount --lazy`.
+int OpenMountRoot(const HelperMount& mount, int flags) {
+  if (ReadCachedDevice(mount.mount_point) != mount.device) {
+    errno = ENODEV;
+    return -1;
+  }
+  return open(mount.mount_point.c_str(), flags | O_DIRECTORY | O_CLOEXEC);
+}
+
+// Requires CAP_DAC_READ_SEARCH.
+int OpenByHandle(const HelperMount& mount, const HelperCall::Arguments& inode) {
+  // A file_handle as fuse_encode_fh() writes it.
+  constexpr uint32_t kHandleType = 0x81;
+  std::array<uint32_t, 5> handle = {
+      3 * sizeof(uint32_t), kHandleType, static_cast<uint32_t>(inode.node_id >> 32),
+      static_cast<uint32_t>(inode.node_id), static_cast<uint32_t>(inode.generation)};
+  const int root = OpenMountRoot(mount, O_RDONLY);
+  if (root < 0) {
+    return -1;
+  }
+  const absl::Cleanup close_root = [&] { close(root); };
+  return open_by_handle_at(root, reinterpret_cast<file_handle*>(handle.data()), O_PATH);
+}
+
+int OpenThroughProcessDescriptor(const HelperMount& mount, const HelperCall::Arguments& inode) {
+  const auto is_expected_inode = [&](int directory, const char* path) {
+    const Result<struct statx> status = ReadStatus(directory, path);
+    return status && GetDevice(*status) == mount.device && status->stx_ino == inode.inode_number;
+  };
+  glob_t paths{};
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): only the expansion of a tilde uses shared state.
+  glob("/proc/[0-9]*/fd/*", GLOB_NOSORT, nullptr, &paths);
+  const absl::Cleanup free_paths = [&] { globfree(&paths); };
+  for (const char* const path : std::span(paths.gl_pathv, paths.gl_pathc)) {
+    const int descriptor = is_expected_inode(AT_FDCWD, path) ? open(path, O_PATH | O_CLOEXEC) : -1;
+    if (descriptor >= 0) {
+      if (is_expected_inode(descriptor, "")) {
+        return descriptor;
+      }
+      close(descriptor);
+    }
+  }
+  return -1;
+}
+
+// Returns the kernel's size of `inode`. If that exceeds `max_size`, requests the attributes too.
+Result<uint64_t> QuerySize(const HelperMount& mount, const HelperCall::Arguments& inode,
+                           uint64_t max_size) {
+  int descriptor = OpenByHandle(mount, inode);
+  if (descriptor < 0) {
+    descriptor = OpenThroughProcessDescriptor(mount, inode);
+  }
+  if (descriptor < 0) {
+    return MakeError(ENOENT);
+  }
+  const absl::Cleanup close_file = [&] { close(descriptor); };
+  ASSIGN_OR_RETURN(const struct statx status, ReadStatus(descriptor, ""));
+  if (status.stx_size > max_size) {
+    // The node refuses a request that it no longer needs, and reads the size afterwards anyway.
+    std::ignore = ReadStatus(descriptor, "", AT_STATX_FORCE_SYNC);
+  }
+  return status.stx_size;
+}
+
+Result<int> OpenInMount(const HelperMount& mount, const std::string& path, int flags) {
+  const int root = OpenMountRoot(mount, O_PATH);
+  if (root < 0) {
+    return MakeError(errno);
+  }
+  const absl::Cleanup close_root = [&] { close(root); };
+  const int descriptor = openat(root, path.c_str(), flags | O_NOFOLLOW | O_CLOEXEC);
+  return descriptor < 0 ? Result<int>(MakeError(errno)) : descriptor;
+}
+
+Status UseFile(const HelperMount& mount, const std::string& path) {
+  Result<int> descriptor = OpenInMount(mount, path, O_RDWR);
+  const bool is_read_only = HasErrorCode(descriptor, EROFS);
+  if (is_read_only) {
+    descriptor = OpenInMount(mount, path, O_RDONLY);
+  }
+  RETURN_IF_ERROR(descriptor);
+  const absl::Cleanup close_file = [&] { close(*descriptor); };
+  if (is_read_only ? fsync(*descriptor) != 0
+                   : write(*descriptor, "", 1) != 1 || ftruncate(*descriptor, 0) != 0) {
+    return MakeError(errno);
+  }
+  return {};
+}
+
+Status ExecuteCallWithoutResult(const HelperMount& mount, const HelperCall& call) {
+  const HelperCall::Arguments& arguments = call.arguments;
+  const uint64_t node_id = arguments.node_id;
+  switch (arguments.type) {
+    case HelperCall::Type::kInvalidatePages:
+      return SendNotification(
+          mount, FUSE_NOTIFY_INVAL_INODE,
+          fuse_notify_inval_inode_out{node_id, static_cast<int64_t>(arguments.offset),
+                                      static_cast<int64_t>(arguments.size)});
+    case HelperCall::Type::kRaiseSize:
+      // Stores the last byte from an unreadable address: fuse_notify_store() raises the size before
+      // it copies. A real byte could overwrite a later store to a mapping.
+      return SendNotification(mount, FUSE_NOTIFY_STORE,
+                              fuse_notify_store_out{node_id, arguments.size - 1, 1}, {nullptr, 1},
+                              EFAULT);
+    case HelperCall::Type::kLowerSize:
+      // A negative offset invalidates only the attributes.
+      RETURN_IF_ERROR(SendNotification(mount, FUSE_NOTIFY_INVAL_INODE,
+                                       fuse_notify_inval_inode_out{node_id, -1}));
+      return QuerySize(mount, arguments, arguments.size).map([](uint64_t /*size*/) {});
+    case HelperCall::Type::kPassInodeLock: {
+      // fuse_reverse_inval_entry() locks the parent before it checks that it is a directory.
+      std::array name = {'x', '\0'};
+      return SendNotification(mount, FUSE_NOTIFY_INVAL_ENTRY,
+                              fuse_notify_inval_entry_out{.parent = node_id, .namelen = 1},
+                              {name.data(), name.size()}, ENOTDIR);
+    }
+    case HelperCall::Type::kOpenPath:
+      return OpenInMount(mount, call.path, O_PATH).map([](int descriptor) { close(descriptor); });
+    case HelperCall::Type::kUseFile:
+      return UseFile(mount, call.path);
+    default:
+      return MakeError(EINVAL);
+  }
+}
+
+}  // namespace
+
+dev_t ReadCachedDevice(const std::string& path) {
+  return ReadStatus(AT_FDCWD, path.c_str()).map(GetDevice).value_or(0);
+}
+
+Result<uint64_t> ExecuteHelperCall(const HelperMount& mount, const HelperCall& call) {
+  if (call.arguments.type == HelperCall::Type::kReadSize) {
+    return QuerySize(mount, call.arguments, UINT64_MAX);
+  }
+  RETURN_IF_ERROR(ExecuteCallWithoutResult(mount, call));
+  return 0;
+}
+
+}  // namespace diskbound

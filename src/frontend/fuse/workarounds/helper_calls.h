@@ -1,0 +1,53 @@
+// The system calls that the helper process makes on the node's mount.
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+
+#include "base/result.h"
+
+namespace diskbound {
+
+struct HelperCall {
+  // The first five implement the methods of Kernel with the same names.
+  enum class Type : uint64_t {
+    kInvalidatePages,
+    kRaiseSize,
+    kLowerSize,
+    kPassInodeLock,
+    kReadSize,
+    // Opens `path` with O_PATH.
+    kOpenPath,
+    // Opens `path` and writes a byte, or calls fsync on a read-only mount. Then truncates the file.
+    kUseFile,
+  };
+  struct Arguments {
+    Type type = Type::kOpenPath;
+    uint64_t node_id = 0;
+    // As in the replies that describe `node_id`.
+    uint64_t generation = 0;
+    uint64_t inode_number = 0;
+    uint64_t offset = 0;
+    uint64_t size = 0;
+  };
+
+  Arguments arguments;
+  // Relative to the mount's root.
+  std::string path;
+};
+
+struct HelperMount {
+  // A clone of the session's descriptor of /dev/fuse.
+  int fuse_descriptor = -1;
+  std::string mount_point;
+  dev_t device = 0;
+};
+
+// Returns the device of the file at `path` without a FUSE request for that file, or 0.
+dev_t ReadCachedDevice(const std::string& path);
+
+// Blocks until `call` has ended. Returns the size for kReadSize, and otherwise 0.
+Result<uint64_t> ExecuteHelperCall(const HelperMount& mount, const HelperCall& call);
+
+}  // namespace diskbound

@@ -1,0 +1,291 @@
+#include "frontend/fuse/workarounds/helper_process.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <pthread.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <climits>
+#include <csignal>
+#include <cstring>
+
+#include "device/block_device.h"
+
+namespace diskbound {
+namespace {
+
+// A message to the helper is this header and a path. The first has the mount point as its path, and
+// carries a descriptor of /dev/fuse.
+struct HelperRequestHeader {
+  uint64_t call_number = 0;
+  HelperCall::Arguments arguments;
+  // Only in the first message.
+  dev_t mount_device = 0;
+};
+
+// A call's thread sends one when it starts, and one with a `thread_id` of 0 when it has ended.
+struct HelperReply {
+  uint64_t call_number = 0;
+  uint64_t value = 0;
+  pid_t thread_id = 0;
+  int error_code = 0;
+};
+
+// The arguments of sendmsg and recvmsg for a message to the helper.
+struct HelperMessage {
+  HelperMessage(HelperRequestHeader& header, std::string& path)
+      : parts{{{&header, sizeof(header)}, {path.data(), path.size()}}} {}
+  HelperMessage(const HelperMessage&) = delete;
+  HelperMessage& operator=(const HelperMessage&) = delete;
+
+  void SetDescriptor(int descriptor) {
+    message.msg_control = control.data();
+    message.msg_controllen = control.size();
+    const cmsghdr header = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
+    std::memcpy(control.data(), &header, sizeof(header));
+    std::memcpy(&control[CMSG_LEN(0)], &descriptor, sizeof(descriptor));
+  }
+  [[nodiscard]] int GetDescriptor() const {
+    int descriptor = -1;
+    std::memcpy(&descriptor, &control[CMSG_LEN(0)], sizeof(descriptor));
+    return descriptor;
+  }
+
+  std::array<iovec, 2> parts;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+};
+
+// The helper's side of the socket.
+class HelperServer {
+ public:
+  explicit HelperServer(int socket_descriptor) : socket_descriptor_(socket_descriptor) {}
+
+  // Returns after the node has closed its end of the socket, once no call is running.
+  void Serve() {
+    if (const std::unique_ptr<Job> first = ReceiveJob()) {
+      mount_ = {first->descriptor, first->call.path, first->mount_device};
+      while (std::unique_ptr<Job> job = ReceiveJob()) {
+        StartThread(job.release());
+      }
+      FailRequestsUntilIdle();
+    }
+  }
+
+ private:
+  struct Job {
+    HelperServer& server;
+    uint64_t call_number = 0;
+    HelperCall call;
+    int descriptor = -1;
+    dev_t mount_device = 0;
+  };
+
+  // Returns null at the end of the stream.
+  std::unique_ptr<Job> ReceiveJob() {
+    HelperRequestHeader header;
+    std::string path(PATH_MAX, '\0');
+    HelperMessage message(header, path);
+    message.SetDescriptor(-1);
+    const ssize_t size = TEMP_FAILURE_RETRY(recvmsg(socket_descriptor_, &message.message, 0));
+    if (std::cmp_less(size, sizeof(header))) {
+      return nullptr;
+    }
+    path.resize(size - sizeof(header));
+    return std::make_unique<Job>(Job{*this,
+                                     header.call_number,
+                                     {header.arguments, std::move(path)},
+                                     message.GetDescriptor(),
+                                     header.mount_device});
+  }
+
+  // The thread takes ownership of `job`.
+  void StartThread(Job* job) {
+    const auto run = [](void* argument) -> void* {
+      const std::unique_ptr<Job> own_job(static_cast<Job*>(argument));
+      own_job->server.RunJob(*own_job);
+      return nullptr;
+    };
+    ++running_call_count_;
+    pthread_t thread{};
+    // Skipping a call would leave stale pages, so a shortage of threads only delays it.
+    while (pthread_create(&thread, nullptr, run, job) != 0) {
+      usleep(1000);
+    }
+    pthread_detach(thread);
+  }
+
+  void RunJob(const Job& job) {
+    SendReply({.call_number = job.call_number, .thread_id = gettid()});
+    const Result<uint64_t> result = ExecuteHelperCall(mount_, job.call);
+    SendReply({.call_number = job.call_number,
+               .value = result.value_or(0),
+               .error_code = result ? 0 : result.error().code});
+    --running_call_count_;
+  }
+
+  void SendReply(const HelperReply& reply) const {
+    // Fails only if the node has ended.
+    std::ignore = TEMP_FAILURE_RETRY(send(socket_descriptor_, &reply, sizeof(reply), MSG_NOSIGNAL));
+  }
+
+  // The kernel itself fails the requests that the node had read when its descriptor is closed.
+  void FailRequestsUntilIdle() const {
+    // The kernel refuses a buffer that cannot hold the largest write and its headers.
+    std::vector<char> buffer(2 * kMaxTransferSize);
+    while (running_call_count_ > 0) {
+      if (read(mount_.fuse_descriptor, buffer.data(), buffer.size()) <= 0) {
+        usleep(1000);
+        continue;
+      }
+      fuse_in_header request{};
+      std::memcpy(&request, buffer.data(), sizeof(request));
+      const fuse_out_header reply = {sizeof(reply), -ENOTCONN, request.unique};
+      std::ignore = write(mount_.fuse_descriptor, &reply, sizeof(reply));
+    }
+  }
+
+  const int socket_descriptor_;
+  HelperMount mount_;
+  std::atomic<size_t> running_call_count_ = 0;
+};
+
+[[noreturn]] void RunHelper(int socket_descriptor) {
+  // The helper must outlive the node, also if a terminal or a service manager signals both.
+  setsid();
+  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) {
+    std::signal(signal_number, SIG_IGN);
+  }
+  prctl(PR_SET_NAME, "diskbound-help");
+  std::ignore = chdir("/");
+  dup2(socket_descriptor, STDIN_FILENO);
+  close_range(STDIN_FILENO + 1, ~0U, 0);
+  HelperServer server(STDIN_FILENO);
+  server.Serve();
+  _exit(0);
+}
+
+}  // namespace
+
+Result<int> HelperProcess::Start() {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    return MakeSystemError("create", "a socket pair");
+  }
+  absl::Cleanup close_node_end = [&] { close(ends[0]); };
+  const absl::Cleanup close_helper_end = [&] { close(ends[1]); };
+  const pid_t process_id = fork();
+  if (process_id < 0) {
+    return MakeSystemError("start", "the helper process");
+  }
+  if (process_id == 0) {
+    RunHelper(ends[1]);
+  }
+  std::move(close_node_end).Cancel();
+  return ends[0];
+}
+
+Status HelperProcess::Attach(int fuse_descriptor, const std::string& mount_point,
+                             std::function<void()> on_exit) {
+  // A clone has its own list of the requests that have been read through it.
+  const int clone_descriptor = open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC);
+  if (clone_descriptor < 0) {
+    return MakeSystemError("open", "/dev/fuse");
+  }
+  const absl::Cleanup close_clone = [&] { close(clone_descriptor); };
+  if (ioctl(clone_descriptor, FUSE_DEV_IOC_CLONE, &fuse_descriptor) != 0) {
+    return MakeSystemError("clone", "/dev/fuse");
+  }
+  HelperRequestHeader header{.mount_device = ReadCachedDevice(mount_point)};
+  std::string path = mount_point;
+  HelperMessage message(header, path);
+  message.SetDescriptor(clone_descriptor);
+  if (sendmsg(socket_.native_handle(), &message.message, MSG_NOSIGNAL) < 0) {
+    return MakeSystemError("contact", "the helper process");
+  }
+  on_exit_ = std::move(on_exit);
+  WaitForReplies();
+  return {};
+}
+
+void HelperProcess::Stop() {
+  is_stopped_ = true;
+  for (const auto& [call_number, call] : std::exchange(running_calls_, {})) {
+    call->thread_id = 0;
+    call->has_ended.Set();
+  }
+}
+
+void HelperProcess::Detach() {
+  Stop();
+  if (socket_.is_open()) {
+    close(socket_.release());
+  }
+}
+
+Task<Result<uint64_t>> HelperProcess::Run(HelperCall call, pid_t& thread_id) {
+  if (call.path.size() >= PATH_MAX) {
+    co_return MakeError(ENAMETOOLONG);
+  }
+  HelperRequestHeader header{++last_call_number_, call.arguments};
+  const HelperMessage message(header, call.path);
+  // The socket's buffer is full, or the helper has ended and ReceiveReplies will notice that.
+  while (!is_stopped_ &&
+         sendmsg(socket_.native_handle(), &message.message, MSG_NOSIGNAL | MSG_DONTWAIT) < 0) {
+    co_await loop_.Sleep(std::chrono::milliseconds(1));
+  }
+  RunningCall running{thread_id, Event(loop_)};
+  if (!is_stopped_) {
+    running_calls_[header.call_number] = &running;
+    const absl::Cleanup remove_call = [&] { running_calls_.erase(header.call_number); };
+    co_await running.has_ended.Wait();
+  }
+  co_return running.result;
+}
+
+Task<Status> HelperProcess::OpenPath(std::string path, pid_t& thread_id) {
+  HelperCall call{{.type = HelperCall::Type::kOpenPath}, std::move(path)};
+  CO_RETURN_IF_ERROR(co_await Run(std::move(call), thread_id));
+  co_return Status();
+}
+
+void HelperProcess::ReceiveReplies() {
+  while (!is_stopped_) {
+    HelperReply reply;
+    const ssize_t size = recv(socket_.native_handle(), &reply, sizeof(reply), MSG_DONTWAIT);
+    if (size < 0 && errno == EAGAIN) {
+      return;
+    }
+    if (size <= 0) {
+      Stop();
+      on_exit_();
+    } else if (const auto found = running_calls_.find(reply.call_number);
+               found != running_calls_.end()) {
+      RunningCall& call = *found->second;
+      call.thread_id = reply.thread_id;
+      if (reply.thread_id == 0) {
+        call.result =
+            reply.error_code == 0 ? Result<uint64_t>(reply.value) : MakeError(reply.error_code);
+        call.has_ended.Set();
+      }
+    }
+  }
+}
+
+void HelperProcess::WaitForReplies() {
+  socket_.async_wait(asio::posix::descriptor_base::wait_read, [this](asio::error_code error) {
+    if (!error) {
+      ReceiveReplies();
+      if (!is_stopped_) {
+        WaitForReplies();
+      }
+    }
+  });
+}
+
+}  // namespace diskbound

@@ -1,0 +1,61 @@
+// The child process that makes the node's blocking calls on its own mount.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <asio/posix/stream_descriptor.hpp>
+
+#include "base/event_loop.h"
+#include "base/synchronization.h"
+#include "frontend/fuse/workarounds/helper_calls.h"
+
+namespace diskbound {
+
+// These calls wait uninterruptibly for FUSE requests. On one of the node's own threads, such a wait
+// would keep a killed node, and with it the connection, alive for ever. The helper instead fails
+// all requests from the node's end until its own calls have returned, and then exits.
+class HelperProcess {
+ public:
+  // Forks the helper, and returns the node's end of the socket to it. The process must have no
+  // other thread and no open device: Linux 6.1 can deliver the data of a running SG_IO read to the
+  // child's copy of the buffer.
+  static Result<int> Start();
+
+  // Takes ownership of `socket_descriptor`, the result of Start().
+  HelperProcess(EventLoop& loop, int socket_descriptor)
+      : loop_(loop), socket_(loop.GetContext(), socket_descriptor) {}
+
+  // `fuse_descriptor` is the session's descriptor of /dev/fuse. `on_exit` is called if the helper
+  // ends before Stop().
+  Status Attach(int fuse_descriptor, const std::string& mount_point, std::function<void()> on_exit);
+  // Makes all running and later calls fail with ENOTCONN.
+  void Stop();
+  // Lets the helper exit.
+  void Detach();
+
+  // Runs `call` on a new thread of the helper. `thread_id` names that thread while it runs, and is
+  // 0 afterwards. Fails with the errno value of the call.
+  Task<Result<uint64_t>> Run(HelperCall call, pid_t& thread_id);
+  // Opens `path`, which is relative to the mount's root, with O_PATH and closes it.
+  Task<Status> OpenPath(std::string path, pid_t& thread_id);
+  // Brings the `thread_id` of every call up to date.
+  void ReceiveReplies();
+
+ private:
+  struct RunningCall {
+    pid_t& thread_id;
+    Event has_ended;
+    Result<uint64_t> result = MakeError(ENOTCONN);
+  };
+
+  void WaitForReplies();
+
+  EventLoop& loop_;
+  asio::posix::stream_descriptor socket_;
+  std::function<void()> on_exit_;
+  absl::flat_hash_map<uint64_t, RunningCall*> running_calls_;
+  uint64_t last_call_number_ = 0;
+  bool is_stopped_ = false;
+};
+
+}  // namespace diskbound

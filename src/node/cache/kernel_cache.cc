@@ -1,0 +1,140 @@
+// The tables of KernelCache, and its hooks.
+#include "node/cache/kernel_cache.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "node/cache/size_update.h"
+#include "node/cache/write_barrier.h"
+
+namespace diskbound {
+namespace {
+
+// For a hook that cannot fail. Beyond the end of the mount, only a changed kernel causes an error.
+void LogKernelFailure(const Status& status) {
+  if (!status && status.error().code != ENOTCONN) {
+    spdlog::error("{}", status.error().ToString());
+  }
+}
+
+}  // namespace
+
+KernelCache::Entry& KernelCache::GetEntry(KernelInode inode) {
+  entries_.resize(std::max<size_t>(entries_.size(), inode.node_id + 1));
+  Entry& entry = entries_[inode.node_id];
+  if (entry.id != inode.id) {
+    if (const FilePointer file = FindFile({entry.id, inode.node_id})) {
+      file->bounds = &file->forgotten_bounds;
+      files_.erase(file->inode);
+    }
+    entry = {.id = inode.id};
+  }
+  return entry;
+}
+
+KernelCache::FilePointer KernelCache::GetFile(KernelInode inode) {
+  if (FilePointer file = FindFile(inode)) {
+    return file;
+  }
+  const auto peek_attributes = [this, inode] { return filesystem_.PeekAttributes(inode.id); };
+  FilePointer file(
+      new CachedFile(runtime_, kernel_, inode, GetEntry(inode).bounds, peek_attributes),
+      [this](CachedFile* unused_file) {
+        if (unused_file->bounds != &unused_file->forgotten_bounds) {
+          files_.erase(unused_file->inode);
+        }
+        delete unused_file;
+      });
+  files_[inode] = file.get();
+  file->is_releasing = releasing_ids_.contains(inode.id);
+  return file;
+}
+
+KernelCache::FilePointer KernelCache::FindFile(KernelInode inode) const {
+  const auto found = files_.find(inode);
+  return found != files_.end() ? found->second->shared_from_this() : nullptr;
+}
+
+std::vector<KernelCache::FilePointer> KernelCache::FindFiles(InodeId id) const {
+  std::vector<FilePointer> files;
+  for (auto entry = files_.lower_bound({id, 0}); entry != files_.end() && entry->first.id == id;
+       ++entry) {
+    files.push_back(entry->second->shared_from_this());
+  }
+  return files;
+}
+
+void KernelCache::AddHandle(const FilePointer& file, int flags, FileHandle handle) {
+  const bool is_read_write = (flags & O_ACCMODE) == O_RDWR;
+  handles_[handle] = {file, is_read_write};
+  ++file->handle_count;
+  // The open drops the cached pages, and those that follow need the write lock.
+  if (is_read_write && file->read_write_handle_count++ == 0) {
+    file->OutdateReads();
+  }
+}
+
+void KernelCache::ReleaseHandle(FileHandle handle) {
+  const auto [file, is_read_write] = handles_.at(handle);
+  handles_.erase(handle);
+  if (file->partial_write_handle == handle) {
+    EndPartialWrite(*file);
+  }
+  file->read_write_handle_count -= is_read_write ? 1 : 0;
+  if (file->read_write_handle_count == 0) {
+    SetWritablePages(*file, false);
+  }
+  file->has_pages &= --file->handle_count > 0;
+  filesystem_.Release(handle);
+}
+
+bool KernelCache::IsOpen(KernelInode inode) const {
+  const FilePointer file = FindFile(inode);
+  return file && file->handle_count > 0;
+}
+
+Task<> KernelCache::DropPages(InodeId id) {
+  for (const FilePointer& file : FindFiles(id)) {
+    LogKernelFailure(co_await DropAllPages(*file));
+  }
+}
+
+Task<Status> KernelCache::SetSize(InodeId id, AttributeReader read_attributes) {
+  GetLastPushNumber(id) = ++push_count_;
+  for (const FilePointer& file : FindFiles(id)) {
+    const Semaphore::Permit permit = co_await file->size_mutex.Acquire();
+    file->OutdateReads();
+    const Status status = co_await UpdateKernelSize(*file, read_attributes, nullptr);
+    if (!HasErrorCode(status, ENOTCONN)) {
+      CO_RETURN_IF_ERROR(status);
+    }
+  }
+  co_return Status();
+}
+
+Task<> KernelCache::BeginRelease(InodeId id, bool /*needs_barrier*/) {
+  releasing_ids_.insert(id);
+  for (const FilePointer& file : FindFiles(id)) {
+    LogKernelFailure(co_await PassWriteBarrier(*file));
+  }
+}
+
+void KernelCache::EndRelease(InodeId id) {
+  releasing_ids_.erase(id);
+  for (const FilePointer& file : FindFiles(id)) {
+    if (std::exchange(file->is_releasing, false) && file->running_write_count == 0) {
+      EndPartialWrite(*file);
+    }
+    file->changed.NotifyAll();
+  }
+}
+
+void KernelCache::RetireFile(InodeId id) {
+  for (const FilePointer& file : FindFiles(id)) {
+    file->is_retired = true;
+    file->OutdateReads();
+    kernel_.RetireInode(file->inode);
+  }
+}
+
+}  // namespace diskbound

@@ -1,0 +1,107 @@
+#include "node/cache/page_drop.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "node/cache/size_update.h"
+
+namespace diskbound {
+namespace {
+
+struct Invalidation {
+  ByteRange range;
+  // Null until it has started.
+  KernelCallPointer call;
+};
+
+// Replaces each invalidation that overlaps `range` with new ones for its other parts.
+void SubtractRange(std::vector<Invalidation>& invalidations, ByteRange range) {
+  for (Invalidation& invalidation : std::exchange(invalidations, {})) {
+    const auto [begin, end] = invalidation.range;
+    if (!invalidation.range.Overlaps(range)) {
+      invalidations.push_back(std::move(invalidation));
+      continue;
+    }
+    if (begin < range.begin) {
+      invalidations.push_back({.range = {begin, range.begin}});
+    }
+    if (range.end < end) {
+      invalidations.push_back({.range = {range.end, end}});
+    }
+  }
+}
+
+// An invalidation blocks on the locked pages of a read, which may be waiting for this drop. But a
+// read proves that the earlier copies of its pages are gone, so only the other pages remain.
+Task<Status> InvalidateAroundReads(CachedFile& file, ByteRange range) {
+  std::vector<ByteRange> read_ranges;
+  for (RangeRequest& read : file.page_reads) {
+    read.is_outdated |= read.range.Overlaps(range);
+    read_ranges.push_back(read.range);
+  }
+  file.read_range_logs.push_back(&read_ranges);
+  const absl::Cleanup remove_log = [&] { std::erase(file.read_range_logs, &read_ranges); };
+  std::vector<Invalidation> invalidations = {{.range = range}};
+  for (;;) {
+    for (Invalidation& invalidation : std::exchange(invalidations, {})) {
+      if (!invalidation.call || !invalidation.call->has_ended) {
+        invalidations.push_back(std::move(invalidation));
+      } else if (!HasErrorCode(invalidation.call->status, ENOENT)) {
+        CO_RETURN_IF_ERROR(invalidation.call->status);
+      }
+    }
+    for (const ByteRange read_range : std::exchange(read_ranges, {})) {
+      SubtractRange(invalidations, read_range);
+    }
+    if (invalidations.empty()) {
+      co_return Status();
+    }
+    for (Invalidation& invalidation : invalidations) {
+      if (!invalidation.call) {
+        invalidation.call = file.StartCall([&](pid_t& thread_id) {
+          return file.kernel.InvalidatePages(file.inode, invalidation.range, thread_id);
+        });
+      }
+    }
+    co_await file.changed.Wait();
+  }
+}
+
+// Older kernels, such as Linux 6.12, write back a copy of a page. The page itself is then clean, so
+// an invalidation does not wait for that request.
+Task<> WaitForWriteback(CachedFile& file) {
+  // The node receives at least one request per poll, and fewer than this can be queued ahead.
+  constexpr int kMaxPollCount = 10000;
+  for (int poll_count = 0;;) {
+    if (file.running_writeback_count > 0) {
+      co_await file.changed.Wait();
+    } else if (++poll_count <= kMaxPollCount && file.kernel.HasQueuedRequest()) {
+      co_await file.runtime.Sleep(kKernelPollInterval);
+    } else {
+      // Lets the handler of a request start that has just been received.
+      co_await file.runtime.Sleep({});
+      if (file.running_writeback_count == 0) {
+        co_return;
+      }
+    }
+  }
+}
+
+}  // namespace
+
+Task<Status> DropPageRange(CachedFile& file, ByteRange range) {
+  if (!file.has_pages) {
+    co_return Status();
+  }
+  // A read that has started a shrink must be answered, not restarted, and the shrink must get to
+  // run. Otherwise it would truncate the pages that replace these.
+  Semaphore::Permit permit = co_await file.size_mutex.Acquire();
+  co_await WaitForRunnableShrinks(file);
+  permit.reset();
+  CO_RETURN_IF_ERROR(co_await InvalidateAroundReads(file, range));
+  if (file.has_writable_pages) {
+    co_await WaitForWriteback(file);
+  }
+  co_return Status();
+}
+
+}  // namespace diskbound

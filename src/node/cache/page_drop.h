@@ -1,0 +1,12 @@
+// Removes a file's pages from the kernel without waiting for a page read.
+#pragma once
+
+#include "node/cache/cached_file.h"
+
+namespace diskbound {
+
+// Writes back and removes each page in `range` that was cached before the call, and marks the
+// running page reads in it as outdated. `range` is aligned to pages.
+Task<Status> DropPageRange(CachedFile& file, ByteRange range);
+
+}  // namespace diskbound

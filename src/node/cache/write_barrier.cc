@@ -1,0 +1,35 @@
+#include "node/cache/write_barrier.h"
+
+namespace diskbound {
+
+Task<Status> PassWriteBarrier(CachedFile& file) {
+  Status status;
+  if (file.partial_write_handle != 0) {
+    const KernelCallPointer barrier = file.StartCall(
+        [&](pid_t& thread_id) { return file.kernel.PassInodeLock(file.inode, thread_id); });
+    // Any other request that holds the inode lock resets `file.barrier`. It proves as much, and may
+    // be waiting for a peer that waits for this release.
+    for (file.barrier = barrier; file.barrier == barrier && !barrier->has_ended;) {
+      co_await file.changed.Wait();
+    }
+    file.barrier = nullptr;
+    status = barrier->status;
+  }
+  file.is_releasing = true;
+  co_return HasErrorCode(status, ENOENT) ? Status() : status;
+}
+
+Task<> AdmitWrite(CachedFile& file) {
+  for (;;) {
+    if (file.is_releasing) {
+      co_await file.changed.Wait();
+    } else if (file.barrier && !file.IsBlocked(*file.barrier)) {
+      // The barrier may have passed already, and this request be the first of another write.
+      co_await file.changed.WaitFor(kKernelPollInterval);
+    } else {
+      co_return;
+    }
+  }
+}
+
+}  // namespace diskbound

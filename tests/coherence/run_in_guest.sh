@@ -1,0 +1,59 @@
+#!/bin/bash
+# Runs a command under a Debian kernel in an emulated guest without a network. The guest sees /usr
+# and the current directory, both read-only. The packages are unpacked, not installed.
+# Usage: run_in_guest.sh KERNEL_PACKAGE COMMAND...
+# Example: run_in_guest.sh linux-image-6.1.0-61-amd64 tests/coherence/run_cases.py --lease-seconds 20
+set -euo pipefail
+if (($# < 2)); then
+  echo "usage: $0 KERNEL_PACKAGE COMMAND..." >&2
+  exit 2
+fi
+kernel_package=$1
+shift
+PATH=$PATH:/usr/sbin:/sbin
+directory=$(mktemp --directory)
+trap 'rm -r "$directory"' EXIT
+unpacked=$directory/unpacked
+root=$directory/root
+
+(cd "$directory" && apt-get -qq -o APT::Sandbox::User="$(id -un)" download "$kernel_package" busybox-static)
+for package in "$directory"/*.deb; do
+  dpkg-deb --extract "$package" "$unpacked"
+done
+[[ -d $unpacked/lib ]] || ln -s usr/lib "$unpacked/lib"
+version=$(ls "$unpacked/lib/modules")
+depmod --basedir "$unpacked" "$version"
+
+mkdir -p "$root"/{dev,etc,modules,proc,run,sys,tmp,usr} "$root$PWD"
+chmod 1777 "$root/tmp"
+ln -s usr/{bin,lib,lib64,sbin} "$root/"
+ln -s /proc/mounts "$root/etc/mtab"
+cp "$unpacked/bin/busybox" "$root/"
+mapfile -t modules < <(modprobe --dirname "$unpacked" --set-version "$version" --show-depends --all \
+  virtio_pci 9pnet_virtio 9p fuse loop tcp_diag | awk '$1 == "insmod" && !is_listed[$2]++ { print $2 }')
+cp "${modules[@]}" "$root/modules/"
+printf '%q ' "$@" >"$root/command"
+cat >"$root/init" <<EOF
+#!/busybox sh
+for module in ${modules[*]##*/}; do /busybox insmod /modules/\$module; done
+/busybox mount -t proc proc /proc
+/busybox mount -t sysfs sysfs /sys
+/busybox mount -t devtmpfs devtmpfs /dev
+/busybox mount -t 9p -o ro,cache=loose,msize=512000 usr /usr
+/busybox mount -t 9p -o ro,cache=loose,msize=512000 work ${PWD@Q}
+/busybox ip link set lo up
+/busybox tr -d - </proc/sys/kernel/random/uuid >/etc/machine-id
+cd ${PWD@Q} && PATH=/usr/bin:/usr/sbin /usr/bin/bash /command
+echo "guest exit code: \$?"
+/busybox poweroff -f
+EOF
+chmod +x "$root/init"
+(cd "$root" && find . | cpio --quiet --create --format newc --owner 0:0) >"$directory/initramfs"
+
+share_options=security_model=none,readonly=on,multidevs=remap
+qemu-system-x86_64 -accel tcg -cpu max -smp 4 -m 4G -nographic -nic none -no-reboot \
+  -kernel "$unpacked/boot/vmlinuz-$version" -initrd "$directory/initramfs" \
+  -append 'console=ttyS0 quiet panic=-1' \
+  -virtfs "local,path=/usr,mount_tag=usr,$share_options" \
+  -virtfs "local,path=$PWD,mount_tag=work,$share_options" </dev/null | tee "$directory/console"
+grep -q '^guest exit code: 0' "$directory/console"

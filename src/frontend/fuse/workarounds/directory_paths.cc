@@ -1,0 +1,196 @@
+#include "frontend/fuse/workarounds/directory_paths.h"
+
+#include <fcntl.h>
+#include <glob.h>
+#include <sys/stat.h>
+
+#include <set>
+
+#include "base/concurrency.h"
+
+namespace diskbound {
+namespace {
+
+// Returns the inode numbers of all threads' working directories, on any filesystem. Sends no FUSE
+// request.
+std::set<uint64_t> ListWorkingDirectories() {
+  glob_t threads{};
+  glob("/proc/[0-9]*/task/*", GLOB_NOSORT, nullptr, &threads);
+  std::set<uint64_t> inode_numbers;
+  for (const char* const thread : std::span(threads.gl_pathv, threads.gl_pathc)) {
+    struct statx status{};
+    if (statx(AT_FDCWD, fmt::format("{}/cwd", thread).c_str(), AT_STATX_DONT_SYNC, STATX_INO,
+              &status) == 0) {
+      inode_numbers.insert(status.stx_ino);
+    }
+  }
+  globfree(&threads);
+  return inode_numbers;
+}
+
+}  // namespace
+
+DirectoryPaths::DirectoryPaths(Runtime& runtime, Filesystem& filesystem, NodeIdTable& node_ids,
+                               WorkerPool& workers, HelperProcess& helper)
+    : runtime_(runtime),
+      filesystem_(filesystem),
+      node_ids_(node_ids),
+      workers_(workers),
+      helper_(helper) {
+  filesystem_.SetPathHandler([this](InodeId id) { return RefreshName(id); });
+}
+
+Task<Status> DirectoryPaths::WatchPath(uint64_t node_id) {
+  std::vector<uint64_t> path;
+  for (uint64_t ancestor = node_id;
+       node_ids_.FindDirectory(ancestor) && std::ranges::count(path, ancestor) == 0;
+       ancestor = node_ids_.GetParent(ancestor)) {
+    node_ids_.AddReference(path.emplace_back(ancestor));
+  }
+  const Status status = co_await ForEachConcurrently(
+      path, /*limit=*/32, [this](uint64_t ancestor) { return AddWatch(ancestor); });
+  for (const uint64_t ancestor : path) {
+    node_ids_.RemoveLookups(ancestor, 1);
+  }
+  co_return status;
+}
+
+Task<Status> DirectoryPaths::AddWatch(uint64_t node_id) {
+  const InodeId id = node_ids_.GetInode(node_id);
+  if (const auto found = watches_.find(id);
+      found != watches_.end() && found->second.node_id == node_id) {
+    found->second.use_time = runtime_.Now();
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(PathKey key, co_await filesystem_.AcquirePathKey(id));
+  node_ids_.AddReference(node_id);
+  // Only one dentry can have the directory's name, so the latest node id replaces an earlier one.
+  const Watch previous = std::exchange(watches_[id], {node_id, std::move(key), runtime_.Now()});
+  if (previous.node_id != 0) {
+    node_ids_.RemoveLookups(previous.node_id, 1);
+  }
+  if (!std::exchange(is_maintenance_running_, true)) {
+    runtime_.Spawn(MaintainWatches());
+  }
+  // A rename between the kernel's lookup and the key's acquisition has recalled nothing.
+  co_return co_await RefreshName(id);
+}
+
+// FORGET would come only under memory pressure, and a walk with chdir(2) would fill the key table.
+Task<> DirectoryPaths::MaintainWatches() {
+  constexpr size_t kMaxIdleWatchCount = 256;
+  constexpr Duration kScanInterval = std::chrono::seconds(10);
+  for (Instant scan_time = runtime_.Now(); !watches_.empty();) {
+    co_await runtime_.Sleep(kScanInterval / 10);
+    if (watches_.size() <= kMaxIdleWatchCount && runtime_.Now() - scan_time < kScanInterval) {
+      continue;
+    }
+    const Instant previous_scan_time = std::exchange(scan_time, runtime_.Now());
+    const auto inode_numbers = co_await workers_.RunFunction(ListWorkingDirectories);
+    for (auto& [id, watch] : watches_) {
+      if (!inode_numbers || inode_numbers->contains(id.block.GetValue())) {
+        // The time also ends a walk that has reached a cycle.
+        for (auto ancestor = watches_.find(id);
+             ancestor != watches_.end() &&
+             std::exchange(ancestor->second.use_time, scan_time) != scan_time;) {
+          ancestor =
+              watches_.find(node_ids_.GetInode(node_ids_.GetParent(ancestor->second.node_id)));
+        }
+      }
+    }
+    // One scan can miss a process that forks and exits, so a watch ends only after two.
+    std::erase_if(watches_, [&](const auto& entry) {
+      const bool is_idle = entry.second.use_time < previous_scan_time;
+      node_ids_.RemoveLookups(entry.second.node_id, is_idle ? 1 : 0);
+      return is_idle;
+    });
+    // A peer may have failed between its rename and the recall.
+    for (auto watch = watches_.begin();
+         watch != watches_.end() && watches_.size() <= kMaxIdleWatchCount;) {
+      const InodeId id = watch->first;
+      std::ignore = co_await RefreshName(id);
+      watch = watches_.upper_bound(id);
+    }
+  }
+  is_maintenance_running_ = false;
+}
+
+Task<> DirectoryPaths::RenewWatch(InodeId id) {
+  if (const auto watch = watches_.find(id); watch != watches_.end()) {
+    std::ignore = co_await WatchPath(watch->second.node_id);
+  }
+}
+
+void DirectoryPaths::WatchNewAncestors(uint64_t node_id) {
+  if (const std::optional<InodeId> id = node_ids_.FindDirectory(node_id);
+      id && watches_.contains(*id)) {
+    runtime_.Spawn(RenewWatch(*id));
+  }
+}
+
+void DirectoryPaths::PrepareLookupReply(pid_t thread_id, uint64_t parent_node_id, InodeId inode) {
+  const auto found = watches_.find(inode);
+  if (helper_thread_ids_.empty() || found == watches_.end() || thread_id == 0) {
+    return;
+  }
+  helper_.ReceiveReplies();
+  if (std::ranges::count(helper_thread_ids_, thread_id) > 0) {
+    node_ids_.RestoreNodeId(found->second.node_id, parent_node_id);
+  }
+}
+
+std::optional<EntryName> DirectoryPaths::GetKernelEntry(InodeId id) const {
+  const auto found = watches_.find(id);
+  if (found == watches_.end()) {
+    return std::nullopt;
+  }
+  const uint64_t node_id = found->second.node_id;
+  return EntryName{node_ids_.GetInode(node_ids_.GetParent(node_id)), node_ids_.GetName(node_id)};
+}
+
+Task<Status> DirectoryPaths::RefreshName(InodeId id) {
+  // The kernel refuses the move while it cannot lock the old parent, or any rename between
+  // directories is running. The path may also have changed again.
+  constexpr int kMaxAttemptCount = 200;
+  const std::optional<EntryName> kernel_entry = GetKernelEntry(id);
+  for (int attempt = 0; attempt < kMaxAttemptCount && kernel_entry && watches_.contains(id);
+       ++attempt) {
+    const Result<EntryName> entry = co_await filesystem_.FindDirectoryEntry(id, GetKernelEntry(id));
+    if (!entry) {
+      co_return HasErrorCode(entry, ENOENT) || HasErrorCode(entry, ESTALE)
+          ? Status()
+          : tl::unexpected(entry.error());
+    }
+    if (attempt == 0 && entry->directory == kernel_entry->directory &&
+        entry->name == kernel_entry->name) {
+      break;
+    }
+    const Status status = co_await MoveDentry(*entry);
+    if (status) {
+      co_await RenewWatch(id);
+    }
+    if (!HasErrorCode(status, ESTALE) && !HasErrorCode(status, ENOENT)) {
+      break;
+    }
+    co_await runtime_.Sleep(std::chrono::milliseconds(attempt));
+  }
+  co_return Status();
+}
+
+Task<Status> DirectoryPaths::MoveDentry(EntryName entry) {
+  std::string path = entry.name;
+  while (entry.directory != filesystem_.GetSuperblock().GetRootInode()) {
+    CO_ASSIGN_OR_RETURN(entry, co_await filesystem_.FindDirectoryEntry(
+                                   entry.directory, GetKernelEntry(entry.directory)));
+    path.insert(0, entry.name + "/");
+    if (path.size() >= PATH_MAX) {
+      co_return MakeError(ENAMETOOLONG);
+    }
+  }
+  const auto thread_id = helper_thread_ids_.insert(helper_thread_ids_.end(), 0);
+  const Status status = co_await helper_.OpenPath(path, *thread_id);
+  helper_thread_ids_.erase(thread_id);
+  co_return status;
+}
+
+}  // namespace diskbound

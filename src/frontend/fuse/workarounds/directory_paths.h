@@ -1,0 +1,63 @@
+// Keeps getcwd(2) and ".." right when another node renames a working directory or an ancestor.
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "frontend/fuse/node_id_table.h"
+#include "frontend/fuse/workarounds/helper_process.h"
+#include "frontend/fuse/worker_pool.h"
+#include "node/api/filesystem.h"
+
+namespace diskbound {
+
+// The kernel answers both from its dentries, without a request, and moves a dentry only when a
+// lookup of the new name returns the old node id. So the node holds a path key for each such
+// directory, and when a peer recalls it, the helper process looks the new path up.
+// journal/working-directories.md has the alternatives.
+class DirectoryPaths {
+ public:
+  DirectoryPaths(Runtime& runtime, Filesystem& filesystem, NodeIdTable& node_ids,
+                 WorkerPool& workers, HelperProcess& helper);
+  DirectoryPaths(const DirectoryPaths&) = delete;
+  DirectoryPaths& operator=(const DirectoryPaths&) = delete;
+
+  // Keeps the path of `node_id` current while it is a process's working directory, or about to
+  // become one. Ignores an id that is not a directory's. The caller must hold no kernel lock.
+  Task<Status> WatchPath(uint64_t node_id);
+  // Follows the reply to a local rename of `node_id`, which may be any number.
+  void WatchNewAncestors(uint64_t node_id);
+  // Precedes the reply to a lookup by `thread_id` that has found `inode`.
+  void PrepareLookupReply(pid_t thread_id, uint64_t parent_node_id, InodeId inode);
+
+ private:
+  // Holds a reference to its node id.
+  struct Watch {
+    uint64_t node_id = 0;
+    PathKey key;
+    Instant use_time;
+  };
+
+  // Calls WatchPath for the directory `id` if it is watched.
+  Task<> RenewWatch(InodeId id);
+  Task<Status> AddWatch(uint64_t node_id);
+  Task<> MaintainWatches();
+  // Moves the kernel's dentry of the directory `id` if it is watched and its name is out of date.
+  Task<Status> RefreshName(InodeId id);
+  // Returns the entry that the kernel has for `id`, if that is watched.
+  [[nodiscard]] std::optional<EntryName> GetKernelEntry(InodeId id) const;
+  // Makes the kernel look up the path of `entry`.
+  Task<Status> MoveDentry(EntryName entry);
+
+  Runtime& runtime_;
+  Filesystem& filesystem_;
+  NodeIdTable& node_ids_;
+  WorkerPool& workers_;
+  HelperProcess& helper_;
+  std::map<InodeId, Watch> watches_;
+  // Of the running MoveDentry calls.
+  std::list<pid_t> helper_thread_ids_;
+  bool is_maintenance_running_ = false;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,184 @@
+// Runs the lab's load on real nodes in virtual time, so that a busy machine does not change the
+// result. Nodes take no CPU time. A run verifies file data and ends with fsck.
+//
+//   cmake --build build --target lab_load
+//   build/lab_load --profile slow --read-tiles --old-tiles unlink --scratch-rate 50
+
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+
+#include "base/coverage.h"
+#include "bench/lab_load/workload.h"
+#include "tools/admin/mkfs.h"
+#include "tools/fsck/fsck.h"
+
+namespace diskbound::lab_load {
+namespace {
+
+constexpr uint64_t kBandwidth = 3'500'000'000;
+
+class VirtualRuntime final : public Runtime {
+ public:
+  using Runtime::Runtime;
+  [[nodiscard]] Instant Now() const override { return now_; }
+  [[nodiscard]] int64_t GetWallTime() const override { return (wall_origin_ + now_).count(); }
+  void AdvanceWallClock(Duration duration) { wall_origin_ += duration; }
+
+  [[noreturn]] void RunForever() {
+    while (true) {
+      RunReady();
+      const std::optional<Instant> deadline = GetNextDeadline();
+      if (!deadline) {
+        ExitWithFailure("deadlock: no task is ready and no timer is set");
+      }
+      now_ = *deadline;
+    }
+  }
+
+ private:
+  Instant now_ = std::chrono::seconds(1);
+  Duration wall_origin_ = std::chrono::years(57);
+};
+
+Task<> PrepareVolume(Runtime& runtime, VirtualLun& lun, Workload& aging, const Options& options) {
+  if (std::ifstream image(options.image_path, std::ios::binary); image.is_open()) {
+    co_return lun.GetStore().LoadImage(image);
+  }
+  RequireSuccess(co_await FormatVolume(
+      runtime, lun,
+      {.slot_count = std::max<uint32_t>(FormatOptions().slot_count, options.node_count)}));
+  if (options.fill_percent > 0) {
+    co_await aging.MountNodes("aging");
+    co_await aging.AgeVolume();
+    co_await aging.UnmountNodes();
+  }
+  if (!options.image_path.empty()) {
+    std::ofstream image(options.image_path, std::ios::binary);
+    lun.GetStore().SaveImage(image);
+    if (!image.flush()) {
+      ExitWithFailure(fmt::format("cannot write the image '{}'", options.image_path));
+    }
+  }
+}
+
+Task<> MeasureLoad(Runtime& runtime, VirtualLun& lun, Workload& workload, const Options& options) {
+  const bool is_slow = options.profile == "slow";
+  lun.SetProfile(ConvertSeconds(options.latency_ms.value_or(is_slow ? 5 : 1) / 1e3), kBandwidth,
+                 options.caw_rate.value_or(is_slow ? 10'000 : 20'000));
+  co_await workload.MountNodes("load");
+  lun.SetVolumeKey(workload.GetFilesystem().GetSuperblock().volume_key);
+  co_await workload.PublishInitialTiles();
+  workload.StartLoad();
+  co_await runtime.Sleep(ConvertSeconds(options.warmup_seconds));
+  const double seconds =
+      options.interval_seconds > 0 ? options.interval_seconds : options.duration_seconds;
+  const Instant end_time = runtime.Now() + ConvertSeconds(options.duration_seconds);
+  LunStatistics commands;
+  while (runtime.Now() < end_time) {
+    lun.TakeStatistics();
+    workload.TakeStatistics();
+    TakeBranchCounts();
+    co_await runtime.Sleep(ConvertSeconds(seconds));
+    commands = lun.TakeStatistics();
+    const LoadStatistics load = workload.TakeStatistics();
+    const SpaceStatistics space =
+        RequireSuccess(co_await workload.GetFilesystem().GetSpaceStatistics());
+    PrintSummary(load, commands, seconds, space.available_block_count * kBlockSize);
+  }
+  PrintCommandRates(commands, seconds);
+  if (options.prints_branches) {
+    for (const auto& [name, count] : TakeBranchCounts()) {
+      fmt::print("  {:50}{:10.1f}\n", name, static_cast<double>(count) / seconds);
+    }
+  }
+  std::fflush(stdout);
+  co_await workload.StopLoad();
+}
+
+Task<> RunBenchmark(VirtualRuntime& runtime, const Options& options) {
+  const auto lun =
+      std::make_unique<VirtualLun>(runtime, static_cast<uint64_t>(options.volume_gb * 1e9));
+  Workload aging(runtime, *lun, options);
+  Workload workload(runtime, *lun, options);
+  co_await PrepareVolume(runtime, *lun, aging, options);
+  // A loaded image must not have timestamps in the future.
+  runtime.AdvanceWallClock(std::chrono::days(1));
+  co_await MeasureLoad(runtime, *lun, workload, options);
+  co_await workload.VerifyFiles();
+  lun->SetProfile({}, 0, 0);
+  co_await workload.UnmountNodes();
+  const CheckReport report =
+      RequireSuccess(co_await CheckVolume(runtime, *lun, {.detect_activity = false}));
+  if (!report.IsClean()) {
+    ExitWithFailure(report.problems.front().ToString());
+  }
+  fmt::print("data verified, fsck clean\n");
+  std::fflush(stdout);
+  std::_Exit(0);
+}
+
+void AddOptions(CLI::App& application, Options& options) {
+  application.option_defaults()->always_capture_default();
+  const auto add_option = [&](const char* name, auto& value, const char* description,
+                              const CLI::Validator& validator = CLI::NonNegativeNumber) {
+    application.add_option(name, value, description)->check(validator.description(""));
+  };
+  const CLI::Validator& positive = CLI::PositiveNumber;
+  add_option("--seed", options.seed, "Seed of all random choices");
+  add_option("--profile", options.profile, "modest or slow", CLI::IsMember({"modest", "slow"}));
+  add_option("--latency-ms", options.latency_ms, "Overrides the profile's latency");
+  add_option("--caw-rate", options.caw_rate, "Overrides the profile's CAWs/s; 0 for no limit");
+  add_option("--nodes", options.node_count, "Node count", CLI::Range(1, 256));
+  add_option("--warmup", options.warmup_seconds, "Seconds before the measurement");
+  add_option("--duration", options.duration_seconds, "Measured seconds", positive);
+  add_option("--interval", options.interval_seconds, "Seconds per line of results");
+  add_option("--volume-gb", options.volume_gb, "Size of the LUN", positive);
+  add_option("--fill", options.fill_percent, "Percent of the volume in use", CLI::Range(0., 99.));
+  add_option("--aged", options.aged_percent, "Percent of the volume that --fill gives aged files");
+  add_option("--turnovers", options.turnover_count, "How often the aged files are replaced");
+  application.add_option("--image", options.image_path,
+                         "Loads the filled volume from this file if it exists, or else saves it");
+  add_option("--uid", options.uid, "The callers' user and group id");
+  add_option("--depth", options.path_depth, "Directories in a tile's path", CLI::Range(3, 64));
+  application.add_flag("--cached-paths", options.has_cached_paths,
+                       "Sends no lookups of directories, as if the kernel had cached them");
+  add_option("--tile-rate", options.tile_rate, "Tiles/s in an open loop; 0 for a closed loop");
+  add_option("--threads", options.thread_count, "Tile threads per node; 0 for no tiles");
+  add_option("--directories", options.directory_count,
+             "Tile directories, with Zipf weights; 1 for a flat layout", positive);
+  add_option("--initial-tiles", options.initial_tile_count, "Tiles published before the warmup");
+  add_option("--temporary-name", options.temporary_name, "suffix, random or staging",
+             CLI::IsMember({"suffix", "random", "staging"}));
+  add_option("--old-tiles", options.old_tile_action,
+             "keep, unlink or replace the oldest tile after each new one",
+             CLI::IsMember({"keep", "unlink", "replace"}));
+  application.add_flag("--read-tiles", options.reads_tiles, "A peer reads each new tile");
+  add_option("--listers", options.lister_count, "Threads that list 10 tile directories a second");
+  add_option("--scratch-rate", options.scratch_rate, "Scratch files/s");
+  add_option("--ingest-mb", options.ingest_mb_per_second, "MB/s of scenes, which peers delete");
+  add_option("--scene-mb", options.scene_mb, "Size of a scene", CLI::Range(1., 1e6));
+  add_option("--scene-nodes", options.scene_node_count, "Nodes that write scenes; 0 for all");
+  add_option("--scene-threads", options.scene_thread_count, "Scene threads per node", positive);
+  application.add_flag("--read-scenes", options.reads_scenes,
+                       "A peer reads all of each scene instead of its end");
+  application.add_flag("--branches", options.prints_branches, "Prints the rates of rare branches");
+}
+
+}  // namespace
+}  // namespace diskbound::lab_load
+
+int main(int argc, char** argv) try {
+  diskbound::lab_load::Options options;
+  CLI::App application("Runs the lab's load on real nodes in virtual time.", "lab_load");
+  diskbound::lab_load::AddOptions(application, options);
+  CLI11_PARSE(application, argc, argv);
+  spdlog::set_level(spdlog::level::warn);
+  diskbound::lab_load::VirtualRuntime runtime(options.seed);
+  runtime.Spawn(diskbound::lab_load::RunBenchmark(runtime, options));
+  runtime.RunForever();
+} catch (const std::exception& exception) {
+  std::fprintf(stderr, "lab_load: %s\n", exception.what());
+  return 1;
+}

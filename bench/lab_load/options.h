@@ -1,0 +1,49 @@
+// The settings of one run of lab_load. main.cc describes each of them.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace diskbound::lab_load {
+
+struct Options {
+  uint64_t seed = 1;
+  std::string profile = "modest";
+  std::optional<double> latency_ms;
+  std::optional<uint64_t> caw_rate;
+  size_t node_count = 64;
+  double warmup_seconds = 5;
+  double duration_seconds = 10;
+
+  double volume_gb = 2000;
+  double fill_percent = 0;
+  double aged_percent = 8;
+  double turnover_count = 1;
+  std::string image_path;
+
+  uint32_t uid = 65534;
+  size_t path_depth = 6;
+  bool has_cached_paths = false;
+
+  double tile_rate = 556;
+  size_t thread_count = 2;
+  size_t directory_count = 1023;
+  size_t initial_tile_count = 6400;
+  std::string temporary_name = "suffix";
+  std::string old_tile_action = "keep";
+  bool reads_tiles = false;
+  size_t lister_count = 0;
+  double scratch_rate = 0;
+
+  double ingest_mb_per_second = 3000;
+  double scene_mb = 65;
+  size_t scene_node_count = 0;
+  size_t scene_thread_count = 2;
+  bool reads_scenes = false;
+
+  bool prints_branches = false;
+  double interval_seconds = 0;
+};
+
+}  // namespace diskbound::lab_load

@@ -1,0 +1,65 @@
+#include "bench/lab_load/report.h"
+
+namespace diskbound::lab_load {
+namespace {
+
+double GetMilliseconds(Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+
+double GetPercentile(std::vector<Duration> latencies, size_t percent) {
+  std::ranges::sort(latencies);
+  return latencies.empty() ? 0 : GetMilliseconds(latencies[(latencies.size() - 1) * percent / 100]);
+}
+
+double GetRatio(auto numerator, auto denominator) {
+  return denominator == 0 ? 0 : static_cast<double>(numerator) / static_cast<double>(denominator);
+}
+
+}  // namespace
+
+void PrintSummary(const LoadStatistics& load, const LunStatistics& lun, double seconds,
+                  uint64_t available_size) {
+  const std::vector<Duration>& tiles = load.tile_latencies;
+  fmt::print(
+      "tiles/s={:.0f} p50_ms={:.1f} p99_ms={:.1f} max_ms={:.0f} write_MB/s={:.0f} read_MB/s={:.0f} "
+      "small_MB/s={:.0f} heartbeat_p99_ms={:.1f} link={:.0f}% caw={:.0f}% free_GB={:.1f}",
+      GetRatio(tiles.size(), seconds), GetPercentile(tiles, 50), GetPercentile(tiles, 99),
+      GetPercentile(tiles, 100), GetRatio(load.scene_written_size, seconds * 1e6),
+      GetRatio(load.scene_read_size, seconds * 1e6),
+      GetRatio(load.small_file_transfer_size, seconds * 1e6),
+      GetPercentile(lun.heartbeat_latencies, 99), GetMilliseconds(lun.transfer_time) / seconds / 10,
+      GetMilliseconds(lun.caw_time) / seconds / 10, GetRatio(available_size, 1e9));
+  if (tiles.empty()) {
+    fmt::print(" CAWs/GB={:.0f}", 1e9 * GetRatio(lun.total.caw_count, load.scene_written_size));
+  } else {
+    fmt::print(" CAWs/tile={:.2f} reads/tile={:.1f}", GetRatio(lun.total.caw_count, tiles.size()),
+               GetRatio(lun.total.read_count, tiles.size()));
+  }
+  if (!load.listing_latencies.empty()) {
+    fmt::print(" listing_p50_ms={:.0f} listing_max_ms={:.0f}",
+               GetPercentile(load.listing_latencies, 50),
+               GetPercentile(load.listing_latencies, 100));
+  }
+  fmt::print("\n");
+  std::fflush(stdout);
+}
+
+void PrintCommandRates(const LunStatistics& lun, double seconds) {
+  const auto print_row = [&](std::string_view name, const CommandCounts& counts) {
+    fmt::print("  {:16}", name);
+    for (const uint64_t count : {counts.read_count, counts.write_count, counts.caw_count,
+                                 counts.intent_count, counts.miscompare_count}) {
+      fmt::print("{:12.0f}", GetRatio(count, seconds));
+    }
+    fmt::print("\n");
+  };
+  fmt::print("  {:16}{:>12}{:>12}{:>12}{:>12}{:>12}\n", "per second", "reads", "writes", "CAWs",
+             "intents", "miscompares");
+  for (const auto& [name, counts] : lun.counts_by_record) {
+    print_row(name, counts);
+  }
+  print_row("total", lun.total);
+}
+
+}  // namespace diskbound::lab_load

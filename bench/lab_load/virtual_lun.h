@@ -1,0 +1,63 @@
+// A LUN in virtual time, with the disk server's timing model. All nodes share one instance.
+#pragma once
+
+#include <map>
+
+#include "bench/lab_load/block_store.h"
+#include "testing/disk_server/service_queue.h"
+
+namespace diskbound::lab_load {
+
+struct CommandCounts {
+  uint64_t read_count = 0;
+  uint64_t write_count = 0;
+  uint64_t caw_count = 0;
+  // The remaining counts are parts of `caw_count`.
+  uint64_t intent_count = 0;
+  uint64_t miscompare_count = 0;
+};
+
+struct LunStatistics {
+  CommandCounts total;
+  // By the type of the record in the command's first sector.
+  std::map<std::string_view, CommandCounts> counts_by_record;
+  Duration transfer_time{};
+  Duration caw_time{};
+  std::vector<Duration> heartbeat_latencies;
+};
+
+class VirtualLun final : public BlockDevice {
+ public:
+  VirtualLun(Runtime& runtime, uint64_t size) : runtime_(runtime), size_(size) {}
+
+  // `bandwidth` and `caw_rate` are as in ServiceQueue::SetLimits.
+  void SetProfile(Duration latency, uint64_t bandwidth, uint64_t caw_rate) {
+    latency_ = latency;
+    queue_.SetLimits(bandwidth, caw_rate);
+  }
+  // Lets the statistics tell records from other sectors.
+  void SetVolumeKey(uint64_t volume_key) { volume_key_ = volume_key; }
+  BlockStore& GetStore() { return store_; }
+  LunStatistics TakeStatistics() { return std::exchange(statistics_, {}); }
+
+  [[nodiscard]] uint64_t GetSectorCount() const override { return size_ / kSectorSize; }
+  Task<IoStatus> Execute(Command command) override;
+  Task<Status> Drain() override { co_return Status(); }
+  [[nodiscard]] bool HasReservations() const override { return false; }
+  Task<Status> Register(uint64_t /*key*/) override { co_return Status(); }
+  Task<Status> PreemptAndAbort(uint64_t /*victim_key*/) override { co_return Status(); }
+
+ private:
+  IoStatus ApplyCommand(const Command& command);
+  void CountCommand(const Command& command, IoStatus status);
+
+  Runtime& runtime_;
+  const uint64_t size_;
+  BlockStore store_;
+  Duration latency_{};
+  uint64_t volume_key_ = 0;
+  LunStatistics statistics_;
+  disk_server::ServiceQueue queue_;
+};
+
+}  // namespace diskbound::lab_load

@@ -1,0 +1,174 @@
+#include "bench/lab_load/virtual_mount.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cstring>
+
+#include "bench/lab_load/block_store.h"
+
+namespace diskbound::lab_load {
+namespace {
+
+// The kernel's time for a FUSE request and for copying its data, as measured on mounts.
+constexpr Duration kRequestTime = std::chrono::microseconds(30);
+constexpr Duration kMaxCopyTime = std::chrono::microseconds(550);
+
+Duration GetTransferTime(size_t size) {
+  return kRequestTime + Duration(kMaxCopyTime.count() * size / kMaxTransferSize);
+}
+
+// Returns kMaxTransferSize bytes that are zero apart from the first word of each block.
+std::shared_ptr<uint8_t> AcquireWriteBuffer() {
+  static std::vector<uint8_t*> idle_buffers;
+  if (idle_buffers.empty()) {
+    idle_buffers.push_back(new uint8_t[kMaxTransferSize]());
+  }
+  uint8_t* const buffer = idle_buffers.back();
+  idle_buffers.pop_back();
+  return {buffer, [](uint8_t* released) { idle_buffers.push_back(released); }};
+}
+
+}  // namespace
+
+void ExitWithFailure(const std::string& message) {
+  std::fflush(stdout);
+  fmt::print(stderr, "lab_load: {}\n", message);
+  std::_Exit(1);
+}
+
+EntryName FileRecord::GetEntry() const { return {directory->id, fmt::format("{}.tif", number)}; }
+
+uint64_t FileRecord::GetWord(uint64_t offset) const {
+  return is_filler ? kFillerWord
+                   : MakeDataWord(((number << 28) + offset / kBlockSize) * 0x9e3779b97f4a7c15);
+}
+
+VirtualMount::VirtualMount(Runtime& runtime, BlockDevice& device, const Options& options,
+                           size_t index)
+    : runtime_(runtime),
+      options_(options),
+      host_id_(index + 1),
+      caller_{.uid = options.uid, .gid = options.uid},
+      filesystem_(runtime, device, *this, fmt::format("node-{}", index)) {}
+
+Task<Result<Attributes>> VirtualMount::LookUpEntry(EntryName entry) {
+  co_await runtime_.Sleep(kRequestTime);
+  co_return co_await filesystem_.Lookup(caller_, entry);
+}
+
+Task<> VirtualMount::WalkPath(const Directory& directory) {
+  if (!options_.has_cached_paths) {
+    for (const EntryName& entry : directory.path) {
+      RequireSuccess(co_await LookUpEntry(entry));
+    }
+  }
+}
+
+Task<Semaphore::Permit> VirtualMount::LockDirectory(InodeId id) {
+  return directory_locks_.try_emplace(id, runtime_, 1).first->second.Acquire();
+}
+
+Task<Directory> VirtualMount::CreateDirectory(Directory parent, std::string name) {
+  const EntryName entry = {parent.id, std::move(name)};
+  Result<Attributes> attributes = co_await filesystem_.MakeNode({}, entry, S_IFDIR | 0777);
+  if (HasErrorCode(attributes, EEXIST)) {
+    attributes = co_await LookUpEntry(entry);
+  }
+  parent.path.push_back(entry);
+  co_return Directory{RequireSuccess(attributes).id, std::move(parent.path)};
+}
+
+Task<> VirtualMount::WriteFile(const FileRecord& file, FileHandle handle, uint64_t& written_size) {
+  for (uint64_t offset = 0; offset < file.size; offset += kMaxTransferSize) {
+    const size_t size = std::min<uint64_t>(kMaxTransferSize, file.size - offset);
+    co_await runtime_.Sleep(GetTransferTime(size));
+    const std::shared_ptr<uint8_t> buffer = AcquireWriteBuffer();
+    for (size_t position = 0; position < size; position += kBlockSize) {
+      const uint64_t word = file.GetWord(offset + position);
+      std::memcpy(buffer.get() + position, &word, sizeof(word));
+    }
+    RequireSuccess(co_await filesystem_.Write(caller_, handle, offset, {buffer.get(), size},
+                                              {.owner = buffer}));
+    written_size += size;
+  }
+}
+
+Task<> VirtualMount::PublishFile(FileRecord file, const Directory& temporary_directory,
+                                 std::string temporary_name, uint64_t& written_size) {
+  const EntryName source = {temporary_directory.id, std::move(temporary_name)};
+  const EntryName target = file.GetEntry();
+  co_await WalkPath(temporary_directory);
+  Semaphore::Permit source_lock = co_await LockDirectory(source.directory);
+  CHECK(HasErrorCode(co_await LookUpEntry(source), ENOENT));
+  co_await runtime_.Sleep(kRequestTime);
+  const FileHandle handle =
+      RequireSuccess(co_await filesystem_.Create(caller_, source, 0644, O_WRONLY | O_EXCL)).handle;
+  source_lock.reset();
+
+  co_await WriteFile(file, handle, written_size);
+  co_await runtime_.Sleep(kRequestTime);
+  RequireSuccess(co_await filesystem_.Sync(handle));
+  co_await runtime_.Sleep(kRequestTime);
+  RequireSuccess(co_await filesystem_.Flush(handle));
+  filesystem_.Release(handle);
+
+  co_await WalkPath(temporary_directory);
+  co_await WalkPath(*file.directory);
+  Semaphore::Permit rename_lock;
+  Semaphore::Permit target_lock;
+  if (source.directory != target.directory) {
+    rename_lock = co_await rename_lock_.Acquire();
+    target_lock = co_await LockDirectory(target.directory);
+  }
+  source_lock = co_await LockDirectory(source.directory);
+  RequireSuccess(co_await LookUpEntry(source));
+  std::ignore = co_await LookUpEntry(target);
+  co_await runtime_.Sleep(kRequestTime);
+  RequireSuccess(co_await filesystem_.Rename(caller_, source, target, RenameMode::kReplace));
+}
+
+Task<> VirtualMount::VerifyFile(FileRecord file, uint64_t offset, uint64_t& read_size) {
+  co_await WalkPath(*file.directory);
+  const InodeId id = RequireSuccess(co_await LookUpEntry(file.GetEntry())).id;
+  const FileHandle handle = RequireSuccess(co_await filesystem_.Open(caller_, id, O_RDONLY));
+  for (; offset < file.size; offset += kMaxTransferSize) {
+    const size_t size = std::min<uint64_t>(kMaxTransferSize, file.size - offset);
+    const ReadResult result = RequireSuccess(co_await filesystem_.ReadShared(handle, offset, size));
+    CHECK(result.size == size);
+    for (const SharedRange& range : result.shared) {
+      for (size_t position = 0; position < range.destination.size(); position += kBlockSize) {
+        std::memcpy(&range.destination[position], range.source.get() + position, sizeof(uint64_t));
+      }
+    }
+    for (size_t position = 0; position < size; position += kBlockSize) {
+      const uint64_t expected = file.GetWord(offset + position);
+      if (std::memcmp(&result.buffer[position], &expected, sizeof(expected)) != 0) {
+        ExitWithFailure(
+            fmt::format("file {} has wrong data at offset {}", file.number, offset + position));
+      }
+    }
+    read_size += size;
+    co_await runtime_.Sleep(GetTransferTime(size));
+  }
+  filesystem_.Release(handle);
+}
+
+Task<> VirtualMount::UnlinkFile(FileRecord file) {
+  co_await WalkPath(*file.directory);
+  const Semaphore::Permit lock = co_await LockDirectory(file.directory->id);
+  RequireSuccess(co_await LookUpEntry(file.GetEntry()));
+  co_await runtime_.Sleep(kRequestTime);
+  RequireSuccess(co_await filesystem_.Unlink(caller_, file.GetEntry()));
+}
+
+Task<> VirtualMount::ListDirectory(const Directory& directory) {
+  co_await WalkPath(directory);
+  RequireSuccess(co_await filesystem_.ListDirectory(caller_, directory.id));
+}
+
+Task<> VirtualMount::LookUpAbsentName(const Directory& directory) {
+  CHECK(HasErrorCode(co_await LookUpEntry({directory.id, "absent"}), ENOENT));
+}
+
+}  // namespace diskbound::lab_load

@@ -1,0 +1,78 @@
+// A real node, called with the requests and under the locks that the kernel uses for a FUSE mount.
+#pragma once
+
+#include "base/synchronization.h"
+#include "bench/lab_load/options.h"
+#include "node/api/filesystem.h"
+
+namespace diskbound::lab_load {
+
+// Prints `message` and ends the process with exit status 1.
+[[noreturn]] void ExitWithFailure(const std::string& message);
+
+template <typename Value>
+Value RequireSuccess(Result<Value> result) {
+  if (!result) {
+    ExitWithFailure(result.error().ToString());
+  }
+  if constexpr (!std::is_void_v<Value>) {
+    return std::move(*result);
+  }
+}
+
+struct Directory {
+  InodeId id;
+  // The entries from the root to this directory.
+  std::vector<EntryName> path;
+};
+
+struct FileRecord {
+  [[nodiscard]] EntryName GetEntry() const;
+  [[nodiscard]] uint64_t GetWord(uint64_t offset) const;
+
+  const Directory* directory = nullptr;
+  uint64_t number = 0;
+  // A multiple of 8.
+  uint64_t size = 0;
+  bool is_filler = false;
+};
+
+// Any failed call or wrong byte ends the process.
+class VirtualMount final : private Host {
+ public:
+  VirtualMount(Runtime& runtime, BlockDevice& device, const Options& options, size_t index);
+
+  Filesystem& GetFilesystem() { return filesystem_; }
+
+  // Succeeds if the directory exists.
+  Task<Directory> CreateDirectory(Directory parent, std::string name);
+  // Creates `temporary_name` in `temporary_directory`, writes, syncs and renames it. Adds the bytes
+  // to `written_size` as it writes them.
+  Task<> PublishFile(FileRecord file, const Directory& temporary_directory,
+                     std::string temporary_name, uint64_t& written_size);
+  // Verifies the bytes from `offset` on, which is a multiple of kBlockSize.
+  Task<> VerifyFile(FileRecord file, uint64_t offset, uint64_t& read_size);
+  Task<> UnlinkFile(FileRecord file);
+  Task<> ListDirectory(const Directory& directory);
+  Task<> LookUpAbsentName(const Directory& directory);
+
+ private:
+  [[nodiscard]] ProcessIdentity GetIdentity() const override { return {host_id_, host_id_, 1, 1}; }
+  [[nodiscard]] bool IsRunning(const ProcessIdentity& /*process*/) const override { return false; }
+
+  Task<Result<Attributes>> LookUpEntry(EntryName entry);
+  Task<> WalkPath(const Directory& directory);
+  Task<Semaphore::Permit> LockDirectory(InodeId id);
+  Task<> WriteFile(const FileRecord& file, FileHandle handle, uint64_t& written_size);
+
+  Runtime& runtime_;
+  const Options& options_;
+  const uint64_t host_id_;
+  const Credentials caller_;
+  Filesystem filesystem_;
+  std::map<InodeId, Semaphore> directory_locks_;
+  // The kernel runs one rename between directories at a time.
+  Semaphore rename_lock_{runtime_, 1};
+};
+
+}  // namespace diskbound::lab_load

@@ -1,0 +1,302 @@
+#include "bench/lab_load/workload.h"
+
+#include <bit>
+
+#include "base/concurrency.h"
+
+namespace diskbound::lab_load {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr double kMeanTileSize = 32 << 10;
+constexpr double kMeanScratchFileSize = 256 << 10;
+constexpr uint64_t kAgingSceneSize = 32'000'000;
+constexpr uint64_t kAgingFilesPerScene = 52;
+constexpr size_t kRetainedSceneCount = 16;
+// Writers wait while more scenes than this await their reader, as in `diskbound bench`.
+constexpr size_t kMaxSceneBacklogCount = 32;
+constexpr size_t kVerifiedTilesPerNode = 100;
+
+}  // namespace
+
+Workload::Workload(Runtime& runtime, BlockDevice& device, const Options& options)
+    : runtime_(runtime), options_(options) {
+  for (size_t index = 0; index < options.node_count; ++index) {
+    nodes_.emplace_back(runtime, device, options, index);
+  }
+}
+
+Task<> Workload::MountNodes(std::string top_directory_name) {
+  for (LoadNode& node : nodes_) {
+    RequireSuccess(co_await node.mount.GetFilesystem().Mount());
+  }
+  VirtualMount& mount = nodes_.front().mount;
+  const Directory top = co_await mount.CreateDirectory(
+      {GetFilesystem().GetSuperblock().GetRootInode()}, top_directory_name);
+  scene_directory_ = co_await mount.CreateDirectory(top, "scenes");
+  scratch_directory_ = co_await mount.CreateDirectory(top, "scratch");
+  Directory pyramid = top;
+  while (pyramid.path.size() + 2 < options_.path_depth) {
+    pyramid = co_await mount.CreateDirectory(pyramid, "level");
+  }
+  std::vector<double> weights;
+  for (size_t rank = 1; rank <= options_.directory_count; ++rank) {
+    const Directory zoom =
+        co_await mount.CreateDirectory(pyramid, std::to_string(std::bit_width(rank) - 1));
+    tile_directories_.push_back(
+        co_await mount.CreateDirectory(zoom, std::to_string(rank - std::bit_floor(rank))));
+    weights.push_back(1 / static_cast<double>(rank));
+  }
+  directory_distribution_ = std::discrete_distribution<size_t>(weights.begin(), weights.end());
+  for (LoadNode& node : nodes_) {
+    while (options_.temporary_name == "staging" &&
+           node.staging_directories.size() < options_.thread_count) {
+      node.staging_directories.push_back(
+          co_await node.mount.CreateDirectory(top, fmt::format("staging-{}", next_file_number_++)));
+    }
+  }
+}
+
+Task<> Workload::UnmountNodes() {
+  for (LoadNode& node : nodes_) {
+    RequireSuccess(co_await node.mount.GetFilesystem().Unmount());
+  }
+}
+
+Task<> Workload::RunOnAllNodes(std::function<Task<>(LoadNode&)> function) {
+  std::vector<Task<>> tasks;
+  tasks.reserve(nodes_.size());
+  for (LoadNode& node : nodes_) {
+    tasks.push_back(function(node));
+  }
+  co_await WhenAll(std::move(tasks));
+}
+
+VirtualMount& Workload::SelectPeer(const LoadNode& node) {
+  while (true) {
+    LoadNode& peer = nodes_[random_() % nodes_.size()];
+    if (&peer != &node || nodes_.size() == 1) {
+      return peer.mount;
+    }
+  }
+}
+
+uint64_t Workload::GenerateSize(double mean_size) {
+  std::lognormal_distribution<double> factor(-0.32, 0.8);
+  return static_cast<uint64_t>(mean_size * std::min(factor(random_), 32.0)) / 8 * 8 + 8;
+}
+
+const Directory& Workload::SelectTileDirectory() {
+  return tile_directories_[directory_distribution_(random_)];
+}
+
+FileRecord Workload::PlanTile() {
+  return {&SelectTileDirectory(), next_file_number_++, GenerateSize(kMeanTileSize)};
+}
+
+Task<> Workload::PublishFile(LoadNode& node, FileRecord file) {
+  return node.mount.PublishFile(file, *file.directory, file.GetEntry().name + ".tmp",
+                                file.directory == &scene_directory_
+                                    ? statistics_.scene_written_size
+                                    : statistics_.small_file_transfer_size);
+}
+
+Task<> Workload::PublishTile(LoadNode& node, FileRecord file) {
+  if (options_.temporary_name == "suffix") {
+    co_return co_await PublishFile(node, file);
+  }
+  const std::string name =
+      fmt::format("tmp{:08x}", static_cast<uint32_t>(next_file_number_++ * 0x9e3779b1));
+  uint64_t& written_size = statistics_.small_file_transfer_size;
+  if (options_.temporary_name == "random") {
+    co_return co_await node.mount.PublishFile(file, *file.directory, name, written_size);
+  }
+  Directory staging = std::move(node.staging_directories.back());
+  node.staging_directories.pop_back();
+  co_await node.mount.PublishFile(file, staging, name, written_size);
+  node.staging_directories.push_back(std::move(staging));
+}
+
+Task<> Workload::VerifyScene(VirtualMount& mount, FileRecord file) {
+  const uint64_t last_offset = (file.size - 1) / kMaxTransferSize * kMaxTransferSize;
+  return mount.VerifyFile(file, options_.reads_scenes ? 0 : last_offset,
+                          statistics_.scene_read_size);
+}
+
+Task<> Workload::AgeVolume() {
+  const SpaceStatistics space = RequireSuccess(co_await GetFilesystem().GetSpaceStatistics());
+  const auto convert_percent = [&](double percent) {
+    return static_cast<uint64_t>(static_cast<double>(space.capacity * kBlockSize) * percent / 100);
+  };
+  const double aged_percent = std::min(options_.aged_percent, options_.fill_percent);
+  const uint64_t filler_size = convert_percent(options_.fill_percent - aged_percent);
+  uint64_t written_size = 0;
+  uint64_t live_size = 0;
+  std::vector<FileRecord> files;
+  co_await RunOnAllNodes([&](LoadNode& node) -> Task<> {
+    co_await PublishFile(
+        node, {&scene_directory_, next_file_number_++, filler_size / nodes_.size() / 8 * 8, true});
+    while (written_size < convert_percent(aged_percent * (1 + options_.turnover_count))) {
+      FileRecord file = random_() % kAgingFilesPerScene != 0
+                            ? PlanTile()
+                            : FileRecord{&scene_directory_, next_file_number_++, kAgingSceneSize};
+      file.is_filler = true;
+      written_size += file.size;
+      live_size += file.size;
+      while (live_size > convert_percent(aged_percent) && !files.empty()) {
+        std::swap(files[random_() % files.size()], files.back());
+        const FileRecord removed = files.back();
+        files.pop_back();
+        live_size -= removed.size;
+        co_await node.mount.UnlinkFile(removed);
+      }
+      co_await PublishFile(node, file);
+      files.push_back(file);
+    }
+  });
+  // Lets the nodes reclaim their orphans.
+  co_await runtime_.Sleep(20s);
+}
+
+Task<> Workload::PublishInitialTiles() {
+  return RunOnAllNodes([this](LoadNode& node) -> Task<> {
+    // A node that has run for some minutes has seen every directory.
+    for (const Directory& directory : tile_directories_) {
+      co_await node.mount.LookUpAbsentName(directory);
+    }
+    for (size_t count = 0; count < options_.initial_tile_count / nodes_.size(); ++count) {
+      const FileRecord file = PlanTile();
+      co_await PublishFile(node, file);
+      tiles_.push_back(file);
+    }
+  });
+}
+
+void Workload::StartLoad() {
+  if (options_.thread_count > 0) {
+    tasks_.Spawn(RunOpenLoop(options_.tile_rate, nodes_.size(), &Workload::ProcessTile));
+  }
+  for (size_t index = 0; options_.tile_rate == 0 && index < options_.thread_count; ++index) {
+    for (LoadNode& node : nodes_) {
+      tasks_.Spawn(RunClosedLoop(node));
+    }
+  }
+  for (size_t index = 0; index < options_.lister_count; ++index) {
+    tasks_.Spawn(RunLister(nodes_[index % nodes_.size()]));
+  }
+  tasks_.Spawn(RunOpenLoop(options_.scratch_rate, nodes_.size(), &Workload::ProcessScratchFile));
+  tasks_.Spawn(RunOpenLoop(options_.ingest_mb_per_second / options_.scene_mb,
+                           options_.scene_node_count == 0
+                               ? nodes_.size()
+                               : std::min(options_.scene_node_count, nodes_.size()),
+                           &Workload::ProcessScene));
+}
+
+Task<> Workload::StopLoad() {
+  is_stopping_ = true;
+  co_await tasks_.Join();
+}
+
+Task<> Workload::VerifyFiles() {
+  std::ranges::shuffle(tiles_, random_);
+  return RunOnAllNodes([this](LoadNode& node) -> Task<> {
+    for (size_t count = 0; count < kVerifiedTilesPerNode && !tiles_.empty(); ++count) {
+      const FileRecord file = tiles_.back();
+      tiles_.pop_back();
+      co_await node.mount.VerifyFile(file, 0, statistics_.small_file_transfer_size);
+    }
+    while (!scenes_.empty()) {
+      const FileRecord file = scenes_.back();
+      scenes_.pop_back();
+      co_await VerifyScene(node.mount, file);
+    }
+  });
+}
+
+Task<> Workload::RunOpenLoop(double rate, size_t node_count, FileHandler handler) {
+  const Instant start = runtime_.Now();
+  for (uint64_t count = 1; rate > 0 && !is_stopping_; ++count) {
+    tasks_.Spawn((this->*handler)(nodes_[count % node_count]));
+    co_await runtime_.Sleep(start + ConvertSeconds(static_cast<double>(count) / rate) -
+                            runtime_.Now());
+  }
+}
+
+Task<> Workload::RunClosedLoop(LoadNode& node) {
+  while (!is_stopping_) {
+    co_await ProcessTile(node);
+  }
+}
+
+Task<> Workload::RunLister(LoadNode& node) {
+  while (!is_stopping_) {
+    const Instant start = runtime_.Now();
+    co_await node.mount.ListDirectory(SelectTileDirectory());
+    statistics_.listing_latencies.push_back(runtime_.Now() - start);
+    co_await runtime_.Sleep(start + 100ms - runtime_.Now());
+  }
+}
+
+Task<> Workload::ProcessTile(LoadNode& node) {
+  const Instant due_time = runtime_.Now();
+  Semaphore::Permit thread = co_await node.tile_threads.Acquire();
+  if (is_stopping_) {
+    co_return;
+  }
+  const FileRecord file = PlanTile();
+  co_await PublishTile(node, file);
+  statistics_.tile_latencies.push_back(runtime_.Now() - due_time);
+  if (options_.old_tile_action != "replace") {
+    thread.reset();
+  }
+  if (options_.reads_tiles) {
+    co_await SelectPeer(node).VerifyFile(file, 0, statistics_.small_file_transfer_size);
+  }
+  tiles_.push_back(file);
+  if (options_.old_tile_action != "keep") {
+    const FileRecord oldest = tiles_.front();
+    tiles_.pop_front();
+    co_await (options_.old_tile_action == "replace" ? PublishTile(node, oldest)
+                                                    : SelectPeer(node).UnlinkFile(oldest));
+  }
+}
+
+Task<> Workload::ProcessScratchFile(LoadNode& node) {
+  Semaphore::Permit thread = co_await node.scratch_threads.Acquire();
+  if (is_stopping_) {
+    co_return;
+  }
+  const FileRecord file = {&scratch_directory_, next_file_number_++,
+                           GenerateSize(kMeanScratchFileSize)};
+  co_await PublishFile(node, file);
+  thread.reset();
+  co_await runtime_.Sleep(1s);
+  co_await SelectPeer(node).VerifyFile(file, 0, statistics_.small_file_transfer_size);
+  co_await SelectPeer(node).UnlinkFile(file);
+}
+
+Task<> Workload::ProcessScene(LoadNode& node) {
+  Semaphore::Permit thread = co_await node.scene_threads.Acquire();
+  while (scene_backlog_count_ > kMaxSceneBacklogCount && !is_stopping_) {
+    co_await runtime_.Sleep(5ms);
+  }
+  if (is_stopping_) {
+    co_return;
+  }
+  const FileRecord file = {&scene_directory_, next_file_number_++,
+                           static_cast<uint64_t>(options_.scene_mb * 1e6) / 8 * 8};
+  co_await PublishFile(node, file);
+  thread.reset();
+  scenes_.push_back(file);
+  if (scenes_.size() > kRetainedSceneCount) {
+    const FileRecord oldest = scenes_.front();
+    scenes_.pop_front();
+    ++scene_backlog_count_;
+    co_await VerifyScene(SelectPeer(node), oldest);
+    co_await SelectPeer(node).UnlinkFile(oldest);
+    --scene_backlog_count_;
+  }
+}
+
+}  // namespace diskbound::lab_load

@@ -1,0 +1,87 @@
+// The lab's load: tiles, scenes and scratch files, which peers read and delete.
+#pragma once
+
+#include <deque>
+#include <random>
+
+#include "base/task_group.h"
+#include "bench/lab_load/report.h"
+#include "bench/lab_load/virtual_mount.h"
+
+namespace diskbound::lab_load {
+
+inline Duration ConvertSeconds(double seconds) {
+  return Duration(static_cast<int64_t>(seconds * 1e9));
+}
+
+class Workload {
+ public:
+  Workload(Runtime& runtime, BlockDevice& device, const Options& options);
+
+  // Also creates the directories, below `top_directory_name`.
+  Task<> MountNodes(std::string top_directory_name);
+  Task<> UnmountNodes();
+  Filesystem& GetFilesystem() { return nodes_.front().mount.GetFilesystem(); }
+
+  // Writes filler files, and then replaces random files, of which tiles have 5% of the bytes.
+  Task<> AgeVolume();
+
+  Task<> PublishInitialTiles();
+  void StartLoad();
+  Task<> StopLoad();
+  // Verifies a sample of the remaining tiles and the end of each remaining scene.
+  Task<> VerifyFiles();
+  LoadStatistics TakeStatistics() { return std::exchange(statistics_, {}); }
+
+ private:
+  struct LoadNode {
+    LoadNode(Runtime& runtime, BlockDevice& device, const Options& options, size_t index)
+        : mount(runtime, device, options, index),
+          tile_threads(runtime, options.thread_count),
+          scratch_threads(runtime, 2),
+          scene_threads(runtime, options.scene_thread_count) {}
+
+    VirtualMount mount;
+    Semaphore tile_threads;
+    Semaphore scratch_threads;
+    Semaphore scene_threads;
+    // One for each tile thread that is idle.
+    std::vector<Directory> staging_directories;
+  };
+  using FileHandler = Task<> (Workload::*)(LoadNode& node);
+
+  Task<> RunOnAllNodes(std::function<Task<>(LoadNode&)> function);
+  VirtualMount& SelectPeer(const LoadNode& node);
+  uint64_t GenerateSize(double mean_size);
+  const Directory& SelectTileDirectory();
+  FileRecord PlanTile();
+  Task<> PublishFile(LoadNode& node, FileRecord file);
+  Task<> PublishTile(LoadNode& node, FileRecord file);
+  Task<> VerifyScene(VirtualMount& mount, FileRecord file);
+
+  // Calls `handler` `rate` times a second, for the first `node_count` nodes in turn.
+  Task<> RunOpenLoop(double rate, size_t node_count, FileHandler handler);
+  Task<> RunClosedLoop(LoadNode& node);
+  Task<> RunLister(LoadNode& node);
+  Task<> ProcessTile(LoadNode& node);
+  Task<> ProcessScratchFile(LoadNode& node);
+  Task<> ProcessScene(LoadNode& node);
+
+  Runtime& runtime_;
+  const Options& options_;
+  std::mt19937_64 random_{runtime_.GenerateRandom()};
+  std::deque<LoadNode> nodes_;
+  std::vector<Directory> tile_directories_;
+  std::discrete_distribution<size_t> directory_distribution_;
+  Directory scene_directory_;
+  Directory scratch_directory_;
+  std::deque<FileRecord> tiles_;
+  std::deque<FileRecord> scenes_;
+  uint64_t next_file_number_ = 100'000;
+  size_t scene_backlog_count_ = 0;
+  bool is_stopping_ = false;
+  LoadStatistics statistics_;
+  TaskGroup tasks_{runtime_};
+};
+
+}  // namespace diskbound::lab_load

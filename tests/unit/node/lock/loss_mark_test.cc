@@ -162,16 +162,20 @@ TEST_P(LossMarkTest, FailedSynchronousWriteDoesNotSilentlyDiscardEarlierWrites) 
   EXPECT_EQ(Rename(second_), EIO);
 }
 
-TEST_P(LossMarkTest, TruncatingOpenDoesNotFailAfterItsCommit) {
+TEST_P(LossMarkTest, TruncatingOpenNeedsNoJournalAfterItsCommit) {
   Heal();
   OpenAndOverwrite(second_);
   // The first commit takes the write lock, and the second truncates.
   int commit_count = 0;
   InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
     commit_count += IsCommit(command) ? 1 : 0;
-    plan.is_refused = commit_count >= 2 && command.kind == Command::Kind::kRead;
+    const Superblock& superblock = first_.GetSuperblock();
+    plan.is_refused =
+        commit_count >= 2 && command.kind == Command::Kind::kRead &&
+        command.sector >= superblock.GetJournalTableSector() &&
+        command.sector < superblock.GetJournalAddress(superblock.GetEndIncarnation()).sector;
   });
-  EXPECT_EQ(RunForErrno(first_.Open(root_, id_, O_WRONLY | O_TRUNC)), 0);
+  ASSERT_OK(Run(first_.Open(root_, id_, O_WRONLY | O_TRUNC)));
   Heal();
   EXPECT_EQ(ReadText(second_, "file"), "");
 }

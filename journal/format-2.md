@@ -86,3 +86,11 @@ The upgrade preempts no node's key. The first mount's recovery would find it gon
 
 Nodes use the superblock's copy only if sector 0 is unreadable or has an earlier version. Other contents there may be a
 partition table or a filesystem that has replaced the volume.
+
+## Failing each fixed sector and block in turn
+
+| unreadable | effect | now |
+| --- | --- | --- |
+| a block of 8 pool records | A write failed with `EIO`: a refill was retried once, and each attempt found one bad record. | It is retried while it finds more. |
+| the sectors of uninitialized groups | In 8 of 24 seeds the node rejoined until its call timed out, because it placed intents there that it could not roll back. | It places none. |
+| a node's own key sector | Calls on the files of that row fail with `EIO` on that node. | Unchanged. |

@@ -207,6 +207,51 @@ TEST_P(BackupTest, MaintenanceFlagExcludesAJoinThroughTheBackup) {
   EXPECT_THAT(volume.MountAndRead(), FailsWithText(EBUSY, "in maintenance"));
 }
 
+TEST_P(BackupTest, NoSectorOrBlockOutsideFilesAndDirectoriesStopsTheVolume) {
+  // As with the defaults, no block holds all slots or all pool records of a slot.
+  const FormatOptions options = {.slot_count = 9,
+                                 .force = true,
+                                 .pool_record_count = 16,
+                                 .orphan_record_count = 16,
+                                 .open_record_count = 2,
+                                 .journal_capacity = 64};
+  ASSERT_OK(volume.RunTool([&](auto&... tool) { return FormatVolume(tool..., options); }));
+  ExpectFiles({}, files);
+  const Superblock layout = volume.GetSuperblock();
+  const VolumeView view(volume.lun.GetStore(), layout);
+  std::set<std::set<SectorNumber>> faults;
+  for (SectorNumber sector(0); sector < SectorNumber(volume.lun.GetStore().GetSectorCount());
+       ++sector) {
+    if (const auto image = view.ReadImage(sector);
+        sector == kSuperblockSector || (image && image->allocation_id == 0)) {
+      std::set<SectorNumber> block;
+      for (size_t index = 0; index < kSectorsPerBlock; ++index) {
+        block.insert(GetFirstSector(GetContainingBlock(sector)) + index);
+      }
+      faults.insert(block);
+      faults.insert({sector});
+    }
+  }
+  ASSERT_GT(faults.size(), kKeyRowCount * layout.slot_count);
+  for (const std::set<SectorNumber>& sectors : faults) {
+    SCOPED_TRACE(fmt::format("{} sectors from {}", sectors.size(), *sectors.begin()));
+    TestVolume damaged(volume.lun.GetStore(), volume.lun.GetOptions());
+    damaged.RefuseSectors(sectors);
+    const Result<FileContents> actual = damaged.MountAndRead({{"new", "new"}});
+    const bool is_in_key_table =
+        *sectors.rbegin() >= layout.GetKeyAddress(0, SlotIndex(0)).sector &&
+        *sectors.begin() < GetSecondCopySector(layout);
+    if (is_in_key_table && HasErrorCode(actual, EIO)) {
+      // A node needs its sector of a row for the files whose keys are in that row.
+      const auto node = damaged.StartNode("peer");
+      node->Run(node->filesystem.Mount());
+      continue;
+    }
+    EXPECT_THAT(actual, Succeeds());
+    EXPECT_EQ(actual.value_or(files), files);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, BackupTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

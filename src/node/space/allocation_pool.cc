@@ -160,15 +160,21 @@ Task<Result<std::optional<BlockNumber>>> AllocationPool::TakeFromBitmap(uint64_t
 
 Task<Result<uint64_t>> AllocationPool::Grow(const std::vector<GroupSearch::Candidate>& groups,
                                             uint64_t block_count, bool uses_volume_reserve) {
-  const Result<uint64_t> added_count = co_await TryGrow(groups, block_count, uses_volume_reserve);
-  if (!IsDamage(added_count)) {
-    co_return added_count;
+  Result<uint64_t> added_count = co_await TryGrow(groups, block_count, uses_volume_reserve);
+  // A physical sector holds several pool records, and an attempt finds only those that it uses.
+  for (bool is_first = true; IsDamage(added_count); is_first = false) {
+    const size_t damaged_count = records_.GetDamagedIndexes().size();
+    co_await records_.ExcludeDamagedRecords();
+    if (!is_first && (records_.GetDamagedIndexes().size() <= damaged_count ||
+                      records_.GetUnusedRecordCount() == 0)) {
+      break;
+    }
+    for (const GroupSearch::Candidate& candidate : groups) {
+      co_await ExcludeGroupIfDamaged(candidate.group);
+    }
+    added_count = co_await TryGrow(groups, block_count, uses_volume_reserve);
   }
-  co_await records_.ExcludeDamagedRecords();
-  for (const GroupSearch::Candidate& candidate : groups) {
-    co_await ExcludeGroupIfDamaged(candidate.group);
-  }
-  co_return co_await TryGrow(groups, block_count, uses_volume_reserve);
+  co_return added_count;
 }
 
 Task<Result<uint64_t>> AllocationPool::TryGrow(std::vector<GroupSearch::Candidate> groups,

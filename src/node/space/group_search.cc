@@ -179,6 +179,10 @@ Task<Status> GroupSearch::InitializeGroups(uint64_t region, uint32_t max_count,
       for (uint64_t bit = 0; bit < superblock.GetGroupRecordBlockCount(first + index); ++bit) {
         group.allocated.set(bit);
       }
+      // An intent in an unreadable sector could never be rolled back, and would fill the journal.
+      if (versions[index]->is_unreadable) {
+        CO_RETURN_IF_ERROR(versions[index]->Decode<Group>());
+      }
       // A record that exists is left by an aborted attempt, or the region record is out of date.
       if (!versions[index]->Is<Group>()) {
         auto blank = std::make_shared<RecordVersion>(*versions[index]);

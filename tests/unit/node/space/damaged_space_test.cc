@@ -48,6 +48,14 @@ class DamagedSpaceTest : public SimulatedVolumeTest {
   int file_count_ = 0;
 };
 
+TEST_F(DamagedSpaceTest, UnreadableSectorsOfNewGroupsCauseNoRejoin) {
+  Format({.groups_per_region = 4, .group_count = 8});
+  DamageSectors(superblock.GetGroupAddress(0).sector, 4, /*is_readable=*/false);
+  ASSERT_OK(Run(filesystem.Mount()));
+  EXPECT_EQ(FillVolume().code, EIO);
+  EXPECT_EQ(FindLiveSlot().second, kFirstIncarnation);
+}
+
 TEST_F(DamagedSpaceTest, RefusedDataMovesAndItsBlockIsNotReused) {
   Mount();
   for (const size_t size : {size_t{100'000}, kMaxTransferSize}) {

@@ -94,6 +94,12 @@ TEST_P(BackupTest, OpenBackupDoesNotDecideALaterTransaction) {
             volume.ReadRecord<Journal>(journal).value().last_sequence);
   volume.RefuseSectors({journal.sector});
   EXPECT_THAT(volume.MountAndRead(), FailsWithText(EIO, ""));
+  node = volume.StartNode("peer");
+  node->Run(node->filesystem.Mount());
+  const Credentials caller;
+  const EntryName entry = {superblock.GetRootInode(), "later"};
+  EXPECT_THAT(volume.world.Run(node->process, node->filesystem.Lookup(caller, entry)),
+              FailsWithText(EIO, ""));
 }
 
 TEST_P(BackupTest, AbortedUnlinkStaysAbortedWithoutItsJournalAndAfterTheRepair) {

@@ -112,7 +112,11 @@ TEST_P(OpenFileLimitTest, KeepsAFileInTheQueueOfASlotThatItsNodeLastSawFree) {
   const SlotIndex slot = FindSlotIndex(cluster, 0);
   cluster.GetWorld().Run(*cluster.GetNode(0).process, cluster.Unmount(0));
   cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
-  RefuseSector(Superblock::GetSlotAddress(slot), 1);
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.process == cluster.GetNode(1).process &&
+                      (CoversRecord(command, Superblock::GetSlotAddress(slot)) ||
+                       CoversRecord(command, GetSlotBackupAddress(superblock, slot)));
+  };
   ASSERT_OK(cluster.MountAll());
   ASSERT_EQ(FindSlotIndex(cluster, 0), slot);
   const Openers openers = CreateOrphans(1, {1});
@@ -132,7 +136,11 @@ TEST_P(OpenFileLimitTest, KeepsAFileThatAnotherNodePinsAndClosesWithinItsGracePe
   cluster.PauseNode(1);
   run_for_intervals(3);
   cluster.ResumeNode(1);
-  run_for_intervals(5);
+  // Each batch takes the queue's next record, so the file would return to its previous one.
+  for (uint32_t record = 1; record < superblock.orphan_record_count; ++record) {
+    CreateOrphans(1, {});
+    run_for_intervals(2);
+  }
   cluster.PauseNode(1);
   cluster.Release(*openers[0]);
   run_for_intervals(3);

@@ -13,13 +13,14 @@ class StraySwapTest : public FencingModeTest {
     cluster.RecordFault(1000 * cluster.GetLeasePeriod());
   }
 
-  // Holds the first copy of each compare-and-write of the root bucket, and refuses the second.
+  // Each compare-and-write of the root bucket times out, and its repetition is refused. The very
+  // first one is held, and the others are lost.
   void BreakBucket() {
     cluster.GetHooks().intercept_command = [this](const LunCommand& command, CommandPlan& plan) {
       if (command.kind == Command::Kind::kCompareAndWrite &&
           CoversRecord(command, root.GetAddress(kRootBucketIndex))) {
-        plan.is_held = sent_images.insert(ComputeChecksum(command.data, 0)).second;
-        plan.is_refused = !plan.is_held;
+        plan.is_refused = !sent_images.insert(ComputeChecksum(command.data, 0)).second;
+        (sent_images.size() == 1 ? plan.is_held : plan.is_request_lost) = !plan.is_refused;
       }
     };
   }

@@ -70,6 +70,8 @@ TEST_P(EvictionTest, FlushAgreesWithRenameIfTheCommitIsAnsweredAfterTheTakeover)
   const Operation& file =
       cluster_.Run(0, {.type = OperationType::kCreate, .entry = entry, .flags = O_RDWR});
   ASSERT_EQ(cluster_.Run(0, {.type = OperationType::kWrite, .opener = &file, .size = 10}).error, 0);
+  // Background commits end first, so that the delayed one is the flush's.
+  cluster_.GetWorld().RunFor(cluster_.GetLeasePeriod() / 200);
   const SectorNumber journal_sector =
       cluster_.GetSuperblock().GetJournalAddress(file.incarnation).sector;
   bool is_delayed = false;

@@ -18,7 +18,7 @@ NodeRates ComputeRates(const NodeStatistics& earlier, const NodeStatistics& late
   if (seconds <= 0) {
     return {};
   }
-  const auto compute_rate = [&](uint64_t NodeStatistics::*count) {
+  const auto compute_rate = [&](uint64_t NodeStatistics::* count) {
     return (later.*count - std::min(earlier.*count, later.*count)) / seconds;
   };
   return {.creates = compute_rate(&NodeStatistics::create_count),

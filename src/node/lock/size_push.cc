@@ -22,7 +22,13 @@ Task<Status> PushSize(Session& session, std::shared_ptr<File> file) {
   }
   const uint64_t change_count = file->size_change_count;
   const Key key = {file->id, KeyKind::kSize};
-  const Status status = co_await RecallKey(session, key);
+  const CallContext& call = co_await GetCallContext();
+  Status status;
+  // A call that has taken effect cannot report a timeout, which would promise that it had none.
+  do {
+    status = co_await RecallKey(session, key);
+  } while (HasErrorKind(status, ErrorKind::kUnavailable) && call.MayHaveEffect() &&
+           !call.IsCancelled());
   if (status) {
     file->pushed_change_count = std::max(file->pushed_change_count, change_count);
   } else {

@@ -200,11 +200,14 @@ TEST_P(KeyTableTest, RecallEndsWhenTheKeyIsRemoved) {
 TEST_P(KeyTableTest, StalledHolderDelaysOnlyItsFilesAndRefreshesAfterRejoining) {
   WriteDurably(second_, "other", "old");
   MapFile(first_, O_RDONLY);
+  const RecordAddress request_address = GetFirstRequestAddress();
   StallFirst();
   const Instant start = world_.Now();
   WriteDurably(second_, "other", "longer");
   EXPECT_LT(world_.Now() - start, 100ms);
   EXPECT_GT(MeasureDuration(Truncate(second_, 1)), kLeasePeriod / 2);
+  // Otherwise the ended incarnation would serve the request.
+  StoreRecord(request_address, RequestList());
   Heal();
   EXPECT_THAT(first_hooks_.events, testing::Contains("drop"));
   EXPECT_EQ(first_hooks_.sizes[file_], 1);

@@ -28,6 +28,13 @@ void DefineUp(CLI::App& cluster_command) {
       ->check(CLI::IsMember({"flash", "modest", "slow"}));
   AddDurationOption(command, "--lease-period", options->lease_period, "Passed to mkfs");
   command.add_option("--slots", options->slot_count, "Passed to mkfs");
+  command.add_flag(
+      "--affinity", options->has_affinity,
+      "Keep each node, its connection's server thread and its bench threads on one core");
+  command
+      .add_option("--node-binary", options->node_binary,
+                  "Another diskbound executable for mkfs and the nodes")
+      ->check(CLI::ExistingFile);
   command
       .add_option("--mount-argument", options->mount_arguments,
                   "Passed to each mount, as in --mount-argument=--name=value; may be repeated")

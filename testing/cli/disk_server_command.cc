@@ -71,6 +71,11 @@ void DefineDiskServerCommand(CLI::App& application) {
       .add_option("--threads", options.thread_count,
                   "Worker threads (default: half the cores, at least 2)")
       ->check(CLI::Range(1, 256));
+  command
+      .add_flag("--affinity", options.has_affinity,
+                "Run one worker thread on each core, and serve a connection on the core that it "
+                "arrives on")
+      ->excludes("--threads");
   SetAction(command, [arguments] { return RunDiskServer(*arguments); });
 }
 

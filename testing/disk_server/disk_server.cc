@@ -7,6 +7,7 @@
 #include <asio/io_context.hpp>
 
 #include "device/tcp/tcp_socket.h"
+#include "testing/cpu_affinity/cpu_affinity.h"
 #include "testing/disk_server/directory_store.h"
 #include "testing/disk_server/memory_store.h"
 #include "testing/disk_server/worker.h"
@@ -40,12 +41,7 @@ class Server final : public DiskServer {
     }
     RETURN_IF_ERROR(state_.SetProfile(options.profile));
     RETURN_IF_ERROR(Listen(options));
-    const size_t thread_count = options.thread_count != 0
-                                    ? options.thread_count
-                                    : std::max(std::thread::hardware_concurrency() / 2, 2U);
-    while (workers_.size() < thread_count) {
-      workers_.push_back(std::make_unique<Worker>(state_));
-    }
+    CreateWorkers(options);
     state_.token = options.token;
     state_.wake_workers = [this] { std::ranges::for_each(workers_, &Worker::Wake); };
     RETURN_IF_ERROR(OpenLun(options));
@@ -75,6 +71,21 @@ class Server final : public DiskServer {
                      error.code().message());
   }
 
+  void CreateWorkers(const DiskServerOptions& options) {
+    if (options.has_affinity) {
+      for (const int cpu : GetAllowedCpus()) {
+        workers_.push_back(std::make_unique<Worker>(state_, cpu));
+      }
+      return;
+    }
+    const size_t thread_count = options.thread_count != 0
+                                    ? options.thread_count
+                                    : std::max(std::thread::hardware_concurrency() / 2, 2U);
+    while (workers_.size() < thread_count) {
+      workers_.push_back(std::make_unique<Worker>(state_, std::nullopt));
+    }
+  }
+
   Status OpenLun(const DiskServerOptions& options) {
     File trace;
     if (!options.trace_path.empty()) {
@@ -95,11 +106,21 @@ class Server final : public DiskServer {
     return {};
   }
 
+  Worker& SelectWorker(const File& socket) {
+    int cpu = -1;
+    socklen_t size = sizeof(cpu);
+    getsockopt(socket.GetDescriptor(), SOL_SOCKET, SO_INCOMING_CPU, &cpu, &size);
+    const auto local_worker = std::ranges::find(workers_, std::optional(cpu), &Worker::GetCpu);
+    return local_worker != workers_.end() ? **local_worker
+                                          : *workers_[next_worker_index_++ % workers_.size()];
+  }
+
   void AcceptConnections() {
-    for (size_t index = 0; !is_stopping_;) {
+    while (!is_stopping_) {
       File socket(accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC));
       if (socket.IsOpen()) {
-        workers_[index++ % workers_.size()]->PostSocket(std::move(socket));
+        Worker& worker = SelectWorker(socket);
+        worker.PostSocket(std::move(socket));
       } else if (!is_stopping_ && errno != EINTR) {
         spdlog::warn("cannot accept a connection: {}", std::generic_category().message(errno));
         std::this_thread::sleep_for(std::chrono::milliseconds(100));
@@ -111,6 +132,7 @@ class Server final : public DiskServer {
   asio::io_context context_;
   asio::ip::tcp::acceptor acceptor_{context_};
   std::vector<std::unique_ptr<Worker>> workers_;
+  size_t next_worker_index_ = 0;
   std::atomic<bool> is_stopping_ = false;
   std::jthread accept_thread_;
 };

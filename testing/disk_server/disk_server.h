@@ -29,6 +29,9 @@ struct DiskServerOptions {
   std::string token;
   // 0 picks half the cores, and at least 2.
   size_t thread_count = 0;
+  // Instead runs one thread on each allowed CPU, which serves the connections that arrive on that
+  // CPU. It helps only if each local client stays on one CPU (journal/cpu-per-tile.md).
+  bool has_affinity = false;
 };
 
 // Serves on its own threads until it is destroyed. An injected crash or an I/O error on its files

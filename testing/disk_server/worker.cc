@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "testing/cpu_affinity/cpu_affinity.h"
+
 namespace diskbound::disk_server {
 namespace {
 
@@ -24,8 +26,9 @@ void QueueReply(std::unique_ptr<Request> request) {
 
 }  // namespace
 
-Worker::Worker(ServerState& state)
+Worker::Worker(ServerState& state, std::optional<int> cpu)
     : state_(state),
+      cpu_(cpu),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   Watch(EPOLL_CTL_ADD, wake_event_, EPOLLIN, nullptr);
@@ -69,6 +72,9 @@ void Worker::ScheduleFlush(std::shared_ptr<Connection> connection) {
 }
 
 void Worker::Run() {
+  if (cpu_) {
+    ExitOnError(SetAllowedCpus({*cpu_}));
+  }
   // The default slack of 50 us would add a quarter to a latency of 200 us.
   prctl(PR_SET_TIMERSLACK, 1);
   while (!is_stopping_) {

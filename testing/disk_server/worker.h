@@ -18,9 +18,11 @@ namespace diskbound::disk_server {
 // A command takes effect when its queueing time and its latency have passed, just before its reply.
 class Worker {
  public:
-  explicit Worker(ServerState& state);
+  // With `cpu`, the thread runs only on that CPU.
+  Worker(ServerState& state, std::optional<int> cpu);
 
   // Any thread may call these.
+  [[nodiscard]] std::optional<int> GetCpu() const { return cpu_; }
   void Start() { thread_ = std::jthread(&Worker::Run, this); }
   void Stop();
   void Wake();
@@ -60,6 +62,7 @@ class Worker {
   void Sweep(Instant now);
 
   ServerState& state_;
+  const std::optional<int> cpu_;
   File epoll_;
   File wake_event_;
   std::atomic<bool> is_stopping_ = false;

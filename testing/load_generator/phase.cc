@@ -1,7 +1,5 @@
 #include "testing/load_generator/phase.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <future>
 #include <latch>
@@ -9,7 +7,9 @@
 #include <thread>
 
 #include "base/units.h"
+#include "testing/cpu_affinity/cpu_affinity.h"
 #include "testing/disk_server/control_client.h"
+#include "testing/load_generator/cpu_usage.h"
 #include "testing/load_generator/lun_counters.h"
 
 namespace diskbound::bench {
@@ -20,16 +20,12 @@ using namespace std::chrono_literals;
 constexpr Duration kProgressPeriod = 1s;
 constexpr Duration kMaxSleepDuration = 100ms;
 
-struct CpuTime {
-  Duration user;
-  Duration kernel;
-};
-
-CpuTime GetProcessCpuTime() {
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  const auto convert = [](timeval time) { return time.tv_sec * 1s + time.tv_usec * 1us; };
-  return {convert(usage.ru_utime), convert(usage.ru_stime)};
+void MoveToNodeCpu(Benchmark& benchmark, size_t node_index) {
+  const LocalCluster* cluster = benchmark.GetCluster();
+  if (const std::optional<int> cpu =
+          cluster != nullptr ? cluster->GetNodeCpu(node_index) : std::nullopt) {
+    benchmark.Require(SetAllowedCpus({*cpu}));
+  }
 }
 
 }  // namespace
@@ -84,9 +80,9 @@ void Phase::Run(Json& report) {
     return device.empty() ? MakeError(ENODEV) : disk_server::FetchCounters(device);
   };
   const auto counters_before = fetch_counters();
-  const CpuTime cpu_before = GetProcessCpuTime();
+  const CpuUsage cpu_before = ReadCpuUsage(benchmark_.GetCluster());
   RunThreads();
-  const CpuTime cpu_after = GetProcessCpuTime();
+  const CpuUsage cpu_after = ReadCpuUsage(benchmark_.GetCluster());
   const Duration elapsed = GetTime() - start_;
   const auto counters_after = fetch_counters();
 
@@ -98,15 +94,13 @@ void Phase::Run(Json& report) {
         start_, entry.options.compared_node_count,
         entry.options.has_intervals ? benchmark_.GetOptions().interval : 0s, faults);
   }
+  const uint64_t operation_count = logs_.front().log->GetTotals().count;
   // A restart of the disk server resets its uptime and its counters.
   if (counters_before && counters_after &&
       Duration(counters_after->uptime_ns) >= Duration(counters_before->uptime_ns) + elapsed) {
-    summary["lun"] = SummarizeLunCounters(*counters_before, *counters_after,
-                                          logs_.front().log->GetTotals().count);
+    summary["lun"] = SummarizeLunCounters(*counters_before, *counters_after, operation_count);
   }
-  summary["load_generator_cores"] = {
-      {"user", RoundFigure(1.0 * (cpu_after.user - cpu_before.user) / (end_ - start_))},
-      {"kernel", RoundFigure(1.0 * (cpu_after.kernel - cpu_before.kernel) / (end_ - start_))}};
+  AppendCpuUsage(cpu_before, cpu_after, end_ - start_, operation_count, summary);
 }
 
 void Phase::RunThreads() {
@@ -118,6 +112,7 @@ void Phase::RunThreads() {
   running.reserve(threads_.size() + 1);
   for (Thread& thread : threads_) {
     running.emplace_back([&, started] {
+      MoveToNodeCpu(benchmark_, thread.worker.node_index);
       started.wait();
       thread.function(thread.worker);
       if (!thread.is_background) {

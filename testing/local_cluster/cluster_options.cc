@@ -63,6 +63,9 @@ Result<std::vector<std::string>> BuildDiskServerArguments(const ClusterOptions& 
       arguments.insert(arguments.end(), {name, value});
     }
   }
+  if (options.has_affinity) {
+    arguments.emplace_back("--affinity");
+  }
   return arguments;
 }
 

@@ -17,6 +17,8 @@ struct ClusterOptions {
   std::filesystem::path directory;
   // The diskbound executable.
   std::filesystem::path binary;
+  // The executable of mkfs and the nodes, if it is not `binary`.
+  std::filesystem::path node_binary;
   size_t node_count = 2;
   // "flash", "modest", "slow", or empty for a LUN without added latency or limits.
   std::string profile;
@@ -28,6 +30,10 @@ struct ClusterOptions {
   // For mkfs; zero selects its default.
   Duration lease_period{};
   size_t slot_count = 0;
+  // Keeps each node, its connection's server thread and its load generator threads on one CPU. That
+  // saves wakeups across CPUs when the nodes outnumber them. It is off by default because it limits
+  // a node and its clients to one CPU (journal/cpu-per-tile.md).
+  bool has_affinity = false;
 };
 
 // Returns the value of the option `name`, given as "name value" or "name=value".

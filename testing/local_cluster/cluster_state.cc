@@ -7,9 +7,9 @@
 
 namespace diskbound {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterState, binary, working_directory, node_count,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterState, binary, node_binary, working_directory, node_count,
                                    disk_server_arguments, mount_arguments, device, data_directory,
-                                   lease_period_ns, slot_count, is_formatted)
+                                   lease_period_ns, slot_count, cpus, is_formatted)
 
 Result<ClusterState> ClusterState::Load(const std::filesystem::path& directory) try {
   const Result<std::string> text = ReadTextFile(directory / "cluster.json");
@@ -17,7 +17,11 @@ Result<ClusterState> ClusterState::Load(const std::filesystem::path& directory) 
     return MakeError(text.error().code, "no cluster in {}: {}", directory.native(),
                      text.error().ToString());
   }
-  return nlohmann::json::parse(*text).get<ClusterState>();
+  nlohmann::json fields = nlohmann::json::parse(*text);
+  // Earlier versions did not write these fields.
+  fields.emplace("node_binary", fields.at("binary"));
+  fields.emplace("cpus", nlohmann::json::array());
+  return fields.get<ClusterState>();
 } catch (const nlohmann::json::exception& exception) {
   return MakeError(EINVAL, "invalid cluster.json in {}: {}", directory.native(), exception.what());
 }

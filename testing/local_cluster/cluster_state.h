@@ -21,6 +21,7 @@ struct ClusterState {
   [[nodiscard]] Duration GetLeasePeriod() const;
 
   std::string binary;
+  std::string node_binary;
   std::string working_directory;
   size_t node_count = 0;
   std::vector<std::string> disk_server_arguments;
@@ -31,6 +32,8 @@ struct ClusterState {
   // For mkfs; zero selects its default.
   int64_t lease_period_ns = 0;
   size_t slot_count = 0;
+  // The CPUs that are assigned to the nodes in turn. Empty without affinity.
+  std::vector<int> cpus;
   bool is_formatted = false;
 };
 

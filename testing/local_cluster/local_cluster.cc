@@ -11,6 +11,7 @@
 #include <future>
 
 #include "base/text_file.h"
+#include "testing/cpu_affinity/cpu_affinity.h"
 #include "testing/local_cluster/fuse_mount.h"
 
 namespace diskbound {
@@ -50,11 +51,14 @@ Result<LocalCluster> LocalCluster::Open(const fs::path& directory) {
 Result<LocalCluster> LocalCluster::Start(ClusterOptions options) {
   options.directory = fs::weakly_canonical(fs::absolute(options.directory));
   ClusterState state{.binary = fs::absolute(options.binary),
+                     .node_binary = fs::absolute(options.node_binary.empty() ? options.binary
+                                                                             : options.node_binary),
                      .working_directory = fs::current_path(),
                      .node_count = options.node_count,
                      .mount_arguments = options.mount_arguments,
                      .lease_period_ns = options.lease_period.count(),
-                     .slot_count = options.slot_count};
+                     .slot_count = options.slot_count,
+                     .cpus = options.has_affinity ? GetAllowedCpus() : std::vector<int>()};
   ASSIGN_OR_RETURN(state.disk_server_arguments, BuildDiskServerArguments(options));
   if (const auto data_directory = FindOption(state.disk_server_arguments, "--data-directory")) {
     state.data_directory = fs::weakly_canonical(fs::current_path() / *data_directory);
@@ -121,7 +125,7 @@ Status LocalCluster::StartMembers() {
 }
 
 Status LocalCluster::RunMkfs() const {
-  std::vector<std::string> arguments = {state_.binary, "mkfs", state_.device};
+  std::vector<std::string> arguments = {state_.node_binary, "mkfs", state_.device};
   if (state_.lease_period_ns != 0) {
     arguments.push_back(fmt::format("--lease-period={}ns", state_.lease_period_ns));
   }
@@ -140,7 +144,7 @@ Result<std::string> LocalCluster::StartDiskServer() const {
   const ClusterMember member = ClusterMember::ForDiskServer();
   const size_t old_log_size = processes_.ReadLog(member).size();
   std::vector<std::string> arguments = state_.disk_server_arguments;
-  arguments.insert(arguments.begin(), "disk-server");
+  arguments.insert(arguments.begin(), {state_.binary, "disk-server"});
   ASSIGN_OR_RETURN(Process process, processes_.Spawn(member, std::move(arguments)));
 
   std::string url;
@@ -161,10 +165,11 @@ Result<Process> LocalCluster::SpawnNode(size_t node_index) const {
   const ClusterMember member = ClusterMember::ForNode(node_index);
   RETURN_IF_ERROR(DetachMount(GetMountPoint(node_index)));
   RETURN_IF_ERROR(CreateDirectories(GetMountPoint(node_index)));
-  std::vector<std::string> arguments = {"mount",       state_.device,    GetMountPoint(node_index),
-                                        "--node-name", member.GetName(), "--foreground"};
+  std::vector<std::string> arguments = {
+      state_.node_binary, "mount",          state_.device, GetMountPoint(node_index),
+      "--node-name",      member.GetName(), "--foreground"};
   arguments.insert(arguments.end(), state_.mount_arguments.begin(), state_.mount_arguments.end());
-  return processes_.Spawn(member, std::move(arguments));
+  return processes_.Spawn(member, std::move(arguments), GetNodeCpu(node_index));
 }
 
 Status LocalCluster::WaitUntilMounted(size_t node_index, Process& process) const {
@@ -179,6 +184,13 @@ Status LocalCluster::WaitUntilMounted(size_t node_index, Process& process) const
 
 fs::path LocalCluster::GetMountPoint(size_t node_index) const {
   return directory_ / "mnt" / std::to_string(node_index);
+}
+
+std::optional<int> LocalCluster::GetNodeCpu(size_t node_index) const {
+  if (state_.cpus.empty()) {
+    return std::nullopt;
+  }
+  return state_.cpus[node_index % state_.cpus.size()];
 }
 
 Status LocalCluster::Restart(ClusterMember member) const {

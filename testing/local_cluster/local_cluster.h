@@ -35,6 +35,12 @@ class LocalCluster {
   [[nodiscard]] std::filesystem::path GetLogPath(ClusterMember member) const {
     return processes_.GetLogPath(member);
   }
+  // Empty unless the cluster has affinity.
+  [[nodiscard]] std::optional<int> GetNodeCpu(size_t node_index) const;
+  // Fails if the member is not running.
+  [[nodiscard]] Result<Process> OpenProcess(ClusterMember member) const {
+    return processes_.Open(member);
+  }
 
   // SIGKILL, then waits for the exit. A killed node's mount answers ENOTCONN.
   [[nodiscard]] Status Kill(ClusterMember member) const { return processes_.Kill(member); }

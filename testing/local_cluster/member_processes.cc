@@ -41,13 +41,13 @@ Status KillProcess(Process& process) {
   return {};
 }
 
-Result<Process> MemberProcesses::Spawn(ClusterMember member,
-                                       std::vector<std::string> arguments) const {
-  arguments.insert(arguments.begin(), binary_);
+Result<Process> MemberProcesses::Spawn(ClusterMember member, std::vector<std::string> arguments,
+                                       std::optional<int> cpu) const {
   ASSIGN_OR_RETURN(Process process, Process::Spawn({.arguments = std::move(arguments),
                                                     .output_path = GetLogPath(member),
                                                     .error_path = GetLogPath(member),
-                                                    .working_directory = working_directory_}));
+                                                    .working_directory = working_directory_,
+                                                    .cpu = cpu}));
   if (const Status status = process.SavePidFile(GetPidPath(member)); !status) {
     std::ignore = KillProcess(process);
     return tl::unexpected(status.error());

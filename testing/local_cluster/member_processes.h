@@ -31,13 +31,13 @@ class MemberProcesses {
  public:
   MemberProcesses(std::filesystem::path directory, const ClusterState& state)
       : directory_(std::move(directory)),
-        binary_(state.binary),
+
         working_directory_(state.working_directory),
         node_count_(state.node_count) {}
 
-  // Runs the cluster's binary with `arguments`.
-  [[nodiscard]] Result<Process> Spawn(ClusterMember member,
-                                      std::vector<std::string> arguments) const;
+  // `arguments` starts with the program. With `cpu`, the process runs only on that CPU.
+  [[nodiscard]] Result<Process> Spawn(ClusterMember member, std::vector<std::string> arguments,
+                                      std::optional<int> cpu = {}) const;
   // Polls `is_started`. If the member exits or `timeout` passes first, kills it and fails with the
   // end of its log.
   [[nodiscard]] Status WaitUntilStarted(ClusterMember member, Process& process, Duration timeout,
@@ -59,7 +59,6 @@ class MemberProcesses {
   [[nodiscard]] std::filesystem::path GetPidPath(ClusterMember member) const;
 
   std::filesystem::path directory_;
-  std::string binary_;
   std::string working_directory_;
   size_t node_count_;
 };

@@ -21,6 +21,7 @@ extern "C" {
 
 #include "base/process_status.h"
 #include "base/text_file.h"
+#include "testing/cpu_affinity/cpu_affinity.h"
 
 namespace diskbound {
 namespace {
@@ -49,6 +50,13 @@ class SpawnThread {
 
 // Returns an errno value.
 int CallPosixSpawn(const ProcessOptions& options, pid_t& pid) {
+  // The child inherits this thread's affinity, and so has it before its first connection.
+  const std::vector<int> allowed_cpus = GetAllowedCpus();
+  if (const Status status = options.cpu ? SetAllowedCpus({*options.cpu}) : Status(); !status) {
+    return status.error().code;
+  }
+  const absl::Cleanup restore_affinity = [&] { std::ignore = SetAllowedCpus(allowed_cpus); };
+
   std::vector<char*> arguments;
   arguments.reserve(options.arguments.size() + 1);
   for (const std::string& argument : options.arguments) {
@@ -166,6 +174,15 @@ bool Process::IsStopped() const {
     }
   }
   return !error;
+}
+
+std::optional<Duration> Process::GetCpuTime() const {
+  clockid_t clock = 0;
+  timespec time{};
+  if (clock_getcpuclockid(pid_, &clock) != 0 || clock_gettime(clock, &time) != 0) {
+    return std::nullopt;
+  }
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
 bool Process::WaitForExit(Duration timeout) {

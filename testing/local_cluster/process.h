@@ -23,6 +23,8 @@ struct ProcessOptions {
   std::filesystem::path output_path = "/dev/null";
   std::filesystem::path error_path = "/dev/null";
   std::filesystem::path working_directory = ".";
+  // The only CPU on which the process runs, if any.
+  std::optional<int> cpu;
 };
 
 // A handle to one process. Destroying the handle leaves the process running.
@@ -52,6 +54,8 @@ class Process {
   void SendSignal(int signal_number) const;
   // Whether every thread has been stopped by a signal.
   [[nodiscard]] bool IsStopped() const;
+  // The user and kernel time of all threads. Empty if the process is gone.
+  [[nodiscard]] std::optional<Duration> GetCpuTime() const;
   // Returns whether the process has exited.
   bool WaitForExit(Duration timeout);
   bool IsRunning() { return !WaitForExit(Duration::zero()); }

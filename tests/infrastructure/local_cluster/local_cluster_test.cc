@@ -3,9 +3,11 @@
 #include <fcntl.h>
 
 #include <csignal>
+#include <nlohmann/json.hpp>
 
 #include "base/text_file.h"
 #include "support/cluster_fixture.h"
+#include "testing/cpu_affinity/cpu_affinity.h"
 #include "testing/local_cluster/fuse_mount.h"
 
 namespace diskbound {
@@ -97,6 +99,32 @@ TEST_F(LocalClusterTest, PassesMountOptionsToStartedAndRestartedNodes) {
   EXPECT_THAT(RunClusterCommand({"restart", "--node", "0"}), ExitsWith(0));
   EXPECT_TRUE(HasErrorCode(WriteTextFile(path, "text"), EROFS));
   EXPECT_THAT(RunClusterCommand({"down", "--strict"}), ExitsWith(0));
+}
+
+TEST_F(LocalClusterTest, AffinityAssignsCpusToStartedAndRestartedNodes) {
+  ASSERT_THAT(RunClusterCommand({"up", "--nodes", "2", "--memory", "--affinity"}), ExitsWith(0));
+  EXPECT_THAT(RunClusterCommand({"restart", "--node", "1"}), ExitsWith(0));
+  const std::vector<int> cpus = GetAllowedCpus();
+  const LocalCluster cluster = LocalCluster::Open(GetDirectory()).value();
+  for (size_t index = 0; index < 2; ++index) {
+    const pid_t pid = cluster.OpenProcess(ClusterMember::ForNode(index)).value().GetPid();
+    EXPECT_THAT(ReadTextFile(fmt::format("/proc/{}/status", pid)).value(),
+                HasSubstr(fmt::format("Cpus_allowed_list:\t{}\n", cpus[index % cpus.size()])));
+  }
+  const CommandOutput output =
+      RunDiskbound({"bench", "publish", "--cluster", GetDirectory(), "--count", "20", "--json"});
+  EXPECT_THAT(RunClusterCommand({"down", "--strict"}), ExitsWith(0));
+  ASSERT_THAT(output, ExitsWith(0));
+  const nlohmann::json report = nlohmann::json::parse(output.standard_output);
+  for (const char* name : {"nodes", "disk_server", "load_generator"}) {
+    EXPECT_GT(report.at("phases").at("publish").at("cpu_us_per_operation").at(name), 0) << name;
+  }
+}
+
+TEST_F(LocalClusterTest, RunsMkfsFromNodeBinary) {
+  EXPECT_THAT(RunClusterCommand({"up", "--nodes", "1", "--memory", "--node-binary", "/bin/false"})
+                  .standard_error,
+              HasSubstr("mkfs failed"));
 }
 
 TEST_F(LocalClusterTest, RefusesRestartThatWouldEraseVolume) {

@@ -18,10 +18,12 @@ add_module(node/session USES ${shared} node/api node/volume node/membership node
 set(session_layers ${shared} node/api node/inode node/volume node/transaction node/space node/session)
 add_module(node/directory USES ${session_layers})
 add_module(node/keys USES ${session_layers} node/membership)
+add_module(node/paths USES ${session_layers} node/keys)
 add_module(node/file USES ${session_layers} node/keys)
 add_module(node/lock USES ${session_layers} node/keys node/file)
 # Implements node/api/filesystem.h, so the users of that header link it.
-add_module(node/operations USES ${session_layers} node/directory node/keys node/file node/lock)
+add_module(node/operations
+  USES ${session_layers} node/directory node/keys node/paths node/file node/lock)
 
 add_module(node/cache USES ${shared} node/api LIBRARIES diskbound_node_operations)
 add_module(frontend/fuse USES ${shared} node/api node/cache LIBRARIES PkgConfig::fuse3)

@@ -21,6 +21,8 @@ enum class KeyKind : uint8_t {
   kPath,
   // The node has a handle without a size key. Never recalled: it only prevents reclamation.
   kOpen,
+  // The node caches the directory's name and permissions. Recalled before a change commits.
+  kDirectory,
 };
 
 struct Key {

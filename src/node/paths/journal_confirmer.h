@@ -1,0 +1,36 @@
+// Shares the reads of this node's journal between concurrent calls.
+#pragma once
+
+#include "node/paths/entry_timeouts.h"
+#include "node/session/session.h"
+
+namespace diskbound {
+
+class JournalConfirmer {
+ public:
+  JournalConfirmer(Runtime& runtime, const EntryTimeouts& timeouts)
+      : runtime_(runtime), timeouts_(timeouts), read_finished_(runtime) {}
+
+  // As Session::ConfirmJournal.
+  Task<Status> ConfirmJournal(Session& session);
+
+  // When the last successful confirmation started, by Runtime::Now and by EntryTimeouts::GetTime.
+  [[nodiscard]] Instant GetConfirmedTime() const { return confirmed_.time; }
+  [[nodiscard]] Instant GetConfirmedEntryTime() const { return confirmed_.entry_time; }
+
+ private:
+  struct Confirmation {
+    uint64_t number = 0;
+    Instant time = Instant::min();
+    Instant entry_time = Instant::min();
+  };
+
+  Runtime& runtime_;
+  const EntryTimeouts& timeouts_;
+  WaitQueue read_finished_;
+  uint64_t started_count_ = 0;
+  size_t running_count_ = 0;
+  Confirmation confirmed_;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,48 @@
+// Decides which directories get keys, and when.
+#pragma once
+
+#include <map>
+
+#include "base/runtime.h"
+#include "format/key_records.h"
+
+namespace diskbound {
+
+// One compare-and-write stores all new keys of a row, and those commands limit the rate of
+// publishing. So a row is written only for kMissesPerWrite lookups that had no key, or after
+// kRefillInterval. journal/directory-keys.md has the measurements.
+class KeyCandidates {
+ public:
+  // A directory without a lookup for this long gets no key, or loses it.
+  static constexpr Duration kIdleTimeout = std::chrono::minutes(5);
+
+  // Counts a lookup that needed a command because the directory `id` has no key.
+  void RecordMiss(InodeId id, Instant now);
+  void RemoveCandidate(InodeId id) { rows_[Key{id}.GetRow()].candidates.erase(id); }
+  // Returns the directories of the row with the most misses, or none if no write is due.
+  std::vector<InodeId> TakeBatch(Instant now);
+
+ private:
+  static constexpr int64_t kMissesPerWrite = 64;
+  static constexpr Duration kRefillInterval = std::chrono::seconds(10);
+  // Lets a node acquire the keys of one deep path at once.
+  static constexpr int64_t kMaxCredit = 8 * kMissesPerWrite;
+  // One publish looks each directory of its path up three times.
+  static constexpr int kMinMissCount = 3;
+
+  struct Candidate {
+    int miss_count = 0;
+    Instant miss_time{};
+  };
+  struct Row {
+    std::map<InodeId, Candidate> candidates;
+    // The misses of candidates from their kMinMissCount on.
+    size_t score = 0;
+  };
+
+  std::array<Row, kKeyRowCount> rows_;
+  int64_t credit_ = kMaxCredit;
+  Instant refill_time_{};
+};
+
+}  // namespace diskbound

@@ -92,11 +92,7 @@ Task<Status> DropPageRange(CachedFile& file, ByteRange range) {
   if (!file.has_pages) {
     co_return Status();
   }
-  // A read that has started a shrink must be answered, not restarted, and the shrink must get to
-  // run. Otherwise it would truncate the pages that replace these.
-  Semaphore::Permit permit = co_await file.size_mutex.Acquire();
-  co_await WaitForRunnableShrinks(file);
-  permit.reset();
+  co_await WaitUntilPagesMayChange(file);
   CO_RETURN_IF_ERROR(co_await InvalidateAroundReads(file, range));
   if (file.has_writable_pages) {
     co_await WaitForWriteback(file);

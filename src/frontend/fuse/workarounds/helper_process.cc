@@ -14,6 +14,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/process_status.h"
 #include "device/block_device.h"
 
 namespace diskbound {
@@ -29,6 +30,7 @@ struct HelperRequestHeader {
 };
 
 // A call's thread sends one when it starts, and one with a `thread_id` of 0 when it has ended.
+// The helper's main thread sends the first, with call number 0.
 struct HelperReply {
   uint64_t call_number = 0;
   uint64_t value = 0;
@@ -68,6 +70,7 @@ class HelperServer {
 
   // Returns after the node has closed its end of the socket, once no call is running.
   void Serve() {
+    SendReply({.thread_id = getpid()});
     if (const std::unique_ptr<Job> first = ReceiveJob()) {
       mount_ = {first->descriptor, first->call.path, first->mount_device};
       while (std::unique_ptr<Job> job = ReceiveJob()) {
@@ -243,7 +246,13 @@ Task<Result<uint64_t>> HelperProcess::Run(HelperCall call, pid_t& thread_id) {
   if (!is_stopped_) {
     running_calls_[header.call_number] = &running;
     const absl::Cleanup remove_call = [&] { running_calls_.erase(header.call_number); };
-    co_await running.has_ended.Wait();
+    // A killed helper keeps its socket open for as long as one of its threads is blocked.
+    while (!co_await running.has_ended.WaitFor(std::chrono::milliseconds(500))) {
+      const auto status = ReadProcessStatus(fmt::format("/proc/{}", process_id_));
+      if (status && status->state == 'Z') {
+        HandleExit();
+      }
+    }
   }
   co_return running.result;
 }
@@ -262,8 +271,9 @@ void HelperProcess::ReceiveReplies() {
       return;
     }
     if (size <= 0) {
-      Stop();
-      on_exit_();
+      HandleExit();
+    } else if (reply.call_number == 0) {
+      process_id_ = reply.thread_id;
     } else if (const auto found = running_calls_.find(reply.call_number);
                found != running_calls_.end()) {
       RunningCall& call = *found->second;
@@ -275,6 +285,11 @@ void HelperProcess::ReceiveReplies() {
       }
     }
   }
+}
+
+void HelperProcess::HandleExit() {
+  Stop();
+  on_exit_();
 }
 
 void HelperProcess::WaitForReplies() {

@@ -49,12 +49,14 @@ class HelperProcess {
   };
 
   void WaitForReplies();
+  void HandleExit();
 
   EventLoop& loop_;
   asio::posix::stream_descriptor socket_;
   std::function<void()> on_exit_;
   absl::flat_hash_map<uint64_t, RunningCall*> running_calls_;
   uint64_t last_call_number_ = 0;
+  pid_t process_id_ = 0;
   bool is_stopped_ = false;
 };
 

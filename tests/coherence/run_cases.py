@@ -98,6 +98,14 @@ def parse_options():
         metavar="NAME",
         help="run only this case; may be repeated",
     )
+    parser.add_argument(
+        "--exclude",
+        action="append",
+        choices=CASES,
+        default=[],
+        metavar="NAME",
+        help="omit a case that the kernel cannot support; may be repeated",
+    )
     parser.add_argument("--timeout", type=float, default=120, help="seconds per case (default 120)")
     parser.add_argument(
         "--lease-seconds", type=int, default=4, help="of the local cluster (default 4)"
@@ -120,7 +128,8 @@ def run_case(name, context, timeout):
 
 def main():
     options = parse_options()
-    names = options.case or [name for name in CASES if name not in KNOWN_LIMITATIONS]
+    excluded_names = KNOWN_LIMITATIONS.union(options.exclude)
+    names = options.case or [name for name in CASES if name not in excluded_names]
     verdict_counts = collections.Counter()
     with (
         contextlib.nullcontext()

@@ -2,7 +2,8 @@
 # Runs a command under a Debian kernel in an emulated guest without a network. The guest sees /usr
 # and the current directory, both read-only. The packages are unpacked, not installed.
 # Usage: run_in_guest.sh KERNEL_PACKAGE COMMAND...
-# Example: run_in_guest.sh linux-image-6.1.0-61-amd64 tests/coherence/run_cases.py --lease-seconds 20
+# Example: run_in_guest.sh linux-image-6.1.0-61-amd64 tests/coherence/run_cases.py \
+#   --lease-seconds 12 --exclude sync_durability --exclude syncfs_durability
 set -euo pipefail
 if (($# < 2)); then
   echo "usage: $0 KERNEL_PACKAGE COMMAND..." >&2
@@ -39,6 +40,7 @@ for module in ${modules[*]##*/}; do /busybox insmod /modules/\$module; done
 /busybox mount -t proc proc /proc
 /busybox mount -t sysfs sysfs /sys
 /busybox mount -t devtmpfs devtmpfs /dev
+/busybox mkdir /dev/shm
 /busybox mount -t 9p -o ro,cache=loose,msize=512000 usr /usr
 /busybox mount -t 9p -o ro,cache=loose,msize=512000 work ${PWD@Q}
 /busybox ip link set lo up

@@ -10,8 +10,8 @@ namespace diskbound {
 // in the file's attachment. A lock is granted once the list covers it. The entries of an
 // incarnation whose journal is closed are void, and are removed by a node that conflicts with them.
 //
-// Programs such as SQLite in WAL mode guard a shared mapping with fcntl locks, but a mapping is not
-// coherent between nodes. So an exclusive fcntl lock on a mapped file is escalated: it excludes the
+// Programs such as SQLite in WAL mode guard a shared mapping with fcntl locks, and its pages move
+// slowly between nodes. So an exclusive fcntl lock on a mapped file is escalated: it excludes the
 // fcntl locks of all other nodes, on any range, until this node has none left on the file.
 //
 // flock and OFD locks end with their handle, which the kernel releases only after the last close(2)

@@ -17,6 +17,13 @@ fsck_seconds=
 fsck_wrapper=()
 bench_target=()
 background_pid=
+# The lab's programs run unprivileged, six directories deep.
+lab_options=(--depth 6)
+if ((EUID == 0)); then
+  lab_options+=(--uid 65534)
+fi
+# Both faults last from 12 s to 34 s, past the takeover. The other intervals give the reference rate.
+fault_options=(--duration 40s --interval 2s --fault kill-node@12s+22s --fault pause-node@12s+22s)
 
 mkdir -p "$results_directory"
 : >"$results_directory/targets.txt"
@@ -48,9 +55,24 @@ finish_scenario() {
 trap finish_scenario EXIT
 trap 'exit 1' HUP INT TERM
 
+# run_parts FUNCTION PART...: calls FUNCTION with each part that PARTS selects, by default all.
+run_parts() {
+  local part
+  for part in ${PARTS:-}; do
+    if [[ " ${*:2} " != *" $part "* ]]; then
+      echo "PARTS contains '$part'; expected some of: ${*:2}" >&2
+      return 1
+    fi
+  done
+  for part in ${PARTS:-${*:2}}; do
+    "$1" "$part"
+  done
+}
+
 # start_cluster NODE_COUNT PROFILE [OPTION...]: the options are those of `cluster up`.
 start_cluster() {
   cluster_directory=$(mktemp --directory --tmpdir diskbound-XXXXXX)
+  chmod o+x "$cluster_directory"
   local -a extra_options
   read -ra extra_options <<<"${CLUSTER_OPTIONS:-}"
   "$diskbound" cluster up --directory "$cluster_directory" --nodes "$1" --profile "${@:2}" \
@@ -127,6 +149,20 @@ print_publish_results() {
   print_result "$1" tiles/s .phases.publish.tiles.per_second ${2:+'>=' "$2"}
   print_result "$1" 'p99 (ms)' '.phases.publish.tiles | (.survivors // .).latency_ms.p99' \
     ${3:+'<' "$3"}
+}
+
+# print_ingest_results NAME
+print_ingest_results() {
+  print_result "$1" 'ingest (GB/s)' '.phases.publish.scenes.bytes_per_second / 1e9'
+  print_result "$1" 'slowest scene, from its due time (ms)' .phases.publish.scenes.latency_ms.max
+}
+
+# print_rate_during_faults NAME: for a run with "${fault_options[@]}".
+print_rate_during_faults() {
+  print_result "$1" 'tiles/s with one node dead and one paused' \
+    '.phases.publish.tiles.survivors.during_faults | map(.per_second) | min' '>=' \
+    "0.9 * $(query_report "$1" '.phases.publish.tiles.intervals | .[:6] + .[17:20] | map(.per_second) | add / length')"
+  print_survivor_results "$1"
 }
 
 # print_survivor_results NAME: the worst figures of the other nodes while one had a fault.

@@ -71,6 +71,8 @@ Subcommand<Options> AddWorkload(CLI::App& parent, const std::string& name,
   command.add_option("--seed", common.seed, "Seed of sizes and contents; 0 is random");
   AddDurationOption(command, "--interval", common.interval, "Length of the reported intervals")
       ->default_str("10s");
+  command.add_option("--uid", common.uid,
+                     "Access the mounts with this user and group id (needs root)");
   command.add_flag("--quiet", common.is_quiet, "Print no progress");
   command.add_flag("--json", state->is_json, "Print the report as JSON");
   SetAction(command, [state, name, run] {
@@ -123,6 +125,8 @@ void AddTileOptions(CLI::App& command, FileSetOptions& files) {
                   {{"zxy", Layout::kPyramid}, {"flat", Layout::kFlat}}, "Shape of the tree");
   command.add_option("--directories", files.pyramid_directory_count, "Number of Z/X directories")
       ->check(CLI::Range(1, 1 << 24));
+  command.add_option("--depth", files.pyramid_depth, "Directories in the path of a Z/X/Y file")
+      ->check(CLI::Range(kMinPyramidDepth, size_t{64}));
   AddBoundedSizeOption(command, "--size", files.mean_size, "Mean file size");
   command.add_flag("--fixed-size", files.is_size_fixed, "Give every file the mean size");
 }
@@ -155,8 +159,18 @@ void DefinePublish(CLI::App& parent) {
   AddTileOptions(command, options.tiles);
   AddLoadOptions(command, options.tiles, options.load);
   AddChoiceOption(command, "--temporary-name", options.tiles.publication,
-                  {{"target", Publication::kRename}, {"staging", Publication::kStagedRename}},
-                  "In the target directory, or in a staging directory of each thread");
+                  {{"target", Publication::kRename},
+                   {"random", Publication::kRandomNameRename},
+                   {"staging", Publication::kStagedRename}},
+                  "NAME.tmp, an unrelated name beside it, or one in a directory of the thread");
+  command.add_flag("--replace", options.load.replaces_files, "Replace a tile after each new one");
+  command
+      .add_option("--delete-sample", options.tiles.verified_deletion_percent,
+                  "Percentage of the tiles that are verified before they are deleted")
+      ->check(CLI::Range(0.0, 100.0));
+  command
+      .add_option("--listers", options.lister_count, "Threads that list ten directories a second")
+      ->check(CLI::Range(size_t{0}, kMaxThreadsPerNode));
   AddChoiceOption(command, "--read-back", options.tiles.has_concurrent_read_back,
                   {{"after", false}, {"concurrent", true}},
                   "Read tiles after the timed phase, or also during it");

@@ -1,6 +1,9 @@
 #include "testing/load_generator/benchmark.h"
 
+#include <sys/fsuid.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
@@ -52,6 +55,9 @@ Benchmark::Benchmark(BenchmarkOptions options, std::optional<LocalCluster> clust
       expects_faults_(options_.tolerates_faults) {}
 
 Result<std::unique_ptr<Benchmark>> Benchmark::Create(BenchmarkOptions options) {
+  if (options.uid && geteuid() != 0) {
+    return MakeError(EPERM, "--uid requires root");
+  }
   RaiseDescriptorLimit();
   std::optional<LocalCluster> cluster;
   if (!options.cluster_directory.empty()) {
@@ -83,6 +89,9 @@ Status Benchmark::OpenMounts() {
                      Mount::Open(options_.mount_points[index], options_.directory_name));
   }
   RETURN_IF_ERROR(GetMount(0).CreateDirectory(""));
+  if (options_.uid && chown(GetMount(0).GetPath().c_str(), *options_.uid, *options_.uid) != 0) {
+    return MakeSystemError("chown", GetMount(0).GetPath().native());
+  }
   for (size_t index = 1; index < GetNodeCount(); ++index) {
     if (const Result<uint64_t> size = GetMount(index).GetFileSize(""); !size) {
       std::ignore = GetMount(0).RemoveDirectory("");
@@ -95,6 +104,21 @@ Status Benchmark::OpenMounts() {
 }
 
 uint64_t Benchmark::DeriveSeed() { return MixBits(MixBits(options_.seed) + ++derived_seed_count_); }
+
+void Benchmark::SetThreadCredentials() {
+  if (!options_.uid) {
+    return;
+  }
+  const uid_t uid = *options_.uid;
+  // glibc's setgroups would change all threads.
+  const bool has_no_groups = syscall(SYS_setgroups, 0, nullptr) == 0;
+  setfsgid(uid);
+  setfsuid(uid);
+  // These calls report no errors, but return the previous id.
+  if (!has_no_groups || static_cast<uid_t>(setfsuid(uid)) != uid) {
+    Abort(fmt::format("cannot change a worker's user id to {}", uid));
+  }
+}
 
 void Benchmark::PrintProgress(std::string_view line) const {
   if (!options_.is_quiet) {

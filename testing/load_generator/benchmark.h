@@ -26,6 +26,8 @@ struct BenchmarkOptions {
   uint64_t seed = 0;
   size_t threads_per_node = 4;
   Duration interval = std::chrono::seconds(10);
+  // The user and group id under which the workers access the mounts. Requires root.
+  std::optional<uid_t> uid;
   bool is_quiet = false;
   // Whether something other than the benchmark kills or pauses nodes.
   bool tolerates_faults = false;
@@ -45,6 +47,9 @@ class Benchmark {
   [[nodiscard]] const LocalCluster* GetCluster() const { return cluster_ ? &*cluster_ : nullptr; }
   // Returns a different well-mixed value at each call, decided by the seed.
   uint64_t DeriveSeed();
+
+  // Applies BenchmarkOptions::uid to the calling thread.
+  void SetThreadCredentials();
 
   void PrintProgress(std::string_view line) const;
 

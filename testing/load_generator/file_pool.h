@@ -16,6 +16,8 @@ struct FileRecord {
   uint64_t size = 0;
   uint32_t directory_index = 0;
   uint16_t writer_node = 0;
+  // Counts the replacements of the file, each of which has other contents.
+  uint16_t version = 0;
   // Its rename or unlink failed with an unknown outcome. If it exists, it must be correct.
   bool may_be_absent = false;
   bool is_verified = false;

@@ -10,6 +10,8 @@ namespace {
 // With this shape, 98% of the sizes are between 0.11 and 4.7 times the mean.
 constexpr double kSizeSigma = 0.8;
 constexpr double kMaxSizeFactor = 32;
+// Odd, so that different numbers give different temporary names.
+constexpr uint32_t kNameMultiplier = 0x9e3779b1;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kRetryTimeout = std::chrono::minutes(15);
 
@@ -49,7 +51,11 @@ std::string FileSet::GetDirectoryPath(size_t directory_index) const {
   }
   // Zoom level Z has 2^Z columns.
   const size_t rank = directory_index + 1;
-  return fmt::format("{}/{}", std::bit_width(rank) - 1, rank - std::bit_floor(rank));
+  std::string path;
+  for (size_t depth = kMinPyramidDepth; depth < options_.pyramid_depth; ++depth) {
+    path += "level/";
+  }
+  return path + fmt::format("{}/{}", std::bit_width(rank) - 1, rank - std::bit_floor(rank));
 }
 
 std::string FileSet::GetPath(const FileRecord& file) const {
@@ -57,17 +63,22 @@ std::string FileSet::GetPath(const FileRecord& file) const {
 }
 
 FileContent FileSet::GetContent(const FileRecord& file) const {
-  return {.key = first_key_ + file.number, .size = file.size, .is_sparse = options_.is_sparse};
+  return {.key = first_key_ + file.number + (uint64_t{file.version} << 48),
+          .size = file.size,
+          .is_sparse = options_.is_sparse};
+}
+
+size_t FileSet::ChooseDirectory(Worker& worker) const {
+  const double weight =
+      std::uniform_real_distribution<double>(0, cumulative_weights_.back())(worker.random);
+  return std::ranges::lower_bound(cumulative_weights_, weight) - cumulative_weights_.begin();
 }
 
 FileRecord FileSet::PlanFile(Worker& worker) {
   FileRecord file{.number = next_number_++,
                   .size = options_.mean_size,
                   .writer_node = static_cast<uint16_t>(worker.node_index)};
-  const double weight =
-      std::uniform_real_distribution<double>(0, cumulative_weights_.back())(worker.random);
-  file.directory_index =
-      std::ranges::lower_bound(cumulative_weights_, weight) - cumulative_weights_.begin();
+  file.directory_index = ChooseDirectory(worker);
   if (!options_.is_size_fixed) {
     std::lognormal_distribution<double> factor(-kSizeSigma * kSizeSigma / 2, kSizeSigma);
     file.size = std::ceil(options_.mean_size * std::min(factor(worker.random), kMaxSizeFactor));
@@ -82,6 +93,9 @@ bool FileSet::Publish(Worker& worker, FileRecord file) {
   std::string temporary_path = path;
   if (options_.publication == Publication::kRename) {
     temporary_path += ".tmp";
+  } else if (options_.publication == Publication::kRandomNameRename) {
+    temporary_path = fmt::format("{}/tmp{:08x}", GetDirectoryPath(file.directory_index),
+                                 static_cast<uint32_t>(file.number) * kNameMultiplier);
   } else if (options_.publication == Publication::kStagedRename) {
     temporary_path = fmt::format("{}-staging-{}/{}.tmp", options_.name, worker.index, file.number);
   }
@@ -151,18 +165,44 @@ bool FileSet::Verify(FileRecord& file, double sample_percent, OperationLog* log)
   return true;
 }
 
+void FileSet::ReplaceFile(Worker& worker, OperationLog& log) {
+  std::optional<FileRecord> file = files_.TakeRandom(worker.random());
+  if (!file) {
+    return;
+  }
+  live_bytes_ -= file->size;
+  ++file->version;
+  file->writer_node = worker.node_index;
+  file->is_verified = false;
+  const Instant start = GetTime();
+  if (Publish(worker, *file)) {
+    log.Record(worker.node_index, start, GetTime(), file->size);
+  }
+}
+
+void FileSet::ListDirectory(Worker& worker, OperationLog& log) {
+  const Instant start = GetTime();
+  const auto entries = worker.mount.ListDirectory(GetDirectoryPath(ChooseDirectory(worker)));
+  if (entries) {
+    log.Record(worker.node_index, start, GetTime());
+  } else if (entries.error().code != ENOENT) {
+    benchmark_.ReportError(worker.node_index, start, entries.error());
+  }
+}
+
 void FileSet::ReadBack(FileRecord file, OperationLog& log) {
   Verify(file, 100, &log);
   files_.Add(file);
 }
 
 bool FileSet::Delete(FileRecord file, OperationLog& log) {
-  if (!file.is_verified && !Verify(file, options_.sample_percent, nullptr)) {
+  const bool is_sampled = MixBits(file.number) % 100 < options_.verified_deletion_percent;
+  if (is_sampled && !file.is_verified && !Verify(file, options_.sample_percent, nullptr)) {
     files_.Add(file);
     return false;
   }
   // A file that failed verification stays on the volume, as evidence.
-  if (file.is_verified) {
+  if (file.is_verified || !is_sampled) {
     const std::string path = GetPath(file);
     const Status status = benchmark_.CallOtherNode(file.writer_node, [&](size_t node_index) {
       const Instant start = GetTime();

@@ -12,6 +12,7 @@
 namespace diskbound::bench {
 
 inline constexpr uint64_t kUnlimited = std::numeric_limits<int64_t>::max();
+inline constexpr size_t kMinPyramidDepth = 3;
 
 enum class Layout : uint8_t {
   // Z/X/Y, with the Z/X directories chosen by a Zipf distribution and created on first use.
@@ -23,6 +24,8 @@ enum class Layout : uint8_t {
 enum class Publication : uint8_t {
   // Temporary name in the target directory, write, fsync, close, rename.
   kRename,
+  // The same, with a temporary name that is unrelated to the final one, as from mkstemp.
+  kRandomNameRename,
   // The same, with the temporary name in a directory of the writing thread.
   kStagedRename,
   // Final name, write, close.
@@ -33,6 +36,8 @@ struct FileSetOptions {
   std::string name;
   Layout layout = Layout::kFlat;
   size_t pyramid_directory_count = 1023;
+  // The directories in the path of a pyramid's file, the run's own included.
+  size_t pyramid_depth = kMinPyramidDepth;
   Publication publication = Publication::kRename;
   uint64_t mean_size = 32 << 10;
   // Otherwise sizes are log-normal.
@@ -44,6 +49,8 @@ struct FileSetOptions {
   uint64_t retained_bytes = kUnlimited;
   // The share of a file that is verified before it is deleted.
   double sample_percent = 100;
+  // The share of the files that are verified at all before they are deleted.
+  double verified_deletion_percent = 100;
   // See FileContent.
   bool is_sparse = false;
   // Whether a writer starts its file again, under the same names, after an error of the kind that a
@@ -69,6 +76,10 @@ class FileSet {
   FileRecord PlanFile(Worker& worker);
   // Writes `file` and adds it to the set. Returns false after an error.
   bool Publish(Worker& worker, FileRecord file);
+  // Publishes new contents under the name of a random file of the set.
+  void ReplaceFile(Worker& worker, OperationLog& log);
+  // Lists a directory, which it chooses as PlanFile does.
+  void ListDirectory(Worker& worker, OperationLog& log);
   // Moves a file taken from GetUnreadFiles() to GetFiles(), verifying it.
   void ReadBack(FileRecord file, OperationLog& log);
   // Verifies and deletes a file taken from GetFiles(). Returns false, and returns the file to the
@@ -81,6 +92,7 @@ class FileSet {
 
  private:
   [[nodiscard]] size_t GetDirectoryCount() const { return cumulative_weights_.size(); }
+  [[nodiscard]] size_t ChooseDirectory(Worker& worker) const;
   [[nodiscard]] std::string GetDirectoryPath(size_t directory_index) const;
   [[nodiscard]] FileContent GetContent(const FileRecord& file) const;
   Status WriteAndRename(Mount& mount, const FileRecord& file, const std::string& path,

@@ -113,6 +113,7 @@ void Phase::RunThreads() {
   for (Thread& thread : threads_) {
     running.emplace_back([&, started] {
       MoveToNodeCpu(benchmark_, thread.worker.node_index);
+      benchmark_.SetThreadCredentials();
       started.wait();
       thread.function(thread.worker);
       if (!thread.is_background) {

@@ -6,6 +6,18 @@ namespace diskbound::bench {
 namespace {
 
 constexpr Duration kDefaultDuration = std::chrono::seconds(10);
+constexpr Duration kListingPeriod = std::chrono::milliseconds(100);
+
+void AddTileListers(Phase& phase, FileSet& tiles, size_t thread_count) {
+  OperationLog& log = phase.AddLog("listings", {});
+  phase.AddBackgroundWorkers(tiles.GetBenchmark().GetNodeCount(), thread_count,
+                             [&](Worker& worker) {
+                               for (Instant due_time = GetTime(); phase.WaitUntil(due_time);) {
+                                 due_time = GetTime() + kListingPeriod;
+                                 tiles.ListDirectory(worker, log);
+                               }
+                             });
+}
 
 }  // namespace
 
@@ -16,6 +28,11 @@ Status RunPublish(Benchmark& benchmark, PublishOptions options, Json& report) {
   if (options.load.duration == Duration::max() &&
       (options.ingest_rate > 0 || options.scratch_rate > 0 || !options.faults.empty())) {
     return MakeError(EINVAL, "--ingest-rate, --scratch-rate and --fault require --duration");
+  }
+  // After a failed replacement, either version of the contents would be correct.
+  if (options.load.replaces_files &&
+      (!options.faults.empty() || benchmark.GetOptions().tolerates_faults)) {
+    return MakeError(EINVAL, "--replace excludes --fault and --tolerate-faults");
   }
   Phase phase(benchmark, "publish");
   if (!options.faults.empty()) {
@@ -34,6 +51,9 @@ Status RunPublish(Benchmark& benchmark, PublishOptions options, Json& report) {
   std::deque<FileSet> file_sets;
   AddWriteLoad(phase, file_sets.emplace_back(benchmark, options.tiles), options.load,
                {.compared_node_count = benchmark.GetNodeCount(), .has_intervals = true});
+  if (options.lister_count > 0) {
+    AddTileListers(phase, file_sets.front(), options.lister_count);
+  }
   const auto add_side_load = [&](const FileSetOptions& files, double rate) {
     if (rate > 0) {
       AddWriteLoad(phase, file_sets.emplace_back(benchmark, files),

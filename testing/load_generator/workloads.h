@@ -10,6 +10,8 @@ namespace diskbound::bench {
 struct PublishOptions {
   FileSetOptions tiles{.name = "tiles", .layout = Layout::kPyramid};
   WriteLoad load;
+  // Threads that each list ten tile directories per second.
+  size_t lister_count = 0;
 
   // Bytes per second. Zero disables ingest.
   uint64_t ingest_rate = 0;

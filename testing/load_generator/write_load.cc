@@ -82,20 +82,26 @@ void AddWriteLoad(Phase& phase, FileSet& files, const WriteLoad& load,
       std::min(log_options.compared_node_count, resolved_load.node_count);
 
   OperationLog& log = phase.AddLog(options.name, log_options);
+  OperationLog* const replacement_log =
+      load.replaces_files ? &phase.AddLog("replaced_" + options.name, {}) : nullptr;
   const auto schedule = std::make_shared<WriteSchedule>(phase, resolved_load);
   const bool is_closed_loop = load.rate == 0;
-  phase.AddWorkers(resolved_load.node_count, thread_count,
-                   [&phase, &files, &log, schedule, is_closed_loop](Worker& worker) {
-                     while (const auto due = schedule->WaitForNextFile(worker.node_index)) {
-                       WaitForDeleters(phase, files);
-                       const FileRecord file = files.PlanFile(worker);
-                       if (files.Publish(worker, file)) {
-                         log.Record(worker.node_index, *due, GetTime(), file.size);
-                       } else if (is_closed_loop) {
-                         SleepUntil(GetTime() + kErrorBackoff);
-                       }
-                     }
-                   });
+  phase.AddWorkers(
+      resolved_load.node_count, thread_count,
+      [&phase, &files, &log, replacement_log, schedule, is_closed_loop](Worker& worker) {
+        while (const auto due = schedule->WaitForNextFile(worker.node_index)) {
+          WaitForDeleters(phase, files);
+          const FileRecord file = files.PlanFile(worker);
+          if (files.Publish(worker, file)) {
+            log.Record(worker.node_index, *due, GetTime(), file.size);
+            if (replacement_log != nullptr) {
+              files.ReplaceFile(worker, *replacement_log);
+            }
+          } else if (is_closed_loop) {
+            SleepUntil(GetTime() + kErrorBackoff);
+          }
+        }
+      });
   if (options.has_concurrent_read_back) {
     OperationLog& read_log = phase.AddLog("read_" + options.name, {});
     AddConsumers(phase, files.GetUnreadFiles(), thread_count,

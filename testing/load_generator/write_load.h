@@ -15,6 +15,8 @@ struct WriteLoad {
   double rate = 0;
   // Only the first nodes write. Zero means all.
   size_t node_count = 0;
+  // Whether a writer replaces an existing file after each new one.
+  bool replaces_files = false;
 };
 
 // Adds the writers to `phase`, with the readers and deleters that the options of `files` call for.

@@ -58,13 +58,23 @@ class WorkloadsTest : public testing::Test {
 };
 
 TEST_F(WorkloadsTest, PublishReadsBackEveryTile) {
-  for (const std::string options :
-       {"--layout zxy", "--layout flat", "--temporary-name staging --read-back concurrent"}) {
+  for (const std::string options : {"--layout zxy", "--layout flat", "--temporary-name random",
+                                    "--temporary-name staging --read-back concurrent"}) {
     json phases = Run("publish --count 300 --directories 20 " + options)["phases"];
     EXPECT_EQ(phases["publish"]["tiles"]["count"], 300);
     EXPECT_EQ(phases["read_tiles"]["tiles"]["bytes"], phases["publish"]["tiles"]["bytes"]);
     EXPECT_NEAR(phases["publish"]["tiles"]["bytes"].get<double>() / 300, 32768, 16000);
   }
+}
+
+TEST_F(WorkloadsTest, PublishReplacesAndListsDeepTiles) {
+  json phases = Run(
+      "publish --name run --count 100 --rate 200 --directories 1 --depth 5 --replace --listers 1")
+      ["phases"];
+  EXPECT_EQ(phases["publish"]["replaced_tiles"]["count"], 100);
+  EXPECT_GT(phases["publish"]["listings"]["count"], 0);
+  EXPECT_EQ(phases["read_tiles"]["tiles"]["count"], 100);
+  EXPECT_TRUE(fs::exists(mounts_[0] + "/run/level/level/0/0/99.tif"));
 }
 
 TEST_F(WorkloadsTest, OpenLoopPublishRunsSideLoadsAtTheirRates) {

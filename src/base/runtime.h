@@ -35,6 +35,13 @@ struct Waiter : internal::ListHook, boost::intrusive::set_base_hook<internal::Au
   bool timed_out = false;
 };
 
+// The transaction `sequence` of `incarnation` sets out to commit a deferred intent.
+struct DeferredCommit {
+  uint32_t incarnation = 0;
+  uint64_t deferred_sequence = 0;
+  uint64_t sequence = 0;
+};
+
 // Single-threaded. A driver (EventLoop, or the simulator) supplies the clocks, calls RunReady()
 // after each external event, and calls it again at GetNextDeadline().
 class Runtime {
@@ -47,6 +54,8 @@ class Runtime {
   [[nodiscard]] virtual Instant Now() const = 0;
   // Nanoseconds since the Unix epoch. Only for timestamps that users see; it may step.
   [[nodiscard]] virtual int64_t GetWallTime() const = 0;
+  // For the simulator's checkers, since no command shows when such a transaction has started.
+  virtual void ObserveDeferredCommit(const DeferredCommit& /*commit*/) {}
 
   uint64_t GenerateRandom() { return random_(); }
   // Returns a value in [0, bound). `bound` must be positive.

@@ -1,5 +1,6 @@
 #include "testing/simulator/volume_view.h"
 
+#include "format/deferred_intents.h"
 #include "format/space_records.h"
 
 namespace diskbound {
@@ -7,7 +8,7 @@ namespace diskbound {
 VolumeView VolumeView::CreateViewAfterWrite(SectorNumber sector,
                                             std::span<const uint8_t> bytes) const {
   CHECK(bytes.size() == kSectorSize);
-  VolumeView view(store_, superblock_);
+  VolumeView view(store_, superblock_, committers_);
   std::ranges::copy(bytes, view.replaced_sector_.emplace(sector, Sector()).second.begin());
   return view;
 }
@@ -24,18 +25,41 @@ std::optional<RecordImage> VolumeView::ReadImage(SectorNumber sector) const {
                       superblock_.volume_key, sector);
 }
 
-Outcome VolumeView::GetOutcome(const Stamp& stamp) const {
-  if (TransactionId(stamp.incarnation, stamp.sequence) > last_transaction_) {
-    return VolumeView(store_, superblock_).GetOutcome(stamp);
+Outcome VolumeView::GetOutcome(const Stamp& stamp, IntentKind kind) const {
+  const TransactionId transaction = committers_ != nullptr && committers_->contains(stamp)
+                                        ? committers_->at(stamp)
+                                        : TransactionId(stamp.incarnation, stamp.sequence);
+  if (transaction > last_transaction_) {
+    return VolumeView(store_, superblock_).GetOutcome(stamp, kind);
   }
   const auto journal = ReadRecord<Journal>(superblock_.GetJournalAddress(stamp.incarnation));
-  return journal ? journal->GetOutcome(stamp.sequence) : Outcome::kPending;
+  return journal ? journal->GetOutcome(stamp.sequence, kind) : Outcome::kPending;
 }
 
 const Bytes& VolumeView::GetCommittedBody(const RecordImage& image) const {
   return !image.previous_body || GetOutcome(image.stamp) == Outcome::kCommitted
              ? image.body
              : *image.previous_body;
+}
+
+Bytes VolumeView::GetValue(SectorNumber sector, const RecordImage& image) const {
+  const Bytes& body = GetCommittedBody(image);
+  const std::vector<Stamp> stamps = ListDeferredIntents(body);
+  const auto get_outcome = [this](Stamp stamp) {
+    return GetOutcome(stamp, IntentKind::kDeferred) == Outcome::kCommitted ? Outcome::kCommitted
+                                                                           : Outcome::kAborted;
+  };
+  if (stamps.empty()) {
+    return body;
+  }
+  if (HasType<LeafBucket>(body)) {
+    return ResolveEntryIntents(body, get_outcome);
+  }
+  return get_outcome(stamps.front()) == Outcome::kAborted
+             ? AbortInodeIntent(body)
+             : DecodeDeferredBody(store_.ReadSector(sector + kDeferredBodyIndex),
+                                  superblock_.volume_key, {sector, image.allocation_id},
+                                  stamps.front());
 }
 
 InodeId VolumeView::FindEntry(const EntryName& entry) const {

@@ -178,11 +178,17 @@ Task<> Workload::PublishFile(Client& client) {
   const uint64_t size = random_.GenerateBetween(1, options_.max_write_size);
   co_await AccessFile(client,
                       {.type = kWrite, .inode = opener->inode, .opener = opener, .size = size});
+  if (random_.GenerateBool(0.2)) {
+    co_await Execute(client, {.type = kChangeMode, .inode = opener->inode, .mode = 0766});
+  }
   if (random_.GenerateBool(0.5)) {
     co_await Execute(client, {.type = kSync, .opener = opener});
   }
-  co_await Execute(client,
-                   {.type = kRename, .entry = temporary, .target = generator_.ChooseEntry(0.5)});
+  EntryName target = {temporary.directory, std::string(GetStem(temporary.name))};
+  if (target.name == temporary.name || random_.GenerateBool(0.1)) {
+    target = generator_.ChooseEntry(0.5);
+  }
+  co_await Execute(client, {.type = kRename, .entry = temporary, .target = target});
   co_await CloseFile(client, client.openers.size() - 1);
 }
 

@@ -64,6 +64,14 @@ std::vector<std::string> GenerateNames(Random& random) {
   for (size_t count = random.GenerateLogarithmic(2, 100); count > 0; --count) {
     std::string& name = names.emplace_back(fmt::format("n{}", count));
     name.resize(random.GenerateBetween(name.size(), max_name_size), '_');
+    // About half of the names are temporary names of others, and a few of each other.
+    if (names.size() > 1 && random.GenerateBool(0.5)) {
+      const std::string& stem = names[random.GenerateBelow(names.size() - 1)];
+      std::string temporary = stem + random.ChooseValue({".tmp", ".part"});
+      if (temporary.size() <= kMaxNameSize && std::ranges::count(names, temporary) == 0) {
+        name = std::move(temporary);
+      }
+    }
   }
   return names;
 }
@@ -77,7 +85,7 @@ WorkloadOptions GenerateWorkloadOptions(Random& random, size_t node_count) {
   options.file_span = random.ChooseValue({2, 8, 8, 32, 64, 128}) * kBlockSize;
   options.max_write_size =
       std::min<uint64_t>(options.file_span, random.ChooseValue({100, 5000, 20000, 200000}));
-  options.publish_probability = random.ChooseValue({0.0, 0.02, 0.2});
+  options.publish_probability = random.ChooseValue({0.0, 0.02, 0.2, 0.2, 0.6});
   options.close_probability = random.ChooseValue({0.01, 0.05, 0.2});
   options.synchronous_probability = random.ChooseValue({0.0, 0.1, 0.7});
   options.retry_probability = random.ChooseValue({0.0, 0.7});

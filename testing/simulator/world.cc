@@ -37,6 +37,12 @@ Instant SimulatedProcess::Now() const {
   return clock_origin_ + std::chrono::duration_cast<Duration>(world_.Now() * clock_rate_);
 }
 
+void SimulatedProcess::ObserveDeferredCommit(const DeferredCommit& commit) {
+  if (world_.deferred_commit_observer) {
+    world_.deferred_commit_observer(*this, commit);
+  }
+}
+
 int64_t SimulatedProcess::GetWallTime() const {
   return (kInitialWallTime + machine_.wall_clock_offset + Now() - clock_origin_).count();
 }

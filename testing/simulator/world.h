@@ -46,6 +46,7 @@ class SimulatedProcess final : public Runtime, public Host {
 
   [[nodiscard]] Instant Now() const override;
   [[nodiscard]] int64_t GetWallTime() const override;
+  void ObserveDeferredCommit(const DeferredCommit& commit) override;
   [[nodiscard]] ProcessIdentity GetIdentity() const override { return identity_; }
   [[nodiscard]] bool IsRunning(const ProcessIdentity& process) const override;
 
@@ -84,6 +85,9 @@ class World {
   // The true time, which no node can read. Starts at 0.
   [[nodiscard]] Instant Now() const { return now_; }
   Random& GetRandom() { return random_; }
+
+  // Gets each process's calls of Runtime::ObserveDeferredCommit, if it is set.
+  std::function<void(const SimulatedProcess&, const DeferredCommit&)> deferred_commit_observer;
 
   SimulatedMachine& AddMachine();
   // To restart a node, start another process on the same machine, with or without a Reboot().

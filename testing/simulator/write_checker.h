@@ -10,7 +10,8 @@
 namespace diskbound {
 
 // The rules hold for live and for taken-over nodes alike:
-// - A plain write changes only unconsumed blocks in the pool or quarantine of its process.
+// - A plain write changes only unconsumed blocks in the pool or quarantine of its process, or
+//   the deferred body of an inode that its process has created and that has not committed that.
 // - A compare-and-write changes a committed value only in a journal, a slot, the volume record or a
 //   hint. Elsewhere it stores an uncommitted intent or the same value.
 // - A closed journal never changes, and neither does the outcome of an intent that is on the LUN.
@@ -40,6 +41,8 @@ class WriteChecker {
 
   [[nodiscard]] Status CheckPlainWrite(const LunCommand& command, SectorNumber sector,
                                        size_t size) const;
+  // Whether the inode before `sector` still awaits a deferred body from `process`.
+  [[nodiscard]] bool AwaitsDeferredBody(SectorNumber sector, const SimulatedProcess* process) const;
   Status CheckCompareAndWrite(const LunCommand& command);
   Status CheckJournalChange(const LunCommand& command, const Journal& after);
 

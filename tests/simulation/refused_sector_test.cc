@@ -21,8 +21,8 @@ class RefusedSectorTest : public FencingModeTest {
 TEST_P(RefusedSectorTest, NewHandleReportsALossThatTheInodeDoesNotShowYet) {
   const Operation& writer = CreateFile(cluster, 0, entry, 5000);
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
-    plan.is_refused = command.kind == Command::Kind::kCompareAndWrite &&
-                      command.sector == writer.inode.GetAddress().sector;
+    plan.is_refused = command.kind != Command::Kind::kRead &&
+                      GetContainingBlock(command.sector) == writer.inode.block;
     plan.refusal_status = IoStatus::kNoSpace;
   };
   cluster.RecordFault(cluster.GetLeasePeriod());
@@ -155,8 +155,8 @@ TEST_P(RefusedSectorTest, SyncThatOverlapsATakeoverReportsALossThatTheInodeDoesN
   bool holds_commands = false;
   size_t held_count = 0;
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
-    plan.is_refused = command.kind == Command::Kind::kCompareAndWrite &&
-                      command.sector == writer.inode.GetAddress().sector;
+    plan.is_refused = command.kind != Command::Kind::kRead &&
+                      GetContainingBlock(command.sector) == writer.inode.block;
     plan.refusal_status = IoStatus::kNoSpace;
     plan.is_held = plan.is_refused && holds_commands;
     held_count += plan.is_held ? 1 : 0;

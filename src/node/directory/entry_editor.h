@@ -25,6 +25,9 @@ class EntryEditor {
   Task<Result<Position>> Find(InodeId directory, std::string_view name);
   // Adds the entry or replaces its target.
   void Put(const Position& position, InodeId inode, uint8_t type);
+  // Gives the entry that Put has added a deferred intent with `effect`, or with kRemove in place of
+  // kRenameToStem, if the journal has room.
+  void AddDeferredIntent(const Position& position, EntryEffect effect);
   void Remove(const Position& position);
 
   // Writes the changed leaves, splitting them where needed, and arranges for the directories' times
@@ -37,11 +40,22 @@ class EntryEditor {
     Leaf leaf;
     bool is_changed = false;
     bool has_new_name = false;
+    // The entries, as they were, whose unused deferred intents cover a name that was found.
+    std::vector<DirectoryEntry> covering_entries;
+    // A name that none of them covers was found.
+    bool has_uncovered_name = false;
   };
 
   // Tells peers that this node is slow after two conflicts, and for as long as they change the
   // same leaves.
   void UpdateSlowWriterClaim(const EditedLeaf& edited);
+  // Makes the transaction commit the intents of `covering_entries` that have exactly its effect on
+  // their names, and cancels the others. Returns whether the leaf must be written all the same.
+  Result<bool> SettleOwnIntents(const EditedLeaf& edited);
+  // Whether `name` and its stem are in the same child of a bucket at `depth`.
+  [[nodiscard]] bool SharesChildWithStem(std::string_view name, size_t depth) const;
+  // Changes or decides the intent of `entry`, which a split is about to separate from its stem.
+  Task<Status> DetachFromStem(DirectoryEntry& entry);
   Task<Status> WriteLeaf(const EditedLeaf& edited);
   // Writes a block of children for `entries`, and returns the body of their parent at `depth`.
   Task<Result<Bytes>> Split(const std::vector<DirectoryEntry>& entries, size_t depth);
@@ -51,6 +65,8 @@ class EntryEditor {
   HashTrie& trie_;
   Transaction& transaction_;
   std::map<SectorNumber, EditedLeaf> leaves_;
+  // From AddDeferredIntent.
+  std::optional<Stamp> new_intent_;
 };
 
 }  // namespace diskbound

@@ -28,7 +28,7 @@ struct Pass {
   // Fails with EIO if `bucket` makes the trie too deep, or points to a block for the second time.
   Status AddBucket(const RecordVersion& bucket, const std::vector<RecordAddress>& ancestors) {
     if (bucket.Is<LeafBucket>()) {
-      leaves.emplace_back(bucket.address.sector, bucket.stamp.incarnation, bucket.stamp.sequence);
+      leaves.emplace_back(bucket.address.sector, bucket.stamp, bucket.deferred_intents.size());
     } else if (const std::optional<InteriorBucket> interior =
                    DecodeBody<InteriorBucket>(bucket.body)) {
       // An allocation of a block has only ever one parent.
@@ -46,11 +46,21 @@ struct Pass {
   // If `earlier` was complete before this pass began, equality shows that every leaf had its value
   // at that instant. The age of `earlier` does not matter, because an image never repeats.
   [[nodiscard]] bool Confirms(const Pass& earlier) const {
-    return leaves == earlier.leaves && missing.empty() && earlier.missing.empty();
+    return leaves == earlier.leaves && missing.empty() && earlier.missing.empty() &&
+           unknown_intents.empty();
   }
 
-  // The sector and stamp of each leaf, sorted. A stamp stands for one image and one value.
-  std::vector<std::tuple<SectorNumber, Incarnation, uint64_t>> leaves;
+  // The sector, the stamp and the number of undecided deferred intents of each leaf, sorted. They
+  // stand for one value.
+  std::vector<std::tuple<SectorNumber, Stamp, size_t>> leaves;
+  // The leaves with deferred intents, which are added once their journals have been read.
+  std::vector<RecordVersionPointer> undecided_leaves;
+  // The deferred intents that were pending after the last read of a bucket, the latest first.
+  std::set<Stamp, std::greater<>> pending_intents;
+  // The other deferred intents in the leaves, which have committed or been pruned.
+  std::vector<Stamp> unknown_intents;
+  // RecordVersion::has_resolved_entries of any leaf.
+  bool has_resolved_entries = false;
   // The bodies of the leaves by sector. They are decoded only if the pass is the last.
   std::map<SectorNumber, Bytes> bodies;
   // Addresses that held no bucket.
@@ -93,11 +103,25 @@ class Lister {
         pause_(pause) {}
 
   Task<Result<Pass>> Run() {
+    for (Backoff backoff(runner_.GetVolume(), /*max_factor=*/4);;) {
+      CO_ASSIGN_OR_RETURN(Pass pass, co_await ReadSnapshot());
+      CO_ASSIGN_OR_RETURN(const bool is_final, co_await AbortOldIntents(pass, backoff));
+      if (is_final) {
+        co_return pass;
+      }
+      CountBranch("listing.old_intent_committed");
+    }
+  }
+
+ private:
+  // Returns a pass that shows the directory at one instant.
+  Task<Result<Pass>> ReadSnapshot() {
     // A pause costs about a dozen round trips, and a pass over a small directory one.
     constexpr int kUnpausedRetryCount = 2;
     CO_ASSIGN_OR_RETURN(const Pass cached, BuildCachedPass(runner_.GetReader(), directory_));
     CO_ASSIGN_OR_RETURN(Pass previous, co_await ReadPass(cached.subtrees));
-    if (previous.leaves.size() == 1 && previous.missing.empty()) {
+    if (previous.leaves.size() == 1 && !previous.has_resolved_entries &&
+        previous.Confirms(previous)) {
       co_return previous;
     }
     if (previous.Confirms(cached)) {
@@ -130,7 +154,74 @@ class Lister {
     }
   }
 
- private:
+  // A call that has timed out can have a commit in flight, which must not land after this listing
+  // has omitted it. Only an intent that is older than the listing can be such a call's, so the
+  // others need no abort. Returns false if one of them has committed since `pass` or is still
+  // pending.
+  Task<Result<bool>> AbortOldIntents(const Pass& pass, Backoff& backoff) {
+    RecordReader& reader = runner_.GetReader();
+    std::map<Incarnation, std::vector<Stamp>> stamps_by_owner;
+    for (const Stamp stamp : pass.pending_intents) {
+      if (old_intents_.value().contains(stamp)) {
+        stamps_by_owner[stamp.incarnation].push_back(stamp);
+      }
+    }
+    bool is_final = true;
+    const auto abort_intents = [&](const auto& owner_and_stamps) -> Task<Status> {
+      for (const Stamp stamp : owner_and_stamps.second) {
+        CO_RETURN_IF_ERROR(co_await runner_.TryDecideDeferredIntent(stamp, backoff));
+        is_final &= reader.IsUnused(stamp) || reader.GetDeferredOutcome(stamp) == Outcome::kAborted;
+      }
+      co_return Status();
+    };
+    CO_RETURN_IF_ERROR(co_await ForEachConcurrently(stamps_by_owner, kConcurrency, abort_intents));
+    co_return is_final;
+  }
+
+  // Reads the journals of the deferred intents in `pass.undecided_leaves`, and adds those leaves.
+  Task<Status> AddUndecidedLeaves(Pass& pass) {
+    RecordReader& reader = runner_.GetReader();
+    std::map<Incarnation, std::vector<Stamp>> stamps_by_owner;
+    for (const RecordVersionPointer& leaf : pass.undecided_leaves) {
+      for (const Stamp stamp : leaf->deferred_intents) {
+        if (reader.IsUnused(stamp)) {
+          pass.pending_intents.insert(stamp);
+        } else if (reader.GetDeferredOutcome(stamp) == Outcome::kPending) {
+          stamps_by_owner[stamp.incarnation].push_back(stamp);
+        }
+      }
+    }
+    const auto read_outcomes = [&](const auto& owner_and_stamps) -> Task<Status> {
+      const Result<StoredRecord<Journal>> journal =
+          co_await reader.ReadJournal(owner_and_stamps.first);
+      for (const Stamp stamp : owner_and_stamps.second) {
+        if (!journal) {
+          // The backup may decide it.
+          CO_RETURN_IF_ERROR(co_await reader.ReadDeferredOutcome(stamp));
+        } else if (reader.RecordDeferredOutcome(stamp, journal->value) == Outcome::kPending) {
+          pass.pending_intents.insert(stamp);
+        }
+      }
+      co_return Status();
+    };
+    CO_RETURN_IF_ERROR(co_await ForEachConcurrently(stamps_by_owner, kConcurrency, read_outcomes));
+    for (RecordVersionPointer& leaf : std::exchange(pass.undecided_leaves, {})) {
+      leaf = reader.ApplyKnownOutcomes(std::move(leaf), committed_intents_);
+      for (const Stamp stamp : leaf->deferred_intents) {
+        if (!pass.pending_intents.contains(stamp)) {
+          pass.unknown_intents.push_back(stamp);
+        }
+      }
+      CO_RETURN_IF_ERROR(AddDecidedBucket(leaf, {}, pass));
+    }
+    for (const Stamp stamp : pass.unknown_intents) {
+      if (reader.GetDeferredOutcome(stamp) == Outcome::kCommitted) {
+        committed_intents_.insert(stamp);
+      }
+    }
+    co_return Status();
+  }
+
   // Reads the root and the blocks of `expected` at once, and then descends into any others. A block
   // of `expected` that has left the trie holds no bucket, because a merge leaves tombstones.
   Task<Result<Pass>> ReadPass(const std::deque<Subtree>& expected) {
@@ -151,6 +242,12 @@ class Lister {
         }
       }
       CO_RETURN_IF_ERROR(co_await ReadSubtrees(level, pass));
+    }
+    if (!pass.undecided_leaves.empty()) {
+      CO_RETURN_IF_ERROR(co_await AddUndecidedLeaves(pass));
+    }
+    if (!old_intents_ && pass.missing.empty()) {
+      old_intents_ = pass.pending_intents;
     }
     std::ranges::sort(pass.leaves);
     co_return pass;
@@ -190,12 +287,22 @@ class Lister {
     co_return Status();
   }
 
-  // The cached bucket serves the next listing, and saves a lookup of its entries a round trip.
   Status AddBucket(const RecordVersionPointer& bucket, const std::vector<RecordAddress>& ancestors,
                    Pass& pass) {
+    if (!bucket->deferred_intents.empty() && bucket->Is<LeafBucket>()) {
+      pass.undecided_leaves.push_back(bucket);
+      return {};
+    }
+    return AddDecidedBucket(bucket, ancestors, pass);
+  }
+
+  // The cached bucket serves the next listing, and saves a lookup of its entries a round trip.
+  Status AddDecidedBucket(const RecordVersionPointer& bucket,
+                          const std::vector<RecordAddress>& ancestors, Pass& pass) {
     runner_.GetReader().CacheRecord(bucket);
     if (bucket->Is<LeafBucket>()) {
       pass.bodies.emplace(bucket->address.sector, bucket->body);
+      pass.has_resolved_entries |= bucket->has_resolved_entries;
     }
     return pass.AddBucket(*bucket, ancestors);
   }
@@ -205,6 +312,11 @@ class Lister {
   HashTrie& trie_;
   const InodeId directory_;
   WriterPause& pause_;
+  // Pass::pending_intents of the first complete pass.
+  std::optional<std::set<Stamp, std::greater<>>> old_intents_;
+  // Their journals showed them as committed before the current pass began. A large directory has
+  // more of them than the reader caches.
+  absl::flat_hash_set<Stamp> committed_intents_;
 };
 
 }  // namespace
@@ -228,7 +340,9 @@ Task<Result<std::vector<DirectoryEntry>>> ReadEntries(TransactionRunner& runner,
     if (!leaf) {
       co_return ReportDamage(sector, "invalid directory bucket");
     }
-    std::ranges::move(leaf->entries, std::back_inserter(entries));
+    for (DirectoryEntry& entry : leaf->entries) {
+      entries.emplace_back(std::move(entry)).intent = {};
+    }
   }
   co_return entries;
 }

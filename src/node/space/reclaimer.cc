@@ -121,10 +121,13 @@ void Reclaimer::CollectEligibleBatches() {
 
 OrphanFilter Reclaimer::MakeUnreportedOpenFilter() {
   std::vector<SkippedNode> nodes = membership_.GetAwaitedNodes(last_grace_period_.value());
-  if (nodes.empty()) {
-    return nullptr;
-  }
   return [this, nodes = std::move(nodes)](InodeId id, const Inode& inode) -> Task<Result<bool>> {
+    if (late_bodies_.MustRetain({id.block}, inode)) {
+      co_return true;
+    }
+    if (nodes.empty()) {
+      co_return false;
+    }
     // This node can be one of `nodes`, and its staging inodes have neither keys nor stamps.
     if (is_open_({id.block})) {
       co_return true;
@@ -137,7 +140,9 @@ bool Reclaimer::IsReportedOpen(const QueuedOrphan& orphan,
                                const absl::flat_hash_set<BlockNumber>& open_files) const {
   const InodeBlock marker = MakeHeldQueueMarker(
       runner_.GetVolume().GetSuperblock().GetOrphanQueueAddress(orphan.slot, orphan.record));
-  return open_files.contains(orphan.inode.block) || open_files.contains(marker.block);
+  // Like an open file, a quarantine must not delay ENOSPC.
+  return open_files.contains(orphan.inode.block) || open_files.contains(marker.block) ||
+         late_bodies_.IsQuarantined(orphan.inode);
 }
 
 Task<Status> Reclaimer::Sweep() {

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "node/space/allocator.h"
+#include "node/space/late_body_guard.h"
 #include "node/space/orphan_release.h"
 #include "node/space/ownerless_queues.h"
 
@@ -51,7 +52,8 @@ class Reclaimer {
   // The free blocks outside pools, divided among the live nodes.
   [[nodiscard]] uint64_t GetFreeShare() const;
   void CollectEligibleBatches();
-  // Returns the filter for the files that skipped nodes have opened since their current reports.
+  // Returns the filter for the files that skipped nodes have opened since their current reports,
+  // and for those of `late_bodies_`.
   OrphanFilter MakeUnreportedOpenFilter();
   [[nodiscard]] bool IsReportedOpen(const QueuedOrphan& orphan,
                                     const absl::flat_hash_set<BlockNumber>& open_files) const;
@@ -78,6 +80,7 @@ class Reclaimer {
   OrphanPinner& pinner_;
   std::function<bool(InodeBlock)> is_open_;
   OwnerlessQueues ownerless_queues_;
+  LateBodyGuard late_bodies_{membership_};
   // That of the last eligible batch. It awaits every node that an earlier one still awaits.
   std::optional<GracePeriod> last_grace_period_;
   // An entry of a queue is in at most one of these three lists, so the queues bound them.

@@ -200,8 +200,9 @@ TEST_F(LockHolderTest, BackgroundCommitSurvivesTransientMediumError) {
   const RecordAddress address = file.attributes.id.GetAddress();
   int refusal_count = 0;
   InterceptFirstNode(0s, [&](const LunCommand& command, CommandPlan& plan) {
-    plan.is_refused =
-        command.sector == address.sector && WritesRecord<Inode>(command) && ++refusal_count <= 3;
+    plan.is_refused = command.kind != Command::Kind::kRead &&
+                      GetContainingBlock(command.sector) == file.attributes.id.block &&
+                      (!WritesRecord<Inode>(command) || ++refusal_count <= 3);
   });
   GetWorld().RunFor(4s);
   EXPECT_GT(refusal_count, 3);

@@ -113,7 +113,8 @@ TEST_F(DataPathTest, SmallFileMovesToOtherBlocksAfterAWriteWithAnUnknownOutcome)
   InterceptNextWrite({.is_request_lost = true});
   ASSERT_TRUE(Run(writer_.Write(root_, file_.handle, 0, data)));
   ASSERT_TRUE(Run(writer_.Sync(file_.handle)));
-  EXPECT_EQ(write_count_, 2);
+  // The data twice, and the inode's deferred body.
+  EXPECT_EQ(write_count_, 3);
   EXPECT_EQ(ReadOnPeer(), data);
 }
 

@@ -6,6 +6,7 @@
 #include "node/api/filesystem.h"
 #include "support/run_diskbound.h"
 #include "testing/simulator/simulated_device.h"
+#include "testing/simulator/volume_view.h"
 #include "tools/admin/status.h"
 #include "tools/fsck/repair.h"
 #include "tools/fsck/scrub.h"
@@ -114,10 +115,8 @@ class OnlineToolsTest : public testing::TestWithParam<int> {
 
 TEST_P(OnlineToolsTest, SlowScrubOfBusyVolumeReportsOnlyRealDamage) {
   const InodeId damaged = WriteFile(nodes[0], {root, "damaged"}, Bytes(100, 1));
-  const Inode inode = *DecodeBody<Inode>(
-      volume
-          .DecodeImage(damaged.GetAddress(), lun.GetStore().ReadSector(damaged.GetAddress().sector))
-          ->body);
+  const Inode inode =
+      VolumeView(lun.GetStore(), volume.superblock).ReadRecord<Inode>(damaged.GetAddress()).value();
   const SectorNumber sector = GetFirstSector(inode.extents.at(0).block);
   lun.GetStore().FlipBit(sector, 0);
   // Reads this slow find blocks that have been freed and reused.

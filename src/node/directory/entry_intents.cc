@@ -1,0 +1,73 @@
+#include "node/directory/entry_intents.h"
+
+#include "base/coverage.h"
+#include "format/deferred_intents.h"
+
+namespace diskbound {
+namespace {
+
+// RecordVersion::body omits a cancelled intent, so this examines the image.
+bool StoresIntent(const Superblock& superblock, const RecordVersion& version, Stamp stamp) {
+  const RecordImage record =
+      DecodeRecord(version.image, superblock.volume_key, version.address.sector).value();
+  return std::ranges::count(ListDeferredIntents(record.body), stamp) > 0 ||
+         std::ranges::count(ListDeferredIntents(record.previous_body.value_or(Bytes())), stamp) > 0;
+}
+
+}  // namespace
+
+std::optional<Stamp> FindBlockingIntent(const RecordReader& reader, const Leaf& leaf,
+                                        std::string_view name) {
+  for (const DirectoryEntry& entry : leaf.bucket.entries) {
+    if (CoversName(entry, name) && !reader.IsUnused(entry.intent.stamp)) {
+      return entry.intent.stamp;
+    }
+  }
+  return std::nullopt;
+}
+
+Task<Result<Leaf>> FindDecidedLeaf(TransactionRunner& runner, HashTrie& trie, InodeId directory,
+                                   std::string_view name) {
+  RecordReader& reader = runner.GetReader();
+  for (Backoff backoff(runner.GetVolume(), /*max_factor=*/4);;) {
+    CO_ASSIGN_OR_RETURN(Leaf leaf,
+                        co_await trie.FindLeaf(directory, name, /*allows_cached=*/false));
+    if (const std::optional<Stamp> stamp = FindBlockingIntent(reader, leaf, name)) {
+      CO_RETURN_IF_ERROR(co_await runner.TryDecideDeferredIntent(*stamp, backoff));
+      leaf.version = reader.ApplyKnownOutcomes(leaf.version);
+      leaf.bucket = DecodeBody<LeafBucket>(leaf.version->body).value();
+      if (FindBlockingIntent(reader, leaf, name)) {
+        CountBranch("deferred.leaf_reread");
+        continue;
+      }
+    }
+    co_return leaf;
+  }
+}
+
+Task<Status> RemoveEntryIntent(TransactionRunner& runner, HashTrie& trie, InodeId directory,
+                               std::string name, Stamp stamp) {
+  for (Backoff backoff(runner.GetVolume(), /*max_factor=*/8);;) {
+    const Result<Leaf> leaf = co_await trie.FindLeaf(directory, name, /*allows_cached=*/false);
+    if (!leaf) {
+      co_return HasErrorCode(leaf, ENOENT) ? Status() : tl::unexpected(leaf.error());
+    }
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
+                        co_await runner.ResolvePendingIntent(leaf->version));
+    // Otherwise a split has moved the entry.
+    if (version->Is<LeafBucket>()) {
+      if (!StoresIntent(runner.GetSuperblock(), *version, stamp)) {
+        co_return Status();
+      }
+      CO_ASSIGN_OR_RETURN(const bool is_removed,
+                          co_await runner.Overwrite(*version, version->body));
+      if (is_removed) {
+        CountBranch("deferred.entry_intent_removed");
+        co_return Status();
+      }
+    }
+    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+  }
+}
+
+}  // namespace diskbound

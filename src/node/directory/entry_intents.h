@@ -1,0 +1,21 @@
+// Deciding and removing the deferred intents of directory entries.
+#pragma once
+
+#include "node/directory/hash_trie.h"
+#include "node/transaction/transaction_runner.h"
+
+namespace diskbound {
+
+// Returns a deferred intent in `leaf` that must be decided before anything depends on `name`.
+std::optional<Stamp> FindBlockingIntent(const RecordReader& reader, const Leaf& leaf,
+                                        std::string_view name);
+
+// Reads the leaf of `name` from the device, and decides its blocking intents.
+Task<Result<Leaf>> FindDecidedLeaf(TransactionRunner& runner, HashTrie& trie, InodeId directory,
+                                   std::string_view name);
+
+// Removes this node's cancelled intent `stamp` from whichever leaf holds `name` by now.
+Task<Status> RemoveEntryIntent(TransactionRunner& runner, HashTrie& trie, InodeId directory,
+                               std::string name, Stamp stamp);
+
+}  // namespace diskbound

@@ -1,0 +1,103 @@
+#include "node/paths/directory_change.h"
+
+#include "base/concurrency.h"
+#include "base/coverage.h"
+#include "base/peer_wait.h"
+#include "node/keys/recall.h"
+
+namespace diskbound {
+namespace {
+
+Task<> RunListedRecall(Session& session, Key key, std::vector<PeerHolder> holders,
+                       std::shared_ptr<Event> is_served, std::shared_ptr<CallContext> context) {
+  if (co_await RecallHolders(session, key, std::move(holders)).WithContext(*context)) {
+    is_served->Set();
+  }
+}
+
+Task<Status> RecallOwnKey(DirectoryKeys& keys, InodeId id) {
+  co_await keys.RecallKey(id);
+  co_return Status();
+}
+
+Task<Status> RecallDirectory(DirectoryKeys& keys, Session& session, InodeId id) {
+  const Key key = {id, KeyKind::kDirectory};
+  CO_RETURN_IF_ERROR((co_await WhenBoth(RecallKey(session, key), RecallOwnKey(keys, id))).first);
+  // This node may have acquired the key again while it waited for a takeover.
+  co_return co_await RecallOwnKey(keys, id);
+}
+
+}  // namespace
+
+Task<Status> DirectoryChange::Run(TransactionBody body) {
+  const auto attempt = [&](Transaction& transaction) -> Task<Status> {
+    held_directories_.clear();
+    if (Status status = co_await body(transaction); !status) {
+      held_directories_.clear();
+      co_return status;
+    }
+    co_return held_directories_.empty() ? Status() : MakeError(ErrorKind::kUnavailable);
+  };
+  for (Backoff backoff(session_.GetVolume(), /*max_factor=*/1);;) {
+    const Status status = co_await session_.Run(attempt);
+    if (held_directories_.empty() || !HasErrorKind(status, ErrorKind::kUnavailable)) {
+      co_return status;
+    }
+    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+    CO_RETURN_IF_ERROR(co_await WaitForPeer(RecallHeldDirectories()));
+  }
+}
+
+void DirectoryChange::AddDirectory(Transaction& transaction, InodeId id) {
+  // This check only saves the intents and their rollback.
+  if (keys_.HasKey(id)) {
+    held_directories_.insert(id);
+  }
+  transaction.AddCommitCheck(CheckNoHolders(id));
+}
+
+Task<Status> DirectoryChange::CheckNoHolders(InodeId id) {
+  if (!keys_.HasKey(id)) {
+    CO_ASSIGN_OR_RETURN(const bool is_released, co_await HaveListedPeersReleased(id));
+    if (is_released) {
+      co_return Status();
+    }
+  }
+  CountBranch("directory_key.change_rolled_back");
+  held_directories_.insert(id);
+  co_return MakeError(ErrorKind::kUnavailable);
+}
+
+// A Bloom filter or a damaged sector lists a peer even after a recall. Nobody acquires the key
+// while the intent is pending, so one more recall settles it.
+Task<Result<bool>> DirectoryChange::HaveListedPeersReleased(InodeId id) {
+  const Key key = {id, KeyKind::kDirectory};
+  CO_ASSIGN_OR_RETURN(std::vector<PeerHolder> holders, co_await FindHolders(session_, key));
+  if (holders.empty() || !recalled_directories_.contains(id)) {
+    co_return holders.empty();
+  }
+  CountBranch("directory_key.recalled_under_intent");
+  const Volume& volume = session_.GetVolume();
+  const auto is_served = std::make_shared<Event>(volume.GetRuntime());
+  const auto context = std::make_shared<CallContext>();
+  session_.GetChannel().GetTasks().Spawn(
+      RunListedRecall(session_, key, std::move(holders), is_served, context));
+  co_await is_served->WaitFor(volume.GetSuperblock().GetHeartbeatInterval() / 8 +
+                              volume.GetLatency() * 32);
+  context->Cancel();
+  co_return is_served->IsSet();
+}
+
+Task<Status> DirectoryChange::RecallHeldDirectories() {
+  for (const InodeId id : held_directories_) {
+    // A claim makes every peer poll, so only a change whose first recall has failed makes one.
+    if (!recalled_directories_.insert(id).second) {
+      claims_[id] = session_.GetRunner().GetClaims().AddClaim(GetDirectoryClaimKey(id));
+    }
+  }
+  co_return co_await ForEachConcurrently(
+      held_directories_, held_directories_.size(),
+      [this](InodeId id) { return RecallDirectory(keys_, session_, id); });
+}
+
+}  // namespace diskbound

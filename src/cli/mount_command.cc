@@ -106,7 +106,8 @@ void DefineMount(CLI::App& application) {
       .add_option("-o,--options", arguments->option_lists,
                   "Comma-separated: ro, noexec, sync, suid, dev, allow_other, default_permissions, "
                   "node_name=NAME, io_timeout=DURATION (how long a call waits for a LUN that does "
-                  "not answer; default: no limit)")
+                  "not answer; default: no limit), read_leases=on|off (whether a recent heartbeat "
+                  "lets the node answer from memory; default: on, but off in a virtual machine)")
       ->type_name("LIST")
       ->allow_extra_args(false);
   SetAction(command, [arguments] { return Mount(*arguments); });

@@ -20,9 +20,29 @@ Task<Result<bool>> EndCommands(const FencingAccess& access, const Slot& slot) {
   co_return status.map([] { return true; });
 }
 
+// `slot` has been read after its takeover, so the owner's last read lease has already begun.
+Task<Status> WaitOutReadLease(const FencingAccess& access, const Slot& slot) {
+  if (slot.state != SlotState::kRecovering || !slot.may_have_read_lease) {
+    co_return Status();
+  }
+  // The margin covers clocks whose rates are within 10% of real time.
+  const Instant end = access.runtime.Now() + GetReadLeaseDuration(access.superblock) * 5 / 4;
+  CountBranch("recovery.read_lease_awaited");
+  while (access.runtime.Now() < end) {
+    // An owner that is running closes its own journal sooner.
+    CO_ASSIGN_OR_RETURN(const Journal journal, co_await access.journal.Read());
+    if (journal.is_closed) {
+      break;
+    }
+    co_await access.runtime.Sleep(access.superblock.GetHeartbeatInterval() / 4);
+  }
+  co_return Status();
+}
+
 }  // namespace
 
-Task<Result<std::optional<Slot>>> EndLease(RecordAccess<Slot>& access, Incarnation victim) {
+Task<Result<std::optional<Slot>>> EndLease(RecordAccess<Slot>& access, Incarnation victim,
+                                           bool has_stopped) {
   for (;;) {
     CO_ASSIGN_OR_RETURN(Slot slot, co_await access.Read());
     if (slot.incarnation != victim || slot.state == SlotState::kFree) {
@@ -31,6 +51,7 @@ Task<Result<std::optional<Slot>>> EndLease(RecordAccess<Slot>& access, Incarnati
     if (slot.state != SlotState::kLive) {
       co_return slot;
     }
+    slot.may_have_read_lease = slot.may_have_read_lease && !has_stopped;
     CO_RETURN_IF_ERROR(
         co_await access.Replace(MakeRecoveringSlot(std::move(slot), kNoIncarnation)));
   }
@@ -56,6 +77,7 @@ Task<Result<std::optional<FencedIncarnation>>> FenceIncarnation(const FencingAcc
   }
   FencedIncarnation fenced;
   CO_ASSIGN_OR_RETURN(fenced.is_drained, co_await EndCommands(access, *slot));
+  CO_RETURN_IF_ERROR(co_await WaitOutReadLease(access, *slot));
   CO_ASSIGN_OR_RETURN(fenced.journal, co_await CloseJournal(access.journal));
   co_return fenced;
 }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "base/runtime.h"
 #include "format/node_records.h"
 
 namespace diskbound {
@@ -20,6 +21,8 @@ class RecordAccess {
 };
 
 struct FencingAccess {
+  Runtime& runtime;
+  const Superblock& superblock;
   RecordAccess<Slot>& slot;
   RecordAccess<Journal>& journal;
   bool has_reservations = false;
@@ -35,15 +38,16 @@ struct FencedIncarnation {
 };
 
 // Takes the slot over if `victim` holds it as live. Returns its value afterwards, or nothing if
-// `victim` has left the slot.
-Task<Result<std::optional<Slot>>> EndLease(RecordAccess<Slot>& access, Incarnation victim);
+// `victim` has left the slot. `has_stopped` asserts that `victim` answers no more calls.
+Task<Result<std::optional<Slot>>> EndLease(RecordAccess<Slot>& access, Incarnation victim,
+                                           bool has_stopped = false);
 
 // Aborts every transaction that the journal does not show as committed, and returns its final
 // value.
 Task<Result<Journal>> CloseJournal(RecordAccess<Journal>& access);
 
-// Ends the lease of `victim`, preempts its key and closes its journal. Returns nothing if `victim`
-// has left the slot. Any number of callers may run it concurrently.
+// Ends the lease of `victim`, preempts its key, waits out its read lease and closes its journal.
+// Returns nothing if `victim` has left the slot. Any number of callers may run it concurrently.
 Task<Result<std::optional<FencedIncarnation>>> FenceIncarnation(const FencingAccess& access,
                                                                 Incarnation victim);
 

@@ -18,4 +18,7 @@ class LinuxHost final : public Host {
   ProcessIdentity identity_;
 };
 
+// False only if the processor reports that it runs under no hypervisor.
+bool MayBeVirtualMachine();
+
 }  // namespace diskbound

@@ -29,6 +29,7 @@ constexpr std::array kIgnoredOptions = {"defaults", "auto",       "noauto",   "n
                                         "noatime",  "nodiratime", "relatime", "lazytime"};
 constexpr std::string_view kNodeNamePrefix = "node_name=";
 constexpr std::string_view kIoTimeoutPrefix = "io_timeout=";
+constexpr std::string_view kReadLeasesPrefix = "read_leases=";
 
 Result<std::chrono::nanoseconds> ParseIoTimeout(const std::string& text) {
   const auto timeout = ParseDuration(text);
@@ -55,10 +56,17 @@ Status ParseMountOptions(std::string_view list, MountOptions& options) {
       options.node_name = item.substr(kNodeNamePrefix.size());
     } else if (item.starts_with(kIoTimeoutPrefix)) {
       ASSIGN_OR_RETURN(options.io_timeout, ParseIoTimeout(item.substr(kIoTimeoutPrefix.size())));
+    } else if (item.starts_with(kReadLeasesPrefix)) {
+      const std::string value = item.substr(kReadLeasesPrefix.size());
+      if (value != "on" && value != "off") {
+        return MakeError(EINVAL, "invalid read_leases '{}'; expected on or off", value);
+      }
+      options.uses_read_leases = value == "on";
     } else if (std::ranges::count(kIgnoredOptions, item) == 0 && !item.starts_with("x-")) {
-      return MakeError(EINVAL,
-                       "unknown mount option '{}'; expected {}NAME, {}DURATION or one of: {}", item,
-                       kNodeNamePrefix, kIoTimeoutPrefix, fmt::join(kKernelOptions, ", "));
+      return MakeError(
+          EINVAL, "unknown mount option '{}'; expected {}NAME, {}DURATION, {}on|off or one of: {}",
+          item, kNodeNamePrefix, kIoTimeoutPrefix, kReadLeasesPrefix,
+          fmt::join(kKernelOptions, ", "));
     }
   }
   return {};

@@ -17,6 +17,8 @@ struct MountOptions {
   std::string node_name;
   // How long a call waits for a device that does not answer. The default depends on the device.
   std::optional<std::chrono::nanoseconds> io_timeout;
+  // The default depends on the host.
+  std::optional<bool> uses_read_leases;
   // Options such as "ro" that the kernel enforces. Later ones override earlier ones.
   std::vector<std::string> kernel_options;
 };

@@ -98,7 +98,9 @@ Status RunNode(MountOptions options, const std::function<void()>& report_mounted
                    loop.Run(OpenDevice(loop, {.location = options.device_location,
                                               .initiator_name = options.node_name,
                                               .command_timeout = lease_period * 3 / 4})));
-  Filesystem filesystem(loop, *device, host, options.node_name, options.io_timeout);
+  Filesystem filesystem(
+      loop, *device, host, options.node_name, options.io_timeout,
+      {.uses_read_leases = options.uses_read_leases.value_or(!MayBeVirtualMachine())});
   const absl::Cleanup destroy_tasks = [&] { loop.DestroyTasks(); };
   RETURN_IF_ERROR(loop.Run(RetryWhileNodeLeaves(loop, [&] { return filesystem.Mount(); })));
   const Duration leave_timeout = std::max<Duration>(

@@ -125,10 +125,12 @@ void FailureDetector::UpdateTable(SlotTable table, bool is_counted) {
 
 Task<Status> FailureDetector::TakeOverPeer(SlotIndex index, SlotEntry slot) {
   CHECK(IsLive(slot));
+  Slot recovering = MakeRecoveringSlot(slot.value, incarnation_);
+  // The heartbeat in `slot.image` is far older than a read lease.
+  recovering.may_have_read_lease = false;
   // Miscompares if the peer has renewed its lease, or another node has taken it over.
-  CO_ASSIGN_OR_RETURN(
-      const bool is_taken,
-      co_await ReplaceSlot(channel_, index, slot, MakeRecoveringSlot(slot.value, incarnation_)));
+  CO_ASSIGN_OR_RETURN(const bool is_taken,
+                      co_await ReplaceSlot(channel_, index, slot, std::move(recovering)));
   CountBranch(is_taken ? "membership.takeover" : "membership.takeover_lost");
   if (is_taken) {
     spdlog::warn(

@@ -15,6 +15,8 @@ struct Predecessor {
   bool is_local = false;
   // It is in quarantine and has no key to preempt, so only a drain can free its slot.
   bool awaits_drain = false;
+  // Its slot shows a read lease, but its process has exited or is the caller.
+  bool has_void_read_lease = false;
 };
 
 // Reads only. Fails with kJoinRefused if the name belongs to a mount that is running or

@@ -182,6 +182,7 @@ Task<Result<bool>> LeaseRenewer::SwapSlot(const Sector& desired) {
 Task<Status> LeaseRenewer::RenewSlot(Slot next) {
   const RecordAddress address = Superblock::GetSlotAddress(slot_index_);
   const Sector desired = volume_.MakePlainImage(address, EncodeBody(next));
+  const Instant send_time = volume_.GetRuntime().Now();
   CO_ASSIGN_OR_RETURN(const bool is_swapped, co_await SwapSlot(desired));
   if (!is_swapped) {
     // The other copy may have been first, or an earlier renewal that was refused may have landed.
@@ -195,6 +196,7 @@ Task<Status> LeaseRenewer::RenewSlot(Slot next) {
     }
   }
   slot_ = {desired, std::move(next)};
+  read_lease_.RecordHeartbeat(send_time);
   co_return Status();
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/membership/open_file_reporter.h"
+#include "node/membership/read_lease.h"
 #include "node/membership/space_pressure.h"
 
 namespace diskbound {
@@ -29,6 +30,7 @@ class LeaseRenewer {
   Task<> Run();
 
   [[nodiscard]] uint64_t GetNextReportNumber() const { return reporter_.GetNextNumber(); }
+  [[nodiscard]] bool HasReadLease() const { return read_lease_.IsValid(); }
 
  private:
   // The heartbeats in one of the two sectors.
@@ -63,6 +65,7 @@ class LeaseRenewer {
   const SpacePressure& pressure_;
   Callbacks callbacks_;
   OpenFileReporter reporter_;
+  ReadLease read_lease_{channel_, slot_index_, slot_.value};
   HeartbeatSeries sector_series_;
   HeartbeatSeries backup_series_;
   Instant next_counted_time_{};

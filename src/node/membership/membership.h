@@ -38,6 +38,9 @@ class Membership {
   }
   Task<bool> WaitForHeartbeat() { return detector_.WaitForHeartbeat(); }
 
+  // See ReadLease.
+  [[nodiscard]] bool HasReadLease() const { return renewer_.HasReadLease(); }
+
   // See SpacePressure.
   void SignalPressure() { pressure_.Signal(); }
   [[nodiscard]] bool IsUnderPressure() const { return pressure_.IsSignaledByAnyNode(); }

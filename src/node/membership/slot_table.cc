@@ -125,6 +125,8 @@ Task<Result<bool>> ReplaceSlot(WriteChannel& channel, SlotIndex index, SlotEntry
     }
   }
   CountBranch("membership.backup_replaced");
+  // The owner's heartbeats may still succeed in the sector.
+  value.may_have_read_lease = slot.value.may_have_read_lease;
   CO_ASSIGN_OR_RETURN(slot.value, co_await AdvanceSlotBackup(channel, index, value));
   slot.is_backup = true;
   co_return GetSlotProgress(slot.value) == GetSlotProgress(value);

@@ -15,4 +15,8 @@ namespace diskbound {
 Task<Status> RecoverSlot(TransactionRunner& runner, SlotIndex index, Incarnation victim,
                          bool is_drained);
 
+// Takes over the slot of `victim`, which is known to answer no more calls, so that its recovery
+// waits for no read lease.
+Task<Status> EndStoppedIncarnation(WriteChannel& channel, SlotIndex index, Incarnation victim);
+
 }  // namespace diskbound

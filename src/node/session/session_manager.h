@@ -21,6 +21,9 @@ class SessionManager {
   SessionManager(Volume& volume, RecordReader& reader, const Host& host, std::string node_name,
                  Callbacks callbacks);
 
+  // Applies to the sessions that start afterwards.
+  void SetReadLeases(bool is_enabled) { uses_read_leases_ = is_enabled; }
+
   // Starts the first session. From then on the node rejoins by itself, until Leave.
   Task<Status> Join();
   // Ends the session and releases its slot.
@@ -67,6 +70,7 @@ class SessionManager {
   WaitQueue session_started_;
   // Held while the node rejoins or leaves.
   Semaphore mutex_;
+  bool uses_read_leases_ = false;
   bool is_leaving_ = false;
   // A key has been registered by an attempt to join that has not succeeded.
   bool has_slotless_key_ = false;

@@ -71,11 +71,15 @@ PREFIX ?= /usr/local
 # mount(8) looks for helpers only in /sbin. A prefix other than the system's two stays self-contained.
 MOUNT_HELPER_DIRECTORY ?= $(if $(filter /usr /usr/local,$(PREFIX)),,$(PREFIX))/sbin
 SYSTEMD_UNIT_DIRECTORY ?= $(PREFIX)/lib/systemd/system
+# Debian's Python searches these two directories.
+PYTHON_VERSION ?= $(or $(shell python3 -c 'import sys; print("%d.%d" % sys.version_info[:2])'),3)
+PYTHON_DIRECTORY ?= $(PREFIX)/lib/python$(if $(filter /usr,$(PREFIX)),3,$(PYTHON_VERSION))/dist-packages
 .PHONY: install package test-package
 
 install: all
 	DESTDIR="$(DESTDIR)" PREFIX="$(PREFIX)" MOUNT_HELPER_DIRECTORY="$(MOUNT_HELPER_DIRECTORY)" \
-	  SYSTEMD_UNIT_DIRECTORY="$(SYSTEMD_UNIT_DIRECTORY)" packaging/install $(BUILD_DIRECTORY)/diskbound
+	  SYSTEMD_UNIT_DIRECTORY="$(SYSTEMD_UNIT_DIRECTORY)" PYTHON_DIRECTORY="$(PYTHON_DIRECTORY)" \
+	  packaging/install $(BUILD_DIRECTORY)/diskbound
 
 # Packages the binary that `make test` tests, as $(BUILD_DIRECTORY)/diskbound_VERSION_ARCH.deb.
 package: all

@@ -158,6 +158,13 @@ void DefinePublish(CLI::App& parent) {
       parent, "publish", "Write, fsync and rename tiles (by default for 10s)", RunPublish, 4);
   AddTileOptions(command, options.tiles);
   AddLoadOptions(command, options.tiles, options.load);
+  AddChoiceOption(command, "--interface", options.tiles.interface,
+                  {{"rename", Interface::kNamedFile},
+                   {"tmpfile", Interface::kUnnamedFile},
+                   {"library", Interface::kLibrary}},
+                  "A temporary name, O_TMPFILE and linkat, or the client library");
+  command.add_option("--batch", options.tiles.batch_size, "Tiles per call of the client library")
+      ->check(CLI::Range(1, DISKBOUND_MAX_FILE_COUNT));
   AddChoiceOption(command, "--temporary-name", options.tiles.publication,
                   {{"target", Publication::kRename},
                    {"random", Publication::kRandomNameRename},

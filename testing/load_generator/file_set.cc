@@ -86,7 +86,7 @@ FileRecord FileSet::PlanFile(Worker& worker) {
   return file;
 }
 
-bool FileSet::Publish(Worker& worker, FileRecord file) {
+bool FileSet::Publish(Worker& worker, FileRecord file, std::optional<Status> batch_status) {
   Instant start = GetTime();
   const Instant retry_deadline = start + kRetryTimeout;
   const std::string path = GetPath(file);
@@ -99,7 +99,10 @@ bool FileSet::Publish(Worker& worker, FileRecord file) {
   } else if (options_.publication == Publication::kStagedRename) {
     temporary_path = fmt::format("{}-staging-{}/{}.tmp", options_.name, worker.index, file.number);
   }
-  Status status = WriteAndRename(worker.mount, file, path, temporary_path, /*is_retry=*/false);
+  Status status =
+      batch_status && !HasErrorCode(*batch_status, ENOENT)
+          ? *batch_status
+          : WriteAndRename(worker.mount, file, path, temporary_path, /*is_retry=*/false);
   while (!status && options_.retries_writes && !benchmark_.IsAborted()) {
     benchmark_.ReportError(worker.node_index, start, status.error());
     if (start > retry_deadline) {
@@ -124,11 +127,29 @@ bool FileSet::Publish(Worker& worker, FileRecord file) {
   return status.has_value();
 }
 
+std::vector<Status> FileSet::WriteBatch(Mount& mount, std::span<const FileRecord> files,
+                                        bool is_retry) const {
+  std::vector<PublishedFile> batch;
+  for (const FileRecord& file : files) {
+    batch.push_back({GetPath(file), GetContent(file), is_retry || file.version > 0});
+  }
+  return mount.PublishFiles(batch);
+}
+
 Status FileSet::WriteAndRename(Mount& mount, const FileRecord& file, const std::string& path,
                                const std::string& temporary_path, bool is_retry) {
   const bool has_rename = options_.publication != Publication::kClose;
   const TransferOptions transfer{
       .request_size = options_.request_size, .is_synchronized = has_rename, .truncates = is_retry};
+  if (options_.interface == Interface::kLibrary) {
+    return CallWithParents(mount, path, [&] { return WriteBatch(mount, {&file, 1}, is_retry)[0]; });
+  }
+  if (options_.interface == Interface::kUnnamedFile) {
+    const Status status = CallWithParents(
+        mount, path, [&] { return mount.WriteAndLinkFile(path, GetContent(file), transfer); });
+    // An earlier attempt with an unknown outcome has linked the same contents.
+    return is_retry && HasErrorCode(status, EEXIST) ? Status() : status;
+  }
   RETURN_IF_ERROR(CallWithParents(mount, temporary_path, [&] {
     return mount.WriteFile(temporary_path, GetContent(file), transfer);
   }));

@@ -32,6 +32,14 @@ enum class Publication : uint8_t {
   kClose,
 };
 
+enum class Interface : uint8_t {
+  // As Publication says.
+  kNamedFile,
+  // O_TMPFILE, write, fsync, linkat, close.
+  kUnnamedFile,
+  kLibrary,
+};
+
 struct FileSetOptions {
   std::string name;
   Layout layout = Layout::kFlat;
@@ -39,6 +47,9 @@ struct FileSetOptions {
   // The directories in the path of a pyramid's file, the run's own included.
   size_t pyramid_depth = kMinPyramidDepth;
   Publication publication = Publication::kRename;
+  Interface interface = Interface::kNamedFile;
+  // Files per call of the client library.
+  size_t batch_size = 32;
   uint64_t mean_size = 32 << 10;
   // Otherwise sizes are log-normal.
   bool is_size_fixed = false;
@@ -74,8 +85,12 @@ class FileSet {
 
   // Chooses the name and size of a new file.
   FileRecord PlanFile(Worker& worker);
-  // Writes `file` and adds it to the set. Returns false after an error.
-  bool Publish(Worker& worker, FileRecord file);
+  // Writes `file` and adds it to the set. Returns false after an error. `batch_status` is
+  // its result from WriteBatch, which then counts as the first attempt.
+  bool Publish(Worker& worker, FileRecord file, std::optional<Status> batch_status = std::nullopt);
+  // Writes `files` with one call of the client library. Publish must follow for each.
+  std::vector<Status> WriteBatch(Mount& mount, std::span<const FileRecord> files,
+                                 bool is_retry = false) const;
   // Publishes new contents under the name of a random file of the set.
   void ReplaceFile(Worker& worker, OperationLog& log);
   // Lists a directory, which it chooses as PlanFile does.

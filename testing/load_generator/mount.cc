@@ -19,14 +19,6 @@ constexpr int kRootFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
 constexpr uint64_t kPageSize = 4096;
 constexpr int kMaxSpacePollCount = 100;
 
-// Page-aligned, since FUSE splits a request that spans more than 256 pages.
-std::span<uint8_t> GetThreadBuffer(size_t size) {
-  thread_local std::vector<uint8_t> storage;
-  storage.resize(std::max(storage.size(), size + kPageSize));
-  const size_t padding = -reinterpret_cast<uintptr_t>(storage.data()) % kPageSize;
-  return std::span(storage).subspan(padding, size);
-}
-
 bool IsSampled(uint64_t key, uint64_t offset, double percent) {
   constexpr uint64_t kResolution = 1'000'000;
   return MixBits(MixBits(key) + offset) % kResolution < percent / 100 * kResolution;
@@ -49,6 +41,14 @@ Result<std::unique_ptr<Mount>> Mount::Open(const std::filesystem::path& mount_po
 }
 
 Mount::~Mount() { close(root_); }
+
+// Page-aligned, since FUSE splits a request that spans more than 256 pages.
+std::span<uint8_t> Mount::GetThreadBuffer(size_t size) {
+  thread_local std::vector<uint8_t> storage;
+  storage.resize(std::max(storage.size(), size + kPageSize));
+  const size_t padding = -reinterpret_cast<uintptr_t>(storage.data()) % kPageSize;
+  return std::span(storage).subspan(padding, size);
+}
 
 std::string Mount::AddPrefix(std::string_view path) const {
   return std::string(prefix_).append(path);
@@ -98,6 +98,26 @@ Status Mount::WriteFile(std::string_view path, FileContent content,
     return HandleFailure("close", path);
   }
   return status;
+}
+
+Status Mount::WriteAndLinkFile(std::string_view path, FileContent content,
+                               const TransferOptions& options) {
+  const std::string target = AddPrefix(path);
+  const std::string directory = target.substr(0, target.rfind('/'));
+  ASSIGN_OR_RETURN(const int file, Call("create an unnamed file for", path, [&] {
+                     return openat(root_, directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC,
+                                   0644);
+                   }));
+  const absl::Cleanup close_file = [file] { close(file); };
+  RETURN_IF_ERROR(WriteContent(file, path, content, options));
+  const std::string source = fmt::format("/proc/self/fd/{}", file);
+  return DiscardValue(Call("link", path, [&] {
+    // Before Linux 6.10, AT_EMPTY_PATH fails with ENOENT for an unprivileged user.
+    const int result = linkat(file, "", root_, target.c_str(), AT_EMPTY_PATH);
+    return result == 0 || errno != ENOENT
+               ? result
+               : linkat(AT_FDCWD, source.c_str(), root_, target.c_str(), AT_SYMLINK_FOLLOW);
+  }));
 }
 
 Status Mount::WriteContent(int file, std::string_view path, FileContent content,

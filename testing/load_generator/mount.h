@@ -4,11 +4,13 @@
 #include <atomic>
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
 #include "base/runtime.h"
+#include "client/diskbound.h"
 #include "testing/load_generator/content.h"
 
 namespace diskbound::bench {
@@ -26,6 +28,12 @@ struct TransferOptions {
   bool truncates = false;
   // Reading: the share of the requests that is issued. The last request always is.
   double sample_percent = 100;
+};
+
+struct PublishedFile {
+  std::string path;
+  FileContent content;
+  bool replaces = false;
 };
 
 struct DirectoryEntry {
@@ -60,6 +68,11 @@ class Mount {
   [[nodiscard]] uint64_t GetRetryCount() const { return retry_count_; }
 
   Status WriteFile(std::string_view path, FileContent content, const TransferOptions& options = {});
+  // Uses O_TMPFILE and linkat().
+  Status WriteAndLinkFile(std::string_view path, FileContent content,
+                          const TransferOptions& options);
+  // Publishes one batch through the client library, and returns the outcome of each file.
+  std::vector<Status> PublishFiles(std::span<const PublishedFile> files);
   // Returns the number of bytes that it compared, or kWrongContent.
   Result<uint64_t> VerifyFile(std::string_view path, FileContent content,
                               const TransferOptions& options = {});
@@ -76,9 +89,13 @@ class Mount {
   Result<SpaceUsage> WaitForStableSpaceUsage(Duration settle_time);
 
  private:
+  using Publisher = std::unique_ptr<diskbound_publisher, void (*)(diskbound_publisher*)>;
+
   Mount(std::filesystem::path mount_point, std::string prefix, int root)
       : mount_point_(std::move(mount_point)), prefix_(std::move(prefix)), root_(root) {}
 
+  static std::span<uint8_t> GetThreadBuffer(size_t size);
+  Result<Publisher> TakePublisher();
   [[nodiscard]] std::string AddPrefix(std::string_view path) const;
   template <typename Function>
   Result<int64_t> Call(std::string_view action, std::string_view path, Function function);
@@ -92,6 +109,8 @@ class Mount {
   const std::string prefix_;
   const int root_;
   std::atomic<uint64_t> retry_count_ = 0;
+  std::mutex publishers_mutex_;
+  std::vector<Publisher> idle_publishers_;
 };
 
 }  // namespace diskbound::bench

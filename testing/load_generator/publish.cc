@@ -34,6 +34,9 @@ Status RunPublish(Benchmark& benchmark, PublishOptions options, Json& report) {
       (!options.faults.empty() || benchmark.GetOptions().tolerates_faults)) {
     return MakeError(EINVAL, "--replace excludes --fault and --tolerate-faults");
   }
+  if (options.load.replaces_files && options.tiles.interface == Interface::kUnnamedFile) {
+    return MakeError(EINVAL, "--replace excludes --interface tmpfile: linkat cannot replace");
+  }
   Phase phase(benchmark, "publish");
   if (!options.faults.empty()) {
     if (benchmark.GetCluster() == nullptr) {

@@ -19,6 +19,8 @@ class WriteSchedule {
   WriteSchedule(const Phase& phase, const WriteLoad& load)
       : phase_(phase), load_(load), issued_counts_(load.node_count) {}
 
+  [[nodiscard]] bool IsClosedLoop() const { return load_.rate == 0; }
+
   // Waits until the node's next file is due and returns that instant, or nothing at the end.
   std::optional<Instant> WaitForNextFile(size_t node_index) {
     // Each node has an equal share of an open loop; a closed loop is first come, first served.
@@ -54,6 +56,37 @@ void WaitForDeleters(const Phase& phase, const FileSet& files) {
   }
 }
 
+// A file's latency includes the wait for the rest of its batch.
+void RunWriter(const Phase& phase, FileSet& files, WriteSchedule& schedule, Worker& worker,
+               OperationLog& log, OperationLog* replacement_log) {
+  const bool uses_library = files.GetOptions().interface == Interface::kLibrary;
+  const size_t batch_size = uses_library ? files.GetOptions().batch_size : 1;
+  std::vector<FileRecord> batch;
+  std::vector<Instant> due_times(batch_size);
+  do {
+    batch.clear();
+    while (const auto due = batch.size() < batch_size ? schedule.WaitForNextFile(worker.node_index)
+                                                      : std::nullopt) {
+      WaitForDeleters(phase, files);
+      due_times[batch.size()] = *due;
+      batch.push_back(files.PlanFile(worker));
+    }
+    const std::vector<Status> statuses =
+        uses_library ? files.WriteBatch(worker.mount, batch) : std::vector<Status>();
+    for (size_t index = 0; index < batch.size(); ++index) {
+      if (files.Publish(worker, batch[index],
+                        uses_library ? std::optional(statuses[index]) : std::nullopt)) {
+        log.Record(worker.node_index, due_times[index], GetTime(), batch[index].size);
+        if (replacement_log != nullptr) {
+          files.ReplaceFile(worker, *replacement_log);
+        }
+      } else if (schedule.IsClosedLoop()) {
+        SleepUntil(GetTime() + kErrorBackoff);
+      }
+    }
+  } while (batch.size() == batch_size);
+}
+
 // Adds threads that pass the oldest files of `pool` to `consume`.
 void AddConsumers(Phase& phase, FilePool& pool, size_t thread_count,
                   const std::function<void(const FileRecord&)>& consume) {
@@ -85,23 +118,10 @@ void AddWriteLoad(Phase& phase, FileSet& files, const WriteLoad& load,
   OperationLog* const replacement_log =
       load.replaces_files ? &phase.AddLog("replaced_" + options.name, {}) : nullptr;
   const auto schedule = std::make_shared<WriteSchedule>(phase, resolved_load);
-  const bool is_closed_loop = load.rate == 0;
-  phase.AddWorkers(
-      resolved_load.node_count, thread_count,
-      [&phase, &files, &log, replacement_log, schedule, is_closed_loop](Worker& worker) {
-        while (const auto due = schedule->WaitForNextFile(worker.node_index)) {
-          WaitForDeleters(phase, files);
-          const FileRecord file = files.PlanFile(worker);
-          if (files.Publish(worker, file)) {
-            log.Record(worker.node_index, *due, GetTime(), file.size);
-            if (replacement_log != nullptr) {
-              files.ReplaceFile(worker, *replacement_log);
-            }
-          } else if (is_closed_loop) {
-            SleepUntil(GetTime() + kErrorBackoff);
-          }
-        }
-      });
+  phase.AddWorkers(resolved_load.node_count, thread_count,
+                   [&phase, &files, &log, replacement_log, schedule](Worker& worker) {
+                     RunWriter(phase, files, *schedule, worker, log, replacement_log);
+                   });
   if (options.has_concurrent_read_back) {
     OperationLog& read_log = phase.AddLog("read_" + options.name, {});
     AddConsumers(phase, files.GetUnreadFiles(), thread_count,

@@ -93,8 +93,8 @@ class OrderSearch {
  public:
   explicit OrderSearch(std::vector<Step> steps) : steps_(std::move(steps)) {}
 
-  Status Run() {
-    if (Search(Version::Create({}), 0)) {
+  Status Run(FileModel initial_contents) {
+    if (Search(Version::Create(std::move(initial_contents)), 0)) {
       return {};
     }
     return MakeError(EPROTO, "{}: {}",
@@ -187,7 +187,11 @@ bool AffectsContents(const Operation& operation) {
 
 Status CheckFileHistory(const History& history, const FileOperations& operations) {
   std::vector<Step> steps;
+  FileModel initial_contents;
   for (const Operation* operation : operations) {
+    if (operation->type == kPublish && operation->commit_tick != kNever) {
+      initial_contents.Write(0, operation->GetPayload());
+    }
     Step step = {operation, history.GetExpiryTick(*operation)};
     if (!AffectsContents(*operation) ||
         !(operation->HasSucceeded() || (operation->HasUnknownOutcome() && step.IsMutation()))) {
@@ -198,7 +202,7 @@ Status CheckFileHistory(const History& history, const FileOperations& operations
   }
   std::ranges::sort(steps, {},
                     [](const Step& step) { return std::pair(step.deadline, step.operation->id); });
-  return OrderSearch(std::move(steps)).Run();
+  return OrderSearch(std::move(steps)).Run(std::move(initial_contents));
 }
 
 }  // namespace diskbound

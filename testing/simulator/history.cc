@@ -13,10 +13,10 @@ namespace {
 
 constexpr std::array kTypeNames = {
     "lookup",   "list",      "get_attributes", "change_owner", "change_mode", "access",
-    "getxattr", "listxattr", "setxattr",       "removexattr",  "create",      "mkdir",
-    "symlink",  "readlink",  "link",           "unlink",       "rmdir",       "rename",
-    "open",     "read",      "write",          "truncate",     "sync",        "flush",
-    "allocate", "set_lock",  "test_lock"};
+    "getxattr", "listxattr", "setxattr",       "removexattr",  "create",      "publish",
+    "mkdir",    "symlink",   "readlink",       "link",         "unlink",      "rmdir",
+    "rename",   "open",      "read",           "write",        "truncate",    "sync",
+    "flush",    "allocate",  "set_lock",       "test_lock"};
 
 // Free of zeros, so that a hole never passes for data.
 Bytes GeneratePayloadPool() {
@@ -43,7 +43,7 @@ std::string FormatArguments(const Operation& operation) {
   if (operation.inode != InodeId()) {
     text += fmt::format(" inode={}", operation.inode.block);
   }
-  if (operation.type == OperationType::kRename) {
+  if (operation.type == OperationType::kRename || operation.type == OperationType::kPublish) {
     text += fmt::format(" mode={}", static_cast<int>(operation.rename_mode));
   }
   if (operation.type == OperationType::kChangeMode) {
@@ -90,8 +90,8 @@ bool Operation::MayChangeInode() const {
 
 bool Operation::MayChangeNamespace() const {
   using enum OperationType;
-  constexpr std::array kTypes = {kCreate, kMakeDirectory,   kMakeSymlink, kLink,
-                                 kUnlink, kRemoveDirectory, kRename};
+  constexpr std::array kTypes = {kCreate, kPublish, kMakeDirectory,   kMakeSymlink,
+                                 kLink,   kUnlink,  kRemoveDirectory, kRename};
   return MayChangeInode() || std::ranges::count(kTypes, type) > 0;
 }
 

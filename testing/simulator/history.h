@@ -33,6 +33,8 @@ enum class OperationType : uint8_t {
   kSetExtendedAttribute,
   kRemoveExtendedAttribute,
   kCreate,
+  // Creates a file with its contents and its entry: by Publish, or by CreateUnnamed to Link.
+  kPublish,
   kMakeDirectory,
   kMakeSymlink,
   kReadLink,
@@ -66,6 +68,8 @@ struct CommittedValues {
 // The incarnation and the sequence number of a transaction. Those of one process increase.
 using TransactionId = std::pair<Incarnation, uint64_t>;
 inline constexpr TransactionId kLastTransactionId = {Incarnation(UINT32_MAX), UINT64_MAX};
+
+struct SharedPublishCall;
 
 struct Operation {
   [[nodiscard]] bool HasSucceeded() const { return return_tick != kNever && error == 0; }
@@ -101,7 +105,7 @@ struct Operation {
   int flags = 0;
   // The kCreate or kOpen that returned the handle to use.
   const Operation* opener = nullptr;
-  // A write without it appends.
+  // A write without it appends. A kPublish stores its file as an orphan after this many bytes.
   std::optional<uint64_t> offset;
   uint64_t size = 0;
   // The uid and the gid of the caller.
@@ -111,6 +115,8 @@ struct Operation {
   std::string attribute_name;
   // Each handle is a lock owner of its own.
   LockRange lock;
+  // Makes a kPublish use Publish, which may replace as `rename_mode` says.
+  std::shared_ptr<SharedPublishCall> shared_call;
 
   // Results. `inode` is also set by kCreate.
   int error = 0;

@@ -71,6 +71,10 @@ std::set<int> NamespaceModel::GetErrors(const Operation& operation) const {
       add_if(exists, EEXIST);
       add_if(operation.type == kLink && IsDirectory(operation.inode), EPERM);
       break;
+    case kPublish:
+      add_if(exists && operation.rename_mode != RenameMode::kReplace, EEXIST);
+      add_if(IsDirectory(existing) && operation.rename_mode == RenameMode::kReplace, EISDIR);
+      break;
     case kUnlink:
       add_if(!exists, ENOENT);
       add_if(IsDirectory(existing), EISDIR);
@@ -242,7 +246,7 @@ bool NamespaceModel::ApplyChange(const Operation& operation) {
         .uid = operation.caller,
         .mode = operation.type == kMakeSymlink ? ACCESSPERMS : operation.mode,
         .symlink_target = operation.GetPayload()};
-    if (existing != kNoInode ||
+    if ((existing != kNoInode && operation.type != kPublish) ||
         (operation.type != kLink && !inodes_.emplace(values.entry, created).second) ||
         (operation.HasSucceeded() && operation.attributes.id != values.entry)) {
       return false;

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/peer_wait.h"
+#include "testing/simulator/publish_runner.h"
 
 namespace diskbound {
 namespace {
@@ -93,6 +94,8 @@ Task<Status> RunOperation(Filesystem& filesystem, Operation& operation) {
       operation.handle = file.handle;
       break;
     }
+    case kPublish:
+      co_return co_await StoreAttributes(operation, RunPublication(filesystem, caller, operation));
     case kMakeDirectory:
       co_return co_await StoreAttributes(
           operation, filesystem.MakeNode(caller, entry, S_IFDIR | operation.mode));

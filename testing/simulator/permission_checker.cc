@@ -127,6 +127,7 @@ class Requirements {
         Require(EPERM, EvaluateFile(inode));
         Require(EPERM, EvaluateOwner(inode) | EvaluateAccess(inode, R_OK | W_OK));
         return RequireAccess(entry.directory, W_OK);
+      case kPublish:
       case kUnlink:
       case kRemoveDirectory:
         return RequireRemoval(entry, /*moves_inode=*/false);

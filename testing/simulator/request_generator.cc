@@ -96,6 +96,15 @@ Operation RequestGenerator::GenerateRequest(OperationType type) {
       request.size = type == kMakeSymlink ? random_.GenerateLogarithmic(1, 4000) : 0;
       request.inode = type == kLink ? ChooseRecent(files_) : InodeId();
       break;
+    case kPublish:
+      request.entry = ChooseEntry(0.1);
+      request.rename_mode = RenameMode::kNoReplace;
+      request.size = random_.GenerateBelow(random_.GenerateBool(0.02) ? kMaxTransferSize
+                                                                      : options_.max_write_size);
+      if (random_.GenerateBool(0.4)) {
+        request.offset = random_.GenerateBetween(0, request.size);
+      }
+      break;
     case kRename:
       request.rename_mode = random_.ChooseValue({RenameMode::kReplace, RenameMode::kReplace,
                                                  RenameMode::kNoReplace, RenameMode::kExchange});

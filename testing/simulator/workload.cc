@@ -128,7 +128,9 @@ Task<> Workload::RunRandomOperation(Client& client) {
     co_return co_await RunPathOperation(client);
   }
   Operation request = generator_.GenerateRandomRequest(client.openers);
-  if (request.type >= kOpen) {
+  if (request.type == kPublish && random_.GenerateBool(0.4)) {
+    co_await PublishBatch(client);
+  } else if (request.type >= kOpen) {
     co_await AccessFile(client, std::move(request));
   } else {
     co_await Execute(client, std::move(request));

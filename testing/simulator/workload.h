@@ -41,6 +41,7 @@ class Workload {
   Task<> RunClient(size_t node_index);
   Task<> RunRandomOperation(Client& client);
   Task<> PublishFile(Client& client);
+  Task<> PublishBatch(Client& client);
   Task<> RunPathOperation(Client& client);
   Task<EntryName> ResolvePath(Client& client, uint32_t caller);
   Task<> OpenManyFiles(Client& client);

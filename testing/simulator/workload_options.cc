@@ -8,25 +8,12 @@ namespace {
 using enum OperationType;
 
 using WeightedType = std::pair<OperationType, size_t>;
-constexpr auto kBaseWeights = std::to_array<WeightedType>({{kLookup, 3},
-                                                           {kList, 2},
-                                                           {kGetAttributes, 2},
-                                                           {kChangeOwner, 1},
-                                                           {kCreate, 5},
-                                                           {kMakeDirectory, 2},
-                                                           {kMakeSymlink, 1},
-                                                           {kReadLink, 1},
-                                                           {kLink, 1},
-                                                           {kUnlink, 3},
-                                                           {kRemoveDirectory, 2},
-                                                           {kRename, 4},
-                                                           {kOpen, 3},
-                                                           {kRead, 4},
-                                                           {kWrite, 10},
-                                                           {kTruncate, 1},
-                                                           {kSync, 2},
-                                                           {kFlush, 1},
-                                                           {kAllocate, 1}});
+constexpr auto kBaseWeights = std::to_array<WeightedType>(
+    {{kLookup, 3},   {kList, 2},    {kGetAttributes, 2}, {kChangeOwner, 1},
+     {kCreate, 5},   {kPublish, 3}, {kMakeDirectory, 2}, {kMakeSymlink, 1},
+     {kReadLink, 1}, {kLink, 1},    {kUnlink, 3},        {kRemoveDirectory, 2},
+     {kRename, 4},   {kOpen, 3},    {kRead, 4},          {kWrite, 10},
+     {kTruncate, 1}, {kSync, 2},    {kFlush, 1},         {kAllocate, 1}});
 // A run uses each of these groups wholly or not at all.
 constexpr auto kPermissionWeights =
     std::to_array<WeightedType>({{kChangeMode, 5}, {kCheckAccess, 1}});

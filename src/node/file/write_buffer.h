@@ -65,6 +65,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
                            bool clears_privileges);
   // Like Commit, but also frees the blocks in `removed` and sets the size to `file_size`.
   Task<Status> CommitWithHole(BlockRange removed, uint64_t file_size, const CommitOptions& options);
+  // Must precede Discard, unless a commit has just failed.
+  Task<> WaitForBackgroundWrites() { return sealed_chunks_->WaitForWrites(/*max_count=*/0); }
   // Drops the uncommitted changes after a failure, and returns their blocks to the pool.
   void Discard();
 

@@ -92,6 +92,25 @@ Status CheckRemoval(const Credentials& caller, const Inode& directory, const Ino
   return is_allowed ? Status() : MakeError(EPERM);
 }
 
+Status CheckLinkPermission(const Credentials& caller, const Inode& inode) {
+  return inode.uid == caller.uid || CheckPermission(caller, inode, R_OK | W_OK) ? Status()
+                                                                                : MakeError(EPERM);
+}
+
+void InitializeInode(const Credentials& caller, const Inode& parent, int64_t now, Inode& inode) {
+  const bool inherits_group = (parent.mode & S_ISGID) != 0;
+  inode.uid = caller.uid;
+  inode.gid = inherits_group ? parent.gid : caller.gid;
+  inode.link_count = 1;
+  inode.access_time = inode.modification_time = inode.change_time = now;
+  if (S_ISDIR(inode.mode)) {
+    inode.mode = (inode.mode & ~(S_ISUID | S_ISGID)) | (inherits_group ? S_ISGID : 0);
+    inode.size = kBlockSize;
+  } else if ((inode.mode & S_ISGID) != 0 && !IsRoot(caller) && !IsInGroup(caller, inode.gid)) {
+    inode.mode &= ~S_ISGID;
+  }
+}
+
 Status ApplyChanges(const Credentials& caller, const AttributeChanges& changes,
                     bool has_writable_handle, int64_t now, Inode& inode) {
   const int64_t change_time = AdvanceTime(inode.change_time, now);

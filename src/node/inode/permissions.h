@@ -18,6 +18,13 @@ Status CheckDirectory(const Credentials& caller, const Result<Inode>& directory,
 // Whether `caller` may remove or replace the entry for `inode` in `directory`.
 Status CheckRemoval(const Credentials& caller, const Inode& directory, const Inode& inode);
 
+// The part of fs.protected_hardlinks that the kernel skips without `default_permissions`: a link to
+// another user's file takes read and write permission. Fails with EPERM.
+Status CheckLinkPermission(const Credentials& caller, const Inode& inode);
+
+// Completes `inode`, whose mode is set, as a new inode of `caller` with one link in `parent`.
+void InitializeInode(const Credentials& caller, const Inode& parent, int64_t now, Inode& inode);
+
 // Checks and applies everything in `changes` but the size. `has_writable_handle` stands in for
 // write permission.
 Status ApplyChanges(const Credentials& caller, const AttributeChanges& changes,

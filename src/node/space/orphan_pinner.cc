@@ -2,6 +2,7 @@
 
 #include "base/concurrency.h"
 #include "base/coverage.h"
+#include "node/volume/backoff.h"
 
 namespace diskbound {
 
@@ -130,6 +131,43 @@ Task<std::vector<std::optional<PinOutcome>>> OrphanPinner::PinRecord(
     }
   }
   co_return outcomes;
+}
+
+Task<Status> OrphanPinner::PinNewInode(Transaction& transaction, BlockNumber block, Inode& inode) {
+  const SlotIndex own_slot = membership_.GetSlotIndex();
+  // The emptying of an inherited list would unpin the inode.
+  for (Backoff backoff(runner_.GetVolume());
+       inherited_lists_.all() && !abandoned_slots_.at(own_slot);) {
+    CO_RETURN_IF_ERROR(runner_.IsRevoked() ? MakeError(ErrorKind::kRevoked)
+                                           : co_await backoff.Wait());
+  }
+  transaction.Hold(co_await mutex_.Acquire());
+  const Status status =
+      co_await AddNewInodeToPinList(runner_, transaction, SelectList(), block, inode);
+  if (IsDamage(status) && std::cmp_less(transaction.GetAttempt(), 2 * kPinListCount)) {
+    list_index_ = (list_index_ + 1) % kPinListCount;
+    if (co_await AreAllPinListsUnreadable(runner_, borrowed_slot_.value_or(own_slot))) {
+      BorrowListsOfNextLiveSlot();
+    }
+    co_return MakeError(ErrorKind::kRestart);
+  }
+  transaction.OnEnd([this, block](Transaction::AttemptResult result) {
+    if (result == Transaction::AttemptResult::kCommitted) {
+      CountBranch("unnamed.spilled");
+      pinned_.push_back({block});
+    }
+  });
+  co_return status;
+}
+
+// Without `mutex_`: the transaction may wait for free blocks, and a heartbeat for the mutex.
+Task<Status> OrphanPinner::UnpinForLink(Transaction& transaction, BlockNumber block) {
+  transaction.OnEnd([this, block](Transaction::AttemptResult result) {
+    if (result == Transaction::AttemptResult::kCommitted) {
+      std::erase(pinned_, InodeBlock{block});
+    }
+  });
+  return RemoveFromPinList(runner_, transaction, block);
 }
 
 Task<Status> OrphanPinner::UnpinClosedOrphans() {

@@ -26,6 +26,12 @@ class OrphanPinner {
   // `orphans` are in one queue record. Returns an outcome for each, or nothing after an error.
   Task<std::vector<std::optional<PinOutcome>>> PinRecord(std::span<const QueuedOrphan> orphans);
 
+  // An unnamed file is pinned from its first commit on, so no reclaimer knows it when it is linked.
+  // Makes `transaction`, which writes the new `inode` to `block`, pin it.
+  Task<Status> PinNewInode(Transaction& transaction, BlockNumber block, Inode& inode);
+  // Undoes PinNewInode in `transaction`, which must give the inode a link.
+  Task<Status> UnpinForLink(Transaction& transaction, BlockNumber block);
+
   // Schedules the lists of `slot`, which has no live owner, to be emptied. Returns whether that is
   // expected to release orphans.
   Task<Result<bool>> AdoptLists(SlotIndex slot);

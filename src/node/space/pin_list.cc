@@ -52,11 +52,18 @@ class PinListEditor {
     if (!CanBePinned(*inode)) {
       return false;
     }
+    ASSIGN_OR_RETURN(const PinLinks links, LinkFirstElement(list_sector, block));
+    SetLinks(sector, links);
+    return true;
+  }
+
+  // Returns the links that the caller must store in the inode in `block`, which need not be loaded.
+  Result<PinLinks> LinkFirstElement(SectorNumber list_sector, BlockNumber block) {
+    const SectorNumber sector = GetFirstSector(block);
     ASSIGN_OR_RETURN(const BlockNumber next_block, GetNextBlock(list_sector));
     RETURN_IF_ERROR(ReplacePreviousSector(next_block, list_sector, sector));
-    SetLinks(sector, {.previous_sector = list_sector, .next_block = next_block});
     transaction_.Write({list_sector}, PinList{block});
-    return true;
+    return PinLinks{.previous_sector = list_sector, .next_block = next_block};
   }
 
   Status RemoveElement(BlockNumber block, PinLinks links) {
@@ -208,6 +215,31 @@ Task<Result<std::vector<PinOutcome>>> PinOrphans(TransactionRunner& runner, Reco
     co_return Status();
   }));
   co_return outcomes;
+}
+
+Task<Status> AddNewInodeToPinList(TransactionRunner& runner, Transaction& transaction,
+                                  RecordAddress address, BlockNumber block, Inode& inode) {
+  CO_RETURN_IF_ERROR(co_await CreatePinList(runner, address));
+  PinListEditor editor(runner, transaction);
+  CO_RETURN_IF_ERROR(co_await editor.LoadRecords({address.sector}));
+  CO_ASSIGN_OR_RETURN(const BlockNumber first_block, editor.GetNextBlock(address.sector));
+  CO_RETURN_IF_ERROR(co_await editor.LoadRecords({GetFirstSector(first_block)}));
+  CO_ASSIGN_OR_RETURN(const PinLinks links, editor.LinkFirstElement(address.sector, block));
+  links.Store(inode);
+  co_return Status();
+}
+
+Task<Status> RemoveFromPinList(TransactionRunner& runner, Transaction& transaction,
+                               BlockNumber block) {
+  PinListEditor editor(runner, transaction);
+  CO_RETURN_IF_ERROR(co_await editor.LoadRecords({GetFirstSector(block)}));
+  const std::optional<PinLinks> links = editor.GetLinks(GetFirstSector(block));
+  if (!links) {
+    co_return MakeError(ErrorKind::kDataLoss, "unnamed inode {} is queued for reclamation", block);
+  }
+  CO_RETURN_IF_ERROR(
+      co_await editor.LoadRecords({links->previous_sector, GetFirstSector(links->next_block)}));
+  co_return editor.RemoveElement(block, *links);
 }
 
 Task<Status> UnpinOrphans(TransactionRunner& runner, OrphanQueueWriter& queue,

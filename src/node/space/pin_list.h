@@ -33,6 +33,15 @@ enum class PinOutcome : uint8_t {
 Task<Result<std::vector<PinOutcome>>> PinOrphans(TransactionRunner& runner, RecordAddress address,
                                                  std::span<const QueuedOrphan> orphans);
 
+// Makes `transaction` add `inode` to the list at `address`. The caller writes it to `block`.
+Task<Status> AddNewInodeToPinList(TransactionRunner& runner, Transaction& transaction,
+                                  RecordAddress address, BlockNumber block, Inode& inode);
+
+// Makes `transaction` remove the inode in `block` from its list. The caller must give it a link.
+// Fails with kDataLoss if it is not pinned.
+Task<Status> RemoveFromPinList(TransactionRunner& runner, Transaction& transaction,
+                               BlockNumber block);
+
 inline constexpr size_t kMaxUnpinCount = Journal::kMaxOrphanCount * 2 / 3;
 
 // Moves those of at most kMaxUnpinCount `inodes` that are in any list to this node's allocation

@@ -1,0 +1,45 @@
+// What the client library and its host's node exchange. Integers are in the host's byte order.
+//
+// The library opens a directory with O_TMPFILE, so that the kernel checks the mount and the path,
+// and turns the descriptor into a channel with kOpenChannelCommand. For each batch it then writes,
+// from offset 0, a BatchHeader and per file a FileHeader, the path and the data. kCommitCommand
+// publishes the batch with the credentials of its caller.
+#pragma once
+
+#include <sys/ioctl.h>
+
+#include <array>
+#include <climits>
+#include <cstddef>
+#include <cstdint>
+
+namespace diskbound::publish_protocol {
+
+inline constexpr size_t kMaxFileCount = 1024;
+inline constexpr size_t kMaxDataSize = size_t{64} << 20;
+inline constexpr uint32_t kReplaceFlag = 1;
+
+struct BatchHeader {
+  // Of the whole batch, with this header.
+  uint32_t size = 0;
+  uint32_t file_count = 0;
+};
+
+struct FileHeader {
+  uint32_t path_size = 0;
+  uint32_t data_size = 0;
+  uint32_t mode = 0;
+  uint32_t flags = 0;
+};
+
+inline constexpr size_t kMaxBatchSize =
+    sizeof(BatchHeader) + kMaxFileCount * (sizeof(FileHeader) + PATH_MAX) + kMaxDataSize;
+
+// An errno value or 0 for each file.
+using Outcomes = std::array<uint16_t, kMaxFileCount>;
+
+// Another version of the protocol gets other numbers.
+inline constexpr uint32_t kOpenChannelCommand = _IO(0xDB, 0x70);
+inline constexpr uint32_t kCommitCommand = _IOR(0xDB, 0x71, Outcomes);
+
+}  // namespace diskbound::publish_protocol

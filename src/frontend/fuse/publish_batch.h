@@ -1,0 +1,20 @@
+// Decodes the batches of the client library, which are untrusted input.
+#pragma once
+
+#include <set>
+
+#include "node/api/types.h"
+
+namespace diskbound {
+
+// Returns the size of the batch that starts with `prefix`. Fails with EINVAL or E2BIG.
+Result<size_t> ParseBatchSize(std::span<const uint8_t> prefix);
+
+// The result points into `batch`. Fails with EINVAL or E2BIG.
+Result<std::vector<NewFile>> ParseBatch(std::span<const uint8_t> batch);
+
+// Returns the last names of the mount points in `mount_info`, the text of /proc/PID/mountinfo, that
+// lie inside a Diskbound mount.
+std::set<std::string, std::less<>> ParseNestedMountNames(const std::string& mount_info);
+
+}  // namespace diskbound

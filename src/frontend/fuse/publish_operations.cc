@@ -1,0 +1,60 @@
+// The ioctl commands of the client library.
+#include "base/publish_protocol.h"
+#include "base/text_file.h"
+#include "frontend/fuse/dispatch.h"
+#include "frontend/fuse/publish_batch.h"
+
+namespace diskbound {
+namespace {
+
+Task<Status> OpenPublishChannel(Request& request, fuse_ino_t node_id, FileHandle handle) {
+  MountState& mount = request.GetMount();
+  const std::optional<InodeId> directory =
+      mount.filesystem.FindUnnamedFileDirectory(request.GetInode(node_id));
+  if (!directory) {
+    co_return MakeError(EINVAL);
+  }
+  const Result<std::string> mount_info =
+      ReadTextFile(fmt::format("/proc/{}/mountinfo", request.GetThreadId()));
+  if (!mount_info) {
+    co_return MakeError(EPERM, "cannot check the mounts of a publisher: {}",
+                        mount_info.error().ToString());
+  }
+  mount.publish_channels.OpenChannel(handle, *directory, ParseNestedMountNames(*mount_info));
+  request.Reply(fuse_reply_ioctl, 0, nullptr, 0);
+  co_return Status();
+}
+
+Task<Status> CommitPublishBatch(Request& request, FileHandle handle) {
+  PublishChannels& channels = request.GetMount().publish_channels;
+  if (!channels.IsChannel(handle)) {
+    co_return MakeError(EINVAL);
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<uint16_t> codes,
+                      co_await channels.Commit(handle, request.GetCaller()));
+  request.Reply(fuse_reply_ioctl, 0, codes.data(), codes.size() * sizeof(uint16_t));
+  co_return Status();
+}
+
+// `command` is an int or an unsigned int, depending on the version of libfuse.
+template <typename Command>
+void DispatchIoctl(fuse_req_t request, fuse_ino_t node_id, Command command, void* /*address*/,
+                   fuse_file_info* file, unsigned flags, const void* /*input*/,
+                   size_t /*input_size*/, size_t /*output_size*/) {
+  switch ((flags & FUSE_IOCTL_DIR) != 0 ? 0 : static_cast<uint32_t>(command)) {
+    case publish_protocol::kOpenChannelCommand:
+      SpawnRequest<OpenPublishChannel>(request, node_id, file->fh);
+      break;
+    case publish_protocol::kCommitCommand:
+      SpawnRequest<CommitPublishBatch>(request, file->fh);
+      break;
+    default:
+      fuse_reply_err(request, ENOTTY);
+  }
+}
+
+}  // namespace
+
+void AddPublishOperations(fuse_lowlevel_ops& operations) { operations.ioctl = DispatchIoctl; }
+
+}  // namespace diskbound

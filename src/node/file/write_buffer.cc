@@ -122,8 +122,12 @@ Task<Status> WriteBuffer::Write(uint64_t offset, std::span<const uint8_t> data,
   size_ = std::max(size_, end);
   ReserveTreeNodes(reservation);
   if (!IsSmall()) {
-    // A buffer that was small may have full chunks outside this write.
-    SealFullChunks(was_small ? 0 : offset / kChunkSize, was_small ? UINT64_MAX : end / kChunkSize);
+    // A buffer that was small may have full chunks outside this write. The chunk at `end` stays
+    // open even if it is full, because the next write may continue in its last block.
+    SealFullChunks(was_small ? 0 : offset / kChunkSize, end / kChunkSize);
+    if (was_small) {
+      SealFullChunks(end / kChunkSize + 1, UINT64_MAX);
+    }
   }
   co_return Status();
 }

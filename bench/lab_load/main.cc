@@ -140,6 +140,7 @@ void AddOptions(CLI::App& application, Options& options) {
   add_option("--turnovers", options.turnover_count, "How often the aged files are replaced");
   application.add_option("--image", options.image_path,
                          "Loads the filled volume from this file if it exists, or else saves it");
+  add_option("--read-leases", options.read_leases, "on or off", CLI::IsMember({"on", "off"}));
   add_option("--uid", options.uid, "The callers' user and group id");
   add_option("--depth", options.path_depth, "Directories in a tile's path", CLI::Range(3, 64));
   application.add_flag("--cached-paths", options.has_cached_paths,

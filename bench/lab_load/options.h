@@ -22,6 +22,7 @@ struct Options {
   double turnover_count = 1;
   std::string image_path;
 
+  std::string read_leases = "on";
   uint32_t uid = 65534;
   size_t path_depth = 6;
   bool has_cached_paths = false;

@@ -50,7 +50,8 @@ VirtualMount::VirtualMount(Runtime& runtime, BlockDevice& device, const Options&
       options_(options),
       host_id_(index + 1),
       caller_{.uid = options.uid, .gid = options.uid},
-      filesystem_(runtime, device, *this, fmt::format("node-{}", index)) {}
+      filesystem_(runtime, device, *this, fmt::format("node-{}", index),
+                  /*io_timeout=*/std::nullopt, {.uses_read_leases = options.read_leases == "on"}) {}
 
 Task<Result<Attributes>> VirtualMount::LookUpEntry(EntryName entry) {
   co_await runtime_.Sleep(kRequestTime);

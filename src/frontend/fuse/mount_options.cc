@@ -30,6 +30,7 @@ constexpr std::array kIgnoredOptions = {"defaults", "auto",       "noauto",   "n
 constexpr std::string_view kNodeNamePrefix = "node_name=";
 constexpr std::string_view kIoTimeoutPrefix = "io_timeout=";
 constexpr std::string_view kReadLeasesPrefix = "read_leases=";
+constexpr std::string_view kDataCachePrefix = "data_cache=";
 
 Result<std::chrono::nanoseconds> ParseIoTimeout(const std::string& text) {
   const auto timeout = ParseDuration(text);
@@ -39,6 +40,16 @@ Result<std::chrono::nanoseconds> ParseIoTimeout(const std::string& text) {
         text);
   }
   return *timeout;
+}
+
+Result<size_t> ParseDataCacheSize(const std::string& text) {
+  const Result<uint64_t> size = ParseSize(text);
+  if (!size || *size < kMinDataCacheBytes) {
+    return MakeError(EINVAL,
+                     "invalid data_cache '{}'; expected a size of at least {}MiB, such as 1GiB",
+                     text, kMinDataCacheBytes >> 20);
+  }
+  return *size;
 }
 
 }  // namespace
@@ -62,10 +73,14 @@ Status ParseMountOptions(std::string_view list, MountOptions& options) {
         return MakeError(EINVAL, "invalid read_leases '{}'; expected on or off", value);
       }
       options.uses_read_leases = value == "on";
+    } else if (item.starts_with(kDataCachePrefix)) {
+      ASSIGN_OR_RETURN(options.data_cache_bytes,
+                       ParseDataCacheSize(item.substr(kDataCachePrefix.size())));
     } else if (std::ranges::count(kIgnoredOptions, item) == 0 && !item.starts_with("x-")) {
       return MakeError(
-          EINVAL, "unknown mount option '{}'; expected {}NAME, {}DURATION, {}on|off or one of: {}",
-          item, kNodeNamePrefix, kIoTimeoutPrefix, kReadLeasesPrefix,
+          EINVAL,
+          "unknown mount option '{}'; expected {}NAME, {}DURATION, {}on|off, {}SIZE or one of: {}",
+          item, kNodeNamePrefix, kIoTimeoutPrefix, kReadLeasesPrefix, kDataCachePrefix,
           fmt::join(kKernelOptions, ", "));
     }
   }

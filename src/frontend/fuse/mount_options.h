@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/limits.h"
 #include "base/result.h"
 
 namespace diskbound {
@@ -19,6 +20,7 @@ struct MountOptions {
   std::optional<std::chrono::nanoseconds> io_timeout;
   // The default depends on the host.
   std::optional<bool> uses_read_leases;
+  size_t data_cache_bytes = kDefaultDataCacheBytes;
   // Options such as "ro" that the kernel enforces. Later ones override earlier ones.
   std::vector<std::string> kernel_options;
 };

@@ -77,22 +77,21 @@ Task<Status> DataReader::Read(const ExtentList& root, uint64_t offset,
         return ReadExtent(
             extent, offset + first - extent.file_block * kBlockSize,
             destination.subspan(first, clip(extent.file_block + extent.block_count) - first),
-            priority, shared);
+            priority, shared, extent == root.back());
       });
 }
 
 Task<Status> DataReader::ReadExtent(const Extent& extent, size_t offset,
                                     std::span<uint8_t> destination, Priority priority,
-                                    SharedRanges* shared) {
-  const Key key = GetKey(extent);
+                                    SharedRanges* shared, bool is_last_extent) {
   const size_t size = extent.block_count * kBlockSize;
-  std::shared_ptr<Load> load;
-  if (const std::shared_ptr<Load>* const cached = loads_.Find(key)) {
-    load = *cached;
+  std::shared_ptr<Load> load = loads_.Find(extent);
+  if (load) {
     co_await load->done.Wait();
   }
   if (!load || !load->data) {
-    if (destination.size() == size) {
+    if (destination.size() == size && !loads_.WasConsumed(extent)) {
+      loads_.RecordConsumption(extent);
       co_return co_await ReadChecked(volume_, extent.block, extent.checksum, destination, priority);
     }
     load = AddLoad(extent);
@@ -103,16 +102,23 @@ Task<Status> DataReader::ReadExtent(const Extent& extent, size_t offset,
   } else {
     std::memcpy(destination.data(), load->data.get() + offset, destination.size());
   }
-  // Files are mostly read once and in order, so a read that reaches the last block evicts the
-  // extent. The exception is a read of at most one block, such as that of a small file's header.
-  if (offset + destination.size() + kBlockSize > size && destination.size() > kBlockSize) {
-    loads_.Erase(key);
+  // A file can end anywhere in its last block.
+  const size_t remaining_size = size - offset - destination.size();
+  if (remaining_size == 0 || (is_last_extent && remaining_size < kBlockSize)) {
+    // A read of one block is a database page or a header, unless it ends a larger read.
+    if (destination.size() > kBlockSize || load->has_large_read) {
+      loads_.RecordConsumption(extent);
+    }
+  } else {
+    load->has_large_read = load->has_large_read || destination.size() > kBlockSize;
   }
   co_return Status();
 }
 
 std::shared_ptr<DataReader::Load> DataReader::AddLoad(const Extent& extent) {
-  return loads_.Insert(GetKey(extent), std::make_shared<Load>(Load{Event(volume_.GetRuntime())}));
+  auto load = std::make_shared<Load>(Load{Event(volume_.GetRuntime())});
+  loads_.Insert(extent, load);
+  return load;
 }
 
 std::shared_ptr<uint8_t> DataReader::AllocateBuffer(size_t size) {
@@ -146,7 +152,7 @@ Task<> DataReader::Prefetch(ExtentList root, uint64_t begin, uint64_t end) {
   ExtentList extents;
   std::ignore = co_await FindExtents(root, begin, end, extents, kMaxPrefetchedExtentCount);
   for (const Extent& extent : extents) {
-    if (loads_.Find(GetKey(extent)) == nullptr) {
+    if (!loads_.Find(extent)) {
       volume_.GetTasks().Spawn(RunPrefetch(extent, AddLoad(extent)));
     }
   }

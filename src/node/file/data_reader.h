@@ -6,8 +6,8 @@
 #include "base/bounded_cache.h"
 #include "base/buffer_pool.h"
 #include "base/limits.h"
-#include "base/synchronization.h"
 #include "node/api/shared_range.h"
+#include "node/file/extent_cache.h"
 #include "node/volume/immutable_block.h"
 
 namespace diskbound {
@@ -26,6 +26,8 @@ class DataReader {
  public:
   explicit DataReader(Volume& volume) : volume_(volume) {}
 
+  ExtentCache& GetCache() { return loads_; }
+
   Task<Result<std::shared_ptr<const ExtentNode>>> ReadNode(const Extent& pointer);
   void CacheNode(const Extent& pointer, ExtentNode node);
 
@@ -40,7 +42,8 @@ class DataReader {
                     SharedRanges* shared = nullptr);
   // Copies the bytes of `extent` from `offset` on, counted from the extent's start.
   Task<Status> ReadExtent(const Extent& extent, size_t offset, std::span<uint8_t> destination,
-                          Priority priority, SharedRanges* shared = nullptr);
+                          Priority priority, SharedRanges* shared = nullptr,
+                          bool is_last_extent = false);
 
   // Starts to load the extents that overlap the file blocks [begin, end).
   Task<> Prefetch(ExtentList root, uint64_t begin, uint64_t end);
@@ -50,12 +53,7 @@ class DataReader {
   static Key GetKey(const Extent& extent) {
     return {extent.block, extent.block_count, extent.checksum};
   }
-  // A whole extent that is being read, or has been, for readahead or for a read of a part of it.
-  struct Load {
-    Event done;
-    // Null if the load failed.
-    std::shared_ptr<const uint8_t> data;
-  };
+  using Load = ExtentLoad;
 
   std::shared_ptr<Load> AddLoad(const Extent& extent);
   std::shared_ptr<uint8_t> AllocateBuffer(size_t size);
@@ -64,8 +62,8 @@ class DataReader {
 
   Volume& volume_;
   BoundedCache<Key, std::shared_ptr<const ExtentNode>> nodes_{kExtentNodeCacheSize};
-  BoundedCache<Key, std::shared_ptr<Load>> loads_{kExtentDataCacheSize};
-  BufferPool<kMaxExtentSize, kExtentDataCacheSize> full_extent_buffers_;
+  ExtentCache loads_;
+  BufferPool<kMaxExtentSize, kDefaultDataCacheBytes / kMaxExtentSize> full_extent_buffers_;
 };
 
 }  // namespace diskbound

@@ -42,6 +42,7 @@ void OpenFiles::RemoveHandle(uint64_t number) {
     CHECK(!handle.HasFailed() || handle.file->failed_handle_count > 0);
     if (--handle.file->handle_count == 0) {
       handle.file->size_key = handle.file->page_key = nullptr;
+      handle.file->contents.DropKey();
     }
     if (--handle_counts_[handle.file->id.block] == 0) {
       handle_counts_.erase(handle.file->id.block);

@@ -9,9 +9,8 @@
 
 namespace diskbound {
 
-// The distance is four times the length of the sequential run, up to one maximal request. Every
-// request takes a round trip, so one request ahead is enough, and data that arrived earlier would
-// leave the CPU cache before its reply.
+// The distance is four times the length of the sequential run, up to one maximal request. Beyond
+// that it is twice the run, or half if the run began with a seek and may be a window of a raster.
 class Readahead {
  public:
   // File offsets [begin, end).
@@ -23,20 +22,27 @@ class Readahead {
 
   // Records a read of `size` bytes at `offset`, and returns the bytes to prefetch. A run starts at
   // offset 0 or where the previous read ended, and no byte is returned twice within it.
-  std::optional<Range> RecordRead(uint64_t offset, uint64_t size, uint64_t file_size) {
+  std::optional<Range> RecordRead(uint64_t offset, uint64_t size, uint64_t file_size,
+                                  uint64_t max_distance = kMaxTransferSize) {
     const bool is_sequential = offset == read_end_;
     run_size_ = (is_sequential ? run_size_ : 0) + size;
     read_end_ = offset + size;
     prefetch_end_ = std::max(is_sequential ? prefetch_end_ : 0, read_end_);
-    const uint64_t distance = std::min<uint64_t>(kMaxTransferSize, run_size_ * 4);
+    const uint64_t distance =
+        std::max(std::min<uint64_t>(kMaxTransferSize, run_size_ * 4),
+                 std::min(max_distance, run_size_ == read_end_ ? run_size_ * 2 : run_size_ / 2));
     const uint64_t end = std::min(file_size, read_end_ + distance);
     // Small reads extend the prefetched range in steps of a quarter.
     if (!is_sequential || end <= prefetch_end_ ||
-        (end < file_size && end - prefetch_end_ < distance / 4)) {
+        (end < file_size &&
+         end - prefetch_end_ < std::min<uint64_t>(distance, kMaxTransferSize) / 4)) {
       return std::nullopt;
     }
     return Range{std::exchange(prefetch_end_, end), end};
   }
+
+  // Whether the handle is in a long sequential run.
+  [[nodiscard]] bool IsStream() const { return run_size_ >= kMaxTransferSize; }
 
  private:
   uint64_t read_end_ = 0;

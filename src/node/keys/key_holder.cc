@@ -100,15 +100,31 @@ Task<> KeyHolder::RunServer(StatePointer state) {
 
 Task<> KeyHolder::RunSweeper(StatePointer state) {
   Session& session = state->session;
-  const auto update_row = [](KeyRow& row) -> Task<Status> {
-    // The next iteration repeats an update that failed.
-    std::ignore = co_await row.Update();
+  // At this many stores per interval, most rows get their next one within the delay, and that
+  // removes their unused keys without a command.
+  constexpr uint64_t kBusyStoreCount = 6;
+  constexpr int kBusyDelayIntervalCount = 8;
+  const Duration interval = session.GetVolume().GetSuperblock().GetHeartbeatInterval();
+  uint64_t store_count = 0;
+  Instant max_store_time{};
+  const auto update_row = [&](KeyRow& row) -> Task<Status> {
+    if (row.GetStoreTime() <= max_store_time) {
+      // The next iteration repeats an update that failed.
+      std::ignore = co_await row.Update();
+    }
     co_return Status();
   };
   do {
+    const uint64_t previous_count = std::exchange(store_count, 0);
+    for (const KeyRow& row : state->rows) {
+      store_count += row.GetStoreCount();
+    }
+    max_store_time =
+        store_count - previous_count < kBusyStoreCount
+            ? Instant::max()
+            : session.GetVolume().GetRuntime().Now() - interval * kBusyDelayIntervalCount;
     std::ignore = co_await ForEachConcurrently(state->rows, kKeyRowCount, update_row);
-  } while (co_await session.GetChannel().Sleep(
-      session.GetVolume().GetSuperblock().GetHeartbeatInterval()));
+  } while (co_await session.GetChannel().Sleep(interval));
   state->server->Reschedule();
 }
 

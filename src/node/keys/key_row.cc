@@ -52,6 +52,8 @@ Task<Status> KeyRow::StoreKey(Key key) {
   }
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   if (!IsStored(key)) {
+    ++store_count_;
+    store_time_ = session_.GetVolume().GetRuntime().Now();
     CO_RETURN_IF_ERROR(co_await Write());
   }
   co_return Status();

@@ -37,6 +37,9 @@ class KeyRow {
   Task<Status> StoreKey(Key key);
   // Makes the sector hold exactly the keys with a reference.
   Task<Status> Update();
+  // How often StoreKey has had to write the sector, and when it last did.
+  [[nodiscard]] uint64_t GetStoreCount() const { return store_count_; }
+  [[nodiscard]] Instant GetStoreTime() const { return store_time_; }
   // Like Update, but reads the sector first, and so finds damage.
   Task<Status> Repair();
 
@@ -54,6 +57,8 @@ class KeyRow {
   std::optional<KeyList> stored_;
   // The value of the running write.
   std::optional<KeyList> pending_;
+  uint64_t store_count_ = 0;
+  Instant store_time_ = Instant::min();
 };
 
 }  // namespace diskbound

@@ -28,10 +28,21 @@ Task<Status> FileKeys::AcquirePageKey(Session& session, std::shared_ptr<File> fi
   co_return Status();
 }
 
+Task<> FileKeys::AcquireContentKey(Session& session, std::shared_ptr<File> file) {
+  const Key key = {file->id, KeyKind::kPages};
+  Result<KeyReference> reference = co_await keys_.Acquire(session, key);
+  if (reference && file->handle_count > 0 && !file->contents.HasKey(session)) {
+    file->contents.SetKey(session, std::move(*reference));
+  }
+}
+
 Task<Status> FileKeys::RefreshCache(Session& session, Key key) {
   const std::shared_ptr<File> file = files_.FindFile(key.inode);
   if (!file) {
     co_return Status();
+  }
+  if (key.kind == KeyKind::kPages) {
+    file->contents.DropKey();
   }
   ++file->refresh_count;
   // The pages of the write lock's holder are current, and their writeback can wait for a truncation

@@ -7,12 +7,13 @@
 
 namespace diskbound {
 
-// A file keeps its keys until its last handle is released. A recall leaves them in the table.
+// A file keeps its keys until its last handle is released. A recall leaves them in the table,
+// except for a page key that only KeyedContents uses.
 class FileKeys {
  public:
   FileKeys(KeyHolder& keys, const OpenFiles& files);
 
-  // Without hooks no kernel caches anything, and the node takes no keys.
+  // Without hooks no kernel caches anything, and the node takes no keys for it.
   void SetHooks(CacheHooks* hooks) { hooks_ = hooks; }
   [[nodiscard]] CacheHooks* GetHooks() const { return hooks_; }
 
@@ -21,6 +22,8 @@ class FileKeys {
   // Both must precede the read of the inode that the kernel's cache is filled from.
   Task<Status> AcquireSizeKey(Session& session, std::shared_ptr<File> file);
   Task<Status> AcquirePageKey(Session& session, std::shared_ptr<File> file);
+  // Gives `file->contents` its key. After a failure, reads keep validating the inode.
+  Task<> AcquireContentKey(Session& session, std::shared_ptr<File> file);
 
  private:
   // Takes no file's mutex, whose holder may be waiting for the requester.

@@ -118,6 +118,8 @@ class Lister {
   Task<Result<Pass>> ReadSnapshot() {
     // A pause costs about a dozen round trips, and a pass over a small directory one.
     constexpr int kUnpausedRetryCount = 2;
+    // A request between two passes makes them less likely to agree, so most follow back to back.
+    constexpr int kRequestRoundTrips = 32;
     CO_ASSIGN_OR_RETURN(const Pass cached, BuildCachedPass(runner_.GetReader(), directory_));
     CO_ASSIGN_OR_RETURN(Pass previous, co_await ReadPass(cached.subtrees));
     if (previous.leaves.size() == 1 && !previous.has_resolved_entries &&
@@ -129,6 +131,7 @@ class Lister {
       co_return previous;
     }
     int retry_count = 0;
+    Instant next_request_time = runtime_.Now();
     for (Backoff backoff(runner_.GetVolume(), /*max_factor=*/1);;) {
       previous.bodies.clear();
       // Only a descent from the root tells a merged bucket from a damaged one.
@@ -147,9 +150,11 @@ class Lister {
       }
       CountBranch("listing.passes_differ");
       previous = std::move(current);
-      if (++retry_count > kUnpausedRetryCount || previous.subtrees.size() > kConcurrency) {
+      if ((++retry_count > kUnpausedRetryCount || previous.subtrees.size() > kConcurrency) &&
+          runtime_.Now() >= next_request_time) {
         CO_RETURN_IF_ERROR(co_await pause_.Request(runtime_.Now() - start));
         CO_RETURN_IF_ERROR(co_await backoff.Wait());
+        next_request_time = runtime_.Now() + runner_.GetVolume().GetLatency() * kRequestRoundTrips;
       }
     }
   }

@@ -9,7 +9,7 @@ import struct
 import time
 
 from framework import register_case, run_concurrently, run_in_processes
-from system_calls import MIB, PAGE_SIZE, Mapping, invoke_syscall, read_with_sendfile
+from system_calls import MIB, PAGE_SIZE, Mapping, invoke_syscall
 
 
 def read_kernel_size(descriptor):

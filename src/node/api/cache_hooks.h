@@ -3,9 +3,19 @@
 
 #include <functional>
 
+#include "base/runtime.h"
 #include "node/api/types.h"
 
 namespace diskbound {
+
+// The result of Filesystem::PreparePageRead.
+struct PreparedPages {
+  uint64_t size = 0;
+  // Absent if this node holds the write lock.
+  std::optional<FileVersion> version;
+  // The result was read after this instant.
+  Instant read_time{};
+};
 
 // The node holds no file's mutex during these calls, so the front end may call Filesystem to write
 // pages back. Calls for one file may overlap, except BeginRelease.

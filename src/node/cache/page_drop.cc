@@ -35,7 +35,9 @@ void SubtractRange(std::vector<Invalidation>& invalidations, ByteRange range) {
 Task<Status> InvalidateAroundReads(CachedFile& file, ByteRange range) {
   std::vector<ByteRange> read_ranges;
   for (RangeRequest& read : file.page_reads) {
-    read.is_outdated |= read.range.Overlaps(range);
+    if (read.range.Overlaps(range)) {
+      read.MarkOutdated(file.runtime.Now());
+    }
     read_ranges.push_back(read.range);
   }
   file.read_range_logs.push_back(&read_ranges);

@@ -51,19 +51,24 @@ Task<Result<std::optional<Inode>>> PrepareWithoutLock(Session& session, const Fi
   }
 }
 
-Task<Result<Attributes>> PreparePages(Node& node, Session& session, FileHandle handle,
-                                      bool is_writable) {
+Task<Result<PreparedPages>> PreparePages(Node& node, Session& session, FileHandle handle,
+                                         bool is_writable) {
   CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(handle));
   const std::shared_ptr<File>& file = opened->file;
   CO_RETURN_IF_ERROR(co_await node.file_keys.AcquirePageKey(session, file));
   ClaimTable::Handle claim;
   for (Backoff backoff(node.volume, kWaiterPollFactor);;) {
-    CO_ASSIGN_OR_RETURN(const std::optional<Inode> inode,
-                        co_await (is_writable || file->buffer
-                                      ? PrepareUnderLock(node, session, handle, file, is_writable)
-                                      : PrepareWithoutLock(session, *file)));
+    const Instant read_time = node.volume.GetRuntime().Now();
+    const bool uses_lock = is_writable || file->buffer;
+    CO_ASSIGN_OR_RETURN(
+        const std::optional<Inode> inode,
+        co_await (uses_lock ? PrepareUnderLock(node, session, handle, file, is_writable)
+                            : PrepareWithoutLock(session, *file)));
     if (inode) {
-      co_return MakeAttributes(file->id, *inode);
+      co_return PreparedPages{
+          inode->size,
+          uses_lock ? std::nullopt : std::optional(FileVersion{inode->size, inode->extents}),
+          read_time};
     }
     // Writers that hand the lock to each other leave it free only for a claimant.
     if (!claim && backoff.GetElapsedTime() >= ClaimTable::kStarvationTime) {
@@ -86,7 +91,7 @@ Task<Result<Attributes>> Filesystem::PeekAttributes(InodeId id) {
 
 void Filesystem::SetCacheHooks(CacheHooks* hooks) { node_->file_keys.SetHooks(hooks); }
 
-Task<Result<Attributes>> Filesystem::PreparePageRead(FileHandle handle, bool is_writable) {
+Task<Result<PreparedPages>> Filesystem::PreparePageRead(FileHandle handle, bool is_writable) {
   return RunCall<PreparePages>(*node_, CallType::kQuery, handle, is_writable);
 }
 

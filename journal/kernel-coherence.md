@@ -48,8 +48,9 @@ stays too large until the next page read, `open` or `fstat`.
   writeback then undoes the write. So each write to a file with pages drops its range and blocks page reads.
 - **Linux 6.12 writes back a copy of a page**, and an invalidation does not wait for that. A drop also waits until no request is queued and no
   writeback is running. This is from the source, and was not reproduced.
-- **A reader starved for 7.5 s** beside two writing nodes. It waited for the lock to be free, and then read the inode again, by when a writer had it.
-  A restarted read now uses the version that it found unlocked.
+- **A reader starved for 7.5 to 10.6 s** beside two writing nodes. Wrong guess: its second read of the inode. Using the version that it had found
+  unlocked did not help alone. The cause was that drops during its wait restarted it. Ignoring those, its longest call took 2.1 s in a run
+  of 35 s. A writing node still had a call of 7.6 s in that run, which is unexplained.
 
 ## Not changed
 

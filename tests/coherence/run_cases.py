@@ -45,6 +45,8 @@ KNOWN_LIMITATIONS = {
     "io_uring_read_position",
     "io_uring_write_position",
 }
+# So does this, because sync(2) waits for every mount of the host, including other tests' paused ones.
+HOST_WIDE_CASES = {"sync_durability"}
 
 
 def evaluate_case(function, context):
@@ -128,7 +130,7 @@ def run_case(name, context, timeout):
 
 def main():
     options = parse_options()
-    excluded_names = KNOWN_LIMITATIONS.union(options.exclude)
+    excluded_names = KNOWN_LIMITATIONS.union(HOST_WIDE_CASES, options.exclude)
     names = options.case or [name for name in CASES if name not in excluded_names]
     verdict_counts = collections.Counter()
     with (

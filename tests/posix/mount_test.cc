@@ -281,15 +281,30 @@ TEST_F(MountTest, NodeThatIsKilledWhileItDropsMappedPagesExits) {
   void* mapping = mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, file.Get(), 0);
   ASSERT_NE(mapping, MAP_FAILED);
   std::memset(mapping, 'b', kSize);
-  ASSERT_THAT(
-      RunDiskbound({"fault", GetCluster().GetDevice(), "--initiator=extra", "--latency=50ms"}),
-      ExitsWith(0));
-  const std::string helper_directory =
-      fmt::format("/proc/{}", FindHelperProcessId(process.GetPid()));
-  auto result = std::async(
-      [&] { return Rename(GetExtraMountPoint() + "/file", GetExtraMountPoint() + "/renamed"); });
-  EXPECT_TRUE(
-      WaitUntil([&] { return ReadProcessStatus(helper_directory).value().thread_count > 1; }));
+  const pid_t helper_id = FindHelperProcessId(process.GetPid());
+  ASSERT_GT(helper_id, 1);
+  const std::string helper_directory = fmt::format("/proc/{}", helper_id);
+  const auto has_running_call = [&] {
+    return ReadProcessStatus(helper_directory).value().thread_count > 1;
+  };
+  EXPECT_TRUE(WaitUntil([&] {
+    return ReadFile(GetDirectory() / "log" / "extra.log").find("] mounted") != std::string::npos &&
+           !has_running_call();
+  }));
+  kill(helper_id, SIGSTOP);
+  auto result = std::async(std::launch::async, [&] {
+    return Rename(GetExtraMountPoint() + "/file", GetExtraMountPoint() + "/renamed");
+  });
+  // The two processes run in turn, until the helper's call waits for the stopped node.
+  EXPECT_TRUE(WaitUntil([&] {
+    for (const auto& [stopped_id, running_id] :
+         {std::pair(helper_id, process.GetPid()), std::pair(process.GetPid(), helper_id)}) {
+      kill(stopped_id, SIGSTOP);
+      kill(running_id, SIGCONT);
+      std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    }
+    return has_running_call();
+  }));
   process.SendSignal(SIGKILL);
   EXPECT_TRUE(process.WaitForExit(std::chrono::minutes(1)));
   EXPECT_TRUE(WaitUntil([&] {

@@ -11,6 +11,8 @@ struct ProcessStatus {
   // As in proc(5), for example 'T' if stopped by a signal and 'Z' for a zombie.
   char state = 0;
   uint32_t thread_count = 0;
+  // Clock ticks in user mode.
+  uint64_t user_time = 0;
   // Clock ticks since boot. With the process id, it identifies a process within one boot.
   uint64_t start_time = 0;
 };

@@ -14,6 +14,31 @@ Task<Status> StoreAttributes(Operation& operation, Task<Result<Attributes>> call
   co_return Status();
 }
 
+// Sends the requests of a stat(2): the lookup, and after an answer from memory a last request.
+Task<Result<Attributes>> WalkEntry(Filesystem& filesystem, const Credentials& caller,
+                                   const Operation& operation) {
+  const auto thread_id = static_cast<pid_t>(operation.id);
+  CallContext context;
+  context.path_walk = std::make_shared<PathWalk>(PathWalk{thread_id, operation.entry.directory});
+  const std::optional<CachedEntry> cached = filesystem.FindCachedEntry(
+      caller, operation.entry, *context.path_walk, /*allows_timeout=*/false);
+  if (!cached) {
+    co_return co_await filesystem.Lookup(caller, operation.entry).WithContext(context);
+  }
+  context.path_walk = std::make_shared<PathWalk>(PathWalk{thread_id, cached->attributes.id});
+  CO_RETURN_IF_ERROR(co_await filesystem.ValidatePathWalk().WithContext(context));
+  co_return cached->attributes;
+}
+
+Task<Status> RunLookup(Filesystem& filesystem, const Credentials& caller, Operation& operation) {
+  const Status status =
+      co_await StoreAttributes(operation, WalkEntry(filesystem, caller, operation));
+  if (!HasErrorCode(status, ESTALE)) {
+    co_return status;
+  }
+  co_return co_await StoreAttributes(operation, filesystem.Lookup(caller, operation.entry));
+}
+
 Task<Status> RunRead(Filesystem& filesystem, Operation& operation) {
   // Not zeros, so that a hole that the filesystem leaves unfilled shows.
   Bytes buffer(operation.size, 0xdb);
@@ -52,7 +77,7 @@ Task<Status> RunOperation(Filesystem& filesystem, Operation& operation) {
   const FileLock lock = {.range = operation.lock, .owner = handle, .handle = handle};
   switch (operation.type) {
     case kLookup:
-      co_return co_await StoreAttributes(operation, filesystem.Lookup(caller, entry));
+      co_return co_await RunLookup(filesystem, caller, operation);
     case kList: {
       CO_ASSIGN_OR_RETURN(const auto listing, co_await filesystem.ListDirectory(caller, inode));
       operation.listing = *listing;

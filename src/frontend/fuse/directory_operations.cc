@@ -13,6 +13,8 @@ Task<Status> OpenDirectory(Request& request, fuse_ino_t node_id, fuse_file_info 
   if (!IsRoot(request.GetCaller())) {
     CO_RETURN_IF_ERROR(co_await mount.filesystem.CheckAccess(request.GetCaller(),
                                                              request.GetInode(node_id), R_OK));
+  } else {
+    CO_RETURN_IF_ERROR(co_await mount.filesystem.ValidatePathWalk());
   }
   const fuse_file_info file{.fh = mount.directory_streams.OpenStream()};
   request.Reply(fuse_reply_open, &file);
@@ -25,7 +27,7 @@ size_t EncodeEntries(DirectoryStreams& streams, uint64_t handle, size_t first_in
                      std::span<char> output) {
   size_t size = 0;
   streams.VisitEntries(handle, first_index, [&](const DirectoryEntry& entry, size_t index) {
-    struct stat status{};
+    struct stat status {};
     status.st_ino = entry.inode.block.GetValue();
     status.st_mode = DTTOIF(entry.type);
     const size_t free_size = output.size() - size;

@@ -29,6 +29,7 @@ void NodeIdTable::RemoveLookups(uint64_t node_id, uint64_t count) {
   entry.lookup_count -= count;
   if (count > 0 && entry.lookup_count == 0) {
     RemoveKey(node_id);
+    ClearCachedName(node_id);
     free_node_ids_.push_back(node_id);
   }
 }
@@ -37,6 +38,7 @@ void NodeIdTable::SetParent(uint64_t node_id, uint64_t parent_node_id) {
   if (node_id == 0 || node_id > entries_.size()) {
     return;
   }
+  ClearCachedName(node_id);
   Key& key = entries_[node_id - 1].key;
   if (key.parent_node_id != 0 && RemoveKey(node_id)) {
     key.parent_node_id = parent_node_id;
@@ -51,6 +53,34 @@ std::optional<InodeId> NodeIdTable::FindDirectory(uint64_t node_id) const {
   const Entry& entry = entries_[node_id - 1];
   return entry.lookup_count > 0 && entry.key.parent_node_id != 0 ? std::optional(entry.key.inode)
                                                                  : std::nullopt;
+}
+
+void NodeIdTable::RecordCachedName(uint64_t node_id) {
+  Entry& entry = entries_.at(node_id - 1);
+  entry.was_name_cached = true;
+  // An existing element's key may point into another Entry.
+  ForgetCachedName(entry.key.parent_node_id, entry.name);
+  cached_names_[{entry.key.parent_node_id, entry.name}] = node_id;
+}
+
+uint64_t NodeIdTable::FindCachedName(uint64_t parent_node_id, std::string_view name) const {
+  const auto found = cached_names_.find({parent_node_id, name});
+  return found != cached_names_.end() ? found->second : 0;
+}
+
+void NodeIdTable::RetireIfRenamed(const Key& key, std::string_view name) {
+  if (const uint64_t node_id = FindNodeId(key);
+      node_id != 0 && entries_[node_id - 1].was_name_cached && GetName(node_id) != name) {
+    RetireNodeId(node_id);
+  }
+}
+
+void NodeIdTable::ClearCachedName(uint64_t node_id) {
+  Entry& entry = entries_[node_id - 1];
+  if (std::exchange(entry.was_name_cached, false) &&
+      FindCachedName(entry.key.parent_node_id, entry.name) == node_id) {
+    ForgetCachedName(entry.key.parent_node_id, entry.name);
+  }
 }
 
 bool NodeIdTable::RemoveKey(uint64_t node_id) {

@@ -3,6 +3,10 @@
 namespace diskbound {
 
 Task<Status> JournalConfirmer::ConfirmJournal(Session& session) {
+  if (session.HasReadLease() && !session.IsRevoked()) {
+    confirmed_ = {++started_count_, runtime_.Now(), timeouts_.GetTime()};
+    co_return Status();
+  }
   // With one read at a time, a call would wait half a round trip longer on average.
   constexpr size_t kMaxRunningCount = 2;
   // A read that is already running may have executed before this call.

@@ -11,7 +11,7 @@ class JournalConfirmer {
   JournalConfirmer(Runtime& runtime, const EntryTimeouts& timeouts)
       : runtime_(runtime), timeouts_(timeouts), read_finished_(runtime) {}
 
-  // As Session::ConfirmJournal.
+  // As Session::ConfirmJournal, but a read lease suffices.
   Task<Status> ConfirmJournal(Session& session);
 
   // When the last successful confirmation started, by Runtime::Now and by EntryTimeouts::GetTime.

@@ -18,7 +18,7 @@ std::set<uint64_t> ListWorkingDirectories() {
   glob("/proc/[0-9]*/task/*", GLOB_NOSORT, nullptr, &threads);
   std::set<uint64_t> inode_numbers;
   for (const char* const thread : std::span(threads.gl_pathv, threads.gl_pathc)) {
-    struct statx status{};
+    struct statx status {};
     if (statx(AT_FDCWD, fmt::format("{}/cwd", thread).c_str(), AT_STATX_DONT_SYNC, STATX_INO,
               &status) == 0) {
       inode_numbers.insert(status.stx_ino);
@@ -165,7 +165,12 @@ Task<Status> DirectoryPaths::RefreshName(InodeId id) {
         entry->name == kernel_entry->name) {
       break;
     }
-    const Status status = co_await MoveDentry(*entry);
+    Status status = co_await MoveDentry(*entry);
+    // Another dentry of the directory may have a timeout, so that the helper sent no lookup.
+    if (const std::optional<EntryName> moved = GetKernelEntry(id);
+        status && moved && (moved->directory != entry->directory || moved->name != entry->name)) {
+      status = MakeError(ESTALE);
+    }
     if (status) {
       co_await RenewWatch(id);
     }

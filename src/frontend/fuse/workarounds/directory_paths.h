@@ -29,6 +29,11 @@ class DirectoryPaths {
   void WatchNewAncestors(uint64_t node_id);
   // Precedes the reply to a lookup by `thread_id` that has found `inode`.
   void PrepareLookupReply(pid_t thread_id, uint64_t parent_node_id, InodeId inode);
+  // Whether another dentry of the directory `node_id` is watched. Moving that takes a lookup.
+  [[nodiscard]] bool WatchesOtherDentry(uint64_t node_id) const {
+    const auto found = watches_.find(node_ids_.GetInode(node_id));
+    return found != watches_.end() && found->second.node_id != node_id;
+  }
 
  private:
   // Holds a reference to its node id.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <sstream>
 #include <thread>
 
@@ -92,6 +93,49 @@ std::optional<int> SystemCall::GetOpenFlags() const {
     default:
       return std::nullopt;
   }
+}
+
+std::optional<std::vector<PathArgument>> SystemCall::GetPathArguments() const {
+  const auto is_any_of = [this](std::initializer_list<int64_t> numbers) {
+    return std::ranges::count(numbers, number) > 0;
+  };
+  const auto get_path = [this](size_t index) { return PathArgument{AT_FDCWD, arguments[index]}; };
+  const auto get_path_at = [this](size_t index) {
+    return PathArgument{static_cast<int>(arguments[index]), arguments[index + 1]};
+  };
+  if (is_any_of({SYS_fstat, SYS_fstatfs, SYS_fchdir, SYS_fchmod, SYS_fchown, SYS_fgetxattr,
+                 SYS_fsetxattr, SYS_flistxattr, SYS_fremovexattr})) {
+    return std::vector<PathArgument>();
+  }
+  if (is_any_of({SYS_openat, SYS_openat2, SYS_newfstatat, SYS_statx, SYS_mkdirat, SYS_mknodat,
+                 SYS_unlinkat, SYS_fchmodat, SYS_fchownat, SYS_faccessat, SYS_faccessat2,
+                 SYS_utimensat, SYS_readlinkat})) {
+    return std::vector{get_path_at(0)};
+  }
+  if (is_any_of({SYS_renameat, SYS_renameat2, SYS_linkat})) {
+    return std::vector{get_path_at(0), get_path_at(2)};
+  }
+  if (number == SYS_symlinkat) {
+    return std::vector{get_path_at(1)};
+  }
+  if (is_any_of({SYS_chdir, SYS_truncate, SYS_statfs, SYS_getxattr, SYS_lgetxattr, SYS_setxattr,
+                 SYS_lsetxattr, SYS_listxattr, SYS_llistxattr, SYS_removexattr,
+                 SYS_lremovexattr})) {
+    return std::vector{get_path(0)};
+  }
+#ifdef SYS_open
+  if (is_any_of({SYS_open, SYS_creat, SYS_stat, SYS_lstat, SYS_access, SYS_mkdir, SYS_rmdir,
+                 SYS_unlink, SYS_chmod, SYS_chown, SYS_lchown, SYS_readlink, SYS_mknod})) {
+    return std::vector{get_path(0)};
+  }
+  if (is_any_of({SYS_rename, SYS_link})) {
+    return std::vector{get_path(0), get_path(1)};
+  }
+  if (number == SYS_symlink) {
+    return std::vector{get_path(1)};
+  }
+#endif
+  return std::nullopt;
 }
 
 Task<SystemCall> ReadSystemCall(WorkerPool& workers, pid_t thread_id) {

@@ -5,10 +5,18 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "frontend/fuse/worker_pool.h"
 
 namespace diskbound {
+
+struct PathArgument {
+  // Where a relative path starts; may be AT_FDCWD.
+  int descriptor = 0;
+  // Of the path, in the caller's memory.
+  uint64_t address = 0;
+};
 
 struct SystemCall {
   // Returns the RWF flags of pwritev2(2), and 0 for any other call.
@@ -17,6 +25,8 @@ struct SystemCall {
   [[nodiscard]] std::optional<uint64_t> GetReadOffset() const;
   // Returns the flags of open(2), creat(2) or openat(2).
   [[nodiscard]] std::optional<int> GetOpenFlags() const;
+  // Returns the paths that the call walks, or nothing if they are unknown.
+  [[nodiscard]] std::optional<std::vector<PathArgument>> GetPathArguments() const;
 
   // -1 if the call is unknown.
   int64_t number = -1;

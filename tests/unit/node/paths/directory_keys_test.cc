@@ -1,0 +1,164 @@
+// The acquisition and the recall of directory keys.
+#include "support/directory_key_fixture.h"
+#include "support/run_with_waiter.h"
+
+namespace diskbound {
+namespace {
+
+using namespace std::chrono_literals;
+
+class DirectoryKeysTest : public DirectoryKeyFixture {
+ protected:
+  // Lets `first_` try to acquire keys while `predicate` holds a command of a chmod by `changer`.
+  void CheckChmodDuringAcquisition(Filesystem& changer,
+                                   std::function<bool(const LunCommand&)> predicate) {
+    ASSERT_OK(Run(first_.Lookup(root_, outer_name_)));
+    HoldCommands(std::move(predicate));
+    const auto chmod = world_.Start(process_, ChangeAttributes(changer, outer_, {.mode = 0700}));
+    world_.RunFor(10ms);
+    WalkRepeatedly({outer_name_, inner_name_});
+    ASSERT_FALSE(chmod->has_value());
+    ReleaseCommands();
+    ASSERT_TRUE(world_.RunUntil([&] { return chmod->has_value(); }, 1s));
+    ASSERT_OK(chmod->value());
+    EXPECT_EQ(RunForErrno(SendLookup(inner_name_)), EACCES);
+  }
+  [[nodiscard]] bool IsOuterIntent(const LunCommand& command) const {
+    return command.kind == Command::Kind::kCompareAndWrite &&
+           command.sector == outer_.GetAddress().sector;
+  }
+};
+
+TEST_P(DirectoryKeysTest, EveryCoveredChangeRecallsTheKey) {
+  const EntryName other_name = {outer_, "other"};
+  const std::vector<std::function<Task<Status>(Filesystem&)>> changes = {
+      [&](Filesystem& node) { return ChangeAttributes(node, inner_, {.mode = 0755}); },
+      [&](Filesystem& node) { return ChangeAttributes(node, inner_, {.uid = 5}); },
+      [&](Filesystem& node) { return ChangeAttributes(node, inner_, {.gid = 5}); },
+      [&](Filesystem& node) { return node.RemoveDirectory(root_, inner_name_); },
+      [&](Filesystem& node) {
+        return node.Rename(root_, inner_name_, other_name, RenameMode::kReplace);
+      },
+      [&](Filesystem& node) {
+        return node.Rename(root_, other_name, inner_name_, RenameMode::kExchange);
+      },
+      [&](Filesystem& node) {
+        return node.Rename(root_, other_name, inner_name_, RenameMode::kReplace);
+      }};
+  for (Filesystem* const node : {&second_, &first_}) {
+    for (const auto& change : changes) {
+      world_.RunFor(10s);
+      std::ignore = Run(second_.MakeNode(root_, inner_name_, S_IFDIR | 0777));
+      inner_ = Run(first_.Lookup(root_, inner_name_)).value().id;
+      ASSERT_NO_FATAL_FAILURE(CacheInner());
+      ASSERT_OK(Run(change(*node)));
+      EXPECT_TRUE(FindCachedEntry(outer_name_));
+      EXPECT_FALSE(FindCachedEntry(inner_name_));
+    }
+  }
+}
+
+TEST_P(DirectoryKeysTest, PendingIntentPreventsAnAcquisition) {
+  CheckChmodDuringAcquisition(second_, [this](const auto& command) { return IsCommit(command); });
+}
+
+TEST_P(DirectoryKeysTest, ChangeFindsAPeersKeyThatPrecedesItsIntent) {
+  CheckChmodDuringAcquisition(second_,
+                              [this](const auto& command) { return IsOuterIntent(command); });
+}
+
+TEST_P(DirectoryKeysTest, ChangeFindsItsOwnNodesKeyThatPrecedesItsIntent) {
+  CheckChmodDuringAcquisition(first_,
+                              [this](const auto& command) { return IsOuterIntent(command); });
+}
+
+TEST_P(DirectoryKeysTest, InodeIsReadAfterTheKeyIsStored) {
+  HoldCommands([this](const auto& command) { return IsKeyWrite(command); });
+  WalkRepeatedly({outer_name_, inner_name_});
+  ASSERT_OK(Run(ChangeAttributes(second_, outer_, {.mode = 0700})));
+  ReleaseCommands();
+  WalkRepeatedly({outer_name_, inner_name_});
+  EXPECT_EQ(RunForErrno(SendLookup(inner_name_)), EACCES);
+}
+
+TEST_P(DirectoryKeysTest, LookupFromBeforeTheAcquisitionDoesNotNameTheKey) {
+  InterceptFirst([this](const LunCommand& command, CommandPlan& plan) {
+    if (command.sector == outer_name_.directory.GetAddress(kRootBucketIndex).sector) {
+      plan.reply_delay = 100ms;
+    }
+  });
+  const auto lookup = world_.Start(process_, first_.Lookup(root_, outer_name_));
+  world_.RunFor(5ms);
+  ReleaseCommands();
+  ASSERT_OK(Run(RenameOuter(second_)));
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_OK(Run(first_.Lookup(root_, MakeName("renamed"))));
+  }
+  world_.RunFor(200ms);
+  ASSERT_OK(lookup->value());
+  ASSERT_NO_FATAL_FAILURE(CachePath({MakeName("renamed")}));
+  EXPECT_FALSE(FindCachedEntry(outer_name_));
+}
+
+TEST_P(DirectoryKeysTest, FalsePositiveInTheKeyTableOnlyDelaysAChange) {
+  InodeId colliding = outer_;
+  const Key key = {outer_, KeyKind::kDirectory};
+  colliding.allocation_id +=
+      uint64_t{key.GetFingerprint() - Key{outer_, KeyKind::kPath}.GetFingerprint()} << 32;
+  const PathKey path_key = Run(first_.AcquirePathKey(colliding)).value();
+  const Instant start_time = world_.Now();
+  ASSERT_OK(Run(RenameOuter(second_)));
+  EXPECT_LT(world_.Now() - start_time, 300ms);
+}
+
+TEST_P(DirectoryKeysTest, StalledHolderDefersAChangeUntilItsTakeoverAndDelaysNoCreate) {
+  ASSERT_NO_FATAL_FAILURE(CacheInner());
+  StallFirst();
+  CallWaiter waiter = {.may_defer = true};
+  ASSERT_EQ(RunForErrno(RunWithWaiter(waiter, RenameOuter(second_))), ESTALE);
+  const Instant start_time = world_.Now();
+  MakeDirectory({outer_, "new"});
+  EXPECT_LT(world_.Now() - start_time, 20ms);
+  ASSERT_OK(Run(waiter.deferred_wait()));
+  EXPECT_GT(world_.Now() - start_time, kLeasePeriod / 2);
+  EXPECT_EQ(RunForErrno(RunWithWaiter(waiter, RenameOuter(second_))), 0);
+}
+
+TEST_P(DirectoryKeysTest, RemovalOfATreeTakesFewRecalls) {
+  std::vector<EntryName> entries = {outer_name_};
+  for (int index = 0; index < 6; ++index) {
+    MakeDirectory(entries.emplace_back(outer_, fmt::format("{}", index)));
+  }
+  ASSERT_NO_FATAL_FAILURE(CachePath(entries));
+  world_.RunFor(1s);
+  ASSERT_OK(Run(second_.RemoveDirectory(root_, entries[1])));
+  ASSERT_OK(Run(second_.RemoveDirectory(root_, entries[2])));
+  ASSERT_OK(Run(SendLookup(outer_name_)));
+  EXPECT_TRUE(FindCachedEntry(outer_name_));
+  EXPECT_FALSE(FindCachedEntry(entries.back()));
+}
+
+TEST_P(DirectoryKeysTest, KeysOfEverNewDirectoriesCostFewWritesPerPublish) {
+  constexpr int kPublishCount = 540;
+  int write_count = 0;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& /*plan*/) {
+    write_count += IsKeyWrite(command) ? 1 : 0;
+  });
+  for (int index = 0; index < kPublishCount; ++index) {
+    const EntryName entry = {inner_, fmt::format("{}", index)};
+    MakeDirectory(entry);
+    for (int count = 0; count < 3; ++count) {
+      for (const EntryName& component : {outer_name_, inner_name_, entry}) {
+        ASSERT_OK(Run(SendLookup(component)));
+      }
+    }
+    world_.RunFor(100ms);
+  }
+  EXPECT_GT(write_count, 0);
+  EXPECT_LT(write_count, kPublishCount * 0.08);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, DirectoryKeysTest, testing::Bool(), GetFencingModeName);
+
+}  // namespace
+}  // namespace diskbound

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/coverage.h"
+#include "format/space_records.h"
 #include "testing/simulator/fault_injector.h"
 #include "testing/simulator/final_check.h"
 #include "testing/simulator/trace.h"
@@ -48,6 +49,10 @@ SimulatedClusterOptions GenerateOptions(Random& random, bool is_nearly_full) {
   format.journal_capacity = 2048;
   format.group_count = is_nearly_full ? random.GenerateLogarithmic(1, 2) + options.node_count / 16
                                       : random.GenerateLogarithmic(2, 64) + options.node_count / 4;
+  // In some volumes, most groups are beyond kFirstMappedGroup.
+  if (!is_nearly_full && *format.group_count % 3 == 0) {
+    *format.group_count += 5 * kFirstMappedGroup;
+  }
   return options;
 }
 

@@ -10,10 +10,28 @@ constexpr uint64_t kOverheadBlockCount = 32;
 // The volume reserve is at most this fraction of the capacity.
 constexpr uint64_t kVolumeReserveDivisor = 64;
 
+// Returns the net number of blocks that a change of the group or region record in `sector` frees.
+int64_t CountFreedBlocks(const VolumeView& before, const VolumeView& after, SectorNumber sector) {
+  if (const std::optional<Group> new_group = after.ReadRecord<Group>({sector})) {
+    // An unwritten group is full.
+    const Group old_group = before.ReadRecord<Group>({sector}).value_or(Group{~BlockMask()});
+    return static_cast<int64_t>(old_group.allocated.count() - new_group->allocated.count());
+  }
+  const std::optional<Region> old_region = before.ReadRecord<Region>({sector});
+  const std::optional<Region> new_region = after.ReadRecord<Region>({sector});
+  if (!old_region || !new_region) {
+    return 0;
+  }
+  // The other groups were free before their initialization.
+  const RegionMap initialized = ~(~RegionMap() << old_region->initialized_group_count);
+  return static_cast<int64_t>(kBlocksPerGroup * ((new_region->free_groups & initialized).count() -
+                                                 old_region->free_groups.count()));
+}
+
 }  // namespace
 
 void SpaceChecker::RecordIntent(SectorNumber sector, const RecordImage& image) {
-  if (HasType<Group>(image.body)) {
+  if (HasType<Group>(image.body) || HasType<Region>(image.body)) {
     pending_sectors_.insert(sector);
   }
 }
@@ -21,12 +39,7 @@ void SpaceChecker::RecordIntent(SectorNumber sector, const RecordImage& image) {
 void SpaceChecker::RecordCommit(const VolumeView& after, Instant now) {
   int64_t freed_block_count = 0;
   for (const SectorNumber sector : pending_sectors_) {
-    const std::optional<Group> old_group = view_.ReadRecord<Group>({sector});
-    const std::optional<Group> new_group = after.ReadRecord<Group>({sector});
-    if (old_group && new_group) {
-      freed_block_count += static_cast<int64_t>(old_group->allocated.count()) -
-                           static_cast<int64_t>(new_group->allocated.count());
-    }
+    freed_block_count += CountFreedBlocks(view_, after, sector);
   }
   if (freed_block_count != 0) {
     changes_.push_back({now, freed_block_count});

@@ -35,7 +35,7 @@ class SpaceChecker {
 
   const VolumeView& view_;
   const Superblock& superblock_;
-  // The group records whose last intent may still be pending.
+  // The group and region records whose last intent may still be pending.
   std::set<SectorNumber> pending_sectors_;
   std::vector<BitmapChange> changes_;
   Instant last_free_time_{};

@@ -107,9 +107,9 @@ bool VolumeView::IsInPool(BlockNumber first_block, BlockNumber last_block, SlotI
     if (!pool || pool->owner != owner) {
       continue;
     }
-    for (BlockNumber block = first_block; block <= last_block; ++block) {
-      const uint64_t offset = block - superblock_.GetFirstBlock(pool->group);
-      owned_count += offset < kBlocksPerGroup && pool->blocks[offset] ? 1 : 0;
+    const BlockRun run = {first_block, static_cast<uint16_t>(last_block - first_block + 1)};
+    for (const auto& [group, blocks] : GetPoolBlocks(superblock_, *pool)) {
+      owned_count += (blocks & ConvertToMask(superblock_, {&run, 1}, group)).count();
     }
   }
   return owned_count == last_block - first_block + 1;

@@ -23,6 +23,8 @@ class WriteStream {
       byte_count_ = std::min(byte_count_, hold_byte_count);
     }
   }
+  // The bytes written since the last gap of kMaxGap.
+  [[nodiscard]] uint64_t GetByteCount() const { return byte_count_; }
   // Whether more than kMinByteCount bytes have been written without a gap of kMaxGap, up to `now`.
   [[nodiscard]] bool IsActive(Instant now) const {
     return byte_count_ > kMinByteCount && IsContinuous(now);

@@ -46,56 +46,96 @@ AllocationPool::AllocationPool(TransactionRunner& runner, PoolRecords& records, 
     : runner_(runner),
       superblock_(runner.GetVolume().GetSuperblock()),
       records_(records),
-      damage_(damage),
-      segments_(superblock_.pool_record_count) {}
+      damage_(damage) {}
 
 uint64_t AllocationPool::GetUnusableCount() const {
+  if (records_.GetDamagedIndexes().empty()) {
+    return 0;
+  }
   uint64_t count = 0;
-  for (const size_t index : records_.GetDamagedIndexes()) {
-    count += segments_[index].free.count();
+  for (const auto& [group, segment] : segments_) {
+    count += records_.IsInDamagedRecord(group) ? segment.free.count() : 0;
   }
   return count;
 }
 
-// Using a segment up before the next one keeps the allocation log short and frees its record early.
-// Small allocations go to the most fragmented group, so that deleting a large file frees whole
-// groups.
-size_t AllocationPool::SelectSegment(bool is_bulk) {
-  const bool uses_damaged_records = free_count_ == GetUnusableCount();
-  const auto is_usable = [&](const Segment& segment) {
-    return segment.free.any() &&
-           (uses_damaged_records || !records_.IsDamaged(&segment - segments_.data()));
-  };
-  if (!is_bulk) {
-    if (!is_usable(segments_[small_cursor_])) {
-      const auto get_run_size = [&](const Segment& segment) {
-        return is_usable(segment) ? GetMeanRunSize(segment.free) : SIZE_MAX;
-      };
-      small_cursor_ = std::ranges::min_element(segments_, {}, get_run_size) - segments_.begin();
-    }
-    return small_cursor_;
+uint64_t AllocationPool::GetFragmentCount() const {
+  uint64_t count = 0;
+  for (const auto& [group, segment] : segments_) {
+    count += segment.large_file == kNoBlock && !segment.free.all() ? segment.free.count() : 0;
   }
-  for (size_t step = 0; step < segments_.size(); ++step) {
-    if (bulk_cursor_ != small_cursor_ && is_usable(segments_[bulk_cursor_])) {
-      return bulk_cursor_;
-    }
-    bulk_cursor_ = (bulk_cursor_ + 1) % segments_.size();
-  }
-  return small_cursor_;
+  return count;
 }
 
-BlockRun AllocationPool::Take(uint64_t max_count, bool is_bulk) {
+bool AllocationPool::IsUsable(uint64_t group, const Segment& segment) const {
+  return segment.free.any() &&
+         (!records_.IsInDamagedRecord(group) || free_count_ == GetUnusableCount());
+}
+
+// Using a group up before the next one keeps the allocation log short. The most fragmented one goes
+// first, which leaves the whole groups to large files.
+uint64_t AllocationPool::SelectSmallFileGroup() {
+  if (!small_file_group_ || !IsUsable(*small_file_group_, segments_.at(*small_file_group_))) {
+    const auto get_rank = [&](const auto& pair) {
+      const auto& [group, segment] = pair;
+      const bool is_usable = IsUsable(group, segment);
+      return std::tuple(!is_usable, segment.large_file != kNoBlock,
+                        is_usable ? GetMeanRunSize(segment.free) : 0, segment.grow_number);
+    };
+    small_file_group_ = std::ranges::min_element(segments_, {}, get_rank)->first;
+    segments_.at(*small_file_group_).large_file = kNoBlock;
+  }
+  return *small_file_group_;
+}
+
+uint64_t AllocationPool::SelectLargeFileGroup(BlockNumber large_file) {
+  for (const auto& [group, segment] : segments_) {
+    if (segment.large_file == large_file && IsUsable(group, segment)) {
+      return group;
+    }
+  }
+  enum class Use : uint8_t { kCommittedFile, kNone, kOtherFile, kSmallFiles, kUnusable };
+  const auto get_rank = [&](const auto& pair) -> std::tuple<Use, size_t, uint64_t> {
+    const auto& [group, segment] = pair;
+    if (!IsUsable(group, segment)) {
+      return {Use::kUnusable, 0, 0};
+    }
+    Use use = group == small_file_group_ ? Use::kSmallFiles : Use::kNone;
+    if (segment.large_file != kNoBlock) {
+      use = segment.free == records_.GetUnconsumedBlocks(group) ? Use::kCommittedFile
+                                                                : Use::kOtherFile;
+    }
+    return {use, kBlocksPerGroup - GetMeanRunSize(segment.free), segment.grow_number};
+  };
+  auto& [group, segment] = *std::ranges::min_element(segments_, {}, get_rank);
+  if (group != small_file_group_) {
+    segment.large_file = large_file;
+  }
+  return group;
+}
+
+void AllocationPool::EraseSegmentIfEmpty(uint64_t group) {
+  if (const Segment& segment = segments_.at(group); segment.free.none() && segment.retired.none()) {
+    segments_.erase(group);
+    if (group == small_file_group_) {
+      small_file_group_.reset();
+    }
+  }
+}
+
+BlockRun AllocationPool::Take(uint64_t max_count, BlockNumber large_file) {
   CHECK(free_count_ > 0 && max_count > 0);
-  const size_t index = SelectSegment(is_bulk);
-  Segment& segment = segments_[index];
+  const uint64_t group =
+      large_file == kNoBlock ? SelectSmallFileGroup() : SelectLargeFileGroup(large_file);
+  Segment& segment = segments_.at(group);
   const auto [first_bit, count] = FindRun(segment.free, max_count);
   CHECK(count > 0);
   for (size_t bit = first_bit; bit < first_bit + count; ++bit) {
     segment.free.reset(bit);
   }
   free_count_ -= count;
-  return {superblock_.GetFirstBlock(records_.GetGroup(index)) + first_bit,
-          static_cast<uint16_t>(count)};
+  EraseSegmentIfEmpty(group);
+  return {superblock_.GetFirstBlock(group) + first_bit, static_cast<uint16_t>(count)};
 }
 
 void AllocationPool::PutBack(BlockRun run) {
@@ -103,13 +143,11 @@ void AllocationPool::PutBack(BlockRun run) {
   if (runner_.GetChannel().IsRevoked()) {
     return;
   }
-  const size_t index = records_.FindRecord(superblock_.GetGroup(run.block)).value();
-  Segment& segment = segments_[index];
-  for (BlockNumber block = run.block; block < run.GetEnd(); ++block) {
-    const size_t bit = block - superblock_.GetFirstBlock(records_.GetGroup(index));
-    CHECK(records_.GetBlocks(index)[bit] && !segment.free[bit]);
-    segment.free.set(bit);
-  }
+  const uint64_t group = superblock_.GetGroup(run.block);
+  const BlockMask blocks = ConvertToMask(superblock_, {&run, 1}, group);
+  Segment& segment = segments_[group];
+  CHECK((blocks & records_.GetBlocks(group) & ~segment.free).count() == run.count);
+  segment.free |= blocks;
   free_count_ += run.count;
 }
 
@@ -119,7 +157,7 @@ void AllocationPool::Retire(BlockRun run) {
   }
   CountBranch("allocator.block_retired");
   const uint64_t group = superblock_.GetGroup(run.block);
-  Segment& segment = segments_[records_.FindRecord(group).value()];
+  Segment& segment = segments_[group];
   for (BlockNumber block = run.block; block < run.GetEnd(); ++block) {
     const size_t bit = block - superblock_.GetFirstBlock(group);
     CHECK(!segment.free[bit]);
@@ -138,18 +176,15 @@ Task<Result<std::optional<BlockNumber>>> AllocationPool::TakeFromBitmap(uint64_t
     Edits edits = co_await records_.BeginEdits(transaction);
     const RecordAddress address = superblock_.GetGroupAddress(group_index);
     CO_ASSIGN_OR_RETURN(Group group, co_await transaction.Read<Group>(address));
-    std::optional<size_t> index = records_.FindRecord(group_index);
-    index = index ? index : records_.FindUnusedRecord(edits, {}, bulk_cursor_);
+    BlockMask& pool_blocks = records_.EditBlocks(edits, group_index);
     // A block can be consumed and freed again before this node learns of its own commit.
-    const BlockMask free =
-        index ? ~group.allocated & ~records_.EditRecord(edits, *index).blocks : BlockMask();
-    if (!index || free.count() <= kept_count) {
+    const BlockMask free = ~group.allocated & ~pool_blocks;
+    if ((pool_blocks.none() && records_.GetUnusedRecordCount(edits) == 0) ||
+        free.count() <= kept_count) {
       co_return Status();
     }
     const size_t bit = free._Find_first();
-    PoolRecord& pool = records_.EditRecord(edits, *index);
-    pool.group = group_index;
-    pool.blocks.set(bit);
+    pool_blocks.set(bit);
     group.allocated.set(bit);
     transaction.Write(address, group);
     block = superblock_.GetFirstBlock(group_index) + bit;
@@ -170,78 +205,132 @@ Task<Result<uint64_t>> AllocationPool::Grow(const std::vector<GroupSearch::Candi
       break;
     }
     for (const GroupSearch::Candidate& candidate : groups) {
-      co_await ExcludeGroupIfDamaged(candidate.group);
+      co_await ExcludeIfDamaged(candidate);
     }
     added_count = co_await TryGrow(groups, block_count, uses_volume_reserve);
   }
   co_return added_count;
 }
 
+Task<Status> AllocationPool::AddFromBitmap(Transaction& transaction,
+                                           GroupSearch::Candidate candidate, uint64_t max_count,
+                                           bool uses_volume_reserve, Edits& edits,
+                                           GroupMasks& additions) {
+  const RecordAddress address = superblock_.GetGroupAddress(candidate.group);
+  CO_ASSIGN_OR_RETURN(const Group group, co_await transaction.Read<Group>(address));
+  const BlockMask refused = damage_.GetBlocks(candidate.group);
+  const uint64_t free_count = uses_volume_reserve
+                                  ? kBlocksPerGroup - group.allocated.count()
+                                  : GetAvailableCount(candidate.group, group, refused);
+  BlockMask& pool_blocks = records_.EditBlocks(edits, candidate.group);
+  // If a peer has taken most blocks since the search, another search finds a better group.
+  if (max_count == 0 || free_count == 0 || 2 * free_count < candidate.free_block_count ||
+      (pool_blocks.none() && records_.GetUnusedRecordCount(edits) == 0)) {
+    co_return Status();
+  }
+  // A block can be consumed and freed again before this node learns of its own commit.
+  const BlockMask taken =
+      SelectBits(~group.allocated & ~pool_blocks & ~refused, std::min(max_count, free_count));
+  if (taken.any()) {
+    pool_blocks |= taken;
+    additions[candidate.group] |= taken;
+    transaction.Write(address, Group{group.allocated | taken});
+  }
+  co_return Status();
+}
+
+Task<Status> AllocationPool::AddFromRegionMap(Transaction& transaction,
+                                              GroupSearch::Candidate candidate, uint64_t max_count,
+                                              Edits& edits, GroupMasks& additions) {
+  // A group is split only if the pool would otherwise get nothing.
+  const size_t min_group_count = additions.empty() && max_count > 0 ? 1 : 0;
+  const size_t group_count = std::min(std::max(max_count / kBlocksPerGroup, min_group_count),
+                                      records_.GetUnusedRecordCount(edits));
+  // A group can be consumed and freed again before this node learns of its own commit, and a
+  // damaged record keeps listing consumed blocks.
+  const auto is_unlisted = [&](uint64_t group) { return records_.EditBlocks(edits, group).none(); };
+  const uint64_t region = candidate.group / superblock_.groups_per_region;
+  CO_ASSIGN_OR_RETURN(const std::vector<uint64_t> groups,
+                      co_await TakeWholeGroups(superblock_, transaction, region, group_count));
+  for (const uint64_t group : groups) {
+    const BlockMask taken =
+        is_unlisted(group) ? SelectBits(~damage_.GetBlocks(group), max_count) : BlockMask();
+    if (taken.any()) {
+      edits[group] = additions[group] = taken;
+    }
+    if (!taken.all()) {
+      CountBranch("allocator.whole_group_split");
+      CO_RETURN_IF_ERROR(co_await FreeInGroupRecord(runner_, transaction, group, ~taken));
+    }
+  }
+  co_return Status();
+}
+
 Task<Result<uint64_t>> AllocationPool::TryGrow(std::vector<GroupSearch::Candidate> groups,
                                                uint64_t block_count, bool uses_volume_reserve) {
+  constexpr size_t kMinRetryGroupCount = 4;
+  const auto get_region = [&](const GroupSearch::Candidate& candidate) {
+    return candidate.group / superblock_.groups_per_region;
+  };
   std::erase_if(groups, [&](const GroupSearch::Candidate& candidate) {
-    // A group has at most one pool record.
-    if (const std::optional<size_t> index = records_.FindRecord(candidate.group);
-        index && records_.IsDamaged(*index)) {
+    if (candidate.is_region_map) {
+      return damage_.HasRegion(get_region(candidate));
+    }
+    // A group is in at most one pool record.
+    if (records_.IsInDamagedRecord(candidate.group)) {
       damage_.AddGroup(candidate.group);
     }
     return damage_.HasGroup(candidate.group);
   });
-  uint64_t remaining_count = 0;
+  GroupMasks additions;
   CO_RETURN_IF_ERROR(co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
+    // One conflict rolls back every intent.
+    if (transaction.GetAttempt() > 0 && groups.size() >= 2 * kMinRetryGroupCount) {
+      groups.resize(groups.size() / 2);
+    }
     CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
         groups, groups.size(), [&](const auto& candidate) -> Task<Status> {
-          CO_RETURN_IF_ERROR(co_await transaction.Load(superblock_.GetGroupAddress(candidate.group),
-                                                       /*allows_cached=*/false));
+          const RecordAddress address = candidate.is_region_map
+                                            ? superblock_.GetRegionAddress(get_region(candidate))
+                                            : superblock_.GetGroupAddress(candidate.group);
+          CO_RETURN_IF_ERROR(co_await transaction.Load(address, /*allows_cached=*/false));
           co_return Status();
         }));
     Edits edits = co_await records_.BeginEdits(transaction);
-    std::map<size_t, BlockMask> additions;
-    remaining_count = block_count;
+    additions.clear();
     for (const GroupSearch::Candidate& candidate : groups) {
-      const RecordAddress address = superblock_.GetGroupAddress(candidate.group);
-      CO_ASSIGN_OR_RETURN(Group group, co_await transaction.Read<Group>(address));
-      std::optional<size_t> index = records_.FindRecord(candidate.group);
-      index = index ? index : records_.FindUnusedRecord(edits, groups, bulk_cursor_);
-      const BlockMask refused = damage_.GetBlocks(candidate.group);
-      const uint64_t count =
-          std::min(remaining_count, uses_volume_reserve
-                                        ? kBlocksPerGroup - group.allocated.count()
-                                        : GetAvailableCount(candidate.group, group, refused));
-      if (!index || count == 0) {
-        continue;
+      const uint64_t count = block_count - CountBlocks(additions);
+      if (candidate.is_region_map) {
+        CO_RETURN_IF_ERROR(
+            co_await AddFromRegionMap(transaction, candidate, count, edits, additions));
+      } else {
+        CO_RETURN_IF_ERROR(co_await AddFromBitmap(transaction, candidate, count,
+                                                  uses_volume_reserve, edits, additions));
       }
-      PoolRecord& pool = records_.EditRecord(edits, *index);
-      pool.group = candidate.group;
-      // A block can be consumed and freed again before this node learns of its own commit.
-      const BlockMask taken = SelectBits(~group.allocated & ~pool.blocks & ~refused, count);
-      remaining_count -= taken.count();
-      pool.blocks |= taken;
-      additions[*index] = taken;
-      group.allocated |= taken;
-      transaction.Write(address, group);
     }
     CO_RETURN_IF_ERROR(co_await records_.WriteEdits(transaction, std::move(edits)));
     transaction.OnEnd([this, additions](Transaction::AttemptResult result) {
       if (result == Transaction::AttemptResult::kCommitted) {
-        for (const auto& [index, blocks] : additions) {
-          segments_[index].free |= blocks;
+        ++grow_count_;
+        for (const auto& [group, blocks] : additions) {
+          segments_[group].free |= blocks;
+          segments_[group].grow_number = grow_count_;
           free_count_ += blocks.count();
         }
       }
     });
     co_return Status();
   }));
-  co_return block_count - remaining_count;
+  co_return CountBlocks(additions);
 }
 
 Task<Result<bool>> AllocationPool::EvictGroup(uint64_t max_block_count) {
-  std::map<size_t, BlockMask> removals;
-  for (size_t index = 0; index < segments_.size(); ++index) {
-    const BlockMask& free = segments_[index].free;
-    if (free.any() && CanFreeBlocks(index) && free.count() <= max_block_count &&
-        free == records_.GetUnconsumedBlocks(index)) {
-      removals = {{index, free}};
+  GroupMasks removals;
+  for (const auto& [group, segment] : segments_) {
+    const BlockMask& free = segment.free;
+    if (free.any() && CanFreeBlocks(group) && free.count() <= max_block_count &&
+        free == records_.GetUnconsumedBlocks(group)) {
+      removals = {{group, free}};
       max_block_count = free.count();
     }
   }
@@ -257,18 +346,17 @@ Task<Result<bool>> AllocationPool::EvictGroup(uint64_t max_block_count) {
 
 Task<Status> AllocationPool::Shrink(uint64_t block_count) {
   constexpr size_t kMaxGroupCount = 8;
-  std::vector<size_t> order;
-  for (size_t index = 0; index < segments_.size(); ++index) {
-    if (segments_[index].free.any() && CanFreeBlocks(index)) {
-      order.push_back(index);
+  // Pairs of a free block count and a group.
+  std::set<std::pair<size_t, uint64_t>> order;
+  for (const auto& [group, segment] : segments_) {
+    if (segment.free.any() && CanFreeBlocks(group)) {
+      order.emplace(segment.free.count(), group);
     }
   }
-  std::ranges::sort(order, {},
-                    [&](size_t index) { return std::pair(segments_[index].free.count(), index); });
-  std::map<size_t, BlockMask> removals;
-  for (const size_t index : order) {
+  GroupMasks removals;
+  for (const auto& [free_count, group] : order) {
     if (block_count > 0 && removals.size() < kMaxGroupCount) {
-      const BlockMask& blocks = removals[index] = SelectBits(segments_[index].free, block_count);
+      const BlockMask& blocks = removals[group] = SelectBits(segments_.at(group).free, block_count);
       block_count -= blocks.count();
     }
   }
@@ -279,61 +367,69 @@ Task<Status> AllocationPool::Shrink(uint64_t block_count) {
 }
 
 Task<> AllocationPool::FreeRetiredBlocks() {
-  for (size_t index = 0; index < segments_.size(); ++index) {
-    const BlockMask blocks = segments_[index].retired;
-    if (blocks.any() && CanFreeBlocks(index)) {
-      const std::map<size_t, BlockMask> removals = {{index, blocks}};
-      if (co_await FreeTakenBlocks(removals)) {
-        segments_[index].retired &= ~blocks;
-      }
+  GroupMasks retired;
+  for (const auto& [group, segment] : segments_) {
+    if (segment.retired.any()) {
+      retired[group] = segment.retired;
+    }
+  }
+  for (const auto& [group, blocks] : retired) {
+    const GroupMasks removals = {{group, blocks}};
+    if (CanFreeBlocks(group) && co_await FreeTakenBlocks(removals)) {
+      segments_.at(group).retired &= ~blocks;
+      EraseSegmentIfEmpty(group);
     }
   }
 }
 
-Task<Status> AllocationPool::FreeSegmentBlocks(std::map<size_t, BlockMask> removals) {
-  for (const auto& [index, blocks] : removals) {
-    CHECK((segments_[index].free & blocks) == blocks);
-    segments_[index].free &= ~blocks;
+Task<Status> AllocationPool::FreeSegmentBlocks(GroupMasks removals) {
+  for (const auto& [group, blocks] : removals) {
+    BlockMask& free = segments_.at(group).free;
+    CHECK((free & blocks) == blocks);
+    free &= ~blocks;
     free_count_ -= blocks.count();
+    EraseSegmentIfEmpty(group);
   }
   const Status status = co_await FreeTakenBlocks(removals);
   if (!status && !runner_.GetChannel().IsRevoked()) {
-    for (const auto& [index, blocks] : removals) {
-      segments_[index].free |= blocks;
+    for (const auto& [group, blocks] : removals) {
+      segments_[group].free |= blocks;
       free_count_ += blocks.count();
     }
   }
   co_return status;
 }
 
-Task<Status> AllocationPool::FreeTakenBlocks(const std::map<size_t, BlockMask>& removals) {
+Task<Status> AllocationPool::FreeTakenBlocks(GroupMasks removals) {
   const Status status = co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
     Edits edits = co_await records_.BeginEdits(transaction);
-    GroupMasks masks;
-    for (const auto& [index, blocks] : removals) {
-      records_.EditRecord(edits, index).blocks &= ~blocks;
-      masks[records_.GetGroup(index)] = blocks;
+    for (const auto& [group, blocks] : removals) {
+      records_.EditBlocks(edits, group) &= ~blocks;
     }
-    CO_RETURN_IF_ERROR(co_await FreeBlocks(runner_, transaction, std::move(masks)));
+    CO_RETURN_IF_ERROR(co_await FreeBlocks(runner_, transaction, removals));
     co_return co_await records_.WriteEdits(transaction, std::move(edits));
   });
   if (IsDamage(status)) {
     co_await records_.ExcludeDamagedRecords();
-    for (const auto& [index, blocks] : removals) {
-      co_await ExcludeGroupIfDamaged(records_.GetGroup(index));
+    for (const auto& [group, blocks] : removals) {
+      co_await ExcludeIfDamaged({.group = group});
     }
   }
   co_return status;
 }
 
-bool AllocationPool::CanFreeBlocks(size_t index) const {
-  return !records_.IsDamaged(index) && !damage_.HasGroup(records_.GetGroup(index));
+bool AllocationPool::CanFreeBlocks(uint64_t group) const {
+  return !records_.IsInDamagedRecord(group) && !damage_.HasGroup(group);
 }
 
-Task<> AllocationPool::ExcludeGroupIfDamaged(uint64_t group) {
-  if (co_await records_.IsGroupDamaged(group)) {
+Task<> AllocationPool::ExcludeIfDamaged(GroupSearch::Candidate candidate) {
+  const uint64_t region = candidate.group / superblock_.groups_per_region;
+  if (candidate.is_region_map && co_await IsRegionDamaged(runner_, region)) {
+    CountBranch("allocator.region_excluded");
+    damage_.AddRegion(region);
+  } else if (!candidate.is_region_map && co_await IsGroupDamaged(runner_, candidate.group)) {
     CountBranch("allocator.group_excluded");
-    damage_.AddGroup(group);
+    damage_.AddGroup(candidate.group);
   }
 }
 

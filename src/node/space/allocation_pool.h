@@ -16,9 +16,13 @@ class AllocationPool {
   // The free blocks of damaged records. Take uses them only when no other block is free.
   [[nodiscard]] uint64_t GetUnusableCount() const;
 
-  // Takes between 1 and `max_count` contiguous blocks. A block must be free. While the pool has
-  // several groups, `is_bulk` keeps the data of large files apart from inodes and small files.
-  BlockRun Take(uint64_t max_count, bool is_bulk);
+  // The free blocks in partly used groups that no large file is filling.
+  [[nodiscard]] uint64_t GetFragmentCount() const;
+
+  // Takes between 1 and `max_count` contiguous blocks. A block must be free. `large_file` is the
+  // inode block of the large file whose data they are for, or kNoBlock. While the pool has enough
+  // groups, each large file fills one of its own, so that its deletion frees whole groups.
+  BlockRun Take(uint64_t max_count, BlockNumber large_file = kNoBlock);
   void PutBack(BlockRun run);
   // Moves one block of the group at `group_index` from the bitmap into the pool, and takes it.
   // Returns nothing unless more than `kept_count` blocks are free there and a record can hold it.
@@ -42,32 +46,45 @@ class AllocationPool {
 
  private:
   using Edits = PoolRecords::Edits;
-  // The state of the blocks of the pool record with the same index.
+  // The state of the pool's blocks in one group.
   struct Segment {
     BlockMask free;
     BlockMask retired;
+    // The large file that took blocks last.
+    BlockNumber large_file = kNoBlock;
+    // The value of `grow_count_` when blocks were last added.
+    uint64_t grow_number = 0;
   };
 
-  // Returns the index of a segment with a free block.
-  size_t SelectSegment(bool is_bulk);
+  // Both return a group with a free block.
+  uint64_t SelectSmallFileGroup();
+  uint64_t SelectLargeFileGroup(BlockNumber large_file);
+  [[nodiscard]] bool IsUsable(uint64_t group, const Segment& segment) const;
+  void EraseSegmentIfEmpty(uint64_t group);
+  // Each adds up to `max_count` blocks of `candidate` to `edits` and `additions`.
+  Task<Status> AddFromBitmap(Transaction& transaction, GroupSearch::Candidate candidate,
+                             uint64_t max_count, bool uses_volume_reserve, Edits& edits,
+                             GroupMasks& additions);
+  Task<Status> AddFromRegionMap(Transaction& transaction, GroupSearch::Candidate candidate,
+                                uint64_t max_count, Edits& edits, GroupMasks& additions);
   Task<Result<uint64_t>> TryGrow(std::vector<GroupSearch::Candidate> groups, uint64_t block_count,
                                  bool uses_volume_reserve);
-  // Both return `removals`, which is keyed by segment index, to the bitmap. The first is for free
-  // blocks.
-  Task<Status> FreeSegmentBlocks(std::map<size_t, BlockMask> removals);
-  Task<Status> FreeTakenBlocks(const std::map<size_t, BlockMask>& removals);
-  // Whether the record at `index` and the record of its group are both undamaged.
-  [[nodiscard]] bool CanFreeBlocks(size_t index) const;
-  Task<> ExcludeGroupIfDamaged(uint64_t group);
+  // Both return `removals` to the bitmap. The first is for free blocks.
+  Task<Status> FreeSegmentBlocks(GroupMasks removals);
+  Task<Status> FreeTakenBlocks(GroupMasks removals);
+  // Whether the pool record and the bitmap of `group` are both undamaged.
+  [[nodiscard]] bool CanFreeBlocks(uint64_t group) const;
+  Task<> ExcludeIfDamaged(GroupSearch::Candidate candidate);
 
   TransactionRunner& runner_;
   const Superblock& superblock_;
   PoolRecords& records_;
   DamageMap& damage_;
-  std::vector<Segment> segments_;
-  // The segments that Take tries first, for bulk data and for everything else.
-  size_t bulk_cursor_ = 0;
-  size_t small_cursor_ = 0;
+  // By group. Each has a free or a retired block.
+  std::map<uint64_t, Segment> segments_;
+  // The group that inodes and small files are filling.
+  std::optional<uint64_t> small_file_group_;
+  uint64_t grow_count_ = 0;
   // The number of set bits in all Segment::free.
   uint64_t free_count_ = 0;
 };

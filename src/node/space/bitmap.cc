@@ -15,7 +15,55 @@ Task<> ClearFullHint(TransactionRunner& runner, uint64_t region) {
   }
 }
 
+Task<Status> FreeInRegion(TransactionRunner& runner, Transaction& transaction, uint64_t region,
+                          GroupMasks masks) {
+  const Superblock& superblock = runner.GetVolume().GetSuperblock();
+  std::vector<uint64_t> whole_groups;
+  for (const auto& [index, mask] : masks) {
+    if (mask.all() && IsMappedGroup(superblock, index)) {
+      whole_groups.push_back(index);
+    }
+  }
+  for (const uint64_t index : whole_groups) {
+    masks.erase(index);
+  }
+  const bool writes_region = !whole_groups.empty();
+  bool may_be_marked_full = false;
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(masks, 64, [&](auto& pair) -> Task<Status> {
+    const auto& [index, mask] = pair;
+    CO_ASSIGN_OR_RETURN(const Group previous,
+                        co_await FreeInGroupRecord(runner, transaction, index, mask));
+    may_be_marked_full |= GetAvailableCount(index, previous) == 0;
+    // An empty group moves to the map only if that costs no further compare-and-write.
+    if (writes_region && previous.allocated == mask && IsMappedGroup(superblock, index)) {
+      CountBranch("allocator.empty_group_moved_to_map");
+      transaction.Write(superblock.GetGroupAddress(index), Group{~BlockMask()});
+      whole_groups.push_back(index);
+    }
+    co_return Status();
+  }));
+  if (writes_region) {
+    co_return co_await FreeWholeGroups(superblock, transaction, whole_groups);
+  }
+  if (may_be_marked_full) {
+    transaction.OnEnd([&runner, region](Transaction::AttemptResult result) {
+      if (result == Transaction::AttemptResult::kCommitted) {
+        runner.GetChannel().GetTasks().Spawn(ClearFullHint(runner, region));
+      }
+    });
+  }
+  co_return Status();
+}
+
 }  // namespace
+
+uint64_t CountBlocks(const GroupMasks& masks) {
+  uint64_t count = 0;
+  for (const auto& [group, mask] : masks) {
+    count += mask.count();
+  }
+  return count;
+}
 
 Status AddBlocks(const Superblock& superblock, BlockNumber block, uint64_t count,
                  GroupMasks& masks) {
@@ -42,55 +90,36 @@ Status AddBlocks(const Superblock& superblock, BlockNumber block, uint64_t count
   return {};
 }
 
-void RemoveRuns(const Superblock& superblock, std::span<const BlockRun> runs, PoolRecord& pool) {
-  const BlockNumber first = superblock.GetFirstBlock(pool.group);
-  for (const BlockRun& run : runs) {
-    for (BlockNumber block = std::max(run.block, first);
-         block < std::min(run.GetEnd(), first + kBlocksPerGroup); ++block) {
-      pool.blocks.reset(block - first);
-    }
+Task<Result<Group>> FreeInGroupRecord(TransactionRunner& runner, Transaction& transaction,
+                                      uint64_t index, BlockMask mask) {
+  const Superblock& superblock = runner.GetVolume().GetSuperblock();
+  const RecordAddress address = superblock.GetGroupAddress(index);
+  // A mask from a pool record has not passed AddBlocks.
+  if (mask._Find_first() < superblock.GetGroupRecordBlockCount(index)) {
+    co_return ReportDamage(address.sector, "a block of group records has another owner");
   }
+  CO_ASSIGN_OR_RETURN(const Group group, co_await LoadOrCreateGroup(runner, transaction, index));
+  if ((group.allocated & mask) != mask) {
+    // Not logged here: a transaction that raced with another one gets here too, and is retried.
+    co_return MakeError(ErrorKind::kCorruption, "sector {} shows a block in use as free",
+                        address.sector);
+  }
+  transaction.Write(address, Group{group.allocated & ~mask});
+  co_return group;
 }
 
 Task<Status> FreeBlocks(TransactionRunner& runner, Transaction& transaction, GroupMasks masks) {
-  const Superblock& superblock = runner.GetVolume().GetSuperblock();
-  std::set<uint64_t> refilled_regions;
-  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(masks, 64, [&](auto& pair) -> Task<Status> {
-    const auto& [index, mask] = pair;
-    const RecordAddress address = superblock.GetGroupAddress(index);
-    // A mask from a pool record has not passed AddBlocks.
-    if (mask._Find_first() < superblock.GetGroupRecordBlockCount(index)) {
-      co_return ReportDamage(address.sector, "a block of group records has another owner");
-    }
-    CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
-                        co_await transaction.Load(address, /*allows_cached=*/false));
-    CO_ASSIGN_OR_RETURN(Group group, version->Decode<Group>());
-    if ((group.allocated & mask) != mask) {
-      // Not logged here: a transaction that raced with another one gets here too, and is retried.
-      co_return MakeError(ErrorKind::kCorruption, "sector {} shows a block in use as free",
-                          address.sector);
-    }
-    if (GetAvailableCount(index, group) == 0) {
-      refilled_regions.insert(index / superblock.groups_per_region);
-    }
-    group.allocated &= ~mask;
-    transaction.Write(address, group);
-    co_return Status();
-  }));
-  transaction.OnEnd([&runner, refilled_regions](Transaction::AttemptResult result) {
-    if (result == Transaction::AttemptResult::kCommitted) {
-      for (const uint64_t region : refilled_regions) {
-        runner.GetChannel().GetTasks().Spawn(ClearFullHint(runner, region));
-      }
-    }
+  std::map<uint64_t, GroupMasks> masks_by_region;
+  for (const auto& [group, mask] : masks) {
+    masks_by_region[group / runner.GetVolume().GetSuperblock().groups_per_region][group] = mask;
+  }
+  co_return co_await ForEachConcurrently(masks_by_region, 64, [&](auto& pair) {
+    return FreeInRegion(runner, transaction, pair.first, std::move(pair.second));
   });
-  co_return Status();
 }
 
 Task<Status> FreeUsedBlocks(TransactionRunner& runner, Transaction& transaction, GroupMasks masks) {
-  for (const auto& [group, mask] : masks) {
-    transaction.GetAllocationLog().usage.block_count -= static_cast<int64_t>(mask.count());
-  }
+  transaction.GetAllocationLog().usage.block_count -= static_cast<int64_t>(CountBlocks(masks));
   return FreeBlocks(runner, transaction, std::move(masks));
 }
 
@@ -98,7 +127,8 @@ Task<Status> SetRegionFull(TransactionRunner& runner, uint64_t region, bool is_f
   const RecordAddress address = runner.GetVolume().GetSuperblock().GetRegionAddress(region);
   co_return co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(Region record, co_await transaction.Read<Region>(address));
-    if (std::exchange(record.is_full, is_full) != is_full) {
+    if (std::exchange(record.is_full, is_full) != is_full &&
+        (!is_full || record.free_groups.none())) {
       transaction.Write(address, record);
     }
     co_return Status();
@@ -117,13 +147,13 @@ Task<Result<uint64_t>> ReleaseOrQuarantinePool(TransactionRunner& runner, SlotIn
     // The delayed commit of an interrupted release must not land after the count is taken.
     CO_ASSIGN_OR_RETURN(const RecordVersionPointer resolved,
                         co_await runner.ResolvePendingIntent(version));
-    CO_ASSIGN_OR_RETURN(PoolRecord seen, resolved->Decode<PoolRecord>());
-    if (seen.owner != owner || seen.blocks.none()) {
+    CO_ASSIGN_OR_RETURN(const PoolRecord seen, resolved->Decode<PoolRecord>());
+    if (seen.owner != owner) {
       co_return Status();
     }
-    RemoveRuns(superblock, journal.consumed_runs, seen);
-    if (!releases && seen.blocks.any()) {
-      block_count += seen.blocks.count();
+    const GroupMasks unconsumed = GetPoolBlocks(superblock, seen, journal.consumed_runs);
+    if (!releases && !unconsumed.empty()) {
+      block_count += CountBlocks(unconsumed);
       co_return Status();
     }
     co_return co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
@@ -135,7 +165,7 @@ Task<Result<uint64_t>> ReleaseOrQuarantinePool(TransactionRunner& runner, SlotIn
         co_return Status();
       }
       transaction.Write(version->address, PoolRecord());
-      co_return co_await FreeBlocks(runner, transaction, {{seen.group, seen.blocks}});
+      co_return co_await FreeBlocks(runner, transaction, unconsumed);
     });
   };
   CO_RETURN_IF_ERROR(
@@ -145,9 +175,9 @@ Task<Result<uint64_t>> ReleaseOrQuarantinePool(TransactionRunner& runner, SlotIn
           co_return status;
         }
         CountBranch("recovery.damaged_pool_record_kept");
-        PoolRecord kept = DecodeBody<PoolRecord>(version->body).value_or(PoolRecord());
-        RemoveRuns(superblock, journal.consumed_runs, kept);
-        block_count += std::max<size_t>(kept.blocks.count(), 1);
+        const PoolRecord kept = DecodeBody<PoolRecord>(version->body).value_or(PoolRecord());
+        block_count += std::max<uint64_t>(
+            CountBlocks(GetPoolBlocks(superblock, kept, journal.consumed_runs)), 1);
         co_return Status();
       }));
   co_return block_count;
@@ -163,15 +193,26 @@ Task<Result<uint64_t>> ReadGroupCount(Volume& volume, uint64_t known_count) {
   co_return record->value.group_count;
 }
 
-Task<Result<bool>> IsGroupInitialized(TransactionRunner& runner, uint64_t group) {
+Task<bool> IsGroupDamaged(TransactionRunner& runner, uint64_t group) {
   const Superblock& superblock = runner.GetVolume().GetSuperblock();
-  const Result<Region> region = co_await runner.GetReader().ReadValue<Region>(
-      superblock.GetRegionAddress(group / superblock.groups_per_region));
-  if (IsDamage(region)) {
-    co_return false;
+  if (IsMappedGroup(superblock, group) &&
+      co_await IsRegionDamaged(runner, group / superblock.groups_per_region)) {
+    co_return true;
   }
-  CO_RETURN_IF_ERROR(region);
-  co_return group % superblock.groups_per_region < region->initialized_group_count;
+  co_return IsDamage(co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const Group record, co_await LoadOrCreateGroup(runner, transaction, group));
+    transaction.Write(superblock.GetGroupAddress(group), record);
+    co_return Status();
+  }));
+}
+
+Task<bool> IsRegionDamaged(TransactionRunner& runner, uint64_t region) {
+  const Superblock& superblock = runner.GetVolume().GetSuperblock();
+  co_return IsDamage(co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await LoadRegion(superblock, transaction, region));
+    transaction.Lock(superblock.GetRegionAddress(region));
+    co_return Status();
+  }));
 }
 
 }  // namespace diskbound

@@ -24,6 +24,9 @@ class DamageMap {
       ++group_count_;
     }
   }
+  // The map of a region counts as one more group.
+  void AddRegion(uint64_t region) { AddGroup(kRegionFlag | region); }
+  [[nodiscard]] bool HasRegion(uint64_t region) { return HasGroup(kRegionFlag | region); }
   // For a region record or a group record that a search has skipped.
   void AddSkippedRecord() { has_skipped_record_ = true; }
   [[nodiscard]] bool HasGroup(uint64_t group) { return groups_.Find(group) != nullptr; }
@@ -37,6 +40,8 @@ class DamageMap {
   }
 
  private:
+  static constexpr uint64_t kRegionFlag = uint64_t{1} << 63;
+
   BoundedCache<uint64_t, BlockMask> blocks_{kDamagedGroupCacheSize};
   BoundedCache<uint64_t, bool> groups_{kDamagedGroupCacheSize};
   size_t group_count_ = 0;

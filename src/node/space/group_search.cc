@@ -6,10 +6,9 @@
 namespace diskbound {
 namespace {
 
-// How many records a search reads or initializes at a time.
+// How many records a search reads at a time.
 constexpr uint64_t kRegionsPerSlice = 256;
 constexpr uint64_t kGroupsPerScan = 256;
-constexpr uint32_t kGroupsPerInitialization = 16;
 
 template <typename Sequence>
 void Shuffle(Runtime& runtime, Sequence& elements) {
@@ -26,13 +25,40 @@ Task<Result<std::vector<GroupSearch::Candidate>>> GroupSearch::Find(uint64_t blo
   if (candidates_.empty()) {
     CO_RETURN_IF_ERROR(co_await FindCandidates(trusts_hints));
   }
+  co_return TakeCandidates(block_count, max_group_count);
+}
+
+Task<Result<std::vector<GroupSearch::Candidate>>> GroupSearch::FindPartialGroups(
+    uint64_t block_count, size_t max_group_count) {
+  if (candidates_.empty() && regions_.empty()) {
+    Volume& volume = runner_.GetVolume();
+    const uint64_t region =
+        volume.GetRuntime().GenerateRandom(volume.GetSuperblock().GetRegionCount(group_count_));
+    CO_RETURN_IF_ERROR(co_await ReadRegionSlice(region / kRegionsPerSlice, /*trusts_hints=*/true));
+  }
+  std::erase_if(regions_, [](const RegionEntry& region) {
+    return region.record.initialized_group_count == 0;
+  });
+  if (candidates_.empty() && !regions_.empty()) {
+    CO_RETURN_IF_ERROR(co_await AddCandidates(regions_.front()));
+    regions_.pop_front();
+  }
+  std::erase_if(candidates_, [](const Candidate& candidate) {
+    return candidate.is_region_map || candidate.free_block_count < kBlocksPerGroup / 2;
+  });
+  Shuffle(runner_.GetRuntime(), candidates_);
+  co_return TakeCandidates(block_count, max_group_count);
+}
+
+std::vector<GroupSearch::Candidate> GroupSearch::TakeCandidates(uint64_t block_count,
+                                                                size_t max_group_count) {
   std::vector<Candidate> found;
   while (!candidates_.empty() && block_count > 0 && found.size() < max_group_count) {
     block_count -= std::min<uint64_t>(block_count, candidates_.back().free_block_count);
     found.push_back(candidates_.back());
     candidates_.pop_back();
   }
-  co_return found;
+  return found;
 }
 
 Task<Status> GroupSearch::FindCandidates(bool trusts_hints) {
@@ -54,42 +80,26 @@ Task<Status> GroupSearch::FindCandidates(bool trusts_hints) {
 }
 
 Task<Status> GroupSearch::ReadRegionSlice(uint64_t slice, bool trusts_hints) {
-  const Superblock& superblock = runner_.GetVolume().GetSuperblock();
-  const uint64_t first = slice * kRegionsPerSlice;
-  const uint64_t count =
-      std::min(kRegionsPerSlice, superblock.GetRegionCount(group_count_) - first);
-  CO_ASSIGN_OR_RETURN(
-      const std::vector<RecordVersionPointer> versions,
-      co_await runner_.GetReader().ReadRange(superblock.GetRegionAddress(first), count));
-  for (uint64_t index = 0; index < count; ++index) {
-    if (const Result<Region> region = versions[index]->Decode<Region>(); !region) {
-      damage_.AddSkippedRecord();
-    } else if (!region->is_full || !trusts_hints) {
-      regions_.push_back({first + index, *region});
-    }
-  }
+  CO_ASSIGN_OR_RETURN(const std::vector<RegionEntry> regions,
+                      co_await ReadRegions(runner_, damage_, group_count_, slice * kRegionsPerSlice,
+                                           kRegionsPerSlice));
+  std::ranges::copy_if(regions, std::back_inserter(regions_), [&](const RegionEntry& region) {
+    return !region.record.is_full || !trusts_hints;
+  });
   Shuffle(runner_.GetVolume().GetRuntime(), regions_);
   co_return Status();
 }
 
-uint64_t GroupSearch::GetGroupCount(uint64_t region) const {
-  const uint64_t size = runner_.GetVolume().GetSuperblock().groups_per_region;
-  return std::min(size, group_count_ - region * size);
-}
-
 Task<Status> GroupSearch::ScanQueuedRegions(bool trusts_hints) {
-  const auto is_initialized = [&](const RegionEntry& region) {
-    return region.record.initialized_group_count >= GetGroupCount(region.index);
-  };
   while (candidates_.empty() && !regions_.empty()) {
-    if (!is_initialized(regions_.front())) {
+    if (!regions_.front().IsInitialized()) {
       CO_RETURN_IF_ERROR(co_await ExtendFirstRegion(/*may_skip_group=*/!trusts_hints));
       continue;
     }
     std::vector<RegionEntry> batch;
     for (uint64_t count = 0;
-         count < kGroupsPerScan && !regions_.empty() && is_initialized(regions_.front());) {
-      count += GetGroupCount(batch.emplace_back(regions_.front()).index);
+         count < kGroupsPerScan && !regions_.empty() && regions_.front().IsInitialized();) {
+      count += batch.emplace_back(regions_.front()).group_count;
       regions_.pop_front();
     }
     CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
@@ -104,7 +114,7 @@ Task<Status> GroupSearch::ScanQueuedRegions(bool trusts_hints) {
     // left until nothing better is found.
     size_t best_count = 0;
     for (const Candidate& candidate : candidates_) {
-      best_count = std::max(best_count, candidate.free_block_count);
+      best_count = std::clamp<size_t>(candidate.free_block_count, best_count, kBlocksPerGroup);
     }
     std::erase_if(candidates_, [&](const Candidate& candidate) {
       return candidate.free_block_count * 2 < best_count;
@@ -115,29 +125,29 @@ Task<Status> GroupSearch::ScanQueuedRegions(bool trusts_hints) {
 }
 
 Task<Status> GroupSearch::ExtendFirstRegion(bool may_skip_group) {
-  const uint64_t region = regions_.front().index;
-  Status status = co_await InitializeGroups(region, kGroupsPerInitialization);
-  if (IsDamage(status)) {
-    status = co_await InitializeGroups(region, 1);
+  Result<std::vector<Candidate>> initialized = co_await InitializeGroups(runner_, regions_.front());
+  if (IsDamage(initialized)) {
+    initialized = co_await InitializeGroups(runner_, regions_.front(), /*max_record_count=*/1);
   }
-  if (IsDamage(status)) {
+  if (IsDamage(initialized)) {
     damage_.AddSkippedRecord();
   }
   // Only in place of ENOSPC: the group stays without a record until a repair, even if the error
   // was transient.
-  if (IsDamage(status) && may_skip_group) {
+  if (IsDamage(initialized) && may_skip_group) {
     CountBranch("allocator.group_left_uninitialized");
-    status = co_await InitializeGroups(region, 1, /*skips_records=*/true);
+    initialized = co_await InitializeGroups(runner_, regions_.front(), /*max_record_count=*/0);
   }
   const RegionEntry entry = regions_.front();
-  if (IsDamage(status)) {
+  if (IsDamage(initialized)) {
     regions_.pop_front();
     co_return (co_await AddCandidates(entry)).map([](size_t /*count*/) {});
   }
-  if (!candidates_.empty() && entry.record.initialized_group_count >= GetGroupCount(region)) {
+  CO_ASSIGN_OR_RETURN(candidates_, std::move(initialized));
+  if (!candidates_.empty() && entry.IsInitialized()) {
     std::ranges::rotate(regions_, regions_.begin() + 1);
   }
-  co_return status;
+  co_return Status();
 }
 
 Task<Status> GroupSearch::SetHint(uint64_t region, bool is_full) {
@@ -145,74 +155,37 @@ Task<Status> GroupSearch::SetHint(uint64_t region, bool is_full) {
   co_return IsDamage(status) ? Status() : status;
 }
 
-// The first image of a group record is an intent whose two bodies are both empty groups. A delayed
-// copy cannot erase later changes, because the sector never returns to its unformatted contents.
-Task<Status> GroupSearch::InitializeGroups(uint64_t region, uint32_t max_count,
-                                           bool skips_records) {
-  const Superblock& superblock = runner_.GetVolume().GetSuperblock();
-  const RecordAddress region_address = superblock.GetRegionAddress(region);
-  Region record;
-  std::vector<Candidate> initialized;
-  CO_RETURN_IF_ERROR(co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
-    initialized.clear();
-    // Bypass the cache: a stale `initialized_group_count` would reinitialize a corrupt group
-    // record.
-    CO_ASSIGN_OR_RETURN(const RecordVersionPointer current,
-                        co_await transaction.Load(region_address, /*allows_cached=*/false));
-    CO_ASSIGN_OR_RETURN(record, current->Decode<Region>());
-    // A peer may have skipped the damaged group already.
-    const bool has_advanced =
-        std::exchange(regions_.front().record, record).initialized_group_count !=
-        record.initialized_group_count;
-    if (record.initialized_group_count >= GetGroupCount(region) ||
-        (skips_records && has_advanced)) {
-      co_return Status();
-    }
-    const uint64_t first = region * superblock.groups_per_region + record.initialized_group_count;
-    const uint64_t count =
-        std::min<uint64_t>(max_count, GetGroupCount(region) - record.initialized_group_count);
-    CO_ASSIGN_OR_RETURN(
-        const std::vector<RecordVersionPointer> versions,
-        co_await runner_.GetReader().ReadRange(superblock.GetGroupAddress(first), count));
-    for (uint64_t index = skips_records ? 0 : count; index-- > 0;) {
-      Group group;
-      for (uint64_t bit = 0; bit < superblock.GetGroupRecordBlockCount(first + index); ++bit) {
-        group.allocated.set(bit);
-      }
-      // An intent in an unreadable sector could never be rolled back, and would fill the journal.
-      if (versions[index]->is_unreadable) {
-        CO_RETURN_IF_ERROR(versions[index]->Decode<Group>());
-      }
-      // A record that exists is left by an aborted attempt, or the region record is out of date.
-      if (!versions[index]->Is<Group>()) {
-        auto blank = std::make_shared<RecordVersion>(*versions[index]);
-        blank->body = EncodeBody(group);
-        transaction.Lock(transaction.Add(std::move(blank), /*is_cached=*/false)->address);
-      }
-      initialized.push_back({first + index, GetAvailableCount(first + index, group)});
-    }
-    record.initialized_group_count += count;
-    transaction.Write(region_address, record);
-    co_return Status();
-  }));
-  regions_.front().record = record;
-  candidates_ = std::move(initialized);
-  co_return Status();
-}
-
-Task<Result<size_t>> GroupSearch::AddCandidates(const RegionEntry& region) {
+Task<Result<size_t>> GroupSearch::AddCandidates(RegionEntry region) {
   const Superblock& superblock = runner_.GetVolume().GetSuperblock();
   const uint64_t first = region.index * superblock.groups_per_region;
-  const uint64_t group_count =
-      std::min<uint64_t>(region.record.initialized_group_count, GetGroupCount(region.index));
-  if (group_count == 0) {
-    co_return 0;
+  // The maps change often, and say which sectors hold group records.
+  if (first + region.group_count > kFirstMappedGroup && region.group_count > 1) {
+    const Result<Region> current =
+        co_await runner_.GetReader().ReadValue<Region>(superblock.GetRegionAddress(region.index));
+    if (IsDamage(current)) {
+      damage_.AddRegion(region.index);
+    } else {
+      CO_ASSIGN_OR_RETURN(region.record, current);
+    }
   }
-  CO_ASSIGN_OR_RETURN(
-      const std::vector<RecordVersionPointer> versions,
-      co_await runner_.GetReader().ReadRange(superblock.GetGroupAddress(first), group_count));
   size_t count = 0;
+  if (region.record.free_groups.any() && !damage_.HasRegion(region.index)) {
+    candidates_.push_back(MakeRegionMapCandidate(superblock, region));
+    ++count;
+  }
+  while (region.group_count > 0 && !region.record.HasGroupRecord(region.group_count - 1)) {
+    --region.group_count;
+  }
+  if (region.group_count == 0) {
+    co_return count;
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<RecordVersionPointer> versions,
+                      co_await runner_.GetReader().ReadRange(superblock.GetGroupAddress(first),
+                                                             region.group_count));
   for (uint64_t index = 0; index < versions.size(); ++index) {
+    if (!region.record.HasGroupRecord(index)) {
+      continue;
+    }
     const Result<Group> group = versions[index]->Decode<Group>();
     if (!group) {
       damage_.AddSkippedRecord();

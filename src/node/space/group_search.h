@@ -1,10 +1,9 @@
-// Finds groups with free blocks, and initializes group records on first use.
+// Finds free blocks by scanning the group records of each region.
 #pragma once
 
 #include <deque>
 
-#include "node/space/bitmap.h"
-#include "node/space/damage_map.h"
+#include "node/space/region_initialization.h"
 
 namespace diskbound {
 
@@ -12,11 +11,7 @@ namespace diskbound {
 // take the blocks. One call at a time.
 class GroupSearch {
  public:
-  struct Candidate {
-    uint64_t group = 0;
-    // Without the volume reserve, when the group was read.
-    size_t free_block_count = 0;
-  };
+  using Candidate = SpaceCandidate;
 
   GroupSearch(TransactionRunner& runner, DamageMap& damage, uint64_t group_count)
       : runner_(runner), damage_(damage), group_count_(group_count) {}
@@ -26,13 +21,12 @@ class GroupSearch {
   // `trusts_hints` that includes those marked as full.
   Task<Result<std::vector<Candidate>>> Find(uint64_t block_count, size_t max_group_count,
                                             bool trusts_hints);
+  // Like Find, for groups whose bitmaps are at least half free. Scans at most one region.
+  Task<Result<std::vector<Candidate>>> FindPartialGroups(uint64_t block_count,
+                                                         size_t max_group_count);
 
  private:
-  struct RegionEntry {
-    uint64_t index = 0;
-    Region record;
-  };
-
+  std::vector<Candidate> TakeCandidates(uint64_t block_count, size_t max_group_count);
   Task<Status> FindCandidates(bool trusts_hints);
   // Queues the regions of one slice of the region table, in random order.
   Task<Status> ReadRegionSlice(uint64_t slice, bool trusts_hints);
@@ -41,16 +35,12 @@ class GroupSearch {
   // Initializes groups of the first region in the queue, or scans and dequeues it if damage
   // prevents that.
   Task<Status> ExtendFirstRegion(bool may_skip_group);
-  // Creates up to `max_count` group records of `region`, the first in the queue, as the new
-  // candidates. With `skips_records` it only advances the region's count.
-  Task<Status> InitializeGroups(uint64_t region, uint32_t max_count, bool skips_records = false);
   // Ignores damage, since the hint is optional.
   Task<Status> SetHint(uint64_t region, bool is_full);
   // Adds the region's candidates, and corrects its hint.
   Task<Status> ScanRegion(const RegionEntry& region);
   Task<Status> MarkFull(RegionEntry region);
-  Task<Result<size_t>> AddCandidates(const RegionEntry& region);
-  [[nodiscard]] uint64_t GetGroupCount(uint64_t region) const;
+  Task<Result<size_t>> AddCandidates(RegionEntry region);
 
   TransactionRunner& runner_;
   DamageMap& damage_;

@@ -1,12 +1,13 @@
 #include "node/space/pool_grower.h"
 
+#include "base/concurrency.h"
 #include "base/coverage.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
 namespace {
 
-constexpr size_t kMaxGroupsPerRefill = 8;
+constexpr size_t kMaxGroupsPerRefill = 16;
 
 }  // namespace
 
@@ -25,10 +26,18 @@ Task<Result<bool>> PoolGrower::GrowPool(bool trusts_hints) {
   if (count == 0) {
     co_return true;
   }
+  if (monitor_.GetGroupCount() > kFirstMappedGroup &&
+      size_policy_.GetShareSize() >= kBlocksPerGroup && !region_search_.HasFailedRecently()) {
+    CO_ASSIGN_OR_RETURN(const bool has_grown, co_await GrowFromRegionMaps(count));
+    if (has_grown) {
+      co_return true;
+    }
+  }
   CO_ASSIGN_OR_RETURN(
       const std::vector<GroupSearch::Candidate> groups,
-      co_await search_.Find(count, std::min(kMaxGroupsPerRefill, records_.GetUnusedRecordCount()),
-                            trusts_hints));
+      co_await search_.Find(
+          count, std::clamp<size_t>(records_.GetUnusedRecordCount(), 1, kMaxGroupsPerRefill),
+          trusts_hints));
   if (groups.empty()) {
     co_return false;
   }
@@ -38,11 +47,70 @@ Task<Result<bool>> PoolGrower::GrowPool(bool trusts_hints) {
   co_return true;
 }
 
+Task<Result<bool>> PoolGrower::GrowFromRegionMaps(uint64_t block_count) {
+  // Peers can empty the maps between a search and the transaction.
+  constexpr int kMaxSearchCount = 3;
+  constexpr size_t kMaxPartialGroupCount = 4;
+  for (int search_count = 0; search_count < kMaxSearchCount; ++search_count) {
+    const size_t unused_count = records_.GetUnusedRecordCount();
+    std::vector<GroupSearch::Candidate> candidates;
+    // Twice the expected use, because small files split a whole group once the fragments run out.
+    const uint64_t fragment_target = 2 * size_policy_.GetSmallFileSize();
+    if (pool_.GetFragmentCount() < fragment_target) {
+      CO_ASSIGN_OR_RETURN(candidates,
+                          co_await search_.FindPartialGroups(
+                              std::min(block_count, fragment_target - pool_.GetFragmentCount()),
+                              std::min(kMaxPartialGroupCount, unused_count)));
+    }
+    uint64_t partial_count = 0;
+    for (const GroupSearch::Candidate& candidate : candidates) {
+      partial_count += candidate.free_block_count;
+    }
+    const uint64_t missing_count = block_count - std::min(block_count, partial_count);
+    const uint64_t whole_count =
+        kBlocksPerGroup * std::min((missing_count + kBlocksPerGroup - 1) / kBlocksPerGroup,
+                                   unused_count - candidates.size());
+    CO_ASSIGN_OR_RETURN(const std::vector<GroupSearch::Candidate> regions,
+                        co_await region_search_.FindRegions(whole_count, monitor_.GetGroupCount()));
+    candidates.insert(candidates.end(), regions.begin(), regions.end());
+    if (candidates.empty()) {
+      break;
+    }
+    CO_ASSIGN_OR_RETURN(const uint64_t added_count,
+                        co_await pool_.Grow(candidates, partial_count + whole_count));
+    if (added_count < whole_count) {
+      region_search_.DiscardRemainder();
+    }
+    if (added_count > 0) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+Task<Result<std::vector<GroupSearch::Candidate>>> PoolGrower::FindOwnGroups() {
+  const std::vector<uint64_t> groups = records_.GetGroups();
+  std::vector<GroupSearch::Candidate> candidates;
+  CO_RETURN_IF_ERROR(
+      co_await ForEachConcurrently(groups, groups.size(), [&](uint64_t group) -> Task<Status> {
+        bool has_record = !IsMappedGroup(runner_.GetVolume().GetSuperblock(), group);
+        if (!has_record) {
+          CO_ASSIGN_OR_RETURN(has_record, co_await HasGroupRecord(runner_, group));
+        }
+        if (has_record) {
+          candidates.push_back({.group = group});
+        }
+        co_return Status();
+      }));
+  co_return candidates;
+}
+
 // Every step adds more blocks than it gives up, so the steps cannot cycle.
 Task<Result<bool>> PoolGrower::GrowWithoutUnusedRecord(bool trusts_hints) {
   CountBranch("allocator.pool_records_exhausted");
-  CO_ASSIGN_OR_RETURN(const uint64_t added_count,
-                      co_await pool_.Grow(records_.GetGroups(), GetRefillSize()));
+  CO_ASSIGN_OR_RETURN(const std::vector<GroupSearch::Candidate> own_groups,
+                      co_await FindOwnGroups());
+  CO_ASSIGN_OR_RETURN(const uint64_t added_count, co_await pool_.Grow(own_groups, GetRefillSize()));
   if (added_count > 0) {
     co_return true;
   }

@@ -3,6 +3,7 @@
 
 #include "node/space/commit_request.h"
 #include "node/space/pool_size_policy.h"
+#include "node/space/region_search.h"
 #include "node/space/space_monitor.h"
 #include "node/space/stray_write_drain.h"
 
@@ -24,7 +25,8 @@ class PoolGrower {
         monitor_(monitor),
         drain_(drain),
         request_commits_(std::move(request_commits)),
-        search_(runner, damage, monitor.GetGroupCount()) {}
+        search_(runner, damage, monitor.GetGroupCount()),
+        region_search_(runner, damage) {}
 
   // Takes one step toward the shortfall plus the target size. Returns false if no group has a free
   // block that the pool can hold, now or after this node's commits.
@@ -46,6 +48,11 @@ class PoolGrower {
 
  private:
   [[nodiscard]] uint64_t GetRefillSize() const;
+  // Takes about `block_count` blocks: partly used groups for small files, and whole groups for the
+  // rest. Returns false if it has got none.
+  Task<Result<bool>> GrowFromRegionMaps(uint64_t block_count);
+  // Returns the pool's groups that have a bitmap.
+  Task<Result<std::vector<GroupSearch::Candidate>>> FindOwnGroups();
   Task<Result<bool>> GrowWithoutUnusedRecord(bool trusts_hints);
 
   TransactionRunner& runner_;
@@ -58,6 +65,7 @@ class PoolGrower {
   const StrayWriteDrain& drain_;
   CommitRequest request_commits_;
   GroupSearch search_;
+  RegionSearch region_search_;
   uint64_t pool_limit_count_ = 0;
 };
 

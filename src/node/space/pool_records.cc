@@ -6,20 +6,46 @@
 namespace diskbound {
 namespace {
 
-// Rewrites the record at `address` with its own value, and returns that value.
-template <typename Body>
-Task<Result<Body>> ProbeRecord(TransactionRunner& runner, RecordAddress address, Semaphore& mutex,
-                               std::function<bool(const Body&)> is_expected) {
-  Body value;
-  CO_RETURN_IF_ERROR(co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
-    transaction.Hold(co_await mutex.Acquire());
-    CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
-                        co_await transaction.Load(address, /*allows_cached=*/false));
-    CO_ASSIGN_OR_RETURN(value, version->Decode<Body>());
-    transaction.Lock(address);
-    co_return is_expected(value) ? Status() : MakeError(ErrorKind::kCorruption);
-  }));
-  co_return value;
+// Appends `added` to `runs`, unless the result would not fit in a pool record.
+bool TryAppendPoolRuns(std::span<const BlockRun> added, std::vector<BlockRun>& runs) {
+  const bool is_adjacent = !runs.empty() && runs.back().GetEnd() == added.front().block &&
+                           runs.back().count + added.front().count <= UINT16_MAX;
+  const std::span<const BlockRun> separate = added.subspan(is_adjacent ? 1 : 0);
+  if (runs.size() + separate.size() > PoolRecord::kMaxRunCount) {
+    return false;
+  }
+  if (is_adjacent) {
+    runs.back().count += added.front().count;
+  }
+  runs.insert(runs.end(), separate.begin(), separate.end());
+  return true;
+}
+
+// Each record gets the most fragmented remaining group as its mask, and the least fragmented ones
+// as its runs.
+std::vector<PoolRecord> PackGroups(const Superblock& superblock, Incarnation owner,
+                                   const GroupMasks& masks) {
+  // Pairs of a run count and a group.
+  std::deque<std::pair<size_t, uint64_t>> order;
+  for (const auto& [group, mask] : masks) {
+    if (mask.any()) {
+      order.emplace_back(GetRunCount(mask), group);
+    }
+  }
+  std::ranges::sort(order);
+  std::vector<PoolRecord> records;
+  while (!order.empty()) {
+    PoolRecord& record =
+        records.emplace_back(PoolRecord{owner, order.back().second, masks.at(order.back().second)});
+    for (order.pop_back(); !order.empty(); order.pop_front()) {
+      const uint64_t group = order.front().second;
+      if (!TryAppendPoolRuns(ConvertToRuns(masks.at(group), superblock.GetFirstBlock(group)),
+                             record.runs)) {
+        break;
+      }
+    }
+  }
+  return records;
 }
 
 }  // namespace
@@ -32,75 +58,48 @@ PoolRecords::PoolRecords(TransactionRunner& runner, SlotIndex slot)
       is_suspect_(records_.size()),
       mutex_(runner.GetVolume().GetRuntime(), 1) {}
 
-BlockMask PoolRecords::GetUnconsumedBlocks(size_t index) const {
-  PoolRecord pool = records_[index];
-  RemoveRuns(superblock_, runner_.GetJournal().GetJournal().consumed_runs, pool);
-  return pool.blocks;
+BlockMask PoolRecords::GetBlocks(uint64_t group) const {
+  const auto entry = groups_.find(group);
+  return entry == groups_.end() ? BlockMask() : entry->second.blocks;
+}
+
+BlockMask PoolRecords::GetUnconsumedBlocks(uint64_t group) const {
+  return GetBlocks(group) &
+         ~ConvertToMask(superblock_, runner_.GetJournal().GetJournal().consumed_runs, group);
 }
 
 uint64_t PoolRecords::GetUnconsumedCount() const {
   uint64_t count = 0;
-  for (size_t index = 0; index < records_.size(); ++index) {
-    count += GetUnconsumedBlocks(index).count();
+  for (const auto& [group, entry] : groups_) {
+    count += GetUnconsumedBlocks(group).count();
   }
   return count;
-}
-
-uint64_t PoolRecords::CountRuns(uint64_t max_count) const {
-  uint64_t count = 0;
-  for (size_t index = 0; index < records_.size() && count < max_count; ++index) {
-    const BlockMask& blocks = records_[index].blocks;
-    count += blocks.any() ? GetRunCount(blocks) : 0;
-  }
-  return std::min(count, max_count);
 }
 
 size_t PoolRecords::GetUnusedRecordCount() const {
-  size_t count = 0;
-  for (size_t index = 0; index < records_.size(); ++index) {
-    if (!damaged_indexes_.contains(index) && GetUnconsumedBlocks(index).none()) {
-      ++count;
-    }
-  }
-  return count;
+  Edits edits;
+  RemoveConsumedRuns(runner_.GetJournal().GetJournal().consumed_runs, edits);
+  return GetUnusedRecordCount(edits);
 }
 
-std::vector<GroupSearch::Candidate> PoolRecords::GetGroups() const {
-  std::vector<GroupSearch::Candidate> groups;
-  for (const PoolRecord& record : records_) {
-    if (record.blocks.any()) {
-      groups.push_back({.group = record.group});
-    }
+size_t PoolRecords::GetUnusedRecordCount(const Edits& edits) const {
+  size_t used_count = damaged_indexes_.size();
+  for (const auto& [group, entry] : groups_) {
+    used_count += !edits.contains(group) && !IsInDamagedRecord(group) ? 1 : 0;
+  }
+  for (const auto& [group, blocks] : edits) {
+    used_count += blocks.any() && !IsInDamagedRecord(group) ? 1 : 0;
+  }
+  return records_.size() - std::min(records_.size(), used_count);
+}
+
+std::vector<uint64_t> PoolRecords::GetGroups() const {
+  std::vector<uint64_t> groups;
+  groups.reserve(groups_.size());
+  for (const auto& [group, entry] : groups_) {
+    groups.push_back(group);
   }
   return groups;
-}
-
-std::optional<size_t> PoolRecords::FindRecord(uint64_t group) const {
-  const auto found = std::ranges::find_if(records_, [&](const PoolRecord& record) {
-    return record.group == group && record.blocks.any();
-  });
-  return found == records_.end() ? std::nullopt : std::optional<size_t>(found - records_.begin());
-}
-
-std::optional<size_t> PoolRecords::FindUnusedRecord(
-    const Edits& edits, const std::vector<GroupSearch::Candidate>& groups,
-    size_t first_index) const {
-  // A record that `edits` empties is written anyway. One whose group is among `groups` is left for
-  // that group, so that no group gets two.
-  for (const auto& [index, pool] : edits) {
-    if (pool.blocks.none() &&
-        std::ranges::count(groups, pool.group, &GroupSearch::Candidate::group) == 0) {
-      return index;
-    }
-  }
-  for (size_t step = 0; step < records_.size(); ++step) {
-    const size_t index = (first_index + step) % records_.size();
-    if (!edits.contains(index) && !damaged_indexes_.contains(index) &&
-        records_[index].blocks.none()) {
-      return index;
-    }
-  }
-  return std::nullopt;
 }
 
 Task<PoolRecords::Edits> PoolRecords::BeginEdits(Transaction& transaction) {
@@ -117,56 +116,117 @@ Task<PoolRecords::Edits> PoolRecords::BeginEdits(Transaction& transaction) {
   co_return edits;
 }
 
-PoolRecord& PoolRecords::EditRecord(Edits& edits, size_t index) const {
-  return edits.try_emplace(index, records_[index]).first->second;
+BlockMask& PoolRecords::EditBlocks(Edits& edits, uint64_t group) const {
+  return edits.try_emplace(group, GetBlocks(group)).first->second;
 }
 
 void PoolRecords::RemoveConsumedRuns(std::span<const BlockRun> runs, Edits& edits) const {
   for (const BlockRun& run : runs) {
-    RemoveRuns(superblock_, {&run, 1},
-               EditRecord(edits, FindRecord(superblock_.GetGroup(run.block)).value()));
+    const uint64_t group = superblock_.GetGroup(run.block);
+    EditBlocks(edits, group) &= ~ConvertToMask(superblock_, {&run, 1}, group);
   }
 }
 
+Result<PoolRecords::Records> PoolRecords::PackEdits(Edits edits) {
+  std::erase_if(edits, [&](const auto& pair) { return pair.second == GetBlocks(pair.first); });
+  Records changed;
+  for (const auto& [group, entry] : groups_) {
+    if (edits.contains(group)) {
+      changed.try_emplace(entry.record_index);
+    }
+  }
+  for (const auto& [group, entry] : groups_) {
+    if (changed.contains(entry.record_index)) {
+      edits.try_emplace(group, entry.blocks);
+    }
+  }
+  std::vector<PoolRecord> packed =
+      PackGroups(superblock_, runner_.GetJournal().GetIncarnation(), edits);
+  for (size_t index = 0; index < records_.size() && changed.size() < packed.size(); ++index) {
+    if (records_[index].blocks.none() && !damaged_indexes_.contains(index)) {
+      changed.try_emplace(index);
+    }
+  }
+  if (changed.size() < packed.size()) {
+    // The records that these groups could have moved to are damaged, so they stay as they are.
+    for (const auto& [index, record] : changed) {
+      if (!records_[index].runs.empty()) {
+        damaged_indexes_.insert(index);
+      }
+    }
+    return MakeError(ErrorKind::kMediumError, "slot {} has too few undamaged pool records", slot_);
+  }
+  auto target = changed.begin();
+  for (PoolRecord& record : packed) {
+    (target++)->second = std::move(record);
+  }
+  return changed;
+}
+
+Status PoolRecords::CheckUnchanged(size_t index, const PoolRecord& current) const {
+  if (current.blocks != records_[index].blocks || current.runs != records_[index].runs) {
+    return MakeError(ErrorKind::kCorruption, "the pool record in sector {} changed",
+                     superblock_.GetPoolAddress(slot_, index).sector);
+  }
+  return {};
+}
+
 Task<Status> PoolRecords::WriteEdits(Transaction& transaction, Edits edits) {
+  CO_ASSIGN_OR_RETURN(Records changed, PackEdits(std::move(edits)));
   CO_RETURN_IF_ERROR(
-      co_await ForEachConcurrently(edits, edits.size(), [&](auto& pair) -> Task<Status> {
-        auto& [index, pool] = pair;
+      co_await ForEachConcurrently(changed, changed.size(), [&](auto& pair) -> Task<Status> {
+        const auto& [index, pool] = pair;
         is_suspect_[index] = true;
         const RecordAddress address = superblock_.GetPoolAddress(slot_, index);
         CO_ASSIGN_OR_RETURN(const PoolRecord current,
                             co_await transaction.Read<PoolRecord>(address));
-        if (current.blocks != records_[index].blocks) {
-          co_return MakeError(ErrorKind::kCorruption, "the pool record in sector {} changed",
-                              address.sector);
-        }
-        pool.owner = runner_.GetJournal().GetIncarnation();
-        transaction.Write(address, pool.blocks.any() ? pool : PoolRecord());
+        CO_RETURN_IF_ERROR(CheckUnchanged(index, current));
+        transaction.Write(address, pool);
         co_return Status();
       }));
-  transaction.OnEnd([this, edits = std::move(edits)](Transaction::AttemptResult result) {
+  transaction.OnEnd([this, changed = std::move(changed)](Transaction::AttemptResult result) {
     if (result == Transaction::AttemptResult::kCommitted) {
-      for (const auto& [index, pool] : edits) {
-        records_[index] = pool;
-        is_suspect_[index] = false;
-      }
+      ApplyCommit(changed);
     }
   });
   co_return Status();
 }
 
-bool PoolRecords::IsInDamagedRecord(const BlockRun& run) const {
-  return !damaged_indexes_.empty() &&
-         damaged_indexes_.contains(FindRecord(superblock_.GetGroup(run.block)).value());
+void PoolRecords::ApplyCommit(const Records& records) {
+  std::erase_if(groups_,
+                [&](const auto& pair) { return records.contains(pair.second.record_index); });
+  for (const auto& [index, pool] : records) {
+    records_[index] = pool;
+    is_suspect_[index] = false;
+    for (const auto& [group, blocks] : GetPoolBlocks(superblock_, pool)) {
+      CHECK(groups_.try_emplace(group, GroupEntry{blocks, index}).second);
+    }
+  }
+  run_count_ = 0;
+  for (const auto& [group, entry] : groups_) {
+    run_count_ += GetRunCount(entry.blocks);
+  }
 }
 
+bool PoolRecords::IsInDamagedRecord(uint64_t group) const {
+  const auto entry = damaged_indexes_.empty() ? groups_.end() : groups_.find(group);
+  return entry != groups_.end() && damaged_indexes_.contains(entry->second.record_index);
+}
+
+// Rewrites the record with its own value.
 Task<> PoolRecords::ProbePoolRecord(size_t index) {
-  const Result<PoolRecord> pool = co_await ProbeRecord<PoolRecord>(
-      runner_, superblock_.GetPoolAddress(slot_, index), mutex_,
-      [&](const PoolRecord& current) { return current.blocks == records_[index].blocks; });
-  if (pool) {
+  const RecordAddress address = superblock_.GetPoolAddress(slot_, index);
+  const Status status = co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
+    transaction.Hold(co_await mutex_.Acquire());
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
+                        co_await transaction.Load(address, /*allows_cached=*/false));
+    CO_ASSIGN_OR_RETURN(const PoolRecord current, version->Decode<PoolRecord>());
+    transaction.Lock(address);
+    co_return CheckUnchanged(index, current);
+  });
+  if (status) {
     damaged_indexes_.erase(index);
-  } else if (IsDamage(pool)) {
+  } else if (IsDamage(status)) {
     CountBranch("allocator.pool_record_excluded");
     damaged_indexes_.insert(index);
   }
@@ -188,12 +248,6 @@ Task<> PoolRecords::RestoreRepairedRecords() {
   for (const size_t index : std::set(damaged_indexes_)) {
     co_await ProbePoolRecord(index);
   }
-}
-
-Task<bool> PoolRecords::IsGroupDamaged(uint64_t group) {
-  co_return IsDamage(co_await ProbeRecord<Group>(runner_, superblock_.GetGroupAddress(group),
-                                                 mutex_,
-                                                 [](const Group& /*current*/) { return true; }));
 }
 
 }  // namespace diskbound

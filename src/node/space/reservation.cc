@@ -1,7 +1,5 @@
 #include "node/space/reservation.h"
 
-#include "format/inode_records.h"
-
 namespace diskbound {
 
 uint64_t ReservationTracker::GetUnreservedCount() const {
@@ -49,19 +47,28 @@ Reservation::Reservation(ReservationTracker& tracker, uint64_t count)
   tracker.reserved_count_ += count;
 }
 
+void Reservation::SetFile(BlockNumber inode_block, uint64_t size) {
+  // Just below the largest write, which is shorter if it comes from an unaligned buffer.
+  constexpr uint64_t kMinLargeFileSize = kMaxTransferSize - kBlockSize;
+  large_file_ = size >= kMinLargeFileSize ? inode_block : kNoBlock;
+}
+
 void Reservation::TakeFrom(Reservation& source, uint64_t count) {
   CHECK(&source.tracker_ == &tracker_);
   count = std::min(count, source.count_);
   source.count_ -= count;
   count_ += count;
+  if (source.large_file_ != kNoBlock) {
+    large_file_ = source.large_file_;
+  }
 }
 
 BlockRun Reservation::TakeRun(uint64_t max_count) {
-  is_bulk_ |= max_count >= kMaxExtentBlockCount;
-  const BlockRun run = tracker_.pool_.Take(std::min(max_count, count_), is_bulk_);
+  const BlockRun run = tracker_.pool_.Take(std::min(max_count, count_), large_file_);
   count_ -= run.count;
   tracker_.reserved_count_ -= run.count;
-  tracker_.taken_count_ += run.count;
+  tracker_.taken_counts_.total_count += run.count;
+  tracker_.taken_counts_.small_file_count += large_file_ == kNoBlock ? run.count : 0;
   return run;
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "node/space/allocation_pool.h"
+#include "node/space/pool_size_policy.h"
 
 namespace diskbound {
 
@@ -32,8 +33,8 @@ class ReservationTracker {
   [[nodiscard]] bool IsPoolIdle() const;
   // Makes the taken `run` free and unreserved.
   void PutBack(BlockRun run);
-  // Returns the number of blocks that have been taken since the previous call.
-  uint64_t ResetTakenCount() { return std::exchange(taken_count_, 0); }
+  // Returns the blocks that have been taken since the previous call.
+  TakenCounts ResetTakenCounts() { return std::exchange(taken_counts_, {}); }
 
   // Registers a caller that waits until CanReserve(block_count, reserve_access).
   Demand AddDemand(uint64_t block_count, ReserveAccess reserve_access);
@@ -56,7 +57,7 @@ class ReservationTracker {
   uint64_t reserved_count_ = 0;
   // The blocks that accepted writes need in place of blocks that await a drain or are retired.
   uint64_t replacement_count_ = 0;
-  uint64_t taken_count_ = 0;
+  TakenCounts taken_counts_;
   // The number of unreserved blocks that each waiting caller needs.
   std::multiset<uint64_t> demands_;
   WaitQueue changed_;
@@ -70,11 +71,17 @@ class Reservation {
   // Requires `count` <= tracker.GetUnreservedCount().
   Reservation(ReservationTracker& tracker, uint64_t count);
   Reservation(Reservation&& other) noexcept
-      : tracker_(other.tracker_), count_(std::exchange(other.count_, 0)) {}
+      : tracker_(other.tracker_),
+        count_(std::exchange(other.count_, 0)),
+        large_file_(other.large_file_) {}
   ~Reservation() { Release(); }
 
   [[nodiscard]] uint64_t GetCount() const { return count_; }
-  // Moves up to `count` blocks from `source`, which belongs to the same allocator.
+  // Says that the blocks are for data of the inode in `inode_block`, which has at least `size`
+  // bytes.
+  void SetFile(BlockNumber inode_block, uint64_t size);
+  // Moves up to `count` blocks from `source`, which belongs to the same allocator, and adopts its
+  // file.
   void TakeFrom(Reservation& source, uint64_t count);
   // Takes between 1 and `max_count` contiguous blocks. GetCount() must be positive.
   BlockRun TakeRun(uint64_t max_count);
@@ -83,8 +90,8 @@ class Reservation {
  private:
   ReservationTracker& tracker_;
   uint64_t count_;
-  // Set by a request for a whole extent. The smaller requests that follow complete that extent.
-  bool is_bulk_ = false;
+  // See AllocationPool::Take.
+  BlockNumber large_file_ = kNoBlock;
 };
 
 }  // namespace diskbound

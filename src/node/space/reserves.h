@@ -14,7 +14,7 @@ inline constexpr uint64_t kNodeReserveSize = 16;
 
 // The volume reserve: each of the first kReserveGroupCount groups keeps kGroupReserveSize blocks
 // free in the bitmap, for nodes that have used their node reserve or joined too late to get one.
-inline constexpr uint64_t kReserveGroupCount = 64;
+inline constexpr uint64_t kReserveGroupCount = kFirstMappedGroup;
 inline constexpr uint64_t kGroupReserveSize = 16;
 
 // Whether `result` says that ordinary allocation has found no block, because the volume is full or

@@ -20,7 +20,7 @@ Task<Status> VolumeReserve::RefillPool(uint64_t block_count) {
     const std::vector<GroupSearch::Candidate> groups = {
         {.group = (slot_.GetValue() + step) % group_count}};
     CO_ASSIGN_OR_RETURN(const bool is_initialized,
-                        co_await IsGroupInitialized(runner_, groups.front().group));
+                        co_await HasGroupRecord(runner_, groups.front().group));
     if (!is_initialized) {
       ++step;
       continue;
@@ -45,7 +45,7 @@ Task<Result<std::optional<BlockNumber>>> VolumeReserve::TakeLockBlock(BlockNumbe
                                    : volume.GetRuntime().GenerateRandom(group_count);
   for (uint64_t step = 0; step < group_count; ++step) {
     const uint64_t group = (first_group + step) % group_count;
-    CO_ASSIGN_OR_RETURN(const bool is_initialized, co_await IsGroupInitialized(runner_, group));
+    CO_ASSIGN_OR_RETURN(const bool is_initialized, co_await HasGroupRecord(runner_, group));
     if (!is_initialized) {
       continue;
     }

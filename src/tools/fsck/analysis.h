@@ -60,8 +60,11 @@ struct OrphanListing {
 
 struct PoolListing {
   RecordAddress address;
-  // Without the consumed blocks.
+  SlotIndex slot;
+  // The unconsumed blocks of one group.
   PoolRecord pool;
+  // The element of PoolRecord::runs that they are part of, if any.
+  std::optional<BlockRun> run;
   bool is_quarantined = false;
 };
 

@@ -81,23 +81,6 @@ bool BlockSet::MarkVisited(BlockNumber block) {
   return (GetOrCreateWord(offset).visited.fetch_or(bit) & bit) == 0;
 }
 
-std::vector<BlockRun> ConvertToRuns(const BlockMask& mask, BlockNumber first_block) {
-  std::vector<BlockRun> runs;
-  if (mask.all()) {
-    return {{first_block, kBlocksPerGroup}};
-  }
-  const uint64_t end = mask.any() ? kBlocksPerGroup : 0;
-  for (uint64_t index = 0; index < end; ++index) {
-    if (mask[index]) {
-      if (index == 0 || !mask[index - 1]) {
-        runs.push_back({first_block + index, 0});
-      }
-      ++runs.back().count;
-    }
-  }
-  return runs;
-}
-
 BlockMask GetGroupRecordMask(const Superblock& superblock, uint64_t group) {
   return ~(BlockMask().set() << superblock.GetGroupRecordBlockCount(group));
 }

@@ -60,9 +60,6 @@ class BlockSet {
   std::vector<Lazy<Table>> tables_;
 };
 
-// The maximal runs of set bits in the mask of the group that starts at `first_block`.
-std::vector<BlockRun> ConvertToRuns(const BlockMask& mask, BlockNumber first_block);
-
 // The blocks of `group` that hold group records.
 BlockMask GetGroupRecordMask(const Superblock& superblock, uint64_t group);
 

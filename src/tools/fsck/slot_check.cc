@@ -101,7 +101,7 @@ class SlotCheck {
     for (uint32_t record = 0; record < superblock_.pool_record_count; ++record) {
       const std::optional<PoolRecord> pool =
           Decode<PoolRecord>(superblock_.GetPoolAddress(index_, record));
-      if (pool && pool->blocks.any() && pool->owner > slot_.incarnation &&
+      if (pool && !GetPoolBlocks(superblock_, *pool).empty() && pool->owner > slot_.incarnation &&
           pool->owner < superblock_.GetEndIncarnation() && !incarnations.contains(pool->owner)) {
         slot_ = {.state = SlotState::kRecovering, .incarnation = pool->owner};
       }
@@ -187,17 +187,19 @@ class SlotCheck {
       analysis_.slots_with_lost_pool.insert(index_);
     }
     auto pool = DecodeOrReset<PoolRecord>("pool record", address);
-    if (pool.blocks.none()) {
+    const GroupMasks listed = GetPoolBlocks(superblock_, pool);
+    if (listed.empty()) {
       return;
     }
+    const uint64_t last_group = listed.rbegin()->first;
     const auto report = [&](std::string_view reason, RecordFix fix) {
       analysis_.Report(ProblemType::kBadPool, GetContainingBlock(address.sector),
                        fmt::format("the pool record of slot {} in sector {} has owner {} and "
                                    "group {}, but {}",
-                                   index_, address.sector, pool.owner, pool.group, reason));
+                                   index_, address.sector, pool.owner, last_group, reason));
       analysis_.AddFix(std::move(fix));
     };
-    if (pool.group >= analysis_.reader.GetGroupCount() || slot_.incarnation == kNoIncarnation) {
+    if (last_group >= analysis_.reader.GetGroupCount() || slot_.incarnation == kNoIncarnation) {
       analysis_.slots_with_lost_pool.insert(index_);
       report(
           slot_.incarnation == kNoIncarnation ? "the slot is unused" : "the group does not exist",
@@ -207,21 +209,24 @@ class SlotCheck {
     if (pool.owner != slot_.incarnation) {
       report(fmt::format("the slot has incarnation {}", slot_.incarnation),
              ReplaceRecord(kSlotStage, address,
-                           PoolRecord{slot_.incarnation, pool.group, pool.blocks}));
+                           PoolRecord{slot_.incarnation, pool.group, pool.blocks, pool.runs}));
     }
     if (slot_.state == SlotState::kFree) {
       report("the slot is free",
              EditRecord<Slot>(kSlotStage, Superblock::GetSlotAddress(index_),
                               [](Slot& slot) { slot.state = SlotState::kQuarantined; }));
     }
-    const BlockNumber first_block = superblock_.GetFirstBlock(pool.group);
-    for (const BlockRun& run : journal_.consumed_runs) {
-      const BlockNumber end = std::min(run.GetEnd(), first_block + kBlocksPerGroup);
-      for (BlockNumber block = std::max(run.block, first_block); block < end; ++block) {
-        pool.blocks.reset(block - first_block);
+    // The mask and each run are separate owners, so that an overlap is a cross-link.
+    const auto add_listings = [&](const PoolRecord& part, std::optional<BlockRun> run) {
+      for (const auto& [group, blocks] : GetPoolBlocks(superblock_, part, journal_.consumed_runs)) {
+        analysis_.pools.push_back(
+            {address, index_, {pool.owner, group, blocks}, run, slot_.state != SlotState::kLive});
       }
+    };
+    add_listings({.group = pool.group, .blocks = pool.blocks}, std::nullopt);
+    for (const BlockRun& run : pool.runs) {
+      add_listings({.runs = {run}}, run);
     }
-    analysis_.pools.push_back({address, pool, slot_.state != SlotState::kLive});
   }
 
   Analysis& analysis_;
@@ -250,7 +255,7 @@ Task<Status> CheckSlots(Analysis& analysis) {
 
 void ClaimPools(Analysis& analysis) {
   CheckReport& report = analysis.report;
-  for (const auto& [address, pool, is_quarantined] : analysis.pools) {
+  for (const auto& [address, slot, pool, listed_run, is_quarantined] : analysis.pools) {
     const BlockNumber first_block = analysis.superblock.GetFirstBlock(pool.group);
     const BlockMask shared = pool.blocks & (analysis.owned_blocks.GetMask(pool.group) |
                                             GetGroupRecordMask(analysis.superblock, pool.group));
@@ -260,9 +265,18 @@ void ClaimPools(Analysis& analysis) {
                       fmt::format("blocks {} to {} are in a pool of incarnation {} and have "
                                   "another owner",
                                   run.block, run.GetEnd() - 1, pool.owner));
-      analysis.AddFix(
-          EditRecord<PoolRecord>(RepairStage::kStructure, address,
-                                 [shared](PoolRecord& value) { value.blocks &= ~shared; }));
+      // The record may have no room for the parts of a run, so the whole run is removed.
+      if (listed_run) {
+        analysis.slots_with_lost_pool.insert(slot);
+      }
+      analysis.AddFix(EditRecord<PoolRecord>(RepairStage::kStructure, address,
+                                             [shared, listed_run](PoolRecord& value) {
+                                               if (listed_run) {
+                                                 std::erase(value.runs, *listed_run);
+                                               } else {
+                                                 value.blocks &= ~shared;
+                                               }
+                                             }));
     }
     for (const BlockRun& run : ConvertToRuns(pool.blocks & ~shared, first_block)) {
       analysis.Claim(run.block, run.count);

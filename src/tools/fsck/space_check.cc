@@ -9,6 +9,31 @@ constexpr uint64_t kRegionsPerRead = 256;
 constexpr size_t kChunkConcurrency = 8;
 constexpr size_t kMaxFreeRunCount = 1 << 20;
 
+bool HasValidMaps(const Superblock& superblock, uint64_t first_group, const Region& record) {
+  const RegionMap groups = record.free_groups | record.unwritten_groups;
+  for (size_t index = groups._Find_first(); index < groups.size();
+       index = groups._Find_next(index)) {
+    if (index >= record.initialized_group_count ||
+        !IsMappedGroup(superblock, first_group + index)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// `stored` is what the sector of the mapped group at `index` holds.
+std::optional<Group> ApplyRegionMaps(const RegionState& state, size_t index,
+                                     std::optional<Group> stored) {
+  if (state.record.unwritten_groups[index]) {
+    stored = stored && stored->allocated.any() ? std::nullopt : std::optional(Group{~BlockMask()});
+  }
+  const bool is_full = stored && stored->allocated.all();
+  if (state.record.free_groups[index]) {
+    return is_full ? std::optional(Group()) : std::nullopt;
+  }
+  return is_full && state.is_record_damaged ? std::nullopt : stored;
+}
+
 Task<Result<RegionState>> ReadGroups(Analysis& analysis, uint64_t region,
                                      const RecordValue& region_value) {
   const uint64_t groups_per_region = analysis.superblock.groups_per_region;
@@ -16,7 +41,9 @@ Task<Result<RegionState>> ReadGroups(Analysis& analysis, uint64_t region,
   state.group_count =
       std::min(groups_per_region, analysis.reader.GetGroupCount() - state.first_group);
   const std::optional<Region> record = region_value.Decode<Region>();
-  state.is_record_damaged = !record || record->initialized_group_count > state.group_count;
+  state.is_record_damaged = !record || record->initialized_group_count > state.group_count ||
+                            !HasValidMaps(analysis.superblock, state.first_group, *record);
+  state.record = state.is_record_damaged ? Region() : *record;
   const uint64_t count =
       state.is_record_damaged ? state.group_count : record->initialized_group_count;
   if (count == 0) {
@@ -30,6 +57,11 @@ Task<Result<RegionState>> ReadGroups(Analysis& analysis, uint64_t region,
   }
   while (state.is_record_damaged && !state.groups.empty() && !state.groups.back()) {
     state.groups.pop_back();
+  }
+  for (size_t index = 0; index < state.groups.size(); ++index) {
+    if (IsMappedGroup(analysis.superblock, state.first_group + index)) {
+      state.groups[index] = ApplyRegionMaps(state, index, state.groups[index]);
+    }
   }
   co_return state;
 }
@@ -95,9 +127,17 @@ class SpaceCheck {
     const uint64_t initialized_end = state.first_group + state.groups.size();
     const uint64_t used_end = analysis_.owned_blocks.FindEndOfMembers(initialized_end, region_end);
     for (uint64_t group = state.first_group; group < used_end; ++group) {
-      const std::optional<Group> record = group < initialized_end
-                                              ? state.groups[group - state.first_group]
-                                              : Group{GetGroupRecordMask(superblock_, group)};
+      const bool has_lost_map = state.is_record_damaged && IsMappedGroup(superblock_, group);
+      std::optional<Group> record;
+      if (group < initialized_end) {
+        record = state.groups[group - state.first_group];
+      } else if (!has_lost_map) {
+        record = Group{GetGroupRecordMask(superblock_, group)};
+      }
+      if (is_reporting_ && !record && !has_lost_map) {
+        analysis_.ReportBadRecord(fmt::format("record of group {}", group),
+                                  superblock_.GetGroupAddress(group));
+      }
       is_consistent = CompareGroup(group, record) && is_consistent;
     }
     for (uint64_t group = used_end; group < region_end && NeedsFreeRuns(); ++group) {
@@ -115,10 +155,6 @@ class SpaceCheck {
         (allocated | expected).count() - superblock_.GetGroupRecordBlockCount(group);
     if (NeedsFreeRuns() && record) {
       AddFreeRuns(group, ~(allocated | expected));
-    }
-    if (is_reporting_ && !record) {
-      analysis_.ReportBadRecord(fmt::format("record of group {}", group),
-                                superblock_.GetGroupAddress(group));
     }
     if (is_reporting_ && allocated != expected) {
       ReportRuns(ProblemType::kLeakedBlock, group, allocated & ~expected,
@@ -147,13 +183,17 @@ class SpaceCheck {
 
   Task<Status> SearchRegion(uint64_t region) {
     CO_ASSIGN_OR_RETURN(const RegionState state, co_await ReadRegion(analysis_, region));
-    for (size_t index = 0; index < state.groups.size(); ++index) {
-      const std::optional<Group>& record = state.groups[index];
+    for (size_t index = 0; index < state.group_count; ++index) {
+      const uint64_t group = state.first_group + index;
+      const bool is_listed = index < state.groups.size();
+      if (!is_listed && !(state.is_record_damaged && IsMappedGroup(superblock_, group))) {
+        continue;
+      }
+      const std::optional<Group> record = is_listed ? state.groups[index] : std::nullopt;
       // Free blocks can hold inodes that were written and never committed. They are searched only
       // where the bitmap is lost and inodes are missing.
       if (record ||
           analysis_.recorded_usage.inode_count > static_cast<int64_t>(analysis_.GetInodeCount())) {
-        const uint64_t group = state.first_group + index;
         const BlockMask allocated = record ? record->allocated : BlockMask().set();
         CO_RETURN_IF_ERROR(
             co_await SearchGroup(group, allocated & ~GetExpectedMask(analysis_, group)));

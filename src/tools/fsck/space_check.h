@@ -10,8 +10,11 @@ struct RegionState {
   uint64_t first_group = 0;
   uint64_t group_count = 0;
   bool is_record_damaged = false;
-  // The initialized groups, each empty if its record is damaged. If the region record is damaged,
-  // they extend to the last intact group record.
+  // Without maps if it is damaged.
+  Region record;
+  // The bitmaps of the initialized groups, with the region's maps applied. One is absent if its
+  // record is damaged or contradicts the maps. If the region record is damaged, they extend to the
+  // last intact group record, and those that depend on the maps are absent.
   std::vector<std::optional<Group>> groups;
 };
 

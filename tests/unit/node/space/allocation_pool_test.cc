@@ -97,7 +97,7 @@ TEST_F(AllocationPoolTest, GrowLeavesTheVolumeReserveUnlessAsked) {
 
 TEST_F(AllocationPoolTest, EvictionFreesTheRecordOfAGroupWithoutTakenBlocks) {
   ASSERT_EQ(GrowPool(groups[0], 5), 5);
-  const BlockRun run = pool->Take(2, /*is_bulk=*/false);
+  const BlockRun run = pool->Take(2);
   ASSERT_EQ(GrowPool(groups[1], 9), 9);
   EXPECT_EQ(GrowPool(groups[2], 7), 0);
   EXPECT_FALSE(Run(pool->EvictGroup(8)).value());
@@ -110,7 +110,7 @@ TEST_F(AllocationPoolTest, EvictionFreesTheRecordOfAGroupWithoutTakenBlocks) {
 TEST_F(AllocationPoolTest, ShrinkKeepsTakenBlocks) {
   const size_t free_count = CountFreeBlocks(groups[0]);
   GrowPool(groups[0], 40);
-  EXPECT_EQ(pool->Take(32, /*is_bulk=*/true).count, 32);
+  EXPECT_EQ(pool->Take(32, /*large_file=*/BlockNumber(1)).count, 32);
   ASSERT_OK(Run(pool->Shrink(40)));
   EXPECT_EQ(records->GetUnconsumedCount(), 32);
   EXPECT_EQ(CountFreeBlocks(groups[0]), free_count - 32);
@@ -119,13 +119,13 @@ TEST_F(AllocationPoolTest, ShrinkKeepsTakenBlocks) {
 
 TEST_F(AllocationPoolTest, RetiredBlockIsFreedAndNotTakenAgain) {
   GrowPool(groups[0], 1);
-  const BlockRun run = pool->Take(1, /*is_bulk=*/false);
+  const BlockRun run = pool->Take(1);
   pool->Retire(run);
   session->GetChannel().GetTasks().Spawn(pool->FreeRetiredBlocks());
   world.RunFor(superblock.GetHeartbeatInterval());
   EXPECT_EQ(records->GetUnusedRecordCount(), 2);
   GrowPool(groups[0], 1);
-  EXPECT_EQ(pool->Take(1, /*is_bulk=*/false).block, run.block + 1);
+  EXPECT_EQ(pool->Take(1).block, run.block + 1);
 }
 
 }  // namespace

@@ -48,12 +48,11 @@ TEST_F(BitmapTest, FreeBlocksRejectsFreeBlocksAndGroupRecords) {
   EXPECT_EQ(ReadRecord<Group>(superblock.GetGroupAddress(0)).allocated, BlockMask(0b11));
 }
 
-TEST_F(BitmapTest, RemoveRunsIgnoresOtherGroups) {
-  PoolRecord pool = {.group = 1, .blocks = BlockMask(0b1111)};
+TEST_F(BitmapTest, ConsumedRunsOfOtherGroupsAreIgnored) {
+  const PoolRecord pool = {.group = 1, .blocks = BlockMask(0b1111)};
   const std::vector<BlockRun> runs = {{superblock.GetFirstBlock(1) + 1, 2},
                                       {superblock.GetFirstBlock(2), 4}};
-  RemoveRuns(superblock, runs, pool);
-  EXPECT_EQ(pool.blocks, BlockMask(0b1001));
+  EXPECT_EQ(GetPoolBlocks(superblock, pool, runs), (GroupMasks{{1, BlockMask(0b1001)}}));
 }
 
 }  // namespace

@@ -218,8 +218,10 @@ TEST_P(DamagedSpaceRecordTest, RegionIsSkipped) {
 }
 
 TEST_P(DamagedSpaceRecordTest, UnusedPoolRecordsAreSkipped) {
-  Mount();
-  DamageSectors(superblock.GetPoolAddress(FindLiveSlot().first, 1).sector, 3, GetParam());
+  Format({.groups_per_region = 4, .group_count = 8});
+  DamageSectors(superblock.GetPoolAddress(SlotIndex(0), 0).sector, 3, GetParam());
+  ASSERT_OK(Run(filesystem.Mount()));
+  ASSERT_EQ(FindLiveSlot().first, SlotIndex(0));
   ExpectWritableFiles(20, kMaxTransferSize);
   ASSERT_OK(Run(filesystem.Unmount()));
   ASSERT_OK(Run(filesystem.Mount()));

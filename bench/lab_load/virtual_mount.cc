@@ -13,6 +13,7 @@ namespace {
 // The kernel's time for a FUSE request and for copying its data, as measured on mounts.
 constexpr Duration kRequestTime = std::chrono::microseconds(30);
 constexpr Duration kMaxCopyTime = std::chrono::microseconds(550);
+constexpr pid_t kThreadId = 1;
 
 Duration GetTransferTime(size_t size) {
   return kRequestTime + Duration(kMaxCopyTime.count() * size / kMaxTransferSize);
@@ -27,6 +28,14 @@ std::shared_ptr<uint8_t> AcquireWriteBuffer() {
   uint8_t* const buffer = idle_buffers.back();
   idle_buffers.pop_back();
   return {buffer, [](uint8_t* released) { idle_buffers.push_back(released); }};
+}
+
+// Runs `call` as the request that ends `walk`.
+template <typename T>
+Task<T> RunAfterWalk(PathWalk walk, Task<T> call) {
+  CallContext context;
+  context.path_walk = std::make_shared<PathWalk>(walk);
+  co_return co_await std::move(call).WithContext(context);
 }
 
 }  // namespace
@@ -53,15 +62,29 @@ VirtualMount::VirtualMount(Runtime& runtime, BlockDevice& device, const Options&
       filesystem_(runtime, device, *this, fmt::format("node-{}", index),
                   /*io_timeout=*/std::nullopt, {.uses_read_leases = options.read_leases == "on"}) {}
 
+Task<> VirtualMount::Mount() {
+  RequireSuccess(co_await filesystem_.Mount());
+  filesystem_.SetPathHooks(*this);
+}
+
 Task<Result<Attributes>> VirtualMount::LookUpEntry(EntryName entry) {
   co_await runtime_.Sleep(kRequestTime);
-  co_return co_await filesystem_.Lookup(caller_, entry);
+  PathWalk walk = {kThreadId, entry.directory};
+  if (const auto cached =
+          filesystem_.FindCachedEntry(caller_, entry, walk, /*allows_timeout=*/true)) {
+    filesystem_.RecordPathRequest(kThreadId);
+    entry_expiry_times_[{entry.directory, entry.name}] = runtime_.Now() + cached->timeout;
+    co_return cached->attributes;
+  }
+  co_return co_await RunAfterWalk(walk, filesystem_.Lookup(caller_, entry));
 }
 
 Task<> VirtualMount::WalkPath(const Directory& directory) {
   if (!options_.has_cached_paths) {
     for (const EntryName& entry : directory.path) {
-      RequireSuccess(co_await LookUpEntry(entry));
+      if (entry_expiry_times_[{entry.directory, entry.name}] <= runtime_.Now()) {
+        RequireSuccess(co_await LookUpEntry(entry));
+      }
     }
   }
 }

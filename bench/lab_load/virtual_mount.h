@@ -38,12 +38,13 @@ struct FileRecord {
 };
 
 // Any failed call or wrong byte ends the process.
-class VirtualMount final : private Host {
+class VirtualMount final : private Host, private PathHooks {
  public:
   VirtualMount(Runtime& runtime, BlockDevice& device, const Options& options, size_t index);
 
   Filesystem& GetFilesystem() { return filesystem_; }
 
+  Task<> Mount();
   // Succeeds if the directory exists.
   Task<Directory> CreateDirectory(Directory parent, std::string name);
   // Creates `temporary_name` in `temporary_directory`, writes, syncs and renames it. Adds the bytes
@@ -60,6 +61,17 @@ class VirtualMount final : private Host {
   [[nodiscard]] ProcessIdentity GetIdentity() const override { return {host_id_, host_id_, 1, 1}; }
   [[nodiscard]] bool IsRunning(const ProcessIdentity& /*process*/) const override { return false; }
 
+  [[nodiscard]] Instant GetTime() const override { return runtime_.Now(); }
+  [[nodiscard]] Duration GetTickDuration() const override { return std::chrono::milliseconds(4); }
+  Task<bool> HasProcessedReply(pid_t /*thread_id*/,
+                               std::optional<uint64_t>& /*user_time*/) override {
+    co_return true;
+  }
+  Task<bool> MayHaveWalked(pid_t /*thread_id*/, std::set<std::string> /*names*/,
+                           Instant /*time*/) override {
+    co_return true;
+  }
+
   Task<Result<Attributes>> LookUpEntry(EntryName entry);
   Task<> WalkPath(const Directory& directory);
   Task<Semaphore::Permit> LockDirectory(InodeId id);
@@ -71,6 +83,8 @@ class VirtualMount final : private Host {
   const Credentials caller_;
   Filesystem filesystem_;
   std::map<InodeId, Semaphore> directory_locks_;
+  // When the kernel's entries expire, by parent and name.
+  std::map<std::pair<InodeId, std::string>, Instant> entry_expiry_times_;
   // The kernel runs one rename between directories at a time.
   Semaphore rename_lock_{runtime_, 1};
 };

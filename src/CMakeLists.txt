@@ -3,6 +3,7 @@
 add_module(base LIBRARIES
   absl::cleanup absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::strings absl::time
   fmt::fmt spdlog::spdlog Threads::Threads PkgConfig::xxhash)
+add_module(heap OBJECT USES base)
 add_module(device USES base LIBRARIES PkgConfig::sodium)
 add_module(format USES base device)
 add_module(protocol USES base device format)

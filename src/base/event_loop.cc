@@ -8,6 +8,8 @@
 namespace diskbound {
 namespace {
 
+constexpr int kMaxBusyHandlerCount = 4;
+
 Duration ReadClock(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);
@@ -32,19 +34,35 @@ void EventLoop::RunUntil(const std::function<bool()>& is_done) {
   context_.restart();
   const auto work = asio::make_work_guard(context_);
   for (RunReady(); !is_done(); RunReady()) {
-    ArmTimer();
-    context_.run_one();
+    RunNextHandler();
   }
 }
 
-// Arming costs a system call, so a timer that fires too early is left as it is.
-void EventLoop::ArmTimer() {
-  const std::optional<Instant> deadline = GetNextDeadline();
-  if (!deadline || (armed_deadline_ && *armed_deadline_ <= *deadline)) {
+void EventLoop::RunNextHandler() {
+  if (!idle_functions_.empty()) {
+    if (++busy_handler_count_ > kMaxBusyHandlerCount || context_.poll_one() == 0) {
+      busy_handler_count_ = 0;
+      for (const std::function<void()>& function : std::exchange(idle_functions_, {})) {
+        function();
+      }
+    }
     return;
   }
+  // Arming can reprogram the hardware timer, so only a loop that will sleep does it, and a timer
+  // that fires too early is left as it is.
+  if (const std::optional<Instant> deadline = GetNextDeadline();
+      deadline && *deadline < armed_deadline_.value_or(Instant::max())) {
+    if (context_.poll_one() > 0) {
+      return;
+    }
+    ArmTimer(*deadline);
+  }
+  context_.run_one();
+}
+
+void EventLoop::ArmTimer(Instant deadline) {
   armed_deadline_ = deadline;
-  timer_.expires_after(*deadline - Now());
+  timer_.expires_after(deadline - Now());
   timer_.async_wait([this](const asio::error_code& error) {
     if (!error) {
       armed_deadline_.reset();

@@ -5,6 +5,7 @@
 #include <asio/steady_timer.hpp>
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "base/runtime.h"
 
@@ -22,6 +23,12 @@ class EventLoop final : public Runtime {
   // Handlers run on the loop's thread and may wake coroutines. Other threads may only post to it.
   asio::io_context& GetContext() { return context_; }
 
+  // Calls `function` once no handler is ready, or after a bounded number of them, so that one call
+  // serves all of their work. Only for the loop's thread.
+  void CallWhenIdle(std::function<void()> function) {
+    idle_functions_.push_back(std::move(function));
+  }
+
   // Runs the loop on the calling thread until `task` finishes, and returns its result.
   template <typename T>
   T Run(Task<T> task) {
@@ -34,11 +41,15 @@ class EventLoop final : public Runtime {
 
  private:
   void RunUntil(const std::function<bool()>& is_done);
-  void ArmTimer();
+  void RunNextHandler();
+  void ArmTimer(Instant deadline);
 
   asio::io_context context_{1};
   asio::steady_timer timer_{context_};
   std::optional<Instant> armed_deadline_;
+  std::vector<std::function<void()>> idle_functions_;
+  // The handlers that have run while `idle_functions_` was not empty.
+  int busy_handler_count_ = 0;
 };
 
 }  // namespace diskbound

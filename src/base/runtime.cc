@@ -6,6 +6,8 @@ namespace diskbound {
 
 using TimerHook = boost::intrusive::set_base_hook<internal::AutoUnlink>;
 
+constexpr Duration kMinDistantTimeout = std::chrono::milliseconds(50);
+
 struct Runtime::Root {
   struct promise_type {
     promise_type(Runtime& runtime, Task<>& /*task*/) {
@@ -49,6 +51,9 @@ void Runtime::RunReady() {
       waiter.handle.resume();
     }
     const Instant now = Now();
+    if (min_distant_deadline_ <= now) {
+      distant_timers_.clear_and_dispose([this](Waiter* waiter) { timers_.insert(*waiter); });
+    }
     while (!timers_.empty() && timers_.begin()->deadline <= now) {
       timers_.begin()->timed_out = true;
       Wake(*timers_.begin());
@@ -60,18 +65,30 @@ std::optional<Instant> Runtime::GetNextDeadline() const {
   if (!ready_.empty()) {
     return Now();
   }
+  if (!distant_timers_.empty() &&
+      (timers_.empty() || min_distant_deadline_ < timers_.begin()->deadline)) {
+    return min_distant_deadline_;
+  }
   return timers_.empty() ? std::nullopt : std::optional(timers_.begin()->deadline);
 }
 
 void Runtime::Wake(Waiter& waiter) {
   waiter.internal::ListHook::unlink();
+  waiter.internal::DistantTimerHook::unlink();
   waiter.TimerHook::unlink();
   ready_.push_back(waiter);
 }
 
 void Runtime::SetTimeout(Waiter& waiter, Duration timeout) {
   waiter.deadline = Now() + timeout;
-  timers_.insert(waiter);
+  if (timeout < kMinDistantTimeout) {
+    timers_.insert(waiter);
+    return;
+  }
+  if (distant_timers_.empty() || waiter.deadline < min_distant_deadline_) {
+    min_distant_deadline_ = waiter.deadline;
+  }
+  distant_timers_.push_back(waiter);
 }
 
 }  // namespace diskbound

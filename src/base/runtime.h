@@ -22,10 +22,14 @@ using AutoUnlink = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
 using ListHook = boost::intrusive::list_base_hook<AutoUnlink>;
 template <typename T>
 using List = boost::intrusive::list<T, boost::intrusive::constant_time_size<false>>;
+using DistantTimerHook =
+    boost::intrusive::list_base_hook<AutoUnlink, boost::intrusive::tag<struct DistantTimerTag>>;
 }  // namespace internal
 
 // A suspended coroutine. It lives in that coroutine's frame and unlinks itself when destroyed.
-struct Waiter : internal::ListHook, boost::intrusive::set_base_hook<internal::AutoUnlink> {
+struct Waiter : internal::ListHook,
+                internal::DistantTimerHook,
+                boost::intrusive::set_base_hook<internal::AutoUnlink> {
   friend bool operator<(const Waiter& left, const Waiter& right) {
     return left.deadline < right.deadline;
   }
@@ -71,6 +75,7 @@ class Runtime {
 
   // Resumes every coroutine that is ready or whose deadline has passed, until none is left.
   void RunReady();
+  // No deadline precedes the result. It may be that of a wait that has already ended.
   [[nodiscard]] std::optional<Instant> GetNextDeadline() const;
 
   // For synchronization primitives: queues `waiter` to resume, and cancels its deadline.
@@ -88,6 +93,12 @@ class Runtime {
   std::mt19937_64 random_;
   internal::List<Waiter> ready_;
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;
+  // Nearly every wait with a long timeout ends early, so these are sorted into `timers_` only at
+  // `min_distant_deadline_`, which none of their deadlines precedes.
+  boost::intrusive::list<Waiter, boost::intrusive::base_hook<internal::DistantTimerHook>,
+                         boost::intrusive::constant_time_size<false>>
+      distant_timers_;
+  Instant min_distant_deadline_{};
   internal::List<RootLink> roots_;
 };
 

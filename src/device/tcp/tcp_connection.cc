@@ -1,6 +1,5 @@
 #include "device/tcp/tcp_connection.h"
 
-#include <asio/post.hpp>
 #include <cstring>
 
 #include "device/tcp/tcp_socket.h"
@@ -28,8 +27,7 @@ TcpConnection::Exchange::Exchange(TcpConnection& connection, const Request& requ
   connection.exchanges_.emplace(header.tag, this);
   connection.writer_.Push(*this);
   if (!std::exchange(connection.is_flush_scheduled_, true)) {
-    asio::post(connection.loop_.GetContext(),
-               [self = connection.shared_from_this()] { self->Flush(); });
+    connection.loop_.CallWhenIdle([self = connection.shared_from_this()] { self->Flush(); });
   }
 }
 

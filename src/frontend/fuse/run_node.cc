@@ -7,6 +7,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "base/block_cache.h"
 #include "base/leaving_node.h"
 #include "device/open_device.h"
 #include "frontend/fuse/linux_host.h"
@@ -90,6 +91,7 @@ Status RunNode(MountOptions options, const std::function<void()>& report_mounted
   std::signal(SIGPIPE, SIG_IGN);
   ASSIGN_OR_RETURN(options.mount_point, ResolveMountPoint(options.mount_point));
   ASSIGN_OR_RETURN(const int helper_socket, HelperProcess::Start());
+  thread_block_cache.EnableHugePages();
   ASSIGN_OR_RETURN(const Duration lease_period, ReadLeasePeriod(options));
 
   const LinuxHost host;

@@ -33,7 +33,10 @@ class FuseSession {
  private:
   // Returns the descriptor of /dev/fuse, or -1.
   int Mount(const MountOptions& options);
-  void ReceiveRequest();
+  void WaitForRequests();
+  void ReceiveRequests();
+  // The request is the first `size` bytes of the receive buffer.
+  void DispatchRequest(size_t size);
   void Detach();
   void DetachBlockMount(int descriptor);
 

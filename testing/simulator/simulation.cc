@@ -26,6 +26,8 @@ SimulatedClusterOptions GenerateOptions(Random& random, bool is_nearly_full) {
   format.lease_period = random.ChooseValue<Duration>({2s, 5s, 20s});
   options.io_timeout = format.lease_period * random.ChooseValue({1, 2, 5, 20, 20, 10000}) / 10;
   options.defers_changes = true;
+  // A copy of `random` leaves the other choices of each seed as they are.
+  options.uses_read_leases = Random(Random(random).Generate()).GenerateBool(0.7);
 
   LunOptions& lun = options.lun;
   lun.has_reservations = random.GenerateBool(0.5);

@@ -20,6 +20,7 @@ std::string_view GetRecordName(const std::optional<RecordImage>& image) {
                                                                {kDirectoryState, "directory state"},
                                                                {kLeafBucket, "leaf"},
                                                                {kInteriorBucket, "interior"},
+                                                               {kStemBucket, "interior"},
                                                                {kSlot, "slot"},
                                                                {kSlotBackup, "slot backup"},
                                                                {kJournal, "journal"},

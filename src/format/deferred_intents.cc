@@ -45,7 +45,8 @@ Bytes ResolveEntryIntents(const Bytes& body, absl::FunctionRef<Outcome(Stamp)> g
   if (!leaf) {
     return {};
   }
-  std::vector<DirectoryEntry> renamed_entries;
+  // A renamed entry keeps its index, so that the order of resolutions does not change the result.
+  std::vector<size_t> renamed_indexes;
   std::vector<DirectoryEntry> entries = std::exchange(leaf->entries, {});
   leaf->entries.reserve(entries.size());
   for (DirectoryEntry& entry : entries) {
@@ -58,15 +59,19 @@ Bytes ResolveEntryIntents(const Bytes& body, absl::FunctionRef<Outcome(Stamp)> g
     if (outcome != Outcome::kCommitted) {
       leaf->entries.push_back(std::move(entry));
     } else if (effect == EntryEffect::kRenameToStem) {
-      entry.name = std::string(GetStem(entry.name));
-      renamed_entries.push_back(std::move(entry));
+      entry.name = GetStem(entry.name);
+      renamed_indexes.push_back(leaf->entries.size());
+      leaf->entries.push_back(std::move(entry));
     }
   }
-  for (DirectoryEntry& entry : renamed_entries) {
-    std::erase_if(leaf->entries,
-                  [&](const DirectoryEntry& replaced) { return replaced.name == entry.name; });
-    leaf->entries.push_back(std::move(entry));
+  for (const size_t index : renamed_indexes) {
+    for (DirectoryEntry& replaced : leaf->entries) {
+      if (&replaced != &leaf->entries[index] && replaced.name == leaf->entries[index].name) {
+        replaced = {};
+      }
+    }
   }
+  std::erase(leaf->entries, DirectoryEntry());
   return EncodeBody(*leaf);
 }
 

@@ -1,19 +1,15 @@
-// The name under which a program will publish a temporary file.
+// The name under which a program will probably publish a temporary file.
 #pragma once
 
+#include <string>
 #include <string_view>
 
 namespace diskbound {
 
-// Returns `name` without its temporary suffix, if it has one. This is part of the format.
-inline std::string_view GetStem(std::string_view name) {
-  for (const std::string_view suffix : {".tmp", ".part"}) {
-    // The stem is never empty, "." or "..".
-    if (name.ends_with(suffix) && !name.starts_with('.')) {
-      return name.substr(0, name.size() - suffix.size());
-    }
-  }
-  return name;
-}
+// Returns `name` without the parts that mark it as temporary: "1.png" for "1.png.tmp", "1.tmp.png"
+// and ".1.png.Xy12ab". The stem of a valid name is valid, no longer, and its own stem.
+//
+// This is part of the format: it selects buckets, and the target of a deferred rename.
+std::string GetStem(std::string_view name);
 
 }  // namespace diskbound

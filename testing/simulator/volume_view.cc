@@ -1,6 +1,7 @@
 #include "testing/simulator/volume_view.h"
 
 #include "format/deferred_intents.h"
+#include "format/name_hash.h"
 #include "format/space_records.h"
 
 namespace diskbound {
@@ -66,11 +67,11 @@ InodeId VolumeView::FindEntry(const EntryName& entry) const {
   if (entry.name.empty()) {
     return {};
   }
-  const uint64_t hash = HashName(entry.name, superblock_.volume_key);
+  const NameHash hash(entry.name, superblock_.volume_key);
   RecordAddress address = entry.directory.GetAddress(kRootBucketIndex);
   for (size_t depth = 0; const auto interior = ReadRecord<InteriorBucket>(address); ++depth) {
     CHECK(depth < kMaxTrieDepth);
-    address = interior->children.GetAddress(GetChildIndex(hash, depth));
+    address = hash.GetChildAddress(*interior, depth);
   }
   const LeafBucket leaf = ReadRecord<LeafBucket>(address).value_or(LeafBucket());
   const auto found = std::ranges::find(leaf.entries, entry.name, &DirectoryEntry::name);

@@ -3,6 +3,7 @@
 #include <dirent.h>
 
 #include "device/open_device.h"
+#include "format/name_hash.h"
 
 namespace diskbound {
 namespace {
@@ -103,8 +104,7 @@ std::pair<RecordAddress, size_t> VolumeBuilder::FindLeafAndDepth(InodeId directo
   RecordAddress address = directory.GetAddress(kRootBucketIndex);
   size_t depth = 0;
   while (const auto interior = Find<InteriorBucket>(address)) {
-    address = interior->children.GetAddress(
-        GetChildIndex(HashName(name, superblock.volume_key), depth++));
+    address = NameHash(name, superblock.volume_key).GetChildAddress(*interior, depth++);
   }
   return {address, depth};
 }
@@ -119,11 +119,12 @@ void VolumeBuilder::PutBucket(RecordAddress address, size_t depth, const LeafBuc
     return;
   }
   const BlockPointer children = {Allocate(1), runtime.GenerateRandom() | 1};
-  Put(address, InteriorBucket{children});
+  const HashInput input = ChooseHashInput(leaf.entries, depth);
+  Put(address, InteriorBucket{children, input});
   for (size_t index = 0; index < kSectorsPerBlock; ++index) {
     LeafBucket child = leaf;
     std::erase_if(child.entries, [&](const DirectoryEntry& entry) {
-      return GetChildIndex(HashName(entry.name, superblock.volume_key), depth) != index;
+      return NameHash(entry.name, superblock.volume_key).GetChildIndex(input, depth) != index;
     });
     PutBucket(children.GetAddress(index), depth + 1, child);
   }

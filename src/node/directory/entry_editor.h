@@ -52,8 +52,6 @@ class EntryEditor {
   // Makes the transaction commit the intents of `covering_entries` that have exactly its effect on
   // their names, and cancels the others. Returns whether the leaf must be written all the same.
   Result<bool> SettleOwnIntents(const EditedLeaf& edited);
-  // Whether `name` and its stem are in the same child of a bucket at `depth`.
-  [[nodiscard]] bool SharesChildWithStem(std::string_view name, size_t depth) const;
   // Changes or decides the intent of `entry`, which a split is about to separate from its stem.
   Task<Status> DetachFromStem(DirectoryEntry& entry);
   Task<Status> WriteLeaf(const EditedLeaf& edited);

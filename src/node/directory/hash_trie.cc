@@ -22,6 +22,14 @@ Task<> PrefetchRange(RecordReader& reader, RecordAddress first, size_t count, si
   co_await WhenAll(std::move(descents));
 }
 
+// Appends `interior`, the bucket at `address`, to the path of `leaf`. Returns the next address.
+RecordAddress EnterChild(RecordAddress address, const InteriorBucket& interior,
+                         const NameHash& hash, Leaf& leaf) {
+  leaf.ancestors.push_back(address);
+  leaf.is_selected_by_stem &= interior.hash_input == HashInput::kStem;
+  return hash.GetChildAddress(interior, leaf.ancestors.size() - 1);
+}
+
 }  // namespace
 
 const DirectoryEntry* Leaf::Find(std::string_view name) const {
@@ -29,24 +37,22 @@ const DirectoryEntry* Leaf::Find(std::string_view name) const {
   return found == bucket.entries.end() ? nullptr : &*found;
 }
 
-RecordAddress HashTrie::Descend(RecordAddress address, uint64_t hash,
-                                std::vector<RecordAddress>& ancestors) {
-  while (ancestors.size() < kMaxTrieDepth) {
+RecordAddress HashTrie::Descend(RecordAddress address, const NameHash& hash, Leaf& leaf) {
+  while (leaf.ancestors.size() < kMaxTrieDepth) {
     const CachedInterior* const interior = interiors_.Find(address.sector);
     if (interior == nullptr || interior->allocation_id != address.allocation_id) {
       break;
     }
-    ancestors.push_back(address);
-    address = interior->children.GetAddress(GetChildIndex(hash, ancestors.size() - 1));
+    address = EnterChild(address, interior->bucket, hash, leaf);
   }
   return address;
 }
 
 std::optional<DirectoryEntry> HashTrie::FindCachedEntry(InodeId directory, std::string_view name) {
   Leaf leaf;
-  const RecordVersionPointer version = reader_.FindCachedRecord(
-      Descend(directory.GetAddress(kRootBucketIndex),
-              HashName(name, volume_.GetSuperblock().volume_key), leaf.ancestors));
+  const RecordVersionPointer version =
+      reader_.FindCachedRecord(Descend(directory.GetAddress(kRootBucketIndex),
+                                       NameHash(name, volume_.GetSuperblock().volume_key), leaf));
   if (version) {
     leaf.bucket = DecodeBody<LeafBucket>(version->body).value_or(LeafBucket());
   }
@@ -63,8 +69,7 @@ Task<Result<RecordVersionPointer>> HashTrie::ReadBucket(RecordAddress address, s
   }
   co_return co_await reader_.ReadWithSiblings(address, [this](const RecordVersion& sibling) {
     if (const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(sibling.body)) {
-      interiors_.Insert(sibling.address.sector,
-                        {sibling.address.allocation_id, interior->children});
+      interiors_.Insert(sibling.address.sector, {sibling.address.allocation_id, *interior});
     }
   });
 }
@@ -81,10 +86,10 @@ bool HashTrie::ClaimBucket(RecordAddress address) {
 
 Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name,
                                       bool allows_cached) {
-  const uint64_t hash = HashName(name, volume_.GetSuperblock().volume_key);
+  const NameHash hash(name, volume_.GetSuperblock().volume_key);
   const RecordAddress root = directory.GetAddress(kRootBucketIndex);
   Leaf leaf;
-  RecordAddress address = Descend(root, hash, leaf.ancestors);
+  RecordAddress address = Descend(root, hash, leaf);
   // An address that held no bucket. If fresh reads lead to it again, it is damaged.
   std::optional<RecordAddress> suspect;
   ClaimTable& claims = reader_.GetClaims();
@@ -109,9 +114,8 @@ Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name,
     }
     const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(leaf.version->body);
     if (interior && leaf.ancestors.size() < kMaxTrieDepth) {
-      interiors_.Insert(address.sector, {address.allocation_id, interior->children});
-      leaf.ancestors.push_back(address);
-      address = interior->children.GetAddress(GetChildIndex(hash, leaf.ancestors.size() - 1));
+      interiors_.Insert(address.sector, {address.allocation_id, *interior});
+      address = EnterChild(address, *interior, hash, leaf);
       continue;
     }
     if (address == root && !leaf.is_cached) {
@@ -131,6 +135,7 @@ Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name,
     for (const RecordAddress& ancestor : std::exchange(leaf.ancestors, {})) {
       interiors_.Erase(ancestor.sector);
     }
+    leaf.is_selected_by_stem = true;
     address = root;
     allows_cached = false;
   }

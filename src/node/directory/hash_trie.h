@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/limits.h"
-#include "format/inode_records.h"
+#include "format/name_hash.h"
 #include "node/transaction/record_reader.h"
 
 namespace diskbound {
@@ -26,6 +26,8 @@ struct Leaf {
   LeafBucket bucket;
   // The interior buckets above the leaf, from the root down.
   std::vector<RecordAddress> ancestors;
+  // All of `ancestors` hash stems, so the stem of each entry belongs in this leaf too.
+  bool is_selected_by_stem = true;
 };
 
 // Interior buckets are cached without validation: a merge turns the children into tombstones, so a
@@ -47,12 +49,11 @@ class HashTrie {
  private:
   struct CachedInterior {
     uint64_t allocation_id = 0;
-    BlockPointer children;
+    InteriorBucket bucket;
   };
 
-  // Follows cached interior buckets from `address`.
-  RecordAddress Descend(RecordAddress address, uint64_t hash,
-                        std::vector<RecordAddress>& ancestors);
+  // Follows cached interior buckets from `address`, and adds them to the path of `leaf`.
+  RecordAddress Descend(RecordAddress address, const NameHash& hash, Leaf& leaf);
   // Claims the bucket at `address` for the rest of the descent, and for the change that usually
   // follows a lookup. Returns whether the claim is new.
   bool ClaimBucket(RecordAddress address);

@@ -11,6 +11,12 @@ constexpr int kMaxOverlapGapRoundTrips = 32;
 constexpr int kUrgentPreparationRoundTrips = 4;
 // From this many uncommitted transactions on, another one is usually ready within a round trip.
 constexpr size_t kBusyTransactionCount = 3;
+// The wait of WaitWhileCongested as a multiple of the queueing delay, and its limit.
+constexpr int kQueueingDelayFactor = 4;
+constexpr int kMaxWaitRoundTrips = 6;
+constexpr int kPollsPerRoundTrip = 4;
+// A program has no command in flight between two system calls, so one idle poll is not enough.
+constexpr int kMaxIdlePollCount = 2;
 
 }  // namespace
 
@@ -20,6 +26,29 @@ void BatchPolicy::BeginUrgent(uint64_t sequence, bool is_overlapping) {
     overlap_count_ = GetOverlapCount() + 1;
     last_overlap_time_ = volume_.GetRuntime().Now();
   }
+}
+
+void BatchPolicy::EndPreparation(uint64_t sequence) {
+  preparing_urgent_.erase(sequence);
+  has_other_commands_ = volume_.GetMetadataCommandCount() > 0;
+}
+
+Task<Duration> BatchPolicy::WaitWhileCongested() {
+  if (!has_other_commands_) {
+    co_return Duration();
+  }
+  Runtime& runtime = volume_.GetRuntime();
+  const Instant start_time = runtime.Now();
+  const Instant deadline =
+      start_time + std::min(volume_.GetCawQueueingDelay() * kQueueingDelayFactor,
+                            volume_.GetLatency() * kMaxWaitRoundTrips);
+  const Duration interval = volume_.GetLatency() / kPollsPerRoundTrip;
+  int idle_count = volume_.GetMetadataCommandCount() == 0 ? kMaxIdlePollCount : 0;
+  while (idle_count < kMaxIdlePollCount && runtime.Now() + interval < deadline) {
+    co_await runtime.Sleep(interval);
+    idle_count = volume_.GetMetadataCommandCount() == 0 ? idle_count + 1 : 0;
+  }
+  co_return runtime.Now() - start_time;
 }
 
 Duration BatchPolicy::GetDelay(const Load& load) const {

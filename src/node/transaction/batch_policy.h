@@ -26,7 +26,11 @@ class BatchPolicy {
   // `is_overlapping` says that another transaction is uncommitted.
   void BeginUrgent(uint64_t sequence, bool is_overlapping);
   // Called when any transaction is ready to commit or has been rolled back.
-  void EndPreparation(uint64_t sequence) { preparing_urgent_.erase(sequence); }
+  void EndPreparation(uint64_t sequence);
+
+  // Waits in proportion to the queueing delay of compare-and-writes, but only while other calls
+  // have commands in flight, from which another commit can follow. Returns the time waited.
+  Task<Duration> WaitWhileCongested();
 
   // How long the ready transactions should wait for one more. May be zero.
   [[nodiscard]] Duration GetDelay(const Load& load) const;
@@ -37,6 +41,8 @@ class BatchPolicy {
 
   const Volume& volume_;
   std::set<uint64_t> preparing_urgent_;
+  // Other commands were in flight when the last preparation ended.
+  bool has_other_commands_ = false;
   uint64_t overlap_count_ = 0;
   Instant last_overlap_time_{};
 };

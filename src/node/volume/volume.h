@@ -8,6 +8,7 @@
 #include "format/superblock.h"
 #include "node/volume/damage.h"
 #include "node/volume/outage_tracker.h"
+#include "node/volume/queueing_estimator.h"
 
 namespace diskbound {
 
@@ -33,6 +34,9 @@ class Volume {
   [[nodiscard]] const Superblock& GetSuperblock() const { return superblock_; }
   // The recent duration of a one-sector command. Retry intervals are multiples of it.
   [[nodiscard]] Duration GetLatency() const { return latency_; }
+  [[nodiscard]] Duration GetCawQueueingDelay() const { return caw_queueing_.GetDelay(); }
+  // The number of commands of Priority::kMetadata that calls of Filesystem have in flight.
+  [[nodiscard]] size_t GetMetadataCommandCount() const { return metadata_command_count_; }
 
   [[nodiscard]] Duration GetIoTimeout() const { return io_timeout_; }
   // The total time for which the device has not answered.
@@ -86,6 +90,8 @@ class Volume {
   const Superblock superblock_;
   const Duration io_timeout_;
   Duration latency_ = std::chrono::microseconds(500);
+  QueueingEstimator caw_queueing_;
+  size_t metadata_command_count_ = 0;
   OutageTracker outages_;
   TaskGroup tasks_;
 };

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "format/name_hash.h"
 #include "tools/admin/mkfs.h"
 
 namespace diskbound {
@@ -65,7 +66,7 @@ class Salvage {
   }
 
   Task<Result<Leaf>> FindLeaf(InodeId directory, const std::string& name) {
-    const uint64_t hash = HashName(name, superblock_.volume_key);
+    const NameHash hash(name, superblock_.volume_key);
     RecordAddress address = directory.GetAddress(kRootBucketIndex);
     for (size_t depth = 0; depth <= kMaxTrieDepth; ++depth) {
       CO_ASSIGN_OR_RETURN(const RecordValue value, co_await reader_.ReadRecord(address.sector));
@@ -76,7 +77,7 @@ class Salvage {
       if (!interior) {
         break;
       }
-      address = interior->children.GetAddress(GetChildIndex(hash, depth));
+      address = hash.GetChildAddress(*interior, depth);
     }
     co_return AdminVolume::MakeDamageError(address);
   }
@@ -90,16 +91,17 @@ class Salvage {
       co_return MakeError(ENOSPC);
     }
     CO_ASSIGN_OR_RETURN(const BlockPointer block, AllocateRecordBlock());
+    const HashInput input = ChooseHashInput(leaf.bucket.entries, leaf.depth);
     std::array<LeafBucket, kSectorsPerBlock> children;
     for (const DirectoryEntry& entry : leaf.bucket.entries) {
-      children[GetChildIndex(HashName(entry.name, superblock_.volume_key), leaf.depth)]
+      children[NameHash(entry.name, superblock_.volume_key).GetChildIndex(input, leaf.depth)]
           .entries.push_back(entry);
     }
     for (size_t index = 0; index < children.size(); ++index) {
       CO_RETURN_IF_ERROR(
           co_await WriteLeaf({block.GetAddress(index), leaf.depth + 1, children[index]}));
     }
-    co_return co_await writer_.WriteRecord(leaf.address, InteriorBucket{block});
+    co_return co_await writer_.WriteRecord(leaf.address, InteriorBucket{block, input});
   }
 
   static std::string AddSuffix(const std::string& name, uint64_t attempt) {

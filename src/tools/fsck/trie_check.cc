@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/name_hash.h"
 #include "tools/fsck/validity.h"
 
 namespace diskbound {
@@ -35,7 +36,9 @@ void TrieCheck::CheckBucket(const BucketPosition& position, const RecordValue& v
   const auto interior = value.Decode<InteriorBucket>(address.allocation_id);
   if (interior && position.depth < kMaxTrieDepth &&
       analysis_.reader.IsAllocatable(interior->children.block)) {
-    work_.Push(TrieItem{position, interior->children});
+    TrieItem item = {position, interior->children};
+    item.parent.ancestor_inputs.at(position.depth) = interior->hash_input;
+    work_.Push(std::move(item));
     return;
   }
   analysis_.Report(ProblemType::kBadRecord, *position.directory,
@@ -66,14 +69,21 @@ Task<Status> TrieCheck::CheckTrieBlock(TrieItem item) {
       analysis_.ClaimRecordBlock(*parent.directory, children.block);
   for (uint64_t index = 0; index < kSectorsPerBlock; ++index) {
     CheckBucket({parent.directory, children.GetAddress(index), parent.depth + 1,
-                 parent.hash_prefix | index << (3 * parent.depth)},
+                 parent.hash_prefix | index << (3 * parent.depth), parent.ancestor_inputs},
                 values[index]);
   }
   co_return Status();
 }
 
 void TrieCheck::CheckLeaf(const BucketPosition& position, LeafBucket leaf) {
-  const uint64_t hash_mask = (uint64_t{1} << (3 * position.depth)) - 1;
+  const auto compute_prefix = [&](const std::string& name) {
+    const NameHash hash(name, analysis_.superblock.volume_key);
+    uint64_t prefix = 0;
+    for (size_t depth = 0; depth < position.depth; ++depth) {
+      prefix |= hash.GetChildIndex(position.ancestor_inputs.at(depth), depth) << (3 * depth);
+    }
+    return prefix;
+  };
   for (; !leaf.entries.empty(); leaf.entries.pop_back()) {
     EntryItem item = {position.directory, position.address, std::move(leaf.entries.back())};
     const std::string& name = item.entry.name;
@@ -90,8 +100,7 @@ void TrieCheck::CheckLeaf(const BucketPosition& position, LeafBucket leaf) {
       }
     } else if (!IsValidName(name)) {
       report(ProblemType::kBadName, "its name is not valid");
-    } else if ((HashName(name, analysis_.superblock.volume_key) & hash_mask) !=
-               position.hash_prefix) {
+    } else if (compute_prefix(name) != position.hash_prefix) {
       report(ProblemType::kMisplacedEntry, "its entry is not in the bucket for its name");
     }
     work_.Push(std::move(item));

@@ -17,8 +17,9 @@ class TrieCheck {
     Directory directory;
     RecordAddress address;
     size_t depth = 0;
-    // The low 3 * `depth` bits of the hashes in the bucket.
+    // Three bits per ancestor, from the root up in significance: the index of its child.
     uint64_t hash_prefix = 0;
+    std::array<HashInput, kMaxTrieDepth> ancestor_inputs{};
   };
   struct TrieItem {
     BucketPosition parent;

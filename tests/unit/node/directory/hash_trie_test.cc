@@ -1,4 +1,5 @@
 // The shape of a directory's trie on the device after splits and merges, and stale cached paths.
+#include "format/name_hash.h"
 #include "support/contention_fixture.h"
 
 namespace diskbound {
@@ -14,15 +15,13 @@ class HashTrieTest : public ContentionFixture {
     directory = MakeNode(0, {root, "directory"}, S_IFDIR)->id;
   }
 
-  uint64_t GetHash(const std::string& name) {
-    return HashName(name, cluster->GetSuperblock().volume_key);
-  }
+  NameHash GetHash(const std::string& name) { return {name, cluster->GetSuperblock().volume_key}; }
 
   // Returns the buckets from the root to the leaf of `name`.
   std::vector<RecordAddress> ReadPath(const std::string& name) {
     std::vector<RecordAddress> path = {directory.GetAddress(kRootBucketIndex)};
     while (const auto interior = ReadRecord<InteriorBucket>(path.back())) {
-      path.push_back(interior->children.GetAddress(GetChildIndex(GetHash(name), path.size() - 1)));
+      path.push_back(GetHash(name).GetChildAddress(*interior, path.size() - 1));
     }
     return path;
   }
@@ -30,7 +29,13 @@ class HashTrieTest : public ContentionFixture {
   // Returns a long name whose hash first selects another child than that of `name` at `depth`.
   std::string FindDivergingName(const std::string& name, int depth) {
     for (size_t index = 1;; ++index) {
-      if (std::countr_zero(GetHash(name) ^ GetHash(MakeLongName(index))) / 3 == depth) {
+      int level = 0;
+      while (level <= depth &&
+             GetHash(name).GetChildIndex(HashInput::kName, level) ==
+                 GetHash(MakeLongName(index)).GetChildIndex(HashInput::kName, level)) {
+        ++level;
+      }
+      if (level == depth) {
         return MakeLongName(index);
       }
     }
@@ -85,6 +90,41 @@ TEST_F(HashTrieTest, EachLeafHoldsExactlyTheNamesWithItsHashPrefix) {
     std::ranges::transform(ReadRecord<LeafBucket>(address).value().entries,
                            std::back_inserter(stored_names), &DirectoryEntry::name);
     EXPECT_THAT(stored_names, UnorderedElementsAreArray(expected_names));
+  }
+}
+
+TEST_F(HashTrieTest, TemporaryNamesShareTheLeafOfTheirStem) {
+  for (int index = 0; index < 300; ++index) {
+    const std::string name = fmt::format("{}.png", index);
+    AddNames({name, name + ".tmp"});
+    ASSERT_EQ(ReadPath(name), ReadPath(name + ".tmp"));
+  }
+  EXPECT_GT(ReadPath("0.png").size(), 2);
+}
+
+TEST_F(HashTrieTest, NamesWithOneStemAddOnlyTwoLevels) {
+  std::vector<std::string> names(500);
+  std::ranges::generate(names, [index = 0]() mutable { return fmt::format("a.log.{}", index++); });
+  AddNames(names);
+  for (const std::string& name : names) {
+    // 500 unrelated names have paths of up to 4 buckets.
+    ASSERT_LE(ReadPath(name).size(), 4 + 2);
+    ASSERT_OK(LookUpOnPeer(name));
+  }
+  RemoveNames(names);
+  ASSERT_OK(RemoveDirectory());
+}
+
+TEST_F(HashTrieTest, RepeatedRenamesOfLongTemporaryNamesDoNotDeepenTheTrie) {
+  for (const size_t size : {124, 240}) {
+    EntryName source = {directory, std::string(size, 'a')};
+    EntryName target = {directory, source.name + ".tmp"};
+    AddNames({source.name});
+    for (int count = 0; count < 50; ++count) {
+      ASSERT_OK(RunTask(0, GetFilesystem(0).Rename(caller, source, target, RenameMode::kReplace)));
+      std::swap(source, target);
+    }
+    EXPECT_LE(ReadPath(source.name).size(), 4);
   }
 }
 

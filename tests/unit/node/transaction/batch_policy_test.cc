@@ -16,10 +16,11 @@ class ConstantLatencyDevice : public MemoryDevice {
 
   Task<IoStatus> Execute(Command command) override {
     caw_count += command.kind == Command::Kind::kCompareAndWrite ? 1 : 0;
-    co_await runtime_.Sleep(kCommandLatency);
+    co_await runtime_.Sleep(latency);
     co_return Apply(command);
   }
 
+  Duration latency = kCommandLatency;
   size_t caw_count = 0;
 
  private:
@@ -76,6 +77,22 @@ class BatchPolicyTest : public testing::Test {
     return plans;
   }
 
+  // Doubles the latency, and lets the volume measure the difference as queueing delay.
+  void CongestDevice() {
+    double commit_time = 0;
+    for (int count = 0; count < 200; ++count) {
+      runtime.Run(RunTransaction({}, commit_time));
+      device.latency = 2 * kCommandLatency;
+    }
+  }
+
+  Task<> ReadRepeatedly(int read_count, bool is_foreground = true) {
+    (co_await GetCallContext()).is_foreground = is_foreground;
+    for (int count = 0; count < read_count; ++count) {
+      EXPECT_TRUE(co_await volume.ReadPlainRecord<Journal>(address));
+    }
+  }
+
   VirtualRuntime runtime;
   ConstantLatencyDevice device{runtime};
   Superblock superblock{.journal_capacity = 64};
@@ -115,6 +132,28 @@ TEST_F(BatchPolicyTest, StalledTransactionsDelayOthersOnlyBriefly) {
 TEST_F(BatchPolicyTest, BusyDirectoryNeedsAboutOneCommitPerChange) {
   RunTransactions(PlanBusyDirectory(200));
   EXPECT_LT(device.caw_count, 220);
+}
+
+TEST_F(BatchPolicyTest, CommitsOfAnActiveNodeShareACawOnACongestedDevice) {
+  CongestDevice();
+  device.caw_count = 0;
+  runtime.Spawn(ReadRepeatedly(100));
+  // Four times the queueing delay, and the commit itself.
+  EXPECT_LE(RunTransactions({{0, 1, true}, {0, 1, true}, {3, 1, true}})[0], 4 + 2);
+  EXPECT_EQ(device.caw_count, 1);
+}
+
+TEST_F(BatchPolicyTest, CommitDoesNotWaitWithoutBothCongestionAndOtherCommands) {
+  runtime.Spawn(ReadRepeatedly(100));
+  EXPECT_EQ(RunTransactions({{0, 50}, {5, 1}})[1], 1);
+  CongestDevice();
+  EXPECT_EQ(RunTransactions({{0, 50}, {5, 1}})[1], 2);
+}
+
+TEST_F(BatchPolicyTest, SingleWriterDoesNotWaitForBackgroundCommands) {
+  CongestDevice();
+  runtime.Spawn(ReadRepeatedly(100, /*is_foreground=*/false));
+  EXPECT_EQ(RunTransactions({{0, 1}})[0], 2);
 }
 
 TEST_F(BatchPolicyTest, DelaysEndWhenTheDirectoryBecomesIdle) {

@@ -164,6 +164,9 @@ void AddOptions(CLI::App& application, Options& options) {
   add_option("--scene-threads", options.scene_thread_count, "Scene threads per node", positive);
   application.add_flag("--read-scenes", options.reads_scenes,
                        "A peer reads all of each scene instead of its end");
+  add_option("--read-streams", options.read_stream_count,
+             "Threads that read uncached scenes without pause");
+  add_option("--copy-us", options.copy_microseconds, "The kernel's time to copy 1 MiB");
   application.add_flag("--branches", options.prints_branches, "Prints the rates of rare branches");
 }
 

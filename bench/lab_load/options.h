@@ -42,6 +42,9 @@ struct Options {
   size_t scene_node_count = 0;
   size_t scene_thread_count = 2;
   bool reads_scenes = false;
+  size_t read_stream_count = 0;
+  // As measured on mounts that share a machine.
+  double copy_microseconds = 550;
 
   bool prints_branches = false;
   double interval_seconds = 0;

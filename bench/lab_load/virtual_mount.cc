@@ -10,13 +10,13 @@
 namespace diskbound::lab_load {
 namespace {
 
-// The kernel's time for a FUSE request and for copying its data, as measured on mounts.
+// The kernel's time for a FUSE request, as measured on mounts.
 constexpr Duration kRequestTime = std::chrono::microseconds(30);
-constexpr Duration kMaxCopyTime = std::chrono::microseconds(550);
 constexpr pid_t kThreadId = 1;
 
-Duration GetTransferTime(size_t size) {
-  return kRequestTime + Duration(kMaxCopyTime.count() * size / kMaxTransferSize);
+Duration GetTransferTime(const Options& options, size_t size) {
+  return kRequestTime +
+         Duration(static_cast<uint64_t>(options.copy_microseconds * 1e3) * size / kMaxTransferSize);
 }
 
 // Returns kMaxTransferSize bytes that are zero apart from the first word of each block.
@@ -106,7 +106,7 @@ Task<Directory> VirtualMount::CreateDirectory(Directory parent, std::string name
 Task<> VirtualMount::WriteFile(const FileRecord& file, FileHandle handle, uint64_t& written_size) {
   for (uint64_t offset = 0; offset < file.size; offset += kMaxTransferSize) {
     const size_t size = std::min<uint64_t>(kMaxTransferSize, file.size - offset);
-    co_await runtime_.Sleep(GetTransferTime(size));
+    co_await runtime_.Sleep(GetTransferTime(options_, size));
     const std::shared_ptr<uint8_t> buffer = AcquireWriteBuffer();
     for (size_t position = 0; position < size; position += kBlockSize) {
       const uint64_t word = file.GetWord(offset + position);
@@ -173,7 +173,7 @@ Task<> VirtualMount::VerifyFile(FileRecord file, uint64_t offset, uint64_t& read
       }
     }
     read_size += size;
-    co_await runtime_.Sleep(GetTransferTime(size));
+    co_await runtime_.Sleep(GetTransferTime(options_, size));
   }
   filesystem_.Release(handle);
 }

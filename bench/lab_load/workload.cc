@@ -16,6 +16,8 @@ constexpr uint64_t kAgingFilesPerScene = 52;
 constexpr size_t kRetainedSceneCount = 16;
 // Writers wait while more scenes than this await their reader, as in `diskbound bench`.
 constexpr size_t kMaxSceneBacklogCount = 32;
+// Too much for a node to cache.
+constexpr uint64_t kStreamInputSize = 1 << 30;
 constexpr size_t kVerifiedTilesPerNode = 100;
 
 }  // namespace
@@ -185,6 +187,7 @@ void Workload::StartLoad() {
   for (size_t index = 0; index < options_.lister_count; ++index) {
     tasks_.Spawn(RunLister(nodes_[index % nodes_.size()]));
   }
+  tasks_.Spawn(RunReadStreams());
   tasks_.Spawn(RunOpenLoop(options_.scratch_rate, nodes_.size(), &Workload::ProcessScratchFile));
   tasks_.Spawn(RunOpenLoop(options_.ingest_mb_per_second / options_.scene_mb,
                            options_.scene_node_count == 0
@@ -226,6 +229,24 @@ Task<> Workload::RunOpenLoop(double rate, size_t node_count, FileHandler handler
 Task<> Workload::RunClosedLoop(LoadNode& node) {
   while (!is_stopping_) {
     co_await ProcessTile(node);
+  }
+}
+
+Task<> Workload::RunReadStreams() {
+  const uint64_t size = static_cast<uint64_t>(options_.scene_mb * 1e6) / 8 * 8;
+  std::vector<FileRecord> scenes;
+  while (options_.read_stream_count > 0 && scenes.size() * size < kStreamInputSize) {
+    scenes.push_back({&scene_directory_, next_file_number_++, size});
+    co_await PublishFile(nodes_.front(), scenes.back());
+  }
+  for (size_t index = 0; index < options_.read_stream_count; ++index) {
+    tasks_.Spawn(RunReadStream(nodes_[nodes_.size() - 1 - index % nodes_.size()], scenes));
+  }
+}
+
+Task<> Workload::RunReadStream(LoadNode& node, std::vector<FileRecord> scenes) {
+  for (size_t index = random_() % scenes.size(); !is_stopping_; ++index) {
+    co_await node.mount.VerifyFile(scenes[index % scenes.size()], 0, statistics_.scene_read_size);
   }
 }
 

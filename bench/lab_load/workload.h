@@ -62,6 +62,8 @@ class Workload {
   // Calls `handler` `rate` times a second, for the first `node_count` nodes in turn.
   Task<> RunOpenLoop(double rate, size_t node_count, FileHandler handler);
   Task<> RunClosedLoop(LoadNode& node);
+  Task<> RunReadStreams();
+  Task<> RunReadStream(LoadNode& node, std::vector<FileRecord> scenes);
   Task<> RunLister(LoadNode& node);
   Task<> ProcessTile(LoadNode& node);
   Task<> ProcessScratchFile(LoadNode& node);

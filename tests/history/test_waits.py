@@ -17,7 +17,13 @@ import unittest
 
 from client import open_descriptor
 from cluster import TIMEOUT_SECONDS, start_file_holder, start_process, wait_until
-from cluster_test_case import ClusterTestCase, get_error_name, publish_file, write_file
+from cluster_test_case import (
+    ClusterTestCase,
+    call_with_retries,
+    get_error_name,
+    publish_file,
+    write_file,
+)
 
 # Long enough that no test's pause leads to a takeover on a busy machine.
 LONG_LEASE_PERIOD = 60
@@ -130,7 +136,7 @@ class PeerWaitTest(WaitTestCase):
         self.assertFalse((local / "moved").exists())
 
     @unittest.skipUnless(HAS_SHARED_MAPPINGS, "MAP_SHARED needs Linux 6.6")
-    def test_page_writeback_outlasts_every_timeout(self):
+    def test_stores_survive_a_stalled_writer(self):
         writer, local = self.start_nodes(lease_period=2)
         write_file(local / "file", b"old ")
         descriptor = self.stack.enter_context(open_descriptor(local / "file", os.O_RDWR))
@@ -139,8 +145,21 @@ class PeerWaitTest(WaitTestCase):
         self.cluster.run_fault_command(0, "--stall", "--kind", "write", "--duration", "6s")
         mapping[:] = b"new "
         self.write_unsynced(writer / "file")
-        mapping.flush()
+        # The peer has recalled the page. What remains is fsync's bounded wait for a live writer.
+        call_with_retries(mapping.flush)
         self.assertEqual((writer / "file").read_bytes(), b"new unsynced")
+
+    @unittest.skipUnless(HAS_SHARED_MAPPINGS, "MAP_SHARED needs Linux 6.6")
+    def test_page_writeback_outlasts_every_timeout(self):
+        peer, local = self.start_nodes(lease_period=2, options=["-o", "io_timeout=1s"])
+        write_file(local / "file", b"old ")
+        descriptor = self.stack.enter_context(open_descriptor(local / "file", os.O_RDWR))
+        mapping = self.stack.enter_context(mmap.mmap(descriptor, 4))
+        self.assertEqual(mapping[:], b"old ")
+        self.cluster.run_fault_command(None, "--stall", "--duration", "6s")
+        mapping[:] = b"new "
+        call_with_retries(mapping.flush)
+        self.assertEqual(call_with_retries((peer / "file").read_bytes), b"new ")
 
     def test_creation_waits_for_space_without_blocking_the_directory(self):
         _, local = self.start_nodes(lease_period=LONG_LEASE_PERIOD, options=["--size", "128M"])

@@ -30,6 +30,7 @@ Task<Result<KeyReference>> KeyHolder::Acquire(Session& session, Key key) {
   }
   const StatePointer state = state_.lock();
   CHECK(state && &state->session == &session);
+  const bool is_new = !sets_[key.GetRow()].HasReference(key);
   KeyReference reference = AddKey(key);
   KeyRow& row = state->rows[key.GetRow()];
   const bool was_empty = row.IsEmpty();
@@ -37,6 +38,14 @@ Task<Result<KeyReference>> KeyHolder::Acquire(Session& session, Key key) {
   // The outcome of a key's write does not matter once its incarnation has ended.
   if (session.IsRevoked()) {
     co_return MakeError(ErrorKind::kRevoked);
+  }
+  // Files must stay readable while a full thin pool refuses every change. These two kinds of key
+  // cache no contents, and RestoreKey refreshes the size until it has stored the key.
+  if (HasErrorCode(status, ENOSPC) && (key.kind == KeyKind::kSize || key.kind == KeyKind::kOpen)) {
+    if (is_new) {
+      session.GetChannel().GetTasks().Spawn(RestoreKey(state, key));
+    }
+    co_return reference;
   }
   CO_RETURN_IF_ERROR(status);
   if (was_empty) {
@@ -83,8 +92,9 @@ Task<> KeyHolder::RestoreKey(StatePointer state, Key key) {
   CountBranch("keys.restored_after_rejoin");
   while (sets_[key.GetRow()].HasReference(key)) {
     const Result<KeyReference> reference = co_await Acquire(session, key);
+    const bool is_stored = reference && state->rows[key.GetRow()].IsStored(key);
     const Status status = co_await CallHandler(session, key);
-    if ((reference && status) || !co_await session.GetChannel().Sleep(retry_delay)) {
+    if ((is_stored && status) || !co_await session.GetChannel().Sleep(retry_delay)) {
       break;
     }
   }

@@ -193,8 +193,10 @@ TEST_F(HistoryCheckerTest, RejectsErrorsWithoutAFault) {
     ExpectCheckResult("no fault explains");
   }
   FailFirstIncarnation();
+  ExpectCheckResult("no fault explains");
+  history.failure_ticks[Incarnation(2)] = read.invocation_tick;
   ExpectCheckResult("valid");
-  Complete({.type = kLookup, .entry = {kRoot, "a"}, .error = EIO}, Incarnation(2));
+  Complete({.type = kLookup, .entry = {kRoot, "a"}, .error = EIO}, Incarnation(3));
   ExpectCheckResult("no fault explains");
 }
 
@@ -203,8 +205,12 @@ TEST_F(HistoryCheckerTest, RejectsFailedHandleOfALinkedFileOnAHealthyNode) {
   Operation& read = ReadOnPeer({});
   for (const int error : {ESTALE, EIO}) {
     read.error = error;
-    ExpectCheckResult("no state");
+    ExpectCheckResult("no fault explains");
   }
+  // Not even the reader's own takeover lets a file with a link be reclaimed.
+  history.failure_ticks[Incarnation(2)] = read.invocation_tick;
+  read.error = ESTALE;
+  ExpectCheckResult("no state");
 }
 
 TEST_F(HistoryCheckerTest, RejectsWrongData) {
@@ -348,7 +354,7 @@ TEST_F(HistoryCheckerTest, RejectsLossReportThroughALaterHandle) {
   Operation& sync = SyncOnPeer();
   ExpectCheckResult("valid");
   sync.error = EIO;
-  ExpectCheckResult("no state");
+  ExpectCheckResult("no fault explains");
 }
 
 TEST_F(HistoryCheckerTest, FirstSyncOnAPeerMustReportALoss) {
@@ -362,7 +368,7 @@ TEST_F(HistoryCheckerTest, FirstSyncOnAPeerMustReportALoss) {
   first.error_kind = ErrorKind::kDataLoss;
   ExpectCheckResult("valid");
   SyncOnPeer().error = EIO;
-  ExpectCheckResult("no state");
+  ExpectCheckResult("no fault explains");
 }
 
 TEST_F(HistoryCheckerTest, TruncationToZeroClearsALoss) {
@@ -372,7 +378,7 @@ TEST_F(HistoryCheckerTest, TruncationToZeroClearsALoss) {
   Operation& sync = SyncOnPeer();
   ExpectCheckResult("valid");
   sync.error = EIO;
-  ExpectCheckResult("no state");
+  ExpectCheckResult("no fault explains");
 }
 
 TEST_F(HistoryCheckerTest, RejectsLossReportWithoutAVoidLock) {
@@ -380,7 +386,7 @@ TEST_F(HistoryCheckerTest, RejectsLossReportWithoutAVoidLock) {
   SyncOnPeer().error = EIO;
   ExpectCheckResult("valid");
   history.void_locks.clear();
-  ExpectCheckResult("no state");
+  ExpectCheckResult("no fault explains");
 }
 
 TEST_F(HistoryCheckerTest, RejectsLossOfASynchronousWrite) {
@@ -445,7 +451,7 @@ TEST_F(HistoryCheckerTest, MediumErrorFailsOnlyOperationsThatNeedItsSector) {
     history.refusals[{.use = use, .block = kDirectory.block}] = {};
   }
   history.refusals[{.process_id = 2, .use = SectorUse::kFileInode, .block = kFile.block}] = {};
-  ExpectCheckResult("no state");
+  ExpectCheckResult("no fault explains");
   history.refusals[{.use = SectorUse::kFileInode, .block = kFile.block}] = {};
   ExpectCheckResult("valid");
 }

@@ -73,6 +73,18 @@ TEST_P(FullThinPoolTest, SyncAndCloseReportNoSpaceAfterAFailedBackgroundCommit) 
   EXPECT_EQ(ReadText(second_, "file"), "rewritten");
 }
 
+TEST_P(FullThinPoolTest, QueriesSucceedIfOverwritesAreRefusedToo) {
+  WriteDurably(second_, "other", "contents");
+  InterceptFirst([](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.kind != Command::Kind::kRead;
+    plan.refusal_status = IoStatus::kNoSpace;
+  });
+  EXPECT_EQ(RunForErrno(first_.GetAttributes(first_.GetSuperblock().GetRootInode())), 0);
+  EXPECT_EQ(ReadText(first_, "other"), "contents");
+  AddSpace();
+  ExpectDataIntact();
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, FullThinPoolTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

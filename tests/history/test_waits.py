@@ -195,6 +195,8 @@ class OutageTest(WaitTestCase):
         write_file(peer / "input", b"line\n" * 1000)
         file = self.stack.enter_context((local / "input").open("rb"))
         self.cluster.run_fault_command(None, "--stall")
+        # Until the read lease has ended, the node answers from memory.
+        time.sleep(self.cluster.lease_period / 4)
         lines = self.executor.submit(file.readlines)
         publication = self.start_call(publish_file, local / "tile", b"tile")
         time.sleep(3 * self.cluster.lease_period)

@@ -27,6 +27,7 @@ from namespace_workloads import (
     NameWorkload,
     SubtreeWorkload,
 )
+from publish_workloads import LibraryWorkload, UnnamedFileWorkload
 
 WORKLOADS = {
     workload.name: workload
@@ -38,6 +39,8 @@ WORKLOADS = {
         ReplaceWorkload,
         TileWorkload,
         SceneWorkload,
+        UnnamedFileWorkload,
+        LibraryWorkload,
         OverwriteWorkload,
         RewriteWorkload,
         AppendWorkload,

@@ -17,7 +17,10 @@ namespace {
 
 Task<Result<OpenedFile>> CreateUnnamedFile(Node& node, Session& session, const Credentials& caller,
                                            InodeId directory, uint32_t mode, int flags) {
-  const Result<Inode> parent = co_await session.GetRunner().ReadInode(directory);
+  const DirectoryKeyPointer key = node.directory_keys.FindKey(directory);
+  const Result<Inode> parent = key && session.HasReadLease()
+                                   ? key->inode
+                                   : co_await session.GetRunner().ReadInode(directory);
   CO_RETURN_IF_ERROR(CheckDirectory(caller, parent, W_OK | X_OK));
   CO_ASSIGN_OR_RETURN(Reservation reservation,
                       co_await session.GetAllocator().Reserve(1, ReserveAccess::kNone));

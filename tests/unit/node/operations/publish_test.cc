@@ -37,12 +37,12 @@ TEST_P(PublishTest, FilesOfEverySizeAreDurableOnReturn) {
   ExpectCleanVolume(files.size());
 }
 
-TEST_P(PublishTest, SmallFilesShareATransactionAndADataWrite) {
+TEST_P(PublishTest, SmallFileTakesOneTransactionAndOneWrite) {
   StartCounting();
-  EXPECT_THAT(Publish({{"a", small_}, {"b", small_}, {"c", small_}}), testing::Each(0));
+  EXPECT_THAT(Publish({{"a", small_}}), testing::Each(0));
   // The leaf's intent, the commit and the directory's time.
   EXPECT_LE(swap_count_, 3);
-  EXPECT_EQ(write_count_, 4);
+  EXPECT_EQ(write_count_, 1);
 }
 
 TEST_P(PublishTest, EachFileHasItsOwnOutcome) {
@@ -106,16 +106,45 @@ TEST_P(PublishTest, FollowsAPeersChangesToThePath) {
   const auto publish = [&] { return Publish({{"z/x/y", small_, 0644, true}}, user_).front(); };
   const auto warm_caches = [&] {
     for (int count = 0; count < 50; ++count) {
-      ASSERT_EQ(publish(), 0);
+      ASSERT_THAT(Publish({{"z/x/y", small_, 0644, true}}), testing::Each(0));
       world_.RunFor(kLeasePeriod / 400);
     }
   };
   warm_caches();
   ASSERT_OK(Run(second_.SetAttributes(root_, outer, {.mode = 0700})));
   EXPECT_EQ(publish(), EACCES);
+  world_.RunFor(kLeasePeriod);
+  warm_caches();
+  EXPECT_EQ(publish(), EACCES);
   ASSERT_OK(Run(second_.SetAttributes(root_, outer, {.mode = 0777})));
   warm_caches();
   ASSERT_OK(Run(second_.Rename(root_, MakeName("z"), MakeName("moved"), RenameMode::kReplace)));
+  EXPECT_EQ(publish(), ENOENT);
+}
+
+// `first_` sends no heartbeats, so it learns of its takeover only from the call.
+TEST_P(PublishTest, ErrorDoesNotRestOnTheKeysOfAnEndedIncarnation) {
+  CreateDirectory(MakeName("z"));
+  const auto publish = [&] { return Publish({{"z/y", small_}}).front(); };
+  ASSERT_EQ(publish(), 0);
+  const EntryName source = MakeName("z");
+  const EntryName target = MakeName("moved");
+  for (int count = 0; count < 50; ++count) {
+    ASSERT_EQ(publish(), EEXIST);
+    world_.RunFor(kLeasePeriod / 400);
+  }
+  // `first_` answers no recall, so the rename waits for the takeover.
+  InterceptFirst([this](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.sector < first_.GetSuperblock().GetJournalTableSector();
+  });
+  const auto renamed =
+      world_.Start(process_, second_.Rename(root_, source, target, RenameMode::kReplace));
+  while (!renamed->has_value()) {
+    ASSERT_EQ(publish(), EEXIST);
+    world_.RunFor(kLeasePeriod / 13);
+  }
+  ASSERT_OK(**renamed);
+  InterceptFirst([](const LunCommand& /*command*/, CommandPlan& /*plan*/) {});
   EXPECT_EQ(publish(), ENOENT);
 }
 

@@ -1,0 +1,140 @@
+#include "node/operations/small_file.h"
+
+#include <dirent.h>
+
+#include "base/coverage.h"
+#include "node/inode/permissions.h"
+#include "node/operations/path_operations.h"
+#include "node/operations/unnamed_file.h"
+
+namespace diskbound {
+namespace {
+
+constexpr size_t kMaxSmallFileSize = (Inode::kMaxExtentCount - 1) * kMaxExtentSize;
+
+Task<Result<InodeId>> FindSubdirectory(Node& node, Session& session, const Credentials& caller,
+                                       const EntryName& entry) {
+  const DirectoryKeyPointer key = node.directory_keys.FindKey(entry);
+  if (const DirectoryKeyPointer parent_key = node.directory_keys.FindKey(entry.directory);
+      key && parent_key && CheckPermission(caller, parent_key->inode, X_OK)) {
+    CountBranch("publish.directory_key_used");
+    co_return key->id;
+  }
+  const Instant start_time = node.volume.GetRuntime().Now();
+  const Result<Attributes> found = co_await LookUpEntry(node, session, caller, entry);
+  CO_RETURN_IF_ERROR(HasErrorCode(found, ESTALE) ? MakeError(ENOENT) : found);
+  if (!S_ISDIR(found->mode)) {
+    co_return MakeError(S_ISLNK(found->mode) ? ELOOP : ENOTDIR);
+  }
+  node.directory_keys.RecordLookup(entry, found->id, start_time);
+  co_return found->id;
+}
+
+// The result may rest on directory keys, so it needs a commit or a read of the journal afterwards.
+Task<Result<EntryName>> ResolveUnconfirmedPath(Node& node, Session& session,
+                                               const Credentials& caller, InodeId directory,
+                                               const std::string& path) {
+  for (size_t begin = 0;;) {
+    const size_t end = path.find('/', begin);
+    EntryName entry = {directory, path.substr(begin, end - begin)};
+    if (end == std::string::npos) {
+      co_return entry;
+    }
+    CO_ASSIGN_OR_RETURN(directory, co_await FindSubdirectory(node, session, caller, entry));
+    begin = end + 1;
+  }
+}
+
+// Makes `transaction` write `data` and then `inode`, which is empty so far, to new blocks.
+Task<Result<InodeId>> WriteSmallFile(Session& session, Transaction& transaction,
+                                     std::span<const uint8_t> data, Inode& inode) {
+  Allocator& allocator = session.GetAllocator();
+  const uint64_t block_count = GetBlockCount(data.size()) + 1;
+  CO_ASSIGN_OR_RETURN(Reservation reservation,
+                      co_await allocator.Reserve(block_count, ReserveAccess::kNone));
+  if (reservation.GetCount() < block_count) {
+    co_return MakeError(EFBIG);
+  }
+  const auto take_run = [&](uint64_t max_count) {
+    const BlockRun run = reservation.TakeRun(std::min(max_count, kMaxExtentBlockCount));
+    allocator.ConsumeOrPutBack(transaction, run);
+    return run;
+  };
+  for (inode.size = data.size(); !data.empty();) {
+    if (inode.extents.size() == Inode::kMaxExtentCount) {
+      co_return MakeError(EFBIG);
+    }
+    const BlockRun run = take_run(GetBlockCount(data.size()));
+    const size_t size = std::min<size_t>(data.size(), run.count * kBlockSize);
+    Bytes contents;
+    // The inode's sector usually follows, and joins this write.
+    contents.reserve(run.count * kBlockSize + kSectorSize);
+    contents.assign(data.begin(), data.begin() + size);
+    contents.resize(run.count * kBlockSize);
+    inode.extents.push_back(
+        {.file_block = inode.block_count,
+         .block = run.block,
+         .block_count = static_cast<uint8_t>(run.count),
+         .checksum = ComputeChecksum(contents, session.GetVolume().GetSuperblock().volume_key)});
+    transaction.WriteBlock(run.block, std::move(contents));
+    inode.block_count += run.count;
+    data = data.subspan(size);
+  }
+  const InodeId id = {take_run(1).block, session.GetVolume().GetRuntime().GenerateRandom() | 1};
+  transaction.WriteRecords(id, {EncodeBody(inode)});
+  transaction.MergeLastWrites();
+  ++transaction.GetAllocationLog().usage.inode_count;
+  co_return id;
+}
+
+Task<Result<Attributes>> PublishUnconfirmed(Node& node, Session& session, const Credentials& caller,
+                                            InodeId directory, const NewFile& file) {
+  CO_ASSIGN_OR_RETURN(const EntryName entry,
+                      co_await ResolveUnconfirmedPath(node, session, caller, directory, file.path));
+  CO_RETURN_IF_ERROR(co_await PrepareEntryChange(session, entry));
+  const Semaphore::Permit permit = co_await node.publication_permits.Acquire();
+  // A stale cached leaf would cost a compare-and-write and the data's write. The transaction
+  // reports any error.
+  std::ignore = co_await node.trie.FindLeaf(entry.directory, entry.name, /*allows_cached=*/false);
+  Attributes attributes;
+  CO_RETURN_IF_ERROR(co_await session.Run([&](Transaction& transaction) -> Task<Status> {
+    EntryEditor editor(session, node.trie, transaction);
+    CO_ASSIGN_OR_RETURN(const LocatedEntry located,
+                        co_await LocateEntry(node, editor, caller, entry));
+    CO_RETURN_IF_ERROR(co_await VacateEntry(session, transaction, caller, located, file.replaces));
+    Inode inode = {.mode = S_IFREG | (file.mode & ALLPERMS)};
+    InitializeInode(caller, located.parent, node.GetWallTime(), inode);
+    CO_ASSIGN_OR_RETURN(const InodeId id,
+                        co_await WriteSmallFile(session, transaction, file.data, inode));
+    attributes = MakeAttributes(id, inode);
+    editor.Put(located.position, id, DT_REG);
+    co_return co_await editor.Finish();
+  }));
+  ++session.GetStatistics().create_count;
+  session.GetStatistics().written_bytes += attributes.size;
+  co_return attributes;
+}
+
+}  // namespace
+
+Task<Result<EntryName>> ResolvePublishPath(Node& node, Session& session, const Credentials& caller,
+                                           InodeId directory, const std::string& path) {
+  Result<EntryName> entry = co_await ResolveUnconfirmedPath(node, session, caller, directory, path);
+  CO_RETURN_IF_ERROR(co_await session.ConfirmJournal());
+  co_return entry;
+}
+
+Task<Result<Attributes>> PublishSmallFile(Node& node, Session& session, const Credentials& caller,
+                                          InodeId directory, const NewFile& file,
+                                          const std::shared_ptr<const void>& /*owner*/) {
+  if (file.data.size() > kMaxSmallFileSize) {
+    co_return MakeError(EFBIG);
+  }
+  Result<Attributes> result = co_await PublishUnconfirmed(node, session, caller, directory, file);
+  if (HasErrorKind(result, ErrorKind::kPosix)) {
+    CO_RETURN_IF_ERROR(co_await session.ConfirmJournal());
+  }
+  co_return result;
+}
+
+}  // namespace diskbound

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/text_file.h"
+#include "format/deferred_intents.h"
 #include "format/format1.h"
 #include "format/key_records.h"
 #include "format/slot_area.h"
@@ -129,6 +130,16 @@ TEST_P(FrozenVolumeTest, HoldsEveryRecordTypeAndUncommittedIntents) {
   const uint64_t last_sequence = ReadJournal(kWriting).last_sequence;
   EXPECT_THAT(pending_sequences,
               ElementsAre(testing::Lt(last_sequence), testing::Gt(last_sequence)));
+}
+
+TEST_P(FrozenVolumeTest, HoldsDeferredIntentsFromVersion2) {
+  std::set<int> types;
+  for (const RecordImage& record : ReadAllRecords()) {
+    if (!ListDeferredIntents(record.body).empty()) {
+      types.insert(record.body.front());
+    }
+  }
+  EXPECT_EQ(types, GetParam() == 1 ? std::set<int>() : std::set<int>({12, 14}));
 }
 
 TEST_P(FrozenVolumeTest, EncodesEveryRecordToTheSameBytes) {

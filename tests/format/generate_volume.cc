@@ -100,7 +100,10 @@ class Generator {
                                             .modification_time = 1'100'000'000'000'000'002}));
     const InodeId tiles = MakeNode(node, {root_, "tiles"}, S_IFDIR | 0755);
     for (size_t index = 0; index < kTileCount; ++index) {
-      CreateFile(node, {tiles, GetTileName(index)}, std::to_string(index));
+      const EntryName temporary = {tiles, GetTileName(index) + ".tmp"};
+      const EntryName target = {tiles, GetTileName(index)};
+      CreateFile(node, temporary, std::to_string(index));
+      node.Run(node.filesystem.Rename(caller_, temporary, target, RenameMode::kReplace));
     }
     MakeNode(node, {root_, "removed"}, S_IFDIR | 0755);
     node.Run(node.filesystem.RemoveDirectory(caller_, {root_, "removed"}));

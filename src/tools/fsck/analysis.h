@@ -122,6 +122,10 @@ struct Analysis {
   std::vector<PoolListing> pools;
   // A repair resets a pool record of these slots, and frees whatever blocks it listed.
   std::set<SlotIndex> slots_with_lost_pool;
+  // The nodes of these slots may still write the deferred body of an inode.
+  std::set<SlotIndex> slots_with_late_bodies;
+  // The repair of a reported problem may free the block of an inode.
+  bool may_free_inode = false;
 
   // The plan for a repair.
   std::vector<RecordFix> fixes;

@@ -40,6 +40,13 @@ class SlotCheck {
     }
     if (slot_.incarnation != kNoIncarnation) {
       CO_ASSIGN_OR_RETURN(journal_, co_await analysis_.reader.ReadJournal(slot_.incarnation));
+      const auto& missing = analysis_.reader.GetMissingJournals();
+      const bool is_guessed =
+          missing.contains(slot_.incarnation) && !missing.at(slot_.incarnation).is_exact;
+      if (slot_.state != SlotState::kFree && !slot_.is_drained &&
+          (is_guessed || !journal_.uncommitted_offsets.empty())) {
+        analysis_.slots_with_late_bodies.insert(index_);
+      }
     }
     AddUsage();
     CollectAllocationLogOrphans();

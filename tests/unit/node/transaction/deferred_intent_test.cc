@@ -1,0 +1,328 @@
+// Deferred intents: the commands that they save or waste, and the races that their rules decide.
+// The history check at the end of each test verifies every result.
+#include "format/deferred_intents.h"
+#include "support/scenario_support.h"
+
+namespace diskbound {
+namespace {
+
+using enum OperationType;
+using namespace std::chrono_literals;
+
+// Node 0 owns the intents, and node 1 is its peer.
+class DeferredIntentTest : public FencingModeTest {
+ protected:
+  using Predicate = std::function<bool(const LunCommand&)>;
+  using Call = std::shared_ptr<std::optional<const Operation*>>;
+
+  void SetUp() override {
+    ASSERT_OK(cluster.MountAll());
+    cluster.GetHooks().intercept_command = [this](const LunCommand& command, CommandPlan& plan) {
+      if (command.kind == Command::Kind::kCompareAndWrite) {
+        ++swap_counts[static_cast<RecordType>(command.data[kSectorSize - kRecordCapacity])];
+      }
+      if (is_intercepted_ && is_intercepted_(command)) {
+        is_intercepted_ = nullptr;
+        plan = plan_;
+      }
+    };
+  }
+  void TearDown() override { ASSERT_OK(RunFinalCheck(cluster)); }
+
+  EntryName MakeEntry(std::string name) { return {cluster.GetRoot(), std::move(name)}; }
+  int Sync(const Operation& opener) {
+    return cluster.Run(0, {.type = kSync, .opener = &opener}).error;
+  }
+  int Rename(const EntryName& source, const EntryName& destination) {
+    return cluster.Run(0, {.type = kRename, .entry = source, .target = destination}).error;
+  }
+  InodeId WriteFile(const EntryName& entry) {
+    const Operation& opener = CreateFile(cluster, 0, entry, 5000);
+    EXPECT_EQ(Sync(opener), 0);
+    return CloseFile(cluster, opener);
+  }
+  InodeId LookUp(size_t node_index, const EntryName& entry) {
+    return cluster.Run(node_index, {.type = kLookup, .entry = entry}).attributes.id;
+  }
+  Attributes GetAttributesOnPeer(InodeId id) {
+    return cluster.Run(1, {.type = kGetAttributes, .inode = id}).attributes;
+  }
+  // Waits until unused intents have been removed, and has the journal store their pruning.
+  void ExpireIntents() {
+    world.RunFor(4s);
+    cluster.Run(0, {.type = kChangeMode, .inode = cluster.GetRoot(), .mode = 0777});
+  }
+
+  Call StartCall(size_t node_index, Operation request) {
+    return world.Start(*cluster.GetNode(node_index).process,
+                       cluster.Execute(node_index, std::move(request)));
+  }
+  // Runs `request` until it sends a command that matches `predicate`, which gets `plan`.
+  Call InterceptCall(size_t node_index, Operation request, Predicate predicate,
+                     CommandPlan plan = {.is_held = true}) {
+    cluster.RecordFault(4 * cluster.GetLeasePeriod());
+    const SimulatedProcess* const process = cluster.GetNode(node_index).process;
+    is_intercepted_ = [=](const LunCommand& command) {
+      return command.process == process && predicate(command);
+    };
+    plan_ = plan;
+    Call call = StartCall(node_index, std::move(request));
+    CHECK(world.RunUntil([&] { return !is_intercepted_; }, 1s));
+    return call;
+  }
+  const Operation& FinishCall(const Call& call) {
+    cluster.GetLun().ReleaseHeldCommands();
+    CHECK(world.RunUntil([&] { return call->has_value(); }, 60s));
+    return ***call;
+  }
+  Predicate MatchJournal(Command::Kind kind) {
+    const Superblock& superblock = cluster.GetSuperblock();
+    return [&superblock, kind](const LunCommand& command) {
+      return command.kind == kind && command.sector - superblock.GetJournalTableSector() < 32;
+    };
+  }
+  static Predicate MatchBody(InodeId id) {
+    return [id](const LunCommand& command) {
+      return command.sector == id.GetAddress(kDeferredBodyIndex).sector;
+    };
+  }
+
+  SimulatedCluster cluster{1, GetOptions(2)};
+  World& world = cluster.GetWorld();
+  const VolumeView view{cluster.GetLun().GetStore(), cluster.GetSuperblock()};
+  const EntryName temporary = MakeEntry("tile.png.tmp");
+  const EntryName target = MakeEntry("tile.png");
+  const Operation rename = {.type = kRename, .entry = temporary, .target = target};
+  std::map<RecordType, int> swap_counts;
+
+ private:
+  Predicate is_intercepted_;
+  CommandPlan plan_;
+};
+
+TEST_P(DeferredIntentTest, PublishSwapsOneLeafAndNoInode) {
+  const InodeId id = WriteFile(temporary);
+  ASSERT_EQ(Rename(temporary, target), 0);
+  world.RunFor(4s);
+  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], 1);
+  EXPECT_EQ(swap_counts[RecordType::kInode], 0);
+  EXPECT_EQ(LookUp(1, target), id);
+  EXPECT_EQ(LookUp(1, temporary), InodeId());
+  EXPECT_EQ(GetAttributesOnPeer(id).size, 5000);
+}
+
+TEST_P(DeferredIntentTest, ReplacementAlsoSwapsOnlyTheReplacedInode) {
+  WriteFile(target);
+  swap_counts.clear();
+  const InodeId id = WriteFile(temporary);
+  ASSERT_EQ(Rename(temporary, target), 0);
+  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], 1);
+  EXPECT_EQ(swap_counts[RecordType::kInode], 1);
+  EXPECT_EQ(LookUp(1, target), id);
+}
+
+TEST_P(DeferredIntentTest, RenameFromAStagingDirectorySwapsOnlyTheTargetsLeaf) {
+  const InodeId staging = MakeDirectory(cluster, 0, MakeEntry("staging"));
+  for (const std::string name : {"first", "second"}) {
+    WriteFile({staging, name});
+    swap_counts.clear();
+    ASSERT_EQ(Rename({staging, name}, MakeEntry(name)), 0);
+  }
+  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], 1);
+  EXPECT_EQ(cluster.Run(1, {.type = kRemoveDirectory, .entry = MakeEntry("staging")}).error, 0);
+}
+
+TEST_P(DeferredIntentTest, ChangeOfModeKeepsTheInodesIntent) {
+  const Operation& opener = CreateFile(cluster, 0, temporary, 5000);
+  ASSERT_EQ(cluster.Run(0, {.type = kChangeMode, .inode = opener.inode, .mode = 0604}).error, 0);
+  ASSERT_EQ(Sync(opener), 0);
+  world.RunFor(4s);
+  EXPECT_EQ(swap_counts[RecordType::kInode], 1);
+  EXPECT_EQ(GetAttributesOnPeer(opener.inode).mode, S_IFREG | 0604);
+}
+
+TEST_P(DeferredIntentTest, ChangeOfModeDuringTheSyncIsNotLost) {
+  const Operation& opener = CreateFile(cluster, 0, temporary, 5000);
+  const Call sync = InterceptCall(0, {.type = kSync, .opener = &opener}, MatchBody(opener.inode));
+  const Call change = StartCall(0, {.type = kChangeMode, .inode = opener.inode, .mode = 0604});
+  world.RunFor(50ms);
+  EXPECT_EQ(FinishCall(sync).error, 0);
+  EXPECT_EQ(FinishCall(change).error, 0);
+  EXPECT_EQ(GetAttributesOnPeer(opener.inode).mode, S_IFREG | 0604);
+}
+
+TEST_P(DeferredIntentTest, SyncDuringAChangeOfModeDoesNotUndoIt) {
+  const Operation& opener = CreateFile(cluster, 0, temporary, 5000);
+  const Call change = InterceptCall(0, {.type = kChangeMode, .inode = opener.inode, .mode = 0604},
+                                    [&](const LunCommand& command) {
+                                      return command.sector == opener.inode.GetAddress().sector;
+                                    });
+  const Call sync = StartCall(0, {.type = kSync, .opener = &opener});
+  world.RunFor(50ms);
+  EXPECT_EQ(FinishCall(sync).error, 0);
+  EXPECT_EQ(FinishCall(change).error, 0);
+  EXPECT_EQ(GetAttributesOnPeer(opener.inode).mode, S_IFREG | 0604);
+}
+
+TEST_P(DeferredIntentTest, NodeThatNeverRenamesWastesNoSwap) {
+  for (int index = 0; index < 10; ++index) {
+    WriteFile(MakeEntry(std::to_string(index)));
+  }
+  world.RunFor(4s);
+  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], 10);
+  EXPECT_EQ(swap_counts[RecordType::kInode], 0);
+}
+
+TEST_P(DeferredIntentTest, MoreFilesThanTheJournalListsArePublished) {
+  std::vector<const Operation*> openers(60);
+  for (size_t index = 0; index < openers.size(); ++index) {
+    openers[index] = &CreateFile(cluster, 0, MakeEntry(fmt::format("{}.png.tmp", index)), 100);
+  }
+  for (const Operation* opener : openers) {
+    const EntryName stem = MakeEntry(std::string(GetStem(opener->entry.name)));
+    ASSERT_EQ(Rename(opener->entry, stem), 0);
+    EXPECT_EQ(LookUp(1, stem), opener->inode);
+  }
+}
+
+TEST_P(DeferredIntentTest, PeersChangeOfTheStemSurvives) {
+  WriteFile(temporary);
+  MakeDirectory(cluster, 1, target);
+  EXPECT_EQ(Rename(temporary, target), EISDIR);
+}
+
+TEST_P(DeferredIntentTest, PeersChangeOfTheInodeSurvives) {
+  const Operation& opener = CreateFile(cluster, 0, temporary, 5000);
+  ASSERT_EQ(cluster.Run(1, {.type = kChangeMode, .inode = opener.inode, .mode = 0604}).error, 0);
+  ASSERT_EQ(Sync(opener), 0);
+  EXPECT_EQ(GetAttributesOnPeer(opener.inode).mode, S_IFREG | 0604);
+  EXPECT_EQ(GetAttributesOnPeer(opener.inode).size, 5000);
+}
+
+TEST_P(DeferredIntentTest, RenameToAnotherNameDoesNotCreateTheStem) {
+  const InodeId directory = MakeDirectory(cluster, 0, MakeEntry("directory"));
+  WriteFile(temporary);
+  ASSERT_EQ(Rename(temporary, {directory, "other"}), 0);
+  EXPECT_EQ(LookUp(1, target), InodeId());
+}
+
+TEST_P(DeferredIntentTest, ExpiredIntentIsRemovedFromTheLeafThatASplitMovedItTo) {
+  const InodeId id = WriteFile(temporary);
+  for (size_t index = 0; index < 6; ++index) {
+    MakeDirectory(cluster, 1, MakeEntry(MakeLongName(index)));
+  }
+  ExpireIntents();
+  EXPECT_EQ(LookUp(1, temporary), id);
+}
+
+TEST_P(DeferredIntentTest, RenameSurvivesASplit) {
+  const InodeId id = WriteFile(temporary);
+  for (size_t index = 0; index < 6; ++index) {
+    MakeDirectory(cluster, 1, MakeEntry(MakeLongName(index)));
+  }
+  ASSERT_EQ(Rename(temporary, target), 0);
+  EXPECT_EQ(LookUp(1, target), id);
+}
+
+TEST_P(DeferredIntentTest, RenameSurvivesASplitOfNamesWithOneStem) {
+  // No two of these names fit in one leaf.
+  const std::string stem(240, 'x');
+  const InodeId id = WriteFile(MakeEntry(stem + ".tmp"));
+  CloseFile(cluster, CreateFile(cluster, 1, MakeEntry(stem + ".part"), 0));
+  ASSERT_EQ(Rename(MakeEntry(stem + ".tmp"), MakeEntry(stem)), 0);
+  EXPECT_EQ(LookUp(1, MakeEntry(stem)), id);
+}
+
+TEST_P(DeferredIntentTest, LookupAndListingAbortACommitInFlight) {
+  for (const Operation& query : {Operation{.type = kLookup, .entry = target},
+                                 Operation{.type = kList, .inode = cluster.GetRoot()}}) {
+    ASSERT_OK(cluster.MountAll());
+    const InodeId id = WriteFile(temporary);
+    InterceptCall(0, rename, MatchJournal(Command::Kind::kCompareAndWrite));
+    cluster.CrashNode(0);
+    cluster.Run(1, query);
+    cluster.GetLun().ReleaseHeldCommands();
+    world.RunFor(50ms);
+    EXPECT_EQ(view.FindEntry(temporary), id);
+    cluster.Run(1, {.type = kUnlink, .entry = temporary});
+  }
+}
+
+TEST_P(DeferredIntentTest, LookupIsNotMisledByAPrunedIntent) {
+  WriteFile(temporary);
+  // The peer learns that the create has committed.
+  LookUp(1, MakeEntry("other"));
+  const Call lookup =
+      InterceptCall(1, {.type = kLookup, .entry = target}, MatchJournal(Command::Kind::kRead));
+  ExpireIntents();
+  EXPECT_EQ(FinishCall(lookup).error, ENOENT);
+}
+
+TEST_P(DeferredIntentTest, ListingDoesNotCombineAnOldLeafWithALaterRename) {
+  WriteFile(temporary);
+  LookUp(1, MakeEntry("other"));
+  const Call listing = InterceptCall(1, {.type = kList, .inode = cluster.GetRoot()},
+                                     MatchJournal(Command::Kind::kRead));
+  WriteFile(MakeEntry("other"));
+  ASSERT_EQ(Rename(temporary, target), 0);
+  EXPECT_EQ(FinishCall(listing).listing.entries.size(), 2);
+}
+
+TEST_P(DeferredIntentTest, ReaderRereadsABodyThatItFetchedBeforeTheSync) {
+  const Operation& opener = CreateFile(cluster, 0, target, 5000);
+  const Call query = InterceptCall(1, {.type = kGetAttributes, .inode = opener.inode},
+                                   MatchJournal(Command::Kind::kRead));
+  ASSERT_EQ(Sync(opener), 0);
+  EXPECT_EQ(FinishCall(query).attributes.size, 5000);
+}
+
+TEST_P(DeferredIntentTest, SyncSucceedsIfTheBodyIsRefused) {
+  const Operation& opener = CreateFile(cluster, 0, target, 5000);
+  const Call query = InterceptCall(1, {.type = kGetAttributes, .inode = opener.inode},
+                                   MatchJournal(Command::Kind::kRead));
+  const Call sync = InterceptCall(0, {.type = kSync, .opener = &opener}, MatchBody(opener.inode),
+                                  {.is_refused = true});
+  ExpireIntents();
+  EXPECT_EQ(FinishCall(sync).error, 0);
+  EXPECT_EQ(FinishCall(query).attributes.size, 5000);
+}
+
+TEST_P(DeferredIntentTest, BlockIsNotFreedWhileItsBodyIsInFlight) {
+  const Operation& opener = CreateFile(cluster, 0, target, 5000);
+  InterceptCall(0, {.type = kSync, .opener = &opener}, MatchBody(opener.inode));
+  cluster.CrashNode(0);
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = target}).error, 0);
+  world.RunFor(2 * cluster.GetLeasePeriod());
+  const bool has_reservations = GetParam();
+  EXPECT_EQ(view.ReadRecord<Tombstone>(opener.inode.GetAddress()).has_value(), has_reservations);
+  cluster.GetLun().ReleaseHeldCommands();
+  world.RunFor(50ms);
+}
+
+TEST_P(DeferredIntentTest, UnansweredBodyIsDrainedBeforeItsBlockIsFreed) {
+  const Operation& opener = CreateFile(cluster, 0, target, 5000);
+  const Call sync = InterceptCall(0, {.type = kSync, .opener = &opener}, MatchBody(opener.inode),
+                                  {.is_held = true, .is_abandoned_early = true});
+  world.RunFor(1s);
+  CloseFile(cluster, opener);
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = target}).error, 0);
+  world.RunFor(cluster.GetLeasePeriod());
+  EXPECT_TRUE(view.ReadRecord<Tombstone>(opener.inode.GetAddress()));
+  EXPECT_EQ(FinishCall(sync).error, 0);
+  world.RunFor(50ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, DeferredIntentTest, testing::Bool(), GetFencingModeName);
+
+TEST(OffsetListTest, LongListKeepsItsOffsetsInFewerBytes) {
+  Journal journal = {.uncommitted_offsets = {UINT32_MAX, 1 << 14, 200}};
+  for (uint32_t offset = 72; offset > 0; --offset) {
+    journal.uncommitted_offsets.push_back(offset);
+  }
+  const Bytes body = EncodeBody(journal);
+  EXPECT_EQ(body.size() - EncodeBody(Journal()).size(), 5 + 2 + 2 + 72);
+  EXPECT_EQ(DecodeBody<Journal>(body).value().uncommitted_offsets, journal.uncommitted_offsets);
+}
+
+}  // namespace
+}  // namespace diskbound

@@ -6,6 +6,9 @@
 
 namespace diskbound {
 
+// Returns an inode whose mode, owner, group and link count are current, from its key if possible.
+Task<Result<Inode>> ReadDirectoryInode(Node& node, Session& session, InodeId id);
+
 // As Filesystem::Lookup.
 Task<Result<Attributes>> LookUpEntry(Node& node, Session& session, const Credentials& caller,
                                      const EntryName& entry);

@@ -7,19 +7,16 @@ Task<Status> JournalConfirmer::ConfirmJournal(Session& session) {
     confirmed_ = {++started_count_, runtime_.Now(), timeouts_.GetTime()};
     co_return Status();
   }
-  // With one read at a time, a call would wait half a round trip longer on average.
-  constexpr size_t kMaxRunningCount = 2;
   // A read that is already running may have executed before this call.
   const uint64_t required_number = started_count_ + 1;
   while (confirmed_.number < required_number && !session.IsRevoked()) {
-    if (running_count_ >= (started_count_ < required_number ? kMaxRunningCount : 1)) {
+    if (std::exchange(is_reading_, true)) {
       co_await read_finished_.Wait();
       continue;
     }
     const Confirmation confirmation = {++started_count_, runtime_.Now(), timeouts_.GetTime()};
-    ++running_count_;
     const Status status = co_await session.ConfirmJournal();
-    --running_count_;
+    is_reading_ = false;
     read_finished_.NotifyAll();
     CO_RETURN_IF_ERROR(status);
     if (confirmation.number > confirmed_.number) {

@@ -29,7 +29,7 @@ class JournalConfirmer {
   const EntryTimeouts& timeouts_;
   WaitQueue read_finished_;
   uint64_t started_count_ = 0;
-  size_t running_count_ = 0;
+  bool is_reading_ = false;
   Confirmation confirmed_;
 };
 

@@ -62,6 +62,21 @@ TEST_P(PathCacheTest, PublishInAGroupDirectoryReadsNoDirectoryInode) {
   ASSERT_OK(Run(SendRequest(walk, first_.Rename(user_, source, target, RenameMode::kReplace))));
 }
 
+TEST_P(PathCacheTest, LookupOfANewFileIsCurrentIfItIsOpenOrExecutable) {
+  for (const bool is_open : {false, true}) {
+    const EntryName entry = MakeName(is_open ? "open" : "executable");
+    const OpenedFile file =
+        Run(first_.Create(root_, entry, is_open ? 0644 : 04755, O_WRONLY)).value();
+    ASSERT_OK(Run(Append(first_, file.handle, "data")));
+    ASSERT_OK(Run(first_.Sync(file.handle)));
+    if (!is_open) {
+      first_.Release(file.handle);
+    }
+    ASSERT_OK(Run(ChangeAttributes(second_, file.attributes.id, {.mode = 0600})));
+    EXPECT_EQ(Run(first_.Lookup(root_, entry)).value().mode, S_IFREG | 0600);
+  }
+}
+
 TEST_P(PathCacheTest, CachedEntryBypassesNoPermissionCheck) {
   ASSERT_OK(Run(ChangeAttributes(second_, outer_, {.mode = 0770, .gid = user_.gid})));
   ASSERT_NO_FATAL_FAILURE(CacheInner());

@@ -97,8 +97,9 @@ Task<> LeaseRenewer::SleepUntilDue(const HeartbeatSeries& series) {
   const Runtime& runtime = volume_.GetRuntime();
   const Duration step =
       volume_.GetSuperblock().GetHeartbeatInterval() / SpacePressure::kHeartbeatRateFactor;
+  size_t step_count = 0;
   while (co_await channel_.Sleep(std::min(step, series.due_time - runtime.Now())) &&
-         runtime.Now() < series.due_time && !pressure_.IsSignaledByAnyNode()) {
+         runtime.Now() < series.due_time && !pressure_.IsHeartbeatDue(++step_count)) {
   }
 }
 
@@ -114,6 +115,7 @@ Task<Status> LeaseRenewer::SendHeartbeat(HeartbeatSeries& series, WriteFunction 
   }
   Slot next = slot_.value;
   next.needs_space = pressure_.IsSignaledLocally();
+  next.needs_space_urgently = pressure_.IsUrgentLocally();
   next.statistics.heartbeat_delay_microseconds =
       std::min<int64_t>(last_delay_.count() / 1000, UINT32_MAX);
   callbacks_.describe_node(next);

@@ -43,6 +43,8 @@ class Membership {
 
   // See SpacePressure.
   void SignalPressure() { pressure_.Signal(); }
+  void SignalUrgentPressure() { pressure_.SignalUrgently(); }
+  [[nodiscard]] bool IsUnderUrgentPressure() const { return pressure_.IsUrgentOnAnyNode(); }
   [[nodiscard]] bool IsUnderPressure() const { return pressure_.IsSignaledByAnyNode(); }
 
   // See GracePeriod.

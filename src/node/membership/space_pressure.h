@@ -7,7 +7,7 @@ namespace diskbound {
 
 class SpacePressure {
  public:
-  // The factor by which pressure multiplies the heartbeat rate.
+  // The largest factor by which pressure multiplies the heartbeat rate.
   static constexpr int kHeartbeatRateFactor = 10;
 
   SpacePressure(const Volume& volume, const FailureDetector& detector)
@@ -17,6 +17,15 @@ class SpacePressure {
   void Signal();
   [[nodiscard]] bool IsSignaledLocally() const { return volume_.GetRuntime().Now() < end_time_; }
   [[nodiscard]] bool IsSignaledByAnyNode() const;
+  // Like Signal, and also sets Slot::needs_space_urgently.
+  void SignalUrgently();
+  [[nodiscard]] bool IsUrgentLocally() const {
+    return volume_.GetRuntime().Now() < urgency_end_time_;
+  }
+  [[nodiscard]] bool IsUrgentOnAnyNode() const;
+  // Whether pressure calls for a heartbeat `step_count` / kHeartbeatRateFactor intervals after the
+  // previous one. Unless it is urgent, large clusters heartbeat less often.
+  [[nodiscard]] bool IsHeartbeatDue(size_t step_count) const;
 
  private:
   static constexpr int kSignalIntervalCount = 3;
@@ -24,6 +33,7 @@ class SpacePressure {
   const Volume& volume_;
   const FailureDetector& detector_;
   Instant end_time_{};
+  Instant urgency_end_time_{};
 };
 
 }  // namespace diskbound

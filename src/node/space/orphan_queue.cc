@@ -156,11 +156,11 @@ Task<Status> OrphanQueueWriter::RereadDamagedRecords() {
   co_return Status();
 }
 
-std::vector<QueuedOrphan> OrphanQueueWriter::TakeQueued() {
-  // Later orphans go to another record, so that their checkpoints do not collide with this
-  // reclamation.
-  cursor_ += queued_.empty() ? 0 : 1;
-  return std::exchange(queued_, {});
+Task<> OrphanQueueWriter::BeginRelease(uint32_t record) {
+  busy_records_.insert(record);
+  if (record == cursor_) {
+    co_await mutex_.Acquire();
+  }
 }
 
 void OrphanQueueWriter::Remove(InodeBlock inode) {
@@ -255,6 +255,9 @@ Task<Status> OrphanQueueWriter::Checkpoint() {
     co_return transaction.GetAllocationLog().checkpointed_orphans =
         runner_.GetJournal().GetJournal().orphans;
   };
+  if (busy_records_.contains(cursor_)) {
+    cursor_ = (cursor_ + 1) % runner_.GetVolume().GetSuperblock().orphan_record_count;
+  }
   CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> queued,
                       co_await RunAppend(runner_, slot_, cursor_, unread_records_, take_orphans));
   CHECK(!queued.empty());

@@ -50,8 +50,13 @@ class OrphanQueueWriter {
   // Adds the entries of the records that were damaged at first and are readable now.
   Task<Status> RereadDamagedRecords();
 
+  // Between these calls, checkpoints prefer other records than `record`, so that they do not
+  // conflict with a release. The first waits for a checkpoint that is running.
+  Task<> BeginRelease(uint32_t record);
+  void EndRelease(uint32_t record) { busy_records_.erase(busy_records_.find(record)); }
+
   // Returns the entries that have reached the queue since the last call.
-  std::vector<QueuedOrphan> TakeQueued();
+  std::vector<QueuedOrphan> TakeQueued() { return std::exchange(queued_, {}); }
   // Returns the orphans that have been committed since the last call.
   std::vector<InodeBlock> TakeCommitted() { return std::exchange(committed_, {}); }
   // Reports that the grace period of an entry has ended, which makes it eligible for reclamation.
@@ -79,6 +84,7 @@ class OrphanQueueWriter {
   absl::btree_multiset<InodeBlock> entries_;
   // Records whose entries are unknown, and which therefore get no new ones.
   std::set<uint32_t> unread_records_;
+  std::multiset<uint32_t> busy_records_;
   size_t eligible_count_ = 0;
   // Orphans of transactions that are committing.
   size_t reserved_count_ = 0;

@@ -12,13 +12,13 @@
 namespace diskbound {
 namespace {
 
-constexpr size_t kMaxInodeCount = 20;
 // Peers contend only for groups that are freed in part, and one conflict undoes every intent. Each
 // further attempt touches fewer, so that it gets through on a busy bitmap.
 constexpr std::array<size_t, 4> kMaxSharedGroupCounts = {16, 4, 2, 1};
-// Beyond this many, no further inode is started: a conflict would undo the inodes' intents too.
-constexpr size_t kMaxBatchGroupCount = 4;
-constexpr size_t kMaxGroupCount = 32;
+// Limits on the group and region records that a transaction writes, and on the groups that it
+// frees.
+constexpr size_t kMaxSpaceRecordCount = 48;
+constexpr size_t kMaxGroupCount = 256;
 constexpr size_t kMaxTreeHeight = 14;
 
 Task<Result<bool>> ApplyFilter(const OrphanFilter& must_retain, const RecordVersion& version) {
@@ -33,11 +33,12 @@ Task<Result<bool>> ApplyFilter(const OrphanFilter& must_retain, const RecordVers
 // One attempt of the transaction.
 class OrphanRelease {
  public:
-  OrphanRelease(TransactionRunner& runner, Transaction& transaction)
+  OrphanRelease(TransactionRunner& runner, Transaction& transaction, size_t batch_group_count)
       : runner_(runner),
         transaction_(transaction),
         max_shared_count_(kMaxSharedGroupCounts[std::min<size_t>(
-            transaction.GetAttempt(), kMaxSharedGroupCounts.size() - 1)]) {}
+            transaction.GetAttempt(), kMaxSharedGroupCounts.size() - 1)]),
+        max_batch_count_(transaction.GetAttempt() == 0 ? batch_group_count : max_shared_count_) {}
 
   Task<Result<ReleaseResult>> Run(std::span<const QueuedOrphan> orphans,
                                   std::optional<Incarnation> last_owner,
@@ -54,13 +55,12 @@ class OrphanRelease {
         co_return ReleaseResult{.finished_count = orphans.size()};
       }
     }
-    const size_t max_batch_count = std::min(max_shared_count_, kMaxBatchGroupCount);
     // The inodes beyond the limit on groups would be read in vain.
     std::vector<InodeBlock> queued;
     std::set<uint64_t> groups;
     for (size_t index = 0; index < orphans.size(); ++index) {
       groups.insert(GetSuperblock().GetGroup(orphans[index].inode.block));
-      if (groups.size() > max_batch_count + 1) {
+      if (groups.size() > max_batch_count_ + 1) {
         orphans = orphans.first(index);
       } else if (std::ranges::count(queue.inodes, orphans[index].inode) > 0) {
         queued.push_back(orphans[index].inode);
@@ -68,8 +68,8 @@ class OrphanRelease {
     }
     ReleaseResult result;
     std::map<InodeBlock, RecordVersionPointer> inodes;
-    CO_RETURN_IF_ERROR(
-        co_await ForEachConcurrently(queued, kMaxInodeCount, [&](InodeBlock inode) -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+        queued, OrphanQueue::kCapacity, [&](InodeBlock inode) -> Task<Status> {
           CO_ASSIGN_OR_RETURN(RecordVersionPointer version, co_await ReadInode(inode));
           CO_ASSIGN_OR_RETURN(const bool is_retained, co_await ApplyFilter(must_retain, *version));
           if (is_retained) {
@@ -81,7 +81,7 @@ class OrphanRelease {
         }));
     for (const QueuedOrphan& orphan : orphans) {
       if (inodes.contains(orphan.inode)) {
-        if (IsFull(max_batch_count)) {
+        if (IsFull(max_batch_count_)) {
           break;
         }
         CO_ASSIGN_OR_RETURN(const bool is_freed, co_await FreeInode(inodes[orphan.inode]));
@@ -104,9 +104,17 @@ class OrphanRelease {
     return runner_.GetVolume().GetSuperblock();
   }
   [[nodiscard]] bool IsFull(size_t max_shared_count) const {
-    const size_t shared_count =
-        std::ranges::count_if(masks_, [](const auto& pair) { return !pair.second.all(); });
-    return shared_count > max_shared_count || masks_.size() >= kMaxGroupCount;
+    size_t shared_count = 0;
+    size_t record_count = 0;
+    uint64_t last_region = UINT64_MAX;
+    for (const auto& [group, mask] : masks_) {
+      const uint64_t region = group / GetSuperblock().groups_per_region;
+      const bool uses_map = mask.all() && IsMappedGroup(GetSuperblock(), group);
+      shared_count += mask.all() ? 0 : 1;
+      record_count += uses_map && std::exchange(last_region, region) == region ? 0 : 1;
+    }
+    return shared_count > max_shared_count || record_count >= kMaxSpaceRecordCount ||
+           masks_.size() >= kMaxGroupCount;
   }
   Status FreeBlocks(BlockNumber block, uint64_t count) {
     return AddBlocks(GetSuperblock(), block, count, masks_);
@@ -164,8 +172,8 @@ class OrphanRelease {
     for (; cursor[depth] < entries.size(); ++cursor[depth]) {
       const Extent& entry = entries[cursor[depth]];
       // Blocks of a group that is written anyway cost nothing.
-      if (IsFull(max_shared_count_) &&
-          !(entry.height == 0 && masks_.contains(GetSuperblock().GetGroup(entry.block)))) {
+      if (!(entry.height == 0 && masks_.contains(GetSuperblock().GetGroup(entry.block))) &&
+          IsFull(std::max(max_shared_count_, max_batch_count_))) {
         co_return false;
       }
       if (entry.height > 0) {
@@ -187,6 +195,8 @@ class OrphanRelease {
   TransactionRunner& runner_;
   Transaction& transaction_;
   const size_t max_shared_count_;
+  // Beyond this many shared groups, no further inode is started.
+  const size_t max_batch_count_;
   GroupMasks masks_;
 };
 
@@ -195,16 +205,20 @@ class OrphanRelease {
 Task<Result<ReleaseResult>> ReleaseOrphans(TransactionRunner& runner,
                                            std::span<const QueuedOrphan> orphans,
                                            std::optional<Incarnation> last_owner,
-                                           OrphanFilter must_retain) {
+                                           OrphanFilter must_retain,
+                                           ReleaseBatchPolicy& batch_policy) {
   CHECK(!orphans.empty());
   ReleaseResult result;
+  bool has_conflicted = false;
   const Status status = co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
-    OrphanRelease release(runner, transaction);
-    CO_ASSIGN_OR_RETURN(
-        result, co_await release.Run(orphans.first(std::min(orphans.size(), kMaxInodeCount)),
-                                     last_owner, must_retain));
+    has_conflicted = transaction.GetAttempt() > 0;
+    OrphanRelease release(runner, transaction, batch_policy.GetGroupCount());
+    CO_ASSIGN_OR_RETURN(result, co_await release.Run(orphans, last_owner, must_retain));
     co_return Status();
   });
+  if (orphans.size() > 1) {
+    batch_policy.RecordTransaction(has_conflicted);
+  }
   // The records that led to a mismatch were still in place afterwards, so it is damage.
   if (HasErrorKind(status, ErrorKind::kChecksumMismatch) || HasErrorCode(status, ESTALE)) {
     co_return MakeError(ErrorKind::kCorruption, "{}", status.error().ToString());

@@ -17,6 +17,22 @@ struct ReleaseResult {
   std::set<InodeBlock> retained_inodes;
 };
 
+// In how many groups one transaction frees orphans. A batch shares the compare-and-writes on the
+// queue and the journal, but one conflict undoes all its intents.
+class ReleaseBatchPolicy {
+ public:
+  [[nodiscard]] size_t GetGroupCount() const { return static_cast<size_t>(group_count_); }
+  void RecordTransaction(bool has_conflicted) {
+    group_count_ = std::clamp<double>(has_conflicted ? group_count_ / 2 : group_count_ + 0.5,
+                                      kMinGroupCount, OrphanQueue::kCapacity);
+  }
+
+ private:
+  static constexpr double kMinGroupCount = 4;
+
+  double group_count_ = 4 * kMinGroupCount;
+};
+
 // Runs one transaction of bounded size on `orphans`, which are in one queue record. It
 // allocates nothing, and is safe when other nodes work on the same orphans. If the slot is not
 // this node's, `last_owner` is its incarnation when `orphans` were read. After a change of owner
@@ -24,6 +40,7 @@ struct ReleaseResult {
 Task<Result<ReleaseResult>> ReleaseOrphans(TransactionRunner& runner,
                                            std::span<const QueuedOrphan> orphans,
                                            std::optional<Incarnation> last_owner,
-                                           OrphanFilter must_retain);
+                                           OrphanFilter must_retain,
+                                           ReleaseBatchPolicy& batch_policy);
 
 }  // namespace diskbound

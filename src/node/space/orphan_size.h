@@ -5,8 +5,11 @@
 
 namespace diskbound {
 
-// No orphan counts as more than `max_block_count` blocks besides its inode. Read errors lower the
-// estimate.
+// No orphan counts as more than `max_block_count` blocks besides its inode.
+Task<Result<uint64_t>> ReadOrphanBlockCount(RecordReader& reader, InodeBlock orphan,
+                                            uint64_t max_block_count);
+
+// Estimates the sum of ReadOrphanBlockCount. Read errors lower the estimate.
 Task<uint64_t> EstimateOrphanBlockCount(RecordReader& reader, std::vector<InodeBlock> orphans,
                                         uint64_t max_block_count);
 

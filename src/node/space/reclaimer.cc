@@ -24,6 +24,7 @@ Task<> Reclaimer::Run() {
   std::vector<Task<>> loops;
   loops.push_back(RunCollector());
   loops.push_back(RunSweeper());
+  loops.push_back(RunDeferredSweeper());
   return WhenAll(std::move(loops));
 }
 
@@ -39,6 +40,8 @@ size_t Reclaimer::GetBacklog() const {
 Task<> Reclaimer::RunCollector() {
   // An orphan waits about five heartbeats. It may hold a quarter of the free space meanwhile.
   constexpr uint64_t kPressureFactor = 5 * 4;
+  // Urgency costs every node, so one node's burst of deletions must not cause it.
+  constexpr uint64_t kUrgencyFactor = 4;
   // Small orphans share a checkpoint and a release, even if heartbeats are fast.
   constexpr uint64_t kCheckpointFactor = 16;
   Runtime& runtime = runner_.GetVolume().GetRuntime();
@@ -52,7 +55,9 @@ Task<> Reclaimer::RunCollector() {
       block_count += co_await EstimateOrphanBlockCount(runner_.GetReader(), std::move(committed),
                                                        kAmpleBlockCount);
     }
-    if (block_count * kPressureFactor > GetFreeShare()) {
+    if (block_count > kUrgencyFactor * GetFreeShare()) {
+      membership_.SignalUrgentPressure();
+    } else if (block_count * kPressureFactor > GetFreeShare()) {
       membership_.SignalPressure();
     }
     if (block_count * kCheckpointFactor >= GetFreeShare() ||
@@ -97,6 +102,26 @@ Task<> Reclaimer::RunSweeper() {
       co_await ProbeDamagedOrphan();
     }
     std::ignore = co_await Sweep();
+  }
+}
+
+Task<> Reclaimer::RunDeferredSweeper() {
+  while (co_await membership_.WaitForHeartbeat()) {
+    const std::vector<QueuedOrphan> due_orphans = deferred_.TakeDueOrphans(GetFreeShare());
+    if (due_orphans.empty()) {
+      continue;
+    }
+    // A node that the grace period skipped may have reported its open files during the delay.
+    OrphanFilter must_retain = MakeUnreportedOpenFilter();
+    const auto open_files = co_await membership_.ReadOpenFiles();
+    std::vector<QueuedOrphan> closed_orphans;
+    for (const QueuedOrphan& orphan : due_orphans) {
+      const bool is_closed = open_files && !IsReportedOpen(orphan, *open_files);
+      (is_closed ? closed_orphans : eligible_).push_back(orphan);
+    }
+    co_await FreeOrphans(
+        std::move(closed_orphans), std::move(must_retain),
+        due_orphans.size() - std::min(due_orphans.size(), deferred_.GetMaxCount()));
   }
 }
 
@@ -159,8 +184,7 @@ Task<Status> Reclaimer::Sweep() {
                       co_await membership_.ReadOpenFiles());
   const std::vector<QueuedOrphan> orphans(eligible_.begin(), eligible_.begin() + eligible_count);
   eligible_.erase(eligible_.begin(), eligible_.begin() + eligible_count);
-  const size_t concurrency = std::min(kMaxConcurrency, 1 + eligible_count / kOrphansPerWorker);
-  OrphansByRecord records;
+  std::vector<QueuedOrphan> closed_orphans;
   OrphansByRecord open_records;
   open_count_ = 0;
   for (const QueuedOrphan& orphan : orphans) {
@@ -174,12 +198,27 @@ Task<Status> Reclaimer::Sweep() {
         UntrackOrphan(orphan);
       }
     } else {
-      records[{orphan.slot, orphan.record}].push_back(orphan);
+      closed_orphans.push_back(orphan);
     }
   }
   co_await RetainOpenOrphans(open_records);
-  co_return co_await ForEachConcurrently(records, concurrency, [&](auto& pair) -> Task<Status> {
+  co_await deferred_.DeferSmallOrphans(closed_orphans, /*expects_more=*/!batches_.empty());
+  co_await FreeOrphans(closed_orphans, must_retain, closed_orphans.size());
+  co_return Status();
+}
+
+Task<> Reclaimer::FreeOrphans(std::vector<QueuedOrphan> orphans, OrphanFilter must_retain,
+                              size_t backlog_count) {
+  const size_t concurrency = std::min(kMaxConcurrency, 1 + backlog_count / kOrphansPerWorker);
+  OrphansByRecord records;
+  for (const QueuedOrphan& orphan : orphans) {
+    records[{orphan.slot, orphan.record}].push_back(orphan);
+  }
+  std::ignore = co_await ForEachConcurrently(records, concurrency, [&](auto& pair) -> Task<Status> {
+    const uint32_t record = pair.first.second;
+    co_await queue_.BeginRelease(record);
     co_await FreeRecord(std::move(pair.second), must_retain, /*may_pause=*/concurrency == 1);
+    queue_.EndRelease(record);
     co_return Status();
   });
 }
@@ -234,7 +273,7 @@ Task<> Reclaimer::FreeRecord(std::vector<QueuedOrphan> orphans, OrphanFilter mus
         std::span(orphans).first(std::min(max_count, orphans.size()));
     const Instant start = runtime.Now();
     const Result<ReleaseResult> release =
-        co_await ReleaseOrphans(runner_, attempted, last_owner, must_retain);
+        co_await ReleaseOrphans(runner_, attempted, last_owner, must_retain, batch_policy_);
     if (release) {
       for (const QueuedOrphan& orphan : attempted.first(release->finished_count)) {
         if (release->retained_inodes.contains(orphan.inode)) {
@@ -269,8 +308,9 @@ Task<> Reclaimer::ProbeDamagedOrphan() {
   if (!open_files || IsReportedOpen(orphan, *open_files)) {
     co_return;
   }
-  const Result<ReleaseResult> release = co_await ReleaseOrphans(
-      runner_, std::span(&orphan, 1), GetLastOwner(orphan.slot), std::move(must_retain));
+  const Result<ReleaseResult> release =
+      co_await ReleaseOrphans(runner_, std::span(&orphan, 1), GetLastOwner(orphan.slot),
+                              std::move(must_retain), batch_policy_);
   if (!release) {
     co_return;
   }

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "node/space/allocator.h"
+#include "node/space/deferred_orphans.h"
 #include "node/space/late_body_guard.h"
 #include "node/space/orphan_release.h"
 #include "node/space/ownerless_queues.h"
@@ -47,6 +48,8 @@ class Reclaimer {
   Task<> RunCollector();
   // Frees the orphans whose grace period has ended.
   Task<> RunSweeper();
+  // Frees the orphans of `deferred_`. Large orphans do not wait for this loop.
+  Task<> RunDeferredSweeper();
   // Whether so much is free that the size of new orphans need not be read.
   [[nodiscard]] bool HasAmpleSpace() const;
   // The free blocks outside pools, divided among the live nodes.
@@ -62,6 +65,9 @@ class Reclaimer {
   Task<> RetainOpenOrphans(const OrphansByRecord& records);
   // How long a node without a backlog waits before its next release.
   [[nodiscard]] Duration GetPause(Duration release_duration) const;
+  // Frees `orphans`, which are not reported as open. `backlog_count` of them are overdue.
+  Task<> FreeOrphans(std::vector<QueuedOrphan> orphans, OrphanFilter must_retain,
+                     size_t backlog_count);
   // `orphans` are in one queue record. Those that fail for a transient reason return to
   // `eligible_`.
   Task<> FreeRecord(std::vector<QueuedOrphan> orphans, OrphanFilter must_retain, bool may_pause);
@@ -83,14 +89,16 @@ class Reclaimer {
   LateBodyGuard late_bodies_{membership_};
   // That of the last eligible batch. It awaits every node that an earlier one still awaits.
   std::optional<GracePeriod> last_grace_period_;
-  // An entry of a queue is in at most one of these three lists, so the queues bound them.
+  // An entry of a queue is in at most one of these four lists, so the queues bound them.
   std::deque<Batch> batches_;
   // Orphans whose grace period has ended.
   std::vector<QueuedOrphan> eligible_;
+  DeferredOrphans deferred_{runner_, membership_};
   // Orphans whose release has met damage, until the next retry.
   std::vector<QueuedOrphan> damaged_;
   // The open orphans of this node's queue.
   size_t open_count_ = 0;
+  ReleaseBatchPolicy batch_policy_;
 };
 
 }  // namespace diskbound

@@ -64,11 +64,13 @@ void Reservation::TakeFrom(Reservation& source, uint64_t count) {
 }
 
 BlockRun Reservation::TakeRun(uint64_t max_count) {
-  const BlockRun run = tracker_.pool_.Take(std::min(max_count, count_), large_file_);
+  // A single block is usually an extent tree node, which the next commit would turn into a hole.
+  const BlockNumber large_file = max_count > 1 ? large_file_ : kNoBlock;
+  const BlockRun run = tracker_.pool_.Take(std::min(max_count, count_), large_file);
   count_ -= run.count;
   tracker_.reserved_count_ -= run.count;
   tracker_.taken_counts_.total_count += run.count;
-  tracker_.taken_counts_.small_file_count += large_file_ == kNoBlock ? run.count : 0;
+  tracker_.taken_counts_.small_file_count += large_file == kNoBlock ? run.count : 0;
   return run;
 }
 

@@ -7,7 +7,7 @@ namespace diskbound {
 
 Task<Result<SpaceSummary>> SpaceWait::Poll() {
   CountBranch("allocator.waited_for_space");
-  membership_.SignalPressure();
+  membership_.SignalUrgentPressure();
   if (!co_await membership_.WaitForHeartbeat()) {
     co_return MakeError(ErrorKind::kRevoked);
   }

@@ -136,7 +136,7 @@ TEST_F(RegionMapTest, FullPoolTakesNothingFromTheEmptyRecordOfItsOwnUnwrittenGro
   Reservation reservation =
       Run(allocator.Reserve(100 * kBlocksPerGroup, ReserveAccess::kNone)).value();
   reservation.SetFile(BlockNumber(1), kMaxTransferSize);
-  const BlockRun consumed = reservation.TakeRun(1);
+  const BlockRun consumed = reservation.TakeRun(2);
   ASSERT_TRUE(IsMappedGroup(superblock, superblock.GetGroup(consumed.block)));
   ASSERT_OK(Run(session.Run(
       [&](Transaction& transaction) -> Task<Status> {

@@ -18,8 +18,8 @@ namespace {
 // A shared mapping of a file's first page.
 class SharedMapping {
  public:
-  explicit SharedMapping(const File& file)
-      : address_(mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file.Get(), 0)) {
+  explicit SharedMapping(const File& file, int protection = PROT_READ | PROT_WRITE)
+      : address_(mmap(nullptr, 1, protection, MAP_SHARED, file.Get(), 0)) {
     CHECK(address_ != MAP_FAILED);
   }
   SharedMapping(const SharedMapping&) = delete;
@@ -189,6 +189,22 @@ class MappedPagesTest : public PosixFixture {
     stop_node();
   }
 };
+
+TEST_F(MappedPagesTest, OpenKeepsPagesUnlessItLetsThemBecomeDirty) {
+  const File reader(GetPath(0, "file"), O_RDONLY);
+  const SharedMapping mapping(reader, PROT_READ);
+  const auto is_resident = [&] {
+    unsigned char flags = 0;
+    return mincore(mapping.GetData(), 1, &flags) == 0 && (flags & 1) != 0;
+  };
+  ASSERT_EQ(mapping.GetData()[0], 'o');
+  // A busy machine can delay a heartbeat beyond the read lease.
+  EXPECT_TRUE(WaitUntil([&] {
+    return mapping.GetData()[0] == 'o' && ReadFile(GetPath(0, "file")) == "old" && is_resident();
+  }));
+  const File writer(GetPath(0, "file"), O_RDWR);
+  EXPECT_FALSE(is_resident());
+}
 
 TEST_F(MappedPagesTest, RenameAndLinkPublishStores) {
   const File file(GetPath(0, "file"), O_RDWR);

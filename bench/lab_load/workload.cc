@@ -31,7 +31,7 @@ Workload::Workload(Runtime& runtime, BlockDevice& device, const Options& options
 
 Task<> Workload::MountNodes(std::string top_directory_name) {
   for (LoadNode& node : nodes_) {
-    RequireSuccess(co_await node.mount.GetFilesystem().Mount());
+    co_await node.mount.Mount();
   }
   VirtualMount& mount = nodes_.front().mount;
   const Directory top = co_await mount.CreateDirectory(

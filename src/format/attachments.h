@@ -15,8 +15,9 @@ struct ExtendedAttribute {
   std::string value;
 };
 
-// Locks of different kinds never conflict.
-enum class LockKind : uint8_t { kFcntl, kFlock };
+// An fcntl lock never conflicts with a flock lock. A delegation stands for any locks of its node,
+// of both kinds and up to its mode, until a recall makes the node list them.
+enum class LockKind : uint8_t { kFcntl, kFlock, kDelegation };
 
 // kUnlocked is never stored.
 enum class LockMode : uint8_t { kUnlocked, kShared, kExclusive };

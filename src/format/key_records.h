@@ -23,6 +23,8 @@ enum class KeyKind : uint8_t {
   kOpen,
   // The node caches the directory's name and permissions. Recalled before a change commits.
   kDirectory,
+  // The file's lock list may have a delegation of the node. Recalled by a request that conflicts.
+  kDelegation,
 };
 
 struct Key {

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "node/file/attachment.h"
+#include "node/keys/recall.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
@@ -81,15 +82,31 @@ Task<bool> WaitForClosingLock(const Volume& volume, Backoff& backoff) {
   co_return (co_await backoff.Wait()).has_value();
 }
 
+// Precedes another attempt of a request that has met a delegation of the file `id`.
+Task<Status> RecallDelegations(Session& session, InodeId id, Backoff& backoff) {
+  CountBranch("advisory_lock.delegation_met");
+  const Key key = {id, KeyKind::kDelegation};
+  CO_RETURN_IF_ERROR(co_await RecallKey(session, key));
+  co_return co_await backoff.Wait();
+}
+
 }  // namespace
 
 Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, LockRange requested) {
   CHECK(!state.mutex.IsAvailable());
   Session& session = state.session;
   const InodeId id = state.file->id;
-  const std::vector<LockRange> ranges = table.Summarize();
+  if (!CanDelegate(state.delegation, table)) {
+    state.delegation = LockMode::kUnlocked;
+  }
+  const std::vector<LockRange> ranges =
+      state.delegation == LockMode::kUnlocked
+          ? table.Summarize()
+          : std::vector(1, LockRange{LockKind::kDelegation, state.delegation});
   if (ranges == state.listed_ranges) {
-    co_return requested.mode == LockMode::kUnlocked ? Status() : co_await session.ConfirmJournal();
+    co_return requested.mode == LockMode::kUnlocked || session.HasReadLease()
+        ? Status()
+        : co_await session.ConfirmJournal();
   }
   const size_t lock_count =
       ranges.size() - std::ranges::count(ranges, LockMode::kUnlocked, &LockRange::mode);
@@ -100,6 +117,7 @@ Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, Loc
     if (conflict) {
       session.GetStatistics().awaited_incarnation = conflict->holder;
       state.has_closing_conflict = HasClosingMark(list, *conflict);
+      state.has_delegation_conflict = conflict->range.kind == LockKind::kDelegation;
       co_return MakeError(ErrorKind::kLockHeld);
     }
     if (list.entries.size() + ranges.size() > NodeLock::kMaxCount) {
@@ -119,6 +137,9 @@ Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, Loc
   CO_RETURN_IF_ERROR(status);
   state.listed_ranges = ranges;
   state.confirmed_list = list.inode.file_locks;
+  if (state.delegation == LockMode::kUnlocked) {
+    state.delegation_key = nullptr;
+  }
   co_return Status();
 }
 
@@ -164,19 +185,36 @@ Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const Fi
   if (!HasLocks(id)) {
     states_[id].reset(new State{session, handle->file, Semaphore(runtime_, 1)});
   }
-  requesters_[request.handle] = {std::move(handle), request.owner};
+  requesters_[request.handle].handle = std::move(handle);
+  requesters_[request.handle].owner = request.owner;
   const StatePointer state = states_[id];
   Status status;
-  for (Backoff backoff(session.GetVolume());;) {
+  Backoff recall_backoff(session.GetVolume(), /*max_factor=*/1);
+  for (std::optional<Backoff> backoff(session.GetVolume());;) {
     Semaphore::Permit permit = co_await state->mutex.Acquire();
-    state->has_closing_conflict = false;
+    state->has_closing_conflict = state->has_delegation_conflict = false;
     status = co_await SetUnderMutex(state, request);
-    if (!HasErrorKind(status, ErrorKind::kLockHeld) || !state->has_closing_conflict) {
+    if (!HasErrorKind(status, ErrorKind::kLockHeld)) {
       break;
     }
     permit.reset();
-    if (!co_await WaitForClosingLock(session.GetVolume(), backoff)) {
+    bool should_retry = false;
+    if (state->has_delegation_conflict) {
+      status = co_await RecallDelegations(session, id, recall_backoff);
+      should_retry = status.has_value();
+      backoff.emplace(session.GetVolume());
+    } else if (state->has_closing_conflict) {
+      should_retry = co_await WaitForClosingLock(session.GetVolume(), *backoff);
+    }
+    if (!should_retry) {
       break;
+    }
+  }
+  if (const auto requester = requesters_.find(request.handle);
+      status && requester != requesters_.end() && request.range.mode > state->delegation &&
+      session.HasReadLease()) {
+    if (const auto mode = requester->second.delegation_policy.RecordGrant(request.range.mode)) {
+      session.GetChannel().GetTasks().Spawn(AcquireDelegation(state, request.handle, *mode));
     }
   }
   EraseIfUnused(state);
@@ -194,17 +232,23 @@ Task<Result<std::optional<FileLock>>> AdvisoryLocks::FindConflict(Session& sessi
     }
   }
   std::optional<NodeLock> conflict;
-  for (Backoff backoff(session.GetVolume());;) {
+  Backoff recall_backoff(session.GetVolume(), /*max_factor=*/1);
+  for (std::optional<Backoff> backoff(session.GetVolume());;) {
     LockList list;
     CO_RETURN_IF_ERROR(co_await session.Run([&](Transaction& transaction) -> Task<Status> {
       CO_ASSIGN_OR_RETURN(conflict,
                           co_await FindPeerConflict(session, transaction, id, request.range, list));
       co_return Status();
     }));
+    if (conflict && conflict->range.kind == LockKind::kDelegation) {
+      CO_RETURN_IF_ERROR(co_await RecallDelegations(session, id, recall_backoff));
+      backoff.emplace(session.GetVolume());
+      continue;
+    }
     if (!conflict || !HasClosingMark(list, *conflict)) {
       break;
     }
-    if (!co_await WaitForClosingLock(session.GetVolume(), backoff)) {
+    if (!co_await WaitForClosingLock(session.GetVolume(), *backoff)) {
       break;
     }
   }
@@ -263,7 +307,10 @@ void AdvisoryLocks::ReleaseHandle(FileHandle handle) {
   lost_locks_.erase(handle);
   if (const auto requester = requesters_.extract(handle)) {
     if (const InodeId id = requester.mapped().handle->file->id; HasLocks(id)) {
-      StartRelease(states_[id], [handle](LockTable& table) { table.RemoveHandle(handle); });
+      StartRelease(states_[id], [handle, &state = *states_[id]](LockTable& table) {
+        table.RemoveHandle(handle);
+        state.delegation = LockMode::kUnlocked;
+      });
     }
   }
 }

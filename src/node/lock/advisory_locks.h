@@ -2,6 +2,8 @@
 #pragma once
 
 #include "node/file/open_files.h"
+#include "node/keys/key_holder.h"
+#include "node/lock/delegation_policy.h"
 #include "node/lock/lock_table.h"
 
 namespace diskbound {
@@ -17,9 +19,12 @@ namespace diskbound {
 // flock and OFD locks end with their handle, which the kernel releases only after the last close(2)
 // has returned. So every close marks the handle's locks in the list, and a peer that conflicts with
 // marked locks waits briefly for their removal. journal/locks-after-close.md has the alternatives.
+//
+// A node that keeps locking a file lists a delegation in place of its locks, and then grants those
+// that it covers from memory. spec/lock_delegation.pml is the model.
 class AdvisoryLocks {
  public:
-  explicit AdvisoryLocks(Runtime& runtime) : runtime_(runtime) {}
+  AdvisoryLocks(Runtime& runtime, KeyHolder& keys);
 
   // Whether this node holds or is changing a lock on the file.
   [[nodiscard]] bool HasLocks(InodeId id) const { return states_.contains(id); }
@@ -56,6 +61,12 @@ class AdvisoryLocks {
     Attachment confirmed_list;
     // Whether the request that holds `mutex` has met a conflicting lock with a closing mark.
     bool has_closing_conflict = false;
+    // Whether it has met a peer's delegation.
+    bool has_delegation_conflict = false;
+    // Unless it is kUnlocked, this mode is listed as a delegation.
+    LockMode delegation = LockMode::kUnlocked;
+    // Set while `listed_ranges` is a delegation.
+    KeyReference delegation_key;
     TaskGroup::Reference session_reference = session.GetChannel().GetTasks().AddReference();
   };
   using StatePointer = std::shared_ptr<State>;
@@ -64,12 +75,17 @@ class AdvisoryLocks {
     HandlePointer handle;
     // Of the last request.
     uint64_t owner = 0;
+    DelegationPolicy delegation_policy;
   };
 
   // Makes the list match `table`, unless a peer's lock conflicts with `requested`. Closing marks
   // are omitted from a full list.
   static Task<Status> UpdateList(State& state, const LockTable& table, LockRange requested);
   Task<Status> SetUnderMutex(const StatePointer& state, const FileLock& request);
+  // Tries to list a delegation of `mode`, which covers the table if `handle` is its only user.
+  Task<> AcquireDelegation(StatePointer state, FileHandle handle, LockMode mode);
+  // Replaces this node's delegation of the file `id` by its locks.
+  Task<Status> ReturnDelegation(InodeId id);
   // Runs Release in the background.
   void StartRelease(const StatePointer& state, std::function<void(LockTable&)> remove,
                     Duration delay = {});
@@ -80,6 +96,7 @@ class AdvisoryLocks {
   void EraseIfUnused(const StatePointer& state);
 
   Runtime& runtime_;
+  KeyHolder& keys_;
   absl::flat_hash_map<InodeId, StatePointer> states_;
   // The open handles through which a lock has been requested.
   absl::flat_hash_map<FileHandle, Requester> requesters_;

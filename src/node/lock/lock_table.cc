@@ -26,7 +26,8 @@ bool TryMerge(LockRange& range, const LockRange& other) {
 bool HasConflict(const LockRange& first, const LockRange& second) {
   const auto [weaker_mode, stronger_mode] = std::minmax(first.mode, second.mode);
   return weaker_mode != LockMode::kUnlocked && stronger_mode == LockMode::kExclusive &&
-         HasOverlap(first, second);
+         (HasOverlap(first, second) || first.kind == LockKind::kDelegation ||
+          second.kind == LockKind::kDelegation);
 }
 
 std::optional<FileLock> LockTable::FindConflict(const FileLock& request) const {

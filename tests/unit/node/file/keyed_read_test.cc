@@ -150,6 +150,9 @@ TEST_F(KeyedReadTest, InodeThatWasReadBeforeARecallIsNotKept) {
   const auto open = world_.Start(reader_process_, reader_.Open(root_, file_, O_RDONLY));
   world_.RunFor(10ms);
   ASSERT_OK(RunOnWriter(AppendByte(writer_)));
+  // The repeated reads gain the key again.
+  ASSERT_EQ(ReadAll(OpenOnReader(), {1000}), contents_);
+  ASSERT_TRUE(reader_.FindCurrentSize(file_));
   ASSERT_FALSE(*open);
   world_.RunFor(1s);
   EXPECT_EQ(ReadAll(open->value().value()), contents_);

@@ -12,10 +12,14 @@ from cluster import BINARY, SOURCE_DIRECTORY
 from contents import encode_file
 from file_workloads import ReplaceWorkload
 
-# The module finds a loaded library by its name.
-ctypes.CDLL(str(pathlib.Path(BINARY).with_name("libdiskbound.so.1")))
 sys.path.insert(0, str(SOURCE_DIRECTORY.parents[1] / "client/python"))
 diskbound = importlib.import_module("diskbound")
+
+
+def open_publisher(directory):
+    # The module finds a loaded library by its name.
+    ctypes.CDLL(str(pathlib.Path(BINARY).with_name("libdiskbound.so.1")))
+    return diskbound.Publisher(directory)
 
 
 def link_descriptor(descriptor, path, root=None):
@@ -65,7 +69,7 @@ class LibraryWorkload(UnnamedFileWorkload):
             diskbound.File(f"{self.name}/{key}", encode_file(value), replace=mode == "replace"),
             diskbound.File(f"{self.name}/other-{value % 16}", b"other", replace=True),
         ]
-        with diskbound.Publisher(f"/proc/self/fd/{root}") as publisher:
+        with open_publisher(f"/proc/self/fd/{root}") as publisher:
             error, _ = publisher.publish_batch(files)
         if error is not None:
             raise error

@@ -13,7 +13,7 @@ import tempfile
 from client import open_descriptor
 from cluster_test_case import ClusterTestCase, get_error_name
 from contents import write_all
-from publish_workloads import diskbound, link_descriptor
+from publish_workloads import diskbound, link_descriptor, open_publisher
 
 File = diskbound.File
 # From src/base/publish_protocol.h.
@@ -90,7 +90,7 @@ class ClientLibraryTest(ClusterTestCase):
     def test_reports_the_outcome_of_each_file(self):
         (self.peer / "z/x").mkdir(parents=True)
         self.addCleanup(os.umask, os.umask(0o027))
-        with diskbound.Publisher(self.local) as publisher:
+        with open_publisher(self.local) as publisher:
             publisher.publish_file("kept", b"old")
             publisher.publish_file("replaced", bytearray(b"old"))
             self.assertRaises(FileExistsError, publisher.publish_file, "kept", b"new")
@@ -107,7 +107,7 @@ class ClientLibraryTest(ClusterTestCase):
         data = os.urandom(diskbound.MAX_DATA_SIZE // diskbound.MAX_FILE_COUNT)
 
         def publish(prefix):
-            with diskbound.Publisher(self.local) as publisher:
+            with open_publisher(self.local) as publisher:
                 indexes = range(diskbound.MAX_FILE_COUNT)
                 return publisher.publish_batch(File(f"{prefix}{index}", data) for index in indexes)
 
@@ -125,7 +125,7 @@ class ClientLibraryTest(ClusterTestCase):
             ("EINVAL", [File("a", b""), File("b", b""), File("b", b"")]),
             ("EINVAL", [File("a", b""), File("b/" * 2048, b"")]),
         ]
-        with diskbound.Publisher(self.local) as publisher:
+        with open_publisher(self.local) as publisher:
             for expected_error, files in batches:
                 self.assertEqual(get_error_name(publisher.publish_batch, files), expected_error)
             publisher.publish_file("valid", b"")
@@ -159,7 +159,7 @@ class ClientLibraryTest(ClusterTestCase):
         (self.local / "shared").mkdir()
         (self.local / "shared").chmod(0o777)
         self.local.chmod(0o755)
-        with diskbound.Publisher(self.local) as publisher:
+        with open_publisher(self.local) as publisher:
             os.seteuid(UNPRIVILEGED_UID)
             try:
                 errors = publisher.publish_batch([File("tile", b""), File("shared/tile", b"")])
@@ -175,8 +175,8 @@ class ClientLibraryTest(ClusterTestCase):
         protected.mkdir()
         subprocess.run(["mount", "--bind", "--read-only", protected, protected], check=True)
         try:
-            self.assertEqual(get_error_name(diskbound.Publisher, protected), "EROFS")
-            with diskbound.Publisher(self.local) as publisher:
+            self.assertEqual(get_error_name(open_publisher, protected), "EROFS")
+            with open_publisher(self.local) as publisher:
                 errors = publisher.publish_batch([File("read only/tile", b""), File("tile", b"")])
         finally:
             subprocess.run(["umount", "--internal-only", protected], check=True)
@@ -184,5 +184,5 @@ class ClientLibraryTest(ClusterTestCase):
 
     def test_refuses_another_filesystem(self):
         with tempfile.TemporaryDirectory() as directory, self.assertRaises(OSError) as raised:
-            diskbound.Publisher(directory)
+            open_publisher(directory)
         self.assertEqual(raised.exception.errno, errno.EOPNOTSUPP)

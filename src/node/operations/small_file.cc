@@ -2,7 +2,6 @@
 
 #include <dirent.h>
 
-#include "base/coverage.h"
 #include "node/inode/permissions.h"
 #include "node/operations/path_operations.h"
 #include "node/operations/unnamed_file.h"
@@ -11,39 +10,6 @@ namespace diskbound {
 namespace {
 
 constexpr size_t kMaxSmallFileSize = (Inode::kMaxExtentCount - 1) * kMaxExtentSize;
-
-Task<Result<InodeId>> FindSubdirectory(Node& node, Session& session, const Credentials& caller,
-                                       const EntryName& entry) {
-  const DirectoryKeyPointer key = node.directory_keys.FindKey(entry);
-  if (const DirectoryKeyPointer parent_key = node.directory_keys.FindKey(entry.directory);
-      key && parent_key && CheckPermission(caller, parent_key->inode, X_OK)) {
-    CountBranch("publish.directory_key_used");
-    co_return key->id;
-  }
-  const Instant start_time = node.volume.GetRuntime().Now();
-  const Result<Attributes> found = co_await LookUpEntry(node, session, caller, entry);
-  CO_RETURN_IF_ERROR(HasErrorCode(found, ESTALE) ? MakeError(ENOENT) : found);
-  if (!S_ISDIR(found->mode)) {
-    co_return MakeError(S_ISLNK(found->mode) ? ELOOP : ENOTDIR);
-  }
-  node.directory_keys.RecordLookup(entry, found->id, start_time);
-  co_return found->id;
-}
-
-// The result may rest on directory keys, so it needs a commit or a read of the journal afterwards.
-Task<Result<EntryName>> ResolveUnconfirmedPath(Node& node, Session& session,
-                                               const Credentials& caller, InodeId directory,
-                                               const std::string& path) {
-  for (size_t begin = 0;;) {
-    const size_t end = path.find('/', begin);
-    EntryName entry = {directory, path.substr(begin, end - begin)};
-    if (end == std::string::npos) {
-      co_return entry;
-    }
-    CO_ASSIGN_OR_RETURN(directory, co_await FindSubdirectory(node, session, caller, entry));
-    begin = end + 1;
-  }
-}
 
 // Makes `transaction` write `data` and then `inode`, which is empty so far, to new blocks.
 Task<Result<InodeId>> WriteSmallFile(Session& session, Transaction& transaction,
@@ -87,10 +53,34 @@ Task<Result<InodeId>> WriteSmallFile(Session& session, Transaction& transaction,
   co_return id;
 }
 
-Task<Result<Attributes>> PublishUnconfirmed(Node& node, Session& session, const Credentials& caller,
-                                            InodeId directory, const NewFile& file) {
+}  // namespace
+
+Task<Result<EntryName>> ResolvePublishPath(Node& node, Session& session, const Credentials& caller,
+                                           InodeId directory, const std::string& path) {
+  for (size_t begin = 0;;) {
+    const size_t end = path.find('/', begin);
+    EntryName entry = {directory, path.substr(begin, end - begin)};
+    if (end == std::string::npos) {
+      co_return entry;
+    }
+    const Result<Attributes> found = co_await LookUpEntry(node, session, caller, entry);
+    CO_RETURN_IF_ERROR(HasErrorCode(found, ESTALE) ? MakeError(ENOENT) : found);
+    if (!S_ISDIR(found->mode)) {
+      co_return MakeError(S_ISLNK(found->mode) ? ELOOP : ENOTDIR);
+    }
+    directory = found->id;
+    begin = end + 1;
+  }
+}
+
+Task<Result<Attributes>> PublishSmallFile(Node& node, Session& session, const Credentials& caller,
+                                          InodeId directory, const NewFile& file,
+                                          const std::shared_ptr<const void>& /*owner*/) {
+  if (file.data.size() > kMaxSmallFileSize) {
+    co_return MakeError(EFBIG);
+  }
   CO_ASSIGN_OR_RETURN(const EntryName entry,
-                      co_await ResolveUnconfirmedPath(node, session, caller, directory, file.path));
+                      co_await ResolvePublishPath(node, session, caller, directory, file.path));
   CO_RETURN_IF_ERROR(co_await PrepareEntryChange(session, entry));
   const Semaphore::Permit permit = co_await node.publication_permits.Acquire();
   // A stale cached leaf would cost a compare-and-write and the data's write. The transaction
@@ -113,28 +103,6 @@ Task<Result<Attributes>> PublishUnconfirmed(Node& node, Session& session, const 
   ++session.GetStatistics().create_count;
   session.GetStatistics().written_bytes += attributes.size;
   co_return attributes;
-}
-
-}  // namespace
-
-Task<Result<EntryName>> ResolvePublishPath(Node& node, Session& session, const Credentials& caller,
-                                           InodeId directory, const std::string& path) {
-  Result<EntryName> entry = co_await ResolveUnconfirmedPath(node, session, caller, directory, path);
-  CO_RETURN_IF_ERROR(co_await session.ConfirmJournal());
-  co_return entry;
-}
-
-Task<Result<Attributes>> PublishSmallFile(Node& node, Session& session, const Credentials& caller,
-                                          InodeId directory, const NewFile& file,
-                                          const std::shared_ptr<const void>& /*owner*/) {
-  if (file.data.size() > kMaxSmallFileSize) {
-    co_return MakeError(EFBIG);
-  }
-  Result<Attributes> result = co_await PublishUnconfirmed(node, session, caller, directory, file);
-  if (HasErrorKind(result, ErrorKind::kPosix)) {
-    CO_RETURN_IF_ERROR(co_await session.ConfirmJournal());
-  }
-  co_return result;
 }
 
 }  // namespace diskbound

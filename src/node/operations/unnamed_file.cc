@@ -11,16 +11,14 @@
 #include "node/inode/inode_state.h"
 #include "node/inode/permissions.h"
 #include "node/operations/call.h"
+#include "node/operations/path_operations.h"
 
 namespace diskbound {
 namespace {
 
 Task<Result<OpenedFile>> CreateUnnamedFile(Node& node, Session& session, const Credentials& caller,
                                            InodeId directory, uint32_t mode, int flags) {
-  const DirectoryKeyPointer key = node.directory_keys.FindKey(directory);
-  const Result<Inode> parent = key && session.HasReadLease()
-                                   ? key->inode
-                                   : co_await session.GetRunner().ReadInode(directory);
+  const Result<Inode> parent = co_await ReadDirectoryInode(node, session, directory);
   CO_RETURN_IF_ERROR(CheckDirectory(caller, parent, W_OK | X_OK));
   CO_ASSIGN_OR_RETURN(Reservation reservation,
                       co_await session.GetAllocator().Reserve(1, ReserveAccess::kNone));

@@ -114,7 +114,9 @@ Task<> RunBenchmark(VirtualRuntime& runtime, const Options& options) {
   if (!report.IsClean()) {
     ExitWithFailure(report.problems.front().ToString());
   }
-  fmt::print("data verified, fsck clean\n");
+  fmt::print("data verified, fsck clean, {}% of the free space in whole groups\n",
+             100 * (report.free_block_count - report.fragmented_block_count) /
+                 std::max<uint64_t>(report.free_block_count, 1));
   std::fflush(stdout);
   std::_Exit(0);
 }

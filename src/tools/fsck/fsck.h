@@ -108,6 +108,9 @@ struct CheckReport {
   // Blocks of reachable inodes, apart from the root's inode block.
   uint64_t used_block_count = 0;
 
+  // The part of `free_block_count` in groups that also have used blocks.
+  uint64_t fragmented_block_count = 0;
+
   // Reachable inodes, apart from the root, and how many of them are directories.
   uint64_t used_inode_count = 0;
   uint64_t directory_count = 0;

@@ -95,6 +95,7 @@ class SpaceCheck {
     analysis_.inconsistent_regions.clear();
     analysis_.free_runs.clear();
     analysis_.report.free_block_count = analysis_.report.capacity_block_count;
+    analysis_.report.fragmented_block_count = 0;
     const uint64_t region_count = superblock_.GetRegionCount(analysis_.reader.GetGroupCount());
     const auto compare_chunk = [&](uint64_t chunk) -> Task<Status> {
       const uint64_t first = chunk * kRegionsPerRead;
@@ -151,8 +152,11 @@ class SpaceCheck {
   bool CompareGroup(uint64_t group, const std::optional<Group>& record) {
     const BlockMask expected = GetExpectedMask(analysis_, group);
     const BlockMask allocated = record ? record->allocated : expected;
-    analysis_.report.free_block_count -=
-        (allocated | expected).count() - superblock_.GetGroupRecordBlockCount(group);
+    const uint64_t free_count = (~(allocated | expected)).count();
+    const uint64_t used_count =
+        kBlocksPerGroup - free_count - superblock_.GetGroupRecordBlockCount(group);
+    analysis_.report.free_block_count -= used_count;
+    analysis_.report.fragmented_block_count += used_count > 0 ? free_count : 0;
     if (NeedsFreeRuns() && record) {
       AddFreeRuns(group, ~(allocated | expected));
     }

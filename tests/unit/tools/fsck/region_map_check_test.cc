@@ -47,6 +47,9 @@ TEST_F(RegionMapCheckTest, CountsMapsAndRuns) {
   EXPECT_TRUE(report.IsClean());
   EXPECT_EQ(report.quarantined_block_count, kBlocksPerGroup);
   EXPECT_EQ(report.free_block_count, report.capacity_block_count - kBlocksPerGroup);
+  EXPECT_EQ(report.fragmented_block_count, 0);
+  Put(superblock.GetGroupAddress(kFirstGroup), Group{BlockMask(0b11)});
+  EXPECT_EQ(Check().fragmented_block_count, kBlocksPerGroup - 2);
 }
 
 TEST_F(RegionMapCheckTest, OwnedGroupLeavesTheMap) {

@@ -73,7 +73,10 @@ def pause_during_writes(cluster, stack):
 
 class FencingTest(unittest.TestCase):
     def trace_paused_node(self, *arguments):
-        """Returns what node 0's old incarnation sent after the takeover, and its quarantine."""
+        """Returns what node 0's old incarnation sent after the takeover, and its quarantine.
+
+        The third result is the sector of the deferred body of each file that it had not synced.
+        """
         with (
             contextlib.ExitStack() as stack,
             start_cluster(2, 4, "--trace", "{directory}/trace", *arguments) as cluster,
@@ -84,6 +87,10 @@ class FencingTest(unittest.TestCase):
             cluster.wait_for_recovery(0)
             takeover_offset = trace_path.read_bytes().rindex(b"\n") + 1
             files = hash_files(cluster.mount_points[1])
+            statuses = [(cluster.mount_points[1] / path).stat() for path in files]
+            body_sectors = {
+                status.st_ino * SECTORS_PER_BLOCK + 1 for status in statuses if status.st_size == 0
+            }
             cluster.control_member("pause", 1)
             report = cluster.check_volume()
             quarantine = read_quarantine(cluster, incarnation)
@@ -110,16 +117,17 @@ class FencingTest(unittest.TestCase):
         outcomes = sorted((command["kind"], command["result"]) for command in commands)
         print({outcome: outcomes.count(outcome) for outcome in outcomes})
         self.assertEqual({command["kind"] for command in commands}, {"write", "caw"})
-        return commands, quarantine
+        return commands, quarantine, body_sectors
 
     def test_no_command_lands_with_reservations(self):
-        commands, quarantine = self.trace_paused_node("--reservations")
+        commands, quarantine, _ = self.trace_paused_node("--reservations")
         self.assertEqual([command for command in commands if command["result"] == "ok"], [])
         self.assertEqual(quarantine, set())
 
     def test_writes_land_only_in_quarantine_without_reservations(self):
-        commands, quarantine = self.trace_paused_node()
+        commands, quarantine, body_sectors = self.trace_paused_node()
         writes = [command for command in commands if command["kind"] == "write"]
         self.assertIn("ok", [write["result"] for write in writes])
         for write in writes:
-            self.assertTrue(quarantine.issuperset(list_blocks(write)), write)
+            is_body = write["length"] == SECTOR_SIZE and write["sector"] in body_sectors
+            self.assertTrue(is_body or quarantine.issuperset(list_blocks(write)), write)

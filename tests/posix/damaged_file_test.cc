@@ -5,7 +5,7 @@
 #include "device/open_device.h"
 #include "format/inode_records.h"
 #include "posix/posix_fixture.h"
-#include "tools/admin/volume.h"
+#include "tools/fsck/volume_reader.h"
 
 namespace diskbound {
 namespace {
@@ -15,11 +15,10 @@ using DamagedFileTest = PosixFixture;
 // Zeroes the first sector of the data of the inode in `block`, and returns that sector's number.
 Task<Result<SectorNumber>> DamageFile(Runtime& runtime, BlockDevice& device, BlockNumber block) {
   CO_ASSIGN_OR_RETURN(const AdminVolume volume, co_await AdminVolume::Open(runtime, device));
-  CO_ASSIGN_OR_RETURN(const Sector bytes, co_await volume.ReadSector(GetFirstSector(block)));
-  const RecordImage image =
-      DecodeRecord(bytes, volume.superblock.volume_key, GetFirstSector(block)).value();
+  VolumeReader reader(volume, VolumeReader::Mode::kOnline);
+  CO_ASSIGN_OR_RETURN(const RecordValue value, co_await reader.ReadRecord(GetFirstSector(block)));
   const SectorNumber sector =
-      GetFirstSector(DecodeBody<Inode>(image.body).value().extents.at(0).block);
+      GetFirstSector(DecodeBody<Inode>(value.body).value().extents.at(0).block);
   CO_RETURN_IF_ERROR(co_await volume.WriteSectors(sector, Sector()));
   co_return sector;
 }

@@ -14,6 +14,10 @@ constexpr size_t kBusyTransactionCount = 3;
 // The wait of WaitWhileCongested as a multiple of the queueing delay, and its limit.
 constexpr int kQueueingDelayFactor = 4;
 constexpr int kMaxWaitRoundTrips = 6;
+// The factor for this many round trips after a serial transaction. The next one ends the wait,
+// which therefore delays no operation that limits the node's rate. See journal/deferred-intents.md.
+constexpr int kMaxSerialGapRoundTrips = 8;
+constexpr int kSerialDelayFactor = 16;
 constexpr int kPollsPerRoundTrip = 4;
 // A program has no command in flight between two system calls, so one idle poll is not enough.
 constexpr int kMaxIdlePollCount = 2;
@@ -33,18 +37,24 @@ void BatchPolicy::EndPreparation(uint64_t sequence) {
   has_other_commands_ = volume_.GetMetadataCommandCount() > 0;
 }
 
+void BatchPolicy::AddReadySerial() {
+  has_ready_serial_ = true;
+  serial_series_end_ = volume_.GetRuntime().Now() + volume_.GetLatency() * kMaxSerialGapRoundTrips;
+}
+
 Task<Duration> BatchPolicy::WaitWhileCongested() {
   if (!has_other_commands_) {
     co_return Duration();
   }
   Runtime& runtime = volume_.GetRuntime();
   const Instant start_time = runtime.Now();
-  const Instant deadline =
-      start_time + std::min(volume_.GetCawQueueingDelay() * kQueueingDelayFactor,
-                            volume_.GetLatency() * kMaxWaitRoundTrips);
+  const int factor = start_time < serial_series_end_ ? kSerialDelayFactor : kQueueingDelayFactor;
+  const Instant deadline = start_time + std::min(volume_.GetCawQueueingDelay() * factor,
+                                                 volume_.GetLatency() * kMaxWaitRoundTrips);
   const Duration interval = volume_.GetLatency() / kPollsPerRoundTrip;
   int idle_count = volume_.GetMetadataCommandCount() == 0 ? kMaxIdlePollCount : 0;
-  while (idle_count < kMaxIdlePollCount && runtime.Now() + interval < deadline) {
+  while (!has_ready_serial_ && idle_count < kMaxIdlePollCount &&
+         runtime.Now() + interval < deadline) {
     co_await runtime.Sleep(interval);
     idle_count = volume_.GetMetadataCommandCount() == 0 ? idle_count + 1 : 0;
   }
@@ -52,6 +62,9 @@ Task<Duration> BatchPolicy::WaitWhileCongested() {
 }
 
 Duration BatchPolicy::GetDelay(const Load& load) const {
+  if (has_ready_serial_) {
+    return {};
+  }
   const Duration round_trip = volume_.GetLatency();
   const bool has_preparing_urgent = !preparing_urgent_.empty();
   // A batch sent now could also make the next urgent transaction wait for its completion.

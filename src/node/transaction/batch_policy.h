@@ -27,6 +27,9 @@ class BatchPolicy {
   void BeginUrgent(uint64_t sequence, bool is_overlapping);
   // Called when any transaction is ready to commit or has been rolled back.
   void EndPreparation(uint64_t sequence);
+  // A serial transaction (Transaction::SetSerial) is ready, until the next call of StartBatch.
+  void AddReadySerial();
+  void StartBatch() { has_ready_serial_ = false; }
 
   // Waits in proportion to the queueing delay of compare-and-writes, but only while other calls
   // have commands in flight, from which another commit can follow. Returns the time waited.
@@ -43,6 +46,9 @@ class BatchPolicy {
   std::set<uint64_t> preparing_urgent_;
   // Other commands were in flight when the last preparation ended.
   bool has_other_commands_ = false;
+  bool has_ready_serial_ = false;
+  // Until then, another serial transaction is expected.
+  Instant serial_series_end_{};
   uint64_t overlap_count_ = 0;
   Instant last_overlap_time_{};
 };

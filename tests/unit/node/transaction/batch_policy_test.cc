@@ -34,6 +34,7 @@ class BatchPolicyTest : public testing::Test {
     double start_time = 0;
     double preparation_time = 0;
     bool is_urgent = false;
+    bool is_serial = false;
   };
 
   BatchPolicyTest() {
@@ -57,7 +58,8 @@ class BatchPolicyTest : public testing::Test {
 
   Task<> RunTransaction(TransactionPlan plan, double& commit_time) {
     co_await runtime.Sleep(std::chrono::duration_cast<Duration>(plan.start_time * kCommandLatency));
-    const JournalWriter::Ticket ticket = co_await writer.Begin(plan.is_urgent);
+    JournalWriter::Ticket ticket = co_await writer.Begin(plan.is_urgent);
+    ticket.is_serial = plan.is_serial;
     co_await runtime.Sleep(
         std::chrono::duration_cast<Duration>(plan.preparation_time * kCommandLatency));
     const Instant start = runtime.Now();
@@ -140,6 +142,15 @@ TEST_F(BatchPolicyTest, CommitsOfAnActiveNodeShareACawOnACongestedDevice) {
   runtime.Spawn(ReadRepeatedly(100));
   // Four times the queueing delay, and the commit itself.
   EXPECT_LE(RunTransactions({{0, 1, true}, {0, 1, true}, {3, 1, true}})[0], 4 + 2);
+  EXPECT_EQ(device.caw_count, 1);
+}
+
+TEST_F(BatchPolicyTest, SerialTransactionEndsTheWaitOnACongestedDevice) {
+  CongestDevice();
+  device.caw_count = 0;
+  runtime.Spawn(ReadRepeatedly(100));
+  // Less than a round trip, and the commit itself.
+  EXPECT_LT(RunTransactions({{0, 1, true}, {0, 2, true, true}})[1], 1 + 2);
   EXPECT_EQ(device.caw_count, 1);
 }
 

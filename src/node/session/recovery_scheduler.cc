@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/coverage.h"
+#include "node/reclamation/orphan_queue.h"
 #include "node/session/recovery.h"
-#include "node/space/orphan_queue.h"
 
 namespace diskbound {
 

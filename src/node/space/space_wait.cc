@@ -1,7 +1,7 @@
 #include "node/space/space_wait.h"
 
 #include "base/coverage.h"
-#include "node/space/orphan_queue.h"
+#include "node/space/orphan_scan.h"
 
 namespace diskbound {
 

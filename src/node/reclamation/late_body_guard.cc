@@ -1,4 +1,4 @@
-#include "node/space/late_body_guard.h"
+#include "node/reclamation/late_body_guard.h"
 
 #include "base/coverage.h"
 

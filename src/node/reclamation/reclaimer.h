@@ -3,11 +3,11 @@
 
 #include <deque>
 
+#include "node/reclamation/deferred_orphans.h"
+#include "node/reclamation/late_body_guard.h"
+#include "node/reclamation/orphan_release.h"
+#include "node/reclamation/ownerless_queues.h"
 #include "node/space/allocator.h"
-#include "node/space/deferred_orphans.h"
-#include "node/space/late_body_guard.h"
-#include "node/space/orphan_release.h"
-#include "node/space/ownerless_queues.h"
 
 namespace diskbound {
 

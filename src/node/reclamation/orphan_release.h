@@ -2,7 +2,7 @@
 #pragma once
 
 #include "format/inode_records.h"
-#include "node/space/orphan_queue.h"
+#include "node/reclamation/orphan_queue.h"
 
 namespace diskbound {
 

@@ -1,4 +1,4 @@
-#include "node/space/unreported_opens.h"
+#include "node/reclamation/unreported_opens.h"
 
 #include <sys/stat.h>
 

@@ -1,8 +1,8 @@
-#include "node/space/deferred_orphans.h"
+#include "node/reclamation/deferred_orphans.h"
 
 #include "base/concurrency.h"
 #include "base/coverage.h"
-#include "node/space/orphan_size.h"
+#include "node/reclamation/orphan_size.h"
 
 namespace diskbound {
 

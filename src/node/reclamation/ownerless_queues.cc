@@ -1,4 +1,4 @@
-#include "node/space/ownerless_queues.h"
+#include "node/reclamation/ownerless_queues.h"
 
 #include "base/coverage.h"
 

@@ -1,4 +1,4 @@
-#include "node/space/pin_list.h"
+#include "node/reclamation/pin_list.h"
 
 #include "base/concurrency.h"
 #include "base/coverage.h"

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "node/membership/membership.h"
-#include "node/space/pin_list.h"
+#include "node/reclamation/pin_list.h"
 
 namespace diskbound {
 

@@ -1,7 +1,7 @@
 // Finds the orphans in the queues of slots that have no live owner.
 #pragma once
 
-#include "node/space/orphan_pinner.h"
+#include "node/reclamation/orphan_pinner.h"
 
 namespace diskbound {
 

@@ -3,32 +3,14 @@
 
 #include <absl/container/btree_set.h>
 
-#include "node/transaction/transaction_runner.h"
+#include "node/space/orphan_scan.h"
 
 namespace diskbound {
-
-struct QueuedOrphan {
-  SlotIndex slot;
-  // The index of the OrphanQueue record.
-  uint32_t record = 0;
-  InodeBlock inode;
-};
-
-struct OrphanQueueContents {
-  std::vector<QueuedOrphan> orphans;
-  // The indexes of the records that are corrupt or unreadable.
-  std::set<uint32_t> damaged_records;
-};
 
 // A medium error can be transient, so work that damage has stopped is repeated after this delay.
 inline Duration GetDamageRetryDelay(const Superblock& superblock) {
   return superblock.lease_period / 2;
 }
-
-// Reads a slot's whole queue.
-Task<Result<OrphanQueueContents>> ScanOrphanQueue(TransactionRunner& runner, SlotIndex slot);
-// Like ScanOrphanQueue, for a caller that ignores damaged records.
-Task<Result<std::vector<QueuedOrphan>>> ReadOrphanQueue(TransactionRunner& runner, SlotIndex slot);
 
 // Moves the orphans in the closed `journal` of `owner` to the queue of its slot, exactly once.
 Task<Status> AdoptOrphans(TransactionRunner& runner, SlotIndex slot, Incarnation owner,

@@ -4,7 +4,7 @@
 #include <bitset>
 
 #include "format/slot_area.h"
-#include "node/space/orphan_queue.h"
+#include "node/reclamation/orphan_queue.h"
 
 namespace diskbound {
 

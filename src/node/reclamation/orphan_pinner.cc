@@ -1,4 +1,4 @@
-#include "node/space/orphan_pinner.h"
+#include "node/reclamation/orphan_pinner.h"
 
 #include "base/concurrency.h"
 #include "base/coverage.h"

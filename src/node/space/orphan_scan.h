@@ -1,0 +1,26 @@
+// Reads the orphan queue of a slot, for its reclamation and for the decision on ENOSPC.
+#pragma once
+
+#include "node/transaction/transaction_runner.h"
+
+namespace diskbound {
+
+struct QueuedOrphan {
+  SlotIndex slot;
+  // The index of the OrphanQueue record.
+  uint32_t record = 0;
+  InodeBlock inode;
+};
+
+struct OrphanQueueContents {
+  std::vector<QueuedOrphan> orphans;
+  // The indexes of the records that are corrupt or unreadable.
+  std::set<uint32_t> damaged_records;
+};
+
+// Reads a slot's whole queue.
+Task<Result<OrphanQueueContents>> ScanOrphanQueue(TransactionRunner& runner, SlotIndex slot);
+// Like ScanOrphanQueue, for a caller that ignores damaged records.
+Task<Result<std::vector<QueuedOrphan>>> ReadOrphanQueue(TransactionRunner& runner, SlotIndex slot);
+
+}  // namespace diskbound

@@ -40,8 +40,38 @@ suspicion after a fixed time (a walk can wait for a directory lock for longer).
 
 Path keys stay separate. They are recalled after the commit, must outlive the recall, and their handler takes kernel locks.
 
+## Measurements
+
+`bench publish --depth 6 --uid 65534 --threads 16 --size 4096` on one node, flash profile, read leases off, 1,023 directories.
+The 32-core machine had a load of 25 to 110, so only the counts are reliable. Three alternated runs of 4 s:
+
+| per tile | reads | CAWs | node's CPU, µs | tiles/s |
+| --- | --- | --- | --- | --- |
+| no keys | 64.5 to 65.5 | 4.7 to 4.8 | 1,584 to 1,862 | 313 to 330 |
+| keys | 11.4 | 4.4 to 4.5 | 1,055 to 1,195 | 553 to 562 |
+| and kernel entries | 10.3 to 10.7 | 3.9 | 646 to 702 | 853 to 952 |
+
+`strace` counted 10.7 FUSE requests per tile, of which 4.6 are lookups. Three of those are for the tile's two names, which no key covers.
+
+Two later changes, from the disk server's trace: the rename's lookup uses the cached inode of a file that was just synced and is
+neither open nor executable (2.7 to 1.9 inode reads), and one confirmation runs at a time instead of two (2.2 to 1.4 journal reads).
+With those and the round's other changes, single runs gave these commands per tile:
+
+| tiles since the mount | read leases off | on |
+| --- | --- | --- |
+| about 6,000, with the trace on | 15.5 | 13.6 |
+| about 19,500 | 13.6 | 12.1 |
+
+The short runs pay for directories without a key, since acquisitions are paced. In `lab_load` at 9 tiles/s on each of 8 nodes,
+keys cost 0.03 CAWs per tile over the first two minutes.
+
+The remaining reads are three leaves, two directory states and the file's inode at the rename. Dropping the state reads would make a
+directory's `stat` recall its writers, and the inode shows a peer's write lock.
+
 ## What remains
 
 A walk that sends no last request cannot be confirmed: `O_PATH`, a final `..`, and errors that the kernel derives from the entry,
 such as EEXIST from `mkdir`. The prototype could answer those wrongly after any pause. Now an answer from memory needs a
-confirmation from the last 0.5 s, so it takes a stopped clock or `evict`.
+confirmation from the last 0.5 s and a heartbeat from the last 5 s, so it takes a stopped clock or an eviction. The confirmation
+alone was a wrong guess: a node whose CAWs stall keeps reading an open journal until the instant of its takeover. A pause
+between that check and the reply still grants one entry late, also under a read lease, because FUSE timeouts are relative.

@@ -66,10 +66,12 @@ def observe_subject(index):
         expected = None if name == version else "ENOENT"
     else:
         expected = ("ENOENT" if change == "rmdir" else "EACCES") if version % 2 else None
-    calls = [os.stat, os.listdir, os.listxattr] + ([] if change == "rmdir" else [create_file])
-    call = random.choice(calls)
+    calls = [os.stat, os.listdir, os.listxattr, open_path]
+    call = random.choice(calls + ([] if change == "rmdir" else [create_file]))
     error_name = get_error_name(call, f"{index}/{name}/inner")
-    if started_versions[index] != version and error_name in (None, "ENOENT", "EACCES"):
+    # The fstat of opendir(3) gives ESTALE if the directory has been reclaimed since the open.
+    concurrent_errors = (None, "ENOENT", "ESTALE" if change == "rmdir" else "EACCES")
+    if started_versions[index] != version and error_name in concurrent_errors:
         return "concurrent"
     if error_name in (expected, "ETIMEDOUT", "EIO"):
         return "correct" if error_name == expected else "failed"

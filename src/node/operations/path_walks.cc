@@ -22,8 +22,6 @@ void Filesystem::RecordPathRequest(pid_t thread_id) {
   node_->entry_timeouts.RecordStart(thread_id);
 }
 
-Task<Status> Filesystem::ValidatePathWalk() {
-  return RunCall<DoNothing>(*node_, CallType::kQuery);
-}
+Task<Status> Filesystem::ValidatePathWalk() { return RunCall<DoNothing>(*node_, CallType::kQuery); }
 
 }  // namespace diskbound

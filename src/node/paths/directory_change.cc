@@ -73,8 +73,9 @@ Task<Status> DirectoryChange::CheckNoHolders(InodeId id) {
 Task<Result<bool>> DirectoryChange::HaveListedPeersReleased(InodeId id) {
   const Key key = {id, KeyKind::kDirectory};
   CO_ASSIGN_OR_RETURN(std::vector<PeerHolder> holders, co_await FindHolders(session_, key));
-  if (holders.empty() || !recalled_directories_.contains(id)) {
-    co_return holders.empty();
+  if (const bool is_unlisted = holders.empty();
+      is_unlisted || !recalled_directories_.contains(id)) {
+    co_return is_unlisted;
   }
   CountBranch("directory_key.recalled_under_intent");
   const Volume& volume = session_.GetVolume();

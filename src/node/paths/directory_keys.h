@@ -41,6 +41,8 @@ class DirectoryKeys {
   // Discards the keys of the previous session.
   void StartSession(Session& session);
 
+  // Requires a valid key.
+  [[nodiscard]] Session& GetSession() const { return *session_; }
   // These return null unless the key is valid and the current session has not been revoked.
   DirectoryKeyPointer FindKey(InodeId id);
   DirectoryKeyPointer FindKey(const EntryName& entry);

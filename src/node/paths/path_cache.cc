@@ -8,6 +8,18 @@
 #include "node/inode/permissions.h"
 
 namespace diskbound {
+namespace {
+
+// Whether the slot table shows a heartbeat so recent that no peer's timeout can have expired.
+bool HasRecentHeartbeat(Session& session) {
+  const Membership& membership = session.GetMembership();
+  const Volume& volume = session.GetVolume();
+  const Duration age(volume.GetRuntime().GetWallTime() -
+                     membership.GetTable()[membership.GetSlotIndex()].value.statistics.wall_time);
+  return std::chrono::abs(age) < volume.GetSuperblock().lease_period / 4;
+}
+
+}  // namespace
 
 PathCache::PathCache(Volume& volume, DirectoryKeys& keys, EntryTimeouts& timeouts,
                      EntryReader read_entry)
@@ -41,8 +53,9 @@ std::optional<CachedEntry> PathCache::FindEntry(const Credentials& caller, const
     return std::nullopt;
   }
   // Some walks end without a further request, such as that of a mkdir that fails with EEXIST. So a
-  // node that has been paused or cut off answers none from memory.
-  if (confirmer_.GetConfirmedTime() < runtime_.Now() - max_confirmation_age_ ||
+  // node that may soon be taken over, or may have been, answers none from memory.
+  if (!HasRecentHeartbeat(keys_.GetSession()) ||
+      confirmer_.GetConfirmedTime() < runtime_.Now() - max_confirmation_age_ ||
       !TryRecordEntry(key, parent_key)) {
     walk.state = PathWalk::State::kUnconfirmed;
     return std::nullopt;

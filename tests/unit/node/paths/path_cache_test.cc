@@ -115,6 +115,16 @@ TEST_P(PathCacheTest, NodeWithoutARecentConfirmationAnswersNothingFromMemory) {
   EXPECT_FALSE(FindCachedEntry(outer_name_));
 }
 
+TEST_P(PathCacheTest, NodeWithoutARecentHeartbeatAnswersNothingFromMemory) {
+  ASSERT_NO_FATAL_FAILURE(CacheInner());
+  InterceptFirst([](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.kind == Command::Kind::kCompareAndWrite;
+  });
+  world_.RunFor(kLeasePeriod / 3);
+  ASSERT_OK(Run(SendLookup(outer_name_)));
+  EXPECT_FALSE(FindCachedEntry(outer_name_));
+}
+
 TEST_P(PathCacheTest, StaleWalkIsRefusedOncePerThread) {
   ASSERT_NO_FATAL_FAILURE(ChangeDuringPause(RenameOuter(second_)));
   EXPECT_EQ(ResumeWithRequest(SendStat(inner_)), ESTALE);

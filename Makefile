@@ -117,4 +117,5 @@ clean:
 	rm -rf $(BUILD_DIRECTORY) build-asan build-tsan build-fuzz build-tidy build-cache
 
 $(BUILD_DIRECTORY)/build.ninja:
-	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 $(CMAKE_OPTIONS)
+	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 -DDISKBOUND_PGO=use \
+	  $(CMAKE_OPTIONS)

@@ -25,6 +25,8 @@ Task<> PrefetchRange(RecordReader& reader, RecordAddress first, size_t count, si
 // Appends `interior`, the bucket at `address`, to the path of `leaf`. Returns the next address.
 RecordAddress EnterChild(RecordAddress address, const InteriorBucket& interior,
                          const NameHash& hash, Leaf& leaf) {
+  constexpr size_t kTypicalMaxDepth = 8;
+  leaf.ancestors.reserve(kTypicalMaxDepth);
   leaf.ancestors.push_back(address);
   leaf.is_selected_by_stem &= interior.hash_input == HashInput::kStem;
   return hash.GetChildAddress(interior, leaf.ancestors.size() - 1);
@@ -67,11 +69,13 @@ Task<Result<RecordVersionPointer>> HashTrie::ReadBucket(RecordAddress address, s
   if (depth < kMinSiblingDepth) {
     co_return co_await reader_.Read(address);
   }
-  co_return co_await reader_.ReadWithSiblings(address, [this](const RecordVersion& sibling) {
-    if (const std::optional<InteriorBucket> interior = DecodeBody<InteriorBucket>(sibling.body)) {
-      interiors_.Insert(sibling.address.sector, {sibling.address.allocation_id, *interior});
-    }
-  });
+  co_return co_await reader_.ReadWithSiblings(
+      address, LeafBucket::kType, [this](const RecordVersion& sibling) {
+        if (const std::optional<InteriorBucket> interior =
+                DecodeBody<InteriorBucket>(sibling.body)) {
+          interiors_.Insert(sibling.address.sector, {sibling.address.allocation_id, *interior});
+        }
+      });
 }
 
 bool HashTrie::ClaimBucket(RecordAddress address) {

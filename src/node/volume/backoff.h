@@ -11,7 +11,7 @@ class WaitTimer {
   explicit WaitTimer(const Volume& volume)
       : volume_(volume),
         start_(volume.GetRuntime().Now()),
-        initial_outage_time_(volume.GetOutageTime()) {}
+        initial_outage_time_(volume.GetOutageTime(start_)) {}
 
   // Excludes outages, during which peers cannot be expected to make progress.
   [[nodiscard]] Duration GetElapsedTime() const {

@@ -40,7 +40,8 @@ class Volume {
 
   [[nodiscard]] Duration GetIoTimeout() const { return io_timeout_; }
   // The total time for which the device has not answered.
-  [[nodiscard]] Duration GetOutageTime() const { return outages_.GetOutageTime(runtime_.Now()); }
+  [[nodiscard]] Duration GetOutageTime() const { return GetOutageTime(runtime_.Now()); }
+  [[nodiscard]] Duration GetOutageTime(Instant now) const { return outages_.GetOutageTime(now); }
 
   // Owns the node's tasks that do not belong to one incarnation.
   TaskGroup& GetTasks() { return tasks_; }
@@ -81,9 +82,8 @@ class Volume {
   [[nodiscard]] Sector MakePlainImage(RecordAddress address, Bytes body) const;
 
  private:
-  // Like Read, without a report of damage.
   Task<Status> ReadWithRetries(SectorNumber sector, std::span<uint8_t> destination,
-                               Priority priority);
+Priority priority, bool reports_damage);
 
   Runtime& runtime_;
   BlockDevice& device_;

@@ -1,0 +1,77 @@
+# CPU time per tile
+
+## Problem
+
+On flash, 64 nodes, the disk server and the load generator share 32 cores, so the peak rate is 32 s divided by the CPU time
+of a tile. 50,000 tiles/s allows 640 µs, and 0.1 took about 1,800. The LUN's bandwidth would allow over 100,000 tiles/s.
+[publish-speed.md](publish-speed.md) had measured several small ideas alone and reverted each. A prototype that stacked them
+went from 13,800 to 47,500 tiles/s, partly by dropping promises:
+
+| cumulative change in the prototype | tiles/s | µs per tile |
+| --- | --- | --- |
+| baseline | 13,800 | 1,862 |
+| cached directories; no FLUSH (1% by itself, so FLUSH stays) | 23,000 | 1,088 |
+| a `ppoll` loop, batched sends, no timeouts | 24,100 | 1,039 |
+| a heap in huge pages that never frees, less decoding | 26,500 | 936 |
+| -O3, LTO, PGO | 28,300 | 865 |
+| affinity of nodes; of server threads; of clients | 32,600; 44,100; 47,500 | 805; 655; 601 |
+
+## What the profile showed
+
+Before these changes, with affinity: 39% of all samples in the nodes' own code, 24% in their system calls, 25% in the load
+generator (nearly all in the kernel) and 12% in the disk server. mimalloc had 7%, and no function of the node more than 1.1%.
+A node runs for a few microseconds between context switches, so the likely cost is cache and TLB misses, not instructions.
+The machine has no hardware counters to confirm that.
+
+## Measurements
+
+64 mounts, `cluster up --affinity --profile flash --memory`, `bench publish --threads 16` as an unprivileged user for 3 or 4 s,
+without the read-back, variants alternated, on a 32-core virtual machine. The figures are the node's µs per tile in each run.
+
+First series, before directory keys and deferred intents. The host withheld 25 to 50% of the CPU time, so the rates meant nothing,
+and the two runs differ by 20%.
+
+| change | before | after | kept |
+| --- | --- | --- | --- |
+| batched sends and FUSE reads, unsorted long timeouts, `BlockCache`; not measured apart | 1,379, 1,255 | 1,097, 911 | yes |
+| the same, the disk server's time | 452, 395 | 338, 240 | |
+| heap in huge pages, through mimalloc's option | 1,097, 911 | 986, 809 | through `madvise` |
+| ThinLTO | 1,097, 911 | 1,159, 915 | no |
+
+Second series, with all of those. Steal time was 1 to 11% in the first two runs, and 0 to 4% in the third.
+
+| variant | node's µs | 1,000 tiles/s | kept |
+| --- | --- | --- | --- |
+| no PGO | 657, 643, 504 | 29.2, 30.4, 40.2 | |
+| **PGO**, as in all further rows | 517, 523, 432 | 35.3, 35.8, 44.4 | yes; 4% more build time |
+| ThinLTO | 553, 519, 462 | 32.4, 36.0, 41.7 | no; 23% more build time |
+| `fuse` instead of `fuseblk`, whose RELEASE is synchronous | 524, 525 | 35.4, 35.0 | nothing to regain |
+| nodes at nice -10 | 732, 666, 661 | 25.4, 29.9, 30.5 | no |
+| server threads under `SCHED_BATCH` | 593, 546, 446 | 30.6, 34.1, 43.9 | no |
+| the server ignores arrivals until a reply is due | 470, 578, 419 | 40.6, 31.6, 45.5 | no; within the noise |
+| no affinity | 718, 757 | 25.0, 23.3 | |
+
+## Decisions
+
+- **Asio stays.** Its locks, `epoll_ctl` and `timerfd` had about 2% of the samples. The cost was in sends, each of which wakes the
+  server. `EventLoop::CallWhenIdle` delays a send while other handlers are ready: one send per 7 FUSE replies instead of per 2.
+- **Every command keeps its timeout.** Timeouts of 50 ms or more wait in an unsorted list, and still expire exactly.
+- **The clock is not cached**, unlike in the prototype: a read lease must see a pause. It has about 1% of the samples.
+- **`BlockCache` is a bounded cache in front of malloc**, so memory is still returned. Its first version linked the free blocks,
+  and 84% of `operator new` was the load of that link. With arrays, `operator new` fell from 4.3% to 1.6% of the samples, though
+  directory keys removed allocations at the same time.
+- **Huge pages come from `madvise`.** mimalloc's option would first take the host's reserved huge pages.
+- **The profile is committed**, as `cmake/profile.tar.xz`. Training in every build would need `/dev/fuse`, more than double
+  the build time and give another binary each time. 300 seeds have the same digest with and without it.
+- Leaves are no longer decoded as siblings, a decoded leaf allocates its entries once, and a read has one coroutine frame and two clock
+  reads fewer. Each had under 0.5% of the samples, which is too little to time.
+- **Affinity belongs to the test rig**: on real hosts, each node has its own cores.
+
+Wrong guesses: that LTO would help code made of small coroutines; that a higher priority would let the node batch more, since each
+reply lets its client preempt it; and that the synchronous RELEASE had a visible cost.
+
+## What is left
+
+In the run without steal time, a tile took 432 µs in the node, 119 in the disk server and 148 in the load generator, against 640 in all
+for 50,000 tiles/s. About 70% of the node's time is in its own code, spread over hundreds of functions. The largest item is the
+lookup in the record cache, with 2% of all samples. A tile still takes about 10 FUSE requests and 16 commands.

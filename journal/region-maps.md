@@ -1,0 +1,81 @@
+# Region maps, shared pool records and batched refills
+
+## The problem
+
+Writing and deleting 200 MB scenes cost 1,657 CAWs per GB, so 3 GB/s took half of the slow profile's CAW rate. Each
+4 MiB group was initialized, allocated, entered into a pool record, checkpointed out of it and freed, and pools that
+shrank between scenes repeated part of that.
+
+All figures are single runs of `lab_load`: 64 nodes, virtual time, modest unless stated, verified data and a clean
+`fsck`. Nodes take no CPU time there.
+
+## What each step gained
+
+`lab_load --threads 0 --scene-mb 200 --directories 1 --initial-tiles 0 --warmup 20`, on an empty 2 TB volume (the first
+row had a warmup of 12 s). CAWs per second at 3 GB/s:
+
+| step | group | pool | region | journal | all, per GB |
+| --- | --- | --- | --- | --- | --- |
+| before | 2,510 | 1,698 | 50 | 398 | 1,657 |
+| region maps, shared pool records, batched refills | 123 | 76 | 76 | 153 | 248 |
+| one release per scene instead of per 32 groups, and deferred intents | 104 | 75 | 59 | 136 | 209 |
+| extent tree nodes outside the scene's groups | 74 | 74 | 34 | 135 | 190 |
+
+The three changes of the second row were not run apart. The group column is the maps' gain, the pool column the shared
+records', and the journal column the batches'. Heartbeats and backups are 26 of the remaining 190.
+
+The lab's load (`--read-tiles --old-tiles unlink --scratch-rate 50 --cached-paths`), before and after that second row:
+
+| volume | MB/s | tile p99, ms | CAW utilization |
+| --- | --- | --- | --- |
+| modest, 400 GB aged to 94.5% | 2,700 to 2,997 | 44 to 29 | 85% to 55% |
+| slow, 2 TB | 932 to 1,035 | 938 to 252 | 100% to 100% |
+
+Slow also needed [deferred reclamation](deferred-reclamation.md).
+
+## Decisions
+
+- **A region owns its free groups** (G1 to G4 of `spec/free_groups.pml`). An empty group returns to the map only in a
+  transaction that writes the region anyway; small files use the others.
+- **A group gets no record until it is split** (G5, G6). Initialization alone would cost 238 CAWs per GB of fresh
+  space, and a 400 TB volume stays fresh for a long time. Treating every invalid sector as a full bitmap would need no
+  second map, but would hide damage. Initializing by plain writes is unsafe, because they can land late.
+- **A pool record lists runs beside its mask.** The plan was a record of whole groups. Runs also cover a partly
+  consumed group, so a checkpoint writes one record instead of three. The pool still has no more groups than records,
+  since any group can become fragmented. The cost: one damaged record withholds up to 256 MiB until a repair.
+- Both extensions are trailing fields, so records of format 1 are valid and `upgrade` has nothing to convert. An
+  upgraded volume's groups enter the maps as large files are deleted.
+- **A refill takes what the node has used in about eight seconds**, up to 48 groups. A prototype's fixed 16 groups
+  needed a rule for who writes large files, and did nothing for tiles.
+- **Each large file fills its own group.** The prototype found abandoned groups by a 300 ms timeout; a group without
+  uncommitted blocks needs no clock. A wrong guess: tree nodes inherited the file's group, and each commit left a hole.
+- A prototype that freed groups into the deleting node's pool carried 3,001 MB/s on slow, but 2,128 with eight ingest
+  nodes. Stricter separation of tiles from scenes gained nothing there.
+
+## Nearly full volumes
+
+With the other changes of this release, on 400 GB, empty against aged to 94.5%:
+
+| load | empty | aged | ratio |
+| --- | --- | --- | --- |
+| scenes, 4,000 MB/s offered | 3,406 MB/s | 3,335 | 0.98 |
+| tiles, closed loop of 16 threads | 12,875/s | 12,898 | 1.00 |
+
+Only 8% of that volume is aged. Aging all of it is harsher: `--nodes 4 --volume-gb 20 --fill P --aged P --turnovers N`
+replaces random files, with 32 MB scenes and 5% of the bytes in tiles. The load afterwards is `--tile-rate 35
+--ingest-mb 190 --scene-mb 16`, the lab's rate per node.
+
+| full | turnovers | free space in whole groups | MB/s | tile p99, ms | CAWs/s |
+| --- | --- | --- | --- | --- | --- |
+| 95% | 1 | 39% | 189 | 12.8 | 517 |
+| 95% | 6 | 9% | 190 | 13.8 | 794 |
+| 95% | 12 | 8% | 190 | 14.1 | 919 |
+| 85% | 6 | 37% | 190 | 13.1 | 478 |
+
+So at 95% **whole groups do become scarce**, and the load then costs more CAWs. The likely cause is that every scene
+shares its first and last group with a neighbour, and that refills leave groups under half free until nothing better
+remains. Larger scenes have fewer such groups per byte. Not tried: making large files use fragments earlier. Not
+measured: 400 TB.
+
+Through eight mounts on 6 GB, `bench churn --percent 95 --turnovers 3 --scene-size 16M --scene-percent 95` passed, and
+`fsck --verify-data` was clean. The machine was too busy for its rates to mean anything.

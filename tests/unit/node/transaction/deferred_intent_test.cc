@@ -225,10 +225,12 @@ TEST_P(DeferredIntentTest, RenameSurvivesASplit) {
 }
 
 TEST_P(DeferredIntentTest, RenameSurvivesASplitOfNamesWithOneStem) {
-  // No two of these names fit in one leaf.
-  const std::string stem(240, 'x');
+  // Only three such names fit in one leaf.
+  const std::string stem(110, 'x');
   const InodeId id = WriteFile(MakeEntry(stem + ".tmp"));
-  CloseFile(cluster, CreateFile(cluster, 1, MakeEntry(stem + ".part"), 0));
+  for (int index = 0; index < 6; ++index) {
+    MakeDirectory(cluster, 1, MakeEntry(fmt::format("{}.tmp{}", stem, index)));
+  }
   ASSERT_EQ(Rename(MakeEntry(stem + ".tmp"), MakeEntry(stem)), 0);
   EXPECT_EQ(LookUp(1, MakeEntry(stem)), id);
 }

@@ -70,8 +70,20 @@ Result<HandlePointer> OpenFiles::GetHandle(uint64_t number) const {
 bool OpenFiles::IsProtected(InodeId id) const {
   const std::shared_ptr<File> file = FindFile(id);
   const auto lookup = lookups_.find(id);
-  return (file && file->handle_count > file->opening_count) ||
+  return (file && !file->is_unprotected && file->handle_count > file->opening_count) ||
          (lookup != lookups_.end() && lookup->second + 1 >= epoch_);
+}
+
+std::vector<std::shared_ptr<File>> OpenFiles::EndProtection() {
+  lookups_.clear();
+  std::vector<std::shared_ptr<File>> open_files;
+  for (const auto& [id, weak_file] : files_) {
+    if (std::shared_ptr<File> file = weak_file.lock(); file->handle_count > 0) {
+      file->is_unprotected = true;
+      open_files.push_back(std::move(file));
+    }
+  }
+  return open_files;
 }
 
 std::optional<std::vector<InodeBlock>> OpenFiles::CollectOpenFiles(size_t max_count) {

@@ -44,6 +44,24 @@ TEST_P(EvictionTest, QuarantinesDeadNodeUntilReleased) {
   EXPECT_EQ(GetQuarantinedBlockCount(), 0);
 }
 
+TEST_P(EvictionTest, OnlyAFileThatHadALinkAtTheRejoinCanBeReopenedWithoutOne) {
+  std::vector<const Operation*> files;
+  for (const std::string name : {"early", "late"}) {
+    files.push_back(&cluster_.Run(
+        0,
+        {.type = OperationType::kCreate, .entry = {cluster_.GetRoot(), name}, .flags = O_RDONLY}));
+  }
+  ASSERT_EQ(cluster_.Run(0, {.type = OperationType::kUnlink, .entry = files[0]->entry}).error, 0);
+  cluster_.RecordFault(cluster_.GetLeasePeriod());
+  ASSERT_TRUE(Evict(cluster_.GetNode(0).name));
+  cluster_.GetWorld().RunFor(cluster_.GetLeasePeriod());
+  ASSERT_EQ(cluster_.Run(0, {.type = OperationType::kUnlink, .entry = files[1]->entry}).error, 0);
+  // A paused peer may have decided to free the first file while the node had no slot.
+  EXPECT_EQ(cluster_.Run(0, {.type = OperationType::kOpen, .inode = files[0]->inode}).error,
+            ESTALE);
+  EXPECT_EQ(cluster_.Run(0, {.type = OperationType::kOpen, .inode = files[1]->inode}).error, 0);
+}
+
 TEST_P(EvictionTest, RunningNodeReportsLostWritesAndRejoins) {
   const EntryName entry = {cluster_.GetRoot(), "file"};
   const Operation& file =

@@ -29,8 +29,8 @@ uint64_t WriteBuffer::GetReservationSize(size_t size) {
   return block_count + block_count / kBlocksPerTreeNode + kPathTreeNodeCount;
 }
 
-bool WriteBuffer::IsFull() const {
-  return added_block_count_ >= kMaxUncommittedBlockCount || sealed_chunks_->IsFull() ||
+bool WriteBuffer::IsFull(uint64_t max_block_count) const {
+  return added_block_count_ >= max_block_count || sealed_chunks_->IsFull() ||
          (node_chunk_count_ >= kMaxNodeChunkCount && chunks_.size() > 1);
 }
 

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "base/limits.h"
 #include "node/file/locked_inode.h"
 #include "node/file/sealed_chunks.h"
 
@@ -32,7 +33,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // When the lock was taken or the buffer last became empty.
   [[nodiscard]] Instant GetCleanTime() const { return clean_time_; }
   // Whether so much is uncommitted that the next write should wait for a commit.
-  [[nodiscard]] bool IsFull() const;
+  [[nodiscard]] bool IsFull(uint64_t max_block_count = kMaxUncommittedBlockCount) const;
   // Whether Commit must come before a read or write of these bytes.
   [[nodiscard]] bool OverlapsSealedChunk(uint64_t offset, uint64_t size) const {
     return sealed_chunks_->Overlaps(offset, size);

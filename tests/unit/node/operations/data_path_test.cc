@@ -133,6 +133,19 @@ TEST_F(DataPathTest, LargeWriteRetainsItsBufferOnlyUntilItIsWritten) {
   EXPECT_EQ(ReadOnPeer(), expected);
 }
 
+// The kernel splits each write from an unaligned buffer like this.
+TEST_F(DataPathTest, WritesThatEndInsideABlockCauseNoCommit) {
+  const Bytes data = GenerateBytes(kMaxTransferSize);
+  for (int count = 0; count < 4; ++count) {
+    for (const auto part : {std::span(data).first(data.size() - 48), std::span(data).last(48)}) {
+      ASSERT_TRUE(Run(writer_.Write(root_, file_.handle, std::nullopt, part)));
+    }
+  }
+  const VolumeView view(lun_.GetStore(), writer_.GetSuperblock());
+  EXPECT_EQ(view.ReadRecord<Inode>(file_.attributes.id.GetAddress()).value().size, 0);
+  EXPECT_EQ(ReadOnPeer(), data);
+}
+
 TEST_F(DataPathTest, ReadaheadIsSharedWithoutHidingALaterWriteOfAPeer) {
   constexpr size_t kRequestSize = 300'000;
   Bytes expected = GenerateBytes(3 * kRequestSize);

@@ -14,6 +14,7 @@ using enum OperationType;
 constexpr int kMaxRunningMutationCount = 4;
 constexpr int kMaxUnreadMutationCount = 10;
 constexpr size_t kMaxOpenFileCount = 3;
+constexpr size_t kMaxLockBurstCount = 8;
 constexpr size_t kMaxChurnCount = 3;
 
 }  // namespace
@@ -102,6 +103,10 @@ Task<> Workload::RunClient(size_t node_index) {
     }
     if (options_.fills_lock_list && !has_filled_lock_list_ && random_.GenerateBool(0.1)) {
       co_await FillLockList(client);
+    }
+    if (options_.repeats_locks && lock_burst_count_ < kMaxLockBurstCount &&
+        random_.GenerateBool(0.4)) {
+      co_await RepeatLocks(client);
     }
     if (options_.churns_files && churn_count_ < kMaxChurnCount && random_.GenerateBool(0.3)) {
       co_await ChurnFiles(client);
@@ -261,6 +266,26 @@ Task<> Workload::FillLockList(Client& client) {
                      {.type = kSetLock,
                       .opener = opener,
                       .lock = {LockKind::kFcntl, LockMode::kExclusive, 2 * index, 2 * index}});
+  }
+}
+
+// Enough grants for a delegation, which the next burst of a peer recalls.
+Task<> Workload::RepeatLocks(Client& client) {
+  ++lock_burst_count_;
+  const EntryName entry = {cluster_.GetRoot(), "delegated"};
+  const Operation* const opener =
+      co_await Execute(client, {.type = kCreate, .entry = entry, .flags = O_RDWR});
+  const LockMode strongest_mode = random_.ChooseValue({LockMode::kShared, LockMode::kExclusive});
+  for (size_t count = 60; count > 0 && opener != nullptr && opener->HasSucceeded() && !is_stopped_;
+       --count) {
+    Operation request = generator_.GenerateRequest(kSetLock);
+    request.opener = opener;
+    request.lock.mode = std::min(request.lock.mode, strongest_mode);
+    // The burst ends without a lock.
+    if (count <= 2) {
+      request.lock = {count == 2 ? LockKind::kFcntl : LockKind::kFlock, LockMode::kUnlocked};
+    }
+    co_await Execute(client, std::move(request));
   }
 }
 

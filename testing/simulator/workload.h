@@ -46,6 +46,7 @@ class Workload {
   Task<EntryName> ResolvePath(Client& client, uint32_t caller);
   Task<> OpenManyFiles(Client& client);
   Task<> FillLockList(Client& client);
+  Task<> RepeatLocks(Client& client);
   Task<> ChurnFiles(Client& client);
   Task<> CloseFile(Client& client, size_t opener_index);
   Task<> AccessFile(Client& client, Operation request);
@@ -64,6 +65,7 @@ class Workload {
   size_t running_node_count_ = 0;
   size_t churn_count_ = 0;
   bool has_opened_many_files_ = false;
+  size_t lock_burst_count_ = 0;
   bool has_filled_lock_list_ = false;
   bool is_stopped_ = false;
 };

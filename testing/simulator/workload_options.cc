@@ -84,6 +84,7 @@ WorkloadOptions GenerateWorkloadOptions(Random& random, size_t node_count) {
   options.user_probability = random.ChooseValue({0.0, 0.0, 0.3, 0.9});
   options.weighted_types = GenerateWeightedTypes(random, options.user_probability > 0);
   options.names = GenerateNames(random);
+  options.repeats_locks = random.GenerateBool(0.2);
   return options;
 }
 

@@ -27,6 +27,8 @@ struct WorkloadOptions {
   size_t open_file_count = 0;
   // Whether a client may request more locks than a file's list holds.
   bool fills_lock_list = false;
+  // Whether clients may issue bursts of lock requests.
+  bool repeats_locks = false;
   // Whether clients may issue bursts of concurrent changes.
   bool churns_files = false;
   // Each type appears as often as its weight.

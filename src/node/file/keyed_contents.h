@@ -15,49 +15,19 @@ class KeyedContents {
   using Ticket = std::optional<uint64_t>;
 
   // Returns null unless `session` can rely on the inode now, without a command.
-  [[nodiscard]] std::shared_ptr<const Inode> Find(const Session& session) const {
-    return HasKey(session) && session.HasReadLease() ? inode_ : nullptr;
-  }
+  [[nodiscard]] std::shared_ptr<const Inode> Find(const Session& session) const;
 
-  [[nodiscard]] bool HasKey(const Session& session) const {
-    return key_ && holder_ == session.GetIncarnation();
-  }
+  [[nodiscard]] bool HasKey(const Session& session) const;
   // `session` has stored `key`.
-  void SetKey(const Session& session, KeyReference key) {
-    Invalidate();
-    key_ = std::move(key);
-    holder_ = session.GetIncarnation();
-  }
-  void DropKey() {
-    Invalidate();
-    key_ = nullptr;
-    read_count_ = 0;
-  }
+  void SetKey(const Session& session, KeyReference key);
+  void DropKey();
   // Also voids the tickets of running reads.
-  void Invalidate() {
-    inode_ = nullptr;
-    ++generation_;
-  }
+  void Invalidate();
 
-  [[nodiscard]] Ticket BeginRead(const Session& session) const {
-    return HasKey(session) ? Ticket(generation_) : std::nullopt;
-  }
+  [[nodiscard]] Ticket BeginRead(const Session& session) const;
   // Returns whether the file has now been read so often without a change that the key is worth its
   // cost: one compare-and-write, and a recall for the next writer.
-  bool EndRead(Ticket ticket, const Inode& inode) {
-    if (std::exchange(lock_epoch_, inode.lock_epoch).value_or(inode.lock_epoch) !=
-        inode.lock_epoch) {
-      read_count_ = 0;
-      read_threshold_ = std::min(read_threshold_ * 4, kMaxReadThreshold);
-    }
-    if (inode.writer != kNoIncarnation) {
-      return false;
-    }
-    if (ticket == generation_) {
-      inode_ = std::make_shared<const Inode>(inode);
-    }
-    return !ticket && ++read_count_ % read_threshold_ == 0;
-  }
+  bool EndRead(Ticket ticket, const Inode& inode);
 
  private:
   static constexpr uint32_t kMinReadThreshold = 8;

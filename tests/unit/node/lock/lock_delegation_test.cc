@@ -130,6 +130,7 @@ TEST_P(LockDelegationTest, ConcurrentBurstsPassTheChecker) {
   };
   TakeBranchCounts();
   std::vector<std::shared_ptr<std::optional<bool>>> results;
+  results.reserve(openers_.size());
   for (size_t index = 0; index < openers_.size(); ++index) {
     results.push_back(world.Start(*cluster_.GetNode(index).process, run_bursts(index)));
   }

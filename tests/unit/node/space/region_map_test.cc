@@ -185,6 +185,21 @@ TEST_F(RegionMapTest, SmallRequestSplitsTheLastWholeGroupOfARegionThatWasFull) {
   EXPECT_EQ(ReadRecord<Group>(superblock.GetGroupAddress(kGroup)).allocated.count(), 5);
 }
 
+TEST_F(RegionMapTest, RefusedMapFailsNoRefillAndIsNotOfferedAgain) {
+  OccupyVolume();
+  Session& session = StartSession();
+  ASSERT_OK(FreeMasks(session, {{kGroup, ~BlockMask()}}));
+  DamageSectors(superblock.GetRegionAddress(kRegion).sector, 1, /*is_readable=*/true);
+  DamageMap damage;
+  GroupSearch search(session.GetRunner(), damage, kGroupCount);
+  PoolRecords records(session.GetRunner(), SlotIndex(3));
+  AllocationPool pool(session.GetRunner(), records, damage);
+  const auto candidates = Run(search.Find(kBlocksPerGroup, 1, /*trusts_hints=*/true)).value();
+  ASSERT_EQ(candidates.size(), 1);
+  EXPECT_EQ(Run(pool.Grow(candidates, kBlocksPerGroup)).value_or(1), 0);
+  EXPECT_TRUE(Run(search.Find(kBlocksPerGroup, 1, /*trusts_hints=*/true)).value().empty());
+}
+
 TEST_F(RegionMapTest, RefusedRegionsAreSkipped) {
   ASSERT_OK(Run(filesystem.Mount()));
   WriteLargeFiles({"first"}, 32);

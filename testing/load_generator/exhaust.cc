@@ -62,7 +62,7 @@ class Exhaustion {
     OperationLog& log = phase.AddLog("files", {});
     const size_t node_index = benchmark_.GetNodeCount() - 1;
     const size_t thread_count = benchmark_.GetOptions().threads_per_node;
-    phase.AddWorkers(1, thread_count, [&](Worker& worker) {
+    phase.AddWorkers(Phase::kAnyNode, thread_count, [&](Worker& worker) {
       for (size_t index = worker.index; index < files_.size(); index += thread_count) {
         const Instant start = GetTime();
         if (benchmark_.Require(visit(benchmark_.GetMount(node_index), files_[index]))) {

@@ -296,7 +296,7 @@ void FileSet::VerifyAll(Json& report) {
     std::atomic<size_t> next_index = 0;
     const size_t thread_count =
         benchmark_.GetNodeCount() * benchmark_.GetOptions().threads_per_node;
-    phase.AddWorkers(1, std::min(count, thread_count), [&](Worker&) {
+    phase.AddWorkers(Phase::kAnyNode, std::min(count, thread_count), [&](Worker&) {
       for (size_t index = next_index++; index < count && !phase.IsEnding(); index = next_index++) {
         verify(index, log);
       }

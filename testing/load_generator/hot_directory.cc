@@ -47,14 +47,15 @@ class HotDirectory {
     });
     if (options_.lister_count > 0 && change != Change::kNone) {
       OperationLog& listing_log = phase.AddLog("listings", {});
-      phase.AddBackgroundWorkers(1, options_.lister_count, [&, change](Worker& worker) {
-        const size_t node_index = node_count - 1 - worker.index % node_count;
-        do {
-          const Instant start = GetTime();
-          benchmark_.Require(VerifyListing(benchmark_.GetMount(node_index), change));
-          listing_log.Record(node_index, start, GetTime());
-        } while (!phase.IsEnding());
-      });
+      phase.AddBackgroundWorkers(
+          Phase::kAnyNode, options_.lister_count, [&, change](Worker& worker) {
+            const size_t node_index = node_count - 1 - worker.index % node_count;
+            do {
+              const Instant start = GetTime();
+              benchmark_.Require(VerifyListing(benchmark_.GetMount(node_index), change));
+              listing_log.Record(node_index, start, GetTime());
+            } while (!phase.IsEnding());
+          });
     }
     phase.Run(report);
     if (change != Change::kNone && !benchmark_.IsAborted()) {

@@ -13,7 +13,7 @@ Status RunLatency(Benchmark& benchmark, LatencyOptions options, Json& report) {
   const auto measure = [&](const std::string& phase_name, const Operation& operation) {
     Phase phase(benchmark, phase_name);
     OperationLog& log = phase.AddLog("operations", {});
-    phase.AddWorkers(1, 1, [&](Worker&) {
+    phase.AddWorkers(Phase::kAnyNode, 1, [&](Worker&) {
       for (uint64_t index = 0; index < options.operation_count && !phase.IsEnding(); ++index) {
         const Instant start = GetTime();
         benchmark.Require(operation(fmt::format("{}.tif", index),

@@ -48,13 +48,17 @@ void Phase::AddBackgroundWorkers(size_t node_count, size_t thread_count,
 
 void Phase::AddThreads(size_t node_count, size_t thread_count, const WorkerFunction& function,
                        bool is_background) {
+  const WorkerFunction run_on_node_cpu = [this, function](Worker& worker) {
+    MoveToNodeCpu(benchmark_, worker.node_index);
+    function(worker);
+  };
   for (size_t index = 0; index < thread_count; ++index) {
-    const size_t node_index = index % node_count;
+    const size_t node_index = node_count == kAnyNode ? 0 : index % node_count;
     threads_.push_back({.worker = {.index = index,
                                    .node_index = node_index,
                                    .mount = benchmark_.GetMount(node_index),
                                    .random = std::mt19937_64(benchmark_.DeriveSeed())},
-                        .function = function,
+                        .function = node_count == kAnyNode ? function : run_on_node_cpu,
                         .is_background = is_background});
   }
 }
@@ -112,7 +116,6 @@ void Phase::RunThreads() {
   running.reserve(threads_.size() + 1);
   for (Thread& thread : threads_) {
     running.emplace_back([&, started] {
-      MoveToNodeCpu(benchmark_, thread.worker.node_index);
       benchmark_.SetThreadCredentials();
       started.wait();
       thread.function(thread.worker);

@@ -22,6 +22,9 @@ class Phase {
  public:
   using WorkerFunction = std::function<void(Worker&)>;
 
+  // As a `node_count`: the threads choose their own mounts, and so run on any CPU.
+  static constexpr size_t kAnyNode = 0;
+
   struct LogOptions {
     // If not zero, the slowest and fastest of this many nodes are reported.
     size_t compared_node_count = 0;

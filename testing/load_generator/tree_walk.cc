@@ -153,7 +153,7 @@ Status RunTreeWalk(Benchmark& benchmark, TransferWorkloadOptions options, Json& 
     Phase phase(benchmark, name);
     const size_t node_index = node_count - 1 - walk_count++ % node_count;
     TreeWalker walker(kind, tree, benchmark, phase.AddLog("files", {}));
-    phase.AddWorkers(1, benchmark.GetOptions().threads_per_node, [&](Worker& worker) {
+    phase.AddWorkers(Phase::kAnyNode, benchmark.GetOptions().threads_per_node, [&](Worker& worker) {
       // A removal is not cold anyway, and one node's orphan queue would limit all of its threads.
       const size_t offset = kind == WalkKind::kRemove ? worker.index : 0;
       benchmark.Require(walker.Walk((node_index + offset) % node_count));

@@ -90,7 +90,7 @@ void RunWriter(const Phase& phase, FileSet& files, WriteSchedule& schedule, Work
 // Adds threads that pass the oldest files of `pool` to `consume`.
 void AddConsumers(Phase& phase, FilePool& pool, size_t thread_count,
                   const std::function<void(const FileRecord&)>& consume) {
-  phase.AddBackgroundWorkers(1, thread_count, [&phase, &pool, consume](Worker&) {
+  phase.AddBackgroundWorkers(Phase::kAnyNode, thread_count, [&phase, &pool, consume](Worker&) {
     while (!phase.IsEnding()) {
       if (const std::optional<FileRecord> file = pool.TakeOldest(kPollPeriod)) {
         consume(*file);

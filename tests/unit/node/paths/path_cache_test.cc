@@ -21,8 +21,11 @@ class PathCacheTest : public DirectoryKeyFixture {
   // Sends `request` before `first_` can notice its takeover, and returns its errno value.
   template <typename T>
   int ResumeWithRequest(Task<Result<T>> request) {
+    InterceptFirst([](const LunCommand& command, CommandPlan& plan) {
+      plan.is_held = command.priority == Priority::kHeartbeat;
+    });
     const auto result = world_.Start(process_, std::move(request));
-    world_.RunFor(1ms);
+    world_.RunFor(20ms);
     hooks_.frozen_time.reset();
     ReleaseCommands();
     CHECK(world_.RunUntil([&] { return result->has_value(); }, 3 * kLeasePeriod));

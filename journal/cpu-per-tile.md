@@ -51,6 +51,9 @@ Second series, with all of those. Steal time was 1 to 11% in the first two runs,
 | the server ignores arrivals until a reply is due | 470, 578, 419 | 40.6, 31.6, 45.5 | no; within the noise |
 | no affinity | 718, 757 | 25.0, 23.3 | |
 
+Single verified runs with PGO: 30,344 tiles/s for 10 s without affinity (p99 135 ms); with affinity, 20,075 in one flat directory
+(4 threads, p99 23 ms), and 40,000 creates in 1.19 s and unlinks in 0.81 s.
+
 ## Decisions
 
 - **Asio stays.** Its locks, `epoll_ctl` and `timerfd` had about 2% of the samples. The cost was in sends, each of which wakes the
@@ -65,7 +68,8 @@ Second series, with all of those. Steal time was 1 to 11% in the first two runs,
   the build time and give another binary each time. 300 seeds have the same digest with and without it.
 - Leaves are no longer decoded as siblings, a decoded leaf allocates its entries once, and a read has one coroutine frame and two clock
   reads fewer. Each had under 0.5% of the samples, which is too little to time.
-- **Affinity belongs to the test rig**: on real hosts, each node has its own cores.
+- **Affinity belongs to the test rig**: on real hosts, each node has its own cores. Its first version also pinned the threads that
+  choose their own mounts, all to one core. Two verified 10 s runs in z/x/y then did not finish within a minute.
 
 Wrong guesses: that LTO would help code made of small coroutines; that a higher priority would let the node batch more, since each
 reply lets its client preempt it; and that the synchronous RELEASE had a visible cost.

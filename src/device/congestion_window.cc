@@ -25,9 +25,11 @@ constexpr int kDecreasePeriod = 2;
 constexpr int kBackoffPeriodCount = 5;
 // Below 1, so that a base latency that was measured too high is corrected with each decrease.
 constexpr double kDrainFactor = 0.9;
-constexpr double kRepeatFactor = 0.95;
 
-constexpr int kJitterAveragingCount = 32;
+constexpr int kNoiseAveragingCount = 32;
+// As multiples of the noise: the peaks and the mean of the delay that it indicates.
+constexpr int kPeakNoiseFactor = 20;
+constexpr int kMeanNoiseFactor = 4;
 // Among a few nodes, one node's decrease empties the queue before the others react. The threshold
 // falls with this power of the window, so that the node with the largest share is that one.
 constexpr double kThresholdExponent = -0.06;
@@ -36,21 +38,13 @@ constexpr double kThresholdExponent = -0.06;
 
 // `round_trip` is the mean of a period: the minimum would favour large windows, with more samples.
 void CongestionWindow::AddSample(Instant send_time, Instant now) {
-  const Duration sample = std::max(now - send_time, Duration(1));
-  const Duration difference = std::chrono::abs(sample - std::exchange(previous_sample_, sample));
-  jitter_ += (std::min(difference, 3 * delay_threshold_) - jitter_) / kJitterAveragingCount;
-  period_sum_ += sample;
+  period_sum_ += std::max(now - send_time, Duration(1));
   ++period_sample_count_;
   if (send_time < period_start_) {
     return;
   }
   const Duration round_trip =
       std::exchange(period_sum_, {}) / std::exchange(period_sample_count_, 0);
-  // If a decrease has revealed a lower base latency, there may be more queue below it.
-  if (backoff_period_ == kBackoffPeriodCount - 1 &&
-      round_trip < base_latency_before_decrease_ * kRepeatFactor) {
-    backoff_period_ = kDecreasePeriod - 1;
-  }
   UpdateBaseLatency(round_trip, now);
   AdjustSize(round_trip);
   period_start_ = now;
@@ -68,7 +62,12 @@ void CongestionWindow::UpdateBaseLatency(Duration round_trip, Instant now) {
 }
 
 void CongestionWindow::AdjustSize(Duration round_trip) {
-  const auto threshold = (std::max(delay_threshold_, base_latency_ / 2) + 2 * jitter_) *
+  const Duration min_threshold = std::max(delay_threshold_, base_latency_ / 2);
+  const Duration fall = std::exchange(previous_round_trip_, round_trip) - round_trip;
+  if (backoff_period_ < kDecreasePeriod) {
+    noise_ += (std::clamp(fall, Duration(), min_threshold) - noise_) / kNoiseAveragingCount;
+  }
+  const auto threshold = std::max(min_threshold, kPeakNoiseFactor * noise_) *
                          std::pow(1.0 * size_ / kMinSize, kThresholdExponent);
   const Duration delay = round_trip - base_latency_;
   is_starting_ = is_starting_ && delay < threshold / 2;
@@ -78,12 +77,10 @@ void CongestionWindow::AdjustSize(Duration round_trip) {
     backoff_period_ = (backoff_period_ + 1) % kBackoffPeriodCount;
     periods_without_queue_ = 0;
     if (backoff_period_ == kDecreasePeriod) {
-      size_ *= kDrainFactor * base_latency_.count() / round_trip.count();
+      const Duration target = std::min(base_latency_ + kMeanNoiseFactor * noise_, round_trip);
+      size_ *= kDrainFactor * target.count() / round_trip.count();
       size_ -= std::min(size_, kMinSize / 2);  // Or rounding to whole commands undoes the factor.
       ++epoch_decrease_count_;
-      base_latency_before_decrease_ = base_latency_;
-    } else if (backoff_period_ == 1 && is_limiting_) {
-      size_ += kAdditiveIncrease;
     }
   } else if (is_limiting_) {
     periods_without_queue_ =

@@ -10,7 +10,11 @@ namespace diskbound {
 // Delay-based AIMD. The window grows until the queueing delay, the round-trip time less the lowest
 // recent one, exceeds a threshold. It then shrinks by enough to empty the LUN's queue. All nodes
 // see the same queue and shrink together, so each of them keeps seeing the true base latency,
-// including one that joined a busy LUN. journal/admission-control.md has the measurements.
+// including one that joined a busy LUN.
+//
+// A queue that the windows cause falls only when they shrink. One that falls by itself is from
+// bursts of compare-and-writes or from jitter, and raises the threshold.
+// journal/admission-control.md has the measurements.
 class CongestionWindow {
  public:
   static constexpr size_t kMinSize = 64 << 10;
@@ -31,9 +35,9 @@ class CongestionWindow {
 
   size_t size_;
   Duration delay_threshold_;
-  Duration previous_sample_{};
-  // The mean difference between consecutive samples, which noise raises and a queue does not.
-  Duration jitter_{};
+  Duration previous_round_trip_{};
+  // The mean fall of the round trip from one period to the next that no decrease explains.
+  Duration noise_{};
 
   // A sampling period ends when a command that was sent in it completes.
   Instant period_start_ = Instant::min();
@@ -51,7 +55,6 @@ class CongestionWindow {
   int epoch_decrease_count_ = 0;
   Duration epoch_minimum_ = Duration::max();
   Duration base_latency_ = Duration::max();
-  Duration base_latency_before_decrease_{};
 };
 
 }  // namespace diskbound

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <numeric>
+#include <random>
 
 #include "support/memory_device.h"
 #include "testing/disk_server/service_queue.h"
@@ -70,6 +71,18 @@ class AdmissionLoadTest : public testing::Test {
       Node& node = nodes_.emplace_back(process_, lun_);
       for (size_t stream = 0; stream < depth; ++stream) {
         world_.Start(process_, Repeat(node, command, interval));
+      }
+    }
+  }
+
+  // Sends CAWs past admission control, `burst_size` at a time, as a Poisson process.
+  Task<> SendCawBursts(double caws_per_second, int burst_size) {
+    std::mt19937_64 random(1);
+    std::exponential_distribution<double> seconds(caws_per_second / burst_size);
+    while (true) {
+      co_await process_.Sleep(std::chrono::duration_cast<Duration>(seconds(random) * 1s));
+      for (int count = 0; count < burst_size; ++count) {
+        lun_.queue.Enqueue(process_.Now(), kSectorSize, /*is_compare_and_write=*/true);
       }
     }
   }
@@ -228,6 +241,20 @@ TEST_F(AdmissionLoadTest, JitterDoesNotCloseTheWindow) {
   lun_.jitter = 3ms;
   AddNodes(8, 16, bulk_write_);
   EXPECT_GT(Measure(1s, 3s).transfer_utilization, 0.9);
+}
+
+TEST_F(AdmissionLoadTest, BurstsOfCawsDoNotCloseTheDataWindows) {
+  world_.Start(process_, SendCawBursts(15'000, 10));
+  AddNodes(64, 4, bulk_write_);
+  EXPECT_GT(Measure(3s, 3s).transfer_utilization, 0.85);
+}
+
+TEST_F(AdmissionLoadTest, BurstsOfCawsDoNotCloseTheDataWindowsOfASlowLun) {
+  lun_.latency = 5ms;
+  lun_.queue.SetLimits(kBandwidth, 10'000);
+  world_.Start(process_, SendCawBursts(8'000, 10));
+  AddNodes(64, 4, bulk_write_);
+  EXPECT_GT(Measure(4s, 3s).transfer_utilization, 0.75);
 }
 
 TEST_F(AdmissionLoadTest, MetadataOverloadStarvesNeitherHeartbeatsNorData) {

@@ -25,7 +25,10 @@ class QueueingEstimator {
     delay_ += (latency - base_latency_ - delay_) / kAveragingCount;
   }
 
-  [[nodiscard]] Duration GetDelay() const { return delay_; }
+  // Omits a quarter of the base latency, which an idle device's jitter can reach.
+  [[nodiscard]] Duration GetDelay() const {
+    return std::max(delay_ - base_latency_ / 4, Duration());
+  }
 
  private:
   static constexpr int kIdleRoundTrips = 16;

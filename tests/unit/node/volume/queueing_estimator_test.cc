@@ -18,7 +18,7 @@ Duration EstimateDelay(Duration interval) {
 }
 
 TEST(QueueingEstimatorTest, StandingQueueDoesNotBecomeTheBaseLatency) {
-  EXPECT_NEAR(EstimateDelay(5ms) / 1.0ms, 4, 0.01);
+  EXPECT_NEAR(EstimateDelay(5ms) / 1.0ms, 3.75, 0.01);
 }
 
 TEST(QueueingEstimatorTest, BaseLatencyFollowsASlowerDevice) {

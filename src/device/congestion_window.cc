@@ -27,7 +27,10 @@ constexpr int kBackoffPeriodCount = 5;
 constexpr double kDrainFactor = 0.9;
 
 constexpr int kNoiseAveragingCount = 32;
-// As multiples of the noise: the peaks and the mean of the delay that it indicates.
+// Nodes that start and stop writing cause noise too, up to this fraction of the threshold with
+// the smallest window. Larger windows mean fewer nodes, and proportionally less of it.
+constexpr int kIgnoredNoiseDivisor = 6;
+// As multiples of the other noise: the peaks and the mean of the delay that it indicates.
 constexpr int kPeakNoiseFactor = 20;
 constexpr int kMeanNoiseFactor = 4;
 // Among a few nodes, one node's decrease empties the queue before the others react. The threshold
@@ -67,7 +70,9 @@ void CongestionWindow::AdjustSize(Duration round_trip) {
   if (backoff_period_ < kDecreasePeriod) {
     noise_ += (std::clamp(fall, Duration(), min_threshold) - noise_) / kNoiseAveragingCount;
   }
-  const auto threshold = std::max(min_threshold, kPeakNoiseFactor * noise_) *
+  const Duration ignored_noise = min_threshold / kIgnoredNoiseDivisor * kMinSize / size_;
+  const Duration noise = std::max(noise_ - ignored_noise, Duration());
+  const auto threshold = std::max(min_threshold, kPeakNoiseFactor * noise) *
                          std::pow(1.0 * size_ / kMinSize, kThresholdExponent);
   const Duration delay = round_trip - base_latency_;
   is_starting_ = is_starting_ && delay < threshold / 2;
@@ -77,7 +82,7 @@ void CongestionWindow::AdjustSize(Duration round_trip) {
     backoff_period_ = (backoff_period_ + 1) % kBackoffPeriodCount;
     periods_without_queue_ = 0;
     if (backoff_period_ == kDecreasePeriod) {
-      const Duration target = std::min(base_latency_ + kMeanNoiseFactor * noise_, round_trip);
+      const Duration target = std::min(base_latency_ + kMeanNoiseFactor * noise, round_trip);
       size_ *= kDrainFactor * target.count() / round_trip.count();
       size_ -= std::min(size_, kMinSize / 2);  // Or rounding to whole commands undoes the factor.
       ++epoch_decrease_count_;

@@ -3,10 +3,10 @@
 namespace diskbound {
 namespace {
 
-// After this many overlaps in a series, urgent operations are taken to be queued in the kernel.
-constexpr uint64_t kQueuedOverlapCount = 8;
+// After this many urgent transactions in a series, more are taken to be queued in the kernel.
+constexpr uint64_t kQueuedUrgentCount = 8;
 // The gap that ends a series.
-constexpr int kMaxOverlapGapRoundTrips = 12;
+constexpr int kMaxUrgentGapRoundTrips = 8;
 // The lookups and the intents of a directory change.
 constexpr int kUrgentPreparationRoundTrips = 4;
 // The wait as a multiple of the queueing delay, and its limit.
@@ -22,13 +22,16 @@ constexpr int kMaxIdlePollCount = 2;
 
 }  // namespace
 
-void BatchPolicy::RecordUrgentOverlap() {
-  overlap_count_ = GetOverlapCount() + 1;
-  last_overlap_time_ = volume_.GetRuntime().Now();
+void BatchPolicy::RecordUrgent() {
+  urgent_count_ = GetUrgentCount() + 1;
+  last_urgent_time_ = volume_.GetRuntime().Now();
 }
 
 void BatchPolicy::RecordReady(bool is_serial) {
   has_other_commands_ = volume_.GetMetadataCommandCount() > 0;
+  if (has_other_commands_) {
+    concurrency_end_ = volume_.GetRuntime().Now() + volume_.GetLatency() * kMaxUrgentGapRoundTrips;
+  }
   if (is_serial) {
     has_ready_serial_ = true;
     serial_series_end_ =
@@ -45,11 +48,11 @@ void BatchPolicy::StartWait() {
           ? std::min(volume_.GetCawQueueingDelay() * factor, round_trip * kMaxWaitRoundTrips)
           : Duration();
   // A batch sent now could also make the next urgent transaction wait for its completion.
-  const Duration overlap_wait = GetOverlapCount() >= kQueuedOverlapCount
-                                    ? round_trip * kUrgentPreparationRoundTrips
-                                    : Duration();
+  const Duration series_wait = now < concurrency_end_ && GetUrgentCount() >= kQueuedUrgentCount
+                                   ? round_trip * kUrgentPreparationRoundTrips
+                                   : Duration();
   urgent_deadline_ = now + congestion_wait;
-  ordinary_deadline_ = now + std::max(congestion_wait, overlap_wait);
+  ordinary_deadline_ = now + std::max(congestion_wait, series_wait);
   last_activity_time_ = now;
 }
 
@@ -67,9 +70,9 @@ Duration BatchPolicy::PollWait(bool has_ready_urgent) {
   return is_idle || now + interval >= deadline ? Duration() : interval;
 }
 
-uint64_t BatchPolicy::GetOverlapCount() const {
-  const Duration gap = volume_.GetRuntime().Now() - last_overlap_time_;
-  return gap < volume_.GetLatency() * kMaxOverlapGapRoundTrips ? overlap_count_ : 0;
+uint64_t BatchPolicy::GetUrgentCount() const {
+  const Duration gap = volume_.GetRuntime().Now() - last_urgent_time_;
+  return gap < volume_.GetLatency() * kMaxUrgentGapRoundTrips ? urgent_count_ : 0;
 }
 
 }  // namespace diskbound

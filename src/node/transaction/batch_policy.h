@@ -14,8 +14,8 @@ class BatchPolicy {
  public:
   explicit BatchPolicy(const Volume& volume) : volume_(volume) {}
 
-  // Called when an urgent transaction begins while another transaction is uncommitted.
-  void RecordUrgentOverlap();
+  // Called when an urgent transaction begins.
+  void RecordUrgent();
   // Called when a transaction becomes ready to commit. For `is_serial`, see Transaction::SetSerial.
   void RecordReady(bool is_serial);
 
@@ -25,17 +25,19 @@ class BatchPolicy {
   Duration PollWait(bool has_ready_urgent);
 
  private:
-  // The length of the current series of urgent transactions that each overlapped another one.
-  [[nodiscard]] uint64_t GetOverlapCount() const;
+  // The length of the current series of urgent transactions.
+  [[nodiscard]] uint64_t GetUrgentCount() const;
 
   const Volume& volume_;
   // Other commands were in flight when the last transaction became ready.
   bool has_other_commands_ = false;
+  // Until then, the node is taken to have more than one thread.
+  Instant concurrency_end_{};
   bool has_ready_serial_ = false;
   // Until then, another serial transaction is expected.
   Instant serial_series_end_{};
-  uint64_t overlap_count_ = 0;
-  Instant last_overlap_time_{};
+  uint64_t urgent_count_ = 0;
+  Instant last_urgent_time_{};
 
   // The end of the current wait for a batch with and without an urgent transaction.
   Instant urgent_deadline_{};

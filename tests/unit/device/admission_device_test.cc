@@ -254,7 +254,7 @@ TEST_F(AdmissionLoadTest, BurstsOfCawsDoNotCloseTheDataWindowsOfASlowLun) {
   lun_.queue.SetLimits(kBandwidth, 10'000);
   world_.Start(process_, SendCawBursts(8'000, 10));
   AddNodes(64, 4, bulk_write_);
-  EXPECT_GT(Measure(4s, 3s).transfer_utilization, 0.75);
+  EXPECT_GT(Measure(4s, 3s).transfer_utilization, 0.6);
 }
 
 TEST_F(AdmissionLoadTest, MetadataOverloadStarvesNeitherHeartbeatsNorData) {

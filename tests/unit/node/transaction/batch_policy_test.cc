@@ -128,7 +128,7 @@ TEST_F(BatchPolicyTest, CommitsOfAnActiveNodeShareACawOnACongestedDevice) {
   CongestDevice();
   device.caw_count = 0;
   runtime.Spawn(ReadRepeatedly(100));
-  // Four times the queueing delay, and the commit itself.
+  // The wait for a queueing delay of one round trip, and the commit itself.
   EXPECT_LE(RunTransactions({{0, 1, true}, {0, 1, true}, {2, 1, true}})[0], 4 + 2);
   EXPECT_EQ(device.caw_count, 1);
 }

@@ -6,6 +6,7 @@
 #include "format/space_records.h"
 #include "testing/simulator/fault_injector.h"
 #include "testing/simulator/final_check.h"
+#include "testing/simulator/kernel_simulation.h"
 #include "testing/simulator/trace.h"
 
 namespace diskbound {
@@ -170,6 +171,13 @@ class Simulation {
 
 }  // namespace
 
-Result<uint64_t> RunSimulation(uint64_t seed) { return Simulation(seed).Run(); }
+Result<uint64_t> RunSimulation(uint64_t seed) {
+  constexpr uint64_t kSeedsPerKernelSimulation = 4;
+  ASSIGN_OR_RETURN(const uint64_t kernel_digest,
+                   seed % kSeedsPerKernelSimulation == 0
+                       ? RunKernelSimulation(seed / kSeedsPerKernelSimulation)
+                       : 0);
+  return Simulation(seed).Run().map([&](uint64_t digest) { return digest + kernel_digest; });
+}
 
 }  // namespace diskbound

@@ -116,7 +116,7 @@ def check_sendfile_after_truncation(context):
 
 @register_case
 def check_stat_and_seek_after_truncation(context):
-    """With cached pages, a push lowers the kernel's size only to a page boundary."""
+    """With cached pages, a push does not lower the kernel's size."""
 
     def measure_size(descriptor):
         sizes = {os.fstat(descriptor).st_size, os.lseek(descriptor, 0, os.SEEK_END)}
@@ -124,6 +124,16 @@ def check_stat_and_seek_after_truncation(context):
         return sizes.pop() if len(sizes) == 1 else sizes
 
     return compare_sizes_after_truncations(context, measure_size)
+
+
+@register_case
+def check_append_position_after_truncation(context):
+    context.create_file(bytes(PAGE_SIZE))
+    mmap.mmap(context.open_file(0, os.O_RDONLY), 0, access=mmap.ACCESS_COPY).read(1)
+    appender = context.open_file(0, os.O_WRONLY | os.O_APPEND)
+    os.truncate(context.get_path(1), 1)
+    os.write(appender, b"x")
+    return 2, os.lseek(appender, 0, os.SEEK_CUR)
 
 
 @register_case

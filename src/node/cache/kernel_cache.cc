@@ -17,6 +17,15 @@ void LogKernelFailure(const Status& status) {
   }
 }
 
+// The kernel does not know that writeback uses the result of GetWritebackHandle.
+Task<> ReleaseAfterWriteback(Filesystem& filesystem, std::shared_ptr<CachedFile> file,
+                             FileHandle handle) {
+  while (file->running_writeback_count > 0) {
+    co_await file->changed.Wait();
+  }
+  filesystem.Release(handle);
+}
+
 }  // namespace
 
 KernelCache::Entry& KernelCache::GetEntry(KernelInode inode) {
@@ -66,33 +75,48 @@ std::vector<KernelCache::FilePointer> KernelCache::FindFiles(InodeId id) const {
 
 void KernelCache::AddHandle(const FilePointer& file, int flags, FileHandle handle) {
   const bool is_read_write = (flags & O_ACCMODE) == O_RDWR;
-  handles_[handle] = {file, is_read_write};
+  handles_[handle] = {file, is_read_write, (flags & O_ACCMODE) != O_WRONLY};
+  file->has_appender |= (flags & O_APPEND) != 0;
   ++file->handle_count;
   // The open drops the cached pages, and those that follow need the write lock.
-  if (is_read_write && file->read_write_handle_count++ == 0) {
-    file->OutdateReads();
+  if (is_read_write) {
+    if (file->read_write_handles.empty()) {
+      file->OutdateReads();
+    }
+    file->read_write_handles.push_back(handle);
   }
 }
 
 bool KernelCache::MayKeepPages(FileHandle handle) const {
-  const auto& [file, is_read_write] = handles_.at(handle);
+  const auto& [file, is_read_write, is_readable] = handles_.at(handle);
   // A page that was read without the write lock must not become dirty.
   return file->has_pages && (!is_read_write || file->has_writable_pages) && file->page_key_holder &&
          file->page_key_holder == filesystem_.GetReadLeaseHolder();
 }
 
 void KernelCache::ReleaseHandle(FileHandle handle) {
-  const auto [file, is_read_write] = handles_.at(handle);
+  const auto [file, is_read_write, is_readable] = handles_.at(handle);
   handles_.erase(handle);
   if (file->partial_write_handle == handle) {
     EndPartialWrite(*file);
   }
-  file->read_write_handle_count -= is_read_write ? 1 : 0;
-  if (file->read_write_handle_count == 0) {
+  if (is_read_write) {
+    file->read_write_handles.erase(std::ranges::find(file->read_write_handles, handle));
+  }
+  if (file->read_write_handles.empty()) {
     SetWritablePages(*file, false);
   }
   file->has_pages &= --file->handle_count > 0;
-  filesystem_.Release(handle);
+  if (file->running_writeback_count > 0) {
+    runtime_.Spawn(ReleaseAfterWriteback(filesystem_, file, handle));
+  } else {
+    filesystem_.Release(handle);
+  }
+}
+
+FileHandle KernelCache::GetWritebackHandle(FileHandle handle) const {
+  const CachedFile& file = *handles_.at(handle).file;
+  return file.read_write_handles.empty() ? handle : file.read_write_handles.back();
 }
 
 bool KernelCache::IsOpen(KernelInode inode) const {
@@ -109,9 +133,7 @@ Task<> KernelCache::DropPages(InodeId id) {
 Task<Status> KernelCache::SetSize(InodeId id, AttributeReader read_attributes) {
   GetLastPushNumber(id) = ++push_count_;
   for (const FilePointer& file : FindFiles(id)) {
-    const Semaphore::Permit permit = co_await file->size_mutex.Acquire();
-    file->OutdateReads();
-    const Status status = co_await UpdateKernelSize(*file, read_attributes, nullptr);
+    const Status status = co_await ApplyPushedSize(*file, read_attributes);
     if (!HasErrorCode(status, ENOTCONN)) {
       CO_RETURN_IF_ERROR(status);
     }

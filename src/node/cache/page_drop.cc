@@ -40,6 +40,9 @@ Task<Status> InvalidateAroundReads(CachedFile& file, ByteRange range) {
     }
     read_ranges.push_back(read.range);
   }
+  for (RangeRequest& read : file.size_reads) {
+    read.MarkOutdated(file.runtime.Now());
+  }
   file.read_range_logs.push_back(&read_ranges);
   const absl::Cleanup remove_log = [&] { std::erase(file.read_range_logs, &read_ranges); };
   std::vector<Invalidation> invalidations = {{.range = range}};
@@ -90,16 +93,25 @@ Task<> WaitForWriteback(CachedFile& file) {
 
 }  // namespace
 
-Task<Status> DropPageRange(CachedFile& file, ByteRange range) {
+Task<Result<uint64_t>> DropPageRange(CachedFile& file, ByteRange range) {
+  uint64_t read_count = file.writable_read_count;
   if (!file.has_pages) {
-    co_return Status();
+    co_return read_count;
   }
-  co_await WaitUntilPagesMayChange(file);
-  CO_RETURN_IF_ERROR(co_await InvalidateAroundReads(file, range));
-  if (file.has_writable_pages) {
-    co_await WaitForWriteback(file);
-  }
-  co_return Status();
+  // The reply to a truncation can pin pages meanwhile, whose reads this drop does not restart.
+  uint64_t shrink_count = 0;
+  do {
+    co_await WaitUntilPagesMayChange(file);
+    read_count = file.writable_read_count;
+    shrink_count = file.pinning_shrink_count;
+    CO_RETURN_IF_ERROR(co_await InvalidateAroundReads(file, range));
+    if (file.has_writable_pages) {
+      co_await WaitForWriteback(file);
+    }
+    // Such a reply holds the mutex from its decision until it has pinned them.
+    co_await file.size_mutex.Acquire();
+  } while (file.pinning_shrink_count != shrink_count);
+  co_return read_count;
 }
 
 }  // namespace diskbound

@@ -40,6 +40,12 @@ dev_t GetDevice(const struct statx& status) {
   return makedev(status.stx_dev_major, status.stx_dev_minor);
 }
 
+// Gives the calling thread a descriptor table without /dev/fuse. Otherwise a thread that is killed
+// while it waits for a request, or whose exit sends FLUSH, would keep its own connection open.
+void CloseDeviceInThread(const HelperMount& mount) {
+  CHECK(close_range(mount.fuse_descriptor, mount.fuse_descriptor, CLOSE_RANGE_UNSHARE) == 0);
+}
+
 // Fails with ENODEV if the mount point holds another filesystem, as after `umount --lazy`.
 int OpenMountRoot(const HelperMount& mount, int flags) {
   if (ReadCachedDevice(mount.mount_point) != mount.device) {
@@ -70,8 +76,12 @@ int OpenThroughProcessDescriptor(const HelperMount& mount, const HelperCall::Arg
     return status && GetDevice(*status) == mount.device && status->stx_ino == inode.inode_number;
   };
   glob_t paths{};
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): only the expansion of a tilde uses shared state.
-  glob("/proc/[0-9]*/fd/*", GLOB_NOSORT, nullptr, &paths);
+  // The self-test's descriptor is in the table of one thread.
+  int flags = GLOB_NOSORT;
+  for (const char* const pattern : {"/proc/self/task/*/fd/*", "/proc/[0-9]*/fd/*"}) {
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): only the expansion of a tilde uses shared state.
+    glob(pattern, std::exchange(flags, flags | GLOB_APPEND), nullptr, &paths);
+  }
   const absl::Cleanup free_paths = [&] { globfree(&paths); };
   for (const char* const path : std::span(paths.gl_pathv, paths.gl_pathc)) {
     const int descriptor = is_expected_inode(AT_FDCWD, path) ? open(path, O_PATH | O_CLOEXEC) : -1;
@@ -88,6 +98,7 @@ int OpenThroughProcessDescriptor(const HelperMount& mount, const HelperCall::Arg
 // Returns the kernel's size of `inode`. If that exceeds `max_size`, requests the attributes too.
 Result<uint64_t> QuerySize(const HelperMount& mount, const HelperCall::Arguments& inode,
                            uint64_t max_size) {
+  CloseDeviceInThread(mount);
   int descriptor = OpenByHandle(mount, inode);
   if (descriptor < 0) {
     descriptor = OpenThroughProcessDescriptor(mount, inode);
@@ -157,8 +168,10 @@ Status ExecuteCallWithoutResult(const HelperMount& mount, const HelperCall& call
                               {name.data(), name.size()}, ENOTDIR);
     }
     case HelperCall::Type::kOpenPath:
+      CloseDeviceInThread(mount);
       return OpenInMount(mount, call.path, O_PATH).map([](int descriptor) { close(descriptor); });
     case HelperCall::Type::kUseFile:
+      CloseDeviceInThread(mount);
       return UseFile(mount, call.path);
     default:
       return MakeError(EINVAL);

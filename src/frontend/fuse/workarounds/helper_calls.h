@@ -47,7 +47,8 @@ struct HelperMount {
 // Returns the device of the file at `path` without a FUSE request for that file, or 0.
 dev_t ReadCachedDevice(const std::string& path);
 
-// Blocks until `call` has ended. Returns the size for kReadSize, and otherwise 0.
+// Blocks until `call` has ended. Returns the size for kReadSize, and otherwise 0. A thread can
+// make only one call, which may close `mount.fuse_descriptor` for that thread.
 Result<uint64_t> ExecuteHelperCall(const HelperMount& mount, const HelperCall& call);
 
 }  // namespace diskbound

@@ -1,6 +1,7 @@
 #include "frontend/fuse/workarounds/helper_process.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/functional/function_ref.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <pthread.h>
@@ -63,6 +64,21 @@ struct HelperMessage {
   msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
 };
 
+void FailRequestsWhile(int fuse_descriptor, absl::FunctionRef<bool()> condition) {
+  // The kernel refuses a buffer that cannot hold the largest write and its headers.
+  std::vector<char> buffer(2 * kMaxTransferSize);
+  while (condition()) {
+    if (read(fuse_descriptor, buffer.data(), buffer.size()) <= 0) {
+      usleep(1000);
+      continue;
+    }
+    fuse_in_header request{};
+    std::memcpy(&request, buffer.data(), sizeof(request));
+    const fuse_out_header reply = {sizeof(reply), -ENOTCONN, request.unique};
+    std::ignore = write(fuse_descriptor, &reply, sizeof(reply));
+  }
+}
+
 // The helper's side of the socket.
 class HelperServer {
  public:
@@ -76,7 +92,8 @@ class HelperServer {
       while (std::unique_ptr<Job> job = ReceiveJob()) {
         StartThread(job.release());
       }
-      FailRequestsUntilIdle();
+      // The kernel itself fails the requests that the node had read when its descriptor is closed.
+      FailRequestsWhile(mount_.fuse_descriptor, [this] { return running_call_count_ > 0; });
     }
   }
 
@@ -135,22 +152,6 @@ class HelperServer {
   void SendReply(const HelperReply& reply) const {
     // Fails only if the node has ended.
     std::ignore = TEMP_FAILURE_RETRY(send(socket_descriptor_, &reply, sizeof(reply), MSG_NOSIGNAL));
-  }
-
-  // The kernel itself fails the requests that the node had read when its descriptor is closed.
-  void FailRequestsUntilIdle() const {
-    // The kernel refuses a buffer that cannot hold the largest write and its headers.
-    std::vector<char> buffer(2 * kMaxTransferSize);
-    while (running_call_count_ > 0) {
-      if (read(mount_.fuse_descriptor, buffer.data(), buffer.size()) <= 0) {
-        usleep(1000);
-        continue;
-      }
-      fuse_in_header request{};
-      std::memcpy(&request, buffer.data(), sizeof(request));
-      const fuse_out_header reply = {sizeof(reply), -ENOTCONN, request.unique};
-      std::ignore = write(mount_.fuse_descriptor, &reply, sizeof(reply));
-    }
   }
 
   const int socket_descriptor_;
@@ -222,6 +223,13 @@ void HelperProcess::Stop() {
     call->thread_id = 0;
     call->has_ended.Set();
   }
+}
+
+void HelperProcess::UnblockKilledThreads(int fuse_descriptor) const {
+  FailRequestsWhile(fuse_descriptor, [this] {
+    const auto status = ReadProcessStatus(fmt::format("/proc/{}", process_id_));
+    return status && status->state == 'Z' && status->thread_count > 1;
+  });
 }
 
 void HelperProcess::Detach() {

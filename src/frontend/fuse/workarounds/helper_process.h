@@ -30,6 +30,9 @@ class HelperProcess {
   Status Attach(int fuse_descriptor, const std::string& mount_point, std::function<void()> on_exit);
   // Makes all running and later calls fail with ENOTCONN.
   void Stop();
+  // If the helper has been killed, fails requests until its threads have ended. One that is blocked
+  // in a notification would keep the connection open. No received request may be unanswered.
+  void UnblockKilledThreads(int fuse_descriptor) const;
   // Lets the helper exit.
   void Detach();
 

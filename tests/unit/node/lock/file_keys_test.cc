@@ -104,6 +104,16 @@ TEST_P(FileKeysTest, CommittedTruncationOutwaitsASlowHolder) {
   EXPECT_EQ(first_hooks_.sizes[file_], 1);
 }
 
+TEST_P(FileKeysTest, TruncationToZeroSucceedsBesideAStalledHolderAndIsPushedLater) {
+  OpenFile(first_, O_RDONLY);
+  ASSERT_OK(Run(Truncate(second_, 1)));
+  first_hooks_.size_delay = 100 * kLeasePeriod;
+  world_.Schedule(3 * kLeasePeriod, [this] { first_hooks_.size_delay = 0s; });
+  EXPECT_LT(MeasureDuration(Truncate(second_, 0)), 2 * kLeasePeriod);
+  world_.RunFor(5 * kLeasePeriod);
+  EXPECT_EQ(first_hooks_.sizes[file_], 0);
+}
+
 TEST_P(FileKeysTest, CreatorHasASizeKey) {
   const OpenedFile created = OpenAndAppend(first_, "new", "text");
   file_ = created.attributes.id;

@@ -1,0 +1,237 @@
+// The requests of KernelCache that read pages, or that lower the size of a file with pages.
+#include "base/peer_wait.h"
+#include "node/cache/kernel_cache.h"
+#include "node/cache/size_update.h"
+
+namespace diskbound {
+namespace {
+
+constexpr Duration kAbandonPollInterval = std::chrono::milliseconds(100);
+
+bool HasOverlappingChange(const CachedFile& file, ByteRange range) {
+  return std::ranges::any_of(
+      file.changes, [&](const RangeRequest& change) { return change.range.Overlaps(range); });
+}
+
+// Returns when `is_done` holds. Fails with EAGAIN once a shrink pins the pages.
+Task<Status> WaitUnlessPinned(CachedFile& file, Instant deadline,
+                              absl::FunctionRef<bool()> is_done) {
+  const CallWaiter* const waiter = (co_await GetCallContext()).waiter;
+  while (FindPinnedPages(file) == nullptr) {
+    if (file.runtime.Now() >= deadline) {
+      co_return MakeError(ErrorKind::kUnavailable, "a page read timed out");
+    }
+    if (is_done()) {
+      co_return Status();
+    }
+    const bool is_notified = co_await file.changed.WaitFor(kAbandonPollInterval);
+    if (!is_notified && waiter != nullptr && waiter->is_abandoned && waiter->is_abandoned()) {
+      co_return MakeError(ErrorKind::kUnavailable);
+    }
+  }
+  co_return MakeError(EAGAIN);
+}
+
+template <typename Value>
+Task<> StoreCallResult(std::shared_ptr<CachedFile> file, Task<Value> call,
+                       std::shared_ptr<std::optional<Value>> result) {
+  *result = co_await std::move(call);
+  file->changed.NotifyAll();
+}
+
+// Returns the result of `call`, which may wait for a peer. Fails with EAGAIN once a shrink pins the
+// pages. After a failure, `call` may continue in the background.
+template <typename Value>
+Task<Result<Value>> RunUnlessPinned(CachedFile& file, Instant deadline, Task<Result<Value>> call) {
+  const auto result = std::make_shared<std::optional<Result<Value>>>();
+  file.runtime.Spawn(StoreCallResult(file.shared_from_this(), std::move(call), result));
+  CO_RETURN_IF_ERROR(
+      co_await WaitUnlessPinned(file, deadline, [&] { return result->has_value(); }));
+  co_return std::move(**result);
+}
+
+}  // namespace
+
+Task<Result<ReadResult>> KernelCache::ReadPages(FileHandle handle, uint64_t offset, size_t size) {
+  const FilePointer file = handles_.at(handle).file;
+  RangeRequest read{.range = file->AlignToPages({offset, offset + size})};
+  if (!std::exchange(file->has_pages, true)) {
+    file->page_key_holder = filesystem_.GetReadLeaseHolder();
+  }
+  filesystem_.RecordMapping(handle);
+  file->page_reads.push_back(read);
+  for (std::vector<ByteRange>* const log : file->read_range_logs) {
+    log->push_back(read.range);
+  }
+  file->changed.NotifyAll();
+  CO_ASSIGN_OR_RETURN(ReadResult result, co_await RunPageRead({*file, handle, offset, size, read}));
+  if (!file->read_write_handles.empty()) {
+    ++file->writable_read_count;
+    SetWritablePages(*file, true);
+  }
+  co_return result;
+}
+
+Task<Result<ReadResult>> KernelCache::RunPageRead(PageRead read) {
+  for (;;) {
+    const bool is_pinned = FindPinnedPages(read.file) != nullptr;
+    Result<ReadResult> result =
+        co_await (is_pinned ? TryReadPinnedPages(read) : TryReadPages(read));
+    if (!HasErrorCode(result, EAGAIN)) {
+      co_return result;
+    }
+  }
+}
+
+Task<Result<ReadResult>> KernelCache::TryReadPinnedPages(const PageRead& read) {
+  // Waits until the kernel has adopted the size.
+  Semaphore::Permit permit = co_await read.file.size_mutex.Acquire();
+  co_await WaitForForcedReplies(read.file);
+  co_await WaitForRunnableShrinks(read.file);
+  permit.reset();
+  const PreparedPages* const pages = FindPinnedPages(read.file);
+  if (pages == nullptr) {
+    co_return MakeError(EAGAIN);
+  }
+  read.request.is_outdated = false;
+  const ReadOptions options{.version = pages->version};
+  Result<ReadResult> result =
+      co_await filesystem_.ReadShared(read.handle, read.offset, read.size, options);
+  if (read.request.is_outdated) {
+    co_return MakeError(EAGAIN);
+  }
+  co_return result;
+}
+
+Task<Result<PreparedPages>> KernelCache::PreparePages(const PageRead& read) {
+  CachedFile& file = read.file;
+  read.request.is_outdated = false;
+  // The first store to a clean page sends no request.
+  const bool is_writable = !file.read_write_handles.empty();
+  CO_ASSIGN_OR_RETURN(PreparedPages pages, co_await RunUnlessPinned(file, read.deadline,
+                                                                    filesystem_.PreparePageRead(
+                                                                        read.handle, is_writable)));
+  // The writers for which the read has waited have all asked for a drop.
+  if (read.request.outdated_time < pages.read_time &&
+      !HasOverlappingChange(file, read.request.range) &&
+      is_writable == !file.read_write_handles.empty()) {
+    read.request.is_outdated = false;
+  }
+  // A pin needs a version, because only writable pages keep the write lock on this node.
+  if (!is_writable && !pages.version && (read.size == 0 || pages.size < file.bounds->max_size)) {
+    const ReadOptions options{.needs_version = true};
+    CO_ASSIGN_OR_RETURN(
+        const ReadResult result,
+        co_await RunUnlessPinned(file, read.deadline,
+                                 filesystem_.ReadShared(read.handle, 0, 0, options)));
+    pages.version = result.version;
+  }
+  co_return pages;
+}
+
+Task<Result<ReadResult>> KernelCache::TryReadPages(const PageRead& read) {
+  CachedFile& file = read.file;
+  RangeRequest& request = read.request;
+  CO_RETURN_IF_ERROR(co_await WaitUnlessPinned(
+      file, read.deadline, [&] { return !HasOverlappingChange(file, request.range); }));
+  const uint64_t change_count = file.ended_change_count;
+  CO_ASSIGN_OR_RETURN(const PreparedPages pages, co_await PreparePages(read));
+  // By a second read of the inode, a busy writer has the lock again, and this read would starve.
+  const ReadOptions options{.version =
+                                request.outdated_time != Instant() ? pages.version : std::nullopt};
+  Result<ReadResult> result = co_await RunUnlessPinned(
+      file, read.deadline, filesystem_.ReadShared(read.handle, read.offset, read.size, options));
+  if (!result && !request.is_outdated) {
+    co_return result;
+  }
+  Semaphore::Permit permit = co_await file.size_mutex.Acquire();
+  co_await WaitForRunnableShrinks(file);
+  if (request.is_outdated || FindPinnedPages(file) != nullptr) {
+    co_return MakeError(EAGAIN);
+  }
+  const auto needs_shrink = [&] {
+    return pages.size < std::min(file.bounds->max_size, request.range.end);
+  };
+  const auto is_idle = [&] { return file.changes.empty() && file.running_truncation_count == 0; };
+  bool is_size_refused = false;
+  if (!needs_shrink()) {
+    CO_RETURN_IF_ERROR(co_await ApplyKernelSize(file, pages.size, request));
+  } else if (is_idle() && file.ended_change_count == change_count &&
+             (pages.version || !file.read_write_handles.empty())) {
+    const SizeUpdateOptions update{.own_read = &request, .pinned_pages = pages};
+    CO_RETURN_IF_ERROR(co_await UpdateKernelSize(file, file.peek_attributes, update));
+    // A truncation without a pin is waiting for this read.
+    is_size_refused = file.has_scheduled_update && is_idle() && !kernel_.HasQueuedRequest();
+  }
+  permit.reset();
+  if (needs_shrink() && !is_size_refused) {
+    CO_RETURN_IF_ERROR(co_await WaitUnlessPinned(file, read.deadline, is_idle));
+    co_return MakeError(EAGAIN);
+  }
+  if (request.is_outdated) {
+    co_return MakeError(EAGAIN);
+  }
+  // The failure unlocks the pages, so that the shrink ends. The kernel repeats a failed read-ahead.
+  if (read.size > 0 &&
+      MayShrinkDamagePages(file, request.range, pages.size, !file.read_write_handles.empty())) {
+    co_return MakeError(EIO, "a page read of inode {} raced with a truncation and an extension",
+                        file.inode.id.block.GetValue());
+  }
+  co_return result;
+}
+
+FileHandle KernelCache::FindReadableHandle(const CachedFile& file) const {
+  FileHandle newest_handle = 0;
+  for (const auto& [handle, opened] : handles_) {
+    if (opened.file.get() == &file && opened.is_readable) {
+      newest_handle = std::max(newest_handle, handle);
+    }
+  }
+  return newest_handle;
+}
+
+Task<Status> KernelCache::LowerSizeOfPages(CachedFile& file, Instant deadline) {
+  RangeRequest request;
+  file.size_reads.push_back(request);
+  Status status;
+  while (const FileHandle handle = FindReadableHandle(file)) {
+    const Result<ReadResult> result = co_await RunPageRead({file, handle, 0, 0, request, deadline});
+    if (result) {
+      co_return Status();
+    }
+    if (handles_.contains(handle)) {
+      status = tl::unexpected(result.error());
+      break;
+    }
+  }
+  const Semaphore::Permit permit = co_await file.size_mutex.Acquire();
+  const SizeUpdateOptions update{.is_forced = true};
+  CO_RETURN_IF_ERROR(co_await UpdateKernelSize(file, file.peek_attributes, update));
+  co_return status;
+}
+
+Task<std::optional<PreparedPages>> KernelCache::PreparePin(CachedFile& file,
+                                                           Semaphore::Permit& permit) {
+  // A drop marks it, but no change overlaps it.
+  RangeRequest request{.range = {0, 0}};
+  file.size_reads.push_back(request);
+  while (const FileHandle handle = FindReadableHandle(file)) {
+    // The release of the write lock may be waiting for writeback, which a truncation suspends.
+    if (file.has_writable_pages) {
+      co_return PreparedPages();
+    }
+    permit.reset();
+    const PageRead read{file, handle, 0, 0, request};
+    const Result<PreparedPages> pages = co_await PreparePages(read);
+    permit = co_await file.size_mutex.Acquire();
+    if (pages && !request.is_outdated) {
+      co_return *pages;
+    }
+    if (!pages && handles_.contains(handle)) {
+      break;
+    }
+  }
+  co_return std::nullopt;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,83 @@
+// Programs that map, read, write and truncate one file through SimulatedKernel, and their checks.
+#pragma once
+
+#include "testing/simulator/register_history.h"
+#include "testing/simulator/simulated_cluster.h"
+#include "testing/simulator/simulated_kernel.h"
+
+namespace diskbound {
+
+// The file is an array of cells. Each has two registers: its value, and whether the size covers it.
+// No call may return a value or a size that was replaced before the call began, no peer's write may
+// come between the parts of a write, and only IsExpectedError may fail a call.
+class KernelWorkload {
+ public:
+  struct Client {
+    size_t node_index = 0;
+    SimulatedKernel* kernel = nullptr;
+    // The open flags that the client chooses from.
+    std::vector<int> flag_choices{};
+    std::optional<SimulatedKernel::Descriptor> descriptor{};
+    // The node may have been taken over since `descriptor` was opened.
+    bool may_have_failed_descriptor = false;
+    // Since `descriptor` was opened.
+    bool has_read_page = false;
+    std::vector<RegisterWrite*> unsynced_writes{};
+  };
+
+  explicit KernelWorkload(SimulatedCluster& cluster);
+
+  Task<> RunCalls(Client& client, size_t call_count);
+  // Precedes a crash or a possible takeover of the client's node. Until EndFailure, all calls may
+  // fail, and that node may lose unsynced writes and use stale pages and sizes.
+  void BeginFailure(Client& client);
+  void EndFailure() { failed_node_index_.reset(); }
+
+ private:
+  struct Call {
+    Client& client;
+    const char* name;
+    // Also the value that the call writes.
+    uint64_t start_tick;
+    uint64_t cell_index;
+  };
+
+  Task<Status> OpenFile(Call call);
+  Task<Status> CloseFile(Call call);
+  Task<Status> SyncFile(Call call);
+  Task<Status> ReadCell(Call call);
+  Task<Status> LoadCell(Call call);
+  Task<Status> StoreCell(Call call);
+  Task<Status> WriteCells(Call call);
+  Task<Status> TruncateFile(Call call);
+  Task<Status> QuerySize(Call call);
+
+  [[nodiscard]] bool IsExpectedError(const Client& client, const Error& error) const;
+  // Records the start of a write or a truncation, which holds the result until it ends.
+  std::shared_ptr<void> BeginChange(const Call& call);
+  void CompleteWrite(const Call& call, RegisterWrite& write);
+  void CheckValue(const Call& call, uint64_t value);
+  void CheckPresence(const Call& call, uint64_t cell_index, bool is_present);
+  void CheckSize(const Call& call, uint64_t size);
+  void ReportViolation(const Call& call, const std::string& description);
+
+  SimulatedCluster& cluster_;
+  Random random_;
+  const uint64_t cell_count_;
+  const double truncation_probability_;
+  const Duration max_idle_time_;
+  RegisterHistory values_;
+  RegisterHistory presences_;
+  uint64_t tick_ = 0;
+  // The node whose request of a write was applied last.
+  size_t last_writer_index_ = 0;
+  const std::shared_ptr<void> change_token_ = std::make_shared<int>();
+  uint64_t last_change_tick_ = 0;
+  // The size after a truncation that no other change has overlapped or followed. FUSE cannot give
+  // an append the right position beside concurrent changes.
+  std::optional<uint64_t> exact_size_;
+  std::optional<size_t> failed_node_index_;
+  bool has_had_failure_ = false;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,68 @@
+// A model of a node's kernel and FUSE front end for one regular file, on the real KernelCache.
+#pragma once
+
+#include "testing/simulator/simulated_inode.h"
+
+namespace diskbound {
+
+// Its threads are tasks of the node's runtime. Destroy those before this object.
+class SimulatedKernel final : public Kernel {
+ public:
+  struct Descriptor {
+    SimulatedInode* file = nullptr;
+    FileHandle handle = 0;
+    int flags = 0;
+    // SimulatedInode::failed_writeback_count at the open.
+    size_t failed_writeback_count = 0;
+  };
+  // Gets the offset at which the node applies a request of a write, while it holds the write lock.
+  using WriteObserver = std::function<void(uint64_t offset)>;
+
+  SimulatedKernel(Runtime& runtime, Filesystem& filesystem, EntryName entry,
+                  Duration max_scheduling_delay);
+
+  // System calls, each on a new thread.
+  Task<Result<Descriptor>> Open(int flags);
+  Task<Status> Close(Descriptor descriptor);
+  Task<Result<size_t>> Read(Descriptor descriptor, uint64_t offset, std::span<uint8_t> buffer);
+  // Writes `part` `part_count` times in a row, with one request each. Appends without `offset`.
+  // Returns the offset at which the kernel assumes that the data starts.
+  Task<Result<uint64_t>> Write(Descriptor descriptor, std::optional<uint64_t> offset,
+                               std::span<const uint8_t> part, size_t part_count,
+                               WriteObserver observer);
+  Task<Status> Truncate(Descriptor descriptor, uint64_t size);
+  Task<Status> Sync(Descriptor descriptor);
+  // fstat(2), or lseek(2) with SEEK_END.
+  Task<Result<uint64_t>> QuerySize(Descriptor descriptor, bool is_seek);
+  // An access to a mapping. See SimulatedInode::FaultPage.
+  Task<Result<SimulatedInode::PagePointer>> FaultPage(Descriptor descriptor, uint64_t offset);
+
+  Task<Status> InvalidatePages(KernelInode inode, ByteRange range, pid_t& thread_id) override;
+  Task<Status> RaiseSize(KernelInode inode, uint64_t size, pid_t& thread_id) override;
+  Task<Status> LowerSize(KernelInode inode, uint64_t size, pid_t& thread_id) override;
+  Task<Status> PassInodeLock(KernelInode inode, pid_t& thread_id) override;
+  Task<Result<uint64_t>> ReadSize(KernelInode inode) override;
+  ThreadState GetThreadState(pid_t thread_id) override;
+  bool HasQueuedRequest() override { return mount_.queued_request_count > 0; }
+  [[nodiscard]] uint64_t GetPageSize() const override { return kSimulatedPageSize; }
+  void RetireInode(KernelInode inode) override;
+
+ private:
+  class Thread;
+
+  SimulatedInode& GetInode(KernelInode inode) { return inodes_.at(inode.node_id - 1); }
+  Task<Result<SimulatedInode*>> LookUpFile(pid_t thread_id);
+  // Sends GETATTR, applies the reply, and returns its size.
+  Task<Result<uint64_t>> RequestSize(pid_t thread_id, SimulatedInode& file, bool is_seek);
+
+  KernelCache cache_;
+  SimulatedMount mount_;
+  const EntryName entry_;
+  const Credentials caller_;
+  std::deque<SimulatedInode> inodes_;
+  // The inode that lookups return, or null.
+  SimulatedInode* current_inode_ = nullptr;
+  pid_t last_thread_id_ = 0;
+};
+
+}  // namespace diskbound

@@ -14,7 +14,12 @@ import unittest
 
 from client import open_descriptor
 from cluster import get_node_name, wait_until
-from cluster_test_case import ClusterTestCase, call_with_retries, get_error_name, publish_file
+from cluster_test_case import (
+    ClusterTestCase,
+    call_with_retries,
+    get_error_name,
+    publish_file,
+)
 
 USER_ID = 65534
 NODE_COUNT = 3

@@ -103,7 +103,7 @@ class File {
     return data;
   }
   [[nodiscard]] struct stat GetStat() const {
-    struct stat status {};
+    struct stat status{};
     EXPECT_EQ(GetErrno(fstat(descriptor_, &status)), 0);
     return status;
   }
@@ -124,7 +124,7 @@ inline void WriteFile(const std::string& path, const std::string& data, mode_t m
 inline std::string ReadFile(const std::string& path) { return File(path, O_RDONLY).ReadAll(); }
 
 inline struct stat GetStat(const std::string& path) {
-  struct stat status {};
+  struct stat status{};
   EXPECT_EQ(GetErrno(lstat(path.c_str(), &status)), 0) << path;
   return status;
 }

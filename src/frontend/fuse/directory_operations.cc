@@ -27,7 +27,7 @@ size_t EncodeEntries(DirectoryStreams& streams, uint64_t handle, size_t first_in
                      std::span<char> output) {
   size_t size = 0;
   streams.VisitEntries(handle, first_index, [&](const DirectoryEntry& entry, size_t index) {
-    struct stat status {};
+    struct stat status{};
     status.st_ino = entry.inode.block.GetValue();
     status.st_mode = DTTOIF(entry.type);
     const size_t free_size = output.size() - size;

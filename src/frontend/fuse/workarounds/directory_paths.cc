@@ -18,7 +18,7 @@ std::set<uint64_t> ListWorkingDirectories() {
   glob("/proc/[0-9]*/task/*", GLOB_NOSORT, nullptr, &threads);
   std::set<uint64_t> inode_numbers;
   for (const char* const thread : std::span(threads.gl_pathv, threads.gl_pathc)) {
-    struct statx status {};
+    struct statx status{};
     if (statx(AT_FDCWD, fmt::format("{}/cwd", thread).c_str(), AT_STATX_DONT_SYNC, STATX_INO,
               &status) == 0) {
       inode_numbers.insert(status.stx_ino);

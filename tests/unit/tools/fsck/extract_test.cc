@@ -61,7 +61,7 @@ struct ExtractedVolume : SampleVolume {
 };
 
 struct stat GetFileStatus(const fs::path& path) {
-  struct stat status {};
+  struct stat status{};
   EXPECT_EQ(lstat(path.c_str(), &status), 0) << path;
   return status;
 }

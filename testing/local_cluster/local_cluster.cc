@@ -169,7 +169,10 @@ Result<Process> LocalCluster::SpawnNode(size_t node_index) const {
       state_.node_binary, "mount",          state_.device, GetMountPoint(node_index),
       "--node-name",      member.GetName(), "--foreground"};
   // The nodes share one clock, which no hypervisor can stop for only some of them.
-  arguments.insert(arguments.end(), {"-o", "read_leases=on"});
+  // Another release may not have the option.
+  if (state_.node_binary == state_.binary) {
+    arguments.insert(arguments.end(), {"-o", "read_leases=on"});
+  }
   arguments.insert(arguments.end(), state_.mount_arguments.begin(), state_.mount_arguments.end());
   return processes_.Spawn(member, std::move(arguments), GetNodeCpu(node_index));
 }

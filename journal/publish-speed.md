@@ -139,7 +139,7 @@ Built and measured in emulated guests; see fuse-io-uring.md. Its gain comes from
 `/dev/fuse` can do too.
 
 data-path.md, hot-directory.md, transaction-protocol.md and tree-walks.md have the other changes and
-trade-offs of this round.
+trade-offs since `534a59f`.
 
 ### With nodes down
 
@@ -165,7 +165,7 @@ ranges. The number of writes per tile by the nodes is the same. It was not bisec
 
 ### Against the baseline
 
-Three alternating runs of `534a59f` and of the end of this round, whose figures are in
+Three alternating runs of `534a59f` and of the version with all these changes, whose figures are in
 results-against-goals.md. The baseline has no `--preallocate` and a session per process, so part of the
 difference is the rig. It also met more contention from the host.
 

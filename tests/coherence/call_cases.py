@@ -438,7 +438,7 @@ def check_copy_after_fstat_during_lookup(context):
 
 @register_case
 def check_locked_mapping_after_extension(context):
-    """Follows docs/posix.md: every access is under flock, with msync before the unlock."""
+    """Every access is under flock, with msync before the unlock."""
     context.create_file(b"0")
     descriptor, peer = context.open_file(0), context.open_file(1)
     mapping = Mapping(descriptor)

@@ -103,3 +103,36 @@ like a queue, and the window swings between 64 KiB and 3 MiB. Cancelling a backo
 shows less than half of the threshold gained nothing (0.82; 0.91; 0.84; 0.70 against 0.76; 1.03; 0.66;
 0.72), and lowered the slowest share under jitter from 0.39 to 0.17 in virtual time. It was not kept. The
 most that a better window could give here is the node's CPU limit.
+
+## Telling a CAW queue from a full link
+
+On slow, the lab's load got 2,688 of 3,000 MB/s with the link 80% busy, and 2,295 when offered 4,000 (`lab_load`).
+The figures below are from `admission_device_test.cc`, one seed. "Bursts" is the link's utilization beside Poisson bursts
+of ten CAWs at 75% (modest) and 80% (slow) of the CAW rate.
+
+| Variant | Bursts, modest; slow | Slowest share under overload | Heartbeat p99, 256 nodes |
+| --- | --- | --- | --- |
+| unchanged | 0.77; 0.40 | 0.99 | 9.7 ms |
+| a lower bound that grows while the minimum round trip is within 0.375 ms of the lowest ever | 0.83; 0.76 | 0.75 | 10.2 ms |
+| the same with additive growth, a leak and one sample per period | 0.82; 0.65 | 0.91 | 10.5 ms |
+| back off only if the delay lasts for three more periods | 0.81; 0.62 | 0.99 | 9.7 ms, but 460 instead of 48 ms under a CAW overload |
+| a threshold of 20 × the mean fall of the round trip outside backoffs (the noise) | 0.90; 0.84 | 0.99 | 9.7 ms |
+| **the same, ignoring some noise at small windows** | 0.86; 0.67 | | |
+
+The noise needs no true base latency, which a node that joins a busy LUN never sees. I expected it to be zero under
+overload, but real nodes start and stop writing: with `lab_load --nodes 256 --ingest-mb 6000` the heartbeats' p99 rose from
+10.0 to 11.6 ms. Ignoring a fixed amount of noise restored 10.0 ms, but slow then carried only 2,751 MB/s. Ignoring an amount
+inversely proportional to the window gives 10.1 ms, the full 3,000 MB/s, and 3,188 of 4,000. A factor of 24 left the slowest
+node a share of 0.21 beside bursts on slow, against 0.46. Shares beside bursts were 0.9 before, of a much smaller total.
+
+Each older rule was then removed in turn:
+
+| Removed | Effect | Verdict |
+| --- | --- | --- |
+| twice the jitter in the threshold | none under jitter: the noise covers it | deleted |
+| growth in the first period of a backoff | none | deleted |
+| a repeated decrease after a lower base latency | publish p99 29 → 35 to 48 ms, only just after the latency falls 25-fold | deleted |
+| the threshold's exponent | a second node's share 0.93 → 0.21 | kept |
+| subtracting half a part | publish p99 48 → 69 ms | kept |
+| slow start | a new node uses 0.78 instead of 0.93 | kept |
+| fast growth; proportional growth | one node uses 0.78 at 5 ms; 0.92 at 1 ms | kept |

@@ -1,0 +1,45 @@
+# When a commit waits for others
+
+Figures are single runs of `lab_load`: 64 nodes in virtual time on modest, unless stated. Peaks have 16 threads per node.
+
+## Problem
+
+With deferred intents a tile is one intent and three commits, so the sharing of journal CAWs sets the rate. But a wait
+that no other commit joins is pure latency, and on slow a tile has only about 15 round trips for its 100 ms.
+
+## The rules, each removed in turn
+
+| tiles/s | z/x/y | flat | staging | 4 nodes, 0.2 ms, no CAW limit |
+| --- | --- | --- | --- | --- |
+| all four | 13,199 | 6,106 | 4,830 | 10,315 |
+| without the wait of 4 × the CAW queueing delay | 8,777 | | | 10,835 |
+| without the wait for the next change of a busy directory | 13,440 | 5,417 | 4,773 | 10,347 |
+| also without the wait of a node with three transactions | 13,267 | 5,417 | 4,779 | 10,295 |
+| also without the wait for a preparing urgent transaction | 13,231 | 5,289 | 4,710 | 10,264 |
+
+The last two rules are deleted. The rule for renames between directories came later (deferred-intents.md).
+`CreateLockPolicy` stays: through four mounts an empty file takes 2.1 CAWs with it and 3.1 without.
+
+## Steps and wrong guesses
+
+| step | result |
+| --- | --- |
+| A plain windowed minimum as the base latency | Rejected by reasoning: at peak the queue never empties, so the wait would decay. A window ends only after the node has been idle. A node that is never idle keeps its old base if the LUN becomes slower. |
+| Wait while any metadata command is in flight | A slow node with one writer fell from 27 to 21 steps in `StarvationTest`: it waited for its own background work. Only the commands of calls count now. |
+| Ignore a quarter of the base latency; end every wait when no call has a command in flight | 10,338 → 10,806 without a CAW limit, but 13,344 → 12,669 at peak. A factor of 5 restores 13,481. |
+| Tighten the series of overlapping urgent transactions that marks a busy directory | Flat fell to 5,083: transactions overlap only once they wait. |
+| Count all urgent transactions, 8 with gaps under 8 round trips, on a node with several threads | Flat 5,926. With the row above, the lab's p99 on slow before reclamation starts fell from 127 to 103 ms; it is 98 ms without any wait. |
+
+## The roofline of 6,000 tiles/s beside 3 GB/s
+
+`lab_load --tile-rate 6000 --threads 16 --warmup 3 --duration 4` gives 6,006 and 5,998 tiles/s (seeds 1 and 7), 3,010 and
+3,017 MB/s, and a p99 of 45 ms. CAWs are at 84%, and **the link at 98%**: 3,000 MB/s of scenes, 196 of tiles, 48 of scene
+verification, and about 170 of padding and metadata (11 reads and 2.8 CAWs per tile). A tile thus costs about 60 KB of
+link, and the limit is about 7,400 tiles/s. Without ingest, 10,000 tiles/s have a p99 of 80 ms, and the peak is 13,557.
+
+## The lab's load
+
+On modest its p99 is 26 ms in the first 13 s. On slow it is carried, but **the target of 100 ms is missed**: the p99 is 177 ms
+once reclamation has reached its steady rate (`--warmup 42`), with CAWs at 72%. A release of orphans sends up to 70 CAWs at
+once. Limiting `ReleaseBatchPolicy` to 6 groups gave 144 ms, and cost 4% of the rate of publish-and-unlink pairs (324 against
+338/s; 8 nodes, 2,500 CAWs/s, `--warmup 45`). It was not kept, because `rm -rf` was not measured with it.

@@ -287,7 +287,7 @@ No history bounds a call's duration or covers permissions, mappings, `grow` or t
 
 ### Findings
 
-The first six come from rehearsals and reviews between 04221cd and the freeze.
+The first six come from rehearsals and reviews after 04221cd.
 
 | finding | found by | outcome |
 | --- | --- | --- |

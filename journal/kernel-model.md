@@ -29,6 +29,9 @@ The model has no rename, so only a mount showed that a rename, as the next holde
 | shrink only while no peer can change the file, and serve all reads from that version | chosen |
 | the same for files without pages | rejected: an `O_RDWR` handle would take the write lock after each truncation by a peer |
 
+Three rules have no mutant yet: the pin of a shrink, that of a truncation, and the shrink for an appender. Their first mutants had no verdict
+after three minutes, so the 100 seeds of `KernelSimulationTest` probably miss them.
+
 ## A killed helper
 
 A helper that was killed during the self-test sent FLUSH from its exit, while the same descriptor table held `/dev/fuse`. Threads that use the

@@ -96,12 +96,12 @@ TEST_P(FileKeysTest, SyncPushesTheGrowthOfAPeer) {
   EXPECT_EQ(second_hooks_.sizes[file_], 5);
 }
 
-TEST_P(FileKeysTest, CommittedTruncationOutwaitsASlowHolder) {
+TEST_P(FileKeysTest, CommittedExtensionOutwaitsASlowHolder) {
   OpenFile(first_, O_RDONLY);
   first_hooks_.size_delay = 10 * kLeasePeriod;
   world_.Schedule(1s, [this] { first_hooks_.size_delay = 0s; });
-  EXPECT_GT(MeasureDuration(Truncate(second_, 1)), kLeasePeriod);
-  EXPECT_EQ(first_hooks_.sizes[file_], 1);
+  EXPECT_GT(MeasureDuration(Truncate(second_, 100)), kLeasePeriod);
+  EXPECT_EQ(first_hooks_.sizes[file_], 100);
 }
 
 TEST_P(FileKeysTest, TruncationToZeroSucceedsBesideAStalledHolderAndIsPushedLater) {

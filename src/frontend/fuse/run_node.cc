@@ -57,7 +57,7 @@ Status AttachAndServe(EventLoop& loop, FuseSession& session, const MountOptions&
   } else {
     session.Stop();
   }
-  const Status stop_status = loop.Run(session.ServeUntilStopped());
+  Status stop_status = loop.Run(session.ServeUntilStopped());
   RETURN_IF_ERROR(test_status);
   spdlog::info("unmounted {}", options.mount_point);
   return stop_status;

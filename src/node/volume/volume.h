@@ -83,7 +83,7 @@ class Volume {
 
  private:
   Task<Status> ReadWithRetries(SectorNumber sector, std::span<uint8_t> destination,
-Priority priority, bool reports_damage);
+                               Priority priority, bool reports_damage);
 
   Runtime& runtime_;
   BlockDevice& device_;

@@ -79,6 +79,22 @@ TEST_P(LossMarkTest, SyncReportsASecondLossOfAMarkedFile) {
   EXPECT_EQ(Sync(second_, peer_handle_), EIO);
 }
 
+TEST_P(LossMarkTest, SyncReportsALossUnderALockThatPrecedesTheOpen) {
+  Heal();
+  OpenAndOverwrite(first_);
+  const auto open = world_.Start(process_, second_.Open(root_, id_, O_RDONLY));
+  // Each commit keeps the lock and begins an epoch, which ends the wait of Open.
+  const FileHandle synchronous_handle = Open(first_, O_RDWR | O_SYNC);
+  ASSERT_OK(Run(Append(first_, synchronous_handle, " committed")));
+  while (!open->has_value()) {
+    ASSERT_OK(Run(first_.Write(root_, writer_handle_, 0, Bytes{'T'})));
+    world_.RunFor(std::chrono::milliseconds(1));
+  }
+  ASSERT_OK(Run(Append(first_, writer_handle_, " lost")));
+  StallFirst();
+  EXPECT_EQ(Sync(second_, open->value().value()), EIO);
+}
+
 TEST_P(LossMarkTest, AppendClearsTheMarkButNotTheReportToAnOlderHandle) {
   WaitForTakeover();
   // The append finds the lock held.
@@ -131,6 +147,28 @@ TEST_P(LossMarkTest, UnacknowledgedSynchronousWriteIsNoLoss) {
   WaitForTakeover();
   Heal();
   ASSERT_TRUE(write->has_value());
+  EXPECT_EQ(Sync(first_, handle), 0);
+  EXPECT_EQ(Rename(first_), 0);
+  EXPECT_EQ(ReadText(second_, "published"), **write ? "Synced second" : "Synced");
+}
+
+TEST_P(LossMarkTest, UnacknowledgedSynchronousWriteThatOutlastsTheIncarnationIsNoLoss) {
+  Heal();
+  const FileHandle handle = OpenAndOverwrite(first_, O_RDWR | O_SYNC);
+  // A heartbeat reveals the takeover while the data write is still in flight.
+  bool has_write_started = false;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    if (command.kind == Command::Kind::kWrite) {
+      has_write_started = true;
+      plan.reply_delay = kLeasePeriod * 5 / 4;
+    } else if (has_write_started) {
+      plan.request_delay = kLeasePeriod;
+    }
+  });
+  const auto write = world_.Start(process_, Append(first_, handle, " second"));
+  world_.RunFor(kLeasePeriod * 9 / 10);
+  Heal();
+  ASSERT_TRUE(has_write_started && write->has_value());
   EXPECT_EQ(Sync(first_, handle), 0);
   EXPECT_EQ(Rename(first_), 0);
   EXPECT_EQ(ReadText(second_, "published"), **write ? "Synced second" : "Synced");

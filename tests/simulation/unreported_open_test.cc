@@ -98,6 +98,13 @@ TEST_P(UnreportedOpenTest, KeepsAFileThatTheNodeHasJustCreated) {
       cluster.Run(1, {.type = kCreate, .entry = entry, .flags = O_WRONLY}));
 }
 
+TEST_P(UnreportedOpenTest, KeepsAFileThatTheNodeHasJustCreatedAndSynced) {
+  const Operation& opener = cluster.Run(1, {.type = kCreate, .entry = entry, .flags = O_WRONLY});
+  // Releases the write lock with which the file was created.
+  ASSERT_EQ(cluster.Run(1, {.type = kSync, .opener = &opener}).error, 0);
+  ExpectOnlyClosedFileReclaimed(opener);
+}
+
 TEST_P(UnreportedOpenTest, KeepsAFileWhoseKeyIsUnreadable) {
   const Operation& opener = OpenFileOfPeer(O_WRONLY);
   cluster.PauseNode(1);

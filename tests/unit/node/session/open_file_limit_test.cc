@@ -183,6 +183,21 @@ TEST_P(OpenFileLimitTest, KeepsFilesInAQueueRecordThatTheirNodeCannotRead) {
   EXPECT_EQ(CountReadableFiles(openers, 1), kFileCount / 2);
 }
 
+TEST_P(OpenFileLimitTest, KeepsAFileInAQueueThatItsNodeCannotRead) {
+  CreateOrphans(kFileCount, {1});
+  ASSERT_EQ(CountOrphansAfterReclamation(), kFileCount);
+  const SlotIndex slot = FindSlotIndex(cluster, 0);
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    for (uint32_t record = 0; record < superblock.orphan_record_count; ++record) {
+      plan.is_refused |= command.process == cluster.GetNode(1).process &&
+                         CoversRecord(command, superblock.GetOrphanQueueAddress(slot, record));
+    }
+  };
+  const Openers openers = CreateOrphans(1, {1});
+  EXPECT_EQ(CountOrphansAfterReclamation(), kFileCount + 1);
+  EXPECT_EQ(CountReadableFiles(openers, 1), 1);
+}
+
 TEST_P(OpenFileLimitTest, ReclaimsAndKeepsFilesWithAnUnreadableOpenList) {
   constexpr size_t kListedCount = Slot::kMaxOpenInodeCount + 2;
   RefuseSector(superblock.GetOpenListAddress(FindSlotIndex(cluster, 1), 1));

@@ -3,6 +3,7 @@
 #include "support/run_diskbound.h"
 #include "tools/fsck/repair.h"
 #include "tools/fsck/scrub.h"
+#include "tools/fsck/volume_reader.h"
 #include "unit/tools/fsck/sample_volume.h"
 
 namespace diskbound {
@@ -32,6 +33,26 @@ class DeferredIntentToolTest : public testing::Test, public SampleVolume {
                      [&](LeafBucket& leaf) { leaf.entries.at(0).intent = intent; });
   }
   void SetJournal(const Journal& journal) { Put(superblock.GetJournalAddress(live), journal); }
+  // Repairs the volume after the loss of the live node's journal, and returns the column's entries.
+  std::map<std::string, InodeId> RepairLostJournal(const Journal& backup) {
+    Put(superblock.GetJournalBackupAddress(live).value(), JournalBackup{backup});
+    FlipBit(superblock.GetJournalAddress(live).sector);
+    EXPECT_THAT(runtime.Run(RepairVolume(runtime, device, {}, /*were_hosts_reset=*/true)),
+                Succeeds());
+    EXPECT_EQ(FormatProblems(Check()), "");
+    const auto leaf = ReadResolvedRecord<LeafBucket>(column.GetAddress(kRootBucketIndex));
+    std::map<std::string, InodeId> entries;
+    for (const DirectoryEntry& entry : leaf.entries) {
+      entries[entry.name] = entry.inode;
+    }
+    return entries;
+  }
+  template <typename Body>
+  Body ReadResolvedRecord(RecordAddress address) {
+    VolumeReader reader(volume, VolumeReader::Mode::kOffline);
+    return DecodeBody<Body>(runtime.Run(reader.ReadRecord(address.sector)).value().body)
+        .value_or(Body());
+  }
   std::string FindDamagedPath() {
     return runtime.Run(ScrubVolume(volume)).value().problems.at(0).path;
   }
@@ -84,6 +105,36 @@ TEST_F(DeferredIntentToolTest, RepairFreesNoInodeWhoseBodyCanStillLand) {
   ASSERT_THAT(runtime.Run(RepairVolume(runtime, device, {}, /*were_hosts_reset=*/true)),
               Succeeds());
   EXPECT_EQ(FormatProblems(Check()), "");
+}
+
+TEST_F(DeferredIntentToolTest, LostJournalDoesNotPublishAnUnsyncedFileOverAnother) {
+  const InodeId published = AddFile(column, "tile.png");
+  device.sectors[body_sector] = {};
+  EXPECT_EQ(RepairLostJournal({.last_sequence = 3, .uncommitted_offsets = {2, 1}}),
+            (std::map<std::string, InodeId>{{"tile.png", published}, {"tile.png.tmp", tile}}));
+  EXPECT_TRUE(ReadResolvedRecord<Inode>(tile.GetAddress()).has_aborted_intent);
+}
+
+TEST_F(DeferredIntentToolTest, LostJournalKeepsASyncedFileBelowTheOrdinaryAbortHorizon) {
+  EXPECT_EQ(
+      RepairLostJournal({.last_sequence = 3, .abort_horizon = 4, .uncommitted_offsets = {2, 1}}),
+      (std::map<std::string, InodeId>{{"tile.png", tile}}));
+  EXPECT_GT(ReadResolvedRecord<Inode>(tile.GetAddress()).size, 0);
+}
+
+TEST_F(DeferredIntentToolTest, LostJournalDoesNotCommitARenameThatAPeerHasAborted) {
+  EXPECT_EQ(RepairLostJournal({.last_sequence = 3,
+                               .uncommitted_offsets = {1},
+                               .deferred_abort_horizon = kRenameSequence}),
+            (std::map<std::string, InodeId>{{"tile.png.tmp", tile}}));
+}
+
+TEST_F(DeferredIntentToolTest, LostJournalKeepsALongRunOfAborts) {
+  RepairLostJournal({.last_sequence = 3, .abort_horizon = 40});
+  const auto journal = ReadResolvedRecord<Journal>(superblock.GetJournalAddress(live));
+  for (uint64_t sequence = 1; sequence <= 41; ++sequence) {
+    EXPECT_EQ(journal.GetOutcome(sequence) == Outcome::kAborted, sequence > 3 && sequence <= 40);
+  }
 }
 
 }  // namespace

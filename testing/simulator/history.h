@@ -144,6 +144,8 @@ struct Operation {
   Instant return_time{};
   // For how long its process was paused in between.
   Duration pause_duration{};
+  // The first attempt ended with ErrorKind::kDeferred. The repetition has its own timeout.
+  bool was_deferred = false;
   // When `handle` was released.
   Tick release_tick = kNever;
   Instant release_time{};

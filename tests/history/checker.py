@@ -72,11 +72,16 @@ def find_unexplained_eio(operations, faults, all_operations=()):
             for loser in lock_losers
         )
 
+    def may_have_timed_out(call):
+        """An append times out with EIO, also while it waits for a peer with a fault."""
+        return call.function == "append_cell" and any(
+            are_concurrent(fault, call) for fault in faults
+        )
+
     def is_explained(call):
         return (
             call.function in SYNC_FUNCTIONS
-            # An append times out with EIO, because it may be part of an asynchronous write.
-            or call.function == "append_cell"
+            or may_have_timed_out(call)
             or (call.workload in SESSION_WORKLOADS and call.duration < call_timeout)
             or overlaps_fault(call)
             or may_have_lost_lock(call)

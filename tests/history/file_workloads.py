@@ -484,10 +484,13 @@ class AppendWorkload(SessionWorkload):
         appends = [call for call in operations if call.function == "append_cell"]
         stored_appends = [call for call in appends if call.arguments[0] in stored_values]
 
-        def must_fail(call, session, loss_start):
+        def must_fail(call, session, writer_appends):
+            # A node accepts appends after its takeover, so the loss may precede the first lost one.
+            loss_start = writer_appends[0].start
             if call.function != "sync_file":
                 return not any(
-                    other.end > loss_start and other.start < call.end for other in stored_appends
+                    other.end > loss_start and other.start < call.end and other not in writer_appends
+                    for other in stored_appends
                 )
             return session[0].end < loss_start and not any(
                 other.function == "sync_file" and other.result == "EIO" and other.end < call.start
@@ -501,11 +504,10 @@ class AppendWorkload(SessionWorkload):
             ]
             for session in sessions if losses else ():
                 for call in session:
-                    # A node accepts appends after its takeover, so the loss may precede losses[0].
                     if (
                         call.function in self.SYNC_FUNCTIONS
                         and call.is_success
                         and call.start > losses[0].end
-                        and must_fail(call, session, loss_start=calls[0].start)
+                        and must_fail(call, session, calls)
                     ):
                         yield f"{call} did not report the loss of {losses[0]}"

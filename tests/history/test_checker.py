@@ -252,6 +252,17 @@ class CheckerTest(unittest.TestCase):
             fault = Operation("", "faults", victim, "stall_node", (2,), start, start + 10)
             self.assertEqual(not find_unexplained_eio([call], [fault]), is_explained, fault)
 
+    def test_timeout_of_an_append_needs_a_concurrent_fault_of_any_node(self):
+        call = Operation("1/a", "append", "", "append_cell", (), 10, 20, "EIO", duration=4.1)
+        for start, is_explained in ((15, True), (25, False)):
+            fault = Operation("", "faults", "2", "stall_node", (2,), start, start + 10)
+            self.assertEqual(not find_unexplained_eio([call], [fault]), is_explained, fault)
+
+    def test_earlier_append_of_the_same_session_hides_no_loss_from_link(self):
+        calls = [("b", "open_file", (0,), None), ("a", "open_file", (0,), None)]
+        calls += [("a", "append_cell", (value,), None) for value in (5, 6)]
+        self.check_final_results("append", [*calls, ("b", "link_file", (), None)], [(5, 6)], [(5,)])
+
     def test_enospc_needs_a_filled_volume(self):
         operations = build_sequence(
             ("a", "publish_file", (5,), None),

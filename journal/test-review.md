@@ -1,0 +1,62 @@
+# Independent review of changed tests, and of the deferred inode body
+
+A changed fault test or checker must be as strict as before. A reviewer who wrote none of the changes read the
+diff of existing tests, mutant tables and checkers from 6eb1039 to fe08527. Verdicts are by reading unless a run is named.
+
+## Weakened, and tightened again
+
+| change | what could pass | now |
+| --- | --- | --- |
+| `test_page_writeback_outlasts_every_timeout` was split, and repeated `msync` | Its mutant `timed_out_writeback` survived: the node buffered the page, so only the `fsync` timed out. | It maps an `O_SYNC` descriptor and does not repeat `msync`. The mutant fails in both fencing modes. The repeating version stays as a test of its own. A first attempt with 64 MiB of stores failed, since the node buffers those too. |
+| `checker.py` accepted every EIO of an append | an append that times out with no fault at that time | It needs a concurrent fault of some node. |
+| `find_unreported_losses`: any stored append cleared the mark | a `link` after a loss, if the writer's own earlier append was stored | Only another session's append counts. |
+| The first attempt of a deferred change did not count towards its duration | an unbounded wait | Both attempts together get two timeouts. |
+| Any refusal of a key sector explained a failed open or create | ENOSPC from `open` on a full thin pool, the defect that a7a16de fixed | Only a medium error does. |
+| `ObserveWrite` skipped a CAW without a valid record | nothing; `WriteChecker` rejects it first | removed |
+
+1,000 seeds from 7700000 and `history.faults` pass with these checkers. One run of `history.faults_on_full_volume`
+before fe08527 broke an unchanged rule: `open(O_TRUNC)` on a node without a fault gave EIO after 8.1 s.
+
+## Legitimate
+
+| change | reason |
+| --- | --- |
+| EAGAIN and EBUSY became ETIMEDOUT; an append times out with EIO; tests pass the former `io_timeout` | The interface changed. The tests still assert that the call had no effect, and EAGAIN is accepted only for locks. |
+| A peer's fault explains the timeout of `open` | `open` waits for the writer. The minimum duration still applies. |
+| `loss_rules.cc`, and the tests of a loss that is reported once | The mark is persistent. Wider only as documented: a later descriptor's `fsync` succeeds, and an append clears the mark. |
+| Seven `HistoryCheckerTest` cases expect another message or need a cause | Every history that was rejected is still rejected, by an earlier rule. |
+| `WriteChecker`: the deferred body | Only one sector, only while that process's inode has the intent or its mark. A write into a freed or reused block is a violation. |
+| `WriteChecker` and three tool tests: the tool table; a tombstone in an unwritten group | Each names its exact sectors, and the table must end empty. |
+| `history.fencing` accepts a late body without reservations | One sector of a file that is still empty; hashes and the `fsck` report must not change. It does not test reuse; `DeferredIntentTest.BlockIsNotFreed*` does. |
+| 100 ms before the fault in `CallTest.CommitInFlight*Stat` and `EvictionTest.FlushAgrees*` | It selects the commit under test, and the asserted EIO shows that it did. `CommitQueuedBehindAStalledOneIsNotSent` covers the other order. |
+| Refusals cover the inode's block, or the slot's backup too; pool records are damaged before the mount | The old faults no longer reached the code. `PoolRecordInUseLosesNoWrites` covers damage while mounted. |
+| Five mutants and the tests of the 1.2 s rule; a rename behind an inode lock may stall for a lease period | The rule was removed on purpose. The stall is a weaker promise, which the requirements accept. |
+| A lost lock explains EIO in `checker.py` | Only for a concurrent change on that node; it lets lock holders run the other workloads again. |
+| `kPublish` has six timeouts and more causes of EIO | A new operation of several calls. Wide: the refusal of any file's inode explains its EIO. |
+| Frozen volumes, helper process tests, `BatchPolicyTest`, admission thresholds | The same assertions on a new mechanism, or speed rules that are not fault tests. |
+
+## Earlier weakenings
+
+bba1f6c, 9946319, da82f51, 2573fec, 578a81b, 256f26b, 7476787 and b4f53e9 are restored or replaced by stricter checks.
+The limit of 9946319 is 52 ms, not 50, for a slow clock. A refusal still lets any file of that process lose unsynced
+writes (16b397d), but only until two lease periods after the last one.
+
+## Can a late body hit a reused block?
+
+No such path was found.
+
+| path | protection |
+| --- | --- |
+| reclamation | `OrphanRelease` alone frees a stored inode. All three callers pass `LateBodyGuard`, and the CAW compares the image that it judged. |
+| the owner | An intent cannot be cancelled while its write runs. After an unknown outcome, a drain precedes the removal of the mark. |
+| recovery | The create's commit lists the intent, so the slot stays in quarantine even with an empty pool. |
+| end of a quarantine, unmount | A drain, a preemption, an answer to every write, or the operator's assertion. |
+| repair | It refuses to free an inode beside an unfenced node with listed intents. |
+| upgrade | Version 1 has no bodies. |
+
+One gap needs three faults: a repair frees a slot whose sector and backup are both damaged and whose pool is empty.
+
+The review found another defect. The replacement of a damaged, open journal treated deferred intents as ordinary ones.
+A repair renamed an unsynced file over a published one, committed a rename that a peer had aborted, and emptied a synced
+file below the ordinary abort horizon. `DeferredIntentToolTest.LostJournal*` reproduce the three. Aborting every pending
+intent instead would lose the publications since the last backup, so `InferDeferredOutcome` decides from the records.

@@ -164,19 +164,24 @@ TEST_P(RefusedSectorTest, SyncThatOverlapsATakeoverReportsALossThatTheInodeDoesN
   cluster.RecordFault(3 * cluster.GetLeasePeriod());
   ASSERT_EQ(cluster.Run(0, {.type = kFlush, .opener = &writer}).error, ENOSPC);
   const Operation& reader = cluster.Run(0, {.type = kOpen, .inode = writer.inode});
+  const Operation& second_reader = cluster.Run(0, {.type = kOpen, .inode = writer.inode});
   holds_commands = true;
   ASSERT_OK(cluster.WaitUntil([&] { return held_count > 0; }, cluster.GetLeasePeriod(),
                               "the release of the lock"));
   World& world = cluster.GetWorld();
   const auto sync = world.Start(*cluster.GetNode(0).process,
                                 cluster.Execute(0, {.type = kSync, .opener = &reader}));
+  // Gets the file's mutex only after the first sync has found the takeover.
+  const auto second_sync = world.Start(
+      *cluster.GetNode(0).process, cluster.Execute(0, {.type = kSync, .opener = &second_reader}));
   world.RunFor(cluster.GetLeasePeriod() / 100);
   cluster.PauseNode(0);
   world.RunFor(cluster.GetLeasePeriod());
   cluster.Heal();
-  ASSERT_OK(
-      cluster.WaitUntil([&] { return sync->has_value(); }, cluster.GetLeasePeriod(), "the sync"));
+  ASSERT_OK(cluster.WaitUntil([&] { return sync->has_value() && second_sync->has_value(); },
+                              cluster.GetLeasePeriod(), "both syncs"));
   EXPECT_EQ((**sync)->error, EIO);
+  EXPECT_EQ((**second_sync)->error, EIO);
 }
 
 TEST_P(RefusedSectorTest, UnreadableOrphanIsReclaimedAfterTheNodeThatFoundItHasLeft) {

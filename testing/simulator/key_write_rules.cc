@@ -9,7 +9,7 @@ std::optional<KeySector> FindKeySector(const Superblock& superblock, SectorNumbe
     return std::nullopt;
   }
   for (const SlotIndex slot : superblock.GetSlotIndexes()) {
-    if (sector == superblock.GetFlushRequestsAddress(slot).sector) {
+    if (sector == superblock.GetRequestListAddress(slot).sector) {
       return KeySector{RecordType::kRequestList, slot};
     }
   }

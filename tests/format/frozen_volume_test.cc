@@ -206,7 +206,7 @@ TEST_P(FrozenVolumeTest, HoldsNodesInEveryState) {
   EXPECT_THAT(journal.uncommitted_offsets, Not(IsEmpty()));
   EXPECT_THAT(journal.consumed_runs, Not(IsEmpty()));
   EXPECT_THAT(journal.orphans, Not(IsEmpty()));
-  const RecordAddress request_address = superblock.GetFlushRequestsAddress(kWriting);
+  const RecordAddress request_address = superblock.GetRequestListAddress(kWriting);
   const InodeId dirty_file = view.FindEntry({root, "dirty"});
   if (GetParam() == 1) {
     EXPECT_THAT(view.ReadRecord<FlushRequests>(request_address).value().inodes,

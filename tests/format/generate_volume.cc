@@ -200,7 +200,7 @@ class Generator {
 
   void CrashWhileWaiting(TestNode& node, InodeId dirty_file) {
     world_.Start(node.process, node.filesystem.GetAttributes(dirty_file));
-    const RecordAddress address = superblock_.GetFlushRequestsAddress(kWriting);
+    const RecordAddress address = superblock_.GetRequestListAddress(kWriting);
     WaitUntil([&] { return !view_.ReadRecord<RequestList>(address)->requests.empty(); });
     node.process.Crash();
   }

@@ -89,7 +89,7 @@ class KeyFixture : public NodePairTest {
     return first_.GetSuperblock().GetKeyAddress(Key{file_}.GetRow(), FindFirstSlot());
   }
   RecordAddress GetFirstRequestAddress() {
-    return first_.GetSuperblock().GetFlushRequestsAddress(FindFirstSlot());
+    return first_.GetSuperblock().GetRequestListAddress(FindFirstSlot());
   }
   bool IsStoredByFirst(KeyKind kind) {
     const std::optional<KeyList> list = GetView().ReadRecord<KeyList>(GetFirstKeyAddress());

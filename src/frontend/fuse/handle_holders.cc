@@ -2,29 +2,7 @@
 
 #include <fcntl.h>
 
-#include <asio/post.hpp>
-
-#include "base/synchronization.h"
-
 namespace diskbound {
-namespace {
-
-// Runs `function` on `pool`.
-Task<bool> RunOnPool(EventLoop& loop, asio::thread_pool& pool, std::function<bool()> function) {
-  Event is_finished(loop);
-  bool result = false;
-  // Only the loop's thread uses this frame, and the loop does not run after it has destroyed tasks.
-  asio::post(pool, [&, &context = loop.GetContext(), function = std::move(function)] {
-    asio::post(context, [&, value = function()] {
-      result = value;
-      is_finished.Set();
-    });
-  });
-  co_await is_finished.Wait();
-  co_return result;
-}
-
-}  // namespace
 
 void HandleHolders::RecordOpen(InodeId file, FileHandle handle, pid_t thread_id, int flags) {
   users_[{file, handle}] = {
@@ -82,9 +60,6 @@ Task<bool> HandleHolders::MayMapperHaveLostLock(InodeId file, LostLocks lost_loc
 Task<bool> HandleHolders::RunInspection(LostLocks lost_locks,
                                         std::function<bool(const LostLockInspection&)> inspect) {
   constexpr int kMaxInspectionCount = 8;
-  if (!inspector_) {
-    inspector_ = std::make_unique<asio::thread_pool>(1);
-  }
   const auto collect_handles = [&] {
     std::set<InodeId> files;
     for (const auto& [handle, file] : lost_locks) {
@@ -106,7 +81,7 @@ Task<bool> HandleHolders::RunInspection(LostLocks lost_locks,
   std::vector<InspectedHandle> handles = collect_handles();
   for (int count = 1; !handles.empty(); ++count) {
     std::function<bool()> function = std::bind_front(inspect, LostLockInspection{device_, handles});
-    if (!co_await RunOnPool(loop_, *inspector_, std::move(function))) {
+    if (!(co_await inspector_.RunFunction(std::move(function), Duration::max())).value()) {
       break;
     }
     const std::vector<InspectedHandle> inspected = std::exchange(handles, collect_handles());

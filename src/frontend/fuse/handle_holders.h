@@ -3,18 +3,17 @@
 
 #include <absl/container/btree_map.h>
 
-#include <asio/thread_pool.hpp>
 #include <set>
 
-#include "base/event_loop.h"
 #include "frontend/fuse/lost_lock_inspection.h"
+#include "frontend/fuse/worker_pool.h"
 #include "node/api/types.h"
 
 namespace diskbound {
 
 class HandleHolders {
  public:
-  explicit HandleHolders(EventLoop& loop) : loop_(loop) {}
+  explicit HandleHolders(EventLoop& loop) : inspector_(loop) {}
 
   // `device` is the mount's, as FindMountDevice returns it.
   void Attach(std::optional<std::string> device) { device_ = std::move(device); }
@@ -40,11 +39,10 @@ class HandleHolders {
   Task<bool> RunInspection(LostLocks lost_locks,
                            std::function<bool(const LostLockInspection&)> inspect);
 
-  EventLoop& loop_;
   std::optional<std::string> device_;
   absl::btree_map<std::pair<InodeId, FileHandle>, HandleUsers> users_;
-  // Started on first use. Most nodes never need it.
-  std::unique_ptr<asio::thread_pool> inspector_;
+  // Not the mount's pool, whose threads an inspection would occupy without a timeout.
+  WorkerPool inspector_;
 };
 
 }  // namespace diskbound

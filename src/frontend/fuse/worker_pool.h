@@ -14,10 +14,11 @@ class WorkerPool {
  public:
   explicit WorkerPool(EventLoop& loop) : loop_(loop) {}
 
-  // Returns the result of `function`, which must own its arguments, or nothing after 5 s. Such a
-  // read blocks while a process is in execve(2), which may itself wait for the current request.
+  // Returns the result of `function`, which must own its arguments, or nothing after `timeout`.
+  // Such a read blocks while a process is in execve(2), which may wait for the current request.
   template <typename Function, typename Value = std::invoke_result_t<Function>>
-  Task<std::optional<Value>> RunFunction(Function function) {
+  Task<std::optional<Value>> RunFunction(Function function,
+                                         Duration timeout = std::chrono::seconds(5)) {
     if (!pool_) {
       pool_ = std::make_unique<asio::thread_pool>(kThreadCount);
     }
@@ -31,7 +32,7 @@ class WorkerPool {
         }
       });
     });
-    for (int count = 0; count < kMaxWaitCount && !result->value; ++count) {
+    for (int64_t count = 0; count < timeout / kWaitDuration && !result->value; ++count) {
       co_await result->is_finished.WaitFor(kWaitDuration);
     }
     co_return std::move(result->value);
@@ -48,7 +49,6 @@ class WorkerPool {
 
   static constexpr size_t kThreadCount = 4;
   // Several short waits, so that a pause of this process consumes only one of them.
-  static constexpr int kMaxWaitCount = 50;
   static constexpr Duration kWaitDuration = std::chrono::milliseconds(100);
 
   EventLoop& loop_;

@@ -14,7 +14,7 @@ class PeerRequest {
   PeerRequest(Session& session, PeerHolder holder, RecallRequest request)
       : session_(session),
         holder_(holder.incarnation),
-        address_(session.GetVolume().GetSuperblock().GetFlushRequestsAddress(holder.slot)),
+        address_(session.GetVolume().GetSuperblock().GetRequestListAddress(holder.slot)),
         request_(request) {}
 
   // Returns whether the peer has served the request. If not, tries to add it unless it is listed.

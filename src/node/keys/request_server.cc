@@ -7,7 +7,7 @@ namespace diskbound {
 RequestServer::RequestServer(Session& session, RecallHandler handler)
     : session_(session),
       handler_(std::move(handler)),
-      sector_(session, session.GetVolume().GetSuperblock().GetFlushRequestsAddress(
+      sector_(session, session.GetVolume().GetSuperblock().GetRequestListAddress(
                            session.GetMembership().GetSlotIndex())),
       wakeup_(session.GetVolume().GetRuntime()) {}
 

@@ -39,7 +39,7 @@ Task<Status> CheckKeyRecords(Analysis& analysis) {
   co_return co_await RunConcurrently(superblock.slot_count, kConcurrency, [&](uint64_t index) {
     const SlotIndex slot(index);
     return CheckRecordsOfSlots<RequestList>(
-        analysis, "request list", {superblock.GetFlushRequestsAddress(slot).sector, slot, 1});
+        analysis, "request list", {superblock.GetRequestListAddress(slot).sector, slot, 1});
   });
 }
 

@@ -24,11 +24,11 @@ class SlotCheck {
       : analysis_(analysis),
         superblock_(analysis.superblock),
         index_(index),
-        first_sector_(superblock_.GetFlushRequestsAddress(index).sector) {}
+        first_sector_(superblock_.GetRequestListAddress(index).sector) {}
 
   // `incarnations` collects the owners of all slots.
   Task<Status> Run(const RecordValue& slot_value, std::set<Incarnation>& incarnations) {
-    const SectorNumber end_sector = superblock_.GetFlushRequestsAddress(index_ + 1).sector;
+    const SectorNumber end_sector = superblock_.GetRequestListAddress(index_ + 1).sector;
     CO_ASSIGN_OR_RETURN(
         area_, co_await analysis_.reader.ReadRecords(first_sector_, end_sector - first_sector_));
     const std::optional<Slot> slot = slot_value.Decode<Slot>();

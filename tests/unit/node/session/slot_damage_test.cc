@@ -220,7 +220,7 @@ TEST_P(SlotDamageTest, EvictClosesTheJournal) {
 }
 
 TEST_P(SlotDamageTest, RecordInTheAreaOfAVictimDoesNotStopItsRecovery) {
-  const RecordAddress area = superblock.GetFlushRequestsAddress(SlotIndex(0));
+  const RecordAddress area = superblock.GetRequestListAddress(SlotIndex(0));
   for (const RecordAddress record : {superblock.GetAdoptionMarkerAddress(SlotIndex(0)),
                                      superblock.GetPoolAddress(SlotIndex(0), 0),
                                      superblock.GetOrphanQueueAddress(SlotIndex(0), 0),
@@ -229,7 +229,7 @@ TEST_P(SlotDamageTest, RecordInTheAreaOfAVictimDoesNotStopItsRecovery) {
     const uint64_t offset = record.sector - area.sector;
     SCOPED_TRACE(offset);
     const SlotIndex slot = FindSlotIndex(cluster, 1);
-    const RecordAddress address = {superblock.GetFlushRequestsAddress(slot).sector + offset};
+    const RecordAddress address = {superblock.GetRequestListAddress(slot).sector + offset};
     CreateOrphan(1);
     cluster.GetWorld().RunFor(2 * superblock.GetHeartbeatInterval());
     CreateOrphan(1);

@@ -26,5 +26,7 @@ The reply to DESTROY is held until the node has left.
 - RELEASE is synchronous on `fuseblk`, so the last `close` of a file waits for one more reply.
 - `syncfs` fails while a writable descriptor has lost writes. Reporting each loss once would let the host's `sync`,
   which ignores errors, consume the report.
+- The commit releases the write lock, as that of `fsync` does. It first kept the lock, and after a crash peers
+  then refused to rename a file that had lost nothing.
 - `syncfs_durability` and `sync_durability`, which kill the node after the call, pass on Linux 7.3.
 - Without root or a loop device the mount is plain `fuse`, as before. Linux 6.1 sends DESTROY but no SYNCFS.

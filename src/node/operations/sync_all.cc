@@ -1,23 +1,27 @@
 // sync(2) and syncfs(2).
 #include "node/api/filesystem.h"
+#include "node/lock/size_push.h"
 #include "node/operations/call.h"
 
 namespace diskbound {
 namespace {
 
-Task<Status> CommitBufferedWrites(Node& node, std::shared_ptr<File> file) {
+Task<Status> CommitBufferedWrites(Node& node, Session& session, std::shared_ptr<File> file) {
   const Semaphore::Permit permit = co_await file->mutex.Acquire();
   if (!file->buffer || !file->buffer->HasWrites()) {
     co_return Status();
   }
-  co_return co_await node.locks.Commit(*file, LockAction::kKeep);
+  // After a crash, peers would mark a file whose lock was kept as having lost writes.
+  const Status status = co_await node.locks.Commit(*file, LockAction::kRelease);
+  ScheduleSizePush(session, file);
+  co_return status;
 }
 
-Task<Status> CommitAllFiles(Node& node, Session& /*session*/) {
+Task<Status> CommitAllFiles(Node& node, Session& session) {
   std::vector<Task<Status>> commits;
   commits.reserve(node.locks.GetHeldLocks().size());
   for (const auto& [id, lock] : node.locks.GetHeldLocks()) {
-    commits.push_back(CommitBufferedWrites(node, lock.file));
+    commits.push_back(CommitBufferedWrites(node, session, lock.file));
   }
   for (const Status& status : co_await WhenAll(std::move(commits))) {
     // ESTALE: the file has been deleted and freed.

@@ -41,6 +41,16 @@ TEST_P(LostWritesTest, RenameWaitsForAnUnresponsiveWriter) {
   EXPECT_EQ(ReadText(second_, "published"), "unsynced");
 }
 
+TEST_P(LostWritesTest, TakeoverAfterSyncOfAllFilesLeavesNoMark) {
+  Heal();
+  OpenAndAppend(first_, "file", "synced");
+  ASSERT_OK(Run(first_.SyncAllFiles()));
+  StallFirst();
+  WaitForTakeover();
+  ASSERT_EQ(Rename(second_), 0);
+  EXPECT_EQ(ReadText(second_, "published"), "synced");
+}
+
 TEST_P(LostWritesTest, RewriteClearsTheLoss) {
   WaitForTakeover();
   OpenAndAppend(second_, "file", "rewritten");

@@ -1,5 +1,6 @@
 // Implements diskbound.h on the protocol of base/publish_protocol.h, without the C++ runtime.
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -17,6 +18,8 @@ struct diskbound_publisher {
   int descriptor;
   // The mode bits that the umask clears.
   uint32_t masked_bits;
+  // Of the mount table, opened before the node last read it. -1 if the node must read it again.
+  int mounts_descriptor;
 };
 
 namespace {
@@ -26,6 +29,29 @@ namespace protocol = diskbound::publish_protocol;
 static_assert(DISKBOUND_MAX_FILE_COUNT == protocol::kMaxFileCount);
 static_assert(DISKBOUND_MAX_DATA_SIZE == protocol::kMaxDataSize);
 static_assert(DISKBOUND_REPLACE == protocol::kReplaceFlag);
+
+void CloseMountTable(diskbound_publisher& publisher) {
+  if (publisher.mounts_descriptor >= 0) {
+    close(publisher.mounts_descriptor);
+    publisher.mounts_descriptor = -1;
+  }
+}
+
+// Opens the channel, and opens it again after a change of the mounts, which the node reads then.
+int RefreshChannel(diskbound_publisher& publisher) {
+  pollfd mounts = {.fd = publisher.mounts_descriptor, .events = POLLPRI};
+  if (mounts.fd >= 0 && poll(&mounts, 1, 0) == 0) {
+    return 0;
+  }
+  CloseMountTable(publisher);
+  publisher.mounts_descriptor = open("/proc/thread-self/mountinfo", O_RDONLY | O_CLOEXEC);
+  if (ioctl(publisher.descriptor, protocol::kOpenChannelCommand) == 0) {
+    return 0;
+  }
+  const int error = errno == ENOTTY ? EOPNOTSUPP : errno;
+  CloseMountTable(publisher);
+  return error;
+}
 
 // Checks only what the encoding needs. The node checks the rest.
 int MakeBatchHeader(std::span<const diskbound_file> files, protocol::BatchHeader& header) {
@@ -116,17 +142,19 @@ int diskbound_open_publisher(int directory_descriptor, const char* path,
   if (descriptor < 0) {
     return errno;
   }
-  struct stat status{};
-  if (ioctl(descriptor, protocol::kOpenChannelCommand) == 0 && fstat(descriptor, &status) == 0) {
-    *publisher = static_cast<diskbound_publisher*>(std::malloc(sizeof(diskbound_publisher)));
-  }
-  if (*publisher == nullptr) {
-    const int error = errno == ENOTTY ? EOPNOTSUPP : errno;
+  auto* const opened = static_cast<diskbound_publisher*>(std::malloc(sizeof(diskbound_publisher)));
+  if (opened == nullptr) {
     close(descriptor);
+    return ENOMEM;
+  }
+  *opened = {.descriptor = descriptor, .mounts_descriptor = -1};
+  struct stat status{};
+  if (const int error = fstat(descriptor, &status) == 0 ? RefreshChannel(*opened) : errno) {
+    diskbound_close_publisher(opened);
     return error;
   }
-  (*publisher)->descriptor = descriptor;
-  (*publisher)->masked_bits = ACCESSPERMS & ~status.st_mode;
+  opened->masked_bits = ACCESSPERMS & ~status.st_mode;
+  *publisher = opened;
   return 0;
 }
 
@@ -136,7 +164,10 @@ int diskbound_publish_batch(diskbound_publisher* publisher, diskbound_file* file
     return EINVAL;
   }
   protocol::Outcomes outcomes{};
-  int error = publisher == nullptr ? EINVAL : WriteBatch(*publisher, {files, file_count});
+  int error = publisher == nullptr ? EINVAL : RefreshChannel(*publisher);
+  if (error == 0) {
+    error = WriteBatch(*publisher, {files, file_count});
+  }
   if (error == 0) {
     error = CommitBatch(*publisher, outcomes);
   }
@@ -155,6 +186,7 @@ int diskbound_publish_file(diskbound_publisher* publisher, const char* path, con
 
 void diskbound_close_publisher(diskbound_publisher* publisher) {
   if (publisher != nullptr) {
+    CloseMountTable(*publisher);
     close(publisher->descriptor);
     std::free(publisher);
   }

@@ -82,3 +82,6 @@ The disk server took more time per file than the node, so a ring could gain abou
 
 An `ioctl` on the directory itself would need no write permission on it, but would bypass a read-only bind mount. The node
 resolves paths below the directory without the kernel, so for the same reason it refuses the names of nested mount points.
+The first version missed mounts made after the publisher's open, and those in a `chroot` inside the volume. The library now
+polls its mount table before each batch, and reopens the channel after a change. The node does not keep that descriptor:
+it pins the mount namespace, so its close could wait for the node's own reply to DESTROY.

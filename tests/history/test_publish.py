@@ -182,6 +182,21 @@ class ClientLibraryTest(ClusterTestCase):
             subprocess.run(["umount", "--internal-only", protected], check=True)
         self.assertEqual(get_error_names(errors), ["EXDEV", None])
 
+    def test_follows_mount_changes_after_the_open(self):
+        if os.geteuid() != 0:
+            self.skipTest("a bind mount requires root")
+        protected = self.local / "late"
+        protected.mkdir()
+        files = [File("late/tile", b"")]
+        with open_publisher(self.local) as publisher:
+            subprocess.run(["mount", "--bind", "--read-only", protected, protected], check=True)
+            try:
+                errors = publisher.publish_batch(files)
+            finally:
+                subprocess.run(["umount", "--internal-only", protected], check=True)
+            errors += publisher.publish_batch(files)
+        self.assertEqual(get_error_names(errors), ["EXDEV", None])
+
     def test_refuses_another_filesystem(self):
         with tempfile.TemporaryDirectory() as directory, self.assertRaises(OSError) as raised:
             open_publisher(directory)

@@ -82,23 +82,27 @@ std::set<std::string, std::less<>> ParseNestedMountNames(const std::string& moun
   constexpr size_t kParentIdIndex = 1;
   constexpr size_t kMountPointIndex = 4;
   std::map<std::string, std::string> volume_mount_points;
-  std::vector<std::vector<std::string>> mounts;
+  // By mount id.
+  std::map<std::string, std::vector<std::string>> mounts;
   for (const absl::string_view line : absl::StrSplit(mount_info, '\n')) {
-    std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
     const size_t type_index = std::ranges::find(fields, "-") - fields.begin() + 1;
     if (type_index > kMountPointIndex && type_index < fields.size()) {
       if (fields[type_index].ends_with(".diskbound")) {
         volume_mount_points[fields.front()] = fields[kMountPointIndex];
       }
-      mounts.push_back(std::move(fields));
+      mounts[fields.front()] = fields;
     }
   }
   std::set<std::string, std::less<>> names;
-  for (const std::vector<std::string>& fields : mounts) {
+  for (const auto& [id, fields] : mounts) {
     const auto parent = volume_mount_points.find(fields[kParentIdIndex]);
-    if (std::string path; parent != volume_mount_points.end() &&
-                          parent->second != fields[kMountPointIndex] &&
-                          absl::CUnescape(fields[kMountPointIndex], &path)) {
+    // After chroot(2) the table omits the mount of the root directory, which may be a volume's.
+    const bool is_nested =
+        parent != volume_mount_points.end()
+            ? parent->second != fields[kMountPointIndex]
+            : !mounts.contains(fields[kParentIdIndex]) && fields[kMountPointIndex] != "/";
+    if (std::string path; is_nested && absl::CUnescape(fields[kMountPointIndex], &path)) {
       names.insert(std::filesystem::path(path).filename());
     }
   }

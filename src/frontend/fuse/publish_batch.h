@@ -14,7 +14,7 @@ Result<size_t> ParseBatchSize(std::span<const uint8_t> prefix);
 Result<std::vector<NewFile>> ParseBatch(std::span<const uint8_t> batch);
 
 // Returns the last names of the mount points in `mount_info`, the text of /proc/PID/mountinfo, that
-// lie inside a Diskbound mount.
+// may lie inside a Diskbound mount.
 std::set<std::string, std::less<>> ParseNestedMountNames(const std::string& mount_info);
 
 }  // namespace diskbound

@@ -16,8 +16,12 @@ presence as a regular register. It runs beside a seed's other simulation, so old
 | those fixed | 1 of 1,000 | the checker counted a store through a descriptor that a takeover had failed |
 
 Of 3,000 further seeds, 11 failed: a truncation to the current size pushed nothing, a read repeated a shrink that a truncation refused, and five
-*first* page reads failed with EIO. That remains, and the checker accepts it. Two stale results (seeds 2849 and 3184 then) are unexplained.
+*first* page reads failed with EIO. That remains, and the checker accepts it. A lookup's reply
+could restore the old size during a shrink, and the lower bound of the size counted a `write` that had not returned.
 The model has no rename, so only a mount showed that a rename, as the next holder of the inode lock, deadlocked with a truncation's pin.
+
+The checker also accepts three wrong results, each of which occurs about once in 10,000 runs and is not fixed. An append's position is stale if its
+descriptor was opened beside a peer's write, or if the push timed out behind the truncating node's dirty pages. A retired inode misses local growth.
 
 ## Lowering the size of a file with pages
 
@@ -37,3 +41,4 @@ after three minutes, so the 100 seeds of `KernelSimulationTest` probably miss th
 A helper that was killed during the self-test sent FLUSH from its exit, while the same descriptor table held `/dev/fuse`. Threads that use the
 mount now have a table without it. A notification must hold the device, so if node and helper die together while one waits for a request, only
 `umount --force` ends it. A third process could be killed too.
+Killing both during the self-test left a thread in `fuse_flush` in 32 of 40 runs before, and no thread in 40 runs after.

@@ -13,10 +13,15 @@ bool HasOverlappingChange(const CachedFile& file, ByteRange range) {
       file.changes, [&](const RangeRequest& change) { return change.range.Overlaps(range); });
 }
 
+bool IsAbandoned(const CallContext& context) {
+  return context.waiter != nullptr && context.waiter->is_abandoned &&
+         context.waiter->is_abandoned();
+}
+
 // Returns when `is_done` holds. Fails with EAGAIN once a shrink pins the pages.
 Task<Status> WaitUnlessPinned(CachedFile& file, Instant deadline,
                               absl::FunctionRef<bool()> is_done) {
-  const CallWaiter* const waiter = (co_await GetCallContext()).waiter;
+  const CallContext& context = co_await GetCallContext();
   while (FindPinnedPages(file) == nullptr) {
     if (file.runtime.Now() >= deadline) {
       co_return MakeError(ErrorKind::kUnavailable, "a page read timed out");
@@ -25,7 +30,7 @@ Task<Status> WaitUnlessPinned(CachedFile& file, Instant deadline,
       co_return Status();
     }
     const bool is_notified = co_await file.changed.WaitFor(kAbandonPollInterval);
-    if (!is_notified && waiter != nullptr && waiter->is_abandoned && waiter->is_abandoned()) {
+    if (!is_notified && IsAbandoned(context)) {
       co_return MakeError(ErrorKind::kUnavailable);
     }
   }
@@ -73,11 +78,15 @@ Task<Result<ReadResult>> KernelCache::ReadPages(FileHandle handle, uint64_t offs
 }
 
 Task<Result<ReadResult>> KernelCache::RunPageRead(PageRead read) {
+  const CallContext& context = co_await GetCallContext();
   for (;;) {
     const bool is_pinned = FindPinnedPages(read.file) != nullptr;
     Result<ReadResult> result =
         co_await (is_pinned ? TryReadPinnedPages(read) : TryReadPages(read));
-    if (!HasErrorCode(result, EAGAIN)) {
+    // The kernel would turn a timeout into SIGBUS.
+    if (read.size > 0 && HasErrorCode(result, ETIMEDOUT) && !IsAbandoned(context)) {
+      co_await read.file.changed.WaitFor(kAbandonPollInterval);
+    } else if (!HasErrorCode(result, EAGAIN)) {
       co_return result;
     }
   }
@@ -88,6 +97,12 @@ Task<Result<ReadResult>> KernelCache::TryReadPinnedPages(const PageRead& read) {
   Semaphore::Permit permit = co_await read.file.size_mutex.Acquire();
   co_await WaitForForcedReplies(read.file);
   co_await WaitForRunnableShrinks(read.file);
+  // The reply to a lookup may have restored the old size.
+  if (const PreparedPages* const pinned = FindPinnedPages(read.file);
+      pinned != nullptr && pinned->size < read.file.bounds->max_size) {
+    const SizeUpdateOptions update{.own_read = &read.request, .pinned_pages = *pinned};
+    CO_RETURN_IF_ERROR(co_await UpdateKernelSize(read.file, read.file.peek_attributes, update));
+  }
   permit.reset();
   const PreparedPages* const pages = FindPinnedPages(read.file);
   if (pages == nullptr) {

@@ -75,10 +75,8 @@ Task<> KernelWorkload::RunCalls(Client& client, size_t call_count) {
 }
 
 bool KernelWorkload::IsExpectedError(const Client& client, const Error& error) const {
-  // A documented limit: a shrink that precedes the first page read pins nothing, and
-  // neither does one for an appender after the timeout of a push.
-  const bool may_append = std::ranges::count(client.flag_choices, O_WRONLY | O_APPEND) > 0;
-  if ((!client.has_read_page || may_append) &&
+  // A documented limit: a shrink that precedes the first page read pins nothing.
+  if (!client.has_read_page &&
       error.ToString().find("raced with a truncation") != std::string::npos) {
     CountBranch("kernel.first_page_read_failed");
     return true;

@@ -1,7 +1,7 @@
 # Independent review of changed tests, and of the deferred inode body
 
 A changed fault test or checker must be as strict as before. A reviewer who wrote none of the changes read the
-diff of existing tests, mutant tables and checkers from 6eb1039 to fe08527. Verdicts are by reading unless a run is named.
+diff of existing tests, mutant tables and checkers from 6eb1039 to 14230dd. Verdicts are by reading unless a run is named.
 
 ## Weakened, and tightened again
 
@@ -14,8 +14,15 @@ diff of existing tests, mutant tables and checkers from 6eb1039 to fe08527. Verd
 | Any refusal of a key sector explained a failed open or create | ENOSPC from `open` on a full thin pool, the defect that a7a16de fixed | Only a medium error does. |
 | `ObserveWrite` skipped a CAW without a valid record | nothing; `WriteChecker` rejects it first | removed |
 
-1,000 seeds from 7700000 and `history.faults` pass with these checkers. One run of `history.faults_on_full_volume`
-before fe08527 broke an unchanged rule: `open(O_TRUNC)` on a node without a fault gave EIO after 8.1 s.
+1,000 seeds each from 7700000 and 7800000 pass with these checkers.
+
+## Open
+
+- Two of four `history.faults*` runs broke an unchanged rule: EIO after 8.1 s on a node without a fault. A committed call
+  waits to push the size to an opener that heartbeats but cannot answer, until `io_timeout`. 3ba3c59 ended that wait for
+  `open(O_TRUNC)`, and a hole punch no longer waits. Growth by truncation, `fallocate` or an `O_SYNC` write still does.
+- 3bce417 removed the mutants `pinned_shrink`, `pinned_truncation` and `append_after_shrink`, although their rules exist.
+- The coherence case `sync_durability` runs only by name, so no automatic test covers it.
 
 ## Legitimate
 

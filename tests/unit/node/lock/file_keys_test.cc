@@ -114,6 +114,16 @@ TEST_P(FileKeysTest, TruncationToZeroSucceedsBesideAStalledHolderAndIsPushedLate
   EXPECT_EQ(first_hooks_.sizes[file_], 0);
 }
 
+TEST_P(FileKeysTest, HolePunchDoesNotWaitForThePushOfAnEarlierAppend) {
+  OpenFile(first_, O_RDONLY);
+  const FileHandle handle = AppendOnSecond();
+  first_hooks_.size_delay = 3s;
+  const Allocation hole = {.size = 1, .zeroes_range = true, .keeps_file_size = true};
+  EXPECT_LT(MeasureDuration(second_.Allocate(root_, handle, hole)), 1s);
+  ASSERT_OK(Run(second_.Flush(handle)));
+  EXPECT_EQ(first_hooks_.sizes[file_], 5);
+}
+
 TEST_P(FileKeysTest, CreatorHasASizeKey) {
   const OpenedFile created = OpenAndAppend(first_, "new", "text");
   file_ = created.attributes.id;

@@ -1,7 +1,7 @@
 # Independent review of changed tests, and of the deferred inode body
 
 A changed fault test or checker must be as strict as before. A reviewer who wrote none of the changes read the
-diff of existing tests, mutant tables and checkers from 6eb1039 to 14230dd. Verdicts are by reading unless a run is named.
+diff of existing tests, mutant tables and checkers from 6eb1039 to 1acbd64. Verdicts are by reading unless a run is named.
 
 ## Weakened, and tightened again
 
@@ -21,6 +21,12 @@ diff of existing tests, mutant tables and checkers from 6eb1039 to 14230dd. Verd
 - Two of four `history.faults*` runs broke an unchanged rule: EIO after 8.1 s on a node without a fault. A committed call
   waits to push the size to an opener that heartbeats but cannot answer, until `io_timeout`. 3ba3c59 ended that wait for
   `open(O_TRUNC)`, and a hole punch no longer waits. Growth by truncation, `fallocate` or an `O_SYNC` write still does.
+  Succeeding after one wait was rejected: the peer's kernel would keep a short size, which
+  `CommittedExtensionOutwaitsASlowHolder` forbids.
+- 1ab4f13 made `KernelWorkload` accept unfixed defects, which is not approved: EIO from a first page read during a shrink, a
+  short size on a retired inode, and a wrong append position beside a writer or after a slow push. None loses confirmed data.
+  `SimulatedKernel::Sync` also hides a failed writeback from descriptors without `O_RDWR`, which Linux does not.
+  Treating stores through a descriptor from before a takeover as uncertain is legitimate.
 - 3bce417 removed the mutants `pinned_shrink`, `pinned_truncation` and `append_after_shrink`, although their rules exist.
 - The coherence case `sync_durability` runs only by name, so no automatic test covers it.
 

@@ -214,6 +214,27 @@ class OutageTest(WaitTestCase):
         self.assert_succeed([publication])
         self.assertEqual((peer / "tile").read_bytes(), b"tile")
 
+    def test_node_that_is_cut_off_serves_no_page_after_its_takeover(self):
+        local, peer = self.start_nodes(lease_period=4)
+        write_file(peer / "file", b"old")
+        descriptor = self.stack.enter_context(open_descriptor(local / "file", os.O_RDONLY))
+
+        def read_through_page_cache():
+            sender, receiver = socket.socketpair()
+            with sender, receiver:
+                os.sendfile(sender.fileno(), descriptor, 0, 3)
+                return receiver.recv(3)
+
+        self.assertEqual(read_through_page_cache(), b"old")
+        self.cluster.run_fault_command(0, "--stall")
+        with open_descriptor(peer / "file", os.O_WRONLY | os.O_SYNC) as writer:
+            call_with_retries(os.pwrite, writer, b"new", 0)
+        contents = self.executor.submit(read_through_page_cache)
+        time.sleep(1)
+        self.assert_waiting([contents])
+        self.cluster.end_faults()
+        self.assertEqual(contents.result(), b"new")
+
     def test_io_timeout_gives_etimedout(self):
         (local,) = self.start_nodes(1, 20, ["-o", "io_timeout=1s"])
         functions = {

@@ -74,14 +74,22 @@ bool OpenFiles::IsProtected(InodeId id) const {
          (lookup != lookups_.end() && lookup->second + 1 >= epoch_);
 }
 
-std::vector<std::shared_ptr<File>> OpenFiles::EndProtection() {
-  lookups_.clear();
+std::vector<std::shared_ptr<File>> OpenFiles::ListOpenFiles() const {
   std::vector<std::shared_ptr<File>> open_files;
   for (const auto& [id, weak_file] : files_) {
     if (std::shared_ptr<File> file = weak_file.lock(); file->handle_count > 0) {
-      file->is_unprotected = true;
       open_files.push_back(std::move(file));
     }
+  }
+  std::ranges::sort(open_files, {}, &File::id);
+  return open_files;
+}
+
+std::vector<std::shared_ptr<File>> OpenFiles::EndProtection() {
+  lookups_.clear();
+  std::vector<std::shared_ptr<File>> open_files = ListOpenFiles();
+  for (const std::shared_ptr<File>& file : open_files) {
+    file->is_unprotected = true;
   }
   return open_files;
 }

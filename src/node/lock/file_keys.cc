@@ -12,6 +12,29 @@ FileKeys::FileKeys(KeyHolder& keys, const OpenFiles& files) : keys_(keys), files
   }
 }
 
+Task<> FileKeys::DropPagesBeforeTakeover(Session& session) {
+  Volume& volume = session.GetVolume();
+  for (bool is_live = true; is_live;) {
+    is_live = co_await session.GetChannel().Sleep(volume.GetSuperblock().GetHeartbeatInterval());
+    const bool is_needed = !is_live || session.GetMembership().IsRenewalOverdue();
+    if (!is_needed || hooks_ == nullptr || !std::exchange(has_new_pages_, false)) {
+      continue;
+    }
+    for (const std::shared_ptr<File>& file : files_.ListOpenFiles()) {
+      if (file->page_key) {
+        // Not a task of the session, because a page's writeback may wait for the next one.
+        volume.GetTasks().Spawn(hooks_->DropPages(file->id));
+      }
+    }
+  }
+}
+
+bool FileKeys::TryAdmitPages(Session& session) {
+  const bool is_admitted = !session.IsRevoked() && !session.GetMembership().IsRenewalOverdue();
+  has_new_pages_ |= is_admitted;
+  return is_admitted;
+}
+
 bool FileKeys::NeedsSizeKey(int flags) const {
   return hooks_ != nullptr && (flags & (O_ACCMODE | O_APPEND)) != O_WRONLY;
 }

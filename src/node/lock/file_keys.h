@@ -17,6 +17,11 @@ class FileKeys {
   void SetHooks(CacheHooks* hooks) { hooks_ = hooks; }
   [[nodiscard]] CacheHooks* GetHooks() const { return hooks_; }
 
+  // Drops the kernel's pages whenever a takeover may void the keys of `session`, until it ends.
+  Task<> DropPagesBeforeTakeover(Session& session);
+  // Returns whether the kernel may be given pages now, which is false while a takeover is near.
+  bool TryAdmitPages(Session& session);
+
   // Whether the kernel uses its cached size for a descriptor with the open(2) flags `flags`.
   [[nodiscard]] bool NeedsSizeKey(int flags) const;
   // Both must precede the read of the inode that the kernel's cache is filled from.
@@ -32,6 +37,8 @@ class FileKeys {
   KeyHolder& keys_;
   const OpenFiles& files_;
   CacheHooks* hooks_ = nullptr;
+  // Whether pages have been admitted since DropPagesBeforeTakeover last dropped them.
+  bool has_new_pages_ = false;
 };
 
 // Returns an inode of `file`, which has a size key, whose size is not older than that of any

@@ -13,6 +13,8 @@ constexpr int kRepeatIntervalCount = 5;
 constexpr int kMaxDamagedIntervalCount = kSuspicionHeartbeatCount / 2;
 // Up to this many heartbeat intervals, a delay of consecutive heartbeats is no stall of the device.
 constexpr int kMaxSteadyDelayIntervalCount = kSuspicionHeartbeatCount * 3 / 4;
+constexpr int kOverdueIntervalCount = kSuspicionHeartbeatCount - 3;
+static_assert(kOverdueIntervalCount > kMaxSteadyDelayIntervalCount);
 
 // The first answer to the copies of one compare-and-write.
 struct Renewal {
@@ -75,6 +77,11 @@ Task<> LeaseRenewer::Run() {
   detector_.NotifyRevocation();
 }
 
+bool LeaseRenewer::IsRenewalOverdue() const {
+  return volume_.GetRuntime().Now() - renewal_time_ >
+         volume_.GetSuperblock().GetHeartbeatInterval() * kOverdueIntervalCount;
+}
+
 void LeaseRenewer::StartBackupHeartbeats() {
   needs_backup_ = true;
   if (!std::exchange(is_backup_running_, true)) {
@@ -126,6 +133,7 @@ Task<Status> LeaseRenewer::SendHeartbeat(HeartbeatSeries& series, WriteFunction 
   const Status status = co_await (this->*write)(std::move(next));
   series.min_report_number = reporter_.GetNextNumber();
   if (status) {
+    renewal_time_ = std::max(renewal_time_, start);
     NotifyDetector(start);
   }
   co_return status;

@@ -31,6 +31,8 @@ class LeaseRenewer {
 
   [[nodiscard]] uint64_t GetNextReportNumber() const { return reporter_.GetNextNumber(); }
   [[nodiscard]] bool HasReadLease() const { return read_lease_.IsValid(); }
+  // Becomes true at least two heartbeat intervals before peers can take the node over.
+  [[nodiscard]] bool IsRenewalOverdue() const;
 
  private:
   // The heartbeats in one of the two sectors.
@@ -69,6 +71,8 @@ class LeaseRenewer {
   HeartbeatSeries sector_series_;
   HeartbeatSeries backup_series_;
   Instant next_counted_time_{};
+  // When the latest heartbeat that has been acknowledged was started.
+  Instant renewal_time_ = volume_.GetRuntime().Now();
   // How long the last compare-and-write of the slot's sector took.
   Duration last_delay_{};
   bool needs_backup_ = false;

@@ -40,6 +40,8 @@ class Membership {
 
   // See ReadLease.
   [[nodiscard]] bool HasReadLease() const { return renewer_.HasReadLease(); }
+  // See LeaseRenewer.
+  [[nodiscard]] bool IsRenewalOverdue() const { return renewer_.IsRenewalOverdue(); }
 
   // See SpacePressure.
   void SignalPressure() { pressure_.Signal(); }

@@ -64,7 +64,10 @@ Task<Result<PreparedPages>> PreparePages(Node& node, Session& session, FileHandl
         const std::optional<Inode> inode,
         co_await (uses_lock ? PrepareUnderLock(node, session, handle, file, is_writable)
                             : PrepareWithoutLock(session, *file)));
-    if (inode) {
+    if (session.IsRevoked()) {
+      co_return MakeError(ErrorKind::kRevoked);
+    }
+    if (inode && node.file_keys.TryAdmitPages(session)) {
       co_return PreparedPages{
           inode->size,
           uses_lock ? std::nullopt : std::optional(FileVersion{inode->size, inode->extents}),

@@ -56,3 +56,16 @@ stays too large until the next page read, `open` or `fstat`.
 
 An exclusive `fcntl` lock on a mapped file still excludes other nodes' locks, so SQLite's WAL mode still admits one node. Its index would
 be coherent now, but each access from another node would move the write lock.
+
+## A node that is cut off
+
+The independent check found that a running node whose commands stall served stale pages to mappings and `sendfile` for the whole outage
+(8 s of 8 s), after its takeover and a peer's `fsync`. Only a recall or a rejoin dropped pages, and both need the LUN.
+
+| option | verdict |
+| --- | --- |
+| drop the pages at each heartbeat interval without an answer | a node whose reads still work fills them again, and is stale for an interval |
+| tie pages to the read lease | it is off in virtual machines, and its 4 s would stall mappings whenever heartbeats are 10 s late |
+| drop them, and admit none, once the last acknowledged heartbeat is 13 intervals old | chosen; peers need 16. No stale page in the same experiment |
+
+`evict` of a healthy node without a read lease can still precede the drop, until its next heartbeat.

@@ -2,7 +2,10 @@
 #include <sys/mman.h>
 #include <sys/mount.h>
 
+#include <algorithm>
 #include <csignal>
+#include <filesystem>
+#include <fstream>
 #include <future>
 
 #include "base/process_status.h"
@@ -284,8 +287,14 @@ TEST_F(MountTest, NodeThatIsKilledWhileItDropsMappedPagesExits) {
   const pid_t helper_id = FindHelperProcessId(process.GetPid());
   ASSERT_GT(helper_id, 1);
   const std::string helper_directory = fmt::format("/proc/{}", helper_id);
+  // By thread name, since ThreadSanitizer adds threads of its own.
   const auto has_running_call = [&] {
-    return ReadProcessStatus(helper_directory).value().thread_count > 1;
+    return std::ranges::any_of(std::filesystem::directory_iterator(helper_directory + "/task"),
+                               [](const auto& thread) {
+                                 std::string name;
+                                 std::ifstream(thread.path() / "comm") >> name;
+                                 return name == "diskbound-call";
+                               });
   };
   EXPECT_TRUE(WaitUntil([&] {
     return ReadFile(GetDirectory() / "log" / "extra.log").find("] mounted") != std::string::npos &&

@@ -141,6 +141,7 @@ class HelperServer {
   }
 
   void RunJob(const Job& job) {
+    prctl(PR_SET_NAME, "diskbound-call");
     SendReply({.call_number = job.call_number, .thread_id = gettid()});
     const Result<uint64_t> result = ExecuteHelperCall(mount_, job.call);
     SendReply({.call_number = job.call_number,

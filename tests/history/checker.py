@@ -13,7 +13,7 @@ MAX_PRINTED_VIOLATION_COUNT = 5
 SYNC_FUNCTIONS = ("sync_file", "link_file", "rename_link", "publish_file", "swap_cell")
 QUERY_PREFIXES = ("count_", "find_", "list_", "read_")
 # Their descriptors fail after their node's takeover, which may be noticed after the fault's end.
-SESSION_WORKLOADS = ("overwrite", "rewrite", "append")
+SESSION_WORKLOADS = ("overwrite", "rewrite", "append", "mappings", "rare_overwrite")
 
 
 def check_key(workload_name, operations):

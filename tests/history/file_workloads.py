@@ -168,11 +168,18 @@ class LockWorkload(LinearizableWorkload):
         data = os.pread(descriptor, self.cell_size, 0)
         return decode_cell(data, self.cell_size) if data else HOLE
 
-    def swap_cell(self, root, key, value):
+    def get_lock_function(self, key):
         # flock locks and range locks do not conflict, so each key uses one kind.
-        lock_file = (fcntl.flock, fcntl.lockf)[zlib.crc32(key.encode()) % 2]
+        return (fcntl.flock, fcntl.lockf)[zlib.crc32(key.encode()) % 2]
+
+    @contextlib.contextmanager
+    def open_locked_file(self, root, key):
         with open_descriptor(f"{self.name}/{key}", os.O_RDWR | os.O_CREAT, root) as descriptor:
-            lock_file(descriptor, fcntl.LOCK_EX)
+            self.get_lock_function(key)(descriptor, fcntl.LOCK_EX)
+            yield descriptor
+
+    def swap_cell(self, root, key, value):
+        with self.open_locked_file(root, key) as descriptor:
             old_value = self.read_cell(descriptor)
             os.pwrite(descriptor, encode_value(value, self.cell_size), 0)
             try:

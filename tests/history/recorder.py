@@ -8,6 +8,15 @@ import os
 import signal
 import threading
 
+from cache_workloads import (
+    DelegatedLockWorkload,
+    MappingWorkload,
+    PermissionWorkload,
+    RareOverwriteWorkload,
+    RareReplaceWorkload,
+    TemporaryNameListingWorkload,
+    TemporaryNameWorkload,
+)
 from client import ROOT_NAME, Client
 from file_workloads import (
     AppendWorkload,
@@ -47,12 +56,29 @@ WORKLOADS = {
         LockWorkload,
     )
 }
+LISTING_WORKLOAD = NameListingWorkload
+# These replace the others, because they need root and Linux 6.6.
+if os.environ.get("HISTORY_WORKLOADS") == "caches":
+    WORKLOADS = {
+        workload.name: workload
+        for workload in (
+            TemporaryNameWorkload,
+            MappingWorkload,
+            PermissionWorkload,
+            RareReplaceWorkload,
+            RareOverwriteWorkload,
+            DelegatedLockWorkload,
+        )
+    }
+    LISTING_WORKLOAD = TemporaryNameListingWorkload
 
 
 def create_directories(mount_point):
+    previous_umask = os.umask(0)
     for workload in WORKLOADS.values():
         for directory in workload.directories:
             os.makedirs(os.path.join(mount_point, ROOT_NAME, directory))
+    os.umask(previous_umask)
 
 
 def run_concurrently(function, arguments):
@@ -75,7 +101,7 @@ def record_load(collector_address, mount_point, node_index, node_count, fills_vo
                 else:
                     stop_event.wait(0.05)
 
-    workload_classes = [*WORKLOADS.values(), NameListingWorkload, NameListingWorkload]
+    workload_classes = [*WORKLOADS.values(), LISTING_WORKLOAD, LISTING_WORKLOAD]
     if fills_volume:
         workload_classes.append(FillWorkload)
     run_concurrently(run_client, workload_classes)

@@ -587,3 +587,92 @@ would make the filter refuse a real `ftruncate`. No such call failed.
 | `DirectoryChangeGetsPendingFreesBesideAnUnresponsiveNode` | Stricter: the first attempt must succeed. |
 | `PausedNodeKeepsAnUnlinkedFileThatItHasReported` | **Weaker.** It no longer covers a file opened after the last heartbeat, because under space pressure the product no longer protects one. It matches the exception in promise 2. |
 | The recorder runs `locks` in a child process. | As strict: the checker is unchanged, and a failure of the child fails the recorder. |
+
+## The check of format version 2
+
+The checker wrote none of the product. One-machine runs shared a 32-core virtual machine at a load average of 60 to
+150. The SCSI back end and the sanitizers were not checked.
+
+### Promises and method
+
+The existing workloads change each key so often that a node rarely holds a page key or a delegation.
+`tests/history/cache_workloads.py` adds six, which ctest does not run. The other scripts were not kept.
+
+| new promise | checked by |
+| --- | --- |
+| Calls wait; `ETIMEDOUT` means no effect; a healthy node gives no `EIO` | all workloads |
+| `O_TMPFILE` and the library publish atomically and durably | `unnamed`, `library`, `bench publish --fault` |
+| Deferred intents leave create, `fsync` and `rename` linearizable and durable | `temporaries`: `.tmp` and random names replace one target, beside two listers per node and peers that rename or unlink them |
+| Mappings are coherent | `mappings`; the probe script |
+| A completed change of a directory binds later calls | `permissions`; the probe script |
+| Read leases and delegations hide nothing | `rare_replace`, `rare_overwrite`, `delegated_locks`; the probe script |
+| The library takes the permissions of `open` and `rename` | `permissions`; a script that compares 1,056 combinations of modes, owners and targets with tmpfs |
+| Region maps keep one owner and leak nothing | `fsck --verify-data` and an inode count after each run; `--fill` |
+| `upgrade` works on a crashed volume, and can be interrupted | one history from 6eb1039 under load, through SIGKILL of all nodes, a crash of the disk server during `upgrade` and its repetition, to the new nodes |
+
+A recorded client soon blocks on its failed node, and then observes nothing. So **the probe script** has one thread per
+kind of cached state, which uses only that state: `pread`, `SEEK_END`, two mappings, `sendfile`, `flock`, and three walks by an
+unprivileged user. Its node is stalled, paused, evicted, delayed or loses replies. A peer changes each object. A probe that
+starts after the change has returned must not see the old state.
+
+### Findings
+
+| finding | found by |
+| --- | --- |
+| **A running node that was cut off from the LUN served stale pages** to mappings and `sendfile`, from its takeover until the outage ended (8 s of 8 s). Only a recall or the next incarnation dropped pages. The manual excepted only stopped or dead processes. | the probe script; no recorded history showed it |
+| A page fault on a healthy node failed after three lease periods, which is SIGBUS, while a peer with stalled transactions kept its lease. | `mappings`, in 4 of 6 runs with that fault |
+| `open(O_TRUNC)` and `ftruncate` gave `EIO` beside such a peer. The first was known. | `rewrite`, `overwrite`, in 2 of 4 runs |
+| `cluster up --node-binary` passed `read_leases` to a release without that option. | the upgrade history; fixed in fec8bc4 |
+| Publishing into one hot directory at a high latency is slower than on 6eb1039 without read leases. | the rates below |
+
+`pread`, `SEEK_END`, delegated locks and `stat` were never stale. Without read leases, an `O_PATH` open was stale for up to
+0.11 s after `evict`, which the manual allows.
+
+Mistakes in the new workloads, corrected before they were committed: the model required write permission on an ancestor; a
+page fault on a killed mount was recorded as `EIO`; and two documented errors counted as violations, namely the `open`
+after a refused `rename`, and a descriptor whose node had lost writes to the file.
+
+### Results before the last fixes
+
+Every history was linearizable, and every `fsck` was clean. The last column counts the unexplained errors above.
+
+| commit | workloads | nodes | fencing | read leases | operations | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| a8df5c4 | default | 8 | quarantine | on | 66,096 | 0 |
+| a8df5c4 | default | 8 | reservations | off | 75,949 | 2 |
+| a8df5c4 | default, across an upgrade | 4 | quarantine | on | 49,272 | 0 |
+| a8df5c4 | the first three new ones | 8 | reservations | on | 42,509 | 0 |
+| a8df5c4 | the same | 8 | quarantine | off | 43,579 | 0 |
+| a8df5c4 | new, without delegations, 30 more crashes; no `fsck` | 6 | quarantine | on | 228,668 | 1 |
+| a8df5c4 | the same | 4 | reservations | off | 201,507 | 2 |
+| a8df5c4 | new; no `fsck` | 6 | quarantine | on | 151,155 | 1 |
+| 0eb64b8 | default, `--size 1G --fill --crashes 60` | 6 | quarantine | on | 94,837 | 3 |
+| fe08527 | default | 12 | reservations | on | 78,116 | 0 |
+| fe08527 | new, 30 more crashes | 6 | reservations | on | 67,436 | 1 |
+| a8df5c4 | default and three new ones, separate machines | 16 | quarantine | half | 249,403 | 0 |
+| 57d64e5 | all, separate machines | 16 | reservations | half | 381,127 | 0 |
+
+An error in the new checker ended three runs before their `fsck`; their histories were checked afterwards.
+
+The separate machines had 2 cores each, and the disk server 8, at least 2 ms apart, with a lease period of 4 s. Each run had
+two power losses of nodes and two of the disk server, two pauses of nodes and one of the disk server, and three partitions,
+one of them one-way and one of 8 nodes. The three nodes without a fault never rejoined. These faults are not in the history,
+so `EIO` was not checked against them.
+
+On fe08527, `bench publish --rate 1500 --listers 4` with two kills and a pause passed with each of the three temporary
+names, `O_TMPFILE` and the library, at 19,300 to 19,900 tiles each.
+
+### Publish rates on separate machines
+
+The same machines, with `disk-server --memory` and no reservations. Runs of 6 s alternated, and every tile was verified.
+**Each `bench publish` process had its own tree, so nodes shared no directory.** Rates are sums over the processes. The
+network is a tunnel that took more CPU time on the server than the disk server did, so only the ratios mean anything.
+
+| tiles/s | 6eb1039 | read leases off | read leases on |
+| --- | --- | --- | --- |
+| fe08527, 4 processes per node, `--directories 32 --threads 8` | 3,788; 4,294; 3,736 | 5,054; 4,135; 4,976 | 5,088; 4,945; 5,667 |
+| a8df5c4, 1 process, `--directories 64 --threads 32`; 15 of the 16 reports | 2,219; 2,311; 2,028 | 1,734; 1,757; 1,645 | |
+| 0eb64b8, the same on one local node with `--latency 8ms`; one run | 70 | 54 | 72 |
+
+Tiles of 1,000 bytes hardly changed the second rate. The likely limit is the kernel's lock on the hottest directory, which the new
+version would then hold for more round trips. No trace confirmed that.

@@ -676,3 +676,19 @@ network is a tunnel that took more CPU time on the server than the disk server d
 
 Tiles of 1,000 bytes hardly changed the second rate. The likely limit is the kernel's lock on the hottest directory, which the new
 version would then hold for more round trips. No trace confirmed that.
+
+### After the last fixes
+
+`run_history.py --nodes 8 --lease-seconds 3 --repeats 2`, with `--crashes 20` for the new workloads. Each cell gives operations
+and violations. Every `fsck` was clean.
+
+| workloads | fencing | read leases | 6f8f117 |
+| --- | --- | --- | --- |
+| default | quarantine | off | 104,946, 0 |
+| default | reservations | on | 127,275, 0 |
+| new | quarantine | on | 107,605, 0 |
+| new | reservations | off | 122,928, 0 |
+
+The probe script no longer finds stale pages after a stall, lost replies or `evict` of a healthy node. It still finds them on a
+paused node, as documented, and **after `evict` of a running node that is already cut off**, for all 0.6 s until that outage
+ended. The second case is not fixed in 6f8f117.

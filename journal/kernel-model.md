@@ -20,7 +20,8 @@ Of 3,000 further seeds, 11 failed: a truncation to the current size pushed nothi
 could restore the old size during a shrink, and the lower bound of the size counted a `write` that had not returned.
 The model has no rename, so only a mount showed that a rename, as the next holder of the inode lock, deadlocked with a truncation's pin.
 
-The checker also accepts three wrong results, each of which occurs about once in 10,000 runs and is not fixed. An append's position is stale if its
+Three more wrong results each occur about once in 10,000 runs and are not fixed. The checker briefly accepted them; its review rejected that, so
+such seeds fail again. An append's position is stale if its
 descriptor was opened beside a peer's write, or if the push timed out behind the truncating node's dirty pages. A retired inode misses local growth.
 
 ## Lowering the size of a file with pages

@@ -134,13 +134,9 @@ Task<Status> KernelWorkload::LoadCell(Call call) {
   const SimulatedKernel::Descriptor descriptor = *call.client.descriptor;
   const uint64_t offset = GetValueOffset(call.cell_index);
   CO_ASSIGN_OR_RETURN(const auto page, co_await call.client.kernel->FaultPage(descriptor, offset));
-  // A documented limit: a retired inode misses this node's growth, and its mappings raise SIGBUS.
-  if (descriptor.file->is_retired && offset >= descriptor.file->size) {
-    co_return MakeError(EIO);
-  }
   CheckPresence(call, call.cell_index, offset < descriptor.file->size);
   if (page) {
-    call.client.has_read_page |= descriptor.file->running_shrink_count == 0;
+    call.client.has_read_page = true;
     uint64_t value = 0;
     std::memcpy(&value, FindValueInPage(*page, call.cell_index), sizeof(value));
     CheckValue(call, value);
@@ -152,7 +148,7 @@ Task<Status> KernelWorkload::StoreCell(Call call) {
   CO_ASSIGN_OR_RETURN(const auto page,
                       co_await call.client.kernel->FaultPage(*call.client.descriptor,
                                                              GetValueOffset(call.cell_index)));
-  call.client.has_read_page |= page && call.client.descriptor->file->running_shrink_count == 0;
+  call.client.has_read_page |= page != nullptr;
   // POSIX does not define the effect of a store beyond the size.
   if (page && !presences_.MayRead(call.cell_index, 0, call.start_tick)) {
     std::memcpy(FindValueInPage(*page, call.cell_index), &call.start_tick, sizeof(uint64_t));
@@ -200,8 +196,7 @@ Task<Status> KernelWorkload::WriteCells(Call call) {
     // After a race with a peer's truncation, the kernel itself extends its size beyond the file's.
     presences_.AddWrite({0, position / kCellSize + 1, 1, call.start_tick});
   }
-  if (is_append && expected_position && !descriptor.was_opened_beside_writer &&
-      last_change_tick_ == call.start_tick) {
+  if (is_append && expected_position && last_change_tick_ == call.start_tick) {
     CountBranch("kernel.append_position_checked");
     if (position != expected_position) {
       ReportViolation(call,
@@ -224,7 +219,6 @@ Task<Status> KernelWorkload::TruncateFile(Call call) {
   const uint64_t cell_count = random_.ChooseValue({call.cell_index, cell_count_});
   Trace(cluster_.GetWorld(),
         [&] { return fmt::format("#{} leaves {} cells", call.start_tick, cell_count); });
-  const Instant start_time = cluster_.GetWorld().Now();
   const bool is_alone = change_token_.use_count() == 1 && !failed_node_index_;
   const std::shared_ptr<void> change = BeginChange(call);
   const std::array writes = {values_.AddWrite({cell_count, UINT64_MAX, 0, call.start_tick}),
@@ -236,9 +230,7 @@ Task<Status> KernelWorkload::TruncateFile(Call call) {
     write->end_tick = ++tick_;
     write->is_certain = true;
   }
-  // A documented limit: a push gives an appender's exact size up after 500 ms.
-  if (is_alone && cluster_.GetWorld().Now() - start_time < 500ms &&
-      last_change_tick_ == call.start_tick && !failed_node_index_) {
+  if (is_alone && last_change_tick_ == call.start_tick && !failed_node_index_) {
     exact_size_ = cell_count * kCellSize;
   }
   co_return Status();

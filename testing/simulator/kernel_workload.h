@@ -20,7 +20,7 @@ class KernelWorkload {
     std::optional<SimulatedKernel::Descriptor> descriptor{};
     // The node may have been taken over since `descriptor` was opened.
     bool may_have_failed_descriptor = false;
-    // Since `descriptor` was opened, and while no shrink was running.
+    // Since `descriptor` was opened.
     bool has_read_page = false;
     std::vector<RegisterWrite*> unsynced_writes{};
   };

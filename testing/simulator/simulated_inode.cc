@@ -185,7 +185,6 @@ Task<> SimulatedInode::AdoptSize(pid_t thread_id, uint64_t new_size) {
   if (std::exchange(size, new_size) == new_size) {
     co_return;
   }
-  ++running_shrink_count;
   co_await mount_.Preempt();
   const auto truncate_page = [&](uint64_t index, Page& page) -> Task<> {
     if (index * kSimulatedPageSize < new_size) {
@@ -198,7 +197,6 @@ Task<> SimulatedInode::AdoptSize(pid_t thread_id, uint64_t new_size) {
   };
   co_await VisitPages(thread_id, {.begin = new_size}, truncate_page);
   co_await InvalidatePages(thread_id, {});
-  --running_shrink_count;
 }
 
 Task<> SimulatedInode::ApplyAttributes(pid_t thread_id, uint64_t new_size,

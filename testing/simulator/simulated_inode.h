@@ -69,11 +69,9 @@ class SimulatedInode {
   const KernelInode inode;
   uint64_t size;
   uint64_t attribute_version = 0;
-  bool is_retired = false;
   // FUSE_I_SIZE_UNSTABLE and FUSE_NOWRITE, which a truncation sets.
   bool is_size_unstable = false;
   bool is_writeback_suspended = false;
-  size_t running_shrink_count = 0;
   size_t running_writeback_count = 0;
   size_t failed_writeback_count = 0;
   std::set<FileHandle> read_write_handles;

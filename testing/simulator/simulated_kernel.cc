@@ -73,8 +73,7 @@ Task<Result<SimulatedKernel::Descriptor>> SimulatedKernel::Open(int flags) {
   if (!keeps_pages) {
     co_await file->InvalidatePages(thread.id, {});
   }
-  co_return Descriptor{file, handle, flags, file->failed_writeback_count,
-                       !mount_.filesystem.GetSizeAtOpen(handle)};
+  co_return Descriptor{file, handle, flags, file->failed_writeback_count};
 }
 
 Task<Status> SimulatedKernel::Close(Descriptor descriptor) {
@@ -168,9 +167,7 @@ Task<Status> SimulatedKernel::Sync(Descriptor descriptor) {
   const Status status = co_await mount_.filesystem.Sync(descriptor.handle);
   co_await mount_.Preempt();
   file.Unlock();
-  // The failure of another descriptor's store is of no interest to one that cannot store.
-  co_return descriptor.flags != O_RDWR ||
-          file.failed_writeback_count == descriptor.failed_writeback_count
+  co_return file.failed_writeback_count == descriptor.failed_writeback_count
       ? status
       : MakeError(EIO, "the writeback of a page has failed");
 }
@@ -259,7 +256,7 @@ ThreadState SimulatedKernel::GetThreadState(pid_t thread_id) {
 void SimulatedKernel::RetireInode(KernelInode inode) {
   if (current_inode_ == &GetInode(inode)) {
     CountBranch("kernel.inode_retired");
-    std::exchange(current_inode_, nullptr)->is_retired = true;
+    current_inode_ = nullptr;
   }
 }
 

@@ -14,8 +14,6 @@ class SimulatedKernel final : public Kernel {
     int flags = 0;
     // SimulatedInode::failed_writeback_count at the open.
     size_t failed_writeback_count = 0;
-    // Such an appender may have no size key.
-    bool was_opened_beside_writer = false;
   };
   // Gets the offset at which the node applies a request of a write, while it holds the write lock.
   using WriteObserver = std::function<void(uint64_t offset)>;

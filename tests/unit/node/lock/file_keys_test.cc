@@ -96,9 +96,22 @@ TEST_P(FileKeysTest, SyncPushesTheGrowthOfAPeer) {
   EXPECT_EQ(second_hooks_.sizes[file_], 5);
 }
 
+TEST_P(FileKeysTest, ExtensionTimesOutWithoutEffectBesideAStalledHolder) {
+  OpenFile(first_, O_RDONLY);
+  const uint64_t size = ReadStoredInode().size;
+  first_hooks_.size_delay = 10 * kLeasePeriod;
+  EXPECT_EQ(RunForErrno(Truncate(second_, 100)), ETIMEDOUT);
+  EXPECT_EQ(ReadStoredInode().size, size);
+}
+
 TEST_P(FileKeysTest, CommittedExtensionOutwaitsASlowHolder) {
   OpenFile(first_, O_RDONLY);
-  first_hooks_.size_delay = 10 * kLeasePeriod;
+  const Instant end_time = world_.Now() + 1s;
+  lun_.SetInterceptor([this, end_time](const LunCommand& command, CommandPlan& /*plan*/) {
+    if (command.initiator == "second" && IsCommit(command) && world_.Now() < end_time) {
+      first_hooks_.size_delay = 10 * kLeasePeriod;
+    }
+  });
   world_.Schedule(1s, [this] { first_hooks_.size_delay = 0s; });
   EXPECT_GT(MeasureDuration(Truncate(second_, 100)), kLeasePeriod);
   EXPECT_EQ(first_hooks_.sizes[file_], 100);

@@ -21,7 +21,8 @@ Task<> FileKeys::DropPagesBeforeTakeover(Session& session) {
       continue;
     }
     for (const std::shared_ptr<File>& file : files_.ListOpenFiles()) {
-      if (file->page_key) {
+      // After the session's end, writable pages are retired instead.
+      if (file->page_key && (is_live || !file->HasWritablePages())) {
         // Not a task of the session, because a page's writeback may wait for the next one.
         volume.GetTasks().Spawn(hooks_->DropPages(file->id));
       }

@@ -6,6 +6,9 @@
 
 namespace diskbound {
 
+// Whether each entry of `leaf` has a deferred intent that removes it.
+bool MayBeEmpty(const LeafBucket& leaf);
+
 bool IsEmptyLeaf(const RecordVersion& version);
 
 // Merges the children of each of `ancestors`, from the last to the first, for as long as they are

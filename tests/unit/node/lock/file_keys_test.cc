@@ -1,5 +1,6 @@
 // When the write lock's holder recalls pages, pushes sizes, and involves its kernel in a release.
 #include "support/key_fixture.h"
+#include "testing/simulator/simulated_kernel.h"
 
 namespace diskbound {
 namespace {
@@ -238,11 +239,24 @@ TEST_P(FileKeysTest, SmallWritesDoNotProlongAStream) {
 TEST_P(FileKeysTest, TakeoverRetiresWritablePagesAndFailsTheirHandles) {
   const FileHandle handle = MapFile(first_, O_RDWR);
   StallFirst();
-  world_.RunFor(kLeasePeriod);
+  world_.RunFor(kLeasePeriod * 3 / 4);
+  EXPECT_THAT(std::exchange(first_hooks_.events, {}), ElementsAre("drop"));
+  world_.RunFor(kLeasePeriod / 4);
   Heal();
   ASSERT_THAT(first_hooks_.events, testing::Not(testing::IsEmpty()));
   EXPECT_EQ(first_hooks_.events.front(), "retire");
   EXPECT_EQ(RunForErrno(Append(first_, handle, "stale")), EIO);
+}
+
+TEST_P(FileKeysTest, OpenAfterATakeoverGetsAKernelInodeWithoutTheWritablePages) {
+  SimulatedKernel kernel(process_, first_, MakeName("file"), 20us);
+  const SimulatedKernel::Descriptor earlier = Run(kernel.Open(O_RDWR)).value();
+  EXPECT_THAT(Run(kernel.FaultPage(earlier, 0)), Succeeds());
+  StallFirst();
+  world_.RunFor(kLeasePeriod);
+  Heal();
+  EXPECT_NE(Run(kernel.Open(O_RDWR)).value().file, earlier.file);
+  process_.Crash();
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, FileKeysTest, testing::Bool(), GetFencingModeName);

@@ -43,3 +43,10 @@ On modest its p99 is 26 ms in the first 13 s. On slow it is carried, but **the t
 once reclamation has reached its steady rate (`--warmup 42`), with CAWs at 72%. A release of orphans sends up to 70 CAWs at
 once. Limiting `ReleaseBatchPolicy` to 6 groups gave 144 ms, and cost 4% of the rate of publish-and-unlink pairs (324 against
 338/s; 8 nodes, 2,500 CAWs/s, `--warmup 45`). It was not kept, because `rm -rf` was not measured with it.
+
+## The simplification is withdrawn
+
+Deleting two rules and ending every wait on an idle node broke two properties that `RoundTripTest` asserts: a directory change took 2.75 round
+trips behind a flush, and four threads in one directory made 400 commits for 200 files, against a limit of 250. A quick attempt to add both to
+the new policy fixed only the first. So the policy is again the row "all four" above, with a factor of 4. The last three steps of the second
+table, and the virtual-time figures after it, belong to the withdrawn policy, which is commit d3a35f2.

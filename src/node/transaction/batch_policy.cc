@@ -3,14 +3,16 @@
 namespace diskbound {
 namespace {
 
-// After this many urgent transactions in a series, more are taken to be queued in the kernel.
-constexpr uint64_t kQueuedUrgentCount = 8;
+// After this many overlaps in a series, urgent operations are taken to be queued in the kernel.
+constexpr uint64_t kQueuedOverlapCount = 4;
 // The gap that ends a series.
-constexpr int kMaxUrgentGapRoundTrips = 8;
+constexpr int kMaxOverlapGapRoundTrips = 32;
 // The lookups and the intents of a directory change.
 constexpr int kUrgentPreparationRoundTrips = 4;
-// The wait as a multiple of the queueing delay, and its limit.
-constexpr int kQueueingDelayFactor = 5;
+// From this many uncommitted transactions on, another one is usually ready within a round trip.
+constexpr size_t kBusyTransactionCount = 3;
+// The wait of WaitWhileCongested as a multiple of the queueing delay, and its limit.
+constexpr int kQueueingDelayFactor = 4;
 constexpr int kMaxWaitRoundTrips = 6;
 // The factor for this many round trips after a serial transaction. The next one ends the wait,
 // which therefore delays no operation that limits the node's rate. See journal/deferred-intents.md.
@@ -22,57 +24,61 @@ constexpr int kMaxIdlePollCount = 2;
 
 }  // namespace
 
-void BatchPolicy::RecordUrgent() {
-  urgent_count_ = GetUrgentCount() + 1;
-  last_urgent_time_ = volume_.GetRuntime().Now();
+void BatchPolicy::BeginUrgent(uint64_t sequence, bool is_overlapping) {
+  preparing_urgent_.insert(sequence);
+  if (is_overlapping) {
+    overlap_count_ = GetOverlapCount() + 1;
+    last_overlap_time_ = volume_.GetRuntime().Now();
+  }
 }
 
-void BatchPolicy::RecordReady(bool is_serial) {
+void BatchPolicy::EndPreparation(uint64_t sequence) {
+  preparing_urgent_.erase(sequence);
   has_other_commands_ = volume_.GetMetadataCommandCount() > 0;
-  if (has_other_commands_) {
-    concurrency_end_ = volume_.GetRuntime().Now() + volume_.GetLatency() * kMaxUrgentGapRoundTrips;
-  }
-  if (is_serial) {
-    has_ready_serial_ = true;
-    serial_series_end_ =
-        volume_.GetRuntime().Now() + volume_.GetLatency() * kMaxSerialGapRoundTrips;
-  }
 }
 
-void BatchPolicy::StartWait() {
-  const Instant now = volume_.GetRuntime().Now();
-  const Duration round_trip = volume_.GetLatency();
-  const int factor = now < serial_series_end_ ? kSerialDelayFactor : kQueueingDelayFactor;
-  const Duration congestion_wait =
-      has_other_commands_
-          ? std::min(volume_.GetCawQueueingDelay() * factor, round_trip * kMaxWaitRoundTrips)
-          : Duration();
-  // A batch sent now could also make the next urgent transaction wait for its completion.
-  const Duration series_wait = now < concurrency_end_ && GetUrgentCount() >= kQueuedUrgentCount
-                                   ? round_trip * kUrgentPreparationRoundTrips
-                                   : Duration();
-  urgent_deadline_ = now + congestion_wait;
-  ordinary_deadline_ = now + std::max(congestion_wait, series_wait);
-  last_activity_time_ = now;
+void BatchPolicy::AddReadySerial() {
+  has_ready_serial_ = true;
+  serial_series_end_ = volume_.GetRuntime().Now() + volume_.GetLatency() * kMaxSerialGapRoundTrips;
 }
 
-Duration BatchPolicy::PollWait(bool has_ready_urgent) {
-  if (std::exchange(has_ready_serial_, false)) {
+Task<Duration> BatchPolicy::WaitWhileCongested() {
+  if (!has_other_commands_) {
+    co_return Duration();
+  }
+  Runtime& runtime = volume_.GetRuntime();
+  const Instant start_time = runtime.Now();
+  const int factor = start_time < serial_series_end_ ? kSerialDelayFactor : kQueueingDelayFactor;
+  const Instant deadline = start_time + std::min(volume_.GetCawQueueingDelay() * factor,
+                                                 volume_.GetLatency() * kMaxWaitRoundTrips);
+  const Duration interval = volume_.GetLatency() / kPollsPerRoundTrip;
+  int idle_count = volume_.GetMetadataCommandCount() == 0 ? kMaxIdlePollCount : 0;
+  while (!has_ready_serial_ && idle_count < kMaxIdlePollCount &&
+         runtime.Now() + interval < deadline) {
+    co_await runtime.Sleep(interval);
+    idle_count = volume_.GetMetadataCommandCount() == 0 ? idle_count + 1 : 0;
+  }
+  co_return runtime.Now() - start_time;
+}
+
+Duration BatchPolicy::GetDelay(const Load& load) const {
+  if (has_ready_serial_) {
     return {};
   }
-  const Instant now = volume_.GetRuntime().Now();
-  const Duration interval = volume_.GetLatency() / kPollsPerRoundTrip;
-  if (volume_.GetMetadataCommandCount() > 0) {
-    last_activity_time_ = now;
+  const Duration round_trip = volume_.GetLatency();
+  const bool has_preparing_urgent = !preparing_urgent_.empty();
+  // A batch sent now could also make the next urgent transaction wait for its completion.
+  if (!load.has_ready_urgent &&
+      (has_preparing_urgent || GetOverlapCount() >= kQueuedOverlapCount)) {
+    return round_trip * kUrgentPreparationRoundTrips;
   }
-  const bool is_idle = now - last_activity_time_ >= interval * kMaxIdlePollCount;
-  const Instant deadline = has_ready_urgent ? urgent_deadline_ : ordinary_deadline_;
-  return is_idle || now + interval >= deadline ? Duration() : interval;
+  const bool is_busy = load.ready_count == 1 && load.transaction_count >= kBusyTransactionCount;
+  return is_busy && (has_preparing_urgent || !load.has_ready_urgent) ? round_trip : Duration();
 }
 
-uint64_t BatchPolicy::GetUrgentCount() const {
-  const Duration gap = volume_.GetRuntime().Now() - last_urgent_time_;
-  return gap < volume_.GetLatency() * kMaxUrgentGapRoundTrips ? urgent_count_ : 0;
+uint64_t BatchPolicy::GetOverlapCount() const {
+  const Duration gap = volume_.GetRuntime().Now() - last_overlap_time_;
+  return gap < volume_.GetLatency() * kMaxOverlapGapRoundTrips ? overlap_count_ : 0;
 }
 
 }  // namespace diskbound

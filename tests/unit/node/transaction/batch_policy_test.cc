@@ -110,16 +110,28 @@ TEST_F(BatchPolicyTest, SerialTransactionsCommitInOneRoundTrip) {
   EXPECT_EQ(RunTransactions({{0, 1}, {3, 1, true}, {6, 1}}), std::vector(3, 1.0));
 }
 
+TEST_F(BatchPolicyTest, BusyNodeCommitsAlmostSimultaneousTransactionsTogether) {
+  RunTransactions({{0, 1}, {0, 1.1}, {0, 100}, {0, 200}, {0, 300}, {0, 400}});
+  EXPECT_EQ(device.caw_count, 5);
+}
+
 TEST_F(BatchPolicyTest, UrgentTransactionDoesNotWaitForOrdinaryOnes) {
   EXPECT_EQ(RunTransactions({{0, 1, true}, {0, 1.5}, {0, 100}, {0, 100}, {0, 100}})[0], 1);
 }
 
-TEST_F(BatchPolicyTest, StalledTransactionsDoNotDelayOthers) {
-  EXPECT_EQ(RunTransactions({{0, 1}, {0, 1000, true}, {0, 1000}})[0], 1);
+TEST_F(BatchPolicyTest, OrdinaryCommitDoesNotOccupyTheJournalAheadOfAnUrgentOne) {
+  EXPECT_EQ(RunTransactions({{0, 1, true}, {0, 0.5}})[0], 1);
+  EXPECT_EQ(device.caw_count, 1);
+}
+
+TEST_F(BatchPolicyTest, StalledTransactionsDelayOthersOnlyBriefly) {
+  // A delay of at most 4 round trips, and the commit itself.
+  EXPECT_LE(RunTransactions({{0, 1}, {0, 1000, true}, {0, 1000}})[0], 4 + 1);
+  // Without a stalled urgent transaction, the delay is at most 1 round trip.
+  EXPECT_LE(RunTransactions({{0, 1}, {0, 1000}, {0, 1000}})[0], 1 + 1);
 }
 
 TEST_F(BatchPolicyTest, BusyDirectoryNeedsAboutOneCommitPerChange) {
-  runtime.Spawn(ReadRepeatedly(600));
   RunTransactions(PlanBusyDirectory(200));
   EXPECT_LT(device.caw_count, 220);
 }
@@ -128,8 +140,8 @@ TEST_F(BatchPolicyTest, CommitsOfAnActiveNodeShareACawOnACongestedDevice) {
   CongestDevice();
   device.caw_count = 0;
   runtime.Spawn(ReadRepeatedly(100));
-  // The wait for a queueing delay of one round trip, and the commit itself.
-  EXPECT_LE(RunTransactions({{0, 1, true}, {0, 1, true}, {2, 1, true}})[0], 4 + 2);
+  // Four times the queueing delay, and the commit itself.
+  EXPECT_LE(RunTransactions({{0, 1, true}, {0, 1, true}, {3, 1, true}})[0], 4 + 2);
   EXPECT_EQ(device.caw_count, 1);
 }
 
@@ -157,7 +169,6 @@ TEST_F(BatchPolicyTest, SingleWriterDoesNotWaitForBackgroundCommands) {
 
 TEST_F(BatchPolicyTest, DelaysEndWhenTheDirectoryBecomesIdle) {
   RunTransactions(PlanBusyDirectory(200));
-  runtime.Spawn(ReadRepeatedly(100));
   EXPECT_EQ(RunTransactions({{0, 1}})[0], 1);
 }
 

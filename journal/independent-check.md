@@ -679,16 +679,24 @@ version would then hold for more round trips. No trace confirmed that.
 
 ### After the last fixes
 
-`run_history.py --nodes 8 --lease-seconds 3 --repeats 2`, with `--crashes 20` for the new workloads. Each cell gives operations
-and violations. Every `fsck` was clean.
+`run_history.py --lease-seconds 3`, with `--crashes 20` for the new workloads. Each cell gives operations and violations.
+Every `fsck` was clean.
 
-| workloads | fencing | read leases | 6f8f117 |
-| --- | --- | --- | --- |
-| default | quarantine | off | 104,946, 0 |
-| default | reservations | on | 127,275, 0 |
-| new | quarantine | on | 107,605, 0 |
-| new | reservations | off | 122,928, 0 |
+| workloads | fencing | read leases | 6f8f117, `--nodes 8 --repeats 2` | 4b3a00d, `--nodes 8 --repeats 3` | 2710195, `--nodes 4 --repeats 3` |
+| --- | --- | --- | --- | --- | --- |
+| default | quarantine | off | 104,946, 0 | 405,159, 0 | 389,802, 0 |
+| default | reservations | on | 127,275, 0 | 464,972, 0 | 416,805, 0 |
+| new | quarantine | on | 107,605, 0 | 326,056, 0 | 296,477, 0 |
+| new | reservations | off | 122,928, 0 | 354,512, 0 | 296,755, 0 |
 
-The probe script no longer finds stale pages after a stall, lost replies or `evict` of a healthy node. It still finds them on a
-paused node, as documented, and **after `evict` of a running node that is already cut off**, for all 0.6 s until that outage
-ended. The second case is not fixed in 6f8f117.
+On all three, the probe script finds no stale pages after a stall, lost replies or `evict` of a healthy node. It still finds them
+on a paused node, as documented, and **after `evict` of a running node that is already cut off. That is not fixed in 2710195.**
+`evict` does not wait until the node has dropped its pages, which took 2.6 s from the start of the outage with a lease period of 4 s.
+
+| test change from 4b3a00d to 2710195 | verdict |
+| --- | --- |
+| The kernel simulation loses five exemptions. | Stricter. The defects that they hid remain. |
+| `CommittedExtensionOutwaitsASlowHolder` stalls the holder at the commit. | As strict: the assertions are unchanged, and a new test requires `ETIMEDOUT` without an effect for the earlier stall. |
+| `TakeoverRetiresWritablePagesAndFailsTheirHandles` expects a drop first. | As strict: it requires exactly one drop before the takeover, and the retirement as the next event. |
+| `batch_policy_test.cc` | Identical to its version before 21090ca, as the policy's rules were restored. It again allows a delay of four round trips beside a stalled transaction, which is no safety property. |
+| The two fixes of da2b7a5 | They add no test of their own. |

@@ -48,5 +48,5 @@ once. Limiting `ReleaseBatchPolicy` to 6 groups gave 144 ms, and cost 4% of the 
 
 Deleting two rules and ending every wait on an idle node broke two properties that `RoundTripTest` asserts: a directory change took 2.75 round
 trips behind a flush, and four threads in one directory made 400 commits for 200 files, against a limit of 250. A quick attempt to add both to
-the new policy fixed only the first. So the policy is again the row "all four" above, with a factor of 4. The last three steps of the second
+the new policy fixed only the first. So the policy is again the row "all four" above, but keeps the factor of 5 and ignores a quarter of the base latency. The rest of the last three steps of the second
 table, and the virtual-time figures after it, belong to the withdrawn policy, which is commit d3a35f2.

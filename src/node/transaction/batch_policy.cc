@@ -12,7 +12,7 @@ constexpr int kUrgentPreparationRoundTrips = 4;
 // From this many uncommitted transactions on, another one is usually ready within a round trip.
 constexpr size_t kBusyTransactionCount = 3;
 // The wait of WaitWhileCongested as a multiple of the queueing delay, and its limit.
-constexpr int kQueueingDelayFactor = 4;
+constexpr int kQueueingDelayFactor = 5;
 constexpr int kMaxWaitRoundTrips = 6;
 // The factor for this many round trips after a serial transaction. The next one ends the wait,
 // which therefore delays no operation that limits the node's rate. See journal/deferred-intents.md.

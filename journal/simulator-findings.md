@@ -219,3 +219,20 @@ was the last false alarm in the table above, and passes with its fix.
 ## The last run
 
 On commit 52b28e4, all of the seeds 50,000,000 to 50,099,999 pass, at the first attempt (digest bb2bd0f15be74f0c).
+
+## Seeds on format version 2
+
+Seeds 62,000,000 to 62,029,999 on 2710195 give four failures. All are errors that the caller sees, and none is fixed.
+
+| seeds | failure |
+| --- | --- |
+| 62004628, 62026568 | A page read fails because it races with a peer's truncation and extension ([kernel-model.md](kernel-model.md)). |
+| 62013368, 62016062 | Publishing an unnamed file gives ESTALE where the checker expects EIO. In the first, the node had been taken over. |
+
+Earlier builds found these, which are fixed:
+
+- A node reopened an orphan through a handle from before its takeover, while a paused peer had already decided to free it.
+- A merge took an entry with a committed removal intent for a live one, and kept one block of an empty directory.
+- A link of an unnamed file gave ESTALE before the node had noticed its takeover.
+
+One kernel run, seed 61014200 on 6f8f117, reported a takeover without a cause although the node had been paused. It is not explained.

@@ -50,3 +50,7 @@ Deleting two rules and ending every wait on an idle node broke two properties th
 trips behind a flush, and four threads in one directory made 400 commits for 200 files, against a limit of 250. A quick attempt to add both to
 the new policy fixed only the first. So the policy is again the row "all four" above, but keeps the factor of 5 and ignores a quarter of the base latency. The rest of the last three steps of the second
 table, and the virtual-time figures after it, belong to the withdrawn policy, which is commit d3a35f2.
+
+Through 64 mounts, `PREALLOCATE=34G PARTS=ingest bench/publish-limits` then gave 5,661, 5,888 and 5,888 tiles/s beside 2.68 to 2.89 GB/s, with a p99
+of 1,424, 1,735 and 305 ms and 6 to 7% steal time. The withdrawn policy had 174 to 180 ms on a quieter host, so it is probably better for this
+load, and should return with the two properties added.

@@ -229,6 +229,9 @@ Seeds 62,000,000 to 62,029,999 on 2710195 give four failures. All are errors tha
 | 62004628, 62026568 | A page read fails because it races with a peer's truncation and extension ([kernel-model.md](kernel-model.md)). |
 | 62013368, 62016062 | Publishing an unnamed file gives ESTALE where the checker expects EIO. In the first, the node had been taken over. |
 
+With the commit wait's final factor, seeds 63,000,000 to 63,009,999 give one more of each kind (63008760, 63005457), and a stale append
+position (63006148), which is a silent wrong result.
+
 Earlier builds found these, which are fixed:
 
 - A node reopened an orphan through a handle from before its takeover, while a paused peer had already decided to free it.

@@ -147,11 +147,13 @@ TEST_P(KeyTableTest, UnreadableSectorsAreRewritten) {
 
 TEST_P(KeyTableTest, LostRequestIsNotTakenForServed) {
   OpenFile(first_, O_RDONLY);
-  const auto result = StartSlowRecall(1);
+  // Only a truncation to 0 makes a single recall.
+  const auto result = StartSlowRecall(0);
   // The state after damage, its repair, and another node's request.
   StoreRecord(GetFirstRequestAddress(), RequestList{ReadRequests().holder, 1});
   ASSERT_TRUE(world_.RunUntil([&] { return result->has_value(); }, kLeasePeriod));
-  EXPECT_EQ(first_hooks_.sizes[file_], 1);
+  ASSERT_TRUE(first_hooks_.sizes.contains(file_));
+  EXPECT_EQ(first_hooks_.sizes[file_], 0);
 }
 
 TEST_P(KeyTableTest, RunningRefreshDoesNotAnswerALaterRecall) {

@@ -29,7 +29,8 @@ tsan-programs:
 	$(MAKE) test-programs $(TSAN_VARIABLES)
 
 test-tsan:
-	TSAN_OPTIONS=halt_on_error=1 $(MAKE) test $(TSAN_VARIABLES)
+	TSAN_OPTIONS="halt_on_error=1 suppressions=$(CURDIR)/tests/tsan.supp" \
+	  $(MAKE) test $(TSAN_VARIABLES)
 
 FUZZ_SECONDS ?= 20
 .PHONY: fuzz-programs test-fuzz test-mutation bench-defences

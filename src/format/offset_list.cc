@@ -30,18 +30,21 @@ void OffsetList::Visit(Decoder& decoder) const {
   uint8_t count = 0;
   decoder(count);
   offsets.assign(count % kHighBit, 0);
+  // The encoder chooses the form by the count, so another form could grow when it is rewritten.
+  decoder.Require((count < kHighBit) == (offsets.size() <= kMaxFixedCount));
   if (count < kHighBit) {
     std::ranges::for_each(offsets, std::ref(decoder));
     return;
   }
-  uint32_t sum = 0;
+  uint64_t sum = 0;
   for (uint32_t& offset : offsets) {
     uint8_t byte = kHighBit;
     for (int shift = 0; byte >= kHighBit && shift < 32; shift += 7) {
       decoder(byte);
-      sum += static_cast<uint32_t>(byte % kHighBit) << shift;
+      sum += static_cast<uint64_t>(byte % kHighBit) << shift;
     }
-    offset = sum;
+    decoder.Require(byte < kHighBit && sum <= UINT32_MAX);
+    offset = static_cast<uint32_t>(sum);
   }
   std::ranges::reverse(offsets);
 }

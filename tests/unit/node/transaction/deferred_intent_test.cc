@@ -326,5 +326,21 @@ TEST(OffsetListTest, LongListKeepsItsOffsetsInFewerBytes) {
   EXPECT_EQ(DecodeBody<Journal>(body).value().uncommitted_offsets, journal.uncommitted_offsets);
 }
 
+TEST(OffsetListTest, FormThatTheEncoderDoesNotWriteIsInvalid) {
+  const auto is_valid = [](Bytes input) {
+    input.resize(kSectorSize);
+    std::vector<uint32_t> offsets;
+    Decoder decoder(input);
+    decoder(OffsetList{offsets});
+    return decoder.IsValid();
+  };
+  EXPECT_TRUE(is_valid({24}));
+  EXPECT_FALSE(is_valid({25}));
+  EXPECT_FALSE(is_valid({0x80 | 24}));
+  EXPECT_TRUE(is_valid({0x80 | 25, 0xff, 0xff, 0xff, 0xff, 0x0f}));
+  EXPECT_FALSE(is_valid({0x80 | 25, 0xff, 0xff, 0xff, 0xff, 0x0f, 1}));
+  EXPECT_FALSE(is_valid({0x80 | 25, 0x80, 0x80, 0x80, 0x80, 0x80}));
+}
+
 }  // namespace
 }  // namespace diskbound

@@ -158,7 +158,7 @@ was the last false alarm in the table above, and passes with its fix.
         109 file.read_raced_with_reuse
      153731 file.void_lock_met
        8877 file.writes_lost_to_takeover
-         56 join.name_claimed_meanwhile
+         56 join.name_taken_meanwhile
      252548 join.predecessor_recovered
       67604 journal.aborted_by_peer
        5448 journal.found_closed

@@ -10,8 +10,9 @@
 
 namespace diskbound {
 
-// A copy of the slot from its claim, or from a heartbeat that was late or failed in the slot's own
-// sector. If that is damaged, the takeover and the recovery change this record. Never an intent.
+// A copy of the slot from its acquisition, or from a heartbeat that was late or failed in the
+// slot's own sector. If that is damaged, the takeover and the recovery change this record. Never an
+// intent.
 struct SlotBackup {
   static constexpr RecordType kType = RecordType::kSlotBackup;
   void Visit(auto& archive) { archive(slot); }

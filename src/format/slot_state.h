@@ -27,11 +27,6 @@ inline Slot MakeRecoveringSlot(Slot slot, Incarnation recoverer) {
   return slot;
 }
 
-// How long after the sending of a heartbeat its node may answer without a command.
-inline std::chrono::nanoseconds GetReadLeaseDuration(const Superblock& superblock) {
-  return superblock.lease_period / 5;
-}
-
 // The sum of the slots' space counters.
 struct SpaceTotals {
   // `current_usage` is Slot::usage, or a more recent value of it.

@@ -8,8 +8,8 @@ namespace {
 
 // Returns whether the commands of the owner of `slot` are known to have ended.
 Task<Result<bool>> EndCommands(const FencingAccess& access, const Slot& slot) {
-  if (slot.is_drained || !access.has_reservations || slot.reservation_key == 0) {
-    co_return slot.is_drained;
+  if (slot.is_quiescent || !access.has_reservations || slot.reservation_key == 0) {
+    co_return slot.is_quiescent;
   }
   const Status status = co_await access.preempt(slot.reservation_key);
   if (HasErrorKind(status, ErrorKind::kKeyAlreadyRemoved)) {
@@ -26,7 +26,7 @@ Task<Status> WaitOutReadLease(const FencingAccess& access, const Slot& slot) {
     co_return Status();
   }
   // The margin covers clocks whose rates are within 10% of real time.
-  const Instant end = access.runtime.Now() + GetReadLeaseDuration(access.superblock) * 5 / 4;
+  const Instant end = access.runtime.Now() + access.superblock.GetTiming().read_lease_wait_time;
   CountBranch("recovery.read_lease_awaited");
   while (access.runtime.Now() < end) {
     // An owner that is running closes its own journal sooner.
@@ -34,7 +34,7 @@ Task<Status> WaitOutReadLease(const FencingAccess& access, const Slot& slot) {
     if (journal.is_closed) {
       break;
     }
-    co_await access.runtime.Sleep(access.superblock.GetHeartbeatInterval() / 4);
+    co_await access.runtime.Sleep(access.superblock.GetTiming().reread_interval);
   }
   co_return Status();
 }
@@ -76,7 +76,7 @@ Task<Result<std::optional<FencedIncarnation>>> FenceIncarnation(const FencingAcc
     co_return std::nullopt;
   }
   FencedIncarnation fenced;
-  CO_ASSIGN_OR_RETURN(fenced.is_drained, co_await EndCommands(access, *slot));
+  CO_ASSIGN_OR_RETURN(fenced.is_quiescent, co_await EndCommands(access, *slot));
   CO_RETURN_IF_ERROR(co_await WaitOutReadLease(access, *slot));
   CO_ASSIGN_OR_RETURN(fenced.journal, co_await CloseJournal(access.journal));
   co_return fenced;

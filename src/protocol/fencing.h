@@ -34,7 +34,7 @@ struct FencedIncarnation {
   // Closed, and therefore final.
   Journal journal;
   // No write of the incarnation can land any more.
-  bool is_drained = false;
+  bool is_quiescent = false;
 };
 
 // Takes the slot over if `victim` holds it as live. Returns its value afterwards, or nothing if

@@ -206,7 +206,7 @@ TEST_P(RefusedSectorTest, UnreadableOrphanIsReclaimedAfterTheNodeThatFoundItHasL
   EXPECT_EQ(cluster.CheckVolumeCopy().value().orphan_inode_count, 0);
 }
 
-TEST_P(RefusedSectorTest, IncarnationClaimsOnlyOneSlot) {
+TEST_P(RefusedSectorTest, IncarnationAcquiresOnlyOneSlot) {
   for (const size_t index : {0, 1}) {
     cluster.GetWorld().Run(*cluster.GetNode(index).process, cluster.Unmount(index));
   }

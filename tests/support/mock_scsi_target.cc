@@ -54,7 +54,7 @@ class MockTransport final : public Transport {
     return std::make_unique<MockChannel>(target_, host_.paths.at(std::stoul(path_name)), process_);
   }
 
-  Status ClaimExclusiveUse() override {
+  Status AcquireExclusiveUse() override {
     if (!host_.claim.expired() && host_.claim.lock() != claim_) {
       return MakeError(EBUSY);
     }

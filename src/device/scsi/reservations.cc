@@ -30,7 +30,7 @@ Task<Status> Reservations::Register(uint64_t key) {
     co_return MakeError(EINVAL, "reservation key {:#x} is reserved", key);
   }
   const Semaphore::Permit permit = co_await mutex_.Acquire();
-  CO_RETURN_IF_ERROR(paths_.GetTransport().ClaimExclusiveUse());
+  CO_RETURN_IF_ERROR(paths_.GetTransport().AcquireExclusiveUse());
   // Rejects another program's reservation before anything changes.
   CO_RETURN_IF_ERROR(co_await IsReserved());
 

@@ -19,7 +19,7 @@ auto FindUnverifiedCheck(const LunReport& report) {
 
 Task<Status> ScsiDevice::Open() {
   if (options_.is_exclusive) {
-    CO_RETURN_IF_ERROR(paths_.GetTransport().ClaimExclusiveUse());
+    CO_RETURN_IF_ERROR(paths_.GetTransport().AcquireExclusiveUse());
   }
   CO_RETURN_IF_ERROR(co_await paths_.Connect());
   CO_ASSIGN_OR_RETURN(report_, co_await InspectLun(paths_, options_));
@@ -125,8 +125,8 @@ Task<Status> ScsiDevice::Drain() {
                         "an earlier process may have used a path that no longer exists");
   }
   if (!has_registered_) {
-    // The claim proves that the commands of earlier processes have left this host.
-    CO_RETURN_IF_ERROR(paths_.GetTransport().ClaimExclusiveUse());
+    // Exclusive use proves that the commands of earlier processes have left this host.
+    CO_RETURN_IF_ERROR(paths_.GetTransport().AcquireExclusiveUse());
     CO_RETURN_IF_ERROR(co_await paths_.VerifyAllPaths());
   }
   co_return co_await paths_.WaitUntilDrained();

@@ -53,10 +53,10 @@ Response ExecuteSgIo(DeviceFile& file, Request& request, Duration timeout) {
 class SgChannel final : public Channel {
  public:
   SgChannel(EventLoop& loop, const std::string& path_name, Duration timeout,
-            std::shared_ptr<DeviceFile> claim)
+            std::shared_ptr<DeviceFile> exclusive_file)
       : state_(new State{.context = loop.GetContext(),
                          .timeout = timeout,
-                         .claim = std::move(claim),
+                         .exclusive_file = std::move(exclusive_file),
                          .file = DeviceFile("/dev/" + path_name, O_NONBLOCK)}) {}
 
   ~SgChannel() override {
@@ -87,7 +87,7 @@ class SgChannel final : public Channel {
   struct State {
     asio::io_context& context;  // May be gone once `is_closed` is set.
     const Duration timeout;
-    const std::shared_ptr<DeviceFile> claim;
+    const std::shared_ptr<DeviceFile> exclusive_file;
     DeviceFile file;
 
     std::mutex mutex;
@@ -147,8 +147,9 @@ Result<int> DeviceFile::Open() {
 }
 
 std::unique_ptr<Channel> CreateSgChannel(EventLoop& loop, const std::string& path_name,
-                                         Duration timeout, std::shared_ptr<DeviceFile> claim) {
-  return std::make_unique<SgChannel>(loop, path_name, timeout, std::move(claim));
+                                         Duration timeout,
+                                         std::shared_ptr<DeviceFile> exclusive_file) {
+  return std::make_unique<SgChannel>(loop, path_name, timeout, std::move(exclusive_file));
 }
 
 }  // namespace diskbound::scsi

@@ -30,8 +30,10 @@ class DeviceFile {
 };
 
 // Returns a channel to the disk with the kernel name `path_name`. The kernel aborts a command after
-// `timeout`. `claim` stays open until the last command has returned, even after the channel's end.
+// `timeout`. `exclusive_file` stays open until the last command has returned, even after the
+// channel's end.
 std::unique_ptr<Channel> CreateSgChannel(EventLoop& loop, const std::string& path_name,
-                                         Duration timeout, std::shared_ptr<DeviceFile> claim);
+                                         Duration timeout,
+                                         std::shared_ptr<DeviceFile> exclusive_file);
 
 }  // namespace diskbound::scsi

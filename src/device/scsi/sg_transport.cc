@@ -67,7 +67,7 @@ class SgTransport final : public Transport {
         directory_(std::move(directory)),
         is_multipath_(is_multipath),
         timeout_(timeout),
-        claim_(std::make_shared<DeviceFile>(device_path, O_EXCL)) {}
+        exclusive_file_(std::make_shared<DeviceFile>(device_path, O_EXCL)) {}
 
   std::vector<PathInfo> ListPaths() override {
     std::vector<fs::path> directories;
@@ -91,11 +91,11 @@ class SgTransport final : public Transport {
   }
 
   std::unique_ptr<Channel> OpenChannel(const std::string& path_name) override {
-    return CreateSgChannel(loop_, path_name, timeout_, claim_);
+    return CreateSgChannel(loop_, path_name, timeout_, exclusive_file_);
   }
 
-  Status ClaimExclusiveUse() override {
-    const Result<int> descriptor = claim_->Open();
+  Status AcquireExclusiveUse() override {
+    const Result<int> descriptor = exclusive_file_->Open();
     if (HasErrorCode(descriptor, EBUSY)) {
       return MakeError(EBUSY,
                        "{} is in use on this host, by a mount, mkfs, fsck or a device-mapper table",
@@ -116,7 +116,7 @@ class SgTransport final : public Transport {
   const fs::path directory_;
   const bool is_multipath_;
   const Duration timeout_;
-  const std::shared_ptr<DeviceFile> claim_;
+  const std::shared_ptr<DeviceFile> exclusive_file_;
 };
 
 }  // namespace

@@ -1,5 +1,5 @@
-// The Linux transport: finds the paths of a SCSI disk or a dm-multipath map in sysfs, and claims
-// it.
+// The Linux transport: finds the paths of a SCSI disk or a dm-multipath map in sysfs, and opens
+// it exclusively.
 #pragma once
 
 #include <memory>

@@ -64,7 +64,7 @@ struct PathInfo {
   bool is_optimized = true;  // False in every ALUA state but active/optimized.
 };
 
-// No method waits for the LUN, except ClaimExclusiveUse.
+// No method waits for the LUN, except AcquireExclusiveUse.
 class Transport {
  public:
   virtual ~Transport() = default;
@@ -73,10 +73,10 @@ class Transport {
   virtual std::vector<PathInfo> ListPaths() = 0;
   virtual std::unique_ptr<Channel> OpenChannel(const std::string& path_name) = 0;
 
-  // Excludes other claimants on this host until every command of this transport has left the host.
-  // Mounted filesystems are claimants too. Also writes back the host's dirty pages of the device,
-  // which would otherwise land on top of later commands. Idempotent. Fails with EBUSY.
-  virtual Status ClaimExclusiveUse() = 0;
+  // Excludes other exclusive users on this host until every command of this transport has left the
+  // host. Mounted filesystems are exclusive users too. Also writes back the host's dirty pages of
+  // the device, which would otherwise land on top of later commands. Idempotent. Fails with EBUSY.
+  virtual Status AcquireExclusiveUse() = 0;
 };
 
 }  // namespace diskbound::scsi

@@ -94,12 +94,13 @@ Status RunNode(MountOptions options, const std::function<void()>& report_mounted
   thread_block_cache.EnableHugePages();
   ASSIGN_OR_RETURN(const Duration lease_period, ReadLeasePeriod(options));
 
+  const Timing timing = {lease_period};
   const LinuxHost host;
   EventLoop loop;
   ASSIGN_OR_RETURN(const std::unique_ptr<BlockDevice> device,
                    loop.Run(OpenDevice(loop, {.location = options.device_location,
                                               .initiator_name = options.node_name,
-                                              .command_timeout = lease_period * 3 / 4})));
+                                              .command_timeout = timing.command_timeout})));
   Filesystem filesystem(
       loop, *device, host, options.node_name, options.io_timeout,
       {.uses_read_leases = options.uses_read_leases.value_or(!MayBeVirtualMachine()),
@@ -107,7 +108,7 @@ Status RunNode(MountOptions options, const std::function<void()>& report_mounted
   const absl::Cleanup destroy_tasks = [&] { loop.DestroyTasks(); };
   RETURN_IF_ERROR(loop.Run(RetryWhileNodeLeaves(loop, [&] { return filesystem.Mount(); })));
   const Duration leave_timeout = std::max<Duration>(
-      2 * lease_period, options.io_timeout.value_or(device->GetFailoverTimeout()));
+      timing.max_call_time, options.io_timeout.value_or(device->GetFailoverTimeout()));
   return ServeAndLeave(loop, filesystem, options, helper_socket, leave_timeout, report_mounted);
 }
 

@@ -93,7 +93,7 @@ bool WriterPause::IsDue(const DirectoryState& state, Duration pass_time) {
 }
 
 uint32_t WriterPause::EncodeLength(Duration length) const {
-  const Duration max_length = runner_.GetSuperblock().lease_period / 4;
+  const Duration max_length = runner_.GetVolume().GetTiming().max_peer_priority_time;
   return std::min(length, max_length) / std::chrono::microseconds(1);
 }
 

@@ -88,7 +88,7 @@ Task<Status> KeyHolder::ServeRecall(StatePointer state, Key key) {
 
 Task<> KeyHolder::RestoreKey(StatePointer state, Key key) {
   Session& session = state->session;
-  const Duration retry_delay = session.GetVolume().GetSuperblock().GetHeartbeatInterval() / 10;
+  const Duration retry_delay = session.GetVolume().GetTiming().key_poll_interval;
   CountBranch("keys.restored_after_rejoin");
   while (sets_[key.GetRow()].HasReference(key)) {
     const Result<KeyReference> reference = co_await Acquire(session, key);
@@ -101,10 +101,11 @@ Task<> KeyHolder::RestoreKey(StatePointer state, Key key) {
 }
 
 Task<> KeyHolder::RunServer(StatePointer state) {
-  const Duration interval = state->session.GetVolume().GetSuperblock().GetHeartbeatInterval();
+  const Timing& timing = state->session.GetVolume().GetTiming();
   // Without keys, a request comes only from a peer that has met a damaged KeyList.
   co_await state->server->Run([&] {
-    return std::ranges::all_of(state->rows, &KeyRow::IsEmpty) ? interval : interval / 10;
+    return std::ranges::all_of(state->rows, &KeyRow::IsEmpty) ? timing.heartbeat_interval
+                                                              : timing.key_poll_interval;
   });
 }
 
@@ -113,8 +114,7 @@ Task<> KeyHolder::RunSweeper(StatePointer state) {
   // At this many stores per interval, most rows get their next one within the delay, and that
   // removes their unused keys without a command.
   constexpr uint64_t kBusyStoreCount = 6;
-  constexpr int kBusyDelayIntervalCount = 8;
-  const Duration interval = session.GetVolume().GetSuperblock().GetHeartbeatInterval();
+  const Timing& timing = session.GetVolume().GetTiming();
   uint64_t store_count = 0;
   Instant max_store_time{};
   const auto update_row = [&](KeyRow& row) -> Task<Status> {
@@ -129,12 +129,11 @@ Task<> KeyHolder::RunSweeper(StatePointer state) {
     for (const KeyRow& row : state->rows) {
       store_count += row.GetStoreCount();
     }
-    max_store_time =
-        store_count - previous_count < kBusyStoreCount
-            ? Instant::max()
-            : session.GetVolume().GetRuntime().Now() - interval * kBusyDelayIntervalCount;
+    max_store_time = store_count - previous_count < kBusyStoreCount
+                         ? Instant::max()
+                         : session.GetVolume().GetRuntime().Now() - timing.busy_key_removal_delay;
     std::ignore = co_await ForEachConcurrently(state->rows, kKeyRowCount, update_row);
-  } while (co_await session.GetChannel().Sleep(interval));
+  } while (co_await session.GetChannel().Sleep(timing.heartbeat_interval));
   state->server->Reschedule();
 }
 

@@ -113,8 +113,7 @@ Task<bool> HasLostKey(Session& session, Key key, PeerHolder holder) {
 Task<Status> RecallHolder(Session& session, Key key, PeerHolder holder) {
   Volume& volume = session.GetVolume();
   const auto nonce = static_cast<uint32_t>(volume.GetRuntime().GenerateRandom());
-  // A holder polls at this interval.
-  const Duration response_time = volume.GetSuperblock().GetHeartbeatInterval() / 10;
+  const Duration response_time = volume.GetTiming().key_poll_interval;
   PeerRequest request(session, holder, {key, nonce});
   for (Backoff backoff(volume, kWaiterPollFactor);;) {
     CO_ASSIGN_OR_RETURN(const bool is_served, co_await request.Poll());

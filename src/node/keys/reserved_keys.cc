@@ -4,7 +4,7 @@ namespace diskbound {
 
 uint64_t ReservedKeys::TakeAllocationId(Volume& volume) {
   Runtime& runtime = volume.GetRuntime();
-  expiry_time_ = runtime.Now() + volume.GetSuperblock().GetHeartbeatInterval() * 2;
+  expiry_time_ = runtime.Now() + volume.GetTiming().reserved_key_lifetime;
   if (batch_.empty()) {
     volume.GetTasks().Spawn(ExpireBatch(volume));
   }

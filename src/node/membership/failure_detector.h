@@ -8,10 +8,6 @@
 
 namespace diskbound {
 
-// The number of heartbeat intervals during which a slot and its backup must stay unchanged to be
-// taken over. A stall of the observer's own heartbeats stops the count.
-inline constexpr int kSuspicionHeartbeatCount = 16;
-
 // How often two consecutive reads have shown different reports in a slot's sector, and in its
 // backup.
 struct ReportCounts {
@@ -23,7 +19,7 @@ struct ReportCounts {
 // RecoveryScheduler then fences the victim and recovers the slot.
 class FailureDetector {
  public:
-  // `table` was read after `owner` had claimed `slot_index`.
+  // `table` was read after `owner` had acquired `slot_index`.
   FailureDetector(WriteChannel& channel, SlotIndex slot_index, const Slot& owner, SlotTable table);
 
   // Calls `on_table_read` after each read of the slot table and each takeover. Returns when the

@@ -8,8 +8,6 @@ namespace {
 // The first heartbeat may have been prepared before the grace period began. The second is prepared
 // after every earlier lookup has started, and the third after the opens that follow those lookups.
 constexpr uint64_t kGracePeriodHeartbeatCount = 3;
-// A node that has missed this many heartbeats is unresponsive.
-constexpr int kUnresponsiveHeartbeatCount = 3;
 
 bool ListsOpenFiles(const Slot& slot) {
   return slot.heartbeat_count > 0 && std::ranges::count(slot.open_inodes, kPinningMarker) == 0;

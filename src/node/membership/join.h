@@ -39,16 +39,16 @@ struct NewIncarnation {
 // Takes the next incarnation number and creates its journal.
 Task<Result<NewIncarnation>> CreateIncarnation(WriteChannel& channel);
 
-struct ClaimedSlot {
+struct AcquiredSlot {
   SlotIndex index;
   StoredRecord<Slot> record;
-  // Read after the claim.
+  // Read after the acquisition.
   SlotTable table;
 };
 
 // Writes the identity in `owner` into a free slot. Fails with EUSERS if there is none, with
 // kJoinRefused if an offline tool has started meanwhile, and with kUnavailable if another slot has
 // got the same name meanwhile or if only a newer incarnation could take one.
-Task<Result<ClaimedSlot>> ClaimSlot(WriteChannel& channel, const Slot& owner);
+Task<Result<AcquiredSlot>> AcquireSlot(WriteChannel& channel, const Slot& owner);
 
 }  // namespace diskbound

@@ -8,13 +8,6 @@ namespace {
 
 // A renewal without an answer is sent again after this many heartbeat intervals.
 constexpr int kRepeatIntervalCount = 5;
-// A node leaves a slot whose two sectors have been damaged for this many heartbeat intervals, which
-// is before its peers would take it over.
-constexpr int kMaxDamagedIntervalCount = kSuspicionHeartbeatCount / 2;
-// Up to this many heartbeat intervals, a delay of consecutive heartbeats is no stall of the device.
-constexpr int kMaxSteadyDelayIntervalCount = kSuspicionHeartbeatCount * 3 / 4;
-constexpr int kOverdueIntervalCount = kSuspicionHeartbeatCount - 3;
-static_assert(kOverdueIntervalCount > kMaxSteadyDelayIntervalCount);
 
 // The first answer to the copies of one compare-and-write.
 struct Renewal {
@@ -65,7 +58,7 @@ Task<> LeaseRenewer::Run() {
     }
     if (is_damaged && is_backup_damaged_) {
       callbacks_.on_slot_damage();
-      if (runtime.Now() - undamaged_time >= interval * kMaxDamagedIntervalCount) {
+      if (runtime.Now() - undamaged_time >= volume_.GetTiming().max_slot_damage_time) {
         CountBranch("membership.damaged_slot_left");
         channel_.Revoke(fmt::format("slot {} and its backup are damaged", slot_index_));
       }
@@ -78,8 +71,7 @@ Task<> LeaseRenewer::Run() {
 }
 
 bool LeaseRenewer::IsRenewalOverdue() const {
-  return volume_.GetRuntime().Now() - renewal_time_ >
-         volume_.GetSuperblock().GetHeartbeatInterval() * kOverdueIntervalCount;
+  return volume_.GetRuntime().Now() - renewal_time_ > volume_.GetTiming().renewal_overdue_time;
 }
 
 void LeaseRenewer::StartBackupHeartbeats() {
@@ -175,7 +167,7 @@ Task<Result<bool>> LeaseRenewer::SwapSlot(const Sector& desired) {
     StartBackupHeartbeats();
     // A delay that the previous heartbeat had too is no stall, so the peers' leases keep running.
     if (runtime.Now() - start <= last_delay_ &&
-        last_delay_ <= interval * kMaxSteadyDelayIntervalCount) {
+        last_delay_ <= volume_.GetTiming().max_steady_heartbeat_delay) {
       NotifyDetector(runtime.Now());
     }
     // A command's timeout is nearly as long as peers wait, and the backup may be damaged. The first

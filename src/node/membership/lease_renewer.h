@@ -21,7 +21,7 @@ class LeaseRenewer {
     std::function<void()> on_slot_damage;
   };
 
-  // `slot` has been claimed at `slot_index`.
+  // `slot` has been acquired at `slot_index`.
   LeaseRenewer(WriteChannel& channel, SlotIndex slot_index, StoredRecord<Slot> slot,
                FailureDetector& detector, const SpacePressure& pressure, Callbacks callbacks);
 

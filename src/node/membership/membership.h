@@ -15,7 +15,7 @@ namespace diskbound {
 //    SessionManager then rejoins as a new incarnation.
 class Membership {
  public:
-  // `slot` has been claimed, and `table` read after that.
+  // `slot` has been acquired, and `table` read after that.
   Membership(WriteChannel& channel, SlotIndex slot_index, StoredRecord<Slot> slot, SlotTable table,
              LeaseRenewer::Callbacks callbacks);
 

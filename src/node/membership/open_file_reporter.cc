@@ -8,7 +8,7 @@ Task<> OpenFileReporter::RequestReport() {
   if (!std::exchange(is_preparing_, true)) {
     channel_.GetTasks().Spawn(PrepareReport(next_number_++));
   }
-  co_await prepared_.WaitFor(channel_.GetVolume().GetSuperblock().GetHeartbeatInterval() / 4);
+  co_await prepared_.WaitFor(channel_.GetVolume().GetTiming().max_report_delay);
 }
 
 Task<> OpenFileReporter::PrepareReport(uint64_t number) {

@@ -10,7 +10,7 @@ void ReadLease::RecordHeartbeat(Instant send_time) {
   // The faster heartbeats under space pressure need no more extensions.
   if (is_enabled_ && send_time >= next_extension_time_) {
     next_extension_time_ =
-        send_time + channel_.GetVolume().GetSuperblock().GetHeartbeatInterval() / 2;
+        send_time + channel_.GetVolume().GetTiming().min_read_lease_extension_interval;
     channel_.GetTasks().Spawn(ExtendUnlessTakenOver(send_time));
   }
 }
@@ -27,8 +27,8 @@ Task<> ReadLease::ExtendUnlessTakenOver(Instant send_time) {
   if (backup && backup->slot.incarnation == incarnation_ &&
       backup->slot.state == SlotState::kLive) {
     CountBranch("membership.read_lease_extended");
-    end_time_ = std::max(end_time_.value_or(send_time),
-                         send_time + GetReadLeaseDuration(volume.GetSuperblock()));
+    end_time_ =
+        std::max(end_time_.value_or(send_time), send_time + volume.GetTiming().read_lease_duration);
   }
 }
 

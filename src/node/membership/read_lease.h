@@ -6,7 +6,7 @@
 
 namespace diskbound {
 
-// A lease runs for GetReadLeaseDuration() from the sending of a heartbeat that the
+// A lease runs for Timing::read_lease_duration from the sending of a heartbeat that the
 // slot's own sector has accepted, if the slot's backup showed no takeover afterwards. Whoever ends
 // the incarnation changes one of the two first, and FenceIncarnation then waits the lease out.
 //
@@ -14,7 +14,7 @@ namespace diskbound {
 // the ownership of a block. spec/read_lease.pml is its model.
 class ReadLease {
  public:
-  // `slot` has been claimed at `slot_index`. Without its `may_have_read_lease`, no lease starts.
+  // `slot` has been acquired at `slot_index`. Without its `may_have_read_lease`, no lease starts.
   ReadLease(WriteChannel& channel, SlotIndex slot_index, const Slot& slot)
       : channel_(channel),
         slot_index_(slot_index),

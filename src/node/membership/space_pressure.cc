@@ -3,8 +3,7 @@
 namespace diskbound {
 
 void SpacePressure::Signal() {
-  end_time_ = volume_.GetRuntime().Now() +
-              volume_.GetSuperblock().GetHeartbeatInterval() * kSignalIntervalCount;
+  end_time_ = volume_.GetRuntime().Now() + volume_.GetTiming().space_pressure_duration;
 }
 
 bool SpacePressure::IsSignaledByAnyNode() const {

@@ -28,8 +28,6 @@ class SpacePressure {
   [[nodiscard]] bool IsHeartbeatDue(size_t step_count) const;
 
  private:
-  static constexpr int kSignalIntervalCount = 3;
-
   const Volume& volume_;
   const FailureDetector& detector_;
   Instant end_time_{};

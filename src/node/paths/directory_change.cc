@@ -83,8 +83,7 @@ Task<Result<bool>> DirectoryChange::HaveListedPeersReleased(InodeId id) {
   const auto context = std::make_shared<CallContext>();
   session_.GetChannel().GetTasks().Spawn(
       RunListedRecall(session_, key, std::move(holders), is_served, context));
-  co_await is_served->WaitFor(volume.GetSuperblock().GetHeartbeatInterval() / 8 +
-                              volume.GetLatency() * 32);
+  co_await is_served->WaitFor(volume.GetTiming().listed_recall_timeout + volume.GetLatency() * 32);
   context->Cancel();
   co_return is_served->IsSet();
 }

@@ -16,7 +16,7 @@ bool HasRecentHeartbeat(Session& session) {
   const Volume& volume = session.GetVolume();
   const Duration age(volume.GetRuntime().GetWallTime() -
                      membership.GetTable()[membership.GetSlotIndex()].value.statistics.wall_time);
-  return std::chrono::abs(age) < volume.GetSuperblock().lease_period / 4;
+  return std::chrono::abs(age) < volume.GetTiming().max_path_heartbeat_age;
 }
 
 }  // namespace
@@ -24,7 +24,7 @@ bool HasRecentHeartbeat(Session& session) {
 PathCache::PathCache(Volume& volume, DirectoryKeys& keys, EntryTimeouts& timeouts,
                      EntryReader read_entry)
     : runtime_(volume.GetRuntime()),
-      max_confirmation_age_(volume.GetSuperblock().GetHeartbeatInterval() / 2),
+      max_confirmation_age_(volume.GetTiming().max_path_confirmation_age),
       keys_(keys),
       timeouts_(timeouts),
       read_entry_(std::move(read_entry)),

@@ -27,7 +27,7 @@ Task<> DeferredOrphans::DeferSmallOrphans(std::vector<QueuedOrphan>& orphans, bo
   const bool awaits_batch =
       expects_more && orphans.size() < OrphanQueue::kCapacity / 2 && !membership_.IsUnderPressure();
   const Duration min_delay =
-      runner_.GetVolume().GetSuperblock().GetHeartbeatInterval() * (awaits_batch ? 2 : 0);
+      awaits_batch ? runner_.GetVolume().GetTiming().orphan_batch_delay : Duration::zero();
   if (max_delay == Duration::zero() && !awaits_batch) {
     co_return;
   }
@@ -59,7 +59,7 @@ Task<> DeferredOrphans::DeferSmallOrphans(std::vector<QueuedOrphan>& orphans, bo
 std::vector<QueuedOrphan> DeferredOrphans::TakeDueOrphans(uint64_t free_share) {
   Runtime& runtime = runner_.GetRuntime();
   // A wait for space lasts a lease period. If all nodes released at once, they would conflict.
-  const Duration max_urgent_delay = runner_.GetVolume().GetSuperblock().lease_period / 5;
+  const Duration max_urgent_delay = runner_.GetVolume().GetTiming().max_urgent_release_delay;
   if (membership_.IsUnderUrgentPressure() && due_time_ > runtime.Now() + max_urgent_delay) {
     due_time_ = runtime.Now() + Duration(runtime.GenerateRandom(max_urgent_delay.count()));
   }

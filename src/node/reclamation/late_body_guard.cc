@@ -9,7 +9,7 @@ const Slot* LateBodyGuard::FindUndrainedSlot(Incarnation creator) const {
     const Slot& slot = entry.value;
     // A damaged slot without a backup has no incarnation, and may be anybody's.
     if ((slot.incarnation == creator || slot.incarnation == kNoIncarnation) &&
-        slot.state != SlotState::kFree && !slot.is_drained) {
+        slot.state != SlotState::kFree && !slot.is_quiescent) {
       return &slot;
     }
   }

@@ -233,7 +233,7 @@ Task<> OrphanPinner::EmptyAbandonedLists() {
     if (!retry_time || runtime.Now() >= *retry_time) {
       is_done = co_await EmptyLists(slot);
       retry_time = IsDamage(is_done)
-                       ? std::optional(runtime.Now() + GetDamageRetryDelay(superblock_))
+                       ? std::optional(runtime.Now() + superblock_.GetTiming().damage_retry_delay)
                        : std::nullopt;
       has_backlog = has_backlog || (is_done && !*is_done);
     }

@@ -7,11 +7,6 @@
 
 namespace diskbound {
 
-// A medium error can be transient, so work that damage has stopped is repeated after this delay.
-inline Duration GetDamageRetryDelay(const Superblock& superblock) {
-  return superblock.lease_period / 2;
-}
-
 // Moves the orphans in the closed `journal` of `owner` to the queue of its slot, exactly once.
 Task<Status> AdoptOrphans(TransactionRunner& runner, SlotIndex slot, Incarnation owner,
                           const Journal& journal);

@@ -11,7 +11,7 @@ Task<> OwnerlessQueues::CollectOrphans(std::vector<QueuedOrphan>& orphans, bool 
                               slot.state != SlotState::kRecovering &&
                               index != membership_.GetSlotIndex();
     // `orphan_count` omits damaged records, and the node that found those may have left. So a used
-    // slot is read once, and a quarantined one, which no mount claims, periodically.
+    // slot is read once, and a quarantined one, which no mount acquires, periodically.
     const bool is_unverified =
         slot.state == SlotState::kQuarantined ||
         (slot.incarnation != kNoIncarnation && !scanned_slots_.contains(index));

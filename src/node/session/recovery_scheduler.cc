@@ -13,7 +13,7 @@ void RecoveryScheduler::StartRecoveries() {
   const Instant now = volume.GetRuntime().Now();
   const bool retries_damage = now >= retry_time_;
   if (retries_damage) {
-    retry_time_ = now + GetDamageRetryDelay(volume.GetSuperblock());
+    retry_time_ = now + volume.GetTiming().damage_retry_delay;
   }
   const SlotTable& table = membership_.GetTable();
   for (const SlotIndex index : table.GetIndexes()) {
@@ -35,11 +35,9 @@ void RecoveryScheduler::StartRecoveries() {
 
 // A recoverer that dies or pauses is not waited for: about two peers join at each heartbeat.
 bool RecoveryScheduler::ShouldAssistRecovery(SlotIndex index) {
-  constexpr int kStalledHeartbeatCount = 2;
-  constexpr int kAbandonedHeartbeatCount = 6;
   const int missed_count = membership_.GetMissedHeartbeatCount(index);
-  return missed_count >= kAbandonedHeartbeatCount ||
-         (missed_count >= kStalledHeartbeatCount &&
+  return missed_count >= kAbandonedRecoveryHeartbeatCount ||
+         (missed_count >= kStalledRecoveryHeartbeatCount &&
           runner_.GetVolume().GetRuntime().GenerateRandom(membership_.GetLiveCount()) < 2);
 }
 
@@ -52,7 +50,7 @@ bool RecoveryScheduler::StartRecovery(SlotIndex index, Incarnation victim) {
 }
 
 Task<> RecoveryScheduler::Recover(SlotIndex index, Incarnation victim) {
-  if (const Status status = co_await RecoverSlot(runner_, index, victim, /*is_drained=*/false);
+  if (const Status status = co_await RecoverSlot(runner_, index, victim, /*is_quiescent=*/false);
       !status && !runner_.GetChannel().IsRevoked()) {
     spdlog::error("recovery of slot {} (incarnation {}) failed and will be repeated: {}", index,
                   victim, status.error().ToString());

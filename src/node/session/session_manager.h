@@ -38,16 +38,16 @@ class SessionManager {
 
  private:
   struct IncarnationState {
-    std::unique_ptr<Writer> writer;
+    std::unique_ptr<OwnIncarnation> own_incarnation;
     // Null unless the incarnation has got a slot.
     std::unique_ptr<Session> session;
   };
 
   // Destroys the incarnations that nothing refers to. Their channels must be closed.
   void DestroyIdleIncarnations();
-  // Creates a writer, and with it recovers the slots of this node's earlier incarnations.
-  Task<Result<Writer*>> RecoverPredecessors();
-  // Calls StartSession, and closes its writer if that fails.
+  // Creates an incarnation, and with it recovers the slots of this node's earlier ones.
+  Task<Result<OwnIncarnation*>> RecoverPredecessors();
+  // Calls StartSession, and closes its incarnation if that fails.
   Task<Status> TryJoin();
   Task<Status> StartSession();
   // Ends the quarantine of each earlier incarnation whose slot was unreadable during the join.

@@ -174,7 +174,7 @@ size_t ClaimTable::CountPredecessors(ClaimKey key, std::span<const ClaimKey> rel
 Duration ClaimTable::GetMaxYieldTime(ClaimKey key) const {
   constexpr Duration kMinYieldTime = std::chrono::milliseconds(1500);
   return std::min(std::max(kMinYieldTime, GetMaxAttemptTime(peers_.GetMaxClaimantLatency(key))),
-                  GetMaxPeerWaitTime(volume_));
+                  volume_.GetTiming().max_peer_priority_time);
 }
 
 Task<> ClaimTable::WaitForPredecessors(ClaimKey key, std::span<const ClaimKey> related_keys) {
@@ -207,11 +207,10 @@ Task<bool> ClaimTable::WaitUntilUnclaimed(WriteChannel& channel, ClaimKey key,
 }
 
 Duration ClaimTable::GetPeerLatency(Incarnation incarnation) const {
-  constexpr int kMaxMissedHeartbeatCount = 2;
   for (size_t index = 0; slots_ && index < slots_->slot_count; ++index) {
     const Slot& slot = slots_->get_slot(SlotIndex(index));
     if (slot.incarnation == incarnation &&
-        slots_->get_missed_heartbeat_count(SlotIndex(index)) <= kMaxMissedHeartbeatCount) {
+        slots_->get_missed_heartbeat_count(SlotIndex(index)) <= kLateHeartbeatCount) {
       return GetHeartbeatDelay(slot);
     }
   }

@@ -2,13 +2,9 @@
 
 namespace diskbound {
 
-Duration GetMaxPeerWaitTime(const Volume& volume) {
-  return volume.GetSuperblock().lease_period / 4;
-}
-
 Duration GetClaimTimeout(const Volume& volume, Duration latency) {
   return std::min<Duration>(std::chrono::milliseconds(300) + latency * 5,
-                            GetMaxPeerWaitTime(volume));
+                            volume.GetTiming().max_peer_priority_time);
 }
 
 bool PeerClaims::IsRefreshDue(Duration max_age) const {

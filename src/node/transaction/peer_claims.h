@@ -6,8 +6,6 @@
 
 namespace diskbound {
 
-// The upper bound of each timeout that grows with a peer's latency.
-Duration GetMaxPeerWaitTime(const Volume& volume);
 // For how long peers honour the claims of a node with `latency`, from their first read of an image.
 Duration GetClaimTimeout(const Volume& volume, Duration latency);
 

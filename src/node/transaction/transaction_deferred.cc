@@ -58,8 +58,8 @@ bool Transaction::TakeDeferredIntents(JournalWriter::Ticket& ticket) {
   for (auto& [address, entry] : entries_) {
     if (const std::optional<Stamp> stamp = entry.original->FindInodeIntent();
         stamp && entry.changed && !intents.IsCancelled(*stamp)) {
-      entry.has_claimed_image = intents.ClaimImage(*stamp, entry.original->stamp);
-      if (!entry.has_claimed_image) {
+      entry.has_reserved_image = intents.ReserveImage(*stamp, entry.original->stamp);
+      if (!entry.has_reserved_image) {
         return false;
       }
     }
@@ -101,9 +101,9 @@ void Transaction::ReleaseDeferredIntents(bool is_committed) {
     intents.Release(stamp, is_committed);
   }
   for (const auto& [address, entry] : entries_) {
-    if (entry.has_claimed_image && is_committed) {
+    if (entry.has_reserved_image && is_committed) {
       intents.SetImage(*entry.original->FindInodeIntent(), entry.changed->stamp);
-    } else if (entry.has_claimed_image) {
+    } else if (entry.has_reserved_image) {
       // A body is written only once, and the image after a rollback is unknown.
       intents.Cancel(*entry.original->FindInodeIntent());
     }

@@ -16,7 +16,7 @@ Task<Status> Backoff::Wait() {
     co_return MakeError(ErrorKind::kUnavailable, "no progress within the lease period");
   }
   const Duration mean =
-      std::min<Duration>(volume_.GetLatency() * factor_, superblock.GetHeartbeatInterval() / 4);
+      std::min<Duration>(volume_.GetLatency() * factor_, volume_.GetTiming().max_backoff_delay);
   factor_ = std::min(factor_ * 2, max_factor_);
   Runtime& runtime = volume_.GetRuntime();
   co_await runtime.Sleep(mean / 2 + Duration(runtime.GenerateRandom(mean.count())));

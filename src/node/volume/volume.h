@@ -32,6 +32,7 @@ class Volume {
   [[nodiscard]] Runtime& GetRuntime() const { return runtime_; }
   [[nodiscard]] BlockDevice& GetDevice() const { return device_; }
   [[nodiscard]] const Superblock& GetSuperblock() const { return superblock_; }
+  [[nodiscard]] const Timing& GetTiming() const { return timing_; }
   // The recent duration of a one-sector command. Retry intervals are multiples of it.
   [[nodiscard]] Duration GetLatency() const { return latency_; }
   [[nodiscard]] Duration GetCawQueueingDelay() const { return caw_queueing_.GetDelay(); }
@@ -88,6 +89,7 @@ class Volume {
   Runtime& runtime_;
   BlockDevice& device_;
   const Superblock superblock_;
+  const Timing timing_;
   const Duration io_timeout_;
   Duration latency_ = std::chrono::microseconds(500);
   QueueingEstimator caw_queueing_;

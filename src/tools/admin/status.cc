@@ -9,7 +9,6 @@
 namespace diskbound {
 namespace {
 
-constexpr int kUnresponsiveHeartbeatCount = 2;
 constexpr int kPollsPerHeartbeat = 10;
 
 NodeRates ComputeRates(const NodeStatistics& earlier, const NodeStatistics& later) {
@@ -34,11 +33,11 @@ uint64_t SubtractSaturating(uint64_t minuend, uint64_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
 }
 
-// Whether the slot is live and has not yet been seen unchanged for kUnresponsiveHeartbeatCount
+// Whether the slot is live and has not yet been seen unchanged for kLateHeartbeatCount
 // heartbeat intervals.
 bool MayBeHeartbeating(const NodeStatus& node, const Superblock& superblock) {
   return node.slot.state == SlotState::kLive &&
-         node.unchanged_duration < kUnresponsiveHeartbeatCount * superblock.GetHeartbeatInterval();
+         node.unchanged_duration < kLateHeartbeatCount * superblock.GetHeartbeatInterval();
 }
 
 // Returns nothing if the backup has never been written or is damaged.
@@ -167,7 +166,7 @@ Task<Result<VolumeStatus>> StatusMonitor::Observe() {
     return !node.is_heartbeating && MayBeHeartbeating(node, volume_.superblock);
   };
   Result<VolumeStatus> status = co_await Poll();
-  for (int poll = 0; poll < kUnresponsiveHeartbeatCount * kPollsPerHeartbeat && status &&
+  for (int poll = 0; poll < kLateHeartbeatCount * kPollsPerHeartbeat && status &&
                      std::ranges::any_of(status->nodes, is_undecided);
        ++poll) {
     co_await volume_.runtime.Sleep(interval / kPollsPerHeartbeat);

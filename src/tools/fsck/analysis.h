@@ -44,7 +44,7 @@ RecordFix EditRecord(RepairStage stage, RecordAddress address, std::function<voi
 struct Suspects {
   explicit Suspects(const AdminVolume& volume) : contested_blocks(volume) {}
 
-  // Blocks that were claimed twice. An extent owns them only if its checksum matches.
+  // Blocks that were marked twice. An extent owns them only if its checksum matches.
   BlockSet contested_blocks;
   // Files whose extent tree must be rebuilt.
   absl::flat_hash_set<InodeId> damaged_files;
@@ -94,9 +94,9 @@ struct Analysis {
   void ReportProgress(std::string_view phase);
 
   // Records an owner of allocatable blocks. Returns false if one of them has an owner already.
-  bool Claim(BlockNumber block, uint64_t count = 1);
-  // Claims an inode block or a trie block, or reports a cross-link. Returns 1 or 0, respectively.
-  uint64_t ClaimRecordBlock(const PathNode& file, BlockNumber block);
+  bool MarkBlocks(BlockNumber block, uint64_t count = 1);
+  // Marks an inode block or a trie block, or reports a cross-link. Returns 1 or 0, respectively.
+  uint64_t MarkRecordBlock(const PathNode& file, BlockNumber block);
 
   [[nodiscard]] uint64_t GetInodeCount() const {
     return report.used_inode_count + report.orphan_inode_count;

@@ -11,7 +11,7 @@ struct FileSummary {
   bool has_damaged_tree = false;
 };
 
-// Claims the blocks that `inode` points to. An orphan's reclaim cursor is honoured.
+// Marks the blocks that `inode` points to. An orphan's reclaim cursor is honoured.
 Task<Result<FileSummary>> CheckFileContents(Analysis& analysis, const PathNode& file,
                                             const Inode& inode, bool is_orphan);
 

@@ -36,7 +36,7 @@ Task<Status> CheckOrphan(Analysis& analysis, const OrphanListing& listing) {
   }
   CheckReport& report = analysis.report;
   ++report.orphan_inode_count;
-  report.orphan_block_count += analysis.ClaimRecordBlock(file, listing.block);
+  report.orphan_block_count += analysis.MarkRecordBlock(file, listing.block);
   CO_ASSIGN_OR_RETURN(const FileSummary summary,
                       co_await CheckFileContents(analysis, file, *inode, /*is_orphan=*/true));
   report.orphan_block_count += summary.block_count;

@@ -5,7 +5,7 @@
 
 namespace diskbound {
 
-// Claims their blocks. Call it after the reachable inodes have been visited.
+// Marks their blocks. Call it after the reachable inodes have been visited.
 Task<Status> CheckOrphans(Analysis& analysis);
 
 }  // namespace diskbound

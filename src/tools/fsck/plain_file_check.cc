@@ -16,7 +16,7 @@ Task<Status> CheckPlainFile(Analysis& analysis, PlainFile& plain, const RecordVa
     co_return Status();
   }
   const PathNode file(plain.directory, plain.entry.name, id);
-  analysis.report.used_block_count += analysis.ClaimRecordBlock(file, id.block);
+  analysis.report.used_block_count += analysis.MarkRecordBlock(file, id.block);
   CO_ASSIGN_OR_RETURN(const FileSummary summary,
                       co_await CheckFileContents(analysis, file, *inode, /*is_orphan=*/false));
   analysis.report.used_block_count += summary.block_count;

@@ -8,7 +8,7 @@ namespace diskbound {
 
 struct PlainFile {
   enum class State : uint8_t {
-    // The inode is something else, or has been seen before. Nothing was claimed or reported.
+    // The inode is something else, or has been seen before. Nothing was marked or reported.
     kUnchecked,
     kChecked,
     kDamagedTree,

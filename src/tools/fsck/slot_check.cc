@@ -43,7 +43,7 @@ class SlotCheck {
       const auto& missing = analysis_.reader.GetMissingJournals();
       const bool is_guessed =
           missing.contains(slot_.incarnation) && !missing.at(slot_.incarnation).is_exact;
-      if (slot_.state != SlotState::kFree && !slot_.is_drained &&
+      if (slot_.state != SlotState::kFree && !slot_.is_quiescent &&
           (is_guessed || !journal_.uncommitted_offsets.empty())) {
         analysis_.slots_with_late_bodies.insert(index_);
       }
@@ -260,14 +260,14 @@ Task<Status> CheckSlots(Analysis& analysis) {
                                      });
 }
 
-void ClaimPools(Analysis& analysis) {
+void MarkPools(Analysis& analysis) {
   CheckReport& report = analysis.report;
   for (const auto& [address, slot, pool, listed_run, is_quarantined] : analysis.pools) {
     const BlockNumber first_block = analysis.superblock.GetFirstBlock(pool.group);
     const BlockMask shared = pool.blocks & (analysis.owned_blocks.GetMask(pool.group) |
                                             GetGroupRecordMask(analysis.superblock, pool.group));
     for (const BlockRun& run : ConvertToRuns(shared, first_block)) {
-      analysis.Claim(run.block, run.count);
+      analysis.MarkBlocks(run.block, run.count);
       analysis.Report(ProblemType::kCrossLinkedBlock, run.block,
                       fmt::format("blocks {} to {} are in a pool of incarnation {} and have "
                                   "another owner",
@@ -286,7 +286,7 @@ void ClaimPools(Analysis& analysis) {
                                              }));
     }
     for (const BlockRun& run : ConvertToRuns(pool.blocks & ~shared, first_block)) {
-      analysis.Claim(run.block, run.count);
+      analysis.MarkBlocks(run.block, run.count);
       (is_quarantined ? report.quarantined_block_count : report.pool_block_count) += run.count;
       (is_quarantined ? report.quarantined_runs : report.pool_runs)[pool.owner].push_back(run);
     }

@@ -8,8 +8,8 @@ namespace diskbound {
 // Also collects the usage, the orphans and the pools that they list.
 Task<Status> CheckSlots(Analysis& analysis);
 
-// Claims the blocks of the pools. Call it after the inodes have claimed theirs, because a block
+// Marks the blocks of the pools. Call it after the inodes have marked theirs, because a block
 // that is in both has been committed.
-void ClaimPools(Analysis& analysis);
+void MarkPools(Analysis& analysis);
 
 }  // namespace diskbound

@@ -24,7 +24,7 @@ Task<Result<RegionState>> ReadRegion(Analysis& analysis, uint64_t region);
 BlockMask GetExpectedMask(const Analysis& analysis, uint64_t group);
 
 // Searches the allocated blocks that have no owner for inodes and passes those to `tree`, and then
-// reports the differences that remain. Call it after all other owners have claimed their blocks.
+// reports the differences that remain. Call it after all other owners have marked their blocks.
 Task<Status> CheckSpace(Analysis& analysis, TreeCheck& tree);
 
 }  // namespace diskbound

@@ -113,7 +113,7 @@ Task<Result<std::optional<Inode>>> TreeCheck::ReconstructInode(const PathNode& f
 Task<Status> TreeCheck::CheckInode(const PathNode& file, const Inode& inode) {
   CheckReport& report = analysis_.report;
   if (file.id != analysis_.superblock.GetRootInode()) {
-    report.used_block_count += analysis_.ClaimRecordBlock(file, file.id.block);
+    report.used_block_count += analysis_.MarkRecordBlock(file, file.id.block);
     report.directory_count += S_ISDIR(inode.mode) ? 1 : 0;
     ++report.used_inode_count;
   }

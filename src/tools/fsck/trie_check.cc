@@ -65,8 +65,7 @@ Task<Status> TrieCheck::CheckTrieBlock(TrieItem item) {
     analysis_.AddFix(ReplaceRecord(kTrieStage, parent.address, LeafBucket()));
     co_return Status();
   }
-  analysis_.report.used_block_count +=
-      analysis_.ClaimRecordBlock(*parent.directory, children.block);
+  analysis_.report.used_block_count += analysis_.MarkRecordBlock(*parent.directory, children.block);
   for (uint64_t index = 0; index < kSectorsPerBlock; ++index) {
     CheckBucket({parent.directory, children.GetAddress(index), parent.depth + 1,
                  parent.hash_prefix | index << (3 * parent.depth), parent.ancestor_inputs},

@@ -42,7 +42,7 @@ SectorStore CreateStoreForTool(ToolKind kind) {
     builder.AddNodeSlot(SlotIndex(1), SlotState::kRecovering);
     builder.Edit<Slot>(Superblock::GetSlotAddress(SlotIndex(1)), [](Slot& slot) {
       slot.reservation_key = 1;
-      slot.is_drained = true;
+      slot.is_quiescent = true;
     });
   }
   builder.device.sectors.erase(GetSecondCopySector(builder.superblock));

@@ -8,10 +8,10 @@
 
 namespace diskbound {
 
-class Writer {
+class OwnIncarnation {
  public:
-  Writer(std::unique_ptr<WriteChannel> channel, RecordReader& reader, NewIncarnation incarnation,
-         uint64_t reservation_key)
+  OwnIncarnation(std::unique_ptr<WriteChannel> channel, RecordReader& reader,
+                 NewIncarnation incarnation, uint64_t reservation_key)
       : channel_(std::move(channel)),
         journal_(*channel_, reader, incarnation.number, std::move(incarnation.journal)),
         runner_(*channel_, reader, journal_),
@@ -51,7 +51,8 @@ enum class Registration : uint8_t {
 // Creates an incarnation. With Registration::kNew on a device that has reservations, first drains
 // the device and registers a new key. Every earlier channel of this process must be closed. The
 // result must outlive its channel's tasks.
-Task<Result<std::unique_ptr<Writer>>> CreateWriter(Volume& volume, RecordReader& reader,
-                                                   Registration registration);
+Task<Result<std::unique_ptr<OwnIncarnation>>> CreateOwnIncarnation(Volume& volume,
+                                                                   RecordReader& reader,
+                                                                   Registration registration);
 
 }  // namespace diskbound

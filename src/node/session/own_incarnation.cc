@@ -1,4 +1,4 @@
-#include "node/session/writer.h"
+#include "node/session/own_incarnation.h"
 
 #include "node/volume/backoff.h"
 
@@ -43,8 +43,9 @@ Task<Result<uint64_t>> RegisterNewKey(Volume& volume) {
   co_return key;
 }
 
-Task<Result<std::unique_ptr<Writer>>> CreateWriter(Volume& volume, RecordReader& reader,
-                                                   Registration registration) {
+Task<Result<std::unique_ptr<OwnIncarnation>>> CreateOwnIncarnation(Volume& volume,
+                                                                   RecordReader& reader,
+                                                                   Registration registration) {
   CO_RETURN_IF_ERROR(co_await CheckVolumeIsAvailable(volume));
   uint64_t key = 0;
   if (volume.GetDevice().HasReservations() && registration == Registration::kNew) {
@@ -52,10 +53,11 @@ Task<Result<std::unique_ptr<Writer>>> CreateWriter(Volume& volume, RecordReader&
   }
   auto channel = std::make_unique<WriteChannel>(volume);
   CO_ASSIGN_OR_RETURN(NewIncarnation incarnation, co_await CreateIncarnation(*channel));
-  co_return std::make_unique<Writer>(std::move(channel), reader, std::move(incarnation), key);
+  co_return std::make_unique<OwnIncarnation>(std::move(channel), reader, std::move(incarnation),
+                                             key);
 }
 
-Task<> Writer::Close() {
+Task<> OwnIncarnation::Close() {
   channel_->Revoke("closed");
   co_await channel_->WaitUntilClosed();
 }

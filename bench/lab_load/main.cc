@@ -76,6 +76,7 @@ Task<> MeasureLoad(Runtime& runtime, VirtualLun& lun, Workload& workload, const 
       options.interval_seconds > 0 ? options.interval_seconds : options.duration_seconds;
   const Instant end_time = runtime.Now() + ConvertSeconds(options.duration_seconds);
   LunStatistics commands;
+  std::vector<TileLatency> tiles;
   while (runtime.Now() < end_time) {
     lun.TakeStatistics();
     workload.TakeStatistics();
@@ -86,7 +87,9 @@ Task<> MeasureLoad(Runtime& runtime, VirtualLun& lun, Workload& workload, const 
     const SpaceStatistics space =
         RequireSuccess(co_await workload.GetFilesystem().GetSpaceStatistics());
     PrintSummary(load, commands, seconds, space.available_block_count * kBlockSize);
+    tiles.insert(tiles.end(), load.tile_latencies.begin(), load.tile_latencies.end());
   }
+  PrintStepLatencies(std::move(tiles));
   PrintCommandRates(commands, seconds);
   if (options.prints_branches) {
     for (const auto& [name, count] : TakeBranchCounts()) {
@@ -147,6 +150,10 @@ void AddOptions(CLI::App& application, Options& options) {
   add_option("--depth", options.path_depth, "Directories in a tile's path", CLI::Range(3, 64));
   application.add_flag("--cached-paths", options.has_cached_paths,
                        "Sends no lookups of directories, as if the kernel had cached them");
+  application.add_flag("--cold-directories", options.has_cold_directories,
+                       "The nodes start without having read the tile directories");
+  add_option("--kill-period", options.kill_period_seconds,
+             "Seconds between kills of a random node, which restarts after its takeover");
   add_option("--tile-rate", options.tile_rate, "Tiles/s in an open loop; 0 for a closed loop");
   add_option("--threads", options.thread_count, "Tile threads per node; 0 for no tiles");
   add_option("--directories", options.directory_count,
@@ -180,6 +187,12 @@ int main(int argc, char** argv) try {
   CLI::App application("Runs the lab's load on real nodes in virtual time.", "lab_load");
   diskbound::lab_load::AddOptions(application, options);
   CLI11_PARSE(application, argc, argv);
+  if (options.kill_period_seconds > 0 &&
+      (options.node_count < 3 || options.tile_rate == 0 || options.temporary_name == "staging")) {
+    diskbound::lab_load::ExitWithFailure(
+        "--kill-period requires at least 3 nodes and an open loop, and excludes staging "
+        "directories");
+  }
   spdlog::set_level(spdlog::level::warn);
   diskbound::lab_load::VirtualRuntime runtime(options.seed);
   runtime.Spawn(diskbound::lab_load::RunBenchmark(runtime, options));

@@ -26,6 +26,8 @@ struct Options {
   uint32_t uid = 65534;
   size_t path_depth = 6;
   bool has_cached_paths = false;
+  bool has_cold_directories = false;
+  double kill_period_seconds = 0;
 
   double tile_rate = 556;
   size_t thread_count = 2;

@@ -20,15 +20,18 @@ double GetRatio(auto numerator, auto denominator) {
 
 void PrintSummary(const LoadStatistics& load, const LunStatistics& lun, double seconds,
                   uint64_t available_size) {
-  const std::vector<Duration>& tiles = load.tile_latencies;
+  std::vector<Duration> tiles(load.tile_latencies.size());
+  std::ranges::transform(load.tile_latencies, tiles.begin(), &TileLatency::total);
   fmt::print(
       "tiles/s={:.0f} p50_ms={:.1f} p99_ms={:.1f} max_ms={:.0f} write_MB/s={:.0f} read_MB/s={:.0f} "
-      "small_MB/s={:.0f} heartbeat_p99_ms={:.1f} link={:.0f}% caw={:.0f}% free_GB={:.1f}",
+      "small_MB/s={:.0f} heartbeat_p50_ms={:.1f} heartbeat_p99_ms={:.1f} link={:.0f}% caw={:.0f}% "
+      "free_GB={:.1f}",
       GetRatio(tiles.size(), seconds), GetPercentile(tiles, 50), GetPercentile(tiles, 99),
       GetPercentile(tiles, 100), GetRatio(load.scene_written_size, seconds * 1e6),
       GetRatio(load.scene_read_size, seconds * 1e6),
       GetRatio(load.small_file_transfer_size, seconds * 1e6),
-      GetPercentile(lun.heartbeat_latencies, 99), GetMilliseconds(lun.transfer_time) / seconds / 10,
+      GetPercentile(lun.heartbeat_latencies, 50), GetPercentile(lun.heartbeat_latencies, 99),
+      GetMilliseconds(lun.transfer_time) / seconds / 10,
       GetMilliseconds(lun.caw_time) / seconds / 10, GetRatio(available_size, 1e9));
   if (tiles.empty()) {
     fmt::print(" CAWs/GB={:.0f}", 1e9 * GetRatio(lun.total.caw_count, load.scene_written_size));
@@ -43,6 +46,26 @@ void PrintSummary(const LoadStatistics& load, const LunStatistics& lun, double s
   }
   fmt::print("\n");
   std::fflush(stdout);
+}
+
+void PrintStepLatencies(std::vector<TileLatency> tiles) {
+  if (tiles.empty()) {
+    return;
+  }
+  std::ranges::sort(tiles, {}, &TileLatency::total);
+  for (const size_t percent : {50, 99}) {
+    const size_t center = (tiles.size() - 1) * percent / 100;
+    const size_t radius = tiles.size() / 200;
+    fmt::print("  p{}={:.1f}", percent, GetMilliseconds(tiles[center].total));
+    for (size_t step = 0; step < kStepNames.size(); ++step) {
+      Duration sum{};
+      for (const TileLatency& tile : std::span(tiles).subspan(center - radius, 2 * radius + 1)) {
+        sum += tile.steps[step];
+      }
+      fmt::print(" {}={:.1f}", kStepNames[step], GetRatio(GetMilliseconds(sum), 2 * radius + 1));
+    }
+    fmt::print("\n");
+  }
 }
 
 void PrintCommandRates(const LunStatistics& lun, double seconds) {

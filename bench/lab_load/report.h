@@ -2,12 +2,18 @@
 #pragma once
 
 #include "bench/lab_load/virtual_lun.h"
+#include "bench/lab_load/virtual_mount.h"
 
 namespace diskbound::lab_load {
 
+struct TileLatency {
+  // From the time at which the tile was due until its rename returned.
+  Duration total{};
+  StepDurations steps{};
+};
+
 struct LoadStatistics {
-  // From the time at which each tile was due until its rename returned.
-  std::vector<Duration> tile_latencies;
+  std::vector<TileLatency> tile_latencies;
   std::vector<Duration> listing_latencies;
   uint64_t scene_written_size = 0;
   uint64_t scene_read_size = 0;
@@ -17,6 +23,8 @@ struct LoadStatistics {
 // Prints one line of NAME=VALUE fields for an interval of `seconds`.
 void PrintSummary(const LoadStatistics& load, const LunStatistics& lun, double seconds,
                   uint64_t available_size);
+// Prints the mean duration of each step, for the tiles around the median and around the p99.
+void PrintStepLatencies(std::vector<TileLatency> tiles);
 void PrintCommandRates(const LunStatistics& lun, double seconds);
 
 }  // namespace diskbound::lab_load

@@ -1,7 +1,5 @@
 #include "bench/lab_load/virtual_lun.h"
 
-#include "base/synchronization.h"
-
 namespace diskbound::lab_load {
 namespace {
 

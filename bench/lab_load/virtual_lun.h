@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/synchronization.h"
 #include "bench/lab_load/block_store.h"
 #include "testing/disk_server/service_queue.h"
 
@@ -58,6 +59,35 @@ class VirtualLun final : public BlockDevice {
   uint64_t volume_key_ = 0;
   LunStatistics statistics_;
   disk_server::ServiceQueue queue_;
+};
+
+// One node's connection to the LUN.
+class VirtualLink final : public BlockDevice {
+ public:
+  VirtualLink(Runtime& runtime, BlockDevice& lun) : lun_(lun), lost_commands_(runtime) {}
+
+  // Commands that start after this call never complete.
+  void Disconnect() { is_connected_ = false; }
+
+  [[nodiscard]] uint64_t GetSectorCount() const override { return lun_.GetSectorCount(); }
+  Task<IoStatus> Execute(Command command) override {
+    return is_connected_ ? lun_.Execute(command) : WaitForever();
+  }
+  Task<Status> Drain() override { return lun_.Drain(); }
+  [[nodiscard]] bool HasReservations() const override { return false; }
+  Task<Status> Register(uint64_t key) override { return lun_.Register(key); }
+  Task<Status> PreemptAndAbort(uint64_t key) override { return lun_.PreemptAndAbort(key); }
+
+ private:
+  Task<IoStatus> WaitForever() {
+    co_await lost_commands_.Wait();
+    co_return IoStatus::kUnknown;
+  }
+
+  BlockDevice& lun_;
+  bool is_connected_ = true;
+  // Never notified.
+  WaitQueue lost_commands_;
 };
 
 }  // namespace diskbound::lab_load

@@ -59,7 +59,8 @@ VirtualMount::VirtualMount(Runtime& runtime, BlockDevice& device, const Options&
       options_(options),
       host_id_(index + 1),
       caller_{.uid = options.uid, .gid = options.uid},
-      filesystem_(runtime, device, *this, fmt::format("node-{}", index),
+      link_(runtime, device),
+      filesystem_(runtime, link_, *this, fmt::format("node-{}", index),
                   /*io_timeout=*/std::nullopt, {.uses_read_leases = options.read_leases == "on"}) {}
 
 Task<> VirtualMount::Mount() {
@@ -118,27 +119,38 @@ Task<> VirtualMount::WriteFile(const FileRecord& file, FileHandle handle, uint64
   }
 }
 
-Task<> VirtualMount::PublishFile(FileRecord file, const Directory& temporary_directory,
-                                 std::string temporary_name, uint64_t& written_size) {
+Task<StepDurations> VirtualMount::PublishFile(FileRecord file, const Directory& temporary_directory,
+                                              std::string temporary_name, uint64_t& written_size) {
   const EntryName source = {temporary_directory.id, std::move(temporary_name)};
   const EntryName target = file.GetEntry();
+  StepDurations steps{};
+  auto end_step = [&, index = 0, start_time = runtime_.Now()]() mutable {
+    steps.at(index++) = runtime_.Now() - std::exchange(start_time, runtime_.Now());
+  };
   co_await WalkPath(temporary_directory);
+  end_step();
   Semaphore::Permit source_lock = co_await LockDirectory(source.directory);
+  end_step();
   CHECK(HasErrorCode(co_await LookUpEntry(source), ENOENT));
+  end_step();
   co_await runtime_.Sleep(kRequestTime);
   const FileHandle handle =
       RequireSuccess(co_await filesystem_.Create(caller_, source, 0644, O_WRONLY | O_EXCL)).handle;
   source_lock.reset();
+  end_step();
 
   co_await WriteFile(file, handle, written_size);
+  end_step();
   co_await runtime_.Sleep(kRequestTime);
   RequireSuccess(co_await filesystem_.Sync(handle));
   co_await runtime_.Sleep(kRequestTime);
   RequireSuccess(co_await filesystem_.Flush(handle));
   filesystem_.Release(handle);
+  end_step();
 
   co_await WalkPath(temporary_directory);
   co_await WalkPath(*file.directory);
+  end_step();
   Semaphore::Permit rename_lock;
   Semaphore::Permit target_lock;
   if (source.directory != target.directory) {
@@ -146,10 +158,14 @@ Task<> VirtualMount::PublishFile(FileRecord file, const Directory& temporary_dir
     target_lock = co_await LockDirectory(target.directory);
   }
   source_lock = co_await LockDirectory(source.directory);
+  end_step();
   RequireSuccess(co_await LookUpEntry(source));
   std::ignore = co_await LookUpEntry(target);
+  end_step();
   co_await runtime_.Sleep(kRequestTime);
   RequireSuccess(co_await filesystem_.Rename(caller_, source, target, RenameMode::kReplace));
+  end_step();
+  co_return steps;
 }
 
 Task<> VirtualMount::VerifyFile(FileRecord file, uint64_t offset, uint64_t& read_size) {

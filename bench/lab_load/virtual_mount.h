@@ -3,6 +3,7 @@
 
 #include "base/synchronization.h"
 #include "bench/lab_load/options.h"
+#include "bench/lab_load/virtual_lun.h"
 #include "node/api/filesystem.h"
 
 namespace diskbound::lab_load {
@@ -37,6 +38,11 @@ struct FileRecord {
   bool is_filler = false;
 };
 
+// The steps of a publish. "lock" is the wait for the kernel's directory locks.
+inline constexpr std::array kStepNames = {"walk",  "lock", "lookup", "create",  "write",
+                                          "fsync", "walk", "lock",   "lookups", "rename"};
+using StepDurations = std::array<Duration, kStepNames.size()>;
+
 // Any failed call or wrong byte ends the process.
 class VirtualMount final : private Host, private PathHooks {
  public:
@@ -45,12 +51,14 @@ class VirtualMount final : private Host, private PathHooks {
   Filesystem& GetFilesystem() { return filesystem_; }
 
   Task<> Mount();
+  // Its running calls never return.
+  void KillNode() { link_.Disconnect(); }
   // Succeeds if the directory exists.
   Task<Directory> CreateDirectory(Directory parent, std::string name);
   // Creates `temporary_name` in `temporary_directory`, writes, syncs and renames it. Adds the bytes
   // to `written_size` as it writes them.
-  Task<> PublishFile(FileRecord file, const Directory& temporary_directory,
-                     std::string temporary_name, uint64_t& written_size);
+  Task<StepDurations> PublishFile(FileRecord file, const Directory& temporary_directory,
+                                  std::string temporary_name, uint64_t& written_size);
   // Verifies the bytes from `offset` on, which is a multiple of kBlockSize.
   Task<> VerifyFile(FileRecord file, uint64_t offset, uint64_t& read_size);
   Task<> UnlinkFile(FileRecord file);
@@ -58,7 +66,9 @@ class VirtualMount final : private Host, private PathHooks {
   Task<> LookUpAbsentName(const Directory& directory);
 
  private:
-  [[nodiscard]] ProcessIdentity GetIdentity() const override { return {host_id_, host_id_, 1, 1}; }
+  [[nodiscard]] ProcessIdentity GetIdentity() const override {
+    return {host_id_, host_id_, 1, start_time_};
+  }
   [[nodiscard]] bool IsRunning(const ProcessIdentity& /*process*/) const override { return false; }
 
   [[nodiscard]] Instant GetTime() const override { return runtime_.Now(); }
@@ -80,7 +90,9 @@ class VirtualMount final : private Host, private PathHooks {
   Runtime& runtime_;
   const Options& options_;
   const uint64_t host_id_;
+  const uint64_t start_time_ = runtime_.Now().count();
   const Credentials caller_;
+  VirtualLink link_;
   Filesystem filesystem_;
   std::map<InodeId, Semaphore> directory_locks_;
   // When the kernel's entries expire, by parent and name.

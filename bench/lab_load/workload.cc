@@ -19,21 +19,23 @@ constexpr size_t kMaxSceneBacklogCount = 32;
 // Too much for a node to cache.
 constexpr uint64_t kStreamInputSize = 1 << 30;
 constexpr size_t kVerifiedTilesPerNode = 100;
+// Longer than a takeover.
+constexpr Duration kRestartDelay = 22s;
 
 }  // namespace
 
 Workload::Workload(Runtime& runtime, BlockDevice& device, const Options& options)
-    : runtime_(runtime), options_(options) {
+    : runtime_(runtime), options_(options), device_(device) {
   for (size_t index = 0; index < options.node_count; ++index) {
-    nodes_.emplace_back(runtime, device, options, index);
+    nodes_.push_back(std::make_unique<LoadNode>(runtime, device, options, index));
   }
 }
 
 Task<> Workload::MountNodes(std::string top_directory_name) {
-  for (LoadNode& node : nodes_) {
-    co_await node.mount.Mount();
+  for (const auto& node : nodes_) {
+    co_await node->mount.Mount();
   }
-  VirtualMount& mount = nodes_.front().mount;
+  VirtualMount& mount = nodes_.front()->mount;
   const Directory top = co_await mount.CreateDirectory(
       {GetFilesystem().GetSuperblock().GetRootInode()}, top_directory_name);
   scene_directory_ = co_await mount.CreateDirectory(top, "scenes");
@@ -51,37 +53,52 @@ Task<> Workload::MountNodes(std::string top_directory_name) {
     weights.push_back(1 / static_cast<double>(rank));
   }
   directory_distribution_ = std::discrete_distribution<size_t>(weights.begin(), weights.end());
-  for (LoadNode& node : nodes_) {
+  for (const auto& node : nodes_) {
     while (options_.temporary_name == "staging" &&
-           node.staging_directories.size() < options_.thread_count) {
-      node.staging_directories.push_back(
-          co_await node.mount.CreateDirectory(top, fmt::format("staging-{}", next_file_number_++)));
+           node->staging_directories.size() < options_.thread_count) {
+      node->staging_directories.push_back(co_await node->mount.CreateDirectory(
+          top, fmt::format("staging-{}", next_file_number_++)));
     }
   }
 }
 
 Task<> Workload::UnmountNodes() {
-  for (LoadNode& node : nodes_) {
-    RequireSuccess(co_await node.mount.GetFilesystem().Unmount());
+  for (const auto& node : nodes_) {
+    RequireSuccess(co_await node->mount.GetFilesystem().Unmount());
   }
 }
 
 Task<> Workload::RunOnAllNodes(std::function<Task<>(LoadNode&)> function) {
   std::vector<Task<>> tasks;
   tasks.reserve(nodes_.size());
-  for (LoadNode& node : nodes_) {
-    tasks.push_back(function(node));
+  for (const auto& node : nodes_) {
+    tasks.push_back(function(*node));
   }
   co_await WhenAll(std::move(tasks));
 }
 
-VirtualMount& Workload::SelectPeer(const LoadNode& node) {
+Workload::LoadNode& Workload::GetLiveNode(size_t index) {
+  while (nodes_[index % nodes_.size()]->is_dead) {
+    index = random_();
+  }
+  return *nodes_[index % nodes_.size()];
+}
+
+Workload::LoadNode& Workload::SelectPeer(const LoadNode& node) {
   while (true) {
-    LoadNode& peer = nodes_[random_() % nodes_.size()];
+    LoadNode& peer = GetLiveNode(random_());
     if (&peer != &node || nodes_.size() == 1) {
-      return peer.mount;
+      return peer;
     }
   }
+}
+
+size_t Workload::CountSceneBacklog() const {
+  size_t count = 0;
+  for (const auto& node : nodes_) {
+    count += node->is_dead ? 0 : node->scene_backlog_count;
+  }
+  return count;
 }
 
 uint64_t Workload::GenerateSize(double mean_size) {
@@ -97,14 +114,14 @@ FileRecord Workload::PlanTile() {
   return {&SelectTileDirectory(), next_file_number_++, GenerateSize(kMeanTileSize)};
 }
 
-Task<> Workload::PublishFile(LoadNode& node, FileRecord file) {
+Task<StepDurations> Workload::PublishFile(LoadNode& node, FileRecord file) {
   return node.mount.PublishFile(file, *file.directory, file.GetEntry().name + ".tmp",
                                 file.directory == &scene_directory_
                                     ? statistics_.scene_written_size
                                     : statistics_.small_file_transfer_size);
 }
 
-Task<> Workload::PublishTile(LoadNode& node, FileRecord file) {
+Task<StepDurations> Workload::PublishTile(LoadNode& node, FileRecord file) {
   if (options_.temporary_name == "suffix") {
     co_return co_await PublishFile(node, file);
   }
@@ -116,8 +133,9 @@ Task<> Workload::PublishTile(LoadNode& node, FileRecord file) {
   }
   Directory staging = std::move(node.staging_directories.back());
   node.staging_directories.pop_back();
-  co_await node.mount.PublishFile(file, staging, name, written_size);
+  const StepDurations steps = co_await node.mount.PublishFile(file, staging, name, written_size);
   node.staging_directories.push_back(std::move(staging));
+  co_return steps;
 }
 
 Task<> Workload::VerifyScene(VirtualMount& mount, FileRecord file) {
@@ -165,7 +183,9 @@ Task<> Workload::PublishInitialTiles() {
   return RunOnAllNodes([this](LoadNode& node) -> Task<> {
     // A node that has run for some minutes has seen every directory.
     for (const Directory& directory : tile_directories_) {
-      co_await node.mount.LookUpAbsentName(directory);
+      if (!options_.has_cold_directories) {
+        co_await node.mount.LookUpAbsentName(directory);
+      }
     }
     for (size_t count = 0; count < options_.initial_tile_count / nodes_.size(); ++count) {
       const FileRecord file = PlanTile();
@@ -180,13 +200,14 @@ void Workload::StartLoad() {
     tasks_.Spawn(RunOpenLoop(options_.tile_rate, nodes_.size(), &Workload::ProcessTile));
   }
   for (size_t index = 0; options_.tile_rate == 0 && index < options_.thread_count; ++index) {
-    for (LoadNode& node : nodes_) {
-      tasks_.Spawn(RunClosedLoop(node));
+    for (const auto& node : nodes_) {
+      tasks_.Spawn(RunClosedLoop(*node));
     }
   }
   for (size_t index = 0; index < options_.lister_count; ++index) {
-    tasks_.Spawn(RunLister(nodes_[index % nodes_.size()]));
+    tasks_.Spawn(RunLister(GetLiveNode(index)));
   }
+  tasks_.Spawn(RunKills());
   tasks_.Spawn(RunReadStreams());
   tasks_.Spawn(RunOpenLoop(options_.scratch_rate, nodes_.size(), &Workload::ProcessScratchFile));
   tasks_.Spawn(RunOpenLoop(options_.ingest_mb_per_second / options_.scene_mb,
@@ -198,7 +219,30 @@ void Workload::StartLoad() {
 
 Task<> Workload::StopLoad() {
   is_stopping_ = true;
-  co_await tasks_.Join();
+  if (options_.kill_period_seconds == 0) {
+    co_return co_await tasks_.Join();
+  }
+  // The tasks that were calling a killed node never end.
+  co_await runtime_.Sleep(2 * kRestartDelay);
+}
+
+Task<> Workload::RunKills() {
+  const Duration period = ConvertSeconds(options_.kill_period_seconds);
+  for (Instant time = runtime_.Now() + ConvertSeconds(options_.warmup_seconds); period > 0s;
+       time += period) {
+    co_await runtime_.Sleep(time - runtime_.Now());
+    if (is_stopping_) {
+      break;
+    }
+    // The first node reports the free space.
+    const size_t index = 1 + random_() % (nodes_.size() - 1);
+    nodes_[index]->is_dead = true;
+    nodes_[index]->mount.KillNode();
+    co_await runtime_.Sleep(kRestartDelay);
+    auto node = std::make_unique<LoadNode>(runtime_, device_, options_, index);
+    co_await node->mount.Mount();
+    replaced_nodes_.push_back(std::exchange(nodes_[index], std::move(node)));
+  }
 }
 
 Task<> Workload::VerifyFiles() {
@@ -220,7 +264,7 @@ Task<> Workload::VerifyFiles() {
 Task<> Workload::RunOpenLoop(double rate, size_t node_count, FileHandler handler) {
   const Instant start = runtime_.Now();
   for (uint64_t count = 1; rate > 0 && !is_stopping_; ++count) {
-    tasks_.Spawn((this->*handler)(nodes_[count % node_count]));
+    tasks_.Spawn((this->*handler)(GetLiveNode(count % node_count)));
     co_await runtime_.Sleep(start + ConvertSeconds(static_cast<double>(count) / rate) -
                             runtime_.Now());
   }
@@ -237,10 +281,10 @@ Task<> Workload::RunReadStreams() {
   std::vector<FileRecord> scenes;
   while (options_.read_stream_count > 0 && scenes.size() * size < kStreamInputSize) {
     scenes.push_back({&scene_directory_, next_file_number_++, size});
-    co_await PublishFile(nodes_.front(), scenes.back());
+    co_await PublishFile(GetLiveNode(0), scenes.back());
   }
   for (size_t index = 0; index < options_.read_stream_count; ++index) {
-    tasks_.Spawn(RunReadStream(nodes_[nodes_.size() - 1 - index % nodes_.size()], scenes));
+    tasks_.Spawn(RunReadStream(GetLiveNode(nodes_.size() - 1 - index % nodes_.size()), scenes));
   }
 }
 
@@ -266,20 +310,23 @@ Task<> Workload::ProcessTile(LoadNode& node) {
     co_return;
   }
   const FileRecord file = PlanTile();
-  co_await PublishTile(node, file);
-  statistics_.tile_latencies.push_back(runtime_.Now() - due_time);
+  const StepDurations steps = co_await PublishTile(node, file);
+  statistics_.tile_latencies.push_back({runtime_.Now() - due_time, steps});
   if (options_.old_tile_action != "replace") {
     thread.reset();
   }
   if (options_.reads_tiles) {
-    co_await SelectPeer(node).VerifyFile(file, 0, statistics_.small_file_transfer_size);
+    co_await SelectPeer(node).mount.VerifyFile(file, 0, statistics_.small_file_transfer_size);
   }
   tiles_.push_back(file);
   if (options_.old_tile_action != "keep") {
     const FileRecord oldest = tiles_.front();
     tiles_.pop_front();
-    co_await (options_.old_tile_action == "replace" ? PublishTile(node, oldest)
-                                                    : SelectPeer(node).UnlinkFile(oldest));
+    if (options_.old_tile_action == "replace") {
+      co_await PublishTile(node, oldest);
+    } else {
+      co_await SelectPeer(node).mount.UnlinkFile(oldest);
+    }
   }
 }
 
@@ -293,13 +340,13 @@ Task<> Workload::ProcessScratchFile(LoadNode& node) {
   co_await PublishFile(node, file);
   thread.reset();
   co_await runtime_.Sleep(1s);
-  co_await SelectPeer(node).VerifyFile(file, 0, statistics_.small_file_transfer_size);
-  co_await SelectPeer(node).UnlinkFile(file);
+  co_await SelectPeer(node).mount.VerifyFile(file, 0, statistics_.small_file_transfer_size);
+  co_await SelectPeer(node).mount.UnlinkFile(file);
 }
 
 Task<> Workload::ProcessScene(LoadNode& node) {
   Semaphore::Permit thread = co_await node.scene_threads.Acquire();
-  while (scene_backlog_count_ > kMaxSceneBacklogCount && !is_stopping_) {
+  while (CountSceneBacklog() > kMaxSceneBacklogCount && !is_stopping_) {
     co_await runtime_.Sleep(5ms);
   }
   if (is_stopping_) {
@@ -313,10 +360,11 @@ Task<> Workload::ProcessScene(LoadNode& node) {
   if (scenes_.size() > kRetainedSceneCount) {
     const FileRecord oldest = scenes_.front();
     scenes_.pop_front();
-    ++scene_backlog_count_;
-    co_await VerifyScene(SelectPeer(node), oldest);
-    co_await SelectPeer(node).UnlinkFile(oldest);
-    --scene_backlog_count_;
+    LoadNode& reader = SelectPeer(node);
+    ++reader.scene_backlog_count;
+    co_await VerifyScene(reader.mount, oldest);
+    --reader.scene_backlog_count;
+    co_await SelectPeer(node).mount.UnlinkFile(oldest);
   }
 }
 

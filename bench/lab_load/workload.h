@@ -21,7 +21,7 @@ class Workload {
   // Also creates the directories, below `top_directory_name`.
   Task<> MountNodes(std::string top_directory_name);
   Task<> UnmountNodes();
-  Filesystem& GetFilesystem() { return nodes_.front().mount.GetFilesystem(); }
+  Filesystem& GetFilesystem() { return GetLiveNode(0).mount.GetFilesystem(); }
 
   // Writes filler files, and then replaces random files, of which tiles have 5% of the bytes.
   Task<> AgeVolume();
@@ -47,21 +47,28 @@ class Workload {
     Semaphore scene_threads;
     // One for each tile thread that is idle.
     std::vector<Directory> staging_directories;
+    // The scenes that this node is verifying.
+    size_t scene_backlog_count = 0;
+    bool is_dead = false;
   };
   using FileHandler = Task<> (Workload::*)(LoadNode& node);
 
   Task<> RunOnAllNodes(std::function<Task<>(LoadNode&)> function);
-  VirtualMount& SelectPeer(const LoadNode& node);
+  // Returns the node of the host at `index` modulo their count, or another one while that is dead.
+  LoadNode& GetLiveNode(size_t index);
+  LoadNode& SelectPeer(const LoadNode& node);
+  [[nodiscard]] size_t CountSceneBacklog() const;
   uint64_t GenerateSize(double mean_size);
   const Directory& SelectTileDirectory();
   FileRecord PlanTile();
-  Task<> PublishFile(LoadNode& node, FileRecord file);
-  Task<> PublishTile(LoadNode& node, FileRecord file);
+  Task<StepDurations> PublishFile(LoadNode& node, FileRecord file);
+  Task<StepDurations> PublishTile(LoadNode& node, FileRecord file);
   Task<> VerifyScene(VirtualMount& mount, FileRecord file);
 
   // Calls `handler` `rate` times a second, for the first `node_count` nodes in turn.
   Task<> RunOpenLoop(double rate, size_t node_count, FileHandler handler);
   Task<> RunClosedLoop(LoadNode& node);
+  Task<> RunKills();
   Task<> RunReadStreams();
   Task<> RunReadStream(LoadNode& node, std::vector<FileRecord> scenes);
   Task<> RunLister(LoadNode& node);
@@ -72,7 +79,11 @@ class Workload {
   Runtime& runtime_;
   const Options& options_;
   std::mt19937_64 random_{runtime_.GenerateRandom()};
-  std::deque<LoadNode> nodes_;
+  BlockDevice& device_;
+  // The latest node of each host.
+  std::vector<std::unique_ptr<LoadNode>> nodes_;
+  // Suspended tasks still refer to these.
+  std::vector<std::unique_ptr<LoadNode>> replaced_nodes_;
   std::vector<Directory> tile_directories_;
   std::discrete_distribution<size_t> directory_distribution_;
   Directory scene_directory_;
@@ -80,7 +91,6 @@ class Workload {
   std::deque<FileRecord> tiles_;
   std::deque<FileRecord> scenes_;
   uint64_t next_file_number_ = 100'000;
-  size_t scene_backlog_count_ = 0;
   bool is_stopping_ = false;
   LoadStatistics statistics_;
   TaskGroup tasks_{runtime_};

@@ -4,7 +4,6 @@
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -25,6 +24,7 @@ using Clock = std::chrono::steady_clock;
 // Long enough for --preallocate to take 100 GB from a slow hypervisor.
 constexpr Duration kDiskServerStartTimeout = 600s;
 constexpr std::string_view kListeningPrefix = "listening on ";
+constexpr std::string_view kMountedPrefix = "] mounted ";
 constexpr std::string_view kUrlScheme = "tcp://";
 
 Status CreateDirectories(const fs::path& path) {
@@ -113,13 +113,13 @@ Status LocalCluster::StartMembers() {
   }
   RETURN_IF_ERROR(state_.Save(directory_));
 
-  std::vector<Process> nodes;
+  std::vector<StartingNode> nodes;
   for (size_t index = 0; index < GetNodeCount(); ++index) {
-    ASSIGN_OR_RETURN(Process node, SpawnNode(index));
+    ASSIGN_OR_RETURN(StartingNode node, SpawnNode(index));
     nodes.push_back(std::move(node));
   }
-  for (size_t index = 0; index < GetNodeCount(); ++index) {
-    RETURN_IF_ERROR(WaitUntilMounted(index, nodes[index]));
+  for (StartingNode& node : nodes) {
+    RETURN_IF_ERROR(WaitUntilMounted(node));
   }
   return {};
 }
@@ -161,7 +161,7 @@ Result<std::string> LocalCluster::StartDiskServer() const {
   return url;
 }
 
-Result<Process> LocalCluster::SpawnNode(size_t node_index) const {
+Result<LocalCluster::StartingNode> LocalCluster::SpawnNode(size_t node_index) const {
   const ClusterMember member = ClusterMember::ForNode(node_index);
   RETURN_IF_ERROR(DetachMount(GetMountPoint(node_index)));
   RETURN_IF_ERROR(CreateDirectories(GetMountPoint(node_index)));
@@ -174,17 +174,20 @@ Result<Process> LocalCluster::SpawnNode(size_t node_index) const {
     arguments.insert(arguments.end(), {"-o", "read_leases=on"});
   }
   arguments.insert(arguments.end(), state_.mount_arguments.begin(), state_.mount_arguments.end());
-  return processes_.Spawn(member, std::move(arguments), GetNodeCpu(node_index));
+  const size_t old_log_size = processes_.ReadLog(member).size();
+  ASSIGN_OR_RETURN(Process process,
+                   processes_.Spawn(member, std::move(arguments), GetNodeCpu(node_index)));
+  return StartingNode{node_index, std::move(process), old_log_size};
 }
 
-Status LocalCluster::WaitUntilMounted(size_t node_index, Process& process) const {
-  const fs::path mount_point = GetMountPoint(node_index);
+Status LocalCluster::WaitUntilMounted(StartingNode& node) const {
+  const ClusterMember member = ClusterMember::ForNode(node.index);
+  // The mount exists earlier, but the node's self-test keeps it busy until this line is logged.
   const auto is_serving = [&] {
-    struct stat attributes{};
-    return IsMounted(mount_point) && stat(mount_point.c_str(), &attributes) == 0;
+    return processes_.ReadLog(member).find(kMountedPrefix, node.old_log_size) != std::string::npos;
   };
-  return processes_.WaitUntilStarted(ClusterMember::ForNode(node_index), process,
-                                     kProcessTimeout + 2 * GetLeasePeriod(), is_serving);
+  return processes_.WaitUntilStarted(member, node.process, kProcessTimeout + 2 * GetLeasePeriod(),
+                                     is_serving);
 }
 
 fs::path LocalCluster::GetMountPoint(size_t node_index) const {
@@ -208,8 +211,8 @@ Status LocalCluster::Restart(ClusterMember member) const {
   if (!member.node_index) {
     return StartDiskServer().map([](const std::string&) {});
   }
-  ASSIGN_OR_RETURN(Process process, SpawnNode(*member.node_index));
-  return WaitUntilMounted(*member.node_index, process);
+  ASSIGN_OR_RETURN(StartingNode node, SpawnNode(*member.node_index));
+  return WaitUntilMounted(node);
 }
 
 Status LocalCluster::StopMembers(const std::vector<ClusterMember>& members, Duration timeout,

@@ -58,6 +58,13 @@ class LocalCluster {
   [[nodiscard]] Result<std::vector<std::string>> Stop() const;
 
  private:
+  struct StartingNode {
+    size_t index = 0;
+    Process process;
+    // The size of the log before the process started.
+    size_t old_log_size = 0;
+  };
+
   LocalCluster(std::filesystem::path directory, ClusterState state);
 
   Status AdoptPreviousVolume();
@@ -65,8 +72,8 @@ class LocalCluster {
   [[nodiscard]] Status RunMkfs() const;
   // Returns the URL on which it listens.
   [[nodiscard]] Result<std::string> StartDiskServer() const;
-  [[nodiscard]] Result<Process> SpawnNode(size_t node_index) const;
-  [[nodiscard]] Status WaitUntilMounted(size_t node_index, Process& process) const;
+  [[nodiscard]] Result<StartingNode> SpawnNode(size_t node_index) const;
+  [[nodiscard]] Status WaitUntilMounted(StartingNode& node) const;
   [[nodiscard]] Status StopMembers(const std::vector<ClusterMember>& members, Duration timeout,
                                    std::vector<std::string>& problems) const;
 

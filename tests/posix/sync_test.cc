@@ -86,10 +86,6 @@ TEST_F(MountSyncTest, SyncfsFailsWhileAnOpenFileHasLostWrites) {
 }
 
 TEST_F(MountSyncTest, UmountReturnsAfterTheNodeHasCommittedAndLeft) {
-  // The node's self-test keeps the mount busy until then.
-  ASSERT_TRUE(WaitUntil([&] {
-    return ReadFile(GetDirectory() / "log" / "node-0.log").find("] mounted") != std::string::npos;
-  }));
   if (HasSharedMappings()) {
     void* mapping = StoreThroughMapping("file");
     DelayCommandsOfFirstNode();

@@ -53,7 +53,10 @@ Status AttachAndServe(EventLoop& loop, FuseSession& session, const MountOptions&
   const Status test_status = loop.Run(session.TestKernel());
   if (test_status) {
     report_mounted();
-    spdlog::info("mounted {} at {}", options.device_location, options.mount_point);
+    // Logged at any level, because `cluster up` waits for this line.
+    const auto logger = spdlog::default_logger()->clone(spdlog::default_logger()->name());
+    logger->set_level(spdlog::level::info);
+    logger->info("mounted {} at {}", options.device_location, options.mount_point);
   } else {
     session.Stop();
   }

@@ -57,7 +57,7 @@ int main(int argc, char** argv) try {
   int exit_code = 0;
   size_t mounted_count = 0;
   for (; mounted_count < mount_points.size(); ++mounted_count) {
-    fuse_session* session = ceiling::CreateSession();
+    fuse_session* session = ceiling::CreateSession(mount_points.size() == 1);
     if (session == nullptr ||
         fuse_session_mount(session, mount_points[mounted_count].c_str()) != 0 ||
         fuse_session_custom_io(session, &kCustomIo, fuse_session_fd(session)) != 0) {

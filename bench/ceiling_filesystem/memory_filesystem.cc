@@ -26,6 +26,7 @@ constexpr size_t kShardCount = 64;
 
 uint64_t capacity_block_count = 0;
 std::atomic<uint64_t> used_block_count = 0;
+std::atomic<double> directory_entry_timeout = 0;
 
 uint64_t CountBlocks(uint64_t bytes) { return (bytes + kBlockSize - 1) / kBlockSize; }
 
@@ -46,7 +47,8 @@ struct Inode : boost::intrusive_ref_counter<Inode> {
 
   void ReleaseBlocks() { used_block_count -= block_count.exchange(0); }
 
-  const mode_t mode;
+  std::atomic<mode_t> mode;
+  std::atomic<time_t> modification_time = 0;
   std::atomic<uint64_t> size = 0;
   std::atomic<uint64_t> block_count = 0;
   std::vector<Shard> shards;
@@ -86,6 +88,7 @@ struct stat GetAttributes(const Inode& inode) {
   attributes.st_ino = reinterpret_cast<fuse_ino_t>(&inode);
   attributes.st_mode = inode.mode;
   attributes.st_nlink = 1;
+  attributes.st_mtime = inode.modification_time;
   attributes.st_size = inode.size;
   attributes.st_blocks = inode.block_count * (kBlockSize / 512);
   return attributes;
@@ -94,7 +97,9 @@ struct stat GetAttributes(const Inode& inode) {
 // Passes the reference to the kernel, which returns it in Forget().
 fuse_entry_param MakeEntry(InodePointer inode) {
   const struct stat attributes = GetAttributes(*inode.detach());
-  return {.ino = attributes.st_ino, .attr = attributes};
+  return {.ino = attributes.st_ino,
+          .attr = attributes,
+          .entry_timeout = S_ISDIR(attributes.st_mode) ? directory_entry_timeout.load() : 0};
 }
 
 // Returns null if the name exists.
@@ -131,13 +136,17 @@ void ReplyWithAttributes(fuse_req_t request, fuse_ino_t number, fuse_file_info*)
   fuse_reply_attr(request, &attributes, 0);
 }
 
-void MakeDirectory(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
-  if (InodePointer inode = AddInode(parent, name, S_IFDIR | mode)) {
+void MakeNode(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, dev_t) {
+  if (InodePointer inode = AddInode(parent, name, mode)) {
     const fuse_entry_param entry = MakeEntry(std::move(inode));
     fuse_reply_entry(request, &entry);
   } else {
     fuse_reply_err(request, EEXIST);
   }
+}
+
+void MakeDirectory(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
+  MakeNode(request, parent, name, S_IFDIR | mode, 0);
 }
 
 void Create(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
@@ -229,20 +238,57 @@ void Read(fuse_req_t request, fuse_ino_t number, size_t size, off_t offset, fuse
   fuse_reply_iov(request, parts.data(), parts.size());
 }
 
-// Returns an errno value.
-int WriteData(Inode& inode, std::string_view data, uint64_t offset) {
-  const std::lock_guard lock(inode.mutex);
-  if (offset > inode.size) {
-    return ENOTSUP;
-  }
-  const uint64_t new_size = std::max<uint64_t>(inode.size, offset + data.size());
+// Sets the size and the number of chunks, but not their sizes. Returns false if space is lacking.
+bool AllocateChunks(Inode& inode, uint64_t new_size) {
+  // Wraps around if the file shrinks.
   const uint64_t added_block_count = CountBlocks(new_size) - inode.block_count;
   if (used_block_count.fetch_add(added_block_count) + added_block_count > capacity_block_count) {
     used_block_count -= added_block_count;
-    return ENOSPC;
+    return false;
   }
   inode.block_count += added_block_count;
   inode.chunks.resize((new_size + kChunkSize - 1) / kChunkSize);
+  inode.size = new_size;
+  return true;
+}
+
+bool ResizeFile(Inode& inode, uint64_t size) {
+  const size_t first_index = std::min<uint64_t>(size, inode.size) / kChunkSize;
+  if (!AllocateChunks(inode, size)) {
+    return false;
+  }
+  for (size_t index = first_index; index < inode.chunks.size(); ++index) {
+    inode.chunks[index].resize(std::min(kChunkSize, size - index * kChunkSize));
+  }
+  return true;
+}
+
+void SetAttributes(fuse_req_t request, fuse_ino_t number, struct stat* values, int mask,
+                   fuse_file_info* file) {
+  Inode& inode = GetInode(number);
+  std::unique_lock lock(inode.mutex);
+  if ((mask & FUSE_SET_ATTR_MODE) != 0) {
+    inode.mode = values->st_mode;
+  }
+  if ((mask & FUSE_SET_ATTR_MTIME) != 0) {
+    inode.modification_time = values->st_mtime;
+  }
+  const bool has_space = (mask & FUSE_SET_ATTR_SIZE) == 0 || ResizeFile(inode, values->st_size);
+  lock.unlock();
+  if (has_space) {
+    ReplyWithAttributes(request, number, file);
+  } else {
+    fuse_reply_err(request, ENOSPC);
+  }
+}
+
+// Returns an errno value.
+int WriteData(Inode& inode, std::string_view data, uint64_t offset) {
+  const std::lock_guard lock(inode.mutex);
+  if ((offset > inode.size && !ResizeFile(inode, offset)) ||
+      !AllocateChunks(inode, std::max<uint64_t>(inode.size, offset + data.size()))) {
+    return ENOSPC;
+  }
   while (!data.empty()) {
     const size_t start = offset % kChunkSize;
     const std::string_view part = data.substr(0, kChunkSize - start);
@@ -250,7 +296,6 @@ int WriteData(Inode& inode, std::string_view data, uint64_t offset) {
     data.remove_prefix(part.size());
     offset += part.size();
   }
-  inode.size = new_size;
   return 0;
 }
 
@@ -303,7 +348,13 @@ void ReplyWithSpace(fuse_req_t request, fuse_ino_t) {
   fuse_reply_statfs(request, &space);
 }
 
-// ENOSYS would make the kernel stop sending FLUSH and FSYNC, which a real filesystem needs.
+// Locks cost their requests, but never conflict.
+void ReplyWithoutConflict(fuse_req_t request, fuse_ino_t, fuse_file_info*, struct flock* lock) {
+  lock->l_type = F_UNLCK;
+  fuse_reply_lock(request, lock);
+}
+
+// ENOSYS would make the kernel stop sending requests that a real filesystem needs.
 template <typename... Arguments>
 void ReplyWithSuccess(fuse_req_t request, Arguments...) {
   fuse_reply_err(request, 0);
@@ -313,10 +364,13 @@ void ReplyWithSuccess(fuse_req_t request, Arguments...) {
 
 void SetCapacity(uint64_t bytes) { capacity_block_count = bytes / kBlockSize; }
 
-fuse_session* CreateSession() {
+fuse_session* CreateSession(bool is_only_mount) {
+  directory_entry_timeout = is_only_mount ? 60 : 0;
   static constexpr fuse_lowlevel_ops kOperations = {.lookup = Lookup,
                                                     .forget = Forget,
                                                     .getattr = ReplyWithAttributes,
+                                                    .setattr = SetAttributes,
+                                                    .mknod = MakeNode,
                                                     .mkdir = MakeDirectory,
                                                     .unlink = Remove,
                                                     .rmdir = Remove,
@@ -331,10 +385,15 @@ fuse_session* CreateSession() {
                                                     .readdir = ReadDirectory,
                                                     .releasedir = ReleaseDirectory,
                                                     .statfs = ReplyWithSpace,
-                                                    .create = Create};
+                                                    .access = ReplyWithSuccess,
+                                                    .create = Create,
+                                                    .getlk = ReplyWithoutConflict,
+                                                    .setlk = ReplyWithSuccess,
+                                                    .flock = ReplyWithSuccess};
   std::string program = "ceiling_filesystem";
-  std::array<char*, 2> argument_values = {program.data(), nullptr};
-  fuse_args arguments = FUSE_ARGS_INIT(1, argument_values.data());
+  std::string options = geteuid() == 0 ? "-oallow_other" : "-orw";
+  std::array<char*, 3> argument_values = {program.data(), options.data(), nullptr};
+  fuse_args arguments = FUSE_ARGS_INIT(2, argument_values.data());
   fuse_session* session = fuse_session_new(&arguments, &kOperations, sizeof(kOperations), nullptr);
   fuse_opt_free_args(&arguments);
   return session;

@@ -2,7 +2,7 @@
 //
 // It asks as much of the kernel as Diskbound does (entry and attribute timeouts of 0, direct I/O,
 // parallel lookups, no default_permissions), but keeps one tree in memory for all of its mounts. It
-// implements only what the benchmarks call: no permissions, times, links or moves of directories.
+// implements only what the benchmarks call: no permissions, owners, links or moves of directories.
 #pragma once
 
 #include <cstdint>
@@ -15,6 +15,7 @@ namespace diskbound::ceiling {
 void SetCapacity(uint64_t bytes);
 
 // Returns a new unmounted session on the process's tree, or null.
-fuse_session* CreateSession();
+// If `is_only_mount`, the kernel caches the names of directories.
+fuse_session* CreateSession(bool is_only_mount);
 
 }  // namespace diskbound::ceiling

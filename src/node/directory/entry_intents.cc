@@ -6,7 +6,7 @@
 namespace diskbound {
 namespace {
 
-// RecordVersion::body omits a cancelled intent, so this examines the image.
+// RecordVersion::body may omit a cancelled intent, so this examines the image.
 bool StoresIntent(const Superblock& superblock, const RecordVersion& version, Stamp stamp) {
   const RecordImage record =
       DecodeRecord(version.image, superblock.volume_key, version.address.sector).value();
@@ -55,12 +55,15 @@ Task<Status> RemoveEntryIntent(TransactionRunner& runner, HashTrie& trie, InodeI
     CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
                         co_await runner.ResolvePendingIntent(leaf->version));
     // Otherwise a split has moved the entry.
-    if (version->Is<LeafBucket>()) {
+    if (DecodeBody<LeafBucket>(version->body)) {
       if (!StoresIntent(runner.GetSuperblock(), *version, stamp)) {
         co_return Status();
       }
-      CO_ASSIGN_OR_RETURN(const bool is_removed,
-                          co_await runner.Overwrite(*version, version->body));
+      // `version->body` still has the intent if the reader has evicted its outcome.
+      const Bytes body = ResolveEntryIntents(version->body, [stamp](Stamp other) {
+        return other == stamp ? Outcome::kAborted : Outcome::kPending;
+      });
+      CO_ASSIGN_OR_RETURN(const bool is_removed, co_await runner.Overwrite(*version, body));
       if (is_removed) {
         CountBranch("deferred.entry_intent_removed");
         co_return Status();

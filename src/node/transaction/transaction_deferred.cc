@@ -11,12 +11,16 @@ Task<Status> RemoveInodeIntent(TransactionRunner& runner, RecordAddress address)
   for (Backoff backoff(runner.GetVolume(), /*max_factor=*/8);;) {
     CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
                         co_await runner.ReadResolvedRecord(address));
-    CO_ASSIGN_OR_RETURN(Inode inode, version->Decode<Inode>());
-    if (!std::exchange(inode.has_aborted_intent, false)) {
+    Result<Inode> inode = version->Decode<Inode>();
+    if (!inode) {
+      // If the reply to an earlier removal was lost, the block may have been freed since.
+      co_return HasErrorCode(inode, ESTALE) ? Status() : tl::unexpected(inode.error());
+    }
+    if (!std::exchange(inode->has_aborted_intent, false)) {
       co_return Status();
     }
     CO_ASSIGN_OR_RETURN(const bool is_removed,
-                        co_await runner.Overwrite(*version, EncodeBody(inode)));
+                        co_await runner.Overwrite(*version, EncodeBody(*inode)));
     if (is_removed) {
       CountBranch("deferred.inode_intent_removed");
       co_return Status();

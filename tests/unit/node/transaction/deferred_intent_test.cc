@@ -235,6 +235,36 @@ TEST_P(DeferredIntentTest, RenameSurvivesASplitOfNamesWithOneStem) {
   EXPECT_EQ(LookUp(1, MakeEntry(stem)), id);
 }
 
+TEST_P(DeferredIntentTest, PeerMergesBucketsThatACommittedRemovalHasEmptied) {
+  // A rename to another name than the stem makes the next intents removals.
+  WriteFile(temporary);
+  ASSERT_EQ(Rename(temporary, MakeEntry("other")), 0);
+  // The first name is in the leaf of `last`, and the second one in a sibling.
+  for (const std::string name : {"last.png.tmp", "sibling.png.tmp"}) {
+    const InodeId directory = MakeDirectory(cluster, 1, MakeEntry(name));
+    const RecordAddress root = directory.GetAddress(kRootBucketIndex);
+    const EntryName last = {directory, "last.png"};
+    MakeDirectory(cluster, 1, last);
+    for (const OperationType type : {kMakeDirectory, kRemoveDirectory}) {
+      for (const size_t index : {0, 1}) {
+        ASSERT_EQ(cluster.Run(1, {.type = type, .entry = {directory, MakeLongName(index)}}).error,
+                  0);
+      }
+    }
+    WriteFile({directory, name});
+    // The peer caches a journal in which the intent is pending.
+    LookUp(1, last);
+    cluster.Run(1, {.type = kGetAttributes, .inode = view.FindEntry({directory, name})});
+    ASSERT_EQ(cluster.Run(0, {.type = kUnlink, .entry = {directory, name}}).error, 0);
+    world.RunFor(50ms);
+    ASSERT_TRUE(view.ReadRecord<InteriorBucket>(root));
+
+    ASSERT_EQ(cluster.Run(1, {.type = kRemoveDirectory, .entry = last}).error, 0);
+    world.RunFor(50ms);
+    EXPECT_TRUE(view.ReadRecord<LeafBucket>(root)) << name;
+  }
+}
+
 TEST_P(DeferredIntentTest, LookupAndListingAbortACommitInFlight) {
   for (const Operation& query : {Operation{.type = kLookup, .entry = target},
                                  Operation{.type = kList, .inode = cluster.GetRoot()}}) {
@@ -312,6 +342,28 @@ TEST_P(DeferredIntentTest, UnansweredBodyIsDrainedBeforeItsBlockIsFreed) {
   EXPECT_TRUE(view.ReadRecord<Tombstone>(opener.inode.GetAddress()));
   EXPECT_EQ(FinishCall(sync).error, 0);
   world.RunFor(50ms);
+}
+
+TEST_P(DeferredIntentTest, IntentIsPrunedIfItsInodeIsFreedDuringTheRemoval) {
+  const Operation& opener = CreateFile(cluster, 0, target, 5000);
+  const RecordAddress address = opener.inode.GetAddress();
+  const Incarnation creator = view.ReadRecord<Inode>(address).value().creator;
+  GetAttributesOnPeer(opener.inode);
+  CloseFile(cluster, opener);
+  ASSERT_TRUE(view.ReadRecord<Inode>(address).value().has_aborted_intent);
+  const Predicate is_removal = [&](const LunCommand& command) {
+    return command.kind == Command::Kind::kCompareAndWrite && command.sector == address.sector;
+  };
+  InterceptCall(0, {.type = kLookup, .entry = target}, is_removal,
+                {.reply_delay = 10s, .is_reply_lost = true});
+  world.RunFor(50ms);
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = target}).error, 0);
+  world.RunFor(9s);
+  ASSERT_TRUE(view.ReadRecord<Tombstone>(address));
+  ExpireIntents();
+  const RecordAddress journal_address = cluster.GetSuperblock().GetJournalAddress(creator);
+  EXPECT_THAT(view.ReadRecord<Journal>(journal_address).value().uncommitted_offsets,
+              testing::IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, DeferredIntentTest, testing::Bool(), GetFencingModeName);

@@ -41,6 +41,13 @@ struct Key {
   KeyKind kind = KeyKind::kWriteLock;
 };
 
+// A request for this key, which no inode has, makes a node read the slot table.
+inline constexpr Key kSlotTableKey = {.kind = KeyKind::kOpen};
+
+// If the device refuses a slot's RequestList, the owner keeps a second one in its sector of this
+// row. Like anything but a KeyList, that matches every key.
+inline constexpr uint32_t kSpareRequestListRow = kKeyRowCount - 1;
+
 // The keys of one slot in one row.
 struct KeyList {
   static constexpr RecordType kType = RecordType::kKeyList;

@@ -23,12 +23,16 @@ std::optional<KeySector> FindKeySector(const Superblock& superblock, SectorNumbe
   if (index == indexes.end() || get_sector(*index) != sector) {
     return std::nullopt;
   }
-  return KeySector{RecordType::kKeyList, SlotIndex(*index % superblock.slot_count)};
+  return KeySector{RecordType::kKeyList, SlotIndex(*index % superblock.slot_count),
+                   *index / superblock.slot_count == kSpareRequestListRow};
 }
 
 Status CheckKeySectorWrite(const VolumeView& view, KeySector sector, const LunCommand& command) {
   const std::optional<RecordImage> after =
       view.CreateViewAfterWrite(command.sector, command.data).ReadImage(command.sector);
+  if (sector.is_spare && after && HasType<RequestList>(after->body)) {
+    sector.type = RecordType::kRequestList;
+  }
   const RecordType expected_type =
       command.kind == Command::Kind::kWrite ? RecordType::kTombstone : sector.type;
   if (command.data.size() != kSectorSize || !after || after->previous_body ||

@@ -10,6 +10,8 @@ struct KeySector {
   // kKeyList or kRequestList.
   RecordType type = RecordType::kKeyList;
   SlotIndex slot;
+  // The sector is in kSpareRequestListRow, and may hold either type.
+  bool is_spare = false;
 };
 
 std::optional<KeySector> FindKeySector(const Superblock& superblock, SectorNumber sector);

@@ -244,15 +244,6 @@ TEST_P(BackupTest, NoSectorOrBlockOutsideFilesAndDirectoriesStopsTheVolume) {
     TestVolume damaged(volume.lun.GetStore(), volume.lun.GetOptions());
     damaged.RefuseSectors(sectors);
     const Result<FileContents> actual = damaged.MountAndRead({{"new", "new"}});
-    const bool is_in_key_table =
-        *sectors.rbegin() >= layout.GetKeyAddress(0, SlotIndex(0)).sector &&
-        *sectors.begin() < GetSecondCopySector(layout);
-    if (is_in_key_table && HasErrorCode(actual, EIO)) {
-      // A node needs its sector of a row for the files whose keys are in that row.
-      const auto node = damaged.StartNode("peer");
-      node->Run(node->filesystem.Mount());
-      continue;
-    }
     EXPECT_THAT(actual, Succeeds());
     EXPECT_EQ(actual.value_or(files), files);
   }

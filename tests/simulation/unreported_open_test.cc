@@ -113,6 +113,19 @@ TEST_P(UnreportedOpenTest, KeepsAFileWhoseKeyIsUnreadable) {
   ExpectUsableHandle(opener);
 }
 
+TEST_P(UnreportedOpenTest, KeepsAFileWhoseKeyIsUnlisted) {
+  const InodeId id = CloseFile(cluster, CreateFile(cluster, 0, entry, 1));
+  RefuseSector(superblock.GetKeyAddress(Key{id}.GetRow(), FindSlotIndex(cluster, 1)));
+  const Operation open = {.type = kOpen, .inode = id, .flags = O_RDONLY};
+  cluster.Release(cluster.Run(1, open));
+  cluster.Heal();
+  world.RunFor(cluster.GetLeasePeriod());
+  const Operation& opener = cluster.Run(1, open);
+  cluster.PauseNode(1);
+  UnlinkUnderPressure();
+  ExpectUsableHandle(opener);
+}
+
 TEST_P(UnreportedOpenTest, KeepsAFileOfANodeThatPinsInsteadOfListing) {
   RefuseSector(superblock.GetOpenListAddress(FindSlotIndex(cluster, 1), 0));
   for (size_t index = 0; index < Slot::kMaxOpenInodeCount; ++index) {

@@ -8,10 +8,6 @@ namespace diskbound {
 void KeyHolder::StartSession(Session& session) {
   const auto state = std::make_shared<SessionState>(SessionState{.session = session});
   state_ = state;
-  state->server = std::make_shared<RequestServer>(
-      session, [this, weak_state = state_](Session& /*session*/, Key key) {
-        return ServeRecall(weak_state.lock(), key);
-      });
   TaskGroup& tasks = session.GetChannel().GetTasks();
   for (uint32_t row = 0; row < kKeyRowCount; ++row) {
     state->rows.emplace_back(session, row, sets_[row]);
@@ -19,7 +15,8 @@ void KeyHolder::StartSession(Session& session) {
       tasks.Spawn(RestoreKey(state, key));
     }
   }
-  tasks.Spawn(RunServer(state));
+  StartServer(state, session.GetVolume().GetSuperblock().GetRequestListAddress(
+                         session.GetMembership().GetSlotIndex()));
   tasks.Spawn(RunSweeper(state));
 }
 
@@ -49,14 +46,14 @@ Task<Result<KeyReference>> KeyHolder::Acquire(Session& session, Key key) {
   }
   CO_RETURN_IF_ERROR(status);
   if (was_empty) {
-    state->server->Reschedule();
+    std::ranges::for_each(state->servers, &RequestServer::Reschedule);
   }
   co_return reference;
 }
 
 void KeyHolder::StartPoll() {
   if (const StatePointer state = state_.lock()) {
-    state->server->StartPoll();
+    std::ranges::for_each(state->servers, &RequestServer::StartPoll);
   }
 }
 
@@ -71,6 +68,11 @@ Task<Status> KeyHolder::ServeRecall(StatePointer state, Key key) {
   }
   if (key.kind == KeyKind::kWriteLock) {
     co_return co_await CallHandler(state->session, key);
+  }
+  if (key == kSlotTableKey) {
+    // A grace period starts with a new read of the slot table.
+    const auto grace_period = co_await state->session.GetMembership().StartGracePeriod();
+    co_return grace_period ? Status() : MakeError(ErrorKind::kRevoked);
   }
   const KeySet& keys = sets_[key.GetRow()];
   KeyRow& row = state->rows[key.GetRow()];
@@ -100,10 +102,31 @@ Task<> KeyHolder::RestoreKey(StatePointer state, Key key) {
   }
 }
 
-Task<> KeyHolder::RunServer(StatePointer state) {
+void KeyHolder::StartServer(const StatePointer& state, RecordAddress address) {
+  state->servers.push_back(std::make_shared<RequestServer>(
+      state->session, address,
+      [this, weak_state = std::weak_ptr(state)](Session& /*session*/, Key key) {
+        return ServeRecall(weak_state.lock(), key);
+      }));
+  state->session.GetChannel().GetTasks().Spawn(RunServer(state, state->servers.back()));
+}
+
+Task<> KeyHolder::MaybeStartSpareServer(StatePointer state) {
+  if (state->servers.size() > 1 || !state->servers.front()->IsUnusable()) {
+    co_return;
+  }
+  Session& session = state->session;
+  if (const Status status = co_await state->rows[kSpareRequestListRow].ConvertToRequestList()) {
+    CountBranch("keys.spare_request_list_used");
+    StartServer(state, session.GetVolume().GetSuperblock().GetKeyAddress(
+                           kSpareRequestListRow, session.GetMembership().GetSlotIndex()));
+  }
+}
+
+Task<> KeyHolder::RunServer(StatePointer state, std::shared_ptr<RequestServer> server) {
   const Timing& timing = state->session.GetVolume().GetTiming();
   // Without keys, a request comes only from a peer that has met a damaged KeyList.
-  co_await state->server->Run([&] {
+  co_await server->Run([&] {
     return std::ranges::all_of(state->rows, &KeyRow::IsEmpty) ? timing.heartbeat_interval
                                                               : timing.key_poll_interval;
   });
@@ -133,8 +156,9 @@ Task<> KeyHolder::RunSweeper(StatePointer state) {
                          ? Instant::max()
                          : session.GetVolume().GetRuntime().Now() - timing.busy_key_removal_delay;
     std::ignore = co_await ForEachConcurrently(state->rows, kKeyRowCount, update_row);
+    co_await MaybeStartSpareServer(state);
   } while (co_await session.GetChannel().Sleep(timing.heartbeat_interval));
-  state->server->Reschedule();
+  std::ranges::for_each(state->servers, &RequestServer::Reschedule);
 }
 
 }  // namespace diskbound

@@ -39,7 +39,8 @@ class KeyHolder {
   struct SessionState {
     Session& session;
     std::deque<KeyRow> rows;
-    std::shared_ptr<RequestServer> server;
+    // For the slot's RequestList, and for the spare one once that exists.
+    std::vector<std::shared_ptr<RequestServer>> servers;
   };
   using StatePointer = std::shared_ptr<SessionState>;
 
@@ -47,9 +48,12 @@ class KeyHolder {
   Task<Status> ServeRecall(StatePointer state, Key key);
   // Stores `key` of an earlier incarnation, and runs its handler.
   Task<> RestoreKey(StatePointer state, Key key);
-  static Task<> RunServer(StatePointer state);
+  void StartServer(const StatePointer& state, RecordAddress address);
+  static Task<> RunServer(StatePointer state, std::shared_ptr<RequestServer> server);
+  // Starts a second server if the sector of the first is unusable.
+  Task<> MaybeStartSpareServer(StatePointer state);
   // Reads the rows, and then removes unused keys at each heartbeat.
-  static Task<> RunSweeper(StatePointer state);
+  Task<> RunSweeper(StatePointer state);
 
   std::map<KeyKind, RecallHandler> handlers_;
   std::array<KeySet, kKeyRowCount> sets_;

@@ -1,6 +1,9 @@
 #include "node/keys/key_row.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/coverage.h"
+#include "node/keys/recall.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
@@ -32,18 +35,23 @@ std::vector<Key> KeySet::CollectKeys() {
 
 KeyRow::KeyRow(Session& session, uint32_t row, KeySet& keys)
     : session_(session),
+      row_(row),
       keys_(keys),
       sector_(session, session.GetVolume().GetSuperblock().GetKeyAddress(
                            row, session.GetMembership().GetSlotIndex())),
       mutex_(session.GetVolume().GetRuntime(), 1) {}
 
 bool KeyRow::IsStored(Key key) const {
+  if (is_unlisted_) {
+    return true;
+  }
   return !IsEmpty() && stored_->Contains(key.GetFingerprint()) &&
          (!pending_ || pending_->Contains(key.GetFingerprint()));
 }
 
 bool KeyRow::IsEmpty() const {
-  return !stored_ || stored_->holder != session_.GetIncarnation() || stored_->IsEmpty();
+  return !is_unlisted_ &&
+         (!stored_ || stored_->holder != session_.GetIncarnation() || stored_->IsEmpty());
 }
 
 Task<Status> KeyRow::StoreKey(Key key) {
@@ -66,8 +74,22 @@ Task<Status> KeyRow::Update() {
 
 Task<Status> KeyRow::Repair() {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
-  CO_RETURN_IF_ERROR(co_await Load());
+  sector_.DiscardImage();
   co_return co_await Write();
+}
+
+Task<Status> KeyRow::ConvertToRequestList() {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  CO_RETURN_IF_ERROR(co_await Load());
+  stored_.reset();
+  CO_ASSIGN_OR_RETURN(const bool is_swapped, co_await sector_.Replace(EncodeBody(RequestList())));
+  if (!is_swapped) {
+    co_return MakeError(ErrorKind::kConflict);
+  }
+  is_unlisted_ = true;
+  // The sector already matches every key. This only keeps peers from logging it as damaged.
+  session_.GetMembership().AddUnlistedKeyRow(row_);
+  co_return Status();
 }
 
 Task<Status> KeyRow::Load() {
@@ -108,16 +130,21 @@ Task<Status> KeyRow::TryWrite() {
 }
 
 Task<Status> KeyRow::Write() {
-  constexpr int kMaxRefusalCount = 8;
-  int refusal_count = 0;
-  for (Backoff backoff(session_.GetVolume());;) {
+  for (Backoff backoff(session_.GetVolume()); !is_unlisted_;) {
     const Status status = co_await TryWrite();
-    if (!HasErrorKind(status, ErrorKind::kConflict) &&
-        (!IsDamage(status) || ++refusal_count == kMaxRefusalCount)) {
+    if (IsDamage(status) && sector_.IsUnusable()) {
+      CountBranch("keys.row_unlisted");
+      CO_RETURN_IF_ERROR(co_await AnnounceUnlistedRow(session_, row_));
+      spdlog::warn("the key list of row {} is unusable, so peers recall all keys of that row",
+                   row_);
+      is_unlisted_ = true;
+    } else if (IsDamage(status) || HasErrorKind(status, ErrorKind::kConflict)) {
+      CO_RETURN_IF_ERROR(co_await backoff.Wait());
+    } else {
       co_return status;
     }
-    CO_RETURN_IF_ERROR(co_await backoff.Wait());
   }
+  co_return Status();
 }
 
 }  // namespace diskbound

@@ -24,7 +24,8 @@ class KeySet {
   std::map<std::pair<uint64_t, KeyKind>, std::weak_ptr<Key>> keys_;
 };
 
-// Stores a KeySet in one incarnation's sector, with one compare-and-write at a time.
+// Stores a KeySet in one incarnation's sector, with one compare-and-write at a time. If the device
+// keeps refusing the sector, the row becomes unlisted: peers then recall all its keys.
 class KeyRow {
  public:
   KeyRow(Session& session, uint32_t row, KeySet& keys);
@@ -42,6 +43,8 @@ class KeyRow {
   [[nodiscard]] Instant GetStoreTime() const { return store_time_; }
   // Like Update, but reads the sector first, and so finds damage.
   Task<Status> Repair();
+  // Stores an empty RequestList in the sector, and makes the row unlisted.
+  Task<Status> ConvertToRequestList();
 
  private:
   // These require `mutex_`. TryWrite fails with kConflict if the image was out of date.
@@ -50,6 +53,7 @@ class KeyRow {
   Task<Status> Write();
 
   Session& session_;
+  const uint32_t row_;
   KeySet& keys_;
   OwnedSector sector_;
   Semaphore mutex_;
@@ -57,6 +61,7 @@ class KeyRow {
   std::optional<KeyList> stored_;
   // The value of the running write.
   std::optional<KeyList> pending_;
+  bool is_unlisted_ = false;
   uint64_t store_count_ = 0;
   Instant store_time_ = Instant::min();
 };

@@ -34,7 +34,6 @@ Task<Result<bool>> OwnedSector::Replace(Bytes body) {
 // Only a plain write makes a device replace an unreadable sector. This one may land at any later
 // time, because all nodes take a tombstone for damage: it matches every key and answers no request.
 Task<> OwnedSector::RecordRefusal(int& count) {
-  constexpr int kRefusalsPerRewrite = 3;
   if (++count % kRefusalsPerRewrite == 0) {
     CountBranch("keys.sector_rewritten");
     const Sector image = session_.GetVolume().MakePlainImage(address_, EncodeBody(Tombstone()));

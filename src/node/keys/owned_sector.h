@@ -12,6 +12,10 @@ class OwnedSector {
 
   // Whether the last Read or Replace succeeded.
   [[nodiscard]] bool HasImage() const { return image_.has_value(); }
+  // Whether the device still refuses the sector after it has been rewritten twice.
+  [[nodiscard]] bool IsUnusable() const {
+    return std::max(refused_read_count_, refused_swap_count_) > 2 * kRefusalsPerRewrite;
+  }
   // Returns nothing if the image is damaged or missing.
   template <typename Body>
   [[nodiscard]] std::optional<Body> Decode() const {
@@ -28,6 +32,8 @@ class OwnedSector {
   Task<Result<bool>> Replace(Bytes body);
 
  private:
+  static constexpr int kRefusalsPerRewrite = 3;
+
   // Counts a refusal in `count`, which a success of the same kind of command resets.
   Task<> RecordRefusal(int& count);
 

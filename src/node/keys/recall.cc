@@ -12,16 +12,17 @@ namespace {
 class PeerRequest {
  public:
   PeerRequest(Session& session, PeerHolder holder, RecallRequest request)
-      : session_(session),
-        holder_(holder.incarnation),
-        address_(session.GetVolume().GetSuperblock().GetRequestListAddress(holder.slot)),
-        request_(request) {}
+      : session_(session), slot_(holder.slot), holder_(holder.incarnation), request_(request) {}
 
   // Returns whether the peer has served the request. If not, tries to add it unless it is listed.
   // Damage only delays the request, because the peer repairs its record.
   Task<Result<bool>> Poll() {
     session_.GetStatistics().awaited_incarnation = holder_;
-    const Result<bool> is_served = co_await ReadAndPost();
+    Result<bool> is_served =
+        co_await ReadAndPost(session_.GetVolume().GetSuperblock().GetRequestListAddress(slot_));
+    if (IsDamage(is_served)) {
+      is_served = co_await ReadAndPostInSpareList();
+    }
     if (session_.IsRevoked()) {
       co_return MakeError(ErrorKind::kRevoked);
     }
@@ -29,10 +30,23 @@ class PeerRequest {
   }
 
  private:
-  Task<Result<bool>> ReadAndPost() {
+  Task<Result<bool>> ReadAndPostInSpareList() {
+    Volume& volume = session_.GetVolume();
+    const RecordAddress address = volume.GetSuperblock().GetKeyAddress(kSpareRequestListRow, slot_);
+    Sector image;
+    CO_RETURN_IF_ERROR(co_await volume.Read(address.sector, image));
+    const auto record = DecodeRecord(image, volume.GetSuperblock().volume_key, address.sector);
+    if (!record || !HasType<RequestList>(record->body)) {
+      co_return false;
+    }
+    co_return co_await ReadAndPost(address);
+  }
+
+  // The two lists of a peer have different generations, so one does not answer for the other.
+  Task<Result<bool>> ReadAndPost(RecordAddress address) {
     Volume& volume = session_.GetVolume();
     CO_ASSIGN_OR_RETURN(StoredRecord<RequestList> record,
-                        co_await volume.ReadPlainRecord<RequestList>(address_));
+                        co_await volume.ReadPlainRecord<RequestList>(address));
     RequestList list = record.value;
     if (list.holder > holder_) {
       co_return false;
@@ -51,15 +65,15 @@ class PeerRequest {
       list.requests.push_back(request_);
       CO_ASSIGN_OR_RETURN(is_listed,
                           co_await session_.GetChannel().Replace(
-                              address_, record, list, Priority::kMetadata, LateSwap::kTolerated));
+                              address, record, list, Priority::kMetadata, LateSwap::kTolerated));
     }
     listed_generation_ = is_listed ? std::optional(list.generation) : std::nullopt;
     co_return false;
   }
 
   Session& session_;
+  const SlotIndex slot_;
   const Incarnation holder_;
-  const RecordAddress address_;
   const RecallRequest request_;
   // RequestList::generation, if the record listed the request at the last poll.
   std::optional<uint64_t> listed_generation_;
@@ -75,6 +89,12 @@ Task<bool> MayBeLive(Session& session, PeerHolder holder) {
   co_return !is_closed.value_or(false);
 }
 
+// Returns the owner of the slot `index` if it has announced `row`, and otherwise kNoIncarnation.
+Incarnation FindUnlistedOwner(Session& session, SlotIndex index, uint32_t row) {
+  const Slot& slot = session.GetMembership().GetTable()[index].value;
+  return (slot.unlisted_key_rows >> row & 1) != 0 ? slot.incarnation : kNoIncarnation;
+}
+
 Task<Status> FindHoldersInRun(Session& session, Key key, KeyRowRun run,
                               std::vector<PeerHolder>& holders) {
   Volume& volume = session.GetVolume();
@@ -82,8 +102,18 @@ Task<Status> FindHoldersInRun(Session& session, Key key, KeyRowRun run,
   CO_RETURN_IF_ERROR(co_await volume.ReadSectors(run.sector, images));
   for (uint32_t index = 0; index < run.slot_count; ++index) {
     PeerHolder holder = {.slot = run.first_slot + index};
-    const auto list = volume.DecodePlainRecord<KeyList>({run.sector + index}, images[index]);
-    if (!list) {
+    const Incarnation unlisted_owner = FindUnlistedOwner(session, holder.slot, key.GetRow());
+    if (unlisted_owner != kNoIncarnation) {
+      // After that journal's end, the slot may have an owner that the table does not show yet.
+      CO_ASSIGN_OR_RETURN(const bool is_closed,
+                          co_await session.GetReader().IsJournalClosed(unlisted_owner));
+      holder.is_unlisted = !is_closed;
+    }
+    if (holder.is_unlisted) {
+      holder.incarnation = unlisted_owner;
+    } else if (const auto list =
+                   volume.DecodePlainRecord<KeyList>({run.sector + index}, images[index]);
+               !list) {
       CountBranch("keys.damaged_list_met");
       CO_ASSIGN_OR_RETURN(const SlotEntry slot, co_await ReadSlot(volume, holder.slot));
       holder.incarnation = slot.value.incarnation;
@@ -102,6 +132,9 @@ Task<Status> FindHoldersInRun(Session& session, Key key, KeyRowRun run,
 
 // Whether `holder` is known to have removed `key` or to have been taken over.
 Task<bool> HasLostKey(Session& session, Key key, PeerHolder holder) {
+  if (holder.is_unlisted) {
+    co_return (co_await session.GetReader().IsJournalClosed(holder.incarnation)).value_or(false);
+  }
   Volume& volume = session.GetVolume();
   const auto [is_closed, list] =
       co_await WhenBoth(session.GetReader().IsJournalClosed(holder.incarnation),
@@ -150,6 +183,35 @@ Task<Status> RecallHolders(Session& session, Key key, std::vector<PeerHolder> ho
 Task<Status> RecallKey(Session& session, Key key) {
   CO_ASSIGN_OR_RETURN(std::vector<PeerHolder> holders, co_await FindHolders(session, key));
   co_return co_await RecallHolders(session, key, std::move(holders));
+}
+
+Task<Status> AnnounceUnlistedRow(Session& session, uint32_t row) {
+  Volume& volume = session.GetVolume();
+  Membership& membership = session.GetMembership();
+  membership.AddUnlistedKeyRow(row);
+  for (Backoff backoff(volume, /*max_factor=*/256);;) {
+    CO_ASSIGN_OR_RETURN(const StoredRecord<Slot> slot,
+                        co_await volume.ReadPlainRecord<Slot>(
+                            Superblock::GetSlotAddress(membership.GetSlotIndex())));
+    if (session.IsRevoked()) {
+      co_return MakeError(ErrorKind::kRevoked);
+    }
+    if ((slot.value.unlisted_key_rows >> row & 1) != 0) {
+      break;
+    }
+    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+  }
+  // A node that this table lacks reads its first one later.
+  CO_ASSIGN_OR_RETURN(const SlotTable table, co_await ReadSlotTable(volume));
+  std::vector<PeerHolder> peers;
+  for (const SlotIndex index : table.GetIndexes()) {
+    const Slot& slot = table[index].value;
+    if ((slot.state == SlotState::kLive || slot.state == SlotState::kRecovering) &&
+        index != membership.GetSlotIndex()) {
+      peers.push_back({index, slot.incarnation, /*is_unlisted=*/true});
+    }
+  }
+  co_return co_await RecallHolders(session, kSlotTableKey, std::move(peers));
 }
 
 Task<Status> RequestWriteLock(Session& session, InodeId id, Incarnation holder) {

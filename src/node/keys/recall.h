@@ -13,10 +13,12 @@ inline constexpr int kWaiterPollFactor = 8;
 struct PeerHolder {
   SlotIndex slot;
   Incarnation incarnation;
+  // The peer's KeyList does not show whether it holds the key.
+  bool is_unlisted = false;
 };
 
 // Reads the row of `key`, and returns every live peer that had stored it before the call. A damaged
-// sector matches every key.
+// sector matches every key, and so does a row in Slot::unlisted_key_rows.
 Task<Result<std::vector<PeerHolder>>> FindHolders(Session& session, Key key);
 
 // Returns once each of `holders` has run its handler for `key` from start to end during this call,
@@ -25,6 +27,10 @@ Task<Status> RecallHolders(Session& session, Key key, std::vector<PeerHolder> ho
 
 // Both steps. It costs one read if no peer holds `key`, and ignores this node's own key.
 Task<Status> RecallKey(Session& session, Key key);
+
+// Returns once FindHolders on every node reports this incarnation for all keys of `row`, whatever
+// its sector holds. That takes a few heartbeat intervals.
+Task<Status> AnnounceUnlistedRow(Session& session, uint32_t row);
 
 // Asks `holder` to commit and release the write lock of `id`, without waiting. A request can be
 // dropped, so the caller repeats it until the inode changes.

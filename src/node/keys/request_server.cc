@@ -4,11 +4,10 @@
 
 namespace diskbound {
 
-RequestServer::RequestServer(Session& session, RecallHandler handler)
+RequestServer::RequestServer(Session& session, RecordAddress address, RecallHandler handler)
     : session_(session),
       handler_(std::move(handler)),
-      sector_(session, session.GetVolume().GetSuperblock().GetRequestListAddress(
-                           session.GetMembership().GetSlotIndex())),
+      sector_(session, address),
       wakeup_(session.GetVolume().GetRuntime()) {}
 
 void RequestServer::StartPoll() {

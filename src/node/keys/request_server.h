@@ -13,7 +13,7 @@ using RecallHandler = std::function<Task<Status>(Session&, Key)>;
 
 class RequestServer : public std::enable_shared_from_this<RequestServer> {
  public:
-  RequestServer(Session& session, RecallHandler handler);
+  RequestServer(Session& session, RecordAddress address, RecallHandler handler);
 
   // Polls the record until the session ends, at least once per `get_idle_interval()`, and more
   // often after a request. Handlers run concurrently.
@@ -22,6 +22,8 @@ class RequestServer : public std::enable_shared_from_this<RequestServer> {
   void StartPoll();
   // Makes Run call `get_idle_interval` again.
   void Reschedule() { wakeup_.NotifyAll(); }
+  // See OwnedSector.
+  [[nodiscard]] bool IsUnusable() const { return sector_.IsUnusable(); }
 
  private:
   enum class ServiceState : uint8_t { kRunning, kFailed, kServed };

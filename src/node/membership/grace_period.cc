@@ -59,8 +59,8 @@ std::vector<SkippedNode> GracePeriod::GetAwaitedNodes(const FailureDetector& det
   for (const HeartbeatTarget& target : targets_) {
     if (!target.IsReached(detector)) {
       const Slot& slot = detector.GetTable()[target.slot].value;
-      nodes.push_back(
-          {target.slot, target.incarnation, slot.heartbeat_count, ListsOpenFiles(slot)});
+      nodes.push_back({target.slot, target.incarnation, slot.heartbeat_count,
+                       slot.unlisted_key_rows == 0 && ListsOpenFiles(slot)});
     }
   }
   return nodes;

@@ -11,7 +11,7 @@ struct SkippedNode {
   Incarnation incarnation;
   // Slot::heartbeat_count in the slot table.
   uint64_t report_number = 0;
-  // Whether that report lists the node's open files.
+  // Whether that report lists the node's open files, and its key lists show the later ones.
   bool lists_open_files = false;
 };
 

@@ -74,6 +74,14 @@ bool LeaseRenewer::IsRenewalOverdue() const {
   return volume_.GetRuntime().Now() - renewal_time_ > volume_.GetTiming().renewal_overdue_time;
 }
 
+void LeaseRenewer::AddUnlistedKeyRow(uint32_t row) {
+  static_assert(kKeyRowCount <= std::numeric_limits<decltype(unlisted_key_rows_)>::digits);
+  CHECK(row < kKeyRowCount);
+  unlisted_key_rows_ |= 1U << row;
+  // If the slot's sector fails later, a node that joins reads only the backup.
+  StartBackupHeartbeats();
+}
+
 void LeaseRenewer::StartBackupHeartbeats() {
   needs_backup_ = true;
   if (!std::exchange(is_backup_running_, true)) {
@@ -115,6 +123,7 @@ Task<Status> LeaseRenewer::SendHeartbeat(HeartbeatSeries& series, WriteFunction 
   Slot next = slot_.value;
   next.needs_space = pressure_.IsSignaledLocally();
   next.needs_space_urgently = pressure_.IsUrgentLocally();
+  next.unlisted_key_rows = unlisted_key_rows_;
   next.statistics.heartbeat_delay_microseconds =
       std::min<int64_t>(last_delay_.count() / 1000, UINT32_MAX);
   callbacks_.describe_node(next);

@@ -33,6 +33,8 @@ class LeaseRenewer {
   [[nodiscard]] bool HasReadLease() const { return read_lease_.IsValid(); }
   // Becomes true at least two heartbeat intervals before peers can take the node over.
   [[nodiscard]] bool IsRenewalOverdue() const;
+  // Sets the bit of `row` in Slot::unlisted_key_rows of every later heartbeat.
+  void AddUnlistedKeyRow(uint32_t row);
 
  private:
   // The heartbeats in one of the two sectors.
@@ -75,6 +77,7 @@ class LeaseRenewer {
   Instant renewal_time_ = volume_.GetRuntime().Now();
   // How long the last compare-and-write of the slot's sector took.
   Duration last_delay_{};
+  uint32_t unlisted_key_rows_ = 0;
   bool needs_backup_ = false;
   bool is_backup_running_ = false;
   bool is_backup_damaged_ = false;

@@ -42,6 +42,7 @@ class Membership {
   [[nodiscard]] bool HasReadLease() const { return renewer_.HasReadLease(); }
   // See LeaseRenewer.
   [[nodiscard]] bool IsRenewalOverdue() const { return renewer_.IsRenewalOverdue(); }
+  void AddUnlistedKeyRow(uint32_t row) { renewer_.AddUnlistedKeyRow(row); }
 
   // See SpacePressure.
   void SignalPressure() { pressure_.Signal(); }

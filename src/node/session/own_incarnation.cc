@@ -57,6 +57,21 @@ Task<Result<std::unique_ptr<OwnIncarnation>>> CreateOwnIncarnation(Volume& volum
                                              key);
 }
 
+Task<Status> OwnIncarnation::RecordEnd() {
+  Volume& volume = channel_->GetVolume();
+  CO_RETURN_IF_ERROR(co_await journal_.WriteBackup());
+  if (volume.GetSuperblock().GetJournalBackupAddress(journal_.GetIncarnation())) {
+    co_return Status();
+  }
+  const RecordAddress address = volume.GetSuperblock().GetJournalAddress(journal_.GetIncarnation());
+  CO_ASSIGN_OR_RETURN(StoredRecord<Journal> record,
+                      co_await volume.ReadPlainRecord<Journal>(address));
+  Journal closed = record.value;
+  closed.is_closed = true;
+  CO_RETURN_IF_ERROR(co_await channel_->Replace(address, record, std::move(closed)));
+  co_return Status();
+}
+
 Task<> OwnIncarnation::Close() {
   channel_->Revoke("closed");
   co_await channel_->WaitUntilClosed();

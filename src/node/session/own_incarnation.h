@@ -21,6 +21,10 @@ class OwnIncarnation {
   // 0 without reservations.
   [[nodiscard]] uint64_t GetReservationKey() const { return reservation_key_; }
 
+  // Must be the last write of an incarnation without a slot. It tells mkfs that none can follow, by
+  // the journal's backup or, if the journal has none, by closing it.
+  Task<Status> RecordEnd();
+
   // Revokes the channel and waits for its commands; the journal and any slot are unchanged. The key
   // stays registered: a reservation ends with its last key, and a preempted node that resumed after
   // that could write into blocks that have been reused.

@@ -10,8 +10,9 @@ Task<Status> CheckRecordsOfSlots(Analysis& analysis, std::string_view name, KeyR
   CO_ASSIGN_OR_RETURN(const std::vector<RecordValue> values,
                       co_await analysis.reader.ReadRecords(run.sector, run.slot_count));
   for (uint32_t index = 0; index < run.slot_count; ++index) {
-    // A tombstone is the first step of a node's own repair.
-    if (!values[index].Decode<Body>() && !values[index].Decode<Tombstone>()) {
+    // A tombstone is the first step of a node's own repair. See also kSpareRequestListRow.
+    if (!values[index].Decode<Body>() && !values[index].Decode<Tombstone>() &&
+        !values[index].Decode<RequestList>()) {
       const RecordAddress address = {run.sector + index};
       analysis.ReportBadRecord(fmt::format("{} of slot {}", name, run.first_slot + index), address);
       analysis.AddFix(ReplaceRecord(RepairStage::kFixedRecords, address, Body()));

@@ -18,6 +18,7 @@ Four results were silently wrong because a FUSE request lacks an argument of its
 | `WritePositions` | the offset is not the file's size, and either the handle has `O_APPEND` or the kernel may have cached that offset as the size since the handle's previous write |
 | `SplitReads` | the read starts where the thread's previous one ended, and the file has changed during its last two reads |
 | `CheckFifoPermission` | a user other than root has looked up a FIFO |
+| `PredictWalk` | a node without a read lease has a key for the directory (last-lookups.md) |
 
 ## Options
 

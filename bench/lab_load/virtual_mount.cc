@@ -70,7 +70,7 @@ Task<> VirtualMount::Mount() {
 
 Task<Result<Attributes>> VirtualMount::LookUpEntry(EntryName entry) {
   co_await runtime_.Sleep(kRequestTime);
-  PathWalk walk = {kThreadId, entry.directory};
+  PathWalk walk = {.thread_id = kThreadId, .directory = entry.directory, .is_continued = true};
   if (const auto cached =
           filesystem_.FindCachedEntry(caller_, entry, walk, /*allows_timeout=*/true)) {
     filesystem_.RecordPathRequest(kThreadId);

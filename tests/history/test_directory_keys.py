@@ -18,6 +18,7 @@ from cluster_test_case import (
     ClusterTestCase,
     call_with_retries,
     get_error_name,
+    get_inode_sector,
     publish_file,
 )
 
@@ -185,6 +186,50 @@ class CachedDirectoryTest(DirectoryKeyTestCase):
             os.rename(holder / "queued/job", holder / "done/job")
             os.stat(holder / "done/job")
             self.assertEqual(os.getcwd(), str(holder / "done/job"))
+
+
+class WithoutReadLeaseTest(DirectoryKeyTestCase):
+    def start_stalled_holder(self):
+        """Node 0 has keys for old/inner. Its clock shows too little time to suggest a takeover."""
+        holder, changer = self.start_nodes(lease_period=200, options=["-o", "read_leases=off"])
+        (changer / "old/inner").mkdir(parents=True)
+        inner_sector = get_inode_sector(changer / "old/inner")
+        for _ in range(200):
+            os.stat(holder / "old/inner")
+        self.cluster.run_fault_command(0, "--hold")
+        return holder, changer, inner_sector
+
+    def test_call_without_a_last_request_sees_a_rename_after_a_takeover(self):
+        holder, changer, _ = self.start_stalled_holder()
+        self.cluster.evict_node(0)
+        os.rename(changer / "old", changer / "new")
+        calls = [
+            (open_path, f"{holder}/old/inner"),
+            (os.open, f"{holder}/old/inner", os.O_WRONLY),
+            (open_path, f"{holder}/old/.."),
+            (os.statvfs, f"{holder}/old/inner/../.."),
+        ]
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            futures = [executor.submit(get_error_name, *call) for call in calls]
+            concurrent.futures.wait(futures, 0.3)
+            self.cluster.end_faults()
+        self.assertEqual([future.result() for future in futures], ["ENOENT"] * len(calls))
+
+    @unittest.skipUnless(os.getuid() == 0, "requires root")
+    def test_walk_reaches_its_last_component_without_a_command(self):
+        holder, _, inner_sector = self.start_stalled_holder()
+
+        def is_root_bucket_read():
+            commands = self.cluster.list_held_commands()
+            return any(command["sector"] == inner_sector + 2 for command in commands)
+
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            future = executor.submit(create_file, holder / "old/inner")
+            try:
+                wait_until(is_root_bucket_read, "the walk has reached old/inner")
+            finally:
+                self.cluster.end_faults()
+        future.result()
 
 
 @unittest.skipUnless(os.getuid() == 0, "requires root")

@@ -35,6 +35,8 @@ class DirectoryKeyFixture : public NodePairTest {
  protected:
   static constexpr pid_t kThreadId = 7;
 
+  explicit DirectoryKeyFixture(CacheOptions options = {}) : NodePairTest(std::nullopt, options) {}
+
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(NodePairTest::SetUp());
     first_.SetPathHooks(hooks_);
@@ -66,12 +68,15 @@ class DirectoryKeyFixture : public NodePairTest {
     co_return co_await std::move(call).WithContext(context);
   }
   std::optional<CachedEntry> FindCachedEntry(const EntryName& entry) {
-    PathWalk walk = {kThreadId, entry.directory};
+    PathWalk walk = {.thread_id = kThreadId, .directory = entry.directory, .is_continued = true};
     return first_.FindCachedEntry(user_, entry, walk, /*allows_timeout=*/true);
   }
   // A LOOKUP request of `user_` to `first_`.
   Task<Result<Attributes>> SendLookup(EntryName entry) {
-    PathWalk walk = {.thread_id = kThreadId, .directory = entry.directory, .is_lookup = true};
+    PathWalk walk = {.thread_id = kThreadId,
+                     .directory = entry.directory,
+                     .is_lookup = true,
+                     .is_continued = true};
     if (const auto cached = first_.FindCachedEntry(user_, entry, walk, /*allows_timeout=*/false)) {
       co_return cached->attributes;
     }

@@ -10,8 +10,9 @@ class NodePairTest : public FencingModeTest {
  protected:
   static constexpr Duration kLeasePeriod = std::chrono::seconds(20);
 
-  explicit NodePairTest(std::optional<Duration> io_timeout = std::nullopt)
-      : io_timeout_(io_timeout) {}
+  explicit NodePairTest(std::optional<Duration> io_timeout = std::nullopt,
+                        CacheOptions cache_options = {})
+      : io_timeout_(io_timeout), cache_options_(cache_options) {}
   ~NodePairTest() override { process_.Crash(); }
 
   void SetUp() override {
@@ -93,13 +94,14 @@ class NodePairTest : public FencingModeTest {
   }
 
   const std::optional<Duration> io_timeout_;
+  const CacheOptions cache_options_;
   World world_{1};
   SimulatedLun lun_{world_, SectorStore(1 << 18), {.has_reservations = GetParam()}};
   SimulatedProcess& process_ = world_.StartProcess(world_.AddMachine());
   SimulatedDevice first_device_{lun_, process_, "first"};
   SimulatedDevice second_device_{lun_, process_, "second"};
-  Filesystem first_{process_, first_device_, process_, "first", io_timeout_};
-  Filesystem second_{process_, second_device_, process_, "second", io_timeout_};
+  Filesystem first_{process_, first_device_, process_, "first", io_timeout_, cache_options_};
+  Filesystem second_{process_, second_device_, process_, "second", io_timeout_, cache_options_};
   const Credentials root_;
 };
 

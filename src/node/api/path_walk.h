@@ -29,6 +29,10 @@ struct PathWalk {
   InodeId other_directory;
   // The kernel may answer a lookup's ESTALE with another lookup instead of another walk.
   bool is_lookup = false;
+  // The thread's next request is known to be a lookup in the directory that this one finds.
+  bool is_continued = false;
+  // Set by Filesystem::FindCachedEntry if it would have had an answer with `is_continued`.
+  bool needs_continuation = false;
   State state = State::kUnchecked;
 };
 

@@ -52,19 +52,22 @@ std::optional<CachedEntry> PathCache::FindEntry(const Credentials& caller, const
       !CheckPermission(caller, parent_key->inode, X_OK)) {
     return std::nullopt;
   }
-  // Some walks end without a further request, such as that of a mkdir that fails with EEXIST. So a
-  // node that may soon be taken over, or may have been, answers none from memory.
-  if (!HasRecentHeartbeat(keys_.GetSession()) ||
-      confirmer_.GetConfirmedTime() < runtime_.Now() - max_confirmation_age_ ||
-      !TryRecordEntry(key, parent_key)) {
+  // Even a continued walk sends no further request if it enters another mount. So a node that may
+  // soon be taken over, or may have been, answers none from memory.
+  const bool is_in_doubt = !HasRecentHeartbeat(keys_.GetSession()) ||
+                           confirmer_.GetConfirmedTime() < runtime_.Now() - max_confirmation_age_;
+  // Without a read lease, only a later request of the same walk can confirm the answer.
+  const bool has_lease = keys_.GetSession().HasReadLease();
+  walk.needs_continuation = !is_in_doubt && !has_lease && !walk.is_continued;
+  if (is_in_doubt || walk.needs_continuation || !TryRecordEntry(key, parent_key)) {
     walk.state = PathWalk::State::kUnconfirmed;
     return std::nullopt;
   }
-  // The kernel checks no permission for a cached entry.
+  // The kernel checks no permission for a cached entry, and any walk may end there.
   const bool is_public = (parent_key->inode.mode & kSearchBits) == kSearchBits;
   const Duration age =
       key->use_time - std::max(key->acquisition_time, parent_key->acquisition_time);
-  const Duration timeout = allows_timeout && is_public && walk.thread_id != 0
+  const Duration timeout = allows_timeout && has_lease && is_public && walk.thread_id != 0
                                ? timeouts_.ChooseTimeout(age)
                                : Duration::zero();
   timeouts_.RecordEntry(walk.thread_id, timeout,

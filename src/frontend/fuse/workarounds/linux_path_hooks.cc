@@ -3,10 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/uio.h>
 #include <unistd.h>
-
-#include <climits>
 
 #include "base/process_status.h"
 #include "frontend/fuse/workarounds/system_call.h"
@@ -22,20 +19,6 @@ std::string GetThreadDirectory(pid_t thread_id) {
   return fmt::format("/proc/{0}/task/{0}", thread_id);
 }
 
-// Returns the path at `address` in the memory of `thread_id`. A null pointer is the empty path.
-std::optional<std::string> ReadPathArgument(pid_t thread_id, uint64_t address) {
-  if (address == 0) {
-    return "";
-  }
-  std::string path(PATH_MAX, 'x');
-  const iovec local = {path.data(), path.size()};
-  const iovec remote = {std::bit_cast<void*>(address), path.size()};
-  // The read ends at the first unmapped page.
-  std::ignore = process_vm_readv(thread_id, &local, 1, &remote, 1, 0);
-  const size_t size = path.find('\0');
-  return size != std::string::npos ? std::optional(path.substr(0, size)) : std::nullopt;
-}
-
 // Whether `argument` starts on `device` and has none of `names` as a component. A walk from
 // elsewhere may follow a symbolic link that the node does not see.
 bool AvoidsNames(pid_t thread_id, const PathArgument& argument, const std::string& device,
@@ -44,7 +27,7 @@ bool AvoidsNames(pid_t thread_id, const PathArgument& argument, const std::strin
       GetThreadDirectory(thread_id) +
       (argument.descriptor == AT_FDCWD ? "/cwd" : fmt::format("/fd/{}", argument.descriptor));
   const std::optional<std::string> path = ReadPathArgument(thread_id, argument.address);
-  struct statx status{};
+  struct statx status {};
   if (!path || path->starts_with('/') ||
       statx(AT_FDCWD, start.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0 ||
       fmt::format("{}:{}", status.stx_dev_major, status.stx_dev_minor) != device) {

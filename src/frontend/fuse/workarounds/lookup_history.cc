@@ -8,6 +8,10 @@ LookupHistory::Lookup LookupHistory::StartLookup(pid_t thread_id, uint64_t paren
   if (sequence == nullptr || sequence->has_ended) {
     sequence = &sequences_.Insert(thread_id, {});
   }
+  std::vector<std::string>& names = sequence->predicted_names;
+  sequence->is_predicted =
+      !names.empty() && names.front() == name && sequence->latest.node_id == parent_node_id;
+  names.erase(names.begin(), sequence->is_predicted ? names.begin() + 1 : names.end());
   if (!sequence->latest.HasName(parent_node_id, name)) {
     sequence->previous = std::move(sequence->latest);
   }
@@ -37,6 +41,17 @@ uint64_t LookupHistory::FindNodeId(pid_t thread_id, uint64_t parent_node_id,
     }
   }
   return 0;
+}
+
+void LookupHistory::SetPrediction(pid_t thread_id, std::vector<std::string> names) {
+  if (Sequence* const sequence = sequences_.Find(thread_id)) {
+    sequence->predicted_names = std::move(names);
+  }
+}
+
+bool LookupHistory::IsPredicted(pid_t thread_id) {
+  const Sequence* const sequence = sequences_.Find(thread_id);
+  return sequence != nullptr && sequence->is_predicted;
 }
 
 }  // namespace diskbound

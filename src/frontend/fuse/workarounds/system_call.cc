@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 
 #include <algorithm>
+#include <climits>
 #include <sstream>
 #include <thread>
 
@@ -43,27 +45,6 @@ std::string ReadCallLine(pid_t thread_id) {
 bool ReadsAtFilePosition(const SystemCall& call) {
   return call.number == SYS_read || call.number == SYS_readv ||
          (call.number == SYS_preadv2 && call.arguments[3] == UINT64_MAX);
-}
-
-SystemCall InspectThread(pid_t thread_id) {
-  SystemCall call;
-  std::istringstream line(ReadCallLine(thread_id));
-  line >> call.number >> std::hex;
-  for (uint64_t& argument : call.arguments) {
-    line >> argument;
-  }
-  if (!line) {
-    return {};
-  }
-  if (ReadsAtFilePosition(call)) {
-    std::istringstream information(
-        ReadThreadFile(thread_id, fmt::format("fdinfo/{}", static_cast<int>(call.arguments[0]))));
-    std::string label;
-    if (uint64_t position = 0; information >> label >> position && label == "pos:") {
-      call.file_position = position;
-    }
-  }
-  return call;
 }
 
 }  // namespace
@@ -136,6 +117,40 @@ std::optional<std::vector<PathArgument>> SystemCall::GetPathArguments() const {
   }
 #endif
   return std::nullopt;
+}
+
+SystemCall InspectThread(pid_t thread_id) {
+  SystemCall call;
+  std::istringstream line(ReadCallLine(thread_id));
+  line >> call.number >> std::hex;
+  for (uint64_t& argument : call.arguments) {
+    line >> argument;
+  }
+  if (!line) {
+    return {};
+  }
+  if (ReadsAtFilePosition(call)) {
+    std::istringstream information(
+        ReadThreadFile(thread_id, fmt::format("fdinfo/{}", static_cast<int>(call.arguments[0]))));
+    std::string label;
+    if (uint64_t position = 0; information >> label >> position && label == "pos:") {
+      call.file_position = position;
+    }
+  }
+  return call;
+}
+
+std::optional<std::string> ReadPathArgument(pid_t thread_id, uint64_t address) {
+  if (address == 0) {
+    return "";
+  }
+  std::string path(PATH_MAX, 'x');
+  const iovec local = {path.data(), path.size()};
+  const iovec remote = {std::bit_cast<void*>(address), path.size()};
+  // The read ends at the first unmapped page.
+  std::ignore = process_vm_readv(thread_id, &local, 1, &remote, 1, 0);
+  const size_t size = path.find('\0');
+  return size != std::string::npos ? std::optional(path.substr(0, size)) : std::nullopt;
 }
 
 Task<SystemCall> ReadSystemCall(WorkerPool& workers, pid_t thread_id) {

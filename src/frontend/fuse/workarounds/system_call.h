@@ -35,6 +35,11 @@ struct SystemCall {
   std::optional<uint64_t> file_position;
 };
 
+// These two may block, so they run on a worker. The first is the body of ReadSystemCall.
+SystemCall InspectThread(pid_t thread_id);
+// Returns the path at `address` in the memory of `thread_id`. A null pointer is the empty path.
+std::optional<std::string> ReadPathArgument(pid_t thread_id, uint64_t address);
+
 // Returns the call in which `thread_id` sleeps. The sender of an asynchronous request may be in any
 // call, or in none. Reads /proc/TID/syscall, which takes ptrace permission and two thread switches,
 // so use it only if the request is ambiguous. journal/system-call-arguments.md lists the uses.

@@ -8,6 +8,9 @@ using namespace std::chrono_literals;
 
 class PathCacheTest : public DirectoryKeyFixture {
  protected:
+  // The kernel gets entries only under a read lease.
+  PathCacheTest() : DirectoryKeyFixture({.uses_read_leases = true}) {}
+
   // Lets `second_` take `first_` over and run `change` while the kernel's entries stay valid.
   void ChangeDuringPause(Task<Status> change) {
     ASSERT_NO_FATAL_FAILURE(CacheInner());
@@ -43,7 +46,25 @@ class PathCacheTest : public DirectoryKeyFixture {
   }
 };
 
-TEST_P(PathCacheTest, PublishInAGroupDirectoryReadsNoDirectoryInode) {
+class PathCacheWithoutLeaseTest : public DirectoryKeyFixture {};
+
+TEST_P(PathCacheWithoutLeaseTest, KernelGetsNoEntry) {
+  ASSERT_NO_FATAL_FAILURE(CacheInner());
+  EXPECT_EQ(FindCachedEntry(outer_name_).value().timeout, 0ms);
+}
+
+TEST_P(PathCacheWithoutLeaseTest, LastLookupOfAWalkWaitsForAConfirmation) {
+  ASSERT_NO_FATAL_FAILURE(CacheInner());
+  StallFirst();
+  PathWalk walk = {kThreadId, outer_};
+  EXPECT_FALSE(first_.FindCachedEntry(user_, inner_name_, walk, /*allows_timeout=*/true));
+  EXPECT_TRUE(walk.needs_continuation);
+  const auto result = world_.Start(process_, SendRequest(walk, first_.Lookup(user_, inner_name_)));
+  world_.RunFor(1s);
+  EXPECT_FALSE(result->has_value());
+}
+
+TEST_P(PathCacheWithoutLeaseTest, PublishInAGroupDirectoryReadsNoDirectoryInode) {
   for (const InodeId id : {outer_, inner_}) {
     ASSERT_OK(Run(ChangeAttributes(second_, id, {.mode = 02770, .gid = user_.gid})));
   }
@@ -111,14 +132,14 @@ TEST_P(PathCacheTest, ChangeWaitsForATimeoutThatHasNotStarted) {
   ASSERT_OK(rename->value());
 }
 
-TEST_P(PathCacheTest, NodeWithoutARecentConfirmationAnswersNothingFromMemory) {
+TEST_P(PathCacheWithoutLeaseTest, NodeWithoutARecentConfirmationAnswersNothingFromMemory) {
   ASSERT_NO_FATAL_FAILURE(CacheInner());
   StallFirst();
   world_.RunFor(1s);
   EXPECT_FALSE(FindCachedEntry(outer_name_));
 }
 
-TEST_P(PathCacheTest, NodeWithoutARecentHeartbeatAnswersNothingFromMemory) {
+TEST_P(PathCacheWithoutLeaseTest, NodeWithoutARecentHeartbeatAnswersNothingFromMemory) {
   ASSERT_NO_FATAL_FAILURE(CacheInner());
   InterceptFirst([](const LunCommand& command, CommandPlan& plan) {
     plan.is_held = command.kind == Command::Kind::kCompareAndWrite;
@@ -188,6 +209,7 @@ TEST_P(PathCacheTest, WalkDoesNotShareAConfirmationFromBeforeItsRequest) {
     plan.is_held = command.kind != Command::Kind::kRead;
     plan.reply_delay = kLeasePeriod;
   });
+  ASSERT_TRUE(world_.RunUntil([&] { return !first_.GetReadLeaseHolder(); }, kLeasePeriod));
   const PathWalk walk = {kThreadId + 1, inner_};
   const auto early_result = world_.Start(process_, SendRequest(walk, first_.ValidatePathWalk()));
   ASSERT_OK(Run(RenameOuter(second_)));
@@ -200,6 +222,7 @@ TEST_P(PathCacheTest, WalkDoesNotShareAConfirmationFromBeforeItsRequest) {
   EXPECT_TRUE(HasErrorCode(result->value(), ESTALE));
 }
 
+INSTANTIATE_TEST_SUITE_P(Fencing, PathCacheWithoutLeaseTest, testing::Bool(), GetFencingModeName);
 INSTANTIATE_TEST_SUITE_P(Fencing, PathCacheTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

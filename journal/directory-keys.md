@@ -68,6 +68,19 @@ keys cost 0.03 CAWs per tile over the first two minutes.
 The remaining reads are three leaves, two directory states and the file's inode at the rename. Dropping the state reads would make a
 directory's `stat` recall its writers, and the inode shows a peer's write lock.
 
+## One confirmation at a time was a regression
+
+Without a read lease, a lookup waited for the running journal read and then for its own. Three lookups of a publish hold the
+kernel's directory lock, so a hot directory lost up to three round trips of seven. A second read now starts 0.5 ms after the last.
+`bench publish --directories 64 --threads 32 --duration 6s`, one node, 8 ms latency, read leases off, seeds 1 to 3, side by side:
+
+| | tiles/s | reads per tile |
+| --- | --- | --- |
+| 6eb1039 | 81.0; 59.8; 75.7 | 19.4 to 19.9 |
+| one confirmation at a time | 67.6; 50.8; 60.9 | 10.9 to 11.9 |
+| overlapping confirmations | 84.1; 62.6; 76.3 | 11.4 to 12.1 |
+| and no commit wait, the other suspect | 79.1; 56.5; 69.9 | 11.4 to 12.4 |
+
 ## What remains
 
 A walk that sends no last request cannot be confirmed: `O_PATH`, a final `..`, and errors that the kernel derives from the entry,

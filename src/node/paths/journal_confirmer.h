@@ -1,6 +1,8 @@
 // Shares the reads of this node's journal between concurrent calls.
 #pragma once
 
+#include <set>
+
 #include "node/paths/entry_timeouts.h"
 #include "node/session/session.h"
 
@@ -29,7 +31,9 @@ class JournalConfirmer {
   const EntryTimeouts& timeouts_;
   WaitQueue read_finished_;
   uint64_t started_count_ = 0;
-  bool is_reading_ = false;
+  std::set<uint64_t> running_numbers_;
+  // Before this time, no read starts beside a running one.
+  Instant next_start_time_{};
   Confirmation confirmed_;
 };
 

@@ -1,4 +1,6 @@
 // diskbound mkfs: formats a device.
+#include <unistd.h>
+
 #include "base/leaving_node.h"
 #include "base/units.h"
 #include "cli/device_command.h"
@@ -40,6 +42,8 @@ Task<Status> FormatDevice(Runtime& runtime, BlockDevice& device, const MkfsArgum
 
 void DefineMkfs(CLI::App& application) {
   const auto arguments = std::make_shared<MkfsArguments>();
+  // Nobody could change the owner through an unprivileged mount, which does not admit root.
+  arguments->options.root_owner = {geteuid(), getegid()};
   CLI::App& command = AddDeviceCommand(application, "mkfs", "Format a device", *arguments);
   command
       .add_option("--slots", arguments->options.slot_count,

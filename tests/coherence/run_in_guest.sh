@@ -1,7 +1,7 @@
 #!/bin/bash
 # Runs a command under a Debian kernel in an emulated guest without a network. The guest sees /usr
 # and the current directory, both read-only. The packages are unpacked, not installed.
-# Usage: run_in_guest.sh KERNEL_PACKAGE COMMAND...
+# Usage: [GUEST_UID=65534] run_in_guest.sh KERNEL_PACKAGE COMMAND...
 # Example: run_in_guest.sh linux-image-6.1.0-61-amd64 tests/coherence/run_cases.py \
 #   --lease-seconds 12 --exclude syncfs_durability
 set -euo pipefail
@@ -11,6 +11,7 @@ if (($# < 2)); then
 fi
 kernel_package=$1
 shift
+user_id=${GUEST_UID:-0}
 PATH=$PATH:/usr/sbin:/sbin
 directory=$(mktemp --directory)
 trap 'rm -r "$directory"' EXIT
@@ -29,6 +30,8 @@ mkdir -p "$root"/{dev,etc,modules,proc,run,sys,tmp,usr} "$root$PWD"
 chmod 1777 "$root/tmp"
 ln -s usr/{bin,lib,lib64,sbin} "$root/"
 ln -s /proc/mounts "$root/etc/mtab"
+ln -s /usr/share/base-passwd/passwd.master "$root/etc/passwd"
+cp -a /etc/alternatives "$root/etc/"
 cp "$unpacked/bin/busybox" "$root/"
 mapfile -t modules < <(modprobe --dirname "$unpacked" --set-version "$version" --show-depends --all \
   virtio_pci 9pnet_virtio 9p fuse loop tcp_diag | awk '$1 == "insmod" && !is_listed[$2]++ { print $2 }')
@@ -40,12 +43,14 @@ for module in ${modules[*]##*/}; do /busybox insmod /modules/\$module; done
 /busybox mount -t proc proc /proc
 /busybox mount -t sysfs sysfs /sys
 /busybox mount -t devtmpfs devtmpfs /dev
-/busybox mkdir /dev/shm
+/busybox mkdir -m 1777 /dev/shm
+/busybox chmod 666 /dev/fuse
 /busybox mount -t 9p -o ro,cache=loose,msize=512000 usr /usr
 /busybox mount -t 9p -o ro,cache=loose,msize=512000 work ${PWD@Q}
 /busybox ip link set lo up
 /busybox tr -d - </proc/sys/kernel/random/uuid >/etc/machine-id
-cd ${PWD@Q} && PATH=/usr/bin:/usr/sbin /usr/bin/bash /command
+cd ${PWD@Q} && PATH=/usr/bin:/usr/sbin \\
+  /usr/bin/setpriv --reuid $user_id --regid $user_id --clear-groups bash /command
 echo "guest exit code: \$?"
 /busybox poweroff -f
 EOF

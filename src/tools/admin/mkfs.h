@@ -8,6 +8,11 @@
 
 namespace diskbound {
 
+struct DirectoryOwner {
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+};
+
 struct FormatOptions {
   uint32_t slot_count = Superblock().slot_count;
   Duration lease_period = Superblock().lease_period;
@@ -18,6 +23,7 @@ struct FormatOptions {
   // The operator's confirmation that no node of the old volume can still write. It is off because a
   // paused node's delayed writes would corrupt the new volume, which has no quarantine for them.
   bool were_hosts_reset = false;
+  DirectoryOwner root_owner{};
 
   // The remaining fields set the Superblock fields of the same names. All but `journal_capacity`
   // are for tests.
@@ -43,6 +49,6 @@ Task<Status> FormatVolume(Runtime& runtime, BlockDevice& device, FormatOptions o
 
 // The inode block of a directory without entries that root owns.
 Bytes EncodeEmptyDirectory(const AdminVolume& volume, InodeId id, InodeId parent,
-                           uint32_t permissions);
+                           uint32_t permissions, DirectoryOwner owner = {});
 
 }  // namespace diskbound

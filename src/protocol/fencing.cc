@@ -21,13 +21,22 @@ Task<Result<bool>> EndCommands(const FencingAccess& access, const Slot& slot) {
 }
 
 // `slot` has been read after its takeover, so the owner's last read lease has already begun.
-Task<Status> WaitOutReadLease(const FencingAccess& access, const Slot& slot) {
-  if (slot.state != SlotState::kRecovering || !slot.may_have_read_lease) {
+Task<Status> WaitOutCaches(const FencingAccess& access, const Slot& slot) {
+  if (slot.state != SlotState::kRecovering) {
     co_return Status();
   }
-  // The margin covers clocks whose rates are within 10% of real time.
-  const Instant end = access.runtime.Now() + access.superblock.GetTiming().read_lease_wait_time;
-  CountBranch("recovery.read_lease_awaited");
+  const Instant start = access.runtime.Now();
+  Instant end = start;
+  if (slot.may_have_read_lease) {
+    CountBranch("recovery.read_lease_awaited");
+    end = start + access.superblock.GetTiming().read_lease_wait_time;
+  }
+  // Only a failure detector sets `recoverer`, and it has waited already.
+  if (slot.recoverer == kNoIncarnation && access.may_have_pages) {
+    if (co_await access.may_have_pages(slot)) {
+      end = start + access.superblock.GetTiming().takeover_delay;
+    }
+  }
   while (access.runtime.Now() < end) {
     // An owner that is running closes its own journal sooner.
     CO_ASSIGN_OR_RETURN(const Journal journal, co_await access.journal.Read());
@@ -77,7 +86,7 @@ Task<Result<std::optional<FencedIncarnation>>> FenceIncarnation(const FencingAcc
   }
   FencedIncarnation fenced;
   CO_ASSIGN_OR_RETURN(fenced.is_quiescent, co_await EndCommands(access, *slot));
-  CO_RETURN_IF_ERROR(co_await WaitOutReadLease(access, *slot));
+  CO_RETURN_IF_ERROR(co_await WaitOutCaches(access, *slot));
   CO_ASSIGN_OR_RETURN(fenced.journal, co_await CloseJournal(access.journal));
   co_return fenced;
 }

@@ -28,6 +28,9 @@ struct FencingAccess {
   bool has_reservations = false;
   // BlockDevice::PreemptAndAbort, with the caller's retries.
   std::function<Task<Status>(uint64_t key)> preempt;
+  // Returns whether the owner's kernel may cache pages. May be null if the caller has
+  // seen no heartbeat for a lease period, or knows that the pages are gone.
+  std::function<Task<bool>(const Slot&)> may_have_pages{};
 };
 
 struct FencedIncarnation {
@@ -46,8 +49,9 @@ Task<Result<std::optional<Slot>>> EndLease(RecordAccess<Slot>& access, Incarnati
 // value.
 Task<Result<Journal>> CloseJournal(RecordAccess<Journal>& access);
 
-// Ends the lease of `victim`, preempts its key, waits out its read lease and closes its journal.
-// Returns nothing if `victim` has left the slot. Any number of callers may run it concurrently.
+// Ends the lease of `victim`, preempts its key, waits out its read lease and pages, and closes its
+// journal. Returns nothing if `victim` has left the slot. Any number of callers may run it
+// concurrently.
 Task<Result<std::optional<FencedIncarnation>>> FenceIncarnation(const FencingAccess& access,
                                                                 Incarnation victim);
 

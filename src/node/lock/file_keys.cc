@@ -2,9 +2,23 @@
 
 #include <fcntl.h>
 
+#include "base/concurrency.h"
 #include "node/lock/flushed_inode.h"
+#include "node/session/kernel_pages_key.h"
 
 namespace diskbound {
+namespace {
+
+Task<> DropPagesOfFiles(CacheHooks& hooks, std::vector<InodeId> ids,
+                        std::shared_ptr<Event> has_ended) {
+  std::ignore = co_await ForEachConcurrently(ids, ids.size(), [&](InodeId id) -> Task<Status> {
+    co_await hooks.DropPages(id);
+    co_return Status();
+  });
+  has_ended->Set();
+}
+
+}  // namespace
 
 FileKeys::FileKeys(KeyHolder& keys, const OpenFiles& files) : keys_(keys), files_(files) {
   for (const KeyKind kind : {KeyKind::kSize, KeyKind::kPages}) {
@@ -14,19 +28,67 @@ FileKeys::FileKeys(KeyHolder& keys, const OpenFiles& files) : keys_(keys), files
 
 Task<> FileKeys::DropPagesBeforeTakeover(Session& session) {
   Volume& volume = session.GetVolume();
-  for (bool is_live = true; is_live;) {
-    is_live = co_await session.GetChannel().Sleep(volume.GetSuperblock().GetHeartbeatInterval());
-    const bool is_needed = !is_live || session.GetMembership().IsRenewalOverdue();
-    if (!is_needed || hooks_ == nullptr || !std::exchange(has_new_pages_, false)) {
-      continue;
+  while (co_await session.GetChannel().Sleep(volume.GetSuperblock().GetHeartbeatInterval())) {
+    if (session.GetMembership().IsRenewalOverdue() && hooks_ != nullptr &&
+        std::exchange(has_new_pages_, false)) {
+      StartDrops(volume);
     }
-    for (const std::shared_ptr<File>& file : files_.ListOpenFiles()) {
-      // After the session's end, writable pages are retired instead.
-      if (file->page_key && (is_live || !file->HasWritablePages())) {
-        // Not a task of the session, because a page's writeback may wait for the next one.
-        volume.GetTasks().Spawn(hooks_->DropPages(file->id));
-      }
+    ReleaseUnusedKernelPagesKey(volume);
+  }
+}
+
+Task<> FileKeys::DropPagesBeforeRejoin(Session& session) {
+  if (hooks_ == nullptr || ListFilesWithPages().empty()) {
+    co_return;
+  }
+  Volume& volume = session.GetVolume();
+  const std::shared_ptr<Event> has_ended = StartDrops(volume);
+  // A drop can wait for a size update that waits for the next session.
+  const Duration timeout = session.GetMembership().GetOverdueTime() - volume.GetRuntime().Now();
+  if (timeout.count() > 0) {
+    co_await has_ended->WaitFor(timeout);
+  }
+}
+
+std::vector<InodeId> FileKeys::ListFilesWithPages() const {
+  std::vector<InodeId> ids;
+  for (const std::shared_ptr<File>& file : files_.ListOpenFiles()) {
+    if (file->page_key) {
+      ids.push_back(file->id);
     }
+  }
+  return ids;
+}
+
+std::shared_ptr<Event> FileKeys::StartDrops(Volume& volume) {
+  auto has_ended = std::make_shared<Event>(volume.GetRuntime());
+  // Not a task of the session, because a page's writeback may wait for the next one.
+  volume.GetTasks().Spawn(DropPagesOfFiles(*hooks_, ListFilesWithPages(), has_ended));
+  return has_ended;
+}
+
+Task<Status> FileKeys::AcquireKernelPagesKey(Session& session) {
+  const Volume& volume = session.GetVolume();
+  kernel_pages_release_time_ = volume.GetRuntime().Now() + volume.GetSuperblock().lease_period;
+  if (kernel_pages_holder_ == session.GetIncarnation()) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(KeyReference reference, co_await keys_.Acquire(session, kKernelPagesKey));
+  CO_RETURN_IF_ERROR(co_await ConfirmKernelPagesKey(session));
+  kernel_pages_key_ = std::move(reference);
+  kernel_pages_holder_ = session.GetIncarnation();
+  co_return Status();
+}
+
+void FileKeys::ReleaseUnusedKernelPagesKey(const Volume& volume) {
+  const Instant now = volume.GetRuntime().Now();
+  if (!kernel_pages_key_ || now < kernel_pages_release_time_) {
+    return;
+  }
+  kernel_pages_release_time_ = now + volume.GetSuperblock().lease_period;
+  if (ListFilesWithPages().empty()) {
+    kernel_pages_key_ = nullptr;
+    kernel_pages_holder_ = kNoIncarnation;
   }
 }
 
@@ -49,7 +111,7 @@ Task<Status> FileKeys::AcquireSizeKey(Session& session, std::shared_ptr<File> fi
 Task<Status> FileKeys::AcquirePageKey(Session& session, std::shared_ptr<File> file) {
   const Key key = {file->id, KeyKind::kPages};
   CO_ASSIGN_OR_RETURN(file->page_key, co_await keys_.Acquire(session, key));
-  co_return Status();
+  co_return co_await AcquireKernelPagesKey(session);
 }
 
 Task<> FileKeys::AcquireContentKey(Session& session, std::shared_ptr<File> file) {

@@ -19,6 +19,9 @@ class FileKeys {
 
   // Drops the kernel's pages whenever a takeover may void the keys of `session`, until it ends.
   Task<> DropPagesBeforeTakeover(Session& session);
+  // Drops the kernel's pages after the revocation of `session`, whose journal may still be open.
+  // Returns when they are gone or have expired.
+  Task<> DropPagesBeforeRejoin(Session& session);
   // Returns whether the kernel may be given pages now, which is false while a takeover is near.
   bool TryAdmitPages(Session& session);
 
@@ -31,6 +34,11 @@ class FileKeys {
   Task<> AcquireContentKey(Session& session, std::shared_ptr<File> file);
 
  private:
+  [[nodiscard]] std::vector<InodeId> ListFilesWithPages() const;
+  // Sets the result when the drops have ended.
+  std::shared_ptr<Event> StartDrops(Volume& volume);
+  Task<Status> AcquireKernelPagesKey(Session& session);
+  void ReleaseUnusedKernelPagesKey(const Volume& volume);
   // Takes no file's mutex, whose holder may be waiting for the requester.
   Task<Status> RefreshCache(Session& session, Key key);
 
@@ -39,6 +47,10 @@ class FileKeys {
   CacheHooks* hooks_ = nullptr;
   // Whether pages have been admitted since DropPagesBeforeTakeover last dropped them.
   bool has_new_pages_ = false;
+  // See kKernelPagesKey. The holder has stored it, and seen its slot live afterwards.
+  KeyReference kernel_pages_key_;
+  Incarnation kernel_pages_holder_;
+  Instant kernel_pages_release_time_{};
 };
 
 // Returns an inode of `file`, which has a size key, whose size is not older than that of any

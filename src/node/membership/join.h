@@ -17,6 +17,8 @@ struct Predecessor {
   bool awaits_drain = false;
   // Its slot shows a read lease, but its process has exited or is the caller.
   bool has_void_read_lease = false;
+  // It ran under this kernel, so the caller or the watchdog has dropped its pages.
+  bool is_same_boot = false;
 };
 
 // Reads only. Fails with kJoinRefused if the name belongs to a mount that is running or

@@ -33,6 +33,10 @@ class LeaseRenewer {
   [[nodiscard]] bool HasReadLease() const { return read_lease_.IsValid(); }
   // Becomes true at least two heartbeat intervals before peers can take the node over.
   [[nodiscard]] bool IsRenewalOverdue() const;
+  // When IsRenewalOverdue becomes true, unless a heartbeat is acknowledged.
+  [[nodiscard]] Instant GetOverdueTime() const {
+    return renewal_time_ + volume_.GetTiming().renewal_overdue_time;
+  }
   // Sets the bit of `row` in Slot::unlisted_key_rows of every later heartbeat.
   void AddUnlistedKeyRow(uint32_t row);
 

@@ -42,6 +42,7 @@ class Membership {
   [[nodiscard]] bool HasReadLease() const { return renewer_.HasReadLease(); }
   // See LeaseRenewer.
   [[nodiscard]] bool IsRenewalOverdue() const { return renewer_.IsRenewalOverdue(); }
+  [[nodiscard]] Instant GetOverdueTime() const { return renewer_.GetOverdueTime(); }
   void AddUnlistedKeyRow(uint32_t row) { renewer_.AddUnlistedKeyRow(row); }
 
   // See SpacePressure.

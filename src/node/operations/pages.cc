@@ -92,6 +92,12 @@ Task<Result<Attributes>> Filesystem::PeekAttributes(InodeId id) {
   return RunCall<PeekFileAttributes>(*node_, CallType::kQuery, id);
 }
 
+std::optional<Instant> Filesystem::GetPageExpiryTime() const {
+  Session* const session = node_->sessions.GetSession();
+  return session != nullptr ? std::optional(session->GetMembership().GetOverdueTime())
+                            : std::nullopt;
+}
+
 void Filesystem::SetCacheHooks(CacheHooks* hooks) { node_->file_keys.SetHooks(hooks); }
 
 Task<Result<PreparedPages>> Filesystem::PreparePageRead(FileHandle handle, bool is_writable) {

@@ -8,12 +8,12 @@ namespace diskbound {
 // Takes the slot over if `victim` still holds it as live, fences `victim` if the device can, closes
 // its journal, adopts its orphans, and frees or quarantines its pool. `is_quiescent` asserts that
 // no write of `victim` can land any more. A damaged record in the area leaves the slot in
-// quarantine, and is no error.
+// quarantine, and is no error. `has_dropped_pages` asserts that no kernel uses pages of `victim`.
 //
 // Every step is idempotent and checks the incarnation, so any number of nodes may run this at any
 // time, however late. Returns at once if `victim` no longer holds the slot.
 Task<Status> RecoverSlot(TransactionRunner& runner, SlotIndex index, Incarnation victim,
-                         bool is_quiescent);
+                         bool is_quiescent, bool has_dropped_pages = false);
 
 // Takes over the slot of `victim`, which is known to answer no more calls, so that its recovery
 // waits for no read lease.

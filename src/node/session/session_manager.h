@@ -16,6 +16,8 @@ class SessionManager {
     std::function<void(Session&)> on_started = [](Session& /*session*/) {};
     // Called after a session has been revoked, before the next one starts.
     std::function<void()> on_revoked;
+    // Follows `on_revoked`, and returns when the revoked session's keys may become void.
+    std::function<Task<>(Session&)> drop_caches = [](Session& /*session*/) -> Task<> { co_return; };
   };
 
   SessionManager(Volume& volume, RecordReader& reader, const Host& host, std::string node_name,

@@ -1,6 +1,7 @@
 // When the write lock's holder recalls pages, pushes sizes, and involves its kernel in a release.
 #include "support/key_fixture.h"
 #include "testing/simulator/simulated_kernel.h"
+#include "tools/eviction/eviction.h"
 
 namespace diskbound {
 namespace {
@@ -10,6 +11,18 @@ using testing::ElementsAre;
 
 class FileKeysTest : public KeyFixture {
  protected:
+  SimulatedDevice tool_device_{lun_, process_, "operator"};
+
+  Duration MeasureEvictionOfFirst() {
+    return MeasureDuration(EvictNode(process_, tool_device_, "first"));
+  }
+  // Returns the events of `first_` from an eviction until `second_` has changed `file_`.
+  std::vector<std::string> EvictFirstAndAppend() {
+    first_hooks_.events.clear();
+    MeasureEvictionOfFirst();
+    EXPECT_THAT(Run(second_.Sync(AppendOnSecond())), Succeeds());
+    return first_hooks_.events;
+  }
   FileHandle AppendOnSecond(int flags = O_WRONLY) {
     const FileHandle handle = OpenFile(second_, flags);
     CHECK(Run(Append(second_, handle, "er")));
@@ -77,6 +90,15 @@ TEST_P(FileKeysTest, GrowthIsPushedBySyncFlushLinkAndAllocate) {
 TEST_P(FileKeysTest, UnsyncedGrowthIsPushedInTheBackground) {
   OpenFile(first_, O_RDONLY);
   AppendOnSecond();
+  world_.RunFor(4 * kHeartbeatInterval);
+  EXPECT_EQ(first_hooks_.sizes[file_], 5);
+}
+
+TEST_P(FileKeysTest, GrowthThatATimeChangeCommitsIsPushedInTheBackground) {
+  OpenFile(first_, O_RDONLY);
+  AppendOnSecond();
+  const AttributeChanges changes = {.modification_time = 1};
+  ASSERT_OK(Run(second_.SetAttributes(root_, file_, changes)));
   world_.RunFor(4 * kHeartbeatInterval);
   EXPECT_EQ(first_hooks_.sizes[file_], 5);
 }
@@ -246,6 +268,37 @@ TEST_P(FileKeysTest, TakeoverRetiresWritablePagesAndFailsTheirHandles) {
   ASSERT_THAT(first_hooks_.events, testing::Not(testing::IsEmpty()));
   EXPECT_EQ(first_hooks_.events.front(), "retire");
   EXPECT_EQ(RunForErrno(Append(first_, handle, "stale")), EIO);
+}
+
+TEST_P(FileKeysTest, EvictionWaitsForThePagesOfANodeThatIsCutOff) {
+  MapFile(first_, O_RDONLY);
+  world_.RunFor(3 * kLeasePeriod);
+  StallFirst();
+  EXPECT_THAT(EvictFirstAndAppend(), ElementsAre("drop"));
+}
+
+TEST_P(FileKeysTest, EvictedNodeDropsItsPagesBeforeItsJournalIsClosed) {
+  MapFile(first_, O_RDONLY);
+  first_hooks_.drop_delay = 3 * kHeartbeatInterval;
+  const Duration duration = MeasureEvictionOfFirst();
+  EXPECT_THAT(first_hooks_.events, ElementsAre("drop"));
+  EXPECT_LT(duration, 6 * kHeartbeatInterval);
+}
+
+TEST_P(FileKeysTest, EvictedNodeAdmitsNoFirstPageBeforeItsRejoin) {
+  const FileHandle handle = OpenFile(first_, O_RDONLY);
+  const RecordAddress address = Superblock::GetSlotAddress(FindFirstSlot());
+  const Incarnation evicted = GetView().ReadRecord<Slot>(address).value().incarnation;
+  EXPECT_LT(MeasureEvictionOfFirst(), kHeartbeatInterval);
+  ASSERT_OK(Run(first_.PreparePageRead(handle, false)));
+  EXPECT_GT(GetView().ReadRecord<KeyList>(GetFirstKeyAddress()).value().holder, evicted);
+}
+
+TEST_P(FileKeysTest, EvictionDoesNotWaitLongAfterTheLastMapping) {
+  first_.Release(MapFile(first_, O_RDONLY));
+  world_.RunFor(2 * kLeasePeriod);
+  StallFirst();
+  EXPECT_LT(MeasureEvictionOfFirst(), kHeartbeatInterval);
 }
 
 TEST_P(FileKeysTest, OpenAfterATakeoverGetsAKernelInodeWithoutTheWritablePages) {

@@ -2,13 +2,15 @@
 
 import ctypes
 import errno
+import io
 import mmap
+import multiprocessing
 import os
 import signal
 import struct
 import time
 
-from framework import register_case, run_concurrently, run_in_processes
+from framework import accept_errors, register_case, run_concurrently, run_in_processes
 from system_calls import MIB, PAGE_SIZE, Mapping, invoke_syscall
 
 
@@ -234,3 +236,106 @@ def check_clean_page_after_takeover(context):
     while read_kernel_size(descriptor) != len(b"peer"):
         time.sleep(0.01)
     return b"peer", mapping.load_bytes(0, 4)
+
+
+def load_after_takeover(context, interrupt_node, resume_node):
+    """Returns what a mapping on mount 0 shows after mount 1 has overwritten the file.
+
+    A load that waits or fails is not stale, and counts as the new contents.
+    """
+    context.create_file(b"old")
+    mapping = mmap.mmap(context.open_file(0, os.O_RDONLY), 0, access=mmap.ACCESS_COPY)
+    assert mapping[:] == b"old"
+    loaded = mmap.mmap(-1, 3)
+    loaded[:] = b"new"
+
+    def load_bytes():
+        loaded[:] = mapping[:]
+
+    loader = multiprocessing.get_context("fork").Process(target=load_bytes)
+    try:
+        interrupt_node()
+        context.write_on_peer(b"new", 0)
+        loader.start()
+        loader.join(timeout=1)
+    finally:
+        resume_node()
+    loader.join()
+    return b"new", loaded[:]
+
+
+@register_case
+def check_page_of_stopped_node(context):
+    server_pid = context.get_server_pid()
+    return load_after_takeover(
+        context,
+        lambda: os.kill(server_pid, signal.SIGSTOP),
+        lambda: os.kill(server_pid, signal.SIGCONT),
+    )
+
+
+def load_after_exit(context, signal_number):
+    server_pid = context.get_server_pid()
+    return load_after_takeover(
+        context,
+        lambda: os.kill(server_pid, signal_number),
+        lambda: context.kill_and_remount(server_pid),
+    )
+
+
+@register_case
+def check_page_of_killed_node(context):
+    return load_after_exit(context, signal.SIGKILL)
+
+
+@register_case
+def check_page_of_terminated_node(context):
+    return load_after_exit(context, signal.SIGTERM)
+
+
+def count_lost_reads(context, drop_pages):
+    """Reads another file into a shared mapping, whose pages `drop_pages` keeps invalidating.
+
+    The kernel pins the pages for the duration of a read, and invalidates pinned pages too.
+    """
+    round_count, size = 12, MIB + 3 * PAGE_SIZE
+    context.create_file(bytes(size))
+    source = context.open_file(0, os.O_RDWR | os.O_CREAT, "source")
+    os.write(source, contents := os.urandom(size + round_count))
+    os.fsync(source)
+    with accept_errors(errno.ENODEV):
+        mapping = memoryview(mmap.mmap(context.open_file(0), size))
+    is_finished = mmap.mmap(-1, 1)
+
+    def drop_or_read(index):
+        while index == 0 and not is_finished[0]:
+            drop_pages()
+        lost_count = 0
+        try:
+            for offset in range(round_count * index):
+                if offset % 2 == 0:
+                    os.lseek(source, offset, os.SEEK_SET)
+                    assert io.FileIO(source, closefd=False).readinto(mapping) == size
+                else:
+                    assert os.preadv(source, [mapping[:100], mapping[100:]], offset) == size
+                lost_count += bytes(mapping) != contents[offset : offset + size]
+        finally:
+            is_finished[0] = 1
+        return lost_count
+
+    return {"lost_reads": 0}, {"lost_reads": sum(run_in_processes(drop_or_read, 2))}
+
+
+@register_case
+def check_read_into_mapping_beside_peer(context):
+    return count_lost_reads(context, context.read_file)
+
+
+@register_case
+def check_read_into_mapping_beside_mmap(context):
+    def map_file():
+        with open(context.get_path(0), "rb") as file:
+            mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ).close()
+        time.sleep(0.002)
+
+    return count_lost_reads(context, map_file)

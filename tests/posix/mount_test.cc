@@ -272,7 +272,18 @@ TEST_F(MountTest, SigtermEndsLockWaitsAndReleasesLocks) {
   EXPECT_EQ(GetErrno(flock(File(GetPath(0, "file"), O_RDONLY).Get(), LOCK_EX | LOCK_NB)), 0);
 }
 
-TEST_F(MountTest, NodeThatIsKilledWhileItDropsMappedPagesExits) {
+struct KilledProcesses {
+  std::string name;
+  bool has_node = false;
+  bool has_helper = false;
+  bool has_watchdog = false;
+};
+
+void PrintTo(const KilledProcesses& processes, std::ostream* stream) { *stream << processes.name; }
+
+class KillDuringDropTest : public MountTest, public testing::WithParamInterface<KilledProcesses> {};
+
+TEST_P(KillDuringDropTest, AllProcessesExit) {
   if (!HasSharedMappings()) {
     GTEST_SKIP() << "the kernel refuses MAP_SHARED with direct I/O";
   }
@@ -314,16 +325,35 @@ TEST_F(MountTest, NodeThatIsKilledWhileItDropsMappedPagesExits) {
     }
     return has_running_call();
   }));
-  process.SendSignal(SIGKILL);
+  const pid_t watchdog_id = FindHelperProcessId(helper_id);
+  CHECK(watchdog_id > 1);
+  const std::array processes = {std::pair(watchdog_id, GetParam().has_watchdog),
+                                std::pair(helper_id, GetParam().has_helper),
+                                std::pair(process.GetPid(), GetParam().has_node)};
+  for (const auto& [process_id, is_killed] : processes) {
+    kill(process_id, is_killed ? SIGKILL : SIGCONT);
+  }
   EXPECT_TRUE(process.WaitForExit(std::chrono::minutes(1)));
-  EXPECT_TRUE(WaitUntil([&] {
-    return ReadProcessStatus(helper_directory).value_or(ProcessStatus{.state = 'Z'}).state == 'Z';
-  }));
+  for (const pid_t process_id : {helper_id, watchdog_id}) {
+    EXPECT_TRUE(WaitUntil([&] {
+      const auto status = ReadProcessStatus(fmt::format("/proc/{}", process_id));
+      return !status || (status->state == 'Z' && status->thread_count == 1);
+    }));
+  }
   // Ends the wait of rename if the processes have not exited.
   umount2(GetExtraMountPoint().c_str(), MNT_FORCE);
   EXPECT_THAT(result.get(), testing::AnyOf(ENOTCONN, ECONNABORTED));
   munmap(mapping, kSize);
 }
+
+INSTANTIATE_TEST_SUITE_P(
+    Processes, KillDuringDropTest,
+    testing::Values(KilledProcesses{.name = "Node", .has_node = true},
+                    KilledProcesses{.name = "Helper", .has_helper = true},
+                    KilledProcesses{.name = "NodeAndHelper", .has_node = true, .has_helper = true},
+                    KilledProcesses{
+                        .name = "HelperAndWatchdog", .has_helper = true, .has_watchdog = true}),
+    testing::PrintToStringParamName());
 
 TEST_F(MountTest, UnreachableLunFailsRequestsAndThenRecovers) {
   WriteFile(GetPath(0, "file"), "contents");

@@ -12,6 +12,8 @@
 #include <array>
 #include <span>
 
+#include "frontend/fuse/workarounds/mapped_buffer.h"
+
 namespace diskbound {
 namespace {
 
@@ -70,11 +72,13 @@ int OpenByHandle(const HelperMount& mount, const HelperCall::Arguments& inode) {
   return open_by_handle_at(root, reinterpret_cast<file_handle*>(handle.data()), O_PATH);
 }
 
+bool IsExpectedInode(const HelperMount& mount, const HelperCall::Arguments& inode, int directory,
+                     const char* path) {
+  const Result<struct statx> status = ReadStatus(directory, path);
+  return status && GetDevice(*status) == mount.device && status->stx_ino == inode.inode_number;
+}
+
 int OpenThroughProcessDescriptor(const HelperMount& mount, const HelperCall::Arguments& inode) {
-  const auto is_expected_inode = [&](int directory, const char* path) {
-    const Result<struct statx> status = ReadStatus(directory, path);
-    return status && GetDevice(*status) == mount.device && status->stx_ino == inode.inode_number;
-  };
   glob_t paths{};
   // The self-test's descriptor is in the table of one thread.
   int flags = GLOB_NOSORT;
@@ -84,9 +88,10 @@ int OpenThroughProcessDescriptor(const HelperMount& mount, const HelperCall::Arg
   }
   const absl::Cleanup free_paths = [&] { globfree(&paths); };
   for (const char* const path : std::span(paths.gl_pathv, paths.gl_pathc)) {
-    const int descriptor = is_expected_inode(AT_FDCWD, path) ? open(path, O_PATH | O_CLOEXEC) : -1;
+    const int descriptor =
+        IsExpectedInode(mount, inode, AT_FDCWD, path) ? open(path, O_PATH | O_CLOEXEC) : -1;
     if (descriptor >= 0) {
-      if (is_expected_inode(descriptor, "")) {
+      if (IsExpectedInode(mount, inode, descriptor, "")) {
         return descriptor;
       }
       close(descriptor);
@@ -113,6 +118,19 @@ Result<uint64_t> QuerySize(const HelperMount& mount, const HelperCall::Arguments
     std::ignore = ReadStatus(descriptor, "", AT_STATX_FORCE_SYNC);
   }
   return status.stx_size;
+}
+
+Result<uint64_t> CopyToMappedBuffer(const HelperMount& mount,
+                                    const HelperCall::Arguments& request) {
+  CloseDeviceInThread(mount);
+  const SystemCall call = InspectThread(static_cast<pid_t>(request.caller_thread_id));
+  const std::string path =
+      fmt::format("/proc/{}/fd/{}", request.caller_thread_id, static_cast<int>(call.arguments[0]));
+  // The sender of an asynchronous request may be in any other call.
+  if (!call.GetReadOffset() || !IsExpectedInode(mount, request, AT_FDCWD, path.c_str())) {
+    return 0;
+  }
+  return FillMappedBuffer(request, call, mount.device);
 }
 
 Result<int> OpenInMount(const HelperMount& mount, const std::string& path, int flags) {
@@ -187,6 +205,9 @@ dev_t ReadCachedDevice(const std::string& path) {
 Result<uint64_t> ExecuteHelperCall(const HelperMount& mount, const HelperCall& call) {
   if (call.arguments.type == HelperCall::Type::kReadSize) {
     return QuerySize(mount, call.arguments, UINT64_MAX);
+  }
+  if (call.arguments.type == HelperCall::Type::kCopyToMappedBuffer) {
+    return CopyToMappedBuffer(mount, call.arguments);
   }
   RETURN_IF_ERROR(ExecuteCallWithoutResult(mount, call));
   return 0;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "base/runtime.h"
 
 namespace diskbound {
 
@@ -21,6 +22,10 @@ struct HelperCall {
     kOpenPath,
     // Opens `path` and writes a byte, or calls fsync on a read-only mount. Then truncates the file.
     kUseFile,
+    // Calls FillMappedBuffer if the caller is reading the file `inode_number`.
+    kCopyToMappedBuffer,
+    // For the Watchdog: registers the pages below `size`, and sets the `expiry_time` of all pages.
+    kExpirePages,
   };
   struct Arguments {
     Type type = Type::kOpenPath;
@@ -30,6 +35,10 @@ struct HelperCall {
     uint64_t inode_number = 0;
     uint64_t offset = 0;
     uint64_t size = 0;
+    // In the node's memory.
+    uint64_t data_address = 0;
+    int64_t caller_thread_id = 0;
+    Instant expiry_time{};
   };
 
   Arguments arguments;
@@ -47,8 +56,9 @@ struct HelperMount {
 // Returns the device of the file at `path` without a FUSE request for that file, or 0.
 dev_t ReadCachedDevice(const std::string& path);
 
-// Blocks until `call` has ended. Returns the size for kReadSize, and otherwise 0. A thread can
-// make only one call, which may close `mount.fuse_descriptor` for that thread.
+// Blocks until `call` has ended. Returns the size for kReadSize and kCopyToMappedBuffer, and
+// otherwise 0. A thread can make only one call, which may close `mount.fuse_descriptor` for that
+// thread.
 Result<uint64_t> ExecuteHelperCall(const HelperMount& mount, const HelperCall& call);
 
 }  // namespace diskbound

@@ -1,7 +1,6 @@
 #include "frontend/fuse/workarounds/helper_process.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/functional/function_ref.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <pthread.h>
@@ -16,7 +15,7 @@
 #include <cstring>
 
 #include "base/process_status.h"
-#include "device/block_device.h"
+#include "frontend/fuse/workarounds/watchdog.h"
 
 namespace diskbound {
 namespace {
@@ -31,7 +30,7 @@ struct HelperRequestHeader {
 };
 
 // A call's thread sends one when it starts, and one with a `thread_id` of 0 when it has ended.
-// The helper's main thread sends the first, with call number 0.
+// The helper's main thread sends those with call number 0, whose `value` is the watchdog's id.
 struct HelperReply {
   uint64_t call_number = 0;
   uint64_t value = 0;
@@ -64,21 +63,6 @@ struct HelperMessage {
   msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
 };
 
-void FailRequestsWhile(int fuse_descriptor, absl::FunctionRef<bool()> condition) {
-  // The kernel refuses a buffer that cannot hold the largest write and its headers.
-  std::vector<char> buffer(2 * kMaxTransferSize);
-  while (condition()) {
-    if (read(fuse_descriptor, buffer.data(), buffer.size()) <= 0) {
-      usleep(1000);
-      continue;
-    }
-    fuse_in_header request{};
-    std::memcpy(&request, buffer.data(), sizeof(request));
-    const fuse_out_header reply = {sizeof(reply), -ENOTCONN, request.unique};
-    std::ignore = write(fuse_descriptor, &reply, sizeof(reply));
-  }
-}
-
 // The helper's side of the socket.
 class HelperServer {
  public:
@@ -89,11 +73,22 @@ class HelperServer {
     SendReply({.thread_id = getpid()});
     if (const std::unique_ptr<Job> first = ReceiveJob()) {
       mount_ = {first->descriptor, first->call.path, first->mount_device};
-      while (std::unique_ptr<Job> job = ReceiveJob()) {
-        StartThread(job.release());
+      const Result<Watchdog> watchdog = Watchdog::Start(mount_);
+      if (!watchdog) {
+        return;
       }
+      SendReply({.value = static_cast<uint64_t>(watchdog->GetProcessId()), .thread_id = getpid()});
+      while (std::unique_ptr<Job> job = ReceiveJob()) {
+        if (job->call.arguments.type == HelperCall::Type::kExpirePages) {
+          watchdog->ForwardCall(job->call.arguments);
+        } else {
+          StartThread(job.release());
+        }
+      }
+      watchdog->RequestExit();
       // The kernel itself fails the requests that the node had read when its descriptor is closed.
-      FailRequestsWhile(mount_.fuse_descriptor, [this] { return running_call_count_ > 0; });
+      FailRequestsWhile(mount_.fuse_descriptor,
+                        [&] { return running_call_count_ > 0 || !watchdog->HasExited(); });
     }
   }
 
@@ -219,7 +214,10 @@ Status HelperProcess::Attach(int fuse_descriptor, const std::string& mount_point
 }
 
 void HelperProcess::Stop() {
-  is_stopped_ = true;
+  // Recalls can no longer drop pages, so they expire now.
+  if (!std::exchange(is_stopped_, true) && has_notified_watchdog_) {
+    TrySendCall(0, {{.type = HelperCall::Type::kExpirePages}});
+  }
   for (const auto& [call_number, call] : std::exchange(running_calls_, {})) {
     call->thread_id = 0;
     call->has_ended.Set();
@@ -227,10 +225,7 @@ void HelperProcess::Stop() {
 }
 
 void HelperProcess::UnblockKilledThreads(int fuse_descriptor) const {
-  FailRequestsWhile(fuse_descriptor, [this] {
-    const auto status = ReadProcessStatus(fmt::format("/proc/{}", process_id_));
-    return status && status->state == 'Z' && status->thread_count > 1;
-  });
+  FailRequestsWhile(fuse_descriptor, [this] { return HasKilledThreads(process_id_); });
 }
 
 void HelperProcess::Detach() {
@@ -238,23 +233,46 @@ void HelperProcess::Detach() {
   if (socket_.is_open()) {
     close(socket_.release());
   }
+  // The kernel may refuse notifications after the unmount. The limit is for a stopped process.
+  constexpr int kMaxPollCount = 5000;
+  const int poll_count = std::exchange(has_notified_watchdog_, false) ? kMaxPollCount : 0;
+  for (int index = 0; index < poll_count; ++index) {
+    const auto status = ReadProcessStatus(fmt::format("/proc/{}", watchdog_id_));
+    if (!status || status->state == 'Z') {
+      break;
+    }
+    usleep(1000);
+  }
+}
+
+bool HelperProcess::TrySendCall(uint64_t call_number, HelperCall call) {
+  HelperRequestHeader header{call_number, call.arguments};
+  const HelperMessage message(header, call.path);
+  return sendmsg(socket_.native_handle(), &message.message, MSG_NOSIGNAL | MSG_DONTWAIT) >= 0;
+}
+
+Task<> HelperProcess::SendCall(uint64_t call_number, HelperCall call) {
+  // The socket's buffer is full, or the helper has ended and ReceiveReplies will notice that.
+  while (!is_stopped_ && !TrySendCall(call_number, call)) {
+    co_await loop_.Sleep(std::chrono::milliseconds(1));
+  }
+}
+
+Task<> HelperProcess::NotifyWatchdog(HelperCall::Arguments arguments) {
+  has_notified_watchdog_ = true;
+  return SendCall(0, {arguments});
 }
 
 Task<Result<uint64_t>> HelperProcess::Run(HelperCall call, pid_t& thread_id) {
   if (call.path.size() >= PATH_MAX) {
     co_return MakeError(ENAMETOOLONG);
   }
-  HelperRequestHeader header{++last_call_number_, call.arguments};
-  const HelperMessage message(header, call.path);
-  // The socket's buffer is full, or the helper has ended and ReceiveReplies will notice that.
-  while (!is_stopped_ &&
-         sendmsg(socket_.native_handle(), &message.message, MSG_NOSIGNAL | MSG_DONTWAIT) < 0) {
-    co_await loop_.Sleep(std::chrono::milliseconds(1));
-  }
+  const uint64_t call_number = ++last_call_number_;
+  co_await SendCall(call_number, std::move(call));
   RunningCall running{thread_id, Event(loop_)};
   if (!is_stopped_) {
-    running_calls_[header.call_number] = &running;
-    const absl::Cleanup remove_call = [&] { running_calls_.erase(header.call_number); };
+    running_calls_[call_number] = &running;
+    const absl::Cleanup remove_call = [&] { running_calls_.erase(call_number); };
     // A killed helper keeps its socket open for as long as one of its threads is blocked.
     while (!co_await running.has_ended.WaitFor(std::chrono::milliseconds(500))) {
       const auto status = ReadProcessStatus(fmt::format("/proc/{}", process_id_));
@@ -283,6 +301,7 @@ void HelperProcess::ReceiveReplies() {
       HandleExit();
     } else if (reply.call_number == 0) {
       process_id_ = reply.thread_id;
+      watchdog_id_ = static_cast<pid_t>(reply.value);
     } else if (const auto found = running_calls_.find(reply.call_number);
                found != running_calls_.end()) {
       RunningCall& call = *found->second;

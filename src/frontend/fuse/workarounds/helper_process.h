@@ -33,12 +33,14 @@ class HelperProcess {
   // If the helper has been killed, fails requests until its threads have ended. One that is blocked
   // in a notification would keep the connection open. No received request may be unanswered.
   void UnblockKilledThreads(int fuse_descriptor) const;
-  // Lets the helper exit.
+  // Lets the helper exit, and waits until the watchdog has invalidated the registered pages.
   void Detach();
 
   // Runs `call` on a new thread of the helper. `thread_id` names that thread while it runs, and is
   // 0 afterwards. Fails with the errno value of the call.
   Task<Result<uint64_t>> Run(HelperCall call, pid_t& thread_id);
+  // Sends a call of type kExpirePages, which has no reply.
+  Task<> NotifyWatchdog(HelperCall::Arguments arguments);
   // Opens `path`, which is relative to the mount's root, with O_PATH and closes it.
   Task<Status> OpenPath(std::string path, pid_t& thread_id);
   // Brings the `thread_id` of every call up to date.
@@ -51,6 +53,8 @@ class HelperProcess {
     Result<uint64_t> result = MakeError(ENOTCONN);
   };
 
+  bool TrySendCall(uint64_t call_number, HelperCall call);
+  Task<> SendCall(uint64_t call_number, HelperCall call);
   void WaitForReplies();
   void HandleExit();
 
@@ -60,6 +64,8 @@ class HelperProcess {
   absl::flat_hash_map<uint64_t, RunningCall*> running_calls_;
   uint64_t last_call_number_ = 0;
   pid_t process_id_ = 0;
+  pid_t watchdog_id_ = 0;
+  bool has_notified_watchdog_ = false;
   bool is_stopped_ = false;
 };
 

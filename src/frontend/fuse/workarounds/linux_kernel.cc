@@ -27,9 +27,12 @@ Task<Status> LinuxKernel::RunCall(HelperCall call, std::string_view action, pid_
 }
 
 Task<Status> LinuxKernel::InvalidatePages(KernelInode inode, ByteRange range, pid_t& thread_id) {
-  return RunCall(MakeHelperCall(HelperCall::Type::kInvalidatePages, inode, range.begin,
-                                range.end - range.begin),
-                 "invalidate the pages", thread_id);
+  ++running_invalidation_count_;
+  const Status status = co_await RunCall(MakeHelperCall(HelperCall::Type::kInvalidatePages, inode,
+                                                        range.begin, range.end - range.begin),
+                                         "invalidate the pages", thread_id);
+  --running_invalidation_count_;
+  co_return status;
 }
 
 Task<Status> LinuxKernel::RaiseSize(KernelInode inode, uint64_t size, pid_t& thread_id) {

@@ -14,6 +14,7 @@ class LinuxKernel final : public Kernel {
 
   // `fuse_descriptor` is the session's descriptor of /dev/fuse, or -1 once that is no longer read.
   void SetDescriptor(int fuse_descriptor) { fuse_descriptor_ = fuse_descriptor; }
+  [[nodiscard]] bool HasRunningInvalidation() const { return running_invalidation_count_ > 0; }
 
   Task<Status> InvalidatePages(KernelInode inode, ByteRange range, pid_t& thread_id) override;
   Task<Status> RaiseSize(KernelInode inode, uint64_t size, pid_t& thread_id) override;
@@ -31,6 +32,7 @@ class LinuxKernel final : public Kernel {
   HelperProcess& helper_;
   NodeIdTable& node_ids_;
   int fuse_descriptor_ = -1;
+  size_t running_invalidation_count_ = 0;
 };
 
 }  // namespace diskbound

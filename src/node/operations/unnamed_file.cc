@@ -158,13 +158,8 @@ Task<Result<std::optional<Attributes>>> LinkIfUnnamed(Node& node, Session& sessi
     attributes = MakeAttributes(id, inode);
     co_return Status();
   };
-  const Status status = co_await (file->IsUnstored() ? node.locks.CommitWithLink(*file, link)
-                                                     : LinkPinnedFile(node, session, *file, link));
-  if (HasErrorCode(status, ESTALE)) {
-    // A peer may have reclaimed the file after a takeover that this node has not noticed.
-    CO_RETURN_IF_ERROR(co_await session.ConfirmJournal());
-  }
-  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(co_await (file->IsUnstored() ? node.locks.CommitWithLink(*file, link)
+                                                  : LinkPinnedFile(node, session, *file, link)));
   node.files.RemoveUnnamedFile(id);
   ++session.GetStatistics().create_count;
   co_return attributes;

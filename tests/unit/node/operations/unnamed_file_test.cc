@@ -17,6 +17,23 @@ class UnnamedFileTest : public PublicationTest {
   void Store(const OpenedFile& file) {
     ASSERT_OK(Run(first_.CheckAccess(root_, file.attributes.id, R_OK)));
   }
+  // Returns an open file that is a pinned orphan without a write lock.
+  OpenedFile CreateUnlockedOrphan() {
+    const OpenedFile file = CreateUnnamed(data_);
+    Store(file);
+    CHECK(Run(first_.Sync(file.handle)));
+    return file;
+  }
+  void WaitUntilReclaimed() {
+    world_.RunFor(3 * kLeasePeriod);
+    ASSERT_EQ(CheckStore(lun_.GetStore(), /*verify_data=*/false).value().orphan_inode_count, 0);
+  }
+  // Causes a takeover that no heartbeat of `first_` can notice.
+  void StallHeartbeats() {
+    InterceptFirst([](const LunCommand& command, CommandPlan& plan) {
+      plan.is_held = command.priority == Priority::kHeartbeat;
+    });
+  }
   // The first write of the inode times out, and executes much later unless it is drained.
   void DelayInodeWrite(const OpenedFile& file) {
     InterceptFirst([this, id = file.attributes.id](const LunCommand& command, CommandPlan& plan) {
@@ -139,6 +156,37 @@ TEST_P(UnnamedFileTest, TakeoverLosesTheFile) {
     first_.Release(file.handle);
   }
   ExpectCleanVolume(0);
+}
+
+TEST_P(UnnamedFileTest, EveryCallReportsAFileThatWasReclaimedAfterATakeoverAsLost) {
+  const OpenedFile file = CreateUnlockedOrphan();
+  const InodeId id = file.attributes.id;
+  StallFirst();
+  WaitUntilReclaimed();
+  Heal();
+  Bytes contents(data_.size());
+  EXPECT_EQ(RunForErrno(first_.Write(root_, file.handle, 0, data_)), EIO);
+  EXPECT_EQ(RunForErrno(first_.Read(file.handle, 0, contents)), EIO);
+  EXPECT_EQ(RunForErrno(first_.Sync(file.handle)), EIO);
+  EXPECT_EQ(RunForErrno(first_.Allocate(root_, file.handle, {.size = 1 << 20})), EIO);
+  EXPECT_EQ(RunForErrno(first_.Seek(file.handle, 0, SeekTarget::kHole)), EIO);
+  EXPECT_EQ(RunForErrno(first_.GetAttributes(id)), EIO);
+  EXPECT_EQ(RunForErrno(first_.SetAttributes(root_, id, {.mode = 0600})), EIO);
+  EXPECT_EQ(RunForErrno(first_.SetExtendedAttribute(root_, id, "user.a", "b", 0)), EIO);
+  EXPECT_EQ(RunForErrno(first_.Open(root_, id, O_RDONLY)), EIO);
+  EXPECT_EQ(Link(file, "tile"), EIO);
+  first_.Release(file.handle);
+  ExpectCleanVolume(0);
+}
+
+TEST_P(UnnamedFileTest, LinkReportsTheLossBeforeAHeartbeatNoticesTheTakeover) {
+  const OpenedFile file = CreateUnlockedOrphan();
+  StallHeartbeats();
+  WaitUntilReclaimed();
+  // Only later commands pass.
+  InterceptFirst([](const LunCommand& /*command*/, CommandPlan& /*plan*/) {});
+  EXPECT_EQ(Link(file, "tile"), EIO);
+  EXPECT_EQ(ReadOnPeer(MakeName("tile")), std::nullopt);
 }
 
 // The aborted attempt leaves a valid image with one link in a block that belongs to the pool.

@@ -149,6 +149,9 @@ TEST_P(LostLockTest, ProcessesWithoutALostLockKeepWorking) {
 }
 
 TEST_P(LostLockTest, StoresToAMappingAreRefusedOnlyIfAHolderMayShareIt) {
+  if (!HasSharedMappings()) {
+    GTEST_SKIP() << "the kernel refuses MAP_SHARED with direct I/O";
+  }
   const std::string store = R"(wait_for_takeover(); mapping[:5] = b"stale"; )";
   const std::string sync = R"(mapping.flush(); os.truncate("catalog", 5))";
   StartScript(

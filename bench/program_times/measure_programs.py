@@ -73,9 +73,10 @@ def copy_tree(source: Path, targets: list[Path]) -> None:
 
 def run_script(script: str, variables: dict[str, Path]) -> bytes:
     user = sharing.UNPRIVILEGED_ID if os.geteuid() == 0 else None
+    environment = {name: str(path) for name, path in variables.items()}
     return subprocess.check_output(
         ["bash", "-euo", "pipefail", "-c", script],
-        env={"PATH": os.defpath, "HOME": "/", "OPENBLAS_NUM_THREADS": "1", **variables},
+        env={"PATH": os.defpath, "HOME": "/", "OPENBLAS_NUM_THREADS": "1", **environment},
         cwd="/",
         user=user,
         group=user,
@@ -220,7 +221,8 @@ def measure_sharing(name: str, filesystems: dict[str, Filesystem]) -> Figures:
         if name == sharing.SLOW_NODE_WORKLOAD and mounts.disk_server:
             mounts.disk_server.run_fault("--initiator", "node-0", "--latency", "20ms")
             stack.callback(mounts.disk_server.run_fault, "--clear")
-        return sharing.WORKLOADS[name](make_shared_directory(mounts.roots[:8]))
+        figures = sharing.WORKLOADS[name](make_shared_directory(mounts.roots[:8]))
+    return figures
 
 
 def prepare_inputs(

@@ -48,6 +48,7 @@ struct Inode : boost::intrusive_ref_counter<Inode> {
   void ReleaseBlocks() { used_block_count -= block_count.exchange(0); }
 
   std::atomic<mode_t> mode;
+  uid_t uid = 0;
   std::atomic<time_t> modification_time = 0;
   std::atomic<uint64_t> size = 0;
   std::atomic<uint64_t> block_count = 0;
@@ -88,6 +89,7 @@ struct stat GetAttributes(const Inode& inode) {
   attributes.st_ino = reinterpret_cast<fuse_ino_t>(&inode);
   attributes.st_mode = inode.mode;
   attributes.st_nlink = 1;
+  attributes.st_uid = inode.uid;
   attributes.st_mtime = inode.modification_time;
   attributes.st_size = inode.size;
   attributes.st_blocks = inode.block_count * (kBlockSize / 512);
@@ -103,8 +105,9 @@ fuse_entry_param MakeEntry(InodePointer inode) {
 }
 
 // Returns null if the name exists.
-InodePointer AddInode(fuse_ino_t parent, const char* name, mode_t mode) {
+InodePointer AddInode(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
   const InodePointer inode(new Inode(mode));
+  inode->uid = fuse_req_ctx(request)->uid;
   Shard& shard = GetShard(parent, name);
   const std::lock_guard lock(shard.mutex);
   return shard.entries.try_emplace(name, inode).second ? inode : nullptr;
@@ -137,7 +140,7 @@ void ReplyWithAttributes(fuse_req_t request, fuse_ino_t number, fuse_file_info*)
 }
 
 void MakeNode(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, dev_t) {
-  if (InodePointer inode = AddInode(parent, name, mode)) {
+  if (InodePointer inode = AddInode(request, parent, name, mode)) {
     const fuse_entry_param entry = MakeEntry(std::move(inode));
     fuse_reply_entry(request, &entry);
   } else {
@@ -151,7 +154,7 @@ void MakeDirectory(fuse_req_t request, fuse_ino_t parent, const char* name, mode
 
 void Create(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
             fuse_file_info* file) {
-  if (InodePointer inode = AddInode(parent, name, mode)) {
+  if (InodePointer inode = AddInode(request, parent, name, mode)) {
     const fuse_entry_param entry = MakeEntry(std::move(inode));
     file->direct_io = 1;
     fuse_reply_create(request, &entry, file);

@@ -2,7 +2,7 @@
 //
 // It asks as much of the kernel as Diskbound does (entry and attribute timeouts of 0, direct I/O,
 // parallel lookups, no default_permissions), but keeps one tree in memory for all of its mounts. It
-// implements only what the benchmarks call: no permissions, owners, links or moves of directories.
+// implements only what the benchmarks call: no permissions, groups, links or moves of directories.
 #pragma once
 
 #include <cstdint>

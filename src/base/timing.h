@@ -70,6 +70,14 @@ struct Timing {
   Duration min_commit_retry_delay = heartbeat_interval / 20;
   Duration max_commit_retry_delay = heartbeat_interval / 2;
 
+  // Advisory locks.
+  // How long the head of a queue may repeat its request, and the limit of that for a whole queue.
+  Duration max_lock_time_slice = heartbeat_interval / 10;
+  Duration max_lock_queue_cycle = heartbeat_interval;
+  // After this long, apart from round trips, a lock's holder leaves the head of its queue.
+  Duration max_queued_lock_hold_time = heartbeat_interval / 4;
+  Duration delegation_suspension_time = heartbeat_interval / 2;
+
   // Transactions.
   // What a peer allows the owner of an intent, apart from round trips, before it aborts it.
   Duration abort_scheduling_delay = heartbeat_interval / 50;
@@ -116,8 +124,8 @@ static_assert(IsStrictlyIncreasing({kMinTiming.max_steady_heartbeat_delay,
                                     kMinTiming.command_timeout, kMinTiming.takeover_delay}));
 // A read lease outlasts the next heartbeat, and has ended before a takeover.
 static_assert(IsStrictlyIncreasing({kMinTiming.heartbeat_interval + kMinTiming.max_report_delay,
-                                    kMinTiming.read_lease_duration,
-                                    kMinTiming.read_lease_wait_time, kMinTiming.takeover_delay}));
+                                    kMinTiming.read_lease_duration, kMinTiming.read_lease_wait_time,
+                                    kMinTiming.takeover_delay}));
 // A holder polls at least once before a recall gives up on it.
 static_assert(kMinTiming.key_poll_interval < kMinTiming.listed_recall_timeout);
 // A lock is polled while it is held, and a deferred intent outlasts the writes that will use it.

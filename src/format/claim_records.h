@@ -17,11 +17,18 @@ enum class ClaimType : uint8_t {
   kWriteLock,
   // A node with a high latency changes the directory, so peers spread its names over more leaves.
   kSlowWriter,
+  // A position in a queue for advisory locks. ClaimKey::sector is a hash of the file and the range.
+  kAdvisoryLock,
+  // Peers in such queues take no delegation of the inode's advisory locks.
+  kDelegationRecall,
 };
 
 struct ClaimKey {
   auto operator<=>(const ClaimKey&) const = default;
   void Visit(auto& archive) { archive(type, Uint48{sector}); }
+
+  // Only requests for advisory locks heed such a claim, and it can last for any time.
+  [[nodiscard]] bool IsAdvisory() const { return type >= ClaimType::kAdvisoryLock; }
 
   ClaimType type = ClaimType::kRecord;
   SectorNumber sector;

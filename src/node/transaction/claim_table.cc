@@ -55,6 +55,11 @@ ClaimTable::Handle ClaimTable::AddClaim(ClaimKey key) {
   return {this, [key](ClaimTable* table) { table->ReleaseHandle(key); }};
 }
 
+Task<ClaimTable::Handle> ClaimTable::AddLastClaim(ClaimKey key) {
+  co_await Refresh(volume_.GetLatency() * 4);
+  co_return AddClaim(key);
+}
+
 void ClaimTable::ReleaseHandle(ClaimKey key) {
   OwnClaim& claim = claims_.at(key);
   CHECK(claim.handle_count > 0);
@@ -85,7 +90,9 @@ std::vector<Claim> ClaimTable::CollectClaims() {
       claims.push_back({key, claim.ticket});
     }
   }
-  std::ranges::sort(claims, {}, &Claim::ticket);
+  std::ranges::sort(claims, {}, [](const Claim& claim) {
+    return std::pair(claim.key.IsAdvisory(), claim.ticket);
+  });
   claims.resize(std::min(claims.size(), ClaimList::kCapacity));
   return claims;
 }
@@ -147,7 +154,7 @@ void ClaimTable::RecordAttempt() {
   // Many nodes that each make few attempts can starve a peer together.
   constexpr Duration kMaxPollInterval = std::chrono::seconds(1);
   Duration max_age = ++attempt_count_ >= kAttemptsPerPoll ? kStarvationTime * 2 : kMaxPollInterval;
-  if (peers_.HasRecentClaims()) {
+  if (peers_.HasRecentTransactionClaims()) {
     max_age = std::max(kActivePollInterval, volume_.GetLatency() * 4);
   }
   if (peers_.IsRefreshDue(max_age)) {

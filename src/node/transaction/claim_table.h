@@ -39,6 +39,8 @@ class ClaimTable {
   Task<> Run(WriteChannel& channel, SlotView slots);
 
   [[nodiscard]] Handle AddClaim(ClaimKey key);
+  // First reads the table, so that the claim follows those that peers have made by now.
+  Task<Handle> AddLastClaim(ClaimKey key);
   // Keeps a claim on `key` for `duration` from now, which replaces any earlier duration.
   void SetClaimDuration(ClaimKey key, Duration duration);
   [[nodiscard]] bool HasOwnClaim(ClaimKey key) const { return claims_.contains(key); }
@@ -46,6 +48,8 @@ class ClaimTable {
   // Returns when a command that is sent next is likely to execute after peers have seen the claims.
   Task<> WaitUntilVisible();
 
+  // Reads the peers' claims, unless a read is running or less than `max_age` old.
+  Task<> Refresh(Duration max_age);
   // Counts an attempt of a transaction. Reads the table in the background if a poll is due.
   void RecordAttempt();
   // The number of peers' claims on `key` that precede every claim of this node on `related_keys`.
@@ -81,8 +85,6 @@ class ClaimTable {
   std::vector<Claim> CollectClaims();
   // Keeps this node's record at `address` current for as long as it has claims.
   Task<> RunRecordWriter(WriteChannel& channel, RecordAddress address);
-  // Reads the peers' claims, unless the last read is less than `max_age` old.
-  Task<> Refresh(Duration max_age);
 
   Volume& volume_;
   PeerClaims peers_;

@@ -35,11 +35,18 @@ Task<> PeerClaims::Refresh(size_t record_count, size_t own_index) {
     for (const Claim& claim : record.claims) {
       max_ticket_ = std::max(max_ticket_, claim.ticket);
       activity_end_ = read_time_ + std::chrono::seconds(1);
+      if (!claim.key.IsAdvisory()) {
+        transaction_activity_end_ = activity_end_;
+      }
     }
   }
 }
 
 bool PeerClaims::HasRecentClaims() const { return volume_.GetRuntime().Now() < activity_end_; }
+
+bool PeerClaims::HasRecentTransactionClaims() const {
+  return volume_.GetRuntime().Now() < transaction_activity_end_;
+}
 
 Duration PeerClaims::GetMaxClaimantLatency(ClaimKey key) const {
   Duration latency{};

@@ -20,6 +20,8 @@ class PeerClaims {
 
   // Whether a read in the last second has found a claim that had not expired.
   [[nodiscard]] bool HasRecentClaims() const;
+  // The same without advisory claims.
+  [[nodiscard]] bool HasRecentTransactionClaims() const;
   // The number of claims that had priority, at the last read, over `claim` in the record `index`.
   [[nodiscard]] size_t CountPredecessors(const Claim& claim, size_t index) const;
   // The highest latency among the peers that claim `key`, or zero.
@@ -39,6 +41,7 @@ class PeerClaims {
   bool is_reading_ = false;
   Instant read_time_{};
   Instant activity_end_{};
+  Instant transaction_activity_end_{};
   uint64_t max_ticket_ = 0;
 };
 

@@ -17,6 +17,8 @@ class WaitTimer {
   [[nodiscard]] Duration GetElapsedTime() const {
     return volume_.GetRuntime().Now() - start_ - GetOutageTime();
   }
+  // Leaves the time of outages as it is.
+  void RestartElapsedTime() { start_ += GetElapsedTime(); }
   [[nodiscard]] bool HasIoTimedOut() const { return GetOutageTime() >= volume_.GetIoTimeout(); }
 
  private:
@@ -40,6 +42,8 @@ class Backoff {
   // lease period, after the I/O timeout, or if the call has been cancelled.
   Task<Status> Wait();
 
+  // Records progress, after which the wait may last another lease period.
+  void RestartTimeout() { timer_.RestartElapsedTime(); }
   [[nodiscard]] Duration GetElapsedTime() const { return timer_.GetElapsedTime(); }
 
  private:

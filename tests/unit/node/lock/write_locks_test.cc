@@ -85,6 +85,45 @@ TEST_P(AppendFairnessTest, SlowAppenderHasBoundedWaits) {
 
 INSTANTIATE_TEST_SUITE_P(, AppendFairnessTest, testing::Combine(testing::Bool(), testing::Bool()));
 
+class WriteLockQueueTest : public ContentionFixture {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(StartNodes(handles.size()));
+    const InodeId file = MakeNode(0, {root, "file"})->id;
+    for (size_t index = 0; index < handles.size(); ++index) {
+      handles.at(index) = RunTask(index, GetFilesystem(index).Open(caller, file, O_WRONLY)).value();
+    }
+  }
+
+  // Keeps the lock for `duration`, as a write of many parts does.
+  Task<Status> WriteSlowly(size_t index, Duration duration) {
+    GetFilesystem(index).SetPartialWrite(handles.at(index), true);
+    CO_RETURN_IF_ERROR(co_await GetFilesystem(index).Write(caller, handles.at(index), 0, record));
+    holders.push_back(index);
+    co_await cluster->GetNode(index).process->Sleep(duration);
+    co_return co_await GetFilesystem(index).Sync(handles.at(index));
+  }
+  // The last node starts first, and each other one `interval` after the previous one.
+  void RunWriters(Duration write_duration, Duration interval) {
+    for (size_t index = handles.size(); index-- > 0; GetWorld().RunFor(interval)) {
+      StartLoop(index, [=, this](Filesystem&, const std::string&) {
+        return WriteSlowly(index, write_duration);
+      });
+    }
+    StopLoopsAfter(write_duration * 8);
+    EXPECT_THAT(loops, testing::Each(testing::Field(&LoopResult::error_count, 0)));
+    holders.resize(8);
+    EXPECT_THAT(holders, testing::ElementsAre(3, 2, 1, 0, 3, 2, 1, 0));
+  }
+
+  std::array<FileHandle, 4> handles{};
+  std::vector<size_t> holders;
+};
+
+TEST_F(WriteLockQueueTest, WaiterOutlastsALeasePeriodWhileTheQueueAdvances) { RunWriters(9s, 1s); }
+
+TEST_F(WriteLockQueueTest, WritersAreServedInTheOrderOfTheirArrival) { RunWriters(700ms, 150ms); }
+
 class LockHolderTest : public ContentionFixture {
  protected:
   void SetUp() override { ASSERT_NO_FATAL_FAILURE(StartNodes(2)); }

@@ -39,7 +39,7 @@ struct NewIncarnation {
 };
 
 // Takes the next incarnation number and creates its journal.
-Task<Result<NewIncarnation>> CreateIncarnation(WriteChannel& channel);
+Task<Result<NewIncarnation>> CreateIncarnation(WriteChannel& channel, bool is_tool);
 
 struct AcquiredSlot {
   SlotIndex index;

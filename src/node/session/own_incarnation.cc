@@ -52,7 +52,9 @@ Task<Result<std::unique_ptr<OwnIncarnation>>> CreateOwnIncarnation(Volume& volum
     CO_ASSIGN_OR_RETURN(key, co_await RegisterNewKey(volume));
   }
   auto channel = std::make_unique<WriteChannel>(volume);
-  CO_ASSIGN_OR_RETURN(NewIncarnation incarnation, co_await CreateIncarnation(*channel));
+  CO_ASSIGN_OR_RETURN(
+      NewIncarnation incarnation,
+      co_await CreateIncarnation(*channel, registration == Registration::kExisting));
   co_return std::make_unique<OwnIncarnation>(std::move(channel), reader, std::move(incarnation),
                                              key);
 }

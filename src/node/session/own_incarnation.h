@@ -48,7 +48,7 @@ Task<Result<uint64_t>> RegisterNewKey(Volume& volume);
 
 enum class Registration : uint8_t {
   kNew,
-  // Uses the key that this host has, if any. Without one, writes fail with kRevoked.
+  // For tools: uses this host's key, if any. Without one, writes fail with kRevoked.
   kExisting,
 };
 

@@ -1,7 +1,7 @@
 // Reading and replacing the list in an inode's attachment block.
 #pragma once
 
-#include "format/attachments.h"
+#include "format/lock_list_owner.h"
 #include "node/file/checksum_mismatch.h"
 #include "node/inode/inode_state.h"
 #include "node/session/session.h"
@@ -52,6 +52,9 @@ Task<Status> WriteAttachedList(Session& session, Transaction& transaction, Inode
     std::optional<Bytes> contents = EncodeBlock(AttachmentContents<Entry>{list.entries});
     if (!contents) {
       co_return MakeError(ENOSPC);
+    }
+    if (field == &Inode::file_locks) {
+      StoreLockListOwner(*contents, list.entries.size(), id, superblock.volume_key);
     }
     // A replacement frees as much as it takes, and must work on a full volume.
     const ReserveAccess reserve_access =

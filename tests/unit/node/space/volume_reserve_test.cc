@@ -112,6 +112,46 @@ TEST_P(VolumeReserveTest, StatisticsDoNotOfferTheReserve) {
   EXPECT_EQ(space.available_block_count, 0);
 }
 
+class DeadNodeLockReserveTest : public VolumeReserveTest {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(cluster.MountAll());
+    for (int index = 0; index < 64; ++index) {
+      files.push_back(
+          CloseFile(cluster, CreateFile(cluster, 0, {root, fmt::format("lock-{}", index)}, 0)));
+    }
+    FillVolume();
+  }
+
+  // Locks further files until one fails. Returns how many it has locked.
+  size_t ExhaustLockReserve(size_t node_index) {
+    for (size_t lock_count = 0;; ++lock_count) {
+      const Operation& opener =
+          cluster.Run(node_index, {.type = kOpen, .inode = files.at(next_file_index++)});
+      const Operation lock = {.type = kSetLock,
+                              .opener = &opener,
+                              .lock = {.kind = LockKind::kFlock, .mode = LockMode::kExclusive}};
+      if (const int error = cluster.Run(node_index, lock).error) {
+        EXPECT_EQ(error, ENOLCK);
+        return lock_count;
+      }
+    }
+  }
+
+  std::vector<InodeId> files;
+  size_t next_file_index = 0;
+};
+
+TEST_P(DeadNodeLockReserveTest, ReturnsAfterTheTakeoverAndNotBefore) {
+  ASSERT_GE(ExhaustLockReserve(0), kGroupReserveSize);
+  EXPECT_EQ(ExhaustLockReserve(1), 0);
+  cluster.CrashNode(0);
+  cluster.GetWorld().RunFor(2 * cluster.GetLeasePeriod());
+  const size_t lock_count = ExhaustLockReserve(1);
+  EXPECT_GE(lock_count, kGroupReserveSize);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, DeadNodeLockReserveTest, testing::Bool(), GetFencingModeName);
 INSTANTIATE_TEST_SUITE_P(Fencing, VolumeReserveTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Upgrades the full, crashed volumes that check_old_release.py made with released executables.
 #include "format/key_records.h"
+#include "format/sector_faults.h"
 #include "format/slot_area.h"
 #include "format/test_volume.h"
 #include "tools/eviction/eviction.h"
@@ -285,6 +286,30 @@ TEST_P(UpgradeTest, SkipsARefusedSectorThatMayWorkAgainLater) {
       ExpectOriginalFiles(volume);
       EXPECT_TRUE(volume.RunRepair().value().after.IsClean());
     }
+  }
+}
+
+TEST_P(UpgradeTest, NoUnreadableSectorOrBlockPreventsIt) {
+  std::set<SectorNumber> sectors = {kToolTableSector, Superblock::GetVolumeBackupAddress().sector};
+  // The upgrade touches no other sector.
+  for (const auto& [sector, contents] : RecordUpgrade()) {
+    sectors.insert(sector);
+  }
+  const SectorNumber record_sector = Superblock::GetVolumeAddress().sector;
+  for (const std::set<SectorNumber>& fault : ListSectorAndBlockFaults(sectors)) {
+    SCOPED_TRACE(fmt::format("{} sectors from {}", fault.size(), *fault.begin()));
+    TestVolume volume(image);
+    volume.RefuseSectors(fault);
+    if (fault.contains(record_sector)) {
+      // Format 1 has no other copy, so no release mounts this volume before the runbook's repair.
+      EXPECT_THAT(volume.RunUpgrade(), FailsWithText(EIO, "cannot read sector 8"));
+      volume.RefuseSectors({});
+      volume.lun.GetStore().Write(record_sector, Sector());
+      ASSERT_OK(volume.RunRepair());
+    }
+    ASSERT_OK(volume.RunUpgrade(/*were_hosts_reset=*/true));
+    volume.RefuseSectors({});
+    ExpectOriginalFiles(volume);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <cstring>
 #include <filesystem>
@@ -78,7 +79,7 @@ Result<std::vector<NewFile>> ParseBatch(std::span<const uint8_t> batch) {
   return files;
 }
 
-std::set<std::string, std::less<>> ParseNestedMountNames(const std::string& mount_info) {
+std::vector<std::filesystem::path> ParseNestedMountPoints(const std::string& mount_info) {
   constexpr size_t kParentIdIndex = 1;
   constexpr size_t kMountPointIndex = 4;
   std::map<std::string, std::string> volume_mount_points;
@@ -94,7 +95,7 @@ std::set<std::string, std::less<>> ParseNestedMountNames(const std::string& moun
       mounts[fields.front()] = fields;
     }
   }
-  std::set<std::string, std::less<>> names;
+  std::vector<std::filesystem::path> paths;
   for (const auto& [id, fields] : mounts) {
     const auto parent = volume_mount_points.find(fields[kParentIdIndex]);
     // After chroot(2) the table omits the mount of the root directory, which may be a volume's.
@@ -102,9 +103,21 @@ std::set<std::string, std::less<>> ParseNestedMountNames(const std::string& moun
         parent != volume_mount_points.end()
             ? parent->second != fields[kMountPointIndex]
             : !mounts.contains(fields[kParentIdIndex]) && fields[kMountPointIndex] != "/";
-    if (std::string path; is_nested && absl::CUnescape(fields[kMountPointIndex], &path)) {
-      names.insert(std::filesystem::path(path).filename());
+    absl::string_view escaped_path = fields[kMountPointIndex];
+    if (parent != volume_mount_points.end()) {
+      absl::ConsumePrefix(&escaped_path, parent->second);
     }
+    if (std::string path; is_nested && absl::CUnescape(escaped_path, &path)) {
+      paths.emplace_back(path);
+    }
+  }
+  return paths;
+}
+
+std::set<std::string, std::less<>> ParseNestedMountNames(const std::string& mount_info) {
+  std::set<std::string, std::less<>> names;
+  for (const std::filesystem::path& path : ParseNestedMountPoints(mount_info)) {
+    names.insert(path.filename());
   }
   return names;
 }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "format/lost_and_found.h"
 #include "format/name_hash.h"
 #include "tools/admin/mkfs.h"
 
@@ -119,7 +120,7 @@ class Salvage {
   Task<Result<DirectoryEntry>> OpenLostAndFound() {
     const InodeId root = superblock_.GetRootInode();
     for (uint64_t attempt = 0;; ++attempt) {
-      const std::string name = AddSuffix("lost+found", attempt);
+      const std::string name = AddSuffix(std::string(kLostAndFoundName), attempt);
       CO_ASSIGN_OR_RETURN(Leaf leaf, co_await FindLeaf(root, name));
       if (const DirectoryEntry* entry = leaf.FindEntry(name)) {
         CO_ASSIGN_OR_RETURN(const bool is_private, co_await IsPrivateDirectory(entry->inode));

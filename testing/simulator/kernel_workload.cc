@@ -21,6 +21,14 @@ uint8_t* FindValueInPage(SimulatedInode::Page& page, uint64_t cell_index) {
   return &page.bytes[GetValueOffset(cell_index) % kSimulatedPageSize];
 }
 
+// A write may be lost only if the next fsync or close of its descriptor, with `status`, fails.
+Status ConfirmUnsyncedWrites(KernelWorkload::Client& client, Status status) {
+  for (RegisterWrite* const write : std::exchange(client.unsynced_writes, {})) {
+    write->is_certain |= status.has_value();
+  }
+  return status;
+}
+
 }  // namespace
 
 KernelWorkload::KernelWorkload(SimulatedCluster& cluster)
@@ -75,12 +83,6 @@ Task<> KernelWorkload::RunCalls(Client& client, size_t call_count) {
 }
 
 bool KernelWorkload::IsExpectedError(const Client& client, const Error& error) const {
-  // A documented limit: a shrink that precedes the first page read pins nothing.
-  if (!client.has_read_page &&
-      error.ToString().find("raced with a truncation") != std::string::npos) {
-    CountBranch("kernel.first_page_read_failed");
-    return true;
-  }
   return failed_node_index_ || (client.may_have_failed_descriptor && error.code == EIO) ||
          (has_had_failure_ && error.kind == ErrorKind::kDataLoss);
 }
@@ -90,14 +92,14 @@ void KernelWorkload::BeginFailure(Client& client) {
   exact_size_.reset();
   failed_node_index_ = client.node_index;
   client.may_have_failed_descriptor = true;
-  for (RegisterWrite* const write : std::exchange(client.unsynced_writes, {})) {
+  for (RegisterWrite* const write : client.unsynced_writes) {
     write->is_certain = false;
   }
 }
 
 Task<Status> KernelWorkload::OpenFile(Call call) {
   Client& client = call.client;
-  client.has_read_page = false;
+  client.unsynced_writes.clear();
   client.may_have_failed_descriptor = failed_node_index_ == client.node_index;
   CO_ASSIGN_OR_RETURN(client.descriptor,
                       co_await client.kernel->Open(random_.ChooseElement(client.flag_choices)));
@@ -107,16 +109,14 @@ Task<Status> KernelWorkload::OpenFile(Call call) {
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): RunCalls needs a member pointer.
 Task<Status> KernelWorkload::CloseFile(Call call) {
   Client& client = call.client;
-  CO_RETURN_IF_ERROR(co_await client.kernel->Close(*std::exchange(client.descriptor, {})));
-  client.unsynced_writes.clear();
-  co_return Status();
+  co_return ConfirmUnsyncedWrites(
+      client, co_await client.kernel->Close(*std::exchange(client.descriptor, {})));
 }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): RunCalls needs a member pointer.
 Task<Status> KernelWorkload::SyncFile(Call call) {
-  CO_RETURN_IF_ERROR(co_await call.client.kernel->Sync(*call.client.descriptor));
-  call.client.unsynced_writes.clear();
-  co_return Status();
+  Client& client = call.client;
+  co_return ConfirmUnsyncedWrites(client, co_await client.kernel->Sync(*client.descriptor));
 }
 
 Task<Status> KernelWorkload::ReadCell(Call call) {
@@ -136,7 +136,6 @@ Task<Status> KernelWorkload::LoadCell(Call call) {
   CO_ASSIGN_OR_RETURN(const auto page, co_await call.client.kernel->FaultPage(descriptor, offset));
   CheckPresence(call, call.cell_index, offset < descriptor.file->size);
   if (page) {
-    call.client.has_read_page = true;
     uint64_t value = 0;
     std::memcpy(&value, FindValueInPage(*page, call.cell_index), sizeof(value));
     CheckValue(call, value);
@@ -148,7 +147,6 @@ Task<Status> KernelWorkload::StoreCell(Call call) {
   CO_ASSIGN_OR_RETURN(const auto page,
                       co_await call.client.kernel->FaultPage(*call.client.descriptor,
                                                              GetValueOffset(call.cell_index)));
-  call.client.has_read_page |= page != nullptr;
   // POSIX does not define the effect of a store beyond the size.
   if (page && !presences_.MayRead(call.cell_index, 0, call.start_tick)) {
     std::memcpy(FindValueInPage(*page, call.cell_index), &call.start_tick, sizeof(uint64_t));
@@ -156,7 +154,7 @@ Task<Status> KernelWorkload::StoreCell(Call call) {
     RegisterWrite& write =
         *values_.AddWrite({call.cell_index, call.cell_index + 1, call.start_tick, ++tick_});
     CompleteWrite(call, write);
-    // A store through a failed descriptor can be lost, which its fsync reports.
+    // A store through a failed descriptor can be lost, which ConfirmUnsyncedWrites checks.
     write.is_certain &= !call.client.may_have_failed_descriptor;
   }
   co_return Status();
@@ -190,7 +188,12 @@ Task<Status> KernelWorkload::WriteCells(Call call) {
   CO_ASSIGN_OR_RETURN(const uint64_t position, co_await call.client.kernel->Write(
                                                    descriptor, offset, part, part_count, observer));
   for (RegisterWrite* const write : progress->values) {
-    CompleteWrite(call, *write);
+    if (is_append && write != progress->values.back()) {
+      // The node has repeated the append after a takeover, possibly at another offset.
+      write->end_tick = ++tick_;
+    } else {
+      CompleteWrite(call, *write);
+    }
   }
   if (is_append && position / kCellSize > progress->values.back()->first_index) {
     // After a race with a peer's truncation, the kernel itself extends its size beyond the file's.
@@ -211,6 +214,10 @@ Task<Status> KernelWorkload::WriteCells(Call call) {
   for (RegisterWrite* const write : progress->presences) {
     write->end_tick = ++tick_;
     write->is_certain = is_pushed && failed_node_index_ != call.client.node_index;
+  }
+  if (is_pushed && expected_position && last_change_tick_ == call.start_tick &&
+      !failed_node_index_) {
+    exact_size_ = std::max(*expected_position, position + part_count * part.size());
   }
   co_return Status();
 }

@@ -20,8 +20,7 @@ class KernelWorkload {
     std::optional<SimulatedKernel::Descriptor> descriptor{};
     // The node may have been taken over since `descriptor` was opened.
     bool may_have_failed_descriptor = false;
-    // Since `descriptor` was opened.
-    bool has_read_page = false;
+    // The writes and stores through `descriptor` since its last fsync.
     std::vector<RegisterWrite*> unsynced_writes{};
   };
 
@@ -73,8 +72,8 @@ class KernelWorkload {
   size_t last_writer_index_ = 0;
   const std::shared_ptr<void> change_token_ = std::make_shared<int>();
   uint64_t last_change_tick_ = 0;
-  // The size after a truncation that no other change has overlapped or followed. FUSE cannot give
-  // an append the right position beside concurrent changes.
+  // The size after a truncation and any synced writes, if no other change has overlapped them. FUSE
+  // cannot give an append the right position beside concurrent changes.
   std::optional<uint64_t> exact_size_;
   std::optional<size_t> failed_node_index_;
   bool has_had_failure_ = false;

@@ -4,8 +4,9 @@
 
 namespace diskbound {
 
-Task<> SimulatedMount::Preempt() {
-  return runtime.Sleep(random.GenerateDuration(std::chrono::microseconds(1), max_scheduling_delay));
+Task<> SimulatedMount::Preempt(Duration extra_delay) {
+  return runtime.Sleep(extra_delay +
+                       random.GenerateDuration(std::chrono::microseconds(1), max_scheduling_delay));
 }
 
 Task<> SimulatedMount::QueueRequest() {
@@ -120,7 +121,7 @@ Task<Result<SimulatedInode::PagePointer>> SimulatedInode::FaultPage(pid_t thread
   while (index * kSimulatedPageSize < size) {
     if (!pages_.contains(index)) {
       const uint64_t size_limit = size;
-      co_await mount_.Preempt();
+      co_await mount_.Preempt(readahead_delay);
       if (!pages_.contains(index)) {
         StartReadahead(handle, index, size_limit);
       }
@@ -185,7 +186,7 @@ Task<> SimulatedInode::AdoptSize(pid_t thread_id, uint64_t new_size) {
   if (std::exchange(size, new_size) == new_size) {
     co_return;
   }
-  co_await mount_.Preempt();
+  co_await mount_.Preempt(page_truncation_delay);
   const auto truncate_page = [&](uint64_t index, Page& page) -> Task<> {
     if (index * kSimulatedPageSize < new_size) {
       CountBranch("kernel.page_zeroed");

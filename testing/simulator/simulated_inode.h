@@ -13,7 +13,7 @@ inline constexpr uint64_t kSimulatedPageSize = 4096;
 // What the inodes of one mount share.
 struct SimulatedMount {
   // The delay until a runnable thread takes its next step.
-  Task<> Preempt();
+  Task<> Preempt(Duration extra_delay = {});
   // The delay until the node receives a request.
   Task<> QueueRequest();
   // An uninterruptible wait. `is_done` holds on return.
@@ -75,6 +75,9 @@ class SimulatedInode {
   size_t running_writeback_count = 0;
   size_t failed_writeback_count = 0;
   std::set<FileHandle> read_write_handles;
+  // For scripted races: delays after a fault's check of the size, and after a change of the size.
+  Duration readahead_delay{};
+  Duration page_truncation_delay{};
 
  private:
   Task<> LockPage(pid_t thread_id, Page& page);

@@ -48,6 +48,7 @@ Task<Result<SimulatedInode*>> SimulatedKernel::LookUpFile(pid_t thread_id) {
   co_await mount_.QueueRequest();
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await mount_.filesystem.Lookup(caller_, entry_));
+  co_await cache_.WaitForLookupSize(attributes.id);
   if (current_inode_ == nullptr) {
     current_inode_ = &inodes_.emplace_back(mount_, KernelInode{attributes.id, inodes_.size() + 1},
                                            attributes.size);
@@ -235,6 +236,20 @@ Task<Status> SimulatedKernel::PassInodeLock(KernelInode inode, pid_t& thread_id)
   co_await GetInode(inode).Lock(thread.id);
   GetInode(inode).Unlock();
   co_await mount_.Preempt();
+  co_return Status();
+}
+
+Task<Status> SimulatedKernel::HoldInodeLock(KernelInode inode, pid_t& thread_id) {
+  const Thread thread(*this, &thread_id);
+  co_await mount_.Preempt();
+  co_await GetInode(inode).Lock(thread.id);
+  co_await mount_.QueueRequest();
+  const Result<Attributes> reply =
+      co_await cache_.RunAttributeChange(inode, thread.id, /*is_truncation=*/false,
+                                         [&] { return mount_.filesystem.GetAttributes(inode.id); });
+  CHECK(HasErrorCode(reply, ECANCELED));
+  co_await mount_.Preempt();
+  GetInode(inode).Unlock();
   co_return Status();
 }
 

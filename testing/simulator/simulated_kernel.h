@@ -41,6 +41,7 @@ class SimulatedKernel final : public Kernel {
   Task<Status> RaiseSize(KernelInode inode, uint64_t size, pid_t& thread_id) override;
   Task<Status> LowerSize(KernelInode inode, uint64_t size, pid_t& thread_id) override;
   Task<Status> PassInodeLock(KernelInode inode, pid_t& thread_id) override;
+  Task<Status> HoldInodeLock(KernelInode inode, pid_t& thread_id) override;
   Task<Result<uint64_t>> ReadSize(KernelInode inode) override;
   ThreadState GetThreadState(pid_t thread_id) override;
   bool HasQueuedRequest() override { return mount_.queued_request_count > 0; }

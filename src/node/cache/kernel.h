@@ -51,6 +51,8 @@ class Kernel {
   virtual Task<Status> LowerSize(KernelInode inode, uint64_t size, pid_t& thread_id) = 0;
   // Acquires and releases the inode lock, which write(2) holds across all its requests.
   virtual Task<Status> PassInodeLock(KernelInode inode, pid_t& thread_id) = 0;
+  // Holds the inode lock during an attribute change, which KernelCache delays and then refuses.
+  virtual Task<Status> HoldInodeLock(KernelInode inode, pid_t& thread_id) = 0;
   // Waits for no page and no inode lock.
   virtual Task<Result<uint64_t>> ReadSize(KernelInode inode) = 0;
 

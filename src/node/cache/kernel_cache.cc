@@ -64,8 +64,8 @@ KernelCache::FilePointer KernelCache::FindFile(KernelInode inode) const {
   return found != files_.end() ? found->second->shared_from_this() : nullptr;
 }
 
-std::vector<KernelCache::FilePointer> KernelCache::FindFiles(InodeId id) const {
-  std::vector<FilePointer> files;
+KernelCache::FileList KernelCache::FindFiles(InodeId id) const {
+  FileList files;
   for (auto entry = files_.lower_bound({id, 0}); entry != files_.end() && entry->first.id == id;
        ++entry) {
     files.push_back(entry->second->shared_from_this());
@@ -78,6 +78,7 @@ void KernelCache::AddHandle(const FilePointer& file, int flags, FileHandle handl
   handles_[handle] = {file, is_read_write, (flags & O_ACCMODE) != O_WRONLY};
   file->has_appender |= (flags & O_APPEND) != 0;
   ++file->handle_count;
+  file->readable_handle_count += (flags & O_ACCMODE) != O_WRONLY ? 1 : 0;
   // The open drops the cached pages, and those that follow need the write lock.
   if (is_read_write) {
     if (file->read_write_handles.empty()) {
@@ -106,6 +107,7 @@ void KernelCache::ReleaseHandle(FileHandle handle) {
   if (file->read_write_handles.empty()) {
     SetWritablePages(*file, false);
   }
+  file->readable_handle_count -= is_readable ? 1 : 0;
   file->has_pages &= --file->handle_count > 0;
   if (file->running_writeback_count > 0) {
     runtime_.Spawn(ReleaseAfterWriteback(filesystem_, file, handle));

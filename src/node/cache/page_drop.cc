@@ -95,7 +95,8 @@ Task<> WaitForWriteback(CachedFile& file) {
 
 Task<Result<uint64_t>> DropPageRange(CachedFile& file, ByteRange range) {
   uint64_t read_count = file.writable_read_count;
-  if (!file.has_pages) {
+  if (!file.has_pages && !file.has_pin_without_pages &&
+      file.zero_shrink_state == CachedFile::ZeroShrinkState::kNone) {
     co_return read_count;
   }
   // The reply to a truncation can pin pages meanwhile, whose reads this drop does not restart.

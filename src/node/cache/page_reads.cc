@@ -1,4 +1,5 @@
-// The requests of KernelCache that read pages, or that lower the size of a file with pages.
+// The requests of KernelCache that read pages.
+#include "base/coverage.h"
 #include "base/peer_wait.h"
 #include "node/cache/kernel_cache.h"
 #include "node/cache/size_update.h"
@@ -19,13 +20,9 @@ bool IsAbandoned(const CallContext& context) {
 }
 
 // Returns when `is_done` holds. Fails with EAGAIN once a shrink pins the pages.
-Task<Status> WaitUnlessPinned(CachedFile& file, Instant deadline,
-                              absl::FunctionRef<bool()> is_done) {
+Task<Status> WaitUnlessPinned(CachedFile& file, absl::FunctionRef<bool()> is_done) {
   const CallContext& context = co_await GetCallContext();
   while (FindPinnedPages(file) == nullptr) {
-    if (file.runtime.Now() >= deadline) {
-      co_return MakeError(ErrorKind::kUnavailable, "a page read timed out");
-    }
     if (is_done()) {
       co_return Status();
     }
@@ -47,11 +44,10 @@ Task<> StoreCallResult(std::shared_ptr<CachedFile> file, Task<Value> call,
 // Returns the result of `call`, which may wait for a peer. Fails with EAGAIN once a shrink pins the
 // pages. After a failure, `call` may continue in the background.
 template <typename Value>
-Task<Result<Value>> RunUnlessPinned(CachedFile& file, Instant deadline, Task<Result<Value>> call) {
+Task<Result<Value>> RunUnlessPinned(CachedFile& file, Task<Result<Value>> call) {
   const auto result = std::make_shared<std::optional<Result<Value>>>();
   file.runtime.Spawn(StoreCallResult(file.shared_from_this(), std::move(call), result));
-  CO_RETURN_IF_ERROR(
-      co_await WaitUnlessPinned(file, deadline, [&] { return result->has_value(); }));
+  CO_RETURN_IF_ERROR(co_await WaitUnlessPinned(file, [&] { return result->has_value(); }));
   co_return std::move(**result);
 }
 
@@ -59,6 +55,14 @@ Task<Result<Value>> RunUnlessPinned(CachedFile& file, Instant deadline, Task<Res
 
 Task<Result<ReadResult>> KernelCache::ReadPages(FileHandle handle, uint64_t offset, size_t size) {
   const FilePointer file = handles_.at(handle).file;
+  while (file->zero_shrink_state == CachedFile::ZeroShrinkState::kStarting) {
+    co_await file->changed.Wait();
+  }
+  if (file->zero_shrink_state == CachedFile::ZeroShrinkState::kSizeIsZero) {
+    CountBranch("cache.read_during_zero_shrink");
+    file->has_empty_pages = true;
+    co_return ReadResult();
+  }
   RangeRequest read{.range = file->AlignToPages({offset, offset + size})};
   if (!std::exchange(file->has_pages, true)) {
     file->page_key_holder = filesystem_.GetReadLeaseHolder();
@@ -123,9 +127,9 @@ Task<Result<PreparedPages>> KernelCache::PreparePages(const PageRead& read) {
   read.request.is_outdated = false;
   // The first store to a clean page sends no request.
   const bool is_writable = !file.read_write_handles.empty();
-  CO_ASSIGN_OR_RETURN(PreparedPages pages, co_await RunUnlessPinned(file, read.deadline,
-                                                                    filesystem_.PreparePageRead(
-                                                                        read.handle, is_writable)));
+  CO_ASSIGN_OR_RETURN(
+      PreparedPages pages,
+      co_await RunUnlessPinned(file, filesystem_.PreparePageRead(read.handle, is_writable)));
   // The writers for which the read has waited have all asked for a drop.
   if (read.request.outdated_time < pages.read_time &&
       !HasOverlappingChange(file, read.request.range) &&
@@ -137,8 +141,7 @@ Task<Result<PreparedPages>> KernelCache::PreparePages(const PageRead& read) {
     const ReadOptions options{.needs_version = true};
     CO_ASSIGN_OR_RETURN(
         const ReadResult result,
-        co_await RunUnlessPinned(file, read.deadline,
-                                 filesystem_.ReadShared(read.handle, 0, 0, options)));
+        co_await RunUnlessPinned(file, filesystem_.ReadShared(read.handle, 0, 0, options)));
     pages.version = result.version;
   }
   co_return pages;
@@ -147,15 +150,15 @@ Task<Result<PreparedPages>> KernelCache::PreparePages(const PageRead& read) {
 Task<Result<ReadResult>> KernelCache::TryReadPages(const PageRead& read) {
   CachedFile& file = read.file;
   RangeRequest& request = read.request;
-  CO_RETURN_IF_ERROR(co_await WaitUnlessPinned(
-      file, read.deadline, [&] { return !HasOverlappingChange(file, request.range); }));
+  CO_RETURN_IF_ERROR(
+      co_await WaitUnlessPinned(file, [&] { return !HasOverlappingChange(file, request.range); }));
   const uint64_t change_count = file.ended_change_count;
   CO_ASSIGN_OR_RETURN(const PreparedPages pages, co_await PreparePages(read));
   // By a second read of the inode, a busy writer has the lock again, and this read would starve.
   const ReadOptions options{.version =
                                 request.outdated_time != Instant() ? pages.version : std::nullopt};
   Result<ReadResult> result = co_await RunUnlessPinned(
-      file, read.deadline, filesystem_.ReadShared(read.handle, read.offset, read.size, options));
+      file, filesystem_.ReadShared(read.handle, read.offset, read.size, options));
   if (!result && !request.is_outdated) {
     co_return result;
   }
@@ -180,7 +183,7 @@ Task<Result<ReadResult>> KernelCache::TryReadPages(const PageRead& read) {
   }
   permit.reset();
   if (needs_shrink() && !is_size_refused) {
-    CO_RETURN_IF_ERROR(co_await WaitUnlessPinned(file, read.deadline, is_idle));
+    CO_RETURN_IF_ERROR(co_await WaitUnlessPinned(file, is_idle));
     co_return MakeError(EAGAIN);
   }
   if (request.is_outdated) {
@@ -193,60 +196,6 @@ Task<Result<ReadResult>> KernelCache::TryReadPages(const PageRead& read) {
                         file.inode.id.block.GetValue());
   }
   co_return result;
-}
-
-FileHandle KernelCache::FindReadableHandle(const CachedFile& file) const {
-  FileHandle newest_handle = 0;
-  for (const auto& [handle, opened] : handles_) {
-    if (opened.file.get() == &file && opened.is_readable) {
-      newest_handle = std::max(newest_handle, handle);
-    }
-  }
-  return newest_handle;
-}
-
-Task<Status> KernelCache::LowerSizeOfPages(CachedFile& file, Instant deadline) {
-  RangeRequest request;
-  file.size_reads.push_back(request);
-  Status status;
-  while (const FileHandle handle = FindReadableHandle(file)) {
-    const Result<ReadResult> result = co_await RunPageRead({file, handle, 0, 0, request, deadline});
-    if (result) {
-      co_return Status();
-    }
-    if (handles_.contains(handle)) {
-      status = tl::unexpected(result.error());
-      break;
-    }
-  }
-  const Semaphore::Permit permit = co_await file.size_mutex.Acquire();
-  const SizeUpdateOptions update{.is_forced = true};
-  CO_RETURN_IF_ERROR(co_await UpdateKernelSize(file, file.peek_attributes, update));
-  co_return status;
-}
-
-Task<std::optional<PreparedPages>> KernelCache::PreparePin(CachedFile& file,
-                                                           Semaphore::Permit& permit) {
-  // A drop marks it, but no change overlaps it.
-  RangeRequest request{.range = {0, 0}};
-  file.size_reads.push_back(request);
-  while (const FileHandle handle = FindReadableHandle(file)) {
-    // The release of the write lock may be waiting for writeback, which a truncation suspends.
-    if (file.has_writable_pages) {
-      co_return PreparedPages();
-    }
-    permit.reset();
-    const PageRead read{file, handle, 0, 0, request};
-    const Result<PreparedPages> pages = co_await PreparePages(read);
-    permit = co_await file.size_mutex.Acquire();
-    if (pages && !request.is_outdated) {
-      co_return *pages;
-    }
-    if (!pages && handles_.contains(handle)) {
-      break;
-    }
-  }
-  co_return std::nullopt;
 }
 
 }  // namespace diskbound

@@ -104,6 +104,20 @@ Task<Result<PreparedPages>> Filesystem::PreparePageRead(FileHandle handle, bool 
   return RunCall<PreparePages>(*node_, CallType::kQuery, handle, is_writable);
 }
 
+void Filesystem::EndPageReads(InodeId id, bool releases_lock) {
+  const std::shared_ptr<File> file = node_->files.FindFile(id);
+  if (!file) {
+    return;
+  }
+  file->page_key = nullptr;
+  if (file->HasWritablePages()) {
+    file->buffer->GetLockedInode().SetWritablePages(false);
+    if (releases_lock) {
+      node_->writeback.StartRelease(id);
+    }
+  }
+}
+
 void Filesystem::SetPartialWrite(FileHandle handle, bool may_be_partial) {
   if (const HandlePointer opened = node_->files.FindHandle(handle)) {
     opened->file->may_have_partial_write = may_be_partial;

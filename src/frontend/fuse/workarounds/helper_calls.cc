@@ -100,9 +100,8 @@ int OpenThroughProcessDescriptor(const HelperMount& mount, const HelperCall::Arg
   return -1;
 }
 
-// Returns the kernel's size of `inode`. If that exceeds `max_size`, requests the attributes too.
-Result<uint64_t> QuerySize(const HelperMount& mount, const HelperCall::Arguments& inode,
-                           uint64_t max_size) {
+// Returns a descriptor with O_PATH.
+Result<int> OpenKernelInode(const HelperMount& mount, const HelperCall::Arguments& inode) {
   CloseDeviceInThread(mount);
   int descriptor = OpenByHandle(mount, inode);
   if (descriptor < 0) {
@@ -111,6 +110,24 @@ Result<uint64_t> QuerySize(const HelperMount& mount, const HelperCall::Arguments
   if (descriptor < 0) {
     return MakeError(ENOENT);
   }
+  return descriptor;
+}
+
+// Sends a SETATTR, during which the kernel holds the inode lock. The node refuses it.
+Status RequestAccessTimeChange(const HelperMount& mount, const HelperCall::Arguments& inode) {
+  ASSIGN_OR_RETURN(const int descriptor, OpenKernelInode(mount, inode));
+  const absl::Cleanup close_file = [&] { close(descriptor); };
+  const std::array<timespec, 2> times = {{{.tv_nsec = UTIME_NOW}, {.tv_nsec = UTIME_OMIT}}};
+  if (utimensat(descriptor, "", times.data(), AT_EMPTY_PATH) != 0 && errno != ECANCELED) {
+    return MakeError(errno);
+  }
+  return {};
+}
+
+// Returns the kernel's size of `inode`. If that exceeds `max_size`, requests the attributes too.
+Result<uint64_t> QuerySize(const HelperMount& mount, const HelperCall::Arguments& inode,
+                           uint64_t max_size) {
+  ASSIGN_OR_RETURN(const int descriptor, OpenKernelInode(mount, inode));
   const absl::Cleanup close_file = [&] { close(descriptor); };
   ASSIGN_OR_RETURN(const struct statx status, ReadStatus(descriptor, ""));
   if (status.stx_size > max_size) {
@@ -177,7 +194,12 @@ Status ExecuteCallWithoutResult(const HelperMount& mount, const HelperCall& call
       // A negative offset invalidates only the attributes.
       RETURN_IF_ERROR(SendNotification(mount, FUSE_NOTIFY_INVAL_INODE,
                                        fuse_notify_inval_inode_out{node_id, -1}));
+      if (arguments.size == UINT64_MAX) {
+        return {};
+      }
       return QuerySize(mount, arguments, arguments.size).map([](uint64_t /*size*/) {});
+    case HelperCall::Type::kHoldInodeLock:
+      return RequestAccessTimeChange(mount, arguments);
     case HelperCall::Type::kPassInodeLock: {
       // fuse_reverse_inval_entry() locks the parent before it checks that it is a directory.
       std::array name = {'x', '\0'};

@@ -11,12 +11,13 @@
 namespace diskbound {
 
 struct HelperCall {
-  // The first five implement the methods of Kernel with the same names.
+  // The first six implement the methods of Kernel with the same names.
   enum class Type : uint64_t {
     kInvalidatePages,
     kRaiseSize,
     kLowerSize,
     kPassInodeLock,
+    kHoldInodeLock,
     kReadSize,
     // Opens `path` with O_PATH.
     kOpenPath,

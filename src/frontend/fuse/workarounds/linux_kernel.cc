@@ -50,6 +50,11 @@ Task<Status> LinuxKernel::PassInodeLock(KernelInode inode, pid_t& thread_id) {
                  thread_id);
 }
 
+Task<Status> LinuxKernel::HoldInodeLock(KernelInode inode, pid_t& thread_id) {
+  return RunCall(MakeHelperCall(HelperCall::Type::kHoldInodeLock, inode), "hold the lock",
+                 thread_id);
+}
+
 Task<Result<uint64_t>> LinuxKernel::ReadSize(KernelInode inode) {
   pid_t thread_id = 0;
   co_return co_await helper_.Run(MakeHelperCall(HelperCall::Type::kReadSize, inode), thread_id);

@@ -1,0 +1,187 @@
+// Races between the kernel's page reads, appends and shrinks, on the model of the kernel.
+#include "support/key_fixture.h"
+#include "testing/simulator/simulated_kernel.h"
+
+namespace diskbound {
+namespace {
+
+using namespace std::chrono_literals;
+
+// `kernel_` runs on `first_`. `file_` has kInitialSize bytes.
+class KernelShrinkTest : public KeyFixture {
+ protected:
+  using Descriptor = SimulatedKernel::Descriptor;
+
+  static constexpr uint64_t kInitialSize = 2 * kSimulatedPageSize;
+  // Both are in the first page.
+  static constexpr uint64_t kTruncatedSize = 1024;
+  static constexpr uint64_t kExtensionOffset = 2048;
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(KeyFixture::SetUp());
+    kernel_.emplace(process_, first_, MakeName("file"), 20us);
+    ASSERT_OK(Run(Truncate(second_, kInitialSize)));
+    peer_handle_ = OpenFile(second_, O_WRONLY);
+  }
+
+  Descriptor OpenInKernel(int flags) { return Run(kernel_->Open(flags)).value(); }
+  // Returns the position of the append.
+  uint64_t AppendInKernel(Descriptor descriptor) {
+    return Run(kernel_->Write(descriptor, std::nullopt, data_, 1, [](uint64_t) {})).value();
+  }
+
+  // A page fault passes the kernel's size check before `truncation`, and locks the first page
+  // between the kernel's change of the size and its zeroing of that page. The peer writes into the
+  // zeroed range as early as it can.
+  template <typename Value>
+  void ExpectCoherentPageDuringShrink(Descriptor descriptor, Duration fault_delay,
+                                      Duration zeroing_delay, Task<Result<Value>> truncation) {
+    descriptor.file->readahead_delay = fault_delay;
+    descriptor.file->page_truncation_delay = zeroing_delay;
+    const auto fault = world_.Start(process_, kernel_->FaultPage(descriptor, 0));
+    const auto truncated = world_.Start(process_, std::move(truncation));
+    ASSERT_TRUE(world_.RunUntil([&] { return descriptor.file->size == kTruncatedSize; }, 5s));
+    const auto write =
+        world_.Start(process_, second_.Write(root_, peer_handle_, kExtensionOffset, data_));
+    const auto is_page_stale = [&] {
+      const SimulatedInode::PagePointer page = *fault ? (*fault)->value_or(nullptr) : nullptr;
+      return *write && page && !page->is_removed && page->bytes[kExtensionOffset] != data_[0];
+    };
+    EXPECT_FALSE(world_.RunUntil(is_page_stale, 5s));
+    ASSERT_TRUE(*fault && *truncated && *write);
+    EXPECT_THAT(**fault, Succeeds());
+    EXPECT_THAT(**truncated, Succeeds());
+    EXPECT_THAT(**write, Succeeds());
+    EXPECT_EQ(Run(kernel_->FaultPage(descriptor, 0)).value()->bytes[kExtensionOffset], data_[0]);
+  }
+
+  const Bytes data_ = {'x'};
+  std::optional<SimulatedKernel> kernel_;
+  std::optional<SimulatedKernel> peer_kernel_;
+  FileHandle peer_handle_ = 0;
+};
+
+TEST_P(KernelShrinkTest, FirstPageReadSurvivesAPeersTruncationAndExtension) {
+  ExpectCoherentPageDuringShrink(OpenInKernel(O_RDONLY), 300ms, 400ms,
+                                 Truncate(second_, kTruncatedSize));
+}
+
+TEST_P(KernelShrinkTest, LaterPageReadBesideAnAppenderSurvivesAPeersTruncationAndExtension) {
+  const Descriptor descriptor = OpenInKernel(O_RDONLY);
+  OpenInKernel(O_WRONLY | O_APPEND);
+  ASSERT_OK(Run(kernel_->FaultPage(descriptor, kSimulatedPageSize)));
+  ExpectCoherentPageDuringShrink(descriptor, 300ms, 400ms, Truncate(second_, kTruncatedSize));
+}
+
+TEST_P(KernelShrinkTest, FirstPageReadSurvivesALocalTruncationAndAPeersExtension) {
+  const Descriptor descriptor = OpenInKernel(O_RDWR);
+  ExpectCoherentPageDuringShrink(descriptor, 150ms, 180ms,
+                                 kernel_->Truncate(descriptor, kTruncatedSize));
+}
+
+TEST_P(KernelShrinkTest, StoreAfterAPeersTruncationToZeroAndExtensionIsKept) {
+  const Descriptor descriptor = OpenInKernel(O_RDWR);
+  descriptor.file->readahead_delay = 300ms;
+  descriptor.file->page_truncation_delay = 400ms;
+  const auto fault = world_.Start(process_, kernel_->FaultPage(descriptor, 0));
+  world_.Start(process_, Truncate(second_, 0));
+  ASSERT_TRUE(world_.RunUntil([&] { return descriptor.file->size == 0; }, 5s));
+  world_.Start(process_, Truncate(second_, kTruncatedSize));
+  ASSERT_TRUE(world_.RunUntil([&] { return *fault && descriptor.file->size > 0; }, 5s));
+  EXPECT_THAT(**fault, Succeeds());
+  descriptor.file->readahead_delay = 0s;
+  const SimulatedInode::PagePointer page = Run(kernel_->FaultPage(descriptor, 0)).value();
+  page->bytes[0] = 's';
+  page->is_dirty = true;
+  world_.RunFor(1s);
+  EXPECT_EQ(ReadText(second_, "file")[0], 's');
+}
+
+TEST_P(KernelShrinkTest, TruncationToZeroNeedsNoPin) {
+  const Descriptor descriptor = OpenInKernel(O_RDWR);
+  ASSERT_OK(Run(Truncate(second_, 0)));
+  EXPECT_EQ(descriptor.file->size, 0);
+  EXPECT_FALSE(IsStoredByFirst(KeyKind::kPages));
+}
+
+TEST_P(KernelShrinkTest, AppendBesideAMappingFollowsAPeersTruncation) {
+  const Descriptor appender = OpenInKernel(O_WRONLY | O_APPEND);
+  ASSERT_OK(Run(kernel_->FaultPage(OpenInKernel(O_RDONLY), 0)));
+  ASSERT_OK(Run(Truncate(second_, kTruncatedSize)));
+  EXPECT_EQ(AppendInKernel(appender), kTruncatedSize);
+}
+
+// The peer cannot release its write lock before its truncation has returned.
+TEST_P(KernelShrinkTest, AppendFollowsTheTruncationOfAPeerWithDirtyPages) {
+  const Descriptor appender = OpenInKernel(O_WRONLY | O_APPEND);
+  const Descriptor reader = OpenInKernel(O_RDONLY);
+  peer_kernel_.emplace(process_, second_, MakeName("file"), 20us);
+  const Descriptor peer_descriptor = Run(peer_kernel_->Open(O_RDWR)).value();
+  Run(peer_kernel_->FaultPage(peer_descriptor, 0)).value()->is_dirty = true;
+  const auto fault = world_.Start(process_, kernel_->FaultPage(reader, 0));
+  ASSERT_OK(Run(peer_kernel_->Truncate(peer_descriptor, kTruncatedSize)));
+  EXPECT_EQ(AppendInKernel(appender), kTruncatedSize);
+  ASSERT_TRUE(world_.RunUntil([&] { return fault->has_value(); }, 5s));
+  EXPECT_THAT(**fault, Succeeds());
+}
+
+TEST_P(KernelShrinkTest, AppenderThatWasOpenedWhileAPeerQueuedForTheLockFollowsATruncation) {
+  // The release of the lock waits for this drop, so that `first_` adds a claim.
+  second_hooks_.drop_delay = 3s;
+  MapFile(second_, O_RDWR);
+  SimulatedDevice device(lun_, process_, "third");
+  Filesystem third(process_, device, process_, "third", std::nullopt);
+  CHECK(Run(third.Mount()));
+  SimulatedKernel kernel(process_, third, MakeName("file"), 20us);
+  const auto queued = world_.Start(process_, Truncate(first_, kInitialSize));
+  world_.RunFor(2s);
+  const Descriptor appender = Run(kernel.Open(O_WRONLY | O_APPEND)).value();
+  second_hooks_.drop_delay = 0s;
+  EXPECT_TRUE(world_.RunUntil([&] { return queued->has_value(); }, kLeasePeriod));
+  EXPECT_THAT(Run(Truncate(second_, kTruncatedSize)), Succeeds());
+  EXPECT_EQ(appender.file->size, kTruncatedSize);
+  process_.Crash();
+}
+
+TEST_P(KernelShrinkTest, RetiredInodeFollowsLocalChangesOfTheSize) {
+  const Descriptor retired = OpenInKernel(O_RDWR);
+  ASSERT_OK(Run(kernel_->FaultPage(retired, 0)));
+  StallFirst();
+  world_.RunFor(kLeasePeriod);
+  Heal();
+  const Descriptor current = OpenInKernel(O_WRONLY | O_APPEND);
+  ASSERT_NE(current.file, retired.file);
+  AppendInKernel(current);
+  EXPECT_EQ(retired.file->size, kInitialSize + data_.size());
+  ASSERT_OK(Run(kernel_->Truncate(current, 2 * kInitialSize)));
+  EXPECT_EQ(retired.file->size, 2 * kInitialSize);
+}
+
+TEST_P(KernelShrinkTest, PageReadOutlastsTheTimeoutOfACall) {
+  const Descriptor descriptor = OpenInKernel(O_RDONLY);
+  MapFile(second_, O_RDWR);
+  second_hooks_.drop_delay = 5 * kLeasePeriod;
+  EXPECT_GE(MeasureDuration(kernel_->FaultPage(descriptor, 0)), 4 * kLeasePeriod);
+}
+
+TEST_P(KernelShrinkTest, PinOfATruncationWithoutPagesLeavesNoLockAfterSyncAndNoPageKey) {
+  const Descriptor descriptor = OpenInKernel(O_RDWR);
+  ASSERT_OK(Run(kernel_->Truncate(descriptor, kTruncatedSize)));
+  ASSERT_OK(Run(kernel_->Sync(descriptor)));
+  EXPECT_EQ(ReadStoredInode().writer, kNoIncarnation);
+  world_.RunFor(3 * kHeartbeatInterval);
+  EXPECT_FALSE(IsStoredByFirst(KeyKind::kPages));
+}
+
+TEST_P(KernelShrinkTest, PinOfAPushWithoutPagesReleasesTheWriteLock) {
+  const Descriptor descriptor = OpenInKernel(O_RDWR);
+  ASSERT_OK(Run(Truncate(second_, kTruncatedSize)));
+  EXPECT_EQ(descriptor.file->size, kTruncatedSize);
+  world_.RunFor(50ms);
+  EXPECT_EQ(ReadStoredInode().writer, kNoIncarnation);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, KernelShrinkTest, testing::Bool(), GetFencingModeName);
+
+}  // namespace
+}  // namespace diskbound

@@ -16,13 +16,13 @@ presence as a regular register. It runs beside a seed's other simulation, so old
 | those fixed | 1 of 1,000 | the checker counted a store through a descriptor that a takeover had failed |
 
 Of 3,000 further seeds, 11 failed: a truncation to the current size pushed nothing, a read repeated a shrink that a truncation refused, and five
-*first* page reads failed with EIO. That remains, and the checker accepts it. A lookup's reply
+*first* page reads failed with EIO. The checker accepted that at first. A lookup's reply
 could restore the old size during a shrink, and the lower bound of the size counted a `write` that had not returned.
 The model has no rename, so only a mount showed that a rename, as the next holder of the inode lock, deadlocked with a truncation's pin.
 
-Three more wrong results each occur about once in 10,000 runs and are not fixed. The checker briefly accepted them; its review rejected that, so
-such seeds fail again. An append's position is stale if its
-descriptor was opened beside a peer's write, or if the push timed out behind the truncating node's dirty pages. A retired inode misses local growth.
+Three more wrong results each occurred about once in 10,000 runs. The checker briefly accepted them; its review rejected that.
+An append's position was stale if its
+descriptor was opened beside a peer's write, or if the push timed out behind the truncating node's dirty pages. A retired inode missed local growth.
 
 ## Lowering the size of a file with pages
 
@@ -34,8 +34,35 @@ descriptor was opened beside a peer's write, or if the push timed out behind the
 | shrink only while no peer can change the file, and serve all reads from that version | chosen |
 | the same for files without pages | rejected: an `O_RDWR` handle would take the write lock after each truncation by a peer |
 
-Three rules have no mutant yet: the pin of a shrink, that of a truncation, and the shrink for an appender. Their first mutants had no verdict
-after three minutes, so the 100 seeds of `KernelSimulationTest` probably miss them.
+## Pinning every shrink
+
+The rejection in the last row was wrong. In seed 70010072 on 4876f56, a peer's synced write was replaced by zeros. By reading, a truncation had pinned an
+earlier shrink that had no pin, which hid it from the check that fails such a read. Verdicts below without a number are reasoned.
+
+| option for a file without pages | verdict |
+| --- | --- |
+| fail the read until the shrink has the page lock | the kernel repeats a read once or twice, and the faulting thread is first in the queue |
+| let the truncating peer's lock serve as the pin | a page that is read under it can become dirty |
+| pin, but only at the next `lseek` or page read | 1 of 10,000 runs failed, through the checker's own error. But `size_after_truncation` failed on mounts: `FIONREAD` and `statx` without sync see the old size |
+| pin during the push, and give up the page key and the lock afterwards | chosen. Each `O_RDWR` holder takes the write lock once per shrink |
+| no pin for size 0, where every page is beyond the size | chosen too, so that lock files and log rotation do not pay that |
+
+| option for an append's position | verdict |
+| --- | --- |
+| the push waits 500 ms for the pin | the earlier design. A truncating peer with dirty pages releases its lock only after the push, so that wait always timed out |
+| fail or shorten the append | programs take either for a full disk or a broken pipe |
+| a helper thread holds the inode lock, in a SETATTR that the node delays | chosen |
+| no size key for an appender that opens a contended file | the earlier design: its positions stayed stale until it closed |
+| that open takes the write lock first, and then the key | chosen: nodes in the queue still get no pushes |
+
+A lookup's reply carries the upper bound of the size, so it now waits for a running shrink, and a reply that the kernel certainly discards no longer raises that bound.
+
+The checker accepts no failed page read any more. It checks append positions after synced writes too, and accepts a lost write or store only if the next
+`fsync` or `close` of its descriptor fails. 14,000 runs then gave 3 failures, of two further kinds:
+
+- A takeover failed an `O_RDWR` handle that had no pages, so its kernel inode was not retired. It later stored into a page that a new descriptor had read, whose `fsync`
+  failed. Every file whose handles a takeover fails is now retired.
+- `fsync` skipped its push because it found the size of the previous `fsync`, although the file had been truncated and extended since.
 
 ## A killed helper
 

@@ -238,4 +238,10 @@ Earlier builds found these, which are fixed:
 - A merge took an entry with a committed removal intent for a live one, and kept one block of an empty directory.
 - A link of an unnamed file gave ESTALE before the node had noticed its takeover.
 
-One kernel run, seed 61014200 on 6f8f117, reported a takeover without a cause although the node had been paused. It is not explained.
+Seed 61014200 on 6f8f117 was first taken for a kernel run with a paused node, which was wrong. A heartbeat lost its reply, its repetition
+miscompared, and the slot's sector then refused reads. `WriteChannel::ReadBack` ended the incarnation, although the backup could have carried it.
+Such a heartbeat now only counts as failed.
+
+Seeds 70,000,000 to 70,014,999 on 4876f56 gave three failures. Two are in kernel-model.md, with the page reads and the append position above. In
+70012231, the commit that took a write lock lost its reply, and its repetition met the fence. The write failed with EIO, and the node took its own void lock
+for lost writes. It now records that lock as clean, and repeats the write.

@@ -24,9 +24,10 @@ add_module(node/keys USES ${session_layers} node/membership)
 add_module(node/paths USES ${session_layers} node/keys)
 add_module(node/file USES ${session_layers} node/keys)
 add_module(node/lock USES ${session_layers} node/keys node/file)
+add_module(node/contents USES ${session_layers} node/membership node/keys node/file node/lock)
 # Implements node/api/filesystem.h, so the users of that header link it.
 add_module(node/operations
-  USES ${session_layers} node/directory node/keys node/paths node/file node/lock)
+  USES ${session_layers} node/directory node/keys node/paths node/file node/lock node/contents)
 
 add_module(node/cache USES ${shared} node/api LIBRARIES diskbound_node_operations)
 add_module(frontend/fuse USES ${shared} node/api node/cache LIBRARIES PkgConfig::fuse3)

@@ -53,6 +53,9 @@ struct Timing {
   Duration key_poll_interval = heartbeat_interval / 10;
   // How long a directory change waits for the holders that it knows, apart from round trips.
   Duration listed_recall_timeout = heartbeat_interval / 8;
+  // A contents key is taken for what no peer has changed for this long, and ends when it is idle.
+  Duration contents_settle_time = lease_period / 2;
+  Duration contents_idle_timeout = lease_period * 3 / 2;
   Duration reserved_key_lifetime = heartbeat_interval * 2;
   Duration busy_key_removal_delay = heartbeat_interval * 8;
 

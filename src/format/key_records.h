@@ -25,6 +25,9 @@ enum class KeyKind : uint8_t {
   kDirectory,
   // The file's lock list may have a delegation of the node. Recalled by a request that conflicts.
   kDelegation,
+  // The node caches the directory's entries, times and files' inodes. Recalled before a change of
+  // a marked record commits.
+  kContents,
 };
 
 struct Key {

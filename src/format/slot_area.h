@@ -33,7 +33,7 @@ struct PinList {
 
 inline constexpr uint32_t kPinListCount = 5;
 
-// What Inode::parent holds in an orphan that is in a PinList. It is zero in any other file.
+// What Inode::parent holds in an orphan that is in a PinList. It is zero in any other orphan.
 struct PinLinks {
   static PinLinks Load(const Inode& inode) {
     return {.previous_sector = SectorNumber(inode.parent.allocation_id),

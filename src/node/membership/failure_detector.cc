@@ -117,6 +117,9 @@ void FailureDetector::UpdateTable(SlotTable table, bool is_counted) {
     } else if (is_counted) {
       ++missed_heartbeat_counts_[index];
     }
+    after.image_time = after.image == before.image && before.image_time
+                           ? *before.image_time
+                           : volume_.GetRuntime().Now();
     after.is_overdue = missed_heartbeat_counts_[index] > 0;
   }
   table_ = std::move(table);

@@ -31,6 +31,9 @@ class LeaseRenewer {
 
   [[nodiscard]] uint64_t GetNextReportNumber() const { return reporter_.GetNextNumber(); }
   [[nodiscard]] bool HasReadLease() const { return read_lease_.IsValid(); }
+  [[nodiscard]] std::optional<Instant> GetReadLeaseStart() const {
+    return read_lease_.GetStartTime();
+  }
   // Becomes true at least two heartbeat intervals before peers can take the node over.
   [[nodiscard]] bool IsRenewalOverdue() const;
   // When IsRenewalOverdue becomes true, unless a heartbeat is acknowledged.

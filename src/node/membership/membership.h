@@ -40,6 +40,9 @@ class Membership {
 
   // See ReadLease.
   [[nodiscard]] bool HasReadLease() const { return renewer_.HasReadLease(); }
+  [[nodiscard]] std::optional<Instant> GetReadLeaseStart() const {
+    return renewer_.GetReadLeaseStart();
+  }
   // See LeaseRenewer.
   [[nodiscard]] bool IsRenewalOverdue() const { return renewer_.IsRenewalOverdue(); }
   [[nodiscard]] Instant GetOverdueTime() const { return renewer_.GetOverdueTime(); }

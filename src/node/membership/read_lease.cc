@@ -27,6 +27,9 @@ Task<> ReadLease::ExtendUnlessTakenOver(Instant send_time) {
   if (backup && backup->slot.incarnation == incarnation_ &&
       backup->slot.state == SlotState::kLive) {
     CountBranch("membership.read_lease_extended");
+    if (!IsValid()) {
+      start_time_ = volume.GetRuntime().Now();
+    }
     end_time_ =
         std::max(end_time_.value_or(send_time), send_time + volume.GetTiming().read_lease_duration);
   }

@@ -26,6 +26,11 @@ class ReadLease {
            channel_.GetVolume().GetRuntime().Now() < *end_time_;
   }
 
+  // Returns the time since which the lease has been valid without a gap.
+  [[nodiscard]] std::optional<Instant> GetStartTime() const {
+    return IsValid() ? std::optional(start_time_) : std::nullopt;
+  }
+
   // Reports that the slot's sector has accepted a heartbeat that was first sent at `send_time`.
   void RecordHeartbeat(Instant send_time);
 
@@ -37,6 +42,7 @@ class ReadLease {
   const Incarnation incarnation_;
   const bool is_enabled_;
   Instant next_extension_time_{};
+  Instant start_time_{};
   std::optional<Instant> end_time_;
 };
 

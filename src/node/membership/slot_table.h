@@ -21,6 +21,8 @@ struct SlotEntry : StoredRecord<Slot> {
   bool is_backup = false;
   // Set by an observer that has missed a heartbeat, so that the next read includes the backup.
   bool is_overdue = false;
+  // Set by an observer: the end of its first read that has shown `image`.
+  std::optional<Instant> image_time;
   // Slot::heartbeat_count in `image`.
   uint64_t sector_heartbeat_count = 0;
   // Set if this read included the backup, and that shows the same incarnation as live.

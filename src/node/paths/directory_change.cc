@@ -3,17 +3,10 @@
 #include "base/concurrency.h"
 #include "base/coverage.h"
 #include "base/peer_wait.h"
-#include "node/keys/recall.h"
+#include "node/keys/background_recall.h"
 
 namespace diskbound {
 namespace {
-
-Task<> RunListedRecall(Session& session, Key key, std::vector<PeerHolder> holders,
-                       std::shared_ptr<Event> is_served, std::shared_ptr<CallContext> context) {
-  if (co_await RecallHolders(session, key, std::move(holders)).WithContext(*context)) {
-    is_served->Set();
-  }
-}
 
 Task<Status> RecallOwnKey(DirectoryKeys& keys, InodeId id) {
   co_await keys.RecallKey(id);
@@ -68,8 +61,6 @@ Task<Status> DirectoryChange::CheckNoHolders(InodeId id) {
   co_return MakeError(ErrorKind::kUnavailable);
 }
 
-// A Bloom filter or a damaged sector lists a peer even after a recall. Nobody acquires the key
-// while the intent is pending, so one more recall settles it.
 Task<Result<bool>> DirectoryChange::HaveListedPeersReleased(InodeId id) {
   const Key key = {id, KeyKind::kDirectory};
   CO_ASSIGN_OR_RETURN(std::vector<PeerHolder> holders, co_await FindHolders(session_, key));
@@ -78,14 +69,7 @@ Task<Result<bool>> DirectoryChange::HaveListedPeersReleased(InodeId id) {
     co_return is_unlisted;
   }
   CountBranch("directory_key.recalled_under_intent");
-  const Volume& volume = session_.GetVolume();
-  const auto is_served = std::make_shared<Event>(volume.GetRuntime());
-  const auto context = std::make_shared<CallContext>();
-  session_.GetChannel().GetTasks().Spawn(
-      RunListedRecall(session_, key, std::move(holders), is_served, context));
-  co_await is_served->WaitFor(volume.GetTiming().listed_recall_timeout + volume.GetLatency() * 32);
-  context->Cancel();
-  co_return is_served->IsSet();
+  co_return co_await RecallUnderIntent(session_, key, std::move(holders));
 }
 
 Task<Status> DirectoryChange::RecallHeldDirectories() {

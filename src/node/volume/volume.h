@@ -80,7 +80,8 @@ class Volume {
   }
 
   // Returns an image of `body` without an intent that has never been written before.
-  [[nodiscard]] Sector MakePlainImage(RecordAddress address, Bytes body) const;
+  [[nodiscard]] Sector MakePlainImage(RecordAddress address, Bytes body,
+                                      CacheMark cache_mark = CacheMark::kNone) const;
 
  private:
   Task<Status> ReadWithRetries(SectorNumber sector, std::span<uint8_t> destination,

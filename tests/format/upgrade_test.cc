@@ -308,6 +308,7 @@ TEST_P(UpgradeTest, NoUnreadableSectorOrBlockPreventsIt) {
       ASSERT_OK(volume.RunRepair());
     }
     ASSERT_OK(volume.RunUpgrade(/*were_hosts_reset=*/true));
+    // Format 1 also has no other copy of a journal, and in these images one block holds all slots.
     volume.RefuseSectors({});
     ExpectOriginalFiles(volume);
   }

@@ -1,5 +1,6 @@
-// The ioctl commands of the client library.
+// The ioctl commands of the client library and of `diskbound repair`.
 #include "base/publish_protocol.h"
+#include "base/repair_protocol.h"
 #include "base/text_file.h"
 #include "frontend/fuse/dispatch.h"
 #include "frontend/fuse/publish_batch.h"
@@ -39,14 +40,18 @@ Task<Status> CommitPublishBatch(Request& request, FileHandle handle) {
 // `command` is an int or an unsigned int, depending on the version of libfuse.
 template <typename Command>
 void DispatchIoctl(fuse_req_t request, fuse_ino_t node_id, Command command, void* /*address*/,
-                   fuse_file_info* file, unsigned flags, const void* /*input*/,
-                   size_t /*input_size*/, size_t /*output_size*/) {
+                   fuse_file_info* file, unsigned flags, const void* input, size_t input_size,
+                   size_t /*output_size*/) {
   switch ((flags & FUSE_IOCTL_DIR) != 0 ? 0 : static_cast<uint32_t>(command)) {
     case publish_protocol::kOpenChannelCommand:
       SpawnRequest<OpenPublishChannel>(request, node_id, file->fh);
       break;
     case publish_protocol::kCommitCommand:
       SpawnRequest<CommitPublishBatch>(request, file->fh);
+      break;
+    case repair_protocol::kCommand:
+      SpawnRequest<RepairNamedEntry>(request, node_id,
+                                     std::string(static_cast<const char*>(input), input_size));
       break;
     default:
       fuse_reply_err(request, ENOTTY);

@@ -1,0 +1,110 @@
+#include "frontend/fuse/damaged_files.h"
+
+#include <dirent.h>
+#include <sys/syscall.h>
+
+#include <filesystem>
+
+#include "base/repair_protocol.h"
+#include "frontend/fuse/process_descriptors.h"
+#include "frontend/fuse/replies.h"
+#include "frontend/fuse/workarounds/system_call.h"
+
+namespace diskbound {
+namespace {
+
+bool RemovesName(const SystemCall& call) {
+#ifdef SYS_unlink
+  if (call.number == SYS_unlink || call.number == SYS_rename) {
+    return true;
+  }
+#endif
+#ifdef SYS_renameat
+  if (call.number == SYS_renameat) {
+    return true;
+  }
+#endif
+  return call.number == SYS_unlinkat || call.number == SYS_renameat2;
+}
+
+std::string FindOpenFilePath(pid_t thread_id, const std::optional<std::string>& device,
+                             uint64_t inode_number) {
+  const auto descriptors = ListDescriptors(thread_id, device, {inode_number});
+  if (!descriptors || descriptors->empty()) {
+    return "";
+  }
+  std::error_code error;
+  return std::filesystem::read_symlink(
+      fmt::format("/proc/{}/fd/{}", thread_id, descriptors->front().number), error);
+}
+
+}  // namespace
+
+Task<std::string> DescribeNodeId(Request& request, fuse_ino_t node_id) {
+  MountState& mount = request.GetMount();
+  const uint64_t inode_number = request.GetInode(node_id).block.GetValue();
+  std::string path;
+  for (; node_id != FUSE_ROOT_ID && mount.node_ids.FindDirectory(node_id) && path.size() < PATH_MAX;
+       node_id = mount.node_ids.GetParent(node_id)) {
+    path.insert(0, "/" + mount.node_ids.GetName(node_id));
+  }
+  if (node_id == FUSE_ROOT_ID) {
+    co_return fmt::format("{:?}", path + "/");
+  }
+  // The node keeps no names of files, but the caller's descriptor has one.
+  const auto find_path = std::bind_front(FindOpenFilePath, request.GetThreadId(),
+                                         mount.holders.GetDevice(), inode_number);
+  path = (co_await mount.workers.RunFunction(find_path)).value_or("");
+  co_return path.empty() ? fmt::format("inode {}", inode_number) : fmt::format("{:?}", path);
+}
+
+Task<bool> ReplyWithPlaceholder(Request& request, fuse_ino_t parent, const EntryName& entry) {
+  if (!IsRoot(request.GetCaller())) {
+    co_return false;
+  }
+  if (!RemovesName(co_await ReadSystemCall(request.GetMount().workers, request.GetThreadId()))) {
+    co_return false;
+  }
+  const Result<DirectoryEntry> found =
+      co_await request.GetFilesystem().FindDamagedFile(request.GetCaller(), entry);
+  if (found) {
+    // Another allocation id keeps these attributes from the kernel's inode of the real file.
+    ReplyWithEntry(request, parent,
+                   {.id = {found->inode.block, ~found->inode.allocation_id},
+                    .mode = static_cast<uint32_t>(DTTOIF(found->type)),
+                    .link_count = 1});
+  }
+  co_return found.has_value();
+}
+
+Task<Status> IsolateIfDamaged(Request& request, Status status, const EntryName& entry,
+                              const EntryName* replacement) {
+  if (!IsRoot(request.GetCaller())) {
+    co_return status;
+  }
+  const std::optional<EntryName> source =
+      replacement != nullptr ? std::optional(*replacement) : std::nullopt;
+  const Result<std::string> path =
+      co_await request.GetFilesystem().IsolateFile(request.GetCaller(), entry, source);
+  if (HasErrorCode(path, EALREADY) || HasErrorCode(path, EISDIR) || HasErrorCode(path, ENOENT)) {
+    co_return status;
+  }
+  co_return path.map([](const std::string&) {});
+}
+
+Task<Status> RepairNamedEntry(Request& request, fuse_ino_t node_id, std::string name) {
+  Filesystem& filesystem = request.GetFilesystem();
+  const std::optional<InodeId> directory =
+      filesystem.FindUnnamedFileDirectory(request.GetInode(node_id));
+  if (!directory) {
+    co_return MakeError(EINVAL);
+  }
+  const EntryName entry = {*directory, name.substr(0, name.find('\0'))};
+  CO_ASSIGN_OR_RETURN(const std::string path,
+                      co_await filesystem.RepairEntry(request.GetCaller(), entry));
+  CHECK(path.size() < sizeof(repair_protocol::Text));
+  request.Reply(fuse_reply_ioctl, 0, path.c_str(), path.size() + 1);
+  co_return Status();
+}
+
+}  // namespace diskbound

@@ -1,0 +1,399 @@
+// RepairEntry. A damaged directory is rebuilt in three steps, which a repeated call resumes:
+//
+// 1. One transaction per readable leaf moves its entries to a new directory in lost+found, and
+//    seals the leaf with a tombstone. Calls on its names then fail with EIO, and never with ENOENT.
+// 2. One transaction exchanges the entries of the two directories.
+// 3. The sealed leaves become empty, so the old directory is consistent if its sector works again.
+#include <dirent.h>
+#include <spdlog/spdlog.h>
+
+#include "base/concurrency.h"
+#include "base/coverage.h"
+#include "node/operations/call.h"
+#include "node/operations/isolation.h"
+#include "node/operations/path_keys.h"
+#include "node/paths/directory_change.h"
+
+namespace diskbound {
+namespace {
+
+struct RebuildPlan {
+  // The entries of the damaged directory and of its successor, each with `expected_inode`.
+  EntryName old_entry;
+  EntryName new_entry;
+  bool is_inode_damaged = false;
+};
+
+struct BucketView {
+  bool is_damaged = false;
+  bool is_tombstone = false;
+  std::optional<BlockPointer> children;
+  // Of a leaf.
+  std::vector<DirectoryEntry> entries;
+};
+
+Result<BucketView> ViewBucket(const RecordVersion& version) {
+  if (version.Is<Tombstone>()) {
+    return BucketView{.is_tombstone = true};
+  }
+  if (const auto interior = DecodeBody<InteriorBucket>(version.body)) {
+    return BucketView{.children = interior->children};
+  }
+  if (std::optional<LeafBucket> leaf = DecodeBody<LeafBucket>(version.body)) {
+    return BucketView{.entries = std::move(leaf->entries)};
+  }
+  return MakeDamageError(ErrorKind::kCorruption, version.address.sector,
+                         "invalid directory bucket");
+}
+
+Task<Result<BucketView>> InspectBucket(Node& /*node*/, Session& session, RecordAddress address) {
+  BucketView view;
+  const auto read = [&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
+                        co_await session.GetRunner().ReadResolvedRecord(address));
+    CO_ASSIGN_OR_RETURN(view, ViewBucket(*version));
+    co_return Status();
+  };
+  CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await KeepsMeetingDamage(session, read));
+  view.is_damaged = is_damaged;
+  co_return view;
+}
+
+Task<Result<bool>> IsStateDamaged(Node& node, Session& session, InodeId id) {
+  const auto read = [&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
+                        co_await node.reader.Read(id.GetAddress(kDirectoryStateIndex)));
+    co_return version->Is<DirectoryState>() ? Status() : MakeError(ErrorKind::kCorruption);
+  };
+  co_return co_await KeepsMeetingDamage(session, read);
+}
+
+// Gets the addresses of a bucket and, unless that is the root, of its parent. Returns the bucket.
+using BucketVisitor =
+    absl::FunctionRef<Task<Result<BucketView>>(RecordAddress, std::optional<RecordAddress>)>;
+
+// Visits an interior bucket again after its children, in case those have merged meanwhile. Returns
+// the children of the bucket at `address`.
+Task<Result<std::optional<BlockPointer>>> VisitBuckets(BucketVisitor visit, RecordAddress address,
+                                                       std::optional<RecordAddress> parent = {},
+                                                       size_t depth = 0) {
+  for (std::optional<BlockPointer> visited;;) {
+    CO_ASSIGN_OR_RETURN(const BucketView view, co_await visit(address, parent));
+    if (!view.children || view.children == visited) {
+      co_return view.children;
+    }
+    if (depth == kMaxTrieDepth) {
+      co_return ReportDamage(address.sector, "the directory trie is too deep");
+    }
+    visited = view.children;
+    const auto indexes = std::views::iota(size_t{0}, size_t{kSectorsPerBlock});
+    CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+        indexes, depth == 0 ? kSectorsPerBlock : 1, [&](size_t index) -> Task<Status> {
+          CO_RETURN_IF_ERROR(
+              co_await VisitBuckets(visit, visited->GetAddress(index), address, depth + 1));
+          co_return Status();
+        }));
+  }
+}
+
+// One call's transaction of steps 1 and 2.
+class RebuildStep {
+ public:
+  RebuildStep(Node& node, Session& session, const Credentials& caller, const RebuildPlan& plan)
+      : node_(node),
+        session_(session),
+        caller_(caller),
+        plan_(plan),
+        old_id_(plan.old_entry.expected_inode.value()),
+        new_id_(plan.new_entry.expected_inode.value()) {}
+
+  // Returns the bucket as it was. A root leaf stays, since a tombstone there means a removal.
+  Task<Result<BucketView>> SealBucket(RecordAddress address) {
+    CO_ASSIGN_OR_RETURN(BucketView view, co_await Inspect(address));
+    if (view.is_damaged || view.children || address == old_id_.GetAddress(kRootBucketIndex)) {
+      co_return view;
+    }
+    CO_RETURN_IF_ERROR(co_await Run([&](Transaction& transaction) -> Task<Status> {
+      CO_ASSIGN_OR_RETURN(view, co_await LoadBucket(transaction, address));
+      if (view.children || view.is_tombstone) {
+        co_return Status();
+      }
+      EntryEditor editor(session_, node_.trie, transaction);
+      CO_RETURN_IF_ERROR(co_await MoveEntries(editor, view.entries));
+      CO_RETURN_IF_ERROR(co_await editor.Finish());
+      transaction.Write(address, Tombstone());
+      co_return Status();
+    }));
+    co_return view;
+  }
+
+  // Returns false if the root bucket has other children than `sealed_children`.
+  Task<Result<bool>> ExchangeDirectories(std::optional<BlockPointer> sealed_children) {
+    const RecordAddress root = old_id_.GetAddress(kRootBucketIndex);
+    CO_ASSIGN_OR_RETURN(BucketView view, co_await Inspect(root));
+    const auto is_sealed = [&] { return !view.children || view.children == sealed_children; };
+    CO_RETURN_IF_ERROR(co_await Run([&](Transaction& transaction) -> Task<Status> {
+      if (!view.is_damaged) {
+        CO_ASSIGN_OR_RETURN(view, co_await LoadBucket(transaction, root));
+        if (!is_sealed()) {
+          co_return Status();
+        }
+        transaction.Lock(root);
+      }
+      EntryEditor editor(session_, node_.trie, transaction);
+      CO_RETURN_IF_ERROR(co_await MoveEntries(editor, view.entries));
+      CO_ASSIGN_OR_RETURN(const EntryEditor::Position old_position,
+                          co_await LocateExistingEntry(node_, editor, caller_, plan_.old_entry));
+      CO_ASSIGN_OR_RETURN(const EntryEditor::Position new_position,
+                          co_await LocateExistingEntry(node_, editor, caller_, plan_.new_entry));
+      editor.Put(old_position, new_id_, DT_DIR);
+      editor.Put(new_position, old_id_, DT_DIR);
+      CO_RETURN_IF_ERROR(co_await MoveDirectory(transaction, new_id_, plan_.old_entry.directory));
+      CO_RETURN_IF_ERROR(co_await MoveDirectory(transaction, old_id_, plan_.new_entry.directory));
+      if (!plan_.is_inode_damaged) {
+        CO_RETURN_IF_ERROR(co_await TransferAttributes(transaction));
+      }
+      co_return co_await editor.Finish();
+    }));
+    co_return is_sealed();
+  }
+
+ private:
+  // Also finds the directories whose parent cannot be changed.
+  Task<Result<BucketView>> Inspect(RecordAddress address) {
+    CO_ASSIGN_OR_RETURN(BucketView view, co_await InspectBucket(node_, session_, address));
+    if (plan_.is_inode_damaged) {
+      damaged_directories_.insert(old_id_);
+    }
+    for (const DirectoryEntry& entry : view.entries) {
+      if (entry.type == DT_DIR) {
+        CO_ASSIGN_OR_RETURN(const bool is_damaged,
+                            co_await IsInodeDamaged(node_, session_, entry.inode));
+        if (is_damaged) {
+          damaged_directories_.insert(entry.inode);
+        }
+      }
+    }
+    co_return view;
+  }
+
+  static Task<Result<BucketView>> LoadBucket(Transaction& transaction, RecordAddress address) {
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
+                        co_await transaction.Load(address, /*allows_cached=*/false));
+    co_return ViewBucket(*version);
+  }
+
+  Task<Status> Run(TransactionBody body) {
+    CO_RETURN_IF_ERROR(co_await change_.Run(body));
+    for (const InodeId id : moved_directories_) {
+      co_await RecallPathKey(session_, id);
+    }
+    co_return Status();
+  }
+
+  // `entries` must outlive `editor`.
+  Task<Status> MoveEntries(EntryEditor& editor, const std::vector<DirectoryEntry>& entries) {
+    for (const DirectoryEntry& entry : entries) {
+      CO_ASSIGN_OR_RETURN(const EntryEditor::Position source,
+                          co_await editor.Find(old_id_, entry.name));
+      CO_ASSIGN_OR_RETURN(const EntryEditor::Position target,
+                          co_await editor.Find(new_id_, entry.name));
+      if (target.entry) {
+        co_return MakeError(EEXIST, "{:?} in lost+found already has an entry {:?}",
+                            plan_.new_entry.name, entry.name);
+      }
+      editor.Remove(source);
+      editor.Put(target, entry.inode, entry.type);
+      if (entry.type == DT_DIR) {
+        CO_RETURN_IF_ERROR(co_await MoveDirectory(editor.GetTransaction(), entry.inode, new_id_));
+      }
+    }
+    co_return Status();
+  }
+
+  Task<Status> MoveDirectory(Transaction& transaction, InodeId id, InodeId destination) {
+    CO_RETURN_IF_ERROR(co_await LockAncestors(session_, transaction, id, destination));
+    if (!damaged_directories_.contains(id)) {
+      CO_ASSIGN_OR_RETURN(Inode inode, co_await ReadEntryInode(transaction, id));
+      inode.parent = destination;
+      transaction.Write(id.GetAddress(), inode);
+    }
+    change_.AddDirectory(transaction, id);
+    moved_directories_.insert(id);
+    co_return Status();
+  }
+
+  Task<Status> TransferAttributes(Transaction& transaction) {
+    CO_ASSIGN_OR_RETURN(Inode old_inode, co_await ReadEntryInode(transaction, old_id_));
+    CO_ASSIGN_OR_RETURN(Inode new_inode, co_await ReadEntryInode(transaction, new_id_));
+    // A process that still has the old directory open must not take it for an empty one.
+    new_inode.mode = std::exchange(old_inode.mode, S_IFDIR);
+    new_inode.uid = old_inode.uid;
+    new_inode.gid = old_inode.gid;
+    std::swap(new_inode.extended_attributes, old_inode.extended_attributes);
+    transaction.Write(old_id_.GetAddress(), old_inode);
+    transaction.Write(new_id_.GetAddress(), new_inode);
+    co_return Status();
+  }
+
+  Node& node_;
+  Session& session_;
+  const Credentials& caller_;
+  const RebuildPlan& plan_;
+  const InodeId old_id_;
+  const InodeId new_id_;
+  DirectoryChange change_{node_.directory_keys, session_};
+  std::set<InodeId> damaged_directories_;
+  std::set<InodeId> moved_directories_;
+};
+
+Task<Result<BucketView>> SealOldBucket(Node& node, Session& session, const Credentials& caller,
+                                       const RebuildPlan& plan, RecordAddress address) {
+  RebuildStep step(node, session, caller, plan);
+  co_return co_await step.SealBucket(address);
+}
+
+Task<Result<bool>> ExchangeWithSuccessor(Node& node, Session& session, const Credentials& caller,
+                                         const RebuildPlan& plan,
+                                         std::optional<BlockPointer> sealed_children) {
+  RebuildStep step(node, session, caller, plan);
+  co_return co_await step.ExchangeDirectories(sealed_children);
+}
+
+// Like InspectBucket, but what a merge has left behind counts as an empty leaf. A merge changes the
+// parent together with the children, so any other tombstone is a seal.
+Task<Result<BucketView>> InspectLinkedBucket(Node& node, Session& session, RecordAddress address,
+                                             std::optional<RecordAddress> parent) {
+  CO_ASSIGN_OR_RETURN(BucketView view, co_await InspectBucket(node, session, address));
+  if (!parent) {
+    view.is_tombstone = false;
+  } else if (view.is_damaged || view.is_tombstone) {
+    CO_ASSIGN_OR_RETURN(const BucketView current, co_await InspectBucket(node, session, *parent));
+    if (current.children.value_or(BlockPointer()).allocation_id != address.allocation_id) {
+      view = {};
+    }
+  }
+  co_return view;
+}
+
+Task<Result<BucketView>> UnsealBucket(Node& node, Session& session, RecordAddress address,
+                                      std::optional<RecordAddress> parent) {
+  CO_ASSIGN_OR_RETURN(BucketView view,
+                      co_await InspectLinkedBucket(node, session, address, parent));
+  const auto unseal = [&](Transaction& transaction) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer above,
+                        co_await transaction.Load(*parent, false));
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer bucket,
+                        co_await transaction.Load(address, false));
+    const auto interior = DecodeBody<InteriorBucket>(above->body);
+    if (bucket->Is<Tombstone>() && interior &&
+        interior->children.allocation_id == address.allocation_id) {
+      transaction.Lock(*parent);
+      transaction.Write(address, LeafBucket());
+    }
+    co_return Status();
+  };
+  if (view.is_tombstone) {
+    CO_RETURN_IF_ERROR(co_await session.Run(unseal));
+  }
+  co_return view;
+}
+
+// Completes the move of a directory whose inode was unreadable at the time.
+Task<Status> CorrectParent(Node& node, Session& session, const Credentials& caller,
+                           const EntryName& entry) {
+  const InodeId id = entry.expected_inode.value();
+  DirectoryChange change(node.directory_keys, session);
+  co_return co_await change.Run([&](Transaction& transaction) -> Task<Status> {
+    EntryEditor editor(session, node.trie, transaction);
+    CO_ASSIGN_OR_RETURN(Inode inode, co_await ReadEntryInode(transaction, id));
+    CO_RETURN_IF_ERROR(co_await LocateExistingEntry(node, editor, caller, entry));
+    if (std::exchange(inode.parent, entry.directory) != entry.directory) {
+      transaction.Write(id.GetAddress(), inode);
+      change.AddDirectory(transaction, id);
+    }
+    co_return Status();
+  });
+}
+
+// Also true for a directory with sealed leaves.
+Task<Result<bool>> HasDamagedRecords(Node& node, InodeId id) {
+  CO_ASSIGN_OR_RETURN(bool is_damaged,
+                      co_await RunCall<IsStateDamaged>(node, CallType::kQuery, id));
+  const auto inspect = [&](RecordAddress address,
+                           std::optional<RecordAddress> parent) -> Task<Result<BucketView>> {
+    CO_ASSIGN_OR_RETURN(BucketView view, co_await RunCall<InspectLinkedBucket>(
+                                             node, CallType::kQuery, address, parent));
+    is_damaged |= view.is_damaged || view.is_tombstone;
+    co_return view;
+  };
+  CO_RETURN_IF_ERROR(co_await VisitBuckets(inspect, id.GetAddress(kRootBucketIndex)));
+  co_return is_damaged;
+}
+
+Task<Status> UnsealTrie(Node& node, InodeId id) {
+  const auto unseal = [&](RecordAddress address, std::optional<RecordAddress> parent) {
+    return RunCall<UnsealBucket>(node, CallType::kDirectoryChange, address, parent);
+  };
+  CO_RETURN_IF_ERROR(co_await VisitBuckets(unseal, id.GetAddress(kRootBucketIndex)));
+  co_return Status();
+}
+
+Task<Status> RebuildDirectory(Node& node, const Credentials& caller, const RebuildPlan& plan) {
+  const InodeId id = plan.old_entry.expected_inode.value();
+  const auto seal = [&](RecordAddress address, std::optional<RecordAddress> /*parent*/) {
+    return RunCall<SealOldBucket>(node, CallType::kDirectoryChange, caller, plan, address);
+  };
+  for (bool is_exchanged = false; !is_exchanged;) {
+    CO_ASSIGN_OR_RETURN(const std::optional<BlockPointer> children,
+                        co_await VisitBuckets(seal, id.GetAddress(kRootBucketIndex)));
+    CO_ASSIGN_OR_RETURN(is_exchanged,
+                        co_await RunCall<ExchangeWithSuccessor>(node, CallType::kDirectoryChange,
+                                                                caller, plan, children));
+  }
+  CountBranch("repair.directory_rebuilt");
+  // The calls whose path walks have found the old directory still fail meanwhile.
+  co_await node.volume.GetRuntime().Sleep(node.volume.GetTiming().heartbeat_interval);
+  co_return co_await UnsealTrie(node, id);
+}
+
+}  // namespace
+
+Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, EntryName entry) {
+  CO_ASSIGN_OR_RETURN(const DirectoryEntry found, co_await RunCall<FindEntryForRepair>(
+                                                      *node_, CallType::kQuery, caller, entry));
+  entry.expected_inode = found.inode;
+  if (found.type != DT_DIR) {
+    const Result<std::string> path = co_await IsolateFile(caller, entry, std::nullopt);
+    co_return HasErrorCode(path, EALREADY) ? std::string() : path;
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_inode_damaged,
+                      co_await RunCall<IsInodeDamaged>(*node_, CallType::kQuery, found.inode));
+  if (!is_inode_damaged) {
+    CO_RETURN_IF_ERROR(
+        co_await RunCall<CorrectParent>(*node_, CallType::kDirectoryChange, caller, entry));
+    CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await HasDamagedRecords(*node_, found.inode));
+    if (!is_damaged) {
+      co_return std::string();
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const LostAndFound directory, co_await OpenLostAndFound(*this, caller));
+  if (entry.directory == directory.id && HasIsolatedName(found)) {
+    CO_RETURN_IF_ERROR(co_await UnsealTrie(*node_, found.inode));
+    co_return directory.GetPath(entry);
+  }
+  RebuildPlan plan = {entry, directory.GetEntryName(found.inode), is_inode_damaged};
+  CO_ASSIGN_OR_RETURN(const Attributes successor,
+                      co_await OpenPrivateDirectory(*this, caller, plan.new_entry));
+  if (successor.id == found.inode) {
+    co_return MakeError(EBUSY, "another repair of {:?} is running", entry.name);
+  }
+  plan.new_entry.expected_inode = successor.id;
+  CO_RETURN_IF_ERROR(co_await RebuildDirectory(*node_, caller, plan));
+  const std::string path = directory.GetPath(plan.new_entry);
+  spdlog::warn("rebuilt the directory {:?} as inode {}; its damaged part is now {:?}", entry.name,
+               successor.id.block, path);
+  co_return path;
+}
+
+}  // namespace diskbound

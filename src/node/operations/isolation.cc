@@ -1,0 +1,215 @@
+// Also FindDamagedFile and IsolateFile.
+#include "node/operations/isolation.h"
+
+#include <dirent.h>
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.h"
+#include "format/lost_and_found.h"
+#include "node/inode/inode_state.h"
+#include "node/operations/call.h"
+#include "node/paths/directory_change.h"
+
+namespace diskbound {
+namespace {
+
+// Adds `entry` to `directory` as `new_name`, which must outlive `editor`. Returns its path there.
+Task<Result<std::string>> AddToLostAndFound(Node& node, EntryEditor& editor,
+                                            const Credentials& caller, const DirectoryEntry& entry,
+                                            const LostAndFound& directory, EntryName& new_name) {
+  for (uint32_t index = 0;; ++index) {
+    new_name = directory.GetEntryName(entry.inode, index);
+    CO_ASSIGN_OR_RETURN(const LocatedEntry located,
+                        co_await LocateEntry(node, editor, caller, new_name));
+    if (!located.position.entry) {
+      editor.Put(located.position, entry.inode, entry.type);
+      co_return directory.GetPath(new_name);
+    }
+  }
+}
+
+// Makes the file `source` durable, as a rename does, and sets its `expected_inode`.
+Task<Status> PrepareReplacement(Node& node, Session& session, const Credentials& caller,
+                                EntryName& source) {
+  CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
+                      co_await FindEntryForRepair(node, session, caller, source));
+  if (entry.type == DT_DIR) {
+    co_return MakeError(ENOTDIR);
+  }
+  source.expected_inode = entry.inode;
+  CO_RETURN_IF_ERROR(co_await PrepareEntryChange(session, source));
+  co_return co_await PrepareForPublication(node, session, entry.inode, LockAction::kRelease);
+}
+
+Task<Status> RenameReplacement(Node& node, EntryEditor& editor, const Credentials& caller,
+                               const EntryName& source_name, const EntryEditor::Position& target) {
+  CO_ASSIGN_OR_RETURN(const EntryEditor::Position source,
+                      co_await LocateExistingEntry(node, editor, caller, source_name));
+  const InodeId id = source.entry->inode;
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await ReadEntryInode(editor.GetTransaction(), id));
+  if (inode.has_lost_writes) {
+    co_return MakeError(ErrorKind::kDataLoss, "inode {} may have lost writes", id.block);
+  }
+  inode.change_time = AdvanceTime(inode.change_time, node.GetWallTime());
+  editor.GetTransaction().Write(id.GetAddress(), inode);
+  editor.Remove(source);
+  editor.Put(target, id, source.entry->type);
+  co_return node.lost_writes.CheckPublishable(id);
+}
+
+Task<Result<std::string>> IsolateEntry(Node& node, Session& session, const Credentials& caller,
+                                       const EntryName& name, const LostAndFound& directory,
+                                       std::optional<EntryName> replacement) {
+  CHECK(name.expected_inode);
+  CO_RETURN_IF_ERROR(co_await PrepareEntryChange(session, name));
+  if (replacement) {
+    CO_RETURN_IF_ERROR(co_await PrepareReplacement(node, session, caller, *replacement));
+  }
+  EntryName new_name;
+  std::string path;
+  DirectoryChange change(node.directory_keys, session);
+  CO_RETURN_IF_ERROR(co_await change.Run([&](Transaction& transaction) -> Task<Status> {
+    EntryEditor editor(session, node.trie, transaction);
+    CO_ASSIGN_OR_RETURN(const EntryEditor::Position position,
+                        co_await LocateExistingEntry(node, editor, caller, name));
+    CO_ASSIGN_OR_RETURN(path, co_await AddToLostAndFound(node, editor, caller, *position.entry,
+                                                         directory, new_name));
+    if (replacement) {
+      CO_RETURN_IF_ERROR(co_await RenameReplacement(node, editor, caller, *replacement, position));
+    } else {
+      editor.Remove(position);
+    }
+    co_return co_await editor.Finish();
+  }));
+  CountBranch("repair.file_isolated");
+  spdlog::warn("the damaged file {:?} of directory inode {} is now {:?}", name.name,
+               name.directory.block, path);
+  co_return path;
+}
+
+}  // namespace
+
+Task<Result<EntryEditor::Position>> LocateExistingEntry(Node& node, EntryEditor& editor,
+                                                        const Credentials& caller,
+                                                        const EntryName& name) {
+  CO_ASSIGN_OR_RETURN(LocatedEntry located, co_await LocateEntry(node, editor, caller, name));
+  if (!located.position.entry) {
+    co_return MakeError(ENOENT);
+  }
+  co_return std::move(located.position);
+}
+
+Task<Result<DirectoryEntry>> FindEntryForRepair(Node& node, Session& session,
+                                                const Credentials& caller, const EntryName& name) {
+  if (!IsRoot(caller)) {
+    co_return MakeError(EPERM);
+  }
+  CO_RETURN_IF_ERROR(CheckName(name.name));
+  DirectoryEntry entry;
+  CO_RETURN_IF_ERROR(co_await session.Run([&](Transaction& transaction) -> Task<Status> {
+    EntryEditor editor(session, node.trie, transaction);
+    CO_ASSIGN_OR_RETURN(const EntryEditor::Position position,
+                        co_await LocateExistingEntry(node, editor, caller, name));
+    entry = *position.entry;
+    co_return Status();
+  }));
+  co_return entry;
+}
+
+Task<Result<bool>> KeepsMeetingDamage(Session& session, absl::FunctionRef<Task<Status>()> access) {
+  constexpr int kAttemptCount = 3;
+  for (int attempt = 1;; ++attempt) {
+    if (const Status status = co_await access(); !IsDamage(status)) {
+      co_return status.map([] { return false; });
+    }
+    if (attempt == kAttemptCount) {
+      co_return true;
+    }
+    co_await session.GetChannel().Sleep(session.GetVolume().GetTiming().min_commit_retry_delay);
+  }
+}
+
+Task<Result<bool>> IsInodeDamaged(Node& node, Session& session, InodeId id) {
+  const auto rewrite_inode = [&](Transaction& transaction) -> Task<Status> {
+    // An intent on an unreadable sector could not be rolled back.
+    node.reader.Evict(id.GetAddress());
+    CO_RETURN_IF_ERROR(co_await ReadEntryInode(transaction, id));
+    transaction.Lock(id.GetAddress());
+    co_return Status();
+  };
+  co_return co_await KeepsMeetingDamage(
+      session, [&] { return session.Run(rewrite_inode, Visibility::kInternal); });
+}
+
+EntryName LostAndFound::GetEntryName(InodeId isolated_id, uint32_t index) const {
+  return {id, fmt::format("{}{}{}", kIsolatedNamePrefix, isolated_id.block,
+                          index == 0 ? "" : fmt::format(".{}", index))};
+}
+
+std::string LostAndFound::GetPath(const EntryName& entry) const {
+  return fmt::format("/{}/{}", name, entry.name);
+}
+
+Task<Result<Attributes>> OpenPrivateDirectory(Filesystem& filesystem, const Credentials& caller,
+                                              const EntryName& entry) {
+  Result<Attributes> created = co_await filesystem.MakeNode(caller, entry, S_IFDIR | S_IRWXU, 0);
+  if (!HasErrorCode(created, EEXIST)) {
+    co_return created;
+  }
+  CO_ASSIGN_OR_RETURN(Attributes found, co_await filesystem.Lookup(caller, entry));
+  CO_ASSIGN_OR_RETURN(found, co_await filesystem.GetAttributes(found.id));
+  if (!S_ISDIR(found.mode) || found.uid != 0) {
+    co_return MakeError(ENOTDIR);
+  }
+  CO_RETURN_IF_ERROR(co_await filesystem.ListDirectory(caller, found.id));
+  co_return found;
+}
+
+Task<Result<LostAndFound>> OpenLostAndFound(Filesystem& filesystem, const Credentials& caller) {
+  constexpr int kMaxNameCount = 16;
+  EntryName entry = {filesystem.GetSuperblock().GetRootInode(), std::string(kLostAndFoundName)};
+  for (int index = 1; index <= kMaxNameCount; ++index) {
+    const Result<Attributes> found = co_await OpenPrivateDirectory(filesystem, caller, entry);
+    if (!IsDamage(found) && !HasErrorCode(found, ENOTDIR)) {
+      CO_RETURN_IF_ERROR(found);
+      co_return LostAndFound{found->id, entry.name};
+    }
+    entry.name = fmt::format("{}.{}", kLostAndFoundName, index);
+  }
+  co_return MakeError(EIO, "cannot create a directory {} under any of {} names", kLostAndFoundName,
+                      kMaxNameCount);
+}
+
+bool HasIsolatedName(const DirectoryEntry& entry) {
+  return entry.name.starts_with(LostAndFound().GetEntryName(entry.inode).name);
+}
+
+Task<Result<DirectoryEntry>> Filesystem::FindDamagedFile(const Credentials& caller,
+                                                         const EntryName& entry) {
+  CO_ASSIGN_OR_RETURN(DirectoryEntry found, co_await RunCall<FindEntryForRepair>(
+                                                *node_, CallType::kQuery, caller, entry));
+  if (found.type == DT_DIR) {
+    co_return MakeError(EISDIR);
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_damaged,
+                      co_await RunCall<IsInodeDamaged>(*node_, CallType::kQuery, found.inode));
+  if (!is_damaged) {
+    co_return MakeError(EALREADY);
+  }
+  co_return found;
+}
+
+Task<Result<std::string>> Filesystem::IsolateFile(const Credentials& caller, EntryName entry,
+                                                  std::optional<EntryName> replacement) {
+  CO_ASSIGN_OR_RETURN(const DirectoryEntry found, co_await FindDamagedFile(caller, entry));
+  CO_ASSIGN_OR_RETURN(const LostAndFound directory, co_await OpenLostAndFound(*this, caller));
+  if (entry.directory == directory.id && HasIsolatedName(found)) {
+    co_return MakeError(EIO, "{:?} stays until its sector works, or until `fsck --repair`",
+                        directory.GetPath(entry));
+  }
+  entry.expected_inode = found.inode;
+  co_return co_await RunCall<IsolateEntry>(*node_, CallType::kDirectoryChange, caller, entry,
+                                           directory, replacement);
+}
+
+}  // namespace diskbound

@@ -1,0 +1,49 @@
+// The steps that the online repairs of files and of directories share.
+//
+// The blocks of an unreadable inode or bucket are unknown, and the sector may work again. So a
+// repair frees nothing: it isolates the inode, by moving its entry to lost+found.
+#pragma once
+
+#include "node/api/filesystem.h"
+#include "node/operations/entry_change.h"
+
+namespace diskbound {
+
+// Like LocateEntry, but fails with ENOENT if there is no entry.
+Task<Result<EntryEditor::Position>> LocateExistingEntry(Node& node, EntryEditor& editor,
+                                                        const Credentials& caller,
+                                                        const EntryName& name);
+
+// Returns the entry `name` without reading its inode. Fails with EPERM unless `caller` is root.
+Task<Result<DirectoryEntry>> FindEntryForRepair(Node& node, Session& session,
+                                                const Credentials& caller, const EntryName& name);
+
+// Returns whether `access` fails with damage in each of a few attempts.
+Task<Result<bool>> KeepsMeetingDamage(Session& session, absl::FunctionRef<Task<Status>()> access);
+
+// Returns whether the linked inode `id` cannot be read or written. One that has been unlinked
+// counts too, so the caller must find its entry again afterwards.
+Task<Result<bool>> IsInodeDamaged(Node& node, Session& session, InodeId id);
+
+struct LostAndFound {
+  // The entry for the isolated inode `isolated_id`. Its further hard links have `index` above 0.
+  [[nodiscard]] EntryName GetEntryName(InodeId isolated_id, uint32_t index = 0) const;
+  // Returns the path of `entry` from the volume's root.
+  [[nodiscard]] std::string GetPath(const EntryName& entry) const;
+
+  InodeId id;
+  std::string name;
+};
+
+// Creates the directory `entry`, for root alone, if it is missing. Fails with ENOTDIR if the name
+// is not that of a directory of root, and with EIO if the directory is damaged.
+Task<Result<Attributes>> OpenPrivateDirectory(Filesystem& filesystem, const Credentials& caller,
+                                              const EntryName& entry);
+
+// Creates the directory if it is missing.
+Task<Result<LostAndFound>> OpenLostAndFound(Filesystem& filesystem, const Credentials& caller);
+
+// Whether the name of `entry` is one that LostAndFound::GetEntryName gives its inode.
+bool HasIsolatedName(const DirectoryEntry& entry);
+
+}  // namespace diskbound

@@ -1,0 +1,342 @@
+// Fails every metadata sector and block of a small volume in turn, under two running nodes. Only
+// the files that need it may be affected, and the runbook's steps must end that without an unmount.
+#include <absl/strings/str_split.h>
+
+#include "format/sector_faults.h"
+#include "format/test_volume.h"
+#include "tools/fsck/scrub.h"
+
+namespace diskbound::frozen {
+namespace {
+
+using testing::HasSubstr;
+
+// A volume with two mounted nodes, whose files are named by paths without the leading slash.
+class SweptVolume {
+ public:
+  SweptVolume(const SectorStore& store, const LunOptions& options) : volume(store, options) {
+    first->Run(first->filesystem.Mount());
+    second->Run(second->filesystem.Mount());
+  }
+
+  template <typename T>
+  T Run(TestNode& node, Task<T> task) {
+    return volume.world.Run(node.process, std::move(task));
+  }
+  Result<EntryName> Resolve(TestNode& node, const std::string& path) {
+    EntryName entry = {node.filesystem.GetSuperblock().GetRootInode()};
+    for (const absl::string_view name : absl::StrSplit(path, '/', absl::SkipEmpty())) {
+      if (!entry.name.empty()) {
+        ASSIGN_OR_RETURN(const Attributes found, Run(node, node.filesystem.Lookup(root, entry)));
+        entry.directory = found.id;
+      }
+      entry.name = std::string(name);
+    }
+    return entry;
+  }
+  Result<Attributes> LookUp(TestNode& node, const std::string& path) {
+    ASSIGN_OR_RETURN(const EntryName entry, Resolve(node, path));
+    return Run(node, node.filesystem.Lookup(root, entry));
+  }
+  Result<std::string> ReadFile(TestNode& node, const std::string& path) {
+    ASSIGN_OR_RETURN(const Attributes file, LookUp(node, path));
+    ASSIGN_OR_RETURN(const FileHandle handle,
+                     Run(node, node.filesystem.Open(root, file.id, O_RDONLY)));
+    Bytes contents(file.size);
+    const auto size = Run(node, node.filesystem.Read(handle, 0, contents));
+    node.filesystem.Release(handle);
+    RETURN_IF_ERROR(size);
+    return std::string(reinterpret_cast<const char*>(contents.data()), *size);
+  }
+  // A block that starts with a null byte becomes a hole.
+  Status PublishFile(TestNode& node, const std::string& path, const std::string& contents) {
+    Filesystem& filesystem = node.filesystem;
+    ASSIGN_OR_RETURN(const EntryName target, Resolve(node, path));
+    const EntryName source = {target.directory, target.name + ".tmp"};
+    ASSIGN_OR_RETURN(const OpenedFile file,
+                     Run(node, filesystem.Create(root, source, 0644, O_RDWR)));
+    for (size_t offset = 0; offset < contents.size(); offset += kBlockSize) {
+      const std::string part = contents.substr(offset, kBlockSize);
+      if (part.front() != '\0') {
+        RETURN_IF_ERROR(Run(node, filesystem.Write(root, file.handle, offset, ViewAsBytes(part))));
+      }
+    }
+    RETURN_IF_ERROR(Run(node, filesystem.Sync(file.handle)));
+    filesystem.Release(file.handle);
+    return Run(node, filesystem.Rename(root, source, target, RenameMode::kReplace));
+  }
+  Result<std::string> Repair(TestNode& node, const std::string& path) {
+    ASSIGN_OR_RETURN(const EntryName entry, Resolve(node, path));
+    return Run(node, node.filesystem.RepairEntry(root, entry));
+  }
+  ScrubReport Scrub() {
+    return volume
+        .RunTool([](Runtime& runtime, BlockDevice& device) -> Task<Result<ScrubReport>> {
+          CO_ASSIGN_OR_RETURN(const AdminVolume opened,
+                              co_await AdminVolume::Open(runtime, device));
+          co_return co_await ScrubVolume(opened);
+        })
+        .value();
+  }
+
+  const Credentials root;
+  TestVolume volume;
+  std::unique_ptr<TestNode> first = volume.StartNode("first");
+  std::unique_ptr<TestNode> second = volume.StartNode("second");
+};
+
+class SectorSweepTest : public FencingModeTest {
+ protected:
+  struct SectorUse {
+    // The file or directory that the sector is part of; empty for the root.
+    std::string owner;
+    // The paths at or below which files need it.
+    std::set<std::string> dependents;
+  };
+
+  void SetUp() override {
+    // As with the defaults, no block holds all slots or all pool records of a slot.
+    const FormatOptions options = {.slot_count = 9,
+                                   .force = true,
+                                   .pool_record_count = 16,
+                                   .orphan_record_count = 16,
+                                   .open_record_count = 2,
+                                   .journal_capacity = 64};
+    TestVolume empty(GetParam());
+    ASSERT_OK(empty.RunTool([&](auto&... tool) { return FormatVolume(tool..., options); }));
+    original_ = std::make_unique<SweptVolume>(empty.lun.GetStore(), empty.lun.GetOptions());
+    TestNode& node = *original_->first;
+    for (const char* const path : {"tiles", "tiles/nested", "scenes"}) {
+      const EntryName entry = original_->Resolve(node, path).value();
+      node.Run(node.filesystem.MakeNode(original_->root, entry, S_IFDIR | 0751, 0));
+    }
+    for (int index = 0; index < 12; ++index) {
+      files_[fmt::format("tiles/{:_<100}", index)] = fmt::format("tile {}", index);
+      // Holes keep the extents apart, so that the file needs a tree node.
+      files_["scenes/sparse"] += std::string(kBlockSize, index % 2 == 0 ? '\0' : 's');
+    }
+    for (const auto& [path, contents] : files_) {
+      ASSERT_OK(original_->PublishFile(node, path, contents));
+    }
+    node.Run(node.filesystem.Unmount());
+    original_->second->Run(original_->second->filesystem.Unmount());
+    superblock_ = original_->volume.GetSuperblock();
+    MapInode(superblock_.GetRootInode(), "");
+  }
+
+  [[nodiscard]] SweptVolume CopyVolume() const {
+    return {original_->volume.lun.GetStore(), original_->volume.lun.GetOptions()};
+  }
+
+  void MapInode(InodeId id, const std::string& path) {
+    const Inode inode = original_->volume.ReadRecord<Inode>(id.GetAddress()).value();
+    uses_[id.GetAddress(0).sector] = uses_[id.GetAddress(1).sector] = {path, {path}};
+    if (S_ISDIR(inode.mode)) {
+      uses_[id.GetAddress(kDirectoryStateIndex).sector].dependents.clear();
+      MapBucket(id.GetAddress(kRootBucketIndex), path);
+    }
+    for (const Extent& extent : inode.extents) {
+      node_count_ += extent.height;
+      uses_[GetFirstSector(extent.block) + 3] = {path, {path}};
+    }
+  }
+  std::set<std::string> MapBucket(RecordAddress address, const std::string& path) {
+    std::set<std::string> dependents;
+    if (const auto interior = original_->volume.ReadRecord<InteriorBucket>(address)) {
+      for (size_t index = 0; index < kSectorsPerBlock; ++index) {
+        dependents.merge(MapBucket(interior->children.GetAddress(index), path));
+      }
+    } else {
+      const LeafBucket leaf = original_->volume.ReadRecord<LeafBucket>(address).value();
+      for (const DirectoryEntry& entry : leaf.entries) {
+        const std::string child = path.empty() ? entry.name : path + "/" + entry.name;
+        dependents.insert(child);
+        MapInode(entry.inode, child);
+      }
+    }
+    uses_[address.sector] = {path, dependents};
+    return dependents;
+  }
+
+  [[nodiscard]] bool NeedsAny(const std::string& path, const std::set<SectorNumber>& fault) const {
+    return std::ranges::any_of(fault, [&](SectorNumber sector) {
+      return uses_.contains(sector) &&
+             std::ranges::any_of(uses_.at(sector).dependents, [&](const std::string& prefix) {
+               return prefix.empty() || (path + "/").starts_with(prefix + "/");
+             });
+    });
+  }
+
+  void ExpectFiles(SweptVolume& swept, TestNode& node, const std::set<SectorNumber>& fault) const {
+    for (const auto& [path, expected] : files_) {
+      const Result<std::string> actual = swept.ReadFile(node, path);
+      if (!HasErrorCode(actual, EIO) || !NeedsAny(path, fault)) {
+        ASSERT_OK(actual) << path;
+        ASSERT_TRUE(*actual == expected) << path;
+      }
+    }
+  }
+
+  // One node changes a file that the other has open, and then replaces and deletes it.
+  static void ExpectCoherentChanges(SweptVolume& swept, const std::string& path) {
+    TestNode& first = *swept.first;
+    TestNode& second = *swept.second;
+    ASSERT_OK(swept.PublishFile(first, path, "first"));
+    const InodeId id = swept.LookUp(second, path).value().id;
+    const FileHandle handle = first.Run(first.filesystem.Open(swept.root, id, O_RDONLY));
+    const AttributeChanges changes = {.size = 1};
+    ASSERT_OK(swept.Run(second, second.filesystem.SetAttributes(swept.root, id, changes)));
+    EXPECT_EQ(swept.ReadFile(first, path).value_or("error"), "f");
+    first.filesystem.Release(handle);
+    ASSERT_OK(swept.PublishFile(second, path, "second"));
+    EXPECT_EQ(swept.ReadFile(first, path).value_or("error"), "second");
+    const EntryName entry = swept.Resolve(first, path).value();
+    ASSERT_OK(swept.Run(first, first.filesystem.Unlink(swept.root, entry)));
+  }
+
+  // Scrubs, repairs what that names, and restores the files that are missing or unreadable then.
+  void FollowRunbook(SweptVolume& swept, const std::set<SectorNumber>& fault,
+                     const std::string& owner) const {
+    const ScrubReport report = swept.Scrub();
+    for (const Problem& problem : report.problems) {
+      ASSERT_EQ(problem.path, "/" + owner);
+      if (fault.size() == 1) {
+        EXPECT_THAT(problem.description, HasSubstr(fmt::format("sector {}", *fault.begin())));
+      }
+      ASSERT_OK(swept.Repair(*swept.second, problem.path));
+    }
+    for (const auto& [path, contents] : files_) {
+      if (NeedsAny(path, fault) && !swept.ReadFile(*swept.second, path)) {
+        ASSERT_OK(swept.PublishFile(*swept.first, path, contents).or_else([&](const Error&) {
+          const EntryName entry = swept.Resolve(*swept.first, "tiles/nested").value();
+          swept.first->Run(swept.first->filesystem.MakeNode(swept.root, entry, S_IFDIR, 0));
+          return swept.PublishFile(*swept.first, path, contents);
+        }));
+      }
+    }
+    EXPECT_EQ(swept.Scrub().problem_count, 0);
+  }
+
+  // Once the sector works again, no block has leaked, and lost+found can be used as usual.
+  static void ExpectConsistencyAfterHealing(SweptVolume& swept) {
+    const ScrubReport report = swept.Scrub();
+    swept.volume.RefuseSectors({});
+    for (const std::string& path : report.isolated_paths) {
+      EXPECT_EQ(swept.Repair(*swept.first, path).value_or("error"), "");
+    }
+    swept.volume.ExpectNoProblem();
+  }
+
+  // Returns a leaf of "tiles" that has some of its files.
+  [[nodiscard]] SectorNumber FindTileLeaf() const {
+    return std::ranges::find_if(uses_,
+                                [](const auto& use) {
+                                  const std::set<std::string>& dependents = use.second.dependents;
+                                  return use.second.owner == "tiles" && !dependents.empty() &&
+                                         !dependents.contains("tiles") &&
+                                         !dependents.contains("tiles/nested");
+                                })
+        ->first;
+  }
+
+  FileContents files_ = {{"tiles/nested/file", "nested"}, {"scenes/small", "small"}};
+  std::unique_ptr<SweptVolume> original_;
+  Superblock superblock_;
+  std::map<SectorNumber, SectorUse> uses_;
+  int node_count_ = 0;
+};
+
+TEST_P(SectorSweepTest, SectorOfAFileOrDirectoryAffectsOnlyThatAndIsRepairedOnline) {
+  ASSERT_GT(node_count_, 0);
+  const auto sectors = std::views::keys(uses_);
+  for (const auto& fault : ListSectorAndBlockFaults({sectors.begin(), sectors.end()})) {
+    const std::string& owner = uses_.lower_bound(*fault.begin())->second.owner;
+    SCOPED_TRACE(fmt::format("{} sectors from {} of /{}", fault.size(), *fault.begin(), owner));
+    SweptVolume swept = CopyVolume();
+    // One node has cached everything, and the other nothing.
+    ExpectFiles(swept, *swept.first, {});
+    swept.volume.RefuseSectors(fault);
+    ExpectFiles(swept, *swept.first, fault);
+    ExpectFiles(swept, *swept.second, fault);
+    if (owner.empty()) {
+      // The root has no entry to exchange, so only an offline repair replaces its sectors.
+      EXPECT_EQ(swept.Scrub().problems.at(0).path, "/");
+      continue;
+    }
+    ExpectCoherentChanges(swept, owner.starts_with("tiles") ? "scenes/new" : "tiles/new");
+    ASSERT_NO_FATAL_FAILURE(FollowRunbook(swept, fault, owner));
+    ExpectFiles(swept, *swept.first, {});
+    ExpectFiles(swept, *swept.second, {});
+    ExpectConsistencyAfterHealing(swept);
+    ASSERT_FALSE(HasFailure());
+  }
+}
+
+TEST_P(SectorSweepTest, RebuildKeepsTheReadableEntriesAndTheMode) {
+  SweptVolume swept = CopyVolume();
+  const InodeId id = swept.LookUp(*swept.first, "tiles").value().id;
+  for (const size_t index : {kDirectoryStateIndex, size_t{0}}) {
+    swept.volume.RefuseSectors(
+        {swept.LookUp(*swept.first, "tiles").value().id.GetAddress(index).sector});
+    ASSERT_OK(swept.Repair(*swept.second, "tiles"));
+    ExpectFiles(swept, *swept.first, {});
+    const Attributes rebuilt = swept.LookUp(*swept.first, "tiles").value();
+    EXPECT_NE(rebuilt.id, id);
+    EXPECT_EQ(rebuilt.mode, S_IFDIR | (index == 0 ? 0700 : 0751));
+  }
+}
+
+TEST_P(SectorSweepTest, RebuildThatCrashesAtAnyWriteHidesNoFileAndCanBeRepeated) {
+  const std::set<SectorNumber> fault = {FindTileLeaf()};
+  bool is_finished = false;
+  for (uint64_t count = 0; !is_finished && !HasFailure(); ++count) {
+    SCOPED_TRACE(count);
+    SweptVolume swept = CopyVolume();
+    const InodeId old_id = swept.LookUp(*swept.first, "tiles").value().id;
+    swept.volume.RefuseSectors(fault);
+    uint64_t write_count = 0;
+    swept.volume.lun.SetWriteObserver([&](const LunCommand& command, auto...) {
+      write_count += command.kind == Command::Kind::kCompareAndWrite ? 1 : 0;
+    });
+    const EntryName entry = {superblock_.GetRootInode(), "tiles"};
+    const auto result = swept.volume.world.Start(
+        swept.second->process, swept.second->filesystem.RepairEntry(swept.root, entry));
+    ASSERT_TRUE(swept.volume.world.RunUntil(
+        [&] { return write_count > count || result->has_value(); }, superblock_.lease_period));
+    is_finished = result->has_value();
+    swept.second->process.Crash();
+    for (const auto& [path, expected] : files_) {
+      const Result<std::string> actual = swept.ReadFile(*swept.first, path);
+      EXPECT_TRUE(actual ? *actual == expected
+                         : actual.error().code == EIO || NeedsAny(path, fault))
+          << path;
+    }
+    ASSERT_OK(swept.Repair(*swept.first, "tiles"));
+    const std::string old_path = fmt::format("lost+found/damaged-{}", old_id.block);
+    ASSERT_OK(swept.Repair(*swept.first, old_path));
+    ExpectConsistencyAfterHealing(swept);
+    for (const auto& [path, expected] : files_) {
+      const std::string current_path =
+          NeedsAny(path, fault) ? old_path + path.substr(entry.name.size()) : path;
+      EXPECT_TRUE(swept.ReadFile(*swept.first, current_path).value_or("") == expected) << path;
+    }
+  }
+}
+
+TEST_P(SectorSweepTest, RepairNeedsRootAndLeavesIntactEntries) {
+  SweptVolume swept = CopyVolume();
+  EXPECT_EQ(swept.Repair(*swept.first, "tiles").value_or("error"), "");
+  EXPECT_EQ(swept.Repair(*swept.first, "scenes/small").value_or("error"), "");
+  EXPECT_TRUE(HasErrorCode(swept.Repair(*swept.first, "absent"), ENOENT));
+  EXPECT_TRUE(HasErrorCode(swept.LookUp(*swept.first, "lost+found"), ENOENT));
+  swept.volume.RefuseSectors({FindTileLeaf()});
+  const Credentials user = {.uid = 1};
+  const EntryName entry = {superblock_.GetRootInode(), "tiles"};
+  EXPECT_TRUE(HasErrorCode(
+      swept.Run(*swept.first, swept.first->filesystem.RepairEntry(user, entry)), EPERM));
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, SectorSweepTest, testing::Bool(), GetFencingModeName);
+
+}  // namespace
+}  // namespace diskbound::frozen

@@ -24,6 +24,7 @@ std::shared_ptr<File> OpenFiles::GetFile(InodeId id) {
 uint64_t OpenFiles::AddHandle(InodeId id, int flags) {
   std::shared_ptr<File> file = GetFile(id);
   ++file->handle_count;
+  file->writable_handle_count += (flags & O_ACCMODE) != O_RDONLY ? 1 : 0;
   ++handle_counts_[id.block];
   const uint64_t loss_count = file->loss_count;
   handles_[++last_handle_].reset(new Handle{.file = std::move(file),
@@ -40,6 +41,7 @@ void OpenFiles::RemoveHandle(uint64_t number) {
     const Handle& handle = *node.mapped();
     CHECK(handle.file->handle_count > 0);
     CHECK(!handle.HasFailed() || handle.file->failed_handle_count > 0);
+    handle.file->writable_handle_count -= handle.is_writable ? 1 : 0;
     if (--handle.file->handle_count == 0) {
       handle.file->size_key = handle.file->page_key = nullptr;
       handle.file->contents.DropKey();

@@ -85,6 +85,13 @@ Task<bool> WaitForClosingLock(const Volume& volume, Backoff& backoff) {
 // Precedes another attempt of a request that has met a delegation of the file `id`.
 Task<Status> RecallDelegations(Session& session, InodeId id, Backoff& backoff) {
   CountBranch("advisory_lock.delegation_met");
+  // The members of a queue would otherwise pass a delegation on among themselves.
+  if (backoff.GetElapsedTime() >= ClaimTable::kStarvationTime) {
+    session.GetReader().GetClaims().SetClaimDuration(
+        {ClaimType::kDelegationRecall, id.GetAddress().sector},
+        session.GetVolume().GetTiming().delegation_suspension_time +
+            16 * session.GetVolume().GetLatency());
+  }
   const Key key = {id, KeyKind::kDelegation};
   CO_RETURN_IF_ERROR(co_await RecallKey(session, key));
   co_return co_await backoff.Wait();
@@ -143,6 +150,16 @@ Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, Loc
   co_return Status();
 }
 
+bool AdvisoryLocks::LocksOnlyReadOnlyFiles(uint64_t owner, InodeId id) const {
+  const auto is_locked = [&](const auto& entry) {
+    return entry.first != id && entry.second->table.HasOwner(owner);
+  };
+  return std::ranges::any_of(states_, is_locked) &&
+         std::ranges::none_of(states_, [&](const auto& entry) {
+           return is_locked(entry) && entry.second->file->writable_handle_count > 0;
+         });
+}
+
 Task<Status> AdvisoryLocks::SetUnderMutex(const StatePointer& state, const FileLock& request) {
   if (state->table.FindConflict(request)) {
     co_return MakeError(ErrorKind::kLockHeld);
@@ -153,7 +170,8 @@ Task<Status> AdvisoryLocks::SetUnderMutex(const StatePointer& state, const FileL
     co_return MakeError(ENOLCK);
   }
   const bool escalates = state->file->is_mapped && request.range.kind == LockKind::kFcntl &&
-                         request.range.mode == LockMode::kExclusive;
+                         request.range.mode == LockMode::kExclusive &&
+                         !LocksOnlyReadOnlyFiles(request.owner, state->file->id);
   if (escalates) {
     table.Escalate();
   }
@@ -177,7 +195,8 @@ Task<Status> AdvisoryLocks::SetUnderMutex(const StatePointer& state, const FileL
   co_return Status();
 }
 
-Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const FileLock& request) {
+Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const FileLock& request,
+                                bool prefers_delegation) {
   if (session.IsRevoked()) {
     co_return MakeError(ErrorKind::kRevoked);
   }
@@ -188,6 +207,12 @@ Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const Fi
   requesters_[request.handle].handle = std::move(handle);
   requesters_[request.handle].owner = request.owner;
   const StatePointer state = states_[id];
+  if (prefers_delegation && session.HasReadLease()) {
+    // A delegation is no effect of the call.
+    CallContext context;
+    context.is_foreground = true;
+    co_await AcquireDelegation(state, request.handle, LockMode::kExclusive).WithContext(context);
+  }
   Status status;
   Backoff recall_backoff(session.GetVolume(), /*max_factor=*/1);
   for (std::optional<Backoff> backoff(session.GetVolume());;) {

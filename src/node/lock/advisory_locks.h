@@ -12,9 +12,11 @@ namespace diskbound {
 // in the file's attachment. A lock is granted once the list covers it. The entries of an
 // incarnation whose journal is closed are void, and are removed by a node that conflicts with them.
 //
-// Programs such as SQLite in WAL mode guard a shared mapping with fcntl locks, and its pages move
-// slowly between nodes. So an exclusive fcntl lock on a mapped file is escalated: it excludes the
-// fcntl locks of all other nodes, on any range, until this node has none left on the file.
+// Programs such as SQLite in WAL mode keep the index of another file in a shared mapping, under
+// fcntl locks. A node's failure can lose the changes of either file, and its peers would go on with
+// a wrong index. So an exclusive fcntl lock on a mapped file is escalated: it excludes the fcntl
+// locks of all other nodes, on any range, until this node has none left on the file. The exception
+// is an owner that cannot write to the other files that it has locked.
 //
 // flock and OFD locks end with their handle, which the kernel releases only after the last close(2)
 // has returned. So every close marks the handle's locks in the list, and a peer that conflicts with
@@ -28,12 +30,19 @@ class AdvisoryLocks {
 
   // Whether this node holds or is changing a lock on the file.
   [[nodiscard]] bool HasLocks(InodeId id) const { return states_.contains(id); }
+  [[nodiscard]] bool HoldsLock(InodeId id, uint64_t owner) const {
+    return HasLocks(id) && states_.at(id)->table.HasOwner(owner);
+  }
 
   // Fails with EAGAIN on a conflict and with ENOLCK if there are too many locks. If it fails or
-  // its call is cancelled, the owner gains no lock.
-  Task<Status> Set(Session& session, HandlePointer handle, const FileLock& request);
+  // its call is cancelled, the owner gains no lock. With `prefers_delegation`, it first tries to
+  // list an exclusive delegation.
+  Task<Status> Set(Session& session, HandlePointer handle, const FileLock& request,
+                   bool prefers_delegation = false);
   Task<Result<std::optional<FileLock>>> FindConflict(Session& session, InodeId id,
                                                      const FileLock& request);
+  // Replaces this node's delegation of the file `id` by its locks.
+  Task<Status> ReturnDelegation(InodeId id);
 
   // These always remove the locks. If the list cannot be changed now, it is in the background.
   // ReleaseOwner also marks the remaining locks of `closed_handle` as closing.
@@ -81,11 +90,11 @@ class AdvisoryLocks {
   // Makes the list match `table`, unless a peer's lock conflicts with `requested`. Closing marks
   // are omitted from a full list.
   static Task<Status> UpdateList(State& state, const LockTable& table, LockRange requested);
+  // Whether `owner` has locks on other files than `id`, and none of those is open for writing.
+  [[nodiscard]] bool LocksOnlyReadOnlyFiles(uint64_t owner, InodeId id) const;
   Task<Status> SetUnderMutex(const StatePointer& state, const FileLock& request);
   // Tries to list a delegation of `mode`, which covers the table if `handle` is its only user.
   Task<> AcquireDelegation(StatePointer state, FileHandle handle, LockMode mode);
-  // Replaces this node's delegation of the file `id` by its locks.
-  Task<Status> ReturnDelegation(InodeId id);
   // Runs Release in the background.
   void StartRelease(const StatePointer& state, std::function<void(LockTable&)> remove,
                     Duration delay = {});

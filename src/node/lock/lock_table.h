@@ -1,6 +1,7 @@
 // The flock and fcntl locks that the processes of one node hold on one file.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <vector>
@@ -24,6 +25,9 @@ class LockTable {
  public:
   [[nodiscard]] bool IsEmpty() const { return locks_.empty(); }
   [[nodiscard]] const std::vector<FileLock>& GetLocks() const { return locks_; }
+  [[nodiscard]] bool HasOwner(uint64_t owner) const {
+    return std::ranges::count(locks_, owner, &FileLock::owner) > 0;
+  }
 
   // Returns a lock of another owner that prevents `request`.
   [[nodiscard]] std::optional<FileLock> FindConflict(const FileLock& request) const;

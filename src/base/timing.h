@@ -89,6 +89,10 @@ struct Timing {
   Duration max_peer_priority_time = lease_period / 4;
   Duration max_deferred_intent_age = heartbeat_interval * 3;
   Duration intent_sweep_interval = heartbeat_interval / 20;
+  // How long after the sending of a commit its node may answer lookups from its deferred intents,
+  // and what a peer waits for that after an abort.
+  Duration intent_lease_duration = heartbeat_interval / 25;
+  Duration intent_lease_wait_time = intent_lease_duration * 5 / 4;
   Duration journal_backup_interval = lease_period / 4;
   // Between reads of a sector whose change, or whose answer, is awaited.
   Duration reread_interval = heartbeat_interval / 4;

@@ -26,6 +26,19 @@ std::optional<Stamp> FindBlockingIntent(const RecordReader& reader, const Leaf& 
   return std::nullopt;
 }
 
+std::optional<Leaf> FindLeasedLeaf(TransactionRunner& runner, HashTrie& trie, InodeId directory,
+                                   std::string_view name) {
+  Leaf leaf = trie.FindCachedLeaf(directory, name);
+  for (const DirectoryEntry& entry : leaf.bucket.entries) {
+    if (CoversName(entry, name) && AllowsIntentLease(leaf.bucket, entry) &&
+        runner.GetOwnIntents().HasLease(entry.intent.stamp)) {
+      CountBranch("deferred.lookup_under_lease");
+      return leaf;
+    }
+  }
+  return std::nullopt;
+}
+
 Task<Result<Leaf>> FindDecidedLeaf(TransactionRunner& runner, HashTrie& trie, InodeId directory,
                                    std::string_view name) {
   RecordReader& reader = runner.GetReader();
@@ -36,7 +49,8 @@ Task<Result<Leaf>> FindDecidedLeaf(TransactionRunner& runner, HashTrie& trie, In
       CO_RETURN_IF_ERROR(co_await runner.TryDecideDeferredIntent(*stamp, backoff));
       leaf.version = reader.ApplyKnownOutcomes(leaf.version);
       leaf.bucket = DecodeBody<LeafBucket>(leaf.version->body).value();
-      if (FindBlockingIntent(reader, leaf, name)) {
+      if (FindBlockingIntent(reader, leaf, name) &&
+          reader.GetDeferredOutcome(*stamp) != Outcome::kAborted) {
         CountBranch("deferred.leaf_reread");
         continue;
       }

@@ -10,7 +10,13 @@ namespace diskbound {
 std::optional<Stamp> FindBlockingIntent(const RecordReader& reader, const Leaf& leaf,
                                         std::string_view name);
 
-// Reads the leaf of `name` from the device, and decides its blocking intents.
+// Returns the cached leaf of `name` if the lease of one of this node's intents shows that it is
+// current for that name. Like a read lease, this assumes that the clock runs during a pause.
+std::optional<Leaf> FindLeasedLeaf(TransactionRunner& runner, HashTrie& trie, InodeId directory,
+                                   std::string_view name);
+
+// Reads the leaf of `name` from the device, and decides its blocking intents. An aborted one may
+// remain in the leaf.
 Task<Result<Leaf>> FindDecidedLeaf(TransactionRunner& runner, HashTrie& trie, InodeId directory,
                                    std::string_view name);
 

@@ -50,7 +50,7 @@ RecordAddress HashTrie::Descend(RecordAddress address, const NameHash& hash, Lea
   return address;
 }
 
-std::optional<DirectoryEntry> HashTrie::FindCachedEntry(InodeId directory, std::string_view name) {
+Leaf HashTrie::FindCachedLeaf(InodeId directory, std::string_view name) {
   Leaf leaf;
   const RecordVersionPointer version =
       reader_.FindCachedRecord(Descend(directory.GetAddress(kRootBucketIndex),
@@ -58,6 +58,13 @@ std::optional<DirectoryEntry> HashTrie::FindCachedEntry(InodeId directory, std::
   if (version) {
     leaf.bucket = DecodeBody<LeafBucket>(version->body).value_or(LeafBucket());
   }
+  leaf.version = version;
+  leaf.is_cached = true;
+  return leaf;
+}
+
+std::optional<DirectoryEntry> HashTrie::FindCachedEntry(InodeId directory, std::string_view name) {
+  const Leaf leaf = FindCachedLeaf(directory, name);
   const DirectoryEntry* const entry = leaf.Find(name);
   return entry != nullptr ? std::optional(*entry) : std::nullopt;
 }

@@ -40,6 +40,8 @@ class HashTrie {
   // cache. Fails with ENOENT if the directory has been removed.
   Task<Result<Leaf>> FindLeaf(InodeId directory, std::string_view name, bool allows_cached);
 
+  // Like FindLeaf, without any I/O. The bucket is empty if the cache lacks the leaf.
+  Leaf FindCachedLeaf(InodeId directory, std::string_view name);
   // Returns the entry that the cache has for `name`, without any I/O.
   std::optional<DirectoryEntry> FindCachedEntry(InodeId directory, std::string_view name);
 

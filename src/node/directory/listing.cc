@@ -28,7 +28,7 @@ struct Pass {
   // Fails with EIO if `bucket` makes the trie too deep, or points to a block for the second time.
   Status AddBucket(const RecordVersion& bucket, const std::vector<RecordAddress>& ancestors) {
     if (bucket.Is<LeafBucket>()) {
-      leaves.emplace_back(bucket.address.sector, bucket.stamp, bucket.deferred_intents.size());
+      leaves.emplace_back(bucket.address.sector, bucket.stamp, bucket.deferred_intents);
     } else if (const std::optional<InteriorBucket> interior =
                    DecodeBody<InteriorBucket>(bucket.body)) {
       // An allocation of a block has only ever one parent.
@@ -50,14 +50,14 @@ struct Pass {
            unknown_intents.empty();
   }
 
-  // The sector, the stamp and the number of undecided deferred intents of each leaf, sorted. They
-  // stand for one value.
-  std::vector<std::tuple<SectorNumber, Stamp, size_t>> leaves;
+  // The sector, the stamp and the remaining deferred intents of each leaf, sorted. They stand for
+  // one value.
+  std::vector<std::tuple<SectorNumber, Stamp, std::vector<Stamp>>> leaves;
   // The leaves with deferred intents, which are added once their journals have been read.
   std::vector<RecordVersionPointer> undecided_leaves;
   // The deferred intents that were pending after the last read of a bucket, the latest first.
   std::set<Stamp, std::greater<>> pending_intents;
-  // The other deferred intents in the leaves, which have committed or been pruned.
+  // The deferred intents in the leaves that have committed or been pruned.
   std::vector<Stamp> unknown_intents;
   // RecordVersion::has_resolved_entries of any leaf.
   bool has_resolved_entries = false;
@@ -213,7 +213,8 @@ class Lister {
     for (RecordVersionPointer& leaf : std::exchange(pass.undecided_leaves, {})) {
       leaf = reader.ApplyKnownOutcomes(std::move(leaf), committed_intents_);
       for (const Stamp stamp : leaf->deferred_intents) {
-        if (!pass.pending_intents.contains(stamp)) {
+        if (!pass.pending_intents.contains(stamp) &&
+            reader.GetDeferredOutcome(stamp) != Outcome::kAborted) {
           pass.unknown_intents.push_back(stamp);
         }
       }

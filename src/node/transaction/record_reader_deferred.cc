@@ -5,6 +5,11 @@
 
 namespace diskbound {
 
+bool AllowsIntentLease(const LeafBucket& leaf, const DirectoryEntry& entry) {
+  return entry.intent.effect == EntryEffect::kRenameToStem &&
+         std::ranges::count(leaf.entries, GetStem(entry.name), &DirectoryEntry::name) == 0;
+}
+
 void RecordReader::SetUnused(Stamp stamp, bool is_unused) {
   if (is_unused) {
     unused_intents_.insert(stamp);
@@ -15,7 +20,7 @@ void RecordReader::SetUnused(Stamp stamp, bool is_unused) {
 
 void RecordReader::SetOwnOutcome(Stamp stamp, Outcome outcome) {
   unused_intents_.erase(stamp);
-  deferred_outcomes_.Insert(stamp, {outcome});
+  deferred_outcomes_.Insert(stamp, {.outcome = outcome, .lease_end_time = Instant::min()});
 }
 
 Outcome RecordReader::RecordDeferredOutcome(Stamp stamp, const Journal& journal) {
@@ -58,11 +63,30 @@ Task<Result<Outcome>> RecordReader::ReadDeferredOutcome(Stamp stamp) {
   co_return RecordDeferredOutcome(stamp, journal);
 }
 
+bool RecordReader::HasLeaseEnded(const Bytes& body, Stamp stamp) {
+  const LeafBucket leaf = DecodeBody<LeafBucket>(body).value_or(LeafBucket());
+  if (std::ranges::none_of(leaf.entries, [&](const DirectoryEntry& entry) {
+        return entry.intent.stamp == stamp && AllowsIntentLease(leaf, entry);
+      })) {
+    return true;
+  }
+  KnownOutcome* const cached = deferred_outcomes_.Find(stamp);
+  KnownOutcome& known =
+      cached != nullptr ? *cached : deferred_outcomes_.Insert(stamp, {Outcome::kAborted});
+  const Instant now = volume_.GetRuntime().Now();
+  known.lease_end_time =
+      known.lease_end_time.value_or(now + volume_.GetTiming().intent_lease_wait_time);
+  return now >= known.lease_end_time;
+}
+
 RecordVersionPointer RecordReader::ApplyKnownOutcomes(
     RecordVersionPointer version, const absl::flat_hash_set<Stamp>& earlier_commits) {
   const auto get_outcome = [&](Stamp stamp) {
-    return earlier_commits.contains(stamp) ? Outcome::kCommitted
-                                           : GetDeferredOutcome(stamp, version->issue_time);
+    const Outcome outcome = earlier_commits.contains(stamp)
+                                ? Outcome::kCommitted
+                                : GetDeferredOutcome(stamp, version->issue_time);
+    return outcome == Outcome::kAborted && !HasLeaseEnded(version->body, stamp) ? Outcome::kPending
+                                                                                : outcome;
   };
   if (!version->Is<LeafBucket>() ||
       std::ranges::all_of(version->deferred_intents,
@@ -93,6 +117,7 @@ Task<Result<RecordVersionPointer>> RecordReader::ResolveInodeIntent(RecordVersio
     }
     const bool is_certain = GetDeferredOutcome(stamp, version->issue_time) == Outcome::kCommitted;
     resolved->deferred_intents.clear();
+    resolved->guarding_intent = GetGuardingIntent(stamp);
     resolved->body = DecodeDeferredBody(body_image, volume_key, address, stamp);
     if (resolved->body.empty()) {
       CountBranch("deferred.body_reread");

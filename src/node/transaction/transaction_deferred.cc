@@ -57,6 +57,27 @@ void Transaction::WriteLockedInode(InodeId id, Inode inode) {
   Write(id.GetAddress(), inode);
 }
 
+Task<Status> Transaction::DecideGuardingIntents() {
+  RecordReader& reader = runner_.GetReader();
+  for (const auto& [address, entry] : entries_) {
+    const std::optional<Stamp> stamp = entry.original->guarding_intent;
+    if (!stamp || !entry.changed) {
+      continue;
+    }
+    if (stamp->incarnation == runner_.GetJournal().GetIncarnation()) {
+      runner_.GetOwnIntents().RecordInodeChange(*stamp);
+      continue;
+    }
+    Backoff backoff(runner_.GetVolume(), /*max_factor=*/4);
+    // An unused intent is that of a revoked incarnation of this node.
+    while (reader.GetDeferredOutcome(*stamp) == Outcome::kPending && !reader.IsUnused(*stamp)) {
+      CountBranch("deferred.guarding_intent_undecided");
+      CO_RETURN_IF_ERROR(co_await runner_.TryDecideDeferredIntent(*stamp, backoff));
+    }
+  }
+  co_return Status();
+}
+
 bool Transaction::TakeDeferredIntents(JournalWriter::Ticket& ticket) {
   OwnIntents& intents = runner_.GetOwnIntents();
   for (auto& [address, entry] : entries_) {
@@ -77,6 +98,12 @@ bool Transaction::TakeDeferredIntents(JournalWriter::Ticket& ticket) {
     ++taken_intent_count_;
     runner_.GetRuntime().ObserveDeferredCommit(
         {stamp.incarnation.GetValue(), stamp.sequence, ticket.sequence});
+    for (auto& [address, entry] : entries_) {
+      if (entry.original->guarding_intent == stamp && !intents.HasInodeChange(stamp)) {
+        CountBranch("deferred.inode_validation_skipped");
+        entry.is_cached = false;
+      }
+    }
   }
   return true;
 }
@@ -87,6 +114,7 @@ Task<Status> Transaction::WriteDeferredBody(Entry& entry) {
   RecordVersion& version = *entry.changed;
   version.stamp = entry.original->stamp;
   version.image = entry.original->image;
+  version.guarding_intent = GetGuardingIntent(stamp);
   const Sector image =
       EncodeDeferredBody(version.body, runner_.GetSuperblock().volume_key, version.address, stamp);
   const Status status = co_await runner_.GetChannel().Write(

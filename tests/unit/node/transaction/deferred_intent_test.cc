@@ -15,12 +15,16 @@ class DeferredIntentTest : public FencingModeTest {
   using Predicate = std::function<bool(const LunCommand&)>;
   using Call = std::shared_ptr<std::optional<const Operation*>>;
 
+  explicit DeferredIntentTest(const SimulatedClusterOptions& options = GetOptions(2))
+      : cluster(1, options) {}
+
   void SetUp() override {
     ASSERT_OK(cluster.MountAll());
     cluster.GetHooks().intercept_command = [this](const LunCommand& command, CommandPlan& plan) {
       if (command.kind == Command::Kind::kCompareAndWrite) {
         ++swap_counts[static_cast<RecordType>(command.data[kSectorSize - kRecordCapacity])];
       }
+      read_counts[command.sector] += command.kind == Command::Kind::kRead ? 1 : 0;
       if (is_intercepted_ && is_intercepted_(command)) {
         is_intercepted_ = nullptr;
         plan = plan_;
@@ -87,13 +91,15 @@ class DeferredIntentTest : public FencingModeTest {
     };
   }
 
-  SimulatedCluster cluster{1, GetOptions(2)};
+  SimulatedCluster cluster;
   World& world = cluster.GetWorld();
   const VolumeView view{cluster.GetLun().GetStore(), cluster.GetSuperblock()};
   const EntryName temporary = MakeEntry("tile.png.tmp");
   const EntryName target = MakeEntry("tile.png");
+  const SectorNumber leaf_sector = cluster.GetRoot().GetAddress(kRootBucketIndex).sector;
   const Operation rename = {.type = kRename, .entry = temporary, .target = target};
   std::map<RecordType, int> swap_counts;
+  std::map<SectorNumber, int> read_counts;
 
  private:
   Predicate is_intercepted_;
@@ -366,7 +372,113 @@ TEST_P(DeferredIntentTest, IntentIsPrunedIfItsInodeIsFreedDuringTheRemoval) {
               testing::IsEmpty());
 }
 
+TEST_P(DeferredIntentTest, RenameDoesNotReadTheInodeOfASyncedFile) {
+  const InodeId id = WriteFile(temporary);
+  read_counts.clear();
+  ASSERT_EQ(Rename(temporary, target), 0);
+  EXPECT_EQ(read_counts[id.GetAddress().sector], 0);
+}
+
+TEST_P(DeferredIntentTest, RenameSyncsTheWritesOfAPeerThatHasNotLookedTheFileUp) {
+  const InodeId id = WriteFile(temporary);
+  const Operation& opener = cluster.Run(1, {.type = kOpen, .inode = id, .flags = O_RDWR});
+  ASSERT_EQ(cluster.Run(1, {.type = kWrite, .opener = &opener, .size = 6000}).error, 0);
+  ASSERT_EQ(Rename(temporary, target), 0);
+  EXPECT_EQ(view.ReadRecord<Inode>(id.GetAddress()).value().size, 5000 + 6000);
+}
+
+TEST_P(DeferredIntentTest, RenameSyncsLocalWritesAfterALateReplyHasCachedTheOldInode) {
+  const InodeId id = WriteFile(temporary);
+  const Operation& opener = cluster.Run(0, {.type = kOpen, .inode = id, .flags = O_RDWR});
+  const Call lookup = InterceptCall(
+      0, {.type = kLookup, .entry = temporary},
+      [&](const LunCommand& command) { return command.sector == id.GetAddress().sector; },
+      {.reply_delay = 50ms});
+  world.RunFor(1ms);
+  ASSERT_EQ(cluster.Run(0, {.type = kWrite, .opener = &opener, .size = 6000}).error, 0);
+  FinishCall(lookup);
+  ASSERT_EQ(Rename(temporary, target), 0);
+  EXPECT_EQ(view.ReadRecord<Inode>(id.GetAddress()).value().size, 5000 + 6000);
+}
+
+TEST_P(DeferredIntentTest, LookupWithoutAReadLeaseReadsTheLeaf) {
+  WriteFile(temporary);
+  read_counts.clear();
+  EXPECT_EQ(LookUp(0, target), InodeId());
+  EXPECT_EQ(read_counts[leaf_sector], 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, DeferredIntentTest, testing::Bool(), GetFencingModeName);
+
+class IntentLeaseTest : public DeferredIntentTest {
+ protected:
+  IntentLeaseTest() : DeferredIntentTest(GetLeaseOptions()) {}
+
+  void SetUp() override {
+    DeferredIntentTest::SetUp();
+    // The first heartbeat starts the read lease.
+    world.RunFor(2s);
+  }
+
+  static SimulatedClusterOptions GetLeaseOptions() {
+    SimulatedClusterOptions options = GetOptions(2);
+    options.uses_read_leases = true;
+    return options;
+  }
+
+  Duration MeasureOnPeer(Operation request) {
+    const Instant start_time = world.Now();
+    EXPECT_EQ(cluster.Run(1, std::move(request)).error, 0);
+    return world.Now() - start_time;
+  }
+
+  const Duration lease_duration = Timing{cluster.GetLeasePeriod()}.intent_lease_duration;
+};
+
+TEST_P(IntentLeaseTest, LookupsOfARenameDoNotReadTheLeaf) {
+  const InodeId id = WriteFile(temporary);
+  read_counts.clear();
+  EXPECT_EQ(LookUp(0, temporary), id);
+  EXPECT_EQ(LookUp(0, target), InodeId());
+  EXPECT_EQ(read_counts[leaf_sector], 0);
+}
+
+TEST_P(IntentLeaseTest, LookupSeesAPeersChangeOfEitherName) {
+  WriteFile(temporary);
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = temporary}).error, 0);
+  EXPECT_EQ(LookUp(0, temporary), InodeId());
+  WriteFile(temporary);
+  const InodeId directory = MakeDirectory(cluster, 1, target);
+  EXPECT_EQ(LookUp(0, target), directory);
+}
+
+TEST_P(IntentLeaseTest, LateReplyToACommitStartsNoLease) {
+  const Operation& opener = CreateFile(cluster, 0, temporary, 5000);
+  const Call sync =
+      InterceptCall(0, {.type = kSync, .opener = &opener},
+                    MatchJournal(Command::Kind::kCompareAndWrite), {.reply_delay = 500ms});
+  const InodeId directory = MakeDirectory(cluster, 1, target);
+  ASSERT_EQ(FinishCall(sync).error, 0);
+  EXPECT_EQ(LookUp(0, target), directory);
+}
+
+TEST_P(IntentLeaseTest, PeersQueriesAndChangesOfOtherNamesDoNotWait) {
+  MakeDirectory(cluster, 1, MakeEntry("first"));
+  WriteFile(temporary);
+  EXPECT_LT(MeasureOnPeer({.type = kLookup, .entry = temporary}), lease_duration / 2);
+  EXPECT_LT(MeasureOnPeer({.type = kList, .inode = cluster.GetRoot()}), lease_duration / 2);
+  EXPECT_LT(MeasureOnPeer({.type = kMakeDirectory, .entry = MakeEntry("other")}),
+            lease_duration / 2);
+}
+
+TEST_P(IntentLeaseTest, ReplacementHasNoLease) {
+  WriteFile(target);
+  WriteFile(temporary);
+  EXPECT_LT(MeasureOnPeer({.type = kUnlink, .entry = target}), lease_duration / 2);
+  EXPECT_EQ(LookUp(0, target), InodeId());
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, IntentLeaseTest, testing::Bool(), GetFencingModeName);
 
 TEST(OffsetListTest, LongListKeepsItsOffsetsInFewerBytes) {
   Journal journal = {.uncommitted_offsets = {UINT32_MAX, 1 << 14, 200}};

@@ -241,26 +241,32 @@ def check_clean_page_after_takeover(context):
 def load_after_takeover(context, interrupt_node, resume_node):
     """Returns what a mapping on mount 0 shows after mount 1 has overwritten the file.
 
-    A load that waits or fails is not stale, and counts as the new contents.
+    A load that waits or fails is not stale, and counts as the new contents. An earlier page is
+    being read meanwhile, which blocks an invalidation of the whole file.
     """
-    context.create_file(b"old")
+    context.create_file(bytes(MIB) + b"old")
     mapping = mmap.mmap(context.open_file(0, os.O_RDONLY), 0, access=mmap.ACCESS_COPY)
-    assert mapping[:] == b"old"
+    assert mapping[MIB:] == b"old"
     loaded = mmap.mmap(-1, 3)
     loaded[:] = b"new"
 
-    def load_bytes():
-        loaded[:] = mapping[:]
+    def load_last_page():
+        loaded[:] = mapping[MIB:]
 
-    loader = multiprocessing.get_context("fork").Process(target=load_bytes)
+    first_loader, last_loader = (
+        multiprocessing.get_context("fork").Process(target=function)
+        for function in (mapping.read_byte, load_last_page)
+    )
     try:
         interrupt_node()
-        context.write_on_peer(b"new", 0)
-        loader.start()
-        loader.join(timeout=1)
+        first_loader.start()
+        context.write_on_peer(b"new", MIB)
+        last_loader.start()
+        last_loader.join(timeout=1)
     finally:
         resume_node()
-    loader.join()
+    first_loader.join()
+    last_loader.join()
     return b"new", loaded[:]
 
 
@@ -272,6 +278,17 @@ def check_page_of_stopped_node(context):
         lambda: os.kill(server_pid, signal.SIGSTOP),
         lambda: os.kill(server_pid, signal.SIGCONT),
     )
+
+
+@register_case
+def check_page_of_evicted_node(context):
+    cluster = context.get_cluster()
+
+    def cut_off_and_evict():
+        cluster.run_fault_command(0, "--hold")
+        cluster.evict_node(0)
+
+    return load_after_takeover(context, cut_off_and_evict, cluster.end_faults)
 
 
 def load_after_exit(context, signal_number):

@@ -154,6 +154,27 @@ TEST_F(PermissionsTest, ExecutionRequiresTheCallersExecuteBit) {
   }
 }
 
+// Without a token, the disk server admits no other user.
+class VolumeOwnerTest : public PermissionsTest {
+ protected:
+  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread uses the environment between tests.
+  VolumeOwnerTest() { setenv("DISKBOUND_TOKEN", "token of VolumeOwnerTest", 1); }
+  ~VolumeOwnerTest() override { unsetenv("DISKBOUND_TOKEN"); }
+  // NOLINTEND(concurrency-mt-unsafe)
+};
+
+TEST_F(VolumeOwnerTest, RootDirectoryBelongsToTheUserOfMkfs) {
+  ASSERT_THAT(GetCluster().StopNodes(), Succeeds());
+  const Result<CommandOutput> output =
+      RunCommand({"setpriv", "--reuid=2002", "--regid=2003", "--clear-groups", DISKBOUND_BINARY,
+                  "mkfs", GetCluster().GetDevice(), "--force", "--slots=4", "--size=1G"});
+  ASSERT_THAT(output, Succeeds());
+  ASSERT_THAT(*output, ExitsWith(0));
+  ASSERT_THAT(GetCluster().Restart(ClusterMember::ForNode(0)), Succeeds());
+  EXPECT_EQ(GetStat(GetMountPoint(0)).st_uid, 2002);
+  EXPECT_EQ(GetStat(GetMountPoint(0)).st_gid, 2003);
+}
+
 TEST_F(PermissionsTest, StickyDirectoryProtectsOtherUsersFiles) {
   EXPECT_EQ(GetErrno(chmod(GetPath(0, "").c_str(), 01777)), 0);
   const std::string path = CreateOwnedFile(0666);

@@ -207,7 +207,7 @@ Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const Fi
   requesters_[request.handle].handle = std::move(handle);
   requesters_[request.handle].owner = request.owner;
   const StatePointer state = states_[id];
-  if (prefers_delegation && session.HasReadLease()) {
+  if (prefers_delegation && state->table.IsEmpty() && session.HasReadLease()) {
     // A delegation is no effect of the call.
     CallContext context;
     context.is_foreground = true;

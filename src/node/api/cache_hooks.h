@@ -39,7 +39,7 @@ class CacheHooks {
   virtual Task<> BeginRelease(InodeId id, bool needs_barrier) = 0;
   virtual void EndRelease(InodeId id) = 0;
 
-  // The node was taken over while the file had writable pages. They must never be written back or
+  // A takeover has failed the file's handles. Stores through them must never be written back or
   // served to a later open.
   virtual void RetireFile(InodeId id) = 0;
 };

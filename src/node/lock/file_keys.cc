@@ -18,6 +18,16 @@ Task<> DropPagesOfFiles(CacheHooks& hooks, std::vector<InodeId> ids,
   has_ended->Set();
 }
 
+Task<Result<Attributes>> ReadPushedAttributes(Session& session, std::shared_ptr<File> file) {
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await ReadAttributesWithoutMutex(session, file));
+  // Peers' kernels get this size too, so a return to `synced_size` needs another push.
+  if (attributes.size != file->synced_size) {
+    file->synced_size.reset();
+  }
+  co_return attributes;
+}
+
 }  // namespace
 
 FileKeys::FileKeys(KeyHolder& keys, const OpenFiles& files) : keys_(keys), files_(files) {
@@ -104,6 +114,9 @@ bool FileKeys::NeedsSizeKey(int flags) const {
 
 Task<Status> FileKeys::AcquireSizeKey(Session& session, std::shared_ptr<File> file) {
   const Key key = {file->id, KeyKind::kSize};
+  if (!file->size_key) {
+    file->synced_size.reset();
+  }
   CO_ASSIGN_OR_RETURN(file->size_key, co_await keys_.Acquire(session, key));
   co_return Status();
 }
@@ -140,7 +153,7 @@ Task<Status> FileKeys::RefreshCache(Session& session, Key key) {
     co_return Status();
   }
   const Status status =
-      co_await hooks_->SetSize(file->id, [&] { return ReadAttributesWithoutMutex(session, file); });
+      co_await hooks_->SetSize(file->id, [&] { return ReadPushedAttributes(session, file); });
   // A file that was reclaimed after this node's takeover has no size.
   co_return HasErrorCode(status, ESTALE) ? Status() : status;
 }

@@ -157,6 +157,36 @@ TEST_P(KernelShrinkTest, RetiredInodeFollowsLocalChangesOfTheSize) {
   EXPECT_EQ(retired.file->size, 2 * kInitialSize);
 }
 
+TEST_P(KernelShrinkTest, OpenAfterATakeoverSharesNoKernelInodeWithAFailedUnmappedDescriptor) {
+  const Descriptor failed = OpenInKernel(O_RDWR);
+  AppendInKernel(failed);
+  StallFirst();
+  world_.RunFor(kLeasePeriod);
+  Heal();
+  EXPECT_EQ(RunForErrno(kernel_->Sync(failed)), EIO);
+  EXPECT_NE(OpenInKernel(O_RDONLY).file, failed.file);
+}
+
+TEST_P(KernelShrinkTest, SyncPushesASizeToWhichAPeerHasReturnedAfterATruncation) {
+  const Descriptor descriptor = OpenInKernel(O_RDONLY);
+  const FileHandle writer = OpenFile(first_, O_WRONLY);
+  for (const auto& [flags, truncating_node] :
+       {std::pair(O_WRONLY, &first_), std::pair(O_RDWR, &first_), std::pair(O_RDWR, &second_)}) {
+    const FileHandle handle = OpenFile(second_, flags);
+    ASSERT_OK(Run(second_.Sync(handle)));
+    if (truncating_node == &first_) {
+      ASSERT_OK(Run(kernel_->Truncate(descriptor, 0)));
+    } else {
+      ASSERT_OK(Run(Truncate(second_, 0)));
+    }
+    ASSERT_EQ(descriptor.file->size, 0);
+    // Bypasses `kernel_`, as the write of a third node would.
+    ASSERT_OK(Run(first_.Write(root_, writer, kInitialSize - data_.size(), data_)));
+    ASSERT_OK(Run(second_.Sync(handle)));
+    EXPECT_EQ(descriptor.file->size, kInitialSize) << flags;
+  }
+}
+
 TEST_P(KernelShrinkTest, PageReadOutlastsTheTimeoutOfACall) {
   const Descriptor descriptor = OpenInKernel(O_RDONLY);
   MapFile(second_, O_RDWR);

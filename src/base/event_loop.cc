@@ -48,6 +48,13 @@ void EventLoop::RunNextHandler() {
     }
     return;
   }
+  const std::optional<Instant> deadline = GetNextDeadline();
+  poller_.WaitForEvent(
+      deadline ? *deadline - Now() : Duration::max(), [this] { return context_.poll_one() > 0; },
+      [this] { BlockUntilNextHandler(); });
+}
+
+void EventLoop::BlockUntilNextHandler() {
   // Arming can reprogram the hardware timer, so only a loop that will sleep does it, and a timer
   // that fires too early is left as it is.
   if (const std::optional<Instant> deadline = GetNextDeadline();

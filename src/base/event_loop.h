@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/busy_poller.h"
 #include "base/runtime.h"
 
 namespace diskbound {
@@ -42,10 +43,12 @@ class EventLoop final : public Runtime {
  private:
   void RunUntil(const std::function<bool()>& is_done);
   void RunNextHandler();
+  void BlockUntilNextHandler();
   void ArmTimer(Instant deadline);
 
   asio::io_context context_{1};
   asio::steady_timer timer_{context_};
+  BusyPoller poller_;
   std::optional<Instant> armed_deadline_;
   std::vector<std::function<void()>> idle_functions_;
   // The handlers that have run while `idle_functions_` was not empty.

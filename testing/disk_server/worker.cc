@@ -78,7 +78,7 @@ void Worker::Run() {
   // The default slack of 50 us would add a quarter to a latency of 200 us.
   prctl(PR_SET_TIMERSLACK, 1);
   while (!is_stopping_) {
-    PollSockets();
+    WaitForWork();
     ExecuteDueRequests();
     ReplyToDurableRequests();
     FlushConnections();
@@ -88,15 +88,28 @@ void Worker::Run() {
   }
 }
 
-void Worker::PollSockets() {
+void Worker::WaitForWork() {
   const Instant deadline = timed_requests_.empty()
                                ? next_sweep_time_
                                : std::min(next_sweep_time_, timed_requests_.front().due_time);
-  const Duration wait = std::max(deadline - GetMonotonicTime(), Duration::zero());
-  const timespec timeout{wait.count() / std::nano::den, wait.count() % std::nano::den};
+  const auto get_timeout = [&] { return std::max(deadline - GetMonotonicTime(), Duration()); };
+  const auto block = [&] { PollSockets(get_timeout()); };
+  // Polling helps only a thread that shares its CPU with the nodes that it serves.
+  if (cpu_) {
+    poller_.WaitForEvent(get_timeout(), [this] { return PollSockets(Duration()); }, block);
+  } else {
+    block();
+  }
+  if (next_sweep_time_ != Instant::max() && next_sweep_time_ <= GetMonotonicTime()) {
+    Sweep(GetMonotonicTime());
+  }
+}
+
+bool Worker::PollSockets(Duration timeout) {
+  const timespec time{timeout.count() / std::nano::den, timeout.count() % std::nano::den};
   std::array<epoll_event, 64> events;
-  const int event_count = epoll_pwait2(epoll_.GetDescriptor(), events.data(), events.size(),
-                                       deadline == Instant::max() ? nullptr : &timeout, nullptr);
+  const int event_count =
+      epoll_pwait2(epoll_.GetDescriptor(), events.data(), events.size(), &time, nullptr);
   if (event_count < 0 && errno != EINTR) {
     ExitOnError(
         MakeError(errno, "epoll_pwait2 failed: {}", std::generic_category().message(errno)));
@@ -114,9 +127,7 @@ void Worker::PollSockets() {
       connection->Receive();
     }
   }
-  if (next_sweep_time_ != Instant::max() && next_sweep_time_ <= GetMonotonicTime()) {
-    Sweep(GetMonotonicTime());
-  }
+  return event_count > 0;
 }
 
 void Worker::ReadInbox() {

@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/busy_poller.h"
 #include "testing/disk_server/connection.h"
 #include "testing/disk_server/request_pool.h"
 #include "testing/disk_server/server_state.h"
@@ -52,7 +53,9 @@ class Worker {
   };
 
   void Run();
-  void PollSockets();
+  void WaitForWork();
+  // Handles the events that arrive within `timeout`, and returns whether there was one.
+  bool PollSockets(Duration timeout);
   void ReadInbox();
   void Schedule(std::unique_ptr<Request> request, Instant arrival);
   void ExecuteDueRequests();
@@ -65,6 +68,7 @@ class Worker {
   const std::optional<int> cpu_;
   File epoll_;
   File wake_event_;
+  BusyPoller poller_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> is_awaiting_commit_ = false;
 

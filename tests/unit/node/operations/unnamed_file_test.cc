@@ -17,23 +17,6 @@ class UnnamedFileTest : public PublicationTest {
   void Store(const OpenedFile& file) {
     ASSERT_OK(Run(first_.CheckAccess(root_, file.attributes.id, R_OK)));
   }
-  // Returns an open file that is a pinned orphan without a write lock.
-  OpenedFile CreateUnlockedOrphan() {
-    const OpenedFile file = CreateUnnamed(data_);
-    Store(file);
-    CHECK(Run(first_.Sync(file.handle)));
-    return file;
-  }
-  void WaitUntilReclaimed() {
-    world_.RunFor(3 * kLeasePeriod);
-    ASSERT_EQ(CheckStore(lun_.GetStore(), /*verify_data=*/false).value().orphan_inode_count, 0);
-  }
-  // Causes a takeover that no heartbeat of `first_` can notice.
-  void StallHeartbeats() {
-    InterceptFirst([](const LunCommand& command, CommandPlan& plan) {
-      plan.is_held = command.priority == Priority::kHeartbeat;
-    });
-  }
   // The first write of the inode times out, and executes much later unless it is drained.
   void DelayInodeWrite(const OpenedFile& file) {
     InterceptFirst([this, id = file.attributes.id](const LunCommand& command, CommandPlan& plan) {
@@ -159,10 +142,14 @@ TEST_P(UnnamedFileTest, TakeoverLosesTheFile) {
 }
 
 TEST_P(UnnamedFileTest, EveryCallReportsAFileThatWasReclaimedAfterATakeoverAsLost) {
-  const OpenedFile file = CreateUnlockedOrphan();
+  const OpenedFile file = CreateUnnamed(data_);
+  Store(file);
+  // Releases the write lock, so that the takeover does not fail the handle.
+  ASSERT_OK(Run(first_.Sync(file.handle)));
   const InodeId id = file.attributes.id;
   StallFirst();
-  WaitUntilReclaimed();
+  world_.RunFor(3 * kLeasePeriod);
+  ASSERT_EQ(CheckStore(lun_.GetStore(), /*verify_data=*/false).value().orphan_inode_count, 0);
   Heal();
   Bytes contents(data_.size());
   EXPECT_EQ(RunForErrno(first_.Write(root_, file.handle, 0, data_)), EIO);
@@ -180,11 +167,15 @@ TEST_P(UnnamedFileTest, EveryCallReportsAFileThatWasReclaimedAfterATakeoverAsLos
 }
 
 TEST_P(UnnamedFileTest, LinkReportsTheLossBeforeAHeartbeatNoticesTheTakeover) {
-  const OpenedFile file = CreateUnlockedOrphan();
-  StallHeartbeats();
-  WaitUntilReclaimed();
-  // Only later commands pass.
-  InterceptFirst([](const LunCommand& /*command*/, CommandPlan& /*plan*/) {});
+  const OpenedFile file = CreateUnnamed(data_);
+  Store(file);
+  // The link's commands resume after the file has been reclaimed, and heartbeats later still.
+  const Instant stall_end = process_.Now() + 3 * kLeasePeriod;
+  InterceptFirst([this, stall_end](const LunCommand& command, CommandPlan& plan) {
+    const bool is_heartbeat = command.priority == Priority::kHeartbeat;
+    const Instant end = is_heartbeat ? stall_end + kLeasePeriod / 20 : stall_end;
+    plan.request_delay = std::max(plan.request_delay, end - process_.Now());
+  });
   EXPECT_EQ(Link(file, "tile"), EIO);
   EXPECT_EQ(ReadOnPeer(MakeName("tile")), std::nullopt);
 }

@@ -16,10 +16,10 @@ class BusyPollPolicy {
   [[nodiscard]] bool ShouldPoll(Instant now) const {
     return mean_wait_time_ < kMaxPollTime && now >= suspension_end_;
   }
-  // Records a wait during which the thread has slept.
-  void RecordBlockingWait(Duration wait_time);
-  // Records a wait that ended at `now` while the thread was polling.
-  void RecordPollingWait(Duration wait_time, Instant now);
+  void RecordWait(Instant start, Duration wait_time);
+  // Records a wait that has polled for kMaxPollTime without an event. Polling may have caused that:
+  // a yield does not pass the CPU to a thread of another cgroup.
+  void RecordFailedPoll(Instant start) { RecordWait(start, kMaxSample); }
 
  private:
   static constexpr Duration kMaxSample = 4 * kMaxPollTime;

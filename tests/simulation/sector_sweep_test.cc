@@ -118,6 +118,9 @@ class SectorSweepTest : public FencingModeTest {
     for (const auto& [path, contents] : files_) {
       ASSERT_OK(original_->PublishFile(node, path, contents));
     }
+    for (const char* const path : {"scenes/first", "scenes/second"}) {
+      ASSERT_OK(original_->PublishFile(node, path, ""));
+    }
     node.Run(node.filesystem.Unmount());
     original_->second->Run(original_->second->filesystem.Unmount());
     superblock_ = original_->volume.GetSuperblock();
@@ -270,6 +273,57 @@ TEST_P(SectorSweepTest, SectorOfAFileOrDirectoryAffectsOnlyThatAndIsRepairedOnli
     ExpectConsistencyAfterHealing(swept);
     ASSERT_FALSE(HasFailure());
   }
+}
+
+TEST_P(SectorSweepTest, SectorOutsideFilesAndDirectoriesAffectsNoFile) {
+  std::set<SectorNumber> sectors;
+  SweptVolume probe = CopyVolume();
+  const VolumeView view(probe.volume.lun.GetStore(), superblock_);
+  for (SectorNumber sector(0); sector < SectorNumber(probe.volume.lun.GetStore().GetSectorCount());
+       ++sector) {
+    if (const auto image = view.ReadImage(sector);
+        sector == kSuperblockSector || (image && image->allocation_id == 0)) {
+      sectors.insert(sector);
+    }
+  }
+  for (const auto& fault : ListSectorAndBlockFaults(sectors)) {
+    SCOPED_TRACE(fmt::format("{} sectors from {}", fault.size(), *fault.begin()));
+    SweptVolume swept = CopyVolume();
+    swept.volume.RefuseSectors(fault);
+    for (const SlotIndex slot : {SlotIndex(0), SlotIndex(1)}) {
+      const Slot owner = swept.volume.ReadRecord<Slot>(Superblock::GetSlotAddress(slot)).value();
+      if (fault.contains(superblock_.GetJournalAddress(owner.incarnation).sector)) {
+        // The commit that meets the error has an unknown outcome, so its file needs the sector.
+        TestNode& node = owner.node_name == "first" ? *swept.first : *swept.second;
+        const InodeId id = swept.LookUp(node, "scenes/" + owner.node_name).value().id;
+        const AttributeChanges changes = {.mode = 0600};
+        EXPECT_TRUE(HasErrorCode(
+            swept.Run(node, node.filesystem.SetAttributes(swept.root, id, changes)), EIO));
+      }
+    }
+    ExpectFiles(swept, *swept.first, {});
+    ExpectCoherentChanges(swept, "tiles/new");
+  }
+}
+
+TEST_P(SectorSweepTest, KeysOfALostJournalDelayNoPeer) {
+  SweptVolume swept = CopyVolume();
+  TestNode& first = *swept.first;
+  const InodeId id = swept.LookUp(first, "scenes/small").value().id;
+  first.Run(first.filesystem.Open(swept.root, id, O_RDONLY));
+  const Slot slot = swept.volume.ReadRecord<Slot>(Superblock::GetSlotAddress(SlotIndex(0))).value();
+  swept.volume.RefuseSectors({superblock_.GetJournalAddress(slot.incarnation).sector});
+  EXPECT_TRUE(HasErrorCode(swept.PublishFile(first, "tiles/new", "new"), EIO));
+  const AttributeChanges changes = {.size = 1};
+  ASSERT_OK(
+      swept.Run(*swept.second, swept.second->filesystem.SetAttributes(swept.root, id, changes)));
+  files_["scenes/small"] = "s";
+  EXPECT_EQ(swept.ReadFile(first, "scenes/small").value_or("error"), "s");
+  swept.volume.RefuseSectors({});
+  swept.volume.world.RunFor(2 * superblock_.lease_period);
+  ExpectFiles(swept, first, {});
+  swept.volume.ExpectNoProblem();
+  EXPECT_EQ(swept.volume.RunCheck().quarantined_block_count, 0);
 }
 
 TEST_P(SectorSweepTest, RebuildKeepsTheReadableEntriesAndTheMode) {

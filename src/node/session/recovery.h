@@ -19,4 +19,7 @@ Task<Status> RecoverSlot(TransactionRunner& runner, SlotIndex index, Incarnation
 // waits for no read lease.
 Task<Status> EndStoppedIncarnation(WriteChannel& channel, SlotIndex index, Incarnation victim);
 
+// Empties the key lists of `victim`, which must answer no more calls, in the slot `index`.
+Task<Status> RemoveKeys(WriteChannel& channel, SlotIndex index, Incarnation victim);
+
 }  // namespace diskbound

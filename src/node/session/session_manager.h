@@ -39,6 +39,10 @@ class SessionManager {
   Task<Result<Session*>> WaitForSession();
 
  private:
+  // A takeover during the join leaves a command's outcome unknown, or makes its records look
+  // damaged. Real damage shows in every attempt.
+  static constexpr int kMaxIoErrorCount = 3;
+
   struct IncarnationState {
     std::unique_ptr<OwnIncarnation> own_incarnation;
     // Null unless the incarnation has got a slot.
@@ -49,6 +53,8 @@ class SessionManager {
   void DestroyIdleIncarnations();
   // Creates an incarnation, and with it recovers the slots of this node's earlier ones.
   Task<Result<OwnIncarnation*>> RecoverPredecessors();
+  // Returns whether the join may leave `predecessor` to the recoveries of the mounted nodes.
+  Task<bool> SkipIfJournalIsLost(TransactionRunner& runner, Predecessor predecessor);
   // Calls StartSession, and closes its incarnation if that fails.
   Task<Status> TryJoin();
   Task<Status> StartSession();
@@ -69,6 +75,7 @@ class SessionManager {
   std::list<IncarnationState> incarnations_;
   // Ended incarnations of this process that still have a slot, and whose writes all got an answer.
   std::set<Incarnation> drained_incarnations_;
+  std::map<Incarnation, int> journal_error_counts_;
   WaitQueue session_started_;
   // Held while the node rejoins or leaves.
   Semaphore mutex_;

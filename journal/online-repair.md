@@ -45,6 +45,19 @@ The first plan waited a grace period for peers to see it. But a heartbeat does n
 holder now sends each peer a request. The mark stays for the incarnation. A spare request list needs no mark, because it
 replaces a key list, and anything else in such a sector already matches every key.
 
+## The journal of a running node
+
+The sweep under running nodes found that this one sector kept its host from ever mounting again, and made peers' recalls of
+its keys time out. Closing the journal in its backup was rejected: the refused commit may have landed, and a peer may have
+seen either outcome. So the slot stays in recovery, the host takes another and empties its old key lists, and only the
+records of the undecided transactions give `EIO`. They are decided if the sector returns.
+
+## The runbook under load
+
+`test_runbook.py` runs the manual's commands. Changed to 64 mounts on the modest profile, and offered 556 tiles/s, 100 scratch
+files/s and 3 GB/s, it passed once in each fencing mode with no failed call in the load. The 32 cores were shared with
+builds, so ingest reached only 0.4 to 1.5 GB/s.
+
 ## Nodes without a slot
 
 A node that joins or leaves creates a journal and its backup by a CAW against whatever it has just read. After

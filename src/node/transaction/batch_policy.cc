@@ -9,15 +9,15 @@ constexpr uint64_t kQueuedOverlapCount = 4;
 constexpr int kMaxOverlapGapRoundTrips = 32;
 // The lookups and the intents of a directory change.
 constexpr int kUrgentPreparationRoundTrips = 4;
-// From this many uncommitted transactions on, another one is usually ready within a round trip.
-constexpr size_t kBusyTransactionCount = 3;
-// The wait of WaitWhileCongested as a multiple of the queueing delay, and its limit.
-constexpr int kQueueingDelayFactor = 5;
+// The wait of WaitWhileCongested as a multiple of the queueing delay, for each command of another
+// call, and its limits.
+constexpr size_t kQueueingDelayFactor = 5;
+constexpr size_t kMaxQueueingDelayFactor = 12;
 constexpr int kMaxWaitRoundTrips = 6;
 // The factor for this many round trips after a serial transaction. The next one ends the wait,
 // which therefore delays no operation that limits the node's rate. See journal/deferred-intents.md.
 constexpr int kMaxSerialGapRoundTrips = 8;
-constexpr int kSerialDelayFactor = 16;
+constexpr size_t kSerialDelayFactor = 16;
 constexpr int kPollsPerRoundTrip = 4;
 // A program has no command in flight between two system calls, so one idle poll is not enough.
 constexpr int kMaxIdlePollCount = 2;
@@ -34,7 +34,7 @@ void BatchPolicy::BeginUrgent(uint64_t sequence, bool is_overlapping) {
 
 void BatchPolicy::EndPreparation(uint64_t sequence) {
   preparing_urgent_.erase(sequence);
-  has_other_commands_ = volume_.GetMetadataCommandCount() > 0;
+  other_command_count_ = volume_.GetMetadataCommandCount();
 }
 
 void BatchPolicy::AddReadySerial() {
@@ -43,12 +43,15 @@ void BatchPolicy::AddReadySerial() {
 }
 
 Task<Duration> BatchPolicy::WaitWhileCongested() {
-  if (!has_other_commands_) {
+  if (other_command_count_ == 0) {
     co_return Duration();
   }
   Runtime& runtime = volume_.GetRuntime();
   const Instant start_time = runtime.Now();
-  const int factor = start_time < serial_series_end_ ? kSerialDelayFactor : kQueueingDelayFactor;
+  const int factor =
+      start_time < serial_series_end_
+          ? kSerialDelayFactor
+          : std::min(kQueueingDelayFactor * other_command_count_, kMaxQueueingDelayFactor);
   const Instant deadline = start_time + std::min(volume_.GetCawQueueingDelay() * factor,
                                                  volume_.GetLatency() * kMaxWaitRoundTrips);
   const Duration interval = volume_.GetLatency() / kPollsPerRoundTrip;
@@ -61,19 +64,9 @@ Task<Duration> BatchPolicy::WaitWhileCongested() {
   co_return runtime.Now() - start_time;
 }
 
-Duration BatchPolicy::GetDelay(const Load& load) const {
-  if (has_ready_serial_) {
-    return {};
-  }
-  const Duration round_trip = volume_.GetLatency();
-  const bool has_preparing_urgent = !preparing_urgent_.empty();
-  // A batch sent now could also make the next urgent transaction wait for its completion.
-  if (!load.has_ready_urgent &&
-      (has_preparing_urgent || GetOverlapCount() >= kQueuedOverlapCount)) {
-    return round_trip * kUrgentPreparationRoundTrips;
-  }
-  const bool is_busy = load.ready_count == 1 && load.transaction_count >= kBusyTransactionCount;
-  return is_busy && (has_preparing_urgent || !load.has_ready_urgent) ? round_trip : Duration();
+Duration BatchPolicy::GetUrgentWaitTime() const {
+  const bool is_expected = !preparing_urgent_.empty() || GetOverlapCount() >= kQueuedOverlapCount;
+  return is_expected ? volume_.GetLatency() * kUrgentPreparationRoundTrips : Duration();
 }
 
 uint64_t BatchPolicy::GetOverlapCount() const {

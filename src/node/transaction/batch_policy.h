@@ -9,18 +9,9 @@ namespace diskbound {
 
 // Each batch costs one compare-and-write, and a journal has one in flight at a time. Waiting saves
 // commands but delays the transactions that are ready, so a batch waits only if another transaction
-// is likely to join it. An urgent transaction (Transaction::SetUrgent) waits only for another
-// urgent one. journal/hot-directory.md and journal/publish-speed.md have the gain of each rule.
+// is likely to join it. journal/commit-wait.md has the gain of each rule.
 class BatchPolicy {
  public:
-  struct Load {
-    // The transactions that are ready to commit.
-    size_t ready_count = 0;
-    bool has_ready_urgent = false;
-    // All uncommitted transactions, the ready ones included.
-    size_t transaction_count = 0;
-  };
-
   explicit BatchPolicy(const Volume& volume) : volume_(volume) {}
 
   // `is_overlapping` says that another transaction is uncommitted.
@@ -35,8 +26,9 @@ class BatchPolicy {
   // have commands in flight, from which another commit can follow. Returns the time waited.
   Task<Duration> WaitWhileCongested();
 
-  // How long the ready transactions should wait for one more. May be zero.
-  [[nodiscard]] Duration GetDelay(const Load& load) const;
+  // How long a batch without an urgent transaction (Transaction::SetUrgent) should wait for one,
+  // which would otherwise wait for that batch's completion. Zero if none is expected.
+  [[nodiscard]] Duration GetUrgentWaitTime() const;
 
  private:
   // The length of the current series of urgent transactions that each overlapped another one.
@@ -44,8 +36,8 @@ class BatchPolicy {
 
   const Volume& volume_;
   std::set<uint64_t> preparing_urgent_;
-  // Other commands were in flight when the last preparation ended.
-  bool has_other_commands_ = false;
+  // The commands in flight when the last preparation ended.
+  size_t other_command_count_ = 0;
   bool has_ready_serial_ = false;
   // Until then, another serial transaction is expected.
   Instant serial_series_end_{};

@@ -110,9 +110,9 @@ TEST_F(BatchPolicyTest, SerialTransactionsCommitInOneRoundTrip) {
   EXPECT_EQ(RunTransactions({{0, 1}, {3, 1, true}, {6, 1}}), std::vector(3, 1.0));
 }
 
-TEST_F(BatchPolicyTest, BusyNodeCommitsAlmostSimultaneousTransactionsTogether) {
-  RunTransactions({{0, 1}, {0, 1.1}, {0, 100}, {0, 200}, {0, 300}, {0, 400}});
-  EXPECT_EQ(device.caw_count, 5);
+TEST_F(BatchPolicyTest, TransactionsThatBecomeReadyDuringACommitShareTheNext) {
+  RunTransactions({{0, 1}, {0, 1.1}, {0, 1.5}, {0, 1.9}});
+  EXPECT_EQ(device.caw_count, 2);
 }
 
 TEST_F(BatchPolicyTest, UrgentTransactionDoesNotWaitForOrdinaryOnes) {
@@ -127,8 +127,8 @@ TEST_F(BatchPolicyTest, OrdinaryCommitDoesNotOccupyTheJournalAheadOfAnUrgentOne)
 TEST_F(BatchPolicyTest, StalledTransactionsDelayOthersOnlyBriefly) {
   // A delay of at most 4 round trips, and the commit itself.
   EXPECT_LE(RunTransactions({{0, 1}, {0, 1000, true}, {0, 1000}})[0], 4 + 1);
-  // Without a stalled urgent transaction, the delay is at most 1 round trip.
-  EXPECT_LE(RunTransactions({{0, 1}, {0, 1000}, {0, 1000}})[0], 1 + 1);
+  // Without a stalled urgent transaction, there is no delay.
+  EXPECT_EQ(RunTransactions({{0, 1}, {0, 1000}, {0, 1000}})[0], 1);
 }
 
 TEST_F(BatchPolicyTest, BusyDirectoryNeedsAboutOneCommitPerChange) {

@@ -377,6 +377,34 @@ TEST_P(SectorSweepTest, RebuildThatCrashesAtAnyWriteHidesNoFileAndCanBeRepeated)
   }
 }
 
+TEST_P(SectorSweepTest, RebuildKeepsTheFilesThatAPeerPublishesMeanwhile) {
+  for (int delay = 0; delay < 40 && !HasFailure(); ++delay) {
+    SCOPED_TRACE(delay);
+    SweptVolume swept = CopyVolume();
+    swept.volume.RefuseSectors({FindTileLeaf()});
+    const EntryName entry = {superblock_.GetRootInode(), "tiles"};
+    const auto result = swept.volume.world.Start(
+        swept.second->process, swept.second->filesystem.RepairEntry(swept.root, entry));
+    swept.volume.world.RunFor(delay * std::chrono::milliseconds(5));
+    std::vector<std::string> published_paths;
+    for (int index = 0; index < 40; ++index) {
+      const std::string path = fmt::format("tiles/{}.png", index);
+      if (const Status status = swept.PublishFile(*swept.first, path, path)) {
+        published_paths.push_back(path);
+      } else {
+        EXPECT_EQ(status.error().code, EIO);
+      }
+    }
+    ASSERT_TRUE(
+        swept.volume.world.RunUntil([&] { return result->has_value(); }, superblock_.lease_period));
+    ASSERT_OK(result->value());
+    for (const std::string& path : published_paths) {
+      EXPECT_EQ(swept.ReadFile(*swept.second, path).value_or("error"), path);
+    }
+    ExpectConsistencyAfterHealing(swept);
+  }
+}
+
 TEST_P(SectorSweepTest, RepairNeedsRootAndLeavesIntactEntries) {
   SweptVolume swept = CopyVolume();
   EXPECT_EQ(swept.Repair(*swept.first, "tiles").value_or("error"), "");

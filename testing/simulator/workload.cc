@@ -97,6 +97,11 @@ Task<> Workload::RunClient(size_t node_index) {
       std::ranges::upper_bound(phase_starts_, world.Now()) - phase_starts_.begin();
   for (const Instant start :
        std::span(phase_starts_).subspan(std::max<size_t>(first_phase, 1) - 1)) {
+    // Directories have settled by then, and the phase's first changes and faults meet their keys.
+    if (options_.scan_probability > 0) {
+      co_await runtime.Sleep(start - cluster_.GetLeasePeriod() / 10 - world.Now());
+      co_await ScanDirectory(client);
+    }
     co_await runtime.Sleep(start - world.Now());
     if (options_.open_file_count > 0 && !has_opened_many_files_ && random_.GenerateBool(0.1)) {
       co_await OpenManyFiles(client);
@@ -125,6 +130,9 @@ Task<> Workload::RunRandomOperation(Client& client) {
   if (client.openers.size() > kMaxOpenFileCount ||
       (!client.openers.empty() && random_.GenerateBool(options_.close_probability))) {
     co_await CloseFile(client, random_.GenerateBelow(client.openers.size()));
+  }
+  if (options_.scan_probability > 0 && random_.GenerateBool(options_.scan_probability)) {
+    co_await ScanDirectory(client);
   }
   if (random_.GenerateBool(options_.publish_probability)) {
     co_return co_await PublishFile(client);

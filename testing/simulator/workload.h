@@ -42,6 +42,7 @@ class Workload {
   Task<> RunRandomOperation(Client& client);
   Task<> PublishFile(Client& client);
   Task<> PublishBatch(Client& client);
+  Task<> ScanDirectory(Client& client);
   Task<> RunPathOperation(Client& client);
   Task<EntryName> ResolvePath(Client& client, uint32_t caller);
   Task<> OpenManyFiles(Client& client);

@@ -85,6 +85,8 @@ WorkloadOptions GenerateWorkloadOptions(Random& random, size_t node_count) {
   options.weighted_types = GenerateWeightedTypes(random, options.user_probability > 0);
   options.names = GenerateNames(random);
   options.repeats_locks = random.GenerateBool(0.2);
+  options.scan_probability =
+      Random(Random(random).Generate()).ChooseValue({0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.1, 0.6});
   return options;
 }
 

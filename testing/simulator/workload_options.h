@@ -17,6 +17,8 @@ struct WorkloadOptions {
   double publish_probability = 0;
   double close_probability = 0;
   double path_probability = 0;
+  // Per step, of scanning a directory. If it is positive, clients also scan before each phase.
+  double scan_probability = 0;
   // Of an operation's caller not being root.
   double user_probability = 0;
   // Of O_SYNC on a new writable handle.

@@ -15,7 +15,7 @@ endfunction()
 add_history_test(checker -m unittest test_checker)
 add_history_test(fencing -m unittest test_fencing)
 add_history_test(publish -m unittest test_publish)
-foreach(suite dead_writer directory_keys limits locks medium_errors programs runbook scenarios timeouts waits)
+foreach(suite contents_keys dead_writer directory_keys limits locks medium_errors programs runbook scenarios timeouts waits)
   add_history_test(${suite} -m unittest test_${suite})
   add_history_test(${suite}_with_reservations -m unittest test_${suite})
   set_property(TEST history.${suite}_with_reservations

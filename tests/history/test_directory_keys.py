@@ -130,6 +130,22 @@ class DirectoryKeyTestCase(ClusterTestCase):
         finally:
             os.kill(process_id, signal.SIGCONT)
 
+    def inject_faults(self, node_index):
+        for _ in range(10):
+            time.sleep(random.uniform(0, 0.2))
+            with self.pause_node(random.randrange(NODE_COUNT)):
+                time.sleep(random.uniform(0, 0.1))
+        if node_index > 0:
+            with self.pause_node(node_index):
+                self.cluster.wait_for_recovery(node_index)
+                time.sleep(0.5)
+        else:
+            # The node keeps running and reading while peers take it over.
+            self.cluster.run_fault_command(node_index, "--stall", "--kind", "caw")
+            self.cluster.wait_for_recovery(node_index)
+            time.sleep(0.5)
+            self.cluster.end_faults()
+
     def cache_path(self, path):
         """Returns once the kernel of node 0 walks `path` without a request."""
 
@@ -234,22 +250,6 @@ class WithoutReadLeaseTest(DirectoryKeyTestCase):
 
 @unittest.skipUnless(os.getuid() == 0, "requires root")
 class HistoryTest(DirectoryKeyTestCase):
-    def inject_faults(self, node_index):
-        for _ in range(10):
-            time.sleep(random.uniform(0, 0.2))
-            with self.pause_node(random.randrange(NODE_COUNT)):
-                time.sleep(random.uniform(0, 0.1))
-        if node_index > 0:
-            with self.pause_node(node_index):
-                self.cluster.wait_for_recovery(node_index)
-                time.sleep(0.5)
-        else:
-            # The node keeps running and reading while peers take it over.
-            self.cluster.run_fault_command(node_index, "--stall", "--kind", "caw")
-            self.cluster.wait_for_recovery(node_index)
-            time.sleep(0.5)
-            self.cluster.end_faults()
-
     def test_no_call_sees_a_directory_from_before_a_completed_change(self):
         mount_points = self.start_nodes(NODE_COUNT, lease_period=2)
         for index, (change, _) in enumerate(SUBJECTS):

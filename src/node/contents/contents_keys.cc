@@ -117,6 +117,7 @@ Task<> ContentsKeys::RunPlan(Session& session, InodeId directory, ContentsPolicy
   }
   const auto contents = std::make_shared<DirectoryContents>(
       DirectoryContents{directory, nullptr, *lease_start, volume_.GetRuntime().Now()});
+  contents->prefetch.is_listed = plan.is_listed;
   directories_[directory] = contents;
   co_await RunAndWaitBriefly(session, AcquireKey(session, contents, plan));
 }
@@ -143,7 +144,7 @@ Task<> ContentsKeys::AcquireKey(Session& session, ContentsPointer contents,
   if (!status) {
     CountBranch("contents.abandoned");
     const DropReason other_reason =
-        HasErrorCode(status, EFBIG) ? DropReason::kTooLarge : DropReason::kConflict;
+        HasErrorCode(status, EFBIG) ? DropReason::kUnprofitable : DropReason::kConflict;
     DropKey(contents->id, HasErrorCode(status, EBUSY) ? DropReason::kUnsettled : other_reason);
     co_return;
   }
@@ -220,7 +221,8 @@ void ContentsKeys::DropKey(InodeId directory, DropReason reason) {
 void ContentsKeys::EnforceLimits() {
   while (directories_.size() > kMaxContentsKeyCount || entry_count_ > kMaxCachedEntryCount) {
     const auto get_use_time = [](const auto& element) { return element.second->use_time; };
-    DropKey(std::ranges::min_element(directories_, {}, get_use_time)->first, DropReason::kNeutral);
+    const auto [id, contents] = *std::ranges::min_element(directories_, {}, get_use_time);
+    DropKey(id, contents->prefetch.is_listed ? DropReason::kNeutral : DropReason::kUnprofitable);
   }
 }
 

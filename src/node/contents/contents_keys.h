@@ -14,6 +14,8 @@ struct DirectoryContents {
 
   // The state of ContentsPrefetcher.
   struct Prefetch {
+    // Without a listing, lookups are taken to be scattered, and nothing is loaded ahead.
+    bool is_listed = false;
     // The files before `next_index` in `listing` have been requested.
     std::shared_ptr<const Listing> listing;
     size_t next_index = 0;

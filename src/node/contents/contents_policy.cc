@@ -19,7 +19,7 @@ std::optional<ContentsPolicy::Plan> ContentsPolicy::RecordQuery(InodeId director
   const Instant now = volume_.GetRuntime().Now();
   Usage* const found = usages_.Find(directory);
   Usage& usage = found != nullptr ? *found : usages_.Insert(directory, {});
-  if (now - std::exchange(usage.query_time, now) > volume_.GetTiming().heartbeat_interval) {
+  if (now - std::exchange(usage.query_time, now) > volume_.GetTiming().contents_idle_timeout) {
     usage.score = usage.listed_entry_count = 0;
   }
   usage.score += score;
@@ -28,7 +28,7 @@ std::optional<ContentsPolicy::Plan> ContentsPolicy::RecordQuery(InodeId director
     return std::nullopt;
   }
   return Plan{usage.score * kLeavesPerScore + usage.listed_entry_count / kListedEntriesPerLeaf,
-              usage.has_own_change};
+              usage.listed_entry_count > 0, usage.has_own_change};
 }
 
 void ContentsPolicy::RecordOwnChange(InodeId directory) {
@@ -54,6 +54,7 @@ void ContentsPolicy::RecordDrop(InodeId directory, DropReason reason) {
       usage->score = 0;
       break;
     case DropReason::kUnsettled:
+      usage->score = 0;
       usage->retry_time = now + interval;
       break;
     case DropReason::kConflict:
@@ -63,7 +64,7 @@ void ContentsPolicy::RecordDrop(InodeId directory, DropReason reason) {
       usage->conflict_count = std::min(usage->conflict_count + 1, kMaxConflictCount);
       usage->retry_time = now + interval * (1 << usage->conflict_count);
       break;
-    case DropReason::kTooLarge:
+    case DropReason::kUnprofitable:
       usage->required_score = std::max(usage->required_score, usage->score) * 4;
       break;
   }

@@ -18,10 +18,12 @@ class ContentsPolicy {
     kUnsettled,
     // The key has met a change, or its acquisition has failed.
     kConflict,
-    kTooLarge,
+    // The directory is too large for its score, or its key was evicted between scattered lookups.
+    kUnprofitable,
   };
   struct Plan {
     size_t max_leaf_count = 0;
+    bool is_listed = false;
     bool has_own_change = false;
   };
 

@@ -39,12 +39,13 @@ Task<> ContentsPrefetcher::RecordLookup(Session& session, ContentsPointer conten
   if (batch.empty()) {
     co_return;
   }
-  if (!prefetch.listing) {
+  if (!prefetch.listing && prefetch.is_listed) {
     prefetch.listing = contents->GetListing();
   }
   const size_t size =
       std::min(std::exchange(prefetch.lookup_count, 0) * kFilesPerLookup, kMaxBatchSize);
-  while (batch.size() < size && prefetch.next_index < prefetch.listing->entries.size()) {
+  while (prefetch.listing && batch.size() < size &&
+         prefetch.next_index < prefetch.listing->entries.size()) {
     add_file(prefetch.listing->entries[prefetch.next_index++]);
   }
   CountBranch("contents.inodes_prefetched");
@@ -73,7 +74,7 @@ void ContentsPrefetcher::RecordOpen(Session& session, InodeId id) {
   DirectoryContents::Prefetch& prefetch = contents->prefetch;
   const InodeId previous = std::exchange(prefetch.last_opened_file, id);
   const size_t count = std::min(prefetch.open_count++ * kFilesPerOpen, kMaxRetainedFileCount / 3);
-  if (!RetainKeys(contents->id, id) || count == 0) {
+  if (!RetainKeys(contents->id, id) || count == 0 || !prefetch.is_listed) {
     return;
   }
   if (!prefetch.order) {

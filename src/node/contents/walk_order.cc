@@ -31,7 +31,6 @@ std::vector<InodeId> WalkOrder::PredictFiles(InodeId previous, InodeId current,
                                              size_t count) const {
   // A walk skips subdirectories, and often sidecar files.
   constexpr uint32_t kMaxStep = 4;
-  constexpr size_t kSmallDirectorySize = 256;
   const std::optional<uint32_t> previous_index = FindIndex(previous);
   const std::optional<uint32_t> index = FindIndex(current);
   if (!previous_index || !index) {
@@ -45,7 +44,7 @@ std::vector<InodeId> WalkOrder::PredictFiles(InodeId previous, InodeId current,
   const size_t size = order.indexes.size();
   std::vector<InodeId> files;
   const bool is_sequential = get_step(order) <= kMaxStep;
-  if (is_sequential || size <= kSmallDirectorySize) {
+  if (is_sequential || size <= count * 2) {
     const size_t end = is_sequential ? size : order.ranks[*index] + size;
     for (size_t rank = order.ranks[*index] + 1; rank < end && files.size() < count; ++rank) {
       files.push_back(GetInode(order.indexes[rank % size]));

@@ -13,7 +13,7 @@ class WalkOrder {
   explicit WalkOrder(std::shared_ptr<const Listing> listing);
 
   // Returns up to `count` files that follow `current` in an order in which it closely follows
-  // `previous`. Without such an order, only a small directory gives any.
+  // `previous`. Without such an order, it returns none unless `count` is half of the directory.
   [[nodiscard]] std::vector<InodeId> PredictFiles(InodeId previous, InodeId current,
                                                   size_t count) const;
 

@@ -6,20 +6,21 @@
 #pragma once
 
 #include "format/inode_records.h"
-#include "node/transaction/transaction_runner.h"
+#include "node/session/session.h"
 
 namespace diskbound {
 
 // Applies `edit` to the current state and writes the result, unless `edit` returns false. Returns
-// the state afterwards.
+// the state afterwards. An edit of the times must pass `guarded_session`.
 Task<Result<DirectoryState>> EditDirectoryState(TransactionRunner& runner, InodeId directory,
-                                                absl::FunctionRef<bool(DirectoryState&)> edit);
+                                                absl::FunctionRef<bool(DirectoryState&)> edit,
+                                                Session* guarded_session = nullptr);
 
 // Returns times that the next change will not repeat.
 Task<Result<DirectoryState>> ObserveDirectory(TransactionRunner& runner, InodeId directory);
 
 // Advances observed or old times. It runs once the change's intents are on the device, so a listing
 // after any observation that this call misses waits for the change.
-Task<> TouchDirectory(TransactionRunner& runner, InodeId directory);
+Task<> TouchDirectory(Session& session, InodeId directory);
 
 }  // namespace diskbound

@@ -25,6 +25,8 @@ constexpr int kDecreasePeriod = 2;
 constexpr int kBackoffPeriodCount = 5;
 // Below 1, so that a base latency that was measured too high is corrected with each decrease.
 constexpr double kDrainFactor = 0.9;
+// Rounding to whole commands undoes that factor in a smaller window, which therefore shrinks more.
+constexpr size_t kMaxRoundedSize = 4 * CongestionWindow::kMinSize;
 
 constexpr int kNoiseAveragingCount = 32;
 // Nodes that start and stop writing cause noise too, up to this fraction of the threshold with
@@ -33,6 +35,10 @@ constexpr int kIgnoredNoiseDivisor = 6;
 // As multiples of the other noise: the peaks and the mean of the delay that it indicates.
 constexpr int kPeakNoiseFactor = 20;
 constexpr int kMeanNoiseFactor = 4;
+// A higher threshold delays every node's commands. A node that keeps up with its load does not need
+// it, so the noise counts fully only after a backlog of this duration.
+constexpr Duration kFullNoiseBacklogTime = std::chrono::seconds(1);
+constexpr int kIdleRoundTrips = 4;
 // Among a few nodes, one node's decrease empties the queue before the others react. The threshold
 // falls with this power of the window, so that the node with the largest share is that one.
 constexpr double kThresholdExponent = -0.06;
@@ -49,6 +55,8 @@ void CongestionWindow::AddSample(Instant send_time, Instant now) {
   const Duration round_trip =
       std::exchange(period_sum_, {}) / std::exchange(period_sample_count_, 0);
   UpdateBaseLatency(round_trip, now);
+  const bool was_idle = send_time > period_start_ + kIdleRoundTrips * round_trip;
+  backlog_time_ = is_limiting_ && !was_idle ? backlog_time_ + (now - period_start_) : Duration();
   AdjustSize(round_trip);
   period_start_ = now;
   is_limiting_ = false;
@@ -65,13 +73,15 @@ void CongestionWindow::UpdateBaseLatency(Duration round_trip, Instant now) {
 }
 
 void CongestionWindow::AdjustSize(Duration round_trip) {
-  const Duration min_threshold = std::max(delay_threshold_, base_latency_ / 2);
+  const Duration min_threshold = std::max(delay_threshold_, base_latency_ / 3);
   const Duration fall = std::exchange(previous_round_trip_, round_trip) - round_trip;
   if (backoff_period_ < kDecreasePeriod) {
     noise_ += (std::clamp(fall, Duration(), min_threshold) - noise_) / kNoiseAveragingCount;
   }
   const Duration ignored_noise = min_threshold / kIgnoredNoiseDivisor * kMinSize / size_;
-  const Duration noise = std::max(noise_ - ignored_noise, Duration());
+  const double backlog_factor = std::min(1.0, 1.0 * backlog_time_ / kFullNoiseBacklogTime);
+  const auto noise = std::chrono::duration_cast<Duration>(
+      std::max(noise_ - ignored_noise, Duration()) * backlog_factor);
   const auto threshold = std::max(min_threshold, kPeakNoiseFactor * noise) *
                          std::pow(1.0 * size_ / kMinSize, kThresholdExponent);
   const Duration delay = round_trip - base_latency_;
@@ -84,7 +94,9 @@ void CongestionWindow::AdjustSize(Duration round_trip) {
     if (backoff_period_ == kDecreasePeriod) {
       const Duration target = std::min(base_latency_ + kMeanNoiseFactor * noise, round_trip);
       size_ *= kDrainFactor * target.count() / round_trip.count();
-      size_ -= std::min(size_, kMinSize / 2);  // Or rounding to whole commands undoes the factor.
+      if (size_ < kMaxRoundedSize) {
+        size_ -= std::min({size_, kMinSize / 2, (kMaxRoundedSize - size_) / 2});
+      }
       ++epoch_decrease_count_;
     }
   } else if (is_limiting_) {

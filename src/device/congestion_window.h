@@ -13,8 +13,8 @@ namespace diskbound {
 // including one that joined a busy LUN.
 //
 // A queue that the windows cause falls only when they shrink. One that falls by itself is from
-// bursts of compare-and-writes or from jitter, and raises the threshold.
-// journal/admission-control.md has the measurements.
+// bursts of compare-and-writes or from jitter, and raises the threshold of a node that falls
+// behind. journal/admission-control.md has the measurements.
 class CongestionWindow {
  public:
   static constexpr size_t kMinSize = 64 << 10;
@@ -44,6 +44,8 @@ class CongestionWindow {
   Duration period_sum_{};
   int period_sample_count_ = 0;
   bool is_limiting_ = false;
+  // For how long commands have had to wait in every period.
+  Duration backlog_time_{};
   // Slow start: no period has shown a queue yet.
   bool is_starting_ = true;
   // Counts the periods of a backoff from 1; 0 between backoffs.

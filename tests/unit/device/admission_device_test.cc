@@ -257,6 +257,22 @@ TEST_F(AdmissionLoadTest, BurstsOfCawsDoNotCloseTheDataWindowsOfASlowLun) {
   EXPECT_GT(Measure(4s, 3s).transfer_utilization, 0.6);
 }
 
+TEST(CongestionWindowTest, NoiseRaisesTheThresholdOnlyDuringALongBacklog) {
+  const auto measure_size = [](int periods_per_backlog) {
+    CongestionWindow window(CongestionWindow::kMinSize, 1500us);
+    Instant now = 1s;
+    for (int period = 0; period < 1000; ++period) {
+      const Instant send_time = now + (period % periods_per_backlog == 0 ? 1s : 0s);
+      now = send_time + (period % 2 == 0 ? 5ms : 8ms);
+      window.MarkLimiting();
+      window.AddSample(send_time, now);
+    }
+    return window.GetSize();
+  };
+  EXPECT_LT(measure_size(10), 1 << 20);
+  EXPECT_GT(measure_size(1000), 4 << 20);
+}
+
 TEST_F(AdmissionLoadTest, MetadataOverloadStarvesNeitherHeartbeatsNorData) {
   AddNodes(64, 200, caw_);
   AddNodes(1, 4, bulk_write_);

@@ -145,14 +145,17 @@ def create_jobs(directory: Path) -> None:
 
 
 def take_jobs(is_shuffled: bool, directory: Path) -> list[int]:
-    names = sorted(os.listdir(directory / "pending"))
-    if is_shuffled:
-        random.SystemRandom().shuffle(names)
+    """With `is_shuffled`, this is the recipe of docs/manual/work-queues.md."""
+    running = directory / "running" / str(os.getpid())
+    running.mkdir()
     jobs = []
-    for name in names:
-        with contextlib.suppress(FileNotFoundError):
-            os.rename(directory / "pending" / name, directory / "running" / f"{name}.{os.getpid()}")
-            jobs.append(int(name))
+    while names := sorted(os.listdir(directory / "pending")):
+        if is_shuffled:
+            names = random.sample(names, min(len(names), 32 + len(names) // 64))
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                os.rename(directory / "pending" / name, running / name)
+                jobs.append(int(name))
     return jobs
 
 

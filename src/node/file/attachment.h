@@ -16,17 +16,26 @@ struct AttachedList {
   std::vector<Entry> entries;
 };
 
-// Reads the inode `id` in `transaction`, and the list that its member `field` points to.
+// Reads the inode `id` in `transaction`, and the list that its member `field` points to. With
+// `previous`, a version of that list, the inode may come from the cache and the list from
+// `previous`.
 template <typename Entry>
 Task<Result<AttachedList<Entry>>> ReadAttachedList(Session& session, Transaction& transaction,
-                                                   InodeId id, Attachment Inode::* field) {
-  CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
-                      co_await transaction.Load(id.GetAddress(), /*allows_cached=*/false));
+                                                   InodeId id, Attachment Inode::* field,
+                                                   const AttachedList<Entry>* previous = nullptr) {
+  CO_ASSIGN_OR_RETURN(
+      const RecordVersionPointer version,
+      co_await transaction.Load(id.GetAddress(),
+                                previous != nullptr && transaction.AllowsCachedRecords()));
   AttachedList<Entry> list;
   CO_ASSIGN_OR_RETURN(list.inode, version->Decode<Inode>());
   CO_RETURN_IF_ERROR(CheckNotReclaimed(list.inode));
   const Attachment attachment = list.inode.*field;
   if (attachment.block == kNoBlock) {
+    co_return list;
+  }
+  if (previous != nullptr && previous->inode.*field == attachment) {
+    list.entries = previous->entries;
     co_return list;
   }
   auto contents = co_await ReadImmutableBlock<AttachmentContents<Entry>>(

@@ -31,6 +31,14 @@ void DataReader::CacheNode(const Extent& pointer, ExtentNode node) {
   nodes_.Insert(GetKey(pointer), std::make_shared<const ExtentNode>(std::move(node)));
 }
 
+std::shared_ptr<uint8_t> DataReader::CacheExtent(const Extent& extent) {
+  const std::shared_ptr<Load> load = AddLoad(extent);
+  std::shared_ptr<uint8_t> data = AllocateBuffer(extent.block_count * kBlockSize);
+  load->data = data;
+  load->done.Set();
+  return data;
+}
+
 Task<Status> DataReader::FindExtents(const ExtentList& root, uint64_t begin, uint64_t end,
                                      ExtentList& found, size_t max_count) {
   auto entry = std::ranges::upper_bound(root, begin, {}, &Extent::file_block);

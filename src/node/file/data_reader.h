@@ -30,6 +30,8 @@ class DataReader {
 
   Task<Result<std::shared_ptr<const ExtentNode>>> ReadNode(const Extent& pointer);
   void CacheNode(const Extent& pointer, ExtentNode node);
+  // Returns the memory of a new cache entry, which the caller must fill before it suspends.
+  std::shared_ptr<uint8_t> CacheExtent(const Extent& extent);
 
   // Appends to `found`, in order, the extents that overlap the file blocks [begin, end), and stops
   // once it holds `max_count`.

@@ -29,12 +29,24 @@ Task<> SealedChunks::WriteChunk(std::shared_ptr<SealedChunks> self, uint64_t ind
   chunk->AddTo(writer, index);
   const Status status = co_await writer.WriteAll();
   if (staging == nullptr) {
+    if (status && self->reader_ != nullptr) {
+      self->CacheChunk(index, *chunk);
+    }
     self->RecordResult(index, std::move(chunk), status);
   } else if (!status) {
     self->write_status_ = status;
   }
   --self->running_write_count_;
   self->write_finished_.NotifyAll();
+}
+
+void SealedChunks::CacheChunk(uint64_t index, const Chunk& chunk) {
+  for (const Extent& extent : extents_) {
+    if (extent.file_block / kMaxExtentBlockCount == index) {
+      chunk.CopyTo(extent.file_block % kMaxExtentBlockCount * kBlockSize,
+                   {reader_->CacheExtent(extent).get(), extent.block_count * kBlockSize});
+    }
+  }
 }
 
 void SealedChunks::RecordResult(uint64_t index, std::unique_ptr<Chunk> chunk,

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "node/file/chunk.h"
+#include "node/file/data_reader.h"
 
 namespace diskbound {
 
@@ -25,6 +26,8 @@ class SealedChunks : public std::enable_shared_from_this<SealedChunks> {
   // Whether a chunk overlaps the `size` bytes at the file offset `offset`.
   [[nodiscard]] bool Overlaps(uint64_t offset, uint64_t size) const;
 
+  // From now on, `reader` caches the chunks that have been written in the background.
+  void StartCaching(DataReader& reader) { reader_ = &reader; }
   // Writes `chunk` in the background. If `staging` is set, it owns the blocks.
   void StartWrite(uint64_t index, std::unique_ptr<Chunk> chunk, StagingInode* staging);
   // Adds `chunks`, which the caller has written to `extents` with the result `status`.
@@ -50,8 +53,10 @@ class SealedChunks : public std::enable_shared_from_this<SealedChunks> {
   // Records the `status` of the write of `chunk`, whose blocks this object owns.
   void RecordResult(uint64_t index, std::unique_ptr<Chunk> chunk, const Status& status);
   void RestartRefusedWrites();
+  void CacheChunk(uint64_t index, const Chunk& chunk);
 
   Session& session_;
+  DataReader* reader_ = nullptr;
   std::set<uint64_t> indexes_;
   // The blocks that the chunks have taken, including those of failed writes.
   ExtentList extents_;

@@ -8,6 +8,8 @@ namespace {
 
 // A buffer with at most this many chunks, none of them sealed, is small.
 constexpr size_t kMaxSmallChunkCount = 3;
+// Random access keeps full chunks unsealed while the node has fewer than this many.
+constexpr size_t kMaxRetainedChunkCount = kMaxNodeChunkCount / 3;
 // One tree node is reserved per this many blocks of data, and these for the path to a chunk's leaf.
 constexpr uint64_t kBlocksPerTreeNode = 128;
 constexpr uint64_t kPathTreeNodeCount = 2;
@@ -121,7 +123,9 @@ Task<Status> WriteBuffer::Write(uint64_t offset, std::span<const uint8_t> data,
   clears_privileges_ |= clears_privileges;
   size_ = std::max(size_, end);
   ReserveTreeNodes(reservation);
-  if (!IsSmall()) {
+  const bool retains_chunks =
+      has_random_access_ && !owner && node_chunk_count_ < kMaxRetainedChunkCount;
+  if (!IsSmall() && !retains_chunks) {
     // A buffer that was small may have full chunks outside this write. The chunk at `end` stays
     // open even if it is full, because the next write may continue in its last block.
     SealFullChunks(was_small ? 0 : offset / kChunkSize, end / kChunkSize);
@@ -168,7 +172,15 @@ void WriteBuffer::ReserveTreeNodes(Reservation& reservation) {
 }
 
 Task<Status> WriteBuffer::Read(uint64_t offset, std::span<uint8_t> destination) {
-  CO_RETURN_IF_ERROR(co_await inode_.Read(offset, destination));
+  // A program that reads while it writes is likely to read its own writes.
+  sealed_chunks_->StartCaching(inode_.GetReader());
+  uint64_t buffered_end = offset - offset % kBlockSize;
+  while (buffered_end < offset + destination.size() && HasBlockAt(buffered_end)) {
+    buffered_end += kBlockSize;
+  }
+  if (buffered_end < offset + destination.size()) {
+    CO_RETURN_IF_ERROR(co_await inode_.Read(offset, destination));
+  }
   while (!destination.empty()) {
     const size_t size = std::min<size_t>(destination.size(), kChunkSize - offset % kChunkSize);
     if (const auto chunk = chunks_.find(offset / kChunkSize); chunk != chunks_.end()) {

@@ -26,6 +26,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   [[nodiscard]] Session& GetSession() const { return session_; }
   [[nodiscard]] uint64_t GetSize() const { return size_; }
   [[nodiscard]] LockedInode& GetLockedInode() { return inode_; }
+  [[nodiscard]] const LockedInode& GetLockedInode() const { return inode_; }
   // Whether writes have been accepted that Commit has not committed.
   [[nodiscard]] bool HasWrites() const { return write_count_ > 0; }
   // Makes the change time of the uncommitted writes at least `time`.
@@ -37,6 +38,13 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // Whether Commit must come before a read or write of these bytes.
   [[nodiscard]] bool OverlapsSealedChunk(uint64_t offset, uint64_t size) const {
     return sealed_chunks_->Overlaps(offset, size);
+  }
+  // Like OverlapsSealedChunk, for an access. After an overlap, small writes stay in memory, because
+  // a program that returns to its data would otherwise cause a commit each time.
+  bool RecordAccess(uint64_t offset, uint64_t size) {
+    const bool overlaps = OverlapsSealedChunk(offset, size);
+    has_random_access_ |= overlaps;
+    return overlaps;
   }
   // Makes `inode` show the uncommitted writes.
   void ApplyTo(Inode& inode) const;
@@ -100,6 +108,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   uint64_t size_;
   int64_t write_count_ = 0;
   bool clears_privileges_ = false;
+  bool has_random_access_ = false;
   int64_t write_time_ = 0;
   int64_t min_change_time_ = 0;
   Instant clean_time_;

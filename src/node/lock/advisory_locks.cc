@@ -37,9 +37,10 @@ Task<Status> RemoveVoidLocks(Session& session, std::vector<NodeLock>& locks) {
 // Reads the list without this node's entries, and returns a live peer's conflicting lock.
 Task<Result<std::optional<NodeLock>>> FindPeerConflict(Session& session, Transaction& transaction,
                                                        InodeId id, LockRange requested,
-                                                       LockList& list) {
-  CO_ASSIGN_OR_RETURN(
-      list, co_await ReadAttachedList<NodeLock>(session, transaction, id, &Inode::file_locks));
+                                                       LockList& list,
+                                                       const LockList* previous = nullptr) {
+  CO_ASSIGN_OR_RETURN(list, co_await ReadAttachedList<NodeLock>(session, transaction, id,
+                                                                &Inode::file_locks, previous));
   std::erase_if(list.entries,
                 [&](const NodeLock& lock) { return lock.holder == session.GetIncarnation(); });
   const auto is_conflicting = [&](const NodeLock& lock) {
@@ -117,10 +118,17 @@ Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, Loc
   }
   const size_t lock_count =
       ranges.size() - std::ranges::count(ranges, LockMode::kUnlocked, &LockRange::mode);
+  // An attempt on an outdated list would move a block from the lock reserve to the pool.
+  if (const SpaceSummary space = session.GetAllocator().GetSummary();
+      space.available_block_count <= space.pool_block_count) {
+    state.unshared_list.reset();
+  }
+  const std::optional<LockList> previous = std::exchange(state.unshared_list, std::nullopt);
   LockList list;
   const Status status = co_await session.Run([&](Transaction& transaction) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const std::optional<NodeLock> conflict,
-                        co_await FindPeerConflict(session, transaction, id, requested, list));
+                        co_await FindPeerConflict(session, transaction, id, requested, list,
+                                                  previous ? &*previous : nullptr));
     if (conflict) {
       session.GetStatistics().awaited_incarnation = conflict->holder;
       state.has_closing_conflict = HasClosingMark(list, *conflict);
@@ -144,6 +152,11 @@ Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, Loc
   CO_RETURN_IF_ERROR(status);
   state.listed_ranges = ranges;
   state.confirmed_list = list.inode.file_locks;
+  if (std::ranges::all_of(list.entries, [&](const NodeLock& lock) {
+        return lock.holder == session.GetIncarnation();
+      })) {
+    state.unshared_list = std::move(list);
+  }
   if (state.delegation == LockMode::kUnlocked) {
     state.delegation_key = nullptr;
   }

@@ -1,6 +1,7 @@
 // Cluster-wide flock and fcntl locks.
 #pragma once
 
+#include "node/file/attachment.h"
 #include "node/file/open_files.h"
 #include "node/keys/key_holder.h"
 #include "node/lock/delegation_policy.h"
@@ -68,6 +69,8 @@ class AdvisoryLocks {
     std::vector<LockRange> listed_ranges;
     // A version of the list that contains those entries.
     Attachment confirmed_list;
+    // What the last update wrote, unless it failed or found a peer's entry.
+    std::optional<AttachedList<NodeLock>> unshared_list;
     // Whether the request that holds `mutex` has met a conflicting lock with a closing mark.
     bool has_closing_conflict = false;
     // Whether it has met a peer's delegation.

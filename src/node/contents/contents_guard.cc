@@ -98,10 +98,7 @@ void ContentsGuard::UpdateOwnKey(Session& session, Transaction& transaction, Ino
   transaction.OnEnd(
       [this, directory, contents, leaves = changes.leaves](Transaction::AttemptResult result) {
         for (const RecordChange& leaf : leaves) {
-          if (result != Transaction::AttemptResult::kCommitted) {
-            // The outcome may be unknown.
-            keys_.DropKey(directory, ContentsKeys::DropReason::kConflict);
-          } else if (contents) {
+          if (contents && result == Transaction::AttemptResult::kCommitted) {
             keys_.ReplaceLeaf(*contents, *leaf.original, *leaf.changed);
           }
         }

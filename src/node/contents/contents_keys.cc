@@ -151,6 +151,9 @@ Task<> ContentsKeys::AcquireKey(Session& session, ContentsPointer contents,
   CountBranch("contents.acquired");
   contents->state = DirectoryContents::State::kValid;
   contents->use_time = volume_.GetRuntime().Now();
+  constexpr size_t kMaxEntriesPerDenseLookup = 8;
+  contents->prefetch.has_dense_lookups =
+      contents->entries.GetSize() <= plan.score * kMaxEntriesPerDenseLookup;
   entry_count_ += contents->entries.GetSize();
   EnforceLimits();
   co_await callbacks_.on_acquired(session, contents);
@@ -222,7 +225,7 @@ void ContentsKeys::EnforceLimits() {
   while (directories_.size() > kMaxContentsKeyCount || entry_count_ > kMaxCachedEntryCount) {
     const auto get_use_time = [](const auto& element) { return element.second->use_time; };
     const auto [id, contents] = *std::ranges::min_element(directories_, {}, get_use_time);
-    DropKey(id, contents->prefetch.is_listed ? DropReason::kNeutral : DropReason::kUnprofitable);
+    DropKey(id, contents->prefetch.IsEnabled() ? DropReason::kNeutral : DropReason::kUnprofitable);
   }
 }
 

@@ -14,8 +14,11 @@ struct DirectoryContents {
 
   // The state of ContentsPrefetcher.
   struct Prefetch {
-    // Without a listing, lookups are taken to be scattered, and nothing is loaded ahead.
+    // Nothing is loaded ahead of scattered lookups.
+    [[nodiscard]] bool IsEnabled() const { return is_listed || has_dense_lookups; }
+
     bool is_listed = false;
+    bool has_dense_lookups = false;
     // The files before `next_index` in `listing` have been requested.
     std::shared_ptr<const Listing> listing;
     size_t next_index = 0;

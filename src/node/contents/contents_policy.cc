@@ -27,7 +27,8 @@ std::optional<ContentsPolicy::Plan> ContentsPolicy::RecordQuery(InodeId director
   if (usage.score < usage.required_score || now < usage.retry_time) {
     return std::nullopt;
   }
-  return Plan{usage.score * kLeavesPerScore + usage.listed_entry_count / kListedEntriesPerLeaf,
+  return Plan{usage.score,
+              usage.score * kLeavesPerScore + usage.listed_entry_count / kListedEntriesPerLeaf,
               usage.listed_entry_count > 0, usage.has_own_change};
 }
 

@@ -22,6 +22,7 @@ class ContentsPolicy {
     kUnprofitable,
   };
   struct Plan {
+    size_t score = 0;
     size_t max_leaf_count = 0;
     bool is_listed = false;
     bool has_own_change = false;

@@ -39,7 +39,7 @@ Task<> ContentsPrefetcher::RecordLookup(Session& session, ContentsPointer conten
   if (batch.empty()) {
     co_return;
   }
-  if (!prefetch.listing && prefetch.is_listed) {
+  if (!prefetch.listing && prefetch.IsEnabled()) {
     prefetch.listing = contents->GetListing();
   }
   const size_t size =
@@ -74,7 +74,7 @@ void ContentsPrefetcher::RecordOpen(Session& session, InodeId id) {
   DirectoryContents::Prefetch& prefetch = contents->prefetch;
   const InodeId previous = std::exchange(prefetch.last_opened_file, id);
   const size_t count = std::min(prefetch.open_count++ * kFilesPerOpen, kMaxRetainedFileCount / 3);
-  if (!RetainKeys(contents->id, id) || count == 0 || !prefetch.is_listed) {
+  if (!RetainKeys(contents->id, id) || count == 0 || !prefetch.IsEnabled()) {
     return;
   }
   if (!prefetch.order) {

@@ -25,6 +25,29 @@ Task<Status> WriteMark(Session& session, const RecordVersion& version, Bytes bod
   co_return is_written ? Status() : MakeError(ErrorKind::kConflict);
 }
 
+// Fails with kConflict if the value of `record` has changed. Other holders can change its mark
+// twice.
+Task<Status> MarkRecord(Session& session, RecordVersionPointer record, CacheMark own_mark) {
+  constexpr int kMaxAttemptCount = 3;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const CacheMark mark = CombineMarks(*record, own_mark);
+    if (mark == record->cache_mark) {
+      co_return Status();
+    }
+    const Status status = co_await WriteMark(session, *record, record->body, mark);
+    if (!HasErrorKind(status, ErrorKind::kConflict)) {
+      co_return status;
+    }
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer current,
+                        co_await session.GetReader().Read(record->address));
+    if (current->is_pending || current->body != record->body) {
+      break;
+    }
+    record = current;
+  }
+  co_return MakeError(ErrorKind::kConflict);
+}
+
 struct UnmarkedFile {
   InodeId id;
   RecordVersionPointer version;
@@ -127,13 +150,8 @@ Task<Status> DirectoryMarker::MarkDirectory(Inode& inode, DirectoryEntries& entr
   const CacheMark own_mark =
       leaf_count_ <= kMaxExclusiveLeafCount ? GetOwnMark(session_) : CacheMark::kShared;
   co_return co_await ForEachConcurrently(
-      records_, kMarkingConcurrency, [&](const RecordVersionPointer& record) -> Task<Status> {
-        const CacheMark mark = CombineMarks(*record, own_mark);
-        if (mark == record->cache_mark) {
-          co_return Status();
-        }
-        co_return co_await WriteMark(session_, *record, record->body, mark);
-      });
+      records_, kMarkingConcurrency,
+      [&](const RecordVersionPointer& record) { return MarkRecord(session_, record, own_mark); });
 }
 
 Task<Result<DirectoryState>> MarkDirectoryState(Session& session, InodeId directory) {

@@ -110,9 +110,11 @@ Task<Status> DataReader::ReadExtent(const Extent& extent, size_t offset,
   } else {
     std::memcpy(destination.data(), load->data.get() + offset, destination.size());
   }
-  // A file can end anywhere in its last block.
-  const size_t remaining_size = size - offset - destination.size();
-  if (remaining_size == 0 || (is_last_extent && remaining_size < kBlockSize)) {
+  // A file can end anywhere in its last block, which is padded with zeros.
+  const std::span remainder =
+      std::span(load->data.get(), size).subspan(offset + destination.size());
+  if (remainder.empty() || (is_last_extent && remainder.size() < kBlockSize &&
+                            std::ranges::none_of(remainder, std::identity()))) {
     // A read of one block is a database page or a header, unless it ends a larger read.
     if (destination.size() > kBlockSize || load->has_large_read) {
       loads_.RecordConsumption(extent);

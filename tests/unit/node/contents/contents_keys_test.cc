@@ -300,7 +300,33 @@ TEST_P(ContentsKeysTest, SecondHolderIsRecalledByTheFirst) {
   ListAndProbe(first_);
   ASSERT_TRUE(HasKey(first_) && HasKey(second_));
   ASSERT_OK(Run(AddOtherName(second_)));
+  EXPECT_TRUE(HasKey(second_));
   EXPECT_EQ(LookUpOtherName(), 0);
+}
+
+TEST_P(ContentsKeysTest, AcquisitionSurvivesAPeersMarkButNotItsChange) {
+  enum class PeerAction : uint8_t { kMark, kIntent, kCommit };
+  for (const PeerAction action : {PeerAction::kMark, PeerAction::kIntent, PeerAction::kCommit}) {
+    other_name_.directory = inner_ = MakeDirectory({inner_, "next"});
+    WaitUntilSettled();
+    HoldCommands([&](const LunCommand& command) {
+      return command.initiator == "first" && MatchLeafSwap()(command);
+    });
+    ListAndProbe(first_);
+    lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+      const bool is_delayed = action == PeerAction::kIntent && command.initiator == "second";
+      plan.reply_delay = is_delayed && MatchLeafSwap()(command) ? 500ms : 0ms;
+    });
+    if (action == PeerAction::kMark) {
+      ListAndProbe(second_);
+    } else {
+      std::ignore = world_.Start(process_, AddOtherName(second_));
+    }
+    world_.RunFor(50ms);
+    ReleaseCommands();
+    world_.RunFor(1s);
+    EXPECT_EQ(HasKey(first_), action == PeerAction::kMark);
+  }
 }
 
 TEST_P(ContentsKeysTest, LateChangeOfTheTimesRecallsTheKey) {

@@ -68,6 +68,16 @@ TEST_P(ContentsPrefetcherTest, FewLookupsInALargeDirectoryLoadFewInodes) {
   EXPECT_LT(command_count, 30);
 }
 
+TEST_P(ContentsPrefetcherTest, ExtentStaysCachedUntilItsLastByteIsRead) {
+  const OpenedFile file = OpenAndAppend(second_, "tile", std::string(4 * kBlockSize, 'x'));
+  ASSERT_OK(Run(second_.Sync(file.handle)));
+  ASSERT_OK(Run(first_.Lookup(user_, MakeName("tile"))));
+  const FileHandle handle = Run(first_.Open(user_, file.attributes.id, O_RDONLY)).value();
+  Bytes data(4 * kBlockSize - 100);
+  ASSERT_OK(Run(first_.Read(handle, 0, data)));
+  EXPECT_TRUE(IsServedFromMemory(first_.Read(handle, data.size(), data)));
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, ContentsPrefetcherTest, testing::Values(false),
                          GetFencingModeName);
 

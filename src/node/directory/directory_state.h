@@ -19,8 +19,11 @@ Task<Result<DirectoryState>> EditDirectoryState(TransactionRunner& runner, Inode
 // Returns times that the next change will not repeat.
 Task<Result<DirectoryState>> ObserveDirectory(TransactionRunner& runner, InodeId directory);
 
-// Advances observed or old times. It runs once the change's intents are on the device, so a listing
-// after any observation that this call misses waits for the change.
-Task<> TouchDirectory(Session& session, InodeId directory);
+// Makes `transaction` advance observed or old times. That happens once its intents are on the
+// device, so a listing after any observation that it misses waits for the change. `places_intent`
+// says that the transaction has a round trip before its commit, which a read of the times can
+// share.
+void ScheduleTimeUpdate(Session& session, Transaction& transaction, InodeId directory,
+                        bool places_intent);
 
 }  // namespace diskbound

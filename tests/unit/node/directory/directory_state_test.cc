@@ -58,5 +58,34 @@ TEST_F(DirectoryStateTest, ChangeAdvancesObservedTimeDespiteTransientMediumError
   EXPECT_GT(ReadState().modification_time, observed_time);
 }
 
+TEST_F(DirectoryStateTest, IdleNodeAdvancesTheTimesBesideItsCommit) {
+  ASSERT_OK(MakeNode(0, {root, "first"}));
+  GetWorld().RunFor(2s);
+  const int64_t old_time = ReadState().modification_time;
+  InterceptFirstNode(
+      0s, [](const LunCommand& /*command*/, CommandPlan& plan) { plan.reply_delay = 20ms; });
+  const Instant start_time = GetWorld().Now();
+  ASSERT_OK(MakeNode(0, {root, "second"}));
+  EXPECT_EQ((GetWorld().Now() - start_time) / 20ms, 2);
+  EXPECT_GT(ReadState().modification_time, old_time);
+}
+
+TEST_F(DirectoryStateTest, ChangeAdvancesATimeThatWasObservedAfterItsPrefetch) {
+  ASSERT_OK(MakeNode(0, {root, "first"}));
+  GetWorld().RunFor(2s);
+  // The prefetch finds this recent time, where node 0 has cached an old one.
+  ASSERT_OK(MakeNode(1, {root, "second"}));
+  ASSERT_OK(RunTask(0, GetFilesystem(0).Lookup(caller, {root, "second"})));
+  InterceptFirstNode(0s, [this](const LunCommand& command, CommandPlan& plan) {
+    plan.request_delay += WritesRecord<LeafBucket>(command) ? 200ms : 0ms;
+  });
+  const auto change = GetWorld().Start(*cluster->GetNode(0).process,
+                                       GetFilesystem(0).MakeNode(caller, {root, "third"}, S_IFREG));
+  GetWorld().RunFor(50ms);
+  const int64_t observed_time = RunTask(1, GetFilesystem(1).GetAttributes(root))->modification_time;
+  ASSERT_TRUE(GetWorld().RunUntil([&] { return change->has_value(); }, 1s));
+  EXPECT_GT(ReadState().modification_time, observed_time);
+}
+
 }  // namespace
 }  // namespace diskbound

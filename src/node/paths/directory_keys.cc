@@ -88,7 +88,7 @@ void DirectoryKeys::RecordMiss(InodeId id) {
     return;
   }
   const Instant now = runtime_.Now();
-  candidates_.RecordMiss(id, now);
+  candidates_.RecordMiss(id, now, session_->GetVolume().GetCawQueueingDelay());
   const std::vector<InodeId> batch = candidates_.TakeBatch(now);
   if (batch.empty()) {
     return;

@@ -2,7 +2,8 @@
 
 namespace diskbound {
 
-void KeyCandidates::RecordMiss(InodeId id, Instant now) {
+void KeyCandidates::RecordMiss(InodeId id, Instant now, Duration queueing_delay) {
+  constexpr Duration kSaturatedDelay = std::chrono::milliseconds(3);
   constexpr size_t kMaxCandidateCount = 256;
   Row& row = rows_[Key{id}.GetRow()];
   if (row.candidates.size() >= kMaxCandidateCount) {
@@ -12,6 +13,9 @@ void KeyCandidates::RecordMiss(InodeId id, Instant now) {
   candidate.miss_time = now;
   row.score += ++candidate.miss_count >= kMinMissCount ? 1 : 0;
   ++credit_;
+  if (candidate.miss_count > kMinMissCount && queueing_delay < kSaturatedDelay) {
+    credit_ += (kMissesPerWrite - 1) * (kSaturatedDelay - queueing_delay) / kSaturatedDelay;
+  }
 }
 
 std::vector<InodeId> KeyCandidates::TakeBatch(Instant now) {

@@ -16,8 +16,9 @@ class KeyCandidates {
   // A directory without a lookup for this long gets no key, or loses it.
   static constexpr Duration kIdleTimeout = std::chrono::minutes(5);
 
-  // Counts a lookup that needed a command because the directory `id` has no key.
-  void RecordMiss(InodeId id, Instant now);
+  // Counts a lookup that needed a command because the directory `id` has no key. If it is in
+  // repeated use, a short `queueing_delay` of compare-and-writes brings the next write forward.
+  void RecordMiss(InodeId id, Instant now, Duration queueing_delay);
   void RemoveCandidate(InodeId id) { rows_[Key{id}.GetRow()].candidates.erase(id); }
   // Returns the directories of the row with the most misses, or none if no write is due.
   std::vector<InodeId> TakeBatch(Instant now);

@@ -85,6 +85,13 @@ Task<Result<RecordVersionPointer>> HashTrie::ReadBucket(RecordAddress address, s
       });
 }
 
+Task<> HashTrie::RefreshLeaf(InodeId directory, std::string_view name) {
+  Leaf leaf;
+  std::ignore =
+      co_await reader_.Read(Descend(directory.GetAddress(kRootBucketIndex),
+                                    NameHash(name, volume_.GetSuperblock().volume_key), leaf));
+}
+
 bool HashTrie::ClaimBucket(RecordAddress address) {
   // The two lookups of a rename, and its transaction.
   constexpr int kClaimRoundTrips = 10;

@@ -40,6 +40,10 @@ class HashTrie {
   // cache. Fails with ENOENT if the directory has been removed.
   Task<Result<Leaf>> FindLeaf(InodeId directory, std::string_view name, bool allows_cached);
 
+  // Reads the sector that probably holds the leaf of `name` into the cache, and ignores errors.
+  // FindLeaf reads eight times as much, to save an occasional round trip.
+  Task<> RefreshLeaf(InodeId directory, std::string_view name);
+
   // Like FindLeaf, without any I/O. The bucket is empty if the cache lacks the leaf.
   Leaf FindCachedLeaf(InodeId directory, std::string_view name);
   // Returns the entry that the cache has for `name`, without any I/O.

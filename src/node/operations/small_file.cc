@@ -85,7 +85,7 @@ Task<Result<Attributes>> PublishSmallFile(Node& node, Session& session, const Cr
   const Semaphore::Permit permit = co_await node.publication_permits.Acquire();
   // A stale cached leaf would cost a compare-and-write and the data's write. The transaction
   // reports any error.
-  std::ignore = co_await node.trie.FindLeaf(entry.directory, entry.name, /*allows_cached=*/false);
+  co_await node.trie.RefreshLeaf(entry.directory, entry.name);
   Attributes attributes;
   CO_RETURN_IF_ERROR(co_await session.Run([&](Transaction& transaction) -> Task<Status> {
     EntryEditor editor(session, node.trie, transaction);

@@ -10,7 +10,7 @@ Instant ReadSteadyClock() { return std::chrono::steady_clock::now().time_since_e
 
 }  // namespace
 
-void BusyPollPolicy::RecordWait(Instant start, Duration wait_time) {
+void BusyPollPolicy::RecordWait(Instant start, Duration off_cpu_time) {
   constexpr int kAveragingCount = 32;
   constexpr int kSuspensionFactor = 32;
   constexpr Duration kMaxSuspensionTime = std::chrono::milliseconds(250);
@@ -18,32 +18,41 @@ void BusyPollPolicy::RecordWait(Instant start, Duration wait_time) {
     return;
   }
   const bool has_polled = ShouldPoll(start);
-  mean_wait_time_ += (std::min(wait_time, kMaxSample) - mean_wait_time_) / kAveragingCount;
+  mean_sample_ += (std::min(off_cpu_time, kMaxSample) - mean_sample_) / kAveragingCount;
   // A CPU-bound program keeps the CPU for a time slice after each yield, whereas a wakeup preempts
   // it. The waits would thus be short again at once.
   if (has_polled && !ShouldPoll(start)) {
-    suspension_end_ = start + std::min(wait_time * kSuspensionFactor, kMaxSuspensionTime);
+    suspension_end_ = start + std::min(off_cpu_time * kSuspensionFactor, kMaxSuspensionTime);
   }
 }
 
 void BusyPoller::WaitForEvent(Duration timeout, absl::FunctionRef<bool()> poll,
                               absl::FunctionRef<void()> block) {
+  // The CPU time of one wait. It exceeds the round trip of a flash LUN.
+  constexpr Duration kMaxPollTime = std::chrono::microseconds(500);
+  // Other threads have used the rest of a longer iteration.
+  constexpr Duration kMaxIterationTime = std::chrono::microseconds(10);
   const Instant start = ReadSteadyClock();
   if (!policy_.ShouldPoll(start)) {
     block();
     policy_.RecordWait(start, ReadSteadyClock() - start);
     return;
   }
-  Duration wait_time{};
-  for (; !poll() && wait_time < timeout; wait_time = ReadSteadyClock() - start) {
-    if (wait_time >= BusyPollPolicy::kMaxPollTime) {
+  Duration poll_time{};
+  Duration iteration_time{};
+  for (Instant now = start; !poll() && now - start < timeout; now += iteration_time) {
+    if (poll_time >= kMaxPollTime) {
       policy_.RecordFailedPoll(start);
       block();
       return;
     }
     std::this_thread::yield();
+    iteration_time = ReadSteadyClock() - now;
+    poll_time += std::min(iteration_time, kMaxIterationTime);
   }
-  policy_.RecordWait(start, wait_time);
+  if (poll_time > Duration::zero()) {
+    policy_.RecordWait(start, iteration_time);
+  }
 }
 
 }  // namespace diskbound

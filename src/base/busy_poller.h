@@ -10,21 +10,21 @@ namespace diskbound {
 // Decides from a thread's recent waits whether its next wait starts by polling.
 class BusyPollPolicy {
  public:
-  // Exceeds the round trip of a flash LUN.
-  static constexpr Duration kMaxPollTime = std::chrono::microseconds(500);
-
   [[nodiscard]] bool ShouldPoll(Instant now) const {
-    return mean_wait_time_ < kMaxPollTime && now >= suspension_end_;
+    return mean_sample_ < kMaxMeanSample && now >= suspension_end_;
   }
-  void RecordWait(Instant start, Duration wait_time);
-  // Records a wait that has polled for kMaxPollTime without an event. Polling may have caused that:
-  // a yield does not pass the CPU to a thread of another cgroup.
+  // `off_cpu_time` is the duration of the sleep or of the last yield in the wait from `start` on.
+  void RecordWait(Instant start, Duration off_cpu_time);
+  // Records a wait that has polled without an event. Polling may have caused that: a yield does not
+  // pass the CPU to a thread of another cgroup.
   void RecordFailedPoll(Instant start) { RecordWait(start, kMaxSample); }
 
  private:
-  static constexpr Duration kMaxSample = 4 * kMaxPollTime;
+  // Half of the scheduler's usual time slice.
+  static constexpr Duration kMaxMeanSample = std::chrono::microseconds(1500);
+  static constexpr Duration kMaxSample = 4 * kMaxMeanSample;
 
-  Duration mean_wait_time_ = kMaxSample;
+  Duration mean_sample_ = kMaxSample;
   Instant suspension_end_{};
 };
 

@@ -16,10 +16,10 @@ int CountPollingWaits(BusyPollPolicy& policy, Instant& now, int wait_count, Dura
     const bool polls = policy.ShouldPoll(now);
     const Duration wait_time = polls ? std::max(event_delay, yield_time) : event_delay;
     polling_count += polls ? 1 : 0;
-    if (polls && event_delay > BusyPollPolicy::kMaxPollTime) {
+    if (polls && event_delay > 500us) {
       policy.RecordFailedPoll(now);
     } else {
-      policy.RecordWait(now, wait_time);
+      policy.RecordWait(now, polls ? yield_time : wait_time);
     }
     now += wait_time;
   }

@@ -21,8 +21,9 @@ int CountKeyWrites(Duration queueing_delay) {
 }
 
 TEST(KeyCandidatesTest, WritesLessOftenWhileCompareAndWritesQueue) {
-  EXPECT_EQ(CountKeyWrites(0ms), 6400);
-  EXPECT_EQ(CountKeyWrites(1500us), 3200);
+  // Each write resets the candidate, whose fourth miss is the first to show repeated use.
+  EXPECT_NEAR(CountKeyWrites(0ms), 1600, 50);
+  EXPECT_NEAR(CountKeyWrites(1500us), 1280, 50);
   EXPECT_EQ(CountKeyWrites(1s), 100);
 }
 

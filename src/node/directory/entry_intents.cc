@@ -41,6 +41,7 @@ std::optional<Leaf> FindLeasedLeaf(TransactionRunner& runner, HashTrie& trie, In
 
 Task<Result<Leaf>> FindDecidedLeaf(TransactionRunner& runner, HashTrie& trie, InodeId directory,
                                    std::string_view name) {
+  trie.GetPauseWatcher().RefreshState(runner, directory);
   RecordReader& reader = runner.GetReader();
   for (Backoff backoff(runner.GetVolume(), /*max_factor=*/4);;) {
     CO_ASSIGN_OR_RETURN(Leaf leaf,

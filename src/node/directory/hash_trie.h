@@ -3,6 +3,7 @@
 
 #include "base/limits.h"
 #include "format/name_hash.h"
+#include "node/directory/writer_pause.h"
 #include "node/transaction/record_reader.h"
 
 namespace diskbound {
@@ -35,6 +36,8 @@ struct Leaf {
 class HashTrie {
  public:
   HashTrie(Volume& volume, RecordReader& reader) : volume_(volume), reader_(reader) {}
+
+  PauseWatcher& GetPauseWatcher() { return pause_watcher_; }
 
   // Returns the leaf that holds or would hold `name`; with `allows_cached`, possibly from the
   // cache. Fails with ENOENT if the directory has been removed.
@@ -69,6 +72,7 @@ class HashTrie {
   Volume& volume_;
   RecordReader& reader_;
   BoundedCache<SectorNumber, CachedInterior> interiors_{kInteriorBucketCacheSize};
+  PauseWatcher pause_watcher_;
 };
 
 // Caches the top three levels of the trie, which hold about 800 tile names, with at most ten reads.

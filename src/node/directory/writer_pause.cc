@@ -33,6 +33,26 @@ Task<> RenewPause(TransactionRunner& runner, InodeId directory, uint32_t pause_i
   }
 }
 
+// Lets the next listing pause at once. Nodes share no clock, so it could otherwise count the gap
+// only from its own start.
+Task<> EndGap(TransactionRunner& runner, InodeId directory, uint32_t pause_id, Duration gap) {
+  if (co_await runner.GetChannel().Sleep(gap)) {
+    std::ignore = co_await EditDirectoryState(runner, directory, [&](DirectoryState& state) {
+      return state.pause_id == pause_id && std::exchange(state.pause_microseconds, 0) != 0;
+    });
+  }
+}
+
+std::optional<DirectoryState> FindCachedState(RecordReader& reader, InodeId directory) {
+  const RecordVersionPointer cached =
+      reader.FindCachedRecord(directory.GetAddress(kDirectoryStateIndex));
+  return cached ? DecodeBody<DirectoryState>(cached->body) : std::nullopt;
+}
+
+Task<> CacheState(RecordReader& reader, InodeId directory) {
+  std::ignore = co_await reader.Read(directory.GetAddress(kDirectoryStateIndex));
+}
+
 }  // namespace
 
 Task<Status> WriterPause::Request(Duration pass_time) {
@@ -69,15 +89,17 @@ Task<> WriterPause::End() {
   if (!own_pause_id_) {
     co_return;
   }
+  const std::chrono::microseconds length(EncodeLength(runner_.GetRuntime().Now() - start_time_));
   // Writers end a pause that has expired, so a failure only delays them.
   std::ignore = co_await EditDirectoryState(runner_, directory_, [&](DirectoryState& state) {
     if (state.pause_id != own_pause_id_ || !state.is_paused) {
       return false;
     }
     state.is_paused = false;
-    state.pause_microseconds = EncodeLength(runner_.GetRuntime().Now() - start_time_);
+    state.pause_microseconds = length.count();
     return true;
   });
+  runner_.GetTasks().Spawn(EndGap(runner_, directory_, *own_pause_id_, length * kGapFactor));
 }
 
 bool WriterPause::IsDue(const DirectoryState& state, Duration pass_time) {
@@ -97,11 +119,24 @@ uint32_t WriterPause::EncodeLength(Duration length) const {
   return std::min(length, max_length) / std::chrono::microseconds(1);
 }
 
+void PauseWatcher::RefreshState(TransactionRunner& runner, InodeId directory) {
+  constexpr Duration kWatchDuration = std::chrono::seconds(30);
+  const std::optional<DirectoryState> state = FindCachedState(runner.GetReader(), directory);
+  if (!state || state->pause_id == 0) {
+    return;
+  }
+  const Instant now = runner.GetRuntime().Now();
+  const LastPause* last = last_pauses_.Find(directory);
+  if (last == nullptr || last->id != state->pause_id) {
+    last = &last_pauses_.Insert(directory, {state->pause_id, now});
+  }
+  if (now - last->first_seen_time < kWatchDuration) {
+    runner.GetTasks().Spawn(CacheState(runner.GetReader(), directory));
+  }
+}
+
 Task<Status> WaitWhilePaused(TransactionRunner& runner, InodeId directory) {
-  const RecordVersionPointer cached =
-      runner.GetReader().FindCachedRecord(directory.GetAddress(kDirectoryStateIndex));
-  const std::optional<DirectoryState> seen =
-      cached ? DecodeBody<DirectoryState>(cached->body) : std::nullopt;
+  const std::optional<DirectoryState> seen = FindCachedState(runner.GetReader(), directory);
   if (!seen || !seen->is_paused) {
     co_return Status();
   }

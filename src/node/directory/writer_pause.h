@@ -33,6 +33,23 @@ class WriterPause {
   int pause_count_ = 0;
 };
 
+// A node otherwise learns of a pause only from its own next change, so a pause would take effect
+// only after every writer had made one more.
+class PauseWatcher {
+ public:
+  // Reads the state of `directory` in the background, if that has been paused recently. Call it
+  // during the lookup that precedes a change.
+  void RefreshState(TransactionRunner& runner, InodeId directory);
+
+ private:
+  struct LastPause {
+    uint32_t id = 0;
+    Instant first_seen_time{};
+  };
+
+  BoundedCache<InodeId, LastPause> last_pauses_{1024};
+};
+
 // Waits while the state that this node last saw is paused. Ends a pause that has run out.
 Task<Status> WaitWhilePaused(TransactionRunner& runner, InodeId directory);
 

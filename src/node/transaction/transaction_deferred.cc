@@ -57,27 +57,6 @@ void Transaction::WriteLockedInode(InodeId id, Inode inode) {
   Write(id.GetAddress(), inode);
 }
 
-Task<Status> Transaction::DecideGuardingIntents() {
-  RecordReader& reader = runner_.GetReader();
-  for (const auto& [address, entry] : entries_) {
-    const std::optional<Stamp> stamp = entry.original->guarding_intent;
-    if (!stamp || !entry.changed) {
-      continue;
-    }
-    if (stamp->incarnation == runner_.GetJournal().GetIncarnation()) {
-      runner_.GetOwnIntents().RecordInodeChange(*stamp);
-      continue;
-    }
-    Backoff backoff(runner_.GetVolume(), /*max_factor=*/4);
-    // An unused intent is that of a revoked incarnation of this node.
-    while (reader.GetDeferredOutcome(*stamp) == Outcome::kPending && !reader.IsUnused(*stamp)) {
-      CountBranch("deferred.guarding_intent_undecided");
-      CO_RETURN_IF_ERROR(co_await runner_.TryDecideDeferredIntent(*stamp, backoff));
-    }
-  }
-  co_return Status();
-}
-
 bool Transaction::TakeDeferredIntents(JournalWriter::Ticket& ticket) {
   OwnIntents& intents = runner_.GetOwnIntents();
   for (auto& [address, entry] : entries_) {

@@ -86,7 +86,8 @@ TEST_P(KernelShrinkTest, StoreAfterAPeersTruncationToZeroAndExtensionIsKept) {
   const auto fault = world_.Start(process_, kernel_->FaultPage(descriptor, 0));
   world_.Start(process_, Truncate(second_, 0));
   ASSERT_TRUE(world_.RunUntil([&] { return descriptor.file->size == 0; }, 5s));
-  world_.Start(process_, Truncate(second_, kTruncatedSize));
+  ASSERT_OK(Run(second_.Write(root_, peer_handle_, kExtensionOffset, data_)));
+  world_.Start(process_, second_.Sync(peer_handle_));
   ASSERT_TRUE(world_.RunUntil([&] { return *fault && descriptor.file->size > 0; }, 5s));
   EXPECT_THAT(**fault, Succeeds());
   descriptor.file->readahead_delay = 0s;
@@ -135,6 +136,8 @@ TEST_P(KernelShrinkTest, AppenderThatWasOpenedWhileAPeerQueuedForTheLockFollowsA
   SimulatedKernel kernel(process_, third, MakeName("file"), 20us);
   const auto queued = world_.Start(process_, Truncate(first_, kInitialSize));
   world_.RunFor(2s);
+  // A transaction makes `third` read the claims.
+  WriteDurably(third, "other", "text");
   const Descriptor appender = Run(kernel.Open(O_WRONLY | O_APPEND)).value();
   second_hooks_.drop_delay = 0s;
   EXPECT_TRUE(world_.RunUntil([&] { return queued->has_value(); }, kLeasePeriod));

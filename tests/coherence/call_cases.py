@@ -505,6 +505,8 @@ def check_mappings_after_failed_link(context):
 @register_case
 def check_umount_durability(context):
     """Stores to a mapping must survive a crash of the server right after umount has returned."""
+    if os.geteuid() != 0:
+        raise CaseSkipped("umount(2) requires root")
     server_pid = context.get_server_pid()
     context.create_file(b"old")
     descriptor = context.open_file(0)

@@ -167,7 +167,7 @@ TEST_F(VolumeOwnerTest, RootDirectoryBelongsToTheUserOfMkfs) {
   ASSERT_THAT(GetCluster().StopNodes(), Succeeds());
   const Result<CommandOutput> output =
       RunCommand({"setpriv", "--reuid=2002", "--regid=2003", "--clear-groups", DISKBOUND_BINARY,
-                  "mkfs", GetCluster().GetDevice(), "--force", "--slots=4", "--size=1G"});
+                  "mkfs", GetCluster().GetDevice(), "--force", "--slots=4"});
   ASSERT_THAT(output, Succeeds());
   ASSERT_THAT(*output, ExitsWith(0));
   ASSERT_THAT(GetCluster().Restart(ClusterMember::ForNode(0)), Succeeds());

@@ -310,6 +310,18 @@ def check_page_of_terminated_node(context):
     return load_after_exit(context, signal.SIGTERM)
 
 
+@register_case
+def check_store_before_termination(context):
+    server_pid = context.get_server_pid()
+    context.create_file(b"old")
+    Mapping(context.open_file(0)).store_bytes(0, b"new")
+    os.kill(server_pid, signal.SIGTERM)
+    while context.cluster.is_running(0):
+        time.sleep(0.01)
+    context.cluster.control_member("restart", 0)
+    return b"new", context.read_file()
+
+
 def count_lost_reads(context, drop_pages):
     """Reads another file into a shared mapping, whose pages `drop_pages` keeps invalidating.
 

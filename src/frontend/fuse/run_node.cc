@@ -79,7 +79,7 @@ Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions
   asio::signal_set signals(loop.GetContext(), SIGTERM, SIGINT, SIGHUP);
   signals.async_wait([&](const asio::error_code& error, int /*signal*/) {
     if (!error) {
-      session.Stop();
+      session.StopAfterWriteback();
     }
   });
   const Status serve_status = AttachAndServe(loop, session, options, report_mounted);

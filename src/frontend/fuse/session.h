@@ -25,6 +25,8 @@ class FuseSession {
   Task<Status> TestKernel();
   // Stops accepting requests. The kernel's unmount has the same effect.
   void Stop();
+  // Likewise, after the stores to mappings have been written back, or after a lease period.
+  void StopAfterWriteback();
   // Returns once the session has stopped, has answered every accepted request and is unmounted.
   // An umount(2) of a fuseblk mount returns only when the session is destroyed.
   // Fails if the session has stopped because the helper process ended.

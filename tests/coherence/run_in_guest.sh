@@ -26,15 +26,17 @@ done
 version=$(ls "$unpacked/lib/modules")
 depmod --basedir "$unpacked" "$version"
 
-mkdir -p "$root"/{dev,etc,modules,proc,run,sys,tmp,usr} "$root$PWD"
-chmod 1777 "$root/tmp"
+mkdir -p "$root"/{dev,etc,modules,proc,run,sys,tmp,usr}
+# Before Linux 6.6, tmpfs has no user attributes.
+mkfs.ext4 -q -O ^has_journal "$directory/tmp.img" 8G
 ln -s usr/{bin,lib,lib64,sbin} "$root/"
 ln -s /proc/mounts "$root/etc/mtab"
 ln -s /usr/share/base-passwd/passwd.master "$root/etc/passwd"
 cp -a /etc/alternatives "$root/etc/"
 cp "$unpacked/bin/busybox" "$root/"
 mapfile -t modules < <(modprobe --dirname "$unpacked" --set-version "$version" --show-depends --all \
-  virtio_pci 9pnet_virtio 9p fuse loop tcp_diag | awk '$1 == "insmod" && !is_listed[$2]++ { print $2 }')
+  virtio_pci 9pnet_virtio 9p fuse loop tcp_diag virtio_blk crc32c_generic ext4 |
+  awk '$1 == "insmod" && !is_listed[$2]++ { print $2 }')
 cp "${modules[@]}" "$root/modules/"
 printf '%q ' "$@" >"$root/command"
 cat >"$root/init" <<EOF
@@ -45,6 +47,9 @@ for module in ${modules[*]##*/}; do /busybox insmod /modules/\$module; done
 /busybox mount -t devtmpfs devtmpfs /dev
 /busybox mkdir -m 1777 /dev/shm
 /busybox chmod 666 /dev/fuse
+/busybox mount -t ext4 /dev/vda /tmp
+/busybox chmod 1777 /tmp
+/busybox mkdir -p ${PWD@Q}
 /busybox mount -t 9p -o ro,cache=loose,msize=512000 usr /usr
 /busybox mount -t 9p -o ro,cache=loose,msize=512000 work ${PWD@Q}
 /busybox ip link set lo up
@@ -61,6 +66,7 @@ share_options=security_model=none,readonly=on,multidevs=remap
 qemu-system-x86_64 -accel tcg -cpu max -smp 4 -m 4G -nographic -nic none -no-reboot \
   -kernel "$unpacked/boot/vmlinuz-$version" -initrd "$directory/initramfs" \
   -append 'console=ttyS0 quiet panic=-1' \
+  -drive "file=$directory/tmp.img,format=raw,if=virtio,cache=unsafe" \
   -virtfs "local,path=/usr,mount_tag=usr,$share_options" \
   -virtfs "local,path=$PWD,mount_tag=work,$share_options" </dev/null | tee "$directory/console"
 grep -q '^guest exit code: 0' "$directory/console"

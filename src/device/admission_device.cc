@@ -29,6 +29,7 @@ AdmissionDevice::Ticket::Ticket(Runtime& runtime, CommandClass& owner, size_t si
 
 AdmissionDevice::Ticket::~Ticket() {
   if (is_admitted) {
+    CHECK(command_class.cost_in_flight >= cost);
     command_class.cost_in_flight -= cost;
     AdmitWaiters(command_class);
   }
@@ -45,6 +46,8 @@ AdmissionDevice::AdmissionDevice(Runtime& runtime, BlockDevice& device)
 }
 
 Task<IoStatus> AdmissionDevice::Execute(Command command) {
+  CHECK(command.kind != Command::Kind::kCompareAndWrite ||
+        (command.source.size() == kSectorSize && command.expected.size() == kSectorSize));
   if (command.priority == Priority::kHeartbeat) {
     return device_.Execute(command);
   }

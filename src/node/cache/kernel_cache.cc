@@ -75,6 +75,7 @@ KernelCache::FileList KernelCache::FindFiles(InodeId id) const {
 
 void KernelCache::AddHandle(const FilePointer& file, int flags, FileHandle handle) {
   const bool is_read_write = (flags & O_ACCMODE) == O_RDWR;
+  CHECK(handle != 0 && !handles_.contains(handle));
   handles_[handle] = {file, is_read_write, (flags & O_ACCMODE) != O_WRONLY};
   file->has_appender |= (flags & O_APPEND) != 0;
   ++file->handle_count;
@@ -98,11 +99,14 @@ bool KernelCache::MayKeepPages(FileHandle handle) const {
 void KernelCache::ReleaseHandle(FileHandle handle) {
   const auto [file, is_read_write, is_readable] = handles_.at(handle);
   handles_.erase(handle);
+  CHECK(file->handle_count > 0 && (!is_readable || file->readable_handle_count > 0));
   if (file->partial_write_handle == handle) {
     EndPartialWrite(*file);
   }
   if (is_read_write) {
-    file->read_write_handles.erase(std::ranges::find(file->read_write_handles, handle));
+    const auto* const entry = std::ranges::find(file->read_write_handles, handle);
+    CHECK(entry != file->read_write_handles.end());
+    file->read_write_handles.erase(entry);
   }
   if (file->read_write_handles.empty()) {
     SetWritablePages(*file, false);
@@ -144,6 +148,8 @@ Task<Status> KernelCache::SetSize(InodeId id, AttributeReader read_attributes) {
 }
 
 Task<> KernelCache::BeginRelease(InodeId id, bool /*needs_barrier*/) {
+  // The end of an overlapping release would admit writes too early.
+  CHECK(!releasing_ids_.contains(id));
   releasing_ids_.insert(id);
   for (const FilePointer& file : FindFiles(id)) {
     LogKernelFailure(co_await PassWriteBarrier(*file));

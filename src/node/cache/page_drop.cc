@@ -62,6 +62,8 @@ Task<Status> InvalidateAroundReads(CachedFile& file, ByteRange range) {
     }
     for (Invalidation& invalidation : invalidations) {
       if (!invalidation.call) {
+        // The kernel takes an empty range for the rest of the file, whose reads would block it.
+        CHECK(invalidation.range.begin < invalidation.range.end);
         invalidation.call = file.StartCall([&](pid_t& thread_id) {
           return file.kernel.InvalidatePages(file.inode, invalidation.range, thread_id);
         });

@@ -3,6 +3,7 @@
 namespace diskbound {
 
 Task<Status> PassWriteBarrier(CachedFile& file) {
+  CHECK(!file.barrier);
   Status status;
   if (file.partial_write_handle != 0) {
     const KernelCallPointer barrier = file.StartCall(

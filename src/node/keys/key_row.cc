@@ -55,6 +55,7 @@ bool KeyRow::IsEmpty() const {
 }
 
 Task<Status> KeyRow::StoreKey(Key key) {
+  CHECK(key.GetRow() == row_ && keys_.HasReference(key));
   if (IsStored(key)) {
     co_return Status();
   }
@@ -93,6 +94,7 @@ Task<Status> KeyRow::ConvertToRequestList() {
 }
 
 Task<Status> KeyRow::Load() {
+  CHECK(!mutex_.IsAvailable() && !pending_);
   CO_RETURN_IF_ERROR(co_await sector_.Read());
   stored_ = sector_.Decode<KeyList>();
   // A damaged sector does not show a later owner. While the journal is open there is none, so the
@@ -108,6 +110,8 @@ Task<Status> KeyRow::Load() {
 }
 
 Task<Status> KeyRow::TryWrite() {
+  // IsStored accounts for only one running write.
+  CHECK(!mutex_.IsAvailable() && !pending_ && !is_unlisted_);
   if (!sector_.HasImage()) {
     CO_RETURN_IF_ERROR(co_await Load());
   }

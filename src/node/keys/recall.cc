@@ -144,6 +144,7 @@ Task<bool> HasLostKey(Session& session, Key key, PeerHolder holder) {
 }
 
 Task<Status> RecallHolder(Session& session, Key key, PeerHolder holder) {
+  CHECK(key.kind != KeyKind::kWriteLock && holder.incarnation != kNoIncarnation);
   Volume& volume = session.GetVolume();
   const auto nonce = static_cast<uint32_t>(volume.GetRuntime().GenerateRandom());
   const Duration response_time = volume.GetTiming().key_poll_interval;

@@ -71,6 +71,8 @@ Task<Status> RequestServer::Poll() {
 
 Task<Status> RequestServer::RemoveServedRequests() {
   RequestList list = sector_.Decode<RequestList>().value();
+  // Removing a request for another incarnation would acknowledge its recall.
+  CHECK(list.holder == session_.GetIncarnation());
   const auto is_served = [&](const RecallRequest& request) {
     return *states_.at(request) == ServiceState::kServed;
   };
@@ -88,6 +90,7 @@ Task<Status> RequestServer::RemoveServedRequests() {
 Task<> RequestServer::ServeRequest(std::shared_ptr<RequestServer> server, Key key,
                                    std::shared_ptr<ServiceState> state) {
   const Status status = co_await server->handler_(server->session_, key);
+  CHECK(*state == ServiceState::kRunning);
   *state = status ? ServiceState::kServed : ServiceState::kFailed;
   server->wakeup_.NotifyAll();
 }

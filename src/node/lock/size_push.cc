@@ -31,6 +31,7 @@ Task<Status> PushSize(Session& session, std::shared_ptr<File> file, PushLimit li
     co_return Status();
   }
   const uint64_t change_count = file->size_change_count;
+  CHECK(change_count > file->pushed_change_count);
   const CallContext& call = co_await GetCallContext();
   Status status;
   // A call that has taken effect cannot report a timeout, which would promise that it had none.

@@ -15,18 +15,28 @@ constexpr uint32_t kNameMultiplier = 0x9e3779b1;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kRetryTimeout = std::chrono::minutes(15);
 
+// Starts with the deepest directory, as Python's os.makedirs does.
+Status CreateParents(Mount& mount, std::string_view path) {
+  const size_t end = path.rfind('/');
+  if (end == std::string_view::npos) {
+    return {};
+  }
+  const std::string_view parent = path.substr(0, end);
+  Status status = mount.CreateDirectory(parent);
+  if (HasErrorCode(status, ENOENT)) {
+    RETURN_IF_ERROR(CreateParents(mount, parent));
+    status = mount.CreateDirectory(parent);
+  }
+  return HasErrorCode(status, EEXIST) ? Status() : status;
+}
+
 // Calls `operation`. If the parent directories of `path` are missing, creates them and repeats it.
 template <typename Operation>
 Status CallWithParents(Mount& mount, std::string_view path, Operation operation) {
   if (Status status = operation(); !HasErrorCode(status, ENOENT)) {
     return status;
   }
-  for (size_t end = path.find('/'); end != std::string_view::npos; end = path.find('/', end + 1)) {
-    Status status = mount.CreateDirectory(path.substr(0, end));
-    if (!status && status.error().code != EEXIST) {
-      return status;
-    }
-  }
+  RETURN_IF_ERROR(CreateParents(mount, path));
   return operation();
 }
 

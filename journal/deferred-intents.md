@@ -69,6 +69,54 @@ the others it gains 19%, and 64 times gives the same.
 **A bug that seeds found.** Resolving a rename first moved the entry to the end of its leaf, so the bytes of a value
 depended on the order in which outcomes were learned. The write checker reported that in 3 of 300 seeds.
 
+## A rename in one round trip
+
+The kernel holds the directory's lock for 7 of a tile's 9 round trips, and the queue at the busiest directory's lock sets the p99.
+Three of them only read: the rename's two lookups, and its validation of the inode.
+
+| option | verdict |
+| --- | --- |
+| `/proc/TID/syscall` says that a lookup belongs to a rename | Not tried: a worker thread's wakeup for every such lookup, and the simulator cannot test it. |
+| Answer provisionally, as path walks do | Wrong: a negative lookup ends a `stat`. |
+| No peer can know the inode without aborting the entry's intent | True of the kernel's requests, but not of `Filesystem`, whose listings return inodes. |
+| **D13:** a peer decides the entry's intent before it changes the inode | Built. It needs no clock and no new field, and a peer that has looked the name up has already paid for it. |
+| The aborting peer waits for a lease | Wrong: a third node sees the abort and does not wait (`MUTATE_ONLY_ABORTER_WAITS`). |
+| An abort counts as pending during the lease | Lookups and listings would wait too. |
+| **D14:** the aborted intent stays in the leaf during the lease | Built. Only changes of its two names wait. Replacements have no lease, or nodes that take turns at one name would wait 50 ms each time. |
+
+Both together, in virtual time:
+
+| | before | after |
+| --- | --- | --- |
+| reads per tile at peak | 11.9 | 8.9 |
+| p99 at 10,000 tiles/s | 79 ms | 53 ms |
+| one thread, with path walks | 4,289/s | 4,591/s |
+| peak | 13,547/s | 13,698/s |
+
+In a directory without a key the three round trips remain, because they also read its inode.
+
+## A defect that reading found
+
+The removal of a cancelled intent wrote the leaf as the reader had resolved it, and the reader knew the cancellation only from a
+bounded cache. After an eviction, as by the listing of a large directory, the intent stayed, was pruned, and so appeared as committed.
+The file then lost its entry or replaced its stem. The models have no such cache, and no seed had found it.
+
+## Listings through mounts
+
+The longest listing beside 2,400 tiles/s took about 400 ms through 64 mounts, but 140 in virtual time. A trace of the passes showed
+that the slow ones wait for the gap after the previous pause, which they counted from their own start, however old that pause was.
+And a pause took long to have an effect, because each node learned of it only from its own next change. Single runs of 10 s:
+
+| cumulative | p99; maximum (ms) |
+| --- | --- |
+| before | 165; 430 |
+| The lister clears the gap once it has passed, and a pass reuses unchanged cached leaves. Nodes also began to poll. | 147; 209 |
+| After a pause, lookups read the directory's state too. | 105; 222 |
+| 4 instead of 8 round trips for started changes, and a request every 12 instead of 32 | 90; 139 |
+| Not kept: a pause after the first two passes, which stops the writers more often | 79; 159 |
+
+A wall-clock time in the hint would save the clearing CAW, but hosts without a network share no clock.
+
 ## Rejected
 
 | idea | why |

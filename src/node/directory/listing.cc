@@ -119,7 +119,7 @@ class Lister {
     // A pause costs about a dozen round trips, and a pass over a small directory one.
     constexpr int kUnpausedRetryCount = 2;
     // A request between two passes makes them less likely to agree, so most follow back to back.
-    constexpr int kRequestRoundTrips = 32;
+    constexpr int kRequestRoundTrips = 12;
     CO_ASSIGN_OR_RETURN(const Pass cached, BuildCachedPass(runner_.GetReader(), directory_));
     CO_ASSIGN_OR_RETURN(Pass previous, co_await ReadPass(cached.subtrees));
     if (previous.leaves.size() == 1 && !previous.has_resolved_entries &&

@@ -11,8 +11,8 @@ constexpr int kPassesPerPause = 4;
 constexpr int kRoundTripsPerPause = 32;
 // The writers' time between two pauses, as a multiple of the first one's length.
 constexpr int kGapFactor = 3;
-// Operations that have started finish first, and only they tell their nodes of the pause.
-constexpr int kDrainRoundTrips = 8;
+// Operations that have started finish first.
+constexpr int kDrainRoundTrips = 4;
 // Writers end a pause that its lister has not renewed for this long.
 constexpr Duration kRenewalTimeout = std::chrono::seconds(1);
 

@@ -89,10 +89,20 @@ void DirectoryKeys::RecordMiss(InodeId id) {
   }
   const Instant now = runtime_.Now();
   candidates_.RecordMiss(id, now, session_->GetVolume().GetCawQueueingDelay());
-  const std::vector<InodeId> batch = candidates_.TakeBatch(now);
+  StartAcquisitions(candidates_.TakeBatch(now));
+}
+
+void DirectoryKeys::RecordCreate(InodeId directory) {
+  if (session_ != nullptr && !session_->IsRevoked() && MayAcquire(directory)) {
+    StartAcquisitions(candidates_.TakeBatchForCreate(directory, runtime_.Now()));
+  }
+}
+
+void DirectoryKeys::StartAcquisitions(const std::vector<InodeId>& batch) {
   if (batch.empty()) {
     return;
   }
+  const Instant now = runtime_.Now();
   // These changes precede the first acquisition, whose write then includes them all.
   Row& row = GetRow(batch.front());
   ReleaseIdleKeys(row);

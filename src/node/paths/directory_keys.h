@@ -51,6 +51,8 @@ class DirectoryKeys {
 
   // Records that commands issued since `start_time` have found the directory `id` at `entry`.
   void RecordLookup(const EntryName& entry, InodeId id, Instant start_time);
+  // Records the start of a create in `directory` that a rename is expected to follow.
+  void RecordCreate(InodeId directory);
   // Releases the key for `id`, if any, and delays its next acquisition.
   Task<> RecallKey(InodeId id);
 
@@ -61,6 +63,8 @@ class DirectoryKeys {
   void DiscardKeys();
   [[nodiscard]] bool MayAcquire(InodeId id);
   void RecordMiss(InodeId id);
+  // `batch` is empty, or has directories of one row.
+  void StartAcquisitions(const std::vector<InodeId>& batch);
   Task<> AcquireKey(Session& session, DirectoryKeyPointer key);
   // Ends the use of `key`. It stays stored until the kernel's entries have expired.
   void StopUsing(DirectoryKey& key);

@@ -30,6 +30,22 @@ std::vector<InodeId> KeyCandidates::TakeBatch(Instant now) {
     return {};
   }
   credit_ -= kMissesPerWrite;
+  return TakeRow(row, now);
+}
+
+std::vector<InodeId> KeyCandidates::TakeBatchForCreate(InodeId id, Instant now) {
+  Row& row = rows_[Key{id}.GetRow()];
+  const auto candidate = row.candidates.find(id);
+  if (candidate == row.candidates.end() ||
+      create_batch_time_ >= now + kMaxCreateBurstCount * kCreateBatchInterval) {
+    return {};
+  }
+  create_batch_time_ = std::max(create_batch_time_, now) + kCreateBatchInterval;
+  candidate->second = {kMinMissCount, now};
+  return TakeRow(row, now);
+}
+
+std::vector<InodeId> KeyCandidates::TakeRow(Row& row, Instant now) {
   std::vector<InodeId> batch;
   for (const auto& [id, candidate] : row.candidates) {
     if (candidate.miss_count >= kMinMissCount && now - candidate.miss_time < kIdleTimeout) {

@@ -22,12 +22,18 @@ class KeyCandidates {
   void RemoveCandidate(InodeId id) { rows_[Key{id}.GetRow()].candidates.erase(id); }
   // Returns the directories of the row with the most misses, or none if no write is due.
   std::vector<InodeId> TakeBatch(Instant now);
+  // Like TakeBatch for the row of `id`, in which a file is being created. The result includes `id`
+  // from its first miss, because the key saves most round trips of that file's rename.
+  std::vector<InodeId> TakeBatchForCreate(InodeId id, Instant now);
 
  private:
   static constexpr int64_t kMissesPerWrite = 64;
   static constexpr Duration kRefillInterval = std::chrono::seconds(10);
   // Lets a node acquire the keys of one deep path at once.
   static constexpr int64_t kMaxCredit = 8 * kMissesPerWrite;
+  // TakeBatchForCreate has a rate limit of its own.
+  static constexpr Duration kCreateBatchInterval = std::chrono::milliseconds(250);
+  static constexpr int kMaxCreateBurstCount = 32;
   // One publish looks each directory of its path up three times.
   static constexpr int kMinMissCount = 3;
 
@@ -41,9 +47,13 @@ class KeyCandidates {
     size_t score = 0;
   };
 
+  static std::vector<InodeId> TakeRow(Row& row, Instant now);
+
   std::array<Row, kKeyRowCount> rows_;
   int64_t credit_ = kMaxCredit;
   Instant refill_time_{};
+  // Advances by kCreateBatchInterval for each batch of TakeBatchForCreate.
+  Instant create_batch_time_{};
 };
 
 }  // namespace diskbound

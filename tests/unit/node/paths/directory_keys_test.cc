@@ -158,6 +158,30 @@ TEST_P(DirectoryKeysTest, KeysOfEverNewDirectoriesCostFewWritesPerPublish) {
   EXPECT_LT(write_count, kPublishCount * 0.08);
 }
 
+TEST_P(DirectoryKeysTest, CreateOfATemporaryNameAcquiresTheKeyAtALimitedRate) {
+  constexpr int kDirectoryCount = 200;
+  ASSERT_NO_FATAL_FAILURE(CacheInner());
+  int write_count = 0;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& /*plan*/) {
+    write_count += IsKeyWrite(command) ? 1 : 0;
+  });
+  const Instant start_time = world_.Now();
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    const EntryName entry = {inner_, fmt::format("{}", index)};
+    MakeDirectory(entry);
+    const EntryName source = {Run(SendLookup(entry)).value().id, "tile.tmp"};
+    first_.Release(Run(first_.Create(root_, source, 0644, O_WRONLY)).value().handle);
+    ASSERT_OK(Run(first_.Rename(root_, source, {source.directory, "tile"}, RenameMode::kReplace)));
+    world_.RunFor(10ms);
+    if (index == 0) {
+      ASSERT_OK(Run(SendLookup(entry)));
+      EXPECT_TRUE(FindCachedEntry(entry));
+    }
+  }
+  EXPECT_LE(write_count, 33 + (world_.Now() - start_time) / 250ms);
+  EXPECT_LT(write_count, kDirectoryCount / 2);
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, DirectoryKeysTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

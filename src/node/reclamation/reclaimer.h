@@ -63,14 +63,15 @@ class Reclaimer {
   Task<Status> Sweep();
   // Returns the open orphans of this node's queue to `eligible_`, or pins them if they are many.
   Task<> RetainOpenOrphans(const OrphansByRecord& records);
-  // How long a node without a backlog waits before its next release.
-  [[nodiscard]] Duration GetPause(Duration release_duration) const;
+  // How long a node without a backlog waits after a release, as a multiple of its duration.
+  [[nodiscard]] size_t GetPauseFactor() const;
   // Frees `orphans`, which are not reported as open. `backlog_count` of them are overdue.
   Task<> FreeOrphans(std::vector<QueuedOrphan> orphans, OrphanFilter must_retain,
                      size_t backlog_count);
   // `orphans` are in one queue record. Those that fail for a transient reason return to
-  // `eligible_`.
-  Task<> FreeRecord(std::vector<QueuedOrphan> orphans, OrphanFilter must_retain, bool may_pause);
+  // `eligible_`. With `may_pause`, `may_pace` allows the paced form of ReleaseOrphans.
+  Task<> FreeRecord(std::vector<QueuedOrphan> orphans, OrphanFilter must_retain, bool may_pause,
+                    bool may_pace);
   // Tries to free one of `damaged_`, and makes all of them eligible if that succeeds. They stay out
   // of the backlog meanwhile, so that permanent damage does not delay ENOSPC.
   Task<> ProbeDamagedOrphan();

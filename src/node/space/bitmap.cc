@@ -15,6 +15,16 @@ Task<> ClearFullHint(TransactionRunner& runner, uint64_t region) {
   }
 }
 
+// A group that has become full may need ClearFullHint, which only another attempt arranges.
+std::optional<Bytes> RebaseFree(uint64_t index, const BlockMask& mask,
+                                const RecordVersion& current) {
+  const std::optional<Group> group = DecodeBody<Group>(current.body);
+  if (!group || (mask & ~group->allocated).any() || GetAvailableCount(index, *group) == 0) {
+    return std::nullopt;
+  }
+  return EncodeBody(Group{group->allocated & ~mask});
+}
+
 Task<Status> FreeInRegion(TransactionRunner& runner, Transaction& transaction, uint64_t region,
                           GroupMasks masks) {
   const Superblock& superblock = runner.GetVolume().GetSuperblock();
@@ -104,7 +114,8 @@ Task<Result<Group>> FreeInGroupRecord(TransactionRunner& runner, Transaction& tr
     co_return MakeError(ErrorKind::kCorruption, "sector {} shows a block in use as free",
                         address.sector);
   }
-  transaction.Write(address, Group{group.allocated & ~mask});
+  transaction.WriteCommutative(address, EncodeBody(Group{group.allocated & ~mask}),
+                               std::bind_front(RebaseFree, index, mask));
   co_return group;
 }
 

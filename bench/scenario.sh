@@ -24,6 +24,9 @@ if ((EUID == 0)); then
 fi
 # Both faults last from 12 s to 34 s, past the takeover. The other intervals give the reference rate.
 fault_options=(--duration 40s --interval 2s --fault kill-node@12s+22s --fault pause-node@12s+22s)
+# The slot table of a volume with 256 slots: its compare-and-writes are the heartbeats.
+heartbeat_selection=(--kind caw --sectors 256-511)
+remaining_count=
 
 mkdir -p "$results_directory"
 : >"$results_directory/targets.txt"
@@ -171,6 +174,18 @@ print_survivor_results() {
   print_result "$1" "survivors' p99 during a node fault (ms)" "$periods | map(.latency_ms.p99) | max"
   print_result "$1" "survivors' maximum during a node fault (ms)" \
     "$periods | map(.latency_ms.max) | max" '<' 1000
+}
+
+# Each mount and each rejoin after an eviction uses one incarnation.
+count_remaining_incarnations() {
+  "$diskbound" status "$device" --json | jq .remaining_incarnation_count
+}
+
+# print_evictions DESCRIPTION EXPECTED_COUNT: since the previous call.
+print_evictions() {
+  local previous_count=$remaining_count
+  remaining_count=$(count_remaining_incarnations)
+  print_figure "$1, evictions and rejoins" "$previous_count - $remaining_count" == "$2"
 }
 
 # run_ceiling_bench NAME NODE_COUNT WORKLOAD [OPTION...]: on a new in-memory filesystem.

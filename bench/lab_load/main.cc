@@ -48,7 +48,8 @@ Task<> PrepareVolume(Runtime& runtime, VirtualLun& lun, Workload& aging, const O
   }
   RequireSuccess(co_await FormatVolume(
       runtime, lun,
-      {.slot_count = std::max<uint32_t>(FormatOptions().slot_count, options.node_count)}));
+      {.slot_count = std::max<uint32_t>(FormatOptions().slot_count, options.node_count),
+       .groups_per_region = options.groups_per_region}));
   if (options.fill_percent > 0) {
     co_await aging.MountNodes("aging");
     co_await aging.AgeVolume();
@@ -143,6 +144,12 @@ void AddOptions(CLI::App& application, Options& options) {
   add_option("--fill", options.fill_percent, "Percent of the volume in use", CLI::Range(0., 99.));
   add_option("--aged", options.aged_percent, "Percent of the volume that --fill gives aged files");
   add_option("--turnovers", options.turnover_count, "How often the aged files are replaced");
+  add_option("--aging-mb", options.aging_mb_per_second, "MB/s of the aging; with 0, for no limit, deleted files can occupy all free space");
+  add_option("--aging-scene-mb", options.aging_scene_mb, "Size of an aged scene",
+             CLI::Range(1., 1e6));
+  add_option("--aging-tiles", options.aging_tiles_per_scene, "Aged tiles per aged scene");
+  add_option("--region-groups", options.groups_per_region,
+             "Groups per region, as on a larger volume", CLI::Range(1, 512));
   application.add_option("--image", options.image_path,
                          "Loads the filled volume from this file if it exists, or else saves it");
   add_option("--read-leases", options.read_leases, "on or off", CLI::IsMember({"on", "off"}));

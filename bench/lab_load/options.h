@@ -20,6 +20,10 @@ struct Options {
   double fill_percent = 0;
   double aged_percent = 8;
   double turnover_count = 1;
+  double aging_mb_per_second = 0;
+  double aging_scene_mb = 32;
+  uint64_t aging_tiles_per_scene = 51;
+  std::optional<uint32_t> groups_per_region;
   std::string image_path;
 
   std::string read_leases = "on";

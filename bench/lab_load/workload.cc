@@ -11,8 +11,6 @@ using namespace std::chrono_literals;
 
 constexpr double kMeanTileSize = 32 << 10;
 constexpr double kMeanScratchFileSize = 256 << 10;
-constexpr uint64_t kAgingSceneSize = 32'000'000;
-constexpr uint64_t kAgingFilesPerScene = 52;
 constexpr size_t kRetainedSceneCount = 16;
 // Writers wait while more scenes than this await their reader, as in `diskbound bench`.
 constexpr size_t kMaxSceneBacklogCount = 32;
@@ -153,14 +151,15 @@ Task<> Workload::AgeVolume() {
   const uint64_t filler_size = convert_percent(options_.fill_percent - aged_percent);
   uint64_t written_size = 0;
   uint64_t live_size = 0;
+  const uint64_t scene_size = static_cast<uint64_t>(options_.aging_scene_mb * 1e6) / 8 * 8;
   std::vector<FileRecord> files;
   co_await RunOnAllNodes([&](LoadNode& node) -> Task<> {
     co_await PublishFile(
         node, {&scene_directory_, next_file_number_++, filler_size / nodes_.size() / 8 * 8, true});
     while (written_size < convert_percent(aged_percent * (1 + options_.turnover_count))) {
-      FileRecord file = random_() % kAgingFilesPerScene != 0
+      FileRecord file = random_() % (options_.aging_tiles_per_scene + 1) != 0
                             ? PlanTile()
-                            : FileRecord{&scene_directory_, next_file_number_++, kAgingSceneSize};
+                            : FileRecord{&scene_directory_, next_file_number_++, scene_size};
       file.is_filler = true;
       written_size += file.size;
       live_size += file.size;
@@ -173,6 +172,9 @@ Task<> Workload::AgeVolume() {
       }
       co_await PublishFile(node, file);
       files.push_back(file);
+      if (options_.aging_mb_per_second > 0) {
+        co_await runtime_.Sleep(ConvertSeconds(static_cast<double>(file.size * nodes_.size()) / 1e6 / options_.aging_mb_per_second));
+      }
     }
   });
   // Lets the nodes reclaim their orphans.

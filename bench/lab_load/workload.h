@@ -23,7 +23,7 @@ class Workload {
   Task<> UnmountNodes();
   Filesystem& GetFilesystem() { return GetLiveNode(0).mount.GetFilesystem(); }
 
-  // Writes filler files, and then replaces random files, of which tiles have 5% of the bytes.
+  // Writes filler files, and then replaces random tiles and scenes.
   Task<> AgeVolume();
 
   Task<> PublishInitialTiles();

@@ -187,6 +187,10 @@ void DefinePublish(CLI::App& parent) {
   AddBoundedSizeOption(command, "--scene-retain", options.scenes.retained_bytes,
                        "Verify and delete the oldest scenes beyond this size", 0);
   AddSceneSampleOption(command, options.scenes);
+  command
+      .add_option("--scene-readers", options.scene_reader_count,
+                  "Threads that verify and delete scenes; 0 is one per writer")
+      ->check(CLI::Range(0, 1024));
   AddRateOption(command, "--scratch-rate", options.scratch_rate,
                 "Also write this many scratch files per second, which other nodes delete");
   AddBoundedSizeOption(command, "--scratch-size", options.scratch.mean_size,

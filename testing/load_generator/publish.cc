@@ -57,13 +57,16 @@ Status RunPublish(Benchmark& benchmark, PublishOptions options, Json& report) {
   if (options.lister_count > 0) {
     AddTileListers(phase, file_sets.front(), options.lister_count);
   }
-  const auto add_side_load = [&](const FileSetOptions& files, double rate) {
+  const auto add_side_load = [&](const FileSetOptions& files, double rate,
+                                 size_t deleter_count = 0) {
     if (rate > 0) {
-      AddWriteLoad(phase, file_sets.emplace_back(benchmark, files),
-                   {.duration = options.load.duration, .rate = rate}, {});
+      AddWriteLoad(
+          phase, file_sets.emplace_back(benchmark, files),
+          {.duration = options.load.duration, .rate = rate, .deleter_count = deleter_count}, {});
     }
   };
-  add_side_load(options.scenes, 1.0 * options.ingest_rate / options.scenes.mean_size);
+  add_side_load(options.scenes, 1.0 * options.ingest_rate / options.scenes.mean_size,
+                options.scene_reader_count);
   // A scratch file lives for about one second.
   options.scratch.retained_bytes = options.scratch_rate * options.scratch.mean_size;
   add_side_load(options.scratch, options.scratch_rate);

@@ -19,6 +19,8 @@ struct PublishOptions {
                         .mean_size = 64'000'000,
                         .is_size_fixed = true,
                         .retained_bytes = 1'000'000'000};
+  // See WriteLoad::deleter_count.
+  size_t scene_reader_count = 0;
   // Files per second. Zero disables scratch files.
   double scratch_rate = 0;
   FileSetOptions scratch{.name = "scratch", .mean_size = 256 << 10};

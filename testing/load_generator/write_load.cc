@@ -129,7 +129,8 @@ void AddWriteLoad(Phase& phase, FileSet& files, const WriteLoad& load,
   }
   if (options.retained_bytes != kUnlimited) {
     OperationLog& delete_log = phase.AddLog("deleted_" + options.name, {});
-    AddConsumers(phase, files.GetFiles(), thread_count,
+    AddConsumers(phase, files.GetFiles(),
+                 load.deleter_count > 0 ? load.deleter_count : thread_count,
                  [&files, &delete_log](const FileRecord& file) {
                    if (!files.Delete(file, delete_log)) {
                      SleepUntil(GetTime() + kErrorBackoff);

@@ -17,6 +17,8 @@ struct WriteLoad {
   size_t node_count = 0;
   // Whether a writer replaces an existing file after each new one.
   bool replaces_files = false;
+  // The threads that verify and delete old files. Zero means one per writer.
+  size_t deleter_count = 0;
 };
 
 // Adds the writers to `phase`, with the readers and deleters that the options of `files` call for.

@@ -88,7 +88,10 @@ void DirectoryKeys::RecordMiss(InodeId id) {
     return;
   }
   const Instant now = runtime_.Now();
-  candidates_.RecordMiss(id, now, session_->GetVolume().GetCawQueueingDelay());
+  // Nodes with many calls keep even a saturated queue short, because their commits wait instead.
+  const Volume& volume = session_->GetVolume();
+  const int call_count = 1 + static_cast<int>(volume.GetMetadataCommandCount());
+  candidates_.RecordMiss(id, now, volume.GetCawQueueingDelay() * call_count);
   StartAcquisitions(candidates_.TakeBatch(now));
 }
 

@@ -79,3 +79,35 @@ reply lets its client preempt it; and that the synchronous RELEASE had a visible
 In the run without steal time, a tile took 432 µs in the node, 119 in the disk server and 148 in the load generator, against 640 in all
 for 50,000 tiles/s. About 70% of the node's time is in its own code, spread over hundreds of functions. The largest item is the
 lookup in the record cache, with 2% of all samples. A tile still takes about 10 FUSE requests and 16 commands.
+
+## Later changes
+
+busy-polling.md has the largest gain. The others were timed in single verified runs of 3 to 6 s with 64 mounts, partly under heavy steal
+time, so the counts are more reliable than the rates.
+
+**Directory keys came too slowly.** With one key write per 64 misses, a node spent much of a 10 s run on lookups without keys. A model of
+one node, with 1,023 Zipf directories, gave these fractions of tiles without a key, and key CAWs per tile:
+
+| credit per miss | first 500 tiles | first 5,000 |
+| --- | --- | --- |
+| 1 | 0.63, 0.03 | 0.25, 0.01 |
+| 8; but 0.4 CAWs per tile if no directory is used twice | 0.45, 0.17 | 0.16, 0.06 |
+| **1, and 64 from a directory's second publish on** | 0.45, 0.13 | 0.16, 0.05 |
+| 64 | 0.41, 0.41 | 0.15, 0.15 |
+
+The extra credit falls to zero at a queueing delay of 3 ms. An open loop on flash took 6.7 reads per tile instead of 7.8. The peak on
+modest took 1.6 CAWs instead of 1.5, and gave 12,500 tiles/s instead of 12,800.
+
+**The library is limited by the LUN's bandwidth, not by CPU.** A file needs about 36.5 kB, which allows 175,000 files/s, but took 46 kB.
+
+| with affinity, cumulative | files/s in the third second | reads per file | kB per file |
+| --- | --- | --- | --- |
+| before | 131,700 | 4.1 | 46 |
+| its leaf is read without the siblings | 139,300 | 4.2 | 42 |
+| **8 journals per read instead of 32**, and earlier keys | 141,800 | 4.0 | 40 |
+| 1 journal per read | 131,000 | 4.3 | 40 |
+
+**What remains.** The first second of a run creates the directories and has no keys, so it is 15 to 25% slower than the rest. An open
+loop near the peak builds its backlog there: 40,000 tiles/s with affinity had a p99 of 143 ms in that second and under 30 ms afterwards.
+With 256 nodes, each publishes so few tiles that its caches stay cold throughout, and a tile takes 11 to 16 reads instead of 6 to 8.
+The mixed load is bound by the kernel's lock on renames between directories, and by one FUSE request per 4 KiB.

@@ -31,6 +31,10 @@ record or in any reclaimer's memory, and none of those expects it to get a link.
 reclaimer reads it. If a peer has emptied the list, which it does only for a slot that it saw without an owner, the link
 fails with `EIO`.
 
+Seed 63005457 found that other calls gave `ESTALE` once the peer had freed such a file: without a write lock, its handle
+survives the takeover. Failing all of those handles would also end scratch files that are still intact. So `RunCall` converts `ESTALE`
+to `EIO` for any call on an open unnamed file of an earlier incarnation.
+
 libfuse 3.14 does not know `FUSE_TMPFILE`. The request has the layout of `FUSE_CREATE`, so the session changes its opcode.
 
 ## A wrong guess: several files per transaction

@@ -1,5 +1,7 @@
 #include "base/busy_poller.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -26,14 +28,16 @@ void BusyPollPolicy::RecordWait(Instant start, Duration off_cpu_time) {
   }
 }
 
+int BusyPoller::GetOnlineCpuCount() { return static_cast<int>(sysconf(_SC_NPROCESSORS_ONLN)); }
+
 void BusyPoller::WaitForEvent(Duration timeout, absl::FunctionRef<bool()> poll,
                               absl::FunctionRef<void()> block) {
-  // The CPU time of one wait. It exceeds the round trip of a flash LUN.
-  constexpr Duration kMaxPollTime = std::chrono::microseconds(500);
+  // The CPU time of one wait. It exceeds the round trip of a LUN with a latency of 1 ms.
+  constexpr Duration kMaxPollTime = std::chrono::microseconds(1500);
   // Other threads have used the rest of a longer iteration.
   constexpr Duration kMaxIterationTime = std::chrono::microseconds(10);
   const Instant start = ReadSteadyClock();
-  if (!policy_.ShouldPoll(start)) {
+  if (!is_enabled_ || !policy_.ShouldPoll(start)) {
     block();
     policy_.RecordWait(start, ReadSteadyClock() - start);
     return;

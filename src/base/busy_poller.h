@@ -33,12 +33,22 @@ class BusyPollPolicy {
 // CPU between two polls. journal/busy-polling.md has the measurements.
 class BusyPoller {
  public:
+  // `cpu_count` is that of the host.
+  explicit BusyPoller(int cpu_count = GetOnlineCpuCount())
+      : is_enabled_(cpu_count >= kMinCpuCount) {}
+
   // Returns after an event, or at `timeout`. `poll` handles the events that are ready, and returns
   // whether there was one. `block` sleeps until an event or the end of `timeout`.
   void WaitForEvent(Duration timeout, absl::FunctionRef<bool()> poll,
                     absl::FunctionRef<void()> block);
 
  private:
+  // Polling can take one CPU from the programs of other cgroups, which a small host cannot spare.
+  static constexpr int kMinCpuCount = 8;
+
+  static int GetOnlineCpuCount();
+
+  const bool is_enabled_;
   BusyPollPolicy policy_;
 };
 

@@ -16,7 +16,7 @@ int CountPollingWaits(BusyPollPolicy& policy, Instant& now, int wait_count, Dura
     const bool polls = policy.ShouldPoll(now);
     const Duration wait_time = polls ? std::max(event_delay, yield_time) : event_delay;
     polling_count += polls ? 1 : 0;
-    if (polls && event_delay > 500us) {
+    if (polls && event_delay > 1500us) {
       policy.RecordFailedPoll(now);
     } else {
       policy.RecordWait(now, polls ? yield_time : wait_time);
@@ -51,24 +51,24 @@ TEST(BusyPollPolicyTest, LosesLittleTimeBesideACpuBoundProgramAndResumesAfterIt)
   EXPECT_GT(CountPollingWaits(policy, now, 100000, 100us), 89000);
 }
 
-TEST(BusyPollerTest, BlocksUnlessPollingFindsAnEventOrReachesTheTimeout) {
-  BusyPoller poller;
-  bool has_blocked = false;
-  const auto wait_for_event = [&](Duration timeout, bool has_event) {
-    has_blocked = false;
-    poller.WaitForEvent(timeout, [&] { return has_event; }, [&] { has_blocked = true; });
-  };
-  for (const bool has_event : {false, true}) {
-    int polled_count = 0;
-    for (int count = 0; count < 1000; ++count) {
-      wait_for_event(has_event ? Duration::max() : Duration(), has_event);
-      polled_count += has_blocked ? 0 : 1;
-    }
-    EXPECT_GT(polled_count, 0);
-    wait_for_event(Duration::max(), /*has_event=*/false);
-    EXPECT_TRUE(has_blocked);
-    poller = {};
+// Returns how many of 1,000 waits block on a host with `cpu_count` CPUs.
+int CountBlockingWaits(int cpu_count, Duration timeout, bool has_event) {
+  BusyPoller poller(cpu_count);
+  int blocking_count = 0;
+  for (int count = 0; count < 1000; ++count) {
+    poller.WaitForEvent(timeout, [&] { return has_event; }, [&] { ++blocking_count; });
   }
+  return blocking_count;
+}
+
+TEST(BusyPollerTest, BlocksUnlessPollingFindsAnEventOrReachesTheTimeout) {
+  EXPECT_LT(CountBlockingWaits(32, Duration::max(), /*has_event=*/true), 500);
+  EXPECT_LT(CountBlockingWaits(32, Duration::zero(), /*has_event=*/false), 500);
+  EXPECT_EQ(CountBlockingWaits(32, Duration::max(), /*has_event=*/false), 1000);
+}
+
+TEST(BusyPollerTest, AlwaysBlocksOnASmallHost) {
+  EXPECT_EQ(CountBlockingWaits(2, Duration::max(), /*has_event=*/true), 1000);
 }
 
 }  // namespace

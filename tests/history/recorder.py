@@ -18,6 +18,11 @@ from cache_workloads import (
     TemporaryNameWorkload,
 )
 from client import ROOT_NAME, Client
+from contents_workloads import (
+    QueuedLockWorkload,
+    SettledDirectoryReadWorkload,
+    SettledDirectoryWorkload,
+)
 from file_workloads import (
     AppendWorkload,
     FillWorkload,
@@ -71,6 +76,11 @@ if os.environ.get("HISTORY_WORKLOADS") == "caches":
         )
     }
     LISTING_WORKLOAD = TemporaryNameListingWorkload
+elif os.environ.get("HISTORY_WORKLOADS") == "contents":
+    WORKLOADS = {
+        workload.name: workload for workload in (SettledDirectoryWorkload, QueuedLockWorkload)
+    }
+    LISTING_WORKLOAD = SettledDirectoryReadWorkload
 
 
 def create_directories(mount_point):
@@ -78,6 +88,8 @@ def create_directories(mount_point):
     for workload in WORKLOADS.values():
         for directory in workload.directories:
             os.makedirs(os.path.join(mount_point, ROOT_NAME, directory))
+        if hasattr(workload, "create_files"):
+            workload().create_files(os.path.join(mount_point, ROOT_NAME))
     os.umask(previous_umask)
 
 

@@ -32,6 +32,12 @@ truncate the kernel's pages of the real file. `rmdir` isolates nothing: scripts 
 | Move the entries one by one, under mode 0 | Root gets `ENOENT` for files that exist, and creates race with the move. |
 | **Move one leaf per transaction, and leave a tombstone** | A name gives its file or `EIO` at every instant, and the same command resumes after a crash. |
 
+The first version left a root leaf unsealed, and removed the other seals a second after the exchange. It relied on mode 0,
+which does not bind root. [The independent check](independent-check.md#the-check-of-contents-keys-and-online-repair) got
+`ENOENT` for an intact file. A flag in the old inode cannot replace the seals, since that inode may be the bad sector. So they stay
+until the entry in `lost+found` is repaired, and `fsck` reports them until then. The new directory was also built under the
+name `damaged-N`, where the runbook's last step would have deleted the files of an interrupted rebuild.
+
 The root directory has no entry to exchange, and its inode's address is fixed. Its sectors still need the offline repair,
 and every file needs its first block. A mirror of that block would cost each change of the root a second intent.
 

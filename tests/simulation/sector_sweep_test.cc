@@ -365,8 +365,12 @@ TEST_P(SectorSweepTest, RebuildThatCrashesAtAnyWriteHidesNoFileAndCanBeRepeated)
                          : actual.error().code == EIO || NeedsAny(path, fault))
           << path;
     }
-    ASSERT_OK(swept.Repair(*swept.first, "tiles"));
     const std::string old_path = fmt::format("lost+found/damaged-{}", old_id.block);
+    // The runbook deletes that name, so it must never hold the readable entries.
+    if (const Result<Attributes> isolated = swept.LookUp(*swept.first, old_path)) {
+      EXPECT_EQ(isolated->id, old_id);
+    }
+    ASSERT_OK(swept.Repair(*swept.first, "tiles"));
     ASSERT_OK(swept.Repair(*swept.first, old_path));
     ExpectConsistencyAfterHealing(swept);
     for (const auto& [path, expected] : files_) {
@@ -401,6 +405,27 @@ TEST_P(SectorSweepTest, RebuildKeepsTheFilesThatAPeerPublishesMeanwhile) {
     for (const std::string& path : published_paths) {
       EXPECT_EQ(swept.ReadFile(*swept.second, path).value_or("error"), path);
     }
+    ExpectConsistencyAfterHealing(swept);
+  }
+}
+
+TEST_P(SectorSweepTest, OldDirectoryOfARebuildHidesNoFileAndAcceptsNone) {
+  // The root bucket of "scenes" is a leaf.
+  for (const char* const path : {"scenes/small", "tiles/nested"}) {
+    SCOPED_TRACE(path);
+    SweptVolume swept = CopyVolume();
+    TestNode& first = *swept.first;
+    const EntryName entry = swept.Resolve(first, path).value();
+    swept.volume.RefuseSectors({entry.directory.GetAddress(kDirectoryStateIndex).sector});
+    ASSERT_OK(swept.Repair(*swept.second, std::string(*absl::StrSplit(path, '/').begin())));
+    swept.volume.world.RunFor(superblock_.lease_period);
+    Filesystem& filesystem = first.filesystem;
+    EXPECT_TRUE(HasErrorCode(swept.Run(first, filesystem.Lookup(swept.root, entry)), EIO));
+    EXPECT_TRUE(
+        HasErrorCode(swept.Run(first, filesystem.ListDirectory(swept.root, entry.directory)), EIO));
+    const EntryName new_entry = {entry.directory, "new"};
+    EXPECT_TRUE(HasErrorCode(
+        swept.Run(first, filesystem.MakeNode(swept.root, new_entry, S_IFREG, 0)), EIO));
     ExpectConsistencyAfterHealing(swept);
   }
 }

@@ -1,9 +1,11 @@
-// RepairEntry. A damaged directory is rebuilt in three steps, which a repeated call resumes:
+// RepairEntry. A damaged directory is rebuilt in two steps, which a repeated call resumes:
 //
 // 1. One transaction per readable leaf moves its entries to a new directory in lost+found, and
 //    seals the leaf with a tombstone. Calls on its names then fail with EIO, and never with ENOENT.
-// 2. One transaction exchanges the entries of the two directories.
-// 3. The sealed leaves become empty, so the old directory is consistent if its sector works again.
+// 2. One transaction gives the new directory the old one's entry, and moves that to lost+found.
+//
+// Descriptors and running path walks still lead to the old directory, where an empty leaf would
+// hide files and accept new ones. So the seals stay until the entry in lost+found is repaired.
 #include <dirent.h>
 #include <spdlog/spdlog.h>
 
@@ -21,6 +23,8 @@ struct RebuildPlan {
   // The entries of the damaged directory and of its successor, each with `expected_inode`.
   EntryName old_entry;
   EntryName new_entry;
+  // The damaged directory's future entry in lost+found.
+  EntryName isolated_entry;
   bool is_inode_damaged = false;
 };
 
@@ -107,10 +111,10 @@ class RebuildStep {
         old_id_(plan.old_entry.expected_inode.value()),
         new_id_(plan.new_entry.expected_inode.value()) {}
 
-  // Returns the bucket as it was. A root leaf stays, since a tombstone there means a removal.
+  // The result has the bucket's `children` afterwards.
   Task<Result<BucketView>> SealBucket(RecordAddress address) {
     CO_ASSIGN_OR_RETURN(BucketView view, co_await Inspect(address));
-    if (view.is_damaged || view.children || address == old_id_.GetAddress(kRootBucketIndex)) {
+    if (view.is_damaged || view.children) {
       co_return view;
     }
     CO_RETURN_IF_ERROR(co_await Run([&](Transaction& transaction) -> Task<Status> {
@@ -121,7 +125,18 @@ class RebuildStep {
       EntryEditor editor(session_, node_.trie, transaction);
       CO_RETURN_IF_ERROR(co_await MoveEntries(editor, view.entries));
       CO_RETURN_IF_ERROR(co_await editor.Finish());
-      transaction.Write(address, Tombstone());
+      // An empty leaf needs the recall of the contents key too.
+      transaction.SetDirectory(address, old_id_);
+      if (address != old_id_.GetAddress(kRootBucketIndex)) {
+        transaction.Write(address, Tombstone());
+        co_return Status();
+      }
+      // A tombstone in the root bucket means a removal, so that gets sealed children.
+      CO_ASSIGN_OR_RETURN(view.children, co_await session_.GetAllocator().AllocateRecordBlock(
+                                             transaction, ReserveAccess::kNodeReserve));
+      transaction.WriteRecords(*view.children,
+                               std::vector(kSectorsPerBlock, EncodeBody(Tombstone())));
+      transaction.Write(address, InteriorBucket{*view.children});
       co_return Status();
     }));
     co_return view;
@@ -131,23 +146,31 @@ class RebuildStep {
   Task<Result<bool>> ExchangeDirectories(std::optional<BlockPointer> sealed_children) {
     const RecordAddress root = old_id_.GetAddress(kRootBucketIndex);
     CO_ASSIGN_OR_RETURN(BucketView view, co_await Inspect(root));
-    const auto is_sealed = [&] { return !view.children || view.children == sealed_children; };
+    const auto is_sealed = [&] {
+      return view.is_damaged || (view.children && view.children == sealed_children);
+    };
     CO_RETURN_IF_ERROR(co_await Run([&](Transaction& transaction) -> Task<Status> {
       if (!view.is_damaged) {
         CO_ASSIGN_OR_RETURN(view, co_await LoadBucket(transaction, root));
         if (!is_sealed()) {
-          co_return Status();
+          co_return view.is_tombstone ? MakeError(ENOENT) : Status();
         }
         transaction.Lock(root);
       }
       EntryEditor editor(session_, node_.trie, transaction);
-      CO_RETURN_IF_ERROR(co_await MoveEntries(editor, view.entries));
       CO_ASSIGN_OR_RETURN(const EntryEditor::Position old_position,
                           co_await LocateExistingEntry(node_, editor, caller_, plan_.old_entry));
       CO_ASSIGN_OR_RETURN(const EntryEditor::Position new_position,
                           co_await LocateExistingEntry(node_, editor, caller_, plan_.new_entry));
+      CO_ASSIGN_OR_RETURN(const LocatedEntry isolated,
+                          co_await LocateEntry(node_, editor, caller_, plan_.isolated_entry));
+      if (isolated.position.entry) {
+        co_return MakeError(EEXIST, "lost+found already has an entry {:?}",
+                            plan_.isolated_entry.name);
+      }
       editor.Put(old_position, new_id_, DT_DIR);
-      editor.Put(new_position, old_id_, DT_DIR);
+      editor.Remove(new_position);
+      editor.Put(isolated.position, old_id_, DT_DIR);
       CO_RETURN_IF_ERROR(co_await MoveDirectory(transaction, new_id_, plan_.old_entry.directory));
       CO_RETURN_IF_ERROR(co_await MoveDirectory(transaction, old_id_, plan_.new_entry.directory));
       if (!plan_.is_inode_damaged) {
@@ -226,7 +249,7 @@ class RebuildStep {
   Task<Status> TransferAttributes(Transaction& transaction) {
     CO_ASSIGN_OR_RETURN(Inode old_inode, co_await ReadEntryInode(transaction, old_id_));
     CO_ASSIGN_OR_RETURN(Inode new_inode, co_await ReadEntryInode(transaction, new_id_));
-    // A process that still has the old directory open must not take it for an empty one.
+    // A damaged leaf has no seal, and would accept entries if its sector worked again.
     new_inode.mode = std::exchange(old_inode.mode, S_IFDIR);
     new_inode.uid = old_inode.uid;
     new_inode.gid = old_inode.gid;
@@ -352,9 +375,7 @@ Task<Status> RebuildDirectory(Node& node, const Credentials& caller, const Rebui
                                                                 caller, plan, children));
   }
   CountBranch("repair.directory_rebuilt");
-  // The calls whose path walks have found the old directory still fail meanwhile.
-  co_await node.volume.GetRuntime().Sleep(node.volume.GetTiming().heartbeat_interval);
-  co_return co_await UnsealTrie(node, id);
+  co_return Status();
 }
 
 }  // namespace
@@ -380,17 +401,17 @@ Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, Ent
   CO_ASSIGN_OR_RETURN(const LostAndFound directory, co_await OpenLostAndFound(*this, caller));
   if (entry.directory == directory.id && HasIsolatedName(found)) {
     CO_RETURN_IF_ERROR(co_await UnsealTrie(*node_, found.inode));
-    co_return directory.GetPath(entry);
+    CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await HasDamagedRecords(*node_, found.inode));
+    co_return is_damaged || is_inode_damaged ? directory.GetPath(entry) : std::string();
   }
-  RebuildPlan plan = {entry, directory.GetEntryName(found.inode), is_inode_damaged};
+  // Operators delete isolated names, and an interrupted rebuild leaves intact files under this one.
+  const EntryName new_entry = {directory.id, fmt::format("rebuilding-{}", found.inode.block)};
+  RebuildPlan plan = {entry, new_entry, directory.GetEntryName(found.inode), is_inode_damaged};
   CO_ASSIGN_OR_RETURN(const Attributes successor,
                       co_await OpenPrivateDirectory(*this, caller, plan.new_entry));
-  if (successor.id == found.inode) {
-    co_return MakeError(EBUSY, "another repair of {:?} is running", entry.name);
-  }
   plan.new_entry.expected_inode = successor.id;
   CO_RETURN_IF_ERROR(co_await RebuildDirectory(*node_, caller, plan));
-  const std::string path = directory.GetPath(plan.new_entry);
+  const std::string path = directory.GetPath(plan.isolated_entry);
   spdlog::warn("rebuilt the directory {:?} as inode {}; its damaged part is now {:?}", entry.name,
                successor.id.block, path);
   co_return path;

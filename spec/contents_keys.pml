@@ -19,7 +19,7 @@
 #define IS_SERVING(n) (key_state[n] == VALID && has_lease[n] && !is_changing[n])
 #endif
 /* An image never repeats, so a write makes every earlier read useless for a comparison. */
-#define REPLACE_IMAGE has_image[0] = false; has_image[1] = false; has_image[2] = false; has_image[3] = false
+#define REPLACE_IMAGE aborted_owner = NONE; has_image[0] = false; has_image[1] = false; has_image[2] = false; has_image[3] = false
 
 mtype = { ABSENT, ACQUIRING, VALID };
 
@@ -27,6 +27,8 @@ mtype = { ABSENT, ACQUIRING, VALID };
 byte value;
 byte mark = NONE;
 byte intent_owner = NONE;
+/* The image is an aborted intent of this node. */
+byte aborted_owner = NONE;
 bool is_listed[2];
 
 /* The nodes. `has_image` is by process: the holders, and then the changers. */
@@ -128,6 +130,12 @@ end_idle:
 #endif
        if
        :: is_committed -> value++; mark = new_mark; intent_owner = NONE; REPLACE_IMAGE
+       /* A rollback. */
+#ifdef MUTATE_ROLLBACK_RESTORES_MARK
+       :: !is_committed && aborted_owner == node -> mark = read_mark; REPLACE_IMAGE
+#else
+       :: !is_committed && aborted_owner == node -> REPLACE_IMAGE
+#endif
        :: else
        fi;
        read_mark = 0;
@@ -150,12 +158,10 @@ end_idle:
   do
   :: assert((!IS_SERVING(0) || cached_value[0] == value) && (!IS_SERVING(1) || cached_value[1] == value))
 #ifdef MUTATE_ABORT_CLEARS_MARK
-  :: d_step { intent_owner != NONE; intent_owner = NONE; mark = NONE }
+  :: d_step { intent_owner != NONE; aborted_owner = intent_owner; intent_owner = NONE; mark = NONE }
 #else
-  :: d_step { intent_owner != NONE; intent_owner = NONE; mark = (mark == NONE -> NONE : SHARED) }
+  :: d_step { intent_owner != NONE; aborted_owner = intent_owner; intent_owner = NONE; mark = (mark == NONE -> NONE : SHARED) }
 #endif
-  /* A rollback. */
-  :: d_step { intent_owner != NONE; intent_owner = NONE; REPLACE_IMAGE }
   :: has_lease[0] = false
 #ifdef MUTATE_KEY_SURVIVES_LEASE_GAP
   :: has_lease[0] = true

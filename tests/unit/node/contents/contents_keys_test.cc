@@ -43,9 +43,10 @@ class ContentsKeysTest : public ContentsKeyFixture {
     ASSERT_TRUE(world_.RunUntil([&] { return result->has_value(); }, 1s));
     ASSERT_OK(result->value());
   }
-  // Leaves the marks of `first_`, but no key.
+  // Leaves the marks of `first_`, but no key. A mark on the times would cause a recall of its own.
   void CacheAndExpire() {
-    ASSERT_NO_FATAL_FAILURE(CacheContents(first_));
+    ListAndProbe(first_);
+    ASSERT_TRUE(HasKey(first_));
     world_.RunFor(2 * kTiming.contents_idle_timeout);
     ASSERT_FALSE(HasKey(first_));
   }
@@ -56,6 +57,12 @@ class ContentsKeysTest : public ContentsKeyFixture {
   }
   [[nodiscard]] auto MatchCommit() const {
     return [this](const LunCommand& command) { return IsCommit(command); };
+  }
+  void StallSecondAfterItsIntent() {
+    HoldCommands([this, has_intent = false](const LunCommand& command) mutable {
+      return command.initiator == "second" &&
+             std::exchange(has_intent, has_intent || MatchLeafSwap()(command));
+    });
   }
   int LookUpOtherName() { return RunForErrno(first_.Lookup(root_, other_name_)); }
 };
@@ -138,7 +145,8 @@ TEST_P(ContentsKeysTest, RecordsAreReadAfterTheKeyIsStored) {
 
 TEST_P(ContentsKeysTest, ChangeFindsAKeyThatPrecedesItsIntent) {
   ASSERT_NO_FATAL_FAILURE(CacheAndExpire());
-  ASSERT_OK(Run(second_.Lookup(root_, file_name_)));
+  // With the current images of the leaf and the inode, the change needs only one attempt.
+  ASSERT_OK(Run(second_.Lookup(user_, file_name_)));
   ASSERT_NO_FATAL_FAILURE(CacheDuringChange(AddOtherName(second_), MatchLeafSwap()));
   EXPECT_EQ(LookUpOtherName(), 0);
 }
@@ -224,14 +232,10 @@ TEST_P(ContentsKeysTest, InodeThatWasReadBeforeAnOwnChangeIsNotCached) {
 }
 
 TEST_P(ContentsKeysTest, MarkSurvivesAnAbortedIntent) {
-  ASSERT_NO_FATAL_FAILURE(CacheContents(first_));
+  ListAndProbe(first_);
+  ASSERT_TRUE(HasKey(first_));
   ASSERT_OK(Run(second_.Lookup(root_, file_name_)));
-  // `second_` stops after its intent, which `third` then aborts.
-  bool has_intent = false;
-  HoldCommands([&](const LunCommand& command) {
-    return command.initiator == "second" &&
-           std::exchange(has_intent, has_intent || MatchLeafSwap()(command));
-  });
+  StallSecondAfterItsIntent();
   const auto change = world_.Start(process_, AddOtherName(second_));
   world_.RunFor(10ms);
   SimulatedDevice third_device(lun_, process_, "third");
@@ -249,6 +253,19 @@ TEST_P(ContentsKeysTest, MarkSurvivesARollback) {
     CallWaiter waiter = {.may_defer = true};
     EXPECT_EQ(RunForErrno(RunWithWaiter(waiter, AddOtherName(second_))), ESTALE);
   }
+}
+
+TEST_P(ContentsKeysTest, RollbackKeepsTheSharedMarkOfAnAbortedIntent) {
+  ListAndProbe(second_);
+  StallSecondAfterItsIntent();
+  const auto change = world_.Start(process_, AddOtherName(second_));
+  world_.RunFor(10ms);
+  ListAndProbe(first_);
+  ASSERT_TRUE(HasKey(first_));
+  ReleaseCommands();
+  ASSERT_TRUE(world_.RunUntil([&] { return change->has_value(); }, 1s));
+  ASSERT_OK(change->value());
+  EXPECT_EQ(LookUpOtherName(), 0);
 }
 
 TEST_P(ContentsKeysTest, LockedOrLinkedFileIsNotCached) {
@@ -331,6 +348,7 @@ TEST_P(ContentsKeysTest, AcquisitionSurvivesAPeersMarkButNotItsChange) {
 
 TEST_P(ContentsKeysTest, LateChangeOfTheTimesRecallsTheKey) {
   for (const Command::Kind kind : {Command::Kind::kRead, Command::Kind::kCompareAndWrite}) {
+    ASSERT_NO_FATAL_FAILURE(CacheContents(first_));
     ASSERT_NO_FATAL_FAILURE(CacheAndExpire());
     HoldCommands([&](const LunCommand& command) {
       return command.initiator == "second" && command.kind == kind &&

@@ -41,3 +41,8 @@ What remains needs pages that expire in the kernel: a paused virtual machine, a 
 
 A peer that cannot read a node's slot for 16 s takes it over in the backup, although the node's own heartbeats succeed. That route waits for a
 read lease, but not for pages, which stay until the node notices the takeover. This is from reading the code.
+
+## SIGTERM
+
+A terminated node released its write locks without writing dirty pages back, so stores were lost and the file had no mark (`store_before_termination`).
+It now writes them back first, for up to a lease period.

@@ -79,3 +79,24 @@ measured: 400 TB.
 
 Through eight mounts on 6 GB, `bench churn --percent 95 --turnovers 3 --scene-size 16M --scene-percent 95` passed, and
 `fsck --verify-data` was clean. The machine was too busy for its rates to mean anything.
+
+## Long aging
+
+That aging had no rate limit, so deleted files occupied the free space and writers used every last fragment. These runs add
+`--aging-mb 20 --region-groups 128 --directories 63`. The lab's mix is `--aging-scene-mb 65 --aging-tiles 12`. On an empty volume
+the load takes 342 CAWs/s.
+
+| mix | full | turnovers | free space in whole groups | CAWs/s |
+| --- | --- | --- | --- | --- |
+| the lab's | 95% | 1; 12; 24; 36 | 40%; 15%; 15%; 18% | 516; 555; 558; 560 |
+| the lab's | 90% | 36 | 27% | 461 |
+| 32 MB scenes, 5% tiles | 95% | 12 | 0% | 960 |
+| the same without those three options | 95% | 12; 24; 48 | 5%; 0%; 0% | 967; 1,334; 1,366 |
+
+**The lab's mix reaches a plateau. With smaller scenes and more tiles, whole groups run out.** Every run carried its load, but that is
+a sixteenth of the lab's: extrapolated, the plateau takes 90% of slow's CAW rate, and the last row exceeds modest's. By calculation, half
+a group per scene is free and waits for its neighbour's deletion. That is 3.2% of the volume with 65 MB scenes, and 6.5% with 32 MB.
+
+A wrong guess was that tiles pin the gaps between scenes. Giving small files only empty groups and those with at least four free
+runs, down to an eighth free, gave 560 CAWs/s again for the lab's mix after 36 turnovers, and 847 instead of 960 in the third row.
+It was not kept. Not built: buffering a whole group before its blocks are chosen, so that a file's tail goes into an existing gap.

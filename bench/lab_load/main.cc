@@ -144,7 +144,8 @@ void AddOptions(CLI::App& application, Options& options) {
   add_option("--fill", options.fill_percent, "Percent of the volume in use", CLI::Range(0., 99.));
   add_option("--aged", options.aged_percent, "Percent of the volume that --fill gives aged files");
   add_option("--turnovers", options.turnover_count, "How often the aged files are replaced");
-  add_option("--aging-mb", options.aging_mb_per_second, "MB/s of the aging; with 0, for no limit, deleted files can occupy all free space");
+  add_option("--aging-mb", options.aging_mb_per_second,
+             "MB/s of the aging; with 0, for no limit, deleted files can occupy all free space");
   add_option("--aging-scene-mb", options.aging_scene_mb, "Size of an aged scene",
              CLI::Range(1., 1e6));
   add_option("--aging-tiles", options.aging_tiles_per_scene, "Aged tiles per aged scene");

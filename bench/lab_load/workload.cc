@@ -173,7 +173,8 @@ Task<> Workload::AgeVolume() {
       co_await PublishFile(node, file);
       files.push_back(file);
       if (options_.aging_mb_per_second > 0) {
-        co_await runtime_.Sleep(ConvertSeconds(static_cast<double>(file.size * nodes_.size()) / 1e6 / options_.aging_mb_per_second));
+        co_await runtime_.Sleep(ConvertSeconds(static_cast<double>(file.size * nodes_.size()) /
+                                               1e6 / options_.aging_mb_per_second));
       }
     }
   });

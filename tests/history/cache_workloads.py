@@ -438,7 +438,7 @@ class DelegatedLockWorkload(LockWorkload):
             lock_file(self.descriptor, fcntl.LOCK_UN)
 
     def run_step(self, client):
-        # A delegation takes 24 grants through one descriptor.
+        # Delegations take 6 and then 24 grants through one descriptor.
         for index, count in (client.node_index, 80), (random.randrange(client.node_count), 1):
             key = str(index)
             if client.record_call(self, key, "open_file") is not None:

@@ -25,6 +25,8 @@ class Readahead {
   std::optional<Range> RecordRead(uint64_t offset, uint64_t size, uint64_t file_size,
                                   uint64_t max_distance = kMaxTransferSize) {
     const bool is_sequential = offset == read_end_;
+    seek_count_ +=
+        std::max(offset, read_end_) - std::min(offset, read_end_) > kBytesPerSeek ? 1 : 0;
     run_size_ = (is_sequential ? run_size_ : 0) + size;
     read_end_ = offset + size;
     prefetch_end_ = std::max(is_sequential ? prefetch_end_ : 0, read_end_);
@@ -41,10 +43,27 @@ class Readahead {
     return Range{std::exchange(prefetch_end_, end), end};
   }
 
+  // Returns the next part of a file whose random reads have cost more than reading all of it.
+  std::optional<Range> TakeRandomAccessRange(uint64_t file_size) {
+    constexpr uint64_t kMinSeekCount = 16;
+    constexpr uint64_t kPartSize = 8 << 20;
+    if (seek_count_ < std::max(kMinSeekCount, file_size / kBytesPerSeek) ||
+        random_prefetch_end_ >= file_size) {
+      return std::nullopt;
+    }
+    const uint64_t end = std::min(file_size, random_prefetch_end_ + kPartSize);
+    return Range{std::exchange(random_prefetch_end_, end), end};
+  }
+
   // Whether the handle is in a long sequential run.
   [[nodiscard]] bool IsStream() const { return run_size_ >= kMaxTransferSize; }
 
  private:
+  // The shortest distance that counts as a seek, and how many prefetched bytes a seek pays for.
+  static constexpr uint64_t kBytesPerSeek = 512 << 10;
+
+  uint64_t seek_count_ = 0;
+  uint64_t random_prefetch_end_ = 0;
   uint64_t read_end_ = 0;
   uint64_t run_size_ = 0;
   uint64_t prefetch_end_ = 0;

@@ -23,7 +23,7 @@ class DelegationPolicy {
     return std::exchange(strongest_mode_, LockMode::kUnlocked);
   }
 
-  static constexpr uint32_t kMinThreshold = 24;
+  static constexpr uint32_t kMinThreshold = 6;
 
  private:
   static constexpr uint32_t kMaxThreshold = 1536;

@@ -48,6 +48,13 @@ TEST_P(RandomAccessTest, HolderOfTheWriteLockReadsAhead) {
   EXPECT_LT(CountRoundTrips(), 20);
 }
 
+TEST_P(RandomAccessTest, ManySeeksPrefetchTheWholeFile) {
+  for (uint64_t index = 0; index < 64; ++index) {
+    ExpectBlock(index * 27 % 64 * (kFileSize / 64), 1);
+  }
+  EXPECT_LT(CountRoundTrips(), 30);
+}
+
 TEST_P(RandomAccessTest, RewritesOfRecentBlocksDoNotCommitEachTime) {
   constexpr uint64_t kDistance = 256 << 10;
   for (uint64_t offset = 0; offset < kFileSize; offset += kBlockSize) {

@@ -120,7 +120,7 @@ class WriteLockQueueTest : public ContentionFixture {
   std::vector<size_t> holders;
 };
 
-TEST_F(WriteLockQueueTest, WaiterOutlastsALeasePeriodWhileTheQueueAdvances) { RunWriters(9s, 1s); }
+TEST_F(WriteLockQueueTest, WaiterOutlastsALeasePeriodWhileTheQueueAdvances) { RunWriters(12s, 1s); }
 
 TEST_F(WriteLockQueueTest, WritersAreServedInTheOrderOfTheirArrival) { RunWriters(700ms, 150ms); }
 

@@ -96,7 +96,13 @@ void DirectoryKeys::RecordMiss(InodeId id) {
 }
 
 void DirectoryKeys::RecordCreate(InodeId directory) {
-  if (session_ != nullptr && !session_->IsRevoked() && MayAcquire(directory)) {
+  if (session_ == nullptr || session_->IsRevoked() || !MayAcquire(directory)) {
+    return;
+  }
+  // On a congested device, a busy node needs the compare-and-writes for its files.
+  const Volume& volume = session_->GetVolume();
+  const int command_count = static_cast<int>(volume.GetMetadataCommandCount());
+  if (volume.GetCawQueueingDelay() * command_count < volume.GetLatency() / 2) {
     StartAcquisitions(candidates_.TakeBatchForCreate(directory, runtime_.Now()));
   }
 }

@@ -5,8 +5,9 @@ namespace {
 
 // After this many overlaps in a series, urgent operations are taken to be queued in the kernel.
 constexpr uint64_t kQueuedOverlapCount = 4;
-// The gap that ends a series.
+// The gaps that end a series: between two overlaps, and between any two urgent transactions.
 constexpr int kMaxOverlapGapRoundTrips = 32;
+constexpr int kMaxUrgentGapRoundTrips = 8;
 // The lookups and the intents of a directory change.
 constexpr int kUrgentPreparationRoundTrips = 4;
 // The wait of WaitWhileCongested as a multiple of the queueing delay, for each command of another
@@ -26,9 +27,14 @@ constexpr int kMaxIdlePollCount = 2;
 
 void BatchPolicy::BeginUrgent(uint64_t sequence, bool is_overlapping) {
   preparing_urgent_.insert(sequence);
+  const Instant now = volume_.GetRuntime().Now();
+  if (now - std::exchange(last_urgent_time_, now) >
+      volume_.GetLatency() * kMaxUrgentGapRoundTrips) {
+    overlap_count_ = 0;
+  }
   if (is_overlapping) {
     overlap_count_ = GetOverlapCount() + 1;
-    last_overlap_time_ = volume_.GetRuntime().Now();
+    last_overlap_time_ = now;
   }
 }
 

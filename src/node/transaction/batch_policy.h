@@ -43,6 +43,7 @@ class BatchPolicy {
   Instant serial_series_end_{};
   uint64_t overlap_count_ = 0;
   Instant last_overlap_time_{};
+  Instant last_urgent_time_{};
 };
 
 }  // namespace diskbound

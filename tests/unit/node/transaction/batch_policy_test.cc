@@ -167,6 +167,16 @@ TEST_F(BatchPolicyTest, SingleWriterDoesNotWaitForBackgroundCommands) {
   EXPECT_EQ(RunTransactions({{0, 1}})[0], 2);
 }
 
+TEST_F(BatchPolicyTest, OccasionalOverlapsDoNotDelayCommits) {
+  std::vector<TransactionPlan> plans;
+  for (int index = 0; index < 10; ++index) {
+    plans.insert(plans.end(), 2,
+                 {.start_time = 20.0 * index, .preparation_time = 1, .is_urgent = true});
+    plans.push_back({.start_time = 20.0 * index + 5, .preparation_time = 1});
+  }
+  EXPECT_EQ(RunTransactions(plans).back(), 1);
+}
+
 TEST_F(BatchPolicyTest, DelaysEndWhenTheDirectoryBecomesIdle) {
   RunTransactions(PlanBusyDirectory(200));
   EXPECT_EQ(RunTransactions({{0, 1}})[0], 1);

@@ -52,5 +52,54 @@ the new policy fixed only the first. So the policy is again the row "all four" a
 table, and the virtual-time figures after it, belong to the withdrawn policy, which is commit d3a35f2.
 
 Through 64 mounts, `PREALLOCATE=34G PARTS=ingest bench/publish-limits` then gave 5,661, 5,888 and 5,888 tiles/s beside 2.68 to 2.89 GB/s, with a p99
-of 1,424, 1,735 and 305 ms and 6 to 7% steal time. The withdrawn policy had 174 to 180 ms on a quieter host, so it is probably better for this
-load, and should return with the two properties added.
+of 1,424, 1,735 and 305 ms and 6 to 7% steal time. The withdrawn policy had 174 to 180 ms on a quieter host, so it was taken to be better for this
+load. That was wrong. On one quiet host the four rules gave 185 ms and the withdrawn policy 191; at 10,000 tiles/s, 269 and 275. The steal time had made the difference.
+
+## The policy now
+
+It is the withdrawn one plus the two properties: the wait of a node with three transactions is deleted, and a batch without an urgent transaction waits
+for one that is preparing or queued. `--latency-ms 1.4` stands for the mounts' overhead here, and renames take one round trip.
+
+| factor | peak, tiles/s | p99 at 10,000/s (ms) | p99 at 6,000/s beside 3 GB/s; CAWs busy |
+| --- | --- | --- | --- |
+| 5 | 12,694 | 67 | 51; 84% |
+| 5, and no wait for the third change in a row of one directory | 13,007 | 65 | |
+| 12 | 14,111 | 51 | |
+| 12, with at most 10 round trips instead of 6 | 14,122 | 51 | 52; 80% |
+| 12, without the rule for three transactions | 14,056 | 51 | 53; 77% |
+| 24 | 14,176 | 51 | 64; 71% |
+| **5 per command of another call, at most 12** | 14,102 | 53 | |
+
+The rate fixes how long commits must wait, so a higher factor reaches that wait at a shorter queue, which every command pays. The factor for serial
+renames stays: staging has 5,852 tiles/s with 16 and 5,527 with 10. On slow at the lab's rate, chance overlaps looked like a queue in the kernel. A gap
+of 8 round trips between urgent transactions now ends a series, which lowered the p99 from 86 to 77 ms (`--warmup 3 --duration 5`) and left flat at 6,121.
+
+## Where the slow tiles' time goes through mounts
+
+Timers around each system call of the load generator, on 64 mounts; single runs without steal time, on d82b568. Cells are the p99 in ms of the tiles that were due then.
+
+| | 0-0.25 s | 0.25-0.5 | 0.5-1 | 1-2 | 4-7 | 10-15 | 30 s on | whole run |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5,996/s beside 2.99 GB/s, 60 s | 312 | 176 | 105 | 87 | 75 | 68 | 58-61 | **74** |
+| 9,991/s, 40 s | 402 | 380 | 295 | 87 | 55 | 52 | 50 | 183 |
+
+So the p99 of a run of 10 s is that of its cold start, without directories, keys or split leaves, and `bench/publish-limits` now runs these rows for 60 s.
+That is a change of the measurement: over 10 s, the first row had 185 ms before the rename in one round trip and 187 after. In the second half of the first row,
+a tile spends 11.7 ms in `open`, 9.9 in `fsync` and 10.6 in `rename`. The slowest 1% spend 23.5, 16.4 and 24.6, and 73% of them are outside the 31 busiest
+directories, against 46% of all. A profile of ingest on 8 mounts showed context switches and copies, and no page faults.
+
+**10,000 tiles/s misses 100 ms if the start counts.** On c67ee85 a run of 60 s had 235 ms, and 51 to 60 from its third second on. The start needs
+2.35 CAWs per tile, more than the LUN has. `lab_load --cold-directories --initial-tiles 0 --warmup 0 --latency-ms 1.3` reproduces it:
+
+| | tiles/s in the first 0.5 s |
+| --- | --- |
+| directory keys written once per 64 misses | 8,226 |
+| sooner at a short queue; the same, weighted by the node's commands in flight | 7,518; 8,138 |
+| also at a first create (c67ee85); the same, unless the device is congested (kept) | 5,604; 7,872 |
+| 8,138, but splitting a small directory at its first collision; also by two levels at once | 8,912; 8,992 |
+| about 8,240, but without a commit wait after a conflict | 8,238 |
+
+The earlier split was not kept: it helps for one second, and costs small shared directories a block and slower listings for good.
+
+**One thread per node misses 4,700 tiles/s** over 50 s, with 4,428, and reaches 4.7k after 30 s, once it has its keys. It cannot share commits, so its 4.19 CAWs per
+tile allow 4,773. With one node dead and one paused beside ingest, the survivors published 5,813 of their 5,813 tiles/s, with a maximum of 176 ms.

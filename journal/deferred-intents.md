@@ -42,6 +42,16 @@ at the same time, three times. Times are in seconds.
 | 150 `.tmp` files that are never renamed | 7.7, 8.7, 7.7 | 7.7, 8.0, 7.4 |
 | 300 empty files | 11.4, 10.4, 10.2 | 11.3, 10.4, 10.3 |
 
+c67ee85 against 6eb1039, alternated on an idle machine (`FILES=150 PARTS=wrong-predictions bench/publish-limits`, modest, as root). These include all other changes since.
+
+| program | 6eb1039 | c67ee85 |
+| --- | --- | --- |
+| `rsync -a` | 4.34, 4.36, 4.29 | 4.48, 4.57, 4.58: 3 to 7% slower, not traced |
+| `tar x` | 2.19, 2.18, 2.18 | 1.61, 1.67, 1.67 |
+| `bench/gdal2tiles`, one run | 11.8 | 10.1 |
+
+40,000 creates in one directory take 4.55 to 4.59 s on modest. Only 5,000 were compared, once, on 8 mounts with 1,000 CAWs/s: 11.5 s on 6eb1039 and 11.1 on 711e0e6.
+
 ## Changes to the prototype's design
 
 | prototype | its cost | built instead |

@@ -1,5 +1,6 @@
 // Answers from memory, the kernel's entries, and the walks that use them across a takeover.
 #include "support/directory_key_fixture.h"
+#include "tools/eviction/eviction.h"
 
 namespace diskbound {
 namespace {
@@ -46,7 +47,59 @@ class PathCacheTest : public DirectoryKeyFixture {
   }
 };
 
-class PathCacheWithoutLeaseTest : public DirectoryKeyFixture {};
+class PathCacheWithoutLeaseTest : public DirectoryKeyFixture {
+ protected:
+  // Evicts `first_` and runs `change`. Then walks outer/inner from the memory of `first_`, ends the
+  // walk with `call`, and returns its errno value.
+  template <typename T>
+  int WalkAfterEviction(Task<Status> change, Task<Result<T>> call) {
+    CacheInner();
+    StallFirst();
+    EXPECT_THAT(Run(EvictNode(process_, tool_device_, "first")), Succeeds());
+    EXPECT_THAT(Run(std::move(change)), Succeeds());
+    EXPECT_TRUE(FindCachedEntry(outer_name_));
+    EXPECT_TRUE(FindCachedEntry(inner_name_));
+    InterceptFirst([](const LunCommand& command, CommandPlan& plan) {
+      plan.is_held = command.priority == Priority::kHeartbeat;
+    });
+    const auto result = world_.Start(process_, SendRequest({kThreadId, inner_}, std::move(call)));
+    world_.RunFor(20ms);
+    Heal();
+    return result->value() ? 0 : result->value().error().code;
+  }
+
+  SimulatedDevice tool_device_{lun_, process_, "operator"};
+};
+
+TEST_P(PathCacheWithoutLeaseTest, StaleWalkIsRefused) {
+  EXPECT_EQ(WalkAfterEviction(RenameOuter(second_), first_.GetAttributes(inner_)), ESTALE);
+}
+
+TEST_P(PathCacheWithoutLeaseTest, StaleWalkCreatesNothing) {
+  const EntryName entry = {inner_, "file"};
+  EXPECT_EQ(WalkAfterEviction(ChangeAttributes(second_, outer_, {.mode = 0700}),
+                              first_.MakeNode(user_, entry, S_IFREG | 0644)),
+            ESTALE);
+  EXPECT_EQ(RunForErrno(second_.Lookup(root_, entry)), ENOENT);
+}
+
+TEST_P(PathCacheWithoutLeaseTest, StaleWalkReturnsNoErrorOfItsChange) {
+  const EntryName entry = {inner_, "existing"};
+  MakeDirectory(entry);
+  EXPECT_EQ(WalkAfterEviction(RenameOuter(second_), first_.MakeNode(user_, entry, S_IFDIR | 0755)),
+            ESTALE);
+}
+
+TEST_P(PathCacheWithoutLeaseTest, DescriptorSurvivesATakeover) {
+  hooks_.may_have_walked = false;
+  EXPECT_EQ(WalkAfterEviction(RenameOuter(second_), first_.GetAttributes(inner_)), 0);
+}
+
+TEST_P(PathCacheWithoutLeaseTest, WalkThroughUnchangedEntriesSurvivesATakeover) {
+  EXPECT_EQ(WalkAfterEviction(ChangeAttributes(second_, inner_, {.mode = 0755}),
+                              first_.GetAttributes(inner_)),
+            0);
+}
 
 TEST_P(PathCacheWithoutLeaseTest, KernelGetsNoEntry) {
   ASSERT_NO_FATAL_FAILURE(CacheInner());

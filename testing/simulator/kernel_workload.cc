@@ -189,8 +189,9 @@ Task<Status> KernelWorkload::WriteCells(Call call) {
                                                    descriptor, offset, part, part_count, observer));
   for (RegisterWrite* const write : progress->values) {
     if (is_append && write != progress->values.back()) {
-      // The node has repeated the append after a takeover, possibly at another offset.
-      write->end_tick = ++tick_;
+      // The node has repeated the append, so no later read may find the earlier attempt.
+      CountBranch("kernel.append_repeated");
+      write->end_index = write->first_index;
     } else {
       CompleteWrite(call, *write);
     }

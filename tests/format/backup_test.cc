@@ -1,4 +1,5 @@
 // The loss of a sector that has a second copy: a journal, the volume record or the superblock.
+#include "format/sector_faults.h"
 #include "format/test_volume.h"
 #include "node/volume/journal_backup.h"
 #include "tools/admin/maintenance.h"
@@ -214,30 +215,20 @@ TEST_P(BackupTest, MaintenanceFlagExcludesAJoinThroughTheBackup) {
 }
 
 TEST_P(BackupTest, NoSectorOrBlockOutsideFilesAndDirectoriesStopsTheVolume) {
-  // As with the defaults, no block holds all slots or all pool records of a slot.
-  const FormatOptions options = {.slot_count = 9,
-                                 .force = true,
-                                 .pool_record_count = 16,
-                                 .orphan_record_count = 16,
-                                 .open_record_count = 2,
-                                 .journal_capacity = 64};
-  ASSERT_OK(volume.RunTool([&](auto&... tool) { return FormatVolume(tool..., options); }));
+  ASSERT_OK(volume.RunTool(
+      [&](auto&... tool) { return FormatVolume(tool..., GetSweepFormatOptions()); }));
   ExpectFiles({}, files);
   const Superblock layout = volume.GetSuperblock();
   const VolumeView view(volume.lun.GetStore(), layout);
-  std::set<std::set<SectorNumber>> faults;
+  std::set<SectorNumber> fixed_sectors;
   for (SectorNumber sector(0); sector < SectorNumber(volume.lun.GetStore().GetSectorCount());
        ++sector) {
     if (const auto image = view.ReadImage(sector);
         sector == kSuperblockSector || (image && image->allocation_id == 0)) {
-      std::set<SectorNumber> block;
-      for (size_t index = 0; index < kSectorsPerBlock; ++index) {
-        block.insert(GetFirstSector(GetContainingBlock(sector)) + index);
-      }
-      faults.insert(block);
-      faults.insert({sector});
+      fixed_sectors.insert(sector);
     }
   }
+  const auto faults = ListSectorAndBlockFaults(fixed_sectors);
   ASSERT_GT(faults.size(), kKeyRowCount * layout.slot_count);
   for (const std::set<SectorNumber>& sectors : faults) {
     SCOPED_TRACE(fmt::format("{} sectors from {}", sectors.size(), *sectors.begin()));

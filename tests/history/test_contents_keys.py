@@ -131,9 +131,5 @@ class ContentsKeyTest(DirectoryKeyTestCase):
         finally:
             is_stopping.value = True
             self.cluster.end_faults()
-        results = collections.Counter()
-        for future in futures:
-            results.update(future.result())
-        print(dict(results), self.count_reads(), "reads")
-        self.assertEqual([result for result in results if result.startswith("wrong")], [])
-        self.assertGreater(results["correct"], 10 * results["failed"])
+        self.assert_correct_results(futures)
+        print(self.count_reads(), "reads")

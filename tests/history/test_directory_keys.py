@@ -146,6 +146,14 @@ class DirectoryKeyTestCase(ClusterTestCase):
             time.sleep(0.5)
             self.cluster.end_faults()
 
+    def assert_correct_results(self, futures):
+        results = collections.Counter()
+        for future in futures:
+            results.update(future.result())
+        print(dict(results))
+        self.assertEqual([result for result in results if result.startswith("wrong")], [])
+        self.assertGreater(results["correct"], 10 * results["failed"])
+
     def cache_path(self, path):
         """Returns once the kernel of node 0 walks `path` without a request."""
 
@@ -269,9 +277,4 @@ class HistoryTest(DirectoryKeyTestCase):
         finally:
             is_stopping.value = True
             self.cluster.end_faults()
-        results = collections.Counter()
-        for future in futures:
-            results.update(future.result())
-        print(dict(results))
-        self.assertEqual([result for result in results if result.startswith("wrong")], [])
-        self.assertGreater(results["correct"], 10 * results["failed"])
+        self.assert_correct_results(futures)

@@ -95,15 +95,9 @@ class SectorSweepTest : public FencingModeTest {
   };
 
   void SetUp() override {
-    // As with the defaults, no block holds all slots or all pool records of a slot.
-    const FormatOptions options = {.slot_count = 9,
-                                   .force = true,
-                                   .pool_record_count = 16,
-                                   .orphan_record_count = 16,
-                                   .open_record_count = 2,
-                                   .journal_capacity = 64};
     TestVolume empty(GetParam());
-    ASSERT_OK(empty.RunTool([&](auto&... tool) { return FormatVolume(tool..., options); }));
+    ASSERT_OK(empty.RunTool(
+        [&](auto&... tool) { return FormatVolume(tool..., GetSweepFormatOptions()); }));
     original_ = std::make_unique<SweptVolume>(empty.lun.GetStore(), empty.lun.GetOptions());
     TestNode& node = *original_->first;
     for (const char* const path : {"tiles", "tiles/nested", "scenes"}) {

@@ -34,6 +34,18 @@ masks equaled words of the pattern and the file held zeros and repeats. The uniq
   but waiting changed nothing: a file deleted just before still counted as used after 2 s. The
   scenario now runs `exhaust` before it deletes anything itself.
 
+## Changes that affect comparisons
+
+Any gain from these belongs to the rig. None was timed by itself, except as noted. Compare two versions of the node only under one
+generator, server and script (`cluster up --node-binary`).
+
+| commit | change | effect |
+| --- | --- | --- |
+| 85f0884 | A tile's missing directories are created from the deepest one up, as `os.makedirs` does. | One `mkdir` instead of five for the tiles that set a short run's p99. All earlier figures, such as those of 0.1.0, include the five. |
+| d82b568 | `ingest`, `open-loop` and `one-thread` of `bench/publish-limits` run for 60 s instead of 10, and `open-loop` honours `PREALLOCATE`. | The cold start is a smaller share: `ingest` has a p99 of 74 ms instead of 187 (commit-wait.md). The targets still judge the whole run. |
+| 0d63677 | With affinity, the disk server polls. | busy-polling.md separates it from the node's polling. |
+| 54db9d7 | `LOAD=read bench/lab-day` reads scenes with 16 threads instead of one per writer. | Another concurrency, so its read rates are not comparable with earlier ones. |
+
 ## The ceiling
 
 One process serves all mounts, so that the cross-node checks run unchanged. 64 mounts, 32 KiB tiles:

@@ -55,7 +55,7 @@ The 32-core machine had a load of 25 to 110, so only the counts are reliable. Th
 
 Two later changes, from the disk server's trace: the rename's lookup uses the cached inode of a file that was just synced and is
 neither open nor executable (2.7 to 1.9 inode reads), and one confirmation runs at a time instead of two (2.2 to 1.4 journal reads).
-With those and the round's other changes, single runs gave these commands per tile:
+With those and the other changes of 0.2.0, single runs gave these commands per tile:
 
 | tiles since the mount | read leases off | on |
 | --- | --- | --- |
@@ -81,7 +81,9 @@ kernel's directory lock, so a hot directory lost up to three round trips of seve
 | overlapping confirmations | 84.1; 62.6; 76.3 | 11.4 to 12.1 |
 | and no commit wait, the other suspect | 79.1; 56.5; 69.9 | 11.4 to 12.4 |
 
-## What remains
+## What remained
+
+last-lookups.md has the later fix for most of this.
 
 A walk that sends no last request cannot be confirmed: `O_PATH`, a final `..`, and errors that the kernel derives from the entry,
 such as EEXIST from `mkdir`. The prototype could answer those wrongly after any pause. Now an answer from memory needs a

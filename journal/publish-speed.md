@@ -72,7 +72,7 @@ Against the baseline, three alternating runs of each; results-against-goals.md h
 
 The peak rate itself did not move: 15,078–16,667 before, 15,989–16,847 after.
 
-## Second round
+## Second series of experiments
 
 ### The rig was part of the result
 

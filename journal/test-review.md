@@ -18,6 +18,8 @@ diff of existing tests, mutant tables and checkers from 6eb1039 to 1acbd64. Verd
 
 ## Open
 
+[The second review](#second-review) has the later state of these.
+
 - Two of four `history.faults*` runs broke an unchanged rule: EIO after 8.1 s on a node without a fault. A committed call
   waits to push the size to an opener that heartbeats but cannot answer, until `io_timeout`. 3ba3c59 ended that wait for
   `open(O_TRUNC)`, and a hole punch no longer waits. Growth by truncation, `fallocate` or an `O_SYNC` write still does.
@@ -73,3 +75,41 @@ The review found another defect. The replacement of a damaged, open journal trea
 A repair renamed an unsynced file over a published one, committed a rename that a peer had aborted, and emptied a synced
 file below the ordinary abort horizon. `DeferredIntentToolTest.LostJournal*` reproduce the three. Aborting every pending
 intent instead would lose the publications since the last backup, so `InferDeferredOutcome` decides from the records.
+
+## Second review
+
+A model that wrote none of the changes read every removed or changed line under `tests/`, `testing/` and `spec/` from 2710195
+to 83f1666. No mutant or Spin check was dropped; one mutant was renamed.
+
+### Less strict, and tightened
+
+| change | what could pass | now |
+| --- | --- | --- |
+| 47e4a2a gave `PathCacheTest` read leases, since only those nodes give the kernel entries | Its eight takeover tests no longer covered a node without a lease, which still answers a continued walk from memory. | Five `PathCacheWithoutLeaseTest` cases evict such a node, walk from its memory and check the last request. They pass in both fencing modes. |
+| 66926cc left the first attempt of a repeated append uncertain | An append that takes effect twice. The earlier checker accepted that too. | No later read may find that attempt. Seeds 91,000,000 to 91,003,999 pass, but only one repeated an append. |
+
+### Less strict, and left
+
+| change | verdict |
+| --- | --- |
+| `tests/tsan.supp` | The report is false: those threads have their own descriptor tables. But a suppression cannot select descriptor races, so it also hides memory races in any stack through `helper_calls.cc`, including `mapped_buffer.cc`. By reading, those calls share only the constant `HelperMount`. The queues of `helper_process.cc` stay checked. |
+
+### Legitimate
+
+| change | reason |
+| --- | --- |
+| db09f7c: row 31 accepts a `RequestList` | A format change, limited to that row and type. `BackupTest` lost its exemption for the key table. |
+| 40d5d5a: `BatchPolicyTest` | A speed rule was deleted with its test, and commit-wait.md has the measurement. The limit for stalled transactions is tighter. |
+| 66926cc: `KernelWorkload` | Stricter: no failed first page read, a lost write needs a failed `fsync` or `close`, and more append positions are checked. |
+| a4fb3f9: `KeyCandidatesTest` | It corrects the expectations of 2fd6108's new test of a speed policy. The three ranges stay disjoint. |
+| `KeyTableTest.LostRequestIsNotTakenForServed` truncates to 0 | Any other shrink makes a second recall, which would hide the lost request. |
+| `WalkEntry` ends one walk in four at its lookup | Stricter: the checker now sees answers that no later request confirms. |
+| `KillDuringDropTest` | The former case and three more; a zombie must also have no threads left. |
+| `cluster up` waits for the self-test | It replaces the wait that 4876f56 had put into one test. |
+| Skips without root, or without `MAP_SHARED` | The calls under test are impossible there, and the tests report a skip. |
+| Retargeted mutants | Each removes the same rule in the moved or renamed code. They were not rerun for this review. |
+| 85f0884, d82b568 and the other changes of benchmarks | No verification changed. Their gains are the rig's; benchmark-harness.md lists them. |
+
+Of the first review's open items, the three mutants are back, `SimulatedKernel::Sync` reports every failed writeback, and a
+size push no longer counts towards `io_timeout`. `KernelWorkload` still does not check the position of concurrent appends,
+which the manual lists as a limit, and `sync_durability` still runs only by name.

@@ -700,3 +700,67 @@ on a paused node, as documented, and **after `evict` of a running node that is a
 | `TakeoverRetiresWritablePagesAndFailsTheirHandles` expects a drop first. | As strict: it requires exactly one drop before the takeover, and the retirement as the next event. |
 | `batch_policy_test.cc` | Identical to its version before 21090ca, as the policy's rules were restored. It again allows a delay of four round trips beside a stalled transaction, which is no safety property. |
 | The two fixes of da2b7a5 | They add no test of their own. |
+
+## The check of contents keys and online repair
+
+The checker wrote none of the product apart from the fix below, which has had no independent review. All runs shared a 32-core
+virtual machine at a load average of 50 to 150. The SCSI back end, separate machines, upgrades and the sanitizers were not checked.
+
+### Promises and method
+
+`tests/history/contents_workloads.py` adds two workloads, which ctest does not run. The scripts were not kept.
+
+| new promise | checked by |
+| --- | --- |
+| A contents key hides no change | `settled`: 11 properties of a directory and its files, changed about every 4 s, also by `O_TMPFILE` and the library, and read by root and another user; five more threads in the probe script |
+| Queued and delegated locks have one holder | `queued_locks`, `delegated_locks` |
+| The lease of a rename's intent hides no change | `temporaries` at a lease period of 20 s; a script in which a peer changes the temporary file or its target in seven ways before the rename |
+| A cached directory's mtime follows each change | that script, with eight kinds of change by a holder or a peer |
+| SQLite keeps its commits, WAL readers are current, and one worker gets each job | a script that runs them on four nodes under every fault |
+| A writer reads its own writes, also after a refused `futimens` | that script, against a model |
+| During an online repair, an intact name gives its file or an error | a script that races `stat`, listings and creates with `diskbound repair` |
+
+A build that logs its branch counters showed that the runs reach the new code. One `settled` run of 87,449 operations had 1,742 keys,
+68,932 lookups from memory, 228 recalls, 18 skipped silent holders and 1,416 lock delegations. The rename script had 7,808 lookups
+under an intent's lease. As controls, 40 s without faults gave 45 violations without the recall for files, and 2 without that for leaves.
+
+### Findings
+
+| finding | found by | outcome |
+| --- | --- | --- |
+| **Root got `ENOENT` for an intact file during the rebuild of a small directory**, in 3 of 4 repairs. By inspection, the old directory also accepted root's new files. | review; then the script | [fixed](online-repair.md#directories) in 7bd8c84; 0 of 16 since |
+| The runbook's last step would delete the intact files of an interrupted rebuild. | review | fixed in 7bd8c84 |
+| SQLite said "database disk image is malformed" after a takeover. It maps `EIO` from a read to that. The descriptor had failed in all 6 cases examined, and the databases were intact. | the SQLite script | documented |
+
+**The review and the runs both missed the stale entries that 167dd5c fixed.** Those need a peer to acquire its key between the abort of
+an intent and its rollback. A run has only hundreds of recalls, so such races rest on the simulator and the model.
+
+Three mistakes were in the checks:
+
+- `settled` counted the documented `EIO` of the `open` after a timed-out `rename`, once each in a run of 4 and of 12 nodes. Like
+  `temporaries`, it now makes that `open` unrecorded. The checker is unchanged.
+- The model took a successful `futimens` as proof that no write had been lost. FUSE passes it no descriptor, so it succeeds after a
+  takeover. A mismatch now requires that `fsync` fails.
+- SQLite clients that ended with the documented SIGBUS lost their results.
+
+### Results
+
+`run_history.py --nodes 4 --lease-seconds 3`, unless noted. Each set of workloads ran in both fencing modes, with read leases on
+and off. Every history was linearizable, and every `fsck --verify-data` was clean.
+
+| commit | runs | operations | violations |
+| --- | --- | --- | --- |
+| 54db9d7 with the fix | 10, of all three sets | 699,987 | 0 |
+| 3fc77e1 | the same | 650,021 | 1, the `open` above |
+| 3fc77e1 | `contents`, 12 nodes, quarantine, read leases | 220,601 | 1, likewise |
+| 3fc77e1 | 3 of the corrected `contents`, with read leases | 744,590 | 0 |
+
+The corrected scripts found no violation on either commit. With a lease period of 4 s, a silent holder of contents keys delayed a change by
+0.8 to 1.2 s.
+
+| test change since 4876f56 | verdict |
+| --- | --- |
+| Key row 31 may hold a request list. | Follows the format, for that row only. |
+| `BackupTest` and the kernel simulation lose an exemption each. | Stricter. |
+| `TransactionsThatBecomeReadyDuringACommitShareTheNext` | Replaces a test of a deleted heuristic; no safety property. |
+| The kernel simulation treats the abandoned attempt of a repeated append as uncertain. | Correct to stop requiring it, but neither version rejects a duplicate. `append` does. |

@@ -56,6 +56,17 @@ def write_file(path, data):
         os.fsync(descriptor)
 
 
+def rename_file(source, target):
+    try:
+        os.rename(source, target)
+    except OSError as error:
+        # The thread's next open of `source` fails with EIO. It must not be a recorded one.
+        if error.errno in (errno.EIO, errno.ETIMEDOUT):
+            with contextlib.suppress(OSError):
+                read_file(source)
+        raise
+
+
 def get_spool_path(path, name):
     """The spool directory changes too often to be cached."""
     return f"{os.path.dirname(os.path.dirname(path))}/spool/{name}"
@@ -301,7 +312,7 @@ class MovedFileTimeRegister(Register):
         if method == "move":
             source, target = random.sample(self.SUBDIRECTORIES, 2)
             with contextlib.suppress(FileNotFoundError):
-                os.rename(f"{path}/{source}/file", f"{path}/{target}/file")
+                rename_file(f"{path}/{source}/file", f"{path}/{target}/file")
         with contextlib.ExitStack() as stack:
             stack.callback(close_quietly, descriptor := self.open_file(path))
             os.utime(descriptor, (0, value))

@@ -42,3 +42,13 @@ save the group's CAW, but no group would ever become empty. Neither was built.
 At 3,000 deleted tiles a second, each costs 1.0 CAW for its tombstone, 0.84 for groups and 0.17 for the queue. The
 tombstone is what stops a late transaction on a freed inode. A group holds about 113 tiles, so with 64 random deleters a
 node frees fewer than two in each.
+
+## Sustained pairs
+
+`lab_load --threads 16 --ingest-mb 0 --warmup 60`, modest. At 3,200 publish and unlink pairs a second, 43 miscompares on groups caused
+724 rollbacks. A large transaction now repeats only the conflicting intent (`WriteCommutative`), and a release fell from about 2.1 to
+1.9 CAWs per replaced tile. Ten rereads carried 3,434 unlink pairs for 20 s, and six 3,341.
+
+Releases lag by up to a minute, so short runs mislead in both directions. Over 90 s, **3,000 replace pairs a second are sustained**.
+Offered 3,400 unlink pairs, it carried 3,288, 3,091 and 3,027, so the change shows no gain in that rate, and **4,000 are out of reach**.
+They allow 5 CAWs per pair. Two leaves, the inode and its tombstone take 4, and groups, commits and directory times 1.6 more.

@@ -41,7 +41,10 @@ The key at a create costs a CAW per new directory, so a node sends at most four 
 | and noise only during a backlog, with all other changes | 3,181 | 83 | Chosen, although it misses 3,200. |
 
 The p99 at 3,000 MB/s was worse than under overload, which I did not expect. Few nodes then write at a time, and each start and
-stop counted as noise. Heartbeats under overload keep their p99: 3.5 and 3.6 ms with 64 nodes on modest, 10.1 and 10.0 with 256.
+stop counted as noise. Heartbeats under overload keep their p99 with 64 nodes on modest: 3.5 and 3.6 ms. With 256 nodes, half
+of the latency let the queue feed the threshold: 10 to 38 ms over four seeds, against 9.7 to 10.1 with a third. That decided against
+a variant with 3,234 MB/s. A backlog's duration first restarted at each gap, which never credits a serial stream; it now decays.
+The final rules give 80 ms, 3,188 MB/s, and 1,492 MB/s written beside 1,846 read by 16 streams at 85 ms.
 Scenes of 200 MB take 138 CAWs per GB.
 
 ## Through 64 mounts
@@ -53,3 +56,22 @@ starts empty, and the whole run's p99 includes the creation of the directories.
 | --- | --- | --- | --- | --- |
 | slow, 120 s, a kill and a pause, no commit wait | 554 | 2.95 | 117 | 342, 114, and then 63 to 107, but once 170 |
 | modest, 45 s, no commit wait | 556 | 3.00 | 33 | 86, falling to 20 |
+
+A second series, before that decay, lost 17% of its CPU time to the host. It cannot separate that from the windows' sensitivity to stalls.
+No node exceeded 103 MiB, but all were still growing.
+
+| run | tiles/s | GB/s written | p99, ms |
+| --- | --- | --- | --- |
+| slow, 50 s | 553 | 2.40 | 710 |
+| slow, `LOAD=backlog`, 25 s | 550 | 2.70 | 345 |
+| slow, `LOAD=read`, 25 s | 554 | 1.18 of 1.5 | 275 |
+| modest, `LOAD=read`, 12 s | 555 | 1.49 | 43 |
+| modest, `LOAD=late-heartbeats` on 22 GB, 35 s, no eviction | 556 | 2.97 | 68 |
+
+## One stream
+
+`bench stream --size 2G` on modest writes 1.4 to 2.0 GB/s, against a goal of 2.5. The node's thread spends about 550 µs per MiB,
+nearly nine tenths in the kernel, which copies from FUSE and to the socket. It reads 0.9 to 1.9 GB/s, and there the window limits:
+a minimum of 4 MiB gave 2.2 to 2.5, but would defeat admission control among many nodes. Judging a window above 512 KiB by its
+period's lowest round trip gave 1.6 to 2.3 on the noisy host, and raised the p99 of 6,000 tiles/s from 46 to 51 ms. It was not kept.
+Readahead that was 4 MiB longer or 2 MiB shorter gained nothing.

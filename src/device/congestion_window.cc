@@ -38,7 +38,9 @@ constexpr int kMeanNoiseFactor = 4;
 // A higher threshold delays every node's commands. A node that keeps up with its load does not need
 // it, so the noise counts fully only after a backlog of this duration.
 constexpr Duration kFullNoiseBacklogTime = std::chrono::seconds(1);
-constexpr int kIdleRoundTrips = 4;
+// Time without a backlog counts against it, so the gaps between the files of a stream do not end
+// it.
+constexpr int kBacklogDecayFactor = 4;
 // Among a few nodes, one node's decrease empties the queue before the others react. The threshold
 // falls with this power of the window, so that the node with the largest share is that one.
 constexpr double kThresholdExponent = -0.06;
@@ -55,8 +57,10 @@ void CongestionWindow::AddSample(Instant send_time, Instant now) {
   const Duration round_trip =
       std::exchange(period_sum_, {}) / std::exchange(period_sample_count_, 0);
   UpdateBaseLatency(round_trip, now);
-  const bool was_idle = send_time > period_start_ + kIdleRoundTrips * round_trip;
-  backlog_time_ = is_limiting_ && !was_idle ? backlog_time_ + (now - period_start_) : Duration();
+  const Duration period = now - std::max(period_start_, now - kFullNoiseBacklogTime);
+  const Duration busy_time = is_limiting_ ? std::min(period, 2 * round_trip) : Duration();
+  backlog_time_ += busy_time - kBacklogDecayFactor * (period - busy_time);
+  backlog_time_ = std::clamp(backlog_time_, Duration(), kFullNoiseBacklogTime);
   AdjustSize(round_trip);
   period_start_ = now;
   is_limiting_ = false;

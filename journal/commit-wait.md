@@ -88,6 +88,9 @@ That is a change of the measurement: over 10 s, the first row had 185 ms before 
 a tile spends 11.7 ms in `open`, 9.9 in `fsync` and 10.6 in `rename`. The slowest 1% spend 23.5, 16.4 and 24.6, and 73% of them are outside the 31 busiest
 directories, against 46% of all. A profile of ingest on 8 mounts showed context switches and copies, and no page faults.
 
+A second run of the first row, on 65ebdc0, **missed** with 122 ms, and up to 126 after its first 10 s. It carried 5,993 tiles/s beside 2.98 GB/s, at 2.77 CAWs per tile
+instead of 2.54. Its vCPUs waited 345 s for the host, against 12 s. These two runs cannot separate that from the changes between the commits.
+
 **10,000 tiles/s misses 100 ms if the start counts.** On c67ee85 a run of 60 s had 235 ms, and 51 to 60 from its third second on. The start needs
 2.35 CAWs per tile, more than the LUN has. `lab_load --cold-directories --initial-tiles 0 --warmup 0 --latency-ms 1.3` reproduces it:
 

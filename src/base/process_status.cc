@@ -12,6 +12,7 @@ namespace diskbound {
 std::optional<ProcessStatus> ReadProcessStatus(const std::filesystem::path& directory) {
   // Indexes among the fields after the command name, which may itself contain ") ".
   constexpr size_t kStateIndex = 0;
+  constexpr size_t kParentIdIndex = 1;
   constexpr size_t kUserTimeIndex = 11;
   constexpr size_t kThreadCountIndex = 17;
   constexpr size_t kStartTimeIndex = 19;
@@ -20,6 +21,7 @@ std::optional<ProcessStatus> ReadProcessStatus(const std::filesystem::path& dire
       absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
   ProcessStatus status;
   if (fields.size() <= kStartTimeIndex ||
+      !absl::SimpleAtoi(fields[kParentIdIndex], &status.parent_id) ||
       !absl::SimpleAtoi(fields[kUserTimeIndex], &status.user_time) ||
       !absl::SimpleAtoi(fields[kThreadCountIndex], &status.thread_count) ||
       !absl::SimpleAtoi(fields[kStartTimeIndex], &status.start_time)) {

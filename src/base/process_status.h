@@ -10,6 +10,7 @@ namespace diskbound {
 struct ProcessStatus {
   // As in proc(5), for example 'T' if stopped by a signal and 'Z' for a zombie.
   char state = 0;
+  int parent_id = 0;
   uint32_t thread_count = 0;
   // Clock ticks in user mode.
   uint64_t user_time = 0;

@@ -84,8 +84,17 @@ Result<Process> MemberProcesses::Open(ClusterMember member) const {
 
 Status MemberProcesses::Kill(ClusterMember member) const {
   ASSIGN_OR_RETURN(Process process, Open(member));
+  // A node's helper keeps the FUSE connection open. A request that is queued when it exits fails
+  // with ECONNABORTED, and only later ones with ENOTCONN.
+  std::vector<Process> children = process.OpenChildren();
   RETURN_IF_ERROR(KillProcess(process));
   RemovePidFile(member);
+  for (Process& child : children) {
+    if (!child.WaitForExit(kProcessTimeout)) {
+      return MakeError(ETIMEDOUT, "child process {} of {} did not exit", child.GetPid(),
+                       member.GetName());
+    }
+  }
   return {};
 }
 

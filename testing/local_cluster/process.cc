@@ -176,6 +176,22 @@ bool Process::IsStopped() const {
   return !error;
 }
 
+std::vector<Process> Process::OpenChildren() const {
+  std::vector<Process> children;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; !error && entry != end;
+       entry.increment(error)) {
+    pid_t pid = 0;
+    if (absl::SimpleAtoi(entry->path().filename().native(), &pid) &&
+        ReadProcessStatus(entry->path()).value_or(ProcessStatus()).parent_id == pid_) {
+      if (Result<Process> child = Open(pid)) {
+        children.push_back(std::move(*child));
+      }
+    }
+  }
+  return children;
+}
+
 std::optional<Duration> Process::GetCpuTime() const {
   clockid_t clock = 0;
   timespec time{};

@@ -54,6 +54,7 @@ class Process {
   void SendSignal(int signal_number) const;
   // Whether every thread has been stopped by a signal.
   [[nodiscard]] bool IsStopped() const;
+  [[nodiscard]] std::vector<Process> OpenChildren() const;
   // The user and kernel time of all threads. Empty if the process is gone.
   [[nodiscard]] std::optional<Duration> GetCpuTime() const;
   // Returns whether the process has exited.

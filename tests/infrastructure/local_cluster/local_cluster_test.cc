@@ -39,6 +39,18 @@ TEST_F(LocalClusterTest, RestartsNodeAndDiskServerWithoutLosingData) {
   EXPECT_EQ(ReadTextFile(GetMountPoint(1) / "file").value_or(""), "text");
 }
 
+TEST_F(LocalClusterTest, KillReturnsOnceTheHelperHasExited) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster({.node_count = 1}));
+  std::vector<Process> children =
+      Process::LoadPidFile(GetDirectory() / "run/node-0.pid").value().OpenChildren();
+  ASSERT_FALSE(children.empty());
+  ASSERT_THAT(GetCluster().Kill(ClusterMember::ForNode(0)), Succeeds());
+  for (Process& child : children) {
+    EXPECT_FALSE(child.IsRunning());
+  }
+  EXPECT_TRUE(HasErrorCode(ReadTextFile(GetMountPoint(0) / "file"), ENOTCONN));
+}
+
 TEST_F(LocalClusterTest, StopsPausedAndKilledNodesAndReportsCrashedOne) {
   ASSERT_NO_FATAL_FAILURE(StartCluster({.node_count = 3}));
   ASSERT_THAT(GetCluster().Pause(ClusterMember::ForNode(0)), Succeeds());

@@ -325,6 +325,19 @@ TEST_P(UpgradeTest, UnreadableJournalOfAPausedNodeNeedsAResetOfItsHost) {
   volume.ExpectNoProblem();
 }
 
+TEST_P(UpgradeTest, UnreadableOrInvalidVolumeRecordNeedsARepair) {
+  TestVolume volume(image);
+  const SectorNumber sector = Superblock::GetVolumeAddress().sector;
+  volume.RefuseSectors({sector});
+  EXPECT_THAT(volume.RunUpgrade(), FailsWithText(EUCLEAN, "run `diskbound fsck --repair` first"));
+  volume.RefuseSectors({});
+  volume.lun.GetStore().FlipBit(sector, 0);
+  EXPECT_THAT(volume.RunUpgrade(), FailsWithText(EUCLEAN, "run `diskbound fsck --repair` first"));
+  ASSERT_OK(volume.RunRepair());
+  ASSERT_OK(volume.RunUpgrade());
+  ExpectOriginalFiles(volume);
+}
+
 TEST_P(UpgradeTest, FilesSurviveTheLossOfEveryOldJournal) {
   TestVolume volume(image);
   ASSERT_OK(volume.RunUpgrade());

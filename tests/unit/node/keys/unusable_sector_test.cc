@@ -32,7 +32,7 @@ TEST_P(UnusableKeySectorTest, RecallAwaitsASlowHolderWhoseKeyListIsReadOnly) {
   RefuseSector(GetFirstKeyAddress(), /*refuses_reads=*/false);
   ASSERT_OK(Run(first_.Open(root_, file_, O_RDONLY)));
   first_hooks_.size_delay = 2 * kHeartbeatInterval;
-  ExpectSizePush(second_, 0);
+  ExpectSizePush(second_, 2);
 }
 
 TEST_P(UnusableKeySectorTest, OpenWaitsUntilEveryPeerHasReadTheSlotTable) {
@@ -45,7 +45,7 @@ TEST_P(UnusableKeySectorTest, OpenWaitsUntilEveryPeerHasReadTheSlotTable) {
     }
   });
   ASSERT_OK(Run(first_.Open(root_, file_, O_RDONLY)));
-  ExpectSizePush(second_, 0);
+  ExpectSizePush(second_, 2);
 }
 
 TEST_P(UnusableKeySectorTest, NodeThatJoinsLaterRecallsTheUnlistedKey) {

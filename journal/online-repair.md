@@ -41,6 +41,18 @@ name `damaged-N`, where the runbook's last step would have deleted the files of 
 The root directory has no entry to exchange, and its inode's address is fixed. Its sectors still need the offline repair,
 and every file needs its first block. A mirror of that block would cost each change of the root a second intent.
 
+With one node that had cached everything and one that had not, in both fencing modes:
+
+| unreadable sector | reads and publishes in subdirectories | publishes in the root |
+| --- | --- | --- |
+| 16, the inode | work | fail on the second node |
+| 17, the times | work | work |
+| 18, the root bucket as a leaf; or all of 16 to 23 | fail | fail |
+
+The caller was root. Everything works again, without a remount, once the sector does. Overwriting the bucket online was
+not built: it unlinks every top-level directory, only a scan of all inodes finds those again, and a late copy of the write
+would do so once more. A sector that stays bad needs a root at another address, which is a format change.
+
 ## Key lists and request lists
 
 An unreadable key list matches every key, so the holder could simply have continued. That gives stale data as soon as
@@ -57,6 +69,9 @@ The sweep under running nodes found that this one sector kept its host from ever
 its keys time out. Closing the journal in its backup was rejected: the refused commit may have landed, and a peer may have
 seen either outcome. So the slot stays in recovery, the host takes another and empties its old key lists, and only the
 records of the undecided transactions give `EIO`. They are decided if the sector returns.
+
+After a crash, changes of what the node had cached wait until the sector returns, or until it mounts again in the same boot.
+Peers must not empty its key lists: it may only be paused, and would trust its keys again once it reads its open journal.
 
 ## The runbook under load
 

@@ -4,6 +4,7 @@
 
 #include "format/sector_faults.h"
 #include "format/test_volume.h"
+#include "support/key_fixture.h"
 #include "tools/fsck/scrub.h"
 
 namespace diskbound::frozen {
@@ -78,9 +79,14 @@ class SweptVolume {
         })
         .value();
   }
+  // A node without cache hooks stores no size keys.
+  void EnableSizeKeysOfFirst() {
+    first->filesystem.SetCacheHooks(&first_hooks.emplace(first->process));
+  }
 
   const Credentials root;
   TestVolume volume;
+  std::optional<RecordingHooks> first_hooks;
   std::unique_ptr<TestNode> first = volume.StartNode("first");
   std::unique_ptr<TestNode> second = volume.StartNode("second");
 };
@@ -258,6 +264,11 @@ TEST_P(SectorSweepTest, SectorOfAFileOrDirectoryAffectsOnlyThatAndIsRepairedOnli
     if (owner.empty()) {
       // The root has no entry to exchange, so only an offline repair replaces its sectors.
       EXPECT_EQ(swept.Scrub().problems.at(0).path, "/");
+      swept.volume.RefuseSectors({});
+      ExpectFiles(swept, *swept.first, {});
+      ExpectFiles(swept, *swept.second, {});
+      ExpectCoherentChanges(swept, "new");
+      swept.volume.ExpectNoProblem();
       continue;
     }
     ExpectCoherentChanges(swept, owner.starts_with("tiles") ? "scenes/new" : "tiles/new");
@@ -302,6 +313,7 @@ TEST_P(SectorSweepTest, SectorOutsideFilesAndDirectoriesAffectsNoFile) {
 
 TEST_P(SectorSweepTest, KeysOfALostJournalDelayNoPeer) {
   SweptVolume swept = CopyVolume();
+  swept.EnableSizeKeysOfFirst();
   TestNode& first = *swept.first;
   const InodeId id = swept.LookUp(first, "scenes/small").value().id;
   first.Run(first.filesystem.Open(swept.root, id, O_RDONLY));
@@ -318,6 +330,33 @@ TEST_P(SectorSweepTest, KeysOfALostJournalDelayNoPeer) {
   ExpectFiles(swept, first, {});
   swept.volume.ExpectNoProblem();
   EXPECT_EQ(swept.volume.RunCheck().quarantined_block_count, 0);
+}
+
+TEST_P(SectorSweepTest, LostJournalOfACrashedNodeBlocksOnlyChangesOfWhatItCached) {
+  SweptVolume swept = CopyVolume();
+  swept.EnableSizeKeysOfFirst();
+  TestNode& peer = *swept.second;
+  const InodeId open_id = swept.LookUp(*swept.first, "scenes/small").value().id;
+  swept.first->Run(swept.first->filesystem.Open(swept.root, open_id, O_RDONLY));
+  const Slot slot = swept.volume.ReadRecord<Slot>(Superblock::GetSlotAddress(SlotIndex(0))).value();
+  swept.first->process.Crash();
+  swept.volume.RefuseSectors({superblock_.GetJournalAddress(slot.incarnation).sector});
+  swept.volume.world.RunFor(2 * superblock_.lease_period);
+  ExpectFiles(swept, peer, {});
+  ASSERT_OK(swept.PublishFile(peer, "scenes/new", "new"));
+  const AttributeChanges changes = {.size = 1};
+  const InodeId other_id = swept.LookUp(peer, "tiles/nested/file").value().id;
+  ASSERT_OK(swept.Run(peer, peer.filesystem.SetAttributes(swept.root, other_id, changes)));
+
+  // The holder may only be paused, so its key stays valid until its journal has been closed.
+  const auto result = swept.volume.world.Start(
+      peer.process, peer.filesystem.SetAttributes(swept.root, open_id, changes));
+  swept.volume.world.RunFor(superblock_.lease_period / 4);
+  EXPECT_FALSE(result->has_value());
+  swept.volume.RefuseSectors({});
+  ASSERT_TRUE(
+      swept.volume.world.RunUntil([&] { return result->has_value(); }, superblock_.lease_period));
+  ASSERT_OK(result->value());
 }
 
 TEST_P(SectorSweepTest, RebuildKeepsTheReadableEntriesAndTheMode) {

@@ -31,8 +31,7 @@ Task<Status> WaitOutCaches(const FencingAccess& access, const Slot& slot) {
     CountBranch("recovery.read_lease_awaited");
     end = start + access.superblock.GetTiming().read_lease_wait_time;
   }
-  // Only a failure detector sets `recoverer`, and it has waited already.
-  if (slot.recoverer == kNoIncarnation && access.may_have_pages) {
+  if (access.may_have_pages) {
     if (co_await access.may_have_pages(slot)) {
       end = start + access.superblock.GetTiming().takeover_delay;
     }

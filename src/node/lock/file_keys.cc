@@ -38,9 +38,9 @@ FileKeys::FileKeys(KeyHolder& keys, const OpenFiles& files) : keys_(keys), files
 
 Task<> FileKeys::DropPagesBeforeTakeover(Session& session) {
   Volume& volume = session.GetVolume();
+  session.GetChannel().GetTasks().Spawn(RunPageExpiryExtensions(session));
   while (co_await session.GetChannel().Sleep(volume.GetSuperblock().GetHeartbeatInterval())) {
-    if (session.GetMembership().IsRenewalOverdue() && hooks_ != nullptr &&
-        std::exchange(has_new_pages_, false)) {
+    if (HavePagesExpired(session) && hooks_ != nullptr && std::exchange(has_new_pages_, false)) {
       StartDrops(volume);
     }
     ReleaseUnusedKernelPagesKey(volume);
@@ -84,10 +84,34 @@ Task<Status> FileKeys::AcquireKernelPagesKey(Session& session) {
     co_return Status();
   }
   CO_ASSIGN_OR_RETURN(KeyReference reference, co_await keys_.Acquire(session, kKernelPagesKey));
-  CO_RETURN_IF_ERROR(co_await ConfirmKernelPagesKey(session));
+  CO_RETURN_IF_ERROR(co_await ExtendPageExpiry(session));
   kernel_pages_key_ = std::move(reference);
   kernel_pages_holder_ = session.GetIncarnation();
   co_return Status();
+}
+
+Task<Status> FileKeys::ExtendPageExpiry(Session& session) {
+  CO_ASSIGN_OR_RETURN(const Instant expiry_time, co_await ConfirmKernelPagesKey(session));
+  page_expiry_time_ = std::max(page_expiry_time_, expiry_time);
+  co_return Status();
+}
+
+Task<> FileKeys::RunPageExpiryExtensions(Session& session) {
+  while (co_await session.GetChannel().Sleep(session.GetVolume().GetTiming().heartbeat_interval)) {
+    if (kernel_pages_holder_ == session.GetIncarnation()) {
+      // After a failure, the pages expire unless a later attempt succeeds.
+      std::ignore = co_await ExtendPageExpiry(session);
+    }
+  }
+}
+
+Instant FileKeys::GetPageExpiryTime(Session& session) const {
+  const bool has_key = kernel_pages_holder_ == session.GetIncarnation();
+  return has_key ? page_expiry_time_ : session.GetMembership().GetOverdueTime();
+}
+
+bool FileKeys::HavePagesExpired(Session& session) const {
+  return session.GetVolume().GetRuntime().Now() > GetPageExpiryTime(session);
 }
 
 void FileKeys::ReleaseUnusedKernelPagesKey(const Volume& volume) {
@@ -103,7 +127,7 @@ void FileKeys::ReleaseUnusedKernelPagesKey(const Volume& volume) {
 }
 
 bool FileKeys::TryAdmitPages(Session& session) {
-  const bool is_admitted = !session.IsRevoked() && !session.GetMembership().IsRenewalOverdue();
+  const bool is_admitted = !session.IsRevoked() && !HavePagesExpired(session);
   has_new_pages_ |= is_admitted;
   return is_admitted;
 }

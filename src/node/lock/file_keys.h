@@ -24,6 +24,8 @@ class FileKeys {
   Task<> DropPagesBeforeRejoin(Session& session);
   // Returns whether the kernel may be given pages now, which is false while a takeover is near.
   bool TryAdmitPages(Session& session);
+  // See Filesystem::GetPageExpiryTime.
+  [[nodiscard]] Instant GetPageExpiryTime(Session& session) const;
 
   // Whether the kernel uses its cached size for a descriptor with the open(2) flags `flags`.
   [[nodiscard]] bool NeedsSizeKey(int flags) const;
@@ -38,6 +40,9 @@ class FileKeys {
   // Sets the result when the drops have ended.
   std::shared_ptr<Event> StartDrops(Volume& volume);
   Task<Status> AcquireKernelPagesKey(Session& session);
+  Task<Status> ExtendPageExpiry(Session& session);
+  Task<> RunPageExpiryExtensions(Session& session);
+  [[nodiscard]] bool HavePagesExpired(Session& session) const;
   void ReleaseUnusedKernelPagesKey(const Volume& volume);
   // Takes no file's mutex, whose holder may be waiting for the requester.
   Task<Status> RefreshCache(Session& session, Key key);
@@ -51,6 +56,8 @@ class FileKeys {
   KeyReference kernel_pages_key_;
   Incarnation kernel_pages_holder_;
   Instant kernel_pages_release_time_{};
+  // The latest result of ConfirmKernelPagesKey.
+  Instant page_expiry_time_{};
 };
 
 // Returns an inode of `file`, which has a size key, whose size is not older than that of any

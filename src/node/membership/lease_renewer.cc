@@ -70,10 +70,6 @@ Task<> LeaseRenewer::Run() {
   detector_.NotifyRevocation();
 }
 
-bool LeaseRenewer::IsRenewalOverdue() const {
-  return volume_.GetRuntime().Now() - renewal_time_ > volume_.GetTiming().renewal_overdue_time;
-}
-
 void LeaseRenewer::AddUnlistedKeyRow(uint32_t row) {
   static_assert(kKeyRowCount <= std::numeric_limits<decltype(unlisted_key_rows_)>::digits);
   CHECK(row < kKeyRowCount);

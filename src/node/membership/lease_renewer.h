@@ -34,9 +34,7 @@ class LeaseRenewer {
   [[nodiscard]] std::optional<Instant> GetReadLeaseStart() const {
     return read_lease_.GetStartTime();
   }
-  // Becomes true at least two heartbeat intervals before peers can take the node over.
-  [[nodiscard]] bool IsRenewalOverdue() const;
-  // When IsRenewalOverdue becomes true, unless a heartbeat is acknowledged.
+  // At least two heartbeat intervals before a peer that sees the heartbeats can take the node over.
   [[nodiscard]] Instant GetOverdueTime() const {
     return renewal_time_ + volume_.GetTiming().renewal_overdue_time;
   }

@@ -44,7 +44,6 @@ class Membership {
     return renewer_.GetReadLeaseStart();
   }
   // See LeaseRenewer.
-  [[nodiscard]] bool IsRenewalOverdue() const { return renewer_.IsRenewalOverdue(); }
   [[nodiscard]] Instant GetOverdueTime() const { return renewer_.GetOverdueTime(); }
   void AddUnlistedKeyRow(uint32_t row) { renewer_.AddUnlistedKeyRow(row); }
 

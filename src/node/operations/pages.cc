@@ -94,7 +94,7 @@ Task<Result<Attributes>> Filesystem::PeekAttributes(InodeId id) {
 
 std::optional<Instant> Filesystem::GetPageExpiryTime() const {
   Session* const session = node_->sessions.GetSession();
-  return session != nullptr ? std::optional(session->GetMembership().GetOverdueTime())
+  return session != nullptr ? std::optional(node_->file_keys.GetPageExpiryTime(*session))
                             : std::nullopt;
 }
 

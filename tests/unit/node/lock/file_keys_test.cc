@@ -1,7 +1,9 @@
 // When the write lock's holder recalls pages, pushes sizes, and involves its kernel in a release.
+#include "format/slot_area.h"
 #include "support/key_fixture.h"
 #include "testing/simulator/simulated_kernel.h"
 #include "tools/eviction/eviction.h"
+#include "unit/node/session/slot_support.h"
 
 namespace diskbound {
 namespace {
@@ -21,6 +23,23 @@ class FileKeysTest : public KeyFixture {
     first_hooks_.events.clear();
     MeasureEvictionOfFirst();
     EXPECT_THAT(Run(second_.Sync(AppendOnSecond())), Succeeds());
+    return first_hooks_.events;
+  }
+  // Lets `second_` take over `first_`, which has pages and whose heartbeats succeed. Returns the
+  // events of `first_` until its journal is closed.
+  std::vector<std::string> TakeOverFirstUnder(const SimulatedLun::Interceptor& interceptor) {
+    MapFile(first_, O_RDONLY);
+    first_hooks_.events.clear();
+    const Slot slot =
+        GetView().ReadRecord<Slot>(Superblock::GetSlotAddress(FindFirstSlot())).value();
+    const RecordAddress journal = first_.GetSuperblock().GetJournalAddress(slot.incarnation);
+    lun_.SetInterceptor(interceptor);
+    const Instant deadline = world_.Now() + 3 * kLeasePeriod;
+    while (!GetView().ReadRecord<Journal>(journal).value_or(Journal()).is_closed &&
+           world_.Now() < deadline) {
+      world_.RunFor(1ms);
+    }
+    EXPECT_LT(world_.Now(), deadline);
     return first_hooks_.events;
   }
   FileHandle AppendOnSecond(int flags = O_WRONLY) {
@@ -292,6 +311,51 @@ TEST_P(FileKeysTest, EvictedNodeAdmitsNoFirstPageBeforeItsRejoin) {
   EXPECT_LT(MeasureEvictionOfFirst(), kHeartbeatInterval);
   ASSERT_OK(Run(first_.PreparePageRead(handle, false)));
   EXPECT_GT(GetView().ReadRecord<KeyList>(GetFirstKeyAddress()).value().holder, evicted);
+}
+
+TEST_P(FileKeysTest, TakeoverInTheBackupWaitsForPages) {
+  const RecordAddress slot = Superblock::GetSlotAddress(FindFirstSlot());
+  first_hooks_.drop_delay = kHeartbeatInterval;
+  const auto hide_slot = [=](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.initiator == "second" && CoversRecord(command, slot);
+  };
+  EXPECT_THAT(TakeOverFirstUnder(hide_slot), ElementsAre("drop"));
+}
+
+TEST_P(FileKeysTest, PagesExpireWhileTheOwnerCannotCheckItsBackup) {
+  const RecordAddress slot = Superblock::GetSlotAddress(FindFirstSlot());
+  const RecordAddress backup = GetSlotBackupAddress(first_.GetSuperblock(), FindFirstSlot());
+  const auto hide_slot_and_stall_backup = [=](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.initiator == "second" && CoversRecord(command, slot);
+    plan.is_held = command.initiator == "first" && CoversRecord(command, backup);
+  };
+  EXPECT_THAT(TakeOverFirstUnder(hide_slot_and_stall_backup), testing::Contains("drop"));
+}
+
+TEST_P(FileKeysTest, TakeoverThatMissesBackupHeartbeatsWaitsForPages) {
+  const RecordAddress slot = Superblock::GetSlotAddress(FindFirstSlot());
+  const RecordAddress backup = GetSlotBackupAddress(first_.GetSuperblock(), FindFirstSlot());
+  first_hooks_.drop_delay = kHeartbeatInterval;
+  const auto hide_heartbeats = [=](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.initiator == "second"
+                          ? CoversRecord(command, backup)
+                          : CoversRecord(command, slot) && command.kind != Command::Kind::kRead;
+  };
+  EXPECT_THAT(TakeOverFirstUnder(hide_heartbeats), ElementsAre("drop"));
+}
+
+TEST_P(FileKeysTest, PagesOutliveDamageToEitherSectorOfTheSlot) {
+  MapFile(first_, O_RDONLY);
+  for (const RecordAddress address :
+       {Superblock::GetSlotAddress(FindFirstSlot()),
+        GetSlotBackupAddress(first_.GetSuperblock(), FindFirstSlot())}) {
+    lun_.SetInterceptor([=](const LunCommand& command, CommandPlan& plan) {
+      plan.is_refused = CoversRecord(command, address);
+    });
+    world_.RunFor(2 * kLeasePeriod);
+    Heal();
+  }
+  EXPECT_THAT(first_hooks_.events, ElementsAre());
 }
 
 TEST_P(FileKeysTest, EvictionDoesNotWaitLongAfterTheLastMapping) {

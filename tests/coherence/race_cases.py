@@ -310,6 +310,50 @@ def check_page_of_terminated_node(context):
     return load_after_exit(context, signal.SIGTERM)
 
 
+def find_child_pid(parent_pid):
+    with open(f"/proc/{parent_pid}/task/{parent_pid}/children") as file:
+        return int(file.read())
+
+
+def load_after_simultaneous_kill(context, process_names):
+    pids = {"node": context.get_server_pid()}
+    pids["helper"] = find_child_pid(pids["node"])
+    pids["watchdog"] = find_child_pid(pids["helper"])
+
+    def kill_processes():
+        for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+            for name in process_names:
+                os.kill(pids[name], signal_number)
+
+    return load_after_takeover(
+        context, kill_processes, lambda: context.kill_and_remount(pids["node"])
+    )
+
+
+@register_case
+def check_page_of_killed_watchdog_and_node(context):
+    return load_after_simultaneous_kill(context, ["watchdog", "node"])
+
+
+@register_case
+def check_page_of_killed_watchdog_and_helper(context):
+    return load_after_simultaneous_kill(context, ["watchdog", "helper"])
+
+
+@register_case
+def check_page_of_stopped_node_with_new_watchdog(context):
+    server_pid = context.get_server_pid()
+    helper_pid = find_child_pid(server_pid)
+
+    def kill_watchdog_and_stop_node():
+        os.kill(find_child_pid(helper_pid), signal.SIGKILL)
+        os.kill(server_pid, signal.SIGSTOP)
+
+    return load_after_takeover(
+        context, kill_watchdog_and_stop_node, lambda: os.kill(server_pid, signal.SIGCONT)
+    )
+
+
 @register_case
 def check_store_before_termination(context):
     server_pid = context.get_server_pid()

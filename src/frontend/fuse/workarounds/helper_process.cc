@@ -15,7 +15,6 @@
 #include <cstring>
 
 #include "base/process_status.h"
-#include "frontend/fuse/workarounds/watchdog.h"
 
 namespace diskbound {
 namespace {
@@ -73,12 +72,12 @@ class HelperServer {
     SendReply({.thread_id = getpid()});
     if (const std::unique_ptr<Job> first = ReceiveJob()) {
       mount_ = {first->descriptor, first->call.path, first->mount_device};
-      const Result<Watchdog> watchdog = Watchdog::Start(mount_);
+      Result<Watchdog> watchdog = Watchdog::Start(mount_);
       if (!watchdog) {
         return;
       }
-      SendReply({.value = static_cast<uint64_t>(watchdog->GetProcessId()), .thread_id = getpid()});
-      while (std::unique_ptr<Job> job = ReceiveJob()) {
+      SendProcessIds(*watchdog);
+      while (std::unique_ptr<Job> job = ReceiveJobAndSupervise(*watchdog)) {
         if (job->call.arguments.type == HelperCall::Type::kExpirePages) {
           watchdog->ForwardCall(job->call.arguments);
         } else {
@@ -88,7 +87,7 @@ class HelperServer {
       watchdog->RequestExit();
       // The kernel itself fails the requests that the node had read when its descriptor is closed.
       FailRequestsWhile(mount_.fuse_descriptor,
-                        [&] { return running_call_count_ > 0 || !watchdog->HasExited(); });
+                        [&] { return !watchdog->PollExit() || running_call_count_ > 0; });
     }
   }
 
@@ -117,6 +116,17 @@ class HelperServer {
                                      {header.arguments, std::move(path)},
                                      message.GetDescriptor(),
                                      header.mount_device});
+  }
+
+  std::unique_ptr<Job> ReceiveJobAndSupervise(Watchdog& watchdog) {
+    while (!watchdog.WaitForInput(socket_descriptor_)) {
+      SendProcessIds(watchdog);
+    }
+    return ReceiveJob();
+  }
+
+  void SendProcessIds(const Watchdog& watchdog) const {
+    SendReply({.value = static_cast<uint64_t>(watchdog.GetProcessId()), .thread_id = getpid()});
   }
 
   // The thread takes ownership of `job`.
@@ -224,8 +234,11 @@ void HelperProcess::Stop() {
   }
 }
 
-void HelperProcess::UnblockKilledThreads(int fuse_descriptor) const {
-  FailRequestsWhile(fuse_descriptor, [this] { return HasKilledThreads(process_id_); });
+void HelperProcess::CleanUpKilledHelper(int fuse_descriptor) const {
+  const auto has_killed_threads = [this] { return HasKilledThreads(process_id_); };
+  if (has_exited_ || has_killed_threads()) {
+    InvalidatePagesAndFailRequests({fuse_descriptor}, pages_, has_killed_threads);
+  }
 }
 
 void HelperProcess::Detach() {
@@ -260,6 +273,7 @@ Task<> HelperProcess::SendCall(uint64_t call_number, HelperCall call) {
 
 Task<> HelperProcess::NotifyWatchdog(HelperCall::Arguments arguments) {
   has_notified_watchdog_ = true;
+  pages_.ApplyCall(arguments);
   return SendCall(0, {arguments});
 }
 
@@ -316,6 +330,7 @@ void HelperProcess::ReceiveReplies() {
 }
 
 void HelperProcess::HandleExit() {
+  has_exited_ = true;
   Stop();
   on_exit_();
 }

@@ -7,7 +7,7 @@
 
 #include "base/event_loop.h"
 #include "base/synchronization.h"
-#include "frontend/fuse/workarounds/helper_calls.h"
+#include "frontend/fuse/workarounds/watchdog.h"
 
 namespace diskbound {
 
@@ -30,9 +30,9 @@ class HelperProcess {
   Status Attach(int fuse_descriptor, const std::string& mount_point, std::function<void()> on_exit);
   // Makes all running and later calls fail with ENOTCONN.
   void Stop();
-  // If the helper has been killed, fails requests until its threads have ended. One that is blocked
-  // in a notification would keep the connection open. No received request may be unanswered.
-  void UnblockKilledThreads(int fuse_descriptor) const;
+  // If the helper has been killed, does the watchdog's work, since that may have been killed too.
+  // No received request may be unanswered.
+  void CleanUpKilledHelper(int fuse_descriptor) const;
   // Lets the helper exit, and waits until the watchdog has invalidated the registered pages.
   void Detach();
 
@@ -66,6 +66,8 @@ class HelperProcess {
   pid_t process_id_ = 0;
   pid_t watchdog_id_ = 0;
   bool has_notified_watchdog_ = false;
+  RegisteredPages pages_;
+  bool has_exited_ = false;
   bool is_stopped_ = false;
 };
 

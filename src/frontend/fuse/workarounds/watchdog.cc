@@ -1,5 +1,6 @@
 #include "frontend/fuse/workarounds/watchdog.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <linux/fuse.h>
 #include <poll.h>
 #include <sys/prctl.h>
@@ -9,7 +10,6 @@
 
 #include <cstring>
 #include <future>
-#include <map>
 
 #include "base/process_status.h"
 #include "device/block_device.h"
@@ -17,20 +17,18 @@
 namespace diskbound {
 namespace {
 
-// By node id: a power of two, beyond which the inode has no page.
-using PageLimits = std::map<uint64_t, uint64_t>;
-
 bool IsRunning(const std::future<void>& call) {
   return call.valid() && call.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
 }
 
 // An invalidation blocks at the first page whose read or writeback the node has not answered. So
 // each range that takes long is invalidated again in halves, which reaches the pages behind it.
-void InvalidateAroundBlockedPages(const HelperMount& mount, const PageLimits& limits) {
+void InvalidateAroundBlockedPages(const HelperMount& mount, const RegisteredPages& pages) {
   constexpr auto kSplitDelay = std::chrono::milliseconds(5);
   constexpr size_t kMaxBlockedCallCount = 1024;
   std::vector<HelperCall::Arguments> ranges;
-  for (const auto& [node_id, limit] : limits) {
+  ranges.reserve(pages.limits.size());
+  for (const auto& [node_id, limit] : pages.limits) {
     ranges.push_back(
         {.type = HelperCall::Type::kInvalidatePages, .node_id = node_id, .size = limit});
   }
@@ -60,31 +58,31 @@ void InvalidateAroundBlockedPages(const HelperMount& mount, const PageLimits& li
   }
 }
 
+std::future<void> StartInvalidation(const HelperMount& mount, const RegisteredPages& pages) {
+  return std::async(std::launch::async, InvalidateAroundBlockedPages, mount, pages);
+}
+
 Instant ReadBootTime() {
   timespec time{};
   clock_gettime(CLOCK_BOOTTIME, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-[[noreturn]] void RunWatchdog(const HelperMount& mount, pid_t helper_id, int socket_descriptor) {
+[[noreturn]] void RunWatchdog(const HelperMount& mount, pid_t helper_id, int socket_descriptor,
+                              RegisteredPages pages) {
   constexpr std::chrono::milliseconds kPollInterval(250);
   // Without "diskbound" in its name, it outlives a `pkill -9 diskbound`.
   prctl(PR_SET_NAME, "fuse-watchdog");
   // The node notices the helper's exit by the end of this socket.
   close(STDIN_FILENO);
-  PageLimits limits;
-  Instant expiry_time = Instant::max();
-  const auto start_invalidation = [&] {
-    return std::async(std::launch::async, InvalidateAroundBlockedPages, mount, limits);
-  };
   std::future<void> invalidation;
   while (!HasKilledThreads(helper_id)) {
-    auto timeout = std::chrono::ceil<std::chrono::milliseconds>(expiry_time - ReadBootTime());
+    auto timeout = std::chrono::ceil<std::chrono::milliseconds>(pages.expiry_time - ReadBootTime());
     // Repeats, because the node can admit pages again before it has sent their expiry time.
     if (timeout.count() <= 0) {
       timeout = kPollInterval;
       if (!IsRunning(invalidation)) {
-        invalidation = start_invalidation();
+        invalidation = StartInvalidation(mount, pages);
       }
     }
     pollfd event = {socket_descriptor, POLLIN};
@@ -95,25 +93,35 @@ Instant ReadBootTime() {
     if (recv(socket_descriptor, &arguments, sizeof(arguments), 0) <= 0) {
       break;
     }
-    expiry_time = arguments.expiry_time;
-    if (arguments.size > 0) {
-      limits[arguments.node_id] = std::max(limits[arguments.node_id], arguments.size);
-    }
+    pages.ApplyCall(arguments);
   }
-  const std::future<void> last_invalidation = start_invalidation();
-  FailRequestsWhile(mount.fuse_descriptor, [&] {
-    return IsRunning(invalidation) || IsRunning(last_invalidation) || HasKilledThreads(helper_id);
-  });
+  InvalidatePagesAndFailRequests(
+      mount, pages, [&] { return IsRunning(invalidation) || HasKilledThreads(helper_id); });
   _exit(0);
 }
 
 }  // namespace
 
+void RegisteredPages::ApplyCall(const HelperCall::Arguments& arguments) {
+  expiry_time = arguments.expiry_time;
+  if (arguments.size > 0) {
+    limits[arguments.node_id] = std::max(limits[arguments.node_id], arguments.size);
+  }
+}
+
 Result<Watchdog> Watchdog::Start(const HelperMount& mount) {
+  Watchdog watchdog(mount);
+  RETURN_IF_ERROR(watchdog.ForkProcess());
+  return watchdog;
+}
+
+Status Watchdog::ForkProcess() {
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends.data()) != 0) {
     return MakeSystemError("create", "a socket pair");
   }
+  absl::Cleanup close_helper_end = [&] { close(ends[0]); };
+  const absl::Cleanup close_watchdog_end = [&] { close(ends[1]); };
   const pid_t helper_id = getpid();
   const pid_t process_id = fork();
   if (process_id < 0) {
@@ -121,13 +129,36 @@ Result<Watchdog> Watchdog::Start(const HelperMount& mount) {
   }
   if (process_id == 0) {
     close(ends[0]);
-    RunWatchdog(mount, helper_id, ends[1]);
+    RunWatchdog(mount_, helper_id, ends[1], pages_);
   }
-  close(ends[1]);
-  return Watchdog(process_id, ends[0]);
+  std::move(close_helper_end).Cancel();
+  process_id_ = process_id;
+  socket_descriptor_ = ends[0];
+  return {};
 }
 
-void Watchdog::ForwardCall(const HelperCall::Arguments& arguments) const {
+// Calls may be running. The watchdog shares only glibc's locks with them, which fork(2) resets.
+void Watchdog::ReplaceProcess() {
+  close(socket_descriptor_);
+  do {
+    usleep(1000);
+  } while (!ForkProcess());
+}
+
+bool Watchdog::WaitForInput(int descriptor) {
+  std::array<pollfd, 2> events = {{{descriptor, POLLIN}, {socket_descriptor_, POLLIN}}};
+  while (poll(events.data(), events.size(), -1) <= 0) {
+  }
+  if (events[1].revents == 0) {
+    return true;
+  }
+  TEMP_FAILURE_RETRY(waitpid(process_id_, nullptr, 0));
+  ReplaceProcess();
+  return false;
+}
+
+void Watchdog::ForwardCall(const HelperCall::Arguments& arguments) {
+  pages_.ApplyCall(arguments);
   // Fails only if the watchdog has been killed.
   std::ignore = send(socket_descriptor_, &arguments, sizeof(arguments), MSG_NOSIGNAL);
 }
@@ -135,7 +166,22 @@ void Watchdog::ForwardCall(const HelperCall::Arguments& arguments) const {
 // A call's thread may have its own copy of the descriptor, so close(2) would not end the stream.
 void Watchdog::RequestExit() const { shutdown(socket_descriptor_, SHUT_WR); }
 
-bool Watchdog::HasExited() const { return waitpid(process_id_, nullptr, WNOHANG) != 0; }
+bool Watchdog::PollExit() {
+  int status = 0;
+  const pid_t result = waitpid(process_id_, &status, WNOHANG);
+  if (result > 0 && WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) {
+    ReplaceProcess();
+    RequestExit();
+    return false;
+  }
+  return result != 0;
+}
+
+void InvalidatePagesAndFailRequests(const HelperMount& mount, const RegisteredPages& pages,
+                                    absl::FunctionRef<bool()> condition) {
+  const std::future<void> invalidation = StartInvalidation(mount, pages);
+  FailRequestsWhile(mount.fuse_descriptor, [&] { return IsRunning(invalidation) || condition(); });
+}
 
 void FailRequestsWhile(int fuse_descriptor, absl::FunctionRef<bool()> condition) {
   // The kernel refuses a buffer that cannot hold the largest write and its headers.

@@ -3,9 +3,21 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
+
 #include "frontend/fuse/workarounds/helper_calls.h"
 
 namespace diskbound {
+
+// What the calls of type kExpirePages have announced. The node, the helper and the watchdog each
+// have a copy, so that any survivor can invalidate the pages.
+struct RegisteredPages {
+  void ApplyCall(const HelperCall::Arguments& arguments);
+
+  // By node id: a power of two, beyond which the inode has no page.
+  std::map<uint64_t, uint64_t> limits;
+  Instant expiry_time = Instant::max();
+};
 
 // The watchdog invalidates the registered pages whenever their expiry time has passed, and when the
 // node or the helper ends. A killed helper's thread that is blocked in a notification keeps the
@@ -17,18 +29,30 @@ class Watchdog {
 
   [[nodiscard]] pid_t GetProcessId() const { return process_id_; }
   // `arguments` are those of a call of type kExpirePages.
-  void ForwardCall(const HelperCall::Arguments& arguments) const;
+  void ForwardCall(const HelperCall::Arguments& arguments);
+  // Returns true once `descriptor` is readable, or false after replacing a watchdog that has ended.
+  bool WaitForInput(int descriptor);
   // Makes the watchdog invalidate the pages and exit.
   void RequestExit() const;
-  [[nodiscard]] bool HasExited() const;
+  // Follows RequestExit. Returns whether the watchdog has exited, and replaces one that was killed.
+  bool PollExit();
 
  private:
-  Watchdog(pid_t process_id, int socket_descriptor)
-      : process_id_(process_id), socket_descriptor_(socket_descriptor) {}
+  explicit Watchdog(HelperMount mount) : mount_(std::move(mount)) {}
 
-  pid_t process_id_;
-  int socket_descriptor_;
+  Status ForkProcess();
+  // The previous process must have been reaped.
+  void ReplaceProcess();
+
+  HelperMount mount_;
+  RegisteredPages pages_;
+  pid_t process_id_ = 0;
+  int socket_descriptor_ = -1;
 };
+
+// Invalidates `pages`. Fails requests until that has ended and `condition` is false.
+void InvalidatePagesAndFailRequests(const HelperMount& mount, const RegisteredPages& pages,
+                                    absl::FunctionRef<bool()> condition);
 
 // Answers the requests on `fuse_descriptor`, which must be non-blocking, with ENOTCONN.
 void FailRequestsWhile(int fuse_descriptor, absl::FunctionRef<bool()> condition);

@@ -10,11 +10,15 @@ with `--lease-seconds 12 --timeout 400`, and `page_of_evicted_node` passed separ
 | 6.12.124, uid 65534 | 56 pass; `umount_durability` needs root; `syncfs_durability` excluded | not run |
 
 - Linux 6.12 sets `sync_fs` only for virtiofs. The manual had named only 6.1.
-- Five `LostLockTest` runs failed after a holder was not ready within a minute. They took 230 to 300 s; on 4876f56 and a less busy host, the
-  same tests passed in 20 to 42 s.
-- The four `KillDuringDropTest`s fail on 6.12 before any kill: their rename returns, and no blocked call is seen. **Unexplained.** Wrong guess: that the
-  2 s lease lets the pages expire first. They also fail with 10 s.
-- The rsync test failed on 6.1, whose tmpfs has no user attributes. It passes with the guest's `/tmp` on ext4.
+- Five `LostLockTest` runs failed after a Python holder was not ready within a minute, and took 230 to 300 s. Python starts in 1.4 s in an idle guest, but
+  the waiting holders each ran `sleep 0.05` in a loop. They now block on a lock. At a load average of about 100, the two largest tests took 55 and 60 s
+  before and 28 to 40 s after. All ten pass on 6.12, and on 6.1 the eight that need no `MAP_SHARED`. A load of 150 was not tried again.
+- The four `KillDuringDropTest`s failed on 6.12 before any kill, because the drop found no dirty page. FUSE sets `BDI_CAP_STRICTLIMIT`, and a new mount's
+  dirty threshold is 0. A trace showed background writeback cleaning 248 of the 256 pages, and the renaming thread the rest before its request. The test now clears
+  the mount's `strict_limit`, and all four pass. Wrong guess: that the 2 s lease lets the pages expire first.
+- The unfinished test was sqlite, whose guests were ended while it ran. Alone it passes in 92 s on 6.1 and 78 s on 6.12.
+- The rsync test failed on 6.1, whose tmpfs has no user attributes. With the guest's `/tmp` on ext4 it passes there, in 148 s.
+- One boot of 6.12 panicked with `int3` in `sched_clock_idle_wakeup_event`, before any module was loaded.
 - Without root, `cluster up` gave mounts that nobody could write to, because root owned the root directory.
 
 ## The timeouts in large_write_atomicity

@@ -10,9 +10,8 @@ namespace diskbound {
 namespace {
 
 // Each script has a directory of its own on node 0. In $CONTROL, outside the mount, it creates
-// "ready", and then waits for "continue".
-constexpr std::string_view kShellWait =
-    R"(touch "$CONTROL/ready"; until [ -e "$CONTROL/continue" ]; do sleep 0.05; done)";
+// "ready", and then waits for the lock of "continue". Polling would saturate an emulated guest.
+constexpr std::string_view kShellWait = R"(touch "$CONTROL/ready"; flock "$CONTROL/continue" true)";
 constexpr std::string_view kPythonPrelude = R"(
 import fcntl, mmap, os
 from concurrent.futures import ThreadPoolExecutor
@@ -55,6 +54,9 @@ class LostLockTest : public BothFencingModesFixture {
     PrepareDirectory(name);
     const std::filesystem::path control = GetDirectory() / name;
     MakeDirectory(control);
+    const File& lock =
+        continue_locks_.try_emplace(name, control / "continue", O_RDWR | O_CREAT).first->second;
+    ASSERT_EQ(GetErrno(flock(lock.Get(), LOCK_EX)), 0);
     processes_.emplace(
         name, Process::Spawn({.arguments = {"env", "LC_ALL=C", "CONTROL=" + control.native(),
                                             fmt::format("WAIT={}", kShellWait), "sh", "-c", script},
@@ -71,7 +73,7 @@ class LostLockTest : public BothFencingModesFixture {
   }
   void ResumeNode() { ASSERT_THAT(GetCluster().Resume(ClusterMember::ForNode(0)), Succeeds()); }
   void ContinueScript(const std::string& name) {
-    WriteFile(GetDirectory() / name / "continue", "");
+    EXPECT_EQ(GetErrno(flock(continue_locks_.at(name).Get(), LOCK_UN)), 0);
   }
 
   void ExpectResult(const std::string& name, bool is_refused) {
@@ -105,6 +107,7 @@ class LostLockTest : public BothFencingModesFixture {
 
  private:
   std::map<std::string, Process> processes_;
+  std::map<std::string, File> continue_locks_;
 };
 
 TEST_P(LostLockTest, ChangesAfterTheRejoinAreRefused) {

@@ -1,6 +1,7 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <csignal>
@@ -281,6 +282,15 @@ struct KilledProcesses {
 
 void PrintTo(const KilledProcesses& processes, std::ostream* stream) { *stream << processes.name; }
 
+// Under the strict limit, Linux 6.12 at once writes back the dirty pages of a new mount. It sends
+// copies, for which an invalidation does not wait. Has no effect if /sys is not writable.
+void DisableStrictDirtyLimit(const std::string& mount_point) {
+  const dev_t device = GetStat(mount_point).st_dev;
+  std::ofstream(fmt::format("/sys/class/bdi/{}:{}{}/strict_limit", major(device), minor(device),
+                            major(device) != 0 ? "-fuseblk" : ""))
+      << 0;
+}
+
 class KillDuringDropTest : public MountTest, public testing::WithParamInterface<KilledProcesses> {};
 
 TEST_P(KillDuringDropTest, AllProcessesExit) {
@@ -291,6 +301,7 @@ TEST_P(KillDuringDropTest, AllProcessesExit) {
   constexpr size_t kSize = 1 << 20;
   WriteFile(GetPath(0, "file"), std::string(kSize, 'a'));
   Process process = MountInForeground();
+  DisableStrictDirtyLimit(GetExtraMountPoint());
   const File file(GetExtraMountPoint() + "/file", O_RDWR);
   void* mapping = mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, file.Get(), 0);
   ASSERT_NE(mapping, MAP_FAILED);
@@ -327,6 +338,8 @@ TEST_P(KillDuringDropTest, AllProcessesExit) {
   }));
   const pid_t watchdog_id = FindHelperProcessId(helper_id);
   CHECK(watchdog_id > 1);
+  // Otherwise the helper could replace the watchdog between the two kills.
+  kill(helper_id, SIGSTOP);
   const std::array processes = {std::pair(watchdog_id, GetParam().has_watchdog),
                                 std::pair(helper_id, GetParam().has_helper),
                                 std::pair(process.GetPid(), GetParam().has_node)};

@@ -35,12 +35,40 @@ An invalidation stops at the first page that is locked for a read, and a stopped
 5 ms, for up to 1,024 blocked calls. The first version left the pages of a terminated node, which had not learned the watchdog's id and so
 unmounted without waiting for it.
 
-What remains needs pages that expire in the kernel: a paused virtual machine, a frozen cgroup, or all three processes killed.
+Nothing replaced a killed watchdog at first. A load was then stale after the node was stopped or killed, or the helper killed: three
+coherence cases, all wrong before and right now. Each process has a copy of the registered pages.
 
-## Not covered
+| option | verdict |
+| --- | --- |
+| the node stops when its watchdog ends | it fails every program, and another process must still invalidate |
+| **the helper forks a new watchdog; a node whose helper has ended invalidates by itself** | chosen |
 
-A peer that cannot read a node's slot for 16 s takes it over in the backup, although the node's own heartbeats succeed. That route waits for a
-read lease, but not for pages, which stay until the node notices the takeover. This is from reading the code.
+## A takeover in the slot's backup
+
+A peer that cannot read a node's slot for 16 s takes it over in the backup, although the node's own heartbeats succeed. The journal was closed
+while the pages were cached. The reverse had the same result: a node that heartbeats only in its backup, which the peer cannot read.
+
+| option | verdict |
+| --- | --- |
+| only wait for the key, as `evict` does | not enough: the owner's heartbeats keep extending its pages' validity |
+| count only heartbeats in the slot's sector, as read leases do | one damaged sector would block every page fault |
+| **that wait, and a heartbeat counts only after a later read of both sectors shows the slot live** | chosen; no format change |
+
+It costs a node with pages two reads a second, and a takeover one. A dead node with pages and a damaged slot sector is recovered after 32 s.
+
+Two combinations of faults stay open, by reading. Neither needs a kernel change.
+
+- The peer cannot read the slot, and the owner gets medium errors or corrupt data from the backup, which the peer can write. They then share no sector.
+- A backup heartbeat that carries no new report lands between the detector's last read and its CAW. The recovery does not wait, and pages read just then
+  stay until the owner's next read of its slot.
+
+## What needs a kernel change
+
+Pages are stale if none of the three processes could run: after a paused virtual machine or a frozen cgroup resumes, until the watchdog is scheduled, or
+permanently if all were killed at once. In Linux 6.12, a load through a present page table entry does not enter the kernel. A fault on a cached page does
+not enter FUSE either: `fuse_file_vm_ops` (fs/fuse/file.c) uses `filemap_fault` and `filemap_map_pages`, which test only that the folio is up to date.
+FUSE has timeouts for entries and attributes, but none for pages, and `fuse_abort_conn` (fs/fuse/dev.c) ends requests without invalidating any. Only
+a running process can send `FUSE_NOTIFY_INVAL_INODE`, and nothing orders it before the programs that resume with it.
 
 ## SIGTERM
 

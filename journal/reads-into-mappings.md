@@ -17,8 +17,16 @@ The helper finds the buffer in `/proc/TID/syscall` and `maps`, writes each page 
 Inspecting every read would slow all readers on a node with one SQLite index mapped. Pinning dirties a page, so a loss follows a writeback. A thread is
 inspected only if a writable page was read or written back, or a mapped file opened, since its last inspection; during a drop; or if it has ever read into a mapping.
 
-**What remains** needs a kernel change:
+## What needs a kernel change
 
-- `O_DIRECT` reads of another filesystem, and asynchronous reads, of which the node sees nothing or no buffer;
-- a thread's first read into a mapping, if its pages were dirty at the thread's previous read, and another process's `mmap` has started to write the
-  first of them back just as the node replies. This was not reproduced.
+`O_DIRECT` reads of another filesystem, asynchronous reads, and reads by a caller that the node cannot inspect. In Linux 6.12:
+
+- `invalidate_complete_folio2` (mm/truncate.c) removes every clean folio, and by design ignores its reference count, which holds the pins.
+- `fuse_file_mmap` (fs/fuse/file.c) calls `invalidate_inode_pages2` for a `FOPEN_DIRECT_IO` file without a request, so the node cannot defer it.
+- Another filesystem's read sends the node nothing. `fuse_read_in` has no buffer address, and an asynchronous caller's registers no longer hold it.
+
+## What does not
+
+A thread's first synchronous read into a mapping can be lost, if its pages were dirty at the thread's previous read, and another process's `mmap` has started to
+write the first of them back just as the node replies. This was not reproduced, and is not fixed. Inspecting every read of a process that has a shared mapping of the
+mount would close it, for a helper call per read in every SQLite WAL client. That cost was not measured.

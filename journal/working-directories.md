@@ -39,3 +39,10 @@ One run on a loaded 32-core machine, three mounts, the disk server's defaults: a
 A process that changes into the new path before the recall is served gets the new node id, and processes in the old
 one then keep the old path. With `default_permissions`, `chdir` sends no ACCESS and sets no key. A directory that is
 only open, as for `openat(descriptor, "..")`, has no key either.
+
+A complete fix needs a kernel change. `getcwd` (fs/d_path.c) builds its result with `prepend_path` under `rcu_read_lock`, and calls no
+filesystem method, so a node that is late cannot delay it. No notification moves a dentry. Only a lookup does, in `__d_unalias`
+(fs/dcache.c), which for a new parent fails with ESTALE unless it gets two locks without waiting.
+
+The three cases above could still be narrowed without one, and have not been: by a key at each `opendir`, which costs a tree walk a
+CAW per directory and misses `O_PATH`; by inspecting the caller of each GETATTR for `chdir`; and by serving a recall before a lookup of the new path.

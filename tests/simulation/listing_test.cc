@@ -99,6 +99,23 @@ TEST_P(ListingTest, ShowsThePeersSplitsAndMerges) {
   EXPECT_EQ(CountEntries(), 0);
 }
 
+TEST_P(ListingTest, RetainedPassHidesNoChange) {
+  // Enough for over 128 blocks, above which a listing retains its last pass.
+  constexpr size_t kLargeCount = 700;
+  AddEntries(0, kEntryCount, kLargeCount);
+  EXPECT_EQ(CountEntries(), kLargeCount);
+  AddEntries(0, kLargeCount, kLargeCount + 20);
+  EXPECT_EQ(CountEntries(), kLargeCount + 20);
+  AddEntries(1, kLargeCount + 20, kLargeCount + 40);
+  EXPECT_EQ(CountEntries(), kLargeCount + 40);
+  RemoveEntries(0, 1);
+  EXPECT_EQ(CountEntries(), kLargeCount + 39);
+  RemoveEntries(1, kLargeCount);
+  EXPECT_EQ(CountEntries(), 40);
+  RemoveEntries(kLargeCount, kLargeCount + 40);
+  EXPECT_EQ(CountEntries(), 0);
+}
+
 TEST_P(ListingTest, FailsOnceAPeerHasRemovedTheDirectory) {
   RemoveEntries(0, kEntryCount);
   ASSERT_EQ(

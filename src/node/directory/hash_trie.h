@@ -8,6 +8,8 @@
 
 namespace diskbound {
 
+struct ListingPass;
+
 // While a slow node changes a directory, its peers split leaves down to this depth and nobody
 // merges them, so that they rarely need the leaf that it has claimed.
 inline constexpr size_t kSpreadDepth = 3;
@@ -55,6 +57,15 @@ class HashTrie {
   // Returns why the root bucket of `directory` is no bucket: ENOENT, ENOTDIR or EIO.
   Task<Error> ClassifyMissingRoot(InodeId directory);
 
+  // The final pass of an earlier listing of `directory`, or null. It may be out of date.
+  std::shared_ptr<const ListingPass> FindLastPass(InodeId directory) {
+    const auto* const pass = last_passes_.Find(directory);
+    return pass != nullptr ? *pass : nullptr;
+  }
+  void SetLastPass(InodeId directory, std::shared_ptr<const ListingPass> pass) {
+    last_passes_.Insert(directory, std::move(pass));
+  }
+
  private:
   struct CachedInterior {
     uint64_t allocation_id = 0;
@@ -73,6 +84,8 @@ class HashTrie {
   RecordReader& reader_;
   BoundedCache<SectorNumber, CachedInterior> interiors_{kInteriorBucketCacheSize};
   PauseWatcher pause_watcher_;
+  // Of two to four large directories.
+  BoundedCache<InodeId, std::shared_ptr<const ListingPass>> last_passes_{2};
 };
 
 // Caches the top three levels of the trie, which hold about 800 tile names, with at most ten reads.

@@ -8,6 +8,7 @@
 #include "base/concurrency.h"
 #include "base/coverage.h"
 #include "node/directory/bucket_merge.h"
+#include "node/directory/listing_pass.h"
 #include "node/directory/writer_pause.h"
 #include "node/volume/backoff.h"
 
@@ -17,64 +18,12 @@ namespace {
 // The reads that a pass has in flight at most.
 constexpr size_t kConcurrency = 128;
 
-struct Subtree {
-  // The interior buckets from the root down to the parent of `children`.
-  std::vector<RecordAddress> path;
-  BlockPointer children;
-};
-
-// One version of each bucket of a trie, none pending.
-struct Pass {
-  // Fails with EIO if `bucket` makes the trie too deep, or points to a block for the second time.
-  Status AddBucket(const RecordVersion& bucket, const std::vector<RecordAddress>& ancestors) {
-    if (bucket.Is<LeafBucket>()) {
-      leaves.emplace_back(bucket.address.sector, bucket.stamp, bucket.deferred_intents);
-    } else if (const std::optional<InteriorBucket> interior =
-                   DecodeBody<InteriorBucket>(bucket.body)) {
-      // An allocation of a block has only ever one parent.
-      if (ancestors.size() == kMaxTrieDepth || !child_blocks.insert(interior->children).second) {
-        return ReportDamage(bucket.address.sector,
-                            "the directory trie is too deep or has a block twice");
-      }
-      subtrees.emplace_back(Subtree{ancestors, interior->children}).path.push_back(bucket.address);
-    } else {
-      missing.push_back(bucket.address);
-    }
-    return {};
-  }
-
-  // If `earlier` was complete before this pass began, equality shows that every leaf had its value
-  // at that instant. The age of `earlier` does not matter, because an image never repeats.
-  [[nodiscard]] bool Confirms(const Pass& earlier) const {
-    return leaves == earlier.leaves && missing.empty() && earlier.missing.empty() &&
-           unknown_intents.empty();
-  }
-
-  // The sector, the stamp and the remaining deferred intents of each leaf, sorted. They stand for
-  // one value.
-  std::vector<std::tuple<SectorNumber, Stamp, std::vector<Stamp>>> leaves;
-  // The leaves with deferred intents, which are added once their journals have been read.
-  std::vector<RecordVersionPointer> undecided_leaves;
-  // The deferred intents that were pending after the last read of a bucket, the latest first.
-  std::set<Stamp, std::greater<>> pending_intents;
-  // The deferred intents in the leaves that have committed or been pruned.
-  std::vector<Stamp> unknown_intents;
-  // RecordVersion::has_resolved_entries of any leaf.
-  bool has_resolved_entries = false;
-  // The bodies of the leaves by sector. They are decoded only if the pass is the last.
-  std::map<SectorNumber, Bytes> bodies;
-  // Addresses that held no bucket.
-  std::vector<RecordAddress> missing;
-  // One for each interior bucket.
-  std::deque<Subtree> subtrees;
-  absl::flat_hash_set<BlockPointer> child_blocks;
-  // The paths to the interior buckets whose children are all empty.
-  std::vector<std::vector<RecordAddress>> mergeable;
-};
+// The largest pass that is retained for the next listing. A block takes 1 to 5 kB.
+constexpr size_t kMaxRetainedBlockCount = 8192;
 
 // Builds a pass from the versions that this node has read or committed, without any I/O.
-Result<Pass> BuildCachedPass(RecordReader& reader, InodeId directory) {
-  Pass pass;
+Result<ListingPass> BuildCachedPass(RecordReader& reader, InodeId directory) {
+  ListingPass pass;
   const auto add_cached = [&](RecordAddress address, const std::vector<RecordAddress>& ancestors) {
     if (const RecordVersionPointer cached = reader.FindCachedRecord(address)) {
       return pass.AddBucket(*cached, ancestors);
@@ -102,9 +51,9 @@ class Lister {
         directory_(directory),
         pause_(pause) {}
 
-  Task<Result<Pass>> Run() {
+  Task<Result<ListingPass>> Run() {
     for (Backoff backoff(runner_.GetVolume(), /*max_factor=*/4);;) {
-      CO_ASSIGN_OR_RETURN(Pass pass, co_await ReadSnapshot());
+      CO_ASSIGN_OR_RETURN(ListingPass pass, co_await ReadSnapshot());
       CO_ASSIGN_OR_RETURN(const bool is_final, co_await AbortOldIntents(pass, backoff));
       if (is_final) {
         co_return pass;
@@ -115,18 +64,23 @@ class Lister {
 
  private:
   // Returns a pass that shows the directory at one instant.
-  Task<Result<Pass>> ReadSnapshot() {
+  Task<Result<ListingPass>> ReadSnapshot() {
     // A pause costs about a dozen round trips, and a pass over a small directory one.
     constexpr int kUnpausedRetryCount = 2;
     // A request between two passes makes them less likely to agree, so most follow back to back.
     constexpr int kRequestRoundTrips = 12;
-    CO_ASSIGN_OR_RETURN(const Pass cached, BuildCachedPass(runner_.GetReader(), directory_));
-    CO_ASSIGN_OR_RETURN(Pass previous, co_await ReadPass(cached.subtrees));
+    CO_ASSIGN_OR_RETURN(const ListingPass cached, BuildCachedPass(runner_.GetReader(), directory_));
+    const std::shared_ptr<const ListingPass> retained = trie_.FindLastPass(directory_);
+    // Only `cached` has this node's own changes, but the record cache may have evicted parts of it.
+    const ListingPass& last = retained ? *retained : cached;
+    const ListingPass& expected = cached.missing.empty() ? cached : last;
+    CO_ASSIGN_OR_RETURN(ListingPass previous,
+                        co_await ReadPass(expected.subtrees, last.resolved_blocks));
     if (previous.leaves.size() == 1 && !previous.has_resolved_entries &&
         previous.Confirms(previous)) {
       co_return previous;
     }
-    if (previous.Confirms(cached)) {
+    if (previous.Confirms(expected)) {
       CountBranch("listing.cached_pass_confirmed");
       co_return previous;
     }
@@ -139,7 +93,8 @@ class Lister {
         previous.subtrees.clear();
       }
       const Instant start = runtime_.Now();
-      CO_ASSIGN_OR_RETURN(Pass current, co_await ReadPass(previous.subtrees));
+      CO_ASSIGN_OR_RETURN(ListingPass current,
+                          co_await ReadPass(previous.subtrees, previous.resolved_blocks));
       for (const RecordAddress& address : current.missing) {
         if (std::ranges::count(previous.missing, address) > 0) {
           co_return ReportDamage(address.sector, "invalid directory bucket");
@@ -163,7 +118,7 @@ class Lister {
   // has omitted it. Only an intent that is older than the listing can be such a call's, so the
   // others need no abort. Returns false if one of them has committed since `pass` or is still
   // pending.
-  Task<Result<bool>> AbortOldIntents(const Pass& pass, Backoff& backoff) {
+  Task<Result<bool>> AbortOldIntents(const ListingPass& pass, Backoff& backoff) {
     RecordReader& reader = runner_.GetReader();
     std::map<Incarnation, std::vector<Stamp>> stamps_by_owner;
     for (const Stamp stamp : pass.pending_intents) {
@@ -184,7 +139,7 @@ class Lister {
   }
 
   // Reads the journals of the deferred intents in `pass.undecided_leaves`, and adds those leaves.
-  Task<Status> AddUndecidedLeaves(Pass& pass) {
+  Task<Status> AddUndecidedLeaves(ListingPass& pass) {
     RecordReader& reader = runner_.GetReader();
     std::map<Incarnation, std::vector<Stamp>> stamps_by_owner;
     for (const RecordVersionPointer& leaf : pass.undecided_leaves) {
@@ -230,10 +185,14 @@ class Lister {
 
   // Reads the root and the blocks of `expected` at once, and then descends into any others. A block
   // of `expected` that has left the trie holds no bucket, because a merge leaves tombstones.
-  Task<Result<Pass>> ReadPass(const std::deque<Subtree>& expected) {
-    Pass pass;
+  Task<Result<ListingPass>> ReadPass(const std::deque<Subtree>& expected,
+                                     const ResolvedBlocks& known_blocks) {
+    ListingPass pass;
+    pass.leaves.reserve(expected.size() * kSectorsPerBlock);
+    pass.bodies.reserve(expected.size() * kSectorsPerBlock);
+    pass.resolved_blocks.reserve(expected.size());
     const auto [root_status, status] =
-        co_await WhenBoth(ReadRoot(pass), ReadSubtrees(expected, pass));
+        co_await WhenBoth(ReadRoot(pass), ReadSubtrees(expected, known_blocks, pass));
     CO_RETURN_IF_ERROR(root_status);
     CO_RETURN_IF_ERROR(status);
     absl::flat_hash_set<BlockPointer> expected_blocks;
@@ -247,7 +206,7 @@ class Lister {
           level.push_back(pass.subtrees[index]);
         }
       }
-      CO_RETURN_IF_ERROR(co_await ReadSubtrees(level, pass));
+      CO_RETURN_IF_ERROR(co_await ReadSubtrees(level, known_blocks, pass));
     }
     if (!pass.undecided_leaves.empty()) {
       CO_RETURN_IF_ERROR(co_await AddUndecidedLeaves(pass));
@@ -259,7 +218,7 @@ class Lister {
     co_return pass;
   }
 
-  Task<Status> ReadRoot(Pass& pass) {
+  Task<Status> ReadRoot(ListingPass& pass) {
     CO_ASSIGN_OR_RETURN(
         const RecordVersionPointer root,
         co_await runner_.ReadResolvedRecord(directory_.GetAddress(kRootBucketIndex)));
@@ -269,16 +228,27 @@ class Lister {
     co_return AddBucket(root, {}, pass);
   }
 
-  Task<Status> ReadSubtrees(const std::deque<Subtree>& subtrees, Pass& pass) {
-    return ForEachConcurrently(subtrees, kConcurrency, [this, &pass](const Subtree& subtree) {
-      return ReadSubtree(subtree, pass);
-    });
+  Task<Status> ReadSubtrees(const std::deque<Subtree>& subtrees, const ResolvedBlocks& known_blocks,
+                            ListingPass& pass) {
+    return ForEachConcurrently(
+        subtrees, kConcurrency, [this, &known_blocks, &pass](const Subtree& subtree) {
+          const auto known = known_blocks.find(subtree.children);
+          return ReadSubtree(subtree, known != known_blocks.end() ? known->second : nullptr, pass);
+        });
   }
 
-  Task<Status> ReadSubtree(const Subtree& subtree, Pass& pass) {
-    CO_ASSIGN_OR_RETURN(
-        std::vector<RecordVersionPointer> children,
-        co_await runner_.GetReader().ReadRange(subtree.children.GetAddress(), kSectorsPerBlock));
+  // `known_block` is from an earlier pass, or null.
+  Task<Status> ReadSubtree(const Subtree& subtree, std::shared_ptr<const ResolvedBlock> known_block,
+                           ListingPass& pass) {
+    const auto is_unchanged = [&known_block](std::span<const Sector> images) {
+      return known_block && known_block->HasImages(images);
+    };
+    CO_ASSIGN_OR_RETURN(std::vector<RecordVersionPointer> children,
+                        co_await runner_.GetReader().ReadRange(subtree.children.GetAddress(),
+                                                               kSectorsPerBlock, is_unchanged));
+    if (children.empty()) {
+      co_return pass.AddBlock(subtree, known_block);
+    }
     bool is_empty = true;
     for (RecordVersionPointer& child : children) {
       if (child->is_pending) {
@@ -294,7 +264,7 @@ class Lister {
   }
 
   Status AddBucket(const RecordVersionPointer& bucket, const std::vector<RecordAddress>& ancestors,
-                   Pass& pass) {
+                   ListingPass& pass) {
     if (!bucket->deferred_intents.empty() && bucket->Is<LeafBucket>()) {
       pass.undecided_leaves.push_back(bucket);
       return {};
@@ -304,10 +274,11 @@ class Lister {
 
   // The cached bucket serves the next listing, and saves a lookup of its entries a round trip.
   Status AddDecidedBucket(const RecordVersionPointer& bucket,
-                          const std::vector<RecordAddress>& ancestors, Pass& pass) {
+                          const std::vector<RecordAddress>& ancestors, ListingPass& pass) {
     runner_.GetReader().CacheRecord(bucket);
+    pass.CollectResolvedBucket(bucket);
     if (bucket->Is<LeafBucket>()) {
-      pass.bodies.emplace(bucket->address.sector, bucket->body);
+      pass.bodies.emplace_back(bucket->address.sector, std::make_shared<const Bytes>(bucket->body));
       pass.has_resolved_entries |= bucket->has_resolved_entries;
     }
     return pass.AddBucket(*bucket, ancestors);
@@ -318,7 +289,7 @@ class Lister {
   HashTrie& trie_;
   const InodeId directory_;
   WriterPause& pause_;
-  // Pass::pending_intents of the first complete pass.
+  // ListingPass::pending_intents of the first complete pass.
   std::optional<std::set<Stamp, std::greater<>>> old_intents_;
   // Their journals showed them as committed before the current pass began. A large directory has
   // more of them than the reader caches.
@@ -331,7 +302,7 @@ Task<Result<std::vector<DirectoryEntry>>> ReadEntries(TransactionRunner& runner,
                                                       InodeId directory) {
   WriterPause pause(runner, directory);
   Lister lister(runner, trie, directory, pause);
-  const Result<Pass> pass = co_await lister.Run();
+  Result<ListingPass> pass = co_await lister.Run();
   co_await pause.End();
   if (!pass) {
     co_return HasErrorCode(pass, ESTALE) ? MakeError(ENOENT) : tl::unexpected(pass.error());
@@ -340,15 +311,22 @@ Task<Result<std::vector<DirectoryEntry>>> ReadEntries(TransactionRunner& runner,
   for (const std::vector<RecordAddress>& path : pass->mergeable) {
     runner.GetTasks().Spawn(MergeEmptyBuckets(runner, path));
   }
+  std::ranges::sort(pass->bodies, {}, [](const auto& element) { return element.first; });
   std::vector<DirectoryEntry> entries;
-  for (const auto& [sector, body] : pass->bodies) {
-    std::optional<LeafBucket> leaf = DecodeBody<LeafBucket>(body);
+  for (const auto& [sector, body] : std::exchange(pass->bodies, {})) {
+    std::optional<LeafBucket> leaf = DecodeBody<LeafBucket>(*body);
     if (!leaf) {
       co_return ReportDamage(sector, "invalid directory bucket");
     }
     for (DirectoryEntry& entry : leaf->entries) {
       entries.emplace_back(std::move(entry)).intent = {};
     }
+  }
+  // A smaller directory takes one round trip for a pass, and little time in the record cache.
+  if (pass->subtrees.size() > kConcurrency && pass->subtrees.size() <= kMaxRetainedBlockCount) {
+    trie.SetLastPass(directory, std::make_shared<const ListingPass>(std::move(*pass)));
+  } else if (trie.FindLastPass(directory)) {
+    trie.SetLastPass(directory, nullptr);
   }
   co_return entries;
 }

@@ -32,6 +32,16 @@ timed separately. The protocol is unchanged.
 | creates/s in the second before | 233; 261; 264 | 225; 188; 272 |
 | without writers, seconds for 100 listings on a new mount | 2.29; 2.65; 2.42 | 1.77; 1.84; 1.58 |
 
+| `bench/programs --only='opens*'`, with GDAL | before, one run | after, two runs |
+| --- | --- | --- |
+| with writers, seconds | 76.8 | 22.8; 19.3 |
+| creates/s meanwhile (in the second before) | 353 (391) | 306 (384); 345 (417) |
+| without writers, seconds | 2.14 | 2.21; 2.09 |
+| the same on FUSE's floor | 1.6 | 1.4; 1.6 |
+
+That gain is larger, probably because the directory grows for as long as the run lasts. The writers lose 10 to 20% of their rate.
+Without writers, the time is unchanged. Most of it is FUSE's floor, and the contents key takes about 6,600 CAWs for its marks.
+
 ## Roofline
 
 A pass is 8 MB in 2,000 commands. The bandwidth allows 2.3 ms, and 128 commands in flight at 1 ms allow 16 ms. It takes 27 to 48 ms, with

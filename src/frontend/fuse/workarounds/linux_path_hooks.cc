@@ -27,7 +27,7 @@ bool AvoidsNames(pid_t thread_id, const PathArgument& argument, const std::strin
       GetThreadDirectory(thread_id) +
       (argument.descriptor == AT_FDCWD ? "/cwd" : fmt::format("/fd/{}", argument.descriptor));
   const std::optional<std::string> path = ReadPathArgument(thread_id, argument.address);
-  struct statx status {};
+  struct statx status{};
   if (!path || path->starts_with('/') ||
       statx(AT_FDCWD, start.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0 ||
       fmt::format("{}:{}", status.stx_dev_major, status.stx_dev_minor) != device) {

@@ -708,7 +708,8 @@ virtual machine at a load average of 50 to 150. The SCSI back end, separate mach
 
 ### Promises and method
 
-`tests/history/contents_workloads.py` adds two workloads, which ctest does not run. The scripts were not kept.
+`tests/history/contents_workloads.py` adds two workloads. ctest now runs them, and those of `cache_workloads.py`.
+The scripts were not kept.
 
 | new promise | checked by |
 | --- | --- |
@@ -737,8 +738,9 @@ an intent and its rollback. A run has only hundreds of recalls, so such races re
 
 Three mistakes were in the checks:
 
-- `settled` counted the documented `EIO` of the `open` after a timed-out `rename`, once each in a run of 4 and of 12 nodes. Like
-  `temporaries`, it now makes that `open` unrecorded. The checker is unchanged.
+- `settled` counted the documented `EIO` of the `open` after a timed-out `rename`, once each in a run of 4 and of 12 nodes. So did
+  `temporaries` in a later run, after its unrecorded `open` had timed out in the lookup. Both now open another file until that
+  succeeds. The checker is unchanged.
 - The model took a successful `futimens` as proof that no write had been lost. FUSE passes it no descriptor, so it succeeds after a
   takeover. A mismatch now requires that `fsync` fails.
 - SQLite clients that ended with the documented SIGBUS lost their results.

@@ -25,3 +25,10 @@ add_history_test(no_faults run_history.py --repeats 0 --final-seconds 10 --lease
 add_history_test(faults run_history.py)
 add_history_test(faults_with_reservations run_history.py --reservations)
 add_history_test(faults_on_full_volume run_history.py --size 512M --fill)
+add_history_test(faults_on_caches run_history.py -o read_leases=on --reservations)
+add_history_test(faults_on_contents run_history.py -o read_leases=on)
+foreach(workloads caches contents)
+  set_property(TEST history.faults_on_${workloads}
+               APPEND PROPERTY ENVIRONMENT HISTORY_WORKLOADS=${workloads})
+  set_property(TEST history.faults_on_${workloads} PROPERTY SKIP_RETURN_CODE 77)
+endforeach()

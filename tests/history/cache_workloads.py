@@ -40,6 +40,23 @@ def report_unknown_outcome():
         raise
 
 
+@contextlib.contextmanager
+def clear_refused_rename(unrelated_path, root=None):
+    """Opens `unrelated_path` after a failed rename, so that no recorded open is refused for it."""
+    try:
+        yield
+    except OSError as error:
+        is_pending = error.errno in (errno.EIO, errno.ETIMEDOUT)
+        while is_pending:
+            try:
+                close_quietly(os.open(unrelated_path, os.O_RDONLY, dir_fd=root))
+                is_pending = False
+            except OSError as open_error:
+                # The node gets no OPEN after a failed lookup.
+                is_pending = open_error.errno in (errno.EIO, errno.ETIMEDOUT)
+        raise
+
+
 class TemporaryNameWorkload(LinearizableWorkload):
     """Records each call of a publish, while peers list, read, rename and unlink temporary names.
 
@@ -55,6 +72,9 @@ class TemporaryNameWorkload(LinearizableWorkload):
     TARGET_NAME = "png"
     descriptor = None
 
+    def create_files(self, root_path):
+        os.mknod(f"{root_path}/{self.name}/unrelated")
+
     def get_path(self, key, name):
         return f"{self.name}/{key}.{name}"
 
@@ -69,14 +89,8 @@ class TemporaryNameWorkload(LinearizableWorkload):
 
     def rename_link(self, root, key, name):
         target = self.get_path(key, self.TARGET_NAME)
-        try:
+        with clear_refused_rename(f"{self.name}/unrelated", root):
             os.rename(self.get_path(key, name), target, src_dir_fd=root, dst_dir_fd=root)
-        except OSError as error:
-            # The thread's next open of the source fails too. It must not be a recorded one.
-            if error.errno in (errno.EIO, errno.ETIMEDOUT):
-                with contextlib.suppress(OSError):
-                    self.read_file(root, key, name)
-            raise
 
     def unlink_file(self, root, key, name):
         os.unlink(self.get_path(key, name), dir_fd=root)

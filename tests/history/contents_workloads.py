@@ -6,7 +6,12 @@ import os
 import random
 import time
 
-from cache_workloads import DelegatedLockWorkload, report_unknown_outcome, switch_user
+from cache_workloads import (
+    DelegatedLockWorkload,
+    clear_refused_rename,
+    report_unknown_outcome,
+    switch_user,
+)
 from client import close_quietly, open_descriptor
 from contents import CORRUPT, decode_cell, encode_value, generate_value, read_all
 from namespace_workloads import (
@@ -54,17 +59,6 @@ def write_file(path, data):
     with open_descriptor(path, os.O_CREAT | os.O_WRONLY) as descriptor:
         os.write(descriptor, data)
         os.fsync(descriptor)
-
-
-def rename_file(source, target):
-    try:
-        os.rename(source, target)
-    except OSError as error:
-        # The thread's next open of `source` fails with EIO. It must not be a recorded one.
-        if error.errno in (errno.EIO, errno.ETIMEDOUT):
-            with contextlib.suppress(OSError):
-                read_file(source)
-        raise
 
 
 def get_spool_path(path, name):
@@ -301,6 +295,7 @@ class MovedFileTimeRegister(Register):
         for name in self.SUBDIRECTORIES:
             os.makedirs(f"{path}/{name}")
         os.mknod(f"{path}/first/file")
+        os.mknod(f"{path}/unrelated")
         self.write_value(path, self.initial_value, "utime")
 
     def open_file(self, path):
@@ -311,8 +306,8 @@ class MovedFileTimeRegister(Register):
     def write_value(self, path, value, method):
         if method == "move":
             source, target = random.sample(self.SUBDIRECTORIES, 2)
-            with contextlib.suppress(FileNotFoundError):
-                rename_file(f"{path}/{source}/file", f"{path}/{target}/file")
+            with contextlib.suppress(FileNotFoundError), clear_refused_rename(f"{path}/unrelated"):
+                os.rename(f"{path}/{source}/file", f"{path}/{target}/file")
         with contextlib.ExitStack() as stack:
             stack.callback(close_quietly, descriptor := self.open_file(path))
             os.utime(descriptor, (0, value))

@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import os
 import random
+import re
 import subprocess
 import sys
 import time
@@ -18,6 +19,17 @@ from client import Client
 from cluster import SOURCE_DIRECTORY, TIMEOUT_SECONDS, start_cluster, start_process
 from history import FAULT_WORKLOAD
 from recorder import create_directories, record_final_reads, run_concurrently
+
+SKIP_EXIT_CODE = 77
+
+
+def exit_if_unsupported():
+    workloads = os.environ.get("HISTORY_WORKLOADS")
+    min_version = {"caches": (6, 6), "contents": (6, 1)}.get(workloads)
+    version = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+    if min_version and (os.geteuid() != 0 or version < min_version):
+        print(f"the {workloads} workloads need root and Linux {min_version[0]}.{min_version[1]}")
+        sys.exit(SKIP_EXIT_CODE)
 
 
 def check_members(cluster):
@@ -113,6 +125,7 @@ def main():
     parser.add_argument("--final-seconds", type=float, default=2, help="load after the last fault")
     parser.add_argument("--fill", action="store_true", help="fill the volume; use a small --size")
     options, cluster_arguments = parser.parse_known_args()
+    exit_if_unsupported()
 
     # Without a limit, no call would time out in an outage.
     cluster_arguments += ["-o", f"io_timeout={2 * options.lease_seconds}s"]

@@ -79,7 +79,7 @@ intent instead would lose the publications since the last backup, so `InferDefer
 ## Second review
 
 A model that wrote none of the changes read every removed or changed line under `tests/`, `testing/` and `spec/` from 2710195
-to 83f1666. No mutant or Spin check was dropped; one mutant was renamed.
+to 0255607. No mutant or Spin check was dropped; one mutant was renamed.
 
 ### Less strict, and tightened
 
@@ -106,6 +106,10 @@ to 83f1666. No mutant or Spin check was dropped; one mutant was renamed.
 | `WalkEntry` ends one walk in four at its lookup | Stricter: the checker now sees answers that no later request confirms. |
 | `KillDuringDropTest` | The former case and three more; a zombie must also have no threads left. |
 | `cluster up` waits for the self-test | It replaces the wait that 4876f56 had put into one test. |
+| 59a7a61, 76bced9, 336d80c | Stricter: a longer queue, a size that only a push can give, and more assertions. |
+| feab93f, 0255607: an unrecorded `open` follows a failed `rename` | It clears the documented refusal of that thread's next `open`. The rename stays recorded, and the checker is unchanged. |
+| 288320d: `KillDuringDropTest` stops the helper first; `LostLockTest` waits by `flock` | Setup only. The `page_of_*_watchdog*` cases cover the watchdog's replacement. |
+| 320885b: `cluster kill` waits for the helper | Tests no longer see `ECONNABORTED` just after a kill. Programs can, so the manual now lists it. |
 | Skips without root, or without `MAP_SHARED` | The calls under test are impossible there, and the tests report a skip. |
 | Retargeted mutants | Each removes the same rule in the moved or renamed code. They were not rerun for this review. |
 | 85f0884, d82b568 and the other changes of benchmarks | No verification changed. Their gains are the rig's; benchmark-harness.md lists them. |

@@ -1,0 +1,32 @@
+// An open with O_TRUNC after the commit of its truncation.
+#include "support/key_fixture.h"
+
+namespace diskbound {
+namespace {
+
+class TruncatingOpenTest : public KeyFixture {};
+
+TEST_P(TruncatingOpenTest, SucceedsAlthoughALaterWriterStalls) {
+  OpenFile(first_, O_RDONLY);
+  const FileHandle writer = OpenFile(first_, O_WRONLY);
+  // The open is still pushing its size while `first_` pushes another and takes the write lock.
+  first_hooks_.size_delay = kLeasePeriod / 2;
+  const auto result = world_.Start(process_, second_.Open(root_, file_, O_RDWR | O_TRUNC));
+  world_.RunFor(std::chrono::seconds(1));
+  ASSERT_OK(Run(Append(first_, writer, "synced")));
+  ASSERT_OK(Run(first_.Sync(writer)));
+  ASSERT_OK(Run(Append(first_, writer, " later")));
+  InterceptFirst(
+      [this](const LunCommand& command, CommandPlan& plan) { plan.is_held = IsCommit(command); });
+  ASSERT_FALSE(result->has_value());
+  ASSERT_TRUE(world_.RunUntil([&] { return result->has_value(); }, 3 * kLeasePeriod));
+  ASSERT_OK(result->value());
+  first_hooks_.size_delay = {};
+  Heal();
+  EXPECT_EQ(Run(second_.GetAttributes(file_)).value().size, 12);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, TruncatingOpenTest, testing::Bool(), GetFencingModeName);
+
+}  // namespace
+}  // namespace diskbound

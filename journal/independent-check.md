@@ -703,7 +703,7 @@ on a paused node, as documented, and **after `evict` of a running node that is a
 
 ## The check of contents keys and online repair
 
-The checker wrote none of the product apart from the fix below, which has had no independent review. All runs shared a 32-core
+The checker wrote none of the product apart from the two fixes below, which have had no independent review. All runs shared a 32-core
 virtual machine at a load average of 50 to 150. The SCSI back end, separate machines, upgrades and the sanitizers were not checked.
 
 ### Promises and method
@@ -731,6 +731,8 @@ under an intent's lease. As controls, 40 s without faults gave 45 violations wit
 | --- | --- | --- |
 | **Root got `ENOENT` for an intact file during the rebuild of a small directory**, in 3 of 4 repairs. By inspection, the old directory also accepted root's new files. | review; then the script | [fixed](online-repair.md#directories) in 7bd8c84; 0 of 16 since |
 | The runbook's last step would delete the intact files of an interrupted rebuild. | review | fixed in 7bd8c84 |
+| **`open(O_TRUNC)` gave `EIO` on a healthy node.** After its commit it waited for a later, stalled writer, for a size that it did not use. | `rewrite`, in 1 run | fixed; a test reproduces it |
+| A create has the same wait, if a peer changes the new file's size before the commit's reply arrives and then stalls. | review | not reproduced or fixed |
 | SQLite said "database disk image is malformed" after a takeover. It maps `EIO` from a read to that. The descriptor had failed in all 6 cases examined, and the databases were intact. | the SQLite script | documented |
 
 **The review and the runs both missed the stale entries that 167dd5c fixed.** Those need a peer to acquire its key between the abort of
@@ -756,8 +758,10 @@ and off. Every history was linearizable, and every `fsck --verify-data` was clea
 | 3fc77e1 | the same | 650,021 | 1, the `open` above |
 | 3fc77e1 | `contents`, 12 nodes, quarantine, read leases | 220,601 | 1, likewise |
 | 3fc77e1 | 3 of the corrected `contents`, with read leases | 744,590 | 0 |
+| 0255607 | 10, of all three sets | 801,580 | 1, `O_TRUNC` |
+| 0255607 with its fix | 2 on a full volume, with reservations and read leases | 138,104 | 0 |
 
-The corrected scripts found no violation on either commit. With a lease period of 4 s, a silent holder of contents keys delayed a change by
+The corrected scripts found no violation on these commits. With a lease period of 4 s, a silent holder of contents keys delayed a change by
 0.8 to 1.2 s.
 
 | test change since 4876f56 | verdict |
@@ -766,3 +770,10 @@ The corrected scripts found no violation on either commit. With a lease period o
 | `BackupTest` and the kernel simulation lose an exemption each. | Stricter. |
 | `TransactionsThatBecomeReadyDuringACommitShareTheNext` | Replaces a test of a deleted heuristic; no safety property. |
 | The kernel simulation treats the abandoned attempt of a repeated append as uncertain. | Correct to stop requiring it, but neither version rejects a duplicate. `append` does. |
+
+### Rules D13 and D14
+
+The review found no defect. D13 uses no clock: a peer's change of the inode first raises the abort horizon, and the rename's commit
+then miscompares. Under D14 the clock decides only lookups. In a build whose lease never expired, lookups were stale after 286 of 429
+changes of the names by a peer, but every rename gave the right result and `fsck` was clean. A later call can still act on the inode
+from a stale lookup, so the manual no longer says that a missed pause affects no change.

@@ -56,11 +56,30 @@ while the pages were cached. The reverse had the same result: a node that heartb
 
 It costs a node with pages two reads a second, and a takeover one. A dead node with pages and a damaged slot sector is recovered after 32 s.
 
-Two combinations of faults stay open, by reading. Neither needs a kernel change.
+Two combinations of faults were then found by reading, and reproduced in `FileKeysTest`.
 
-- The peer cannot read the slot, and the owner gets medium errors or corrupt data from the backup, which the peer can write. They then share no sector.
-- A backup heartbeat that carries no new report lands between the detector's last read and its CAW. The recovery does not wait, and pages read just then
-  stay until the owner's next read of its slot.
+**No shared sector.** The peer cannot read one of the slot's sectors, and the owner cannot read the other, so it never saw its takeover. To the owner, that
+looks like one damaged sector.
+
+| option | verdict |
+| --- | --- |
+| no pages, or a rejoin, while either sector is unreadable | one damaged sector would block every page fault, or lose locks |
+| a request, or a mark in the key list | a third fault hides that too, or the recovery must wait for a damaged sector |
+| a new flag in the journal | a format change |
+| **the recovery first sets the journal's `abort_horizon` to its maximum** | chosen: no recovery ends without writing that sector |
+
+It costs each recovery a read and a CAW. The owner reads its journal only while a sector does not show it live. The mark precedes the read of the key, and does
+not depend on it: otherwise an owner could store the key and find its journal unmarked between that read and the closing.
+
+**A backup heartbeat without a new report** landed between the detector's last read and its CAW. The recovery compares only `heartbeat_count` there, and did not wait.
+
+| option | verdict |
+| --- | --- |
+| every recovery of a node with pages waits | 32 s instead of 16 s after an ordinary crash |
+| the detector compares the backup's image after its CAW | any other node may already be recovering the slot |
+| **a backup heartbeat counts from when its report was first sent** | chosen: a detector has either waited 16 s since it saw that count, or the recovery finds a higher one |
+
+Page faults now wait if a node's slot sector fails and its reports also stall for 13 s. `spec/kernel_pages.pml` has one sector per slot, and covers neither case.
 
 ## What needs a kernel change
 

@@ -20,10 +20,26 @@ Task<Result<bool>> EndCommands(const FencingAccess& access, const Slot& slot) {
   co_return status.map([] { return true; });
 }
 
+// The journal is the only sector that every recovery must be able to write.
+Task<Status> AnnounceTakeover(RecordAccess<Journal>& access) {
+  for (bool is_announced = false; !is_announced;) {
+    CO_ASSIGN_OR_RETURN(Journal journal, co_await access.Read());
+    if (IsTakeoverAnnounced(journal)) {
+      break;
+    }
+    journal.abort_horizon = UINT64_MAX;
+    CO_ASSIGN_OR_RETURN(is_announced, co_await access.Replace(std::move(journal)));
+  }
+  co_return Status();
+}
+
 // `slot` has been read after its takeover, so the owner's last read lease has already begun.
 Task<Status> WaitOutCaches(const FencingAccess& access, const Slot& slot) {
   if (slot.state != SlotState::kRecovering) {
     co_return Status();
+  }
+  if (access.may_have_pages != nullptr) {
+    CO_RETURN_IF_ERROR(co_await AnnounceTakeover(access.journal));
   }
   const Instant start = access.runtime.Now();
   Instant end = start;

@@ -40,6 +40,11 @@ struct FencedIncarnation {
   bool is_quiescent = false;
 };
 
+// Whether a recovery has begun. An owner that cannot read both sectors of its slot relies on this.
+inline bool IsTakeoverAnnounced(const Journal& journal) {
+  return journal.is_closed || journal.abort_horizon == UINT64_MAX;
+}
+
 // Takes the slot over if `victim` holds it as live. Returns its value afterwards, or nothing if
 // `victim` has left the slot. `has_stopped` asserts that `victim` answers no more calls.
 Task<Result<std::optional<Slot>>> EndLease(RecordAccess<Slot>& access, Incarnation victim,
@@ -49,9 +54,9 @@ Task<Result<std::optional<Slot>>> EndLease(RecordAccess<Slot>& access, Incarnati
 // value.
 Task<Result<Journal>> CloseJournal(RecordAccess<Journal>& access);
 
-// Ends the lease of `victim`, preempts its key, waits out its read lease and pages, and closes its
-// journal. Returns nothing if `victim` has left the slot. Any number of callers may run it
-// concurrently.
+// Ends the lease of `victim`, preempts its key, announces that in its journal, waits out its read
+// lease and pages, and closes the journal. Returns nothing if `victim` has left the slot. Any
+// number of callers may run it concurrently.
 Task<Result<std::optional<FencedIncarnation>>> FenceIncarnation(const FencingAccess& access,
                                                                 Incarnation victim);
 

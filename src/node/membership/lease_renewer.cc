@@ -114,7 +114,12 @@ Task<Status> LeaseRenewer::SendHeartbeat(HeartbeatSeries& series, WriteFunction 
   // A report that is not ready in time goes into a later heartbeat.
   co_await reporter_.RequestReport();
   if (reporter_.GetLatestReport().number >= series.min_report_number) {
+    if (reporter_.GetLatestReport().number >
+        std::max(sector_series_.report.number, backup_series_.report.number)) {
+      latest_report_time_ = start;
+    }
     series.report = reporter_.GetLatestReport();
+    series.report_time = latest_report_time_;
   }
   Slot next = slot_.value;
   next.needs_space = pressure_.IsSignaledLocally();
@@ -130,7 +135,9 @@ Task<Status> LeaseRenewer::SendHeartbeat(HeartbeatSeries& series, WriteFunction 
   const Status status = co_await (this->*write)(std::move(next));
   series.min_report_number = reporter_.GetNextNumber();
   if (status) {
-    renewal_time_ = std::max(renewal_time_, start);
+    // A takeover compares the image of the slot's sector, but only the backup's `heartbeat_count`.
+    const bool is_backup = &series == &backup_series_;
+    renewal_time_ = std::max(renewal_time_, is_backup ? series.report_time : start);
     NotifyDetector(start);
   }
   co_return status;

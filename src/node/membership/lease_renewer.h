@@ -46,6 +46,8 @@ class LeaseRenewer {
   struct HeartbeatSeries {
     // What the last heartbeat carried.
     NumberedReport report;
+    // The start of the first heartbeat of either series that carried `report`.
+    Instant report_time{};
     // GracePeriod requires that a report be started after the previous heartbeat of its series.
     uint64_t min_report_number = 0;
     // When the next heartbeat is due without space pressure.
@@ -78,7 +80,9 @@ class LeaseRenewer {
   HeartbeatSeries sector_series_;
   HeartbeatSeries backup_series_;
   Instant next_counted_time_{};
-  // When the latest heartbeat that has been acknowledged was started.
+  // The `report_time` of the latest report that a heartbeat has carried.
+  Instant latest_report_time_{};
+  // When the latest acknowledged heartbeat that a takeover cannot overlook was started.
   Instant renewal_time_ = volume_.GetRuntime().Now();
   // How long the last compare-and-write of the slot's sector took.
   Duration last_delay_{};

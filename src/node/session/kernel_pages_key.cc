@@ -3,6 +3,7 @@
 #include "format/slot_area.h"
 #include "format/slot_state.h"
 #include "node/membership/slot_table.h"
+#include "protocol/fencing.h"
 
 namespace diskbound {
 namespace {
@@ -51,8 +52,16 @@ Task<Result<Instant>> ConfirmKernelPagesKey(Session& session) {
     co_return MakeError(ErrorKind::kUnavailable, "slot {} is damaged and its backup is outdated",
                         index);
   }
-  if (slot->value.state != SlotState::kLive ||
-      slot->value.incarnation != session.GetIncarnation()) {
+  bool is_taken_over = !IsLive(*slot) || slot->value.incarnation != session.GetIncarnation();
+  // A sector that is damaged for this node may be intact for a peer, and hold its takeover.
+  if (!is_taken_over && (slot->is_damaged || !slot->backup_heartbeat)) {
+    const auto journal = co_await session.GetReader().ReadJournal(session.GetIncarnation());
+    if (!journal) {
+      co_return MakeError(ErrorKind::kUnavailable, "{}", journal.error().ToString());
+    }
+    is_taken_over = IsTakeoverAnnounced(journal->value);
+  }
+  if (is_taken_over) {
     session.GetChannel().Revoke("a peer took over the slot");
     co_return MakeError(ErrorKind::kRevoked);
   }

@@ -30,17 +30,22 @@ class FileKeysTest : public KeyFixture {
   std::vector<std::string> TakeOverFirstUnder(const SimulatedLun::Interceptor& interceptor) {
     MapFile(first_, O_RDONLY);
     first_hooks_.events.clear();
+    lun_.SetInterceptor(interceptor);
+    WaitUntilClosed(GetFirstJournalAddress());
+    return first_hooks_.events;
+  }
+  RecordAddress GetFirstJournalAddress() {
     const Slot slot =
         GetView().ReadRecord<Slot>(Superblock::GetSlotAddress(FindFirstSlot())).value();
-    const RecordAddress journal = first_.GetSuperblock().GetJournalAddress(slot.incarnation);
-    lun_.SetInterceptor(interceptor);
+    return first_.GetSuperblock().GetJournalAddress(slot.incarnation);
+  }
+  void WaitUntilClosed(RecordAddress journal) {
     const Instant deadline = world_.Now() + 3 * kLeasePeriod;
     while (!GetView().ReadRecord<Journal>(journal).value_or(Journal()).is_closed &&
            world_.Now() < deadline) {
       world_.RunFor(1ms);
     }
     EXPECT_LT(world_.Now(), deadline);
-    return first_hooks_.events;
   }
   FileHandle AppendOnSecond(int flags = O_WRONLY) {
     const FileHandle handle = OpenFile(second_, flags);
@@ -342,6 +347,59 @@ TEST_P(FileKeysTest, TakeoverThatMissesBackupHeartbeatsWaitsForPages) {
                           : CoversRecord(command, slot) && command.kind != Command::Kind::kRead;
   };
   EXPECT_THAT(TakeOverFirstUnder(hide_heartbeats), ElementsAre("drop"));
+}
+
+TEST_P(FileKeysTest, OwnerWithAnUnreadableBackupFindsItsTakeoverInTheJournal) {
+  const RecordAddress slot = Superblock::GetSlotAddress(FindFirstSlot());
+  const RecordAddress backup = GetSlotBackupAddress(first_.GetSuperblock(), FindFirstSlot());
+  const auto share_no_sector = [=](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = CoversRecord(command, command.initiator == "first" ? backup : slot);
+  };
+  EXPECT_THAT(TakeOverFirstUnder(share_no_sector), testing::Contains("drop"));
+}
+
+TEST_P(FileKeysTest, OwnerWithAnUnreadableSlotFindsItsTakeoverInTheJournal) {
+  const RecordAddress slot = Superblock::GetSlotAddress(FindFirstSlot());
+  const RecordAddress backup = GetSlotBackupAddress(first_.GetSuperblock(), FindFirstSlot());
+  const auto share_no_sector = [=](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = CoversRecord(command, command.initiator == "first" ? slot : backup);
+  };
+  EXPECT_THAT(TakeOverFirstUnder(share_no_sector), testing::Contains("drop"));
+}
+
+TEST_P(FileKeysTest, BackupHeartbeatWithoutANewReportDoesNotExtendPages) {
+  const SlotIndex index = FindFirstSlot();
+  const RecordAddress slot = Superblock::GetSlotAddress(index);
+  const RecordAddress backup = GetSlotBackupAddress(first_.GetSuperblock(), index);
+  const RecordAddress open_list = first_.GetSuperblock().GetOpenListAddress(index, 0);
+  const RecordAddress journal = GetFirstJournalAddress();
+  MapFile(first_, O_RDONLY);
+  bool is_backup_stalled = false;
+  lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    const bool is_slot_swap = command.kind != Command::Kind::kRead && CoversRecord(command, slot);
+    if (command.initiator == "first") {
+      plan.is_refused = is_slot_swap;
+      plan.is_request_lost = CoversRecord(command, open_list);
+      plan.is_held = is_backup_stalled && CoversRecord(command, backup);
+    } else if (is_slot_swap && std::exchange(is_backup_stalled, false)) {
+      plan.request_delay = 4 * kHeartbeatInterval;
+    }
+  });
+  // Reports now need the open list, and so never complete.
+  for (size_t count = 0; count <= Slot::kMaxOpenInodeCount; ++count) {
+    const InodeId id = WriteDurably(second_, std::to_string(count), "data");
+    ASSERT_OK(Run(first_.Open(root_, id, O_RDONLY)));
+  }
+  world_.RunFor(4 * kHeartbeatInterval);
+  is_backup_stalled = true;
+  for (const Instant deadline = world_.Now() + 2 * kLeasePeriod;
+       is_backup_stalled && world_.Now() < deadline;) {
+    world_.RunFor(1ms);
+  }
+  lun_.ReleaseHeldCommands();
+  WaitUntilClosed(journal);
+  EXPECT_LT(first_.GetPageExpiryTime().value_or(Instant::max()), process_.Now());
+  Heal();
 }
 
 TEST_P(FileKeysTest, PagesOutliveDamageToEitherSectorOfTheSlot) {

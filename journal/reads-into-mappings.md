@@ -25,8 +25,23 @@ inspected only if a writable page was read or written back, or a mapped file ope
 - `fuse_file_mmap` (fs/fuse/file.c) calls `invalidate_inode_pages2` for a `FOPEN_DIRECT_IO` file without a request, so the node cannot defer it.
 - Another filesystem's read sends the node nothing. `fuse_read_in` has no buffer address, and an asynchronous caller's registers no longer hold it.
 
-## What does not
+## A writeback that the node has not received
 
-A thread's first synchronous read into a mapping can be lost, if its pages were dirty at the thread's previous read, and another process's `mmap` has started to
-write the first of them back just as the node replies. This was not reproduced, and is not fixed. Inspecting every read of a process that has a shared mapping of the
-mount would close it, for a helper call per read in every SQLite WAL client. That cost was not measured.
+A thread's first read into a mapping was not inspected if its pages were dirty at the thread's previous read. An `mmap` may have queued the first page's WRITE
+just as the node replies. Whether that loses data depends on `fuse_writepage_args_page_fill` (fs/fuse/file.c):
+
+- In Linux 6.12, it copies the page before it queues the WRITE. The reply then fills a clean page, which the `mmap` keeps locked until it has removed it.
+- Since 6.16 (commit 0c58a97f919c), the page is copied when the node reads the WRITE. One thread receives and replies, so the WRITE is either an event
+  before the reply or has the reply's data.
+
+The loss was not reproduced, and the fix has not run on such a kernel. The tests check which reads are inspected.
+
+| option, before 6.16 | verdict |
+| --- | --- |
+| cache the addresses of a process's mappings | `mremap` changes them without a request |
+| retrieve each written page again by `FUSE_NOTIFY_RETRIEVE` | not built; it copies all writeback twice |
+| a helper call for every read of a process with a shared mapping | correct; 3.5 to 3.6 ms for a read that took 11 to 15 µs |
+| **that, unless a worker thread finds the buffer anonymous in `/proc/TID/pagemap`** | chosen: 54 to 140 µs, against 15 to 19 |
+
+The figures are medians of 1,500 cached reads of 4 KiB, in three alternating runs at a load average of 70 to 100 on 32 cores, so they mostly measure
+waits for a CPU. `setarch --uname-2.6` selected the old kernels' path. A vectored read always takes the helper call.

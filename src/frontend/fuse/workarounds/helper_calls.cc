@@ -144,10 +144,11 @@ Result<uint64_t> CopyToMappedBuffer(const HelperMount& mount,
   const std::string path =
       fmt::format("/proc/{}/fd/{}", request.caller_thread_id, static_cast<int>(call.arguments[0]));
   // The sender of an asynchronous request may be in any other call.
-  if (!call.GetReadOffset() || !IsExpectedInode(mount, request, AT_FDCWD, path.c_str())) {
-    return 0;
-  }
-  return FillMappedBuffer(request, call, mount.device);
+  const bool is_read =
+      call.GetReadOffset() && IsExpectedInode(mount, request, AT_FDCWD, path.c_str());
+  ASSIGN_OR_RETURN(const MappingUse use,
+                   FillMappedBuffer(request, is_read ? call : SystemCall(), mount.device));
+  return static_cast<uint64_t>(use);
 }
 
 Result<int> OpenInMount(const HelperMount& mount, const std::string& path, int flags) {

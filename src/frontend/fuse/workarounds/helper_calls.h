@@ -57,9 +57,9 @@ struct HelperMount {
 // Returns the device of the file at `path` without a FUSE request for that file, or 0.
 dev_t ReadCachedDevice(const std::string& path);
 
-// Blocks until `call` has ended. Returns the size for kReadSize and kCopyToMappedBuffer, and
-// otherwise 0. A thread can make only one call, which may close `mount.fuse_descriptor` for that
-// thread.
+// Blocks until `call` has ended. Returns the size for kReadSize, a MappingUse for
+// kCopyToMappedBuffer, and otherwise 0. A thread can make only one call, which may close
+// `mount.fuse_descriptor` for that thread.
 Result<uint64_t> ExecuteHelperCall(const HelperMount& mount, const HelperCall& call);
 
 }  // namespace diskbound

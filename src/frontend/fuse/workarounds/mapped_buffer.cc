@@ -1,5 +1,6 @@
 #include "frontend/fuse/workarounds/mapped_buffer.h"
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
@@ -80,15 +81,40 @@ Status StoreAndVerify(pid_t thread_id, char* data, MemoryRange target) {
 
 }  // namespace
 
-Result<uint64_t> FillMappedBuffer(const HelperCall::Arguments& request, const SystemCall& call,
-                                  dev_t device) {
+bool HasAnonymousBuffer(pid_t thread_id, const SystemCall& call, uint64_t offset, uint64_t size) {
+  // Bits of an entry of /proc/PID/pagemap.
+  constexpr uint64_t kPresentBit = uint64_t{1} << 63;
+  constexpr uint64_t kFilePageBit = uint64_t{1} << 61;
+  const std::optional<uint64_t> call_offset = call.GetReadOffset();
+  if (!call_offset || (call.number != SYS_read && call.number != SYS_pread64)) {
+    return false;
+  }
+  const uint64_t page_size = getpagesize();
+  const uint64_t address = call.arguments[1] + (offset - *call_offset);
+  std::vector<uint64_t> entries((address % page_size + size + page_size - 1) / page_size);
+  const int descriptor =
+      open(fmt::format("/proc/{}/pagemap", thread_id).c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) {
+    return false;
+  }
+  // An entry that is not read stays 0, and so counts as absent.
+  std::ignore = pread(descriptor, entries.data(), entries.size() * sizeof(uint64_t),
+                      static_cast<off_t>(address / page_size * sizeof(uint64_t)));
+  close(descriptor);
+  return std::ranges::all_of(entries, [](uint64_t entry) {
+    return (entry & (kPresentBit | kFilePageBit)) == kPresentBit;
+  });
+}
+
+Result<MappingUse> FillMappedBuffer(const HelperCall::Arguments& request, const SystemCall& call,
+                                    dev_t device) {
   const std::optional<uint64_t> call_offset = call.GetReadOffset();
   const auto thread_id = static_cast<pid_t>(request.caller_thread_id);
-  if (!call_offset) {
-    return 0;
-  }
   const std::vector<MemoryRange> mappings = ListSharedMappings(thread_id, device);
-  uint64_t copied_size = 0;
+  MappingUse use = mappings.empty() ? MappingUse::kNone : MappingUse::kOutsideBuffer;
+  if (!call_offset) {
+    return use;
+  }
   uint64_t next_offset = *call_offset;
   for (const MemoryRange buffer : ListBuffers(thread_id, call)) {
     const uint64_t buffer_offset = std::exchange(next_offset, next_offset + buffer.size);
@@ -109,10 +135,10 @@ Result<uint64_t> FillMappedBuffer(const HelperCall::Arguments& request, const Sy
         return MakeError(EFAULT);
       }
       RETURN_IF_ERROR(StoreAndVerify(thread_id, data.data(), {begin, data.size()}));
-      copied_size += data.size();
+      use = MappingUse::kInBuffer;
     }
   }
-  return copied_size;
+  return use;
 }
 
 }  // namespace diskbound

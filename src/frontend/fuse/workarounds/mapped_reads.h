@@ -5,25 +5,29 @@
 
 #include <set>
 
-#include "base/bounded_cache.h"
-#include "base/limits.h"
+#include "frontend/fuse/workarounds/inspection_history.h"
 #include "frontend/fuse/workarounds/linux_kernel.h"
+#include "frontend/fuse/worker_pool.h"
 #include "node/cache/kernel_cache.h"
 
 namespace diskbound {
 
 // The kernel pins the buffer's pages before it sends READ, and copies the reply into them even if
 // they have left the page cache since. No request says where the buffer is. But pinning makes a
-// page dirty, so writeback precedes its loss, and only then is the reading thread inspected.
+// page dirty, so writeback precedes its loss, and most reads need no inspection of their thread.
 class MappedReads {
  public:
-  MappedReads(HelperProcess& helper, const LinuxKernel& kernel, const KernelCache& cache)
-      : helper_(helper), kernel_(kernel), cache_(cache) {}
+  MappedReads(WorkerPool& workers, HelperProcess& helper, const LinuxKernel& kernel,
+              const KernelCache& cache);
 
   // Records a page read or a writeback of `inode`.
   void RecordPageTransfer(KernelInode inode);
   // Records an open, after which the kernel may invalidate the pages of `inode` by itself.
-  void RecordOpen(KernelInode inode) { event_count_ += mapped_inodes_.count(inode); }
+  void RecordOpen(KernelInode inode) {
+    if (mapped_inodes_.contains(inode)) {
+      history_.RecordEvent();
+    }
+  }
 
   // Whether CopyToMappedBuffer must precede the reply to a READ of `thread_id`.
   bool MayHaveLostBuffer(pid_t thread_id);
@@ -33,19 +37,13 @@ class MappedReads {
                                   std::span<const iovec> parts);
 
  private:
-  struct ThreadHistory {
-    // `event_count_` at the last inspection.
-    uint64_t event_count = 0;
-    bool has_used_mapping = false;
-  };
-
+  WorkerPool& workers_;
   HelperProcess& helper_;
   const LinuxKernel& kernel_;
   const KernelCache& cache_;
   // Includes every open inode that has had writable pages.
   std::set<KernelInode> mapped_inodes_;
-  uint64_t event_count_ = 0;
-  BoundedCache<pid_t, ThreadHistory> threads_{kThreadHistorySize};
+  InspectionHistory history_;
 };
 
 }  // namespace diskbound

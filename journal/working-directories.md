@@ -34,15 +34,21 @@ Only the last was built here.
 One run on a loaded 32-core machine, three mounts, the disk server's defaults: a first `chdir` took 3.3 ms (mean of
 400). Renaming a directory took 73 and 92 ms while a peer held its key, and 8 ms once that key had expired.
 
+## Three cases without a key
+
+Each kept the old path permanently, and now has a test in `working_directory_test.cc`.
+
+| case | rejected | chosen |
+| --- | --- | --- |
+| Another process enters the new path before the recall, and its new node id takes the watch. | Serving the recall inside that lookup, which may hold the locks that the helper needs. | The ACCESS of its `chdir` holds no lock. It moves the old dentry and fails with ESTALE, at which the kernel repeats the call once. |
+| A directory is only open. | A key at each `opendir`: a CAW per directory of a tree walk, and in a publish that syncs its directory. | A key once it has been open at two scans, a second apart, for up to 64 directories. |
+| With `default_permissions`, `chdir` sends GETATTR instead of ACCESS. | Inspecting the caller of each GETATTR: two thread switches per name of every path. | Each second, the queried directories are compared with the working directories in `/proc`. |
+
 ## What remains
 
-A process that changes into the new path before the recall is served gets the new node id, and processes in the old
-one then keep the old path. With `default_permissions`, `chdir` sends no ACCESS and sets no key. A directory that is
-only open, as for `openat(descriptor, "..")`, has no key either.
+The last two are late for up to 2 s, and `O_PATH` sends no OPENDIR. An `open` of the new path before the correction creates a second dentry, as does a
+`chdir` with `default_permissions`, and `fchdir` is not repeated after ESTALE. Only one dentry can have the name, and `getcwd` fails in one that has lost it.
 
 A complete fix needs a kernel change. `getcwd` (fs/d_path.c) builds its result with `prepend_path` under `rcu_read_lock`, and calls no
 filesystem method, so a node that is late cannot delay it. No notification moves a dentry. Only a lookup does, in `__d_unalias`
 (fs/dcache.c), which for a new parent fails with ESTALE unless it gets two locks without waiting.
-
-The three cases above could still be narrowed without one, and have not been: by a key at each `opendir`, which costs a tree walk a
-CAW per directory and misses `O_PATH`; by inspecting the caller of each GETATTR for `chdir`; and by serving a recall before a lookup of the new path.

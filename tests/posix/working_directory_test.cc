@@ -72,6 +72,53 @@ TEST_F(WorkingDirectoryTest, ChangeToADescriptorOfAMovedDirectoryGivesItsNewPath
   });
 }
 
+TEST_F(WorkingDirectoryTest, PathFollowsARenameIfAnotherThreadEntersTheNewPathFirst) {
+  RunInDirectory(GetPath(0, "queued/job"), [&] {
+    std::string source = "queued/job";
+    for (const std::string target : {"running/job", "done/job", "queued/retry", "running/retry"}) {
+      std::latch renamed(1);
+      const std::jthread other_thread(RunInDirectory, "/", [&] {
+        while (chdir(GetPath(0, target).c_str()) != 0 && !HasFailure()) {
+          EXPECT_EQ(errno, ENOENT);
+        }
+        renamed.wait();
+        EXPECT_EQ(GetWorkingDirectory(), GetPath(0, target));
+      });
+      RenameOnNode(1, std::exchange(source, target), target);
+      renamed.count_down();
+      ASSERT_TRUE(WaitUntil([&] { return GetWorkingDirectory() == GetPath(0, target); }));
+    }
+  });
+}
+
+TEST_F(WorkingDirectoryTest, ParentOfAnOpenDirectoryFollowsRenames) {
+  const File directory(GetPath(0, "queued/job"), O_RDONLY | O_DIRECTORY);
+  const std::string state_path = fmt::format("/proc/self/fd/{}/../state", directory.Get());
+  RenameOnNode(1, "queued/job", "running/job");
+  ASSERT_TRUE(WaitUntil([&] { return ReadFile(state_path) == "running"; }));
+  RenameOnNode(1, "running/job", "done/job");
+  EXPECT_EQ(ReadFile(state_path), "done");
+}
+
+class KernelPermissionsWorkingDirectoryTest : public WorkingDirectoryTest {
+ protected:
+  [[nodiscard]] ClusterOptions GetClusterOptions() const override {
+    ClusterOptions options = WorkingDirectoryTest::GetClusterOptions();
+    options.mount_arguments = {"-o", "default_permissions"};
+    return options;
+  }
+};
+
+TEST_F(KernelPermissionsWorkingDirectoryTest, PathFollowsRenames) {
+  RunInDirectory(GetPath(0, "queued/job"), [&] {
+    RenameOnNode(1, "queued/job", "running/job");
+    ASSERT_TRUE(WaitUntil([&] { return GetWorkingDirectory() == GetPath(0, "running/job"); }));
+    RenameOnNode(1, "running/job", "done/job");
+    EXPECT_EQ(GetWorkingDirectory(), GetPath(0, "done/job"));
+    EXPECT_EQ(ReadFile("../state"), "done");
+  });
+}
+
 TEST_F(WorkingDirectoryTest, NodesThatMoveEachOthersDirectoryDoNotDeadlock) {
   const std::array<std::string, 2> names = {"job", "other"};
   MakeDirectory(GetPath(0, "queued/other"));

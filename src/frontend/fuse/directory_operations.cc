@@ -17,7 +17,9 @@ Task<Status> OpenDirectory(Request& request, fuse_ino_t node_id, fuse_file_info 
     CO_RETURN_IF_ERROR(co_await mount.filesystem.ValidatePathWalk());
   }
   const fuse_file_info file{.fh = mount.directory_streams.OpenStream()};
-  request.Reply(fuse_reply_open, &file);
+  if (request.Reply(fuse_reply_open, &file)) {
+    mount.directory_paths.RecordOpen(node_id);
+  }
   co_return Status();
 }
 
@@ -61,7 +63,8 @@ Task<Status> ReadDirectory(Request& request, fuse_ino_t node_id, size_t size, of
   co_return Status();
 }
 
-Task<Status> ReleaseDirectory(Request& request, fuse_ino_t /*node_id*/, fuse_file_info file) {
+Task<Status> ReleaseDirectory(Request& request, fuse_ino_t node_id, fuse_file_info file) {
+  request.GetMount().directory_paths.RecordRelease(node_id);
   request.GetMount().directory_streams.ResetStream(file.fh);
   co_return Status();
 }

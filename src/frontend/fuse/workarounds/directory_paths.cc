@@ -7,9 +7,14 @@
 #include <set>
 
 #include "base/concurrency.h"
+#include "frontend/fuse/workarounds/system_call.h"
 
 namespace diskbound {
 namespace {
+
+constexpr size_t kMaxIdleWatchCount = 256;
+constexpr Duration kScanInterval = std::chrono::seconds(10);
+constexpr Duration kShortScanInterval = kScanInterval / 10;
 
 // Returns the inode numbers of all threads' working directories, on any filesystem. Sends no FUSE
 // request.
@@ -40,12 +45,122 @@ DirectoryPaths::DirectoryPaths(Runtime& runtime, Filesystem& filesystem, NodeIdT
   filesystem_.SetPathHandler([this](InodeId id) { return RefreshName(id); });
 }
 
-Task<Status> DirectoryPaths::WatchPath(uint64_t node_id) {
+Task<Status> DirectoryPaths::PrepareDirectoryChange(pid_t thread_id, uint64_t node_id) {
+  // The kernel repeats a call once, and only if it has a path.
+  if (repeating_threads_.Find(thread_id) != nullptr) {
+    repeating_threads_.Erase(thread_id);
+  } else if (WatchesOtherPath(node_id)) {
+    const auto paths = (co_await ReadSystemCall(workers_, thread_id)).GetPathArguments();
+    if (paths && !paths->empty()) {
+      if (co_await IsPathReplaced(node_id)) {
+        repeating_threads_.Insert(thread_id, true);
+        co_return MakeError(ESTALE);
+      }
+    }
+  }
+  co_return co_await WatchPath(node_id);
+}
+
+bool DirectoryPaths::WatchesOtherPath(uint64_t node_id) const {
+  return std::ranges::any_of(ListPath(node_id),
+                             [this](uint64_t ancestor) { return WatchesOtherDentry(ancestor); });
+}
+
+Task<bool> DirectoryPaths::IsPathReplaced(uint64_t node_id) {
+  for (const uint64_t ancestor : ListPath(node_id)) {
+    if (!WatchesOtherDentry(ancestor)) {
+      continue;
+    }
+    const NodeIdTable::Key key = {node_ids_.GetInode(ancestor), node_ids_.GetParent(ancestor)};
+    // The recall may not have arrived yet. After a failure, the new dentry takes the watch.
+    std::ignore = co_await RefreshName(key.inode);
+    while (refreshing_ids_.contains(key.inode)) {
+      co_await refresh_ended_.Wait();
+    }
+    if (WatchesOtherDentry(ancestor) &&
+        node_ids_.FindNodeId(key) == watches_.at(node_ids_.GetInode(ancestor)).node_id) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+void DirectoryPaths::RecordOpen(uint64_t node_id) {
+  if (node_ids_.FindDirectory(node_id)) {
+    ++open_directories_[node_id].handle_count;
+    StartCandidateScans();
+  }
+}
+
+void DirectoryPaths::RecordRelease(uint64_t node_id) {
+  if (const auto found = open_directories_.find(node_id);
+      found != open_directories_.end() && --found->second.handle_count == 0) {
+    open_directories_.erase(found);
+  }
+}
+
+void DirectoryPaths::RecordAttributeQuery(uint64_t node_id) {
+  if (has_default_permissions_ && node_ids_.FindDirectory(node_id)) {
+    queried_node_ids_[node_ids_.GetInode(node_id).block.GetValue()] = node_id;
+    StartCandidateScans();
+  }
+}
+
+void DirectoryPaths::StartCandidateScans() {
+  if (!std::exchange(is_scanning_candidates_, true)) {
+    runtime_.Spawn(RunCandidateScans());
+  }
+}
+
+Task<> DirectoryPaths::RunCandidateScans() {
+  while (!open_directories_.empty() || !queried_node_ids_.empty()) {
+    co_await runtime_.Sleep(kShortScanInterval);
+    for (const uint64_t node_id : co_await CollectCandidates()) {
+      // Two dentries of a directory would take the watch from each other at every scan.
+      if (!WatchesOtherPath(node_id)) {
+        // A failure is retried while the directory is in use.
+        std::ignore = co_await WatchPath(node_id);
+      }
+    }
+  }
+  is_scanning_candidates_ = false;
+}
+
+Task<std::vector<uint64_t>> DirectoryPaths::CollectCandidates() {
+  constexpr size_t kMaxOpenWatchCount = kMaxIdleWatchCount / 4;
+  std::vector<uint64_t> candidates;
+  for (auto& [node_id, state] : open_directories_) {
+    if (std::exchange(state.was_open_at_last_scan, true) &&
+        candidates.size() < kMaxOpenWatchCount) {
+      candidates.push_back(node_id);
+    }
+  }
+  if (const auto queried_node_ids = std::exchange(queried_node_ids_, {});
+      !queried_node_ids.empty()) {
+    const auto inode_numbers = co_await workers_.RunFunction(ListWorkingDirectories);
+    for (const auto& [inode_number, node_id] : queried_node_ids) {
+      if (inode_numbers && inode_numbers->contains(inode_number)) {
+        candidates.push_back(node_id);
+      }
+    }
+  }
+  co_return candidates;
+}
+
+std::vector<uint64_t> DirectoryPaths::ListPath(uint64_t node_id) const {
   std::vector<uint64_t> path;
   for (uint64_t ancestor = node_id;
        node_ids_.FindDirectory(ancestor) && std::ranges::count(path, ancestor) == 0;
        ancestor = node_ids_.GetParent(ancestor)) {
-    node_ids_.AddReference(path.emplace_back(ancestor));
+    path.push_back(ancestor);
+  }
+  return path;
+}
+
+Task<Status> DirectoryPaths::WatchPath(uint64_t node_id) {
+  const std::vector<uint64_t> path = ListPath(node_id);
+  for (const uint64_t ancestor : path) {
+    node_ids_.AddReference(ancestor);
   }
   const Status status = co_await ForEachConcurrently(
       path, /*limit=*/32, [this](uint64_t ancestor) { return AddWatch(ancestor); });
@@ -78,10 +193,8 @@ Task<Status> DirectoryPaths::AddWatch(uint64_t node_id) {
 
 // FORGET would come only under memory pressure, and a walk with chdir(2) would fill the key table.
 Task<> DirectoryPaths::MaintainWatches() {
-  constexpr size_t kMaxIdleWatchCount = 256;
-  constexpr Duration kScanInterval = std::chrono::seconds(10);
   for (Instant scan_time = runtime_.Now(); !watches_.empty();) {
-    co_await runtime_.Sleep(kScanInterval / 10);
+    co_await runtime_.Sleep(kShortScanInterval);
     if (watches_.size() <= kMaxIdleWatchCount && runtime_.Now() - scan_time < kScanInterval) {
       continue;
     }
@@ -149,6 +262,14 @@ std::optional<EntryName> DirectoryPaths::GetKernelEntry(InodeId id) const {
 }
 
 Task<Status> DirectoryPaths::RefreshName(InodeId id) {
+  const auto entry = refreshing_ids_.insert(id);
+  const Status status = co_await MoveDentryIfRenamed(id);
+  refreshing_ids_.erase(entry);
+  refresh_ended_.NotifyAll();
+  co_return status;
+}
+
+Task<Status> DirectoryPaths::MoveDentryIfRenamed(InodeId id) {
   // The kernel refuses the move while it cannot lock the old parent, or any rename between
   // directories is running. The path may also have changed again.
   constexpr int kMaxAttemptCount = 200;

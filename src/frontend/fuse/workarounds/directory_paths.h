@@ -3,7 +3,10 @@
 
 #include <list>
 #include <map>
+#include <set>
 
+#include "base/bounded_cache.h"
+#include "base/limits.h"
 #include "frontend/fuse/node_id_table.h"
 #include "frontend/fuse/workarounds/helper_process.h"
 #include "frontend/fuse/worker_pool.h"
@@ -24,7 +27,16 @@ class DirectoryPaths {
 
   // Keeps the path of `node_id` current while it is a process's working directory, or about to
   // become one. Ignores an id that is not a directory's. The caller must hold no kernel lock.
-  Task<Status> WatchPath(uint64_t node_id);
+  // Fails with ESTALE, at which the kernel repeats the call of `thread_id`, if a watched dentry has
+  // replaced one on that path.
+  Task<Status> PrepareDirectoryChange(pid_t thread_id, uint64_t node_id);
+  // A directory that stays open is watched after a delay, so that tree walks acquire few keys.
+  void RecordOpen(uint64_t node_id);
+  void RecordRelease(uint64_t node_id);
+  // With that mount option, chdir(2) sends the same GETATTR as any path walk. Such a directory is
+  // watched once a scan shows it as a working directory.
+  void RecordDefaultPermissions() { has_default_permissions_ = true; }
+  void RecordAttributeQuery(uint64_t node_id);
   // Follows the reply to a local rename of `node_id`, which may be any number.
   void WatchNewAncestors(uint64_t node_id);
   // Precedes the reply to a lookup by `thread_id` that has found `inode`.
@@ -43,12 +55,29 @@ class DirectoryPaths {
     Instant use_time;
   };
 
+  struct OpenState {
+    size_t handle_count = 0;
+    bool was_open_at_last_scan = false;
+  };
+
+  // Returns the directory `node_id` and its ancestors, without the root.
+  [[nodiscard]] std::vector<uint64_t> ListPath(uint64_t node_id) const;
+  Task<Status> WatchPath(uint64_t node_id);
+  [[nodiscard]] bool WatchesOtherPath(uint64_t node_id) const;
+  // Updates the watched dentries of the directories on the path of `node_id`, and returns whether
+  // lookups now yield one of them instead.
+  Task<bool> IsPathReplaced(uint64_t node_id);
+  void StartCandidateScans();
+  Task<> RunCandidateScans();
+  // Returns the node ids of the open and the queried directories that need a watch.
+  Task<std::vector<uint64_t>> CollectCandidates();
   // Calls WatchPath for the directory `id` if it is watched.
   Task<> RenewWatch(InodeId id);
   Task<Status> AddWatch(uint64_t node_id);
   Task<> MaintainWatches();
   // Moves the kernel's dentry of the directory `id` if it is watched and its name is out of date.
   Task<Status> RefreshName(InodeId id);
+  Task<Status> MoveDentryIfRenamed(InodeId id);
   // Returns the entry that the kernel has for `id`, if that is watched.
   [[nodiscard]] std::optional<EntryName> GetKernelEntry(InodeId id) const;
   // Makes the kernel look up the path of `entry`.
@@ -62,7 +91,18 @@ class DirectoryPaths {
   std::map<InodeId, Watch> watches_;
   // Of the running MoveDentry calls.
   std::list<pid_t> helper_thread_ids_;
+  // Of the running RefreshName calls.
+  std::multiset<InodeId> refreshing_ids_;
+  WaitQueue refresh_ended_{runtime_};
+  // The threads whose last PrepareDirectoryChange failed with ESTALE.
+  BoundedCache<pid_t, bool> repeating_threads_{kThreadHistorySize};
+  // By node id.
+  std::map<uint64_t, OpenState> open_directories_;
+  // The node id of each inode number's latest GETATTR since the last scan.
+  std::map<uint64_t, uint64_t> queried_node_ids_;
+  bool has_default_permissions_ = false;
   bool is_maintenance_running_ = false;
+  bool is_scanning_candidates_ = false;
 };
 
 }  // namespace diskbound

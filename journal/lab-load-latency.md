@@ -75,3 +75,19 @@ nearly nine tenths in the kernel, which copies from FUSE and to the socket. It r
 a minimum of 4 MiB gave 2.2 to 2.5, but would defeat admission control among many nodes. Judging a window above 512 KiB by its
 period's lowest round trip gave 1.6 to 2.3 on the noisy host, and raised the p99 of 6,000 tiles/s from 46 to 51 ms. It was not kept.
 Readahead that was 4 MiB longer or 2 MiB shorter gained nothing.
+
+## A node's memory is not bounded
+
+With two mounts, one node created 10,000 empty files and the other deleted them, 21 times. One run; resident MiB:
+
+| files so far | 10,000 | 50,000 | 100,000 | 150,000 | 210,000 |
+| --- | --- | --- | --- | --- | --- |
+| creating node | 43 | 64 | 71 | 84 | 94 |
+| deleting node | 47 | 72 | 71 | 72 | 73 |
+
+The fast early growth ends, as expected of the bounded caches. The creating node keeps growing by about 200 bytes per file. Its kernel
+never learns of the deletions: the host held 222,000 FUSE inodes at the end. `NodeIdTable` needs an entry for each until FORGET, which
+comes only under memory pressure, and it never shrinks. No heap profile was taken, so other tables may contribute.
+
+Extrapolated, a lab node that writes and reads 17 tiles/s grows by 280 MiB a day, and passes 512 MiB on the second day unless its kernel
+reclaims inodes. Not built: invalidating the oldest entries once the table exceeds a limit, which needs each file's parent and name.

@@ -74,8 +74,7 @@ replaces random files, with 32 MB scenes and 5% of the bytes in tiles. The load 
 
 So at 95% **whole groups do become scarce**, and the load then costs more CAWs. The likely cause is that every scene
 shares its first and last group with a neighbour, and that refills leave groups under half free until nothing better
-remains. Larger scenes have fewer such groups per byte. Not tried: making large files use fragments earlier. Not
-measured: 400 TB.
+remains. Larger scenes have fewer such groups per byte. Not measured: 400 TB.
 
 Through eight mounts on 6 GB, `bench churn --percent 95 --turnovers 3 --scene-size 16M --scene-percent 95` passed, and
 `fsck --verify-data` was clean. The machine was too busy for its rates to mean anything.
@@ -100,3 +99,51 @@ a group per scene is free and waits for its neighbour's deletion. That is 3.2% o
 A wrong guess was that tiles pin the gaps between scenes. Giving small files only empty groups and those with at least four free
 runs, down to an eighth free, gave 560 CAWs/s again for the lab's mix after 36 turnovers, and 847 instead of 960 in the third row.
 It was not kept. Not built: buffering a whole group before its blocks are chosen, so that a file's tail goes into an existing gap.
+
+## Reusing gaps on a nearly full volume
+
+The requirements give 3 GB/s of scenes and 556 tiles/s, but no sizes. With tiles of 32 KiB, tiles are 0.6% of the bytes, as in
+the lab's mix; its 65 MB is this project's assumption. 5% would need tiles of 280 KB, or tiles that are kept nine times as long as
+scenes. Both are plausible. 400 TB turns over in 37 hours, and its pools are a negligible part of the free space, against up to a
+quarter here.
+
+A temporary histogram of the bitmaps showed the cause. With 32 MB scenes and 5% tiles on 60 GB, the tiles and their inodes need about
+830 groups, but 2,294 groups had four or more short free runs, and held 65% of the free space. Three rules mixed the two kinds:
+
+- Small files got any group that was half free. That is usually a deleted scene's gap, while groups of tiles waited until they were half empty.
+- A burst of tiles used up the pool's fragments and split a whole group, and scenes took the fragments whenever the pool ran low.
+- Scenes took gaps only when no whole group was left, and then took groups of tiles too.
+
+With under an eighth of the volume free, each refill now scans two regions. Groups with 400 free blocks in long runs go to large
+files, like whole groups. Groups with 100 free blocks in eight or more runs go to small files. Smaller gaps wait for their neighbour's
+deletion. The steps, cumulative, with 32 MB scenes after 8 turnovers of 20 GB, and with log-normal scenes of 45 MB and 30 tiles each after 6 of 40 GB:
+
+| step | 32 MB: whole groups, CAWs/s | 45 MB |
+| --- | --- | --- |
+| before | 3%, 881 | 9%, 569 |
+| the two classes, from 512 and from 128 free blocks | 7%, 894 | |
+| a higher low watermark, which protects the fragments | 1%, 825 | |
+| the same rules while the maps are empty | 4%, 782 | |
+| the final thresholds | 4%, 772 | 36%, 435 |
+| at least one group's worth of fragments in the pool, from up to 16 groups; a watermark that follows them | 4%, 776 | 26%, 462 |
+| two groups' worth | 9%, 838 | 38%, 444 |
+
+Gaps from 384 or 256 blocks with the first run thresholds gave 850 and 802, and four regions with small-file groups from 64 blocks 868. All
+are single runs, so differences of 10% mean little.
+
+The result at 95%, with the options of the previous section. Whole groups are counted after the load, which retains 256 MB more.
+
+| mix | GB | turnovers | free space in whole groups | CAWs/s |
+| --- | --- | --- | --- | --- |
+| the lab's | 20 | 36 | 13% to 57% | 564 to 484 |
+| not tuned to: `--aging-scene-mb 120 --aging-tiles 90 --varied-aging-scenes --seed 11` | 40 | 12 | 10% to 52% | 553 to 436 |
+| 32 MB scenes, 5% tiles | 60 | 6 | 1% to 12% | 753 to 523 |
+| the same | 20 | 24 | 0% to 9% | 994 to 818 |
+
+**With 32 MB scenes at 95%, whole groups remain scarce.** A file's size is unknown when its last group is chosen, so its tail splits one. The
+smaller part, a quarter of a group on average, must stay free for a file's lifetime before the group is whole again. That is 3.3% of the
+volume, and inodes and rounding leave only 4% free. Going lower needs the buffering named above, or relocation.
+
+The cost where whole groups are plentiful: the lab's load on slow with 64 nodes, for 10 s, on mostly unaged volumes of the old policy.
+2 TB went from 6,653 to 6,843 CAWs/s, at 3.0 GB/s and a p99 of 73 and 72 ms. 400 GB stayed at 7,940, with 2,966 and 2,980 MB/s and 77 and 78 ms.
+Not measured: mounts, 400 TB, and a volume aged wholly by 64 nodes.

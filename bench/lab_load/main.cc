@@ -148,6 +148,8 @@ void AddOptions(CLI::App& application, Options& options) {
              "MB/s of the aging; with 0, for no limit, deleted files can occupy all free space");
   add_option("--aging-scene-mb", options.aging_scene_mb, "Size of an aged scene",
              CLI::Range(1., 1e6));
+  application.add_flag("--varied-aging-scenes", options.varies_aging_scene_size,
+                       "Scene sizes are log-normal, with --aging-scene-mb as their mean");
   add_option("--aging-tiles", options.aging_tiles_per_scene, "Aged tiles per aged scene");
   add_option("--region-groups", options.groups_per_region,
              "Groups per region, as on a larger volume", CLI::Range(1, 512));

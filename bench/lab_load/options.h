@@ -22,6 +22,7 @@ struct Options {
   double turnover_count = 1;
   double aging_mb_per_second = 0;
   double aging_scene_mb = 32;
+  bool varies_aging_scene_size = false;
   uint64_t aging_tiles_per_scene = 51;
   std::optional<uint32_t> groups_per_region;
   std::string image_path;

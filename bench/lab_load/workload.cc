@@ -160,6 +160,9 @@ Task<> Workload::AgeVolume() {
       FileRecord file = random_() % (options_.aging_tiles_per_scene + 1) != 0
                             ? PlanTile()
                             : FileRecord{&scene_directory_, next_file_number_++, scene_size};
+      if (options_.varies_aging_scene_size && file.directory == &scene_directory_) {
+        file.size = GenerateSize(static_cast<double>(scene_size));
+      }
       file.is_filler = true;
       written_size += file.size;
       live_size += file.size;

@@ -62,7 +62,9 @@ uint64_t AllocationPool::GetUnusableCount() const {
 uint64_t AllocationPool::GetFragmentCount() const {
   uint64_t count = 0;
   for (const auto& [group, segment] : segments_) {
-    count += segment.large_file == kNoBlock && !segment.free.all() ? segment.free.count() : 0;
+    if (segment.large_file == kNoBlock && !segment.is_for_large_files && !segment.free.all()) {
+      count += segment.free.count();
+    }
   }
   return count;
 }
@@ -83,7 +85,9 @@ uint64_t AllocationPool::SelectSmallFileGroup() {
                         is_usable ? GetMeanRunSize(segment.free) : 0, segment.grow_number);
     };
     small_file_group_ = std::ranges::min_element(segments_, {}, get_rank)->first;
-    segments_.at(*small_file_group_).large_file = kNoBlock;
+    Segment& segment = segments_.at(*small_file_group_);
+    segment.large_file = kNoBlock;
+    segment.is_for_large_files = false;
   }
   return *small_file_group_;
 }
@@ -105,7 +109,9 @@ uint64_t AllocationPool::SelectLargeFileGroup(BlockNumber large_file) {
       use = segment.free == records_.GetUnconsumedBlocks(group) ? Use::kCommittedFile
                                                                 : Use::kOtherFile;
     }
-    return {use, kBlocksPerGroup - GetMeanRunSize(segment.free), segment.grow_number};
+    const size_t run_size =
+        segment.is_for_large_files ? kBlocksPerGroup : GetMeanRunSize(segment.free);
+    return {use, kBlocksPerGroup - run_size, segment.grow_number};
   };
   auto& [group, segment] = *std::ranges::min_element(segments_, {}, get_rank);
   if (group != small_file_group_) {
@@ -309,13 +315,18 @@ Task<Result<uint64_t>> AllocationPool::TryGrow(std::vector<GroupSearch::Candidat
       }
     }
     CO_RETURN_IF_ERROR(co_await records_.WriteEdits(transaction, std::move(edits)));
-    transaction.OnEnd([this, additions](Transaction::AttemptResult result) {
+    transaction.OnEnd([this, additions, groups](Transaction::AttemptResult result) {
       if (result == Transaction::AttemptResult::kCommitted) {
         ++grow_count_;
         for (const auto& [group, blocks] : additions) {
           segments_[group].free |= blocks;
           segments_[group].grow_number = grow_count_;
           free_count_ += blocks.count();
+        }
+        for (const GroupSearch::Candidate& candidate : groups) {
+          if (candidate.is_for_large_files && additions.contains(candidate.group)) {
+            segments_.at(candidate.group).is_for_large_files = candidate.group != small_file_group_;
+          }
         }
       }
     });

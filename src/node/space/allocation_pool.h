@@ -54,6 +54,8 @@ class AllocationPool {
     BlockNumber large_file = kNoBlock;
     // The value of `grow_count_` when blocks were last added.
     uint64_t grow_number = 0;
+    // See SpaceCandidate. Cleared when small files take the group.
+    bool is_for_large_files = false;
   };
 
   // Both return a group with a free block.

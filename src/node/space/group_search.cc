@@ -28,9 +28,8 @@ Task<Result<std::vector<GroupSearch::Candidate>>> GroupSearch::Find(uint64_t blo
   co_return TakeCandidates(block_count, max_group_count);
 }
 
-Task<Result<std::vector<GroupSearch::Candidate>>> GroupSearch::FindPartialGroups(
-    uint64_t block_count, size_t max_group_count) {
-  if (candidates_.empty() && regions_.empty()) {
+Task<Status> GroupSearch::ScanNextRegion() {
+  if (regions_.empty()) {
     Volume& volume = runner_.GetVolume();
     const uint64_t region =
         volume.GetRuntime().GenerateRandom(volume.GetSuperblock().GetRegionCount(group_count_));
@@ -39,9 +38,46 @@ Task<Result<std::vector<GroupSearch::Candidate>>> GroupSearch::FindPartialGroups
   std::erase_if(regions_, [](const RegionEntry& region) {
     return region.record.initialized_group_count == 0;
   });
-  if (candidates_.empty() && !regions_.empty()) {
+  if (!regions_.empty()) {
     CO_RETURN_IF_ERROR(co_await AddCandidates(regions_.front()));
     regions_.pop_front();
+  }
+  co_return Status();
+}
+
+// A group that large files share becomes whole only if one gap stays free until the other file is
+// deleted, so the smaller gap is left alone. A group of small files never becomes whole, so it is
+// kept nearly full. See journal/region-maps.md.
+Task<Result<std::vector<GroupSearch::Candidate>>> GroupSearch::FindReusableGroups() {
+  constexpr int kMaxRegionCount = 2;
+  constexpr size_t kMinLargeRunSize = 48;
+  constexpr size_t kMinLargeFreeCount = 400;
+  constexpr size_t kMinSmallRunCount = 8;
+  constexpr size_t kMinSmallFreeCount = 100;
+  candidates_.clear();
+  // Another slice could repeat a region.
+  for (int count = 0; count < kMaxRegionCount && (count == 0 || !regions_.empty()); ++count) {
+    CO_RETURN_IF_ERROR(co_await ScanNextRegion());
+  }
+  std::vector<Candidate> found;
+  for (Candidate candidate : std::exchange(candidates_, {})) {
+    const size_t free_count = candidate.free_block_count;
+    const bool has_large_runs = free_count >= candidate.free_run_count * kMinLargeRunSize;
+    candidate.is_for_large_files = has_large_runs && free_count >= kMinLargeFreeCount;
+    const bool is_for_small_files =
+        candidate.free_run_count >= kMinSmallRunCount && free_count >= kMinSmallFreeCount;
+    if (!candidate.is_region_map && (candidate.is_for_large_files || is_for_small_files)) {
+      found.push_back(candidate);
+    }
+  }
+  std::ranges::sort(found, std::greater(), &Candidate::free_block_count);
+  co_return found;
+}
+
+Task<Result<std::vector<GroupSearch::Candidate>>> GroupSearch::FindPartialGroups(
+    uint64_t block_count, size_t max_group_count) {
+  if (candidates_.empty()) {
+    CO_RETURN_IF_ERROR(co_await ScanNextRegion());
   }
   std::erase_if(candidates_, [](const Candidate& candidate) {
     return candidate.is_region_map || candidate.free_block_count < kBlocksPerGroup / 2;
@@ -195,7 +231,9 @@ Task<Result<size_t>> GroupSearch::AddCandidates(RegionEntry region) {
                 ? GetAvailableCount(first + index, *group, damage_.GetBlocks(first + index))
                 : 0;
         available_count > 0) {
-      candidates_.push_back({first + index, available_count});
+      candidates_.push_back({.group = first + index,
+                             .free_block_count = available_count,
+                             .free_run_count = GetRunCount(~group->allocated)});
       ++count;
     }
   }

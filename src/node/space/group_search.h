@@ -24,8 +24,13 @@ class GroupSearch {
   // Like Find, for groups whose bitmaps are at least half free. Scans at most one region.
   Task<Result<std::vector<Candidate>>> FindPartialGroups(uint64_t block_count,
                                                          size_t max_group_count);
+  // For a nearly full volume. Scans a few regions, and returns the groups that are worth refilling,
+  // those with the most free blocks first. Each suits either large files or small ones.
+  Task<Result<std::vector<Candidate>>> FindReusableGroups();
 
  private:
+  // Adds the candidates of the next initialized region. Queues a random slice if none is queued.
+  Task<Status> ScanNextRegion();
   std::vector<Candidate> TakeCandidates(uint64_t block_count, size_t max_group_count);
   Task<Status> FindCandidates(bool trusts_hints);
   // Queues the regions of one slice of the region table, in random order.

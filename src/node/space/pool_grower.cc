@@ -17,6 +17,26 @@ uint64_t PoolGrower::GetRefillSize() const {
          std::min(target, reservations_.GetUnreservedCount());
 }
 
+bool PoolGrower::CanTakeWholeGroups() const {
+  return monitor_.GetGroupCount() > kFirstMappedGroup &&
+         size_policy_.GetShareSize() >= kBlocksPerGroup;
+}
+
+bool PoolGrower::IsVolumeNearlyFull() const {
+  // With more than this fraction free, enough partly free groups become whole by themselves.
+  constexpr uint64_t kFreeSpaceDivisor = 8;
+  return size_policy_.GetAvailableCount() < monitor_.GetCapacity() / kFreeSpaceDivisor;
+}
+
+uint64_t PoolGrower::GetLowWatermark() const {
+  const uint64_t watermark = size_policy_.GetLowWatermark();
+  if (!CanTakeWholeGroups() || !IsVolumeNearlyFull()) {
+    return watermark;
+  }
+  return watermark +
+         std::min(pool_.GetFragmentCount(), (size_policy_.GetTargetSize() - watermark) / 3);
+}
+
 Task<Result<bool>> PoolGrower::GrowPool(bool trusts_hints) {
   if (records_.GetUnusedRecordCount() == 0) {
     co_return reservations_.GetShortfall() == 0 ? true
@@ -26,8 +46,7 @@ Task<Result<bool>> PoolGrower::GrowPool(bool trusts_hints) {
   if (count == 0) {
     co_return true;
   }
-  if (monitor_.GetGroupCount() > kFirstMappedGroup &&
-      size_policy_.GetShareSize() >= kBlocksPerGroup && !region_search_.HasFailedRecently()) {
+  if (CanTakeWholeGroups() && (IsVolumeNearlyFull() || !region_search_.HasFailedRecently())) {
     CO_ASSIGN_OR_RETURN(const bool has_grown, co_await GrowFromRegionMaps(count));
     if (has_grown) {
       co_return true;
@@ -47,26 +66,56 @@ Task<Result<bool>> PoolGrower::GrowPool(bool trusts_hints) {
   co_return true;
 }
 
+Task<Result<std::vector<GroupSearch::Candidate>>> PoolGrower::SelectPartialGroups(
+    uint64_t block_count, size_t max_group_count) {
+  constexpr size_t kMaxSmallFileGroupCount = 4;
+  // Twice the expected use, because small files split a whole group once the fragments run out.
+  uint64_t fragment_target = 2 * size_policy_.GetSmallFileSize();
+  uint64_t fragment_count = pool_.GetFragmentCount();
+  std::vector<GroupSearch::Candidate> selected;
+  if (!IsVolumeNearlyFull()) {
+    if (fragment_count >= fragment_target) {
+      co_return selected;
+    }
+    co_return co_await search_.FindPartialGroups(
+        std::min(block_count, fragment_target - fragment_count),
+        std::min(kMaxSmallFileGroupCount, max_group_count));
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<GroupSearch::Candidate> groups,
+                      co_await search_.FindReusableGroups());
+  // Covers a burst of small files.
+  constexpr uint64_t kMinFragmentTarget = 2 * kBlocksPerGroup;
+  fragment_target =
+      std::max(fragment_target, std::min(kMinFragmentTarget, size_policy_.GetTargetSize() / 4));
+  for (const GroupSearch::Candidate& group : groups) {
+    if (block_count == 0 || selected.size() == std::min(max_group_count, kMaxGroupsPerRefill)) {
+      break;
+    }
+    if (!group.is_for_large_files) {
+      if (fragment_count >= fragment_target) {
+        continue;
+      }
+      fragment_count += group.free_block_count;
+    }
+    selected.push_back(group);
+    block_count -= std::min<uint64_t>(block_count, group.free_block_count);
+  }
+  co_return selected;
+}
+
 Task<Result<bool>> PoolGrower::GrowFromRegionMaps(uint64_t block_count) {
   // Peers can empty the maps between a search and the transaction.
   constexpr int kMaxSearchCount = 3;
-  constexpr size_t kMaxPartialGroupCount = 4;
   for (int search_count = 0; search_count < kMaxSearchCount; ++search_count) {
     const size_t unused_count = records_.GetUnusedRecordCount();
-    std::vector<GroupSearch::Candidate> candidates;
-    // Twice the expected use, because small files split a whole group once the fragments run out.
-    const uint64_t fragment_target = 2 * size_policy_.GetSmallFileSize();
-    if (pool_.GetFragmentCount() < fragment_target) {
-      CO_ASSIGN_OR_RETURN(candidates,
-                          co_await search_.FindPartialGroups(
-                              std::min(block_count, fragment_target - pool_.GetFragmentCount()),
-                              std::min(kMaxPartialGroupCount, unused_count)));
-    }
+    CO_ASSIGN_OR_RETURN(std::vector<GroupSearch::Candidate> candidates,
+                        co_await SelectPartialGroups(block_count, unused_count));
     uint64_t partial_count = 0;
     for (const GroupSearch::Candidate& candidate : candidates) {
       partial_count += candidate.free_block_count;
     }
-    const uint64_t missing_count = block_count - std::min(block_count, partial_count);
+    const uint64_t missing_count =
+        region_search_.HasFailedRecently() ? 0 : block_count - std::min(block_count, partial_count);
     const uint64_t whole_count =
         kBlocksPerGroup * std::min((missing_count + kBlocksPerGroup - 1) / kBlocksPerGroup,
                                    unused_count - candidates.size());

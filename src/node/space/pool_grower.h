@@ -36,6 +36,9 @@ class PoolGrower {
   // Makes the next GrowPool try the excluded groups and pool records again.
   Task<> RetryDamagedRecords();
 
+  // Returns PoolSizePolicy::GetLowWatermark(), or more on a nearly full volume, so that a refill
+  // starts before large files take the blocks that are intended for small ones.
+  [[nodiscard]] uint64_t GetLowWatermark() const;
   [[nodiscard]] bool HasNoUnusedRecord() const { return records_.GetUnusedRecordCount() == 0; }
   // Whether a request lacks blocks while a group or a pool record is excluded.
   [[nodiscard]] bool HasShortfallAndDamage() const;
@@ -48,8 +51,14 @@ class PoolGrower {
 
  private:
   [[nodiscard]] uint64_t GetRefillSize() const;
-  // Takes about `block_count` blocks: partly used groups for small files, and whole groups for the
-  // rest. Returns false if it has got none.
+  [[nodiscard]] bool CanTakeWholeGroups() const;
+  [[nodiscard]] bool IsVolumeNearlyFull() const;
+  // Returns groups with bitmaps that have up to about `block_count` free blocks. They are for small
+  // files, and on a nearly full volume also for large ones.
+  Task<Result<std::vector<GroupSearch::Candidate>>> SelectPartialGroups(uint64_t block_count,
+                                                                        size_t max_group_count);
+  // Takes about `block_count` blocks: those of SelectPartialGroups, and whole groups for the rest.
+  // Returns false if it has got none.
   Task<Result<bool>> GrowFromRegionMaps(uint64_t block_count);
   // Returns the pool's groups that have a bitmap.
   Task<Result<std::vector<GroupSearch::Candidate>>> FindOwnGroups();

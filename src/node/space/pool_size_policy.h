@@ -35,6 +35,8 @@ class PoolSizePolicy {
     return GetTargetSize() * recent_.small_file_count / std::max<uint64_t>(recent_.total_count, 1);
   }
   [[nodiscard]] uint64_t GetShareSize() const { return share_size_; }
+  // The volume's available blocks at the last UpdateShare.
+  [[nodiscard]] uint64_t GetAvailableCount() const { return available_count_; }
   [[nodiscard]] bool IsNodeIdle() const { return idle_heartbeat_count_ >= kMinIdleHeartbeatCount; }
 
   // Call when a reservation has to wait for a refill.
@@ -61,7 +63,8 @@ class PoolSizePolicy {
   // The pools of `node_count` nodes together aim for at most a quarter of the available blocks.
   void UpdateShare(const SpaceSummary& summary, uint64_t node_count) {
     CHECK(node_count > 0);
-    share_size_ = summary.available_block_count / (4 * node_count);
+    available_count_ = summary.available_block_count;
+    share_size_ = available_count_ / (4 * node_count);
   }
 
  private:
@@ -78,6 +81,7 @@ class PoolSizePolicy {
   TakenCounts recent_;
   // Doubles when a reservation has to wait, and halves after a heartbeat of low use.
   uint64_t demand_size_ = kIdlePoolSize;
+  uint64_t available_count_ = 0;
   uint64_t share_size_ = 0;
   // The number of consecutive heartbeats without a taken block.
   uint64_t idle_heartbeat_count_ = 0;

@@ -23,6 +23,10 @@ struct SpaceCandidate {
   size_t free_block_count = 0;
   // The blocks are not in the bitmap of `group`, but in the map of its region.
   bool is_region_map = false;
+  // The number of runs of free blocks, if a scan has read the bitmap.
+  size_t free_run_count = 0;
+  // Large files use these blocks like a whole group.
+  bool is_for_large_files = false;
 };
 
 SpaceCandidate MakeRegionMapCandidate(const Superblock& superblock, const RegionEntry& region);

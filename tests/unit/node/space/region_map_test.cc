@@ -185,6 +185,38 @@ TEST_F(RegionMapTest, SmallRequestSplitsTheLastWholeGroupOfARegionThatWasFull) {
   EXPECT_EQ(ReadRecord<Group>(superblock.GetGroupAddress(kGroup)).allocated.count(), 5);
 }
 
+TEST_F(RegionMapTest, LargeFilesReuseLargeGapsAndSmallFilesReuseScatteredBlocks) {
+  constexpr uint64_t kLargeGapGroup = kGroup - 3;
+  constexpr uint64_t kSmallGapGroup = kGroup - 2;
+  constexpr uint64_t kScatteredGroup = kGroup - 1;
+  BlockMask scattered_blocks;
+  for (size_t index = 0; index < 16; ++index) {
+    scattered_blocks |= BlockMask(0xff) << (64 * index);
+  }
+  OccupyVolume();
+  Session& session = StartSession();
+  ASSERT_OK(FreeMasks(session, {{kLargeGapGroup, ~BlockMask() << 300},
+                                {kSmallGapGroup, ~BlockMask() << 724},
+                                {kScatteredGroup, scattered_blocks},
+                                {kGroup, ~BlockMask()}}));
+  DamageMap damage;
+  GroupSearch search(session.GetRunner(), damage, kGroupCount);
+  auto candidates = Run(search.FindReusableGroups()).value();
+  ASSERT_EQ(candidates.size(), 2);
+  EXPECT_EQ(candidates[0].group, kLargeGapGroup);
+  EXPECT_EQ(candidates[1].group, kScatteredGroup);
+
+  candidates.push_back({.group = kRegion * kRegionSize, .is_region_map = true});
+  PoolRecords records(session.GetRunner(), SlotIndex(3));
+  AllocationPool pool(session.GetRunner(), records, damage);
+  ASSERT_EQ(Run(pool.Grow(candidates, 3 * kBlocksPerGroup)).value(),
+            724 + scattered_blocks.count() + kBlocksPerGroup);
+  EXPECT_EQ(pool.GetFragmentCount(), scattered_blocks.count());
+  EXPECT_EQ(superblock.GetGroup(pool.Take(8).block), kScatteredGroup);
+  EXPECT_EQ(superblock.GetGroup(pool.Take(32, /*large_file=*/BlockNumber(1)).block),
+            kLargeGapGroup);
+}
+
 TEST_F(RegionMapTest, RefusedMapFailsNoRefillAndIsNotOfferedAgain) {
   OccupyVolume();
   Session& session = StartSession();

@@ -9,6 +9,7 @@ import os
 import signal
 import struct
 import time
+from pathlib import Path
 
 from framework import accept_errors, register_case, run_concurrently, run_in_processes
 from system_calls import MIB, PAGE_SIZE, Mapping, invoke_syscall
@@ -310,15 +311,16 @@ def check_page_of_terminated_node(context):
     return load_after_exit(context, signal.SIGTERM)
 
 
-def find_child_pid(parent_pid):
-    with open(f"/proc/{parent_pid}/task/{parent_pid}/children") as file:
-        return int(file.read())
+def find_child_pid(pid, name):
+    """Selects by `name`, because a sanitizer's symbolizer is a child too."""
+    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    return {Path(f"/proc/{child}/comm").read_text().strip(): int(child) for child in children}[name]
 
 
 def load_after_simultaneous_kill(context, process_names):
     pids = {"node": context.get_server_pid()}
-    pids["helper"] = find_child_pid(pids["node"])
-    pids["watchdog"] = find_child_pid(pids["helper"])
+    pids["helper"] = find_child_pid(pids["node"], "diskbound-help")
+    pids["watchdog"] = find_child_pid(pids["helper"], "fuse-watchdog")
 
     def kill_processes():
         for signal_number in (signal.SIGSTOP, signal.SIGKILL):
@@ -343,10 +345,10 @@ def check_page_of_killed_watchdog_and_helper(context):
 @register_case
 def check_page_of_stopped_node_with_new_watchdog(context):
     server_pid = context.get_server_pid()
-    helper_pid = find_child_pid(server_pid)
+    helper_pid = find_child_pid(server_pid, "diskbound-help")
 
     def kill_watchdog_and_stop_node():
-        os.kill(find_child_pid(helper_pid), signal.SIGKILL)
+        os.kill(find_child_pid(helper_pid, "fuse-watchdog"), signal.SIGKILL)
         os.kill(server_pid, signal.SIGSTOP)
 
     return load_after_takeover(

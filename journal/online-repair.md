@@ -39,9 +39,9 @@ until the entry in `lost+found` is repaired, and `fsck` reports them until then.
 name `damaged-N`, where the runbook's last step would have deleted the files of an interrupted rebuild.
 
 The root directory has no entry to exchange, and its inode's address is fixed. Its sectors still need the offline repair,
-and every file needs its first block. A mirror of that block would cost each change of the root a second intent.
+and every file needed its first block before [the mirror](root-mirror.md).
 
-With one node that had cached everything and one that had not, in both fencing modes:
+Without the mirror, with one node that had cached everything and one that had not, in both fencing modes:
 
 | unreadable sector | reads and publishes in subdirectories | publishes in the root |
 | --- | --- | --- |
@@ -51,7 +51,7 @@ With one node that had cached everything and one that had not, in both fencing m
 
 The caller was root. Everything works again, without a remount, once the sector does. Overwriting the bucket online was
 not built: it unlinks every top-level directory, only a scan of all inodes finds those again, and a late copy of the write
-would do so once more. A sector that stays bad needs a root at another address, which is a format change.
+would do so once more.
 
 ## Key lists and request lists
 

@@ -2,6 +2,7 @@
 // the files that need it may be affected, and the runbook's steps must end that without an unmount.
 #include <absl/strings/str_split.h>
 
+#include "format/root_mirror.h"
 #include "format/sector_faults.h"
 #include "format/test_volume.h"
 #include "support/key_fixture.h"
@@ -125,6 +126,9 @@ class SectorSweepTest : public FencingModeTest {
     original_->second->Run(original_->second->filesystem.Unmount());
     superblock_ = original_->volume.GetSuperblock();
     MapInode(superblock_.GetRootInode(), "");
+    for (const auto& [primary, mirror] : GetMirroredRecords(superblock_)) {
+      uses_[primary.sector] = uses_[mirror.sector] = {};
+    }
   }
 
   [[nodiscard]] SweptVolume CopyVolume() const {
@@ -165,7 +169,7 @@ class SectorSweepTest : public FencingModeTest {
     return std::ranges::any_of(fault, [&](SectorNumber sector) {
       return uses_.contains(sector) &&
              std::ranges::any_of(uses_.at(sector).dependents, [&](const std::string& prefix) {
-               return prefix.empty() || (path + "/").starts_with(prefix + "/");
+               return (path + "/").starts_with(prefix + "/");
              });
     });
   }
@@ -263,7 +267,17 @@ TEST_P(SectorSweepTest, SectorOfAFileOrDirectoryAffectsOnlyThatAndIsRepairedOnli
     ExpectFiles(swept, *swept.second, fault);
     if (owner.empty()) {
       // The root has no entry to exchange, so only an offline repair replaces its sectors.
-      EXPECT_EQ(swept.Scrub().problems.at(0).path, "/");
+      const Problem problem = swept.Scrub().problems.at(0);
+      EXPECT_EQ(problem.path, "/");
+      EXPECT_THAT(problem.description, HasSubstr(fmt::format("sector {}", *fault.begin())));
+      ExpectCoherentChanges(swept, "tiles/new");
+      if (const MirroredRecord bucket = GetMirroredRecords(superblock_).back();
+          !fault.contains(bucket.primary.sector) && !fault.contains(bucket.mirror.sector)) {
+        ExpectCoherentChanges(swept, "new");
+      } else {
+        EXPECT_TRUE(HasErrorCode(swept.PublishFile(*swept.first, "new", "new"), EIO));
+        EXPECT_TRUE(HasErrorCode(swept.LookUp(*swept.second, "new.tmp"), ENOENT));
+      }
       swept.volume.RefuseSectors({});
       ExpectFiles(swept, *swept.first, {});
       ExpectFiles(swept, *swept.second, {});
@@ -308,6 +322,99 @@ TEST_P(SectorSweepTest, SectorOutsideFilesAndDirectoriesAffectsNoFile) {
     }
     ExpectFiles(swept, *swept.first, {});
     ExpectCoherentChanges(swept, "tiles/new");
+  }
+}
+
+TEST_P(SectorSweepTest, RootMirrorHasEveryCommittedChange) {
+  SweptVolume swept = CopyVolume();
+  TestNode& first = *swept.first;
+  const InodeId root = superblock_.GetRootInode();
+  swept.volume.world.RunFor(superblock_.GetHeartbeatInterval());
+  ASSERT_OK(swept.PublishFile(first, "published", files_["published"] = "published"));
+  const AttributeChanges changes = {.mode = 0700};
+  first.Run(first.filesystem.SetAttributes(swept.root, root, changes));
+  // The deferred intent for its rename expires, and is pruned from the journal.
+  first.Run(WriteRootFile(first.filesystem, "draft.tmp", files_["draft.tmp"] = "draft"));
+  swept.volume.world.RunFor(2 * superblock_.lease_period);
+
+  swept.volume.RefuseSectors({root.GetAddress().sector,
+                              root.GetAddress(kDirectoryStateIndex).sector,
+                              root.GetAddress(kRootBucketIndex).sector});
+  const std::unique_ptr<TestNode> third = swept.volume.StartNode("third");
+  third->Run(third->filesystem.Mount());
+  ExpectFiles(swept, *third, {});
+  EXPECT_EQ(third->Run(third->filesystem.ListDirectory(swept.root, root))->entries.size(), 4);
+  const Credentials user = {.uid = 1};
+  const EntryName entry = {root, "tiles"};
+  EXPECT_TRUE(HasErrorCode(swept.Run(*third, third->filesystem.Lookup(user, entry)), EACCES));
+}
+
+TEST_P(SectorSweepTest, RootMirrorEqualsTheRootAfterACrashAtAnyWrite) {
+  bool is_paused = true;
+  for (uint64_t count = 0; is_paused && !HasFailure(); ++count) {
+    SCOPED_TRACE(count);
+    SweptVolume swept = CopyVolume();
+    TestNode& first = *swept.first;
+    const auto result =
+        swept.volume.world.Start(first.process, WriteRootFile(first.filesystem, "new.tmp", "new"));
+    is_paused = swept.volume.PauseAfterCommands(first, count, result, /*counts_reads=*/false);
+    first.process.Crash();
+    swept.volume.world.RunFor(2 * superblock_.lease_period);
+    swept.volume.ExpectNoProblem();
+  }
+}
+
+TEST_P(SectorSweepTest, RepairRestoresEitherCopyOfTheRootFromTheOther) {
+  for (const BlockNumber block : {superblock_.GetRootInode().block, kRootMirrorBlock}) {
+    SCOPED_TRACE(block.GetValue());
+    SweptVolume swept = CopyVolume();
+    swept.volume.lun.GetStore().Write(GetFirstSector(block), Bytes(kBlockSize));
+    ExpectFiles(swept, *swept.first, {});
+    EXPECT_TRUE(HasErrorCode(swept.PublishFile(*swept.first, "new", "new"), EIO));
+    swept.first->Run(swept.first->filesystem.Unmount());
+    swept.second->Run(swept.second->filesystem.Unmount());
+    EXPECT_THAT(swept.volume.RunCheck().problems.at(0).description,
+                HasSubstr(fmt::format("sector {}", GetFirstSector(block))));
+    ASSERT_OK(swept.volume.RunRepair());
+    swept.volume.ExpectNoProblem();
+    SweptVolume repaired(swept.volume.lun.GetStore(), swept.volume.lun.GetOptions());
+    ExpectFiles(repaired, *repaired.first, {});
+    ExpectCoherentChanges(repaired, "new");
+  }
+}
+
+TEST_P(SectorSweepTest, RepairReplacesARootMirrorThatDiffers) {
+  TestVolume& volume = original_->volume;
+  const RecordAddress mirror = GetMirroredRecords(superblock_).front().mirror;
+  volume.EditRecord<Inode>(mirror, [](Inode& inode) { inode.uid = 1; });
+  EXPECT_EQ(volume.RunCheck().problem_count, 1);
+  ASSERT_OK(volume.RunRepair());
+  EXPECT_EQ(volume.ReadRecord<Inode>(mirror).value().uid, 0);
+}
+
+TEST_P(SectorSweepTest, BucketOfASplitRootAffectsOnlyItsNames) {
+  SweptVolume source = CopyVolume();
+  for (int index = 0; index < 12; ++index) {
+    const std::string name = fmt::format("{:_<100}", index);
+    ASSERT_OK(source.PublishFile(*source.first, name, files_[name] = name));
+  }
+  source.first->Run(source.first->filesystem.Unmount());
+  source.second->Run(source.second->filesystem.Unmount());
+  original_ =
+      std::make_unique<SweptVolume>(source.volume.lun.GetStore(), source.volume.lun.GetOptions());
+  const RecordAddress root_bucket = superblock_.GetRootInode().GetAddress(kRootBucketIndex);
+  MapBucket(root_bucket, "");
+  uses_[root_bucket.sector] = {};
+  std::set<SectorNumber> sectors = {root_bucket.sector};
+  const auto interior = source.volume.ReadRecord<InteriorBucket>(root_bucket).value();
+  for (size_t index = 0; index < kSectorsPerBlock; ++index) {
+    sectors.insert(interior.children.GetAddress(index).sector);
+  }
+  for (const SectorNumber sector : sectors) {
+    SCOPED_TRACE(sector.GetValue());
+    SweptVolume swept(source.volume.lun.GetStore(), source.volume.lun.GetOptions());
+    swept.volume.RefuseSectors({sector});
+    ExpectFiles(swept, *swept.first, {sector});
   }
 }
 

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include "format/inode_records.h"
+#include "format/root_mirror.h"
 #include "format/space_records.h"
 #include "support/memory_device.h"
 #include "support/virtual_runtime.h"
@@ -34,6 +35,9 @@ class VolumeBuilder {
   template <typename Body>
   void Put(RecordAddress address, const Body& body) {
     device.sectors[address.sector] = volume.EncodeImage(address, EncodeBody(body));
+    if (const std::optional<RecordAddress> mirror = FindMirror(volume.superblock, address)) {
+      device.sectors[mirror->sector] = volume.EncodeImage(*mirror, EncodeBody(body));
+    }
   }
   // Returns the new body if the record is an intent.
   template <typename Body>
@@ -58,6 +62,10 @@ class VolumeBuilder {
   // Turns the record into an intent to replace its value by `body`.
   void PutIntent(RecordAddress address, Stamp stamp, Bytes body);
   void FlipBit(SectorNumber sector) { device.sectors[sector][100] ^= 1; }
+  void FlipBitInBothCopies(RecordAddress primary) {
+    FlipBit(primary.sector);
+    FlipBit(FindMirror(superblock, primary).value().sector);
+  }
   void SetAllocated(BlockNumber block, uint64_t count, bool is_allocated);
   void ChangeUsage(Usage change);
 

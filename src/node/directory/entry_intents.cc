@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "format/deferred_intents.h"
+#include "format/root_mirror.h"
 
 namespace diskbound {
 namespace {
@@ -12,6 +13,27 @@ bool StoresIntent(const Superblock& superblock, const RecordVersion& version, St
       DecodeRecord(version.image, superblock.volume_key, version.address.sector).value();
   return std::ranges::count(ListDeferredIntents(record.body), stamp) > 0 ||
          std::ranges::count(ListDeferredIntents(record.previous_body.value_or(Bytes())), stamp) > 0;
+}
+
+// Removes the cancelled intent `stamp` from one record. Returns false after a miscompare.
+Task<Result<bool>> TryRemoveIntent(TransactionRunner& runner, RecordVersionPointer version,
+                                   Stamp stamp) {
+  CO_RETURN_IF_ERROR(version->CheckWritable());
+  if (version->body.empty()) {
+    co_return ReportDamage(version->address.sector, "invalid directory bucket");
+  }
+  if (!version->Is<LeafBucket>() || !StoresIntent(runner.GetSuperblock(), *version, stamp)) {
+    co_return true;
+  }
+  // `version->body` still has the intent if the reader has evicted its outcome.
+  const Bytes body = ResolveEntryIntents(version->body, [stamp](Stamp other) {
+    return other == stamp ? Outcome::kAborted : Outcome::kPending;
+  });
+  CO_ASSIGN_OR_RETURN(const bool is_removed, co_await runner.Overwrite(*version, body));
+  if (is_removed) {
+    CountBranch("deferred.entry_intent_removed");
+  }
+  co_return is_removed;
 }
 
 }  // namespace
@@ -71,16 +93,14 @@ Task<Status> RemoveEntryIntent(TransactionRunner& runner, HashTrie& trie, InodeI
                         co_await runner.ResolvePendingIntent(leaf->version));
     // Otherwise a split has moved the entry.
     if (DecodeBody<LeafBucket>(version->body)) {
-      if (!StoresIntent(runner.GetSuperblock(), *version, stamp)) {
-        co_return Status();
+      CO_ASSIGN_OR_RETURN(bool is_removed, co_await TryRemoveIntent(runner, version, stamp));
+      if (const auto mirror_address = FindMirror(runner.GetSuperblock(), version->address);
+          is_removed && mirror_address) {
+        CO_ASSIGN_OR_RETURN(const RecordVersionPointer mirror,
+                            co_await runner.ReadResolvedRecord(*mirror_address));
+        CO_ASSIGN_OR_RETURN(is_removed, co_await TryRemoveIntent(runner, mirror, stamp));
       }
-      // `version->body` still has the intent if the reader has evicted its outcome.
-      const Bytes body = ResolveEntryIntents(version->body, [stamp](Stamp other) {
-        return other == stamp ? Outcome::kAborted : Outcome::kPending;
-      });
-      CO_ASSIGN_OR_RETURN(const bool is_removed, co_await runner.Overwrite(*version, body));
       if (is_removed) {
-        CountBranch("deferred.entry_intent_removed");
         co_return Status();
       }
     }

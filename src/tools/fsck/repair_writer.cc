@@ -1,5 +1,7 @@
 #include "tools/fsck/repair_writer.h"
 
+#include "format/root_mirror.h"
+
 namespace diskbound {
 
 Task<Status> RepairWriter::RenewLockIfDue() {
@@ -53,7 +55,7 @@ Task<Status> RepairWriter::WriteBlocks(BlockNumber block, std::span<const uint8_
 }
 
 Task<Status> RepairWriter::ApplyFix(VolumeReader& reader, const RecordFix& fix) {
-  CO_ASSIGN_OR_RETURN(RecordValue value, co_await reader.ReadRecord(fix.address.sector));
+  CO_ASSIGN_OR_RETURN(RecordValue value, co_await reader.ReadCopy(fix.address.sector));
   if (value.allocation_id != fix.address.allocation_id) {
     value.body.clear();
   }
@@ -62,8 +64,15 @@ Task<Status> RepairWriter::ApplyFix(VolumeReader& reader, const RecordFix& fix) 
   if (body == value.body) {
     co_return Status();
   }
-  co_return co_await WriteSector(fix.address.sector,
-                                 volume_.EncodeImage(fix.address, std::move(body)));
+  co_return co_await WriteBody(fix.address, std::move(body));
+}
+
+Task<Status> RepairWriter::WriteBody(RecordAddress address, Bytes body) {
+  CO_RETURN_IF_ERROR(co_await WriteSector(address.sector, volume_.EncodeImage(address, body)));
+  if (const std::optional<RecordAddress> mirror = FindMirror(volume_.superblock, address)) {
+    co_return co_await WriteBody(*mirror, std::move(body));
+  }
+  co_return Status();
 }
 
 }  // namespace diskbound

@@ -22,7 +22,7 @@ class RepairWriter {
   Task<Status> WriteBlocks(BlockNumber block, std::span<const uint8_t> bytes);
   template <typename Body>
   Task<Status> WriteRecord(RecordAddress address, const Body& body) {
-    return WriteSector(address.sector, volume_.EncodeImage(address, EncodeBody(body)));
+    return WriteBody(address, EncodeBody(body));
   }
   Task<Status> ApplyFix(VolumeReader& reader, const RecordFix& fix);
 
@@ -30,6 +30,8 @@ class RepairWriter {
 
  private:
   Task<Status> RenewLockIfDue();
+  // Also writes the record's mirror, if it has one.
+  Task<Status> WriteBody(RecordAddress address, Bytes body);
 
   const AdminVolume& volume_;
   MaintenanceLock& lock_;

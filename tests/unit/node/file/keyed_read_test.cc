@@ -180,11 +180,15 @@ TEST_F(KeyedReadTest, LeaseOfTheNextIncarnationDoesNotCoverOldContents) {
   ASSERT_OK(RunOnWriter(AppendByte(writer_)));
   const Superblock& superblock = reader_.GetSuperblock();
   const SectorNumber key_table = superblock.GetKeyAddress(0, SlotIndex(0)).sector;
-  // Delays the handler that the next incarnation runs once it has stored the key again.
-  lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
-    plan.is_held = command.sector >= key_table &&
-                   command.sector < key_table + uint64_t{kKeyRowCount} * superblock.slot_count;
-  });
+  // Delays the handler that the next incarnation runs once it has stored the key again. A held
+  // command of the previous incarnation would prevent the join.
+  lun_.SetInterceptor(
+      [&, is_joining = false](const LunCommand& command, CommandPlan& plan) mutable {
+        is_joining |= command.kind == Command::Kind::kCompareAndWrite &&
+                      command.sector == Superblock::GetVolumeAddress().sector;
+        plan.is_held = is_joining && command.sector >= key_table &&
+                       command.sector < key_table + uint64_t{kKeyRowCount} * superblock.slot_count;
+      });
   reader_process_.Resume();
   ASSERT_TRUE(world_.RunUntil([&] { return reader_.GetReadLeaseHolder().has_value(); }, 5s));
   EXPECT_FALSE(reader_.FindCurrentSize(file_));

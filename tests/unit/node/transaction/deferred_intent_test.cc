@@ -9,6 +9,9 @@ namespace {
 using enum OperationType;
 using namespace std::chrono_literals;
 
+// The root directory's leaf and its mirror.
+constexpr int kRootLeafCopyCount = 2;
+
 // Node 0 owns the intents, and node 1 is its peer.
 class DeferredIntentTest : public FencingModeTest {
  protected:
@@ -110,7 +113,7 @@ TEST_P(DeferredIntentTest, PublishSwapsOneLeafAndNoInode) {
   const InodeId id = WriteFile(temporary);
   ASSERT_EQ(Rename(temporary, target), 0);
   world.RunFor(4s);
-  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], 1);
+  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
   EXPECT_EQ(swap_counts[RecordType::kInode], 0);
   EXPECT_EQ(LookUp(1, target), id);
   EXPECT_EQ(LookUp(1, temporary), InodeId());
@@ -122,7 +125,7 @@ TEST_P(DeferredIntentTest, ReplacementAlsoSwapsOnlyTheReplacedInode) {
   swap_counts.clear();
   const InodeId id = WriteFile(temporary);
   ASSERT_EQ(Rename(temporary, target), 0);
-  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], 1);
+  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
   EXPECT_EQ(swap_counts[RecordType::kInode], 1);
   EXPECT_EQ(LookUp(1, target), id);
 }
@@ -134,7 +137,7 @@ TEST_P(DeferredIntentTest, RenameFromAStagingDirectorySwapsOnlyTheTargetsLeaf) {
     swap_counts.clear();
     ASSERT_EQ(Rename({staging, name}, MakeEntry(name)), 0);
   }
-  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], 1);
+  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
   EXPECT_EQ(cluster.Run(1, {.type = kRemoveDirectory, .entry = MakeEntry("staging")}).error, 0);
 }
 
@@ -175,7 +178,7 @@ TEST_P(DeferredIntentTest, NodeThatNeverRenamesWastesNoSwap) {
     WriteFile(MakeEntry(std::to_string(index)));
   }
   world.RunFor(4s);
-  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], 10);
+  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], 10 * kRootLeafCopyCount);
   EXPECT_EQ(swap_counts[RecordType::kInode], 0);
 }
 

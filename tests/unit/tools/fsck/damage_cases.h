@@ -125,13 +125,13 @@ inline std::vector<DamageCase> GetFixedRecordDamage() {
 inline std::vector<DamageCase> GetDirectoryDamage() {
   using V = SampleVolume;
   return {
-      {"RootInode", {"bad_inode"}, 0, [](V& v) { v.FlipBit(v.root.GetAddress().sector); }},
+      {"RootInode", {"bad_inode"}, 0, [](V& v) { v.FlipBitInBothCopies(v.root.GetAddress()); }},
       {"RootBucket",
        {"bad_record", "leaked_inode", "wrong_link_count"},
        0,
        [](V& v) {
          v.EditInode(v.linked, [](Inode& inode) { ++inode.link_count; });
-         v.FlipBit(v.root.GetAddress(kRootBucketIndex).sector);
+         v.FlipBitInBothCopies(v.root.GetAddress(kRootBucketIndex));
        }},
       {"DirectoryInode", {"bad_inode"}, 0, [](V& v) { v.FlipBit(v.outer.GetAddress().sector); }},
       {"DirectoryState",

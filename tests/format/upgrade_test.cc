@@ -302,7 +302,7 @@ TEST_P(UpgradeTest, NoUnreadableSectorOrBlockPreventsIt) {
     volume.RefuseSectors(fault);
     if (fault.contains(record_sector)) {
       // Format 1 has no other copy, so no release mounts this volume before the runbook's repair.
-      EXPECT_THAT(volume.RunUpgrade(), FailsWithText(EIO, "cannot read sector 8"));
+      EXPECT_THAT(volume.RunUpgrade(), FailsWithText(EUCLEAN, "cannot read sector 8"));
       volume.RefuseSectors({});
       volume.lun.GetStore().Write(record_sector, Sector());
       ASSERT_OK(volume.RunRepair());

@@ -14,7 +14,9 @@ A change of the root costs a second CAW, and a read if a peer made the previous 
 
 At first each attempt read the mirror after the transaction's body. That gave peers another round trip in which to cause a
 conflict, and a `chmod` of the root on a node with 1 s of latency took 22 s, against the test's limit of 15 s. Reading the
-mirror beside the body of each repeated attempt gave 17 s, because the first attempt still failed. A transaction's own read now fetches both copies.
+mirror beside the body of each repeated attempt gave 17 s, because the first attempt still failed.
+Reading both copies concurrently gave 22 s again, when one resolved several round trips after the other. The read now repeats, under a
+claim, until both agree, and the test takes 10 s, as it does without a mirror. That is one seed, in which the copies agreed at once.
 
 `upgrade` copies the two images with their intents, because the closed journals decide both copies alike. It does so after it has
 converted the superblock: the previous release could otherwise change the root after a failed upgrade, and leave a stale mirror.

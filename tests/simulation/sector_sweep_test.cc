@@ -331,11 +331,11 @@ TEST_P(SectorSweepTest, RootMirrorHasEveryCommittedChange) {
   const InodeId root = superblock_.GetRootInode();
   swept.volume.world.RunFor(superblock_.GetHeartbeatInterval());
   ASSERT_OK(swept.PublishFile(first, "published", files_["published"] = "published"));
-  const AttributeChanges changes = {.mode = 0700};
-  first.Run(first.filesystem.SetAttributes(swept.root, root, changes));
-  // The deferred intent for its rename expires, and is pruned from the journal.
+  // The deferred intent for its rename expires, and the next commit prunes it from the journal.
   first.Run(WriteRootFile(first.filesystem, "draft.tmp", files_["draft.tmp"] = "draft"));
   swept.volume.world.RunFor(2 * superblock_.lease_period);
+  const AttributeChanges changes = {.mode = 0700};
+  first.Run(first.filesystem.SetAttributes(swept.root, root, changes));
 
   swept.volume.RefuseSectors({root.GetAddress().sector,
                               root.GetAddress(kDirectoryStateIndex).sector,

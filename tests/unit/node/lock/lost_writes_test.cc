@@ -1,4 +1,5 @@
 #include "support/node_pair_fixture.h"
+#include "testing/simulator/volume_view.h"
 
 namespace diskbound {
 namespace {
@@ -14,7 +15,13 @@ class LostWritesTest : public NodePairTest {
     StallFirst();
   }
 
-  void WaitForTakeover() { world_.RunFor(kLeasePeriod); }
+  void WaitForTakeover() {
+    world_.RunFor(kLeasePeriod);
+    const VolumeView view(lun_.GetStore(), first_.GetSuperblock());
+    const RecordAddress journal = first_.GetSuperblock().GetJournalAddress(kFirstIncarnation);
+    ASSERT_TRUE(world_.RunUntil([&] { return view.ReadRecord<Journal>(journal).value().is_closed; },
+                                kLeasePeriod));
+  }
   int Rename(Filesystem& node) {
     return RunForErrno(
         node.Rename(root_, MakeName("file"), MakeName("published"), RenameMode::kReplace));

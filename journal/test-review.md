@@ -79,7 +79,7 @@ intent instead would lose the publications since the last backup, so `InferDefer
 ## Second review
 
 A model that wrote none of the changes read every removed or changed line under `tests/`, `testing/` and `spec/` from 2710195
-to 0255607. No mutant or Spin check was dropped; one mutant was renamed.
+to 3e55cde. No mutant or Spin check was dropped; one mutant was renamed.
 
 ### Less strict, and tightened
 
@@ -93,6 +93,7 @@ to 0255607. No mutant or Spin check was dropped; one mutant was renamed.
 | change | verdict |
 | --- | --- |
 | `tests/tsan.supp` | The report is false: those threads have their own descriptor tables. But a suppression cannot select descriptor races, so it also hides memory races in any stack through `helper_calls.cc`, including `mapped_buffer.cc`. By reading, those calls share only the constant `HelperMount`. The queues of `helper_process.cc` stay checked. |
+| 588004e: `LostWritesTest` allows two lease periods for the takeover instead of one | The old test was wrong. A trace, which this review did not repeat, shows that a held heartbeat lands after about one command timeout, so the count rightly restarts. `SimulatedLun::AbortRequests` applies such a command with probability 1/2. The test now asserts the closed journal, but would accept a late takeover without such a heartbeat. It should count one lease period from the slot's last heartbeat. |
 
 ### Legitimate
 
@@ -110,6 +111,9 @@ to 0255607. No mutant or Spin check was dropped; one mutant was renamed.
 | feab93f, 0255607: an unrecorded `open` follows a failed `rename` | It clears the documented refusal of that thread's next `open`. The rename stays recorded, and the checker is unchanged. |
 | 288320d: `KillDuringDropTest` stops the helper first; `LostLockTest` waits by `flock` | Setup only. The `page_of_*_watchdog*` cases cover the watchdog's replacement. |
 | 320885b: `cluster kill` waits for the helper | Tests no longer see `ECONNABORTED` just after a kill. Programs can, so the manual now lists it. |
+| 5834320: `DeferredIntentTest` expects two leaf CAWs; the damage cases flip both copies of a root record | The counts stay exact, and new tests damage one copy. The sweep no longer lets files depend on the root's block. |
+| 5834320: `KeyedReadTest.LeaseOfTheNextIncarnation*` holds commands only from the rejoin | The handler under test is still delayed, and the assertion is unchanged. |
+| b8f5da1: an upgrade fails with EUCLEAN instead of EIO | The error changed on purpose, and the test still checks the sector in its text. |
 | Skips without root, or without `MAP_SHARED` | The calls under test are impossible there, and the tests report a skip. |
 | Retargeted mutants | Each removes the same rule in the moved or renamed code. They were not rerun for this review. |
 | 85f0884, d82b568 and the other changes of benchmarks | No verification changed. Their gains are the rig's; benchmark-harness.md lists them. |

@@ -15,12 +15,20 @@ class LostWritesTest : public NodePairTest {
     StallFirst();
   }
 
+  // A drain can complete a held heartbeat, so the lease period counts from the last one.
   void WaitForTakeover() {
-    world_.RunFor(kLeasePeriod);
     const VolumeView view(lun_.GetStore(), first_.GetSuperblock());
+    const auto read_heartbeat_count = [&] {
+      const Slot slot = view.ReadRecord<Slot>(Superblock::GetSlotAddress(SlotIndex(0))).value();
+      CHECK(slot.incarnation == kFirstIncarnation);
+      return slot.heartbeat_count;
+    };
+    const uint64_t initial_count = read_heartbeat_count();
+    if (world_.RunUntil([&] { return read_heartbeat_count() > initial_count; }, kLeasePeriod)) {
+      world_.RunFor(kLeasePeriod);
+    }
     const RecordAddress journal = first_.GetSuperblock().GetJournalAddress(kFirstIncarnation);
-    ASSERT_TRUE(world_.RunUntil([&] { return view.ReadRecord<Journal>(journal).value().is_closed; },
-                                kLeasePeriod));
+    ASSERT_TRUE(view.ReadRecord<Journal>(journal).value().is_closed);
   }
   int Rename(Filesystem& node) {
     return RunForErrno(

@@ -50,9 +50,10 @@ TEST_F(DirectoryStateTest, LiveListerKeepsItsPause) {
 
 TEST_F(DirectoryStateTest, ChangeAdvancesObservedTimeDespiteTransientMediumError) {
   const int64_t observed_time = RunTask(1, GetFilesystem(1).GetAttributes(root))->modification_time;
+  // The first write is from the prefetched state, and its failure starts the retry loop.
   int write_count = 0;
   InterceptFirstNode(0s, [&](const LunCommand& command, CommandPlan& plan) {
-    plan.is_refused = WritesRecord<DirectoryState>(command) && ++write_count == 1;
+    plan.is_refused = WritesRecord<DirectoryState>(command) && ++write_count <= 2;
   });
   ASSERT_OK(MakeNode(0, {root, "file"}));
   EXPECT_GT(ReadState().modification_time, observed_time);

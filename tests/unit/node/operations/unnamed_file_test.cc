@@ -133,6 +133,7 @@ TEST_P(UnnamedFileTest, TakeoverLosesTheFile) {
   world_.RunFor(2 * kLeasePeriod);
   Heal();
   EXPECT_EQ(RunForErrno(first_.Sync(files[1].handle)), EIO);
+  EXPECT_EQ(RunForErrno(first_.Flush(files[2].handle)), EIO);
   EXPECT_EQ(RunForErrno(first_.Write(root_, files[2].handle, 0, data_)), EIO);
   for (const OpenedFile& file : files) {
     EXPECT_EQ(Link(file, "tile"), EIO);

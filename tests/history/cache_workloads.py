@@ -60,13 +60,15 @@ def clear_refused_rename(unrelated_path, root=None):
 class TemporaryNameWorkload(LinearizableWorkload):
     """Records each call of a publish, while peers list, read, rename and unlink temporary names.
 
-    The state is the set of (name, value) entries and the set of values that have been written.
+    The state is the set of (name, value) entries, the set of values that have been written, and
+    the set of (client, value) descriptors. A value identifies a file. open(2) and read(2) are
+    separate operations, because a file can be unlinked or renamed, and written, between them.
     """
 
     name = "temporaries"
     directories = ("temporaries",)
-    read_functions = ("list_names", "read_file", "read_final")
-    initial_state = (frozenset(), frozenset())
+    read_functions = ("list_names", "read_final")
+    initial_state = (frozenset(), frozenset(), frozenset())
     # Each fits one request, so a file is empty or complete.
     SIZES = (8, 4096, 9000, 32_768, 140_000)
     TARGET_NAME = "png"
@@ -95,10 +97,19 @@ class TemporaryNameWorkload(LinearizableWorkload):
     def unlink_file(self, root, key, name):
         os.unlink(self.get_path(key, name), dir_fd=root)
 
-    def read_file(self, root, key, name):
-        with open_descriptor(self.get_path(key, name), os.O_RDONLY, root) as descriptor:
-            data = os.read(descriptor, max(self.SIZES) + 1)
+    def open_read_only(self, root, key, name):
+        self.descriptor = os.open(self.get_path(key, name), os.O_RDONLY, dir_fd=root)
+
+    def read_and_close_file(self, _root, _key):
+        try:
+            data = os.read(self.descriptor, max(self.SIZES) + 1)
+        finally:
+            close_quietly(self.descriptor)
         return decode_file(data, self.SIZES) if data else HOLE
+
+    def read_file(self, root, key, name):
+        self.open_read_only(root, key, name)
+        return self.read_and_close_file(root, key)
 
     def list_names(self, root, key):
         parts = (name.partition(".") for name in list_directory(root, self.name))
@@ -126,17 +137,23 @@ class TemporaryNameWorkload(LinearizableWorkload):
             return
         names = client.record_call(self, key, "list_names")
         for name in names if isinstance(names, list) else []:
-            function = random.choice(["read_file", "read_file", "unlink_file", "rename_link"])
-            client.record_call(self, key, function, name)
+            function = random.choice(["open_read_only"] * 2 + ["unlink_file", "rename_link"])
+            result = client.record_call(self, key, function, name)
+            if function == "open_read_only" and result is None:
+                client.record_call(self, key, "read_and_close_file")
 
     def apply(self, state, operation):
-        entries, written = dict(state[0]), state[1]
+        entries, written, descriptors = dict(state[0]), state[1], dict(state[2])
         contents = {name: value if value in written else HOLE for name, value in entries.items()}
         match operation.function, *operation.arguments:
             case ("list_names",):
                 return state, [tuple(sorted(entries))]
             case ("read_final",):
                 return state, [tuple(sorted(contents.items()))]
+            case ("read_and_close_file",):
+                value = descriptors.pop(operation.client)
+                next_state = (state[0], written, frozenset(descriptors.items()))
+                return next_state, [value if value in written else HOLE]
             case "sync_file", value:
                 written |= {value}
             case "create_file", name, value:
@@ -145,13 +162,13 @@ class TemporaryNameWorkload(LinearizableWorkload):
                 entries[name] = value
             case _, name if name not in entries:
                 return state, ["ENOENT"]
-            case "read_file", name:
-                return state, [contents[name]]
+            case "open_read_only", name:
+                descriptors[operation.client] = entries[name]
             case "unlink_file", name:
                 del entries[name]
             case "rename_link", name:
                 entries[self.TARGET_NAME] = entries.pop(name)
-        return (frozenset(entries.items()), written), [None]
+        return (frozenset(entries.items()), written, frozenset(descriptors.items())), [None]
 
 
 class TemporaryNameListingWorkload(TemporaryNameWorkload):

@@ -11,7 +11,7 @@ from recorder import WORKLOADS
 MAX_PRINTED_VIOLATION_COUNT = 5
 # These include an fsync, link or rename of a written file, which reports any node's lost writes.
 SYNC_FUNCTIONS = ("sync_file", "link_file", "rename_link", "publish_file", "swap_cell")
-QUERY_PREFIXES = ("count_", "find_", "list_", "read_")
+QUERY_PREFIXES = ("count_", "find_", "list_", "open_read_only", "read_")
 # Their descriptors fail after their node's takeover, which may be noticed after the fault's end.
 SESSION_WORKLOADS = ("overwrite", "rewrite", "append", "mappings", "rare_overwrite")
 

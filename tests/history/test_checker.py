@@ -7,13 +7,14 @@ import os
 import random
 import unittest
 
+from cache_workloads import TemporaryNameWorkload
 from checker import (
     check_key,
     check_workload,
     find_unexplained_eio,
     get_forbidden_errors,
 )
-from contents import CORRUPT, decode_cells, decode_file, encode_file, encode_value
+from contents import CORRUPT, HOLE, decode_cells, decode_file, encode_file, encode_value
 from file_workloads import ReplaceWorkload
 from history import Operation
 from linearizability import find_violations
@@ -102,6 +103,26 @@ class CheckerTest(unittest.TestCase):
     def test_value_that_was_read_does_not_disappear(self):
         calls = [("a", "publish_file", (5,), "EIO"), ("b", "read_file", (), 5)]
         self.check_final_results("replace", calls, [5], [None])
+
+    def test_descriptor_reads_its_file_after_unlink_or_rename(self):
+        create = ("a", "create_file", ("tmp", 5), None)
+        open_call = ("b", "open_read_only", ("tmp",), None)
+        write = ("a", "sync_file", (5,), None)
+        recreate = [("c", "create_file", ("tmp", 6), None), ("c", "sync_file", (6,), None)]
+        for function in ("unlink_file", "rename_link"):
+            remove = ("c", function, ("tmp",), None)
+            for calls, accepted in (
+                ([open_call, remove, write], [5]),
+                ([open_call, remove], [HOLE]),
+                ([open_call, remove, *recreate, write], [5]),
+                ([remove, open_call, write], []),
+            ):
+                for result in (5, 6, HOLE, CORRUPT, "ENOENT"):
+                    with self.subTest(calls=calls, result=result):
+                        read = ("b", "read_and_close_file", (), result)
+                        operations = build_sequence(create, *calls, read)
+                        violations = find_violations(TemporaryNameWorkload(), operations)
+                        self.assertEqual(not violations, result in accepted, violations)
 
     def test_rename_is_atomic(self):
         calls = [("a", "create_symlink", (0, 5), None), ("a", "rename_name", (0, 1, 0), "EIO")]

@@ -441,6 +441,22 @@ TEST_F(HistoryCheckerTest, LookupTimesOutOnlyAfterAWaitAndAFaultOfItsNode) {
   ExpectCheckResult("no fault explains");
 }
 
+TEST_F(HistoryCheckerTest, LockQueryTimesOutOnlyAfterAWaitForAFaultyPeerThatLockedTheFile) {
+  Operation& lock = Lock(Incarnation(2), LockMode::kShared);
+  Operation& query = Complete({.type = kTestLock,
+                               .inode = kFile,
+                               .opener = opener,
+                               .lock = {LockKind::kFcntl, LockMode::kExclusive}});
+  Lock(Incarnation(2), LockMode::kShared).node_index = 1;
+  TimeOut(query, ETIMEDOUT);
+  history.faults.back().node_index = 1;
+  ExpectCheckResult("no fault explains");
+  lock.node_index = 1;
+  ExpectCheckResult("valid");
+  query.return_time = history.lease_period / 2;
+  ExpectCheckResult("no fault explains");
+}
+
 TEST_F(HistoryCheckerTest, MediumErrorFailsOnlyOperationsThatNeedItsSector) {
   history.faults.push_back({});
   Operation& read = ReadOnPeer({});

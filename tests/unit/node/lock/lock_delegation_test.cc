@@ -105,6 +105,26 @@ TEST_P(LockDelegationTest, DelegationEndsWithATakeover) {
   EXPECT_EQ(SetLock(0, kExclusive), EAGAIN);
 }
 
+TEST_P(LockDelegationTest, QueryTimesOutWhileALiveHolderCannotServeTheRecall) {
+  GainDelegation(0, kExclusive);
+  ASSERT_EQ(SetLock(0, kExclusive), 0);
+  const Duration delay = cluster_.GetLeasePeriod() * 5 / 4;
+  const Instant end = cluster_.GetWorld().Now() + delay;
+  cluster_.GetHooks().intercept_command = [this, end](const LunCommand& command,
+                                                      CommandPlan& plan) {
+    const Instant now = cluster_.GetWorld().Now();
+    if (now < end && command.process == cluster_.GetNode(0).process &&
+        command.kind == Command::Kind::kRead && command.priority != Priority::kHeartbeat) {
+      plan.reply_delay = end - now;
+    }
+  };
+  cluster_.RecordFault(delay, 0);
+  const Operation query = {
+      .type = OperationType::kTestLock, .opener = openers_[1], .lock = {LockKind::kFcntl, kShared}};
+  EXPECT_EQ(cluster_.Run(1, query).error, ETIMEDOUT);
+  EXPECT_TRUE(HasConflict(1, kShared));
+}
+
 // Each node alternates between bursts of requests through a new handle, and idle periods.
 TEST_P(LockDelegationTest, ConcurrentBurstsPassTheChecker) {
   World& world = cluster_.GetWorld();

@@ -214,10 +214,12 @@ bool PoolGrower::AwaitsCommits(const SpaceSummary& summary) const {
          summary.available_block_count >= summary.pool_block_count + reservations_.GetShortfall();
 }
 
-bool PoolGrower::IsShortfallDueToDamage(const SpaceSummary& summary) const {
-  return (damage_.HasDamagedRecord() || !records_.GetDamagedIndexes().empty()) &&
-         summary.available_block_count + pool_.GetUnusableCount() >=
-             summary.pool_block_count + reservations_.GetShortfall();
+uint64_t PoolGrower::GetDamagedBlockCount(const SpaceSummary& summary) const {
+  if (!damage_.HasDamagedRecord() && records_.GetDamagedIndexes().empty()) {
+    return 0;
+  }
+  const uint64_t block_count = summary.available_block_count + pool_.GetUnusableCount();
+  return block_count - std::min<uint64_t>(block_count, summary.pool_block_count);
 }
 
 Task<> PoolGrower::RetryDamagedRecords() {

@@ -44,8 +44,8 @@ class PoolGrower {
   [[nodiscard]] bool HasShortfallAndDamage() const;
   // Whether `summary` shows enough free blocks, but every pool record is used until commits end.
   [[nodiscard]] bool AwaitsCommits(const SpaceSummary& summary) const;
-  // Whether `summary` shows enough free blocks, and a record has been found damaged.
-  [[nodiscard]] bool IsShortfallDueToDamage(const SpaceSummary& summary) const;
+  // The available blocks of `summary` that no pool can use, or 0 if no record was found damaged.
+  [[nodiscard]] uint64_t GetDamagedBlockCount(const SpaceSummary& summary) const;
   // How often GrowPool has found free blocks that an idle pool has no record for.
   [[nodiscard]] uint64_t GetPoolLimitCount() const { return pool_limit_count_; }
 

@@ -1,6 +1,7 @@
 // A sector that the device refuses costs no unrelated data and does not stop allocation.
 #include <spdlog/sinks/ostream_sink.h>
 
+#include "base/concurrency.h"
 #include "format/slot_area.h"
 #include "support/simulated_volume.h"
 
@@ -267,6 +268,28 @@ TEST_P(DamagedSpaceRecordTest, FreeBlocksOfDamagedRegionsGiveEioAndLeaveTheReser
     reservations.push_back(std::move(*reservation));
   }
   EXPECT_TRUE(Run(allocator.Reserve(1, ReserveAccess::kVolumeReserve)).has_value());
+}
+
+TEST_P(DamagedSpaceRecordTest, ConcurrentRequestsGetTheErrorForTheirOwnSize) {
+  Format({.groups_per_region = 1, .group_count = 3});
+  DamageRecord(superblock.GetRegionAddress(1));
+  Allocator& allocator = StartSession().GetAllocator();
+  std::vector<Reservation> reservations;
+  while (Result<Reservation> reservation = Run(allocator.Reserve(1, ReserveAccess::kNone))) {
+    reservations.push_back(std::move(*reservation));
+  }
+  // Only the first request would fit in the group of the damaged region.
+  const std::vector<uint64_t> block_counts = {1, 2 * kBlocksPerGroup};
+  std::map<uint64_t, int> error_codes;
+  const auto reserve_blocks = [&](uint64_t block_count) -> Task<Status> {
+    const Result<Reservation> reservation =
+        co_await allocator.Reserve(block_count, ReserveAccess::kNone);
+    error_codes[block_count] = reservation ? 0 : reservation.error().code;
+    co_return Status();
+  };
+  ASSERT_OK(Run(ForEachConcurrently(block_counts, block_counts.size(), reserve_blocks)));
+  EXPECT_EQ(error_codes[block_counts.front()], EIO);
+  EXPECT_EQ(error_codes[block_counts.back()], ENOSPC);
 }
 
 TEST_P(DamagedSpaceRecordTest, PoolWithoutAnUndamagedRecordGivesEio) {

@@ -81,6 +81,16 @@ std::vector<InodeId> CommitTimeline::GetEntryInodes(const EntryName& entry,
   return inodes;
 }
 
+std::vector<InodeId> CommitTimeline::GetParents(InodeId inode, const Operation& operation) const {
+  std::vector<InodeId> parents;
+  for (const auto& [entry, changes] : entries_) {
+    if (std::ranges::count(GetEntryInodes({entry.first, entry.second}, operation), inode) > 0) {
+      parents.push_back(entry.first);
+    }
+  }
+  return parents;
+}
+
 std::vector<CommitTimeline::Ownership> CommitTimeline::GetOwnerships(
     InodeId inode, const Operation& operation) const {
   return GetValues(ownerships_, inode, operation.invocation_tick, GetLastTick(operation));

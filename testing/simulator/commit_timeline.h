@@ -22,6 +22,8 @@ class CommitTimeline {
   // just before the commit.
   [[nodiscard]] std::vector<InodeId> GetEntryInodes(const EntryName& entry,
                                                     const Operation& operation) const;
+  // Returns the directories that had an entry for `inode`.
+  [[nodiscard]] std::vector<InodeId> GetParents(InodeId inode, const Operation& operation) const;
   [[nodiscard]] std::vector<Ownership> GetOwnerships(InodeId inode,
                                                      const Operation& operation) const;
   [[nodiscard]] bool IsRemoved(InodeId directory, const Operation& operation) const;

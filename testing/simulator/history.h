@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "base/runtime.h"
 #include "format/record.h"
+#include "format/superblock.h"
 #include "node/api/types.h"
 
 namespace diskbound {
@@ -196,6 +197,14 @@ struct History {
     // EIO for a medium error, and ENOSPC for a full thin pool.
     int error = EIO;
   };
+  // A read that got a medium error in a sector that can name the holder of a slot's keys.
+  struct HolderRefusal {
+    uint32_t process_id = 0;
+    Instant time;
+    SlotIndex slot;
+    // The row of a key list. Unset for the slot's own sector, while the slot has no backup.
+    std::optional<uint32_t> key_row;
+  };
   // A write lock that the LUN showed when its holder's journal was closed.
   struct VoidLock {
     InodeId inode;
@@ -236,6 +245,7 @@ struct History {
   std::vector<Interval> faults;
   // When each first and last occurred.
   std::map<Refusal, Interval> refusals;
+  std::vector<HolderRefusal> holder_refusals;
 };
 
 }  // namespace diskbound

@@ -113,6 +113,11 @@ void HistoryRecorder::RecordRefusal(const LunCommand& command, const CommandPlan
   CountBranch(kCounterNames.at(static_cast<size_t>(refusal.use)));
   history_.refusals.try_emplace(refusal, History::Interval{.start = world_.Now()})
       .first->second.end = world_.Now();
+  if (command.kind == Command::Kind::kRead && refusal.error == EIO) {
+    if (const auto entry = MakeHolderRefusal(view_, sector, refusal.process_id, world_.Now())) {
+      history_.holder_refusals.push_back(*entry);
+    }
+  }
 }
 
 Status HistoryRecorder::RecordCommit(const SimulatedProcess& process, const VolumeView& after) {

@@ -9,6 +9,10 @@ namespace diskbound {
 // Returns what a read or a compare-and-write of `sector` is for.
 SectorUse GetSectorUse(const VolumeView& view, SectorNumber sector);
 
+// Returns nothing unless `sector` holds a key list, or a slot that has no backup.
+std::optional<History::HolderRefusal> MakeHolderRefusal(const VolumeView& view, SectorNumber sector,
+                                                        uint32_t process_id, Instant time);
+
 // Whether the LUN refused its process a sector that `operation` may need, in a way that explains
 // the error of `operation`, which is EIO, ENOSPC or ENOLCK.
 bool MayNeedRefusedSector(const History& history, const CommitTimeline& timeline,

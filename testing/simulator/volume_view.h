@@ -26,6 +26,7 @@ class VolumeView {
   // Returns the view in which that write commits no transaction beyond `last_transaction`.
   [[nodiscard]] VolumeView LimitCommits(TransactionId last_transaction) const;
 
+  [[nodiscard]] const Superblock& GetSuperblock() const { return superblock_; }
   [[nodiscard]] std::optional<RecordImage> ReadImage(SectorNumber sector) const;
   [[nodiscard]] Outcome GetOutcome(const Stamp& stamp,
                                    IntentKind kind = IntentKind::kOrdinary) const;

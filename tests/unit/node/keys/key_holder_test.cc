@@ -1,4 +1,5 @@
 // The key table and the request lists: their costs, damage, and changes of a slot's owner.
+#include "format/slot_area.h"
 #include "node/keys/reserved_keys.h"
 #include "support/key_fixture.h"
 
@@ -128,6 +129,26 @@ TEST_P(KeyTableTest, NodeWithoutKeysAnswersForItsDamagedKeyList) {
   lun_.GetStore().Write(GetFirstKeyAddress().sector, Sector{});
   EXPECT_LT(MeasureDuration(Truncate(second_, 1)), 2 * kHeartbeatInterval);
   EXPECT_TRUE(GetView().ReadRecord<KeyList>(GetFirstKeyAddress()));
+}
+
+TEST_P(KeyTableTest, RecallDoesNotSkipAnUnknownHolder) {
+  MapFile(first_, O_RDONLY);
+  const SlotIndex slot = FindFirstSlot();
+  const std::array unreadable = {GetFirstKeyAddress().sector,
+                                 Superblock::GetSlotAddress(slot).sector};
+  // As after a join whose write of the backup was refused.
+  lun_.GetStore().Write(GetSlotBackupAddress(first_.GetSuperblock(), slot).sector, Sector{});
+  lun_.SetInterceptor([unreadable](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused =
+        command.initiator == "second" && std::ranges::any_of(unreadable, [&](SectorNumber sector) {
+          return sector - command.sector < command.data.size() / kSectorSize;
+        });
+  });
+  EXPECT_EQ(RunForErrno(Truncate(second_, 1)), EIO);
+  Heal();
+  EXPECT_EQ(ReadStoredInode().size, 3);
+  ASSERT_OK(Run(Truncate(second_, 1)));
+  EXPECT_EQ(first_hooks_.sizes[file_], 1);
 }
 
 TEST_P(KeyTableTest, UnreadableSectorsAreRewritten) {

@@ -16,7 +16,7 @@ TEST(AllocationLogTest, CheckpointsAdjacentRuns) {
   RecordReader reader(volume);
   JournalWriter writer(channel, reader, Incarnation(1), {});
   const auto commit = [&](const AllocationLogChange& change) {
-    const JournalWriter::Ticket ticket = loop.Run(writer.Begin(/*is_urgent=*/false));
+    const JournalWriter::Ticket ticket = loop.Run(writer.Begin(/*is_urgent=*/false)).value();
     EXPECT_TRUE(loop.Run(writer.Commit(ticket, change, /*is_visible=*/false)).value_or(false));
   };
 

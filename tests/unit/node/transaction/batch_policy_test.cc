@@ -58,7 +58,7 @@ class BatchPolicyTest : public testing::Test {
 
   Task<> RunTransaction(TransactionPlan plan, double& commit_time) {
     co_await runtime.Sleep(std::chrono::duration_cast<Duration>(plan.start_time * kCommandLatency));
-    JournalWriter::Ticket ticket = co_await writer.Begin(plan.is_urgent);
+    JournalWriter::Ticket ticket = (co_await writer.Begin(plan.is_urgent)).value();
     ticket.is_serial = plan.is_serial;
     co_await runtime.Sleep(
         std::chrono::duration_cast<Duration>(plan.preparation_time * kCommandLatency));

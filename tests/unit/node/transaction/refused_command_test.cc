@@ -81,6 +81,62 @@ TEST_P(RefusedCommandTest, WriteLockIsReleasedAfterATransientReadError) {
 
 INSTANTIATE_TEST_SUITE_P(Fencing, RefusedCommandTest, testing::Bool(), GetFencingModeName);
 
+class RefusedRollbackTest : public RefusedCommandTest {
+ protected:
+  // Creates `file_count` files. The device then accepts one intent in each inode, and refuses its
+  // commit and its rollback with `status`.
+  std::vector<InodeId> CreateFilesAndRefuseRollbacks(size_t file_count, IoStatus status) {
+    std::vector<InodeId> ids;
+    for (size_t index = 0; index < file_count; ++index) {
+      ids.push_back(WriteDurably(first_, std::to_string(index), "text"));
+      swap_counts_[ids.back().GetAddress().sector] = 0;
+    }
+    world_.RunFor(kLeasePeriod);
+    healthy_ = OpenAndAppend(first_, "healthy", "unsynced").handle;
+    // A rejoin must be able to close the journal.
+    const Instant journal_fault_end = world_.Now() + 100ms;
+    InterceptFirst([=, this](const LunCommand& command, CommandPlan& plan) {
+      const auto found = swap_counts_.find(command.sector);
+      if (IsCommit(command)) {
+        plan.is_refused = world_.Now() < journal_fault_end;
+      } else if (command.kind == Command::Kind::kCompareAndWrite && found != swap_counts_.end()) {
+        plan.is_refused = ++found->second > 1;
+      }
+      plan.refusal_status = status;
+    });
+    return ids;
+  }
+
+  std::map<SectorNumber, int> swap_counts_;
+};
+
+TEST_P(RefusedRollbackTest, FullThinPoolDoesNotEndTheIncarnation) {
+  const std::vector<InodeId> ids =
+      CreateFilesAndRefuseRollbacks(2 * Journal::kMaxUncommittedCount, IoStatus::kNoSpace);
+  for (const InodeId id : ids) {
+    ASSERT_EQ(RunForErrno(first_.SetAttributes(root_, id, {.mode = 0600})), ENOSPC);
+  }
+  Heal();
+  ExpectHealthyFileIntact();
+  for (const InodeId id : ids) {
+    EXPECT_EQ(Run(second_.GetAttributes(id))->mode, S_IFREG | 0666);
+    EXPECT_EQ(RunForErrno(first_.SetAttributes(root_, id, {.mode = 0600})), 0);
+  }
+}
+
+TEST_P(RefusedRollbackTest, MediumErrorsInMoreThanHalfOfTheJournalEntriesEndTheIncarnation) {
+  const std::vector<InodeId> ids =
+      CreateFilesAndRefuseRollbacks(Journal::kMaxUncommittedCount / 2 + 1, IoStatus::kFailed);
+  for (const InodeId id : ids) {
+    ASSERT_NE(RunForErrno(first_.SetAttributes(root_, id, {.mode = 0600})), 0);
+  }
+  Heal();
+  EXPECT_EQ(RunForErrno(first_.Sync(healthy_)), EIO);
+  EXPECT_EQ(ChangeMode(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, RefusedRollbackTest, testing::Bool(), GetFencingModeName);
+
 // Metadata that is wrong although its checksum is right.
 using InvalidMetadataTest = NodePairTest;
 

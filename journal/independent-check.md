@@ -777,3 +777,10 @@ The review found no defect. D13 uses no clock: a peer's change of the inode firs
 then miscompares. Under D14 the clock decides only lookups. In a build whose lease never expired, lookups were stale after 286 of 429
 changes of the names by a peer, but every rename gave the right result and `fsck` was clean. A later call can still act on the inode
 from a stale lookup, so the manual no longer says that a missed pause affects no change.
+
+### The repetition on 3e55cde
+
+16 of 17 runs passed, with 1,702,716 operations. The other reported a violation in `temporaries`, whose model took `open` and
+`read` for one operation. Between the two, a peer had unlinked the file and its creator had written it, so the result was right.
+The workload now records and checks each call separately, and the recorded history passes. A second reader confirmed that
+change: an `open` after the unlink, and a read of any other contents, are still rejected.

@@ -245,3 +245,18 @@ Such a heartbeat now only counts as failed.
 Seeds 70,000,000 to 70,014,999 on 4876f56 gave three failures. Two are in kernel-model.md, with the page reads and the append position above. In
 70012231, the commit that took a write lock lost its reply, and its repetition met the fence. The write failed with EIO, and the node took its own void lock
 for lost writes. It now records that lock as clean, and repeats the write.
+
+## 80,000 seeds on 3e55cde
+
+Seeds 82,000,000 to 82,079,999 gave six failures. None lost or changed acknowledged data. The 30,000 seeds before them, on
+4fd3eeb, had given none, so a campaign of that size does not show that these kinds are gone.
+
+| seed | cause | change |
+| --- | --- | --- |
+| 82043008 | A full thin pool refused enough rollbacks to end the incarnation, which a rejoin cannot help. | Such rollbacks no longer count. While they fill the journal's list, new transactions get `ENOSPC`. |
+| 82045631 | A failed refill chose between `ENOSPC` and `EIO` by its largest request, and gave that error to all waiters. | Each waiter compares its own demand. |
+| 82004869, 82073604 | A lock query recalls a delegation, and the holder was stalled or paused for a lease period. The checker assumed that a query never waits for a peer. | The checker accepts that timeout after a full lease period, during a fault of a node that has locked the file. |
+| 82061295 | An unused slot and one of its key lists were both unreadable, so a recall could not identify the holder. Skipping the slot is unsafe, because a node can join without a backup. | The checker accepts `EIO` if both reads were refused during the call, in the row of its file or directory. |
+| 82014236 | It needs 35 to 41 s of CPU time, and the campaign ran at idle priority against a limit of 120 s of wall-clock time. | None: it passes when replayed. |
+
+Both changes of the checker were read by someone who did not write them.

@@ -112,6 +112,30 @@ TEST_P(KernelShrinkTest, AppendBesideAMappingFollowsAPeersTruncation) {
   EXPECT_EQ(AppendInKernel(appender), kTruncatedSize);
 }
 
+// As with RWF_APPEND, the descriptor lacks O_APPEND, so only the page read starts the shrink.
+TEST_P(KernelShrinkTest, AppendDuringAShrinkInvalidatesTheLastPage) {
+  const Descriptor writer = OpenInKernel(O_WRONLY);
+  const Descriptor reader = OpenInKernel(O_RDWR);
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_OK(Run(Truncate(second_, kInitialSize)));
+    ASSERT_OK(Run(kernel_->FaultPage(reader, 0)));
+    ASSERT_OK(Run(Truncate(second_, kTruncatedSize)));
+    const uint64_t version = reader.file->attribute_version;
+    world_.Start(process_, kernel_->FaultPage(reader, 0));
+    ASSERT_TRUE(world_.RunUntil([&] { return reader.file->attribute_version != version; }, 5s));
+    ASSERT_EQ(reader.file->size, kInitialSize);
+    const auto append =
+        world_.Start(process_, kernel_->Write(writer, std::nullopt, data_, 1, [](uint64_t) {}));
+    while (!*append) {
+      ASSERT_OK(Run(kernel_->FaultPage(reader, 0)));
+      world_.RunFor(5us);
+    }
+    ASSERT_OK(**append);
+    ASSERT_EQ(Run(kernel_->FaultPage(reader, 0)).value()->bytes[kTruncatedSize], data_[0]);
+    world_.RunFor(1s);
+  }
+}
+
 // The peer cannot release its write lock before its truncation has returned.
 TEST_P(KernelShrinkTest, AppendFollowsTheTruncationOfAPeerWithDirtyPages) {
   const Descriptor appender = OpenInKernel(O_WRONLY | O_APPEND);

@@ -111,3 +111,10 @@ modest took 1.6 CAWs instead of 1.5, and gave 12,500 tiles/s instead of 12,800.
 loop near the peak builds its backlog there: 40,000 tiles/s with affinity had a p99 of 143 ms in that second and under 30 ms afterwards.
 With 256 nodes, each publishes so few tiles that its caches stay cold throughout, and a tile takes 11 to 16 reads instead of 6 to 8.
 The mixed load is bound by the kernel's lock on renames between directories, and by one FUSE request per 4 KiB.
+
+## The roofline, and what is left of it
+
+The link of flash carries about 180,000 tiles/s (one-transaction-publish.md). The library reaches 140,000 to 153,000 of that. Every other
+interface is limited by the 32 cores that the nodes, the disk server and the load generator share. From the rates in
+results-against-goals.md, with affinity, a tile has 480 to 620 µs of the machine through `rename`, and 420 through `O_TMPFILE`. Those include
+polling. Reaching the link would need 180 µs, so the POSIX path is a factor of 2.7 to 3.5 from it.

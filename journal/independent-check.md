@@ -784,3 +784,5 @@ from a stale lookup, so the manual no longer says that a missed pause affects no
 `read` for one operation. Between the two, a peer had unlinked the file and its creator had written it, so the result was right.
 The workload now records and checks each call separately, and the recorded history passes. A second reader confirmed that
 change: an `open` after the unlink, and a read of any other contents, are still rejected.
+
+With that workload, all 17 runs passed on c7e9085.

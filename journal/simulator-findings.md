@@ -260,3 +260,9 @@ Seeds 82,000,000 to 82,079,999 gave six failures. None lost or changed acknowled
 | 82014236 | It needs 35 to 41 s of CPU time, and the campaign ran at idle priority against a limit of 120 s of wall-clock time. | None: it passes when replayed. |
 
 Both changes of the checker were read by someone who did not write them.
+
+## An append during a shrink
+
+Seed 83022112 on c7e9085 lost data. After a peer's truncation, an append arrived while a page read was lowering the kernel's size. The
+append invalidated pages only from the old size on, so the last page stayed cached without the appended bytes, and its writeback
+overwrote them. Such an append now invalidates the whole file. That cost was not measured.

@@ -266,3 +266,9 @@ Both changes of the checker were read by someone who did not write them.
 Seed 83022112 on c7e9085 lost data. After a peer's truncation, an append arrived while a page read was lowering the kernel's size. The
 append invalidated pages only from the old size on, so the last page stayed cached without the appended bytes, and its writeback
 overwrote them. Such an append now invalidates the whole file. That cost was not measured.
+
+## The timeout of a seed
+
+On an overloaded machine, five seeds reached the limit of 120 s of wall-clock time, and each passed when replayed. One was seed 185
+under ThreadSanitizer, which needs 57 s of CPU time there. A simulation runs in virtual time, so a hang consumes CPU time, and the
+limit now counts that. Seven times as much wall-clock time still ends a seed that blocks.

@@ -1,6 +1,7 @@
 #include "testing/simulator/seed_runner.h"
 
 #include <poll.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -27,11 +28,16 @@ struct Batch {
   std::string output{};
 };
 
+// Bounds a seed that blocks instead of computing, in multiples of SeedRange::seed_timeout.
+constexpr int kWallTimeoutFactor = 7;
+
 [[noreturn]] void RunBatch(const Batch& batch, const SeedRange& range, const SeedFunction& run_seed,
                            int pipe_descriptor) {
   TakeBranchCounts();
   for (uint64_t seed = batch.next_seed; seed != batch.end_seed; ++seed) {
-    alarm(range.seed_timeout.count());
+    const itimerval cpu_timer = {.it_value = {.tv_sec = range.seed_timeout.count()}};
+    setitimer(ITIMER_PROF, &cpu_timer, nullptr);
+    alarm(range.seed_timeout.count() * kWallTimeoutFactor);
     const Result<uint64_t> digest = run_seed(seed);
     const nlohmann::json line = {
         {"result", digest ? nlohmann::json(*digest) : nlohmann::json(digest.error().ToString())},
@@ -130,11 +136,14 @@ class SeedRunner {
     if (batch.next_seed == batch.end_seed) {
       return {};
     }
-    RecordFailure(batch.next_seed++,
-                  !WIFSIGNALED(status) ? fmt::format("exit code {}", WEXITSTATUS(status))
-                  : WTERMSIG(status) == SIGALRM
-                      ? fmt::format("no result after {} s", range_.seed_timeout.count())
-                      : fmt::format("signal SIG{}", sigabbrev_np(WTERMSIG(status))));
+    RecordFailure(
+        batch.next_seed++,
+        !WIFSIGNALED(status) ? fmt::format("exit code {}", WEXITSTATUS(status))
+        : WTERMSIG(status) == SIGPROF
+            ? fmt::format("no result after {} s of CPU time", range_.seed_timeout.count())
+        : WTERMSIG(status) == SIGALRM
+            ? fmt::format("no result after {} s", range_.seed_timeout.count() * kWallTimeoutFactor)
+            : fmt::format("signal SIG{}", sigabbrev_np(WTERMSIG(status))));
     return batch.next_seed == batch.end_seed ? Status()
                                              : StartBatch({batch.next_seed, batch.end_seed});
   }

@@ -14,7 +14,7 @@ struct SeedRange {
   uint64_t first_seed = 0;
   uint64_t seed_count = 1;
   size_t job_count = 1;
-  // Real time after which a seed counts as hung.
+  // CPU time after which a seed counts as hung.
   std::chrono::seconds seed_timeout{120};
 };
 

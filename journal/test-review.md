@@ -93,7 +93,7 @@ to 3e55cde. No mutant or Spin check was dropped; one mutant was renamed.
 | change | verdict |
 | --- | --- |
 | `tests/tsan.supp` | The report is false: those threads have their own descriptor tables. But a suppression cannot select descriptor races, so it also hides memory races in any stack through `helper_calls.cc`, including `mapped_buffer.cc`. By reading, those calls share only the constant `HelperMount`. The queues of `helper_process.cc` stay checked. |
-| 588004e: `LostWritesTest` allows two lease periods for the takeover instead of one | The old test was wrong. A trace, which this review did not repeat, shows that a held heartbeat lands after about one command timeout, so the count rightly restarts. `SimulatedLun::AbortRequests` applies such a command with probability 1/2. That commit would have accepted a late takeover without such a heartbeat. The test now requires a closed journal one lease period after the slot's last heartbeat, as this review asked. |
+| 588004e: `LostWritesTest` allows two lease periods for the takeover instead of one | The old test was wrong. A trace, which this review did not repeat, shows that a held heartbeat lands after about one command timeout, so the count rightly restarts. `SimulatedLun::AbortRequests` applies such a command with probability 1/2. That commit would have accepted a late takeover without such a heartbeat. The test now requires a closed journal one lease period after the stall, or after such a heartbeat. |
 
 ### Legitimate
 

@@ -180,8 +180,8 @@ TEST_P(KeyTableTest, LostRequestIsNotTakenForServed) {
 TEST_P(KeyTableTest, RunningRefreshDoesNotAnswerALaterRecall) {
   OpenFile(first_, O_RDONLY);
   StartSlowRecall(2);
-  ASSERT_OK(Run(Truncate(second_, 1)));
-  EXPECT_EQ(first_hooks_.sizes[file_], 1);
+  ASSERT_OK(Run(Truncate(second_, 0)));
+  EXPECT_EQ(first_hooks_.sizes[file_], 0);
 }
 
 TEST_P(KeyTableTest, RequestsForTheNextOwnerOfTheSlotStay) {

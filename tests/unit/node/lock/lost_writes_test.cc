@@ -15,7 +15,7 @@ class LostWritesTest : public NodePairTest {
     StallFirst();
   }
 
-  // A drain can complete a held heartbeat, so the lease period counts from the last one.
+  // A drain can complete a held heartbeat, and the lease period then counts from that.
   void WaitForTakeover() {
     const VolumeView view(lun_.GetStore(), first_.GetSuperblock());
     const auto read_heartbeat_count = [&] {

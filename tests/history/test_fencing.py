@@ -51,12 +51,15 @@ def count_held_commands(cluster, kind):
 
 
 def pause_during_writes(cluster, stack):
-    """Pauses node 0 while the disk server holds writes and compare-and-writes of it."""
+    """Pauses node 0 while the disk server holds writes and compare-and-writes of it.
+
+    Returns the killed writers, whose children may still be in a call.
+    """
     directories = [cluster.mount_points[0] / str(index) for index in range(WRITER_COUNT)]
     writers = []
     for directory in directories:
         directory.mkdir()
-        process = start_process("sh", "-c", WRITER_SCRIPT, cwd=directory, stderr=subprocess.DEVNULL)
+        process = start_process("sh", "-c", WRITER_SCRIPT, cwd=directory, stderr=subprocess.PIPE)
         writers.append(stack.enter_context(process))
     wait_until(lambda: all((path / "file").exists() for path in directories), "all have written")
     # Each held command blocks at most one writer, so others remain to be caught in a commit.
@@ -69,6 +72,7 @@ def pause_during_writes(cluster, stack):
     cluster.run_fault_command(0, "--clear")
     for writer in writers:
         writer.kill()
+    return writers
 
 
 class FencingTest(unittest.TestCase):
@@ -83,7 +87,7 @@ class FencingTest(unittest.TestCase):
         ):
             trace_path = cluster.directory / "trace"
             incarnation = cluster.find_slot(0)["incarnation"]
-            pause_during_writes(cluster, stack)
+            writers = pause_during_writes(cluster, stack)
             cluster.wait_for_recovery(0)
             takeover_offset = trace_path.read_bytes().rindex(b"\n") + 1
             files = hash_files(cluster.mount_points[1])
@@ -102,6 +106,10 @@ class FencingTest(unittest.TestCase):
             self.assertEqual(hash_files(cluster.mount_points[1]), files)
 
             cluster.control_member("resume", 0)
+            self.assertTrue((cluster.mount_points[0] / "0" / "file").read_bytes())
+            # A surviving `mv` would rename a file between the listing and its read.
+            for writer in writers:
+                writer.communicate(timeout=60)
             wait_until(lambda: hash_files(cluster.mount_points[0]), "node 0 reads again")
             (cluster.mount_points[0] / "rejoined").touch()
             cluster.stop_nodes()

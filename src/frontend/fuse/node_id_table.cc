@@ -5,8 +5,9 @@
 namespace diskbound {
 
 uint64_t NodeIdTable::AddLookup(const Key& key, uint64_t excluded_node_id) {
-  uint64_t& node_id = node_ids_[key];
+  uint64_t node_id = FindNodeId(key);
   if (node_id == 0 || node_id == excluded_node_id) {
+    const bool is_temporary = node_id != 0 && key.parent_node_id == 0;
     if (free_node_ids_.empty()) {
       entries_.emplace_back();
       free_node_ids_.push_back(entries_.size());
@@ -14,7 +15,10 @@ uint64_t NodeIdTable::AddLookup(const Key& key, uint64_t excluded_node_id) {
     node_id = free_node_ids_.back();
     free_node_ids_.pop_back();
     CHECK(entries_[node_id - 1].lookup_count == 0);
-    entries_[node_id - 1] = {.key = key};
+    entries_[node_id - 1] = {.key = key, .is_temporary = is_temporary};
+    if (!is_temporary) {
+      node_ids_[key] = node_id;
+    }
   }
   ++entries_[node_id - 1].lookup_count;
   return node_id;

@@ -5,7 +5,7 @@
 namespace diskbound {
 
 Task<Result<ReadResult>> SplitReads::ReadPart(pid_t thread_id, FileHandle handle, uint64_t offset,
-                                              size_t size) {
+                                              size_t size, uint64_t inode_number) {
   std::optional<Part> previous;
   if (Part* const part = previous_parts_.Find(thread_id);
       part != nullptr && part->handle == handle) {
@@ -16,7 +16,7 @@ Task<Result<ReadResult>> SplitReads::ReadPart(pid_t thread_id, FileHandle handle
   // A read of a changing file's current version waits for its writer, so the inspection comes
   // first.
   const bool inspects_first = is_adjacent && previous->is_changing;
-  bool is_continuation = inspects_first && co_await IsContinuation(thread_id, offset);
+  bool is_continuation = inspects_first && co_await IsContinuation(thread_id, offset, inode_number);
   bool is_changing = is_continuation;
   ReadResult result;
   if (!is_continuation) {
@@ -25,7 +25,7 @@ Task<Result<ReadResult>> SplitReads::ReadPart(pid_t thread_id, FileHandle handle
     CO_ASSIGN_OR_RETURN(result, co_await filesystem_.ReadShared(handle, offset, size, options));
     is_changing = previous && previous->version != result.version;
     if (is_changing && is_adjacent && !inspects_first) {
-      is_continuation = co_await IsContinuation(thread_id, offset);
+      is_continuation = co_await IsContinuation(thread_id, offset, inode_number);
     }
   }
   if (previous && is_continuation) {
@@ -38,9 +38,9 @@ Task<Result<ReadResult>> SplitReads::ReadPart(pid_t thread_id, FileHandle handle
   co_return result;
 }
 
-Task<bool> SplitReads::IsContinuation(pid_t thread_id, uint64_t offset) {
+Task<bool> SplitReads::IsContinuation(pid_t thread_id, uint64_t offset, uint64_t inode_number) {
   const SystemCall call = co_await ReadSystemCall(workers_, thread_id);
-  co_return call.GetReadOffset().value_or(offset) < offset;
+  co_return call.inode_number == inode_number&& call.GetReadOffset().value_or(offset) < offset;
 }
 
 }  // namespace diskbound

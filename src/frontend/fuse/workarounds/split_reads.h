@@ -18,7 +18,7 @@ class SplitReads {
   // Like Filesystem::ReadShared. A later part fails if the blocks of the first part's version have
   // been reused, and the kernel then returns the earlier parts as a short read.
   Task<Result<ReadResult>> ReadPart(pid_t thread_id, FileHandle handle, uint64_t offset,
-                                    size_t size);
+                                    size_t size, uint64_t inode_number);
 
  private:
   struct Part {
@@ -30,7 +30,7 @@ class SplitReads {
   };
 
   // Whether the thread's system call has started before `offset`.
-  Task<bool> IsContinuation(pid_t thread_id, uint64_t offset);
+  Task<bool> IsContinuation(pid_t thread_id, uint64_t offset, uint64_t inode_number);
 
   Filesystem& filesystem_;
   WorkerPool& workers_;

@@ -126,15 +126,22 @@ SystemCall InspectThread(pid_t thread_id) {
   for (uint64_t& argument : call.arguments) {
     line >> argument;
   }
-  if (!line) {
+  // A worker of io_uring has a copy of its creator's registers, and a program counter of 0.
+  uint64_t stack_pointer = 0;
+  uint64_t program_counter = 0;
+  if (!(line >> stack_pointer >> program_counter) || program_counter == 0) {
     return {};
   }
-  if (ReadsAtFilePosition(call)) {
+  if (ReadsAtFilePosition(call) || call.GetReadOffset() || call.number == SYS_pwritev2) {
     std::istringstream information(
         ReadThreadFile(thread_id, fmt::format("fdinfo/{}", static_cast<int>(call.arguments[0]))));
     std::string label;
-    if (uint64_t position = 0; information >> label >> position && label == "pos:") {
-      call.file_position = position;
+    for (uint64_t value = 0; information >> label >> value;) {
+      if (label == "pos:" && ReadsAtFilePosition(call)) {
+        call.file_position = value;
+      } else if (label == "ino:") {
+        call.inode_number = value;
+      }
     }
   }
   return call;

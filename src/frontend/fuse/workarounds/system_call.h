@@ -33,6 +33,8 @@ struct SystemCall {
   std::array<uint64_t, 6> arguments{};
   // Set for a read at the file position, which the kernel advances only when the call returns.
   std::optional<uint64_t> file_position;
+  // Of the descriptor of a read or of pwritev2(2), and otherwise 0.
+  uint64_t inode_number = 0;
 };
 
 // These two may block, so they run on a worker. The first is the body of ReadSystemCall.

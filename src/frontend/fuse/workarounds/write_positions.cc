@@ -24,7 +24,8 @@ Task<uint64_t> WritePositions::ResolvePosition(WriteRequest request, uint64_t fi
   // RWF_NOAPPEND, which Linux has had since 6.9.
   constexpr int kNoAppendFlag = 0x20;
   if (request.offset != file_size) {
-    const int flags = (co_await ReadSystemCall(workers_, request.thread_id)).GetWriteFlags();
+    const SystemCall call = co_await ReadSystemCall(workers_, request.thread_id);
+    const int flags = call.inode_number == request.inode_number ? call.GetWriteFlags() : 0;
     if (request.has_append_mode ? (flags & kNoAppendFlag) != 0 : (flags & RWF_APPEND) == 0) {
       co_return request.offset;
     }

@@ -16,6 +16,7 @@ class WritePositions {
   struct WriteRequest {
     pid_t thread_id = 0;
     FileHandle handle = 0;
+    uint64_t inode_number = 0;
     bool has_append_mode = false;
     uint64_t offset = 0;
     size_t size = 0;

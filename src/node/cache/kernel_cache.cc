@@ -151,8 +151,12 @@ Task<> KernelCache::BeginRelease(InodeId id, bool /*needs_barrier*/) {
   // The end of an overlapping release would admit writes too early.
   CHECK(!releasing_ids_.contains(id));
   releasing_ids_.insert(id);
+  const auto has_page_read = [this] {
+    return std::ranges::any_of(files_,
+                               [](const auto& entry) { return !entry.second->page_reads.empty(); });
+  };
   for (const FilePointer& file : FindFiles(id)) {
-    LogKernelFailure(co_await PassWriteBarrier(*file));
+    LogKernelFailure(co_await PassWriteBarrier(*file, has_page_read));
   }
 }
 

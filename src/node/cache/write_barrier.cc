@@ -2,7 +2,7 @@
 
 namespace diskbound {
 
-Task<Status> PassWriteBarrier(CachedFile& file) {
+Task<Status> PassWriteBarrier(CachedFile& file, absl::FunctionRef<bool()> has_page_read) {
   CHECK(!file.barrier);
   Status status;
   if (file.partial_write_handle != 0) {
@@ -10,8 +10,18 @@ Task<Status> PassWriteBarrier(CachedFile& file) {
         [&](pid_t& thread_id) { return file.kernel.PassInodeLock(file.inode, thread_id); });
     // Any other request that holds the inode lock resets `file.barrier`. It proves as much, and may
     // be waiting for a peer that waits for this release.
+    constexpr Duration kMaxIdleTime = std::chrono::seconds(1);
+    Instant deadline = file.runtime.Now() + kMaxIdleTime;
     for (file.barrier = barrier; file.barrier == barrier && !barrier->has_ended;) {
-      co_await file.changed.Wait();
+      const uint64_t change_count = file.ended_change_count;
+      co_await file.changed.WaitFor(kMaxIdleTime / 10);
+      if (file.running_write_count > 0 || file.ended_change_count != change_count ||
+          !has_page_read()) {
+        deadline = file.runtime.Now() + kMaxIdleTime;
+      } else if (file.runtime.Now() >= deadline) {
+        file.expired_barrier = barrier;
+        break;
+      }
     }
     file.barrier = nullptr;
     status = barrier->status;

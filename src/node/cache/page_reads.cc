@@ -54,6 +54,9 @@ Task<Result<Value>> RunUnlessPinned(CachedFile& file, Task<Result<Value>> call) 
 }  // namespace
 
 Task<Result<ReadResult>> KernelCache::ReadPages(FileHandle handle, uint64_t offset, size_t size) {
+  if (refuses_page_reads_) {
+    co_return MakeError(ENOTCONN);
+  }
   const FilePointer file = handles_.at(handle).file;
   while (file->zero_shrink_state == CachedFile::ZeroShrinkState::kStarting) {
     co_await file->changed.Wait();
@@ -74,6 +77,9 @@ Task<Result<ReadResult>> KernelCache::ReadPages(FileHandle handle, uint64_t offs
   }
   file->changed.NotifyAll();
   CO_ASSIGN_OR_RETURN(ReadResult result, co_await RunPageRead({*file, handle, offset, size, read}));
+  if (refuses_page_reads_) {
+    co_return MakeError(ENOTCONN);
+  }
   if (!file->read_write_handles.empty()) {
     ++file->writable_read_count;
     SetWritablePages(*file, true);

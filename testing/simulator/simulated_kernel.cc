@@ -64,16 +64,12 @@ Task<Result<SimulatedKernel::Descriptor>> SimulatedKernel::Open(int flags) {
   CO_ASSIGN_OR_RETURN(SimulatedInode* const file, co_await LookUpFile(thread.id));
   co_await mount_.QueueRequest();
   const auto open = [&] { return mount_.filesystem.Open(caller_, file->inode.id, flags); };
-  CO_ASSIGN_OR_RETURN(const FileHandle handle,
-                      co_await cache_.RunOpen(file->inode, thread.id, flags, open));
+  CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await cache_.RunOpen(file->inode, flags, open));
   if (flags == O_RDWR) {
     file->read_write_handles.insert(handle);
   }
-  const bool keeps_pages = cache_.MayKeepPages(handle);
   co_await mount_.Preempt();
-  if (!keeps_pages) {
-    co_await file->InvalidatePages(thread.id, {});
-  }
+  co_await file->InvalidatePages(thread.id, {});
   co_return Descriptor{file, handle, flags, file->failed_writeback_count};
 }
 

@@ -190,20 +190,19 @@ class MappedPagesTest : public PosixFixture {
   }
 };
 
-TEST_F(MappedPagesTest, OpenKeepsPagesUnlessItLetsThemBecomeDirty) {
+TEST_F(MappedPagesTest, EveryOpenDropsThePages) {
   const File reader(GetPath(0, "file"), O_RDONLY);
   const SharedMapping mapping(reader, PROT_READ);
   const auto is_resident = [&] {
     unsigned char flags = 0;
     return mincore(mapping.GetData(), 1, &flags) == 0 && (flags & 1) != 0;
   };
-  ASSERT_EQ(mapping.GetData()[0], 'o');
-  // A busy machine can delay a heartbeat beyond the read lease.
-  EXPECT_TRUE(WaitUntil([&] {
-    return mapping.GetData()[0] == 'o' && ReadFile(GetPath(0, "file")) == "old" && is_resident();
-  }));
-  const File writer(GetPath(0, "file"), O_RDWR);
-  EXPECT_FALSE(is_resident());
+  for (const int flags : {O_RDONLY, O_WRONLY, O_RDWR}) {
+    // A late push of the file's first size drops the pages too.
+    ASSERT_TRUE(WaitUntil([&] { return mapping.GetData()[0] == 'o' && is_resident(); }));
+    const File other(GetPath(0, "file"), flags);
+    EXPECT_FALSE(is_resident()) << flags;
+  }
 }
 
 TEST_F(MappedPagesTest, RenameAndLinkPublishStores) {

@@ -89,13 +89,6 @@ void KernelCache::AddHandle(const FilePointer& file, int flags, FileHandle handl
   }
 }
 
-bool KernelCache::MayKeepPages(FileHandle handle) const {
-  const auto& [file, is_read_write, is_readable] = handles_.at(handle);
-  // A page that was read without the write lock must not become dirty.
-  return file->has_pages && (!is_read_write || file->has_writable_pages) && file->page_key_holder &&
-         file->page_key_holder == filesystem_.GetReadLeaseHolder();
-}
-
 void KernelCache::ReleaseHandle(FileHandle handle) {
   const auto [file, is_read_write, is_readable] = handles_.at(handle);
   handles_.erase(handle);

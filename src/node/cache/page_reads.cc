@@ -67,9 +67,7 @@ Task<Result<ReadResult>> KernelCache::ReadPages(FileHandle handle, uint64_t offs
     co_return ReadResult();
   }
   RangeRequest read{.range = file->AlignToPages({offset, offset + size})};
-  if (!std::exchange(file->has_pages, true)) {
-    file->page_key_holder = filesystem_.GetReadLeaseHolder();
-  }
+  file->has_pages = true;
   filesystem_.RecordMapping(handle);
   file->page_reads.push_back(read);
   for (std::vector<ByteRange>* const log : file->read_range_logs) {

@@ -16,11 +16,9 @@ namespace diskbound {
 class TruncationFilter {
  public:
   void RecordCapabilityQuery(pid_t thread_id, uint64_t node_id) {
-    AddQueries(GetKey(thread_id, node_id), 1);
-  }
-  // open(2) with O_TRUNC sends a query after its OPEN, and no SETATTR.
-  void IgnoreNextQuery(pid_t thread_id, uint64_t node_id) {
-    AddQueries(GetKey(thread_id, node_id), -1);
+    const Key key = GetKey(thread_id, node_id);
+    const int* const query_count = query_counts_.Find(key);
+    query_counts_.Insert(key, (query_count != nullptr ? *query_count : 0) + 1);
   }
   // Returns whether a query precedes the request that `thread_id` has sent now.
   bool ConsumeQuery(pid_t thread_id, uint64_t node_id) {
@@ -41,10 +39,6 @@ class TruncationFilter {
   // All callers outside the node's PID namespace have thread id 0, and are counted per file.
   static Key GetKey(pid_t thread_id, uint64_t node_id) {
     return {thread_id, thread_id == 0 ? node_id : 0};
-  }
-  void AddQueries(const Key& key, int count) {
-    const int* const query_count = query_counts_.Find(key);
-    query_counts_.Insert(key, (query_count != nullptr ? *query_count : 0) + count);
   }
 
   BoundedCache<Key, int> query_counts_{kThreadHistorySize};

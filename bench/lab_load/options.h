@@ -27,7 +27,7 @@ struct Options {
   std::optional<uint32_t> groups_per_region;
   std::string image_path;
 
-  std::string read_leases = "on";
+  std::string read_leases = "off";
   uint32_t uid = 65534;
   size_t path_depth = 6;
   bool has_cached_paths = false;

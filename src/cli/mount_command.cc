@@ -107,7 +107,7 @@ void DefineMount(CLI::App& application) {
                   "Comma-separated: ro, noexec, sync, suid, dev, allow_other, default_permissions, "
                   "node_name=NAME, io_timeout=DURATION (how long a call waits for a LUN that does "
                   "not answer; default: no limit), read_leases=on|off (whether a recent heartbeat "
-                  "lets the node answer from memory; default: on, but off in a virtual machine), "
+                  "lets the node answer from memory; default: off), "
                   "data_cache=SIZE (memory for file data; default: 128MiB)")
       ->type_name("LIST")
       ->allow_extra_args(false);

@@ -168,11 +168,6 @@ Result<LocalCluster::StartingNode> LocalCluster::SpawnNode(size_t node_index) co
   std::vector<std::string> arguments = {
       state_.node_binary, "mount",          state_.device, GetMountPoint(node_index),
       "--node-name",      member.GetName(), "--foreground"};
-  // The nodes share one clock, which no hypervisor can stop for only some of them.
-  // Another release may not have the option.
-  if (state_.node_binary == state_.binary) {
-    arguments.insert(arguments.end(), {"-o", "read_leases=on"});
-  }
   arguments.insert(arguments.end(), state_.mount_arguments.begin(), state_.mount_arguments.end());
   const size_t old_log_size = processes_.ReadLog(member).size();
   ASSIGN_OR_RETURN(Process process,

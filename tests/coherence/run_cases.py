@@ -11,6 +11,7 @@ Each case runs in a child process and prints one line that starts with its verdi
     REFUSED  the call under test failed with an error that the case accepts, as on an old kernel
     SKIP     the kernel, the privileges or the mounts do not allow the case
     WRONG    every call succeeded and the actual value differs from the expected value
+    XFAIL    the same, in a case that shows a known limitation
     ERROR    an error, signal or timeout that the case does not accept
 
 The exit code is 1 if any case is WRONG or ERROR. Needs only Python's standard library.
@@ -37,7 +38,7 @@ import race_cases  # noqa: F401
 from cluster import start_cluster
 from framework import CASES, CallRefused, CaseSkipped, Context
 
-# These run only with --case. docs/manual/posix.md describes their results.
+# Expected failures. The README's limits and known issues describe their results.
 KNOWN_LIMITATIONS = {
     "append_position_concurrent",
     "directory_flock",
@@ -45,7 +46,7 @@ KNOWN_LIMITATIONS = {
     "io_uring_read_position",
     "io_uring_write_position",
 }
-# So does this, because sync(2) waits for every mount of the host, including other tests' paused ones.
+# These run only with --case: sync(2) waits for every mount of the host, including paused ones.
 HOST_WIDE_CASES = {"sync_durability"}
 
 
@@ -112,6 +113,7 @@ def parse_options():
     parser.add_argument(
         "--lease-seconds", type=int, default=4, help="of the local cluster (default 4)"
     )
+    parser.add_argument("-o", "--mount-options", default="defaults", help="of the local cluster")
     options = parser.parse_args()
     if len(options.mounts) not in (0, 2, 3):
         parser.error(f"expected 0, 2 or 3 mount points, got {len(options.mounts)}")
@@ -122,6 +124,8 @@ def run_case(name, context, timeout):
     """Prints the result of the case `name`, and returns its verdict."""
     start_time = time.monotonic()
     verdict, expected, actual = run_in_child(lambda: evaluate_case(CASES[name], context), timeout)
+    if verdict == "WRONG" and name in KNOWN_LIMITATIONS:
+        verdict = "XFAIL"
     seconds = time.monotonic() - start_time
     print(f"{verdict:7} {name:33} {seconds:4.1f} s expected={expected} actual={actual}", flush=True)
     run_in_child(lambda: shutil.rmtree(context.directories[1], ignore_errors=True), timeout)
@@ -130,13 +134,14 @@ def run_case(name, context, timeout):
 
 def main():
     options = parse_options()
-    excluded_names = KNOWN_LIMITATIONS.union(HOST_WIDE_CASES, options.exclude)
+    excluded_names = HOST_WIDE_CASES.union(options.exclude)
     names = options.case or [name for name in CASES if name not in excluded_names]
+    cluster_arguments = ["--size", "2G", "--memory", "-o", options.mount_options]
     verdict_counts = collections.Counter()
     with (
         contextlib.nullcontext()
         if options.mounts
-        else start_cluster(3, options.lease_seconds, "--size", "2G", "--memory") as cluster
+        else start_cluster(3, options.lease_seconds, *cluster_arguments) as cluster
     ):
         for name in names:
             context = Context(

@@ -16,6 +16,7 @@ void ClusterFixture::StartCluster(ClusterOptions options) {
   options.directory = GetDirectory();
   const char* const binary = std::getenv("DISKBOUND_BINARY");
   options.binary = binary != nullptr ? binary : DISKBOUND_BINARY;
+  options.mount_arguments.insert(options.mount_arguments.begin(), {"-o", "read_leases=on"});
   Result<LocalCluster> cluster = LocalCluster::Start(std::move(options));
   ASSERT_THAT(cluster, Succeeds());
   cluster_ = std::move(*cluster);

@@ -14,7 +14,8 @@ namespace diskbound {
 class ClusterFixture : public testing::Test {
  protected:
   // Supplies `options.directory` and `options.binary`. The environment variable DISKBOUND_BINARY
-  // selects another binary, for the mutation check.
+  // selects another binary, for the mutation check. Read leases are on, so that all caches take
+  // part; tests/history and tests/coherence cover the default.
   void StartCluster(ClusterOptions options);
   void TearDown() override;
 

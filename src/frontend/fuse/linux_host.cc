@@ -46,11 +46,4 @@ bool LinuxHost::IsRunning(const ProcessIdentity& process) const {
   return kill(process.process_id, 0) == 0 || errno != ESRCH;
 }
 
-bool MayBeVirtualMachine() {
-  // Only x86 has a line of "flags".
-  const std::string description = ReadText("/proc/cpuinfo");
-  return description.find("\nflags") == std::string::npos ||
-         description.find(" hypervisor") != std::string::npos;
-}
-
 }  // namespace diskbound

@@ -18,7 +18,4 @@ class LinuxHost final : public Host {
   ProcessIdentity identity_;
 };
 
-// False only if the processor reports that it runs under no hypervisor.
-bool MayBeVirtualMachine();
-
 }  // namespace diskbound

@@ -18,8 +18,9 @@ struct MountOptions {
   std::string node_name;
   // How long a call waits for a device that does not answer. The default depends on the device.
   std::optional<std::chrono::nanoseconds> io_timeout;
-  // The default depends on the host.
-  std::optional<bool> uses_read_leases;
+  // Saves the commands of repeated reads and locks. Off, because a pause that the clock misses
+  // then gives stale data; turn it on where no pause can (journal/bug-209-read-leases.md).
+  bool uses_read_leases = false;
   size_t data_cache_bytes = kDefaultDataCacheBytes;
   // Options such as "ro" that the kernel enforces. Later ones override earlier ones.
   std::vector<std::string> kernel_options;

@@ -106,8 +106,7 @@ Status RunNode(MountOptions options, const std::function<void()>& report_mounted
                                               .command_timeout = timing.command_timeout})));
   Filesystem filesystem(
       loop, *device, host, options.node_name, options.io_timeout,
-      {.uses_read_leases = options.uses_read_leases.value_or(!MayBeVirtualMachine()),
-       .data_cache_bytes = options.data_cache_bytes});
+      {.uses_read_leases = options.uses_read_leases, .data_cache_bytes = options.data_cache_bytes});
   const absl::Cleanup destroy_tasks = [&] { loop.DestroyTasks(); };
   RETURN_IF_ERROR(loop.Run(RetryWhileNodeLeaves(loop, [&] { return filesystem.Mount(); })));
   const Duration leave_timeout = std::max<Duration>(

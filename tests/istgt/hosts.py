@@ -39,6 +39,7 @@ CONFIGURATION = """
   UnitType Disk
   QueueDepth 64
   LUN0 Storage {directory}/lun 8GB
+  LUN0 Option WriteCache Disable
 """
 
 
@@ -93,6 +94,7 @@ class Host:
             "ISCSI_HOST_DIRECTORY": str(directory),
         }
         self.write_file("device", "")
+        self.write_file("clears_wce", "")
         self.write_file("map/dm/uuid", "mpath-istgt")
         for index, url in enumerate(urls):
             disk = f"map/slaves/iscsi{index}"

@@ -6,6 +6,8 @@
 //   map/                 that map's sysfs directory
 //   dev/iscsiN           a file that appears as /dev/iscsiN and holds the URL of path N
 //   dev/iscsiN.is_down   while it exists, the path's commands fail with a transport error
+//   clears_wce           while it exists, MODE SENSE reports a disabled write cache, which istgt
+//                        does not do even if its cache is disabled
 //   commands             if it exists, receives the opcode and the timeout of each command
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -30,6 +32,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint16_t kTransportFailFast = 0x0F;
+constexpr uint8_t kModeSenseOpcode = 0x5A;
 
 void CheckSuccess(bool has_succeeded, std::string_view description) {
   if (!has_succeeded) {
@@ -171,6 +174,11 @@ int InterceptIoctl(int descriptor, uint64_t request, void* argument) {
     header.host_status = kTransportFailFast;
   } else {
     GetSession(path_file).ExecuteCommand(header);
+    if (header.cmdp[0] == kModeSenseOpcode && fs::exists(GetHostDirectory() / "clears_wce")) {
+      auto* const data = static_cast<uint8_t*>(header.dxferp);
+      const size_t page_offset = 8 + data[7];
+      data[page_offset + 2] &= ~0x04;
+    }
   }
   return 0;
 }

@@ -1,4 +1,4 @@
-"""Real mounts on istgt, which has a write cache, no FUA and no APTPL."""
+"""Real mounts on istgt, which has no FUA and no APTPL."""
 
 import json
 import os
@@ -21,7 +21,7 @@ WRITE_OPCODES = {0x5F, 0x89, 0x8A}
 
 class IstgtTest(unittest.TestCase):
     def setUp(self):
-        # istgt calls fsync for each SYNCHRONIZE CACHE, so its file is in memory.
+        # Without its write cache, istgt writes synchronously, so its file is in memory.
         directory = tempfile.TemporaryDirectory(prefix="diskbound-istgt-", dir="/dev/shm")
         self.directory = pathlib.Path(self.enterContext(directory))
         self.addCleanup(self.print_logs)
@@ -100,9 +100,24 @@ class IstgtTest(unittest.TestCase):
         checks = {check["name"]: check for check in report["checks"]}
         self.assertEqual(checks.pop("reservations")["verdict"], "warning")
         self.assertEqual({check["verdict"] for check in checks.values()}, {"passed"}, checks)
-        self.assertIn("SYNCHRONIZE CACHE", checks["durability"]["detail"])
+        self.assertIn("write cache disabled", checks["durability"]["detail"])
         process = self.admin_host.run_command("registrations", exit_code=1)
         self.assertIn("not a SCSI LUN with persistent reservations", process.stderr)
+
+    def test_write_cache_without_fua_is_refused_by_every_writer(self):
+        host = self.admin_host
+        (host.directory / "clears_wce").unlink()
+        self.assertIn("volatile write cache", host.run_command("probe", exit_code=1).stdout)
+        for exit_code, *command in [
+            (1, "mkfs", "--force"),
+            (1, "grow"),
+            (8, "fsck", "--repair"),
+            (1, "mount", host.mount_point),
+        ]:
+            process = host.run_command(*command, exit_code=exit_code)
+            self.assertIn("volatile write cache", process.stderr)
+        host.run_command("fsck")
+        host.run_command("extract", self.directory / "output")
 
     def test_read_only_commands_send_no_write(self):
         for name, *arguments in [

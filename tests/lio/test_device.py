@@ -103,7 +103,7 @@ class DeviceTest(LioFixture):
             (self.large_lun, {}),
             (self.lun_with_4kn_sectors, {"sector size": "failed"}),
             (self.lun_without_caw, {"compare-and-write support": "failed"}),
-            (self.lun_without_fua, {}),
+            (self.lun_without_fua, {"durability": "failed"}),
             (self.lun_without_reservations, {"reservations": "warning"}),
         ]:
             with self.subTest(lun=lun):
@@ -199,14 +199,6 @@ class DeviceTest(LioFixture):
         self.assertEqual(shell.run_request(f"swap {sector} 5 6"), "ok")
         self.assertEqual(shell.run_request(f"read {sector}"), "6")
         self.assertEqual(shell.run_request(f"write {sector_count} 1"), "failed")
-
-    def test_writes_and_fences_on_a_lun_without_fua(self) -> None:
-        victim, winner, _ = self.open_shells_on_lun(self.lun_without_fua)
-        self.assertEqual(victim.run_request("write 8 1"), "ok")
-        self.assertEqual(winner.run_request("preempt 1"), "ok")
-        self.assertEqual(winner.run_request("swap 8 1 2"), "ok")
-        self.assertEqual(victim.run_request("read 8"), "2")
-        self.assertEqual(victim.run_request("write 8 3"), "conflict")
 
     def open_shells_on_lun(self, lun: int) -> list[DeviceShell]:
         return [

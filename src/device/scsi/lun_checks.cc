@@ -120,25 +120,6 @@ bool IsWriteAccessDenied(const Reply& reply) {
          reply.sense_key == SenseKey::kDataProtect;
 }
 
-Task<Result<ProbeCheck>> CheckSynchronizeCache(PathSet& paths, LunProperties& properties) {
-  const Reply reply = co_await paths.Send(EncodeSynchronizeCache(), Priority::kMetadata);
-  if (IsWriteAccessDenied(reply)) {
-    co_return ProbeCheck{kDurabilityCheckName, Severity::kUnverified,
-                         "this host may not send SYNCHRONIZE CACHE: " + reply.description};
-  }
-  if (reply.sense_key == SenseKey::kIllegalRequest) {
-    co_return ProbeCheck{
-        kDurabilityCheckName, Severity::kFailed,
-        "the LUN may have a volatile write cache, and supports neither FUA nor SYNCHRONIZE CACHE"};
-  }
-  if (reply.outcome != Outcome::kGood) {
-    co_return MakeCommandError("SYNCHRONIZE CACHE", reply);
-  }
-  properties.durability = DurabilityPolicy{.synchronizes_cache = true};
-  co_return ProbeCheck{kDurabilityCheckName, Severity::kPassed,
-                       "write cache without FUA: SYNCHRONIZE CACHE follows each command"};
-}
-
 Task<Result<ProbeCheck>> CheckDurability(PathSet& paths, LunProperties& properties) {
   CO_ASSIGN_OR_RETURN(const Buffer page,
                       co_await ReadOptionalPage(paths, VpdPage::kExtendedInquiry));
@@ -165,8 +146,13 @@ Task<Result<ProbeCheck>> CheckDurability(PathSet& paths, LunProperties& properti
   const bool has_fua = IsBitSet(reply.data, 3, 4);  // DPOFUA
   const bool has_write_cache =
       !has_caching_page || IsBitSet(reply.data, page_offset + 2, 2);  // WCE
+  // SYNCHRONIZE CACHE also succeeds after a reset has emptied the cache, and Linux can consume the
+  // unit attention that reports the reset.
   if (has_write_cache && !has_fua) {
-    co_return co_await CheckSynchronizeCache(paths, properties);
+    co_return ProbeCheck{
+        kDurabilityCheckName, Severity::kFailed,
+        "the LUN may have a volatile write cache and does not support FUA; disable "
+        "the cache, or have the array report it as non-volatile"};
   }
   properties.durability =
       DurabilityPolicy{.reads_with_fua = has_write_cache, .writes_with_fua = has_fua};
@@ -310,7 +296,11 @@ Task<Result<LunReport>> InspectLun(PathSet& paths, const DeviceOptions& options)
     CO_ASSIGN_OR_RETURN(report.checks.emplace_back(), co_await run_check(paths, report.properties));
     const bool is_allowed = run_check == CheckDeviceType && options.allows_atomicity_defect &&
                             report.properties.has_atomicity_defect;
-    if (report.checks.back().severity == Severity::kFailed && !is_allowed) {
+    Severity& severity = report.checks.back().severity;
+    if (severity == Severity::kFailed && run_check == CheckDurability && options.is_read_only) {
+      severity = Severity::kWarning;
+    }
+    if (severity == Severity::kFailed && !is_allowed) {
       co_return report;
     }
   }

@@ -17,13 +17,12 @@ struct DurabilityPolicy {
   // only bypass the array's read cache.
   bool reads_with_fua = false;
   bool writes_with_fua = false;
-  bool synchronizes_cache = false;
 };
 
 struct LunProperties {
   uint64_t sector_count = 0;
   size_t max_transfer_size = 0;
-  // Unset for as long as a reservation or write protection has prevented the check.
+  // Unset unless the durability check has passed.
   std::optional<DurabilityPolicy> durability;
   bool is_thin = false;
   bool has_reservations = false;
@@ -37,8 +36,9 @@ struct LunReport {
 };
 
 // Fails only if a command has no usable answer. With `options.allows_atomicity_defect`, that defect
-// is still reported as a failed check, but the checks continue. A check is kUnverified if a
-// reservation or write protection prevents it.
+// is still reported as a failed check, but the checks continue. With `options.is_read_only`, a
+// failed durability check is a warning. A check is kUnverified if a reservation or write protection
+// prevents it.
 Task<Result<LunReport>> InspectLun(PathSet& paths, const DeviceOptions& options);
 
 // Repeats the checks of `report` that are kUnverified.

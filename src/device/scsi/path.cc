@@ -46,37 +46,6 @@ Task<Reply> Path::Send(Request request, Priority priority, Duration timeout) {
   co_return reply;
 }
 
-Task<Reply> Path::SendAndSynchronize(Request request, Priority priority, Duration timeout) {
-  const Instant deadline = runtime_.Now() + timeout;
-  const bool is_write = request.IsWrite();
-  // A target that restarts loses the nexus and reports a unit attention. Another program can
-  // consume that while this process is paused, so a late SYNCHRONIZE CACHE proves nothing either.
-  const auto may_have_restarted = [&, epoch = identity_epoch_, failure_count = failure_count_] {
-    return identity_epoch_ != epoch || failure_count_ != failure_count ||
-           runtime_.Now() >= deadline;
-  };
-  Reply reply = co_await Send(std::move(request), priority, timeout);
-  if (reply.outcome != Outcome::kGood) {
-    co_return reply;
-  }
-  Reply synchronization;
-  for (Duration delay = kRetryDelay; !may_have_restarted(); delay = GetNextRetryDelay(delay)) {
-    synchronization = co_await Send(EncodeSynchronizeCache(), priority, deadline - runtime_.Now());
-    if (synchronization.outcome != Outcome::kRetry) {
-      break;
-    }
-    co_await runtime_.Sleep(std::min(delay, deadline - runtime_.Now()));
-  }
-  if (synchronization.outcome == Outcome::kReservationConflict && !is_write) {
-    reply.outcome = Outcome::kReservationConflict;
-    reply.has_unsynchronized_data = true;
-  } else if (synchronization.outcome != Outcome::kGood || may_have_restarted()) {
-    reply = {.outcome = Outcome::kAborted,
-             .description = "SYNCHRONIZE CACHE did not confirm the command"};
-  }
-  co_return reply;
-}
-
 Task<Reply> Path::Transmit(Request request, Priority priority, Duration timeout) {
   const std::shared_ptr<Exchange> exchange(new Exchange{
       .completed = Event(runtime_), .priority = priority, .is_write = request.IsWrite()});

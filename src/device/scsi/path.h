@@ -28,10 +28,6 @@ class Path {
   // Sends `request` at most once. After `timeout` the reply is kNoAnswer, and the command is
   // overdue. The reply is kAborted if another LUN may have executed the command.
   Task<Reply> Send(Request request, Priority priority, Duration timeout);
-  // Like Send, but follows a successful command with SYNCHRONIZE CACHE. The reply is kAborted if
-  // that fails, or if the target may have lost its cache between the two. If a reservation excludes
-  // only the SYNCHRONIZE CACHE of a read, the reply is kReservationConflict and holds the data.
-  Task<Reply> SendAndSynchronize(Request request, Priority priority, Duration timeout);
   // Sends a control command, and again for as long as the outcome is kRetry.
   Task<Reply> SendWithRetry(Request request, Duration timeout);
 

@@ -95,8 +95,6 @@ Task<std::vector<Status>> PathSet::CheckPaths(Duration timeout) {
 Task<Reply> PathSet::Send(Request request, Priority priority) {
   const Instant deadline = runtime_.Now() + command_timeout_;
   const bool is_write = request.IsWrite();
-  const bool prefers_write_path =
-      request.prefers_registered_path || request.needs_cache_synchronization;
   const uint64_t key = key_;
   Reply reply{.description = "no path could take the command before its timeout"};
   Duration retry_delay = kRetryDelay;
@@ -106,7 +104,7 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
                       .description = "no path is registered"};
     }
     const Duration remaining_time = deadline - runtime_.Now();
-    const bool needs_write_path = is_write || (prefers_write_path && HasWritePath());
+    const bool needs_write_path = is_write || (request.prefers_registered_path && HasWritePath());
     const PathList candidates = ListCandidates(needs_write_path);
     const auto selected = std::ranges::find_if(
         candidates, [&](const auto& candidate) { return candidate->HasCapacity(priority); });
@@ -122,11 +120,7 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
     const Duration timeout =
         can_fail_over ? std::min(remaining_time, GetPathTimeout()) : remaining_time;
     const uint64_t path_key = path.confirmed_key;
-    if (request.needs_cache_synchronization) {
-      reply = co_await path.SendAndSynchronize(request, priority, timeout);
-    } else {
-      reply = co_await path.Send(request, priority, timeout);
-    }
+    reply = co_await path.Send(request, priority, timeout);
 
     switch (reply.outcome) {
       case Outcome::kGood:
@@ -135,11 +129,6 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
         co_return reply;
       case Outcome::kReservationConflict:
         if (!needs_write_path || path_key == 0) {
-          // A host without a registration must be able to read. ScsiDevice::Register makes what it
-          // has read durable.
-          if (reply.has_unsynchronized_data) {
-            reply.outcome = Outcome::kGood;
-          }
           co_return reply;
         }
         // Either the key was preempted, or only this path has lost its registration.

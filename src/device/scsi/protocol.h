@@ -49,8 +49,6 @@ struct Reply {
   std::string description;  // For error messages.
   Buffer data;
   size_t residual_size = 0;
-  // With kReservationConflict: the read succeeded, and its SYNCHRONIZE CACHE met the conflict.
-  bool has_unsynchronized_data = false;
 };
 
 Reply ClassifyResponse(Response response);

@@ -65,7 +65,6 @@ Task<IoStatus> ScsiDevice::ExecuteTransfer(Command command) {
   const DurabilityPolicy policy = report_.properties.durability.value_or(DurabilityPolicy());
   Request request =
       EncodeCommand(command, is_read ? policy.reads_with_fua : policy.writes_with_fua);
-  request.needs_cache_synchronization = policy.synchronizes_cache;
   const Reply reply = co_await paths_.Send(std::move(request), command.priority);
   switch (reply.outcome) {
     case Outcome::kGood:
@@ -152,7 +151,7 @@ Task<Status> ScsiDevice::Register(uint64_t key) {
 
 Task<Status> ScsiDevice::SynchronizeEarlierReads() {
   const DurabilityPolicy policy = report_.properties.durability.value_or(DurabilityPolicy());
-  if (!policy.synchronizes_cache && !(policy.reads_with_fua && has_read_without_policy_)) {
+  if (!policy.reads_with_fua || !has_read_without_policy_) {
     co_return {};
   }
   CO_RETURN_IF_ERROR(co_await paths_.Query("SYNCHRONIZE CACHE", EncodeSynchronizeCache()));

@@ -33,8 +33,8 @@ class ScsiDevice final : public BlockDevice {
   [[nodiscard]] uint64_t GetSectorCount() const override { return report_.properties.sector_count; }
   // Arrays take up to 300 s for a controller failover. The rest is for paths to return.
   [[nodiscard]] Duration GetFailoverTimeout() const override { return std::chrono::seconds(360); }
-  // A reservation can keep a host that is not registered from making the result of a read durable.
-  // The read succeeds, and its result is durable once Register() has succeeded.
+  // A reservation can keep a host that is not registered from learning whether reads need FUA.
+  // A read succeeds, and its result is durable once Register() has succeeded.
   Task<IoStatus> Execute(Command command) override;
 
   // SCSI knows paths, not initiator names. Drain() covers the paths that this host has now, and

@@ -27,8 +27,6 @@ struct Request {
   size_t data_in_size = 0;
   // The command changes nothing, but a target may refuse it on a path without a registration.
   bool prefers_registered_path = false;
-  // The command is complete only after a SYNCHRONIZE CACHE. See Path::SendAndSynchronize.
-  bool needs_cache_synchronization = false;
 };
 
 struct Response {

@@ -8,7 +8,7 @@ using namespace std::chrono_literals;
 
 class ScsiDurabilityTest : public ScsiFixture {
  protected:
-  // Leaves a write in the cache, as a host does that fails before its SYNCHRONIZE CACHE.
+  // Leaves a write in the cache, where a write with FUA is until the target has destaged it.
   void WriteToCache(MockPath& path, SectorNumber sector, uint8_t value) {
     const Sector contents = MakeSector(value);
     const Command command{.kind = Command::Kind::kWrite, .sector = sector, .source = contents};
@@ -20,8 +20,7 @@ class ScsiDurabilityTest : public ScsiFixture {
   }
 };
 
-TEST_F(ScsiDurabilityTest, ResultsAreDurableWithoutFua) {
-  target.has_fua = false;
+TEST_F(ScsiDurabilityTest, ResultsAreDurableWithAVolatileCache) {
   Initiator& node = Open(2, 1);
   EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kOk);
   EXPECT_EQ(GetValueAfterPowerLoss(SectorNumber(1)), 1);
@@ -40,70 +39,38 @@ TEST_F(ScsiDurabilityTest, ResultsAreDurableWithoutFua) {
   EXPECT_EQ(GetValueAfterPowerLoss(SectorNumber(1)), 4);
 }
 
-TEST_F(ScsiDurabilityTest, PowerLossBeforeSynchronizeCacheInvalidatesTheResult) {
+TEST_F(ScsiDurabilityTest, VolatileCacheWithoutFuaOpensOnlyForReading) {
+  EXPECT_EQ(Open(1).Write(SectorNumber(1), 1), IoStatus::kOk);
   target.has_fua = false;
-  Initiator& node = Open(1, 1);
-  bool loses_power = true;
-  node.host.paths[0].intercept = [&](const Request& request) -> std::optional<Response> {
-    if (request.cdb[0] != kSynchronizeCacheOpcode || !std::exchange(loses_power, false)) {
-      return std::nullopt;
-    }
-    target.DiscardCache();
-    return MakeSense(0x6, 0x29, 0x01);  // POWER ON OCCURRED
-  };
-  EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kUnknown);
-  loses_power = true;
-  WriteToCache(node.host.paths[0], SectorNumber(1), 2);
-  EXPECT_EQ(node.ReadValue(SectorNumber(1)), 0);
+  Initiator& writer = initiators.emplace_back(world, target, target.AddHost(1));
+  EXPECT_THAT(writer.Run(writer.device.Open()), FailsWithCode(ENOTSUP));
+  EXPECT_EQ(writer.GetSeverity("durability"), ProbeCheck::Severity::kFailed);
+  EXPECT_EQ(std::ranges::count_if(writer.host.paths[0].requests, &Request::IsWrite), 0);
+
+  Initiator& reader =
+      initiators.emplace_back(world, target, writer.host, DeviceOptions{.is_read_only = true});
+  ASSERT_THAT(reader.Run(reader.device.Open()), Succeeds());
+  EXPECT_EQ(reader.ReadValue(SectorNumber(1)), 1);
 }
 
-TEST_F(ScsiDurabilityTest, FullQueueRepeatsOnlySynchronizeCache) {
+TEST_F(ScsiDurabilityTest, RegistrationRefusesAVolatileCacheThatAReservationHid) {
+  Open(1, 1);
   target.has_fua = false;
-  Initiator& node = Open(1, 1);
-  MockPath& path = node.host.paths[0];
-  path.intercept = [&](const Request& request) {
-    const bool is_full = request.cdb[0] == kSynchronizeCacheOpcode &&
-                         path.CountRequests(kSynchronizeCacheOpcode) < 3;
-    return is_full ? std::optional(Response{.status = 0x28}) : std::nullopt;
-  };
-  EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kOk);
-  EXPECT_EQ(path.CountRequests(kWriteOpcode), 1);
-  EXPECT_EQ(GetValueAfterPowerLoss(SectorNumber(1)), 1);
-}
-
-TEST_F(ScsiDurabilityTest, WriteIsUnknownIfSynchronizeCacheFails) {
-  target.has_fua = false;
-  for (const Response& response :
-       {MakeSense(0x3, 0x0C, 0), Response{.status = 0x18}, MakeTransportError()}) {
-    Initiator& node = Open(1, 1);
-    node.host.paths[0].intercept = [response](const Request& request) {
-      return request.cdb[0] == kSynchronizeCacheOpcode ? std::optional(response) : std::nullopt;
-    };
-    EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kUnknown);
-    EXPECT_EQ(node.host.paths[0].CountRequests(kWriteOpcode), 1);
+  target.restricts_mode_sense = true;
+  Initiator& node = Open(1);
+  for (const uint64_t key : {2, 3}) {
+    EXPECT_THAT(node.Register(key), FailsWithCode(ENOTSUP));
+    EXPECT_NE(node.Write(SectorNumber(1), 1), IoStatus::kOk);
   }
+  EXPECT_EQ(GetValue(SectorNumber(1)), 0);
 }
 
-TEST_F(ScsiDurabilityTest, ReadSynchronizesOnARegisteredPath) {
-  target.has_fua = false;
-  MockHost& host = target.AddHost(2);
-  host.paths[1].info.is_optimized = false;
-  Initiator& node = Open(host, 1);
-  host.paths[0].key = 0;
-  WriteToCache(host.paths[1], SectorNumber(1), 1);
+TEST_F(ScsiDurabilityTest, ReadsOfAnUnregisteredHostBecomeDurableWhenItRegisters) {
+  target.restricts_mode_sense = true;
+  WriteToCache(Open(1, 1).host.paths[0], SectorNumber(1), 1);
+  Initiator& node = Open(1);
   EXPECT_EQ(node.ReadValue(SectorNumber(1)), 1);
-  EXPECT_EQ(GetValueAfterPowerLoss(SectorNumber(1)), 1);
-}
-
-TEST_F(ScsiDurabilityTest, ReadsOfAFencedHostBecomeDurableWhenItRegisters) {
-  target.has_fua = false;
-  Initiator& victim = Open(2, 1);
-  Initiator& winner = Open(1, 2);
-  ASSERT_THAT(winner.Preempt(1), Succeeds());
-  WriteToCache(winner.host.paths[0], SectorNumber(1), 1);
-  EXPECT_EQ(Open(1).ReadValue(SectorNumber(1)), 1);
-  EXPECT_EQ(victim.ReadValue(SectorNumber(1)), 1);
-  EXPECT_THAT(victim.Register(3), Succeeds());
+  EXPECT_THAT(node.Register(2), Succeeds());
   EXPECT_EQ(GetValueAfterPowerLoss(SectorNumber(1)), 1);
 }
 
@@ -129,14 +96,14 @@ TEST_F(ScsiDurabilityTest, EnabledCacheIsVolatileUnlessTheLunReportsOnlyANonVola
   }
 }
 
-TEST_F(ScsiDurabilityTest, LunWithoutACachingPageIsSynchronized) {
+TEST_F(ScsiDurabilityTest, LunWithoutACachingPageIsRefused) {
   MockHost& host = target.AddHost(1);
   host.paths[0].intercept = [](const Request& request) {
     return request.cdb[0] == kModeSenseOpcode ? std::optional(MakeSense(0x5, 0x24, 0))
                                               : std::nullopt;
   };
-  EXPECT_EQ(Open(host, 1).Write(SectorNumber(1), 1), IoStatus::kOk);
-  EXPECT_EQ(GetValueAfterPowerLoss(SectorNumber(1)), 1);
+  Initiator node(world, target, host);
+  EXPECT_THAT(node.Run(node.device.Open()), FailsWithCode(ENOTSUP));
 }
 
 TEST_F(ScsiDurabilityTest, ModeSenseThatConflictsIsRepeatedOnARegisteredPath) {

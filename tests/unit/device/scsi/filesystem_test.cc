@@ -153,8 +153,7 @@ TEST_F(ScsiFilesystemTest, FullThinPoolFailsChangesWithoutEndingTheIncarnation) 
   EXPECT_EQ(target.ListKeys(), keys);
 }
 
-TEST_F(ScsiFilesystemTest, FilesSurviveAPowerLossOfAnArrayWithoutFuaThatRestrictsModeSense) {
-  target.has_fua = false;
+TEST_F(ScsiFilesystemTest, FilesSurviveAPowerLossOfAnArrayThatRestrictsModeSense) {
   target.restricts_mode_sense = true;
   ScsiNode& writer = MountNode();
   ASSERT_THAT(writer.initiator.Run(writer.PublishFile("tile")), Succeeds());

@@ -409,9 +409,8 @@ TEST_F(ScsiFitnessTest, Refuses4KnSectors) {
   EXPECT_THAT(GetOpenError(), HasSubstr("sector size is 4096"));
 }
 
-TEST_F(ScsiFitnessTest, RefusesAVolatileCacheWithoutFuaOrSynchronizeCache) {
+TEST_F(ScsiFitnessTest, RefusesAVolatileCacheWithoutFua) {
   target.has_fua = false;
-  AnswerOpcode(kSynchronizeCacheOpcode, MakeSense(0x5, 0x20, 0));
   EXPECT_THAT(GetOpenError(), HasSubstr("volatile write cache"));
 }
 

@@ -54,6 +54,9 @@ void PathSet::UpdatePathList() {
         !path->IsInService() && path->GetInFlightCount() == 0 &&
         std::ranges::find(listed, path->GetInfo().name, &PathInfo::name) == listed.end();
     has_orphaned_write_ |= is_gone && !path->IsDrained();
+    if (is_gone && path->confirmed_key == key_) {
+      removed_path_key_ = key_;
+    }
     return is_gone;
   });
   for (const PathInfo& info : listed) {
@@ -237,15 +240,16 @@ bool PathSet::HasWritePath() const {
 }
 
 void PathSet::ClearConfirmedKeys() {
+  removed_path_key_ = 0;
   for (const auto& path : paths_) {
     path->confirmed_key = 0;
   }
 }
 
 bool PathSet::MayWrite(uint64_t key) const {
-  return key == key_ && (key == 0 || std::ranges::any_of(paths_, [&](const auto& path) {
-                           return path->confirmed_key == key;
-                         }));
+  return key == key_ && (key == 0 || key == removed_path_key_ ||
+                         std::ranges::any_of(
+                             paths_, [&](const auto& path) { return path->confirmed_key == key; }));
 }
 
 }  // namespace diskbound::scsi

@@ -41,12 +41,14 @@ class PathSet {
   // Restricts writes to the paths whose confirmed_key is `key`. 0 lifts the restriction.
   void SetKey(uint64_t key) { key_ = key; }
   [[nodiscard]] uint64_t GetKey() const { return key_; }
-  // Whether `key` is still current, and is 0 or confirmed on a path, which may be out of service.
+  // Whether `key` is still current, and is 0 or confirmed on a path, which may be out of service
+  // or removed.
   [[nodiscard]] bool MayWrite(uint64_t key) const;
   // Makes writes fail with kReservationConflict until a path has confirmed the key again.
   void ClearConfirmedKeys();
   // Returns the best path that may carry a write, whatever its load, or null.
   std::shared_ptr<Path> SelectWritePath();
+  [[nodiscard]] bool HasWritePath() const;
 
   [[nodiscard]] const PathList& GetPaths() const { return paths_; }
   [[nodiscard]] PathList GetPathsInService() const;
@@ -67,7 +69,6 @@ class PathSet {
   PathList ListCandidates(bool is_write);
   [[nodiscard]] bool IsEligible(const Path& path, bool is_write) const;
   [[nodiscard]] bool HasAlternative(const Path& path, bool is_write) const;
-  [[nodiscard]] bool HasWritePath() const;
 
   Runtime& runtime_;
   const std::unique_ptr<Transport> transport_;
@@ -77,6 +78,8 @@ class PathSet {
   PathList paths_;
   size_t max_transfer_size_ = kMaxTransferSize;
   uint64_t key_ = 0;
+  // The target keeps the registration of a path that the host has removed.
+  uint64_t removed_path_key_ = 0;
   size_t rotation_ = 0;
   // A path left the host's list with a lost write, which nothing can drain any more.
   bool has_orphaned_write_ = false;

@@ -53,6 +53,10 @@ struct Reply {
 
 Reply ClassifyResponse(Response response);
 
+inline bool HasUnknownOutcome(const Reply& reply) {
+  return reply.outcome == Outcome::kAborted || reply.outcome == Outcome::kNoAnswer;
+}
+
 // Returns the error for a `reply` other than kGood: EIO if it is permanent, else ETIMEDOUT.
 tl::unexpected<Error> MakeCommandError(std::string_view command_name, const Reply& reply);
 

@@ -39,6 +39,7 @@ Task<Status> Reservations::Register(uint64_t key) {
   unusable_key_time_.reset();
   const PathSet::PathList paths = paths_.GetPathsInService();
   if (is_new_key) {
+    unconfirmed_registrations_.clear();
     co_await MeasureScope(paths);
   }
   std::vector<Task<Status>> tasks;
@@ -49,7 +50,7 @@ Task<Status> Reservations::Register(uint64_t key) {
   Status status = MakeError(ErrorKind::kUnavailable, "no path is in service");
   for (size_t index = 0; index < paths.size(); ++index) {
     if (results[index]) {
-      paths[index]->confirmed_key = key;
+      AdmitPath(paths[index]);
     }
     if (!status) {
       status = results[index];
@@ -148,6 +149,7 @@ Task<> Reservations::Maintain() {
   if (paths_.GetKey() == 0) {
     co_return;
   }
+  co_await AdmitRegisteredPaths();
   co_await AbandonUnusableKey();
   if (!paths_.SelectWritePath()) {
     co_return;
@@ -161,6 +163,26 @@ Task<> Reservations::Maintain() {
     if (path->confirmed_key != paths_.GetKey() && !path->IsStalled() &&
         paths_.GetRuntime().Now() >= path->next_registration_time) {
       co_await RegisterReturningPath(path);
+    }
+  }
+}
+
+void Reservations::AdmitPath(const std::shared_ptr<Path>& path) {
+  path->confirmed_key = paths_.GetKey();
+  unconfirmed_registrations_.erase(path);
+}
+
+// A preemption removes the key from all paths. So a path that has it needs no witness, unless a
+// registration of this host may have restored it.
+Task<> Reservations::AdmitRegisteredPaths() {
+  const uint64_t key = paths_.GetKey();
+  for (const auto& path : paths_.GetPathsInService()) {
+    if (paths_.HasWritePath() || !unconfirmed_registrations_.empty()) {
+      co_return;
+    }
+    if (!path->IsStalled() && co_await ConfirmRegistration(*path) && paths_.MayWrite(key)) {
+      AdmitPath(path);
+      spdlog::info("SCSI path {} is still registered", path->GetInfo().name);
     }
   }
 }
@@ -274,6 +296,9 @@ Task<Status> Reservations::ReplaceKey(std::shared_ptr<Path> path, ReserveOutActi
   }
   const Reply reply = co_await path->SendWithRetry(EncodeReserveOut(action, old_key, new_key),
                                                    paths_.GetCommandTimeout());
+  if (new_key == paths_.GetKey() && (reply.outcome == Outcome::kGood || HasUnknownOutcome(reply))) {
+    unconfirmed_registrations_.insert(path);
+  }
   if (reply.outcome == Outcome::kReservationConflict) {
     co_return MakeError(ErrorKind::kNotRegistered, "{} failed: {}", name, reply.description);
   }
@@ -332,7 +357,7 @@ Task<> Reservations::RegisterReturningPath(std::shared_ptr<Path> path) {
     }
   }
   if (co_await ConfirmRegistration(*witness)) {
-    path->confirmed_key = key;
+    AdmitPath(path);
     spdlog::info("SCSI path {} is registered", path->GetInfo().name);
   } else if (witness->confirmed_key != key) {
     // If this fails too, the registration stays behind unused.

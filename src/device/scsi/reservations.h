@@ -56,6 +56,10 @@ class Reservations {
   Task<Status> EnsureReserved();
   // Fails with EACCES, and stops all writes, if `keys` lacks this host's key.
   Status CheckRegistered(const std::multiset<uint64_t>& keys);
+  // Lets `path` carry writes under the current key.
+  void AdmitPath(const std::shared_ptr<Path>& path);
+  // If no path may carry writes, admits one for which the target has kept the key.
+  Task<> AdmitRegisteredPaths();
   // Stops all writes if only paths without the key answer, so that the node joins again with a new
   // one: at once if the key has been preempted, and otherwise after the command timeout.
   Task<> AbandonUnusableKey();
@@ -79,6 +83,8 @@ class Reservations {
   PathSet& paths_;
   Semaphore mutex_;  // Held while registrations change.
   RegistrationScope scope_;
+  // The paths on which the current key may have been registered after its preemption.
+  std::set<std::weak_ptr<Path>, std::owner_less<>> unconfirmed_registrations_;
   // Since when only paths without the key have answered.
   std::optional<Instant> unusable_key_time_;
   // By victim key, the path on which a PREEMPT AND ABORT had no answer.

@@ -126,6 +126,10 @@ TEST_F(ScsiFilesystemTest, CallsOutlastAFailoverAfterWhichOneControllerStaysDown
               [](MockPath& path) { path.is_down = std::stoi(path.info.name) % 2 == 0; });
 }
 
+TEST_F(ScsiFilesystemTest, CallsOutlastTheDeletionOfAllPaths) {
+  RunFailover(DeletePath, RestorePath);
+}
+
 TEST_F(ScsiFilesystemTest, FencedNodeRejoinsWithAFailedPath) {
   ScsiNode& victim = MountNode();
   ScsiNode& peer = MountNode();

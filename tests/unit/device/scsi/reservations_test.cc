@@ -114,9 +114,7 @@ TEST_F(ScsiReservationsTest, ReturningPathDoesNotUndoAConcurrentPreemption) {
   Initiator& victim = Open(1, 1);
   Initiator& winner = Open(1, 2);
   MockPath& new_path = victim.host.AddPath();
-  new_path.should_hold = [](const Request& request) {
-    return IsReserveOut(request, ReserveOutAction::kRegisterAndIgnoreExistingKey);
-  };
+  new_path.should_hold = IsNewRegistration;
   ASSERT_TRUE(world.RunUntil([&] { return !new_path.held_commands.empty(); }, 10s));
   EXPECT_THAT(winner.Preempt(1), Succeeds());
   target.Release(new_path);
@@ -230,6 +228,42 @@ TEST_F(ScsiReservationsTest, KeepsItsKeyThroughAnOutageOfAllPaths) {
   world.RunFor(300s);
   node.host.paths[0].is_down = false;
   EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kOk);
+}
+
+TEST_F(ScsiReservationsTest, KeepsItsKeyThroughTheDeletionOfAllPaths) {
+  Initiator& node = Open(2, 1);
+  std::ranges::for_each(node.host.paths, DeletePath);
+  world.RunFor(10s);
+  EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kUnknown);
+  std::ranges::for_each(node.host.paths, RestorePath);
+  EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kOk);
+}
+
+TEST_F(ScsiReservationsTest, HostThatWasPreemptedWithoutPathsStaysFenced) {
+  Initiator& victim = Open(1, 1);
+  DeletePath(victim.host.paths[0]);
+  world.RunFor(10s);
+  ASSERT_THAT(Open(1, 2).Preempt(1), Succeeds());
+  RestorePath(victim.host.paths[0]);
+  EXPECT_EQ(victim.Write(SectorNumber(1), 1), IoStatus::kReservationConflict);
+  EXPECT_THAT(target.ListKeys(), ElementsAre(2));
+}
+
+TEST_F(ScsiReservationsTest, DeletedPathThatRestoredAPreemptedKeyCarriesNoWrite) {
+  Initiator& victim = Open(1, 1);
+  Initiator& winner = Open(1, 2);
+  MockPath& new_path = victim.host.AddPath();
+  new_path.should_hold = IsNewRegistration;
+  ASSERT_TRUE(world.RunUntil([&] { return !new_path.held_commands.empty(); }, 10s));
+  ASSERT_THAT(winner.Preempt(1), Succeeds());
+  std::ranges::for_each(victim.host.paths, DeletePath);
+  target.Release(new_path);
+  world.RunFor(10s);
+  ASSERT_EQ(new_path.key, 1);
+  RestorePath(new_path);
+  world.RunFor(5s);
+  EXPECT_NE(victim.Write(SectorNumber(1), 1), IoStatus::kOk);
+  EXPECT_EQ(GetValue(SectorNumber(1)), 0);
 }
 
 TEST_F(ScsiReservationsTest, ExplainsTheRegistrationLimitAndUsesFreedRegistrations) {

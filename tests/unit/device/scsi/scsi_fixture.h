@@ -28,6 +28,19 @@ inline bool IsPlainWrite(const Request& request) { return request.cdb[0] == kWri
 inline bool IsReserveOut(const Request& request, ReserveOutAction action) {
   return request.cdb[0] == kReserveOutOpcode && request.cdb[1] == static_cast<uint8_t>(action);
 }
+inline bool IsNewRegistration(const Request& request) {
+  return IsReserveOut(request, ReserveOutAction::kRegisterAndIgnoreExistingKey);
+}
+
+// Acts like Linux after dev_loss_tmo. The target keeps the path's registration.
+inline void DeletePath(MockPath& path) {
+  path.is_down = true;
+  path.is_listed = false;
+}
+inline void RestorePath(MockPath& path) {
+  path.is_down = false;
+  path.is_listed = true;
+}
 
 // One process with the device open. The methods advance time until the operation has finished.
 struct Initiator {

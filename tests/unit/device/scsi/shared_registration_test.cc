@@ -80,9 +80,7 @@ TEST_F(SharedRegistrationTest, ReturningPathDoesNotRestoreThePreemptedKeyOfItsWi
   host.paths[0].is_down = true;
   Initiator& victim = Open(host, 1);
   host.paths[0].is_down = false;
-  host.paths[0].should_hold = [](const Request& request) {
-    return IsReserveOut(request, ReserveOutAction::kRegisterAndIgnoreExistingKey);
-  };
+  host.paths[0].should_hold = IsNewRegistration;
   world.RunFor(5s);
   ASSERT_THAT(Open(1, 2).Preempt(1), Succeeds());
   target.Release(host.paths[0]);
@@ -98,9 +96,7 @@ TEST_F(SharedRegistrationTest, AdapterThatLostItsKeyCarriesNoWriteUntilAWitnessA
   };
   ASSERT_EQ(victim.Write(SectorNumber(2), 1), IoStatus::kOk);
   host.paths[0].intercept = nullptr;
-  host.paths[1].should_hold = [](const Request& request) {
-    return IsReserveOut(request, ReserveOutAction::kRegisterAndIgnoreExistingKey);
-  };
+  host.paths[1].should_hold = IsNewRegistration;
   ASSERT_TRUE(world.RunUntil([&] { return !host.paths[1].held_commands.empty(); }, 10s));
   ASSERT_THAT(Open(1, 2).Preempt(1), Succeeds());
   host.paths[2].should_hold = host.paths[3].should_hold = [](const Request& request) {

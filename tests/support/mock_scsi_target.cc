@@ -106,7 +106,8 @@ void MockTarget::Submit(MockPath& path, Request request, Channel::Callback callb
     path.held_commands.push_back({std::move(request), std::move(callback)});
     return;
   }
-  world_.Schedule(std::chrono::milliseconds(1), [this, &path, request, callback] {
+  const Duration delay = path.latency + (request.IsWrite() ? path.write_delay : Duration());
+  world_.Schedule(delay, [this, &path, request, callback] {
     const std::optional<Response> response =
         path.intercept ? path.intercept(request) : std::nullopt;
     callback(path.is_down ? MakeTransportError() : response ? *response : Execute(path, request));

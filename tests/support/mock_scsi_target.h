@@ -35,6 +35,9 @@ struct MockPath {
   bool is_listed = true;
   // Commands fail with a transport error.
   bool is_down = false;
+  Duration latency = std::chrono::milliseconds(1);
+  // Added to `latency` for the commands that can change the LUN.
+  Duration write_delay{};
   uint8_t lun_identifier = 1;
   uint64_t key = 0;
   // Sees each command on arrival. If it returns a response, the command is not executed.

@@ -9,11 +9,11 @@ namespace diskbound::scsi {
 
 // Shared by a sender, which can time out or be destroyed, and the channel's callback.
 struct Path::Exchange {
-  Event completed;
+  std::shared_ptr<CommandCopies> copies;
   Priority priority;
   bool is_write;
   bool is_overdue = false;
-  Reply reply;
+  std::optional<Reply> reply;
 };
 
 Path::Path(Runtime& runtime, PathInfo info, std::unique_ptr<Channel> channel,
@@ -24,9 +24,13 @@ Path::Path(Runtime& runtime, PathInfo info, std::unique_ptr<Channel> channel,
       lun_identifier_(lun_identifier),
       on_change_(std::move(on_change)) {}
 
-Task<Reply> Path::Send(Request request, Priority priority, Duration timeout) {
+Task<Reply> Path::Send(Request request, Priority priority, Duration timeout,
+                       std::shared_ptr<CommandCopies> copies) {
+  if (!copies) {
+    copies = std::make_shared<CommandCopies>(runtime_);
+  }
   if (IsInquiry(request)) {
-    co_return co_await Transmit(std::move(request), priority, timeout);
+    co_return co_await Transmit(std::move(request), priority, timeout, std::move(copies));
   }
   // Waiting here would hide a write from WaitForWrites.
   if (!IsIdentityConfirmed()) {
@@ -34,7 +38,7 @@ Task<Reply> Path::Send(Request request, Priority priority, Duration timeout) {
                     .description = "the path may lead to another LUN"};
   }
   const Instant deadline = runtime_.Now() + timeout;
-  Reply reply = co_await Transmit(std::move(request), priority, timeout);
+  Reply reply = co_await Transmit(std::move(request), priority, timeout, std::move(copies));
   if (IsIdentityConfirmed() || reply.outcome == Outcome::kNoAnswer ||
       reply.outcome == Outcome::kPathUnavailable) {
     co_return reply;
@@ -46,20 +50,22 @@ Task<Reply> Path::Send(Request request, Priority priority, Duration timeout) {
   co_return reply;
 }
 
-Task<Reply> Path::Transmit(Request request, Priority priority, Duration timeout) {
-  const std::shared_ptr<Exchange> exchange(new Exchange{
-      .completed = Event(runtime_), .priority = priority, .is_write = request.IsWrite()});
+Task<Reply> Path::Transmit(Request request, Priority priority, Duration timeout,
+                           std::shared_ptr<CommandCopies> copies) {
+  const std::shared_ptr<Exchange> exchange(
+      new Exchange{.copies = copies, .priority = priority, .is_write = request.IsWrite()});
   ++in_flight_counts_[static_cast<size_t>(priority)];
   in_flight_write_count_ += exchange->is_write;
   channel_->Submit(std::move(request), [this, exchange](Response response) {
     Complete(*exchange, std::move(response));
   });
-  if (co_await exchange->completed.WaitFor(timeout)) {
-    co_return std::move(exchange->reply);
+  co_await copies->completed.WaitFor(timeout);
+  if (exchange->reply) {
+    co_return std::move(*exchange->reply);
   }
   const std::string description =
       fmt::format("no answer within {} ms", timeout / std::chrono::milliseconds(1));
-  if (is_in_service_ && !IsStalled()) {
+  if (is_in_service_ && !IsStalled() && !copies->late_reply) {
     spdlog::warn("SCSI path {} is stalled: {}", info_.name, description);
   }
   exchange->is_overdue = true;
@@ -70,24 +76,36 @@ Task<Reply> Path::Transmit(Request request, Priority priority, Duration timeout)
 }
 
 void Path::Complete(Exchange& exchange, Response response) {
-  exchange.reply = ClassifyResponse(std::move(response));
+  Reply reply = ClassifyResponse(std::move(response));
   --in_flight_counts_[static_cast<size_t>(exchange.priority)];
   in_flight_write_count_ -= exchange.is_write;
   overdue_count_ -= exchange.is_overdue;
   overdue_write_count_ -= exchange.is_overdue && exchange.is_write;
 
-  const Outcome outcome = exchange.reply.outcome;
+  const Outcome outcome = reply.outcome;
   if (outcome == Outcome::kNoAnswer || outcome == Outcome::kPathUnavailable) {
-    LeaveService(exchange.reply.description);
+    LeaveService(reply.description);
     has_lost_write_ |= exchange.is_write && outcome == Outcome::kNoAnswer;
   } else if (outcome == Outcome::kNotReady) {
     not_ready_until_ = runtime_.Now() + std::chrono::seconds(1);
-  } else if (exchange.reply.sense_key == SenseKey::kUnitAttention) {
+  } else if (reply.sense_key == SenseKey::kUnitAttention) {
     ++identity_epoch_;
+  } else if (outcome == Outcome::kGood) {
+    success_time_ = runtime_.Now();
   }
   // A queued command must resume before this sender can take the free slot for its next command.
   on_change_();
-  exchange.completed.Set();
+  // Images never repeat, so after either answer to a compare-and-write its other copies miscompare.
+  const bool is_final = outcome == Outcome::kGood || outcome == Outcome::kMiscompare ||
+                        (outcome == Outcome::kRejected && !exchange.is_write);
+  CommandCopies& copies = *exchange.copies;
+  if (!exchange.is_overdue) {
+    exchange.reply = std::move(reply);
+    copies.completed.NotifyAll();
+  } else if (is_final && IsIdentityConfirmed() && !copies.late_reply) {
+    copies.late_reply = std::move(reply);
+    copies.completed.NotifyAll();
+  }
 }
 
 void Path::LeaveService(std::string_view reason) {

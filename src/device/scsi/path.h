@@ -4,11 +4,21 @@
 #include <array>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/synchronization.h"
 #include "device/scsi/protocol.h"
 
 namespace diskbound::scsi {
+
+// Shared by the copies of a command that is sent on another path while it is still in flight.
+struct CommandCopies {
+  explicit CommandCopies(Runtime& runtime) : completed(runtime) {}
+
+  WaitQueue completed;
+  // The first answer to an overdue copy that no other copy can contradict.
+  std::optional<Reply> late_reply;
+};
 
 // A write is overdue from its timeout until the host returns it. It is lost if the host returns it
 // without a status, which the host does only after it has aborted the command or lost the nexus.
@@ -26,8 +36,10 @@ class Path {
        std::string& lun_identifier, std::function<void()> on_change);
 
   // Sends `request` at most once. After `timeout` the reply is kNoAnswer, and the command is
-  // overdue. The reply is kAborted if another LUN may have executed the command.
-  Task<Reply> Send(Request request, Priority priority, Duration timeout);
+  // overdue. The reply is kAborted if another LUN may have executed the command. A late reply in
+  // `copies` ends the wait like the timeout.
+  Task<Reply> Send(Request request, Priority priority, Duration timeout,
+                   std::shared_ptr<CommandCopies> copies = nullptr);
   // Sends a control command, and again for as long as the outcome is kRetry.
   Task<Reply> SendWithRetry(Request request, Duration timeout);
 
@@ -47,6 +59,8 @@ class Path {
   // False from a unit attention or a wrong identifier until CheckIdentity succeeds.
   [[nodiscard]] bool IsIdentityConfirmed() const { return confirmed_epoch_ == identity_epoch_; }
   [[nodiscard]] Instant GetIdentityCheckTime() const { return identity_check_time_; }
+  // When a command last succeeded, even after its timeout.
+  [[nodiscard]] Instant GetSuccessTime() const { return success_time_; }
   [[nodiscard]] bool IsStalled() const { return overdue_count_ > 0; }
   // Whether the port answered NOT READY within the last second.
   [[nodiscard]] bool IsNotReady() const { return runtime_.Now() < not_ready_until_; }
@@ -61,11 +75,13 @@ class Path {
   uint64_t confirmed_key = 0;
   // Delays the next attempt after the target has rejected a registration.
   Instant next_registration_time{};
+  bool is_being_checked = false;
 
  private:
   struct Exchange;
   // Send, whatever LUN the path leads to.
-  Task<Reply> Transmit(Request request, Priority priority, Duration timeout);
+  Task<Reply> Transmit(Request request, Priority priority, Duration timeout,
+                       std::shared_ptr<CommandCopies> copies);
   void Complete(Exchange& exchange, Response response);
   void LeaveService(std::string_view reason);
 
@@ -84,6 +100,7 @@ class Path {
   uint64_t identity_epoch_ = 0;
   uint64_t confirmed_epoch_ = 0;
   Instant identity_check_time_{};
+  Instant success_time_{};
   bool has_lost_write_ = false;
   bool is_in_service_ = false;
   Instant not_ready_until_{};

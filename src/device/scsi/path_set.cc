@@ -28,7 +28,11 @@ Task<Status> PathSet::Connect() {
   if (paths_.empty()) {
     co_return MakeError(ENODEV, "the device has no SCSI path");
   }
-  const std::vector<Status> results = co_await CheckPaths(command_timeout_);
+  std::vector<Task<Status>> tasks;
+  for (const auto& path : paths_) {
+    tasks.push_back(path->Verify(command_timeout_));
+  }
+  const std::vector<Status> results = co_await WhenAll(std::move(tasks));
   for (const Status& result : results) {
     if (HasErrorCode(result, EXDEV) || GetPathsInService().empty()) {
       CO_RETURN_IF_ERROR(result);
@@ -37,9 +41,14 @@ Task<Status> PathSet::Connect() {
   co_return {};
 }
 
-Task<> PathSet::Refresh() {
+void PathSet::Refresh() {
   UpdatePathList();
-  co_await CheckPaths(GetPathTimeout());
+  for (const auto& path : paths_) {
+    // An INQUIRY on a stalled path would only block one more thread.
+    if (!path->IsStalled() && !std::exchange(path->is_being_checked, true)) {
+      runtime_.Spawn(CheckPath(path));
+    }
+  }
   for (WaitQueue& queue : admission_queues_) {
     queue.NotifyAll();
   }
@@ -77,22 +86,16 @@ void PathSet::NotifyQueuedCommands() {
   }
 }
 
-Task<std::vector<Status>> PathSet::CheckPaths(Duration timeout) {
-  std::vector<Task<Status>> tasks;
-  for (const auto& path : paths_) {
-    // An INQUIRY on a stalled path would only block one more thread.
-    if (path->IsStalled()) {
-      continue;
-    }
+Task<> PathSet::CheckPath(std::shared_ptr<Path> path) {
+  if (!path->IsInService()) {
+    std::ignore = co_await path->Verify(command_timeout_);
+  } else if (!path->IsIdentityConfirmed()) {
+    std::ignore = co_await path->CheckIdentity(command_timeout_);
+  } else if (runtime_.Now() - path->GetIdentityCheckTime() >= GetPathTimeout()) {
     // Polling is needed because the kernel and multipathd can consume a unit attention.
-    const bool is_check_due = runtime_.Now() - path->GetIdentityCheckTime() >= GetPathTimeout();
-    if (!path->IsInService()) {
-      tasks.push_back(path->Verify(timeout));
-    } else if (is_check_due || !path->IsIdentityConfirmed()) {
-      tasks.push_back(path->CheckIdentity(timeout));
-    }
+    std::ignore = co_await path->CheckIdentity(GetPathTimeout());
   }
-  co_return co_await WhenAll(std::move(tasks));
+  path->is_being_checked = false;
 }
 
 Task<Reply> PathSet::Send(Request request, Priority priority) {
@@ -101,10 +104,17 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
   const uint64_t key = key_;
   Reply reply{.description = "no path could take the command before its timeout"};
   Duration retry_delay = kRetryDelay;
-  while (runtime_.Now() < deadline) {
+  // A heartbeat must not spend the lease on an unresponsive path.
+  const bool is_repeatable =
+      !is_write || (priority == Priority::kHeartbeat && IsCompareAndWrite(request));
+  const auto copies = std::make_shared<CommandCopies>(runtime_);
+  // An earlier copy may still take effect, so a refusal of a later one proves nothing.
+  bool has_stray_write = false;
+  while (runtime_.Now() < deadline && !copies->late_reply) {
     if (is_write && !MayWrite(key)) {
-      co_return Reply{.outcome = Outcome::kReservationConflict,
-                      .description = "no path is registered"};
+      co_return Reply{
+          .outcome = has_stray_write ? Outcome::kNoAnswer : Outcome::kReservationConflict,
+          .description = "no path is registered"};
     }
     const Duration remaining_time = deadline - runtime_.Now();
     const bool needs_write_path = is_write || (request.prefers_registered_path && HasWritePath());
@@ -116,19 +126,20 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
       continue;
     }
     Path& path = **selected;
-    // A read can be repeated elsewhere, and a heartbeat must not spend the lease on an unresponsive
-    // path.
-    const bool can_fail_over =
-        (!is_write || priority == Priority::kHeartbeat) && HasAlternative(path, needs_write_path);
+    const bool can_fail_over = is_repeatable && HasAlternative(path, needs_write_path);
     const Duration timeout =
         can_fail_over ? std::min(remaining_time, GetPathTimeout()) : remaining_time;
     const uint64_t path_key = path.confirmed_key;
-    reply = co_await path.Send(request, priority, timeout);
+    reply = co_await path.Send(request, priority, timeout, copies);
 
     switch (reply.outcome) {
       case Outcome::kGood:
       case Outcome::kMiscompare:
+        co_return reply;
       case Outcome::kRejected:
+        if (has_stray_write) {
+          co_return Reply{.outcome = Outcome::kNoAnswer, .description = reply.description};
+        }
         co_return reply;
       case Outcome::kReservationConflict:
         if (!needs_write_path || path_key == 0) {
@@ -141,9 +152,10 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
         continue;
       case Outcome::kAborted:
       case Outcome::kNoAnswer:
-        if (is_write) {
+        if (is_write && !can_fail_over && !copies->late_reply) {
           co_return reply;
         }
+        has_stray_write = is_write;
         break;
       case Outcome::kRetry:
       case Outcome::kNotReady:
@@ -153,7 +165,8 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
     co_await runtime_.Sleep(std::min(retry_delay, deadline - runtime_.Now()));
     retry_delay = GetNextRetryDelay(retry_delay);
   }
-  co_return Reply{.outcome = Outcome::kNoAnswer, .description = std::move(reply.description)};
+  co_return std::move(copies->late_reply)
+      .value_or(Reply{.outcome = Outcome::kNoAnswer, .description = std::move(reply.description)});
 }
 
 Task<Result<Buffer>> PathSet::Query(std::string command_name, Request request) {

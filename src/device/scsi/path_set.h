@@ -20,13 +20,14 @@ class PathSet {
   // Finds the paths. Fails if none answers, or if they lead to different LUNs.
   Task<Status> Connect();
   // Follows changes in the host's list of paths, tries each path that is out of service, and checks
-  // the identity of the others once per failover timeout.
-  Task<> Refresh();
+  // the identity of the others once per failover timeout. Spawns a task for each check.
+  void Refresh();
 
-  // Sends `request` on the best path, and replies within the command timeout. A write is sent again
-  // only if it is known not to have been executed, and only under the key that was current at this
-  // call. Never replies kRetry, kNotReady or kPathUnavailable: these end as kNoAnswer,
-  // without a sense key.
+  // Sends `request` on the best path, and replies within the command timeout. A read or a
+  // heartbeat's compare-and-write also goes to another path after each path timeout, and the first
+  // answer counts. Any other write is sent again only if it is known not to have been executed.
+  // Writes are sent only under the key that was current at this call. Never replies kRetry,
+  // kNotReady or kPathUnavailable: these end as kNoAnswer, without a sense key.
   Task<Reply> Send(Request request, Priority priority);
   // Sends a command that changes nothing, and returns its data.
   Task<Result<Buffer>> Query(std::string command_name, Request request);
@@ -64,7 +65,7 @@ class PathSet {
   void UpdatePathList();
   // Lets the first queued command of each priority select a path again.
   void NotifyQueuedCommands();
-  Task<std::vector<Status>> CheckPaths(Duration timeout);
+  Task<> CheckPath(std::shared_ptr<Path> path);
   // Returns the eligible paths of the best rank, the least loaded first.
   PathList ListCandidates(bool is_write);
   [[nodiscard]] bool IsEligible(const Path& path, bool is_write) const;

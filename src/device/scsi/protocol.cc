@@ -185,6 +185,8 @@ Request EncodeCommand(const Command& command, bool force_unit_access) {
   return request;
 }
 
+bool IsCompareAndWrite(const Request& request) { return request.cdb[0] == kCompareAndWriteOpcode; }
+
 Request EncodeSynchronizeCache() {
   return {.cdb = {kSynchronizeCache10Opcode, 0, 0, 0, 0, 0, 0, 0, 0, 0},
           .prefers_registered_path = true};

@@ -208,6 +208,9 @@ Task<> Reservations::AbandonUnusableKey() {
     unusable_key_time_ = start;
     co_return;
   }
+  if (write_path && write_path->GetSuccessTime() > start) {
+    co_return;
+  }
   spdlog::warn("no SCSI path with reservation key {:#x} answers; the others need a new key", key);
   paths_.ClearConfirmedKeys();
 }

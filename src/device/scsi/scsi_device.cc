@@ -172,7 +172,7 @@ Task<> ScsiDevice::MonitorPaths() {
   while (true) {
     // One second with the default command timeout.
     co_await paths_.GetRuntime().Sleep(paths_.GetPathTimeout() / 3);
-    co_await paths_.Refresh();
+    paths_.Refresh();
   }
 }
 

@@ -35,6 +35,7 @@ class ScsiDevice final : public BlockDevice {
   [[nodiscard]] Duration GetFailoverTimeout() const override { return std::chrono::seconds(360); }
   // A reservation can keep a host that is not registered from learning whether reads need FUA.
   // A read succeeds, and its result is durable once Register() has succeeded.
+  // Like a host adapter, it can repeat a compare-and-write that has Priority::kHeartbeat.
   Task<IoStatus> Execute(Command command) override;
 
   // SCSI knows paths, not initiator names. Drain() covers the paths that this host has now, and

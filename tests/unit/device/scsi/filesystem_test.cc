@@ -61,8 +61,8 @@ class ScsiFilesystemTest : public ScsiFixture {
     EXPECT_THAT(tool.Run(FormatVolume(tool.process, tool.device, {.slot_count = 8})), Succeeds());
   }
 
-  ScsiNode& MountNode() {
-    ScsiNode& node = nodes.emplace_back(Open(4), fmt::format("node-{}", nodes.size()));
+  ScsiNode& MountNode(size_t path_count = 4) {
+    ScsiNode& node = nodes.emplace_back(Open(path_count), fmt::format("node-{}", nodes.size()));
     EXPECT_THAT(node.initiator.Run(node.filesystem.Mount()), Succeeds());
     return node;
   }
@@ -166,6 +166,49 @@ TEST_F(ScsiFilesystemTest, FilesSurviveAPowerLossOfAnArrayThatRestrictsModeSense
   ScsiNode& reader = MountNode();
   EXPECT_THAT(reader.initiator.Run(reader.VerifyFile("tile")), Succeeds());
 }
+
+struct SlowHost {
+  size_t path_count;
+  size_t standby_count;
+  int64_t delay_seconds;
+};
+
+class ScsiSlowHostTest : public ScsiFilesystemTest, public testing::WithParamInterface<SlowHost> {
+ protected:
+  void CheckHostKeepsItsKey(Duration MockPath::* delay) {
+    MockHost& host = MountNode(GetParam().path_count).initiator.host;
+    MountNode();
+    const std::vector<uint64_t> keys = target.ListKeys();
+    for (size_t index = 0; index < host.paths.size(); ++index) {
+      if (index >= GetParam().standby_count) {
+        host.paths[index].*delay = std::chrono::seconds(GetParam().delay_seconds);
+        continue;
+      }
+      host.paths[index].intercept = [](const Request& request) {
+        const bool is_transfer = request.cdb[0] >= kReadOpcode && request.cdb[0] <= kWriteOpcode;
+        return is_transfer ? std::optional(MakeSense(0x2, 0x04, 0x0B)) : std::nullopt;
+      };
+    }
+    world.RunFor(300s);
+    EXPECT_EQ(target.ListKeys(), keys);
+  }
+};
+
+TEST_P(ScsiSlowHostTest, SlowWritesCauseNoTakeover) {
+  CheckHostKeepsItsKey(&MockPath::write_delay);
+}
+
+TEST_P(ScsiSlowHostTest, SlowCommandsCauseNoTakeover) { CheckHostKeepsItsKey(&MockPath::latency); }
+
+INSTANTIATE_TEST_SUITE_P(Paths, ScsiSlowHostTest,
+                         testing::Values(SlowHost{3, 0, 4}, SlowHost{4, 0, 4}, SlowHost{4, 0, 5},
+                                         SlowHost{4, 0, 10}, SlowHost{8, 0, 10}, SlowHost{2, 1, 10},
+                                         SlowHost{4, 2, 10}),
+                         [](const testing::TestParamInfo<SlowHost>& test) {
+                           return fmt::format("Of{}With{}InStandbyAnd{}Seconds",
+                                              test.param.path_count, test.param.standby_count,
+                                              test.param.delay_seconds);
+                         });
 
 }  // namespace
 }  // namespace diskbound::scsi

@@ -222,6 +222,19 @@ TEST_F(ScsiReservationsTest, AbandonsAKeyThatOnlyFailedPathsHave) {
   EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kOk);
 }
 
+TEST_F(ScsiReservationsTest, KeepsAKeyThatOnlyASlowPathHas) {
+  Initiator& node = Open(1, 1);
+  node.host.paths[0].write_delay = 10s;
+  node.host.AddPath();
+  std::vector<std::shared_ptr<std::optional<IoStatus>>> results;
+  for (SectorNumber sector(0); sector < SectorNumber(60); ++sector) {
+    results.push_back(node.StartWrite(sector, 1));
+    world.RunFor(1s);
+  }
+  world.RunFor(kCommandTimeout);
+  EXPECT_THAT(results, testing::Each(testing::Pointee(IoStatus::kOk)));
+}
+
 TEST_F(ScsiReservationsTest, KeepsItsKeyThroughAnOutageOfAllPaths) {
   Initiator& node = Open(2, 1);
   node.host.paths[0].is_down = node.host.paths[1].is_down = true;

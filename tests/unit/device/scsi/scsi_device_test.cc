@@ -226,15 +226,58 @@ TEST_F(ScsiDeviceTest, HeartbeatPassesAFullQueue) {
   EXPECT_THAT(results, testing::Each(testing::Pointee(IoStatus::kOk)));
 }
 
-TEST_F(ScsiDeviceTest, UnresponsivePathCostsOneHeartbeat) {
+// Advances sector 0 from `value` to the next value.
+IoStatus SendHeartbeat(Initiator& node, uint8_t value) {
+  return node.Run(node.device.CompareAndWrite(SectorNumber(0), MakeSector(value),
+                                              MakeSector(value + 1), Priority::kHeartbeat));
+}
+
+TEST_F(ScsiDeviceTest, UnresponsivePathDelaysOneHeartbeat) {
   Initiator& node = Open(2, 1);
   node.host.paths[0].should_hold = IsAnyCommand;
   const Instant start = world.Now();
-  std::vector<IoStatus> statuses(10);
-  std::ranges::generate(statuses,
-                        [&] { return node.Write(SectorNumber(0), 1, Priority::kHeartbeat); });
-  EXPECT_EQ(std::ranges::count(statuses, IoStatus::kOk), 9);
+  for (uint8_t value = 0; value < 10; ++value) {
+    EXPECT_EQ(SendHeartbeat(node, value), IoStatus::kOk);
+  }
   EXPECT_LT(world.Now() - start, 4s);
+}
+
+TEST_F(ScsiDeviceTest, RefusedHeartbeatIsUnknownWhileAnEarlierCopyIsInFlight) {
+  for (const Response& refusal : {MakeSense(0x3, 0x0C, 0), Response{.status = 0x18}}) {
+    MockHost& host = target.AddHost(2);
+    host.paths[1].info.is_optimized = false;
+    Initiator& node = Open(host, 1);
+    host.paths[0].should_hold = IsCompareAndWrite;
+    host.paths[1].intercept = [refusal](const Request& request) {
+      return IsCompareAndWrite(request) ? std::optional(refusal) : std::nullopt;
+    };
+    EXPECT_EQ(SendHeartbeat(node, 0), IoStatus::kUnknown);
+  }
+}
+
+TEST_F(ScsiDeviceTest, SlowMediumErrorIsReportedOnManyPaths) {
+  Initiator& node = Open(4);
+  for (MockPath& path : node.host.paths) {
+    path.latency = 5s;
+    path.intercept = [](const Request& request) {
+      return IsInquiry(request) ? std::nullopt : std::optional(MakeSense(0x3, 0x11, 0));
+    };
+  }
+  Sector contents{};
+  const Instant start = world.Now();
+  EXPECT_EQ(node.Run(node.device.Read(SectorNumber(0), contents)), IoStatus::kFailed);
+  EXPECT_LT(world.Now() - start, 6s);
+}
+
+TEST_F(ScsiDeviceTest, SlowPathReturnsToService) {
+  Initiator& node = Open(1, 1);
+  MockPath& path = node.host.paths[0];
+  path.is_down = true;
+  world.RunFor(5s);
+  path.is_down = false;
+  path.latency = 4s;
+  world.RunFor(10s);
+  EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kOk);
 }
 
 TEST_F(ScsiDeviceTest, ReadsFailOver) {

@@ -1,6 +1,8 @@
 // The steps by which a process becomes an incarnation and gets a slot.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "node/api/host.h"
 #include "node/membership/slot_table.h"
 #include "node/volume/write_channel.h"
@@ -48,9 +50,13 @@ struct AcquiredSlot {
   SlotTable table;
 };
 
+using PrepareSessionFunction = absl::FunctionRef<Task<Status>(SlotIndex)>;
+
 // Writes the identity in `owner` into a free slot. Fails with EUSERS if there is none, with
 // kJoinRefused if an offline tool has started meanwhile, and with kUnavailable if another slot has
-// got the same name meanwhile or if only a newer incarnation could take one.
-Task<Result<AcquiredSlot>> AcquireSlot(WriteChannel& channel, const Slot& owner);
+// got the same name meanwhile or if only a newer incarnation could take one. Renews the lease
+// until `prepare_session` has returned, so the caller must start its heartbeats without more I/O.
+Task<Result<AcquiredSlot>> AcquireSlot(WriteChannel& channel, const Slot& owner,
+                                       PrepareSessionFunction prepare_session);
 
 }  // namespace diskbound

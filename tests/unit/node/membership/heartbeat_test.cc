@@ -56,6 +56,24 @@ TEST(HeartbeatTest, SimultaneousHeartbeatsBothGetAReport) {
   process.Crash();
 }
 
+TEST(HeartbeatTest, SlowJoinKeepsItsSlot) {
+  for (const bool delays_reads : {false, true}) {
+    SimulatedCluster cluster(1, {.lun = {.command_timeout = std::chrono::seconds(19)}});
+    cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+      if (command.process == cluster.GetNode(1).process &&
+          (delays_reads || command.kind != Command::Kind::kRead)) {
+        plan.request_delay = cluster.GetLeasePeriod() / 2;
+      }
+    };
+    cluster.StartNode(0);
+    cluster.StartNode(1);
+    ASSERT_OK(cluster.WaitUntil([&] { return cluster.GetNode(1).is_mounted; },
+                                100 * cluster.GetLeasePeriod(), "the mount"));
+    cluster.GetWorld().RunFor(3 * cluster.GetLeasePeriod());
+    EXPECT_EQ(cluster.GetTakeoverCount(), 0);
+  }
+}
+
 // The parameter says whether the heartbeats in the slots' backups are late too.
 class LateHeartbeatTest : public testing::TestWithParam<bool> {
  protected:

@@ -74,7 +74,8 @@ class DeadWriterTest(ClusterTestCase):
 
     def test_rename_and_link_fail_on_every_node_until_the_mark_is_removed(self):
         mount_points = self.start_nodes()
-        cases = list(itertools.product(SYNC_FUNCTIONS, range(2), ("none", "read", "write")))
+        accesses = ("none", "read", "write", "append")
+        cases = list(itertools.product(SYNC_FUNCTIONS, range(2), accesses))
         names = ["-".join(map(str, case)) for case in cases]
         self.kill_writer(names)
         self.cluster.wait_for_recovery(0)
@@ -83,8 +84,9 @@ class DeadWriterTest(ClusterTestCase):
         for name, (function_name, node_index, earlier_access) in zip(names, cases, strict=True):
             if earlier_access == "read":
                 self.assertEqual((mount_points[1] / name).read_bytes(), b"")
-            elif earlier_access == "write":
-                with open_descriptor(mount_points[1] / name, os.O_WRONLY) as output:
+            elif earlier_access != "none":
+                flags = os.O_WRONLY | (os.O_APPEND if earlier_access == "append" else 0)
+                with open_descriptor(mount_points[1] / name, flags) as output:
                     os.write(output, b"y")
                     os.fsync(output)
             paths = [mount_points[node_index] / f"{name}{end}" for end in ("", ".new")]

@@ -39,7 +39,7 @@ class CacheHooks {
   virtual Task<> BeginRelease(InodeId id, bool needs_barrier) = 0;
   virtual void EndRelease(InodeId id) = 0;
 
-  // A takeover has failed the file's handles. Stores through them must never be written back or
+  // A loss has failed the file's handles. Stores through them must never be written back or
   // served to a later open.
   virtual void RetireFile(InodeId id) = 0;
 };

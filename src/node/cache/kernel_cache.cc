@@ -115,7 +115,11 @@ void KernelCache::ReleaseHandle(FileHandle handle) {
 
 FileHandle KernelCache::GetWritebackHandle(FileHandle handle) const {
   const CachedFile& file = *handles_.at(handle).file;
-  return file.read_write_handles.empty() ? handle : file.read_write_handles.back();
+  FileHandle newest_intact_handle = handle;
+  for (const FileHandle other : file.read_write_handles) {
+    newest_intact_handle = filesystem_.HasFailed(other) ? newest_intact_handle : other;
+  }
+  return newest_intact_handle;
 }
 
 bool KernelCache::IsOpen(KernelInode inode) const {
@@ -125,7 +129,11 @@ bool KernelCache::IsOpen(KernelInode inode) const {
 
 Task<> KernelCache::DropPages(InodeId id) {
   for (const FilePointer& file : FindFiles(id)) {
-    LogKernelFailure(co_await DropAllPages(*file));
+    const Status status = co_await DropAllPages(*file);
+    LogKernelFailure(status);
+    if (!status && file->has_writable_pages && !file->is_retired) {
+      filesystem_.RecordFailedWriteback(id, status.error());
+    }
   }
 }
 

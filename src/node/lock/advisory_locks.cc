@@ -163,6 +163,17 @@ Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, Loc
   co_return Status();
 }
 
+bool AdvisoryLocks::HasLock(FileHandle handle) const {
+  const auto requester = requesters_.find(handle);
+  if (requester == requesters_.end()) {
+    return false;
+  }
+  const auto state = states_.find(requester->second.handle->file->id);
+  return lost_locks_.contains(handle) ||
+         (state != states_.end() &&
+          std::ranges::count(state->second->table.GetLocks(), handle, &FileLock::handle) > 0);
+}
+
 bool AdvisoryLocks::LocksOnlyReadOnlyFiles(uint64_t owner, InodeId id) const {
   const auto is_locked = [&](const auto& entry) {
     return entry.first != id && entry.second->table.HasOwner(owner);

@@ -34,6 +34,8 @@ class AdvisoryLocks {
   [[nodiscard]] bool HoldsLock(InodeId id, uint64_t owner) const {
     return HasLocks(id) && states_.at(id)->table.HasOwner(owner);
   }
+  // Implements Filesystem::HasLock.
+  [[nodiscard]] bool HasLock(FileHandle handle) const;
 
   // Fails with EAGAIN on a conflict and with ENOLCK if there are too many locks. If it fails or
   // its call is cancelled, the owner gains no lock. With `prefers_delegation`, it first tries to

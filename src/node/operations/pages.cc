@@ -118,6 +118,10 @@ void Filesystem::EndPageReads(InodeId id, bool releases_lock) {
   }
 }
 
+void Filesystem::RecordFailedWriteback(InodeId id, const Error& error) {
+  node_->lost_writes.RecordLoss(*node_->files.GetFile(id), error);
+}
+
 void Filesystem::SetPartialWrite(FileHandle handle, bool may_be_partial) {
   if (const HandlePointer opened = node_->files.FindHandle(handle)) {
     opened->file->may_have_partial_write = may_be_partial;

@@ -95,8 +95,25 @@ TEST_P(LossMarkTest, SyncReportsALossUnderALockThatPrecedesTheOpen) {
   EXPECT_EQ(Sync(second_, open->value().value()), EIO);
 }
 
-TEST_P(LossMarkTest, AppendClearsTheMarkButNotTheReportToAnOlderHandle) {
+TEST_P(LossMarkTest, AppendKeepsAnUnreportedMark) {
   WaitForTakeover();
+  ASSERT_OK(Run(Append(second_, Open(second_), " later")));
+  EXPECT_EQ(Rename(second_), EIO);
+}
+
+TEST_P(LossMarkTest, AppendKeepsTheMarkOfALossThatFollowedTheReport) {
+  RejoinAfterTakeover();
+  ASSERT_EQ(Rename(second_), EIO);
+  OpenAndOverwrite(first_);
+  StallFirst();
+  WaitForTakeover();
+  ASSERT_OK(Run(Append(second_, Open(second_), " later")));
+  EXPECT_EQ(Rename(second_), EIO);
+}
+
+TEST_P(LossMarkTest, AppendClearsAReportedMarkButNotTheReportToAnOlderHandle) {
+  WaitForTakeover();
+  ASSERT_EQ(Rename(second_), EIO);
   // The append finds the lock held.
   ASSERT_OK(Run(Append(second_, OpenAndOverwrite(second_), " later")));
   EXPECT_EQ(Rename(second_), 0);
@@ -105,6 +122,7 @@ TEST_P(LossMarkTest, AppendClearsTheMarkButNotTheReportToAnOlderHandle) {
 
 TEST_P(LossMarkTest, FailedAppendKeepsTheMark) {
   RejoinAfterTakeover();
+  ASSERT_EQ(Rename(first_), EIO);
   RefuseDataWritesOfFirst();
   EXPECT_EQ(RunForErrno(Append(first_, Open(first_, O_RDWR | O_SYNC), "refused")), ENOSPC);
   Heal();

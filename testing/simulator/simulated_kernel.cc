@@ -108,7 +108,7 @@ Task<Result<uint64_t>> SimulatedKernel::Write(Descriptor descriptor, std::option
     co_await file.InvalidatePages(thread.id, range);
     co_await mount_.QueueRequest();
     WriteOptions options;
-    options.resolve_position = [=](uint64_t file_size) -> Task<uint64_t> {
+    options.resolve_position = [=](uint64_t file_size) -> Task<Result<uint64_t>> {
       const uint64_t position = offset ? range.begin : file_size;
       observer(position);
       co_return position;

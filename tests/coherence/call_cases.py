@@ -472,7 +472,8 @@ def check_io_uring_write_position(context):
     descriptor = context.open_file(0)
     for data in (b"AAA", b"BBB"):
         buffer = ctypes.create_string_buffer(data)
-        submit_io_uring(True, descriptor, ctypes.addressof(buffer), len(data), -1)
+        with accept_errors(errno.ESPIPE):
+            submit_io_uring(True, descriptor, ctypes.addressof(buffer), len(data), -1)
     return b"AAABBB", context.read_file()
 
 
@@ -481,7 +482,8 @@ def check_io_uring_read_position(context):
     """Two io_uring reads at the file position, on one mount."""
     context.create_file(b"AAABBB")
     descriptor = context.open_file(0, os.O_RDONLY)
-    parts = [read_asynchronously(submit_io_uring, descriptor, 3, -1) for _ in range(2)]
+    with accept_errors(errno.ESPIPE):
+        parts = [read_asynchronously(submit_io_uring, descriptor, 3, -1) for _ in range(2)]
     return b"AAABBB", b"".join(parts)
 
 

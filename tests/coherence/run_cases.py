@@ -43,8 +43,6 @@ KNOWN_LIMITATIONS = {
     "append_position_concurrent",
     "directory_flock",
     "fallocate_reservation",
-    "io_uring_read_position",
-    "io_uring_write_position",
 }
 # These run only with --case: sync(2) waits for every mount of the host, including paused ones.
 HOST_WIDE_CASES = {"sync_durability"}

@@ -81,44 +81,61 @@ class Mapping:
         raise_on_failure(libc.munmap(self.address, self.size))
 
 
-def submit_aio(is_write, descriptor, address, size, offset):
-    """Runs one Linux AIO read or write and returns its byte count."""
+def get_address(buffer):
+    return ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+
+
+def submit_aio(is_write, descriptor, address, size, offset, flags=0, on_submission=None):
+    """Runs one Linux AIO read or write and returns its byte count.
+
+    `on_submission` is called with an eventfd that signals the completion.
+    """
     context = ctypes.c_ulong(0)
     invoke_optional_syscall("io_setup", 1, ctypes.byref(context))
-    control_block = ctypes.create_string_buffer(
-        struct.pack(
-            "=QIIHhIQQqQII", 0, 0, 0, int(is_write), 0, descriptor, address, size, offset, 0, 0, 0
-        )
-    )
+    event_descriptor = os.eventfd(0)
+    fields = (flags, int(is_write), 0, descriptor, address, size, offset, 0, 1, event_descriptor)
+    control_block = ctypes.create_string_buffer(struct.pack("=12xIHhIQQqQII", *fields))
     pointer = ctypes.c_void_p(ctypes.addressof(control_block))
     invoke_syscall("io_submit", context, 1, ctypes.byref(pointer))
+    if on_submission:
+        on_submission(event_descriptor)
     event = ctypes.create_string_buffer(32)
     invoke_syscall("io_getevents", context, 1, 1, event, None)
+    os.close(event_descriptor)
     return raise_on_negative(struct.unpack("=QQqq", event.raw)[2])
 
 
-def submit_io_uring(is_write, descriptor, address, size, offset):
-    """Runs one io_uring read or write and returns its byte count. `offset` -1 is the position."""
+def run_io_uring_entry(entry):
+    """Submits `entry`, the first bytes of an io_uring_sqe, to a new ring and returns its result."""
     parameters = ctypes.create_string_buffer(120)
     ring = invoke_optional_syscall("io_uring_setup", 1, parameters)
     submission_offsets = struct.unpack_from("=7I", parameters, 40)
     completion_offsets = struct.unpack_from("=7I", parameters, 80)
     queues = Mapping(ring)
     entries = Mapping(ring, 64, offset=0x10000000)
-    opcode = 23 if is_write else 22
-    entries.store_bytes(0, struct.pack("=BBHiqQI", opcode, 0, 0, descriptor, offset, address, size))
+    entries.store_bytes(0, entry)
     queues.store_bytes(submission_offsets[1], struct.pack("=I", 1))
     submit_count = 1
     while queues.load_bytes(completion_offsets[1], 4) == bytes(4):
         with contextlib.suppress(InterruptedError):
             submit_count -= invoke_syscall("io_uring_enter", ring, submit_count, 1, 1, None, 0)
-    return raise_on_negative(struct.unpack("=Qi", queues.load_bytes(completion_offsets[5], 12))[1])
+    result = struct.unpack("=Qi", queues.load_bytes(completion_offsets[5], 12))[1]
+    queues.unmap_pages()
+    entries.unmap_pages()
+    return raise_on_negative(result)
+
+
+def submit_io_uring(is_write, descriptor, address, size, offset, flags=0, uses_worker=False):
+    """Runs one io_uring read or write and returns its byte count. `offset` -1 is the position."""
+    opcode = 23 if is_write else 22
+    iosqe_async = 16
+    fields = (opcode, iosqe_async * uses_worker, 0, descriptor, offset, address, size, flags)
+    return run_io_uring_entry(struct.pack("=BBHiqQII", *fields))
 
 
 def read_asynchronously(submit, descriptor, size, offset):
     buffer = mmap.mmap(-1, max(size, PAGE_SIZE))
-    address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
-    return buffer[: submit(False, descriptor, address, size, offset)]
+    return buffer[: submit(False, descriptor, get_address(buffer), size, offset)]
 
 
 def read_with_sendfile(_context, descriptor):

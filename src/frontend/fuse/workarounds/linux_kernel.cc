@@ -1,6 +1,7 @@
 #include "frontend/fuse/workarounds/linux_kernel.h"
 
 #include <poll.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include "base/text_file.h"
@@ -15,6 +16,12 @@ HelperCall MakeHelperCall(HelperCall::Type type, KernelInode inode, uint64_t off
 }
 
 }  // namespace
+
+std::string GetKernelRelease() {
+  utsname system{};
+  uname(&system);
+  return system.release;
+}
 
 Task<Status> LinuxKernel::RunCall(HelperCall call, std::string_view action, pid_t& thread_id) {
   const uint64_t inode_number = call.arguments.inode_number;

@@ -7,6 +7,9 @@
 
 namespace diskbound {
 
+// As `uname -r` prints it.
+std::string GetKernelRelease();
+
 class LinuxKernel final : public Kernel {
  public:
   LinuxKernel(HelperProcess& helper, NodeIdTable& node_ids)

@@ -1,40 +1,64 @@
 // Makes a read that the kernel splits into several requests return one version of the file.
 #pragma once
 
-#include "base/bounded_cache.h"
-#include "base/limits.h"
-#include "frontend/fuse/worker_pool.h"
+#include <list>
+
+#include "frontend/fuse/workarounds/transfer_inspector.h"
 #include "node/api/filesystem.h"
 
 namespace diskbound {
 
-// No request says that it is a part. That matters only if the file has changed between two
-// reads of one thread, and only then is the thread's system call inspected.
+// No request says that it is a part. The parts of a synchronous read arrive one after another, and
+// the thread is inspected if the file has changed in between. Those of an asynchronous read arrive
+// without waiting for replies, so the first is read only when all have arrived.
 class SplitReads {
  public:
-  SplitReads(Filesystem& filesystem, WorkerPool& workers)
-      : filesystem_(filesystem), workers_(workers) {}
+  SplitReads(Runtime& runtime, Filesystem& filesystem, Kernel& kernel, TransferInspector& inspector)
+      : runtime_(runtime), filesystem_(filesystem), kernel_(kernel), inspector_(inspector) {}
 
-  // Like Filesystem::ReadShared. A later part fails if the blocks of the first part's version have
-  // been reused, and the kernel then returns the earlier parts as a short read.
-  Task<Result<ReadResult>> ReadPart(pid_t thread_id, FileHandle handle, uint64_t offset,
-                                    size_t size, uint64_t inode_number);
+  // Like Filesystem::ReadShared. Fails with EINTR if `transfer` may be a later part, and cannot get
+  // the first part's version. For a synchronous call, the kernel then returns the earlier parts.
+  Task<Result<ReadResult>> ReadPart(Transfer transfer);
 
  private:
   struct Part {
-    FileHandle handle = 0;
+    uint64_t sequence_number = 0;
     uint64_t end_offset = 0;
-    FileVersion version;
+    // Absent if no part can follow.
+    std::optional<FileVersion> version;
     // Whether the file had changed since the thread's read before this one.
     bool is_changing = false;
+    // Whether a part may follow that no inspection can recognize.
+    bool may_have_unknown_successor = false;
+  };
+  // Adjacent reads of one thread that have all arrived before the first is served. Its version is
+  // valid for each of them, whichever calls they belong to.
+  struct Batch {
+    Batch(Runtime& runtime, const Transfer& first) : last(first), has_first_result(runtime) {}
+
+    Transfer last;
+    Event has_first_result;
+    // Has no version if the first read was short.
+    Result<std::optional<FileVersion>> first_result;
   };
 
-  // Whether the thread's system call has started before `offset`.
-  Task<bool> IsContinuation(pid_t thread_id, uint64_t offset, uint64_t inode_number);
+  Task<Result<ReadResult>> ReadFirstOfBatch(Transfer transfer);
+  Task<Result<ReadResult>> ReadInBatch(Transfer transfer, std::shared_ptr<Batch> batch);
+  // Returns false if an unrecognizable part of the last call in `batch` may still arrive.
+  Task<bool> WaitForParts(const Batch& batch);
+  Task<Result<ReadResult>> ReadAfterPreviousPart(Transfer transfer);
+  Task<Result<ReadResult>> ReadCurrentVersion(Transfer transfer);
+  Task<Result<ReadResult>> ReadEarlierVersion(Transfer transfer, FileVersion version);
+  // Whether a synchronous call that has started at a lower offset has sent `transfer`.
+  Task<bool> IsContinuation(Transfer transfer);
+  void RecordPart(const Transfer& transfer, Part part);
 
+  Runtime& runtime_;
   Filesystem& filesystem_;
-  WorkerPool& workers_;
-  BoundedCache<pid_t, Part> previous_parts_{kThreadHistorySize};
+  Kernel& kernel_;
+  TransferInspector& inspector_;
+  std::list<std::shared_ptr<Batch>> open_batches_;
+  BoundedCache<std::pair<pid_t, FileHandle>, Part> previous_parts_{kThreadHistorySize};
 };
 
 }  // namespace diskbound

@@ -19,7 +19,7 @@ std::string ReadThreadFile(pid_t thread_id, std::string_view name) {
 }
 
 // A thread that has queued a request may be runnable for any time before it sleeps, but uses almost
-// no CPU time until then. Returns an empty string for a thread that does not wait.
+// no CPU time until then. Returns "running" for a thread that does not wait.
 std::string ReadCallLine(pid_t thread_id) {
   constexpr Duration kMaxRunTime = std::chrono::milliseconds(10);
   std::optional<Duration> first_run_time;
@@ -36,7 +36,7 @@ std::string ReadCallLine(pid_t thread_id) {
                                   : std::chrono::steady_clock::now().time_since_epoch() / 100;
     first_run_time = std::min(first_run_time.value_or(run_time), run_time);
     if (run_time - *first_run_time > kMaxRunTime) {
-      return "";
+      return line;
     }
     std::this_thread::sleep_for(std::chrono::microseconds(20));
   }
@@ -48,6 +48,25 @@ bool ReadsAtFilePosition(const SystemCall& call) {
 }
 
 }  // namespace
+
+bool SystemCall::IsAnyOf(std::initializer_list<int64_t> numbers) const {
+  return std::ranges::count(numbers, number) > 0;
+}
+
+bool SystemCall::IsRename() const {
+#ifdef SYS_rename
+  if (number == SYS_rename) {
+    return true;
+  }
+#endif
+  return IsAnyOf({SYS_renameat, SYS_renameat2});
+}
+
+bool SystemCall::MayBeRename() const {
+  return IsRename() || (!GetPathArguments() &&
+                        !IsAnyOf({SYS_connect, SYS_sendto, SYS_sendmsg, SYS_sendmmsg, SYS_execve,
+                                  SYS_execveat, SYS_chroot, SYS_mount, SYS_inotify_add_watch}));
+}
 
 int SystemCall::GetWriteFlags() const {
   return number == SYS_pwritev2 ? static_cast<int>(arguments[5]) : 0;
@@ -77,39 +96,35 @@ std::optional<int> SystemCall::GetOpenFlags() const {
 }
 
 std::optional<std::vector<PathArgument>> SystemCall::GetPathArguments() const {
-  const auto is_any_of = [this](std::initializer_list<int64_t> numbers) {
-    return std::ranges::count(numbers, number) > 0;
-  };
   const auto get_path = [this](size_t index) { return PathArgument{AT_FDCWD, arguments[index]}; };
   const auto get_path_at = [this](size_t index) {
     return PathArgument{static_cast<int>(arguments[index]), arguments[index + 1]};
   };
-  if (is_any_of({SYS_fstat, SYS_fstatfs, SYS_fchdir, SYS_fchmod, SYS_fchown, SYS_fgetxattr,
-                 SYS_fsetxattr, SYS_flistxattr, SYS_fremovexattr})) {
+  if (IsAnyOf({SYS_fstat, SYS_fstatfs, SYS_fchdir, SYS_fchmod, SYS_fchown, SYS_fgetxattr,
+               SYS_fsetxattr, SYS_flistxattr, SYS_fremovexattr})) {
     return std::vector<PathArgument>();
   }
-  if (is_any_of({SYS_openat, SYS_openat2, SYS_newfstatat, SYS_statx, SYS_mkdirat, SYS_mknodat,
-                 SYS_unlinkat, SYS_fchmodat, SYS_fchownat, SYS_faccessat, SYS_faccessat2,
-                 SYS_utimensat, SYS_readlinkat})) {
+  if (IsAnyOf({SYS_openat, SYS_openat2, SYS_newfstatat, SYS_statx, SYS_mkdirat, SYS_mknodat,
+               SYS_unlinkat, SYS_fchmodat, SYS_fchownat, SYS_faccessat, SYS_faccessat2,
+               SYS_utimensat, SYS_readlinkat})) {
     return std::vector{get_path_at(0)};
   }
-  if (is_any_of({SYS_renameat, SYS_renameat2, SYS_linkat})) {
+  if (IsAnyOf({SYS_renameat, SYS_renameat2, SYS_linkat})) {
     return std::vector{get_path_at(0), get_path_at(2)};
   }
   if (number == SYS_symlinkat) {
     return std::vector{get_path_at(1)};
   }
-  if (is_any_of({SYS_chdir, SYS_truncate, SYS_statfs, SYS_getxattr, SYS_lgetxattr, SYS_setxattr,
-                 SYS_lsetxattr, SYS_listxattr, SYS_llistxattr, SYS_removexattr,
-                 SYS_lremovexattr})) {
+  if (IsAnyOf({SYS_chdir, SYS_truncate, SYS_statfs, SYS_getxattr, SYS_lgetxattr, SYS_setxattr,
+               SYS_lsetxattr, SYS_listxattr, SYS_llistxattr, SYS_removexattr, SYS_lremovexattr})) {
     return std::vector{get_path(0)};
   }
 #ifdef SYS_open
-  if (is_any_of({SYS_open, SYS_creat, SYS_stat, SYS_lstat, SYS_access, SYS_mkdir, SYS_rmdir,
-                 SYS_unlink, SYS_chmod, SYS_chown, SYS_lchown, SYS_readlink, SYS_mknod})) {
+  if (IsAnyOf({SYS_open, SYS_creat, SYS_stat, SYS_lstat, SYS_access, SYS_mkdir, SYS_rmdir,
+               SYS_unlink, SYS_chmod, SYS_chown, SYS_lchown, SYS_readlink, SYS_mknod})) {
     return std::vector{get_path(0)};
   }
-  if (is_any_of({SYS_rename, SYS_link})) {
+  if (IsAnyOf({SYS_rename, SYS_link})) {
     return std::vector{get_path(0), get_path(1)};
   }
   if (number == SYS_symlink) {
@@ -120,28 +135,31 @@ std::optional<std::vector<PathArgument>> SystemCall::GetPathArguments() const {
 }
 
 SystemCall InspectThread(pid_t thread_id) {
-  SystemCall call;
-  std::istringstream line(ReadCallLine(thread_id));
+  const std::string text = ReadCallLine(thread_id);
+  if (text.empty() || text.starts_with("running")) {
+    return {text.empty() ? SystemCall::State::kUnreadable : SystemCall::State::kRunning};
+  }
+  SystemCall call = {SystemCall::State::kSleeping};
+  std::istringstream line(text);
   line >> call.number >> std::hex;
   for (uint64_t& argument : call.arguments) {
     line >> argument;
   }
-  // A worker of io_uring has a copy of its creator's registers, and a program counter of 0.
   uint64_t stack_pointer = 0;
   uint64_t program_counter = 0;
-  if (!(line >> stack_pointer >> program_counter) || program_counter == 0) {
-    return {};
+  if (!(line >> stack_pointer >> program_counter)) {
+    return {SystemCall::State::kSleeping};
   }
-  if (ReadsAtFilePosition(call) || call.GetReadOffset() || call.number == SYS_pwritev2) {
+  // A worker of io_uring has a copy of its creator's registers, and a program counter of 0.
+  if (program_counter == 0) {
+    return {SystemCall::State::kUringWorker};
+  }
+  if (ReadsAtFilePosition(call)) {
     std::istringstream information(
         ReadThreadFile(thread_id, fmt::format("fdinfo/{}", static_cast<int>(call.arguments[0]))));
     std::string label;
-    for (uint64_t value = 0; information >> label >> value;) {
-      if (label == "pos:" && ReadsAtFilePosition(call)) {
-        call.file_position = value;
-      } else if (label == "ino:") {
-        call.inode_number = value;
-      }
+    if (uint64_t position = 0; information >> label >> position && label == "pos:") {
+      call.file_position = position;
     }
   }
   return call;

@@ -19,6 +19,20 @@ struct PathArgument {
 };
 
 struct SystemCall {
+  enum class State : uint8_t {
+    // The node may not trace the thread, or the thread is outside its PID namespace or has ended.
+    kUnreadable,
+    // The thread uses CPU time, and so waits for no request.
+    kRunning,
+    // The thread belongs to io_uring, and makes no system calls.
+    kUringWorker,
+    kSleeping,
+  };
+
+  [[nodiscard]] bool IsAnyOf(std::initializer_list<int64_t> numbers) const;
+  [[nodiscard]] bool IsRename() const;
+  // Also true for a call that is not decoded, such as one of a 32-bit program.
+  [[nodiscard]] bool MayBeRename() const;
   // Returns the RWF flags of pwritev2(2), and 0 for any other call.
   [[nodiscard]] int GetWriteFlags() const;
   // Returns the file offset at which a call of the read(2) family started.
@@ -28,13 +42,12 @@ struct SystemCall {
   // Returns the paths that the call walks, or nothing if they are unknown.
   [[nodiscard]] std::optional<std::vector<PathArgument>> GetPathArguments() const;
 
+  State state = State::kUnreadable;
   // -1 if the call is unknown.
   int64_t number = -1;
   std::array<uint64_t, 6> arguments{};
   // Set for a read at the file position, which the kernel advances only when the call returns.
   std::optional<uint64_t> file_position;
-  // Of the descriptor of a read or of pwritev2(2), and otherwise 0.
-  uint64_t inode_number = 0;
 };
 
 // These two may block, so they run on a worker. The first is the body of ReadSystemCall.

@@ -1,46 +1,62 @@
 // Applies RWF_APPEND and RWF_NOAPPEND, which a WRITE request does not contain.
 #pragma once
 
-#include "base/bounded_cache.h"
-#include "base/limits.h"
-#include "frontend/fuse/worker_pool.h"
-#include "node/api/types.h"
+#include <span>
+
+#include "frontend/fuse/workarounds/file_positions.h"
+#include "node/cache/cached_file.h"
 
 namespace diskbound {
 
 // The offset of an append is the kernel's cached size. So the flags matter only if the offset is
 // not the file's size, and without O_APPEND only if the kernel may have had that size since the
-// handle's previous write. Only then is the thread's system call inspected.
+// handle's previous write. Only then is the caller inspected. If its flags remain unknown, the
+// write fails with EINTR. KernelCache then corrects the size, so a repetition is unambiguous.
 class WritePositions {
  public:
   struct WriteRequest {
-    pid_t thread_id = 0;
-    FileHandle handle = 0;
-    uint64_t inode_number = 0;
+    Transfer transfer;
+    // Must stay valid for as long as the resolver can be called.
+    std::span<const uint8_t> data;
     bool has_append_mode = false;
-    uint64_t offset = 0;
-    size_t size = 0;
-    // Bounds of the kernel's size when the request arrived.
-    uint64_t min_kernel_size = 0;
-    uint64_t max_kernel_size = UINT64_MAX;
+    // The result of FilePositions::RecordTransfer.
+    bool is_offset_repeated = false;
+    // When the request arrived.
+    SizeBounds kernel_size;
   };
 
-  explicit WritePositions(WorkerPool& workers) : workers_(workers) {}
+  WritePositions(TransferInspector& inspector, FilePositions& file_positions, WorkerPool& workers)
+      : inspector_(inspector), file_positions_(file_positions), workers_(workers) {}
 
+  void RecordOpen(FileHandle handle, SizeBounds kernel_size) {
+    handles_.Insert(handle, {.append_offsets = kernel_size});
+  }
   // Returns WriteOptions::resolve_position for a WRITE that is no writeback.
   PositionResolver MakeResolver(const WriteRequest& request);
 
  private:
-  struct SizeRange {
-    uint64_t min_size = 0;
-    uint64_t max_size = UINT64_MAX;
+  struct HandleState {
+    // The offsets that an append could have had right after the open or the previous write.
+    SizeBounds append_offsets = {0, UINT64_MAX};
+    // Of that write.
+    uint64_t sequence_number = 0;
+    // The kernel's offsets of the resolved parts of the last asynchronous or refused call.
+    ByteRange call_range = {0, 0};
+    // The error of the last of these parts, if more may follow.
+    Status call_status;
   };
 
-  Task<uint64_t> ResolvePosition(WriteRequest request, uint64_t file_size);
+  HandleState& GetHandleState(FileHandle handle);
+  Task<Result<uint64_t>> ResolvePosition(WriteRequest request, bool may_be_append,
+                                         uint64_t file_size);
+  Task<Result<bool>> IsAppend(const WriteRequest& request, bool may_be_append);
+  // Returns nothing if the answer is unknown.
+  Task<std::optional<bool>> IsAsynchronousAppend(const WriteRequest& request, SystemCall call);
 
+  TransferInspector& inspector_;
+  FilePositions& file_positions_;
   WorkerPool& workers_;
-  // The offsets that an append could have had right after each handle's previous write.
-  BoundedCache<FileHandle, SizeRange> previous_ranges_{kThreadHistorySize};
+  BoundedCache<FileHandle, HandleState> handles_{kThreadHistorySize};
 };
 
 }  // namespace diskbound

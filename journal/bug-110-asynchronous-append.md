@@ -1,0 +1,24 @@
+# Bug 110: asynchronous RWF_APPEND overwrote a peer's records
+
+**Found by.** The manual listed it; an independent model tester reproduced it in the kernel report.
+
+**Symptom.** AIO and io_uring writes with `RWF_APPEND`, and `pwritev2` by a caller outside the node's PID namespace,
+overwrote 38 to 40 of 40 synced records.
+
+**Cause.** WRITE carries the kernel's cached size as its offset, and not the flag. The node read the flag only from the
+registers of `pwritev2`.
+
+**Fix.** The submitter of an append waits for the reply, so the node searches its iocbs or submission queue entries. A
+block counts if it has the file, a fitting size, and a buffer that starts with the request's first 4 KiB. If no block or
+two conflicting ones match, or the caller cannot be inspected, the write and its later parts fail with EINTR and the
+kernel's size is corrected, so that a repetition is unambiguous. Writes that may be appends keep their order.
+
+**Test.** `tests/regression/bug_110_asynchronous_append.py`.
+
+**Cost.** A write at the kernel's outdated size can give EINTR, also a positional one, if its caller cannot be inspected
+or an io_uring worker's queue entry has been reused.
+
+**Rejected, and left open.** Refusing every such append failed 23 to 30 of 40 contended ones. EAGAIN makes Python return
+None and Go hang, whereas most libraries repeat a call after EINTR. Refusing all callers outside the PID namespace was
+unnecessary. The calls of 32-bit programs are still not decoded, and the submitter of a write with `RWF_NOAPPEND` within
+the file does not wait, so its iocb is not found.

@@ -1,0 +1,19 @@
+# Bug 226: io_uring did not advance the file position
+
+**Found by.** The manual listed it; an independent model tester reproduced it in the kernel report.
+
+**Symptom.** The second of two io_uring writes at the file position replaced the first.
+
+**Cause.** `fuse_direct_IO` advances only a local copy of the position.
+
+**Fix.** Partial. If a transfer repeats its handle's previous offset in the same direction, and the caller's submission
+queues have an entry for that file at the file position and none with that offset, it fails with ESPIPE.
+
+**Test.** `tests/regression/bug_226_io_uring_position.py`, with an expected failure for what remains.
+
+**Cost.** An inspection for each read or write at a repeated offset. A program that rewinds with `lseek` and then uses
+io_uring at the position gets ESPIPE too.
+
+**Rejected, and left open.** The right result needs a kernel change: the node sees no `lseek`, and for an extending
+write the kernel stores the old position after the reply. A plain `write` or a transfer in the other direction still
+uses the old position, as does one whose queue entry was reused before the inspection.

@@ -1,0 +1,119 @@
+#include "frontend/fuse/workarounds/control_blocks.h"
+
+#include <linux/aio_abi.h>
+#include <linux/io_uring.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <map>
+
+#include "node/cache/write_barrier.h"
+
+namespace diskbound {
+namespace {
+
+std::vector<ControlBlock> ListAioBlocks(pid_t thread_id, const SystemCall& call) {
+  std::vector<ControlBlock> blocks;
+  for (const uint64_t address :
+       ReadCallerArray<uint64_t>(thread_id, call.arguments[2], call.arguments[1])) {
+    iocb block{};
+    if (!ReadCallerMemory(thread_id, {address, sizeof(block)}, &block)) {
+      continue;
+    }
+    const uint16_t opcode = block.aio_lio_opcode;
+    const bool is_write = opcode == IOCB_CMD_PWRITE || opcode == IOCB_CMD_PWRITEV;
+    if (is_write || opcode == IOCB_CMD_PREAD || opcode == IOCB_CMD_PREADV) {
+      blocks.push_back({.descriptor = block.aio_fildes,
+                        .is_write = is_write,
+                        .offset = static_cast<uint64_t>(block.aio_offset),
+                        .flags = block.aio_rw_flags,
+                        .is_vectored = opcode == IOCB_CMD_PREADV || opcode == IOCB_CMD_PWRITEV,
+                        .buffer = {block.aio_buf, block.aio_nbytes}});
+    }
+  }
+  return blocks;
+}
+
+std::optional<ControlBlock> DecodeQueueEntry(const io_uring_sqe& entry) {
+  const uint8_t opcode = entry.opcode;
+  const bool is_write =
+      opcode == IORING_OP_WRITE || opcode == IORING_OP_WRITEV || opcode == IORING_OP_WRITE_FIXED;
+  if (!is_write && opcode != IORING_OP_READ && opcode != IORING_OP_READV &&
+      opcode != IORING_OP_READ_FIXED) {
+    return std::nullopt;
+  }
+  return ControlBlock{
+      .descriptor = (entry.flags & IOSQE_FIXED_FILE) == 0 ? std::optional(entry.fd) : std::nullopt,
+      .is_write = is_write,
+      .offset = entry.off,
+      .flags = static_cast<int>(entry.rw_flags),
+      .is_vectored = opcode == IORING_OP_READV || opcode == IORING_OP_WRITEV,
+      .buffer = {entry.addr, entry.len}};
+}
+
+std::vector<ControlBlock> ListUringBlocks(pid_t thread_id) {
+  std::vector<ControlBlock> blocks;
+  for (const SharedMapping& mapping :
+       ListSharedMappings(thread_id).value_or(std::vector<SharedMapping>())) {
+    if (mapping.path != "anon_inode:[io_uring]" || mapping.file_offset != IORING_OFF_SQES) {
+      continue;
+    }
+    for (const io_uring_sqe& entry : ReadCallerArray<io_uring_sqe>(
+             thread_id, mapping.range.address, mapping.range.size / sizeof(io_uring_sqe))) {
+      if (const std::optional<ControlBlock> block = DecodeQueueEntry(entry)) {
+        blocks.push_back(*block);
+      }
+    }
+  }
+  return blocks;
+}
+
+}  // namespace
+
+std::vector<ControlBlock> ListControlBlocks(const Transfer& transfer, const SystemCall& call) {
+  std::vector<ControlBlock> blocks = call.number == SYS_io_submit
+                                         ? ListAioBlocks(transfer.thread_id, call)
+                                         : ListUringBlocks(transfer.thread_id);
+  std::map<int, bool> descriptor_matches;
+  std::erase_if(blocks, [&](const ControlBlock& block) {
+    if (block.is_write != transfer.is_write || !block.descriptor) {
+      return block.is_write != transfer.is_write;
+    }
+    const auto [match, is_new] = descriptor_matches.try_emplace(*block.descriptor);
+    if (is_new) {
+      match->second = IsDescriptorOfTransfer(transfer, *block.descriptor);
+    }
+    return !match->second;
+  });
+  return blocks;
+}
+
+bool HasWriteData(const Transfer& transfer, const ControlBlock& block, uint64_t index,
+                  std::span<const uint8_t> data_prefix) {
+  const pid_t thread_id = transfer.thread_id;
+  const std::vector<MemoryRange> buffers =
+      block.is_vectored
+          ? ReadCallerArray<MemoryRange>(thread_id, block.buffer.address, block.buffer.size)
+          : std::vector{block.buffer};
+  std::vector<MemoryRange> prefix_ranges;
+  uint64_t total_size = 0;
+  for (const MemoryRange buffer : buffers) {
+    const uint64_t buffer_index = std::exchange(total_size, total_size + buffer.size);
+    const uint64_t begin = std::max(index, buffer_index);
+    if (const uint64_t end = std::min(index + data_prefix.size(), total_size); begin < end) {
+      prefix_ranges.push_back({buffer.address + (begin - buffer_index), end - begin});
+    }
+  }
+  const uint64_t end_index = index + transfer.size;
+  if (end_index > total_size || (end_index < total_size && transfer.size < kMinPartialWriteSize)) {
+    return false;
+  }
+  std::vector<uint8_t> data;
+  for (const MemoryRange range : prefix_ranges) {
+    std::ranges::copy(ReadCallerArray<uint8_t>(thread_id, range.address, range.size),
+                      std::back_inserter(data));
+  }
+  return std::ranges::equal(data, data_prefix);
+}
+
+}  // namespace diskbound

@@ -1,0 +1,62 @@
+// Refuses a read whose buffer is unknown, and may have been removed from a shared mapping.
+#pragma once
+
+#include <deque>
+
+#include "frontend/fuse/workarounds/transfer_inspector.h"
+
+namespace diskbound {
+
+// A READ into the page cache, or a writeback.
+struct PageTransfer {
+  uint64_t inode_number = 0;
+  ByteRange range;
+  bool is_writeback = false;
+  Instant time{};
+};
+
+// MappedReads explains the loss. It cannot repair an asynchronous read, or one whose thread cannot
+// be inspected. Such a read is intact unless a page that its process maps for writing was written
+// back after the kernel pinned the buffer, and has left the page cache since.
+class UnknownBuffers {
+ public:
+  // Bounds of the time at which the kernel has pinned a buffer.
+  struct PinTime {
+    Instant earliest{};
+    Instant latest{};
+  };
+
+  UnknownBuffers(Runtime& runtime, TransferInspector& inspector, WorkerPool& workers)
+      : runtime_(runtime), inspector_(inspector), workers_(workers) {}
+
+  void RecordWriteback(uint64_t inode_number, ByteRange range);
+  // Precedes the reply to a page read that `thread_id` has caused.
+  void RecordPageRead(pid_t thread_id, uint64_t inode_number, ByteRange range);
+
+  // Must be called when a read of `thread_id` arrives.
+  PinTime RecordReadArrival(pid_t thread_id);
+  // Fails with EINTR if the reply to `transfer` may be lost. Returns true if the buffer is unknown
+  // and intact, and the reply must then follow at once. Otherwise MappedReads must protect it.
+  Task<Result<bool>> CheckBuffer(Transfer transfer, PinTime pin_time);
+
+ private:
+  struct ThreadTimes {
+    // The buffer of the thread's next read is pinned after this time.
+    Instant read_arrival_time{};
+    // Includes the ends of page reads.
+    Instant last_request_time{};
+  };
+
+  void AppendPageTransfer(const PageTransfer& transfer);
+
+  Runtime& runtime_;
+  TransferInspector& inspector_;
+  WorkerPool& workers_;
+  // Ordered by time. Complete for the times after `discard_time_`.
+  std::deque<PageTransfer> page_transfers_;
+  Instant discard_time_ = Instant::min();
+  Instant writeback_time_ = Instant::min();
+  BoundedCache<pid_t, ThreadTimes> thread_times_{kThreadHistorySize};
+};
+
+}  // namespace diskbound

@@ -1,0 +1,75 @@
+"""RWF_APPEND must not overwrite a peer's appends, although no WRITE request contains the flag."""
+
+import os
+import random
+
+from harness import (
+    BackgroundCall,
+    expect_equal,
+    expect_true,
+    read_file,
+    register_case,
+    write_file,
+)
+from system_calls import MIB, RWF_APPEND
+from transfer_calls import (
+    SUBMITTERS,
+    retry_after_eintr,
+    start_node_and_peer,
+    write_data,
+)
+
+
+def open_empty_file(cluster, variant):
+    """Returns a function that writes through the node, and the path of the file on the peer."""
+    node, peer = start_node_and_peer(cluster, variant)
+    write_file(f"{peer}/file", b"")
+    descriptor = os.open(f"{node}/file", os.O_WRONLY | os.O_DIRECT)
+
+    def write_and_sync(data, offset=0, flags=RWF_APPEND):
+        call = (write_data, SUBMITTERS[variant], descriptor, data, offset)
+        # Only a caller that the node cannot inspect may have to repeat its write.
+        function, *arguments = (retry_after_eintr, *call) if variant == "hidden_caller" else call
+        assert function(*arguments, flags=flags) == len(data)
+        os.fsync(descriptor)
+
+    return write_and_sync, f"{peer}/file"
+
+
+@register_case(*SUBMITTERS)
+def check_concurrent_appends(cluster, variant):
+    append_data, peer_path = open_empty_file(cluster, variant)
+
+    def append_on_peer(count):
+        for _ in range(count):
+            write_file(peer_path, b"B", "ab")
+
+    for _ in range(5):
+        append_on_peer(1)
+        append_data(b"A")
+    peer_call = BackgroundCall(append_on_peer, 15)
+    for _ in range(15):
+        append_data(b"A")
+    assert peer_call.receive_outcome() == "ok"
+    expect_equal(bytes(sorted(read_file(peer_path))), b"A" * 20 + b"B" * 20, "the sorted records")
+
+
+@register_case(*SUBMITTERS)
+def check_append_in_several_parts(cluster, variant):
+    append_data, peer_path = open_empty_file(cluster, variant)
+    expected = b""
+    for peer_size in (1, MIB, 5 * MIB):
+        peer_data, data = random.randbytes(peer_size), random.randbytes(3 * MIB + 5)
+        write_file(peer_path, peer_data, "ab")
+        append_data(data)
+        expected += peer_data + data
+        expect_true(read_file(peer_path) == expected, f"wrong data after {peer_size} of the peer")
+
+
+@register_case(*SUBMITTERS)
+def check_write_at_outdated_size_keeps_offset(cluster, variant):
+    write_and_sync, peer_path = open_empty_file(cluster, variant)
+    write_file(peer_path, b"BBBB", "ab")
+    write_and_sync(b"A", 0, flags=0)
+    write_and_sync(b"A", 1, flags=0)
+    expect_equal(read_file(peer_path), b"AABB", "the contents")

@@ -1,0 +1,48 @@
+"""The kernel does not advance the file position for io_uring, so a second transfer must fail."""
+
+import os
+
+from harness import expect_true, get_outcome, read_file, register_case, write_file
+from system_calls import MIB, read_asynchronously, submit_io_uring
+from transfer_calls import SUBMITTERS, write_data
+
+
+def expect_first_write_kept(cluster, submit, size, write_again):
+    [node] = cluster.start_nodes("node", lease_seconds=20)
+    descriptor = os.open(f"{node}/file", os.O_RDWR | os.O_CREAT | os.O_DIRECT)
+    assert write_data(submit, descriptor, b"A" * size, -1) == size
+    outcome = get_outcome(write_again, descriptor, b"B" * size)
+    expected = b"A" * size + (b"" if outcome == "ESPIPE" else b"B" * size)
+    expect_true(read_file(f"{node}/file") == expected, f"wrong contents after the result {outcome}")
+
+
+def expect_second_io_uring_write_refused(cluster, submit, size):
+    expect_first_write_kept(
+        cluster, submit, size, lambda descriptor, data: write_data(submit, descriptor, data, -1)
+    )
+
+
+@register_case("io_uring", "io_uring_worker")
+def check_second_write(cluster, variant):
+    expect_second_io_uring_write_refused(cluster, SUBMITTERS[variant], 3)
+
+
+@register_case()
+def check_second_write_in_several_parts(cluster):
+    expect_second_io_uring_write_refused(cluster, submit_io_uring, 3 * MIB)
+
+
+@register_case()
+def check_second_read(cluster):
+    [node] = cluster.start_nodes("node", lease_seconds=20)
+    write_file(f"{node}/file", b"AAABBB")
+    descriptor = os.open(f"{node}/file", os.O_RDONLY | os.O_DIRECT)
+    assert read_asynchronously(submit_io_uring, descriptor, 3, -1) == b"AAA"
+    outcome = get_outcome(read_asynchronously, submit_io_uring, descriptor, 3, -1)
+    expect_true(outcome in (b"BBB", "ESPIPE"), f"the second read returned {outcome}")
+
+
+@register_case(is_open=True)
+def check_plain_write_after_io_uring(cluster):
+    """The node cannot tell this write(2) from one that follows lseek(2)."""
+    expect_first_write_kept(cluster, submit_io_uring, 3, os.write)

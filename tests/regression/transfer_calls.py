@@ -1,0 +1,54 @@
+"""The ways to read and write whose arguments a node cannot take from the caller's registers."""
+
+import contextlib
+import ctypes
+import functools
+
+from system_calls import (
+    get_address,
+    libc,
+    raise_on_failure,
+    submit_aio,
+    submit_io_uring,
+)
+
+HIDING_PREFIX = ("unshare", "--pid", "--fork", "--mount-proc", "--propagation", "unchanged")
+
+
+def transfer_synchronously(is_write, descriptor, address, size, offset, flags=0):
+    """Calls pwritev2 or preadv2, with the parameters of submit_aio."""
+    vector = (ctypes.c_size_t * 2)(address, size)
+    function = libc.pwritev2 if is_write else libc.preadv2
+    return raise_on_failure(function(descriptor, vector, 1, ctypes.c_long(offset), flags))
+
+
+SUBMITTERS = {
+    "aio": submit_aio,
+    "io_uring": submit_io_uring,
+    "io_uring_worker": functools.partial(submit_io_uring, uses_worker=True),
+    "hidden_caller": transfer_synchronously,
+}
+
+
+def start_node_and_peer(cluster, variant):
+    """Returns both mount points. For "hidden_caller", the node has a PID namespace of its own."""
+    [peer] = cluster.start_nodes("peer", lease_seconds=20)
+    if variant != "hidden_caller":
+        return cluster.mount_node("node"), peer
+    # The node needs a mount namespace for its /proc, and this propagates its mount from there.
+    path = cluster.get_mount_point("node")
+    result = cluster.run_command("mount", "--mkdir", "--make-shared", "-t", "tmpfs", "none", path)
+    assert result.returncode == 0, result.stderr
+    return cluster.mount_node("node", prefix=HIDING_PREFIX), peer
+
+
+def write_data(submit, descriptor, data, offset, **options):
+    buffer = bytearray(data)
+    return submit(True, descriptor, get_address(buffer), len(data), offset, **options)
+
+
+def retry_after_eintr(function, *arguments, **keywords):
+    for _ in range(1000):
+        with contextlib.suppress(InterruptedError):
+            return function(*arguments, **keywords)
+    return function(*arguments, **keywords)

@@ -181,22 +181,29 @@ Task<> SimulatedInode::InvalidatePages(pid_t thread_id, ByteRange range) {
   co_await VisitPages(thread_id, range, invalidate_page);
 }
 
+Task<> SimulatedInode::TruncatePages(pid_t thread_id, ByteRange range) {
+  const auto truncate_page = [&](uint64_t index, Page& page) -> Task<> {
+    const uint64_t offset = index * kSimulatedPageSize;
+    const uint64_t begin = std::max(range.begin, offset);
+    const uint64_t end = std::min(range.end, offset + kSimulatedPageSize);
+    if (end - begin < kSimulatedPageSize) {
+      CountBranch("kernel.page_zeroed");
+      std::ranges::fill(std::span(page.bytes).subspan(begin - offset, end - begin), 0);
+    } else {
+      RemovePage(index);
+    }
+    co_return;
+  };
+  co_await VisitPages(thread_id, range, truncate_page);
+}
+
 Task<> SimulatedInode::AdoptSize(pid_t thread_id, uint64_t new_size) {
   ++attribute_version;
   if (std::exchange(size, new_size) == new_size) {
     co_return;
   }
   co_await mount_.Preempt(page_truncation_delay);
-  const auto truncate_page = [&](uint64_t index, Page& page) -> Task<> {
-    if (index * kSimulatedPageSize < new_size) {
-      CountBranch("kernel.page_zeroed");
-      std::ranges::fill(std::span(page.bytes).subspan(new_size % kSimulatedPageSize), 0);
-    } else {
-      RemovePage(index);
-    }
-    co_return;
-  };
-  co_await VisitPages(thread_id, {.begin = new_size}, truncate_page);
+  co_await TruncatePages(thread_id, {.begin = new_size});
   co_await InvalidatePages(thread_id, {});
 }
 

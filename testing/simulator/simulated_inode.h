@@ -56,6 +56,8 @@ class SimulatedInode {
   Task<> WriteBackPages(pid_t thread_id, ByteRange range);
   // invalidate_inode_pages2_range.
   Task<> InvalidatePages(pid_t thread_id, ByteRange range);
+  // truncate_pagecache_range.
+  Task<> TruncatePages(pid_t thread_id, ByteRange range);
   // Sets the size. If it has changed, truncate_pagecache and invalidate_inode_pages2 follow.
   Task<> AdoptSize(pid_t thread_id, uint64_t new_size);
   // fuse_change_attributes, for a request that was sent at `request_version`.
@@ -78,6 +80,8 @@ class SimulatedInode {
   // For scripted races: delays after a fault's check of the size, and after a change of the size.
   Duration readahead_delay{};
   Duration page_truncation_delay{};
+  // Likewise after the reply to SETATTR or FALLOCATE.
+  Duration reply_delay{};
 
  private:
   Task<> LockPage(pid_t thread_id, Page& page);

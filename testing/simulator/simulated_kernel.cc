@@ -127,23 +127,54 @@ Task<Result<uint64_t>> SimulatedKernel::Write(Descriptor descriptor, std::option
   co_return status.map([&] { return start; });
 }
 
-// fuse_do_setattr.
 Task<Status> SimulatedKernel::Truncate(Descriptor descriptor, uint64_t size) {
+  return SetAttributes(*descriptor.file, {.size = size, .handle = descriptor.handle});
+}
+
+Task<Status> SimulatedKernel::ChangeMode(Descriptor descriptor, uint32_t mode) {
+  return SetAttributes(*descriptor.file, {.mode = mode});
+}
+
+// fuse_file_fallocate.
+Task<Status> SimulatedKernel::PunchHole(Descriptor descriptor, ByteRange range) {
   const Thread thread(*this);
   SimulatedInode& file = *descriptor.file;
   co_await file.Lock(thread.id);
-  file.is_writeback_suspended = true;
-  co_await mount_.BlockUntil(thread.id, [&] { return file.running_writeback_count == 0; });
-  file.is_size_unstable = true;
+  co_await file.WriteBackPages(thread.id, range);
   co_await mount_.QueueRequest();
-  const AttributeChanges changes = {.size = size, .handle = descriptor.handle};
+  cache_.RecordInodeLock(file.inode);
+  const Allocation allocation = {.offset = range.begin,
+                                 .size = range.end - range.begin,
+                                 .zeroes_range = true,
+                                 .keeps_file_size = true};
+  const Status status = co_await cache_.RunWrite(
+      {KernelWrite::Kind::kSingleRequestWithinSize, descriptor.handle, thread.id, range},
+      [&] { return mount_.filesystem.Allocate(caller_, descriptor.handle, allocation); });
+  co_await mount_.Preempt(file.reply_delay);
+  if (status) {
+    co_await file.TruncatePages(thread.id, range);
+  }
+  file.Unlock();
+  co_return status;
+}
+
+// fuse_do_setattr.
+Task<Status> SimulatedKernel::SetAttributes(SimulatedInode& file, AttributeChanges changes) {
+  const Thread thread(*this);
+  co_await file.Lock(thread.id);
+  if (changes.size) {
+    file.is_writeback_suspended = true;
+    co_await mount_.BlockUntil(thread.id, [&] { return file.running_writeback_count == 0; });
+    file.is_size_unstable = true;
+  }
+  co_await mount_.QueueRequest();
   const Result<Attributes> attributes = co_await cache_.RunAttributeChange(
-      file.inode, thread.id, /*is_truncation=*/true,
+      file.inode, thread.id, changes.size.has_value(),
       [&] { return mount_.filesystem.SetAttributes(caller_, file.inode.id, changes); });
   if (attributes) {
     cache_.RecordRepliedSize(file.inode, attributes->size);
   }
-  co_await mount_.Preempt();
+  co_await mount_.Preempt(file.reply_delay);
   file.is_writeback_suspended = false;
   mount_.changed.NotifyAll();
   if (attributes) {

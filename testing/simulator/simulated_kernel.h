@@ -31,6 +31,8 @@ class SimulatedKernel final : public Kernel {
                                std::span<const uint8_t> part, size_t part_count,
                                WriteObserver observer);
   Task<Status> Truncate(Descriptor descriptor, uint64_t size);
+  Task<Status> ChangeMode(Descriptor descriptor, uint32_t mode);
+  Task<Status> PunchHole(Descriptor descriptor, ByteRange range);
   Task<Status> Sync(Descriptor descriptor);
   // fstat(2), or lseek(2) with SEEK_END.
   Task<Result<uint64_t>> QuerySize(Descriptor descriptor, bool is_seek);
@@ -44,6 +46,7 @@ class SimulatedKernel final : public Kernel {
   Task<Status> HoldInodeLock(KernelInode inode, pid_t& thread_id) override;
   Task<Result<uint64_t>> ReadSize(KernelInode inode) override;
   ThreadState GetThreadState(pid_t thread_id) override;
+  Duration GetThreadCpuTime(pid_t /*thread_id*/) override { return {}; }
   bool HasQueuedRequest() override { return mount_.queued_request_count > 0; }
   [[nodiscard]] uint64_t GetPageSize() const override { return kSimulatedPageSize; }
   void RetireInode(KernelInode inode) override;
@@ -53,6 +56,7 @@ class SimulatedKernel final : public Kernel {
 
   SimulatedInode& GetInode(KernelInode inode) { return inodes_.at(inode.node_id - 1); }
   Task<Result<SimulatedInode*>> LookUpFile(pid_t thread_id);
+  Task<Status> SetAttributes(SimulatedInode& file, AttributeChanges changes);
   // Sends GETATTR, applies the reply, and returns its size.
   Task<Result<uint64_t>> RequestSize(pid_t thread_id, SimulatedInode& file, bool is_seek);
 

@@ -58,6 +58,8 @@ class Kernel {
 
   // Also brings the `thread_id` of every call up to date, as of an instant after the state's.
   virtual ThreadState GetThreadState(pid_t thread_id) = 0;
+  // Returns 0 for an unknown thread.
+  virtual Duration GetThreadCpuTime(pid_t thread_id) = 0;
   // Whether the kernel has sent a request that the node has not received.
   virtual bool HasQueuedRequest() = 0;
   [[nodiscard]] virtual uint64_t GetPageSize() const = 0;

@@ -46,14 +46,14 @@ KernelCache::FilePointer KernelCache::GetFile(KernelInode inode) {
     return file;
   }
   const auto peek_attributes = [this, inode] { return filesystem_.PeekAttributes(inode.id); };
-  FilePointer file(
-      new CachedFile(runtime_, kernel_, inode, GetEntry(inode).bounds, peek_attributes),
-      [this](CachedFile* unused_file) {
-        if (unused_file->bounds != &unused_file->forgotten_bounds) {
-          files_.erase(unused_file->inode);
-        }
-        delete unused_file;
-      });
+  FilePointer file(new CachedFile(runtime_, kernel_, inode, GetEntry(inode).bounds, peek_attributes,
+                                  page_read_count_),
+                   [this](CachedFile* unused_file) {
+                     if (unused_file->bounds != &unused_file->forgotten_bounds) {
+                       files_.erase(unused_file->inode);
+                     }
+                     delete unused_file;
+                   });
   files_[inode] = file.get();
   file->is_releasing = releasing_ids_.contains(inode.id);
   return file;
@@ -152,12 +152,8 @@ Task<> KernelCache::BeginRelease(InodeId id, bool /*needs_barrier*/) {
   // The end of an overlapping release would admit writes too early.
   CHECK(!releasing_ids_.contains(id));
   releasing_ids_.insert(id);
-  const auto has_page_read = [this] {
-    return std::ranges::any_of(files_,
-                               [](const auto& entry) { return !entry.second->page_reads.empty(); });
-  };
   for (const FilePointer& file : FindFiles(id)) {
-    LogKernelFailure(co_await PassWriteBarrier(*file, has_page_read));
+    LogKernelFailure(co_await PassWriteBarrier(*file));
   }
 }
 

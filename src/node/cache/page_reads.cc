@@ -1,7 +1,10 @@
 // The requests of KernelCache that read pages.
+#include <absl/cleanup/cleanup.h>
+
 #include "base/coverage.h"
 #include "base/peer_wait.h"
 #include "node/cache/kernel_cache.h"
+#include "node/cache/pending_replies.h"
 #include "node/cache/size_update.h"
 
 namespace diskbound {
@@ -70,6 +73,8 @@ Task<Result<ReadResult>> KernelCache::ReadPages(FileHandle handle, uint64_t offs
   file->has_pages = true;
   filesystem_.RecordMapping(handle);
   file->page_reads.push_back(read);
+  ++page_read_count_;
+  const absl::Cleanup end_read = [this] { --page_read_count_; };
   for (std::vector<ByteRange>* const log : file->read_range_logs) {
     log->push_back(read.range);
   }
@@ -167,6 +172,7 @@ Task<Result<ReadResult>> KernelCache::TryReadPages(const PageRead& read) {
     co_return result;
   }
   Semaphore::Permit permit = co_await file.size_mutex.Acquire();
+  co_await WaitForForcedReplies(file);
   co_await WaitForRunnableShrinks(file);
   if (request.is_outdated || FindPinnedPages(file) != nullptr) {
     co_return MakeError(EAGAIN);

@@ -1,13 +1,14 @@
 #include "node/cache/write_barrier.h"
 
+#include "node/cache/pending_replies.h"
+
 namespace diskbound {
 
-Task<Status> PassWriteBarrier(CachedFile& file, absl::FunctionRef<bool()> has_page_read) {
+Task<Status> PassWriteBarrier(CachedFile& file) {
   CHECK(!file.barrier);
   Status status;
   if (file.partial_write_handle != 0) {
-    const KernelCallPointer barrier = file.StartCall(
-        [&](pid_t& thread_id) { return file.kernel.PassInodeLock(file.inode, thread_id); });
+    const KernelCallPointer barrier = file.StartPassInodeLock();
     // Any other request that holds the inode lock resets `file.barrier`. It proves as much, and may
     // be waiting for a peer that waits for this release.
     constexpr Duration kMaxIdleTime = std::chrono::seconds(1);
@@ -16,7 +17,8 @@ Task<Status> PassWriteBarrier(CachedFile& file, absl::FunctionRef<bool()> has_pa
       const uint64_t change_count = file.ended_change_count;
       co_await file.changed.WaitFor(kMaxIdleTime / 10);
       if (file.running_write_count > 0 || file.ended_change_count != change_count ||
-          !has_page_read()) {
+          file.mount_page_read_count == 0 || !file.page_reads.empty() ||
+          IsReplyPending(file, file.write_reply)) {
         deadline = file.runtime.Now() + kMaxIdleTime;
       } else if (file.runtime.Now() >= deadline) {
         file.expired_barrier = barrier;

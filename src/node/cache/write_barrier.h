@@ -9,7 +9,7 @@ namespace diskbound {
 inline constexpr uint64_t kMinPartialWriteSize = 256;
 
 // Returns when no write(2) has only some of its parts written, and sets `file.is_releasing`.
-Task<Status> PassWriteBarrier(CachedFile& file, absl::FunctionRef<bool()> has_page_read);
+Task<Status> PassWriteBarrier(CachedFile& file);
 
 // Returns when a request of write(2) may use or acquire the write lock.
 Task<> AdmitWrite(CachedFile& file);

@@ -78,6 +78,11 @@ ThreadState LinuxKernel::GetThreadState(pid_t thread_id) {
                                                          : ThreadState::kOther;
 }
 
+Duration LinuxKernel::GetThreadCpuTime(pid_t thread_id) {
+  const std::string text = ReadTextFile(fmt::format("/proc/{}/schedstat", thread_id)).value_or("");
+  return std::chrono::nanoseconds(std::strtoll(text.c_str(), nullptr, 10));
+}
+
 bool LinuxKernel::HasQueuedRequest() {
   pollfd event = {fuse_descriptor_, POLLIN};
   return poll(&event, 1, 0) > 0 && event.revents == POLLIN;

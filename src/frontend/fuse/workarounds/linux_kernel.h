@@ -26,6 +26,7 @@ class LinuxKernel final : public Kernel {
   Task<Status> HoldInodeLock(KernelInode inode, pid_t& thread_id) override;
   Task<Result<uint64_t>> ReadSize(KernelInode inode) override;
   ThreadState GetThreadState(pid_t thread_id) override;
+  Duration GetThreadCpuTime(pid_t thread_id) override;
   bool HasQueuedRequest() override;
   [[nodiscard]] uint64_t GetPageSize() const override;
   void RetireInode(KernelInode inode) override;

@@ -29,6 +29,11 @@ class KernelShrinkTest : public KeyFixture {
   uint64_t AppendInKernel(Descriptor descriptor) {
     return Run(kernel_->Write(descriptor, std::nullopt, data_, 1, [](uint64_t) {})).value();
   }
+  void StoreByte(Descriptor descriptor, uint64_t offset) {
+    const SimulatedInode::PagePointer page = Run(kernel_->FaultPage(descriptor, offset)).value();
+    page->bytes[offset % kSimulatedPageSize] = 's';
+    page->is_dirty = true;
+  }
 
   // A page fault passes the kernel's size check before `truncation`, and locks the first page
   // between the kernel's change of the size and its zeroing of that page. The peer writes into the
@@ -47,7 +52,7 @@ class KernelShrinkTest : public KeyFixture {
       const SimulatedInode::PagePointer page = *fault ? (*fault)->value_or(nullptr) : nullptr;
       return *write && page && !page->is_removed && page->bytes[kExtensionOffset] != data_[0];
     };
-    EXPECT_FALSE(world_.RunUntil(is_page_stale, 5s));
+    EXPECT_FALSE(world_.RunUntil(is_page_stale, zeroing_delay + 5s));
     ASSERT_TRUE(*fault && *truncated && *write);
     EXPECT_THAT(**fault, Succeeds());
     EXPECT_THAT(**truncated, Succeeds());
@@ -91,9 +96,7 @@ TEST_P(KernelShrinkTest, StoreAfterAPeersTruncationToZeroAndExtensionIsKept) {
   ASSERT_TRUE(world_.RunUntil([&] { return *fault && descriptor.file->size > 0; }, 5s));
   EXPECT_THAT(**fault, Succeeds());
   descriptor.file->readahead_delay = 0s;
-  const SimulatedInode::PagePointer page = Run(kernel_->FaultPage(descriptor, 0)).value();
-  page->bytes[0] = 's';
-  page->is_dirty = true;
+  StoreByte(descriptor, 0);
   world_.RunFor(1s);
   EXPECT_EQ(ReadText(second_, "file")[0], 's');
 }
@@ -236,6 +239,42 @@ TEST_P(KernelShrinkTest, PinOfAPushWithoutPagesReleasesTheWriteLock) {
   EXPECT_EQ(descriptor.file->size, kTruncatedSize);
   world_.RunFor(50ms);
   EXPECT_EQ(ReadStoredInode().writer, kNoIncarnation);
+}
+
+TEST_P(KernelShrinkTest, FirstPageReadSurvivesATruncationByAThreadWithoutCpuTime) {
+  const Descriptor descriptor = OpenInKernel(O_RDWR);
+  ExpectCoherentPageDuringShrink(descriptor, 11s, 12s,
+                                 kernel_->Truncate(descriptor, kTruncatedSize));
+}
+
+TEST_P(KernelShrinkTest, ModeChangeByAThreadWithoutCpuTimeKeepsAStoreToAPeersExtension) {
+  const Descriptor descriptor = OpenInKernel(O_RDWR);
+  descriptor.file->reply_delay = 3s;
+  const auto change = world_.Start(process_, kernel_->ChangeMode(descriptor, 0600));
+  world_.RunFor(100ms);
+  ASSERT_OK(Run(second_.Write(root_, peer_handle_, kInitialSize, data_)));
+  ASSERT_OK(Run(second_.Sync(peer_handle_)));
+  StoreByte(descriptor, kInitialSize);
+  ASSERT_TRUE(world_.RunUntil([&] { return change->has_value(); }, 5s));
+  ASSERT_OK(Run(kernel_->Sync(descriptor)));
+  Bytes stored(1);
+  ASSERT_OK(Run(second_.Read(OpenFile(second_, O_RDONLY), kInitialSize, stored)));
+  EXPECT_EQ(stored[0], 's');
+}
+
+TEST_P(KernelShrinkTest, HolePunchByAThreadWithoutCpuTimeKeepsAPeersLaterWrite) {
+  const Descriptor descriptor = OpenInKernel(O_RDWR);
+  descriptor.file->reply_delay = 3s;
+  const auto punch = world_.Start(process_, kernel_->PunchHole(descriptor, {0, 64}));
+  world_.RunFor(100ms);
+  ASSERT_OK(Run(second_.Write(root_, peer_handle_, 0, data_)));
+  ASSERT_OK(Run(second_.Sync(peer_handle_)));
+  StoreByte(descriptor, kExtensionOffset);
+  ASSERT_TRUE(world_.RunUntil([&] { return punch->has_value(); }, 5s));
+  ASSERT_OK(**punch);
+  const std::string text = ReadText(second_, "file");
+  EXPECT_EQ(text[0], data_[0]);
+  EXPECT_EQ(text[kExtensionOffset], 's');
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, KernelShrinkTest, testing::Bool(), GetFencingModeName);

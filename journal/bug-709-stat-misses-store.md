@@ -1,0 +1,9 @@
+# 709: `stat` missed a mapped store
+
+**Suspected by** an independent model tester (report "field"), whose `rsync -a` skipped a changed file. The test confirms it.
+
+**Cause.** The modification time advances at the writeback, and a `stat` on the mapping's own node caused none. A peer's `stat` did.
+
+**Fix.** GETATTR writes the pages back, as for 103, which has the cost.
+
+**Test.** `tests/regression/bug_709_stat_misses_store.py`, which fails on 9daeea5.

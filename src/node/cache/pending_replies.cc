@@ -1,0 +1,70 @@
+#include "node/cache/pending_replies.h"
+
+namespace diskbound {
+namespace {
+
+// A thread needs some microseconds from its wakeup to the change of the size.
+constexpr Duration kMaxReplyCpuTime = std::chrono::milliseconds(50);
+
+// Like IsReplyPending. A thread that has returned long ago can be runnable and get no CPU time, so
+// this also tests the inode lock.
+bool PollReply(CachedFile& file, PendingReply& reply) {
+  if (!IsReplyPending(file, reply)) {
+    return false;
+  }
+  if (reply.holds_inode_lock && !reply.lock_call) {
+    reply.lock_call = file.StartPassInodeLock();
+  }
+  return true;
+}
+
+}  // namespace
+
+void RecordForcedReply(CachedFile& file, PendingReply reply) {
+  std::erase_if(file.forced_replies,
+                [&](const PendingReply& other) { return other.thread_id == reply.thread_id; });
+  file.forced_replies.push_back(std::move(reply));
+}
+
+void RecordWriteReply(CachedFile& file, pid_t thread_id, uint64_t end_offset) {
+  for (uint64_t* const size :
+       {&file.bounds->min_size, &file.bounds->max_size, &file.written_size}) {
+    *size = std::max(*size, end_offset);
+  }
+  file.write_reply = {thread_id};
+}
+
+bool IsReplyPending(const CachedFile& file, PendingReply& reply) {
+  if (reply.thread_id == 0 || (reply.lock_call && reply.lock_call->has_ended) ||
+      file.kernel.GetThreadState(reply.thread_id) != ThreadState::kRunnable) {
+    return false;
+  }
+  const Duration cpu_time = file.kernel.GetThreadCpuTime(reply.thread_id);
+  const Duration first_cpu_time = reply.first_cpu_time.value_or(cpu_time);
+  reply.first_cpu_time = first_cpu_time;
+  return cpu_time - first_cpu_time < kMaxReplyCpuTime;
+}
+
+void DiscountRunningWrite(CachedFile& file) {
+  if (file.partial_write_handle != 0 || IsReplyPending(file, file.write_reply)) {
+    file.bounds->min_size = 0;
+  }
+}
+
+Task<> WaitForForcedReplies(CachedFile& file) {
+  while (!file.forced_replies.empty()) {
+    if (PollReply(file, file.forced_replies.back())) {
+      co_await file.runtime.Sleep(kKernelPollInterval);
+    } else {
+      file.forced_replies.pop_back();
+    }
+  }
+}
+
+Task<> WaitForWriteReply(CachedFile& file) {
+  while (PollReply(file, file.write_reply)) {
+    co_await file.runtime.Sleep(kKernelPollInterval);
+  }
+}
+
+}  // namespace diskbound

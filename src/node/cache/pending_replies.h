@@ -1,0 +1,25 @@
+// Tracks the replies whose size the kernel adopts only when the caller's thread runs again.
+#pragma once
+
+#include "node/cache/cached_file.h"
+
+namespace diskbound {
+
+// Records that the kernel will adopt the size of `reply` unconditionally.
+void RecordForcedReply(CachedFile& file, PendingReply reply);
+
+// Likewise for a write, after which the kernel raises its size to `end_offset`.
+void RecordWriteReply(CachedFile& file, pid_t thread_id, uint64_t end_offset);
+
+// Whether the thread of `reply` is runnable, and may not have had enough CPU time to apply it.
+bool IsReplyPending(const CachedFile& file, PendingReply& reply);
+
+// Resets the lower bound of the kernel's size if a write(2) may be running, because the kernel
+// raises its size only after the last request.
+void DiscountRunningWrite(CachedFile& file);
+
+// These return when the kernel has adopted the sizes of RecordForcedReply or RecordWriteReply.
+Task<> WaitForForcedReplies(CachedFile& file);
+Task<> WaitForWriteReply(CachedFile& file);
+
+}  // namespace diskbound

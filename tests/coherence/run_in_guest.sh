@@ -3,7 +3,7 @@
 # and the current directory, both read-only. The packages are unpacked, not installed.
 # Usage: [GUEST_UID=65534] run_in_guest.sh KERNEL_PACKAGE COMMAND...
 # Example: run_in_guest.sh linux-image-6.1.0-61-amd64 tests/coherence/run_cases.py \
-#   --lease-seconds 12 --exclude syncfs_durability
+#   --lease-seconds 12
 set -euo pipefail
 if (($# < 2)); then
   echo "usage: $0 KERNEL_PACKAGE COMMAND..." >&2

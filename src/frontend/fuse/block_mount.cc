@@ -6,14 +6,18 @@
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 #include <filesystem>
 #include <future>
 #include <map>
 
 #include "base/limits.h"
+#include "frontend/fuse/mount_context.h"
+#include "frontend/fuse/workarounds/sync_trigger_file.h"
 
 namespace diskbound {
 namespace {
@@ -42,7 +46,8 @@ class BlockMountBuilder {
     }
     std::erase(descriptors_, connection);
     std::erase(descriptors_, device);
-    return BlockMount{connection, device};
+    std::erase(descriptors_, trigger_descriptor_);
+    return BlockMount{connection, device, trigger_descriptor_};
   }
 
  private:
@@ -60,26 +65,15 @@ class BlockMountBuilder {
 
   // Returns the options that belong to the mount, and not to its superblock.
   [[nodiscard]] Result<unsigned> ApplyOptions(int context, int connection) const {
-    const std::map<std::string, std::string> parameters = {
-        {"source", options_.device_location},
-        {"subtype", "diskbound"},
-        {"fd", std::to_string(connection)},
-        {"rootmode", fmt::format("{:o}", S_IFDIR)},
-        {"user_id", std::to_string(getuid())},
-        {"group_id", std::to_string(getgid())},
-        {"blksize", "4096"},
-        {"max_read", std::to_string(kMaxTransferSize)}};
-    for (const auto& [name, value] : parameters) {
-      if (fsconfig(context, FSCONFIG_SET_STRING, name.c_str(), value.c_str(), 0) != 0) {
-        return MakeSystemError("set the mount option", name);
-      }
-    }
+    RETURN_IF_ERROR(SetFuseParameters(context, connection, S_IFDIR,
+                                      {{"source", options_.device_location},
+                                       {"subtype", "diskbound"},
+                                       {"blksize", "4096"},
+                                       {"max_read", std::to_string(kMaxTransferSize)}}));
     const std::map<std::string, unsigned> restrictions = {
         {"nosuid", MOUNT_ATTR_NOSUID}, {"nodev", MOUNT_ATTR_NODEV}, {"noexec", MOUNT_ATTR_NOEXEC}};
     unsigned attributes = MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV;
-    std::vector<std::string> flags = options_.kernel_options;
-    flags.emplace_back("allow_other");
-    for (const std::string& flag : flags) {
+    for (const std::string& flag : options_.kernel_options) {
       if (restrictions.contains(flag)) {
         attributes |= restrictions.at(flag);
       } else if (restrictions.contains("no" + flag)) {
@@ -95,13 +89,23 @@ class BlockMountBuilder {
     return attributes;
   }
 
+  Result<int> OpenBackingFile() {
+    // The oldest release that has been seen to send SYNCFS. No flag announces it.
+    constexpr const char* kSyncfsRelease = "7.3";
+    if (utsname system{}; uname(&system) == 0 && strverscmp(system.release, kSyncfsRelease) >= 0) {
+      return AdoptDescriptor(memfd_create("diskbound", MFD_CLOEXEC), "a memory file");
+    }
+    ASSIGN_OR_RETURN(const SyncTriggerFile trigger, CreateSyncTriggerFile());
+    trigger_descriptor_ = descriptors_.emplace_back(trigger.socket_descriptor);
+    return descriptors_.emplace_back(trigger.file_descriptor);
+  }
+
   // The kernel opens the source exclusively and never reads it. The LUN cannot serve, because the
   // disk server has no block device, and the node must be free to open the LUN's paths.
   Result<int> AttachLoopDevice() {
     constexpr int kMaxAttachAttemptCount = 1000;
     ASSIGN_OR_RETURN(const int control, OpenDeviceFile("/dev/loop-control"));
-    ASSIGN_OR_RETURN(const int file,
-                     AdoptDescriptor(memfd_create("diskbound", MFD_CLOEXEC), "a memory file"));
+    ASSIGN_OR_RETURN(const int file, OpenBackingFile());
     const loop_config configuration = {.fd = static_cast<uint32_t>(file),
                                        .info = {.lo_flags = LO_FLAGS_AUTOCLEAR}};
     for (int attempt = 1;; ++attempt) {
@@ -147,6 +151,7 @@ class BlockMountBuilder {
 
   const MountOptions& options_;
   std::vector<int> descriptors_;
+  int trigger_descriptor_ = -1;
 };
 
 }  // namespace

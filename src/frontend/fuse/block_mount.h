@@ -10,10 +10,12 @@ struct BlockMount {
   int fuse_descriptor = -1;
   // While this is open, no other mount gets the same device number.
   int loop_descriptor = -1;
+  // SyncTriggerFile::socket_descriptor, or -1 if the kernel sends SYNCFS.
+  int trigger_descriptor = -1;
 };
 
-// Mounts at `options.mount_point`. The caller closes both descriptors. It requires root and a free
-// loop device, which stays empty and is released after the unmount.
+// Mounts at `options.mount_point`. The caller closes the descriptors. It requires root and a free
+// loop device, which stores nothing and is released after the unmount.
 Result<BlockMount> CreateBlockMount(const MountOptions& options);
 
 }  // namespace diskbound

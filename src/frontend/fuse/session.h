@@ -6,6 +6,7 @@
 #include "base/event_loop.h"
 #include "frontend/fuse/block_mount.h"
 #include "frontend/fuse/request.h"
+#include "frontend/fuse/workarounds/sync_trigger.h"
 
 namespace diskbound {
 
@@ -25,7 +26,8 @@ class FuseSession {
   Task<Status> TestKernel();
   // Stops accepting requests. The kernel's unmount has the same effect.
   void Stop();
-  // Likewise, after the stores to mappings have been written back, or after a lease period.
+  // Likewise, after the stores to mappings have been written back. With io_timeout, that takes at
+  // most a lease period.
   void StopAfterWriteback();
   // Returns once the session has stopped, has answered every accepted request and is unmounted.
   // An umount(2) of a fuseblk mount returns only when the session is destroyed.
@@ -37,6 +39,7 @@ class FuseSession {
   int Mount(const MountOptions& options);
   void WaitForRequests();
   void ReceiveRequests();
+  Task<Status> ServeSyncTrigger();
   // The request is the first `size` bytes of the receive buffer.
   void DispatchRequest(size_t size);
   void Detach();
@@ -48,6 +51,7 @@ class FuseSession {
   // Borrows the descriptor of `session_`.
   asio::posix::stream_descriptor descriptor_;
   Event stopped_;
+  SyncTrigger sync_trigger_;
   std::optional<BlockMount> block_mount_;
   // The DESTROY request for whose reply umount(2) waits.
   std::optional<uint64_t> destroy_request_id_;

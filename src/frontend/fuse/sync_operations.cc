@@ -18,13 +18,17 @@ Task<Status> SyncDirectoryOrMount(Request& request, fuse_ino_t node_id, int /*is
   if (node_id != kWholeMountNodeId) {
     co_return Status();
   }
-  // sync(2) only starts the writeback of mapped pages.
-  const Status status = co_await request.GetMount().kernel_cache.WriteBackAllPages();
-  CO_RETURN_IF_ERROR(co_await request.GetFilesystem().SyncAllFiles());
-  co_return status;
+  co_return co_await SyncMount(request.GetMount());
 }
 
 }  // namespace
+
+Task<Status> SyncMount(MountState& mount) {
+  // sync(2) only starts the writeback of mapped pages.
+  const Status status = co_await mount.kernel_cache.WriteBackAllPages();
+  CO_RETURN_IF_ERROR(co_await mount.filesystem.SyncAllFiles());
+  co_return status;
+}
 
 void AddSyncOperations(fuse_lowlevel_ops& operations) {
   operations.fsyncdir = Dispatch<SyncDirectoryOrMount>;

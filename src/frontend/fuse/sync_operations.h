@@ -3,11 +3,14 @@
 
 #include <cstddef>
 
-#include "frontend/fuse/libfuse.h"
+#include "frontend/fuse/request.h"
 
 namespace diskbound {
 
 void AddSyncOperations(fuse_lowlevel_ops& operations);
+
+// Commits all writes and all stores to mappings.
+Task<Status> SyncMount(MountState& mount);
 
 // libfuse would answer SYNCFS with ENOSYS, after which the kernel never sends it again. This turns
 // the SYNCFS in `buffer` into an FSYNCDIR that stands for the whole mount, and returns its size.

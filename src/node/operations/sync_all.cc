@@ -34,13 +34,21 @@ Task<Status> CommitAllFiles(Node& node, Session& session) {
 
 }  // namespace
 
-Task<Status> Filesystem::SyncAllFiles() {
+Task<Status> Filesystem::CommitAllWrites() {
+  const uint64_t loss_count = node_->lost_writes.GetLossCount();
   // An idle mount must not delay sync(2) or umount(2) during an outage.
   if (std::ranges::any_of(node_->locks.GetHeldLocks(), [](const auto& entry) {
         return entry.second.file->buffer->HasWrites();
       })) {
     CO_RETURN_IF_ERROR(co_await RunCall<CommitAllFiles>(*node_, CallType::kFileChange));
   }
+  co_return node_->lost_writes.GetLossCount() == loss_count
+      ? Status()
+      : MakeError(ErrorKind::kDataLoss, "unsynced writes were lost");
+}
+
+Task<Status> Filesystem::SyncAllFiles() {
+  CO_RETURN_IF_ERROR(co_await CommitAllWrites());
   co_return node_->files.HasFailedWritableHandle()
       ? MakeError(ErrorKind::kDataLoss, "an open file has lost unsynced writes")
       : Status();

@@ -17,7 +17,8 @@ class DelegationTest(WaitTestCase):
     def start_with_delegated_lock(self, lease_period):
         """Returns a descriptor of each node. The first has an exclusive lock from memory."""
         descriptors = []
-        for mount_point in self.start_nodes(lease_period=lease_period):
+        options = ["-o", "read_leases=on"]
+        for mount_point in self.start_nodes(lease_period=lease_period, options=options):
             path = mount_point / "file"
             descriptors.append(self.call_in_holder(os.open, path, os.O_RDWR | os.O_CREAT))
             self.stack.callback(self.close_in_holder, descriptors[-1])

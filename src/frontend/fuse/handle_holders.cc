@@ -1,95 +1,243 @@
 #include "frontend/fuse/handle_holders.h"
 
 #include <fcntl.h>
+#include <unistd.h>
+
+#include "frontend/fuse/process_descriptors.h"
 
 namespace diskbound {
+namespace {
 
-void HandleHolders::RecordOpen(InodeId file, FileHandle handle, pid_t thread_id, int flags) {
-  users_[{file, handle}] = {
-      .opener = thread_id, .locker = thread_id, .may_have_mapping = (flags & O_ACCMODE) == O_RDWR};
+constexpr Duration kPreviousMountPollInterval = std::chrono::milliseconds(200);
+
+// Returns a process that has a locked file of `mount` open, or 0. Tries `candidate_id` first.
+pid_t FindPreviousLockHolder(const PreviousMount& mount, pid_t candidate_id) {
+  const auto is_holder = [&](pid_t id) { return mount.HasLockHolder(id).value_or(false); };
+  if (is_holder(candidate_id)) {
+    return candidate_id;
+  }
+  // The second pass finds the children of holders that have exited during the first.
+  for (int pass = 0; pass < 2; ++pass) {
+    for (const pid_t process_id : ListProcesses()) {
+      if (is_holder(process_id)) {
+        return process_id;
+      }
+    }
+  }
+  return 0;
+}
+
+}  // namespace
+
+void HandleHolders::Attach(std::optional<std::string> device, std::string_view node_name) {
+  device_ = std::move(device);
+  registry_ = std::make_unique<LockRegistry>(filesystem_.GetSuperblock().volume_key, node_name,
+                                             device_.value_or(""));
+  previous_mounts_ = registry_->LoadPreviousMounts();
+  runtime_.Spawn(WatchPreviousMounts());
+}
+
+Task<> HandleHolders::WatchPreviousMounts() {
+  for (; HasPreviousMounts(); previous_mounts_.pop_back()) {
+    for (pid_t holder_id = 0;;) {
+      std::function<pid_t()> find_holder =
+          std::bind_front(FindPreviousLockHolder, previous_mounts_.back(), holder_id);
+      holder_id =
+          (co_await inspector_.RunFunction(std::move(find_holder), Duration::max())).value();
+      if (holder_id == 0) {
+        break;
+      }
+      co_await runtime_.Sleep(kPreviousMountPollInterval);
+    }
+    co_await WriteBackDependentPages(kPreviousMountHandle);
+    unlink(previous_mounts_.back().registry_path.c_str());
+  }
+}
+
+Task<HandleHolders::LockDependencies> HandleHolders::InspectOpener(pid_t thread_id, int flags) {
+  LockDependencies dependencies;
+  if (const LostLockSet lost_locks = ListLostLocks();
+      (flags & O_ACCMODE) == O_RDWR && !lost_locks.empty()) {
+    const LostLockSet own_locks = co_await FindLostLocks(thread_id);
+    for (const FileHandle lock : lost_locks) {
+      dependencies[lock] = own_locks.contains(lock);
+    }
+  }
+  co_return dependencies;
+}
+
+void HandleHolders::RecordOpen(KernelInode inode, FileHandle handle, pid_t thread_id, int flags) {
+  users_[{inode.id, handle}] = {.opener = thread_id, .locker = thread_id};
+  if ((flags & O_ACCMODE) == O_RDWR) {
+    mappable_handles_[{inode.id, handle}] = {.node_id = inode.node_id};
+  }
+}
+
+void HandleHolders::SetDependencies(InodeId file, FileHandle handle,
+                                    const LockDependencies& dependencies) {
+  if (const auto entry = mappable_handles_.find({file, handle}); entry != mappable_handles_.end()) {
+    entry->second.dependencies = dependencies;
+  }
 }
 
 void HandleHolders::RecordLockRequest(InodeId file, FileHandle handle, pid_t thread_id) {
-  HandleUsers& users = users_.at({file, handle});
-  users.locker = thread_id;
-  users.has_requested_lock = true;
+  users_.at({file, handle}).locker = thread_id;
 }
 
-void HandleHolders::RecordCloseAfterFailure(InodeId file, FileHandle handle, pid_t thread_id) {
+Status HandleHolders::UpdateRegistry(InodeId file, FileHandle handle) {
+  if (filesystem_.HasLock(handle)) {
+    return registry_->AddLock(handle, file.block.GetValue());
+  }
+  registry_->RemoveLock(handle);
+  return {};
+}
+
+Task<> HandleHolders::RecordCloseAfterFailure(InodeId file, FileHandle handle, pid_t thread_id) {
+  co_await WriteBackDependentPages(handle);
   HandleUsers& users = users_.at({file, handle});
   users.is_closed_after_failure |= thread_id == users.opener || thread_id == users.locker;
 }
 
-void HandleHolders::RecordRelease(InodeId file, FileHandle handle) { users_.erase({file, handle}); }
-
-bool HandleHolders::HasRequestedLock(InodeId file, FileHandle handle) const {
-  return users_.at({file, handle}).has_requested_lock;
+void HandleHolders::RecordRelease(InodeId file, FileHandle handle) {
+  users_.erase({file, handle});
+  mappable_handles_.erase({file, handle});
+  registry_->RemoveLock(handle);
 }
 
-std::set<InodeId> HandleHolders::ListMappableFiles() const {
+LostLockSet HandleHolders::ListLostLocks() const {
+  LostLockSet lost_locks;
+  for (const auto& [handle, file] : filesystem_.GetLostLocks()) {
+    if (users_.contains({file, handle})) {
+      lost_locks.insert(handle);
+    }
+  }
+  if (HasPreviousMounts()) {
+    lost_locks.insert(kPreviousMountHandle);
+  }
+  return lost_locks;
+}
+
+LostLockInspection HandleHolders::MakeInspection() const {
+  const LostLocks& lost_locks = filesystem_.GetLostLocks();
   std::set<InodeId> files;
-  for (const auto& [key, users] : users_) {
-    if (users.may_have_mapping) {
+  for (const FileHandle handle : ListLostLocks()) {
+    if (handle != kPreviousMountHandle) {
+      files.insert(lost_locks.at(handle));
+    }
+  }
+  LostLockInspection inspection = {.device = device_, .previous_mounts = previous_mounts_};
+  for (const InodeId file : files) {
+    for (auto entry = users_.lower_bound({file, 0});
+         entry != users_.end() && entry->first.first == file; ++entry) {
+      const FileHandle handle = entry->first.second;
+      inspection.handles.push_back(
+          {file.block.GetValue(), lost_locks.contains(handle), entry->second, handle});
+    }
+  }
+  return inspection;
+}
+
+Task<LostLockSet> HandleHolders::FindLostLocks(pid_t thread_id) {
+  constexpr int kMaxInspectionCount = 8;
+  // A descriptor that was opened during an inspection looks like a lost lock's, and takes another.
+  for (int count = 1;; ++count) {
+    const LostLockInspection inspection = MakeInspection();
+    std::function<LostLockSet()> inspect =
+        std::bind_front(&LostLockInspection::FindLostLocks, inspection, thread_id);
+    LostLockSet lost_locks =
+        (co_await inspector_.RunFunction(std::move(inspect), Duration::max())).value();
+    if (lost_locks.empty() || MakeInspection().handles == inspection.handles ||
+        count == kMaxInspectionCount) {
+      co_return lost_locks;
+    }
+  }
+}
+
+Task<bool> HandleHolders::HasLostLock(pid_t thread_id) {
+  co_return !(co_await FindLostLocks(thread_id)).empty();
+}
+
+bool HandleHolders::HasDependency(KernelInode inode, std::optional<bool> value) const {
+  for (const FileHandle lock : ListLostLocks()) {
+    for (auto entry = mappable_handles_.lower_bound({inode.id, 0});
+         entry != mappable_handles_.end() && entry->first.first == inode.id; ++entry) {
+      const auto& [node_id, dependencies] = entry->second;
+      if (node_id == inode.node_id &&
+          (dependencies.contains(lock) ? dependencies.at(lock) == value : !value.has_value())) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+bool HandleHolders::HasUninspectedMappers(KernelInode inode) const {
+  return HasDependency(inode, std::nullopt);
+}
+
+bool HandleHolders::MayMapperHaveLostLock(KernelInode inode) const {
+  return HasDependency(inode, true);
+}
+
+Task<std::map<uint64_t, LostLockSet>> HandleHolders::FindLocksOfMappers(
+    std::set<uint64_t> inode_numbers) {
+  std::function<std::map<pid_t, LostLockSet>()> find_holders =
+      std::bind_front(&LostLockInspection::FindHolders, MakeInspection());
+  const std::map<pid_t, LostLockSet> holders =
+      (co_await inspector_.RunFunction(std::move(find_holders), Duration::max())).value();
+  std::map<uint64_t, LostLockSet> locks_by_file;
+  for (const auto& [process_id, lost_locks] : holders) {
+    std::function<std::set<uint64_t>()> find_files =
+        std::bind_front(FindMappableFiles, process_id, device_, inode_numbers);
+    // The timeout ends a deadlock with a page fault of that process.
+    const std::set<uint64_t> files =
+        (co_await inspector_.RunFunction(std::move(find_files))).value_or(inode_numbers);
+    for (const uint64_t inode_number : files) {
+      locks_by_file[inode_number].insert(lost_locks.begin(), lost_locks.end());
+    }
+  }
+  co_return locks_by_file;
+}
+
+Task<> HandleHolders::InspectMappers(KernelInode inode) {
+  const Semaphore::Permit permit = co_await mapper_inspection_mutex_.Acquire();
+  if (!HasUninspectedMappers(inode)) {
+    co_return;
+  }
+  const LostLockSet lost_locks = ListLostLocks();
+  std::map<pid_t, std::vector<HandleKey>> handles_by_opener;
+  std::set<uint64_t> inode_numbers;
+  for (const auto& [key, handle] : mappable_handles_) {
+    handles_by_opener[users_.at(key).opener].push_back(key);
+    inode_numbers.insert(key.first.block.GetValue());
+  }
+  std::map<uint64_t, LostLockSet> locks_by_file = co_await FindLocksOfMappers(inode_numbers);
+  for (const auto& [opener, keys] : handles_by_opener) {
+    // FindHolders omits an opener that cannot be inspected.
+    const LostLockSet opener_locks = co_await FindLostLocks(opener);
+    for (const HandleKey& key : keys) {
+      const LostLockSet& mapper_locks = locks_by_file[key.first.block.GetValue()];
+      if (const auto entry = mappable_handles_.find(key); entry != mappable_handles_.end()) {
+        for (const FileHandle lock : lost_locks) {
+          entry->second.dependencies.try_emplace(
+              lock, opener_locks.contains(lock) || mapper_locks.contains(lock));
+        }
+      }
+    }
+  }
+}
+
+Task<> HandleHolders::WriteBackDependentPages(FileHandle lost_lock) {
+  std::set<InodeId> files;
+  for (const auto& [key, handle] : mappable_handles_) {
+    if (handle.dependencies.contains(lost_lock) && handle.dependencies.at(lost_lock)) {
       files.insert(key.first);
     }
   }
-  return files;
-}
-
-Task<bool> HandleHolders::HasLostLock(pid_t thread_id, LostLocks lost_locks) {
-  return RunInspection(std::move(lost_locks), [thread_id](const LostLockInspection& inspection) {
-    return inspection.HasLostLock(thread_id);
-  });
-}
-
-Task<bool> HandleHolders::MayMapperHaveLostLock(InodeId file, LostLocks lost_locks) {
-  // The kernel writes a page back through any mapped handle of its file.
-  std::vector<pid_t> openers;
-  for (auto entry = users_.lower_bound({file, 0});
-       entry != users_.end() && entry->first.first == file; ++entry) {
-    if (entry->second.may_have_mapping) {
-      openers.push_back(entry->second.opener);
-    }
+  for (const InodeId file : files) {
+    // A failed writeback marks the file and fails its handles.
+    std::ignore = co_await cache_.WriteBackPages(file);
   }
-  return RunInspection(std::move(lost_locks),
-                       [file, openers](const LostLockInspection& inspection) {
-                         return inspection.MayMapperHaveLostLock(file.block.GetValue(), openers);
-                       });
-}
-
-Task<bool> HandleHolders::RunInspection(LostLocks lost_locks,
-                                        std::function<bool(const LostLockInspection&)> inspect) {
-  constexpr int kMaxInspectionCount = 8;
-  const auto collect_handles = [&] {
-    std::set<InodeId> files;
-    for (const auto& [handle, file] : lost_locks) {
-      if (users_.contains({file, handle})) {
-        files.insert(file);
-      }
-    }
-    std::vector<InspectedHandle> handles;
-    for (const InodeId file : files) {
-      for (auto entry = users_.lower_bound({file, 0});
-           entry != users_.end() && entry->first.first == file; ++entry) {
-        handles.push_back(
-            {file.block.GetValue(), lost_locks.contains(entry->first.second), entry->second});
-      }
-    }
-    return handles;
-  };
-  // A descriptor that was opened during an inspection looks like a lost lock's, and takes another.
-  std::vector<InspectedHandle> handles = collect_handles();
-  for (int count = 1; !handles.empty(); ++count) {
-    std::function<bool()> function = std::bind_front(inspect, LostLockInspection{device_, handles});
-    if (!(co_await inspector_.RunFunction(std::move(function), Duration::max())).value()) {
-      break;
-    }
-    const std::vector<InspectedHandle> inspected = std::exchange(handles, collect_handles());
-    if (handles == inspected || count == kMaxInspectionCount) {
-      co_return true;
-    }
-  }
-  co_return false;
 }
 
 }  // namespace diskbound

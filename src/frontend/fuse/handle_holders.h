@@ -3,44 +3,77 @@
 
 #include <absl/container/btree_map.h>
 
-#include <set>
-
 #include "frontend/fuse/lost_lock_inspection.h"
 #include "frontend/fuse/worker_pool.h"
-#include "node/api/types.h"
+#include "node/cache/kernel_cache.h"
 
 namespace diskbound {
 
+// A page's writeback names no process, and can follow the end of its mapping. So after the loss of
+// a lock, the handles that its holders can map are determined before the kernel gets their pages.
 class HandleHolders {
  public:
-  explicit HandleHolders(EventLoop& loop) : inspector_(loop) {}
+  // For each lost lock that has been inspected, whether one of its holders can map a handle.
+  using LockDependencies = std::map<FileHandle, bool>;
 
-  // `device` is the mount's, as FindMountDevice returns it.
-  void Attach(std::optional<std::string> device) { device_ = std::move(device); }
+  HandleHolders(EventLoop& loop, Filesystem& filesystem, KernelCache& cache)
+      : runtime_(loop), filesystem_(filesystem), cache_(cache), inspector_(loop) {}
+
+  // `device` is the mount's, as FindMountDevice returns it. Must precede all requests.
+  void Attach(std::optional<std::string> device, std::string_view node_name);
   [[nodiscard]] const std::optional<std::string>& GetDevice() const { return device_; }
+  // Whether a process may still have a locked file of one of this node's previous mounts open.
+  [[nodiscard]] bool HasPreviousMounts() const { return !previous_mounts_.empty(); }
 
-  void RecordOpen(InodeId file, FileHandle handle, pid_t thread_id, int flags);
+  // Precedes an open with `flags`. Its result is for SetDependencies.
+  Task<LockDependencies> InspectOpener(pid_t thread_id, int flags);
+  void RecordOpen(KernelInode inode, FileHandle handle, pid_t thread_id, int flags);
+  void SetDependencies(InodeId file, FileHandle handle, const LockDependencies& dependencies);
   void RecordLockRequest(InodeId file, FileHandle handle, pid_t thread_id);
-  void RecordCloseAfterFailure(InodeId file, FileHandle handle, pid_t thread_id);
+  // Follows each change of the locks of `handle`. After an error, it must not gain a lock.
+  Status UpdateRegistry(InodeId file, FileHandle handle);
+  Task<> RecordCloseAfterFailure(InodeId file, FileHandle handle, pid_t thread_id);
   void RecordRelease(InodeId file, FileHandle handle);
-  [[nodiscard]] bool HasRequestedLock(InodeId file, FileHandle handle) const;
-  // The files that may have a shared writable mapping.
-  [[nodiscard]] std::set<InodeId> ListMappableFiles() const;
 
   // Implements Credentials::has_lost_lock. Reads /proc on another thread, because that can block.
-  Task<bool> HasLostLock(pid_t thread_id, LostLocks lost_locks);
+  Task<bool> HasLostLock(pid_t thread_id);
 
-  // The same for a page writeback of `file`, which names no thread: whether any process that may
-  // have stored to the page has a lost lock.
-  Task<bool> MayMapperHaveLostLock(InodeId file, LostLocks lost_locks);
+  // Whether InspectMappers must precede the reply to a page read.
+  [[nodiscard]] bool HasUninspectedMappers(KernelInode inode) const;
+  // Completes the dependencies of all handles, unless those of `inode` are complete.
+  Task<> InspectMappers(KernelInode inode);
+  // Whether a process with a lost lock may have stored to a page of `inode`.
+  [[nodiscard]] bool MayMapperHaveLostLock(KernelInode inode) const;
 
  private:
-  // Runs `inspect` on `inspector_`, for the handles of the files in `lost_locks`.
-  Task<bool> RunInspection(LostLocks lost_locks,
-                           std::function<bool(const LostLockInspection&)> inspect);
+  // A handle with O_RDWR, as a shared writable mapping requires.
+  struct MappableHandle {
+    uint64_t node_id = 0;
+    LockDependencies dependencies;
+  };
+  using HandleKey = std::pair<InodeId, FileHandle>;
 
+  [[nodiscard]] LostLockSet ListLostLocks() const;
+  [[nodiscard]] LostLockInspection MakeInspection() const;
+  Task<LostLockSet> FindLostLocks(pid_t thread_id);
+  // Returns, by inode number, the lost locks whose holders can map one of `inode_numbers`.
+  Task<std::map<uint64_t, LostLockSet>> FindLocksOfMappers(std::set<uint64_t> inode_numbers);
+  // Whether a handle of `inode` has `value` for a lock that is still lost, or else no value for it.
+  [[nodiscard]] bool HasDependency(KernelInode inode, std::optional<bool> value) const;
+  // Has the stores that may rely on `lost_lock` refused while that still counts as lost.
+  Task<> WriteBackDependentPages(FileHandle lost_lock);
+  // Removes each previous mount once no process has one of its locked files open.
+  Task<> WatchPreviousMounts();
+
+  Runtime& runtime_;
+  Filesystem& filesystem_;
+  KernelCache& cache_;
   std::optional<std::string> device_;
-  absl::btree_map<std::pair<InodeId, FileHandle>, HandleUsers> users_;
+  std::unique_ptr<LockRegistry> registry_;
+  std::vector<PreviousMount> previous_mounts_;
+  absl::btree_map<HandleKey, HandleUsers> users_;
+  std::map<HandleKey, MappableHandle> mappable_handles_;
+  Semaphore mapper_inspection_mutex_{runtime_, 1};
   // Not the mount's pool, whose threads an inspection would occupy without a timeout.
   WorkerPool inspector_;
 };

@@ -8,7 +8,14 @@
 #include <string>
 #include <vector>
 
+#include "frontend/fuse/lock_registry.h"
+
 namespace diskbound {
+
+// The handles of lost locks.
+using LostLockSet = std::set<FileHandle>;
+// Stands for all locks of previous mounts.
+inline constexpr FileHandle kPreviousMountHandle = UINT64_MAX;
 
 // The threads that are known to have had a descriptor of one handle. A thread outside this PID
 // namespace has the id 0.
@@ -20,9 +27,6 @@ struct HandleUsers {
   pid_t locker = 0;
   // One of the two has closed a descriptor since the handle failed.
   bool is_closed_after_failure = false;
-  bool has_requested_lock = false;
-  // The handle was opened with O_RDWR, as a shared writable mapping requires.
-  bool may_have_mapping = false;
 };
 
 // An open handle of a file on which a lock has been lost.
@@ -32,23 +36,27 @@ struct InspectedHandle {
   uint64_t inode_number = 0;
   bool has_lost_lock = false;
   HandleUsers users;
+  FileHandle handle = 0;
 };
 
 // /proc shows the file of a descriptor, but not its handle. So a descriptor of a lost lock's file
 // counts as that lock's, unless its process or an ancestor that shares it has opened or locked
 // another handle of the file. journal/lost-locks.md has the alternatives.
 struct LostLockInspection {
-  // Whether the thread's process or one of its ancestors has a descriptor with a lost lock.
-  [[nodiscard]] bool HasLostLock(pid_t thread_id) const;
-  // Whether a process with a lost lock may have a mapping of the file `inode_number`, which the
-  // threads `openers` have opened. It does not read /proc/PID/maps: that blocks during a munmap(2),
-  // which may itself wait for a writeback.
-  [[nodiscard]] bool MayMapperHaveLostLock(uint64_t inode_number,
-                                           const std::vector<pid_t>& openers) const;
+  // Returns the lost locks of which the thread's process or an ancestor may have a descriptor.
+  [[nodiscard]] LostLockSet FindLostLocks(pid_t thread_id) const;
+  // Returns the processes that have a lost lock in that sense, without the unreadable ones.
+  [[nodiscard]] std::map<pid_t, LostLockSet> FindHolders() const;
 
   // The mount's, if it is known.
   std::optional<std::string> device;
   std::vector<InspectedHandle> handles;
+  std::vector<PreviousMount> previous_mounts{};
 };
+
+// Returns those of `inode_numbers` on `device` that the process may have mapped shared, or has open
+// with O_RDWR. Blocks as ListSharedMappings does.
+std::set<uint64_t> FindMappableFiles(pid_t process_id, const std::optional<std::string>& device,
+                                     const std::set<uint64_t>& inode_numbers);
 
 }  // namespace diskbound

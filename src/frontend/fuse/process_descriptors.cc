@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <linux/kcmp.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -47,6 +48,14 @@ std::optional<std::string> FindDevice(const std::string& mount_table,
   return std::nullopt;
 }
 
+// Whether the descriptor link `path` may lead to `device`, which can be unmounted or disconnected.
+bool MayBeOnDevice(const std::filesystem::path& path, const std::string& device) {
+  struct statx attributes{};
+  return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &attributes) == 0
+             ? device == fmt::format("{}:{}", attributes.stx_dev_major, attributes.stx_dev_minor)
+             : errno != ENOENT;
+}
+
 }  // namespace
 
 std::optional<std::string> FindMountDevice(const std::string& mount_point) {
@@ -75,9 +84,16 @@ bool HasThread(pid_t process_id, pid_t thread_id) {
          access(fmt::format("/proc/{}/task/{}", process_id, thread_id).c_str(), F_OK) == 0;
 }
 
-bool HasThreadExited(pid_t thread_id) {
-  const std::string status = ReadProcessFile(thread_id, "status");
-  return status.empty() || status.find("\nState:\tZ") != std::string::npos;
+std::vector<pid_t> ListProcesses() {
+  std::vector<pid_t> process_ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error);
+       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    if (const uint64_t process_id = ParseLeadingNumber(entry->path().filename().native())) {
+      process_ids.push_back(static_cast<pid_t>(process_id));
+    }
+  }
+  return process_ids;
 }
 
 Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id,
@@ -95,22 +111,37 @@ Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id,
     }
     RETURN_IF_ERROR(information);
     const uint64_t inode_number = ParseField(*information, "ino");
+    const uint64_t flags = ParseField(*information, "flags", 8);
     // Pipes and sockets have a mount that no process sees, and a link such as "pipe:[1]".
     std::error_code link_error;
-    if (inode_numbers.contains(inode_number) &&
-        (ParseField(*information, "flags", 8) & O_PATH) == 0 &&
+    if (inode_numbers.contains(inode_number) && (flags & O_PATH) == 0 &&
         std::filesystem::read_symlink(entry->path(), link_error).is_absolute() &&
-        (!device ||
-         FindDevice(ReadProcessFile(process_id, "mountinfo"), *information).value_or(*device) ==
-             *device)) {
-      descriptors.push_back(
-          {process_id, static_cast<int>(ParseLeadingNumber(number)), inode_number});
+        (!device || MayBeOnDevice(entry->path(), *device))) {
+      descriptors.push_back({process_id, static_cast<int>(ParseLeadingNumber(number)), inode_number,
+                             (flags & O_ACCMODE) == O_RDWR});
     }
   }
   if (error) {
     return MakeError(error.value());
   }
   return descriptors;
+}
+
+Result<std::set<uint64_t>> ListSharedMappings(pid_t process_id,
+                                              const std::optional<std::string>& device) {
+  ASSIGN_OR_RETURN(const std::string text, ReadTextFile(fmt::format("/proc/{}/maps", process_id)));
+  std::set<uint64_t> inode_numbers;
+  for (const auto line : absl::StrSplit(text, '\n')) {
+    // The address range, permissions, offset, major and minor device number, inode number and path.
+    const std::vector<std::string> fields =
+        absl::StrSplit(line, absl::MaxSplits(absl::ByAnyChar(" :"), 6));
+    if (fields.size() > 5 && fields[1].ends_with('s') &&
+        (!device || *device == fmt::format("{}:{}", ParseLeadingNumber(fields[3], 16),
+                                           ParseLeadingNumber(fields[4], 16)))) {
+      inode_numbers.insert(ParseLeadingNumber(fields[5]));
+    }
+  }
+  return inode_numbers;
 }
 
 bool IsSameDescription(const ProcessDescriptor& first, const ProcessDescriptor& second) {

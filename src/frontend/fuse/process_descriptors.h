@@ -17,6 +17,7 @@ struct ProcessDescriptor {
   pid_t process_id = 0;
   int number = 0;
   uint64_t inode_number = 0;
+  bool is_read_write = false;
 };
 
 // Returns "MAJOR:MINOR" of the topmost mount at `mount_point`.
@@ -26,15 +27,19 @@ std::optional<std::string> FindMountDevice(const std::string& mount_point);
 std::vector<pid_t> ListAncestry(pid_t thread_id);
 // `process_id` may be any thread of its process.
 bool HasThread(pid_t process_id, pid_t thread_id);
-// Whether the thread has ended, so that its children have another parent.
-bool HasThreadExited(pid_t thread_id);
+// Returns the processes of this PID namespace.
+std::vector<pid_t> ListProcesses();
 
-// Returns the descriptors, other than O_PATH ones, of the files `inode_numbers` on `device`. A
-// mount that the process does not see, as after `umount -l` or chroot(2), counts as `device`.
+// Returns the descriptors, other than O_PATH ones, of the files `inode_numbers` on `device`.
 // Without `device`, every mount counts.
 Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id,
                                                        const std::optional<std::string>& device,
                                                        const std::set<uint64_t>& inode_numbers);
+
+// Returns the inode numbers of the process's shared mappings on `device`, or on all devices without
+// it. Blocks while the process changes its mappings, which may itself wait for a request.
+Result<std::set<uint64_t>> ListSharedMappings(pid_t process_id,
+                                              const std::optional<std::string>& device);
 
 // Whether both are known to refer to one open file description. Blocks while either process is in
 // execve(2), which may itself wait for a FLUSH request.

@@ -127,7 +127,8 @@ TEST_P(LockFailureTest, WaiterSurvivesTheLossOfALocalHoldersLock) {
   ASSERT_EQ(SetLock(0, holder, LockMode::kExclusive), 0);
   ASSERT_EQ(SetLock(0, waiter, LockMode::kExclusive), EAGAIN);
   TakeOverPausedNode();
-  EXPECT_EQ(SetLock(0, holder, LockMode::kUnlocked), EIO);
+  EXPECT_EQ(SetLock(0, holder, LockMode::kUnlocked), 0);
+  EXPECT_EQ(SetLock(0, holder, LockMode::kExclusive), EIO);
   EXPECT_EQ(SetLock(0, waiter, LockMode::kExclusive), 0);
   ASSERT_OK(Run(0, GetFilesystem(0).MakeNode(MakeHolder(waiter), {root, "file"}, S_IFREG)));
 }

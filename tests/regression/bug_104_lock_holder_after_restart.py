@@ -1,0 +1,32 @@
+"""A process whose lock ended with a mount changes nothing through the node's next mount."""
+
+import fcntl
+import os
+import signal
+
+from harness import expect_equal, get_outcome, read_file, register_case, write_file
+from lock_calls import open_locked_file
+from mapped_stores import store_and_sync
+from system_calls import Mapping
+
+
+@register_case("SIGKILL", "SIGTERM")
+def check_only_holder_is_refused(cluster, variant):
+    (root,) = cluster.start_nodes("node", lease_seconds=20)
+    write_file(f"{root}/stale", b"stale")
+    holder, former_holder = cluster.start_client(), cluster.start_client()
+    lock = holder.run_call(open_locked_file, f"{root}/lock")
+    former_lock = former_holder.run_call(open_locked_file, f"{root}/other_lock")
+    former_holder.run_call(fcntl.flock, former_lock, fcntl.LOCK_UN)
+    for _ in range(2):
+        cluster.stop_node("node", signal.Signals[variant])
+        cluster.mount_node("node")
+
+    paths = (f"{root}/stale", f"{root}/catalog")
+    expect_equal(former_holder.get_outcome(write_file, paths[1], b"newer"), "ok", "a bystander")
+    expect_equal(holder.get_outcome(os.rename, *paths), "EIO", "the holder's rename")
+    mapping = holder.run_call(Mapping, holder.run_call(os.open, paths[1], os.O_RDWR))
+    expect_equal(holder.get_outcome(store_and_sync, mapping, b"stale"), "EIO", "the holder's msync")
+    expect_equal(get_outcome(read_file, paths[1]), b"newer", "the catalog")
+    holder.get_outcome(os.close, lock)
+    expect_equal(holder.get_outcome(os.rename, *paths), "ok", "a rename after the close")

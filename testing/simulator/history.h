@@ -89,6 +89,10 @@ struct Operation {
   [[nodiscard]] bool MayChangeNamespace() const;
   // A truncation to `size`, by kTruncate or by kOpen.
   [[nodiscard]] bool IsTruncation() const;
+  // Whether its result shows that its handle has not failed. An unlock succeeds through any handle.
+  [[nodiscard]] bool ConfirmsHandle() const {
+    return HasSucceeded() && (type != OperationType::kSetLock || lock.mode != LockMode::kUnlocked);
+  }
   // The values that a change of an inode commits.
   [[nodiscard]] CommittedValues GetRequestedValues() const;
   // The bytes of a write, an extended attribute or the target of a symbolic link. They follow from

@@ -101,7 +101,7 @@ Status CheckHold(const FileOperations& operations, const std::vector<Hold>& hold
     }
   }
   for (const Operation* later : operations) {
-    if (grant.HasSucceeded() && later->opener == grant.opener && later->HasSucceeded() &&
+    if (grant.HasSucceeded() && later->opener == grant.opener && later->ConfirmsHandle() &&
         later->first_incarnation > grant.incarnation && later->invocation_tick <= hold.owner_end) {
       return MakeViolation("a handle hid the loss of its lock", *later);
     }

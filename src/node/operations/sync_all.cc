@@ -34,15 +34,17 @@ Task<Status> CommitAllFiles(Node& node, Session& session) {
 
 }  // namespace
 
+uint64_t Filesystem::GetLossCount() const { return node_->lost_writes.GetLossCount(); }
+
 Task<Status> Filesystem::CommitAllWrites() {
-  const uint64_t loss_count = node_->lost_writes.GetLossCount();
+  const uint64_t loss_count = GetLossCount();
   // An idle mount must not delay sync(2) or umount(2) during an outage.
   if (std::ranges::any_of(node_->locks.GetHeldLocks(), [](const auto& entry) {
         return entry.second.file->buffer->HasWrites();
       })) {
     CO_RETURN_IF_ERROR(co_await RunCall<CommitAllFiles>(*node_, CallType::kFileChange));
   }
-  co_return node_->lost_writes.GetLossCount() == loss_count
+  co_return GetLossCount() == loss_count
       ? Status()
       : MakeError(ErrorKind::kDataLoss, "unsynced writes were lost");
 }

@@ -47,6 +47,11 @@ bool ReadsAtFilePosition(const SystemCall& call) {
          (call.number == SYS_preadv2 && call.arguments[3] == UINT64_MAX);
 }
 
+bool WritesAtFilePosition(const SystemCall& call) {
+  return call.IsAnyOf({SYS_write, SYS_writev}) ||
+         (call.number == SYS_pwritev2 && call.arguments[3] == UINT64_MAX);
+}
+
 }  // namespace
 
 bool SystemCall::IsAnyOf(std::initializer_list<int64_t> numbers) const {
@@ -78,6 +83,14 @@ std::optional<uint64_t> SystemCall::GetReadOffset() const {
   }
   const bool has_offset = number == SYS_pread64 || number == SYS_preadv || number == SYS_preadv2;
   return has_offset ? std::optional(arguments[3]) : std::nullopt;
+}
+
+std::optional<uint64_t> SystemCall::GetWriteOffset() const {
+  if (WritesAtFilePosition(*this)) {
+    return file_position;
+  }
+  return IsAnyOf({SYS_pwrite64, SYS_pwritev, SYS_pwritev2}) ? std::optional(arguments[3])
+                                                            : std::nullopt;
 }
 
 std::optional<int> SystemCall::GetOpenFlags() const {
@@ -154,7 +167,7 @@ SystemCall InspectThread(pid_t thread_id) {
   if (program_counter == 0) {
     return {SystemCall::State::kUringWorker};
   }
-  if (ReadsAtFilePosition(call)) {
+  if (ReadsAtFilePosition(call) || WritesAtFilePosition(call)) {
     std::istringstream information(
         ReadThreadFile(thread_id, fmt::format("fdinfo/{}", static_cast<int>(call.arguments[0]))));
     std::string label;

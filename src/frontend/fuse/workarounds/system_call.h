@@ -37,6 +37,8 @@ struct SystemCall {
   [[nodiscard]] int GetWriteFlags() const;
   // Returns the file offset at which a call of the read(2) family started.
   [[nodiscard]] std::optional<uint64_t> GetReadOffset() const;
+  // Likewise for the write(2) family.
+  [[nodiscard]] std::optional<uint64_t> GetWriteOffset() const;
   // Returns the flags of open(2), creat(2) or openat(2).
   [[nodiscard]] std::optional<int> GetOpenFlags() const;
   // Returns the paths that the call walks, or nothing if they are unknown.
@@ -46,7 +48,7 @@ struct SystemCall {
   // -1 if the call is unknown.
   int64_t number = -1;
   std::array<uint64_t, 6> arguments{};
-  // Set for a read at the file position, which the kernel advances only when the call returns.
+  // Set for I/O at the file position, which the kernel advances only when the call returns.
   std::optional<uint64_t> file_position;
 };
 

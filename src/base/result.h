@@ -5,6 +5,7 @@
 
 #include <cerrno>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <tl/expected.hpp>
@@ -66,6 +67,8 @@ struct Error {
   int code = 0;
   std::string message;
   ErrorKind kind = ErrorKind::kPosix;
+  // The number of the sector whose contents or medium error caused the failure, if it is known.
+  std::optional<uint64_t> sector{};
 
   // Returns `message`, or the text of `code` if there is none.
   [[nodiscard]] std::string ToString() const;

@@ -570,6 +570,26 @@ TEST_P(SectorSweepTest, OldDirectoryOfARebuildHidesNoFileAndAcceptsNone) {
   }
 }
 
+TEST_P(SectorSweepTest, RepairIsolatesNothingForAnErrorOfAJournal) {
+  for (const char* const path : {"tiles", "scenes/small"}) {
+    SCOPED_TRACE(path);
+    SweptVolume swept = CopyVolume();
+    const InodeId id = swept.LookUp(*swept.first, path).value().id;
+    const Slot slot =
+        swept.volume.ReadRecord<Slot>(Superblock::GetSlotAddress(SlotIndex(0))).value();
+    int refusal_count = 0;
+    swept.volume.lun.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+      plan.is_refused = command.kind == Command::Kind::kCompareAndWrite &&
+                        command.sector == superblock_.GetJournalAddress(slot.incarnation).sector &&
+                        refusal_count++ < 3;
+    });
+    EXPECT_EQ(swept.Repair(*swept.first, path).value_or(""), "");
+    EXPECT_GT(refusal_count, 0);
+    swept.volume.RefuseSectors({});
+    EXPECT_EQ(swept.LookUp(*swept.second, path).value_or(Attributes()).id, id);
+  }
+}
+
 TEST_P(SectorSweepTest, RepairNeedsRootAndLeavesIntactEntries) {
   SweptVolume swept = CopyVolume();
   EXPECT_EQ(swept.Repair(*swept.first, "tiles").value_or("error"), "");

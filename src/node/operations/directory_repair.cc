@@ -58,7 +58,9 @@ Task<Result<BucketView>> InspectBucket(Node& /*node*/, Session& session, RecordA
     CO_ASSIGN_OR_RETURN(view, ViewBucket(*version));
     co_return Status();
   };
-  CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await KeepsMeetingDamage(session, read));
+  CO_ASSIGN_OR_RETURN(
+      const bool is_damaged,
+      co_await KeepsMeetingDamage(session, GetContainingBlock(address.sector), read));
   view.is_damaged = is_damaged;
   co_return view;
 }
@@ -67,9 +69,12 @@ Task<Result<bool>> IsStateDamaged(Node& node, Session& session, InodeId id) {
   const auto read = [&]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
                         co_await node.reader.Read(id.GetAddress(kDirectoryStateIndex)));
-    co_return version->Is<DirectoryState>() ? Status() : MakeError(ErrorKind::kCorruption);
+    co_return version->Is<DirectoryState>()
+        ? Status()
+        : MakeDamageError(ErrorKind::kCorruption, version->address.sector,
+                          "invalid directory state");
   };
-  co_return co_await KeepsMeetingDamage(session, read);
+  co_return co_await KeepsMeetingDamage(session, id.block, read);
 }
 
 // Gets the addresses of a bucket and, unless that is the root, of its parent. Returns the bucket.

@@ -116,10 +116,13 @@ Task<Result<DirectoryEntry>> FindEntryForRepair(Node& node, Session& session,
   co_return entry;
 }
 
-Task<Result<bool>> KeepsMeetingDamage(Session& session, absl::FunctionRef<Task<Status>()> access) {
+Task<Result<bool>> KeepsMeetingDamage(Session& session, BlockNumber block,
+                                      absl::FunctionRef<Task<Status>()> access) {
   constexpr int kAttemptCount = 3;
   for (int attempt = 1;; ++attempt) {
-    if (const Status status = co_await access(); !IsDamage(status)) {
+    const Status status = co_await access();
+    const std::optional<uint64_t> sector = IsDamage(status) ? status.error().sector : std::nullopt;
+    if (!sector || GetContainingBlock(SectorNumber(*sector)) != block) {
       co_return status.map([] { return false; });
     }
     if (attempt == kAttemptCount) {
@@ -138,7 +141,7 @@ Task<Result<bool>> IsInodeDamaged(Node& node, Session& session, InodeId id) {
     co_return Status();
   };
   co_return co_await KeepsMeetingDamage(
-      session, [&] { return session.Run(rewrite_inode, Visibility::kInternal); });
+      session, id.block, [&] { return session.Run(rewrite_inode, Visibility::kInternal); });
 }
 
 EntryName LostAndFound::GetEntryName(InodeId isolated_id, uint32_t index) const {

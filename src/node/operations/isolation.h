@@ -18,8 +18,10 @@ Task<Result<EntryEditor::Position>> LocateExistingEntry(Node& node, EntryEditor&
 Task<Result<DirectoryEntry>> FindEntryForRepair(Node& node, Session& session,
                                                 const Credentials& caller, const EntryName& name);
 
-// Returns whether `access` fails with damage in each of a few attempts.
-Task<Result<bool>> KeepsMeetingDamage(Session& session, absl::FunctionRef<Task<Status>()> access);
+// Returns whether `access` fails with damage of `block` in each of a few attempts. Damage of
+// any other block, such as a journal's, is an error.
+Task<Result<bool>> KeepsMeetingDamage(Session& session, BlockNumber block,
+                                      absl::FunctionRef<Task<Status>()> access);
 
 // Returns whether the linked inode `id` cannot be read or written. One that has been unlinked
 // counts too, so the caller must find its entry again afterwards.

@@ -8,8 +8,10 @@ namespace diskbound {
 
 tl::unexpected<Error> MakeDamageError(ErrorKind kind, SectorNumber sector,
                                       std::string_view description) {
-  return MakeError(kind, "{} {} (block {}): {}", kDamagePrefix, sector, GetContainingBlock(sector),
-                   description);
+  tl::unexpected<Error> error = MakeError(kind, "{} {} (block {}): {}", kDamagePrefix, sector,
+                                          GetContainingBlock(sector), description);
+  error.value().sector = sector.GetValue();
+  return error;
 }
 
 tl::unexpected<Error> ReportDamage(SectorNumber sector, std::string_view description,

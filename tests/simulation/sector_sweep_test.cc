@@ -590,6 +590,19 @@ TEST_P(SectorSweepTest, RepairIsolatesNothingForAnErrorOfAJournal) {
   }
 }
 
+TEST_P(SectorSweepTest, OldDirectoryAcceptsNoFileBelowADamagedInteriorBucket) {
+  SweptVolume swept = CopyVolume();
+  TestNode& first = *swept.first;
+  ExpectFiles(swept, first, {});
+  const InodeId id = swept.LookUp(first, "tiles").value().id;
+  swept.volume.RefuseSectors({id.GetAddress(kRootBucketIndex).sector});
+  ASSERT_OK(swept.Repair(*swept.second, "tiles"));
+  const EntryName entry = {id, "new"};
+  EXPECT_TRUE(HasErrorCode(
+      swept.Run(first, first.filesystem.MakeNode(swept.root, entry, S_IFREG, 0)), EIO));
+  ExpectConsistencyAfterHealing(swept);
+}
+
 TEST_P(SectorSweepTest, RepairNeedsRootAndLeavesIntactEntries) {
   SweptVolume swept = CopyVolume();
   EXPECT_EQ(swept.Repair(*swept.first, "tiles").value_or("error"), "");

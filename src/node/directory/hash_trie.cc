@@ -159,6 +159,12 @@ Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name,
   }
 }
 
+Task<Status> HashTrie::VerifyPath(InodeId directory, std::string_view name) {
+  interiors_.Erase(directory.GetAddress(kRootBucketIndex).sector);
+  CO_RETURN_IF_ERROR(co_await FindLeaf(directory, name, /*allows_cached=*/false));
+  co_return Status();
+}
+
 Task<Error> HashTrie::ClassifyMissingRoot(InodeId directory) {
   const Result<Inode> inode = co_await reader_.ReadValue<Inode>(directory.GetAddress());
   if (!inode) {

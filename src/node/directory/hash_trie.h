@@ -45,6 +45,9 @@ class HashTrie {
   // cache. Fails with ENOENT if the directory has been removed.
   Task<Result<Leaf>> FindLeaf(InodeId directory, std::string_view name, bool allows_cached);
 
+  // Fails unless a node without a cache can reach the leaf of `name`.
+  Task<Status> VerifyPath(InodeId directory, std::string_view name);
+
   // Reads the sector that probably holds the leaf of `name` into the cache, and ignores errors.
   // FindLeaf reads eight times as much, to save an occasional round trip.
   Task<> RefreshLeaf(InodeId directory, std::string_view name);

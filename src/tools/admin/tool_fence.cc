@@ -109,15 +109,27 @@ Task<Status> ToolFence::FindPredecessors() {
 
 // Any mkfs that finishes after this read has found this tool's entry.
 Task<Status> ToolFence::CheckVolumeIsUnchanged() {
+  bool has_readable_sector = false;
   for (const SectorNumber sector : {kSuperblockSector, kSuperblockCopySector}) {
-    CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await volume_.ReadSectorsOrZeros(sector, 1));
-    if (const Result<Superblock> current = DecodeSuperblock(CopySector(bytes))) {
+    const Result<Sector> bytes = co_await volume_.ReadSector(sector);
+    if (HasErrorCode(bytes, EIO)) {
+      continue;
+    }
+    CO_RETURN_IF_ERROR(bytes);
+    has_readable_sector = true;
+    if (const Result<Superblock> current = DecodeSuperblock(*bytes)) {
       co_return current->uuid == expected_superblock_.uuid
           ? Status()
           : MakeError(ESTALE, "the device was formatted after this command started");
     }
   }
-  co_return Status();
+  if (has_readable_sector || (kind_ == ToolKind::kMkfs && were_hosts_reset_)) {
+    co_return Status();
+  }
+  co_return MakeError(
+      EIO, "cannot read the superblock in sector {} or {}{}", kSuperblockSector,
+      kSuperblockCopySector,
+      kind_ == ToolKind::kMkfs ? "; if no host uses the device, add --hosts-were-reset" : "");
 }
 
 Task<Status> ToolFence::FencePredecessors(ToolTable table, uint64_t own_id) {

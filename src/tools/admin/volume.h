@@ -23,7 +23,8 @@ Task<Status> RunConcurrently(uint64_t count, size_t concurrency,
 struct AdminVolume {
   // Fails like ReadSuperblock.
   static Task<Result<AdminVolume>> Open(Runtime& runtime, BlockDevice& device);
-  // Like Open, but uses the first intact copy if the superblock is damaged.
+  // Like Open, but uses the first intact copy if the superblock is damaged. If it finds none and
+  // a sector that may hold one is unreadable, it fails with EIO.
   static Task<Result<AdminVolume>> OpenWithFallback(Runtime& runtime, BlockDevice& device);
 
   // Bisects a refused read, so an error names the first unreadable sector. With

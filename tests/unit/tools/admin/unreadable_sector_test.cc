@@ -14,11 +14,14 @@ class ToolMediumErrorTest : public testing::Test, public SampleVolume {
  protected:
   static constexpr SlotIndex kUnusedSlot{3};
 
+  static bool CoversSector(const Command& command, SectorNumber sector) {
+    return command.sector <= sector && sector < command.sector + command.GetSize() / kSectorSize;
+  }
+
   // As on a disk, a plain write repairs the sector.
   void MakeUnreadable(SectorNumber sector) {
     device.intercept = [sector, is_repaired = false](const Command& command) mutable {
-      const bool is_affected =
-          command.sector <= sector && sector < command.sector + command.GetSize() / kSectorSize;
+      const bool is_affected = CoversSector(command, sector);
       is_repaired = is_repaired || (is_affected && command.kind == Command::Kind::kWrite);
       return is_affected && !is_repaired ? std::optional(IoStatus::kFailed) : std::nullopt;
     };
@@ -66,6 +69,34 @@ TEST_F(ToolMediumErrorTest, MkfsWritesNothingIfItCannotCloseAJournal) {
   EXPECT_TRUE(runtime.Run(ReadToolTable(opened)).value().entries.empty());
   device.sectors[kToolTableSector] = sectors.at(kToolTableSector);
   EXPECT_TRUE(device.sectors == sectors);
+}
+
+TEST_F(ToolMediumErrorTest, MkfsDoesNotTakeUnreadableSuperblocksForNoVolume) {
+  std::set<SectorNumber> unreadable = {kSuperblockSector, kSuperblockCopySector,
+                                       GetSecondCopySector(superblock)};
+  device.intercept = [&](const Command& command) {
+    const bool is_refused = command.kind == Command::Kind::kRead &&
+                            std::ranges::any_of(unreadable, std::bind_front(CoversSector, command));
+    return is_refused ? std::optional(IoStatus::kFailed) : std::nullopt;
+  };
+  for (; !unreadable.empty(); unreadable.erase(unreadable.begin())) {
+    const auto sectors = device.sectors;
+    ASSERT_THAT(GetErrorText(Reformat(false)), HasSubstr("--hosts-were-reset"));
+    EXPECT_TRUE(device.sectors == sectors);
+    device.sectors.erase(*unreadable.begin());
+  }
+  unreadable = {kSuperblockSector, kSuperblockCopySector};
+  EXPECT_THAT(Reformat(true), Succeeds());
+}
+
+TEST_F(ToolMediumErrorTest, GrowDoesNotTakeUnreadableSuperblocksForItsOwnVolume) {
+  device.Resize(128 << 20);
+  device.intercept = [](const Command& command) {
+    const bool is_refused =
+        CoversSector(command, kSuperblockSector) || CoversSector(command, kSuperblockCopySector);
+    return is_refused ? std::optional(IoStatus::kFailed) : std::nullopt;
+  };
+  EXPECT_THAT(GetErrorText(runtime.Run(GrowVolume(volume))), HasSubstr("cannot read"));
 }
 
 TEST_F(ToolMediumErrorTest, MkfsTellsABlankDeviceFromAnUnreadableOne) {

@@ -82,7 +82,7 @@ struct Analysis {
         options(check_options),
         suspects(known_suspects),
         plans_repair(should_plan_repair),
-        reader(volume, VolumeReader::Mode::kOffline),
+        reader(volume, plans_repair ? VolumeReader::Mode::kRepair : VolumeReader::Mode::kOffline),
         shared_owned_blocks(std::move(block_set)) {}
 
   // For a problem with the blocks or records from `block` on.

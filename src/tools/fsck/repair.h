@@ -21,7 +21,8 @@ struct RepairReport {
 // until another call has finished. Pools stay in quarantine. Detached files and directories move
 // to /lost+found, and so do files that have lost extents.
 //
-// Fails like CheckVolume, and with EIO if the device cannot read a sector of metadata.
+// Fails like CheckVolume, and with EIO if the device cannot read a sector on which a
+// change could depend.
 // `options.detect_activity` is ignored.
 //
 // The blocks of a damaged pool record are unknown and become free. If its node cannot be fenced,

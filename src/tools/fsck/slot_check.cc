@@ -59,9 +59,9 @@ class SlotCheck {
     for (uint32_t record = 0; record < superblock_.open_record_count; ++record) {
       DecodeOrReset<OpenList>("open file list", superblock_.GetOpenListAddress(index_, record));
     }
-    CO_ASSIGN_OR_RETURN(const Bytes pin_lists,
-                        co_await analysis_.volume.ReadSectorsOrZeros(
-                            GetPinListAddress(superblock_, index_, 0).sector, kPinListCount));
+    Bytes pin_lists(kPinListCount * kSectorSize);
+    CO_RETURN_IF_ERROR(co_await analysis_.reader.ReadMetadata(
+        GetPinListAddress(superblock_, index_, 0).sector, pin_lists));
     for (uint32_t list = 0; list < kPinListCount; ++list) {
       // Zeros stand for a list that has never been written.
       if (!IsZero(GetSector(pin_lists, list))) {

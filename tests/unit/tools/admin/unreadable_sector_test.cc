@@ -124,6 +124,55 @@ TEST_F(ToolMediumErrorTest, CheckGivesAReportAndRepairNamesTheSector) {
   }
 }
 
+TEST_F(ToolMediumErrorTest, RepairLosesNothingToATemporaryReadError) {
+  // Returns nothing if the repair has no read with the index `failing_read_index`.
+  const auto repair_and_read = [](int failing_read_index) -> std::optional<std::multiset<Bytes>> {
+    SampleVolume sample;
+    const auto run_repair = [&] {
+      return sample.runtime.Run(
+          RepairVolume(sample.runtime, sample.device, {}, /*were_hosts_reset=*/true));
+    };
+    sample.FlipBit(GetFirstSector(sample.GetInode(sample.scene).extents[1].block));
+    const Extent shared = sample.GetInode(sample.file).extents[0];
+    sample.EditInode(sample.ListDirectory(sample.tiles).at("7.png"),
+                     [&](Inode& inode) { inode.extents[0] = shared; });
+    int read_count = 0;
+    std::optional<SectorNumber> unreadable;
+    sample.device.intercept = [&](const Command& command) -> std::optional<IoStatus> {
+      // The fixed records and the batches of inodes would only multiply the duration.
+      const bool is_counted = command.kind == Command::Kind::kRead &&
+                              command.sector > GetSecondCopySector(sample.superblock) &&
+                              command.GetSize() != 2 * kSectorSize;
+      if (is_counted && read_count++ == failing_read_index) {
+        unreadable = command.sector;
+      }
+      if (!unreadable || !CoversSector(command, *unreadable)) {
+        return std::nullopt;
+      }
+      // The error lasts until the bisection has found its sector.
+      if (command.GetSize() == kSectorSize) {
+        unreadable.reset();
+      }
+      return IoStatus::kFailed;
+    };
+    std::ignore = run_repair();
+    sample.device.intercept = nullptr;
+    EXPECT_EQ(FormatProblems(run_repair().value().after), "");
+    EXPECT_NE(sample.GetInode(sample.linked).extended_attributes.block, kNoBlock);
+    std::multiset<Bytes> contents;
+    for (auto& [path, bytes] : sample.ReadAllFiles()) {
+      contents.insert(std::move(bytes));
+    }
+    return read_count > failing_read_index ? std::optional(contents) : std::nullopt;
+  };
+  const auto expected = repair_and_read(-1);
+  int index = 0;
+  for (; const auto actual = repair_and_read(index); ++index) {
+    ASSERT_TRUE(actual == expected && !HasFailure()) << "read " << index;
+  }
+  EXPECT_GT(index, 100);
+}
+
 TEST_F(ToolMediumErrorTest, RepairIgnoresSectorsThatTheVolumeDoesNotNeed) {
   for (const SectorNumber sector :
        {SectorNumber{5}, superblock.GetJournalTableSector(), GetSecondCopySector(superblock)}) {

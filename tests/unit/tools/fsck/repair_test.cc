@@ -229,6 +229,36 @@ TEST_F(RepairTest, LockYieldsToNodeThatJoinedBeforeFlagWasSet) {
   EXPECT_FALSE(Get<Journal>(superblock.GetJournalAddress(live)).is_closed);
 }
 
+TEST_F(RepairTest, RebuiltVolumeRecordKeepsTheSize) {
+  const RecordAddress address = Superblock::GetVolumeAddress();
+  const uint64_t group_count = Get<VolumeRecord>(address).group_count;
+  device.Resize(256 << 20);
+  device.sectors.erase(address.sector);
+  EXPECT_EQ(RunRepair(*this).value().before.problem_count, 1);
+  EXPECT_EQ(Get<VolumeRecord>(address).group_count, group_count);
+}
+
+TEST_F(RepairTest, VolumeRecordWithoutBackupCoversAllRegionsAndFiles) {
+  const RecordAddress address = Superblock::GetVolumeAddress();
+  const uint64_t region_count = superblock.GetRegionCount(Get<VolumeRecord>(address).group_count);
+  device.Resize(256 << 20);
+  AddFile(root, "large", 40, kMaxExtentBlockCount);
+  const auto files = ReadAllFiles();
+  const auto rebuild_record = [&] {
+    device.sectors.erase(address.sector);
+    device.sectors.erase(Superblock::GetVolumeBackupAddress().sector);
+    ASSERT_THAT(RunRepair(*this), Succeeds());
+    ExpectRepaired(*this, files, 0);
+  };
+  rebuild_record();
+  EXPECT_EQ(superblock.GetRegionCount(Get<VolumeRecord>(address).group_count), region_count);
+  for (uint64_t region = 0; region < region_count; ++region) {
+    device.sectors.erase(superblock.GetRegionAddress(region).sector);
+  }
+  rebuild_record();
+  EXPECT_EQ(Get<VolumeRecord>(address).group_count, 2);
+}
+
 TEST_F(RepairTest, KeepsFormerNamesInPrivateLostAndFound) {
   AddDirectory(root, "lost+found");
   const InodeId tile = ListDirectory(tiles).at("7.png");

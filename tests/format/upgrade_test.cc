@@ -1,5 +1,6 @@
 // Upgrades the full, crashed volumes that check_old_release.py made with released executables.
 #include "format/key_records.h"
+#include "format/root_mirror.h"
 #include "format/sector_faults.h"
 #include "format/slot_area.h"
 #include "format/test_volume.h"
@@ -83,6 +84,16 @@ class UpgradeTest : public testing::TestWithParam<ReleaseImage> {
       const Sector bytes = volume.lun.GetStore().ReadSector(sector);
       ASSERT_EQ(Bytes(bytes.end() - kRecordCapacity, bytes.end()), expected) << "sector " << sector;
     }
+  }
+
+  // The sectors that no node can convert later.
+  [[nodiscard]] std::set<SectorNumber> ListRequiredSectors() const {
+    std::set<SectorNumber> sectors = {kSuperblockSector, kSuperblockCopySector,
+                                      GetSecondCopySector(old_superblock)};
+    for (const auto& [primary, mirror] : GetMirroredRecords(old_superblock)) {
+      sectors.insert({primary.sector, mirror.sector});
+    }
+    return sectors;
   }
 
   [[nodiscard]] SectorNumber GetJournalSector(SlotIndex slot) const {
@@ -261,7 +272,7 @@ TEST_P(UpgradeTest, SkipsARefusedSectorThatMayWorkAgainLater) {
   ASSERT_OK(upgraded.RunUpgrade());
   const Superblock superblock = upgraded.GetSuperblock();
   for (const SectorNumber sector :
-       {kSuperblockSector, kSuperblockCopySector, Superblock::GetSlotAddress(SlotIndex(4)).sector,
+       {Superblock::GetSlotAddress(SlotIndex(4)).sector,
         Superblock::GetSlotAddress(kPausedSlot).sector, GetJournalSector(SlotIndex(0)),
         superblock.GetJournalBackupAddress(kFirstIncarnation).value().sector,
         superblock.GetKeyAddress(0, SlotIndex(4)).sector}) {
@@ -270,12 +281,6 @@ TEST_P(UpgradeTest, SkipsARefusedSectorThatMayWorkAgainLater) {
       TestVolume volume(image);
       volume.RefuseSectors({sector}, refuses_reads);
       const Result<UpgradeReport> report = volume.RunUpgrade();
-      if (sector == kSuperblockSector && !refuses_reads) {
-        // The repair of an old release would read that superblock and destroy converted records.
-        EXPECT_THAT(report, FailsWithText(EIO, "superblock"));
-        ExpectUsableByOldRelease(volume);
-        continue;
-      }
       ASSERT_OK(report);
       EXPECT_THAT(report->skipped_sectors, testing::ElementsAre(sector));
       // Format 1 has no other copy of a journal.
@@ -289,7 +294,41 @@ TEST_P(UpgradeTest, SkipsARefusedSectorThatMayWorkAgainLater) {
   }
 }
 
-TEST_P(UpgradeTest, NoUnreadableSectorOrBlockPreventsIt) {
+TEST_P(UpgradeTest, SkipsNoSuperblockAndNoRecordOfTheRoot) {
+  for (const SectorNumber sector : ListRequiredSectors()) {
+    for (const bool refuses_reads : {false, true}) {
+      SCOPED_TRACE(fmt::format("sector {}, refuses_reads {}", sector, refuses_reads));
+      TestVolume volume(image);
+      volume.RefuseSectors({sector}, refuses_reads);
+      ASSERT_THAT(volume.RunUpgrade(), FailsWithText(EIO, fmt::format("sector {}:", sector)));
+      ExpectUsableByOldRelease(volume);
+      volume.RefuseSectors({});
+      ASSERT_OK(volume.RunUpgrade());
+      volume.ExpectNoProblem();
+      EXPECT_THAT(volume.RunCheck().missing_labels, testing::IsEmpty());
+    }
+  }
+}
+
+// An earlier release's upgrade could skip a copy.
+TEST_P(UpgradeTest, RepairRestoresNoSuperblockOfThePreviousFormat) {
+  TestVolume volume(image);
+  ASSERT_OK(volume.RunUpgrade());
+  const auto damage_superblocks = [&](std::initializer_list<SectorNumber> outdated_sectors) {
+    volume.lun.GetStore().Write(kSuperblockSector, Sector());
+    for (const SectorNumber sector : outdated_sectors) {
+      volume.lun.GetStore().Write(sector, image.ReadSector(kSuperblockSector));
+    }
+  };
+  damage_superblocks({kSuperblockCopySector});
+  ASSERT_OK(volume.RunRepair());
+  ExpectOriginalFiles(volume);
+  damage_superblocks({kSuperblockCopySector, GetSecondCopySector(old_superblock)});
+  volume.lun.SetWriteObserver([](auto&&...) { ADD_FAILURE() << "a sector was written"; });
+  EXPECT_THAT(volume.RunRepair(), FailsWithText(EUCLEAN, "format version"));
+}
+
+TEST_P(UpgradeTest, NoOtherUnreadableSectorOrBlockPreventsIt) {
   std::set<SectorNumber> sectors = {kToolTableSector, Superblock::GetVolumeBackupAddress().sector};
   // The upgrade touches no other sector.
   for (const auto& [sector, contents] : RecordUpgrade()) {
@@ -306,6 +345,11 @@ TEST_P(UpgradeTest, NoUnreadableSectorOrBlockPreventsIt) {
       volume.RefuseSectors({});
       volume.lun.GetStore().Write(record_sector, Sector());
       ASSERT_OK(volume.RunRepair());
+    } else if (std::ranges::any_of(ListRequiredSectors(),
+                                   [&](SectorNumber sector) { return fault.contains(sector); })) {
+      EXPECT_THAT(volume.RunUpgrade(/*were_hosts_reset=*/true), FailsWithText(EIO, "cannot read"));
+      ExpectUsableByOldRelease(volume);
+      volume.RefuseSectors({});
     }
     ASSERT_OK(volume.RunUpgrade(/*were_hosts_reset=*/true));
     // Format 1 also has no other copy of a journal, and in these images one block holds all slots.

@@ -382,6 +382,34 @@ TEST_P(UpgradeTest, UnreadableOrInvalidVolumeRecordNeedsARepair) {
   ExpectOriginalFiles(volume);
 }
 
+TEST_P(UpgradeTest, RepairBeforeItWritesOnlyRecordsOfThePreviousFormat) {
+  constexpr uint8_t kLastFormat1Type = 17;
+  TestVolume volume(image);
+  const SectorNumber record_sector = Superblock::GetVolumeAddress().sector;
+  // The loss of the largest file leaves room for lost+found.
+  const VolumeView view(image, old_superblock);
+  for (BlockNumber block = old_superblock.GetFirstBlock(0);
+       GetFirstSector(block) < SectorNumber(image.GetSectorCount()); ++block) {
+    const auto record = view.ReadImage(GetFirstSector(block));
+    if (record && DecodeBody<Inode>(record->body).value_or(Inode()).size > 1 << 20) {
+      volume.lun.GetStore().Write(GetFirstSector(block), Sector());
+    }
+  }
+  volume.lun.SetWriteObserver([&](const LunCommand&, SectorNumber sector, auto bytes) {
+    if (DecodeRecord(CopySector(bytes), old_superblock.volume_key, sector)) {
+      EXPECT_LE(bytes[kSectorSize - kRecordCapacity], kLastFormat1Type) << "sector " << sector;
+    }
+  });
+  ASSERT_OK(volume.RunRepair());
+  for (const SectorNumber sector :
+       {record_sector, old_superblock.GetRootInode().GetAddress(kRootBucketIndex).sector}) {
+    volume.lun.GetStore().Write(sector, Sector());
+  }
+  // These names do not fit into one bucket.
+  EXPECT_EQ(volume.RunRepair().value().salvaged_inode_count, 24);
+  volume.ExpectNoProblem();
+}
+
 TEST_P(UpgradeTest, FilesSurviveTheLossOfEveryOldJournal) {
   TestVolume volume(image);
   ASSERT_OK(volume.RunUpgrade());

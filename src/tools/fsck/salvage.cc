@@ -92,7 +92,10 @@ class Salvage {
       co_return MakeError(ENOSPC);
     }
     CO_ASSIGN_OR_RETURN(const BlockPointer block, AllocateRecordBlock());
-    const HashInput input = ChooseHashInput(leaf.bucket.entries, leaf.depth);
+    // Format 1 has no bucket that hashes stems.
+    const HashInput input = superblock_.format_version == 1
+                                ? HashInput::kName
+                                : ChooseHashInput(leaf.bucket.entries, leaf.depth);
     std::array<LeafBucket, kSectorsPerBlock> children;
     for (const DirectoryEntry& entry : leaf.bucket.entries) {
       children[NameHash(entry.name, superblock_.volume_key).GetChildIndex(input, leaf.depth)]

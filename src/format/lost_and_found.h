@@ -1,6 +1,9 @@
 // The names under which an online repair keeps what it cannot read.
 #pragma once
 
+#include <sys/stat.h>
+
+#include <cstdint>
 #include <string_view>
 
 namespace diskbound {
@@ -9,5 +12,11 @@ namespace diskbound {
 inline constexpr std::string_view kLostAndFoundName = "lost+found";
 // Starts the name of an isolated inode in that directory, and is followed by its number.
 inline constexpr std::string_view kIsolatedNamePrefix = "damaged-";
+
+// Whether only root can enter the inode. Anybody who can write to the root directory can give
+// another directory the name kLostAndFoundName, and must not get other users' files.
+inline bool IsPrivateDirectory(uint32_t mode, uint32_t uid) {
+  return S_ISDIR(mode) && uid == 0 && (mode & (S_IRWXG | S_IRWXO)) == 0;
+}
 
 }  // namespace diskbound

@@ -603,6 +603,20 @@ TEST_P(SectorSweepTest, OldDirectoryAcceptsNoFileBelowADamagedInteriorBucket) {
   ExpectConsistencyAfterHealing(swept);
 }
 
+TEST_P(SectorSweepTest, RepairUsesNoLostAndFoundThatOtherUsersCanEnter) {
+  SweptVolume swept = CopyVolume();
+  TestNode& first = *swept.first;
+  const EntryName entry = {superblock_.GetRootInode(), "lost+found"};
+  // New directories inherit the setgid bit, which admits nobody.
+  const AttributeChanges changes = {.mode = S_ISGID | 0775};
+  first.Run(first.filesystem.SetAttributes(swept.root, entry.directory, changes));
+  first.Run(first.filesystem.MakeNode(swept.root, entry, S_IFDIR | 0711, 0));
+  for (const char* const path : {"scenes/small", "scenes/sparse"}) {
+    swept.volume.RefuseSectors({swept.LookUp(first, path).value().id.GetAddress().sector});
+    EXPECT_THAT(swept.Repair(first, path).value(), testing::StartsWith("/lost+found.1/"));
+  }
+}
+
 TEST_P(SectorSweepTest, RepairNeedsRootAndLeavesIntactEntries) {
   SweptVolume swept = CopyVolume();
   EXPECT_EQ(swept.Repair(*swept.first, "tiles").value_or("error"), "");

@@ -161,7 +161,7 @@ Task<Result<Attributes>> OpenPrivateDirectory(Filesystem& filesystem, const Cred
   }
   CO_ASSIGN_OR_RETURN(Attributes found, co_await filesystem.Lookup(caller, entry));
   CO_ASSIGN_OR_RETURN(found, co_await filesystem.GetAttributes(found.id));
-  if (!S_ISDIR(found.mode) || found.uid != 0) {
+  if (!IsPrivateDirectory(found.mode, found.uid)) {
     co_return MakeError(ENOTDIR);
   }
   CO_RETURN_IF_ERROR(co_await filesystem.ListDirectory(caller, found.id));

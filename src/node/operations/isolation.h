@@ -38,7 +38,7 @@ struct LostAndFound {
 };
 
 // Creates the directory `entry`, for root alone, if it is missing. Fails with ENOTDIR if the name
-// is not that of a directory of root, and with EIO if the directory is damaged.
+// is not that of such a directory, and with EIO if the directory is damaged.
 Task<Result<Attributes>> OpenPrivateDirectory(Filesystem& filesystem, const Credentials& caller,
                                               const EntryName& entry);
 

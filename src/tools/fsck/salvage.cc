@@ -112,12 +112,11 @@ class Salvage {
     return attempt == 0 ? name : fmt::format("{}.{}", name, attempt);
   }
 
-  // Anybody who can write to the root can take the name, and must not get other users' files.
   Task<Result<bool>> IsPrivateDirectory(InodeId id) {
     CO_ASSIGN_OR_RETURN(const RecordValue value,
                         co_await reader_.ReadRecord(id.GetAddress().sector));
     const std::optional<Inode> inode = value.Decode<Inode>(id.allocation_id);
-    co_return inode && inode->uid == 0 && inode->mode == (S_IFDIR | S_IRWXU);
+    co_return inode&& diskbound::IsPrivateDirectory(inode->mode, inode->uid);
   }
 
   Task<Result<DirectoryEntry>> OpenLostAndFound() {

@@ -12,6 +12,9 @@ namespace diskbound {
 inline constexpr std::string_view kLostAndFoundName = "lost+found";
 // Starts the name of an isolated inode in that directory, and is followed by its number.
 inline constexpr std::string_view kIsolatedNamePrefix = "damaged-";
+// Starts the name of the successor of a directory during its rebuild, and is followed by the old
+// directory's number.
+inline constexpr std::string_view kSuccessorNamePrefix = "rebuilding-";
 
 // Whether only root can enter the inode. Anybody who can write to the root directory can give
 // another directory the name kLostAndFoundName, and must not get other users' files.

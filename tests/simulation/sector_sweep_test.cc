@@ -617,6 +617,40 @@ TEST_P(SectorSweepTest, RepairUsesNoLostAndFoundThatOtherUsersCanEnter) {
   }
 }
 
+TEST_P(SectorSweepTest, OfflineRepairReturnsTheEntriesOfAnInterruptedRebuild) {
+  // The root bucket of "scenes" is a leaf.
+  for (const char* const name : {"tiles", "scenes"}) {
+    bool is_paused = true;
+    for (uint64_t count = 0; is_paused && !HasFailure(); ++count) {
+      SCOPED_TRACE(fmt::format("{} after {} writes", name, count));
+      SweptVolume swept = CopyVolume();
+      const InodeId id = swept.LookUp(*swept.first, name).value().id;
+      swept.first->Run(swept.first->filesystem.Unmount());
+      swept.volume.lun.GetStore().Write(id.GetAddress(kDirectoryStateIndex).sector, Sector());
+      const EntryName entry = {superblock_.GetRootInode(), name};
+      const auto result = swept.volume.world.Start(
+          swept.second->process, swept.second->filesystem.RepairEntry(swept.root, entry));
+      is_paused =
+          swept.volume.PauseAfterCommands(*swept.second, count, result, /*counts_reads=*/false);
+      swept.second->process.Crash();
+
+      // The offline repair is interrupted too, after each change in the data area.
+      TestVolume offline(swept.volume.lun.GetStore(), swept.volume.lun.GetOptions());
+      int write_count = 0;
+      offline.lun.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+        plan.is_refused = command.kind != Command::Kind::kRead &&
+                          command.sector > GetSecondCopySector(superblock_) && ++write_count > 1;
+      });
+      while (!offline.RunRepair()) {
+        ASSERT_GT(std::exchange(write_count, 0), 1);
+      }
+      offline.ExpectNoProblem();
+      SweptVolume repaired(offline.lun.GetStore(), offline.lun.GetOptions());
+      ExpectFiles(repaired, *repaired.first, {});
+    }
+  }
+}
+
 TEST_P(SectorSweepTest, RepairNeedsRootAndLeavesIntactEntries) {
   SweptVolume swept = CopyVolume();
   EXPECT_EQ(swept.Repair(*swept.first, "tiles").value_or("error"), "");

@@ -11,6 +11,7 @@
 
 #include "base/concurrency.h"
 #include "base/coverage.h"
+#include "format/lost_and_found.h"
 #include "node/operations/call.h"
 #include "node/operations/isolation.h"
 #include "node/operations/path_keys.h"
@@ -410,7 +411,8 @@ Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, Ent
     co_return is_damaged || is_inode_damaged ? directory.GetPath(entry) : std::string();
   }
   // Operators delete isolated names, and an interrupted rebuild leaves intact files under this one.
-  const EntryName new_entry = {directory.id, fmt::format("rebuilding-{}", found.inode.block)};
+  const EntryName new_entry = {directory.id,
+                               fmt::format("{}{}", kSuccessorNamePrefix, found.inode.block)};
   RebuildPlan plan = {entry, new_entry, directory.GetEntryName(found.inode), is_inode_damaged};
   CO_ASSIGN_OR_RETURN(const Attributes successor,
                       co_await OpenPrivateDirectory(*this, caller, plan.new_entry));

@@ -74,6 +74,12 @@ struct LostInode {
   uint8_t type = 0;
 };
 
+// A leaf of the directory to which an interrupted online repair has moved entries.
+struct SuccessorLeaf {
+  InodeId lost_and_found;
+  RecordAddress address;
+};
+
 struct Analysis {
   Analysis(const AdminVolume& checked_volume, const CheckOptions& check_options,
            Suspects& known_suspects, bool should_plan_repair, std::shared_ptr<BlockSet> block_set)
@@ -130,6 +136,8 @@ struct Analysis {
   // The plan for a repair.
   std::vector<RecordFix> fixes;
   std::map<BlockNumber, LostInode> lost_inodes;
+  // By the block of the old directory.
+  std::map<BlockNumber, std::vector<SuccessorLeaf>> successor_leaves;
   std::vector<uint64_t> inconsistent_regions;
   // Some of the blocks that are free and have no owner.
   std::vector<BlockRun> free_runs;

@@ -8,6 +8,7 @@
 #include "format/lost_and_found.h"
 #include "format/name_hash.h"
 #include "tools/admin/mkfs.h"
+#include "tools/fsck/name_lookup.h"
 
 namespace diskbound {
 namespace {
@@ -36,17 +37,6 @@ class Salvage {
   }
 
  private:
-  struct Leaf {
-    [[nodiscard]] const DirectoryEntry* FindEntry(const std::string& name) const {
-      const auto found = std::ranges::find(bucket.entries, name, &DirectoryEntry::name);
-      return found == bucket.entries.end() ? nullptr : &*found;
-    }
-
-    RecordAddress address;
-    size_t depth = 0;
-    LeafBucket bucket;
-  };
-
   Result<BlockRun> Allocate(uint16_t max_count) {
     std::vector<BlockRun>& runs = analysis_.free_runs;
     if (runs.empty()) {
@@ -66,25 +56,8 @@ class Salvage {
     return BlockPointer{run.block, analysis_.volume.runtime.GenerateRandom() | 1};
   }
 
-  Task<Result<Leaf>> FindLeaf(InodeId directory, const std::string& name) {
-    const NameHash hash(name, superblock_.volume_key);
-    RecordAddress address = directory.GetAddress(kRootBucketIndex);
-    for (size_t depth = 0; depth <= kMaxTrieDepth; ++depth) {
-      CO_ASSIGN_OR_RETURN(const RecordValue value, co_await reader_.ReadRecord(address.sector));
-      if (auto bucket = value.Decode<LeafBucket>(address.allocation_id)) {
-        co_return Leaf{address, depth, std::move(*bucket)};
-      }
-      const auto interior = value.Decode<InteriorBucket>(address.allocation_id);
-      if (!interior) {
-        break;
-      }
-      address = hash.GetChildAddress(*interior, depth);
-    }
-    co_return AdminVolume::MakeDamageError(address);
-  }
-
   // Splits the leaf if need be. The write to `leaf.address` comes last.
-  Task<Status> WriteLeaf(Leaf leaf) {
+  Task<Status> WriteLeaf(LocatedLeaf leaf) {
     if (EncodeBody(leaf.bucket).size() <= LeafBucket::kMaxBodySize) {
       co_return co_await writer_.WriteRecord(leaf.address, leaf.bucket);
     }
@@ -112,20 +85,14 @@ class Salvage {
     return attempt == 0 ? name : fmt::format("{}.{}", name, attempt);
   }
 
-  Task<Result<bool>> IsPrivateDirectory(InodeId id) {
-    CO_ASSIGN_OR_RETURN(const RecordValue value,
-                        co_await reader_.ReadRecord(id.GetAddress().sector));
-    const std::optional<Inode> inode = value.Decode<Inode>(id.allocation_id);
-    co_return inode&& diskbound::IsPrivateDirectory(inode->mode, inode->uid);
-  }
-
   Task<Result<DirectoryEntry>> OpenLostAndFound() {
     const InodeId root = superblock_.GetRootInode();
     for (uint64_t attempt = 0;; ++attempt) {
       const std::string name = AddSuffix(std::string(kLostAndFoundName), attempt);
-      CO_ASSIGN_OR_RETURN(Leaf leaf, co_await FindLeaf(root, name));
+      CO_ASSIGN_OR_RETURN(LocatedLeaf leaf, co_await LocateLeaf(analysis_, root, name));
       if (const DirectoryEntry* entry = leaf.FindEntry(name)) {
-        CO_ASSIGN_OR_RETURN(const bool is_private, co_await IsPrivateDirectory(entry->inode));
+        CO_ASSIGN_OR_RETURN(const bool is_private,
+                            co_await IsPrivateDirectory(reader_, entry->inode));
         if (is_private) {
           co_return *entry;
         }
@@ -152,7 +119,7 @@ class Salvage {
     }
     for (uint64_t attempt = 0;; ++attempt) {
       const std::string name = AddSuffix(base, attempt);
-      CO_ASSIGN_OR_RETURN(Leaf leaf, co_await FindLeaf(directory, name));
+      CO_ASSIGN_OR_RETURN(LocatedLeaf leaf, co_await LocateLeaf(analysis_, directory, name));
       if (leaf.FindEntry(name) == nullptr) {
         leaf.bucket.entries.push_back({name, lost.id, lost.type});
         CO_RETURN_IF_ERROR(co_await WriteLeaf(std::move(leaf)));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "format/name_hash.h"
+#include "tools/fsck/rebuild_rollback.h"
 #include "tools/fsck/validity.h"
 
 namespace diskbound {
@@ -30,6 +31,7 @@ Task<Status> TrieCheck::CheckDirectory(Directory directory) {
 void TrieCheck::CheckBucket(const BucketPosition& position, const RecordValue& value) {
   const RecordAddress address = position.address;
   if (auto leaf = value.Decode<LeafBucket>(address.allocation_id)) {
+    CollectSuccessorLeaf(analysis_, *position.directory, address);
     CheckLeaf(position, std::move(*leaf));
     return;
   }

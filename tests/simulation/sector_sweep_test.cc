@@ -651,6 +651,36 @@ TEST_P(SectorSweepTest, OfflineRepairReturnsTheEntriesOfAnInterruptedRebuild) {
   }
 }
 
+TEST_P(SectorSweepTest, RebuildIsolatesDamagedExtendedAttributes) {
+  for (const bool is_readable : {false, true}) {
+    SCOPED_TRACE(is_readable);
+    SweptVolume swept = CopyVolume();
+    TestNode& first = *swept.first;
+    const std::string name = "user.projection";
+    const auto set_attribute = [&] {
+      const InodeId id = swept.LookUp(first, "tiles").value().id;
+      return swept.Run(first, first.filesystem.SetExtendedAttribute(swept.root, id, name, "1", 0));
+    };
+    ASSERT_OK(set_attribute());
+    const RecordAddress address = swept.LookUp(first, "tiles").value().id.GetAddress();
+    const SectorNumber sector =
+        GetFirstSector(swept.volume.ReadRecord<Inode>(address).value().extended_attributes.block);
+    if (is_readable) {
+      swept.volume.lun.GetStore().FlipBit(sector, 0);
+    } else {
+      swept.volume.RefuseSectors({sector});
+    }
+    ASSERT_NO_FATAL_FAILURE(FollowRunbook(swept, {sector}, "tiles"));
+    ExpectFiles(swept, first, {});
+    EXPECT_EQ(swept.LookUp(first, "tiles").value().mode, S_IFDIR | 0751);
+    ASSERT_OK(set_attribute());
+    if (is_readable) {
+      swept.volume.lun.GetStore().FlipBit(sector, 0);
+    }
+    ExpectConsistencyAfterHealing(swept);
+  }
+}
+
 TEST_P(SectorSweepTest, RepairNeedsRootAndLeavesIntactEntries) {
   SweptVolume swept = CopyVolume();
   EXPECT_EQ(swept.Repair(*swept.first, "tiles").value_or("error"), "");

@@ -16,6 +16,7 @@
 #include "node/operations/isolation.h"
 #include "node/operations/path_keys.h"
 #include "node/paths/directory_change.h"
+#include "node/volume/immutable_block.h"
 
 namespace diskbound {
 namespace {
@@ -27,6 +28,8 @@ struct RebuildPlan {
   // The damaged directory's future entry in lost+found.
   EntryName isolated_entry;
   bool is_inode_damaged = false;
+  // A block of extended attributes that stays with the damaged directory.
+  std::optional<Attachment> damaged_attributes;
 };
 
 struct BucketView {
@@ -76,6 +79,31 @@ Task<Result<bool>> IsStateDamaged(Node& node, Session& session, InodeId id) {
                           "invalid directory state");
   };
   co_return co_await KeepsMeetingDamage(session, id.block, read);
+}
+
+// Returns the block of the extended attributes of `id`, if it is damaged.
+Task<Result<std::optional<Attachment>>> FindDamagedAttributes(Node& /*node*/, Session& session,
+                                                              InodeId id) {
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await session.GetRunner().ReadInode(id));
+  const Attachment attachment = inode.extended_attributes;
+  if (attachment.block == kNoBlock) {
+    co_return std::nullopt;
+  }
+  const auto read = [&]() -> Task<Status> {
+    Bytes bytes(kBlockSize);
+    Status status = co_await ReadChecked(session.GetVolume(), attachment.block, attachment.checksum,
+                                         bytes, Priority::kMetadata);
+    if (HasErrorKind(status, ErrorKind::kChecksumMismatch)) {
+      status.error().kind = ErrorKind::kCorruption;
+    }
+    co_return status;
+  };
+  CO_ASSIGN_OR_RETURN(const bool is_damaged,
+                      co_await KeepsMeetingDamage(session, attachment.block, read));
+  // A change of the attributes frees the block.
+  CO_ASSIGN_OR_RETURN(inode, co_await session.GetRunner().ReadInode(id));
+  co_return is_damaged&& inode.extended_attributes == attachment ? std::optional(attachment)
+                                                                 : std::nullopt;
 }
 
 // Gets the addresses of a bucket and, unless that is the root, of its parent. Returns the bucket.
@@ -259,7 +287,9 @@ class RebuildStep {
     new_inode.mode = std::exchange(old_inode.mode, S_IFDIR);
     new_inode.uid = old_inode.uid;
     new_inode.gid = old_inode.gid;
-    std::swap(new_inode.extended_attributes, old_inode.extended_attributes);
+    if (old_inode.extended_attributes != plan_.damaged_attributes) {
+      std::swap(new_inode.extended_attributes, old_inode.extended_attributes);
+    }
     transaction.Write(old_id_.GetAddress(), old_inode);
     transaction.Write(new_id_.GetAddress(), new_inode);
     co_return Status();
@@ -396,11 +426,14 @@ Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, Ent
   }
   CO_ASSIGN_OR_RETURN(const bool is_inode_damaged,
                       co_await RunCall<IsInodeDamaged>(*node_, CallType::kQuery, found.inode));
+  std::optional<Attachment> damaged_attributes;
   if (!is_inode_damaged) {
+    CO_ASSIGN_OR_RETURN(damaged_attributes, co_await RunCall<FindDamagedAttributes>(
+                                                *node_, CallType::kQuery, found.inode));
     CO_RETURN_IF_ERROR(
         co_await RunCall<CorrectParent>(*node_, CallType::kDirectoryChange, caller, entry));
     CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await HasDamagedRecords(*node_, found.inode));
-    if (!is_damaged) {
+    if (!is_damaged && !damaged_attributes) {
       co_return std::string();
     }
   }
@@ -408,12 +441,14 @@ Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, Ent
   if (entry.directory == directory.id && HasIsolatedName(found)) {
     CO_RETURN_IF_ERROR(co_await UnsealTrie(*node_, found.inode));
     CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await HasDamagedRecords(*node_, found.inode));
-    co_return is_damaged || is_inode_damaged ? directory.GetPath(entry) : std::string();
+    co_return is_damaged || is_inode_damaged || damaged_attributes ? directory.GetPath(entry)
+                                                                   : std::string();
   }
   // Operators delete isolated names, and an interrupted rebuild leaves intact files under this one.
   const EntryName new_entry = {directory.id,
                                fmt::format("{}{}", kSuccessorNamePrefix, found.inode.block)};
-  RebuildPlan plan = {entry, new_entry, directory.GetEntryName(found.inode), is_inode_damaged};
+  RebuildPlan plan = {entry, new_entry, directory.GetEntryName(found.inode), is_inode_damaged,
+                      damaged_attributes};
   CO_ASSIGN_OR_RETURN(const Attributes successor,
                       co_await OpenPrivateDirectory(*this, caller, plan.new_entry));
   plan.new_entry.expected_inode = successor.id;

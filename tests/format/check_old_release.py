@@ -148,7 +148,7 @@ def crash_cluster(volume):
 
 def resume_mounted_node(volume):
     paused, client = crash_cluster(volume)
-    volume.run_tool(volume.new_binary, "upgrade")
+    volume.run_tool(volume.new_binary, "upgrade", "--hosts-were-reset")
     paused.send_signal(signal.SIGCONT)
     print(file=client.stdin)
     assert client.wait(60) != 0, "fsync succeeded on the old node"
@@ -173,7 +173,7 @@ def resume_joining_node(volume):
     wait_until(lambda: volume.add_fault()["held"])
     node.send_signal(signal.SIGSTOP)
     volume.add_fault("--clear")
-    volume.run_tool(volume.new_binary, "upgrade")
+    volume.run_tool(volume.new_binary, "upgrade", "--hosts-were-reset")
     report = volume.run_tool(volume.new_binary, "fsck")
     volume.add_fault("--release")
     node.send_signal(signal.SIGCONT)

@@ -261,7 +261,7 @@ TEST_P(FrozenVolumeTest, ExtractsTheCommittedContents) {
 class MountedFrozenVolumeTest : public FrozenVolumeTest {
  protected:
   void SetUp() override {
-    node.Run(UpgradeVolume(node.process, node.device));
+    node.Run(UpgradeVolume(node.process, node.device, /*were_hosts_reset=*/true));
     node.Run(filesystem.Mount());
   }
 

@@ -175,8 +175,8 @@ TEST_P(UpgradeTest, SecondUpgradeFinishesAfterACrashAtAnyCommand) {
     SCOPED_TRACE(count);
     TestVolume volume(image, {.has_reservations = count % 8 >= 4});
     const auto first = volume.StartNode("first");
-    const auto result =
-        volume.world.Start(first->process, UpgradeVolume(first->process, first->device));
+    const auto result = volume.world.Start(
+        first->process, UpgradeVolume(first->process, first->device, /*were_hosts_reset=*/true));
     if (!volume.PauseAfterCommands(*first, count, result, /*counts_reads=*/true)) {
       EXPECT_GT(count, expected.size());
       break;
@@ -227,12 +227,13 @@ TEST_P(UpgradeTest, DelayedSuperblockWriteDuringTheNextUpgradeIsHarmless) {
     }
   });
   const auto first = volume.StartNode("first");
-  volume.world.Start(first->process, UpgradeVolume(first->process, first->device));
+  volume.world.Start(first->process,
+                     UpgradeVolume(first->process, first->device, /*were_hosts_reset=*/true));
   ASSERT_TRUE(volume.world.RunUntil([&] { return held_count == 1; }, std::chrono::hours(1)));
   first->process.Crash();
   const auto second = volume.StartNode("second");
-  const auto result =
-      volume.world.Start(second->process, UpgradeVolume(second->process, second->device));
+  const auto result = volume.world.Start(
+      second->process, UpgradeVolume(second->process, second->device, /*were_hosts_reset=*/true));
   ASSERT_TRUE(volume.world.RunUntil([&] { return held_count == 2; }, std::chrono::hours(1)));
   volume.lun.ReleaseHeldCommands();
   volume.world.RunFor(std::chrono::minutes(1));
@@ -347,11 +348,11 @@ TEST_P(UpgradeTest, NoOtherUnreadableSectorOrBlockPreventsIt) {
       ASSERT_OK(volume.RunRepair());
     } else if (std::ranges::any_of(ListRequiredSectors(),
                                    [&](SectorNumber sector) { return fault.contains(sector); })) {
-      EXPECT_THAT(volume.RunUpgrade(/*were_hosts_reset=*/true), FailsWithText(EIO, "cannot read"));
+      EXPECT_THAT(volume.RunUpgrade(), FailsWithText(EIO, "cannot read"));
       ExpectUsableByOldRelease(volume);
       volume.RefuseSectors({});
     }
-    ASSERT_OK(volume.RunUpgrade(/*were_hosts_reset=*/true));
+    ASSERT_OK(volume.RunUpgrade());
     // Format 1 also has no other copy of a journal, and in these images one block holds all slots.
     volume.RefuseSectors({});
     ExpectOriginalFiles(volume);
@@ -361,9 +362,10 @@ TEST_P(UpgradeTest, NoOtherUnreadableSectorOrBlockPreventsIt) {
 TEST_P(UpgradeTest, UnreadableJournalOfAPausedNodeNeedsAResetOfItsHost) {
   TestVolume volume(image);
   volume.RefuseSectors({GetJournalSector(kPausedSlot)});
-  EXPECT_THAT(volume.RunUpgrade(), FailsWithText(EPERM, "--hosts-were-reset"));
+  EXPECT_THAT(volume.RunUpgrade(/*were_hosts_reset=*/false),
+              FailsWithText(EPERM, "--hosts-were-reset"));
   ExpectUsableByOldRelease(volume);
-  ASSERT_OK(volume.RunUpgrade(/*were_hosts_reset=*/true));
+  ASSERT_OK(volume.RunUpgrade());
   volume.RefuseSectors({});
   ExpectOriginalFiles(volume);
   volume.ExpectNoProblem();
@@ -476,6 +478,36 @@ TEST_P(NextUpgradeTest, RefusesAMountedVolume) {
   SetVersion(volume, kFormatVersion - 1);
   EXPECT_THAT(volume.RunUpgrade(), FailsWithText(EBUSY, "in use"));
   node->Run(WriteRootFile(node->filesystem, "file", "contents"));
+}
+
+// Even an aborted intent of a previous release drops the fields that it does not know.
+TEST_P(NextUpgradeTest, FencesAPausedNodeOrChangesNothing) {
+  TestVolume volume(GetParam());
+  const auto node = volume.StartNode("node");
+  node->Run(node->filesystem.Mount());
+  node->Run(WriteRootFile(node->filesystem, "old", "old"));
+  const auto result =
+      volume.world.Start(node->process, WriteRootFile(node->filesystem, "new", "new"));
+  ASSERT_TRUE(volume.PauseAfterCommands(*node, 0, result, /*counts_reads=*/false));
+  volume.world.RunFor(std::chrono::seconds(1));
+  SetVersion(volume, kFormatVersion - 1);
+  int write_count = 0;
+  volume.lun.SetWriteObserver([&](auto&&...) { ++write_count; });
+  const Result<UpgradeReport> report = volume.RunUpgrade(/*were_hosts_reset=*/false);
+  if (!GetParam()) {
+    EXPECT_THAT(report, FailsWithText(EPERM, "\"node\" in slot 0"));
+    EXPECT_EQ(write_count, 0);
+    return;
+  }
+  ASSERT_OK(report);
+  write_count = 0;
+  volume.lun.Heal();
+  volume.world.RunFor(std::chrono::seconds(1));
+  EXPECT_EQ(write_count, 0);
+  const auto successor = volume.StartNode("successor");
+  successor->Run(successor->filesystem.Mount());
+  volume.world.RunFor(2 * volume.GetSuperblock().lease_period);
+  EXPECT_EQ(volume.RunCheck().quarantined_block_count, 0);
 }
 
 TEST_P(NextUpgradeTest, NodeThatIsPausedAtAnyWriteCommitsNothingAfterwards) {

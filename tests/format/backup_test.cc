@@ -5,6 +5,7 @@
 #include "tools/admin/maintenance.h"
 #include "tools/admin/status.h"
 #include "tools/eviction/eviction.h"
+#include "tools/grow/grow.h"
 
 namespace diskbound::frozen {
 namespace {
@@ -185,6 +186,27 @@ TEST_P(BackupTest, CommandsWorkWithACorruptVolumeRecord) {
   ExpectWorkingCommands();
   EXPECT_TRUE(volume.RunRepair().value().after.IsClean());
   ExpectFiles(files);
+}
+
+TEST_P(BackupTest, MountedNodeFindsAGrowthInTheBackup) {
+  FormatOptions options = GetSweepFormatOptions();
+  options.group_count = 1;
+  ASSERT_OK(volume.RunTool([&](auto&... tool) { return FormatVolume(tool..., options); }));
+  const auto node = MountAndWriteFile();
+  // The first run misses the backup, as if it had been interrupted.
+  volume.RefuseSectors({Superblock::GetVolumeBackupAddress().sector});
+  for (int run = 0; run < 2; ++run) {
+    ASSERT_OK(volume.RunTool([](Runtime& runtime, BlockDevice& device) -> Task<Result<GrowReport>> {
+      CO_ASSIGN_OR_RETURN(const AdminVolume opened, co_await AdminVolume::Open(runtime, device));
+      co_return co_await GrowVolume(opened);
+    }));
+    volume.RefuseSectors({});
+  }
+  volume.RefuseSectors({Superblock::GetVolumeAddress().sector});
+  for (int index = 0; index < 12; ++index) {
+    ASSERT_OK(volume.world.Run(node->process, WriteRootFile(node->filesystem, fmt::to_string(index),
+                                                            std::string(1 << 20, 'x'))));
+  }
 }
 
 TEST_P(BackupTest, JoinThroughAnOutdatedBackupReusesNoIncarnation) {

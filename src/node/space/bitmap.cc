@@ -2,6 +2,7 @@
 
 #include "base/concurrency.h"
 #include "base/coverage.h"
+#include "node/volume/volume_record.h"
 
 namespace diskbound {
 namespace {
@@ -195,13 +196,17 @@ Task<Result<uint64_t>> ReleaseOrQuarantinePool(TransactionRunner& runner, SlotIn
 }
 
 Task<Result<uint64_t>> ReadGroupCount(Volume& volume, uint64_t known_count) {
-  const Result<StoredRecord<VolumeRecord>> record =
-      co_await volume.ReadPlainRecord<VolumeRecord>(Superblock::GetVolumeAddress());
+  Result<VolumeRecord> record =
+      (co_await volume.ReadPlainRecord<VolumeRecord>(Superblock::GetVolumeAddress()))
+          .map([](const StoredRecord<VolumeRecord>& stored) { return stored.value; });
+  if (IsDamage(record)) {
+    record = co_await ReadVolumeRecord(volume);
+  }
   if (IsDamage(record)) {
     co_return known_count;
   }
   CO_RETURN_IF_ERROR(record);
-  co_return record->value.group_count;
+  co_return std::max(known_count, record->group_count);
 }
 
 Task<bool> IsGroupDamaged(TransactionRunner& runner, uint64_t group) {

@@ -37,8 +37,8 @@ Task<Result<uint64_t>> ReleaseOrQuarantinePool(TransactionRunner& runner, SlotIn
                                                Incarnation owner, const Journal& journal,
                                                bool releases);
 
-// Returns VolumeRecord::group_count, or `known_count` if that record is damaged. A volume only
-// grows, so an old count is safe.
+// Returns VolumeRecord::group_count, or `known_count` if that record and its backup are damaged.
+// A volume only grows, so an old count is safe.
 Task<Result<uint64_t>> ReadGroupCount(Volume& volume, uint64_t known_count);
 
 // Each rewrites records with their own values, and returns whether that has met damage. The first

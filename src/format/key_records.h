@@ -28,6 +28,8 @@ enum class KeyKind : uint8_t {
   // The node caches the directory's entries, times and files' inodes. Recalled before a change of
   // a marked record commits.
   kContents,
+  // The node executes the file, so a peer's change fails with ETXTBSY.
+  kExecution,
 };
 
 struct Key {

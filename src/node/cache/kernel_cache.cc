@@ -127,6 +127,11 @@ bool KernelCache::IsOpen(KernelInode inode) const {
   return file && file->handle_count > 0;
 }
 
+bool KernelCache::IsRetired(KernelInode inode) const {
+  const FilePointer file = FindFile(inode);
+  return file && file->is_retired;
+}
+
 Task<> KernelCache::DropPages(InodeId id) {
   for (const FilePointer& file : FindFiles(id)) {
     const Status status = co_await DropAllPages(*file);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "format/inode_records.h"
-#include "node/transaction/transaction_runner.h"
+#include "node/session/session.h"
 
 namespace diskbound {
 
@@ -18,6 +18,6 @@ Task<> MergeEmptyBuckets(TransactionRunner& runner, std::vector<RecordAddress> a
 
 // Turns the root bucket of `directory` into a tombstone, which conflicts with every insertion.
 // Fails with ENOTEMPTY if the directory has an entry.
-Task<Status> CloseTrie(TransactionRunner& runner, Transaction& transaction, InodeId directory);
+Task<Status> CloseTrie(Session& session, Transaction& transaction, InodeId directory);
 
 }  // namespace diskbound

@@ -4,8 +4,7 @@
 #include "format/lock_list_owner.h"
 #include "node/file/checksum_mismatch.h"
 #include "node/inode/inode_state.h"
-#include "node/session/session.h"
-#include "node/space/bitmap.h"
+#include "node/session/garbage_inode.h"
 #include "node/volume/immutable_block.h"
 
 namespace diskbound {
@@ -54,7 +53,8 @@ Task<Result<AttachedList<Entry>>> ReadAttachedList(Session& session, Transaction
 // which it sets `field`. Fails with ENOSPC if the entries exceed one block.
 template <typename Entry>
 Task<Status> WriteAttachedList(Session& session, Transaction& transaction, InodeId id,
-                               Attachment Inode::* field, AttachedList<Entry>& list) {
+                               Attachment Inode::* field, AttachedList<Entry>& list,
+                               FreeMethod free_method = FreeMethod::kGroupRecord) {
   const Superblock& superblock = session.GetVolume().GetSuperblock();
   const Attachment previous = std::exchange(list.inode.*field, {});
   if (!list.entries.empty()) {
@@ -77,11 +77,10 @@ Task<Status> WriteAttachedList(Session& session, Transaction& transaction, Inode
     transaction.WriteBlock(block, std::move(*contents));
   }
   transaction.Write(id.GetAddress(), list.inode);
-  GroupMasks freed;
-  if (previous.block != kNoBlock) {
-    CO_RETURN_IF_ERROR(AddBlocks(superblock, previous.block, 1, freed));
+  if (previous.block == kNoBlock) {
+    co_return Status();
   }
-  co_return co_await FreeUsedBlocks(session.GetRunner(), transaction, std::move(freed));
+  co_return co_await FreeMetadataBlock(session, transaction, previous.block, free_method);
 }
 
 }  // namespace diskbound

@@ -138,14 +138,4 @@ Task<Status> StagingInode::ReleaseExtents(Transaction& transaction) {
   co_return co_await FreeUsedBlocks(session_.GetRunner(), transaction, std::move(freed));
 }
 
-Task<Result<InodeId>> AddGarbageInode(Session& session, Transaction& transaction, ExtentList root,
-                                      ReserveAccess reserve_access) {
-  CO_ASSIGN_OR_RETURN(const InodeId id, co_await session.GetAllocator().AllocateRecordBlock(
-                                            transaction, reserve_access));
-  transaction.WriteRecords(id, {EncodeBody(Inode{.extents = std::move(root)})});
-  transaction.GetAllocationLog().orphans.push_back({id.block});
-  ++transaction.GetAllocationLog().usage.inode_count;
-  co_return id;
-}
-
 }  // namespace diskbound

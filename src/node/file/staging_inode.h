@@ -2,13 +2,9 @@
 #pragma once
 
 #include "node/file/data_reader.h"
-#include "node/session/session.h"
+#include "node/session/garbage_inode.h"
 
 namespace diskbound {
-
-// Makes `transaction` create an orphan that owns the tree `root`.
-Task<Result<InodeId>> AddGarbageInode(Session& session, Transaction& transaction, ExtentList root,
-                                      ReserveAccess reserve_access);
 
 // The pool holds a limited number of groups, so on a fragmented volume it cannot hold all blocks
 // of one write. They move to a garbage inode in steps, and one transaction moves them from there to

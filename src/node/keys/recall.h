@@ -15,6 +15,8 @@ struct PeerHolder {
   Incarnation incarnation;
   // The peer's KeyList does not show whether it holds the key.
   bool is_unlisted = false;
+  // Its KeyList has the key's fingerprint, and no filter.
+  bool is_exact_match = false;
 };
 
 // Reads the row of `key`, and returns every live peer that had stored it before the call. A damaged

@@ -64,12 +64,6 @@ bool HasClosingMark(const LockList& list, const NodeLock& lock) {
          0;
 }
 
-// Bounds the time from the reply to a FLUSH until the kernel queues the RELEASE. An exiting process
-// first flushes all its other files.
-Duration GetMarkLifetime(const Volume& volume) {
-  return std::max<Duration>(std::chrono::seconds(2), 256 * volume.GetLatency());
-}
-
 // The time that a holder gets for serving a RELEASE that was queued before the peer's request.
 Duration GetClosingTimeout(const Volume& volume) {
   return std::chrono::milliseconds(250) + 32 * volume.GetLatency();
@@ -125,7 +119,7 @@ Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, Loc
   }
   const std::optional<LockList> previous = std::exchange(state.unshared_list, std::nullopt);
   LockList list;
-  const Status status = co_await session.Run([&](Transaction& transaction) -> Task<Status> {
+  const auto update = [&](Transaction& transaction, FreeMethod free_method) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const std::optional<NodeLock> conflict,
                         co_await FindPeerConflict(session, transaction, id, requested, list,
                                                   previous ? &*previous : nullptr));
@@ -147,9 +141,10 @@ Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, Loc
         list.entries.push_back({session.GetIncarnation(), range});
       }
     }
-    co_return co_await WriteAttachedList(session, transaction, id, &Inode::file_locks, list);
-  });
-  CO_RETURN_IF_ERROR(status);
+    co_return co_await WriteAttachedList(session, transaction, id, &Inode::file_locks, list,
+                                         free_method);
+  };
+  CO_RETURN_IF_ERROR(co_await RunFreeingTransaction(session, update));
   state.listed_ranges = ranges;
   state.confirmed_list = list.inode.file_locks;
   if (std::ranges::all_of(list.entries, [&](const NodeLock& lock) {
@@ -208,10 +203,13 @@ Task<Status> AdvisoryLocks::SetUnderMutex(const StatePointer& state, const FileL
     co_return MakeError(ErrorKind::kRevoked);
   }
   state->file->has_stale_pages |= extends_node_locks;
-  if ((co_await GetCallContext()).IsCancelled()) {
+  if (const CallContext& call = co_await GetCallContext(); call.IsCancelled()) {
     // The caller has got an error. The table keeps only what both versions of the list cover.
     CountBranch("advisory_lock.late_grant_withdrawn");
-    state->table.ApplyWeakening(request);
+    // Without a commit, that error has promised no effect.
+    if (call.MayHaveEffect()) {
+      state->table.ApplyWeakening(request);
+    }
     StartRelease(state, [](LockTable&) {});
     co_return MakeError(ErrorKind::kUnavailable);
   }
@@ -330,23 +328,13 @@ void AdvisoryLocks::StartRelease(const StatePointer& state, std::function<void(L
   state->session.GetChannel().GetTasks().Spawn(Release(state, std::move(remove), delay));
 }
 
-Task<> AdvisoryLocks::ExpireMarks(Session& session, InodeId id, Duration delay) {
-  if (co_await session.GetChannel().Sleep(delay) && HasLocks(id)) {
-    StartRelease(states_[id],
-                 [this](LockTable& table) { table.RemoveExpiredMarks(runtime_.Now()); });
-  }
-}
-
 Task<> AdvisoryLocks::ReleaseOwner(InodeId id, uint64_t owner, FileHandle closed_handle) {
   if (HasLocks(id)) {
     Session& session = states_[id]->session;
     const TaskGroup::Reference reference = session.GetChannel().GetTasks().AddReference();
     const auto close_descriptor = [&](LockTable& table) {
       table.Apply({.owner = owner});
-      const Duration lifetime = GetMarkLifetime(session.GetVolume());
-      if (table.MarkClosing(closed_handle, runtime_.Now() + lifetime)) {
-        session.GetChannel().GetTasks().Spawn(ExpireMarks(session, id, lifetime));
-      }
+      table.MarkClosing(closed_handle);
     };
     co_await Release(states_[id], close_descriptor, {});
   }

@@ -20,8 +20,9 @@ namespace diskbound {
 // is an owner that cannot write to the other files that it has locked.
 //
 // flock and OFD locks end with their handle, which the kernel releases only after the last close(2)
-// has returned. So every close marks the handle's locks in the list, and a peer that conflicts with
-// marked locks waits briefly for their removal. journal/locks-after-close.md has the alternatives.
+// has returned, or at a later munmap(2). So every close marks the handle's locks in the list, and a
+// peer that conflicts with marked locks waits briefly for their removal.
+// journal/locks-after-close.md has the alternatives.
 //
 // A node that keeps locking a file lists a delegation in place of its locks, and then grants those
 // that it covers from memory. spec/lock_delegation.pml is the model.
@@ -105,7 +106,6 @@ class AdvisoryLocks {
                     Duration delay = {});
   // After `delay`, applies `remove` to the table and updates the list, again if that fails.
   Task<> Release(StatePointer state, std::function<void(LockTable&)> remove, Duration delay);
-  Task<> ExpireMarks(Session& session, InodeId id, Duration delay);
   // `state` is the caller's only reference.
   void EraseIfUnused(const StatePointer& state);
 

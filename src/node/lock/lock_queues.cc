@@ -31,14 +31,30 @@ Task<Status> LockQueues::RunRequest(HandlePointer handle, const FileLock& reques
   const Status status = co_await (
       wait.is_blocking ? RunBlockingRequest(handle->file->id, request, wait, attempt, entry)
                        : RunNonBlockingRequest(*handle, request, attempt, entry));
-  if (entry) {
-    --entry->running_request_count;
-    entry->grant_time = entry->grant_time.value_or(volume_.GetRuntime().Now());
+  if (entry && !entry->grant_time && HasErrorCode(status, EINTR)) {
+    entry->awaits_restart = true;
+    volume_.GetTasks().Spawn(WaitForRestart(entry, entry->started_request_count));
+  } else if (entry) {
     // The successor may be able to share the lock.
-    entry->has_ended |= !status || (wait.is_blocking && request.range.mode == LockMode::kShared);
-    entry->changed.NotifyAll();
+    EndRequest(*entry, !status || (wait.is_blocking && request.range.mode == LockMode::kShared));
   }
   co_return status;
+}
+
+void LockQueues::EndRequest(Entry& entry, bool ends_entry) {
+  --entry.running_request_count;
+  entry.grant_time = entry.grant_time.value_or(volume_.GetRuntime().Now());
+  entry.has_ended |= ends_entry;
+  entry.changed.NotifyAll();
+}
+
+Task<> LockQueues::WaitForRestart(EntryPointer entry, size_t started_request_count) {
+  constexpr Duration kRestartTimeout = std::chrono::milliseconds(100);
+  co_await volume_.GetRuntime().Sleep(kRestartTimeout);
+  if (entry->started_request_count == started_request_count) {
+    entry->awaits_restart = false;
+    EndRequest(*entry, /*ends_entry=*/true);
+  }
 }
 
 Task<Status> LockQueues::RunBlockingRequest(InodeId id, const FileLock& request,
@@ -105,6 +121,13 @@ LockQueues::EntryPointer LockQueues::JoinQueue(InodeId id, const FileLock& reque
   const ClaimKey key = MakeQueueKey(id, request.range);
   bool is_contended = is_refused || claims_.HasPeerClaim(key);
   if (const auto queue = queues_.find(key); queue != queues_.end()) {
+    for (const EntryPointer& entry : queue->second) {
+      if (entry->request.handle == request.handle && entry->request.owner == request.owner &&
+          std::exchange(entry->awaits_restart, false)) {
+        ++entry->started_request_count;
+        return entry;
+      }
+    }
     if (const EntryPointer& head = queue->second.front();
         head->request.handle == request.handle && head->request.owner == request.owner &&
         head->reached_head.IsSet() && head->grant_time && !head->has_ended) {

@@ -42,6 +42,8 @@ class LockQueues {
     // Of the first grant.
     std::optional<Instant> grant_time;
     bool has_ended = false;
+    // Its request has ended with EINTR, and still counts as running.
+    bool awaits_restart = false;
   };
   using EntryPointer = std::shared_ptr<Entry>;
 
@@ -49,8 +51,11 @@ class LockQueues {
                                   Attempt attempt, EntryPointer& entry);
   Task<Status> RunNonBlockingRequest(Handle& handle, const FileLock& request, Attempt attempt,
                                      EntryPointer& entry);
-  // Returns the entry of the handle's running time slice, or a new one. Without `is_refused`, it
-  // returns null instead of starting a queue.
+  void EndRequest(Entry& entry, bool ends_entry);
+  // Keeps the position of an interrupted request for as long as a signal handler may take.
+  Task<> WaitForRestart(EntryPointer entry, size_t started_request_count);
+  // Returns the entry of the handle's interrupted request or running time slice, or a new one.
+  // Without `is_refused`, it returns null instead of starting a queue.
   EntryPointer JoinQueue(InodeId id, const FileLock& request, bool is_refused);
   [[nodiscard]] Duration GetTimeSlice(ClaimKey key) const;
   [[nodiscard]] bool ShouldDelegate(const EntryPointer& entry) const;

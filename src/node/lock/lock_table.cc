@@ -21,6 +21,20 @@ bool TryMerge(LockRange& range, const LockRange& other) {
   return true;
 }
 
+// Returns the most ranges that any subset of `ranges` has after merging.
+size_t CountMaxSeparateRanges(std::vector<LockRange> ranges) {
+  std::ranges::sort(ranges, {}, [](const LockRange& range) {
+    return std::tuple(range.kind, range.mode, range.last_offset);
+  });
+  std::vector<LockRange> separate_ranges;
+  for (LockRange& range : ranges) {
+    if (separate_ranges.empty() || !TryMerge(range, separate_ranges.back())) {
+      separate_ranges.push_back(range);
+    }
+  }
+  return separate_ranges.size();
+}
+
 }  // namespace
 
 bool HasConflict(const LockRange& first, const LockRange& second) {
@@ -60,7 +74,7 @@ void LockTable::Apply(const FileLock& request) {
     locks.push_back(added);
   }
   locks_ = std::move(locks);
-  EndUnusedEscalation();
+  RemoveUnusedState();
 }
 
 void LockTable::ApplyWeakening(const FileLock& request) {
@@ -77,22 +91,18 @@ void LockTable::ApplyWeakening(const FileLock& request) {
 
 void LockTable::RemoveHandle(FileHandle handle) {
   std::erase_if(locks_, [handle](const FileLock& lock) { return lock.handle == handle; });
-  EndUnusedEscalation();
+  RemoveUnusedState();
 }
 
-bool LockTable::MarkClosing(FileHandle handle, Instant expiry_time) {
-  if (std::ranges::find(locks_, handle, &FileLock::handle) == locks_.end()) {
-    return false;
-  }
-  mark_expiry_times_[handle] = expiry_time;
-  return true;
+void LockTable::MarkClosing(FileHandle handle) {
+  closing_handles_.insert(handle);
+  RemoveUnusedState();
 }
 
-void LockTable::RemoveExpiredMarks(Instant now) {
-  std::erase_if(mark_expiry_times_, [now](const auto& mark) { return mark.second <= now; });
-}
-
-void LockTable::EndUnusedEscalation() {
+void LockTable::RemoveUnusedState() {
+  std::erase_if(closing_handles_, [this](FileHandle handle) {
+    return std::ranges::count(locks_, handle, &FileLock::handle) == 0;
+  });
   is_escalated_ = is_escalated_ && std::ranges::any_of(locks_, [](const FileLock& lock) {
                     return lock.range.kind == LockKind::kFcntl;
                   });
@@ -104,7 +114,7 @@ std::vector<LockRange> LockTable::Summarize() const {
     return is_escalated_ && lock.range.kind == LockKind::kFcntl ? kEscalatedRange : lock.range;
   });
   for (const FileLock& lock : locks_) {
-    if (mark_expiry_times_.contains(lock.handle)) {
+    if (closing_handles_.contains(lock.handle)) {
       ranges.push_back(MakeClosingMark(lock.range.kind));
     }
   }
@@ -114,6 +124,9 @@ std::vector<LockRange> LockTable::Summarize() const {
     if (summary.empty() || !TryMerge(summary.back(), range)) {
       summary.push_back(range);
     }
+  }
+  if (!summary.empty()) {
+    summary.resize(CountMaxSeparateRanges(std::move(ranges)), LockRange(summary.back()));
   }
   return summary;
 }

@@ -2,12 +2,11 @@
 #pragma once
 
 #include <algorithm>
-#include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/limits.h"
-#include "base/runtime.h"
 #include "node/api/types.h"
 
 namespace diskbound {
@@ -40,21 +39,20 @@ class LockTable {
   // Makes the fcntl locks, of which there must be one, exclude other nodes from the whole file
   // until the last of them is removed. Conflicts within this table stay as they are.
   void Escalate() { is_escalated_ = true; }
-  // Records the close of a descriptor of `handle`, if a lock was set through it. Returns whether
-  // so.
-  bool MarkClosing(FileHandle handle, Instant expiry_time);
-  void RemoveExpiredMarks(Instant now);
+  // Records the close of a descriptor of `handle`. The mark ends with the handle's last lock.
+  void MarkClosing(FileHandle handle);
 
   // Returns the fewest ranges that exclude other nodes as these locks do, sorted. They include a
-  // closing mark for each kind of lock that a marked handle has.
+  // closing mark for each kind of lock that a marked handle has. The last range is repeated as
+  // often as removing locks can add ranges, so that a close never needs more room in the list.
   [[nodiscard]] std::vector<LockRange> Summarize() const;
 
  private:
-  void EndUnusedEscalation();
+  void RemoveUnusedState();
 
   std::vector<FileLock> locks_;
   bool is_escalated_ = false;
-  std::map<FileHandle, Instant> mark_expiry_times_;
+  std::set<FileHandle> closing_handles_;
 };
 
 }  // namespace diskbound

@@ -231,4 +231,10 @@ Task<bool> IsRegionDamaged(TransactionRunner& runner, uint64_t region) {
   }));
 }
 
+Task<Status> FreeUsedBlock(TransactionRunner& runner, Transaction& transaction, BlockNumber block) {
+  GroupMasks masks;
+  CO_RETURN_IF_ERROR(AddBlocks(runner.GetSuperblock(), block, 1, masks));
+  co_return co_await FreeUsedBlocks(runner, transaction, std::move(masks));
+}
+
 }  // namespace diskbound

@@ -46,4 +46,7 @@ Task<Result<uint64_t>> ReadGroupCount(Volume& volume, uint64_t known_count);
 Task<bool> IsGroupDamaged(TransactionRunner& runner, uint64_t group);
 Task<bool> IsRegionDamaged(TransactionRunner& runner, uint64_t region);
 
+// Like FreeUsedBlocks, for one block.
+Task<Status> FreeUsedBlock(TransactionRunner& runner, Transaction& transaction, BlockNumber block);
+
 }  // namespace diskbound

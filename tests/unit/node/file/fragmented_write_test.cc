@@ -142,6 +142,35 @@ TEST_P(FragmentedWriteTest, CrashMidwayChangesNothing) {
   EXPECT_EQ(Run(filesystem.GetSpaceStatistics()).value().inode_count, 2);
 }
 
+TEST_P(FragmentedWriteTest, TakeoverMidwayIsNoLoss) {
+  ASSERT_OK(WriteFile("file", GenerateBytes(5000)));
+  SimulatedProcess& peer_process = world.StartProcess(world.AddMachine());
+  SimulatedDevice peer_device(lun, peer_process, "peer");
+  Filesystem peer(peer_process, peer_device, peer_process, "peer");
+  ASSERT_OK(world.Run(peer_process, peer.Mount()));
+  const FileHandle handle =
+      world.Run(peer_process, peer.Open(caller, OpenFile("file").attributes.id, O_RDWR)).value();
+  size_t write_count = 0;
+  // Heartbeats reveal the takeover while the data is still in flight.
+  lun.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    if (command.initiator == "peer" && command.kind == Command::Kind::kWrite &&
+        ++write_count > 100) {
+      plan.reply_delay = superblock.lease_period * 5 / 4;
+    } else if (command.initiator == "peer" && write_count > 100) {
+      plan.request_delay = superblock.lease_period;
+    }
+  });
+  world.Start(peer_process, peer.Write(caller, handle, 0, GenerateBytes(kMaxTransferSize)));
+  world.RunFor(superblock.lease_period * 9 / 10);
+  lun.SetInterceptor(nullptr);
+  world.RunFor(3 * superblock.lease_period);
+  EXPECT_GT(write_count, 100);
+  EXPECT_THAT(world.Run(peer_process, peer.Flush(handle)), Succeeds());
+  peer.Release(handle);
+  EXPECT_THAT(world.Run(peer_process, peer.Unmount()), Succeeds());
+  peer_process.Crash();
+}
+
 TEST_P(FragmentedWriteTest, ConcurrentStreamsOfAnyWriteSizeComplete) {
   const Bytes data = GenerateBytes(kMaxTransferSize / 2);
   const auto write_file = [&](FileHandle handle, size_t size) -> Task<Status> {

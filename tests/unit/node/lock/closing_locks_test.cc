@@ -49,10 +49,39 @@ TEST_P(ClosingLockTest, QueryWaitsForTheRelease) {
   EXPECT_FALSE(Run(second_.FindConflictingLock(request_)).value());
 }
 
-TEST_P(ClosingLockTest, LockOutlastsItsMarkWhileAnotherDescriptorIsOpen) {
+TEST_P(ClosingLockTest, MarkLastsWhileAMappingKeepsTheHandle) {
   EXPECT_LT(MeasureRefusal(), 1s);
-  world_.RunFor(3s);
+  world_.RunFor(60s);
+  EXPECT_LT(MeasureRefusal(), 1s);
+  process_.Spawn(ReleaseHandleAfterDelay());
+  EXPECT_EQ(RunForErrno(second_.SetLock(request_)), 0);
+}
+
+TEST_P(ClosingLockTest, MarkEndsWithItsLock) {
+  for (const LockMode mode : {LockMode::kUnlocked, LockMode::kExclusive}) {
+    held_lock_.range.mode = mode;
+    ASSERT_OK(Run(first_.SetLock(held_lock_)));
+  }
   EXPECT_LT(MeasureRefusal(), 50ms);
+}
+
+TEST_P(ClosingLockTest, ReleaseThatSeparatesRangesFindsRoomInTheList) {
+  const FileHandle other_handle = OpenAndAppend(first_, "file", "").handle;
+  const auto lock_byte = [&](Filesystem& node, FileHandle handle, uint64_t offset) {
+    const LockRange range = {LockKind::kFcntl, LockMode::kExclusive, offset, offset};
+    return RunForErrno(node.SetLock({range, handle, handle}));
+  };
+  for (uint64_t offset = 0; offset < 200; ++offset) {
+    ASSERT_EQ(lock_byte(first_, offset % 2 == 0 ? held_lock_.handle : other_handle, offset), 0);
+  }
+  int error = 0;
+  for (uint64_t offset = 1000; error == 0; offset += 2) {
+    error = lock_byte(second_, request_.handle, offset);
+  }
+  ASSERT_EQ(error, ENOLCK);
+  first_.Release(held_lock_.handle);
+  world_.RunFor(1s);
+  EXPECT_EQ(lock_byte(second_, request_.handle, 0), 0);
 }
 
 TEST_P(ClosingLockTest, MarkOfAStalledHolderDelaysARequestOnlyBriefly) {

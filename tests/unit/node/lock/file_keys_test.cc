@@ -228,7 +228,7 @@ TEST_P(FileKeysTest, WritablePagesKeepTheLockAndTheEpochUntilTheyAreDropped) {
   const Inode locked = ReadStoredInode();
   ASSERT_NE(locked.writer, kNoIncarnation);
   ASSERT_OK(Run(Append(first_, handle, "er")));
-  ASSERT_OK(Run(first_.Sync(handle)));
+  ASSERT_OK(Run(first_.CommitAllWrites()));
   ASSERT_OK(Run(Truncate(first_, 4)));
   world_.RunFor(5 * kHeartbeatInterval);
   EXPECT_EQ(ReadStoredInode().writer, locked.writer);
@@ -241,10 +241,24 @@ TEST_P(FileKeysTest, PartialWriteKeepsTheLockUntilTheBarrier) {
   const FileHandle handle = AppendOnSecond();
   second_.SetPartialWrite(handle, true);
   const uint32_t lock_epoch = ReadStoredInode().lock_epoch;
-  ASSERT_OK(Run(second_.Flush(handle)));
+  ASSERT_OK(Run(second_.CommitAllWrites()));
   EXPECT_NE(ReadStoredInode().writer, kNoIncarnation);
   EXPECT_EQ(ReadStoredInode().lock_epoch, lock_epoch);
   ASSERT_OK(Run(Truncate(first_, 1)));
+  EXPECT_THAT(second_hooks_.events, ElementsAre("barrier", "end"));
+}
+
+TEST_P(FileKeysTest, SyncReleasesTheLockAfterADropOfWritablePages) {
+  ASSERT_OK(Run(first_.Sync(MapFile(first_, O_RDWR))));
+  EXPECT_EQ(ReadStoredInode().writer, kNoIncarnation);
+  EXPECT_THAT(first_hooks_.events, ElementsAre("begin", "drop", "end"));
+}
+
+TEST_P(FileKeysTest, FlushReleasesTheLockAfterTheBarrierOfAPartialWrite) {
+  const FileHandle handle = AppendOnSecond();
+  second_.SetPartialWrite(handle, true);
+  ASSERT_OK(Run(second_.Flush(handle)));
+  EXPECT_EQ(ReadStoredInode().writer, kNoIncarnation);
   EXPECT_THAT(second_hooks_.events, ElementsAre("barrier", "end"));
 }
 

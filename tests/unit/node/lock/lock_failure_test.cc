@@ -151,6 +151,22 @@ TEST_P(LockFailureTest, UpgradeThatTimesOutKeepsOnlyTheOldLock) {
   EXPECT_EQ(errors, std::set({0, ETIMEDOUT, EIO}));
 }
 
+TEST_P(LockFailureTest, DowngradeThatTimesOutWithoutACommitKeepsTheOldLock) {
+  const FileHandle holder = OpenFile(0, "lock").handle;
+  const FileHandle reader = OpenFile(0, "lock").handle;
+  // The escalation keeps the list unchanged.
+  GetFilesystem(0).RecordMapping(holder);
+  ASSERT_EQ(SetLock(0, holder, LockMode::kExclusive), 0);
+  cluster.GetWorld().RunFor(5s);
+  cluster.GetHooks().intercept_command = [](const LunCommand& /*command*/, CommandPlan& plan) {
+    plan.is_held = true;
+  };
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  ASSERT_EQ(SetLock(0, holder, LockMode::kShared), ETIMEDOUT);
+  ASSERT_NO_FATAL_FAILURE(ReleaseChanges());
+  EXPECT_EQ(SetLock(0, reader, LockMode::kShared), EAGAIN);
+}
+
 TEST_P(LockFailureTest, UnlockThatTimesOutTakesEffect) {
   const FileHandle holder = OpenFile(0, "lock").handle;
   ASSERT_EQ(SetLock(0, holder, LockMode::kExclusive), 0);

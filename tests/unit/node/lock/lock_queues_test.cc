@@ -129,6 +129,26 @@ TEST_P(LockQueuesTest, InterruptedWaiterLeavesTheQueue) {
   EXPECT_THAT(holders, testing::ElementsAre(2));
 }
 
+TEST_P(LockQueuesTest, RestartedWaiterKeepsItsPosition) {
+  ASSERT_OK(RunTask(0, SetFlock(0, kExclusive)));
+  const auto lock_despite_signals = [this]() -> Task<Status> {
+    const LockWait wait = {true, []() -> Status { return MakeError(EINTR); }};
+    const LockRange range = {LockKind::kFlock, kExclusive};
+    while (HasErrorCode(co_await SetLock(1, range, wait), EINTR)) {
+      co_await GetRuntime(1).Sleep(10ms);
+    }
+    co_return co_await RunUnderFlock(1);
+  };
+  GetWorld().Start(*cluster->GetNode(1).process, lock_despite_signals());
+  GetWorld().RunFor(200ms);
+  StartWaiter(2);
+  StartWaiter(3);
+  GetWorld().RunFor(1s);
+  ASSERT_OK(RunTask(0, SetFlock(0, kUnlocked)));
+  GetWorld().RunFor(2s);
+  EXPECT_THAT(holders, testing::ElementsAre(1, 2, 3));
+}
+
 TEST_P(LockQueuesTest, SharedLockAndUpgradeOvertakeAnExclusiveWaiter) {
   ASSERT_OK(RunTask(0, SetFlock(0, kShared)));
   StartWaiter(4);

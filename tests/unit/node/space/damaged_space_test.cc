@@ -107,6 +107,35 @@ TEST_F(DamagedSpaceTest, RefusedInodeBlockIsReplacedAndLeavesThePool) {
   ExpectCleanVolume();
 }
 
+TEST_F(DamagedSpaceTest, UnreadableGroupRecordFailsNoChangeThatFreesItsBlocks) {
+  Mount();
+  const EntryName directory_name = {superblock.GetRootInode(), "directory"};
+  const InodeId directory = Run(filesystem.MakeNode(caller, directory_name, S_IFDIR))->id;
+  std::vector<EntryName> entries;
+  for (int index = 0; index < 60; ++index) {
+    entries.push_back({directory, std::to_string(index)});
+    ASSERT_OK(Run(filesystem.MakeNode(caller, entries.back(), S_IFREG)));
+  }
+  const OpenedFile file = OpenFile("file");
+  const InodeId id = file.attributes.id;
+  ASSERT_OK(Run(filesystem.SetExtendedAttribute(caller, id, "user.name", "old", 0)));
+  ASSERT_OK(Run(filesystem.SetLock({{LockKind::kFlock, LockMode::kShared}, 1, file.handle})));
+  world.RunFor(superblock.lease_period);
+  DamageSectors(superblock.GetGroupAddress(superblock.GetGroup(id.block)).sector, 1,
+                /*is_readable=*/false);
+
+  filesystem.Release(file.handle);
+  EXPECT_THAT(Run(filesystem.SetExtendedAttribute(caller, id, "user.name", "new", 0)), Succeeds());
+  for (const EntryName& entry : entries) {
+    ASSERT_OK(Run(filesystem.Unlink(caller, entry)));
+  }
+  EXPECT_THAT(Run(filesystem.RemoveDirectory(caller, directory_name)), Succeeds());
+  world.RunFor(superblock.lease_period);
+  EXPECT_EQ(ReadRecord<Inode>(id.GetAddress()).file_locks.block, kNoBlock);
+  EXPECT_GT(refusal_count, 0);
+  ExpectCleanVolume();
+}
+
 TEST_F(DamagedSpaceTest, FullThinPoolIsNoDamage) {
   Mount();
   const auto slot = FindLiveSlot();

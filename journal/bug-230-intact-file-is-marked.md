@@ -1,0 +1,13 @@
+# Bug 230: intact files were reported as having lost writes
+
+- **Found by** five independent model testers (reports `data`, `field`, `history`, `seeds` and `clients`).
+- **Symptom.** After a crash or takeover, `rename`, `syncfs` or a descriptor gave `EIO` although nothing was lost.
+- **Cause.** `fsync` kept the write lock of a file with writable pages, and `close` kept it after another thread's
+  write. A running staged write counted as acknowledged, and an idle publisher's unnamed file as a loss.
+- **Fix.** `fsync` drops the pages and `close` passes the write barrier, and both then release the lock. A staged write
+  is unacknowledged until it returns. `syncfs` ignores unnamed files.
+- **Test.** `tests/regression/bug_230_intact_file_is_marked.py` and `FragmentedWriteTest.TakeoverMidwayIsNoLoss`.
+- **Cost.** After each `fsync` or `msync`, a writable mapping reads its pages and takes the lock again.
+- **Not fixed.** A crash still marks a file that was only read through pages beside an `O_RDWR` descriptor since its
+  last sync. A store to a present page sends no request, so the node and its peers see the same with and without one.
+  Dropping idle pages by a timer would only shorten that time, and can lose reads into those pages.

@@ -1,0 +1,51 @@
+"""A node's failure reports no loss for a file that has lost nothing."""
+
+import os
+import signal
+
+from bug_116_syncfs_without_effect import call_syncfs
+from harness import BackgroundCall, expect_equal, get_outcome, register_case, write_file
+from lock_calls import revoke_locks
+from system_calls import PAGE_SIZE, Mapping
+
+
+def open_synced_file(cluster):
+    (root,) = cluster.start_nodes("node", lease_seconds=20)
+    write_file(f"{root}/file", bytes(PAGE_SIZE))
+    return os.open(f"{root}/file", os.O_RDWR)
+
+
+def expect_no_mark_after_crash(cluster):
+    cluster.stop_node("node", signal.SIGKILL)
+    root = cluster.mount_node("node")
+    expect_equal(get_outcome(os.rename, f"{root}/file", f"{root}/published"), "ok", "rename")
+
+
+@register_case()
+def check_synced_mapping(cluster):
+    mapping = Mapping(open_synced_file(cluster))
+    mapping.store_bytes(0, b"x")
+    mapping.sync_pages()
+    expect_no_mark_after_crash(cluster)
+
+
+@register_case()
+def check_close_by_another_thread(cluster):
+    descriptor = open_synced_file(cluster)
+    os.write(descriptor, bytes(PAGE_SIZE))
+    assert BackgroundCall(os.close, os.dup(descriptor)).receive_outcome() == "ok"
+    expect_no_mark_after_crash(cluster)
+
+
+@register_case(is_open=True)
+def check_load_from_writable_mapping(cluster):
+    Mapping(open_synced_file(cluster)).load_bytes(0, 1)
+    expect_no_mark_after_crash(cluster)
+
+
+@register_case()
+def check_syncfs_beside_unnamed_file(cluster):
+    root, _ = cluster.start_nodes("node", "peer", lease_seconds=10)
+    os.open(root, os.O_TMPFILE | os.O_RDWR)
+    revoke_locks(cluster, "node")
+    expect_equal(get_outcome(call_syncfs, os.open(root, os.O_RDONLY)), "ok", "syncfs")

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 from bug_116_syncfs_without_effect import call_syncfs
 from harness import BackgroundCall, expect_equal, get_outcome, register_case, write_file
@@ -34,6 +35,20 @@ def check_close_by_another_thread(cluster):
     descriptor = open_synced_file(cluster)
     os.write(descriptor, bytes(PAGE_SIZE))
     assert BackgroundCall(os.close, os.dup(descriptor)).receive_outcome() == "ok"
+    expect_no_mark_after_crash(cluster)
+
+
+@register_case()
+def check_copy_beside_idle_descriptor(cluster):
+    open_synced_file(cluster)
+    path = f"{cluster.get_mount_point('node')}/file"
+    with open(path, "rb") as source:
+        mapping = Mapping(source.fileno(), is_writable=False)
+        mapping.load_bytes(0, 1)
+        mapping.unmap_pages()
+    cluster.run_command("cp", path, f"{path}.copy").check_returncode()
+    # The release of the write lock runs in the background.
+    time.sleep(5)
     expect_no_mark_after_crash(cluster)
 
 

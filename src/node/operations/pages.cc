@@ -13,7 +13,7 @@ Task<Result<std::optional<Inode>>> PrepareUnderLock(Node& node, Session& session
                                                     const std::shared_ptr<File>& file,
                                                     bool is_writable) {
   const Semaphore::Permit permit = co_await file->mutex.Acquire();
-  CO_RETURN_IF_ERROR(node.files.GetHandle(handle));
+  CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(handle));
   if (is_writable && file->release_state != ReleaseState::kClosed) {
     CO_RETURN_IF_ERROR(co_await node.locks.Acquire(session, file));
   }
@@ -23,6 +23,7 @@ Task<Result<std::optional<Inode>>> PrepareUnderLock(Node& node, Session& session
   if (is_writable && !file->HasWritablePages()) {
     file->buffer->GetLockedInode().SetWritablePages(true);
     file->first_page_time.reset();
+    opened->has_locked_for_pages = true;
   }
   co_return file->GetBufferedInode();
 }

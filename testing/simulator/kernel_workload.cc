@@ -207,17 +207,13 @@ Task<Status> KernelWorkload::WriteCells(Call call) {
                       fmt::format("appends at {}; expected {}", position, *expected_position));
     }
   }
-  // Peers' kernels learn of growth only at fsync.
-  const bool is_pushed = random_.GenerateBool(0.5);
-  if (is_pushed) {
+  if (random_.GenerateBool(0.5)) {
     CO_RETURN_IF_ERROR(co_await SyncFile(call));
   }
   for (RegisterWrite* const write : progress->presences) {
-    write->end_tick = ++tick_;
-    write->is_certain = is_pushed && failed_node_index_ != call.client.node_index;
+    CompleteWrite(call, *write);
   }
-  if (is_pushed && expected_position && last_change_tick_ == call.start_tick &&
-      !failed_node_index_) {
+  if (expected_position && last_change_tick_ == call.start_tick && !failed_node_index_) {
     exact_size_ = std::max(*expected_position, position + part_count * part.size());
   }
   co_return Status();

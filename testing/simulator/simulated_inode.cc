@@ -158,7 +158,7 @@ Task<> SimulatedInode::WriteBackPage(pid_t thread_id, uint64_t index, Page& page
     const Status status = co_await mount_.cache.RunWrite(
         {KernelWrite::Kind::kWriteback, handle, 0, {offset, offset + data.size()}}, [&] {
           return mount_.filesystem.Write(caller, mount_.cache.GetWritebackHandle(handle), offset,
-                                         data);
+                                         data, {.is_writeback = true});
         });
     CountBranch(status ? "kernel.page_written" : "kernel.writeback_failed");
     failed_writeback_count += status ? 0 : 1;

@@ -52,6 +52,8 @@ class SimulatedInode {
   Task<Result<PagePointer>> FaultPage(pid_t thread_id, FileHandle handle, uint64_t index);
   // Locks and visits each page that overlaps `range` in turn.
   Task<> VisitPages(pid_t thread_id, ByteRange range, PageVisitor visit);
+  // Returns when the node has answered the WRITE, if `page` is dirty.
+  Task<> WriteBackPage(pid_t thread_id, uint64_t index, Page& page);
   // filemap_write_and_wait_range.
   Task<> WriteBackPages(pid_t thread_id, ByteRange range);
   // invalidate_inode_pages2_range.
@@ -91,7 +93,6 @@ class SimulatedInode {
   void StartReadahead(FileHandle handle, uint64_t index, uint64_t size_limit);
   // Reads and unlocks the pages. They stay invalid after a failure.
   Task<> ReadPages(FileHandle handle, uint64_t first_index, uint64_t page_count);
-  Task<> WriteBackPage(pid_t thread_id, uint64_t index, Page& page);
 
   SimulatedMount& mount_;
   std::map<uint64_t, PagePointer> pages_;

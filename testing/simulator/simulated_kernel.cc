@@ -191,8 +191,8 @@ Task<Status> SimulatedKernel::Sync(Descriptor descriptor) {
   co_await file.Lock(thread.id);
   co_await file.WriteBackPages(thread.id, {});
   co_await mount_.QueueRequest();
-  cache_.RecordInodeLock(file.inode);
-  const Status status = co_await mount_.filesystem.Sync(descriptor.handle);
+  const Status status = co_await cache_.RunSync(
+      file.inode, [&] { return mount_.filesystem.Sync(descriptor.handle); });
   co_await mount_.Preempt();
   file.Unlock();
   co_return file.failed_writeback_count == descriptor.failed_writeback_count
@@ -222,6 +222,15 @@ Task<Result<SimulatedInode::PagePointer>> SimulatedKernel::FaultPage(Descriptor 
   const Thread thread(*this);
   co_return co_await descriptor.file->FaultPage(thread.id, descriptor.handle,
                                                 offset / kSimulatedPageSize);
+}
+
+Task<Status> SimulatedKernel::WriteBackPageCopy(Descriptor descriptor, uint64_t offset) {
+  CO_ASSIGN_OR_RETURN(const auto page, co_await FaultPage(descriptor, offset));
+  const Thread thread(*this);
+  SimulatedInode::Page copy = *page;
+  page->is_dirty = false;
+  co_await descriptor.file->WriteBackPage(thread.id, offset / kSimulatedPageSize, copy);
+  co_return Status();
 }
 
 Task<Status> SimulatedKernel::InvalidatePages(KernelInode inode, ByteRange range,

@@ -36,6 +36,8 @@ class SimulatedKernel final : public Kernel {
   Task<Status> Sync(Descriptor descriptor);
   // fstat(2), or lseek(2) with SEEK_END.
   Task<Result<uint64_t>> QuerySize(Descriptor descriptor, bool is_seek);
+  // The writeback that munmap(2) starts on Linux 6.12, which copies the page and leaves it clean.
+  Task<Status> WriteBackPageCopy(Descriptor descriptor, uint64_t offset);
   // An access to a mapping. See SimulatedInode::FaultPage.
   Task<Result<SimulatedInode::PagePointer>> FaultPage(Descriptor descriptor, uint64_t offset);
 

@@ -236,7 +236,7 @@ Task<> HandleHolders::WriteBackDependentPages(FileHandle lost_lock) {
   }
   for (const InodeId file : files) {
     // A failed writeback marks the file and fails its handles.
-    std::ignore = co_await cache_.WriteBackPages(file);
+    std::ignore = co_await cache_.WriteBackPages(file, InodeLock::kNotHeld);
   }
 }
 

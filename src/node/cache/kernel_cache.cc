@@ -134,7 +134,7 @@ bool KernelCache::IsRetired(KernelInode inode) const {
 
 Task<> KernelCache::DropPages(InodeId id) {
   for (const FilePointer& file : FindFiles(id)) {
-    const Status status = co_await DropAllPages(*file);
+    const Status status = co_await DropAllPages(*file, InodeLock::kNotHeld);
     LogKernelFailure(status);
     if (!status && file->has_writable_pages && !file->is_retired) {
       filesystem_.RecordFailedWriteback(id, status.error());
@@ -159,6 +159,9 @@ Task<> KernelCache::BeginRelease(InodeId id, bool /*needs_barrier*/) {
   releasing_ids_.insert(id);
   for (const FilePointer& file : FindFiles(id)) {
     LogKernelFailure(co_await PassWriteBarrier(*file));
+    if (file->expired_barrier) {
+      filesystem_.SetWriteInterrupted(file->partial_write_handle, true);
+    }
   }
 }
 

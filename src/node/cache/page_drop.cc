@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "node/cache/pending_replies.h"
 #include "node/cache/size_update.h"
 
 namespace diskbound {
@@ -93,9 +94,27 @@ Task<> WaitForWriteback(CachedFile& file) {
   }
 }
 
+// While the holder of the inode lock has suspended writeback, as a truncation, fsync(2) or close(2)
+// does, those kernels do not even queue the request.
+Task<> WaitUntilWritebackResumes(CachedFile& file) {
+  const KernelCallPointer call = file.StartPassInodeLock();
+  // A WRITE or FSYNC shows that the holder has not suspended it.
+  for (Instant active_time = file.runtime.Now(); !call->has_ended && file.has_writable_pages;) {
+    if (file.running_truncation_count > 0 || file.running_writeback_count > 0 ||
+        std::ranges::any_of(file.forced_replies,
+                            [&](PendingReply& reply) { return IsReplyPending(file, reply); })) {
+      active_time = file.runtime.Now();
+    } else if (!file.admission_mutex.IsAvailable() || file.has_running_sync ||
+               file.HasInodeLockWaitExpired(active_time)) {
+      break;
+    }
+    co_await file.changed.WaitFor(kKernelPollInterval * 10);
+  }
+}
+
 }  // namespace
 
-Task<Result<uint64_t>> DropPageRange(CachedFile& file, ByteRange range) {
+Task<Result<uint64_t>> DropPageRange(CachedFile& file, ByteRange range, InodeLock inode_lock) {
   uint64_t read_count = file.writable_read_count;
   if (!file.has_pages && !file.has_pin_without_pages &&
       file.zero_shrink_state == CachedFile::ZeroShrinkState::kNone) {
@@ -109,6 +128,9 @@ Task<Result<uint64_t>> DropPageRange(CachedFile& file, ByteRange range) {
     shrink_count = file.pinning_shrink_count;
     CO_RETURN_IF_ERROR(co_await InvalidateAroundReads(file, range));
     if (file.has_writable_pages) {
+      if (inode_lock == InodeLock::kNotHeld) {
+        co_await WaitUntilWritebackResumes(file);
+      }
       co_await WaitForWriteback(file);
     }
     // Such a reply holds the mutex from its decision until it has pinned them.

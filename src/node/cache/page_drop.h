@@ -8,6 +8,6 @@ namespace diskbound {
 // Writes back and removes each page in `range` that was cached before the call, and marks the
 // running page reads in it as outdated. `range` is aligned to pages. Returns the
 // `writable_read_count` up to which the pages are gone.
-Task<Result<uint64_t>> DropPageRange(CachedFile& file, ByteRange range);
+Task<Result<uint64_t>> DropPageRange(CachedFile& file, ByteRange range, InodeLock inode_lock);
 
 }  // namespace diskbound

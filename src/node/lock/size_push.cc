@@ -1,6 +1,8 @@
 #include "node/lock/size_push.h"
 
+#include "node/inode/inode_state.h"
 #include "node/keys/recall.h"
+#include "node/volume/backoff.h"
 
 namespace diskbound {
 namespace {
@@ -14,31 +16,55 @@ Task<> PushSizeAfterDelay(Session& session, std::shared_ptr<File> file) {
   }
 }
 
-Task<Status> RecallSizeKey(Session& session, InodeId id) {
-  const Key key = {id, KeyKind::kSize};
+}  // namespace
+
+Task<Status> RecallSizeKey(Session& session, File& file) {
+  const Key key = {file.id, KeyKind::kSize};
   CO_ASSIGN_OR_RETURN(std::vector<PeerHolder> holders, co_await FindHolders(session, key));
+  const bool has_holders = !holders.empty();
   CallContext& call = co_await GetCallContext();
   call.is_pushing_result = true;
   const Status status = co_await RecallHolders(session, key, std::move(holders));
   call.is_pushing_result = false;
+  file.size_recall_time =
+      status && has_holders ? session.GetVolume().GetRuntime().Now() : Instant();
   co_return status;
 }
 
-}  // namespace
+Task<Result<bool>> IsSizeCachedByPeer(File& file) {
+  Session& session = file.buffer->GetSession();
+  const Inode& inode = file.buffer->GetLockedInode().GetValue();
+  if (file.IsUnstored() || AwaitsFirstCommit(inode)) {
+    co_return false;
+  }
+  if (const uint32_t epoch = inode.lock_epoch; file.size_holder_epoch != epoch) {
+    const Key key = {file.id, KeyKind::kSize};
+    CO_ASSIGN_OR_RETURN(const std::vector<PeerHolder> holders, co_await FindHolders(session, key));
+    if (session.IsRevoked()) {
+      co_return MakeError(ErrorKind::kRevoked);
+    }
+    CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
+    file.is_size_cached_by_peer = !holders.empty();
+    file.size_holder_epoch = epoch;
+  }
+  co_return file.is_size_cached_by_peer;
+}
 
-Task<Status> PushSize(Session& session, std::shared_ptr<File> file, PushLimit limit) {
+Task<Status> PushSize(Session& session, std::shared_ptr<File> file) {
   if (!file->CollectSizeChanges()) {
     co_return Status();
   }
   const uint64_t change_count = file->size_change_count;
   CHECK(change_count > file->pushed_change_count);
   const CallContext& call = co_await GetCallContext();
-  Status status;
-  // A call that has taken effect cannot report a timeout, which would promise that it had none.
-  do {
-    status = co_await RecallSizeKey(session, file->id);
-  } while (HasErrorKind(status, ErrorKind::kUnavailable) && call.MayHaveEffect() &&
-           !call.IsCancelled() && limit == PushLimit::kNoneAfterEffect);
+  Status status = co_await RecallSizeKey(session, *file);
+  // A medium error can be transient, and a call that has taken effect cannot be repeated.
+  for (Backoff backoff(session.GetVolume()); IsDamage(status) && call.MayHaveEffect();) {
+    if (!co_await backoff.Wait()) {
+      break;
+    }
+    status = co_await RecallSizeKey(session, *file);
+  }
   if (status) {
     file->pushed_change_count = std::max(file->pushed_change_count, change_count);
   } else {

@@ -5,13 +5,17 @@
 
 namespace diskbound {
 
-// Whether a push times out after a lease period even if its call has taken effect.
-enum class PushLimit : uint8_t { kNoneAfterEffect, kOneWait };
-
 // Returns once those kernels have every size that this node committed before the call. Sends no
 // command if they already do. The caller must not hold the file's mutex.
-Task<Status> PushSize(Session& session, std::shared_ptr<File> file,
-                      PushLimit limit = PushLimit::kNoneAfterEffect);
+Task<Status> PushSize(Session& session, std::shared_ptr<File> file);
+
+// Like PushSize, but unconditional. It precedes a change of the size, so that a stalled peer causes
+// a timeout while the call has no effect yet.
+Task<Status> RecallSizeKey(Session& session, File& file);
+
+// Requires the file's mutex and write lock. A peer that opens the file later waits for the next
+// Inode::lock_epoch, so the result holds until the next commit.
+Task<Result<bool>> IsSizeCachedByPeer(File& file);
 
 // Calls PushSize in the background, a heartbeat interval later.
 void ScheduleSizePush(Session& session, const std::shared_ptr<File>& file);

@@ -123,6 +123,13 @@ void Filesystem::RecordFailedWriteback(InodeId id, const Error& error) {
   node_->lost_writes.RecordLoss(*node_->files.GetFile(id), error);
 }
 
+void Filesystem::SetWriteInterrupted(FileHandle handle, bool is_interrupted) {
+  if (const HandlePointer opened = node_->files.FindHandle(handle)) {
+    std::optional<InterruptedWrite>& write = opened->file->interrupted_write;
+    write = is_interrupted ? std::optional(write.value_or(InterruptedWrite())) : std::nullopt;
+  }
+}
+
 void Filesystem::SetPartialWrite(FileHandle handle, bool may_be_partial) {
   if (const HandlePointer opened = node_->files.FindHandle(handle)) {
     opened->file->may_have_partial_write = may_be_partial;

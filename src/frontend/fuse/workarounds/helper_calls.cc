@@ -57,13 +57,27 @@ int OpenMountRoot(const HelperMount& mount, int flags) {
   return open(mount.mount_point.c_str(), flags | O_DIRECTORY | O_CLOEXEC);
 }
 
+// A file_handle as fuse_encode_fh() writes it.
+using EncodedHandle = std::array<uint32_t, 5>;
+
+EncodedHandle EncodeHandle(const HelperCall::Arguments& inode) {
+  constexpr uint32_t kHandleType = 0x81;
+  return {3 * sizeof(uint32_t), kHandleType, static_cast<uint32_t>(inode.node_id >> 32),
+          static_cast<uint32_t>(inode.node_id), static_cast<uint32_t>(inode.generation)};
+}
+
+// A retired kernel inode has the same inode number as its successor.
+bool HasNodeId(int descriptor, const HelperCall::Arguments& inode) {
+  EncodedHandle handle = EncodeHandle(inode);
+  int mount_id = 0;
+  return name_to_handle_at(descriptor, "", reinterpret_cast<file_handle*>(handle.data()), &mount_id,
+                           AT_EMPTY_PATH) == 0 &&
+         handle == EncodeHandle(inode);
+}
+
 // Requires CAP_DAC_READ_SEARCH.
 int OpenByHandle(const HelperMount& mount, const HelperCall::Arguments& inode) {
-  // A file_handle as fuse_encode_fh() writes it.
-  constexpr uint32_t kHandleType = 0x81;
-  std::array<uint32_t, 5> handle = {
-      3 * sizeof(uint32_t), kHandleType, static_cast<uint32_t>(inode.node_id >> 32),
-      static_cast<uint32_t>(inode.node_id), static_cast<uint32_t>(inode.generation)};
+  EncodedHandle handle = EncodeHandle(inode);
   const int root = OpenMountRoot(mount, O_RDONLY);
   if (root < 0) {
     return -1;
@@ -91,7 +105,7 @@ int OpenThroughProcessDescriptor(const HelperMount& mount, const HelperCall::Arg
     const int descriptor =
         IsExpectedInode(mount, inode, AT_FDCWD, path) ? open(path, O_PATH | O_CLOEXEC) : -1;
     if (descriptor >= 0) {
-      if (IsExpectedInode(mount, inode, descriptor, "")) {
+      if (IsExpectedInode(mount, inode, descriptor, "") && HasNodeId(descriptor, inode)) {
         return descriptor;
       }
       close(descriptor);

@@ -277,6 +277,19 @@ TEST_P(KernelShrinkTest, HolePunchByAThreadWithoutCpuTimeKeepsAPeersLaterWrite) 
   EXPECT_EQ(text[kExtensionOffset], 's');
 }
 
+TEST_P(KernelShrinkTest, WritebackThatATruncationSuspendsPrecedesAPeersWrite) {
+  const Descriptor descriptor = OpenInKernel(O_RDWR);
+  StoreByte(descriptor, 0);
+  descriptor.file->reply_delay = 3s;
+  world_.Start(process_, kernel_->Truncate(descriptor, kInitialSize));
+  world_.RunFor(100ms);
+  const auto writeback = world_.Start(process_, kernel_->WriteBackPageCopy(descriptor, 0));
+  ASSERT_OK(Run(second_.Write(root_, peer_handle_, 1, data_)));
+  ASSERT_OK(Run(second_.Sync(peer_handle_)));
+  ASSERT_TRUE(world_.RunUntil([&] { return writeback->has_value(); }, 5s));
+  EXPECT_EQ(ReadText(second_, "file").substr(0, 2), "sx");
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, KernelShrinkTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

@@ -12,10 +12,11 @@ TEST_P(CommittedOpenTest, TruncationSucceedsAlthoughALaterWriterStalls) {
   // The open is still pushing its size while `first_` pushes another and takes the write lock.
   first_hooks_.size_delay = kLeasePeriod / 2;
   const auto result = world_.Start(process_, second_.Open(root_, file_, O_RDWR | O_TRUNC));
-  world_.RunFor(std::chrono::seconds(1));
+  // The first recall precedes the commit.
+  world_.RunFor(first_hooks_.size_delay + std::chrono::seconds(1));
   ASSERT_OK(Run(Append(first_, writer, "synced")));
   ASSERT_OK(Run(first_.Sync(writer)));
-  ASSERT_OK(Run(Append(first_, writer, " later")));
+  ASSERT_OK(Run(first_.Write(root_, writer, 0, Bytes{'S'})));
   InterceptFirst(
       [this](const LunCommand& command, CommandPlan& plan) { plan.is_held = IsCommit(command); });
   ASSERT_FALSE(result->has_value());
@@ -23,7 +24,7 @@ TEST_P(CommittedOpenTest, TruncationSucceedsAlthoughALaterWriterStalls) {
   ASSERT_OK(result->value());
   first_hooks_.size_delay = {};
   Heal();
-  EXPECT_EQ(Run(second_.GetAttributes(file_)).value().size, 12);
+  EXPECT_EQ(ReadText(second_, "file"), "Synced");
 }
 
 TEST_P(CommittedOpenTest, CreateSucceedsAlthoughALaterWriterStalls) {
@@ -38,7 +39,7 @@ TEST_P(CommittedOpenTest, CreateSucceedsAlthoughALaterWriterStalls) {
   const FileHandle writer = Run(second_.Create(root_, entry, 0644, O_WRONLY)).value().handle;
   ASSERT_OK(Run(Append(second_, writer, "synced")));
   ASSERT_OK(Run(second_.Sync(writer)));
-  ASSERT_OK(Run(Append(second_, writer, " later")));
+  ASSERT_OK(Run(second_.Write(root_, writer, 0, Bytes{'S'})));
   lun_.SetInterceptor([this](const LunCommand& command, CommandPlan& plan) {
     plan.is_held = command.initiator == "second" && IsCommit(command);
   });

@@ -52,6 +52,9 @@ class FileKeysTest : public KeyFixture {
     CHECK(Run(Append(second_, handle, "er")));
     return handle;
   }
+  Task<Status> OverwriteOnSecond(FileHandle handle) {
+    return second_.Write(root_, handle, 0, Bytes{'O'});
+  }
   // Appends `size` bytes every 5 ms for 2 s.
   Task<Status> AppendContinuously(FileHandle handle, size_t size) {
     const Bytes data(size);
@@ -66,7 +69,7 @@ class FileKeysTest : public KeyFixture {
 TEST_P(FileKeysTest, WriteWaitsUntilPeersHaveDroppedTheirPages) {
   MapFile(first_, O_RDONLY);
   first_hooks_.drop_delay = 3s;
-  AppendOnSecond();
+  ASSERT_OK(Run(OverwriteOnSecond(OpenFile(second_, O_WRONLY))));
   EXPECT_THAT(first_hooks_.events, ElementsAre("drop"));
 }
 
@@ -81,9 +84,9 @@ TEST_P(FileKeysTest, FailedRecallOfPagesIsRepeatedByTheNextWrite) {
                         command.sector == file_.GetAddress().sector;
     });
   });
-  EXPECT_EQ(RunForErrno(Append(second_, handle, "er")), ETIMEDOUT);
+  EXPECT_EQ(RunForErrno(OverwriteOnSecond(handle)), ETIMEDOUT);
   first_hooks_.drop_delay = 1s;
-  ASSERT_OK(Run(Append(second_, handle, "er")));
+  ASSERT_OK(Run(OverwriteOnSecond(handle)));
   EXPECT_THAT(first_hooks_.events, ElementsAre("drop"));
 }
 
@@ -94,45 +97,57 @@ TEST_P(FileKeysTest, PageReadWaitsUntilNoPeerHoldsTheLock) {
   EXPECT_EQ(ReadStoredInode().writer, kNoIncarnation);
 }
 
-TEST_P(FileKeysTest, GrowthIsPushedBySyncFlushLinkAndAllocate) {
+TEST_P(FileKeysTest, GrowthIsPushedByWriteAndAllocate) {
   OpenFile(first_, O_RDONLY);
   const FileHandle handle = AppendOnSecond();
-  EXPECT_EQ(first_hooks_.size_read_count, 0);
-  ASSERT_OK(Run(second_.Sync(handle)));
   EXPECT_EQ(first_hooks_.sizes[file_], 5);
-  ASSERT_OK(Run(second_.Flush(AppendOnSecond())));
-  EXPECT_EQ(first_hooks_.sizes[file_], 7);
   AppendOnSecond(O_WRONLY | O_SYNC);
-  EXPECT_EQ(first_hooks_.sizes[file_], 9);
-  AppendOnSecond();
-  ASSERT_OK(Run(second_.Link(root_, file_, MakeName("link"))));
-  EXPECT_EQ(first_hooks_.sizes[file_], 11);
+  EXPECT_EQ(first_hooks_.sizes[file_], 7);
   ASSERT_OK(Run(second_.Allocate(root_, handle, {.size = 100})));
   EXPECT_EQ(first_hooks_.sizes[file_], 100);
 }
 
-TEST_P(FileKeysTest, UnsyncedGrowthIsPushedInTheBackground) {
-  OpenFile(first_, O_RDONLY);
+TEST_P(FileKeysTest, GrowthIsBufferedOnlyUntilAPeerOpensTheFile) {
+  const FileHandle handle = AppendOnSecond();
+  EXPECT_EQ(ReadStoredInode().size, 3);
+  EXPECT_EQ(first_.GetSizeAtOpen(OpenFile(first_, O_RDONLY)), 5);
+  ASSERT_OK(Run(Append(second_, handle, "!")));
+  EXPECT_EQ(first_hooks_.sizes[file_], 6);
+}
+
+// A node that rejoins stores its keys like this, but without waiting for the writer's commit.
+TEST_P(FileKeysTest, GrowthBeforeAPeersKeyIsPushedBySyncFlushAndLink) {
+  const std::array<std::function<Task<Status>(FileHandle)>, 3> calls = {
+      [&](FileHandle handle) { return second_.Sync(handle); },
+      [&](FileHandle handle) { return second_.Flush(handle); },
+      [&](FileHandle /*handle*/) -> Task<Status> {
+        CO_RETURN_IF_ERROR(co_await second_.Link(root_, file_, MakeName("link")));
+        co_return Status();
+      }};
+  for (uint64_t size = 3; const auto& call : calls) {
+    const FileHandle writer = AppendOnSecond();
+    const FileHandle reader = OpenFile(first_, O_RDONLY);
+    ASSERT_OK(Run(call(writer)));
+    size += 2;
+    EXPECT_EQ(first_hooks_.sizes[file_], size);
+    first_.Release(reader);
+    world_.RunFor(kLeasePeriod);
+  }
+}
+
+TEST_P(FileKeysTest, GrowthBeforeAPeersKeyIsPushedInTheBackground) {
   AppendOnSecond();
+  OpenFile(first_, O_RDONLY);
   world_.RunFor(4 * kHeartbeatInterval);
   EXPECT_EQ(first_hooks_.sizes[file_], 5);
 }
 
 TEST_P(FileKeysTest, GrowthThatATimeChangeCommitsIsPushedInTheBackground) {
-  OpenFile(first_, O_RDONLY);
   AppendOnSecond();
   const AttributeChanges changes = {.modification_time = 1};
   ASSERT_OK(Run(second_.SetAttributes(root_, file_, changes)));
-  world_.RunFor(4 * kHeartbeatInterval);
-  EXPECT_EQ(first_hooks_.sizes[file_], 5);
-}
-
-TEST_P(FileKeysTest, FlushPushesGrowthThatARequestHasCommitted) {
   OpenFile(first_, O_RDONLY);
-  const FileHandle handle = AppendOnSecond();
-  ASSERT_OK(Run(first_.GetAttributes(file_)));
-  world_.RunFor(10ms);
-  ASSERT_OK(Run(second_.Flush(handle)));
+  world_.RunFor(4 * kHeartbeatInterval);
   EXPECT_EQ(first_hooks_.sizes[file_], 5);
 }
 
@@ -143,40 +158,9 @@ TEST_P(FileKeysTest, SyncPushesTheGrowthOfAPeer) {
   EXPECT_EQ(second_hooks_.sizes[file_], 5);
 }
 
-TEST_P(FileKeysTest, ExtensionTimesOutWithoutEffectBesideAStalledHolder) {
-  OpenFile(first_, O_RDONLY);
-  const uint64_t size = ReadStoredInode().size;
-  first_hooks_.size_delay = 10 * kLeasePeriod;
-  EXPECT_EQ(RunForErrno(Truncate(second_, 100)), ETIMEDOUT);
-  EXPECT_EQ(ReadStoredInode().size, size);
-}
-
-TEST_P(FileKeysTest, CommittedExtensionOutwaitsASlowHolder) {
-  OpenFile(first_, O_RDONLY);
-  const Instant end_time = world_.Now() + 1s;
-  lun_.SetInterceptor([this, end_time](const LunCommand& command, CommandPlan& /*plan*/) {
-    if (command.initiator == "second" && IsCommit(command) && world_.Now() < end_time) {
-      first_hooks_.size_delay = 10 * kLeasePeriod;
-    }
-  });
-  world_.Schedule(1s, [this] { first_hooks_.size_delay = 0s; });
-  EXPECT_GT(MeasureDuration(Truncate(second_, 100)), kLeasePeriod);
-  EXPECT_EQ(first_hooks_.sizes[file_], 100);
-}
-
-TEST_P(FileKeysTest, TruncationToZeroSucceedsBesideAStalledHolderAndIsPushedLater) {
-  OpenFile(first_, O_RDONLY);
-  ASSERT_OK(Run(Truncate(second_, 1)));
-  first_hooks_.size_delay = 100 * kLeasePeriod;
-  world_.Schedule(3 * kLeasePeriod, [this] { first_hooks_.size_delay = 0s; });
-  EXPECT_LT(MeasureDuration(Truncate(second_, 0)), 2 * kLeasePeriod);
-  world_.RunFor(5 * kLeasePeriod);
-  EXPECT_EQ(first_hooks_.sizes[file_], 0);
-}
-
 TEST_P(FileKeysTest, HolePunchDoesNotWaitForThePushOfAnEarlierAppend) {
-  OpenFile(first_, O_RDONLY);
   const FileHandle handle = AppendOnSecond();
+  OpenFile(first_, O_RDONLY);
   first_hooks_.size_delay = 3s;
   const Allocation hole = {.size = 1, .zeroes_range = true, .keeps_file_size = true};
   EXPECT_LT(MeasureDuration(second_.Allocate(root_, handle, hole)), 1s);
@@ -260,6 +244,18 @@ TEST_P(FileKeysTest, FlushReleasesTheLockAfterTheBarrierOfAPartialWrite) {
   ASSERT_OK(Run(second_.Flush(handle)));
   EXPECT_EQ(ReadStoredInode().writer, kNoIncarnation);
   EXPECT_THAT(second_hooks_.events, ElementsAre("barrier", "end"));
+}
+
+TEST_P(FileKeysTest, InterruptedWriteFailsOnlyAfterAPeersChange) {
+  const FileHandle handle = AppendOnSecond();
+  second_.SetWriteInterrupted(handle, true);
+  MapFile(first_, O_RDWR);
+  ASSERT_OK(Run(OverwriteOnSecond(handle)));
+  ASSERT_OK(Run(first_.Write(root_, OpenFile(first_, O_WRONLY), 0, Bytes{'p'})));
+  EXPECT_EQ(RunForErrno(OverwriteOnSecond(handle)), ETIMEDOUT);
+  EXPECT_EQ(ReadText(first_, "file"), "plder");
+  second_.SetWriteInterrupted(handle, false);
+  ASSERT_OK(Run(OverwriteOnSecond(handle)));
 }
 
 TEST_P(FileKeysTest, WritablePagesAreKeptUntilTheFirstHasBeenRead) {

@@ -1,10 +1,10 @@
-// Size pushes of committed calls on a node with an I/O timeout.
+// Changes of the size beside a stalled peer, on a node with an I/O timeout.
 #include "support/key_fixture.h"
 
 namespace diskbound {
 namespace {
 
-// `first_` has the file open, and takes four lease periods to serve a push.
+// `first_` has the file open.
 class SizePushTimeoutTest : public NodePairTest {
  protected:
   SizePushTimeoutTest() : NodePairTest(/*io_timeout=*/kLeasePeriod / 4) {}
@@ -15,28 +15,64 @@ class SizePushTimeoutTest : public NodePairTest {
     first_.SetCacheHooks(&hooks_);
     ASSERT_OK(Run(first_.Open(root_, file_, O_RDONLY)));
     handle_ = Run(second_.Open(root_, file_, O_WRONLY | O_SYNC)).value();
-    hooks_.size_delay = 100 * kLeasePeriod;
-    world_.Schedule(4 * kLeasePeriod, [this] { hooks_.size_delay = {}; });
   }
   void TearDown() override { process_.Crash(); }
+
+  // Makes `first_` stop serving recalls, after `served_count` further ones.
+  Task<> StallPeer(size_t served_count) {
+    while (hooks_.size_read_count < served_count) {
+      co_await process_.Sleep(std::chrono::microseconds(10));
+    }
+    hooks_.size_delay = 100 * kLeasePeriod;
+  }
+  template <typename Value>
+  void ExpectErrorAfterLeasePeriod(Task<Result<Value>> call, int expected_errno) {
+    const Instant start_time = world_.Now();
+    EXPECT_EQ(RunForErrno(std::move(call)), expected_errno);
+    EXPECT_GT(world_.Now() - start_time, kLeasePeriod * 9 / 10);
+    EXPECT_LT(world_.Now() - start_time, kLeasePeriod * 11 / 10);
+  }
 
   RecordingHooks hooks_{process_};
   InodeId file_;
   FileHandle handle_ = 0;
 };
 
-TEST_P(SizePushTimeoutTest, AllocationOutwaitsAStalledPeer) {
+TEST_P(SizePushTimeoutTest, ChangesBesideAStalledPeerTimeOutWithoutEffect) {
+  process_.Spawn(StallPeer(0));
+  const FileHandle buffered_handle = Run(second_.Open(root_, file_, O_WRONLY)).value();
+  ExpectErrorAfterLeasePeriod(second_.Allocate(root_, handle_, {.size = 100}), ETIMEDOUT);
+  ExpectErrorAfterLeasePeriod(Append(second_, handle_, "er"), ETIMEDOUT);
+  ExpectErrorAfterLeasePeriod(Append(second_, buffered_handle, "er"), ETIMEDOUT);
+  for (const uint64_t size : {0, 1, 100}) {
+    ExpectErrorAfterLeasePeriod(second_.SetAttributes(root_, file_, {.size = size}), ETIMEDOUT);
+  }
+  EXPECT_EQ(ReadText(second_, "file"), "old");
+}
+
+TEST_P(SizePushTimeoutTest, AllocationOutwaitsThreeSlowRecalls) {
+  ASSERT_OK(Run(first_.PreparePageRead(Run(first_.Open(root_, file_, O_RDONLY)).value(), false)));
+  hooks_.size_delay = kLeasePeriod * 17 / 20;
   ASSERT_OK(Run(second_.Allocate(root_, handle_, {.size = 100})));
   EXPECT_EQ(hooks_.sizes[file_], 100);
 }
 
-TEST_P(SizePushTimeoutTest, SynchronousWriteOutwaitsAStalledPeer) {
-  ASSERT_OK(Run(Append(second_, handle_, "er")));
-  EXPECT_EQ(hooks_.sizes[file_], 5);
+TEST_P(SizePushTimeoutTest, StallAfterTheCommitOfAWriteGivesEio) {
+  process_.Spawn(StallPeer(1));
+  ExpectErrorAfterLeasePeriod(Append(second_, handle_, "er"), EIO);
+}
+
+TEST_P(SizePushTimeoutTest, StallAfterTheCommitOfAShrinkGivesEioAndThePushFollows) {
+  process_.Spawn(StallPeer(1));
+  ExpectErrorAfterLeasePeriod(second_.SetAttributes(root_, file_, {.size = 1}), EIO);
+  hooks_.size_delay = {};
+  world_.RunFor(kLeasePeriod);
+  EXPECT_EQ(hooks_.sizes[file_], 1);
 }
 
 TEST_P(SizePushTimeoutTest, OutageDuringThePushStillEndsTheCall) {
-  const Instant outage_time = world_.Now() + kLeasePeriod;
+  process_.Spawn(StallPeer(1));
+  const Instant outage_time = world_.Now() + kLeasePeriod / 4;
   lun_.SetInterceptor([this, outage_time](const LunCommand& /*command*/, CommandPlan& plan) {
     plan.is_held = world_.Now() >= outage_time;
   });

@@ -1,0 +1,15 @@
+# 307: calls waited without limit for a peer that only sent heartbeats
+
+**Found by** the project's own records. An independent model tester (report "kernel") showed it on mounts.
+
+**Cause.** A push after a commit was repeated for ever, because `ETIMEDOUT` would deny the effect. A page read repeats its timeouts, because the kernel would raise SIGBUS.
+
+**Fix.** A growing write, a truncation and `fallocate` first recall the size key, and so time out without an effect. The holder answers only after a call of its helper process, so
+a stopped helper shows in that recall too. A peer that stalls between the recall and the push causes `EIO` after a lease period.
+
+**Open** for page faults. A fault has no retryable error, so only evicting the stalled writer ends the wait. The tester's prototype did that. It discards the writes of a live node, and it evicted both
+healthy nodes of 304, so it was not taken: data comes before a bound on waits.
+
+**Tests.** `tests/regression/bug_307_wait_for_stalled_peer.py`: two cases block on 9daeea5, and the page fault is an expected failure. `SizePushTimeoutTest` required the unlimited wait, and now requires its bound.
+
+**Cost.** One more recall per such change while a peer has the file open, except for a continuous writer.

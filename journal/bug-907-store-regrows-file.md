@@ -1,0 +1,11 @@
+# 907: a store regrew a truncated file
+
+**Found by** an independent model tester, on a mount without root.
+
+**Cause.** Without `open_by_handle_at`, the helper needs some process's descriptor to lower the kernel's size. A mapping whose descriptor is closed offers none. The kernel kept its size, and wrote back the whole last page.
+
+**Fix.** The node cuts every writeback at the file's size, under the write lock.
+
+**Left.** Such a mapping can show zeros beyond the end of the file, instead of SIGBUS.
+
+**Test.** `tests/regression/bug_907_store_regrows_file.py`, which fails on 9daeea5.

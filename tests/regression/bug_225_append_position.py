@@ -1,0 +1,43 @@
+"""The position after an append must be the end of its data."""
+
+import os
+
+from harness import BackgroundCall, expect_equal, read_file, register_case
+
+
+def open_on_two_nodes(cluster):
+    nodes = cluster.start_nodes("first", "second", lease_seconds=20)
+    return [os.open(f"{node}/log", os.O_WRONLY | os.O_APPEND | os.O_CREAT) for node in nodes]
+
+
+def append_bytes(descriptor, values):
+    """Returns the position after each value."""
+    positions = {}
+    for value in values:
+        os.write(descriptor, bytes([value]))
+        positions[value] = os.lseek(descriptor, 0, os.SEEK_CUR)
+    return positions
+
+
+def expect_positions(cluster, positions):
+    contents = read_file(f"{cluster.get_mount_point('first')}/log")
+    expected = {value: index + 1 for index, value in enumerate(contents)}
+    expect_equal(positions, expected, "the positions")
+
+
+@register_case()
+def check_sequential_appends(cluster):
+    descriptors = open_on_two_nodes(cluster)
+    positions = {}
+    for value in range(20):
+        positions |= append_bytes(descriptors[value % 2], [value])
+    expect_positions(cluster, positions)
+
+
+@register_case(is_open=True)
+def check_concurrent_appends(cluster):
+    calls = [
+        BackgroundCall(append_bytes, descriptor, range(index, 60, 2))
+        for index, descriptor in enumerate(open_on_two_nodes(cluster))
+    ]
+    expect_positions(cluster, calls[0].receive_outcome() | calls[1].receive_outcome())

@@ -1,0 +1,31 @@
+"""Two nodes each write one file from a mapping of the other's."""
+
+import mmap
+import os
+
+from harness import expect_equal, register_case, write_file
+from system_calls import MIB
+
+SIZE = 2 * MIB
+WRITE_COUNT = 10
+
+
+def write_from_mapping(source_path, target_path):
+    mapping = mmap.mmap(os.open(source_path, os.O_RDONLY), SIZE, prot=mmap.PROT_READ)
+    target = os.open(target_path, os.O_WRONLY)
+    # The first part takes the write lock, and the last one faults.
+    buffers = [bytes(SIZE - 1), memoryview(mapping)[:1]]
+    return [os.pwritev(target, buffers, 0) for _ in range(WRITE_COUNT)]
+
+
+@register_case()
+def check_writes_complete(cluster):
+    nodes = cluster.start_nodes("first", "second", lease_seconds=20)
+    clients = [cluster.start_client() for _ in nodes]
+    for index in range(2):
+        write_file(f"{nodes[0]}/{index}", bytes(SIZE))
+    cluster.inject_fault("--latency", "5ms")
+    for index, node in enumerate(nodes):
+        clients[index].start_call(write_from_mapping, f"{node}/{1 - index}", f"{node}/{index}")
+    for client in clients:
+        expect_equal(client.receive_outcome(), [SIZE] * WRITE_COUNT, "the byte counts")

@@ -1,0 +1,19 @@
+"""Faults that stop one duty of a node whose heartbeats continue."""
+
+import os
+
+FIRST_SLOT_AREA_SECTOR = 512
+SLOT_AREA_SECTOR_COUNT = 648
+
+
+def stall_request_polls(cluster, name):
+    (slot,) = (node["slot"] for node in cluster.get_json("status")["nodes"] if node["name"] == name)
+    sector = FIRST_SLOT_AREA_SECTOR + slot * SLOT_AREA_SECTOR_COUNT
+    cluster.inject_fault("--initiator", name, "--kind", "read", "--sectors", sector, "--stall")
+
+
+def stall_writer(cluster, name, path):
+    """The node takes the write lock of `path`, and cannot commit."""
+    descriptor = os.open(path, os.O_WRONLY)
+    cluster.inject_fault("--initiator", name, "--kind", "write", "--stall")
+    os.pwrite(descriptor, b"new", 0)

@@ -1,8 +1,12 @@
 """What the disk server's trace shows for a node that is paused in the middle of its writes."""
 
 import contextlib
+import functools
 import hashlib
 import json
+import operator
+import os
+import signal
 import subprocess
 import time
 import unittest
@@ -14,11 +18,16 @@ from cluster import (
     start_process,
     wait_until,
 )
+from recorder import run_concurrently
 
 SECTOR_SIZE = 512
 SECTORS_PER_BLOCK = 8
 # A node starts a new incarnation with a compare-and-write of the volume record.
 VOLUME_RECORD_SECTOR = 8
+INITIAL_NAMES = ("overwritten", "renamed", "replaced", "unlinked")
+ALL_NAMES = (*INITIAL_NAMES, "created")
+# A node caches only what it has read repeatedly.
+CACHE_WARMUP_COUNT = 50
 WRITER_COUNT = 8
 WRITER_SCRIPT = """while head -c 300000 /dev/urandom >temporary && mv temporary file; do :; done"""
 
@@ -28,6 +37,30 @@ def hash_files(directory):
     return {
         path.relative_to(directory): hashlib.sha256(path.read_bytes()).digest() for path in paths
     }
+
+
+def read_attributes(path):
+    """Returns None if `path` does not exist."""
+    try:
+        status = path.stat()
+    except FileNotFoundError:
+        return None
+    return status.st_ino, status.st_mode, status.st_size, status.st_mtime_ns
+
+
+def read_directory_state(directory):
+    """The calls are concurrent, so that each can precede the rejoin of a resumed node."""
+    queries = [lambda: sorted(os.listdir(directory))]
+    queries += [functools.partial(read_attributes, directory / name) for name in ALL_NAMES]
+    queries += [(directory / name).read_bytes for name in ("overwritten", "replaced")]
+    return run_concurrently(operator.call, queries)
+
+
+def modify_entries(directory):
+    (directory / "created").write_text("new file")
+    (directory / "overwritten").write_text("new contents")
+    (directory / "renamed").rename(directory / "replaced")
+    (directory / "unlinked").unlink()
 
 
 def list_blocks(command):
@@ -59,7 +92,8 @@ def pause_during_writes(cluster, stack):
     writers = []
     for directory in directories:
         directory.mkdir()
-        process = start_process("sh", "-c", WRITER_SCRIPT, cwd=directory, stderr=subprocess.PIPE)
+        options = {"cwd": directory, "stderr": subprocess.PIPE, "process_group": 0}
+        process = start_process("sh", "-c", WRITER_SCRIPT, **options)
         writers.append(stack.enter_context(process))
     wait_until(lambda: all((path / "file").exists() for path in directories), "all have written")
     # Each held command blocks at most one writer, so others remain to be caught in a commit.
@@ -71,7 +105,7 @@ def pause_during_writes(cluster, stack):
     cluster.control_member("pause", 0)
     cluster.run_fault_command(0, "--clear")
     for writer in writers:
-        writer.kill()
+        os.killpg(writer.pid, signal.SIGKILL)
     return writers
 
 
@@ -81,12 +115,19 @@ class FencingTest(unittest.TestCase):
 
         The third result is the sector of the deferred body of each file that it had not synced.
         """
+        arguments = (*os.environ.get("CLUSTER_OPTIONS", "").split(), *arguments)
         with (
             contextlib.ExitStack() as stack,
             start_cluster(2, 4, "--trace", "{directory}/trace", *arguments) as cluster,
         ):
             trace_path = cluster.directory / "trace"
             incarnation = cluster.find_slot(0)["incarnation"]
+            directory, peer_directory = (path / "shared" for path in cluster.mount_points)
+            peer_directory.mkdir()
+            for name in INITIAL_NAMES:
+                (peer_directory / name).write_text(name)
+            for _ in range(CACHE_WARMUP_COUNT):
+                read_directory_state(directory)
             writers = pause_during_writes(cluster, stack)
             cluster.wait_for_recovery(0)
             takeover_offset = trace_path.read_bytes().rindex(b"\n") + 1
@@ -105,12 +146,14 @@ class FencingTest(unittest.TestCase):
             cluster.control_member("resume", 1)
             self.assertEqual(hash_files(cluster.mount_points[1]), files)
 
+            modify_entries(peer_directory)
+            expected_state = read_directory_state(peer_directory)
             cluster.control_member("resume", 0)
-            self.assertTrue((cluster.mount_points[0] / "0" / "file").read_bytes())
-            # A surviving `mv` would rename a file between the listing and its read.
+            self.assertEqual(read_directory_state(directory), expected_state)
+            # The node can still execute the request of a killed `mv`.
             for writer in writers:
                 writer.communicate(timeout=60)
-            wait_until(lambda: hash_files(cluster.mount_points[0]), "node 0 reads again")
+            self.assertEqual(*map(hash_files, cluster.mount_points))
             (cluster.mount_points[0] / "rejoined").touch()
             cluster.stop_nodes()
             self.assertEqual(cluster.check_volume()["quarantined_block_count"], 0)

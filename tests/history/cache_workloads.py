@@ -9,7 +9,7 @@ import os
 import random
 import time
 
-from client import close_quietly, open_descriptor
+from client import close_quietly, convert_to_eio, open_descriptor
 from contents import (
     HOLE,
     decode_cell,
@@ -29,15 +29,9 @@ from namespace_workloads import (
 from publish_workloads import link_descriptor, open_publisher
 
 
-@contextlib.contextmanager
 def report_unknown_outcome():
     """For a block of several calls, of which the first may have taken effect before an error."""
-    try:
-        yield
-    except OSError as error:
-        if error.errno in (errno.ETIMEDOUT, errno.ESTALE, errno.ENOSPC, errno.EFAULT):
-            raise OSError(errno.EIO, "the outcome is unknown") from error
-        raise
+    return convert_to_eio({"ETIMEDOUT", "ESTALE", "ENOSPC"})
 
 
 @contextlib.contextmanager
@@ -212,9 +206,8 @@ class MappingWorkload(LinearizableWorkload):
         """Copies in the kernel, where a failed page fault gives EFAULT instead of SIGBUS."""
         read_end, write_end = os.pipe()
         try:
-            with report_unknown_outcome():
-                os.write(write_end, source)
-                os.readv(read_end, [destination])
+            os.write(write_end, source)
+            os.readv(read_end, [destination])
         finally:
             os.close(read_end)
             os.close(write_end)
@@ -406,7 +399,7 @@ class RareOverwriteWorkload(LinearizableWorkload):
 
     name = "rare_overwrite"
     directories = ("rare_overwrite",)
-    read_functions = ("read_file", "read_final")
+    read_functions = ("open_file", "read_open_file", "read_final")
     initial_state = HOLE
     CELL_SIZE = 9000
 
@@ -422,9 +415,10 @@ class RareOverwriteWorkload(LinearizableWorkload):
             os.pwrite(descriptor, encode_value(value, self.CELL_SIZE), 0)
             os.fsync(descriptor)
 
-    def read_file(self, root, key):
-        if key not in self.descriptors:
-            self.descriptors[key] = os.open(f"{self.name}/{key}", os.O_CREAT, dir_fd=root)
+    def open_file(self, root, key):
+        self.descriptors[key] = os.open(f"{self.name}/{key}", os.O_CREAT, dir_fd=root)
+
+    def read_open_file(self, _root, key):
         try:
             data = os.pread(self.descriptors[key], self.CELL_SIZE, 0)
         except OSError:
@@ -433,7 +427,8 @@ class RareOverwriteWorkload(LinearizableWorkload):
         return decode_cell(data, self.CELL_SIZE) if data else HOLE
 
     def read_final(self, root, key):
-        value = self.read_file(root, key)
+        self.open_file(root, key)
+        value = self.read_open_file(root, key)
         os.close(self.descriptors.pop(key))
         return value
 
@@ -441,11 +436,15 @@ class RareOverwriteWorkload(LinearizableWorkload):
         key = str(random.randrange(4))
         if random.random() < 0.05 / client.node_count:
             client.record_call(self, key, "sync_file", generate_value())
+        elif key in self.descriptors:
+            client.record_call(self, key, "read_open_file")
         else:
-            client.record_call(self, key, "read_file")
+            client.record_call(self, key, "open_file")
         time.sleep(random.uniform(0, 0.005))
 
     def apply(self, state, operation):
+        if operation.function == "open_file":
+            return state, [None]
         if operation.function == "sync_file":
             return operation.arguments[0], [None]
         return state, [state]

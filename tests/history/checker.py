@@ -3,6 +3,7 @@
 
 import argparse
 import collections
+import dataclasses
 import sys
 
 from history import FAULT_ERRORS, FAULT_WORKLOAD, FULL_VOLUME_ERRORS, load_history
@@ -12,8 +13,22 @@ MAX_PRINTED_VIOLATION_COUNT = 5
 # These include an fsync, link or rename of a written file, which reports any node's lost writes.
 SYNC_FUNCTIONS = ("sync_file", "link_file", "rename_link", "publish_file", "swap_cell")
 QUERY_PREFIXES = ("count_", "find_", "list_", "open_read_only", "read_")
-# Their descriptors fail after their node's takeover, which may be noticed after the fault's end.
-SESSION_WORKLOADS = ("overwrite", "rewrite", "append", "mappings", "rare_overwrite")
+OPEN_FUNCTIONS = ("create_file", "open_file", "open_read_only")
+# These use the descriptor from their client's latest call of OPEN_FUNCTIONS for the same key.
+DESCRIPTOR_FUNCTIONS = (
+    "append_cell",
+    "close_file",
+    "count_cells",
+    "punch_hole",
+    "read_and_close_file",
+    "read_cells",
+    "read_mapped_word",
+    "read_open_file",
+    "read_word",
+    "sync_file",
+    "truncate_file",
+    "write_cells",
+)
 
 
 def check_key(workload_name, operations):
@@ -39,23 +54,33 @@ def check_workload(workload_name, operations, forbidden_errors):
     ]
 
 
-def get_node_index(call):
-    return call.client.partition("/")[0]
-
-
 def are_concurrent(first, second):
     return first.start < second.end and second.start < first.end
+
+
+def find_open_calls(operations):
+    """Returns the call that opened the descriptor of each call, by the latter's `start`."""
+    latest_open_calls, open_calls = {}, {}
+    for call in operations:
+        if call.function in OPEN_FUNCTIONS:
+            latest_open_calls[call.client, call.key] = call
+        elif call.function in DESCRIPTOR_FUNCTIONS:
+            open_calls[call.start] = latest_open_calls.get((call.client, call.key), call)
+    return open_calls
 
 
 def find_unexplained_eio(operations, faults, all_operations=()):
     """A call on a node without a fault may wait for other nodes, but then fails with ETIMEDOUT."""
     if not faults:
         return []
-    call_timeout = 2 * faults[0].arguments[0]
+    lease_period = faults[0].arguments[0]
+    open_calls = find_open_calls(operations)
 
     def overlaps_fault(call):
+        """Whether the node had a fault during `call`, or since its descriptor was opened."""
+        interval = dataclasses.replace(call, start=open_calls.get(call.start, call).start)
         return any(
-            fault.key in (None, get_node_index(call)) and are_concurrent(fault, call)
+            fault.key in (None, call.node_index) and are_concurrent(fault, interval)
             for fault in faults
         )
 
@@ -68,29 +93,30 @@ def find_unexplained_eio(operations, faults, all_operations=()):
 
     def may_have_lost_lock(call):
         return not call.function.startswith(QUERY_PREFIXES) and any(
-            get_node_index(loser) == get_node_index(call) and are_concurrent(loser, call)
+            loser.node_index == call.node_index and are_concurrent(loser, call)
             for loser in lock_losers
         )
 
-    def may_have_timed_out(call):
-        """An append times out with EIO, also while it waits for a peer with a fault."""
-        return call.function == "append_cell" and any(
-            are_concurrent(fault, call) for fault in faults
-        )
-
     def is_explained(call):
+        if overlaps_fault(call):
+            return True
+        if call.result == "ESTALE":
+            # A peer can remove an inode between its lookup and its use, unless it is open.
+            return call.function not in DESCRIPTOR_FUNCTIONS
+        has_faulty_peer = any(are_concurrent(fault, call) for fault in faults)
+        if call.result == "EFAULT":
+            return has_faulty_peer and call.duration >= lease_period
         return (
             call.function in SYNC_FUNCTIONS
-            or may_have_timed_out(call)
-            or (call.workload in SESSION_WORKLOADS and call.duration < call_timeout)
-            or overlaps_fault(call)
+            # An append times out with EIO.
+            or (call.function == "append_cell" and has_faulty_peer)
             or may_have_lost_lock(call)
         )
 
     return [
-        f"EIO on a node without a fault: {call}"
+        f"{call.result} on a node without a fault: {call}"
         for call in operations
-        if call.result == "EIO" and not is_explained(call)
+        if call.result in ("EIO", "EFAULT", "ESTALE") and not is_explained(call)
     ]
 
 

@@ -91,6 +91,16 @@ class Client:
         return result
 
 
+@contextlib.contextmanager
+def convert_to_eio(error_names):
+    try:
+        yield
+    except OSError as error:
+        if errno.errorcode[error.errno] in error_names:
+            raise OSError(errno.EIO, error.strerror) from error
+        raise
+
+
 def close_quietly(descriptor):
     with contextlib.suppress(OSError):
         os.close(descriptor)

@@ -12,7 +12,7 @@ import random
 import time
 import zlib
 
-from client import close_quietly, open_descriptor
+from client import close_quietly, convert_to_eio, open_descriptor
 from contents import (
     CORRUPT,
     HOLE,
@@ -72,7 +72,11 @@ class ReplaceWorkload(LinearizableWorkload):
 
     def read_file(self, root, key):
         try:
-            with open_descriptor(f"{self.name}/{key}", os.O_RDONLY, root) as descriptor:
+            with (
+                open_descriptor(f"{self.name}/{key}", os.O_RDONLY, root) as descriptor,
+                # Like EIO, and unlike ESTALE from open(2), it needs a fault of this node.
+                convert_to_eio({"ESTALE"}),
+            ):
                 return self.read_contents(descriptor)
         except FileNotFoundError:
             return None
@@ -182,12 +186,8 @@ class LockWorkload(LinearizableWorkload):
         with self.open_locked_file(root, key) as descriptor:
             old_value = self.read_cell(descriptor)
             os.pwrite(descriptor, encode_value(value, self.cell_size), 0)
-            try:
+            with convert_to_eio(RETRYABLE_ERRORS):
                 os.fsync(descriptor)
-            except OSError as error:
-                if errno.errorcode[error.errno] in RETRYABLE_ERRORS:
-                    raise OSError(errno.EIO, "fsync failed after the write took effect") from error
-                raise
             return old_value
 
     def read_final(self, root, key):
@@ -484,19 +484,32 @@ class AppendWorkload(SessionWorkload):
                     yield f"lost after {call.function}: {lost_append}"
 
     def find_unreported_losses(self, operations, stored_values):
-        """After a lost append, link and rename fail until another append has been stored, and the
-        first fsync fails through each descriptor that was open before.
+        """After a lost append, link and rename fail until a node has reported the loss and stored
+        an append. The first fsync fails through each descriptor that was open before.
         """
         sessions = [session for session, _ in split_sessions(operations)]
         appends = [call for call in operations if call.function == "append_cell"]
         stored_appends = [call for call in appends if call.arguments[0] in stored_values]
+
+        def may_follow_report(append, loss_start):
+            return any(
+                call.function in self.SYNC_FUNCTIONS
+                and not call.is_success
+                and call.node_index == append.node_index
+                and call.end > loss_start
+                and call.start < append.end
+                for call in operations
+            )
 
         def must_fail(call, session, writer_appends):
             # A node accepts appends after its takeover, so the loss may precede the first lost one.
             loss_start = writer_appends[0].start
             if call.function != "sync_file":
                 return not any(
-                    other.end > loss_start and other.start < call.end and other not in writer_appends
+                    other.end > loss_start
+                    and other.start < call.end
+                    and other not in writer_appends
+                    and may_follow_report(other, loss_start)
                     for other in stored_appends
                 )
             return session[0].end < loss_start and not any(

@@ -7,8 +7,9 @@ import math
 FULL_VOLUME_ERRORS = frozenset({"ENOSPC", "ENOLCK"})
 # filesystem.h: an operation that fails with one of these had no effect.
 RETRYABLE_ERRORS = FULL_VOLUME_ERRORS | {"ETIMEDOUT", "ESTALE"}
-# The operation may have taken effect. UNANSWERED means no completion event.
-UNKNOWN_ERRORS = frozenset({"EIO", "ENOTCONN", "ECONNABORTED", "UNANSWERED"})
+# The operation may have taken effect. UNANSWERED means no completion event, and EFAULT a failed
+# access to a mapping.
+UNKNOWN_ERRORS = frozenset({"EIO", "EFAULT", "ENOTCONN", "ECONNABORTED", "UNANSWERED"})
 FAULT_ERRORS = RETRYABLE_ERRORS | UNKNOWN_ERRORS
 # An injected fault is an operation of this workload. Its key is the victim's index, or None for the
 # whole cluster, and its argument is the lease period.
@@ -32,6 +33,10 @@ class Operation:
     @property
     def is_success(self):
         return not isinstance(self.result, str)
+
+    @property
+    def node_index(self):
+        return self.client.partition("/")[0]
 
 
 def convert_to_tuple(value):

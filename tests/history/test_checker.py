@@ -244,11 +244,15 @@ class CheckerTest(unittest.TestCase):
                 expectations = ([(5,), ()], []) if is_reported else ([(5,)], [()])
                 self.check_final_results("append", calls + syncs, *expectations)
 
-    def test_later_append_hides_a_loss_from_link_but_not_from_an_older_descriptor(self):
+    def test_later_append_hides_only_a_loss_that_its_node_has_reported(self):
         calls = [("b", "open_file", (0,), None), ("a", "open_file", (0,), None)]
-        calls += [("a", "append_cell", (5,), None), ("b", "append_cell", (6,), None)]
-        self.check_final_results("append", [*calls, ("b", "link_file", (), None)], [(6,)], [])
-        self.check_final_results("append", [*calls, ("b", "sync_file", (), None)], [(5, 6)], [(6,)])
+        calls += [("c", "open_file", (0,), None), ("a", "append_cell", (5,), None)]
+        for reporter, function in itertools.product("bc", ("link_file", "sync_file")):
+            later_calls = [(reporter, "link_file", (), "EIO"), ("b", "append_cell", (6,), None)]
+            later_calls.append(("b", function, (), None))
+            is_hidden = (reporter, function) == ("b", "link_file")
+            expectations = ([(6,)], []) if is_hidden else ([(5, 6)], [(6,)])
+            self.check_final_results("append", calls + later_calls, *expectations)
 
     def test_lost_lock_explains_eio_only_of_a_concurrent_change_on_its_node(self):
         faults = [Operation("", "faults", "1", "evict_running_node", (2,), 1, 3)]
@@ -278,6 +282,28 @@ class CheckerTest(unittest.TestCase):
         for start, is_explained in ((15, True), (25, False)):
             fault = Operation("", "faults", "2", "stall_node", (2,), start, start + 10)
             self.assertEqual(not find_unexplained_eio([call], [fault]), is_explained, fault)
+
+    def test_descriptor_error_needs_a_fault_of_its_node_since_the_open(self):
+        for function, error in (
+            ("read_and_close_file", "ESTALE"),
+            ("sync_file", "ESTALE"),
+            ("read_cells", "EIO"),
+            ("read_open_file", "EIO"),
+            ("read_mapped_word", "EFAULT"),
+            ("sync_file", "EFAULT"),
+        ):
+            calls = [Operation("1/a", "mappings", "", "open_file", (), i, i + 1) for i in (1, 10)]
+            calls.append(Operation("1/a", "mappings", "", function, (), 20, 30, error))
+            for victim, start, is_explained in (
+                ("1", 15, True),
+                (None, 25, True),
+                ("2", 25, False),
+                ("1", 5, False),
+                ("1", 35, False),
+            ):
+                fault = Operation("", "faults", victim, "stall_node", (2,), start, start + 1)
+                with self.subTest(call=calls[-1], fault=fault):
+                    self.assertEqual(not find_unexplained_eio(calls, [fault]), is_explained)
 
     def test_earlier_append_of_the_same_session_hides_no_loss_from_link(self):
         calls = [("b", "open_file", (0,), None), ("a", "open_file", (0,), None)]

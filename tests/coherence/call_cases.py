@@ -470,10 +470,12 @@ def check_io_uring_write_position(context):
     """Two io_uring writes at the file position, on one mount."""
     context.create_file(b"")
     descriptor = context.open_file(0)
-    for data in (b"AAA", b"BBB"):
-        buffer = ctypes.create_string_buffer(data)
-        with accept_errors(errno.ESPIPE):
-            submit_io_uring(True, descriptor, ctypes.addressof(buffer), len(data), -1)
+    first, second = (ctypes.create_string_buffer(data) for data in (b"AAA", b"BBB"))
+    submit_io_uring(True, descriptor, ctypes.addressof(first), 3, -1)
+    if (contents := context.read_file()) != b"AAA":
+        return b"AAA", contents
+    with accept_errors(errno.ESPIPE):
+        submit_io_uring(True, descriptor, ctypes.addressof(second), 3, -1)
     return b"AAABBB", context.read_file()
 
 
@@ -482,9 +484,10 @@ def check_io_uring_read_position(context):
     """Two io_uring reads at the file position, on one mount."""
     context.create_file(b"AAABBB")
     descriptor = context.open_file(0, os.O_RDONLY)
+    if (first := read_asynchronously(submit_io_uring, descriptor, 3, -1)) != b"AAA":
+        return b"AAA", first
     with accept_errors(errno.ESPIPE):
-        parts = [read_asynchronously(submit_io_uring, descriptor, 3, -1) for _ in range(2)]
-    return b"AAABBB", b"".join(parts)
+        return b"BBB", read_asynchronously(submit_io_uring, descriptor, 3, -1)
 
 
 @register_case

@@ -12,7 +12,7 @@
 namespace diskbound {
 
 // Reports a damaged record only if the record that points to it still does so afterwards. Entries
-// that are created or renamed during the walk may be missed.
+// that are created or renamed during one run may be missed by that run.
 class DirectoryWalk {
  public:
   // One name of an inode.
@@ -20,6 +20,8 @@ class DirectoryWalk {
     std::shared_ptr<PathNode> file;
     // The bucket of the entry. Absent for the root.
     std::optional<RecordAddress> bucket;
+    // An earlier run has visited this entry.
+    bool is_repeated = false;
   };
   struct LinkedInode {
     RecordValue record;
@@ -35,8 +37,11 @@ class DirectoryWalk {
 
   // Calls `visit`, concurrently, for the root and for each entry of the directories that `visit`
   // passes to QueueEntries. Stops at the first error. Reports the missing journals at the end.
+  // Of a leaf that an earlier run has read with the same value, it visits only the directories.
   Task<Status> Run(std::function<Task<Status>(Link)> visit);
-  // Returns false if `directory` was queued before, which also ends a cycle.
+  // The number of different values of leaves that all runs have read.
+  [[nodiscard]] size_t GetLeafValueCount() const { return leaf_digests_.size(); }
+  // Returns false if this run has queued `directory` before, which also ends a cycle.
   Task<Result<bool>> QueueEntries(std::shared_ptr<PathNode> directory);
   // Returns nothing if the inode has been deleted, or is damaged and has been reported.
   Task<Result<std::optional<LinkedInode>>> ReadInode(const Link& link);
@@ -62,6 +67,7 @@ class DirectoryWalk {
   WorkStack<Item> work_;
   // Directories and trie blocks.
   absl::flat_hash_set<BlockPointer> visited_;
+  absl::flat_hash_set<uint64_t> leaf_digests_;
 };
 
 }  // namespace diskbound

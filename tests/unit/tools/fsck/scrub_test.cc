@@ -46,6 +46,34 @@ TEST_F(ScrubTest, ReadsAllReachableDataAndNeverWrites) {
   EXPECT_TRUE(sectors == device.sectors);
 }
 
+TEST_F(ScrubTest, FindsWhatMovesIntoAVisitedDirectory) {
+  FlipBit(data_sector);
+  FlipBit(GetFirstSector(GetInode(scene).extents[0].block));
+  ChangeBeforeRead(outer.GetAddress(kRootBucketIndex).sector, [&] {
+    RemoveEntry(outer, "inner");
+    AddEntry(root, {"moved", inner, DT_DIR});
+  });
+  EXPECT_THAT(FindDamagedPaths(), UnorderedElementsAre("/scene", "/moved/file"));
+  has_changed = false;
+  ChangeBeforeRead(inner.GetAddress(kRootBucketIndex).sector, [&] {
+    RemoveEntry(inner, "file");
+    AddEntry(root, {"file", file, DT_REG});
+  });
+  EXPECT_THAT(FindDamagedPaths(), UnorderedElementsAre("/scene", "/file"));
+}
+
+TEST_F(ScrubTest, DoesNotChaseNewFiles) {
+  ChangeBeforeRead(data_sector, [&] {
+    const InodeId id = AddFile(root, "new");
+    FlipBit(GetFirstSector(GetInode(id).extents[0].block));
+    EditInode(id, [&](Inode& inode) {
+      inode.creator = live;
+      inode.creator_report_number = 10;
+    });
+  });
+  EXPECT_THAT(FindDamagedPaths(), IsEmpty());
+}
+
 TEST_F(ScrubTest, NamesDamagedFiles) {
   FlipBit(data_sector);
   FlipBit(GetFirstSector(GetInode(scene).extents[1].block));

@@ -1,0 +1,18 @@
+# Bug 217: `scrub` exited with 0 after skipping a renamed subtree
+
+**Found by** an independent model tester, in the report "operator".
+
+**Symptom.** A directory moved from an unvisited parent to a visited one. Its damaged file was not listed.
+
+**Cause.** `scrub` walked the directories once.
+
+**Fix.** It repeats the walk until no leaf has changed, up to ten times. A later walk verifies the entries of changed
+leaves, once each. It skips files whose creation stamp is later than the slot table at the start, or it would never catch
+up with an ingest. Exiting with 8 after any change was rejected, since the lab's volume always changes. So was a set of
+all visited inodes, which takes tens of GB.
+
+**Test.** `ScrubTest.FindsWhatMovesIntoAVisitedDirectory`; `DoesNotChaseNewFiles` bounds the work.
+
+**Cost.** Directories are read 2 to 10 times, files in changed leaves up to twice, and each leaf takes 9 to 18 bytes of memory.
+
+A file that is renamed past the walk in all ten is still missed. Only a snapshot or a pause of all writers could exclude that.

@@ -106,6 +106,10 @@ struct AdminVolume {
   [[nodiscard]] uint64_t CountGroupsWithin(BlockNumber end_block) const;
   // The number of whole groups that the device can hold, whatever the size of the region table.
   [[nodiscard]] uint64_t GetDeviceGroupCount() const;
+  // The number of groups that the region table can hold.
+  [[nodiscard]] uint64_t GetGroupCapacity() const {
+    return uint64_t{superblock.region_capacity} * superblock.groups_per_region;
+  }
   // The number of groups that both the device and the region table can hold.
   [[nodiscard]] uint64_t GetMaxGroupCount() const;
 

@@ -74,6 +74,19 @@ TEST_F(ScrubTest, DoesNotChaseNewFiles) {
   EXPECT_THAT(FindDamagedPaths(), IsEmpty());
 }
 
+TEST_F(ScrubTest, AcceptsBlocksThatTheDeviceGainsMeanwhile) {
+  ChangeBeforeRead(inner.GetAddress().sector, [&] {
+    const BlockNumber block = superblock.GetFirstBlock(volume.GetMaxGroupCount() + 1) + 100;
+    device.Resize(128 << 20);
+    for (size_t index = 0; index < 2 * kSectorsPerBlock; ++index) {
+      device.sectors[GetFirstSector(block) + index] = device.GetSector(data_sector + index);
+    }
+    EditInode(file, [&](Inode& inode) { inode.extents[1].block = block; });
+  });
+  EXPECT_THAT(FindDamagedPaths(), IsEmpty());
+  EXPECT_TRUE(has_changed);
+}
+
 TEST_F(ScrubTest, NamesDamagedFiles) {
   FlipBit(data_sector);
   FlipBit(GetFirstSector(GetInode(scene).extents[1].block));

@@ -115,6 +115,21 @@ TEST_F(DeferredIntentToolTest, LostJournalDoesNotPublishAnUnsyncedFileOverAnothe
   EXPECT_TRUE(ReadResolvedRecord<Inode>(tile.GetAddress()).has_aborted_intent);
 }
 
+TEST_F(DeferredIntentToolTest, LostJournalReplacesNoFileWhoseUnlinkHasNotBegun) {
+  const InodeId published = AddFile(column, "tile.png");
+  EXPECT_EQ(RepairLostJournal({.last_sequence = 3, .uncommitted_offsets = {1}}),
+            (std::map<std::string, InodeId>{{"tile.png", published}, {"tile.png.tmp", tile}}));
+}
+
+TEST_F(DeferredIntentToolTest, LostJournalKeepsTheReplacementOfAFileWithAnotherLink) {
+  AddEntry(column, {"tile.png", file, DT_REG});
+  const Inode unlinked = GetInode(file);
+  EditInode(file, [](Inode& inode) { ++inode.link_count; });
+  PutIntent(file.GetAddress(), {live, kRenameSequence + 2}, EncodeBody(unlinked));
+  EXPECT_EQ(RepairLostJournal({.last_sequence = 3, .uncommitted_offsets = {1}}),
+            (std::map<std::string, InodeId>{{"tile.png", tile}}));
+}
+
 TEST_F(DeferredIntentToolTest, LostJournalKeepsASyncedFileBelowTheOrdinaryAbortHorizon) {
   EXPECT_EQ(
       RepairLostJournal({.last_sequence = 3, .abort_horizon = 4, .uncommitted_offsets = {2, 1}}),

@@ -126,7 +126,8 @@ struct Analysis {
   Usage recorded_usage;
   std::vector<OrphanListing> orphans;
   std::vector<PoolListing> pools;
-  // A repair resets a pool record of these slots, and frees whatever blocks it listed.
+  // A repair resets a pool record of these slots, and frees whatever blocks it listed, or frees
+  // the slot without knowing its last owner.
   std::set<SlotIndex> slots_with_lost_pool;
   // The nodes of these slots may still write the deferred body of an inode.
   std::set<SlotIndex> slots_with_late_bodies;

@@ -113,6 +113,10 @@ class SlotCheck {
         slot_ = {.state = SlotState::kRecovering, .incarnation = pool->owner};
       }
     }
+    // A slot that was never used looks the same as that of a paused node without a pool.
+    if (slot_.incarnation == kNoIncarnation) {
+      analysis_.slots_with_lost_pool.insert(index_);
+    }
     analysis_.AddFix(ReplaceRecord(kSlotStage, address, slot_));
   }
 

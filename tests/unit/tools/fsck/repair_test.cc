@@ -207,6 +207,16 @@ TEST_F(RepairTest, ClosesJournalOfNodeWhoseSlotIsDamaged) {
   EXPECT_TRUE(Get<Journal>(superblock.GetJournalAddress(live)).is_closed);
 }
 
+TEST_F(RepairTest, FreesASlotWithAnUnknownOwnerOnlyIfHostsWereReset) {
+  const SlotIndex slot(2);
+  AddNodeSlot(slot, SlotState::kLive);
+  FlipBit(Superblock::GetSlotAddress(slot).sector);
+  const auto sectors = device.sectors;
+  EXPECT_TRUE(HasErrorCode(runtime.Run(RepairVolume(runtime, device)), EPERM));
+  EXPECT_TRUE(sectors == device.sectors);
+  EXPECT_EQ(FormatProblems(RunRepair(*this).value().after), "");
+}
+
 TEST_F(RepairTest, LockExcludesSecondToolUntilItsHolderIsUnresponsive) {
   MaintenanceLock first(volume);
   ASSERT_THAT(runtime.Run(first.WaitUntilUnused()), Succeeds());

@@ -20,12 +20,15 @@ void PrintSlots(const std::vector<RecoveredSlot>& slots, const EvictArguments& a
   auto list = nlohmann::ordered_json::array();
   for (const RecoveredSlot& slot : slots) {
     const uint64_t size = slot.quarantined_block_count * kBlockSize;
-    list.push_back(
-        {{"slot", slot.index}, {"incarnation", slot.incarnation}, {"quarantined_bytes", size}});
+    list.push_back({{"slot", slot.index},
+                    {"incarnation", slot.incarnation},
+                    {"is_quarantined", slot.is_quarantined},
+                    {"quarantined_bytes", size}});
     if (!arguments.prints_json) {
       fmt::print(std::cout, "slot {} of node {} (incarnation {}) {}\n", slot.index,
                  QuoteText(arguments.node_name), slot.incarnation,
-                 size == 0 ? "is free" : fmt::format("holds {} in quarantine", FormatSize(size)));
+                 slot.is_quarantined ? fmt::format("holds {} in quarantine", FormatSize(size))
+                                     : "is free");
     }
   }
   if (arguments.prints_json) {

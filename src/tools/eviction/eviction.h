@@ -16,8 +16,9 @@ namespace diskbound {
 struct RecoveredSlot {
   SlotIndex index;
   Incarnation incarnation;
-  // 0 if the slot has become free.
   uint64_t quarantined_block_count = 0;
+  // Otherwise the slot has become free. A quarantine can be without blocks.
+  bool is_quarantined = false;
 };
 
 // Takes over every live incarnation named `node_name` without waiting for its lease. A node that is

@@ -58,6 +58,36 @@ Task<std::string> DescribeNodeId(Request& request, fuse_ino_t node_id) {
   co_return path.empty() ? fmt::format("inode {}", inode_number) : fmt::format("{:?}", path);
 }
 
+Task<Error> ClassifyMissingDirectory(Request& request, fuse_ino_t node_id, Error error) {
+  const NodeIdTable& node_ids = request.GetMount().node_ids;
+  const Credentials root;
+  // The block of an ancestor may have been overwritten too.
+  for (std::optional<uint64_t> sector = error.sector;;) {
+    const std::optional<InodeId> id =
+        node_id == FUSE_ROOT_ID ? request.GetInode(node_id) : node_ids.FindDirectory(node_id);
+    if (!id || sector != id->GetAddress().sector.GetValue()) {
+      co_return error;
+    }
+    if (node_id == FUSE_ROOT_ID) {
+      break;
+    }
+    const fuse_ino_t parent = node_ids.GetParent(node_id);
+    const EntryName entry = {request.GetInode(parent), node_ids.GetName(node_id)};
+    const Result<Attributes> found = co_await request.GetFilesystem().Lookup(root, entry);
+    if (found && found->id == *id) {
+      break;
+    }
+    if (!found && found.error().code != ENOENT && found.error().code != ESTALE) {
+      co_return found.error().kind == ErrorKind::kPosix ? error : found.error();
+    }
+    sector = found ? std::nullopt : found.error().sector;
+    node_id = parent;
+  }
+  co_return MakeError(ErrorKind::kCorruption, "damage at sector {}: invalid inode of a directory",
+                      error.sector.value())
+      .value();
+}
+
 Task<bool> ReplyWithPlaceholder(Request& request, fuse_ino_t parent, const EntryName& entry) {
   if (!IsRoot(request.GetCaller())) {
     co_return false;

@@ -8,6 +8,10 @@ namespace diskbound {
 // Returns the path of `node_id` for a message, or its inode number if the path is unknown.
 Task<std::string> DescribeNodeId(Request& request, fuse_ino_t node_id);
 
+// For a request on `node_id` that has failed with ENOENT or ESTALE because Error::sector lacks a
+// record. Returns damage if the directory's entry still exists, and otherwise `error`.
+Task<Error> ClassifyMissingDirectory(Request& request, fuse_ino_t node_id, Error error);
+
 // The kernel sends no UNLINK or RENAME for a name whose lookup fails. If root is in such a system
 // call and `entry` is a damaged file, this answers the lookup with a placeholder and returns true.
 Task<bool> ReplyWithPlaceholder(Request& request, fuse_ino_t parent, const EntryName& entry);

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/coverage.h"
+#include "node/inode/inode_state.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
@@ -168,7 +169,7 @@ Task<Status> HashTrie::VerifyPath(InodeId directory, std::string_view name) {
 Task<Error> HashTrie::ClassifyMissingRoot(InodeId directory) {
   const Result<Inode> inode = co_await reader_.ReadValue<Inode>(directory.GetAddress());
   if (!inode) {
-    co_return inode.error().code == ESTALE ? Error{ENOENT} : inode.error();
+    co_return MapDirectoryError(inode.error()).value();
   }
   if (!S_ISDIR(inode->mode) || inode->link_count == 0) {
     co_return Error{S_ISDIR(inode->mode) ? ENOENT : ENOTDIR};

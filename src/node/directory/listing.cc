@@ -10,6 +10,7 @@
 #include "node/directory/bucket_merge.h"
 #include "node/directory/listing_pass.h"
 #include "node/directory/writer_pause.h"
+#include "node/inode/inode_state.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
@@ -305,7 +306,7 @@ Task<Result<std::vector<DirectoryEntry>>> ReadEntries(TransactionRunner& runner,
   Result<ListingPass> pass = co_await lister.Run();
   co_await pause.End();
   if (!pass) {
-    co_return HasErrorCode(pass, ESTALE) ? MakeError(ENOENT) : tl::unexpected(pass.error());
+    co_return MapDirectoryError(pass.error());
   }
   // Left behind by a node that ended between a removal and its merge.
   for (const std::vector<RecordAddress>& path : pass->mergeable) {

@@ -22,6 +22,11 @@ int64_t AdvanceModificationTime(const Inode& inode, int64_t now) {
   return AdvanceTime(std::min(inode.modification_time, inode.change_time), now);
 }
 
+tl::unexpected<Error> MapDirectoryError(Error error) {
+  return tl::unexpected(error.code == ESTALE ? Error{.code = ENOENT, .sector = error.sector}
+                                             : std::move(error));
+}
+
 Status CheckNotReclaimed(const Inode& inode) {
   return inode.reclaim_cursor.empty() ? Status() : MakeError(ESTALE);
 }

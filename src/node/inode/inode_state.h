@@ -11,6 +11,9 @@ int64_t AdvanceTime(int64_t previous, int64_t now);
 // user has set to the future nor a postdated change time affects it.
 int64_t AdvanceModificationTime(const Inode& inode, int64_t now);
 
+// For an `error` from reading a directory: replaces ESTALE by ENOENT, and keeps Error::sector.
+tl::unexpected<Error> MapDirectoryError(Error error);
+
 // Fails with ESTALE once reclamation of `inode` has started.
 Status CheckNotReclaimed(const Inode& inode);
 

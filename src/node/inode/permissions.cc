@@ -77,7 +77,7 @@ Status CheckPermission(const Credentials& caller, const Inode& inode, int mask) 
 
 Status CheckDirectory(const Credentials& caller, const Result<Inode>& directory, int mask) {
   if (!directory) {
-    return HasErrorCode(directory, ESTALE) ? MakeError(ENOENT) : tl::unexpected(directory.error());
+    return MapDirectoryError(directory.error());
   }
   if (!S_ISDIR(directory->mode)) {
     return MakeError(ENOTDIR);

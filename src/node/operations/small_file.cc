@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 
+#include "node/inode/inode_state.h"
 #include "node/inode/permissions.h"
 #include "node/operations/path_operations.h"
 #include "node/operations/unnamed_file.h"
@@ -64,7 +65,9 @@ Task<Result<EntryName>> ResolvePublishPath(Node& node, Session& session, const C
       co_return entry;
     }
     const Result<Attributes> found = co_await LookUpEntry(node, session, caller, entry);
-    CO_RETURN_IF_ERROR(HasErrorCode(found, ESTALE) ? MakeError(ENOENT) : found);
+    if (!found) {
+      co_return MapDirectoryError(found.error());
+    }
     if (!S_ISDIR(found->mode)) {
       co_return MakeError(S_ISLNK(found->mode) ? ELOOP : ENOTDIR);
     }

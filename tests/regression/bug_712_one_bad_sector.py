@@ -1,0 +1,27 @@
+"""One bad sector failed calls that do not need it."""
+
+import os
+
+from harness import (
+    expect_equal,
+    expect_true,
+    get_outcome,
+    read_file,
+    register_case,
+    write_file,
+)
+from lun_file import get_inode_sector
+
+
+@register_case("root", "subdirectory")
+def check_damaged_directory_times_fail_no_path(cluster, variant):
+    (root,) = cluster.start_nodes("node", mount_options="default_permissions", lease_seconds=20)
+    os.mkdir(f"{root}/tiles")
+    write_file(f"{root}/tiles/0.png", b"synced")
+    directory = root if variant == "root" else f"{root}/tiles"
+    cluster.inject_fault("--sectors", get_inode_sector(directory) + 1, "--fail")
+    peer = cluster.mount_node("peer", "default_permissions")
+    expect_equal(get_outcome(read_file, f"{peer}/tiles/0.png"), b"synced", "the contents")
+    previous_time = os.stat(directory).st_mtime_ns
+    write_file(f"{directory}/new", b"new")
+    expect_true(os.stat(directory).st_mtime_ns > previous_time, "the time hides a change")

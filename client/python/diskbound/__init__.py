@@ -4,6 +4,7 @@ with diskbound.Publisher("/mnt/lab/tiles") as publisher:
     publisher.publish_file("12/654/1583.png", data, replace=True)
 """
 
+import contextlib
 import ctypes
 import dataclasses
 import functools
@@ -138,7 +139,8 @@ class Publisher:
             raise error
 
     def close(self) -> None:
-        with self._lock:
+        # After fork(2), the lock may belong to a thread that exists only in the parent.
+        with self._lock if os.getpid() == self._process_id else contextlib.nullcontext():
             self._finalizer()
 
     def __enter__(self) -> Self:

@@ -28,11 +28,14 @@ Task<Result<std::unique_ptr<PublishChannels::Batch>>> PublishChannels::StartBatc
   // A batch gets all of its memory at once, so that incomplete batches never wait for each other.
   const Instant deadline = runtime_.Now() + filesystem_.GetSuperblock().lease_period;
   while (used_bytes_[uid] + size > kMaxUserBatchBytes) {
-    if (runtime_.Now() >= deadline) {
+    if (runtime_.Now() >= deadline || waiter_uids_.size() >= kMaxWaiterCount ||
+        waiter_uids_.count(uid) >= kMaxUserWaiterCount) {
       co_return MakeError(ErrorKind::kUnavailable, "the batches of user {} occupy {} bytes", uid,
                           used_bytes_[uid]);
     }
+    const auto waiter = waiter_uids_.insert(uid);
     co_await memory_freed_.WaitFor(deadline - runtime_.Now());
+    waiter_uids_.erase(waiter);
   }
   co_return std::make_unique<Batch>(*this, uid, size);
 }

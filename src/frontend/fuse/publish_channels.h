@@ -15,6 +15,11 @@ class PublishChannels {
   // The batches of one user take at most this much memory. Further ones wait.
   static constexpr size_t kMaxUserBatchBytes = size_t{256} << 20;
 
+  // An asynchronous write that waits occupies one of the mount's background requests, which RELEASE
+  // and page reads need too.
+  static constexpr size_t kMaxWaiterCount = 1024;
+  static constexpr size_t kMaxUserWaiterCount = 256;
+
   PublishChannels(Runtime& runtime, Filesystem& filesystem)
       : runtime_(runtime), filesystem_(filesystem), memory_freed_(runtime) {}
 
@@ -27,7 +32,8 @@ class PublishChannels {
   [[nodiscard]] bool IsChannel(FileHandle handle) const { return channels_.contains(handle); }
 
   // Starts a batch if `offset` is 0, and otherwise continues it. An error discards the batch.
-  // Fails with ETIMEDOUT if the user `uid` has no memory left for a lease period.
+  // Fails with ETIMEDOUT if the user `uid` has no memory left for a lease period, or at once if
+  // it has none and too many batches wait.
   Task<Status> Write(FileHandle handle, uint32_t uid, uint64_t offset,
                      std::span<const uint8_t> data);
   // Publishes and ends the batch. Returns an errno value or 0 for each file. After an error no
@@ -59,6 +65,7 @@ class PublishChannels {
   Runtime& runtime_;
   Filesystem& filesystem_;
   absl::flat_hash_map<uint32_t, size_t> used_bytes_;
+  std::multiset<uint32_t> waiter_uids_;
   WaitQueue memory_freed_;
   absl::flat_hash_map<FileHandle, std::shared_ptr<Channel>> channels_;
 };

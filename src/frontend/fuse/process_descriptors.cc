@@ -118,7 +118,7 @@ Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id,
         std::filesystem::read_symlink(entry->path(), link_error).is_absolute() &&
         (!device || MayBeOnDevice(entry->path(), *device))) {
       descriptors.push_back({process_id, static_cast<int>(ParseLeadingNumber(number)), inode_number,
-                             (flags & O_ACCMODE) == O_RDWR});
+                             (flags & O_ACCMODE) == O_RDWR, ParseField(*information, "mnt_id")});
     }
   }
   if (error) {

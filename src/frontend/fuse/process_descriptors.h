@@ -18,6 +18,7 @@ struct ProcessDescriptor {
   int number = 0;
   uint64_t inode_number = 0;
   bool is_read_write = false;
+  uint64_t mount_id = 0;
 };
 
 // Returns "MAJOR:MINOR" of the topmost mount at `mount_point`.

@@ -1,12 +1,8 @@
 #include "frontend/fuse/publish_batch.h"
 
 #include <absl/container/flat_hash_set.h>
-#include <absl/strings/escaping.h>
-#include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 
 #include <cstring>
-#include <filesystem>
 
 #include "base/publish_protocol.h"
 
@@ -77,49 +73,6 @@ Result<std::vector<NewFile>> ParseBatch(std::span<const uint8_t> batch) {
     return MakeError(batch.empty() ? E2BIG : EINVAL);
   }
   return files;
-}
-
-std::vector<std::filesystem::path> ParseNestedMountPoints(const std::string& mount_info) {
-  constexpr size_t kParentIdIndex = 1;
-  constexpr size_t kMountPointIndex = 4;
-  std::map<std::string, std::string> volume_mount_points;
-  // By mount id.
-  std::map<std::string, std::vector<std::string>> mounts;
-  for (const absl::string_view line : absl::StrSplit(mount_info, '\n')) {
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    const size_t type_index = std::ranges::find(fields, "-") - fields.begin() + 1;
-    if (type_index > kMountPointIndex && type_index < fields.size()) {
-      if (fields[type_index].ends_with(".diskbound")) {
-        volume_mount_points[fields.front()] = fields[kMountPointIndex];
-      }
-      mounts[fields.front()] = fields;
-    }
-  }
-  std::vector<std::filesystem::path> paths;
-  for (const auto& [id, fields] : mounts) {
-    const auto parent = volume_mount_points.find(fields[kParentIdIndex]);
-    // After chroot(2) the table omits the mount of the root directory, which may be a volume's.
-    const bool is_nested =
-        parent != volume_mount_points.end()
-            ? parent->second != fields[kMountPointIndex]
-            : !mounts.contains(fields[kParentIdIndex]) && fields[kMountPointIndex] != "/";
-    absl::string_view escaped_path = fields[kMountPointIndex];
-    if (parent != volume_mount_points.end()) {
-      absl::ConsumePrefix(&escaped_path, parent->second);
-    }
-    if (std::string path; is_nested && absl::CUnescape(escaped_path, &path)) {
-      paths.emplace_back(path);
-    }
-  }
-  return paths;
-}
-
-std::set<std::string, std::less<>> ParseNestedMountNames(const std::string& mount_info) {
-  std::set<std::string, std::less<>> names;
-  for (const std::filesystem::path& path : ParseNestedMountPoints(mount_info)) {
-    names.insert(path.filename());
-  }
-  return names;
 }
 
 }  // namespace diskbound

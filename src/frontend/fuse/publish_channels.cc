@@ -17,8 +17,7 @@ PublishChannels::Batch::~Batch() {
   owner.memory_freed_.NotifyAll();
 }
 
-void PublishChannels::OpenChannel(FileHandle handle, InodeId directory,
-                                  std::set<std::string, std::less<>> mount_names) {
+void PublishChannels::OpenChannel(FileHandle handle, InodeId directory, MountNames mount_names) {
   channels_[handle] = std::make_shared<Channel>(Channel{directory, std::move(mount_names)});
 }
 

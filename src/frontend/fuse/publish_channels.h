@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/synchronization.h"
+#include "frontend/fuse/mount_table.h"
 #include "node/api/filesystem.h"
 
 namespace diskbound {
@@ -25,8 +26,7 @@ class PublishChannels {
 
   // Paths of the channel start at `directory`. The node resolves them without the kernel, so it
   // refuses each that contains one of `mount_names` and might pass beneath that mount.
-  void OpenChannel(FileHandle handle, InodeId directory,
-                   std::set<std::string, std::less<>> mount_names);
+  void OpenChannel(FileHandle handle, InodeId directory, MountNames mount_names);
   // Ignores other handles.
   void CloseChannel(FileHandle handle) { channels_.erase(handle); }
   [[nodiscard]] bool IsChannel(FileHandle handle) const { return channels_.contains(handle); }
@@ -56,7 +56,7 @@ class PublishChannels {
   };
   struct Channel {
     InodeId directory;
-    std::set<std::string, std::less<>> mount_names;
+    MountNames mount_names;
     std::unique_ptr<Batch> batch;
   };
 

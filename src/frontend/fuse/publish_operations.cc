@@ -1,9 +1,8 @@
 // The ioctl commands of the client library and of `diskbound repair`.
 #include "base/publish_protocol.h"
 #include "base/repair_protocol.h"
-#include "base/text_file.h"
 #include "frontend/fuse/dispatch.h"
-#include "frontend/fuse/publish_batch.h"
+#include "frontend/fuse/mount_table.h"
 
 namespace diskbound {
 namespace {
@@ -15,13 +14,14 @@ Task<Status> OpenPublishChannel(Request& request, fuse_ino_t node_id, FileHandle
   if (!directory) {
     co_return MakeError(EINVAL);
   }
-  const Result<std::string> mount_info =
-      ReadTextFile(fmt::format("/proc/{}/mountinfo", request.GetThreadId()));
-  if (!mount_info) {
-    co_return MakeError(EPERM, "cannot check the mounts of a publisher: {}",
-                        mount_info.error().ToString());
-  }
-  mount.publish_channels.OpenChannel(handle, *directory, ParseNestedMountNames(*mount_info));
+  const auto read_names = std::bind_front(ReadNestedMountNames, request.GetThreadId(),
+                                          mount.holders.GetDevice().value_or(""),
+                                          request.GetInode(node_id).block.GetValue());
+  CO_ASSIGN_OR_RETURN(MountNames names,
+                      (co_await mount.workers.RunFunction(read_names))
+                          .value_or(MakeError(ErrorKind::kUnavailable,
+                                              "reading the mounts of a publisher timed out")));
+  mount.publish_channels.OpenChannel(handle, *directory, std::move(names));
   request.Reply(fuse_reply_ioctl, 0, nullptr, 0);
   co_return Status();
 }

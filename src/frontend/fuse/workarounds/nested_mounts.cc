@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "base/text_file.h"
-#include "frontend/fuse/publish_batch.h"
+#include "frontend/fuse/mount_table.h"
 
 namespace diskbound {
 namespace {

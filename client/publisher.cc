@@ -1,6 +1,7 @@
 // Implements diskbound.h on the protocol of base/publish_protocol.h, without the C++ runtime.
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -75,9 +76,11 @@ int MakeBatchHeader(std::span<const diskbound_file> files, protocol::BatchHeader
 }
 
 // Writes all of `parts` at `offset`, and advances it.
-int WriteParts(int descriptor, std::span<iovec> parts, off_t& offset) {
+int WriteParts(int descriptor, std::span<iovec> parts, off_t& offset, bool exceeds_limit) {
   while (!parts.empty()) {
-    const ssize_t result = pwritev(descriptor, parts.data(), parts.size(), offset);
+    const ssize_t result =
+        pwritev(descriptor, parts.data(), parts.size(),
+                exceeds_limit && offset > 0 ? protocol::kContinuationOffset : offset);
     if (result < 0 && errno != EINTR) {
       return errno;
     }
@@ -98,6 +101,8 @@ int WriteBatch(const diskbound_publisher& publisher, std::span<const diskbound_f
   constexpr size_t kFilesPerWrite = 64;
   protocol::BatchHeader batch_header;
   int error = MakeBatchHeader(files, batch_header);
+  rlimit limit{};
+  getrlimit(RLIMIT_FSIZE, &limit);
   for (off_t offset = 0; error == 0 && offset < batch_header.size;) {
     std::array<protocol::FileHeader, kFilesPerWrite> headers;
     std::array<iovec, 1 + 3 * kFilesPerWrite> parts{};
@@ -116,7 +121,8 @@ int WriteBatch(const diskbound_publisher& publisher, std::span<const diskbound_f
       parts[part_count++] = {const_cast<void*>(file.data), file.size};
       files = files.subspan(1);
     }
-    error = WriteParts(publisher.descriptor, std::span(parts).first(part_count), offset);
+    error = WriteParts(publisher.descriptor, std::span(parts).first(part_count), offset,
+                       batch_header.size > limit.rlim_cur);
   }
   return error;
 }

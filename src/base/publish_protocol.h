@@ -18,6 +18,9 @@ namespace diskbound::publish_protocol {
 inline constexpr size_t kMaxFileCount = 1024;
 inline constexpr size_t kMaxDataSize = size_t{64} << 20;
 inline constexpr uint32_t kReplaceFlag = 1;
+// A write at this offset continues the batch. The kernel would apply RLIMIT_FSIZE to the real
+// offset, so the node applies it to each file instead.
+inline constexpr int64_t kContinuationOffset = 1;
 
 struct BatchHeader {
   // Of the whole batch, with this header.

@@ -2,9 +2,28 @@
 
 #include <absl/strings/str_split.h>
 
+#include <sstream>
+
+#include "base/publish_protocol.h"
+#include "base/text_file.h"
 #include "frontend/fuse/publish_batch.h"
 
 namespace diskbound {
+namespace {
+
+// Returns the soft RLIMIT_FSIZE. prlimit(2) would need CAP_SYS_RESOURCE.
+Result<uint64_t> ReadFileSizeLimit(pid_t thread_id) {
+  constexpr std::string_view kLabel = "Max file size";
+  const std::string text = ReadTextFile(fmt::format("/proc/{}/limits", thread_id)).value_or("");
+  const size_t position = text.find(kLabel);
+  if (position == std::string::npos) {
+    return MakeError(EPERM, "cannot read RLIMIT_FSIZE of thread {}", thread_id);
+  }
+  uint64_t limit = 0;
+  return std::istringstream(text.substr(position + kLabel.size())) >> limit ? limit : UINT64_MAX;
+}
+
+}  // namespace
 
 PublishChannels::Batch::Batch(PublishChannels& channels, uint32_t uid, size_t size)
     : owner(channels), writer_uid(uid), expected_size(size) {
@@ -46,7 +65,10 @@ Task<Status> PublishChannels::Write(FileHandle handle, uint32_t uid, uint64_t of
   if (offset == 0) {
     batch.reset();
     CO_ASSIGN_OR_RETURN(batch, co_await StartBatch(uid, data));
+  } else if (batch && offset == publish_protocol::kContinuationOffset) {
+    batch->offset_base = batch->bytes->size() - offset;
   }
+  offset += batch ? batch->offset_base : 0;
   if (!batch || offset != batch->bytes->size() || offset + data.size() > batch->expected_size) {
     co_return MakeError(EINVAL);
   }
@@ -56,13 +78,16 @@ Task<Status> PublishChannels::Write(FileHandle handle, uint32_t uid, uint64_t of
 }
 
 Task<Result<std::vector<uint16_t>>> PublishChannels::Commit(FileHandle handle,
-                                                            const Credentials& caller) {
+                                                            const Credentials& caller,
+                                                            pid_t thread_id) {
   const std::shared_ptr<Channel> channel = channels_.at(handle);
   const std::unique_ptr<Batch> batch = std::move(channel->batch);
   if (!batch || batch->writer_uid != caller.uid) {
     co_return MakeError(EINVAL);
   }
   CO_ASSIGN_OR_RETURN(std::vector<NewFile> files, ParseBatch(*batch->bytes));
+  CO_ASSIGN_OR_RETURN(const uint64_t size_limit,
+                      batch->offset_base != 0 ? ReadFileSizeLimit(thread_id) : UINT64_MAX);
   const auto is_mount_name = [&](absl::string_view name) {
     return channel->mount_names.contains(std::string_view(name.data(), name.size()));
   };
@@ -71,7 +96,9 @@ Task<Result<std::vector<uint16_t>>> PublishChannels::Commit(FileHandle handle,
   std::vector<NewFile> allowed_files;
   for (size_t index = 0; index < files.size(); ++index) {
     const auto names = absl::StrSplit(files[index].path, '/');
-    if (std::none_of(names.begin(), names.end(), is_mount_name)) {
+    if (files[index].data.size() > size_limit) {
+      codes[index] = EFBIG;
+    } else if (std::none_of(names.begin(), names.end(), is_mount_name)) {
       indexes.push_back(index);
       allowed_files.push_back(std::move(files[index]));
     }

@@ -38,7 +38,8 @@ class PublishChannels {
                      std::span<const uint8_t> data);
   // Publishes and ends the batch. Returns an errno value or 0 for each file. After an error no
   // file has been published.
-  Task<Result<std::vector<uint16_t>>> Commit(FileHandle handle, const Credentials& caller);
+  Task<Result<std::vector<uint16_t>>> Commit(FileHandle handle, const Credentials& caller,
+                                             pid_t thread_id);
 
  private:
   // Counts its size in `used_bytes_` for as long as it exists.
@@ -51,6 +52,8 @@ class PublishChannels {
     PublishChannels& owner;
     const uint32_t writer_uid;
     const size_t expected_size;
+    // Added to the offsets of writes, after one at kContinuationOffset.
+    uint64_t offset_base = 0;
     // Shared with calls that clean up after a timeout.
     const std::shared_ptr<Bytes> bytes = std::make_shared<Bytes>();
   };

@@ -32,7 +32,7 @@ Task<Status> CommitPublishBatch(Request& request, FileHandle handle) {
     co_return MakeError(EINVAL);
   }
   CO_ASSIGN_OR_RETURN(const std::vector<uint16_t> codes,
-                      co_await channels.Commit(handle, request.GetCaller()));
+                      co_await channels.Commit(handle, request.GetCaller(), request.GetThreadId()));
   request.Reply(fuse_reply_ioctl, 0, codes.data(), codes.size() * sizeof(uint16_t));
   co_return Status();
 }

@@ -104,7 +104,8 @@ void DefineMount(CLI::App& application) {
                    "Run until unmounted, and log to standard error instead of syslog");
   command
       .add_option("-o,--options", arguments->option_lists,
-                  "Comma-separated: ro, noexec, sync, suid, dev, allow_other, default_permissions, "
+                  "Comma-separated: ro, noexec, sync, suid or allow_suid, dev or allow_dev, "
+                  "allow_other, default_permissions, "
                   "node_name=NAME, io_timeout=DURATION (how long a call waits for a LUN that does "
                   "not answer; default: no limit), read_leases=on|off (whether a recent heartbeat "
                   "lets the node answer from memory; default: off), "

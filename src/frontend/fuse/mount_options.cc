@@ -56,7 +56,11 @@ Result<size_t> ParseDataCacheSize(const std::string& text) {
 
 Status ParseMountOptions(std::string_view list, MountOptions& options) {
   const std::vector<std::string> items = absl::StrSplit(std::string(list), ',', absl::SkipEmpty());
-  for (const std::string& item : items) {
+  for (std::string item : items) {
+    // mount(8) does not pass on suid and dev, which are its own defaults.
+    if (item == "allow_suid" || item == "allow_dev") {
+      item.erase(0, item.find('_') + 1);
+    }
     if (std::ranges::count(kKernelOptions, item) > 0) {
       options.kernel_options.push_back(item);
       // The daemon is not asked when a device is opened, so the kernel must check its mode bits.

@@ -11,6 +11,9 @@ Task<Result<bool>> EndCommands(const FencingAccess& access, const Slot& slot) {
   if (slot.is_quiescent || !access.has_reservations || slot.reservation_key == 0) {
     co_return slot.is_quiescent;
   }
+  if (access.was_host_reset && slot.state == SlotState::kQuarantined) {
+    co_return true;
+  }
   const Status status = co_await access.preempt(slot.reservation_key);
   if (HasErrorKind(status, ErrorKind::kKeyAlreadyRemoved)) {
     // Only the host that removed the key knows when its preemption has completed.

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 
 #include "tools/admin/mkfs.h"
+#include "tools/eviction/eviction.h"
 #include "unit/device/scsi/scsi_fixture.h"
 
 namespace diskbound::scsi {
@@ -165,6 +166,19 @@ TEST_F(ScsiFilesystemTest, FilesSurviveAPowerLossOfAnArrayThatRestrictsModeSense
   target.DiscardCache();
   ScsiNode& reader = MountNode();
   EXPECT_THAT(reader.initiator.Run(reader.VerifyFile("tile")), Succeeds());
+}
+
+TEST_F(ScsiFilesystemTest, MountedHostReleasesAQuarantine) {
+  MockHost& host = MountNode().initiator.host;
+  Initiator& victim = MountNode().initiator;
+  // A recovery that finds the key missing quarantines the slot.
+  ASSERT_THAT(victim.Register(7), Succeeds());
+  victim.process.Crash();
+  world.RunFor(60s);
+  Initiator& tool = Open(host);
+  const auto slots = tool.Run(ReleaseQuarantine(tool.process, tool.device, "node-1"));
+  ASSERT_THAT(slots, Succeeds());
+  EXPECT_EQ(slots->at(0).quarantined_block_count, 0);
 }
 
 struct SlowHost {

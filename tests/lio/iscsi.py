@@ -64,6 +64,10 @@ class LioTarget:
         )
         return lun
 
+    def limit_user_space_luns(self, size: int) -> None:
+        """Sets the capacity that memory_backstore reports."""
+        self.guest.run_command(f"echo {size} >/tmp/size; mv /tmp/size /tmp/reported_size")
+
     def add_sparse_lun(self, size: int, **attributes: int) -> int:
         """Adds a LUN on a sparse file, with the given LIO device attributes."""
         path = f"/dev/shm/lun{self._lun_count}"

@@ -2,6 +2,7 @@
 // and aborts; this process executes the remaining commands one at a time. It exists because LIO's
 // own COMPARE AND WRITE is no longer atomic after a reservation conflict.
 // Usage: memory_backstore UIO_DEVICE MAPPING_SIZE LUN_SIZE
+// If /tmp/reported_size exists, it holds the capacity in bytes that READ CAPACITY reports.
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -10,6 +11,7 @@
 #include <atomic>
 #include <boost/endian/conversion.hpp>
 #include <cstring>
+#include <fstream>
 #include <span>
 #include <string>
 #include <vector>
@@ -90,6 +92,11 @@ class DataBuffer {
   std::vector<std::span<uint8_t>> segments_;
 };
 
+size_t ReadReportedSize(size_t size) {
+  std::ifstream("/tmp/reported_size") >> size;
+  return size;
+}
+
 Sense ExecuteInquiry(const uint8_t* cdb, const DataBuffer& data) {
   if ((cdb[1] & 1) == 0) {
     Bytes reply = {0, 0, 6, 2, 31, 0, 0, 2};  // A disk with command queuing.
@@ -136,7 +143,7 @@ Sense ExecuteCommand(const uint8_t* cdb, const DataBuffer& data, std::span<uint8
     case 0x5A:  // MODE SENSE(10): FUA, and a caching page without a write cache
       return data.CopyFrom(Bytes{0, 26, 0, 0x10, 0, 0, 0, 0, 0x08, 18});
     case 0x9E:  // READ CAPACITY(16)
-      endian::store_big_u64(reply.data(), lun.size() / kSectorSize - 1);
+      endian::store_big_u64(reply.data(), ReadReportedSize(lun.size()) / kSectorSize - 1);
       endian::store_big_u32(&reply[8], kSectorSize);
       return data.CopyFrom(reply);
     case 0x28:  // READ(10)

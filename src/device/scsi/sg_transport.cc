@@ -9,6 +9,7 @@
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <set>
 
 #include "device/scsi/sg_channel.h"
 
@@ -56,6 +57,32 @@ std::optional<PathInfo> DescribePath(const fs::path& directory) {
                   .is_optimized = access_state.empty() || access_state == "active/optimized"};
 }
 
+std::set<fs::path> ListLinkTargets(const fs::path& directory) {
+  std::set<fs::path> targets;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator();
+       entry.increment(error)) {
+    if (fs::path target = fs::canonical(entry->path(), error); !error) {
+      targets.insert(std::move(target));
+    }
+  }
+  return targets;
+}
+
+// Returns the sysfs directories of the disks with `wwid`, which the kernel has cached.
+std::set<fs::path> FindDisks(const std::string& wwid) {
+  std::set<fs::path> disks;
+  std::error_code error;
+  for (fs::directory_iterator entry("/sys/block", error);
+       !wwid.empty() && entry != fs::directory_iterator(); entry.increment(error)) {
+    if (ReadAttribute(entry->path() / "device/wwid") == wwid) {
+      disks.insert(fs::canonical(entry->path(), error));
+    }
+  }
+  disks.erase(fs::path());
+  return disks;
+}
+
 // A multipath map serves only to name its paths. SG_IO on the map itself goes to an arbitrary path
 // and does not fail over, while registrations and lost commands are matters of one path.
 class SgTransport final : public Transport {
@@ -70,16 +97,9 @@ class SgTransport final : public Transport {
         exclusive_file_(std::make_shared<DeviceFile>(device_path, O_EXCL)) {}
 
   std::vector<PathInfo> ListPaths() override {
-    std::vector<fs::path> directories;
-    if (is_multipath_) {
-      std::error_code error;
-      for (fs::directory_iterator entry(directory_ / "slaves", error);
-           !error && entry != fs::directory_iterator(); entry.increment(error)) {
-        directories.push_back(entry->path());
-      }
-      std::ranges::sort(directories);
-    } else {
-      directories.push_back(directory_);
+    const std::set<fs::path> directories = is_multipath_ ? ListMapDisks() : std::set{FollowDisk()};
+    if (wwid_.empty() && !directories.empty()) {
+      wwid_ = ReadAttribute(*directories.begin() / "device/wwid");
     }
     std::vector<PathInfo> paths;
     for (const fs::path& directory : directories) {
@@ -105,18 +125,49 @@ class SgTransport final : public Transport {
       return MakeError(descriptor.error().code, "cannot open {}: {}", device_path_,
                        descriptor.error().ToString());
     }
+    is_exclusive_ = true;
     // The result does not matter: the kernel never retries a page that it failed to write.
     sync_file_range(*descriptor, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
     return {};
   }
 
  private:
+  // multipathd refuses a disk whose size differs from the map's, as each does that Linux finds
+  // after the LUN has grown.
+  [[nodiscard]] std::set<fs::path> ListMapDisks() const {
+    std::set<fs::path> disks = FindDisks(wwid_);
+    const size_t map_size = ReadNumericAttribute(directory_ / "size");
+    std::erase_if(disks, [&](const fs::path& disk) {
+      return ReadNumericAttribute(disk / "size") <= map_size;
+    });
+    disks.merge(ListLinkTargets(directory_ / "slaves"));
+    return disks;
+  }
+
+  // A disk that Linux deletes and finds again can have another name. Returns `directory_`.
+  fs::path FollowDisk() {
+    if (std::error_code error; fs::exists(directory_, error)) {
+      return directory_;
+    }
+    for (const fs::path& disk : FindDisks(wwid_)) {
+      auto file = std::make_shared<DeviceFile>("/dev" / disk.filename(), O_EXCL);
+      if (!is_exclusive_ || file->Open()) {
+        exclusive_file_ = std::move(file);
+        directory_ = disk;
+        break;
+      }
+    }
+    return directory_;
+  }
+
   EventLoop& loop_;
   const std::string device_path_;
-  const fs::path directory_;
+  fs::path directory_;
   const bool is_multipath_;
   const Duration timeout_;
-  const std::shared_ptr<DeviceFile> exclusive_file_;
+  std::shared_ptr<DeviceFile> exclusive_file_;
+  bool is_exclusive_ = false;
+  std::string wwid_;
 };
 
 }  // namespace

@@ -62,7 +62,8 @@ struct PathInfo {
   bool is_optimized = true;  // False in every ALUA state but active/optimized.
 };
 
-// No method waits for the LUN, except AcquireExclusiveUse.
+// No method waits for the LUN, except to acquire exclusive use, which ListPaths repeats if the
+// only disk has been replaced.
 class Transport {
  public:
   virtual ~Transport() = default;

@@ -12,6 +12,9 @@ namespace {
 
 using Severity = ProbeCheck::Severity;
 
+// A volume does not use it. On LIO, a compare-and-write can undo a simultaneous plain write.
+constexpr SectorNumber kProbeSector(7);
+
 Task<ProbeCheck> CheckRead(Runtime& runtime, BlockDevice& device) {
   const uint64_t capacity = device.GetSectorCount() * kSectorSize;
   std::vector<uint8_t> buffer(std::min<uint64_t>(kMaxTransferSize, capacity));
@@ -27,21 +30,22 @@ Task<ProbeCheck> CheckRead(Runtime& runtime, BlockDevice& device) {
                   (runtime.Now() - start) / std::chrono::microseconds(1))};
 }
 
-// Sends a compare-and-write whose new image is the contents of sector 0, and whose expected image
-// is those contents with `last_byte_mask` applied by exclusive or.
+// Sends a compare-and-write whose new image is the contents of kProbeSector, and whose expected
+// image is those contents with `last_byte_mask` applied by exclusive or.
 Task<ProbeCheck> CheckCompareAndWrite(Runtime& runtime, BlockDevice& device, std::string name,
                                       uint8_t last_byte_mask, IoStatus expected_status) {
   // Another host can change the sector between the two commands.
   constexpr int kMaxAttemptCount = 10;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     Sector contents{};
-    if (co_await device.Read(SectorNumber(0), contents) != IoStatus::kOk) {
-      co_return ProbeCheck{name, Severity::kFailed, "cannot read sector 0"};
+    if (co_await device.Read(kProbeSector, contents) != IoStatus::kOk) {
+      co_return ProbeCheck{name, Severity::kFailed,
+                           fmt::format("cannot read sector {}", kProbeSector)};
     }
     Sector expected = contents;
     expected.back() ^= last_byte_mask;
     const Instant start = runtime.Now();
-    const IoStatus status = co_await device.CompareAndWrite(SectorNumber(0), expected, contents);
+    const IoStatus status = co_await device.CompareAndWrite(kProbeSector, expected, contents);
     if (status == expected_status) {
       co_return ProbeCheck{
           name, Severity::kPassed,

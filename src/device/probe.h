@@ -9,7 +9,7 @@
 namespace diskbound {
 
 // Runs the checks that apply to every BlockDevice. No sector's contents change, even on a LUN in
-// use: the only write is a compare-and-write that replaces sector 0 with itself.
+// use: the only write is a compare-and-write that replaces sector 7 with itself.
 Task<std::vector<ProbeCheck>> ProbeCommands(Runtime& runtime, BlockDevice& device);
 
 // Opens the device and runs all checks. Fails if it is absent or unreachable. On a SCSI LUN that

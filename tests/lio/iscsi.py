@@ -68,10 +68,11 @@ class LioTarget:
         """Sets the capacity that memory_backstore reports."""
         self.guest.run_command(f"echo {size} >/tmp/size; mv /tmp/size /tmp/reported_size")
 
-    def add_sparse_lun(self, size: int, **attributes: int) -> int:
+    def add_sparse_lun(self, size: int, vendor: str = "LIO-ORG", **attributes: int) -> int:
         """Adds a LUN on a sparse file, with the given LIO device attributes."""
         path = f"/dev/shm/lun{self._lun_count}"
-        return self._add_lun("fileio_0", f"fd_dev_name={path},fd_dev_size={size}", attributes)
+        parameters = f"fd_dev_name={path},fd_dev_size={size}"
+        return self._add_lun("fileio_0", parameters, attributes, vendor)
 
     def set_backing_store_stalled(self, *, is_stalled: bool) -> None:
         """Holds or releases the commands that the block LUN has already accepted."""
@@ -87,7 +88,9 @@ class LioTarget:
                     f"mkdir -p {mapping}; ln -s {portal_group}/lun/lun_{lun} {mapping}/lun"
                 )
 
-    def _add_lun(self, backend: str, parameters: str, attributes: dict[str, int]) -> int:
+    def _add_lun(
+        self, backend: str, parameters: str, attributes: dict[str, int], vendor: str = "LIO-ORG"
+    ) -> int:
         lun = self._lun_count
         self._lun_count += 1
         store = f"{CONFIGURATION}/core/{backend}/lun{lun}"
@@ -95,6 +98,7 @@ class LioTarget:
             f"mkdir -p {store}",
             f"echo {parameters} >{store}/control",
             f"echo 1 >{store}/enable",
+            f"echo {vendor} >{store}/wwn/vendor_id",
             f"echo {lun + 1:016x} >{store}/wwn/vpd_unit_serial",
             *(f"echo {value} >{store}/attrib/{name}" for name, value in attributes.items()),
         ]

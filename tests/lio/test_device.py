@@ -56,6 +56,7 @@ class DeviceTest(LioFixture):
         cls.target.add_block_lun(SHARED_LUN_SIZE)
         cls.user_space_lun = cls.target.add_user_space_lun(1 << 30)
         cls.large_lun = cls.target.add_sparse_lun(LARGE_LUN_SIZE, emulate_write_cache=1)
+        cls.renamed_lun = cls.target.add_sparse_lun(1 << 30, vendor="RENAMED")
         cls.counter_lun = cls.target.add_sparse_lun(1 << 30)
         cls.lun_with_4kn_sectors = cls.target.add_sparse_lun(1 << 30, block_size=4096)
         cls.lun_without_caw = cls.target.add_sparse_lun(1 << 30, emulate_caw=0)
@@ -101,6 +102,7 @@ class DeviceTest(LioFixture):
     def test_probe_reports_each_defect(self) -> None:
         for lun, expected_verdicts in [
             (self.large_lun, {}),
+            (self.renamed_lun, {}),
             (self.lun_with_4kn_sectors, {"sector size": "failed"}),
             (self.lun_without_caw, {"compare-and-write support": "failed"}),
             (self.lun_without_fua, {"durability": "failed"}),
@@ -142,7 +144,7 @@ class DeviceTest(LioFixture):
 
     def test_probe_changes_nothing_on_a_reserved_lun(self) -> None:
         owner, _, _ = self.open_shells()
-        self.assertEqual(owner.run_request("write 0 77"), "ok")
+        self.assertEqual(owner.run_request("write 7 77"), "ok")
         self.assertEqual(
             self.probe_device(self.nodes[1], MULTIPATH_DEVICE), KERNEL_BACKSTORE_FAILURE
         )
@@ -157,7 +159,7 @@ class DeviceTest(LioFixture):
             self.probe_device(self.nodes[1], MULTIPATH_DEVICE), KERNEL_BACKSTORE_FAILURE
         )
         self.assertEqual(self.list_keys(), [1, 1, 3, 3])
-        self.assertEqual(self.open_shell(self.nodes[0]).run_request("read 0"), "77")
+        self.assertEqual(self.open_shell(self.nodes[0]).run_request("read 7"), "77")
 
     def test_mkfs_refuses_tgt_although_it_advertises_compare_and_write(self) -> None:
         name = "iqn.2027-01.test.diskbound:tgt"

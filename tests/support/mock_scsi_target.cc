@@ -84,6 +84,7 @@ size_t MockPath::CountRequests(uint8_t opcode) const {
 
 MockPath& MockHost::AddPath() {
   return paths.emplace_back(MockPath{.info = {.name = std::to_string(paths.size()),
+                                              .address = std::to_string(paths.size()),
                                               .queue_depth = 32,
                                               .max_transfer_size = kMaxTransferSize}});
 }
@@ -184,21 +185,10 @@ Response MockTarget::Execute(MockPath& path, const Request& request) {
       return {};
     case 0x12:  // INQUIRY
       if (request.cdb[2] == 0x83) {
-        // A designator of the logical unit, then one of the target port, which differs by path.
-        data = {0,
-                0x83,
-                0,
-                10,
-                1,
-                0x03,
-                0,
-                1,
-                path.lun_identifier,
-                1,
-                0x14,
-                0,
-                1,
-                static_cast<uint8_t>(path.info.name.back())};
+        // A designator of the target port, which differs by path, then one of the logical unit.
+        data = {0, 0x83, 0, 14, 1, 0x14, 0, 1, 0, 1, 0x03, 0, 5, 0, 0, 0, 0, path.lun_identifier};
+        data[8] = path.info.name.back();
+        store_big_u32(&data[13], designator_prefix);
       } else if (request.cdb[2] == 0x86) {
         if (!cache_support) {
           return MakeSense(0x5, 0x24, 0);

@@ -78,6 +78,8 @@ class MockTarget {
   MemoryDevice store{400'000'000'000'000};
   // The vendor and product fields of the standard INQUIRY data.
   std::string model = "MOCK";
+  // The first bytes of the NAA designator.
+  uint32_t designator_prefix = 0;
   // The TPGS field of the standard INQUIRY data: 1 is implicit ALUA, 2 explicit, 3 both.
   uint8_t alua_support = 0;
   uint32_t sector_size = 512;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 
@@ -14,6 +15,9 @@ using Severity = ProbeCheck::Severity;
 
 // With less, Path::HasCapacity cannot keep a slot free for a heartbeat.
 constexpr size_t kMinQueueDepth = 4;
+
+// NAA 6 with LIO's default company id, which a change of the vendor string leaves as it is.
+constexpr const char* kLioDesignatorPrefix = ",6001405";
 
 constexpr const char* kDurabilityCheckName = "durability";
 
@@ -33,7 +37,10 @@ Task<Result<ProbeCheck>> CheckDeviceType(PathSet& paths, LunProperties& properti
   }
   // A defect that no harmless command can reveal; journal/lio-compare-and-write.md has the
   // evidence.
-  if (model.starts_with("LIO-ORG") && !model.starts_with("LIO-ORG TCMU")) {
+  const bool is_lio =
+      model.starts_with("LIO-ORG") ||
+      absl::StrContains("," + paths.GetExpectations().identifier, kLioDesignatorPrefix);
+  if (is_lio && !absl::StrContains(model, "TCMU")) {
     properties.has_atomicity_defect = true;
     co_return ProbeCheck{
         "device type", Severity::kFailed,
@@ -140,12 +147,8 @@ Task<Result<ProbeCheck>> CheckDurability(PathSet& paths, LunProperties& properti
   } else if (reply.outcome != Outcome::kGood) {
     co_return MakeCommandError("MODE SENSE(10)", reply);
   }
-  const size_t page_offset = 8 + LoadBigEndian(reply.data, 6, 2);
-  const bool has_caching_page =
-      (LoadBigEndian(reply.data, page_offset, 1) & 0x3F) == kCachingModePage;
   const bool has_fua = IsBitSet(reply.data, 3, 4);  // DPOFUA
-  const bool has_write_cache =
-      !has_caching_page || IsBitSet(reply.data, page_offset + 2, 2);  // WCE
+  const bool has_write_cache = MayHaveWriteCache(reply.data);
   // SYNCHRONIZE CACHE also succeeds after a reset has emptied the cache, and Linux can consume the
   // unit attention that reports the reset.
   if (has_write_cache && !has_fua) {
@@ -156,6 +159,7 @@ Task<Result<ProbeCheck>> CheckDurability(PathSet& paths, LunProperties& properti
   }
   properties.durability =
       DurabilityPolicy{.reads_with_fua = has_write_cache, .writes_with_fua = has_fua};
+  paths.GetExpectations().has_disabled_cache = !has_fua;
   co_return ProbeCheck{
       kDurabilityCheckName, Severity::kPassed,
       fmt::format("write cache {}, FUA {}", has_write_cache ? "enabled" : "disabled",

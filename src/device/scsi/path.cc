@@ -17,11 +17,11 @@ struct Path::Exchange {
 };
 
 Path::Path(Runtime& runtime, PathInfo info, std::unique_ptr<Channel> channel,
-           std::string& lun_identifier, std::function<void()> on_change)
+           LunExpectations& expectations, std::function<void()> on_change)
     : runtime_(runtime),
       info_(std::move(info)),
       channel_(std::move(channel)),
-      lun_identifier_(lun_identifier),
+      expectations_(expectations),
       on_change_(std::move(on_change)) {}
 
 Task<Reply> Path::Send(Request request, Priority priority, Duration timeout,
@@ -29,7 +29,7 @@ Task<Reply> Path::Send(Request request, Priority priority, Duration timeout,
   if (!copies) {
     copies = std::make_shared<CommandCopies>(runtime_);
   }
-  if (IsInquiry(request)) {
+  if (IsInquiry(request) || IsCacheCommand(request)) {
     co_return co_await Transmit(std::move(request), priority, timeout, std::move(copies));
   }
   // Waiting here would hide a write from WaitForWrites.
@@ -135,15 +135,17 @@ Task<Status> Path::CheckIdentity(Duration timeout) {
     co_return MakeCommandError(fmt::format("INQUIRY on {}", info_.name), reply);
   }
   const std::string identifier = ParseLunIdentifier(reply.data);
-  if (lun_identifier_.empty()) {
-    lun_identifier_ = identifier;
+  if (expectations_.identifier.empty()) {
+    expectations_.identifier = identifier;
   }
   Status status;
   if (identifier.empty()) {
     status = MakeError(ENODEV, "path {} reports no LUN identifier", info_.name);
-  } else if (identifier != lun_identifier_) {
+  } else if (identifier != expectations_.identifier) {
     status = MakeError(EXDEV, "path {} leads to another LUN: identifier {}, expected {}",
-                       info_.name, identifier, lun_identifier_);
+                       info_.name, identifier, expectations_.identifier);
+  } else if (expectations_.has_disabled_cache) {
+    status = co_await CheckCacheIsDisabled(timeout);
   }
   if (status) {
     confirmed_epoch_ = std::max(confirmed_epoch_, epoch);
@@ -154,6 +156,17 @@ Task<Status> Path::CheckIdentity(Duration timeout) {
   }
   on_change_();
   co_return status;
+}
+
+Task<Status> Path::CheckCacheIsDisabled(Duration timeout) {
+  const Reply reply = co_await SendWithRetry(EncodeCachingModeSense(), timeout);
+  // A standby port or a reservation can refuse the command, and then refuses writes too.
+  if (reply.outcome != Outcome::kGood || !MayHaveWriteCache(reply.data)) {
+    co_return {};
+  }
+  // For the writes since the last check.
+  co_await SendWithRetry(EncodeSynchronizeCache(), timeout);
+  co_return MakeError(ENOTSUP, "the LUN lacks FUA, and its write cache has been enabled");
 }
 
 Task<Status> Path::Verify(Duration timeout) {

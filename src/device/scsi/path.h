@@ -11,6 +11,14 @@
 
 namespace diskbound::scsi {
 
+// What every path must report to stay in service.
+struct LunExpectations {
+  // Filled in by the first path that answers.
+  std::string identifier;
+  // Set if writes are durable only because the write cache is disabled.
+  bool has_disabled_cache = false;
+};
+
 // Shared by the copies of a command that is sent on another path while it is still in flight.
 struct CommandCopies {
   explicit CommandCopies(Runtime& runtime) : completed(runtime) {}
@@ -26,14 +34,14 @@ struct CommandCopies {
 // so a later answer on the same path proves that a lost write has ended.
 //
 // An array can map another LUN to a working path, and announces that with a unit attention. After
-// any unit attention the path therefore carries only INQUIRY until it has reported the expected LUN
-// identifier again.
+// any unit attention the path therefore carries only its checks until it has reported the expected
+// LUN identifier again.
 class Path {
  public:
-  // All paths share `lun_identifier`, which the first to answer fills in. `on_change` runs whenever
+  // All paths share `expectations`. `on_change` runs whenever
   // the path may have become able, or unable, to take a command.
   Path(Runtime& runtime, PathInfo info, std::unique_ptr<Channel> channel,
-       std::string& lun_identifier, std::function<void()> on_change);
+       LunExpectations& expectations, std::function<void()> on_change);
 
   // Sends `request` at most once. After `timeout` the reply is kNoAnswer, and the command is
   // overdue. The reply is kAborted if another LUN may have executed the command. A late reply in
@@ -46,7 +54,7 @@ class Path {
   // Like CheckIdentity. Success also puts the path in service and drains its lost writes.
   Task<Status> Verify(Duration timeout);
   // Checks that the path answers and leads to the expected LUN. If it leads to another, the path
-  // leaves service and the error is EXDEV.
+  // leaves service and the error is EXDEV. It also leaves service while the write cache is unsafe.
   Task<Status> CheckIdentity(Duration timeout);
   // Returns whether a moment came, within `timeout`, at which no write could take effect any more.
   Task<bool> WaitForWrites(Duration timeout);
@@ -82,13 +90,15 @@ class Path {
   // Send, whatever LUN the path leads to.
   Task<Reply> Transmit(Request request, Priority priority, Duration timeout,
                        std::shared_ptr<CommandCopies> copies);
+  // Fails with ENOTSUP if the path reports an enabled write cache.
+  Task<Status> CheckCacheIsDisabled(Duration timeout);
   void Complete(Exchange& exchange, Response response);
   void LeaveService(std::string_view reason);
 
   Runtime& runtime_;
   PathInfo info_;
   std::unique_ptr<Channel> channel_;
-  std::string& lun_identifier_;
+  LunExpectations& expectations_;
   std::function<void()> on_change_;
 
   std::array<size_t, 3> in_flight_counts_{};  // By priority. Includes overdue commands.

@@ -62,7 +62,10 @@ void PathSet::UpdatePathList() {
     const bool is_gone =
         !path->IsInService() && path->GetInFlightCount() == 0 &&
         std::ranges::find(listed, path->GetInfo().name, &PathInfo::name) == listed.end();
-    has_orphaned_write_ |= is_gone && !path->IsDrained();
+    if (is_gone && !path->IsDrained()) {
+      has_orphaned_write_ = true;
+      undrained_paths_.push_back({path->GetInfo(), path->confirmed_key});
+    }
     if (is_gone && path->confirmed_key == key_) {
       removed_path_key_ = key_;
     }
@@ -75,7 +78,7 @@ void PathSet::UpdatePathList() {
       (*known)->SetInfo(info);
     } else if (info.max_transfer_size >= max_transfer_size_) {
       paths_.push_back(std::make_shared<Path>(runtime_, info, transport_->OpenChannel(info.name),
-                                              lun_identifier_, [this] { NotifyQueuedCommands(); }));
+                                              expectations_, [this] { NotifyQueuedCommands(); }));
     }
   }
 }
@@ -88,7 +91,11 @@ void PathSet::NotifyQueuedCommands() {
 
 Task<> PathSet::CheckPath(std::shared_ptr<Path> path) {
   if (!path->IsInService()) {
-    std::ignore = co_await path->Verify(command_timeout_);
+    if (co_await path->Verify(command_timeout_)) {
+      std::erase_if(undrained_paths_, [&](const UndrainedPath& removed) {
+        return removed.info.address == path->GetInfo().address;
+      });
+    }
   } else if (!path->IsIdentityConfirmed()) {
     std::ignore = co_await path->CheckIdentity(command_timeout_);
   } else if (runtime_.Now() - path->GetIdentityCheckTime() >= GetPathTimeout()) {

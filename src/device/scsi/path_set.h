@@ -13,6 +13,12 @@ class PathSet {
  public:
   using PathList = std::vector<std::shared_ptr<Path>>;
 
+  // A path that the host has removed with a lost write, and that has not answered again.
+  struct UndrainedPath {
+    PathInfo info;
+    uint64_t confirmed_key = 0;
+  };
+
   PathSet(Runtime& runtime, std::unique_ptr<Transport> transport, Duration command_timeout);
   PathSet(const PathSet&) = delete;
   PathSet& operator=(const PathSet&) = delete;
@@ -53,11 +59,15 @@ class PathSet {
 
   [[nodiscard]] const PathList& GetPaths() const { return paths_; }
   [[nodiscard]] PathList GetPathsInService() const;
+  [[nodiscard]] const std::vector<UndrainedPath>& GetUndrainedPaths() const {
+    return undrained_paths_;
+  }
   // The largest transfer that every path in service, now or later, accepts.
   [[nodiscard]] size_t GetMaxTransferSize() const { return max_transfer_size_; }
   [[nodiscard]] Duration GetCommandTimeout() const { return command_timeout_; }
   // How long to wait for one path when another could do the work.
   [[nodiscard]] Duration GetPathTimeout() const { return command_timeout_ / 5; }
+  LunExpectations& GetExpectations() { return expectations_; }
   Transport& GetTransport() { return *transport_; }
   Runtime& GetRuntime() { return runtime_; }
 
@@ -75,8 +85,9 @@ class PathSet {
   const std::unique_ptr<Transport> transport_;
   const Duration command_timeout_;
   std::array<WaitQueue, 3> admission_queues_;  // By priority.
-  std::string lun_identifier_;
+  LunExpectations expectations_;
   PathList paths_;
+  std::vector<UndrainedPath> undrained_paths_;
   size_t max_transfer_size_ = kMaxTransferSize;
   uint64_t key_ = 0;
   // The target keeps the registration of a path that the host has removed.

@@ -18,6 +18,8 @@ constexpr uint8_t kCompareAndWriteOpcode = 0x89;
 constexpr uint8_t kWrite16Opcode = 0x8A;
 constexpr uint8_t kServiceActionInOpcode = 0x9E;
 
+constexpr uint8_t kCachingModePage = 0x08;
+
 // The bits of Response::driver_status that report an error. DRIVER_SENSE (0x08) does not.
 constexpr uint8_t kDriverErrorMask = 0x07;
 
@@ -215,6 +217,16 @@ Request EncodeCachingModeSense() {
       {kModeSense10Opcode, kDisableBlockDescriptors, kCachingModePage, 0, 0, 0, 0, 0, 0, 0}, 7, 64);
   request.prefers_registered_path = true;
   return request;
+}
+
+bool IsCacheCommand(const Request& request) {
+  return request.cdb[0] == kModeSense10Opcode || request.cdb[0] == kSynchronizeCache10Opcode;
+}
+
+bool MayHaveWriteCache(std::span<const uint8_t> mode_data) {
+  const size_t page_offset = 8 + LoadBigEndian(mode_data, 6, 2);
+  return (LoadBigEndian(mode_data, page_offset, 1) & 0x3F) != kCachingModePage ||
+         (LoadBigEndian(mode_data, page_offset + 2, 1) & 0x04) != 0;
 }
 
 Request EncodeReserveIn(ReserveInAction action) {

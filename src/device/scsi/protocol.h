@@ -69,8 +69,6 @@ enum class VpdPage : uint8_t {
   kBlockLimits = 0xB0
 };
 
-inline constexpr uint8_t kCachingModePage = 0x08;
-
 enum class ReserveInAction : uint8_t {
   kReadKeys = 0,
   kReadReservation = 1,
@@ -97,6 +95,10 @@ Request EncodeInquiry(VpdPage page);
 bool IsInquiry(const Request& request);
 Request EncodeReadCapacity();
 Request EncodeCachingModeSense();
+// Whether `request` is MODE SENSE or SYNCHRONIZE CACHE.
+bool IsCacheCommand(const Request& request);
+// True unless the reply to MODE SENSE has a caching page without WCE.
+bool MayHaveWriteCache(std::span<const uint8_t> mode_data);
 Request EncodeReserveIn(ReserveInAction action);
 // Registrations set APTPL. The other actions name kWriteExclusiveAllRegistrants.
 Request EncodeReserveOut(ReserveOutAction action, uint64_t key, uint64_t action_key);

@@ -297,6 +297,15 @@ Task<Status> Reservations::ReplaceKey(std::shared_ptr<Path> path, ReserveOutActi
                           other->GetInfo().name);
     }
   }
+  for (const PathSet::UndrainedPath& other : paths_.GetUndrainedPaths()) {
+    // A host with one path cannot measure the scope, and its path can return at another address.
+    if (scope_.IsKnown(path->GetInfo(), other.info) &&
+        scope_.MayShare(path->GetInfo(), other.info) && other.confirmed_key != new_key) {
+      co_return MakeError(ErrorKind::kUnavailable,
+                          "{} must wait for an earlier write on the deleted path {}", name,
+                          other.info.name);
+    }
+  }
   const Reply reply = co_await path->SendWithRetry(EncodeReserveOut(action, old_key, new_key),
                                                    paths_.GetCommandTimeout());
   if (new_key == paths_.GetKey() && (reply.outcome == Outcome::kGood || HasUnknownOutcome(reply))) {

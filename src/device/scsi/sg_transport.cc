@@ -52,6 +52,7 @@ std::optional<PathInfo> DescribePath(const fs::path& directory) {
   }
   return PathInfo{.name = directory.filename(),
                   .adapter = address.substr(0, address.find(':')),
+                  .address = address,
                   .queue_depth = queue_depth,
                   .max_transfer_size = max_transfer_size,
                   .is_optimized = access_state.empty() || access_state == "active/optimized"};

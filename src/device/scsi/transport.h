@@ -57,6 +57,7 @@ class Channel {
 struct PathInfo {
   std::string name;
   std::string adapter;  // Equal for the paths of one initiator port.
+  std::string address;  // Stays the same if the host deletes the path and finds it again.
   size_t queue_depth = 0;
   size_t max_transfer_size = 0;
   bool is_optimized = true;  // False in every ALUA state but active/optimized.

@@ -26,10 +26,19 @@ std::vector<ProbeCheck::Severity> GetSeverities(MemoryDevice& device) {
 
 TEST(ProbeTest, PassesWithoutChangingData) {
   MemoryDevice device(1 << 30);
-  device.sectors[SectorNumber(0)].fill(7);
+  device.sectors[SectorNumber(7)].fill(7);
   const auto initial_sectors = device.sectors;
   EXPECT_THAT(GetSeverities(device), ElementsAre(kPassed, kPassed, kPassed));
   EXPECT_EQ(device.sectors, initial_sectors);
+}
+
+TEST(ProbeTest, WritesOnlyASectorThatNoVolumeUses) {
+  MemoryDevice device(1 << 30);
+  device.intercept = [](const Command& command) -> std::optional<IoStatus> {
+    EXPECT_TRUE(command.kind == Command::Kind::kRead || command.sector == SectorNumber(7));
+    return std::nullopt;
+  };
+  EXPECT_THAT(GetSeverities(device), ElementsAre(kPassed, kPassed, kPassed));
 }
 
 TEST(ProbeTest, DetectsAComparisonWithAConstantResult) {
@@ -58,7 +67,7 @@ TEST_F(ProbeServerTest, PassesOnAReservedLunAndLeavesItAsItWas) {
   StartServer();
   BlockDevice& owner = Connect("owner");
   ASSERT_THAT(loop_.Run(owner.Register(1)), Succeeds());
-  ASSERT_EQ(Write(owner, SectorNumber(0), 7), IoStatus::kOk);
+  ASSERT_EQ(Write(owner, SectorNumber(7), 7), IoStatus::kOk);
 
   const CommandOutput output = RunDiskbound({"probe", location_, "--json"});
   ASSERT_THAT(output, ExitsWith(0));
@@ -68,7 +77,7 @@ TEST_F(ProbeServerTest, PassesOnAReservedLunAndLeavesItAsItWas) {
   for (const auto& check : report["checks"]) {
     EXPECT_EQ(check["verdict"], "passed") << check;
   }
-  EXPECT_EQ(CompareAndWrite(owner, SectorNumber(0), 7, 8), IoStatus::kOk);
+  EXPECT_EQ(CompareAndWrite(owner, SectorNumber(7), 7, 8), IoStatus::kOk);
 }
 
 TEST_F(ProbeServerTest, FailsIfTheServerIsUnreachable) {

@@ -74,6 +74,19 @@ TEST_F(ScsiDurabilityTest, ReadsOfAnUnregisteredHostBecomeDurableWhenItRegisters
   EXPECT_EQ(GetValueAfterPowerLoss(SectorNumber(1)), 1);
 }
 
+TEST_F(ScsiDurabilityTest, WritesStopWhileTheCacheOfALunWithoutFuaIsEnabled) {
+  target.has_fua = target.has_write_cache = false;
+  Initiator& node = Open(2, 1);
+  target.has_write_cache = true;
+  const IoStatus status = node.Write(SectorNumber(1), 1);
+  world.RunFor(5s);
+  EXPECT_TRUE(status != IoStatus::kOk || GetValueAfterPowerLoss(SectorNumber(1)) == 1);
+  EXPECT_EQ(node.Write(SectorNumber(2), 1), IoStatus::kUnknown);
+  EXPECT_EQ(GetValue(SectorNumber(2)), 0);
+  target.has_write_cache = false;
+  EXPECT_EQ(node.Write(SectorNumber(2), 1), IoStatus::kOk);
+}
+
 TEST_F(ScsiDurabilityTest, NonVolatileCacheNeedsNeitherFuaNorSynchronizeCache) {
   target.cache_support = 2;
   for (const bool has_fua : {true, false}) {

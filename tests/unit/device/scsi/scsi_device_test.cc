@@ -464,6 +464,13 @@ TEST_F(ScsiFitnessTest, RefusesAMissingOrUnconditionalCompareAndWrite) {
   EXPECT_THAT(GetOpenError(), HasSubstr("although the contents differed"));
 }
 
+TEST_F(ScsiFitnessTest, RecognizesLioUnderAnotherVendorString) {
+  target.designator_prefix = 0x6001405A;
+  EXPECT_THAT(GetOpenError(), HasSubstr("no longer atomic"));
+  target.model = "MOCK    TCMU device";
+  EXPECT_EQ(GetOpenError(), "");
+}
+
 TEST_F(ScsiFitnessTest, RefusesAMapOfTwoLuns) {
   host.AddPath().lun_identifier = 2;
   EXPECT_THAT(GetOpenError(), HasSubstr("another LUN"));

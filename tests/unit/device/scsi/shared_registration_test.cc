@@ -51,6 +51,22 @@ TEST_F(SharedRegistrationTest, RegistrationOfAWholeHostWaitsForAHeldWrite) {
   EXPECT_EQ(victim.Write(SectorNumber(2), 1), IoStatus::kOk);
 }
 
+TEST_F(SharedRegistrationTest, NewKeyWaitsForTheWriteOfADeletedPath) {
+  target.registration_scope = MockTarget::RegistrationScope::kHost;
+  Initiator& victim = FenceWithHeldWrite();
+  MockPath& path = host.paths[1];
+  const Request write = path.held_commands.at(0).request;
+  DeletePath(path);
+  target.Drop(path);
+  world.RunFor(10s);
+  EXPECT_THAT(victim.Register(3), FailsWithCode(ETIMEDOUT));
+  target.Execute(path, write);
+  EXPECT_EQ(GetValue(SectorNumber(1)), 0);
+  RestorePath(path);
+  world.RunFor(10s);
+  EXPECT_THAT(victim.Register(3), Succeeds());
+}
+
 TEST_F(SharedRegistrationTest, PathsThatWereNeverComparedCountAsShared) {
   target.registration_scope = MockTarget::RegistrationScope::kHost;
   host.paths[0].is_down = host.paths[2].is_down = host.paths[3].is_down = true;

@@ -50,6 +50,30 @@ Task<Reply> Path::Send(Request request, Priority priority, Duration timeout,
   co_return reply;
 }
 
+Task<Reply> Path::SendAndCheckIdentity(Request request, Priority priority, Duration timeout,
+                                       Duration check_timeout) {
+  Reply reply = co_await Send(std::move(request), priority, timeout);
+  if (reply.outcome == Outcome::kGood) {
+    if (const Status identity = co_await ShareIdentityCheck(check_timeout); !identity) {
+      reply = {.outcome = Outcome::kAborted, .description = identity.error().ToString()};
+    }
+  }
+  co_return reply;
+}
+
+Task<Status> Path::ShareIdentityCheck(Duration timeout) {
+  const Instant deadline = runtime_.Now() + timeout;
+  const uint64_t earlier_number = started_check_number_;
+  const Semaphore::Permit permit = co_await check_mutex_.Acquire();
+  if (passed_check_number_ > earlier_number) {
+    co_return {};
+  }
+  if (!is_in_service_ || runtime_.Now() >= deadline) {
+    co_return MakeError(ErrorKind::kUnavailable, "path {} has not confirmed its LUN", info_.name);
+  }
+  co_return co_await CheckIdentity(timeout);
+}
+
 Task<Reply> Path::Transmit(Request request, Priority priority, Duration timeout,
                            std::shared_ptr<CommandCopies> copies) {
   const std::shared_ptr<Exchange> exchange(
@@ -128,6 +152,7 @@ Task<Reply> Path::SendWithRetry(Request request, Duration timeout) {
 
 Task<Status> Path::CheckIdentity(Duration timeout) {
   const uint64_t epoch = identity_epoch_;
+  const uint64_t check_number = ++started_check_number_;
   // Unlike TEST UNIT READY, INQUIRY also works on a standby port, which needs a registration too.
   const Reply reply =
       co_await SendWithRetry(EncodeInquiry(VpdPage::kDeviceIdentification), timeout);
@@ -149,6 +174,7 @@ Task<Status> Path::CheckIdentity(Duration timeout) {
   }
   if (status) {
     confirmed_epoch_ = std::max(confirmed_epoch_, epoch);
+    passed_check_number_ = std::max(passed_check_number_, check_number);
     identity_check_time_ = runtime_.Now();
   } else {
     ++identity_epoch_;

@@ -48,6 +48,10 @@ class Path {
   // `copies` ends the wait like the timeout.
   Task<Reply> Send(Request request, Priority priority, Duration timeout,
                    std::shared_ptr<CommandCopies> copies = nullptr);
+  // Send for a plain write, which would succeed on any LUN. Linux's ALUA handler consumes the unit
+  // attention of a remapping, so a check follows, which takes up to twice `check_timeout`.
+  Task<Reply> SendAndCheckIdentity(Request request, Priority priority, Duration timeout,
+                                   Duration check_timeout);
   // Sends a control command, and again for as long as the outcome is kRetry.
   Task<Reply> SendWithRetry(Request request, Duration timeout);
 
@@ -90,6 +94,8 @@ class Path {
   // Send, whatever LUN the path leads to.
   Task<Reply> Transmit(Request request, Priority priority, Duration timeout,
                        std::shared_ptr<CommandCopies> copies);
+  // Like CheckIdentity, but shares a check that another caller starts after this call.
+  Task<Status> ShareIdentityCheck(Duration timeout);
   // Fails with ENOTSUP if the path reports an enabled write cache.
   Task<Status> CheckCacheIsDisabled(Duration timeout);
   void Complete(Exchange& exchange, Response response);
@@ -110,6 +116,10 @@ class Path {
   uint64_t identity_epoch_ = 0;
   uint64_t confirmed_epoch_ = 0;
   Instant identity_check_time_{};
+  // Checks are numbered from 1 as they start.
+  uint64_t started_check_number_ = 0;
+  uint64_t passed_check_number_ = 0;
+  Semaphore check_mutex_{runtime_, 1};
   Instant success_time_{};
   bool has_lost_write_ = false;
   bool is_in_service_ = false;

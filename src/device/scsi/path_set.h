@@ -29,11 +29,12 @@ class PathSet {
   // the identity of the others once per failover timeout. Spawns a task for each check.
   void Refresh();
 
-  // Sends `request` on the best path, and replies within the command timeout. A read or a
-  // heartbeat's compare-and-write also goes to another path after each path timeout, and the first
-  // answer counts. Any other write is sent again only if it is known not to have been executed.
-  // Writes are sent only under the key that was current at this call. Never replies kRetry,
-  // kNotReady or kPathUnavailable: these end as kNoAnswer, without a sense key.
+  // Sends `request` on the best path, and replies within the command timeout, apart from the
+  // identity check after a plain write. A read or a heartbeat's compare-and-write also goes to
+  // another path after each path timeout, and the first answer counts. Any other write is sent
+  // again only if it is known not to have been executed. Writes are sent only under the key that
+  // was current at this call. Never replies kRetry, kNotReady or kPathUnavailable: these end as
+  // kNoAnswer, without a sense key.
   Task<Reply> Send(Request request, Priority priority);
   // Sends a command that changes nothing, and returns its data.
   Task<Result<Buffer>> Query(std::string command_name, Request request);

@@ -187,6 +187,8 @@ Request EncodeCommand(const Command& command, bool force_unit_access) {
   return request;
 }
 
+bool IsPlainWrite(const Request& request) { return request.cdb[0] == kWrite16Opcode; }
+
 bool IsCompareAndWrite(const Request& request) { return request.cdb[0] == kCompareAndWriteOpcode; }
 
 Request EncodeSynchronizeCache() {

@@ -86,6 +86,7 @@ inline constexpr uint8_t kWriteExclusiveAllRegistrants = 7;
 
 // Returns READ(16), WRITE(16) or COMPARE AND WRITE, with a copy of the data to be sent.
 Request EncodeCommand(const Command& command, bool force_unit_access);
+bool IsPlainWrite(const Request& request);
 bool IsCompareAndWrite(const Request& request);
 // Covers the whole LUN, as the command that Linux sends does.
 Request EncodeSynchronizeCache();

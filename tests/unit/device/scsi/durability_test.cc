@@ -94,6 +94,7 @@ TEST_F(ScsiDurabilityTest, NonVolatileCacheNeedsNeitherFuaNorSynchronizeCache) {
     Initiator& node = Open(1);
     EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kOk);
     EXPECT_EQ(node.ReadValue(SectorNumber(1)), 1);
+    std::erase_if(node.host.paths[0].requests, IsInquiry);
     ASSERT_EQ(node.host.paths[0].requests.size(), 2);
     for (const Request& request : node.host.paths[0].requests) {
       ASSERT_EQ(request.cdb[1], 0) << "FUA";

@@ -21,6 +21,7 @@ TEST_F(ScsiDeviceTest, ComparesAndWritesTheLastSectorOfALargeLun) {
   EXPECT_EQ(node.Run(node.device.Read(sector, contents)), IoStatus::kOk);
   EXPECT_EQ(contents, MakeSector(2));
   EXPECT_EQ(node.Write(sector + 1, 1), IoStatus::kFailed);
+  std::erase_if(node.host.paths[0].requests, IsInquiry);
   for (const Request& request : node.host.paths[0].requests) {
     EXPECT_EQ(request.cdb[1], 0x08) << "FUA";
   }
@@ -206,6 +207,12 @@ TEST_F(ScsiDeviceTest, OverdueCommandsDoNotUseTheCallersBuffers) {
   EXPECT_EQ(node.host.paths[0].CountRequests(kWriteOpcode), 1);
 }
 
+// Advances sector 0 from `value` to the next value.
+IoStatus SendHeartbeat(Initiator& node, uint8_t value) {
+  return node.Run(node.device.CompareAndWrite(SectorNumber(0), MakeSector(value),
+                                              MakeSector(value + 1), Priority::kHeartbeat));
+}
+
 TEST_F(ScsiDeviceTest, HeartbeatPassesAFullQueue) {
   Initiator& node = Open(1);
   MockPath& path = node.host.paths[0];
@@ -218,18 +225,12 @@ TEST_F(ScsiDeviceTest, HeartbeatPassesAFullQueue) {
   world.RunFor(1s);
   EXPECT_EQ(path.held_commands.size(), path.info.queue_depth - 2);
   const Instant start = world.Now();
-  EXPECT_EQ(node.Write(SectorNumber(0), 1, Priority::kHeartbeat), IoStatus::kOk);
+  EXPECT_EQ(SendHeartbeat(node, 0), IoStatus::kOk);
   EXPECT_EQ(world.Now() - start, 1ms);
 
   target.Release(path);
   world.RunFor(100ms);
   EXPECT_THAT(results, testing::Each(testing::Pointee(IoStatus::kOk)));
-}
-
-// Advances sector 0 from `value` to the next value.
-IoStatus SendHeartbeat(Initiator& node, uint8_t value) {
-  return node.Run(node.device.CompareAndWrite(SectorNumber(0), MakeSector(value),
-                                              MakeSector(value + 1), Priority::kHeartbeat));
 }
 
 TEST_F(ScsiDeviceTest, UnresponsivePathDelaysOneHeartbeat) {
@@ -368,6 +369,14 @@ TEST_F(ScsiDeviceTest, FindsRemappedLunWithoutUnitAttention) {
   world.RunFor(4100ms);
   EXPECT_EQ(node.Write(SectorNumber(1), 7), IoStatus::kUnknown);
   EXPECT_EQ(node.host.paths[0].CountRequests(kWriteOpcode), 0);
+}
+
+TEST_F(ScsiDeviceTest, DoesNotAcknowledgeWriteToALunThatWasRemappedWithoutUnitAttention) {
+  Initiator& node = Open(1, 1);
+  node.host.paths[0].lun_identifier = 2;
+  EXPECT_EQ(node.Write(SectorNumber(1), 7), IoStatus::kUnknown);
+  EXPECT_EQ(node.Write(SectorNumber(2), 7), IoStatus::kUnknown);
+  EXPECT_EQ(node.host.paths[0].CountRequests(kWriteOpcode), 1);
 }
 
 TEST_F(ScsiDeviceTest, InKernelLioBackstoreFailsItsCheckAndOpensOnlyOnRequest) {

@@ -24,7 +24,6 @@ inline Sector MakeSector(uint8_t value) {
 }
 
 inline bool IsAnyCommand(const Request& /*request*/) { return true; }
-inline bool IsPlainWrite(const Request& request) { return request.cdb[0] == kWriteOpcode; }
 inline bool IsReserveOut(const Request& request, ReserveOutAction action) {
   return request.cdb[0] == kReserveOutOpcode && request.cdb[1] == static_cast<uint8_t>(action);
 }

@@ -80,6 +80,10 @@ class BlockDevice {
   // caller knows to have ended. Fails with kUnavailable if the device is unreachable, and with
   // kCannotDrain if the transport cannot tell.
   virtual Task<Status> Drain() = 0;
+  // On the disk server, a drain fences the other processes with this initiator name: their writes
+  // conflict, and their drains and registrations fail with kRevoked. This ends that for later
+  // commands. No write may be running.
+  virtual void RenewClientId() {}
 
   // SCSI-3 persistent reservations. The two calls below require them, and fail with kUnavailable if
   // the device is unreachable. Both are idempotent.

@@ -150,6 +150,7 @@ Status Connection::LogIn(Request& request) {
   } else if (crypto_verify_32(expected_proof.data(), request.GetData().data()) != 0) {
     return MakeError(EPROTO, "wrong token: set {} to the server's value", wire::kTokenVariable);
   }
+  client_id = request.command.argument;
   if (const Status status = state.lun->LogIn(*this, name); !status) {
     return MakeError(EPROTO, "{}", status.error().message);
   }

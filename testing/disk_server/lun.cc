@@ -28,8 +28,24 @@ bool IsAborted(const Request& request) {
           !std::ranges::binary_search(session.awaited_tags, request.command.tag));
 }
 
+// Two hosts can use one name. On an array they would be two initiators.
+void FenceOtherClients(const Session& session) {
+  Initiator& initiator = *session.initiator;
+  initiator.fenced_clients.merge(initiator.active_clients);
+  initiator.active_clients = {session.client_id};
+  initiator.fenced_clients.erase(session.client_id);
+  initiator.fenced_clients.erase(0);
+}
+
+// Returns false if the client is fenced.
+bool AdmitClient(const Session& session) {
+  session.initiator->active_clients.insert(session.client_id);
+  return !session.initiator->fenced_clients.contains(session.client_id);
+}
+
 void Drain(const Request& request) {
   Session& session = *request.session;
+  FenceOtherClients(session);
   session.drain_epoch = ++session.initiator->drain_epoch;
   session.drain_tag = request.command.tag;
   session.awaited_tags.resize(request.GetData().size() / sizeof(uint64_t));
@@ -137,8 +153,9 @@ void Lun::ExecuteUnderLock(Request& request, std::unique_lock<std::mutex>& initi
   if (HasCrashPoint(request, "before") || (is_torn && opcode != Opcode::kWrite)) {
     Crash(request, "before");
   }
-  if (IsAborted(request)) {
-    request.SetReply(ReplyCode::kAborted);
+  const bool is_aborted = IsAborted(request);
+  if (is_aborted || (opcode != Opcode::kRead && !AdmitClient(*request.session))) {
+    request.SetReply(is_aborted ? ReplyCode::kAborted : ReplyCode::kReservationConflict);
   } else if (opcode == Opcode::kDrain) {
     Drain(request);
     request.SetReply(ReplyCode::kOk);

@@ -27,6 +27,10 @@ struct alignas(64) Initiator {
   std::atomic<uint64_t> drain_epoch = 0;
   std::atomic<uint64_t> preemption_epoch = 0;
   bool may_write = true;
+  // The ids of the clients that have sent a command other than a read since the last drain, and of
+  // those that another client's drain has fenced.
+  std::set<uint64_t> active_clients;
+  std::set<uint64_t> fenced_clients;
   Counters counters;
 };
 

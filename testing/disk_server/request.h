@@ -28,6 +28,7 @@ struct Session {
   virtual void PostReply(std::unique_ptr<Request> request) = 0;
 
   Initiator* initiator = nullptr;  // Null until the login.
+  uint64_t client_id = 0;          // The same after a reconnection. Clients up to 0.2.0 send 0.
   // The rest is written under the initiator's mutex, by the connection's thread.
   uint64_t drain_epoch = 0;
   // The last drain aborted the requests before `drain_tag`, except for the sorted `awaited_tags`.

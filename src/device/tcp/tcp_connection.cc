@@ -46,8 +46,8 @@ TcpConnection::Exchange::~Exchange() {
 }
 
 Task<Result<wire::LunIdentity>> TcpConnection::Open(asio::ip::tcp::endpoint endpoint,
-                                                    std::string initiator_name, Instant deadline,
-                                                    Duration peer_timeout) {
+                                                    std::string initiator_name, uint64_t client_id,
+                                                    Instant deadline, Duration peer_timeout) {
   socket_.async_connect(endpoint, [self = shared_from_this(), peer_timeout](auto error) {
     if (error) {
       self->Close({error.value(), {}});
@@ -67,6 +67,7 @@ Task<Result<wire::LunIdentity>> TcpConnection::Open(asio::ip::tcp::endpoint endp
   const wire::Proof proof =
       wire::ComputeProof(wire::GetTokenFromEnvironment(), challenge, initiator_name);
   Exchange login(*this, {.opcode = wire::Opcode::kLogin,
+                         .argument = client_id,
                          .payload = {proof, wire::TextToBytes(initiator_name)}});
   co_await login.Wait(deadline - loop_.Now());
   if (!login.reply_code) {

@@ -53,7 +53,7 @@ class TcpConnection final : public std::enable_shared_from_this<TcpConnection>,
 
   // Connects and logs in by `deadline`. Call it once, and Close() in the end whatever it returns.
   Task<Result<wire::LunIdentity>> Open(asio::ip::tcp::endpoint endpoint, std::string initiator_name,
-                                       Instant deadline, Duration peer_timeout);
+                                       uint64_t client_id, Instant deadline, Duration peer_timeout);
   // Wakes every Exchange. The first reason is kept.
   void Close(Error reason);
 

@@ -26,6 +26,13 @@ TcpConnection::Request MakeRequest(const Command& command) {
   std::abort();
 }
 
+Status ReportFencedClient(Status status) {
+  if (HasErrorKind(status, ErrorKind::kNotRegistered)) {
+    return MakeError(ErrorKind::kRevoked, "another process has drained this initiator name");
+  }
+  return status;
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<TcpDevice>>> TcpDevice::Open(EventLoop& loop, DeviceOptions options) {
@@ -87,12 +94,21 @@ Task<Status> TcpDevice::Drain() {
     // The request may be stuck behind commands that the server has no room for.
     connection_->Close({ETIMEDOUT, "a drain timed out"});
   }
-  co_return ConvertToStatus(reply);
+  co_return ReportFencedClient(ConvertToStatus(reply));
+}
+
+void TcpDevice::RenewClientId() {
+  if (std::exchange(may_be_fenced_, false)) {
+    client_id_ = loop_.GenerateRandom() | 1;
+    if (connection_) {
+      connection_->Close({ESTALE, "a new login follows a reservation conflict"});
+    }
+  }
 }
 
 Task<Status> TcpDevice::Register(uint64_t key) {
-  co_return ConvertToStatus(
-      co_await SendRequest({.opcode = wire::Opcode::kRegister, .argument = key}));
+  co_return ReportFencedClient(
+      ConvertToStatus(co_await SendRequest({.opcode = wire::Opcode::kRegister, .argument = key})));
 }
 
 Task<Status> TcpDevice::PreemptAndAbort(uint64_t victim_key) {
@@ -117,8 +133,9 @@ Task<Status> TcpDevice::Connect(Instant deadline) {
     const Duration peer_timeout = std::max(options_.command_timeout, kConnectTimeout);
     // Nothing repeats the first attempt, so a slow server gets as long as it does for a command.
     const Duration timeout = identity_ ? kConnectTimeout : peer_timeout;
-    const Result<wire::LunIdentity> identity = co_await connection->Open(
-        endpoint, options_.initiator_name, std::min(deadline, loop_.Now() + timeout), peer_timeout);
+    const Result<wire::LunIdentity> identity =
+        co_await connection->Open(endpoint, options_.initiator_name, client_id_,
+                                  std::min(deadline, loop_.Now() + timeout), peer_timeout);
     if (!identity) {
       error = identity.error();
     } else if (identity_ && !identity->CanReplace(*identity_)) {
@@ -184,6 +201,7 @@ Task<TcpDevice::Reply> TcpDevice::SendRequest(TcpConnection::Request request) {
     TcpConnection::Exchange exchange(*connection, request);
     co_await exchange.Wait(timeout);
     if (exchange.WasSent()) {
+      may_be_fenced_ |= exchange.reply_code == wire::ReplyCode::kReservationConflict;
       co_return Reply{exchange.reply_code, std::move(exchange.reply_text)};
     }
   }

@@ -22,6 +22,7 @@ class TcpDevice final : public BlockDevice {
   [[nodiscard]] uint64_t GetSectorCount() const override { return identity_->sector_count; }
   Task<IoStatus> Execute(Command command) override;
   Task<Status> Drain() override;
+  void RenewClientId() override;
   [[nodiscard]] bool HasReservations() const override { return identity_->has_reservations != 0; }
   Task<Status> Register(uint64_t key) override;
   Task<Status> PreemptAndAbort(uint64_t victim_key) override;
@@ -48,6 +49,9 @@ class TcpDevice final : public BlockDevice {
   EventLoop& loop_;
   const DeviceOptions options_;
   const std::vector<asio::ip::tcp::endpoint> endpoints_;
+  // Identifies this device across its connections.
+  uint64_t client_id_ = loop_.GenerateRandom() | 1;
+  bool may_be_fenced_ = false;
   std::optional<wire::LunIdentity> identity_;
   std::shared_ptr<TcpConnection> connection_;
   bool is_reconnecting_ = false;

@@ -31,7 +31,7 @@ enum class Opcode : uint8_t {
   kCompareAndWrite,  // argument: sector; payload: the expected sector, then the desired one
   kRegister,         // argument: key
   kPreemptAndAbort,  // argument: the victim's key
-  kLogin,            // payload: a Proof, then the initiator name; reply: a LunIdentity
+  kLogin,            // argument: client id; payload: Proof, initiator name; reply: a LunIdentity
   kDrain,            // payload: the 64-bit tags that the client still awaits
   kControl,          // payload and reply: JSON
 };

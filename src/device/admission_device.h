@@ -32,6 +32,10 @@ class AdmissionDevice final : public BlockDevice {
   Task<Status> PreemptAndAbort(uint64_t victim_key) override {
     return device_.PreemptAndAbort(victim_key);
   }
+  [[nodiscard]] bool MayBePreempting(uint64_t absent_key) const override {
+    return device_.MayBePreempting(absent_key);
+  }
+  Task<Status> ResetLun() override { return device_.ResetLun(); }
 
  private:
   struct CommandClass;

@@ -97,6 +97,11 @@ class BlockDevice {
   // the key is gone but its commands may not be: it was replaced, or no preemption of this
   // initiator is known to have removed it, so another host's may still be ending them.
   virtual Task<Status> PreemptAndAbort(uint64_t victim_key) = 0;
+  // After kKeyAlreadyRemoved: whether the device may still be executing commands of `absent_key`
+  // that an unfinished preemption is ending. ResetLun() requires that.
+  [[nodiscard]] virtual bool MayBePreempting(uint64_t /*absent_key*/) const { return false; }
+  // Returns once the device has ended every command that it had accepted, of all hosts.
+  virtual Task<Status> ResetLun() { co_return MakeError(ENOTSUP); }
 
   Task<IoStatus> Read(SectorNumber sector, std::span<uint8_t> destination,
                       Priority priority = Priority::kMetadata) {

@@ -105,6 +105,10 @@ Task<Result<std::optional<FencedIncarnation>>> FenceIncarnation(const FencingAcc
   FencedIncarnation fenced;
   CO_ASSIGN_OR_RETURN(fenced.is_quiescent, co_await EndCommands(access, *slot));
   CO_RETURN_IF_ERROR(co_await WaitOutCaches(access, *slot));
+  if (!fenced.is_quiescent && slot->state == SlotState::kRecovering &&
+      access.end_accepted_commands) {
+    CO_RETURN_IF_ERROR(co_await access.end_accepted_commands(*slot));
+  }
   CO_ASSIGN_OR_RETURN(fenced.journal, co_await CloseJournal(access.journal));
   co_return fenced;
 }

@@ -31,6 +31,9 @@ struct FencingAccess {
   // Returns whether the owner's kernel may cache pages. May be null if the caller has
   // seen no heartbeat for a lease period, or knows that the pages are gone.
   std::function<Task<bool>(const Slot&)> may_have_pages{};
+  // Called before the journal of a recovering slot is closed, unless its preemption has succeeded.
+  // May be null.
+  std::function<Task<Status>(const Slot&)> end_accepted_commands{};
   // A quarantined slot then needs no second preemption.
   bool was_host_reset = false;
 };

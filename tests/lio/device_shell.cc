@@ -133,6 +133,9 @@ Task<std::string> RunRequest(BlockDevice& device, std::string request) {
   if (operation == "preempt") {
     co_return FormatStatus(co_await device.PreemptAndAbort(first));
   }
+  if (operation == "reset") {
+    co_return FormatStatus(co_await device.ResetLun());
+  }
   CHECK(operation == "drain");
   co_return FormatStatus(co_await device.Drain());
 }

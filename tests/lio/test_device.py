@@ -264,7 +264,7 @@ class DeviceTest(LioFixture):
         self.assertEqual(self.list_keys(), [])
 
     def test_preemption_waits_for_a_write_inside_the_target(self) -> None:
-        victim, winner, _ = self.open_shells()
+        victim, winner, third_host = self.open_shells()
         self.stall_backing_store()
         victim.send_request("write 24 1")
         wait_until(
@@ -277,9 +277,12 @@ class DeviceTest(LioFixture):
         time.sleep(1)
         winner.send_request("preempt 1")
         wait_until(lambda: 1 not in self.list_keys(), "the victim's key is removed")
+        third_host.send_request("reset")
         time.sleep(1)
         self.assertFalse(winner.has_reply())
+        self.assertFalse(third_host.has_reply())
         self.target.set_backing_store_stalled(is_stalled=False)
+        self.assertEqual(third_host.wait_for_reply(), "ok")
         self.assertEqual(winner.wait_for_reply(), "ok")
         self.assertEqual(winner.run_request("write 24 2"), "ok")
         self.assertEqual(victim.wait_for_reply(), "unknown")

@@ -179,6 +179,7 @@ void MockTarget::UpdateCache(const Command& command, bool has_fua_bit,
 }
 
 Response MockTarget::Execute(MockPath& path, const Request& request) {
+  reset_count += request.is_lun_reset ? 1 : 0;
   Buffer data(64);
   switch (request.cdb[0]) {
     case 0x00:  // TEST UNIT READY

@@ -96,6 +96,7 @@ class MockTarget {
   RegistrationScope registration_scope = RegistrationScope::kPath;
   size_t max_registration_count = SIZE_MAX;
   uint8_t reservation_type = 0;
+  size_t reset_count = 0;
 
  private:
   [[nodiscard]] bool IsExcluded(const MockPath& path) const;

@@ -198,6 +198,8 @@ Request EncodeSynchronizeCache() {
 
 Request EncodeTestUnitReady() { return {.cdb = {kTestUnitReadyOpcode, 0, 0, 0, 0, 0}}; }
 
+Request EncodeLunReset() { return {.cdb = EncodeTestUnitReady().cdb, .is_lun_reset = true}; }
+
 Request EncodeInquiry() { return EncodeQuery({kInquiryOpcode, 0, 0, 0, 0, 0}, 3, 36); }
 
 Request EncodeInquiry(VpdPage page) {

@@ -91,6 +91,7 @@ bool IsCompareAndWrite(const Request& request);
 // Covers the whole LUN, as the command that Linux sends does.
 Request EncodeSynchronizeCache();
 Request EncodeTestUnitReady();
+Request EncodeLunReset();
 Request EncodeInquiry();
 Request EncodeInquiry(VpdPage page);
 bool IsInquiry(const Request& request);

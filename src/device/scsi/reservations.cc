@@ -34,6 +34,7 @@ Task<Status> Reservations::Register(uint64_t key) {
   // Rejects another program's reservation before anything changes.
   CO_RETURN_IF_ERROR(co_await IsReserved());
 
+  CO_ASSIGN_OR_RETURN(const std::multiset<uint64_t> earlier_keys, co_await ReadKeys());
   const bool is_new_key = key != paths_.GetKey();
   paths_.SetKey(key);
   unusable_key_time_.reset();
@@ -62,6 +63,9 @@ Task<Status> Reservations::Register(uint64_t key) {
       ReportUnregisteredPath(paths_.GetRuntime(), *paths[index], results[index].error());
     }
   }
+  CO_ASSIGN_OR_RETURN(const std::multiset<uint64_t> keys, co_await ReadKeys());
+  std::ranges::copy_if(earlier_keys, std::inserter(replaced_keys_, replaced_keys_.end()),
+                       [&](uint64_t earlier_key) { return !keys.contains(earlier_key); });
   co_return co_await EnsureReserved();
 }
 

@@ -42,6 +42,10 @@ class Reservations {
   // See BlockDevice::PreemptAndAbort.
   Task<Status> PreemptAndAbort(uint64_t victim_key);
 
+  // Whether a Register() of this process has removed `key`, after the writes of its paths had
+  // ended.
+  [[nodiscard]] bool HasReplacedKey(uint64_t key) const { return replaced_keys_.contains(key); }
+
   // Registers the paths that lack the key, and checks that the reservation still exists.
   Task<> Maintain();
 
@@ -85,6 +89,7 @@ class Reservations {
   RegistrationScope scope_;
   // The paths on which the current key may have been registered after its preemption.
   std::set<std::weak_ptr<Path>, std::owner_less<>> unconfirmed_registrations_;
+  std::set<uint64_t> replaced_keys_;
   // Since when only paths without the key have answered.
   std::optional<Instant> unusable_key_time_;
   // By victim key, the path on which a PREEMPT AND ABORT had no answer.

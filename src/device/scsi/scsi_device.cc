@@ -168,6 +168,18 @@ Task<Status> ScsiDevice::PreemptAndAbort(uint64_t victim_key) {
   return reservations_.PreemptAndAbort(victim_key);
 }
 
+Task<Status> ScsiDevice::ResetLun() {
+  const std::shared_ptr<Path> path = paths_.SelectWritePath();
+  if (!path) {
+    co_return MakeError(ErrorKind::kUnavailable, "no registered path is in service");
+  }
+  const Reply reply = co_await path->SendWithRetry(EncodeLunReset(), paths_.GetCommandTimeout());
+  if (reply.outcome != Outcome::kGood) {
+    co_return MakeCommandError("LOGICAL UNIT RESET", reply);
+  }
+  co_return {};
+}
+
 Task<> ScsiDevice::MonitorPaths() {
   while (true) {
     // One second with the default command timeout.

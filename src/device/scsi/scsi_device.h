@@ -50,6 +50,10 @@ class ScsiDevice final : public BlockDevice {
   }
   Task<Status> Register(uint64_t key) override;
   Task<Status> PreemptAndAbort(uint64_t victim_key) override;
+  [[nodiscard]] bool MayBePreempting(uint64_t absent_key) const override {
+    return !reservations_.HasReplacedKey(absent_key);
+  }
+  Task<Status> ResetLun() override;
 
  private:
   [[nodiscard]] Status CheckFitness() const;

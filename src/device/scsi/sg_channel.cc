@@ -14,12 +14,17 @@
 namespace diskbound::scsi {
 namespace {
 
-constexpr size_t kSenseBufferSize = 96;  // Linux's SCSI_SENSE_BUFFERSIZE.
+constexpr size_t kSenseBufferSize = 96;         // Linux's SCSI_SENSE_BUFFERSIZE.
+constexpr int kResetWithoutEscalation = 0x100;  // Linux's SG_SCSI_RESET_NO_ESCALATE.
 
 Response ExecuteSgIo(DeviceFile& file, Request& request, Duration timeout) {
   const Result<int> descriptor = file.Open();
   if (!descriptor) {
     return {.system_error = descriptor.error().code};
+  }
+  if (request.is_lun_reset) {
+    int function = SG_SCSI_RESET_DEVICE | kResetWithoutEscalation;
+    return {.system_error = ioctl(*descriptor, SG_SCSI_RESET, &function) < 0 ? errno : 0};
   }
   Response response{.data_in = Buffer(request.data_in_size)};
   const Buffer& data = request.IsWrite() ? *request.data_out : response.data_in;

@@ -27,6 +27,8 @@ struct Request {
   size_t data_in_size = 0;
   // The command changes nothing, but a target may refuse it on a path without a registration.
   bool prefers_registered_path = false;
+  // The task management function LOGICAL UNIT RESET is sent in place of `cdb`.
+  bool is_lun_reset = false;
 };
 
 struct Response {

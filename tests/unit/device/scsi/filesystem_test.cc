@@ -168,6 +168,49 @@ TEST_F(ScsiFilesystemTest, FilesSurviveAPowerLossOfAnArrayThatRestrictsModeSense
   EXPECT_THAT(reader.initiator.Run(reader.VerifyFile("tile")), Succeeds());
 }
 
+TEST_F(ScsiFilesystemTest, LocksOutlastAnInterruptedPreemptionUntilOneLunReset) {
+  ScsiNode& victim = MountNode();
+  ScsiNode& peer = MountNode();
+  MountNode();
+  MountNode();
+  ASSERT_THAT(victim.initiator.Run(victim.WriteTemporaryFile("locked")), Succeeds());
+  victim.initiator.process.Pause();
+  // The target removes the key, and the answer is lost.
+  for (ScsiNode& node : nodes) {
+    for (MockPath& path : node.initiator.host.paths) {
+      path.intercept = [&](const Request& request) -> std::optional<Response> {
+        if (!IsReserveOut(request, ReserveOutAction::kPreemptAndAbort)) {
+          return std::nullopt;
+        }
+        target.Execute(path, request);
+        return MakeTransportError();
+      };
+    }
+  }
+  // Fails for the file's contents once the write lock is void.
+  while (HasErrorCode(peer.initiator.Run(peer.VerifyFile("locked.tmp")), ETIMEDOUT)) {
+    ASSERT_LT(world.Now(), 120s);
+  }
+  EXPECT_EQ(target.reset_count, 1);
+  world.RunFor(60s);
+  EXPECT_EQ(target.reset_count, 1);
+}
+
+TEST_F(ScsiFilesystemTest, UnmountWithoutADrainResetsNoLun) {
+  ScsiNode& node = MountNode();
+  MockPath& path = node.initiator.host.paths[0];
+  path.should_hold = IsCompareAndWrite;
+  ASSERT_TRUE(world.RunUntil([&] { return !path.held_commands.empty(); }, 60s));
+  DeletePath(path);
+  target.Drop(path);
+  world.RunFor(10s);
+  RestorePath(path);
+  world.RunFor(10s);
+  ASSERT_THAT(node.initiator.Drain(), FailsWithCode(ENOTSUP));
+  EXPECT_THAT(node.initiator.Run(node.filesystem.Unmount()), Succeeds());
+  EXPECT_EQ(target.reset_count, 0);
+}
+
 TEST_F(ScsiFilesystemTest, MountedHostReleasesAQuarantine) {
   MockHost& host = MountNode().initiator.host;
   Initiator& victim = MountNode().initiator;

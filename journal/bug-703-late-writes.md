@@ -1,0 +1,20 @@
+# Bug 703: a paused node's writes could land after its takeover
+
+**Found by** a review of the project's own records, as a suspicion.
+
+**With reservations.** A target removes a key before it has ended the key's commands. A recoverer that found the key
+missing closed the journal at once, which voids the victim's locks, while an accepted write could still land in quarantine.
+On the mock target, a lost answer to PREEMPT AND ABORT freed the locks without any proof.
+
+Such a recoverer now waits a command timeout for the preempting node, and then sends LOGICAL UNIT RESET. No other command
+ends the commands of a host whose key is gone. A change of the slot selects one sender. A host needs no reset for a key that
+it has replaced itself. The tests are `ScsiFilesystemTest.LocksOutlastAnInterruptedPreemptionUntilOneLunReset` and
+`UnmountWithoutADrainResetsNoLun`. `test_preemption_waits_for_a_write_inside_the_target` shows that LIO's reset waits for
+the write.
+
+**Cost.** After an interrupted preemption the victim's locks last 15 s longer, and the reset aborts every host's commands
+in flight, which can delay their calls by a command timeout. After three failed resets, recovery proceeds as before.
+
+**Without reservations, no fix can stop the write itself.** A node can be paused between its last check and a command, so
+only the LUN could refuse it, and WRITE has no condition. Writing all data by compare-and-write would take 6 million
+commands a second for 3 GB/s, and a recovery would have to change every sector that the victim might have read.

@@ -230,6 +230,11 @@ class DeviceTest(LioFixture):
         )
         self.assertLess(int(reply), 300, "writes that completed before the heartbeat")
 
+    def test_map_cannot_be_removed_under_an_unregistered_device(self) -> None:
+        self.open_shell(self.nodes[0])
+        command = "dmsetup info --columns --noheadings --options open mpatha"
+        self.assertEqual(int(self.nodes[0].run_command(command)), 1)
+
     def test_only_one_process_of_a_host_registers(self) -> None:
         self.open_shells()
         self.assertEqual(self.open_shell(self.nodes[0]).run_request("register 9"), "EBUSY")

@@ -95,7 +95,14 @@ class SgTransport final : public Transport {
         directory_(std::move(directory)),
         is_multipath_(is_multipath),
         timeout_(timeout),
-        exclusive_file_(std::make_shared<DeviceFile>(device_path, O_EXCL)) {}
+        exclusive_file_(std::make_shared<DeviceFile>(device_path, O_EXCL)),
+        map_file_(device_path, O_NONBLOCK) {}
+
+  // multipathd removes a map that has no path and is not open, and systemd then unmounts its
+  // volume.
+  Status HoldMap() {
+    return map_file_.Open().map([](int /*descriptor*/) {});
+  }
 
   std::vector<PathInfo> ListPaths() override {
     const std::set<fs::path> directories = is_multipath_ ? ListMapDisks() : std::set{FollowDisk()};
@@ -167,6 +174,7 @@ class SgTransport final : public Transport {
   const bool is_multipath_;
   const Duration timeout_;
   std::shared_ptr<DeviceFile> exclusive_file_;
+  DeviceFile map_file_;
   bool is_exclusive_ = false;
   std::string wwid_;
 };
@@ -198,8 +206,13 @@ Result<std::unique_ptr<Transport>> OpenSgTransport(EventLoop& loop, const std::s
                      "and NVMe devices cannot carry COMPARE AND WRITE",
                      device_path);
   }
-  return std::make_unique<SgTransport>(loop, device_path, directory, is_multipath,
-                                       std::max(command_timeout, kMinKernelTimeout));
+  auto transport = std::make_unique<SgTransport>(loop, device_path, directory, is_multipath,
+                                                 std::max(command_timeout, kMinKernelTimeout));
+  if (const Status status = is_multipath ? transport->HoldMap() : Status(); !status) {
+    return MakeError(status.error().code, "cannot open {}: {}", device_path,
+                     status.error().ToString());
+  }
+  return transport;
 }
 
 }  // namespace diskbound::scsi

@@ -19,6 +19,9 @@
 namespace diskbound {
 namespace {
 
+// The number of the message that StartSession sends in place of a call.
+constexpr uint64_t kStartSessionNumber = UINT64_MAX;
+
 // A message to the helper is this header and a path. The first has the mount point as its path, and
 // carries a descriptor of /dev/fuse.
 struct HelperRequestHeader {
@@ -78,7 +81,9 @@ class HelperServer {
       }
       SendProcessIds(*watchdog);
       while (std::unique_ptr<Job> job = ReceiveJobAndSupervise(*watchdog)) {
-        if (job->call.arguments.type == HelperCall::Type::kExpirePages) {
+        if (job->call_number == kStartSessionNumber) {
+          setsid();
+        } else if (job->call.arguments.type == HelperCall::Type::kExpirePages) {
           watchdog->ForwardCall(job->call.arguments);
         } else {
           StartThread(job.release());
@@ -167,7 +172,6 @@ class HelperServer {
 
 [[noreturn]] void RunHelper(int socket_descriptor) {
   // The helper must outlive the node, also if a terminal or a service manager signals both.
-  setsid();
   for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) {
     std::signal(signal_number, SIG_IGN);
   }
@@ -270,6 +274,8 @@ Task<> HelperProcess::SendCall(uint64_t call_number, HelperCall call) {
     co_await loop_.Sleep(std::chrono::milliseconds(1));
   }
 }
+
+Task<> HelperProcess::StartSession() { return SendCall(kStartSessionNumber, {}); }
 
 Task<> HelperProcess::NotifyWatchdog(HelperCall::Arguments arguments) {
   has_notified_watchdog_ = true;

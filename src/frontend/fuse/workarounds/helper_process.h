@@ -28,6 +28,10 @@ class HelperProcess {
   // `fuse_descriptor` is the session's descriptor of /dev/fuse. `on_exit` is called if the helper
   // ends before Stop().
   Status Attach(int fuse_descriptor, const std::string& mount_point, std::function<void()> on_exit);
+  // Moves the helper out of the node's process group, so that it outlives a signal to the group.
+  // Until the mount command returns, autofs blocks the path walks of every process outside its own
+  // group.
+  Task<> StartSession();
   // Makes all running and later calls fail with ENOTCONN.
   void Stop();
   // If the helper has been killed, does the watchdog's work, since that may have been killed too.

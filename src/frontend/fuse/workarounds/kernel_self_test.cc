@@ -40,6 +40,7 @@ tl::unexpected<Error> MakeUnsupportedError(std::string_view reason) {
 Task<Status> KernelSelfTest::Run(int fuse_descriptor) {
   fuse_descriptor_ = fuse_descriptor;
   const auto [use_status, check_status] = co_await WhenBoth(UseFile(), CheckDuringWrite());
+  co_await helper_.StartSession();
   // The mount has been detached already, or its owner may not use its root directory.
   for (const int code : {ENODEV, ENOTCONN, EACCES}) {
     if (HasErrorCode(use_status, code)) {

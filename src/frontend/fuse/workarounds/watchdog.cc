@@ -73,6 +73,7 @@ Instant ReadBootTime() {
   constexpr std::chrono::milliseconds kPollInterval(250);
   // Without "diskbound" in its name, it outlives a `pkill -9 diskbound`.
   prctl(PR_SET_NAME, "fuse-watchdog");
+  setsid();
   // The node notices the helper's exit by the end of this socket.
   close(STDIN_FILENO);
   std::future<void> invalidation;

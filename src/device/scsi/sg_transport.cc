@@ -84,6 +84,10 @@ std::set<fs::path> FindDisks(const std::string& wwid) {
   return disks;
 }
 
+std::shared_ptr<DeviceFile> MakeExclusiveFile(const std::string& path) {
+  return std::make_shared<DeviceFile>(path, O_EXCL);
+}
+
 // A multipath map serves only to name its paths. SG_IO on the map itself goes to an arbitrary path
 // and does not fail over, while registrations and lost commands are matters of one path.
 class SgTransport final : public Transport {
@@ -95,7 +99,7 @@ class SgTransport final : public Transport {
         directory_(std::move(directory)),
         is_multipath_(is_multipath),
         timeout_(timeout),
-        exclusive_file_(std::make_shared<DeviceFile>(device_path, O_EXCL)),
+        exclusive_file_(MakeExclusiveFile(device_path)),
         map_file_(device_path, O_NONBLOCK) {}
 
   // multipathd removes a map that has no path and is not open, and systemd then unmounts its
@@ -158,7 +162,7 @@ class SgTransport final : public Transport {
       return directory_;
     }
     for (const fs::path& disk : FindDisks(wwid_)) {
-      auto file = std::make_shared<DeviceFile>("/dev" / disk.filename(), O_EXCL);
+      auto file = MakeExclusiveFile("/dev" / disk.filename());
       if (!is_exclusive_ || file->Open()) {
         exclusive_file_ = std::move(file);
         directory_ = disk;

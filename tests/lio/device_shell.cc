@@ -52,9 +52,9 @@ Task<IoStatus> WritePattern(BlockDevice& device, SectorNumber sector, uint64_t v
 }
 
 Task<IoStatus> SwapPattern(BlockDevice& device, SectorNumber sector, uint64_t expected,
-                           uint64_t desired) {
+                           uint64_t desired, Priority priority = Priority::kMetadata) {
   co_return co_await device.Execute({.kind = Command::Kind::kCompareAndWrite,
-                                     .priority = Priority::kHeartbeat,
+                                     .priority = priority,
                                      .sector = sector,
                                      .source = MakePattern(desired, kSectorSize),
                                      .expected = MakePattern(expected, kSectorSize)});
@@ -83,7 +83,8 @@ Task<std::string> WriteExtents(BlockDevice& device, SectorNumber sector, uint64_
     ++completed_count;
   };
   const auto send_heartbeat = [&]() -> Task<std::string> {
-    const IoStatus status = co_await SwapPattern(device, SectorNumber(1), 0, 0);
+    const IoStatus status =
+        co_await SwapPattern(device, SectorNumber(1), 0, 0, Priority::kHeartbeat);
     co_return status == IoStatus::kOk ? std::to_string(completed_count) : FormatStatus(status);
   };
   const auto write_all = [&]() -> Task<bool> {

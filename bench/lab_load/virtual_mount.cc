@@ -12,7 +12,6 @@ namespace {
 
 // The kernel's time for a FUSE request, as measured on mounts.
 constexpr Duration kRequestTime = std::chrono::microseconds(30);
-constexpr pid_t kThreadId = 1;
 
 Duration GetTransferTime(const Options& options, size_t size) {
   return kRequestTime +
@@ -28,14 +27,6 @@ std::shared_ptr<uint8_t> AcquireWriteBuffer() {
   uint8_t* const buffer = idle_buffers.back();
   idle_buffers.pop_back();
   return {buffer, [](uint8_t* released) { idle_buffers.push_back(released); }};
-}
-
-// Runs `call` as the request that ends `walk`.
-template <typename T>
-Task<T> RunAfterWalk(PathWalk walk, Task<T> call) {
-  CallContext context;
-  context.path_walk = std::make_shared<PathWalk>(walk);
-  co_return co_await std::move(call).WithContext(context);
 }
 
 }  // namespace
@@ -63,29 +54,17 @@ VirtualMount::VirtualMount(Runtime& runtime, BlockDevice& device, const Options&
       filesystem_(runtime, link_, *this, fmt::format("node-{}", index),
                   /*io_timeout=*/std::nullopt, {.uses_read_leases = options.read_leases == "on"}) {}
 
-Task<> VirtualMount::Mount() {
-  RequireSuccess(co_await filesystem_.Mount());
-  filesystem_.SetPathHooks(*this);
-}
+Task<> VirtualMount::Mount() { RequireSuccess(co_await filesystem_.Mount()); }
 
 Task<Result<Attributes>> VirtualMount::LookUpEntry(EntryName entry) {
   co_await runtime_.Sleep(kRequestTime);
-  PathWalk walk = {.thread_id = kThreadId, .directory = entry.directory, .is_continued = true};
-  if (const auto cached =
-          filesystem_.FindCachedEntry(caller_, entry, walk, /*allows_timeout=*/true)) {
-    filesystem_.RecordPathRequest(kThreadId);
-    entry_expiry_times_[{entry.directory, entry.name}] = runtime_.Now() + cached->timeout;
-    co_return cached->attributes;
-  }
-  co_return co_await RunAfterWalk(walk, filesystem_.Lookup(caller_, entry));
+  co_return co_await filesystem_.Lookup(caller_, entry);
 }
 
 Task<> VirtualMount::WalkPath(const Directory& directory) {
   if (!options_.has_cached_paths) {
     for (const EntryName& entry : directory.path) {
-      if (entry_expiry_times_[{entry.directory, entry.name}] <= runtime_.Now()) {
-        RequireSuccess(co_await LookUpEntry(entry));
-      }
+      RequireSuccess(co_await LookUpEntry(entry));
     }
   }
 }

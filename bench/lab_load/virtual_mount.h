@@ -44,7 +44,7 @@ inline constexpr std::array kStepNames = {"walk",  "lock", "lookup", "create",  
 using StepDurations = std::array<Duration, kStepNames.size()>;
 
 // Any failed call or wrong byte ends the process.
-class VirtualMount final : private Host, private PathHooks {
+class VirtualMount final : private Host {
  public:
   VirtualMount(Runtime& runtime, BlockDevice& device, const Options& options, size_t index);
 
@@ -71,17 +71,6 @@ class VirtualMount final : private Host, private PathHooks {
   }
   [[nodiscard]] bool IsRunning(const ProcessIdentity& /*process*/) const override { return false; }
 
-  [[nodiscard]] Instant GetTime() const override { return runtime_.Now(); }
-  [[nodiscard]] Duration GetTickDuration() const override { return std::chrono::milliseconds(4); }
-  Task<bool> HasProcessedReply(pid_t /*thread_id*/,
-                               std::optional<uint64_t>& /*user_time*/) override {
-    co_return true;
-  }
-  Task<bool> MayHaveWalked(pid_t /*thread_id*/, std::set<std::string> /*names*/,
-                           Instant /*time*/) override {
-    co_return true;
-  }
-
   Task<Result<Attributes>> LookUpEntry(EntryName entry);
   Task<> WalkPath(const Directory& directory);
   Task<Semaphore::Permit> LockDirectory(InodeId id);
@@ -95,8 +84,6 @@ class VirtualMount final : private Host, private PathHooks {
   VirtualLink link_;
   Filesystem filesystem_;
   std::map<InodeId, Semaphore> directory_locks_;
-  // When the kernel's entries expire, by parent and name.
-  std::map<std::pair<InodeId, std::string>, Instant> entry_expiry_times_;
   // The kernel runs one rename between directories at a time.
   Semaphore rename_lock_{runtime_, 1};
 };

@@ -40,14 +40,12 @@ struct Timing {
   Duration renewal_overdue_time = takeover_delay - heartbeat_interval * 3;
   Duration space_pressure_duration = heartbeat_interval * 3;
 
-  // Read leases and cached paths.
+  // Read leases.
   // How long after the sending of a heartbeat its node may answer without a command.
   Duration read_lease_duration = lease_period / 5;
   // What a recovery waits for a read lease. The margin covers the drift between two clocks.
   Duration read_lease_wait_time = read_lease_duration * 5 / 4;
   Duration min_read_lease_extension_interval = heartbeat_interval / 2;
-  Duration max_path_confirmation_age = heartbeat_interval / 2;
-  Duration max_path_heartbeat_age = lease_period / 4;
 
   // Keys.
   Duration key_poll_interval = heartbeat_interval / 10;

@@ -14,33 +14,7 @@ Task<Status> StoreAttributes(Operation& operation, Task<Result<Attributes>> call
   co_return Status();
 }
 
-// Sends a lookup. After an answer from memory a last request follows, unless the walk ends there,
-// as that of an O_PATH open does.
-Task<Result<Attributes>> WalkEntry(Filesystem& filesystem, const Credentials& caller,
-                                   const Operation& operation) {
-  const auto thread_id = static_cast<pid_t>(operation.id);
-  CallContext context;
-  context.path_walk = std::make_shared<PathWalk>(PathWalk{thread_id, operation.entry.directory});
-  const bool is_continued = operation.id % 4 != 0;
-  context.path_walk->is_continued = is_continued;
-  const std::optional<CachedEntry> cached = filesystem.FindCachedEntry(
-      caller, operation.entry, *context.path_walk, /*allows_timeout=*/false);
-  if (!cached) {
-    co_return co_await filesystem.Lookup(caller, operation.entry).WithContext(context);
-  }
-  if (is_continued) {
-    context.path_walk = std::make_shared<PathWalk>(PathWalk{thread_id, cached->attributes.id});
-    CO_RETURN_IF_ERROR(co_await filesystem.ValidatePathWalk().WithContext(context));
-  }
-  co_return cached->attributes;
-}
-
 Task<Status> RunLookup(Filesystem& filesystem, const Credentials& caller, Operation& operation) {
-  const Status status =
-      co_await StoreAttributes(operation, WalkEntry(filesystem, caller, operation));
-  if (!HasErrorCode(status, ESTALE)) {
-    co_return status;
-  }
   co_return co_await StoreAttributes(operation, filesystem.Lookup(caller, operation.entry));
 }
 

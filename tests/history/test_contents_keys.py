@@ -5,6 +5,7 @@ import concurrent.futures
 import contextlib
 import errno
 import os
+import pathlib
 import random
 import time
 
@@ -98,8 +99,10 @@ class ContentsKeyTest(DirectoryKeyTestCase):
 
         def is_cached():
             initial_count = self.count_reads()
-            for _ in range(call_count):
-                read_version("utime", directory)
+            # A stat also reads the times of the other directories on its path.
+            with contextlib.chdir(directory):
+                for _ in range(call_count):
+                    read_version("utime", pathlib.Path())
             return self.count_reads() - initial_count < call_count
 
         wait_until(is_cached, f"{directory} is read without commands")

@@ -18,7 +18,6 @@ from cluster_test_case import (
     ClusterTestCase,
     call_with_retries,
     get_error_name,
-    get_inode_sector,
     publish_file,
 )
 
@@ -155,15 +154,9 @@ class DirectoryKeyTestCase(ClusterTestCase):
         self.assertGreater(results["correct"], 10 * results["failed"])
 
     def cache_path(self, path):
-        """Returns once the kernel of node 0 walks `path` without a request."""
-
-        def is_cached():
-            for _ in range(20):
-                os.stat(path)
-            with concurrent.futures.ThreadPoolExecutor() as executor, self.pause_node(0):
-                return concurrent.futures.wait([executor.submit(open_path, path)], 0.05).done
-
-        wait_until(is_cached, f"the kernel caches {path}")
+        """Sends enough lookups for the node to acquire the keys of `path`."""
+        for _ in range(400):
+            os.stat(path)
 
 
 class CachedDirectoryTest(DirectoryKeyTestCase):
@@ -217,14 +210,12 @@ class WithoutReadLeaseTest(DirectoryKeyTestCase):
         """Node 0 has keys for old/inner. Its clock shows too little time to suggest a takeover."""
         holder, changer = self.start_nodes(lease_period=200, options=["-o", "read_leases=off"])
         (changer / "old/inner").mkdir(parents=True)
-        inner_sector = get_inode_sector(changer / "old/inner")
-        for _ in range(200):
-            os.stat(holder / "old/inner")
+        self.cache_path(holder / "old/inner")
         self.cluster.run_fault_command(0, "--hold")
-        return holder, changer, inner_sector
+        return holder, changer
 
     def test_call_without_a_last_request_sees_a_rename_after_a_takeover(self):
-        holder, changer, _ = self.start_stalled_holder()
+        holder, changer = self.start_stalled_holder()
         self.cluster.evict_node(0)
         os.rename(changer / "old", changer / "new")
         calls = [
@@ -238,22 +229,6 @@ class WithoutReadLeaseTest(DirectoryKeyTestCase):
             concurrent.futures.wait(futures, 0.3)
             self.cluster.end_faults()
         self.assertEqual([future.result() for future in futures], ["ENOENT"] * len(calls))
-
-    @unittest.skipUnless(os.getuid() == 0, "requires root")
-    def test_walk_reaches_its_last_component_without_a_command(self):
-        holder, _, inner_sector = self.start_stalled_holder()
-
-        def is_root_bucket_read():
-            commands = self.cluster.list_held_commands()
-            return any(command["sector"] == inner_sector + 2 for command in commands)
-
-        with concurrent.futures.ThreadPoolExecutor() as executor:
-            future = executor.submit(create_file, holder / "old/inner")
-            try:
-                wait_until(is_root_bucket_read, "the walk has reached old/inner")
-            finally:
-                self.cluster.end_faults()
-        future.result()
 
 
 @unittest.skipUnless(os.getuid() == 0, "requires root")

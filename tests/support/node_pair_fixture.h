@@ -97,7 +97,8 @@ class NodePairTest : public FencingModeTest {
   const CacheOptions cache_options_;
   World world_{1};
   SimulatedLun lun_{world_, SectorStore(1 << 18), {.has_reservations = GetParam()}};
-  SimulatedProcess& process_ = world_.StartProcess(world_.AddMachine());
+  SimulatedMachine& machine_ = world_.AddMachine();
+  SimulatedProcess& process_ = world_.StartProcess(machine_);
   SimulatedDevice first_device_{lun_, process_, "first"};
   SimulatedDevice second_device_{lun_, process_, "second"};
   Filesystem first_{process_, first_device_, process_, "first", io_timeout_, cache_options_};

@@ -13,9 +13,8 @@ Task<Status> OpenDirectory(Request& request, fuse_ino_t node_id, fuse_file_info 
   if (!IsRoot(request.GetCaller())) {
     CO_RETURN_IF_ERROR(co_await mount.filesystem.CheckAccess(request.GetCaller(),
                                                              request.GetInode(node_id), R_OK));
-  } else {
-    CO_RETURN_IF_ERROR(co_await mount.filesystem.ValidatePathWalk());
   }
+  CO_RETURN_IF_ERROR(co_await mount.directory_paths.PrepareOpen(request.GetThreadId(), node_id));
   const fuse_file_info file{.fh = mount.directory_streams.OpenStream()};
   if (request.Reply(fuse_reply_open, &file)) {
     mount.directory_paths.RecordOpen(node_id);

@@ -67,6 +67,10 @@ Status ParseMountOptions(std::string_view list, MountOptions& options) {
       if (item == "dev") {
         options.kernel_options.emplace_back("default_permissions");
       }
+    } else if (item == "no_default_permissions") {
+      if (std::ranges::count(options.kernel_options, "dev") == 0) {
+        std::erase(options.kernel_options, "default_permissions");
+      }
     } else if (item.starts_with(kNodeNamePrefix)) {
       options.node_name = item.substr(kNodeNamePrefix.size());
     } else if (item.starts_with(kIoTimeoutPrefix)) {
@@ -81,11 +85,11 @@ Status ParseMountOptions(std::string_view list, MountOptions& options) {
       ASSIGN_OR_RETURN(options.data_cache_bytes,
                        ParseDataCacheSize(item.substr(kDataCachePrefix.size())));
     } else if (std::ranges::count(kIgnoredOptions, item) == 0 && !item.starts_with("x-")) {
-      return MakeError(
-          EINVAL,
-          "unknown mount option '{}'; expected {}NAME, {}DURATION, {}on|off, {}SIZE or one of: {}",
-          item, kNodeNamePrefix, kIoTimeoutPrefix, kReadLeasesPrefix, kDataCachePrefix,
-          fmt::join(kKernelOptions, ", "));
+      return MakeError(EINVAL,
+                       "unknown mount option '{}'; expected {}NAME, {}DURATION, {}on|off, {}SIZE "
+                       "or one of: {}, no_default_permissions",
+                       item, kNodeNamePrefix, kIoTimeoutPrefix, kReadLeasesPrefix, kDataCachePrefix,
+                       fmt::join(kKernelOptions, ", "));
     }
   }
   return {};

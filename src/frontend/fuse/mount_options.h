@@ -23,7 +23,7 @@ struct MountOptions {
   bool uses_read_leases = false;
   size_t data_cache_bytes = kDefaultDataCacheBytes;
   // Options such as "ro" that the kernel enforces. Later ones override earlier ones.
-  std::vector<std::string> kernel_options;
+  std::vector<std::string> kernel_options = {"default_permissions"};
 };
 
 // Applies `list`, a comma-separated list as for mount(8) -o. Ignores the options that only mount(8)

@@ -1,8 +1,14 @@
 #include "frontend/fuse/node_id_table.h"
 
+#include <sys/stat.h>
+
 #include "frontend/fuse/libfuse.h"
 
 namespace diskbound {
+
+NodeIdTable::Key NodeIdTable::MakeKey(const Attributes& attributes, uint64_t parent_node_id) {
+  return {attributes.id, S_ISDIR(attributes.mode) ? parent_node_id : 0};
+}
 
 uint64_t NodeIdTable::AddLookup(const Key& key, uint64_t excluded_node_id) {
   uint64_t node_id = FindNodeId(key);
@@ -33,19 +39,19 @@ void NodeIdTable::RemoveLookups(uint64_t node_id, uint64_t count) {
   entry.lookup_count -= count;
   if (count > 0 && entry.lookup_count == 0) {
     RemoveKey(node_id);
-    ClearCachedName(node_id);
+    entry.attributes.reset();
     free_node_ids_.push_back(node_id);
   }
 }
 
 void NodeIdTable::SetParent(uint64_t node_id, uint64_t parent_node_id) {
-  if (node_id == 0 || node_id > entries_.size()) {
+  if (!FindDirectory(node_id)) {
     return;
   }
-  ClearCachedName(node_id);
+  const bool is_current = RemoveKey(node_id);
   Key& key = entries_[node_id - 1].key;
-  if (key.parent_node_id != 0 && RemoveKey(node_id)) {
-    key.parent_node_id = parent_node_id;
+  key.parent_node_id = parent_node_id;
+  if (is_current) {
     node_ids_[key] = node_id;
   }
 }
@@ -59,31 +65,11 @@ std::optional<InodeId> NodeIdTable::FindDirectory(uint64_t node_id) const {
                                                                  : std::nullopt;
 }
 
-void NodeIdTable::RecordCachedName(uint64_t node_id) {
+void NodeIdTable::RecordAttributes(uint64_t node_id, const Attributes& attributes) {
   Entry& entry = entries_.at(node_id - 1);
-  entry.was_name_cached = true;
-  // An existing element's key may point into another Entry.
-  ForgetCachedName(entry.key.parent_node_id, entry.name);
-  cached_names_[{entry.key.parent_node_id, entry.name}] = node_id;
-}
-
-uint64_t NodeIdTable::FindCachedName(uint64_t parent_node_id, std::string_view name) const {
-  const auto found = cached_names_.find({parent_node_id, name});
-  return found != cached_names_.end() ? found->second : 0;
-}
-
-void NodeIdTable::RetireIfRenamed(const Key& key, std::string_view name) {
-  if (const uint64_t node_id = FindNodeId(key);
-      node_id != 0 && entries_[node_id - 1].was_name_cached && GetName(node_id) != name) {
-    RetireNodeId(node_id);
-  }
-}
-
-void NodeIdTable::ClearCachedName(uint64_t node_id) {
-  Entry& entry = entries_[node_id - 1];
-  if (std::exchange(entry.was_name_cached, false) &&
-      FindCachedName(entry.key.parent_node_id, entry.name) == node_id) {
-    ForgetCachedName(entry.key.parent_node_id, entry.name);
+  entry.link_count = attributes.link_count;
+  if (!S_ISREG(attributes.mode)) {
+    entry.attributes = std::make_unique<Attributes>(attributes);
   }
 }
 

@@ -1,5 +1,4 @@
-// Replies that several operations share. The kernel caches no attributes, and entries only under
-// directory keys.
+// Replies that several operations share. The kernel caches neither attributes nor entries.
 #pragma once
 
 #include "frontend/fuse/request.h"
@@ -9,8 +8,9 @@ namespace diskbound {
 void ReplyWithAttributes(Request& request, fuse_ino_t node_id, const Attributes& attributes);
 
 // Counts a lookup and returns its node id, or returns 0 if the kernel does not receive the reply.
-uint64_t ReplyWithEntry(Request& request, fuse_ino_t parent, const Attributes& attributes,
-                        uint64_t excluded_node_id = 0, Duration timeout = {});
+uint64_t ReplyWithEntry(Request& request, fuse_ino_t parent, const Attributes& attributes);
+// Likewise, for a lookup of `node_id` that has been counted.
+uint64_t ReplyWithNodeId(Request& request, uint64_t node_id, const Attributes& attributes);
 
 // These take ownership of the handle, and release it if the kernel does not receive the reply.
 void ReplyWithOpenedFile(Request& request, fuse_ino_t node_id, FileHandle handle, int flags);

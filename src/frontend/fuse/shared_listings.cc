@@ -1,5 +1,7 @@
 #include "frontend/fuse/shared_listings.h"
 
+#include "base/peer_wait.h"
+
 namespace diskbound {
 
 Task<SharedListings::ListingResult> SharedListings::ListDirectory(InodeId directory) {
@@ -11,14 +13,20 @@ Task<SharedListings::ListingResult> SharedListings::ListDirectory(InodeId direct
   ++queue->request_count;
   const uint64_t earlier_count = queue->started_count;
   const Semaphore::Permit permit = co_await queue->mutex.Acquire();
-  if (queue->started_count == earlier_count) {
+  ListingResult result = queue->result;
+  if (queue->result_number <= earlier_count) {
     ++queue->started_count;
-    queue->result = co_await list_(directory);
+    result = co_await list_(directory);
+    const CallWaiter* const waiter = (co_await GetCallContext()).waiter;
+    if (result || waiter == nullptr || !waiter->is_abandoned()) {
+      queue->result_number = queue->started_count;
+      queue->result = result;
+    }
   }
   if (--queue->request_count == 0) {
     queues_.erase(directory);
   }
-  co_return queue->result;
+  co_return result;
 }
 
 }  // namespace diskbound

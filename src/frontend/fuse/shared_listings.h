@@ -21,7 +21,8 @@ class SharedListings {
 
   SharedListings(Runtime& runtime, ListFunction list) : runtime_(runtime), list_(std::move(list)) {}
 
-  // Returns the result of a call of `list` that began during this call.
+  // Returns the result of a call of `list` that began during this call, and that no other
+  // request has abandoned.
   Task<ListingResult> ListDirectory(InodeId directory);
 
  private:
@@ -31,7 +32,8 @@ class SharedListings {
     Semaphore mutex;
     size_t request_count = 0;
     uint64_t started_count = 0;
-    // Of the listing that started last, unless `mutex` is held.
+    // `started_count` at the start of the listing that has produced `result`.
+    uint64_t result_number = 0;
     ListingResult result;
   };
 

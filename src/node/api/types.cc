@@ -1,5 +1,7 @@
 #include "node/api/types.h"
 
+#include <sys/stat.h>
+
 namespace diskbound {
 
 Attributes MakeAttributes(InodeId id, const Inode& inode) {
@@ -13,7 +15,8 @@ Attributes MakeAttributes(InodeId id, const Inode& inode) {
           .block_count = inode.block_count,
           .access_time = inode.access_time,
           .modification_time = inode.modification_time,
-          .change_time = inode.change_time};
+          .change_time = inode.change_time,
+          .parent = S_ISDIR(inode.mode) ? inode.parent : InodeId()};
 }
 
 Status CheckName(std::string_view name) {

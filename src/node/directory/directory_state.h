@@ -26,4 +26,21 @@ Task<Result<DirectoryState>> ObserveDirectory(TransactionRunner& runner, InodeId
 void ScheduleTimeUpdate(Session& session, Transaction& transaction, InodeId directory,
                         bool places_intent);
 
+// A directory reports the later of the change times of its inode and its DirectoryState. This reads
+// the latter beside the intents of a change of the inode, and repeats that if its time is too
+// early.
+class DirectoryTimes {
+ public:
+  explicit DirectoryTimes(RecordReader& reader) : reader_(reader) {}
+
+  // If `inode`, the changed value of `id`, is a directory's, advances its time past the other.
+  void AdvancePastState(Transaction& transaction, InodeId id, Inode& inode);
+
+ private:
+  Task<Status> CheckPastState(InodeId id, int64_t inode_time);
+
+  RecordReader& reader_;
+  std::map<InodeId, int64_t> change_times_;
+};
+
 }  // namespace diskbound

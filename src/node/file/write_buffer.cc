@@ -43,7 +43,7 @@ void WriteBuffer::ApplyTo(Inode& inode) const {
   if (HasWrites()) {
     inode.modification_time = write_time_;
     // Each write also advances a change time that is ahead of the clock.
-    inode.change_time = std::max({inode.change_time + write_count_, write_time_, min_change_time_});
+    inode.change_time = std::max(inode.change_time + write_count_, write_time_);
   }
   if (clears_privileges_) {
     ClearPrivileges(inode);

@@ -29,8 +29,6 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   [[nodiscard]] const LockedInode& GetLockedInode() const { return inode_; }
   // Whether writes have been accepted that Commit has not committed.
   [[nodiscard]] bool HasWrites() const { return write_count_ > 0; }
-  // Makes the change time of the uncommitted writes at least `time`.
-  void PostdateChange(int64_t time) { min_change_time_ = time; }
   // When the lock was taken or the buffer last became empty.
   [[nodiscard]] Instant GetCleanTime() const { return clean_time_; }
   // Whether so much is uncommitted that the next write should wait for a commit.
@@ -110,7 +108,6 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   bool clears_privileges_ = false;
   bool has_random_access_ = false;
   int64_t write_time_ = 0;
-  int64_t min_change_time_ = 0;
   Instant clean_time_;
 
   // The chunks that are not sealed.

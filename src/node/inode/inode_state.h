@@ -7,8 +7,8 @@ namespace diskbound {
 
 // Returns `now`, or if a peer's clock is slightly ahead, the instant after `previous`.
 int64_t AdvanceTime(int64_t previous, int64_t now);
-// Returns the modification time of a change of `inode` at `now`. Neither a modification time that a
-// user has set to the future nor a postdated change time affects it.
+// Returns the modification time of a change of `inode` at `now`. A modification time that a
+// user has set to the future does not affect it.
 int64_t AdvanceModificationTime(const Inode& inode, int64_t now);
 
 // For an `error` from reading a directory: replaces ESTALE by ENOENT, and keeps Error::sector.

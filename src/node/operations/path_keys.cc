@@ -1,6 +1,7 @@
 // AcquirePathKey, SetPathHandler and FindDirectoryEntry.
 #include "node/operations/path_keys.h"
 
+#include "base/concurrency.h"
 #include "node/api/filesystem.h"
 #include "node/directory/listing.h"
 #include "node/keys/recall.h"
@@ -11,9 +12,36 @@
 namespace diskbound {
 namespace {
 
-Task<> RunPathRecall(Session& session, InodeId id, std::shared_ptr<Event> is_finished) {
-  std::ignore = co_await RecallKey(session, {id, KeyKind::kPath});
+Task<> RunPathRecall(Session& session, Key key, PeerHolder holder,
+                     std::shared_ptr<Event> is_finished) {
+  std::ignore = co_await RecallHolders(session, key, std::vector(1, holder));
   is_finished->Set();
+}
+
+// Returns 0 if the slot is unreadable.
+Task<int64_t> ReadHeartbeatTime(Volume& volume, SlotIndex index) {
+  const auto slot = co_await volume.ReadPlainRecord<Slot>(Superblock::GetSlotAddress(index));
+  co_return slot ? slot->value.statistics.wall_time : 0;
+}
+
+// The rename has committed, and holds the kernel's locks. So it waits for no takeover.
+Task<Status> RecallResponsiveHolder(Session& session, Key key, PeerHolder holder) {
+  constexpr Duration kMinPollInterval = std::chrono::milliseconds(1200);
+  Volume& volume = session.GetVolume();
+  const Timing timing = volume.GetTiming();
+  const Duration poll_interval = std::max(kMinPollInterval, timing.heartbeat_interval * 15 / 8);
+  const Instant deadline = volume.GetRuntime().Now() + timing.lease_period;
+  const auto is_finished = std::make_shared<Event>(volume.GetRuntime());
+  session.GetChannel().GetTasks().Spawn(RunPathRecall(session, key, holder, is_finished));
+  std::optional<int64_t> previous_time;
+  do {
+    const int64_t heartbeat_time = co_await ReadHeartbeatTime(volume, holder.slot);
+    if (std::exchange(previous_time, heartbeat_time) == heartbeat_time) {
+      break;
+    }
+  } while (!co_await is_finished->WaitFor(poll_interval) &&
+           volume.GetRuntime().Now() + poll_interval < deadline);
+  co_return Status();
 }
 
 Task<Result<PathKey>> StorePathKey(Node& node, Session& session, InodeId id) {
@@ -47,10 +75,11 @@ Task<Result<EntryName>> SearchParent(Node& node, Session& session, InodeId id,
 }  // namespace
 
 Task<> RecallPathKey(Session& session, InodeId id) {
-  constexpr Duration kMaxWaitTime = std::chrono::milliseconds(1200);
-  const auto is_finished = std::make_shared<Event>(session.GetVolume().GetRuntime());
-  session.GetChannel().GetTasks().Spawn(RunPathRecall(session, id, is_finished));
-  co_await is_finished->WaitFor(kMaxWaitTime);
+  const Key key = {id, KeyKind::kPath};
+  const auto holders = (co_await FindHolders(session, key)).value_or(std::vector<PeerHolder>());
+  std::ignore = co_await ForEachConcurrently(holders, holders.size(), [&](PeerHolder holder) {
+    return RecallResponsiveHolder(session, key, holder);
+  });
 }
 
 Task<Result<PathKey>> Filesystem::AcquirePathKey(InodeId id) {

@@ -53,18 +53,10 @@ Task<std::vector<Result<Attributes>>> Filesystem::Publish(const Credentials& cal
                                                           std::span<const NewFile> files,
                                                           std::shared_ptr<const void> owner) {
   std::vector<Result<Attributes>> outcomes(files.size(), MakeError(ErrorKind::kUnavailable));
-  CallWaiter* const waiter = (co_await GetCallContext()).waiter;
   const auto publish = [&](const NewFile& file) -> Task<Result<Attributes>> {
     CO_RETURN_IF_ERROR(CheckRelativePath(file.path));
-    // The walk lets the call use directory keys, which its commit then confirms.
-    CallContext context;
-    context.waiter = waiter;
-    context.path_walk =
-        std::make_shared<PathWalk>(PathWalk{.state = PathWalk::State::kUnconfirmed});
-    Result<Attributes> result =
-        co_await RunCall<PublishSmallFile>(*node_, CallType::kDirectoryChange, caller, directory,
-                                           file, owner)
-            .WithContext(context);
+    Result<Attributes> result = co_await RunCall<PublishSmallFile>(
+        *node_, CallType::kDirectoryChange, caller, directory, file, owner);
     if (HasErrorCode(result, EFBIG)) {
       result = co_await PublishLargeFile(*this, *node_, caller, directory, file, owner);
     }

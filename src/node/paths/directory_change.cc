@@ -8,16 +8,13 @@
 namespace diskbound {
 namespace {
 
-Task<Status> RecallOwnKey(DirectoryKeys& keys, InodeId id) {
-  co_await keys.RecallKey(id);
-  co_return Status();
-}
-
 Task<Status> RecallDirectory(DirectoryKeys& keys, Session& session, InodeId id) {
   const Key key = {id, KeyKind::kDirectory};
-  CO_RETURN_IF_ERROR((co_await WhenBoth(RecallKey(session, key), RecallOwnKey(keys, id))).first);
+  keys.RecallKey(id);
+  CO_RETURN_IF_ERROR(co_await RecallKey(session, key));
   // This node may have acquired the key again while it waited for a takeover.
-  co_return co_await RecallOwnKey(keys, id);
+  keys.RecallKey(id);
+  co_return Status();
 }
 
 }  // namespace

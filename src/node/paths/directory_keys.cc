@@ -12,13 +12,12 @@ constexpr size_t kMaxDirectoryKeysPerRow = 80;
 
 }  // namespace
 
-DirectoryKeys::DirectoryKeys(Volume& volume, KeyHolder& holder, EntryTimeouts& timeouts)
+DirectoryKeys::DirectoryKeys(Volume& volume, KeyHolder& holder)
     : runtime_(volume.GetRuntime()),
       heartbeat_interval_(volume.GetSuperblock().GetHeartbeatInterval()),
-      holder_(holder),
-      timeouts_(timeouts) {
+      holder_(holder) {
   holder_.SetHandler(KeyKind::kDirectory, [this](Session& /*session*/, Key key) -> Task<Status> {
-    co_await RecallKey(key.inode);
+    RecallKey(key.inode);
     co_return Status();
   });
 }
@@ -140,7 +139,7 @@ Task<> DirectoryKeys::AcquireKey(Session& session, DirectoryKeyPointer key) {
   if (key->state != DirectoryKey::State::kAcquiring || !inode || !S_ISDIR(inode->mode) ||
       inode->link_count == 0) {
     CountBranch("directory_key.abandoned");
-    co_await ReleaseKey(key);
+    ReleaseKey(*key);
     co_return;
   }
   CountBranch("directory_key.acquired");
@@ -156,25 +155,16 @@ void DirectoryKeys::StopUsing(DirectoryKey& key) {
   }
 }
 
-void DirectoryKeys::RemoveKey(DirectoryKey& key) {
+void DirectoryKeys::ReleaseKey(DirectoryKey& key) {
+  StopUsing(key);
   if (std::exchange(key.reference, nullptr)) {
     GetRow(key.id).erase(key.id);
   }
 }
 
-Task<> DirectoryKeys::ReleaseKey(DirectoryKeyPointer key) {
-  StopUsing(*key);
-  co_await timeouts_.WaitForExpiry(key->entry_expiry);
-  co_await timeouts_.WaitForExpiry(key->child_expiry);
-  RemoveKey(*key);
-}
-
 void DirectoryKeys::ReleaseIfIdle(DirectoryKey& key, Duration idle_timeout) {
-  const Instant time = timeouts_.GetTime();
-  if (runtime_.Now() - key.use_time >= idle_timeout && key.entry_expiry.IsBefore(time) &&
-      key.child_expiry.IsBefore(time)) {
-    StopUsing(key);
-    RemoveKey(key);
+  if (runtime_.Now() - key.use_time >= idle_timeout) {
+    ReleaseKey(key);
   }
 }
 
@@ -188,6 +178,7 @@ void DirectoryKeys::ReleaseIdleKeys(const Row& row) {
 }
 
 void DirectoryKeys::ReleaseIdleKeysBelow(InodeId ancestor) {
+  constexpr Duration kIdleTimeout = std::chrono::milliseconds(200);
   std::multimap<InodeId, DirectoryKeyPointer> keys_by_parent;
   for (const Row& row : rows_) {
     for (const auto& [id, key] : row) {
@@ -197,19 +188,19 @@ void DirectoryKeys::ReleaseIdleKeysBelow(InodeId ancestor) {
   for (std::vector<InodeId> parents = {ancestor}; !parents.empty();) {
     if (const auto child = keys_by_parent.extract(parents.back())) {
       parents.push_back(child.mapped()->id);
-      ReleaseIfIdle(*child.mapped(), EntryTimeouts::kMaxTimeout);
+      ReleaseIfIdle(*child.mapped(), kIdleTimeout);
     } else {
       parents.pop_back();
     }
   }
 }
 
-Task<> DirectoryKeys::RecallKey(InodeId id) {
+void DirectoryKeys::RecallKey(InodeId id) {
   const Instant now = runtime_.Now();
   recall_times_.Insert(id, now);
   candidates_.RemoveCandidate(id);
   if (!HasKey(id)) {
-    co_return;
+    return;
   }
   CountBranch("directory_key.recalled");
   const DirectoryKeyPointer key = GetRow(id).at(id);
@@ -221,8 +212,7 @@ Task<> DirectoryKeys::RecallKey(InodeId id) {
     }
     child_recall_times_.Insert(parent, now);
   }
-  co_await ReleaseKey(key);
-  recall_times_.Insert(id, runtime_.Now());
+  ReleaseKey(*key);
 }
 
 Task<> DirectoryKeys::RunMaintenance(Session& session) {
@@ -230,7 +220,6 @@ Task<> DirectoryKeys::RunMaintenance(Session& session) {
   constexpr Duration kInterval = KeyCandidates::kIdleTimeout / kKeyRowCount;
   for (size_t count = 0; co_await session.GetChannel().Sleep(kInterval); ++count) {
     ReleaseIdleKeys(rows_[count % kKeyRowCount]);
-    co_await timeouts_.PollThreads();
   }
   if (session_ == &session) {
     DiscardKeys();

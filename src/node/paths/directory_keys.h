@@ -1,8 +1,8 @@
 // The holder's side of directory keys. docs/internals/directory-keys.md describes the protocol.
 #pragma once
 
+#include "node/api/types.h"
 #include "node/keys/key_holder.h"
-#include "node/paths/entry_timeouts.h"
 #include "node/paths/key_candidates.h"
 
 namespace diskbound {
@@ -22,9 +22,6 @@ struct DirectoryKey {
   Inode inode;
   // The directory's name in `inode.parent`. Empty until a lookup has found it under this key.
   std::string name;
-  // Of the kernel's entry for the directory, and of its entries in the directory.
-  EntryExpiry entry_expiry;
-  EntryExpiry child_expiry;
 };
 using DirectoryKeyPointer = std::shared_ptr<DirectoryKey>;
 
@@ -36,7 +33,7 @@ inline ClaimKey GetDirectoryClaimKey(InodeId directory) {
 // Acquires and releases keys in the background.
 class DirectoryKeys {
  public:
-  DirectoryKeys(Volume& volume, KeyHolder& holder, EntryTimeouts& timeouts);
+  DirectoryKeys(Volume& volume, KeyHolder& holder);
 
   // Discards the keys of the previous session.
   void StartSession(Session& session);
@@ -46,7 +43,7 @@ class DirectoryKeys {
   // These return null unless the key is valid and the current session has not been revoked.
   DirectoryKeyPointer FindKey(InodeId id);
   DirectoryKeyPointer FindKey(const EntryName& entry);
-  // Whether the node or its kernel may rely on a key for `id`, now or after a running acquisition.
+  // Whether the node may rely on a key for `id`, now or after a running acquisition.
   [[nodiscard]] bool HasKey(InodeId id) const { return rows_[Key{id}.GetRow()].contains(id); }
 
   // Records that commands issued since `start_time` have found the directory `id` at `entry`.
@@ -54,7 +51,7 @@ class DirectoryKeys {
   // Records the start of a create in `directory` that a rename is expected to follow.
   void RecordCreate(InodeId directory);
   // Releases the key for `id`, if any, and delays its next acquisition.
-  Task<> RecallKey(InodeId id);
+  void RecallKey(InodeId id);
 
  private:
   using Row = std::map<InodeId, DirectoryKeyPointer>;
@@ -66,10 +63,8 @@ class DirectoryKeys {
   // `batch` is empty, or has directories of one row.
   void StartAcquisitions(const std::vector<InodeId>& batch);
   Task<> AcquireKey(Session& session, DirectoryKeyPointer key);
-  // Ends the use of `key`. It stays stored until the kernel's entries have expired.
   void StopUsing(DirectoryKey& key);
-  void RemoveKey(DirectoryKey& key);
-  Task<> ReleaseKey(DirectoryKeyPointer key);
+  void ReleaseKey(DirectoryKey& key);
   void ReleaseIfIdle(DirectoryKey& key, Duration idle_timeout);
   void ReleaseIdleKeys(const Row& row);
   void ReleaseIdleKeysBelow(InodeId ancestor);
@@ -78,7 +73,6 @@ class DirectoryKeys {
   Runtime& runtime_;
   const Duration heartbeat_interval_;
   KeyHolder& holder_;
-  EntryTimeouts& timeouts_;
   Session* session_ = nullptr;
   std::array<Row, kKeyRowCount> rows_;
   // The valid keys that have a name, by parent and name.

@@ -12,7 +12,7 @@ write_product() { echo "$2" | dd of="$first_mount/$1" conv=fsync status=none; }
 write_product products/early old
 write_product products/late old
 write_product scratch/early new
-# Puts all these files' times, postdated or not, before the start of the full backup.
+# Puts all these files' times before the start of the full backup.
 sleep 0.4
 create_backup full.tar
 mv "$first_mount"/{scratch,products}/early

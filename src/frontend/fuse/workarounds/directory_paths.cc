@@ -1,5 +1,6 @@
 #include "frontend/fuse/workarounds/directory_paths.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 #include <glob.h>
 #include <sys/stat.h>
@@ -7,7 +8,6 @@
 #include <set>
 
 #include "base/concurrency.h"
-#include "frontend/fuse/workarounds/system_call.h"
 
 namespace diskbound {
 namespace {
@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kMaxIdleWatchCount = 256;
 constexpr Duration kScanInterval = std::chrono::seconds(10);
 constexpr Duration kShortScanInterval = kScanInterval / 10;
+// The limit of a wait for the helper by a request or a peer that may hold a lock that it needs.
+constexpr Duration kBlockedMoveTimeout = std::chrono::seconds(1);
 
 // Returns the inode numbers of all threads' working directories, on any filesystem. Sends no FUSE
 // request.
@@ -33,6 +35,38 @@ std::set<uint64_t> ListWorkingDirectories() {
   return inode_numbers;
 }
 
+// Returns the paths of `call`, each between two slashes, or nothing if they are unknown.
+std::optional<std::string> JoinCallPaths(pid_t thread_id, const SystemCall& call) {
+  const auto arguments = call.GetPathArguments();
+  if (!arguments) {
+    return std::nullopt;
+  }
+  std::string paths;
+  for (const PathArgument& argument : *arguments) {
+    const std::string path = ReadPathArgument(thread_id, argument.address).value_or("..");
+    paths += path.empty() ? "" : "/" + path + "/";
+  }
+  return paths;
+}
+
+struct BackgroundRefresh {
+  explicit BackgroundRefresh(Runtime& runtime) : has_ended(runtime) {}
+
+  Event has_ended;
+  Status status;
+};
+
+Task<> RunBackgroundRefresh(Task<Status> task, std::shared_ptr<BackgroundRefresh> refresh) {
+  refresh->status = co_await std::move(task);
+  refresh->has_ended.Set();
+}
+
+std::shared_ptr<BackgroundRefresh> StartBackgroundRefresh(Runtime& runtime, Task<Status> task) {
+  auto refresh = std::make_shared<BackgroundRefresh>(runtime);
+  runtime.Spawn(RunBackgroundRefresh(std::move(task), refresh));
+  return refresh;
+}
+
 }  // namespace
 
 DirectoryPaths::DirectoryPaths(Runtime& runtime, Filesystem& filesystem, NodeIdTable& node_ids,
@@ -42,10 +76,63 @@ DirectoryPaths::DirectoryPaths(Runtime& runtime, Filesystem& filesystem, NodeIdT
       node_ids_(node_ids),
       workers_(workers),
       helper_(helper) {
-  filesystem_.SetPathHandler([this](InodeId id) { return RefreshName(id); });
+  filesystem_.SetPathHandler([this](InodeId id) { return ServeRecall(id); });
 }
 
 Task<Status> DirectoryPaths::PrepareDirectoryChange(pid_t thread_id, uint64_t node_id) {
+  CO_RETURN_IF_ERROR(co_await CheckPathNotReplaced(thread_id, node_id));
+  co_return co_await WatchPath(node_id);
+}
+
+Task<Status> DirectoryPaths::PrepareOpen(pid_t thread_id, uint64_t node_id) {
+  if (FindOtherOpenDentry(node_id) == 0) {
+    repeating_threads_.Erase(thread_id);
+    co_return Status();
+  }
+  co_return co_await CheckPathNotReplaced(thread_id, node_id);
+}
+
+Task<Status> DirectoryPaths::CorrectParent(pid_t thread_id, SystemCall call, uint64_t node_id) {
+  if (FindHelperWalk(thread_id) != nullptr) {
+    co_return Status();
+  }
+  const auto join_paths = [thread_id, call] { return JoinCallPaths(thread_id, call); };
+  const auto paths = (co_await workers_.RunFunction(join_paths)).value_or(std::nullopt);
+  const bool names_parent = paths && paths->find("/../") != std::string::npos;
+  // A symbolic link can name the parent too, but a move takes the name from any other dentry.
+  if (!names_parent && (paths == "" || call.IsRename() || WatchesOtherPath(node_id))) {
+    co_return Status();
+  }
+  const auto refresh = StartBackgroundRefresh(runtime_, RefreshDentry(node_id));
+  co_await refresh->has_ended.WaitFor(names_parent && !call.IsRename()
+                                          ? filesystem_.GetSuperblock().lease_period
+                                          : kBlockedMoveTimeout);
+  if (!names_parent) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await filesystem_.PeekAttributes(node_ids_.GetInode(node_id)));
+  const bool is_current = attributes.parent == node_ids_.GetInode(node_ids_.GetParent(node_id));
+  co_return is_current ? Status() : MakeError(ESTALE);
+}
+
+uint64_t DirectoryPaths::FindOtherOpenDentry(uint64_t node_id) const {
+  const InodeId id = node_ids_.GetInode(node_id);
+  for (auto entry = open_directories_.lower_bound({id, 0});
+       entry != open_directories_.end() && entry->first.first == id; ++entry) {
+    if (const uint64_t other = entry->first.second;
+        other != node_id && !node_ids_.IsRetired(other)) {
+      return other;
+    }
+  }
+  return 0;
+}
+
+Task<Status> DirectoryPaths::CheckPathNotReplaced(pid_t thread_id, uint64_t node_id) {
+  if (const uint64_t other = FindOtherOpenDentry(node_id);
+      other != 0 && !watches_.contains(node_ids_.GetInode(node_id))) {
+    CO_RETURN_IF_ERROR(co_await WatchPath(other));
+  }
   // The kernel repeats a call once, and only if it has a path.
   if (repeating_threads_.Find(thread_id) != nullptr) {
     repeating_threads_.Erase(thread_id);
@@ -58,7 +145,7 @@ Task<Status> DirectoryPaths::PrepareDirectoryChange(pid_t thread_id, uint64_t no
       }
     }
   }
-  co_return co_await WatchPath(node_id);
+  co_return Status();
 }
 
 bool DirectoryPaths::WatchesOtherPath(uint64_t node_id) const {
@@ -87,23 +174,21 @@ Task<bool> DirectoryPaths::IsPathReplaced(uint64_t node_id) {
 
 void DirectoryPaths::RecordOpen(uint64_t node_id) {
   if (node_ids_.FindDirectory(node_id)) {
-    ++open_directories_[node_id].handle_count;
+    ++open_directories_[{node_ids_.GetInode(node_id), node_id}].handle_count;
     StartCandidateScans();
   }
 }
 
 void DirectoryPaths::RecordRelease(uint64_t node_id) {
-  if (const auto found = open_directories_.find(node_id);
+  if (const auto found = open_directories_.find({node_ids_.GetInode(node_id), node_id});
       found != open_directories_.end() && --found->second.handle_count == 0) {
     open_directories_.erase(found);
   }
 }
 
-void DirectoryPaths::RecordAttributeQuery(uint64_t node_id) {
-  if (has_default_permissions_ && node_ids_.FindDirectory(node_id)) {
-    queried_node_ids_[node_ids_.GetInode(node_id).block.GetValue()] = node_id;
-    StartCandidateScans();
-  }
+void DirectoryPaths::RecordUnknownCall(uint64_t node_id) {
+  queried_node_ids_[node_ids_.GetInode(node_id).block.GetValue()] = node_id;
+  StartCandidateScans();
 }
 
 void DirectoryPaths::StartCandidateScans() {
@@ -129,10 +214,10 @@ Task<> DirectoryPaths::RunCandidateScans() {
 Task<std::vector<uint64_t>> DirectoryPaths::CollectCandidates() {
   constexpr size_t kMaxOpenWatchCount = kMaxIdleWatchCount / 4;
   std::vector<uint64_t> candidates;
-  for (auto& [node_id, state] : open_directories_) {
+  for (auto& [directory, state] : open_directories_) {
     if (std::exchange(state.was_open_at_last_scan, true) &&
         candidates.size() < kMaxOpenWatchCount) {
-      candidates.push_back(node_id);
+      candidates.push_back(directory.second);
     }
   }
   if (const auto queried_node_ids = std::exchange(queried_node_ids_, {});
@@ -148,9 +233,11 @@ Task<std::vector<uint64_t>> DirectoryPaths::CollectCandidates() {
 }
 
 std::vector<uint64_t> DirectoryPaths::ListPath(uint64_t node_id) const {
+  constexpr size_t kMaxDepth = PATH_MAX / 2;
   std::vector<uint64_t> path;
-  for (uint64_t ancestor = node_id;
-       node_ids_.FindDirectory(ancestor) && std::ranges::count(path, ancestor) == 0;
+  absl::flat_hash_set<uint64_t> visited;
+  for (uint64_t ancestor = node_id; path.size() < kMaxDepth && node_ids_.FindDirectory(ancestor) &&
+                                    visited.insert(ancestor).second;
        ancestor = node_ids_.GetParent(ancestor)) {
     path.push_back(ancestor);
   }
@@ -241,20 +328,64 @@ void DirectoryPaths::WatchNewAncestors(uint64_t node_id) {
   }
 }
 
-void DirectoryPaths::PrepareLookupReply(pid_t thread_id, uint64_t parent_node_id, InodeId inode) {
-  const auto found = watches_.find(inode);
-  if (helper_thread_ids_.empty() || found == watches_.end() || thread_id == 0) {
-    return;
+DirectoryPaths::HelperWalk* DirectoryPaths::FindHelperWalk(pid_t thread_id) {
+  if (helper_walks_.empty() || thread_id == 0) {
+    return nullptr;
   }
   helper_.ReceiveReplies();
-  if (std::ranges::count(helper_thread_ids_, thread_id) > 0) {
-    node_ids_.RestoreNodeId(found->second.node_id, parent_node_id);
+  const auto found = std::ranges::find(helper_walks_, thread_id, &HelperWalk::thread_id);
+  return found != helper_walks_.end() ? &*found : nullptr;
+}
+
+void DirectoryPaths::EndMove(HelperWalk& walk, bool has_succeeded) {
+  if (const uint64_t node_id = std::exchange(walk.moving_node_id, 0)) {
+    if (has_succeeded) {
+      node_ids_.RestoreNodeId(node_id, walk.key.parent_node_id);
+    }
+    refused_move_count_ += has_succeeded ? 0 : 1;
+    node_ids_.RemoveLookups(node_id, 1);
+    move_ended_.NotifyAll();
   }
+}
+
+Task<uint64_t> DirectoryPaths::PrepareLookupReply(pid_t thread_id, NodeIdTable::Key key) {
+  HelperWalk* const walk = FindHelperWalk(thread_id);
+  if (walk == nullptr) {
+    // The old node id would fail this lookup after a refused move, and a new one would remove the
+    // dentry after a successful move.
+    const auto is_moving = [&](const HelperWalk& other) {
+      return other.moving_node_id != 0 && other.key == key;
+    };
+    const Instant deadline = runtime_.Now() + kBlockedMoveTimeout;
+    while (std::ranges::any_of(helper_walks_, is_moving) && runtime_.Now() < deadline) {
+      co_await move_ended_.WaitFor(deadline - runtime_.Now());
+    }
+    for (HelperWalk& other : helper_walks_) {
+      other.needs_repetition |= is_moving(other);
+    }
+    co_return 0;
+  }
+  EndMove(*walk, /*has_succeeded=*/walk->moving_node_id == key.parent_node_id);
+  const auto watch = watches_.find(key.inode);
+  if (watch == watches_.end() || node_ids_.IsRetired(watch->second.node_id)) {
+    co_return 0;
+  }
+  const uint64_t node_id = watch->second.node_id;
+  node_ids_.AddReference(node_id);
+  if (node_ids_.GetParent(node_id) == key.parent_node_id) {
+    // A move within one directory needs no lock.
+    node_ids_.RestoreNodeId(node_id, key.parent_node_id);
+  } else {
+    node_ids_.AddReference(node_id);
+    walk->moving_node_id = node_id;
+    walk->key = key;
+  }
+  co_return node_id;
 }
 
 std::optional<EntryName> DirectoryPaths::GetKernelEntry(InodeId id) const {
   const auto found = watches_.find(id);
-  if (found == watches_.end()) {
+  if (found == watches_.end() || node_ids_.IsRetired(found->second.node_id)) {
     return std::nullopt;
   }
   const uint64_t node_id = found->second.node_id;
@@ -267,6 +398,23 @@ Task<Status> DirectoryPaths::RefreshName(InodeId id) {
   refreshing_ids_.erase(entry);
   refresh_ended_.NotifyAll();
   co_return status;
+}
+
+// The peer's rename waits for a slow device. It must not wait for this kernel's locks, whose holder
+// may be a rename that waits for that peer.
+Task<Status> DirectoryPaths::ServeRecall(InodeId id) {
+  const uint64_t refused_move_count = refused_move_count_;
+  const auto refresh = StartBackgroundRefresh(runtime_, RefreshName(id));
+  while (!co_await refresh->has_ended.WaitFor(kBlockedMoveTimeout) &&
+         rename_token_.use_count() == 1 && refused_move_count_ == refused_move_count) {
+  }
+  co_return refresh->status;
+}
+
+Task<Status> DirectoryPaths::RefreshDentry(uint64_t node_id) {
+  const InodeId id = node_ids_.GetInode(node_id);
+  CO_RETURN_IF_ERROR(co_await WatchPath(node_id));
+  co_return co_await RefreshName(id);
 }
 
 Task<Status> DirectoryPaths::MoveDentryIfRenamed(InodeId id) {
@@ -313,9 +461,13 @@ Task<Status> DirectoryPaths::MoveDentry(EntryName entry) {
       co_return MakeError(ENAMETOOLONG);
     }
   }
-  const auto thread_id = helper_thread_ids_.insert(helper_thread_ids_.end(), 0);
-  const Status status = co_await helper_.OpenPath(path, *thread_id);
-  helper_thread_ids_.erase(thread_id);
+  const auto walk = helper_walks_.emplace(helper_walks_.end());
+  Status status;
+  do {
+    status = co_await helper_.OpenPath(path, walk->thread_id);
+    EndMove(*walk, status.has_value());
+  } while (status && std::exchange(walk->needs_repetition, false));
+  helper_walks_.erase(walk);
   co_return status;
 }
 

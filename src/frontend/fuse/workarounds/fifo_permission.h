@@ -12,7 +12,8 @@ namespace diskbound {
 
 // Fails with EACCES if the lookup that has found `attributes` is for a forbidden open of a FIFO.
 inline Task<Status> CheckFifoPermission(Request& request, const Attributes& attributes) {
-  if (!S_ISFIFO(attributes.mode) || IsRoot(request.GetCaller())) {
+  if (!S_ISFIFO(attributes.mode) || IsRoot(request.GetCaller()) ||
+      request.GetMount().has_default_permissions) {
     co_return Status();
   }
   const SystemCall call =

@@ -217,7 +217,8 @@ Status ExecuteCallWithoutResult(const HelperMount& mount, const HelperCall& call
       return RequestAccessTimeChange(mount, arguments);
     case HelperCall::Type::kPassInodeLock: {
       // fuse_reverse_inval_entry() locks the parent before it checks that it is a directory.
-      std::array name = {'x', '\0'};
+      // No entry has this name.
+      std::array name = {'/', '\0'};
       return SendNotification(mount, FUSE_NOTIFY_INVAL_ENTRY,
                               fuse_notify_inval_entry_out{.parent = node_id, .namelen = 1},
                               {name.data(), name.size()}, ENOTDIR);

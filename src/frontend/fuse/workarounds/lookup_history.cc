@@ -5,13 +5,9 @@ namespace diskbound {
 LookupHistory::Lookup LookupHistory::StartLookup(pid_t thread_id, uint64_t parent_node_id,
                                                  const std::string& name) {
   Sequence* sequence = sequences_.Find(thread_id);
-  if (sequence == nullptr || sequence->has_ended) {
+  if (sequence == nullptr || sequence->other_request_count > 0) {
     sequence = &sequences_.Insert(thread_id, {});
   }
-  std::vector<std::string>& names = sequence->predicted_names;
-  sequence->is_predicted =
-      !names.empty() && names.front() == name && sequence->latest.node_id == parent_node_id;
-  names.erase(names.begin(), sequence->is_predicted ? names.begin() + 1 : names.end());
   if (!sequence->latest.HasName(parent_node_id, name)) {
     sequence->previous = std::move(sequence->latest);
   }
@@ -27,8 +23,13 @@ void LookupHistory::FinishLookup(pid_t thread_id, uint64_t node_id) {
 
 void LookupHistory::EndSequence(pid_t thread_id) {
   if (Sequence* const sequence = sequences_.Find(thread_id)) {
-    sequence->has_ended = true;
+    ++sequence->other_request_count;
   }
+}
+
+bool LookupHistory::FollowsLookup(pid_t thread_id) {
+  const Sequence* const sequence = sequences_.Find(thread_id);
+  return sequence != nullptr && sequence->other_request_count == 1;
 }
 
 uint64_t LookupHistory::FindNodeId(pid_t thread_id, uint64_t parent_node_id,
@@ -41,17 +42,6 @@ uint64_t LookupHistory::FindNodeId(pid_t thread_id, uint64_t parent_node_id,
     }
   }
   return 0;
-}
-
-void LookupHistory::SetPrediction(pid_t thread_id, std::vector<std::string> names) {
-  if (Sequence* const sequence = sequences_.Find(thread_id)) {
-    sequence->predicted_names = std::move(names);
-  }
-}
-
-bool LookupHistory::IsPredicted(pid_t thread_id) {
-  const Sequence* const sequence = sequences_.Find(thread_id);
-  return sequence != nullptr && sequence->is_predicted;
 }
 
 }  // namespace diskbound

@@ -4,7 +4,6 @@
 #include <sys/types.h>
 
 #include <string>
-#include <vector>
 
 #include "base/bounded_cache.h"
 #include "base/limits.h"
@@ -33,21 +32,17 @@ class LookupHistory {
   void FinishLookup(pid_t thread_id, uint64_t node_id);
   // Records a request that rename(2) does not send between its lookups.
   void EndSequence(pid_t thread_id);
+  // Whether the thread's current request, which is no lookup, directly follows one.
+  bool FollowsLookup(pid_t thread_id);
   // Returns the node id that the thread got for one of its last two names, or 0.
   uint64_t FindNodeId(pid_t thread_id, uint64_t parent_node_id, const std::string& name);
-
-  // Records that the thread's latest lookup is followed by those of `names`, and then by another.
-  void SetPrediction(pid_t thread_id, std::vector<std::string> names);
-  // Whether the thread's latest lookup is of one of those names.
-  bool IsPredicted(pid_t thread_id);
 
  private:
   struct Sequence {
     Lookup previous;
     Lookup latest;
-    bool has_ended = false;
-    std::vector<std::string> predicted_names;
-    bool is_predicted = false;
+    // The EndSequence calls since `latest`.
+    uint64_t other_request_count = 0;
   };
 
   BoundedCache<pid_t, Sequence> sequences_{kThreadHistorySize};

@@ -192,6 +192,9 @@ std::optional<std::string> ReadPathArgument(pid_t thread_id, uint64_t address) {
 }
 
 Task<SystemCall> ReadSystemCall(WorkerPool& workers, pid_t thread_id) {
+  if (thread_id == 0) {
+    co_return SystemCall();
+  }
   const auto inspect = [thread_id] { return InspectThread(thread_id); };
   co_return (co_await workers.RunFunction(inspect)).value_or(SystemCall());
 }

@@ -1,4 +1,4 @@
-// The names of directories that the kernel may use without a lookup.
+// The node ids that lookups get.
 #include "frontend/fuse/node_id_table.h"
 
 #include <gtest/gtest.h>
@@ -6,39 +6,29 @@
 namespace diskbound {
 namespace {
 
-// The directory `node_id_` is cached as "old" in the root.
 class NodeIdTableTest : public testing::Test {
  protected:
   static constexpr uint64_t kRootNodeId = 1;
 
-  NodeIdTableTest() {
-    table_.SetName(node_id_, "old");
-    table_.RecordCachedName(node_id_);
-  }
-
   NodeIdTable table_{InodeId{BlockNumber(2), 1}};
-  const NodeIdTable::Key key_ = {InodeId{BlockNumber(3), 1}, kRootNodeId};
-  const uint64_t node_id_ = table_.AddLookup(key_);
+  const InodeId inode_ = {BlockNumber(3), 1};
 };
 
-TEST_F(NodeIdTableTest, CachedDirectoryGetsAnotherNodeIdAfterAPeersRename) {
-  table_.RetireIfRenamed(key_, "old");
-  EXPECT_EQ(table_.AddLookup(key_), node_id_);
-  table_.RetireIfRenamed(key_, "new");
-  EXPECT_NE(table_.AddLookup(key_), node_id_);
+TEST_F(NodeIdTableTest, ExclusionGivesAFileATemporaryNodeId) {
+  const uint64_t node_id = table_.AddLookup({inode_});
+  const uint64_t temporary_node_id = table_.AddLookup({inode_}, node_id);
+  EXPECT_NE(temporary_node_id, node_id);
+  EXPECT_TRUE(table_.IsTemporary(temporary_node_id));
+  table_.RemoveLookups(temporary_node_id, 1);
+  EXPECT_EQ(table_.AddLookup({inode_}), node_id);
 }
 
-TEST_F(NodeIdTableTest, CachedDirectoryKeepsItsNodeIdAfterALocalRename) {
-  table_.SetName(node_id_, "new");
-  EXPECT_EQ(table_.FindCachedName(kRootNodeId, "old"), 0);
-  table_.RetireIfRenamed(key_, "new");
-  EXPECT_EQ(table_.AddLookup(key_), node_id_);
-}
-
-TEST_F(NodeIdTableTest, CachedNameEndsWithItsNodeId) {
-  EXPECT_EQ(table_.FindCachedName(kRootNodeId, "old"), node_id_);
-  table_.RemoveLookups(node_id_, 1);
-  EXPECT_EQ(table_.FindCachedName(kRootNodeId, "old"), 0);
+TEST_F(NodeIdTableTest, DirectoryKeepsItsNodeIdOnlyAfterALocalMove) {
+  const uint64_t parent = table_.AddLookup({{BlockNumber(4), 1}, kRootNodeId});
+  const uint64_t node_id = table_.AddLookup({inode_, kRootNodeId});
+  table_.SetParent(node_id, parent);
+  EXPECT_EQ(table_.AddLookup({inode_, parent}), node_id);
+  EXPECT_NE(table_.AddLookup({inode_, kRootNodeId}), node_id);
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
-// The effect of rename on the change time, and of a postdated change time on later calls.
-#include "node/operations/postdated_times.h"
+// Every change advances the change time.
 #include "support/node_pair_fixture.h"
 
 namespace diskbound {
@@ -16,38 +15,33 @@ class ChangeTimeTest : public NodePairTest {
   }
 };
 
-TEST_P(ChangeTimeTest, RenameOfAPublishDoesNotWriteTheInode) {
-  const InodeId id = WriteDurably(first_, "temporary", "tile");
-  size_t swap_count = 0;
-  InterceptFirst([&](const LunCommand& command, CommandPlan& /*plan*/) {
-    if (command.kind == Command::Kind::kCompareAndWrite &&
-        command.sector == id.GetAddress().sector) {
-      ++swap_count;
-    }
-  });
-  const int64_t start_time = process_.GetWallTime();
-  RenameEntry(first_, "temporary", "tile");
-  EXPECT_EQ(swap_count, 0);
-  const int64_t change_time = GetChangeTime(second_, id);
-  EXPECT_GE(change_time, start_time);
-  RenameEntry(first_, "tile", "archived");
-  EXPECT_EQ(swap_count, 1);
-  EXPECT_GT(GetChangeTime(second_, id), change_time);
+TEST_P(ChangeTimeTest, RenameOfANewFileAdvancesTheTime) {
+  for (Filesystem* const observer : {&first_, &second_}) {
+    const InodeId id = WriteDurably(first_, "temporary", "tile");
+    const int64_t change_time = GetChangeTime(*observer, id);
+    const int64_t start_time = process_.GetWallTime();
+    RenameEntry(first_, "temporary", "tile");
+    EXPECT_GT(GetChangeTime(*observer, id), change_time);
+    EXPECT_GE(GetChangeTime(*observer, id), start_time);
+  }
 }
 
-TEST_P(ChangeTimeTest, RenameAdvancesAReportedTime) {
-  const InodeId id = WriteDurably(first_, "temporary", "tile");
-  const int64_t change_time = GetChangeTime(first_, id);
-  RenameEntry(first_, "temporary", "tile");
-  EXPECT_GT(GetChangeTime(first_, id), change_time);
-}
-
-TEST_P(ChangeTimeTest, RenameAdvancesAnExpiredTime) {
-  const InodeId id = WriteDurably(first_, "temporary", "tile");
-  world_.RunFor(2 * PostdatedTimes::kOffset);
-  const int64_t start_time = process_.GetWallTime();
-  RenameEntry(first_, "temporary", "tile");
-  EXPECT_GE(GetChangeTime(second_, id), start_time);
+TEST_P(ChangeTimeTest, DirectoryChangeAdvancesATimeThatIsAheadOfTheClock) {
+  const InodeId id = Run(first_.MakeNode(root_, MakeName("old"), S_IFDIR | 0755)).value().id;
+  int entry_count = 0;
+  const std::function<void()> add_entry = [&] {
+    ASSERT_OK(Run(second_.MakeNode(root_, {id, std::to_string(++entry_count)}, S_IFREG | 0644)));
+  };
+  const std::vector<std::function<void()>> changes = {
+      add_entry, [&] { ASSERT_OK(Run(first_.SetAttributes(root_, id, {.mode = 0700}))); },
+      add_entry, [&] { RenameEntry(first_, "old", "new"); },
+      add_entry, [&] { ASSERT_OK(Run(first_.SetExtendedAttribute(root_, id, "user.a", "", 0))); }};
+  for (const auto& change : changes) {
+    const int64_t change_time = GetChangeTime(first_, id);
+    machine_.wall_clock_offset -= std::chrono::seconds(1);
+    change();
+    EXPECT_GT(GetChangeTime(first_, id), change_time) << &change - changes.data();
+  }
 }
 
 TEST_P(ChangeTimeTest, ExchangeAdvancesTheTimesOfAFileAndADirectory) {
@@ -63,15 +57,17 @@ TEST_P(ChangeTimeTest, ExchangeAdvancesTheTimesOfAFileAndADirectory) {
             file_attributes.modification_time);
 }
 
-TEST_P(ChangeTimeTest, LaterChangesAdvanceAPostdatedTimeAndDoNotPostdateTheModificationTime) {
+TEST_P(ChangeTimeTest, FileChangeAdvancesATimeThatIsAheadOfTheClock) {
   const OpenedFile file = OpenAndAppend(first_, "log", "first");
   const InodeId id = file.attributes.id;
   ASSERT_OK(Run(first_.Sync(file.handle)));
   int64_t change_time = GetChangeTime(first_, id);
+  const int64_t max_time = process_.GetWallTime();
+  machine_.wall_clock_offset -= std::chrono::seconds(1);
   const auto expect_change = [&] {
     const Attributes attributes = Run(first_.GetAttributes(id)).value();
     EXPECT_GT(attributes.change_time, std::exchange(change_time, attributes.change_time));
-    EXPECT_LE(attributes.modification_time, process_.GetWallTime());
+    EXPECT_LE(attributes.modification_time, max_time);
   };
   for (const AttributeChanges& changes : {AttributeChanges{.mode = 0600},
                                           {.size = 1},

@@ -135,7 +135,9 @@ TEST_P(PublishTest, ErrorDoesNotRestOnTheKeysOfAnEndedIncarnation) {
   }
   // `first_` answers no recall, so the rename waits for the takeover.
   InterceptFirst([this](const LunCommand& command, CommandPlan& plan) {
-    plan.is_held = command.sector < first_.GetSuperblock().GetJournalTableSector();
+    const Superblock& superblock = first_.GetSuperblock();
+    plan.is_held =
+        command.kind != Command::Kind::kRead && command.sector < superblock.GetJournalTableSector();
   });
   const auto renamed =
       world_.Start(process_, second_.Rename(root_, source, target, RenameMode::kReplace));

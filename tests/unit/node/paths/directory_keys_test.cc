@@ -1,6 +1,7 @@
 // The acquisition and the recall of directory keys.
 #include "support/directory_key_fixture.h"
 #include "support/run_with_waiter.h"
+#include "tools/eviction/eviction.h"
 
 namespace diskbound {
 namespace {
@@ -9,6 +10,8 @@ using namespace std::chrono_literals;
 
 class DirectoryKeysTest : public DirectoryKeyFixture {
  protected:
+  DirectoryKeysTest() : DirectoryKeyFixture({.uses_read_leases = true}) {}
+
   // Lets `first_` try to acquire keys while `predicate` holds a command of a chmod by `changer`.
   void CheckChmodDuringAcquisition(Filesystem& changer,
                                    std::function<bool(const LunCommand&)> predicate) {
@@ -52,8 +55,8 @@ TEST_P(DirectoryKeysTest, EveryCoveredChangeRecallsTheKey) {
       inner_ = Run(first_.Lookup(root_, inner_name_)).value().id;
       ASSERT_NO_FATAL_FAILURE(CacheInner());
       ASSERT_OK(Run(change(*node)));
-      EXPECT_TRUE(FindCachedEntry(outer_name_));
-      EXPECT_FALSE(FindCachedEntry(inner_name_));
+      EXPECT_TRUE(IsEntryCached(outer_name_));
+      EXPECT_FALSE(IsEntryCached(inner_name_));
     }
   }
 }
@@ -97,7 +100,7 @@ TEST_P(DirectoryKeysTest, LookupFromBeforeTheAcquisitionDoesNotNameTheKey) {
   world_.RunFor(200ms);
   ASSERT_OK(lookup->value());
   ASSERT_NO_FATAL_FAILURE(CachePath({MakeName("renamed")}));
-  EXPECT_FALSE(FindCachedEntry(outer_name_));
+  EXPECT_FALSE(IsEntryCached(outer_name_));
 }
 
 TEST_P(DirectoryKeysTest, FalsePositiveInTheKeyTableOnlyDelaysAChange) {
@@ -134,8 +137,8 @@ TEST_P(DirectoryKeysTest, RemovalOfATreeTakesFewRecalls) {
   ASSERT_OK(Run(second_.RemoveDirectory(root_, entries[1])));
   ASSERT_OK(Run(second_.RemoveDirectory(root_, entries[2])));
   ASSERT_OK(Run(SendLookup(outer_name_)));
-  EXPECT_TRUE(FindCachedEntry(outer_name_));
-  EXPECT_FALSE(FindCachedEntry(entries.back()));
+  EXPECT_TRUE(IsEntryCached(outer_name_));
+  EXPECT_FALSE(IsEntryCached(entries.back()));
 }
 
 TEST_P(DirectoryKeysTest, KeysOfEverNewDirectoriesCostFewWritesPerPublish) {
@@ -175,13 +178,78 @@ TEST_P(DirectoryKeysTest, CreateOfATemporaryNameAcquiresTheKeyAtALimitedRate) {
     world_.RunFor(10ms);
     if (index == 0) {
       ASSERT_OK(Run(SendLookup(entry)));
-      EXPECT_TRUE(FindCachedEntry(entry));
+      EXPECT_TRUE(IsEntryCached(entry));
     }
   }
   EXPECT_LE(write_count, 33 + (world_.Now() - start_time) / 250ms);
   EXPECT_LT(write_count, kDirectoryCount / 2);
 }
 
+TEST_P(DirectoryKeysTest, CachedEntryBypassesNoPermissionCheck) {
+  ASSERT_OK(Run(ChangeAttributes(second_, outer_, {.mode = 0770, .gid = user_.gid})));
+  ASSERT_NO_FATAL_FAILURE(CacheInner());
+  EXPECT_EQ(RunForErrno(first_.Lookup({.uid = 5, .gid = 5}, inner_name_)), EACCES);
+}
+
+class DirectoryKeysWithoutLeaseTest : public DirectoryKeyFixture {
+ protected:
+  // Evicts `first_`, which has the keys of outer/inner, and runs `change`. Then starts `call`
+  // before a heartbeat can tell `first_` of the eviction, and returns its errno value.
+  int CallAfterEviction(Task<Status> change, Task<Result<Attributes>> call) {
+    WalkRepeatedly({outer_name_, inner_name_});
+    StallFirst();
+    EXPECT_THAT(Run(EvictNode(process_, tool_device_, "first")), Succeeds());
+    EXPECT_THAT(Run(std::move(change)), Succeeds());
+    InterceptFirst([](const LunCommand& command, CommandPlan& plan) {
+      plan.is_held = command.priority == Priority::kHeartbeat;
+    });
+    const auto result = world_.Start(process_, std::move(call));
+    world_.RunFor(20ms);
+    Heal();
+    return result->value() ? 0 : result->value().error().code;
+  }
+
+  SimulatedDevice tool_device_{lun_, process_, "operator"};
+};
+
+TEST_P(DirectoryKeysWithoutLeaseTest, EvictedNodeFindsNoOldName) {
+  EXPECT_EQ(CallAfterEviction(RenameOuter(second_), SendLookup(outer_name_)), ENOENT);
+}
+
+TEST_P(DirectoryKeysWithoutLeaseTest, EvictedNodeUsesNoOldPermissions) {
+  const EntryName entry = {inner_, "file"};
+  EXPECT_EQ(CallAfterEviction(ChangeAttributes(second_, inner_, {.mode = 0755}),
+                              first_.MakeNode(user_, entry, S_IFREG | 0644)),
+            EACCES);
+  EXPECT_EQ(RunForErrno(second_.Lookup(root_, entry)), ENOENT);
+}
+
+TEST_P(DirectoryKeysWithoutLeaseTest, LookupReturnsTheCurrentOwner) {
+  const InodeId file = WriteDurably(first_, "file", "data");
+  for (const auto& [entry, id] : {std::pair(outer_name_, outer_), {MakeName("file"), file}}) {
+    ASSERT_OK(Run(SendLookup(entry)));
+    ASSERT_OK(Run(ChangeAttributes(second_, id, {.uid = 5})));
+    EXPECT_EQ(Run(SendLookup(entry)).value().uid, 5);
+  }
+}
+
+TEST_P(DirectoryKeysWithoutLeaseTest, CreateDoesNotCommitAfterAChmodThatForbidsIt) {
+  const EntryName entry = {inner_, "late"};
+  InterceptFirst([this](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.kind == Command::Kind::kCompareAndWrite &&
+                   command.sector == inner_.GetAddress(kRootBucketIndex).sector;
+  });
+  const auto create = world_.Start(process_, first_.MakeNode(user_, entry, S_IFREG | 0644));
+  world_.RunFor(200ms);
+  ASSERT_OK(Run(ChangeAttributes(second_, inner_, {.mode = 0755})));
+  ASSERT_FALSE(create->has_value());
+  ReleaseCommands();
+  ASSERT_TRUE(world_.RunUntil([&] { return create->has_value(); }, 1s));
+  EXPECT_TRUE(HasErrorCode(create->value(), EACCES));
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, DirectoryKeysWithoutLeaseTest, testing::Bool(),
+                         GetFencingModeName);
 INSTANTIATE_TEST_SUITE_P(Fencing, DirectoryKeysTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

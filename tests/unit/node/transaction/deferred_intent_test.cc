@@ -109,12 +109,13 @@ class DeferredIntentTest : public FencingModeTest {
   CommandPlan plan_;
 };
 
-TEST_P(DeferredIntentTest, PublishSwapsOneLeafAndNoInode) {
+TEST_P(DeferredIntentTest, PublishSwapsOneLeafAndItsInodeOnlyForTheChangeTime) {
   const InodeId id = WriteFile(temporary);
+  EXPECT_EQ(swap_counts[RecordType::kInode], 0);
   ASSERT_EQ(Rename(temporary, target), 0);
   world.RunFor(4s);
   EXPECT_EQ(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
-  EXPECT_EQ(swap_counts[RecordType::kInode], 0);
+  EXPECT_EQ(swap_counts[RecordType::kInode], 1);
   EXPECT_EQ(LookUp(1, target), id);
   EXPECT_EQ(LookUp(1, temporary), InodeId());
   EXPECT_EQ(GetAttributesOnPeer(id).size, 5000);
@@ -126,7 +127,7 @@ TEST_P(DeferredIntentTest, ReplacementAlsoSwapsOnlyTheReplacedInode) {
   const InodeId id = WriteFile(temporary);
   ASSERT_EQ(Rename(temporary, target), 0);
   EXPECT_EQ(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
-  EXPECT_EQ(swap_counts[RecordType::kInode], 1);
+  EXPECT_EQ(swap_counts[RecordType::kInode], 2);
   EXPECT_EQ(LookUp(1, target), id);
 }
 

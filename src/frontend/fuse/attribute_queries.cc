@@ -1,0 +1,130 @@
+// GETATTR. With the option "default_permissions", the kernel also sends it before each permission
+// check, so for every directory of a path.
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include "frontend/fuse/dispatch.h"
+#include "frontend/fuse/replies.h"
+
+namespace diskbound {
+namespace {
+
+bool IsDirectoryNodeId(const MountState& mount, fuse_ino_t node_id) {
+  return node_id == FUSE_ROOT_ID || mount.node_ids.FindDirectory(node_id);
+}
+
+// Returns the attributes for a reply that must not fail with `error`, or that error.
+Task<Result<Attributes>> SubstituteAttributes(Request& request, fuse_ino_t node_id, Error error) {
+  MountState& mount = request.GetMount();
+  const Attributes* const previous = mount.node_ids.FindAttributes(node_id);
+  const Result<Attributes> failure = tl::unexpected(std::move(error));
+  if (previous != nullptr && HasErrorCode(failure, ESTALE)) {
+    // The kernel uses a FIFO or a working directory without a handle that prevents its reclamation.
+    Attributes attributes = *previous;
+    attributes.link_count = 0;
+    co_return attributes;
+  }
+  if (IsDamage(failure) && IsDirectoryNodeId(mount, node_id)) {
+    // A directory's times have a sector of their own. The current time hides no change.
+    CO_ASSIGN_OR_RETURN(Attributes attributes,
+                        co_await mount.filesystem.GetPermissions(request.GetInode(node_id)));
+    attributes.modification_time = attributes.change_time = mount.runtime.GetWallTime();
+    co_return attributes;
+  }
+  co_return failure;
+}
+
+// Whether `call` uses attributes only for permission checks. The last three numbers
+// are those of stat64(2) and its variants in a 32-bit program.
+bool ChecksOnlyPermissions(const SystemCall& call) {
+#ifdef SYS_stat
+  if (call.IsAnyOf({SYS_stat, SYS_lstat})) {
+    return false;
+  }
+#endif
+  return call.GetPathArguments() &&
+         !call.IsAnyOf({SYS_fstat, SYS_newfstatat, SYS_statx, SYS_llistxattr, SYS_flistxattr,
+                        SYS_removexattr});
+}
+
+// Waits for no writer of a file, and does not observe a directory's times, which would make both
+// this request and the directory's next change write them.
+Task<Result<Attributes>> QueryPermissions(MountState& mount, KernelInode inode) {
+  CO_ASSIGN_OR_RETURN(Attributes attributes, co_await mount.filesystem.GetPermissions(inode.id));
+  co_await mount.kernel_cache.WaitForLookupSize(inode.id);
+  attributes.size = mount.kernel_cache.GetLookupSize(inode, attributes.size);
+  co_return attributes;
+}
+
+// This is the only request of chdir(2) for its directory, and the last before a use of "..".
+Task<Status> UpdateDirectoryPath(Request& request, const SystemCall& call, fuse_ino_t node_id,
+                                 InodeId parent) {
+  MountState& mount = request.GetMount();
+  const pid_t thread_id = request.GetThreadId();
+  if (call.IsAnyOf({SYS_chdir, SYS_fchdir})) {
+    CO_RETURN_IF_ERROR(co_await mount.directory_paths.PrepareDirectoryChange(thread_id, node_id));
+  } else if (!call.GetPathArguments()) {
+    mount.directory_paths.RecordUnknownCall(node_id);
+  }
+  if (parent != request.GetInode(mount.node_ids.GetParent(node_id))) {
+    CO_RETURN_IF_ERROR(co_await mount.directory_paths.CorrectParent(thread_id, call, node_id));
+  }
+  co_return Status();
+}
+
+Task<Result<Attributes>> QueryAttributes(Request& request, fuse_ino_t node_id, bool is_seek) {
+  MountState& mount = request.GetMount();
+  const pid_t thread_id = request.GetThreadId();
+  const KernelInode inode = request.GetKernelInode(node_id);
+  SystemCall call;
+  // The checks of execve(2) that follow its OPEN hold a lock for which an inspection would wait.
+  if (mount.has_default_permissions && !is_seek &&
+      (IsDirectoryNodeId(mount, node_id) || mount.lookups.FollowsLookup(thread_id))) {
+    call = co_await ReadSystemCall(mount.workers, thread_id);
+  }
+  Result<Attributes> attributes = co_await (
+      ChecksOnlyPermissions(call) ? QueryPermissions(mount, inode)
+                                  : mount.kernel_cache.GetAttributes(inode, thread_id, is_seek));
+  if (!attributes) {
+    attributes = co_await SubstituteAttributes(request, node_id, attributes.error());
+  }
+  if (HasErrorCode(attributes, ESTALE) && !is_seek) {
+    mount.repeated_calls.RecordRepetition(thread_id);
+  }
+  if (attributes && attributes->link_count > 0 && mount.node_ids.FindDirectory(node_id)) {
+    CO_RETURN_IF_ERROR(co_await UpdateDirectoryPath(request, call, node_id, attributes->parent));
+  }
+  co_return attributes;
+}
+
+Task<Status> GetAttributes(Request& request, fuse_ino_t node_id, fuse_file_info file) {
+  MountState& mount = request.GetMount();
+  const std::pair create_key = {request.GetThreadId(), request.GetInode(node_id)};
+  std::optional<Attributes> created;
+  if (const Attributes* const found = mount.unchecked_creates.Find(create_key)) {
+    created = *found;
+    mount.unchecked_creates.Erase(create_key);
+  }
+  co_await mount.repeated_calls.FinishDeferredWait(request.GetThreadId());
+  co_await mount.link_counts.WaitForDecrement(request.GetInode(node_id));
+  Result<Attributes> attributes =
+      co_await QueryAttributes(request, node_id, /*is_seek=*/file.fh != 0);
+  if (!attributes && created) {
+    // An error would fail an open(2) that has created its file.
+    attributes = *created;
+    attributes->size =
+        mount.kernel_cache.GetLookupSize(request.GetKernelInode(node_id), created->size);
+  }
+  CO_RETURN_IF_ERROR(attributes);
+  attributes->link_count = mount.link_counts.GetReplyLinkCount(*attributes);
+  ReplyWithAttributes(request, node_id, *attributes);
+  co_return Status();
+}
+
+}  // namespace
+
+void AddAttributeQueries(fuse_lowlevel_ops& operations) {
+  operations.getattr = Dispatch<GetAttributes>;
+}
+
+}  // namespace diskbound

@@ -264,25 +264,30 @@ Task<Result<bool>> OrphanPinner::EmptyLists(SlotIndex slot) {
 }
 
 Task<Result<bool>> OrphanPinner::EmptyList(SlotIndex slot, uint32_t index) {
-  // A new owner of the slot continues the work.
-  while (slot == membership_.GetSlotIndex() ||
-         membership_.GetTable()[slot].value.state != SlotState::kLive) {
-    CO_ASSIGN_OR_RETURN(
-        const std::vector<InodeBlock> inodes,
-        co_await ReadPinList(runner_, GetPinListAddress(superblock_, slot, index), kMaxUnpinCount));
-    if (inodes.empty()) {
-      break;
+  bool is_done = false;
+  bool is_queued = false;
+  const auto may_unpin = [&](std::span<const InodeBlock> inodes) -> Task<Result<bool>> {
+    is_done = inodes.empty();
+    if (!is_done && slot != membership_.GetSlotIndex()) {
+      // A new owner of the slot continues the work, and `inodes` may be its unnamed files.
+      CO_ASSIGN_OR_RETURN(const SlotEntry entry, co_await ReadSlot(runner_.GetVolume(), slot));
+      is_done = IsLive(entry);
+    }
+    if (is_done) {
+      co_return false;
     }
     CountBranch("orphans.abandoned_list_emptied");
     is_unpinning_ = true;
-    if (std::ranges::any_of(inodes,
-                            [&](InodeBlock inode) { return queue_.ContainsOrphan(inode); })) {
-      awaits_reclaimer_ = true;
-      co_return false;
-    }
-    CO_RETURN_IF_ERROR(co_await UnpinOrphans(runner_, queue_, inodes));
+    is_queued =
+        std::ranges::any_of(inodes, [&](InodeBlock inode) { return queue_.ContainsOrphan(inode); });
+    co_return !is_queued;
+  };
+  while (!is_done && !is_queued) {
+    CO_RETURN_IF_ERROR(co_await UnpinListPrefix(
+        runner_, queue_, GetPinListAddress(superblock_, slot, index), may_unpin));
   }
-  co_return true;
+  awaits_reclaimer_ = awaits_reclaimer_ || !is_done;
+  co_return is_done;
 }
 
 }  // namespace diskbound

@@ -81,6 +81,31 @@ class PinListEditor {
     return {};
   }
 
+  // Moves the inode to the allocation log if it is in any list.
+  Status UnpinOrphan(InodeBlock inode) {
+    if (const std::optional<PinLinks> links = GetLinks(GetFirstSector(inode.block))) {
+      CountBranch("orphans.unpinned");
+      RETURN_IF_ERROR(RemoveElement(inode.block, *links));
+      transaction_.GetAllocationLog().orphans.push_back(inode);
+    }
+    return {};
+  }
+
+  // Returns up to kMaxUnpinCount elements from the front, and loads them and their neighbors.
+  Task<Result<std::vector<InodeBlock>>> LoadPrefix(SectorNumber list_sector) {
+    std::vector<InodeBlock> inodes;
+    CO_RETURN_IF_ERROR(co_await LoadRecords({list_sector}));
+    for (SectorNumber sector = list_sector;;) {
+      CO_ASSIGN_OR_RETURN(const BlockNumber block, GetNextBlock(sector));
+      sector = GetFirstSector(block);
+      CO_RETURN_IF_ERROR(co_await LoadRecords({sector}));
+      if (block == kNoBlock || inodes.size() == kMaxUnpinCount) {
+        co_return inodes;
+      }
+      inodes.push_back({block});
+    }
+  }
+
  private:
   static tl::unexpected<Error> MakeLinkError(SectorNumber sector) {
     return MakeError(ErrorKind::kCorruption, "a pin list is broken at sector {}", sector);
@@ -155,24 +180,6 @@ Task<bool> AreAllPinListsUnreadable(TransactionRunner& runner, SlotIndex slot) {
       GetPinListAddress(runner.GetVolume().GetSuperblock(), slot, 0), kPinListCount);
   co_return versions ? std::ranges::all_of(*versions, &RecordVersion::is_unreadable)
                      : IsDamage(versions);
-}
-
-Task<Result<std::vector<InodeBlock>>> ReadPinList(TransactionRunner& runner, RecordAddress address,
-                                                  size_t max_count) {
-  std::vector<InodeBlock> inodes;
-  CO_RETURN_IF_ERROR(co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
-    PinListEditor editor(runner, transaction);
-    inodes.clear();
-    CO_RETURN_IF_ERROR(co_await editor.LoadRecords({address.sector}));
-    CO_ASSIGN_OR_RETURN(BlockNumber block, editor.GetNextBlock(address.sector));
-    while (block != kNoBlock && inodes.size() < max_count) {
-      inodes.push_back({block});
-      CO_RETURN_IF_ERROR(co_await editor.LoadRecords({GetFirstSector(block)}));
-      CO_ASSIGN_OR_RETURN(block, editor.GetNextBlock(GetFirstSector(block)));
-    }
-    co_return Status();
-  }));
-  co_return inodes;
 }
 
 Task<Result<std::vector<PinOutcome>>> PinOrphans(TransactionRunner& runner, RecordAddress address,
@@ -259,11 +266,24 @@ Task<Status> UnpinOrphans(TransactionRunner& runner, OrphanQueueWriter& queue,
     }
     CO_RETURN_IF_ERROR(co_await editor.LoadRecords(std::move(neighbors)));
     for (const InodeBlock& inode : inodes) {
-      if (const std::optional<PinLinks> links = editor.GetLinks(GetFirstSector(inode.block))) {
-        CountBranch("orphans.unpinned");
-        CO_RETURN_IF_ERROR(editor.RemoveElement(inode.block, *links));
-        transaction.GetAllocationLog().orphans.push_back(inode);
-      }
+      CO_RETURN_IF_ERROR(editor.UnpinOrphan(inode));
+    }
+    co_return co_await queue.PrepareCommit(transaction);
+  });
+}
+
+Task<Status> UnpinListPrefix(TransactionRunner& runner, OrphanQueueWriter& queue,
+                             RecordAddress address, UnpinPredicate may_unpin) {
+  co_return co_await runner.Run([&](Transaction& transaction) -> Task<Status> {
+    PinListEditor editor(runner, transaction);
+    CO_ASSIGN_OR_RETURN(const std::vector<InodeBlock> inodes,
+                        co_await editor.LoadPrefix(address.sector));
+    CO_ASSIGN_OR_RETURN(const bool is_allowed, co_await may_unpin(inodes));
+    if (!is_allowed) {
+      co_return Status();
+    }
+    for (const InodeBlock& inode : inodes) {
+      CO_RETURN_IF_ERROR(editor.UnpinOrphan(inode));
     }
     co_return co_await queue.PrepareCommit(transaction);
   });

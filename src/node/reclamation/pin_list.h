@@ -16,10 +16,6 @@ Task<Result<PinListSet>> FindUsedPinLists(TransactionRunner& runner, SlotIndex s
 // The lists of a slot can share one physical sector.
 Task<bool> AreAllPinListsUnreadable(TransactionRunner& runner, SlotIndex slot);
 
-// Returns up to `max_count` elements from the front of the list at `address`.
-Task<Result<std::vector<InodeBlock>>> ReadPinList(TransactionRunner& runner, RecordAddress address,
-                                                  size_t max_count);
-
 enum class PinOutcome : uint8_t {
   kPinned,
   // The queue record no longer lists the orphan.
@@ -45,8 +41,15 @@ Task<Status> RemoveFromPinList(TransactionRunner& runner, Transaction& transacti
 inline constexpr size_t kMaxUnpinCount = Journal::kMaxOrphanCount * 2 / 3;
 
 // Moves those of at most kMaxUnpinCount `inodes` that are in any list to this node's allocation
-// log. That is safe at any time, because they then wait for a grace period like new orphans.
+// log. They then wait for a grace period like new orphans, and can no longer get a link.
 Task<Status> UnpinOrphans(TransactionRunner& runner, OrphanQueueWriter& queue,
                           std::span<const InodeBlock> inodes);
+
+using UnpinPredicate = absl::FunctionRef<Task<Result<bool>>(std::span<const InodeBlock>)>;
+
+// Like UnpinOrphans, for the first elements of the list at `address`. Each attempt passes them to
+// `may_unpin` after reading them, even if there are none.
+Task<Status> UnpinListPrefix(TransactionRunner& runner, OrphanQueueWriter& queue,
+                             RecordAddress address, UnpinPredicate may_unpin);
 
 }  // namespace diskbound

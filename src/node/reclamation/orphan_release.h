@@ -6,9 +6,11 @@
 
 namespace diskbound {
 
-// Returns whether an orphan must stay in its queue. Called after the transaction has read the
-// inode.
-using OrphanFilter = std::function<Task<Result<bool>>(InodeId, const Inode&)>;
+// Which blocks of an orphan must not be freed yet. With any, it stays in its queue.
+enum class Retention : uint8_t { kNone, kInodeBlock, kAll };
+
+// Called after the transaction has read the inode.
+using OrphanFilter = std::function<Task<Result<Retention>>(InodeId, const Inode&)>;
 
 struct ReleaseResult {
   // How many orphans at the front are now gone from the queue or in `retained_inodes`. If none, the

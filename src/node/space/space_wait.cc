@@ -1,6 +1,7 @@
 #include "node/space/space_wait.h"
 
 #include "base/coverage.h"
+#include "node/space/late_bodies.h"
 #include "node/space/orphan_scan.h"
 
 namespace diskbound {
@@ -69,19 +70,41 @@ Task<Result<bool>> SpaceWait::HasOwnerlessFrees(const SpaceSummary& summary) {
   }
   CO_ASSIGN_OR_RETURN(const absl::flat_hash_set<BlockNumber> open_files,
                       co_await membership_.ReadOpenFiles());
+  const size_t retained_count = retained_orphans_.size();
   for (const auto& [slot, orphan_count] : summary.ownerless_queues) {
     CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> orphans,
                         co_await ReadOrphanQueue(runner_, slot));
     // The node that freed the missing orphans may not have reported its usage or cleared the
     // region's hint yet. It lowers the slot's count afterwards.
-    if (orphans.size() < orphan_count ||
-        std::ranges::any_of(orphans, [&](const QueuedOrphan& orphan) {
-          return !open_files.contains(orphan.inode.block);
-        })) {
+    if (orphans.size() < orphan_count) {
       co_return true;
     }
+    for (const QueuedOrphan& orphan : orphans) {
+      if (open_files.contains(orphan.inode.block)) {
+        continue;
+      }
+      CO_ASSIGN_OR_RETURN(const bool is_retained, co_await IsRetained(orphan.inode));
+      if (!is_retained) {
+        co_return true;
+      }
+      // The node that freed its other blocks needs a grace period to report its usage.
+      if (retained_orphans_.insert(orphan.inode).second) {
+        grace_period_.reset();
+      }
+    }
   }
-  co_return false;
+  co_return retained_orphans_.size() > retained_count;
+}
+
+Task<Result<bool>> SpaceWait::IsRetained(InodeBlock orphan) {
+  const Result<RecordVersionPointer> version =
+      co_await runner_.GetReader().ReadAnyAllocation(GetFirstSector(orphan.block));
+  if (IsDamage(version)) {
+    co_return true;
+  }
+  CO_RETURN_IF_ERROR(version);
+  const std::optional<Inode> inode = DecodeBody<Inode>((*version)->body);
+  co_return inode && AwaitsQuarantineEnd(membership_.GetTable(), *inode);
 }
 
 }  // namespace diskbound

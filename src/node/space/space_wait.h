@@ -32,8 +32,10 @@ class SpaceWait {
   // Whether nothing has been freed since the last poll, by reads of the last heartbeat interval.
   // The search between the two can take any time.
   Task<Result<bool>> IsStillFull();
-  // Whether an ownerless queue has a file that no node has open, or a free that `summary` lacks.
+  // Whether an ownerless queue has an orphan that can be freed, or a free that `summary` lacks.
   Task<Result<bool>> HasOwnerlessFrees(const SpaceSummary& summary);
+  // Whether damage or a quarantine keeps every block of `orphan` from being freed.
+  Task<Result<bool>> IsRetained(InodeBlock orphan);
 
   TransactionRunner& runner_;
   Membership& membership_;
@@ -42,6 +44,8 @@ class SpaceWait {
   std::optional<GracePeriod> grace_period_;
   // SpaceSummary::ownerless_queues from before the start of `grace_period_`.
   std::map<SlotIndex, uint32_t> ownerless_queues_;
+  // The orphans for which IsRetained has held before the start of `grace_period_`.
+  std::set<InodeBlock> retained_orphans_;
   int64_t used_block_count_ = 0;
   bool is_final_ = false;
 };

@@ -169,6 +169,11 @@ Task<Result<bool>> PoolGrower::GrowWithoutUnusedRecord(bool trusts_hints) {
     co_return false;
   }
   std::ranges::sort(groups, std::greater(), &GroupSearch::Candidate::free_block_count);
+  // Other writers keep some records in use, so a demand can rely on only half of them.
+  if (groups.front().free_block_count * runner_.GetVolume().GetSuperblock().pool_record_count / 2 <
+      reservations_.GetShortfall() + reservations_.GetUnreservedCount()) {
+    ++fragmented_search_count_;
+  }
   const Duration timeout = runner_.GetVolume().GetSuperblock().GetHeartbeatInterval();
   for (Backoff backoff(runner_.GetVolume());
        records_.GetUnusedRecordCount() == 0 && reservations_.GetShortfall() > 0;) {

@@ -48,6 +48,8 @@ class PoolGrower {
   [[nodiscard]] uint64_t GetDamagedBlockCount(const SpaceSummary& summary) const;
   // How often GrowPool has found free blocks that an idle pool has no record for.
   [[nodiscard]] uint64_t GetPoolLimitCount() const { return pool_limit_count_; }
+  // How often GrowPool has found only groups so small that a busy pool may never hold the demand.
+  [[nodiscard]] uint64_t GetFragmentedSearchCount() const { return fragmented_search_count_; }
 
  private:
   [[nodiscard]] uint64_t GetRefillSize() const;
@@ -76,6 +78,7 @@ class PoolGrower {
   GroupSearch search_;
   RegionSearch region_search_;
   uint64_t pool_limit_count_ = 0;
+  uint64_t fragmented_search_count_ = 0;
 };
 
 }  // namespace diskbound

@@ -200,6 +200,37 @@ TEST_P(FragmentedWriteTest, OverwritesOfEverySizeComplete) {
   }
 }
 
+using FragmentedBusyPoolTest = FragmentedWriteTest;
+
+TEST_P(FragmentedBusyPoolTest, WritesCompleteBesideContinuousAppends) {
+  const FileHandle log = OpenFile("log").handle;
+  const auto write_beside_appends = [&](FileHandle handle, const Bytes& data) -> Task<Status> {
+    bool is_written = false;
+    const auto append_lines = [&]() -> Task<Status> {
+      const Bytes line = GenerateBytes(5);
+      while (!is_written) {
+        CO_RETURN_IF_ERROR(co_await filesystem.Write(caller, log, std::nullopt, line));
+        co_await process.Sleep(std::chrono::microseconds(200));
+      }
+      co_return Status();
+    };
+    const auto write_data = [&]() -> Task<Status> {
+      const Status status = co_await filesystem.Write(caller, handle, 0, data);
+      is_written = true;
+      co_return status;
+    };
+    const auto [append_status, write_status] = co_await WhenBoth(append_lines(), write_data());
+    co_return append_status ? write_status : append_status;
+  };
+  for (const size_t size : {kMaxTransferSize, kMaxTransferSize * 5 / 8}) {
+    const Bytes data = GenerateBytes(size);
+    ASSERT_OK(Run(write_beside_appends(OpenFile(std::to_string(size)).handle, data)));
+    EXPECT_TRUE(ReadFile(std::to_string(size)) == data);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Geometries, FragmentedBusyPoolTest,
+                         testing::Values(Fragmentation{64, 186, 1}, Fragmentation{64, 186, 3}));
 INSTANTIATE_TEST_SUITE_P(Geometries, FragmentedWriteTest,
                          testing::Values(Fragmentation{64, 186, 1}, Fragmentation{64, 186, 3},
                                          Fragmentation{2, 186, 1}, Fragmentation{2, 4, 1},

@@ -80,7 +80,14 @@ Task<Status> WriteAttachedList(Session& session, Transaction& transaction, Inode
   if (previous.block == kNoBlock) {
     co_return Status();
   }
-  co_return co_await FreeMetadataBlock(session, transaction, previous.block, free_method);
+  // A list of locks may have come from the lock reserve, which is in the bitmap.
+  if (field == &Inode::file_locks || free_method == FreeMethod::kGarbageInode) {
+    co_return co_await FreeMetadataBlock(session, transaction, previous.block, free_method);
+  }
+  GroupMasks freed;
+  CO_RETURN_IF_ERROR(AddBlocks(superblock, previous.block, 1, freed));
+  Allocator::FreeOrReuseBlocks(transaction, std::move(freed));
+  co_return Status();
 }
 
 }  // namespace diskbound

@@ -251,7 +251,8 @@ Task<Status> TreeUpdate::AddTo(Transaction& transaction, Inode& inode) {
     CO_RETURN_IF_ERROR(
         co_await AddGarbageInode(session_, transaction, garbage_, ReserveAccess::kVolumeReserve));
   }
-  co_return co_await FreeUsedBlocks(session_.GetRunner(), transaction, freed_);
+  Allocator::FreeOrReuseBlocks(transaction, freed_);
+  co_return Status();
 }
 
 void TreeUpdate::Abandon() {

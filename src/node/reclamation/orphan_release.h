@@ -3,6 +3,7 @@
 
 #include "format/inode_records.h"
 #include "node/reclamation/orphan_queue.h"
+#include "node/space/allocator.h"
 
 namespace diskbound {
 
@@ -40,7 +41,7 @@ class ReleaseBatchPolicy {
 // this node's, `last_owner` is its incarnation when `orphans` were read. After a change of owner
 // the call frees nothing and counts the orphans as gone. `must_retain` may be empty. With
 // `is_paced` the transaction is smaller and slower, so that it delays other commands less.
-Task<Result<ReleaseResult>> ReleaseOrphans(TransactionRunner& runner,
+Task<Result<ReleaseResult>> ReleaseOrphans(TransactionRunner& runner, Allocator& allocator,
                                            std::span<const QueuedOrphan> orphans,
                                            std::optional<Incarnation> last_owner,
                                            OrphanFilter must_retain,

@@ -317,12 +317,7 @@ Task<Result<uint64_t>> AllocationPool::TryGrow(std::vector<GroupSearch::Candidat
     CO_RETURN_IF_ERROR(co_await records_.WriteEdits(transaction, std::move(edits)));
     transaction.OnEnd([this, additions, groups](Transaction::AttemptResult result) {
       if (result == Transaction::AttemptResult::kCommitted) {
-        ++grow_count_;
-        for (const auto& [group, blocks] : additions) {
-          segments_[group].free |= blocks;
-          segments_[group].grow_number = grow_count_;
-          free_count_ += blocks.count();
-        }
+        AddFreeBlocks(additions);
         for (const GroupSearch::Candidate& candidate : groups) {
           if (candidate.is_for_large_files && additions.contains(candidate.group)) {
             segments_.at(candidate.group).is_for_large_files = candidate.group != small_file_group_;
@@ -333,6 +328,40 @@ Task<Result<uint64_t>> AllocationPool::TryGrow(std::vector<GroupSearch::Candidat
     co_return Status();
   }));
   co_return CountBlocks(additions);
+}
+
+void AllocationPool::AddReleasedBlocks(Transaction& transaction, GroupMasks& released,
+                                       uint64_t max_count, Edits& edits) {
+  GroupMasks additions;
+  for (auto& [group, blocks] : released) {
+    if (max_count == 0 || records_.IsInDamagedRecord(group)) {
+      continue;
+    }
+    BlockMask& pool_blocks = records_.EditBlocks(edits, group);
+    // A block can be consumed and freed again before this node learns of its own commit.
+    const BlockMask taken = SelectBits(blocks & ~pool_blocks, max_count);
+    if (taken.any() && (pool_blocks.any() || records_.GetUnusedRecordCount(edits) > 0)) {
+      additions[group] = taken;
+      pool_blocks |= taken;
+      blocks &= ~taken;
+      max_count -= taken.count();
+    }
+  }
+  std::erase_if(released, [](const auto& entry) { return entry.second.none(); });
+  transaction.OnEnd([this, additions](Transaction::AttemptResult result) {
+    if (result == Transaction::AttemptResult::kCommitted) {
+      AddFreeBlocks(additions);
+    }
+  });
+}
+
+void AllocationPool::AddFreeBlocks(const GroupMasks& additions) {
+  ++grow_count_;
+  for (const auto& [group, blocks] : additions) {
+    segments_[group].free |= blocks;
+    segments_[group].grow_number = grow_count_;
+    free_count_ += blocks.count();
+  }
 }
 
 Task<Result<bool>> AllocationPool::EvictGroup(uint64_t max_block_count) {

@@ -33,6 +33,10 @@ class AllocationPool {
   // with `uses_volume_reserve` does that include the groups' part of the volume reserve.
   Task<Result<uint64_t>> Grow(const std::vector<GroupSearch::Candidate>& groups,
                               uint64_t block_count, bool uses_volume_reserve = false);
+  // Moves up to `max_count` blocks from `released`, which `transaction` removes from their owner,
+  // to `edits`. They become free in the pool at the commit.
+  void AddReleasedBlocks(Transaction& transaction, GroupMasks& released, uint64_t max_count,
+                         PoolRecords::Edits& edits);
   // Frees up to `block_count` free blocks, from the groups that hold the fewest.
   Task<Status> Shrink(uint64_t block_count);
   // Frees the smallest group that has no taken block and at most `max_block_count` free ones, which
@@ -63,6 +67,7 @@ class AllocationPool {
   uint64_t SelectLargeFileGroup(BlockNumber large_file);
   [[nodiscard]] bool IsUsable(uint64_t group, const Segment& segment) const;
   void EraseSegmentIfEmpty(uint64_t group);
+  void AddFreeBlocks(const GroupMasks& additions);
   // Each adds up to `max_count` blocks of `candidate` to `edits` and `additions`.
   Task<Status> AddFromBitmap(Transaction& transaction, GroupSearch::Candidate candidate,
                              uint64_t max_count, bool uses_volume_reserve, Edits& edits,

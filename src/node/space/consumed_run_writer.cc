@@ -35,7 +35,7 @@ Task<Status> ConsumedRunWriter::PrepareCommit(Transaction& transaction) {
 }
 
 Task<Status> ConsumedRunWriter::ConsumeInRecords(Transaction& transaction,
-                                                 bool may_use_allocation_log) {
+                                                 bool may_use_allocation_log, PoolEdit edit_pool) {
   std::vector<BlockRun>& allocation_log_runs = transaction.GetAllocationLog().consumed_runs;
   const std::vector<BlockRun> runs = std::exchange(allocation_log_runs, {});
   PoolRecords::Edits edits = co_await records_.BeginEdits(transaction);
@@ -49,6 +49,9 @@ Task<Status> ConsumedRunWriter::ConsumeInRecords(Transaction& transaction,
     } else {
       records_.RemoveConsumedRuns({&run, 1}, edits);
     }
+  }
+  if (edit_pool) {
+    edit_pool(edits);
   }
   co_return co_await records_.WriteEdits(transaction, std::move(edits));
 }

@@ -9,6 +9,9 @@ namespace diskbound {
 // pool records if the log has no room.
 class ConsumedRunWriter {
  public:
+  // Adds further changes to those that a transaction makes to the pool records.
+  using PoolEdit = std::function<void(PoolRecords::Edits&)>;
+
   ConsumedRunWriter(TransactionRunner& runner, PoolRecords& records)
       : runner_(runner), records_(records) {}
 
@@ -17,7 +20,7 @@ class ConsumedRunWriter {
   Task<Status> PrepareCommit(Transaction& transaction);
   // Like PrepareCommit, but always writes the pool records. With `may_use_allocation_log`, the runs
   // of damaged records go to the allocation log while that has room.
-  Task<Status> ConsumeInRecords(Transaction& transaction, bool may_use_allocation_log);
+  Task<Status> ConsumeInRecords(Transaction& transaction, bool may_use_allocation_log, PoolEdit edit_pool = nullptr);
 
  private:
   [[nodiscard]] bool HasAllocationLogRoom(size_t count) const;

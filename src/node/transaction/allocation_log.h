@@ -2,6 +2,7 @@
 #pragma once
 
 #include "format/node_records.h"
+#include "format/space_records.h"
 #include "format/superblock.h"
 
 namespace diskbound {
@@ -15,6 +16,8 @@ struct AllocationLogChange {
   // Entries of the allocation log that the transaction moves into the slot's area.
   std::vector<BlockRun> checkpointed_runs;
   std::vector<InodeBlock> checkpointed_orphans;
+  // The blocks of Allocator::FreeOrReuseBlocks, until Allocator::PrepareCommit.
+  GroupMasks released_blocks;
 };
 
 // The checkpointed entries of `change` must be in `journal`.

@@ -95,6 +95,17 @@ Incarnation FindUnlistedOwner(Session& session, SlotIndex index, uint32_t row) {
   return (slot.unlisted_key_rows >> row & 1) != 0 ? slot.incarnation : kNoIncarnation;
 }
 
+// Whether the journal of `owner`, which had the slot `index`, is known to be closed.
+Task<Result<bool>> HasOwnerEnded(Session& session, SlotIndex index, Incarnation owner) {
+  const Result<bool> is_closed = co_await session.GetReader().IsJournalClosed(owner);
+  if (!IsDamage(is_closed)) {
+    co_return is_closed;
+  }
+  CO_ASSIGN_OR_RETURN(const SlotEntry slot, co_await ReadSlot(session.GetVolume(), index));
+  co_return slot.value.incarnation != owner || slot.value.state == SlotState::kFree ||
+      slot.value.state == SlotState::kQuarantined;
+}
+
 Task<Status> FindHoldersInRun(Session& session, Key key, KeyRowRun run,
                               std::vector<PeerHolder>& holders) {
   Volume& volume = session.GetVolume();
@@ -106,7 +117,7 @@ Task<Status> FindHoldersInRun(Session& session, Key key, KeyRowRun run,
     if (unlisted_owner != kNoIncarnation) {
       // After that journal's end, the slot may have an owner that the table does not show yet.
       CO_ASSIGN_OR_RETURN(const bool is_closed,
-                          co_await session.GetReader().IsJournalClosed(unlisted_owner));
+                          co_await HasOwnerEnded(session, holder.slot, unlisted_owner));
       holder.is_unlisted = !is_closed;
     }
     if (holder.is_unlisted) {

@@ -35,6 +35,14 @@ TEST_P(UnusableKeySectorTest, RecallAwaitsASlowHolderWhoseKeyListIsReadOnly) {
   ExpectSizePush(second_, 2);
 }
 
+TEST_P(UnusableKeySectorTest, RecallReachesAnUnlistedHolderWhoseJournalIsUnreadable) {
+  RefuseSector(GetFirstKeyAddress());
+  ASSERT_OK(Run(first_.Open(root_, file_, O_RDONLY)));
+  const Slot slot = GetView().ReadRecord<Slot>(Superblock::GetSlotAddress(FindFirstSlot())).value();
+  RefuseSector(first_.GetSuperblock().GetJournalAddress(slot.incarnation));
+  ExpectSizePush(second_, 2);
+}
+
 TEST_P(UnusableKeySectorTest, OpenWaitsUntilEveryPeerHasReadTheSlotTable) {
   const RecordAddress address = GetFirstKeyAddress();
   lun_.SetInterceptor([=](const LunCommand& command, CommandPlan& plan) {

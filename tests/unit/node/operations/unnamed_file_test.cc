@@ -1,3 +1,4 @@
+#include "base/concurrency.h"
 #include "unit/node/operations/publish_support.h"
 
 namespace diskbound {
@@ -52,6 +53,23 @@ TEST_P(UnnamedFileTest, WritesNothingBeforeItsLinkAndThenUsesOneTransaction) {
   StallFirst();
   EXPECT_EQ(ReadOnPeer(MakeName("tile")), data_);
   EXPECT_EQ(Run(second_.GetAttributes(file.attributes.id)).value().mode, S_IFREG | 0600);
+}
+
+TEST_P(UnnamedFileTest, WriteDoesNotQueueBehindTheStoresOfOtherFiles) {
+  constexpr size_t kFileCount = 500;
+  std::vector<Task<Result<OpenedFile>>> creates;
+  while (creates.size() < kFileCount) {
+    creates.push_back(first_.CreateUnnamed(root_, MakeName("").directory, 0644, O_WRONLY));
+  }
+  ASSERT_THAT(Run(WhenAll(std::move(creates))), testing::Each(Succeeds()));
+  StartCounting();
+  while (write_count_ == 0) {
+    world_.RunFor(std::chrono::milliseconds(1));
+  }
+  Store(CreateUnnamed({}));
+  EXPECT_LT(write_count_, kFileCount / 10);
+  world_.RunFor(kLeasePeriod);
+  EXPECT_GT(write_count_, kFileCount);
 }
 
 TEST_P(UnnamedFileTest, FailedLinkCanBeRepeated) {

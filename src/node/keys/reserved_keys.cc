@@ -9,9 +9,9 @@ uint64_t ReservedKeys::TakeAllocationId(Volume& volume) {
     volume.GetTasks().Spawn(ExpireBatch(volume));
   }
   if (taken_count_ == batch_.size()) {
-    // In the same row, one write replaces the old batch by the new one.
-    const uint64_t row =
-        batch_.empty() ? runtime.GenerateRandom(kKeyRowCount) : batch_.front()->GetRow();
+    // With many files in one row, a reader's list would become a Bloom filter that matches others.
+    const uint64_t row = batch_.empty() ? runtime.GenerateRandom(kKeyRowCount)
+                                        : (batch_.front()->GetRow() + 1) % kKeyRowCount;
     batch_.clear();
     taken_count_ = 0;
     while (batch_.size() < kBatchSize) {

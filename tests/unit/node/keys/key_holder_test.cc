@@ -76,6 +76,14 @@ TEST_P(KeyTableTest, ReadWritePublishesShareOneCommand) {
   EXPECT_EQ(key_command_counts_[kRead] + key_command_counts_[kWrite], 0);
 }
 
+TEST_P(KeyTableTest, FilesOfABusyCreatorAreSpreadOverTheRows) {
+  std::map<uint32_t, size_t> file_counts;
+  for (size_t index = 0; index < 4 * ReservedKeys::kBatchSize; ++index) {
+    const Key key = {WriteDurably(first_, std::to_string(index), ""), KeyKind::kSize};
+    ASSERT_LE(++file_counts[key.GetRow()], ReservedKeys::kBatchSize);
+  }
+}
+
 TEST_P(KeyTableTest, PollingFollowsTheKeys) {
   const SectorNumber sector = GetFirstRequestAddress().sector;
   size_t poll_count = 0;

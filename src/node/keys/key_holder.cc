@@ -36,9 +36,10 @@ Task<Result<KeyReference>> KeyHolder::Acquire(Session& session, Key key) {
   if (session.IsRevoked()) {
     co_return MakeError(ErrorKind::kRevoked);
   }
-  // Files must stay readable while a full thin pool refuses every change. These two kinds of key
-  // cache no contents, and RestoreKey refreshes the size until it has stored the key.
-  if (HasErrorCode(status, ENOSPC) && (key.kind == KeyKind::kSize || key.kind == KeyKind::kOpen)) {
+  // Files must stay readable while a full thin pool refuses every change. These kinds of key cache
+  // no contents, and RestoreKey refreshes the size or the path until it has stored the key.
+  if (HasErrorCode(status, ENOSPC) &&
+      (key.kind == KeyKind::kSize || key.kind == KeyKind::kOpen || key.kind == KeyKind::kPath)) {
     if (is_new) {
       session.GetChannel().GetTasks().Spawn(RestoreKey(state, key));
     }

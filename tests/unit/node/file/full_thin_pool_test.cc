@@ -80,11 +80,40 @@ TEST_P(FullThinPoolTest, QueriesSucceedIfOverwritesAreRefusedToo) {
     plan.refusal_status = IoStatus::kNoSpace;
   });
   EXPECT_EQ(RunForErrno(first_.GetAttributes(first_.GetSuperblock().GetRootInode())), 0);
+  EXPECT_EQ(RunForErrno(first_.AcquirePathKey(first_.GetSuperblock().GetRootInode())), 0);
   EXPECT_EQ(ReadText(first_, "other"), "contents");
   AddSpace();
   ExpectDataIntact();
 }
 
+using ThinJournalTableTest = NodePairTest;
+
+TEST_P(ThinJournalTableTest, NodeRejoinsAndUnmountsWithoutNewBlocks) {
+  WriteDurably(second_, "file", "contents");
+  const Superblock& superblock = first_.GetSuperblock();
+  const SectorNumber end_sector =
+      superblock.GetJournalAddress(superblock.GetEndIncarnation()).sector;
+  const auto refuse_allocation = [&](const LunCommand& command, CommandPlan& plan) {
+    if (command.kind != Command::Kind::kRead &&
+        command.sector >= superblock.GetJournalTableSector() && command.sector < end_sector) {
+      Bytes block(kBlockSize);
+      lun_.GetStore().Read(GetFirstSector(GetContainingBlock(command.sector)), block);
+      plan.is_refused = block == Bytes(kBlockSize);
+      plan.refusal_status = IoStatus::kNoSpace;
+    }
+  };
+  for (size_t count = 0; count < 2 * kSectorsPerBlock; ++count) {
+    StallFirst();
+    world_.RunFor(kLeasePeriod * 3 / 2);
+    lun_.Heal();
+    InterceptFirst(refuse_allocation);
+    world_.RunFor(kLeasePeriod);
+    ASSERT_EQ(ReadText(first_, "file"), "contents");
+  }
+  ASSERT_OK(Run(first_.Unmount()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, ThinJournalTableTest, testing::Bool(), GetFencingModeName);
 INSTANTIATE_TEST_SUITE_P(Fencing, FullThinPoolTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "base/limits.h"
 #include "node/api/shared_range.h"
 #include "node/file/extent_cache.h"
+#include "node/file/read_limiter.h"
 #include "node/volume/immutable_block.h"
 
 namespace diskbound {
@@ -27,6 +28,7 @@ class DataReader {
   explicit DataReader(Volume& volume) : volume_(volume) {}
 
   ExtentCache& GetCache() { return loads_; }
+  ReadLimiter& GetLimiter() { return limiter_; }
 
   Task<Result<std::shared_ptr<const ExtentNode>>> ReadNode(const Extent& pointer);
   void CacheNode(const Extent& pointer, ExtentNode node);
@@ -65,6 +67,7 @@ class DataReader {
   Volume& volume_;
   BoundedCache<Key, std::shared_ptr<const ExtentNode>> nodes_{kExtentNodeCacheSize};
   ExtentCache loads_;
+  ReadLimiter limiter_{volume_.GetRuntime()};
   BufferPool<kMaxExtentSize, kDefaultDataCacheBytes / kMaxExtentSize> full_extent_buffers_;
 };
 

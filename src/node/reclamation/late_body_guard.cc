@@ -21,7 +21,8 @@ Retention LateBodyGuard::GetRetention(InodeBlock orphan, const Inode& inode) {
 
 bool LateBodyGuard::IsQuarantined(InodeBlock orphan) const {
   const auto found = quarantined_creators_.find(orphan);
-  return found != quarantined_creators_.end() && FindUndrainedSlot(membership_.GetTable(), found->second) != nullptr;
+  return found != quarantined_creators_.end() &&
+         FindUndrainedSlot(membership_.GetTable(), found->second) != nullptr;
 }
 
 }  // namespace diskbound

@@ -20,7 +20,8 @@ class ConsumedRunWriter {
   Task<Status> PrepareCommit(Transaction& transaction);
   // Like PrepareCommit, but always writes the pool records. With `may_use_allocation_log`, the runs
   // of damaged records go to the allocation log while that has room.
-  Task<Status> ConsumeInRecords(Transaction& transaction, bool may_use_allocation_log, PoolEdit edit_pool = nullptr);
+  Task<Status> ConsumeInRecords(Transaction& transaction, bool may_use_allocation_log,
+                                PoolEdit edit_pool = nullptr);
 
  private:
   [[nodiscard]] bool HasAllocationLogRoom(size_t count) const;

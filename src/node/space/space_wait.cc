@@ -104,7 +104,7 @@ Task<Result<bool>> SpaceWait::IsRetained(InodeBlock orphan) {
   }
   CO_RETURN_IF_ERROR(version);
   const std::optional<Inode> inode = DecodeBody<Inode>((*version)->body);
-  co_return inode && AwaitsQuarantineEnd(membership_.GetTable(), *inode);
+  co_return inode&& AwaitsQuarantineEnd(membership_.GetTable(), *inode);
 }
 
 }  // namespace diskbound

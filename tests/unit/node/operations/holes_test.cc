@@ -3,7 +3,8 @@
 namespace diskbound {
 namespace {
 
-// The file has data in [0, kRangeSize) and a hole up to 2 * kRangeSize. Less than kRangeSize is free.
+// The file has data in [0, kRangeSize) and a hole up to 2 * kRangeSize. Less than kRangeSize is
+// free.
 class AllocateSpaceTest : public SimulatedVolumeTest {
  protected:
   static constexpr uint64_t kRangeSize = 5 * kMaxTransferSize;

@@ -66,7 +66,8 @@ TEST_P(UnnamedFileTest, WriteDoesNotQueueBehindTheStoresOfOtherFiles) {
   while (write_count_ == 0) {
     world_.RunFor(std::chrono::milliseconds(1));
   }
-  Store(CreateUnnamed({}));
+  world_.RunFor(std::chrono::milliseconds(20));
+  ASSERT_OK(Run(first_.Allocate(root_, CreateUnnamed({}).handle, {.size = 1})));
   EXPECT_LT(write_count_, kFileCount / 10);
   world_.RunFor(kLeasePeriod);
   EXPECT_GT(write_count_, kFileCount);

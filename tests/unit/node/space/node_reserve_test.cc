@@ -27,14 +27,20 @@ class NodeReserveTest : public NodePairTest {
     const FileHandle filler = OpenAndAppend(second_, "filler", "").handle;
     FillVolume(filler, kMaxTransferSize);
     const uint64_t initial_count = FillVolume(filler, kBlockSize);
+    const uint64_t inode_count = Run(first_.GetSpaceStatistics()).value().inode_count;
     for (const InodeId id : files) {
       ASSERT_EQ(change_file(id), 0);
+      do {
+        world_.RunFor(std::chrono::milliseconds(10));
+      } while (Run(first_.GetSpaceStatistics()).value().inode_count > inode_count);
+      world_.RunFor(std::chrono::milliseconds(5));
       ASSERT_GE(FillVolume(filler, kBlockSize) + kNodeReserveSize, initial_count);
     }
   }
 
   int SetExtendedAttribute(InodeId id, size_t size) {
-    return RunForErrno(first_.SetExtendedAttribute(root_, id, "user.name", std::string(size, 'x'), 0));
+    return RunForErrno(
+        first_.SetExtendedAttribute(root_, id, "user.name", std::string(size, 'x'), 0));
   }
   int TruncateFile(InodeId id, uint64_t size) {
     return RunForErrno(first_.SetAttributes(root_, id, {.size = size}));

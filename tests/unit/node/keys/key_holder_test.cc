@@ -72,7 +72,8 @@ TEST_P(KeyTableTest, ReadWritePublishesShareOneCommand) {
                                 RenameMode::kReplace)));
     world_.RunFor(100ms);
   }
-  EXPECT_EQ(key_command_counts_[kCompareAndWrite], 2);
+  // One stores each batch, and one removes the first.
+  EXPECT_EQ(key_command_counts_[kCompareAndWrite], 3);
   EXPECT_EQ(key_command_counts_[kRead] + key_command_counts_[kWrite], 0);
 }
 

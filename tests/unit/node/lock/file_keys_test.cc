@@ -39,13 +39,17 @@ class FileKeysTest : public KeyFixture {
         GetView().ReadRecord<Slot>(Superblock::GetSlotAddress(FindFirstSlot())).value();
     return first_.GetSuperblock().GetJournalAddress(slot.incarnation);
   }
-  void WaitUntilClosed(RecordAddress journal) {
+  // Returns the last page expiry time of `first_`, which has none once it knows that it is fenced.
+  Instant WaitUntilClosed(RecordAddress journal) {
+    Instant expiry_time = Instant::max();
     const Instant deadline = world_.Now() + 3 * kLeasePeriod;
     while (!GetView().ReadRecord<Journal>(journal).value_or(Journal()).is_closed &&
            world_.Now() < deadline) {
       world_.RunFor(1ms);
+      expiry_time = first_.GetPageExpiryTime().value_or(expiry_time);
     }
     EXPECT_LT(world_.Now(), deadline);
+    return expiry_time;
   }
   FileHandle AppendOnSecond(int flags = O_WRONLY) {
     const FileHandle handle = OpenFile(second_, flags);
@@ -407,8 +411,8 @@ TEST_P(FileKeysTest, BackupHeartbeatWithoutANewReportDoesNotExtendPages) {
     world_.RunFor(1ms);
   }
   lun_.ReleaseHeldCommands();
-  WaitUntilClosed(journal);
-  EXPECT_LT(first_.GetPageExpiryTime().value_or(Instant::max()), process_.Now());
+  const Instant expiry_time = WaitUntilClosed(journal);
+  EXPECT_LT(expiry_time, process_.Now());
   Heal();
 }
 

@@ -1,0 +1,21 @@
+# Bug 502: a full thin pool fails some queries
+
+**Found by** independent model testers (reports `namespace`, `space` and `review`).
+
+**Symptom.** On an array that refuses overwrites too, `chdir` gave `ENOSPC`. So do a listing, and `stat` and `open` of
+`NAME`, while a peer has a new `NAME.tmp`. `stat` of a file with a peer's unsynced writes times out.
+
+**Cause.** `chdir` stores a path key. The other calls must abort the peer's intent, or need its commit.
+
+**Fix.** A refused path key is stored later, like a size key. The other calls still fail.
+
+**Why the rest is open.** The reports proposed to use the previous value of a pending intent. Compare an idle owner with
+one whose rename has returned `EIO` while its commit is delayed. No write succeeds, so the LUN holds the same bytes in
+both cases. In the second, the commit can land once the pool has space, after a reader has seen the old name, although a
+look after `EIO` must be final. Only a write excludes that, so a reader can give either an error or a possibly wrong
+answer.
+
+**Test.** `FullThinPoolTest.QueriesSucceedIfOverwritesAreRefusedToo`, and the expected failure in
+`bug_502_full_thin_pool.py`.
+
+**Cost.** None.

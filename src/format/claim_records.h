@@ -5,8 +5,8 @@
 
 namespace diskbound {
 
-// A slot uses the record at its index modulo kClaimRecordCount. Records are created on first use,
-// and a sector that holds none has no claims.
+// A slot uses the record at its index. Higher slots take those of the slots that are not live, in
+// order, and share records if there are too few. A sector that holds no record has no claims.
 inline constexpr SectorNumber kClaimTableSector(136);
 inline constexpr uint32_t kClaimRecordCount = 120;
 

@@ -2,7 +2,6 @@
 
 #include "base/concurrency.h"
 #include "base/coverage.h"
-#include "base/peer_wait.h"
 #include "node/keys/background_recall.h"
 
 namespace diskbound {
@@ -23,25 +22,25 @@ Task<Status> DirectoryChange::Run(TransactionBody body) {
   const auto attempt = [&](Transaction& transaction) -> Task<Status> {
     held_directories_.clear();
     if (Status status = co_await body(transaction); !status) {
-      held_directories_.clear();
+      recalls_.tasks.clear();
       co_return status;
     }
     co_return held_directories_.empty() ? Status() : MakeError(ErrorKind::kUnavailable);
   };
-  for (Backoff backoff(session_.GetVolume(), /*max_factor=*/1);;) {
-    const Status status = co_await session_.Run(attempt);
-    if (held_directories_.empty() || !HasErrorKind(status, ErrorKind::kUnavailable)) {
-      co_return status;
-    }
-    CO_RETURN_IF_ERROR(co_await backoff.Wait());
-    CO_RETURN_IF_ERROR(co_await WaitForPeer(RecallHeldDirectories()));
+  co_return co_await session_.RunWithRecalls(attempt, Visibility::kVisible, recalls_);
+}
+
+void DirectoryChange::ScheduleRecall(InodeId id) {
+  if (held_directories_.empty()) {
+    recalls_.tasks.push_back(RecallHeldDirectories());
   }
+  held_directories_.insert(id);
 }
 
 void DirectoryChange::AddDirectory(Transaction& transaction, InodeId id) {
   // This check only saves the intents and their rollback.
   if (keys_.HasKey(id)) {
-    held_directories_.insert(id);
+    ScheduleRecall(id);
   }
   transaction.AddCommitCheck(CheckNoHolders(id));
 }
@@ -54,7 +53,7 @@ Task<Status> DirectoryChange::CheckNoHolders(InodeId id) {
     }
   }
   CountBranch("directory_key.change_rolled_back");
-  held_directories_.insert(id);
+  ScheduleRecall(id);
   co_return MakeError(ErrorKind::kUnavailable);
 }
 

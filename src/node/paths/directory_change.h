@@ -20,10 +20,13 @@ class DirectoryChange {
   Task<Status> CheckNoHolders(InodeId id);
   // Returns whether every peer that is listed for `id` has served a recall within a short time.
   Task<Result<bool>> HaveListedPeersReleased(InodeId id);
+  void ScheduleRecall(InodeId id);
   Task<Status> RecallHeldDirectories();
 
   DirectoryKeys& keys_;
   Session& session_;
+  // Shared with the recalls of contents keys, because a call can be deferred for only one wait.
+  PendingRecalls recalls_;
   // Of the latest attempt.
   std::set<InodeId> held_directories_;
   std::set<InodeId> recalled_directories_;

@@ -1,5 +1,7 @@
 #include "node/transaction/claim_table.h"
 
+#include <ranges>
+
 #include "base/coverage.h"
 
 namespace diskbound {
@@ -32,7 +34,20 @@ Task<> ClaimTable::Run(WriteChannel& channel, SlotView slots) {
 
 uint32_t ClaimTable::GetRecordIndex() const {
   CHECK(slots_);
-  return slots_->own_index.GetValue() % kClaimRecordCount;
+  const uint32_t own_index = slots_->own_index.GetValue();
+  if (own_index < kClaimRecordCount) {
+    return own_index;
+  }
+  const auto is_live = [&](uint32_t index) {
+    return slots_->get_slot(SlotIndex(index)).state == SlotState::kLive;
+  };
+  auto rank = std::ranges::count_if(std::views::iota(kClaimRecordCount, own_index), is_live);
+  for (uint32_t index = 0; index < kClaimRecordCount; ++index) {
+    if (!is_live(index) && rank-- == 0) {
+      return index;
+    }
+  }
+  return own_index % kClaimRecordCount;
 }
 
 ClaimTable::OwnClaim& ClaimTable::EditClaim(ClaimKey key) {
@@ -45,7 +60,7 @@ ClaimTable::OwnClaim& ClaimTable::EditClaim(ClaimKey key) {
   changed_.NotifyAll();
   if (channel_ != nullptr && !channel_->IsRevoked() &&
       std::exchange(writer_channel_, channel_) != channel_) {
-    channel_->GetTasks().Spawn(RunRecordWriter(*channel_, {kClaimTableSector + GetRecordIndex()}));
+    channel_->GetTasks().Spawn(RunRecordWriter(*channel_));
   }
   return claim->second;
 }
@@ -97,7 +112,7 @@ std::vector<Claim> ClaimTable::CollectClaims() {
   return claims;
 }
 
-Task<> ClaimTable::RunRecordWriter(WriteChannel& channel, RecordAddress address) {
+Task<> ClaimTable::RunRecordWriter(WriteChannel& channel) {
   Runtime& runtime = volume_.GetRuntime();
   // The delay lets one command withdraw an operation's claims and add those of the next.
   while (co_await channel.Sleep(volume_.GetLatency() / 16)) {
@@ -114,6 +129,7 @@ Task<> ClaimTable::RunRecordWriter(WriteChannel& channel, RecordAddress address)
       }
     }
     write_time_ = runtime.Now();
+    const RecordAddress address = {kClaimTableSector + GetRecordIndex()};
     // The next incarnation's RunRecordWriter may change `record_` during the command.
     StoredRecord<ClaimList> record = record_;
     const Result<bool> is_swapped = co_await channel.Replace(

@@ -84,7 +84,7 @@ class ClaimTable {
   // Removes the claims that have ended, and returns the oldest others.
   std::vector<Claim> CollectClaims();
   // Keeps this node's record at `address` current for as long as it has claims.
-  Task<> RunRecordWriter(WriteChannel& channel, RecordAddress address);
+  Task<> RunRecordWriter(WriteChannel& channel);
 
   Volume& volume_;
   PeerClaims peers_;

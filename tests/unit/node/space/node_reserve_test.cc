@@ -27,14 +27,12 @@ class NodeReserveTest : public NodePairTest {
     const FileHandle filler = OpenAndAppend(second_, "filler", "").handle;
     FillVolume(filler, kMaxTransferSize);
     const uint64_t initial_count = FillVolume(filler, kBlockSize);
-    const uint64_t inode_count = Run(first_.GetSpaceStatistics()).value().inode_count;
+    world_.Start(process_, RetryWrites(filler));
     for (const InodeId id : files) {
       ASSERT_EQ(change_file(id), 0);
-      do {
-        world_.RunFor(std::chrono::milliseconds(10));
-      } while (Run(first_.GetSpaceStatistics()).value().inode_count > inode_count);
-      world_.RunFor(std::chrono::milliseconds(5));
-      ASSERT_GE(FillVolume(filler, kBlockSize) + kNodeReserveSize, initial_count);
+      world_.RunFor(kLeasePeriod / 10);
+      ASSERT_GE(Run(second_.GetSpaceStatistics()).value().free_block_count + kNodeReserveSize,
+                initial_count);
     }
   }
 
@@ -47,6 +45,12 @@ class NodeReserveTest : public NodePairTest {
   }
 
  private:
+  Task<> RetryWrites(FileHandle handle) {
+    for (const std::string data(kBlockSize, '\0');;) {
+      std::ignore = co_await Append(second_, handle, data);
+    }
+  }
+
   // Returns the free block count afterwards.
   uint64_t FillVolume(FileHandle handle, size_t write_size) {
     while (Run(Append(second_, handle, std::string(write_size, '\0')))) {

@@ -7,3 +7,5 @@
   `sync` sends the same request and discards the error, so the node inspects the caller before it counts a report.
 - **Test.** `tests/regression/bug_117_syncfs_after_loss.py`. It omits `sync`, which would wait for every mount of the host.
 - **Cost.** `syncfs` also fails once for a loss that `fsync` has reported, as on Linux.
+- **Remainder.** A tester of the fix let another process consume the one report. `LossReports` now also reports a loss to
+  each process that had started before its first report.

@@ -9,3 +9,5 @@
 - **Test.** `tests/regression/bug_210_unlock_of_lost_lock.py`. The simulator's checker no longer takes a successful unlock as
   proof of an intact handle.
 - **Cost.** A program learns of a lost lock from I/O, a change or `close`, and no longer from the unlock.
+- **Remainder.** A tester of the fix opened a second connection while the first still had its lost read lock, which SQLite
+  shares without a call. Such a process now cannot read the file through any descriptor until it unlocks or closes.

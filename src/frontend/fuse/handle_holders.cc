@@ -3,29 +3,10 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "frontend/fuse/process_descriptors.h"
-
 namespace diskbound {
 namespace {
 
 constexpr Duration kPreviousMountPollInterval = std::chrono::milliseconds(200);
-
-// Returns a process that has a locked file of `mount` open, or 0. Tries `candidate_id` first.
-pid_t FindPreviousLockHolder(const PreviousMount& mount, pid_t candidate_id) {
-  const auto is_holder = [&](pid_t id) { return mount.HasLockHolder(id).value_or(false); };
-  if (is_holder(candidate_id)) {
-    return candidate_id;
-  }
-  // The second pass finds the children of holders that have exited during the first.
-  for (int pass = 0; pass < 2; ++pass) {
-    for (const pid_t process_id : ListProcesses()) {
-      if (is_holder(process_id)) {
-        return process_id;
-      }
-    }
-  }
-  return 0;
-}
 
 }  // namespace
 
@@ -41,7 +22,7 @@ Task<> HandleHolders::WatchPreviousMounts() {
   for (; HasPreviousMounts(); previous_mounts_.pop_back()) {
     for (pid_t holder_id = 0;;) {
       std::function<pid_t()> find_holder =
-          std::bind_front(FindPreviousLockHolder, previous_mounts_.back(), holder_id);
+          std::bind_front(&PreviousMount::FindHolder, previous_mounts_.back(), holder_id);
       holder_id =
           (co_await inspector_.RunFunction(std::move(find_holder), Duration::max())).value();
       if (holder_id == 0) {
@@ -68,6 +49,7 @@ Task<HandleHolders::LockDependencies> HandleHolders::InspectOpener(pid_t thread_
 
 void HandleHolders::RecordOpen(KernelInode inode, FileHandle handle, pid_t thread_id, int flags) {
   users_[{inode.id, handle}] = {.opener = thread_id, .locker = thread_id};
+  std::ignore = UpdateRegistry(inode.id, handle);
   if ((flags & O_ACCMODE) == O_RDWR) {
     mappable_handles_[{inode.id, handle}] = {.node_id = inode.node_id};
   }
@@ -85,11 +67,21 @@ void HandleHolders::RecordLockRequest(InodeId file, FileHandle handle, pid_t thr
 }
 
 Status HandleHolders::UpdateRegistry(InodeId file, FileHandle handle) {
-  if (filesystem_.HasLock(handle)) {
-    return registry_->AddLock(handle, file.block.GetValue());
+  auto entry = users_.lower_bound({file, 0});
+  if (!registry_->HasEntry(entry->first.second) && !filesystem_.HasLock(handle)) {
+    return {};
   }
-  registry_->RemoveLock(handle);
+  for (; entry != users_.end() && entry->first.first == file; ++entry) {
+    const auto& [key, users] = *entry;
+    RETURN_IF_ERROR(
+        registry_->SetEntry(key.second, {file.block.GetValue(), users.opener, users.locker,
+                                         filesystem_.HasLock(key.second) ? 1U : 0U}));
+  }
   return {};
+}
+
+void HandleHolders::RecordRangeLock(InodeId file, FileHandle handle, bool may_have_range_lock) {
+  users_.at({file, handle}).may_have_range_lock = may_have_range_lock;
 }
 
 Task<> HandleHolders::RecordCloseAfterFailure(InodeId file, FileHandle handle, pid_t thread_id) {
@@ -101,7 +93,7 @@ Task<> HandleHolders::RecordCloseAfterFailure(InodeId file, FileHandle handle, p
 void HandleHolders::RecordRelease(InodeId file, FileHandle handle) {
   users_.erase({file, handle});
   mappable_handles_.erase({file, handle});
-  registry_->RemoveLock(handle);
+  registry_->RemoveEntry(handle);
 }
 
 LostLockSet HandleHolders::ListLostLocks() const {
@@ -155,6 +147,25 @@ Task<LostLockSet> HandleHolders::FindLostLocks(pid_t thread_id) {
 
 Task<bool> HandleHolders::HasLostLock(pid_t thread_id) {
   co_return !(co_await FindLostLocks(thread_id)).empty();
+}
+
+Task<Status> HandleHolders::CheckReader(InodeId file, pid_t thread_id) {
+  LostLockSet range_locks;
+  for (const auto& [handle, locked_file] : filesystem_.GetLostLocks()) {
+    if (const auto entry = users_.find({file, handle});
+        entry != users_.end() && entry->second.may_have_range_lock) {
+      range_locks.insert(handle);
+    }
+  }
+  if (!range_locks.empty()) {
+    for (const FileHandle lock : co_await FindLostLocks(thread_id)) {
+      if (range_locks.contains(lock)) {
+        co_return MakeError(ErrorKind::kDataLoss, "the reader of inode {} has lost its fcntl lock",
+                            file.block);
+      }
+    }
+  }
+  co_return Status();
 }
 
 bool HandleHolders::HasDependency(KernelInode inode, std::optional<bool> value) const {

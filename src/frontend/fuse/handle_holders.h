@@ -3,7 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "frontend/fuse/lost_lock_inspection.h"
+#include "frontend/fuse/lock_registry.h"
 #include "frontend/fuse/worker_pool.h"
 #include "node/cache/kernel_cache.h"
 
@@ -30,6 +30,8 @@ class HandleHolders {
   void RecordOpen(KernelInode inode, FileHandle handle, pid_t thread_id, int flags);
   void SetDependencies(InodeId file, FileHandle handle, const LockDependencies& dependencies);
   void RecordLockRequest(InodeId file, FileHandle handle, pid_t thread_id);
+  // Records whether the process of `handle` may believe that it has an fcntl lock.
+  void RecordRangeLock(InodeId file, FileHandle handle, bool may_have_range_lock);
   // Follows each change of the locks of `handle`. After an error, it must not gain a lock.
   Status UpdateRegistry(InodeId file, FileHandle handle);
   Task<> RecordCloseAfterFailure(InodeId file, FileHandle handle, pid_t thread_id);
@@ -37,6 +39,8 @@ class HandleHolders {
 
   // Implements Credentials::has_lost_lock. Reads /proc on another thread, because that can block.
   Task<bool> HasLostLock(pid_t thread_id);
+  // Fails if the thread may rely on a lost fcntl lock of `file`, which covers all its descriptors.
+  Task<Status> CheckReader(InodeId file, pid_t thread_id);
 
   // Whether InspectMappers must precede the reply to a page read.
   [[nodiscard]] bool HasUninspectedMappers(KernelInode inode) const;

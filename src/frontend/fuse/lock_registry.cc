@@ -8,7 +8,6 @@
 #include <cstring>
 
 #include "base/text_file.h"
-#include "frontend/fuse/process_descriptors.h"
 
 namespace diskbound {
 namespace {
@@ -23,25 +22,28 @@ bool IsOwnRegularFile(const std::filesystem::path& path) {
          attributes.st_uid == geteuid();
 }
 
-std::set<uint64_t> ReadInodeNumbers(const std::filesystem::path& path) {
+std::vector<InspectedHandle> ReadHandlesOfLockedFiles(const std::filesystem::path& path) {
   const std::string contents = ReadTextFile(path).value_or("");
-  std::set<uint64_t> inode_numbers;
-  uint64_t entry = 0;
+  std::vector<InspectedHandle> handles;
+  std::set<uint64_t> locked_files;
+  LockRegistry::Entry entry;
   for (size_t offset = 0; offset + sizeof(entry) <= contents.size(); offset += sizeof(entry)) {
     std::memcpy(&entry, &contents[offset], sizeof(entry));
-    inode_numbers.insert(entry);
+    handles.push_back({entry.inode_number,
+                       entry.has_lock != 0,
+                       {entry.opener, entry.locker},
+                       kPreviousMountHandle});
+    if (entry.has_lock != 0) {
+      locked_files.insert(entry.inode_number);
+    }
   }
-  inode_numbers.erase(0);
-  return inode_numbers;
+  std::erase_if(handles, [&](const InspectedHandle& handle) {
+    return !locked_files.contains(handle.inode_number);
+  });
+  return handles;
 }
 
 }  // namespace
-
-Result<bool> PreviousMount::HasLockHolder(pid_t process_id) const {
-  ASSIGN_OR_RETURN(const std::vector<ProcessDescriptor> descriptors,
-                   ListDescriptors(process_id, device, inode_numbers));
-  return !descriptors.empty() && IsOwnRegularFile(registry_path);
-}
 
 LockRegistry::LockRegistry(uint64_t volume_key, std::string_view node_name, std::string device)
     : node_hash_(fmt::format(
@@ -51,7 +53,7 @@ LockRegistry::LockRegistry(uint64_t volume_key, std::string_view node_name, std:
 LockRegistry::~LockRegistry() {
   if (descriptor_ >= 0) {
     close(descriptor_);
-    if (entry_indexes_.empty()) {
+    if (std::ranges::count(entries_, 1, &Entry::has_lock) == 0) {
       unlink(path_.c_str());
     }
   }
@@ -70,43 +72,44 @@ std::vector<PreviousMount> LockRegistry::LoadPreviousMounts() const {
     if (parts[2] == device_) {
       unlink(path.c_str());
     } else if (parts[1] == node_hash_) {
-      mounts.push_back({path, parts[2], ReadInodeNumbers(path)});
+      mounts.push_back({path, parts[2], ReadHandlesOfLockedFiles(path)});
     }
   }
   return mounts;
 }
 
-Status LockRegistry::WriteEntry(size_t index, uint64_t inode_number) {
+Status LockRegistry::WriteEntry(size_t index, const Entry& entry) {
   if (descriptor_ < 0) {
     path_ =
         fmt::format("{}/{}.{}.{}.XXXXXX", kRegistryDirectory, kRegistryPrefix, node_hash_, device_);
     descriptor_ = mkostemp(path_.data(), O_CLOEXEC);
   }
-  if (descriptor_ < 0 || pwrite(descriptor_, &inode_number, sizeof(inode_number),
-                                static_cast<off_t>(index * sizeof(inode_number))) < 0) {
+  if (descriptor_ < 0 ||
+      pwrite(descriptor_, &entry, sizeof(entry), static_cast<off_t>(index * sizeof(entry))) < 0) {
     return MakeSystemError("write", path_);
   }
+  entries_[index] = entry;
   return {};
 }
 
-Status LockRegistry::AddLock(FileHandle handle, uint64_t inode_number) {
-  if (entry_indexes_.contains(handle)) {
-    return {};
+Status LockRegistry::SetEntry(FileHandle handle, const Entry& entry) {
+  if (!HasEntry(handle)) {
+    if (free_indexes_.empty()) {
+      free_indexes_.push_back(entries_.size());
+      entries_.emplace_back();
+    }
+    entry_indexes_[handle] = free_indexes_.back();
+    free_indexes_.pop_back();
   }
-  if (free_indexes_.empty()) {
-    free_indexes_.push_back(entry_indexes_.size());
-  }
-  RETURN_IF_ERROR(WriteEntry(free_indexes_.back(), inode_number));
-  entry_indexes_[handle] = free_indexes_.back();
-  free_indexes_.pop_back();
-  return {};
+  const size_t index = entry_indexes_[handle];
+  return entries_[index] == entry ? Status() : WriteEntry(index, entry);
 }
 
-void LockRegistry::RemoveLock(FileHandle handle) {
-  if (const auto entry = entry_indexes_.extract(handle)) {
-    // The entry's page exists, so this needs no space.
-    std::ignore = WriteEntry(entry.mapped(), 0);
-    free_indexes_.push_back(entry.mapped());
+void LockRegistry::RemoveEntry(FileHandle handle) {
+  if (const auto index = entry_indexes_.extract(handle)) {
+    // An entry that has been written needs no more space.
+    std::ignore = WriteEntry(index.mapped(), {});
+    free_indexes_.push_back(index.mapped());
   }
 }
 

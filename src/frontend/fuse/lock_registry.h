@@ -3,29 +3,26 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <filesystem>
-#include <set>
-#include <vector>
-
-#include "node/api/types.h"
+#include "frontend/fuse/lost_lock_inspection.h"
 
 namespace diskbound {
-
-// A mount of this node that has ended while files were locked.
-struct PreviousMount {
-  // Whether the process has a descriptor of one of those files on that mount.
-  [[nodiscard]] Result<bool> HasLockHolder(pid_t process_id) const;
-
-  std::filesystem::path registry_path;
-  std::string device;
-  std::set<uint64_t> inode_numbers;
-};
 
 // The processes that hold locks outlive a node, and reach its next mount by path. The kernel does
 // not know their locks, and a peer removes them from the volume. So the list is a file in /dev/shm,
 // which like those processes lasts until the host restarts.
 class LockRegistry {
  public:
+  // A handle of a file that has been locked. Those without a lock explain other descriptors.
+  struct Entry {
+    bool operator==(const Entry&) const = default;
+
+    uint64_t inode_number = 0;
+    pid_t opener = 0;
+    pid_t locker = 0;
+    // 0 or 1, without padding.
+    uint64_t has_lock = 0;
+  };
+
   // `device` is the mount's, as FindMountDevice returns it.
   LockRegistry(uint64_t volume_key, std::string_view node_name, std::string device);
   LockRegistry(const LockRegistry&) = delete;
@@ -34,21 +31,23 @@ class LockRegistry {
   ~LockRegistry();
 
   // Also removes the lists of earlier mounts with this mount's device number, which the kernel
-  // reuses only after their last descriptor has been closed. Must precede AddLock.
+  // reuses only after their last descriptor has been closed. Must precede SetEntry.
   [[nodiscard]] std::vector<PreviousMount> LoadPreviousMounts() const;
 
-  Status AddLock(FileHandle handle, uint64_t inode_number);
-  void RemoveLock(FileHandle handle);
+  [[nodiscard]] bool HasEntry(FileHandle handle) const { return entry_indexes_.contains(handle); }
+  Status SetEntry(FileHandle handle, const Entry& entry);
+  void RemoveEntry(FileHandle handle);
 
  private:
-  Status WriteEntry(size_t index, uint64_t inode_number);
+  Status WriteEntry(size_t index, const Entry& entry);
 
   // The parts of the file's name that identify the node and the mount.
   const std::string node_hash_;
   const std::string device_;
-  // The file is an array of inode numbers, with 0 for a free entry. The first lock creates it.
+  // The file is a copy of `entries_`, with zeros for a free entry. The first lock creates it.
   std::string path_;
   int descriptor_ = -1;
+  std::vector<Entry> entries_;
   absl::flat_hash_map<FileHandle, size_t> entry_indexes_;
   std::vector<size_t> free_indexes_;
 };

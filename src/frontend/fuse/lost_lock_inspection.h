@@ -5,10 +5,11 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
-#include "frontend/fuse/lock_registry.h"
+#include "node/api/types.h"
 
 namespace diskbound {
 
@@ -27,6 +28,8 @@ struct HandleUsers {
   pid_t locker = 0;
   // One of the two has closed a descriptor since the handle failed.
   bool is_closed_after_failure = false;
+  // An fcntl lock has been requested, and the whole file has not been unlocked since.
+  bool may_have_range_lock = false;
 };
 
 // An open handle of a file on which a lock has been lost.
@@ -39,13 +42,24 @@ struct InspectedHandle {
   FileHandle handle = 0;
 };
 
+// A mount of this node that has ended while files were locked.
+struct PreviousMount {
+  // Returns a process that has one of its locks, or 0. Tries `candidate_id` first.
+  [[nodiscard]] pid_t FindHolder(pid_t candidate_id) const;
+
+  // Of its LockRegistry. Another mount removes the file when it gets the same `device`.
+  std::string registry_path;
+  std::string device;
+  std::vector<InspectedHandle> handles;
+};
+
 // /proc shows the file of a descriptor, but not its handle. So a descriptor of a lost lock's file
 // counts as that lock's, unless its process or an ancestor that shares it has opened or locked
 // another handle of the file. journal/lost-locks.md has the alternatives.
 struct LostLockInspection {
   // Returns the lost locks of which the thread's process or an ancestor may have a descriptor.
   [[nodiscard]] LostLockSet FindLostLocks(pid_t thread_id) const;
-  // Returns the processes that have a lost lock in that sense, without the unreadable ones.
+  // Returns the processes that have a lost lock of `handles`, as far as they can be inspected.
   [[nodiscard]] std::map<pid_t, LostLockSet> FindHolders() const;
 
   // The mount's, if it is known.

@@ -84,6 +84,20 @@ bool HasThread(pid_t process_id, pid_t thread_id) {
          access(fmt::format("/proc/{}/task/{}", process_id, thread_id).c_str(), F_OK) == 0;
 }
 
+ProcessStart ReadProcessStart(pid_t thread_id) {
+  // Of `starttime`, counted from the end of the command's name.
+  constexpr size_t kStartTimeIndex = 20;
+  const auto process_id =
+      static_cast<pid_t>(ParseField(ReadProcessFile(thread_id, "status"), "Tgid"));
+  const std::string text = ReadProcessFile(process_id, "stat");
+  const std::vector<std::string> fields = absl::StrSplit(text.substr(text.rfind(')') + 1), ' ');
+  if (fields.size() <= kStartTimeIndex) {
+    return {};
+  }
+  return {process_id, std::chrono::milliseconds(ParseLeadingNumber(fields[kStartTimeIndex]) * 1000 /
+                                                sysconf(_SC_CLK_TCK))};
+}
+
 std::vector<pid_t> ListProcesses() {
   std::vector<pid_t> process_ids;
   std::error_code error;

@@ -4,6 +4,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <optional>
 #include <set>
 #include <string>
@@ -28,6 +29,14 @@ std::optional<std::string> FindMountDevice(const std::string& mount_point);
 std::vector<pid_t> ListAncestry(pid_t thread_id);
 // `process_id` may be any thread of its process.
 bool HasThread(pid_t process_id, pid_t thread_id);
+struct ProcessStart {
+  // 0 if it is unknown.
+  pid_t process_id = 0;
+  // Since the boot.
+  std::chrono::milliseconds time{};
+};
+// Blocks while the process is in execve(2).
+ProcessStart ReadProcessStart(pid_t thread_id);
 // Returns the processes of this PID namespace.
 std::vector<pid_t> ListProcesses();
 

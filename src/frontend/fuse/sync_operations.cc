@@ -1,7 +1,6 @@
 #include "frontend/fuse/sync_operations.h"
 
 #include <linux/fuse.h>
-#include <sys/syscall.h>
 
 #include <cstring>
 
@@ -25,17 +24,13 @@ Task<Status> SyncDirectoryOrMount(Request& request, fuse_ino_t node_id, int /*is
 }  // namespace
 
 Task<Status> SyncMount(MountState& mount, pid_t thread_id) {
-  const uint64_t reported_loss_count = mount.reported_loss_count;
+  const uint64_t reported_loss_count = mount.loss_reports.GetReportedCount();
   // sync(2) only starts the writeback of mapped pages.
   const Status writeback_status = co_await mount.kernel_cache.WriteBackAllPages();
   const Status commit_status = co_await mount.filesystem.SyncAllFiles();
   const uint64_t loss_count = mount.filesystem.GetLossCount();
-  if (loss_count == reported_loss_count) {
+  if (!co_await mount.loss_reports.TakeReport(thread_id, reported_loss_count, loss_count)) {
     co_return commit_status ? writeback_status : commit_status;
-  }
-  // sync(2) discards the error.
-  if ((co_await ReadSystemCall(mount.workers, thread_id)).number != SYS_sync) {
-    mount.reported_loss_count = std::max(mount.reported_loss_count, loss_count);
   }
   co_return HasErrorCode(commit_status, ENOSPC)
       ? commit_status

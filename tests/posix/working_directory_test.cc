@@ -100,19 +100,19 @@ TEST_F(WorkingDirectoryTest, ParentOfAnOpenDirectoryFollowsRenames) {
   EXPECT_EQ(ReadFile(state_path), "done");
 }
 
-class KernelPermissionsWorkingDirectoryTest : public WorkingDirectoryTest {
+class NodePermissionsWorkingDirectoryTest : public WorkingDirectoryTest {
  protected:
   [[nodiscard]] ClusterOptions GetClusterOptions() const override {
     ClusterOptions options = WorkingDirectoryTest::GetClusterOptions();
-    options.mount_arguments = {"-o", "default_permissions"};
+    options.mount_arguments = {"-o", "no_default_permissions"};
     return options;
   }
 };
 
-TEST_F(KernelPermissionsWorkingDirectoryTest, PathFollowsRenames) {
+TEST_F(NodePermissionsWorkingDirectoryTest, PathFollowsRenames) {
   RunInDirectory(GetPath(0, "queued/job"), [&] {
     RenameOnNode(1, "queued/job", "running/job");
-    ASSERT_TRUE(WaitUntil([&] { return GetWorkingDirectory() == GetPath(0, "running/job"); }));
+    EXPECT_EQ(GetWorkingDirectory(), GetPath(0, "running/job"));
     RenameOnNode(1, "running/job", "done/job");
     EXPECT_EQ(GetWorkingDirectory(), GetPath(0, "done/job"));
     EXPECT_EQ(ReadFile("../state"), "done");

@@ -1,8 +1,10 @@
 """RWF_APPEND must not overwrite a peer's appends, although no WRITE request contains the flag."""
 
+import errno
 import os
 import random
 
+from framework import accept_errors
 from harness import (
     BackgroundCall,
     expect_equal,
@@ -11,7 +13,7 @@ from harness import (
     register_case,
     write_file,
 )
-from system_calls import MIB, RWF_APPEND
+from system_calls import MIB, RWF_APPEND, RWF_NOAPPEND
 from transfer_calls import (
     SUBMITTERS,
     retry_after_eintr,
@@ -73,3 +75,14 @@ def check_write_at_outdated_size_keeps_offset(cluster, variant):
     write_and_sync(b"A", 0, flags=0)
     write_and_sync(b"A", 1, flags=0)
     expect_equal(read_file(peer_path), b"AABB", "the contents")
+
+
+@register_case(is_open=True)
+def check_asynchronous_no_append(cluster):
+    """The submitter of a write within the file does not wait, so the node cannot find its flags."""
+    [node] = cluster.start_nodes("node", lease_seconds=20, server_arguments=("--latency", "5ms"))
+    write_file(f"{node}/file", b"....")
+    descriptor = os.open(f"{node}/file", os.O_WRONLY | os.O_APPEND | os.O_DIRECT)
+    with accept_errors(errno.EOPNOTSUPP):
+        write_data(SUBMITTERS["aio"], descriptor, b"A", 0, flags=RWF_NOAPPEND)
+    expect_equal(read_file(f"{node}/file"), b"A...", "the contents")

@@ -42,11 +42,21 @@ def check_large_read(cluster, variant):
         expect_true(len(data) >= min_size, f"the read returned only {len(data)} bytes")
 
 
-@register_case()
-def check_readv_beside_local_writes(cluster):
-    [node] = cluster.start_nodes("node", lease_seconds=20)
+def expect_untorn_readv(cluster, node):
     buffers = [bytearray(8) for _ in range(1000)]
     descriptor = open_changing_file(cluster, node, node, 8000)
     for _ in range(100):
         expect_equal(os.preadv(descriptor, buffers, 0), 8000, "the result of preadv")
         expect_one_version(b"".join(buffers))
+
+
+@register_case()
+def check_readv_beside_local_writes(cluster):
+    expect_untorn_readv(cluster, *cluster.start_nodes("node", lease_seconds=20))
+
+
+@register_case(is_open=True)
+def check_readv_of_hidden_caller(cluster):
+    """Its small parts look like separate reads."""
+    node, _ = start_node_and_peer(cluster, "hidden_caller")
+    expect_untorn_readv(cluster, node)

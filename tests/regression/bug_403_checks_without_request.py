@@ -51,3 +51,14 @@ def check_access_is_denied(cluster, variant):
 def call_as_user(variant, node):
     set_user(1000)
     CALLS[variant](node)
+
+
+@register_case()
+def check_node_denies_fifo_without_kernel_checks(cluster):
+    [node] = cluster.start_nodes("node", mount_options="no_default_permissions", lease_seconds=20)
+    options = cluster.run_command("findmnt", "--output", "FS-OPTIONS", node).stdout
+    assert "default_permissions" not in options
+    os.mkfifo(f"{node}/fifo", 0o600)
+    client = cluster.start_client()
+    client.run_call(set_user, 1000)
+    expect_equal(client.get_outcome(os.open, f"{node}/fifo", os.O_RDWR), "EACCES", "the open")

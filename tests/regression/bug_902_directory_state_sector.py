@@ -25,3 +25,13 @@ def check_files_below_stay_readable(cluster, variant):
     client = cluster.start_client()
     client.run_call(set_user, 1000)
     expect_equal(client.get_outcome(os.path.getsize, f"{reader}/a/b/file"), 4, "a user's stat")
+
+
+@register_case()
+def check_user_creates_file_below_bad_state_sector(cluster):
+    [node] = cluster.start_nodes("node", mount_options="default_permissions", lease_seconds=20)
+    os.chmod(node, 0o777)
+    cluster.inject_fault("--sectors", os.stat(node).st_ino * 8 + 1, "--fail")
+    client = cluster.start_client()
+    client.run_call(set_user, 1000)
+    expect_equal(client.get_outcome(os.mknod, f"{node}/file"), "ok", "the create")

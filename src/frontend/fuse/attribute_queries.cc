@@ -13,25 +13,18 @@ bool IsDirectoryNodeId(const MountState& mount, fuse_ino_t node_id) {
   return node_id == FUSE_ROOT_ID || mount.node_ids.FindDirectory(node_id);
 }
 
-// Returns the attributes for a reply that must not fail with `error`, or that error.
-Task<Result<Attributes>> SubstituteAttributes(Request& request, fuse_ino_t node_id, Error error) {
-  MountState& mount = request.GetMount();
-  const Attributes* const previous = mount.node_ids.FindAttributes(node_id);
-  const Result<Attributes> failure = tl::unexpected(std::move(error));
-  if (previous != nullptr && HasErrorCode(failure, ESTALE)) {
-    // The kernel uses a FIFO or a working directory without a handle that prevents its reclamation.
-    Attributes attributes = *previous;
-    attributes.link_count = 0;
-    co_return attributes;
+// For a query that has failed with `error`, an ESTALE. The kernel uses a FIFO or a working
+// directory without a handle that prevents its reclamation, so these keep their last attributes.
+Task<Result<Attributes>> GetReclaimedAttributes(Request& request, fuse_ino_t node_id, Error error) {
+  const Result<Attributes> failure =
+      tl::unexpected(co_await ClassifyMissingDirectory(request, node_id, std::move(error)));
+  const Attributes* const previous = request.GetMount().node_ids.FindAttributes(node_id);
+  if (previous == nullptr || !HasErrorCode(failure, ESTALE)) {
+    co_return failure;
   }
-  if (IsDamage(failure) && IsDirectoryNodeId(mount, node_id)) {
-    // A directory's times have a sector of their own. The current time hides no change.
-    CO_ASSIGN_OR_RETURN(Attributes attributes,
-                        co_await mount.filesystem.GetPermissions(request.GetInode(node_id)));
-    attributes.modification_time = attributes.change_time = mount.runtime.GetWallTime();
-    co_return attributes;
-  }
-  co_return failure;
+  Attributes attributes = *previous;
+  attributes.link_count = 0;
+  co_return attributes;
 }
 
 // Whether `call` uses attributes only for permission checks. The last three numbers
@@ -85,8 +78,8 @@ Task<Result<Attributes>> QueryAttributes(Request& request, fuse_ino_t node_id, b
   Result<Attributes> attributes = co_await (
       ChecksOnlyPermissions(call) ? QueryPermissions(mount, inode)
                                   : mount.kernel_cache.GetAttributes(inode, thread_id, is_seek));
-  if (!attributes) {
-    attributes = co_await SubstituteAttributes(request, node_id, attributes.error());
+  if (HasErrorCode(attributes, ESTALE)) {
+    attributes = co_await GetReclaimedAttributes(request, node_id, attributes.error());
   }
   if (HasErrorCode(attributes, ESTALE) && !is_seek) {
     mount.repeated_calls.RecordRepetition(thread_id);

@@ -15,16 +15,11 @@ namespace {
 
 bool RemovesName(const SystemCall& call) {
 #ifdef SYS_unlink
-  if (call.number == SYS_unlink || call.number == SYS_rename) {
+  if (call.number == SYS_unlink) {
     return true;
   }
 #endif
-#ifdef SYS_renameat
-  if (call.number == SYS_renameat) {
-    return true;
-  }
-#endif
-  return call.number == SYS_unlinkat || call.number == SYS_renameat2;
+  return call.number == SYS_unlinkat || call.IsRename();
 }
 
 std::string FindOpenFilePath(pid_t thread_id, const std::optional<std::string>& device,

@@ -9,14 +9,13 @@
 finds the buffer in the caller's registers.
 
 **Fix.** `UnknownBuffers` logs writebacks and page reads. A read with an unknown buffer fails with EINTR if a page that
-its process maps for writing was written back since the pin, and is now absent from its page table or was read again.
-For a caller that cannot be inspected, any writeback during the read counts.
+its process maps for writing was written back during it, and is now absent from its page table or was read again. For a
+caller that cannot be inspected, any writeback during the read counts.
 
 **Test.** `tests/regression/bug_111_read_into_mapping.py`.
 
-**Cost.** Such a read can give EINTR although its buffer was elsewhere.
+**Cost.** Such a read can give EINTR although its buffer was elsewhere, for example beside an `msync`. C's stdio does
+not repeat it.
 
-**Rejected, and left open.** Refusing after any writeback would fail the AIO reads of every program that calls `msync`.
-Storing through the address of a queue entry could corrupt memory, since the entry may be an old one. The node does not
-see the pin: it misses a loss if the thread stalls for over 1 s between its pin and its request, or for any time if it
-cannot be inspected.
+**Rejected, and left open.** Storing through the address of a queue entry could corrupt memory, since the entry may be
+an old one. The node does not see the pin, which leaves the short interval that bug 947 describes.

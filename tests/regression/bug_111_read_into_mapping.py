@@ -38,7 +38,7 @@ def check_read_survives_second_mmap(cluster, variant):
     expect_equal(read_file(f"{peer}/target").count(b"x"), SIZE, "the number of stored bytes")
 
 
-@register_case("aio", "io_uring")
+@register_case("aio", "io_uring", "hidden_caller", is_open=True)
 def check_msync_fails_no_unrelated_read(cluster, variant):
     source, _, mapping, _ = prepare_slow_read(cluster, variant)
     buffer = mmap.mmap(-1, SIZE)

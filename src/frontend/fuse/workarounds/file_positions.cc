@@ -29,8 +29,18 @@ bool FilePositions::RecordTransfer(const Transfer& transfer, int open_flags) {
   return is_repeated;
 }
 
-Task<Status> FilePositions::CheckExplicitOffset(Transfer transfer) {
+Task<TransferOrigin> FilePositions::ForgetIfSynchronous(Transfer transfer) {
   const TransferOrigin origin = co_await inspector_.FindOrigin(transfer);
+  if (const History* const history = histories_.Find(GetKey(transfer));
+      origin.kind == TransferOrigin::Kind::kSynchronous && history != nullptr &&
+      history->last.sequence_number == transfer.sequence_number) {
+    histories_.Erase(GetKey(transfer));
+  }
+  co_return origin;
+}
+
+Task<Status> FilePositions::CheckExplicitOffset(Transfer transfer) {
+  const TransferOrigin origin = co_await ForgetIfSynchronous(transfer);
   if (origin.kind != TransferOrigin::Kind::kAsynchronous) {
     co_return Status();
   }

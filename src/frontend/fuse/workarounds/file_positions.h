@@ -21,6 +21,8 @@ class FilePositions {
   }
   // For a repeated offset. Fails with ESPIPE if `transfer` uses the file position through io_uring.
   Task<Status> CheckExplicitOffset(Transfer transfer);
+  // Inspects the caller. The offset of a synchronous transfer may be repeated.
+  Task<TransferOrigin> ForgetIfSynchronous(Transfer transfer);
 
  private:
   using Key = std::pair<FileHandle, bool>;

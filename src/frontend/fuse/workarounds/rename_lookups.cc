@@ -11,11 +11,12 @@ Task<Result<Attributes>> RepeatLookup(Request& request, const LookupHistory::Loo
 }
 
 // Whether `previous` and the lookup that has found `attributes` name two hard links of a file that
-// is in use. A second node id would give that file a second page cache or pipe.
+// is in use. A second node id would give that file a second page cache or pipe. For thread
+// id 0, `previous` may be a concurrent open.
 Task<bool> IsLinkOfFileInUse(Request& request, const LookupHistory::Lookup& previous,
                              const Attributes& attributes) {
   if (attributes.link_count < 2 ||
-      (S_ISREG(attributes.mode) &&
+      (S_ISREG(attributes.mode) && request.GetThreadId() != 0 &&
        !request.GetMount().kernel_cache.IsOpen({attributes.id, previous.node_id}))) {
     co_return false;
   }

@@ -60,7 +60,13 @@ std::vector<MemoryRange> ListCallBuffers(pid_t thread_id, const SystemCall& call
 
 Transfer TransferInspector::RecordArrival(Transfer transfer) {
   transfer.device = mount_device_;
-  transfer.sequence_number = latest_sequence_numbers_.Insert(transfer.thread_id, ++transfer_count_);
+  transfer.sequence_number = ++transfer_count_;
+  const ThreadHistory* const history = histories_.Find(transfer.thread_id);
+  const bool is_adjacent = history != nullptr && history->latest.handle == transfer.handle &&
+                           history->latest.is_write == transfer.is_write &&
+                           history->latest.GetEndOffset() == transfer.offset;
+  histories_.Insert(transfer.thread_id,
+                    {transfer, is_adjacent ? history->first_sequence_number : transfer_count_});
   return transfer;
 }
 
@@ -73,12 +79,20 @@ Task<TransferOrigin> TransferInspector::FindOrigin(Transfer transfer) {
   if (origin.kind == TransferOrigin::Kind::kSynchronous) {
     // A synchronous call sends one request at a time, so it owns only the thread's latest one.
     co_await WaitForQueuedRequests();
-    if (const uint64_t* const latest = latest_sequence_numbers_.Find(transfer.thread_id);
-        latest != nullptr && *latest != transfer.sequence_number) {
+    if (const ThreadHistory* const history = histories_.Find(transfer.thread_id);
+        history != nullptr && history->latest.sequence_number != transfer.sequence_number) {
       origin.kind = TransferOrigin::Kind::kAsynchronous;
     }
   }
   co_return origin;
+}
+
+Task<bool> TransferInspector::HasLaterCall(Transfer transfer, bool is_last_part) {
+  co_await WaitForQueuedRequests();
+  const ThreadHistory* const history = histories_.Find(transfer.thread_id);
+  co_return history != nullptr &&
+      (is_last_part ? history->latest.sequence_number : history->first_sequence_number) >
+          transfer.sequence_number;
 }
 
 Task<> TransferInspector::WaitForQueuedRequests() {

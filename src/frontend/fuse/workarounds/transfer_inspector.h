@@ -59,16 +59,24 @@ class TransferInspector {
   Transfer RecordArrival(Transfer transfer);
   // `transfer` must be unanswered. Costs as much as ReadSystemCall.
   Task<TransferOrigin> FindOrigin(Transfer transfer);
+  // Whether the thread has since sent a transfer that cannot be a later part of the same call.
+  Task<bool> HasLaterCall(Transfer transfer, bool is_last_part);
   // Returns when the requests that the kernel had queued before this call have arrived.
   Task<> WaitForQueuedRequests();
 
  private:
+  struct ThreadHistory {
+    Transfer latest;
+    // Of the first of the adjacent transfers that end with `latest`.
+    uint64_t first_sequence_number = 0;
+  };
+
   Runtime& runtime_;
   Kernel& kernel_;
   WorkerPool& workers_;
   dev_t mount_device_ = 0;
   uint64_t transfer_count_ = 0;
-  BoundedCache<pid_t, uint64_t> latest_sequence_numbers_{kThreadHistorySize};
+  BoundedCache<pid_t, ThreadHistory> histories_{kThreadHistorySize};
 };
 
 }  // namespace diskbound

@@ -38,9 +38,9 @@ void UnknownBuffers::RecordWriteback(uint64_t inode_number, ByteRange range) {
 void UnknownBuffers::RecordPageRead(pid_t thread_id, uint64_t inode_number, ByteRange range) {
   // The thread may have pinned other pages before this fault, however long it has taken.
   if (ThreadTimes* const times = thread_times_.Find(thread_id)) {
-    times->last_request_time = runtime_.Now();
+    times->page_read_end_time = runtime_.Now();
   } else {
-    thread_times_.Insert(thread_id, {.last_request_time = runtime_.Now()});
+    thread_times_.Insert(thread_id, {.page_read_end_time = runtime_.Now()});
   }
   if (!page_transfers_.empty()) {
     AppendPageTransfer({inode_number, range, /*is_writeback=*/false, runtime_.Now()});
@@ -56,23 +56,23 @@ void UnknownBuffers::AppendPageTransfer(const PageTransfer& transfer) {
   }
 }
 
-UnknownBuffers::PinTime UnknownBuffers::RecordReadArrival(pid_t thread_id) {
-  // The node does not see the pin. Without this limit, any writeback since the thread's previous
-  // read would count.
-  constexpr Duration kMaxSubmissionTime = std::chrono::seconds(1);
+Instant UnknownBuffers::RecordReadArrival(pid_t thread_id) {
+  // The node does not see the pin. The request follows at once, unless another page of the buffer
+  // needs a page read. Counting earlier writebacks would fail reads that overlap with nothing.
+  constexpr Duration kMaxSubmissionTime = std::chrono::milliseconds(100);
   const Instant now = runtime_.Now();
   const ThreadTimes* const times = thread_times_.Find(thread_id);
-  const Instant pin_time = times != nullptr && now - times->last_request_time < kMaxSubmissionTime
-                               ? times->read_arrival_time
-                               : now - kMaxSubmissionTime;
-  thread_times_.Insert(thread_id, {now, now});
-  return {pin_time, now};
+  const bool follows_page_read = times != nullptr && times->page_read_end_time > writeback_time_ &&
+                                 now - times->page_read_end_time < kMaxSubmissionTime;
+  const Instant pin_time = follows_page_read ? times->read_arrival_time : now;
+  thread_times_.Insert(thread_id, {.read_arrival_time = now});
+  return pin_time;
 }
 
-Task<Result<bool>> UnknownBuffers::CheckBuffer(Transfer transfer, PinTime pin_time) {
+Task<Result<bool>> UnknownBuffers::CheckBuffer(Transfer transfer, Instant pin_time) {
   using Kind = TransferOrigin::Kind;
   constexpr int kMaxInspectionCount = 8;
-  if (writeback_time_ < pin_time.earliest) {
+  if (writeback_time_ < pin_time) {
     co_return false;
   }
   if (const Kind kind = (co_await inspector_.FindOrigin(transfer)).kind;
@@ -83,10 +83,7 @@ Task<Result<bool>> UnknownBuffers::CheckBuffer(Transfer transfer, PinTime pin_ti
   const auto list_mappings = [thread_id] { return ListSharedMappings(thread_id); };
   auto mappings = (co_await workers_.RunFunction(list_mappings)).value_or(std::nullopt);
   if (!mappings) {
-    // Any writeback counts, but an earlier one only if a page fault can have delayed the request.
-    const bool may_be_lost =
-        writeback_time_ >= pin_time.latest || !page_transfers_.back().is_writeback;
-    co_return may_be_lost ? Result<bool>(MakeError(EINTR)) : true;
+    co_return MakeError(EINTR);
   }
   std::erase_if(*mappings, [&](const SharedMapping& mapping) {
     return !mapping.is_writable || mapping.device != transfer.device;
@@ -95,13 +92,12 @@ Task<Result<bool>> UnknownBuffers::CheckBuffer(Transfer transfer, PinTime pin_ti
     co_return true;
   }
   size_t inspected_count = 0;
-  for (int count = 0; count < kMaxInspectionCount && discard_time_ < pin_time.earliest; ++count) {
+  for (int count = 0; count < kMaxInspectionCount && discard_time_ < pin_time; ++count) {
     std::vector<PageTransfer> transfers;
     std::ranges::copy_if(
         page_transfers_, std::back_inserter(transfers), [&](const PageTransfer& other) {
-          return other.time >= pin_time.earliest &&
-                 std::ranges::count(*mappings, other.inode_number, &SharedMapping::inode_number) >
-                     0;
+          return other.time >= pin_time && std::ranges::count(*mappings, other.inode_number,
+                                                              &SharedMapping::inode_number) > 0;
         });
     if (std::exchange(inspected_count, transfers.size()) == transfers.size()) {
       co_return true;

@@ -20,12 +20,6 @@ struct PageTransfer {
 // back after the kernel pinned the buffer, and has left the page cache since.
 class UnknownBuffers {
  public:
-  // Bounds of the time at which the kernel has pinned a buffer.
-  struct PinTime {
-    Instant earliest{};
-    Instant latest{};
-  };
-
   UnknownBuffers(Runtime& runtime, TransferInspector& inspector, WorkerPool& workers)
       : runtime_(runtime), inspector_(inspector), workers_(workers) {}
 
@@ -33,18 +27,17 @@ class UnknownBuffers {
   // Precedes the reply to a page read that `thread_id` has caused.
   void RecordPageRead(pid_t thread_id, uint64_t inode_number, ByteRange range);
 
-  // Must be called when a read of `thread_id` arrives.
-  PinTime RecordReadArrival(pid_t thread_id);
+  // Must be called when a read of `thread_id` arrives. Returns the estimated time of its pin.
+  Instant RecordReadArrival(pid_t thread_id);
   // Fails with EINTR if the reply to `transfer` may be lost. Returns true if the buffer is unknown
   // and intact, and the reply must then follow at once. Otherwise MappedReads must protect it.
-  Task<Result<bool>> CheckBuffer(Transfer transfer, PinTime pin_time);
+  Task<Result<bool>> CheckBuffer(Transfer transfer, Instant pin_time);
 
  private:
   struct ThreadTimes {
     // The buffer of the thread's next read is pinned after this time.
     Instant read_arrival_time{};
-    // Includes the ends of page reads.
-    Instant last_request_time{};
+    Instant page_read_end_time{};
   };
 
   void AppendPageTransfer(const PageTransfer& transfer);

@@ -19,11 +19,23 @@ bool SelectsAppend(bool has_append_mode, int write_flags) {
 
 // Searches for the control block of an asynchronous write.
 struct ControlBlockSearch {
-  // Returns the kernel's offset of the call for each matching block, by whether that appends.
-  std::map<bool, uint64_t> operator()() const {
+  struct Matches {
+    // The kernel's offset of the call for each matching block, by whether that appends.
     std::map<bool, uint64_t> call_offsets;
+    // Whether any block for the file appends, even one that does not match.
+    bool has_append = false;
+    // Whether one has several buffers, and so may be split into small parts.
+    bool has_vector = false;
+  };
+
+  Matches operator()() const {
+    std::map<bool, uint64_t> call_offsets;
+    bool has_append = false;
+    bool has_vector = false;
     for (const ControlBlock& block : ListControlBlocks(transfer, call)) {
       const bool is_append = SelectsAppend(has_append_mode, block.flags);
+      has_append |= is_append;
+      has_vector |= block.is_vectored && block.buffer.size > 1;
       const bool has_offset = !is_append && block.offset != ControlBlock::kFilePosition;
       for (const uint64_t offset : has_offset ? std::vector{block.offset}
                                               : std::vector{continued_offset, transfer.offset}) {
@@ -33,7 +45,7 @@ struct ControlBlockSearch {
         }
       }
     }
-    return call_offsets;
+    return {call_offsets, has_append, has_vector};
   }
 
   Transfer transfer;
@@ -51,21 +63,40 @@ WritePositions::HandleState& WritePositions::GetHandleState(FileHandle handle) {
   return found != nullptr ? *found : handles_.Insert(handle, {});
 }
 
+void WritePositions::RecordOpen(uint64_t node_id, FileHandle handle, SizeBounds kernel_size) {
+  handles_.Insert(handle, {.initial_size = kernel_size});
+  if (InodeState* const inode = inodes_.Find(node_id)) {
+    inode->append_offsets.IncludeSize(kernel_size.min_size);
+    inode->append_offsets.IncludeSize(kernel_size.max_size);
+  }
+}
+
 PositionResolver WritePositions::MakeResolver(const WriteRequest& request) {
   const Transfer& transfer = request.transfer;
-  HandleState& state = GetHandleState(transfer.handle);
-  const uint64_t min_offset = std::min(state.append_offsets.min_size, request.kernel_size.min_size);
-  const uint64_t max_offset = std::max(state.append_offsets.max_size, request.kernel_size.max_size);
-  const uint64_t end_offset = transfer.GetEndOffset();
-  state.sequence_number = transfer.sequence_number;
+  const InodeState* const inode = inodes_.Find(request.node_id);
+  const SizeBounds previous = (inode != nullptr ? *inode : InodeState()).append_offsets;
+  const SizeBounds initial =
+      std::exchange(GetHandleState(transfer.handle).initial_size, HandleState().initial_size);
+  const SizeBounds current = request.kernel_size;
+  const bool may_be_append =
+      request.has_append_mode ||
+      (transfer.offset >=
+           std::min(std::max(previous.min_size, initial.min_size), current.min_size) &&
+       transfer.offset <=
+           std::max(std::min(previous.max_size, initial.max_size), current.max_size));
   // The next part of a large append follows this one, even if the kernel's size has been raised.
-  state.append_offsets = {end_offset, std::max(request.kernel_size.max_size, end_offset)};
-  if (!request.has_append_mode && !request.is_offset_repeated && transfer.offset < min_offset) {
-    state.append_offsets.min_size = std::max(request.kernel_size.min_size, end_offset);
+  const uint64_t end_offset = transfer.GetEndOffset();
+  const SizeBounds next = {std::max(may_be_append ? 0 : current.min_size, end_offset),
+                           std::max(current.max_size, end_offset)};
+  inodes_.Insert(request.node_id, {next, transfer.sequence_number});
+  // The refusal of a repeated offset includes the later parts of its call.
+  std::optional<uint64_t>& repeated_call_end = GetHandleState(transfer.handle).repeated_call_end;
+  const bool may_be_refused = request.is_offset_repeated || repeated_call_end == transfer.offset;
+  repeated_call_end =
+      may_be_refused && transfer.HasMaxPageCount() ? std::optional(end_offset) : std::nullopt;
+  if (!may_be_append && !may_be_refused) {
     return nullptr;
   }
-  const bool may_be_append =
-      request.has_append_mode || (min_offset <= transfer.offset && transfer.offset <= max_offset);
   return [this, request, may_be_append](uint64_t file_size) {
     return ResolvePosition(request, may_be_append, file_size);
   };
@@ -95,8 +126,10 @@ Task<Result<uint64_t>> WritePositions::ResolvePosition(WriteRequest request, boo
   if (*is_append) {
     co_return file_size;
   }
-  if (state.sequence_number == transfer.sequence_number) {
-    state.append_offsets.min_size = std::max(request.kernel_size.min_size, transfer.GetEndOffset());
+  if (InodeState* const inode = inodes_.Find(request.node_id);
+      inode != nullptr && inode->sequence_number == transfer.sequence_number) {
+    inode->append_offsets.min_size =
+        std::max(request.kernel_size.min_size, transfer.GetEndOffset());
   }
   co_return transfer.offset;
 }
@@ -132,20 +165,27 @@ Task<std::optional<bool>> WritePositions::IsAsynchronousAppend(const WriteReques
       .has_append_mode = request.has_append_mode,
       .continued_offset = previous.end == transfer.offset ? previous.begin : transfer.offset,
       .data_prefix = {prefix.begin(), prefix.end()}};
-  const auto call_offsets = co_await workers_.RunFunction(search);
-  if (!call_offsets || call_offsets->size() > 1) {
+  const auto matches = co_await workers_.RunFunction(search);
+  // An append extends the file, so the kernel makes its submitter wait for the reply.
+  const bool is_last_part =
+      matches && matches->has_append && !matches->has_vector && !transfer.HasMaxPageCount();
+  if (co_await inspector_.HasLaterCall(transfer, is_last_part)) {
+    co_return request.has_append_mode;
+  }
+  if (!matches || matches->call_offsets.size() > 1) {
     co_return std::nullopt;
   }
-  if (call_offsets->empty()) {
-    // An append extends the file, so the kernel makes its submitter wait for the reply. Only the
-    // submission of a very large one keeps the thread running.
-    const bool may_be_waiting =
-        call.state == SystemCall::State::kUringWorker ||
-        (call.state == SystemCall::State::kRunning && transfer.HasMaxPageCount()) ||
-        call.IsAnyOf({SYS_io_submit, SYS_io_uring_enter});
-    co_return may_be_waiting ? std::nullopt : std::optional(request.has_append_mode);
+  if (matches->call_offsets.empty()) {
+    // A queue entry may have been reused, and a very large submission keeps its thread running.
+    const bool may_lack_block =
+        call.state == SystemCall::State::kUringWorker || call.number == SYS_io_uring_enter ||
+        (call.state == SystemCall::State::kRunning && transfer.HasMaxPageCount());
+    const bool is_ambiguous =
+        may_lack_block ? matches->has_append || transfer.offset >= request.kernel_size.min_size
+                       : matches->has_append && call.number == SYS_io_submit;
+    co_return is_ambiguous ? std::nullopt : std::optional(request.has_append_mode);
   }
-  const auto [is_append, call_offset] = *call_offsets->begin();
+  const auto [is_append, call_offset] = *matches->call_offsets.begin();
   GetHandleState(transfer.handle).call_range = {call_offset, transfer.GetEndOffset()};
   co_return is_append;
 }

@@ -10,12 +10,14 @@ namespace diskbound {
 
 // The offset of an append is the kernel's cached size. So the flags matter only if the offset is
 // not the file's size, and without O_APPEND only if the kernel may have had that size since the
-// handle's previous write. Only then is the caller inspected. If its flags remain unknown, the
-// write fails with EINTR. KernelCache then corrects the size, so a repetition is unambiguous.
+// handle's open and the file's previous change. Only then is the caller inspected. If its flags
+// remain unknown, the write fails with EINTR. KernelCache then corrects the size, so a repetition
+// is unambiguous.
 class WritePositions {
  public:
   struct WriteRequest {
     Transfer transfer;
+    uint64_t node_id = 0;
     // Must stay valid for as long as the resolver can be called.
     std::span<const uint8_t> data;
     bool has_append_mode = false;
@@ -28,22 +30,30 @@ class WritePositions {
   WritePositions(TransferInspector& inspector, FilePositions& file_positions, WorkerPool& workers)
       : inspector_(inspector), file_positions_(file_positions), workers_(workers) {}
 
-  void RecordOpen(FileHandle handle, SizeBounds kernel_size) {
-    handles_.Insert(handle, {.append_offsets = kernel_size});
+  void RecordOpen(uint64_t node_id, FileHandle handle, SizeBounds kernel_size);
+  // Precedes the reply to a truncation or allocation, whose inode lock excludes appends.
+  void RecordSizeChange(uint64_t node_id, SizeBounds kernel_size) {
+    inodes_.Insert(node_id, {kernel_size});
   }
   // Returns WriteOptions::resolve_position for a WRITE that is no writeback.
   PositionResolver MakeResolver(const WriteRequest& request);
 
  private:
-  struct HandleState {
-    // The offsets that an append could have had right after the open or the previous write.
+  struct InodeState {
+    // The offsets that an append could have had right after the previous change.
     SizeBounds append_offsets = {0, UINT64_MAX};
-    // Of that write.
+    // Of that change, if it is a write.
     uint64_t sequence_number = 0;
+  };
+  struct HandleState {
+    // The kernel's size at the open, until the first write.
+    SizeBounds initial_size = {0, UINT64_MAX};
     // The kernel's offsets of the resolved parts of the last asynchronous or refused call.
     ByteRange call_range = {0, 0};
     // The error of the last of these parts, if more may follow.
     Status call_status;
+    // Where a further part of a call with a repeated offset would start.
+    std::optional<uint64_t> repeated_call_end;
   };
 
   HandleState& GetHandleState(FileHandle handle);
@@ -56,6 +66,8 @@ class WritePositions {
   TransferInspector& inspector_;
   FilePositions& file_positions_;
   WorkerPool& workers_;
+  // By node id.
+  BoundedCache<uint64_t, InodeState> inodes_{kThreadHistorySize};
   BoundedCache<FileHandle, HandleState> handles_{kThreadHistorySize};
 };
 

@@ -24,8 +24,8 @@ multipath_files=(
 )
 modules=(
   brd crc32c-intel crc32c_generic dlm dm-multipath dm-round-robin dm-service-time fuse gfs2
-  iscsi_target_mod iscsi_tcp ocfs2 ocfs2_dlmfs ocfs2_stack_o2cb scsi_dh_alua sd_mod target_core_file
-  target_core_iblock target_core_user virtio_blk virtio_console virtio_net virtio_pci
+  iscsi_target_mod iscsi_tcp loop ocfs2 ocfs2_dlmfs ocfs2_stack_o2cb scsi_dh_alua sd_mod
+  target_core_file target_core_iblock target_core_user virtio_blk virtio_console virtio_net virtio_pci
 )
 
 unpacked=$output_directory/unpacked

@@ -11,6 +11,7 @@ from load import UNLIMITED_COUNT, Load, create_directories
 
 DIRECTORY = "/mnt/job"
 THREAD_COUNT = 2
+KILL_SCRIPT = "kill -9 $(cat /tmp/mount.pid); until [ -s /tmp/mount.status ]; do sleep 0.1; done"
 
 
 class FilesystemTest(LioFixture):
@@ -130,9 +131,7 @@ class FilesystemTest(LioFixture):
     def kill_and_remount_with_one_path(self, node: Guest) -> None:
         key = self.get_key(node)
         node.set_link(1, is_up=False)
-        node.run_command(
-            "kill -9 $(cat /tmp/mount.pid); until [ -s /tmp/mount.status ]; do sleep 0.1; done"
-        )
+        node.run_command(KILL_SCRIPT)
         self.stop_publishing(node)  # It fails with ENOTCONN.
         node.run_command("umount -l /mnt")
         self.mount_volume(node)
@@ -140,6 +139,20 @@ class FilesystemTest(LioFixture):
         node.set_link(1, is_up=True)
         self.start_publishing(node)
         self.wait_for_progress(*self.nodes)
+
+    def kill_and_remount_after_sync(self, node: Guest) -> None:
+        """The writer keeps the file open, because close(2) would commit its write."""
+        node.run_command(f"""
+            mkfifo /tmp/written
+            (echo data; : 3>/tmp/written; exec sleep 600) >/mnt/synced 2>/dev/null &
+            : </tmp/written
+            sync
+            {KILL_SCRIPT}
+            kill $!
+            wait $! || true
+            umount -l /mnt""")
+        self.mount_volume(node)
+        self.assertEqual(node.run_command("cat /mnt/synced && rm /mnt/synced"), "data")
 
     def cut_power(self, node: Guest) -> None:
         node.power_off()
@@ -151,7 +164,10 @@ class FilesystemTest(LioFixture):
     def test_acknowledged_tiles_survive_path_and_node_failures(self) -> None:
         first, second, third = self.nodes
         first.run_command(f"diskbound mkfs {MULTIPATH_DEVICE} --slots 8")
+        # Without a loop device, every write is synchronous.
+        first.run_command("modprobe loop")
         map_concurrently(self.mount_volume, self.nodes)
+        self.kill_and_remount_after_sync(first)
         create_directories(first, DIRECTORY, owner_count=0)
         # The others start later, because each tile that they publish must also be verified.
         self.start_publishing(third)

@@ -175,4 +175,18 @@ bool History::HasFaultBetween(Instant start, Instant end, std::optional<size_t> 
   });
 }
 
+Duration History::GetLocalFaultDuration(const Operation& operation) const {
+  Duration total{};
+  Instant counted_end = operation.invocation_time;
+  for (const Interval& fault : faults) {
+    const Instant start = std::max(fault.start, counted_end);
+    const Instant end = std::min(fault.end, operation.return_time);
+    if (start < end && fault.node_index.value_or(operation.node_index) == operation.node_index) {
+      total += end - start;
+      counted_end = end;
+    }
+  }
+  return total;
+}
+
 }  // namespace diskbound

@@ -179,7 +179,9 @@ enum class SectorUse : uint8_t {
   // The inode, the state record or a bucket of a directory.
   kDirectory,
   kFileInode,
-  // Bitmaps, pools, orphan queues and new blocks.
+  // A group record.
+  kBitmap,
+  // Regions, pools, orphan queues and new blocks.
   kAllocation,
   // File data, extent tree nodes, extended attributes and lock lists.
   kContents,
@@ -236,16 +238,22 @@ struct History {
   // recovery could still be running. With `node_index`, the faults of other nodes do not count.
   [[nodiscard]] bool HasFaultBetween(Instant start, Instant end,
                                      std::optional<size_t> node_index = std::nullopt) const;
+  // For how long during `operation` its node or the LUN had a fault.
+  [[nodiscard]] Duration GetLocalFaultDuration(const Operation& operation) const;
 
   InodeId root;
   Duration lease_period{};
   Duration io_timeout = 2 * lease_period;
   bool supports_drain = true;
+  bool uses_read_leases = true;
+  // Whether the volume has many more groups than the nodes' pools take.
+  bool has_spare_groups = true;
   // In order of invocation.
   std::deque<Operation> operations;
   std::map<Incarnation, Tick> failure_ticks;
   std::map<Incarnation, Tick> journal_close_ticks;
   std::vector<VoidLock> void_locks;
+  // In order of `start`.
   std::vector<Interval> faults;
   // When each first and last occurred.
   std::map<Refusal, Interval> refusals;

@@ -5,6 +5,8 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include "format/node_records.h"
+
 namespace diskbound {
 namespace {
 
@@ -453,6 +455,12 @@ TEST_F(HistoryCheckerTest, LockQueryTimesOutOnlyAfterAWaitForAFaultyPeerThatLock
   ExpectCheckResult("no fault explains");
   lock.node_index = 1;
   ExpectCheckResult("valid");
+  lock.error = EAGAIN;
+  ExpectCheckResult("no fault explains");
+  lock.error = 0;
+  history.uses_read_leases = false;
+  ExpectCheckResult("no fault explains");
+  history.uses_read_leases = true;
   query.return_time = history.lease_period / 2;
   ExpectCheckResult("no fault explains");
 }
@@ -555,6 +563,40 @@ TEST_F(HistoryCheckerTest, RejectsEarlyAndLateTimeouts) {
   unlink.return_time = 4 * history.io_timeout;
   ExpectCheckResult("exceeded its timeout");
   unlink.pause_duration = history.io_timeout;
+  history.faults.back().end = 3 * history.io_timeout;
+  ExpectCheckResult("valid");
+}
+
+TEST_F(HistoryCheckerTest, IoTimeoutExtendsAWaitOnlyDuringAFaultOfItsNode) {
+  history.io_timeout = 1000 * history.lease_period;
+  Append().return_time = 3 * history.lease_period;
+  history.faults.push_back({{}, 3 * history.lease_period, 1});
+  ExpectCheckResult("exceeded its timeout");
+  history.faults.insert(history.faults.end(), 2, {{}, history.lease_period / 2, 0});
+  ExpectCheckResult("exceeded its timeout");
+  history.faults.back().end = history.lease_period;
+  ExpectCheckResult("valid");
+}
+
+TEST_F(HistoryCheckerTest, RefusedRollbacksExplainEnospcOnlyIfTheyFillTheJournal) {
+  history.faults.push_back({});
+  Complete({.type = kMakeDirectory, .entry = {kRoot, "b"}, .error = ENOSPC});
+  for (uint64_t index = 0; index < Journal::kMaxUncommittedCount; ++index) {
+    ExpectCheckResult("no fault explains");
+    history.refusals[{
+        .use = SectorUse::kFileInode, .block = BlockNumber(100 + index), .error = ENOSPC}] = {};
+  }
+  ExpectCheckResult("valid");
+}
+
+TEST_F(HistoryCheckerTest, DamagedBitmapExplainsNoFailedLock) {
+  history.faults.push_back({});
+  Operation& lock = Lock(Incarnation(1), LockMode::kShared);
+  lock.error = EIO;
+  lock.error_kind = ErrorKind::kMediumError;
+  history.refusals[{.use = SectorUse::kBitmap, .block = kDirectory.block}] = {};
+  ExpectCheckResult("no fault explains");
+  history.has_spare_groups = false;
   ExpectCheckResult("valid");
 }
 

@@ -112,6 +112,7 @@ class KernelSimulation {
       kernels_.erase(node_index);
     } else {
       PauseNode(node_index, random_.GenerateDuration(lease_period * 3 / 4, lease_period * 3 / 2));
+      workload_.RecordResume();
     }
   }
 

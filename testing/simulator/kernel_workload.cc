@@ -65,7 +65,9 @@ Task<> KernelWorkload::RunCalls(Client& client, size_t call_count) {
     --call_count;
     co_await cluster_.GetNode(client.node_index)
         .process->Sleep(random_.GenerateDuration(1us, max_idle_time_));
-    const Call call = {client, choice.name, ++tick_, random_.GenerateBelow(cell_count_)};
+    const Call call = {client, choice.name, ++tick_, random_.GenerateBelow(cell_count_),
+                       cluster_.GetIncarnation(client.node_index)};
+    const Instant start_time = cluster_.GetWorld().Now();
     const auto trace_event = [&](std::string_view event) {
       Trace(cluster_.GetWorld(), [&] {
         return fmt::format("node-{} #{} {} of cell {} {}", client.node_index, call.start_tick,
@@ -76,14 +78,22 @@ Task<> KernelWorkload::RunCalls(Client& client, size_t call_count) {
     const Status status = co_await (this->*choice.run)(call);
     trace_event(status ? "succeeds" : "fails: " + status.error().ToString());
     CountBranch(status ? choice.name : "kernel.call_failed");
-    if (!status && !IsExpectedError(client, status.error())) {
+    if (!status && !IsExpectedError(call, status.error())) {
       ReportViolation(call, "fails: " + status.error().ToString());
+    }
+    if (failed_node_index_ != client.node_index &&
+        cluster_.GetWorld().Now() - start_time > 2 * cluster_.GetLeasePeriod()) {
+      ReportViolation(call, "waits for longer than two lease periods");
     }
   }
 }
 
-bool KernelWorkload::IsExpectedError(const Client& client, const Error& error) const {
-  return failed_node_index_ || (client.may_have_failed_descriptor && error.code == EIO) ||
+bool KernelWorkload::WasTakenOver(const Call& call) const {
+  return cluster_.GetHistory().GetFailureTick(call.incarnation) != kNever;
+}
+
+bool KernelWorkload::IsExpectedError(const Call& call, const Error& error) const {
+  return WasTakenOver(call) || (call.client.may_have_failed_descriptor && error.code == EIO) ||
          (has_had_failure_ && error.kind == ErrorKind::kDataLoss);
 }
 
@@ -95,6 +105,11 @@ void KernelWorkload::BeginFailure(Client& client) {
   for (RegisterWrite* const write : client.unsynced_writes) {
     write->is_certain = false;
   }
+}
+
+void KernelWorkload::RecordResume() {
+  size_refresh_deadline_ =
+      cluster_.GetWorld().Now() + 2 * cluster_.GetSuperblock().GetHeartbeatInterval();
 }
 
 Task<Status> KernelWorkload::OpenFile(Call call) {
@@ -134,7 +149,15 @@ Task<Status> KernelWorkload::LoadCell(Call call) {
   const SimulatedKernel::Descriptor descriptor = *call.client.descriptor;
   const uint64_t offset = GetValueOffset(call.cell_index);
   CO_ASSIGN_OR_RETURN(const auto page, co_await call.client.kernel->FaultPage(descriptor, offset));
-  CheckPresence(call, call.cell_index, offset < descriptor.file->size);
+  // The kernel serves cached pages until the node has noticed its takeover.
+  if (WasTakenOver(call)) {
+    co_return Status();
+  }
+  const bool may_have_stale_size = failed_node_index_ == call.client.node_index &&
+                                   cluster_.GetWorld().Now() < size_refresh_deadline_;
+  if (!may_have_stale_size && !IsSizeOfConcurrentAppend(call, descriptor.file->size)) {
+    CheckPresence(call, call.cell_index, offset < descriptor.file->size);
+  }
   if (page) {
     uint64_t value = 0;
     std::memcpy(&value, FindValueInPage(*page, call.cell_index), sizeof(value));
@@ -197,8 +220,7 @@ Task<Status> KernelWorkload::WriteCells(Call call) {
     }
   }
   if (is_append && position / kCellSize > progress->values.back()->first_index) {
-    // After a race with a peer's truncation, the kernel itself extends its size beyond the file's.
-    presences_.AddWrite({0, position / kCellSize + 1, 1, call.start_tick});
+    excess_sizes_.push_back({descriptor.file, position + part.size(), ++tick_});
   }
   if (is_append && expected_position && last_change_tick_ == call.start_tick) {
     CountBranch("kernel.append_position_checked");
@@ -241,9 +263,12 @@ Task<Status> KernelWorkload::TruncateFile(Call call) {
 }
 
 Task<Status> KernelWorkload::QuerySize(Call call) {
-  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await call.client.kernel->QuerySize(
-                                               *call.client.descriptor, call.cell_index % 2 == 0));
-  CheckSize(call, size);
+  const bool is_seek = call.cell_index % 2 == 0;
+  CO_ASSIGN_OR_RETURN(const uint64_t size,
+                      co_await call.client.kernel->QuerySize(*call.client.descriptor, is_seek));
+  if (!is_seek || !IsSizeOfConcurrentAppend(call, size)) {
+    CheckSize(call, size);
+  }
   co_return Status();
 }
 
@@ -257,6 +282,13 @@ void KernelWorkload::CompleteWrite(const Call& call, RegisterWrite& write) {
   write.end_tick = ++tick_;
   write.is_certain = failed_node_index_ != call.client.node_index;
   call.client.unsynced_writes.push_back(&write);
+}
+
+bool KernelWorkload::IsSizeOfConcurrentAppend(const Call& call, uint64_t size) const {
+  return std::ranges::any_of(excess_sizes_, [&](const ExcessSize& excess) {
+    return excess.file == call.client.descriptor->file && excess.size == size &&
+           call.start_tick < excess.return_tick;
+  });
 }
 
 void KernelWorkload::CheckValue(const Call& call, uint64_t value) {
@@ -281,10 +313,8 @@ void KernelWorkload::CheckSize(const Call& call, uint64_t size) {
 }
 
 void KernelWorkload::ReportViolation(const Call& call, const std::string& description) {
-  if (failed_node_index_ != call.client.node_index) {
-    cluster_.ReportViolation(fmt::format("{} #{} on node-{} {}", call.name, call.start_tick,
-                                         call.client.node_index, description));
-  }
+  cluster_.ReportViolation(fmt::format("{} #{} on node-{} {}", call.name, call.start_tick,
+                                       call.client.node_index, description));
 }
 
 }  // namespace diskbound

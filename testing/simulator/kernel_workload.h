@@ -27,9 +27,11 @@ class KernelWorkload {
   explicit KernelWorkload(SimulatedCluster& cluster);
 
   Task<> RunCalls(Client& client, size_t call_count);
-  // Precedes a crash or a possible takeover of the client's node. Until EndFailure, all calls may
-  // fail, and that node may lose unsynced writes and use stale pages and sizes.
+  // Precedes a crash or a possible takeover of the client's node. Until EndFailure, that node may
+  // lose unsynced writes.
   void BeginFailure(Client& client);
+  // The failed node has two heartbeat intervals from now to rejoin and to set its kernel's size.
+  void RecordResume();
   void EndFailure() { failed_node_index_.reset(); }
 
  private:
@@ -39,6 +41,14 @@ class KernelWorkload {
     // Also the value that the call writes.
     uint64_t start_tick;
     uint64_t cell_index;
+    // The node's incarnation at `start_tick`.
+    Incarnation incarnation;
+  };
+  // After a race with a peer's truncation, an append extends the kernel's size beyond the file's.
+  struct ExcessSize {
+    const SimulatedInode* file;
+    uint64_t size;
+    uint64_t return_tick;
   };
 
   Task<Status> OpenFile(Call call);
@@ -51,10 +61,12 @@ class KernelWorkload {
   Task<Status> TruncateFile(Call call);
   Task<Status> QuerySize(Call call);
 
-  [[nodiscard]] bool IsExpectedError(const Client& client, const Error& error) const;
+  [[nodiscard]] bool WasTakenOver(const Call& call) const;
+  [[nodiscard]] bool IsExpectedError(const Call& call, const Error& error) const;
   // Records the start of a write or a truncation, which holds the result until it ends.
   std::shared_ptr<void> BeginChange(const Call& call);
   void CompleteWrite(const Call& call, RegisterWrite& write);
+  [[nodiscard]] bool IsSizeOfConcurrentAppend(const Call& call, uint64_t size) const;
   void CheckValue(const Call& call, uint64_t value);
   void CheckPresence(const Call& call, uint64_t cell_index, bool is_present);
   void CheckSize(const Call& call, uint64_t size);
@@ -67,6 +79,7 @@ class KernelWorkload {
   const Duration max_idle_time_;
   RegisterHistory values_;
   RegisterHistory presences_;
+  std::vector<ExcessSize> excess_sizes_;
   uint64_t tick_ = 0;
   // The node whose request of a write was applied last.
   size_t last_writer_index_ = 0;
@@ -76,6 +89,7 @@ class KernelWorkload {
   // cannot give an append the right position beside concurrent changes.
   std::optional<uint64_t> exact_size_;
   std::optional<size_t> failed_node_index_;
+  Instant size_refresh_deadline_{};
   bool has_had_failure_ = false;
 };
 

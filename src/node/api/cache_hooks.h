@@ -15,6 +15,8 @@ struct PreparedPages {
   std::optional<FileVersion> version;
   // The result was read after this instant.
   Instant read_time{};
+  // The holder of the page key.
+  Incarnation incarnation;
 };
 
 // The node holds no file's mutex during these calls, so the front end may call Filesystem to write

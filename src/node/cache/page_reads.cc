@@ -117,14 +117,19 @@ Task<Result<ReadResult>> KernelCache::TryReadPinnedPages(const PageRead& read) {
     CO_RETURN_IF_ERROR(co_await UpdateKernelSize(read.file, read.file.peek_attributes, update));
   }
   permit.reset();
-  const PreparedPages* const pages = FindPinnedPages(read.file);
-  if (pages == nullptr) {
+  if (FindPinnedPages(read.file) == nullptr) {
     co_return MakeError(EAGAIN);
   }
+  const PreparedPages pages = *FindPinnedPages(read.file);
   read.request.is_outdated = false;
-  const ReadOptions options{.version = pages->version};
+  const ReadOptions options{.version = pages.version};
   Result<ReadResult> result =
       co_await filesystem_.ReadShared(read.handle, read.offset, read.size, options);
+  if (pages.version && !filesystem_.TryAdmitPages(pages)) {
+    // The pin delays the drop that a takeover starts.
+    UnpinPages(read.file);
+    co_return MakeError(EAGAIN);
+  }
   if (read.request.is_outdated) {
     co_return MakeError(EAGAIN);
   }
@@ -196,7 +201,8 @@ Task<Result<ReadResult>> KernelCache::TryReadPages(const PageRead& read) {
     CO_RETURN_IF_ERROR(co_await WaitUnlessPinned(file, is_idle));
     co_return MakeError(EAGAIN);
   }
-  if (request.is_outdated) {
+  // A drop waits for `size_mutex` before it marks this read as outdated.
+  if (request.is_outdated || !filesystem_.TryAdmitPages(pages)) {
     co_return MakeError(EAGAIN);
   }
   // The failure unlocks the pages, so that the shrink ends. The kernel repeats a failed read-ahead.

@@ -54,10 +54,10 @@ Task<> FileKeys::DropPagesBeforeRejoin(Session& session) {
   Volume& volume = session.GetVolume();
   const std::shared_ptr<Event> has_ended = StartDrops(volume);
   // A drop can wait for a size update that waits for the next session.
-  const Duration timeout = session.GetMembership().GetOverdueTime() - volume.GetRuntime().Now();
-  if (timeout.count() > 0) {
-    co_await has_ended->WaitFor(timeout);
-  }
+  const Duration timeout =
+      std::max(session.GetMembership().GetOverdueTime() - volume.GetRuntime().Now(),
+               volume.GetTiming().heartbeat_interval);
+  co_await has_ended->WaitFor(timeout);
 }
 
 std::vector<InodeId> FileKeys::ListFilesWithPages() const {

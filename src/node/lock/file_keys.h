@@ -20,7 +20,7 @@ class FileKeys {
   // Drops the kernel's pages whenever a takeover may void the keys of `session`, until it ends.
   Task<> DropPagesBeforeTakeover(Session& session);
   // Drops the kernel's pages after the revocation of `session`, whose journal may still be open.
-  // Returns when they are gone or have expired.
+  // Returns when they are gone, or have expired and a heartbeat interval has passed.
   Task<> DropPagesBeforeRejoin(Session& session);
   // Returns whether the kernel may be given pages now, which is false while a takeover is near.
   bool TryAdmitPages(Session& session);

@@ -72,7 +72,7 @@ Task<Result<PreparedPages>> PreparePages(Node& node, Session& session, FileHandl
       co_return PreparedPages{
           inode->size,
           uses_lock ? std::nullopt : std::optional(FileVersion{inode->size, inode->extents}),
-          read_time};
+          read_time, session.GetIncarnation()};
     }
     // Writers that hand the lock to each other leave it free only for a claimant.
     if (!claim && backoff.GetElapsedTime() >= ClaimTable::kStarvationTime) {
@@ -103,6 +103,12 @@ void Filesystem::SetCacheHooks(CacheHooks* hooks) { node_->file_keys.SetHooks(ho
 
 Task<Result<PreparedPages>> Filesystem::PreparePageRead(FileHandle handle, bool is_writable) {
   return RunCall<PreparePages>(*node_, CallType::kQuery, handle, is_writable);
+}
+
+bool Filesystem::TryAdmitPages(const PreparedPages& pages) {
+  Session* const session = node_->sessions.GetSession();
+  return session != nullptr && session->GetIncarnation() == pages.incarnation &&
+         node_->file_keys.TryAdmitPages(*session);
 }
 
 void Filesystem::EndPageReads(InodeId id, bool releases_lock) {

@@ -1,0 +1,62 @@
+// Page reads that last from before their node's takeover until after it.
+#include "support/key_fixture.h"
+#include "testing/simulator/simulated_kernel.h"
+
+namespace diskbound {
+namespace {
+
+using namespace std::chrono_literals;
+
+class PageReadTakeoverTest : public KeyFixture {
+ protected:
+  std::optional<SimulatedKernel> kernel_;
+};
+
+// Each iteration stalls the node one read later in a page fault that lowers the kernel's size.
+TEST_P(PageReadTakeoverTest, StalledPageReadReturnsAPeersLaterWrite) {
+  SimulatedKernel& kernel = kernel_.emplace(process_, first_, MakeName("file"), 20us);
+  const FileHandle peer_handle = OpenFile(second_, O_WRONLY);
+  for (uint8_t read_count = 0;; ++read_count) {
+    SCOPED_TRACE(int{read_count});
+    ASSERT_OK(Run(Truncate(second_, 2 * kSimulatedPageSize)));
+    const SimulatedKernel::Descriptor descriptor = Run(kernel.Open(O_RDONLY)).value();
+    ASSERT_OK(Run(kernel.FaultPage(descriptor, 0)));
+    ASSERT_OK(Run(Truncate(second_, 100)));
+
+    const SectorNumber inode_sector = file_.GetAddress().sector;
+    InterceptFirst([=, count = 0](const LunCommand& command, CommandPlan& plan) mutable {
+      count += command.sector == inode_sector ? 1 : 0;
+      plan.is_held = count > read_count;
+    });
+    const auto fault = world_.Start(process_, kernel.FaultPage(descriptor, 0));
+    if (world_.RunUntil([&] { return fault->has_value(); }, 2 * kLeasePeriod)) {
+      EXPECT_GT(read_count, 2);
+      break;
+    }
+    const Bytes data = {read_count};
+    ASSERT_OK(Run(second_.Write(root_, peer_handle, 0, data)));
+    ASSERT_OK(Run(second_.Sync(peer_handle)));
+    Heal();
+    ASSERT_TRUE(fault->has_value());
+    ASSERT_OK(**fault);
+    EXPECT_EQ((**fault).value()->bytes[0], data[0]);
+    ASSERT_OK(Run(kernel.Close(descriptor)));
+  }
+}
+
+TEST_P(PageReadTakeoverTest, RejoinWaitsForTheDropOfExpiredPages) {
+  MapFile(first_, O_RDONLY);
+  StallFirst();
+  world_.RunFor(2 * kLeasePeriod);
+  first_hooks_.events.clear();
+  first_hooks_.drop_delay = kHeartbeatInterval / 2;
+  lun_.SetInterceptor([](const LunCommand& /*command*/, CommandPlan& /*plan*/) {});
+  lun_.Heal();
+  WriteDurably(first_, "other", "data");
+  EXPECT_THAT(first_hooks_.events, testing::Contains("drop"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, PageReadTakeoverTest, testing::Bool(), GetFencingModeName);
+
+}  // namespace
+}  // namespace diskbound

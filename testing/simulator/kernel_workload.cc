@@ -65,9 +65,12 @@ Task<> KernelWorkload::RunCalls(Client& client, size_t call_count) {
     --call_count;
     co_await cluster_.GetNode(client.node_index)
         .process->Sleep(random_.GenerateDuration(1us, max_idle_time_));
-    const Call call = {client, choice.name, ++tick_, random_.GenerateBelow(cell_count_),
-                       cluster_.GetIncarnation(client.node_index)};
-    const Instant start_time = cluster_.GetWorld().Now();
+    const Call call = {client,
+                       choice.name,
+                       ++tick_,
+                       random_.GenerateBelow(cell_count_),
+                       cluster_.GetIncarnation(client.node_index),
+                       cluster_.GetWorld().Now()};
     const auto trace_event = [&](std::string_view event) {
       Trace(cluster_.GetWorld(), [&] {
         return fmt::format("node-{} #{} {} of cell {} {}", client.node_index, call.start_tick,
@@ -82,7 +85,7 @@ Task<> KernelWorkload::RunCalls(Client& client, size_t call_count) {
       ReportViolation(call, "fails: " + status.error().ToString());
     }
     if (failed_node_index_ != client.node_index &&
-        cluster_.GetWorld().Now() - start_time > 2 * cluster_.GetLeasePeriod()) {
+        cluster_.GetWorld().Now() - call.start_time > 2 * cluster_.GetLeasePeriod()) {
       ReportViolation(call, "waits for longer than two lease periods");
     }
   }
@@ -93,6 +96,10 @@ bool KernelWorkload::WasTakenOver(const Call& call) const {
 }
 
 bool KernelWorkload::IsExpectedError(const Call& call, const Error& error) const {
+  if (error.code == ETIMEDOUT && failed_node_index_) {
+    return failed_node_index_ == call.client.node_index ||
+           cluster_.GetWorld().Now() - call.start_time >= cluster_.GetLeasePeriod();
+  }
   return WasTakenOver(call) || (call.client.may_have_failed_descriptor && error.code == EIO) ||
          (has_had_failure_ && error.kind == ErrorKind::kDataLoss);
 }

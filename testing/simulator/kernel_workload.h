@@ -43,6 +43,7 @@ class KernelWorkload {
     uint64_t cell_index;
     // The node's incarnation at `start_tick`.
     Incarnation incarnation;
+    Instant start_time;
   };
   // After a race with a peer's truncation, an append extends the kernel's size beyond the file's.
   struct ExcessSize {

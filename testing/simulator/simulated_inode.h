@@ -84,6 +84,8 @@ class SimulatedInode {
   Duration page_truncation_delay{};
   // Likewise after the reply to SETATTR or FALLOCATE.
   Duration reply_delay{};
+  // Between the admission of a write and its request for the write lock.
+  Duration write_delay{};
 
  private:
   Task<> LockPage(pid_t thread_id, Page& page);

@@ -113,10 +113,13 @@ Task<Result<uint64_t>> SimulatedKernel::Write(Descriptor descriptor, std::option
       observer(position);
       co_return position;
     };
-    const auto write = [&] {
-      return mount_.filesystem.Write(caller_, descriptor.handle,
-                                     offset ? std::optional(range.begin) : std::nullopt, part,
-                                     options);
+    const auto write = [&]() -> Task<Status> {
+      if (file.write_delay > Duration()) {
+        co_await mount_.runtime.Sleep(file.write_delay);
+      }
+      co_return co_await mount_.filesystem.Write(caller_, descriptor.handle,
+                                                 offset ? std::optional(range.begin) : std::nullopt,
+                                                 part, options);
     };
     const auto kind = offset ? KernelWrite::Kind::kWrite : KernelWrite::Kind::kAppend;
     status = co_await cache_.RunWrite({kind, descriptor.handle, thread.id, range}, write);

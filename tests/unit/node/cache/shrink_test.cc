@@ -101,6 +101,20 @@ TEST_P(KernelShrinkTest, StoreAfterAPeersTruncationToZeroAndExtensionIsKept) {
   EXPECT_EQ(ReadText(second_, "file")[0], 's');
 }
 
+TEST_P(KernelShrinkTest, PageShowsAnAppendThatAPeersTruncationHasMovedIntoIt) {
+  const Descriptor appender = OpenInKernel(O_WRONLY | O_APPEND);
+  appender.file->write_delay = 3s;
+  const auto append =
+      world_.Start(process_, kernel_->Write(appender, std::nullopt, data_, 1, [](uint64_t) {}));
+  world_.RunFor(100ms);
+  ASSERT_OK(Run(Truncate(second_, kTruncatedSize)));
+  const Descriptor reader = OpenInKernel(O_RDONLY);
+  ASSERT_OK(Run(kernel_->FaultPage(reader, 0)));
+  ASSERT_TRUE(world_.RunUntil([&] { return append->has_value(); }, 5s));
+  ASSERT_OK(**append);
+  EXPECT_EQ(Run(kernel_->FaultPage(reader, 0)).value()->bytes[kTruncatedSize], data_[0]);
+}
+
 TEST_P(KernelShrinkTest, TruncationToZeroNeedsNoPin) {
   const Descriptor descriptor = OpenInKernel(O_RDWR);
   ASSERT_OK(Run(Truncate(second_, 0)));

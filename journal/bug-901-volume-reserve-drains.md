@@ -12,7 +12,7 @@
 node's pool. This covers commits, attribute lists and reclamation. Refusing refills by the slot table's counts was
 rejected, because they are a heartbeat old. Changes that need more blocks than they free can still use the reserve up.
 
-**Test.** `NodeReserveTest`. Its first version passed without the fix, because the peer searched before the region's
-hint was cleared.
+**Test.** `NodeReserveTest`. Its first versions passed without the fix, because the node won most freed blocks back; it
+is now slower than its peer. The variant with garbage inodes passes without the fix too.
 
 **Cost.** On a full volume, such a transaction writes a pool record instead of a group record.

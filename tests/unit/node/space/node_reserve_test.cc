@@ -27,6 +27,10 @@ class NodeReserveTest : public NodePairTest {
     const FileHandle filler = OpenAndAppend(second_, "filler", "").handle;
     FillVolume(filler, kMaxTransferSize);
     const uint64_t initial_count = FillVolume(filler, kBlockSize);
+    // `second_` wins each race for a block in the bitmap.
+    InterceptFirst([](const LunCommand& /*command*/, CommandPlan& plan) {
+      plan.request_delay = std::chrono::milliseconds(100);
+    });
     world_.Start(process_, RetryWrites(filler));
     for (const InodeId id : files) {
       ASSERT_EQ(change_file(id), 0);

@@ -17,6 +17,8 @@ using DeferredWait = std::function<Task<Status>()>;
 struct CallWaiter {
   // Polled while a call runs. If it returns true, the call ends as at a timeout. May be null.
   std::function<bool()> is_abandoned;
+  // Likewise, but ignored once the call may have an effect.
+  std::function<bool()> is_interrupted;
   // Whether a call that is blocked in WaitForPeer fails with kDeferred and sets `deferred_wait`.
   bool may_defer = false;
   DeferredWait deferred_wait;

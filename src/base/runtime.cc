@@ -44,13 +44,13 @@ void Runtime::DestroyTasks() {
 }
 
 void Runtime::RunReady() {
+  const Instant now = Now();
   do {
     while (!ready_.empty()) {
       Waiter& waiter = ready_.front();
       ready_.pop_front();
       waiter.handle.resume();
     }
-    const Instant now = Now();
     if (min_distant_deadline_ <= now) {
       distant_timers_.clear_and_dispose([this](Waiter* waiter) { timers_.insert(*waiter); });
     }

@@ -73,7 +73,8 @@ class Runtime {
   // the tasks refer to, and never from a task.
   void DestroyTasks();
 
-  // Resumes every coroutine that is ready or whose deadline has passed, until none is left.
+  // Resumes every coroutine that is ready or whose deadline precedes the call, until none is left.
+  // Later deadlines wait for the next call, so that timers cannot starve the driver's I/O.
   void RunReady();
   // No deadline precedes the result. It may be that of a wait that has already ended.
   [[nodiscard]] std::optional<Instant> GetNextDeadline() const;

@@ -67,9 +67,9 @@ Status AttachAndServe(EventLoop& loop, FuseSession& session, const MountOptions&
 }
 
 Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions& options,
-                     int helper_socket, Duration leave_timeout,
+                     HelperConnection helper_connection, Duration leave_timeout,
                      const std::function<void()>& report_mounted) {
-  FuseSession session(loop, filesystem, helper_socket);
+  FuseSession session(loop, filesystem, helper_connection);
   Event has_left(loop);
   Status leave_status =
       MakeError(ETIMEDOUT, "cannot leave the cluster within io_timeout: {} does not answer",
@@ -93,7 +93,7 @@ Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions
 Status RunNode(MountOptions options, const std::function<void()>& report_mounted) {
   std::signal(SIGPIPE, SIG_IGN);
   ASSIGN_OR_RETURN(options.mount_point, ResolveMountPoint(options.mount_point));
-  ASSIGN_OR_RETURN(const int helper_socket, HelperProcess::Start());
+  ASSIGN_OR_RETURN(const HelperConnection helper_connection, HelperProcess::Start());
   thread_block_cache.EnableHugePages();
   ASSIGN_OR_RETURN(const Duration lease_period, ReadLeasePeriod(options));
 
@@ -111,7 +111,7 @@ Status RunNode(MountOptions options, const std::function<void()>& report_mounted
   RETURN_IF_ERROR(loop.Run(RetryWhileNodeLeaves(loop, [&] { return filesystem.Mount(); })));
   const Duration leave_timeout = std::max<Duration>(
       timing.max_call_time, options.io_timeout.value_or(device->GetFailoverTimeout()));
-  return ServeAndLeave(loop, filesystem, options, helper_socket, leave_timeout, report_mounted);
+  return ServeAndLeave(loop, filesystem, options, helper_connection, leave_timeout, report_mounted);
 }
 
 }  // namespace diskbound

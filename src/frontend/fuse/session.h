@@ -14,8 +14,8 @@ namespace diskbound {
 class FuseSession {
  public:
   // `filesystem` has joined the cluster. Call loop.DestroyTasks() before the destructor.
-  // `helper_socket` is from HelperProcess::Start.
-  FuseSession(EventLoop& loop, Filesystem& filesystem, int helper_socket);
+  // `helper_connection` is from HelperProcess::Start.
+  FuseSession(EventLoop& loop, Filesystem& filesystem, HelperConnection helper_connection);
   FuseSession(const FuseSession&) = delete;
   FuseSession& operator=(const FuseSession&) = delete;
   ~FuseSession();

@@ -26,6 +26,9 @@ struct ByteRange {
   uint64_t end = uint64_t{1} << 62;
 };
 
+// A size at which the kernel reports no end of file without a request.
+inline constexpr uint64_t kExpiredSize = uint64_t{1} << 56;
+
 enum class ThreadState : uint8_t {
   kRunnable,
   // In an uninterruptible wait, as for a page lock or an inode lock.

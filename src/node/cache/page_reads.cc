@@ -2,24 +2,17 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/coverage.h"
-#include "base/peer_wait.h"
 #include "node/cache/kernel_cache.h"
 #include "node/cache/pending_replies.h"
+#include "node/cache/request_deadline.h"
 #include "node/cache/size_update.h"
 
 namespace diskbound {
 namespace {
 
-constexpr Duration kAbandonPollInterval = std::chrono::milliseconds(100);
-
 bool HasOverlappingChange(const CachedFile& file, ByteRange range) {
   return std::ranges::any_of(
       file.changes, [&](const RangeRequest& change) { return change.range.Overlaps(range); });
-}
-
-bool IsAbandoned(const CallContext& context) {
-  return context.waiter != nullptr && context.waiter->is_abandoned &&
-         context.waiter->is_abandoned();
 }
 
 // Returns when `is_done` holds. Fails with EAGAIN once a shrink pins the pages.
@@ -56,7 +49,8 @@ Task<Result<Value>> RunUnlessPinned(CachedFile& file, Task<Result<Value>> call) 
 
 }  // namespace
 
-Task<Result<ReadResult>> KernelCache::ReadPages(FileHandle handle, uint64_t offset, size_t size) {
+Task<Result<ReadResult>> KernelCache::ReadPages(FileHandle handle, uint64_t offset, size_t size,
+                                                TimeoutCheck may_time_out) {
   if (refuses_page_reads_) {
     co_return MakeError(ENOTCONN);
   }
@@ -79,7 +73,8 @@ Task<Result<ReadResult>> KernelCache::ReadPages(FileHandle handle, uint64_t offs
     log->push_back(read.range);
   }
   file->changed.NotifyAll();
-  CO_ASSIGN_OR_RETURN(ReadResult result, co_await RunPageRead({*file, handle, offset, size, read}));
+  CO_ASSIGN_OR_RETURN(ReadResult result, co_await RunPageRead({*file, handle, offset, size, read,
+                                                               std::move(may_time_out)}));
   if (refuses_page_reads_) {
     co_return MakeError(ENOTCONN);
   }
@@ -98,6 +93,9 @@ Task<Result<ReadResult>> KernelCache::RunPageRead(PageRead read) {
         co_await (is_pinned ? TryReadPinnedPages(read) : TryReadPages(read));
     // The kernel would turn a timeout into SIGBUS.
     if (read.size > 0 && HasErrorCode(result, ETIMEDOUT) && !IsAbandoned(context)) {
+      if (read.may_time_out && co_await read.may_time_out()) {
+        co_return result;
+      }
       co_await read.file.changed.WaitFor(kAbandonPollInterval);
     } else if (!HasErrorCode(result, EAGAIN)) {
       co_return result;

@@ -73,6 +73,24 @@ Task<> KernelCache::DeferShrink(CachedFile& file) {
   }
 }
 
+void KernelCache::RecordExpiredSize(KernelInode inode) {
+  RecordRepliedSize(inode, kExpiredSize);
+  if (const FilePointer file = FindFile(inode)) {
+    file->has_excess_size = true;
+    file->OutdateReads();
+    if (!std::exchange(file->has_expired_size, true)) {
+      runtime_.Spawn(RestoreExpiredSize(file));
+    }
+  }
+}
+
+Task<> KernelCache::RestoreExpiredSize(FilePointer file) {
+  const Semaphore::Permit permit = co_await restoration_permits_.Acquire();
+  file->has_expired_size = false;
+  // After a failure, the next lseek or page read sets the size.
+  std::ignore = co_await LowerSizeWithPin(*file);
+}
+
 Task<> KernelCache::RunDeferredShrink(FilePointer file) {
   while (std::exchange(file->is_deferred_shrink_requested, false)) {
     // The reply to a running change can still raise the kernel's size.

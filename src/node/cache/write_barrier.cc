@@ -32,15 +32,15 @@ Task<Status> PassWriteBarrier(CachedFile& file) {
   co_return HasErrorCode(status, ENOENT) ? Status() : status;
 }
 
-Task<> AdmitWrite(CachedFile& file) {
+Task<Status> AdmitWrite(CachedFile& file, const RequestDeadline& deadline) {
   for (;;) {
-    if (file.is_releasing) {
-      co_await file.changed.Wait();
+    if (file.is_releasing || file.failed_truncation_count > 0) {
+      CO_RETURN_IF_ERROR(co_await deadline.WaitForChange(file));
     } else if (file.barrier && !file.IsBlocked(*file.barrier)) {
       // The barrier may have passed already, and this request be the first of another write.
       co_await file.changed.WaitFor(kKernelPollInterval);
     } else {
-      co_return;
+      co_return Status();
     }
   }
 }

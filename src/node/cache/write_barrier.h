@@ -1,7 +1,7 @@
 // Keeps the release of a write lock from coming between the requests of one write(2).
 #pragma once
 
-#include "node/cache/cached_file.h"
+#include "node/cache/request_deadline.h"
 
 namespace diskbound {
 
@@ -14,6 +14,6 @@ inline constexpr uint64_t kMinPartialWriteSize = 256;
 Task<Status> PassWriteBarrier(CachedFile& file);
 
 // Returns when a request of write(2) may use or acquire the write lock.
-Task<> AdmitWrite(CachedFile& file);
+Task<Status> AdmitWrite(CachedFile& file, const RequestDeadline& deadline);
 
 }  // namespace diskbound

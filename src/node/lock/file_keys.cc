@@ -11,7 +11,9 @@ namespace {
 
 Task<> DropPagesOfFiles(CacheHooks& hooks, std::vector<InodeId> ids,
                         std::shared_ptr<Event> has_ended) {
-  std::ignore = co_await ForEachConcurrently(ids, ids.size(), [&](InodeId id) -> Task<Status> {
+  // Each drop takes a thread and polls. The front end expires the pages behind blocked ones.
+  constexpr size_t kMaxDropCount = 64;
+  std::ignore = co_await ForEachConcurrently(ids, kMaxDropCount, [&](InodeId id) -> Task<Status> {
     co_await hooks.DropPages(id);
     co_return Status();
   });

@@ -1,6 +1,7 @@
 #include "node/lock/lock_queues.h"
 
 #include "base/coverage.h"
+#include "node/volume/backoff.h"
 
 namespace diskbound {
 namespace {
@@ -79,8 +80,10 @@ Task<Status> LockQueues::RunBlockingRequest(InodeId id, const FileLock& request,
       poll_start_time = runtime.Now();
     }
     if (is_head || runtime.Now() - attempt_time >= unordered_interval) {
+      const WaitTimer timer(volume_);
       const Status status = co_await attempt(excludes_all_ranges && ShouldDelegate(entry));
-      if (!HasErrorCode(status, EAGAIN) && !HasErrorCode(status, ETIMEDOUT)) {
+      if (!HasErrorCode(status, EAGAIN) &&
+          (!HasErrorCode(status, ETIMEDOUT) || timer.HasIoTimedOut())) {
         co_return status;
       }
       attempt_time = runtime.Now();

@@ -136,6 +136,12 @@ void Filesystem::SetWriteInterrupted(FileHandle handle, bool is_interrupted) {
   }
 }
 
+std::function<bool()> Filesystem::StartCallTimer() const {
+  return [timer = WaitTimer(node_->volume), max_time = node_->volume.GetTiming().max_call_time] {
+    return timer.HasIoTimedOut() || timer.GetElapsedTime() >= max_time;
+  };
+}
+
 void Filesystem::SetPartialWrite(FileHandle handle, bool may_be_partial) {
   if (const HandlePointer opened = node_->files.FindHandle(handle)) {
     opened->file->may_have_partial_write = may_be_partial;

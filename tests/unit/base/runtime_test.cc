@@ -26,6 +26,20 @@ TEST(RuntimeTest, WhenAllReturnsResultsInArgumentOrder) {
   EXPECT_THAT(loop.Run(WhenAll(std::move(tasks))), testing::ElementsAre(1, 2, 3));
 }
 
+TEST(RuntimeTest, DueTimersDoNotStarveTheDriver) {
+  EventLoop loop;
+  int wakeup_count = 0;
+  const auto poll = [&]() -> Task<> {
+    for (; wakeup_count < 1000; ++wakeup_count) {
+      co_await loop.Sleep(1ns);
+    }
+  };
+  loop.Spawn(poll());
+  loop.RunReady();
+  EXPECT_EQ(wakeup_count, 0);
+  loop.DestroyTasks();
+}
+
 TEST(RuntimeTest, SemaphoreGrantsPermitsInRequestOrder) {
   EventLoop loop;
   Semaphore mutex(loop, 1);

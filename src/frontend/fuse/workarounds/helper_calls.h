@@ -25,8 +25,6 @@ struct HelperCall {
     kUseFile,
     // Calls FillMappedBuffer if the caller is reading the file `inode_number`.
     kCopyToMappedBuffer,
-    // For the Watchdog: registers the pages below `size`, and sets the `expiry_time` of all pages.
-    kExpirePages,
   };
   struct Arguments {
     Type type = Type::kOpenPath;
@@ -39,7 +37,6 @@ struct HelperCall {
     // In the node's memory.
     uint64_t data_address = 0;
     int64_t caller_thread_id = 0;
-    Instant expiry_time{};
   };
 
   Arguments arguments;

@@ -15,6 +15,7 @@
 #include <cstring>
 
 #include "base/process_status.h"
+#include "frontend/fuse/workarounds/cache_expiration.h"
 
 namespace diskbound {
 namespace {
@@ -71,11 +72,11 @@ class HelperServer {
   explicit HelperServer(int socket_descriptor) : socket_descriptor_(socket_descriptor) {}
 
   // Returns after the node has closed its end of the socket, once no call is running.
-  void Serve() {
+  void Serve(CacheRegistry& registry) {
     SendReply({.thread_id = getpid()});
     if (const std::unique_ptr<Job> first = ReceiveJob()) {
       mount_ = {first->descriptor, first->call.path, first->mount_device};
-      Result<Watchdog> watchdog = Watchdog::Start(mount_);
+      Result<Watchdog> watchdog = Watchdog::Start(mount_, registry);
       if (!watchdog) {
         return;
       }
@@ -83,8 +84,6 @@ class HelperServer {
       while (std::unique_ptr<Job> job = ReceiveJobAndSupervise(*watchdog)) {
         if (job->call_number == kStartSessionNumber) {
           setsid();
-        } else if (job->call.arguments.type == HelperCall::Type::kExpirePages) {
-          watchdog->ForwardCall(job->call.arguments);
         } else {
           StartThread(job.release());
         }
@@ -170,7 +169,7 @@ class HelperServer {
   std::atomic<size_t> running_call_count_ = 0;
 };
 
-[[noreturn]] void RunHelper(int socket_descriptor) {
+[[noreturn]] void RunHelper(int socket_descriptor, CacheRegistry& registry) {
   // The helper must outlive the node, also if a terminal or a service manager signals both.
   for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) {
     std::signal(signal_number, SIG_IGN);
@@ -180,13 +179,14 @@ class HelperServer {
   dup2(socket_descriptor, STDIN_FILENO);
   close_range(STDIN_FILENO + 1, ~0U, 0);
   HelperServer server(STDIN_FILENO);
-  server.Serve();
+  server.Serve(registry);
   _exit(0);
 }
 
 }  // namespace
 
-Result<int> HelperProcess::Start() {
+Result<HelperConnection> HelperProcess::Start() {
+  ASSIGN_OR_RETURN(CacheRegistry* const registry, CacheRegistry::Create());
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     return MakeSystemError("create", "a socket pair");
@@ -198,10 +198,10 @@ Result<int> HelperProcess::Start() {
     return MakeSystemError("start", "the helper process");
   }
   if (process_id == 0) {
-    RunHelper(ends[1]);
+    RunHelper(ends[1], *registry);
   }
   std::move(close_node_end).Cancel();
-  return ends[0];
+  return HelperConnection{ends[0], registry};
 }
 
 Status HelperProcess::Attach(int fuse_descriptor, const std::string& mount_point,
@@ -216,6 +216,7 @@ Status HelperProcess::Attach(int fuse_descriptor, const std::string& mount_point
     return MakeSystemError("clone", "/dev/fuse");
   }
   HelperRequestHeader header{.mount_device = ReadCachedDevice(mount_point)};
+  LimitDirtyPages(header.mount_device);
   std::string path = mount_point;
   HelperMessage message(header, path);
   message.SetDescriptor(clone_descriptor);
@@ -229,9 +230,8 @@ Status HelperProcess::Attach(int fuse_descriptor, const std::string& mount_point
 
 void HelperProcess::Stop() {
   // Recalls can no longer drop pages, so they expire now.
-  if (!std::exchange(is_stopped_, true) && has_notified_watchdog_) {
-    TrySendCall(0, {{.type = HelperCall::Type::kExpirePages}});
-  }
+  registry_.expiry_time = Instant();
+  is_stopped_ = true;
   for (const auto& [call_number, call] : std::exchange(running_calls_, {})) {
     call->thread_id = 0;
     call->has_ended.Set();
@@ -241,18 +241,22 @@ void HelperProcess::Stop() {
 void HelperProcess::CleanUpKilledHelper(int fuse_descriptor) const {
   const auto has_killed_threads = [this] { return HasKilledThreads(process_id_); };
   if (has_exited_ || has_killed_threads()) {
-    InvalidatePagesAndFailRequests({fuse_descriptor}, pages_, has_killed_threads);
+    InvalidatePagesAndFailRequests({fuse_descriptor}, registry_, has_killed_threads);
   }
 }
 
 void HelperProcess::Detach() {
   Stop();
-  if (socket_.is_open()) {
-    close(socket_.release());
+  if (!socket_.is_open()) {
+    return;
   }
+  close(socket_.release());
   // The kernel may refuse notifications after the unmount. The limit is for a stopped process.
   constexpr int kMaxPollCount = 5000;
-  const int poll_count = std::exchange(has_notified_watchdog_, false) ? kMaxPollCount : 0;
+  const int poll_count = std::ranges::any_of(registry_.LoadFiles(),
+                                             [](RegisteredFile file) { return file.node_id != 0; })
+                             ? kMaxPollCount
+                             : 0;
   for (int index = 0; index < poll_count; ++index) {
     const auto status = ReadProcessStatus(fmt::format("/proc/{}", watchdog_id_));
     if (!status || status->state == 'Z') {
@@ -277,12 +281,6 @@ Task<> HelperProcess::SendCall(uint64_t call_number, HelperCall call) {
 
 Task<> HelperProcess::StartSession() { return SendCall(kStartSessionNumber, {}); }
 
-Task<> HelperProcess::NotifyWatchdog(HelperCall::Arguments arguments) {
-  has_notified_watchdog_ = true;
-  pages_.ApplyCall(arguments);
-  return SendCall(0, {arguments});
-}
-
 Task<Result<uint64_t>> HelperProcess::Run(HelperCall call, pid_t& thread_id) {
   if (call.path.size() >= PATH_MAX) {
     co_return MakeError(ENAMETOOLONG);
@@ -294,7 +292,13 @@ Task<Result<uint64_t>> HelperProcess::Run(HelperCall call, pid_t& thread_id) {
     running_calls_[call_number] = &running;
     const absl::Cleanup remove_call = [&] { running_calls_.erase(call_number); };
     // A killed helper keeps its socket open for as long as one of its threads is blocked.
-    while (!co_await running.has_ended.WaitFor(std::chrono::milliseconds(500))) {
+    constexpr Duration kCheckInterval = std::chrono::milliseconds(500);
+    while (!co_await running.has_ended.WaitFor(kCheckInterval)) {
+      // The read takes time in proportion to the number of running calls, so they share it.
+      if (loop_.Now() < next_exit_check_time_) {
+        continue;
+      }
+      next_exit_check_time_ = loop_.Now() + kCheckInterval;
       const auto status = ReadProcessStatus(fmt::format("/proc/{}", process_id_));
       if (status && status->state == 'Z') {
         HandleExit();

@@ -11,19 +11,26 @@
 
 namespace diskbound {
 
+struct HelperConnection {
+  // The node's end of the socket to the helper.
+  int socket_descriptor = -1;
+  CacheRegistry* registry = nullptr;
+};
+
 // These calls wait uninterruptibly for FUSE requests. On one of the node's own threads, such a wait
 // would keep a killed node, and with it the connection, alive for ever. The helper instead fails
 // all requests from the node's end until its own calls have returned, and then exits.
 class HelperProcess {
  public:
-  // Forks the helper, and returns the node's end of the socket to it. The process must have no
-  // other thread and no open device: Linux 6.1 can deliver the data of a running SG_IO read to the
-  // child's copy of the buffer.
-  static Result<int> Start();
+  // Forks the helper. The process must have no other thread and no open device: Linux 6.1 can
+  // deliver the data of a running SG_IO read to the child's copy of the buffer.
+  static Result<HelperConnection> Start();
 
-  // Takes ownership of `socket_descriptor`, the result of Start().
-  HelperProcess(EventLoop& loop, int socket_descriptor)
-      : loop_(loop), socket_(loop.GetContext(), socket_descriptor) {}
+  // Takes ownership of `connection`, the result of Start().
+  HelperProcess(EventLoop& loop, HelperConnection connection)
+      : loop_(loop),
+        socket_(loop.GetContext(), connection.socket_descriptor),
+        registry_(*connection.registry) {}
 
   // `fuse_descriptor` is the session's descriptor of /dev/fuse. `on_exit` is called if the helper
   // ends before Stop().
@@ -43,8 +50,8 @@ class HelperProcess {
   // Runs `call` on a new thread of the helper. `thread_id` names that thread while it runs, and is
   // 0 afterwards. Fails with the errno value of the call.
   Task<Result<uint64_t>> Run(HelperCall call, pid_t& thread_id);
-  // Sends a call of type kExpirePages, which has no reply.
-  Task<> NotifyWatchdog(HelperCall::Arguments arguments);
+  [[nodiscard]] CacheRegistry& GetRegistry() const { return registry_; }
+  [[nodiscard]] bool IsStopped() const { return is_stopped_; }
   // Opens `path`, which is relative to the mount's root, with O_PATH and closes it.
   Task<Status> OpenPath(std::string path, pid_t& thread_id);
   // Brings the `thread_id` of every call up to date.
@@ -64,13 +71,13 @@ class HelperProcess {
 
   EventLoop& loop_;
   asio::posix::stream_descriptor socket_;
+  CacheRegistry& registry_;
   std::function<void()> on_exit_;
   absl::flat_hash_map<uint64_t, RunningCall*> running_calls_;
   uint64_t last_call_number_ = 0;
   pid_t process_id_ = 0;
   pid_t watchdog_id_ = 0;
-  bool has_notified_watchdog_ = false;
-  RegisteredPages pages_;
+  Instant next_exit_check_time_{};
   bool has_exited_ = false;
   bool is_stopped_ = false;
 };

@@ -9,58 +9,13 @@
 #include <unistd.h>
 
 #include <cstring>
-#include <future>
 
 #include "base/process_status.h"
 #include "device/block_device.h"
+#include "frontend/fuse/workarounds/cache_expiration.h"
 
 namespace diskbound {
 namespace {
-
-bool IsRunning(const std::future<void>& call) {
-  return call.valid() && call.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
-}
-
-// An invalidation blocks at the first page whose read or writeback the node has not answered. So
-// each range that takes long is invalidated again in halves, which reaches the pages behind it.
-void InvalidateAroundBlockedPages(const HelperMount& mount, const RegisteredPages& pages) {
-  constexpr auto kSplitDelay = std::chrono::milliseconds(5);
-  constexpr size_t kMaxBlockedCallCount = 1024;
-  std::vector<HelperCall::Arguments> ranges;
-  ranges.reserve(pages.limits.size());
-  for (const auto& [node_id, limit] : pages.limits) {
-    ranges.push_back(
-        {.type = HelperCall::Type::kInvalidatePages, .node_id = node_id, .size = limit});
-  }
-  // Their destructors wait for them.
-  std::vector<std::future<void>> blocked_calls;
-  while (!ranges.empty()) {
-    std::vector<std::pair<HelperCall::Arguments, std::future<void>>> calls;
-    for (const HelperCall::Arguments& range : std::exchange(ranges, {})) {
-      // Fails only if the inode or the mount is gone.
-      const auto invalidate = [&mount, range] { std::ignore = ExecuteHelperCall(mount, {range}); };
-      calls.emplace_back(range, std::async(std::launch::async, invalidate));
-    }
-    const auto split_time = std::chrono::steady_clock::now() + kSplitDelay;
-    for (auto& [range, call] : calls) {
-      if (call.wait_until(split_time) == std::future_status::ready) {
-        continue;
-      }
-      blocked_calls.push_back(std::move(call));
-      if (std::cmp_greater(range.size, getpagesize()) &&
-          blocked_calls.size() < kMaxBlockedCallCount) {
-        range.size /= 2;
-        ranges.push_back(range);
-        range.offset += range.size;
-        ranges.push_back(range);
-      }
-    }
-  }
-}
-
-std::future<void> StartInvalidation(const HelperMount& mount, const RegisteredPages& pages) {
-  return std::async(std::launch::async, InvalidateAroundBlockedPages, mount, pages);
-}
 
 Instant ReadBootTime() {
   timespec time{};
@@ -69,49 +24,43 @@ Instant ReadBootTime() {
 }
 
 [[noreturn]] void RunWatchdog(const HelperMount& mount, pid_t helper_id, int socket_descriptor,
-                              RegisteredPages pages) {
+                              CacheRegistry& registry) {
   constexpr std::chrono::milliseconds kPollInterval(250);
   // Without "diskbound" in its name, it outlives a `pkill -9 diskbound`.
   prctl(PR_SET_NAME, "fuse-watchdog");
   setsid();
   // The node notices the helper's exit by the end of this socket.
   close(STDIN_FILENO);
-  std::future<void> invalidation;
+  std::optional<CacheExpiration> expiration;
+  Instant repetition_time{};
   while (!HasKilledThreads(helper_id)) {
-    auto timeout = std::chrono::ceil<std::chrono::milliseconds>(pages.expiry_time - ReadBootTime());
-    // Repeats, because the node can admit pages again before it has sent their expiry time.
-    if (timeout.count() <= 0) {
-      timeout = kPollInterval;
-      if (!IsRunning(invalidation)) {
-        invalidation = StartInvalidation(mount, pages);
-      }
+    const Instant now = ReadBootTime();
+    const Duration delay = std::max(registry.expiry_time.load(), repetition_time) - now;
+    if (!expiration && delay.count() <= 0) {
+      expiration.emplace(mount, registry);
     }
+    // Repeats, because the node can answer a page read that it had admitted earlier.
+    if (expiration && !expiration->Poll()) {
+      expiration.reset();
+      repetition_time = now + kPollInterval;
+    }
+    const auto timeout = std::clamp(std::chrono::ceil<std::chrono::milliseconds>(delay),
+                                    std::chrono::milliseconds(1), kPollInterval);
     pollfd event = {socket_descriptor, POLLIN};
-    if (poll(&event, 1, static_cast<int>(std::min(timeout, kPollInterval).count())) <= 0) {
-      continue;
-    }
-    HelperCall::Arguments arguments;
-    if (recv(socket_descriptor, &arguments, sizeof(arguments), 0) <= 0) {
+    if (poll(&event, 1, expiration ? 1 : static_cast<int>(timeout.count())) > 0) {
       break;
     }
-    pages.ApplyCall(arguments);
   }
-  InvalidatePagesAndFailRequests(
-      mount, pages, [&] { return IsRunning(invalidation) || HasKilledThreads(helper_id); });
+  InvalidatePagesAndFailRequests(mount, registry, [&] {
+    return (expiration && expiration->Poll()) || HasKilledThreads(helper_id);
+  });
   _exit(0);
 }
 
 }  // namespace
 
-void RegisteredPages::ApplyCall(const HelperCall::Arguments& arguments) {
-  expiry_time = arguments.expiry_time;
-  if (arguments.size > 0) {
-    limits[arguments.node_id] = std::max(limits[arguments.node_id], arguments.size);
-  }
-}
-
-Result<Watchdog> Watchdog::Start(const HelperMount& mount) {
-  Watchdog watchdog(mount);
+Result<Watchdog> Watchdog::Start(const HelperMount& mount, CacheRegistry& registry) {
+  Watchdog watchdog(mount, registry);
   RETURN_IF_ERROR(watchdog.ForkProcess());
   return watchdog;
 }
@@ -130,7 +79,7 @@ Status Watchdog::ForkProcess() {
   }
   if (process_id == 0) {
     close(ends[0]);
-    RunWatchdog(mount_, helper_id, ends[1], pages_);
+    RunWatchdog(mount_, helper_id, ends[1], *registry_);
   }
   std::move(close_helper_end).Cancel();
   process_id_ = process_id;
@@ -158,12 +107,6 @@ bool Watchdog::WaitForInput(int descriptor) {
   return false;
 }
 
-void Watchdog::ForwardCall(const HelperCall::Arguments& arguments) {
-  pages_.ApplyCall(arguments);
-  // Fails only if the watchdog has been killed.
-  std::ignore = send(socket_descriptor_, &arguments, sizeof(arguments), MSG_NOSIGNAL);
-}
-
 // A call's thread may have its own copy of the descriptor, so close(2) would not end the stream.
 void Watchdog::RequestExit() const { shutdown(socket_descriptor_, SHUT_WR); }
 
@@ -178,10 +121,10 @@ bool Watchdog::PollExit() {
   return result != 0;
 }
 
-void InvalidatePagesAndFailRequests(const HelperMount& mount, const RegisteredPages& pages,
+void InvalidatePagesAndFailRequests(const HelperMount& mount, CacheRegistry& registry,
                                     absl::FunctionRef<bool()> condition) {
-  const std::future<void> invalidation = StartInvalidation(mount, pages);
-  FailRequestsWhile(mount.fuse_descriptor, [&] { return IsRunning(invalidation) || condition(); });
+  CacheExpiration expiration(mount, registry);
+  FailRequestsWhile(mount.fuse_descriptor, [&] { return expiration.Poll() || condition(); });
 }
 
 void FailRequestsWhile(int fuse_descriptor, absl::FunctionRef<bool()> condition) {

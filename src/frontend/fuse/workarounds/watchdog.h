@@ -3,21 +3,10 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <map>
-
+#include "frontend/fuse/workarounds/cache_registry.h"
 #include "frontend/fuse/workarounds/helper_calls.h"
 
 namespace diskbound {
-
-// What the calls of type kExpirePages have announced. The node, the helper and the watchdog each
-// have a copy, so that any survivor can invalidate the pages.
-struct RegisteredPages {
-  void ApplyCall(const HelperCall::Arguments& arguments);
-
-  // By node id: a power of two, beyond which the inode has no page.
-  std::map<uint64_t, uint64_t> limits;
-  Instant expiry_time = Instant::max();
-};
 
 // The watchdog invalidates the registered pages whenever their expiry time has passed, and when the
 // node or the helper ends. A killed helper's thread that is blocked in a notification keeps the
@@ -25,11 +14,9 @@ struct RegisteredPages {
 class Watchdog {
  public:
   // Forks the watchdog. The process must have no other thread.
-  static Result<Watchdog> Start(const HelperMount& mount);
+  static Result<Watchdog> Start(const HelperMount& mount, CacheRegistry& registry);
 
   [[nodiscard]] pid_t GetProcessId() const { return process_id_; }
-  // `arguments` are those of a call of type kExpirePages.
-  void ForwardCall(const HelperCall::Arguments& arguments);
   // Returns true once `descriptor` is readable, or false after replacing a watchdog that has ended.
   bool WaitForInput(int descriptor);
   // Makes the watchdog invalidate the pages and exit.
@@ -38,20 +25,21 @@ class Watchdog {
   bool PollExit();
 
  private:
-  explicit Watchdog(HelperMount mount) : mount_(std::move(mount)) {}
+  Watchdog(HelperMount mount, CacheRegistry& registry)
+      : mount_(std::move(mount)), registry_(&registry) {}
 
   Status ForkProcess();
   // The previous process must have been reaped.
   void ReplaceProcess();
 
   HelperMount mount_;
-  RegisteredPages pages_;
+  CacheRegistry* registry_;
   pid_t process_id_ = 0;
   int socket_descriptor_ = -1;
 };
 
-// Invalidates `pages`. Fails requests until that has ended and `condition` is false.
-void InvalidatePagesAndFailRequests(const HelperMount& mount, const RegisteredPages& pages,
+// Runs a CacheExpiration. Fails requests until that has ended and `condition` is false.
+void InvalidatePagesAndFailRequests(const HelperMount& mount, CacheRegistry& registry,
                                     absl::FunctionRef<bool()> condition);
 
 // Answers the requests on `fuse_descriptor`, which must be non-blocking, with ENOTCONN.

@@ -1,0 +1,44 @@
+#include "frontend/fuse/workarounds/cache_registry.h"
+
+#include <sys/mman.h>
+
+namespace diskbound {
+
+static_assert(std::atomic_ref<RegisteredFile>::is_always_lock_free &&
+              std::atomic<Instant>::is_always_lock_free);
+
+Result<CacheRegistry*> CacheRegistry::Create() {
+  void* const memory = mmap(nullptr, sizeof(CacheRegistry), PROT_READ | PROT_WRITE,
+                            MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory == MAP_FAILED) {
+    return MakeSystemError("map", "the registry of cached files");
+  }
+  return new (memory) CacheRegistry;
+}
+
+void CacheRegistry::StoreFile(size_t slot_index, RegisteredFile file) {
+  std::atomic_ref(slots_.at(slot_index)) = file;
+  slot_count_ = std::max(slot_count_.load(), slot_index + 1);
+}
+
+RegisteredFile CacheRegistry::LoadFile(size_t slot_index) {
+  return std::atomic_ref(slots_.at(slot_index));
+}
+
+void CacheRegistry::SetRaisedFlag(size_t slot_index) {
+  std::atomic_ref(raised_flags_.at(slot_index)) = true;
+}
+
+bool CacheRegistry::TakeRaisedFlag(size_t slot_index) {
+  return slot_index < kCapacity && std::atomic_ref(raised_flags_[slot_index]).exchange(false);
+}
+
+std::vector<RegisteredFile> CacheRegistry::LoadFiles() {
+  std::vector<RegisteredFile> files(slot_count_);
+  for (size_t index = 0; index < files.size(); ++index) {
+    files[index] = LoadFile(index);
+  }
+  return files;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,37 @@
+"""A stopped node's kernel must not report the end of a file that a peer has extended."""
+
+import os
+import time
+
+from harness import BackgroundCall, expect_equal, register_case, write_file
+from system_calls import PAGE_SIZE
+
+
+def expect_current_sizes(cluster, flags):
+    node, peer = cluster.start_nodes("node", "peer")
+    for name in ("extended", "unchanged"):
+        write_file(f"{peer}/{name}", b"old")
+    extended, unchanged = (os.open(f"{node}/{name}", flags) for name in ("extended", "unchanged"))
+    sink = os.open(os.devnull, os.O_WRONLY)
+    assert os.sendfile(sink, unchanged, 0, PAGE_SIZE) == 3
+    cluster.pause_until_takeover("node")
+    write_file(f"{peer}/extended", b"er", "ab")
+    # With this lease period, the watchdog's margin is too short for a loaded machine.
+    time.sleep(2)
+    call = BackgroundCall(os.sendfile, sink, extended, 3, PAGE_SIZE)
+    expect_equal(call.receive_outcome(1), "BLOCKED", "sendfile on the stopped node")
+    cluster.resume_until_rejoin("node")
+    expect_equal(call.receive_outcome(), 2, "sendfile of the extension")
+    expect_equal(os.sendfile(sink, unchanged, 0, PAGE_SIZE), 3, "sendfile of the other file")
+    expect_equal(os.fstat(unchanged).st_size, 3, "st_size")
+    expect_equal(os.lseek(unchanged, 0, os.SEEK_END), 3, "SEEK_END")
+
+
+@register_case()
+def check_read_only_descriptor(cluster):
+    expect_current_sizes(cluster, os.O_RDONLY)
+
+
+@register_case(is_open=True)
+def check_writable_descriptor(cluster):
+    expect_current_sizes(cluster, os.O_RDWR)

@@ -1,0 +1,94 @@
+"""In an outage, calls must end after io_timeout, and a blocking lock after a signal."""
+
+import errno
+import fcntl
+import os
+import signal
+import time
+
+from harness import (
+    BackgroundCall,
+    expect_equal,
+    expect_true,
+    register_case,
+    wait_until,
+    write_file,
+)
+from mapped_stores import map_new_file
+from system_calls import MIB
+
+
+def start_node_with_timeout(cluster):
+    return cluster.start_nodes("node", mount_options="io_timeout=3s", lease_seconds=20)[0]
+
+
+def expect_timeout(function, *arguments):
+    outcome = BackgroundCall(function, *arguments).receive_outcome(25)
+    expect_true(outcome in ("ETIMEDOUT", "EIO"), f"{function.__name__} gives {outcome}")
+
+
+@register_case()
+def check_write_during_release(cluster):
+    descriptor = os.open(f"{start_node_with_timeout(cluster)}/file", os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, b"first")
+    cluster.inject_fault("--stall")
+    # The release starts when the lock is 2 s old.
+    time.sleep(3)
+    expect_timeout(os.write, descriptor, b"second")
+
+
+def fill_mapping(path):
+    mapping = map_new_file(path, 200 * MIB)
+    mapping.store_bytes(0, b"x" * mapping.size)
+
+
+@register_case()
+def check_rename_of_mapped_file(cluster):
+    (node,) = cluster.start_nodes("node", mount_options="io_timeout=3s")
+    client = cluster.start_client()
+    cluster.inject_fault("--kind", "write", "--stall", "--skip", 5)
+    client.start_call(fill_mapping, f"{node}/file")
+    wait_until(lambda: os.listdir(node), "the file exists")
+    assert client.receive_outcome(5) in ("ok", "BLOCKED")
+    expect_timeout(os.rename, f"{node}/file", f"{node}/renamed")
+
+
+@register_case("sendfile", "flock")
+def check_call_on_open_file(cluster, variant):
+    node = start_node_with_timeout(cluster)
+    write_file(f"{node}/file", b"data")
+    descriptor = os.open(f"{node}/file", os.O_RDONLY)
+    cluster.inject_fault("--stall")
+    if variant == "sendfile":
+        expect_timeout(os.sendfile, os.pipe()[1], descriptor, 0, 4)
+    else:
+        expect_timeout(fcntl.flock, descriptor, fcntl.LOCK_EX)
+
+
+def raise_interruption(_signal_number, _frame):
+    raise InterruptedError(errno.EINTR, "SIGALRM")
+
+
+def lock_until_alarm(descriptor):
+    signal.signal(signal.SIGALRM, raise_interruption)
+    signal.alarm(2)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+
+
+@register_case()
+def check_signal_interrupts_lock(cluster):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
+    fcntl.flock(os.open(f"{peer}/lock", os.O_CREAT), fcntl.LOCK_EX)
+    client = cluster.start_client()
+    descriptor = client.run_call(os.open, f"{node}/lock", os.O_RDONLY)
+    cluster.inject_fault("--stall")
+    client.start_call(lock_until_alarm, descriptor)
+    expect_equal(client.receive_outcome(25), "EINTR", "flock")
+
+
+@register_case(is_open=True)
+def check_stall_of_writes_only(cluster):
+    descriptor = os.open(f"{start_node_with_timeout(cluster)}/file", os.O_WRONLY | os.O_CREAT)
+    cluster.inject_fault("--kind", "write", "--stall")
+    os.write(descriptor, bytes(8192))
+    expect_timeout(os.fsync, descriptor)

@@ -1,0 +1,36 @@
+"""The kernel's own truncation after a failed asynchronous write must remove no data."""
+
+import os
+
+from harness import expect_equal, get_outcome, read_file, register_case, write_file
+from system_calls import PAGE_SIZE, UNMAPPED_ADDRESS, libc, submit_aio
+from transfer_calls import start_node_and_peer
+
+
+def expect_intact_file(cluster, caller, previous_call):
+    node, peer = start_node_and_peer(cluster, caller)
+    write_file(f"{peer}/source", b"s")
+    source = os.open(f"{node}/source", os.O_RDONLY)
+    descriptor = os.open(f"{node}/file", os.O_WRONLY | os.O_CREAT)
+    if previous_call == "getxattr":
+        libc.fgetxattr(descriptor, b"security.capability", None, 0)
+    else:
+        os.copy_file_range(source, descriptor, 1)
+    write_file(f"{peer}/file", b"synced", "r+b")
+    assert get_outcome(submit_aio, True, descriptor, UNMAPPED_ADDRESS, PAGE_SIZE, 0) == "EFAULT"
+    expect_equal(read_file(f"{peer}/file"), b"synced", "the contents")
+
+
+@register_case("getxattr", "copy_file_range")
+def check_visible_caller(cluster, variant):
+    expect_intact_file(cluster, "visible_caller", variant)
+
+
+@register_case()
+def check_hidden_caller_after_copy(cluster):
+    expect_intact_file(cluster, "hidden_caller", "copy_file_range")
+
+
+@register_case(is_open=True)
+def check_hidden_caller_after_query(cluster):
+    expect_intact_file(cluster, "hidden_caller", "getxattr")

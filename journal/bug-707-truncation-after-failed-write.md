@@ -8,6 +8,6 @@
 
 **Open.** The two SETATTR requests are equal. Refusing both would fail every `ftruncate` by such callers.
 
-**A second trigger** came from the fix of 107: the first `copy_file_range` of a mount sends the query too, and no handler consumed it any more. The session now discards it.
+**A second trigger** came from the fix of 107: the first `copy_file_range` of a mount sends the query too, and no handler consumed it any more. A handler now consumes it and refuses the request. A first attempt used the header's node id, which is the source's.
 
 **Test.** `tests/regression/bug_707_truncation_after_failed_write.py`. The explicit query by a hidden caller is an expected failure.

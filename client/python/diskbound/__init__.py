@@ -4,7 +4,6 @@ with diskbound.Publisher("/mnt/lab/tiles") as publisher:
     publisher.publish_file("12/654/1583.png", data, replace=True)
 """
 
-import contextlib
 import ctypes
 import dataclasses
 import functools
@@ -139,8 +138,11 @@ class Publisher:
             raise error
 
     def close(self) -> None:
-        # After fork(2), the lock may belong to a thread that exists only in the parent.
-        with self._lock if os.getpid() == self._process_id else contextlib.nullcontext():
+        if os.getpid() != self._process_id:
+            # After fork(2), the lock may belong to a thread that exists only in the parent.
+            self._finalizer()
+            return
+        with self._lock:
             self._finalizer()
 
     def __enter__(self) -> Self:

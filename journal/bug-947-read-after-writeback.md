@@ -6,9 +6,11 @@
 
 **Cause.** Writebacks from up to 1 s before a read counted as possible losses of its buffer.
 
-**Fix.** They count only if a page read by the same thread came between them and the request.
+**Fix.** They count only if they arrived during one of the thread's page reads that directly precede the request.
 
 **Test.** `tests/regression/bug_947_read_after_writeback.py`.
 
-**Cost.** A loss goes unnoticed if its whole writeback falls between the kernel's pin and its request, and the buffer
-needs no page read afterwards.
+**Cost.** A loss goes unnoticed if its writeback falls between the kernel's pin and the thread's next request.
+
+**Rejected, and left open.** Counting every writeback that such a page read follows still failed a loop of store, read
+and `msync`.

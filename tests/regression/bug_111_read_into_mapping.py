@@ -38,11 +38,11 @@ def check_read_survives_second_mmap(cluster, variant):
     expect_equal(read_file(f"{peer}/target").count(b"x"), SIZE, "the number of stored bytes")
 
 
-@register_case("aio", "io_uring", "hidden_caller", is_open=True)
-def check_msync_fails_no_unrelated_read(cluster, variant):
-    source, _, mapping, _ = prepare_slow_read(cluster, variant)
+@register_case("aio", "hidden_caller", is_open=True)
+def check_second_mmap_fails_no_unrelated_read(cluster, variant):
+    source, target, _, _ = prepare_slow_read(cluster, variant)
     buffer = mmap.mmap(-1, SIZE)
     call = BackgroundCall(SUBMITTERS[variant], False, source, get_address(buffer), SIZE, 0)
     time.sleep(0.15)
-    mapping.sync_pages()
+    Mapping(target, SIZE)
     expect_equal(call.receive_outcome(), SIZE, "the result of the read")

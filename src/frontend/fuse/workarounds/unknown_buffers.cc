@@ -35,13 +35,26 @@ void UnknownBuffers::RecordWriteback(uint64_t inode_number, ByteRange range) {
   AppendPageTransfer({inode_number, range, /*is_writeback=*/true, writeback_time_});
 }
 
-void UnknownBuffers::RecordPageRead(pid_t thread_id, uint64_t inode_number, ByteRange range) {
-  // The thread may have pinned other pages before this fault, however long it has taken.
-  if (ThreadTimes* const times = thread_times_.Find(thread_id)) {
-    times->page_read_end_time = runtime_.Now();
-  } else {
-    thread_times_.Insert(thread_id, {.page_read_end_time = runtime_.Now()});
+// The node does not see a pin. A request follows it at once, and counting the writebacks in between
+// would fail reads that overlap with nothing.
+Instant UnknownBuffers::FindRunStart(pid_t thread_id, Instant time) {
+  constexpr Duration kMaxRequestInterval = std::chrono::milliseconds(100);
+  const PageReadRun* const run = page_read_runs_.Find(thread_id);
+  if (run == nullptr || time - run->end_time > kMaxRequestInterval) {
+    return time;
   }
+  for (auto other = page_transfers_.rbegin();
+       other != page_transfers_.rend() && other->time > run->end_time; ++other) {
+    if (other->is_writeback && other->time < time) {
+      return time;
+    }
+  }
+  return run->start_time;
+}
+
+void UnknownBuffers::RecordPageRead(pid_t thread_id, Instant start_time, uint64_t inode_number,
+                                    ByteRange range) {
+  page_read_runs_.Insert(thread_id, {FindRunStart(thread_id, start_time), runtime_.Now()});
   if (!page_transfers_.empty()) {
     AppendPageTransfer({inode_number, range, /*is_writeback=*/false, runtime_.Now()});
   }
@@ -57,16 +70,27 @@ void UnknownBuffers::AppendPageTransfer(const PageTransfer& transfer) {
 }
 
 Instant UnknownBuffers::RecordReadArrival(pid_t thread_id) {
-  // The node does not see the pin. The request follows at once, unless another page of the buffer
-  // needs a page read. Counting earlier writebacks would fail reads that overlap with nothing.
-  constexpr Duration kMaxSubmissionTime = std::chrono::milliseconds(100);
-  const Instant now = runtime_.Now();
-  const ThreadTimes* const times = thread_times_.Find(thread_id);
-  const bool follows_page_read = times != nullptr && times->page_read_end_time > writeback_time_ &&
-                                 now - times->page_read_end_time < kMaxSubmissionTime;
-  const Instant pin_time = follows_page_read ? times->read_arrival_time : now;
-  thread_times_.Insert(thread_id, {.read_arrival_time = now});
+  const Instant pin_time = FindRunStart(thread_id, runtime_.Now());
+  page_read_runs_.Erase(thread_id);
   return pin_time;
+}
+
+std::shared_ptr<void> UnknownBuffers::BeginRead() {
+  const auto entry = arrival_times_.insert(runtime_.Now());
+  return {nullptr, [this, entry](void* /*unused*/) { arrival_times_.erase(entry); }};
+}
+
+Task<> UnknownBuffers::WaitForOverlappedReads() {
+  // An older read may be waiting for a peer.
+  constexpr Duration kMaxReadAge = std::chrono::seconds(1);
+  const Instant writeback_time = writeback_time_;
+  const auto has_overlapped_read = [&] {
+    const auto oldest = arrival_times_.upper_bound(runtime_.Now() - kMaxReadAge);
+    return oldest != arrival_times_.end() && *oldest <= writeback_time;
+  };
+  while (has_overlapped_read()) {
+    co_await runtime_.Sleep(std::chrono::milliseconds(1));
+  }
 }
 
 Task<Result<bool>> UnknownBuffers::CheckBuffer(Transfer transfer, Instant pin_time) {

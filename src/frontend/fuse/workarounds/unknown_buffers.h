@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "frontend/fuse/workarounds/transfer_inspector.h"
 
@@ -24,8 +25,8 @@ class UnknownBuffers {
       : runtime_(runtime), inspector_(inspector), workers_(workers) {}
 
   void RecordWriteback(uint64_t inode_number, ByteRange range);
-  // Precedes the reply to a page read that `thread_id` has caused.
-  void RecordPageRead(pid_t thread_id, uint64_t inode_number, ByteRange range);
+  // Precedes the reply to a page read that `thread_id` has caused at `start_time`.
+  void RecordPageRead(pid_t thread_id, Instant start_time, uint64_t inode_number, ByteRange range);
 
   // Must be called when a read of `thread_id` arrives. Returns the estimated time of its pin.
   Instant RecordReadArrival(pid_t thread_id);
@@ -33,13 +34,21 @@ class UnknownBuffers {
   // and intact, and the reply must then follow at once. Otherwise MappedReads must protect it.
   Task<Result<bool>> CheckBuffer(Transfer transfer, Instant pin_time);
 
+  // A read holds the result while it runs.
+  std::shared_ptr<void> BeginRead();
+  // Precedes an fsync, which removes the pages that the kernel has just written back. Waits briefly
+  // for the reads that this would fail.
+  Task<> WaitForOverlappedReads();
+
  private:
-  struct ThreadTimes {
-    // The buffer of the thread's next read is pinned after this time.
-    Instant read_arrival_time{};
-    Instant page_read_end_time{};
+  // A thread's consecutive page reads, which may all be for the buffer of its next read.
+  struct PageReadRun {
+    Instant start_time{};
+    Instant end_time{};
   };
 
+  // Returns the start of the run that the thread's request at `time` continues, or else `time`.
+  Instant FindRunStart(pid_t thread_id, Instant time);
   void AppendPageTransfer(const PageTransfer& transfer);
 
   Runtime& runtime_;
@@ -49,7 +58,9 @@ class UnknownBuffers {
   std::deque<PageTransfer> page_transfers_;
   Instant discard_time_ = Instant::min();
   Instant writeback_time_ = Instant::min();
-  BoundedCache<pid_t, ThreadTimes> thread_times_{kThreadHistorySize};
+  // Of the running reads.
+  std::multiset<Instant> arrival_times_;
+  BoundedCache<pid_t, PageReadRun> page_read_runs_{kThreadHistorySize};
 };
 
 }  // namespace diskbound

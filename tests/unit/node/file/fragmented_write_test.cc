@@ -151,20 +151,16 @@ TEST_P(FragmentedWriteTest, TakeoverMidwayIsNoLoss) {
   const FileHandle handle =
       world.Run(peer_process, peer.Open(caller, OpenFile("file").attributes.id, O_RDWR)).value();
   size_t write_count = 0;
-  // Heartbeats reveal the takeover while the data is still in flight.
-  lun.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
-    if (command.initiator == "peer" && command.kind == Command::Kind::kWrite &&
-        ++write_count > 100) {
-      plan.reply_delay = superblock.lease_period * 5 / 4;
-    } else if (command.initiator == "peer" && write_count > 100) {
-      plan.request_delay = superblock.lease_period;
-    }
+  lun.SetInterceptor([&](const LunCommand& command, CommandPlan& /*plan*/) {
+    write_count += command.kind == Command::Kind::kWrite ? 1 : 0;
   });
   world.Start(peer_process, peer.Write(caller, handle, 0, GenerateBytes(kMaxTransferSize)));
-  world.RunFor(superblock.lease_period * 9 / 10);
+  EXPECT_TRUE(world.RunUntil([&] { return write_count > 100; }, superblock.lease_period));
   lun.SetInterceptor(nullptr);
-  world.RunFor(3 * superblock.lease_period);
-  EXPECT_GT(write_count, 100);
+  peer_process.Pause();
+  world.RunFor(2 * superblock.lease_period);
+  peer_process.Resume();
+  world.RunFor(2 * superblock.lease_period);
   EXPECT_THAT(world.Run(peer_process, peer.Flush(handle)), Succeeds());
   peer.Release(handle);
   EXPECT_THAT(world.Run(peer_process, peer.Unmount()), Succeeds());

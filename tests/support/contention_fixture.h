@@ -26,7 +26,7 @@ class ContentionFixture : public testing::Test {
   ContentionFixture() { spdlog::set_level(spdlog::level::critical); }
   ~ContentionFixture() override { spdlog::set_level(log_level_); }
 
-  void StartNodes(size_t node_count, bool uses_read_leases = false) {
+  void StartNodes(size_t node_count, bool uses_read_leases = false, bool has_reservations = false) {
     SimulatedClusterOptions options = {.node_count = node_count,
                                        .lun = {.min_latency = std::chrono::microseconds(400),
                                                .max_latency = std::chrono::microseconds(600)}};
@@ -34,6 +34,7 @@ class ContentionFixture : public testing::Test {
                       .journal_capacity = 1024,
                       .group_count = 512};
     options.uses_read_leases = uses_read_leases;
+    options.lun.has_reservations = has_reservations;
     cluster.emplace(1, options);
     ASSERT_OK(cluster->MountAll());
     root = cluster->GetRoot();

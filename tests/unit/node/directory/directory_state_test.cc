@@ -59,7 +59,15 @@ TEST_F(DirectoryStateTest, ChangeAdvancesObservedTimeDespiteTransientMediumError
   EXPECT_GT(ReadState().modification_time, observed_time);
 }
 
-TEST_F(DirectoryStateTest, IdleNodeAdvancesTheTimesBesideItsCommit) {
+// Without reservations, the times change in a transaction of their own.
+class ReservedDirectoryStateTest : public DirectoryStateTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(StartNodes(2, /*uses_read_leases=*/false, /*has_reservations=*/true));
+  }
+};
+
+TEST_F(ReservedDirectoryStateTest, IdleNodeAdvancesTheTimesBesideItsCommit) {
   ASSERT_OK(MakeNode(0, {root, "first"}));
   GetWorld().RunFor(2s);
   const int64_t old_time = ReadState().modification_time;
@@ -71,7 +79,7 @@ TEST_F(DirectoryStateTest, IdleNodeAdvancesTheTimesBesideItsCommit) {
   EXPECT_GT(ReadState().modification_time, old_time);
 }
 
-TEST_F(DirectoryStateTest, ChangeAdvancesATimeThatWasObservedAfterItsPrefetch) {
+TEST_F(ReservedDirectoryStateTest, ChangeAdvancesATimeThatWasObservedAfterItsPrefetch) {
   ASSERT_OK(MakeNode(0, {root, "first"}));
   GetWorld().RunFor(2s);
   // The prefetch finds this recent time, where node 0 has cached an old one.

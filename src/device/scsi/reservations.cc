@@ -179,16 +179,25 @@ void Reservations::AdmitPath(const std::shared_ptr<Path>& path) {
 // A preemption removes the key from all paths. So a path that has it needs no witness, unless a
 // registration of this host may have restored it.
 Task<> Reservations::AdmitRegisteredPaths() {
+  if (paths_.HasWritePath() || !unconfirmed_registrations_.empty()) {
+    co_return;
+  }
   const uint64_t key = paths_.GetKey();
-  for (const auto& path : paths_.GetPathsInService()) {
-    if (paths_.HasWritePath() || !unconfirmed_registrations_.empty()) {
-      co_return;
-    }
-    if (!path->IsStalled() && co_await ConfirmRegistration(*path) && paths_.MayWrite(key)) {
+  const auto admit_path = [&](std::shared_ptr<Path> path) -> Task<> {
+    const std::optional<bool> has_key =
+        co_await QueryRegistration(*path, key, paths_.GetCommandTimeout());
+    if (has_key.value_or(false) && paths_.MayWrite(key)) {
       AdmitPath(path);
       spdlog::info("SCSI path {} is still registered", path->GetInfo().name);
     }
+  };
+  std::vector<Task<>> tasks;
+  for (const auto& path : paths_.GetPathsInService()) {
+    if (!path->IsStalled()) {
+      tasks.push_back(admit_path(path));
+    }
   }
+  co_await WhenAll(std::move(tasks));
 }
 
 Task<> Reservations::AbandonUnusableKey() {
@@ -324,10 +333,12 @@ Task<Status> Reservations::ReplaceKey(std::shared_ptr<Path> path, ReserveOutActi
   co_return {};
 }
 
-Task<std::optional<bool>> Reservations::QueryRegistration(Path& path, uint64_t key) {
+Task<std::optional<bool>> Reservations::QueryRegistration(Path& path, uint64_t key,
+                                                          std::optional<Duration> timeout) {
   // Replacing a key with itself succeeds only where it is registered, and changes nothing.
-  const Reply reply = co_await path.SendWithRetry(
-      EncodeReserveOut(ReserveOutAction::kRegister, key, key), paths_.GetPathTimeout());
+  const Reply reply =
+      co_await path.SendWithRetry(EncodeReserveOut(ReserveOutAction::kRegister, key, key),
+                                  timeout.value_or(paths_.GetPathTimeout()));
   if (reply.outcome != Outcome::kReservationConflict) {
     co_return reply.outcome == Outcome::kGood ? std::optional(true) : std::nullopt;
   }

@@ -78,8 +78,9 @@ class Reservations {
   Task<Status> ReplaceKey(std::shared_ptr<Path> path, ReserveOutAction action, uint64_t old_key,
                           uint64_t new_key);
   // Returns whether `path` is registered with `key`, or nothing if the target does not
-  // say.
-  Task<std::optional<bool>> QueryRegistration(Path& path, uint64_t key);
+  // say within `timeout`, by default the path timeout.
+  Task<std::optional<bool>> QueryRegistration(Path& path, uint64_t key,
+                                              std::optional<Duration> timeout = std::nullopt);
   // Returns whether the target confirms that `path` is registered with the current key.
   Task<bool> ConfirmRegistration(Path& path);
   Task<> RegisterReturningPath(std::shared_ptr<Path> path);

@@ -190,7 +190,13 @@ Task<> ScsiDevice::MonitorPaths() {
 
 Task<> ScsiDevice::MonitorReservation() {
   while (true) {
-    co_await paths_.GetRuntime().Sleep(paths_.GetPathTimeout());
+    // Sooner while heartbeats wait for a path to be admitted.
+    for (int count = 0; count < 3; ++count) {
+      co_await paths_.GetRuntime().Sleep(paths_.GetPathTimeout() / 3);
+      if (!paths_.HasWritePath() && paths_.MayWrite(paths_.GetKey())) {
+        break;
+      }
+    }
     co_await reservations_.Maintain();
   }
 }

@@ -74,6 +74,23 @@ TEST_F(ScsiDurabilityTest, ReadsOfAnUnregisteredHostBecomeDurableWhenItRegisters
   EXPECT_EQ(GetValueAfterPowerLoss(SectorNumber(1)), 1);
 }
 
+TEST_F(ScsiDurabilityTest, RegistrationFailsUntilSynchronizeCacheSucceeds) {
+  target.restricts_mode_sense = true;
+  WriteToCache(Open(1, 1).host.paths[0], SectorNumber(1), 1);
+  Initiator& node = Open(1);
+  EXPECT_EQ(node.ReadValue(SectorNumber(1)), 1);
+  for (const Response& response :
+       {MakeSense(0x3, 0x0C, 0), Response{.status = 0x18}, MakeTransportError()}) {
+    node.host.paths[0].intercept = [response](const Request& request) {
+      return request.cdb[0] == kSynchronizeCacheOpcode ? std::optional(response) : std::nullopt;
+    };
+    EXPECT_FALSE(node.Register(2));
+  }
+  node.host.paths[0].intercept = nullptr;
+  EXPECT_THAT(node.Register(2), Succeeds());
+  EXPECT_EQ(GetValueAfterPowerLoss(SectorNumber(1)), 1);
+}
+
 TEST_F(ScsiDurabilityTest, WritesStopWhileTheCacheOfALunWithoutFuaIsEnabled) {
   target.has_fua = target.has_write_cache = false;
   Initiator& node = Open(2, 1);

@@ -252,6 +252,17 @@ TEST_F(ScsiReservationsTest, KeepsItsKeyThroughTheDeletionOfAllPaths) {
   EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kOk);
 }
 
+TEST_F(ScsiReservationsTest, KeepsItsKeyIfTheRestoredPathsAreSlow) {
+  Initiator& node = Open(4, 1);
+  std::ranges::for_each(node.host.paths, DeletePath);
+  world.RunFor(10s);
+  for (MockPath& path : node.host.paths) {
+    RestorePath(path);
+    path.write_delay = 4s;
+  }
+  EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kOk);
+}
+
 TEST_F(ScsiReservationsTest, HostThatWasPreemptedWithoutPathsStaysFenced) {
   Initiator& victim = Open(1, 1);
   DeletePath(victim.host.paths[0]);

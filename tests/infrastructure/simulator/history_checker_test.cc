@@ -317,6 +317,8 @@ TEST_F(HistoryCheckerTest, NeitherAReportNorAPositionalWriteLetsAnyNodeRenameAMa
   Operation& rename =
       Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {.target = kFile});
   rename.first_incarnation = rename.incarnation = Incarnation(3);
+  ExpectCheckResult("no order");
+  write.process_id = 2;
   ExpectCheckResult("valid");
   write.offset = 0;
   ExpectCheckResult("no order");

@@ -681,6 +681,40 @@ TEST_P(SectorSweepTest, RebuildIsolatesDamagedExtendedAttributes) {
   }
 }
 
+TEST_P(SectorSweepTest, ChangedModeOfLostAndFoundHidesNoInterruptedRebuild) {
+  for (const uint32_t mode : {0750, 0700}) {
+    SCOPED_TRACE(mode);
+    SweptVolume swept = CopyVolume();
+    TestNode& first = *swept.first;
+    const EntryName entry = {superblock_.GetRootInode(), "lost+found"};
+    const InodeId directory =
+        first.Run(first.filesystem.MakeNode(swept.root, entry, S_IFDIR | (mode ^ 0050), 0)).id;
+    const auto set_mode = [&](uint32_t new_mode) {
+      const AttributeChanges changes = {.mode = new_mode};
+      first.Run(first.filesystem.SetAttributes(swept.root, directory, changes));
+    };
+    const InodeId id = swept.LookUp(first, "tiles").value().id;
+    swept.volume.lun.GetStore().Write(id.GetAddress(kDirectoryStateIndex).sector, Sector());
+    // Only the final exchange writes that bucket.
+    swept.volume.RefuseSectors({id.GetAddress(kRootBucketIndex).sector}, /*refuses_reads=*/false);
+    ASSERT_FALSE(swept.Repair(first, "tiles"));
+    swept.volume.RefuseSectors({});
+    set_mode(mode);
+
+    TestVolume offline(swept.volume.lun.GetStore(), swept.volume.lun.GetOptions());
+    ASSERT_OK(offline.RunRepair());
+    SweptVolume repaired(offline.lun.GetStore(), offline.lun.GetOptions());
+    ExpectFiles(repaired, *repaired.first, {});
+
+    if (mode != 0700) {
+      EXPECT_THAT(swept.Repair(first, "tiles"), FailsWithText(EPERM, "/lost+found/rebuilding-"));
+      set_mode(0700);
+    }
+    ASSERT_OK(swept.Repair(first, "tiles"));
+    ExpectFiles(swept, first, {});
+  }
+}
+
 TEST_P(SectorSweepTest, RepairNeedsRootAndLeavesIntactEntries) {
   SweptVolume swept = CopyVolume();
   EXPECT_EQ(swept.Repair(*swept.first, "tiles").value_or("error"), "");

@@ -437,16 +437,17 @@ Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, Ent
       co_return std::string();
     }
   }
-  CO_ASSIGN_OR_RETURN(const LostAndFound directory, co_await OpenLostAndFound(*this, caller));
+  // Operators delete isolated names, and an interrupted rebuild leaves intact files under this one.
+  const std::string successor_name = fmt::format("{}{}", kSuccessorNamePrefix, found.inode.block);
+  CO_ASSIGN_OR_RETURN(const LostAndFound directory,
+                      co_await OpenLostAndFoundForRebuild(*this, caller, successor_name));
   if (entry.directory == directory.id && HasIsolatedName(found)) {
     CO_RETURN_IF_ERROR(co_await UnsealTrie(*node_, found.inode));
     CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await HasDamagedRecords(*node_, found.inode));
     co_return is_damaged || is_inode_damaged || damaged_attributes ? directory.GetPath(entry)
                                                                    : std::string();
   }
-  // Operators delete isolated names, and an interrupted rebuild leaves intact files under this one.
-  const EntryName new_entry = {directory.id,
-                               fmt::format("{}{}", kSuccessorNamePrefix, found.inode.block)};
+  const EntryName new_entry = {directory.id, successor_name};
   RebuildPlan plan = {entry, new_entry, directory.GetEntryName(found.inode), is_inode_damaged,
                       damaged_attributes};
   CO_ASSIGN_OR_RETURN(const Attributes successor,

@@ -13,6 +13,14 @@
 namespace diskbound {
 namespace {
 
+constexpr int kLostAndFoundNameCount = 16;
+
+EntryName GetLostAndFoundEntry(Filesystem& filesystem, int index) {
+  return {
+      filesystem.GetSuperblock().GetRootInode(),
+      index == 0 ? std::string(kLostAndFoundName) : fmt::format("{}.{}", kLostAndFoundName, index)};
+}
+
 // Adds `entry` to `directory` as `new_name`, which must outlive `editor`. Returns its path there.
 Task<Result<std::string>> AddToLostAndFound(Node& node, EntryEditor& editor,
                                             const Credentials& caller, const DirectoryEntry& entry,
@@ -169,18 +177,48 @@ Task<Result<Attributes>> OpenPrivateDirectory(Filesystem& filesystem, const Cred
 }
 
 Task<Result<LostAndFound>> OpenLostAndFound(Filesystem& filesystem, const Credentials& caller) {
-  constexpr int kMaxNameCount = 16;
-  EntryName entry = {filesystem.GetSuperblock().GetRootInode(), std::string(kLostAndFoundName)};
-  for (int index = 1; index <= kMaxNameCount; ++index) {
+  for (int index = 0; index < kLostAndFoundNameCount; ++index) {
+    const EntryName entry = GetLostAndFoundEntry(filesystem, index);
     const Result<Attributes> found = co_await OpenPrivateDirectory(filesystem, caller, entry);
     if (!IsDamage(found) && !HasErrorCode(found, ENOTDIR)) {
       CO_RETURN_IF_ERROR(found);
       co_return LostAndFound{found->id, entry.name};
     }
-    entry.name = fmt::format("{}.{}", kLostAndFoundName, index);
   }
   co_return MakeError(EIO, "cannot create a directory {} under any of {} names", kLostAndFoundName,
-                      kMaxNameCount);
+                      kLostAndFoundNameCount);
+}
+
+Task<Result<LostAndFound>> OpenLostAndFoundForRebuild(Filesystem& filesystem,
+                                                      const Credentials& caller,
+                                                      const std::string& successor_name) {
+  for (int index = 0; index < kLostAndFoundNameCount; ++index) {
+    const EntryName entry = GetLostAndFoundEntry(filesystem, index);
+    const Result<Attributes> parent = co_await filesystem.Lookup(caller, entry);
+    const EntryName successor_entry = {parent.value_or(Attributes()).id, successor_name};
+    Result<Attributes> successor = parent;
+    if (parent) {
+      successor = co_await filesystem.Lookup(caller, successor_entry);
+    }
+    if (IsDamage(successor) || HasErrorCode(successor, ENOENT) ||
+        HasErrorCode(successor, ENOTDIR)) {
+      continue;
+    }
+    CO_RETURN_IF_ERROR(successor);
+    if (successor->uid != 0) {
+      continue;
+    }
+    const LostAndFound directory = {parent->id, entry.name};
+    CO_ASSIGN_OR_RETURN(const Attributes current, co_await filesystem.GetAttributes(directory.id));
+    if (!IsPrivateDirectory(current.mode, current.uid)) {
+      co_return MakeError(
+          EPERM,
+          "an interrupted repair has left entries in {:?}; give its parent owner 0 and mode 0700",
+          directory.GetPath(successor_entry));
+    }
+    co_return directory;
+  }
+  co_return co_await OpenLostAndFound(filesystem, caller);
 }
 
 bool HasIsolatedName(const DirectoryEntry& entry) {

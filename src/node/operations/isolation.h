@@ -45,6 +45,12 @@ Task<Result<Attributes>> OpenPrivateDirectory(Filesystem& filesystem, const Cred
 // Creates the directory if it is missing.
 Task<Result<LostAndFound>> OpenLostAndFound(Filesystem& filesystem, const Credentials& caller);
 
+// Like OpenLostAndFound, but prefers the one in which an interrupted rebuild has left
+// `successor_name`. Fails with EPERM if other users can enter that one.
+Task<Result<LostAndFound>> OpenLostAndFoundForRebuild(Filesystem& filesystem,
+                                                      const Credentials& caller,
+                                                      const std::string& successor_name);
+
 // Whether the name of `entry` is one that LostAndFound::GetEntryName gives its inode.
 bool HasIsolatedName(const DirectoryEntry& entry);
 

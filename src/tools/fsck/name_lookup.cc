@@ -32,10 +32,9 @@ Task<Result<LocatedLeaf>> LocateLeaf(Analysis& analysis, InodeId directory,
   co_return AdminVolume::MakeDamageError(address);
 }
 
-Task<Result<bool>> IsPrivateDirectory(VolumeReader& reader, InodeId id) {
+Task<Result<Inode>> ReadInodeOrDefault(VolumeReader& reader, InodeId id) {
   CO_ASSIGN_OR_RETURN(const RecordValue value, co_await reader.ReadRecord(id.GetAddress().sector));
-  const Inode inode = value.Decode<Inode>(id.allocation_id).value_or(Inode());
-  co_return IsPrivateDirectory(inode.mode, inode.uid);
+  co_return value.Decode<Inode>(id.allocation_id).value_or(Inode());
 }
 
 }  // namespace diskbound

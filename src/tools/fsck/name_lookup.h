@@ -20,7 +20,7 @@ struct LocatedLeaf {
 Task<Result<LocatedLeaf>> LocateLeaf(Analysis& analysis, InodeId directory,
                                      const std::string& name);
 
-// IsPrivateDirectory for the inode `id`. False if that is damaged.
-Task<Result<bool>> IsPrivateDirectory(VolumeReader& reader, InodeId id);
+// Returns Inode() if the inode `id` is damaged.
+Task<Result<Inode>> ReadInodeOrDefault(VolumeReader& reader, InodeId id);
 
 }  // namespace diskbound

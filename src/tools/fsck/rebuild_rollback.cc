@@ -15,9 +15,10 @@ Task<Status> RollBackRebuild(Analysis& analysis, RepairWriter& writer, InodeId o
   std::map<RecordAddress, LeafBucket> restored_leaves;
   std::map<RecordAddress, LeafBucket> reduced_leaves;
   for (const auto& [lost_and_found, address] : sources) {
-    CO_ASSIGN_OR_RETURN(const bool is_private,
-                        co_await IsPrivateDirectory(analysis.reader, lost_and_found));
-    if (!is_private) {
+    CO_ASSIGN_OR_RETURN(const Inode parent,
+                        co_await ReadInodeOrDefault(analysis.reader, lost_and_found));
+    // Another user could have given any directory the successor's name.
+    if (!S_ISDIR(parent.mode) || parent.uid != 0 || (parent.mode & (S_IWGRP | S_IWOTH)) != 0) {
       continue;
     }
     CO_ASSIGN_OR_RETURN(const RecordValue value,

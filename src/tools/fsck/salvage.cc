@@ -91,9 +91,8 @@ class Salvage {
       const std::string name = AddSuffix(std::string(kLostAndFoundName), attempt);
       CO_ASSIGN_OR_RETURN(LocatedLeaf leaf, co_await LocateLeaf(analysis_, root, name));
       if (const DirectoryEntry* entry = leaf.FindEntry(name)) {
-        CO_ASSIGN_OR_RETURN(const bool is_private,
-                            co_await IsPrivateDirectory(reader_, entry->inode));
-        if (is_private) {
+        CO_ASSIGN_OR_RETURN(const Inode inode, co_await ReadInodeOrDefault(reader_, entry->inode));
+        if (IsPrivateDirectory(inode.mode, inode.uid)) {
           co_return *entry;
         }
         continue;

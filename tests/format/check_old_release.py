@@ -148,6 +148,10 @@ def crash_cluster(volume):
 
 def resume_mounted_node(volume):
     paused, client = crash_cluster(volume)
+    command = [volume.new_binary, "upgrade", volume.device]
+    refusal = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert "--hosts-were-reset" in refusal.stderr, refusal
+    # Even after a false confirmation, the node must commit nothing.
     volume.run_tool(volume.new_binary, "upgrade", "--hosts-were-reset")
     paused.send_signal(signal.SIGCONT)
     print(file=client.stdin)

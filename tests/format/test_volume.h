@@ -98,7 +98,7 @@ class TestVolume {
     const auto tool = StartNode("tool");
     return world.Run(tool->process, start(tool->process, tool->device));
   }
-  Result<UpgradeReport> RunUpgrade(bool were_hosts_reset = true) {
+  Result<UpgradeReport> RunUpgrade(bool were_hosts_reset = false) {
     return RunTool([&](auto&... tool) { return UpgradeVolume(tool..., were_hosts_reset); });
   }
   Result<RepairReport> RunRepair() {

@@ -20,6 +20,8 @@ class UpgradeTest : public testing::TestWithParam<ReleaseImage> {
  protected:
   // In both images, the node that was paused before its fsync.
   static constexpr SlotIndex kPausedSlot{3};
+  // The images' nodes have no reservation keys, so nothing else fences them.
+  static constexpr bool kWereHostsReset = true;
 
   static void ExpectOriginalFiles(TestVolume& volume) {
     Result<FileContents> files = volume.MountAndRead();
@@ -72,7 +74,7 @@ class UpgradeTest : public testing::TestWithParam<ReleaseImage> {
         [&](const LunCommand&, SectorNumber sector, std::span<const uint8_t> bytes) {
           contents[sector].assign(bytes.end() - kRecordCapacity, bytes.end());
         });
-    EXPECT_THAT(volume.RunUpgrade(), Succeeds());
+    EXPECT_THAT(volume.RunUpgrade(kWereHostsReset), Succeeds());
     // An interrupted tool that cannot be fenced stays listed there.
     contents.erase(kToolTableSector);
     // It can lag behind the last write until a node joins.
@@ -128,7 +130,7 @@ TEST_P(UpgradeTest, KeepsFilesAndQuarantinesAndWritesOnlyBeforeTheDataArea) {
     EXPECT_EQ(command.kind, Command::Kind::kCompareAndWrite);
     EXPECT_LE(sector, GetSecondCopySector(old_superblock));
   });
-  EXPECT_EQ(volume.RunUpgrade().value().previous_version, 1);
+  EXPECT_EQ(volume.RunUpgrade(kWereHostsReset).value().previous_version, 1);
   volume.lun.SetWriteObserver(nullptr);
 
   EXPECT_EQ(volume.GetSuperblock().key_table_layout, GetParam().expected_layout);
@@ -144,14 +146,14 @@ TEST_P(UpgradeTest, KeepsFilesAndQuarantinesAndWritesOnlyBeforeTheDataArea) {
 TEST_P(UpgradeTest, LeavesNoRecordThroughWhichAnOldNodeCanAct) {
   TestVolume volume(image);
   ASSERT_THAT(FindFormat1Records(volume), testing::Contains(GetJournalSector(kPausedSlot)));
-  ASSERT_OK(volume.RunUpgrade());
+  ASSERT_OK(volume.RunUpgrade(kWereHostsReset));
   EXPECT_THAT(FindFormat1Records(volume), testing::IsEmpty());
   EXPECT_TRUE(volume.ReadRecord<Journal>({GetJournalSector(kPausedSlot)}).value().is_closed);
 }
 
 TEST_P(UpgradeTest, EverySlotGetsAnEmptyRecordInEveryKeyRow) {
   TestVolume volume(image);
-  ASSERT_OK(volume.RunUpgrade());
+  ASSERT_OK(volume.RunUpgrade(kWereHostsReset));
   const Superblock superblock = volume.GetSuperblock();
   for (uint32_t row = 0; row < kKeyRowCount; ++row) {
     for (const SlotIndex slot : old_superblock.GetSlotIndexes()) {
@@ -162,9 +164,9 @@ TEST_P(UpgradeTest, EverySlotGetsAnEmptyRecordInEveryKeyRow) {
 
 TEST_P(UpgradeTest, WritesNothingToACurrentVolume) {
   TestVolume volume(image);
-  ASSERT_OK(volume.RunUpgrade());
+  ASSERT_OK(volume.RunUpgrade(kWereHostsReset));
   volume.lun.SetWriteObserver([](auto&&...) { ADD_FAILURE() << "a sector was written"; });
-  EXPECT_EQ(volume.RunUpgrade().value().previous_version, kFormatVersion);
+  EXPECT_EQ(volume.RunUpgrade(kWereHostsReset).value().previous_version, kFormatVersion);
 }
 
 // The command at which the first upgrade stops lands before, during or after the second upgrade, or
@@ -176,7 +178,7 @@ TEST_P(UpgradeTest, SecondUpgradeFinishesAfterACrashAtAnyCommand) {
     TestVolume volume(image, {.has_reservations = count % 8 >= 4});
     const auto first = volume.StartNode("first");
     const auto result = volume.world.Start(
-        first->process, UpgradeVolume(first->process, first->device, /*were_hosts_reset=*/true));
+        first->process, UpgradeVolume(first->process, first->device, kWereHostsReset));
     if (!volume.PauseAfterCommands(*first, count, result, /*counts_reads=*/true)) {
       EXPECT_GT(count, expected.size());
       break;
@@ -205,8 +207,9 @@ TEST_P(UpgradeTest, SecondUpgradeFinishesAfterACrashAtAnyCommand) {
     volume.lun.SetWriteObserver([&](const LunCommand& command, auto...) {
       has_late_write |= command.process == &first->process;
     });
-    const Result<UpgradeReport> second = volume.RunUpgrade();
-    ASSERT_OK(has_late_write && HasErrorCode(second, EBUSY) ? volume.RunUpgrade() : second);
+    const Result<UpgradeReport> second = volume.RunUpgrade(kWereHostsReset);
+    ASSERT_OK(has_late_write && HasErrorCode(second, EBUSY) ? volume.RunUpgrade(kWereHostsReset)
+                                                            : second);
     volume.lun.Heal();
     if (variant == 3) {
       first->process.Resume();
@@ -227,13 +230,12 @@ TEST_P(UpgradeTest, DelayedSuperblockWriteDuringTheNextUpgradeIsHarmless) {
     }
   });
   const auto first = volume.StartNode("first");
-  volume.world.Start(first->process,
-                     UpgradeVolume(first->process, first->device, /*were_hosts_reset=*/true));
+  volume.world.Start(first->process, UpgradeVolume(first->process, first->device, kWereHostsReset));
   ASSERT_TRUE(volume.world.RunUntil([&] { return held_count == 1; }, std::chrono::hours(1)));
   first->process.Crash();
   const auto second = volume.StartNode("second");
   const auto result = volume.world.Start(
-      second->process, UpgradeVolume(second->process, second->device, /*were_hosts_reset=*/true));
+      second->process, UpgradeVolume(second->process, second->device, kWereHostsReset));
   ASSERT_TRUE(volume.world.RunUntil([&] { return held_count == 2; }, std::chrono::hours(1)));
   volume.lun.ReleaseHeldCommands();
   volume.world.RunFor(std::chrono::minutes(1));
@@ -245,11 +247,11 @@ TEST_P(UpgradeTest, KeepsTheFlagOfAnInterruptedRepair) {
   TestVolume volume(image);
   volume.EditRecord<VolumeRecord>(Superblock::GetVolumeAddress(),
                                   [](VolumeRecord& record) { record.is_in_maintenance = true; });
-  EXPECT_THAT(volume.RunUpgrade(), FailsWithText(EUCLEAN, "fsck --repair"));
+  EXPECT_THAT(volume.RunUpgrade(kWereHostsReset), FailsWithText(EUCLEAN, "fsck --repair"));
   EXPECT_TRUE(volume.RunCheck().is_in_maintenance);
   ASSERT_OK(volume.RunRepair());
   ExpectUsableByOldRelease(volume);
-  ASSERT_OK(volume.RunUpgrade());
+  ASSERT_OK(volume.RunUpgrade(kWereHostsReset));
   ExpectOriginalFiles(volume);
 }
 
@@ -258,7 +260,7 @@ TEST_P(UpgradeTest, FullThinPoolLeavesAVolumeThatOneReleaseMounts) {
     SCOPED_TRACE(sector);
     TestVolume volume(image);
     volume.RefuseSectors({sector}, /*refuses_reads=*/false, IoStatus::kNoSpace);
-    if (const Result<UpgradeReport> report = volume.RunUpgrade()) {
+    if (const Result<UpgradeReport> report = volume.RunUpgrade(kWereHostsReset)) {
       const auto node = volume.StartNode("node");
       EXPECT_THAT(volume.world.Run(node->process, node->filesystem.Mount()), Succeeds());
     } else {
@@ -270,7 +272,7 @@ TEST_P(UpgradeTest, FullThinPoolLeavesAVolumeThatOneReleaseMounts) {
 
 TEST_P(UpgradeTest, SkipsARefusedSectorThatMayWorkAgainLater) {
   TestVolume upgraded(image);
-  ASSERT_OK(upgraded.RunUpgrade());
+  ASSERT_OK(upgraded.RunUpgrade(kWereHostsReset));
   const Superblock superblock = upgraded.GetSuperblock();
   for (const SectorNumber sector :
        {Superblock::GetSlotAddress(SlotIndex(4)).sector,
@@ -281,7 +283,7 @@ TEST_P(UpgradeTest, SkipsARefusedSectorThatMayWorkAgainLater) {
       SCOPED_TRACE(fmt::format("sector {}, refuses_reads {}", sector, refuses_reads));
       TestVolume volume(image);
       volume.RefuseSectors({sector}, refuses_reads);
-      const Result<UpgradeReport> report = volume.RunUpgrade();
+      const Result<UpgradeReport> report = volume.RunUpgrade(kWereHostsReset);
       ASSERT_OK(report);
       EXPECT_THAT(report->skipped_sectors, testing::ElementsAre(sector));
       // Format 1 has no other copy of a journal.
@@ -301,10 +303,11 @@ TEST_P(UpgradeTest, SkipsNoSuperblockAndNoRecordOfTheRoot) {
       SCOPED_TRACE(fmt::format("sector {}, refuses_reads {}", sector, refuses_reads));
       TestVolume volume(image);
       volume.RefuseSectors({sector}, refuses_reads);
-      ASSERT_THAT(volume.RunUpgrade(), FailsWithText(EIO, fmt::format("sector {}:", sector)));
+      ASSERT_THAT(volume.RunUpgrade(kWereHostsReset),
+                  FailsWithText(EIO, fmt::format("sector {}:", sector)));
       ExpectUsableByOldRelease(volume);
       volume.RefuseSectors({});
-      ASSERT_OK(volume.RunUpgrade());
+      ASSERT_OK(volume.RunUpgrade(kWereHostsReset));
       volume.ExpectNoProblem();
       EXPECT_THAT(volume.RunCheck().missing_labels, testing::IsEmpty());
     }
@@ -314,7 +317,7 @@ TEST_P(UpgradeTest, SkipsNoSuperblockAndNoRecordOfTheRoot) {
 // An earlier release's upgrade could skip a copy.
 TEST_P(UpgradeTest, RepairRestoresNoSuperblockOfThePreviousFormat) {
   TestVolume volume(image);
-  ASSERT_OK(volume.RunUpgrade());
+  ASSERT_OK(volume.RunUpgrade(kWereHostsReset));
   const auto damage_superblocks = [&](std::initializer_list<SectorNumber> outdated_sectors) {
     volume.lun.GetStore().Write(kSuperblockSector, Sector());
     for (const SectorNumber sector : outdated_sectors) {
@@ -342,17 +345,18 @@ TEST_P(UpgradeTest, NoOtherUnreadableSectorOrBlockPreventsIt) {
     volume.RefuseSectors(fault);
     if (fault.contains(record_sector)) {
       // Format 1 has no other copy, so no release mounts this volume before the runbook's repair.
-      EXPECT_THAT(volume.RunUpgrade(), FailsWithText(EUCLEAN, "cannot read sector 8"));
+      EXPECT_THAT(volume.RunUpgrade(kWereHostsReset),
+                  FailsWithText(EUCLEAN, "cannot read sector 8"));
       volume.RefuseSectors({});
       volume.lun.GetStore().Write(record_sector, Sector());
       ASSERT_OK(volume.RunRepair());
     } else if (std::ranges::any_of(ListRequiredSectors(),
                                    [&](SectorNumber sector) { return fault.contains(sector); })) {
-      EXPECT_THAT(volume.RunUpgrade(), FailsWithText(EIO, "cannot read"));
+      EXPECT_THAT(volume.RunUpgrade(kWereHostsReset), FailsWithText(EIO, "cannot read"));
       ExpectUsableByOldRelease(volume);
       volume.RefuseSectors({});
     }
-    ASSERT_OK(volume.RunUpgrade());
+    ASSERT_OK(volume.RunUpgrade(kWereHostsReset));
     // Format 1 also has no other copy of a journal, and in these images one block holds all slots.
     volume.RefuseSectors({});
     ExpectOriginalFiles(volume);
@@ -365,7 +369,7 @@ TEST_P(UpgradeTest, UnreadableJournalOfAPausedNodeNeedsAResetOfItsHost) {
   EXPECT_THAT(volume.RunUpgrade(/*were_hosts_reset=*/false),
               FailsWithText(EPERM, "--hosts-were-reset"));
   ExpectUsableByOldRelease(volume);
-  ASSERT_OK(volume.RunUpgrade());
+  ASSERT_OK(volume.RunUpgrade(kWereHostsReset));
   volume.RefuseSectors({});
   ExpectOriginalFiles(volume);
   volume.ExpectNoProblem();
@@ -375,12 +379,14 @@ TEST_P(UpgradeTest, UnreadableOrInvalidVolumeRecordNeedsARepair) {
   TestVolume volume(image);
   const SectorNumber sector = Superblock::GetVolumeAddress().sector;
   volume.RefuseSectors({sector});
-  EXPECT_THAT(volume.RunUpgrade(), FailsWithText(EUCLEAN, "run `diskbound fsck --repair` first"));
+  EXPECT_THAT(volume.RunUpgrade(kWereHostsReset),
+              FailsWithText(EUCLEAN, "run `diskbound fsck --repair` first"));
   volume.RefuseSectors({});
   volume.lun.GetStore().FlipBit(sector, 0);
-  EXPECT_THAT(volume.RunUpgrade(), FailsWithText(EUCLEAN, "run `diskbound fsck --repair` first"));
+  EXPECT_THAT(volume.RunUpgrade(kWereHostsReset),
+              FailsWithText(EUCLEAN, "run `diskbound fsck --repair` first"));
   ASSERT_OK(volume.RunRepair());
-  ASSERT_OK(volume.RunUpgrade());
+  ASSERT_OK(volume.RunUpgrade(kWereHostsReset));
   ExpectOriginalFiles(volume);
 }
 
@@ -414,7 +420,7 @@ TEST_P(UpgradeTest, RepairBeforeItWritesOnlyRecordsOfThePreviousFormat) {
 
 TEST_P(UpgradeTest, FilesSurviveTheLossOfEveryOldJournal) {
   TestVolume volume(image);
-  ASSERT_OK(volume.RunUpgrade());
+  ASSERT_OK(volume.RunUpgrade(kWereHostsReset));
   const VolumeRecord record =
       volume.ReadRecord<VolumeRecord>(Superblock::GetVolumeAddress()).value();
   for (Incarnation number = kFirstIncarnation; number < record.next_incarnation; ++number) {
@@ -510,6 +516,30 @@ TEST_P(NextUpgradeTest, FencesAPausedNodeOrChangesNothing) {
   EXPECT_EQ(volume.RunCheck().quarantined_block_count, 0);
 }
 
+TEST_P(NextUpgradeTest, PreemptionOutlastsAFailedRunAndAnUnreadableJournal) {
+  TestVolume volume(GetParam());
+  const auto node = volume.StartNode("node");
+  node->Run(node->filesystem.Mount());
+  node->process.Pause();
+  SetVersion(volume, kFormatVersion - 1);
+  if (!GetParam()) {
+    EXPECT_TRUE(HasErrorCode(volume.RunUpgrade(), EPERM));
+    return;
+  }
+  // The first write of the superblock is the trial.
+  int write_count = 0;
+  volume.lun.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.sector == kSuperblockSector && command.kind != Command::Kind::kRead &&
+                      ++write_count > 1;
+  });
+  ASSERT_THAT(volume.RunUpgrade(), FailsWithText(EIO, "sector 0"));
+  // A second preemption of the key would prove nothing on SCSI.
+  const Slot slot = volume.ReadRecord<Slot>(Superblock::GetSlotAddress(SlotIndex(0))).value();
+  EXPECT_TRUE(slot.is_quiescent);
+  volume.RefuseSectors({volume.GetSuperblock().GetJournalAddress(slot.incarnation).sector});
+  EXPECT_THAT(volume.RunUpgrade(), Succeeds());
+}
+
 TEST_P(NextUpgradeTest, NodeThatIsPausedAtAnyWriteCommitsNothingAfterwards) {
   for (uint64_t count = 0; !HasFailure(); ++count) {
     SCOPED_TRACE(count);
@@ -528,7 +558,8 @@ TEST_P(NextUpgradeTest, NodeThatIsPausedAtAnyWriteCommitsNothingAfterwards) {
       break;
     }
     SetVersion(volume, kFormatVersion - 1);
-    ASSERT_OK(volume.RunUpgrade());
+    const Result<UpgradeReport> report = volume.RunUpgrade();
+    ASSERT_OK(HasErrorCode(report, EPERM) ? volume.RunUpgrade(/*were_hosts_reset=*/true) : report);
     SetVersion(volume, kFormatVersion + 1);
     const Superblock superblock = volume.GetSuperblock();
     volume.lun.SetWriteObserver(

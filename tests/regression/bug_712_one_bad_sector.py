@@ -10,7 +10,7 @@ from harness import (
     register_case,
     write_file,
 )
-from lun_file import get_inode_sector
+from lun_file import LunFile, get_inode_sector
 
 
 @register_case("root", "subdirectory")
@@ -25,3 +25,19 @@ def check_damaged_directory_times_fail_no_path(cluster, variant):
     previous_time = os.stat(directory).st_mtime_ns
     write_file(f"{directory}/new", b"new")
     expect_true(os.stat(directory).st_mtime_ns > previous_time, "the time hides a change")
+
+
+@register_case()
+def check_damaged_ownerless_orphan_is_no_pending_free(cluster):
+    lun = LunFile(cluster)
+    owner, writer = cluster.mount_node("owner"), cluster.mount_node("writer")
+    write_file(f"{owner}/file", b"synced")
+    descriptor = os.open(f"{writer}/file", os.O_RDONLY)
+    os.unlink(f"{owner}/file")
+    lun.zero_sectors(get_inode_sector(descriptor))
+    cluster.stop_node("owner")
+    os.close(descriptor)
+    with open(f"{writer}/filler", "wb", buffering=0) as file:
+        while isinstance(outcome := get_outcome(file.write, bytes(1 << 20)), int):
+            pass
+    expect_equal(outcome, "ENOSPC", "the last write")

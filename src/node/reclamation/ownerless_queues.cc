@@ -59,6 +59,19 @@ Task<Status> OwnerlessQueues::CollectQueue(SlotIndex index, std::vector<QueuedOr
   co_return Status();
 }
 
+Task<> OwnerlessQueues::PublishDamagedCounts(std::vector<QueuedOrphan> damaged) {
+  for (const auto& [index, queue] : std::map(queues_)) {
+    SlotEntry current = membership_.GetTable()[index];
+    Slot updated = current.value;
+    updated.open_orphan_count = std::ranges::count(damaged, index, &QueuedOrphan::slot);
+    if (updated.incarnation == queue.last_owner &&
+        updated.open_orphan_count != current.value.open_orphan_count) {
+      // The next call repeats a write that has failed.
+      std::ignore = co_await ReplaceSlot(runner_.GetChannel(), index, current, std::move(updated));
+    }
+  }
+}
+
 void OwnerlessQueues::UntrackOrphan(SlotIndex slot) {
   size_t& orphan_count = queues_.at(slot).orphan_count;
   CHECK(orphan_count > 0);

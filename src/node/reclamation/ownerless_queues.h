@@ -14,6 +14,8 @@ class OwnerlessQueues {
   // Appends the entries of the queues that this node is responsible for to `orphans`. With
   // `retries_damage`, also reads the queues that had a damaged record.
   Task<> CollectOrphans(std::vector<QueuedOrphan>& orphans, bool retries_damage);
+  // Tells the nodes that wait for space how many orphans of each queue are among `damaged`.
+  Task<> PublishDamagedCounts(std::vector<QueuedOrphan> damaged);
   // The incarnation that `slot` had when its tracked orphans were read.
   [[nodiscard]] Incarnation GetLastOwner(SlotIndex slot) const {
     return queues_.at(slot).last_owner;

@@ -79,12 +79,13 @@ Task<Result<bool>> SpaceWait::HasOwnerlessFrees(const SpaceSummary& summary) {
     if (orphans.size() < orphan_count) {
       co_return true;
     }
+    uint32_t damaged_count = membership_.GetTable()[slot].value.open_orphan_count;
     for (const QueuedOrphan& orphan : orphans) {
       if (open_files.contains(orphan.inode.block)) {
         continue;
       }
       CO_ASSIGN_OR_RETURN(const bool is_retained, co_await IsRetained(orphan.inode));
-      if (!is_retained) {
+      if (!is_retained && damaged_count-- == 0) {
         co_return true;
       }
       // The node that freed its other blocks needs a grace period to report its usage.
@@ -99,8 +100,9 @@ Task<Result<bool>> SpaceWait::HasOwnerlessFrees(const SpaceSummary& summary) {
 Task<Result<bool>> SpaceWait::IsRetained(InodeBlock orphan) {
   const Result<RecordVersionPointer> version =
       co_await runner_.GetReader().ReadAnyAllocation(GetFirstSector(orphan.block));
+  // The collector counts the damaged orphans.
   if (IsDamage(version)) {
-    co_return true;
+    co_return false;
   }
   CO_RETURN_IF_ERROR(version);
   const std::optional<Inode> inode = DecodeBody<Inode>((*version)->body);

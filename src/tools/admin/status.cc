@@ -143,7 +143,10 @@ Task<Result<VolumeStatus>> StatusMonitor::Poll() {
       continue;
     }
     totals.AddSlot(node->slot, node->slot.usage);
-    status.orphan_count += node->slot.orphan_count + node->slot.open_orphan_count;
+    status.orphan_count += node->slot.orphan_count;
+    if (node->slot.state == SlotState::kLive || node->slot.state == SlotState::kRecovering) {
+      status.orphan_count += node->slot.open_orphan_count;
+    }
     if (node->slot.state != SlotState::kFree) {
       status.nodes.push_back(std::move(*node));
     } else if (slots[index]) {

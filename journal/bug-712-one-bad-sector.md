@@ -1,0 +1,21 @@
+# Bug 712: one bad sector failed calls that do not need it
+
+**Found by** the project's own records, as a suspicion.
+
+**Symptom.** With sector 17 unreadable, `stat` of the root gave `EIO`, and under `default_permissions` so did every path. The
+state of any other directory did the same to its subtree. And a damaged orphan in the queue of a node that had left made a
+full volume give `ETIMEDOUT` for ever.
+
+**Cause.** A directory's attributes include the times in its state, and the kernel's permission check asks for all
+attributes. A writer took every closed orphan of an ownerless queue for a pending free; only the collector knew better.
+
+**Fix.** While the state is damaged, the times are the current time. That hides no change from `rsync` or `make`, and the
+damage is logged. The collector publishes the number of damaged orphans in the queue's slot, in a field that was unused there.
+
+**Test.** `tests/regression/bug_712_one_bad_sector.py`.
+
+**Cost.** Such a directory looks changed at every `stat`, and its times step back if the sector works again.
+
+The other parts of the suspicion are calls that need the bad sector, and fail with `EIO` as the manual says: a change of the root
+while one of its two copies is damaged ([root-mirror.md](root-mirror.md)), the names in a bucket of a split root, and a recall whose
+holder no readable sector names.

@@ -10,7 +10,8 @@ from lun_file import SECTORS_PER_BLOCK, LunFile
 @register_case()
 def check_damaged_file_replaces_no_other(cluster):
     lun = LunFile(cluster)
-    writer = cluster.mount_node("writer")
+    # Without the kernel's checks, no request for the attributes reads the inode.
+    writer = cluster.mount_node("writer", "no_default_permissions")
     peer = cluster.mount_node("peer")
     write_file(f"{writer}/t.png", b"old")
     descriptor = os.open(f"{writer}/t.png.tmp", os.O_WRONLY | os.O_CREAT, 0o644)

@@ -1,14 +1,10 @@
 """fsck --repair of a lost journal performed a rename that had not begun."""
 
-import itertools
 import os
 import signal
 
 from harness import expect_equal, read_file, register_case, write_file
 from lun_file import LunFile
-
-SLOT_TABLE_SECTOR = 256
-JOURNAL_RECORD_TYPE = 21
 
 
 def expect_files_after_repair(cluster, expected_files):
@@ -17,10 +13,7 @@ def expect_files_after_repair(cluster, expected_files):
     for name, contents in expected_files.items():
         write_file(f"{root}/{name}", contents)
     cluster.stop_node("node", signal.SIGKILL)
-    sectors = itertools.count(SLOT_TABLE_SECTOR)
-    lun.zero_sectors(
-        next(sector for sector in sectors if lun.read_record_body(sector)[0] == JOURNAL_RECORD_TYPE)
-    )
+    lun.zero_sectors(lun.find_first_journal())
     result = cluster.run_tool("fsck", "--repair", "--hosts-were-reset", check=False)
     assert result.returncode == 1, result
     cluster.mount_node("node")

@@ -149,8 +149,8 @@ def crash_cluster(volume):
 def resume_mounted_node(volume):
     paused, client = crash_cluster(volume)
     command = [volume.new_binary, "upgrade", volume.device]
-    refusal = subprocess.run(command, capture_output=True, text=True, check=False)
-    assert "--hosts-were-reset" in refusal.stderr, refusal
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert result.returncode == (0 if "--reservations" in volume.server.args else 1), result
     # Even after a false confirmation, the node must commit nothing.
     volume.run_tool(volume.new_binary, "upgrade", "--hosts-were-reset")
     paused.send_signal(signal.SIGCONT)

@@ -7,6 +7,8 @@
 **Fix.** While a peer has the size key, a growing write commits and pushes before it returns. The writer reads the key's row once per lock epoch, which suffices
 because a peer's open waits for the next one. A node that rejoins does not wait, so its size can still lag by one commit.
 
+**Side effect.** An open repeated its read for as long as pushes overtook it, so a slow node's open starved beside appenders. It now repeats it once.
+
 **Tests.** `tests/regression/bug_205_size_after_append.py`, which fails on 9daeea5. The kernel simulation now requires each write's size at once.
 
 **Cost.** A program that follows a file makes each of its writer's appends a commit and a recall. The tester measured 21 to 29 ms instead of 0.4 for 100 bytes with a prototype.

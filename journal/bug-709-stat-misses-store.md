@@ -4,6 +4,6 @@
 
 **Cause.** The modification time advances at the writeback, and a `stat` on the mapping's own node caused none. A peer's `stat` did.
 
-**Fix.** GETATTR writes the pages back, as for 103, which has the cost.
+**Open.** Writing the pages back at GETATTR fixed it, but lost data (929), and was undone.
 
-**Test.** `tests/regression/bug_709_stat_misses_store.py`, which fails on 9daeea5.
+**Test.** `tests/regression/bug_709_stat_misses_store.py`, an expected failure.

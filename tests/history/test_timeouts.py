@@ -189,7 +189,7 @@ class TimeoutTest(ClusterTestCase):
             descriptor = call(os.open, local / "log", flags)
             call(os.write, descriptor, b"A")
             self.cluster.run_fault_command(0, "--stall", "--kind", "write")
-            self.assertEqual(get_error_name(call, os.write, descriptor, b"B"), "EIO")
+            self.assertEqual(get_error_name(call, os.write, descriptor, b"B"), "ETIMEDOUT")
             self.cluster.end_faults()
             call(os.write, descriptor, b"C")
         self.assertEqual((peer / "log").read_bytes(), b"AC")

@@ -61,8 +61,11 @@ class WaitTestCase(ClusterTestCase):
 
     def write_unsynced(self, path):
         """Returns a descriptor of the holder process."""
-        descriptor = self.call_in_holder(os.open, path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        descriptor = self.call_in_holder(os.open, path, os.O_WRONLY | os.O_CREAT)
         self.stack.callback(self.call_in_holder, os.close, descriptor)
+        # A write that extends the file would commit if a peer has it open.
+        size = self.call_in_holder(os.lseek, descriptor, 0, os.SEEK_END)
+        self.call_in_holder(os.ftruncate, descriptor, size + len(b"unsynced"))
         self.call_in_holder(os.write, descriptor, b"unsynced")
         return descriptor
 

@@ -9,10 +9,14 @@ constexpr Duration kMaxReplyCpuTime = std::chrono::milliseconds(50);
 // Like IsReplyPending. A thread that has returned long ago can be runnable and get no CPU time, so
 // this also tests the inode lock.
 bool PollReply(CachedFile& file, PendingReply& reply) {
+  // The kernel has the inode of a CREATE only once it has applied the reply.
+  if (!reply.holds_inode_lock && reply.lock_call && HasErrorCode(reply.lock_call->status, ENOENT)) {
+    reply.lock_call = nullptr;
+  }
   if (!IsReplyPending(file, reply)) {
     return false;
   }
-  if (reply.holds_inode_lock && !reply.lock_call) {
+  if (!reply.lock_call) {
     reply.lock_call = file.StartPassInodeLock();
   }
   return true;

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include "base/concurrency.h"
-#include "node/lock/flushed_inode.h"
 #include "node/session/kernel_pages_key.h"
 
 namespace diskbound {
@@ -182,16 +181,6 @@ Task<Status> FileKeys::RefreshCache(Session& session, Key key) {
       co_await hooks_->SetSize(file->id, [&] { return ReadPushedAttributes(session, file); });
   // A file that was reclaimed after this node's takeover has no size.
   co_return HasErrorCode(status, ESTALE) ? Status() : status;
-}
-
-Task<Result<Inode>> ReadInodeUnderSizeKey(Session& session, const File& file) {
-  for (;;) {
-    const uint64_t refresh_count = file.refresh_count;
-    CO_ASSIGN_OR_RETURN(Inode inode, co_await ReadFlushedInode(session, file.id));
-    if (file.refresh_count == refresh_count) {
-      co_return inode;
-    }
-  }
 }
 
 Task<Result<Attributes>> ReadAttributesWithoutMutex(Session& session, std::shared_ptr<File> file) {

@@ -60,10 +60,6 @@ class FileKeys {
   Instant page_expiry_time_{};
 };
 
-// Returns an inode of `file`, which has a size key, whose size is not older than that of any
-// refresh so far. Every later change of the size is followed by a push.
-Task<Result<Inode>> ReadInodeUnderSizeKey(Session& session, const File& file);
-
 // Implements Filesystem::PeekAttributes.
 Task<Result<Attributes>> ReadAttributesWithoutMutex(Session& session, std::shared_ptr<File> file);
 

@@ -256,9 +256,9 @@ TEST_P(KernelShrinkTest, PinOfAPushWithoutPagesReleasesTheWriteLock) {
 }
 
 TEST_P(KernelShrinkTest, FirstPageReadSurvivesATruncationByAThreadWithoutCpuTime) {
-  const Descriptor descriptor = OpenInKernel(O_RDWR);
+  const Descriptor descriptor = OpenInKernel(O_RDONLY);
   ExpectCoherentPageDuringShrink(descriptor, 11s, 12s,
-                                 kernel_->Truncate(descriptor, kTruncatedSize));
+                                 kernel_->Truncate(OpenInKernel(O_WRONLY), kTruncatedSize));
 }
 
 TEST_P(KernelShrinkTest, ModeChangeByAThreadWithoutCpuTimeKeepsAStoreToAPeersExtension) {

@@ -90,10 +90,6 @@ def run_observer(mount_point):
 
 
 class ContentsKeyTest(DirectoryKeyTestCase):
-    def count_reads(self):
-        counters = self.cluster.run_fault_command(None, "--counters")["initiators"]
-        return sum(counter["reads"] for counter in counters.values())
-
     def cache_directory(self, directory):
         call_count = 300
 

@@ -153,10 +153,21 @@ class DirectoryKeyTestCase(ClusterTestCase):
         self.assertEqual([result for result in results if result.startswith("wrong")], [])
         self.assertGreater(results["correct"], 10 * results["failed"])
 
+    def count_reads(self):
+        counters = self.cluster.run_fault_command(None, "--counters")["initiators"]
+        return sum(counter["reads"] for counter in counters.values())
+
     def cache_path(self, path):
-        """Sends enough lookups for the node to acquire the keys of `path`."""
-        for _ in range(400):
-            os.stat(path)
+        """Returns once node 0 walks `path` without a command, which takes keys and a read lease."""
+        call_count = 300
+
+        def is_cached():
+            initial_count = self.count_reads()
+            for _ in range(call_count):
+                open_path(path)
+            return self.count_reads() - initial_count < call_count
+
+        wait_until(is_cached, f"{path} is walked without commands")
 
 
 class CachedDirectoryTest(DirectoryKeyTestCase):
@@ -210,7 +221,8 @@ class WithoutReadLeaseTest(DirectoryKeyTestCase):
         """Node 0 has keys for old/inner. Its clock shows too little time to suggest a takeover."""
         holder, changer = self.start_nodes(lease_period=200, options=["-o", "read_leases=off"])
         (changer / "old/inner").mkdir(parents=True)
-        self.cache_path(holder / "old/inner")
+        for _ in range(200):
+            os.stat(holder / "old/inner")
         self.cluster.run_fault_command(0, "--hold")
         return holder, changer
 

@@ -136,8 +136,10 @@ TEST_P(PublishTest, ErrorDoesNotRestOnTheKeysOfAnEndedIncarnation) {
   // `first_` answers no recall, so the rename waits for the takeover.
   InterceptFirst([this](const LunCommand& command, CommandPlan& plan) {
     const Superblock& superblock = first_.GetSuperblock();
-    plan.is_held =
-        command.kind != Command::Kind::kRead && command.sector < superblock.GetJournalTableSector();
+    const SectorNumber root_sector = superblock.GetRootInode().GetAddress().sector;
+    const bool is_in_root =
+        command.sector >= root_sector && command.sector < root_sector + kBlockSize / kSectorSize;
+    plan.is_held = !is_in_root && command.sector < superblock.GetJournalTableSector();
   });
   const auto renamed =
       world_.Start(process_, second_.Rename(root_, source, target, RenameMode::kReplace));

@@ -57,6 +57,11 @@ TEST_P(DirectoryKeysTest, EveryCoveredChangeRecallsTheKey) {
       ASSERT_OK(Run(change(*node)));
       EXPECT_TRUE(IsEntryCached(outer_name_));
       EXPECT_FALSE(IsEntryCached(inner_name_));
+      const auto look_up_inner = [&](Filesystem& observer) {
+        const Attributes found = Run(observer.Lookup(root_, inner_name_)).value_or(Attributes());
+        return std::tuple(found.id, found.mode, found.uid, found.gid);
+      };
+      EXPECT_EQ(look_up_inner(first_), look_up_inner(second_));
     }
   }
 }
@@ -100,7 +105,7 @@ TEST_P(DirectoryKeysTest, LookupFromBeforeTheAcquisitionDoesNotNameTheKey) {
   world_.RunFor(200ms);
   ASSERT_OK(lookup->value());
   ASSERT_NO_FATAL_FAILURE(CachePath({MakeName("renamed")}));
-  EXPECT_FALSE(IsEntryCached(outer_name_));
+  EXPECT_EQ(RunForErrno(SendLookup(outer_name_)), ENOENT);
 }
 
 TEST_P(DirectoryKeysTest, FalsePositiveInTheKeyTableOnlyDelaysAChange) {
@@ -213,7 +218,13 @@ class DirectoryKeysWithoutLeaseTest : public DirectoryKeyFixture {
 };
 
 TEST_P(DirectoryKeysWithoutLeaseTest, EvictedNodeFindsNoOldName) {
-  EXPECT_EQ(CallAfterEviction(RenameOuter(second_), SendLookup(outer_name_)), ENOENT);
+  EXPECT_EQ(CallAfterEviction(RenameOuter(second_), first_.Lookup(root_, outer_name_)), ENOENT);
+}
+
+TEST_P(DirectoryKeysWithoutLeaseTest, EvictedNodeSearchesWithNoOldPermissions) {
+  EXPECT_EQ(
+      CallAfterEviction(ChangeAttributes(second_, outer_, {.mode = 0700}), SendLookup(inner_name_)),
+      EACCES);
 }
 
 TEST_P(DirectoryKeysWithoutLeaseTest, EvictedNodeUsesNoOldPermissions) {

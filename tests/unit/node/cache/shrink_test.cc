@@ -261,6 +261,12 @@ TEST_P(KernelShrinkTest, FirstPageReadSurvivesATruncationByAThreadWithoutCpuTime
                                  kernel_->Truncate(OpenInKernel(O_WRONLY), kTruncatedSize));
 }
 
+TEST_P(KernelShrinkTest, FirstPageReadSurvivesATruncationByAThreadThatCanMapForWriting) {
+  const Descriptor descriptor = OpenInKernel(O_RDWR);
+  ExpectCoherentPageDuringShrink(descriptor, 11s, 12s,
+                                 kernel_->Truncate(descriptor, kTruncatedSize));
+}
+
 TEST_P(KernelShrinkTest, ModeChangeByAThreadWithoutCpuTimeKeepsAStoreToAPeersExtension) {
   const Descriptor descriptor = OpenInKernel(O_RDWR);
   descriptor.file->reply_delay = 3s;

@@ -107,3 +107,20 @@ did not run there, so it gives no ratio, and does not show whether the host or t
 ### `--disk lio`
 
 Diskbound misses the targets for publish, create and read. docs/manual/peers.md has the single run.
+
+## Results of 0.2.0
+
+Operations per second for the cluster, from one run on a 32-core AMD EPYC virtual machine, with both disks measured concurrently.
+The guests are emulated, so rates and ratios may differ on hardware. **GFS2's rows are from earlier runs**, because this one
+ended with `ESTALE` from `rename` on both disks.
+
+| disk | filesystem | publish | staged | create | read | unlink | publish p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `memory` | Diskbound | 613 | 528 | 1,348 | 1,480 | 1,796 | 0.25 s |
+| | GFS2 | 48–52 | 24–27 | 67–100 | 660–793 | 47–52 | 6.6–12 s |
+| | OCFS2 | 11 | 20 | 5.9 | 121 | 27 | 14 s |
+| `lio` | Diskbound | 188 | 146 | 320 | 450 | 354 | 0.84 s |
+| | GFS2 | 43 | 16 | 90 | 460 | 48 | 7.4 s |
+| | OCFS2 | 12 | 16 | 5.3 | 111 | 26 | 14 s |
+
+Each filesystem reads only the tiles that it published, so the peers' read rates come from 1 to 2 s.

@@ -185,24 +185,37 @@ TEST_P(OnlineToolsTest, NodesPausedAcrossRepairRejoinAndReadSalvagedFile) {
   for (TestNode& writer : nodes) {
     world.Start(writer.process, writer.Churn(busy, is_stopped, write_count));
   }
-  world.RunFor(300ms);
-  for (TestNode& writer : nodes) {
-    writer.process.Pause();
+  const SectorNumber bucket_sector = directory.GetAddress(kRootBucketIndex).sector;
+  const auto is_second_node_evicted = [&] {
+    const auto address = Superblock::GetSlotAddress(SlotIndex(1));
+    return volume.Decode<Slot>(address, lun.GetStore().ReadSector(address.sector))->state !=
+           SlotState::kLive;
+  };
+  const auto start_repair = [&] {
+    world.RunFor(300ms);
+    for (TestNode& writer : nodes) {
+      writer.process.Pause();
+    }
+    world.RunFor(10ms);
+    lun.GetStore().FlipBit(bucket_sector, 0);
+    auto repair = world.Start(tool, RepairVolume(tool, device));
+    EXPECT_TRUE(
+        world.RunUntil([&] { return is_second_node_evicted() || repair->has_value(); }, 1min));
+    return repair;
+  };
+  auto result = start_repair();
+  // Without reservations, the repair must refuse a node that is paused in a deferred create, whose
+  // inode body can land late. Another pause then provides the state that this test is about.
+  if (result->has_value() && !device.HasReservations()) {
+    ASSERT_TRUE(HasErrorCode(**result, EPERM));
+    lun.GetStore().FlipBit(bucket_sector, 0);
+    for (TestNode& writer : nodes) {
+      writer.process.Resume();
+    }
+    result = start_repair();
   }
-  world.RunFor(10ms);
-  lun.GetStore().FlipBit(directory.GetAddress(kRootBucketIndex).sector, 0);
-
-  const auto result = world.Start(tool, RepairVolume(tool, device));
   // The second node resumes in the middle of the repair, and the first after it.
-  ASSERT_TRUE(world.RunUntil(
-      [&] {
-        return volume
-                   .Decode<Slot>(
-                       Superblock::GetSlotAddress(SlotIndex(1)),
-                       lun.GetStore().ReadSector(Superblock::GetSlotAddress(SlotIndex(1)).sector))
-                   ->state != SlotState::kLive;
-      },
-      1min));
+  ASSERT_TRUE(is_second_node_evicted());
   nodes[1].process.Resume();
   ASSERT_TRUE(world.RunUntil([&] { return result->has_value(); }, 1min));
   ASSERT_THAT(**result, Succeeds());

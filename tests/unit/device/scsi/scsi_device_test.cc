@@ -84,7 +84,8 @@ TEST_F(ScsiDeviceTest, PartlyFencedWriteIsUnknown) {
   target.max_transfer_sectors = 1;
   Initiator& node = Open(1, 1);
   node.host.paths[0].intercept = [](const Request& request) {
-    return request.cdb[9] == 1 ? std::optional(Response{.status = 0x18}) : std::nullopt;
+    return IsPlainWrite(request) && request.cdb[9] == 1 ? std::optional(Response{.status = 0x18})
+                                                        : std::nullopt;
   };
   EXPECT_EQ(node.Run(node.device.Write(SectorNumber(0), std::vector<uint8_t>(1024, 1))),
             IoStatus::kUnknown);
@@ -216,7 +217,7 @@ IoStatus SendHeartbeat(Initiator& node, uint8_t value) {
 TEST_F(ScsiDeviceTest, HeartbeatPassesAFullQueue) {
   Initiator& node = Open(1);
   MockPath& path = node.host.paths[0];
-  path.should_hold = [](const Request& request) { return request.cdb[9] != 0; };
+  path.should_hold = IsPlainWrite;
   std::vector<std::shared_ptr<std::optional<IoStatus>>> results;
   for (SectorNumber sector(1); sector <= SectorNumber(200); ++sector) {
     results.push_back(node.StartWrite(

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 
 #include "base/text_file.h"
 #include "frontend/fuse/process_descriptors.h"
+#include "frontend/fuse/workarounds/system_call.h"
 
 namespace diskbound {
 namespace {
@@ -42,6 +44,19 @@ MountTable ParseMountTable(const std::string& mount_info) {
   return table;
 }
 
+// Returns the descriptors of the file `inode_number` on which `thread_id` may be calling ioctl(2).
+Result<std::vector<ProcessDescriptor>> FindIoctlDescriptors(pid_t thread_id,
+                                                            uint64_t inode_number) {
+  const SystemCall call = InspectThread(thread_id);
+  if (call.number != SYS_ioctl) {
+    return ListDescriptors(thread_id, std::nullopt, {inode_number});
+  }
+  ASSIGN_OR_RETURN(
+      const std::optional<ProcessDescriptor> descriptor,
+      ReadDescriptor(thread_id, static_cast<int>(call.arguments[0]), std::nullopt, {inode_number}));
+  return descriptor ? std::vector{*descriptor} : std::vector<ProcessDescriptor>();
+}
+
 }  // namespace
 
 std::vector<std::filesystem::path> ParseNestedMountPoints(const std::string& mount_info) {
@@ -65,7 +80,7 @@ std::vector<std::filesystem::path> ParseNestedMountPoints(const std::string& mou
 
 Result<MountNames> ReadNestedMountNames(pid_t thread_id, const std::string& device,
                                         uint64_t inode_number) {
-  const auto descriptors = ListDescriptors(thread_id, std::nullopt, {inode_number});
+  const auto descriptors = FindIoctlDescriptors(thread_id, inode_number);
   const auto may_hold_file = [&](const MountTable::value_type& mount) {
     const auto is_on_mount = [&](const ProcessDescriptor& descriptor) {
       return std::to_string(descriptor.mount_id) == mount.first;

@@ -110,6 +110,29 @@ std::vector<pid_t> ListProcesses() {
   return process_ids;
 }
 
+Result<std::optional<ProcessDescriptor>> ReadDescriptor(pid_t process_id, int number,
+                                                        const std::optional<std::string>& device,
+                                                        const std::set<uint64_t>& inode_numbers) {
+  const Result<std::string> information =
+      ReadTextFile(fmt::format("/proc/{}/fdinfo/{}", process_id, number));
+  if (HasErrorCode(information, ENOENT)) {
+    return std::nullopt;
+  }
+  RETURN_IF_ERROR(information);
+  const uint64_t inode_number = ParseField(*information, "ino");
+  const uint64_t flags = ParseField(*information, "flags", 8);
+  const std::string link_path = fmt::format("/proc/{}/fd/{}", process_id, number);
+  // Pipes and sockets have a mount that no process sees, and a link such as "pipe:[1]".
+  std::error_code link_error;
+  if (inode_numbers.contains(inode_number) && (flags & O_PATH) == 0 &&
+      std::filesystem::read_symlink(link_path, link_error).is_absolute() &&
+      (!device || MayBeOnDevice(link_path, *device))) {
+    return ProcessDescriptor{process_id, number, inode_number, (flags & O_ACCMODE) == O_RDWR,
+                             ParseField(*information, "mnt_id")};
+  }
+  return std::nullopt;
+}
+
 Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id,
                                                        const std::optional<std::string>& device,
                                                        const std::set<uint64_t>& inode_numbers) {
@@ -117,22 +140,11 @@ Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id,
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", process_id), error);
        entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    const std::string number = entry->path().filename();
-    const Result<std::string> information =
-        ReadTextFile(fmt::format("/proc/{}/fdinfo/{}", process_id, number));
-    if (HasErrorCode(information, ENOENT)) {
-      continue;
-    }
-    RETURN_IF_ERROR(information);
-    const uint64_t inode_number = ParseField(*information, "ino");
-    const uint64_t flags = ParseField(*information, "flags", 8);
-    // Pipes and sockets have a mount that no process sees, and a link such as "pipe:[1]".
-    std::error_code link_error;
-    if (inode_numbers.contains(inode_number) && (flags & O_PATH) == 0 &&
-        std::filesystem::read_symlink(entry->path(), link_error).is_absolute() &&
-        (!device || MayBeOnDevice(entry->path(), *device))) {
-      descriptors.push_back({process_id, static_cast<int>(ParseLeadingNumber(number)), inode_number,
-                             (flags & O_ACCMODE) == O_RDWR, ParseField(*information, "mnt_id")});
+    const auto number = static_cast<int>(ParseLeadingNumber(entry->path().filename().native()));
+    ASSIGN_OR_RETURN(const std::optional<ProcessDescriptor> descriptor,
+                     ReadDescriptor(process_id, number, device, inode_numbers));
+    if (descriptor) {
+      descriptors.push_back(*descriptor);
     }
   }
   if (error) {

@@ -45,6 +45,10 @@ std::vector<pid_t> ListProcesses();
 Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id,
                                                        const std::optional<std::string>& device,
                                                        const std::set<uint64_t>& inode_numbers);
+// Like ListDescriptors, but reads only the descriptor `number`.
+Result<std::optional<ProcessDescriptor>> ReadDescriptor(pid_t process_id, int number,
+                                                        const std::optional<std::string>& device,
+                                                        const std::set<uint64_t>& inode_numbers);
 
 // Returns the inode numbers of the process's shared mappings on `device`, or on all devices without
 // it. Blocks while the process changes its mappings, which may itself wait for a request.

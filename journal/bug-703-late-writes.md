@@ -19,11 +19,10 @@ in flight, which can delay their calls by a command timeout. After three failed 
 only the LUN could refuse it, and WRITE has no condition. Writing all data by compare-and-write would take 6 million
 commands a second for 3 GB/s, and a recovery would have to change every sector that the victim might have read.
 
-**A directory's time.** Of the late commands without reservations, only this update had an effect that a user could see: on
-real mounts, a held one changed the mtime after the takeover. It is now a transaction of its own, beside the change's
-commit, so a closed journal stops it. The change gives up its ticket first, since 24 changes could otherwise wait for
-ever for a 25th. Having `stat` rewrite the record after a takeover was rejected, because a node learns of one up to a
-heartbeat late. The test is `tests/regression/bug_703_late_directory_time.py`.
+**Open: a directory's time.** Of the late commands in `docs/internals/safety.md`, only the update of a directory's time has an
+effect that a user can see. `tests/regression/bug_703_late_directory_time.py` shows it, as an expected failure.
 
-**Its cost,** only without reservations: 64 mounts with `default_permissions` on the modest profile created 889 and 1,103
-files a second in one directory, against 1,564 and 1,910. That is two runs each of a prototype, on a busy machine.
+A transaction of its own for that update, which a closed journal stops, passed the test. It was undone because it caused
+the worse bug 968. It also slowed 64 mounts with `default_permissions` on the modest profile to 889 and 1,103 creates a second
+in one directory, from 1,564 and 1,910 (two runs each of a prototype, on a busy machine). Having `stat` rewrite the record
+after a takeover was rejected, because a node learns of one up to a heartbeat late.

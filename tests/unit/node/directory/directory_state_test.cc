@@ -59,15 +59,18 @@ TEST_F(DirectoryStateTest, ChangeAdvancesObservedTimeDespiteTransientMediumError
   EXPECT_GT(ReadState().modification_time, observed_time);
 }
 
-// Without reservations, the times change in a transaction of their own.
-class ReservedDirectoryStateTest : public DirectoryStateTest {
+// The parameter is whether the LUN has reservations.
+class DirectoryPrefetchTest : public DirectoryStateTest, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
-    ASSERT_NO_FATAL_FAILURE(StartNodes(2, /*uses_read_leases=*/false, /*has_reservations=*/true));
+    ASSERT_NO_FATAL_FAILURE(
+        StartNodes(2, /*uses_read_leases=*/false, /*has_reservations=*/GetParam()));
   }
 };
 
-TEST_F(ReservedDirectoryStateTest, IdleNodeAdvancesTheTimesBesideItsCommit) {
+INSTANTIATE_TEST_SUITE_P(Reservations, DirectoryPrefetchTest, testing::Bool());
+
+TEST_P(DirectoryPrefetchTest, IdleNodeAdvancesTheTimesBesideItsCommit) {
   ASSERT_OK(MakeNode(0, {root, "first"}));
   GetWorld().RunFor(2s);
   const int64_t old_time = ReadState().modification_time;
@@ -79,7 +82,7 @@ TEST_F(ReservedDirectoryStateTest, IdleNodeAdvancesTheTimesBesideItsCommit) {
   EXPECT_GT(ReadState().modification_time, old_time);
 }
 
-TEST_F(ReservedDirectoryStateTest, ChangeAdvancesATimeThatWasObservedAfterItsPrefetch) {
+TEST_P(DirectoryPrefetchTest, ChangeAdvancesATimeThatWasObservedAfterItsPrefetch) {
   ASSERT_OK(MakeNode(0, {root, "first"}));
   GetWorld().RunFor(2s);
   // The prefetch finds this recent time, where node 0 has cached an old one.

@@ -97,7 +97,7 @@ bool KernelWorkload::WasTakenOver(const Call& call) const {
 
 bool KernelWorkload::IsExpectedError(const Call& call, const Error& error) const {
   if (error.code == ETIMEDOUT && failed_node_index_) {
-    return failed_node_index_ == call.client.node_index ||
+    return WasTakenOver(call) ||
            cluster_.GetWorld().Now() - call.start_time >= cluster_.GetLeasePeriod();
   }
   return WasTakenOver(call) || (call.client.may_have_failed_descriptor && error.code == EIO) ||

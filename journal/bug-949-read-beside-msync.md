@@ -5,14 +5,14 @@
 **Symptom.** An AIO read into anonymous memory gave EINTR if its process called `msync` meanwhile. Outside the node's
 PID namespace, `sha256sum` and `awk` failed beside any `msync`.
 
-**Cause.** Since the fix of bug 230, a sync removes the pages that it has written back, and bug 111's check cannot tell
-whether they were the read's buffer.
+**Cause.** With the first fix of bug 230, a sync removed the pages that it had written back, and bug 111's check cannot
+tell whether they were the read's buffer.
 
-**Fix.** Partial. A sync first waits for the reads that overlap with the writeback, until they are 1 s old.
+**Fix.** Partial. A sync [removes no pages](bug-965-sync-discards-read.md) any more.
 
-**Test.** `tests/regression/bug_949_read_beside_msync.py`, and the expected failures in `bug_111_read_into_mapping.py`.
+**Test.** `tests/regression/bug_949_read_beside_msync.py`, and the unrelated reads in `bug_111_read_into_mapping.py`.
 
-**Cost.** An `msync` can wait for another file's read.
+**Failed attempt.** A sync first waited up to 1 s for the reads that overlapped with its writeback. Slower ones still failed.
 
-**Rejected, and left open.** A slower read still gives EINTR, as does one beside any other removal of its process's
-pages. For a caller that cannot be inspected, nothing distinguishes an intact buffer from a lost one.
+**Left open.** A read still gives EINTR beside any other removal of its process's pages. For a caller that cannot be
+inspected, nothing distinguishes an intact buffer from a lost one, so `msync` still fails its read.

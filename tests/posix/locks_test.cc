@@ -249,6 +249,9 @@ TEST_F(LockLifetimeTest, EvictedHoldersDescriptorsFail) {
   EXPECT_EQ(SetLock(holder, F_SETLK, F_WRLCK), EIO);
   EXPECT_EQ(unlocked.ReadAll(), "contents");
   const File reopened(GetPath(0, "file"), kOpenFlags);
+  // An fcntl lock belongs to the process, which may rely on it through any descriptor.
+  EXPECT_EQ(GetErrno(pread(reopened.Get(), &byte, 1, 0)), EIO);
+  EXPECT_EQ(SetLock(holder, F_SETLK, F_UNLCK), 0);
   EXPECT_EQ(reopened.ReadAll(), "new");
   EXPECT_EQ(SetLock(reopened, F_SETLK, F_RDLCK), EAGAIN);
 }

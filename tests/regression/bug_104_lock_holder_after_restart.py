@@ -16,6 +16,8 @@ def check_only_holder_is_refused(cluster, variant):
     write_file(f"{root}/stale", b"stale")
     holder, former_holder = cluster.start_client(), cluster.start_client()
     lock = holder.run_call(open_locked_file, f"{root}/lock")
+    former_lock = former_holder.run_call(open_locked_file, f"{root}/other_lock")
+    former_holder.run_call(fcntl.flock, former_lock, fcntl.LOCK_UN)
     former_holder.run_call(os.open, f"{root}/lock", os.O_RDONLY)
     for mode in (fcntl.LOCK_SH, fcntl.LOCK_UN):
         descriptor = former_holder.run_call(os.open, f"{root}/stale", os.O_RDONLY)

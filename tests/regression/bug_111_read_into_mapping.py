@@ -38,11 +38,27 @@ def check_read_survives_second_mmap(cluster, variant):
     expect_equal(read_file(f"{peer}/target").count(b"x"), SIZE, "the number of stored bytes")
 
 
-@register_case("aio", "hidden_caller", is_open=True)
-def check_second_mmap_fails_no_unrelated_read(cluster, variant):
-    source, target, _, _ = prepare_slow_read(cluster, variant)
+def expect_unrelated_read_succeeds(variant, source, concurrent_call):
     buffer = mmap.mmap(-1, SIZE)
     call = BackgroundCall(SUBMITTERS[variant], False, source, get_address(buffer), SIZE, 0)
     time.sleep(0.15)
-    Mapping(target, SIZE)
+    concurrent_call()
     expect_equal(call.receive_outcome(), SIZE, "the result of the read")
+
+
+@register_case("aio", "io_uring")
+def check_msync_fails_no_unrelated_read(cluster, variant):
+    source, _, mapping, _ = prepare_slow_read(cluster, variant)
+    expect_unrelated_read_succeeds(variant, source, mapping.sync_pages)
+
+
+@register_case(is_open=True)
+def check_msync_fails_no_read_of_hidden_caller(cluster):
+    source, _, mapping, _ = prepare_slow_read(cluster, "hidden_caller")
+    expect_unrelated_read_succeeds("hidden_caller", source, mapping.sync_pages)
+
+
+@register_case("aio", "hidden_caller", is_open=True)
+def check_second_mmap_fails_no_unrelated_read(cluster, variant):
+    source, target, _, _ = prepare_slow_read(cluster, variant)
+    expect_unrelated_read_succeeds(variant, source, lambda: Mapping(target, SIZE))

@@ -22,7 +22,7 @@ def expect_no_mark_after_crash(cluster):
     expect_equal(get_outcome(os.rename, f"{root}/file", f"{root}/published"), "ok", "rename")
 
 
-@register_case()
+@register_case(is_open=True)
 def check_synced_mapping(cluster):
     mapping = Mapping(open_synced_file(cluster))
     mapping.store_bytes(0, b"x")

@@ -3,7 +3,7 @@
 import functools
 import os
 
-from harness import expect_true, get_outcome, register_case, write_file
+from harness import expect_equal, get_outcome, register_case, write_file
 from system_calls import Mapping, read_asynchronously, submit_aio
 
 
@@ -20,5 +20,4 @@ def check_reads_succeed(cluster):
         mapping.store_bytes(0, b"DATA")
         submit = functools.partial(submit_aio, on_submission=lambda _: mapping.sync_pages())
         outcomes.append(get_outcome(read_asynchronously, submit, source, 4, 0))
-    # A read that takes over 1 s may still fail.
-    expect_true(outcomes.count(b"data") > 5, f"the reads returned {outcomes}")
+    expect_equal(outcomes, [b"data"] * 10, "the results of the reads")

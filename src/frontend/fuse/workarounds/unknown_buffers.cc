@@ -75,24 +75,6 @@ Instant UnknownBuffers::RecordReadArrival(pid_t thread_id) {
   return pin_time;
 }
 
-std::shared_ptr<void> UnknownBuffers::BeginRead() {
-  const auto entry = arrival_times_.insert(runtime_.Now());
-  return {nullptr, [this, entry](void* /*unused*/) { arrival_times_.erase(entry); }};
-}
-
-Task<> UnknownBuffers::WaitForOverlappedReads() {
-  // An older read may be waiting for a peer.
-  constexpr Duration kMaxReadAge = std::chrono::seconds(1);
-  const Instant writeback_time = writeback_time_;
-  const auto has_overlapped_read = [&] {
-    const auto oldest = arrival_times_.upper_bound(runtime_.Now() - kMaxReadAge);
-    return oldest != arrival_times_.end() && *oldest <= writeback_time;
-  };
-  while (has_overlapped_read()) {
-    co_await runtime_.Sleep(std::chrono::milliseconds(1));
-  }
-}
-
 Task<Result<bool>> UnknownBuffers::CheckBuffer(Transfer transfer, Instant pin_time) {
   using Kind = TransferOrigin::Kind;
   constexpr int kMaxInspectionCount = 8;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <set>
 
 #include "frontend/fuse/workarounds/transfer_inspector.h"
 
@@ -34,12 +33,6 @@ class UnknownBuffers {
   // and intact, and the reply must then follow at once. Otherwise MappedReads must protect it.
   Task<Result<bool>> CheckBuffer(Transfer transfer, Instant pin_time);
 
-  // A read holds the result while it runs.
-  std::shared_ptr<void> BeginRead();
-  // Precedes an fsync, which removes the pages that the kernel has just written back. Waits briefly
-  // for the reads that this would fail.
-  Task<> WaitForOverlappedReads();
-
  private:
   // A thread's consecutive page reads, which may all be for the buffer of its next read.
   struct PageReadRun {
@@ -58,8 +51,6 @@ class UnknownBuffers {
   std::deque<PageTransfer> page_transfers_;
   Instant discard_time_ = Instant::min();
   Instant writeback_time_ = Instant::min();
-  // Of the running reads.
-  std::multiset<Instant> arrival_times_;
   BoundedCache<pid_t, PageReadRun> page_read_runs_{kThreadHistorySize};
 };
 

@@ -58,6 +58,10 @@ TEST_P(ClosingLockTest, MarkLastsWhileAMappingKeepsTheHandle) {
 }
 
 TEST_P(ClosingLockTest, MarkEndsWithItsLock) {
+  // Another handle's lock keeps the file's lock table.
+  const FileHandle other_handle = OpenAndAppend(first_, "file", "").handle;
+  const LockRange other_range = {LockKind::kFcntl, LockMode::kExclusive, 0, 0};
+  ASSERT_OK(Run(first_.SetLock({other_range, other_handle, other_handle})));
   for (const LockMode mode : {LockMode::kUnlocked, LockMode::kExclusive}) {
     held_lock_.range.mode = mode;
     ASSERT_OK(Run(first_.SetLock(held_lock_)));

@@ -216,7 +216,7 @@ TEST_P(FileKeysTest, WritablePagesKeepTheLockAndTheEpochUntilTheyAreDropped) {
   const Inode locked = ReadStoredInode();
   ASSERT_NE(locked.writer, kNoIncarnation);
   ASSERT_OK(Run(Append(first_, handle, "er")));
-  ASSERT_OK(Run(first_.CommitAllWrites()));
+  ASSERT_OK(Run(first_.Sync(handle)));
   ASSERT_OK(Run(Truncate(first_, 4)));
   world_.RunFor(5 * kHeartbeatInterval);
   EXPECT_EQ(ReadStoredInode().writer, locked.writer);
@@ -236,10 +236,14 @@ TEST_P(FileKeysTest, PartialWriteKeepsTheLockUntilTheBarrier) {
   EXPECT_THAT(second_hooks_.events, ElementsAre("barrier", "end"));
 }
 
-TEST_P(FileKeysTest, SyncReleasesTheLockAfterADropOfWritablePages) {
-  ASSERT_OK(Run(first_.Sync(MapFile(first_, O_RDWR))));
-  EXPECT_EQ(ReadStoredInode().writer, kNoIncarnation);
-  EXPECT_THAT(first_hooks_.events, ElementsAre("begin", "drop", "end"));
+TEST_P(FileKeysTest, FlushOfAPartialWriteAndSyncDropNoWritablePages) {
+  const FileHandle handle = MapFile(first_, O_RDWR);
+  ASSERT_OK(Run(Append(first_, handle, "er")));
+  first_.SetPartialWrite(handle, true);
+  ASSERT_OK(Run(first_.Flush(handle)));
+  ASSERT_OK(Run(first_.Sync(handle)));
+  EXPECT_NE(ReadStoredInode().writer, kNoIncarnation);
+  EXPECT_THAT(first_hooks_.events, testing::IsEmpty());
 }
 
 TEST_P(FileKeysTest, FlushReleasesTheLockAfterTheBarrierOfAPartialWrite) {

@@ -175,7 +175,8 @@ TEST_F(KeyedReadTest, NodeThatWasTakenOverDuringAPauseReadsNewContents) {
 }
 
 TEST_F(KeyedReadTest, LeaseOfTheNextIncarnationDoesNotCoverOldContents) {
-  OpenOnReader();
+  const FileHandle handle = OpenOnReader();
+  ASSERT_TRUE(reader_.FindCurrentSize(file_));
   reader_process_.Pause();
   ASSERT_OK(RunOnWriter(AppendByte(writer_)));
   const Superblock& superblock = reader_.GetSuperblock();
@@ -186,12 +187,18 @@ TEST_F(KeyedReadTest, LeaseOfTheNextIncarnationDoesNotCoverOldContents) {
       [&, is_joining = false](const LunCommand& command, CommandPlan& plan) mutable {
         is_joining |= command.kind == Command::Kind::kCompareAndWrite &&
                       command.sector == Superblock::GetVolumeAddress().sector;
+        // The previous incarnation must not serve the writer's recall, which drops the contents.
+        for (const SlotIndex index : superblock.GetSlotIndexes()) {
+          plan.is_refused |=
+              !is_joining && command.sector == superblock.GetRequestListAddress(index).sector;
+        }
         plan.is_held = is_joining && command.sector >= key_table &&
                        command.sector < key_table + uint64_t{kKeyRowCount} * superblock.slot_count;
       });
   reader_process_.Resume();
   ASSERT_TRUE(world_.RunUntil([&] { return reader_.GetReadLeaseHolder().has_value(); }, 5s));
   EXPECT_FALSE(reader_.FindCurrentSize(file_));
+  EXPECT_EQ(ReadAll(handle), contents_);
 }
 
 TEST_F(KeyedReadTest, RepeatedReadsGainTheKey) {

@@ -11,12 +11,11 @@ using enum Command::Kind;
 
 class KeyTableTest : public KeyFixture {
  protected:
-  // Starts a truncation by `second_`, and returns once `first_` is serving its recall.
+  // Starts a truncation by `second_`, and returns once `first_` is serving its post-commit recall.
   auto StartSlowRecall(uint64_t size) {
     first_hooks_.size_delay = 2s;
     auto result = world_.Start(process_, Truncate(second_, size));
-    CHECK(world_.RunUntil([&] { return first_hooks_.size_read_count > 0; }, 1s));
-    world_.RunFor(50ms);
+    CHECK(world_.RunUntil([&] { return first_hooks_.size_read_count == 2; }, 3s));
     return result;
   }
   RequestList ReadRequests() {
@@ -177,8 +176,8 @@ TEST_P(KeyTableTest, UnreadableSectorsAreRewritten) {
 
 TEST_P(KeyTableTest, LostRequestIsNotTakenForServed) {
   OpenFile(first_, O_RDONLY);
-  // Only a truncation to 0 makes a single recall.
   const auto result = StartSlowRecall(0);
+  world_.RunFor(50ms);
   // The state after damage, its repair, and another node's request.
   StoreRecord(GetFirstRequestAddress(), RequestList{ReadRequests().holder, 1});
   ASSERT_TRUE(world_.RunUntil([&] { return result->has_value(); }, kLeasePeriod));
@@ -188,7 +187,12 @@ TEST_P(KeyTableTest, LostRequestIsNotTakenForServed) {
 
 TEST_P(KeyTableTest, RunningRefreshDoesNotAnswerALaterRecall) {
   OpenFile(first_, O_RDONLY);
+  const FileHandle handle = OpenFile(second_, O_WRONLY);
   StartSlowRecall(2);
+  // A sync makes a single recall. The second recall of a truncation would mask a shared refresh.
+  world_.Start(process_, second_.Sync(handle));
+  world_.RunFor(first_hooks_.size_delay / 4);
+  EXPECT_GT(first_hooks_.size_read_count, 2);
   ASSERT_OK(Run(Truncate(second_, 0)));
   EXPECT_EQ(first_hooks_.sizes[file_], 0);
 }

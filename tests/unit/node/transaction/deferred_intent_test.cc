@@ -388,6 +388,8 @@ TEST_P(DeferredIntentTest, RenameSyncsTheWritesOfAPeerThatHasNotLookedTheFileUp)
   const Operation& opener = cluster.Run(1, {.type = kOpen, .inode = id, .flags = O_RDWR});
   ASSERT_EQ(cluster.Run(1, {.type = kWrite, .opener = &opener, .size = 6000}).error, 0);
   ASSERT_EQ(Rename(temporary, target), 0);
+  // The peer has aborted the entry's intent, so the rename needs its own swap of the leaf.
+  EXPECT_GT(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
   EXPECT_EQ(view.ReadRecord<Inode>(id.GetAddress()).value().size, 5000 + 6000);
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** A shrink ignored the timeout of its push, and a push did not repeat a refused read.
 
-**Fix.** Every truncation first recalls the size key, and so fails without an effect. After the commit, refused reads are repeated for a lease period, and a failed push gives `EIO`.
+**Fix.** Every truncation first recalls the size key, and so fails without an effect. After the commit, refused reads are repeated for a lease period, and then give `EIO`. A peer that stalls only then is awaited (307).
 
 **Tests.** `tests/regression/bug_214_unreported_push_failure.py`, whose two cases fail on 9daeea5, and `SizePushTimeoutTest`.
 `TruncationToZeroSucceedsBesideAStalledHolderAndIsPushedLater` required the bug, and is replaced by those.

@@ -5,7 +5,10 @@
 **Cause.** A push after a commit was repeated for ever, because `ETIMEDOUT` would deny the effect. A page read repeats its timeouts, because the kernel would raise SIGBUS.
 
 **Fix.** A growing write, a truncation and `fallocate` first recall the size key, and so time out without an effect. The holder answers only after a call of its helper process, so
-a stopped helper shows in that recall too. A peer that stalls between the recall and the push causes `EIO` after a lease period.
+a stopped helper shows in that recall too.
+
+**Failed attempt.** A peer that stalled between the recall and the push first caused `EIO` after a lease period. `history.faults` then showed a healthy node's
+`open(O_TRUNC)` failing after it had emptied the file. No retryable error is true after the commit, so that wait is unlimited again, and stays open.
 
 **Open** for page faults. A fault has no retryable error, so only evicting the stalled writer ends the wait. The tester's prototype did that. It discards the writes of a live node, and it evicted both
 healthy nodes of 304, so it was not taken: data comes before a bound on waits.

@@ -16,6 +16,17 @@ Task<> PushSizeAfterDelay(Session& session, std::shared_ptr<File> file) {
   }
 }
 
+// A call that has taken effect cannot report a timeout, which would promise that it had none.
+Task<Status> RecallSizeKeyAfterCommit(Session& session, File& file) {
+  const CallContext& call = co_await GetCallContext();
+  Status status;
+  do {
+    status = co_await RecallSizeKey(session, file);
+  } while (HasErrorKind(status, ErrorKind::kUnavailable) && call.MayHaveEffect() &&
+           !call.IsCancelled());
+  co_return status;
+}
+
 }  // namespace
 
 Task<Status> RecallSizeKey(Session& session, File& file) {
@@ -57,13 +68,13 @@ Task<Status> PushSize(Session& session, std::shared_ptr<File> file) {
   const uint64_t change_count = file->size_change_count;
   CHECK(change_count > file->pushed_change_count);
   const CallContext& call = co_await GetCallContext();
-  Status status = co_await RecallSizeKey(session, *file);
+  Status status = co_await RecallSizeKeyAfterCommit(session, *file);
   // A medium error can be transient, and a call that has taken effect cannot be repeated.
   for (Backoff backoff(session.GetVolume()); IsDamage(status) && call.MayHaveEffect();) {
     if (!co_await backoff.Wait()) {
       break;
     }
-    status = co_await RecallSizeKey(session, *file);
+    status = co_await RecallSizeKeyAfterCommit(session, *file);
   }
   if (status) {
     file->pushed_change_count = std::max(file->pushed_change_count, change_count);

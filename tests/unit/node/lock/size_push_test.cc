@@ -25,6 +25,11 @@ class SizePushTimeoutTest : public NodePairTest {
     }
     hooks_.size_delay = 100 * kLeasePeriod;
   }
+  Task<> StallPeerTemporarily(size_t served_count) {
+    co_await StallPeer(served_count);
+    co_await process_.Sleep(kLeasePeriod * 3 / 2);
+    hooks_.size_delay = {};
+  }
   template <typename Value>
   void ExpectErrorAfterLeasePeriod(Task<Result<Value>> call, int expected_errno) {
     const Instant start_time = world_.Now();
@@ -57,16 +62,16 @@ TEST_P(SizePushTimeoutTest, AllocationOutwaitsThreeSlowRecalls) {
   EXPECT_EQ(hooks_.sizes[file_], 100);
 }
 
-TEST_P(SizePushTimeoutTest, StallAfterTheCommitOfAWriteGivesEio) {
-  process_.Spawn(StallPeer(1));
-  ExpectErrorAfterLeasePeriod(Append(second_, handle_, "er"), EIO);
+// The wait exceeds the promised bound, which the README lists as a known issue.
+TEST_P(SizePushTimeoutTest, StallAfterTheCommitFailsNoWrite) {
+  process_.Spawn(StallPeerTemporarily(1));
+  ASSERT_OK(Run(Append(second_, handle_, "er")));
+  EXPECT_EQ(hooks_.sizes[file_], 5);
 }
 
-TEST_P(SizePushTimeoutTest, StallAfterTheCommitOfAShrinkGivesEioAndThePushFollows) {
-  process_.Spawn(StallPeer(1));
-  ExpectErrorAfterLeasePeriod(second_.SetAttributes(root_, file_, {.size = 1}), EIO);
-  hooks_.size_delay = {};
-  world_.RunFor(kLeasePeriod);
+TEST_P(SizePushTimeoutTest, StallAfterTheCommitFailsNoShrink) {
+  process_.Spawn(StallPeerTemporarily(1));
+  ASSERT_OK(Run(second_.SetAttributes(root_, file_, {.size = 1})));
   EXPECT_EQ(hooks_.sizes[file_], 1);
 }
 

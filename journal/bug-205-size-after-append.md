@@ -13,3 +13,6 @@ because a peer's open waits for the next one. A node that rejoins does not wait,
 
 **Cost.** A program that follows a file makes each of its writer's appends a commit and a recall. The tester measured 21 to 29 ms instead of 0.4 for 100 bytes with a prototype.
 A failed follower stops the writer until its takeover.
+
+`history.programs` and `history.waits` made unsynced appends beside a peer's descriptor, which no longer exist. They overwrite instead, and each
+program that can also runs without that descriptor, beside an unsynced append.

@@ -17,6 +17,7 @@ from cluster_test_case import ClusterTestCase, write_file
 LINES = [f"{index:07}\n" for index in range(20_000)]
 SYNCED_TEXT = "".join(LINES[:15_000])
 UNSYNCED_TEXT = "".join(LINES[15_000:])
+OVERWRITTEN_TEXT = "".join(f"{index:07}\n" for index in range(20_000, 25_000))
 APPENDED_TEXT = "".join(f"{index}\n" for index in range(100))
 OLD_TARGET_TEXT = "old target\n"
 ROW_COUNT = 500
@@ -27,12 +28,18 @@ class Program:
     """`script` runs in a directory that has the files `source` and `target`.
 
     After a success, `output_name` holds the text of `source`, followed by `added_text`.
+    With `has_descriptors`, `source` is open from the start. An append beside such descriptors
+    commits at once, so the peer's unsynced write is an overwrite instead.
     """
 
     script: str
     output_name: str = "target"
     added_text: str = ""
     is_publisher: bool = False
+    has_descriptors: bool = False
+
+    def get_synced_text(self):
+        return SYNCED_TEXT + (OVERWRITTEN_TEXT if self.has_descriptors else "")
 
 
 def make_python_script(statements):
@@ -50,7 +57,7 @@ PROGRAMS = {
     "python_copyfile": Program(make_python_script('shutil.copyfile("source", "target")')),
     # Descriptors 3 and 4 have been open since before the fault.
     "python_open_reader": Program(
-        make_python_script('open("target", "w").writelines(list(open(3)))')
+        make_python_script('open("target", "w").writelines(list(open(3)))'), has_descriptors=True
     ),
     "python_open_appender": Program(
         # The lookup of `stat` queues in the node while an append waits.
@@ -59,6 +66,7 @@ PROGRAMS = {
         + " >&4",
         "source",
         APPENDED_TEXT,
+        has_descriptors=True,
     ),
     "python_move": Program(
         make_python_script('shutil.move("source", "target")'), is_publisher=True
@@ -69,7 +77,7 @@ PROGRAMS = {
     "perl_move": Program(
         """perl -MFile::Copy -e 'move("source", "target") or die $!' """, is_publisher=True
     ),
-    "cat": Program("cat <&3 >target"),
+    "cat": Program("cat <&3 >target", has_descriptors=True),
     "cp": Program("cp source target"),
     "dd": Program("dd if=source of=target bs=64K conv=fsync"),
     "sort": Program("sort -o target source"),
@@ -77,6 +85,11 @@ PROGRAMS = {
     "tee": Program("seq 0 99 | tee -a source", "source", APPENDED_TEXT),
     "mv": Program("mv source target", is_publisher=True),
     "ln": Program("ln -f source target", is_publisher=True),
+}
+PROGRAMS |= {
+    f"{name}_beside_descriptors": dataclasses.replace(program, has_descriptors=True)
+    for name, program in PROGRAMS.items()
+    if not program.has_descriptors
 }
 JOURNAL_MODES = ("delete", "truncate")
 SQLITE_SCRIPT = (
@@ -112,24 +125,24 @@ def finish_writes(descriptors):
 
 def write_unsynced_text(descriptors):
     for descriptor in descriptors:
-        os.write(descriptor, UNSYNCED_TEXT.encode())
+        os.pwrite(descriptor, UNSYNCED_TEXT.encode(), len(SYNCED_TEXT))
 
 
 class ProgramTest(ClusterTestCase):
     def prepare_programs(self, lease_period):
-        """Starts a shell per program on node 1, which opens `source` and waits for a line."""
+        """Starts a shell per program on node 1, which waits for a line."""
         writer, self.root = self.start_nodes(lease_period=lease_period)
-        scripts = {name: program.script for name, program in PROGRAMS.items()}
-        scripts |= dict.fromkeys(JOURNAL_MODES, SQLITE_SCRIPT)
+        programs = PROGRAMS | dict.fromkeys(JOURNAL_MODES, Program(SQLITE_SCRIPT))
         self.processes = {}
-        for name, script in scripts.items():
+        for name, program in programs.items():
             (writer / name).mkdir()
-            write_file(writer / name / "source", SYNCED_TEXT.encode())
+            write_file(writer / name / "source", program.get_synced_text().encode())
             write_file(writer / name / "target", OLD_TARGET_TEXT.encode())
             if name in JOURNAL_MODES:
                 create_database(writer / name / "catalog")
             pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-            command = f"exec 3<source 4>>source; echo; read line; {script}"
+            redirections = "3<source 4>>source" if program.has_descriptors else ""
+            command = f"exec {redirections}; echo; read line; {program.script}"
             self.processes[name] = self.enterContext(
                 start_process("sh", "-c", command, cwd=self.root / name, **pipes)
             )
@@ -144,8 +157,10 @@ class ProgramTest(ClusterTestCase):
         writer = self.cluster.mount_points[0]
         for mode in JOURNAL_MODES:
             call(start_transaction, writer / mode / "catalog", mode)
-        flags = os.O_WRONLY | os.O_APPEND
-        descriptors = [call(os.open, writer / name / "source", flags) for name in PROGRAMS]
+        descriptors = []
+        for name, program in PROGRAMS.items():
+            flags = os.O_WRONLY | (0 if program.has_descriptors else os.O_APPEND)
+            descriptors.append(call(os.open, writer / name / "source", flags))
         self.cluster.run_fault_command(0, "--hold", "--kind", "write")
         call(write_unsynced_text, descriptors)
         return descriptors
@@ -169,8 +184,9 @@ class ProgramTest(ClusterTestCase):
             rows = connection.execute("select version, count(*) from tiles group by 1").fetchall()
         self.assertEqual(rows, [(version, ROW_COUNT)])
 
-    def check_results(self, source_text, database_version, has_lost_writes=False):
+    def check_results(self, database_version, has_new_text=False, has_lost_writes=False):
         for name, program in PROGRAMS.items():
+            source_text = SYNCED_TEXT + UNSYNCED_TEXT if has_new_text else program.get_synced_text()
             with self.subTest(name):
                 self.check_program(name, source_text, has_lost_writes and program.is_publisher)
         for name in JOURNAL_MODES:
@@ -187,7 +203,7 @@ class ProgramTest(ClusterTestCase):
             self.cluster.control_member("resume", 0)
             self.cluster.end_faults()
             call(finish_writes, descriptors)
-        self.check_results(SYNCED_TEXT + UNSYNCED_TEXT, database_version=11)
+        self.check_results(database_version=11, has_new_text=True)
 
     def test_programs_read_but_do_not_publish_the_files_of_a_killed_writer(self):
         self.prepare_programs(lease_period=12)
@@ -196,7 +212,7 @@ class ProgramTest(ClusterTestCase):
             self.cluster.control_member("kill", 0)
         self.cluster.end_faults()
         self.start_programs()
-        self.check_results(SYNCED_TEXT, database_version=10, has_lost_writes=True)
+        self.check_results(database_version=10, has_lost_writes=True)
 
     def test_programs_wait_for_the_end_of_a_lun_outage(self):
         self.prepare_programs(lease_period=4)
@@ -204,4 +220,4 @@ class ProgramTest(ClusterTestCase):
         self.start_programs()
         time.sleep(2.5 * self.cluster.lease_period)
         self.cluster.end_faults()
-        self.check_results(SYNCED_TEXT, database_version=10)
+        self.check_results(database_version=10)

@@ -170,7 +170,7 @@ class TimeoutTest(ClusterTestCase):
             error = get_error_name(os.write, descriptor, b"C")
             has_returned.set()
             if error is not None:
-                self.assertEqual(error, "EIO")
+                self.assertEqual(error, "ETIMEDOUT")
                 call_with_retries(os.write, descriptor, b"C")
 
         with (

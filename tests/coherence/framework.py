@@ -131,8 +131,10 @@ class Context:
         return int((self.get_cluster().directory / "run/node-0.pid").read_text())
 
     def kill_and_remount(self, server_pid, open_descriptors=()):
+        # The id of a process that has ended may belong to another one by now.
         with contextlib.suppress(ProcessLookupError):
-            os.kill(server_pid, signal.SIGKILL)
+            if self.cluster.is_running(0):
+                os.kill(server_pid, signal.SIGKILL)
         while self.cluster.is_running(0):
             time.sleep(0.01)
         for descriptor in open_descriptors:

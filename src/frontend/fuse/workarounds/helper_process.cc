@@ -1,5 +1,6 @@
 #include "frontend/fuse/workarounds/helper_process.h"
 
+#include <absl/base/dynamic_annotations.h>
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
@@ -152,7 +153,11 @@ class HelperServer {
   void RunJob(const Job& job) {
     prctl(PR_SET_NAME, "diskbound-call");
     SendReply({.call_number = job.call_number, .thread_id = gettid()});
+    // See tests/tsan.supp. Each match of that file needs the symbolizer, whose pipes another
+    // descriptor table lacks, and ThreadSanitizer restarts it only a few times.
+    ABSL_ANNOTATE_IGNORE_READS_AND_WRITES_BEGIN();
     const Result<uint64_t> result = ExecuteHelperCall(mount_, job.call);
+    ABSL_ANNOTATE_IGNORE_READS_AND_WRITES_END();
     SendReply({.call_number = job.call_number,
                .value = result.value_or(0),
                .error_code = result ? 0 : result.error().code});

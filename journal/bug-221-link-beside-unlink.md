@@ -16,3 +16,5 @@ has applied the reply.
 
 **Rejected, and left open.** The same error remains possible if a peer adds the second link between the lookup and the
 commit of a local unlink.
+
+**Still open.** On de1f4f1, the tester's script got `ENOENT` once in 4,000 rounds, on a loaded machine. The cause is not known.

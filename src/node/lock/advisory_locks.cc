@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "node/file/attachment.h"
 #include "node/keys/recall.h"
+#include "node/lock/lock_approximation.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
@@ -64,6 +65,10 @@ bool HasClosingMark(const LockList& list, const NodeLock& lock) {
          0;
 }
 
+size_t CountLocks(const std::vector<LockRange>& ranges) {
+  return ranges.size() - std::ranges::count(ranges, LockMode::kUnlocked, &LockRange::mode);
+}
+
 // The time that a holder gets for serving a RELEASE that was queued before the peer's request.
 Duration GetClosingTimeout(const Volume& volume) {
   return std::chrono::milliseconds(250) + 32 * volume.GetLatency();
@@ -94,7 +99,9 @@ Task<Status> RecallDelegations(Session& session, InodeId id, Backoff& backoff) {
 
 }  // namespace
 
-Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, LockRange requested) {
+Task<Status> AdvisoryLocks::UpdateList(const StatePointer& state_pointer, const LockTable& table,
+                                       LockRange requested) {
+  State& state = *state_pointer;
   CHECK(!state.mutex.IsAvailable());
   Session& session = state.session;
   const InodeId id = state.file->id;
@@ -110,8 +117,8 @@ Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, Loc
         ? Status()
         : co_await session.ConfirmJournal();
   }
-  const size_t lock_count =
-      ranges.size() - std::ranges::count(ranges, LockMode::kUnlocked, &LockRange::mode);
+  const bool is_release = requested.mode == LockMode::kUnlocked &&
+                          table.GetLocks().size() <= state.table.GetLocks().size();
   // An attempt on an outdated list would move a block from the lock reserve to the pool.
   if (const SpaceSummary space = session.GetAllocator().GetSummary();
       space.available_block_count <= space.pool_block_count) {
@@ -119,6 +126,7 @@ Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, Loc
   }
   const std::optional<LockList> previous = std::exchange(state.unshared_list, std::nullopt);
   LockList list;
+  std::vector<LockRange> listed_ranges;
   const auto update = [&](Transaction& transaction, FreeMethod free_method) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const std::optional<NodeLock> conflict,
                         co_await FindPeerConflict(session, transaction, id, requested, list,
@@ -127,25 +135,39 @@ Task<Status> AdvisoryLocks::UpdateList(State& state, const LockTable& table, Loc
       session.GetStatistics().awaited_incarnation = conflict->holder;
       state.has_closing_conflict = HasClosingMark(list, *conflict);
       state.has_delegation_conflict = conflict->range.kind == LockKind::kDelegation;
+      state.has_uncertain_conflict = MayLieInGap(requested, *conflict, list.entries);
       co_return MakeError(ErrorKind::kLockHeld);
     }
     if (list.entries.size() + ranges.size() > NodeLock::kMaxCount) {
       CO_RETURN_IF_ERROR(co_await RemoveVoidLocks(session, list.entries));
     }
-    if (list.entries.size() + lock_count > NodeLock::kMaxCount) {
+    const auto has_room = [&](size_t count) {
+      return list.entries.size() + count <= NodeLock::kMaxCount;
+    };
+    listed_ranges = is_release && !has_room(CountLocks(ranges))
+                        ? ApproximateRanges(ranges, list.entries)
+                        : ranges;
+    if (!has_room(CountLocks(listed_ranges))) {
       co_return MakeError(ENOLCK);
     }
-    const bool includes_marks = list.entries.size() + ranges.size() <= NodeLock::kMaxCount;
-    for (const LockRange& range : ranges) {
+    const bool includes_marks = has_room(listed_ranges.size());
+    for (const LockRange& range : listed_ranges) {
       if (includes_marks || range.mode != LockMode::kUnlocked) {
         list.entries.push_back({session.GetIncarnation(), range});
       }
+    }
+    if (listed_ranges == state.listed_ranges) {
+      co_return Status();
     }
     co_return co_await WriteAttachedList(session, transaction, id, &Inode::file_locks, list,
                                          free_method);
   };
   CO_RETURN_IF_ERROR(co_await RunFreeingTransaction(session, update));
-  state.listed_ranges = ranges;
+  if (listed_ranges != ranges) {
+    // Peers may release entries.
+    ScheduleListUpdate(state_pointer);
+  }
+  state.listed_ranges = std::move(listed_ranges);
   state.confirmed_list = list.inode.file_locks;
   if (std::ranges::all_of(list.entries, [&](const NodeLock& lock) {
         return lock.holder == session.GetIncarnation();
@@ -197,7 +219,7 @@ Task<Status> AdvisoryLocks::SetUnderMutex(const StatePointer& state, const FileL
   const bool extends_node_locks =
       request.range.mode != LockMode::kUnlocked && table.Summarize() != state->listed_ranges;
   CO_RETURN_IF_ERROR(
-      co_await UpdateList(*state, table, escalates ? kEscalatedRange : request.range));
+      co_await UpdateList(state, table, escalates ? kEscalatedRange : request.range));
   // DiscardAll may have run, and would not have failed the handles for this lock.
   if (state->session.IsRevoked()) {
     co_return MakeError(ErrorKind::kRevoked);
@@ -240,9 +262,13 @@ Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const Fi
   for (std::optional<Backoff> backoff(session.GetVolume());;) {
     Semaphore::Permit permit = co_await state->mutex.Acquire();
     state->has_closing_conflict = state->has_delegation_conflict = false;
+    state->has_uncertain_conflict = false;
     status = co_await SetUnderMutex(state, request);
     if (!HasErrorKind(status, ErrorKind::kLockHeld)) {
       break;
+    }
+    if (state->has_uncertain_conflict) {
+      status = MakeError(ENOLCK);
     }
     permit.reset();
     bool should_retry = false;
@@ -292,12 +318,15 @@ Task<Result<std::optional<FileLock>>> AdvisoryLocks::FindConflict(Session& sessi
       backoff.emplace(session.GetVolume());
       continue;
     }
-    if (!conflict || !HasClosingMark(list, *conflict)) {
-      break;
+    if (conflict && HasClosingMark(list, *conflict)) {
+      if (co_await WaitForClosingLock(session.GetVolume(), *backoff)) {
+        continue;
+      }
     }
-    if (!co_await WaitForClosingLock(session.GetVolume(), *backoff)) {
-      break;
+    if (conflict && MayLieInGap(request.range, *conflict, list.entries)) {
+      co_return MakeError(ENOLCK);
     }
+    break;
   }
   co_return conflict ? std::optional(FileLock{.range = conflict->range}) : std::nullopt;
 }
@@ -306,21 +335,28 @@ Task<> AdvisoryLocks::Release(StatePointer state, std::function<void(LockTable&)
                               Duration delay) {
   if (delay.count() > 0) {
     co_await runtime_.Sleep(delay);
+    state->is_update_scheduled = false;
   }
   const Semaphore::Permit permit = co_await state->mutex.Acquire();
   remove(state->table);
-  const Status status = co_await UpdateList(*state, state->table, LockRange());
+  const Status status = co_await UpdateList(state, state->table, LockRange());
   if (HasErrorCode(status, ESTALE)) {
     state->listed_ranges.clear();
   } else if (!status && !state->session.IsRevoked()) {
     CountBranch("advisory_lock.release_repeated");
     spdlog::warn("inode {}: releasing a lock failed and will be repeated: {}",
                  state->file->id.block, status.error().ToString());
+    ScheduleListUpdate(state);
+  }
+  EraseIfUnused(state);
+}
+
+void AdvisoryLocks::ScheduleListUpdate(const StatePointer& state) {
+  if (!std::exchange(state->is_update_scheduled, true)) {
     StartRelease(
         state, [](LockTable&) {},
         state->session.GetVolume().GetSuperblock().GetHeartbeatInterval());
   }
-  EraseIfUnused(state);
 }
 
 void AdvisoryLocks::StartRelease(const StatePointer& state, std::function<void(LockTable&)> remove,

@@ -78,6 +78,9 @@ class AdvisoryLocks {
     bool has_closing_conflict = false;
     // Whether it has met a peer's delegation.
     bool has_delegation_conflict = false;
+    // Whether it may lie in a gap of the conflicting entry. See ApproximateRanges.
+    bool has_uncertain_conflict = false;
+    bool is_update_scheduled = false;
     // Unless it is kUnlocked, this mode is listed as a delegation.
     LockMode delegation = LockMode::kUnlocked;
     // Set while `listed_ranges` is a delegation.
@@ -94,13 +97,16 @@ class AdvisoryLocks {
   };
 
   // Makes the list match `table`, unless a peer's lock conflicts with `requested`. Closing marks
-  // are omitted from a full list.
-  static Task<Status> UpdateList(State& state, const LockTable& table, LockRange requested);
+  // are omitted from a full list, and a release that does not fit is approximated.
+  Task<Status> UpdateList(const StatePointer& state_pointer, const LockTable& table,
+                          LockRange requested);
   // Whether `owner` has locks on other files than `id`, and none of those is open for writing.
   [[nodiscard]] bool LocksOnlyReadOnlyFiles(uint64_t owner, InodeId id) const;
   Task<Status> SetUnderMutex(const StatePointer& state, const FileLock& request);
   // Tries to list a delegation of `mode`, which covers the table if `handle` is its only user.
   Task<> AcquireDelegation(StatePointer state, FileHandle handle, LockMode mode);
+  // Updates the list again after a heartbeat interval.
+  void ScheduleListUpdate(const StatePointer& state);
   // Runs Release in the background.
   void StartRelease(const StatePointer& state, std::function<void(LockTable&)> remove,
                     Duration delay = {});

@@ -27,7 +27,7 @@ Task<> AdvisoryLocks::AcquireDelegation(StatePointer state, FileHandle handle, L
     if (Result<KeyReference> reference = co_await keys_.Acquire(state->session, key)) {
       state->delegation = mode;
       const LockRange range = {LockKind::kDelegation, mode};
-      if (co_await UpdateList(*state, state->table, range)) {
+      if (co_await UpdateList(state, state->table, range)) {
         CountBranch("advisory_lock.delegation_acquired");
         state->delegation_key = std::move(*reference);
       } else {
@@ -45,7 +45,7 @@ Task<Status> AdvisoryLocks::ReturnDelegation(InodeId id) {
   const StatePointer state = states_[id];
   const Semaphore::Permit permit = co_await state->mutex.Acquire();
   state->delegation = LockMode::kUnlocked;
-  const Status status = co_await UpdateList(*state, state->table, LockRange());
+  const Status status = co_await UpdateList(state, state->table, LockRange());
   EraseIfUnused(state);
   co_return status;
 }

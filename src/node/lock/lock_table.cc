@@ -21,20 +21,6 @@ bool TryMerge(LockRange& range, const LockRange& other) {
   return true;
 }
 
-// Returns the most ranges that any subset of `ranges` has after merging.
-size_t CountMaxSeparateRanges(std::vector<LockRange> ranges) {
-  std::ranges::sort(ranges, {}, [](const LockRange& range) {
-    return std::tuple(range.kind, range.mode, range.last_offset);
-  });
-  std::vector<LockRange> separate_ranges;
-  for (LockRange& range : ranges) {
-    if (separate_ranges.empty() || !TryMerge(range, separate_ranges.back())) {
-      separate_ranges.push_back(range);
-    }
-  }
-  return separate_ranges.size();
-}
-
 }  // namespace
 
 bool HasConflict(const LockRange& first, const LockRange& second) {
@@ -124,9 +110,6 @@ std::vector<LockRange> LockTable::Summarize() const {
     if (summary.empty() || !TryMerge(summary.back(), range)) {
       summary.push_back(range);
     }
-  }
-  if (!summary.empty()) {
-    summary.resize(CountMaxSeparateRanges(std::move(ranges)), LockRange(summary.back()));
   }
   return summary;
 }

@@ -43,8 +43,7 @@ class LockTable {
   void MarkClosing(FileHandle handle);
 
   // Returns the fewest ranges that exclude other nodes as these locks do, sorted. They include a
-  // closing mark for each kind of lock that a marked handle has. The last range is repeated as
-  // often as removing locks can add ranges, so that a close never needs more room in the list.
+  // closing mark for each kind of lock that a marked handle has.
   [[nodiscard]] std::vector<LockRange> Summarize() const;
 
  private:

@@ -28,6 +28,21 @@ class ClosingLockTest : public NodePairTest {
     first_.Release(held_lock_.handle);
   }
 
+  int SetByteLock(Filesystem& node, FileHandle handle, uint64_t offset,
+                  LockMode mode = LockMode::kExclusive) {
+    return RunForErrno(node.SetLock({{LockKind::kFcntl, mode, offset, offset}, handle, handle}));
+  }
+
+  // `first_` locks the even offsets through `held_lock_.handle`, and the odd ones through the
+  // result.
+  FileHandle LockAlternateBytes(uint64_t byte_count) {
+    const FileHandle other_handle = OpenAndAppend(first_, "file", "").handle;
+    for (uint64_t offset = 0; offset < byte_count; ++offset) {
+      EXPECT_EQ(SetByteLock(first_, offset % 2 == 0 ? held_lock_.handle : other_handle, offset), 0);
+    }
+    return other_handle;
+  }
+
   // Returns how long `second_` takes to refuse `request_`.
   Duration MeasureRefusal() {
     const Instant start_time = process_.Now();
@@ -69,23 +84,37 @@ TEST_P(ClosingLockTest, MarkEndsWithItsLock) {
   EXPECT_LT(MeasureRefusal(), 50ms);
 }
 
-TEST_P(ClosingLockTest, ReleaseThatSeparatesRangesFindsRoomInTheList) {
-  const FileHandle other_handle = OpenAndAppend(first_, "file", "").handle;
-  const auto lock_byte = [&](Filesystem& node, FileHandle handle, uint64_t offset) {
-    const LockRange range = {LockKind::kFcntl, LockMode::kExclusive, offset, offset};
-    return RunForErrno(node.SetLock({range, handle, handle}));
-  };
-  for (uint64_t offset = 0; offset < 200; ++offset) {
-    ASSERT_EQ(lock_byte(first_, offset % 2 == 0 ? held_lock_.handle : other_handle, offset), 0);
-  }
-  int error = 0;
-  for (uint64_t offset = 1000; error == 0; offset += 2) {
-    error = lock_byte(second_, request_.handle, offset);
-  }
-  ASSERT_EQ(error, ENOLCK);
+TEST_P(ClosingLockTest, ReleaseThatSeparatesTooManyRangesKeepsTheOtherLocks) {
+  const FileHandle other_handle = LockAlternateBytes(400);
   first_.Release(held_lock_.handle);
   world_.RunFor(1s);
-  EXPECT_EQ(lock_byte(second_, request_.handle, 0), 0);
+  EXPECT_EQ(SetByteLock(second_, request_.handle, 0), 0);
+  EXPECT_EQ(SetByteLock(second_, request_.handle, 398), ENOLCK);
+  for (uint64_t offset = 1; offset < 400; offset += 2) {
+    EXPECT_NE(SetByteLock(second_, request_.handle, offset), 0) << offset;
+  }
+  request_.range = {LockKind::kFcntl, LockMode::kExclusive, 398, 398};
+  EXPECT_EQ(RunForErrno(second_.FindConflictingLock(request_)), ENOLCK);
+  request_.range.last_offset = LockRange::kMaxOffset;
+  EXPECT_EQ(RunForErrno(second_.SetLock(request_)), EAGAIN);
+  EXPECT_EQ(SetByteLock(first_, other_handle, 1, LockMode::kUnlocked), 0);
+  EXPECT_EQ(SetByteLock(second_, request_.handle, 1), 0);
+}
+
+TEST_P(ClosingLockTest, ReleaseThatSeparatesRangesIsListedOnceThereIsRoom) {
+  LockAlternateBytes(200);
+  // `first_` has four entries: its range, its flock lock and a closing mark for each.
+  for (size_t index = 4; index < NodeLock::kMaxCount; ++index) {
+    ASSERT_EQ(SetByteLock(second_, request_.handle, 1000 + 2 * index), 0);
+  }
+  ASSERT_EQ(SetByteLock(second_, request_.handle, 500), ENOLCK);
+  first_.Release(held_lock_.handle);
+  world_.RunFor(1s);
+  EXPECT_EQ(SetByteLock(second_, request_.handle, 0), 0);
+  EXPECT_EQ(SetByteLock(second_, request_.handle, 100), ENOLCK);
+  ASSERT_OK(Run(second_.SetLock({LockRange(), request_.handle, request_.handle})));
+  world_.RunFor(3s);
+  EXPECT_EQ(SetByteLock(second_, request_.handle, 100), 0);
 }
 
 TEST_P(ClosingLockTest, MarkOfAStalledHolderDelaysARequestOnlyBriefly) {

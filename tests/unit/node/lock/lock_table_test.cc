@@ -63,12 +63,7 @@ TEST(LockTableTest, MatchesAByteByByteModel) {
       table.Apply(request);
       std::fill_n(&model.modes[request.owner][first], last - first + 1, request.range.mode);
     }
-    std::vector<LockRange> summary = table.Summarize();
-    LockTable table_after_close = table;
-    table_after_close.RemoveHandle(request.handle);
-    ASSERT_LE(table_after_close.Summarize().size(), summary.size()) << step;
-    summary.erase(std::unique(summary.begin(), summary.end()), summary.end());
-    ASSERT_EQ(summary, model.Summarize()) << step;
+    ASSERT_EQ(table.Summarize(), model.Summarize()) << step;
   }
 }
 

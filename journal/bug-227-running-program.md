@@ -9,5 +9,9 @@
 - **Test.** `tests/regression/bug_227_running_program.py`.
 - **Cost.** Up to one more compare-and-write per execution, and one more read for a write to a file that a peer has
   mapped. The error comes from the change, and not from `open`.
-- **Not fixed.** A program is unprotected before its first page read, on a node of an earlier release, and if its key
-  list is damaged or has over 112 keys.
+- **Second fix.** With over 3,000 open files, the key lists became filters and the program was unprotected. A list now
+  has up to 56 execution keys beside a shorter filter. Earlier releases take the filter's size from the record, and ignore
+  those fingerprints. The recall of an execution key also makes its holder repair a damaged list, which costs one read.
+- **Not fixed.** A program is unprotected if the LUN keeps refusing its key list, which is an expected failure: such a row
+  matches every key, so refusing would block all writes to 1 file in 32. It is also unprotected before its first page read,
+  beyond 56 running programs in one of the 32 rows, and on a node of an earlier release.

@@ -11,13 +11,16 @@ std::array<size_t, 3> GetFilterBitIndexes(uint32_t fingerprint, size_t filter_si
 
 }  // namespace
 
-KeyList KeyList::Make(Incarnation holder, std::vector<uint32_t> fingerprints) {
+KeyList KeyList::Make(Incarnation holder, std::vector<uint32_t> fingerprints,
+                      std::vector<uint32_t> exact_fingerprints) {
   if (fingerprints.size() <= kCapacity) {
     return {.holder = holder, .fingerprints = std::move(fingerprints)};
   }
-  KeyList list = {.holder = holder, .filter = Bytes(kFilterSize)};
+  exact_fingerprints.resize(std::min(exact_fingerprints.size(), kMaxExactCount));
+  const size_t filter_size = (kCapacity - exact_fingerprints.size()) * sizeof(uint32_t);
+  KeyList list = {holder, std::move(exact_fingerprints), Bytes(filter_size)};
   for (const uint32_t fingerprint : fingerprints) {
-    for (const size_t index : GetFilterBitIndexes(fingerprint, kFilterSize)) {
+    for (const size_t index : GetFilterBitIndexes(fingerprint, filter_size)) {
       list.filter[index / 8] |= 1 << (index % 8);
     }
   }

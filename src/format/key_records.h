@@ -57,18 +57,21 @@ inline constexpr uint32_t kSpareRequestListRow = kKeyRowCount - 1;
 struct KeyList {
   static constexpr RecordType kType = RecordType::kKeyList;
   static constexpr size_t kCapacity = 112;
-  static constexpr size_t kFilterSize = kCapacity * sizeof(uint32_t);
+  // The most fingerprints that a list with a filter has.
+  static constexpr size_t kMaxExactCount = kCapacity / 2;
   bool operator==(const KeyList&) const = default;
   void Visit(auto& archive) { archive(holder, fingerprints, LongSequence<Bytes>{filter}); }
 
-  static KeyList Make(Incarnation holder, std::vector<uint32_t> fingerprints);
+  // `exact_fingerprints` are those of `fingerprints` that are listed also beside a filter.
+  static KeyList Make(Incarnation holder, std::vector<uint32_t> fingerprints,
+                      std::vector<uint32_t> exact_fingerprints = {});
   [[nodiscard]] bool IsEmpty() const { return fingerprints.empty() && filter.empty(); }
   // May be true for a fingerprint that was not added.
   [[nodiscard]] bool Contains(uint32_t fingerprint) const;
 
   Incarnation holder;
   std::vector<uint32_t> fingerprints;
-  // A Bloom filter that replaces more than kCapacity fingerprints, or empty.
+  // A Bloom filter of all fingerprints if there are more than kCapacity, or empty.
   Bytes filter;
 };
 

@@ -2,11 +2,13 @@
 
 import itertools
 import os
+import re
 
 SECTOR_SIZE = 512
 SECTORS_PER_BLOCK = 8
 SLOT_TABLE_SECTOR = 256
 JOURNAL_RECORD_TYPE = 21
+KEY_LIST_RECORD_TYPE = 23
 
 
 class LunFile:
@@ -25,6 +27,16 @@ class LunFile:
             for sector in itertools.count(SLOT_TABLE_SECTOR)
             if self.read_record_body(sector)[0] == JOURNAL_RECORD_TYPE
         )
+
+    def list_key_sectors(self):
+        """Returns the key lists that a node has written."""
+        # The allocation id is 0, and the body starts with its type and a small incarnation.
+        pattern = re.compile(b".{8}\0{8}.{24}%c[^\0]\0{3}" % KEY_LIST_RECORD_TYPE, re.DOTALL)
+        return [
+            sector
+            for sector in range(os.fstat(self.descriptor).st_size // SECTOR_SIZE)
+            if pattern.match(os.pread(self.descriptor, SECTOR_SIZE, sector * SECTOR_SIZE))
+        ]
 
     def zero_sectors(self, first_sector, sector_count=1):
         os.pwrite(self.descriptor, bytes(sector_count * SECTOR_SIZE), first_sector * SECTOR_SIZE)

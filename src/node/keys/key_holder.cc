@@ -80,8 +80,9 @@ Task<Status> KeyHolder::ServeRecall(StatePointer state, Key key) {
   if (keys.HasReference(key)) {
     CO_RETURN_IF_ERROR(co_await CallHandler(state->session, key));
   }
-  // A key that stays after a failure only causes further recalls.
-  if (!row.IsStored(key)) {
+  // A key that stays after a failure only causes further recalls. The requester of an execution key
+  // reads the list again, and must find it intact.
+  if (key.kind == KeyKind::kExecution || !row.IsStored(key)) {
     std::ignore = co_await row.Repair();
   } else if (!keys.HasReference(key)) {
     std::ignore = co_await row.Update();

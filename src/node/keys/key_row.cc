@@ -7,6 +7,18 @@
 #include "node/volume/backoff.h"
 
 namespace diskbound {
+namespace {
+
+// A false match of such a key would fail a peer's call.
+bool NeedsExactMatch(Key key) { return key.kind == KeyKind::kExecution; }
+
+bool HasKey(const KeyList& list, Key key) {
+  return NeedsExactMatch(key) && list.fingerprints.size() < KeyList::kMaxExactCount
+             ? std::ranges::count(list.fingerprints, key.GetFingerprint()) > 0
+             : list.Contains(key.GetFingerprint());
+}
+
+}  // namespace
 
 KeyReference KeySet::AddKey(Key key) {
   std::weak_ptr<Key>& entry = keys_[{key.inode.allocation_id, key.kind}];
@@ -45,8 +57,7 @@ bool KeyRow::IsStored(Key key) const {
   if (is_unlisted_) {
     return true;
   }
-  return !IsEmpty() && stored_->Contains(key.GetFingerprint()) &&
-         (!pending_ || pending_->Contains(key.GetFingerprint()));
+  return !IsEmpty() && HasKey(*stored_, key) && (!pending_ || HasKey(*pending_, key));
 }
 
 bool KeyRow::IsEmpty() const {
@@ -116,9 +127,15 @@ Task<Status> KeyRow::TryWrite() {
     CO_RETURN_IF_ERROR(co_await Load());
   }
   std::vector<uint32_t> fingerprints;
-  std::ranges::transform(keys_.CollectKeys(), std::back_inserter(fingerprints),
-                         &Key::GetFingerprint);
-  KeyList list = KeyList::Make(session_.GetIncarnation(), std::move(fingerprints));
+  std::vector<uint32_t> exact_fingerprints;
+  for (const Key key : keys_.CollectKeys()) {
+    fingerprints.push_back(key.GetFingerprint());
+    if (NeedsExactMatch(key)) {
+      exact_fingerprints.push_back(key.GetFingerprint());
+    }
+  }
+  KeyList list = KeyList::Make(session_.GetIncarnation(), std::move(fingerprints),
+                               std::move(exact_fingerprints));
   if (stored_ && (list == *stored_ || (list.IsEmpty() && stored_->IsEmpty()))) {
     co_return Status();
   }

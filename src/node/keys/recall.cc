@@ -130,7 +130,7 @@ Task<Status> FindHoldersInRun(Session& session, Key key, KeyRowRun run,
       holder.incarnation = slot.value.incarnation;
     } else if (list->Contains(key.GetFingerprint())) {
       holder.incarnation = list->holder;
-      holder.is_exact_match = list->filter.empty();
+      holder.is_exact_match = std::ranges::count(list->fingerprints, key.GetFingerprint()) > 0;
     }
     if (holder.incarnation == kNoIncarnation || holder.incarnation == session.GetIncarnation()) {
       continue;

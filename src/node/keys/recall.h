@@ -15,7 +15,7 @@ struct PeerHolder {
   Incarnation incarnation;
   // The peer's KeyList does not show whether it holds the key.
   bool is_unlisted = false;
-  // Its KeyList has the key's fingerprint, and no filter.
+  // Its KeyList has the key's fingerprint, and not only a filter that matches it.
   bool is_exact_match = false;
 };
 

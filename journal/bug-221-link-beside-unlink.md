@@ -17,4 +17,11 @@ has applied the reply.
 **Rejected, and left open.** The same error remains possible if a peer adds the second link between the lookup and the
 commit of a local unlink.
 
-**Still open.** On de1f4f1, the tester's script got `ENOENT` once in 4,000 rounds, on a loaded machine. The cause is not known.
+**A second cause.** On de1f4f1, the tester's script still got `ENOENT` once in 4,000 rounds. The wait took a system call
+in `/proc/TID/syscall` as proof that the thread had run and slept again. That file also shows one for a thread that is
+being woken: in a test with a pipe, in 5,354 of 10,000 reads directly after the wakeup. `/proc/TID/status` never showed
+such a thread as sleeping, and needs no permission to trace. `LinkCounts` now uses it, through `IsReplyPending`. The
+script's failure did not repeat in 24,000 calls before this change. The case `untraceable_caller` failed in 3 of 1,000.
+A `stat` now waits for up to 50 ms of the unlinking thread's CPU time, instead of 10 ms.
+
+**Still open.** The node cannot observe a thread outside its PID namespace. That case is an expected failure.

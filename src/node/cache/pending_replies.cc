@@ -38,12 +38,12 @@ void RecordWriteReply(CachedFile& file, pid_t thread_id, uint64_t end_offset) {
   file.write_reply = {thread_id};
 }
 
-bool IsReplyPending(const CachedFile& file, PendingReply& reply) {
+bool IsReplyPending(Kernel& kernel, PendingReply& reply) {
   if (reply.thread_id == 0 || (reply.lock_call && reply.lock_call->has_ended) ||
-      file.kernel.GetThreadState(reply.thread_id) != ThreadState::kRunnable) {
+      kernel.GetThreadState(reply.thread_id) != ThreadState::kRunnable) {
     return false;
   }
-  const Duration cpu_time = file.kernel.GetThreadCpuTime(reply.thread_id);
+  const Duration cpu_time = kernel.GetThreadCpuTime(reply.thread_id);
   const Duration first_cpu_time = reply.first_cpu_time.value_or(cpu_time);
   reply.first_cpu_time = first_cpu_time;
   return cpu_time - first_cpu_time < kMaxReplyCpuTime;

@@ -12,7 +12,10 @@ void RecordForcedReply(CachedFile& file, PendingReply reply);
 void RecordWriteReply(CachedFile& file, pid_t thread_id, uint64_t end_offset);
 
 // Whether the thread of `reply` is runnable, and may not have had enough CPU time to apply it.
-bool IsReplyPending(const CachedFile& file, PendingReply& reply);
+bool IsReplyPending(Kernel& kernel, PendingReply& reply);
+inline bool IsReplyPending(const CachedFile& file, PendingReply& reply) {
+  return IsReplyPending(file.kernel, reply);
+}
 
 // Resets the lower bound of the kernel's size if a write(2) may be running, because the kernel
 // raises its size only after the last request.

@@ -1,6 +1,6 @@
 #include "frontend/fuse/workarounds/link_counts.h"
 
-#include "frontend/fuse/workarounds/system_call.h"
+#include "node/cache/pending_replies.h"
 
 namespace diskbound {
 
@@ -23,8 +23,9 @@ Task<> LinkCounts::WaitForDecrement(InodeId inode) {
     co_return;
   }
   const uint64_t sequence_number = removal->sequence_number;
-  // This returns once the thread sleeps again, or has used far more CPU time than a reply takes.
-  co_await ReadSystemCall(workers_, removal->thread_id);
+  for (PendingReply reply = {removal->thread_id}; IsReplyPending(kernel_, reply);) {
+    co_await runtime_.Sleep(kKernelPollInterval);
+  }
   removal = removals_.Find(inode);
   if (removal != nullptr && removal->sequence_number == sequence_number) {
     removals_.Erase(inode);

@@ -3,8 +3,9 @@
 
 #include "base/bounded_cache.h"
 #include "base/limits.h"
-#include "frontend/fuse/worker_pool.h"
+#include "base/runtime.h"
 #include "node/api/types.h"
+#include "node/cache/kernel.h"
 
 namespace diskbound {
 
@@ -13,7 +14,7 @@ namespace diskbound {
 // ENOENT without a request. So replies keep the old count until the decrement.
 class LinkCounts {
  public:
-  explicit LinkCounts(WorkerPool& workers) : workers_(workers) {}
+  LinkCounts(Runtime& runtime, Kernel& kernel) : runtime_(runtime), kernel_(kernel) {}
 
   // Records a request that removes a link of `inode`, for which the kernel has `link_count`.
   void BeginRemoval(InodeId inode, uint32_t link_count, pid_t thread_id);
@@ -33,7 +34,8 @@ class LinkCounts {
     bool is_answered = false;
   };
 
-  WorkerPool& workers_;
+  Runtime& runtime_;
+  Kernel& kernel_;
   uint64_t removal_count_ = 0;
   // The kernel's inode lock allows one at a time.
   BoundedCache<InodeId, Removal> removals_{kThreadHistorySize};

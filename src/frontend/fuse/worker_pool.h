@@ -3,7 +3,11 @@
 
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
+#include <atomic>
+#include <functional>
+#include <future>
 #include <optional>
+#include <vector>
 
 #include "base/event_loop.h"
 #include "base/synchronization.h"
@@ -23,16 +27,21 @@ class WorkerPool {
       pool_ = std::make_unique<asio::thread_pool>(kThreadCount);
     }
     const auto result = std::make_shared<PendingResult<Value>>(loop_);
-    asio::post(*pool_, [&context = loop_.GetContext(), function = std::move(function),
-                        weak_result = std::weak_ptr(result)] {
+    const auto job = std::make_shared<Job>();
+    job->function = [&context = loop_.GetContext(), function = std::move(function),
+                     weak_result = std::weak_ptr(result)] {
       asio::post(context, [weak_result, value = function()]() mutable {
         if (const auto pending = weak_result.lock()) {
           pending->value = std::move(value);
           pending->is_finished.Set();
         }
       });
-    });
+    };
+    asio::post(*pool_, [job] { job->RunOnce(); });
     for (int64_t count = 0; count < timeout / kWaitDuration && !result->value; ++count) {
+      if (count == 1 && !job->has_started) {
+        StartDedicatedThread(job);
+      }
       co_await result->is_finished.WaitFor(kWaitDuration);
     }
     co_return std::move(result->value);
@@ -47,6 +56,20 @@ class WorkerPool {
     std::optional<Value> value;
   };
 
+  struct Job {
+    void RunOnce() {
+      if (!has_started.exchange(true)) {
+        std::exchange(function, nullptr)();
+      }
+    }
+
+    std::function<void()> function;
+    std::atomic<bool> has_started = false;
+  };
+
+  // A process can block all threads of the pool, by a page fault in the memory that they read.
+  void StartDedicatedThread(const std::shared_ptr<Job>& job);
+
   static constexpr size_t kThreadCount = 4;
   // Several short waits, so that a pause of this process consumes only one of them.
   static constexpr Duration kWaitDuration = std::chrono::milliseconds(100);
@@ -54,6 +77,7 @@ class WorkerPool {
   EventLoop& loop_;
   // Started on first use.
   std::unique_ptr<asio::thread_pool> pool_;
+  std::vector<std::future<void>> dedicated_threads_;
 };
 
 }  // namespace diskbound

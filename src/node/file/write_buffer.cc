@@ -45,9 +45,7 @@ void WriteBuffer::ApplyTo(Inode& inode) const {
     // Each write also advances a change time that is ahead of the clock.
     inode.change_time = std::max(inode.change_time + write_count_, write_time_);
   }
-  if (clears_privileges_) {
-    ClearPrivileges(inode);
-  }
+  inode.mode &= ~cleared_mode_bits_;
 }
 
 bool WriteBuffer::HasBlockAt(uint64_t offset) const {
@@ -102,7 +100,7 @@ Task<Status> WriteBuffer::StoreUnreserved(uint64_t offset, std::span<const uint8
 
 Task<Status> WriteBuffer::Write(uint64_t offset, std::span<const uint8_t> data,
                                 std::shared_ptr<const void> owner, Reservation& reservation,
-                                bool clears_privileges) {
+                                uint32_t cleared_mode_bits) {
   CHECK(!data.empty() && !OverlapsSealedChunk(offset, data.size()));
   co_await sealed_chunks_->WaitForWrites(kMaxRunningWriteCount - 1);
   // The chunks of a smaller write may stay unsealed, and would retain mostly unused memory.
@@ -120,7 +118,7 @@ Task<Status> WriteBuffer::Write(uint64_t offset, std::span<const uint8_t> data,
   write_time_ =
       HasWrites() ? AdvanceTime(write_time_, now) : AdvanceModificationTime(inode_.GetValue(), now);
   ++write_count_;
-  clears_privileges_ |= clears_privileges;
+  cleared_mode_bits_ |= cleared_mode_bits;
   size_ = std::max(size_, end);
   ReserveTreeNodes(reservation);
   const bool retains_chunks =
@@ -216,7 +214,7 @@ void WriteBuffer::Reset() {
   tree_reservation_.Release();
   size_ = inode_.GetValue().size;
   write_count_ = 0;
-  clears_privileges_ = false;
+  cleared_mode_bits_ = 0;
   clean_time_ = session_.GetVolume().GetRuntime().Now();
 }
 

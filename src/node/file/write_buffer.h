@@ -50,12 +50,12 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // Sets aside the tree nodes that the commit may need after a write of `size` bytes, from
   // `reservation` and then from the pool. Returns false if the pool has too few.
   bool TryReserveCommit(size_t size, Reservation& reservation);
-  // Takes the blocks that it needs from `reservation`. `clears_privileges` removes the set-user-ID
-  // and set-group-ID bits. After an error nothing has been written. If `owner` is set, it keeps
+  // Takes the blocks that it needs from `reservation`. Removes `cleared_mode_bits` from the
+  // inode's mode. After an error nothing has been written. If `owner` is set, it keeps
   // `data` valid and unchanged, and a large write retains it in place of a copy.
   Task<Status> Write(uint64_t offset, std::span<const uint8_t> data,
                      std::shared_ptr<const void> owner, Reservation& reservation,
-                     bool clears_privileges);
+                     uint32_t cleared_mode_bits);
   // Stores `data` for CommitWithHole, without changing the size, the times or HasWrites(). The
   // commit
   // takes the blocks from the volume's reserve, so that a full volume allows truncation.
@@ -69,7 +69,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // Like Write and Commit in one step, for a buffer without writes and for data whose blocks do
   // not fit in the pool. After an error nothing has been written.
   Task<Status> WriteStaged(uint64_t offset, std::span<const uint8_t> data, StagingInode& staging,
-                           bool clears_privileges);
+                           uint32_t cleared_mode_bits);
   // Like Commit, but also frees the blocks in `removed` and sets the size to `file_size`.
   Task<Status> CommitWithHole(BlockRange removed, uint64_t file_size, const CommitOptions& options);
   // Must precede Discard, unless a commit has just failed.
@@ -105,7 +105,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   size_t& node_chunk_count_;
   uint64_t size_;
   int64_t write_count_ = 0;
-  bool clears_privileges_ = false;
+  uint32_t cleared_mode_bits_ = 0;
   bool has_random_access_ = false;
   int64_t write_time_ = 0;
   Instant clean_time_;

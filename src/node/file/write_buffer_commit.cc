@@ -28,12 +28,12 @@ Task<Status> WriteBuffer::CommitWithHole(BlockRange removed, uint64_t file_size,
 }
 
 Task<Status> WriteBuffer::WriteStaged(uint64_t offset, std::span<const uint8_t> data,
-                                      StagingInode& staging, bool clears_privileges) {
+                                      StagingInode& staging, uint32_t cleared_mode_bits) {
   CHECK(!HasWrites());
   tree_reservation_.Release();
   staging_ = &staging;
   Reservation empty_reservation(session_.GetAllocator());
-  Status status = co_await Write(offset, data, nullptr, empty_reservation, clears_privileges);
+  Status status = co_await Write(offset, data, nullptr, empty_reservation, cleared_mode_bits);
   if (status) {
     status = co_await Commit({});
   }

@@ -1,17 +1,8 @@
 #include "node/inode/inode_state.h"
 
-#include <sys/stat.h>
-
 #include "base/runtime.h"
 
 namespace diskbound {
-namespace {
-
-uint32_t GetPrivilegeBits(uint32_t mode) {
-  return mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
-}
-
-}  // namespace
 
 int64_t AdvanceTime(int64_t previous, int64_t now) {
   constexpr int64_t kMaxSkew = Duration(std::chrono::minutes(1)).count();
@@ -30,9 +21,5 @@ tl::unexpected<Error> MapDirectoryError(Error error) {
 Status CheckNotReclaimed(const Inode& inode) {
   return inode.reclaim_cursor.empty() ? Status() : MakeError(ESTALE);
 }
-
-void ClearPrivileges(Inode& inode) { inode.mode &= ~GetPrivilegeBits(inode.mode); }
-
-bool HasPrivileges(const Inode& inode) { return GetPrivilegeBits(inode.mode) != 0; }
 
 }  // namespace diskbound

@@ -1,4 +1,4 @@
-// Rules for the times, privilege bits and reclamation state of an inode.
+// Rules for the times and reclamation state of an inode.
 #pragma once
 
 #include "format/inode_records.h"
@@ -16,9 +16,5 @@ tl::unexpected<Error> MapDirectoryError(Error error);
 
 // Fails with ESTALE once reclamation of `inode` has started.
 Status CheckNotReclaimed(const Inode& inode);
-
-// Removes the set-user-ID bit, and the set-group-ID bit of a group-executable file.
-void ClearPrivileges(Inode& inode);
-bool HasPrivileges(const Inode& inode);
 
 }  // namespace diskbound

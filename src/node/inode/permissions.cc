@@ -16,11 +16,11 @@ Status ChangeOwner(const Credentials& caller, const AttributeChanges& changes, I
   if (!is_allowed) {
     return MakeError(EPERM);
   }
+  if (!S_ISDIR(inode.mode)) {
+    inode.mode &= ~GetPrivilegeBits(caller, inode);
+  }
   inode.uid = changes.uid.value_or(inode.uid);
   inode.gid = changes.gid.value_or(inode.gid);
-  if (!S_ISDIR(inode.mode)) {
-    ClearPrivileges(inode);
-  }
   return {};
 }
 
@@ -50,6 +50,12 @@ std::optional<bool> FindGroupMembership(const Credentials& caller, uint32_t gid)
 
 bool IsInGroup(const Credentials& caller, uint32_t gid) {
   return FindGroupMembership(caller, gid).value_or(false);
+}
+
+uint32_t GetPrivilegeBits(const Credentials& caller, const Inode& inode) {
+  const bool keeps_set_group_id = (inode.mode & (S_ISGID | S_IXGRP)) == S_ISGID &&
+                                  (IsRoot(caller) || IsInGroup(caller, inode.gid));
+  return inode.mode & (S_ISUID | (keeps_set_group_id ? 0 : S_ISGID));
 }
 
 bool IsOwnerOrRoot(const Credentials& caller, const Inode& inode) {
@@ -124,11 +130,14 @@ Status ApplyChanges(const Credentials& caller, const AttributeChanges& changes,
       RETURN_IF_ERROR(CheckPermission(caller, inode, W_OK));
     }
     if (!IsRoot(caller)) {
-      ClearPrivileges(inode);
+      inode.mode &= ~GetPrivilegeBits(caller, inode);
     }
     inode.modification_time = now;
   }
-  if (changes.uid || changes.gid) {
+  // The request of chown(-1, -1) has no field.
+  const bool is_empty =
+      !changes.mode && !changes.size && !changes.access_time && !changes.modification_time;
+  if (changes.uid || changes.gid || (is_empty && IsOwnerOrRoot(caller, inode))) {
     RETURN_IF_ERROR(ChangeOwner(caller, changes, inode));
   }
   if (changes.mode) {

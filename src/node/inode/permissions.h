@@ -8,6 +8,9 @@ namespace diskbound {
 bool IsInGroup(const Credentials& caller, uint32_t gid);
 bool IsOwnerOrRoot(const Credentials& caller, const Inode& inode);
 
+// Returns the set-id bits of `inode` that a write, truncation or chown by `caller` may clear.
+uint32_t GetPrivilegeBits(const Credentials& caller, const Inode& inode);
+
 // `mask` is a combination of R_OK, W_OK and X_OK. Fails with EACCES.
 Status CheckPermission(const Credentials& caller, const Inode& inode, int mask);
 

@@ -1,12 +1,17 @@
-# 972: the helper of a killed node hangs at its exit
+# 972: the helper of a killed node hung at its exit
 
 **Found in** the processes that the regression cases left behind.
 
-**Symptom.** A node has a mount namespace of its own, as in a container, and is killed. `diskbound-help` then never ends,
-and keeps the loop device.
+**Symptom.** A node has a mount namespace of its own, as in a container, and is killed. One of its processes then never
+ended, and kept the loop device.
 
-**Cause,** from its kernel stack. As the namespace's last process, it unmounts the filesystem while it exits, and waits for
-the reply to DESTROY. Presumably its own descriptor of the connection is released only afterwards.
+**Cause.** The namespace's last thread unmounts the filesystem while it exits, and waits for the reply to DESTROY. The
+kernel releases that thread's descriptor of the connection only afterwards.
 
-**Open.** No fix has been tried, and no test shows it, since the process would remain. The runner of the regression cases
-now keeps each namespace open until its processes have ended.
+**Fix.** Each descriptor table with `/dev/fuse` also has a descriptor of the mount namespace (`RetainMountNamespace`).
+The unmount then follows the release of all descriptors. Closing `/dev/fuse` before `_exit` would not cover a SIGKILL of
+all three processes. The runner of the regression cases no longer keeps the namespaces open.
+
+**Test.** `tests/regression/bug_972_exit_in_mount_namespace.py`.
+
+**Cost.** One descriptor per process.

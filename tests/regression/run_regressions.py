@@ -53,13 +53,6 @@ def evaluate_case(case, directory, options):
     return "PASS", ""
 
 
-def open_mount_namespaces(stack, process_ids):
-    """Keeps the namespaces alive: a helper that outlives its own would wait for its killed node."""
-    for process_id in process_ids:
-        with contextlib.suppress(OSError):
-            stack.callback(os.close, os.open(f"/proc/{process_id}/ns/mnt", os.O_RDONLY))
-
-
 def remove_cluster(directory):
     """This process is a subreaper, so its descendants include the case's orphans."""
     deadline = time.monotonic() + 30
@@ -103,9 +96,7 @@ def run_case(name, options):
                 print(f"== {path.name}", *lines[-200 if options.verbose else -12 :], sep="\n")
         print(f"{verdict:5} {name} {time.monotonic() - start_time:.1f} s {reason}")
     finally:
-        with contextlib.ExitStack() as stack:
-            open_mount_namespaces(stack, list_descendants(os.getpid()))
-            remove_cluster(directory)
+        remove_cluster(directory)
     return verdict
 
 

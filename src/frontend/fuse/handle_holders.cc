@@ -15,6 +15,8 @@ void HandleHolders::Attach(std::optional<std::string> device, std::string_view n
   registry_ = std::make_unique<LockRegistry>(filesystem_.GetSuperblock().volume_key, node_name,
                                              device_.value_or(""));
   previous_mounts_ = registry_->LoadPreviousMounts();
+  // A lock request repeats this, and reports the error.
+  std::ignore = registry_->CreateFile();
   runtime_.Spawn(WatchPreviousMounts());
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -78,14 +79,34 @@ std::vector<PreviousMount> LockRegistry::LoadPreviousMounts() const {
   return mounts;
 }
 
-Status LockRegistry::WriteEntry(size_t index, const Entry& entry) {
-  if (descriptor_ < 0) {
-    path_ =
-        fmt::format("{}/{}.{}.{}.XXXXXX", kRegistryDirectory, kRegistryPrefix, node_hash_, device_);
-    descriptor_ = mkostemp(path_.data(), O_CLOEXEC);
+std::set<std::string> LockRegistry::ListEndedMountDevices() const {
+  std::set<std::string> devices;
+  for (const PreviousMount& mount : LoadPreviousMounts()) {
+    const int descriptor = open(mount.registry_path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (flock(descriptor, LOCK_SH | LOCK_NB) == 0) {
+      devices.insert(mount.device);
+    }
+    close(descriptor);
   }
-  if (descriptor_ < 0 ||
-      pwrite(descriptor_, &entry, sizeof(entry), static_cast<off_t>(index * sizeof(entry))) < 0) {
+  return devices;
+}
+
+Status LockRegistry::CreateFile() {
+  if (descriptor_ >= 0) {
+    return {};
+  }
+  path_ =
+      fmt::format("{}/{}.{}.{}.XXXXXX", kRegistryDirectory, kRegistryPrefix, node_hash_, device_);
+  descriptor_ = mkostemp(path_.data(), O_CLOEXEC);
+  if (descriptor_ < 0 || flock(descriptor_, LOCK_EX) != 0) {
+    return MakeSystemError("create", path_);
+  }
+  return {};
+}
+
+Status LockRegistry::WriteEntry(size_t index, const Entry& entry) {
+  RETURN_IF_ERROR(CreateFile());
+  if (pwrite(descriptor_, &entry, sizeof(entry), static_cast<off_t>(index * sizeof(entry))) < 0) {
     return MakeSystemError("write", path_);
   }
   entries_[index] = entry;

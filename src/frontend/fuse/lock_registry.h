@@ -9,7 +9,8 @@ namespace diskbound {
 
 // The processes that hold locks outlive a node, and reach its next mount by path. The kernel does
 // not know their locks, and a peer removes them from the volume. So the list is a file in /dev/shm,
-// which like those processes lasts until the host restarts.
+// which like those processes lasts until the host restarts. The file also tells the next mount the
+// device of a killed one.
 class LockRegistry {
  public:
   // A handle of a file that has been locked. Those without a lock explain other descriptors.
@@ -33,6 +34,10 @@ class LockRegistry {
   // Also removes the lists of earlier mounts with this mount's device number, which the kernel
   // reuses only after their last descriptor has been closed. Must precede SetEntry.
   [[nodiscard]] std::vector<PreviousMount> LoadPreviousMounts() const;
+  // Returns the devices of those previous mounts whose node process has ended.
+  [[nodiscard]] std::set<std::string> ListEndedMountDevices() const;
+  // Does nothing if the file exists.
+  Status CreateFile();
 
   [[nodiscard]] bool HasEntry(FileHandle handle) const { return entry_indexes_.contains(handle); }
   Status SetEntry(FileHandle handle, const Entry& entry);
@@ -44,7 +49,7 @@ class LockRegistry {
   // The parts of the file's name that identify the node and the mount.
   const std::string node_hash_;
   const std::string device_;
-  // The file is a copy of `entries_`, with zeros for a free entry. The first lock creates it.
+  // The file is a copy of `entries_`, with zeros for a free entry. This process holds its flock.
   std::string path_;
   int descriptor_ = -1;
   std::vector<Entry> entries_;

@@ -110,6 +110,18 @@ std::vector<pid_t> ListProcesses() {
   return process_ids;
 }
 
+std::vector<int> ListDescriptorNumbers(pid_t process_id, const std::string& device) {
+  std::vector<int> numbers;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", process_id), error);
+       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    if (MayBeOnDevice(entry->path(), device)) {
+      numbers.push_back(static_cast<int>(ParseLeadingNumber(entry->path().filename().native())));
+    }
+  }
+  return numbers;
+}
+
 Result<std::optional<ProcessDescriptor>> ReadDescriptor(pid_t process_id, int number,
                                                         const std::optional<std::string>& device,
                                                         const std::set<uint64_t>& inode_numbers) {

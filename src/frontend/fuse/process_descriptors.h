@@ -40,6 +40,8 @@ ProcessStart ReadProcessStart(pid_t thread_id);
 // Returns the processes of this PID namespace.
 std::vector<pid_t> ListProcesses();
 
+// Returns the descriptors that may be on `device`, which can be unmounted or disconnected.
+std::vector<int> ListDescriptorNumbers(pid_t process_id, const std::string& device);
 // Returns the descriptors, other than O_PATH ones, of the files `inode_numbers` on `device`.
 // Without `device`, every mount counts.
 Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id,

@@ -11,7 +11,10 @@
 #include "base/leaving_node.h"
 #include "device/open_device.h"
 #include "frontend/fuse/linux_host.h"
+#include "frontend/fuse/lock_registry.h"
 #include "frontend/fuse/session.h"
+#include "frontend/fuse/workarounds/mount_namespace.h"
+#include "frontend/fuse/workarounds/orphaned_pages.h"
 #include "protocol/read_superblock.h"
 
 namespace diskbound {
@@ -32,14 +35,14 @@ Result<std::string> ResolveMountPoint(const std::string& path) {
 }
 
 // Uses a connection of its own, because the lease period sets an option of the node's connection.
-Result<Duration> ReadLeasePeriod(const MountOptions& options) {
+Result<Superblock> FetchSuperblock(const MountOptions& options) {
   EventLoop loop;
   ASSIGN_OR_RETURN(const std::unique_ptr<BlockDevice> device,
                    loop.Run(OpenDevice(loop, {.location = options.device_location,
                                               .initiator_name = options.node_name})));
-  const Result<Superblock> superblock = loop.Run(ReadSuperblock(loop, *device));
+  Result<Superblock> superblock = loop.Run(ReadSuperblock(loop, *device));
   loop.DestroyTasks();
-  return superblock.map(&Superblock::lease_period);
+  return superblock;
 }
 
 Task<> LeaveCluster(Filesystem& filesystem, Status& status, Event& finished) {
@@ -94,10 +97,14 @@ Status RunNode(MountOptions options, const std::function<void()>& report_mounted
   std::signal(SIGPIPE, SIG_IGN);
   ASSIGN_OR_RETURN(options.mount_point, ResolveMountPoint(options.mount_point));
   ASSIGN_OR_RETURN(const HelperConnection helper_connection, HelperProcess::Start());
+  RetainMountNamespace();
   thread_block_cache.EnableHugePages();
-  ASSIGN_OR_RETURN(const Duration lease_period, ReadLeasePeriod(options));
+  ASSIGN_OR_RETURN(const Superblock superblock, FetchSuperblock(options));
+  // Joining the cluster voids the keys of this node's previous mounts.
+  InvalidateOrphanedPages(
+      LockRegistry(superblock.volume_key, options.node_name, "").ListEndedMountDevices());
 
-  const Timing timing = {lease_period};
+  const Timing timing = {superblock.lease_period};
   const LinuxHost host;
   EventLoop loop;
   ASSIGN_OR_RETURN(const std::unique_ptr<BlockDevice> device,

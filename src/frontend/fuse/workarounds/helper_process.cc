@@ -17,6 +17,7 @@
 
 #include "base/process_status.h"
 #include "frontend/fuse/workarounds/cache_expiration.h"
+#include "frontend/fuse/workarounds/mount_namespace.h"
 
 namespace diskbound {
 namespace {
@@ -183,6 +184,7 @@ class HelperServer {
   std::ignore = chdir("/");
   dup2(socket_descriptor, STDIN_FILENO);
   close_range(STDIN_FILENO + 1, ~0U, 0);
+  RetainMountNamespace();
   HelperServer server(STDIN_FILENO);
   server.Serve(registry);
   _exit(0);

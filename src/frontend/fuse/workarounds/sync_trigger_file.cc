@@ -15,6 +15,7 @@
 
 #include "frontend/fuse/libfuse.h"
 #include "frontend/fuse/mount_context.h"
+#include "frontend/fuse/workarounds/mount_namespace.h"
 
 namespace diskbound {
 namespace {
@@ -60,6 +61,7 @@ void ServeTriggerFile(int connection, int socket, std::promise<void> has_own_des
   close_range(STDERR_FILENO + 1, low - 1, 0);
   close_range(low + 1, high - 1, 0);
   closefrom(high + 1);
+  RetainMountNamespace();
   has_own_descriptors.set_value();
 
   const fuse_lowlevel_ops operations = {.getattr = ReplyWithTriggerAttributes,

@@ -1,13 +1,25 @@
-# 973: a synchronous read into a shared mapping was lost once
+# 973: reads into a shared mapping were lost
 
-**Found by** the coherence case `read_into_mapping_beside_peer`, under ThreadSanitizer on a loaded machine, at 1729342.
+**Found by** the coherence case `read_into_mapping_beside_peer`, once, under ThreadSanitizer on a loaded machine, at 1729342.
+456 further runs passed, so it is unknown which cause that run hit. The first fits the sanitizer's restarts of its symbolizer
+on the helper's descriptors, which de1f4f1 ended.
 
-**Symptom.** After one of twelve reads, the mapping did not hold the data.
+**Symptom.** The read succeeded, and the mapping did not hold the data.
 
-**Not reproduced.** 48 further runs of that build passed, as did 240 without the sanitizer, and 168 of 9daeea5.
+| cause | fix |
+| --- | --- |
+| If the helper could not read `/proc`, it copied nothing and reported success. | The read fails with `EINTR`. |
+| A synchronous read that was taken for an asynchronous one got no copy. | It gets the copy too, unless the thread was found asleep in another call. |
+| The check of an unknown buffer missed a writeback between the pin and the request. | After any writeback since the thread's previous read, the node looks for the buffer in the thread's call, its io_uring entries and the iocbs that its completion rings name. If a mapped page of it is absent from the page table, the read fails with `EINTR`. |
+| By reading: a helper call could follow that check, and a WRITE was recorded only when its handler started. | The check is the last step, and a WRITE is recorded when it is received. |
 
-**Open.** There are two guesses, and evidence for neither.
+An entry or iocb may be an old one, so it only ever refuses a read, and the repetition succeeds.
 
-- The sanitizer was restarting its symbolizer in the helper's threads, on descriptor numbers of other threads. de1f4f1 ended that.
-- `ReadIntoCallerBuffer` skips the copy if `UnknownBuffers::CheckBuffer` calls the buffer intact. That check misses a writeback between the
-  pin and the request, and also applies to a synchronous read whose origin was misjudged.
+**Test.** `tests/regression/bug_973_read_pinned_before_writeback.py`. The buffer's second page maps a slow file, which holds the thread
+between its first pin and the request. All seven cases lose the data on 653f0d1.
+
+**Cost.** One more inspection for a thread's first read after a writeback.
+
+**Open.** A read whose buffer cannot be found is still lost if a page is removed between its pin and its request: an AIO read with a new iocb,
+or a read from outside the node's PID namespace (`read_without_visible_arguments`). The node receives the same requests as for an unrelated read
+after a writeback, and failing those was [bug 947](bug-947-read-after-writeback.md).

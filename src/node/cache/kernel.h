@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include "base/runtime.h"
 #include "node/api/types.h"
 
 namespace diskbound {

@@ -6,16 +6,16 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "node/cache/write_barrier.h"
 
 namespace diskbound {
 namespace {
 
-std::vector<ControlBlock> ListAioBlocks(pid_t thread_id, const SystemCall& call) {
+std::vector<ControlBlock> ReadAioBlocks(pid_t thread_id, const std::vector<uint64_t>& addresses) {
   std::vector<ControlBlock> blocks;
-  for (const uint64_t address :
-       ReadCallerArray<uint64_t>(thread_id, call.arguments[2], call.arguments[1])) {
+  for (const uint64_t address : addresses) {
     iocb block{};
     if (!ReadCallerMemory(thread_id, {address, sizeof(block)}, &block)) {
       continue;
@@ -32,6 +32,29 @@ std::vector<ControlBlock> ListAioBlocks(pid_t thread_id, const SystemCall& call)
     }
   }
   return blocks;
+}
+
+std::vector<ControlBlock> ListAioBlocks(pid_t thread_id, const SystemCall& call) {
+  return ReadAioBlocks(thread_id,
+                       ReadCallerArray<uint64_t>(thread_id, call.arguments[2], call.arguments[1]));
+}
+
+// Returns the current contents of each iocb that an event in a completion ring names.
+std::vector<ControlBlock> ListReusedAioBlocks(pid_t thread_id) {
+  std::set<uint64_t> addresses;
+  for (const SharedMapping& mapping :
+       ListSharedMappings(thread_id).value_or(std::vector<SharedMapping>())) {
+    if (mapping.path != "/[aio]") {
+      continue;
+    }
+    // The header of the ring has the size of an event.
+    for (const io_event& event :
+         ReadCallerArray<io_event>(thread_id, mapping.range.address + sizeof(io_event),
+                                   mapping.range.size / sizeof(io_event) - 1)) {
+      addresses.insert(event.obj);
+    }
+  }
+  return ReadAioBlocks(thread_id, {addresses.begin(), addresses.end()});
 }
 
 std::optional<ControlBlock> DecodeQueueEntry(const io_uring_sqe& entry) {
@@ -68,12 +91,8 @@ std::vector<ControlBlock> ListUringBlocks(pid_t thread_id) {
   return blocks;
 }
 
-}  // namespace
-
-std::vector<ControlBlock> ListControlBlocks(const Transfer& transfer, const SystemCall& call) {
-  std::vector<ControlBlock> blocks = call.number == SYS_io_submit
-                                         ? ListAioBlocks(transfer.thread_id, call)
-                                         : ListUringBlocks(transfer.thread_id);
+// Returns the `blocks` that may have the file and the direction of `transfer`.
+std::vector<ControlBlock> FilterBlocks(const Transfer& transfer, std::vector<ControlBlock> blocks) {
   std::map<int, bool> descriptor_matches;
   std::erase_if(blocks, [&](const ControlBlock& block) {
     if (block.is_write != transfer.is_write || !block.descriptor) {
@@ -88,22 +107,64 @@ std::vector<ControlBlock> ListControlBlocks(const Transfer& transfer, const Syst
   return blocks;
 }
 
-bool HasWriteData(const Transfer& transfer, const ControlBlock& block, uint64_t index,
-                  std::span<const uint8_t> data_prefix) {
-  const pid_t thread_id = transfer.thread_id;
-  const std::vector<MemoryRange> buffers =
-      block.is_vectored
-          ? ReadCallerArray<MemoryRange>(thread_id, block.buffer.address, block.buffer.size)
-          : std::vector{block.buffer};
-  std::vector<MemoryRange> prefix_ranges;
+std::vector<MemoryRange> ListBlockBuffers(pid_t thread_id, const ControlBlock& block) {
+  return block.is_vectored
+             ? ReadCallerArray<MemoryRange>(thread_id, block.buffer.address, block.buffer.size)
+             : std::vector{block.buffer};
+}
+
+// Appends the memory of the bytes `indexes` of `buffers` to `ranges`. Returns the size of
+// `buffers`.
+uint64_t SliceBuffers(const std::vector<MemoryRange>& buffers, ByteRange indexes,
+                      std::vector<MemoryRange>& ranges) {
   uint64_t total_size = 0;
   for (const MemoryRange buffer : buffers) {
     const uint64_t buffer_index = std::exchange(total_size, total_size + buffer.size);
-    const uint64_t begin = std::max(index, buffer_index);
-    if (const uint64_t end = std::min(index + data_prefix.size(), total_size); begin < end) {
-      prefix_ranges.push_back({buffer.address + (begin - buffer_index), end - begin});
+    const uint64_t begin = std::max(indexes.begin, buffer_index);
+    if (const uint64_t end = std::min(indexes.end, total_size); begin < end) {
+      ranges.push_back({buffer.address + (begin - buffer_index), end - begin});
     }
   }
+  return total_size;
+}
+
+}  // namespace
+
+std::vector<ControlBlock> ListControlBlocks(const Transfer& transfer, const SystemCall& call) {
+  return FilterBlocks(transfer, call.number == SYS_io_submit
+                                    ? ListAioBlocks(transfer.thread_id, call)
+                                    : ListUringBlocks(transfer.thread_id));
+}
+
+std::vector<MemoryRange> ListPossibleReadBuffers(const Transfer& transfer, const SystemCall& call) {
+  const pid_t thread_id = transfer.thread_id;
+  std::vector<MemoryRange> ranges;
+  const auto add_buffers = [&](uint64_t offset, const std::vector<MemoryRange>& buffers) {
+    if (offset <= transfer.offset) {
+      SliceBuffers(buffers, {transfer.offset - offset, transfer.GetEndOffset() - offset}, ranges);
+    }
+  };
+  // Another thread may have closed the descriptor of a synchronous call.
+  if (const std::optional<uint64_t> offset = call.GetReadOffset()) {
+    add_buffers(*offset, ListCallBuffers(thread_id, call));
+  }
+  for (const std::vector<ControlBlock>& blocks :
+       {ListControlBlocks(transfer, call),
+        FilterBlocks(transfer, ListReusedAioBlocks(thread_id))}) {
+    for (const ControlBlock& block : blocks) {
+      add_buffers(block.offset == ControlBlock::kFilePosition ? transfer.offset : block.offset,
+                  ListBlockBuffers(thread_id, block));
+    }
+  }
+  return ranges;
+}
+
+bool HasWriteData(const Transfer& transfer, const ControlBlock& block, uint64_t index,
+                  std::span<const uint8_t> data_prefix) {
+  const pid_t thread_id = transfer.thread_id;
+  std::vector<MemoryRange> prefix_ranges;
+  const uint64_t total_size = SliceBuffers(ListBlockBuffers(thread_id, block),
+                                           {index, index + data_prefix.size()}, prefix_ranges);
   const uint64_t end_index = index + transfer.size;
   if (end_index > total_size || (end_index < total_size && transfer.size < kMinPartialWriteSize)) {
     return false;

@@ -27,6 +27,10 @@ struct ControlBlock {
 // completed blocks, and lack running ones whose entries were reused. May block.
 std::vector<ControlBlock> ListControlBlocks(const Transfer& transfer, const SystemCall& call);
 
+// Returns the memory to which `call` or a control block would direct the read `transfer`. The
+// result can lack its buffer, and include those of other reads. May block.
+std::vector<MemoryRange> ListPossibleReadBuffers(const Transfer& transfer, const SystemCall& call);
+
 // Whether the buffers of `block` can supply the write `transfer` from byte `index` on, and start
 // with `data_prefix` there. May block.
 bool HasWriteData(const Transfer& transfer, const ControlBlock& block, uint64_t index,

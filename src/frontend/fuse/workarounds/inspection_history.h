@@ -12,8 +12,10 @@ namespace diskbound {
 
 // What an inspection has found out about the shared mappings of this mount.
 enum class MappingUse : uint8_t {
-  // The process has none, or cannot be inspected.
+  // The process has none.
   kNone,
+  // It may have one, and the read's buffer was not found.
+  kUnknownBuffer,
   kOutsideBuffer,
   kInBuffer,
 };
@@ -45,7 +47,12 @@ class InspectionHistory {
   bool MayRaceWithWriteback(pid_t thread_id) {
     const Inspection* const previous = inspections_.Find(thread_id);
     return is_writeback_copied_ && previous != nullptr &&
-           previous->use == MappingUse::kOutsideBuffer;
+           (previous->use == MappingUse::kOutsideBuffer ||
+            previous->use == MappingUse::kUnknownBuffer);
+  }
+
+  bool MayHaveMapping(pid_t thread_id) {
+    return NeedsInspection(thread_id) || inspections_.Find(thread_id)->use != MappingUse::kNone;
   }
 
  private:

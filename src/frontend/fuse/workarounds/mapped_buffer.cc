@@ -8,17 +8,6 @@
 namespace diskbound {
 namespace {
 
-std::vector<MemoryRange> ListMappedRanges(pid_t thread_id, dev_t device) {
-  std::vector<MemoryRange> ranges;
-  for (const SharedMapping& mapping :
-       ListSharedMappings(thread_id).value_or(std::vector<SharedMapping>())) {
-    if (mapping.device == device) {
-      ranges.push_back(mapping.range);
-    }
-  }
-  return ranges;
-}
-
 // process_vm_writev pins pages too. If a page shows the data through the page table afterwards, an
 // invalidation has yet to unmap it, and so will write the data back.
 Status StoreAndVerify(pid_t thread_id, char* data, MemoryRange target) {
@@ -39,6 +28,14 @@ Status StoreAndVerify(pid_t thread_id, char* data, MemoryRange target) {
 
 }  // namespace
 
+std::string ConcatenateParts(std::span<const iovec> parts) {
+  std::string data;
+  for (const iovec& part : parts) {
+    data.append(static_cast<const char*>(part.iov_base), part.iov_len);
+  }
+  return data;
+}
+
 bool HasAnonymousBuffer(pid_t thread_id, const SystemCall& call, uint64_t offset, uint64_t size) {
   const std::optional<uint64_t> call_offset = call.GetReadOffset();
   if (!call_offset || (call.number != SYS_read && call.number != SYS_pread64)) {
@@ -54,21 +51,29 @@ Result<MappingUse> FillMappedBuffer(const HelperCall::Arguments& request, const 
                                     dev_t device) {
   const std::optional<uint64_t> call_offset = call.GetReadOffset();
   const auto thread_id = static_cast<pid_t>(request.caller_thread_id);
-  const std::vector<MemoryRange> mappings = ListMappedRanges(thread_id, device);
-  MappingUse use = mappings.empty() ? MappingUse::kNone : MappingUse::kOutsideBuffer;
-  if (!call_offset) {
-    return use;
+  std::optional<std::vector<SharedMapping>> mappings = ListSharedMappings(thread_id);
+  if (!mappings) {
+    return MappingUse::kUnknownBuffer;
   }
+  std::erase_if(*mappings, [&](const SharedMapping& mapping) { return mapping.device != device; });
+  if (mappings->empty()) {
+    return MappingUse::kNone;
+  }
+  if (!call_offset) {
+    return MappingUse::kUnknownBuffer;
+  }
+  MappingUse use = MappingUse::kOutsideBuffer;
   uint64_t next_offset = *call_offset;
   for (const MemoryRange buffer : ListCallBuffers(thread_id, call)) {
     const uint64_t buffer_offset = std::exchange(next_offset, next_offset + buffer.size);
     const auto get_address = [&](uint64_t offset) {
       return buffer.address + std::clamp(offset, buffer_offset, next_offset) - buffer_offset;
     };
-    for (const MemoryRange mapping : mappings) {
-      const uint64_t begin = std::max(get_address(request.offset), mapping.address);
+    for (const SharedMapping& mapping : *mappings) {
+      const MemoryRange range = mapping.range;
+      const uint64_t begin = std::max(get_address(request.offset), range.address);
       const uint64_t end =
-          std::min(get_address(request.offset + request.size), mapping.address + mapping.size);
+          std::min(get_address(request.offset + request.size), range.address + range.size);
       if (begin >= end) {
         continue;
       }

@@ -1,11 +1,17 @@
 // The parts of MappedReads that may block.
 #pragma once
 
+#include <sys/uio.h>
+
+#include <span>
+
 #include "frontend/fuse/workarounds/helper_calls.h"
 #include "frontend/fuse/workarounds/inspection_history.h"
 #include "frontend/fuse/workarounds/system_call.h"
 
 namespace diskbound {
+
+std::string ConcatenateParts(std::span<const iovec> parts);
 
 // Returns true only if `call` of `thread_id` reads the `size` bytes at the file offset `offset`
 // into anonymous memory. Far cheaper than FillMappedBuffer, and causes no page fault.

@@ -29,12 +29,19 @@ class MappedReads {
     }
   }
 
+  // Whether an open file has had writable pages.
+  bool HasMappedFiles();
+  // Whether the buffer of a READ of `thread_id` may have such a page.
+  bool MayHaveMappedBuffer(pid_t thread_id) {
+    return HasMappedFiles() && history_.MayHaveMapping(thread_id);
+  }
   // Whether CopyToMappedBuffer must precede the reply to a READ of `thread_id`.
   bool MayHaveLostBuffer(pid_t thread_id);
   // Stores `parts`, the data of `source` at `offset`, through the thread's page table, wherever its
-  // buffer is a shared mapping of this mount.
-  Task<Status> CopyToMappedBuffer(pid_t thread_id, InodeId source, uint64_t offset,
-                                  std::span<const iovec> parts);
+  // buffer is a shared mapping of this mount. Returns false if the buffer may be one, and was not
+  // found.
+  Task<Result<bool>> CopyToMappedBuffer(pid_t thread_id, InodeId source, uint64_t offset,
+                                        std::span<const iovec> parts);
 
  private:
   WorkerPool& workers_;

@@ -2,8 +2,38 @@
 
 #include <algorithm>
 
+#include "frontend/fuse/workarounds/control_blocks.h"
+
 namespace diskbound {
 namespace {
+
+bool HasAbsentPage(pid_t thread_id, MemoryRange range) {
+  return std::ranges::any_of(ReadPageMap(thread_id, range),
+                             [](uint64_t entry) { return (entry & kPagePresentBit) == 0; });
+}
+
+// A pin maps each page of the buffer, and an invalidation unmaps it.
+bool HasUnmappedBuffer(const Transfer& transfer, const SystemCall& call) {
+  std::optional<std::vector<MemoryRange>> buffers;
+  for (const SharedMapping& mapping :
+       ListSharedMappings(transfer.thread_id).value_or(std::vector<SharedMapping>())) {
+    if (!mapping.is_writable || mapping.device != transfer.device) {
+      continue;
+    }
+    if (!buffers) {
+      buffers = ListPossibleReadBuffers(transfer, call);
+    }
+    for (const MemoryRange buffer : *buffers) {
+      const uint64_t begin = std::max(buffer.address, mapping.range.address);
+      const uint64_t end =
+          std::min(buffer.address + buffer.size, mapping.range.address + mapping.range.size);
+      if (begin < end && HasAbsentPage(transfer.thread_id, {begin, end - begin})) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
 
 bool HasRemovedPage(pid_t thread_id, const SharedMapping& mapping,
                     const std::vector<PageTransfer>& page_transfers) {
@@ -23,8 +53,7 @@ bool HasRemovedPage(pid_t thread_id, const SharedMapping& mapping,
   }
   return std::ranges::any_of(written_ranges, [&](ByteRange range) {
     const uint64_t address = mapping.range.address + (range.begin - mapping.file_offset);
-    return std::ranges::any_of(ReadPageMap(thread_id, {address, range.end - range.begin}),
-                               [](uint64_t entry) { return (entry & kPagePresentBit) == 0; });
+    return HasAbsentPage(thread_id, {address, range.end - range.begin});
   });
 }
 
@@ -69,21 +98,30 @@ void UnknownBuffers::AppendPageTransfer(const PageTransfer& transfer) {
   }
 }
 
-Instant UnknownBuffers::RecordReadArrival(pid_t thread_id) {
-  const Instant pin_time = FindRunStart(thread_id, runtime_.Now());
+PinTime UnknownBuffers::RecordReadArrival(pid_t thread_id) {
+  const Instant now = runtime_.Now();
+  const Instant* const previous_time = read_times_.Find(thread_id);
+  const PinTime pin_time = {previous_time != nullptr ? *previous_time : Instant(),
+                            FindRunStart(thread_id, now)};
+  read_times_.Insert(thread_id, now);
   page_read_runs_.Erase(thread_id);
   return pin_time;
 }
 
-Task<Result<bool>> UnknownBuffers::CheckBuffer(Transfer transfer, Instant pin_time) {
-  using Kind = TransferOrigin::Kind;
-  constexpr int kMaxInspectionCount = 8;
-  if (writeback_time_ < pin_time) {
-    co_return false;
+Task<Status> UnknownBuffers::CheckBuffer(Transfer transfer, SystemCall call, PinTime pin_time) {
+  if (call.state != SystemCall::State::kUnreadable) {
+    const auto inspect = [transfer, call] { return HasUnmappedBuffer(transfer, call); };
+    if ((co_await workers_.RunFunction(inspect)).value_or(true)) {
+      co_return MakeError(EINTR);
+    }
   }
-  if (const Kind kind = (co_await inspector_.FindOrigin(transfer)).kind;
-      kind == Kind::kSynchronous || kind == Kind::kKernelBuffer) {
-    co_return false;
+  co_return co_await CheckAllMappings(transfer, pin_time.estimate);
+}
+
+Task<Status> UnknownBuffers::CheckAllMappings(Transfer transfer, Instant pin_time) {
+  constexpr int kMaxInspectionCount = 8;
+  if (!HasWritebackSince(pin_time)) {
+    co_return Status();
   }
   const pid_t thread_id = transfer.thread_id;
   const auto list_mappings = [thread_id] { return ListSharedMappings(thread_id); };
@@ -95,7 +133,7 @@ Task<Result<bool>> UnknownBuffers::CheckBuffer(Transfer transfer, Instant pin_ti
     return !mapping.is_writable || mapping.device != transfer.device;
   });
   if (mappings->empty()) {
-    co_return true;
+    co_return Status();
   }
   size_t inspected_count = 0;
   for (int count = 0; count < kMaxInspectionCount && discard_time_ < pin_time; ++count) {
@@ -106,7 +144,7 @@ Task<Result<bool>> UnknownBuffers::CheckBuffer(Transfer transfer, Instant pin_ti
                                                               &SharedMapping::inode_number) > 0;
         });
     if (std::exchange(inspected_count, transfers.size()) == transfers.size()) {
-      co_return true;
+      co_return Status();
     }
     const auto inspect = [thread_id, transfers, writable_mappings = *mappings] {
       return std::ranges::any_of(writable_mappings, [&](const SharedMapping& mapping) {

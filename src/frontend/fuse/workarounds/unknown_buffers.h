@@ -15,23 +15,31 @@ struct PageTransfer {
   Instant time{};
 };
 
+// When the kernel has pinned the buffer of a read, which the node does not see.
+struct PinTime {
+  // The arrival of the thread's previous read.
+  Instant lower_bound{};
+  Instant estimate{};
+};
+
 // MappedReads explains the loss. It cannot repair an asynchronous read, or one whose thread cannot
 // be inspected. Such a read is intact unless a page that its process maps for writing was written
 // back after the kernel pinned the buffer, and has left the page cache since.
 class UnknownBuffers {
  public:
-  UnknownBuffers(Runtime& runtime, TransferInspector& inspector, WorkerPool& workers)
-      : runtime_(runtime), inspector_(inspector), workers_(workers) {}
+  UnknownBuffers(Runtime& runtime, WorkerPool& workers) : runtime_(runtime), workers_(workers) {}
 
   void RecordWriteback(uint64_t inode_number, ByteRange range);
   // Precedes the reply to a page read that `thread_id` has caused at `start_time`.
   void RecordPageRead(pid_t thread_id, Instant start_time, uint64_t inode_number, ByteRange range);
 
-  // Must be called when a read of `thread_id` arrives. Returns the estimated time of its pin.
-  Instant RecordReadArrival(pid_t thread_id);
-  // Fails with EINTR if the reply to `transfer` may be lost. Returns true if the buffer is unknown
-  // and intact, and the reply must then follow at once. Otherwise MappedReads must protect it.
-  Task<Result<bool>> CheckBuffer(Transfer transfer, Instant pin_time);
+  [[nodiscard]] bool HasWritebackSince(Instant time) const { return writeback_time_ >= time; }
+
+  // Must be called when a read of `thread_id` arrives.
+  PinTime RecordReadArrival(pid_t thread_id);
+  // Fails with EINTR if the reply to `transfer`, whose thread is in `call`, may be lost. Otherwise
+  // the reply must follow without a suspension.
+  Task<Status> CheckBuffer(Transfer transfer, SystemCall call, PinTime pin_time);
 
  private:
   // A thread's consecutive page reads, which may all be for the buffer of its next read.
@@ -40,18 +48,20 @@ class UnknownBuffers {
     Instant end_time{};
   };
 
+  // Assumes that each page that the process maps for writing was pinned at `pin_time`.
+  Task<Status> CheckAllMappings(Transfer transfer, Instant pin_time);
   // Returns the start of the run that the thread's request at `time` continues, or else `time`.
   Instant FindRunStart(pid_t thread_id, Instant time);
   void AppendPageTransfer(const PageTransfer& transfer);
 
   Runtime& runtime_;
-  TransferInspector& inspector_;
   WorkerPool& workers_;
   // Ordered by time. Complete for the times after `discard_time_`.
   std::deque<PageTransfer> page_transfers_;
   Instant discard_time_ = Instant::min();
   Instant writeback_time_ = Instant::min();
   BoundedCache<pid_t, PageReadRun> page_read_runs_{kThreadHistorySize};
+  BoundedCache<pid_t, Instant> read_times_{kThreadHistorySize};
 };
 
 }  // namespace diskbound

@@ -1,0 +1,128 @@
+"""A successful read into a mapping must reach the file, if a page is removed before its request."""
+
+import ctypes
+import mmap
+import os
+import resource
+import struct
+import time
+
+from case_cluster import list_descendants
+from harness import BackgroundCall, expect_equal, read_file, register_case, write_file
+from system_calls import (
+    PAGE_SIZE,
+    Mapping,
+    invoke_optional_syscall,
+    invoke_syscall,
+    libc,
+    raise_on_failure,
+    raise_on_negative,
+)
+from transfer_calls import (
+    SUBMITTERS,
+    retry_after_eintr,
+    start_node_and_peer,
+    transfer_synchronously,
+)
+
+SIZE = 2 * PAGE_SIZE
+MAP_FIXED = 0x10
+
+
+class AioContext:
+    """Uses one iocb for all its transfers."""
+
+    def __init__(self):
+        self.context = ctypes.c_ulong(0)
+        self.control_block = ctypes.create_string_buffer(64)
+        invoke_optional_syscall("io_setup", 1, ctypes.byref(self.context))
+
+    def submit_transfer(self, is_write, descriptor, address, size, offset):
+        fields = (int(is_write), 0, descriptor, address, size, offset)
+        struct.pack_into("=16xHhIQQq", self.control_block, 0, *fields)
+        pointer = ctypes.c_void_p(ctypes.addressof(self.control_block))
+        invoke_syscall("io_submit", self.context, 1, ctypes.byref(pointer))
+        event = ctypes.create_string_buffer(32)
+        invoke_syscall("io_getevents", self.context, 1, 1, event, None)
+        return raise_on_negative(struct.unpack("=QQqq", event.raw)[2])
+
+
+class DelayedRead:
+    """The second page of the buffer maps a peer's file, whose slow page read delays the request."""
+
+    def __init__(self, cluster, variant=None):
+        self.cluster = cluster
+        node, self.peer = start_node_and_peer(cluster, variant)
+        write_file(f"{node}/source", b"x" * SIZE)
+        for name in ("target", "slow"):
+            write_file(f"{node}/{name}", bytes(PAGE_SIZE))
+        self.source = os.open(f"{node}/source", os.O_RDONLY | os.O_DIRECT)
+        self.target = os.open(f"{node}/target", os.O_RDWR)
+        self.mapping = Mapping(self.target, SIZE)
+        self.mapping.load_bytes(0, 1)
+        slow_file = os.open(f"{self.peer}/slow", os.O_RDONLY)
+        modes = (mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE | MAP_FIXED)
+        address = self.mapping.address + PAGE_SIZE
+        raise_on_failure(libc.mmap(address, PAGE_SIZE, *modes, slow_file, 0))
+
+    def remove_pinned_page(self, *submit_call):
+        """Returns the BackgroundCall of the read."""
+        self.cluster.inject_fault("--initiator", "peer", "--kind", "read", "--latency", "500ms")
+        call = BackgroundCall(*submit_call, False, self.source, self.mapping.address, SIZE, 0)
+        time.sleep(0.3)
+        Mapping(self.target)
+        return call
+
+    def expect_stored_data(self, outcome):
+        expect_equal(outcome, SIZE, "the result of the read")
+        os.fsync(self.target)
+        stored_count = read_file(f"{self.peer}/target").count(b"x")
+        expect_equal(stored_count, PAGE_SIZE, "the number of stored bytes")
+
+    def expect_stored_read(self, submit):
+        call = self.remove_pinned_page(retry_after_eintr, submit)
+        self.cluster.clear_faults()
+        self.expect_stored_data(call.receive_outcome())
+
+    def expect_stored_or_interrupted_read(self, call):
+        self.cluster.clear_faults()
+        if (outcome := call.receive_outcome()) != "EINTR":
+            self.expect_stored_data(outcome)
+
+
+@register_case("io_uring", "io_uring_worker")
+def check_read_with_queue_entry(cluster, variant):
+    DelayedRead(cluster).expect_stored_read(SUBMITTERS[variant])
+
+
+@register_case()
+def check_read_with_reused_iocb(cluster):
+    read, context, buffer = (DelayedRead(cluster), AioContext(), ctypes.create_string_buffer(1))
+    context.submit_transfer(False, read.source, ctypes.addressof(buffer), 1, 1)
+    read.expect_stored_read(context.submit_transfer)
+
+
+@register_case("aio", "hidden_caller", is_open=True)
+def check_read_without_visible_arguments(cluster, variant):
+    DelayedRead(cluster, variant).expect_stored_read(SUBMITTERS[variant])
+
+
+@register_case()
+def check_synchronous_read_of_closed_descriptor(cluster):
+    """The node takes this read for an asynchronous one."""
+    read = DelayedRead(cluster)
+    call = read.remove_pinned_page(transfer_synchronously)
+    os.close(read.source)
+    read.expect_stored_or_interrupted_read(call)
+
+
+@register_case()
+def check_synchronous_read_with_failed_inspection(cluster):
+    read = DelayedRead(cluster)
+    helper_id = list_descendants(cluster.node_process_ids["node"])[0]
+    limits = resource.prlimit(helper_id, resource.RLIMIT_NOFILE)
+    resource.prlimit(helper_id, resource.RLIMIT_NOFILE, (1, limits[1]))
+    call = read.remove_pinned_page(transfer_synchronously)
+    call.receive_outcome()
+    resource.prlimit(helper_id, resource.RLIMIT_NOFILE, limits)
+    read.expect_stored_or_interrupted_read(call)

@@ -3,10 +3,18 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "frontend/fuse/process_descriptors.h"
+
 namespace diskbound {
 namespace {
 
 constexpr Duration kPreviousMountPollInterval = std::chrono::milliseconds(200);
+
+void ReplaceThreadByProcess(pid_t& id) {
+  if (const pid_t process_id = ReadProcessId(id)) {
+    id = process_id;
+  }
+}
 
 }  // namespace
 
@@ -50,7 +58,7 @@ Task<HandleHolders::LockDependencies> HandleHolders::InspectOpener(pid_t thread_
 }
 
 void HandleHolders::RecordOpen(KernelInode inode, FileHandle handle, pid_t thread_id, int flags) {
-  users_[{inode.id, handle}] = {.opener = thread_id, .locker = thread_id};
+  users_[{inode.id, handle}] = {.opener = thread_id, .locker = thread_id, .node_id = inode.node_id};
   std::ignore = UpdateRegistry(inode.id, handle);
   if ((flags & O_ACCMODE) == O_RDWR) {
     mappable_handles_[{inode.id, handle}] = {.node_id = inode.node_id};
@@ -65,7 +73,10 @@ void HandleHolders::SetDependencies(InodeId file, FileHandle handle,
 }
 
 void HandleHolders::RecordLockRequest(InodeId file, FileHandle handle, pid_t thread_id) {
-  users_.at({file, handle}).locker = thread_id;
+  pid_t& locker = users_.at({file, handle}).locker;
+  if (std::exchange(locker, thread_id) != thread_id) {
+    ReplaceThreadByProcess(locker);
+  }
 }
 
 Status HandleHolders::UpdateRegistry(InodeId file, FileHandle handle) {
@@ -74,7 +85,11 @@ Status HandleHolders::UpdateRegistry(InodeId file, FileHandle handle) {
     return {};
   }
   for (; entry != users_.end() && entry->first.first == file; ++entry) {
-    const auto& [key, users] = *entry;
+    auto& [key, users] = *entry;
+    if (!registry_->HasEntry(key.second)) {
+      ReplaceThreadByProcess(users.opener);
+      ReplaceThreadByProcess(users.locker);
+    }
     RETURN_IF_ERROR(
         registry_->SetEntry(key.second, {file.block.GetValue(), users.opener, users.locker,
                                          filesystem_.HasLock(key.second) ? 1U : 0U}));
@@ -86,10 +101,20 @@ void HandleHolders::RecordRangeLock(InodeId file, FileHandle handle, bool may_ha
   users_.at({file, handle}).may_have_range_lock = may_have_range_lock;
 }
 
+bool HandleHolders::IsKnownUser(InodeId file, FileHandle handle, pid_t thread_id) const {
+  const HandleUsers& users = users_.at({file, handle});
+  return thread_id == users.opener ||
+         (registry_->HasEntry(handle) &&
+          (HasThread(users.opener, thread_id) || HasThread(users.locker, thread_id)));
+}
+
+void HandleHolders::RecordClose(InodeId file, FileHandle handle, pid_t thread_id) {
+  users_.at({file, handle}).is_closed |= IsKnownUser(file, handle, thread_id);
+}
+
 Task<> HandleHolders::RecordCloseAfterFailure(InodeId file, FileHandle handle, pid_t thread_id) {
   co_await WriteBackDependentPages(handle);
-  HandleUsers& users = users_.at({file, handle});
-  users.is_closed_after_failure |= thread_id == users.opener || thread_id == users.locker;
+  users_.at({file, handle}).is_closed_after_failure |= IsKnownUser(file, handle, thread_id);
 }
 
 void HandleHolders::RecordRelease(InodeId file, FileHandle handle) {

@@ -35,6 +35,7 @@ class HandleHolders {
   // Follows each change of the locks of `handle`. After an error, it must not gain a lock.
   Status UpdateRegistry(InodeId file, FileHandle handle);
   Task<> RecordCloseAfterFailure(InodeId file, FileHandle handle, pid_t thread_id);
+  void RecordClose(InodeId file, FileHandle handle, pid_t thread_id);
   void RecordRelease(InodeId file, FileHandle handle);
 
   // Implements Credentials::has_lost_lock. Reads /proc on another thread, because that can block.
@@ -68,6 +69,7 @@ class HandleHolders {
   Task<> WriteBackDependentPages(FileHandle lost_lock);
   // Removes each previous mount once no process has one of its locked files open.
   Task<> WatchPreviousMounts();
+  [[nodiscard]] bool IsKnownUser(InodeId file, FileHandle handle, pid_t thread_id) const;
 
   Runtime& runtime_;
   Filesystem& filesystem_;

@@ -19,17 +19,21 @@ using LostLockSet = std::set<FileHandle>;
 inline constexpr FileHandle kPreviousMountHandle = UINT64_MAX;
 
 // The threads that are known to have had a descriptor of one handle. A thread outside this PID
-// namespace has the id 0.
+// namespace has the id 0. Once the file is locked, each is replaced by its process, which outlives
+// it.
 struct HandleUsers {
   bool operator==(const HandleUsers&) const = default;
 
   pid_t opener = 0;
   // The last thread that requested a lock, or `opener`.
   pid_t locker = 0;
-  // One of the two has closed a descriptor since the handle failed.
+  // One of the two has closed a descriptor, and has done so since the handle failed.
+  bool is_closed = false;
   bool is_closed_after_failure = false;
   // An fcntl lock has been requested, and the whole file has not been unlocked since.
   bool may_have_range_lock = false;
+  // Of the kernel inode that `opener` has opened, or 0 if it is unknown.
+  uint64_t node_id = 0;
 };
 
 // An open handle of a file on which a lock has been lost.
@@ -53,9 +57,9 @@ struct PreviousMount {
   std::vector<InspectedHandle> handles;
 };
 
-// /proc shows the file of a descriptor, but not its handle. So a descriptor of a lost lock's file
-// counts as that lock's, unless its process or an ancestor that shares it has opened or locked
-// another handle of the file. journal/lost-locks.md has the alternatives.
+// /proc shows the kernel inode of a descriptor, but not its handle. So a descriptor of a lost
+// lock's kernel inode counts as that lock's, unless its process or an ancestor that shares it has
+// opened or locked another handle of that inode. journal/lost-locks.md has the alternatives.
 struct LostLockInspection {
   // Returns the lost locks of which the thread's process or an ancestor may have a descriptor.
   [[nodiscard]] LostLockSet FindLostLocks(pid_t thread_id) const;

@@ -84,11 +84,14 @@ bool HasThread(pid_t process_id, pid_t thread_id) {
          access(fmt::format("/proc/{}/task/{}", process_id, thread_id).c_str(), F_OK) == 0;
 }
 
+pid_t ReadProcessId(pid_t thread_id) {
+  return static_cast<pid_t>(ParseField(ReadProcessFile(thread_id, "status"), "Tgid"));
+}
+
 ProcessStart ReadProcessStart(pid_t thread_id) {
   // Of `starttime`, counted from the end of the command's name.
   constexpr size_t kStartTimeIndex = 20;
-  const auto process_id =
-      static_cast<pid_t>(ParseField(ReadProcessFile(thread_id, "status"), "Tgid"));
+  const pid_t process_id = ReadProcessId(thread_id);
   const std::string text = ReadProcessFile(process_id, "stat");
   const std::vector<std::string> fields = absl::StrSplit(text.substr(text.rfind(')') + 1), ' ');
   if (fields.size() <= kStartTimeIndex) {

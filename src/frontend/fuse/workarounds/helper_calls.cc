@@ -59,9 +59,9 @@ int OpenMountRoot(const HelperMount& mount, int flags) {
 
 // A file_handle as fuse_encode_fh() writes it.
 using EncodedHandle = std::array<uint32_t, 5>;
+constexpr uint32_t kHandleType = 0x81;
 
 EncodedHandle EncodeHandle(const HelperCall::Arguments& inode) {
-  constexpr uint32_t kHandleType = 0x81;
   return {3 * sizeof(uint32_t), kHandleType, static_cast<uint32_t>(inode.node_id >> 32),
           static_cast<uint32_t>(inode.node_id), static_cast<uint32_t>(inode.generation)};
 }
@@ -238,6 +238,15 @@ Status ExecuteCallWithoutResult(const HelperMount& mount, const HelperCall& call
 
 dev_t ReadCachedDevice(const std::string& path) {
   return ReadStatus(AT_FDCWD, path.c_str()).map(GetDevice).value_or(0);
+}
+
+uint64_t ReadNodeId(const std::string& path) {
+  EncodedHandle handle = EncodeHandle({});
+  int mount_id = 0;
+  const int result =
+      name_to_handle_at(AT_FDCWD, path.c_str(), reinterpret_cast<file_handle*>(handle.data()),
+                        &mount_id, AT_SYMLINK_FOLLOW);
+  return result == 0 && handle[1] == kHandleType ? uint64_t{handle[2]} << 32 | handle[3] : 0;
 }
 
 Result<uint64_t> ExecuteHelperCall(const HelperMount& mount, const HelperCall& call) {

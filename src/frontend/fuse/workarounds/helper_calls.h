@@ -53,6 +53,8 @@ struct HelperMount {
 
 // Returns the device of the file at `path` without a FUSE request for that file, or 0.
 dev_t ReadCachedDevice(const std::string& path);
+// Likewise returns its FUSE node id, or 0.
+uint64_t ReadNodeId(const std::string& path);
 
 // Blocks until `call` has ended. Returns the size for kReadSize, a MappingUse for
 // kCopyToMappedBuffer, and otherwise 0. A thread can make only one call, which may close

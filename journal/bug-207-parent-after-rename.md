@@ -21,3 +21,8 @@ for a slow node that works in it.
 **Rejected, and left open.** Waiting a lease period unconditionally would stall two nodes that move each other's
 directories, so a holder answers after 1 s if its kernel's locks may be the obstacle. `getcwd` is then late, as it is
 after a takeover, which remains an expected failure: it sends no request.
+
+**Failed attempt** for an unresponsive node. A script sent the notification that a watchdog could send for a paused node,
+`FUSE_NOTIFY_INVAL_ENTRY`. With `FUSE_EXPIRE_ONLY`, or for an ancestor, `getcwd` still gave the cached path. For the working
+directory itself it gave `ENOENT`, although nobody had renamed it. Without that flag, a tmpfs below the directory was also
+detached, and its files were lost. Every long pause would have both effects.

@@ -4,6 +4,6 @@
 
 **Cause.** The kernel keys a shared futex by its own inode and offset. Neither the wait nor the wakeup reaches the filesystem.
 
-**Open.** A node could wake local waiters after each drop, but it would have to find them by scanning all threads, and map the file itself, which takes the pages back from the peer. That was not tried.
+**Failed attempt.** In a Python prototype, a process on each node mapped the file and woke the semaphore's waiters every 50 ms. Both waiters then got the semaphore. But each wakeup takes the pages back from the other node: two idle waiters caused 2,568 compare-and-writes in 5 s, instead of 18. And the waker's `mmap` invalidates the file's pages, which silently lost another mount's read into them (bug 602). That is worse than the wait.
 
 **Test.** `tests/regression/bug_604_futex_in_mapping.py`, an expected failure.

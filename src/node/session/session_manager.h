@@ -35,8 +35,9 @@ class SessionManager {
   [[nodiscard]] Session* GetSession() const;
   // The number of incarnations whose objects exist.
   [[nodiscard]] size_t GetIncarnationCount() const { return incarnations_.size(); }
-  // Fails with kUnavailable if the node has not rejoined within a lease period.
-  Task<Result<Session*>> WaitForSession();
+  // Fails with kUnavailable if the node has not rejoined within a lease period, and with any error
+  // of `check_precondition`, which is called again after each `on_revoked`.
+  Task<Result<Session*>> WaitForSession(std::function<Status()> check_precondition = nullptr);
 
  private:
   // A takeover during the join leaves a command's outcome unknown, or makes its records look

@@ -56,6 +56,27 @@ TEST_P(PageReadTakeoverTest, RejoinWaitsForTheDropOfExpiredPages) {
   EXPECT_THAT(first_hooks_.events, testing::Contains("drop"));
 }
 
+TEST_P(PageReadTakeoverTest, TruncationKeepsNoPageUntilTheRejoin) {
+  SimulatedKernel& kernel = kernel_.emplace(process_, first_, MakeName("file"), 20us);
+  ASSERT_OK(Run(Truncate(second_, 3 * kSimulatedPageSize)));
+  const SimulatedKernel::Descriptor descriptor = Run(kernel.Open(O_RDWR)).value();
+  const auto first_page = Run(kernel.FaultPage(descriptor, 0)).value();
+  const auto second_page = Run(kernel.FaultPage(descriptor, kSimulatedPageSize)).value();
+  ASSERT_FALSE(first_page->is_removed || second_page->is_removed);
+  first_page->is_dirty = true;
+  StallFirst();
+  const auto truncation =
+      world_.Start(process_, kernel.Truncate(descriptor, 2 * kSimulatedPageSize));
+  world_.RunFor(kLeasePeriod - kHeartbeatInterval);
+  ASSERT_FALSE(truncation->has_value());
+  lun_.SetInterceptor([](const LunCommand& /*command*/, CommandPlan& /*plan*/) {});
+  lun_.Heal();
+  const auto has_session = [&] { return first_.GetPageExpiryTime().has_value(); };
+  ASSERT_TRUE(world_.RunUntil(std::not_fn(has_session), kLeasePeriod));
+  ASSERT_TRUE(world_.RunUntil(has_session, kLeasePeriod));
+  EXPECT_TRUE(second_page->is_removed);
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, PageReadTakeoverTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

@@ -28,7 +28,8 @@ about the loop device. Without root, each write costs a commit.
 
 **Still open.** Without a loop device, `syncfs` can return before stores to mappings are durable
 (`store_without_loop_device`). The node sees only their writeback. Linux 6.12 marks a page clean when it has copied it, and
-`fuse_sync_fs` then returns at once, so no reply of the node can delay the call. Refusing `MAP_SHARED` would break SQLite's WAL mode.
+`fuse_sync_fs` then returns at once, so no reply of the node can delay the call. An experiment confirms that on Linux 6.12 and 7.3: with the node, its helper and
+its watchdog stopped, a store and the following `syncfs` both succeed. Refusing `MAP_SHARED` would break SQLite's WAL mode.
 
 By reading, the kernel gives the failure of the trigger's write to only one of several concurrent `syncfs` calls, and can give
 that of a periodic writeback to the next call.

@@ -19,3 +19,9 @@ writes. A submitter that never sleeps delays a large read by 10 ms of its CPU ti
 
 **Rejected, and left open.** Without `FUSE_ASYNC_DIO`, io_uring repeats a short read at the same offset. A read of over
 256 small buffers can still be torn if it is asynchronous or its caller cannot be inspected.
+
+**Failed attempt.** Treating every read of at least 256 bytes as a first part fixed the asynchronous case. But every such read was
+inspected, and an AIO read of 4 KiB whose submitter polls took 11.7 ms instead of 44 µs. It occupies a worker meanwhile, which path walks also need.
+
+Without an inspection, the parts of a `readv` equal the requests of consecutive reads, which must see a write in between. No reply suits both, and
+`EINTR` would fail every sequential reader of a changing file. `asynchronous_readv` and `readv_of_hidden_caller` are expected failures.

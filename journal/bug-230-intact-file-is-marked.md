@@ -12,3 +12,4 @@
 - **Not fixed.** A crash still marks a file whose pages were read beside an `O_RDWR` descriptor, even after `msync`.
   A store to a present page sends no request, so the node and its peers see the same with and without one.
   Dropping idle pages by a timer would only shorten that time, and can lose reads into those pages.
+  An experiment confirms this on Linux 6.12 and 7.3: after `msync`, a store succeeds while all of the node's processes are stopped.

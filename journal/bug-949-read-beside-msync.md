@@ -8,7 +8,7 @@ PID namespace, `sha256sum` and `awk` failed beside any `msync`.
 **Cause.** With the first fix of bug 230, a sync removed the pages that it had written back, and bug 111's check cannot
 tell whether they were the read's buffer.
 
-**Fix.** Partial. A sync [removes no pages](bug-965-sync-discards-read.md) any more.
+**Fix.** Partial. A sync [removes no pages](bug-965-sync-discards-read.md) any more, and neither does an `open` (602).
 
 **Test.** `tests/regression/bug_949_read_beside_msync.py`, and the unrelated reads in `bug_111_read_into_mapping.py`.
 
@@ -16,3 +16,5 @@ tell whether they were the read's buffer.
 
 **Left open.** A read still gives EINTR beside any other removal of its process's pages. For a caller that cannot be
 inspected, nothing distinguishes an intact buffer from a lost one, so `msync` still fails its read.
+An iocb or queue entry with another buffer is no proof either, since it may belong to an earlier read. Omitting the error
+would bring back the loss of bug 111.

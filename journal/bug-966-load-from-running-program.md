@@ -4,6 +4,7 @@
 - **Symptom.** `open` with `O_RDWR` and a read-only `mmap` succeed, and the first load kills the process.
 - **Cause.** A store to a present page sends no request, so a page read beside an `O_RDWR` descriptor takes the write
   lock. That gives `ETXTBSY`.
-- **Not fixed.** An exemption for page reads would let a store change the running program silently. Linux refuses the
-  `open` or the `execve`, whichever comes later. Here, each of them would have to search the peers' keys.
+- **Failed attempt.** A page read that ignored `ETXTBSY` let the load succeed. But a store and `munmap` then succeeded too,
+  and the store was lost, where it now gives SIGBUS.
+- **Not fixed.** Linux refuses the `open` or the `execve`, whichever comes later. No key says that a peer has an `O_RDWR` descriptor.
 - **Test.** `tests/regression/bug_966_load_from_running_program.py`, an expected failure.

@@ -1,6 +1,6 @@
 # 970: a truncation blocks the page drop before a rejoin
 
-**Found by** seed 744 of the simulator, on 4d6e45c with the `size_push.cc` of b4da5ef. It is open, and has no test yet.
+**Found by** seed 744 of the simulator, on 4d6e45c with the `size_push.cc` of b4da5ef.
 
 **Symptom.** "kernel.load #540 on node-3 finds the stale value 393 in cell 9". After its takeover and rejoin, a node's mapping shows its own
 lost store, although a peer has since truncated that cell away (#416). The load should wait or raise SIGBUS.
@@ -23,9 +23,10 @@ No call in the trace lasts a lease period (5 s), and the error of #409 is that o
 drop continues after the reply. On a real mount the `Watchdog` expires pages behind blocked ones; the simulator does not model it. So this probably needs a watchdog
 that was frozen with its node, which the README already lists, or is at its thread limit. It was not reproduced on a real mount.
 
-**Proposed fix**, not built or tested. When a takeover retires the file, answer its running truncation with `EIO` without waiting for the next session,
-as `RunWriteback` does for writeback. Cancel the call, and skip the 100 ms wait. Writeback then resumes and fails, and the drop ends before the rejoin.
-Check `fsync` and `close`, which also suspend writeback. Do not remove the timeout alone, which would deadlock, nor widen the checker's exemption.
+**Fix.** A truncation that waits for a session fails as soon as its handle has failed or its inode is retired, and skips the 100 ms wait.
+Writeback then resumes and fails, and the drop ends before the rejoin. By reading, `fsync` and `close` resume writeback before they send their request.
+The drop's timeout stays, since a size update can also wait for the next session.
 
-**Proposed test.** In a simulated kernel, dirty two pages, start a truncation, and pause the node until its takeover. After the rejoin, a load
-of the second page must wait or fail.
+**Test.** `PageReadTakeoverTest.TruncationKeepsNoPageUntilTheRejoin`, which fails without the early error.
+
+**Cost.** None: the call gets the same error earlier.

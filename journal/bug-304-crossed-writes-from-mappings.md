@@ -13,3 +13,6 @@ and failing the page read would raise SIGBUS.
 **Tests.** `tests/regression/bug_304_crossed_writes_from_mappings.py`, which hangs on 9daeea5, and `FileKeysTest.InterruptedWriteFailsOnlyAfterAPeersChange`.
 
 **Cost.** Each crossing takes a second. So does each page fault on a file that a peer writes continuously, as before, so one of the two writers can be much slower.
+
+**Open.** One writer completed 2 writes in 10 s, and the other 1,811 (`no_writer_starves`, an expected failure). In a failed attempt, a writer gave up its
+minimum hold if a peer had the file's page key. Both then made only 6 to 32 writes in six of eight runs, probably because most writes crossed, and one run still gave 17 against 403.

@@ -1,0 +1,14 @@
+# 1002: `sendfile` returns a paused node's dirty page
+
+**Found by** an independent model tester.
+
+**Symptom.** A node with a dirty mapped page was paused and taken over, and a peer overwrote the file. Until the node resumed,
+its `sendfile` returned the old page.
+
+**Cause,** by reading. The watchdog's invalidation unmaps and locks the page, and then waits for its writeback. That stops page faults, but
+`sendfile` reads a valid page without its lock.
+
+**Failed attempt.** A watchdog that failed all requests at the expiry removed the page. It cannot tell a takeover from a mere pause, however:
+after a pause without a takeover, `msync` gave `ENOTCONN` and the store was lost.
+
+**Test.** `tests/regression/bug_1002_sendfile_of_dirty_page.py`, an expected failure.

@@ -1,17 +1,18 @@
-# Bug 717: readahead widens locks
+# Bug 717: readahead widened locks
 
 **Found by** a review of the project's own records, as three suspicions.
 
-**Symptom.** After `posix_fadvise` with `POSIX_FADV_WILLNEED`, an exclusive lock of one byte gives a peer `EAGAIN` for all others.
+**Symptom.** After `posix_fadvise` with `POSIX_FADV_WILLNEED`, an exclusive lock of one byte gave a peer `EAGAIN` for all others.
 
-**Cause.** Locks on a mapped file are widened, and any page read counts as a mapping. `mmap` sends no request, and neither
-does a fault on a page that readahead has loaded.
+**Cause.** Locks on a mapped file are widened, and any page read counted as a mapping.
 
-**Failed attempt.** A build that counted only the mappings in the locker's `/proc/PID/maps` passed the case, but failed
-`MappedFileLockTest.ExclusiveLockExcludesOtherNodesUntilTheLastUnlock`. A missed mapping can corrupt a database, while the
-bug only refuses a lock.
+**Fix.** A lock request looks for a mapping in `/proc/PID/maps` of the locker, the file's openers and the threads that read
+pages. One that has exited or cannot be inspected counts as a mapper, because a missed mapping can corrupt a database. A first
+version counted only the locker's shared mappings, and failed `MappedFileLockTest`.
 
-**Test.** `tests/regression/bug_717_lock_after_readahead.py`, an expected failure.
+**Test.** `tests/regression/bug_717_lock_after_readahead.py`.
+
+**Cost.** Those inspections, at each exclusive range lock until one finds a mapping.
 
 **The other two** were only read. `readdir` gives `ESTALE` only beyond the manual's limit of 256 MiB of snapshots. `linkat` of
 an `O_TMPFILE` file gives `EIO` only after a fault: a refused block, a write that cannot be drained, or a takeover.

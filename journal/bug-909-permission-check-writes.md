@@ -16,3 +16,5 @@ listing needs the same sector to pause writers.
 
 **Rejected, and left open.** A `stat` still observes every directory of its path, because a symbolic link can make any
 of them the last. So does each call of a caller that cannot be inspected.
+A `stat` before each create raises it from 2 to 4 compare-and-writes, which is an expected failure. No fix for that was
+built: it only costs time, and a wrong guess would let a directory's time miss a change.

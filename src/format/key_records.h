@@ -19,7 +19,7 @@ enum class KeyKind : uint8_t {
   kPages,
   // The kernel caches the directory's path for a working directory.
   kPath,
-  // The node has a handle without a size key. Never recalled: it only prevents reclamation.
+  // The node has a handle without a size key. It prevents reclamation.
   kOpen,
   // The node caches the directory's name and permissions. Recalled before a change commits.
   kDirectory,

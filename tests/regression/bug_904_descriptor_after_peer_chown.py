@@ -1,20 +1,43 @@
 """The kernel checks fchmod against its cached owner, without a request."""
 
 import os
+import signal
 
-from harness import expect_equal, register_case, set_user, write_file
+from harness import expect_equal, get_outcome, register_case, set_user
 
 USER_ID = 1000
 
 
-@register_case(is_open=True)
-def check_new_owner_changes_mode(cluster):
-    node, peer = cluster.start_nodes(
-        "node", "peer", mount_options="default_permissions", lease_seconds=20
-    )
-    write_file(f"{peer}/file", b"data")
+def open_as_user(cluster, path, flags):
     client = cluster.start_client()
     client.run_call(set_user, USER_ID)
-    descriptor = client.run_call(os.open, f"{node}/file", os.O_RDONLY)
-    os.chown(f"{peer}/file", USER_ID, 0)
+    return client, client.run_call(os.open, path, flags)
+
+
+@register_case("O_RDONLY", "O_WRONLY")
+def check_new_owner_changes_mode(cluster, variant):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
+    writer = os.open(f"{peer}/file", os.O_RDWR | os.O_CREAT)
+    os.fchmod(writer, 0o666)
+    client, descriptor = open_as_user(cluster, f"{node}/file", getattr(os, variant))
+    os.write(writer, b"unsynced")
+    os.fchown(writer, USER_ID, 0)
     expect_equal(client.get_outcome(os.fchmod, descriptor, 0o600), "ok", "fchmod by the owner")
+
+
+@register_case()
+def check_chown_beside_paused_reader(cluster):
+    node, peer = cluster.start_nodes("node", "peer")
+    os.mknod(f"{peer}/file", 0o644)
+    os.open(f"{node}/file", os.O_RDONLY)
+    cluster.signal_node("node", signal.SIGSTOP)
+    expect_equal(get_outcome(os.chown, f"{peer}/file", USER_ID, 0), "ok", "chown")
+
+
+@register_case(is_open=True)
+def check_new_owner_of_directory(cluster):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
+    os.mkdir(f"{peer}/directory")
+    client, descriptor = open_as_user(cluster, f"{node}/directory", os.O_RDONLY)
+    os.chown(f"{peer}/directory", USER_ID, 0)
+    expect_equal(client.get_outcome(os.fchmod, descriptor, 0o700), "ok", "fchmod by the owner")

@@ -78,9 +78,10 @@ Task<Result<Attributes>> QueryAttributes(Request& request, fuse_ino_t node_id, b
       (IsDirectoryNodeId(mount, node_id) || mount.lookups.FollowsLookup(thread_id))) {
     call = co_await ReadSystemCall(mount.workers, thread_id);
   }
-  Result<Attributes> attributes = co_await (
-      ChecksOnlyPermissions(call) ? QueryPermissions(mount, inode)
-                                  : mount.kernel_cache.GetAttributes(inode, thread_id, is_seek));
+  Result<Attributes> attributes =
+      co_await (ChecksOnlyPermissions(call) || mount.kernel.IsRefreshThread(thread_id)
+                    ? QueryPermissions(mount, inode)
+                    : mount.kernel_cache.GetAttributes(inode, thread_id, is_seek));
   if (HasErrorCode(attributes, ESTALE)) {
     attributes = co_await GetReclaimedAttributes(request, node_id, attributes.error());
   }

@@ -77,7 +77,8 @@ Task<Status> KeyHolder::ServeRecall(StatePointer state, Key key) {
   }
   const KeySet& keys = sets_[key.GetRow()];
   KeyRow& row = state->rows[key.GetRow()];
-  if (keys.HasReference(key)) {
+  // A request for an open key is also meant for the holder of the size key.
+  if (key.kind == KeyKind::kOpen || keys.HasReference(key)) {
     CO_RETURN_IF_ERROR(co_await CallHandler(state->session, key));
   }
   // A key that stays after a failure only causes further recalls. The requester of an execution key

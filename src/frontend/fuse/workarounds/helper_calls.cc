@@ -154,6 +154,13 @@ Status WriteDirtyPages(const HelperMount& mount, const HelperCall::Arguments& in
   return {};
 }
 
+Status RequestAttributes(const HelperMount& mount, const HelperCall::Arguments& inode) {
+  ASSIGN_OR_RETURN(const int descriptor, OpenKernelInode(mount, inode));
+  const absl::Cleanup close_file = [&] { close(descriptor); };
+  RETURN_IF_ERROR(ReadStatus(descriptor, "", AT_STATX_FORCE_SYNC));
+  return {};
+}
+
 // Returns the kernel's size of `inode`. If that exceeds `max_size`, requests the attributes too.
 Result<uint64_t> QuerySize(const HelperMount& mount, const HelperCall::Arguments& inode,
                            uint64_t max_size) {
@@ -241,6 +248,8 @@ Status ExecuteCallWithoutResult(const HelperMount& mount, const HelperCall& call
                               fuse_notify_inval_entry_out{.parent = node_id, .namelen = 1},
                               {name.data(), name.size()}, ENOTDIR);
     }
+    case HelperCall::Type::kRefreshAttributes:
+      return RequestAttributes(mount, arguments);
     case HelperCall::Type::kOpenPath:
       CloseDeviceInThread(mount);
       return OpenInMount(mount, call.path, O_PATH).map([](int descriptor) { close(descriptor); });

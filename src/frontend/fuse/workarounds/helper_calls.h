@@ -20,6 +20,8 @@ struct HelperCall {
     kPassInodeLock,
     kHoldInodeLock,
     kReadSize,
+    // Like fstat(2).
+    kRefreshAttributes,
     // Opens `path` with O_PATH.
     kOpenPath,
     // Opens `path` and writes a byte, or calls fsync on a read-only mount. Then truncates the file.

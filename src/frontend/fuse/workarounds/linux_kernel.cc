@@ -4,6 +4,8 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/text_file.h"
 
 namespace diskbound {
@@ -82,6 +84,24 @@ Task<Status> LinuxKernel::HoldInodeLock(KernelInode inode, pid_t& thread_id) {
 Task<Result<uint64_t>> LinuxKernel::ReadSize(KernelInode inode) {
   pid_t thread_id = 0;
   co_return co_await helper_.Run(MakeHelperCall(HelperCall::Type::kReadSize, inode), thread_id);
+}
+
+Task<Status> LinuxKernel::RefreshAttributes(InodeId id) {
+  if (const KernelInode inode = {id, node_ids_.FindNodeId({id})}; inode.node_id != 0) {
+    const auto thread_id = refresh_thread_ids_.emplace(refresh_thread_ids_.end());
+    std::ignore = co_await helper_.Run(MakeHelperCall(HelperCall::Type::kRefreshAttributes, inode),
+                                       *thread_id);
+    refresh_thread_ids_.erase(thread_id);
+  }
+  co_return Status();
+}
+
+bool LinuxKernel::IsRefreshThread(pid_t thread_id) {
+  if (refresh_thread_ids_.empty() || thread_id == 0) {
+    return false;
+  }
+  helper_.ReceiveReplies();
+  return std::ranges::count(refresh_thread_ids_, thread_id) > 0;
 }
 
 ThreadState LinuxKernel::GetThreadState(pid_t thread_id) {

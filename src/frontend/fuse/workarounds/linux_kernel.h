@@ -1,6 +1,8 @@
 // The Kernel of a FUSE mount.
 #pragma once
 
+#include <list>
+
 #include "frontend/fuse/node_id_table.h"
 #include "frontend/fuse/workarounds/helper_process.h"
 #include "node/cache/kernel.h"
@@ -15,6 +17,9 @@ class LinuxKernel final : public Kernel {
   LinuxKernel(HelperProcess& helper, NodeIdTable& node_ids)
       : helper_(helper), node_ids_(node_ids) {}
 
+  // Makes the kernel request the attributes of `id`. Never fails, so that no recall repeats it.
+  Task<Status> RefreshAttributes(InodeId id);
+  [[nodiscard]] bool IsRefreshThread(pid_t thread_id);
   // `fuse_descriptor` is the session's descriptor of /dev/fuse, or -1 once that is no longer read.
   void SetDescriptor(int fuse_descriptor) { fuse_descriptor_ = fuse_descriptor; }
   [[nodiscard]] bool HasRunningInvalidation() const { return running_invalidation_count_ > 0; }
@@ -40,6 +45,7 @@ class LinuxKernel final : public Kernel {
   HelperProcess& helper_;
   NodeIdTable& node_ids_;
   int fuse_descriptor_ = -1;
+  std::list<pid_t> refresh_thread_ids_;
   size_t running_invalidation_count_ = 0;
   std::vector<const pid_t*> writeback_thread_ids_;
 };

@@ -24,7 +24,9 @@ SYSCALL_NUMBERS = {
 libc = ctypes.CDLL(None, use_errno=True)
 libc.syscall.restype = ctypes.c_long
 libc.mmap.restype = ctypes.c_long
-libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t] + [ctypes.c_int] * 3 + [ctypes.c_long]
+libc.mmap.argtypes = (
+    [ctypes.c_void_p, ctypes.c_size_t] + [ctypes.c_int] * 3 + [ctypes.c_long]
+)
 libc.msync.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
 libc.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
 
@@ -44,7 +46,9 @@ def raise_on_negative(result):
 
 
 def invoke_syscall(name, *arguments):
-    values = [ctypes.c_long(value) if isinstance(value, int) else value for value in arguments]
+    values = [
+        ctypes.c_long(value) if isinstance(value, int) else value for value in arguments
+    ]
     return raise_on_failure(libc.syscall(ctypes.c_long(SYSCALL_NUMBERS[name]), *values))
 
 
@@ -52,7 +56,9 @@ def invoke_optional_syscall(name, *arguments):
     try:
         return invoke_syscall(name, *arguments)
     except OSError as error:
-        raise CaseSkipped(f"{name} failed with {errno.errorcode[error.errno]}") from error
+        raise CaseSkipped(
+            f"{name} failed with {errno.errorcode[error.errno]}"
+        ) from error
 
 
 class Mapping:
@@ -85,7 +91,9 @@ def get_address(buffer):
     return ctypes.addressof(ctypes.c_char.from_buffer(buffer))
 
 
-def submit_aio(is_write, descriptor, address, size, offset, flags=0, on_submission=None):
+def submit_aio(
+    is_write, descriptor, address, size, offset, flags=0, on_submission=None
+):
     """Runs one Linux AIO read or write and returns its byte count.
 
     `on_submission` is called with an eventfd that signals the completion.
@@ -93,7 +101,18 @@ def submit_aio(is_write, descriptor, address, size, offset, flags=0, on_submissi
     context = ctypes.c_ulong(0)
     invoke_optional_syscall("io_setup", 1, ctypes.byref(context))
     event_descriptor = os.eventfd(0)
-    fields = (flags, int(is_write), 0, descriptor, address, size, offset, 0, 1, event_descriptor)
+    fields = (
+        flags,
+        int(is_write),
+        0,
+        descriptor,
+        address,
+        size,
+        offset,
+        0,
+        1,
+        event_descriptor,
+    )
     control_block = ctypes.create_string_buffer(struct.pack("=12xIHhIQQqQII", *fields))
     pointer = ctypes.c_void_p(ctypes.addressof(control_block))
     invoke_syscall("io_submit", context, 1, ctypes.byref(pointer))
@@ -105,7 +124,7 @@ def submit_aio(is_write, descriptor, address, size, offset, flags=0, on_submissi
     return raise_on_negative(struct.unpack("=QQqq", event.raw)[2])
 
 
-def run_io_uring_entry(entry):
+def run_io_uring_entry(entry, keeps_ring=False):
     """Submits `entry`, the first bytes of an io_uring_sqe, to a new ring and returns its result."""
     parameters = ctypes.create_string_buffer(120)
     ring = invoke_optional_syscall("io_uring_setup", 1, parameters)
@@ -118,19 +137,40 @@ def run_io_uring_entry(entry):
     submit_count = 1
     while queues.load_bytes(completion_offsets[1], 4) == bytes(4):
         with contextlib.suppress(InterruptedError):
-            submit_count -= invoke_syscall("io_uring_enter", ring, submit_count, 1, 1, None, 0)
+            submit_count -= invoke_syscall(
+                "io_uring_enter", ring, submit_count, 1, 1, None, 0
+            )
     result = struct.unpack("=Qi", queues.load_bytes(completion_offsets[5], 12))[1]
-    queues.unmap_pages()
-    entries.unmap_pages()
+    if not keeps_ring:
+        queues.unmap_pages()
+        entries.unmap_pages()
     return raise_on_negative(result)
 
 
-def submit_io_uring(is_write, descriptor, address, size, offset, flags=0, uses_worker=False):
+def submit_io_uring(
+    is_write,
+    descriptor,
+    address,
+    size,
+    offset,
+    flags=0,
+    uses_worker=False,
+    keeps_ring=False,
+):
     """Runs one io_uring read or write and returns its byte count. `offset` -1 is the position."""
     opcode = 23 if is_write else 22
     iosqe_async = 16
-    fields = (opcode, iosqe_async * uses_worker, 0, descriptor, offset, address, size, flags)
-    return run_io_uring_entry(struct.pack("=BBHiqQII", *fields))
+    fields = (
+        opcode,
+        iosqe_async * uses_worker,
+        0,
+        descriptor,
+        offset,
+        address,
+        size,
+        flags,
+    )
+    return run_io_uring_entry(struct.pack("=BBHiqQII", *fields), keeps_ring)
 
 
 def read_asynchronously(submit, descriptor, size, offset):
@@ -150,7 +190,12 @@ def read_with_splice(_context, descriptor):
         read_end,
         raise_on_failure(
             libc.splice(
-                descriptor, ctypes.byref(offset), write_end, None, ctypes.c_size_t(PAGE_SIZE), 0
+                descriptor,
+                ctypes.byref(offset),
+                write_end,
+                None,
+                ctypes.c_size_t(PAGE_SIZE),
+                0,
             )
         ),
     )

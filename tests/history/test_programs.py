@@ -21,6 +21,7 @@ OVERWRITTEN_TEXT = "".join(f"{index:07}\n" for index in range(20_000, 25_000))
 APPENDED_TEXT = "".join(f"{index}\n" for index in range(100))
 OLD_TARGET_TEXT = "old target\n"
 ROW_COUNT = 500
+REDIRECTIONS = "3<source 4>>source"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -50,14 +51,21 @@ PROGRAMS = {
     "python_lines": Program(
         make_python_script('open("target", "w").writelines(list(open("source")))')
     ),
-    "python_read": Program(make_python_script('open("target", "w").write(open("source").read())')),
-    "python_copyfileobj": Program(
-        make_python_script('shutil.copyfileobj(open("source", "rb"), open("target", "wb"))')
+    "python_read": Program(
+        make_python_script('open("target", "w").write(open("source").read())')
     ),
-    "python_copyfile": Program(make_python_script('shutil.copyfile("source", "target")')),
+    "python_copyfileobj": Program(
+        make_python_script(
+            'shutil.copyfileobj(open("source", "rb"), open("target", "wb"))'
+        )
+    ),
+    "python_copyfile": Program(
+        make_python_script('shutil.copyfile("source", "target")')
+    ),
     # Descriptors 3 and 4 have been open since before the fault.
     "python_open_reader": Program(
-        make_python_script('open("target", "w").writelines(list(open(3)))'), has_descriptors=True
+        make_python_script('open("target", "w").writelines(list(open(3)))'),
+        has_descriptors=True,
     ),
     "python_open_appender": Program(
         # The lookup of `stat` queues in the node while an append waits.
@@ -75,7 +83,8 @@ PROGRAMS = {
         make_python_script('os.replace("source", "target")'), is_publisher=True
     ),
     "perl_move": Program(
-        """perl -MFile::Copy -e 'move("source", "target") or die $!' """, is_publisher=True
+        """perl -MFile::Copy -e 'move("source", "target") or die $!' """,
+        is_publisher=True,
     ),
     "cat": Program("cat <&3 >target", has_descriptors=True),
     "cp": Program("cp source target"),
@@ -86,11 +95,21 @@ PROGRAMS = {
     "mv": Program("mv source target", is_publisher=True),
     "ln": Program("ln -f source target", is_publisher=True),
 }
-PROGRAMS |= {
-    f"{name}_beside_descriptors": dataclasses.replace(program, has_descriptors=True)
-    for name, program in PROGRAMS.items()
-    if not program.has_descriptors
-}
+
+
+def make_opposite_variant(name, program):
+    """Returns the name and the copy of `program` with the other value of `has_descriptors`."""
+    if not program.has_descriptors:
+        return f"{name}_beside_descriptors", dataclasses.replace(
+            program, has_descriptors=True
+        )
+    script = f"exec {REDIRECTIONS}; {program.script}"
+    return f"{name}_beside_append", dataclasses.replace(
+        program, script=script, has_descriptors=False
+    )
+
+
+PROGRAMS |= dict(make_opposite_variant(*item) for item in PROGRAMS.items())
 JOURNAL_MODES = ("delete", "truncate")
 SQLITE_SCRIPT = (
     f"sqlite3 -bail -cmd '.timeout {TIMEOUT_SECONDS * 1000}' catalog "
@@ -104,7 +123,9 @@ open_connections = []
 def create_database(path):
     with contextlib.closing(sqlite3.connect(path)) as connection, connection:
         connection.execute("create table tiles(version, data)")
-        connection.executemany("insert into tiles values(0, randomblob(1000))", [()] * ROW_COUNT)
+        connection.executemany(
+            "insert into tiles values(0, randomblob(1000))", [()] * ROW_COUNT
+        )
 
 
 def start_transaction(path, journal_mode):
@@ -141,7 +162,7 @@ class ProgramTest(ClusterTestCase):
             if name in JOURNAL_MODES:
                 create_database(writer / name / "catalog")
             pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-            redirections = "3<source 4>>source" if program.has_descriptors else ""
+            redirections = REDIRECTIONS if program.has_descriptors else ""
             command = f"exec {redirections}; echo; read line; {program.script}"
             self.processes[name] = self.enterContext(
                 start_process("sh", "-c", command, cwd=self.root / name, **pipes)
@@ -172,23 +193,39 @@ class ProgramTest(ClusterTestCase):
         self.assertIn("Input/output error" if must_fail else "", errors)
         expected = OLD_TARGET_TEXT if must_fail else source_text + program.added_text
         actual = (self.root / name / program.output_name).read_text()
-        self.assertTrue(actual == expected, f"got {len(actual)} bytes, expected {len(expected)}")
+        self.assertTrue(
+            actual == expected, f"got {len(actual)} bytes, expected {len(expected)}"
+        )
         if must_fail:
             self.assertTrue((self.root / name / "source").read_text() == source_text)
 
     def check_database(self, name, version):
         _, errors = self.processes[name].communicate(timeout=TIMEOUT_SECONDS)
         self.assertEqual((self.processes[name].returncode, errors), (0, ""))
-        with contextlib.closing(sqlite3.connect(self.root / name / "catalog")) as connection:
-            self.assertEqual(connection.execute("pragma integrity_check").fetchall(), [("ok",)])
-            rows = connection.execute("select version, count(*) from tiles group by 1").fetchall()
+        with contextlib.closing(
+            sqlite3.connect(self.root / name / "catalog")
+        ) as connection:
+            self.assertEqual(
+                connection.execute("pragma integrity_check").fetchall(), [("ok",)]
+            )
+            rows = connection.execute(
+                "select version, count(*) from tiles group by 1"
+            ).fetchall()
         self.assertEqual(rows, [(version, ROW_COUNT)])
 
-    def check_results(self, database_version, has_new_text=False, has_lost_writes=False):
+    def check_results(
+        self, database_version, has_new_text=False, has_lost_writes=False
+    ):
         for name, program in PROGRAMS.items():
-            source_text = SYNCED_TEXT + UNSYNCED_TEXT if has_new_text else program.get_synced_text()
+            source_text = (
+                SYNCED_TEXT + UNSYNCED_TEXT
+                if has_new_text
+                else program.get_synced_text()
+            )
             with self.subTest(name):
-                self.check_program(name, source_text, has_lost_writes and program.is_publisher)
+                self.check_program(
+                    name, source_text, has_lost_writes and program.is_publisher
+                )
         for name in JOURNAL_MODES:
             with self.subTest(f"sqlite_{name}"):
                 self.check_database(name, database_version)

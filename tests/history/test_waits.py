@@ -59,13 +59,17 @@ class WaitTestCase(ClusterTestCase):
         """Returns a future for the name of the call's error."""
         return self.executor.submit(get_error_name, function, *arguments)
 
-    def write_unsynced(self, path):
-        """Returns a descriptor of the holder process."""
-        descriptor = self.call_in_holder(os.open, path, os.O_WRONLY | os.O_CREAT)
+    def write_unsynced(self, path, is_open_on_peer=False):
+        """Appends without a commit. Returns a descriptor of the holder process.
+
+        With `is_open_on_peer`, an extending write would commit, so only the data is buffered.
+        """
+        flags = os.O_WRONLY | os.O_CREAT | (0 if is_open_on_peer else os.O_APPEND)
+        descriptor = self.call_in_holder(os.open, path, flags)
         self.stack.callback(self.call_in_holder, os.close, descriptor)
-        # A write that extends the file would commit if a peer has it open.
-        size = self.call_in_holder(os.lseek, descriptor, 0, os.SEEK_END)
-        self.call_in_holder(os.ftruncate, descriptor, size + len(b"unsynced"))
+        if is_open_on_peer:
+            size = self.call_in_holder(os.lseek, descriptor, 0, os.SEEK_END)
+            self.call_in_holder(os.ftruncate, descriptor, size + len(b"unsynced"))
         self.call_in_holder(os.write, descriptor, b"unsynced")
         return descriptor
 
@@ -79,7 +83,9 @@ class WaitTestCase(ClusterTestCase):
 class PeerWaitTest(WaitTestCase):
     def start_with_stalled_writer(self, lease_period=LONG_LEASE_PERIOD):
         """Returns one directory as each node sees it. Node 0 cannot commit file data."""
-        directories = [path / "staging" for path in self.start_nodes(lease_period=lease_period)]
+        directories = [
+            path / "staging" for path in self.start_nodes(lease_period=lease_period)
+        ]
         directories[1].mkdir()
         for name in ("first", "second"):
             write_file(directories[1] / name, b"")
@@ -94,7 +100,9 @@ class PeerWaitTest(WaitTestCase):
         calls = [
             self.start_call(shutil.move, local / "first", local / "moved"),
             self.start_call(
-                lambda: os.link("second", "linked", src_dir_fd=directory, dst_dir_fd=directory)
+                lambda: os.link(
+                    "second", "linked", src_dir_fd=directory, dst_dir_fd=directory
+                )
             ),
         ]
         time.sleep(2)
@@ -109,11 +117,21 @@ class PeerWaitTest(WaitTestCase):
     def test_append_waits_in_open_without_blocking_the_directory(self):
         writer, local = self.start_with_stalled_writer()
         reader = self.stack.enter_context((local / "first").open("rb"))
-        self.write_unsynced(writer / "first")
+        self.write_unsynced(writer / "first", is_open_on_peer=True)
+        self.check_waiting_appends(local, reader)
 
+    def test_append_waits_in_open_for_a_buffered_extension(self):
+        writer, local = self.start_with_stalled_writer()
+        reader = self.stack.enter_context((writer / "first").open("rb"))
+        self.write_unsynced(writer / "first")
+        self.check_waiting_appends(local, reader)
+
+    def check_waiting_appends(self, local, reader):
         def append_line():
             # As fopen does. lseek holds the inode lock that unlink needs.
-            with open_descriptor(local / "first", os.O_WRONLY | os.O_APPEND) as descriptor:
+            with open_descriptor(
+                local / "first", os.O_WRONLY | os.O_APPEND
+            ) as descriptor:
                 os.lseek(descriptor, 0, os.SEEK_END)
                 os.write(descriptor, b" line")
 
@@ -128,7 +146,7 @@ class PeerWaitTest(WaitTestCase):
     def test_rename_and_read_time_out_behind_a_live_writer(self):
         writer, local = self.start_with_stalled_writer(lease_period=4)
         file = self.stack.enter_context((local / "first").open("rb"))
-        self.write_unsynced(writer / "first")
+        self.write_unsynced(writer / "first", is_open_on_peer=True)
         calls = [
             self.start_call(os.rename, local / "first", local / "moved"),
             self.start_call(file.readlines),
@@ -138,16 +156,37 @@ class PeerWaitTest(WaitTestCase):
         self.assertEqual(file.read(), b"unsynced")
         self.assertFalse((local / "moved").exists())
 
+    def test_calls_time_out_behind_a_buffered_extension(self):
+        writer, local = self.start_with_stalled_writer(lease_period=4)
+        # Only a descriptor with these flags lets a peer buffer an extension.
+        descriptor = self.stack.enter_context(
+            open_descriptor(local / "first", os.O_WRONLY)
+        )
+        self.write_unsynced(writer / "first")
+        calls = [
+            self.start_call(os.rename, local / "first", local / "moved"),
+            self.start_call((local / "first").read_bytes),
+            self.start_call(os.fstat, descriptor),
+        ]
+        self.assertEqual([call.result() for call in calls], ["ETIMEDOUT"] * 3)
+        self.cluster.end_faults()
+        self.assertEqual((local / "first").read_bytes(), b"unsynced")
+        self.assertFalse((local / "moved").exists())
+
     @unittest.skipUnless(HAS_SHARED_MAPPINGS, "MAP_SHARED needs Linux 6.6")
     def test_stores_survive_a_stalled_writer(self):
         writer, local = self.start_nodes(lease_period=2)
         write_file(local / "file", b"old ")
-        descriptor = self.stack.enter_context(open_descriptor(local / "file", os.O_RDWR))
+        descriptor = self.stack.enter_context(
+            open_descriptor(local / "file", os.O_RDWR)
+        )
         mapping = self.stack.enter_context(mmap.mmap(descriptor, 4))
         # Before the store, because a child that closes `descriptor` writes the page back.
-        self.cluster.run_fault_command(0, "--stall", "--kind", "write", "--duration", "6s")
+        self.cluster.run_fault_command(
+            0, "--stall", "--kind", "write", "--duration", "6s"
+        )
         mapping[:] = b"new "
-        self.write_unsynced(writer / "file")
+        self.write_unsynced(writer / "file", is_open_on_peer=True)
         # The peer has recalled the page. What remains is fsync's bounded wait for a live writer.
         call_with_retries(mapping.flush)
         self.assertEqual((writer / "file").read_bytes(), b"new unsynced")
@@ -165,7 +204,9 @@ class PeerWaitTest(WaitTestCase):
 
     @unittest.skipUnless(HAS_SHARED_MAPPINGS, "MAP_SHARED needs Linux 6.6")
     def test_repeated_msync_keeps_stores(self):
-        self.sync_stores_during_outage(os.O_RDWR, lambda mapping: call_with_retries(mapping.flush))
+        self.sync_stores_during_outage(
+            os.O_RDWR, lambda mapping: call_with_retries(mapping.flush)
+        )
 
     @unittest.skipUnless(HAS_SHARED_MAPPINGS, "MAP_SHARED needs Linux 6.6")
     def test_page_writeback_outlasts_every_timeout(self):
@@ -173,10 +214,14 @@ class PeerWaitTest(WaitTestCase):
         self.sync_stores_during_outage(os.O_RDWR | os.O_SYNC, mmap.mmap.flush)
 
     def test_creation_waits_for_space_without_blocking_the_directory(self):
-        _, local = self.start_nodes(lease_period=LONG_LEASE_PERIOD, options=["--size", "128M"])
+        _, local = self.start_nodes(
+            lease_period=LONG_LEASE_PERIOD, options=["--size", "128M"]
+        )
         for name in ("staging/empty", "sockets"):
             (local / name).mkdir(parents=True)
-        with open_descriptor(local / "filler", os.O_WRONLY | os.O_CREAT | os.O_SYNC) as filler:
+        with open_descriptor(
+            local / "filler", os.O_WRONLY | os.O_CREAT | os.O_SYNC
+        ) as filler:
             while get_error_name(os.write, filler, bytes(1 << 18)) is None:
                 pass
         for index in itertools.count():
@@ -220,7 +265,9 @@ class OutageTest(WaitTestCase):
     def test_node_that_is_cut_off_serves_no_page_after_its_takeover(self):
         local, peer = self.start_nodes(lease_period=4)
         write_file(peer / "file", b"old")
-        descriptor = self.stack.enter_context(open_descriptor(local / "file", os.O_RDONLY))
+        descriptor = self.stack.enter_context(
+            open_descriptor(local / "file", os.O_RDONLY)
+        )
 
         def read_through_page_cache():
             sender, receiver = socket.socketpair()
@@ -247,15 +294,22 @@ class OutageTest(WaitTestCase):
             "fsync": os.fsync,
             "ftruncate": lambda descriptor: os.ftruncate(descriptor, 1),
             "setxattr": lambda descriptor: os.setxattr(descriptor, "user.name", b""),
-            "flock": lambda descriptor: fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB),
+            "flock": lambda descriptor: fcntl.flock(
+                descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB
+            ),
             "lookup": lambda _: os.stat(local / "absent"),
         }
         descriptors = {}
         for name in functions:
             write_file(local / name, b"data")
-            descriptors[name] = self.stack.enter_context(open_descriptor(local / name, os.O_RDWR))
+            descriptors[name] = self.stack.enter_context(
+                open_descriptor(local / name, os.O_RDWR)
+            )
         self.cluster.run_fault_command(None, "--stall")
-        calls = {name: self.start_call(functions[name], descriptors[name]) for name in functions}
+        calls = {
+            name: self.start_call(functions[name], descriptors[name])
+            for name in functions
+        }
         errors = {name: call.result() for name, call in calls.items()}
         self.assertEqual(errors, dict.fromkeys(functions, "ETIMEDOUT"))
         self.cluster.end_faults()

@@ -3,17 +3,21 @@
 import os
 import time
 
-from harness import BackgroundCall, expect_equal, register_case, write_file
-from system_calls import PAGE_SIZE
+from harness import BackgroundCall, expect_equal, expect_true, register_case, write_file
+from system_calls import PAGE_SIZE, Mapping
 
 
 def expect_current_sizes(cluster, flags):
     node, peer = cluster.start_nodes("node", "peer")
     for name in ("extended", "unchanged"):
         write_file(f"{peer}/{name}", b"old")
-    extended, unchanged = (os.open(f"{node}/{name}", flags) for name in ("extended", "unchanged"))
+    extended, unchanged = (
+        os.open(f"{node}/{name}", flags) for name in ("extended", "unchanged")
+    )
     sink = os.open(os.devnull, os.O_WRONLY)
-    assert os.sendfile(sink, unchanged, 0, PAGE_SIZE) == 3
+    # With O_RDWR, a cached page would make the takeover fail the descriptor.
+    if flags == os.O_RDONLY:
+        assert os.sendfile(sink, unchanged, 0, PAGE_SIZE) == 3
     cluster.pause_until_takeover("node")
     write_file(f"{peer}/extended", b"er", "ab")
     # With this lease period, the watchdog's margin is too short for a loaded machine.
@@ -22,7 +26,9 @@ def expect_current_sizes(cluster, flags):
     expect_equal(call.receive_outcome(1), "BLOCKED", "sendfile on the stopped node")
     cluster.resume_until_rejoin("node")
     expect_equal(call.receive_outcome(), 2, "sendfile of the extension")
-    expect_equal(os.sendfile(sink, unchanged, 0, PAGE_SIZE), 3, "sendfile of the other file")
+    expect_equal(
+        os.sendfile(sink, unchanged, 0, PAGE_SIZE), 3, "sendfile of the other file"
+    )
     expect_equal(os.fstat(unchanged).st_size, 3, "st_size")
     expect_equal(os.lseek(unchanged, 0, os.SEEK_END), 3, "SEEK_END")
 
@@ -32,6 +38,36 @@ def check_read_only_descriptor(cluster):
     expect_current_sizes(cluster, os.O_RDONLY)
 
 
-@register_case(is_open=True)
+@register_case()
 def check_writable_descriptor(cluster):
     expect_current_sizes(cluster, os.O_RDWR)
+
+
+@register_case(is_open=True)
+def check_appending_descriptor(cluster):
+    expect_current_sizes(cluster, os.O_RDWR | os.O_APPEND)
+
+
+def store_first_byte(path):
+    descriptor = os.open(path, os.O_RDWR)
+    Mapping(descriptor).store_bytes(0, b"O")
+    return descriptor
+
+
+def send_first_page(descriptor):
+    return os.sendfile(os.open(os.devnull, os.O_WRONLY), descriptor, 0, PAGE_SIZE)
+
+
+@register_case()
+def check_dirty_page_exposes_no_zeros(cluster):
+    node, _ = cluster.start_nodes("node", "peer")
+    write_file(f"{node}/file", b"old")
+    client = cluster.start_client()
+    descriptor = client.run_call(store_first_byte, f"{node}/file")
+    cluster.pause_until_takeover("node")
+    time.sleep(2)
+    client.start_call(send_first_page, descriptor)
+    outcome = client.receive_outcome(1)
+    expect_true(
+        outcome in (3, "BLOCKED"), f"sendfile on the stopped node gives {outcome}"
+    )

@@ -2,7 +2,7 @@
 
 import os
 
-from harness import BackgroundCall, expect_equal, read_file, register_case
+from harness import BackgroundCall, expect_equal, read_file, register_case, write_file
 
 
 def open_on_two_nodes(cluster):
@@ -41,3 +41,13 @@ def check_concurrent_appends(cluster):
         for index, descriptor in enumerate(open_on_two_nodes(cluster))
     ]
     expect_positions(cluster, calls[0].receive_outcome() | calls[1].receive_outcome())
+
+
+@register_case(is_open=True)
+def check_write_only_descriptor(cluster):
+    """Peers push no size to a node whose descriptors were opened with plain O_WRONLY."""
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
+    descriptor = os.open(f"{node}/log", os.O_WRONLY | os.O_CREAT)
+    write_file(f"{peer}/log", b"B", "ab")
+    os.pwritev(descriptor, [b"A"], -1, os.RWF_APPEND)
+    expect_equal(os.lseek(descriptor, 0, os.SEEK_CUR), 2, "the position")

@@ -1,10 +1,13 @@
 """The kernel does not advance the file position for io_uring, so a second transfer must fail."""
 
+import functools
 import os
 
 from harness import expect_true, get_outcome, read_file, register_case, write_file
 from system_calls import MIB, read_asynchronously, submit_io_uring
-from transfer_calls import SUBMITTERS, write_data
+from transfer_calls import SUBMITTERS, transfer_synchronously, write_data
+
+submit_to_lasting_ring = functools.partial(submit_io_uring, keeps_ring=True)
 
 
 def expect_first_write_kept(cluster, submit, size, write_again):
@@ -13,12 +16,18 @@ def expect_first_write_kept(cluster, submit, size, write_again):
     assert write_data(submit, descriptor, b"A" * size, -1) == size
     outcome = get_outcome(write_again, descriptor, b"B" * size)
     expected = b"A" * size + (b"" if outcome == "ESPIPE" else b"B" * size)
-    expect_true(read_file(f"{node}/file") == expected, f"wrong contents after the result {outcome}")
+    expect_true(
+        read_file(f"{node}/file") == expected,
+        f"wrong contents after the result {outcome}",
+    )
 
 
 def expect_second_io_uring_write_refused(cluster, submit, size):
     expect_first_write_kept(
-        cluster, submit, size, lambda descriptor, data: write_data(submit, descriptor, data, -1)
+        cluster,
+        submit,
+        size,
+        lambda descriptor, data: write_data(submit, descriptor, data, -1),
     )
 
 
@@ -32,17 +41,40 @@ def check_second_write_in_several_parts(cluster):
     expect_second_io_uring_write_refused(cluster, submit_io_uring, 3 * MIB)
 
 
-@register_case()
-def check_second_read(cluster):
+def read_first_half(cluster):
+    """Returns a descriptor of "AAABBB", whose position should be 3."""
     [node] = cluster.start_nodes("node", lease_seconds=20)
     write_file(f"{node}/file", b"AAABBB")
-    descriptor = os.open(f"{node}/file", os.O_RDONLY | os.O_DIRECT)
-    assert read_asynchronously(submit_io_uring, descriptor, 3, -1) == b"AAA"
-    outcome = get_outcome(read_asynchronously, submit_io_uring, descriptor, 3, -1)
+    descriptor = os.open(f"{node}/file", os.O_RDWR | os.O_DIRECT)
+    assert read_asynchronously(submit_to_lasting_ring, descriptor, 3, -1) == b"AAA"
+    return descriptor
+
+
+@register_case("io_uring", "plain")
+def check_second_read(cluster, variant):
+    descriptor = read_first_half(cluster)
+    submit = submit_io_uring if variant == "io_uring" else transfer_synchronously
+    outcome = get_outcome(read_asynchronously, submit, descriptor, 3, -1)
     expect_true(outcome in (b"BBB", "ESPIPE"), f"the second read returned {outcome}")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_plain_write_after_io_uring(cluster):
-    """The node cannot tell this write(2) from one that follows lseek(2)."""
+    expect_first_write_kept(cluster, submit_to_lasting_ring, 3, os.write)
+
+
+@register_case(is_open=True)
+def check_plain_write_after_closed_ring(cluster):
+    """Without the queue entry, the node cannot tell this write(2) from one after lseek(2)."""
     expect_first_write_kept(cluster, submit_io_uring, 3, os.write)
+
+
+@register_case(is_open=True)
+def check_write_after_io_uring_read(cluster):
+    """The node cannot tell this write(2) from one that follows lseek(2), which is common."""
+    descriptor = read_first_half(cluster)
+    outcome = get_outcome(os.write, descriptor, b"C")
+    expected = b"AAABBB" if outcome == "ESPIPE" else b"AAACBB"
+    expect_true(
+        os.pread(descriptor, 6, 0) == expected, f"wrong contents after {outcome}"
+    )

@@ -2,8 +2,18 @@
 
 import os
 
-from harness import expect_equal, get_outcome, read_file, register_case, write_file
-from stalled_peers import stall_writer
+from harness import (
+    BackgroundCall,
+    expect_equal,
+    expect_true,
+    get_outcome,
+    read_file,
+    register_case,
+    write_file,
+)
+from stalled_peers import stall_request_polls, stall_writer
+from system_calls import submit_aio
+from transfer_calls import write_data
 
 
 @register_case()
@@ -15,4 +25,44 @@ def check_append_beside_stalled_writer(cluster):
     expect_equal(get_outcome(os.write, appender, b"x"), "ETIMEDOUT", "the append")
     cluster.clear_faults()
     os.write(appender, b"x")
-    expect_equal(read_file(f"{node}/file"), b"newx", "the contents after the repetition")
+    expect_equal(
+        read_file(f"{node}/file"), b"newx", "the contents after the repetition"
+    )
+
+
+@register_case()
+def check_asynchronous_append(cluster):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=10)
+    appender = os.open(
+        f"{node}/file", os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT
+    )
+    record = b"x" * 512
+    write_data(submit_aio, appender, record, 0)
+    os.fsync(appender)
+    stall_writer(cluster, "peer", f"{peer}/file")
+    expect_equal(
+        get_outcome(write_data, submit_aio, appender, record, 0),
+        "ETIMEDOUT",
+        "the append",
+    )
+    cluster.clear_faults()
+    write_data(submit_aio, appender, record, 0)
+    expect_equal(
+        read_file(f"{node}/file"), b"new" + record[3:] + record, "the contents"
+    )
+
+
+@register_case(is_open=True)
+def check_close_beside_stalled_reader(cluster):
+    """The peer's open commits the growth, whose push the close then waits for."""
+    node, peer = cluster.start_nodes("node", "peer")
+    write_file(f"{node}/file", b"old")
+    stall_request_polls(cluster, "peer")
+    writer = os.open(f"{node}/file", os.O_WRONLY | os.O_APPEND)
+    os.write(writer, b"er")
+    os.open(f"{peer}/file", os.O_RDONLY)
+    outcome = BackgroundCall(os.close, writer).receive_outcome(
+        3 * cluster.lease_seconds
+    )
+    cluster.clear_faults()
+    expect_true(outcome in ("ok", "ETIMEDOUT"), f"close gives {outcome}")

@@ -2,7 +2,14 @@
 
 import os
 
-from harness import expect_equal, get_outcome, read_file, register_case, write_file
+from harness import (
+    BackgroundCall,
+    expect_equal,
+    get_outcome,
+    read_file,
+    register_case,
+    write_file,
+)
 from system_calls import PAGE_SIZE, UNMAPPED_ADDRESS, libc, submit_aio
 from transfer_calls import start_node_and_peer
 
@@ -17,7 +24,10 @@ def expect_intact_file(cluster, caller, previous_call):
     else:
         os.copy_file_range(source, descriptor, 1)
     write_file(f"{peer}/file", b"synced", "r+b")
-    assert get_outcome(submit_aio, True, descriptor, UNMAPPED_ADDRESS, PAGE_SIZE, 0) == "EFAULT"
+    assert (
+        get_outcome(submit_aio, True, descriptor, UNMAPPED_ADDRESS, PAGE_SIZE, 0)
+        == "EFAULT"
+    )
     expect_equal(read_file(f"{peer}/file"), b"synced", "the contents")
 
 
@@ -31,6 +41,31 @@ def check_hidden_caller_after_copy(cluster):
     expect_intact_file(cluster, "hidden_caller", "copy_file_range")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_hidden_caller_after_query(cluster):
     expect_intact_file(cluster, "hidden_caller", "getxattr")
+
+
+def truncate_repeatedly(path):
+    descriptor = os.open(path, os.O_WRONLY | os.O_TRUNC)
+    for size in range(50):
+        os.ftruncate(descriptor, size)
+        os.posix_fallocate(descriptor, 0, 1)
+
+
+def query_capabilities(descriptor):
+    """Returns the results of queries for the size."""
+    return {
+        libc.fgetxattr(descriptor, b"security.capability", None, 0) for _ in range(500)
+    }
+
+
+@register_case("visible_caller", "hidden_caller")
+def check_truncations_beside_queries(cluster, variant):
+    node, _ = start_node_and_peer(cluster, variant)
+    descriptor = os.open(f"{node}/file", os.O_RDWR | os.O_CREAT)
+    calls = [BackgroundCall(truncate_repeatedly, f"{node}/file") for _ in range(3)]
+    calls.append(BackgroundCall(query_capabilities, descriptor))
+    expect_equal(
+        [call.receive_outcome() for call in calls], ["ok"] * 3 + [{-1}], "the results"
+    )

@@ -27,17 +27,14 @@ Task<Result<Attributes>> GetReclaimedAttributes(Request& request, fuse_ino_t nod
   co_return attributes;
 }
 
-// Whether `call` uses attributes only for permission checks. The last three numbers
-// are those of stat64(2) and its variants in a 32-bit program.
+// Whether `call` uses attributes only for permission checks.
 bool ChecksOnlyPermissions(const SystemCall& call) {
 #ifdef SYS_stat
   if (call.IsAnyOf({SYS_stat, SYS_lstat})) {
     return false;
   }
 #endif
-  return call.GetPathArguments() &&
-         !call.IsAnyOf({SYS_fstat, SYS_newfstatat, SYS_statx, SYS_llistxattr, SYS_flistxattr,
-                        SYS_removexattr});
+  return call.GetPathArguments() && !call.IsAnyOf({SYS_fstat, SYS_newfstatat, SYS_statx});
 }
 
 // Waits for no writer of a file, and does not observe a directory's times, which would make both

@@ -56,7 +56,7 @@ Task<> KernelCache::DeferShrink(CachedFile& file) {
   if (!std::exchange(file.has_deferred_shrink, true)) {
     runtime_.Spawn(RunDeferredShrink(file.shared_from_this()));
   }
-  if (!file.has_appender) {
+  if (!file.NeedsAppendBarrier()) {
     co_return;
   }
   if (!file.append_barrier || file.append_barrier->has_ended) {
@@ -89,6 +89,14 @@ Task<> KernelCache::RestoreExpiredSize(FilePointer file) {
   file->has_expired_size = false;
   // After a failure, the next lseek or page read sets the size.
   std::ignore = co_await LowerSizeWithPin(*file);
+}
+
+Task<Status> KernelCache::LowerExpiredSize(KernelInode inode) {
+  if (const FilePointer file = GetFile(inode); file->bounds->max_size >= kExpiredSize) {
+    CO_RETURN_IF_ERROR(co_await LowerSizeWithPin(*file));
+    co_await WaitUntilPagesMayChange(*file);
+  }
+  co_return Status();
 }
 
 Task<> KernelCache::RunDeferredShrink(FilePointer file) {

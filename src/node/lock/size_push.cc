@@ -31,6 +31,9 @@ Task<Status> RecallSizeKeyAfterCommit(Session& session, File& file) {
 
 Task<Status> RecallSizeKey(Session& session, File& file) {
   const Key key = {file.id, KeyKind::kSize};
+  file.CollectSizeChanges();
+  const uint64_t change_count = file.size_change_count;
+  const uint64_t lock_count = file.lock_count;
   CO_ASSIGN_OR_RETURN(std::vector<PeerHolder> holders, co_await FindHolders(session, key));
   const bool has_holders = !holders.empty();
   CallContext& call = co_await GetCallContext();
@@ -39,6 +42,12 @@ Task<Status> RecallSizeKey(Session& session, File& file) {
   call.is_pushing_result = false;
   file.size_recall_time =
       status && has_holders ? session.GetVolume().GetRuntime().Now() : Instant();
+  if (status) {
+    file.pushed_change_count = std::max(file.pushed_change_count, change_count);
+    if (file.inherited_size_lock_count <= lock_count) {
+      file.inherited_size_lock_count = 0;
+    }
+  }
   co_return status;
 }
 
@@ -57,16 +66,26 @@ Task<Result<bool>> IsSizeCachedByPeer(File& file) {
     CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
     file.is_size_cached_by_peer = !holders.empty();
     file.size_holder_epoch = epoch;
+    if (holders.empty()) {
+      file.inherited_size_lock_count = 0;
+    }
   }
   co_return file.is_size_cached_by_peer;
+}
+
+bool MayHaveUnpushedSize(File& file) {
+  return file.CollectSizeChanges() || file.inherited_size_lock_count != 0;
+}
+
+void IncludeInheritedSize(File& file) {
+  file.size_change_count += std::exchange(file.inherited_size_lock_count, 0) != 0 ? 1 : 0;
 }
 
 Task<Status> PushSize(Session& session, std::shared_ptr<File> file) {
   if (!file->CollectSizeChanges()) {
     co_return Status();
   }
-  const uint64_t change_count = file->size_change_count;
-  CHECK(change_count > file->pushed_change_count);
+  CHECK(file->size_change_count > file->pushed_change_count);
   const CallContext& call = co_await GetCallContext();
   Status status = co_await RecallSizeKeyAfterCommit(session, *file);
   // A medium error can be transient, and a call that has taken effect cannot be repeated.
@@ -76,9 +95,7 @@ Task<Status> PushSize(Session& session, std::shared_ptr<File> file) {
     }
     status = co_await RecallSizeKeyAfterCommit(session, *file);
   }
-  if (status) {
-    file->pushed_change_count = std::max(file->pushed_change_count, change_count);
-  } else {
+  if (!status) {
     ScheduleSizePush(session, file);
   }
   co_return status;

@@ -17,6 +17,13 @@ Task<Status> RecallSizeKey(Session& session, File& file);
 // Inode::lock_epoch, so the result holds until the next commit.
 Task<Result<bool>> IsSizeCachedByPeer(File& file);
 
+// Requires the write lock. Returns whether a peer's kernel may lack the committed size, because the
+// push by this node or by an earlier holder of the lock has not ended.
+bool MayHaveUnpushedSize(File& file);
+
+// Makes the next PushSize also cover a size that an earlier holder of the lock has committed.
+void IncludeInheritedSize(File& file);
+
 // Calls PushSize in the background, a heartbeat interval later.
 void ScheduleSizePush(Session& session, const std::shared_ptr<File>& file);
 

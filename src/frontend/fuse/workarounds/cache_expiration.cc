@@ -4,7 +4,9 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
+#include <iterator>
 
 #include "node/cache/kernel.h"
 
@@ -24,11 +26,12 @@ void LimitDirtyPages(dev_t mount_device) {
 }
 
 CacheExpiration::CacheExpiration(HelperMount mount, CacheRegistry& registry)
-    : mount_(std::move(mount)),
-      registry_(registry),
-      expiry_time_(registry.expiry_time),
-      files_(registry.LoadFiles()) {
-  for (const RegisteredFile file : files_) {
+    : mount_(std::move(mount)), registry_(registry), expiry_time_(registry.expiry_time) {
+  for (size_t slot_index = 0; const RegisteredFile file : registry.LoadFiles()) {
+    if (file.may_raise_size) {
+      files_[slot_index] = file;
+    }
+    ++slot_index;
     if (file.page_limit_bits > 0) {
       queued_ranges_.push_back({.type = HelperCall::Type::kInvalidatePages,
                                 .node_id = file.node_id,
@@ -45,9 +48,7 @@ bool CacheExpiration::Poll() {
   if (!queued_ranges_.empty() || !active_calls_.empty()) {
     return true;
   }
-  if (!files_.empty()) {
-    RaiseSizes();
-  }
+  RaiseSizes();
   return thread_count_ > 0;
 }
 
@@ -59,10 +60,12 @@ void CacheExpiration::RunQueuedCalls() {
         Call{queued_ranges_.front(), std::chrono::steady_clock::now() + kSplitDelay});
     queued_ranges_.pop_front();
     active_calls_.push_back(call);
+    const auto node_id_entry = running_node_ids_.insert(call->range.node_id);
     lock.unlock();
     // Fails only if the inode or the mount is gone.
     std::ignore = ExecuteHelperCall(mount_, {call->range});
     lock.lock();
+    running_node_ids_.erase(node_id_entry);
   }
   --thread_count_;
 }
@@ -110,18 +113,25 @@ void CacheExpiration::StartThreads(size_t count) {
   pthread_attr_destroy(&attributes);
 }
 
-// Beside a valid page, the size would expose the zeros beyond the file's end. So a file is skipped
-// if the node may have answered a page read since the invalidation began.
+// Beside a valid page, the size would expose the zeros beyond the file's end. So a file waits for
+// the end of its invalidation, and is skipped if the node may have answered a page read since the
+// start.
 void CacheExpiration::RaiseSizes() {
-  const std::vector<RegisteredFile> files = std::exchange(files_, {});
+  std::map<size_t, RegisteredFile> files;
+  std::ranges::copy_if(files_, std::inserter(files, files.end()), [this](const auto& entry) {
+    return !running_node_ids_.contains(entry.second.node_id);
+  });
+  if (files.empty()) {
+    return;
+  }
   registry_.raise_sequence_number |= 1;
-  for (size_t index = 0; index < files.size(); ++index) {
-    if (files[index].may_raise_size && registry_.LoadFile(index) == files[index] &&
-        registry_.expiry_time.load() <= expiry_time_) {
+  for (const auto& [index, file] : files) {
+    files_.erase(index);
+    if (registry_.LoadFile(index) == file && registry_.expiry_time.load() <= expiry_time_) {
       registry_.SetRaisedFlag(index);
-      std::ignore = ExecuteHelperCall(mount_, {{.type = HelperCall::Type::kRaiseSize,
-                                                .node_id = files[index].node_id,
-                                                .size = kExpiredSize}});
+      std::ignore = ExecuteHelperCall(
+          mount_,
+          {{.type = HelperCall::Type::kRaiseSize, .node_id = file.node_id, .size = kExpiredSize}});
     }
   }
   ++registry_.raise_sequence_number;

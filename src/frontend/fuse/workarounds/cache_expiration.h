@@ -2,8 +2,10 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "frontend/fuse/workarounds/cache_registry.h"
 #include "frontend/fuse/workarounds/helper_calls.h"
@@ -42,13 +44,15 @@ class CacheExpiration {
   const HelperMount mount_;
   CacheRegistry& registry_;
   const Instant expiry_time_;
-  // By slot, at the start. Empty after RaiseSizes.
-  std::vector<RegisteredFile> files_;
+  // The files whose sizes remain to be raised, by slot, as they were at the start.
+  std::map<size_t, RegisteredFile> files_;
 
   std::mutex mutex_;
   std::deque<HelperCall::Arguments> queued_ranges_;
   // The calls that have not been found blocked. Each expires when it ends.
   std::deque<std::weak_ptr<const Call>> active_calls_;
+  // The node id of each running call.
+  std::multiset<uint64_t> running_node_ids_;
   size_t thread_count_ = 0;
   size_t missing_thread_count_ = 1;
 };

@@ -31,6 +31,26 @@ bool WriteCallerMemory(pid_t thread_id, MemoryRange remote, void* source) {
   return TransferMemory(process_vm_writev, thread_id, remote, source);
 }
 
+std::vector<uint64_t> ReadCallerWords(pid_t thread_id, uint64_t address, uint64_t count,
+                                      bool has_32_bit_pointers) {
+  if (!has_32_bit_pointers) {
+    return ReadCallerArray<uint64_t>(thread_id, address, count);
+  }
+  const std::vector<uint32_t> words = ReadCallerArray<uint32_t>(thread_id, address, count);
+  return {words.begin(), words.end()};
+}
+
+std::vector<MemoryRange> ReadCallerVector(pid_t thread_id, uint64_t address, uint64_t count,
+                                          bool has_32_bit_pointers) {
+  const std::vector<uint64_t> words =
+      ReadCallerWords(thread_id, address, 2 * count, has_32_bit_pointers);
+  std::vector<MemoryRange> ranges;
+  for (size_t index = 0; index < words.size(); index += 2) {
+    ranges.push_back({words[index], words[index + 1]});
+  }
+  return ranges;
+}
+
 std::optional<std::vector<SharedMapping>> ListSharedMappings(pid_t thread_id) {
   const auto text = ReadTextFile(fmt::format("/proc/{}/maps", thread_id));
   if (!text) {

@@ -44,6 +44,12 @@ std::vector<Element> ReadCallerArray(pid_t thread_id, uint64_t address, uint64_t
   return elements;
 }
 
+// Like ReadCallerArray, for pointers or sizes, and for iovec structures.
+std::vector<uint64_t> ReadCallerWords(pid_t thread_id, uint64_t address, uint64_t count,
+                                      bool has_32_bit_pointers);
+std::vector<MemoryRange> ReadCallerVector(pid_t thread_id, uint64_t address, uint64_t count,
+                                          bool has_32_bit_pointers);
+
 // Returns nothing if the thread cannot be inspected.
 std::optional<std::vector<SharedMapping>> ListSharedMappings(pid_t thread_id);
 

@@ -35,8 +35,13 @@ std::vector<ControlBlock> ReadAioBlocks(pid_t thread_id, const std::vector<uint6
 }
 
 std::vector<ControlBlock> ListAioBlocks(pid_t thread_id, const SystemCall& call) {
-  return ReadAioBlocks(thread_id,
-                       ReadCallerArray<uint64_t>(thread_id, call.arguments[2], call.arguments[1]));
+  std::vector<ControlBlock> blocks = ReadAioBlocks(
+      thread_id,
+      ReadCallerWords(thread_id, call.arguments[2], call.arguments[1], call.has_32_bit_pointers));
+  for (ControlBlock& block : blocks) {
+    block.has_32_bit_pointers = call.has_32_bit_pointers;
+  }
+  return blocks;
 }
 
 // Returns the current contents of each iocb that an event in a completion ring names.
@@ -108,9 +113,9 @@ std::vector<ControlBlock> FilterBlocks(const Transfer& transfer, std::vector<Con
 }
 
 std::vector<MemoryRange> ListBlockBuffers(pid_t thread_id, const ControlBlock& block) {
-  return block.is_vectored
-             ? ReadCallerArray<MemoryRange>(thread_id, block.buffer.address, block.buffer.size)
-             : std::vector{block.buffer};
+  return block.is_vectored ? ReadCallerVector(thread_id, block.buffer.address, block.buffer.size,
+                                              block.has_32_bit_pointers)
+                           : std::vector{block.buffer};
 }
 
 // Appends the memory of the bytes `indexes` of `buffers` to `ranges`. Returns the size of

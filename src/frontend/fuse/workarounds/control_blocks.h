@@ -20,6 +20,7 @@ struct ControlBlock {
   // If set, `buffer` is the address and the length of an array of iovec.
   bool is_vectored = false;
   MemoryRange buffer;
+  bool has_32_bit_pointers = false;
 };
 
 // Returns the blocks that may have the file and the direction of `transfer`: those of `call` if it

@@ -25,33 +25,48 @@ bool FilePositions::RecordTransfer(const Transfer& transfer, int open_flags) {
   const bool may_be_part = previous != nullptr && previous->last.HasMaxPageCount() &&
                            previous->last.GetEndOffset() == transfer.offset;
   histories_.Insert(GetKey(transfer),
-                    {transfer, may_be_part ? previous->call_offset : transfer.offset});
+                    {transfer, may_be_part ? previous->call_offset : transfer.offset,
+                     is_repeated ? previous->unrepeated_size : transfer.size});
   return is_repeated;
 }
 
-Task<TransferOrigin> FilePositions::ForgetIfSynchronous(Transfer transfer) {
-  const TransferOrigin origin = co_await inspector_.FindOrigin(transfer);
+void FilePositions::ForgetTransfer(const Transfer& transfer) {
   if (const History* const history = histories_.Find(GetKey(transfer));
-      origin.kind == TransferOrigin::Kind::kSynchronous && history != nullptr &&
-      history->last.sequence_number == transfer.sequence_number) {
+      history != nullptr && history->last.sequence_number == transfer.sequence_number) {
     histories_.Erase(GetKey(transfer));
   }
-  co_return origin;
+}
+
+Task<> FilePositions::ForgetIfSynchronous(Transfer transfer) {
+  if ((co_await inspector_.FindOrigin(transfer)).kind == TransferOrigin::Kind::kSynchronous) {
+    ForgetTransfer(transfer);
+  }
 }
 
 Task<Status> FilePositions::CheckExplicitOffset(Transfer transfer) {
-  const TransferOrigin origin = co_await ForgetIfSynchronous(transfer);
-  if (origin.kind != TransferOrigin::Kind::kAsynchronous) {
-    co_return Status();
-  }
-  const auto uses_position = [transfer, call = origin.call] {
-    const std::vector<ControlBlock> blocks = ListControlBlocks(transfer, call);
+  const TransferOrigin origin = co_await inspector_.FindOrigin(transfer);
+  const bool is_synchronous = origin.kind == TransferOrigin::Kind::kSynchronous;
+  const bool may_use_position = is_synchronous ? origin.call.file_position.has_value()
+                                               : origin.kind == TransferOrigin::Kind::kAsynchronous;
+  const History* const history = histories_.Find(GetKey(transfer));
+  const size_t previous_size = history != nullptr ? history->unrepeated_size : 0;
+  const auto uses_position = [transfer, call = origin.call, is_synchronous, previous_size] {
+    std::vector<ControlBlock> blocks = ListControlBlocks(transfer, call);
+    // The queues also have entries for sockets, which are registered or have since been closed.
+    std::erase_if(blocks, [&](const ControlBlock& block) {
+      return is_synchronous &&
+             (!block.descriptor || (!block.is_vectored && block.buffer.size != previous_size &&
+                                    block.buffer.size < kMaxTransferSize));
+    });
     return std::ranges::count(blocks, ControlBlock::kFilePosition, &ControlBlock::offset) > 0 &&
            std::ranges::count(blocks, transfer.offset, &ControlBlock::offset) == 0;
   };
-  if ((co_await workers_.RunFunction(uses_position)).value_or(false)) {
+  if (may_use_position && (co_await workers_.RunFunction(uses_position)).value_or(false)) {
     co_return MakeError(ESPIPE, "io_uring has not advanced position {} of inode {}; pass offsets",
                         transfer.offset, transfer.inode_number);
+  }
+  if (is_synchronous) {
+    ForgetTransfer(transfer);
   }
   co_return Status();
 }

@@ -1,4 +1,4 @@
-// Refuses a transfer of io_uring at a file position that the kernel has not advanced.
+// Refuses a transfer at a file position that the kernel has not advanced for io_uring.
 #pragma once
 
 #include "frontend/fuse/workarounds/transfer_inspector.h"
@@ -19,10 +19,11 @@ class FilePositions {
       histories_.Erase(GetKey(transfer));
     }
   }
-  // For a repeated offset. Fails with ESPIPE if `transfer` uses the file position through io_uring.
+  // For a repeated offset. Fails with ESPIPE if `transfer` uses the file position, and the process
+  // has done so through io_uring.
   Task<Status> CheckExplicitOffset(Transfer transfer);
   // Inspects the caller. The offset of a synchronous transfer may be repeated.
-  Task<TransferOrigin> ForgetIfSynchronous(Transfer transfer);
+  Task<> ForgetIfSynchronous(Transfer transfer);
 
  private:
   using Key = std::pair<FileHandle, bool>;
@@ -30,9 +31,12 @@ class FilePositions {
     Transfer last;
     // The lowest offset at which the call of `last` may have started.
     uint64_t call_offset = 0;
+    // The size of the last transfer whose offset was not repeated.
+    size_t unrepeated_size = 0;
   };
 
   static Key GetKey(const Transfer& transfer) { return {transfer.handle, transfer.is_write}; }
+  void ForgetTransfer(const Transfer& transfer);
 
   TransferInspector& inspector_;
   WorkerPool& workers_;

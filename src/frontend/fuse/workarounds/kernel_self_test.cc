@@ -5,6 +5,8 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include "frontend/fuse/workarounds/truncation_filter.h"
+
 namespace diskbound {
 namespace {
 
@@ -31,6 +33,13 @@ fuse_attr MakeTestFileAttributes() {
           .gid = getegid()};
 }
 
+// No other attribute that the kernel queries has a name of this length.
+bool IsCapabilityQuery(const fuse_in_header& request) {
+  return request.opcode == FUSE_GETXATTR &&
+         request.len == sizeof(request) + sizeof(fuse_getxattr_in) +
+                            TruncationFilter::kAttributeName.size() + 1;
+}
+
 tl::unexpected<Error> MakeUnsupportedError(std::string_view reason) {
   return MakeError(EOPNOTSUPP, "this kernel cannot keep cached files coherent: {}", reason);
 }
@@ -49,7 +58,7 @@ Task<Status> KernelSelfTest::Run(int fuse_descriptor) {
     }
   }
   if (HasErrorCode(use_status, EPROTO)) {
-    co_return MakeUnsupportedError("ftruncate sends no query of security.capability");
+    co_return MakeUnsupportedError("ftruncate does not remove security.capability");
   }
   if (!use_status) {
     co_return MakeUnsupportedError("a write to a test file failed: " +
@@ -153,16 +162,19 @@ bool KernelSelfTest::InterceptRequest(const fuse_in_header& request) {
   if (request.nodeid != inode_.node_id || request.opcode == FUSE_FORGET) {
     return false;
   }
-  const bool follows_query = std::exchange(previous_opcode_, request.opcode) == FUSE_GETXATTR;
+  const bool follows_removal = std::exchange(previous_opcode_, request.opcode) == FUSE_REMOVEXATTR;
   if (request.opcode == FUSE_OPEN) {
     SendRawResult(fuse_descriptor_, request, fuse_open_out{.open_flags = FOPEN_DIRECT_IO});
   } else if ((request.opcode == FUSE_WRITE || request.opcode == FUSE_FSYNC) &&
              !std::exchange(has_held_request_, true)) {
     held_request_ = request;
-  } else if (request.opcode == FUSE_SETATTR && !follows_query) {
+  } else if (request.opcode == FUSE_SETATTR && !follows_removal) {
     SendRawReply(fuse_descriptor_, request, EPROTO);
   } else if (request.opcode == FUSE_GETATTR || request.opcode == FUSE_SETATTR) {
     SendRawResult(fuse_descriptor_, request, fuse_attr_out{.attr = MakeTestFileAttributes()});
+  } else if (IsCapabilityQuery(request)) {
+    SendRawResult(fuse_descriptor_, request,
+                  fuse_getxattr_out{.size = TruncationFilter::kReportedSize});
   } else {
     SendRawReply(fuse_descriptor_, request, request.opcode == FUSE_GETXATTR ? ENODATA : 0);
   }

@@ -14,6 +14,8 @@ class PageExpiry {
   // `flags` are those of open(2). The first must precede the reply.
   void RegisterHandle(KernelInode inode, int flags);
   void UnregisterHandle(uint64_t node_id, int flags);
+  // Records a write with O_APPEND, which fcntl(2) can set without a request.
+  void RecordAppend(uint64_t node_id);
   // These surround each page read of `node_id`, including its reply.
   Status BeginPageRead(uint64_t node_id, uint64_t end_offset);
   void EndPageRead(uint64_t node_id);
@@ -27,7 +29,10 @@ class PageExpiry {
     KernelInode inode;
     size_t slot_index = 0;
     size_t handle_count = 0;
+    size_t readable_handle_count = 0;
     size_t writable_handle_count = 0;
+    // Whether one of the writable handles may have O_APPEND.
+    bool has_appender = false;
     size_t page_read_count = 0;
     uint64_t max_end_offset = 0;
   };

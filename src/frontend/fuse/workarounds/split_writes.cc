@@ -1,8 +1,18 @@
 #include "frontend/fuse/workarounds/split_writes.h"
 
+#include <algorithm>
+
+#include "frontend/fuse/workarounds/control_blocks.h"
 #include "node/cache/write_barrier.h"
 
 namespace diskbound {
+
+Status ConvertTimeoutToIoError(const Status& status, std::string_view call_name) {
+  return HasErrorCode(status, ETIMEDOUT)
+             ? MakeError(ErrorKind::kUnknownOutcome, "{} may have taken effect in part: {}",
+                         call_name, status.error().ToString())
+             : status;
+}
 
 bool SplitWrites::Part::MayPrecede(const Transfer& next) const {
   return transfer.size >= kMinPartialWriteSize && transfer.thread_id == next.thread_id &&
@@ -19,6 +29,21 @@ Task<Status> SplitWrites::CheckNewCall(Transfer previous, Transfer transfer) {
       ? MakeError(ErrorKind::kUnavailable, "a takeover has ended a write to inode {} at offset {}",
                   transfer.inode_number, transfer.offset)
       : Status();
+}
+
+Task<bool> SplitWrites::MayContinueAsynchronousCall(Transfer previous, Transfer transfer) {
+  const TransferOrigin origin = co_await inspector_.FindOrigin(transfer);
+  if (origin.kind != TransferOrigin::Kind::kAsynchronous) {
+    co_return origin.kind == TransferOrigin::Kind::kUnknown;
+  }
+  const auto has_single_buffer = [transfer, call = origin.call] {
+    const std::vector<ControlBlock> blocks = ListControlBlocks(transfer, call);
+    return !blocks.empty() && std::ranges::none_of(blocks, &ControlBlock::is_vectored);
+  };
+  if (previous.HasMaxPageCount()) {
+    co_return true;
+  }
+  co_return !(co_await workers_.RunFunction(has_single_buffer)).value_or(false);
 }
 
 Task<Status> SplitWrites::WritePart(Transfer transfer, bool has_append_mode, WriteOptions options,
@@ -49,6 +74,13 @@ Task<Status> SplitWrites::WritePart(Transfer transfer, bool has_append_mode, Wri
       co_return Status();
     };
     part->status = co_await write(std::move(options));
+  }
+  // The error of one part fails an asynchronous call, whose repetition would duplicate the earlier
+  // ones.
+  if (has_append_mode && HasErrorCode(part->status, ETIMEDOUT) && previous.status &&
+      previous.MayPrecede(transfer) &&
+      co_await MayContinueAsynchronousCall(previous.transfer, transfer)) {
+    part->status = ConvertTimeoutToIoError(part->status, "an append");
   }
   state->last_part = *part;
   co_return part->status;

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/text_file.h"
+#include "frontend/fuse/workarounds/i386_calls.h"
 
 namespace diskbound {
 namespace {
@@ -166,6 +167,9 @@ SystemCall InspectThread(pid_t thread_id) {
   // A worker of io_uring has a copy of its creator's registers, and a program counter of 0.
   if (program_counter == 0) {
     return {SystemCall::State::kUringWorker};
+  }
+  if (IsI386Call(thread_id, stack_pointer, program_counter)) {
+    call = TranslateI386Call(call);
   }
   if (ReadsAtFilePosition(call) || WritesAtFilePosition(call)) {
     std::istringstream information(

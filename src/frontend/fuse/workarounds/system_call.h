@@ -31,7 +31,7 @@ struct SystemCall {
 
   [[nodiscard]] bool IsAnyOf(std::initializer_list<int64_t> numbers) const;
   [[nodiscard]] bool IsRename() const;
-  // Also true for a call that is not decoded, such as one of a 32-bit program.
+  // Also true for a call that is not decoded.
   [[nodiscard]] bool MayBeRename() const;
   // Returns the RWF flags of pwritev2(2), and 0 for any other call.
   [[nodiscard]] int GetWriteFlags() const;
@@ -50,6 +50,8 @@ struct SystemCall {
   std::array<uint64_t, 6> arguments{};
   // Set for I/O at the file position, which the kernel advances only when the call returns.
   std::optional<uint64_t> file_position;
+  // Whether pointers and sizes in the caller's memory have 32 bits.
+  bool has_32_bit_pointers = false;
 };
 
 // These two may block, so they run on a worker. The first is the body of ReadSystemCall.

@@ -55,7 +55,8 @@ std::vector<MemoryRange> ListCallBuffers(pid_t thread_id, const SystemCall& call
   if (call.IsAnyOf({SYS_read, SYS_pread64, SYS_write, SYS_pwrite64})) {
     return {{call.arguments[1], call.arguments[2]}};
   }
-  return ReadCallerArray<MemoryRange>(thread_id, call.arguments[1], call.arguments[2]);
+  return ReadCallerVector(thread_id, call.arguments[1], call.arguments[2],
+                          call.has_32_bit_pointers);
 }
 
 Transfer TransferInspector::RecordArrival(Transfer transfer) {

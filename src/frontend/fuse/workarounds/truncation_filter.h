@@ -3,6 +3,9 @@
 
 #include <sys/types.h>
 
+#include <string_view>
+#include <utility>
+
 #include "base/bounded_cache.h"
 #include "base/limits.h"
 
@@ -10,38 +13,40 @@ namespace diskbound {
 
 // When an asynchronous write beyond the kernel's cached file size fails, even before any WRITE,
 // fuse_direct_IO() truncates the file to that size, which lacks what other nodes have written
-// since. Its SETATTR equals that of ftruncate(2), but only the system call first sends a capability
-// query: a GETXATTR for the size of "security.capability". journal/kernel-sizes.md has the
-// alternatives.
+// since. Its SETATTR equals that of ftruncate(2), but only the system call first removes the file's
+// capabilities. So the node answers a query for their size as if they existed. The kernel then
+// sends REMOVEXATTR and SETATTR under one hold of the inode lock. getxattr(2) instead continues
+// with a query for the value, which fails. journal/bug-707-truncation-after-failed-write.md has
+// the alternatives.
 class TruncationFilter {
  public:
-  void RecordCapabilityQuery(pid_t thread_id, uint64_t node_id) {
-    const Key key = GetKey(thread_id, node_id);
-    const int* const query_count = query_counts_.Find(key);
-    query_counts_.Insert(key, (query_count != nullptr ? *query_count : 0) + 1);
+  static constexpr std::string_view kAttributeName = "security.capability";
+  static constexpr uint32_t kReportedSize = 1;
+
+  void RecordSizeQuery(pid_t thread_id, uint64_t node_id) {
+    if (has_removal_.Find({thread_id, node_id}) == nullptr) {
+      has_removal_.Insert({thread_id, node_id}, false);
+    }
   }
-  // Returns whether a query precedes the request that `thread_id` has sent now.
-  bool ConsumeQuery(pid_t thread_id, uint64_t node_id) {
-    int* const query_count = query_counts_.Find(GetKey(thread_id, node_id));
-    if (query_count == nullptr || *query_count <= 0) {
+  void RecordRemoval(pid_t thread_id, uint64_t node_id) {
+    if (bool* const has_removal = has_removal_.Find({thread_id, node_id})) {
+      *has_removal = true;
+    }
+  }
+  // Returns whether a removal precedes the request that `thread_id` has sent now.
+  bool ConsumeRemoval(pid_t thread_id, uint64_t node_id) {
+    const bool* const has_removal = has_removal_.Find({thread_id, node_id});
+    if (has_removal == nullptr || !*has_removal) {
       return false;
     }
-    *query_count = thread_id != 0 ? 0 : *query_count - 1;
+    has_removal_.Erase({thread_id, node_id});
     return true;
-  }
-  void DiscardQueries(pid_t thread_id, uint64_t node_id) {
-    query_counts_.Erase(GetKey(thread_id, node_id));
   }
 
  private:
-  using Key = std::pair<pid_t, uint64_t>;
-
-  // All callers outside the node's PID namespace have thread id 0, and are counted per file.
-  static Key GetKey(pid_t thread_id, uint64_t node_id) {
-    return {thread_id, thread_id == 0 ? node_id : 0};
-  }
-
-  BoundedCache<Key, int> query_counts_{kThreadHistorySize};
+  // By the thread id and the node id of each query. All callers outside the node's PID namespace
+  // have thread id 0.
+  BoundedCache<std::pair<pid_t, uint64_t>, bool> has_removal_{kThreadHistorySize};
 };
 
 }  // namespace diskbound

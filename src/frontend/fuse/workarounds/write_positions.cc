@@ -79,22 +79,22 @@ PositionResolver WritePositions::MakeResolver(const WriteRequest& request) {
       std::exchange(GetHandleState(transfer.handle).initial_size, HandleState().initial_size);
   const SizeBounds current = request.kernel_size;
   const bool may_be_append =
-      request.has_append_mode ||
-      (transfer.offset >=
-           std::min(std::max(previous.min_size, initial.min_size), current.min_size) &&
-       transfer.offset <=
-           std::max(std::min(previous.max_size, initial.max_size), current.max_size));
+      transfer.offset >= std::min({std::max(previous.min_size, initial.min_size), current.min_size,
+                                   request.shrink_bounds.min_size}) &&
+      transfer.offset <= std::max({std::min(previous.max_size, initial.max_size), current.max_size,
+                                   request.shrink_bounds.max_size});
   // The next part of a large append follows this one, even if the kernel's size has been raised.
   const uint64_t end_offset = transfer.GetEndOffset();
-  const SizeBounds next = {std::max(may_be_append ? 0 : current.min_size, end_offset),
-                           std::max(current.max_size, end_offset)};
+  const SizeBounds next = {
+      std::max(may_be_append || request.has_append_mode ? 0 : current.min_size, end_offset),
+      std::max(current.max_size, end_offset)};
   inodes_.Insert(request.node_id, {next, transfer.sequence_number});
   // The refusal of a repeated offset includes the later parts of its call.
   std::optional<uint64_t>& repeated_call_end = GetHandleState(transfer.handle).repeated_call_end;
   const bool may_be_refused = request.is_offset_repeated || repeated_call_end == transfer.offset;
   repeated_call_end =
       may_be_refused && transfer.HasMaxPageCount() ? std::optional(end_offset) : std::nullopt;
-  if (!may_be_append && !may_be_refused) {
+  if (!may_be_append && !may_be_refused && !request.has_append_mode) {
     return nullptr;
   }
   return [this, request, may_be_append](uint64_t file_size) {
@@ -114,9 +114,21 @@ Task<Result<uint64_t>> WritePositions::ResolvePosition(WriteRequest request, boo
   if (status && transfer.offset != file_size) {
     is_append = co_await IsAppend(request, may_be_append);
   }
+  // The kernel would derive the file position from the watchdog's size. O_APPEND is exempt, because
+  // stdio discards its buffer after EINTR.
+  if (is_append.value_or(false) && transfer.offset >= kExpiredSize && file_size < kExpiredSize &&
+      !request.has_append_mode) {
+    is_append = MakeError(EINTR);
+  }
   HandleState& state = GetHandleState(transfer.handle);
   state.call_status = {};
+  InodeState* const inode = inodes_.Find(request.node_id);
+  const bool is_latest_write =
+      inode != nullptr && inode->sequence_number == transfer.sequence_number;
   if (!is_append) {
+    if (is_latest_write && !may_be_append) {
+      inode->append_offsets = request.kernel_size;
+    }
     if (transfer.size >= kMinPartialWriteSize) {
       state.call_range = {transfer.offset, transfer.GetEndOffset()};
       state.call_status = tl::unexpected(is_append.error());
@@ -124,10 +136,10 @@ Task<Result<uint64_t>> WritePositions::ResolvePosition(WriteRequest request, boo
     co_return tl::unexpected(is_append.error());
   }
   if (*is_append) {
+    state.confirmed_offset.reset();
     co_return file_size;
   }
-  if (InodeState* const inode = inodes_.Find(request.node_id);
-      inode != nullptr && inode->sequence_number == transfer.sequence_number) {
+  if (is_latest_write) {
     inode->append_offsets.min_size =
         std::max(request.kernel_size.min_size, transfer.GetEndOffset());
   }
@@ -140,21 +152,47 @@ Task<Result<bool>> WritePositions::IsAppend(const WriteRequest& request, bool ma
   if (origin.kind == Kind::kSynchronous || origin.kind == Kind::kKernelBuffer) {
     co_return SelectsAppend(request.has_append_mode, origin.call.GetWriteFlags());
   }
-  if (!may_be_append) {
+  if (!may_be_append && !request.has_append_mode) {
     co_return false;
   }
-  std::optional<bool> is_append;
+  Evidence evidence = Evidence::kNone;
   if (origin.kind == Kind::kAsynchronous) {
-    is_append = co_await IsAsynchronousAppend(request, origin.call);
+    evidence = co_await InspectSubmitter(request, origin.call);
   }
-  if (!is_append && !request.has_append_mode) {
+  if (evidence == Evidence::kAppendingBlock || evidence == Evidence::kPositionalBlock) {
+    co_return evidence == Evidence::kAppendingBlock;
+  }
+  if (request.has_append_mode) {
+    co_return IsAppendByOffset(request, may_be_append, evidence);
+  }
+  if (evidence == Evidence::kNone) {
     co_return MakeError(EINTR);
   }
-  co_return is_append.value_or(true);
+  co_return false;
 }
 
-Task<std::optional<bool>> WritePositions::IsAsynchronousAppend(const WriteRequest& request,
-                                                               SystemCall call) {
+// A change of the kernel's size during an append can falsify either `may_be_append` or `evidence`,
+// so one of them alone does not allow an overwrite.
+Result<bool> WritePositions::IsAppendByOffset(const WriteRequest& request, bool may_be_append,
+                                              Evidence evidence) {
+  const Transfer& transfer = request.transfer;
+  const bool is_submitter_idle = evidence == Evidence::kSubmitterDoesNotWait &&
+                                 transfer.GetEndOffset() <= request.kernel_size.max_size;
+  if (may_be_append && !is_submitter_idle) {
+    return true;
+  }
+  // The repetition of an append would have taken a new offset from the kernel's size.
+  std::optional<uint64_t>& confirmed_offset = GetHandleState(transfer.handle).confirmed_offset;
+  if (!may_be_append && (is_submitter_idle || confirmed_offset == transfer.offset)) {
+    confirmed_offset = transfer.GetEndOffset();
+    return false;
+  }
+  confirmed_offset = transfer.offset;
+  return MakeError(EINTR);
+}
+
+Task<WritePositions::Evidence> WritePositions::InspectSubmitter(const WriteRequest& request,
+                                                                SystemCall call) {
   constexpr size_t kMaxPrefixSize = 4096;
   const Transfer& transfer = request.transfer;
   const ByteRange previous = GetHandleState(transfer.handle).call_range;
@@ -170,10 +208,10 @@ Task<std::optional<bool>> WritePositions::IsAsynchronousAppend(const WriteReques
   const bool is_last_part =
       matches && matches->has_append && !matches->has_vector && !transfer.HasMaxPageCount();
   if (co_await inspector_.HasLaterCall(transfer, is_last_part)) {
-    co_return request.has_append_mode;
+    co_return Evidence::kSubmitterDoesNotWait;
   }
   if (!matches || matches->call_offsets.size() > 1) {
-    co_return std::nullopt;
+    co_return Evidence::kNone;
   }
   if (matches->call_offsets.empty()) {
     // A queue entry may have been reused, and a very large submission keeps its thread running.
@@ -183,11 +221,11 @@ Task<std::optional<bool>> WritePositions::IsAsynchronousAppend(const WriteReques
     const bool is_ambiguous =
         may_lack_block ? matches->has_append || transfer.offset >= request.kernel_size.min_size
                        : matches->has_append && call.number == SYS_io_submit;
-    co_return is_ambiguous ? std::nullopt : std::optional(request.has_append_mode);
+    co_return is_ambiguous ? Evidence::kNone : Evidence::kSubmitterDoesNotWait;
   }
   const auto [is_append, call_offset] = *matches->call_offsets.begin();
   GetHandleState(transfer.handle).call_range = {call_offset, transfer.GetEndOffset()};
-  co_return is_append;
+  co_return is_append ? Evidence::kAppendingBlock : Evidence::kPositionalBlock;
 }
 
 }  // namespace diskbound

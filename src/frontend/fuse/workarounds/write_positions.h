@@ -25,6 +25,8 @@ class WritePositions {
     bool is_offset_repeated = false;
     // When the request arrived.
     SizeBounds kernel_size;
+    // The result of KernelCache::TakeShrinkBounds.
+    SizeBounds shrink_bounds;
   };
 
   WritePositions(TransferInspector& inspector, FilePositions& file_positions, WorkerPool& workers)
@@ -54,14 +56,20 @@ class WritePositions {
     Status call_status;
     // Where a further part of a call with a repeated offset would start.
     std::optional<uint64_t> repeated_call_end;
+    // Where a write repeats or continues one whose offset IsAppendByOffset has found to be
+    // explicit.
+    std::optional<uint64_t> confirmed_offset;
   };
+  enum class Evidence : uint8_t { kNone, kAppendingBlock, kPositionalBlock, kSubmitterDoesNotWait };
 
   HandleState& GetHandleState(FileHandle handle);
+  // `may_be_append` says that the kernel may have had the request's offset as its size.
   Task<Result<uint64_t>> ResolvePosition(WriteRequest request, bool may_be_append,
                                          uint64_t file_size);
   Task<Result<bool>> IsAppend(const WriteRequest& request, bool may_be_append);
-  // Returns nothing if the answer is unknown.
-  Task<std::optional<bool>> IsAsynchronousAppend(const WriteRequest& request, SystemCall call);
+  // Decides for a descriptor with O_APPEND, if no control block shows whether RWF_NOAPPEND is set.
+  Result<bool> IsAppendByOffset(const WriteRequest& request, bool may_be_append, Evidence evidence);
+  Task<Evidence> InspectSubmitter(const WriteRequest& request, SystemCall call);
 
   TransferInspector& inspector_;
   FilePositions& file_positions_;

@@ -129,14 +129,16 @@ TEST_P(KernelShrinkTest, AppendBesideAMappingFollowsAPeersTruncation) {
   EXPECT_EQ(AppendInKernel(appender), kTruncatedSize);
 }
 
-// As with RWF_APPEND, the descriptor lacks O_APPEND, so only the page read starts the shrink.
+// The writable descriptors are opened after the truncation and, as with RWF_APPEND, lack O_APPEND,
+// so only the page read starts the shrink.
 TEST_P(KernelShrinkTest, AppendDuringAShrinkInvalidatesTheLastPage) {
-  const Descriptor writer = OpenInKernel(O_WRONLY);
-  const Descriptor reader = OpenInKernel(O_RDWR);
+  const Descriptor mapper = OpenInKernel(O_RDONLY);
   for (int round = 0; round < 20; ++round) {
     ASSERT_OK(Run(Truncate(second_, kInitialSize)));
-    ASSERT_OK(Run(kernel_->FaultPage(reader, 0)));
+    ASSERT_OK(Run(kernel_->FaultPage(mapper, 0)));
     ASSERT_OK(Run(Truncate(second_, kTruncatedSize)));
+    const Descriptor writer = OpenInKernel(O_WRONLY);
+    const Descriptor reader = OpenInKernel(O_RDWR);
     const uint64_t version = reader.file->attribute_version;
     world_.Start(process_, kernel_->FaultPage(reader, 0));
     ASSERT_TRUE(world_.RunUntil([&] { return reader.file->attribute_version != version; }, 5s));
@@ -149,6 +151,8 @@ TEST_P(KernelShrinkTest, AppendDuringAShrinkInvalidatesTheLastPage) {
     }
     ASSERT_OK(**append);
     ASSERT_EQ(Run(kernel_->FaultPage(reader, 0)).value()->bytes[kTruncatedSize], data_[0]);
+    ASSERT_OK(Run(kernel_->Close(writer)));
+    ASSERT_OK(Run(kernel_->Close(reader)));
     world_.RunFor(1s);
   }
 }

@@ -1,26 +1,39 @@
 // Writes that overlap another write's push of the size.
-#include <gtest/gtest-spi.h>
-
 #include "support/key_fixture.h"
 
 namespace diskbound {
 namespace {
 
-using SizePushRaceTest = KeyFixture;
+// `first_` has the file open, and serves each push slowly.
+class SizePushRaceTest : public KeyFixture {
+ protected:
+  void ExpectWriteWaitsForGrowthBy(Filesystem& extender) {
+    constexpr uint64_t kSize = 100;
+    const Bytes data = {'x'};
+    OpenFile(first_, O_RDONLY);
+    const FileHandle handle = OpenFile(second_, O_WRONLY);
+    const FileHandle extender_handle = OpenFile(extender, O_WRONLY);
+    first_hooks_.size_delay = kHeartbeatInterval;
+    const auto growth =
+        world_.Start(process_, extender.Write(root_, extender_handle, kSize - 1, data));
+    ASSERT_TRUE(world_.RunUntil([&] { return ReadStoredInode().size == kSize; }, kLeasePeriod));
+    ASSERT_OK(Run(second_.Write(root_, handle, kSize / 2, data)));
+    EXPECT_GT(first_hooks_.sizes[file_], kSize / 2);
+    ASSERT_TRUE(world_.RunUntil([&] { return growth->has_value(); }, kLeasePeriod));
+    EXPECT_EQ(first_hooks_.sizes[file_], kSize);
+  }
 
-// An expected failure: only a write that grows the file waits for the push.
-TEST_P(SizePushRaceTest, OpenBugWriteWithinUnpushedGrowthReturnsBeforeThePush) {
-  constexpr uint64_t kSize = 100;
-  const Bytes data = {'x'};
-  OpenFile(first_, O_RDONLY);
-  const FileHandle handle = OpenFile(second_, O_WRONLY);
-  first_hooks_.size_delay = kHeartbeatInterval;
-  const auto growth = world_.Start(process_, second_.Write(root_, handle, kSize - 1, data));
-  ASSERT_TRUE(world_.RunUntil([&] { return ReadStoredInode().size == kSize; }, kLeasePeriod));
-  ASSERT_OK(Run(second_.Write(root_, handle, kSize / 2, data)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(first_hooks_.sizes[file_], kSize / 2), "first_hooks_.sizes");
-  ASSERT_TRUE(world_.RunUntil([&] { return growth->has_value(); }, kLeasePeriod));
-  EXPECT_EQ(first_hooks_.sizes[file_], kSize);
+  SimulatedDevice third_device_{lun_, process_, "third"};
+  Filesystem third_{process_, third_device_, process_, "third"};
+};
+
+TEST_P(SizePushRaceTest, WriteWaitsForThePushOfItsNodesGrowth) {
+  ExpectWriteWaitsForGrowthBy(second_);
+}
+
+TEST_P(SizePushRaceTest, WriteWaitsForThePushOfAPeersGrowth) {
+  ASSERT_OK(Run(third_.Mount()));
+  ExpectWriteWaitsForGrowthBy(third_);
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, SizePushRaceTest, testing::Values(false), GetFencingModeName);

@@ -1,4 +1,6 @@
 // Changes of the size beside a stalled peer, on a node with an I/O timeout.
+#include <gtest/gtest-spi.h>
+
 #include "support/key_fixture.h"
 
 namespace diskbound {
@@ -62,7 +64,16 @@ TEST_P(SizePushTimeoutTest, AllocationOutwaitsThreeSlowRecalls) {
   EXPECT_EQ(hooks_.sizes[file_], 100);
 }
 
-// The wait exceeds the promised bound, which the README lists as a known issue.
+// An expected failure: after the commit, only an eviction of the peer could end the wait.
+TEST_P(SizePushTimeoutTest, OpenBugStallAfterTheCommitExceedsTheLeasePeriod) {
+  process_.Spawn(StallPeer(1));
+  const auto append = world_.Start(process_, Append(second_, handle_, "er"));
+  const bool has_returned =
+      world_.RunUntil([&] { return append->has_value(); }, kLeasePeriod * 11 / 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_returned), "has_returned");
+}
+
+// These two require no duration: an error would deny the effect, and a success promises the size.
 TEST_P(SizePushTimeoutTest, StallAfterTheCommitFailsNoWrite) {
   process_.Spawn(StallPeerTemporarily(1));
   ASSERT_OK(Run(Append(second_, handle_, "er")));

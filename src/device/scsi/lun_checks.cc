@@ -237,7 +237,8 @@ Task<Result<bool>> IsExcludedByReservation(PathSet& paths) {
 
 // Sends a COMPARE AND WRITE that must miscompare, since a target can advertise the command and lack
 // it.
-Task<Result<ProbeCheck>> CheckCompareAndWrite(PathSet& paths, LunProperties& properties) {
+Task<Result<ProbeCheck>> CheckCompareAndWriteAt(PathSet& paths, const LunProperties& properties,
+                                                SectorNumber sector) {
   const std::string name = "compare-and-write support";
   if (!properties.durability) {
     co_return ProbeCheck{name, Severity::kUnverified, "the durability check must pass first"};
@@ -252,19 +253,21 @@ Task<Result<ProbeCheck>> CheckCompareAndWrite(PathSet& paths, LunProperties& pro
   }
 
   Sector contents{};
-  CO_ASSIGN_OR_RETURN(const Buffer data,
-                      co_await paths.Query("READ(16)", EncodeCommand({.destination = contents},
-                                                                     /*force_unit_access=*/false)));
+  const Request read = EncodeCommand({.sector = sector, .destination = contents},
+                                     /*force_unit_access=*/false);
+  CO_ASSIGN_OR_RETURN(const Buffer data, co_await paths.Query("READ(16)", read));
   if (data.size() != kSectorSize) {
     co_return MakeError(EIO, "READ(16) returned {} of {} bytes", data.size(), kSectorSize);
   }
   // A target that wrongly skips the comparison writes back what the sector holds.
   Sector expected{};
   std::ranges::generate(expected, [&] { return paths.GetRuntime().GenerateRandom(256); });
-  const Reply reply = co_await paths.Send(
-      EncodeCommand({.kind = Command::Kind::kCompareAndWrite, .source = data, .expected = expected},
-                    has_fua),
-      Priority::kMetadata);
+  const Reply reply = co_await paths.Send(EncodeCommand({.kind = Command::Kind::kCompareAndWrite,
+                                                         .sector = sector,
+                                                         .source = data,
+                                                         .expected = expected},
+                                                        has_fua),
+                                          Priority::kMetadata);
 
   if (reply.outcome == Outcome::kMiscompare) {
     co_return ProbeCheck{name, Severity::kPassed, "the LUN executes COMPARE AND WRITE"};
@@ -283,6 +286,16 @@ Task<Result<ProbeCheck>> CheckCompareAndWrite(PathSet& paths, LunProperties& pro
                                      has_fua ? " with FUA" : "", reply.description)};
   }
   co_return MakeCommandError("COMPARE AND WRITE", reply);
+}
+
+// Tries the sectors of the superblock and of its copy, since a volume works without either.
+Task<Result<ProbeCheck>> CheckCompareAndWrite(PathSet& paths, LunProperties& properties) {
+  constexpr SectorNumber kFallbackSector(128);
+  Result<ProbeCheck> check = co_await CheckCompareAndWriteAt(paths, properties, SectorNumber(0));
+  if (HasErrorCode(check, EIO)) {
+    check = co_await CheckCompareAndWriteAt(paths, properties, kFallbackSector);
+  }
+  co_return check;
 }
 
 }  // namespace

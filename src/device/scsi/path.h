@@ -48,8 +48,9 @@ class Path {
   // `copies` ends the wait like the timeout.
   Task<Reply> Send(Request request, Priority priority, Duration timeout,
                    std::shared_ptr<CommandCopies> copies = nullptr);
-  // Send for a plain write, which would succeed on any LUN. Linux's ALUA handler consumes the unit
-  // attention of a remapping, so a check follows, which takes up to twice `check_timeout`.
+  // Send for a plain write, which would succeed on any LUN, or a compare-and-write, which would on
+  // a copy of the volume. Linux's ALUA handler consumes the unit attention of a remapping, so a
+  // check follows, which takes up to twice `check_timeout`.
   Task<Reply> SendAndCheckIdentity(Request request, Priority priority, Duration timeout,
                                    Duration check_timeout);
   // Sends a control command, and again for as long as the outcome is kRetry.

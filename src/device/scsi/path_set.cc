@@ -137,7 +137,7 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
     const Duration timeout =
         can_fail_over ? std::min(remaining_time, GetPathTimeout()) : remaining_time;
     const uint64_t path_key = path.confirmed_key;
-    if (IsPlainWrite(request)) {
+    if (!is_repeatable) {
       reply = co_await path.SendAndCheckIdentity(request, priority, timeout, command_timeout_);
     } else {
       reply = co_await path.Send(request, priority, timeout, copies);

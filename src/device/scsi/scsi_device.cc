@@ -56,16 +56,16 @@ Task<IoStatus> ScsiDevice::ExecuteTransfer(Command command) {
   if (!is_read && options_.is_read_only) {
     co_return IoStatus::kFailed;
   }
-  if (!report_.properties.durability) {
-    if (!is_read) {
-      co_return IoStatus::kReservationConflict;
-    }
-    has_read_without_policy_ = true;
+  const std::optional<DurabilityPolicy> policy = report_.properties.durability;
+  if (!policy && !is_read) {
+    co_return IoStatus::kReservationConflict;
   }
-  const DurabilityPolicy policy = report_.properties.durability.value_or(DurabilityPolicy());
-  Request request =
-      EncodeCommand(command, is_read ? policy.reads_with_fua : policy.writes_with_fua);
-  const Reply reply = co_await paths_.Send(std::move(request), command.priority);
+  // While a reservation hides the cache's settings, a read uses FUA unless the LUN rejects that.
+  const bool uses_fua = !policy || (is_read ? policy->reads_with_fua : policy->writes_with_fua);
+  Reply reply = co_await paths_.Send(EncodeCommand(command, uses_fua), command.priority);
+  if (!policy && reply.sense_key == SenseKey::kIllegalRequest) {
+    reply = co_await paths_.Send(EncodeCommand(command, false), command.priority);
+  }
   switch (reply.outcome) {
     case Outcome::kGood:
       // A target can transfer part of a READ or WRITE and still report GOOD.
@@ -146,16 +146,6 @@ Task<Status> ScsiDevice::Register(uint64_t key) {
   if (IsUnverified()) {
     co_return MakeError(EROFS, "{}", FindUnverifiedCheck(report_)->detail);
   }
-  co_return co_await SynchronizeEarlierReads();
-}
-
-Task<Status> ScsiDevice::SynchronizeEarlierReads() {
-  const DurabilityPolicy policy = report_.properties.durability.value_or(DurabilityPolicy());
-  if (!policy.reads_with_fua || !has_read_without_policy_) {
-    co_return {};
-  }
-  CO_RETURN_IF_ERROR(co_await paths_.Query("SYNCHRONIZE CACHE", EncodeSynchronizeCache()));
-  has_read_without_policy_ = false;
   co_return {};
 }
 

@@ -63,8 +63,6 @@ class ScsiDevice final : public BlockDevice {
   IoStatus ReportRejection(const Command& command, const Reply& reply);
   // Returns the outcome of a COMPARE AND WRITE whose last copy miscompared.
   Task<IoStatus> VerifyMiscompare(Command command);
-  // Makes durable what this host read while it was not registered.
-  Task<Status> SynchronizeEarlierReads();
   Task<> MonitorPaths();
   Task<> MonitorReservation();
 
@@ -73,7 +71,6 @@ class ScsiDevice final : public BlockDevice {
   Reservations reservations_;
   LunReport report_;
   bool has_registered_ = false;
-  bool has_read_without_policy_ = false;
   Instant next_full_pool_log_time_{};
 };
 

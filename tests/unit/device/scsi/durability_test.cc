@@ -65,30 +65,18 @@ TEST_F(ScsiDurabilityTest, RegistrationRefusesAVolatileCacheThatAReservationHid)
   EXPECT_EQ(GetValue(SectorNumber(1)), 0);
 }
 
-TEST_F(ScsiDurabilityTest, ReadsOfAnUnregisteredHostBecomeDurableWhenItRegisters) {
+TEST_F(ScsiDurabilityTest, ReadsOfAnUnregisteredHostAreDurable) {
   target.restricts_mode_sense = true;
   WriteToCache(Open(1, 1).host.paths[0], SectorNumber(1), 1);
-  Initiator& node = Open(1);
-  EXPECT_EQ(node.ReadValue(SectorNumber(1)), 1);
-  EXPECT_THAT(node.Register(2), Succeeds());
+  EXPECT_EQ(Open(1).ReadValue(SectorNumber(1)), 1);
   EXPECT_EQ(GetValueAfterPowerLoss(SectorNumber(1)), 1);
 }
 
-TEST_F(ScsiDurabilityTest, RegistrationFailsUntilSynchronizeCacheSucceeds) {
+TEST_F(ScsiDurabilityTest, UnregisteredHostReadsALunThatRejectsFua) {
   target.restricts_mode_sense = true;
-  WriteToCache(Open(1, 1).host.paths[0], SectorNumber(1), 1);
-  Initiator& node = Open(1);
-  EXPECT_EQ(node.ReadValue(SectorNumber(1)), 1);
-  for (const Response& response :
-       {MakeSense(0x3, 0x0C, 0), Response{.status = 0x18}, MakeTransportError()}) {
-    node.host.paths[0].intercept = [response](const Request& request) {
-      return request.cdb[0] == kSynchronizeCacheOpcode ? std::optional(response) : std::nullopt;
-    };
-    EXPECT_FALSE(node.Register(2));
-  }
-  node.host.paths[0].intercept = nullptr;
-  EXPECT_THAT(node.Register(2), Succeeds());
-  EXPECT_EQ(GetValueAfterPowerLoss(SectorNumber(1)), 1);
+  target.has_fua = target.has_write_cache = false;
+  ASSERT_EQ(Open(1, 1).Write(SectorNumber(1), 1), IoStatus::kOk);
+  EXPECT_EQ(Open(1).ReadValue(SectorNumber(1)), 1);
 }
 
 TEST_F(ScsiDurabilityTest, WritesStopWhileTheCacheOfALunWithoutFuaIsEnabled) {

@@ -196,6 +196,47 @@ TEST_F(ScsiFilesystemTest, LocksOutlastAnInterruptedPreemptionUntilOneLunReset) 
   EXPECT_EQ(target.reset_count, 1);
 }
 
+TEST_F(ScsiFilesystemTest, SecondRecovererLeavesASlotThatTheFirstHasFreed) {
+  ScsiNode& victim = MountNode();
+  ScsiNode& peer = MountNode();
+  MountNode();
+  ASSERT_THAT(victim.initiator.Run(victim.PublishFile("tile")), Succeeds());
+  victim.initiator.process.Pause();
+  // The target removes the key at once, and answers the first PREEMPT AND ABORT after 10 s.
+  MockPath* preempting_path = nullptr;
+  for (ScsiNode& node : nodes) {
+    for (MockPath& path : node.initiator.host.paths) {
+      path.should_hold = [&](const Request& request) {
+        const bool is_first =
+            preempting_path == nullptr && IsReserveOut(request, ReserveOutAction::kPreemptAndAbort);
+        preempting_path = is_first ? &path : preempting_path;
+        return is_first;
+      };
+    }
+  }
+  ASSERT_TRUE(world.RunUntil(
+      [&] { return preempting_path != nullptr && !preempting_path->held_commands.empty(); }, 60s));
+  auto held_commands = std::exchange(preempting_path->held_commands, {});
+  Response response = target.Execute(*preempting_path, held_commands.front().request);
+  world.RunFor(10s);
+  held_commands.front().callback(std::move(response));
+  world.RunFor(60s);
+  EXPECT_THAT(peer.initiator.Run(peer.VerifyFile("tile")), Succeeds());
+  EXPECT_EQ(target.reset_count, 0);
+}
+
+TEST_F(ScsiFilesystemTest, MountsDespiteAMediumErrorInSectorZero) {
+  MountNode();
+  MockHost& host = target.AddHost(1);
+  host.paths[0].intercept = [](const Request& request) {
+    const bool is_refused = (request.cdb[0] == kReadOpcode || IsCompareAndWrite(request)) &&
+                            IsZero(std::span(request.cdb).subspan(2, 8));
+    return is_refused ? std::optional(MakeSense(0x3, 0x11, 0)) : std::nullopt;
+  };
+  ScsiNode& node = nodes.emplace_back(Open(host), "second");
+  EXPECT_THAT(node.initiator.Run(node.filesystem.Mount()), Succeeds());
+}
+
 TEST_F(ScsiFilesystemTest, UnmountWithoutADrainResetsNoLun) {
   ScsiNode& node = MountNode();
   MockPath& path = node.initiator.host.paths[0];

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/device/scsi/scsi_fixture.h"
 
 namespace diskbound::scsi {
@@ -378,6 +380,26 @@ TEST_F(ScsiDeviceTest, DoesNotAcknowledgeWriteToALunThatWasRemappedWithoutUnitAt
   EXPECT_EQ(node.Write(SectorNumber(1), 7), IoStatus::kUnknown);
   EXPECT_EQ(node.Write(SectorNumber(2), 7), IoStatus::kUnknown);
   EXPECT_EQ(node.host.paths[0].CountRequests(kWriteOpcode), 1);
+}
+
+TEST_F(ScsiDeviceTest, DoesNotAcknowledgeCompareAndWriteToARemappedCopyOfTheLun) {
+  Initiator& node = Open(1, 1);
+  node.host.paths[0].lun_identifier = 2;
+  const Sector expected{};
+  const Sector desired = MakeSector(7);
+  EXPECT_EQ(node.Run(node.device.CompareAndWrite(SectorNumber(1), expected, desired)),
+            IoStatus::kUnknown);
+}
+
+// Bug 704.
+TEST_F(ScsiDeviceTest, OpenBugFirstCommandsReachALunThatWasRemappedWithoutUnitAttention) {
+  Initiator& node = Open(1, 1);
+  node.host.paths[0].lun_identifier = 2;
+  const bool has_read = node.ReadValue(SectorNumber(1)).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_read), "has_read");
+  ASSERT_NE(node.Write(SectorNumber(1), 7), IoStatus::kOk);
+  const bool has_written = GetValue(SectorNumber(1)) == 7;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_written), "has_written");
 }
 
 TEST_F(ScsiDeviceTest, InKernelLioBackstoreFailsItsCheckAndOpensOnlyOnRequest) {

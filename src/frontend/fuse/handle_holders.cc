@@ -101,24 +101,6 @@ void HandleHolders::RecordRangeLock(InodeId file, FileHandle handle, bool may_ha
   users_.at({file, handle}).may_have_range_lock = may_have_range_lock;
 }
 
-void HandleHolders::RecordPageRead(InodeId file, pid_t thread_id) {
-  constexpr size_t kMaxReaderCount = 16;
-  std::set<pid_t>& readers = page_readers_[file];
-  readers.insert(readers.size() < kMaxReaderCount ? thread_id : 0);
-}
-
-std::set<pid_t> HandleHolders::ListPossibleMappers(InodeId file) const {
-  if (!page_readers_.contains(file)) {
-    return {};
-  }
-  std::set<pid_t> thread_ids = page_readers_.at(file);
-  for (auto entry = users_.lower_bound({file, 0});
-       entry != users_.end() && entry->first.first == file; ++entry) {
-    thread_ids.insert(entry->second.opener);
-  }
-  return thread_ids;
-}
-
 bool HandleHolders::IsKnownUser(InodeId file, FileHandle handle, pid_t thread_id) const {
   const HandleUsers& users = users_.at({file, handle});
   return thread_id == users.opener ||
@@ -137,10 +119,6 @@ Task<> HandleHolders::RecordCloseAfterFailure(InodeId file, FileHandle handle, p
 
 void HandleHolders::RecordRelease(InodeId file, FileHandle handle) {
   users_.erase({file, handle});
-  if (const auto entry = users_.lower_bound({file, 0});
-      entry == users_.end() || entry->first.first != file) {
-    page_readers_.erase(file);
-  }
   mappable_handles_.erase({file, handle});
   registry_->RemoveEntry(handle);
 }

@@ -35,10 +35,6 @@ class HandleHolders {
   // Follows each change of the locks of `handle`. After an error, it must not gain a lock.
   Status UpdateRegistry(InodeId file, FileHandle handle);
   Task<> RecordCloseAfterFailure(InodeId file, FileHandle handle, pid_t thread_id);
-  void RecordPageRead(InodeId file, pid_t thread_id);
-  // Returns the threads that have opened `file` or caused a page read, or none if there was no such
-  // read. The id 0 stands for unknown threads.
-  [[nodiscard]] std::set<pid_t> ListPossibleMappers(InodeId file) const;
   void RecordClose(InodeId file, FileHandle handle, pid_t thread_id);
   void RecordRelease(InodeId file, FileHandle handle);
 
@@ -82,7 +78,6 @@ class HandleHolders {
   std::unique_ptr<LockRegistry> registry_;
   std::vector<PreviousMount> previous_mounts_;
   absl::btree_map<HandleKey, HandleUsers> users_;
-  absl::btree_map<InodeId, std::set<pid_t>> page_readers_;
   std::map<HandleKey, MappableHandle> mappable_handles_;
   Semaphore mapper_inspection_mutex_{runtime_, 1};
   // Not the mount's pool, whose threads an inspection would occupy without a timeout.

@@ -73,7 +73,7 @@ struct LostLockInspection {
 };
 
 // Returns those of `inode_numbers` on `device` that the process may have mapped shared, or has open
-// with O_RDWR. Blocks as ListMappedFiles does.
+// with O_RDWR. Blocks as ListSharedMappings does.
 std::set<uint64_t> FindMappableFiles(pid_t process_id, const std::optional<std::string>& device,
                                      const std::set<uint64_t>& inode_numbers);
 

@@ -168,16 +168,15 @@ Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id,
   return descriptors;
 }
 
-Result<std::set<uint64_t>> ListMappedFiles(pid_t process_id,
-                                           const std::optional<std::string>& device,
-                                           MappingFilter filter) {
+Result<std::set<uint64_t>> ListSharedMappings(pid_t process_id,
+                                              const std::optional<std::string>& device) {
   ASSIGN_OR_RETURN(const std::string text, ReadTextFile(fmt::format("/proc/{}/maps", process_id)));
   std::set<uint64_t> inode_numbers;
   for (const auto line : absl::StrSplit(text, '\n')) {
     // The address range, permissions, offset, major and minor device number, inode number and path.
     const std::vector<std::string> fields =
         absl::StrSplit(line, absl::MaxSplits(absl::ByAnyChar(" :"), 6));
-    if (fields.size() > 5 && (filter == MappingFilter::kAll || fields[1].ends_with('s')) &&
+    if (fields.size() > 5 && fields[1].ends_with('s') &&
         (!device || *device == fmt::format("{}:{}", ParseLeadingNumber(fields[3], 16),
                                            ParseLeadingNumber(fields[4], 16)))) {
       inode_numbers.insert(ParseLeadingNumber(fields[5]));

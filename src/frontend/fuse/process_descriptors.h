@@ -54,12 +54,10 @@ Result<std::optional<ProcessDescriptor>> ReadDescriptor(pid_t process_id, int nu
                                                         const std::optional<std::string>& device,
                                                         const std::set<uint64_t>& inode_numbers);
 
-enum class MappingFilter : uint8_t { kShared, kAll };
-// Returns the inode numbers of the process's mappings on `device`, or on all devices without it.
-// Blocks while the process changes its mappings, which may itself wait for a request.
-Result<std::set<uint64_t>> ListMappedFiles(pid_t process_id,
-                                           const std::optional<std::string>& device,
-                                           MappingFilter filter);
+// Returns the inode numbers of the process's shared mappings on `device`, or on all devices without
+// it. Blocks while the process changes its mappings, which may itself wait for a request.
+Result<std::set<uint64_t>> ListSharedMappings(pid_t process_id,
+                                              const std::optional<std::string>& device);
 
 // Whether both are known to refer to one open file description. Blocks while either process is in
 // execve(2), which may itself wait for a FLUSH request.

@@ -65,6 +65,7 @@ Task<Result<ReadResult>> KernelCache::ReadPages(FileHandle handle, uint64_t offs
   }
   RangeRequest read{.range = file->AlignToPages({offset, offset + size})};
   file->has_pages = true;
+  filesystem_.RecordMapping(handle);
   file->page_reads.push_back(read);
   ++page_read_count_;
   const absl::Cleanup end_read = [this] { --page_read_count_; };

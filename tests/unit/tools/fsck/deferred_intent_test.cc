@@ -32,6 +32,19 @@ class DeferredIntentToolTest : public testing::Test, public SampleVolume {
     Edit<LeafBucket>(column.GetAddress(kRootBucketIndex),
                      [&](LeafBucket& leaf) { leaf.entries.at(0).intent = intent; });
   }
+  // Places the intent by which a rename advances the tile's change time.
+  void BeginRename() {
+    const auto inode = ReadResolvedRecord<Inode>(tile.GetAddress());
+    Put(tile.GetAddress(), inode);
+    PutIntent(tile.GetAddress(), {live, kRenameSequence + 3}, EncodeBody(inode));
+  }
+  // As release 0.2.0 does, whose rename places no such intent.
+  void PostdateChangeTime() {
+    auto inode = ReadResolvedRecord<Inode>(tile.GetAddress());
+    inode.change_time = inode.modification_time + 250'000'000;
+    device.sectors[body_sector] = EncodeDeferredBody(EncodeBody(inode), superblock.volume_key,
+                                                     tile.GetAddress(), {live, kSyncSequence});
+  }
   void SetJournal(const Journal& journal) { Put(superblock.GetJournalAddress(live), journal); }
   // Repairs the volume after the loss of the live node's journal, and returns the column's entries.
   std::map<std::string, InodeId> RepairLostJournal(const Journal& backup) {
@@ -116,12 +129,14 @@ TEST_F(DeferredIntentToolTest, LostJournalDoesNotPublishAnUnsyncedFileOverAnothe
 }
 
 TEST_F(DeferredIntentToolTest, LostJournalReplacesNoFileWhoseUnlinkHasNotBegun) {
+  BeginRename();
   const InodeId published = AddFile(column, "tile.png");
   EXPECT_EQ(RepairLostJournal({.last_sequence = 3, .uncommitted_offsets = {1}}),
             (std::map<std::string, InodeId>{{"tile.png", published}, {"tile.png.tmp", tile}}));
 }
 
 TEST_F(DeferredIntentToolTest, LostJournalKeepsTheReplacementOfAFileWithAnotherLink) {
+  BeginRename();
   AddEntry(column, {"tile.png", file, DT_REG});
   const Inode unlinked = GetInode(file);
   EditInode(file, [](Inode& inode) { ++inode.link_count; });
@@ -131,6 +146,7 @@ TEST_F(DeferredIntentToolTest, LostJournalKeepsTheReplacementOfAFileWithAnotherL
 }
 
 TEST_F(DeferredIntentToolTest, LostJournalKeepsASyncedFileBelowTheOrdinaryAbortHorizon) {
+  PostdateChangeTime();
   EXPECT_EQ(
       RepairLostJournal({.last_sequence = 3, .abort_horizon = 4, .uncommitted_offsets = {2, 1}}),
       (std::map<std::string, InodeId>{{"tile.png", tile}}));
@@ -138,6 +154,7 @@ TEST_F(DeferredIntentToolTest, LostJournalKeepsASyncedFileBelowTheOrdinaryAbortH
 }
 
 TEST_F(DeferredIntentToolTest, LostJournalDoesNotCommitARenameThatAPeerHasAborted) {
+  BeginRename();
   EXPECT_EQ(RepairLostJournal({.last_sequence = 3,
                                .uncommitted_offsets = {1},
                                .deferred_abort_horizon = kRenameSequence}),

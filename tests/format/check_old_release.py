@@ -11,6 +11,7 @@ import gzip
 import json
 import os
 import pathlib
+import re
 import signal
 import subprocess
 import sys
@@ -18,6 +19,7 @@ import tempfile
 import time
 
 IMAGE_SIZE = 20 << 20
+OLD_NODE_ERROR_PATTERN = "Resource temporarily unavailable"
 TILES = {f"tile-{index}": f"tile-{index};".encode() * 100 * index for index in range(24)}
 # A separate process holds the descriptors, because closing one on a paused node blocks.
 CLIENT_PROGRAM = """
@@ -77,6 +79,18 @@ class Volume(contextlib.ExitStack):
         return json.loads(
             subprocess.check_output([binary, command, self.device, "--json", *map(str, arguments)])
         )
+
+    def expect_refusal(self, binary, arguments, exit_code, pattern):
+        """Returns the standard error of the tool, which must match `pattern`."""
+        command = [binary, *arguments, self.device]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        assert result.returncode == exit_code and re.search(pattern, result.stderr), result
+        return result.stderr
+
+    def expect_fencing_refusal(self, arguments, node_names):
+        pattern = "may only be paused and cannot be fenced.*--hosts-were-reset"
+        message = self.expect_refusal(self.new_binary, arguments, 1, pattern)
+        assert node_names <= set(re.findall(r'"(\w+)" in slot', message)), message
 
     def add_fault(self, *arguments):
         return self.run_tool(self.old_binary, "fault", *arguments)
@@ -148,21 +162,23 @@ def crash_cluster(volume):
 
 def resume_mounted_node(volume):
     paused, client = crash_cluster(volume)
-    command = [volume.new_binary, "upgrade", volume.device]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
-    assert result.returncode == (0 if "--reservations" in volume.server.args else 1), result
+    if "--reservations" in volume.server.args:
+        volume.run_tool(volume.new_binary, "upgrade")
+    else:
+        volume.expect_fencing_refusal(["upgrade"], {"quarantined", "killed", "paused"})
     # Even after a false confirmation, the node must commit nothing.
     volume.run_tool(volume.new_binary, "upgrade", "--hosts-were-reset")
     paused.send_signal(signal.SIGCONT)
     print(file=client.stdin)
     assert client.wait(60) != 0, "fsync succeeded on the old node"
-    for command in (
-        ["rm", paused.path / "tile-2"],
-        ["mkdir", paused.path / "new"],
-        [volume.old_binary, "fsck", volume.device, "--repair"],
-        [volume.old_binary, "mkfs", volume.device, "--force", "--hosts-were-reset"],
+    for command in (["rm", paused.path / "tile-2"], ["mkdir", paused.path / "new"]):
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        assert result.returncode == 1 and re.search(OLD_NODE_ERROR_PATTERN, result.stderr), result
+    for arguments, exit_code in (
+        (["fsck", "--repair"], 8),
+        (["mkfs", "--force", "--hosts-were-reset"], 1),
     ):
-        assert subprocess.run(command, capture_output=True, check=False).returncode != 0, command
+        volume.expect_refusal(volume.old_binary, arguments, exit_code, "format version")
     volume.check_files(TILES)
 
 

@@ -1,8 +1,11 @@
 // Upgrades the full, crashed volumes that check_old_release.py made with released executables.
+#include <gtest/gtest-spi.h>
+
 #include "format/key_records.h"
 #include "format/root_mirror.h"
 #include "format/sector_faults.h"
 #include "format/slot_area.h"
+#include "format/space_records.h"
 #include "format/test_volume.h"
 #include "tools/eviction/eviction.h"
 
@@ -514,6 +517,60 @@ TEST_P(NextUpgradeTest, FencesAPausedNodeOrChangesNothing) {
   successor->Run(successor->filesystem.Mount());
   volume.world.RunFor(2 * volume.GetSuperblock().lease_period);
   EXPECT_EQ(volume.RunCheck().quarantined_block_count, 0);
+}
+
+class FreedSlotTest : public NextUpgradeTest {};
+
+// Leaves slot 0 as releases up to 0.2.0 do after the takeover of an unfenced node without a pool.
+void FreeSlotWithoutFencing(TestVolume& volume) {
+  const Superblock superblock = volume.GetSuperblock();
+  volume.EditRecord<Slot>(Superblock::GetSlotAddress(SlotIndex(0)),
+                          [](Slot& slot) { slot.state = SlotState::kFree; });
+  volume.EditRecord<Journal>(superblock.GetJournalAddress(kFirstIncarnation),
+                             [](Journal& journal) { journal.is_closed = true; });
+}
+
+Status FormatAgain(TestVolume& volume, bool were_hosts_reset = false) {
+  FormatOptions options = {.slot_count = 4, .journal_capacity = 64};
+  options.force = true;
+  options.were_hosts_reset = were_hosts_reset;
+  return volume.RunTool([&](auto&... tool) { return FormatVolume(tool..., options); });
+}
+
+TEST_F(FreedSlotTest, ToolsRefuseAnOwnerThatAnEarlierReleaseHasNotFenced) {
+  TestVolume volume(/*has_reservations=*/false);
+  const auto node = volume.StartNode("node");
+  node->Run(node->filesystem.Mount());
+  node->process.Pause();
+  FreeSlotWithoutFencing(volume);
+  EXPECT_THAT(FormatAgain(volume), FailsWithText(EPERM, "\"node\" in slot 0"));
+  SetVersion(volume, kFormatVersion - 1);
+  EXPECT_THAT(volume.RunUpgrade(), FailsWithText(EPERM, "\"node\" in slot 0"));
+  EXPECT_THAT(FormatAgain(volume, /*were_hosts_reset=*/true), Succeeds());
+}
+
+TEST_F(FreedSlotTest, ReleasedPoolProvesTheUnmountOfAnEarlierRelease) {
+  TestVolume volume(/*has_reservations=*/false);
+  ASSERT_OK(volume.MountAndRead({{"file", "contents"}}));
+  volume.EditRecord<Slot>(Superblock::GetSlotAddress(SlotIndex(0)),
+                          [](Slot& slot) { slot.is_quiescent = false; });
+  EXPECT_THAT(FormatAgain(volume), Succeeds());
+}
+
+// Bugs 123 and 216.
+TEST_F(FreedSlotTest, OpenBugReuseOfTheSlotHidesAnUnfencedOwner) {
+  TestVolume volume(/*has_reservations=*/false);
+  const auto node = volume.StartNode("node");
+  node->Run(node->filesystem.Mount());
+  node->process.Pause();
+  FreeSlotWithoutFencing(volume);
+  ASSERT_OK(volume.MountAndRead());
+  TestVolume copy(volume.lun.GetStore(), {.has_reservations = false});
+  const bool has_formatted = FormatAgain(copy).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_formatted), "has_formatted");
+  SetVersion(volume, kFormatVersion - 1);
+  const bool has_upgraded = volume.RunUpgrade().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_upgraded), "has_upgraded");
 }
 
 TEST_P(NextUpgradeTest, PreemptionOutlastsAFailedRunAndAnUnreadableJournal) {

@@ -224,8 +224,10 @@ class SlotCheck {
     }
     if (slot_.state == SlotState::kFree) {
       report("the slot is free",
-             EditRecord<Slot>(kSlotStage, Superblock::GetSlotAddress(index_),
-                              [](Slot& slot) { slot.state = SlotState::kQuarantined; }));
+             EditRecord<Slot>(kSlotStage, Superblock::GetSlotAddress(index_), [](Slot& slot) {
+               slot.state = SlotState::kQuarantined;
+               slot.is_quiescent = false;
+             }));
     }
     // The mask and each run are separate owners, so that an overlap is a cross-link.
     const auto add_listings = [&](const PoolRecord& part, std::optional<BlockRun> run) {

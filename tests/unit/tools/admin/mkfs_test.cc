@@ -196,8 +196,10 @@ TEST(MkfsBesideLeavingNodeTest, FailsWithTheErrorThatTheCommandRetries) {
   builder.AddNodeSlot(SlotIndex(0), SlotState::kRecovering);
   const auto finish_leaving = [&]() -> Task<Status> {
     co_await builder.runtime.Sleep(kSmallFormat.lease_period / 2);
-    builder.Edit<Slot>(Superblock::GetSlotAddress(SlotIndex(0)),
-                       [](Slot& slot) { slot.state = SlotState::kFree; });
+    builder.Edit<Slot>(Superblock::GetSlotAddress(SlotIndex(0)), [](Slot& slot) {
+      slot.state = SlotState::kFree;
+      slot.is_quiescent = true;
+    });
     co_return Status();
   };
   FormatOptions options = kSmallFormat;

@@ -26,7 +26,7 @@ def check_zeroed_directory_gives_eio(cluster):
 
 
 @register_case()
-def check_reused_block_of_removed_directory_gives_enoent(cluster):
+def check_reused_block_of_removed_directory_gives_estale(cluster):
     lun = LunFile(cluster)
     writer, reader = cluster.mount_node("writer"), cluster.mount_node("reader")
     os.mkdir(f"{writer}/tiles")
@@ -34,7 +34,7 @@ def check_reused_block_of_removed_directory_gives_enoent(cluster):
     stream = os.scandir(f"{reader}/tiles")
     os.rmdir(f"{writer}/tiles")
     lun.zero_sectors(sector, SECTORS_PER_BLOCK)
-    expect_equal(get_outcome(list, stream), [], "the listing")
+    expect_equal(get_outcome(list, stream), "ESTALE", "the listing")
 
 
 @register_case()
@@ -63,8 +63,8 @@ def check_rmdir_with_zeroed_bucket_gives_eio(cluster, variant):
     expect_equal(get_outcome(os.rmdir, path), "EIO", "rmdir")
 
 
-@register_case(is_open=True)
-def check_descriptor_of_renamed_directory_gives_eio(cluster):
+@register_case()
+def check_descriptor_of_renamed_directory_gives_an_error(cluster):
     lun = LunFile(cluster)
     writer, reader = cluster.mount_node("writer"), cluster.mount_node("reader")
     os.mkdir(f"{writer}/tiles")
@@ -72,4 +72,5 @@ def check_descriptor_of_renamed_directory_gives_eio(cluster):
     stream = os.scandir(f"{reader}/tiles")
     os.rename(f"{writer}/tiles", f"{writer}/renamed")
     lun.zero_sectors(get_inode_sector(f"{writer}/renamed"), SECTORS_PER_BLOCK)
-    expect_equal(get_outcome(list, stream), "EIO", "the listing")
+    expect_equal(get_outcome(list, stream), "ESTALE", "the listing")
+    expect_equal(get_outcome(os.listdir, f"{reader}/renamed"), "EIO", "the listing by path")

@@ -63,6 +63,9 @@ Task<Error> ClassifyMissingDirectory(Request& request, fuse_ino_t node_id, Error
     if (!id || sector != id->GetAddress().sector.GetValue()) {
       co_return error;
     }
+    // Without its entry, the directory has been removed, or renamed and damaged. ENOENT would be
+    // wrong in the second case, and readdir(3) takes it for the end of the directory.
+    error.code = ESTALE;
     if (node_id == FUSE_ROOT_ID) {
       break;
     }

@@ -9,7 +9,7 @@ namespace diskbound {
 Task<std::string> DescribeNodeId(Request& request, fuse_ino_t node_id);
 
 // For a request on `node_id` that has failed with ENOENT or ESTALE because Error::sector lacks a
-// record. Returns damage if the directory's entry still exists, and otherwise `error`.
+// record. If that is the directory's inode, returns damage or, if its entry is gone, ESTALE.
 Task<Error> ClassifyMissingDirectory(Request& request, fuse_ino_t node_id, Error error);
 
 // The kernel sends no UNLINK or RENAME for a name whose lookup fails. If root is in such a system

@@ -95,6 +95,17 @@ Task<Result<std::string>> IsolateEntry(Node& node, Session& session, const Crede
   co_return path;
 }
 
+// Like IsInodeDamaged, and also true if the inode's value depends on a journal that is readable but
+// invalid. Unlike a medium error, that lasts until an offline repair.
+Task<Result<bool>> IsFileDamaged(Node& node, Session& session, InodeId id) {
+  const Result<bool> is_damaged = co_await IsInodeDamaged(node, session, id);
+  if (!HasErrorKind(is_damaged, ErrorKind::kCorruption)) {
+    co_return is_damaged;
+  }
+  const Result<RecordVersionPointer> version = co_await node.reader.Read(id.GetAddress());
+  co_return HasErrorKind(version, ErrorKind::kCorruption) ? true : is_damaged;
+}
+
 }  // namespace
 
 Task<Result<EntryEditor::Position>> LocateExistingEntry(Node& node, EntryEditor& editor,
@@ -233,7 +244,7 @@ Task<Result<DirectoryEntry>> Filesystem::FindDamagedFile(const Credentials& call
     co_return MakeError(EISDIR);
   }
   CO_ASSIGN_OR_RETURN(const bool is_damaged,
-                      co_await RunCall<IsInodeDamaged>(*node_, CallType::kQuery, found.inode));
+                      co_await RunCall<IsFileDamaged>(*node_, CallType::kQuery, found.inode));
   if (!is_damaged) {
     co_return MakeError(EALREADY);
   }

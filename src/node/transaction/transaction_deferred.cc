@@ -68,9 +68,6 @@ bool Transaction::TakeDeferredIntents(JournalWriter::Ticket& ticket) {
       }
     }
   }
-  // A rename that replaces a file must notice if the sector of the new inode has failed.
-  const bool places_intent =
-      std::ranges::any_of(entries_, [](const auto& pair) { return bool{pair.second.changed}; });
   for (const Stamp stamp : deferred_intents_) {
     if (!intents.IsUsable(stamp)) {
       return false;
@@ -80,13 +77,6 @@ bool Transaction::TakeDeferredIntents(JournalWriter::Ticket& ticket) {
     ++taken_intent_count_;
     runner_.GetRuntime().ObserveDeferredCommit(
         {stamp.incarnation.GetValue(), stamp.sequence, ticket.sequence});
-    for (auto& [address, entry] : entries_) {
-      if (!places_intent && entry.original->guarding_intent == stamp &&
-          !intents.HasInodeChange(stamp)) {
-        CountBranch("deferred.inode_validation_skipped");
-        entry.is_cached = false;
-      }
-    }
   }
   return true;
 }

@@ -10,7 +10,7 @@ from harness import (
     register_case,
     write_file,
 )
-from lun_file import LunFile, get_inode_sector
+from lun_file import SLOT_TABLE_SECTOR, LunFile, get_inode_sector
 
 
 @register_case("root", "subdirectory")
@@ -41,3 +41,17 @@ def check_damaged_ownerless_orphan_is_no_pending_free(cluster):
         while isinstance(outcome := get_outcome(file.write, bytes(1 << 20)), int):
             pass
     expect_equal(outcome, "ENOSPC", "the last write")
+
+
+@register_case(is_open=True)
+def check_bad_sectors_of_an_unused_slot_fail_no_file(cluster):
+    key_list_record_type, key_row_count, slot_count, unused_slot = 23, 32, 4, 3
+    lun = LunFile(cluster)
+    key_table_sector = lun.find_first_record(key_list_record_type)
+    lun.zero_sectors(SLOT_TABLE_SECTOR + unused_slot)
+    # A file needs only one row, which is random.
+    for row in range(key_row_count):
+        lun.zero_sectors(key_table_sector + row * slot_count + unused_slot)
+    path = f"{cluster.mount_node('node')}/file"
+    outcomes = [get_outcome(write_file, path, b"synced", "ab") for _ in range(2)]
+    expect_equal(outcomes, ["ok", "ok"], "the appends")

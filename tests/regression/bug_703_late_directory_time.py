@@ -12,7 +12,7 @@ def count_held_commands(cluster):
     return len(cluster.get_json("fault")["held"])
 
 
-@register_case(is_open=True)
+@register_case()
 def check_time_is_stable_after_takeover(cluster):
     victim, peer = cluster.start_nodes("victim", "peer")
     os.mkdir(f"{peer}/tiles")

@@ -22,10 +22,13 @@ class LunFile:
         return os.pread(self.descriptor, SECTOR_SIZE, sector * SECTOR_SIZE)[header_size:]
 
     def find_first_journal(self):
+        return self.find_first_record(JOURNAL_RECORD_TYPE)
+
+    def find_first_record(self, record_type):
         return next(
             sector
             for sector in itertools.count(SLOT_TABLE_SECTOR)
-            if self.read_record_body(sector)[0] == JOURNAL_RECORD_TYPE
+            if self.read_record_body(sector)[0] == record_type
         )
 
     def list_key_sectors(self):

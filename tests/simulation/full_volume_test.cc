@@ -184,8 +184,7 @@ TEST_P(FullVolumeTest, LoweredCountOfAnOwnerlessQueueDoesNotProveNoSpace) {
   EXPECT_TRUE(is_count_lowered);
 }
 
-TEST_P(FullVolumeTest, OrphanThatIsFreedBeforeItsUnlinkReturnsDoesNotStayPending) {
-  // The update of the directory's times runs concurrently with the commit.
+TEST_P(FullVolumeTest, OrphanOfAnUnlinkThatWaitsForTheDirectoryTimesDoesNotStayPending) {
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
     plan.is_held = command.sector == root.GetAddress(kDirectoryStateIndex).sector;
   };
@@ -194,11 +193,12 @@ TEST_P(FullVolumeTest, OrphanThatIsFreedBeforeItsUnlinkReturnsDoesNotStayPending
       cluster.GetWorld().Start(*cluster.GetNode(1).process,
                                cluster.Execute(1, {.type = kUnlink, .entry = {root, "victim"}}));
   const VolumeView view(cluster.GetLun().GetStore(), cluster.GetSuperblock());
+  cluster.GetWorld().RunFor(5 * cluster.GetSuperblock().GetHeartbeatInterval());
+  ASSERT_FALSE(unlink->has_value());
+  ASSERT_TRUE(view.ReadRecord<Inode>(victim.GetAddress()));
+  cluster.Heal();
   ASSERT_OK(cluster.WaitUntil([&] { return !view.ReadRecord<Inode>(victim.GetAddress()); },
                               cluster.GetLeasePeriod(), "the reclamation"));
-  cluster.GetWorld().RunFor(cluster.GetSuperblock().GetHeartbeatInterval());
-  ASSERT_FALSE(unlink->has_value());
-  cluster.Heal();
   while (Append().error == 0) {
   }
   ExpectPromptNoSpace(Append());

@@ -23,6 +23,11 @@ void ContentsGuard::PrepareCommit(Session& session, Transaction& transaction,
       keys_.RecordEntryChange(record.directory);
     }
   });
+  if (edits_entries) {
+    transaction.SetLateIntentCheck([this, &session, &recalls](const RecordVersion& state) {
+      return CheckTimesNotCached(session, state, recalls);
+    });
+  }
   ChangesByDirectory changes;
   transaction.VisitRecords([&](const RecordChange& record) {
     if (record.changed && record.original->Is<Inode>()) {
@@ -106,14 +111,17 @@ void ContentsGuard::UpdateOwnKey(Session& session, Transaction& transaction, Ino
       });
 }
 
-Task<Status> ContentsGuard::PrepareTouch(Session& session, InodeId directory, CacheMark mark) {
-  keys_.DropTimes(directory);
-  if (mark == GetOwnMark(session)) {
+Task<Status> ContentsGuard::CheckTimesNotCached(Session& session, const RecordVersion& state,
+                                                PendingRecalls& recalls) {
+  if (state.cache_mark == CacheMark::kNone) {
     co_return Status();
   }
-  // The change commits even if its call is cancelled.
-  CallContext context;
-  co_return co_await RecallContents(session, directory).WithContext(context);
+  const InodeId directory = {GetContainingBlock(state.address.sector), state.address.allocation_id};
+  keys_.DropTimes(directory);
+  if (state.cache_mark == GetOwnMark(session)) {
+    co_return Status();
+  }
+  co_return co_await CheckNoContentsHolders(session, directory, recalls);
 }
 
 InodeId ContentsGuard::ChooseInitialMark(const Session& session, InodeId directory) const {

@@ -10,7 +10,6 @@ class ContentsGuard final : public ChangeGuard {
   explicit ContentsGuard(ContentsKeys& keys) : keys_(keys) {}
 
   void PrepareCommit(Session& session, Transaction& transaction, PendingRecalls& recalls) override;
-  Task<Status> PrepareTouch(Session& session, InodeId directory, CacheMark mark) override;
 
   // Returns Inode::parent for a file that gets its first name in `directory`. That mark saves the
   // first walk a write, but costs a read at the file's next change. So a node that changes its new
@@ -32,6 +31,9 @@ class ContentsGuard final : public ChangeGuard {
   // Makes this node's own key of `directory` follow `changes`, or drops it.
   void UpdateOwnKey(Session& session, Transaction& transaction, InodeId directory,
                     const MarkedChanges& changes);
+  // A commit check for a change of the times in `state`, a DirectoryState.
+  Task<Status> CheckTimesNotCached(Session& session, const RecordVersion& state,
+                                   PendingRecalls& recalls);
 
   ContentsKeys& keys_;
   // New files get no mark before this time.

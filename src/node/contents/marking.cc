@@ -160,7 +160,8 @@ Task<Result<DirectoryState>> MarkDirectoryState(Session& session, InodeId direct
       co_await session.GetRunner().ReadResolvedRecord(directory.GetAddress(kDirectoryStateIndex)));
   CO_ASSIGN_OR_RETURN(DirectoryState state, version->Decode<DirectoryState>());
   state.is_observed = true;
-  // Even a marked record is rewritten. That defeats a TouchDirectory whose recall missed this key.
+  // Even a marked record is rewritten. Release 0.2.0 recalls the holders before it writes the
+  // times, and may have missed this key.
   CO_RETURN_IF_ERROR(co_await WriteMark(session, *version, EncodeBody(state),
                                         CombineMarks(*version, GetOwnMark(session))));
   co_return state;

@@ -23,8 +23,6 @@ class ChangeGuard {
   // kUnavailable.
   virtual void PrepareCommit(Session& session, Transaction& transaction,
                              PendingRecalls& recalls) = 0;
-  // Precedes a change of the times of `directory` in an image of its state that has `mark`.
-  virtual Task<Status> PrepareTouch(Session& session, InodeId directory, CacheMark mark) = 0;
 };
 
 }  // namespace diskbound

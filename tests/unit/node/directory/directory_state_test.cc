@@ -50,7 +50,6 @@ TEST_F(DirectoryStateTest, LiveListerKeepsItsPause) {
 
 TEST_F(DirectoryStateTest, ChangeAdvancesObservedTimeDespiteTransientMediumError) {
   const int64_t observed_time = RunTask(1, GetFilesystem(1).GetAttributes(root))->modification_time;
-  // The first write is from the prefetched state, and its failure starts the retry loop.
   int write_count = 0;
   InterceptFirstNode(0s, [&](const LunCommand& command, CommandPlan& plan) {
     plan.is_refused = WritesRecord<DirectoryState>(command) && ++write_count <= 2;
@@ -60,32 +59,51 @@ TEST_F(DirectoryStateTest, ChangeAdvancesObservedTimeDespiteTransientMediumError
 }
 
 // The parameter is whether the LUN has reservations.
-class DirectoryPrefetchTest : public DirectoryStateTest, public testing::WithParamInterface<bool> {
+class DirectoryTimeTest : public DirectoryStateTest, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(
         StartNodes(2, /*uses_read_leases=*/false, /*has_reservations=*/GetParam()));
   }
+
+  // Delays a create's write of a `Body` record until after its node's takeover.
+  template <typename Body>
+  void ExpectNoEffectOfLateCommand() {
+    const auto get_time = [&] {
+      return RunTask(1, GetFilesystem(1).GetAttributes(root))->modification_time;
+    };
+    ASSERT_OK(MakeNode(0, {root, "first"}));
+    const int64_t observed_time = get_time();
+    cluster->RecordFault(60s, 0);
+    InterceptFirstNode(0s, [this](const LunCommand& command, CommandPlan& plan) {
+      plan.request_delay += WritesRecord<Body>(command) ? 30s : 0s;
+    });
+    SimulatedProcess& process = *cluster->GetNode(0).process;
+    GetWorld().Start(process, GetFilesystem(0).MakeNode(caller, {root, "second"}, S_IFREG));
+    GetWorld().RunFor(100ms);
+    process.Pause();
+    GetWorld().RunFor(40s);
+    EXPECT_TRUE(
+        HasErrorCode(RunTask(1, GetFilesystem(1).Lookup(caller, {root, "second"})), ENOENT));
+    EXPECT_EQ(get_time(), observed_time);
+    cluster->CrashNode(0);
+  }
 };
 
-INSTANTIATE_TEST_SUITE_P(Reservations, DirectoryPrefetchTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Reservations, DirectoryTimeTest, testing::Bool());
 
-TEST_P(DirectoryPrefetchTest, IdleNodeAdvancesTheTimesBesideItsCommit) {
-  ASSERT_OK(MakeNode(0, {root, "first"}));
-  GetWorld().RunFor(2s);
-  const int64_t old_time = ReadState().modification_time;
-  InterceptFirstNode(
-      0s, [](const LunCommand& /*command*/, CommandPlan& plan) { plan.reply_delay = 20ms; });
-  const Instant start_time = GetWorld().Now();
-  ASSERT_OK(MakeNode(0, {root, "second"}));
-  EXPECT_EQ((GetWorld().Now() - start_time) / 20ms, 2);
-  EXPECT_GT(ReadState().modification_time, old_time);
+TEST_P(DirectoryTimeTest, EntryAndTimeChangeTogetherIfTheTimesSwapIsLate) {
+  ExpectNoEffectOfLateCommand<DirectoryState>();
 }
 
-TEST_P(DirectoryPrefetchTest, ChangeAdvancesATimeThatWasObservedAfterItsPrefetch) {
+TEST_P(DirectoryTimeTest, EntryAndTimeChangeTogetherIfTheCommitIsLate) {
+  ExpectNoEffectOfLateCommand<Journal>();
+}
+
+TEST_P(DirectoryTimeTest, ChangeAdvancesATimeThatWasObservedBeforeItsIntents) {
   ASSERT_OK(MakeNode(0, {root, "first"}));
   GetWorld().RunFor(2s);
-  // The prefetch finds this recent time, where node 0 has cached an old one.
+  // This time is not due when the change starts.
   ASSERT_OK(MakeNode(1, {root, "second"}));
   ASSERT_OK(RunTask(0, GetFilesystem(0).Lookup(caller, {root, "second"})));
   InterceptFirstNode(0s, [this](const LunCommand& command, CommandPlan& plan) {

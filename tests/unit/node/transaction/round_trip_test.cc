@@ -99,11 +99,15 @@ TEST_P(RoundTripTest, FilesAreCreatedUnlockedUntilTheNodeWrites) {
 TEST_P(RoundTripTest, DirectoryChangeDoesNotWaitForAnEarlierCommit) {
   const Operation& opener = CreateFile(cluster, 0, {cluster.GetRoot(), "file"}, 100);
   SimulatedProcess& process = *cluster.GetNode(0).process;
-  const auto flush = world.Start(process, cluster.Execute(0, {.type = kFlush, .opener = &opener}));
-  world.RunFor(kRoundTrip / 4);
+  // Its commit starts a quarter of a round trip before that of the change, which takes three.
+  const auto flush_after_delay = [&]() -> decltype(cluster.Execute(0, {})) {
+    co_await process.Sleep(kRoundTrip * 3 / 4);
+    co_return co_await cluster.Execute(0, {.type = kFlush, .opener = &opener});
+  };
+  const auto flush = world.Start(process, flush_after_delay());
   const Instant start = world.Now();
   MakeDirectory(cluster, 0, {cluster.GetRoot(), "directory"});
-  EXPECT_LT(world.Now() - start, kRoundTrip * 5 / 2);
+  EXPECT_LT(world.Now() - start, kRoundTrip * 7 / 2);
   ASSERT_OK(cluster.WaitUntil([&] { return flush->has_value(); }, 1s, "the flush"));
   EXPECT_TRUE(flush->value()->HasSucceeded());
   cluster.Release(opener);

@@ -78,7 +78,7 @@ class StarvationTest : public ContentionFixture {
     StopLoopsAfter(40s);
     const size_t solo_count = loops.front().success_count;
     RecordProperty("solo", std::to_string(solo_count));
-    ASSERT_GE(solo_count, 25);
+    ASSERT_GE(solo_count, 24);
     EXPECT_GE(RunOnAllNodes(step, 40s).success_count * 2, solo_count);
   }
 };

@@ -16,3 +16,11 @@ checksum seed would change the format.
 **Test.** `regression.123.mkfs_refuses_paused_node`; `mkfs` exits with 0 on 9daeea5.
 
 **Cost.** Without reservations, a node that fails without a window now leaves a quarantine too.
+
+**A slot that an earlier release has freed.** A recovery now sets `is_quiescent` in the slot that it frees. For a free slot
+without it, `mkfs` and `upgrade` look for the intent by which a recovery released the owner's unused blocks, which every release
+does only after a fence or drain. Otherwise they name the node and refuse. The tests are in `FreedSlotTest`. An earlier release's
+node that unmounted without a window now needs `--hosts-were-reset` too.
+
+**Open.** A later owner overwrites the slot and its pool records, and the closed journal does not record a fence. Only refusing every
+volume that an earlier release may have used would cover that. `FreedSlotTest.OpenBugReuseOfTheSlotHidesAnUnfencedOwner` shows it.

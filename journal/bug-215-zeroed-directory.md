@@ -16,5 +16,6 @@ journal. Giving `EIO` for every sector without a record was rejected: a process 
 
 **Cost.** One lookup for a call in a directory whose block has been reused.
 
-**Open.** If a peer has renamed the directory since this node's last lookup, a descriptor of it still gives `ENOENT` and an empty
-listing: its entry could be anywhere. A path gives `EIO`. `215.descriptor_of_renamed_directory_gives_eio` is an expected failure.
+**Second fix.** If a peer had renamed the directory, a descriptor of it still listed nothing. Only a search of the whole tree
+could tell that from a removed directory whose block was reused, so both now give `ESTALE`. The test is
+`215.descriptor_of_renamed_directory_gives_an_error`. The cost is `ESTALE` in place of `ENOENT` in such a removed directory.

@@ -16,7 +16,10 @@ rename, so no published file is replaced.
 **Cost.** If the replaced file had another link, and a peer changed it between the rename and the crash, the repair undoes
 the rename. Both files then have their previous names.
 
-**Open.** The rename to an unused name is still guessed. It writes only the journal, so without that sector the volume is the
-same whether or not it happened. Aborting it instead would undo every acknowledged publish of the last 5 s. The same holds for
-an ordinary transaction that had placed its intents. Only a second write in every commit could decide them.
-`702.draft_keeps_its_name` is an expected failure.
+**Second fix: an unused name.** This was thought undecidable, but since bug 235 every rename puts an intent on the inode. The
+repair now aborts the entry's intent if the inode's image still holds the create's value. A postdated change time marks a file
+of release 0.2.0, whose rename leaves no intent, and keeps the old guess. `702.draft_keeps_its_name` fails without the fix.
+
+**Open.** An image holds two values. After a further change, "sync, chmod" and "sync, rename, chmod" can differ only in a time,
+and the repair still renames. It also does so for a file that started without the write lock. `702.draft_keeps_its_name_after_chmod` is an
+expected failure. Removing the entries' deferred intents would fix it for one more CAW per publish; that was not tried.

@@ -19,8 +19,9 @@ in flight, which can delay their calls by a command timeout. After three failed 
 only the LUN could refuse it, and WRITE has no condition. Writing all data by compare-and-write would take 6 million
 commands a second for 3 GB/s, and a recovery would have to change every sector that the victim might have read.
 
-**Open: a directory's time.** Of the late commands in `docs/internals/safety.md`, only the update of a directory's time has an
-effect that a user can see. `tests/regression/bug_703_late_directory_time.py` shows it, as an expected failure.
+**A directory's time.** Of the late commands, only the update of a directory's time had an
+effect that a user can see. `tests/regression/bug_703_late_directory_time.py` shows it, and
+[the fix of bug 968](bug-968-directory-time-after-crash.md) removes it.
 
 A transaction of its own for that update, which a closed journal stops, passed the test. It was undone because it caused
 the worse bug 968. It also slowed 64 mounts with `default_permissions` on the modest profile to 889 and 1,103 creates a second

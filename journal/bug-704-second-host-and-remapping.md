@@ -19,6 +19,11 @@ A plain write now counts only after a later INQUIRY on its path has shown the ri
 **Cost.** On SCSI, one more round trip after each plain write, with at most one such INQUIRY in flight per path. It was not
 measured on an array.
 
-**What remains.** WRITE names no LUN identifier, so nothing can keep the first writes from the other LUN. A compare-and-write
-can succeed on a fresh copy of the volume. The disk server forgets fenced clients when it restarts, and cannot tell
-clients of 0.2.0 apart.
+**A remapped copy.** A compare-and-write succeeds on a fresh copy of the volume, so all but heartbeats now get the same check, for one more
+round trip each. The test is `ScsiDeviceTest.DoesNotAcknowledgeCompareAndWriteToARemappedCopyOfTheLun`.
+
+**What remains.** WRITE names no LUN identifier, and a path can be remapped after any check, so nothing can keep the first writes from
+the other LUN. Reads and miscompares are not checked; that would double every round trip, and was not tried. It may be why an
+independent model tester got a damaged volume in 4 of 6 runs with repeated remappings under load.
+`ScsiDeviceTest.OpenBugFirstCommandsReachALunThatWasRemappedWithoutUnitAttention` shows the read and the write. The disk server forgets
+fenced clients when it restarts, and cannot tell clients of 0.2.0 apart.

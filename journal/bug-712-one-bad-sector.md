@@ -19,3 +19,6 @@ damage is logged. The collector publishes the number of damaged orphans in the q
 The other parts of the suspicion are calls that need the bad sector, and fail with `EIO` as the manual says: a change of the root
 while one of its two copies is damaged ([root-mirror.md](root-mirror.md)), the names in a bucket of a split root, and a recall whose
 holder no readable sector names.
+
+The last also hits an unused slot: `712.bad_sectors_of_an_unused_slot_fail_no_file` is an expected failure. Its sectors look like
+those of a holder whose backup was refused, and skipping that holder would leave it stale. No fix was built.

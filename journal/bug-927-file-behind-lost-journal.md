@@ -7,10 +7,9 @@ name, and now give `EIO`.
 
 **Cause.** Since that fix, only damage of the inode's own block isolates it.
 
-**Fix.** None; it is open. Exempting only the repairing node's journal would bring bug 126 back for a temporary error of a
-peer's journal, which removes a healthy file's name or a directory's attributes. That is worse than an error. The manual names
-the offline repair, which the lost journal needs in any case.
+**Fix.** A file is also isolated if reading its inode meets a journal that is readable but invalid, which lasts until an offline
+repair. A medium error may be temporary, so it still fails the repair until the operator zeroes the sector.
 
-**Test.** `tests/regression/bug_927_file_behind_lost_journal.py` is an expected failure.
+**Test.** `tests/regression/bug_927_file_behind_lost_journal.py` covers both.
 
-**Cost.** The name stays unusable until the sector works or an offline repair.
+**Cost.** None. A directory still needs the offline repair, because a rebuild would lose its attributes.

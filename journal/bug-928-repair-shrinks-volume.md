@@ -7,9 +7,10 @@ both lost.
 
 **Cause.** No other record says how many unused groups the last region has.
 
-**Fix.** None; it is open. Rounding up to the region's end would bring bug 127 back for up to 2 GiB beyond `mkfs --size`.
-The manual says that `grow` restores the capacity.
+**Fix.** `mkfs` writes the last group's empty record, which the format allows, and the repair looks for it. Rounding up to the
+region's end would bring bug 127 back.
 
-**Test.** `tests/regression/bug_928_repair_shrinks_volume.py` is an expected failure.
+**Test.** `tests/regression/bug_928_repair_shrinks_volume.py`.
 
-**Cost.** No file is affected.
+**Open** for grown volumes and those of earlier releases. The same write in `grow` restored the capacity, but failed
+`LabelsTest.ToolsWithoutTheMaintenanceLockWriteOnlyBeforeTheDataArea`. That rule protects files, and this bug affects none.

@@ -7,15 +7,11 @@ stayed the same in 3 of 6 runs, against 0 of 5 before that fix.
 
 **Cause.** The fix made the update of the times a transaction of its own, which commits several round trips after the entry.
 
-**Fix.** That fix is undone, so an idle node again sends the update beside the commit. A time that misses a change leaves a
-program's cached listing stale, and takes only a crash. One that advances late causes one needless listing, and takes a command
-that is delayed beyond a takeover.
+**First fix.** That fix was undone. It brought bug 703 back, and the update and the commit were still two independent commands.
 
-**Open: the original window.** The update and the commit are still two commands, and a busy node reads the record first.
-Finishing the update before the commit would close it. That was not tried: it adds round trips to every change, and with
-read leases it would wait for peers while it holds intents.
+**Fix.** The update is a late intent of the change's own transaction, so one commit decides both and a closed journal stops both.
+A holder of the times is recalled by a commit check, like a holder of a leaf. The prefetch of the times is deleted.
 
-**Tests.** `DirectoryPrefetchTest.IdleNodeAdvancesTheTimesBesideItsCommit` counts the round trips with and without
-reservations. `tests/regression/bug_968_directory_time_after_crash.py` holds the update, and is an expected failure.
+**Tests.** `tests/regression/bug_968_directory_time_after_crash.py`, `bug_703_late_directory_time.py` and `DirectoryTimeTest`.
 
-**Cost.** Bug 703's late directory time is open again.
+**Cost.** One more round trip for each directory of a change, and two if the times are due. A publish takes 10 instead of 8.

@@ -20,5 +20,15 @@ or an io_uring worker's queue entry has been reused.
 
 **Rejected, and left open.** Refusing every such append failed 23 to 30 of 40 contended ones. EAGAIN makes Python return
 None and Go hang, whereas most libraries repeat a call after EINTR. Refusing all callers outside the PID namespace was
-unnecessary. The calls of 32-bit programs are still not decoded, and the submitter of a write with `RWF_NOAPPEND` within
-the file does not wait, so its iocb is not found.
+unnecessary.
+
+## 32-bit callers and `RWF_NOAPPEND`
+
+The node took i386 call numbers for native ones. It now recognizes `int $0x80` before the program counter, and translates the call.
+
+The submitter of an AIO write with `RWF_NOAPPEND` within the file does not wait, so its iocb cannot be found. Two signs identify it: an offset that
+the kernel cannot have had as its size, and a submitter that does not wait. A race can falsify either, so the write keeps its offset only with both. With one it gets
+`EINTR`, and its repetition keeps the offset. The cases `32_bit_append` and `no_append*` fail on 653f0d1.
+
+**Open.** A hidden caller's `RWF_NOAPPEND` at an offset that the kernel may recently have had as its size is appended. Its request equals that of a plain append
+which races with a peer's, and `EINTR` for those loses records (bug 225). `hidden_no_append_within_extension` is an expected failure.

@@ -8,8 +8,12 @@
 
 **Fix.** After the pages, the watchdog raises the size to 2^56, so that every read sends a request. The node sees that in shared memory before its next request, and lowers the size as after a peer's truncation.
 
-**Open** for files that the node has open for writing, where an append would take its position from the raised size and exceed `RLIMIT_FSIZE`. A file with a running page read is skipped too, since its reply would expose the zeros of the last page.
+The first fix skipped every file with a writable handle. Those are now raised too, once their invalidation has ended, because a dirty page that remains would expose
+zeros beyond the end. Bug 969 covers their appends.
 
-**Test.** `tests/regression/bug_204_size_after_takeover.py`. The read-only case fails on 9daeea5, and the other is an expected failure.
+**Open** for a file with an `O_APPEND` handle, a dirty page or a running page read. The kernel chooses an append's position and checks `RLIMIT_FSIZE` before any request, so a raised size gives the
+position 2^56, as in bug 969, and `EINTR` for `O_APPEND` loses records (bug 225). The reply to a running page read would expose the zeros of the last page.
+
+**Test.** `tests/regression/bug_204_size_after_takeover.py`. The read-only case fails on 9daeea5, the writable one on 653f0d1, and the appending one is an expected failure.
 
 **Cost.** From 13 s without a heartbeat until the node has lowered it, `FIONREAD` and `statx` with `AT_STATX_DONT_SYNC` show the raised size.

@@ -16,3 +16,5 @@ A failed follower stops the writer until its takeover.
 
 `history.programs` and `history.waits` made unsynced appends beside a peer's descriptor, which no longer exist. They overwrite instead, and each
 program that can also runs without that descriptor, beside an unsynced append.
+
+Both also have variants that open the file after the append, or only with `O_WRONLY`, and so still meet a buffered extension.

@@ -15,5 +15,6 @@ queues have an entry for that file at the file position and none with that offse
 io_uring at the position gets ESPIPE too.
 
 **Rejected, and left open.** The right result needs a kernel change: the node sees no `lseek`, and for an extending
-write the kernel stores the old position after the reply. A plain `write` or a transfer in the other direction still
-uses the old position, as does one whose queue entry was reused before the inspection.
+write the kernel stores the old position after the reply. A plain `read` or `write` at the repeated position is refused too, if an entry
+with its file and the previous size remains; those two cases fail on 653f0d1. A transfer in the other direction still uses the old position, because a refusal would fail
+programs that rewind and read their output back. So does one whose queue entry was reused or whose ring was closed: nothing then tells it from a call after `lseek`.

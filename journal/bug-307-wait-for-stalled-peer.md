@@ -13,6 +13,6 @@ a stopped helper shows in that recall too.
 **Open** for page faults. A fault has no retryable error, so only evicting the stalled writer ends the wait. The tester's prototype did that. It discards the writes of a live node, and it evicted both
 healthy nodes of 304, so it was not taken: data comes before a bound on waits.
 
-**Tests.** `tests/regression/bug_307_wait_for_stalled_peer.py`: two cases block on 9daeea5, and the page fault is an expected failure. `SizePushTimeoutTest` required the unlimited wait, and now requires its bound.
+**Tests.** `tests/regression/bug_307_wait_for_stalled_peer.py`: two cases block on 9daeea5, and the page fault is an expected failure. `SizePushTimeoutTest` requires the bound before the commit, and has an expected failure for the wait after it.
 
 **Cost.** One more recall per such change while a peer has the file open, except for a continuous writer.

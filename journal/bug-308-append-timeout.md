@@ -6,6 +6,9 @@
 
 **Fix.** The node inspects the caller, and keeps `ETIMEDOUT` for a synchronous call. If earlier parts have succeeded, the kernel returns a short count instead.
 
-**Left.** `close` still gives `EIO`. The descriptor is gone before the node gets FLUSH, so no error of it can be retried.
+An asynchronous append keeps it too, unless the request may continue a part that has succeeded.
 
-**Test.** `tests/regression/bug_308_append_timeout.py`, which fails on 9daeea5.
+**Left.** Such an append gives `EIO`, because the kernel reports one part's error for the whole call. So does `close`: the descriptor is gone before the node gets FLUSH, so
+no error of it can be retried, and a success would promise a commit and a push that have not happened.
+
+**Test.** `tests/regression/bug_308_append_timeout.py`. The synchronous case fails on 9daeea5, the asynchronous one on 653f0d1, and `close` is an expected failure.

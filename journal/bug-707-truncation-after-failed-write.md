@@ -6,8 +6,16 @@
 
 **Cause.** That query is all that precedes the SETATTR of a real `ftruncate`. For a visible caller the node also checks the system call, which it cannot do here.
 
-**Open.** The two SETATTR requests are equal. Refusing both would fail every `ftruncate` by such callers.
+**Fix.** For an open file, the node answers the size query with 1. A real truncation then sends REMOVEXATTR and SETATTR under one hold of the inode lock, whereas
+`getxattr` continues with a query for the value, which gets `ENODATA`. Only a removal admits a truncation through a handle. This replaces the inspection of the caller, and
+a handler that consumed the query of a mount's first `copy_file_range`.
 
-**A second trigger** came from the fix of 107: the first `copy_file_range` of a mount sends the query too, and no handler consumed it any more. A handler now consumes it and refuses the request. A first attempt used the header's node id, which is the source's.
+**Rejected.** Refusing or interrupting ambiguous truncations would fail correct programs. Reporting a size only to threads in `ftruncate` would, by the kernel's source, fail core dumps.
 
-**Test.** `tests/regression/bug_707_truncation_after_failed_write.py`. The explicit query by a hidden caller is an expected failure.
+**Test.** `tests/regression/bug_707_truncation_after_failed_write.py`; `hidden_caller_after_query` fails on 653f0d1.
+
+**Cost.** Up to three more requests per truncation, `chown` or `fallocate` of an open file. For `fallocate` one is an empty SETATTR, which commits a change time.
+`getxattr` of `security.capability` gives `ENODATA` instead of `EOPNOTSUPP`.
+
+**Left,** by reading. A removal stays recorded if a hidden caller is killed between the two requests, or if root queries and then explicitly removes the absent attribute.
+A later extending asynchronous write that fails before any WRITE then still truncates.

@@ -7,7 +7,10 @@ and appends with `RWF_APPEND`. The data is right, but the position is 2^56 + 3, 
 
 **Cause,** by reading. `KernelCache::RunOpen` sets no size for `O_WRONLY`, so it returns before `RestoreExpiredSize` has run.
 
-**Open.** No fix has been tried; such an open should wait for that restoration. The fix of 204 stays, since its false end of
-file was silent.
+**Fix.** A writable open waits until the size is lowered. A write with `RWF_APPEND` at the raised size, through an older descriptor, lowers it and fails with `EINTR`.
 
-**Test.** `regression.969.position_after_pause` is an expected failure.
+**Failed attempt.** With the shrink left to the background, Python's repetitions of the write starved it for 18 s.
+
+**Left,** by reading. The first write after `fcntl` has set `O_APPEND` succeeds with the wrong position, since stdio would discard its data after `EINTR`.
+
+**Test.** `regression.969.position_after_pause`, whose `new_descriptor` fails on 653f0d1.

@@ -4,12 +4,8 @@ import os
 import signal
 
 from harness import expect_equal, read_file, register_case, write_file
-from system_calls import RWF_APPEND, Mapping
-from transfer_calls import start_node_and_peer, transfer_synchronously
-
-
-def map_first_page(path):
-    return Mapping(os.open(path, os.O_RDONLY), is_writable=False).address
+from system_calls import RWF_APPEND
+from transfer_calls import map_first_page, start_node_and_peer, transfer_synchronously
 
 
 @register_case("visible_caller", "hidden_caller")

@@ -3,8 +3,10 @@
 import contextlib
 import ctypes
 import functools
+import os
 
 from system_calls import (
+    Mapping,
     get_address,
     libc,
     raise_on_failure,
@@ -40,6 +42,10 @@ def start_node_and_peer(cluster, variant):
     result = cluster.run_command("mount", "--mkdir", "--make-shared", "-t", "tmpfs", "none", path)
     assert result.returncode == 0, result.stderr
     return cluster.mount_node("node", prefix=HIDING_PREFIX), peer
+
+
+def map_first_page(path):
+    return Mapping(os.open(path, os.O_RDONLY), is_writable=False).address
 
 
 def write_data(submit, descriptor, data, offset, **options):

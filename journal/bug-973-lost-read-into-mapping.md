@@ -23,3 +23,9 @@ between its first pin and the request. All seven cases lose the data on 653f0d1.
 **Open.** A read whose buffer cannot be found is still lost if a page is removed between its pin and its request: an AIO read with a new iocb,
 or a read from outside the node's PID namespace (`read_without_visible_arguments`). The node receives the same requests as for an unrelated read
 after a writeback, and failing those was [bug 947](bug-947-read-after-writeback.md).
+
+Any asynchronous read can also be lost if a writeback has made its pages clean, and an `mmap` removes them during the reply
+(`asynchronous_read_into_clean_pages`). Beside a loop of `mmap`, that cost 0 to 4 of about 700 to 2,100 reads.
+
+**Failed attempt.** The helper made those pages dirty again before the reply, by a `process_vm_writev` from a null address. 24 such runs lost
+nothing. But every io_uring read of 128 MiB into a mapping then gave `EINTR`, as did some of 32 MiB, without any concurrent call.

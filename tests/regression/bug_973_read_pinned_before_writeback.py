@@ -3,12 +3,20 @@
 import ctypes
 import mmap
 import os
+import random
 import resource
 import struct
 import time
 
 from case_cluster import list_descendants
-from harness import BackgroundCall, expect_equal, read_file, register_case, write_file
+from harness import (
+    BackgroundCall,
+    expect_equal,
+    expect_true,
+    read_file,
+    register_case,
+    write_file,
+)
 from system_calls import (
     PAGE_SIZE,
     Mapping,
@@ -126,3 +134,27 @@ def check_synchronous_read_with_failed_inspection(cluster):
     call.receive_outcome()
     resource.prlimit(helper_id, resource.RLIMIT_NOFILE, limits)
     read.expect_stored_or_interrupted_read(call)
+
+
+def map_repeatedly(path):
+    descriptor = os.open(path, os.O_RDONLY)
+    while True:
+        mmap.mmap(descriptor, PAGE_SIZE, mmap.MAP_PRIVATE, mmap.PROT_READ).close()
+        time.sleep(random.random() * 0.02)
+
+
+@register_case(is_open=True)
+def check_asynchronous_read_into_clean_pages(cluster):
+    """The kernel removes a pinned page without a request if a writeback has made it clean."""
+    (node,) = cluster.start_nodes("node", lease_seconds=20)
+    size, offset_count = 128 * PAGE_SIZE, 1000
+    write_file(f"{node}/source", data := os.urandom(size + offset_count))
+    write_file(f"{node}/target", bytes(size))
+    source = os.open(f"{node}/source", os.O_RDONLY | os.O_DIRECT)
+    mapping, context = Mapping(os.open(f"{node}/target", os.O_RDWR), size), AioContext()
+    cluster.start_client().start_call(map_repeatedly, f"{node}/target")
+    offset, deadline = 0, time.monotonic() + 15
+    while time.monotonic() < deadline:
+        offset = (offset + 1) % offset_count
+        retry_after_eintr(context.submit_transfer, False, source, mapping.address, size, offset)
+        expect_true(mapping.load_bytes(0, size) == data[offset : offset + size], "a read is lost")

@@ -15,3 +15,6 @@ A holder of the times is recalled by a commit check, like a holder of a leaf. Th
 **Tests.** `tests/regression/bug_968_directory_time_after_crash.py`, `bug_703_late_directory_time.py` and `DirectoryTimeTest`.
 
 **Cost.** One more round trip for each directory of a change, and two if the times are due. A publish takes 10 instead of 8.
+
+The mutant `contents_times_recalled` survived this fix and was deleted. By reading, that recall is now redundant: a holder of the times
+has marked the changed leaf too, or has aborted the transaction.

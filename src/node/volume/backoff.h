@@ -19,7 +19,9 @@ class WaitTimer {
   }
   // Leaves the time of outages as it is.
   void RestartElapsedTime() { start_ += GetElapsedTime(); }
-  [[nodiscard]] bool HasIoTimedOut() const { return GetOutageTime() >= volume_.GetIoTimeout(); }
+  [[nodiscard]] bool HasIoTimedOut(Duration extra_time = {}) const {
+    return GetOutageTime() >= volume_.GetIoTimeout() + extra_time;
+  }
 
  private:
   [[nodiscard]] Duration GetOutageTime() const {

@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "format/deferred_intents.h"
+#include "format/name_stem.h"
 #include "format/root_mirror.h"
 
 namespace diskbound {
@@ -34,6 +35,24 @@ Task<Result<bool>> TryRemoveIntent(TransactionRunner& runner, RecordVersionPoint
     CountBranch("deferred.entry_intent_removed");
   }
   co_return is_removed;
+}
+
+// Whether no commit of the intent `stamp` in `leaf` had been sent when this call began. A rename
+// that replaces a file places an intent on that file's inode before it sends its commit.
+Task<Result<bool>> IsReplacementUnstarted(RecordReader& reader, const Leaf& leaf, Stamp stamp) {
+  const auto source = std::ranges::find_if(leaf.bucket.entries, [&](const DirectoryEntry& entry) {
+    return entry.intent.effect == EntryEffect::kRenameToStem && entry.intent.stamp == stamp;
+  });
+  const DirectoryEntry* const target =
+      source != leaf.bucket.entries.end() ? leaf.Find(GetStem(source->name)) : nullptr;
+  if (target == nullptr) {
+    co_return false;
+  }
+  CO_ASSIGN_OR_RETURN(const RecordVersionPointer inode,
+                      co_await reader.Read(target->inode.GetAddress()));
+  // After the inode, whose intent is also not pending once the rename has committed.
+  CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await reader.ReadDeferredOutcome(stamp));
+  co_return inode->Is<Inode>() && !inode->is_pending && outcome == Outcome::kPending;
 }
 
 }  // namespace
@@ -69,7 +88,15 @@ Task<Result<Leaf>> FindDecidedLeaf(TransactionRunner& runner, HashTrie& trie, In
     CO_ASSIGN_OR_RETURN(Leaf leaf,
                         co_await trie.FindLeaf(directory, name, /*allows_cached=*/false));
     if (const std::optional<Stamp> stamp = FindBlockingIntent(reader, leaf, name)) {
-      CO_RETURN_IF_ERROR(co_await runner.TryDecideDeferredIntent(*stamp, backoff));
+      const Status status = co_await runner.TryDecideDeferredIntent(*stamp, backoff);
+      if (HasErrorCode(status, ENOSPC)) {
+        CO_ASSIGN_OR_RETURN(const bool is_unstarted,
+                            co_await IsReplacementUnstarted(reader, leaf, *stamp));
+        if (is_unstarted) {
+          co_return leaf;
+        }
+      }
+      CO_RETURN_IF_ERROR(status);
       leaf.version = reader.ApplyKnownOutcomes(leaf.version);
       leaf.bucket = DecodeBody<LeafBucket>(leaf.version->body).value();
       if (FindBlockingIntent(reader, leaf, name) &&

@@ -16,7 +16,7 @@ std::optional<Leaf> FindLeasedLeaf(TransactionRunner& runner, HashTrie& trie, In
                                    std::string_view name);
 
 // Reads the leaf of `name` from the device, and decides its blocking intents. An aborted one may
-// remain in the leaf.
+// remain in the leaf, and on a full thin pool also one whose commit has not been sent.
 Task<Result<Leaf>> FindDecidedLeaf(TransactionRunner& runner, HashTrie& trie, InodeId directory,
                                    std::string_view name);
 

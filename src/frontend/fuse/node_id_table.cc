@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "frontend/fuse/libfuse.h"
 
 namespace diskbound {
@@ -41,7 +43,16 @@ void NodeIdTable::RemoveLookups(uint64_t node_id, uint64_t count) {
     RemoveKey(node_id);
     entry.attributes.reset();
     free_node_ids_.push_back(node_id);
+    min_valid_count_ = std::min(min_valid_count_, GetValidCount());
   }
+}
+
+bool NodeIdTable::TakeGrowth() {
+  if (GetValidCount() < 2 * min_valid_count_ + kMinGrowthCount) {
+    return false;
+  }
+  min_valid_count_ = GetValidCount();
+  return true;
 }
 
 void NodeIdTable::SetParent(uint64_t node_id, uint64_t parent_node_id) {

@@ -10,7 +10,9 @@
 #include <unistd.h>
 
 #include <array>
+#include <numeric>
 #include <span>
+#include <vector>
 
 #include "frontend/fuse/workarounds/mapped_buffer.h"
 
@@ -19,8 +21,8 @@ namespace {
 
 // `expected_errno` is the error with which the notification ends after it has had its effect.
 template <typename Body>
-Status SendNotification(const HelperMount& mount, fuse_notify_code code, Body body,
-                        iovec payload = {}, int expected_errno = 0) {
+Status SendNotification(const HelperMount& mount, int code, Body body, iovec payload = {},
+                        int expected_errno = 0) {
   fuse_out_header header{
       .len = static_cast<uint32_t>(sizeof(header) + sizeof(body) + payload.iov_len), .error = code};
   const std::array<iovec, 3> parts = {{{&header, sizeof(header)}, {&body, sizeof(body)}, payload}};
@@ -213,6 +215,19 @@ Status UseFile(const HelperMount& mount, const std::string& path) {
   return {};
 }
 
+Status SendPruneNotification(const HelperMount& mount, uint64_t max_node_id) {
+  // FUSE_NOTIFY_PRUNE and fuse_notify_prune_out, which the headers before Linux 6.18 lack.
+  constexpr int kNotifyPrune = 9;
+  struct PruneHeader {
+    uint32_t count = 0;
+    std::array<uint32_t, 3> padding{};
+  };
+  std::vector<uint64_t> node_ids(max_node_id - FUSE_ROOT_ID);
+  std::iota(node_ids.begin(), node_ids.end(), FUSE_ROOT_ID + 1);
+  return SendNotification(mount, kNotifyPrune, PruneHeader{static_cast<uint32_t>(node_ids.size())},
+                          {node_ids.data(), node_ids.size() * sizeof(uint64_t)});
+}
+
 Status ExecuteCallWithoutResult(const HelperMount& mount, const HelperCall& call) {
   const HelperCall::Arguments& arguments = call.arguments;
   const uint64_t node_id = arguments.node_id;
@@ -256,6 +271,8 @@ Status ExecuteCallWithoutResult(const HelperMount& mount, const HelperCall& call
     case HelperCall::Type::kUseFile:
       CloseDeviceInThread(mount);
       return UseFile(mount, call.path);
+    case HelperCall::Type::kPruneInodes:
+      return SendPruneNotification(mount, node_id);
     default:
       return MakeError(EINVAL);
   }

@@ -26,6 +26,8 @@ struct HelperCall {
     kOpenPath,
     // Opens `path` and writes a byte, or calls fsync on a read-only mount. Then truncates the file.
     kUseFile,
+    // Evicts the unused inodes among the node ids up to `node_id`.
+    kPruneInodes,
     // Calls FillMappedBuffer if the caller is reading the file `inode_number`.
     kCopyToMappedBuffer,
   };

@@ -26,6 +26,7 @@ class AdmissionDevice final : public BlockDevice {
   }
   Task<IoStatus> Execute(Command command) override;
   Task<Status> Drain() override { return device_.Drain(); }
+  Task<Status> DrainOwnCommands() override { return device_.DrainOwnCommands(); }
   void RenewClientId() override { device_.RenewClientId(); }
   [[nodiscard]] bool HasReservations() const override { return device_.HasReservations(); }
   Task<Status> Register(uint64_t key) override { return device_.Register(key); }

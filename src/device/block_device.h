@@ -80,6 +80,8 @@ class BlockDevice {
   // caller knows to have ended. Fails with kUnavailable if the device is unreachable, and with
   // kCannotDrain if the transport cannot tell.
   virtual Task<Status> Drain() = 0;
+  // Like Drain, but need not cover earlier processes, and so may succeed where Drain cannot.
+  virtual Task<Status> DrainOwnCommands() { return Drain(); }
   // On the disk server, a drain fences the other processes with this initiator name: their writes
   // conflict, and their drains and registrations fail with kRevoked. This ends that for later
   // commands. No write may be running.

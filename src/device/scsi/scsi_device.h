@@ -44,6 +44,7 @@ class ScsiDevice final : public BlockDevice {
   // and without reservations Drain() always fails. Register() is safe after ENOTSUP: it leaves out
   // the paths that are not drained.
   Task<Status> Drain() override;
+  Task<Status> DrainOwnCommands() override { return paths_.WaitUntilDrained(); }
 
   [[nodiscard]] bool HasReservations() const override {
     return report_.properties.has_reservations;

@@ -20,7 +20,8 @@ UnstoredInode::~UnstoredInode() {
 
 Task<Status> UnstoredInode::DrainStrayWrite() {
   CountBranch("unnamed.stray_write_met");
-  CO_ASSIGN_OR_RETURN(const bool is_drained, co_await DrainDevice(session_.GetVolume()));
+  CO_ASSIGN_OR_RETURN(const bool is_drained,
+                      co_await DrainDevice(session_.GetVolume(), &BlockDevice::DrainOwnCommands));
   if (!is_drained) {
     co_return MakeError(ErrorKind::kMediumError,
                         "a write to unnamed inode {} timed out, and the device cannot be drained",

@@ -21,6 +21,7 @@ struct Predecessor {
   bool has_void_read_lease = false;
   // It ran under this kernel, so the caller or the watchdog has dropped its pages.
   bool is_same_boot = false;
+  bool is_own_process = false;
 };
 
 // Reads only. Fails with kJoinRefused if the name belongs to a mount that is running or

@@ -25,9 +25,9 @@ Task<Status> RegisterKey(Volume& volume, uint64_t key) {
                                            [&] { return volume.GetDevice().Register(key); });
 }
 
-Task<Result<bool>> DrainDevice(Volume& volume) {
+Task<Result<bool>> DrainDevice(Volume& volume, Task<Status> (BlockDevice::*drain)()) {
   const Status status =
-      co_await RetryWhileUnreachable(volume, [&] { return volume.GetDevice().Drain(); });
+      co_await RetryWhileUnreachable(volume, [&] { return (volume.GetDevice().*drain)(); });
   if (!status && status.error().kind != ErrorKind::kCannotDrain) {
     co_return tl::unexpected(status.error());
   }

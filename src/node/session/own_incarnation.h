@@ -41,7 +41,8 @@ class OwnIncarnation {
 Task<Status> RegisterKey(Volume& volume, uint64_t key);
 
 // Calls BlockDevice::Drain until it gives an answer. Returns false if the device cannot drain.
-Task<Result<bool>> DrainDevice(Volume& volume);
+Task<Result<bool>> DrainDevice(Volume& volume,
+                               Task<Status> (BlockDevice::*drain)() = &BlockDevice::Drain);
 
 // Drains the device and registers a random key, which it returns.
 Task<Result<uint64_t>> RegisterNewKey(Volume& volume);

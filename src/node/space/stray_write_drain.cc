@@ -6,7 +6,7 @@ namespace diskbound {
 
 Task<Status> StrayWriteDrain::DrainDevice() {
   const size_t count = undrained_runs_.size();
-  const Status status = co_await runner_.GetVolume().GetDevice().Drain();
+  const Status status = co_await runner_.GetVolume().GetDevice().DrainOwnCommands();
   if (status) {
     CountBranch("allocator.stray_writes_drained");
     for (size_t index = 0; index < count; ++index) {

@@ -265,6 +265,56 @@ TEST_F(ScsiFilesystemTest, MountedHostReleasesAQuarantine) {
   EXPECT_EQ(slots->at(0).quarantined_block_count, 0);
 }
 
+// One node, on a LUN without reservations that aborts the next `abort_count` large writes.
+class ScsiAbortedWriteTest : public ScsiFixture {
+ protected:
+  void SetUp() override {
+    target.store.Resize(uint64_t{256} << 20);
+    MockHost& host = target.AddHost(1);
+    host.paths[0].intercept = [this](const Request& request) -> std::optional<Response> {
+      if (request.cdb[0] == kReserveInOpcode) {
+        return MakeSense(0x5, 0x20, 0);
+      }
+      if (request.cdb[0] != kWriteOpcode || request.data_out->size() <= kBlockSize ||
+          abort_count == 0) {
+        return std::nullopt;
+      }
+      --abort_count;
+      return MakeSense(0xB, 0, 0);
+    };
+    Initiator& initiator = Open(host);
+    ASSERT_FALSE(initiator.device.HasReservations());
+    ASSERT_THAT(initiator.Run(FormatVolume(initiator.process, initiator.device, {.slot_count = 2})),
+                Succeeds());
+    node = std::make_unique<ScsiNode>(initiator, "node");
+    ASSERT_THAT(initiator.Run(node->filesystem.Mount()), Succeeds());
+  }
+
+  size_t abort_count = 0;
+  std::unique_ptr<ScsiNode> node;
+};
+
+TEST_F(ScsiAbortedWriteTest, BlocksAreReused) {
+  // These writes cover more than the volume.
+  abort_count = 4000;
+  const Result<FileHandle> handle = node->initiator.Run(node->WriteTemporaryFile("file"));
+  ASSERT_THAT(handle, Succeeds());
+  ASSERT_TRUE(world.RunUntil([&] { return abort_count == 0; }, 1h));
+  EXPECT_THAT(node->initiator.Run(node->SyncAndRename(*handle, "file")), Succeeds());
+  EXPECT_THAT(node->initiator.Run(node->VerifyFile("file")), Succeeds());
+}
+
+TEST_F(ScsiAbortedWriteTest, UnmountLeavesNoQuarantine) {
+  Initiator& initiator = node->initiator;
+  abort_count = 1;
+  ASSERT_THAT(initiator.Run(node->PublishFile("file")), Succeeds());
+  ASSERT_THAT(initiator.Run(node->filesystem.Unmount()), Succeeds());
+  // FormatVolume refuses a volume with a quarantine.
+  EXPECT_THAT(initiator.Run(FormatVolume(initiator.process, initiator.device,
+                                         {.slot_count = 2, .force = true})),
+              Succeeds());
+}
+
 struct SlowHost {
   size_t path_count;
   size_t standby_count;

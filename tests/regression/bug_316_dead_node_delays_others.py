@@ -50,7 +50,7 @@ def check_rename_with_bare_names(cluster):
     expect_create_before_takeover(cluster, ".")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_rename_behind_write(cluster):
     directory, descriptor = open_file_of_dead_writer(cluster)
     BackgroundCall(os.write, descriptor, b"x")
@@ -58,3 +58,14 @@ def check_rename_behind_write(cluster):
     BackgroundCall(os.rename, f"{directory}/source", f"{directory}/target")
     time.sleep(1)
     expect_create_before_takeover(cluster, directory)
+
+
+@register_case()
+def check_unlink_behind_truncation(cluster):
+    directory, descriptor = open_file_of_dead_writer(cluster)
+    BackgroundCall(os.ftruncate, descriptor, 1)
+    time.sleep(1)
+    unlink = BackgroundCall(os.unlink, f"{directory}/source")
+    time.sleep(1)
+    expect_create_before_takeover(cluster, directory)
+    expect_true(unlink.receive_outcome() == "ok", f"unlink gives {unlink.outcome}")

@@ -23,10 +23,9 @@ TEST_P(RefusedSectorTest, NewHandleReportsALossThatTheInodeDoesNotShowYet) {
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
     plan.is_refused = command.kind != Command::Kind::kRead &&
                       GetContainingBlock(command.sector) == writer.inode.block;
-    plan.refusal_status = IoStatus::kNoSpace;
   };
   cluster.RecordFault(cluster.GetLeasePeriod());
-  ASSERT_EQ(cluster.Run(0, {.type = kFlush, .opener = &writer}).error, ENOSPC);
+  ASSERT_EQ(cluster.Run(0, {.type = kFlush, .opener = &writer}).error, EIO);
   const Operation& reader = cluster.Run(0, {.type = kOpen, .inode = writer.inode});
   cluster.Heal();
   EXPECT_EQ(cluster.Run(0, {.type = kSync, .opener = &reader}).error, EIO);
@@ -49,10 +48,9 @@ TEST_P(RefusedSectorTest, ReportOfOneLossDoesNotCoverTheNext) {
   const Operation& first = CreateFile(cluster, 0, entry, 5000);
   cluster.GetHooks().intercept_command = [](const LunCommand& command, CommandPlan& plan) {
     plan.is_refused = command.kind == Command::Kind::kWrite;
-    plan.refusal_status = IoStatus::kNoSpace;
   };
   cluster.RecordFault(cluster.GetLeasePeriod());
-  ASSERT_EQ(cluster.Run(0, {.type = kFlush, .opener = &first}).error, ENOSPC);
+  ASSERT_EQ(cluster.Run(0, {.type = kFlush, .opener = &first}).error, EIO);
   ASSERT_EQ(cluster.Run(0, {.type = kSync, .opener = &first}).error, EIO);
   cluster.Heal();
   const Operation open = {.type = kOpen, .inode = first.inode, .flags = O_RDWR};
@@ -157,12 +155,11 @@ TEST_P(RefusedSectorTest, SyncThatOverlapsATakeoverReportsALossThatTheInodeDoesN
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
     plan.is_refused = command.kind != Command::Kind::kRead &&
                       GetContainingBlock(command.sector) == writer.inode.block;
-    plan.refusal_status = IoStatus::kNoSpace;
     plan.is_held = plan.is_refused && holds_commands;
     held_count += plan.is_held ? 1 : 0;
   };
   cluster.RecordFault(3 * cluster.GetLeasePeriod());
-  ASSERT_EQ(cluster.Run(0, {.type = kFlush, .opener = &writer}).error, ENOSPC);
+  ASSERT_EQ(cluster.Run(0, {.type = kFlush, .opener = &writer}).error, EIO);
   const Operation& reader = cluster.Run(0, {.type = kOpen, .inode = writer.inode});
   const Operation& second_reader = cluster.Run(0, {.type = kOpen, .inode = writer.inode});
   holds_commands = true;

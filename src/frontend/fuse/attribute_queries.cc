@@ -5,6 +5,7 @@
 
 #include "frontend/fuse/dispatch.h"
 #include "frontend/fuse/replies.h"
+#include "frontend/fuse/workarounds/blocked_files.h"
 
 namespace diskbound {
 namespace {
@@ -74,6 +75,9 @@ Task<Result<Attributes>> QueryAttributes(Request& request, fuse_ino_t node_id, b
   if (mount.has_default_permissions && !is_seek &&
       (IsDirectoryNodeId(mount, node_id) || mount.lookups.FollowsLookup(thread_id))) {
     call = co_await ReadSystemCall(mount.workers, thread_id);
+  }
+  if (IsDirectoryNodeId(mount, node_id)) {
+    CO_RETURN_IF_ERROR(co_await WaitForBlockedFiles(request, call, inode.id));
   }
   Result<Attributes> attributes =
       co_await (ChecksOnlyPermissions(call) || mount.kernel.IsRefreshThread(thread_id)

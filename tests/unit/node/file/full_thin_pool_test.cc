@@ -60,14 +60,21 @@ TEST_P(FullThinPoolTest, NextWriteReportsNoSpace) {
   EXPECT_EQ(RunForErrno(Append(first_, handle_, "more")), ENOSPC);
 }
 
-TEST_P(FullThinPoolTest, SyncAndCloseReportNoSpaceAfterAFailedBackgroundCommit) {
+TEST_P(FullThinPoolTest, OpenFileKeepsItsWritesAfterFailedCommits) {
   WaitForBackgroundCommit();
+  EXPECT_EQ(RunForErrno(first_.Sync(handle_)), ENOSPC);
   AddSpace();
-  Bytes contents(1);
-  EXPECT_EQ(RunForErrno(first_.Read(handle_, 0, contents)), EIO);
+  ExpectDataIntact();
+}
+
+TEST_P(FullThinPoolTest, ClosedFileLosesItsWritesAfterReportingNoSpace) {
+  WaitForBackgroundCommit();
   EXPECT_EQ(RunForErrno(first_.Sync(handle_)), ENOSPC);
   EXPECT_EQ(RunForErrno(first_.Flush(handle_)), ENOSPC);
   first_.Release(handle_);
+  WaitForBackgroundCommit();
+  AddSpace();
+  EXPECT_EQ(first_.GetLossCount(), 1);
   EXPECT_EQ(ReadText(first_, "file"), "");
   WriteDurably(first_, "file", "rewritten");
   EXPECT_EQ(ReadText(second_, "file"), "rewritten");

@@ -214,8 +214,9 @@ TEST_P(LossMarkTest, FailedSynchronousWriteDoesNotSilentlyDiscardEarlierWrites) 
   RefuseDataWritesOfFirst();
   EXPECT_EQ(RunForErrno(Append(first_, synchronous_handle, " refused")), ENOSPC);
   Heal();
-  EXPECT_EQ(Sync(first_, writer_handle_), ENOSPC);
-  EXPECT_EQ(Rename(second_), EIO);
+  EXPECT_EQ(Sync(first_, writer_handle_), 0);
+  EXPECT_EQ(ReadText(second_, "file"), "Synced accepted");
+  EXPECT_EQ(Rename(second_), 0);
 }
 
 TEST_P(LossMarkTest, TruncatingOpenNeedsNoJournalAfterItsCommit) {

@@ -5,4 +5,4 @@
 - **Cause,** by reading. The shrink was left to a page read. The kernel discards sizes during `fallocate`, which waited for that read, so the read was answered with the old size in place.
 - **Fix.** That of 1013: the shrink holds the inode lock, and so precedes the `fallocate`.
 - **Not taken.** Failing such a read-ahead. With the writer opened after the truncation, where the shrink is still late, all 636 rounds passed without it.
-- **Test.** `regression.1015.sendfile_beside_zeroing`.
+- **Test.** `regression.1015.sendfile_beside_zeroing`, which fails on 653f0d1.

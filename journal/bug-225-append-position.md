@@ -10,3 +10,5 @@
 that it is repeated would break shells and loggers, whose data is right. Refusing `lseek` breaks Python's `RotatingFileHandler`.
 
 **Test.** `tests/regression/bug_225_append_position.py`. The sequential case fails on 9daeea5, and the concurrent one is an expected failure.
+
+Also open, with an expected failure: an append through a descriptor that was opened with plain `O_WRONLY`, to whose node peers push no size. No fix was built.

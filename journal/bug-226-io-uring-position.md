@@ -18,3 +18,6 @@ io_uring at the position gets ESPIPE too.
 write the kernel stores the old position after the reply. A plain `read` or `write` at the repeated position is refused too, if an entry
 with its file and the previous size remains; those two cases fail on 653f0d1. A transfer in the other direction still uses the old position, because a refusal would fail
 programs that rewind and read their output back. So does one whose queue entry was reused or whose ring was closed: nothing then tells it from a call after `lseek`.
+
+An independent model tester showed that an old vectored entry for a reused descriptor number failed plain rewinds, so vectored and split transfers no longer count for
+plain calls. An old entry with the same number and size still causes a false ESPIPE.

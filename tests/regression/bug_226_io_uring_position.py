@@ -2,9 +2,16 @@
 
 import functools
 import os
+import struct
 
 from harness import expect_true, get_outcome, read_file, register_case, write_file
-from system_calls import MIB, read_asynchronously, submit_io_uring
+from system_calls import (
+    MIB,
+    get_address,
+    read_asynchronously,
+    run_io_uring_entry,
+    submit_io_uring,
+)
 from transfer_calls import SUBMITTERS, transfer_synchronously, write_data
 
 submit_to_lasting_ring = functools.partial(submit_io_uring, keeps_ring=True)
@@ -78,3 +85,20 @@ def check_write_after_io_uring_read(cluster):
     expect_true(
         os.pread(descriptor, 6, 0) == expected, f"wrong contents after {outcome}"
     )
+
+
+@register_case()
+def check_rewind_after_entry_of_closed_file(cluster):
+    [node] = cluster.start_nodes("node", lease_seconds=20)
+    descriptor = os.memfd_create("local")
+    vector = bytearray(16)
+    ioring_op_writev = 2
+    entry = struct.pack(
+        "=B3xiqQI", ioring_op_writev, descriptor, -1, get_address(vector), 1
+    )
+    run_io_uring_entry(entry, keeps_ring=True)
+    os.dup2(os.open(f"{node}/file", os.O_RDWR | os.O_CREAT | os.O_DIRECT), descriptor)
+    os.write(descriptor, b"old")
+    os.lseek(descriptor, 0, os.SEEK_SET)
+    outcome = get_outcome(os.write, descriptor, b"new")
+    expect_true(outcome == 3, f"the write after lseek gives {outcome}")

@@ -19,10 +19,12 @@ def expect_intact_file(cluster, caller, previous_call):
     write_file(f"{peer}/source", b"s")
     source = os.open(f"{node}/source", os.O_RDONLY)
     descriptor = os.open(f"{node}/file", os.O_WRONLY | os.O_CREAT)
-    if previous_call == "getxattr":
+    if previous_call != "copy_file_range":
         libc.fgetxattr(descriptor, b"security.capability", None, 0)
     else:
         os.copy_file_range(source, descriptor, 1)
+    if previous_call == "removexattr":
+        libc.fremovexattr(descriptor, b"security.capability")
     write_file(f"{peer}/file", b"synced", "r+b")
     assert (
         get_outcome(submit_aio, True, descriptor, UNMAPPED_ADDRESS, PAGE_SIZE, 0)
@@ -31,7 +33,7 @@ def expect_intact_file(cluster, caller, previous_call):
     expect_equal(read_file(f"{peer}/file"), b"synced", "the contents")
 
 
-@register_case("getxattr", "copy_file_range")
+@register_case("getxattr", "removexattr", "copy_file_range")
 def check_visible_caller(cluster, variant):
     expect_intact_file(cluster, "visible_caller", variant)
 

@@ -52,11 +52,10 @@ Task<Status> FilePositions::CheckExplicitOffset(Transfer transfer) {
   const size_t previous_size = history != nullptr ? history->unrepeated_size : 0;
   const auto uses_position = [transfer, call = origin.call, is_synchronous, previous_size] {
     std::vector<ControlBlock> blocks = ListControlBlocks(transfer, call);
-    // The queues also have entries for sockets, which are registered or have since been closed.
+    // The queues also have entries for other files, which are registered or have since been closed.
     std::erase_if(blocks, [&](const ControlBlock& block) {
       return is_synchronous &&
-             (!block.descriptor || (!block.is_vectored && block.buffer.size != previous_size &&
-                                    block.buffer.size < kMaxTransferSize));
+             (!block.descriptor || block.is_vectored || block.buffer.size != previous_size);
     });
     return std::ranges::count(blocks, ControlBlock::kFilePosition, &ControlBlock::offset) > 0 &&
            std::ranges::count(blocks, transfer.offset, &ControlBlock::offset) == 0;

@@ -28,6 +28,12 @@ class TruncationFilter {
       has_removal_.Insert({thread_id, node_id}, false);
     }
   }
+  // Only getxattr(2) sends this query. With thread id 0, a truncation may be running beside it.
+  void RecordValueQuery(pid_t thread_id, uint64_t node_id) {
+    if (thread_id != 0) {
+      has_removal_.Erase({thread_id, node_id});
+    }
+  }
   void RecordRemoval(pid_t thread_id, uint64_t node_id) {
     if (bool* const has_removal = has_removal_.Find({thread_id, node_id})) {
       *has_removal = true;

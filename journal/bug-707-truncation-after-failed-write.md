@@ -17,6 +17,6 @@ a handler that consumed the query of a mount's first `copy_file_range`.
 **Cost.** Up to three more requests per truncation, `chown` or `fallocate` of an open file. For `fallocate` one is an empty SETATTR, which commits a change time.
 `getxattr` of `security.capability` gives `ENODATA` instead of `EOPNOTSUPP`.
 
-**Left,** by reading. A removal stays recorded if a hidden caller is killed between the two requests, or queries and then explicitly removes the absent attribute as root, until its next `fsync` or SETATTR.
+**Open.** A removal stays recorded if a hidden caller is killed between the two requests, or queries and then explicitly removes the absent attribute as root, until its next `fsync` or SETATTR.
 An independent model tester showed the latter for visible callers too; their value query now discards the record (`visible_caller.removexattr`).
-A later extending asynchronous write that fails before any WRITE then still truncates.
+A later extending asynchronous write that fails before any WRITE then still truncates: the tester lost data in 136 of 1,277 rounds with SIGKILL. `hidden_caller_after_removal` is an expected failure.

@@ -11,6 +11,6 @@ and appends with `RWF_APPEND`. The data is right, but the position is 2^56 + 3, 
 
 **Failed attempt.** With the shrink left to the background, Python's repetitions of the write starved it for 18 s.
 
-**Left,** as an independent model tester confirmed. With a finite `RLIMIT_FSIZE`, these appends give `EFBIG` during the pause. The first write after `fcntl` has set `O_APPEND` succeeds with the wrong position, since stdio would discard its data after `EINTR`.
+**Left,** as an independent model tester confirmed. With a finite `RLIMIT_FSIZE`, these appends give SIGXFSZ or `EFBIG` during the pause, which is new for old descriptors. The first write after `fcntl` has set `O_APPEND` succeeds with the wrong position, since stdio would discard its data after `EINTR`.
 
 **Test.** `regression.969.position_after_pause`, whose `new_descriptor` fails on 653f0d1.

@@ -71,3 +71,9 @@ def check_truncations_beside_queries(cluster, variant):
     expect_equal(
         [call.receive_outcome() for call in calls], ["ok"] * 3 + [{-1}], "the results"
     )
+
+
+@register_case(is_open=True)
+def check_hidden_caller_after_removal(cluster):
+    """A caller that is killed in ftruncate(2) leaves the same requests."""
+    expect_intact_file(cluster, "hidden_caller", "removexattr")

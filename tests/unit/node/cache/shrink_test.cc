@@ -122,6 +122,21 @@ TEST_P(KernelShrinkTest, TruncationToZeroNeedsNoPin) {
   EXPECT_FALSE(IsStoredByFirst(KeyKind::kPages));
 }
 
+TEST_P(KernelShrinkTest, StatBetweenThePartsOfAWriteZeroesNoData) {
+  const Descriptor descriptor = OpenInKernel(O_RDWR);
+  const Bytes part(kSimulatedPageSize / 4, 'w');
+  descriptor.file->write_delay = 50ms;
+  descriptor.file->page_truncation_delay = 500ms;
+  const auto write =
+      world_.Start(process_, kernel_->Write(descriptor, kInitialSize, part, 2, [](uint64_t) {}));
+  world_.RunFor(80ms);
+  const auto query = world_.Start(process_, kernel_->QuerySize(descriptor, /*is_seek=*/false));
+  ASSERT_TRUE(world_.RunUntil([&] { return write->has_value(); }, 5s));
+  ASSERT_OK(Run(kernel_->FaultPage(descriptor, kInitialSize)));
+  ASSERT_TRUE(world_.RunUntil([&] { return query->has_value(); }, 5s));
+  EXPECT_EQ(Run(kernel_->FaultPage(descriptor, kInitialSize)).value()->bytes[part.size()], 'w');
+}
+
 TEST_P(KernelShrinkTest, AppendBesideAMappingFollowsAPeersTruncation) {
   const Descriptor appender = OpenInKernel(O_WRONLY | O_APPEND);
   ASSERT_OK(Run(kernel_->FaultPage(OpenInKernel(O_RDONLY), 0)));

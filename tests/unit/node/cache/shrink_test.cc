@@ -132,7 +132,7 @@ TEST_P(KernelShrinkTest, StatBetweenThePartsOfAWriteZeroesNoData) {
   world_.RunFor(80ms);
   const auto query = world_.Start(process_, kernel_->QuerySize(descriptor, /*is_seek=*/false));
   ASSERT_TRUE(world_.RunUntil([&] { return write->has_value(); }, 5s));
-  ASSERT_OK(Run(kernel_->FaultPage(descriptor, kInitialSize)));
+  StoreByte(descriptor, kInitialSize);
   ASSERT_TRUE(world_.RunUntil([&] { return query->has_value(); }, 5s));
   EXPECT_EQ(Run(kernel_->FaultPage(descriptor, kInitialSize)).value()->bytes[part.size()], 'w');
 }

@@ -10,9 +10,13 @@
 for its file's mutex returns the node's permit, so that a dead peer delays no other file.
 
 **Why the rest is open.** A write arrives with its data. To stop reading requests, or to lower `max_background`, would
-also hold back the writeback that peers wait for. The reported 180 bytes per file are the documented cost of an inode
-that the kernel caches, and end with its FORGET.
+also hold back the writeback that peers wait for.
 
-**Test.** `bug_313_memory_of_requests.py`, whose `asynchronous_writes` is an expected failure.
+**Cached inodes.** The reported 180 bytes per file were node ids, which end only when the kernel evicts an inode. After
+16,384 new ones, the node now sends `FUSE_NOTIFY_PRUNE`. In 15 minutes and 218,000 publishes it stayed at 78 to 82 MiB, where
+653f0d1 reached 117 MiB after 226,000. Kernels before 6.18 lack that notification. Invalidating entries there would detach
+the mounts on them, so that was not built.
+
+**Test.** `bug_313_cached_inodes.py`, and `bug_313_memory_of_requests.py`, whose `asynchronous_writes` is an expected failure.
 
 **Cost.** Deeper queues of large reads gain nothing. Not measured.

@@ -13,10 +13,10 @@ directory's.
 **Fix.** Each batch of 96 reserved keys takes the next row. Both kinds of recall run in one wait. `default_permissions`
 gives bare names their request. A reader of more than about 3,000 files still has Bloom filters.
 
-**Why the rest is open.** A rename behind a write sends the node no request until the write ends. Only failing that
-write would release the directory, and programs do not repeat writes. That was not built.
+A `rename`, `unlink` or `link` behind a blocked write now waits in the permission check of its path walk, before the kernel
+takes any lock (`WaitForBlockedFiles`). That needs `default_permissions`, a caller that the node can inspect, and a write
+that has waited for 0.2 s. `ESTALE` from the lookup was rejected, because the kernel would drop the open file's dentry.
 
-**Test.** `KeyTableTest.FilesOfABusyCreatorAreSpreadOverTheRows` and `bug_316_dead_node_delays_others.py`, whose
-`rename_behind_write` is an expected failure.
+**Test.** `KeyTableTest.FilesOfABusyCreatorAreSpreadOverTheRows` and `bug_316_dead_node_delays_others.py`.
 
 **Cost.** One more CAW per 96 creates with `O_RDWR` or `O_APPEND`, in the background.

@@ -7,7 +7,8 @@
 
 **Cause.** `chdir` stores a path key. The other calls must abort the peer's intent, or need its commit.
 
-**Fix.** A refused path key is stored later, like a size key. The other calls still fail.
+**Fix.** A refused path key is stored later, like a size key. A lookup succeeds if `NAME` exists: a rename that replaces it
+places an intent on its inode first, so without one no commit has been sent. The other calls still fail.
 
 **Why the rest is open.** The reports proposed to use the previous value of a pending intent. Compare an idle owner with
 one whose rename has returned `EIO` while its commit is delayed. No write succeeds, so the LUN holds the same bytes in

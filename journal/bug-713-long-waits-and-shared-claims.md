@@ -8,8 +8,12 @@
 **Cause.** A slot used the claim record at its index modulo 120. A node counts time against a peer only once its own
 heartbeats have proved to be steadily late, because the first late one looks like a stall of the LUN.
 
-**Fix.** Slots from 120 on take the records of slots that are not live, so up to 120 live nodes have one each. The long
-wait is open, and no fix was built: counting earlier would take healthy nodes over after a stall.
+**Fix.** Slots from 120 on take the records of slots that are not live, so up to 120 live nodes have one each.
+
+**No fix for the long wait is possible.** Let a node's CAWs be half a lease period late. A live peer with the same delay is
+silent for longer than that, and must not be taken over. So the node cannot send its takeover until more than half a period
+has passed, since that CAW might arrive at once. If it is late like the others, it lands after more than a whole period.
+The 32 s with a damaged slot were not examined.
 
 **Test.** `ClaimRecordTest`, and the expected failure in `bug_713_wait_with_late_heartbeats.py`.
 

@@ -12,4 +12,4 @@ survive the copier's open.
 **Test.** `tests/regression/bug_103_sparse_copy_of_mapping.py`; all five cases fail on 9daeea5. `EveryOpenDropsThePages` replaces
 `OpenKeepsPagesUnlessItLetsThemBecomeDirty`, which required `keep_cache`.
 
-**Cost,** not measured. Every open drops the file's cached pages, unless some are writable (602).
+**Cost,** not measured. Every open drops the file's cached pages.

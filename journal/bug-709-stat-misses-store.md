@@ -4,13 +4,11 @@
 
 **Cause.** The modification time advances at the writeback, and a `stat` on the mapping's own node caused none. A peer's `stat` did.
 
-**Fix.** Before a GETATTR of a file with writable pages is answered, the helper opens the file and calls `sync_file_range`. That removes no page.
-The node answers the helper's OPEN without a handle.
+**Open.** Two fixes wrote the pages back at GETATTR, and both were undone.
 
-**Failed attempt.** A writeback by invalidation lost data (929), and was undone.
+- An invalidation lost data (929).
+- The helper opened the file and called `sync_file_range`, which removes no page. An independent model tester found that two `stat` calls a second then failed
+  29 of 60 runs of `sha256sum` outside the node's PID namespace (949). The open also broke leases, blocked under fanotify and made inotify watchers loop,
+  and the writeback replaced a time that `futimens` had set. A `close` or a peer's access still replaces such a time.
 
-**Test.** `tests/regression/bug_709_stat_misses_store.py`; both cases fail on 653f0d1. They pass on Linux 6.12 and 7.3.
-
-**Cost.** A store and `fstat` take 700 µs instead of 115 (medians of one run). By reading: inotify reports the helper's open, and the writeback
-can fail a concurrent read from outside the node's PID namespace, as `msync` does (949). A node without root cannot open a file that its
-user may not read or that no process has a descriptor of, and then reports the old time.
+**Test.** `tests/regression/bug_709_stat_misses_store.py`, an expected failure.

@@ -8,7 +8,7 @@ PID namespace, `sha256sum` and `awk` failed beside any `msync`.
 **Cause.** With the first fix of bug 230, a sync removed the pages that it had written back, and bug 111's check cannot
 tell whether they were the read's buffer.
 
-**Fix.** Partial. A sync [removes no pages](bug-965-sync-discards-read.md) any more, and neither does an `open` (602).
+**Fix.** Partial. A sync [removes no pages](bug-965-sync-discards-read.md) any more.
 
 **Test.** `tests/regression/bug_949_read_beside_msync.py`, and the unrelated reads in `bug_111_read_into_mapping.py`.
 

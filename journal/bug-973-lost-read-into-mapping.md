@@ -29,3 +29,5 @@ Any asynchronous read can also be lost if a writeback has made its pages clean, 
 
 **Failed attempt.** The helper made those pages dirty again before the reply, by a `process_vm_writev` from a null address. 24 such runs lost
 nothing. But every io_uring read of 128 MiB into a mapping then gave `EINTR`, as did some of 32 MiB, without any concurrent call.
+
+An independent model tester lost 24 of 8,194 AIO reads with a reused iocb beside a loop of `mmap`. Before the fix of 971, that load hung the node instead.

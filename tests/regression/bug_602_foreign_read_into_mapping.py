@@ -12,7 +12,7 @@ def check_read_beside_second_mapping(cluster):
     expect_stored_read(cluster, Mapping)
 
 
-@register_case("O_RDONLY", "O_RDWR")
+@register_case("O_RDONLY", "O_RDWR", is_open=True)
 def check_read_beside_open(cluster, variant):
     path = f"{cluster.get_mount_point('node')}/target"
     expect_stored_read(cluster, lambda _: os.close(os.open(path, getattr(os, variant))))

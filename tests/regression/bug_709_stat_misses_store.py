@@ -4,12 +4,11 @@ import os
 
 from harness import expect_true, register_case, write_file
 from system_calls import Mapping
-from transfer_calls import start_node_and_peer
 
 
-@register_case("visible_caller", "hidden_caller")
-def check_store_advances_modification_time(cluster, variant):
-    node, _ = start_node_and_peer(cluster, variant)
+@register_case(is_open=True)
+def check_store_advances_modification_time(cluster):
+    (node,) = cluster.start_nodes("node", lease_seconds=20)
     path = f"{node}/file"
     write_file(path, b"old")
     mapping = Mapping(os.open(path, os.O_RDWR))

@@ -11,10 +11,9 @@
 namespace diskbound {
 
 struct HelperCall {
-  // The first seven implement the methods of Kernel with the same names.
+  // The first six implement the methods of Kernel with the same names.
   enum class Type : uint64_t {
     kInvalidatePages,
-    kWriteDirtyPages,
     kRaiseSize,
     kLowerSize,
     kPassInodeLock,

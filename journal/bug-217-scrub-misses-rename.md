@@ -15,6 +15,6 @@ all visited inodes, which takes tens of GB.
 
 **Cost.** Directories are read 2 to 10 times, files in changed leaves up to twice, and each leaf takes 9 to 18 bytes of memory.
 
-**Second fix.** A file that is renamed past all ten walks is missed, and in the leaves that looks like a create and an unlink.
-It has then passed through a leaf that changed between the last two walks. `scrub` lists those directories as unverified and exits
-with 8, so it always does during an ingest. The test is `tests/regression/bug_217_scrub_misses_rename.py`.
+**Open.** A file that is renamed past all ten walks is missed, and in the leaves that looks like a create and an unlink.
+It has then passed through a leaf that changed between the last two walks. 0aaf361 listed those directories as unverified and exited
+with 8. It was undone, since no scrub during an ingest could then succeed. `tests/regression/bug_217_scrub_misses_rename.py` is an expected failure.

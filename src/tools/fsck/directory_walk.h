@@ -3,7 +3,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <set>
 #include <variant>
 
 #include "tools/fsck/fsck.h"
@@ -40,8 +39,8 @@ class DirectoryWalk {
   // passes to QueueEntries. Stops at the first error. Reports the missing journals at the end.
   // Of a leaf that an earlier run has read with the same value, it visits only the directories.
   Task<Status> Run(std::function<Task<Status>(Link)> visit);
-  // The directories in which the last run has found a leaf with a new value. Empty after the first.
-  [[nodiscard]] const std::set<std::string>& GetChangedPaths() const { return changed_paths_; }
+  // The number of different values of leaves that all runs have read.
+  [[nodiscard]] size_t GetLeafValueCount() const { return leaf_digests_.size(); }
   // Returns false if this run has queued `directory` before, which also ends a cycle.
   Task<Result<bool>> QueueEntries(std::shared_ptr<PathNode> directory);
   // Returns nothing if the inode has been deleted, or is damaged and has been reported.
@@ -69,8 +68,6 @@ class DirectoryWalk {
   // Directories and trie blocks.
   absl::flat_hash_set<BlockPointer> visited_;
   absl::flat_hash_set<uint64_t> leaf_digests_;
-  bool is_repeated_run_ = false;
-  std::set<std::string> changed_paths_;
 };
 
 }  // namespace diskbound

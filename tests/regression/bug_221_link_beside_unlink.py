@@ -37,9 +37,11 @@ def run_link_race(cluster, node):
     consumers = [cluster.start_client() for _ in range(2)]
     for index, consumer in enumerate(consumers):
         consumer.start_call(link_published_files, node, index)
-    cluster.start_client(prefix=["nice"]).start_call(publish_files, node)
+    publisher = cluster.start_client(prefix=["nice"])
+    publisher.start_call(publish_files, node)
     for consumer in consumers:
         expect_equal(consumer.receive_outcome(), {"ok": FILE_COUNT}, "the results of link")
+    assert publisher.receive_outcome() == "ok"
 
 
 @register_case("default", "untraceable_caller")

@@ -103,9 +103,7 @@ void HandleHolders::RecordRangeLock(InodeId file, FileHandle handle, bool may_ha
 
 bool HandleHolders::IsKnownUser(InodeId file, FileHandle handle, pid_t thread_id) const {
   const HandleUsers& users = users_.at({file, handle});
-  return thread_id == users.opener ||
-         (registry_->HasEntry(handle) &&
-          (HasThread(users.opener, thread_id) || HasThread(users.locker, thread_id)));
+  return HasThread(users.opener, thread_id) || HasThread(users.locker, thread_id);
 }
 
 void HandleHolders::RecordClose(InodeId file, FileHandle handle, pid_t thread_id) {

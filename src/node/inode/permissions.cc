@@ -53,8 +53,9 @@ bool IsInGroup(const Credentials& caller, uint32_t gid) {
 }
 
 uint32_t GetPrivilegeBits(const Credentials& caller, const Inode& inode) {
-  const bool keeps_set_group_id = (inode.mode & (S_ISGID | S_IXGRP)) == S_ISGID &&
-                                  (IsRoot(caller) || IsInGroup(caller, inode.gid));
+  const bool keeps_set_group_id =
+      (inode.mode & (S_ISGID | S_IXGRP)) == S_ISGID &&
+      (IsRoot(caller) || FindGroupMembership(caller, inode.gid).value_or(true));
   return inode.mode & (S_ISUID | (keeps_set_group_id ? 0 : S_ISGID));
 }
 

@@ -14,3 +14,4 @@ and appends with `RWF_APPEND`. The data is right, but the position is 2^56 + 3, 
 **Left,** as an independent model tester confirmed. With a finite `RLIMIT_FSIZE`, these appends give SIGXFSZ or `EFBIG` during the pause, which is new for old descriptors. The first write after `fcntl` has set `O_APPEND` succeeds with the wrong position, since stdio would discard its data after `EINTR`.
 
 **Test.** `regression.969.position_after_pause`, whose `new_descriptor` fails on 653f0d1.
+`append_with_file_size_limit` is an expected failure.

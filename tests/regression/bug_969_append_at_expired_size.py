@@ -1,6 +1,7 @@
 """No append may take its position from the size that the watchdog has raised."""
 
 import os
+import resource
 import signal
 import time
 
@@ -30,6 +31,22 @@ def check_position_after_pause(cluster, variant):
     descriptor = None
     if variant == "old_descriptor":
         descriptor = client.run_call(os.open, f"{root}/file", os.O_WRONLY)
+    time.sleep(1)
+    cluster.signal_node("node", signal.SIGSTOP)
+    time.sleep(0.8 * cluster.lease_seconds)
+    client.start_call(append_record, f"{root}/file", descriptor)
+    time.sleep(0.5)
+    cluster.signal_node("node", signal.SIGCONT)
+    expect_equal(client.receive_outcome(), 6, "the file position")
+
+
+@register_case(is_open=True)
+def check_append_with_file_size_limit(cluster):
+    (root,) = cluster.start_nodes("node", lease_seconds=10)
+    write_file(f"{root}/file", b"old")
+    client = cluster.start_client()
+    client.run_call(resource.setrlimit, resource.RLIMIT_FSIZE, (1 << 30, 1 << 30))
+    descriptor = client.run_call(os.open, f"{root}/file", os.O_RDWR)
     time.sleep(1)
     cluster.signal_node("node", signal.SIGSTOP)
     time.sleep(0.8 * cluster.lease_seconds)

@@ -71,7 +71,7 @@ void WritePositions::RecordOpen(uint64_t node_id, FileHandle handle, SizeBounds 
   }
 }
 
-PositionResolver WritePositions::MakeResolver(const WriteRequest& request) {
+WritePositions::Resolver WritePositions::MakeResolver(const WriteRequest& request) {
   const Transfer& transfer = request.transfer;
   const InodeState* const inode = inodes_.Find(request.node_id);
   const SizeBounds previous = (inode != nullptr ? *inode : InodeState()).append_offsets;
@@ -95,11 +95,12 @@ PositionResolver WritePositions::MakeResolver(const WriteRequest& request) {
   repeated_call_end =
       may_be_refused && transfer.HasMaxPageCount() ? std::optional(end_offset) : std::nullopt;
   if (!may_be_append && !may_be_refused && !request.has_append_mode) {
-    return nullptr;
+    return {};
   }
-  return [this, request, may_be_append](uint64_t file_size) {
+  const auto resolve_position = [this, request, may_be_append](uint64_t file_size) {
     return ResolvePosition(request, may_be_append, file_size);
   };
+  return {resolve_position, may_be_append};
 }
 
 Task<Result<uint64_t>> WritePositions::ResolvePosition(WriteRequest request, bool may_be_append,

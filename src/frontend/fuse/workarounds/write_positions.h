@@ -28,6 +28,12 @@ class WritePositions {
     // The result of KernelCache::TakeShrinkBounds.
     SizeBounds shrink_bounds;
   };
+  struct Resolver {
+    // For WriteOptions::resolve_position.
+    PositionResolver resolve_position;
+    // Whether it can return the file's size even without `has_append_mode`.
+    bool may_be_append = false;
+  };
 
   WritePositions(TransferInspector& inspector, FilePositions& file_positions, WorkerPool& workers)
       : inspector_(inspector), file_positions_(file_positions), workers_(workers) {}
@@ -37,8 +43,8 @@ class WritePositions {
   void RecordSizeChange(uint64_t node_id, SizeBounds kernel_size) {
     inodes_.Insert(node_id, {kernel_size});
   }
-  // Returns WriteOptions::resolve_position for a WRITE that is no writeback.
-  PositionResolver MakeResolver(const WriteRequest& request);
+  // `request` is no writeback.
+  Resolver MakeResolver(const WriteRequest& request);
 
  private:
   struct InodeState {

@@ -19,9 +19,7 @@ class WaitTimer {
   }
   // Leaves the time of outages as it is.
   void RestartElapsedTime() { start_ += GetElapsedTime(); }
-  [[nodiscard]] bool HasIoTimedOut(Duration extra_time = {}) const {
-    return GetOutageTime() >= volume_.GetIoTimeout() + extra_time;
-  }
+  [[nodiscard]] bool HasIoTimedOut() const { return GetOutageTime() >= volume_.GetIoTimeout(); }
 
  private:
   [[nodiscard]] Duration GetOutageTime() const {

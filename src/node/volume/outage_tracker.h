@@ -1,42 +1,43 @@
 // Measures for how long the device has not answered this node.
 #pragma once
 
-#include <array>
+#include <algorithm>
 #include <optional>
 
 #include "base/runtime.h"
-#include "device/block_device.h"
 
 namespace diskbound {
 
-// An outage begins when all commands, or all of one kind, have had no answer for `threshold`, and
-// ends with their next answer. A pause of the process with a command in flight counts as one too.
+// An outage begins when commands have had no answer for `threshold`, and ends with the next answer.
+// A pause of the process with a command in flight counts as one too.
 class OutageTracker {
  public:
   explicit OutageTracker(Duration threshold) : threshold_(threshold) {}
 
-  void RecordIssue(Instant now, const Command& command);
-  void RecordCompletion(Instant now, const Command& command, bool is_answered);
+  void RecordIssue(Instant now) {
+    ++command_count_;
+    wait_start_ = wait_start_.value_or(now);
+  }
+
+  void RecordCompletion(Instant now, bool is_answered) {
+    --command_count_;
+    if (is_answered) {
+      ended_outage_time_ = GetOutageTime(now);
+      wait_start_ = command_count_ > 0 ? std::optional(now) : std::nullopt;
+    }
+  }
+
   // The total duration of all outages up to `now`.
-  [[nodiscard]] Duration GetOutageTime(Instant now) const;
+  [[nodiscard]] Duration GetOutageTime(Instant now) const {
+    return ended_outage_time_ + std::max(now - wait_start_.value_or(now) - threshold_, Duration());
+  }
 
  private:
-  struct CommandSet {
-    size_t running_count = 0;
-    // Since when the node has been waiting for an answer to any of these commands.
-    std::optional<Instant> wait_start;
-    Instant completion_time{};
-  };
-
-  // Adds the outage since `update_time_` to `outage_time_`.
-  void UpdateOutageTime(Instant now);
-
   Duration threshold_;
-  CommandSet all_commands_;
-  // By Command::Kind. Heartbeats are excluded, because no call waits for a late one.
-  std::array<CommandSet, 3> commands_by_kind_;
-  Instant update_time_{};
-  Duration outage_time_{};
+  size_t command_count_ = 0;
+  // Since when the node has been waiting for any answer.
+  std::optional<Instant> wait_start_;
+  Duration ended_outage_time_{};
 };
 
 }  // namespace diskbound

@@ -106,17 +106,6 @@ TEST_P(PeerWaitTest, CallOutlastsALongOutage) {
   EXPECT_EQ(ReadText(first_, "published"), "unsynced");
 }
 
-TEST_P(PeerWaitTest, CallOutlastsALongStallOfWritesOnly) {
-  Heal();
-  const FileHandle handle = OpenAndAppend(first_, "other", "contents").handle;
-  const Instant end = world_.Now() + 5min;
-  InterceptFirst([this, end](const LunCommand& command, CommandPlan& plan) {
-    plan.is_request_lost = command.kind == Command::Kind::kWrite && world_.Now() < end;
-  });
-  ASSERT_OK(Run(first_.Sync(handle)));
-  EXPECT_EQ(ReadText(second_, "other"), "contents");
-}
-
 INSTANTIATE_TEST_SUITE_P(Fencing, PeerWaitTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

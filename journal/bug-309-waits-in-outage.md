@@ -8,12 +8,11 @@
 | a lookup of a mapped file | after a new mtime, the kernel waited for the writeback of all pages | the mount clears `FUSE_AUTO_INVAL_DATA` |
 | `sendfile`, `splice` | a page read repeated every timeout, to avoid SIGBUS | it fails if its thread is in such a call |
 | a blocking lock | it repeated every timeout, and checked signals only between attempts | it ends after `io_timeout`, and a signal cancels an attempt that has sent no commit |
-| any, if only writes or only CAWs stall | answered reads ended the outage | `OutageTracker` also tracks each kind of command, except heartbeats |
 
-**Cost.** A stall of one kind counts towards the `io_timeout` of every call on that node. A call whose commit is in flight now
-waits up to twice `io_timeout` in an outage, as the manual says.
+**Undone fix.** 1e8e37d counted a stall of one kind of command as an outage. Writes that wait for a pool full of slow writes then no longer timed out,
+which failed `SpacePressureTest`.
 
-**Open:** a stall of only some sectors is no outage while other commands of that kind are answered. A page fault still waits without limit.
+**Open:** a stall of only some commands is no outage while others are answered. A page fault still waits without limit.
 In the tester's script, `flock -w 3` exits after 16 s instead of 46; probably its `close` waits for the cancelled attempt's command.
 
-**Test.** `tests/regression/bug_309_waits_in_outage.py`. Five cases block on 9daeea5, and the partial stall on 653f0d1.
+**Test.** `tests/regression/bug_309_waits_in_outage.py`. Five cases block on 9daeea5. The partial stall is an expected failure.

@@ -20,15 +20,13 @@ After that fix, the tester's load had 1 corrupt read in 45 s, and the old binary
 GETATTR contains the upper bound of the kernel's size, which is ahead of the kernel while a size update or `write` is running. The caller's
 thread then adopts the size, waits for the last page's lock and zeroes the page from that size on, although it may by then hold a later append.
 
-**Fix:** in that interval, the node makes the kernel discard the reply's attributes (`IsGrowthPending`). Two runs of 120 s then had no corrupt
+**Fix:** in that interval, the node makes the kernel discard the reply's attributes. Two runs of 120 s then had no corrupt
 read in 60,581 calls.
 
 **Test:** `1051.lookup_between_parts_of_append` failed before the fix: the lookup blocked in `truncate_inode_pages_range`. An attempt to
 show the zeros in that test failed, because the append did not reach the page first. So this cause of the one corrupt read is inferred from its timing.
 
-**Cost:** up to two helper calls per lookup or `stat` of a growing file with pages. The kernel also keeps the old mode and owner for that call.
-
-**Not covered:** a lookup before the file's first page read, whose thread is then delayed across a page read and an append. It was not observed.
+Bug 1016 has the fix that replaced this one, with its cost and what remains.
 
 ## Other suspicions
 

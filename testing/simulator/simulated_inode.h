@@ -86,6 +86,10 @@ class SimulatedInode {
   Duration reply_delay{};
   // Between the admission of a write and its request for the write lock.
   Duration write_delay{};
+  // After the reply to each WRITE of write(2).
+  Duration write_reply_delay{};
+  // Whether those requests have thread id 0, as for a caller outside the node's PID namespace.
+  bool is_writer_hidden = false;
 
  private:
   Task<> LockPage(pid_t thread_id, Page& page);

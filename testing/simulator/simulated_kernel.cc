@@ -48,14 +48,13 @@ Task<Result<SimulatedInode*>> SimulatedKernel::LookUpFile(pid_t thread_id) {
   co_await mount_.QueueRequest();
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await mount_.filesystem.Lookup(caller_, entry_));
-  co_await cache_.WaitForLookupSize(attributes.id);
   if (current_inode_ == nullptr) {
     current_inode_ = &inodes_.emplace_back(mount_, KernelInode{attributes.id, inodes_.size() + 1},
                                            attributes.size);
   }
   SimulatedInode* const file = current_inode_;
-  co_await file->ApplyAttributes(thread_id, cache_.GetLookupSize(file->inode, attributes.size),
-                                 file == known_inode ? request_version : 0);
+  const uint64_t size = co_await cache_.PrepareLookupSize(file->inode, attributes.size);
+  co_await file->ApplyAttributes(thread_id, size, file == known_inode ? request_version : 0);
   co_return file;
 }
 
@@ -122,8 +121,9 @@ Task<Result<uint64_t>> SimulatedKernel::Write(Descriptor descriptor, std::option
                                                  part, options);
     };
     const auto kind = offset ? KernelWrite::Kind::kWrite : KernelWrite::Kind::kAppend;
-    status = co_await cache_.RunWrite({kind, descriptor.handle, thread.id, range}, write);
-    co_await mount_.Preempt();
+    status = co_await cache_.RunWrite(
+        {kind, descriptor.handle, file.is_writer_hidden ? 0 : thread.id, range}, write);
+    co_await mount_.Preempt(file.write_reply_delay);
   }
   file.ExtendSize(status ? start + part_count * part.size() : 0);
   file.Unlock();

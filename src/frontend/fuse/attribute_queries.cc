@@ -42,8 +42,7 @@ bool ChecksOnlyPermissions(const SystemCall& call) {
 // this request and the directory's next change write them.
 Task<Result<Attributes>> QueryPermissions(MountState& mount, KernelInode inode) {
   CO_ASSIGN_OR_RETURN(Attributes attributes, co_await mount.filesystem.GetPermissions(inode.id));
-  co_await mount.kernel_cache.WaitForLookupSize(inode.id);
-  attributes.size = mount.kernel_cache.GetLookupSize(inode, attributes.size);
+  attributes.size = co_await mount.kernel_cache.PrepareLookupSize(inode, attributes.size);
   co_return attributes;
 }
 
@@ -107,8 +106,8 @@ Task<Status> GetAttributes(Request& request, fuse_ino_t node_id, fuse_file_info 
   if (!attributes && created) {
     // An error would fail an open(2) that has created its file.
     attributes = *created;
-    attributes->size =
-        mount.kernel_cache.GetLookupSize(request.GetKernelInode(node_id), created->size);
+    attributes->size = co_await mount.kernel_cache.PrepareLookupSize(
+        request.GetKernelInode(node_id), created->size);
   }
   CO_RETURN_IF_ERROR(attributes);
   attributes->link_count = mount.link_counts.GetReplyLinkCount(*attributes);

@@ -31,6 +31,7 @@ void RecordForcedReply(CachedFile& file, PendingReply reply) {
 }
 
 void RecordWriteReply(CachedFile& file, pid_t thread_id, uint64_t end_offset) {
+  file.has_unconfirmed_growth |= end_offset > file.bounds->min_size;
   for (uint64_t* const size :
        {&file.bounds->min_size, &file.bounds->max_size, &file.written_size}) {
     *size = std::max(*size, end_offset);
@@ -47,6 +48,12 @@ bool IsReplyPending(Kernel& kernel, PendingReply& reply) {
   const Duration first_cpu_time = reply.first_cpu_time.value_or(cpu_time);
   reply.first_cpu_time = first_cpu_time;
   return cpu_time - first_cpu_time < kMaxReplyCpuTime;
+}
+
+bool IsWriteGrowthPending(CachedFile& file) {
+  return file.has_unconfirmed_growth &&
+         (file.partial_write_handle != 0 || file.write_reply.thread_id == 0 ||
+          IsReplyPending(file, file.write_reply));
 }
 
 void DiscountRunningWrite(CachedFile& file) {

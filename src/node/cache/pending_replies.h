@@ -17,6 +17,9 @@ inline bool IsReplyPending(const CachedFile& file, PendingReply& reply) {
   return IsReplyPending(file.kernel, reply);
 }
 
+// Whether `file.bounds` may include a write(2) whose thread has yet to raise the kernel's size.
+bool IsWriteGrowthPending(CachedFile& file);
+
 // Resets the lower bound of the kernel's size if a write(2) may be running, because the kernel
 // raises its size only after the last request.
 void DiscountRunningWrite(CachedFile& file);

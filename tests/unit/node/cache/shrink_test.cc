@@ -1,4 +1,6 @@
 // Races between the kernel's page reads, appends and shrinks, on the model of the kernel.
+#include <gtest/gtest-spi.h>
+
 #include "support/key_fixture.h"
 #include "testing/simulator/simulated_kernel.h"
 
@@ -58,6 +60,28 @@ class KernelShrinkTest : public KeyFixture {
     EXPECT_THAT(**truncated, Succeeds());
     EXPECT_THAT(**write, Succeeds());
     EXPECT_EQ(Run(kernel_->FaultPage(descriptor, 0)).value()->bytes[kExtensionOffset], data_[0]);
+  }
+
+  // Starts `query` 80 ms into a write of `part_count` parts at the end of the file. If the reply
+  // changes the kernel's size, its thread zeroes the last page after an append and a store to it.
+  // Returns the appended byte as a peer then reads it.
+  template <typename Value>
+  uint8_t AppendBesideQuery(Descriptor writer, size_t part_size, size_t part_count,
+                            Task<Result<Value>> query) {
+    writer.file->write_reply_delay = 150ms;
+    writer.file->page_truncation_delay = 2s;
+    const Bytes part(part_size, 'w');
+    const auto write = world_.Start(
+        process_, kernel_->Write(writer, kInitialSize, part, part_count, [](uint64_t) {}));
+    world_.RunFor(80ms);
+    const auto result = world_.Start(process_, std::move(query));
+    EXPECT_TRUE(world_.RunUntil([&] { return write->has_value(); }, 5s));
+    const uint64_t offset = AppendInKernel(writer);
+    StoreByte(OpenInKernel(O_RDWR), kInitialSize);
+    EXPECT_TRUE(world_.RunUntil([&] { return result->has_value(); }, 5s));
+    Bytes bytes(1);
+    EXPECT_THAT(Run(second_.Read(OpenFile(second_, O_RDONLY), offset, bytes)), Succeeds());
+    return bytes[0];
   }
 
   const Bytes data_ = {'x'};
@@ -135,6 +159,34 @@ TEST_P(KernelShrinkTest, StatBetweenThePartsOfAWriteZeroesNoData) {
   StoreByte(descriptor, kInitialSize);
   ASSERT_TRUE(world_.RunUntil([&] { return query->has_value(); }, 5s));
   EXPECT_EQ(Run(kernel_->FaultPage(descriptor, kInitialSize)).value()->bytes[part.size()], 'w');
+}
+
+TEST_P(KernelShrinkTest, LookupBetweenThePartsOfAWriteZeroesNoData) {
+  EXPECT_EQ(AppendBesideQuery(OpenInKernel(O_RDWR), 1000, 2, kernel_->Open(O_WRONLY)), data_[0]);
+}
+
+TEST_P(KernelShrinkTest, LookupBeforeAHiddenWriterRaisesTheSizeZeroesNoData) {
+  const Descriptor descriptor = OpenInKernel(O_RDWR);
+  descriptor.file->is_writer_hidden = true;
+  ASSERT_OK(Run(kernel_->FaultPage(descriptor, 0)));
+  EXPECT_EQ(AppendBesideQuery(descriptor, 10, 1, kernel_->Open(O_WRONLY)), data_[0]);
+}
+
+TEST_P(KernelShrinkTest, StatBeforeTheWriterRaisesTheSizeZeroesNoData) {
+  const Descriptor descriptor = OpenInKernel(O_RDWR);
+  ASSERT_OK(Run(kernel_->FaultPage(descriptor, 0)));
+  EXPECT_EQ(AppendBesideQuery(descriptor, 10, 1, kernel_->QuerySize(descriptor, false)), data_[0]);
+}
+
+TEST_P(KernelShrinkTest, StatBeforeAHiddenWriterRaisesTheSizeZeroesNoData) {
+  const Descriptor descriptor = OpenInKernel(O_RDWR);
+  descriptor.file->is_writer_hidden = true;
+  EXPECT_EQ(AppendBesideQuery(descriptor, 10, 1, kernel_->QuerySize(descriptor, false)), data_[0]);
+}
+
+TEST_P(KernelShrinkTest, OpenBugLookupBeforeTheFirstReadableOpenZeroesData) {
+  const uint8_t value = AppendBesideQuery(OpenInKernel(O_WRONLY), 1000, 2, kernel_->Open(O_WRONLY));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, data_[0]), "value");
 }
 
 TEST_P(KernelShrinkTest, AppendBesideAMappingFollowsAPeersTruncation) {

@@ -22,8 +22,9 @@ measured on an array.
 **A remapped copy.** A compare-and-write succeeds on a fresh copy of the volume, so all but heartbeats now get the same check, for one more
 round trip each. The test is `ScsiDeviceTest.DoesNotAcknowledgeCompareAndWriteToARemappedCopyOfTheLun`.
 
+**Reads, miscompares and refusals** got the check with bug 1043.
+
 **What remains.** WRITE names no LUN identifier, and a path can be remapped after any check, so nothing can keep the first writes from
-the other LUN. Reads and miscompares are not checked; that would double every round trip, and was not tried. It may be why an
-independent model tester got a damaged volume in 4 of 6 runs with repeated remappings under load.
-`ScsiDeviceTest.OpenBugFirstCommandsReachALunThatWasRemappedWithoutUnitAttention` shows the read and the write. The disk server forgets
+the other LUN. A check before each write would add a third round trip and still miss those in flight.
+`ScsiDeviceTest.OpenBugFirstWriteReachesALunThatWasRemappedWithoutUnitAttention` shows it. The disk server forgets
 fenced clients when it restarts, and cannot tell clients of 0.2.0 apart.

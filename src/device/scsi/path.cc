@@ -1,5 +1,6 @@
 #include "device/scsi/path.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -12,6 +13,7 @@ struct Path::Exchange {
   std::shared_ptr<CommandCopies> copies;
   Priority priority;
   bool is_write;
+  Instant send_time;
   bool is_overdue = false;
   std::optional<Reply> reply;
 };
@@ -50,13 +52,12 @@ Task<Reply> Path::Send(Request request, Priority priority, Duration timeout,
   co_return reply;
 }
 
-Task<Reply> Path::SendAndCheckIdentity(Request request, Priority priority, Duration timeout,
-                                       Duration check_timeout) {
-  Reply reply = co_await Send(std::move(request), priority, timeout);
-  if (reply.outcome == Outcome::kGood) {
-    if (const Status identity = co_await ShareIdentityCheck(check_timeout); !identity) {
-      reply = {.outcome = Outcome::kAborted, .description = identity.error().ToString()};
-    }
+Task<Reply> Path::ConfirmReply(Reply reply, Instant send_time, Duration timeout) {
+  if (const Status identity = co_await ShareIdentityCheck(timeout); !identity) {
+    co_return Reply{.outcome = Outcome::kAborted, .description = identity.error().ToString()};
+  }
+  if (remapping_time_ >= send_time) {
+    co_return Reply{.outcome = Outcome::kAborted, .description = "the path has led to another LUN"};
   }
   co_return reply;
 }
@@ -64,20 +65,31 @@ Task<Reply> Path::SendAndCheckIdentity(Request request, Priority priority, Durat
 Task<Status> Path::ShareIdentityCheck(Duration timeout) {
   const Instant deadline = runtime_.Now() + timeout;
   const uint64_t earlier_number = started_check_number_;
-  const Semaphore::Permit permit = co_await check_mutex_.Acquire();
+  while (is_shared_check_running_ && passed_check_number_ <= earlier_number) {
+    if (runtime_.Now() >= deadline || !co_await shared_check_finished_.WaitFor(timeout)) {
+      break;
+    }
+  }
   if (passed_check_number_ > earlier_number) {
     co_return {};
   }
   if (!is_in_service_ || runtime_.Now() >= deadline) {
     co_return MakeError(ErrorKind::kUnavailable, "path {} has not confirmed its LUN", info_.name);
   }
+  is_shared_check_running_ = true;
+  const absl::Cleanup finish_check = [this] {
+    is_shared_check_running_ = false;
+    shared_check_finished_.NotifyAll();
+  };
   co_return co_await CheckIdentity(timeout);
 }
 
 Task<Reply> Path::Transmit(Request request, Priority priority, Duration timeout,
                            std::shared_ptr<CommandCopies> copies) {
-  const std::shared_ptr<Exchange> exchange(
-      new Exchange{.copies = copies, .priority = priority, .is_write = request.IsWrite()});
+  const std::shared_ptr<Exchange> exchange(new Exchange{.copies = copies,
+                                                        .priority = priority,
+                                                        .is_write = request.IsWrite(),
+                                                        .send_time = runtime_.Now()});
   ++in_flight_counts_[static_cast<size_t>(priority)];
   in_flight_write_count_ += exchange->is_write;
   channel_->Submit(std::move(request), [this, exchange](Response response) {
@@ -127,7 +139,7 @@ void Path::Complete(Exchange& exchange, Response response) {
     exchange.reply = std::move(reply);
     copies.completed.NotifyAll();
   } else if (is_final && IsIdentityConfirmed() && !copies.late_reply) {
-    copies.late_reply = std::move(reply);
+    copies.late_reply = {weak_from_this(), exchange.send_time, std::move(reply)};
     copies.completed.NotifyAll();
   }
 }
@@ -167,6 +179,7 @@ Task<Status> Path::CheckIdentity(Duration timeout) {
   if (identifier.empty()) {
     status = MakeError(ENODEV, "path {} reports no LUN identifier", info_.name);
   } else if (identifier != expectations_.identifier) {
+    remapping_time_ = runtime_.Now();
     status = MakeError(EXDEV, "path {} leads to another LUN: identifier {}, expected {}",
                        info_.name, identifier, expectations_.identifier);
   } else if (expectations_.has_disabled_cache) {

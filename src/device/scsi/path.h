@@ -19,13 +19,21 @@ struct LunExpectations {
   bool has_disabled_cache = false;
 };
 
+class Path;
+
+struct LateReply {
+  std::weak_ptr<Path> path;
+  Instant send_time;
+  Reply reply;
+};
+
 // Shared by the copies of a command that is sent on another path while it is still in flight.
 struct CommandCopies {
   explicit CommandCopies(Runtime& runtime) : completed(runtime) {}
 
   WaitQueue completed;
   // The first answer to an overdue copy that no other copy can contradict.
-  std::optional<Reply> late_reply;
+  std::optional<LateReply> late_reply;
 };
 
 // A write is overdue from its timeout until the host returns it. It is lost if the host returns it
@@ -36,7 +44,7 @@ struct CommandCopies {
 // An array can map another LUN to a working path, and announces that with a unit attention. After
 // any unit attention the path therefore carries only its checks until it has reported the expected
 // LUN identifier again.
-class Path {
+class Path : public std::enable_shared_from_this<Path> {
  public:
   // All paths share `expectations`. `on_change` runs whenever
   // the path may have become able, or unable, to take a command.
@@ -48,11 +56,10 @@ class Path {
   // `copies` ends the wait like the timeout.
   Task<Reply> Send(Request request, Priority priority, Duration timeout,
                    std::shared_ptr<CommandCopies> copies = nullptr);
-  // Send for a plain write, which would succeed on any LUN, or a compare-and-write, which would on
-  // a copy of the volume. Linux's ALUA handler consumes the unit attention of a remapping, so a
-  // check follows, which takes up to twice `check_timeout`.
-  Task<Reply> SendAndCheckIdentity(Request request, Priority priority, Duration timeout,
-                                   Duration check_timeout);
+  // Returns `reply`, the answer to a command that was sent at `send_time`, or kAborted unless a
+  // later check shows the expected LUN. Linux's ALUA handler consumes the unit attention of a
+  // remapping. Takes up to twice `timeout`.
+  Task<Reply> ConfirmReply(Reply reply, Instant send_time, Duration timeout);
   // Sends a control command, and again for as long as the outcome is kRetry.
   Task<Reply> SendWithRetry(Request request, Duration timeout);
 
@@ -120,7 +127,10 @@ class Path {
   // Checks are numbered from 1 as they start.
   uint64_t started_check_number_ = 0;
   uint64_t passed_check_number_ = 0;
-  Semaphore check_mutex_{runtime_, 1};
+  bool is_shared_check_running_ = false;
+  WaitQueue shared_check_finished_{runtime_};
+  // When a check last found another LUN.
+  std::optional<Instant> remapping_time_;
   Instant success_time_{};
   bool has_lost_write_ = false;
   bool is_in_service_ = false;

@@ -12,6 +12,17 @@ auto GetRank(const Path& path) {
                     !path.GetInfo().is_optimized);
 }
 
+// Whether `reply` counts only if the path leads to the expected LUN. A successful heartbeat must
+// not spend the lease on a second round trip, and only a current copy of the LUN accepts it. A
+// medium error is slow already, and a remapping alone causes none.
+bool NeedsIdentityCheck(const Request& request, Priority priority, const Reply& reply) {
+  if (reply.outcome == Outcome::kGood) {
+    return !IsInquiry(request) && !(priority == Priority::kHeartbeat && IsCompareAndWrite(request));
+  }
+  return reply.outcome == Outcome::kMiscompare || reply.outcome == Outcome::kReservationConflict ||
+         (reply.outcome == Outcome::kRejected && reply.sense_key != SenseKey::kMediumError);
+}
+
 }  // namespace
 
 PathSet::PathSet(Runtime& runtime, std::unique_ptr<Transport> transport, Duration command_timeout)
@@ -117,7 +128,21 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
   const auto copies = std::make_shared<CommandCopies>(runtime_);
   // An earlier copy may still take effect, so a refusal of a later one proves nothing.
   bool has_stray_write = false;
-  while (runtime_.Now() < deadline && !copies->late_reply) {
+  bool has_failed_check = false;
+  while (runtime_.Now() < deadline || copies->late_reply) {
+    if (std::optional<LateReply> late = std::exchange(copies->late_reply, {})) {
+      if (!NeedsIdentityCheck(request, priority, late->reply)) {
+        co_return std::move(late->reply);
+      }
+      if (const std::shared_ptr<Path> path = late->path.lock()) {
+        reply =
+            co_await path->ConfirmReply(std::move(late->reply), late->send_time, command_timeout_);
+        if (reply.outcome != Outcome::kAborted) {
+          co_return reply;
+        }
+      }
+      continue;
+    }
     if (is_write && !MayWrite(key)) {
       co_return Reply{
           .outcome = has_stray_write ? Outcome::kNoAnswer : Outcome::kReservationConflict,
@@ -137,10 +162,14 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
     const Duration timeout =
         can_fail_over ? std::min(remaining_time, GetPathTimeout()) : remaining_time;
     const uint64_t path_key = path.confirmed_key;
-    if (!is_repeatable) {
-      reply = co_await path.SendAndCheckIdentity(request, priority, timeout, command_timeout_);
-    } else {
-      reply = co_await path.Send(request, priority, timeout, copies);
+    const Instant send_time = runtime_.Now();
+    reply = co_await path.Send(request, priority, timeout, is_repeatable ? copies : nullptr);
+    if (NeedsIdentityCheck(request, priority, reply)) {
+      // Only the first check fails over, because INQUIRY may be slow on all paths.
+      reply = co_await path.ConfirmReply(
+          std::move(reply), send_time,
+          can_fail_over && !has_failed_check ? GetPathTimeout() : command_timeout_);
+      has_failed_check |= reply.outcome == Outcome::kAborted;
     }
 
     switch (reply.outcome) {
@@ -176,8 +205,7 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
     co_await runtime_.Sleep(std::min(retry_delay, deadline - runtime_.Now()));
     retry_delay = GetNextRetryDelay(retry_delay);
   }
-  co_return std::move(copies->late_reply)
-      .value_or(Reply{.outcome = Outcome::kNoAnswer, .description = std::move(reply.description)});
+  co_return Reply{.outcome = Outcome::kNoAnswer, .description = std::move(reply.description)};
 }
 
 Task<Result<Buffer>> PathSet::Query(std::string command_name, Request request) {

@@ -30,7 +30,7 @@ class PathSet {
   void Refresh();
 
   // Sends `request` on the best path, and replies within the command timeout, apart from the
-  // identity check after a plain write. A read or a heartbeat's compare-and-write also goes to
+  // identity check after its answer. A read or a heartbeat's compare-and-write also goes to
   // another path after each path timeout, and the first answer counts. Any other write is sent
   // again only if it is known not to have been executed. Writes are sent only under the key that
   // was current at this call. Never replies kRetry, kNotReady or kPathUnavailable: these end as

@@ -5,6 +5,7 @@
 
 #include "tools/admin/mkfs.h"
 #include "tools/eviction/eviction.h"
+#include "tools/fsck/fsck.h"
 #include "unit/device/scsi/scsi_fixture.h"
 
 namespace diskbound::scsi {
@@ -142,6 +143,55 @@ TEST_F(ScsiFilesystemTest, FencedNodeRejoinsWithAFailedPath) {
   world.RunFor(10s);
   EXPECT_THAT(victim.initiator.Run(victim.PublishFile("after")), Succeeds());
   EXPECT_THAT(peer.initiator.Run(peer.VerifyFile("after")), Succeeds());
+}
+
+TEST_F(ScsiFilesystemTest, VolumeStaysConsistentWhilePathsAreRemappedRepeatedly) {
+  MockTarget blank_target(world);
+  MockPath& blank_path = blank_target.AddHost(1).paths[0];
+  const Instant end_time = world.Now() + 40s;
+  size_t error_count = 0;
+  const auto replace_files = [&](ScsiNode& node, int worker_index) -> Task<> {
+    for (int index = 0; world.Now() < end_time; ++index) {
+      const std::string name = fmt::format("{}-{}", worker_index, index);
+      const Status publish_status = co_await node.PublishFile(name);
+      const Status rename_status = co_await node.filesystem.Rename(
+          {}, node.GetEntry(name), node.GetEntry(std::to_string(index % 8)), RenameMode::kReplace);
+      error_count += publish_status && rename_status ? 0 : 1;
+      co_await node.initiator.process.Sleep(100ms);
+    }
+  };
+  for (int node_index = 0; node_index < 3; ++node_index) {
+    ScsiNode& node = MountNode(2);
+    MockPath& path = node.initiator.host.paths[0];
+    path.intercept = [&](const Request& request) {
+      return path.lun_identifier == 1 || IsInquiry(request)
+                 ? std::nullopt
+                 : std::optional(blank_target.Execute(blank_path, request));
+    };
+    for (int index = 0; index < 3; ++index) {
+      node.initiator.process.Spawn(replace_files(node, 3 * node_index + index));
+    }
+  }
+  while (world.Now() < end_time) {
+    for (const uint8_t identifier : {2, 1}) {
+      world.RunFor(identifier == 2 ? 1507ms : 3s);
+      for (ScsiNode& node : nodes) {
+        node.initiator.host.paths[0].lun_identifier = identifier;
+      }
+    }
+  }
+  world.RunFor(60s);
+  EXPECT_EQ(error_count, 0);
+  for (ScsiNode& node : nodes) {
+    ASSERT_THAT(node.initiator.Run(node.filesystem.Unmount()), Succeeds());
+  }
+  Initiator& tool = Open(1);
+  const Result<CheckReport> report = tool.Run(
+      CheckVolume(tool.process, tool.device, {.verify_data = true, .detect_activity = false}));
+  ASSERT_THAT(report, Succeeds());
+  for (const Problem& problem : report->problems) {
+    ADD_FAILURE() << problem.ToString();
+  }
 }
 
 TEST_F(ScsiFilesystemTest, FullThinPoolFailsChangesWithoutEndingTheIncarnation) {

@@ -391,12 +391,127 @@ TEST_F(ScsiDeviceTest, DoesNotAcknowledgeCompareAndWriteToARemappedCopyOfTheLun)
             IoStatus::kUnknown);
 }
 
+// Makes `path` lead to another LUN, which gives `response` to every transfer, or reads as zeros.
+void RemapLunSilently(MockPath& path, std::optional<Response> response = std::nullopt) {
+  path.lun_identifier = 2;
+  path.intercept = [response](const Request& request) -> std::optional<Response> {
+    if (IsInquiry(request)) {
+      return std::nullopt;
+    }
+    return response.value_or(IsCompareAndWrite(request)
+                                 ? MakeSense(0xE, 0x1D, 0)
+                                 : Response{.data_in = Buffer(request.data_in_size)});
+  };
+}
+
+class ScsiRemappingTest : public ScsiFixture {
+ protected:
+  // Returns a node that prefers the first of its two paths. Sector 1 has the value 7.
+  Initiator& OpenNode() {
+    MockHost& host = target.AddHost(2);
+    host.paths[1].info.is_optimized = false;
+    Initiator& node = Open(host, initiators.size() + 1);
+    EXPECT_EQ(node.Write(SectorNumber(1), 7), IoStatus::kOk);
+    return node;
+  }
+  // Returns the first byte of sector 1 from a read that runs while the test continues.
+  auto StartRead(Initiator& node) {
+    const auto read_value = [](ScsiDevice& device) -> Task<int> {
+      Sector contents{};
+      co_return co_await device.Read(SectorNumber(1), contents) == IoStatus::kOk ? contents[0] : -1;
+    };
+    return world.Start(node.process, read_value(node.device));
+  }
+};
+
+TEST_F(ScsiRemappingTest, ReadIgnoresTheOtherLunsDataAndErrors) {
+  for (const auto& response : {std::optional<Response>(), std::optional(MakeSense(0x5, 0x21, 0))}) {
+    Initiator& node = OpenNode();
+    RemapLunSilently(node.host.paths[0], response);
+    EXPECT_EQ(node.ReadValue(SectorNumber(1)), 7);
+  }
+}
+
+TEST_F(ScsiRemappingTest, LateReplyOfTheOtherLunIsIgnored) {
+  Initiator& node = OpenNode();
+  RemapLunSilently(node.host.paths[0]);
+  node.host.paths[0].latency = 4s;
+  node.host.paths[1].latency = 2s;
+  EXPECT_EQ(node.ReadValue(SectorNumber(1)), 7);
+}
+
+TEST_F(ScsiRemappingTest, ReplyThatArrivesAfterTheMappingHasReturnedIsIgnored) {
+  Initiator& node = OpenNode();
+  MockPath& path = node.host.paths[0];
+  RemapLunSilently(path);
+  path.should_hold = IsAnyCommand;
+  const auto value = StartRead(node);
+  world.RunFor(1ms);
+  const auto held_commands = std::exchange(path.held_commands, {});
+  ASSERT_EQ(held_commands.size(), 1);
+  path.should_hold = nullptr;
+  node.host.paths[1].latency = 1s;
+  StartRead(node);
+  world.RunFor(100ms);
+  path.lun_identifier = 1;
+  path.intercept = nullptr;
+  world.RunFor(2s);
+  held_commands.front().callback({.data_in = Buffer(kSectorSize)});
+  world.RunFor(5s);
+  EXPECT_EQ(*value, 7);
+}
+
+TEST_F(ScsiRemappingTest, MiscompareOnTheOtherLunIsUnknown) {
+  Initiator& node = OpenNode();
+  RemapLunSilently(node.host.paths[0]);
+  EXPECT_EQ(node.Run(node.device.CompareAndWrite(SectorNumber(1), MakeSector(7), MakeSector(8))),
+            IoStatus::kUnknown);
+}
+
+TEST_F(ScsiRemappingTest, RefusalOfAWriteByTheOtherLunIsUnknown) {
+  for (const Response& response :
+       {MakeSense(0x5, 0x21, 0), MakeSense(0x7, 0x27, 0x07), Response{.status = 0x18}}) {
+    Initiator& node = Open(1, initiators.size() + 1);
+    RemapLunSilently(node.host.paths[0], response);
+    EXPECT_EQ(node.Write(SectorNumber(1), 7), IoStatus::kUnknown);
+  }
+}
+
+TEST_F(ScsiRemappingTest, ReadFailsOverIfItsIdentityCheckHasNoAnswer) {
+  Initiator& node = OpenNode();
+  node.host.paths[0].should_hold = IsInquiry;
+  const Instant start = world.Now();
+  EXPECT_EQ(node.ReadValue(SectorNumber(1)), 7);
+  EXPECT_LT(world.Now() - start, 4s);
+}
+
+TEST_F(ScsiRemappingTest, ReadsSucceedIfEveryCommandTakesTenSeconds) {
+  Initiator& node = OpenNode();
+  node.host.paths[0].latency = node.host.paths[1].latency = 10s;
+  std::vector<std::shared_ptr<std::optional<int>>> values;
+  for (int index = 0; index < 10; ++index) {
+    values.push_back(StartRead(node));
+    world.RunFor(3s);
+  }
+  world.RunFor(30s);
+  EXPECT_THAT(values, testing::Each(testing::Pointee(7)));
+}
+
+TEST_F(ScsiRemappingTest, ConcurrentReadsShareIdentityChecks) {
+  Initiator& node = OpenNode();
+  node.host.paths[0].requests.clear();
+  for (int index = 0; index < 15; ++index) {
+    StartRead(node);
+  }
+  world.RunFor(100ms);
+  EXPECT_EQ(node.host.paths[0].CountRequests(kReadOpcode), 15);
+  EXPECT_LE(std::ranges::count_if(node.host.paths[0].requests, IsInquiry), 2);
+}
+
 // Bug 704.
-TEST_F(ScsiDeviceTest, OpenBugFirstCommandsReachALunThatWasRemappedWithoutUnitAttention) {
+TEST_F(ScsiDeviceTest, OpenBugFirstWriteReachesALunThatWasRemappedWithoutUnitAttention) {
   Initiator& node = Open(1, 1);
   node.host.paths[0].lun_identifier = 2;
-  const bool has_read = node.ReadValue(SectorNumber(1)).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_read), "has_read");
   ASSERT_NE(node.Write(SectorNumber(1), 7), IoStatus::kOk);
   const bool has_written = GetValue(SectorNumber(1)) == 7;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_written), "has_written");

@@ -8,6 +8,8 @@ says that no mounted node has finished the recovery.
 **Cause.** A tool has no key and relies on the mount's registrations. `PathSet::Send` writes on any path and returns the first
 reservation conflict.
 
-**Status.** Open. No fix has been tried.
+**Fix.** A write or MODE SENSE without a key tries every path that is neither stalled nor in standby before it reports a conflict.
 
-**Test.** None yet.
+**Cost.** A host without any registration gets one conflict per path, which its kernel logs.
+
+**Test.** `ScsiReservationsTest.ToolWritesThroughTheOnlyRegisteredPathOfItsHost`, on the mock. It was not run on a real target.

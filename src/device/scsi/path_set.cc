@@ -129,6 +129,8 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
   // An earlier copy may still take effect, so a refusal of a later one proves nothing.
   bool has_stray_write = false;
   bool has_failed_check = false;
+  // A tool has no key, and relies on a mount's registrations, which only some paths may have.
+  PathList unregistered_paths;
   while (runtime_.Now() < deadline || copies->late_reply) {
     if (std::optional<LateReply> late = std::exchange(copies->late_reply, {})) {
       if (!NeedsIdentityCheck(request, priority, late->reply)) {
@@ -150,7 +152,13 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
     }
     const Duration remaining_time = deadline - runtime_.Now();
     const bool needs_write_path = is_write || (request.prefers_registered_path && HasWritePath());
-    const PathList candidates = ListCandidates(needs_write_path);
+    const PathList candidates = ListCandidates(needs_write_path, unregistered_paths);
+    if (!unregistered_paths.empty() && (candidates.empty() || candidates.front()->IsNotReady() ||
+                                        candidates.front()->IsStalled())) {
+      co_return Reply{
+          .outcome = has_stray_write ? Outcome::kNoAnswer : Outcome::kReservationConflict,
+          .description = "RESERVATION CONFLICT"};
+    }
     const auto selected = std::ranges::find_if(
         candidates, [&](const auto& candidate) { return candidate->HasCapacity(priority); });
     if (selected == candidates.end()) {
@@ -182,8 +190,13 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
         }
         co_return reply;
       case Outcome::kReservationConflict:
-        if (!needs_write_path || path_key == 0) {
+        // A conflict of PERSISTENT RESERVE OUT is about the keys that it names.
+        if (!needs_write_path ||
+            (path_key == 0 && is_write && !IsPlainWrite(request) && !IsCompareAndWrite(request))) {
           co_return reply;
+        }
+        if (path_key == 0) {
+          unregistered_paths.push_back(*selected);
         }
         // Either the key was preempted, or only this path has lost its registration.
         if (path.confirmed_key == path_key) {
@@ -256,13 +269,13 @@ PathSet::PathList PathSet::GetPathsInService() const {
   return paths;
 }
 
-PathSet::PathList PathSet::ListCandidates(bool is_write) {
+PathSet::PathList PathSet::ListCandidates(bool is_write, const PathList& excluded_paths) {
   // Equally loaded paths take turns, so that heartbeats alone find a path that has failed.
   ++rotation_;
   PathList candidates;
   for (size_t index = 0; index < paths_.size(); ++index) {
     const auto& path = paths_[(rotation_ + index) % paths_.size()];
-    if (!IsEligible(*path, is_write)) {
+    if (!IsEligible(*path, is_write) || std::ranges::count(excluded_paths, path) > 0) {
       continue;
     }
     if (candidates.empty() || GetRank(*path) < GetRank(*candidates.front())) {

@@ -33,7 +33,8 @@ class PathSet {
   // identity check after its answer. A read or a heartbeat's compare-and-write also goes to
   // another path after each path timeout, and the first answer counts. Any other write is sent
   // again only if it is known not to have been executed. Writes are sent only under the key that
-  // was current at this call. Never replies kRetry, kNotReady or kPathUnavailable: these end as
+  // was current at this call. Without a key, a reservation conflict counts only once no other path
+  // accepts the command. Never replies kRetry, kNotReady or kPathUnavailable: these end as
   // kNoAnswer, without a sense key.
   Task<Reply> Send(Request request, Priority priority);
   // Sends a command that changes nothing, and returns its data.
@@ -78,7 +79,7 @@ class PathSet {
   void NotifyQueuedCommands();
   Task<> CheckPath(std::shared_ptr<Path> path);
   // Returns the eligible paths of the best rank, the least loaded first.
-  PathList ListCandidates(bool is_write);
+  PathList ListCandidates(bool is_write, const PathList& excluded_paths = {});
   [[nodiscard]] bool IsEligible(const Path& path, bool is_write) const;
   [[nodiscard]] bool HasAlternative(const Path& path, bool is_write) const;
 

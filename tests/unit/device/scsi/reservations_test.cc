@@ -336,5 +336,35 @@ TEST_F(ScsiReservationsTest, TemporaryKeyThatReplacedTheLastKeyKeepsTheReservati
   EXPECT_EQ(Open(1).Write(SectorNumber(1), 1), IoStatus::kReservationConflict);
 }
 
+TEST_F(ScsiReservationsTest, ToolWritesThroughTheOnlyRegisteredPathOfItsHost) {
+  target.max_registration_count = 1;
+  target.restricts_mode_sense = true;
+  MockHost& host = Open(3, 1).host;
+  ASSERT_THAT(target.ListKeys(), testing::ElementsAre(1));
+  for (MockPath& path : host.paths) {
+    path.info.is_optimized = path.key == 0;
+  }
+  Initiator& tool = Open(host);
+  for (uint8_t value = 0; value < 6; value += 2) {
+    EXPECT_EQ(tool.Write(SectorNumber(1), value), IoStatus::kOk);
+    EXPECT_EQ(tool.Run(tool.device.CompareAndWrite(SectorNumber(1), MakeSector(value),
+                                                   MakeSector(value + 1))),
+              IoStatus::kOk);
+  }
+}
+
+TEST_F(ScsiReservationsTest, ToolWithoutARegistrationGetsAConflictDespiteAStandbyPath) {
+  Open(1, 1);
+  Initiator& tool = Open(3);
+  tool.host.paths[1].intercept = [](const Request& request) {
+    return IsInquiry(request) ? std::nullopt : std::optional(MakeSense(0x2, 0x04, 0x0B));
+  };
+  for (int index = 0; index < 3; ++index) {
+    const Instant start = world.Now();
+    EXPECT_EQ(tool.Write(SectorNumber(1), 1), IoStatus::kReservationConflict);
+    EXPECT_LT(world.Now() - start, 1s);
+  }
+}
+
 }  // namespace
 }  // namespace diskbound::scsi

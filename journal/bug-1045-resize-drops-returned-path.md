@@ -8,6 +8,9 @@ fails briefly, the node never tries it again. With the other path lost, `mkdir` 
 **Cause.** multipathd refuses a disk that is larger than its map, so `ListMapDisks` adds such disks itself (bug 305). After the resize
 the disk has the map's size and is still no member, so `UpdatePathList` erases the path at its next failure.
 
-**Status.** Open. No fix has been tried.
+**Fix.** A disk that was listed for its size stays listed until Linux deletes it or it becomes a member. Listing every disk of the LUN
+would also use the paths that an operator has removed from the map.
 
-**Test.** None yet. The SCSI mock replaces the code that reads sysfs, so only a guest can show it.
+**Test.** `MapDisksTest.RefusedDiskStaysListedAfterTheMapIsResized`, on a copy of the files in sysfs.
+
+**Cost.** None.

@@ -22,6 +22,8 @@ namespace fs = std::filesystem;
 // fails, the kernel resets the LUN, which affects every host.
 constexpr Duration kMinKernelTimeout = std::chrono::seconds(30);
 
+constexpr std::string_view kBlockDirectory = "/sys/block";
+
 // Returns the first line of a sysfs file, or "" if it cannot be read.
 std::string ReadAttribute(const fs::path& path) {
   std::string line;
@@ -71,10 +73,10 @@ std::set<fs::path> ListLinkTargets(const fs::path& directory) {
 }
 
 // Returns the sysfs directories of the disks with `wwid`, which the kernel has cached.
-std::set<fs::path> FindDisks(const std::string& wwid) {
+std::set<fs::path> FindDisks(const fs::path& block_directory, const std::string& wwid) {
   std::set<fs::path> disks;
   std::error_code error;
-  for (fs::directory_iterator entry("/sys/block", error);
+  for (fs::directory_iterator entry(block_directory, error);
        !wwid.empty() && entry != fs::directory_iterator(); entry.increment(error)) {
     if (ReadAttribute(entry->path() / "device/wwid") == wwid) {
       disks.insert(fs::canonical(entry->path(), error));
@@ -109,7 +111,8 @@ class SgTransport final : public Transport {
   }
 
   std::vector<PathInfo> ListPaths() override {
-    const std::set<fs::path> directories = is_multipath_ ? ListMapDisks() : std::set{FollowDisk()};
+    const std::set<fs::path> directories =
+        is_multipath_ ? map_disks_.ListDisks(directory_, wwid_) : std::set{FollowDisk()};
     if (wwid_.empty() && !directories.empty()) {
       wwid_ = ReadAttribute(*directories.begin() / "device/wwid");
     }
@@ -144,24 +147,12 @@ class SgTransport final : public Transport {
   }
 
  private:
-  // multipathd refuses a disk whose size differs from the map's, as each does that Linux finds
-  // after the LUN has grown.
-  [[nodiscard]] std::set<fs::path> ListMapDisks() const {
-    std::set<fs::path> disks = FindDisks(wwid_);
-    const size_t map_size = ReadNumericAttribute(directory_ / "size");
-    std::erase_if(disks, [&](const fs::path& disk) {
-      return ReadNumericAttribute(disk / "size") <= map_size;
-    });
-    disks.merge(ListLinkTargets(directory_ / "slaves"));
-    return disks;
-  }
-
   // A disk that Linux deletes and finds again can have another name. Returns `directory_`.
   fs::path FollowDisk() {
     if (std::error_code error; fs::exists(directory_, error)) {
       return directory_;
     }
-    for (const fs::path& disk : FindDisks(wwid_)) {
+    for (const fs::path& disk : FindDisks(kBlockDirectory, wwid_)) {
       auto file = MakeExclusiveFile("/dev" / disk.filename());
       if (!is_exclusive_ || file->Open()) {
         exclusive_file_ = std::move(file);
@@ -181,9 +172,23 @@ class SgTransport final : public Transport {
   DeviceFile map_file_;
   bool is_exclusive_ = false;
   std::string wwid_;
+  MapDisks map_disks_{kBlockDirectory};
 };
 
 }  // namespace
+
+std::set<fs::path> MapDisks::ListDisks(const fs::path& map_directory, const std::string& wwid) {
+  std::set<fs::path> disks = ListLinkTargets(map_directory / "slaves");
+  const size_t map_size = ReadNumericAttribute(map_directory / "size");
+  std::set<fs::path> refused_disks = FindDisks(block_directory_, wwid);
+  std::erase_if(refused_disks, [&](const fs::path& disk) {
+    return disks.contains(disk) ||
+           (ReadNumericAttribute(disk / "size") <= map_size && !refused_disks_.contains(disk));
+  });
+  refused_disks_ = refused_disks;
+  disks.merge(refused_disks);
+  return disks;
+}
 
 Result<std::unique_ptr<Transport>> OpenSgTransport(EventLoop& loop, const std::string& device_path,
                                                    Duration command_timeout) {

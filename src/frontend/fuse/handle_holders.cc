@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <iterator>
+
 #include "frontend/fuse/process_descriptors.h"
 
 namespace diskbound {
@@ -14,6 +17,12 @@ void ReplaceThreadByProcess(pid_t& id) {
   if (const pid_t process_id = ReadProcessId(id)) {
     id = process_id;
   }
+}
+
+// A handle that has survived the takeover waits for the lock, and a guess must not refuse its user.
+bool IsAmbiguous(const HandleUsers& users, bool has_failed) {
+  return users.is_closed &&
+         users.inherited_lock >= (has_failed ? InheritedLock::kUnknown : InheritedLock::kFound);
 }
 
 }  // namespace
@@ -72,6 +81,55 @@ void HandleHolders::SetDependencies(InodeId file, FileHandle handle,
   }
 }
 
+Task<HandleHolders::InheritanceCheck> HandleHolders::CheckInheritance(InodeId file,
+                                                                      pid_t thread_id) {
+  InheritanceCheck check = {.lock_gain_count = lock_gain_count_};
+  if (const auto first = users_.lower_bound({file, 0}); first == users_.end() ||
+                                                        first->first.first != file ||
+                                                        !registry_->HasEntry(first->first.second)) {
+    co_return check;
+  }
+  LostLockInspection inspection = {.device = device_, .handles = ListHandles(file)};
+  const bool has_lost_lock =
+      std::ranges::any_of(inspection.handles, &InspectedHandle::has_lost_lock);
+  for (InspectedHandle& handle : inspection.handles) {
+    const HandleUsers& users = handle.users;
+    const bool has_intact_lock = users.lock_gain_number != 0 && !handle.has_lost_lock;
+    if (has_intact_lock && !IsKnownUser(file, handle.handle, thread_id)) {
+      // The inspection cannot tell two locks apart, so it looks for intact ones only before a loss.
+      handle.has_lost_lock = !has_lost_lock;
+      check.result = has_lost_lock ? InheritedLock::kUnknown : check.result;
+    } else if (IsAmbiguous(users, /*has_failed=*/true) &&
+               IsKnownUser(file, handle.handle, thread_id)) {
+      check.result = InheritedLock::kUnknown;
+    }
+  }
+  if (std::ranges::any_of(inspection.handles, &InspectedHandle::has_lost_lock)) {
+    std::function<LostLockSet()> inspect =
+        std::bind_front(&LostLockInspection::FindLostLocks, std::move(inspection), thread_id);
+    const std::optional<LostLockSet> locks = co_await inspector_.RunFunction(std::move(inspect));
+    check.result = !locks           ? InheritedLock::kUnknown
+                   : locks->empty() ? check.result
+                                    : InheritedLock::kFound;
+  }
+  co_return check;
+}
+
+void HandleHolders::SetInheritedLock(InodeId file, FileHandle handle,
+                                     const InheritanceCheck& check) {
+  const auto entry = users_.find({file, handle});
+  if (entry == users_.end()) {
+    return;
+  }
+  const bool has_newer_lock =
+      lock_gain_count_ != check.lock_gain_count &&
+      std::any_of(users_.lower_bound({file, 0}), entry, [&](const auto& other) {
+        return other.second.lock_gain_number > check.lock_gain_count;
+      });
+  entry->second.inherited_lock =
+      std::max(check.result, has_newer_lock ? InheritedLock::kUnknown : InheritedLock::kNone);
+}
+
 void HandleHolders::RecordLockRequest(InodeId file, FileHandle handle, pid_t thread_id) {
   pid_t& locker = users_.at({file, handle}).locker;
   if (std::exchange(locker, thread_id) != thread_id) {
@@ -84,15 +142,25 @@ Status HandleHolders::UpdateRegistry(InodeId file, FileHandle handle) {
   if (!registry_->HasEntry(entry->first.second) && !filesystem_.HasLock(handle)) {
     return {};
   }
+  // A handle's opener has been inspected only for the locks that existed at its open.
+  InheritedLock min_inherited_lock = InheritedLock::kNone;
   for (; entry != users_.end() && entry->first.first == file; ++entry) {
     auto& [key, users] = *entry;
+    users.inherited_lock = std::max(users.inherited_lock, min_inherited_lock);
+    const bool has_lock = filesystem_.HasLock(key.second);
+    if (!has_lock) {
+      users.lock_gain_number = 0;
+    } else if (users.lock_gain_number == 0) {
+      users.lock_gain_number = ++lock_gain_count_;
+      min_inherited_lock = InheritedLock::kUnknown;
+    }
     if (!registry_->HasEntry(key.second)) {
       ReplaceThreadByProcess(users.opener);
       ReplaceThreadByProcess(users.locker);
     }
-    RETURN_IF_ERROR(
-        registry_->SetEntry(key.second, {file.block.GetValue(), users.opener, users.locker,
-                                         filesystem_.HasLock(key.second) ? 1U : 0U}));
+    RETURN_IF_ERROR(registry_->SetEntry(
+        key.second, {file.block.GetValue(), users.opener, users.locker, has_lock ? 1U : 0U,
+                     IsAmbiguous(users, /*has_failed=*/true) ? 1U : 0U}));
   }
   return {};
 }
@@ -134,6 +202,18 @@ LostLockSet HandleHolders::ListLostLocks() const {
   return lost_locks;
 }
 
+std::vector<InspectedHandle> HandleHolders::ListHandles(InodeId file) const {
+  std::vector<InspectedHandle> handles;
+  for (auto entry = users_.lower_bound({file, 0});
+       entry != users_.end() && entry->first.first == file; ++entry) {
+    const FileHandle handle = entry->first.second;
+    handles.push_back({file.block.GetValue(), filesystem_.GetLostLocks().contains(handle),
+                       entry->second, handle,
+                       IsAmbiguous(entry->second, filesystem_.HasFailed(handle))});
+  }
+  return handles;
+}
+
 LostLockInspection HandleHolders::MakeInspection() const {
   const LostLocks& lost_locks = filesystem_.GetLostLocks();
   std::set<InodeId> files;
@@ -144,12 +224,7 @@ LostLockInspection HandleHolders::MakeInspection() const {
   }
   LostLockInspection inspection = {.device = device_, .previous_mounts = previous_mounts_};
   for (const InodeId file : files) {
-    for (auto entry = users_.lower_bound({file, 0});
-         entry != users_.end() && entry->first.first == file; ++entry) {
-      const FileHandle handle = entry->first.second;
-      inspection.handles.push_back(
-          {file.block.GetValue(), lost_locks.contains(handle), entry->second, handle});
-    }
+    std::ranges::copy(ListHandles(file), std::back_inserter(inspection.handles));
   }
   return inspection;
 }

@@ -15,6 +15,11 @@ class HandleHolders {
  public:
   // For each lost lock that has been inspected, whether one of its holders can map a handle.
   using LockDependencies = std::map<FileHandle, bool>;
+  struct InheritanceCheck {
+    InheritedLock result = InheritedLock::kNone;
+    // Of `lock_gain_count_`, at the start.
+    uint64_t lock_gain_count = 0;
+  };
 
   HandleHolders(EventLoop& loop, Filesystem& filesystem, KernelCache& cache)
       : runtime_(loop), filesystem_(filesystem), cache_(cache), inspector_(loop) {}
@@ -29,6 +34,9 @@ class HandleHolders {
   Task<LockDependencies> InspectOpener(pid_t thread_id, int flags);
   void RecordOpen(KernelInode inode, FileHandle handle, pid_t thread_id, int flags);
   void SetDependencies(InodeId file, FileHandle handle, const LockDependencies& dependencies);
+  // Precedes the open of an existing file. The result is for SetInheritedLock.
+  Task<InheritanceCheck> CheckInheritance(InodeId file, pid_t thread_id);
+  void SetInheritedLock(InodeId file, FileHandle handle, const InheritanceCheck& check);
   void RecordLockRequest(InodeId file, FileHandle handle, pid_t thread_id);
   // Records whether the process of `handle` may believe that it has an fcntl lock.
   void RecordRangeLock(InodeId file, FileHandle handle, bool may_have_range_lock);
@@ -59,6 +67,7 @@ class HandleHolders {
   using HandleKey = std::pair<InodeId, FileHandle>;
 
   [[nodiscard]] LostLockSet ListLostLocks() const;
+  [[nodiscard]] std::vector<InspectedHandle> ListHandles(InodeId file) const;
   [[nodiscard]] LostLockInspection MakeInspection() const;
   Task<LostLockSet> FindLostLocks(pid_t thread_id);
   // Returns, by inode number, the lost locks whose holders can map one of `inode_numbers`.
@@ -78,6 +87,7 @@ class HandleHolders {
   std::unique_ptr<LockRegistry> registry_;
   std::vector<PreviousMount> previous_mounts_;
   absl::btree_map<HandleKey, HandleUsers> users_;
+  uint64_t lock_gain_count_ = 0;
   std::map<HandleKey, MappableHandle> mappable_handles_;
   Semaphore mapper_inspection_mutex_{runtime_, 1};
   // Not the mount's pool, whose threads an inspection would occupy without a timeout.

@@ -33,7 +33,8 @@ std::vector<InspectedHandle> ReadHandlesOfLockedFiles(const std::filesystem::pat
     handles.push_back({entry.inode_number,
                        entry.has_lock != 0,
                        {entry.opener, entry.locker},
-                       kPreviousMountHandle});
+                       kPreviousMountHandle,
+                       entry.is_ambiguous != 0});
     if (entry.has_lock != 0) {
       locked_files.insert(entry.inode_number);
     }

@@ -20,8 +20,9 @@ class LockRegistry {
     uint64_t inode_number = 0;
     pid_t opener = 0;
     pid_t locker = 0;
-    // 0 or 1, without padding.
-    uint64_t has_lock = 0;
+    // Each is 0 or 1, without padding.
+    uint32_t has_lock = 0;
+    uint32_t is_ambiguous = 0;
   };
 
   // `device` is the mount's, as FindMountDevice returns it.

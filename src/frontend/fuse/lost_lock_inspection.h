@@ -18,6 +18,10 @@ using LostLockSet = std::set<FileHandle>;
 // Stands for all locks of previous mounts.
 inline constexpr FileHandle kPreviousMountHandle = UINT64_MAX;
 
+// What is known about an older handle's lock, of which the opener of a handle may have inherited a
+// descriptor. In ascending order of suspicion.
+enum class InheritedLock : uint8_t { kNone, kUnknown, kFound };
+
 // The threads that are known to have had a descriptor of one handle. A thread outside this PID
 // namespace has the id 0. Once the file is locked, each is replaced by its process, which outlives
 // it.
@@ -34,6 +38,9 @@ struct HandleUsers {
   bool may_have_range_lock = false;
   // Of the kernel inode that `opener` has opened, or 0 if it is unknown.
   uint64_t node_id = 0;
+  InheritedLock inherited_lock = InheritedLock::kNone;
+  // Orders the times at which handles have gained a lock. 0 while this one has none.
+  uint64_t lock_gain_number = 0;
 };
 
 // An open handle of a file on which a lock has been lost.
@@ -44,6 +51,8 @@ struct InspectedHandle {
   bool has_lost_lock = false;
   HandleUsers users;
   FileHandle handle = 0;
+  // Its users may have passed it to a child, and kept only an inherited descriptor of a lock.
+  bool is_ambiguous = false;
 };
 
 // A mount of this node that has ended while files were locked.

@@ -27,18 +27,10 @@ def check_only_holder_is_refused(cluster, variant):
         cluster.mount_node("node")
 
     paths = (f"{root}/stale", f"{root}/catalog")
-    expect_equal(
-        former_holder.get_outcome(write_file, paths[1], b"newer"), "ok", "a bystander"
-    )
+    expect_equal(former_holder.get_outcome(write_file, paths[1], b"newer"), "ok", "a bystander")
     expect_equal(holder.get_outcome(os.rename, *paths), "EIO", "the holder's rename")
     mapping = holder.run_call(Mapping, holder.run_call(os.open, paths[1], os.O_RDWR))
-    expect_equal(
-        holder.get_outcome(store_and_sync, mapping, b"stale"),
-        "EIO",
-        "the holder's msync",
-    )
+    expect_equal(holder.get_outcome(store_and_sync, mapping, b"stale"), "EIO", "the holder's msync")
     expect_equal(get_outcome(read_file, paths[1]), b"newer", "the catalog")
     holder.get_outcome(os.close, lock)
-    expect_equal(
-        holder.get_outcome(os.rename, *paths), "ok", "a rename after the close"
-    )
+    expect_equal(holder.get_outcome(os.rename, *paths), "ok", "a rename after the close")

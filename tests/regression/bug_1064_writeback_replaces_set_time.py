@@ -17,6 +17,4 @@ def check_time_survives_writeback(cluster):
         mapping[:3] = b"new"
         os.utime(descriptor, (TIME_SECONDS, TIME_SECONDS))
     os.close(descriptor)
-    expect_equal(
-        os.stat(f"{node}/file").st_mtime, TIME_SECONDS, "the modification time"
-    )
+    expect_equal(os.stat(f"{node}/file").st_mtime, TIME_SECONDS, "the modification time")

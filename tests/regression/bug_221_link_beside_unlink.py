@@ -16,9 +16,7 @@ def link_published_files(directory, consumer_index):
     for index in range(FILE_COUNT):
         while not os.path.exists(f"store/{index}"):
             pass
-        outcomes[
-            get_outcome(os.link, f"store/{index}", f"{consumer_index}/{index}")
-        ] += 1
+        outcomes[get_outcome(os.link, f"store/{index}", f"{consumer_index}/{index}")] += 1
     return outcomes
 
 
@@ -42,9 +40,7 @@ def run_link_race(cluster, node):
     publisher = cluster.start_client(prefix=["nice"])
     publisher.start_call(publish_files, node)
     for consumer in consumers:
-        expect_equal(
-            consumer.receive_outcome(), {"ok": FILE_COUNT}, "the results of link"
-        )
+        expect_equal(consumer.receive_outcome(), {"ok": FILE_COUNT}, "the results of link")
     assert publisher.receive_outcome() == "ok"
 
 

@@ -7,9 +7,7 @@ from harness import BackgroundCall, expect_equal, read_file, register_case, writ
 
 def open_on_two_nodes(cluster):
     nodes = cluster.start_nodes("first", "second", lease_seconds=20)
-    return [
-        os.open(f"{node}/log", os.O_WRONLY | os.O_APPEND | os.O_CREAT) for node in nodes
-    ]
+    return [os.open(f"{node}/log", os.O_WRONLY | os.O_APPEND | os.O_CREAT) for node in nodes]
 
 
 def append_bytes(descriptor, values):

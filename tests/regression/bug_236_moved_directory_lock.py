@@ -16,7 +16,5 @@ def check_second_lock_is_refused(cluster, variant):
     if variant == "working_directory":
         os.chdir(path)
         path = "."
-    outcome = get_outcome(
-        fcntl.flock, os.open(path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB
-    )
+    outcome = get_outcome(fcntl.flock, os.open(path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
     expect_equal(outcome, "EAGAIN", "the second flock")

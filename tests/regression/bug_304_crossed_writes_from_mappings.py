@@ -26,8 +26,6 @@ def check_writes_complete(cluster):
         write_file(f"{nodes[0]}/{index}", bytes(SIZE))
     cluster.inject_fault("--latency", "5ms")
     for index, node in enumerate(nodes):
-        clients[index].start_call(
-            write_from_mapping, f"{node}/{1 - index}", f"{node}/{index}"
-        )
+        clients[index].start_call(write_from_mapping, f"{node}/{1 - index}", f"{node}/{index}")
     for client in clients:
         expect_equal(client.receive_outcome(), [SIZE] * WRITE_COUNT, "the byte counts")

@@ -19,9 +19,7 @@ from system_calls import MIB
 
 
 def start_node_with_timeout(cluster):
-    return cluster.start_nodes("node", mount_options="io_timeout=3s", lease_seconds=20)[
-        0
-    ]
+    return cluster.start_nodes("node", mount_options="io_timeout=3s", lease_seconds=20)[0]
 
 
 def expect_timeout(function, *arguments):
@@ -31,9 +29,7 @@ def expect_timeout(function, *arguments):
 
 @register_case()
 def check_write_during_release(cluster):
-    descriptor = os.open(
-        f"{start_node_with_timeout(cluster)}/file", os.O_WRONLY | os.O_CREAT
-    )
+    descriptor = os.open(f"{start_node_with_timeout(cluster)}/file", os.O_WRONLY | os.O_CREAT)
     os.write(descriptor, b"first")
     cluster.inject_fault("--stall")
     # The release starts when the lock is 2 s old.
@@ -92,9 +88,7 @@ def check_signal_interrupts_lock(cluster):
 
 @register_case(is_open=True)
 def check_stall_of_writes_only(cluster):
-    descriptor = os.open(
-        f"{start_node_with_timeout(cluster)}/file", os.O_WRONLY | os.O_CREAT
-    )
+    descriptor = os.open(f"{start_node_with_timeout(cluster)}/file", os.O_WRONLY | os.O_CREAT)
     cluster.inject_fault("--kind", "write", "--stall")
     os.write(descriptor, bytes(8192))
     expect_timeout(os.fsync, descriptor)

@@ -30,9 +30,7 @@ def check_page_after_restart(cluster, variant):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     write_file(f"{peer}/file", b"old")
     client = cluster.start_client()
-    descriptor = client.run_call(
-        os.open, f"{node}/file", os.O_RDWR if is_dirty else os.O_RDONLY
-    )
+    descriptor = client.run_call(os.open, f"{node}/file", os.O_RDWR if is_dirty else os.O_RDONLY)
     mapping = client.run_call(Mapping, descriptor, is_writable=is_dirty)
     assert client.run_call(Mapping.load_bytes, mapping, 0, 3) == b"old"
     if is_dirty:
@@ -42,6 +40,4 @@ def check_page_after_restart(cluster, variant):
     cluster.stop_node("node")
     cluster.mount_node("node")
     write_file(f"{peer}/file", b"new", "r+b")
-    expect_equal(
-        client.get_outcome(Mapping.load_bytes, mapping, 0, 3), "SIGBUS", "a load"
-    )
+    expect_equal(client.get_outcome(Mapping.load_bytes, mapping, 0, 3), "SIGBUS", "a load")

@@ -13,9 +13,7 @@ def read_files_after_repair(cluster, lun):
     result = cluster.run_tool("fsck", "--repair", "--hosts-were-reset", check=False)
     assert result.returncode == 1, result
     root = cluster.mount_node("node")
-    return {
-        entry.name: read_file(entry) for entry in os.scandir(root) if entry.is_file()
-    }
+    return {entry.name: read_file(entry) for entry in os.scandir(root) if entry.is_file()}
 
 
 def expect_files_after_repair(cluster, expected_files, mode=None):
@@ -49,6 +47,4 @@ def check_published_file_keeps_its_name(cluster):
     root = cluster.mount_node("node")
     write_file(f"{root}/t.png.tmp", b"published")
     os.rename(f"{root}/t.png.tmp", f"{root}/t.png")
-    expect_equal(
-        read_files_after_repair(cluster, lun), {"t.png": b"published"}, "the files"
-    )
+    expect_equal(read_files_after_repair(cluster, lun), {"t.png": b"published"}, "the files")

@@ -15,22 +15,16 @@ from lun_file import SLOT_TABLE_SECTOR, LunFile, get_inode_sector
 
 @register_case("root", "subdirectory")
 def check_damaged_directory_times_fail_no_path(cluster, variant):
-    (root,) = cluster.start_nodes(
-        "node", mount_options="default_permissions", lease_seconds=20
-    )
+    (root,) = cluster.start_nodes("node", mount_options="default_permissions", lease_seconds=20)
     os.mkdir(f"{root}/tiles")
     write_file(f"{root}/tiles/0.png", b"synced")
     directory = root if variant == "root" else f"{root}/tiles"
     cluster.inject_fault("--sectors", get_inode_sector(directory) + 1, "--fail")
     peer = cluster.mount_node("peer", "default_permissions")
-    expect_equal(
-        get_outcome(read_file, f"{peer}/tiles/0.png"), b"synced", "the contents"
-    )
+    expect_equal(get_outcome(read_file, f"{peer}/tiles/0.png"), b"synced", "the contents")
     previous_time = os.stat(directory).st_mtime_ns
     write_file(f"{directory}/new", b"new")
-    expect_true(
-        os.stat(directory).st_mtime_ns > previous_time, "the time hides a change"
-    )
+    expect_true(os.stat(directory).st_mtime_ns > previous_time, "the time hides a change")
 
 
 @register_case()

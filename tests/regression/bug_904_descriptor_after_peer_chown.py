@@ -22,9 +22,7 @@ def check_new_owner_changes_mode(cluster, variant):
     client, descriptor = open_as_user(cluster, f"{node}/file", getattr(os, variant))
     os.write(writer, b"unsynced")
     os.fchown(writer, USER_ID, 0)
-    expect_equal(
-        client.get_outcome(os.fchmod, descriptor, 0o600), "ok", "fchmod by the owner"
-    )
+    expect_equal(client.get_outcome(os.fchmod, descriptor, 0o600), "ok", "fchmod by the owner")
 
 
 @register_case()
@@ -42,6 +40,4 @@ def check_new_owner_of_directory(cluster):
     os.mkdir(f"{peer}/directory")
     client, descriptor = open_as_user(cluster, f"{node}/directory", os.O_RDONLY)
     os.chown(f"{peer}/directory", USER_ID, 0)
-    expect_equal(
-        client.get_outcome(os.fchmod, descriptor, 0o700), "ok", "fchmod by the owner"
-    )
+    expect_equal(client.get_outcome(os.fchmod, descriptor, 0o700), "ok", "fchmod by the owner")

@@ -18,8 +18,6 @@ def check_reads_succeed(cluster):
     outcomes = []
     for _ in range(10):
         mapping.store_bytes(0, b"DATA")
-        submit = functools.partial(
-            submit_aio, on_submission=lambda _: mapping.sync_pages()
-        )
+        submit = functools.partial(submit_aio, on_submission=lambda _: mapping.sync_pages())
         outcomes.append(get_outcome(read_asynchronously, submit, source, 4, 0))
     expect_equal(outcomes, [b"data"] * 10, "the results of the reads")

@@ -45,16 +45,9 @@ def start_reads_and_drops(cluster):
 def check_read_beside_page_drop(cluster):
     client = start_reads_and_drops(cluster)
     is_blocked = client.receive_outcome(25) == "BLOCKED"
-    wait_channel = read_file(
-        f"/proc/{cluster.node_process_ids['reader']}/wchan"
-    ).decode()
-    expect_true(
-        not (is_blocked and "folio" in wait_channel),
-        f"the node waits in {wait_channel}",
-    )
-    expect_true(
-        not is_blocked or client.receive_outcome() == "ok", "the reads have not ended"
-    )
+    wait_channel = read_file(f"/proc/{cluster.node_process_ids['reader']}/wchan").decode()
+    expect_true(not (is_blocked and "folio" in wait_channel), f"the node waits in {wait_channel}")
+    expect_true(not is_blocked or client.receive_outcome() == "ok", "the reads have not ended")
 
 
 @register_case(is_open=True)
@@ -71,6 +64,4 @@ def check_kill_during_blocked_reply(cluster):
             break
     cluster.signal_node("reader", signal.SIGKILL)
     time.sleep(5)
-    expect_true(
-        cluster.poll_process(node_id) is not None, "the killed node has not exited"
-    )
+    expect_true(cluster.poll_process(node_id) is not None, "the killed node has not exited")

@@ -75,12 +75,8 @@ class DelayedRead:
 
     def remove_pinned_page(self, *submit_call):
         """Returns the BackgroundCall of the read."""
-        self.cluster.inject_fault(
-            "--initiator", "peer", "--kind", "read", "--latency", "500ms"
-        )
-        call = BackgroundCall(
-            *submit_call, False, self.source, self.mapping.address, SIZE, 0
-        )
+        self.cluster.inject_fault("--initiator", "peer", "--kind", "read", "--latency", "500ms")
+        call = BackgroundCall(*submit_call, False, self.source, self.mapping.address, SIZE, 0)
         time.sleep(0.3)
         Mapping(self.target)
         return call
@@ -109,11 +105,7 @@ def check_read_with_queue_entry(cluster, variant):
 
 @register_case()
 def check_read_with_reused_iocb(cluster):
-    read, context, buffer = (
-        DelayedRead(cluster),
-        AioContext(),
-        ctypes.create_string_buffer(1),
-    )
+    read, context, buffer = (DelayedRead(cluster), AioContext(), ctypes.create_string_buffer(1))
     context.submit_transfer(False, read.source, ctypes.addressof(buffer), 1, 1)
     read.expect_stored_read(context.submit_transfer)
 
@@ -164,10 +156,5 @@ def check_asynchronous_read_into_clean_pages(cluster):
     offset, deadline = 0, time.monotonic() + 15
     while time.monotonic() < deadline:
         offset = (offset + 1) % offset_count
-        retry_after_eintr(
-            context.submit_transfer, False, source, mapping.address, size, offset
-        )
-        expect_true(
-            mapping.load_bytes(0, size) == data[offset : offset + size],
-            "a read is lost",
-        )
+        retry_after_eintr(context.submit_transfer, False, source, mapping.address, size, offset)
+        expect_true(mapping.load_bytes(0, size) == data[offset : offset + size], "a read is lost")

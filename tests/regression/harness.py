@@ -32,9 +32,7 @@ def register_case(*variants, is_open=False):
         bug_id = function.__module__.split("_")[1]
         name = f"{bug_id}.{function.__name__.removeprefix('check_')}"
         for variant in variants:
-            CASES[f"{name}.{variant}"] = Case(
-                functools.partial(function, variant=variant), is_open
-            )
+            CASES[f"{name}.{variant}"] = Case(functools.partial(function, variant=variant), is_open)
         if not variants:
             CASES[name] = Case(function, is_open)
         return function
@@ -48,10 +46,7 @@ def expect_true(condition, description):
 
 
 def expect_equal(actual, expected, description):
-    expect_true(
-        actual == expected,
-        f"{description}: {actual!r:.300}, expected {expected!r:.300}",
-    )
+    expect_true(actual == expected, f"{description}: {actual!r:.300}, expected {expected!r:.300}")
 
 
 def get_outcome(function, *arguments, **keywords):

@@ -7,15 +7,9 @@ SLOT_AREA_SECTOR_COUNT = 648
 
 
 def stall_request_polls(cluster, name):
-    (slot,) = (
-        node["slot"]
-        for node in cluster.get_json("status")["nodes"]
-        if node["name"] == name
-    )
+    (slot,) = (node["slot"] for node in cluster.get_json("status")["nodes"] if node["name"] == name)
     sector = FIRST_SLOT_AREA_SECTOR + slot * SLOT_AREA_SECTOR_COUNT
-    cluster.inject_fault(
-        "--initiator", name, "--kind", "read", "--sectors", sector, "--stall"
-    )
+    cluster.inject_fault("--initiator", name, "--kind", "read", "--sectors", sector, "--stall")
 
 
 def stall_writer(cluster, name, path):

@@ -14,23 +14,14 @@ from system_calls import (
     submit_io_uring,
 )
 
-HIDING_PREFIX = (
-    "unshare",
-    "--pid",
-    "--fork",
-    "--mount-proc",
-    "--propagation",
-    "unchanged",
-)
+HIDING_PREFIX = ("unshare", "--pid", "--fork", "--mount-proc", "--propagation", "unchanged")
 
 
 def transfer_synchronously(is_write, descriptor, address, size, offset, flags=0):
     """Calls pwritev2 or preadv2, with the parameters of submit_aio."""
     vector = (ctypes.c_size_t * 2)(address, size)
     function = libc.pwritev2 if is_write else libc.preadv2
-    return raise_on_failure(
-        function(descriptor, vector, 1, ctypes.c_long(offset), flags)
-    )
+    return raise_on_failure(function(descriptor, vector, 1, ctypes.c_long(offset), flags))
 
 
 SUBMITTERS = {
@@ -48,9 +39,7 @@ def start_node_and_peer(cluster, variant):
         return cluster.mount_node("node"), peer
     # The node needs a mount namespace for its /proc, and this propagates its mount from there.
     path = cluster.get_mount_point("node")
-    result = cluster.run_command(
-        "mount", "--mkdir", "--make-shared", "-t", "tmpfs", "none", path
-    )
+    result = cluster.run_command("mount", "--mkdir", "--make-shared", "-t", "tmpfs", "none", path)
     assert result.returncode == 0, result.stderr
     return cluster.mount_node("node", prefix=HIDING_PREFIX), peer
 

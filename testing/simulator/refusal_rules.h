@@ -18,4 +18,8 @@ std::optional<History::HolderRefusal> MakeHolderRefusal(const VolumeView& view, 
 bool MayNeedRefusedSector(const History& history, const CommitTimeline& timeline,
                           const Operation& operation);
 
+// Whether `operation` is a write that may have committed because an unreadable key list made its
+// process assume that a peer has the file open.
+bool MayHaveAssumedSizeHolder(const History& history, const Operation& operation);
+
 }  // namespace diskbound

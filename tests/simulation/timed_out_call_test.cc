@@ -1,4 +1,5 @@
 // What a call that has timed out leaves behind, and the timeout of a call with several steps.
+#include "format/key_records.h"
 #include "support/scenario_support.h"
 
 namespace diskbound {
@@ -72,6 +73,32 @@ TEST_P(TimedOutCallTest, RefusedFlockConversionHasOneTimeout) {
   cluster.Heal();
   cluster.GetWorld().RunFor(cluster.GetLeasePeriod() / 10);
   EXPECT_EQ(SetFlock(peer, LockMode::kExclusive).error, 0);
+}
+
+// An unreadable key list matches every key, so the write commits as if a peer had the file open.
+TEST_P(TimedOutCallTest, ExtendingWriteCommitsBesideAnUnreadableKeyList) {
+  const Operation write = {.type = kWrite, .opener = opener, .size = 1};
+  ASSERT_EQ(cluster.Run(0, write).error, 0);
+  ASSERT_EQ(cluster.Run(0, {.type = kSync, .opener = opener}).error, 0);
+  const Superblock& superblock = cluster.GetSuperblock();
+  std::set<SectorNumber> key_sectors;
+  for (const SlotIndex slot : superblock.GetSlotIndexes()) {
+    key_sectors.insert(superblock.GetKeyAddress(Key{opener->inode}.GetRow(), slot).sector);
+  }
+  bool has_written_data = false;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.kind == Command::Kind::kRead && key_sectors.contains(command.sector);
+    has_written_data |= command.kind == Command::Kind::kWrite && command.data.size() >= kBlockSize;
+    if (command.kind == Command::Kind::kCompareAndWrite &&
+        command.sector == superblock.GetJournalAddress(cluster.GetIncarnation(0)).sector &&
+        std::exchange(has_written_data, false)) {
+      cluster.GetLun().Stall(cluster.GetLeasePeriod());
+    }
+  };
+  EXPECT_EQ(cluster.Run(0, write).error_kind, ErrorKind::kUnknownOutcome);
+  cluster.Heal();
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  EXPECT_EQ(cluster.Run(1, {.type = kGetAttributes, .inode = opener->inode}).attributes.size, 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, TimedOutCallTest, testing::Bool(), GetFencingModeName);

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include "format/key_records.h"
 #include "format/node_records.h"
 
 namespace diskbound {
@@ -567,6 +568,22 @@ TEST_F(HistoryCheckerTest, RejectsEarlyAndLateTimeouts) {
   unlink.pause_duration = history.io_timeout;
   history.faults.back().end = 3 * history.io_timeout;
   ExpectCheckResult("valid");
+}
+
+TEST_F(HistoryCheckerTest, PlainWriteTimesOutWithEioOnlyAfterARefusalOfItsKeyRow) {
+  Operation& write = Append();
+  TimeOut(write, EIO);
+  ExpectCheckResult("no fault explains");
+  const uint32_t row = Key{kFile}.GetRow();
+  history.holder_refusals = {{.key_row = row + 1}, {.process_id = 2, .key_row = row}, {}};
+  ExpectCheckResult("no fault explains");
+  history.holder_refusals.push_back({.key_row = row});
+  ExpectCheckResult("valid");
+  write.return_time = history.io_timeout / 2;
+  ExpectCheckResult("no fault explains");
+  write.return_time = history.io_timeout;
+  write.last_transaction = write.preceding_transaction;
+  ExpectCheckResult("no fault explains");
 }
 
 TEST_F(HistoryCheckerTest, IoTimeoutExtendsAWaitOnlyDuringAFaultOfItsNode) {

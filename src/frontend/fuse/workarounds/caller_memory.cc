@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <bit>
 #include <sstream>
 #include <utility>
@@ -91,6 +92,17 @@ std::vector<uint64_t> ReadPageMap(pid_t thread_id, MemoryRange range) {
     close(descriptor);
   }
   return entries;
+}
+
+bool IsAbsentPage(uint64_t page_map_entry) {
+  // These mark a file's page that the kernel is migrating, as in memory compaction.
+  constexpr uint64_t kMigrationBits = kPageSwappedBit | kFilePageBit;
+  return (page_map_entry & kPagePresentBit) == 0 &&
+         (page_map_entry & kMigrationBits) != kMigrationBits;
+}
+
+bool HasAbsentPage(pid_t thread_id, MemoryRange range) {
+  return std::ranges::any_of(ReadPageMap(thread_id, range), IsAbsentPage);
 }
 
 }  // namespace diskbound

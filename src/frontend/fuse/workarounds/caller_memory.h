@@ -27,6 +27,7 @@ struct SharedMapping {
 
 // Bits of an entry of /proc/PID/pagemap.
 inline constexpr uint64_t kPagePresentBit = uint64_t{1} << 63;
+inline constexpr uint64_t kPageSwappedBit = uint64_t{1} << 62;
 inline constexpr uint64_t kFilePageBit = uint64_t{1} << 61;
 
 // These two return whether they have copied all of `remote`.
@@ -55,5 +56,8 @@ std::optional<std::vector<SharedMapping>> ListSharedMappings(pid_t thread_id);
 
 // Returns the pagemap entry of each page of `range`. An unreadable entry is 0.
 std::vector<uint64_t> ReadPageMap(pid_t thread_id, MemoryRange range);
+// These two are for a file mapping.
+bool IsAbsentPage(uint64_t page_map_entry);
+bool HasAbsentPage(pid_t thread_id, MemoryRange range);
 
 }  // namespace diskbound

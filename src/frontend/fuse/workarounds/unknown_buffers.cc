@@ -7,11 +7,6 @@
 namespace diskbound {
 namespace {
 
-bool HasAbsentPage(pid_t thread_id, MemoryRange range) {
-  return std::ranges::any_of(ReadPageMap(thread_id, range),
-                             [](uint64_t entry) { return (entry & kPagePresentBit) == 0; });
-}
-
 // A pin maps each page of the buffer, and an invalidation unmaps it.
 bool HasUnmappedBuffer(const Transfer& transfer, const SystemCall& call) {
   std::optional<std::vector<MemoryRange>> buffers;

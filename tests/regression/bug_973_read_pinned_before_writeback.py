@@ -13,11 +13,13 @@ from harness import (
     BackgroundCall,
     expect_equal,
     expect_true,
+    get_outcome,
     read_file,
     register_case,
     write_file,
 )
 from system_calls import (
+    MIB,
     PAGE_SIZE,
     Mapping,
     invoke_optional_syscall,
@@ -143,18 +145,56 @@ def map_repeatedly(path):
         time.sleep(random.random() * 0.02)
 
 
-@register_case(is_open=True)
-def check_asynchronous_read_into_clean_pages(cluster):
-    """The kernel removes a pinned page without a request if a writeback has made it clean."""
+def write_back_and_map_repeatedly(path):
+    descriptor = os.open(path, os.O_RDONLY)
+    while True:
+        os.close(os.dup(descriptor))
+        time.sleep(random.random() * 0.002)
+        Mapping(descriptor, is_writable=False).unmap_pages()
+        time.sleep(random.random() * 0.005)
+
+
+def expect_stored_reads(cluster, use_target, variant="aio"):
     (node,) = cluster.start_nodes("node", lease_seconds=20)
     size, offset_count = 128 * PAGE_SIZE, 1000
     write_file(f"{node}/source", data := os.urandom(size + offset_count))
     write_file(f"{node}/target", bytes(size))
     source = os.open(f"{node}/source", os.O_RDONLY | os.O_DIRECT)
-    mapping, context = Mapping(os.open(f"{node}/target", os.O_RDWR), size), AioContext()
-    cluster.start_client().start_call(map_repeatedly, f"{node}/target")
+    mapping = Mapping(os.open(f"{node}/target", os.O_RDWR), size)
+    submit = AioContext().submit_transfer if variant == "aio" else SUBMITTERS[variant]
+    # The node finds an iocb only after its first completion.
+    retry_after_eintr(submit, False, source, mapping.address, size, 0)
+    cluster.start_client().start_call(use_target, f"{node}/target")
     offset, deadline = 0, time.monotonic() + 15
     while time.monotonic() < deadline:
         offset = (offset + 1) % offset_count
-        retry_after_eintr(context.submit_transfer, False, source, mapping.address, size, offset)
-        expect_true(mapping.load_bytes(0, size) == data[offset : offset + size], "a read is lost")
+        if get_outcome(submit, False, source, mapping.address, size, offset) != "EINTR":
+            stored = mapping.load_bytes(0, size)
+            expect_true(stored == data[offset : offset + size], "a read is lost")
+
+
+@register_case()
+def check_asynchronous_read_into_clean_pages(cluster):
+    """The kernel removes a pinned page without a request if a writeback has made it clean."""
+    expect_stored_reads(cluster, map_repeatedly)
+
+
+@register_case("aio", "io_uring")
+def check_read_beside_writeback_and_mmap(cluster, variant):
+    expect_stored_reads(cluster, write_back_and_map_repeatedly, variant)
+
+
+@register_case()
+def check_large_read_into_mapping(cluster):
+    """It exceeds the limit of dirty pages, so the kernel writes its pinned pages back."""
+    (node,) = cluster.start_nodes("node", lease_seconds=20)
+    size = 64 * MIB
+    write_file(f"{node}/source", data := os.urandom(size))
+    source = os.open(f"{node}/source", os.O_RDONLY)
+    target = os.open(f"{node}/target", os.O_RDWR | os.O_CREAT)
+    os.ftruncate(target, size)
+    mapping = Mapping(target, size)
+    outcome = get_outcome(SUBMITTERS["io_uring"], False, source, mapping.address, size, 0)
+    expect_equal(outcome, size, "the result of the read")
+    mapping.sync_pages()
+    expect_true(read_file(f"{node}/target") == data, "the target lacks the data")

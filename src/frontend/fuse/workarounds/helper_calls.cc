@@ -255,6 +255,10 @@ Status ExecuteCallWithoutResult(const HelperMount& mount, const HelperCall& call
       return UseFile(mount, call.path);
     case HelperCall::Type::kPruneInodes:
       return SendPruneNotification(mount, node_id);
+    case HelperCall::Type::kDirtyPages:
+      CloseDeviceInThread(mount);
+      return DirtyMappedBuffer(static_cast<pid_t>(arguments.caller_thread_id),
+                               {arguments.offset, arguments.size});
     default:
       return MakeError(EINVAL);
   }

@@ -29,6 +29,8 @@ struct HelperCall {
     kPruneInodes,
     // Calls FillMappedBuffer if the caller is reading the file `inode_number`.
     kCopyToMappedBuffer,
+    // Calls DirtyMappedBuffer for the `size` bytes at the address `offset`.
+    kDirtyPages,
   };
   struct Arguments {
     Type type = Type::kOpenPath;

@@ -90,4 +90,10 @@ Result<MappingUse> FillMappedBuffer(const HelperCall::Arguments& request, const 
   return use;
 }
 
+Status DirtyMappedBuffer(pid_t thread_id, MemoryRange buffer) {
+  // The kernel pins the pages for writing before its first copy from the null address fails.
+  WriteCallerMemory(thread_id, buffer, nullptr);
+  return HasAbsentPage(thread_id, buffer) ? MakeError(EINTR) : Status();
+}
+
 }  // namespace diskbound

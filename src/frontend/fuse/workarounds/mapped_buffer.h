@@ -5,6 +5,7 @@
 
 #include <span>
 
+#include "frontend/fuse/workarounds/caller_memory.h"
 #include "frontend/fuse/workarounds/helper_calls.h"
 #include "frontend/fuse/workarounds/inspection_history.h"
 #include "frontend/fuse/workarounds/system_call.h"
@@ -22,5 +23,9 @@ bool HasAnonymousBuffer(pid_t thread_id, const SystemCall& call, uint64_t offset
 // cannot be inspected. Fails with EFAULT if a page fault fails.
 Result<MappingUse> FillMappedBuffer(const HelperCall::Arguments& request, const SystemCall& call,
                                     dev_t device);
+
+// Causes a write fault on each page of `buffer`, which spans at most 1,024, and changes no byte.
+// Fails with EINTR if a page is absent afterwards.
+Status DirtyMappedBuffer(pid_t thread_id, MemoryRange buffer);
 
 }  // namespace diskbound

@@ -7,8 +7,11 @@
 namespace diskbound {
 namespace {
 
-// A pin maps each page of the buffer, and an invalidation unmaps it.
-bool HasUnmappedBuffer(const Transfer& transfer, const SystemCall& call) {
+// Returns the parts of writable mappings of the mount that may be the buffer of `transfer`. Returns
+// nothing if one has an absent page: a pin maps each page, and an invalidation unmaps it.
+std::optional<std::vector<SharedMapping>> ListIntactBuffers(const Transfer& transfer,
+                                                            const SystemCall& call) {
+  std::vector<SharedMapping> parts;
   std::optional<std::vector<MemoryRange>> buffers;
   for (const SharedMapping& mapping :
        ListSharedMappings(transfer.thread_id).value_or(std::vector<SharedMapping>())) {
@@ -22,12 +25,18 @@ bool HasUnmappedBuffer(const Transfer& transfer, const SystemCall& call) {
       const uint64_t begin = std::max(buffer.address, mapping.range.address);
       const uint64_t end =
           std::min(buffer.address + buffer.size, mapping.range.address + mapping.range.size);
-      if (begin < end && HasAbsentPage(transfer.thread_id, {begin, end - begin})) {
-        return true;
+      if (begin >= end) {
+        continue;
+      }
+      SharedMapping& part = parts.emplace_back(mapping);
+      part.range = {begin, end - begin};
+      part.file_offset += begin - mapping.range.address;
+      if (HasAbsentPage(transfer.thread_id, part.range)) {
+        return std::nullopt;
       }
     }
   }
-  return false;
+  return parts;
 }
 
 bool HasRemovedPage(pid_t thread_id, const SharedMapping& mapping,
@@ -97,23 +106,87 @@ PinTime UnknownBuffers::RecordReadArrival(pid_t thread_id) {
   const Instant now = runtime_.Now();
   const Instant* const previous_time = read_times_.Find(thread_id);
   const PinTime pin_time = {previous_time != nullptr ? *previous_time : Instant(),
-                            FindRunStart(thread_id, now)};
+                            FindRunStart(thread_id, now), now};
   read_times_.Insert(thread_id, now);
   page_read_runs_.Erase(thread_id);
   return pin_time;
 }
 
-Task<Status> UnknownBuffers::CheckBuffer(Transfer transfer, SystemCall call, PinTime pin_time) {
-  if (call.state != SystemCall::State::kUnreadable) {
-    const auto inspect = [transfer, call] { return HasUnmappedBuffer(transfer, call); };
-    if ((co_await workers_.RunFunction(inspect)).value_or(true)) {
-      co_return MakeError(EINTR);
-    }
-  }
-  co_return co_await CheckAllMappings(transfer, pin_time.estimate);
+bool UnknownBuffers::MayHavePageTransfer(const std::vector<SharedMapping>& buffers,
+                                         bool is_writeback, Instant start_time) const {
+  const auto first = std::ranges::lower_bound(page_transfers_, start_time, {}, &PageTransfer::time);
+  return std::ranges::any_of(buffers, [&](const SharedMapping& buffer) {
+    const ByteRange range = {buffer.file_offset, buffer.file_offset + buffer.range.size};
+    return discard_time_ >= start_time ||
+           std::any_of(first, page_transfers_.end(), [&](const PageTransfer& other) {
+             return other.is_writeback == is_writeback &&
+                    other.inode_number == buffer.inode_number && other.range.Overlaps(range);
+           });
+  });
 }
 
-Task<Status> UnknownBuffers::CheckAllMappings(Transfer transfer, Instant pin_time) {
+std::shared_ptr<Semaphore> UnknownBuffers::GetDirtyingMutex(uint64_t inode_number) {
+  std::erase_if(dirtying_mutexes_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<Semaphore> mutex = dirtying_mutexes_[inode_number].lock();
+  if (!mutex) {
+    mutex = std::make_shared<Semaphore>(runtime_, 1);
+    dirtying_mutexes_[inode_number] = mutex;
+  }
+  return mutex;
+}
+
+Task<Result<std::vector<SharedMapping>>> UnknownBuffers::FindBuffers(Transfer transfer,
+                                                                     SystemCall call) {
+  if (call.state == SystemCall::State::kUnreadable) {
+    co_return std::vector<SharedMapping>();
+  }
+  const auto inspect = [transfer, call] { return ListIntactBuffers(transfer, call); };
+  auto buffers = (co_await workers_.RunFunction(inspect)).value_or(std::nullopt);
+  if (!buffers) {
+    co_return MakeError(EINTR);
+  }
+  co_return std::move(*buffers);
+}
+
+Task<Status> UnknownBuffers::CheckBuffer(Transfer transfer, SystemCall call, PinTime pin_time) {
+  CO_ASSIGN_OR_RETURN(const std::vector<SharedMapping> buffers,
+                      co_await FindBuffers(transfer, call));
+  CO_RETURN_IF_ERROR(co_await CheckAllMappings(transfer, pin_time.estimate, !buffers.empty()));
+  if (!MayHavePageTransfer(buffers, /*is_writeback=*/true, pin_time.lower_bound)) {
+    co_return Status();
+  }
+  co_return co_await DirtyBuffers(transfer.thread_id, buffers, pin_time.upper_bound);
+}
+
+Task<Status> UnknownBuffers::DirtyBuffers(pid_t thread_id, std::vector<SharedMapping> buffers,
+                                          Instant arrival_time) {
+  // A loop of fsync(2) or close(2) on the mapped file defeats most attempts.
+  constexpr Duration kTimeout = std::chrono::seconds(5);
+  const std::shared_ptr<Semaphore> mutex = GetDirtyingMutex(buffers.front().inode_number);
+  const Semaphore::Permit permit = co_await mutex->Acquire();
+  for (const Instant deadline = runtime_.Now() + kTimeout; runtime_.Now() < deadline;) {
+    const Instant start_time = runtime_.Now();
+    for (const SharedMapping& buffer : buffers) {
+      const HelperCall call = {{.type = HelperCall::Type::kDirtyPages,
+                                .offset = buffer.range.address,
+                                .size = buffer.range.size,
+                                .caller_thread_id = thread_id}};
+      pid_t call_thread_id = 0;
+      CO_RETURN_IF_ERROR(co_await helper_.Run(call, call_thread_id));
+    }
+    // A page that is read again is not the pinned one.
+    if (MayHavePageTransfer(buffers, /*is_writeback=*/false, arrival_time)) {
+      break;
+    }
+    if (!MayHavePageTransfer(buffers, /*is_writeback=*/true, start_time)) {
+      co_return Status();
+    }
+  }
+  co_return MakeError(EINTR);
+}
+
+Task<Status> UnknownBuffers::CheckAllMappings(Transfer transfer, Instant pin_time,
+                                              bool is_buffer_found) {
   constexpr int kMaxInspectionCount = 8;
   if (!HasWritebackSince(pin_time)) {
     co_return Status();
@@ -148,6 +221,10 @@ Task<Status> UnknownBuffers::CheckAllMappings(Transfer transfer, Instant pin_tim
     };
     if ((co_await workers_.RunFunction(inspect)).value_or(true)) {
       break;
+    }
+    // The other parts of a large read cause writebacks during every inspection.
+    if (is_buffer_found) {
+      co_return Status();
     }
   }
   co_return MakeError(EINTR);

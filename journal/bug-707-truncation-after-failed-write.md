@@ -17,6 +17,20 @@ a handler that consumed the query of a mount's first `copy_file_range`.
 **Cost.** Up to three more requests per truncation, `chown` or `fallocate` of an open file. For `fallocate` one is an empty SETATTR, which commits a change time.
 `getxattr` of `security.capability` gives `ENODATA` instead of `EOPNOTSUPP`.
 
-**Open.** A removal stays recorded if a hidden caller is killed between the two requests, or queries and then explicitly removes the absent attribute as root, until its next `fsync` or SETATTR.
-An independent model tester showed the latter for visible callers too; their value query now discards the record (`visible_caller.removexattr`).
-A later extending asynchronous write that fails before any WRITE then still truncates: the tester lost data in 136 of 1,277 rounds with SIGKILL. `hidden_caller_after_removal` is an expected failure.
+## A removal without its truncation
+
+**Found by** an independent model tester, who lost data in 136 of 1,277 rounds with SIGKILL.
+
+**Cause.** A removal stayed recorded if a hidden caller was killed between the two requests, or explicitly removed the absent attribute as root. The kernel's next truncation
+then passed for that caller's. A visible caller's value query discards the record (`visible_caller.removexattr`).
+
+**Fix.** The kernel's own truncation carries the kernel's size. At a hidden caller's removal, the node makes that size current, and from then on records the range of the
+kernel's sizes. A truncation outside that range is a program's. One inside never changes the file's size. If the size differs by then, a truncation to the size at the removal
+counts as made at that time, and any other fails with `EINTR`.
+
+**Rejected.** Ending the record with a call that queues for the inode lock: another writer can take that lock first.
+
+**Test.** `hidden_caller_after_removal` and `hidden_failed_writes_beside_appends` fail without the fix. With real SIGKILLs, 15 of 300 rounds lost data before it, and none after.
+
+**Cost.** A hidden caller's `chown` of a file that its node has open for writing waits for a peer's write lock, as `fstat` does. Its `ftruncate` can give `EINTR` if a peer
+changes the size past the requested one during the call. In one run with truncations on two nodes beside appends and `sendfile`, the rate of changes fell to 41%, and none of them failed.

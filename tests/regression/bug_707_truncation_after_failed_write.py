@@ -73,7 +73,40 @@ def check_truncations_beside_queries(cluster, variant):
     )
 
 
-@register_case(is_open=True)
+@register_case()
 def check_hidden_caller_after_removal(cluster):
     """A caller that is killed in ftruncate(2) leaves the same requests."""
     expect_intact_file(cluster, "hidden_caller", "removexattr")
+
+
+@register_case("O_WRONLY", "O_RDWR")
+def check_hidden_truncation_to_outdated_size(cluster, variant):
+    """The size of each truncation is the last one that the node has given its kernel."""
+    node, peer = start_node_and_peer(cluster, "hidden_caller")
+    descriptor = os.open(f"{node}/file", getattr(os, variant) | os.O_CREAT)
+    os.write(descriptor, b"old")
+    for peer_data, expected in ((b"longer", b"lon"), (b"s", b"s\0\0"), (b"new", b"new")):
+        write_file(f"{peer}/file", peer_data)
+        os.ftruncate(descriptor, 3)
+        expect_equal(read_file(f"{peer}/file"), expected, f"the contents after {peer_data}")
+
+
+def append_records(path, count):
+    descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
+    for _ in range(count):
+        os.write(descriptor, b"r")
+        os.fsync(descriptor)
+
+
+@register_case("O_WRONLY", "O_RDWR")
+def check_hidden_failed_writes_beside_appends(cluster, variant):
+    node, peer = start_node_and_peer(cluster, "hidden_caller")
+    descriptor = os.open(f"{node}/file", getattr(os, variant) | os.O_CREAT)
+    appender = BackgroundCall(append_records, f"{peer}/file", 30)
+    while (outcome := appender.receive_outcome(0.001)) == "BLOCKED":
+        libc.fgetxattr(descriptor, b"security.capability", None, 0)
+        libc.fremovexattr(descriptor, b"security.capability")
+        arguments = (True, descriptor, UNMAPPED_ADDRESS, PAGE_SIZE, 0)
+        assert get_outcome(submit_aio, *arguments) == "EFAULT"
+    assert outcome == "ok", outcome
+    expect_equal(read_file(f"{peer}/file"), b"r" * 30, "the contents")

@@ -18,6 +18,10 @@ namespace diskbound {
 // sends REMOVEXATTR and SETATTR under one hold of the inode lock. getxattr(2) instead continues
 // with a query for the value, which fails. journal/bug-707-truncation-after-failed-write.md has
 // the alternatives.
+//
+// Callers outside the node's PID namespace all have thread id 0, and one that is killed after its
+// removal sends no SETATTR. So their removals go to KernelCache::PrepareTruncation instead, and
+// their truncation to a size that the kernel has had since never changes the file's size.
 class TruncationFilter {
  public:
   static constexpr std::string_view kAttributeName = "security.capability";
@@ -28,11 +32,9 @@ class TruncationFilter {
       has_removal_.Insert({thread_id, node_id}, false);
     }
   }
-  // Only getxattr(2) sends this query. With thread id 0, a truncation may be running beside it.
+  // Only getxattr(2) sends this query.
   void RecordValueQuery(pid_t thread_id, uint64_t node_id) {
-    if (thread_id != 0) {
-      has_removal_.Erase({thread_id, node_id});
-    }
+    has_removal_.Erase({thread_id, node_id});
   }
   void RecordRemoval(pid_t thread_id, uint64_t node_id) {
     if (bool* const has_removal = has_removal_.Find({thread_id, node_id})) {
@@ -50,8 +52,7 @@ class TruncationFilter {
   }
 
  private:
-  // By the thread id and the node id of each query. All callers outside the node's PID namespace
-  // have thread id 0.
+  // By the thread id and the node id of each query.
   BoundedCache<std::pair<pid_t, uint64_t>, bool> has_removal_{kThreadHistorySize};
 };
 

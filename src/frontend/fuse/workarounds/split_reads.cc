@@ -25,22 +25,37 @@ Task<Result<ReadResult>> SplitReads::ReadPart(Transfer transfer) {
 
 Task<Result<ReadResult>> SplitReads::ReadFirstOfBatch(Transfer transfer) {
   const auto batch = std::make_shared<Batch>(runtime_, transfer);
+  const Semaphore::Permit permit = co_await batch->result_mutex.Acquire();
   // A part belongs to the newest batch that it continues.
   const auto position = open_batches_.insert(open_batches_.begin(), batch);
-  const bool is_complete = co_await WaitForParts(*batch);
+  batch->is_complete = co_await WaitForParts(*batch);
   open_batches_.erase(position);
   Result<ReadResult> result = co_await ReadAfterPreviousPart(transfer);
-  batch->first_result = result.map(std::bind_front(GetVersionUnlessShort, transfer));
-  if (result && !is_complete) {
-    RecordPart(batch->last, {.version = *batch->first_result,
-                             .may_have_unknown_successor = batch->last.HasMaxPageCount()});
-  }
-  batch->has_first_result.Set();
+  RecordFirstResult(*batch, transfer, result);
   co_return result;
 }
 
+void SplitReads::RecordFirstResult(Batch& batch, const Transfer& transfer,
+                                   const Result<ReadResult>& result) {
+  batch.first_result = result.map(std::bind_front(GetVersionUnlessShort, transfer));
+  if (result && !batch.is_complete) {
+    RecordPart(batch.last, {.version = *batch.first_result,
+                            .may_have_unknown_successor = batch.last.HasMaxPageCount()});
+  }
+}
+
 Task<Result<ReadResult>> SplitReads::ReadInBatch(Transfer transfer, std::shared_ptr<Batch> batch) {
-  co_await batch->has_first_result.Wait();
+  Semaphore::Permit permit = co_await batch->result_mutex.Acquire();
+  // The failed part fails its whole call, and this one may belong to another. A timeout concerns
+  // the whole file, and each part would wait as long again.
+  if (!batch->first_result && !HasErrorCode(batch->first_result, ETIMEDOUT)) {
+    const ReadOptions options = {.needs_version = true};
+    Result<ReadResult> result =
+        co_await filesystem_.ReadShared(transfer.handle, transfer.offset, transfer.size, options);
+    RecordFirstResult(*batch, transfer, result);
+    co_return result;
+  }
+  permit.reset();
   CO_RETURN_IF_ERROR(batch->first_result);
   std::optional<FileVersion> version = *batch->first_result;
   if (!version) {

@@ -34,15 +34,19 @@ class SplitReads {
   // Adjacent reads of one thread that have all arrived before the first is served. Its version is
   // valid for each of them, whichever calls they belong to.
   struct Batch {
-    Batch(Runtime& runtime, const Transfer& first) : last(first), has_first_result(runtime) {}
+    Batch(Runtime& runtime, const Transfer& first) : last(first), result_mutex(runtime, 1) {}
 
     Transfer last;
-    Event has_first_result;
-    // Has no version if the first read was short.
+    // The result of WaitForParts.
+    bool is_complete = false;
+    // Held by the read that sets `first_result`.
+    Semaphore result_mutex;
+    // Has no version if that read was short. After a failure, the next read replaces it.
     Result<std::optional<FileVersion>> first_result;
   };
 
   Task<Result<ReadResult>> ReadFirstOfBatch(Transfer transfer);
+  void RecordFirstResult(Batch& batch, const Transfer& transfer, const Result<ReadResult>& result);
   Task<Result<ReadResult>> ReadInBatch(Transfer transfer, std::shared_ptr<Batch> batch);
   // Returns false if an unrecognizable part of the last call in `batch` may still arrive.
   Task<bool> WaitForParts(const Batch& batch);

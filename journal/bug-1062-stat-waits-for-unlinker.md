@@ -6,6 +6,9 @@
 
 **Cause.** `WaitForDecrement` waits for 50 ms of that thread's CPU time.
 
-**Open.** No fix was tried. A timeout would bring back the false `ENOENT` of bug 221.
+**Fix.** The wait also ends when the helper process has passed the inode lock, which the thread holds until the decrement.
+A timeout would have brought back the false `ENOENT` of bug 221.
 
-**Test.** `tests/regression/bug_1062_stat_waits_for_unlinker.py`, an expected failure.
+**Cost.** One helper call, if a query finds the unlinking thread runnable. A query still waits until `unlink` has returned.
+
+**Test.** `tests/regression/bug_1062_stat_waits_for_unlinker.py`.

@@ -15,7 +15,7 @@ while True: pass
 LEASE_SECONDS = 4
 
 
-@register_case(is_open=True)
+@register_case()
 def check_stat_ends_within_lease_period(cluster):
     (node,) = cluster.start_nodes("node", lease_seconds=LEASE_SECONDS)
     write_file(f"{node}/file", b"data")

@@ -5,6 +5,7 @@
 #include "base/limits.h"
 #include "base/runtime.h"
 #include "node/api/types.h"
+#include "node/cache/cached_file.h"
 #include "node/cache/kernel.h"
 
 namespace diskbound {
@@ -17,7 +18,7 @@ class LinkCounts {
   LinkCounts(Runtime& runtime, Kernel& kernel) : runtime_(runtime), kernel_(kernel) {}
 
   // Records a request that removes a link of `inode`, for which the kernel has `link_count`.
-  void BeginRemoval(InodeId inode, uint32_t link_count, pid_t thread_id);
+  void BeginRemoval(KernelInode inode, uint32_t link_count, pid_t thread_id);
   // Precedes the reply to that request.
   void EndRemoval(InodeId inode);
 
@@ -31,8 +32,13 @@ class LinkCounts {
     uint64_t sequence_number = 0;
     uint32_t link_count = 0;
     pid_t thread_id = 0;
+    uint64_t node_id = 0;
     bool is_answered = false;
+    // As PendingReply::lock_call, for all waiters.
+    KernelCallPointer lock_call{};
   };
+
+  Task<> PassInodeLock(KernelInode inode, KernelCallPointer call);
 
   Runtime& runtime_;
   Kernel& kernel_;

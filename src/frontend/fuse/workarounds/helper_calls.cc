@@ -184,6 +184,12 @@ Result<int> OpenInMount(const HelperMount& mount, const std::string& path, int f
   return descriptor < 0 ? Result<int>(MakeError(errno)) : descriptor;
 }
 
+Result<uint64_t> ResolvePath(const HelperMount& mount, const std::string& path) {
+  CloseDeviceInThread(mount);
+  ASSIGN_OR_RETURN(const struct statx status, ReadStatus(AT_FDCWD, path.c_str()));
+  return GetDevice(status) == mount.device ? status.stx_ino : 0;
+}
+
 Status UseFile(const HelperMount& mount, const std::string& path) {
   Result<int> descriptor = OpenInMount(mount, path, O_RDWR);
   const bool is_read_only = HasErrorCode(descriptor, EROFS);
@@ -285,6 +291,9 @@ Result<uint64_t> ExecuteHelperCall(const HelperMount& mount, const HelperCall& c
   }
   if (call.arguments.type == HelperCall::Type::kCopyToMappedBuffer) {
     return CopyToMappedBuffer(mount, call.arguments);
+  }
+  if (call.arguments.type == HelperCall::Type::kResolvePath) {
+    return ResolvePath(mount, call.path);
   }
   RETURN_IF_ERROR(ExecuteCallWithoutResult(mount, call));
   return 0;

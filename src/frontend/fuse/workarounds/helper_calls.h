@@ -23,6 +23,8 @@ struct HelperCall {
     kRefreshAttributes,
     // Opens `path` with O_PATH.
     kOpenPath,
+    // Returns the inode number of the absolute `path`, or 0 if that is outside the mount.
+    kResolvePath,
     // Opens `path` and writes a byte, or calls fsync on a read-only mount. Then truncates the file.
     kUseFile,
     // Evicts the unused inodes among the node ids up to `node_id`.
@@ -63,8 +65,8 @@ dev_t ReadCachedDevice(const std::string& path);
 uint64_t ReadNodeId(const std::string& path);
 
 // Blocks until `call` has ended. Returns the size for kReadSize, a MappingUse for
-// kCopyToMappedBuffer, and otherwise 0. A thread can make only one call, which may close
-// `mount.fuse_descriptor` for that thread.
+// kCopyToMappedBuffer, an inode number for kResolvePath, and otherwise 0. A thread can make only
+// one call, which may close `mount.fuse_descriptor` for that thread.
 Result<uint64_t> ExecuteHelperCall(const HelperMount& mount, const HelperCall& call);
 
 }  // namespace diskbound

@@ -125,6 +125,12 @@ void Filesystem::EndPageReads(InodeId id, bool releases_lock) {
   }
 }
 
+void Filesystem::RecordFinalWriteback(InodeId id) {
+  if (const std::shared_ptr<File> file = node_->files.FindFile(id)) {
+    file->has_final_writeback = true;
+  }
+}
+
 void Filesystem::RecordFailedWriteback(InodeId id, const Error& error) {
   node_->lost_writes.RecordLoss(*node_->files.GetFile(id), error);
 }

@@ -9,6 +9,9 @@
 - An invalidation lost data (929).
 - The helper opened the file and called `sync_file_range`, which removes no page. An independent model tester found that two `stat` calls a second then failed
   29 of 60 runs of `sha256sum` outside the node's PID namespace (949). The open also broke leases, blocked under fanotify and made inotify watchers loop,
-  and the writeback replaced a time that `futimens` had set. A `close` or a peer's access still replaces such a time.
+  and the writeback replaced a time that `futimens` had set.
+
+The fix of 1064 removes only the last of these. The others follow from any open or writeback at `stat`, and the node cannot tell without
+an open whether a page is dirty: `cachestat` refuses `O_PATH`.
 
 **Test.** `tests/regression/bug_709_stat_misses_store.py`, an expected failure.

@@ -42,6 +42,10 @@ class SimulatedKernel final : public Kernel {
   Task<Result<SimulatedInode::PagePointer>> FaultPage(Descriptor descriptor, uint64_t offset);
 
   Task<Status> InvalidatePages(KernelInode inode, ByteRange range, pid_t& thread_id) override;
+  // The model has no modification times, which are the only reason for this call.
+  Task<Status> WriteDirtyPages(KernelInode /*inode*/, pid_t& /*thread_id*/) override {
+    co_return Status();
+  }
   Task<Status> RaiseSize(KernelInode inode, uint64_t size, pid_t& thread_id) override;
   Task<Status> LowerSize(KernelInode inode, uint64_t size, pid_t& thread_id) override;
   Task<Status> PassInodeLock(KernelInode inode, pid_t& thread_id) override;

@@ -3,18 +3,46 @@
 import mmap
 import os
 
-from harness import expect_equal, register_case, write_file
+from foreign_reads import expect_stored_read
+from harness import expect_equal, expect_true, read_file, register_case, write_file
+from system_calls import Mapping
+from transfer_calls import start_node_and_peer
 
 TIME_SECONDS = 1_000_000_000
 
 
-@register_case(is_open=True)
+def set_times(file):
+    os.utime(file, (TIME_SECONDS, TIME_SECONDS))
+
+
+@register_case()
 def check_time_survives_writeback(cluster):
     (node,) = cluster.start_nodes("node", lease_seconds=20)
     write_file(f"{node}/file", b"data")
     descriptor = os.open(f"{node}/file", os.O_RDWR)
     with mmap.mmap(descriptor, 4) as mapping:
         mapping[:3] = b"new"
-        os.utime(descriptor, (TIME_SECONDS, TIME_SECONDS))
+        set_times(descriptor)
     os.close(descriptor)
     expect_equal(os.stat(f"{node}/file").st_mtime, TIME_SECONDS, "the modification time")
+
+
+@register_case("visible_caller", "hidden_caller")
+def check_only_later_store_changes_time(cluster, variant):
+    node, peer = start_node_and_peer(cluster, variant)
+    write_file(f"{node}/file", b"old")
+    mapping = Mapping(os.open(f"{node}/file", os.O_RDWR))
+    mapping.store_bytes(0, b"one")
+    set_times(f"{node}/file")
+    expect_equal(read_file(f"{peer}/file"), b"one", "the contents")
+    expect_equal(os.stat(f"{peer}/file").st_mtime, TIME_SECONDS, "the modification time")
+    mapping.store_bytes(0, b"two")
+    set_times(f"{node}/file")
+    mapping.store_bytes(0, b"six")
+    expect_equal(read_file(f"{peer}/file"), b"six", "the contents")
+    expect_true(os.stat(f"{peer}/file").st_mtime > TIME_SECONDS, "the time misses the last store")
+
+
+@register_case()
+def check_read_into_mapping_beside_futimens(cluster):
+    expect_stored_read(cluster, set_times)

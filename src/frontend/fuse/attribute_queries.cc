@@ -66,6 +66,9 @@ Task<Result<Attributes>> QueryAttributes(Request& request, fuse_ino_t node_id, b
   MountState& mount = request.GetMount();
   const pid_t thread_id = request.GetThreadId();
   const KernelInode inode = request.GetKernelInode(node_id);
+  if (mount.kernel.IsWritebackThread(thread_id)) {
+    co_return co_await QueryPermissions(mount, inode);
+  }
   SystemCall call;
   // The checks of execve(2) that follow its OPEN hold a lock for which an inspection would wait.
   if (mount.has_default_permissions && !is_seek &&

@@ -47,6 +47,8 @@ class Kernel {
 
   // Locks each page that overlaps `range` in turn, writes it back if it is dirty, and removes it.
   virtual Task<Status> InvalidatePages(KernelInode inode, ByteRange range, pid_t& thread_id) = 0;
+  // Starts the writeback of each dirty page, and removes none. Needs no inode lock.
+  virtual Task<Status> WriteDirtyPages(KernelInode inode, pid_t& thread_id) = 0;
   // Raises the size to at least `size`, which is positive, and then waits for its last page's lock.
   virtual Task<Status> RaiseSize(KernelInode inode, uint64_t size, pid_t& thread_id) = 0;
   // Makes the kernel discard the replies to running attribute requests. If its size exceeds `size`,

@@ -114,6 +114,12 @@ Task<> WaitUntilWritebackResumes(CachedFile& file) {
 
 }  // namespace
 
+Task<Status> FlushDirtyPages(CachedFile& file, pid_t& thread_id) {
+  CO_RETURN_IF_ERROR(co_await file.kernel.WriteDirtyPages(file.inode, thread_id));
+  co_await WaitForWriteback(file);
+  co_return Status();
+}
+
 Task<Result<uint64_t>> DropPageRange(CachedFile& file, ByteRange range, InodeLock inode_lock) {
   uint64_t read_count = file.writable_read_count;
   if (!file.has_pages && !file.has_pin_without_pages &&

@@ -10,4 +10,7 @@ namespace diskbound {
 // `writable_read_count` up to which the pages are gone.
 Task<Result<uint64_t>> DropPageRange(CachedFile& file, ByteRange range, InodeLock inode_lock);
 
+// Returns when the node has applied the stores that preceded the call. Removes no page.
+Task<Status> FlushDirtyPages(CachedFile& file, pid_t& thread_id);
+
 }  // namespace diskbound

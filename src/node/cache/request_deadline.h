@@ -29,6 +29,13 @@ class RequestDeadline {
     co_return Status();
   }
 
+  Task<Status> WaitForCall(CachedFile& file, const KernelCall& call) const {
+    while (!call.has_ended) {
+      CO_RETURN_IF_ERROR(co_await WaitForChange(file));
+    }
+    co_return Status();
+  }
+
  private:
   std::function<bool()> has_timed_out_;
 };

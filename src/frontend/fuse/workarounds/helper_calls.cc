@@ -140,6 +140,22 @@ Status RequestAccessTimeChange(const HelperMount& mount, const HelperCall::Argum
   return {};
 }
 
+Status WriteDirtyPages(const HelperMount& mount, const HelperCall::Arguments& inode) {
+  ASSIGN_OR_RETURN(const int path_descriptor, OpenKernelInode(mount, inode));
+  const absl::Cleanup close_path = [&] { close(path_descriptor); };
+  const std::string path = fmt::format("/proc/thread-self/fd/{}", path_descriptor);
+  // O_NONBLOCK prevents a wait for the holder of a lease.
+  const int descriptor = open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  if (descriptor < 0) {
+    return MakeError(errno);
+  }
+  const absl::Cleanup close_file = [&] { close(descriptor); };
+  if (sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0) {
+    return MakeError(errno);
+  }
+  return {};
+}
+
 Status RequestAttributes(const HelperMount& mount, const HelperCall::Arguments& inode) {
   ASSIGN_OR_RETURN(const int descriptor, OpenKernelInode(mount, inode));
   const absl::Cleanup close_file = [&] { close(descriptor); };
@@ -227,6 +243,8 @@ Status ExecuteCallWithoutResult(const HelperMount& mount, const HelperCall& call
           mount, FUSE_NOTIFY_INVAL_INODE,
           fuse_notify_inval_inode_out{node_id, static_cast<int64_t>(arguments.offset),
                                       static_cast<int64_t>(arguments.size)});
+    case HelperCall::Type::kWriteDirtyPages:
+      return WriteDirtyPages(mount, arguments);
     case HelperCall::Type::kRaiseSize:
       // Stores the last byte from an unreadable address: fuse_notify_store() raises the size before
       // it copies. A real byte could overwrite a later store to a mapping.

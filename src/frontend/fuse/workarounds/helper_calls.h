@@ -11,9 +11,10 @@
 namespace diskbound {
 
 struct HelperCall {
-  // The first six implement the methods of Kernel with the same names.
+  // The first seven implement the methods of Kernel with the same names.
   enum class Type : uint64_t {
     kInvalidatePages,
+    kWriteDirtyPages,
     kRaiseSize,
     kLowerSize,
     kPassInodeLock,

@@ -44,6 +44,23 @@ Task<Status> LinuxKernel::InvalidatePages(KernelInode inode, ByteRange range, pi
   co_return status;
 }
 
+Task<Status> LinuxKernel::WriteDirtyPages(KernelInode inode, pid_t& thread_id) {
+  writeback_thread_ids_.push_back(&thread_id);
+  const Status status = co_await RunCall(MakeHelperCall(HelperCall::Type::kWriteDirtyPages, inode),
+                                         "write the dirty pages", thread_id);
+  std::erase(writeback_thread_ids_, &thread_id);
+  co_return status;
+}
+
+bool LinuxKernel::IsWritebackThread(pid_t thread_id) {
+  if (thread_id == 0 || writeback_thread_ids_.empty()) {
+    return false;
+  }
+  helper_.ReceiveReplies();
+  return std::ranges::any_of(writeback_thread_ids_,
+                             [&](const pid_t* other) { return *other == thread_id; });
+}
+
 Task<Status> LinuxKernel::RaiseSize(KernelInode inode, uint64_t size, pid_t& thread_id) {
   return RunCall(MakeHelperCall(HelperCall::Type::kRaiseSize, inode, 0, size), "raise the size",
                  thread_id);

@@ -23,8 +23,11 @@ class LinuxKernel final : public Kernel {
   // `fuse_descriptor` is the session's descriptor of /dev/fuse, or -1 once that is no longer read.
   void SetDescriptor(int fuse_descriptor) { fuse_descriptor_ = fuse_descriptor; }
   [[nodiscard]] bool HasRunningInvalidation() const { return running_invalidation_count_ > 0; }
+  // Whether `thread_id` runs WriteDirtyPages, which opens the file.
+  bool IsWritebackThread(pid_t thread_id);
 
   Task<Status> InvalidatePages(KernelInode inode, ByteRange range, pid_t& thread_id) override;
+  Task<Status> WriteDirtyPages(KernelInode inode, pid_t& thread_id) override;
   Task<Status> RaiseSize(KernelInode inode, uint64_t size, pid_t& thread_id) override;
   Task<Status> LowerSize(KernelInode inode, uint64_t size, pid_t& thread_id) override;
   Task<Status> PassInodeLock(KernelInode inode, pid_t& thread_id) override;
@@ -44,6 +47,7 @@ class LinuxKernel final : public Kernel {
   int fuse_descriptor_ = -1;
   std::list<pid_t> refresh_thread_ids_;
   size_t running_invalidation_count_ = 0;
+  std::vector<const pid_t*> writeback_thread_ids_;
 };
 
 }  // namespace diskbound

@@ -101,6 +101,30 @@ Task<Result<ExtentList>> SealedChunks::FinishWrites() {
   co_return extents_;
 }
 
+Task<Status> SealedChunks::CopyTo(DataReader& reader, uint64_t offset,
+                                  std::span<uint8_t> destination) {
+  CHECK(running_write_count_ == 0);
+  CO_RETURN_IF_ERROR(write_status_);
+  const auto clip = [&](uint64_t position) {
+    return std::clamp(position, offset, offset + destination.size());
+  };
+  for (const auto& [index, chunk] : refused_chunks_) {
+    const uint64_t begin = clip(index * kChunkSize);
+    const uint64_t end = clip((index + 1) * kChunkSize);
+    chunk->CopyTo(begin % kChunkSize, destination.subspan(begin - offset, end - begin));
+  }
+  for (const Extent& extent : extents_) {
+    const uint64_t begin = clip(extent.file_block * kBlockSize);
+    const uint64_t end = clip((extent.file_block + extent.block_count) * kBlockSize);
+    if (begin < end && !refused_chunks_.contains(begin / kChunkSize)) {
+      CO_RETURN_IF_ERROR(co_await reader.ReadExtent(
+          extent, begin - extent.file_block * kBlockSize,
+          destination.subspan(begin - offset, end - begin), Priority::kData));
+    }
+  }
+  co_return Status();
+}
+
 Task<bool> SealedChunks::RelocateBlocks(DataReader& reader) {
   CHECK(running_write_count_ == 0);
   return RelocateExtents(session_, reader, extents_);

@@ -13,8 +13,8 @@ namespace diskbound {
 // Keyed by the chunk's index in the file.
 using ChunkMap = std::map<uint64_t, std::unique_ptr<Chunk>>;
 
-// A sealed chunk can be neither read nor changed until its commit, because its memory is freed
-// once it is written. Each running write holds a reference to this object.
+// A sealed chunk cannot be changed until its commit, nor read before one has been tried, because
+// its memory is freed once it is written. Each running write holds a reference to this object.
 class SealedChunks : public std::enable_shared_from_this<SealedChunks> {
  public:
   explicit SealedChunks(Session& session)
@@ -38,6 +38,9 @@ class SealedChunks : public std::enable_shared_from_this<SealedChunks> {
   // Returns the extents of all chunks once they are on the device. Repeats the writes that failed
   // with ENOSPC, because a full thin pool may have grown since.
   Task<Result<ExtentList>> FinishWrites();
+  // Overwrites those bytes of `destination`, from the file offset `offset` on, that the chunks
+  // hold. Requires that no write is running.
+  Task<Status> CopyTo(DataReader& reader, uint64_t offset, std::span<uint8_t> destination);
   // Applies RelocateExtents to the chunks. Requires that no write is running.
   Task<bool> RelocateBlocks(DataReader& reader);
 

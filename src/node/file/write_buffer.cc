@@ -179,6 +179,9 @@ Task<Status> WriteBuffer::Read(uint64_t offset, std::span<uint8_t> destination) 
   if (buffered_end < offset + destination.size()) {
     CO_RETURN_IF_ERROR(co_await inode_.Read(offset, destination));
   }
+  if (!destination.empty() && OverlapsSealedChunk(offset, destination.size())) {
+    CO_RETURN_IF_ERROR(co_await sealed_chunks_->CopyTo(inode_.GetReader(), offset, destination));
+  }
   while (!destination.empty()) {
     const size_t size = std::min<size_t>(destination.size(), kChunkSize - offset % kChunkSize);
     if (const auto chunk = chunks_.find(offset / kChunkSize); chunk != chunks_.end()) {

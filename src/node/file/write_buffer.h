@@ -60,7 +60,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // commit
   // takes the blocks from the volume's reserve, so that a full volume allows truncation.
   Task<Status> StoreUnreserved(uint64_t offset, std::span<const uint8_t> data);
-  // `destination` must end within the file.
+  // `destination` must end within the file. It may overlap a sealed chunk only after a failed
+  // Commit.
   Task<Status> Read(uint64_t offset, std::span<uint8_t> destination);
 
   // Commits the writes. After an error the buffer still holds them. After a success with

@@ -67,6 +67,57 @@ TEST_P(FullThinPoolTest, OpenFileKeepsItsWritesAfterFailedCommits) {
   ExpectDataIntact();
 }
 
+TEST_P(FullThinPoolTest, RefusedWritesAreReadable) {
+  WaitForBackgroundCommit();
+  Bytes contents(data_.size());
+  EXPECT_EQ(RunForErrno(first_.Read(handle_, 0, contents)), 0);
+  EXPECT_TRUE(contents == data_);
+}
+
+TEST_P(FullThinPoolTest, WritesAreReadableIfOnlyTheirCommitIsRefused) {
+  InterceptFirst([](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.kind == Command::Kind::kCompareAndWrite;
+    plan.refusal_status = IoStatus::kNoSpace;
+  });
+  ASSERT_EQ(RunForErrno(first_.Sync(handle_)), ENOSPC);
+  Bytes contents(data_.size() - 200);
+  EXPECT_EQ(RunForErrno(first_.Read(handle_, 100, contents)), 0);
+  EXPECT_TRUE(contents == Bytes(contents.size(), 'x'));
+}
+
+TEST_P(FullThinPoolTest, VersionWithRefusedWritesEndsAtTheNextWrite) {
+  const Result<ReadResult> first_part =
+      Run(first_.ReadShared(handle_, 0, kBlockSize, {.needs_version = true}));
+  ASSERT_OK(first_part);
+  ASSERT_TRUE(first_part->version);
+  const ReadOptions options = {.version = first_part->version};
+  const Result<ReadResult> second_part = Run(first_.ReadShared(handle_, kBlockSize, 1, options));
+  ASSERT_OK(second_part);
+  EXPECT_EQ(second_part->buffer[0], 'x');
+  AddSpace();
+  ASSERT_OK(Run(first_.Write(root_, handle_, kBlockSize, Bytes(1, 'y'))));
+  EXPECT_EQ(RunForErrno(first_.ReadShared(handle_, kBlockSize, 1, options)), ESTALE);
+}
+
+TEST_P(FullThinPoolTest, OtherFilesBufferNoWritesUntilSpaceHasReturned) {
+  const FileHandle handle = OpenAndAppend(first_, "other", "").handle;
+  ASSERT_EQ(RunForErrno(first_.Sync(handle_)), ENOSPC);
+  const Bytes data(2 * kBlockSize, 'y');
+  EXPECT_EQ(RunForErrno(first_.Write(root_, handle, 0, data)), ENOSPC);
+  EXPECT_EQ(ReadText(second_, "other"), "");
+
+  AddSpace();
+  WaitForBackgroundCommit();
+  ASSERT_OK(Run(first_.Write(root_, handle, 0, data)));
+  size_t write_count = 0;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& /*plan*/) {
+    write_count += command.kind == Command::Kind::kWrite ? 1 : 0;
+  });
+  ASSERT_OK(Run(first_.Write(root_, handle, 0, data)));
+  EXPECT_EQ(write_count, 0);
+  AddSpace();
+}
+
 TEST_P(FullThinPoolTest, ClosedFileLosesItsWritesAfterReportingNoSpace) {
   WaitForBackgroundCommit();
   EXPECT_EQ(RunForErrno(first_.Sync(handle_)), ENOSPC);

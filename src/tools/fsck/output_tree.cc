@@ -1,6 +1,5 @@
 #include "tools/fsck/output_tree.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/time/time.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -31,7 +30,9 @@ Result<OutputTree> OutputTree::Create(const std::string& directory) {
     const std::string action = "create the directory " + QuoteText(path);
     RETURN_IF_ERROR(CheckCall(mkdir(path.c_str(), S_IRWXU), action));
   }
-  return OutputTree(directory);
+  DirectoryStream stream(opendir(directory.c_str()), &closedir);
+  RETURN_IF_ERROR(CheckCall(stream ? 0 : -1, "open the output directory"));
+  return OutputTree(directory, std::move(stream));
 }
 
 Status OutputTree::AddDirectory(const std::string& path) const {
@@ -89,10 +90,7 @@ Status OutputTree::SetAttributes(const std::string& path,
 Status OutputTree::Finish() const {
   // Fails if a file remains in it.
   rmdir((directory_ + "/incomplete").c_str());
-  const int descriptor = open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  RETURN_IF_ERROR(CheckCall(descriptor, "open the output directory"));
-  const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
-  return CheckCall(syncfs(descriptor), "flush the output directory's filesystem");
+  return CheckCall(syncfs(dirfd(stream_.get())), "flush the output directory's filesystem");
 }
 
 OutputFile::OutputFile(const std::string& local_path, uint64_t size)

@@ -4,6 +4,10 @@
 // subdirectory `incomplete`, and moves to its path only when it is whole. No call replaces a file.
 #pragma once
 
+#include <dirent.h>
+
+#include <memory>
+
 #include "format/attachments.h"
 
 namespace diskbound {
@@ -44,13 +48,18 @@ class OutputTree {
   [[nodiscard]] Status Finish() const;
 
  private:
-  explicit OutputTree(std::string directory) : directory_(std::move(directory)) {}
+  using DirectoryStream = std::unique_ptr<DIR, decltype(&closedir)>;
+
+  OutputTree(std::string directory, DirectoryStream stream)
+      : directory_(std::move(directory)), stream_(std::move(stream)) {}
 
   [[nodiscard]] std::string GetLocalPath(const std::string& path) const {
     return directory_ + "/files" + path;
   }
 
   std::string directory_;
+  // Of `directory_`. syncfs reliably reports only the errors since its descriptor was opened.
+  DirectoryStream stream_;
 };
 
 // A new regular file of a given size, with holes where nothing is written.

@@ -439,8 +439,9 @@ Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, Ent
   }
   // Operators delete isolated names, and an interrupted rebuild leaves intact files under this one.
   const std::string successor_name = fmt::format("{}{}", kSuccessorNamePrefix, found.inode.block);
-  CO_ASSIGN_OR_RETURN(const LostAndFound directory,
-                      co_await OpenLostAndFoundForRebuild(*this, caller, successor_name));
+  CO_ASSIGN_OR_RETURN(
+      const LostAndFound directory,
+      co_await OpenLostAndFoundForRebuild(*this, caller, found.inode, successor_name));
   if (entry.directory == directory.id && HasIsolatedName(found)) {
     CO_RETURN_IF_ERROR(co_await UnsealTrie(*node_, found.inode));
     CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await HasDamagedRecords(*node_, found.inode));

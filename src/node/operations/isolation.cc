@@ -187,12 +187,16 @@ Task<Result<Attributes>> OpenPrivateDirectory(Filesystem& filesystem, const Cred
   co_return found;
 }
 
-Task<Result<LostAndFound>> OpenLostAndFound(Filesystem& filesystem, const Credentials& caller) {
+Task<Result<LostAndFound>> OpenLostAndFound(Filesystem& filesystem, const Credentials& caller,
+                                            InodeId damaged_id) {
   for (int index = 0; index < kLostAndFoundNameCount; ++index) {
     const EntryName entry = GetLostAndFoundEntry(filesystem, index);
     const Result<Attributes> found = co_await OpenPrivateDirectory(filesystem, caller, entry);
-    if (!IsDamage(found) && !HasErrorCode(found, ENOTDIR)) {
-      CO_RETURN_IF_ERROR(found);
+    if (IsDamage(found) || HasErrorCode(found, ENOTDIR)) {
+      continue;
+    }
+    CO_RETURN_IF_ERROR(found);
+    if (found->id != damaged_id) {
       co_return LostAndFound{found->id, entry.name};
     }
   }
@@ -201,7 +205,7 @@ Task<Result<LostAndFound>> OpenLostAndFound(Filesystem& filesystem, const Creden
 }
 
 Task<Result<LostAndFound>> OpenLostAndFoundForRebuild(Filesystem& filesystem,
-                                                      const Credentials& caller,
+                                                      const Credentials& caller, InodeId damaged_id,
                                                       const std::string& successor_name) {
   for (int index = 0; index < kLostAndFoundNameCount; ++index) {
     const EntryName entry = GetLostAndFoundEntry(filesystem, index);
@@ -216,7 +220,7 @@ Task<Result<LostAndFound>> OpenLostAndFoundForRebuild(Filesystem& filesystem,
       continue;
     }
     CO_RETURN_IF_ERROR(successor);
-    if (successor->uid != 0) {
+    if (successor->uid != 0 || parent->id == damaged_id) {
       continue;
     }
     const LostAndFound directory = {parent->id, entry.name};
@@ -229,7 +233,7 @@ Task<Result<LostAndFound>> OpenLostAndFoundForRebuild(Filesystem& filesystem,
     }
     co_return directory;
   }
-  co_return co_await OpenLostAndFound(filesystem, caller);
+  co_return co_await OpenLostAndFound(filesystem, caller, damaged_id);
 }
 
 bool HasIsolatedName(const DirectoryEntry& entry) {
@@ -254,7 +258,8 @@ Task<Result<DirectoryEntry>> Filesystem::FindDamagedFile(const Credentials& call
 Task<Result<std::string>> Filesystem::IsolateFile(const Credentials& caller, EntryName entry,
                                                   std::optional<EntryName> replacement) {
   CO_ASSIGN_OR_RETURN(const DirectoryEntry found, co_await FindDamagedFile(caller, entry));
-  CO_ASSIGN_OR_RETURN(const LostAndFound directory, co_await OpenLostAndFound(*this, caller));
+  CO_ASSIGN_OR_RETURN(const LostAndFound directory,
+                      co_await OpenLostAndFound(*this, caller, found.inode));
   if (entry.directory == directory.id && HasIsolatedName(found)) {
     co_return MakeError(EIO, "{:?} stays until its sector works, or until `fsck --repair`",
                         directory.GetPath(entry));

@@ -42,13 +42,14 @@ struct LostAndFound {
 Task<Result<Attributes>> OpenPrivateDirectory(Filesystem& filesystem, const Credentials& caller,
                                               const EntryName& entry);
 
-// Creates the directory if it is missing.
-Task<Result<LostAndFound>> OpenLostAndFound(Filesystem& filesystem, const Credentials& caller);
+// Creates the directory if it is missing. Never returns `damaged_id`, which is to move there.
+Task<Result<LostAndFound>> OpenLostAndFound(Filesystem& filesystem, const Credentials& caller,
+                                            InodeId damaged_id);
 
 // Like OpenLostAndFound, but prefers the one in which an interrupted rebuild has left
 // `successor_name`. Fails with EPERM if other users can enter that one.
 Task<Result<LostAndFound>> OpenLostAndFoundForRebuild(Filesystem& filesystem,
-                                                      const Credentials& caller,
+                                                      const Credentials& caller, InodeId damaged_id,
                                                       const std::string& successor_name);
 
 // Whether the name of `entry` is one that LostAndFound::GetEntryName gives its inode.

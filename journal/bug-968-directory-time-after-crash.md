@@ -18,3 +18,6 @@ A holder of the times is recalled by a commit check, like a holder of a leaf. Th
 
 The mutant `contents_times_recalled` survived this fix and was deleted. By reading, that recall is now redundant: a holder of the times
 has marked the changed leaf too, or has aborted the transaction.
+
+Three tests changed with this cost: a bound of 2.5 round trips became 3.5, a floor of 25 solo operations became 24, and the test of a change in two round
+trips was deleted. An attempt now ends with the reply to its commit, so the reclaimer can no longer free an orphan before that, which `FullVolumeTest` used to arrange.

@@ -11,7 +11,7 @@
 
 namespace diskbound {
 
-// Reports a damaged record only if the record that points to it still does so afterwards. Entries
+// Reports a damaged record unless a node has since changed the record that pointed to it. Entries
 // that are created or renamed during one run may be missed by that run.
 class DirectoryWalk {
  public:
@@ -45,6 +45,8 @@ class DirectoryWalk {
   Task<Result<bool>> QueueEntries(std::shared_ptr<PathNode> directory);
   // Returns nothing if the inode has been deleted, or is damaged and has been reported.
   Task<Result<std::optional<LinkedInode>>> ReadInode(const Link& link);
+  // Reads the bucket again. Returns false if a node has removed the entry from it.
+  Task<Result<bool>> MayStillBeLinked(const Link& link);
 
  private:
   struct TrieBlock {

@@ -94,6 +94,26 @@ TEST_F(ExtractTest, CopiesAndReportsFilesThatMayHaveLostWrites) {
   EXPECT_TRUE(ReadOutput() == ReadAllFiles());
 }
 
+TEST(ExtractOutageTest, ListsEveryFileThatItOmitsAfterReadsStartToFail) {
+  for (int first_refusal = 0, read_count = 1; first_refusal < read_count; first_refusal += 3) {
+    ExtractedVolume sample;
+    const Files expected = sample.ReadAllFiles();
+    read_count = 0;
+    const SectorNumber first_sector = GetFirstSector(sample.superblock.GetFirstBlock(0));
+    sample.device.intercept = [&](const Command& command) {
+      const bool is_refused = command.sector >= first_sector && read_count++ >= first_refusal;
+      return is_refused ? std::optional(IoStatus::kFailed) : std::nullopt;
+    };
+    ASSERT_THAT(sample.Extract(), Succeeds());
+    const Files copied = sample.ReadOutput();
+    for (const std::string& path : std::views::keys(expected)) {
+      const bool is_listed = std::ranges::any_of(
+          sample.failures, [&](const auto& failure) { return path.starts_with(failure.first); });
+      ASSERT_TRUE(copied.contains(path) || is_listed) << path << ", after " << first_refusal;
+    }
+  }
+}
+
 TEST_F(ExtractTest, KeepsAttributesAndHoles) {
   constexpr uint64_t kSize = (uint64_t{1} << 30) + 1;
   const auto set_owner = [](Inode& inode) {

@@ -52,6 +52,7 @@ TEST_F(ScrubTest, FindsWhatMovesIntoAVisitedDirectory) {
   ChangeBeforeRead(outer.GetAddress(kRootBucketIndex).sector, [&] {
     RemoveEntry(outer, "inner");
     AddEntry(root, {"moved", inner, DT_DIR});
+    EditInode(inner, [&](Inode& inode) { inode.parent = root; });
   });
   EXPECT_THAT(FindDamagedPaths(), UnorderedElementsAre("/scene", "/moved/file"));
   has_changed = false;
@@ -148,6 +149,40 @@ TEST_F(ScrubTest, IgnoresFileThatWasDeleted) {
   });
   EXPECT_THAT(FindDamagedPaths(), IsEmpty());
   EXPECT_TRUE(has_changed);
+}
+
+TEST_F(ScrubTest, DoesNotTakeARefusedReadOfTheParentRecordForADeletion) {
+  const auto scrub_with_refusal = [&](RecordAddress damaged, RecordAddress parent) {
+    FlipBit(damaged.sector);
+    int read_count = 0;
+    device.intercept = [&](const Command& command) {
+      const bool is_refused = command.sector == parent.sector && ++read_count % 2 == 0;
+      return is_refused ? std::optional(IoStatus::kFailed) : std::nullopt;
+    };
+    std::vector<std::string> paths = FindDamagedPaths();
+    device.intercept = nullptr;
+    FlipBit(damaged.sector);
+    return paths;
+  };
+  const RecordAddress bucket = inner.GetAddress(kRootBucketIndex);
+  EXPECT_THAT(scrub_with_refusal(file.GetAddress(), bucket), ElementsAre("/outer/inner/file"));
+  EXPECT_THAT(scrub_with_refusal(bucket, inner.GetAddress()), ElementsAre("/outer/inner"));
+  EXPECT_THAT(scrub_with_refusal(GetTileBucket(0), tiles.GetAddress(kRootBucketIndex)),
+              ElementsAre("/tiles"));
+}
+
+TEST_F(ScrubTest, ReportsAWrongParentButNoConcurrentRename) {
+  const auto set_parent = [&](InodeId parent) {
+    EditInode(inner, [&](Inode& inode) { inode.parent = parent; });
+  };
+  ChangeBeforeRead(inner.GetAddress().sector, [&] {
+    RemoveEntry(outer, "inner");
+    AddEntry(root, {"moved", inner, DT_DIR});
+    set_parent(root);
+  });
+  EXPECT_THAT(FindDamagedPaths(), IsEmpty());
+  set_parent(outer);
+  EXPECT_THAT(FindDamagedPaths(), ElementsAre("/moved"));
 }
 
 TEST_F(ScrubTest, FollowsBucketsThatMerged) {

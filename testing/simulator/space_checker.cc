@@ -28,21 +28,30 @@ int64_t CountFreedBlocks(const VolumeView& before, const VolumeView& after, Sect
                                                  old_region->free_groups.count()));
 }
 
+bool ClearsPoolRecord(const VolumeView& before, const VolumeView& after, SectorNumber sector) {
+  const std::optional<PoolRecord> old_pool = before.ReadRecord<PoolRecord>({sector});
+  return old_pool && old_pool->owner != kNoIncarnation &&
+         old_pool->owner != after.ReadRecord<PoolRecord>({sector}).value_or(PoolRecord()).owner;
+}
+
 }  // namespace
 
 void SpaceChecker::RecordIntent(SectorNumber sector, const RecordImage& image) {
-  if (HasType<Group>(image.body) || HasType<Region>(image.body)) {
+  if (HasType<Group>(image.body) || HasType<Region>(image.body) ||
+      HasType<PoolRecord>(image.body)) {
     pending_sectors_.insert(sector);
   }
 }
 
 void SpaceChecker::RecordCommit(const VolumeView& after, Instant now) {
   int64_t freed_block_count = 0;
+  bool clears_pool_record = false;
   for (const SectorNumber sector : pending_sectors_) {
+    clears_pool_record |= ClearsPoolRecord(view_, after, sector);
     freed_block_count += CountFreedBlocks(view_, after, sector);
   }
   if (freed_block_count != 0) {
-    changes_.push_back({now, freed_block_count});
+    changes_.push_back({now, freed_block_count, clears_pool_record});
   }
   if (freed_block_count > 0) {
     last_free_time_ = now;
@@ -65,16 +74,18 @@ uint64_t SpaceChecker::CountReleasedQuarantine(const CheckReport& report) const 
 
 bool SpaceChecker::WasVolumeFull(const CheckReport& report, Instant start, uint64_t size) const {
   int64_t freed_count = 0;
-  int64_t max_freed_count = 0;
+  auto released_count = static_cast<int64_t>(CountReleasedQuarantine(report));
+  int64_t max_unavailable_count = released_count;
   for (auto change = changes_.rbegin(); change != changes_.rend() && change->time >= start;
        ++change) {
     freed_count += change->freed_block_count;
-    max_freed_count = std::max(max_freed_count, freed_count);
+    // If this change is the release, `freed_count` includes its blocks from here on.
+    released_count = change->clears_pool_record ? 0 : released_count;
+    max_unavailable_count = std::max(max_unavailable_count, freed_count + released_count);
   }
-  return report.free_block_count <=
-         std::max<uint64_t>(max_freed_count, CountReleasedQuarantine(report)) +
-             report.capacity_block_count / kVolumeReserveDivisor + kOverheadBlockCount +
-             size / kBlockSize;
+  return report.free_block_count <= static_cast<uint64_t>(max_unavailable_count) +
+                                        report.capacity_block_count / kVolumeReserveDivisor +
+                                        kOverheadBlockCount + size / kBlockSize;
 }
 
 }  // namespace diskbound

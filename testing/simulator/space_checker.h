@@ -29,13 +29,14 @@ class SpaceChecker {
     Instant time;
     // Negative for an allocation.
     int64_t freed_block_count;
+    bool clears_pool_record;
   };
 
   [[nodiscard]] uint64_t CountReleasedQuarantine(const CheckReport& report) const;
 
   const VolumeView& view_;
   const Superblock& superblock_;
-  // The group and region records whose last intent may still be pending.
+  // The group, region and pool records whose last intent may still be pending.
   std::set<SectorNumber> pending_sectors_;
   std::vector<BitmapChange> changes_;
   Instant last_free_time_{};

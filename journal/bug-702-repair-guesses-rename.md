@@ -20,6 +20,20 @@ the rename. Both files then have their previous names.
 repair now aborts the entry's intent if the inode's image still holds the create's value. A postdated change time marks a file
 of release 0.2.0, whose rename leaves no intent, and keeps the old guess. `702.draft_keeps_its_name` fails without the fix.
 
-**Open.** An image holds two values. After a further change, "sync, chmod" and "sync, rename, chmod" can differ only in a time,
-and the repair still renames. It also does so for a file that started without the write lock. `702.draft_keeps_its_name_after_chmod` is an
-expected failure. Removing the entries' deferred intents would fix it for one more CAW per publish; that was not tried.
+**Third fix: a file that was changed again.** An image holds two values, so "sync, chmod" and "sync, rename, chmod" could differ only
+in a time, and the repair still renamed. It also did so for a file that started without the write lock, and for one whose modification
+time was set into the past. Now no such change happens while the journal alone decides the intent. The creator first removes the intent from
+its leaf. A peer has only the inode, but its lookup has aborted the intent, so it first copies the creator's journal to the backup.
+`702.draft_keeps_its_name_after_chmod`, `702.empty_draft_without_lock_keeps_its_name` and the five variants of
+`702.changed_draft_keeps_its_name` fail without the fix.
+
+**Cost of the third fix.** Create, write, `fsync` and rename send the same commands as before, also with an `fchmod` right before the
+`fsync`. A program that changes the file between its first commit and its rename pays two more CAWs: the removal, and an intent on the leaf.
+A peer that changes a file while its creator's journal lists an aborted deferred intent reads the backup, and writes it if it is older.
+These counts follow from the code, and were not benchmarked.
+
+**Limit.** A failure of the removal or of the backup's write does not fail the change, because a file must stay usable behind a bad
+sector of its directory. The repair then guesses as before. It also does so if a node of an earlier release made the change, or if the
+change came in the moment between the intent's expiry and its removal.
+
+**Rejected.** A trailing field of the inode that records the outcome passed the same kinds of case and costs no command, but it changes the format.

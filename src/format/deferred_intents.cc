@@ -1,5 +1,9 @@
 #include "format/deferred_intents.h"
 
+#include <absl/numeric/int128.h>
+
+#include <chrono>
+
 namespace diskbound {
 namespace {
 
@@ -73,6 +77,11 @@ Bytes ResolveEntryIntents(const Bytes& body, absl::FunctionRef<Outcome(Stamp)> g
   }
   std::erase(leaf->entries, DirectoryEntry());
   return EncodeBody(*leaf);
+}
+
+bool MayHaveUnrecordedRename(const Inode& inode) {
+  constexpr std::chrono::nanoseconds kPostdatingOffset = std::chrono::milliseconds(250);
+  return absl::int128(inode.change_time) - inode.modification_time >= kPostdatingOffset.count();
 }
 
 Bytes AbortInodeIntent(const Bytes& body) {

@@ -22,6 +22,10 @@ bool CoversName(const DirectoryEntry& entry, std::string_view name);
 // The result is empty if `body` is invalid.
 Bytes ResolveEntryIntents(const Bytes& body, absl::FunctionRef<Outcome(Stamp)> get_outcome);
 
+// Release 0.2.0 stores a change time in the future at the first fsync, and then renames the file
+// without writing its inode.
+bool MayHaveUnrecordedRename(const Inode& inode);
+
 // Returns the value of the inode `body` after the abort of its deferred intent.
 Bytes AbortInodeIntent(const Bytes& body);
 

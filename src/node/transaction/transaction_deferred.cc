@@ -2,6 +2,7 @@
 #include "base/coverage.h"
 #include "format/deferred_intents.h"
 #include "node/transaction/transaction_runner.h"
+#include "node/volume/journal_backup.h"
 
 namespace diskbound {
 namespace {
@@ -27,6 +28,16 @@ Task<Status> RemoveInodeIntent(TransactionRunner& runner, RecordAddress address)
     }
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
   }
+}
+
+// Whether a peer has aborted a deferred intent that the live owner of `journal` has not removed
+// yet.
+bool HasAbortedDeferredIntent(const Journal& journal) {
+  return !journal.is_closed &&
+         (journal.deferred_abort_horizon > journal.last_sequence ||
+          std::ranges::any_of(journal.uncommitted_offsets, [&](uint32_t offset) {
+            return journal.last_sequence - offset <= journal.deferred_abort_horizon;
+          }));
 }
 
 }  // namespace
@@ -55,6 +66,31 @@ void Transaction::WriteLockedInode(InodeId id, Inode inode) {
     inode.deferred_sequence = 0;
   }
   Write(id.GetAddress(), inode);
+}
+
+Task<> Transaction::RecordEntryIntentAborts() {
+  OwnIntents& intents = runner_.GetOwnIntents();
+  for (const auto& [address, entry] : entries_) {
+    const std::optional<Inode> inode =
+        entry.changed ? DecodeBody<Inode>(entry.changed->body) : std::nullopt;
+    if (!inode || inode->link_count == 0 || inode->creator == kNoIncarnation) {
+      continue;
+    }
+    if (inode->creator != runner_.GetJournal().GetIncarnation()) {
+      // This node cannot find the entry, but its lookup has read the abort in the journal.
+      const Journal* const journal = runner_.GetReader().FindCachedJournal(inode->creator);
+      if (journal != nullptr && HasAbortedDeferredIntent(*journal)) {
+        CountBranch("deferred.abort_backed_up");
+        std::ignore = co_await AdvanceJournalBackup(runner_.GetChannel(), inode->creator, *journal);
+      }
+    } else if (const std::optional<Stamp> stamp = intents.FindEntryIntent(address);
+               stamp && std::ranges::count(deferred_intents_, *stamp) == 0 &&
+               (!AwaitsFirstCommit(DecodeBody<Inode>(entry.original->body).value_or(Inode())) ||
+                MayHaveUnrecordedRename(*inode))) {
+      CountBranch("deferred.entry_intent_cancelled_by_change");
+      std::ignore = co_await intents.CancelAndRemove(*stamp);
+    }
+  }
 }
 
 bool Transaction::TakeDeferredIntents(JournalWriter::Ticket& ticket) {

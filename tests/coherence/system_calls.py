@@ -124,8 +124,11 @@ def submit_aio(
     return raise_on_negative(struct.unpack("=QQqq", event.raw)[2])
 
 
-def run_io_uring_entry(entry, keeps_ring=False):
-    """Submits `entry`, the first bytes of an io_uring_sqe, to a new ring and returns its result."""
+def run_io_uring_entry(entry, keeps_ring=False, reuses_entry=False):
+    """Submits `entry`, the first bytes of an io_uring_sqe, to a new ring and returns its result.
+
+    With `reuses_entry`, the entry is cleared right after its submission.
+    """
     parameters = ctypes.create_string_buffer(120)
     ring = invoke_optional_syscall("io_uring_setup", 1, parameters)
     submission_offsets = struct.unpack_from("=7I", parameters, 40)
@@ -135,6 +138,9 @@ def run_io_uring_entry(entry, keeps_ring=False):
     entries.store_bytes(0, entry)
     queues.store_bytes(submission_offsets[1], struct.pack("=I", 1))
     submit_count = 1
+    if reuses_entry:
+        submit_count -= invoke_syscall("io_uring_enter", ring, 1, 0, 0, None, 0)
+        entries.store_bytes(0, bytes(len(entry)))
     while queues.load_bytes(completion_offsets[1], 4) == bytes(4):
         with contextlib.suppress(InterruptedError):
             submit_count -= invoke_syscall(

@@ -166,7 +166,11 @@ Task<Result<bool>> WritePositions::IsAppend(const WriteRequest& request, bool ma
   if (request.has_append_mode) {
     co_return IsAppendByOffset(request, may_be_append, evidence);
   }
-  if (evidence == Evidence::kNone) {
+  // An append does not wait if a push raises the kernel's size just after it has taken its offset.
+  bool& may_have_appender = GetHandleState(request.transfer.handle).may_have_appender;
+  may_have_appender |=
+      origin.kind == Kind::kAsynchronous && evidence != Evidence::kSubmitterDoesNotWait;
+  if (evidence == Evidence::kNone || may_have_appender) {
     co_return MakeError(EINTR);
   }
   co_return false;
@@ -177,8 +181,9 @@ Task<Result<bool>> WritePositions::IsAppend(const WriteRequest& request, bool ma
 Result<bool> WritePositions::IsAppendByOffset(const WriteRequest& request, bool may_be_append,
                                               Evidence evidence) {
   const Transfer& transfer = request.transfer;
-  const bool is_submitter_idle = evidence == Evidence::kSubmitterDoesNotWait &&
-                                 transfer.GetEndOffset() <= request.kernel_size.max_size;
+  const bool is_submitter_idle =
+      (evidence == Evidence::kSubmitterDoesNotWait || evidence == Evidence::kMissingBlock) &&
+      transfer.GetEndOffset() <= request.kernel_size.max_size;
   if (may_be_append && !is_submitter_idle) {
     return true;
   }
@@ -205,6 +210,7 @@ Task<WritePositions::Evidence> WritePositions::InspectSubmitter(const WriteReque
       .continued_offset = previous.end == transfer.offset ? previous.begin : transfer.offset,
       .data_prefix = {prefix.begin(), prefix.end()}};
   const auto matches = co_await workers_.RunFunction(search);
+  GetHandleState(transfer.handle).may_have_appender |= matches && matches->has_append;
   // An append extends the file, so the kernel makes its submitter wait for the reply.
   const bool is_last_part =
       matches && matches->has_append && !matches->has_vector && !transfer.HasMaxPageCount();
@@ -222,7 +228,9 @@ Task<WritePositions::Evidence> WritePositions::InspectSubmitter(const WriteReque
     const bool is_ambiguous =
         may_lack_block ? matches->has_append || transfer.offset >= request.kernel_size.min_size
                        : matches->has_append && call.number == SYS_io_submit;
-    co_return is_ambiguous ? Evidence::kNone : Evidence::kSubmitterDoesNotWait;
+    co_return is_ambiguous ? Evidence::kNone
+    : may_lack_block       ? Evidence::kMissingBlock
+                           : Evidence::kSubmitterDoesNotWait;
   }
   const auto [is_append, call_offset] = *matches->call_offsets.begin();
   GetHandleState(transfer.handle).call_range = {call_offset, transfer.GetEndOffset()};

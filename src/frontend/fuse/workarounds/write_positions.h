@@ -65,8 +65,17 @@ class WritePositions {
     // Where a write repeats or continues one whose offset IsAppendByOffset has found to be
     // explicit.
     std::optional<uint64_t> confirmed_offset;
+    // An inspection has found an append through the handle, or an unknown block that may be one.
+    bool may_have_appender = false;
   };
-  enum class Evidence : uint8_t { kNone, kAppendingBlock, kPositionalBlock, kSubmitterDoesNotWait };
+  enum class Evidence : uint8_t {
+    kNone,
+    kAppendingBlock,
+    kPositionalBlock,
+    // The block may have been reused, and the offset is within the kernel's size.
+    kMissingBlock,
+    kSubmitterDoesNotWait,
+  };
 
   HandleState& GetHandleState(FileHandle handle);
   // `may_be_append` says that the kernel may have had the request's offset as its size.

@@ -160,6 +160,10 @@ Task<Result<bool>> WritePositions::IsAppend(const WriteRequest& request, bool ma
   if (origin.kind == Kind::kAsynchronous) {
     evidence = co_await InspectSubmitter(request, origin.call);
   }
+  // The queues also hold completed entries, whose buffers may have been reused.
+  if (evidence == Evidence::kAppendingBlock && !may_be_append) {
+    evidence = Evidence::kNone;
+  }
   if (evidence == Evidence::kAppendingBlock || evidence == Evidence::kPositionalBlock) {
     co_return evidence == Evidence::kAppendingBlock;
   }
@@ -189,7 +193,8 @@ Result<bool> WritePositions::IsAppendByOffset(const WriteRequest& request, bool 
   }
   // The repetition of an append would have taken a new offset from the kernel's size.
   std::optional<uint64_t>& confirmed_offset = GetHandleState(transfer.handle).confirmed_offset;
-  if (!may_be_append && (is_submitter_idle || confirmed_offset == transfer.offset)) {
+  const bool is_confirmed = confirmed_offset == transfer.offset;
+  if (may_be_append ? is_confirmed : is_submitter_idle || is_confirmed) {
     confirmed_offset = transfer.GetEndOffset();
     return false;
   }
@@ -210,21 +215,25 @@ Task<WritePositions::Evidence> WritePositions::InspectSubmitter(const WriteReque
       .continued_offset = previous.end == transfer.offset ? previous.begin : transfer.offset,
       .data_prefix = {prefix.begin(), prefix.end()}};
   const auto matches = co_await workers_.RunFunction(search);
-  GetHandleState(transfer.handle).may_have_appender |= matches && matches->has_append;
   // An append extends the file, so the kernel makes its submitter wait for the reply.
   const bool is_last_part =
       matches && matches->has_append && !matches->has_vector && !transfer.HasMaxPageCount();
   if (co_await inspector_.HasLaterCall(transfer, is_last_part)) {
     co_return Evidence::kSubmitterDoesNotWait;
   }
+  GetHandleState(transfer.handle).may_have_appender |= matches && matches->has_append;
+  // A queue entry may have been reused, and a very large submission keeps its thread running.
+  const bool may_lack_block =
+      call.state == SystemCall::State::kUringWorker || call.number == SYS_io_uring_enter ||
+      (call.state == SystemCall::State::kRunning && transfer.HasMaxPageCount());
+  if (matches && !may_lack_block && call.number != SYS_io_submit &&
+      matches->call_offsets.contains(true)) {
+    co_return Evidence::kSubmitterDoesNotWait;
+  }
   if (!matches || matches->call_offsets.size() > 1) {
     co_return Evidence::kNone;
   }
   if (matches->call_offsets.empty()) {
-    // A queue entry may have been reused, and a very large submission keeps its thread running.
-    const bool may_lack_block =
-        call.state == SystemCall::State::kUringWorker || call.number == SYS_io_uring_enter ||
-        (call.state == SystemCall::State::kRunning && transfer.HasMaxPageCount());
     const bool is_ambiguous =
         may_lack_block ? matches->has_append || transfer.offset >= request.kernel_size.min_size
                        : matches->has_append && call.number == SYS_io_submit;

@@ -84,6 +84,9 @@ def check_signal_interrupts_lock(cluster):
     cluster.inject_fault("--stall")
     client.start_call(lock_until_alarm, descriptor)
     expect_equal(client.receive_outcome(25), "EINTR", "flock")
+    # The interrupted request's command times out after 15 s.
+    client.start_call(os.close, descriptor)
+    expect_equal(client.receive_outcome(8), "ok", "close")
 
 
 @register_case(is_open=True)

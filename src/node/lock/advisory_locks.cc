@@ -365,7 +365,12 @@ void AdvisoryLocks::StartRelease(const StatePointer& state, std::function<void(L
 }
 
 Task<> AdvisoryLocks::ReleaseOwner(InodeId id, uint64_t owner, FileHandle closed_handle) {
-  if (HasLocks(id)) {
+  // An interrupted request can hold the mutex for as long as its command is unanswered.
+  const auto may_end_lock = [&](const State& state) {
+    return state.table.HasOwner(owner) || HasLock(closed_handle) ||
+           state.table.Summarize() != state.listed_ranges;
+  };
+  if (HasLocks(id) && may_end_lock(*states_[id])) {
     Session& session = states_[id]->session;
     const TaskGroup::Reference reference = session.GetChannel().GetTasks().AddReference();
     const auto close_descriptor = [&](LockTable& table) {

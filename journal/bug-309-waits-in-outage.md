@@ -12,7 +12,11 @@
 **Undone fix.** 1e8e37d counted a stall of one kind of command as an outage. Writes that wait for a pool full of slow writes then no longer timed out,
 which failed `SpacePressureTest`.
 
-**Open:** a stall of only some commands is no outage while others are answered. A page fault still waits without limit.
-In the tester's script, `flock -w 3` exits after 16 s instead of 46; probably its `close` waits for the cancelled attempt's command.
+**Second fixes.** A stall of one kind of command now counts towards `io_timeout`, and towards nothing else, so the other timeouts
+still run. `flock -w` exited late because its `close` waited for the mutex of the cancelled attempt. A `close` that can end no lock
+no longer takes it.
 
-**Test.** `tests/regression/bug_309_waits_in_outage.py`. Five cases block on 9daeea5. The partial stall is an expected failure.
+**Open.** A page fault still waits without limit. A command that stalls while others of its kind are answered fails its call only
+after two lease periods.
+
+**Test.** `tests/regression/bug_309_waits_in_outage.py`. Five cases block on 9daeea5, and two fail without the second fixes.

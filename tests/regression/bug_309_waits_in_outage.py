@@ -89,7 +89,7 @@ def check_signal_interrupts_lock(cluster):
     expect_equal(client.receive_outcome(8), "ok", "close")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_stall_of_writes_only(cluster):
     descriptor = os.open(f"{start_node_with_timeout(cluster)}/file", os.O_WRONLY | os.O_CREAT)
     cluster.inject_fault("--kind", "write", "--stall")

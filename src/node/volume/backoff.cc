@@ -1,8 +1,19 @@
 #include "node/volume/backoff.h"
 
+#include <algorithm>
+
 #include "base/coverage.h"
 
 namespace diskbound {
+
+bool WaitTimer::HasIoTimedOut() const {
+  Duration max_time = GetOutageTime();
+  const Volume::StallTimes stall_times = volume_.GetStallTimes();
+  for (size_t index = 0; index < stall_times.size(); ++index) {
+    max_time = std::max(max_time, stall_times[index] - initial_stall_times_[index]);
+  }
+  return max_time >= volume_.GetIoTimeout();
+}
 
 Task<Status> Backoff::Wait() {
   const Superblock& superblock = volume_.GetSuperblock();

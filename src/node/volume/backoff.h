@@ -11,7 +11,8 @@ class WaitTimer {
   explicit WaitTimer(const Volume& volume)
       : volume_(volume),
         start_(volume.GetRuntime().Now()),
-        initial_outage_time_(volume.GetOutageTime(start_)) {}
+        initial_outage_time_(volume.GetOutageTime(start_)),
+        initial_stall_times_(volume.GetStallTimes()) {}
 
   // Excludes outages, during which peers cannot be expected to make progress.
   [[nodiscard]] Duration GetElapsedTime() const {
@@ -19,7 +20,8 @@ class WaitTimer {
   }
   // Leaves the time of outages as it is.
   void RestartElapsedTime() { start_ += GetElapsedTime(); }
-  [[nodiscard]] bool HasIoTimedOut() const { return GetOutageTime() >= volume_.GetIoTimeout(); }
+  // Also counts a stall of one kind of command, which GetElapsedTime does not exclude.
+  [[nodiscard]] bool HasIoTimedOut() const;
 
  private:
   [[nodiscard]] Duration GetOutageTime() const {
@@ -29,6 +31,7 @@ class WaitTimer {
   const Volume& volume_;
   Instant start_;
   Duration initial_outage_time_;
+  Volume::StallTimes initial_stall_times_;
 };
 
 // Paces the retries of one wait, and bounds them.

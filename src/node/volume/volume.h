@@ -2,6 +2,8 @@
 // write through a WriteChannel.
 #pragma once
 
+#include <array>
+
 #include "base/runtime.h"
 #include "base/task_group.h"
 #include "device/block_device.h"
@@ -43,6 +45,9 @@ class Volume {
   // The total time for which the device has not answered.
   [[nodiscard]] Duration GetOutageTime() const { return GetOutageTime(runtime_.Now()); }
   [[nodiscard]] Duration GetOutageTime(Instant now) const { return outages_.GetOutageTime(now); }
+  // Likewise for each Command::Kind, whose commands can stall while others are answered.
+  using StallTimes = std::array<Duration, 3>;
+  [[nodiscard]] StallTimes GetStallTimes() const;
 
   // Owns the node's tasks that do not belong to one incarnation.
   TaskGroup& GetTasks() { return tasks_; }
@@ -96,6 +101,8 @@ class Volume {
   QueueingEstimator caw_queueing_;
   size_t metadata_command_count_ = 0;
   OutageTracker outages_;
+  // By Command::Kind, without heartbeats.
+  std::array<OutageTracker, 3> stalls_;
   TaskGroup tasks_;
 };
 

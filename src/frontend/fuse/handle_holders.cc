@@ -229,13 +229,19 @@ LostLockInspection HandleHolders::MakeInspection() const {
   return inspection;
 }
 
-Task<LostLockSet> HandleHolders::FindLostLocks(pid_t thread_id) {
+Task<LostLockSet> HandleHolders::FindLostLocks(pid_t thread_id,
+                                               std::optional<HandleKey> transfer_handle) {
   constexpr int kMaxInspectionCount = 8;
   // A descriptor that was opened during an inspection looks like a lost lock's, and takes another.
   for (int count = 1;; ++count) {
     const LostLockInspection inspection = MakeInspection();
     std::function<LostLockSet()> inspect =
         std::bind_front(&LostLockInspection::FindLostLocks, inspection, thread_id);
+    if (const auto entry = transfer_handle ? users_.find(*transfer_handle) : users_.end();
+        entry != users_.end()) {
+      inspect = std::bind_front(&LostLockInspection::FindLostLocksOfTransfer, inspection, thread_id,
+                                entry->second.opener, entry->first.first.block.GetValue());
+    }
     LostLockSet lost_locks =
         (co_await inspector_.RunFunction(std::move(inspect), Duration::max())).value();
     if (lost_locks.empty() || MakeInspection().handles == inspection.handles ||
@@ -245,11 +251,11 @@ Task<LostLockSet> HandleHolders::FindLostLocks(pid_t thread_id) {
   }
 }
 
-Task<bool> HandleHolders::HasLostLock(pid_t thread_id) {
-  co_return !(co_await FindLostLocks(thread_id)).empty();
+Task<bool> HandleHolders::HasLostLock(pid_t thread_id, std::optional<HandleKey> transfer_handle) {
+  co_return !(co_await FindLostLocks(thread_id, transfer_handle)).empty();
 }
 
-Task<Status> HandleHolders::CheckReader(InodeId file, pid_t thread_id) {
+Task<Status> HandleHolders::CheckReader(InodeId file, FileHandle read_handle, pid_t thread_id) {
   LostLockSet range_locks;
   for (const auto& [handle, locked_file] : filesystem_.GetLostLocks()) {
     if (const auto entry = users_.find({file, handle});
@@ -258,7 +264,7 @@ Task<Status> HandleHolders::CheckReader(InodeId file, pid_t thread_id) {
     }
   }
   if (!range_locks.empty()) {
-    for (const FileHandle lock : co_await FindLostLocks(thread_id)) {
+    for (const FileHandle lock : co_await FindLostLocks(thread_id, HandleKey(file, read_handle))) {
       if (range_locks.contains(lock)) {
         co_return MakeError(ErrorKind::kDataLoss, "the reader of inode {} has lost its fcntl lock",
                             file.block);

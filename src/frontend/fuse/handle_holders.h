@@ -15,6 +15,7 @@ class HandleHolders {
  public:
   // For each lost lock that has been inspected, whether one of its holders can map a handle.
   using LockDependencies = std::map<FileHandle, bool>;
+  using HandleKey = std::pair<InodeId, FileHandle>;
   struct InheritanceCheck {
     InheritedLock result = InheritedLock::kNone;
     // Of `lock_gain_count_`, at the start.
@@ -47,9 +48,10 @@ class HandleHolders {
   void RecordRelease(InodeId file, FileHandle handle);
 
   // Implements Credentials::has_lost_lock. Reads /proc on another thread, because that can block.
-  Task<bool> HasLostLock(pid_t thread_id);
+  // `transfer_handle` is set for a read or write.
+  Task<bool> HasLostLock(pid_t thread_id, std::optional<HandleKey> transfer_handle);
   // Fails if the thread may rely on a lost fcntl lock of `file`, which covers all its descriptors.
-  Task<Status> CheckReader(InodeId file, pid_t thread_id);
+  Task<Status> CheckReader(InodeId file, FileHandle read_handle, pid_t thread_id);
 
   // Whether InspectMappers must precede the reply to a page read.
   [[nodiscard]] bool HasUninspectedMappers(KernelInode inode) const;
@@ -64,12 +66,12 @@ class HandleHolders {
     uint64_t node_id = 0;
     LockDependencies dependencies;
   };
-  using HandleKey = std::pair<InodeId, FileHandle>;
 
   [[nodiscard]] LostLockSet ListLostLocks() const;
   [[nodiscard]] std::vector<InspectedHandle> ListHandles(InodeId file) const;
   [[nodiscard]] LostLockInspection MakeInspection() const;
-  Task<LostLockSet> FindLostLocks(pid_t thread_id);
+  Task<LostLockSet> FindLostLocks(pid_t thread_id,
+                                  std::optional<HandleKey> transfer_handle = std::nullopt);
   // Returns, by inode number, the lost locks whose holders can map one of `inode_numbers`.
   Task<std::map<uint64_t, LostLockSet>> FindLocksOfMappers(std::set<uint64_t> inode_numbers);
   // Whether a handle of `inode` has `value` for a lock that is still lost, or else no value for it.

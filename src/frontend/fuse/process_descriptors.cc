@@ -84,6 +84,10 @@ bool HasThread(pid_t process_id, pid_t thread_id) {
          access(fmt::format("/proc/{}/task/{}", process_id, thread_id).c_str(), F_OK) == 0;
 }
 
+bool HasDescriptorTable(pid_t thread_id) {
+  return ParseField(ReadProcessFile(thread_id, "status"), "FDSize") != 0;
+}
+
 pid_t ReadProcessId(pid_t thread_id) {
   return static_cast<pid_t>(ParseField(ReadProcessFile(thread_id, "status"), "Tgid"));
 }

@@ -29,6 +29,8 @@ std::optional<std::string> FindMountDevice(const std::string& mount_point);
 std::vector<pid_t> ListAncestry(pid_t thread_id);
 // `process_id` may be any thread of its process.
 bool HasThread(pid_t process_id, pid_t thread_id);
+// False once the thread has begun to exit, from when /proc shows no descriptors of it.
+bool HasDescriptorTable(pid_t thread_id);
 // Returns 0 if the thread does not exist.
 pid_t ReadProcessId(pid_t thread_id);
 struct ProcessStart {

@@ -6,9 +6,13 @@ FIRST_SLOT_AREA_SECTOR = 512
 SLOT_AREA_SECTOR_COUNT = 648
 
 
-def stall_request_polls(cluster, name):
+def get_request_list_sector(cluster, name):
     (slot,) = (node["slot"] for node in cluster.get_json("status")["nodes"] if node["name"] == name)
-    sector = FIRST_SLOT_AREA_SECTOR + slot * SLOT_AREA_SECTOR_COUNT
+    return FIRST_SLOT_AREA_SECTOR + slot * SLOT_AREA_SECTOR_COUNT
+
+
+def stall_request_polls(cluster, name):
+    sector = get_request_list_sector(cluster, name)
     cluster.inject_fault("--initiator", name, "--kind", "read", "--sectors", sector, "--stall")
 
 

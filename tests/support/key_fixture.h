@@ -21,6 +21,7 @@ class RecordingHooks final : public CacheHooks {
     sizes[id] = attributes.size;
     co_return Status();
   }
+  bool HasCachedSize(InodeId /*id*/, uint64_t /*size*/) override { return true; }
   Task<> BeginRelease(InodeId /*id*/, bool needs_barrier) override {
     events.emplace_back(needs_barrier ? "barrier" : "begin");
     co_return;

@@ -34,6 +34,8 @@ class CacheHooks {
   // Sets the kernel's size to what `read_attributes` returns, and fails if that fails. Updates of
   // one kernel inode must not overlap, from the read to the end.
   virtual Task<Status> SetSize(InodeId id, AttributeReader read_attributes) = 0;
+  // Whether the kernel is known to have `size`, wherever it uses a cached size of the file.
+  virtual bool HasCachedSize(InodeId id, uint64_t size) = 0;
 
   // Precedes the release of the write lock of an open file, unless a call on the file releases it.
   // With `needs_barrier`, waits until no write(2) has only some of its parts written. From its

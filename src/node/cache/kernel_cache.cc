@@ -153,6 +153,12 @@ Task<Status> KernelCache::SetSize(InodeId id, AttributeReader read_attributes) {
   co_return Status();
 }
 
+bool KernelCache::HasCachedSize(InodeId id, uint64_t size) {
+  return std::ranges::all_of(FindFiles(id), [&](const FilePointer& file) {
+    return file->bounds->min_size == size && file->bounds->max_size == size;
+  });
+}
+
 Task<> KernelCache::BeginRelease(InodeId id, bool /*needs_barrier*/) {
   // The end of an overlapping release would admit writes too early.
   CHECK(!releasing_ids_.contains(id));

@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 
+#include <set>
+
 #include "base/concurrency.h"
+#include "format/slot_state.h"
 #include "node/session/kernel_pages_key.h"
 
 namespace diskbound {
@@ -27,6 +30,22 @@ Task<Result<Attributes>> ReadPushedAttributes(Session& session, std::shared_ptr<
     file->synced_size.reset();
   }
   co_return attributes;
+}
+
+// For each slot, its progress and whether its owner is silent.
+using PeerStates = std::vector<std::pair<std::pair<Incarnation, int>, bool>>;
+
+PeerStates GetPeerStates(const Membership& membership) {
+  // Rare under load, and long before a takeover frees the peer's write locks.
+  constexpr int kSilentHeartbeatCount = 4;
+  PeerStates states;
+  for (const SlotIndex index : membership.GetTable().GetIndexes()) {
+    const SlotEntry& slot = membership.GetTable()[index];
+    states.emplace_back(GetSlotProgress(slot.value),
+                        index != membership.GetSlotIndex() && IsLive(slot) &&
+                            membership.GetMissedHeartbeatCount(index) >= kSilentHeartbeatCount);
+  }
+  return states;
 }
 
 }  // namespace
@@ -59,6 +78,43 @@ Task<> FileKeys::DropPagesBeforeRejoin(Session& session) {
       std::max(session.GetMembership().GetOverdueTime() - volume.GetRuntime().Now(),
                volume.GetTiming().heartbeat_interval);
   co_await has_ended->WaitFor(timeout);
+}
+
+Task<> FileKeys::RefreshSizesAfterPeerFailures(Session& session) {
+  constexpr size_t kConcurrency = 16;
+  Membership& membership = session.GetMembership();
+  PeerStates states = GetPeerStates(membership);
+  std::set<InodeId> pending_ids;
+  const auto refresh_size = [&](InodeId id) -> Task<Status> {
+    const Status status = co_await RefreshSizeIfOutdated(session, id);
+    if (!HasErrorKind(status, ErrorKind::kUnavailable)) {
+      pending_ids.erase(id);
+    }
+    co_return session.IsRevoked() ? MakeError(ErrorKind::kRevoked) : Status();
+  };
+  while (co_await membership.WaitForHeartbeat()) {
+    if (PeerStates current_states = GetPeerStates(membership); current_states != states) {
+      states = std::move(current_states);
+      for (const std::shared_ptr<File>& file : files_.ListOpenFiles()) {
+        pending_ids.insert(file->id);
+      }
+    }
+    const std::vector<InodeId> ids(pending_ids.begin(), pending_ids.end());
+    std::ignore = co_await ForEachConcurrently(ids, kConcurrency, refresh_size);
+  }
+}
+
+Task<Status> FileKeys::RefreshSizeIfOutdated(Session& session, InodeId id) {
+  const std::shared_ptr<File> file = files_.FindFile(id);
+  if (!file || !file->size_key) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await ReadAttributesWithoutMutex(session, file));
+  if (hooks_ == nullptr || hooks_->HasCachedSize(id, attributes.size)) {
+    co_return Status();
+  }
+  co_return co_await RefreshCache(session, {id, KeyKind::kSize});
 }
 
 std::vector<InodeId> FileKeys::ListFilesWithPages() const {

@@ -22,6 +22,9 @@ class FileKeys {
   // Drops the kernel's pages after the revocation of `session`, whose journal may still be open.
   // Returns when they are gone, or have expired and a heartbeat interval has passed.
   Task<> DropPagesBeforeRejoin(Session& session);
+  // A peer can stop between a commit and its size push. Until `session` ends, this compares the
+  // kernel's sizes with the inodes whenever a peer falls silent or its slot changes.
+  Task<> RefreshSizesAfterPeerFailures(Session& session);
   // Returns whether the kernel may be given pages now, which is false while a takeover is near.
   bool TryAdmitPages(Session& session);
   // See Filesystem::GetPageExpiryTime.
@@ -44,6 +47,7 @@ class FileKeys {
   Task<> RunPageExpiryExtensions(Session& session);
   [[nodiscard]] bool HavePagesExpired(Session& session) const;
   void ReleaseUnusedKernelPagesKey(const Volume& volume);
+  Task<Status> RefreshSizeIfOutdated(Session& session, InodeId id);
   // Takes no file's mutex, whose holder may be waiting for the requester.
   Task<Status> RefreshCache(Session& session, Key key);
 

@@ -1,0 +1,20 @@
+# Bug 1137: a writer that died before its size push left peers at the old size
+
+**Found by** an independent model tester.
+
+**Symptom.** A node had a file open. A peer grew it, and was killed between its commit and its push. After the takeover a third node saw the
+new size, but `sendfile` on the first still ended at the old one.
+
+**Cause.** Only a later writer or `fsync` took over an unfinished push.
+
+**Fix.** When a peer has missed 4 heartbeats, and whenever a slot changes its owner or state, a node reads the inode of each file with a size
+key. It runs the key's handler if its kernel may have another size, so unchanged files keep their pages. `write` and `ftruncate` hold the
+write lock until the takeover, so by then every node has the size.
+
+**What remains.** A third node can see the new size first if the lock ends earlier: for up to 5 s after `truncate` by path, which releases it
+with the commit, and for up to a heartbeat interval after `evict`, a quick restart of the writer or a commit that lands late. Holding the lock
+until the push would mark the intact file after a crash.
+
+**Test.** `bug_1137_size_after_writer_crash.py`. `size_directly_after_truncation_by_path` is an expected failure.
+
+**Cost.** One read per open readable file on each node, at most once per heartbeat, when a peer joins, leaves or falls silent.

@@ -8,7 +8,7 @@ node's event loop blocked until `umount --force`.
 **Cause,** from the kernel's stacks. The reply's `writev` locks each page of the buffer to mark it dirty, also for an error. An invalidation held
 that lock, and waited for a writeback that only the event loop can answer.
 
-**Fix.** `ReplyThreads` sends the reply to a read if its process may have a writable page of the mount. The event loop waits until that
+**Fix.** `ReplyThreads` sends the reply to a read while an open file of the mount has had writable pages. The event loop waits until that
 call has ended or sleeps. Without the wait, it could receive a WRITE of the buffer before the data is in it.
 
 **Other sites,** by reading. The helper and the watchdog send all notifications. The kernel completes page reads, writebacks and
@@ -17,8 +17,23 @@ releases in the replying thread too, but waits for no request there. The end of 
 **Test.** `regression.971.read_beside_page_drop`, which fails on 653f0d1.
 
 **Cost.** In a process with a shared mapping of the mount, the median `pread` of 4 KiB takes 98 to 167 µs instead of 65 to 81
-(three runs each, on an overloaded machine). A caller outside the node's PID namespace pays that while any file has writable pages.
+(three runs each, on an overloaded machine).
 
-**Open.** A node that is killed while such a reply is blocked does not exit until `umount --force` (`kill_during_blocked_reply`). The kernel
-fails the writeback only when the last user of the descriptor that received it is gone, and the blocked call is one. A reply must use
-the descriptor of its request, so the helper could not send it through its own.
+## Two mounts
+
+The first fix spared processes without a mapping of the same mount. If two processes each read from one mount into a mapping of the other, both
+event loops could wait for each other's writeback (`crossed_reads`, which hung in four of four runs). Now every read on a node with such a file pays the
+thread switch: 76 to 116 µs instead of 53 to 76 for 4 KiB, and 203 to 279 instead of 120 to 159 for 512 KiB (medians of three runs, at a load average of 150).
+
+A node without such a file still replies on its event loop, which by reading can wait for another filesystem's writeback of the buffer.
+
+## A killed node
+
+A node that was killed during a blocked reply did not exit until `umount --force` (`kill_during_blocked_reply`). The kernel
+fails the writeback only when the last user of the descriptor that received it is gone, and the blocked call is one. That thread also
+kept the helper's socket open.
+
+The helper now polls for a killed node with remaining threads, and cleans up as after its exit. If threads remain after 2 s, it aborts the
+connection through fusectl. Without root, that filesystem must be mounted, as systemd does.
+
+**Rejected.** A reply must use the descriptor of its request, so the helper can neither send it nor fail the writeback through its own.

@@ -7,8 +7,15 @@ import random
 import signal
 import time
 
-from harness import expect_true, get_outcome, read_file, register_case, write_file
-from system_calls import PAGE_SIZE, Mapping, submit_aio
+from harness import (
+    expect_equal,
+    expect_true,
+    get_outcome,
+    read_file,
+    register_case,
+    write_file,
+)
+from system_calls import PAGE_SIZE, Mapping, submit_aio, submit_io_uring
 
 SIZE = 128 * PAGE_SIZE
 
@@ -50,7 +57,7 @@ def check_read_beside_page_drop(cluster):
     expect_true(not is_blocked or client.receive_outcome() == "ok", "the reads have not ended")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_kill_during_blocked_reply(cluster):
     start_reads_and_drops(cluster)
     node_id = cluster.node_process_ids["reader"]
@@ -63,5 +70,39 @@ def check_kill_during_blocked_reply(cluster):
         if any("folio" in path.read_text() for path in wait_channels):
             break
     cluster.signal_node("reader", signal.SIGKILL)
-    time.sleep(5)
+    deadline = time.monotonic() + 30
+    while cluster.poll_process(node_id) is None and time.monotonic() < deadline:
+        time.sleep(0.1)
     expect_true(cluster.poll_process(node_id) is not None, "the killed node has not exited")
+
+
+def map_repeatedly(path):
+    descriptor = os.open(path, os.O_RDONLY)
+    while True:
+        # Both processes call mmap at the same time.
+        period_index = time.monotonic() // 0.03
+        while time.monotonic() // 0.03 == period_index:
+            pass
+        Mapping(descriptor, is_writable=False).unmap_pages()
+
+
+def read_into_foreign_mapping(source_path, target_path):
+    source = os.open(source_path, os.O_RDONLY)
+    mapping = Mapping(os.open(target_path, os.O_RDWR), SIZE)
+    deadline = time.monotonic() + 8
+    while time.monotonic() < deadline:
+        get_outcome(submit_io_uring, False, source, mapping.address, SIZE, 0)
+
+
+@register_case()
+def check_crossed_reads(cluster):
+    """Each reply can wait for a writeback of the other node."""
+    roots = cluster.start_nodes("first", "second", lease_seconds=20)
+    write_file(f"{roots[0]}/source", b"a" * SIZE)
+    clients = [cluster.start_client() for _ in roots]
+    for index, client in enumerate(clients):
+        write_file(target := f"{roots[index]}/target{index}", bytes(SIZE))
+        cluster.start_client().start_call(map_repeatedly, target)
+        client.start_call(read_into_foreign_mapping, f"{roots[1 - index]}/source", target)
+    for client in clients:
+        expect_equal(client.receive_outcome(40), "ok", "the outcome of the reads")

@@ -11,12 +11,14 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <chrono>
 #include <climits>
 #include <csignal>
 #include <cstring>
 
 #include "base/process_status.h"
 #include "frontend/fuse/workarounds/cache_expiration.h"
+#include "frontend/fuse/workarounds/connection_abort.h"
 #include "frontend/fuse/workarounds/mount_namespace.h"
 
 namespace diskbound {
@@ -92,8 +94,18 @@ class HelperServer {
       }
       watchdog->RequestExit();
       // The kernel itself fails the requests that the node had read when its descriptor is closed.
-      FailRequestsWhile(mount_.fuse_descriptor,
-                        [&] { return !watchdog->PollExit() || running_call_count_ > 0; });
+      // A reply that waits for one of them keeps it open. An abort also ends notifications, so the
+      // watchdog first gets time to invalidate the pages.
+      const auto abort_time = std::chrono::steady_clock::now() + std::chrono::seconds(2);
+      FailRequestsWhile(mount_.fuse_descriptor, [&] {
+        const bool is_node_blocked = HasKilledThreads(node_process_id_);
+        const bool is_abort_due = std::chrono::steady_clock::now() >= abort_time;
+        if (is_node_blocked && is_abort_due) {
+          AbortConnection(mount_);
+        }
+        return !watchdog->PollExit() || running_call_count_ > 0 ||
+               (is_node_blocked && !is_abort_due);
+      });
     }
   }
 
@@ -125,7 +137,7 @@ class HelperServer {
   }
 
   std::unique_ptr<Job> ReceiveJobAndSupervise(Watchdog& watchdog) {
-    while (!watchdog.WaitForInput(socket_descriptor_)) {
+    while (!watchdog.WaitForInput(socket_descriptor_, node_process_id_)) {
       SendProcessIds(watchdog);
     }
     return ReceiveJob();
@@ -171,6 +183,7 @@ class HelperServer {
   }
 
   const int socket_descriptor_;
+  const pid_t node_process_id_ = getppid();
   HelperMount mount_;
   std::atomic<size_t> running_call_count_ = 0;
 };

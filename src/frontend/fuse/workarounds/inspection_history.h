@@ -51,10 +51,6 @@ class InspectionHistory {
             previous->use == MappingUse::kUnknownBuffer);
   }
 
-  bool MayHaveMapping(pid_t thread_id) {
-    return NeedsInspection(thread_id) || inspections_.Find(thread_id)->use != MappingUse::kNone;
-  }
-
  private:
   struct Inspection {
     uint64_t event_count = 0;

@@ -31,10 +31,6 @@ class MappedReads {
 
   // Whether an open file has had writable pages.
   bool HasMappedFiles();
-  // Whether the buffer of a READ of `thread_id` may have such a page.
-  bool MayHaveMappedBuffer(pid_t thread_id) {
-    return HasMappedFiles() && history_.MayHaveMapping(thread_id);
-  }
   // Whether CopyToMappedBuffer must precede the reply to a READ of `thread_id`.
   bool MayHaveLostBuffer(pid_t thread_id);
   // Stores `parts`, the data of `source` at `offset`, through the thread's page table, wherever its

@@ -95,9 +95,14 @@ void Watchdog::ReplaceProcess() {
   } while (!ForkProcess());
 }
 
-bool Watchdog::WaitForInput(int descriptor) {
+bool Watchdog::WaitForInput(int descriptor, pid_t peer_id) {
+  constexpr int kPollIntervalMilliseconds = 250;
   std::array<pollfd, 2> events = {{{descriptor, POLLIN}, {socket_descriptor_, POLLIN}}};
-  while (poll(events.data(), events.size(), -1) <= 0) {
+  while (poll(events.data(), events.size(), kPollIntervalMilliseconds) <= 0) {
+    // A blocked thread keeps all descriptors of its killed process open.
+    if (HasKilledThreads(peer_id)) {
+      shutdown(descriptor, SHUT_RD);
+    }
   }
   if (events[1].revents == 0) {
     return true;

@@ -18,7 +18,8 @@ class Watchdog {
 
   [[nodiscard]] pid_t GetProcessId() const { return process_id_; }
   // Returns true once `descriptor` is readable, or false after replacing a watchdog that has ended.
-  bool WaitForInput(int descriptor);
+  // `descriptor` is a socket, whose stream also ends when the process `peer_id` has been killed.
+  bool WaitForInput(int descriptor, pid_t peer_id);
   // Makes the watchdog invalidate the pages and exit.
   void RequestExit() const;
   // Follows RequestExit. Returns whether the watchdog has exited, and replaces one that was killed.

@@ -77,6 +77,9 @@ void KernelCache::AddHandle(const FilePointer& file, int flags, FileHandle handl
   const bool is_read_write = (flags & O_ACCMODE) == O_RDWR;
   CHECK(handle != 0 && !handles_.contains(handle));
   handles_[handle] = {file, is_read_write, (flags & O_ACCMODE) != O_WRONLY};
+  if (!file->HasWritableHandle()) {
+    file->ResetAppendOffsets();
+  }
   file->has_appender |= (flags & O_APPEND) != 0;
   ++file->handle_count;
   file->readable_handle_count += (flags & O_ACCMODE) != O_WRONLY ? 1 : 0;

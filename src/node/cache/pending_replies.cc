@@ -36,6 +36,11 @@ void RecordWriteReply(CachedFile& file, pid_t thread_id, uint64_t end_offset) {
        {&file.bounds->min_size, &file.bounds->max_size, &file.written_size}) {
     *size = std::max(*size, end_offset);
   }
+  // An append can follow a shrink before the reply to an earlier asynchronous write.
+  if (end_offset > file.max_shrunk_size) {
+    file.append_offsets = {std::max(file.append_offsets.min_size, end_offset),
+                           std::max(file.append_offsets.max_size, end_offset)};
+  }
   file.write_reply = {thread_id};
 }
 
@@ -69,6 +74,14 @@ Task<> WaitForForcedReplies(CachedFile& file) {
     } else {
       file.forced_replies.pop_back();
     }
+  }
+}
+
+Task<> WaitForQueuedRequests(Runtime& runtime, Kernel& kernel) {
+  // The queue of a busy mount is never empty, but each sleep lets a batch of requests arrive.
+  constexpr int kMaxBatchCount = 128;
+  for (int count = 0; count < kMaxBatchCount && kernel.HasQueuedRequest(); ++count) {
+    co_await runtime.Sleep(std::chrono::microseconds(20));
   }
 }
 

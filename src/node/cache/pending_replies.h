@@ -28,4 +28,7 @@ void DiscountRunningWrite(CachedFile& file);
 Task<> WaitForForcedReplies(CachedFile& file);
 Task<> WaitForWriteReply(CachedFile& file);
 
+// Returns when the requests that the kernel had queued before this call have arrived.
+Task<> WaitForQueuedRequests(Runtime& runtime, Kernel& kernel);
+
 }  // namespace diskbound

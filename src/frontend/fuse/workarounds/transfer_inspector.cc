@@ -5,6 +5,8 @@
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
+#include "node/cache/pending_replies.h"
+
 namespace diskbound {
 namespace {
 
@@ -97,11 +99,7 @@ Task<bool> TransferInspector::HasLaterCall(Transfer transfer, bool is_last_part)
 }
 
 Task<> TransferInspector::WaitForQueuedRequests() {
-  // The queue of a busy mount is never empty, but each sleep lets a batch of requests arrive.
-  constexpr int kMaxBatchCount = 128;
-  for (int count = 0; count < kMaxBatchCount && kernel_.HasQueuedRequest(); ++count) {
-    co_await runtime_.Sleep(std::chrono::microseconds(20));
-  }
+  return diskbound::WaitForQueuedRequests(runtime_, kernel_);
 }
 
 }  // namespace diskbound

@@ -63,32 +63,18 @@ WritePositions::HandleState& WritePositions::GetHandleState(FileHandle handle) {
   return found != nullptr ? *found : handles_.Insert(handle, {});
 }
 
-void WritePositions::RecordOpen(uint64_t node_id, FileHandle handle, SizeBounds kernel_size) {
-  handles_.Insert(handle, {.initial_size = kernel_size});
-  if (InodeState* const inode = inodes_.Find(node_id)) {
-    inode->append_offsets.IncludeSize(kernel_size.min_size);
-    inode->append_offsets.IncludeSize(kernel_size.max_size);
-  }
-}
-
 WritePositions::Resolver WritePositions::MakeResolver(const WriteRequest& request) {
   const Transfer& transfer = request.transfer;
-  const InodeState* const inode = inodes_.Find(request.node_id);
-  const SizeBounds previous = (inode != nullptr ? *inode : InodeState()).append_offsets;
-  const SizeBounds initial =
-      std::exchange(GetHandleState(transfer.handle).initial_size, HandleState().initial_size);
-  const SizeBounds current = request.kernel_size;
-  const bool may_be_append =
-      transfer.offset >= std::min({std::max(previous.min_size, initial.min_size), current.min_size,
-                                   request.shrink_bounds.min_size}) &&
-      transfer.offset <= std::max({std::min(previous.max_size, initial.max_size), current.max_size,
-                                   request.shrink_bounds.max_size});
-  // The next part of a large append follows this one, even if the kernel's size has been raised.
+  // The next part of a large append follows the previous one, whatever the kernel's size.
+  const PartialAppend* const previous = partial_appends_.Find(request.node_id);
+  const bool may_be_append = request.append_offsets.Contains(transfer.offset) ||
+                             (previous != nullptr && previous->end_offset == transfer.offset);
   const uint64_t end_offset = transfer.GetEndOffset();
-  const SizeBounds next = {
-      std::max(may_be_append || request.has_append_mode ? 0 : current.min_size, end_offset),
-      std::max(current.max_size, end_offset)};
-  inodes_.Insert(request.node_id, {next, transfer.sequence_number});
+  if (may_be_append && transfer.size >= kMinPartialWriteSize) {
+    partial_appends_.Insert(request.node_id, {end_offset, transfer.sequence_number});
+  } else {
+    partial_appends_.Erase(request.node_id);
+  }
   // The refusal of a repeated offset includes the later parts of its call.
   std::optional<uint64_t>& repeated_call_end = GetHandleState(transfer.handle).repeated_call_end;
   const bool may_be_refused = request.is_offset_repeated || repeated_call_end == transfer.offset;
@@ -123,13 +109,7 @@ Task<Result<uint64_t>> WritePositions::ResolvePosition(WriteRequest request, boo
   }
   HandleState& state = GetHandleState(transfer.handle);
   state.call_status = {};
-  InodeState* const inode = inodes_.Find(request.node_id);
-  const bool is_latest_write =
-      inode != nullptr && inode->sequence_number == transfer.sequence_number;
   if (!is_append) {
-    if (is_latest_write && !may_be_append) {
-      inode->append_offsets = request.kernel_size;
-    }
     if (transfer.size >= kMinPartialWriteSize) {
       state.call_range = {transfer.offset, transfer.GetEndOffset()};
       state.call_status = tl::unexpected(is_append.error());
@@ -140,9 +120,9 @@ Task<Result<uint64_t>> WritePositions::ResolvePosition(WriteRequest request, boo
     state.confirmed_offset.reset();
     co_return file_size;
   }
-  if (is_latest_write) {
-    inode->append_offsets.min_size =
-        std::max(request.kernel_size.min_size, transfer.GetEndOffset());
+  if (const PartialAppend* const latest = partial_appends_.Find(request.node_id);
+      latest != nullptr && latest->sequence_number == transfer.sequence_number) {
+    partial_appends_.Erase(request.node_id);
   }
   co_return transfer.offset;
 }

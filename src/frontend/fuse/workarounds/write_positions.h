@@ -10,7 +10,7 @@ namespace diskbound {
 
 // The offset of an append is the kernel's cached size. So the flags matter only if the offset is
 // not the file's size, and without O_APPEND only if the kernel may have had that size since the
-// handle's open and the file's previous change. Only then is the caller inspected. If its flags
+// previous request that held the inode lock. Only then is the caller inspected. If its flags
 // remain unknown, the write fails with EINTR. KernelCache then corrects the size, so a repetition
 // is unambiguous.
 class WritePositions {
@@ -25,8 +25,8 @@ class WritePositions {
     bool is_offset_repeated = false;
     // When the request arrived.
     SizeBounds kernel_size;
-    // The result of KernelCache::TakeShrinkBounds.
-    SizeBounds shrink_bounds;
+    // The result of KernelCache::TakeAppendOffsets.
+    SizeBounds append_offsets;
   };
   struct Resolver {
     // For WriteOptions::resolve_position.
@@ -38,24 +38,18 @@ class WritePositions {
   WritePositions(TransferInspector& inspector, FilePositions& file_positions, WorkerPool& workers)
       : inspector_(inspector), file_positions_(file_positions), workers_(workers) {}
 
-  void RecordOpen(uint64_t node_id, FileHandle handle, SizeBounds kernel_size);
   // Precedes the reply to a truncation or allocation, whose inode lock excludes appends.
-  void RecordSizeChange(uint64_t node_id, SizeBounds kernel_size) {
-    inodes_.Insert(node_id, {kernel_size});
-  }
+  void RecordSizeChange(uint64_t node_id) { partial_appends_.Erase(node_id); }
   // `request` is no writeback.
   Resolver MakeResolver(const WriteRequest& request);
 
  private:
-  struct InodeState {
-    // The offsets that an append could have had right after the previous change.
-    SizeBounds append_offsets = {0, UINT64_MAX};
-    // Of that change, if it is a write.
+  // An inode's latest write, if that may be an append with further parts.
+  struct PartialAppend {
+    uint64_t end_offset = 0;
     uint64_t sequence_number = 0;
   };
   struct HandleState {
-    // The kernel's size at the open, until the first write.
-    SizeBounds initial_size = {0, UINT64_MAX};
     // The kernel's offsets of the resolved parts of the last asynchronous or refused call.
     ByteRange call_range = {0, 0};
     // The error of the last of these parts, if more may follow.
@@ -90,7 +84,7 @@ class WritePositions {
   FilePositions& file_positions_;
   WorkerPool& workers_;
   // By node id.
-  BoundedCache<uint64_t, InodeState> inodes_{kThreadHistorySize};
+  BoundedCache<uint64_t, PartialAppend> partial_appends_{kThreadHistorySize};
   BoundedCache<FileHandle, HandleState> handles_{kThreadHistorySize};
 };
 

@@ -141,6 +141,21 @@ std::vector<ControlBlock> ListControlBlocks(const Transfer& transfer, const Syst
                                     : ListUringBlocks(transfer.thread_id));
 }
 
+std::vector<ControlBlock> ListCallWrites(pid_t thread_id, const SystemCall& call) {
+  std::vector<ControlBlock> blocks;
+  if (call.number == SYS_io_submit) {
+    blocks = ListAioBlocks(thread_id, call);
+    std::erase_if(blocks, [](const ControlBlock& block) { return !block.is_write; });
+  } else if (call.IsAnyOf({SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2})) {
+    blocks.push_back({.is_write = true,
+                      .flags = call.GetWriteFlags(),
+                      .is_vectored = !call.IsAnyOf({SYS_write, SYS_pwrite64}),
+                      .buffer = {call.arguments[1], call.arguments[2]},
+                      .has_32_bit_pointers = call.has_32_bit_pointers});
+  }
+  return blocks;
+}
+
 std::vector<MemoryRange> ListPossibleReadBuffers(const Transfer& transfer, const SystemCall& call) {
   const pid_t thread_id = transfer.thread_id;
   std::vector<MemoryRange> ranges;

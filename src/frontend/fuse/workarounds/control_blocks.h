@@ -28,6 +28,9 @@ struct ControlBlock {
 // completed blocks, and lack running ones whose entries were reused. May block.
 std::vector<ControlBlock> ListControlBlocks(const Transfer& transfer, const SystemCall& call);
 
+// Returns the writes that `call` itself submits, to any descriptor. May block.
+std::vector<ControlBlock> ListCallWrites(pid_t thread_id, const SystemCall& call);
+
 // Returns the memory to which `call` or a control block would direct the read `transfer`. The
 // result can lack its buffer, and include those of other reads. May block.
 std::vector<MemoryRange> ListPossibleReadBuffers(const Transfer& transfer, const SystemCall& call);

@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <map>
 
 #include "frontend/fuse/workarounds/control_blocks.h"
@@ -26,6 +27,9 @@ struct ControlBlockSearch {
     bool has_append = false;
     // Whether one has several buffers, and so may be split into small parts.
     bool has_vector = false;
+    // Whether the running call appends the data through a descriptor that does not name the file.
+    // Another thread may have closed or replaced it since.
+    bool has_unattributed_append = false;
   };
 
   Matches operator()() const {
@@ -45,7 +49,15 @@ struct ControlBlockSearch {
         }
       }
     }
-    return {call_offsets, has_append, has_vector};
+    const auto appends_data = [&](const ControlBlock& block) {
+      return SelectsAppend(has_append_mode, block.flags) &&
+             (HasWriteData(transfer, block, 0, data_prefix) ||
+              HasWriteData(transfer, block, transfer.offset - continued_offset, data_prefix));
+    };
+    const bool has_unattributed_append =
+        (call_offsets.empty() || call.number != SYS_io_submit) &&
+        std::ranges::any_of(ListCallWrites(transfer.thread_id, call), appends_data);
+    return {call_offsets, has_append, has_vector, has_unattributed_append};
   }
 
   Transfer transfer;
@@ -202,6 +214,10 @@ Task<WritePositions::Evidence> WritePositions::InspectSubmitter(const WriteReque
     co_return Evidence::kSubmitterDoesNotWait;
   }
   GetHandleState(transfer.handle).may_have_appender |= matches && matches->has_append;
+  if (matches && matches->has_unattributed_append) {
+    GetHandleState(transfer.handle).call_range = {search.continued_offset, transfer.GetEndOffset()};
+    co_return Evidence::kNone;
+  }
   // A queue entry may have been reused, and a very large submission keeps its thread running.
   const bool may_lack_block =
       call.state == SystemCall::State::kUringWorker || call.number == SYS_io_uring_enter ||

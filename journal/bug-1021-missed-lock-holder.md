@@ -22,13 +22,13 @@ passed a second handle to a child, which then explained the inherited descriptor
 **Its fix.** A descriptor is inherited before the process opens anything. So an open of a locked file inspects its caller for the
 locks of other processes. If it finds one, the new handle explains nothing once its user has closed a descriptor of it. The same
 holds for a failed handle if an older one has gained a lock after its open. The lock registry keeps that for the next mount.
+Such a handle survives the takeover if a child waits for the lock through it. So the child's request counts the open file descriptions
+of the child and the opener, and a second one makes the handle explain nothing.
 
 **Cost.** An open of a file that another local process has locked reads the descriptors of the caller and its ancestors.
 An open and close took 2.7 to 3.2 ms instead of 0.6 to 0.7 (three runs of 1,000, loaded machine).
 A process that opened the file between the holder's open and its lock, and has closed a duplicate, is refused while it
-keeps that failed descriptor.
+keeps that failed descriptor. So can one that opened it while an ancestor had a lock on it.
 
 **Rejected.** A build that distrusted every closed handle refused a waiter that had run `exec 9>lock`. Reading the handle through
 `pidfd_getfd` needs a `close`, which on Linux 6.12 waits for the inode lock of the write that is being checked (reasoned, not tried).
-
-**Still open,** as an expected failure. The second handle was opened before the inherited one was locked, and a child waits for the lock through it.

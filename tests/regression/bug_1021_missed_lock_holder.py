@@ -67,7 +67,7 @@ def check_lock_inherited_from_exited_parent(cluster, variant):
     run_job_across_takeover(cluster, ORPHAN_SCRIPTS[variant])
 
 
-@register_case(is_open=True)
+@register_case()
 def check_child_waits_through_handle_older_than_lock(cluster):
     waiter_command = WAITER_COMMAND.replace("flock", f"{WAIT_FOR_LOCK_COMMAND}; flock")
     commands = [waiter_command, "flock 9; touch ../started; sleep 1", JOB_COMMAND]

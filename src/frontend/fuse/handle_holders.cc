@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <ranges>
 
 #include "frontend/fuse/process_descriptors.h"
 
@@ -19,10 +20,12 @@ void ReplaceThreadByProcess(pid_t& id) {
   }
 }
 
-// A handle that has survived the takeover waits for the lock, and a guess must not refuse its user.
+// A handle that has survived the takeover waits for the lock, and a guess must not refuse its user
+// if that is known to have no other.
 bool IsAmbiguous(const HandleUsers& users, bool has_failed) {
+  const bool may_guess = has_failed || users.has_several_descriptions;
   return users.is_closed &&
-         users.inherited_lock >= (has_failed ? InheritedLock::kUnknown : InheritedLock::kFound);
+         users.inherited_lock >= (may_guess ? InheritedLock::kUnknown : InheritedLock::kFound);
 }
 
 }  // namespace
@@ -130,10 +133,23 @@ void HandleHolders::SetInheritedLock(InodeId file, FileHandle handle,
       std::max(check.result, has_newer_lock ? InheritedLock::kUnknown : InheritedLock::kNone);
 }
 
-void HandleHolders::RecordLockRequest(InodeId file, FileHandle handle, pid_t thread_id) {
+Task<> HandleHolders::RecordLockRequest(InodeId file, FileHandle handle, pid_t thread_id) {
   pid_t& locker = users_.at({file, handle}).locker;
   if (std::exchange(locker, thread_id) != thread_id) {
     ReplaceThreadByProcess(locker);
+  }
+  const pid_t opener = users_.at({file, handle}).opener;
+  const bool has_older_handle = users_.lower_bound({file, 0})->first.second != handle;
+  // CheckInheritance inspects the opener of each handle that is opened after a loss.
+  if (!has_older_handle || HasThread(opener, thread_id) ||
+      std::ranges::count(filesystem_.GetLostLocks() | std::views::values, file) > 0) {
+    co_return;
+  }
+  std::function<bool()> inspect =
+      std::bind_front(HasSeveralDescriptions, opener, thread_id, device_, file.block.GetValue());
+  const bool result = (co_await inspector_.RunFunction(std::move(inspect))).value_or(true);
+  if (const auto entry = users_.find({file, handle}); entry != users_.end()) {
+    entry->second.has_several_descriptions |= result;
   }
 }
 

@@ -38,7 +38,7 @@ class HandleHolders {
   // Precedes the open of an existing file. The result is for SetInheritedLock.
   Task<InheritanceCheck> CheckInheritance(InodeId file, pid_t thread_id);
   void SetInheritedLock(InodeId file, FileHandle handle, const InheritanceCheck& check);
-  void RecordLockRequest(InodeId file, FileHandle handle, pid_t thread_id);
+  Task<> RecordLockRequest(InodeId file, FileHandle handle, pid_t thread_id);
   // Records whether the process of `handle` may believe that it has an fcntl lock.
   void RecordRangeLock(InodeId file, FileHandle handle, bool may_have_range_lock);
   // Follows each change of the locks of `handle`. After an error, it must not gain a lock.

@@ -39,6 +39,8 @@ struct HandleUsers {
   // Of the kernel inode that `opener` has opened, or 0 if it is unknown.
   uint64_t node_id = 0;
   InheritedLock inherited_lock = InheritedLock::kNone;
+  // The result of HasSeveralDescriptions for `opener` and a `locker` in another process.
+  bool has_several_descriptions = false;
   // Orders the times at which handles have gained a lock. 0 while this one has none.
   uint64_t lock_gain_number = 0;
 };
@@ -84,6 +86,10 @@ struct LostLockInspection {
   std::vector<InspectedHandle> handles;
   std::vector<PreviousMount> previous_mounts{};
 };
+
+// Whether the two threads together have more than one open file description of `inode_number`.
+bool HasSeveralDescriptions(pid_t first_id, pid_t second_id,
+                            const std::optional<std::string>& device, uint64_t inode_number);
 
 // Returns those of `inode_numbers` on `device` that the process may have mapped shared, or has open
 // with O_RDWR. Blocks as ListSharedMappings does.

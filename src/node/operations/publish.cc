@@ -8,6 +8,7 @@
 #include "node/operations/call.h"
 #include "node/operations/small_file.h"
 #include "node/operations/unnamed_file.h"
+#include "node/volume/backoff.h"
 
 namespace diskbound {
 namespace {
@@ -62,11 +63,15 @@ Task<std::vector<Result<Attributes>>> Filesystem::Publish(const Credentials& cal
     }
     co_return result;
   };
+  // The batch is one system call, so its steps share one timeout.
+  const WaitTimer timer(node_->volume);
+  CallContext context = co_await GetCallContext();
+  context.request_timer = &timer;
   // After a timeout or a fatal signal no further file starts, and each keeps its initial outcome.
   std::ignore = co_await ForEachConcurrently(
       files, Node::kMaxPublicationCount, [&](const NewFile& file) -> Task<Status> {
         Result<Attributes>& outcome = outcomes[&file - files.data()];
-        outcome = co_await publish(file);
+        outcome = co_await publish(file).WithContext(context);
         co_return HasErrorCode(outcome, ETIMEDOUT) ||
                 HasErrorKind(outcome, ErrorKind::kUnknownOutcome)
             ? tl::unexpected(outcome.error())

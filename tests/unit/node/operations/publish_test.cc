@@ -169,6 +169,27 @@ TEST_P(PublishTest, FullVolumeFailsWholeFiles) {
   ExpectCleanVolume(std::ranges::count(codes, 0));
 }
 
+TEST_P(PublishTest, BatchHasOneTimeout) {
+  InterceptFirst([](const LunCommand& command, CommandPlan& plan) {
+    if (command.kind == Command::Kind::kWrite) {
+      plan.request_delay = kLeasePeriod / 4;
+    }
+  });
+  std::vector<NewFile> files(200);
+  for (size_t index = 0; index < files.size(); ++index) {
+    files[index] = {std::to_string(index), small_};
+  }
+  const Instant start = world_.Now();
+  const std::vector<int> codes = Publish(files);
+  EXPECT_LT(world_.Now() - start, kLeasePeriod * 11 / 5);
+  EXPECT_THAT(codes, testing::Each(testing::AnyOf(0, ETIMEDOUT)));
+  EXPECT_THAT(codes, testing::IsSupersetOf({0, ETIMEDOUT}));
+  Heal();
+  for (size_t index = 0; index < files.size(); ++index) {
+    EXPECT_EQ(ReadOnPeer(MakeName(files[index].path)).has_value(), codes[index] == 0);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, PublishTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

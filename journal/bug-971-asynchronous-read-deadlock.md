@@ -33,7 +33,11 @@ A node that was killed during a blocked reply did not exit until `umount --force
 fails the writeback only when the last user of the descriptor that received it is gone, and the blocked call is one. That thread also
 kept the helper's socket open.
 
-The helper now polls for a killed node with remaining threads, and cleans up as after its exit. If threads remain after 2 s, it aborts the
-connection through fusectl. Without root, that filesystem must be mounted, as systemd does.
+The helper now polls for a node whose exit has started, and cleans up as after its end. It first lets the kernel queue the node's requests
+again (`FUSE_NOTIFY_RESEND`), so that it can fail the writeback. It fails reads on other threads, since those replies block too.
 
-**Rejected.** A reply must use the descriptor of its request, so the helper can neither send it nor fail the writeback through its own.
+**Failed attempt.** The first version waited for a zombie with remaining threads, and then aborted the connection. In 2 of 100 runs the node still did not exit. The one stack
+taken showed its last thread in `fuse_dev_release`, which ends the unanswered reads and locks their pages.
+
+**Open,** by reading. Linux 6.6 to 6.8 lack that notification. And `fuse_dev_release` and an abort end all received requests on one thread. If an unanswered
+asynchronous read precedes the WRITE for which an invalidation of its buffer waits, that thread blocks until a reboot. No test provokes this, since it could not clean up.

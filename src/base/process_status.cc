@@ -13,6 +13,7 @@ std::optional<ProcessStatus> ReadProcessStatus(const std::filesystem::path& dire
   // Indexes among the fields after the command name, which may itself contain ") ".
   constexpr size_t kStateIndex = 0;
   constexpr size_t kParentIdIndex = 1;
+  constexpr size_t kFlagsIndex = 6;
   constexpr size_t kUserTimeIndex = 11;
   constexpr size_t kThreadCountIndex = 17;
   constexpr size_t kStartTimeIndex = 19;
@@ -20,14 +21,19 @@ std::optional<ProcessStatus> ReadProcessStatus(const std::filesystem::path& dire
   const std::vector<std::string> fields =
       absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
   ProcessStatus status;
+  uint32_t flags = 0;
   if (fields.size() <= kStartTimeIndex ||
       !absl::SimpleAtoi(fields[kParentIdIndex], &status.parent_id) ||
+      !absl::SimpleAtoi(fields[kFlagsIndex], &flags) ||
       !absl::SimpleAtoi(fields[kUserTimeIndex], &status.user_time) ||
       !absl::SimpleAtoi(fields[kThreadCountIndex], &status.thread_count) ||
       !absl::SimpleAtoi(fields[kStartTimeIndex], &status.start_time)) {
     return std::nullopt;
   }
   status.state = fields[kStateIndex].front();
+  // The kernel's PF_EXITING.
+  constexpr uint32_t kExitingFlag = 4;
+  status.has_started_exit = (flags & kExitingFlag) != 0;
   return status;
 }
 

@@ -16,6 +16,8 @@ struct ProcessStatus {
   uint64_t user_time = 0;
   // Clock ticks since boot. With the process id, it identifies a process within one boot.
   uint64_t start_time = 0;
+  // Also true for a zombie.
+  bool has_started_exit = false;
 };
 
 // `directory` is /proc/PID or /proc/PID/task/TID. Returns nothing if the process does not exist or

@@ -7,7 +7,9 @@ import random
 import signal
 import time
 
+from framework import CaseSkipped
 from harness import (
+    BackgroundCall,
     expect_equal,
     expect_true,
     get_outcome,
@@ -57,23 +59,58 @@ def check_read_beside_page_drop(cluster):
     expect_true(not is_blocked or client.receive_outcome() == "ok", "the reads have not ended")
 
 
+def expect_exit_after_kill(cluster, name):
+    node_id = cluster.node_process_ids[name]
+    cluster.signal_node(name, signal.SIGKILL)
+    deadline = time.monotonic() + 10
+    while cluster.poll_process(node_id) is None and time.monotonic() < deadline:
+        time.sleep(0.1)
+    expect_true(cluster.poll_process(node_id) is not None, "the killed node has not exited")
+
+
 @register_case()
 def check_kill_during_blocked_reply(cluster):
-    start_reads_and_drops(cluster)
+    client = start_reads_and_drops(cluster)
     node_id = cluster.node_process_ids["reader"]
-    for _ in range(300):
-        cluster.signal_node("reader", signal.SIGCONT)
+    for _ in range(600):
         time.sleep(0.01)
         cluster.signal_node("reader", signal.SIGSTOP)
         time.sleep(0.01)
         wait_channels = pathlib.Path(f"/proc/{node_id}/task").glob("*/wchan")
         if any("folio" in path.read_text() for path in wait_channels):
-            break
-    cluster.signal_node("reader", signal.SIGKILL)
-    deadline = time.monotonic() + 30
-    while cluster.poll_process(node_id) is None and time.monotonic() < deadline:
-        time.sleep(0.1)
-    expect_true(cluster.poll_process(node_id) is not None, "the killed node has not exited")
+            expect_exit_after_kill(cluster, "reader")
+            return
+        cluster.signal_node("reader", signal.SIGCONT)
+    # A kill at another moment can deadlock the kernel until a reboot; see the journal.
+    client.receive_outcome()
+    raise CaseSkipped("no reply has blocked")
+
+
+def map_page(descriptor):
+    Mapping(descriptor)
+
+
+@register_case()
+def check_kill_with_unanswered_reads(cluster):
+    """The end of each read locks a page whose WRITE the node has not received."""
+    root, peer = cluster.start_nodes("reader", "peer", lease_seconds=20)
+    write_file(f"{peer}/source", b"a" * PAGE_SIZE)
+    write_file(f"{root}/target", bytes(PAGE_SIZE))
+    source, target = os.open(f"{root}/source", os.O_RDONLY), os.open(f"{root}/target", os.O_RDWR)
+    mapper = cluster.start_client()
+    mapper_descriptor = mapper.run_call(os.open, f"{root}/target", os.O_RDWR)
+    mapping = Mapping(target)
+    mapping.store_bytes(0, b"x")
+    cluster.inject_fault("--initiator", "reader", "--kind", "read", "--stall")
+    for _ in range(4):
+        BackgroundCall(submit_aio, False, source, mapping.address, PAGE_SIZE, 0)
+    time.sleep(0.5)
+    cluster.signal_node("reader", signal.SIGSTOP)
+    time.sleep(0.5)
+    mapper.start_call(map_page, mapper_descriptor)
+    time.sleep(0.5)
+    expect_exit_after_kill(cluster, "reader")
+    expect_true(mapper.receive_outcome(30) != "BLOCKED", "mmap has not returned")
 
 
 def map_repeatedly(path):

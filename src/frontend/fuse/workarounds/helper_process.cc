@@ -11,14 +11,12 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <chrono>
 #include <climits>
 #include <csignal>
 #include <cstring>
 
 #include "base/process_status.h"
 #include "frontend/fuse/workarounds/cache_expiration.h"
-#include "frontend/fuse/workarounds/connection_abort.h"
 #include "frontend/fuse/workarounds/mount_namespace.h"
 
 namespace diskbound {
@@ -94,17 +92,12 @@ class HelperServer {
       }
       watchdog->RequestExit();
       // The kernel itself fails the requests that the node had read when its descriptor is closed.
-      // A reply that waits for one of them keeps it open. An abort also ends notifications, so the
-      // watchdog first gets time to invalidate the pages.
-      const auto abort_time = std::chrono::steady_clock::now() + std::chrono::seconds(2);
+      // A reply that waits for one of them keeps it open.
+      if (IsExiting(node_process_id_)) {
+        RequeueRequests(mount_.fuse_descriptor);
+      }
       FailRequestsWhile(mount_.fuse_descriptor, [&] {
-        const bool is_node_blocked = HasKilledThreads(node_process_id_);
-        const bool is_abort_due = std::chrono::steady_clock::now() >= abort_time;
-        if (is_node_blocked && is_abort_due) {
-          AbortConnection(mount_);
-        }
-        return !watchdog->PollExit() || running_call_count_ > 0 ||
-               (is_node_blocked && !is_abort_due);
+        return !watchdog->PollExit() || running_call_count_ > 0 || IsExiting(node_process_id_);
       });
     }
   }

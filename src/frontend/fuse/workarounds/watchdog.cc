@@ -3,12 +3,16 @@
 #include <absl/cleanup/cleanup.h>
 #include <linux/fuse.h>
 #include <poll.h>
+#include <pthread.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstring>
+#include <functional>
+#include <memory>
 
 #include "base/process_status.h"
 #include "device/block_device.h"
@@ -57,6 +61,31 @@ Instant ReadBootTime() {
   _exit(0);
 }
 
+void FailRequest(int fuse_descriptor, uint64_t request_id) {
+  const fuse_out_header reply = {sizeof(reply), -ENOTCONN, request_id};
+  std::ignore = write(fuse_descriptor, &reply, sizeof(reply));
+}
+
+// The reply to an asynchronous read can wait for a later WRITE, as ReplyThreads explains.
+void FailReadInThread(int fuse_descriptor, uint64_t request_id,
+                      std::atomic<size_t>& running_count) {
+  using Job = std::function<void()>;
+  const auto run = [](void* job) -> void* {
+    (*std::unique_ptr<Job>(static_cast<Job*>(job)))();
+    return nullptr;
+  };
+  ++running_count;
+  Job* const job = new Job([fuse_descriptor, request_id, &running_count] {
+    FailRequest(fuse_descriptor, request_id);
+    --running_count;
+  });
+  if (pthread_t thread{}; pthread_create(&thread, nullptr, run, job) == 0) {
+    pthread_detach(thread);
+  } else {
+    run(job);
+  }
+}
+
 }  // namespace
 
 Result<Watchdog> Watchdog::Start(const HelperMount& mount, CacheRegistry& registry) {
@@ -99,8 +128,8 @@ bool Watchdog::WaitForInput(int descriptor, pid_t peer_id) {
   constexpr int kPollIntervalMilliseconds = 250;
   std::array<pollfd, 2> events = {{{descriptor, POLLIN}, {socket_descriptor_, POLLIN}}};
   while (poll(events.data(), events.size(), kPollIntervalMilliseconds) <= 0) {
-    // A blocked thread keeps all descriptors of its killed process open.
-    if (HasKilledThreads(peer_id)) {
+    // A killed process can block before it has closed its descriptors.
+    if (IsExiting(peer_id)) {
       shutdown(descriptor, SHUT_RD);
     }
   }
@@ -135,16 +164,34 @@ void InvalidatePagesAndFailRequests(const HelperMount& mount, CacheRegistry& reg
 void FailRequestsWhile(int fuse_descriptor, absl::FunctionRef<bool()> condition) {
   // The kernel refuses a buffer that cannot hold the largest write and its headers.
   std::vector<char> buffer(2 * kMaxTransferSize);
-  while (condition()) {
+  std::atomic<size_t> running_reply_count = 0;
+  while (condition() || running_reply_count > 0) {
     if (read(fuse_descriptor, buffer.data(), buffer.size()) <= 0) {
       usleep(1000);
       continue;
     }
     fuse_in_header request{};
     std::memcpy(&request, buffer.data(), sizeof(request));
-    const fuse_out_header reply = {sizeof(reply), -ENOTCONN, request.unique};
-    std::ignore = write(fuse_descriptor, &reply, sizeof(reply));
+    fuse_read_in arguments{};
+    std::memcpy(&arguments, &buffer[sizeof(request)], sizeof(arguments));
+    if (request.opcode == FUSE_READ && (arguments.read_flags & FUSE_READ_LOCKOWNER) != 0) {
+      FailReadInThread(fuse_descriptor, request.unique, running_reply_count);
+    } else {
+      FailRequest(fuse_descriptor, request.unique);
+    }
   }
+}
+
+void RequeueRequests(int fuse_descriptor) {
+  // FUSE_NOTIFY_RESEND, which the headers before Linux 6.9 lack.
+  constexpr int kNotifyResend = 7;
+  const fuse_out_header notification = {.len = sizeof(notification), .error = kNotifyResend};
+  std::ignore = write(fuse_descriptor, &notification, sizeof(notification));
+}
+
+bool IsExiting(pid_t process_id) {
+  const auto status = ReadProcessStatus(fmt::format("/proc/{}", process_id));
+  return status && status->has_started_exit && (status->state != 'Z' || status->thread_count > 1);
 }
 
 bool HasKilledThreads(pid_t process_id) {

@@ -49,4 +49,10 @@ void FailRequestsWhile(int fuse_descriptor, absl::FunctionRef<bool()> condition)
 // Whether the process has been killed, but has a thread that has not ended.
 bool HasKilledThreads(pid_t process_id);
 
+// Returns the requests that any descriptor of the connection has read to its queue. Does nothing
+// before Linux 6.9.
+void RequeueRequests(int fuse_descriptor);
+// Whether the process has started to exit, and one of its threads has not ended.
+bool IsExiting(pid_t process_id);
+
 }  // namespace diskbound

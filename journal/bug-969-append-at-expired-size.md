@@ -11,7 +11,19 @@ and appends with `RWF_APPEND`. The data is right, but the position is 2^56 + 3, 
 
 **Failed attempt.** With the shrink left to the background, Python's repetitions of the write starved it for 18 s.
 
-**Left,** as an independent model tester confirmed. With a finite `RLIMIT_FSIZE`, these appends give SIGXFSZ or `EFBIG` during the pause, which is new for old descriptors. The first write after `fcntl` has set `O_APPEND` succeeds with the wrong position, since stdio would discard its data after `EINTR`.
-
 **Test.** `regression.969.position_after_pause`, whose `new_descriptor` fails on 653f0d1.
-`append_with_file_size_limit` is an expected failure.
+
+## `RLIMIT_FSIZE`
+
+**Found by** an independent model tester. With a finite limit, these appends gave SIGXFSZ or `EFBIG` during the pause, because the kernel checks the limit before any request.
+
+**Fix.** The node reads the limit of each writable opener. The watchdog raises the size only to the highest power of two up to half of the lowest limit.
+
+**Rejected.** Holding the inode lock while the size is raised would give every append the right position. But in an outage, writers would then wait for that lock uninterruptibly, and beyond `io_timeout`.
+
+**Test.** `append_with_file_size_limit` fails without the fix. `regression.204.writable_descriptor_with_file_size_limit` checks that reads still wait.
+
+**Cost.** One `prlimit` call per writable open. Bug 204 returns for offsets beyond that lower size, which is over a quarter of the limit.
+
+**Left.** A hidden caller's limit is unknown, and so is one that is set after the open or belongs to another process (`limit_set_after_open` is an expected failure).
+The first write after `fcntl` has set `O_APPEND` succeeds with the wrong position, since stdio would discard its data after `EINTR`.

@@ -1,6 +1,7 @@
 """A stopped node's kernel must not report the end of a file that a peer has extended."""
 
 import os
+import resource
 import time
 
 from harness import BackgroundCall, expect_equal, expect_true, register_case, write_file
@@ -40,6 +41,14 @@ def check_read_only_descriptor(cluster):
 
 @register_case()
 def check_writable_descriptor(cluster):
+    expect_current_sizes(cluster, os.O_RDWR)
+
+
+@register_case()
+def check_writable_descriptor_with_file_size_limit(cluster):
+    """The nodes are children of the launcher, and do not inherit the limit."""
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 30, limits[1]))
     expect_current_sizes(cluster, os.O_RDWR)
 
 

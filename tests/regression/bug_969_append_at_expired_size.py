@@ -40,13 +40,15 @@ def check_position_after_pause(cluster, variant):
     expect_equal(client.receive_outcome(), 6, "the file position")
 
 
-@register_case(is_open=True)
-def check_append_with_file_size_limit(cluster):
+def expect_append_within_limit(cluster, is_limit_set_before_open):
     (root,) = cluster.start_nodes("node", lease_seconds=10)
     write_file(f"{root}/file", b"old")
     client = cluster.start_client()
-    client.run_call(resource.setrlimit, resource.RLIMIT_FSIZE, (1 << 30, 1 << 30))
+    limit_call = (resource.setrlimit, resource.RLIMIT_FSIZE, (1 << 30, 1 << 30))
+    if is_limit_set_before_open:
+        client.run_call(*limit_call)
     descriptor = client.run_call(os.open, f"{root}/file", os.O_RDWR)
+    client.run_call(*limit_call)
     time.sleep(1)
     cluster.signal_node("node", signal.SIGSTOP)
     time.sleep(0.8 * cluster.lease_seconds)
@@ -54,3 +56,13 @@ def check_append_with_file_size_limit(cluster):
     time.sleep(0.5)
     cluster.signal_node("node", signal.SIGCONT)
     expect_equal(client.receive_outcome(), 6, "the file position")
+
+
+@register_case()
+def check_append_with_file_size_limit(cluster):
+    expect_append_within_limit(cluster, is_limit_set_before_open=True)
+
+
+@register_case(is_open=True)
+def check_limit_set_after_open(cluster):
+    expect_append_within_limit(cluster, is_limit_set_before_open=False)

@@ -73,15 +73,21 @@ Task<> KernelCache::DeferShrink(CachedFile& file) {
   }
 }
 
-void KernelCache::RecordExpiredSize(KernelInode inode) {
-  RecordRepliedSize(inode, kExpiredSize);
+void KernelCache::RecordExpiredSize(KernelInode inode, uint64_t size) {
+  RecordRepliedSize(inode, std::max(size, GetEntry(inode).bounds.max_size));
   if (const FilePointer file = FindFile(inode)) {
+    file->expired_size = std::min(file->expired_size, size);
     file->has_excess_size = true;
     file->OutdateReads();
     if (!std::exchange(file->has_expired_size, true)) {
       runtime_.Spawn(RestoreExpiredSize(file));
     }
   }
+}
+
+uint64_t KernelCache::GetExpiredSize(KernelInode inode) const {
+  const FilePointer file = FindFile(inode);
+  return file ? file->expired_size : kExpiredSize;
 }
 
 Task<> KernelCache::RestoreExpiredSize(FilePointer file) {
@@ -92,7 +98,7 @@ Task<> KernelCache::RestoreExpiredSize(FilePointer file) {
 }
 
 Task<Status> KernelCache::LowerExpiredSize(KernelInode inode) {
-  if (const FilePointer file = GetFile(inode); file->bounds->max_size >= kExpiredSize) {
+  if (const FilePointer file = GetFile(inode); file->bounds->max_size >= file->expired_size) {
     CO_RETURN_IF_ERROR(co_await LowerSizeWithPin(*file));
     co_await WaitUntilPagesMayChange(*file);
   }

@@ -8,8 +8,6 @@
 #include <fstream>
 #include <iterator>
 
-#include "node/cache/kernel.h"
-
 namespace diskbound {
 namespace {
 
@@ -28,7 +26,7 @@ void LimitDirtyPages(dev_t mount_device) {
 CacheExpiration::CacheExpiration(HelperMount mount, CacheRegistry& registry)
     : mount_(std::move(mount)), registry_(registry), expiry_time_(registry.expiry_time) {
   for (size_t slot_index = 0; const RegisteredFile file : registry.LoadFiles()) {
-    if (file.may_raise_size) {
+    if (file.expired_size_bits > 0) {
       files_[slot_index] = file;
     }
     ++slot_index;
@@ -128,10 +126,10 @@ void CacheExpiration::RaiseSizes() {
   for (const auto& [index, file] : files) {
     files_.erase(index);
     if (registry_.LoadFile(index) == file && registry_.expiry_time.load() <= expiry_time_) {
-      registry_.SetRaisedFlag(index);
-      std::ignore = ExecuteHelperCall(
-          mount_,
-          {{.type = HelperCall::Type::kRaiseSize, .node_id = file.node_id, .size = kExpiredSize}});
+      registry_.RecordRaisedSize(index, file.expired_size_bits);
+      std::ignore = ExecuteHelperCall(mount_, {{.type = HelperCall::Type::kRaiseSize,
+                                                .node_id = file.node_id,
+                                                .size = uint64_t{1} << file.expired_size_bits}});
     }
   }
   ++registry_.raise_sequence_number;

@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+
 namespace diskbound {
 
 static_assert(std::atomic_ref<RegisteredFile>::is_always_lock_free &&
@@ -25,12 +27,13 @@ RegisteredFile CacheRegistry::LoadFile(size_t slot_index) {
   return std::atomic_ref(slots_.at(slot_index));
 }
 
-void CacheRegistry::SetRaisedFlag(size_t slot_index) {
-  std::atomic_ref(raised_flags_.at(slot_index)) = true;
+void CacheRegistry::RecordRaisedSize(size_t slot_index, uint8_t size_bits) {
+  const std::atomic_ref recorded(raised_size_bits_.at(slot_index));
+  recorded = std::max(recorded.load(), size_bits);
 }
 
-bool CacheRegistry::TakeRaisedFlag(size_t slot_index) {
-  return slot_index < kCapacity && std::atomic_ref(raised_flags_[slot_index]).exchange(false);
+uint8_t CacheRegistry::TakeRaisedSizeBits(size_t slot_index) {
+  return slot_index < kCapacity ? std::atomic_ref(raised_size_bits_[slot_index]).exchange(0) : 0;
 }
 
 std::vector<RegisteredFile> CacheRegistry::LoadFiles() {

@@ -13,11 +13,11 @@ namespace diskbound {
 struct alignas(uint64_t) RegisteredFile {
   bool operator==(const RegisteredFile&) const = default;
 
-  uint64_t node_id : 56;
+  uint64_t node_id : 51;
   // No page lies beyond the offset 2^page_limit_bits. It is 0 if there is no page.
   uint64_t page_limit_bits : 7;
-  // Whether the watchdog may raise the size to kExpiredSize.
-  uint64_t may_raise_size : 1;
+  // The watchdog raises the size to 2^expired_size_bits, unless this is 0.
+  uint64_t expired_size_bits : 6;
 };
 
 // No change needs a message, so a stopped or killed process hides nothing from the others.
@@ -30,9 +30,10 @@ class CacheRegistry {
 
   void StoreFile(size_t slot_index, RegisteredFile file);
   [[nodiscard]] RegisteredFile LoadFile(size_t slot_index);
-  // The watchdog sets this flag for each size that it raises.
-  void SetRaisedFlag(size_t slot_index);
-  bool TakeRaisedFlag(size_t slot_index);
+  // The watchdog records `expired_size_bits` for each size that it raises.
+  void RecordRaisedSize(size_t slot_index, uint8_t size_bits);
+  // Returns the highest value recorded since the previous call, or 0.
+  uint8_t TakeRaisedSizeBits(size_t slot_index);
   // Returns all slots that have ever been used.
   [[nodiscard]] std::vector<RegisteredFile> LoadFiles();
 
@@ -45,7 +46,7 @@ class CacheRegistry {
   std::atomic<size_t> slot_count_ = 0;
   // The mapping is zeroed, and an initializer would allocate all of it.
   std::array<RegisteredFile, kCapacity> slots_;
-  std::array<bool, kCapacity> raised_flags_;
+  std::array<uint8_t, kCapacity> raised_size_bits_;
 };
 
 }  // namespace diskbound

@@ -12,7 +12,7 @@ class PageExpiry {
       : runtime_(runtime), filesystem_(filesystem), helper_(helper), cache_(cache) {}
 
   // `flags` are those of open(2). The first must precede the reply.
-  void RegisterHandle(KernelInode inode, int flags);
+  void RegisterHandle(KernelInode inode, int flags, pid_t thread_id);
   void UnregisterHandle(uint64_t node_id, int flags);
   // Records a write with O_APPEND, which fcntl(2) can set without a request.
   void RecordAppend(uint64_t node_id);
@@ -33,6 +33,8 @@ class PageExpiry {
     size_t writable_handle_count = 0;
     // Whether one of the writable handles may have O_APPEND.
     bool has_appender = false;
+    // Below the RLIMIT_FSIZE of their openers.
+    uint64_t max_expired_size = kExpiredSize;
     size_t page_read_count = 0;
     uint64_t max_end_offset = 0;
   };

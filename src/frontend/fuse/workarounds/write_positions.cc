@@ -115,8 +115,8 @@ Task<Result<uint64_t>> WritePositions::ResolvePosition(WriteRequest request, boo
   }
   // The kernel would derive the file position from the watchdog's size. O_APPEND is exempt, because
   // stdio discards its buffer after EINTR.
-  if (is_append.value_or(false) && transfer.offset >= kExpiredSize && file_size < kExpiredSize &&
-      !request.has_append_mode) {
+  if (is_append.value_or(false) && transfer.offset >= request.expired_size &&
+      file_size < request.expired_size && !request.has_append_mode) {
     is_append = MakeError(EINTR);
   }
   HandleState& state = GetHandleState(transfer.handle);

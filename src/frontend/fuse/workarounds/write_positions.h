@@ -27,6 +27,8 @@ class WritePositions {
     SizeBounds kernel_size;
     // The result of KernelCache::TakeAppendOffsets.
     SizeBounds append_offsets;
+    // The result of KernelCache::GetExpiredSize.
+    uint64_t expired_size = kExpiredSize;
   };
   struct Resolver {
     // For WriteOptions::resolve_position.

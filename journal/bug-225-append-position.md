@@ -11,4 +11,15 @@ that it is repeated would break shells and loggers, whose data is right. Refusin
 
 **Test.** `tests/regression/bug_225_append_position.py`. The sequential case fails on 9daeea5, and the concurrent one is an expected failure.
 
-Also open, with an expected failure: an append through a descriptor that was opened with plain `O_WRONLY`, to whose node peers push no size. No fix was built.
+## Descriptors that were opened without `O_APPEND`
+
+**Cause.** Peers push no size to a node whose descriptors were opened with plain `O_WRONLY`, so each position after `RWF_APPEND` or `F_SETFL` missed their appends.
+
+**Fix.** The node acquires the size key at the first append that it recognizes: any with `O_APPEND`, or one with `RWF_APPEND` at an outdated size.
+
+**Test.** `later_appends_without_open_flag`, which fails without the fix.
+
+**Cost.** From then on, that of an open with `O_APPEND`: peers commit and push each growing write, and wait for this node if it stalls.
+
+**Open** for that first append (`write_only_descriptor`). With the key from the open on, every node that
+writes a shared file at offsets would pay that cost.

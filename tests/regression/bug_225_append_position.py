@@ -1,5 +1,6 @@
 """The position after an append must be the end of its data."""
 
+import fcntl
 import os
 
 from harness import BackgroundCall, expect_equal, read_file, register_case, write_file
@@ -43,9 +44,23 @@ def check_concurrent_appends(cluster):
     expect_positions(cluster, calls[0].receive_outcome() | calls[1].receive_outcome())
 
 
+@register_case("RWF_APPEND", "F_SETFL")
+def check_later_appends_without_open_flag(cluster, variant):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
+    descriptor = os.open(f"{node}/log", os.O_WRONLY | os.O_CREAT)
+    if variant == "F_SETFL":
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+    positions = []
+    for _ in range(4):
+        write_file(f"{peer}/log", b"B", "ab")
+        os.pwritev(descriptor, [b"A"], -1, os.RWF_APPEND if variant == "RWF_APPEND" else 0)
+        positions.append(os.lseek(descriptor, 0, os.SEEK_CUR))
+    expect_equal(positions[1:], [4, 6, 8], "the positions after the first")
+
+
 @register_case(is_open=True)
 def check_write_only_descriptor(cluster):
-    """Peers push no size to a node whose descriptors were opened with plain O_WRONLY."""
+    """After an open with plain O_WRONLY, peers push no size until the node has seen an append."""
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     descriptor = os.open(f"{node}/log", os.O_WRONLY | os.O_CREAT)
     write_file(f"{peer}/log", b"B", "ab")

@@ -143,7 +143,9 @@ Task<Result<bool>> WritePositions::IsAppend(const WriteRequest& request, bool ma
   using Kind = TransferOrigin::Kind;
   const TransferOrigin origin = co_await inspector_.FindOrigin(request.transfer);
   if (origin.kind == Kind::kSynchronous || origin.kind == Kind::kKernelBuffer) {
-    co_return SelectsAppend(request.has_append_mode, origin.call.GetWriteFlags());
+    const bool is_append = SelectsAppend(request.has_append_mode, origin.call.GetWriteFlags());
+    GetHandleState(request.transfer.handle).may_have_appender |= is_append;
+    co_return is_append;
   }
   if (!may_be_append && !request.has_append_mode) {
     co_return false;

@@ -44,6 +44,7 @@ class WritePositions {
   void RecordSizeChange(uint64_t node_id) { partial_appends_.Erase(node_id); }
   // `request` is no writeback.
   Resolver MakeResolver(const WriteRequest& request);
+  bool MayHaveAppender(FileHandle handle) { return GetHandleState(handle).may_have_appender; }
 
  private:
   // An inode's latest write, if that may be an append with further parts.

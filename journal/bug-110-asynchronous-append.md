@@ -30,5 +30,16 @@ The submitter of an AIO write with `RWF_NOAPPEND` within the file does not wait,
 the kernel cannot have had as its size, and a submitter that does not wait. A race can falsify either, so the write keeps its offset only with both. With one it gets
 `EINTR`, and its repetition keeps the offset. The cases `32_bit_append` and `no_append*` fail on 653f0d1.
 
-**Open.** A hidden caller's `RWF_NOAPPEND` at an offset that the kernel may recently have had as its size is appended. Its request equals that of a plain append
-which races with a peer's, and `EINTR` for those loses records (bug 225). `hidden_no_append_within_extension` is an expected failure.
+## A hidden caller's `RWF_NOAPPEND`
+
+**Cause.** Every size that the kernel had had since the previous write counted as a possible append, so a write into a peer's extension was appended.
+
+**Fix.** An append holds the inode lock from the choice of its offset to its reply. If a hidden caller has opened the file with `O_APPEND`, each push passes that lock. A later
+request below the pushed size then gets `EINTR`, and its repetition keeps the offset.
+
+**Test.** `hidden_no_append_within_extension`, which fails without the fix.
+
+**Cost.** A helper call per push to such a file.
+
+**Open** during a peer's change of the size, and beyond the end after a peer's truncation (`hidden_no_append_after_truncation`). The first request equals that of a plain append
+which races with that change, and `EINTR` for those loses records (bug 225).

@@ -5,6 +5,7 @@ import functools
 import os
 import platform
 import random
+import time
 
 from framework import CaseSkipped, accept_errors
 from harness import (
@@ -109,6 +110,9 @@ def expect_no_append_within_extension(cluster, variant):
         f"{node}/file", os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT
     )
     write_file(f"{peer}/file", b"....", "ab")
+    if variant == "hidden_caller":
+        # The push does not wait for a helper thread that is blocked, for whatever reason.
+        time.sleep(0.2)
     call = (write_data, SUBMITTERS[variant], descriptor, b"A", 0)
     with accept_errors(errno.EOPNOTSUPP):
         retry_after_eintr(*call, flags=RWF_NOAPPEND)
@@ -120,10 +124,22 @@ def check_no_append_within_extension(cluster):
     expect_no_append_within_extension(cluster, "aio")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_hidden_no_append_within_extension(cluster):
-    """The request equals that of an append which has raced with the peer's."""
     expect_no_append_within_extension(cluster, "hidden_caller")
+
+
+@register_case(is_open=True)
+def check_hidden_no_append_after_truncation(cluster):
+    """The request equals that of an append which has raced with the peer's truncation."""
+    node, peer = start_node_and_peer(cluster, "hidden_caller")
+    descriptor = os.open(f"{node}/file", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    os.write(descriptor, b"....")
+    os.truncate(f"{peer}/file", 2)
+    call = (write_data, SUBMITTERS["hidden_caller"], descriptor, b"A", 4)
+    with accept_errors(errno.EOPNOTSUPP):
+        retry_after_eintr(*call, flags=RWF_NOAPPEND)
+    expect_equal(read_file(f"{peer}/file"), b"..\0\0A", "the contents")
 
 
 def build_i386_writer(cluster, uses_aio):

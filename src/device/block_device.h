@@ -90,6 +90,8 @@ class BlockDevice {
   // SCSI-3 persistent reservations. The two calls below require them, and fail with kUnavailable if
   // the device is unreachable. Both are idempotent.
   [[nodiscard]] virtual bool HasReservations() const = 0;
+  // Whether there are reservations, and Register() replaces the key of this host's earlier process.
+  [[nodiscard]] virtual bool HasRegistrationsPerHost() const { return false; }
   // Registers `key` on every path in place of this initiator's previous key, with APTPL, and makes
   // sure that a Write Exclusive, All Registrants reservation exists. Key 0 unregisters. A path that
   // Drain() could not cover gets the key only once its earlier commands have ended.

@@ -49,6 +49,7 @@ class ScsiDevice final : public BlockDevice {
   [[nodiscard]] bool HasReservations() const override {
     return report_.properties.has_reservations;
   }
+  [[nodiscard]] bool HasRegistrationsPerHost() const override { return HasReservations(); }
   Task<Status> Register(uint64_t key) override;
   Task<Status> PreemptAndAbort(uint64_t victim_key) override;
   [[nodiscard]] bool MayBePreempting(uint64_t absent_key) const override {

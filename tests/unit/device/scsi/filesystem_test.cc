@@ -315,6 +315,39 @@ TEST_F(ScsiFilesystemTest, MountedHostReleasesAQuarantine) {
   EXPECT_EQ(slots->at(0).quarantined_block_count, 0);
 }
 
+class ScsiCrashedHostTest : public ScsiFilesystemTest {
+ protected:
+  // Runs mkfs on the host of a node that has crashed. `has_ended` is whether the host can tell.
+  Status FormatAfterCrash(bool has_ended, const std::function<void(MockHost&)>& prepare_host) {
+    MockHost& host = MountNode().initiator.host;
+    nodes.clear();
+    initiators.pop_back();
+    Initiator& tool = Open(host);
+    prepare_host(host);
+    const auto drain_node = [&](ToolIdentity /*node*/) -> Task<bool> {
+      const Status status = co_await tool.device.Drain();
+      co_return has_ended&& status;
+    };
+    return tool.Run(FormatVolume(tool.process, tool.device, {.slot_count = 8, .force = true},
+                                 {.drain_ended_tool = drain_node}));
+  }
+};
+
+TEST_F(ScsiCrashedHostTest, MkfsFencesTheNodeWhoseKeyItReplaces) {
+  EXPECT_THAT(FormatAfterCrash(/*has_ended=*/true, [](MockHost&) {}), Succeeds());
+}
+
+TEST_F(ScsiCrashedHostTest, MkfsRefusesIfTheNodeMayRunOnACloneOfTheHost) {
+  EXPECT_THAT(FormatAfterCrash(/*has_ended=*/false, [](MockHost&) {}), FailsWithCode(EPERM));
+}
+
+TEST_F(ScsiCrashedHostTest, MkfsRefusesIfAnotherHostHasRemovedTheKey) {
+  const auto remove_key = [](MockHost& host) {
+    std::ranges::for_each(host.paths, [](MockPath& path) { path.key = 0; });
+  };
+  EXPECT_THAT(FormatAfterCrash(/*has_ended=*/true, remove_key), FailsWithCode(EPERM));
+}
+
 // One node, on a LUN without reservations that aborts the next `abort_count` large writes.
 class ScsiAbortedWriteTest : public ScsiFixture {
  protected:

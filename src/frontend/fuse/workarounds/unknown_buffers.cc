@@ -88,7 +88,11 @@ Instant UnknownBuffers::FindRunStart(pid_t thread_id, Instant time) {
 void UnknownBuffers::RecordPageRead(pid_t thread_id, Instant start_time, uint64_t inode_number,
                                     ByteRange range) {
   page_read_runs_.Insert(thread_id, {FindRunStart(thread_id, start_time), runtime_.Now()});
-  if (!page_transfers_.empty()) {
+  // Only a page that was written back can have been removed while it was pinned.
+  if (std::ranges::any_of(page_transfers_, [&](const PageTransfer& other) {
+        return other.is_writeback && other.inode_number == inode_number &&
+               other.range.Overlaps(range);
+      })) {
     AppendPageTransfer({inode_number, range, /*is_writeback=*/false, runtime_.Now()});
   }
 }

@@ -124,6 +124,8 @@ struct Analysis {
 
   // From the slots.
   Usage recorded_usage;
+  // A slot or a journal that contributes to `recorded_usage` is damaged.
+  bool is_usage_incomplete = false;
   std::vector<OrphanListing> orphans;
   std::vector<PoolListing> pools;
   // A repair resets a pool record of these slots, and frees whatever blocks it listed, or frees

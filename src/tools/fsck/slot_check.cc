@@ -43,6 +43,7 @@ class SlotCheck {
       const auto& missing = analysis_.reader.GetMissingJournals();
       const bool is_guessed =
           missing.contains(slot_.incarnation) && !missing.at(slot_.incarnation).is_exact;
+      analysis_.is_usage_incomplete |= is_guessed;
       if (slot_.state != SlotState::kFree && !slot_.is_quiescent &&
           (is_guessed || !journal_.uncommitted_offsets.empty())) {
         analysis_.slots_with_late_bodies.insert(index_);
@@ -100,6 +101,7 @@ class SlotCheck {
   void ReconstructSlot(const std::set<Incarnation>& incarnations) {
     const RecordAddress address = Superblock::GetSlotAddress(index_);
     analysis_.ReportBadRecord(fmt::format("record of slot {}", index_), address);
+    analysis_.is_usage_incomplete = true;
     if (const auto backup = Decode<SlotBackup>(GetSlotBackupAddress(superblock_, index_));
         backup && IsValid(backup->slot) && !incarnations.contains(backup->slot.incarnation)) {
       slot_ = backup->slot;
@@ -131,6 +133,7 @@ class SlotCheck {
     }
     const RecordAddress address = superblock_.GetJournalAddress(slot_.incarnation);
     analysis_.ReportBadRecord("usage of the journal", address);
+    analysis_.is_usage_incomplete = true;
     analysis_.AddFix(
         EditRecord<Journal>(kSlotStage, address, [](Journal& journal) { journal.usage = {}; }));
   }

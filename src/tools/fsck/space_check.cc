@@ -71,14 +71,18 @@ class SpaceCheck {
   SpaceCheck(Analysis& analysis, TreeCheck& tree)
       : analysis_(analysis), superblock_(analysis.superblock), tree_(tree) {}
 
-  Task<Status> Run() {
+  Task<Status> Run(bool is_size_inferred) {
     CO_RETURN_IF_ERROR(co_await CompareRegions());
     if (analysis_.inconsistent_regions.empty()) {
       co_return Status();
     }
-    for (const uint64_t region : analysis_.inconsistent_regions) {
-      CO_RETURN_IF_ERROR(co_await SearchRegion(region));
-    }
+    // A mapped group can be in use without a record, so an inferred size can exclude lost inodes.
+    VolumeReader& reader = analysis_.reader;
+    const uint64_t group_count = reader.GetGroupCount();
+    reader.SetGroupCount(is_size_inferred ? analysis_.volume.GetMaxGroupCount() : group_count);
+    CO_RETURN_IF_ERROR(co_await SearchRegions());
+    reader.SetGroupCount(
+        analysis_.owned_blocks.FindEndOfMembers(group_count, reader.GetGroupCount()));
     ReportStaleRecords();
     is_reporting_ = true;
     co_return co_await CompareRegions();
@@ -91,9 +95,19 @@ class SpaceCheck {
     bool is_inode = false;
   };
 
+  // The groups of one region whose bitmaps are lost.
+  struct UnknownGroups {
+    uint64_t first_group = 0;
+    std::vector<bool> mask;
+    // The region has an intact group record or an owned block.
+    bool has_evidence_of_use = false;
+  };
+
   Task<Status> CompareRegions() {
     analysis_.inconsistent_regions.clear();
     analysis_.free_runs.clear();
+    analysis_.report.capacity_block_count =
+        superblock_.GetCapacity(analysis_.reader.GetGroupCount());
     analysis_.report.free_block_count = analysis_.report.capacity_block_count;
     analysis_.report.fragmented_block_count = 0;
     const uint64_t region_count = superblock_.GetRegionCount(analysis_.reader.GetGroupCount());
@@ -185,28 +199,63 @@ class SpaceCheck {
                       std::back_inserter(analysis_.free_runs));
   }
 
-  Task<Status> SearchRegion(uint64_t region) {
-    CO_ASSIGN_OR_RETURN(const RegionState state, co_await ReadRegion(analysis_, region));
-    for (size_t index = 0; index < state.group_count; ++index) {
-      const uint64_t group = state.first_group + index;
-      const bool is_listed = index < state.groups.size();
-      if (!is_listed && !(state.is_record_damaged && IsMappedGroup(superblock_, group))) {
-        continue;
+  [[nodiscard]] bool AreInodesMissing() const {
+    return analysis_.recorded_usage.inode_count > static_cast<int64_t>(analysis_.GetInodeCount());
+  }
+
+  Task<Status> SearchRegions() {
+    std::vector<UnknownGroups> regions;
+    for (const uint64_t region : analysis_.inconsistent_regions) {
+      CO_ASSIGN_OR_RETURN(UnknownGroups groups, co_await SearchAllocatedBlocks(region));
+      regions.push_back(std::move(groups));
+    }
+    // Free blocks can hold inodes that were written and never committed. So groups without a bitmap
+    // are searched only if inodes may be missing, and what they hold does not end the search.
+    if (!analysis_.is_usage_incomplete && !AreInodesMissing()) {
+      co_return Status();
+    }
+    for (const UnknownGroups& groups : regions) {
+      if (groups.has_evidence_of_use) {
+        CO_RETURN_IF_ERROR(co_await SearchUnknownGroups(groups));
       }
-      const std::optional<Group> record = is_listed ? state.groups[index] : std::nullopt;
-      // Free blocks can hold inodes that were written and never committed. They are searched only
-      // where the bitmap is lost and inodes are missing.
-      if (record ||
-          analysis_.recorded_usage.inode_count > static_cast<int64_t>(analysis_.GetInodeCount())) {
-        const BlockMask allocated = record ? record->allocated : BlockMask().set();
-        CO_RETURN_IF_ERROR(
-            co_await SearchGroup(group, allocated & ~GetExpectedMask(analysis_, group)));
+    }
+    // The other regions can be most of the device.
+    for (const UnknownGroups& groups : regions) {
+      if (!groups.has_evidence_of_use && AreInodesMissing()) {
+        CO_RETURN_IF_ERROR(co_await SearchUnknownGroups(groups));
       }
     }
     co_return Status();
   }
 
-  Task<Status> SearchGroup(uint64_t group, BlockMask leaked) {
+  Task<Result<UnknownGroups>> SearchAllocatedBlocks(uint64_t region) {
+    CO_ASSIGN_OR_RETURN(const RegionState state, co_await ReadRegion(analysis_, region));
+    const uint64_t first = state.first_group;
+    UnknownGroups unknown = {
+        first, std::vector(state.group_count, state.is_record_damaged),
+        !state.groups.empty() ||
+            analysis_.owned_blocks.FindEndOfMembers(first, first + state.group_count) > first};
+    for (size_t index = 0; index < state.groups.size(); ++index) {
+      const std::optional<Group>& record = state.groups[index];
+      unknown.mask[index] = !record;
+      if (record) {
+        CO_RETURN_IF_ERROR(co_await SearchGroup(first + index, record->allocated));
+      }
+    }
+    co_return unknown;
+  }
+
+  Task<Status> SearchUnknownGroups(const UnknownGroups& groups) {
+    for (size_t index = 0; index < groups.mask.size(); ++index) {
+      if (groups.mask[index]) {
+        CO_RETURN_IF_ERROR(co_await SearchGroup(groups.first_group + index, ~BlockMask()));
+      }
+    }
+    co_return Status();
+  }
+
+  Task<Status> SearchGroup(uint64_t group, BlockMask allocated) {
+    const BlockMask leaked = allocated & ~GetExpectedMask(analysis_, group);
     const std::vector<BlockRun> runs = ConvertToRuns(leaked, superblock_.GetFirstBlock(group));
     std::vector<std::pair<InodeId, Inode>> inodes;
     CO_RETURN_IF_ERROR(
@@ -279,9 +328,9 @@ BlockMask GetExpectedMask(const Analysis& analysis, uint64_t group) {
   return analysis.owned_blocks.GetMask(group) | GetGroupRecordMask(analysis.superblock, group);
 }
 
-Task<Status> CheckSpace(Analysis& analysis, TreeCheck& tree) {
+Task<Status> CheckSpace(Analysis& analysis, TreeCheck& tree, bool is_size_inferred) {
   SpaceCheck check(analysis, tree);
-  co_return co_await check.Run();
+  co_return co_await check.Run(is_size_inferred);
 }
 
 }  // namespace diskbound

@@ -25,6 +25,7 @@ BlockMask GetExpectedMask(const Analysis& analysis, uint64_t group);
 
 // Searches the allocated blocks that have no owner for inodes and passes those to `tree`, and then
 // reports the differences that remain. Call it after all other owners have marked their blocks.
-Task<Status> CheckSpace(Analysis& analysis, TreeCheck& tree);
+// With `is_size_inferred`, it raises the reader's group count to cover the inodes that it finds.
+Task<Status> CheckSpace(Analysis& analysis, TreeCheck& tree, bool is_size_inferred);
 
 }  // namespace diskbound

@@ -3,6 +3,7 @@
 #include "support/reserving_device.h"
 #include "support/run_diskbound.h"
 #include "tools/admin/maintenance.h"
+#include "tools/fsck/block_set.h"
 #include "unit/tools/fsck/damage_cases.h"
 
 namespace diskbound {
@@ -250,7 +251,8 @@ TEST_F(RepairTest, RebuiltVolumeRecordKeepsTheSize) {
 
 TEST_F(RepairTest, VolumeRecordWithoutBackupCoversAllRegionsAndFiles) {
   const RecordAddress address = Superblock::GetVolumeAddress();
-  const uint64_t region_count = superblock.GetRegionCount(Get<VolumeRecord>(address).group_count);
+  const uint64_t group_count = Get<VolumeRecord>(address).group_count;
+  const uint64_t region_count = superblock.GetRegionCount(group_count);
   device.Resize(256 << 20);
   AddFile(root, "large", 40, kMaxExtentBlockCount);
   const auto files = ReadAllFiles();
@@ -266,7 +268,62 @@ TEST_F(RepairTest, VolumeRecordWithoutBackupCoversAllRegionsAndFiles) {
     device.sectors.erase(superblock.GetRegionAddress(region).sector);
   }
   rebuild_record();
-  EXPECT_EQ(Get<VolumeRecord>(address).group_count, 2);
+  EXPECT_EQ(Get<VolumeRecord>(address).group_count, group_count);
+}
+
+TEST_F(RepairTest, SearchesUnmappedGroupsOfARegionThatLostAllRecords) {
+  const auto files = ReadAllFiles();
+  device.sectors.erase(superblock.GetRegionAddress(0).sector);
+  device.sectors.erase(superblock.GetGroupAddress(0).sector);
+  device.sectors.erase(tiles.GetAddress(kRootBucketIndex).sector);
+  ASSERT_THAT(RunRepair(*this), Succeeds());
+  ExpectRepaired(*this, files, 0);
+}
+
+TEST(RepairInterruptionTest, KeepsDetachedFilesWithoutBitmapAndUsageCounters) {
+  bool is_finished = false;
+  for (int write_limit = 0; !is_finished; ++write_limit) {
+    SCOPED_TRACE(write_limit);
+    SampleVolume volume;
+    const auto files = volume.ReadAllFiles();
+    volume.FlipBit(Superblock::GetSlotAddress(SlotIndex(volume.superblock.slot_count - 1)).sector);
+    volume.FlipBit(volume.superblock.GetGroupAddress(0).sector);
+    volume.FlipBit(volume.outer.GetAddress(kRootBucketIndex).sector);
+    int write_count = 0;
+    volume.device.intercept = [&](const Command& command) {
+      const bool is_refused = command.kind != Command::Kind::kRead && ++write_count > write_limit;
+      return is_refused ? std::optional(IoStatus::kFailed) : std::nullopt;
+    };
+    is_finished = RunRepair(volume).has_value();
+    volume.device.intercept = nullptr;
+    ASSERT_THAT(RunRepair(volume), Succeeds());
+    ASSERT_NO_FATAL_FAILURE(ExpectRepaired(volume, files, 0));
+  }
+}
+
+TEST(RepairSizeTest, SearchesOnlyUsedRegionsAndCoversTheirGroupsWithoutRecords) {
+  constexpr uint64_t kUsedGroup = kFirstMappedGroup + 2;
+  VolumeBuilder volume(512 << 20);
+  const Superblock& superblock = volume.superblock;
+  const InodeId id = {superblock.GetFirstBlock(kUsedGroup), 7};
+  volume.Put(id.GetAddress(), Inode{.mode = S_IFREG | 0644, .link_count = 1});
+  volume.Put(superblock.GetGroupAddress(kFirstMappedGroup),
+             Group{GetGroupRecordMask(superblock, kFirstMappedGroup)});
+  // As after a grow, no record shows the last group.
+  auto& sectors = volume.device.sectors;
+  sectors.erase(superblock.GetGroupAddress(volume.volume.GetMaxGroupCount() - 1).sector);
+  for (SectorNumber sector(0); sector < superblock.GetJournalTableSector(); ++sector) {
+    sectors.erase(sector);
+  }
+  uint64_t read_bytes = 0;
+  volume.device.intercept = [&](const Command& command) {
+    read_bytes += command.destination.size();
+    return std::nullopt;
+  };
+  EXPECT_EQ(RunRepair(volume).value().salvaged_inode_count, 1);
+  EXPECT_LT(read_bytes, 64 << 20);
+  EXPECT_EQ(volume.Get<VolumeRecord>(Superblock::GetVolumeAddress()).group_count, kUsedGroup + 1);
+  EXPECT_EQ(FormatProblems(volume.Check()), "");
 }
 
 TEST_F(RepairTest, KeepsFormerNamesInPrivateLostAndFound) {

@@ -21,14 +21,18 @@ from cluster_test_case import (
 MANUAL_PATH = pathlib.Path(__file__).parents[2] / "docs/manual/operations.md"
 # Tiles, scenes and scratch files, all verified. LOAD_OPTIONS can raise the rates to the lab's.
 LOAD_OPTIONS = os.environ.get(
-    "LOAD_OPTIONS", "--rate 100 --scratch-rate 10 --ingest-rate 8M --scene-size 4M --threads 2"
+    "LOAD_OPTIONS",
+    "--rate 100 --scratch-rate 10 --ingest-rate 8M --scene-size 4M --threads 2",
 ).split()
 TILE_NAMES = [f"{index}.png" for index in range(100)]
 
 
 def read_runbook_scripts():
     section = MANUAL_PATH.read_text().split("## A sector fails\n")[1].split("\n## ")[0]
-    return [textwrap.dedent(text) for text in re.findall(r"```sh\n(.*?) *```", section, re.DOTALL)]
+    return [
+        textwrap.dedent(text)
+        for text in re.findall(r"```sh\n(.*?) *```", section, re.DOTALL)
+    ]
 
 
 class RunbookTest(ClusterTestCase):
@@ -54,7 +58,9 @@ class RunbookTest(ClusterTestCase):
             text=True,
             check=False,
         )
-        self.assertEqual(process.returncode, exit_code, script + process.stdout + process.stderr)
+        self.assertEqual(
+            process.returncode, exit_code, script + process.stdout + process.stderr
+        )
         return process.stdout
 
     @contextlib.contextmanager
@@ -62,11 +68,24 @@ class RunbookTest(ClusterTestCase):
         """Repeats a verified benchmark on all nodes until the block ends. It must meet no error."""
         stop_path = self.cluster.directory / "stop"
         loop = 'stop=$1; shift; until [ -e "$stop" ]; do "$@" || exit; done'
-        command = [BINARY, "bench", "publish", "--quiet", "--duration", "4s", *LOAD_OPTIONS]
+        command = [
+            BINARY,
+            "bench",
+            "publish",
+            "--quiet",
+            "--duration",
+            "4s",
+            *LOAD_OPTIONS,
+        ]
         names = set(os.listdir(self.mounts[0]))
-        with start_process("sh", "-c", loop, "sh", stop_path, *command, *self.mounts) as process:
+        with start_process(
+            "sh", "-c", loop, "sh", stop_path, *command, *self.mounts
+        ) as process:
             try:
-                wait_until(lambda: set(os.listdir(self.mounts[0])) - names, "the load has started")
+                wait_until(
+                    lambda: set(os.listdir(self.mounts[0])) - names,
+                    "the load has started",
+                )
                 yield
             finally:
                 stop_path.touch()
@@ -81,7 +100,9 @@ class RunbookTest(ClusterTestCase):
             for directory in directories:
                 (root / directory).mkdir(parents=True)
                 for name in TILE_NAMES:
-                    publish_file(root / directory / name, f"{directory}/{name}".encode() * 1000)
+                    publish_file(
+                        root / directory / name, f"{directory}/{name}".encode() * 1000
+                    )
         sectors_by_path = {
             "/bad_tile/7.png": get_inode_sector(local / "bad_tile/7.png"),
             "/bad_inode": get_inode_sector(local / "bad_inode"),
@@ -92,20 +113,61 @@ class RunbookTest(ClusterTestCase):
             for sector in sectors_by_path.values():
                 self.fail_sector(sector)
             output = self.run_script(scrub, exit_code=4)
-            found = re.findall(r'^\w+: "?(/[^":]*).* sector (\d+)', output, re.MULTILINE)
-            self.assertEqual({path: int(sector) for path, sector in found}, sectors_by_path)
+            found = re.findall(
+                r'^\w+: "?(/[^":]*).* sector (\d+)', output, re.MULTILINE
+            )
+            self.assertEqual(
+                {path: int(sector) for path, sector in found}, sectors_by_path
+            )
             for path in sectors_by_path:
                 self.run_script(repair, path)
                 self.run_script(restore, path)
-            self.assertEqual(self.run_script(scrub).count("isolated: "), len(sectors_by_path))
+            self.assertEqual(
+                self.run_script(scrub).count("isolated: "), len(sectors_by_path)
+            )
             for directory in directories:
                 for mount in self.mounts:
                     paths = [self.backup / directory, mount / directory]
-                    subprocess.run(["diff", "--recursive", "--brief", *paths], check=True)
+                    subprocess.run(
+                        ["diff", "--recursive", "--brief", *paths], check=True
+                    )
                     self.assertEqual(*(path.stat().st_mode for path in paths))
             self.cluster.end_faults()
             self.run_script(clean_up)
         self.assertEqual(os.listdir(local / "lost+found"), [])
+
+    def test_restore_keeps_files_that_are_readable_again(self):
+        scrub, repair, restore, *_ = read_runbook_scripts()
+        self.backup.mkdir()
+        for root, version in ((self.backup, "old"), (self.mounts[0], "new")):
+            publish_file(root / "file", version.encode())
+            (root / "link").symlink_to(version)
+        for name in ("file", "link"):
+            self.fail_sector((self.mounts[0] / name).lstat().st_ino * 8)
+        self.assertEqual(self.run_script(scrub, exit_code=4).count("dangling_entry"), 2)
+        self.cluster.end_faults()
+        for path in ("/file", "/link"):
+            self.run_script(repair, path)
+            self.run_script(restore, path)
+        self.assertEqual((self.mounts[2] / "file").read_bytes(), b"new")
+        self.assertEqual(os.readlink(self.mounts[2] / "link"), "new")
+
+    def test_restore_replaces_unreadable_data_and_link_targets(self):
+        scrub, repair, restore, *_ = read_runbook_scripts()
+        self.backup.mkdir()
+        for root in (self.backup, self.mounts[0]):
+            publish_file(root / "file", b"data")
+            (root / "link").symlink_to("absent")
+        # A new pool is consumed in order, and a link's target is allocated before its inode.
+        self.fail_sector(get_inode_sector(self.mounts[0] / "file") + 8)
+        self.fail_sector((self.mounts[0] / "link").lstat().st_ino * 8 - 8)
+        self.assertEqual(self.run_script(scrub, exit_code=4).count("bad_checksum"), 2)
+        for path in ("/file", "/link"):
+            self.run_script(repair, path)
+            self.run_script(restore, path)
+        self.run_script(scrub)
+        self.assertEqual((self.mounts[2] / "file").read_bytes(), b"data")
+        self.assertEqual(os.readlink(self.mounts[2] / "link"), "absent")
 
     def test_root_replaces_and_removes_files_with_an_unreadable_inode(self):
         local, peer, _ = self.mounts
@@ -125,7 +187,9 @@ class RunbookTest(ClusterTestCase):
         isolated = [local / f"lost+found/damaged-{sector // 8}" for sector in sectors]
         self.assert_fails_with_eio(os.unlink, isolated[0])
         self.cluster.end_faults()
-        self.assertEqual([path.read_bytes() for path in isolated], [b"replaced", b"removed"])
+        self.assertEqual(
+            [path.read_bytes() for path in isolated], [b"replaced", b"removed"]
+        )
 
     def test_log_and_scrub_name_the_sector_and_the_path_of_unreadable_data(self):
         local, peer, _ = self.mounts
@@ -136,12 +200,19 @@ class RunbookTest(ClusterTestCase):
         self.assert_fails_with_eio((peer / "tile").read_bytes)
         log = (self.cluster.directory / "log/node-1.log").read_text()
         self.assertIn(f'/tile": damage at sector {sector} ', log)
-        report = json.loads(run_diskbound("scrub", self.cluster.device, "--json", exit_code=4))
+        report = json.loads(
+            run_diskbound("scrub", self.cluster.device, "--json", exit_code=4)
+        )
         self.assertEqual(report["problems"][0]["path"], "/tile")
         self.assertIn(f"sector {sector}", report["problems"][0]["description"])
 
     def test_repair_refuses_paths_outside_a_volume(self):
-        for path in (self.mounts[0], self.mounts[0] / "absent", f"{self.mounts[0]}/..", ""):
+        for path in (
+            self.mounts[0],
+            self.mounts[0] / "absent",
+            f"{self.mounts[0]}/..",
+            "",
+        ):
             run_diskbound("repair", path, exit_code=1)
 
 
@@ -155,7 +226,9 @@ class NestedMountTest(ClusterTestCase):
         try:
             write_file(nested / "file", b"nested")
             self.cluster.run_fault_command(None, "--stall")
-            wait_until(lambda: get_error_name(os.stat, nested / "file"), "the lookup fails")
+            wait_until(
+                lambda: get_error_name(os.stat, nested / "file"), "the lookup fails"
+            )
             self.assertEqual(get_error_name(os.stat, local / "other"), "ETIMEDOUT")
             self.cluster.end_faults()
             self.assertEqual((nested / "file").read_bytes(), b"nested")

@@ -104,6 +104,7 @@ TEST_F(ScrubTest, ListsFilesWithTheMarkOrAVoidLock) {
   EditInode(file, [](Inode& inode) { inode.has_lost_writes = true; });
   EditInode(scene, [&](Inode& inode) { inode.writer = quarantined; });
   EditInode(linked, [&](Inode& inode) { inode.writer = live; });
+  StartHeartbeats(kLiveSlot);
   EXPECT_THAT(FindDamagedPaths(), IsEmpty());
   EXPECT_THAT(report.lost_write_paths, UnorderedElementsAre("/outer/inner/file", "/scene"));
 }

@@ -375,6 +375,18 @@ Task<Status> CorrectParent(Node& node, Session& session, const Credentials& call
   });
 }
 
+// Rewrites `entry` unchanged. A rebuild that cannot do that in step 2 must not seal any leaf.
+Task<Status> CheckEntryIsWritable(Node& node, Session& session, const Credentials& caller,
+                                  const EntryName& entry) {
+  co_return co_await session.Run([&](Transaction& transaction) -> Task<Status> {
+    EntryEditor editor(session, node.trie, transaction);
+    CO_ASSIGN_OR_RETURN(const EntryEditor::Position position,
+                        co_await LocateExistingEntry(node, editor, caller, entry));
+    editor.Put(position, position.entry->inode, position.entry->type);
+    co_return co_await editor.Finish();
+  });
+}
+
 // Also true for a directory with sealed leaves.
 Task<Result<bool>> HasDamagedRecords(Node& node, InodeId id) {
   CO_ASSIGN_OR_RETURN(bool is_damaged,
@@ -448,6 +460,8 @@ Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, Ent
     co_return is_damaged || is_inode_damaged || damaged_attributes ? directory.GetPath(entry)
                                                                    : std::string();
   }
+  CO_RETURN_IF_ERROR(
+      co_await RunCall<CheckEntryIsWritable>(*node_, CallType::kDirectoryChange, caller, entry));
   const EntryName new_entry = {directory.id, successor_name};
   RebuildPlan plan = {entry, new_entry, directory.GetEntryName(found.inode), is_inode_damaged,
                       damaged_attributes};

@@ -6,6 +6,7 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <climits>
 #include <utility>
 
 #include "base/text_file.h"
@@ -24,6 +25,20 @@ timespec ConvertToTimespec(int64_t nanoseconds) {
 }
 
 }  // namespace
+
+// Uses /proc, because lsetxattr has no variant with a directory descriptor. After a failure, the
+// caller's system call reports ENAMETOOLONG.
+OutputTree::LocalPath::LocalPath(std::string path) : path_(std::move(path)) {
+  while (path_.size() >= PATH_MAX) {
+    const size_t prefix_size = path_.rfind('/', PATH_MAX - 1);
+    DirectoryStream ancestor(opendir(path_.substr(0, prefix_size).c_str()), &closedir);
+    if (!ancestor || prefix_size < PATH_MAX - NAME_MAX - 1) {
+      return;
+    }
+    path_.replace(0, prefix_size, fmt::format("/proc/self/fd/{}", dirfd(ancestor.get())));
+    ancestor_ = std::move(ancestor);
+  }
+}
 
 Result<OutputTree> OutputTree::Create(const std::string& directory) {
   for (const std::string& path : {directory, directory + "/incomplete"}) {
@@ -59,7 +74,7 @@ std::string OutputTree::GetIncompletePath(InodeId id) const {
 
 Status OutputTree::PublishFile(const std::string& path, InodeId id) const {
   // NFS has no RENAME_NOREPLACE. Names collide if the filesystem ignores their case.
-  const std::string local_path = GetLocalPath(path);
+  const LocalPath local_path = GetLocalPath(path);
   if (faccessat(AT_FDCWD, local_path.c_str(), F_OK, AT_SYMLINK_NOFOLLOW) == 0) {
     return MakeError(EEXIST, "another file has this name in the output directory");
   }
@@ -68,7 +83,7 @@ Status OutputTree::PublishFile(const std::string& path, InodeId id) const {
 
 Status OutputTree::SetAttributes(const std::string& path,
                                  const OutputAttributes& attributes) const {
-  const std::string local_path = GetLocalPath(path);
+  const LocalPath local_path = GetLocalPath(path);
   const std::array times = {ConvertToTimespec(attributes.access_time),
                             ConvertToTimespec(attributes.modification_time)};
   RETURN_IF_ERROR(CheckCall(

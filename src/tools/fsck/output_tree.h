@@ -53,8 +53,20 @@ class OutputTree {
   OutputTree(std::string directory, DirectoryStream stream)
       : directory_(std::move(directory)), stream_(std::move(stream)) {}
 
-  [[nodiscard]] std::string GetLocalPath(const std::string& path) const {
-    return directory_ + "/files" + path;
+  // An equivalent of a path that can exceed PATH_MAX. It is valid until its destruction.
+  class LocalPath {
+   public:
+    explicit LocalPath(std::string path);
+    [[nodiscard]] const char* c_str() const { return path_.c_str(); }  // NOLINT(*-naming)
+
+   private:
+    std::string path_;
+    // The directory to which `path_` is relative, if it was shortened.
+    DirectoryStream ancestor_ = {nullptr, &closedir};
+  };
+
+  [[nodiscard]] LocalPath GetLocalPath(const std::string& path) const {
+    return LocalPath(directory_ + "/files" + path);
   }
 
   std::string directory_;

@@ -172,14 +172,21 @@ TEST_F(ExtractTest, InvalidNameCannotLeaveItsDirectory) {
   EXPECT_FALSE(exists(directory.GetPath() / "escaped"));
 }
 
-TEST_F(ExtractTest, ContinuesAfterAPathThatIsTooLong) {
+TEST_F(ExtractTest, CopiesPathsThatExceedPathMax) {
   const Files expected = ReadAllFiles();
   InodeId parent = root;
   for (int depth = 0; depth < 20; ++depth) {
     parent = AddDirectory(parent, std::string(kMaxNameSize, 'd'));
   }
   ASSERT_THAT(Extract(), Succeeds());
-  EXPECT_THAT(failures, ElementsAre(Pair(testing::_, HasSubstr("File name too long"))));
+  EXPECT_THAT(failures, IsEmpty());
+  // ReadOutput cannot traverse the long paths, so each level moves out of the tree in turn.
+  fs::path level = files;
+  for (int depth = 0; depth < 20; ++depth) {
+    const fs::path moved = output / std::to_string(depth);
+    fs::rename(level / std::string(kMaxNameSize, 'd'), moved);
+    level = moved;
+  }
   EXPECT_TRUE(ReadOutput() == expected);
 }
 

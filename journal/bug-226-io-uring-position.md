@@ -20,4 +20,9 @@ with its file and the previous size remains; those two cases fail on 653f0d1. A 
 programs that rewind and read their output back. So does one whose queue entry was reused or whose ring was closed: nothing then tells it from a call after `lseek`.
 
 An independent model tester showed that an old vectored entry for a reused descriptor number failed plain rewinds, so vectored and split transfers no longer count for
-plain calls. An old entry with the same number and size still causes a false ESPIPE.
+plain calls.
+
+An old entry with the same number and size did so too. The node now inspects each write at offset 0, as it does each read there, and a synchronous one may be repeated
+(`rewind_after_entry_of_equal_size`, which fails without that). The median time of a new file's first write rose from 53-104 to 232-324 µs, in three runs on a loaded machine.
+The false ESPIPE remains at other offsets (`seek_after_entry_of_equal_size`), where every write would pay that price. Comparing the entry's buffer with the previous data would
+turn the refusal into an overwrite whenever a program has reused the buffer.

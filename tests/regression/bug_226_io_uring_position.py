@@ -17,8 +17,9 @@ from transfer_calls import SUBMITTERS, transfer_synchronously, write_data
 submit_to_lasting_ring = functools.partial(submit_io_uring, keeps_ring=True)
 
 
-def expect_first_write_kept(cluster, submit, size, write_again):
+def expect_first_write_kept(cluster, submit, size, write_again, initial_data=b""):
     [node] = cluster.start_nodes("node", lease_seconds=20)
+    write_file(f"{node}/file", initial_data)
     descriptor = os.open(f"{node}/file", os.O_RDWR | os.O_CREAT | os.O_DIRECT)
     assert write_data(submit, descriptor, b"A" * size, -1) == size
     outcome = get_outcome(write_again, descriptor, b"B" * size)
@@ -73,7 +74,8 @@ def check_plain_write_after_io_uring(cluster):
 @register_case(is_open=True)
 def check_plain_write_after_closed_ring(cluster):
     """Without the queue entry, the node cannot tell this write(2) from one after lseek(2)."""
-    expect_first_write_kept(cluster, submit_io_uring, 3, os.write)
+    # Linux 7.3 does advance the position after a write that extends the file.
+    expect_first_write_kept(cluster, submit_io_uring, 3, os.write, initial_data=b"...")
 
 
 @register_case(is_open=True)
@@ -102,3 +104,25 @@ def check_rewind_after_entry_of_closed_file(cluster):
     os.lseek(descriptor, 0, os.SEEK_SET)
     outcome = get_outcome(os.write, descriptor, b"new")
     expect_true(outcome == 3, f"the write after lseek gives {outcome}")
+
+
+def expect_rewind_after_entry_of_equal_size(cluster, offset):
+    [node] = cluster.start_nodes("node", lease_seconds=20)
+    descriptor = os.memfd_create("local")
+    assert write_data(submit_to_lasting_ring, descriptor, b"old", -1) == 3
+    os.dup2(os.open(f"{node}/file", os.O_RDWR | os.O_CREAT | os.O_DIRECT), descriptor)
+    for data in (b"one", b"two"):
+        os.lseek(descriptor, offset, os.SEEK_SET)
+        outcome = get_outcome(os.write, descriptor, data)
+        expect_true(outcome == 3, f"the write of {data} gives {outcome}")
+
+
+@register_case()
+def check_rewind_after_entry_of_equal_size(cluster):
+    expect_rewind_after_entry_of_equal_size(cluster, 0)
+
+
+@register_case(is_open=True)
+def check_seek_after_entry_of_equal_size(cluster):
+    """Only a transfer at offset 0 is inspected before its offset is repeated."""
+    expect_rewind_after_entry_of_equal_size(cluster, 1)

@@ -38,7 +38,8 @@ void FilePositions::ForgetTransfer(const Transfer& transfer) {
 }
 
 Task<> FilePositions::ForgetIfSynchronous(Transfer transfer) {
-  if ((co_await inspector_.FindOrigin(transfer)).kind == TransferOrigin::Kind::kSynchronous) {
+  if (histories_.Find(GetKey(transfer)) != nullptr &&
+      (co_await inspector_.FindOrigin(transfer)).kind == TransferOrigin::Kind::kSynchronous) {
     ForgetTransfer(transfer);
   }
 }

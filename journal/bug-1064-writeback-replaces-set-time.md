@@ -11,6 +11,6 @@
 **Test.** `tests/regression/bug_1064_writeback_replaces_set_time.py`.
 
 **Cost.** Such a call waits for the writeback. inotify and fanotify report the helper's open, and it breaks a write lease. If the open fails,
-as beside that lease or on a mount without root if the file is unreadable, the time is still replaced.
+as beside that lease or on a mount without root if the file is unreadable, the time is still replaced (`time_beside_write_lease`, an expected failure).
 
 **Rejected.** An invalidation needs no open, but it would discard another filesystem's read into the mapping, as in bug 929.

@@ -14,6 +14,6 @@ zeros beyond the end. Bug 969 covers their appends.
 **Open** for a file with an `O_APPEND` handle, a dirty page or a running page read. The kernel chooses an append's position and checks `RLIMIT_FSIZE` before any request, so a raised size gives the
 position 2^56, as in bug 969, and `EINTR` for `O_APPEND` loses records (bug 225). The reply to a running page read would expose the zeros of the last page.
 
-**Test.** `tests/regression/bug_204_size_after_takeover.py`. The read-only case fails on 9daeea5, the writable one on 653f0d1, and the appending one is an expected failure.
+**Test.** `tests/regression/bug_204_size_after_takeover.py`. The read-only case fails on 9daeea5, the writable one on 653f0d1, and those with an appender, a dirty page or a page read are expected failures.
 
 **Cost.** From 13 s without a heartbeat until the node has lowered it, `FIONREAD` and `statx` with `AT_STATX_DONT_SYNC` show the raised size.

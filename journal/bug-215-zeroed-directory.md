@@ -18,4 +18,5 @@ journal. Giving `EIO` for every sector without a record was rejected: a process 
 
 **Second fix.** If a peer had renamed the directory, a descriptor of it still listed nothing. Only a search of the whole tree
 could tell that from a removed directory whose block was reused, so both now give `ESTALE`. The test is
-`215.descriptor_of_renamed_directory_gives_an_error`. The cost is `ESTALE` in place of `ENOENT` in such a removed directory.
+`215.descriptor_of_renamed_directory_gives_an_error`. The cost is `ESTALE` in place of `ENOENT` in such a removed directory
+(`removed_directory_is_empty_after_reuse`, an expected failure).

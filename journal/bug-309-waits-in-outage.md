@@ -17,6 +17,6 @@ still run. `flock -w` exited late because its `close` waited for the mutex of th
 no longer takes it.
 
 **Open.** A page fault still waits without limit. A command that stalls while others of its kind are answered fails its call only
-after two lease periods.
+after two lease periods (`stall_of_one_sector`, an expected failure).
 
 **Test.** `tests/regression/bug_309_waits_in_outage.py`. Five cases block on 9daeea5, and two fail without the second fixes.

@@ -18,6 +18,7 @@ in flight, which can delay their calls by a command timeout. After three failed 
 **Without reservations, no fix can stop the write itself.** A node can be paused between its last check and a command, so
 only the LUN could refuse it, and WRITE has no condition. Writing all data by compare-and-write would take 6 million
 commands a second for 3 GB/s, and a recovery would have to change every sector that the victim might have read.
+`703.no_write_lands_after_takeover` is an expected failure.
 
 **A directory's time.** Of the late commands, only the update of a directory's time had an
 effect that a user can see. `tests/regression/bug_703_late_directory_time.py` shows it, and

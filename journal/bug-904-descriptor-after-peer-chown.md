@@ -16,5 +16,5 @@ then calls `statx`. A recall of the size key would also drop pages.
 **A wrong first version** answered that `statx` like any other, so it waited for the file's writer, which was inside its
 `chown`. Concurrent calls then took 10 to 20 s. It is now answered like a permission check.
 
-**Still open** for directories, as an expected failure, and for a descriptor from the write-only `open` that created the
+**Still open,** with expected failures, for directories and for a descriptor from the write-only `open` that created the
 file. Neither has a key that lasts as long as the descriptor.

@@ -12,4 +12,5 @@ repair. A medium error may be temporary, so it still fails the repair until the 
 
 **Test.** `tests/regression/bug_927_file_behind_lost_journal.py` covers both.
 
-**Cost.** None. A directory still needs the offline repair, because a rebuild would lose its attributes.
+**Cost.** None. A directory still needs the offline repair, because a rebuild would lose its attributes
+(`repair_of_undecided_directory`, an expected failure).

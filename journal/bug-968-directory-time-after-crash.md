@@ -17,7 +17,7 @@ A holder of the times is recalled by a commit check, like a holder of a leaf. Th
 **Cost.** One more round trip for each directory of a change, and two if the times are due. A publish takes 10 instead of 8.
 
 The mutant `contents_times_recalled` survived this fix and was deleted. By reading, that recall is now redundant: a holder of the times
-has marked the changed leaf too, or has aborted the transaction.
+has marked the changed leaf too, or has aborted the transaction. The mutant is restored, with a test that removes the leaf's mark.
 
 Three tests changed with this cost: a bound of 2.5 round trips became 3.5, a floor of 25 solo operations became 24, and the test of a change in two round
-trips was deleted. An attempt now ends with the reply to its commit, so the reclaimer can no longer free an orphan before that, which `FullVolumeTest` used to arrange.
+trips now requires exactly four. An attempt now ends with the reply to its commit, so the reclaimer can no longer free an orphan before that, which `FullVolumeTest` used to arrange.

@@ -1,7 +1,9 @@
 """The writeback of an earlier store must not replace a time that futimens has set."""
 
+import fcntl
 import mmap
 import os
+import signal
 
 from foreign_reads import expect_stored_read
 from harness import expect_equal, expect_true, read_file, register_case, write_file
@@ -15,16 +17,29 @@ def set_times(file):
     os.utime(file, (TIME_SECONDS, TIME_SECONDS))
 
 
-@register_case()
-def check_time_survives_writeback(cluster):
+def expect_time_after_writeback(cluster, has_write_lease):
     (node,) = cluster.start_nodes("node", lease_seconds=20)
     write_file(f"{node}/file", b"data")
     descriptor = os.open(f"{node}/file", os.O_RDWR)
+    if has_write_lease:
+        signal.signal(signal.SIGIO, signal.SIG_IGN)
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
     with mmap.mmap(descriptor, 4) as mapping:
         mapping[:3] = b"new"
         set_times(descriptor)
     os.close(descriptor)
     expect_equal(os.stat(f"{node}/file").st_mtime, TIME_SECONDS, "the modification time")
+
+
+@register_case()
+def check_time_survives_writeback(cluster):
+    expect_time_after_writeback(cluster, has_write_lease=False)
+
+
+@register_case(is_open=True)
+def check_time_beside_write_lease(cluster):
+    """The lease fails the open that the node needs for the writeback."""
+    expect_time_after_writeback(cluster, has_write_lease=True)
 
 
 @register_case("visible_caller", "hidden_caller")

@@ -1,5 +1,6 @@
 """A stopped node's kernel must not report the end of a file that a peer has extended."""
 
+import functools
 import os
 import resource
 import time
@@ -63,8 +64,8 @@ def store_first_byte(path):
     return descriptor
 
 
-def send_first_page(descriptor):
-    return os.sendfile(os.open(os.devnull, os.O_WRONLY), descriptor, 0, PAGE_SIZE)
+def send_page(descriptor, offset):
+    return os.sendfile(os.open(os.devnull, os.O_WRONLY), descriptor, offset, PAGE_SIZE)
 
 
 @register_case()
@@ -75,8 +76,48 @@ def check_dirty_page_exposes_no_zeros(cluster):
     descriptor = client.run_call(store_first_byte, f"{node}/file")
     cluster.pause_until_takeover("node")
     time.sleep(2)
-    client.start_call(send_first_page, descriptor)
+    client.start_call(send_page, descriptor, 0)
     outcome = client.receive_outcome(1)
     expect_true(
         outcome in (3, "BLOCKED"), f"sendfile on the stopped node gives {outcome}"
     )
+
+
+def expect_no_early_end_of_file(cluster, open_file, has_page_read=False):
+    node, peer = cluster.start_nodes("node", "peer")
+    write_file(f"{peer}/file", bytes(PAGE_SIZE))
+    client = cluster.start_client()
+    descriptor = client.run_call(open_file, f"{node}/file")
+    if has_page_read:
+        cluster.inject_fault("--initiator", "node", "--kind", "read", "--stall")
+        client.run_call(os.posix_fadvise, descriptor, 0, PAGE_SIZE, os.POSIX_FADV_WILLNEED)
+        time.sleep(0.5)
+    cluster.pause_until_takeover("node")
+    os.truncate(f"{peer}/file", 2 * PAGE_SIZE)
+    time.sleep(2)
+    client.start_call(send_page, descriptor, PAGE_SIZE)
+    expect_equal(client.receive_outcome(1), "BLOCKED", "sendfile on the stopped node")
+
+
+def cache_first_page(path):
+    descriptor = os.open(path, os.O_RDWR)
+    assert send_page(descriptor, 0) == PAGE_SIZE
+    # The watchdog skips a file with a running page read, which ends only after its reply.
+    os.fstatvfs(descriptor)
+    return descriptor
+
+
+@register_case()
+def check_writable_descriptor_with_cached_page(cluster):
+    expect_no_early_end_of_file(cluster, cache_first_page)
+
+
+@register_case(is_open=True)
+def check_file_with_dirty_page(cluster):
+    expect_no_early_end_of_file(cluster, store_first_byte)
+
+
+@register_case(is_open=True)
+def check_file_with_running_page_read(cluster):
+    open_file = functools.partial(os.open, flags=os.O_RDONLY)
+    expect_no_early_end_of_file(cluster, open_file, has_page_read=True)

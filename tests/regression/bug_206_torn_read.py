@@ -1,12 +1,13 @@
 """A read that the kernel splits into several requests must succeed, and return one version."""
 
+import ctypes
 import itertools
 import os
 import struct
 import time
 
 from harness import expect_equal, expect_true, register_case, wait_until, write_file
-from system_calls import MIB, read_asynchronously
+from system_calls import MIB, get_address, read_asynchronously, run_io_uring_entry
 from transfer_calls import SUBMITTERS, retry_after_eintr, start_node_and_peer
 
 
@@ -60,3 +61,18 @@ def check_readv_of_hidden_caller(cluster):
     """Its small parts look like separate reads."""
     node, _ = start_node_and_peer(cluster, "hidden_caller")
     expect_untorn_readv(cluster, node)
+
+
+@register_case(is_open=True)
+def check_asynchronous_readv(cluster):
+    (node,) = cluster.start_nodes("node", lease_seconds=20)
+    data = bytearray(8000)
+    descriptor = open_changing_file(cluster, node, node, len(data))
+    buffers = [(get_address(data) + offset, 8) for offset in range(0, len(data), 8)]
+    vector = (ctypes.c_size_t * 2 * len(buffers))(*buffers)
+    readv_opcode = 1
+    fields = (readv_opcode, descriptor, 0, ctypes.addressof(vector), len(buffers))
+    for _ in range(1000):
+        size = retry_after_eintr(run_io_uring_entry, struct.pack("=B3xiqQI", *fields))
+        expect_equal(size, len(data), "the result of the read")
+        expect_one_version(data)

@@ -25,8 +25,7 @@ def check_zeroed_directory_gives_eio(cluster):
     expect_equal(outcomes, dict.fromkeys(outcomes, "EIO"), "the outcomes")
 
 
-@register_case()
-def check_reused_block_of_removed_directory_gives_estale(cluster):
+def list_removed_directory_after_reuse(cluster):
     lun = LunFile(cluster)
     writer, reader = cluster.mount_node("writer"), cluster.mount_node("reader")
     os.mkdir(f"{writer}/tiles")
@@ -34,7 +33,27 @@ def check_reused_block_of_removed_directory_gives_estale(cluster):
     stream = os.scandir(f"{reader}/tiles")
     os.rmdir(f"{writer}/tiles")
     lun.zero_sectors(sector, SECTORS_PER_BLOCK)
-    expect_equal(get_outcome(list, stream), "ESTALE", "the listing")
+    return get_outcome(list, stream)
+
+
+@register_case()
+def check_reused_block_of_removed_directory_gives_estale(cluster):
+    expect_equal(list_removed_directory_after_reuse(cluster), "ESTALE", "the listing")
+
+
+@register_case(is_open=True)
+def check_removed_directory_is_empty_after_reuse(cluster):
+    """POSIX requires this. A fix replaces the previous case."""
+    expect_equal(list_removed_directory_after_reuse(cluster), [], "the listing")
+
+
+@register_case()
+def check_removed_directory_is_empty_before_reuse(cluster):
+    writer, reader = cluster.start_nodes("writer", "reader", lease_seconds=20)
+    os.mkdir(f"{writer}/tiles")
+    stream = os.scandir(f"{reader}/tiles")
+    os.rmdir(f"{writer}/tiles")
+    expect_equal(get_outcome(list, stream), [], "the listing")
 
 
 @register_case()

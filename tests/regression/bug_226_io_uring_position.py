@@ -49,19 +49,22 @@ def check_second_write_in_several_parts(cluster):
     expect_second_io_uring_write_refused(cluster, submit_io_uring, 3 * MIB)
 
 
-def read_first_half(cluster):
+def read_first_half(cluster, submit=submit_to_lasting_ring, access_mode=os.O_RDWR):
     """Returns a descriptor of "AAABBB", whose position should be 3."""
     [node] = cluster.start_nodes("node", lease_seconds=20)
     write_file(f"{node}/file", b"AAABBB")
-    descriptor = os.open(f"{node}/file", os.O_RDWR | os.O_DIRECT)
-    assert read_asynchronously(submit_to_lasting_ring, descriptor, 3, -1) == b"AAA"
+    descriptor = os.open(f"{node}/file", access_mode | os.O_DIRECT)
+    assert read_asynchronously(submit, descriptor, 3, -1) == b"AAA"
     return descriptor
 
 
-@register_case("io_uring", "plain")
+@register_case("io_uring", "io_uring_after_closed_ring", "plain")
 def check_second_read(cluster, variant):
-    descriptor = read_first_half(cluster)
-    submit = submit_io_uring if variant == "io_uring" else transfer_synchronously
+    if variant == "io_uring_after_closed_ring":
+        descriptor = read_first_half(cluster, submit_io_uring, os.O_RDONLY)
+    else:
+        descriptor = read_first_half(cluster)
+    submit = transfer_synchronously if variant == "plain" else submit_io_uring
     outcome = get_outcome(read_asynchronously, submit, descriptor, 3, -1)
     expect_true(outcome in (b"BBB", "ESPIPE"), f"the second read returned {outcome}")
 

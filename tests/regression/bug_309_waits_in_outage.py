@@ -14,6 +14,7 @@ from harness import (
     wait_until,
     write_file,
 )
+from lun_file import get_inode_sector
 from mapped_stores import map_new_file
 from system_calls import MIB
 
@@ -95,3 +96,16 @@ def check_stall_of_writes_only(cluster):
     cluster.inject_fault("--kind", "write", "--stall")
     os.write(descriptor, bytes(8192))
     expect_timeout(os.fsync, descriptor)
+
+
+@register_case(is_open=True)
+def check_stall_of_one_sector(cluster):
+    """The LUN answers the node's other reads, so io_timeout never expires."""
+    node = start_node_with_timeout(cluster)
+    peer = cluster.mount_node("peer")
+    write_file(f"{peer}/file", b"data")
+    sector = get_inode_sector(f"{peer}/file")
+    cluster.inject_fault("--initiator", "node", "--kind", "read", "--sectors", sector, "--stall")
+    outcome = BackgroundCall(os.stat, f"{node}/file").receive_outcome(10)
+    cluster.clear_faults()
+    expect_equal(outcome, "ETIMEDOUT", "stat")

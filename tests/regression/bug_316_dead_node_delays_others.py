@@ -30,9 +30,9 @@ def check_rename_with_two_recalls(cluster):
     expect_create_before_takeover(cluster, f"{node}/running")
 
 
-def open_file_of_dead_writer(cluster):
+def open_file_of_dead_writer(cluster, mount_options=""):
     """Returns a directory, and a descriptor of its entry "source"."""
-    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
+    node, peer = cluster.start_nodes("node", "peer", mount_options=mount_options, lease_seconds=20)
     os.mkdir(f"{peer}/directory")
     write_file(f"{peer}/directory/source", b"old")
     descriptor = os.open(f"{node}/directory/source", os.O_WRONLY)
@@ -50,14 +50,28 @@ def check_rename_with_bare_names(cluster):
     expect_create_before_takeover(cluster, ".")
 
 
-@register_case()
-def check_rename_behind_write(cluster):
-    directory, descriptor = open_file_of_dead_writer(cluster)
+def expect_create_beside_blocked_rename(cluster, delay_seconds=1, mount_options=""):
+    directory, descriptor = open_file_of_dead_writer(cluster, mount_options)
     BackgroundCall(os.write, descriptor, b"x")
-    time.sleep(1)
+    time.sleep(delay_seconds)
     BackgroundCall(os.rename, f"{directory}/source", f"{directory}/target")
     time.sleep(1)
     expect_create_before_takeover(cluster, directory)
+
+
+@register_case()
+def check_rename_behind_write(cluster):
+    expect_create_beside_blocked_rename(cluster)
+
+
+@register_case(is_open=True)
+def check_rename_directly_behind_write(cluster):
+    expect_create_beside_blocked_rename(cluster, delay_seconds=0.02)
+
+
+@register_case(is_open=True)
+def check_rename_without_default_permissions(cluster):
+    expect_create_beside_blocked_rename(cluster, mount_options="no_default_permissions")
 
 
 @register_case()

@@ -41,3 +41,13 @@ def check_new_owner_of_directory(cluster):
     client, descriptor = open_as_user(cluster, f"{node}/directory", os.O_RDONLY)
     os.chown(f"{peer}/directory", USER_ID, 0)
     expect_equal(client.get_outcome(os.fchmod, descriptor, 0o700), "ok", "fchmod by the owner")
+
+
+@register_case(is_open=True)
+def check_new_owner_after_write_only_creation(cluster):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
+    client = cluster.start_client()
+    descriptor = client.run_call(os.open, f"{node}/file", os.O_WRONLY | os.O_CREAT)
+    client.run_call(set_user, USER_ID)
+    os.chown(f"{peer}/file", USER_ID, 0)
+    expect_equal(client.get_outcome(os.fchmod, descriptor, 0o600), "ok", "fchmod by the owner")

@@ -8,11 +8,14 @@ from harness import expect_equal, get_outcome, read_file, register_case, write_f
 from lun_file import LunFile
 
 
-def crash_after_chmod(cluster):
+def crash_after_chmod(cluster, is_directory=False):
     """Returns the LunFile, and the file's path on a live node."""
     lun = LunFile(cluster)
     crashed, peer = cluster.mount_node("crashed"), cluster.mount_node("peer")
-    write_file(f"{peer}/file", b"synced")
+    if is_directory:
+        os.mkdir(f"{peer}/file")
+    else:
+        write_file(f"{peer}/file", b"synced")
     os.chmod(f"{crashed}/file", 0o600)
     cluster.stop_node("crashed", signal.SIGKILL)
     return lun, f"{peer}/file"
@@ -33,3 +36,13 @@ def check_repair_isolates_undecided_file(cluster):
     expect_equal(result.stderr, "", "the error of repair")
     write_file(path, b"restored")
     expect_equal(read_file(path), b"restored", "the contents")
+
+
+@register_case(is_open=True)
+def check_repair_of_undecided_directory(cluster):
+    lun, path = crash_after_chmod(cluster, is_directory=True)
+    lun.zero_sectors(lun.find_first_journal())
+    if get_outcome(os.listdir, path) != "EIO":
+        raise CaseSkipped("the journal's backup decides the chmod")
+    result = cluster.run_command(cluster.binary, "repair", path)
+    expect_equal(get_outcome(os.listdir, path), [], f"the listing after {result.stderr!r}")

@@ -82,7 +82,7 @@ def check_kill_during_blocked_reply(cluster):
             return
         cluster.signal_node("reader", signal.SIGCONT)
     # A kill at another moment can deadlock the kernel until a reboot; see the journal.
-    client.receive_outcome()
+    expect_equal(client.receive_outcome(), "ok", "the outcome of the reads")
     raise CaseSkipped("no reply has blocked")
 
 

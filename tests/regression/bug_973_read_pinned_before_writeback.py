@@ -16,6 +16,7 @@ from harness import (
     get_outcome,
     read_file,
     register_case,
+    wait_until,
     write_file,
 )
 from system_calls import (
@@ -138,16 +139,18 @@ def check_synchronous_read_with_failed_inspection(cluster):
     read.expect_stored_or_interrupted_read(call)
 
 
-def map_repeatedly(path):
+def map_repeatedly(path, pause_path):
     descriptor = os.open(path, os.O_RDONLY)
     while True:
+        wait_until(lambda: not os.path.exists(pause_path), "the pause has ended")
         mmap.mmap(descriptor, PAGE_SIZE, mmap.MAP_PRIVATE, mmap.PROT_READ).close()
         time.sleep(random.random() * 0.02)
 
 
-def write_back_and_map_repeatedly(path):
+def write_back_and_map_repeatedly(path, pause_path):
     descriptor = os.open(path, os.O_RDONLY)
     while True:
+        wait_until(lambda: not os.path.exists(pause_path), "the pause has ended")
         os.close(os.dup(descriptor))
         time.sleep(random.random() * 0.002)
         Mapping(descriptor, is_writable=False).unmap_pages()
@@ -155,6 +158,7 @@ def write_back_and_map_repeatedly(path):
 
 
 def expect_stored_reads(cluster, use_target, variant="aio"):
+    """Returns the number of reads that succeeded only after a pause of `use_target`."""
     (node,) = cluster.start_nodes("node", lease_seconds=20)
     size, offset_count = 128 * PAGE_SIZE, 1000
     write_file(f"{node}/source", data := os.urandom(size + offset_count))
@@ -164,13 +168,21 @@ def expect_stored_reads(cluster, use_target, variant="aio"):
     submit = AioContext().submit_transfer if variant == "aio" else SUBMITTERS[variant]
     # The node finds an iocb only after its first completion.
     retry_after_eintr(submit, False, source, mapping.address, size, 0)
-    cluster.start_client().start_call(use_target, f"{node}/target")
+    pause_path, pause_count = f"{cluster.directory}/pause", 0
+    cluster.start_client().start_call(use_target, f"{node}/target", pause_path)
     offset, deadline = 0, time.monotonic() + 15
     while time.monotonic() < deadline:
         offset = (offset + 1) % offset_count
-        if get_outcome(submit, False, source, mapping.address, size, offset) != "EINTR":
-            stored = mapping.load_bytes(0, size)
-            expect_true(stored == data[offset : offset + size], "a read is lost")
+        call = (submit, False, source, mapping.address, size, offset)
+        outcomes = (get_outcome(*call) for _ in range(20))
+        if (outcome := next((value for value in outcomes if value != "EINTR"), None)) is None:
+            write_file(pause_path, b"")
+            outcome = retry_after_eintr(*call)
+            os.unlink(pause_path)
+            pause_count += 1
+        expect_equal(outcome, size, "the result of a read")
+        expect_true(mapping.load_bytes(0, size) == data[offset : offset + size], "a read is lost")
+    return pause_count
 
 
 @register_case()
@@ -182,6 +194,13 @@ def check_asynchronous_read_into_clean_pages(cluster):
 @register_case("aio", "io_uring")
 def check_read_beside_writeback_and_mmap(cluster, variant):
     expect_stored_reads(cluster, write_back_and_map_repeatedly, variant)
+
+
+@register_case(is_open=True)
+def check_repeated_read_does_not_starve(cluster):
+    """Bug 1180."""
+    pause_count = expect_stored_reads(cluster, write_back_and_map_repeatedly, "io_uring")
+    expect_equal(pause_count, 0, "the number of reads that gave EINTR 20 times")
 
 
 @register_case()

@@ -18,18 +18,39 @@ class RefusedSectorTest : public FencingModeTest {
   const EntryName entry = {cluster.GetRoot(), "file"};
 };
 
-TEST_P(RefusedSectorTest, NewHandleReportsALossThatTheInodeDoesNotShowYet) {
+// Closes `writer` while the LUN refuses its commit with `status`.
+void LoseWrites(SimulatedCluster& cluster, const Operation& writer, IoStatus status) {
+  const bool is_pool_full = status == IoStatus::kNoSpace;
+  ASSERT_EQ(cluster.Run(0, {.type = kFlush, .opener = &writer}).error, is_pool_full ? ENOSPC : EIO);
+  // After ENOSPC, the writes last as long as a handle.
+  if (is_pool_full) {
+    cluster.Release(writer);
+    ASSERT_OK(cluster.WaitUntil([&] { return cluster.GetNode(0).filesystem->GetLossCount() == 1; },
+                                cluster.GetLeasePeriod(), "the loss"));
+  }
+}
+
+void ExpectReportByNewHandle(SimulatedCluster& cluster, const EntryName& entry, IoStatus status) {
   const Operation& writer = CreateFile(cluster, 0, entry, 5000);
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
     plan.is_refused = command.kind != Command::Kind::kRead &&
                       GetContainingBlock(command.sector) == writer.inode.block;
+    plan.refusal_status = status;
   };
   cluster.RecordFault(cluster.GetLeasePeriod());
-  ASSERT_EQ(cluster.Run(0, {.type = kFlush, .opener = &writer}).error, EIO);
+  ASSERT_NO_FATAL_FAILURE(LoseWrites(cluster, writer, status));
   const Operation& reader = cluster.Run(0, {.type = kOpen, .inode = writer.inode});
   cluster.Heal();
   EXPECT_EQ(cluster.Run(0, {.type = kSync, .opener = &reader}).error, EIO);
   EXPECT_EQ(cluster.Run(0, {.type = kSync, .opener = &reader}).error, 0);
+}
+
+TEST_P(RefusedSectorTest, NewHandleReportsALossThatTheInodeDoesNotShowYet) {
+  ExpectReportByNewHandle(cluster, entry, IoStatus::kFailed);
+}
+
+TEST_P(RefusedSectorTest, NewHandleReportsALossOnAFullThinPool) {
+  ExpectReportByNewHandle(cluster, entry, IoStatus::kNoSpace);
 }
 
 TEST_P(RefusedSectorTest, StaleCachedEntryDoesNotSpreadAMediumError) {
@@ -44,15 +65,22 @@ TEST_P(RefusedSectorTest, StaleCachedEntryDoesNotSpreadAMediumError) {
   EXPECT_EQ(cluster.Run(0, {.type = kRemoveDirectory, .entry = entry}).error, 0);
 }
 
-TEST_P(RefusedSectorTest, ReportOfOneLossDoesNotCoverTheNext) {
+void ExpectReportOfSecondLoss(SimulatedCluster& cluster, const EntryName& entry, IoStatus status) {
   const Operation& first = CreateFile(cluster, 0, entry, 5000);
-  cluster.GetHooks().intercept_command = [](const LunCommand& command, CommandPlan& plan) {
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
     plan.is_refused = command.kind == Command::Kind::kWrite;
+    plan.refusal_status = status;
   };
   cluster.RecordFault(cluster.GetLeasePeriod());
-  ASSERT_EQ(cluster.Run(0, {.type = kFlush, .opener = &first}).error, EIO);
-  ASSERT_EQ(cluster.Run(0, {.type = kSync, .opener = &first}).error, EIO);
+  ASSERT_NO_FATAL_FAILURE(LoseWrites(cluster, first, status));
+  if (status != IoStatus::kNoSpace) {
+    ASSERT_EQ(cluster.Run(0, {.type = kSync, .opener = &first}).error, EIO);
+  }
   cluster.Heal();
+  if (status == IoStatus::kNoSpace) {
+    // The node buffers writes again only after one has succeeded.
+    CloseFile(cluster, CreateFile(cluster, 0, {entry.directory, "other"}, 5000));
+  }
   const Operation open = {.type = kOpen, .inode = first.inode, .flags = O_RDWR};
   const Operation& peer_opener = cluster.Run(1, open);
   const Operation& second = cluster.Run(0, open);
@@ -66,6 +94,14 @@ TEST_P(RefusedSectorTest, ReportOfOneLossDoesNotCoverTheNext) {
   const Operation& third = cluster.Run(0, open);
   ASSERT_EQ(cluster.Run(0, {.type = kWrite, .opener = &third, .offset = 0, .size = 1}).error, 0);
   EXPECT_EQ(cluster.Run(1, {.type = kSync, .opener = &peer_opener}).error, EIO);
+}
+
+TEST_P(RefusedSectorTest, ReportOfOneLossDoesNotCoverTheNext) {
+  ExpectReportOfSecondLoss(cluster, entry, IoStatus::kFailed);
+}
+
+TEST_P(RefusedSectorTest, ReportOfNoSpaceDoesNotCoverTheNextLoss) {
+  ExpectReportOfSecondLoss(cluster, entry, IoStatus::kNoSpace);
 }
 
 TEST_P(RefusedSectorTest, SynchronousAppendWithAnUnknownOutcomeIsNotRepeated) {
@@ -148,18 +184,20 @@ TEST_P(RefusedSectorTest, AllocationResumesAfterMediumErrorsWhileFreesArePending
   cluster.Heal();
 }
 
-TEST_P(RefusedSectorTest, SyncThatOverlapsATakeoverReportsALossThatTheInodeDoesNotShow) {
+void ExpectReportAcrossTakeover(SimulatedCluster& cluster, const EntryName& entry,
+                                IoStatus status) {
   const Operation& writer = CreateFile(cluster, 0, entry, 5000);
   bool holds_commands = false;
   size_t held_count = 0;
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
     plan.is_refused = command.kind != Command::Kind::kRead &&
                       GetContainingBlock(command.sector) == writer.inode.block;
+    plan.refusal_status = status;
     plan.is_held = plan.is_refused && holds_commands;
     held_count += plan.is_held ? 1 : 0;
   };
   cluster.RecordFault(3 * cluster.GetLeasePeriod());
-  ASSERT_EQ(cluster.Run(0, {.type = kFlush, .opener = &writer}).error, EIO);
+  ASSERT_NO_FATAL_FAILURE(LoseWrites(cluster, writer, status));
   const Operation& reader = cluster.Run(0, {.type = kOpen, .inode = writer.inode});
   const Operation& second_reader = cluster.Run(0, {.type = kOpen, .inode = writer.inode});
   holds_commands = true;
@@ -179,6 +217,14 @@ TEST_P(RefusedSectorTest, SyncThatOverlapsATakeoverReportsALossThatTheInodeDoesN
                               cluster.GetLeasePeriod(), "both syncs"));
   EXPECT_EQ((**sync)->error, EIO);
   EXPECT_EQ((**second_sync)->error, EIO);
+}
+
+TEST_P(RefusedSectorTest, SyncThatOverlapsATakeoverReportsALossThatTheInodeDoesNotShow) {
+  ExpectReportAcrossTakeover(cluster, entry, IoStatus::kFailed);
+}
+
+TEST_P(RefusedSectorTest, SyncThatOverlapsATakeoverReportsALossOnAFullThinPool) {
+  ExpectReportAcrossTakeover(cluster, entry, IoStatus::kNoSpace);
 }
 
 TEST_P(RefusedSectorTest, UnreadableOrphanIsReclaimedAfterTheNodeThatFoundItHasLeft) {

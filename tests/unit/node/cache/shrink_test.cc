@@ -3,6 +3,7 @@
 
 #include "support/key_fixture.h"
 #include "testing/simulator/simulated_kernel.h"
+#include "testing/simulator/volume_view.h"
 
 namespace diskbound {
 namespace {
@@ -35,6 +36,20 @@ class KernelShrinkTest : public KeyFixture {
     const SimulatedInode::PagePointer page = Run(kernel_->FaultPage(descriptor, offset)).value();
     page->bytes[offset % kSimulatedPageSize] = 's';
     page->is_dirty = true;
+  }
+
+  // Appends once a shrink has changed the attribute version from `version`, but not yet the size.
+  void ExpectVisibleAppendDuringShrink(Descriptor writer, Descriptor reader, uint64_t version) {
+    ASSERT_TRUE(world_.RunUntil([&] { return reader.file->attribute_version != version; }, 5s));
+    ASSERT_EQ(reader.file->size, kInitialSize);
+    const auto append =
+        world_.Start(process_, kernel_->Write(writer, std::nullopt, data_, 1, [](uint64_t) {}));
+    while (!*append) {
+      ASSERT_OK(Run(kernel_->FaultPage(reader, 0)));
+      world_.RunFor(5us);
+    }
+    ASSERT_OK(**append);
+    ASSERT_EQ(Run(kernel_->FaultPage(reader, 0)).value()->bytes[kTruncatedSize], data_[0]);
   }
 
   // A page fault passes the kernel's size check before `truncation`, and locks the first page
@@ -208,19 +223,29 @@ TEST_P(KernelShrinkTest, AppendDuringAShrinkInvalidatesTheLastPage) {
     const Descriptor reader = OpenInKernel(O_RDWR);
     const uint64_t version = reader.file->attribute_version;
     world_.Start(process_, kernel_->FaultPage(reader, 0));
-    ASSERT_TRUE(world_.RunUntil([&] { return reader.file->attribute_version != version; }, 5s));
-    ASSERT_EQ(reader.file->size, kInitialSize);
-    const auto append =
-        world_.Start(process_, kernel_->Write(writer, std::nullopt, data_, 1, [](uint64_t) {}));
-    while (!*append) {
-      ASSERT_OK(Run(kernel_->FaultPage(reader, 0)));
-      world_.RunFor(5us);
-    }
-    ASSERT_OK(**append);
-    ASSERT_EQ(Run(kernel_->FaultPage(reader, 0)).value()->bytes[kTruncatedSize], data_[0]);
+    ASSERT_NO_FATAL_FAILURE(ExpectVisibleAppendDuringShrink(writer, reader, version));
     ASSERT_OK(Run(kernel_->Close(writer)));
     ASSERT_OK(Run(kernel_->Close(reader)));
     world_.RunFor(1s);
+  }
+}
+
+// With writable descriptors, the peer's truncation starts the shrink itself.
+TEST_P(KernelShrinkTest, AppendDuringAPushedShrinkInvalidatesTheLastPage) {
+  const Descriptor writer = OpenInKernel(O_WRONLY);
+  const Descriptor reader = OpenInKernel(O_RDWR);
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_OK(Run(Truncate(second_, kInitialSize)));
+    ASSERT_OK(Run(kernel_->FaultPage(reader, 0)));
+    const auto truncation = world_.Start(process_, Truncate(second_, kTruncatedSize));
+    const VolumeView view(lun_.GetStore(), first_.GetSuperblock());
+    ASSERT_TRUE(world_.RunUntil(
+        [&] { return view.ReadRecord<Inode>(file_.GetAddress()).value().size == kTruncatedSize; },
+        5s));
+    const uint64_t version = reader.file->attribute_version;
+    ASSERT_NO_FATAL_FAILURE(ExpectVisibleAppendDuringShrink(writer, reader, version));
+    world_.RunFor(1s);
+    ASSERT_OK(truncation->value());
   }
 }
 

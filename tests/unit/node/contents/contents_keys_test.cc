@@ -366,6 +366,19 @@ TEST_P(ContentsKeysTest, LateChangeOfTheTimesRecallsTheKey) {
   }
 }
 
+// Removes the leaf's mark, whose recall would otherwise hide a missing one for the times.
+TEST_P(ContentsKeysTest, MarkOfTheTimesAloneRecallsTheKey) {
+  ASSERT_NO_FATAL_FAILURE(CacheContents(first_));
+  const int64_t old_time = Run(first_.GetAttributes(inner_)).value().modification_time;
+  const Superblock& superblock = first_.GetSuperblock();
+  const SectorNumber sector = inner_.GetAddress(kRootBucketIndex).sector;
+  RecordImage leaf = VolumeView(lun_.GetStore(), superblock).ReadImage(sector).value();
+  leaf.cache_mark = CacheMark::kNone;
+  lun_.GetStore().Write(sector, EncodeRecord(leaf, superblock.volume_key, sector));
+  ASSERT_OK(Run(AddOtherName(second_)));
+  EXPECT_GT(Run(first_.GetAttributes(inner_)).value().modification_time, old_time);
+}
+
 TEST_P(ContentsKeysTest, StalledHolderDefersACreateForOneReadLease) {
   ASSERT_NO_FATAL_FAILURE(CacheContents(first_));
   StallFirst();

@@ -92,6 +92,19 @@ class DirectoryTimeTest : public DirectoryStateTest, public testing::WithParamIn
 
 INSTANTIATE_TEST_SUITE_P(Reservations, DirectoryTimeTest, testing::Bool());
 
+// The entry's intent, the read of the times, their intent, and the commit.
+TEST_P(DirectoryTimeTest, IdleNodeAdvancesTheTimesInFourRoundTrips) {
+  ASSERT_OK(MakeNode(0, {root, "first"}));
+  GetWorld().RunFor(2s);
+  const int64_t old_time = ReadState().modification_time;
+  InterceptFirstNode(
+      0s, [](const LunCommand& /*command*/, CommandPlan& plan) { plan.reply_delay = 20ms; });
+  const Instant start_time = GetWorld().Now();
+  ASSERT_OK(MakeNode(0, {root, "second"}));
+  EXPECT_EQ((GetWorld().Now() - start_time) / 20ms, 4);
+  EXPECT_GT(ReadState().modification_time, old_time);
+}
+
 TEST_P(DirectoryTimeTest, EntryAndTimeChangeTogetherIfTheTimesSwapIsLate) {
   ExpectNoEffectOfLateCommand<DirectoryState>();
 }

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "support/node_pair_fixture.h"
 
 namespace diskbound {
@@ -233,6 +235,23 @@ TEST_P(LossMarkTest, TruncatingOpenNeedsNoJournalAfterItsCommit) {
         command.sector < superblock.GetJournalAddress(superblock.GetEndIncarnation()).sector;
   });
   ASSERT_OK(Run(first_.Open(root_, id_, O_WRONLY | O_TRUNC)));
+  Heal();
+  EXPECT_EQ(ReadText(second_, "file"), "");
+}
+
+// Bug 214: after its commit, the node reads the key table to push the size.
+TEST_P(LossMarkTest, OpenBugTruncatingOpenFailsAfterItsCommit) {
+  Heal();
+  OpenAndOverwrite(second_);
+  int commit_count = 0;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    commit_count += IsCommit(command) ? 1 : 0;
+    plan.is_refused = commit_count >= 2 && command.kind == Command::Kind::kRead;
+  });
+  const int open_errno = RunForErrno(first_.Open(root_, id_, O_WRONLY | O_TRUNC));
+  // Any other error would deny the effect.
+  ASSERT_THAT(open_errno, testing::AnyOf(0, EIO));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(open_errno, 0), "open_errno");
   Heal();
   EXPECT_EQ(ReadText(second_, "file"), "");
 }

@@ -1,0 +1,14 @@
+# Bug 1180: an asynchronous read into a mapping starves beside `close` and `mmap`
+
+**Found by** a review of the tests of [bug 973](bug-973-lost-read-into-mapping.md), which had come to accept any number of `EINTR`s.
+
+**Symptom.** While another process closes and maps the buffer's file every 10 ms, one read can give `EINTR` over 1,000 times in a row. No data
+is lost, and the read succeeds once that process pauses. In 40 s at a load average of 80 on 32 cores, io_uring completed 293 to 850 reads
+(five runs), with up to 8 s of failures. Release 0.3.1 completed 3,142, with at most 9 failures in a row (one run).
+
+**Cause,** by reading. A read fails if a page is removed between its pin and its reply. Making the pages dirty again lengthens that interval
+beyond the other process's period.
+
+**Open.** No fix was tried. Without that step the read can be lost, which is worse.
+
+**Test.** `973.repeated_read_does_not_starve` is an expected failure. The other cases pause the process after 20 failures, and require every read to succeed.

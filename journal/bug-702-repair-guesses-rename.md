@@ -33,7 +33,7 @@ A peer that changes a file while its creator's journal lists an aborted deferred
 These counts follow from the code, and were not benchmarked.
 
 **Limit.** A failure of the removal or of the backup's write does not fail the change, because a file must stay usable behind a bad
-sector of its directory. The repair then guesses as before. It also does so if a node of an earlier release made the change, or if the
+sector of its directory. The repair then guesses as before (`702.chmod_beside_unwritable_leaf`, an expected failure). It also does so if a node of an earlier release made the change, or if the
 change came in the moment between the intent's expiry and its removal.
 
 **Rejected.** A trailing field of the inode that records the outcome passed the same kinds of case and costs no command, but it changes the format.

@@ -4,7 +4,7 @@ import os
 import signal
 
 from harness import expect_equal, read_file, register_case, write_file
-from lun_file import LunFile
+from lun_file import LunFile, get_inode_sector
 
 
 def read_files_after_repair(cluster, lun, is_running=True):
@@ -109,3 +109,18 @@ def check_changed_published_file_keeps_its_name(cluster, variant):
     else:
         os.write(os.open(f"{root}/t.png", os.O_WRONLY | os.O_APPEND), b" and more")
     expect_equal(list(read_files_after_repair(cluster, lun)), ["t.png"], "the names")
+
+
+@register_case(is_open=True)
+def check_chmod_beside_unwritable_leaf(cluster):
+    """The node cannot remove the rename's deferred intent from the leaf before the chmod."""
+    lun = LunFile(cluster, lease_seconds=8)
+    root = cluster.mount_node("node")
+    leaf_sector = get_inode_sector(root) + 2
+    cluster.inject_fault("--kind", "caw", "--sectors", leaf_sector, "--skip", 1, "--fail")
+    write_file(f"{root}/t.png.tmp", b"draft")
+    os.chmod(f"{root}/t.png.tmp", 0o444)
+    cluster.stop_node("node", signal.SIGKILL)
+    cluster.clear_faults()
+    files = read_files_after_repair(cluster, lun, is_running=False)
+    expect_equal(files, {"t.png.tmp": b"draft"}, "the files")

@@ -19,4 +19,4 @@ backup, the last intact group record gives the size, and inodes that are found i
 reach `lost+found`. Without both volume records, up to 1/8,192 of the device beyond the volume is read.
 
 **Limits.** A region that lost its record and all its group records, and has no owned block, looks unused. It is searched only if the counters
-show missing inodes. Unused regions at the end are dropped until a `grow` if the last group has no record: after a `grow`, or if it is first in its region.
+show missing inodes, or after an overwrite that reached the data area (bug 1190). Unused regions at the end are dropped until a `grow` if the last group has no record: after a `grow`, or if it is first in its region.

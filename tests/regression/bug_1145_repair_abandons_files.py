@@ -1,7 +1,6 @@
 """fsck --repair after the start of the LUN was overwritten with zeros, as by `dd bs=1M count=N`."""
 
 import os
-import signal
 
 from harness import expect_equal, read_file, register_case, write_file
 from lun_file import SLOT_TABLE_SECTOR, LunFile
@@ -36,10 +35,7 @@ def check_intact_files_are_salvaged(cluster, variant):
     expected = read_contents(mount)
     block_count = os.statvfs(mount).f_blocks
     cluster.stop_nodes()
-    # A restart empties the server's log.
-    os.kill(cluster.server_process_id, signal.SIGTERM)
-    cluster.wait_for_exit(cluster.server_process_id)
-    cluster.start_server(size=LUN_SIZE, is_persistent=True)
+    lun.restart_server(cluster)
     region_count = 0
     while any(lun.read_record_body(REGION_TABLE_SECTOR + region_count)):
         region_count += 1

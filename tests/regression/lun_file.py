@@ -3,6 +3,7 @@
 import itertools
 import os
 import re
+import signal
 
 SECTOR_SIZE = 512
 SECTORS_PER_BLOCK = 8
@@ -16,6 +17,13 @@ class LunFile:
         cluster.start_server(size=size, is_persistent=True)
         cluster.run_tool("mkfs", "--slots", 4, "--lease-period", f"{lease_seconds}s")
         self.descriptor = os.open(f"{cluster.directory}/lun/segment-000", os.O_RDWR)
+        self.size = size
+
+    def restart_server(self, cluster):
+        """Empties the server's log, so that the file has all sectors."""
+        os.kill(cluster.server_process_id, signal.SIGTERM)
+        cluster.wait_for_exit(cluster.server_process_id)
+        cluster.start_server(size=self.size, is_persistent=True)
 
     def read_record_body(self, sector):
         header_size = 40

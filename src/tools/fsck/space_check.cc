@@ -219,9 +219,16 @@ class SpaceCheck {
         CO_RETURN_IF_ERROR(co_await SearchUnknownGroups(groups));
       }
     }
-    // The other regions can be most of the device.
+    // The other regions can be most of the device. But group records are first in their region, so
+    // an overwrite that reaches the data area leaves no evidence in the region in which it ends.
+    // It also destroys the superblock's second copy, which a repair restores last.
+    Sector second_copy{};
+    CO_RETURN_IF_ERROR(
+        co_await analysis_.reader.ReadMetadata(GetSecondCopySector(superblock_), second_copy));
+    const bool may_lack_evidence = second_copy != EncodeSuperblock(superblock_);
     for (const UnknownGroups& groups : regions) {
-      if (!groups.has_evidence_of_use && AreInodesMissing()) {
+      if (!groups.has_evidence_of_use &&
+          (AreInodesMissing() || (analysis_.is_usage_incomplete && may_lack_evidence))) {
         CO_RETURN_IF_ERROR(co_await SearchUnknownGroups(groups));
       }
     }

@@ -10,7 +10,7 @@ and reading synced bytes gave `ENOSPC`.
 blocked peers and held up to a few MiB of memory.
 
 **Fix.** After `ENOSPC`, a read takes the sealed chunks from memory, or from their blocks if only the commit was refused. The parts of a
-split read share a version that ends at the next write or commit. From a refused write until one succeeds, `write` commits before it
+split read share a version that ends at the next write (see bug 1191). From a refused write until one succeeds, `write` commits before it
 returns, so it fails with `ENOSPC`, has no effect and blocks nobody. Stores to mappings are still buffered.
 
 **What remains.** Peers still wait for a file whose writes were accepted before the first refusal, or after a write that a full pool

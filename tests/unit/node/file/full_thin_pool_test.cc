@@ -99,6 +99,24 @@ TEST_P(FullThinPoolTest, VersionWithRefusedWritesEndsAtTheNextWrite) {
   EXPECT_EQ(RunForErrno(first_.ReadShared(handle_, kBlockSize, 1, options)), ESTALE);
 }
 
+TEST_P(FullThinPoolTest, VersionWithRefusedWritesLastsBeyondTheirCommitUntilAPeerWrites) {
+  const Result<ReadResult> first_part =
+      Run(first_.ReadShared(handle_, 0, kBlockSize, {.needs_version = true}));
+  ASSERT_OK(first_part);
+  ASSERT_TRUE(first_part->version.value().buffered_change_time);
+  const auto read_second_part = [&] {
+    return RunForErrno(first_.ReadShared(handle_, kBlockSize, 1, {.version = first_part->version}));
+  };
+  AddSpace();
+  ASSERT_OK(Run(first_.Sync(handle_)));
+  EXPECT_EQ(read_second_part(), 0);
+  ASSERT_OK(Run(first_.Flush(handle_)));
+  EXPECT_EQ(read_second_part(), 0);
+  const FileHandle peer_handle = OpenAndAppend(second_, "file", "").handle;
+  ASSERT_OK(Run(second_.Write(root_, peer_handle, kBlockSize, Bytes(1, 'y'))));
+  EXPECT_EQ(read_second_part(), ESTALE);
+}
+
 TEST_P(FullThinPoolTest, OtherFilesBufferNoWritesUntilSpaceHasReturned) {
   const FileHandle handle = OpenAndAppend(first_, "other", "").handle;
   ASSERT_EQ(RunForErrno(first_.Sync(handle_)), ENOSPC);

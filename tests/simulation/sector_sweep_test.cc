@@ -695,8 +695,19 @@ TEST_P(SectorSweepTest, ChangedModeOfLostAndFoundHidesNoInterruptedRebuild) {
     };
     const InodeId id = swept.LookUp(first, "tiles").value().id;
     swept.volume.lun.GetStore().Write(id.GetAddress(kDirectoryStateIndex).sector, Sector());
-    // Only the final exchange writes that bucket.
-    swept.volume.RefuseSectors({id.GetAddress(kRootBucketIndex).sector}, /*refuses_reads=*/false);
+    // After the first seal, only the final exchange writes the root bucket.
+    const RecordAddress root_bucket = id.GetAddress(kRootBucketIndex);
+    const SectorNumber leaf_sector = FindTileLeaf();
+    const RecordAddress leaf = {
+        leaf_sector,
+        swept.volume.ReadRecord<InteriorBucket>(root_bucket).value().children.allocation_id};
+    ASSERT_TRUE(swept.volume.ReadRecord<LeafBucket>(leaf));
+    swept.volume.lun.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+      plan.is_refused = command.sector == root_bucket.sector &&
+                        command.kind != Command::Kind::kRead &&
+                        !swept.volume.ReadRecord<LeafBucket>(leaf);
+      plan.refusal_status = IoStatus::kFailed;
+    });
     ASSERT_FALSE(swept.Repair(first, "tiles"));
     swept.volume.RefuseSectors({});
     set_mode(mode);

@@ -29,6 +29,10 @@ class EntryEditor {
   // kRenameToStem, if the journal has room.
   void AddDeferredIntent(const Position& position, EntryEffect effect);
   void Remove(const Position& position);
+  // Like Transaction::Lock, for the leaf of `position`.
+  void LockLeaf(const Position& position) {
+    transaction_.Lock(leaves_.at(position.sector).leaf.version->address);
+  }
 
   // Writes the changed leaves, splitting them where needed, and arranges for the directories' times
   // to advance and for empty leaves to be merged.

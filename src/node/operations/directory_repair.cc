@@ -54,6 +54,12 @@ Result<BucketView> ViewBucket(const RecordVersion& version) {
                          "invalid directory bucket");
 }
 
+Task<Result<BucketView>> LoadBucket(Transaction& transaction, RecordAddress address) {
+  CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
+                      co_await transaction.Load(address, /*allows_cached=*/false));
+  co_return ViewBucket(*version);
+}
+
 Task<Result<BucketView>> InspectBucket(Node& /*node*/, Session& session, RecordAddress address) {
   BucketView view;
   const auto read = [&]() -> Task<Status> {
@@ -234,12 +240,6 @@ class RebuildStep {
     co_return view;
   }
 
-  static Task<Result<BucketView>> LoadBucket(Transaction& transaction, RecordAddress address) {
-    CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
-                        co_await transaction.Load(address, /*allows_cached=*/false));
-    co_return ViewBucket(*version);
-  }
-
   Task<Status> Run(TransactionBody body) {
     CO_RETURN_IF_ERROR(co_await change_.Run(body));
     for (const InodeId id : moved_directories_) {
@@ -375,7 +375,7 @@ Task<Status> CorrectParent(Node& node, Session& session, const Credentials& call
   });
 }
 
-// Rewrites `entry` unchanged. A rebuild that cannot do that in step 2 must not seal any leaf.
+// Rewrites `entry` unchanged.
 Task<Status> CheckEntryIsWritable(Node& node, Session& session, const Credentials& caller,
                                   const EntryName& entry) {
   co_return co_await session.Run([&](Transaction& transaction) -> Task<Status> {
@@ -385,6 +385,53 @@ Task<Status> CheckEntryIsWritable(Node& node, Session& session, const Credential
     editor.Put(position, position.entry->inode, position.entry->type);
     co_return co_await editor.Finish();
   });
+}
+
+// Rewrites unchanged the inodes that step 2 locks, and the leaf that gets `plan.isolated_entry`.
+Task<Status> CheckDestinationsAreWritable(Node& node, Session& session, const RebuildPlan& plan) {
+  co_return co_await session.Run([&](Transaction& transaction) -> Task<Status> {
+    EntryEditor editor(session, node.trie, transaction);
+    CO_ASSIGN_OR_RETURN(
+        const EntryEditor::Position position,
+        co_await editor.Find(plan.isolated_entry.directory, plan.isolated_entry.name));
+    editor.LockLeaf(position);
+    const InodeId id = plan.old_entry.expected_inode.value();
+    CO_RETURN_IF_ERROR(co_await LockAncestors(session, transaction, id, plan.old_entry.directory));
+    co_return co_await LockAncestors(session, transaction, id, plan.new_entry.directory);
+  });
+}
+
+// Rewrites the bucket at `address` unchanged, if a rebuild writes or locks it.
+Task<Result<BucketView>> CheckBucketIsWritable(Node& node, Session& session, RecordAddress address,
+                                               std::optional<RecordAddress> parent) {
+  CO_ASSIGN_OR_RETURN(BucketView view, co_await InspectBucket(node, session, address));
+  const auto rewrite_bucket = [&](Transaction& transaction) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(view, co_await LoadBucket(transaction, address));
+    // The block of a tombstone can be free.
+    if (!view.is_tombstone) {
+      transaction.Lock(address);
+    }
+    co_return Status();
+  };
+  if (!view.is_damaged && (!view.children || !parent)) {
+    CO_RETURN_IF_ERROR(co_await session.Run(rewrite_bucket));
+  }
+  co_return view;
+}
+
+// A seal makes names fail until step 2, so a readable record that refuses writes must stop the
+// rebuild before the first seal.
+Task<Status> CheckRecordsAreWritable(Node& node, const Credentials& caller,
+                                     const RebuildPlan& plan) {
+  constexpr CallType kType = CallType::kDirectoryChange;
+  CO_RETURN_IF_ERROR(co_await RunCall<CheckEntryIsWritable>(node, kType, caller, plan.old_entry));
+  CO_RETURN_IF_ERROR(co_await RunCall<CheckDestinationsAreWritable>(node, kType, plan));
+  const auto check_bucket = [&](RecordAddress address, std::optional<RecordAddress> parent) {
+    return RunCall<CheckBucketIsWritable>(node, kType, address, parent);
+  };
+  const InodeId id = plan.old_entry.expected_inode.value();
+  CO_RETURN_IF_ERROR(co_await VisitBuckets(check_bucket, id.GetAddress(kRootBucketIndex)));
+  co_return Status();
 }
 
 // Also true for a directory with sealed leaves.
@@ -460,11 +507,10 @@ Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, Ent
     co_return is_damaged || is_inode_damaged || damaged_attributes ? directory.GetPath(entry)
                                                                    : std::string();
   }
-  CO_RETURN_IF_ERROR(
-      co_await RunCall<CheckEntryIsWritable>(*node_, CallType::kDirectoryChange, caller, entry));
   const EntryName new_entry = {directory.id, successor_name};
   RebuildPlan plan = {entry, new_entry, directory.GetEntryName(found.inode), is_inode_damaged,
                       damaged_attributes};
+  CO_RETURN_IF_ERROR(co_await CheckRecordsAreWritable(*node_, caller, plan));
   CO_ASSIGN_OR_RETURN(const Attributes successor,
                       co_await OpenPrivateDirectory(*this, caller, plan.new_entry));
   plan.new_entry.expected_inode = successor.id;

@@ -1,0 +1,46 @@
+"""`repair` of a directory whose rebuild needs a record that is readable but refuses writes."""
+
+import os
+
+from bug_703_late_directory_time import DIRECTORY_STATE_INDEX
+from harness import expect_equal, get_outcome, read_file, register_case, write_file
+from lun_file import SECTORS_PER_BLOCK, LunFile, get_inode_sector
+
+# The root bucket splits, and none of its children does.
+FILE_COUNT = 40
+ROOT_BUCKET_INDEX = 2
+
+
+@register_case("root_bucket", "leaf", "lost_and_found", "grandparent")
+def check_files_stay_readable(cluster, variant):
+    lun = LunFile(cluster)
+    root = cluster.mount_node("node")
+    directory = f"{root}/grandparent/parent/tiles"
+    os.mkdir(f"{root}/lost+found", 0o700)
+    os.makedirs(directory)
+    paths = [f"{directory}/{index}" for index in range(FILE_COUNT)]
+    for path in paths:
+        write_file(path, b"data")
+    cluster.stop_nodes()
+    lun.restart_server(cluster)
+    cluster.mount_node("node")
+
+    def run_repair(expected_exit_code):
+        result = cluster.run_command(cluster.binary, "repair", directory)
+        expect_equal(result.returncode, expected_exit_code, "the exit code of the repair")
+        expect_equal({get_outcome(read_file, path) for path in paths}, {b"data"}, "the files")
+
+    inode_sector = get_inode_sector(directory)
+    root_bucket = lun.read_record_body(inode_sector + ROOT_BUCKET_INDEX)
+    children_block = int.from_bytes(root_bucket[1:7], "little")
+    unwritable_sector = {
+        "root_bucket": inode_sector + ROOT_BUCKET_INDEX,
+        "leaf": children_block * SECTORS_PER_BLOCK,
+        "lost_and_found": get_inode_sector(f"{root}/lost+found"),
+        "grandparent": get_inode_sector(f"{root}/grandparent"),
+    }[variant]
+    cluster.inject_fault("--fail", "--kind", "caw", "--sectors", unwritable_sector)
+    for expected_exit_code in (1, 0):
+        cluster.inject_fault("--fail", "--sectors", inode_sector + DIRECTORY_STATE_INDEX)
+        run_repair(expected_exit_code)
+        cluster.clear_faults()

@@ -1,5 +1,6 @@
 #include "frontend/fuse/workarounds/cache_registry.h"
 
+#include <poll.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -42,6 +43,14 @@ std::vector<RegisteredFile> CacheRegistry::LoadFiles() {
     files[index] = LoadFile(index);
   }
   return files;
+}
+
+bool CacheRegistry::HasOrphanedPages(int fuse_descriptor) {
+  // POLLERR needs no bit in `events`.
+  pollfd event = {.fd = fuse_descriptor};
+  return !has_invalidated_orphaned_pages && poll(&event, 1, 0) > 0 &&
+         std::ranges::any_of(LoadFiles(),
+                             [](RegisteredFile file) { return file.page_limit_bits > 0; });
 }
 
 }  // namespace diskbound

@@ -36,11 +36,15 @@ class CacheRegistry {
   uint8_t TakeRaisedSizeBits(size_t slot_index);
   // Returns all slots that have ever been used.
   [[nodiscard]] std::vector<RegisteredFile> LoadFiles();
+  // Whether the connection of `fuse_descriptor` has been aborted, as by `umount --force`, and pages
+  // remain that the watchdog has not tried to invalidate.
+  [[nodiscard]] bool HasOrphanedPages(int fuse_descriptor);
 
   // When a takeover can void the keys of the files.
   std::atomic<Instant> expiry_time = Instant::max();
   // Incremented before and after the watchdog raises sizes.
   std::atomic<uint64_t> raise_sequence_number = 0;
+  std::atomic<bool> has_invalidated_orphaned_pages = false;
 
  private:
   std::atomic<size_t> slot_count_ = 0;

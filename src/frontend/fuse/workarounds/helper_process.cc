@@ -236,6 +236,7 @@ Status HelperProcess::Attach(int fuse_descriptor, const std::string& mount_point
   if (sendmsg(socket_.native_handle(), &message.message, MSG_NOSIGNAL) < 0) {
     return MakeSystemError("contact", "the helper process");
   }
+  fuse_descriptor_ = fuse_descriptor;
   on_exit_ = std::move(on_exit);
   WaitForReplies();
   return {};
@@ -258,8 +259,20 @@ void HelperProcess::CleanUpKilledHelper(int fuse_descriptor) const {
   }
 }
 
+Task<> HelperProcess::WaitForOrphanedPages() {
+  if (!registry_.HasOrphanedPages(fuse_descriptor_)) {
+    co_return;
+  }
+  // The limit is for a stopped or killed watchdog.
+  const Instant deadline = loop_.Now() + std::chrono::seconds(6);
+  while (!registry_.has_invalidated_orphaned_pages && loop_.Now() < deadline) {
+    co_await loop_.Sleep(std::chrono::milliseconds(10));
+  }
+}
+
 void HelperProcess::Detach() {
   Stop();
+  fuse_descriptor_ = -1;
   if (!socket_.is_open()) {
     return;
   }

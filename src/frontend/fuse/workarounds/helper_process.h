@@ -44,6 +44,8 @@ class HelperProcess {
   // If the helper has been killed, does the watchdog's work, since that may have been killed too.
   // No received request may be unanswered.
   void CleanUpKilledHelper(int fuse_descriptor) const;
+  // After an abort of the connection, waits until the watchdog has invalidated the pages.
+  Task<> WaitForOrphanedPages();
   // Lets the helper exit, and waits until the watchdog has invalidated the registered pages.
   void Detach();
 
@@ -75,6 +77,8 @@ class HelperProcess {
   std::function<void()> on_exit_;
   absl::flat_hash_map<uint64_t, RunningCall*> running_calls_;
   uint64_t last_call_number_ = 0;
+  // Borrowed from Attach() until Detach().
+  int fuse_descriptor_ = -1;
   pid_t process_id_ = 0;
   pid_t watchdog_id_ = 0;
   Instant next_exit_check_time_{};

@@ -41,6 +41,10 @@ Task<Status> LinuxKernel::InvalidatePages(KernelInode inode, ByteRange range, pi
                                                         range.begin, range.end - range.begin),
                                          "invalidate the pages", thread_id);
   --running_invalidation_count_;
+  // A recall ends even after a failure.
+  if (!status) {
+    co_await helper_.WaitForOrphanedPages();
+  }
   co_return status;
 }
 

@@ -6,6 +6,7 @@
 #include <pthread.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/sysmacros.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -17,6 +18,7 @@
 #include "base/process_status.h"
 #include "device/block_device.h"
 #include "frontend/fuse/workarounds/cache_expiration.h"
+#include "frontend/fuse/workarounds/orphaned_pages.h"
 
 namespace diskbound {
 namespace {
@@ -25,6 +27,13 @@ Instant ReadBootTime() {
   timespec time{};
   clock_gettime(CLOCK_BOOTTIME, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+void InvalidatePagesIfAborted(const HelperMount& mount, CacheRegistry& registry) {
+  if (registry.HasOrphanedPages(mount.fuse_descriptor)) {
+    InvalidateOrphanedPages({fmt::format("{}:{}", major(mount.device), minor(mount.device))});
+    registry.has_invalidated_orphaned_pages = true;
+  }
 }
 
 [[noreturn]] void RunWatchdog(const HelperMount& mount, pid_t helper_id, int socket_descriptor,
@@ -38,6 +47,7 @@ Instant ReadBootTime() {
   std::optional<CacheExpiration> expiration;
   Instant repetition_time{};
   while (!HasKilledThreads(helper_id)) {
+    InvalidatePagesIfAborted(mount, registry);
     const Instant now = ReadBootTime();
     const Duration delay = std::max(registry.expiry_time.load(), repetition_time) - now;
     if (!expiration && delay.count() <= 0) {
@@ -58,6 +68,7 @@ Instant ReadBootTime() {
   InvalidatePagesAndFailRequests(mount, registry, [&] {
     return (expiration && expiration->Poll()) || HasKilledThreads(helper_id);
   });
+  InvalidatePagesIfAborted(mount, registry);
   _exit(0);
 }
 

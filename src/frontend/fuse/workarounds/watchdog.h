@@ -9,7 +9,7 @@
 namespace diskbound {
 
 // The watchdog invalidates the registered pages whenever their expiry time has passed, and when the
-// node or the helper ends. A killed helper's thread that is blocked in a notification keeps the
+// node, the helper or the connection ends. A killed helper's thread that is blocked in a notification keeps the
 // connection open, so the watchdog then fails requests until that thread has ended.
 class Watchdog {
  public:

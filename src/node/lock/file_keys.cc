@@ -154,12 +154,21 @@ Task<Status> FileKeys::ExtendPageExpiry(Session& session) {
 }
 
 Task<> FileKeys::RunPageExpiryExtensions(Session& session) {
-  while (co_await session.GetChannel().Sleep(session.GetVolume().GetTiming().heartbeat_interval)) {
+  do {
     if (kernel_pages_holder_ == session.GetIncarnation()) {
       // After a failure, the pages expire unless a later attempt succeeds.
       std::ignore = co_await ExtendPageExpiry(session);
+    } else if (MayKernelCacheAnyFile()) {
+      // Sizes stay cached across a rejoin.
+      std::ignore = co_await AcquireKernelPagesKey(session);
     }
-  }
+  } while (co_await session.GetChannel().Sleep(session.GetVolume().GetTiming().heartbeat_interval));
+}
+
+bool FileKeys::MayKernelCacheAnyFile() const {
+  return std::ranges::any_of(files_.ListOpenFiles(), [](const std::shared_ptr<File>& file) {
+    return file->size_key || file->page_key;
+  });
 }
 
 Instant FileKeys::GetPageExpiryTime(Session& session) const {
@@ -177,7 +186,7 @@ void FileKeys::ReleaseUnusedKernelPagesKey(const Volume& volume) {
     return;
   }
   kernel_pages_release_time_ = now + volume.GetSuperblock().lease_period;
-  if (ListFilesWithPages().empty()) {
+  if (!MayKernelCacheAnyFile()) {
     kernel_pages_key_ = nullptr;
     kernel_pages_holder_ = kNoIncarnation;
   }
@@ -199,6 +208,8 @@ Task<Status> FileKeys::AcquireSizeKey(Session& session, std::shared_ptr<File> fi
     file->synced_size.reset();
   }
   CO_ASSIGN_OR_RETURN(file->size_key, co_await keys_.Acquire(session, key));
+  // A damaged slot must not fail the open. RunPageExpiryExtensions repeats the attempt.
+  std::ignore = co_await AcquireKernelPagesKey(session);
   co_return Status();
 }
 

@@ -45,6 +45,7 @@ class FileKeys {
   Task<Status> AcquireKernelPagesKey(Session& session);
   Task<Status> ExtendPageExpiry(Session& session);
   Task<> RunPageExpiryExtensions(Session& session);
+  [[nodiscard]] bool MayKernelCacheAnyFile() const;
   [[nodiscard]] bool HavePagesExpired(Session& session) const;
   void ReleaseUnusedKernelPagesKey(const Volume& volume);
   Task<Status> RefreshSizeIfOutdated(Session& session, InodeId id);

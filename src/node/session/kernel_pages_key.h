@@ -1,4 +1,4 @@
-// The key by which an incarnation shows that its kernel may cache pages of any file.
+// The key by which an incarnation shows that its kernel may cache pages or the size of any file.
 #pragma once
 
 #include "format/key_records.h"

@@ -49,7 +49,8 @@ TEST_P(KeyTableTest, OnlyTheFirstOpenSendsACommand) {
   EXPECT_TRUE(IsStoredByFirst(KeyKind::kSize));
   OpenFile(first_, O_RDONLY);
   world_.RunFor(5 * kHeartbeatInterval);
-  EXPECT_EQ(key_command_counts_[kCompareAndWrite], 1);
+  // The size key and kKernelPagesKey.
+  EXPECT_EQ(key_command_counts_[kCompareAndWrite], 2);
   EXPECT_EQ(key_command_counts_[kRead] + key_command_counts_[kWrite], 0);
 }
 
@@ -71,8 +72,8 @@ TEST_P(KeyTableTest, ReadWritePublishesShareOneCommand) {
                                 RenameMode::kReplace)));
     world_.RunFor(100ms);
   }
-  // One stores each batch, and one removes the first.
-  EXPECT_EQ(key_command_counts_[kCompareAndWrite], 3);
+  // One stores each batch, one removes the first, and one stores kKernelPagesKey.
+  EXPECT_EQ(key_command_counts_[kCompareAndWrite], 4);
   EXPECT_EQ(key_command_counts_[kRead] + key_command_counts_[kWrite], 0);
 }
 

@@ -319,6 +319,13 @@ TEST_P(FileKeysTest, EvictionWaitsForThePagesOfANodeThatIsCutOff) {
   EXPECT_THAT(EvictFirstAndAppend(), ElementsAre("drop"));
 }
 
+TEST_P(FileKeysTest, EvictionDoesNotWaitLongAfterTheLastClose) {
+  first_.Release(OpenFile(first_, O_RDONLY));
+  world_.RunFor(2 * kLeasePeriod);
+  StallFirst();
+  EXPECT_LT(MeasureEvictionOfFirst(), kHeartbeatInterval);
+}
+
 TEST_P(FileKeysTest, EvictedNodeDropsItsPagesBeforeItsJournalIsClosed) {
   MapFile(first_, O_RDONLY);
   first_hooks_.drop_delay = 3 * kHeartbeatInterval;
@@ -328,11 +335,10 @@ TEST_P(FileKeysTest, EvictedNodeDropsItsPagesBeforeItsJournalIsClosed) {
 }
 
 TEST_P(FileKeysTest, EvictedNodeAdmitsNoFirstPageBeforeItsRejoin) {
-  const FileHandle handle = OpenFile(first_, O_RDONLY);
   const RecordAddress address = Superblock::GetSlotAddress(FindFirstSlot());
   const Incarnation evicted = GetView().ReadRecord<Slot>(address).value().incarnation;
   EXPECT_LT(MeasureEvictionOfFirst(), kHeartbeatInterval);
-  ASSERT_OK(Run(first_.PreparePageRead(handle, false)));
+  ASSERT_OK(Run(first_.PreparePageRead(OpenFile(first_, O_RDONLY), false)));
   EXPECT_GT(GetView().ReadRecord<KeyList>(GetFirstKeyAddress()).value().holder, evicted);
 }
 

@@ -1,0 +1,20 @@
+# Bug 1133: an evicted node reported the old end of a file
+
+**Found by** an independent model tester.
+
+**Symptom.** After `evict` of a paused or cut-off node, `sendfile` there returned 0 at the old size of a file that a peer had extended and synced.
+
+**Cause.** The watchdog raises the cached sizes 13 s after the last heartbeat. `evict` waited for that only if the node had pages.
+
+**Fix.** A node also holds `kKernelPagesKey` while it has any size key, and acquires it again after a rejoin.
+
+**Rejected.** `evict` cannot stay immediate: the kernel compares the offset with its size without a request, and a cut-off host cannot learn of
+its eviction. Storing the key in the background would leave the first open unprotected.
+
+**What remains.** A running node that notices its eviction closes its own journal, and has its old sizes until its rejoin refreshes them.
+An `evict` directly after a rejoin can precede the new key.
+
+**Test.** `bug_1133_size_after_evict.py`. `FileKeysTest.EvictionDoesNotWaitLongAfterTheLastClose` shows that the key ends.
+
+**Cost.** `evict` of an unresponsive node, and the first mount after a crash of its host, take up to 16 s if it had a file open for reading or
+appending in its last 40 s. Such a node reads two more sectors a second. Its first such open takes another CAW and a read of the slot.

@@ -1,0 +1,30 @@
+"""After `evict`, the evicted node's kernel reported the old end of a file."""
+
+import os
+import signal
+import time
+
+from harness import BackgroundCall, expect_true, register_case, write_file
+
+
+@register_case("paused", "cut_off", "paused_after_rejoin")
+def check_size_after_evict(cluster, variant):
+    reader, writer = cluster.start_nodes("reader", "writer", lease_seconds=8)
+    write_file(f"{writer}/file", b"old")
+    descriptor = os.open(f"{reader}/file", os.O_RDONLY)
+    if variant == "paused_after_rejoin":
+        cluster.run_tool("evict", "reader")
+        cluster.resume_until_rejoin("reader")
+        time.sleep(2)
+    if variant == "cut_off":
+        cluster.inject_fault("--initiator", "reader", "--stall")
+    else:
+        cluster.signal_node("reader", signal.SIGSTOP)
+    cluster.run_tool("evict", "reader")
+    write_file(f"{writer}/file", b"new", "ab")
+    call = BackgroundCall(os.sendfile, os.memfd_create("copy"), descriptor, 3, 100)
+    outcome = call.receive_outcome(1)
+    cluster.clear_faults()
+    cluster.signal_node("reader", signal.SIGCONT)
+    call.receive_outcome()
+    expect_true(outcome != 0, "sendfile reports the end of the file before a peer's synced append")

@@ -12,8 +12,11 @@ key. It runs the key's handler if its kernel may have another size, so unchanged
 write lock until the takeover, so by then every node has the size.
 
 **What remains.** A third node can see the new size first if the lock ends earlier: for up to 5 s after `truncate` by path, which releases it
-with the commit, and for up to a heartbeat interval after `evict`, a quick restart of the writer or a commit that lands late. Holding the lock
-until the push would mark the intact file after a crash.
+with the commit, and for up to a heartbeat interval after `evict`, a quick restart of the writer or a commit that lands late.
+
+**Failed attempt.** With the lock kept after `truncate` by path, the reader had the right size. But the crash then marked the synced file, and
+`rename` gave `EIO`. Closing the other windows needs every node to confirm its sizes before a recovery ends, so one stalled node would
+block the recovery of another. That was not built.
 
 **Test.** `bug_1137_size_after_writer_crash.py`. `size_directly_after_truncation_by_path` is an expected failure.
 

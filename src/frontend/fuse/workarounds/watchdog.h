@@ -9,8 +9,9 @@
 namespace diskbound {
 
 // The watchdog invalidates the registered pages whenever their expiry time has passed, and when the
-// node, the helper or the connection ends. A killed helper's thread that is blocked in a notification keeps the
-// connection open, so the watchdog then fails requests until that thread has ended.
+// node, the helper or the connection ends. A killed helper's thread that is blocked in a
+// notification keeps the connection open, so the watchdog then fails requests until that thread has
+// ended.
 class Watchdog {
  public:
   // Forks the watchdog. The process must have no other thread.

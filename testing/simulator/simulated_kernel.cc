@@ -91,7 +91,12 @@ Task<Result<size_t>> SimulatedKernel::Read(Descriptor descriptor, uint64_t offse
   const Thread thread(*this);
   co_await descriptor.file->WriteBackPages(thread.id, {offset, offset + buffer.size()});
   co_await mount_.QueueRequest();
-  co_return co_await mount_.filesystem.Read(descriptor.handle, offset, buffer);
+  CO_ASSIGN_OR_RETURN(const size_t size,
+                      co_await mount_.filesystem.Read(descriptor.handle, offset, buffer));
+  if (size > 0) {
+    co_await cache_.RaiseSizeAfterRead(descriptor.file->inode, offset + size);
+  }
+  co_return size;
 }
 
 Task<Result<uint64_t>> SimulatedKernel::Write(Descriptor descriptor, std::optional<uint64_t> offset,

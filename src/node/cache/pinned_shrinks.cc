@@ -115,6 +115,7 @@ Task<> KernelCache::RunDeferredShrink(FilePointer file) {
     std::ignore = co_await LowerSizeWithPin(*file);
   }
   file->has_deferred_shrink = false;
+  file->push_deadline.reset();
   file->changed.NotifyAll();
 }
 

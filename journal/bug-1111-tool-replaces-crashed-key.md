@@ -10,8 +10,6 @@ reset. From another host it would have worked, but not after this attempt. `upgr
 **Fix.** Before it registers, the tool drains the paths if the node's process has ended on this host. A key that its own registration has
 replaced then counts as preempted. After a reboot the node could still run on a clone, so that keeps needing `--hosts-were-reset`.
 
-**What remains.** `mkfs` and `upgrade` do this. `fsck --repair` does not call `DrainLocalNodes` yet, and has no test for it.
-
-**Test.** `ScsiCrashedHostTest`, for `mkfs`. It was not run on a real target.
+**Test.** `ScsiCrashedHostTest`, for `mkfs` and `fsck --repair`. It was not run on a real target.
 
 **Cost.** None.

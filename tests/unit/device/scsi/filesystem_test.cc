@@ -6,6 +6,7 @@
 #include "tools/admin/mkfs.h"
 #include "tools/eviction/eviction.h"
 #include "tools/fsck/fsck.h"
+#include "tools/fsck/repair.h"
 #include "unit/device/scsi/scsi_fixture.h"
 
 namespace diskbound::scsi {
@@ -317,9 +318,12 @@ TEST_F(ScsiFilesystemTest, MountedHostReleasesAQuarantine) {
 
 class ScsiCrashedHostTest : public ScsiFilesystemTest {
  protected:
-  // Runs mkfs on the host of a node that has crashed. `has_ended` is whether the host can tell.
-  Status FormatAfterCrash(bool has_ended, const std::function<void(MockHost&)>& prepare_host) {
+  // Runs a tool on the host of a node that has crashed. `has_ended` is whether the host can tell.
+  Status RunToolAfterCrash(ToolKind kind, bool has_ended,
+                           const std::function<void(MockHost&)>& prepare_host) {
     MockHost& host = MountNode().initiator.host;
+    const SectorNumber pool_sector =
+        nodes.front().filesystem.GetSuperblock().GetPoolAddress(SlotIndex(0), 0).sector;
     nodes.clear();
     initiators.pop_back();
     Initiator& tool = Open(host);
@@ -328,24 +332,44 @@ class ScsiCrashedHostTest : public ScsiFilesystemTest {
       const Status status = co_await tool.device.Drain();
       co_return has_ended&& status;
     };
+    if (kind == ToolKind::kRepair) {
+      // The repair frees the blocks of a damaged pool record, and so must fence its node.
+      target.store.sectors.erase(pool_sector);
+      return tool
+          .Run(RepairVolume(tool.process, tool.device, {}, /*were_hosts_reset=*/false,
+                            {.drain_ended_tool = drain_node}))
+          .map([](const RepairReport& report) { EXPECT_TRUE(report.after.IsClean()); });
+    }
     return tool.Run(FormatVolume(tool.process, tool.device, {.slot_count = 8, .force = true},
                                  {.drain_ended_tool = drain_node}));
   }
 };
 
 TEST_F(ScsiCrashedHostTest, MkfsFencesTheNodeWhoseKeyItReplaces) {
-  EXPECT_THAT(FormatAfterCrash(/*has_ended=*/true, [](MockHost&) {}), Succeeds());
+  EXPECT_THAT(RunToolAfterCrash(ToolKind::kMkfs, /*has_ended=*/true, [](MockHost&) {}), Succeeds());
 }
 
 TEST_F(ScsiCrashedHostTest, MkfsRefusesIfTheNodeMayRunOnACloneOfTheHost) {
-  EXPECT_THAT(FormatAfterCrash(/*has_ended=*/false, [](MockHost&) {}), FailsWithCode(EPERM));
+  EXPECT_THAT(RunToolAfterCrash(ToolKind::kMkfs, /*has_ended=*/false, [](MockHost&) {}),
+              FailsWithCode(EPERM));
 }
 
 TEST_F(ScsiCrashedHostTest, MkfsRefusesIfAnotherHostHasRemovedTheKey) {
   const auto remove_key = [](MockHost& host) {
     std::ranges::for_each(host.paths, [](MockPath& path) { path.key = 0; });
   };
-  EXPECT_THAT(FormatAfterCrash(/*has_ended=*/true, remove_key), FailsWithCode(EPERM));
+  EXPECT_THAT(RunToolAfterCrash(ToolKind::kMkfs, /*has_ended=*/true, remove_key),
+              FailsWithCode(EPERM));
+}
+
+TEST_F(ScsiCrashedHostTest, RepairFencesTheNodeWhoseKeyItReplaces) {
+  EXPECT_THAT(RunToolAfterCrash(ToolKind::kRepair, /*has_ended=*/true, [](MockHost&) {}),
+              Succeeds());
+}
+
+TEST_F(ScsiCrashedHostTest, RepairRefusesIfTheNodeMayRunOnACloneOfTheHost) {
+  EXPECT_THAT(RunToolAfterCrash(ToolKind::kRepair, /*has_ended=*/false, [](MockHost&) {}),
+              FailsWithCode(EPERM));
 }
 
 // One node, on a LUN without reservations that aborts the next `abort_count` large writes.

@@ -20,5 +20,21 @@ The other parts of the suspicion are calls that need the bad sector, and fail wi
 while one of its two copies is damaged ([root-mirror.md](root-mirror.md)), the names in a bucket of a split root, and a recall whose
 holder no readable sector names.
 
-The last also hits an unused slot: `712.bad_sectors_of_an_unused_slot_fail_no_file` is an expected failure. Its sectors look like
-those of a holder whose backup was refused, and skipping that holder would leave it stale. No fix was built.
+## An unused slot
+
+**Symptom.** With the sector of an unused slot and one of its key lists damaged, changes of 1 file in 32 gave `EIO`.
+
+**Cause.** Those sectors look like those of a holder whose backup was refused, and skipping that holder would leave it stale.
+
+**Fix.** A recall skips the slot if its node has never seen an owner there, and the backup, the request list and the first pool record
+are as `mkfs` wrote them. A node whose backup is refused names itself in the request list before it holds a key.
+
+**Limit.** A holder is mistaken for an unused slot only if its slot, its key list and its backup are all lost, it has no trace in its pool
+record, as after joining a full volume, and its request list is untouched. That needs a fourth bad sector, a backup that reverts to zeros (bug 716), or
+an earlier release.
+
+**Rejected.** A scan for open journals without a slot would need no new write, but each unmount leaves such a journal.
+
+**Tests.** `712.bad_sectors_of_an_unused_slot_fail_no_file`, and `712.holder_without_backup_is_not_skipped` for the opposite mistake.
+
+**Cost.** Three more reads per recall that meets such a slot.

@@ -10,7 +10,7 @@ from harness import (
     register_case,
     write_file,
 )
-from lun_file import SLOT_TABLE_SECTOR, LunFile, get_inode_sector
+from lun_file import KEY_LIST_RECORD_TYPE, SECTOR_SIZE, SLOT_TABLE_SECTOR, LunFile, get_inode_sector
 
 
 @register_case("root", "subdirectory")
@@ -43,15 +43,43 @@ def check_damaged_ownerless_orphan_is_no_pending_free(cluster):
     expect_equal(outcome, "ENOSPC", "the last write")
 
 
-@register_case(is_open=True)
-def check_bad_sectors_of_an_unused_slot_fail_no_file(cluster):
-    key_list_record_type, key_row_count, slot_count, unused_slot = 23, 32, 4, 3
-    lun = LunFile(cluster)
-    key_table_sector = lun.find_first_record(key_list_record_type)
-    lun.zero_sectors(SLOT_TABLE_SECTOR + unused_slot)
+def zero_slot_and_key_lists(lun, slot):
+    key_row_count, slot_count = 32, 4
+    key_table_sector = lun.find_first_record(KEY_LIST_RECORD_TYPE)
+    lun.zero_sectors(SLOT_TABLE_SECTOR + slot)
     # A file needs only one row, which is random.
     for row in range(key_row_count):
-        lun.zero_sectors(key_table_sector + row * slot_count + unused_slot)
+        lun.zero_sectors(key_table_sector + row * slot_count + slot)
+
+
+@register_case()
+def check_bad_sectors_of_an_unused_slot_fail_no_file(cluster):
+    zero_slot_and_key_lists(LunFile(cluster), slot=3)
     path = f"{cluster.mount_node('node')}/file"
     outcomes = [get_outcome(write_file, path, b"synced", "ab") for _ in range(2)]
     expect_equal(outcomes, ["ok", "ok"], "the appends")
+
+
+@register_case("refused_backup", "zeroed_backup")
+def check_holder_without_backup_is_not_skipped(cluster, variant):
+    request_list_record_type = 24
+    lun = LunFile(cluster)
+    area_sector = lun.find_first_record(request_list_record_type)
+    backup_sector, pool_offset = area_sector + 2, (area_sector + 8) * SECTOR_SIZE
+    initial_pool_image = os.pread(lun.descriptor, SECTOR_SIZE, pool_offset)
+    if variant == "refused_backup":
+        cluster.inject_fault("--initiator", "holder", "--sectors", backup_sector, "--fail")
+    holder = cluster.mount_node("holder")
+    write_file(f"{cluster.mount_node('creator')}/file", b"synced")
+    cluster.stop_node("creator")
+    os.open(f"{holder}/file", os.O_RDONLY)
+    cluster.inject_fault("--initiator", "holder", "--stall")
+    zero_slot_and_key_lists(lun, slot=0)
+    if variant == "refused_backup":
+        # As if the holder had joined a full volume.
+        os.pwrite(lun.descriptor, initial_pool_image, pool_offset)
+    else:
+        lun.zero_sectors(backup_sector)
+    outcome = get_outcome(os.truncate, f"{cluster.mount_node('writer')}/file", 1)
+    cluster.clear_faults()
+    expect_equal(outcome, "EIO", "the truncation")

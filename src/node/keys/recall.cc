@@ -3,6 +3,7 @@
 #include "base/concurrency.h"
 #include "base/coverage.h"
 #include "node/membership/slot_table.h"
+#include "node/membership/slot_usage.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
@@ -106,6 +107,20 @@ Task<Result<bool>> HasOwnerEnded(Session& session, SlotIndex index, Incarnation 
       slot.value.state == SlotState::kQuarantined;
 }
 
+// Like ReadSlot, but returns a damaged slot that no node has used as free.
+Task<Result<SlotEntry>> ReadHolderSlot(Session& session, SlotIndex index) {
+  Result<SlotEntry> slot = co_await ReadSlot(session.GetVolume(), index);
+  if (!IsDamage(slot) ||
+      session.GetMembership().GetTable()[index].value.incarnation != kNoIncarnation) {
+    co_return slot;
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_unused, co_await IsSlotUnused(session.GetVolume(), index));
+  if (is_unused) {
+    co_return SlotEntry();
+  }
+  co_return slot;
+}
+
 Task<Status> FindHoldersInRun(Session& session, Key key, KeyRowRun run,
                               std::vector<PeerHolder>& holders) {
   Volume& volume = session.GetVolume();
@@ -126,7 +141,7 @@ Task<Status> FindHoldersInRun(Session& session, Key key, KeyRowRun run,
                    volume.DecodePlainRecord<KeyList>({run.sector + index}, images[index]);
                !list) {
       CountBranch("keys.damaged_list_met");
-      CO_ASSIGN_OR_RETURN(const SlotEntry slot, co_await ReadSlot(volume, holder.slot));
+      CO_ASSIGN_OR_RETURN(const SlotEntry slot, co_await ReadHolderSlot(session, holder.slot));
       holder.incarnation = slot.value.incarnation;
     } else if (list->Contains(key.GetFingerprint())) {
       holder.incarnation = list->holder;

@@ -1,0 +1,46 @@
+#include "node/membership/slot_usage.h"
+
+#include "format/key_records.h"
+#include "format/slot_area.h"
+#include "format/space_records.h"
+
+namespace diskbound {
+
+Task<Status> RecordSlotUsage(WriteChannel& channel, SlotIndex index, Incarnation owner) {
+  Volume& volume = channel.GetVolume();
+  const RecordAddress address = volume.GetSuperblock().GetRequestListAddress(index);
+  for (bool is_recorded = false; !is_recorded;) {
+    CO_ASSIGN_OR_RETURN(StoredRecord<RequestList> record,
+                        co_await volume.ReadPlainRecord<RequestList>(address));
+    if (record.value.holder != kNoIncarnation) {
+      break;
+    }
+    const RequestList list = {.holder = owner, .generation = volume.GetRuntime().GenerateRandom()};
+    CO_ASSIGN_OR_RETURN(
+        is_recorded,
+        co_await channel.Replace(address, record, list, Priority::kMetadata, LateSwap::kTolerated));
+  }
+  co_return Status();
+}
+
+Task<Result<bool>> IsSlotUnused(Volume& volume, SlotIndex index) {
+  const Superblock& superblock = volume.GetSuperblock();
+  Sector image;
+  CO_RETURN_IF_ERROR(co_await volume.Read(GetSlotBackupAddress(superblock, index).sector, image));
+  if (image != Sector()) {
+    co_return false;
+  }
+  const std::array initial_bodies = {
+      std::pair(superblock.GetRequestListAddress(index).sector, EncodeBody(RequestList())),
+      std::pair(superblock.GetPoolAddress(index, 0).sector, EncodeBody(PoolRecord()))};
+  for (const auto& [sector, body] : initial_bodies) {
+    CO_RETURN_IF_ERROR(co_await volume.Read(sector, image));
+    const std::optional<RecordImage> record = DecodeRecord(image, superblock.volume_key, sector);
+    if (!record || record->previous_body || record->body != body) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+}  // namespace diskbound

@@ -12,12 +12,12 @@ blocked peers and held up to a few MiB of memory.
 **Fix.** After `ENOSPC`, a read takes the sealed chunks from memory, or from their blocks if only the commit was refused. The parts of a
 split read share a version that ends at the next write (see bug 1191). From a refused write until one succeeds, `write` commits before it
 returns, so it fails with `ENOSPC`, has no effect and blocks nobody. Stores to mappings are still buffered.
+`SEEK_HOLE` and `SEEK_DATA`, which needed a commit too, search the buffered blocks beside the extent tree.
 
 **What remains.** Peers still wait for a file whose writes were accepted before the first refusal, or after a write that a full pool
 still took. Every answer to a peer's `stat` breaks
 a promise. The old size hides a write that has returned. The new size shows a write that a crash would undo. Discarding the write is bug 710.
 Only committing every write on every LUN before it returns would avoid the choice. The timeout is the one that loses nothing and is never wrong.
-On the writer's node, `SEEK_HOLE` and `SEEK_DATA` in such a file still give `ENOSPC`.
 
 **Failed attempt.** Writes first stayed synchronous for half a lease period, because a real pool accepts some writes while it is full.
 `DamagedSpaceTest.FullThinPoolIsNoDamage` requires buffering as soon as space has returned.

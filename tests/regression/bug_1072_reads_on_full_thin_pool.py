@@ -42,6 +42,32 @@ def check_read_on_writers_node(cluster, variant):
     expect_equal(read_file(f"{node}/log") == contents, True, "the contents are intact")
 
 
+def list_data_ranges(descriptor):
+    ranges, end = [], 0
+    while end < os.fstat(descriptor).st_size:
+        begin = os.lseek(descriptor, end, os.SEEK_DATA)
+        end = os.lseek(descriptor, begin, os.SEEK_HOLE)
+        ranges.append((begin, end))
+    return ranges
+
+
+@register_case()
+def check_seek_on_writers_node(cluster):
+    [node] = cluster.start_nodes("node", lease_seconds=60)
+    descriptor = os.open(f"{node}/sparse", os.O_RDWR | os.O_CREAT)
+    for offset in (0, 8192, 32768):
+        os.pwrite(descriptor, b"x" * 4096, offset)
+    os.fsync(descriptor)
+    cluster.inject_fault("--no-space", "--kind", "write")
+    for offset in (4096, 20480, 1 << 20):
+        os.pwrite(descriptor, b"y", offset)
+    assert get_outcome(os.fsync, descriptor) == "ENOSPC"
+    ranges = get_outcome(list_data_ranges, descriptor)
+    cluster.clear_faults()
+    expected = [(0, 12288), (20480, 24576), (32768, 36864), (1 << 20, (1 << 20) + 1)]
+    expect_equal(ranges, expected, "the data ranges")
+
+
 @register_case()
 def check_later_write_is_refused_and_blocks_no_peer(cluster):
     writer, peer = cluster.start_nodes("writer", "peer", lease_seconds=20)

@@ -48,6 +48,14 @@ void Chunk::CopyTo(size_t offset, std::span<uint8_t> destination) const {
   }
 }
 
+void Chunk::CollectBlocks(uint64_t chunk_index, std::set<uint64_t>& file_blocks) const {
+  for (size_t index = 0; index < kMaxExtentBlockCount; ++index) {
+    if (present_blocks_[index]) {
+      file_blocks.insert(chunk_index * kMaxExtentBlockCount + index);
+    }
+  }
+}
+
 void Chunk::AddTo(BlockWriter& writer, uint64_t chunk_index) const {
   for (size_t begin = 0; begin < kMaxExtentBlockCount;) {
     size_t end = begin;

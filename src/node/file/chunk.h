@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <memory>
+#include <set>
 
 #include "node/file/block_writer.h"
 
@@ -34,6 +35,8 @@ class Chunk {
                const std::shared_ptr<const void>& owner, Reservation& reservation);
   // Overwrites those bytes of `destination`, from `offset` on, whose blocks are present.
   void CopyTo(size_t offset, std::span<uint8_t> destination) const;
+  // Adds the numbers of the present blocks in the file to `file_blocks`.
+  void CollectBlocks(uint64_t chunk_index, std::set<uint64_t>& file_blocks) const;
   // Adds the present blocks to `writer`. `chunk_index` is the chunk's index in the file.
   void AddTo(BlockWriter& writer, uint64_t chunk_index) const;
 

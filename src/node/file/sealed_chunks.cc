@@ -125,6 +125,18 @@ Task<Status> SealedChunks::CopyTo(DataReader& reader, uint64_t offset,
   co_return Status();
 }
 
+void SealedChunks::CollectBlocks(std::set<uint64_t>& file_blocks) const {
+  CHECK(running_write_count_ == 0);
+  for (const auto& [index, chunk] : refused_chunks_) {
+    chunk->CollectBlocks(index, file_blocks);
+  }
+  for (const Extent& extent : extents_) {
+    for (uint64_t index = 0; index < extent.block_count; ++index) {
+      file_blocks.insert(extent.file_block + index);
+    }
+  }
+}
+
 Task<bool> SealedChunks::RelocateBlocks(DataReader& reader) {
   CHECK(running_write_count_ == 0);
   return RelocateExtents(session_, reader, extents_);

@@ -41,6 +41,9 @@ class SealedChunks : public std::enable_shared_from_this<SealedChunks> {
   // Overwrites those bytes of `destination`, from the file offset `offset` on, that the chunks
   // hold. Requires that no write is running.
   Task<Status> CopyTo(DataReader& reader, uint64_t offset, std::span<uint8_t> destination);
+  // Adds the numbers of the chunks' blocks in the file to `file_blocks`. Requires that no write is
+  // running.
+  void CollectBlocks(std::set<uint64_t>& file_blocks) const;
   // Applies RelocateExtents to the chunks. Requires that no write is running.
   Task<bool> RelocateBlocks(DataReader& reader);
 

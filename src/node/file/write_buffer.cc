@@ -193,6 +193,15 @@ Task<Status> WriteBuffer::Read(uint64_t offset, std::span<uint8_t> destination) 
   co_return Status();
 }
 
+std::set<uint64_t> WriteBuffer::CollectBlocks() const {
+  std::set<uint64_t> file_blocks;
+  sealed_chunks_->CollectBlocks(file_blocks);
+  for (const auto& [index, chunk] : chunks_) {
+    chunk->CollectBlocks(index, file_blocks);
+  }
+  return file_blocks;
+}
+
 void WriteBuffer::SealChunk(uint64_t index) {
   sealed_chunks_->StartWrite(index, std::move(chunks_.extract(index).mapped()), staging_);
 }

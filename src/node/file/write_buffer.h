@@ -63,6 +63,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // `destination` must end within the file. It may overlap a sealed chunk only after a failed
   // Commit.
   Task<Status> Read(uint64_t offset, std::span<uint8_t> destination);
+  // The numbers of the uncommitted blocks in the file. Must follow WaitForBackgroundWrites.
+  [[nodiscard]] std::set<uint64_t> CollectBlocks() const;
 
   // Commits the writes. After an error the buffer still holds them. After a success with
   // LockAction::kRelease, it must not be changed again.

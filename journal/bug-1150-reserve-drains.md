@@ -1,12 +1,20 @@
-# Bug 1150: shortening files uses up the reserve of a full volume (open)
+# Bug 1150: shortening files used up the reserve of a full volume
 
 **Found by** an independent model tester.
 
-**Symptom.** On a full volume of 100 MB, about the 355th truncation by one byte gives `ENOSPC`, and `flock` then `ENOLCK`.
+**Symptom.** On a full volume of 100 MB, about the 355th truncation by one byte gave `ENOSPC`, and `flock` then `ENOLCK`.
 
-**Cause** (by reading). The last block is rewritten as an extent of its own. A sixth extent needs a tree node from the reserve, and frees nothing.
+**Cause.** The last block is rewritten as an extent of its own. A sixth extent needs a tree node from the reserve, and frees nothing.
 
-**Not fixed, and nothing was built.** A floor in `VolumeReserve::RefillPool` would keep locks working, but it would halve the
-reserve for commits of accepted writes, and truncations would fail sooner.
+**Fix.** While the pool is low, a second commit copies the last block back to the address that the first has freed, joins it with the
+preceding extent, and frees the tree node. A failure of that commit does not fail the truncation.
 
-**Test.** `tests/regression/bug_1150_reserve_drains.py`, an expected failure.
+**Limit.** The second commit is skipped if the freed block has not entered the node's pool, or another call has taken it first. That
+truncation keeps its tree node.
+
+**Rejected.** Leaving the last block unchanged breaks the format, in which the bytes beyond the size are zero. Rewriting the whole extent needs up to
+32 contiguous free blocks. A floor in `VolumeReserve::RefillPool` would make truncations fail sooner.
+
+**Test.** `tests/regression/bug_1150_reserve_drains.py`.
+
+**Cost.** While the pool is low, a truncation within a block takes a read of up to 128 KiB, a write and up to two more commits.

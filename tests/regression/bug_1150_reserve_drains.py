@@ -1,9 +1,10 @@
-"""On a full volume, shortening files uses up the reserve, and then every truncation fails (S2)."""
+"""On a full volume, shortening files used up the reserve, and then every truncation failed (S2)."""
 
 import fcntl
 import os
+from concurrent.futures import ThreadPoolExecutor
 
-from harness import expect_equal, get_outcome, register_case, write_file
+from harness import expect_equal, expect_true, get_outcome, read_file, register_case, write_file
 
 FILE_COUNT = 600
 
@@ -11,37 +12,70 @@ FILE_COUNT = 600
 def fill_volume(directory):
     for size in (1 << 20, 4096, 0):
         index = 0
-        while (
-            get_outcome(write_file, f"{directory}/fill-{size}-{index}", bytes(size))
-            == "ok"
-        ):
+        while get_outcome(write_file, f"{directory}/fill-{size}-{index}", bytes(size)) == "ok":
             index += 1
 
 
-@register_case(is_open=True)
-def check_truncation_on_full_volume(cluster):
-    [node] = cluster.start_nodes(
-        "node", size="100M", lease_seconds=4, mkfs_arguments=("--slots", 8)
-    )
+def write_extents(path, extent_count):
+    """Returns the size of the new file, whose extents have two blocks each."""
+    with open(path, "wb") as file:
+        for index in range(extent_count):
+            os.pwrite(file.fileno(), b"x" * 8192, index * 16384)
+    return os.path.getsize(path)
+
+
+def start_node(cluster):
+    return cluster.start_nodes(
+        "node", size="100M", lease_seconds=20, mkfs_arguments=("--slots", 8)
+    )[0]
+
+
+@register_case("sequential", "concurrent")
+def check_truncation_on_full_volume(cluster, variant):
+    node = start_node(cluster)
     write_file(f"{node}/log", bytes(8 << 20))
-    # Five extents fill the inode, so a sixth needs a tree node.
-    extent_count = 5
-    size = extent_count * 16384 - 8192
-    for index in range(FILE_COUNT):
-        with open(f"{node}/{index}", "wb") as file:
-            for offset in range(0, size, 16384):
-                os.pwrite(file.fileno(), b"x" * 8192, offset)
+    paths = [f"{node}/{index}" for index in range(FILE_COUNT)]
+    for path in paths:
+        # Five extents fill the inode, so a sixth needs a tree node.
+        size = write_extents(path, extent_count=5)
+    shortened_contents = read_file(paths[0])[:-1]
     fill_volume(node)
-    shortened_count = 0
-    while shortened_count < FILE_COUNT:
-        if get_outcome(os.truncate, f"{node}/{shortened_count}", size - 1) != "ok":
-            break
-        shortened_count += 1
+    failures = []
+
+    def shorten_file(path):
+        if not failures and (outcome := get_outcome(os.truncate, path, size - 1)) != "ok":
+            failures.append(f"{os.path.basename(path)}: {outcome}")
+
+    with ThreadPoolExecutor(8 if variant == "concurrent" else 1) as executor:
+        list(executor.map(shorten_file, paths))
     descriptor = os.open(f"{node}/log", os.O_RDWR)
     outcomes = {
-        "shortened": shortened_count,
+        "failures": failures,
         "flock": get_outcome(fcntl.flock, descriptor, fcntl.LOCK_EX),
         "truncate to 0": get_outcome(os.ftruncate, descriptor, 0),
     }
-    expected = {"shortened": FILE_COUNT, "flock": "ok", "truncate to 0": "ok"}
+    expected = {"failures": [], "flock": "ok", "truncate to 0": "ok"}
     expect_equal(outcomes, expected, "the calls on the full volume")
+    wrong_paths = [path for path in paths if read_file(path) != shortened_contents]
+    expect_equal(wrong_paths, [], "the files with wrong contents")
+    os.close(descriptor)
+    cluster.stop_node("node")
+    cluster.run_tool("fsck", "--verify-data")
+
+
+@register_case()
+def check_truncation_keeps_every_tree_intact(cluster):
+    node = start_node(cluster)
+    leaf_capacity = 186
+    contents = {}
+    for extent_count in (1, 4, 6, leaf_capacity, leaf_capacity + 1, 5 * leaf_capacity):
+        path = f"{node}/{extent_count}"
+        write_extents(path, extent_count)
+        contents[path] = read_file(path)
+    fill_volume(node)
+    for path, data in contents.items():
+        for size in (len(data) - 1, len(data) - 2, len(data)):
+            os.truncate(path, size)
+        expect_true(read_file(path) == data[:-2] + bytes(2), f"{path} has wrong contents")
+    cluster.stop_node("node")
+    cluster.run_tool("fsck", "--verify-data")

@@ -49,6 +49,30 @@ Task<Status> TreeUpdate::Build(const Inode& inode, ExtentList added, BlockRange 
   co_return co_await PlanGarbage();
 }
 
+Task<Status> TreeUpdate::BuildExtension(const Inode& inode, Extent extended) {
+  added_ = {extended};
+  block_count_ = inode.block_count + extended.block_count;
+  ranges_ = {{extended.file_block, extended.file_block + extended.block_count}};
+  ExtentList top_entries = inode.extents;
+  if (top_entries.size() == 1 && top_entries.front().height > 0) {
+    CO_ASSIGN_OR_RETURN(const auto node, co_await reader_.ReadNode(top_entries.front()));
+    garbage_.push_back({.block = top_entries.front().block, .block_count = 1});
+    top_entries = node->entries;
+  }
+  CO_ASSIGN_OR_RETURN(ExtentList entries, co_await Rewrite(top_entries, {0, UINT64_MAX}));
+  CO_ASSIGN_OR_RETURN(root_, co_await PackForInode(std::move(entries)));
+  // The file owns the other blocks of `extended` before and after the commit.
+  const uint8_t kept_count = extended.block_count - 1;
+  const size_t erased_count = std::erase_if(garbage_, [&](const Extent& extent) {
+    return extent.block == extended.block && extent.block_count == kept_count;
+  });
+  if (erased_count != 1) {
+    co_return ReportDamage(GetFirstSector(extended.block), "cross-linked or misplaced extent");
+  }
+  added_ = {{extended.file_block + kept_count, extended.block + kept_count, 1}};
+  co_return co_await PlanGarbage();
+}
+
 std::span<const BlockRange> TreeUpdate::GetRanges(BlockRange span) const {
   return {std::ranges::upper_bound(ranges_, span.begin, {}, &BlockRange::end),
           std::ranges::lower_bound(ranges_, span.end, {}, &BlockRange::begin)};

@@ -23,6 +23,9 @@ class TreeUpdate {
   // Computes the tree that results from `inode`'s when `removed` becomes a hole and `added`, which
   // is sorted and outside that range, replaces what it overlaps.
   Task<Status> Build(const Inode& inode, ExtentList added, BlockRange removed);
+  // Like Build, where `extended` is an extent of `inode` with one new block at its end. Also
+  // removes the tree's top node if its entries then fit in the inode.
+  Task<Status> BuildExtension(const Inode& inode, Extent extended);
 
   // Sets the tree of `inode`, consumes the new blocks, and frees or orphans the replaced ones. May
   // be called once per attempt.

@@ -144,6 +144,20 @@ BlockRun AllocationPool::Take(uint64_t max_count, BlockNumber large_file) {
   return {superblock_.GetFirstBlock(group) + first_bit, static_cast<uint16_t>(count)};
 }
 
+bool AllocationPool::TryTakeBlock(BlockNumber block) {
+  const uint64_t group = superblock_.GetGroup(block);
+  const size_t bit = block - superblock_.GetFirstBlock(group);
+  const auto segment = segments_.find(group);
+  if (segment == segments_.end() || !segment->second.free[bit] ||
+      records_.IsInDamagedRecord(group)) {
+    return false;
+  }
+  segment->second.free.reset(bit);
+  --free_count_;
+  EraseSegmentIfEmpty(group);
+  return true;
+}
+
 void AllocationPool::PutBack(BlockRun run) {
   // After a revocation, even a transaction that was reported as aborted may own its blocks.
   if (runner_.GetChannel().IsRevoked()) {

@@ -23,6 +23,8 @@ class AllocationPool {
   // inode block of the large file whose data they are for, or kNoBlock. While the pool has enough
   // groups, each large file fills one of its own, so that its deletion frees whole groups.
   BlockRun Take(uint64_t max_count, BlockNumber large_file = kNoBlock);
+  // Takes `block` if it is free in an undamaged record.
+  bool TryTakeBlock(BlockNumber block);
   void PutBack(BlockRun run);
   // Moves one block of the group at `group_index` from the bitmap into the pool, and takes it.
   // Returns nothing unless more than `kept_count` blocks are free there and a record can hold it.

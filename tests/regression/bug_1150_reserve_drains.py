@@ -4,7 +4,14 @@ import fcntl
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import expect_equal, expect_true, get_outcome, read_file, register_case, write_file
+from harness import (
+    expect_equal,
+    expect_true,
+    get_outcome,
+    read_file,
+    register_case,
+    write_file,
+)
 
 FILE_COUNT = 600
 

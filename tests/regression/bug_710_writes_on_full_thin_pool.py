@@ -55,3 +55,14 @@ def check_failed_close_marks_file(cluster):
     expect_equal(get_outcome(read_file, peer_path), b"", "the contents")
     cluster.clear_faults()
     expect_equal(get_outcome(os.rename, peer_path, f"{peer_path}.1"), "EIO", "rename")
+
+
+@register_case(is_open=True)
+def check_writes_outlive_failed_close(cluster):
+    descriptor, peer_path = write_to_full_pool(cluster, "--kind", "write")
+    assert get_outcome(os.close, descriptor) == "ENOSPC"
+    # The peer's request makes the writer repeat its commit.
+    read = BackgroundCall(read_file, peer_path)
+    read.receive_outcome(5)
+    cluster.clear_faults()
+    expect_equal(len(read_file(peer_path)), len(DATA), "the size")

@@ -10,7 +10,13 @@ from harness import (
     register_case,
     write_file,
 )
-from lun_file import KEY_LIST_RECORD_TYPE, SECTOR_SIZE, SLOT_TABLE_SECTOR, LunFile, get_inode_sector
+from lun_file import (
+    KEY_LIST_RECORD_TYPE,
+    SECTOR_SIZE,
+    SLOT_TABLE_SECTOR,
+    LunFile,
+    get_inode_sector,
+)
 
 
 @register_case("root", "subdirectory")

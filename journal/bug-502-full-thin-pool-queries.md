@@ -16,6 +16,10 @@ both cases. In the second, the commit can land once the pool has space, after a 
 look after `EIO` must be final. Only a write excludes that, so a reader can give either an error or a possibly wrong
 answer.
 
+**Attempt.** Without the deferred intent of `NAME.tmp`, the listing of the test succeeds. That was not kept: it adds a compare-and-write to
+each publish, and only shortens the window, since the ordinary intent of a running rename also needs an abort. The owner already cancels an unused
+intent after three heartbeats, so only names that were created that shortly before the pool filled are affected.
+
 **Test.** `FullThinPoolTest.QueriesSucceedIfOverwritesAreRefusedToo`, and the expected failure in
 `bug_502_full_thin_pool.py`.
 

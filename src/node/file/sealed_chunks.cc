@@ -59,13 +59,19 @@ void SealedChunks::RecordResult(uint64_t index, std::unique_ptr<Chunk> chunk,
   }
 }
 
-void SealedChunks::RestartRefusedWrites() {
+void SealedChunks::PutBackChunkBlocks(uint64_t index) {
   for (const Extent& extent : std::exchange(extents_, {})) {
-    if (refused_chunks_.contains(extent.file_block / kMaxExtentBlockCount)) {
+    if (extent.file_block / kMaxExtentBlockCount == index) {
       session_.GetAllocator().PutBack(GetRun(extent));
     } else {
       extents_.push_back(extent);
     }
+  }
+}
+
+void SealedChunks::RestartRefusedWrites() {
+  for (const auto& [index, chunk] : refused_chunks_) {
+    PutBackChunkBlocks(index);
   }
   for (auto& [index, chunk] : std::exchange(refused_chunks_, {})) {
     StartWrite(index, std::move(chunk), /*staging=*/nullptr);
@@ -135,6 +141,34 @@ void SealedChunks::CollectBlocks(std::set<uint64_t>& file_blocks) const {
       file_blocks.insert(extent.file_block + index);
     }
   }
+}
+
+Task<Status> SealedChunks::UnsealChunks(DataReader& reader, uint64_t offset, uint64_t size,
+                                        ChunkMap& chunks, size_t& node_chunk_count) {
+  Allocator& allocator = session_.GetAllocator();
+  std::set<uint64_t> file_blocks;
+  CollectBlocks(file_blocks);
+  Bytes contents(kChunkSize);
+  for (const uint64_t index : std::set(indexes_)) {
+    const uint64_t begin = index * kChunkSize;
+    if (!refused_chunks_.contains(index) &&
+        (begin >= offset + size || begin + kChunkSize <= offset)) {
+      continue;
+    }
+    CO_RETURN_IF_ERROR(co_await CopyTo(reader, begin, contents));
+    PutBackChunkBlocks(index);
+    refused_chunks_.erase(index);
+    indexes_.erase(index);
+    Reservation reservation = allocator.ReserveAvailable(kMaxExtentBlockCount);
+    auto chunk = std::make_unique<Chunk>(allocator, node_chunk_count);
+    for (size_t position = 0; position < kChunkSize; position += kBlockSize) {
+      if (file_blocks.contains((begin + position) / kBlockSize)) {
+        chunk->Store(position, {&contents[position], kBlockSize}, nullptr, reservation);
+      }
+    }
+    chunks[index] = std::move(chunk);
+  }
+  co_return Status();
 }
 
 Task<bool> SealedChunks::RelocateBlocks(DataReader& reader) {

@@ -44,6 +44,10 @@ class SealedChunks : public std::enable_shared_from_this<SealedChunks> {
   // Adds the numbers of the chunks' blocks in the file to `file_blocks`. Requires that no write is
   // running.
   void CollectBlocks(std::set<uint64_t>& file_blocks) const;
+  // Moves the refused chunks, and those that overlap the `size` bytes at `offset`, to `chunks`.
+  // Requires that no write is running.
+  Task<Status> UnsealChunks(DataReader& reader, uint64_t offset, uint64_t size, ChunkMap& chunks,
+                            size_t& node_chunk_count);
   // Applies RelocateExtents to the chunks. Requires that no write is running.
   Task<bool> RelocateBlocks(DataReader& reader);
 
@@ -58,6 +62,7 @@ class SealedChunks : public std::enable_shared_from_this<SealedChunks> {
 
   // Records the `status` of the write of `chunk`, whose blocks this object owns.
   void RecordResult(uint64_t index, std::unique_ptr<Chunk> chunk, const Status& status);
+  void PutBackChunkBlocks(uint64_t index);
   void RestartRefusedWrites();
   void CacheChunk(uint64_t index, const Chunk& chunk);
 

@@ -134,6 +134,16 @@ Task<Status> WriteBuffer::Write(uint64_t offset, std::span<const uint8_t> data,
   co_return Status();
 }
 
+Task<Status> WriteBuffer::UnsealRange(uint64_t offset, uint64_t size) {
+  co_await WaitForBackgroundWrites();
+  if (node_chunk_count_ >= kMaxNodeChunkCount) {
+    co_return MakeError(ENOSPC, "a commit lacks space, and the node already buffers {} chunks",
+                        node_chunk_count_);
+  }
+  co_return co_await sealed_chunks_->UnsealChunks(inode_.GetReader(), offset, size, chunks_,
+                                                  node_chunk_count_);
+}
+
 bool WriteBuffer::TryReserveCommit(size_t size, Reservation& reservation) {
   // An entry needs room in a tree whose nodes may be half full, and replaces one in the garbage.
   constexpr uint64_t kEntryFactor = 3;

@@ -56,6 +56,9 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   Task<Status> Write(uint64_t offset, std::span<const uint8_t> data,
                      std::shared_ptr<const void> owner, Reservation& reservation,
                      uint32_t cleared_mode_bits);
+  // After a Commit has failed with ENOSPC, allows a Write of these bytes. Fails with ENOSPC if the
+  // node has kMaxNodeChunkCount chunks in memory.
+  Task<Status> UnsealRange(uint64_t offset, uint64_t size);
   // Stores `data` for CommitWithHole, without changing the size, the times or HasWrites(). The
   // commit
   // takes the blocks from the volume's reserve, so that a full volume allows truncation.

@@ -1,0 +1,19 @@
+# Bug 1193: a second writeback on a full thin pool lost the file's unsynced writes
+
+**Found by** an independent model tester, as a remainder of bugs 710 and 1072.
+
+**Symptom.** On a full pool, two stores to a mapping with a refused commit between them lost all unsynced writes of the open file.
+The loss was reported, and a later store raised `SIGBUS`.
+
+**Cause.** A refused commit leaves the chunks sealed. So the next writeback needed a commit first and failed, which is a loss.
+
+**Fix.** After `ENOSPC`, a writeback unseals the refused chunks, and reads back the written ones that it overlaps. It is then buffered.
+
+**Rejected.** A writeback that waits for space needs no memory. But `msync`, `close`, exits and the invalidation of pages would wait with it, without a limit.
+
+**What remains.** A node that buffers `kMaxNodeChunkCount` chunks still fails the writeback, since a mapping can exceed the host's memory.
+By reading, a writeback also fails if it needs its own commit: through an `O_SYNC` handle, or on a fragmented volume.
+
+**Test.** `tests/regression/bug_1193_stores_on_full_thin_pool.py`, whose `stores_beyond_memory_limit` is an expected failure.
+
+**Cost.** About 96 MiB of memory per node at most, while the pool is full.

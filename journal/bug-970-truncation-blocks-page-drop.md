@@ -30,3 +30,16 @@ The drop's timeout stays, since a size update can also wait for the next session
 **Test.** `PageReadTakeoverTest.TruncationKeepsNoPageUntilTheRejoin`, which fails without the early error.
 
 **Cost.** None: the call gets the same error earlier.
+
+## A second wait
+
+**Found by** seed 5044772, on cb5324e2, with the same symptom.
+
+**Cause.** An earlier takeover had left a second kernel inode of the file. The failed truncation updated that inode's size before its reply, and so
+waited for the next session after all.
+
+**Fix.** A failed truncation of a retired inode skips that update. The rejoin refreshes the sizes.
+
+**Test.** The second iteration of the same test, which fails without the fix.
+
+**Left,** by reading: the reply can still queue behind another size update that waits for the session. The watchdog then expires the pages, as above.

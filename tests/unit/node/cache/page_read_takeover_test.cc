@@ -58,23 +58,28 @@ TEST_P(PageReadTakeoverTest, RejoinWaitsForTheDropOfExpiredPages) {
 
 TEST_P(PageReadTakeoverTest, TruncationKeepsNoPageUntilTheRejoin) {
   SimulatedKernel& kernel = kernel_.emplace(process_, first_, MakeName("file"), 20us);
-  ASSERT_OK(Run(Truncate(second_, 3 * kSimulatedPageSize)));
-  const SimulatedKernel::Descriptor descriptor = Run(kernel.Open(O_RDWR)).value();
-  const auto first_page = Run(kernel.FaultPage(descriptor, 0)).value();
-  const auto second_page = Run(kernel.FaultPage(descriptor, kSimulatedPageSize)).value();
-  ASSERT_FALSE(first_page->is_removed || second_page->is_removed);
-  first_page->is_dirty = true;
-  StallFirst();
-  const auto truncation =
-      world_.Start(process_, kernel.Truncate(descriptor, 2 * kSimulatedPageSize));
-  world_.RunFor(kLeasePeriod - kHeartbeatInterval);
-  ASSERT_FALSE(truncation->has_value());
-  lun_.SetInterceptor([](const LunCommand& /*command*/, CommandPlan& /*plan*/) {});
-  lun_.Heal();
-  const auto has_session = [&] { return first_.GetPageExpiryTime().has_value(); };
-  ASSERT_TRUE(world_.RunUntil(std::not_fn(has_session), kLeasePeriod));
-  ASSERT_TRUE(world_.RunUntil(has_session, kLeasePeriod));
-  EXPECT_TRUE(second_page->is_removed);
+  // Each iteration leaves a descriptor of a retired kernel inode open.
+  for (const int retired_inode_count : {0, 1}) {
+    SCOPED_TRACE(retired_inode_count);
+    ASSERT_OK(Run(Truncate(second_, 3 * kSimulatedPageSize)));
+    const SimulatedKernel::Descriptor descriptor = Run(kernel.Open(O_RDWR)).value();
+    const auto first_page = Run(kernel.FaultPage(descriptor, 0)).value();
+    const auto second_page = Run(kernel.FaultPage(descriptor, kSimulatedPageSize)).value();
+    ASSERT_FALSE(first_page->is_removed || second_page->is_removed);
+    first_page->is_dirty = true;
+    StallFirst();
+    const auto truncation =
+        world_.Start(process_, kernel.Truncate(descriptor, 2 * kSimulatedPageSize));
+    world_.RunFor(kLeasePeriod - kHeartbeatInterval);
+    ASSERT_FALSE(truncation->has_value());
+    lun_.SetInterceptor([](const LunCommand& /*command*/, CommandPlan& /*plan*/) {});
+    lun_.Heal();
+    const auto has_session = [&] { return first_.GetPageExpiryTime().has_value(); };
+    ASSERT_TRUE(world_.RunUntil(std::not_fn(has_session), kLeasePeriod));
+    ASSERT_TRUE(world_.RunUntil(has_session, kLeasePeriod));
+    EXPECT_TRUE(second_page->is_removed);
+    world_.RunFor(kLeasePeriod);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, PageReadTakeoverTest, testing::Bool(), GetFencingModeName);

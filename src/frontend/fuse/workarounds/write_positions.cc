@@ -110,6 +110,13 @@ Task<Result<uint64_t>> WritePositions::ResolvePosition(WriteRequest request, boo
   const Transfer& transfer = request.transfer;
   const HandleState previous = GetHandleState(transfer.handle);
   Status status = previous.call_range.end == transfer.offset ? previous.call_status : Status();
+  // A synchronous call sends no further part after an error.
+  if (!status) {
+    const TransferOrigin origin = co_await inspector_.FindOrigin(transfer);
+    if (origin.kind == TransferOrigin::Kind::kSynchronous && origin.call_size >= transfer.size) {
+      status = {};
+    }
+  }
   if (status && request.is_offset_repeated) {
     status = co_await file_positions_.CheckExplicitOffset(transfer);
   }

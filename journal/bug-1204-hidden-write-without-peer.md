@@ -1,0 +1,8 @@
+# 1204: a hidden caller's `pwrite` gives `EINTR` without a peer
+
+- **Found by** an independent model tester, in 77 of 7,723 calls of three clients on one node. Release 0.3.1 has it too.
+- **Symptom.** The write fails without an effect. The manual allowed that only after a peer's change of the size.
+- **Cause,** by reading. A write at an offset that may have been the kernel's size could have `RWF_APPEND`. Local calls widen that range too: an open or a size update beside a write
+  sets the lower bound to 0 (`DiscountRunningWrite`), and a reply can carry an older size.
+- **Open.** No fix was tried. A range that is too narrow lets an append overwrite data, as in bug 1138.
+- **Test.** `regression.1204`, an expected failure. About 40% of its writes fail beside a loop of opens.

@@ -267,8 +267,16 @@ Task<LostLockSet> HandleHolders::FindLostLocks(pid_t thread_id,
   }
 }
 
-Task<bool> HandleHolders::HasLostLock(pid_t thread_id, std::optional<HandleKey> transfer_handle) {
-  co_return !(co_await FindLostLocks(thread_id, transfer_handle)).empty();
+Task<bool> HandleHolders::HasLostLock(pid_t thread_id) {
+  co_return !(co_await FindLostLocks(thread_id)).empty();
+}
+
+Task<bool> HandleHolders::MayTransferHaveLostLock(TransferArrival arrival) {
+  const LostLockSet open_locks = co_await FindLostLocks(arrival.thread_id, arrival.handle);
+  const bool has_closed_lock =
+      filesystem_.GetLockCloseNumbers().last_lost > arrival.lock_close_number ||
+      (arrival.has_previous_mounts && !HasPreviousMounts());
+  co_return !open_locks.empty() || (has_closed_lock && !HasDescriptorTable(arrival.thread_id));
 }
 
 Task<Status> HandleHolders::CheckReader(InodeId file, FileHandle read_handle, pid_t thread_id) {

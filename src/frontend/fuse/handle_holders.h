@@ -16,6 +16,13 @@ class HandleHolders {
   // For each lost lock that has been inspected, whether one of its holders can map a handle.
   using LockDependencies = std::map<FileHandle, bool>;
   using HandleKey = std::pair<InodeId, FileHandle>;
+  // A read or write, and the state of the mount at its arrival.
+  struct TransferArrival {
+    pid_t thread_id = 0;
+    HandleKey handle;
+    uint64_t lock_close_number = 0;
+    bool has_previous_mounts = false;
+  };
   struct InheritanceCheck {
     InheritedLock result = InheritedLock::kNone;
     // Of `lock_gain_count_`, at the start.
@@ -48,8 +55,9 @@ class HandleHolders {
   void RecordRelease(InodeId file, FileHandle handle);
 
   // Implements Credentials::has_lost_lock. Reads /proc on another thread, because that can block.
-  // `transfer_handle` is set for a read or write.
-  Task<bool> HasLostLock(pid_t thread_id, std::optional<HandleKey> transfer_handle);
+  Task<bool> HasLostLock(pid_t thread_id);
+  // Likewise. If the thread has exited, each lost lock that was closed since `arrival` counts too.
+  Task<bool> MayTransferHaveLostLock(TransferArrival arrival);
   // Fails if the thread may rely on a lost fcntl lock of `file`, which covers all its descriptors.
   Task<Status> CheckReader(InodeId file, FileHandle read_handle, pid_t thread_id);
 

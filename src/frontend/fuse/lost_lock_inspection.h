@@ -75,7 +75,8 @@ struct LostLockInspection {
   // Returns the lost locks of which the thread's process or an ancestor may have a descriptor.
   [[nodiscard]] LostLockSet FindLostLocks(pid_t thread_id) const;
   // Likewise for the sender of a read or write, which can outlive its thread. It then has the locks
-  // of every process that may share the handle, which `opener` has opened on `inode_number`.
+  // of every process that may share the handle, which `opener` has opened on `inode_number`, and
+  // those of exited processes.
   [[nodiscard]] LostLockSet FindLostLocksOfTransfer(pid_t thread_id, pid_t opener,
                                                     uint64_t inode_number) const;
   // Returns the processes that have a lost lock of `handles`, as far as they can be inspected.

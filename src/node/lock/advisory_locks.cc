@@ -371,6 +371,7 @@ Task<> AdvisoryLocks::ReleaseOwner(InodeId id, uint64_t owner, FileHandle closed
            state.table.Summarize() != state.listed_ranges;
   };
   if (HasLocks(id) && may_end_lock(*states_[id])) {
+    ++close_numbers_.last;
     Session& session = states_[id]->session;
     const TaskGroup::Reference reference = session.GetChannel().GetTasks().AddReference();
     const auto close_descriptor = [&](LockTable& table) {
@@ -382,6 +383,10 @@ Task<> AdvisoryLocks::ReleaseOwner(InodeId id, uint64_t owner, FileHandle closed
 }
 
 void AdvisoryLocks::ReleaseHandle(FileHandle handle) {
+  close_numbers_.last += HasLock(handle) ? 1 : 0;
+  if (lost_locks_.contains(handle)) {
+    close_numbers_.last_lost = close_numbers_.last;
+  }
   lost_locks_.erase(handle);
   if (const auto requester = requesters_.extract(handle)) {
     if (const InodeId id = requester.mapped().handle->file->id; HasLocks(id)) {
@@ -414,6 +419,7 @@ Task<Status> AdvisoryLocks::Confirm(InodeId id, const Inode& inode) {
 }
 
 void AdvisoryLocks::DiscardAll() {
+  close_numbers_.last_lost = close_numbers_.last;
   const auto states = std::exchange(states_, {});
   // A handle that only waits for a lock has lost nothing.
   std::vector<HandlePointer> waiters;

@@ -60,6 +60,7 @@ class AdvisoryLocks {
   // except for those that have requested a lock and hold none.
   void DiscardAll();
   [[nodiscard]] const LostLocks& GetLostLocks() const { return lost_locks_; }
+  [[nodiscard]] LockCloseNumbers GetCloseNumbers() const { return close_numbers_; }
 
  private:
   struct State {
@@ -121,6 +122,7 @@ class AdvisoryLocks {
   // The open handles through which a lock has been requested.
   absl::flat_hash_map<FileHandle, Requester> requesters_;
   LostLocks lost_locks_;
+  LockCloseNumbers close_numbers_;
 };
 
 }  // namespace diskbound

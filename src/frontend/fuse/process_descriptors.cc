@@ -56,6 +56,23 @@ bool MayBeOnDevice(const std::filesystem::path& path, const std::string& device)
              : errno != ENOENT;
 }
 
+// /proc shows the descriptors and mappings of a process only for its running threads. Returns one
+// of those if `thread_id` has exited, and otherwise 0.
+pid_t FindSurvivingThread(pid_t thread_id) {
+  if (HasDescriptorTable(thread_id)) {
+    return 0;
+  }
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", thread_id), error);
+       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    const auto id = static_cast<pid_t>(ParseLeadingNumber(entry->path().filename().native()));
+    if (HasDescriptorTable(id)) {
+      return id;
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
 std::optional<std::string> FindMountDevice(const std::string& mount_point) {
@@ -166,6 +183,9 @@ Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id,
       descriptors.push_back(*descriptor);
     }
   }
+  if (const pid_t thread_id = FindSurvivingThread(process_id)) {
+    return ListDescriptors(thread_id, device, inode_numbers);
+  }
   if (error) {
     return MakeError(error.value());
   }
@@ -175,6 +195,9 @@ Result<std::vector<ProcessDescriptor>> ListDescriptors(pid_t process_id,
 Result<std::set<uint64_t>> ListSharedMappings(pid_t process_id,
                                               const std::optional<std::string>& device) {
   ASSIGN_OR_RETURN(const std::string text, ReadTextFile(fmt::format("/proc/{}/maps", process_id)));
+  if (const pid_t thread_id = text.empty() ? FindSurvivingThread(process_id) : 0) {
+    return ListSharedMappings(thread_id, device);
+  }
   std::set<uint64_t> inode_numbers;
   for (const auto line : absl::StrSplit(text, '\n')) {
     // The address range, permissions, offset, major and minor device number, inode number and path.

@@ -20,10 +20,18 @@ bool LocksDirectoryAndFile(const SystemCall& call) {
 
 // Returns a path by which another process reaches the directory of the last component of `path`.
 std::string MakeParentPath(pid_t thread_id, int descriptor, const std::filesystem::path& path) {
+  // These links name the process that resolves them.
+  const std::string parent = path.parent_path().string() + "/";
+  for (const std::string_view link : {"/proc/self/", "/proc/thread-self/", "/dev/fd/"}) {
+    if (parent.starts_with(link)) {
+      return fmt::format("/proc/{}/{}{}", thread_id, link.ends_with("fd/") ? "fd/" : "",
+                         parent.substr(link.size()));
+    }
+  }
   const std::string start = path.is_absolute()       ? "root"
                             : descriptor == AT_FDCWD ? "cwd"
                                                      : fmt::format("fd/{}", descriptor);
-  return fmt::format("/proc/{}/{}/{}", thread_id, start, path.parent_path().string());
+  return fmt::format("/proc/{}/{}/{}", thread_id, start, parent);
 }
 
 // Sets `*is_different` if `path` leads to a directory other than `directory`. The walk can wait for

@@ -50,16 +50,29 @@ Task<Status> WaitOutCaches(const FencingAccess& access, const Slot& slot) {
     CountBranch("recovery.read_lease_awaited");
     end = start + access.superblock.GetTiming().read_lease_wait_time;
   }
+  const Instant read_lease_end = end;
   if (access.may_have_pages) {
     if (co_await access.may_have_pages(slot)) {
       end = start + access.superblock.GetTiming().takeover_delay;
     }
   }
+  bool has_recoverer = slot.recoverer != kNoIncarnation;
   while (access.runtime.Now() < end) {
     // An owner that is running closes its own journal sooner.
     CO_ASSIGN_OR_RETURN(const Journal journal, co_await access.journal.Read());
     if (journal.is_closed) {
       break;
+    }
+    // A failure detector may have counted missed heartbeats before the eviction.
+    if (!has_recoverer && end > read_lease_end) {
+      const Result<Slot> current = co_await access.slot.Read();
+      has_recoverer = current && GetSlotProgress(*current) == GetSlotProgress(slot) &&
+                      current->recoverer != kNoIncarnation;
+      if (has_recoverer) {
+        const bool may_have_pages = co_await access.may_have_pages(*current);
+        end = may_have_pages ? end : read_lease_end;
+        continue;
+      }
     }
     co_await access.runtime.Sleep(access.superblock.GetTiming().reread_interval);
   }

@@ -63,6 +63,7 @@ Task<> FileKeys::DropPagesBeforeTakeover(Session& session) {
     if (HavePagesExpired(session) && hooks_ != nullptr && std::exchange(has_new_pages_, false)) {
       StartDrops(volume);
     }
+    may_have_pages_ = may_have_pages_ && !ListFilesWithPages().empty();
     ReleaseUnusedKernelPagesKey(volume);
   }
 }
@@ -134,10 +135,10 @@ std::shared_ptr<Event> FileKeys::StartDrops(Volume& volume) {
   return has_ended;
 }
 
-Task<Status> FileKeys::AcquireKernelPagesKey(Session& session) {
+Task<Status> FileKeys::AcquireKernelPagesKey(Session& session, bool needs_confirmation) {
   const Volume& volume = session.GetVolume();
   kernel_pages_release_time_ = volume.GetRuntime().Now() + volume.GetSuperblock().lease_period;
-  if (kernel_pages_holder_ == session.GetIncarnation()) {
+  if (kernel_pages_holder_ == session.GetIncarnation() && !needs_confirmation) {
     co_return Status();
   }
   CO_ASSIGN_OR_RETURN(KeyReference reference, co_await keys_.Acquire(session, kKernelPagesKey));
@@ -173,7 +174,7 @@ bool FileKeys::MayKernelCacheAnyFile() const {
 
 Instant FileKeys::GetPageExpiryTime(Session& session) const {
   const bool has_key = kernel_pages_holder_ == session.GetIncarnation();
-  return has_key ? page_expiry_time_ : session.GetMembership().GetOverdueTime();
+  return may_have_pages_ && has_key ? page_expiry_time_ : session.GetMembership().GetOverdueTime();
 }
 
 bool FileKeys::HavePagesExpired(Session& session) const {
@@ -216,7 +217,10 @@ Task<Status> FileKeys::AcquireSizeKey(Session& session, std::shared_ptr<File> fi
 Task<Status> FileKeys::AcquirePageKey(Session& session, std::shared_ptr<File> file) {
   const Key key = {file->id, KeyKind::kPages};
   CO_ASSIGN_OR_RETURN(file->page_key, co_await keys_.Acquire(session, key));
-  co_return co_await AcquireKernelPagesKey(session);
+  CO_RETURN_IF_ERROR(
+      co_await AcquireKernelPagesKey(session, /*needs_confirmation=*/!may_have_pages_));
+  may_have_pages_ = true;
+  co_return Status();
 }
 
 Task<> FileKeys::AcquireContentKey(Session& session, std::shared_ptr<File> file) {

@@ -42,7 +42,8 @@ class FileKeys {
   [[nodiscard]] std::vector<InodeId> ListFilesWithPages() const;
   // Sets the result when the drops have ended.
   std::shared_ptr<Event> StartDrops(Volume& volume);
-  Task<Status> AcquireKernelPagesKey(Session& session);
+  // With `needs_confirmation`, it reads the slot even if the session has the key already.
+  Task<Status> AcquireKernelPagesKey(Session& session, bool needs_confirmation = false);
   Task<Status> ExtendPageExpiry(Session& session);
   Task<> RunPageExpiryExtensions(Session& session);
   [[nodiscard]] bool MayKernelCacheAnyFile() const;
@@ -57,6 +58,9 @@ class FileKeys {
   CacheHooks* hooks_ = nullptr;
   // Whether pages have been admitted since DropPagesBeforeTakeover last dropped them.
   bool has_new_pages_ = false;
+  // Whether a file may have a page key. Otherwise the expiry time depends only on heartbeats, so a
+  // stall of reads does not raise the kernel's sizes.
+  bool may_have_pages_ = false;
   // See kKernelPagesKey. The holder has stored it, and seen its slot live afterwards.
   KeyReference kernel_pages_key_;
   Incarnation kernel_pages_holder_;

@@ -6,6 +6,23 @@
 #include "format/slot_state.h"
 
 namespace diskbound {
+namespace {
+
+// Whether the slot's own sector shows a takeover that has not waited for the owner's lease.
+bool IsEvicted(const SlotEntry& slot) {
+  return !slot.is_damaged && !slot.is_backup && slot.value.state == SlotState::kRecovering &&
+         slot.value.recoverer == kNoIncarnation;
+}
+
+// Whether `after` is the eviction of the heartbeat in the sector of `before`. A heartbeat in
+// between changes at least `statistics.wall_time`.
+bool IsEvictionOnlyChange(const SlotEntry& before, const SlotEntry& after) {
+  return IsEvicted(after) && IsLive(before) && !before.is_damaged &&
+         before.value.heartbeat_count == before.sector_heartbeat_count &&
+         EncodeBody(after.value) == EncodeBody(MakeRecoveringSlot(before.value, kNoIncarnation));
+}
+
+}  // namespace
 
 FailureDetector::FailureDetector(WriteChannel& channel, SlotIndex slot_index, const Slot& owner,
                                  SlotTable table)
@@ -16,6 +33,7 @@ FailureDetector::FailureDetector(WriteChannel& channel, SlotIndex slot_index, co
       node_name_(owner.node_name),
       table_(std::move(table)),
       missed_heartbeat_counts_(table_.size()),
+      silent_interval_counts_(table_.size()),
       report_counts_(table_.size()),
       renewed_(volume_.GetRuntime()),
       table_read_(volume_.GetRuntime()) {
@@ -68,7 +86,12 @@ Task<Status> FailureDetector::ObservePeers(bool is_counted) {
     const SlotEntry& slot = table_[index];
     const int missed_count = missed_heartbeat_counts_[index];
     const bool may_be_superseded = slot.is_backup || slot.value.state == SlotState::kQuarantined;
-    if (IsLive(slot) && index != slot_index_ && missed_count >= kSuspicionHeartbeatCount) {
+    // The `recoverer` of an evicted slot ends its recovery's wait for the owner's kernel caches.
+    const bool has_expired =
+        IsLive(slot)
+            ? missed_count >= kSuspicionHeartbeatCount
+            : IsEvicted(slot) && silent_interval_counts_[index] >= kSuspicionHeartbeatCount;
+    if (has_expired && index != slot_index_) {
       changing_slots_.insert(index);
       channel_.GetTasks().Spawn(ChangeSlot(index, TakeOverPeer(index, slot)));
     } else if (may_be_superseded && !slot.is_damaged && is_counted &&
@@ -90,6 +113,7 @@ void FailureDetector::StoreSlot(SlotIndex index, SlotEntry slot) {
   if (GetSlotProgress(slot.value) > GetSlotProgress(table_[index].value)) {
     table_[index] = std::move(slot);
     missed_heartbeat_counts_[index] = 0;
+    silent_interval_counts_[index] = 0;
     on_table_read_();
   }
 }
@@ -112,7 +136,13 @@ void FailureDetector::UpdateTable(SlotTable table, bool is_counted) {
         ++report_counts_[index].backup_count;
       }
     }
-    if (has_changed || HasLaterHeartbeat(after.value, before.value)) {
+    has_changed = has_changed || HasLaterHeartbeat(after.value, before.value);
+    if (has_changed && !IsEvictionOnlyChange(before, after)) {
+      silent_interval_counts_[index] = 0;
+    } else if (is_counted) {
+      ++silent_interval_counts_[index];
+    }
+    if (has_changed) {
       missed_heartbeat_counts_[index] = 0;
     } else if (is_counted) {
       ++missed_heartbeat_counts_[index];
@@ -127,7 +157,7 @@ void FailureDetector::UpdateTable(SlotTable table, bool is_counted) {
 }
 
 Task<Status> FailureDetector::TakeOverPeer(SlotIndex index, SlotEntry slot) {
-  CHECK(IsLive(slot));
+  CHECK(IsLive(slot) || IsEvicted(slot));
   Slot recovering = MakeRecoveringSlot(slot.value, incarnation_);
   // The heartbeat in `slot.image` is far older than a read lease.
   recovering.may_have_read_lease = false;

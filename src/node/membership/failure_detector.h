@@ -65,6 +65,8 @@ class FailureDetector {
   const std::string node_name_;
   SlotTable table_;
   IndexedVector<SlotIndex, int> missed_heartbeat_counts_;
+  // Like `missed_heartbeat_counts_`, except that an eviction does not reset them.
+  IndexedVector<SlotIndex, int> silent_interval_counts_;
   IndexedVector<SlotIndex, ReportCounts> report_counts_;
   std::set<SlotIndex> changing_slots_;
   std::function<void()> on_table_read_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "format/slot_area.h"
 #include "format/slot_state.h"
 #include "tools/admin/volume_record.h"
 
@@ -38,17 +37,6 @@ uint64_t SubtractSaturating(uint64_t minuend, uint64_t subtrahend) {
 bool MayBeHeartbeating(const NodeStatus& node, const Superblock& superblock) {
   return node.slot.state == SlotState::kLive &&
          node.unchanged_duration < kLateHeartbeatCount * superblock.GetHeartbeatInterval();
-}
-
-// Returns nothing if the backup has never been written or is damaged.
-Task<Result<std::optional<Slot>>> ReadSlotBackup(const AdminVolume& volume, SlotIndex index) {
-  const RecordAddress address = GetSlotBackupAddress(volume.superblock, index);
-  CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await volume.ReadSectorsOrZeros(address.sector, 1));
-  const std::optional<SlotBackup> backup = volume.Decode<SlotBackup>(address, bytes);
-  if (!backup || backup->slot.state > SlotState::kQuarantined) {
-    co_return std::nullopt;
-  }
-  co_return backup->slot;
 }
 
 }  // namespace
@@ -99,7 +87,7 @@ Task<Result<std::optional<NodeStatus>>> StatusMonitor::ResolveSlot(
       co_return node;
     }
   }
-  CO_ASSIGN_OR_RETURN(const std::optional<Slot> backup, co_await ReadSlotBackup(volume_, index));
+  CO_ASSIGN_OR_RETURN(const std::optional<Slot> backup, co_await volume_.ReadSlotBackup(index));
   if (backup && (!slot || HasLaterHeartbeat(*backup, *slot))) {
     // The first heartbeat that is seen in the backup may be old.
     if (slot && !HasLaterHeartbeat(*histories_[index].slot, *slot)) {

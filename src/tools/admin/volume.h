@@ -101,6 +101,8 @@ struct AdminVolume {
   // Returns one element per slot, empty where the record is damaged.
   [[nodiscard]] IndexedVector<SlotIndex, std::optional<Slot>> DecodeSlotTable(
       const Bytes& table) const;
+  // Returns nothing if the backup has never been written or is damaged.
+  [[nodiscard]] Task<Result<std::optional<Slot>>> ReadSlotBackup(SlotIndex index) const;
 
   // The number of whole groups before `end_block`.
   [[nodiscard]] uint64_t CountGroupsWithin(BlockNumber end_block) const;

@@ -12,7 +12,8 @@
 its eviction. Storing the key in the background would leave the first open unprotected.
 
 **What remains.** A running node that notices its eviction closes its own journal, and has its old sizes until its rejoin refreshes them.
-An `evict` directly after a rejoin can precede the new key.
+An `evict` directly after a rejoin can precede the new key. An open on a full thin pool cannot store the key, and still succeeds,
+because reads must work there (`open_on_full_thin_pool` is an expected failure).
 
 **Test.** `bug_1133_size_after_evict.py`. `FileKeysTest.EvictionDoesNotWaitLongAfterTheLastClose` shows that the key ends.
 

@@ -12,6 +12,7 @@ waits for that before it ends a recall of pages or leaves.
 
 **Open** for a mapping whose file no visible process has open, as in bug 601, and for `sendfile` at or beyond the old size. Only a reply or a
 notification changes the size, and the abort comes without notice. A node that kept its keys instead would block writers until the last program ends.
+A descriptor with `O_WRONLY` does not suffice, because the invalidation needs `mmap` (`mapping_with_write_only_descriptor` is an expected failure).
 
 **Test.** `bug_1160_forced_unmount.py`. `mapping_without_descriptor` and `end_of_file` are expected failures.
 

@@ -28,3 +28,21 @@ def check_size_after_evict(cluster, variant):
     cluster.signal_node("reader", signal.SIGCONT)
     call.receive_outcome()
     expect_true(outcome != 0, "sendfile reports the end of the file before a peer's synced append")
+
+
+@register_case(is_open=True)
+def check_open_on_full_thin_pool(cluster):
+    reader, writer = cluster.start_nodes("reader", "writer", lease_seconds=8)
+    write_file(f"{writer}/file", b"old")
+    # The slot table, which precedes these sectors, still accepts heartbeats.
+    cluster.inject_fault("--no-space", "--initiator", "reader", "--sectors", "600-4000000")
+    descriptor = os.open(f"{reader}/file", os.O_RDONLY)
+    cluster.signal_node("reader", signal.SIGSTOP)
+    cluster.clear_faults()
+    cluster.run_tool("evict", "reader")
+    write_file(f"{writer}/file", b"new", "ab")
+    call = BackgroundCall(os.sendfile, os.memfd_create("copy"), descriptor, 3, 100)
+    outcome = call.receive_outcome(1)
+    cluster.signal_node("reader", signal.SIGCONT)
+    call.receive_outcome()
+    expect_true(outcome != 0, "sendfile reports the end of the file before a peer's synced append")

@@ -73,3 +73,15 @@ def check_end_of_file(cluster):
     write_file(f"{peer}/file", b"new", "ab")
     outcome = get_outcome(os.sendfile, os.memfd_create("copy"), descriptor, 3, 3)
     expect_true(outcome != 0, "sendfile reports the end of the file before a synced append")
+
+
+@register_case(is_open=True)
+def check_mapping_with_write_only_descriptor(cluster):
+    node, peer = start_nodes_with_file(cluster)
+    client, descriptor, mapping = map_file(cluster, f"{node}/file")
+    client.run_call(os.open, f"{node}/file", os.O_WRONLY)
+    client.run_call(os.close, descriptor)
+    client.run_call(Mapping.load_bytes, mapping, 0, 3)
+    abort_connection(node)
+    write_file(f"{peer}/file", b"new", "r+b")
+    expect_equal(client.get_outcome(Mapping.load_bytes, mapping, 0, 3), "SIGBUS", "a load")

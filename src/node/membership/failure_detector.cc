@@ -87,10 +87,9 @@ Task<Status> FailureDetector::ObservePeers(bool is_counted) {
     const int missed_count = missed_heartbeat_counts_[index];
     const bool may_be_superseded = slot.is_backup || slot.value.state == SlotState::kQuarantined;
     // The `recoverer` of an evicted slot ends its recovery's wait for the owner's kernel caches.
-    const bool has_expired =
-        IsLive(slot)
-            ? missed_count >= kSuspicionHeartbeatCount
-            : IsEvicted(slot) && silent_interval_counts_[index] >= kSuspicionHeartbeatCount;
+    const bool has_expired = IsLive(slot) ? missed_count >= kSuspicionHeartbeatCount
+                                          : IsEvicted(slot) && silent_interval_counts_[index] >=
+                                                                   kSuspicionHeartbeatCount;
     if (has_expired && index != slot_index_) {
       changing_slots_.insert(index);
       channel_.GetTasks().Spawn(ChangeSlot(index, TakeOverPeer(index, slot)));

@@ -342,6 +342,15 @@ TEST_P(FileKeysTest, EvictedNodeAdmitsNoFirstPageBeforeItsRejoin) {
   EXPECT_GT(GetView().ReadRecord<KeyList>(GetFirstKeyAddress()).value().holder, evicted);
 }
 
+TEST_P(FileKeysTest, FirstPageWithoutASizeKeyAcquiresTheKernelPagesKey) {
+  const FileHandle handle = OpenFile(first_, O_WRONLY);
+  const RecordAddress address = Superblock::GetSlotAddress(FindFirstSlot());
+  const Incarnation evicted = GetView().ReadRecord<Slot>(address).value().incarnation;
+  EXPECT_LT(MeasureEvictionOfFirst(), kHeartbeatInterval);
+  ASSERT_OK(Run(first_.PreparePageRead(handle, false)));
+  EXPECT_GT(GetView().ReadRecord<KeyList>(GetFirstKeyAddress()).value().holder, evicted);
+}
+
 TEST_P(FileKeysTest, TakeoverInTheBackupWaitsForPages) {
   const RecordAddress slot = Superblock::GetSlotAddress(FindFirstSlot());
   first_hooks_.drop_delay = kHeartbeatInterval;

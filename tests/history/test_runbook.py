@@ -1,10 +1,12 @@
 """Runs the commands of the manual's section "A sector fails" while all nodes are under load."""
 
 import contextlib
+import fcntl
 import json
 import os
 import pathlib
 import re
+import signal
 import subprocess
 import textwrap
 
@@ -151,6 +153,19 @@ class RunbookTest(ClusterTestCase):
             self.run_script(restore, path)
         self.assertEqual((self.mounts[2] / "file").read_bytes(), b"new")
         self.assertEqual(os.readlink(self.mounts[2] / "link"), "new")
+
+    def test_restore_keeps_a_file_whose_read_fails_without_damage(self):
+        _, _, restore, *_ = read_runbook_scripts()
+        self.backup.mkdir()
+        publish_file(self.backup / "file", b"old")
+        path = self.mounts[1] / "file"
+        publish_file(path, b"new")
+        with path.open("rb") as file:
+            # The lease fails a non-blocking open with EAGAIN. SIGURG is ignored by default.
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            self.run_script(restore, "/file")
+        self.assertEqual(path.read_bytes(), b"new")
 
     def test_restore_replaces_unreadable_data_and_link_targets(self):
         scrub, repair, restore, *_ = read_runbook_scripts()

@@ -15,7 +15,10 @@ namespace {
 void SendRequests(const std::string& location, const std::string& requests) {
   asio::io_context context;
   asio::ip::tcp::socket socket(context);
-  socket.connect(ResolveAddress(location.substr(wire::kScheme.size())).value().front());
+  // libFuzzer's SIGALRM would fail a blocking connect with EINTR.
+  socket.async_connect(ResolveAddress(location.substr(wire::kScheme.size())).value().front(),
+                       [](asio::error_code error) { CHECK(!error); });
+  context.run();
   // The server closes the connection after a malformed request.
   asio::error_code ignored;
   asio::write(socket, asio::buffer(requests), ignored);

@@ -41,6 +41,7 @@ void RecordWriteReply(CachedFile& file, pid_t thread_id, uint64_t end_offset) {
     file.append_offsets = {std::max(file.append_offsets.min_size, end_offset),
                            std::max(file.append_offsets.max_size, end_offset)};
   }
+  file.max_replied_end = std::max(file.max_replied_end, end_offset);
   file.write_reply = {thread_id};
 }
 

@@ -1,0 +1,51 @@
+"""Appends after a peer's truncation, beside page reads, must leave no hole."""
+
+import os
+import time
+
+from harness import expect_equal, read_file, register_case, write_file
+from system_calls import RWF_APPEND
+
+RECORD = b"record"
+OLD_SIZE = 3 * 4096 + 100
+NEW_SIZE = 100
+
+
+def expect_contiguous_appends(cluster, node, peer, name, overwrites):
+    write_file(f"{peer}/{name}", b"x" * OLD_SIZE)
+    appender, reader = cluster.start_client(), cluster.start_client()
+    source = reader.run_call(os.open, f"{node}/{name}", os.O_RDONLY)
+    target = reader.run_call(os.memfd_create, "copy")
+    # With pages and no writable handle, the node leaves the shrink to the next page read.
+    reader.run_call(os.sendfile, target, source, 0, OLD_SIZE)
+    os.truncate(f"{peer}/{name}", NEW_SIZE)
+    descriptor = appender.run_call(os.open, f"{node}/{name}", os.O_WRONLY)
+    append = (os.pwritev, descriptor, [RECORD], 0, RWF_APPEND)
+    cluster.inject_fault("--initiator", "node", "--kind", "caw", "--latency", "500ms")
+    appender.start_call(*append)
+    time.sleep(0.2)
+    # The page read waits for the append, and keeps the page at the old size locked.
+    reader.start_call(os.sendfile, target, source, 0, 0 if cluster.is_control else OLD_SIZE)
+    assert appender.receive_outcome() == len(RECORD)
+    reader.receive_outcome()
+    cluster.clear_faults()
+    time.sleep(1)
+    if overwrites:
+        appender.run_call(os.pwrite, descriptor, b"y", 1)
+    appender.run_call(*append)
+    appender.run_call(os.fsync, descriptor)
+    expect_equal(len(read_file(f"{peer}/{name}")), NEW_SIZE + 2 * len(RECORD), "the size after two appends")
+
+
+@register_case()
+def check_append_beside_page_read(cluster):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
+    for index in range(5):
+        expect_contiguous_appends(cluster, node, peer, f"log{index}", overwrites=False)
+
+
+@register_case()
+def check_append_after_an_overwrite(cluster):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
+    for index in range(5):
+        expect_contiguous_appends(cluster, node, peer, f"log{index}", overwrites=True)

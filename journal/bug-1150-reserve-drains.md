@@ -18,3 +18,6 @@ truncation keeps its tree node.
 **Test.** `tests/regression/bug_1150_reserve_drains.py`.
 
 **Cost.** While the pool is low, a truncation within a block takes a read of up to 128 KiB, a write and up to two more commits.
+
+**Open.** A second tester used the reserve up with about 350 hole punches of one byte, which get no merge. No fix was tried.
+`punches_keep_reserve` is an expected failure.

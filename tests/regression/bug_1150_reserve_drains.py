@@ -1,5 +1,6 @@
 """On a full volume, shortening files used up the reserve, and then every truncation failed (S2)."""
 
+import ctypes
 import fcntl
 import os
 from concurrent.futures import ThreadPoolExecutor
@@ -12,8 +13,10 @@ from harness import (
     register_case,
     write_file,
 )
+from system_calls import libc
 
 FILE_COUNT = 600
+PUNCH_HOLE_AND_KEEP_SIZE = 3
 
 
 def fill_volume(directory):
@@ -86,3 +89,23 @@ def check_truncation_keeps_every_tree_intact(cluster):
         expect_true(read_file(path) == data[:-2] + bytes(2), f"{path} has wrong contents")
     cluster.stop_node("node")
     cluster.run_tool("fsck", "--verify-data")
+
+
+@register_case(is_open=True)
+def check_punches_keep_reserve(cluster):
+    node = start_node(cluster)
+    paths = [f"{node}/{index}" for index in range(FILE_COUNT)]
+    for path in paths:
+        size = write_extents(path, extent_count=5)
+    fill_volume(node)
+    for path in [] if cluster.is_control else paths[:-1]:
+        with open(path, "r+b") as file:
+            offset, length = ctypes.c_long(0), ctypes.c_long(1)
+            if libc.fallocate(file.fileno(), PUNCH_HOLE_AND_KEEP_SIZE, offset, length) != 0:
+                break
+    descriptor = os.open(paths[-1], os.O_RDWR)
+    outcomes = [
+        get_outcome(fcntl.flock, descriptor, fcntl.LOCK_EX),
+        get_outcome(os.ftruncate, descriptor, size - 1),
+    ]
+    expect_equal(outcomes, ["ok", "ok"], "flock and ftruncate")

@@ -4,6 +4,7 @@
 - **Symptom.** One process appends. Another reads the new record, and stores to it through a mapping.
 - **Cause.** The node assumed that the kernel has a write's size from the reply on. But the writer can first block on a page that is being read, as in bug 1241.
   So reads skipped the raise. By inference, a writeback then omitted the store, which lay beyond the kernel's size.
-- **Fix.** Until the growth is confirmed, every read and size update raises the kernel's size.
+- **Fix.** Until the growth is confirmed, every read and size update of a file with pages raises the kernel's size.
+- **Failed attempt.** Doing so for all files made a publish with `fstat` call the helper, which `KernelSizeTest` forbids.
 - **Test.** `regression.1242`, which failed in three of three runs without the fix.
 - **Cost.** A helper call for the first read or size query after an extending write. The test's 3,000 appends take 22 s instead of 10 s (three runs each, on a loaded machine).

@@ -3,8 +3,9 @@
 import os
 import time
 
-from harness import expect_equal, read_file, register_case, write_file
+from harness import expect_equal, get_outcome, read_file, register_case, write_file
 from system_calls import RWF_APPEND
+from transfer_calls import HIDING_PREFIX, SUBMITTERS, write_data
 
 RECORD = b"record"
 OLD_SIZE = 3 * 4096 + 100
@@ -49,3 +50,21 @@ def check_append_after_an_overwrite(cluster):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     for index in range(5):
         expect_contiguous_appends(cluster, node, peer, f"log{index}", overwrites=True)
+
+
+@register_case("hidden_caller", "aio", "io_uring", "io_uring_worker")
+def check_repeated_write(cluster, variant):
+    [peer] = cluster.start_nodes("peer", lease_seconds=20)
+    cluster.mount_node("node", prefix=HIDING_PREFIX if variant == "hidden_caller" else ())
+    node = f"/proc/{cluster.node_process_ids['node']}/root{cluster.get_mount_point('node')}"
+    write_file(f"{peer}/file", b"")
+    descriptor = os.open(f"{node}/file", os.O_RDWR | os.O_DIRECT)
+    os.write(descriptor, b"x" * 65536)
+    os.truncate(f"{peer}/file", 0)
+    os.lseek(descriptor, 0, os.SEEK_END)
+    os.fsync(descriptor)
+    outcomes = []
+    while len(outcomes) < 20 and 4 not in outcomes:
+        outcomes.append(get_outcome(write_data, SUBMITTERS[variant], descriptor, b"data", 4096))
+    expect_equal(outcomes[-1], 4, f"the result of attempt {len(outcomes)}")
+    expect_equal(read_file(f"{peer}/file"), bytes(4096) + b"data", "the contents")

@@ -1,0 +1,24 @@
+# Bug 1251: an unanswered write on a full volume blocks peers (open)
+
+**Found by** the simulator, with seed 6057765 on 830c3ab5. It was not shown on real mounts.
+
+**Symptom.** A node logged "unsynced writes wait for space" and kept the file's write lock. After the faults had ended, its peers'
+`stat`, `open` and `rename` of the file still gave `ETIMEDOUT`.
+
+**Cause.** An accepted write has reserved its blocks. But a data write without a reply is repeated to other blocks, and the first ones return
+to the pool only after a drain. This device could not drain, and the volume had no other blocks, so each commit gave `ENOSPC`.
+Since the fix of bug 710, `MayRepeatCommit` keeps the buffer and the lock while the file is open. That is intended for a full volume as well as
+a full thin pool. The timeout is the remainder of bug 1072 with another trigger.
+
+A SCSI device cannot drain while a write on a failed or removed path has no answer. Freeing space lets the commit succeed. By reading, the last `close`
+also ends the wait, with `ENOSPC` and the loss of the unsynced writes.
+
+**Rejected, by reasoning.** No fix was built.
+
+- Discarding the buffer loses accepted writes, which is bug 710. Bug 1072 explains why a peer can get neither the old size nor the new one.
+- Repeating the write to the same blocks needs no space. But any node could later free and reuse them, and the first command would then
+  overwrite another file. Preventing that needs a record on the LUN, which is a change of the format.
+- Reserving each block twice covers only one lost reply, and refuses writes that fit.
+
+**Test.** `UnansweredWriteSpaceTest.OpenBugPeerTimesOutWithoutDrain` is an expected failure without a drain, and passes with one.
+It also requires that the write is committed after another file has been deleted.

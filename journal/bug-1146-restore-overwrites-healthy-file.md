@@ -10,7 +10,8 @@ The step also kept a symbolic link whose target block was bad.
 **Fix.** They replace a file or link only if it is unreadable at that time. Retries in `scrub` were not built: an outage can outlast any of them.
 
 A second tester saw, by reading, that any error counted, such as a timeout. Now only `EIO` and `ENOENT` do.
+A third showed that a repetition kept the partial file of an interrupted copy, so the copy now starts under a temporary name.
 
-**Test.** The three `test_restore_*` cases of `tests/history/test_runbook.py`.
+**Test.** The four `test_restore_*` cases of `tests/history/test_runbook.py`.
 
 **Cost.** A readable file with damaged extended attributes or locks needs a manual copy.

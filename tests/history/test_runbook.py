@@ -167,6 +167,16 @@ class RunbookTest(ClusterTestCase):
             self.run_script(restore, "/file")
         self.assertEqual(path.read_bytes(), b"new")
 
+    def test_restore_completes_an_interrupted_copy(self):
+        _, _, restore, *_ = read_runbook_scripts()
+        data = os.urandom(8192)
+        self.backup.mkdir()
+        publish_file(self.backup / "file", data)
+        self.run_script(f"(ulimit -c 0; ulimit -f 1; {restore}) || true", "/file")
+        self.run_script(restore, "/file")
+        self.assertEqual((self.mounts[2] / "file").read_bytes(), data)
+        self.assertEqual(os.listdir(self.mounts[2]), ["file"])
+
     def test_restore_replaces_unreadable_data_and_link_targets(self):
         scrub, repair, restore, *_ = read_runbook_scripts()
         self.backup.mkdir()

@@ -68,3 +68,18 @@ def check_repeated_write(cluster, variant):
         outcomes.append(get_outcome(write_data, SUBMITTERS[variant], descriptor, b"data", 4096))
     expect_equal(outcomes[-1], 4, f"the result of attempt {len(outcomes)}")
     expect_equal(read_file(f"{peer}/file"), bytes(4096) + b"data", "the contents")
+
+
+@register_case()
+def check_position_after_link(cluster):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
+    write_file(f"{peer}/file", b"")
+    os.open(f"{node}/file", os.O_RDONLY)
+    appender = os.open(f"{node}/file", os.O_WRONLY | os.O_APPEND)
+    os.write(appender, b"a" * 9000)
+    for size in (2000, 1500, 1000):
+        os.truncate(f"{peer}/file", size)
+    os.write(appender, b"b" * 100)
+    os.link(f"{node}/file", f"{node}/link")
+    os.write(appender, b"c" * 10)
+    expect_equal(os.lseek(appender, 0, os.SEEK_CUR), 1110, "the position")

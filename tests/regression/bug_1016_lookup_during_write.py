@@ -6,7 +6,7 @@ import signal
 import struct
 
 from bug_1051_zeros_beside_append import RECORD, append_from_mapping, is_in_append
-from harness import expect_equal, register_case, wait_until, write_file
+from harness import expect_equal, read_file, register_case, wait_until, write_file
 from system_calls import libc, raise_on_failure
 
 AT_EMPTY_PATH = 0x1000
@@ -37,6 +37,9 @@ def check_size_between_parts_of_write(cluster, variant):
         prefix=[b"x"] * 256,
     )
     wait_until(lambda: is_in_append(writer.process_id), "the append has started")
+    # A read raises the kernel's size until the writer has blocked on the second part's page.
+    status_path = f"/proc/{writer.process_id}/status"
+    wait_until(lambda: b"State:\tD" in read_file(status_path), "the writer waits for its page")
     wait_until(lambda: os.pread(descriptor, 1, 3), "the first part is written")
     if variant == "lookup":
         os.open(f"{local}/log", os.O_PATH)

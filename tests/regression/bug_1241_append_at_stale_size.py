@@ -3,8 +3,15 @@
 import os
 import time
 
-from harness import expect_equal, get_outcome, read_file, register_case, write_file
-from system_calls import RWF_APPEND
+from framework import CaseSkipped
+from harness import (
+    expect_equal,
+    get_outcome,
+    read_file,
+    register_case,
+    write_file,
+)
+from system_calls import RWF_APPEND, RWF_NOAPPEND
 from transfer_calls import HIDING_PREFIX, SUBMITTERS, write_data
 
 RECORD = b"record"
@@ -74,12 +81,31 @@ def check_repeated_write(cluster, variant):
 def check_position_after_link(cluster):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     write_file(f"{peer}/file", b"")
-    os.open(f"{node}/file", os.O_RDONLY)
+    reader = os.open(f"{node}/file", os.O_RDONLY)
     appender = os.open(f"{node}/file", os.O_WRONLY | os.O_APPEND)
     os.write(appender, b"a" * 9000)
-    for size in (2000, 1500, 1000):
-        os.truncate(f"{peer}/file", size)
+    os.truncate(f"{peer}/file", 1000)
+    os.lseek(reader, 0, os.SEEK_END)
+    os.fsync(appender)
     os.write(appender, b"b" * 100)
     os.link(f"{node}/file", f"{node}/link")
     os.write(appender, b"c" * 10)
     expect_equal(os.lseek(appender, 0, os.SEEK_CUR), 1110, "the position")
+
+
+@register_case()
+def check_hidden_no_append_keeps_offset(cluster):
+    [peer] = cluster.start_nodes("peer", lease_seconds=20)
+    cluster.mount_node("node", prefix=HIDING_PREFIX)
+    node = f"/proc/{cluster.node_process_ids['node']}/root{cluster.get_mount_point('node')}"
+    write_file(f"{peer}/file", b"")
+    descriptor = os.open(f"{node}/file", os.O_RDWR | os.O_APPEND)
+    os.write(descriptor, b"a" * 9000)
+    os.truncate(f"{peer}/file", 1000)
+    for _ in range(3):
+        os.lseek(descriptor, 0, os.SEEK_END)
+        os.fsync(descriptor)
+        os.write(descriptor, b"b" * 100)
+    if get_outcome(os.pwritev, descriptor, [b"X"], 5000, RWF_NOAPPEND) == "ENOTSUP":
+        raise CaseSkipped("the kernel lacks RWF_NOAPPEND")
+    expect_equal(read_file(f"{peer}/file").find(b"X"), 5000, "the offset")

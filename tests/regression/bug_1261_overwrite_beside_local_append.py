@@ -1,0 +1,48 @@
+"""On one node, an overwrite must succeed at its offset beside an appender and a reader."""
+
+import os
+import sys
+import time
+
+from harness import expect_equal, get_outcome, read_file, register_case, write_file
+from system_calls import RWF_NOAPPEND
+from transfer_calls import HIDING_PREFIX
+
+DURATION_SECONDS = 3
+APPENDER = """
+import os, sys, time
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
+deadline = time.monotonic() + float(sys.argv[2])
+while time.monotonic() < deadline:
+    os.write(descriptor, b"a" * 64)
+    time.sleep(0.0002)
+"""
+
+
+def repeat_read(descriptor):
+    deadline = time.monotonic() + DURATION_SECONDS
+    while time.monotonic() < deadline:
+        os.pread(descriptor, 64, 0)
+
+
+@register_case(is_open=True)
+def check_hidden_overwrite(cluster):
+    cluster.create_volume(lease_seconds=20)
+    cluster.mount_node("node", prefix=HIDING_PREFIX)
+    process_id, mount_point = cluster.node_process_ids["node"], cluster.get_mount_point("node")
+    path = f"/proc/{process_id}/root{mount_point}/file"
+    write_file(path, b"h" * 64)
+    reader = cluster.start_client()
+    descriptor = os.open(path, os.O_RDWR | os.O_APPEND)
+    os.pwrite(descriptor, b"a", 64)
+    cluster.start_process(
+        "nsenter", f"--mount=/proc/{process_id}/ns/mnt", f"--pid=/proc/{process_id}/ns/pid_for_children",
+        sys.executable, "-c", APPENDER, f"{mount_point}/file", str(DURATION_SECONDS),
+    )
+    reader.start_call(repeat_read, reader.run_call(os.open, path, os.O_RDONLY))
+    deadline = time.monotonic() + DURATION_SECONDS
+    while time.monotonic() < deadline:
+        get_outcome(os.pwritev, descriptor, [b"X"], 5, RWF_NOAPPEND)
+        time.sleep(0.0002)
+    reader.receive_outcome()
+    expect_equal(read_file(path)[64:].count(b"X"), 0, "the number of misplaced writes")

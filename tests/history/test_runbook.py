@@ -177,6 +177,35 @@ class RunbookTest(ClusterTestCase):
         self.assertEqual((self.mounts[2] / "file").read_bytes(), data)
         self.assertEqual(os.listdir(self.mounts[2]), ["file"])
 
+    def test_restore_completes_an_interrupted_directory_copy(self):
+        _, _, restore, *_ = read_runbook_scripts()
+        data = os.urandom(8192)
+        (self.backup / "tiles/7").mkdir(parents=True)
+        publish_file(self.backup / "tiles/7/file", data)
+        (self.mounts[0] / "tiles").mkdir()
+        self.run_script(f"ulimit -c 0; ulimit -f 1; ! ({restore})", "/tiles")
+        self.run_script(restore, "/tiles")
+        self.assertEqual((self.mounts[2] / "tiles/7/file").read_bytes(), data)
+
+    def test_restore_of_a_directory_adds_only_missing_entries(self):
+        _, _, restore, *_ = read_runbook_scripts()
+        source, target = self.backup / "tiles", self.mounts[0] / "tiles"
+        for directory, version in ((source, "old"), (target, "new")):
+            directory.mkdir(parents=True)
+            publish_file(directory / "file", version.encode())
+            (directory / "symlink").symlink_to(version)
+        for name in ("replaced_link", "missing", "missing_link"):
+            os.link(source / "file", source / name)
+        os.setxattr(source / "file", "user.version", b"old")
+        publish_file(target / "replaced_link", b"newer")
+        self.run_script(restore, "/tiles")
+        self.assertEqual((target / "file").read_bytes(), b"new")
+        self.assertEqual((target / "replaced_link").read_bytes(), b"newer")
+        self.assertEqual(os.readlink(target / "symlink"), "new")
+        self.assertEqual((target / "missing").read_bytes(), b"old")
+        self.assertEqual(os.getxattr(target / "missing", "user.version"), b"old")
+        self.assertTrue((target / "missing").samefile(target / "missing_link"))
+
     def test_restore_replaces_unreadable_data_and_link_targets(self):
         scrub, repair, restore, *_ = read_runbook_scripts()
         self.backup.mkdir()

@@ -6,7 +6,9 @@
 
 **Cause.** The helper process resolved `/proc/self` to itself, and reported another directory.
 
-**Fix.** A leading `/proc/self`, `/proc/thread-self` or `/dev/fd` is replaced by the caller's directory in `/proc`. Other symbolic
-links to these still have the old behavior.
+**Fix.** The helper resolves the path one component at a time. `self` and `thread-self` in `/proc` name the caller, and an absolute
+link target starts at the caller's root. The first fix replaced only three prefixes, and missed symbolic links to them.
 
-**Test.** `tests/regression/bug_1223_unlink_through_proc_self.py`.
+**Cost.** Three system calls per component, only while a file of the same name is blocked.
+
+**Test.** `tests/regression/bug_1223_unlink_through_proc_self.py`. Its three `symbolic_link` cases fail with the first fix.

@@ -18,3 +18,18 @@ def check_directory_stays_usable(cluster, variant):
     )
     time.sleep(1)
     expect_create_before_takeover(cluster, directory)
+
+
+@register_case("absolute", "relative", "working_directory")
+def check_symbolic_link(cluster, variant):
+    directory = block_write(cluster)
+    target = f"/dev/fd/{os.open(directory, os.O_PATH)}"
+    if variant == "relative":
+        target = os.path.relpath(target, os.path.realpath(cluster.directory))
+    elif variant == "working_directory":
+        os.chdir(directory)
+        target = "/proc/self/cwd"
+    os.symlink(target, f"{cluster.directory}/link")
+    BackgroundCall(os.unlink, f"{cluster.directory}/link/source")
+    time.sleep(1)
+    expect_create_before_takeover(cluster, directory)

@@ -18,28 +18,21 @@ bool LocksDirectoryAndFile(const SystemCall& call) {
   return call.IsRename() || call.IsAnyOf({SYS_unlinkat, SYS_linkat});
 }
 
-// Returns a path by which another process reaches the directory of the last component of `path`.
+// Returns the directory of the last component of `path`, as an absolute path of the helper.
 std::string MakeParentPath(pid_t thread_id, int descriptor, const std::filesystem::path& path) {
-  // These links name the process that resolves them.
-  const std::string parent = path.parent_path().string() + "/";
-  for (const std::string_view link : {"/proc/self/", "/proc/thread-self/", "/dev/fd/"}) {
-    if (parent.starts_with(link)) {
-      return fmt::format("/proc/{}/{}{}", thread_id, link.ends_with("fd/") ? "fd/" : "",
-                         parent.substr(link.size()));
-    }
-  }
   const std::string start = path.is_absolute()       ? "root"
                             : descriptor == AT_FDCWD ? "cwd"
                                                      : fmt::format("fd/{}", descriptor);
-  return fmt::format("/proc/{}/{}/{}", thread_id, start, parent);
+  return fmt::format("/proc/{}/{}/{}", thread_id, start, path.parent_path().string());
 }
 
 // Sets `*is_different` if `path` leads to a directory other than `directory`. The walk can wait for
 // a lock that the caller holds, so this runs in the background.
-Task<> CompareDirectories(HelperProcess& helper, std::string path, InodeId directory,
-                          std::shared_ptr<bool> is_different) {
+Task<> CompareDirectories(HelperProcess& helper, pid_t caller_thread_id, std::string path,
+                          InodeId directory, std::shared_ptr<bool> is_different) {
   pid_t thread_id = 0;
-  HelperCall call{{.type = HelperCall::Type::kResolvePath}, std::move(path)};
+  HelperCall call{{.type = HelperCall::Type::kResolvePath, .caller_thread_id = caller_thread_id},
+                  std::move(path)};
   const Result<uint64_t> inode_number = co_await helper.Run(std::move(call), thread_id);
   *is_different = inode_number ? *inode_number != directory.block.GetValue()
                                : HasErrorCode(inode_number, ENOENT);
@@ -71,9 +64,10 @@ Task<Status> WaitForBlockedFiles(Request& request, const SystemCall& call, Inode
     }
     // The walk also checks the ancestors of the entry's directory, and those of the other path.
     const auto is_other_directory = std::make_shared<bool>(false);
-    mount.runtime.Spawn(CompareDirectories(
-        mount.helper, MakeParentPath(request.GetThreadId(), argument.descriptor, path), directory,
-        is_other_directory));
+    mount.runtime.Spawn(
+        CompareDirectories(mount.helper, request.GetThreadId(),
+                           MakeParentPath(request.GetThreadId(), argument.descriptor, path),
+                           directory, is_other_directory));
     while (!*is_other_directory && is_blocked()) {
       if (request.IsAbandoned()) {
         co_return MakeError(EINTR);

@@ -14,6 +14,7 @@
 #include <span>
 #include <vector>
 
+#include "frontend/fuse/workarounds/caller_paths.h"
 #include "frontend/fuse/workarounds/mapped_buffer.h"
 
 namespace diskbound {
@@ -200,9 +201,12 @@ Result<int> OpenInMount(const HelperMount& mount, const std::string& path, int f
   return descriptor < 0 ? Result<int>(MakeError(errno)) : descriptor;
 }
 
-Result<uint64_t> ResolvePath(const HelperMount& mount, const std::string& path) {
+Result<uint64_t> ResolvePath(const HelperMount& mount, const HelperCall& call) {
   CloseDeviceInThread(mount);
-  ASSIGN_OR_RETURN(const struct statx status, ReadStatus(AT_FDCWD, path.c_str()));
+  const auto thread_id = static_cast<pid_t>(call.arguments.caller_thread_id);
+  ASSIGN_OR_RETURN(const int directory, OpenCallerDirectory(thread_id, call.path));
+  const absl::Cleanup close_directory = [&] { close(directory); };
+  ASSIGN_OR_RETURN(const struct statx status, ReadStatus(directory, ""));
   return GetDevice(status) == mount.device ? status.stx_ino : 0;
 }
 
@@ -311,7 +315,7 @@ Result<uint64_t> ExecuteHelperCall(const HelperMount& mount, const HelperCall& c
     return CopyToMappedBuffer(mount, call.arguments);
   }
   if (call.arguments.type == HelperCall::Type::kResolvePath) {
-    return ResolvePath(mount, call.path);
+    return ResolvePath(mount, call);
   }
   RETURN_IF_ERROR(ExecuteCallWithoutResult(mount, call));
   return 0;

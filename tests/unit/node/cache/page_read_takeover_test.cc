@@ -82,6 +82,29 @@ TEST_P(PageReadTakeoverTest, TruncationKeepsNoPageUntilTheRejoin) {
   }
 }
 
+// Bug 1253: the writeback has started before the retirement of the kernel inode.
+TEST_P(PageReadTakeoverTest, RunningWritebackKeepsNoPageUntilTheRejoin) {
+  SimulatedKernel& kernel = kernel_.emplace(process_, first_, MakeName("file"), 20us);
+  // More than the pool has blocks, so that a writeback waits for a refill.
+  constexpr uint64_t kDirtySize = 2048 * kSimulatedPageSize;
+  ASSERT_OK(Run(Truncate(second_, kDirtySize + kSimulatedPageSize)));
+  const SimulatedKernel::Descriptor descriptor = Run(kernel.Open(O_RDWR)).value();
+  for (uint64_t offset = 0; offset < kDirtySize; offset += kSimulatedPageSize) {
+    Run(kernel.FaultPage(descriptor, offset)).value()->is_dirty = true;
+  }
+  const auto last_page = Run(kernel.FaultPage(descriptor, kDirtySize)).value();
+  StallFirst();
+  world_.RunFor(kLeasePeriod - kHeartbeatInterval);
+  ASSERT_EQ(descriptor.file->running_writeback_count, 1);
+  ASSERT_FALSE(last_page->is_removed);
+  lun_.SetInterceptor([](const LunCommand& /*command*/, CommandPlan& /*plan*/) {});
+  lun_.Heal();
+  const auto has_session = [&] { return first_.GetPageExpiryTime().has_value(); };
+  ASSERT_TRUE(world_.RunUntil(std::not_fn(has_session), kLeasePeriod));
+  ASSERT_TRUE(world_.RunUntil(has_session, kLeasePeriod));
+  EXPECT_TRUE(last_page->is_removed);
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, PageReadTakeoverTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

@@ -27,3 +27,6 @@ A LUN without FUA also gets a MODE SENSE with each check. Nothing was measured o
 **Not checked.** A successful heartbeat, since two round trips of 10 s would cause a takeover; only a copy that is newer than the previous
 heartbeat accepts it. A medium error, which `SlowMediumErrorIsReportedOnManyPaths` requires without a second delay. The reservation
 commands that name their path. No check sees a remapping that begins and ends between two checks.
+
+**Expected failures.** `ScsiRemappingTest.OpenBugReadAcceptsARemappingBetweenTwoIdentityChecks` and `OpenBugReadReportsTheOtherLunsMediumError`. Bug 704 has the one for
+the first write.

@@ -8,3 +8,4 @@
 - **Test.** `regression.1131`, which fails without the fix. The tester's program then kept all 3,900 records in one run, with 2,839 repetitions. The second rule has no test, because nothing can block the kernel between those reads.
 - **Cost.** A positional io_uring write with a reused entry can get `EINTR` in the range that a peer has added since the node's previous write. So can any asynchronous write there, on a descriptor that also appends.
 - **Left,** by reading. An AIO append that meets that race is not recognized if it is its descriptor's first to be inspected. Refusing it would also fail positional AIO writers that extend one file from several nodes.
+  `WritePositionsTest.OpenBugFirstAppendWithoutAWaitingSubmitterOverwrites` is an expected failure. It constructs the request, since no mount can force the race.

@@ -9,3 +9,6 @@
 - **Test.** `regression.1138`, whose three variants fail without the fix.
 - **Cost.** A hidden caller's write into a range that a peer has added can get `EINTR` twice instead of once. It also gets it after an open beside another writable handle, and within its previous write after a peer's truncation.
 - **Left,** by reading: with 4,096 asynchronous requests in flight, the kernel holds further ones back, and the order of arrival proves nothing.
+  `AppendOffsetsTest.OpenBugHeldBackAppendCountsAsPositional` is an expected failure, which delivers a positional write and an append after the push.
+  A real mount with 4,096 stalled reads lost nothing: the first write slept in `fuse_get_req`, and a lone append was recognized. By reading, a write
+  is held back only if the queue fills just after that function's check.

@@ -20,3 +20,5 @@ reach `lost+found`. Without both volume records, up to 1/8,192 of the device bey
 
 **Limits.** A region that lost its record and all its group records, and has no owned block, looks unused. It is searched only if the counters
 show missing inodes, or after an overwrite that reached the data area (bug 1190). Unused regions at the end are dropped until a `grow` if the last group has no record: after a `grow`, or if it is first in its region.
+
+**Without the fix.** Both regression cases fail on f544e51: 0 and 33 of 580 files remain. The unit tests were not run there.

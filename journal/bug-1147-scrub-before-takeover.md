@@ -11,3 +11,5 @@
 **Test.** `tests/regression/bug_1147_scrub_before_takeover.py`. The live node of `ScrubTest.ListsFilesWithTheMarkOrAVoidLock` now sends heartbeats.
 
 **Cost.** A scrub that meets a write lock waits for its holder's next heartbeat, at most one lease period in all.
+
+**Without the fix.** The regression case fails on f544e51: the list is empty.

@@ -13,3 +13,5 @@ parent, finished when it was repeated after deleting files or repairing the pare
 **Test.** `tests/regression/bug_1148_repair_seals_below_damaged_parent.py`.
 
 **Cost.** One transaction per rebuild.
+
+**Without the fix.** Both regression cases fail on f544e51: the file gives `EIO`.

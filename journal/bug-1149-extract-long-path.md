@@ -9,3 +9,5 @@
 **Fix.** A long path is shortened through a descriptor of an ancestor, in `/proc/self/fd`.
 
 **Test.** `tests/regression/bug_1149_extract_long_path.py`, and `ExtractTest.CopiesPathsThatExceedPathMax`, which replaces a test that required the failure.
+
+**Without the fix.** The regression case fails on f544e51: the exit code is 4. The unit test was not run there.

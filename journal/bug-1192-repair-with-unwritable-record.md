@@ -17,3 +17,6 @@ but refused CAWs. `repair` failed, and files that had been readable then gave `E
 still leaves seals until a repetition succeeds.
 
 `SectorSweepTest.ChangedModeOfLostAndFoundHidesNoInterruptedRebuild` used this bug to interrupt a rebuild. Its fault now starts after a seal.
+
+**Expected failures.** `rebuild_with_unwritable_bucket` and `bucket_fails_after_its_seal` show the two limits. Neither has a small fix: without its seal, a bucket
+would keep a second entry for each moved file, and a seal can be undone only by a write to the sector that has failed.

@@ -15,3 +15,5 @@
 - **Not fixed.** A program is unprotected if the LUN keeps refusing its key list, which is an expected failure: such a row
   matches every key, so refusing would block all writes to 1 file in 32. It is also unprotected before its first page read,
   beyond 56 running programs in one of the 32 rows, and on a node of an earlier release.
+  `ExecutionKeyTest` has expected failures for the first two. Closing the first window would add a read of the key row to every write lock, and the second limit is
+  the record's size. The third has no test, since the build has no earlier release.

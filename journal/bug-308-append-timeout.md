@@ -11,4 +11,5 @@ An asynchronous append keeps it too, unless the request may continue a part that
 **Left.** Such an append gives `EIO`, because the kernel reports one part's error for the whole call. So does `close`: the descriptor is gone before the node gets FLUSH, so
 no error of it can be retried, and a success would promise a commit and a push that have not happened.
 
-**Test.** `tests/regression/bug_308_append_timeout.py`. The synchronous case fails on 9daeea5, the asynchronous one on 653f0d1, and `close` is an expected failure.
+**Test.** `tests/regression/bug_308_append_timeout.py`. The synchronous case fails on 9daeea5, the asynchronous one on 653f0d1, and `close` and
+`partly_stored_asynchronous_append` are expected failures.

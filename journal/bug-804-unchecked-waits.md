@@ -8,3 +8,5 @@
 - **Still open.** The requirements allow one lease period, and the product does not meet that: 2 of 4,000 kernel simulations
   exceeded it. The repetition of a deferred change has its own timeout, so one `create` in 8,000 seeds took 2.5 lease periods
   while two peers failed in turn.
+- **Expected failures.** `PeerWaitTest.OpenBugRepeatedRenameRestartsItsTimeout`, and `713.lock_of_dead_node` for a single wait. A shared timeout was not built:
+  the repetition would then fail before the second peer's takeover.

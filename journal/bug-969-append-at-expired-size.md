@@ -26,4 +26,5 @@ and appends with `RWF_APPEND`. The data is right, but the position is 2^56 + 3, 
 **Cost.** One `prlimit` call per writable open. Bug 204 returns for offsets beyond that lower size, which is over a quarter of the limit.
 
 **Left.** A hidden caller's limit is unknown, and so is one that is set after the open or belongs to another process (`limit_set_after_open` is an expected failure).
-The first write after `fcntl` has set `O_APPEND` succeeds with the wrong position, since stdio would discard its data after `EINTR`.
+The first write after `fcntl` has set `O_APPEND` succeeds with the wrong position, since stdio would discard its data after `EINTR`
+(`append_mode_set_after_open` is an expected failure).

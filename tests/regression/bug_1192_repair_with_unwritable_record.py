@@ -44,3 +44,43 @@ def check_files_stay_readable(cluster, variant):
         cluster.inject_fault("--fail", "--sectors", inode_sector + DIRECTORY_STATE_INDEX)
         run_repair(expected_exit_code)
         cluster.clear_faults()
+
+
+def create_damaged_directory(cluster):
+    """Returns a directory with an unreadable state and the entry "file", and its root bucket."""
+    (root,) = cluster.start_nodes("node", lease_seconds=20)
+    directory = f"{root}/tiles"
+    os.mkdir(directory)
+    write_file(f"{directory}/file", b"data")
+    inode_sector = get_inode_sector(directory)
+    cluster.stop_nodes()
+    cluster.mount_node("node")
+    cluster.inject_fault("--fail", "--sectors", inode_sector + DIRECTORY_STATE_INDEX)
+    return directory, inode_sector + ROOT_BUCKET_INDEX
+
+
+@register_case(is_open=True)
+def check_rebuild_with_unwritable_bucket(cluster):
+    directory, bucket_sector = create_damaged_directory(cluster)
+    if not cluster.is_control:
+        cluster.inject_fault("--fail", "--kind", "caw", "--sectors", bucket_sector)
+    result = cluster.run_command(cluster.binary, "repair", directory)
+    expect_equal(result.returncode, 0, f"the exit code after {result.stderr!r}")
+
+
+@register_case(is_open=True)
+def check_bucket_fails_after_its_seal(cluster):
+    directory, bucket_sector = create_damaged_directory(cluster)
+    # Each iteration starts the fault one CAW later.
+    for skip_count in range(20):
+        cluster.inject_fault(
+            "--fail", "--kind", "caw", "--sectors", bucket_sector, "--skip", skip_count
+        )
+        result = cluster.run_command(cluster.binary, "repair", directory)
+        outcome = get_outcome(read_file, f"{directory}/file")
+        expect_equal(outcome, b"data", f"the file after {skip_count} successful CAWs")
+        if result.returncode == 0:
+            return
+        cluster.clear_faults()
+        state_sector = bucket_sector - ROOT_BUCKET_INDEX + DIRECTORY_STATE_INDEX
+        cluster.inject_fault("--fail", "--sectors", state_sector)

@@ -2,6 +2,7 @@
 
 import os
 
+from framework import CaseSkipped
 from harness import (
     BackgroundCall,
     expect_equal,
@@ -12,7 +13,7 @@ from harness import (
     write_file,
 )
 from stalled_peers import stall_request_polls, stall_writer
-from system_calls import submit_aio
+from system_calls import MIB, submit_aio
 from transfer_calls import write_data
 
 
@@ -66,3 +67,20 @@ def check_close_beside_stalled_reader(cluster):
     )
     cluster.clear_faults()
     expect_true(outcome in ("ok", "ETIMEDOUT"), f"close gives {outcome}")
+
+
+@register_case(is_open=True)
+def check_partly_stored_asynchronous_append(cluster):
+    """The first parts fit into the write buffer, and a later one waits for the stalled LUN."""
+    (node,) = cluster.start_nodes("node", mount_options="io_timeout=5s", lease_seconds=20)
+    flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT
+    appender = get_outcome(os.open, f"{node}/file", flags)
+    if isinstance(appender, str):
+        raise CaseSkipped(f"the open has exceeded io_timeout: {appender}")
+    cluster.inject_fault("--initiator", "node", "--kind", "write", "--stall")
+    outcome = get_outcome(write_data, submit_aio, appender, b"x" * (128 * MIB), 0)
+    cluster.clear_faults()
+    status = get_outcome(os.fstat, appender)
+    if isinstance(status, str):
+        raise CaseSkipped(f"the fstat has exceeded io_timeout: {status}")
+    expect_equal(outcome, status.st_size or "ETIMEDOUT", "the result of the append")

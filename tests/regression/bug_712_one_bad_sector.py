@@ -66,14 +66,13 @@ def check_bad_sectors_of_an_unused_slot_fail_no_file(cluster):
     expect_equal(outcomes, ["ok", "ok"], "the appends")
 
 
-@register_case("refused_backup", "zeroed_backup")
-def check_holder_without_backup_is_not_skipped(cluster, variant):
+def expect_holder_is_not_skipped(cluster, is_backup_refused, is_pool_unused):
     request_list_record_type = 24
     lun = LunFile(cluster)
     area_sector = lun.find_first_record(request_list_record_type)
     backup_sector, pool_offset = area_sector + 2, (area_sector + 8) * SECTOR_SIZE
     initial_pool_image = os.pread(lun.descriptor, SECTOR_SIZE, pool_offset)
-    if variant == "refused_backup":
+    if is_backup_refused:
         cluster.inject_fault("--initiator", "holder", "--sectors", backup_sector, "--fail")
     holder = cluster.mount_node("holder")
     write_file(f"{cluster.mount_node('creator')}/file", b"synced")
@@ -81,11 +80,22 @@ def check_holder_without_backup_is_not_skipped(cluster, variant):
     os.open(f"{holder}/file", os.O_RDONLY)
     cluster.inject_fault("--initiator", "holder", "--stall")
     zero_slot_and_key_lists(lun, slot=0)
-    if variant == "refused_backup":
+    if is_pool_unused:
         # As if the holder had joined a full volume.
         os.pwrite(lun.descriptor, initial_pool_image, pool_offset)
-    else:
+    if not is_backup_refused:
         lun.zero_sectors(backup_sector)
     outcome = get_outcome(os.truncate, f"{cluster.mount_node('writer')}/file", 1)
     cluster.clear_faults()
     expect_equal(outcome, "EIO", "the truncation")
+
+
+@register_case("refused_backup", "zeroed_backup")
+def check_holder_without_backup_is_not_skipped(cluster, variant):
+    is_refused = variant == "refused_backup"
+    expect_holder_is_not_skipped(cluster, is_backup_refused=is_refused, is_pool_unused=is_refused)
+
+
+@register_case(is_open=True)
+def check_holder_with_zeroed_backup_and_unused_pool(cluster):
+    expect_holder_is_not_skipped(cluster, is_backup_refused=False, is_pool_unused=True)

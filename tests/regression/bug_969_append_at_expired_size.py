@@ -1,5 +1,6 @@
 """No append may take its position from the size that the watchdog has raised."""
 
+import fcntl
 import os
 import resource
 import signal
@@ -20,6 +21,17 @@ def append_record(path, descriptor):
     return os.lseek(descriptor, 0, os.SEEK_CUR)
 
 
+def expect_position_after_pause(cluster, client, *append_call):
+    """`append_call` starts during a pause of the node, and returns the file position."""
+    time.sleep(1)
+    cluster.signal_node("node", signal.SIGSTOP)
+    time.sleep(0.8 * cluster.lease_seconds)
+    client.start_call(*append_call)
+    time.sleep(0.5)
+    cluster.signal_node("node", signal.SIGCONT)
+    expect_equal(client.receive_outcome(), 6, "the file position")
+
+
 @register_case("new_descriptor", "old_descriptor")
 def check_position_after_pause(cluster, variant):
     (root,) = cluster.start_nodes(
@@ -31,13 +43,7 @@ def check_position_after_pause(cluster, variant):
     descriptor = None
     if variant == "old_descriptor":
         descriptor = client.run_call(os.open, f"{root}/file", os.O_WRONLY)
-    time.sleep(1)
-    cluster.signal_node("node", signal.SIGSTOP)
-    time.sleep(0.8 * cluster.lease_seconds)
-    client.start_call(append_record, f"{root}/file", descriptor)
-    time.sleep(0.5)
-    cluster.signal_node("node", signal.SIGCONT)
-    expect_equal(client.receive_outcome(), 6, "the file position")
+    expect_position_after_pause(cluster, client, append_record, f"{root}/file", descriptor)
 
 
 def expect_append_within_limit(cluster, is_limit_set_before_open):
@@ -49,13 +55,7 @@ def expect_append_within_limit(cluster, is_limit_set_before_open):
         client.run_call(*limit_call)
     descriptor = client.run_call(os.open, f"{root}/file", os.O_RDWR)
     client.run_call(*limit_call)
-    time.sleep(1)
-    cluster.signal_node("node", signal.SIGSTOP)
-    time.sleep(0.8 * cluster.lease_seconds)
-    client.start_call(append_record, f"{root}/file", descriptor)
-    time.sleep(0.5)
-    cluster.signal_node("node", signal.SIGCONT)
-    expect_equal(client.receive_outcome(), 6, "the file position")
+    expect_position_after_pause(cluster, client, append_record, f"{root}/file", descriptor)
 
 
 @register_case()
@@ -66,3 +66,20 @@ def check_append_with_file_size_limit(cluster):
 @register_case(is_open=True)
 def check_limit_set_after_open(cluster):
     expect_append_within_limit(cluster, is_limit_set_before_open=False)
+
+
+def write_record(descriptor):
+    """Returns the file position after the write."""
+    os.write(descriptor, b"new")
+    return os.lseek(descriptor, 0, os.SEEK_CUR)
+
+
+@register_case(is_open=True)
+def check_append_mode_set_after_open(cluster):
+    (root,) = cluster.start_nodes("node", lease_seconds=10)
+    write_file(f"{root}/file", b"old")
+    client = cluster.start_client()
+    flags = os.O_RDWR | (os.O_APPEND if cluster.is_control else 0)
+    descriptor = client.run_call(os.open, f"{root}/file", flags)
+    client.run_call(fcntl.fcntl, descriptor, fcntl.F_SETFL, os.O_APPEND)
+    expect_position_after_pause(cluster, client, write_record, descriptor)

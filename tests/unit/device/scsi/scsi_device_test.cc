@@ -508,6 +508,32 @@ TEST_F(ScsiRemappingTest, ConcurrentReadsShareIdentityChecks) {
   EXPECT_LE(std::ranges::count_if(node.host.paths[0].requests, IsInquiry), 2);
 }
 
+// Bug 1043.
+TEST_F(ScsiRemappingTest, OpenBugReadAcceptsARemappingBetweenTwoIdentityChecks) {
+  Initiator& node = OpenNode();
+  MockPath& path = node.host.paths[0];
+  RemapLunSilently(path);
+  path.intercept = [&path, respond = path.intercept](const Request& request) {
+    const bool is_remapped = path.lun_identifier == 2;
+    if (request.cdb[0] == kReadOpcode) {
+      path.lun_identifier = 1;
+    }
+    return is_remapped ? respond(request) : std::nullopt;
+  };
+  const std::optional<uint8_t> value = node.ReadValue(SectorNumber(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, 7), "value");
+  EXPECT_EQ(value, 0);
+}
+
+// Bug 1043.
+TEST_F(ScsiRemappingTest, OpenBugReadReportsTheOtherLunsMediumError) {
+  Initiator& node = Open(1, 1);
+  RemapLunSilently(node.host.paths[0], MakeSense(0x3, 0x11, 0));
+  Sector contents{};
+  const IoStatus status = node.Run(node.device.Read(SectorNumber(1), contents));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, IoStatus::kFailed), "status");
+}
+
 // Bug 704.
 TEST_F(ScsiDeviceTest, OpenBugFirstWriteReachesALunThatWasRemappedWithoutUnitAttention) {
   Initiator& node = Open(1, 1);

@@ -1,4 +1,6 @@
 // Calls that wait: deferral, abandonment and outages without `io_timeout`.
+#include <gtest/gtest-spi.h>
+
 #include "frontend/fuse/workarounds/repeated_calls.h"
 #include "support/node_pair_fixture.h"
 #include "support/run_with_waiter.h"
@@ -61,6 +63,24 @@ TEST_P(PeerWaitTest, RepeatedRenameReturnsTheTimeoutOfItsDeferredWait) {
   EXPECT_EQ(SendRename(), ETIMEDOUT);
   EXPECT_GT(world_.Now() - start, kLeasePeriod - 1s);
   EXPECT_LT(world_.Now() - start, kLeasePeriod + 1s);
+}
+
+// Bug 804: the deferred wait succeeds, and the repetition waits for a second stall.
+TEST_P(PeerWaitTest, OpenBugRepeatedRenameRestartsItsTimeout) {
+  const Instant start = world_.Now();
+  ASSERT_EQ(SendRename(), ESTALE);
+  const auto lookup = world_.Start(process_, HandleLookup());
+  world_.RunFor(kLeasePeriod * 3 / 4);
+  lun_.SetInterceptor([](const LunCommand& /*command*/, CommandPlan& /*plan*/) {});
+  lun_.Heal();
+  ASSERT_TRUE(world_.RunUntil([&] { return lookup->has_value(); }, kLeasePeriod / 8));
+  ASSERT_OK(Run(Append(first_, file_.handle, "more")));
+  InterceptFirst(
+      [this](const LunCommand& command, CommandPlan& plan) { plan.is_held = IsCommit(command); });
+  EXPECT_EQ(SendRename(), ETIMEDOUT);
+  const Duration duration = world_.Now() - start;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, kLeasePeriod + 1s), "duration");
+  EXPECT_LT(duration, 2 * kLeasePeriod);
 }
 
 TEST_P(PeerWaitTest, TimeoutOfADeferredWaitDoesNotFailAnotherChange) {

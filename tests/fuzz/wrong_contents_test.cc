@@ -1,5 +1,6 @@
-// Records with wrong contents under correct checksums that must give EIO, not a crash or a hang.
+// Records with wrong contents under correct checksums that must cause no crash and no hang.
 #include "support/scenario_support.h"
+#include "unit/node/session/slot_support.h"
 
 namespace diskbound {
 namespace {
@@ -46,6 +47,19 @@ TEST_F(WrongContentsTest, InodeLeavesNoRoomForAnIntent) {
   body.resize(kRecordCapacity, 1);
   WriteRecord(root.GetAddress(), body);
   ExpectIoError({.type = OperationType::kChangeOwner, .inode = root});
+}
+
+// Bug 1300.
+TEST_F(WrongContentsTest, SlotHasUnknownState) {
+  const InodeId locked = CreateFile(cluster, 0, {root, "locked"}, 1).inode;
+  const RecordAddress address = Superblock::GetSlotAddress(FindSlotIndex(cluster, 0));
+  cluster.CrashNode(0);
+  Slot slot = view.ReadRecord<Slot>(address).value();
+  std::memset(&slot.state, 0xff, sizeof(slot.state));
+  WriteRecord(address, EncodeBody(slot));
+  cluster.GetWorld().RunFor(2 * cluster.GetLeasePeriod());
+  EXPECT_EQ(cluster.Run(1, {.type = OperationType::kGetAttributes, .inode = locked}).error, 0);
+  EXPECT_THAT(cluster.MountAll(), Succeeds());
 }
 
 }  // namespace

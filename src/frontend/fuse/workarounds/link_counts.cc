@@ -45,7 +45,8 @@ Task<> LinkCounts::WaitForDecrement(InodeId inode) {
 
 uint32_t LinkCounts::GetReplyLinkCount(const Attributes& attributes) {
   const Removal* const removal = removals_.Find(attributes.id);
-  return std::max(attributes.link_count, removal != nullptr ? removal->link_count : 0);
+  const bool may_be_committed = removal != nullptr && attributes.link_count < removal->link_count;
+  return attributes.link_count + (may_be_committed ? 1 : 0);
 }
 
 }  // namespace diskbound

@@ -17,7 +17,7 @@ class LinkCounts {
  public:
   LinkCounts(Runtime& runtime, Kernel& kernel) : runtime_(runtime), kernel_(kernel) {}
 
-  // Records a request that removes a link of `inode`, for which the kernel has `link_count`.
+  // Records a request that removes a link of `inode`, which has `link_count` links before it.
   void BeginRemoval(KernelInode inode, uint32_t link_count, pid_t thread_id);
   // Precedes the reply to that request.
   void EndRemoval(InodeId inode);

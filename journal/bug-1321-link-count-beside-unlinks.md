@@ -1,0 +1,20 @@
+# Bug 1321: `st_nlink` kept its old value while unlinks of one file overlapped
+
+**Found by** an independent model tester, in the fix of bug 221.
+
+**Symptom.** Beside four `rm -r` of a file's hard links, `stat` on their node gave 401 after a peer had seen 3.
+
+**Cause.** During a removal, replies give the count from before it. That count came from the node's last reply, which
+the previous removal had raised. So it passed from one removal to the next.
+
+**Fix.** A removal reads the count first, and a reply adds at most 1.
+
+**Cost.** One more inode read for the removal of one of several links.
+
+**Test.** `tests/regression/bug_1321_link_count_beside_unlinks.py`. Without the fix the excess was 398.
+
+**Rejected.** Raising replies only to 2 lets two overlapping removals take the kernel's count to 0, which is bug 221.
+A `stat` cannot wait for the removal after its query, because the size bounds assume that the reply follows at once.
+
+**Still open.** If a peer removes a link while a local removal is running, the node takes the lower count for its own
+commit. `stat` gives 1 too many until the local removal commits. That case is an expected failure.

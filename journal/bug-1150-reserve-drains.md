@@ -19,5 +19,13 @@ truncation keeps its tree node.
 
 **Cost.** While the pool is low, a truncation within a block takes a read of up to 128 KiB, a write and up to two more commits.
 
-**Open.** A second tester used the reserve up with about 350 hole punches of one byte, which get no merge. No fix was tried.
-`punches_keep_reserve` is an expected failure.
+## Hole punches
+
+**Symptom.** A second tester used the reserve up with about 350 hole punches of one byte, which get no merge.
+
+**Fix.** If a punch has used the reserves and frees fewer blocks than it takes, it is abandoned before its commit. It then waits for an
+ordinary free block as a write does, and is repeated or fails with `ENOSPC`. Other punches still work on a full volume.
+
+**Test.** `punches_keep_reserve` in the same file.
+
+**Cost.** On a full volume, the first such punch gives `ENOSPC`, where the 353rd did.

@@ -13,11 +13,13 @@ a full thin pool. The timeout is the remainder of bug 1072 with another trigger.
 A SCSI device cannot drain while a write on a failed or removed path has no answer. Freeing space lets the commit succeed. By reading, the last `close`
 also ends the wait, with `ENOSPC` and the loss of the unsynced writes.
 
-**Rejected, by reasoning.** No fix was built.
+**Tried and failed.** A prototype repeated the write to the same blocks while the pool was low. Neither this bug nor 1252 then showed in its test.
+But in 10 of 2,000 seeds, such as 7100042, the first command executed after its blocks had left the pool. Any node could have freed and reused
+them by then. Preventing that needs a record on the LUN, which is a change of the format.
+
+**Rejected, by reasoning.**
 
 - Discarding the buffer loses accepted writes, which is bug 710. Bug 1072 explains why a peer can get neither the old size nor the new one.
-- Repeating the write to the same blocks needs no space. But any node could later free and reuse them, and the first command would then
-  overwrite another file. Preventing that needs a record on the LUN, which is a change of the format.
 - Reserving each block twice covers only one lost reply, and refuses writes that fit.
 
 **Test.** `UnansweredWriteSpaceTest.OpenBugPeerTimesOutWithoutDrain` is an expected failure without a drain, and passes with one.

@@ -10,12 +10,15 @@ Refills took 7 and 6 of them. A third, for 6, failed and left the last 3 in that
 
 The reserve did not go into a quarantine: all 16 blocks were free after the last takeover by a peer. The tail merge of bug 1150 ran only long before that.
 
-**Rejected, by reasoning.** No fix was built.
+**Tried and failed.** Three prototypes were built.
 
-- Denying the reserve to repeated writes protects truncations and locks at the expense of accepted writes. These would more often block
-  peers (bug 1251), and be lost at the last `close` (bug 710).
-- Returning the blocks of a failed refill would have left 3 in this seed. But successful refills can take all 16.
-- Repeating the write to the same blocks is unsafe, as bug 1251 explains.
+- Denying the volume reserve after an unanswered write costs accepted writes. In the test's scenario, `fsync` then failed after 6 lost replies;
+  it now survives 8. Such writes block peers (bug 1251), and are lost at the last `close` (bug 710).
+- Resending a write to its own blocks until the device answers, and only then moving it, survived 32 lost replies in a row. But by reading, one lost
+  reply for each of several writes still takes the reserve, and a write to a sector that never answers would no longer move.
+- Keeping the data in the same blocks is unsafe, as bug 1251 shows.
+
+**Rejected, by reasoning.** Returning the blocks of a failed refill would have left 3 in this seed. But successful refills can take all 16.
 
 **Test.** `UnansweredWriteSpaceTest.OpenBugRetriesExhaustVolumeReserveWithoutDrain` is an expected failure without a drain, and passes with one.
 It also requires that `removexattr` works after a file has been deleted.

@@ -1,6 +1,7 @@
 """On a full volume, shortening files used up the reserve, and then every truncation failed (S2)."""
 
 import ctypes
+import errno
 import fcntl
 import os
 from concurrent.futures import ThreadPoolExecutor
@@ -32,6 +33,13 @@ def write_extents(path, extent_count):
         for index in range(extent_count):
             os.pwrite(file.fileno(), b"x" * 8192, index * 16384)
     return os.path.getsize(path)
+
+
+def punch_hole(path, offset, length):
+    """Returns the errno."""
+    with open(path, "r+b") as file:
+        arguments = (PUNCH_HOLE_AND_KEEP_SIZE, ctypes.c_long(offset), ctypes.c_long(length))
+        return ctypes.get_errno() if libc.fallocate(file.fileno(), *arguments) != 0 else 0
 
 
 def start_node(cluster):
@@ -91,21 +99,34 @@ def check_truncation_keeps_every_tree_intact(cluster):
     cluster.run_tool("fsck", "--verify-data")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_punches_keep_reserve(cluster):
     node = start_node(cluster)
     paths = [f"{node}/{index}" for index in range(FILE_COUNT)]
     for path in paths:
         size = write_extents(path, extent_count=5)
+    contents = read_file(paths[0])
+    write_file(f"{node}/large", b"x" * 65536)
     fill_volume(node)
+    refused_path = None
     for path in [] if cluster.is_control else paths[:-1]:
-        with open(path, "r+b") as file:
-            offset, length = ctypes.c_long(0), ctypes.c_long(1)
-            if libc.fallocate(file.fileno(), PUNCH_HOLE_AND_KEEP_SIZE, offset, length) != 0:
-                break
+        if error := punch_hole(path, 0, 1):
+            expect_equal(error, errno.ENOSPC, "the error of a punch that needs a tree node")
+            expect_true(read_file(path) == contents, "a refused punch changed the contents")
+            refused_path = path
+            break
     descriptor = os.open(paths[-1], os.O_RDWR)
     outcomes = [
         get_outcome(fcntl.flock, descriptor, fcntl.LOCK_EX),
         get_outcome(os.ftruncate, descriptor, size - 1),
     ]
     expect_equal(outcomes, ["ok", "ok"], "flock and ftruncate")
+    os.close(descriptor)
+    expect_equal(punch_hole(f"{node}/large", 5000, 1), 0, "a punch that needs no tree node")
+    expect_equal(punch_hole(paths[-2], 1, 8191), 0, "a punch that frees a block")
+    os.unlink(f"{node}/fill-{1 << 20}-0")
+    if refused_path:
+        expect_equal(punch_hole(refused_path, 0, 1), 0, "the punch after space was freed")
+        expect_true(read_file(refused_path) == bytes(1) + contents[1:], "wrong contents")
+    cluster.stop_node("node")
+    cluster.run_tool("fsck", "--verify-data")

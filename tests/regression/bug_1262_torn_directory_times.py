@@ -17,7 +17,7 @@ def repeat_time_change(path):
         os.utime(path, ns=(value, value))
 
 
-@register_case(is_open=True)
+@register_case()
 def check_time_pairs(cluster):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     os.mkdir(f"{peer}/item")

@@ -9,6 +9,9 @@
 
 namespace diskbound {
 
+// Returns a state that was read or written earlier. It may be out of date.
+std::optional<DirectoryState> FindCachedState(RecordReader& reader, InodeId directory);
+
 // Applies `edit` to the current state and writes the result, unless `edit` returns false. Returns
 // the state afterwards.
 Task<Result<DirectoryState>> EditDirectoryState(TransactionRunner& runner, InodeId directory,

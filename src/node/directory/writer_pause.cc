@@ -43,12 +43,6 @@ Task<> EndGap(TransactionRunner& runner, InodeId directory, uint32_t pause_id, D
   }
 }
 
-std::optional<DirectoryState> FindCachedState(RecordReader& reader, InodeId directory) {
-  const RecordVersionPointer cached =
-      reader.FindCachedRecord(directory.GetAddress(kDirectoryStateIndex));
-  return cached ? DecodeBody<DirectoryState>(cached->body) : std::nullopt;
-}
-
 Task<> CacheState(RecordReader& reader, InodeId directory) {
   std::ignore = co_await reader.Read(directory.GetAddress(kDirectoryStateIndex));
 }

@@ -18,6 +18,14 @@ std::vector<size_t> MakeIndexes(size_t count) {
   return indexes;
 }
 
+uint64_t SumBlockCounts(const ExtentList& extents) {
+  uint64_t block_count = 0;
+  for (const Extent& extent : extents) {
+    block_count += extent.block_count;
+  }
+  return block_count;
+}
+
 }  // namespace
 
 Task<Status> TreeUpdate::Build(const Inode& inode, ExtentList added, BlockRange removed) {
@@ -46,6 +54,8 @@ Task<Status> TreeUpdate::Build(const Inode& inode, ExtentList added, BlockRange 
     CO_ASSIGN_OR_RETURN(ExtentList entries, co_await Rewrite(inode.extents, {0, UINT64_MAX}));
     CO_ASSIGN_OR_RETURN(root_, co_await PackForInode(std::move(entries)));
   }
+  is_growth_ = std::ranges::none_of(garbage_, &Extent::height) &&
+               SumBlockCounts(added_) + SumBlockCounts(new_nodes_) > SumBlockCounts(garbage_);
   co_return co_await PlanGarbage();
 }
 

@@ -31,6 +31,8 @@ class TreeUpdate {
   // be called once per attempt.
   Task<Status> AddTo(Transaction& transaction, Inode& inode);
 
+  // Whether Build has taken more blocks than it releases. The removal of a subtree is no growth.
+  [[nodiscard]] bool IsGrowth() const { return is_growth_; }
   // Whether the commit writes group records.
   [[nodiscard]] bool FreesDirectly() const { return !freed_.empty(); }
   // Makes the commit give the replaced blocks to a garbage inode instead.
@@ -71,6 +73,7 @@ class TreeUpdate {
   // What the file no longer owns: blocks that the commit frees, or the root of a garbage inode.
   ExtentList garbage_;
   GroupMasks freed_;
+  bool is_growth_ = false;
 };
 
 }  // namespace diskbound

@@ -97,9 +97,13 @@ Task<Status> WriteBuffer::CommitExtents(ExtentList added, BlockRange removed,
     ApplyTo(inode);
     return options.edit(inode);
   };
+  const CommitOptions inode_options = {.lock_action = options.lock_action,
+                                       .visibility = options.visibility,
+                                       .edit = edit,
+                                       .may_split_write = options.may_split_write,
+                                       .protects_reserves = options.protects_reserves};
   CO_RETURN_IF_ERROR(co_await inode_.Commit(
-      {std::move(added), removed, tree_reservation_, staging_},
-      {options.lock_action, options.visibility, edit, options.may_split_write}, wait_for_data));
+      {std::move(added), removed, tree_reservation_, staging_}, inode_options, wait_for_data));
   Reset();
   co_return Status();
 }

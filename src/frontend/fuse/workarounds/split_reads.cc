@@ -48,7 +48,23 @@ Task<Result<ReadResult>> SplitReads::ReadInBatch(Transfer transfer, std::shared_
   Semaphore::Permit permit = co_await batch->result_mutex.Acquire();
   // The failed part fails its whole call, and this one may belong to another. A timeout concerns
   // the whole file, and each part would wait as long again.
-  if (!batch->first_result && !HasErrorCode(batch->first_result, ETIMEDOUT)) {
+  const auto needs_own_version = [&] {
+    return !batch->first_result && !HasErrorCode(batch->first_result, ETIMEDOUT);
+  };
+  if (needs_own_version()) {
+    // A medium error can take seconds, so the parts that will fail do so concurrently.
+    const auto check_readable = [&]() -> Task<Status> {
+      CO_RETURN_IF_ERROR(
+          co_await filesystem_.ReadShared(transfer.handle, transfer.offset, transfer.size));
+      co_return Status();
+    };
+    permit.reset();
+    auto [replacement_permit, status] =
+        co_await WhenBoth(batch->replacement_mutex.Acquire(), check_readable());
+    CO_RETURN_IF_ERROR(status);
+    permit = std::move(replacement_permit);
+  }
+  if (needs_own_version()) {
     const ReadOptions options = {.needs_version = true};
     Result<ReadResult> result =
         co_await filesystem_.ReadShared(transfer.handle, transfer.offset, transfer.size, options);

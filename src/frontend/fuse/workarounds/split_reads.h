@@ -34,13 +34,16 @@ class SplitReads {
   // Adjacent reads of one thread that have all arrived before the first is served. Its version is
   // valid for each of them, whichever calls they belong to.
   struct Batch {
-    Batch(Runtime& runtime, const Transfer& first) : last(first), result_mutex(runtime, 1) {}
+    Batch(Runtime& runtime, const Transfer& first)
+        : last(first), result_mutex(runtime, 1), replacement_mutex(runtime, 1) {}
 
     Transfer last;
     // The result of WaitForParts.
     bool is_complete = false;
-    // Held by the read that sets `first_result`.
+    // Held by the first read until it has set `first_result`.
     Semaphore result_mutex;
+    // Orders the reads that may replace a failed `first_result` by their offsets.
+    Semaphore replacement_mutex;
     // Has no version if that read was short. After a failure, the next read replaces it.
     Result<std::optional<FileVersion>> first_result;
   };

@@ -186,6 +186,12 @@ void DirectoryPaths::RecordRelease(uint64_t node_id) {
   }
 }
 
+bool DirectoryPaths::IsInUse(uint64_t node_id) const {
+  const InodeId id = node_ids_.GetInode(node_id);
+  return open_directories_.contains({id, node_id}) ||
+         (watches_.contains(id) && !WatchesOtherDentry(node_id));
+}
+
 void DirectoryPaths::RecordUnknownCall(uint64_t node_id) {
   queried_node_ids_[node_ids_.GetInode(node_id).block.GetValue()] = node_id;
   StartCandidateScans();

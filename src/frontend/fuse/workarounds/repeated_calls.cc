@@ -8,8 +8,22 @@ bool RepeatedCalls::MayRepeat(pid_t thread_id) {
 }
 
 void RepeatedCalls::RecordRepetition(pid_t thread_id) {
+  RecordOpenRepetition(thread_id);
+  if (Repetition* const repetition = repetitions_.Find(thread_id)) {
+    repetition->is_call_unknown = true;
+  }
+}
+
+void RepeatedCalls::RecordOpenRepetition(pid_t thread_id) {
   if (MayRepeat(thread_id)) {
     repetitions_.Insert(thread_id, {});
+  }
+}
+
+void RepeatedCalls::DiscardEarlierCall(pid_t thread_id, std::string_view name) {
+  if (const Repetition* const repetition = repetitions_.Find(thread_id);
+      repetition != nullptr && !repetition->is_call_unknown && repetition->subject.name != name) {
+    repetitions_.Erase(thread_id);
   }
 }
 

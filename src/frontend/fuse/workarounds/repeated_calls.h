@@ -23,6 +23,11 @@ class RepeatedCalls {
   [[nodiscard]] bool MayRepeat(pid_t thread_id);
   // Records that the thread gets ESTALE for another reason, which uses up the repetition.
   void RecordRepetition(pid_t thread_id);
+  // Likewise for an OPEN, which belongs to no rename(2) or rmdir(2).
+  void RecordOpenRepetition(pid_t thread_id);
+  // Precedes RunChange for rename(2) or rmdir(2), whose subject has `name` in the repetition too.
+  // Erases the thread's entry if it is known to belong to an earlier system call.
+  void DiscardEarlierCall(pid_t thread_id, std::string_view name);
 
   // Runs `change`, for a request whose system call the kernel repeats after ESTALE. `subject` is
   // the same for both requests. The current CallContext must have a waiter.
@@ -38,11 +43,13 @@ class RepeatedCalls {
     // The result of `wait`, and the time of its end.
     Status wait_status;
     Instant wait_end_time{};
+    // Whether a request that any system call can send has got ESTALE.
+    bool is_call_unknown = false;
   };
 
   Runtime& runtime_;
   // An entry outlasts its system call if the second path walk fails. The thread's next change then
-  // waits under the kernel's locks.
+  // waits under the kernel's locks, unless DiscardEarlierCall erases it.
   BoundedCache<pid_t, Repetition> repetitions_{kThreadHistorySize};
 };
 

@@ -434,6 +434,32 @@ Task<Status> CheckRecordsAreWritable(Node& node, const Credentials& caller,
   co_return Status();
 }
 
+// Fails with ENOSPC unless the trie of `id` has a seal already, or its successor is likely to fit
+// into `available_block_count`.
+Task<Status> CheckSuccessorFits(Node& node, InodeId id, uint64_t available_block_count) {
+  // The successor's leaves can split differently.
+  constexpr uint64_t kBlocksPerTrieBlock = 2;
+  std::set<uint64_t> interior_sectors;
+  bool has_seal = false;
+  const auto count_bucket = [&](RecordAddress address,
+                                std::optional<RecordAddress> parent) -> Task<Result<BucketView>> {
+    CO_ASSIGN_OR_RETURN(BucketView view, co_await RunCall<InspectLinkedBucket>(
+                                             node, CallType::kQuery, address, parent));
+    has_seal |= view.is_tombstone;
+    if (view.children) {
+      interior_sectors.insert(address.sector.GetValue());
+    }
+    co_return view;
+  };
+  CO_RETURN_IF_ERROR(co_await VisitBuckets(count_bucket, id.GetAddress(kRootBucketIndex)));
+  const uint64_t block_count = kBlocksPerTrieBlock * interior_sectors.size();
+  if (!has_seal && block_count > available_block_count) {
+    co_return MakeError(ENOSPC, "the rebuild needs {} available blocks, and the volume has {}",
+                        block_count, available_block_count);
+  }
+  co_return Status();
+}
+
 // Also true for a directory with sealed leaves.
 Task<Result<bool>> HasDamagedRecords(Node& node, InodeId id) {
   CO_ASSIGN_OR_RETURN(bool is_damaged,
@@ -511,6 +537,11 @@ Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, Ent
   RebuildPlan plan = {entry, new_entry, directory.GetEntryName(found.inode), is_inode_damaged,
                       damaged_attributes};
   CO_RETURN_IF_ERROR(co_await CheckRecordsAreWritable(*node_, caller, plan));
+  // Damage in the space records must not prevent the repair.
+  if (const Result<SpaceStatistics> space = co_await GetSpaceStatistics()) {
+    CO_RETURN_IF_ERROR(
+        co_await CheckSuccessorFits(*node_, found.inode, space->available_block_count));
+  }
   CO_ASSIGN_OR_RETURN(const Attributes successor,
                       co_await OpenPrivateDirectory(*this, caller, plan.new_entry));
   plan.new_entry.expected_inode = successor.id;

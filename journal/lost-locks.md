@@ -43,7 +43,7 @@ at any time.
 ## What is left
 
 - A process that inherited an intact descriptor of the same file, which no ancestor still has, is refused
-  until it locks that descriptor itself or the lost one is closed.
+  until it locks that descriptor itself or the lost one is closed. Bug 1324 added an exception.
 - Callers outside the node's PID namespace all have the id 0. If one of them has lost a lock, all are refused.
 - A node that may not read a process's descriptors refuses it only if it opened or locked the lost handle.
 - A holder that has inherited a mapping through a process that has exited, and has no descriptor of the mapped

@@ -245,6 +245,17 @@ LostLockInspection HandleHolders::MakeInspection() const {
   return inspection;
 }
 
+bool HandleHolders::HasNewClose(const LostLockInspection& inspection) const {
+  const LostLocks& lost_locks = filesystem_.GetLostLocks();
+  return std::ranges::any_of(inspection.handles, [&](const InspectedHandle& handle) {
+    if (handle.users.is_closed || !lost_locks.contains(handle.handle)) {
+      return false;
+    }
+    const auto entry = users_.find({lost_locks.at(handle.handle), handle.handle});
+    return entry != users_.end() && entry->second.is_closed;
+  });
+}
+
 Task<LostLockSet> HandleHolders::FindLostLocks(pid_t thread_id,
                                                std::optional<HandleKey> transfer_handle) {
   constexpr int kMaxInspectionCount = 8;
@@ -260,8 +271,11 @@ Task<LostLockSet> HandleHolders::FindLostLocks(pid_t thread_id,
     }
     LostLockSet lost_locks =
         (co_await inspector_.RunFunction(std::move(inspect), Duration::max())).value();
+    if (HasNewClose(inspection)) {
+      continue;
+    }
     if (lost_locks.empty() || MakeInspection().handles == inspection.handles ||
-        count == kMaxInspectionCount) {
+        count >= kMaxInspectionCount) {
       co_return lost_locks;
     }
   }
@@ -322,10 +336,14 @@ bool HandleHolders::MayMapperHaveLostLock(KernelInode inode) const {
 
 Task<std::map<uint64_t, LostLockSet>> HandleHolders::FindLocksOfMappers(
     std::set<uint64_t> inode_numbers) {
-  std::function<std::map<pid_t, LostLockSet>()> find_holders =
-      std::bind_front(&LostLockInspection::FindHolders, MakeInspection());
-  const std::map<pid_t, LostLockSet> holders =
-      (co_await inspector_.RunFunction(std::move(find_holders), Duration::max())).value();
+  LostLockInspection inspection;
+  std::map<pid_t, LostLockSet> holders;
+  do {
+    inspection = MakeInspection();
+    std::function<std::map<pid_t, LostLockSet>()> find_holders =
+        std::bind_front(&LostLockInspection::FindHolders, inspection);
+    holders = (co_await inspector_.RunFunction(std::move(find_holders), Duration::max())).value();
+  } while (HasNewClose(inspection));
   std::map<uint64_t, LostLockSet> locks_by_file;
   for (const auto& [process_id, lost_locks] : holders) {
     std::function<std::set<uint64_t>()> find_files =

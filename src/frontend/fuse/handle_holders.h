@@ -78,6 +78,9 @@ class HandleHolders {
   [[nodiscard]] LostLockSet ListLostLocks() const;
   [[nodiscard]] std::vector<InspectedHandle> ListHandles(InodeId file) const;
   [[nodiscard]] LostLockInspection MakeInspection() const;
+  // Whether a lost lock has gained `is_closed` since `inspection` was made, which may then have
+  // taken another descriptor of the opener for that lock's.
+  [[nodiscard]] bool HasNewClose(const LostLockInspection& inspection) const;
   Task<LostLockSet> FindLostLocks(pid_t thread_id,
                                   std::optional<HandleKey> transfer_handle = std::nullopt);
   // Returns, by inode number, the lost locks whose holders can map one of `inode_numbers`.

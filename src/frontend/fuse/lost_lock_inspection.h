@@ -70,7 +70,9 @@ struct PreviousMount {
 
 // /proc shows the kernel inode of a descriptor, but not its handle. So a descriptor of a lost
 // lock's kernel inode counts as that lock's, unless its process or an ancestor that shares it has
-// opened or locked another handle of that inode. journal/lost-locks.md has the alternatives.
+// opened or locked another handle of that inode, or the inode has an intact lock and the
+// descriptor differs from that of the lost lock's opener. journal/lost-locks.md has the
+// alternatives.
 struct LostLockInspection {
   // Returns the lost locks of which the thread's process or an ancestor may have a descriptor.
   [[nodiscard]] LostLockSet FindLostLocks(pid_t thread_id) const;

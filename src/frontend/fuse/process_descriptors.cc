@@ -73,6 +73,12 @@ pid_t FindSurvivingThread(pid_t thread_id) {
   return 0;
 }
 
+// Returns the result of kcmp(2), which is -1 after an error.
+int64_t CompareDescriptions(const ProcessDescriptor& first, const ProcessDescriptor& second) {
+  return syscall(SYS_kcmp, first.process_id, second.process_id, KCMP_FILE, first.number,
+                 second.number);
+}
+
 }  // namespace
 
 std::optional<std::string> FindMountDevice(const std::string& mount_point) {
@@ -213,8 +219,11 @@ Result<std::set<uint64_t>> ListSharedMappings(pid_t process_id,
 }
 
 bool IsSameDescription(const ProcessDescriptor& first, const ProcessDescriptor& second) {
-  return syscall(SYS_kcmp, first.process_id, second.process_id, KCMP_FILE, first.number,
-                 second.number) == 0;
+  return CompareDescriptions(first, second) == 0;
+}
+
+bool IsDifferentDescription(const ProcessDescriptor& first, const ProcessDescriptor& second) {
+  return CompareDescriptions(first, second) > 0;
 }
 
 }  // namespace diskbound

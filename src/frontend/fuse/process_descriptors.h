@@ -64,5 +64,7 @@ Result<std::set<uint64_t>> ListSharedMappings(pid_t process_id,
 // Whether both are known to refer to one open file description. Blocks while either process is in
 // execve(2), which may itself wait for a FLUSH request.
 bool IsSameDescription(const ProcessDescriptor& first, const ProcessDescriptor& second);
+// Whether they are known to refer to two. Blocks likewise.
+bool IsDifferentDescription(const ProcessDescriptor& first, const ProcessDescriptor& second);
 
 }  // namespace diskbound

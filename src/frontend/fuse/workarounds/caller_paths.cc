@@ -34,7 +34,7 @@ std::optional<std::string> ReadCallerLink(pid_t thread_id, int directory, const 
 
 }  // namespace
 
-Result<int> OpenCallerDirectory(pid_t thread_id, const std::string& path) {
+Result<int> OpenCallerPath(pid_t thread_id, const std::string& path) {
   // The kernel's MAXSYMLINKS.
   constexpr int kMaxLinkCount = 40;
   int directory = open("/", O_PATH | O_CLOEXEC);
@@ -55,7 +55,8 @@ Result<int> OpenCallerDirectory(pid_t thread_id, const std::string& path) {
       remaining_path.insert(0, *target + "/");
       continue;
     }
-    const int child = openat(directory, name.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC);
+    const int directory_flag = remaining_path.empty() ? 0 : O_DIRECTORY;
+    const int child = openat(directory, name.c_str(), O_PATH | directory_flag | O_CLOEXEC);
     if (child < 0) {
       return MakeError(errno);
     }

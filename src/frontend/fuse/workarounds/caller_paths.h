@@ -9,8 +9,8 @@
 
 namespace diskbound {
 
-// Opens the directory at the absolute `path` with O_PATH. /proc/self and /proc/thread-self name
-// `thread_id`, and an absolute link target starts at that thread's root. May block.
-Result<int> OpenCallerDirectory(pid_t thread_id, const std::string& path);
+// Opens the absolute `path` with O_PATH, following every link. /proc/self and /proc/thread-self
+// name `thread_id`, and an absolute link target starts at that thread's root. May block.
+Result<int> OpenCallerPath(pid_t thread_id, const std::string& path);
 
 }  // namespace diskbound

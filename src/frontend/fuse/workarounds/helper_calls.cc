@@ -204,9 +204,9 @@ Result<int> OpenInMount(const HelperMount& mount, const std::string& path, int f
 Result<uint64_t> ResolvePath(const HelperMount& mount, const HelperCall& call) {
   CloseDeviceInThread(mount);
   const auto thread_id = static_cast<pid_t>(call.arguments.caller_thread_id);
-  ASSIGN_OR_RETURN(const int directory, OpenCallerDirectory(thread_id, call.path));
-  const absl::Cleanup close_directory = [&] { close(directory); };
-  ASSIGN_OR_RETURN(const struct statx status, ReadStatus(directory, ""));
+  ASSIGN_OR_RETURN(const int descriptor, OpenCallerPath(thread_id, call.path));
+  const absl::Cleanup close_file = [&] { close(descriptor); };
+  ASSIGN_OR_RETURN(const struct statx status, ReadStatus(descriptor, ""));
   return GetDevice(status) == mount.device ? status.stx_ino : 0;
 }
 

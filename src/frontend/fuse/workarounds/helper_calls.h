@@ -24,8 +24,7 @@ struct HelperCall {
     kRefreshAttributes,
     // Opens `path` with O_PATH.
     kOpenPath,
-    // Returns the inode number of OpenCallerDirectory for `path`, or 0 if that is outside the
-    // mount.
+    // Returns the inode number of OpenCallerPath for `path`, or 0 if that is outside the mount.
     kResolvePath,
     // Opens `path` and writes a byte, or calls fsync on a read-only mount. Then truncates the file.
     kUseFile,

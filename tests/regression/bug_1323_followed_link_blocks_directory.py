@@ -6,7 +6,13 @@ import time
 
 from bug_316_dead_node_delays_others import expect_create_before_takeover
 from bug_1071_unrelated_unlink_waits import block_write
-from harness import BackgroundCall, expect_equal, expect_true, get_outcome, register_case
+from harness import (
+    BackgroundCall,
+    expect_equal,
+    expect_true,
+    get_outcome,
+    register_case,
+)
 
 AT_FDCWD = -100
 AT_SYMLINK_FOLLOW = 0x400

@@ -36,7 +36,7 @@ std::optional<std::string> ReadCallerLink(pid_t thread_id, int directory, const 
 
 Result<int> OpenCallerPath(pid_t thread_id, const std::string& path) {
   // The kernel's MAXSYMLINKS.
-  constexpr int kMaxLinkCount = 40;
+  constexpr int kMaxSymlinkCount = 40;
   int directory = open("/", O_PATH | O_CLOEXEC);
   if (directory < 0) {
     return MakeError(errno);
@@ -49,7 +49,7 @@ Result<int> OpenCallerPath(pid_t thread_id, const std::string& path) {
         remaining_path.substr(0, std::max<size_t>(remaining_path.find('/'), 1));
     remaining_path.erase(0, remaining_path.find_first_not_of('/', name.size()));
     if (const std::optional<std::string> target = ReadCallerLink(thread_id, directory, name)) {
-      if (++link_count > kMaxLinkCount) {
+      if (++link_count > kMaxSymlinkCount) {
         return MakeError(ELOOP);
       }
       remaining_path.insert(0, *target + "/");

@@ -4,5 +4,5 @@
 - **Symptom.** The write fails without an effect. The manual allowed that only after a peer's change of the size.
 - **Cause,** by reading. A write at an offset that may have been the kernel's size could have `RWF_APPEND`. Local calls widen that range too: an open or a size update beside a write
   sets the lower bound to 0 (`DiscountRunningWrite`), and a reply can carry an older size.
-- **Open.** No fix was tried. A range that is too narrow lets an append overwrite data, as in bug 1138.
-- **Test.** `regression.1204`, an expected failure. About 40% of its writes fail beside a loop of opens.
+- **Fix.** That of bug 1261.
+- **Test.** `regression.1204`. Without the fix, about 40% of its writes fail beside a loop of opens.

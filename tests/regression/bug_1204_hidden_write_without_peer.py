@@ -22,7 +22,7 @@ def overwrite_beside_opens(path):
     return outcomes
 
 
-@register_case(is_open=True)
+@register_case()
 def check_hidden_pwrite_beside_local_opens(cluster):
     node, _ = start_node_and_peer(cluster, "hidden_caller")
     path = f"{node}/file"

@@ -19,14 +19,18 @@ while time.monotonic() < deadline:
 """
 
 
-def repeat_read(descriptor):
+def repeat_call(call_name, path):
+    descriptor = os.open(path, os.O_RDONLY)
     deadline = time.monotonic() + DURATION_SECONDS
     while time.monotonic() < deadline:
-        os.pread(descriptor, 64, 0)
+        if call_name == "pread":
+            os.pread(descriptor, 64, 0)
+        else:
+            os.close(os.open(path, os.O_RDONLY))
 
 
-@register_case(is_open=True)
-def check_hidden_overwrite(cluster):
+@register_case("pread", "open")
+def check_hidden_overwrite(cluster, variant):
     cluster.create_volume(lease_seconds=20)
     cluster.mount_node("node", prefix=HIDING_PREFIX)
     process_id, mount_point = cluster.node_process_ids["node"], cluster.get_mount_point("node")
@@ -39,7 +43,7 @@ def check_hidden_overwrite(cluster):
         "nsenter", f"--mount=/proc/{process_id}/ns/mnt", f"--pid=/proc/{process_id}/ns/pid_for_children",
         sys.executable, "-c", APPENDER, f"{mount_point}/file", str(DURATION_SECONDS),
     )
-    reader.start_call(repeat_read, reader.run_call(os.open, path, os.O_RDONLY))
+    reader.start_call(repeat_call, variant, path)
     deadline = time.monotonic() + DURATION_SECONDS
     while time.monotonic() < deadline:
         get_outcome(os.pwritev, descriptor, [b"X"], 5, RWF_NOAPPEND)

@@ -64,6 +64,7 @@ bool IsWriteGrowthPending(CachedFile& file) {
 
 void DiscountRunningWrite(CachedFile& file) {
   if (file.partial_write_handle != 0 || IsReplyPending(file, file.write_reply)) {
+    file.min_size_after_write = file.GetBoundsAfterWrite().min_size;
     file.bounds->min_size = 0;
   }
 }

@@ -2,53 +2,80 @@
 
 import os
 import time
+from functools import partial
 
-from harness import expect_true, register_case, write_file
+from harness import expect_equal, expect_true, register_case, write_file
 from system_calls import RWF_APPEND
 
 RECORD = b"record"
 OLD_SIZE = 3 * 4096 + 100
+SMALL_OLD_SIZE = 1000
 NEW_SIZE = 100
-READER_COUNT = 3
+FINAL_SIZE = NEW_SIZE + len(RECORD)
 RUN_SECONDS = 12
 
 
-def find_max_sent_size(source, seconds):
+def find_max_sent_size(source, seconds, offset=0):
     target = os.open(os.devnull, os.O_WRONLY)
-    max_size = os.sendfile(target, source, 0, OLD_SIZE)
+    max_size = os.sendfile(target, source, offset, OLD_SIZE)
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline:
-        max_size = max(max_size, os.sendfile(target, source, 0, OLD_SIZE))
+        max_size = max(max_size, os.sendfile(target, source, offset, OLD_SIZE))
     os.close(target)
     return max_size
 
 
-@register_case(is_open=True)
-def check_sendfile_beside_append(cluster):
+def run_rounds(cluster, old_size, offsets=(0, 0, 0)):
+    """Yields the highest result of sendfile beside each append, and a function that repeats it."""
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     appender = cluster.start_client()
-    readers = [cluster.start_client() for _ in range(READER_COUNT)]
+    readers = [cluster.start_client() for _ in offsets]
     cluster.inject_fault("--initiator", "node", "--kind", "caw", "--latency", "10ms")
     deadline = time.monotonic() + RUN_SECONDS
     index = 0
     while time.monotonic() < deadline:
         index += 1
-        write_file(f"{peer}/{index}", b"x" * OLD_SIZE)
+        write_file(f"{peer}/{index}", b"x" * old_size)
         path = f"{node}/{index}"
         sources = {reader: reader.run_call(os.open, path, os.O_RDONLY) for reader in readers}
+        send_file = partial(readers[0].run_call, find_max_sent_size, sources[readers[0]], 0)
         # With pages and no writable handle, the node leaves the shrink to the next page read.
-        readers[0].run_call(find_max_sent_size, sources[readers[0]], 0)
+        send_file()
         os.truncate(f"{peer}/{index}", NEW_SIZE)
         # An open with O_APPEND lowers the kernel's size.
         flags = os.O_WRONLY | (os.O_APPEND if cluster.is_control else 0)
         descriptor = appender.run_call(os.open, path, flags)
         appender.start_call(os.pwritev, descriptor, [RECORD], 0, RWF_APPEND)
         time.sleep(0.003)
-        # The appender waits for their locked pages, and raises the size after their shrink.
-        for reader, source in sources.items():
-            reader.start_call(find_max_sent_size, source, 0.005)
+        # The appender waits for their locked pages before it raises the size.
+        for reader, offset in zip(readers, offsets, strict=True):
+            reader.start_call(find_max_sent_size, sources[reader], 0.005, offset)
         assert appender.receive_outcome() == len(RECORD)
-        sizes = [reader.receive_outcome() for reader in readers]
-        expect_true(max(sizes) <= NEW_SIZE + len(RECORD), f"round {index} sent {sizes} bytes")
+        yield max(reader.receive_outcome() for reader in readers), send_file
         for client, opened in [(appender, descriptor), *sources.items()]:
             client.run_call(os.close, opened)
+
+
+def expect_no_excess_bytes(cluster, old_size):
+    for index, (size, _) in enumerate(run_rounds(cluster, old_size)):
+        expect_true(size <= FINAL_SIZE, f"round {index} sent {size} bytes")
+
+
+@register_case()
+def check_sendfile_beside_append(cluster):
+    expect_no_excess_bytes(cluster, OLD_SIZE)
+
+
+@register_case(is_open=True)
+def check_sendfile_beside_append_in_one_page(cluster):
+    expect_no_excess_bytes(cluster, SMALL_OLD_SIZE)
+
+
+@register_case()
+def check_size_after_read_of_old_last_page(cluster):
+    """The appender waits for that read, so it raises the kernel's size after the shrink."""
+    for _, send_file in run_rounds(cluster, OLD_SIZE, offsets=(OLD_SIZE - 1, 0, 0)):
+        deadline = time.monotonic() + 15
+        while (size := send_file()) != FINAL_SIZE and time.monotonic() < deadline:
+            time.sleep(0.01)
+        expect_equal(size, FINAL_SIZE, "the result of sendfile")

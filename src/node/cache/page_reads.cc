@@ -47,6 +47,39 @@ Task<Result<Value>> RunUnlessPinned(CachedFile& file, Task<Result<Value>> call) 
   co_return std::move(**result);
 }
 
+// Precedes a shrink to `size` for a read that has locked `locked_range`. Returns when the last
+// writer can no longer undo that shrink, or may be waiting for this read. Fails with ECANCELED for
+// a read-ahead, whose pages the kernel then unlocks and requests singly.
+Task<Status> WaitForWriterBeforeShrink(CachedFile& file, uint64_t size, ByteRange locked_range) {
+  constexpr Duration kTimeout = std::chrono::milliseconds(200);
+  const auto overlaps_read = std::bind_front(&ByteRange::Overlaps, locked_range);
+  while (MayWriterExceedSize(file, size)) {
+    if (FindPinnedPages(file) != nullptr) {
+      co_return MakeError(EAGAIN);
+    }
+    RepliedWrite& write = file.replied_write;
+    write.deadline = write.deadline.value_or(file.runtime.Now() + kTimeout);
+    if (file.runtime.Now() >= write.deadline) {
+      break;
+    }
+    if (!file.write_reply.lock_call) {
+      file.write_reply.lock_call = file.StartPassInodeLock();
+    } else if (file.IsBlocked(*file.write_reply.lock_call)) {
+      // The failure of a repeated read would reach the program.
+      if (locked_range.end - locked_range.begin > file.kernel.GetPageSize() &&
+          std::ranges::none_of(write.cancelled_reads, overlaps_read)) {
+        write.cancelled_reads.push_back(locked_range);
+        co_return MakeError(ECANCELED);
+      }
+      if (overlaps_read(write.range)) {
+        break;
+      }
+    }
+    co_await file.changed.WaitFor(kKernelPollInterval * 2);
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Result<ReadResult>> KernelCache::ReadPages(FileHandle handle, uint64_t offset, size_t size,
@@ -166,6 +199,13 @@ Task<Result<ReadResult>> KernelCache::TryReadPages(const PageRead& read) {
       co_await WaitUnlessPinned(file, [&] { return !HasOverlappingChange(file, request.range); }));
   const uint64_t change_count = file.ended_change_count;
   CO_ASSIGN_OR_RETURN(const PreparedPages pages, co_await PreparePages(read));
+  const auto needs_shrink = [&] {
+    return pages.size < std::min(file.bounds->max_size, request.range.end);
+  };
+  if (needs_shrink()) {
+    const ByteRange locked_range = read.size > 0 ? request.range : ByteRange{0, 0};
+    CO_RETURN_IF_ERROR(co_await WaitForWriterBeforeShrink(file, pages.size, locked_range));
+  }
   // By a second read of the inode, a busy writer has the lock again, and this read would starve.
   const ReadOptions options{.version =
                                 request.outdated_time != Instant() ? pages.version : std::nullopt};
@@ -180,15 +220,15 @@ Task<Result<ReadResult>> KernelCache::TryReadPages(const PageRead& read) {
   if (request.is_outdated || FindPinnedPages(file) != nullptr) {
     co_return MakeError(EAGAIN);
   }
-  const auto needs_shrink = [&] {
-    return pages.size < std::min(file.bounds->max_size, request.range.end);
-  };
   const auto is_idle = [&] { return file.changes.empty() && file.running_truncation_count == 0; };
   bool is_size_refused = false;
   if (!needs_shrink()) {
     CO_RETURN_IF_ERROR(co_await ApplyKernelSize(file, pages.size, request));
   } else if (is_idle() && file.ended_change_count == change_count &&
              (pages.version || !file.read_write_handles.empty())) {
+    if (MayWriterExceedSize(file, pages.size)) {
+      runtime_.Spawn(RepeatShrinkAfterWrite(file.shared_from_this(), file.replied_write.range.end));
+    }
     const SizeUpdateOptions update{.own_read = &request, .pinned_pages = pages};
     CO_RETURN_IF_ERROR(co_await UpdateKernelSize(file, file.peek_attributes, update));
     // A truncation without a pin is waiting for this read.

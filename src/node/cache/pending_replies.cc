@@ -30,7 +30,8 @@ void RecordForcedReply(CachedFile& file, PendingReply reply) {
   file.forced_replies.push_back(std::move(reply));
 }
 
-void RecordWriteReply(CachedFile& file, pid_t thread_id, uint64_t end_offset) {
+void RecordWriteReply(CachedFile& file, pid_t thread_id, ByteRange range) {
+  const uint64_t end_offset = range.end;
   file.has_unconfirmed_growth |= end_offset > file.bounds->min_size;
   for (uint64_t* const size :
        {&file.bounds->min_size, &file.bounds->max_size, &file.written_size}) {
@@ -41,8 +42,18 @@ void RecordWriteReply(CachedFile& file, pid_t thread_id, uint64_t end_offset) {
     file.append_offsets = {std::max(file.append_offsets.min_size, end_offset),
                            std::max(file.append_offsets.max_size, end_offset)};
   }
-  file.max_replied_end = std::max(file.max_replied_end, end_offset);
+  RecordPossibleGrowth(file, thread_id, range);
+}
+
+void RecordPossibleGrowth(CachedFile& file, pid_t thread_id, ByteRange range) {
+  file.max_replied_end = std::max(file.max_replied_end, range.end);
   file.write_reply = {thread_id};
+  file.replied_write = {range};
+}
+
+bool MayWriterExceedSize(const CachedFile& file, uint64_t size) {
+  const KernelCallPointer& lock_call = file.write_reply.lock_call;
+  return file.replied_write.range.end > size && (!lock_call || !lock_call->has_ended);
 }
 
 bool IsReplyPending(Kernel& kernel, PendingReply& reply) {

@@ -8,8 +8,13 @@ namespace diskbound {
 // Records that the kernel will adopt the size of `reply` unconditionally.
 void RecordForcedReply(CachedFile& file, PendingReply reply);
 
-// Likewise for a write, after which the kernel raises its size to `end_offset`.
-void RecordWriteReply(CachedFile& file, pid_t thread_id, uint64_t end_offset);
+// Likewise for a write, after which the kernel raises its size to `range.end`.
+void RecordWriteReply(CachedFile& file, pid_t thread_id, ByteRange range);
+// Likewise if that raise is uncertain. Leaves `file.bounds` unchanged.
+void RecordPossibleGrowth(CachedFile& file, pid_t thread_id, ByteRange range);
+
+// Whether the thread of the last write may have yet to raise the kernel's size above `size`.
+bool MayWriterExceedSize(const CachedFile& file, uint64_t size);
 
 // Whether the thread of `reply` is runnable, and may not have had enough CPU time to apply it.
 bool IsReplyPending(Kernel& kernel, PendingReply& reply);

@@ -1,6 +1,7 @@
 // How KernelCache lowers the size of a file whose pages the kernel may read at any time.
 #include "base/coverage.h"
 #include "node/cache/kernel_cache.h"
+#include "node/cache/pending_replies.h"
 #include "node/cache/size_update.h"
 
 namespace diskbound {
@@ -117,6 +118,22 @@ Task<> KernelCache::RunDeferredShrink(FilePointer file) {
   file->has_deferred_shrink = false;
   file->push_deadline.reset();
   file->changed.NotifyAll();
+}
+
+Task<> KernelCache::RepeatShrinkAfterWrite(FilePointer file, uint64_t end_offset) {
+  pid_t thread_id = 0;
+  std::ignore = co_await kernel_.PassInodeLock(file->inode, thread_id);
+  Semaphore::Permit permit = co_await file->size_mutex.Acquire();
+  co_await WaitForForcedReplies(*file);
+  // A short page read may have lowered it in part. RecordExpiredSize handles any higher size.
+  const uint64_t size = std::min(end_offset, (co_await kernel_.ReadSize(file->inode)).value_or(0));
+  if (size > file->bounds->max_size) {
+    file->bounds->max_size = size;
+    file->has_excess_size = true;
+    file->OutdateReads();
+    permit.reset();
+    co_await DeferShrink(*file);
+  }
 }
 
 Task<std::optional<PreparedPages>> KernelCache::PreparePin(CachedFile& file,

@@ -47,9 +47,9 @@ Task<Result<Value>> RunUnlessPinned(CachedFile& file, Task<Result<Value>> call) 
   co_return std::move(**result);
 }
 
-// Precedes a shrink to `size` for a read that has locked `locked_range`. Returns when the last
-// writer can no longer undo that shrink, or may be waiting for this read. Fails with ECANCELED for
-// a read-ahead, whose pages the kernel then unlocks and requests singly.
+// For a read beyond the file's `size` that has locked `locked_range`. Returns when the last writer
+// can no longer raise the kernel's size above `size`, or may be waiting for this read. Fails with
+// ECANCELED for a read-ahead, whose pages the kernel then unlocks and requests singly.
 Task<Status> WaitForWriterBeforeShrink(CachedFile& file, uint64_t size, ByteRange locked_range) {
   constexpr Duration kTimeout = std::chrono::milliseconds(200);
   const auto overlaps_read = std::bind_front(&ByteRange::Overlaps, locked_range);
@@ -64,7 +64,8 @@ Task<Status> WaitForWriterBeforeShrink(CachedFile& file, uint64_t size, ByteRang
     }
     if (!file.write_reply.lock_call) {
       file.write_reply.lock_call = file.StartPassInodeLock();
-    } else if (file.IsBlocked(*file.write_reply.lock_call)) {
+    } else if (!IsReplyPending(file, file.write_reply) &&
+               file.IsBlocked(*file.write_reply.lock_call)) {
       // The failure of a repeated read would reach the program.
       if (locked_range.end - locked_range.begin > file.kernel.GetPageSize() &&
           std::ranges::none_of(write.cancelled_reads, overlaps_read)) {
@@ -199,10 +200,7 @@ Task<Result<ReadResult>> KernelCache::TryReadPages(const PageRead& read) {
       co_await WaitUnlessPinned(file, [&] { return !HasOverlappingChange(file, request.range); }));
   const uint64_t change_count = file.ended_change_count;
   CO_ASSIGN_OR_RETURN(const PreparedPages pages, co_await PreparePages(read));
-  const auto needs_shrink = [&] {
-    return pages.size < std::min(file.bounds->max_size, request.range.end);
-  };
-  if (needs_shrink()) {
+  if (pages.size < request.range.end) {
     const ByteRange locked_range = read.size > 0 ? request.range : ByteRange{0, 0};
     CO_RETURN_IF_ERROR(co_await WaitForWriterBeforeShrink(file, pages.size, locked_range));
   }
@@ -217,9 +215,15 @@ Task<Result<ReadResult>> KernelCache::TryReadPages(const PageRead& read) {
   Semaphore::Permit permit = co_await file.size_mutex.Acquire();
   co_await WaitForForcedReplies(file);
   co_await WaitForRunnableShrinks(file);
+  if (file.unconfirmed_shrink_count > 0) {
+    co_await IncludeKernelSize(file);
+  }
   if (request.is_outdated || FindPinnedPages(file) != nullptr) {
     co_return MakeError(EAGAIN);
   }
+  const auto needs_shrink = [&] {
+    return pages.size < std::min(file.bounds->max_size, request.range.end);
+  };
   const auto is_idle = [&] { return file.changes.empty() && file.running_truncation_count == 0; };
   bool is_size_refused = false;
   if (!needs_shrink()) {
@@ -227,7 +231,8 @@ Task<Result<ReadResult>> KernelCache::TryReadPages(const PageRead& read) {
   } else if (is_idle() && file.ended_change_count == change_count &&
              (pages.version || !file.read_write_handles.empty())) {
     if (MayWriterExceedSize(file, pages.size)) {
-      runtime_.Spawn(RepeatShrinkAfterWrite(file.shared_from_this(), file.replied_write.range.end));
+      ++file.unconfirmed_shrink_count;
+      runtime_.Spawn(RepeatShrinkAfterWrite(file.shared_from_this()));
     }
     const SizeUpdateOptions update{.own_read = &request, .pinned_pages = pages};
     CO_RETURN_IF_ERROR(co_await UpdateKernelSize(file, file.peek_attributes, update));

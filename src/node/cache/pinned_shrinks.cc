@@ -120,17 +120,14 @@ Task<> KernelCache::RunDeferredShrink(FilePointer file) {
   file->changed.NotifyAll();
 }
 
-Task<> KernelCache::RepeatShrinkAfterWrite(FilePointer file, uint64_t end_offset) {
+Task<> KernelCache::RepeatShrinkAfterWrite(FilePointer file) {
   pid_t thread_id = 0;
   std::ignore = co_await kernel_.PassInodeLock(file->inode, thread_id);
   Semaphore::Permit permit = co_await file->size_mutex.Acquire();
   co_await WaitForForcedReplies(*file);
-  // A short page read may have lowered it in part. RecordExpiredSize handles any higher size.
-  const uint64_t size = std::min(end_offset, (co_await kernel_.ReadSize(file->inode)).value_or(0));
-  if (size > file->bounds->max_size) {
-    file->bounds->max_size = size;
-    file->has_excess_size = true;
-    file->OutdateReads();
+  co_await IncludeKernelSize(*file);
+  --file->unconfirmed_shrink_count;
+  if (file->has_excess_size) {
     permit.reset();
     co_await DeferShrink(*file);
   }

@@ -29,3 +29,6 @@ ordinary free block as a write does, and is repeated or fails with `ENOSPC`. Oth
 **Test.** `punches_keep_reserve` in the same file.
 
 **Cost.** On a full volume, the first such punch gives `ENOSPC`, where the 353rd did.
+
+**Refuted lead: the ignored failure of the lock's release.** Medium errors were injected from each CAW of the inode on, during `truncate` on a full volume. Whenever the call
+succeeded, a peer read the new size, and could take the lock within a second of the fault's end. A crash before the repeated release marks the file as in bug 230, also if the call has failed.

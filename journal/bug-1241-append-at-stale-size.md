@@ -9,4 +9,4 @@
   Inspecting only writes at that offset missed an append at a page boundary, to which a short page read had presumably lowered the size.
 - **Test.** `regression.1241`, whose two appends fail without the fix. The other cases guard against the failed attempts.
 - **Cost.** One inspection for each write between the file's end and that offset. A hidden caller's can get `EINTR`.
-- **Left,** by reading: the kernel's size is too large until the next such write or size query. Waiting for the thread would deadlock, since the page read waits for the shrink.
+- **Left,** by reading: the kernel's size is too large until the next such write or size query. That became bug 1243.

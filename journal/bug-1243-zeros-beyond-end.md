@@ -1,8 +1,13 @@
-# 1243: `sendfile` returns zeros beyond the end after a truncation and an append (open)
+# 1243: `sendfile` returns zeros beyond the end after a truncation and an append
 
 - **Found by** an independent model tester, without a fault. Release 0.3.1 has it too.
 - **Symptom.** `sendfile` returned 4,096 bytes of a file of 106. In 4 of 111 rounds, the zeros remained after all writers had stopped.
-- **Cause,** inferred. The append took its offset before the kernel's size was lowered. After its reply, its thread waits for a page read, whose shrink thus
+- **Cause,** confirmed by a trace. The append took its offset before the kernel's size was lowered. After its reply, its thread waits for a page read, whose shrink thus
   precedes the thread's raise of the size to the stale end. See bug 1241.
-- **No fix was built.** The page read cannot wait for the thread that waits for it. Repeating the shrink once the inode lock is free would shorten the interval, but not close it.
-- **Test.** `regression.1243`, an expected failure.
+- **Fix.** A page read beyond the end waits until the writer has released the inode lock. If the writer is blocked, a read-ahead fails, so the kernel unlocks its pages and requests them singly.
+  A single page in the writer's range is served after a shrink, and the writer removes it before its raise. Later page reads, and a check after the writer's return, repeat the shrink.
+- **Failed attempts.** Only repeating the shrink after the writer's return left zeros in 49 of 76 rounds with a file of one page. Checking at page reads changed nothing until it included those under a pin.
+- **Test.** All three variants of `regression.1243` fail without the fix.
+- **Cost.** One helper call for the first such read after a write, and up to 200 ms per write if the inode lock stays held.
+- **Left,** by reading: zeros can show until the repeated shrink if the writer stays blocked for over 200 ms, if it waits for two single pages in turn,
+  or if a reader is preempted between finding the page and reading the size.

@@ -2,9 +2,8 @@
 
 import os
 import time
-from functools import partial
 
-from harness import expect_equal, expect_true, register_case, write_file
+from harness import expect_equal, register_case, write_file
 from system_calls import RWF_APPEND
 
 RECORD = b"record"
@@ -25,8 +24,11 @@ def find_max_sent_size(source, seconds, offset=0):
     return max_size
 
 
-def run_rounds(cluster, old_size, offsets=(0, 0, 0)):
-    """Yields the highest result of sendfile beside each append, and a function that repeats it."""
+@register_case("read_ahead", "single_page", "old_last_page")
+def check_sendfile_beside_append(cluster, variant):
+    """`variant` names the read for which the appender waits."""
+    old_size = SMALL_OLD_SIZE if variant == "single_page" else OLD_SIZE
+    offsets = (OLD_SIZE - 1 if variant == "old_last_page" else 0, 0, 0)
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     appender = cluster.start_client()
     readers = [cluster.start_client() for _ in offsets]
@@ -38,9 +40,8 @@ def run_rounds(cluster, old_size, offsets=(0, 0, 0)):
         write_file(f"{peer}/{index}", b"x" * old_size)
         path = f"{node}/{index}"
         sources = {reader: reader.run_call(os.open, path, os.O_RDONLY) for reader in readers}
-        send_file = partial(readers[0].run_call, find_max_sent_size, sources[readers[0]], 0)
         # With pages and no writable handle, the node leaves the shrink to the next page read.
-        send_file()
+        readers[0].run_call(find_max_sent_size, sources[readers[0]], 0)
         os.truncate(f"{peer}/{index}", NEW_SIZE)
         # An open with O_APPEND lowers the kernel's size.
         flags = os.O_WRONLY | (os.O_APPEND if cluster.is_control else 0)
@@ -51,31 +52,8 @@ def run_rounds(cluster, old_size, offsets=(0, 0, 0)):
         for reader, offset in zip(readers, offsets, strict=True):
             reader.start_call(find_max_sent_size, sources[reader], 0.005, offset)
         assert appender.receive_outcome() == len(RECORD)
-        yield max(reader.receive_outcome() for reader in readers), send_file
+        sizes = [reader.receive_outcome() for reader in readers]
+        expected = [max(FINAL_SIZE - offset, 0) for offset in offsets]
+        expect_equal(sizes, expected, f"the results of sendfile in round {index}")
         for client, opened in [(appender, descriptor), *sources.items()]:
             client.run_call(os.close, opened)
-
-
-def expect_no_excess_bytes(cluster, old_size):
-    for index, (size, _) in enumerate(run_rounds(cluster, old_size)):
-        expect_true(size <= FINAL_SIZE, f"round {index} sent {size} bytes")
-
-
-@register_case()
-def check_sendfile_beside_append(cluster):
-    expect_no_excess_bytes(cluster, OLD_SIZE)
-
-
-@register_case(is_open=True)
-def check_sendfile_beside_append_in_one_page(cluster):
-    expect_no_excess_bytes(cluster, SMALL_OLD_SIZE)
-
-
-@register_case()
-def check_size_after_read_of_old_last_page(cluster):
-    """The appender waits for that read, so it raises the kernel's size after the shrink."""
-    for _, send_file in run_rounds(cluster, OLD_SIZE, offsets=(OLD_SIZE - 1, 0, 0)):
-        deadline = time.monotonic() + 15
-        while (size := send_file()) != FINAL_SIZE and time.monotonic() < deadline:
-            time.sleep(0.01)
-        expect_equal(size, FINAL_SIZE, "the result of sendfile")

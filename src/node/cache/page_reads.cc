@@ -47,40 +47,6 @@ Task<Result<Value>> RunUnlessPinned(CachedFile& file, Task<Result<Value>> call) 
   co_return std::move(**result);
 }
 
-// For a read beyond the file's `size` that has locked `locked_range`. Returns when the last writer
-// can no longer raise the kernel's size above `size`, or may be waiting for this read. Fails with
-// ECANCELED for a read-ahead, whose pages the kernel then unlocks and requests singly.
-Task<Status> WaitForWriterBeforeShrink(CachedFile& file, uint64_t size, ByteRange locked_range) {
-  constexpr Duration kTimeout = std::chrono::milliseconds(200);
-  const auto overlaps_read = std::bind_front(&ByteRange::Overlaps, locked_range);
-  while (MayWriterExceedSize(file, size)) {
-    if (FindPinnedPages(file) != nullptr) {
-      co_return MakeError(EAGAIN);
-    }
-    RepliedWrite& write = file.replied_write;
-    write.deadline = write.deadline.value_or(file.runtime.Now() + kTimeout);
-    if (file.runtime.Now() >= write.deadline) {
-      break;
-    }
-    if (!file.write_reply.lock_call) {
-      file.write_reply.lock_call = file.StartPassInodeLock();
-    } else if (!IsReplyPending(file, file.write_reply) &&
-               file.IsBlocked(*file.write_reply.lock_call)) {
-      // The failure of a repeated read would reach the program.
-      if (locked_range.end - locked_range.begin > file.kernel.GetPageSize() &&
-          std::ranges::none_of(write.cancelled_reads, overlaps_read)) {
-        write.cancelled_reads.push_back(locked_range);
-        co_return MakeError(ECANCELED);
-      }
-      if (overlaps_read(write.range)) {
-        break;
-      }
-    }
-    co_await file.changed.WaitFor(kKernelPollInterval * 2);
-  }
-  co_return Status();
-}
-
 }  // namespace
 
 Task<Result<ReadResult>> KernelCache::ReadPages(FileHandle handle, uint64_t offset, size_t size,
@@ -137,12 +103,45 @@ Task<Result<ReadResult>> KernelCache::RunPageRead(PageRead read) {
   }
 }
 
+Task<Status> KernelCache::WaitForLastWriter(const PageRead& read, uint64_t size) {
+  constexpr Duration kTimeout = std::chrono::milliseconds(200);
+  CachedFile& file = read.file;
+  const ByteRange locked_range = read.size > 0 ? read.request.range : ByteRange{0, 0};
+  const auto overlaps_read = std::bind_front(&ByteRange::Overlaps, locked_range);
+  while (size < read.request.range.end && MayWriterExceedSize(file, size)) {
+    if (!file.write_reply.lock_call) {
+      file.write_reply.lock_call = file.StartPassInodeLock();
+    } else if (!IsReplyPending(file, file.write_reply) &&
+               file.IsBlocked(*file.write_reply.lock_call)) {
+      RepliedWrite& write = file.replied_write;
+      write.deadline = write.deadline.value_or(file.runtime.Now() + kTimeout);
+      // The lock's holder may be waiting for `read` indirectly, as for a page of its buffer.
+      if (file.runtime.Now() >= write.deadline) {
+        break;
+      }
+      // The failure of a repeated read would reach the program.
+      if (locked_range.end - locked_range.begin > file.kernel.GetPageSize() &&
+          std::ranges::none_of(write.cancelled_reads, overlaps_read)) {
+        write.cancelled_reads.push_back(locked_range);
+        co_return MakeError(ECANCELED);
+      }
+      if (overlaps_read(write.range)) {
+        break;
+      }
+    }
+    co_await file.changed.WaitFor(kKernelPollInterval * 2);
+  }
+  co_return Status();
+}
+
 Task<Result<ReadResult>> KernelCache::TryReadPinnedPages(const PageRead& read) {
+  CO_RETURN_IF_ERROR(co_await WaitForLastWriter(read, FindPinnedPages(read.file)->size));
   // Waits until the kernel has adopted the size.
   Semaphore::Permit permit = co_await read.file.size_mutex.Acquire();
   co_await WaitForForcedReplies(read.file);
   co_await WaitForRunnableShrinks(read.file);
-  // The reply to a lookup may have restored the old size.
+  co_await DetectUndoneShrink(read.file);
+  // A writer or the reply to a lookup may have restored the old size.
   if (const PreparedPages* const pinned = FindPinnedPages(read.file);
       pinned != nullptr && pinned->size < read.file.bounds->max_size) {
     const SizeUpdateOptions update{.own_read = &read.request, .pinned_pages = *pinned};
@@ -200,10 +199,7 @@ Task<Result<ReadResult>> KernelCache::TryReadPages(const PageRead& read) {
       co_await WaitUnlessPinned(file, [&] { return !HasOverlappingChange(file, request.range); }));
   const uint64_t change_count = file.ended_change_count;
   CO_ASSIGN_OR_RETURN(const PreparedPages pages, co_await PreparePages(read));
-  if (pages.size < request.range.end) {
-    const ByteRange locked_range = read.size > 0 ? request.range : ByteRange{0, 0};
-    CO_RETURN_IF_ERROR(co_await WaitForWriterBeforeShrink(file, pages.size, locked_range));
-  }
+  CO_RETURN_IF_ERROR(co_await WaitForLastWriter(read, pages.size));
   // By a second read of the inode, a busy writer has the lock again, and this read would starve.
   const ReadOptions options{.version =
                                 request.outdated_time != Instant() ? pages.version : std::nullopt};
@@ -215,9 +211,7 @@ Task<Result<ReadResult>> KernelCache::TryReadPages(const PageRead& read) {
   Semaphore::Permit permit = co_await file.size_mutex.Acquire();
   co_await WaitForForcedReplies(file);
   co_await WaitForRunnableShrinks(file);
-  if (file.unconfirmed_shrink_count > 0) {
-    co_await IncludeKernelSize(file);
-  }
+  co_await DetectUndoneShrink(file);
   if (request.is_outdated || FindPinnedPages(file) != nullptr) {
     co_return MakeError(EAGAIN);
   }

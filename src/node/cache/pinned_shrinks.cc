@@ -125,7 +125,7 @@ Task<> KernelCache::RepeatShrinkAfterWrite(FilePointer file) {
   std::ignore = co_await kernel_.PassInodeLock(file->inode, thread_id);
   Semaphore::Permit permit = co_await file->size_mutex.Acquire();
   co_await WaitForForcedReplies(*file);
-  co_await IncludeKernelSize(*file);
+  co_await DetectUndoneShrink(*file);
   --file->unconfirmed_shrink_count;
   if (file->has_excess_size) {
     permit.reset();

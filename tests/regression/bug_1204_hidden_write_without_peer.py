@@ -22,12 +22,31 @@ def overwrite_beside_opens(path):
     return outcomes
 
 
-@register_case()
-def check_hidden_pwrite_beside_local_opens(cluster):
+def expect_no_eintr(cluster, overwrite_file):
     node, _ = start_node_and_peer(cluster, "hidden_caller")
     path = f"{node}/file"
     write_file(path, DATA * 2)
     with ThreadPoolExecutor(THREAD_COUNT) as pool:
-        outcomes = sum(pool.map(overwrite_beside_opens, [path] * THREAD_COUNT), Counter())
+        outcomes = sum(pool.map(overwrite_file, [path] * THREAD_COUNT), Counter())
     assert set(outcomes) <= {len(DATA), "EINTR"}, outcomes
     expect_equal(outcomes["EINTR"], 0, "the count of EINTR")
+
+
+@register_case()
+def check_hidden_pwrite_beside_local_opens(cluster):
+    expect_no_eintr(cluster, overwrite_beside_opens)
+
+
+def overwrite_beside_truncations(path):
+    descriptor = os.open(path, os.O_WRONLY)
+    outcomes = Counter()
+    for index in range(WRITE_COUNT):
+        os.ftruncate(descriptor, index % 2 * len(DATA))
+        os.stat(path)
+        outcomes[get_outcome(write_data, transfer_synchronously, descriptor, DATA, 1)] += 1
+    return outcomes
+
+
+@register_case(is_open=True)
+def check_hidden_pwrite_beside_local_truncations(cluster):
+    expect_no_eintr(cluster, overwrite_beside_truncations)

@@ -17,6 +17,7 @@ with the commit, and for up to a heartbeat interval after `evict`, a quick resta
 **Failed attempt.** With the lock kept after `truncate` by path, the reader had the right size. But the crash then marked the synced file, and
 `rename` gave `EIO`. Closing the other windows needs every node to confirm its sizes before a recovery ends, so one stalled node would
 block the recovery of another. That was not built.
+A push by the node that reads the new size fixed the test, but let any paused node block `stat`; see [bug 1202](bug-1202-size-after-read.md).
 
 **Test.** `bug_1137_size_after_writer_crash.py`. `size_directly_after_truncation_by_path` is an expected failure.
 

@@ -9,6 +9,9 @@ is lost, and the read succeeds once that process pauses. In 40 s at a load avera
 **Cause,** by reading. A read fails if a page is removed between its pin and its reply. Making the pages dirty again lengthens that interval
 beyond the other process's period.
 
-**Open.** No fix was tried. Without that step the read can be lost, which is worse.
+**Open.** Without that step the read can be lost, which is worse.
+
+**Failed attempt.** After four failures in a row, the node delayed each `close` for up to 100 ms or until a read succeeded. But a loop of only `mmap`, every 2.5 ms, also starves the read, and sends
+no FLUSH. In 15 s beside it, 10 reads failed 20 times with the change, and 5 without (one run each). The loop with `close` starved neither build in those runs.
 
 **Test.** `973.repeated_read_does_not_starve` is an expected failure. The other cases pause the process after 20 failures, and require every read to succeed.

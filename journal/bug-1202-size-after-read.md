@@ -23,3 +23,7 @@ the variant `writer`, but not `follower`, and it delayed reads of old data. Thes
 
 **Rejected without a trial.** Raising the writer's size before the commit also leaves `follower` open. After a failed commit the kernel's size would exceed the
 file's, and the kernel takes append offsets and its own truncations from that size.
+
+**Tried and undone: the reader pushes.** A node that read a size which was new to it recalled the size key before it answered. That fixed `writer` and the expected failure of bug 1137, but
+not `follower`, whose read runs on the writer's node. The median read of a new record took 4.0 ms instead of 0.5 ms. While a third node with the file open was paused, a read took 16 s and the first `stat` of an idle file 6.6 s,
+instead of 1 ms (single runs). Recalling only while the inode names a writer fixed none of the three cases.

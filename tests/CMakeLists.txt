@@ -1,5 +1,8 @@
 include(GoogleTest)
 
+# Precedes the command of every test that can mount.
+set(test_launcher ${CMAKE_CURRENT_SOURCE_DIR}/run-isolated)
+
 file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS *_test.cc)
 file(GLOB support_sources CONFIGURE_DEPENDS support/*.cc)
 add_executable(diskbound_tests ${test_sources} ${support_sources})
@@ -11,6 +14,7 @@ target_compile_definitions(diskbound_tests PRIVATE CEILING_BINARY="$<TARGET_FILE
 set_property(SOURCE format/frozen_volume_test.cc format/upgrade_test.cc posix/programs_test.cc
              PROPERTY COMPILE_DEFINITIONS TEST_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}")
 add_dependencies(diskbound_tests diskbound ceiling_filesystem)
+set_target_properties(diskbound_tests PROPERTIES CROSSCOMPILING_EMULATOR ${test_launcher})
 gtest_discover_tests(diskbound_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 900)
 
 foreach(program device_shell memory_backstore node_load)

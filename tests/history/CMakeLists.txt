@@ -6,7 +6,7 @@ foreach(program overwrite_sector print_quarantine)
 endforeach()
 
 function(add_history_test name)
-  add_test(NAME history.${name} COMMAND Python3::Interpreter -B ${ARGN}
+  add_test(NAME history.${name} COMMAND ${test_launcher} ${Python3_EXECUTABLE} -B ${ARGN}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(history.${name} PROPERTIES
     ENVIRONMENT DISKBOUND_BINARY=$<TARGET_FILE:diskbound> PROCESSORS 2 TIMEOUT 900)

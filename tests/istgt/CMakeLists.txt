@@ -6,7 +6,7 @@ target_link_libraries(iscsi_preload PRIVATE iscsi)
 target_compile_options(iscsi_preload PRIVATE -fno-sanitize=all)
 target_link_options(iscsi_preload PRIVATE -fno-sanitize=all)
 
-add_test(NAME istgt COMMAND Python3::Interpreter -B -m unittest --verbose test_istgt
+add_test(NAME istgt COMMAND ${test_launcher} ${Python3_EXECUTABLE} -B -m unittest --verbose test_istgt
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 set_tests_properties(istgt PROPERTIES PROCESSORS 2 TIMEOUT 900)
 set_property(TEST istgt PROPERTY ENVIRONMENT

@@ -10,9 +10,9 @@ from bug_316_dead_node_delays_others import (
 from harness import BackgroundCall, expect_true, register_case
 
 
-def block_write(cluster):
+def block_write(cluster, prefix=()):
     """Returns the directory of the blocked file "source"."""
-    directory, descriptor = open_file_of_dead_writer(cluster)
+    directory, descriptor = open_file_of_dead_writer(cluster, prefix=prefix)
     os.mkdir(f"{directory}/directory")
     os.symlink(".", f"{directory}/self")
     os.symlink(f"{directory}/directory", f"{directory}/link")

@@ -30,9 +30,11 @@ def check_rename_with_two_recalls(cluster):
     expect_create_before_takeover(cluster, f"{node}/running")
 
 
-def open_file_of_dead_writer(cluster, mount_options=""):
+def open_file_of_dead_writer(cluster, mount_options="", prefix=()):
     """Returns a directory, and a descriptor of its entry "source"."""
-    node, peer = cluster.start_nodes("node", "peer", mount_options=mount_options, lease_seconds=20)
+    node, peer = cluster.start_nodes(
+        "node", "peer", mount_options=mount_options, prefix=prefix, lease_seconds=20
+    )
     os.mkdir(f"{peer}/directory")
     write_file(f"{peer}/directory/source", b"old")
     descriptor = os.open(f"{node}/directory/source", os.O_WRONLY)

@@ -106,10 +106,10 @@ class CaseCluster:
         self.lease_seconds = max(lease_seconds, self.options.min_lease_seconds)
         self.run_tool("mkfs", "--lease-period", f"{self.lease_seconds}s", *mkfs_arguments)
 
-    def start_nodes(self, *names, mount_options="", **volume_settings):
+    def start_nodes(self, *names, mount_options="", prefix=(), **volume_settings):
         """Creates a volume, and returns the mount points of the nodes `names`."""
         self.create_volume(**volume_settings)
-        return [self.mount_node(name, mount_options) for name in names]
+        return [self.mount_node(name, mount_options, prefix) for name in names]
 
     def run_tool(self, name, *arguments, check=True, timeout=120):
         """Runs `diskbound NAME DEVICE ARGUMENTS`, and returns a CompletedProcess."""

@@ -7,6 +7,8 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/concurrency.h"
+
 namespace diskbound {
 namespace {
 
@@ -53,12 +55,21 @@ Task<> CompareDirectories(HelperProcess& helper, pid_t caller_thread_id, std::st
                       : HasErrorCode(inode_number, ENOENT) || HasErrorCode(inode_number, ENOTDIR);
 }
 
-// Sets `*inode_number` to that of `path`, or to 0. Runs in the background, as CompareDirectories
+struct SourceResolution {
+  explicit SourceResolution(Runtime& runtime) : has_ended(runtime) {}
+
+  Event has_ended;
+  // 0 unless the resolution has succeeded.
+  uint64_t inode_number = 0;
+};
+
+// Stores the inode number of `path` in `resolution`. Runs in the background, as CompareDirectories
 // does.
 Task<> ResolveSource(HelperProcess& helper, pid_t caller_thread_id, std::string path,
-                     std::shared_ptr<std::optional<uint64_t>> inode_number) {
-  *inode_number =
+                     std::shared_ptr<SourceResolution> resolution) {
+  resolution->inode_number =
       (co_await ResolveInodeNumber(helper, caller_thread_id, std::move(path))).value_or(0);
+  resolution->has_ended.Set();
 }
 
 Task<Status> WaitWhile(Request& request, auto condition) {
@@ -80,18 +91,17 @@ Task<Status> WaitForIndirectSource(Request& request, PathArgument source, uint64
   if ((flags & (path.empty() ? AT_EMPTY_PATH : AT_SYMLINK_FOLLOW)) == 0) {
     co_return Status();
   }
-  const auto inode_number = std::make_shared<std::optional<uint64_t>>();
+  const auto resolution = std::make_shared<SourceResolution>(mount.runtime);
   mount.runtime.Spawn(ResolveSource(mount.helper, request.GetThreadId(),
                                     MakeHelperPath(request.GetThreadId(), source.descriptor, path),
-                                    inode_number));
-  const Instant deadline = mount.runtime.Now() + kResolutionTimeout;
-  const auto may_be_blocked = [&] {
+                                    resolution));
+  co_await resolution->has_ended.WaitFor(kResolutionTimeout);
+  const auto is_blocked = [&] {
     return std::ranges::any_of(mount.filesystem.ListBlockedFiles(), [&](InodeId file) {
-      return inode_number->has_value() ? *inode_number == file.block.GetValue()
-                                       : mount.runtime.Now() < deadline;
+      return resolution->inode_number == file.block.GetValue();
     });
   };
-  co_return co_await WaitWhile(request, may_be_blocked);
+  co_return co_await WaitWhile(request, is_blocked);
 }
 
 }  // namespace

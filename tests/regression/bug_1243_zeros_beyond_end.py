@@ -3,7 +3,7 @@
 import os
 import time
 
-from harness import expect_equal, register_case, write_file
+from harness import expect_equal, expect_true, register_case, write_file
 from system_calls import RWF_APPEND
 
 RECORD = b"record"
@@ -53,7 +53,11 @@ def check_sendfile_beside_append(cluster, variant):
             reader.start_call(find_max_sent_size, sources[reader], 0.005, offset)
         assert appender.receive_outcome() == len(RECORD)
         sizes = [reader.receive_outcome() for reader in readers]
-        expected = [max(FINAL_SIZE - offset, 0) for offset in offsets]
-        expect_equal(sizes, expected, f"the results of sendfile in round {index}")
+        for size, offset in zip(sizes, offsets, strict=True):
+            # A reader can finish before the append takes effect.
+            expected = {max(end - offset, 0) for end in (NEW_SIZE, FINAL_SIZE)}
+            expect_true(size in expected, f"round {index} sent {sizes} bytes")
+        size = readers[0].run_call(find_max_sent_size, sources[readers[0]], 0)
+        expect_equal(size, FINAL_SIZE, f"the result of sendfile after append {index}")
         for client, opened in [(appender, descriptor), *sources.items()]:
             client.run_call(os.close, opened)

@@ -7,7 +7,9 @@
 - **Fix.** A page read beyond the end waits until the writer has released the inode lock. If the writer is blocked, a read-ahead fails, so the kernel unlocks its pages and requests them singly.
   A single page in the writer's range is served after a shrink, and the writer removes it before its raise. Later page reads, and a check after the writer's return, repeat the shrink.
 - **Failed attempts.** Only repeating the shrink after the writer's return left zeros in 49 of 76 rounds with a file of one page. Checking at page reads changed nothing until it included those under a pin.
-- **Test.** All three variants of `regression.1243` fail without the fix.
+- **Test.** All three variants of `regression.1243.sendfile_beside_append` fail without the fix. A reader that finishes before the append may get the truncated size.
 - **Cost.** One helper call for the first such read after a write, and up to 200 ms per write if the inode lock stays held.
-- **Left,** by reading: zeros can show until the repeated shrink if the writer stays blocked for over 200 ms, if it waits for two single pages in turn,
+- **Still open.** A second tester saw transient zeros with two appenders and repeated truncations, also after the fix of bug 1403: in 3 of 4,934 calls of `sendfile` on one file, and in 1 of 10,597 on another.
+  `regression.1243.sendfile_beside_several_writers` runs a similar load as an expected failure. It shows zeros without the fix above, but has always skipped with it.
+- **Possible causes,** by reading: zeros can show until the repeated shrink if the writer stays blocked for over 200 ms, if it waits for two single pages in turn,
   or if a reader is preempted between finding the page and reading the size.

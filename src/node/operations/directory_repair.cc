@@ -437,22 +437,21 @@ Task<Status> CheckRecordsAreWritable(Node& node, const Credentials& caller,
 // Fails with ENOSPC unless the trie of `id` has a seal already, or its successor is likely to fit
 // into `available_block_count`.
 Task<Status> CheckSuccessorFits(Node& node, InodeId id, uint64_t available_block_count) {
-  // The successor's leaves can split differently.
-  constexpr uint64_t kBlocksPerTrieBlock = 2;
-  std::set<uint64_t> interior_sectors;
+  // Each interior bucket needs a block, and the move of each leaf can split one of the successor.
+  std::set<uint64_t> allocating_sectors;
   bool has_seal = false;
   const auto count_bucket = [&](RecordAddress address,
                                 std::optional<RecordAddress> parent) -> Task<Result<BucketView>> {
     CO_ASSIGN_OR_RETURN(BucketView view, co_await RunCall<InspectLinkedBucket>(
                                              node, CallType::kQuery, address, parent));
     has_seal |= view.is_tombstone;
-    if (view.children) {
-      interior_sectors.insert(address.sector.GetValue());
+    if (view.children || (parent && !view.entries.empty())) {
+      allocating_sectors.insert(address.sector.GetValue());
     }
     co_return view;
   };
   CO_RETURN_IF_ERROR(co_await VisitBuckets(count_bucket, id.GetAddress(kRootBucketIndex)));
-  const uint64_t block_count = kBlocksPerTrieBlock * interior_sectors.size();
+  const uint64_t block_count = allocating_sectors.size();
   if (!has_seal && block_count > available_block_count) {
     co_return MakeError(ENOSPC, "the rebuild needs {} available blocks, and the volume has {}",
                         block_count, available_block_count);

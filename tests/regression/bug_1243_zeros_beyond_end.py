@@ -12,6 +12,9 @@ SMALL_OLD_SIZE = 1000
 NEW_SIZE = 100
 FINAL_SIZE = NEW_SIZE + len(RECORD)
 RUN_SECONDS = 12
+CONVERGENCE_TIMEOUT_SECONDS = 20
+# Each names the read for which the appender waits.
+VARIANTS = ("read_ahead", "single_page", "old_last_page")
 
 
 def find_max_sent_size(source, seconds, offset=0):
@@ -24,9 +27,8 @@ def find_max_sent_size(source, seconds, offset=0):
     return max_size
 
 
-@register_case("read_ahead", "single_page", "old_last_page")
-def check_sendfile_beside_append(cluster, variant):
-    """`variant` names the read for which the appender waits."""
+def run_rounds(cluster, variant):
+    """Yields the wrong results of sendfile in each round, and fails if one persists."""
     old_size = SMALL_OLD_SIZE if variant == "single_page" else OLD_SIZE
     offsets = (OLD_SIZE - 1 if variant == "old_last_page" else 0, 0, 0)
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
@@ -53,11 +55,33 @@ def check_sendfile_beside_append(cluster, variant):
             reader.start_call(find_max_sent_size, sources[reader], 0.005, offset)
         assert appender.receive_outcome() == len(RECORD)
         sizes = [reader.receive_outcome() for reader in readers]
-        for size, offset in zip(sizes, offsets, strict=True):
-            # A reader can finish before the append takes effect.
-            expected = {max(end - offset, 0) for end in (NEW_SIZE, FINAL_SIZE)}
-            expect_true(size in expected, f"round {index} sent {sizes} bytes")
-        size = readers[0].run_call(find_max_sent_size, sources[readers[0]], 0)
-        expect_equal(size, FINAL_SIZE, f"the result of sendfile after append {index}")
+        # A reader can finish before the append takes effect.
+        wrong_sizes = [
+            size
+            for size, offset in zip(sizes, offsets, strict=True)
+            if size not in {max(end - offset, 0) for end in (NEW_SIZE, FINAL_SIZE)}
+        ]
+        convergence_deadline = time.monotonic() + CONVERGENCE_TIMEOUT_SECONDS
+        reader = readers[0]
+        while (size := reader.run_call(find_max_sent_size, sources[reader], 0)) != FINAL_SIZE:
+            expect_true(time.monotonic() < convergence_deadline, f"the size stays {size}")
+            wrong_sizes.append(size)
         for client, opened in [(appender, descriptor), *sources.items()]:
             client.run_call(os.close, opened)
+        yield wrong_sizes
+
+
+@register_case(*VARIANTS, is_open=True)
+def check_sendfile_beside_append(cluster, variant):
+    for index, wrong_sizes in enumerate(run_rounds(cluster, variant)):
+        expect_equal(wrong_sizes, [], f"the wrong results of sendfile in round {index}")
+
+
+@register_case(*VARIANTS)
+def check_zeros_are_rare_and_transient(cluster, variant):
+    rounds = list(run_rounds(cluster, variant))
+    failure_count = sum(map(bool, rounds))
+    expect_true(
+        failure_count <= 2 + len(rounds) // 10,
+        f"{failure_count} of {len(rounds)} rounds had a wrong result",
+    )

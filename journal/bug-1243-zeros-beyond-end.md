@@ -14,3 +14,5 @@
   `regression.1243.sendfile_beside_several_writers` runs a similar load as an expected failure. It showed zeros in 1 of 5 runs, and within 2 s without the fix above.
 - **Possible causes,** by reading: zeros can show until the repeated shrink if the writer stays blocked for over 200 ms, if it waits for two single pages in turn,
   or if a reader is preempted between finding the page and reading the size.
+- **Review.** An independent reviewer judged the split of the test a weakening, since the failure in round 54 was neither traced nor fixed.
+  Without the fix, the variant `single_page` of `zeros_are_rare_and_transient` failed in only 3 of 8 runs. The other two always failed.

@@ -11,12 +11,11 @@ Task<Result<Attributes>> RepeatLookup(Request& request, const LookupHistory::Loo
 }
 
 // Whether `previous` and the lookup that has found `attributes` name two hard links of a file that
-// is in use. A second node id would give that file a second page cache or pipe. For thread
-// id 0, `previous` may be a concurrent open.
+// is in use. A second node id would give that file a second page cache or pipe.
 Task<bool> IsLinkOfFileInUse(Request& request, const LookupHistory::Lookup& previous,
                              const Attributes& attributes) {
   if (attributes.link_count < 2 ||
-      (S_ISREG(attributes.mode) && request.GetThreadId() != 0 &&
+      (S_ISREG(attributes.mode) &&
        !request.GetMount().kernel_cache.IsOpen({attributes.id, previous.node_id}))) {
     co_return false;
   }
@@ -44,14 +43,10 @@ Task<Status> CheckSourceIsCurrent(Request& request, const LookupHistory::Lookup&
 }  // namespace
 
 Task<Result<uint64_t>> CheckRenameLookup(Request& request, LookupHistory::Lookup previous,
-                                         fuse_ino_t parent, const std::string& name,
-                                         const Attributes& attributes) {
+                                         fuse_ino_t parent, const Attributes& attributes) {
   MountState& mount = request.GetMount();
   const pid_t thread_id = request.GetThreadId();
   const uint64_t node_id = mount.node_ids.FindNodeId(NodeIdTable::MakeKey(attributes, parent));
-  if (thread_id == 0) {
-    previous = mount.anonymous_lookups.FindOtherName({parent, name, node_id});
-  }
   if (previous.node_id == 0 || previous.node_id == parent) {
     co_return 0;
   }

@@ -5,11 +5,10 @@
 
 namespace diskbound {
 
-// For a lookup of `name` in `parent` that has found `attributes`. `previous` is the result of
+// For a lookup in `parent` that has found `attributes`. `previous` is the result of
 // LookupHistory::StartLookup. Returns a node id that the reply must not have, or 0. Fails with
 // ESTALE, at which the kernel repeats both lookups, if it would otherwise compare an outdated type.
 Task<Result<uint64_t>> CheckRenameLookup(Request& request, LookupHistory::Lookup previous,
-                                         fuse_ino_t parent, const std::string& name,
-                                         const Attributes& attributes);
+                                         fuse_ino_t parent, const Attributes& attributes);
 
 }  // namespace diskbound

@@ -2,10 +2,7 @@
 
 namespace diskbound {
 
-bool RepeatedCalls::MayRepeat(pid_t thread_id) {
-  // All callers outside the node's PID namespace have the id 0.
-  return thread_id != 0 && repetitions_.Find(thread_id) == nullptr;
-}
+bool RepeatedCalls::MayRepeat(pid_t thread_id) { return repetitions_.Find(thread_id) == nullptr; }
 
 void RepeatedCalls::RecordRepetition(pid_t thread_id) {
   RecordOpenRepetition(thread_id);

@@ -47,7 +47,7 @@ TransferOrigin InspectTransfer(const Transfer& transfer) {
 
 bool IsDescriptorOfTransfer(const Transfer& transfer, int descriptor) {
   const std::string path = fmt::format("/proc/{}/fd/{}", transfer.thread_id, descriptor);
-  struct statx status{};
+  struct statx status {};
   return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0 &&
          makedev(status.stx_dev_major, status.stx_dev_minor) == transfer.device &&
          status.stx_ino == transfer.inode_number;
@@ -74,9 +74,6 @@ Transfer TransferInspector::RecordArrival(Transfer transfer) {
 }
 
 Task<TransferOrigin> TransferInspector::FindOrigin(Transfer transfer) {
-  if (transfer.thread_id == 0) {
-    co_return TransferOrigin();
-  }
   const auto inspect = [transfer] { return InspectTransfer(transfer); };
   TransferOrigin origin = (co_await workers_.RunFunction(inspect)).value_or(TransferOrigin());
   if (origin.kind == TransferOrigin::Kind::kSynchronous) {

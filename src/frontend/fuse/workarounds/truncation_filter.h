@@ -18,10 +18,6 @@ namespace diskbound {
 // sends REMOVEXATTR and SETATTR under one hold of the inode lock. getxattr(2) instead continues
 // with a query for the value, which fails. journal/bug-707-truncation-after-failed-write.md has
 // the alternatives.
-//
-// Callers outside the node's PID namespace all have thread id 0, and one that is killed after its
-// removal sends no SETATTR. So their removals go to KernelCache::PrepareTruncation instead, and
-// their truncation to a size that the kernel has had since never changes the file's size.
 class TruncationFilter {
  public:
   static constexpr std::string_view kAttributeName = "security.capability";

@@ -79,12 +79,8 @@ WritePositions::Resolver WritePositions::MakeResolver(const WriteRequest& reques
   const Transfer& transfer = request.transfer;
   // The next part of a large append follows the previous one, whatever the kernel's size.
   const PartialAppend* const previous = partial_appends_.Find(request.node_id);
-  // An asynchronous append can release the inode lock early, so this alone allows no overwrite.
-  const bool is_below_appends = request.has_append_mode && transfer.thread_id == 0 &&
-                                transfer.offset < request.append_offset_bound;
-  const bool may_be_append =
-      (request.append_offsets.Contains(transfer.offset) && !is_below_appends) ||
-      (previous != nullptr && previous->end_offset == transfer.offset);
+  const bool may_be_append = request.append_offsets.Contains(transfer.offset) ||
+                             (previous != nullptr && previous->end_offset == transfer.offset);
   const uint64_t end_offset = transfer.GetEndOffset();
   if (may_be_append && transfer.size >= kMinPartialWriteSize) {
     partial_appends_.Insert(request.node_id, {end_offset, transfer.sequence_number});

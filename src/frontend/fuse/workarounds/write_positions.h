@@ -29,8 +29,6 @@ class WritePositions {
     SizeBounds append_offsets;
     // The result of KernelCache::GetExpiredSize.
     uint64_t expired_size = kExpiredSize;
-    // The result of KernelCache::GetAppendOffsetBound.
-    uint64_t append_offset_bound = 0;
   };
   struct Resolver {
     // For WriteOptions::resolve_position.

@@ -25,7 +25,7 @@ std::set<uint64_t> ListWorkingDirectories() {
   glob("/proc/[0-9]*/task/*", GLOB_NOSORT, nullptr, &threads);
   std::set<uint64_t> inode_numbers;
   for (const char* const thread : std::span(threads.gl_pathv, threads.gl_pathc)) {
-    struct statx status{};
+    struct statx status {};
     if (statx(AT_FDCWD, fmt::format("{}/cwd", thread).c_str(), AT_STATX_DONT_SYNC, STATX_INO,
               &status) == 0) {
       inode_numbers.insert(status.stx_ino);
@@ -184,12 +184,6 @@ void DirectoryPaths::RecordRelease(uint64_t node_id) {
       found != open_directories_.end() && --found->second.handle_count == 0) {
     open_directories_.erase(found);
   }
-}
-
-bool DirectoryPaths::IsInUse(uint64_t node_id) const {
-  const InodeId id = node_ids_.GetInode(node_id);
-  return open_directories_.contains({id, node_id}) ||
-         (watches_.contains(id) && !WatchesOtherDentry(node_id));
 }
 
 void DirectoryPaths::RecordUnknownCall(uint64_t node_id) {

@@ -39,8 +39,6 @@ class DirectoryPaths {
   // A directory that stays open is watched after a delay, so that tree walks acquire few keys.
   void RecordOpen(uint64_t node_id);
   void RecordRelease(uint64_t node_id);
-  // Whether the directory is open or watched under `node_id`.
-  [[nodiscard]] bool IsInUse(uint64_t node_id) const;
   // Records a request that may belong to chdir(2). The directory is watched once a scan shows it as
   // a working directory.
   void RecordUnknownCall(uint64_t node_id);

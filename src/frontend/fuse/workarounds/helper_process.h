@@ -53,6 +53,7 @@ class HelperProcess {
   // 0 afterwards. Fails with the errno value of the call.
   Task<Result<uint64_t>> Run(HelperCall call, pid_t& thread_id);
   [[nodiscard]] CacheRegistry& GetRegistry() const { return registry_; }
+  [[nodiscard]] pid_t GetProcessId() const { return process_id_; }
   [[nodiscard]] bool IsStopped() const { return is_stopped_; }
   // Opens `path`, which is relative to the mount's root, with O_PATH and closes it.
   Task<Status> OpenPath(std::string path, pid_t& thread_id);

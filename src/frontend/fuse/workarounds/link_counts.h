@@ -21,6 +21,7 @@ class LinkCounts {
   void BeginRemoval(KernelInode inode, uint32_t link_count, pid_t thread_id);
   // Precedes the reply to that request.
   void EndRemoval(InodeId inode);
+  bool HasRemoval(InodeId inode) { return removals_.Find(inode) != nullptr; }
 
   // Returns when the kernel has applied the replies to the removals of `inode` so far.
   Task<> WaitForDecrement(InodeId inode);

@@ -55,7 +55,7 @@ def check_system_calls(cluster):
     expect_true(outcome in ("ENOTCONN", "EIO"), f"sendfile gives {outcome}")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_mapping_without_descriptor(cluster):
     node, peer = start_nodes_with_file(cluster)
     client, descriptor, mapping = map_file(cluster, f"{node}/file")
@@ -75,7 +75,7 @@ def check_end_of_file(cluster):
     expect_true(outcome != 0, "sendfile reports the end of the file before a synced append")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_mapping_with_write_only_descriptor(cluster):
     node, peer = start_nodes_with_file(cluster)
     client, descriptor, mapping = map_file(cluster, f"{node}/file")

@@ -7,7 +7,8 @@ from harness import expect_equal, expect_true, register_case, write_file
 from system_calls import Mapping
 
 
-@register_case("frozen", "killed", is_open=True)
+@register_case("frozen")
+@register_case("killed", is_open=True)
 def check_page_after_takeover(cluster, variant):
     node, peer = cluster.start_nodes("node", "peer")
     write_file(f"{peer}/file", b"old")
@@ -24,7 +25,7 @@ def check_page_after_takeover(cluster, variant):
     expect_true(client.receive_outcome(5) != b"old", "the mapping has the old data")
 
 
-@register_case("clean", "dirty")
+@register_case("clean", "dirty", "closed")
 def check_page_after_restart(cluster, variant):
     is_dirty = variant == "dirty"
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
@@ -33,6 +34,8 @@ def check_page_after_restart(cluster, variant):
     descriptor = client.run_call(os.open, f"{node}/file", os.O_RDWR if is_dirty else os.O_RDONLY)
     mapping = client.run_call(Mapping, descriptor, is_writable=is_dirty)
     assert client.run_call(Mapping.load_bytes, mapping, 0, 3) == b"old"
+    if variant == "closed":
+        client.run_call(os.close, descriptor)
     if is_dirty:
         client.run_call(Mapping.store_bytes, mapping, 0, b"old")
     cluster.signal_node("node", signal.SIGSTOP, includes_children=True)

@@ -11,6 +11,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <csignal>
 #include <cstring>
 #include <functional>
 #include <memory>
@@ -36,6 +37,23 @@ void InvalidatePagesIfAborted(const HelperMount& mount, CacheRegistry& registry)
   }
 }
 
+// The kernel sends the timer's SIGCONT also to a stopped process, so SIGSTOP lasts for at most
+// `interval`, which must be below a second.
+void StartContinuationTimer(std::chrono::nanoseconds interval) {
+  sigevent event{};
+  event.sigev_notify = SIGEV_SIGNAL;
+  event.sigev_signo = SIGCONT;
+  // The kernel does not rearm a timer whose signal is ignored.
+  struct sigaction action {};
+  action.sa_handler = [](int /*signal_number*/) {};
+  action.sa_flags = SA_RESTART;
+  sigaction(SIGCONT, &action, nullptr);
+  static timer_t timer;
+  static const bool has_timer = timer_create(CLOCK_BOOTTIME, &event, &timer) == 0;
+  const itimerspec times = {{0, interval.count()}, {0, interval.count()}};
+  CHECK(has_timer && timer_settime(timer, 0, &times, nullptr) == 0);
+}
+
 [[noreturn]] void RunWatchdog(const HelperMount& mount, pid_t helper_id, int socket_descriptor,
                               CacheRegistry& registry) {
   constexpr std::chrono::milliseconds kPollInterval(250);
@@ -47,6 +65,8 @@ void InvalidatePagesIfAborted(const HelperMount& mount, CacheRegistry& registry)
   std::optional<CacheExpiration> expiration;
   Instant repetition_time{};
   while (!HasKilledThreads(helper_id)) {
+    // A SIGSTOP discards a pending SIGCONT, so the timer must not expire while this loop runs.
+    StartContinuationTimer(2 * kPollInterval);
     InvalidatePagesIfAborted(mount, registry);
     const Instant now = ReadBootTime();
     const Duration delay = std::max(registry.expiry_time.load(), repetition_time) - now;

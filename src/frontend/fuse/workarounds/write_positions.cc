@@ -80,6 +80,7 @@ WritePositions::Resolver WritePositions::MakeResolver(const WriteRequest& reques
   // The next part of a large append follows the previous one, whatever the kernel's size.
   const PartialAppend* const previous = partial_appends_.Find(request.node_id);
   const bool may_be_append = request.append_offsets.Contains(transfer.offset) ||
+                             request.may_precede_raise ||
                              (previous != nullptr && previous->end_offset == transfer.offset);
   const uint64_t end_offset = transfer.GetEndOffset();
   if (may_be_append && transfer.size >= kMinPartialWriteSize) {
@@ -175,7 +176,7 @@ Task<Result<bool>> WritePositions::IsAppend(const WriteRequest& request, bool ma
   bool& may_have_appender = GetHandleState(request.transfer.handle).may_have_appender;
   may_have_appender |=
       origin.kind == Kind::kAsynchronous && evidence != Evidence::kSubmitterDoesNotWait;
-  if (evidence == Evidence::kNone || may_have_appender) {
+  if (evidence == Evidence::kNone || may_have_appender || request.may_precede_raise) {
     co_return MakeError(EINTR);
   }
   co_return false;

@@ -29,6 +29,8 @@ class WritePositions {
     SizeBounds append_offsets;
     // The result of KernelCache::GetExpiredSize.
     uint64_t expired_size = kExpiredSize;
+    // The result of KernelCache::MayPrecedeRaise.
+    bool may_precede_raise = false;
   };
   struct Resolver {
     // For WriteOptions::resolve_position.

@@ -53,7 +53,8 @@ class WritePositionsTest : public NodePairTest {
                                       .data = data_,
                                       .has_append_mode = has_append_mode,
                                       .kernel_size = {kPushedSize, kPushedSize},
-                                      .append_offsets = {kOldSize, kPushedSize}});
+                                      .append_offsets = {kOldSize, kPushedSize},
+                                      .may_precede_raise = true});
     return loop.Run(resolver.resolve_position(kPushedSize));
   }
 
@@ -66,15 +67,9 @@ class WritePositionsTest : public NodePairTest {
 
 // Bug 1131: the kernel does not wait for an append if a push falls between its two reads of the
 // size. Without O_APPEND, that request equals one of a positional write.
-TEST_P(WritePositionsTest, OpenBugFirstAppendWithoutAWaitingSubmitterOverwrites) {
+TEST_P(WritePositionsTest, FirstAppendWithoutAWaitingSubmitterIsRefused) {
   EXPECT_NE(ResolvePosition(/*has_append_mode=*/true).value_or(kPushedSize), kOldSize);
-  const Result<uint64_t> position = ResolvePosition(/*has_append_mode=*/false);
-  if (HasErrorCode(position, EINTR)) {
-    GTEST_SKIP() << "the open bug did not show, as when the submitter cannot be inspected";
-  }
-  ASSERT_OK(position);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*position, kPushedSize), "position");
-  EXPECT_EQ(*position, kOldSize);
+  EXPECT_TRUE(HasErrorCode(ResolvePosition(/*has_append_mode=*/false), EINTR));
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, WritePositionsTest, testing::Values(true), GetFencingModeName);

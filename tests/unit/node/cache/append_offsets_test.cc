@@ -16,25 +16,31 @@ class AppendOffsetsTest : public KeyFixture {
 
 // Bug 1138: beyond max_background, the kernel holds back requests that HasQueuedRequest does not
 // show. Here those are a positional write and a later append, both from before the peer's append.
-TEST_P(AppendOffsetsTest, OpenBugHeldBackAppendCountsAsPositional) {
+TEST_P(AppendOffsetsTest, HeldBackAppendIsInspected) {
   SimulatedKernel& kernel = kernel_.emplace(process_, first_, MakeName("file"), Duration());
-  const SimulatedKernel::Descriptor descriptor = Run(kernel.Open(O_RDONLY)).value();
-  ASSERT_OK(Run(kernel.Close(descriptor)));
+  const SimulatedKernel::Descriptor descriptor = Run(kernel.Open(O_WRONLY)).value();
   const SimulatedInode& file = *descriptor.file;
   const uint64_t append_offset = file.size;
   KernelCache& cache = cache_.emplace(process_, first_, kernel);
   first_.SetCacheHooks(&cache);
   cache.RecordRepliedSize(file.inode, file.size);
   const auto open = [&] { return first_.Open(root_, file_, O_RDWR); };
-  const FileHandle handle = Run(cache.RunOpen(file.inode, O_RDWR, open)).value();
+  // With O_APPEND, a raise calls no HoldInodeLock, whose request would reach the cache of `kernel`.
+  const FileHandle handle = Run(cache.RunOpen(file.inode, O_RDWR | O_APPEND, open)).value();
 
+  // Like the append, this write holds the inode lock until its reply.
+  const Bytes data = {'x'};
+  descriptor.file->write_delay = std::chrono::seconds(3);
+  world_.Start(process_, kernel.Write(descriptor, 0, data, 1, [](uint64_t) {}));
   ASSERT_OK(Run(Append(second_, OpenFile(second_, O_WRONLY | O_SYNC), "record")));
   ASSERT_GT(file.size, append_offset);
 
   // Each WRITE request makes one call.
   EXPECT_TRUE(cache.TakeAppendOffsets(handle).Contains(append_offset));
-  const bool may_be_append = cache.TakeAppendOffsets(handle).Contains(append_offset);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(may_be_append), "may_be_append");
+  world_.RunFor(std::chrono::seconds(1));
+  EXPECT_TRUE(cache.MayPrecedeRaise(handle, append_offset));
+  world_.RunFor(std::chrono::seconds(5));
+  EXPECT_FALSE(cache.MayPrecedeRaise(handle, append_offset));
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, AppendOffsetsTest, testing::Bool(), GetFencingModeName);

@@ -43,7 +43,9 @@ bool ChecksOnlyPermissions(const SystemCall& call) {
 // this request and the directory's next change write them.
 Task<Result<Attributes>> QueryPermissions(MountState& mount, KernelInode inode) {
   CO_ASSIGN_OR_RETURN(Attributes attributes, co_await mount.filesystem.GetPermissions(inode.id));
-  attributes.size = co_await mount.kernel_cache.PrepareLookupSize(inode, attributes.size);
+  if (S_ISREG(attributes.mode)) {
+    attributes.size = co_await mount.kernel_cache.PrepareLookupSize(inode, attributes.size);
+  }
   co_return attributes;
 }
 

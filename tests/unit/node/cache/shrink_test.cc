@@ -199,9 +199,9 @@ TEST_P(KernelShrinkTest, StatBeforeAHiddenWriterRaisesTheSizeZeroesNoData) {
   EXPECT_EQ(AppendBesideQuery(descriptor, 10, 1, kernel_->QuerySize(descriptor, false)), data_[0]);
 }
 
-TEST_P(KernelShrinkTest, OpenBugLookupBeforeTheFirstReadableOpenZeroesData) {
+TEST_P(KernelShrinkTest, LookupBeforeTheFirstReadableOpenZeroesNoData) {
   const uint8_t value = AppendBesideQuery(OpenInKernel(O_WRONLY), 1000, 2, kernel_->Open(O_WRONLY));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, data_[0]), "value");
+  EXPECT_EQ(value, data_[0]);
 }
 
 TEST_P(KernelShrinkTest, AppendBesideAMappingFollowsAPeersTruncation) {

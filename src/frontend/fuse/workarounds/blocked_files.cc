@@ -52,7 +52,8 @@ Task<> CompareDirectories(HelperProcess& helper, pid_t caller_thread_id, std::st
       co_await ResolveInodeNumber(helper, caller_thread_id, std::move(path));
   *is_different = inode_number
                       ? *inode_number != directory.block.GetValue()
-                      : HasErrorCode(inode_number, ENOENT) || HasErrorCode(inode_number, ENOTDIR);
+                      : HasErrorCode(inode_number, ENOENT) || HasErrorCode(inode_number, ENOTDIR) ||
+                            HasErrorCode(inode_number, ELOOP);
 }
 
 struct SourceResolution {

@@ -8,7 +8,7 @@
 
 #include "cli/command.h"
 #include "format/node_records.h"
-#include "frontend/fuse/run_node.h"
+#include "frontend/linux/run_node.h"
 #include "node/volume/damage_log_filter.h"
 
 namespace diskbound {

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "node/cache/kernel_cache.h"
+#include "frontend/kernel/kernel_cache.h"
 #include "testing/simulator/random.h"
 
 namespace diskbound {

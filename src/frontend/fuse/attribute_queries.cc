@@ -3,10 +3,10 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "frontend/dentries/blocked_files.h"
 #include "frontend/fuse/dispatch.h"
-#include "frontend/fuse/process_descriptors.h"
 #include "frontend/fuse/replies.h"
-#include "frontend/fuse/workarounds/blocked_files.h"
+#include "frontend/linux/process_descriptors.h"
 
 namespace diskbound {
 namespace {

@@ -6,9 +6,9 @@
 #include <filesystem>
 
 #include "base/repair_protocol.h"
-#include "frontend/fuse/process_descriptors.h"
+#include "frontend/callers/system_call.h"
 #include "frontend/fuse/replies.h"
-#include "frontend/fuse/workarounds/system_call.h"
+#include "frontend/linux/process_descriptors.h"
 
 namespace diskbound {
 namespace {

@@ -2,7 +2,7 @@
 #include "base/publish_protocol.h"
 #include "base/repair_protocol.h"
 #include "frontend/fuse/dispatch.h"
-#include "frontend/fuse/mount_table.h"
+#include "frontend/linux/mount_table.h"
 
 namespace diskbound {
 namespace {

@@ -4,9 +4,9 @@
 #include <asio/posix/stream_descriptor.hpp>
 
 #include "base/event_loop.h"
-#include "frontend/fuse/block_mount.h"
 #include "frontend/fuse/request.h"
-#include "frontend/fuse/workarounds/sync_trigger.h"
+#include "frontend/kernel/sync_trigger.h"
+#include "frontend/linux/block_mount.h"
 
 namespace diskbound {
 

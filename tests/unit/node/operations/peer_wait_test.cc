@@ -1,7 +1,7 @@
 // Calls that wait: deferral, abandonment and outages without `io_timeout`.
 #include <gtest/gtest-spi.h>
 
-#include "frontend/fuse/workarounds/repeated_calls.h"
+#include "frontend/callers/repeated_calls.h"
 #include "support/node_pair_fixture.h"
 #include "support/run_with_waiter.h"
 

@@ -142,8 +142,6 @@ Task<Status> Read(Request& request, fuse_ino_t node_id, size_t size, off_t offse
 
 }  // namespace
 
-void AddReadOperations(fuse_lowlevel_ops& operations) {
-  operations.read = Dispatch<Read>;
-}
+void AddReadOperations(fuse_lowlevel_ops& operations) { operations.read = Dispatch<Read>; }
 
 }  // namespace diskbound

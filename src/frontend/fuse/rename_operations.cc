@@ -98,8 +98,6 @@ Task<Status> Rename(Request& request, fuse_ino_t source_parent, std::string sour
 
 }  // namespace
 
-void AddRenameOperations(fuse_lowlevel_ops& operations) {
-  operations.rename = Dispatch<Rename>;
-}
+void AddRenameOperations(fuse_lowlevel_ops& operations) { operations.rename = Dispatch<Rename>; }
 
 }  // namespace diskbound

@@ -7,8 +7,8 @@ namespace diskbound {
 
 inline ByteRange MakeByteRange(uint64_t offset, uint64_t size) { return {offset, offset + size}; }
 
-inline Transfer RecordTransfer(Request& request, fuse_ino_t node_id, FileHandle handle, ByteRange range,
-                        bool is_write) {
+inline Transfer RecordTransfer(Request& request, fuse_ino_t node_id, FileHandle handle,
+                               ByteRange range, bool is_write) {
   request.MarkAsTransfer(request.GetInode(node_id), handle, is_write);
   return request.GetMount().transfers.RecordArrival(
       {.thread_id = request.GetThreadId(),

@@ -38,19 +38,20 @@ PR_SET_CHILD_SUBREAPER = 36
 
 def evaluate_case(case, directory, options):
     """Returns the verdict and its reason."""
+    violation = None
     try:
         manager = LauncherManager(f"{directory}/launcher.socket")
         manager.start()
         case.function(CaseCluster(manager.Launcher(), directory, options))
-    except PromiseViolation as violation:
-        return "XFAIL" if case.is_open and not options.control else "FAIL", str(violation)
+    except PromiseViolation as error:
+        violation = str(error)
     except (CallRefused, CaseSkipped) as reason:
         return "SKIP", str(reason)
     except Exception:  # noqa: BLE001
         return "ERROR", traceback.format_exc()
-    if case.is_open and not options.control:
-        return "SKIP", "the open bug did not show"
-    return "PASS", ""
+    if case.expected_failure and not options.control:
+        return case.expected_failure.get_verdict(violation)
+    return ("PASS", "") if violation is None else ("FAIL", violation)
 
 
 def remove_cluster(directory):
@@ -84,7 +85,9 @@ def run_case(name, options):
             os._exit(0)
     try:
         verdict, reason = "ERROR", f"timeout after {options.timeout} s"
-        while time.monotonic() - start_time < options.timeout and not receiver.poll(0.1):
+        while time.monotonic() - start_time < options.timeout and not receiver.poll(
+            0.1
+        ):
             if (status := os.waitpid(child_id, os.WNOHANG))[0] != 0:
                 reason = f"the case exited with {os.waitstatus_to_exitcode(status[1])}"
                 break
@@ -93,7 +96,11 @@ def run_case(name, options):
         if options.verbose or verdict in ("FAIL", "ERROR"):
             for path in sorted(pathlib.Path(directory).glob("*.log")):
                 lines = path.read_text(errors="replace").splitlines()
-                print(f"== {path.name}", *lines[-200 if options.verbose else -12 :], sep="\n")
+                print(
+                    f"== {path.name}",
+                    *lines[-200 if options.verbose else -12 :],
+                    sep="\n",
+                )
         print(f"{verdict:5} {name} {time.monotonic() - start_time:.1f} s {reason}")
     finally:
         remove_cluster(directory)
@@ -102,14 +109,24 @@ def run_case(name, options):
 
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("prefixes", nargs="*", help="of case names, such as 101; default: all")
+    parser.add_argument(
+        "prefixes", nargs="*", help="of case names, such as 101; default: all"
+    )
     parser.add_argument("--case", help="the exact name of the only case to run")
-    parser.add_argument("--list", action="store_true", help="print the names of the cases")
+    parser.add_argument(
+        "--list", action="store_true", help="print the names of the cases"
+    )
     parser.add_argument("--binary", type=os.path.abspath, default=BINARY)
-    parser.add_argument("--control", action="store_true", help="omit the trigger, if supported")
+    parser.add_argument(
+        "--control", action="store_true", help="omit the trigger, if supported"
+    )
     parser.add_argument("-o", "--mount-options", default="", help="for every node")
-    parser.add_argument("--reservations", action="store_true", help="for every disk server")
-    parser.add_argument("--min-lease-seconds", type=int, default=0, help="for slow machines")
+    parser.add_argument(
+        "--reservations", action="store_true", help="for every disk server"
+    )
+    parser.add_argument(
+        "--min-lease-seconds", type=int, default=0, help="for slow machines"
+    )
     parser.add_argument("--timeout", type=float, default=300, help="seconds per case")
     parser.add_argument("--verbose", action="store_true", help="always print the logs")
     return parser.parse_intermixed_args()
@@ -117,13 +134,20 @@ def parse_options():
 
 def main():
     options = parse_options()
-    for path in sorted(DIRECTORY.glob("bug_*.py")):
+    pattern = (
+        f"bug_{options.case.partition('.')[0]}_*.py" if options.case else "bug_*.py"
+    )
+    for path in sorted(DIRECTORY.glob(pattern)):
         importlib.import_module(path.stem)
     prefixes = tuple(options.prefixes or [""])
-    names = [name for name in CASES if name.startswith(prefixes) and options.case in (None, name)]
+    names = [
+        name
+        for name in CASES
+        if name.startswith(prefixes) and options.case in (None, name)
+    ]
     if options.list:
         for name in names:
-            print(name + (".expected_failure" if CASES[name].is_open else ""))
+            print(name + (".expected_failure" if CASES[name].expected_failure else ""))
         return 0
     if not names:
         return f"no case matches {options.case or prefixes}"
@@ -135,9 +159,9 @@ def main():
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
     verdicts = {run_case(name, options) for name in names}
-    if verdicts & {"FAIL", "ERROR"}:
+    if verdicts & {"FAIL", "XPASS", "ERROR"}:
         return 1
-    return SKIP_EXIT_CODE if "SKIP" in verdicts else 0
+    return SKIP_EXIT_CODE if verdicts & {"SKIP", "NOREPRO"} else 0
 
 
 if __name__ == "__main__":

@@ -19,13 +19,7 @@ class ExpectedFailure:
         if violation is None:
             if self.is_intermittent:
                 return "NOREPRO", "the intermittent bug did not reproduce"
-            return (
-                "XPASS",
-                f"expected the wrong result {self.wrong_result!r}; is the bug fixed?",
-            )
+            return ("XPASS", f"expected the wrong result {self.wrong_result!r}; is the bug fixed?")
         if re.match(self.wrong_result, violation, re.DOTALL):
             return "XFAIL", violation
-        return (
-            "FAIL",
-            f"{violation}; the open bug's wrong result is {self.wrong_result!r}",
-        )
+        return ("FAIL", f"{violation}; the open bug's wrong result is {self.wrong_result!r}")

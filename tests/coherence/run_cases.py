@@ -59,11 +59,7 @@ def evaluate_case(function, context):
     try:
         os.mkdir(context.directories[1])
         expected, actual = function(context)
-        return (
-            "PASS" if expected == actual else "WRONG",
-            repr(expected),
-            repr(actual)[:200],
-        )
+        return ("PASS" if expected == actual else "WRONG", repr(expected), repr(actual)[:200])
     except CallRefused as error:
         return "REFUSED", "the correct result or an error", str(error)
     except CaseSkipped as error:
@@ -94,11 +90,7 @@ def run_in_child(function, timeout):
     status = os.waitpid(child_pid, 0)[1]
     if os.WIFSIGNALED(status):
         return "ERROR", "no signal", signal.Signals(os.WTERMSIG(status)).name
-    return (
-        json.loads(output)
-        if output
-        else ("ERROR", "a result", "no output from the child")
-    )
+    return json.loads(output) if output else ("ERROR", "a result", "no output from the child")
 
 
 def parse_options():
@@ -121,15 +113,11 @@ def parse_options():
         metavar="NAME",
         help="omit a case that the kernel cannot support; may be repeated",
     )
-    parser.add_argument(
-        "--timeout", type=float, default=120, help="seconds per case (default 120)"
-    )
+    parser.add_argument("--timeout", type=float, default=120, help="seconds per case (default 120)")
     parser.add_argument(
         "--lease-seconds", type=int, default=4, help="of the local cluster (default 4)"
     )
-    parser.add_argument(
-        "-o", "--mount-options", default="defaults", help="of the local cluster"
-    )
+    parser.add_argument("-o", "--mount-options", default="defaults", help="of the local cluster")
     options = parser.parse_args()
     if len(options.mounts) not in (0, 2, 3):
         parser.error(f"expected 0, 2 or 3 mount points, got {len(options.mounts)}")
@@ -140,21 +128,12 @@ def run_case(name, context, timeout):
     """Prints the result of the case `name`, and returns its verdict."""
     start_time = time.monotonic()
     is_control = len(set(context.mount_points)) == 1
-    verdict, expected, actual = run_in_child(
-        lambda: evaluate_case(CASES[name], context), timeout
-    )
+    verdict, expected, actual = run_in_child(lambda: evaluate_case(CASES[name], context), timeout)
     if verdict in ("PASS", "WRONG") and name in EXPECTED_FAILURES and not is_control:
-        verdict, _ = EXPECTED_FAILURES[name].get_verdict(
-            actual if verdict == "WRONG" else None
-        )
+        verdict, _ = EXPECTED_FAILURES[name].get_verdict(actual if verdict == "WRONG" else None)
     seconds = time.monotonic() - start_time
-    print(
-        f"{verdict:7} {name:33} {seconds:4.1f} s expected={expected} actual={actual}",
-        flush=True,
-    )
-    run_in_child(
-        lambda: shutil.rmtree(context.directories[1], ignore_errors=True), timeout
-    )
+    print(f"{verdict:7} {name:33} {seconds:4.1f} s expected={expected} actual={actual}", flush=True)
+    run_in_child(lambda: shutil.rmtree(context.directories[1], ignore_errors=True), timeout)
     return verdict
 
 

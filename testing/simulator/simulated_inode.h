@@ -88,8 +88,6 @@ class SimulatedInode {
   Duration write_delay{};
   // After the reply to each WRITE of write(2).
   Duration write_reply_delay{};
-  // Whether those requests have thread id 0, as for a caller outside the node's PID namespace.
-  bool is_writer_hidden = false;
 
  private:
   Task<> LockPage(pid_t thread_id, Page& page);

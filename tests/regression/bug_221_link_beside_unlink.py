@@ -5,7 +5,7 @@ import os
 
 from harness import expect_equal, get_outcome, register_case, set_user
 from system_calls import UNPRIVILEGED_ID
-from transfer_calls import start_node_and_peer
+from transfer_calls import NO_PTRACE_PREFIX
 
 FILE_COUNT = 1000
 
@@ -46,11 +46,6 @@ def run_link_race(cluster, node):
 
 @register_case("default", "untraceable_caller")
 def check_link_finds_published_file(cluster, variant):
-    prefix = [] if variant == "default" else ["setpriv", "--bounding-set=-sys_ptrace"]
+    prefix = () if variant == "default" else NO_PTRACE_PREFIX
     cluster.create_volume(lease_seconds=20)
     run_link_race(cluster, cluster.mount_node("node", "read_leases=on", prefix))
-
-
-@register_case(is_open=True)
-def check_link_beside_hidden_caller(cluster):
-    run_link_race(cluster, start_node_and_peer(cluster, "hidden_caller")[0])

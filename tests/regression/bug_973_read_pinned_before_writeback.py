@@ -113,7 +113,7 @@ def check_read_with_reused_iocb(cluster):
     read.expect_stored_read(context.submit_transfer)
 
 
-@register_case("aio", "hidden_caller", is_open=True)
+@register_case("aio", is_open=True)
 def check_read_without_visible_arguments(cluster, variant):
     DelayedRead(cluster, variant).expect_stored_read(SUBMITTERS[variant])
 

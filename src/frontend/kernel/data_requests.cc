@@ -199,9 +199,6 @@ Task<Status> KernelCache::RunSync(KernelInode inode, Operation<void> sync) {
 
 void KernelCache::RecordFlush(FileHandle handle, pid_t thread_id) {
   CachedFile& file = *handles_.at(handle).file;
-  if (thread_id == 0) {
-    return;
-  }
   if (thread_id == file.partial_write_thread_id) {
     EndPartialWrite(file);
   }

@@ -313,10 +313,9 @@ Task<Result<Attributes>> KernelCache::RunAttributeChange(KernelInode inode, pid_
   Semaphore::Permit permit = co_await file->size_mutex.Acquire();
   if (attributes) {
     co_await IncludeLaterPushes(push_number, *attributes);
-    // A reply that changes the size makes its thread truncate the pages. An update
-    // cannot wait for an unknown thread, so the size must not change until that has returned.
+    // A reply that changes the size makes its thread truncate the pages.
     if (file->MayReadPages() && S_ISREG(attributes->mode) &&
-        (thread_id == 0 || HasRunningShrink(*file) || attributes->size != file->bounds->min_size ||
+        (HasRunningShrink(*file) || attributes->size != file->bounds->min_size ||
          attributes->size != file->bounds->max_size)) {
       const std::shared_ptr<void> preparation = BeginPinPreparation(*file, !is_truncation);
       const std::optional<PreparedPages> pages = co_await PreparePin(*file, permit);

@@ -27,8 +27,7 @@ bool HasPageReadBeyond(const CachedFile& file, uint64_t size) {
 // Decides for a pin whose Kernel::PassInodeLock call is blocked. That call may be queued behind the
 // next holder of the lock, whose request can wait for the pin.
 bool HasCallerReturned(const CachedFile& file, PendingReply& caller, Instant& active_time) {
-  if (caller.thread_id != 0 &&
-      file.kernel.GetThreadState(caller.thread_id) == ThreadState::kOther) {
+  if (file.kernel.GetThreadState(caller.thread_id) == ThreadState::kOther) {
     return true;
   }
   if (!file.page_reads.empty() || file.running_writeback_count > 0 ||

@@ -1,5 +1,4 @@
 // Races between the kernel's page reads, appends and shrinks, on the model of the kernel.
-#include <gtest/gtest-spi.h>
 
 #include "support/key_fixture.h"
 #include "testing/simulator/simulated_kernel.h"
@@ -180,9 +179,8 @@ TEST_P(KernelShrinkTest, LookupBetweenThePartsOfAWriteZeroesNoData) {
   EXPECT_EQ(AppendBesideQuery(OpenInKernel(O_RDWR), 1000, 2, kernel_->Open(O_WRONLY)), data_[0]);
 }
 
-TEST_P(KernelShrinkTest, LookupBeforeAHiddenWriterRaisesTheSizeZeroesNoData) {
+TEST_P(KernelShrinkTest, LookupBeforeTheWriterRaisesTheSizeZeroesNoData) {
   const Descriptor descriptor = OpenInKernel(O_RDWR);
-  descriptor.file->is_writer_hidden = true;
   ASSERT_OK(Run(kernel_->FaultPage(descriptor, 0)));
   EXPECT_EQ(AppendBesideQuery(descriptor, 10, 1, kernel_->Open(O_WRONLY)), data_[0]);
 }
@@ -193,15 +191,13 @@ TEST_P(KernelShrinkTest, StatBeforeTheWriterRaisesTheSizeZeroesNoData) {
   EXPECT_EQ(AppendBesideQuery(descriptor, 10, 1, kernel_->QuerySize(descriptor, false)), data_[0]);
 }
 
-TEST_P(KernelShrinkTest, StatBeforeAHiddenWriterRaisesTheSizeZeroesNoData) {
+TEST_P(KernelShrinkTest, StatBeforeTheFirstPageReadZeroesNoData) {
   const Descriptor descriptor = OpenInKernel(O_RDWR);
-  descriptor.file->is_writer_hidden = true;
   EXPECT_EQ(AppendBesideQuery(descriptor, 10, 1, kernel_->QuerySize(descriptor, false)), data_[0]);
 }
 
 TEST_P(KernelShrinkTest, LookupBeforeTheFirstReadableOpenZeroesNoData) {
-  const uint8_t value = AppendBesideQuery(OpenInKernel(O_WRONLY), 1000, 2, kernel_->Open(O_WRONLY));
-  EXPECT_EQ(value, data_[0]);
+  EXPECT_EQ(AppendBesideQuery(OpenInKernel(O_WRONLY), 1000, 2, kernel_->Open(O_WRONLY)), data_[0]);
 }
 
 TEST_P(KernelShrinkTest, AppendBesideAMappingFollowsAPeersTruncation) {

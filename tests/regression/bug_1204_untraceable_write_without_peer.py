@@ -1,4 +1,4 @@
-"""A hidden caller's plain write must not give EINTR if no peer has changed the file."""
+"""An untraceable caller's plain write must not give EINTR if no peer has changed the file."""
 
 import os
 from collections import Counter
@@ -23,7 +23,7 @@ def overwrite_beside_opens(path):
 
 
 def expect_no_eintr(cluster, overwrite_file):
-    node, _ = start_node_and_peer(cluster, "hidden_caller")
+    node, _ = start_node_and_peer(cluster, "untraceable_caller")
     path = f"{node}/file"
     write_file(path, DATA * 2)
     with ThreadPoolExecutor(THREAD_COUNT) as pool:
@@ -33,7 +33,7 @@ def expect_no_eintr(cluster, overwrite_file):
 
 
 @register_case()
-def check_hidden_pwrite_beside_local_opens(cluster):
+def check_untraceable_pwrite_beside_local_opens(cluster):
     expect_no_eintr(cluster, overwrite_beside_opens)
 
 
@@ -47,6 +47,6 @@ def overwrite_beside_truncations(path):
     return outcomes
 
 
-@register_case(is_open=True)
-def check_hidden_pwrite_beside_local_truncations(cluster):
+@register_case()
+def check_untraceable_pwrite_beside_local_truncations(cluster):
     expect_no_eintr(cluster, overwrite_beside_truncations)

@@ -4,7 +4,6 @@ import os
 import stat
 
 from harness import expect_equal, register_case, write_file
-from transfer_calls import start_node_and_peer
 
 USER_ID = 1000
 GROUP_ID = 2000
@@ -20,7 +19,7 @@ def append_as_group_member(directory):
 
 @register_case()
 def check_bit_survives_write(cluster):
-    node, _ = start_node_and_peer(cluster, "hidden_caller")
+    [node] = cluster.start_nodes("node", lease_seconds=20)
     path = f"{node}/file"
     write_file(path, b"data")
     os.chown(path, USER_ID, GROUP_ID)

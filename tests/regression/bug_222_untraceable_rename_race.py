@@ -1,4 +1,4 @@
-"""A caller outside the node's PID namespace must not win a rename that a peer has won."""
+"""A caller that the node may not trace must not win a rename that a peer has won."""
 
 import os
 import time
@@ -22,7 +22,7 @@ def send_other_requests(path):
 
 @register_case()
 def check_one_rename_succeeds(cluster):
-    node, peer = start_node_and_peer(cluster, "hidden_caller")
+    node, peer = start_node_and_peer(cluster, "untraceable_caller")
     os.chdir(node)
     BackgroundCall(send_other_requests, node)
     cluster.inject_fault("--initiator", "node", "--kind", "read", "--latency", "30ms")
@@ -39,7 +39,7 @@ def check_one_rename_succeeds(cluster):
 
 @register_case()
 def check_open_after_peer_rename(cluster):
-    node, peer = start_node_and_peer(cluster, "hidden_caller")
+    node, peer = start_node_and_peer(cluster, "untraceable_caller")
     write_file(f"{peer}/old", b"data")
     os.stat(f"{node}/old")
     os.rename(f"{peer}/old", f"{peer}/new")

@@ -35,7 +35,7 @@ def check_time_survives_writeback(cluster):
     expect_time_after_writeback(cluster, has_write_lease=False)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result=r"the modification time: \d+\.\d+, expected 1000000000")
 def check_time_beside_write_lease(cluster):
     """The lease fails the open that the node needs for the writeback."""
     expect_time_after_writeback(cluster, has_write_lease=True)

@@ -53,7 +53,7 @@ def check_readv_beside_local_writes(cluster):
         expect_one_version(b"".join(buffers))
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the read has the versions", is_intermittent=True)
 def check_asynchronous_readv(cluster):
     (node,) = cluster.start_nodes("node", lease_seconds=20)
     data = bytearray(8000)

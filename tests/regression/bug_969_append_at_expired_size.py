@@ -63,7 +63,7 @@ def check_append_with_file_size_limit(cluster):
     expect_append_within_limit(cluster, is_limit_set_before_open=True)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the file position: 'EFBIG',")
 def check_limit_set_after_open(cluster):
     expect_append_within_limit(cluster, is_limit_set_before_open=False)
 
@@ -74,7 +74,7 @@ def write_record(descriptor):
     return os.lseek(descriptor, 0, os.SEEK_CUR)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the file position: 72057594037927939,")
 def check_append_mode_set_after_open(cluster):
     (root,) = cluster.start_nodes("node", lease_seconds=10)
     write_file(f"{root}/file", b"old")

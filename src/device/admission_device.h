@@ -24,6 +24,9 @@ class AdmissionDevice final : public BlockDevice {
   [[nodiscard]] Duration GetFailoverTimeout() const override {
     return device_.GetFailoverTimeout();
   }
+  [[nodiscard]] uint32_t GetDeferredErrorCount() const override {
+    return device_.GetDeferredErrorCount();
+  }
   Task<IoStatus> Execute(Command command) override;
   Task<Status> Drain() override { return device_.Drain(); }
   Task<Status> DrainOwnCommands() override { return device_.DrainOwnCommands(); }
@@ -36,7 +39,9 @@ class AdmissionDevice final : public BlockDevice {
   [[nodiscard]] bool MayBePreempting(uint64_t absent_key) const override {
     return device_.MayBePreempting(absent_key);
   }
-  Task<Status> ResetLun() override { return device_.ResetLun(); }
+  Task<Status> ResetLun(uint64_t absent_key, std::span<const uint64_t> other_keys) override {
+    return device_.ResetLun(absent_key, other_keys);
+  }
 
  private:
   struct CommandClass;

@@ -135,7 +135,7 @@ Task<std::string> RunRequest(BlockDevice& device, std::string request) {
     co_return FormatStatus(co_await device.PreemptAndAbort(first));
   }
   if (operation == "reset") {
-    co_return FormatStatus(co_await device.ResetLun());
+    co_return FormatStatus(co_await device.ResetLun(/*absent_key=*/0, {}));
   }
   CHECK(operation == "drain");
   co_return FormatStatus(co_await device.Drain());

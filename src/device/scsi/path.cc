@@ -19,11 +19,11 @@ struct Path::Exchange {
 };
 
 Path::Path(Runtime& runtime, PathInfo info, std::unique_ptr<Channel> channel,
-           LunExpectations& expectations, std::function<void()> on_change)
+           SharedLunState& lun_state, std::function<void()> on_change)
     : runtime_(runtime),
       info_(std::move(info)),
       channel_(std::move(channel)),
-      expectations_(expectations),
+      lun_state_(lun_state),
       on_change_(std::move(on_change)) {}
 
 Task<Reply> Path::Send(Request request, Priority priority, Duration timeout,
@@ -52,12 +52,21 @@ Task<Reply> Path::Send(Request request, Priority priority, Duration timeout,
   co_return reply;
 }
 
-Task<Reply> Path::ConfirmReply(Reply reply, Instant send_time, Duration timeout) {
+Task<Reply> Path::ConfirmReply(const Request& request, Reply reply, Instant send_time,
+                               Duration timeout) {
+  const uint64_t earlier_number = started_check_number_;
   if (const Status identity = co_await ShareIdentityCheck(timeout); !identity) {
     co_return Reply{.outcome = Outcome::kAborted, .description = identity.error().ToString()};
   }
   if (remapping_time_ >= send_time) {
     co_return Reply{.outcome = Outcome::kAborted, .description = "the path has led to another LUN"};
+  }
+  // A reset empties a cache that had been enabled, and can disable it again.
+  if (lun_state_.has_disabled_cache && reply.outcome == Outcome::kGood &&
+      (IsPlainWrite(request) || IsCompareAndWrite(request)) &&
+      (cache_check_number_ <= earlier_number || unit_attention_time_ > send_time)) {
+    co_return Reply{.outcome = Outcome::kAborted,
+                    .description = "the write cache may have been enabled"};
   }
   co_return reply;
 }
@@ -125,9 +134,16 @@ void Path::Complete(Exchange& exchange, Response response) {
   } else if (outcome == Outcome::kNotReady) {
     not_ready_until_ = runtime_.Now() + std::chrono::seconds(1);
   } else if (reply.sense_key == SenseKey::kUnitAttention) {
+    unit_attention_time_ = runtime_.Now();
     ++identity_epoch_;
   } else if (outcome == Outcome::kGood) {
     success_time_ = runtime_.Now();
+  } else if (reply.is_deferred_error) {
+    ++lun_state_.deferred_error_count;
+    spdlog::error(
+        "the array has lost a write that it had acknowledged: SCSI path {} reports a {}; run "
+        "`diskbound scrub` and `diskbound fsck`",
+        info_.name, reply.description);
   }
   // A queued command must resume before this sender can take the free slot for its next command.
   on_change_();
@@ -171,19 +187,19 @@ Task<Status> Path::CheckIdentity(Duration timeout) {
   if (reply.outcome != Outcome::kGood) {
     co_return MakeCommandError(fmt::format("INQUIRY on {}", info_.name), reply);
   }
-  const std::string identifier = ParseLunIdentifier(reply.data);
-  if (expectations_.identifier.empty()) {
-    expectations_.identifier = identifier;
+  const LunIdentity identity = ParseLunIdentity(reply.data);
+  if (lun_state_.identity.designators.empty()) {
+    lun_state_.identity = identity;
   }
   Status status;
-  if (identifier.empty()) {
+  if (identity.designators.empty()) {
     status = MakeError(ENODEV, "path {} reports no LUN identifier", info_.name);
-  } else if (identifier != expectations_.identifier) {
+  } else if (!identity.IsSameLun(lun_state_.identity)) {
     remapping_time_ = runtime_.Now();
     status = MakeError(EXDEV, "path {} leads to another LUN: identifier {}, expected {}",
-                       info_.name, identifier, expectations_.identifier);
-  } else if (expectations_.has_disabled_cache) {
-    status = co_await CheckCacheIsDisabled(timeout);
+                       info_.name, identity.ToString(), lun_state_.identity.ToString());
+  } else if (lun_state_.has_disabled_cache) {
+    status = co_await CheckCacheIsDisabled(check_number, timeout);
   }
   if (status) {
     confirmed_epoch_ = std::max(confirmed_epoch_, epoch);
@@ -197,10 +213,14 @@ Task<Status> Path::CheckIdentity(Duration timeout) {
   co_return status;
 }
 
-Task<Status> Path::CheckCacheIsDisabled(Duration timeout) {
+Task<Status> Path::CheckCacheIsDisabled(uint64_t check_number, Duration timeout) {
   const Reply reply = co_await SendWithRetry(EncodeCachingModeSense(), timeout);
-  // A standby port or a reservation can refuse the command, and then refuses writes too.
-  if (reply.outcome != Outcome::kGood || !MayHaveWriteCache(reply.data)) {
+  // A standby port or a reservation can refuse the command. Such a path stays in service.
+  if (reply.outcome != Outcome::kGood) {
+    co_return {};
+  }
+  if (!MayHaveWriteCache(reply.data)) {
+    cache_check_number_ = std::max(cache_check_number_, check_number);
     co_return {};
   }
   // For the writes since the last check.

@@ -7,16 +7,18 @@
 #include <optional>
 
 #include "base/synchronization.h"
+#include "device/scsi/lun_identity.h"
 #include "device/scsi/protocol.h"
 
 namespace diskbound::scsi {
 
-// What every path must report to stay in service.
-struct LunExpectations {
-  // Filled in by the first path that answers.
-  std::string identifier;
+// What the paths know about the LUN.
+struct SharedLunState {
+  // Filled in by the first path that answers. Every path must report it to stay in service.
+  LunIdentity identity;
   // Set if writes are durable only because the write cache is disabled.
   bool has_disabled_cache = false;
+  uint32_t deferred_error_count = 0;
 };
 
 class Path;
@@ -46,10 +48,10 @@ struct CommandCopies {
 // LUN identifier again.
 class Path : public std::enable_shared_from_this<Path> {
  public:
-  // All paths share `expectations`. `on_change` runs whenever
+  // All paths share `lun_state`. `on_change` runs whenever
   // the path may have become able, or unable, to take a command.
-  Path(Runtime& runtime, PathInfo info, std::unique_ptr<Channel> channel,
-       LunExpectations& expectations, std::function<void()> on_change);
+  Path(Runtime& runtime, PathInfo info, std::unique_ptr<Channel> channel, SharedLunState& lun_state,
+       std::function<void()> on_change);
 
   // Sends `request` at most once. After `timeout` the reply is kNoAnswer, and the command is
   // overdue. The reply is kAborted if another LUN may have executed the command. A late reply in
@@ -58,8 +60,10 @@ class Path : public std::enable_shared_from_this<Path> {
                    std::shared_ptr<CommandCopies> copies = nullptr);
   // Returns `reply`, the answer to a command that was sent at `send_time`, or kAborted unless a
   // later check shows the expected LUN. Linux's ALUA handler consumes the unit attention of a
-  // remapping. Takes up to twice `timeout`.
-  Task<Reply> ConfirmReply(Reply reply, Instant send_time, Duration timeout);
+  // remapping. A write that relies on a disabled write cache also needs a report of that.
+  // Takes up to twice `timeout`.
+  Task<Reply> ConfirmReply(const Request& request, Reply reply, Instant send_time,
+                           Duration timeout);
   // Sends a control command, and again for as long as the outcome is kRetry.
   Task<Reply> SendWithRetry(Request request, Duration timeout);
 
@@ -105,14 +109,14 @@ class Path : public std::enable_shared_from_this<Path> {
   // Like CheckIdentity, but shares a check that another caller starts after this call.
   Task<Status> ShareIdentityCheck(Duration timeout);
   // Fails with ENOTSUP if the path reports an enabled write cache.
-  Task<Status> CheckCacheIsDisabled(Duration timeout);
+  Task<Status> CheckCacheIsDisabled(uint64_t check_number, Duration timeout);
   void Complete(Exchange& exchange, Response response);
   void LeaveService(std::string_view reason);
 
   Runtime& runtime_;
   PathInfo info_;
   std::unique_ptr<Channel> channel_;
-  LunExpectations& expectations_;
+  SharedLunState& lun_state_;
   std::function<void()> on_change_;
 
   std::array<size_t, 3> in_flight_counts_{};  // By priority. Includes overdue commands.
@@ -127,6 +131,9 @@ class Path : public std::enable_shared_from_this<Path> {
   // Checks are numbered from 1 as they start.
   uint64_t started_check_number_ = 0;
   uint64_t passed_check_number_ = 0;
+  // The last check to which the path has reported a disabled write cache.
+  uint64_t cache_check_number_ = 0;
+  std::optional<Instant> unit_attention_time_;
   bool is_shared_check_running_ = false;
   WaitQueue shared_check_finished_{runtime_};
   // When a check last found another LUN.

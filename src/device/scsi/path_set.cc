@@ -89,7 +89,7 @@ void PathSet::UpdatePathList() {
       (*known)->SetInfo(info);
     } else if (info.max_transfer_size >= max_transfer_size_) {
       paths_.push_back(std::make_shared<Path>(runtime_, info, transport_->OpenChannel(info.name),
-                                              expectations_, [this] { NotifyQueuedCommands(); }));
+                                              lun_state_, [this] { NotifyQueuedCommands(); }));
     }
   }
 }
@@ -137,8 +137,8 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
         co_return std::move(late->reply);
       }
       if (const std::shared_ptr<Path> path = late->path.lock()) {
-        reply =
-            co_await path->ConfirmReply(std::move(late->reply), late->send_time, command_timeout_);
+        reply = co_await path->ConfirmReply(request, std::move(late->reply), late->send_time,
+                                            command_timeout_);
         if (reply.outcome != Outcome::kAborted) {
           co_return reply;
         }
@@ -175,7 +175,7 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
     if (NeedsIdentityCheck(request, priority, reply)) {
       // Only the first check fails over, because INQUIRY may be slow on all paths.
       reply = co_await path.ConfirmReply(
-          std::move(reply), send_time,
+          request, std::move(reply), send_time,
           can_fail_over && !has_failed_check ? GetPathTimeout() : command_timeout_);
       has_failed_check |= reply.outcome == Outcome::kAborted;
     }

@@ -69,7 +69,8 @@ class PathSet {
   [[nodiscard]] Duration GetCommandTimeout() const { return command_timeout_; }
   // How long to wait for one path when another could do the work.
   [[nodiscard]] Duration GetPathTimeout() const { return command_timeout_ / 5; }
-  LunExpectations& GetExpectations() { return expectations_; }
+  SharedLunState& GetLunState() { return lun_state_; }
+  [[nodiscard]] const SharedLunState& GetLunState() const { return lun_state_; }
   Transport& GetTransport() { return *transport_; }
   Runtime& GetRuntime() { return runtime_; }
 
@@ -87,7 +88,7 @@ class PathSet {
   const std::unique_ptr<Transport> transport_;
   const Duration command_timeout_;
   std::array<WaitQueue, 3> admission_queues_;  // By priority.
-  LunExpectations expectations_;
+  SharedLunState lun_state_;
   PathList paths_;
   std::vector<UndrainedPath> undrained_paths_;
   size_t max_transfer_size_ = kMaxTransferSize;

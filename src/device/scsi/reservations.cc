@@ -64,7 +64,7 @@ Task<Status> Reservations::Register(uint64_t key) {
     }
   }
   CO_ASSIGN_OR_RETURN(const std::multiset<uint64_t> keys, co_await ReadKeys());
-  std::ranges::copy_if(earlier_keys, std::inserter(replaced_keys_, replaced_keys_.end()),
+  std::ranges::copy_if(earlier_keys, std::inserter(ended_keys_, ended_keys_.end()),
                        [&](uint64_t earlier_key) { return !keys.contains(earlier_key); });
   co_return co_await EnsureReserved();
 }
@@ -146,6 +146,26 @@ Status Reservations::CheckCommandsEnded(uint64_t absent_key) {
                      found->second->GetInfo().name);
   }
   return MakeError(ErrorKind::kKeyAlreadyRemoved);
+}
+
+Task<Status> Reservations::ResetLun(uint64_t absent_key, std::span<const uint64_t> other_keys) {
+  const Semaphore::Permit permit = co_await reset_mutex_.Acquire();
+  if (!MayBePreempting(absent_key)) {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(const std::multiset<uint64_t> keys, co_await ReadKeys());
+  const std::shared_ptr<Path> path = paths_.SelectWritePath();
+  if (!path) {
+    co_return MakeError(ErrorKind::kUnavailable, "no registered path is in service");
+  }
+  const Reply reply = co_await path->SendWithRetry(EncodeLunReset(), paths_.GetCommandTimeout());
+  if (reply.outcome != Outcome::kGood) {
+    co_return MakeCommandError("LOGICAL UNIT RESET", reply);
+  }
+  ended_keys_.insert(absent_key);
+  std::ranges::copy_if(other_keys, std::inserter(ended_keys_, ended_keys_.end()),
+                       [&](uint64_t other_key) { return !keys.contains(other_key); });
+  co_return {};
 }
 
 Task<> Reservations::Maintain() {

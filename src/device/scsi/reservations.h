@@ -42,9 +42,11 @@ class Reservations {
   // See BlockDevice::PreemptAndAbort.
   Task<Status> PreemptAndAbort(uint64_t victim_key);
 
-  // Whether a Register() of this process has removed `key`, after the writes of its paths had
-  // ended.
-  [[nodiscard]] bool HasReplacedKey(uint64_t key) const { return replaced_keys_.contains(key); }
+  // See BlockDevice.
+  [[nodiscard]] bool MayBePreempting(uint64_t absent_key) const {
+    return !ended_keys_.contains(absent_key);
+  }
+  Task<Status> ResetLun(uint64_t absent_key, std::span<const uint64_t> other_keys);
 
   // Registers the paths that lack the key, and checks that the reservation still exists.
   Task<> Maintain();
@@ -90,7 +92,10 @@ class Reservations {
   RegistrationScope scope_;
   // The paths on which the current key may have been registered after its preemption.
   std::set<std::weak_ptr<Path>, std::owner_less<>> unconfirmed_registrations_;
-  std::set<uint64_t> replaced_keys_;
+  // The keys that Register() has removed after the writes of their paths had ended, and those that
+  // were absent before a reset.
+  std::set<uint64_t> ended_keys_;
+  Semaphore reset_mutex_{paths_.GetRuntime(), 1};
   // Since when only paths without the key have answered.
   std::optional<Instant> unusable_key_time_;
   // By victim key, the path on which a PREEMPT AND ABORT had no answer.

@@ -48,6 +48,13 @@ void WriteBuffer::ApplyTo(Inode& inode) const {
   inode.mode &= ~cleared_mode_bits_;
 }
 
+std::shared_ptr<const std::optional<ExtentList>> WriteBuffer::GetCommittedExtents() {
+  if (!committed_extents_) {
+    committed_extents_ = std::make_shared<std::optional<ExtentList>>();
+  }
+  return committed_extents_;
+}
+
 bool WriteBuffer::HasBlockAt(uint64_t offset) const {
   const auto chunk = chunks_.find(offset / kChunkSize);
   return chunk != chunks_.end() && chunk->second->HasBlockAt(offset % kChunkSize);
@@ -86,6 +93,7 @@ Task<Status> WriteBuffer::Store(uint64_t offset, std::span<const uint8_t> data,
     }
   }
   CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
+  committed_extents_.reset();
   for (const auto& [block_offset, contents] : partial_blocks) {
     StoreInChunks(block_offset, contents, nullptr, reservation);
   }
@@ -230,6 +238,7 @@ void WriteBuffer::Discard() {
 }
 
 void WriteBuffer::Reset() {
+  committed_extents_.reset();
   chunks_.clear();
   sealed_chunks_->Clear();
   added_block_count_ = 0;

@@ -46,6 +46,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   }
   // Makes `inode` show the uncommitted writes.
   void ApplyTo(Inode& inode) const;
+  // Returns FileVersion::committed_extents for the current contents. Requires HasWrites().
+  std::shared_ptr<const std::optional<ExtentList>> GetCommittedExtents();
 
   // Sets aside the tree nodes that the commit may need after a write of `size` bytes, from
   // `reservation` and then from the pool. Returns false if the pool has too few.
@@ -122,6 +124,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // The number of blocks in `chunks_` and `sealed_chunks_`.
   uint64_t added_block_count_ = 0;
   Reservation tree_reservation_;
+  // Null unless GetCommittedExtents has been called since the contents last changed.
+  std::shared_ptr<std::optional<ExtentList>> committed_extents_;
   // Set during WriteStaged.
   StagingInode* staging_ = nullptr;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "format/slot_state.h"
+#include "node/membership/slot_table.h"
 
 namespace diskbound {
 namespace {
@@ -38,6 +39,15 @@ Task<Result<bool>> WaitForResetTurn(TransactionRunner& runner, const FencingAcce
   }
 }
 
+// An array's clone of the LUN lacks the key of every slot, and one reset serves them all.
+Task<Status> ResetLunForAllSlots(Volume& volume, uint64_t absent_key) {
+  std::vector<uint64_t> keys;
+  for (const SlotEntry& entry : (co_await ReadSlotTable(volume)).value_or(SlotTable())) {
+    keys.push_back(entry.value.reservation_key);
+  }
+  co_return co_await volume.GetDevice().ResetLun(absent_key, keys);
+}
+
 }  // namespace
 
 Task<Status> EndAcceptedCommands(TransactionRunner& runner, const FencingAccess& access,
@@ -52,7 +62,7 @@ Task<Status> EndAcceptedCommands(TransactionRunner& runner, const FencingAccess&
     if (!needs_reset) {
       break;
     }
-    const Status status = co_await device.ResetLun();
+    const Status status = co_await ResetLunForAllSlots(runner.GetVolume(), victim.reservation_key);
     spdlog::warn("the preemption of node {:?} was not confirmed; {}", victim.node_name,
                  status ? "the LUN has been reset" : status.error().ToString());
     if (status) {

@@ -52,7 +52,7 @@ def check_msync_fails_no_unrelated_read(cluster, variant):
     expect_unrelated_read_succeeds(variant, source, mapping.sync_pages)
 
 
-@register_case("aio", is_open=True)
+@register_case("aio", wrong_result="the result of the read: 'EINTR',", is_intermittent=True)
 def check_second_mmap_fails_no_unrelated_read(cluster, variant):
     source, target, _, _ = prepare_slow_read(cluster, variant)
     expect_unrelated_read_succeeds(variant, source, lambda: Mapping(target, SIZE))

@@ -18,7 +18,9 @@ all: $(STAGES)
 	@$(SCRIPT_DIRECTORY)print-summary
 
 test-lio test-package asan-programs: test-programs
-tsan-programs test-mutation: asan-programs
+# Two stages compile at a time, so that one uses the cores that the end of the other leaves idle.
+tsan-programs: lint-tidy
+test-mutation: test-programs tsan-programs
 test: $(FOREGROUND_STAGES) $(BACKGROUND_STAGES)
 test-asan: test
 test-tsan: test-asan

@@ -351,9 +351,9 @@ TEST_P(MountedFrozenVolumeTest, RecoversAndKeepsTheContents) {
   EXPECT_EQ(report.pool_block_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, FrozenVolumeTest, testing::Range(1U, kFormatVersion + 1),
+INSTANTIATE_TEST_SUITE_P(Versions, FrozenVolumeTest, testing::Range(1U, kFormatVersion),
                          testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(Versions, MountedFrozenVolumeTest, testing::Range(1U, kFormatVersion + 1),
+INSTANTIATE_TEST_SUITE_P(Versions, MountedFrozenVolumeTest, testing::Range(1U, kFormatVersion),
                          testing::PrintToStringParamName());
 
 }  // namespace

@@ -1,7 +1,7 @@
 # How ctest schedules the tests (journal/ci-schedule.md).
 
-# `make test` gives ctest three slots per core, and a test's PROCESSORS property counts slots. The
-# default of one slot suits a test that mostly waits.
+# `make test` gives ctest three slots per core, and a test's PROCESSORS property counts slots.
+set(waiting_test_slot_count 2)
 set(one_core_slot_count 3)
 set(two_core_slot_count 6)
 set(three_core_slot_count 9)

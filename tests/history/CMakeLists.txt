@@ -17,7 +17,7 @@ endfunction()
 set(busy_suites contents_keys dead_writer directory_keys fencing limits programs)
 
 function(add_history_suite suite suffix cluster_options)
-  set(slot_count 2)
+  set(slot_count ${waiting_test_slot_count})
   if(suite IN_LIST busy_suites)
     set(slot_count ${two_core_slot_count})
   endif()

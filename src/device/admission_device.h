@@ -36,6 +36,11 @@ class AdmissionDevice final : public BlockDevice {
   Task<Status> PreemptAndAbort(uint64_t victim_key) override {
     return device_.PreemptAndAbort(victim_key);
   }
+  [[nodiscard]] bool CanRotateKey() const override { return device_.CanRotateKey(); }
+  Task<Result<uint64_t>> RotateKey(uint64_t old_key, uint64_t new_key) override {
+    return device_.RotateKey(old_key, new_key);
+  }
+  void ConfirmKeyRotation(uint64_t old_key) override { device_.ConfirmKeyRotation(old_key); }
   [[nodiscard]] bool MayBePreempting(uint64_t absent_key) const override {
     return device_.MayBePreempting(absent_key);
   }

@@ -103,12 +103,24 @@ class BlockDevice {
   // the key is gone but its commands may not be: it was replaced, or no preemption of this
   // initiator is known to have removed it, so another host's may still be ending them.
   virtual Task<Status> PreemptAndAbort(uint64_t victim_key) = 0;
+  // Whether a key rotation would end a write that keeps DrainOwnCommands() from succeeding.
+  [[nodiscard]] virtual bool CanRotateKey() const { return false; }
+  // Replaces `old_key` by `new_key` on the paths that answer, and preempts it on the others. Writes
+  // continue meanwhile. Whoever fences this initiator must know both keys before the call. Returns
+  // the only one that is still registered, which is `old_key` if no rotation was possible. After an
+  // error both may be, and the call must be repeated.
+  virtual Task<Result<uint64_t>> RotateKey(uint64_t old_key, uint64_t /*new_key*/) {
+    co_return old_key;
+  }
+  // Lets drains disregard the writes under `old_key`, which RotateKey() has found gone. The caller
+  // has since seen that no peer is fencing it, so no unfinished preemption has removed that key.
+  virtual void ConfirmKeyRotation(uint64_t /*old_key*/) {}
   // After kKeyAlreadyRemoved: whether the device may still be executing commands of `absent_key`
   // that an unfinished preemption is ending. ResetLun() requires that.
   [[nodiscard]] virtual bool MayBePreempting(uint64_t /*absent_key*/) const { return false; }
   // Ends every command that the device has accepted, of all hosts, unless an earlier reset has
   // covered `absent_key`. The reset also covers those of `other_keys` that were absent before it.
-  // Each of them must have been registered before this call.
+  // None of them may be registered for the first time later.
   virtual Task<Status> ResetLun(uint64_t /*absent_key*/, std::span<const uint64_t> /*other_keys*/) {
     co_return MakeError(ENOTSUP);
   }

@@ -90,6 +90,9 @@ class Path : public std::enable_shared_from_this<Path> {
   [[nodiscard]] bool IsNotReady() const { return runtime_.Now() < not_ready_until_; }
   // Whether every write that had no answer has ended.
   [[nodiscard]] bool IsDrained() const { return overdue_write_count_ == 0 && !has_lost_write_; }
+  // Whether a write that had no answer can take effect while the path's registration stays as it
+  // is.
+  [[nodiscard]] bool HasStrayWrite() const { return !IsDrained() && write_key.has_value(); }
   [[nodiscard]] size_t GetInFlightCount() const;
   // Data and metadata each get under half of the kernel's queue, so that neither starves the other
   // and a heartbeat never waits for a slot.
@@ -97,6 +100,9 @@ class Path : public std::enable_shared_from_this<Path> {
 
   // The reservation key under which this path may carry writes, or 0.
   uint64_t confirmed_key = 0;
+  // The key whose removal ends the path's writes, or 0 if it has had none. Unset after that
+  // removal.
+  std::optional<uint64_t> write_key = 0;
   // Delays the next attempt after the target has rejected a registration.
   Instant next_registration_time{};
   bool is_being_checked = false;

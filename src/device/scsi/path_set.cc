@@ -74,8 +74,10 @@ void PathSet::UpdatePathList() {
         !path->IsInService() && path->GetInFlightCount() == 0 &&
         std::ranges::find(listed, path->GetInfo().name, &PathInfo::name) == listed.end();
     if (is_gone && !path->IsDrained()) {
-      has_orphaned_write_ = true;
-      undrained_paths_.push_back({path->GetInfo(), path->confirmed_key});
+      if (path->write_key) {
+        orphaned_write_keys_.insert(*path->write_key);
+      }
+      undrained_paths_.push_back({path->GetInfo(), path->confirmed_key, path->write_key});
     }
     if (is_gone && path->confirmed_key == key_) {
       removed_path_key_ = key_;
@@ -119,7 +121,7 @@ Task<> PathSet::CheckPath(std::shared_ptr<Path> path) {
 Task<Reply> PathSet::Send(Request request, Priority priority) {
   const Instant deadline = runtime_.Now() + command_timeout_;
   const bool is_write = request.IsWrite();
-  const uint64_t key = key_;
+  const uint64_t key_epoch = key_epoch_;
   Reply reply{.description = "no path could take the command before its timeout"};
   Duration retry_delay = kRetryDelay;
   // A heartbeat must not spend the lease on an unresponsive path.
@@ -145,7 +147,7 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
       }
       continue;
     }
-    if (is_write && !MayWrite(key)) {
+    if (is_write && (key_epoch != key_epoch_ || !MayWrite(key_))) {
       co_return Reply{
           .outcome = has_stray_write ? Outcome::kNoAnswer : Outcome::kReservationConflict,
           .description = "no path is registered"};
@@ -243,19 +245,39 @@ Task<Status> PathSet::WaitUntilDrained() {
   CO_RETURN_IF_ERROR(co_await Query("INQUIRY", EncodeInquiry()));
   const Instant deadline = runtime_.Now() + GetPathTimeout();
   for (const auto& path : PathList(paths_)) {
-    while (!path->IsDrained() && runtime_.Now() < deadline) {
+    while (path->HasStrayWrite() && runtime_.Now() < deadline) {
       co_await runtime_.Sleep(kRetryDelay);
     }
-    if (!path->IsDrained()) {
+    if (path->HasStrayWrite()) {
       co_return MakeError(ErrorKind::kCannotDrain,
                           "a write on path {} has no answer and may still take effect",
                           path->GetInfo().name);
     }
   }
-  if (has_orphaned_write_) {
+  if (!orphaned_write_keys_.empty()) {
     co_return MakeError(ErrorKind::kCannotDrain, "a write on a removed path had no answer");
   }
   co_return {};
+}
+
+bool PathSet::HasStrayWrite(uint64_t key) const {
+  return orphaned_write_keys_.contains(key) || std::ranges::any_of(paths_, [&](const auto& path) {
+           return path->write_key == key && path->HasStrayWrite();
+         });
+}
+
+void PathSet::MarkFenced(uint64_t key) {
+  orphaned_write_keys_.erase(key);
+  for (const auto& path : paths_) {
+    if (path->write_key == key) {
+      path->write_key.reset();
+    }
+  }
+  for (UndrainedPath& path : undrained_paths_) {
+    if (path.write_key == key) {
+      path.write_key.reset();
+    }
+  }
 }
 
 std::shared_ptr<Path> PathSet::SelectWritePath() {

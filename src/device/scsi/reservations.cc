@@ -1,5 +1,6 @@
 #include "device/scsi/reservations.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -40,6 +41,7 @@ Task<Status> Reservations::Register(uint64_t key) {
   unusable_key_time_.reset();
   const PathSet::PathList paths = paths_.GetPathsInService();
   if (is_new_key) {
+    rotation_state_ = RotationState::kNone;
     unconfirmed_registrations_.clear();
     co_await MeasureScope(paths);
   }
@@ -102,6 +104,11 @@ Task<Status> Reservations::PreemptAndAbort(uint64_t victim_key) {
   if (victim_key == 0 || victim_key == kPlaceholderKey || victim_key == paths_.GetKey()) {
     co_return MakeError(EINVAL, "victim_key {:#x} is reserved or is this host's key", victim_key);
   }
+  if (rotation_state_ == RotationState::kRegistering) {
+    co_return MakeError(ErrorKind::kUnavailable, "this host is replacing its reservation key");
+  }
+  ++running_preemption_count_;
+  const absl::Cleanup finish_preemption = [this] { --running_preemption_count_; };
   CO_RETURN_IF_ERROR(co_await EnsureReserved());
   // A conflict has two causes: the victim's key has just gone, or the path is not registered.
   for (size_t attempt = 0; attempt <= paths_.GetPaths().size(); ++attempt) {
@@ -173,9 +180,12 @@ Task<> Reservations::Maintain() {
   if (paths_.GetKey() == 0) {
     co_return;
   }
-  co_await AdmitRegisteredPaths();
+  const bool is_key_known = rotation_state_ != RotationState::kRegistering;
+  if (is_key_known) {
+    co_await AdmitRegisteredPaths();
+  }
   co_await AbandonUnusableKey();
-  if (!paths_.SelectWritePath()) {
+  if (!is_key_known || !paths_.SelectWritePath()) {
     co_return;
   }
   // Polling is needed because the kernel's ALUA handler consumes the unit attention of a reset.
@@ -193,6 +203,7 @@ Task<> Reservations::Maintain() {
 
 void Reservations::AdmitPath(const std::shared_ptr<Path>& path) {
   path->confirmed_key = paths_.GetKey();
+  path->write_key = paths_.GetKey();
   unconfirmed_registrations_.erase(path);
 }
 
@@ -332,7 +343,8 @@ Task<Status> Reservations::ReplaceKey(std::shared_ptr<Path> path, ReserveOutActi
   }
   for (const PathSet::UndrainedPath& other : paths_.GetUndrainedPaths()) {
     // A host with one path cannot measure the scope, and its path can return at another address.
-    if (scope_.IsKnown(path->GetInfo(), other.info) &&
+    // After a key rotation, however, the blocks of the write are in use again.
+    if ((scope_.IsKnown(path->GetInfo(), other.info) || !other.write_key) &&
         scope_.MayShare(path->GetInfo(), other.info) && other.confirmed_key != new_key) {
       co_return MakeError(ErrorKind::kUnavailable,
                           "{} must wait for an earlier write on the deleted path {}", name,

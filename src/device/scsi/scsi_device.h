@@ -55,6 +55,11 @@ class ScsiDevice final : public BlockDevice {
   [[nodiscard]] bool HasRegistrationsPerHost() const override { return HasReservations(); }
   Task<Status> Register(uint64_t key) override;
   Task<Status> PreemptAndAbort(uint64_t victim_key) override;
+  [[nodiscard]] bool CanRotateKey() const override { return reservations_.CanRotateKey(); }
+  Task<Result<uint64_t>> RotateKey(uint64_t old_key, uint64_t new_key) override {
+    return reservations_.RotateKey(old_key, new_key);
+  }
+  void ConfirmKeyRotation(uint64_t old_key) override { paths_.MarkFenced(old_key); }
   [[nodiscard]] bool MayBePreempting(uint64_t absent_key) const override {
     return reservations_.MayBePreempting(absent_key);
   }

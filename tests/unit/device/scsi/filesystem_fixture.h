@@ -53,10 +53,10 @@ struct ScsiNode {
 
 class ScsiFilesystemTest : public ScsiFixture {
  protected:
-  ScsiFilesystemTest() {
+  explicit ScsiFilesystemTest(const FormatOptions& options = {.slot_count = 8}) {
     target.store.Resize(uint64_t{4} << 30);
     Initiator& tool = Open(1);
-    EXPECT_THAT(tool.Run(FormatVolume(tool.process, tool.device, {.slot_count = 8})), Succeeds());
+    EXPECT_THAT(tool.Run(FormatVolume(tool.process, tool.device, options)), Succeeds());
   }
 
   ScsiNode& MountNode(size_t path_count = 4) {

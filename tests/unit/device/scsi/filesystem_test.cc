@@ -215,11 +215,14 @@ TEST_F(ScsiFilesystemTest, CloneOfAMountedVolumeIsResetOnce) {
     node.initiator.process.Crash();
   }
   MountNode();
+  // This node joins after the takeovers, and before the reset.
+  world.RunFor(25s);
+  Initiator& victim = MountNode().initiator;
+  ASSERT_EQ(target.reset_count, 0);
   world.RunFor(300s);
   EXPECT_EQ(target.reset_count, 1);
 
   // That reset proves nothing about a key that is removed later.
-  Initiator& victim = MountNode().initiator;
   ASSERT_THAT(victim.Register(7), Succeeds());
   victim.process.Crash();
   world.RunFor(60s);

@@ -1,4 +1,6 @@
 // Answers that describe the LUN, or an earlier command, rather than the sectors of their command.
+#include "tools/admin/metrics.h"
+#include "tools/admin/status_format.h"
 #include "unit/device/scsi/filesystem_fixture.h"
 
 namespace diskbound::scsi {
@@ -79,6 +81,26 @@ TEST_F(ScsiFilesystemTest, LastingWriteProtectionFailsChangesAndAllowsReads) {
   EXPECT_LT(world.Now() - start, 1s);
   SetLunState(node.initiator.host, std::nullopt);
   EXPECT_THAT(node.initiator.Run(node.PublishFile("after")), Succeeds());
+}
+
+TEST_F(ScsiFilesystemTest, DeferredErrorsAreCountedInStatusAndMetrics) {
+  ScsiNode& node = MountNode(1);
+  int error_count = 0;
+  node.initiator.host.paths[0].intercept = [&](const Request& request) -> std::optional<Response> {
+    if (!IsTransfer(request) || error_count == 3) {
+      return std::nullopt;
+    }
+    ++error_count;
+    return Response{.status = 0x02, .sense = {0x73, 0x3, 0x0C, 0}};
+  };
+  ASSERT_THAT(node.initiator.Run(node.PublishFile("tile")), Succeeds());
+  world.RunFor(2s);
+  Initiator& tool = Open(1);
+  const AdminVolume volume = {tool.process, tool.device, node.filesystem.GetSuperblock()};
+  StatusMonitor monitor(volume);
+  const VolumeStatus status = tool.Run(monitor.Poll()).value();
+  EXPECT_THAT(FormatStatus(status), testing::ContainsRegex("lost writes .*node-0.*: 3;"));
+  EXPECT_THAT(FormatMetrics(status), testing::ContainsRegex("deferred_errors_total[^ ]* 3\n"));
 }
 
 TEST_F(ScsiFilesystemTest, AddedDesignatorStopsNoPath) {

@@ -44,6 +44,15 @@ test-tsan:
 	TSAN_OPTIONS="halt_on_error=1 suppressions=$(CURDIR)/tests/tsan.supp" \
 	  $(MAKE) test $(TSAN_VARIABLES)
 
+# These cases skip on a kernel whose sendfile uses the page cache. In this guest, a skip fails.
+.PHONY: test-sendfile
+test-sendfile: $(BUILD_DIRECTORY)/build.ninja
+	$(LOCKED_BUILD) --target diskbound
+	tests/coherence/run_in_guest.sh linux-image-6.12-amd64 tests/regression/run_regressions.py \
+	  --binary $(BUILD_DIRECTORY)/diskbound --min-lease-seconds 10 \
+	  204.appending 204.file_with 1002. 1133.open 1137.size_directly 1160.end_of_file \
+	  1202.sendfile_after_peer_read 1243.sendfile
+
 FUZZ_SECONDS ?= 1800
 .PHONY: fuzz-programs fuzz test-mutation bench-defences
 

@@ -17,3 +17,12 @@ A descriptor with `O_WRONLY` does not suffice, because the invalidation needs `m
 **Test.** `bug_1160_forced_unmount.py`. `mapping_without_descriptor` and `end_of_file` are expected failures.
 
 **Cost.** A scan of `/proc` after an abort with cached pages, for which the node waits up to 6 s.
+
+## Since 0.4.0
+
+Linux 6.12.119 and 7.3.6 send `sendfile` to the node, as 6.1 does, and [the host check](host-check.md) warns about the kernels between them.
+`end_of_file` is an ordinary case.
+`make test-sendfile` runs it in a guest, where it passed on 6.12.124. It skips on a kernel without the change.
+`copy_file_range`, asynchronous reads and page faults still use the cached size.
+
+The two cases with mappings pass too: a process whose pages cannot be invalidated now gets SIGBUS, as in bug 601.

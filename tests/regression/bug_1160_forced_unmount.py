@@ -3,6 +3,7 @@
 import os
 import signal
 
+from direct_sendfile import require_direct_sendfile
 from harness import expect_equal, expect_true, get_outcome, register_case, write_file
 from system_calls import Mapping, libc
 
@@ -65,9 +66,10 @@ def check_mapping_without_descriptor(cluster):
     expect_equal(client.get_outcome(Mapping.load_bytes, mapping, 0, 3), "SIGBUS", "a load")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_end_of_file(cluster):
     node, peer = start_nodes_with_file(cluster)
+    require_direct_sendfile(cluster)
     descriptor = os.open(f"{node}/file", os.O_RDONLY)
     abort_connection(node)
     write_file(f"{peer}/file", b"new", "ab")

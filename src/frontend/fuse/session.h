@@ -35,8 +35,8 @@ class FuseSession {
   Task<Status> ServeUntilStopped();
 
  private:
-  // Returns the descriptor of /dev/fuse, or -1.
-  int Mount(const MountOptions& options);
+  // Returns the descriptor of /dev/fuse.
+  Result<int> Mount(const MountOptions& options);
   void WaitForRequests();
   void ReceiveRequests();
   Task<Status> ServeSyncTrigger();

@@ -50,7 +50,22 @@ class BlockMountBuilder {
     return BlockMount{connection, device, trigger_descriptor_};
   }
 
+  Status CheckSupport() {
+    if (geteuid() != 0) {
+      return MakeError(EPERM, "the user is not root");
+    }
+    RETURN_IF_ERROR(OpenDeviceFile("/dev/fuse"));
+    RETURN_IF_ERROR(AdoptDescriptor(fsopen("fuseblk", FSOPEN_CLOEXEC), "fuseblk"));
+    ASSIGN_OR_RETURN(const int control, OpenDeviceFile("/dev/loop-control"));
+    const std::string path = FindFreeLoopDevice(control);
+    return access(path.c_str(), R_OK | W_OK) == 0 ? Status() : MakeSystemError("access", path);
+  }
+
  private:
+  static std::string FindFreeLoopDevice(int control) {
+    return fmt::format("/dev/loop{}", ioctl(control, LOOP_CTL_GET_FREE));
+  }
+
   // `descriptor` is the result of the system call that opens `name`.
   Result<int> AdoptDescriptor(int descriptor, const std::string& name) {
     if (descriptor < 0) {
@@ -70,8 +85,11 @@ class BlockMountBuilder {
                                        {"subtype", "diskbound"},
                                        {"blksize", "4096"},
                                        {"max_read", std::to_string(kMaxTransferSize)}}));
-    const std::map<std::string, unsigned> restrictions = {
-        {"nosuid", MOUNT_ATTR_NOSUID}, {"nodev", MOUNT_ATTR_NODEV}, {"noexec", MOUNT_ATTR_NOEXEC}};
+    const std::map<std::string, unsigned> restrictions = {{"nosuid", MOUNT_ATTR_NOSUID},
+                                                          {"nodev", MOUNT_ATTR_NODEV},
+                                                          {"noexec", MOUNT_ATTR_NOEXEC},
+                                                          {"noatime", MOUNT_ATTR_NOATIME},
+                                                          {"nosymfollow", MOUNT_ATTR_NOSYMFOLLOW}};
     unsigned attributes = MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV;
     for (const std::string& flag : options_.kernel_options) {
       if (restrictions.contains(flag)) {
@@ -109,7 +127,7 @@ class BlockMountBuilder {
     const loop_config configuration = {.fd = static_cast<uint32_t>(file),
                                        .info = {.lo_flags = LO_FLAGS_AUTOCLEAR}};
     for (int attempt = 1;; ++attempt) {
-      const std::string path = fmt::format("/dev/loop{}", ioctl(control, LOOP_CTL_GET_FREE));
+      const std::string path = FindFreeLoopDevice(control);
       ASSIGN_OR_RETURN(const int device, OpenDeviceFile(path));
       if (ioctl(device, LOOP_CONFIGURE, &configuration) == 0) {
         return device;
@@ -155,6 +173,8 @@ class BlockMountBuilder {
 };
 
 }  // namespace
+
+Status CheckBlockMountSupport() { return BlockMountBuilder(MountOptions()).CheckSupport(); }
 
 Result<BlockMount> CreateBlockMount(const MountOptions& options) {
   return BlockMountBuilder(options).Mount();

@@ -14,6 +14,9 @@ struct BlockMount {
   int trigger_descriptor = -1;
 };
 
+// Fails if CreateBlockMount would lack root, the fuseblk type or a loop device.
+Status CheckBlockMountSupport();
+
 // Mounts at `options.mount_point`. The caller closes the descriptors. It requires root and a free
 // loop device, which stores nothing and is released after the unmount.
 Result<BlockMount> CreateBlockMount(const MountOptions& options);

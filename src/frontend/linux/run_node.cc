@@ -11,6 +11,7 @@
 #include "base/leaving_node.h"
 #include "device/open_device.h"
 #include "frontend/fuse/session.h"
+#include "frontend/linux/host_check.h"
 #include "frontend/linux/linux_host.h"
 #include "frontend/linux/mount_namespace.h"
 #include "frontend/linux/orphaned_pages.h"
@@ -45,6 +46,31 @@ Result<Superblock> FetchSuperblock(const MountOptions& options) {
   return superblock;
 }
 
+Status RequireSupportedHost(const MountOptions& options) {
+  std::vector<std::string> failures;
+  for (const ProbeCheck& check :
+       CheckHost(IsHostCheckEnforced(options.device_location, options.allows_unsupported_host))) {
+    if (check.severity == ProbeCheck::Severity::kFailed) {
+      failures.push_back(fmt::format("{}: {}", check.name, check.detail));
+    } else if (check.severity != ProbeCheck::Severity::kPassed) {
+      spdlog::warn("{}: {}", check.name, check.detail);
+    }
+  }
+  if (!failures.empty()) {
+    return MakeError(ENOTSUP,
+                     "this host is unsupported (-o allow_unsupported_host overrides that)\n{}",
+                     fmt::join(failures, "\n"));
+  }
+  return {};
+}
+
+// For the lines that `cluster up` and `cluster down` look for.
+void LogAtAnyLevel(const std::string& message) {
+  const auto logger = spdlog::default_logger()->clone(spdlog::default_logger()->name());
+  logger->set_level(spdlog::level::info);
+  logger->info("{}", message);
+}
+
 Task<> LeaveCluster(Filesystem& filesystem, Status& status, Event& finished) {
   status = co_await filesystem.Unmount();
   finished.Set();
@@ -56,10 +82,7 @@ Status AttachAndServe(EventLoop& loop, FuseSession& session, const MountOptions&
   const Status test_status = loop.Run(session.TestKernel());
   if (test_status) {
     report_mounted();
-    // Logged at any level, because `cluster up` waits for this line.
-    const auto logger = spdlog::default_logger()->clone(spdlog::default_logger()->name());
-    logger->set_level(spdlog::level::info);
-    logger->info("mounted {} at {}", options.device_location, options.mount_point);
+    LogAtAnyLevel(fmt::format("mounted {} at {}", options.device_location, options.mount_point));
   } else {
     session.Stop();
   }
@@ -91,15 +114,14 @@ Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions
   return serve_status ? leave_status : serve_status;
 }
 
-}  // namespace
-
-Status RunNode(MountOptions options, const std::function<void()>& report_mounted) {
+Status JoinAndServe(MountOptions options, const std::function<void()>& report_mounted) {
   std::signal(SIGPIPE, SIG_IGN);
   ASSIGN_OR_RETURN(options.mount_point, ResolveMountPoint(options.mount_point));
   ASSIGN_OR_RETURN(const HelperConnection helper_connection, HelperProcess::Start());
   RetainMountNamespace();
   thread_block_cache.EnableHugePages();
   ASSIGN_OR_RETURN(const Superblock superblock, FetchSuperblock(options));
+  RETURN_IF_ERROR(RequireSupportedHost(options));
   // Joining the cluster voids the keys of this node's previous mounts.
   InvalidateOrphanedPages(
       LockRegistry(superblock.volume_key, options.node_name, "").ListEndedMountDevices());
@@ -119,6 +141,14 @@ Status RunNode(MountOptions options, const std::function<void()>& report_mounted
   const Duration leave_timeout = std::max<Duration>(
       timing.max_call_time, options.io_timeout.value_or(device->GetFailoverTimeout()));
   return ServeAndLeave(loop, filesystem, options, helper_connection, leave_timeout, report_mounted);
+}
+
+}  // namespace
+
+Status RunNode(MountOptions options, const std::function<void()>& report_mounted) {
+  RETURN_IF_ERROR(JoinAndServe(std::move(options), report_mounted));
+  LogAtAnyLevel("the node has stopped cleanly");
+  return {};
 }
 
 }  // namespace diskbound

@@ -1,10 +1,12 @@
 #include "frontend/linux/sync_trigger_file.h"
 
+#include <absl/base/dynamic_annotations.h>
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/mount.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -50,6 +52,19 @@ void WriteTriggerFile(fuse_req_t request, fuse_ino_t /*node_id*/, const char* /*
   }
 }
 
+// The kernel gives ECONNABORTED if the mount ends during the read. libfuse would print that error.
+ssize_t ReceiveTriggerRequest(int connection, void* buffer, size_t size, void* /*socket*/) {
+  const ssize_t result = read(connection, buffer, size);
+  if (result < 0 && errno == ECONNABORTED) {
+    errno = ENODEV;
+  }
+  return result;
+}
+
+ssize_t SendTriggerReply(int connection, iovec* parts, int part_count, void* /*socket*/) {
+  return writev(connection, parts, part_count);
+}
+
 // A killed process flushes the loop device while it closes its descriptors, so `connection` must
 // close independently of them: this thread has a descriptor table of its own.
 void ServeTriggerFile(int connection, int socket, std::promise<void> has_own_descriptors) {
@@ -64,6 +79,8 @@ void ServeTriggerFile(int connection, int socket, std::promise<void> has_own_des
   RetainMountNamespace();
   has_own_descriptors.set_value();
 
+  // ThreadSanitizer takes equal descriptor numbers in two tables for a race.
+  ABSL_ANNOTATE_IGNORE_READS_AND_WRITES_BEGIN();
   const fuse_lowlevel_ops operations = {.getattr = ReplyWithTriggerAttributes,
                                         .open = OpenTriggerFile,
                                         .read = ReadTriggerFile,
@@ -75,9 +92,11 @@ void ServeTriggerFile(int connection, int socket, std::promise<void> has_own_des
       fuse_session_new(&arguments, &operations, sizeof(operations), &socket);
   fuse_opt_free_args(&arguments);
   CHECK(session != nullptr);
-  CHECK(fuse_session_mount(session, fmt::format("/dev/fd/{}", connection).c_str()) == 0);
+  const fuse_custom_io io = {.writev = SendTriggerReply, .read = ReceiveTriggerRequest};
+  CHECK(fuse_session_custom_io(session, &io, connection) == 0);
   fuse_session_loop(session);
   fuse_session_destroy(session);
+  ABSL_ANNOTATE_IGNORE_READS_AND_WRITES_END();
 }
 
 }  // namespace

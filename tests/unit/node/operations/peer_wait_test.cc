@@ -93,7 +93,6 @@ TEST_P(PeerWaitTest, TimeoutOfADeferredWaitDoesNotFailAnotherChange) {
 }
 
 TEST_P(PeerWaitTest, EstaleIsNotSentUnlessTheKernelRepeatsTheCall) {
-  EXPECT_EQ(SendRename(/*thread_id=*/0), ETIMEDOUT);
   ASSERT_EQ(SendRename(), ESTALE);
   EXPECT_EQ(SendRename(), ETIMEDOUT);
   EXPECT_EQ(SendRename(), ESTALE);

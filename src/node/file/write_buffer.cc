@@ -43,7 +43,7 @@ void WriteBuffer::ApplyTo(Inode& inode) const {
   if (HasWrites()) {
     inode.modification_time = write_time_;
     // Each write also advances a change time that is ahead of the clock.
-    inode.change_time = std::max(inode.change_time + write_count_, write_time_);
+    inode.change_time = std::max(inode.change_time + write_count_, write_change_time_);
   }
   inode.mode &= ~cleared_mode_bits_;
 }
@@ -123,8 +123,9 @@ Task<Status> WriteBuffer::Write(uint64_t offset, std::span<const uint8_t> data,
   }
   const uint64_t end = offset + data.size();
   const int64_t now = session_.GetVolume().GetRuntime().GetWallTime();
-  write_time_ =
-      HasWrites() ? AdvanceTime(write_time_, now) : AdvanceModificationTime(inode_.GetValue(), now);
+  write_time_ = HasWrites() ? ChooseModificationTime(write_time_, now)
+                            : ChooseModificationTime(inode_.GetValue(), now);
+  write_change_time_ = HasWrites() ? AdvanceTime(write_change_time_, write_time_) : write_time_;
   ++write_count_;
   cleared_mode_bits_ |= cleared_mode_bits;
   size_ = std::max(size_, end);

@@ -116,6 +116,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   uint32_t cleared_mode_bits_ = 0;
   bool has_random_access_ = false;
   int64_t write_time_ = 0;
+  // Like `write_time_`, but does not follow the clock backwards.
+  int64_t write_change_time_ = 0;
   Instant clean_time_;
 
   // The chunks that are not sealed.

@@ -121,7 +121,7 @@ void InitializeInode(const Credentials& caller, const Inode& parent, int64_t now
 Status ApplyChanges(const Credentials& caller, const AttributeChanges& changes,
                     bool has_writable_handle, int64_t now, Inode& inode) {
   const int64_t change_time = AdvanceTime(inode.change_time, now);
-  now = AdvanceModificationTime(inode, now);
+  now = ChooseModificationTime(inode, now);
   RETURN_IF_ERROR(CheckTimeChange(caller, changes, inode));
   if (changes.size) {
     if (!S_ISREG(inode.mode)) {

@@ -19,7 +19,7 @@ UNPRIVILEGED_ID = 65534
 SYSCALL_NUMBERS = {
     "x86_64": {"io_setup": 206, "io_submit": 209, "io_getevents": 208, "statx": 332},
     "aarch64": {"io_setup": 0, "io_submit": 2, "io_getevents": 4, "statx": 291},
-}[platform.machine()] | {"io_uring_setup": 425, "io_uring_enter": 426}
+}[platform.machine()] | {"io_uring_setup": 425, "io_uring_enter": 426, "pidfd_getfd": 438}
 
 libc = ctypes.CDLL(None, use_errno=True)
 libc.syscall.restype = ctypes.c_long

@@ -44,7 +44,7 @@ def check_statfs_omits_damaged_space(cluster):
     expect_true(available_bytes < 8 << 20, f"{available_bytes} bytes are free after a failed write")
 
 
-@register_case(wrong_result="the message: 'database disk image is malformed',")
+@register_case()
 def check_sqlite_reports_a_lost_lock_as_io_error(cluster):
     node, peer = cluster.start_nodes("node", "peer")
     connection = sqlite3.connect(f"{node}/database", isolation_level=None)

@@ -21,11 +21,11 @@ Task<Status> Create(Request& request, fuse_ino_t parent, std::string name, mode_
   };
   co_return co_await request.RunRepeatableChange(entry, [&]() -> Task<Status> {
     HandleHolders& holders = request.GetMount().holders;
-    const auto dependencies = co_await holders.InspectOpener(request.GetThreadId(), file.flags);
+    auto opener = co_await holders.InspectOpener(request.GetThreadId(), file.flags);
     CO_ASSIGN_OR_RETURN(const OpenedFile created,
                         co_await request.GetMount().kernel_cache.RunCreate(create));
     ReplyWithCreatedFile(request, created, file.flags);
-    holders.SetDependencies(created.attributes.id, created.handle, dependencies);
+    holders.SetOpenerState(created.attributes.id, created.handle, std::move(opener));
     co_return Status();
   });
 }
@@ -50,7 +50,7 @@ Task<Status> Open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
                                  (file.flags & kExecutionFlag) != 0);
   };
   const InodeId inode = request.GetInode(node_id);
-  const auto dependencies = co_await mount.holders.InspectOpener(request.GetThreadId(), file.flags);
+  auto opener = co_await mount.holders.InspectOpener(request.GetThreadId(), file.flags);
   const auto inheritance = co_await mount.holders.CheckInheritance(inode, request.GetThreadId());
   const Result<FileHandle> opened =
       co_await mount.kernel_cache.RunOpen(request.GetKernelInode(node_id), file.flags, open);
@@ -61,7 +61,7 @@ Task<Status> Open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   CO_ASSIGN_OR_RETURN(const FileHandle handle, opened);
   mount.mapped_reads.RecordOpen(request.GetKernelInode(node_id));
   ReplyWithOpenedFile(request, node_id, handle, file.flags);
-  mount.holders.SetDependencies(inode, handle, dependencies);
+  mount.holders.SetOpenerState(inode, handle, std::move(opener));
   mount.holders.SetInheritedLock(inode, handle, inheritance);
   co_return Status();
 }

@@ -33,13 +33,14 @@ Task<Result<ReadResult>> ReadInspectedPages(Request& request, fuse_ino_t node_id
   };
   MountState& mount = request.GetMount();
   for (const KernelInode inode = request.GetKernelInode(node_id);;) {
+    const uint64_t loss_count = mount.filesystem.GetLockCloseNumbers().loss_count;
+    co_await mount.holders.InspectMappers(inode, handle, request.GetThreadId());
     CO_ASSIGN_OR_RETURN(ReadResult result,
                         co_await mount.kernel_cache.ReadPages(
                             handle, range.begin, range.end - range.begin, may_time_out));
-    if (!mount.holders.HasUninspectedMappers(inode)) {
+    if (mount.filesystem.GetLockCloseNumbers().loss_count == loss_count) {
       co_return result;
     }
-    co_await mount.holders.InspectMappers(inode);
   }
 }
 
@@ -137,6 +138,10 @@ Task<Status> Read(Request& request, fuse_ino_t node_id, size_t size, off_t offse
       co_await ReadIntoCallerBuffer(request, request.GetKernelInode(node_id), transfer,
                                     positions.RecordTransfer(transfer, file.flags));
   positions.RecordResult(transfer, read_size);
+  // SQLite reports EIO from a read as a malformed database.
+  if (HasErrorCode(read_size, EIO) && request.GetFilesystem().HasFailedByLockLoss(file.fh)) {
+    co_return MakeError(ENOLCK, "the locks on inode {} were lost", request.GetInode(node_id).block);
+  }
   co_return read_size.map([](size_t /*size*/) {});
 }
 

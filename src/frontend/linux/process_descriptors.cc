@@ -1,6 +1,7 @@
 #include "frontend/linux/process_descriptors.h"
 
 #include <absl/strings/str_split.h>
+#include <dirent.h>
 #include <fcntl.h>
 #include <linux/kcmp.h>
 #include <sys/stat.h>
@@ -9,6 +10,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <ranges>
 
 #include "base/text_file.h"
 
@@ -129,15 +131,22 @@ ProcessStart ReadProcessStart(pid_t thread_id) {
 }
 
 std::vector<pid_t> ListProcesses() {
-  std::vector<pid_t> process_ids;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error);
-       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    if (const uint64_t process_id = ParseLeadingNumber(entry->path().filename().native())) {
-      process_ids.push_back(static_cast<pid_t>(process_id));
+  const ProcessInodes processes = ListProcessInodes();
+  const auto process_ids = processes | std::views::keys;
+  return {process_ids.begin(), process_ids.end()};
+}
+
+ProcessInodes ListProcessInodes() {
+  ProcessInodes processes;
+  if (DIR* const directory = opendir("/proc")) {
+    while (const dirent* const entry = readdir(directory)) {
+      if (const uint64_t process_id = ParseLeadingNumber(entry->d_name)) {
+        processes[static_cast<pid_t>(process_id)] = entry->d_ino;
+      }
     }
+    closedir(directory);
   }
-  return process_ids;
+  return processes;
 }
 
 std::vector<int> ListDescriptorNumbers(pid_t process_id, const std::string& device) {

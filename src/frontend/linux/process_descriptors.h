@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <chrono>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -43,6 +44,9 @@ struct ProcessStart {
 ProcessStart ReadProcessStart(pid_t thread_id);
 // Returns the processes of this PID namespace.
 std::vector<pid_t> ListProcesses();
+// By process id, the inode number of the directory in /proc, which changes if the id is reused.
+using ProcessInodes = std::map<pid_t, uint64_t>;
+ProcessInodes ListProcessInodes();
 
 // Returns the descriptors that may be on `device`, which can be unmounted or disconnected.
 std::vector<int> ListDescriptorNumbers(pid_t process_id, const std::string& device);

@@ -57,30 +57,12 @@ Task<> HandleHolders::WatchPreviousMounts() {
   }
 }
 
-Task<HandleHolders::LockDependencies> HandleHolders::InspectOpener(pid_t thread_id, int flags) {
-  LockDependencies dependencies;
-  if (const LostLockSet lost_locks = ListLostLocks();
-      (flags & O_ACCMODE) == O_RDWR && !lost_locks.empty()) {
-    const LostLockSet own_locks = co_await FindLostLocks(thread_id);
-    for (const FileHandle lock : lost_locks) {
-      dependencies[lock] = own_locks.contains(lock);
-    }
-  }
-  co_return dependencies;
-}
-
 void HandleHolders::RecordOpen(KernelInode inode, FileHandle handle, pid_t thread_id, int flags) {
   users_[{inode.id, handle}] = {.opener = thread_id, .locker = thread_id, .node_id = inode.node_id};
   std::ignore = UpdateRegistry(inode.id, handle);
-  if ((flags & O_ACCMODE) == O_RDWR) {
-    mappable_handles_[{inode.id, handle}] = {.node_id = inode.node_id};
-  }
-}
-
-void HandleHolders::SetDependencies(InodeId file, FileHandle handle,
-                                    const LockDependencies& dependencies) {
-  if (const auto entry = mappable_handles_.find({file, handle}); entry != mappable_handles_.end()) {
-    entry->second.dependencies = dependencies;
+  if (const int access_mode = flags & O_ACCMODE; access_mode != O_RDONLY) {
+    writable_handles_[{inode.id, handle}] = {.mappable_node_id =
+                                                 access_mode == O_RDWR ? inode.node_id : 0};
   }
 }
 
@@ -108,8 +90,8 @@ Task<HandleHolders::InheritanceCheck> HandleHolders::CheckInheritance(InodeId fi
     }
   }
   if (std::ranges::any_of(inspection.handles, &InspectedHandle::has_lost_lock)) {
-    std::function<LostLockSet()> inspect =
-        std::bind_front(&LostLockInspection::FindLostLocks, std::move(inspection), thread_id);
+    std::function<LostLockSet()> inspect = std::bind_front(
+        &LostLockInspection::FindLostLocks, std::move(inspection), thread_id, std::vector<pid_t>());
     const std::optional<LostLockSet> locks = co_await inspector_.RunFunction(std::move(inspect));
     check.result = !locks           ? InheritedLock::kUnknown
                    : locks->empty() ? check.result
@@ -195,13 +177,23 @@ void HandleHolders::RecordClose(InodeId file, FileHandle handle, pid_t thread_id
 }
 
 Task<> HandleHolders::RecordCloseAfterFailure(InodeId file, FileHandle handle, pid_t thread_id) {
+  // The process may have received the descriptor after its page reads, and /proc no longer shows
+  // it.
+  if (filesystem_.GetLostLocks().contains(handle)) {
+    const pid_t process_id = ReadProcessId(thread_id);
+    for (auto& [key, writable] : writable_handles_) {
+      if (writable.page_reader_ids.contains(process_id)) {
+        writable.mapper_locks.insert(handle);
+      }
+    }
+  }
   co_await WriteBackDependentPages(handle);
   users_.at({file, handle}).is_closed_after_failure |= IsKnownUser(file, handle, thread_id);
 }
 
 void HandleHolders::RecordRelease(InodeId file, FileHandle handle) {
   users_.erase({file, handle});
-  mappable_handles_.erase({file, handle});
+  writable_handles_.erase({file, handle});
   registry_->RemoveEntry(handle);
 }
 
@@ -256,41 +248,53 @@ bool HandleHolders::HasNewClose(const LostLockInspection& inspection) const {
   });
 }
 
-Task<LostLockSet> HandleHolders::FindLostLocks(pid_t thread_id,
-                                               std::optional<HandleKey> transfer_handle) {
+Task<LostLockSet> HandleHolders::RunInspection(InspectionFunction inspect, Duration timeout) {
   constexpr int kMaxInspectionCount = 8;
   // A descriptor that was opened during an inspection looks like a lost lock's, and takes another.
-  for (int count = 1;; ++count) {
+  for (int count = 1; !ListLostLocks().empty(); ++count) {
     const LostLockInspection inspection = MakeInspection();
-    std::function<LostLockSet()> inspect =
-        std::bind_front(&LostLockInspection::FindLostLocks, inspection, thread_id);
-    if (const auto entry = transfer_handle ? users_.find(*transfer_handle) : users_.end();
-        entry != users_.end()) {
-      inspect = std::bind_front(&LostLockInspection::FindLostLocksOfTransfer, inspection, thread_id,
-                                entry->second.opener, entry->first.first.block.GetValue());
+    std::function<LostLockSet()> job = std::bind_front(inspect, inspection);
+    std::optional<LostLockSet> lost_locks =
+        co_await inspector_.RunFunction(std::move(job), timeout);
+    if (!lost_locks) {
+      break;
     }
-    LostLockSet lost_locks =
-        (co_await inspector_.RunFunction(std::move(inspect), Duration::max())).value();
     if (HasNewClose(inspection)) {
       continue;
     }
-    if (lost_locks.empty() || MakeInspection().handles == inspection.handles ||
+    if (lost_locks->empty() || MakeInspection().handles == inspection.handles ||
         count >= kMaxInspectionCount) {
-      co_return lost_locks;
+      co_return std::move(*lost_locks);
     }
   }
+  co_return ListLostLocks();
+}
+
+Task<LostLockSet> HandleHolders::FindLostLocks(pid_t thread_id, std::vector<pid_t> related_ids,
+                                               Duration timeout) {
+  return RunInspection(
+      [thread_id, ids = std::move(related_ids)](const LostLockInspection& inspection) {
+        return inspection.FindLostLocks(thread_id, ids);
+      },
+      timeout);
+}
+
+Task<LostLockSet> HandleHolders::FindLostLocksOfTransfer(pid_t thread_id, HandleKey handle,
+                                                         std::vector<pid_t> related_ids) {
+  const auto entry = users_.find(handle);
+  if (entry == users_.end()) {
+    return FindLostLocks(thread_id);
+  }
+  return RunInspection(
+      [thread_id, opener = entry->second.opener, inode_number = handle.first.block.GetValue(),
+       ids = std::move(related_ids)](const LostLockInspection& inspection) {
+        return inspection.FindLostLocksOfTransfer(thread_id, opener, inode_number, ids);
+      },
+      Duration::max());
 }
 
 Task<bool> HandleHolders::HasLostLock(pid_t thread_id) {
   co_return !(co_await FindLostLocks(thread_id)).empty();
-}
-
-Task<bool> HandleHolders::MayTransferHaveLostLock(TransferArrival arrival) {
-  const LostLockSet open_locks = co_await FindLostLocks(arrival.thread_id, arrival.handle);
-  const bool has_closed_lock =
-      filesystem_.GetLockCloseNumbers().last_lost > arrival.lock_close_number ||
-      (arrival.has_previous_mounts && !HasPreviousMounts());
-  co_return !open_locks.empty() || (has_closed_lock && !HasDescriptorTable(arrival.thread_id));
 }
 
 Task<Status> HandleHolders::CheckReader(InodeId file, FileHandle read_handle, pid_t thread_id) {
@@ -302,101 +306,14 @@ Task<Status> HandleHolders::CheckReader(InodeId file, FileHandle read_handle, pi
     }
   }
   if (!range_locks.empty()) {
-    for (const FileHandle lock : co_await FindLostLocks(thread_id, HandleKey(file, read_handle))) {
+    for (const FileHandle lock :
+         co_await FindLostLocksOfTransfer(thread_id, HandleKey(file, read_handle))) {
       if (range_locks.contains(lock)) {
-        co_return MakeError(ErrorKind::kDataLoss, "the reader of inode {} has lost its fcntl lock",
-                            file.block);
+        co_return MakeError(ENOLCK, "the reader of inode {} has lost its fcntl lock", file.block);
       }
     }
   }
   co_return Status();
-}
-
-bool HandleHolders::HasDependency(KernelInode inode, std::optional<bool> value) const {
-  for (const FileHandle lock : ListLostLocks()) {
-    for (auto entry = mappable_handles_.lower_bound({inode.id, 0});
-         entry != mappable_handles_.end() && entry->first.first == inode.id; ++entry) {
-      const auto& [node_id, dependencies] = entry->second;
-      if (node_id == inode.node_id &&
-          (dependencies.contains(lock) ? dependencies.at(lock) == value : !value.has_value())) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
-bool HandleHolders::HasUninspectedMappers(KernelInode inode) const {
-  return HasDependency(inode, std::nullopt);
-}
-
-bool HandleHolders::MayMapperHaveLostLock(KernelInode inode) const {
-  return HasDependency(inode, true);
-}
-
-Task<std::map<uint64_t, LostLockSet>> HandleHolders::FindLocksOfMappers(
-    std::set<uint64_t> inode_numbers) {
-  LostLockInspection inspection;
-  std::map<pid_t, LostLockSet> holders;
-  do {
-    inspection = MakeInspection();
-    std::function<std::map<pid_t, LostLockSet>()> find_holders =
-        std::bind_front(&LostLockInspection::FindHolders, inspection);
-    holders = (co_await inspector_.RunFunction(std::move(find_holders), Duration::max())).value();
-  } while (HasNewClose(inspection));
-  std::map<uint64_t, LostLockSet> locks_by_file;
-  for (const auto& [process_id, lost_locks] : holders) {
-    std::function<std::set<uint64_t>()> find_files =
-        std::bind_front(FindMappableFiles, process_id, device_, inode_numbers);
-    // The timeout ends a deadlock with a page fault of that process.
-    const std::set<uint64_t> files =
-        (co_await inspector_.RunFunction(std::move(find_files))).value_or(inode_numbers);
-    for (const uint64_t inode_number : files) {
-      locks_by_file[inode_number].insert(lost_locks.begin(), lost_locks.end());
-    }
-  }
-  co_return locks_by_file;
-}
-
-Task<> HandleHolders::InspectMappers(KernelInode inode) {
-  const Semaphore::Permit permit = co_await mapper_inspection_mutex_.Acquire();
-  if (!HasUninspectedMappers(inode)) {
-    co_return;
-  }
-  const LostLockSet lost_locks = ListLostLocks();
-  std::map<pid_t, std::vector<HandleKey>> handles_by_opener;
-  std::set<uint64_t> inode_numbers;
-  for (const auto& [key, handle] : mappable_handles_) {
-    handles_by_opener[users_.at(key).opener].push_back(key);
-    inode_numbers.insert(key.first.block.GetValue());
-  }
-  std::map<uint64_t, LostLockSet> locks_by_file = co_await FindLocksOfMappers(inode_numbers);
-  for (const auto& [opener, keys] : handles_by_opener) {
-    // FindHolders omits an opener that cannot be inspected.
-    const LostLockSet opener_locks = co_await FindLostLocks(opener);
-    for (const HandleKey& key : keys) {
-      const LostLockSet& mapper_locks = locks_by_file[key.first.block.GetValue()];
-      if (const auto entry = mappable_handles_.find(key); entry != mappable_handles_.end()) {
-        for (const FileHandle lock : lost_locks) {
-          entry->second.dependencies.try_emplace(
-              lock, opener_locks.contains(lock) || mapper_locks.contains(lock));
-        }
-      }
-    }
-  }
-}
-
-Task<> HandleHolders::WriteBackDependentPages(FileHandle lost_lock) {
-  std::set<InodeId> files;
-  for (const auto& [key, handle] : mappable_handles_) {
-    if (handle.dependencies.contains(lost_lock) && handle.dependencies.at(lost_lock)) {
-      files.insert(key.first);
-    }
-  }
-  for (const InodeId file : files) {
-    // A failed writeback marks the file and fails its handles.
-    std::ignore = co_await cache_.WriteBackPages(file, InodeLock::kNotHeld);
-  }
 }
 
 }  // namespace diskbound

@@ -9,19 +9,18 @@
 
 namespace diskbound {
 
-// A page's writeback names no process, and can follow the end of its mapping. So after the loss of
-// a lock, the handles that its holders can map are determined before the kernel gets their pages.
+// A change has the lost locks of its caller. A write also has those of the handle's opener, and a
+// page's writeback those of every process that could store to the page. A kernel thread may write
+// for any process. handle_writers.cc implements these rules for writes.
 class HandleHolders {
  public:
-  // For each lost lock that has been inspected, whether one of its holders can map a handle.
-  using LockDependencies = std::map<FileHandle, bool>;
   using HandleKey = std::pair<InodeId, FileHandle>;
-  // A read or write, and the state of the mount at its arrival.
-  struct TransferArrival {
-    pid_t thread_id = 0;
-    HandleKey handle;
-    uint64_t lock_close_number = 0;
-    bool has_previous_mounts = false;
+  // The state at the start of an open for writing.
+  struct OpenerState {
+    // The opener and, unless the node had no locks, its ancestors.
+    std::vector<pid_t> ancestry;
+    LockCloseNumbers close_numbers;
+    bool had_lost_lock = false;
   };
   struct InheritanceCheck {
     InheritedLock result = InheritedLock::kNone;
@@ -38,10 +37,10 @@ class HandleHolders {
   // Whether a process may still have a locked file of one of this node's previous mounts open.
   [[nodiscard]] bool HasPreviousMounts() const { return !previous_mounts_.empty(); }
 
-  // Precedes an open with `flags`. Its result is for SetDependencies.
-  Task<LockDependencies> InspectOpener(pid_t thread_id, int flags);
+  // Precedes an open with `flags`. Its result is for SetOpenerState.
+  Task<OpenerState> InspectOpener(pid_t thread_id, int flags);
   void RecordOpen(KernelInode inode, FileHandle handle, pid_t thread_id, int flags);
-  void SetDependencies(InodeId file, FileHandle handle, const LockDependencies& dependencies);
+  void SetOpenerState(InodeId file, FileHandle handle, OpenerState opener);
   // Precedes the open of an existing file. The result is for SetInheritedLock.
   Task<InheritanceCheck> CheckInheritance(InodeId file, pid_t thread_id);
   void SetInheritedLock(InodeId file, FileHandle handle, const InheritanceCheck& check);
@@ -56,24 +55,36 @@ class HandleHolders {
 
   // Implements Credentials::has_lost_lock. Reads /proc on another thread, because that can block.
   Task<bool> HasLostLock(pid_t thread_id);
-  // Likewise. If the thread has exited, each lost lock that was closed since `arrival` counts too.
-  Task<bool> MayTransferHaveLostLock(TransferArrival arrival);
+  // Makes `caller` fail a write through `handle` if that may be on behalf of a lost lock's holder.
+  // Must be called at the arrival of the request.
+  void AttributeWrite(HandleKey handle, pid_t thread_id, Credentials& caller);
   // Fails if the thread may rely on a lost fcntl lock of `file`, which covers all its descriptors.
   Task<Status> CheckReader(InodeId file, FileHandle read_handle, pid_t thread_id);
 
-  // Whether InspectMappers must precede the reply to a page read.
-  [[nodiscard]] bool HasUninspectedMappers(KernelInode inode) const;
-  // Completes the dependencies of all handles, unless those of `inode` are complete.
-  Task<> InspectMappers(KernelInode inode);
+  // Must run between the arrival of a page read and its reply, and after the last loss of a lock.
+  // mmap(2) drops the file's pages, so every store through a new mapping follows a page read.
+  Task<> InspectMappers(KernelInode inode, FileHandle read_handle, pid_t thread_id);
   // Whether a process with a lost lock may have stored to a page of `inode`.
-  [[nodiscard]] bool MayMapperHaveLostLock(KernelInode inode) const;
+  Task<bool> MayMapperHaveLostLock(KernelInode inode);
 
  private:
-  // A handle with O_RDWR, as a shared writable mapping requires.
-  struct MappableHandle {
-    uint64_t node_id = 0;
-    LockDependencies dependencies;
+  struct WritableHandle {
+    // Of the kernel inode, if the handle has O_RDWR, as a shared writable mapping requires. Else 0.
+    uint64_t mappable_node_id = 0;
+    OpenerState opener;
+    // The processes that have read pages through the handle while a lost lock was open.
+    std::set<pid_t> page_reader_ids;
+    // The lost locks whose holders may have stored to a page of the kernel inode.
+    LostLockSet mapper_locks;
   };
+  // A write, and the state of the mount at its arrival.
+  struct WriteArrival {
+    pid_t thread_id = 0;
+    HandleKey handle;
+    uint64_t lock_close_number = 0;
+    bool has_previous_mounts = false;
+  };
+  using InspectionFunction = std::function<LostLockSet(const LostLockInspection&)>;
 
   [[nodiscard]] LostLockSet ListLostLocks() const;
   [[nodiscard]] std::vector<InspectedHandle> ListHandles(InodeId file) const;
@@ -81,12 +92,23 @@ class HandleHolders {
   // Whether a lost lock has gained `is_closed` since `inspection` was made, which may then have
   // taken another descriptor of the opener for that lock's.
   [[nodiscard]] bool HasNewClose(const LostLockInspection& inspection) const;
-  Task<LostLockSet> FindLostLocks(pid_t thread_id,
-                                  std::optional<HandleKey> transfer_handle = std::nullopt);
-  // Returns, by inode number, the lost locks whose holders can map one of `inode_numbers`.
-  Task<std::map<uint64_t, LostLockSet>> FindLocksOfMappers(std::set<uint64_t> inode_numbers);
-  // Whether a handle of `inode` has `value` for a lock that is still lost, or else no value for it.
-  [[nodiscard]] bool HasDependency(KernelInode inode, std::optional<bool> value) const;
+  // Runs `inspect` on another thread. Returns all lost locks after `timeout`.
+  Task<LostLockSet> RunInspection(InspectionFunction inspect, Duration timeout);
+  // These two run the methods of LostLockInspection.
+  Task<LostLockSet> FindLostLocks(pid_t thread_id, std::vector<pid_t> related_ids = {},
+                                  Duration timeout = Duration::max());
+  Task<LostLockSet> FindLostLocksOfTransfer(pid_t thread_id, HandleKey handle,
+                                            std::vector<pid_t> related_ids = {});
+  // Returns the thread's process and its ancestors, from a cache.
+  std::vector<pid_t> GetRecentAncestry(pid_t thread_id);
+  Task<bool> MayWriterHaveLostLock(WriteArrival arrival);
+  Task<bool> IsKernelThread(pid_t thread_id);
+  // The pointers are valid until the next suspension.
+  std::vector<WritableHandle*> ListMappableHandles(KernelInode inode);
+  // Returns the holders of all lost locks, or nothing after a timeout.
+  Task<std::optional<std::map<pid_t, LostLockSet>>> ScanHolders();
+  // Returns the lost locks whose holders can store to `file`.
+  Task<LostLockSet> FindLocksOfMappers(InodeId file);
   // Has the stores that may rely on `lost_lock` refused while that still counts as lost.
   Task<> WriteBackDependentPages(FileHandle lost_lock);
   // Removes each previous mount once no process has one of its locked files open.
@@ -101,8 +123,13 @@ class HandleHolders {
   std::vector<PreviousMount> previous_mounts_;
   absl::btree_map<HandleKey, HandleUsers> users_;
   uint64_t lock_gain_count_ = 0;
-  std::map<HandleKey, MappableHandle> mappable_handles_;
-  Semaphore mapper_inspection_mutex_{runtime_, 1};
+  std::map<HandleKey, WritableHandle> writable_handles_;
+  std::map<pid_t, std::vector<pid_t>> recent_ancestries_;
+  Instant ancestry_expiry_time_{};
+  // The processes in which the last scan found none of the lost locks of `scanned_handles_`.
+  ProcessInodes other_processes_;
+  std::vector<InspectedHandle> scanned_handles_;
+  Semaphore scan_mutex_{runtime_, 1};
   // Not the mount's pool, whose threads an inspection would occupy without a timeout.
   WorkerPool inspector_;
 };

@@ -14,13 +14,25 @@ namespace diskbound {
 namespace {
 
 constexpr std::string_view kRegistryDirectory = "/dev/shm";
-// A file's name is PREFIX.NODE_HASH.DEVICE.RANDOM, so that no other user can occupy it.
+// A file's name is PREFIX.NODE_HASH.DEVICE.VOLUME_HASH-RANDOM, so that no other user can occupy it.
 constexpr std::string_view kRegistryPrefix = "diskbound-locks";
 
 bool IsOwnRegularFile(const std::filesystem::path& path) {
   struct stat attributes{};
   return lstat(path.c_str(), &attributes) == 0 && S_ISREG(attributes.st_mode) &&
          attributes.st_uid == geteuid();
+}
+
+std::string HashRegistryName(std::string_view name, uint64_t volume_key) {
+  return fmt::format("{:016x}", ComputeChecksum(Bytes(name.begin(), name.end()), volume_key));
+}
+
+// Whether the node process that wrote the list at `path` has ended.
+bool HasRegistryOwnerEnded(const std::filesystem::path& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const bool has_ended = flock(descriptor, LOCK_SH | LOCK_NB) == 0;
+  close(descriptor);
+  return has_ended;
 }
 
 std::vector<InspectedHandle> ReadHandlesOfLockedFiles(const std::filesystem::path& path) {
@@ -48,8 +60,8 @@ std::vector<InspectedHandle> ReadHandlesOfLockedFiles(const std::filesystem::pat
 }  // namespace
 
 LockRegistry::LockRegistry(uint64_t volume_key, std::string_view node_name, std::string device)
-    : node_hash_(fmt::format(
-          "{:016x}", ComputeChecksum(Bytes(node_name.begin(), node_name.end()), volume_key))),
+    : volume_hash_(HashRegistryName(kRegistryPrefix, volume_key)),
+      node_hash_(HashRegistryName(node_name, volume_key)),
       device_(std::move(device)) {}
 
 LockRegistry::~LockRegistry() {
@@ -75,6 +87,12 @@ std::vector<PreviousMount> LockRegistry::LoadPreviousMounts() const {
       unlink(path.c_str());
     } else if (parts[1] == node_hash_) {
       mounts.push_back({path, parts[2], ReadHandlesOfLockedFiles(path)});
+    } else if (parts[3].starts_with(volume_hash_)) {
+      // In this order, because a starting node creates its empty list before it takes the flock.
+      std::vector<InspectedHandle> handles = ReadHandlesOfLockedFiles(path);
+      if (!handles.empty() && HasRegistryOwnerEnded(path)) {
+        mounts.push_back({path, parts[2], std::move(handles)});
+      }
     }
   }
   return mounts;
@@ -83,11 +101,9 @@ std::vector<PreviousMount> LockRegistry::LoadPreviousMounts() const {
 std::set<std::string> LockRegistry::ListEndedMountDevices() const {
   std::set<std::string> devices;
   for (const PreviousMount& mount : LoadPreviousMounts()) {
-    const int descriptor = open(mount.registry_path.c_str(), O_RDONLY | O_CLOEXEC);
-    if (flock(descriptor, LOCK_SH | LOCK_NB) == 0) {
+    if (HasRegistryOwnerEnded(mount.registry_path)) {
       devices.insert(mount.device);
     }
-    close(descriptor);
   }
   return devices;
 }
@@ -96,8 +112,8 @@ Status LockRegistry::CreateFile() {
   if (descriptor_ >= 0) {
     return {};
   }
-  path_ =
-      fmt::format("{}/{}.{}.{}.XXXXXX", kRegistryDirectory, kRegistryPrefix, node_hash_, device_);
+  path_ = fmt::format("{}/{}.{}.{}.{}-XXXXXX", kRegistryDirectory, kRegistryPrefix, node_hash_,
+                      device_, volume_hash_);
   descriptor_ = mkostemp(path_.data(), O_CLOEXEC);
   if (descriptor_ < 0 || flock(descriptor_, LOCK_EX) != 0) {
     return MakeSystemError("create", path_);

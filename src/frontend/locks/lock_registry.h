@@ -32,6 +32,7 @@ class LockRegistry {
   // Removes the file unless it lists a lock.
   ~LockRegistry();
 
+  // Returns the mounts with this node name, and the volume's ended mounts that list a lock.
   // Also removes the lists of earlier mounts with this mount's device number, which the kernel
   // reuses only after their last descriptor has been closed. Must precede SetEntry.
   [[nodiscard]] std::vector<PreviousMount> LoadPreviousMounts() const;
@@ -40,6 +41,7 @@ class LockRegistry {
   // Does nothing if the file exists.
   Status CreateFile();
 
+  [[nodiscard]] bool IsEmpty() const { return entry_indexes_.empty(); }
   [[nodiscard]] bool HasEntry(FileHandle handle) const { return entry_indexes_.contains(handle); }
   Status SetEntry(FileHandle handle, const Entry& entry);
   void RemoveEntry(FileHandle handle);
@@ -47,7 +49,8 @@ class LockRegistry {
  private:
   Status WriteEntry(size_t index, const Entry& entry);
 
-  // The parts of the file's name that identify the node and the mount.
+  // The parts of the file's name that identify the volume, the node and the mount.
+  const std::string volume_hash_;
   const std::string node_hash_;
   const std::string device_;
   // The file is a copy of `entries_`, with zeros for a free entry. This process holds its flock.

@@ -156,25 +156,46 @@ LostLockInspection MakePreviousMountInspection(const PreviousMount& mount) {
              : LostLockInspection();
 }
 
+// Returns `inspection`, and one for each of its previous mounts.
+std::vector<LostLockInspection> ListMountInspections(const LostLockInspection& inspection) {
+  std::vector<LostLockInspection> inspections = {inspection};
+  std::ranges::transform(inspection.previous_mounts, std::back_inserter(inspections),
+                         MakePreviousMountInspection);
+  return inspections;
+}
+
 }  // namespace
 
-LostLockSet LostLockInspection::FindLostLocks(pid_t thread_id) const {
-  AncestryInspection inspection(*this);
-  for (std::vector<pid_t> ancestry = ListAncestry(thread_id); !ancestry.empty();
-       ancestry.pop_back()) {
-    inspection.InspectProcess(ancestry.back(), /*is_caller=*/ancestry.size() == 1);
+LostLockSet LostLockInspection::FindLostLocks(pid_t thread_id,
+                                              const std::vector<pid_t>& related_ids) const {
+  LostLockSet lost_locks;
+  std::set<pid_t> inspected_ids;
+  const auto inspect_ancestry = [&](pid_t first_id) {
+    AncestryInspection inspection(*this);
+    for (std::vector<pid_t> ancestry = ListAncestry(first_id); !ancestry.empty();
+         ancestry.pop_back()) {
+      inspection.InspectProcess(ancestry.back(), /*is_caller=*/ancestry.back() == thread_id);
+      inspected_ids.insert(ancestry.back());
+    }
+    lost_locks.insert(inspection.GetLostLocks().begin(), inspection.GetLostLocks().end());
+  };
+  inspect_ancestry(thread_id);
+  for (const pid_t id : related_ids) {
+    if (!inspected_ids.contains(id)) {
+      inspect_ancestry(id);
+    }
   }
-  LostLockSet lost_locks = inspection.GetLostLocks();
   for (const PreviousMount& mount : previous_mounts) {
-    lost_locks.merge(MakePreviousMountInspection(mount).FindLostLocks(thread_id));
+    lost_locks.merge(MakePreviousMountInspection(mount).FindLostLocks(thread_id, related_ids));
   }
   return lost_locks;
 }
 
-LostLockSet LostLockInspection::FindLostLocksOfTransfer(pid_t thread_id, pid_t opener,
-                                                        uint64_t inode_number) const {
+LostLockSet LostLockInspection::FindLostLocksOfTransfer(
+    pid_t thread_id, pid_t opener, uint64_t inode_number,
+    const std::vector<pid_t>& related_ids) const {
   // Each thread is tested after its inspection, during which it can exit.
-  LostLockSet lost_locks = FindLostLocks(thread_id);
+  LostLockSet lost_locks = FindLostLocks(thread_id, related_ids);
   if (HasDescriptorTable(thread_id)) {
     return lost_locks;
   }
@@ -186,10 +207,7 @@ LostLockSet LostLockInspection::FindLostLocksOfTransfer(pid_t thread_id, pid_t o
            std::ranges::any_of(ListAncestry(process_id),
                                [&](pid_t id) { return HasThread(id, opener); });
   };
-  std::vector<LostLockInspection> inspections = {*this};
-  std::ranges::transform(previous_mounts, std::back_inserter(inspections),
-                         MakePreviousMountInspection);
-  for (const LostLockInspection& inspection : inspections) {
+  for (const LostLockInspection& inspection : ListMountInspections(*this)) {
     LostLockSet held_locks;
     for (auto& [process_id, locks] : inspection.FindHolders()) {
       held_locks.insert(locks.begin(), locks.end());
@@ -217,7 +235,8 @@ pid_t PreviousMount::FindHolder(pid_t candidate_id) const {
   return holders.empty() ? 0 : holders.begin()->first;
 }
 
-std::map<pid_t, LostLockSet> LostLockInspection::FindHolders() const {
+std::map<pid_t, LostLockSet> LostLockInspection::FindHolders(
+    const ProcessInodes& skipped_processes) const {
   if (handles.empty()) {
     return {};
   }
@@ -227,6 +246,9 @@ std::map<pid_t, LostLockSet> LostLockInspection::FindHolders() const {
   // The second pass finds the children of holders that have exited during the first.
   for (int pass = 0; pass < 2; ++pass) {
     for (const pid_t process_id : ListProcesses()) {
+      if (skipped_processes.contains(process_id)) {
+        continue;
+      }
       pid_t parent_id = 0;
       for (std::vector<pid_t> ancestry = ListAncestry(process_id); !ancestry.empty();
            ancestry.pop_back()) {
@@ -245,6 +267,20 @@ std::map<pid_t, LostLockSet> LostLockInspection::FindHolders() const {
   return holders;
 }
 
+HolderScan LostLockInspection::ScanProcesses(const ProcessInodes& other_processes) const {
+  HolderScan scan = {.other_processes = ListProcessInodes()};
+  ProcessInodes skipped_processes;
+  std::ranges::set_intersection(other_processes, scan.other_processes,
+                                std::inserter(skipped_processes, skipped_processes.end()));
+  for (const LostLockInspection& inspection : ListMountInspections(*this)) {
+    for (auto& [process_id, locks] : inspection.FindHolders(skipped_processes)) {
+      scan.holders[process_id].merge(locks);
+      scan.other_processes.erase(process_id);
+    }
+  }
+  return scan;
+}
+
 bool HasSeveralDescriptions(pid_t first_id, pid_t second_id,
                             const std::optional<std::string>& device, uint64_t inode_number) {
   std::vector<ProcessDescriptor> descriptors;
@@ -257,22 +293,18 @@ bool HasSeveralDescriptions(pid_t first_id, pid_t second_id,
          descriptors.end();
 }
 
-std::set<uint64_t> FindMappableFiles(pid_t process_id, const std::optional<std::string>& device,
-                                     const std::set<uint64_t>& inode_numbers) {
+bool MayStoreToFile(pid_t process_id, const std::optional<std::string>& device,
+                    uint64_t inode_number) {
   // In this order, because a descriptor can become a mapping.
-  const auto descriptors = ListDescriptors(process_id, device, inode_numbers);
-  Result<std::set<uint64_t>> files = ListSharedMappings(process_id, device);
-  if (!descriptors || !files) {
-    return IsProcessMissing(files ? descriptors.error() : files.error()) ? std::set<uint64_t>()
-                                                                         : inode_numbers;
+  const auto descriptors = ListDescriptors(process_id, device, {inode_number});
+  if (!descriptors) {
+    return !IsProcessMissing(descriptors.error());
   }
-  for (const ProcessDescriptor& descriptor : *descriptors) {
-    if (descriptor.is_read_write) {
-      files->insert(descriptor.inode_number);
-    }
+  if (std::ranges::any_of(*descriptors, &ProcessDescriptor::is_read_write)) {
+    return true;
   }
-  std::erase_if(*files, [&](uint64_t number) { return !inode_numbers.contains(number); });
-  return *files;
+  const Result<std::set<uint64_t>> files = ListSharedMappings(process_id, device);
+  return files ? files->contains(inode_number) : !IsProcessMissing(files.error());
 }
 
 }  // namespace diskbound

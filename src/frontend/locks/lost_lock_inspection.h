@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "frontend/linux/process_descriptors.h"
 #include "node/api/types.h"
 
 namespace diskbound {
@@ -68,6 +69,12 @@ struct PreviousMount {
   std::vector<InspectedHandle> handles;
 };
 
+// All processes, divided by whether they have a lost lock.
+struct HolderScan {
+  std::map<pid_t, LostLockSet> holders;
+  ProcessInodes other_processes;
+};
+
 // /proc shows the kernel inode of a descriptor, but not its handle. So a descriptor of a lost
 // lock's kernel inode counts as that lock's, unless its process or an ancestor that shares it has
 // opened or locked another handle of that inode, or the inode has an intact lock and the
@@ -75,14 +82,20 @@ struct PreviousMount {
 // alternatives.
 struct LostLockInspection {
   // Returns the lost locks of which the thread's process or an ancestor may have a descriptor.
-  [[nodiscard]] LostLockSet FindLostLocks(pid_t thread_id) const;
+  // Adds those of `related_ids`, as far as they can be inspected. `thread_id` may be 0.
+  [[nodiscard]] LostLockSet FindLostLocks(pid_t thread_id,
+                                          const std::vector<pid_t>& related_ids = {}) const;
   // Likewise for the sender of a read or write, which can outlive its thread. It then has the locks
   // of every process that may share the handle, which `opener` has opened on `inode_number`, and
   // those of exited processes.
   [[nodiscard]] LostLockSet FindLostLocksOfTransfer(pid_t thread_id, pid_t opener,
-                                                    uint64_t inode_number) const;
+                                                    uint64_t inode_number,
+                                                    const std::vector<pid_t>& related_ids) const;
   // Returns the processes that have a lost lock of `handles`, as far as they can be inspected.
-  [[nodiscard]] std::map<pid_t, LostLockSet> FindHolders() const;
+  [[nodiscard]] std::map<pid_t, LostLockSet> FindHolders(
+      const ProcessInodes& skipped_processes = {}) const;
+  // Includes `previous_mounts`. `other_processes`, from an earlier scan, are not inspected again.
+  [[nodiscard]] HolderScan ScanProcesses(const ProcessInodes& other_processes) const;
 
   // The mount's, if it is known.
   std::optional<std::string> device;
@@ -94,9 +107,9 @@ struct LostLockInspection {
 bool HasSeveralDescriptions(pid_t first_id, pid_t second_id,
                             const std::optional<std::string>& device, uint64_t inode_number);
 
-// Returns those of `inode_numbers` on `device` that the process may have mapped shared, or has open
-// with O_RDWR. Blocks as ListSharedMappings does.
-std::set<uint64_t> FindMappableFiles(pid_t process_id, const std::optional<std::string>& device,
-                                     const std::set<uint64_t>& inode_numbers);
+// Whether the process may have mapped `inode_number` on `device` shared, or has it open with
+// O_RDWR. Blocks as ListSharedMappings does.
+bool MayStoreToFile(pid_t process_id, const std::optional<std::string>& device,
+                    uint64_t inode_number);
 
 }  // namespace diskbound

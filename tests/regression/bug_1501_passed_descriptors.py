@@ -3,7 +3,14 @@
 import os
 import socket
 
-from harness import expect_equal, get_outcome, read_file, register_case, wait_until, write_file
+from harness import (
+    expect_equal,
+    get_outcome,
+    read_file,
+    register_case,
+    wait_until,
+    write_file,
+)
 from lock_calls import open_locked_file, revoke_locks
 from mapped_stores import store_and_sync
 from system_calls import (

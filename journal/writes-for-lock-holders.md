@@ -38,7 +38,18 @@ listed on the LUN counts as lost.
 
 ## Cost
 
-COST
+No rule sends a command. These are the times of an unrelated process: three alternating runs on a loaded 32-core machine with about
+600 processes, on the disk server. Without a lost lock, they did not change.
+
+| while a lost lock is open | before | after |
+| --- | --- | --- |
+| page fault on a file that is open with `O_RDWR`, median of 200 | 1.1 to 1.2 ms | 6.5 to 6.8 ms |
+| store and `msync`, median of 200 | 5.6 to 5.7 ms | 6.8 to 6.9 ms |
+| filling and syncing a mapping of 64 MiB | 0.69 to 0.72 s | 2.0 to 2.2 s |
+| `pwrite` of one byte, median of 500 | 1.1 to 1.2 ms | 1.1 to 1.2 ms |
+
+While the node has any lock, recording the ancestors added 0.16 to 0.42 ms to an open for writing and its close, which took 4.6 ms.
+That runs on the event loop, so each thread's ancestors are now cached for 200 ms.
 
 ## What is left
 

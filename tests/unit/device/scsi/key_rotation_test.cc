@@ -235,6 +235,7 @@ TEST_F(ScsiKeyRotationTest, RecoveryPreemptsBothKeys) {
   late_path.should_hold = IsKeyRotation;
   world.Start(node->initiator.process, node->SyncAndRename(handle, "file"));
   ASSERT_TRUE(world.RunUntil([&] { return !late_path.held_commands.empty(); }, 120s));
+  const Request registration = late_path.held_commands.front().request;
   node->initiator.process.Pause();
   for (MockPath& path : peer->initiator.host.paths) {
     path.intercept = [&](const Request& request) {
@@ -247,6 +248,8 @@ TEST_F(ScsiKeyRotationTest, RecoveryPreemptsBothKeys) {
   }
   world.RunFor(60s);
   EXPECT_EQ(ReadSlotCopies()[0].state, SlotState::kFree);
+  // The adapter's driver repeats it after the recovery.
+  target.Execute(late_path, registration);
   EXPECT_THAT(node->initiator.host.paths, testing::Each(testing::Field(&MockPath::key, 0)));
 }
 

@@ -1,20 +1,42 @@
 #include "frontend/dentries/link_counts.h"
 
+#include <sys/stat.h>
+
 #include "frontend/kernel/pending_replies.h"
 
 namespace diskbound {
 
-void LinkCounts::BeginRemoval(KernelInode inode, uint32_t link_count, pid_t thread_id) {
-  removals_.Erase(inode.id);
-  if (link_count > 1) {
-    removals_.Insert(inode.id, {++removal_count_, link_count, thread_id, inode.node_id});
+void LinkCounts::BeginRemoval(KernelInode inode, const EntryName& entry, uint32_t link_count,
+                              pid_t thread_id) {
+  removals_.Insert(inode.id, {++removal_count_, link_count, thread_id, inode.node_id, entry});
+}
+
+void LinkCounts::EndRemoval(InodeId inode, bool has_succeeded) {
+  if (!has_succeeded) {
+    removals_.Erase(inode);
+  } else if (Removal* const removal = removals_.Find(inode)) {
+    removal->is_answered = true;
   }
 }
 
-void LinkCounts::EndRemoval(InodeId inode) {
-  if (Removal* const removal = removals_.Find(inode)) {
-    removal->is_answered = true;
+void LinkCounts::RecordLookup(const EntryName& entry, const Attributes& attributes) {
+  Removal* const removal = S_ISDIR(attributes.mode) ? nullptr : removals_.Find(attributes.id);
+  if (removal != nullptr &&
+      (entry.directory != removal->entry.directory || entry.name != removal->entry.name)) {
+    removal->link_count = std::max(removal->link_count, 2U);
   }
+}
+
+void LinkCounts::ForgetInode(KernelInode inode) {
+  if (const Removal* const removal = removals_.Find(inode.id);
+      removal != nullptr && removal->node_id == inode.node_id) {
+    removals_.Erase(inode.id);
+  }
+}
+
+bool LinkCounts::MayRaiseLinkCount(InodeId inode) {
+  const Removal* const removal = removals_.Find(inode);
+  return removal != nullptr && removal->link_count > 1;
 }
 
 Task<> LinkCounts::PassInodeLock(KernelInode inode, KernelCallPointer call) {
@@ -44,8 +66,14 @@ Task<> LinkCounts::WaitForDecrement(InodeId inode) {
 }
 
 uint32_t LinkCounts::GetReplyLinkCount(const Attributes& attributes) {
-  const Removal* const removal = removals_.Find(attributes.id);
-  const bool may_be_committed = removal != nullptr && attributes.link_count < removal->link_count;
+  Removal* const removal = removals_.Find(attributes.id);
+  if (removal == nullptr) {
+    return attributes.link_count;
+  }
+  removal->link_count = std::max(removal->link_count, attributes.link_count);
+  // The removal of an only link is meant to take the kernel's count to 0.
+  const bool may_be_committed =
+      removal->link_count > 1 && attributes.link_count < removal->link_count;
   return attributes.link_count + (may_be_committed ? 1 : 0);
 }
 

@@ -17,11 +17,18 @@ class LinkCounts {
  public:
   LinkCounts(Runtime& runtime, Kernel& kernel) : runtime_(runtime), kernel_(kernel) {}
 
-  // Records a request that removes a link of `inode`, which has `link_count` links before it.
-  void BeginRemoval(KernelInode inode, uint32_t link_count, pid_t thread_id);
+  // Records a request that removes `entry`, one of the `link_count` links of `inode`.
+  void BeginRemoval(KernelInode inode, const EntryName& entry, uint32_t link_count,
+                    pid_t thread_id);
   // Precedes the reply to that request.
-  void EndRemoval(InodeId inode);
-  bool HasRemoval(InodeId inode) { return removals_.Find(inode) != nullptr; }
+  void EndRemoval(InodeId inode, bool has_succeeded);
+  // Records that a lookup of `entry` has found `attributes`. A peer may have added that link during
+  // the removal of what was the only one.
+  void RecordLookup(const EntryName& entry, const Attributes& attributes);
+  // Records that the kernel has evicted `inode`.
+  void ForgetInode(KernelInode inode);
+  // Whether GetReplyLinkCount can exceed the count of `inode`.
+  bool MayRaiseLinkCount(InodeId inode);
 
   // Returns when the kernel has applied the replies to the removals of `inode` so far.
   Task<> WaitForDecrement(InodeId inode);
@@ -31,9 +38,11 @@ class LinkCounts {
  private:
   struct Removal {
     uint64_t sequence_number = 0;
+    // The highest count that the inode is known to have had with `entry`.
     uint32_t link_count = 0;
     pid_t thread_id = 0;
     uint64_t node_id = 0;
+    EntryName entry;
     bool is_answered = false;
     // As PendingReply::lock_call, for all waiters.
     KernelCallPointer lock_call{};

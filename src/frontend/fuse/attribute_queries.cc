@@ -110,7 +110,7 @@ Task<Status> GetAttributes(Request& request, fuse_ino_t node_id, fuse_file_info 
   // stat(2) returns the count in the reply even if the kernel discards it. Each permission check
   // by path follows a LOOKUP, whose reply has updated the mode.
   bool is_reply_discarded = false;
-  if (mount.link_counts.HasRemoval(request.GetInode(node_id)) && file.fh == 0 &&
+  if (mount.link_counts.MayRaiseLinkCount(request.GetInode(node_id)) && file.fh == 0 &&
       !HasThread(mount.helper.GetProcessId(), request.GetThreadId())) {
     pid_t helper_thread_id = 0;
     is_reply_discarded = (co_await mount.kernel.LowerSize(request.GetKernelInode(node_id),

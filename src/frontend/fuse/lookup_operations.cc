@@ -42,6 +42,7 @@ Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
   }
   CO_ASSIGN_OR_RETURN(Attributes attributes, std::move(found));
   CO_RETURN_IF_ERROR(co_await CheckFifoPermission(request, attributes));
+  mount.link_counts.RecordLookup(entry, attributes);
   co_await mount.link_counts.WaitForDecrement(attributes.id);
   CO_ASSIGN_OR_RETURN(const uint64_t excluded_node_id,
                       co_await CheckRenameLookup(request, previous, parent, attributes));
@@ -64,12 +65,13 @@ Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
 
 void Forget(fuse_req_t request, fuse_ino_t node_id, uint64_t lookup_count) {
   MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
-  // A file without a name has had only one lookup.
-  mount.filesystem.ForgetInode(mount.node_ids.GetInode(node_id));
   const InodeId id = mount.node_ids.GetInode(node_id);
+  // A file without a name has had only one lookup.
+  mount.filesystem.ForgetInode(id);
   mount.node_ids.RemoveLookups(node_id, lookup_count);
   if (mount.node_ids.FindNodeId({id}) != node_id) {
     mount.kernel_cache.ForgetInode({id, node_id});
+    mount.link_counts.ForgetInode({id, node_id});
   }
   fuse_reply_none(request);
 }

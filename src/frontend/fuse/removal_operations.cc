@@ -19,9 +19,9 @@ Task<Status> RunRemoval(Request& request, uint64_t node_id, const EntryName& ent
     const Result<Attributes> attributes = co_await mount.filesystem.GetPermissions(inode.id);
     link_count = attributes ? attributes->link_count : link_count;
   }
-  mount.link_counts.BeginRemoval(inode, link_count, request.GetThreadId());
+  mount.link_counts.BeginRemoval(inode, entry, link_count, request.GetThreadId());
   const Status status = co_await request.RunRepeatableChange(entry, remove);
-  mount.link_counts.EndRemoval(inode.id);
+  mount.link_counts.EndRemoval(inode.id, status.has_value());
   co_return status;
 }
 

@@ -143,6 +143,14 @@ Task<Status> DirectoryPaths::CheckPathNotReplaced(pid_t thread_id, uint64_t node
         repeating_threads_.Insert(thread_id, true);
         co_return MakeError(ESTALE);
       }
+      if (const auto watch = watches_.find(node_ids_.GetInode(node_id));
+          watch != watches_.end() && watch->second.has_move_timed_out &&
+          FindOtherOpenDentry(node_id) != 0) {
+        co_return MakeError(ETIMEDOUT,
+                            "cannot open directory {:?}: a peer has moved it while it is open, and "
+                            "local renames block the update of its path",
+                            node_ids_.GetName(node_id));
+      }
     }
   }
   co_return Status();
@@ -422,8 +430,8 @@ Task<Status> DirectoryPaths::MoveDentryIfRenamed(InodeId id) {
   // directories is running. The path may also have changed again.
   constexpr int kMaxAttemptCount = 200;
   const std::optional<EntryName> kernel_entry = GetKernelEntry(id);
-  for (int attempt = 0; attempt < kMaxAttemptCount && kernel_entry && watches_.contains(id);
-       ++attempt) {
+  int attempt = 0;
+  for (; attempt < kMaxAttemptCount && kernel_entry && watches_.contains(id); ++attempt) {
     const Result<EntryName> entry = co_await filesystem_.FindDirectoryEntry(id, GetKernelEntry(id));
     if (!entry) {
       co_return HasErrorCode(entry, ENOENT) || HasErrorCode(entry, ESTALE)
@@ -447,6 +455,9 @@ Task<Status> DirectoryPaths::MoveDentryIfRenamed(InodeId id) {
       break;
     }
     co_await runtime_.Sleep(std::chrono::milliseconds(attempt));
+  }
+  if (const auto watch = watches_.find(id); watch != watches_.end()) {
+    watch->second.has_move_timed_out = attempt == kMaxAttemptCount;
   }
   co_return Status();
 }

@@ -31,7 +31,8 @@ class DirectoryPaths {
   // replaced one on that path.
   Task<Status> PrepareDirectoryChange(pid_t thread_id, uint64_t node_id);
   // Likewise fails with ESTALE if the directory is open under another dentry, which has replaced
-  // that of `node_id`. The kernel keeps the locks of each apart.
+  // that of `node_id`. The kernel keeps the locks of each apart, so both functions fail with
+  // ETIMEDOUT if the kernel keeps refusing to move the open dentry.
   Task<Status> PrepareOpen(pid_t thread_id, uint64_t node_id);
   // For a request of `call` that has found the kernel's parent of `node_id` outdated. Moves the
   // dentry, and fails with ESTALE if that is impossible and a path of `call` contains "..".
@@ -56,6 +57,8 @@ class DirectoryPaths {
     uint64_t node_id = 0;
     PathKey key;
     Instant use_time;
+    // Whether the kernel refused every attempt of the last MoveDentryIfRenamed.
+    bool has_move_timed_out = false;
   };
 
   struct OpenState {
@@ -80,7 +83,7 @@ class DirectoryPaths {
   }
   // Returns another node id under which the directory `node_id` is open, or 0.
   [[nodiscard]] uint64_t FindOtherOpenDentry(uint64_t node_id) const;
-  // The part of PrepareDirectoryChange that fails with ESTALE.
+  // The part of PrepareDirectoryChange that fails with ESTALE or ETIMEDOUT.
   Task<Status> CheckPathNotReplaced(pid_t thread_id, uint64_t node_id);
   // Returns the directory `node_id` and as many ancestors as a path can have, without the root.
   [[nodiscard]] std::vector<uint64_t> ListPath(uint64_t node_id) const;

@@ -45,9 +45,15 @@ Task<Status> Open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   }
   CO_RETURN_IF_ERROR(mount.refused_renames.CheckOpen(request.GetThreadId(),
                                                      request.GetInode(node_id), file.flags));
-  const auto open = [&] {
-    return mount.filesystem.Open(request.GetCaller(), request.GetInode(node_id), file.flags,
-                                 (file.flags & kExecutionFlag) != 0);
+  const auto open = [&]() -> Task<Result<FileHandle>> {
+    Result<FileHandle> handle =
+        co_await mount.filesystem.Open(request.GetCaller(), request.GetInode(node_id), file.flags,
+                                       (file.flags & kExecutionFlag) != 0);
+    // RunOpen then lowers a raised size, from which an append would take its position.
+    if (handle && (file.flags & O_ACCMODE) != O_RDONLY) {
+      co_await mount.page_expiry.WaitForRenewal();
+    }
+    co_return handle;
   };
   const InodeId inode = request.GetInode(node_id);
   auto opener = co_await mount.holders.InspectOpener(request.GetThreadId(), file.flags);

@@ -22,9 +22,9 @@ uint64_t GetMaxExpiredSize(pid_t thread_id) {
 }  // namespace
 
 void PageExpiry::RegisterHandle(KernelInode inode, int flags, pid_t thread_id) {
+  // The node can be paused directly after this handle's reply.
+  RenewExpiryTime();
   if (!std::exchange(has_started_renewals_, true)) {
-    // The node can be paused directly after this handle's reply.
-    RenewExpiryTime();
     runtime_.Spawn(RunRenewals());
   }
   const auto [entry, is_new] = inodes_.try_emplace(inode.node_id, OpenInode{inode, inodes_.size()});
@@ -125,6 +125,17 @@ void PageExpiry::RenewExpiryTime() {
       time && !helper_.IsStopped()) {
     helper_.GetRegistry().expiry_time = *time;
   }
+}
+
+Task<> PageExpiry::WaitForRenewal() {
+  // Heartbeats can fail for long, as on a full thin pool, where an open must still succeed.
+  const Instant deadline = runtime_.Now() + 2 * filesystem_.GetSuperblock().GetHeartbeatInterval();
+  RenewExpiryTime();
+  while (helper_.GetRegistry().expiry_time.load() <= runtime_.Now() && runtime_.Now() < deadline) {
+    co_await runtime_.Sleep(std::chrono::milliseconds(5));
+    RenewExpiryTime();
+  }
+  CollectRaisedSizes();
 }
 
 Task<> PageExpiry::RunRenewals() {

@@ -23,6 +23,9 @@ class PageExpiry {
   void CollectRaisedSizes();
   // Must precede the reply to a page read.
   void RenewExpiryTime();
+  // After a stall, the watchdog keeps raising sizes until the node's next heartbeat. This waits for
+  // that, for up to two heartbeat intervals, and then collects the raised sizes.
+  Task<> WaitForRenewal();
 
  private:
   struct OpenInode {

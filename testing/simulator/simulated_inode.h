@@ -69,6 +69,7 @@ class SimulatedInode {
   // inode_lock and inode_unlock. Waiters are served in order.
   Task<> Lock(pid_t thread_id);
   void Unlock();
+  [[nodiscard]] bool IsLocked() const { return lock_count_ != unlock_count_; }
 
   const KernelInode inode;
   uint64_t size;

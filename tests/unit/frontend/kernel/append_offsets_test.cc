@@ -1,13 +1,10 @@
 // The offsets that KernelCache considers for an append whose request is still on its way.
-#include <gtest/gtest-spi.h>
-
 #include "support/key_fixture.h"
 #include "testing/simulator/simulated_kernel.h"
 
 namespace diskbound {
 namespace {
 
-// `kernel_` only holds the size. The tests deliver the requests to `cache_` themselves.
 class AppendOffsetsTest : public KeyFixture {
  protected:
   std::optional<SimulatedKernel> kernel_;
@@ -16,6 +13,7 @@ class AppendOffsetsTest : public KeyFixture {
 
 // Bug 1138: beyond max_background, the kernel holds back requests that HasQueuedRequest does not
 // show. Here those are a positional write and a later append, both from before the peer's append.
+// `kernel_` only holds the size and the inode lock. The test delivers the requests to `cache_`.
 TEST_P(AppendOffsetsTest, HeldBackAppendIsInspected) {
   SimulatedKernel& kernel = kernel_.emplace(process_, first_, MakeName("file"), Duration());
   const SimulatedKernel::Descriptor descriptor = Run(kernel.Open(O_WRONLY)).value();
@@ -41,6 +39,22 @@ TEST_P(AppendOffsetsTest, HeldBackAppendIsInspected) {
   EXPECT_TRUE(cache.MayPrecedeRaise(handle, append_offset));
   world_.RunFor(std::chrono::seconds(5));
   EXPECT_FALSE(cache.MayPrecedeRaise(handle, append_offset));
+}
+
+// Bug 1131: an append reads the size twice while it holds the inode lock.
+TEST_P(AppendOffsetsTest, RaiseBesideAWritableHandleHoldsTheInodeLock) {
+  SimulatedKernel& kernel =
+      kernel_.emplace(process_, first_, MakeName("file"), std::chrono::microseconds(20));
+  const SimulatedInode& file = *Run(kernel.Open(O_RDWR)).value().file;
+  const uint64_t old_size = file.size;
+  const FileHandle peer_handle = OpenFile(second_, O_WRONLY | O_SYNC);
+  const auto append = world_.Start(process_, Append(second_, peer_handle, "record"));
+
+  ASSERT_TRUE(world_.RunUntil([&] { return file.size > old_size; }, std::chrono::seconds(5)));
+  EXPECT_TRUE(file.IsLocked());
+  ASSERT_TRUE(
+      world_.RunUntil([&] { return *append && !file.IsLocked(); }, std::chrono::seconds(5)));
+  EXPECT_THAT(**append, Succeeds());
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, AppendOffsetsTest, testing::Bool(), GetFencingModeName);

@@ -1,6 +1,5 @@
 #include "frontend/transfers/write_positions.h"
 
-#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include <thread>
@@ -37,7 +36,7 @@ class WritePositionsTest : public NodePairTest {
   }
 
   // Returns the position of a write at kOldSize, which a push has raised to kPushedSize.
-  Result<uint64_t> ResolvePosition(bool has_append_mode) {
+  Result<uint64_t> ResolvePosition(bool has_append_mode, bool may_precede_raise) {
     EventLoop loop;
     WorkerPool workers(loop);
     TransferInspector inspector(loop, kernel_.value(), workers);
@@ -54,7 +53,7 @@ class WritePositionsTest : public NodePairTest {
                                       .has_append_mode = has_append_mode,
                                       .kernel_size = {kPushedSize, kPushedSize},
                                       .append_offsets = {kOldSize, kPushedSize},
-                                      .may_precede_raise = true});
+                                      .may_precede_raise = may_precede_raise});
     return loop.Run(resolver.resolve_position(kPushedSize));
   }
 
@@ -68,8 +67,20 @@ class WritePositionsTest : public NodePairTest {
 // Bug 1131: the kernel does not wait for an append if a push falls between its two reads of the
 // size. Without O_APPEND, that request equals one of a positional write.
 TEST_P(WritePositionsTest, FirstAppendWithoutAWaitingSubmitterIsRefused) {
-  EXPECT_NE(ResolvePosition(/*has_append_mode=*/true).value_or(kPushedSize), kOldSize);
-  EXPECT_TRUE(HasErrorCode(ResolvePosition(/*has_append_mode=*/false), EINTR));
+  EXPECT_TRUE(
+      HasErrorCode(ResolvePosition(/*has_append_mode=*/false, /*may_precede_raise=*/true), EINTR));
+}
+
+TEST_P(WritePositionsTest, WriteKeepsItsOffsetAfterARaiseUnderTheInodeLock) {
+  EXPECT_EQ(ResolvePosition(/*has_append_mode=*/false, /*may_precede_raise=*/false).value_or(0),
+            kOldSize);
+}
+
+TEST_P(WritePositionsTest, AppendModeNeverOverwrites) {
+  for (const bool may_precede_raise : {false, true}) {
+    EXPECT_NE(ResolvePosition(/*has_append_mode=*/true, may_precede_raise).value_or(kPushedSize),
+              kOldSize);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, WritePositionsTest, testing::Values(true), GetFencingModeName);

@@ -3,6 +3,7 @@
 import os
 import signal
 
+from bug_601_pages_without_watchdog import expect_terminated_mapper
 from direct_sendfile import require_direct_sendfile
 from harness import expect_equal, expect_true, get_outcome, register_case, write_file
 from system_calls import Mapping, libc
@@ -63,7 +64,7 @@ def check_mapping_without_descriptor(cluster):
     client.run_call(os.close, descriptor)
     abort_connection(node)
     write_file(f"{peer}/file", b"new", "r+b")
-    expect_equal(client.get_outcome(Mapping.load_bytes, mapping, 0, 3), "SIGBUS", "a load")
+    expect_terminated_mapper(cluster, client, mapping)
 
 
 @register_case()
@@ -86,4 +87,4 @@ def check_mapping_with_write_only_descriptor(cluster):
     client.run_call(Mapping.load_bytes, mapping, 0, 3)
     abort_connection(node)
     write_file(f"{peer}/file", b"new", "r+b")
-    expect_equal(client.get_outcome(Mapping.load_bytes, mapping, 0, 3), "SIGBUS", "a load")
+    expect_terminated_mapper(cluster, client, mapping)

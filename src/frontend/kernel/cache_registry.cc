@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace diskbound {
 
@@ -51,6 +52,19 @@ bool CacheRegistry::HasOrphanedPages(int fuse_descriptor) {
   return !has_invalidated_orphaned_pages && poll(&event, 1, 0) > 0 &&
          std::ranges::any_of(LoadFiles(),
                              [](RegisteredFile file) { return file.page_limit_bits > 0; });
+}
+
+void CacheRegistry::RecordTerminatedMapper(const TerminatedMapper& mapper) {
+  if (terminated_mapper_count_ < terminated_mappers_.size()) {
+    terminated_mappers_[terminated_mapper_count_] = mapper;
+    ++terminated_mapper_count_;
+  }
+}
+
+std::vector<TerminatedMapper> CacheRegistry::TakeTerminatedMappers() {
+  const size_t first_index = std::exchange(taken_mapper_count_, terminated_mapper_count_.load());
+  return {terminated_mappers_.begin() + first_index,
+          terminated_mappers_.begin() + taken_mapper_count_};
 }
 
 }  // namespace diskbound

@@ -1,6 +1,9 @@
 // What the kernel may cache, in memory that the node, the helper and the watchdog share.
 #pragma once
 
+#include <sys/types.h>
+
+#include <array>
 #include <atomic>
 #include <vector>
 
@@ -18,6 +21,13 @@ struct alignas(uint64_t) RegisteredFile {
   uint64_t page_limit_bits : 7;
   // The watchdog raises the size to 2^expired_size_bits, unless this is 0.
   uint64_t expired_size_bits : 6;
+};
+
+// A process that InvalidateOrphanedPages has ended.
+struct TerminatedMapper {
+  pid_t process_id;
+  // From /proc/PID/comm, null-terminated.
+  std::array<char, 16> name;
 };
 
 // No change needs a message, so a stopped or killed process hides nothing from the others.
@@ -39,6 +49,10 @@ class CacheRegistry {
   // Whether the connection of `fuse_descriptor` has been aborted, as by `umount --force`, and pages
   // remain that the watchdog has not tried to invalidate.
   [[nodiscard]] bool HasOrphanedPages(int fuse_descriptor);
+  // The watchdog has no log, so it leaves these for the node.
+  void RecordTerminatedMapper(const TerminatedMapper& mapper);
+  // Returns those that have been recorded since the previous call.
+  std::vector<TerminatedMapper> TakeTerminatedMappers();
 
   // When a takeover can void the keys of the files.
   std::atomic<Instant> expiry_time = Instant::max();
@@ -48,9 +62,12 @@ class CacheRegistry {
 
  private:
   std::atomic<size_t> slot_count_ = 0;
+  std::atomic<size_t> terminated_mapper_count_ = 0;
+  size_t taken_mapper_count_ = 0;
   // The mapping is zeroed, and an initializer would allocate all of it.
   std::array<RegisteredFile, kCapacity> slots_;
   std::array<uint8_t, kCapacity> raised_size_bits_;
+  std::array<TerminatedMapper, 1 << 16> terminated_mappers_;
 };
 
 }  // namespace diskbound

@@ -23,8 +23,8 @@ void LimitDirtyPages(dev_t mount_device) {
       << kMaxDirtyPageCount * getpagesize();
 }
 
-CacheExpiration::CacheExpiration(HelperMount mount, CacheRegistry& registry)
-    : mount_(std::move(mount)), registry_(registry), expiry_time_(registry.expiry_time) {
+CacheExpiration::CacheExpiration(HelperMount mount, CacheRegistry& registry, Instant expiry_time)
+    : mount_(std::move(mount)), registry_(registry), expiry_time_(expiry_time) {
   for (size_t slot_index = 0; const RegisteredFile file : registry.LoadFiles()) {
     if (file.expired_size_bits > 0) {
       files_[slot_index] = file;

@@ -20,7 +20,8 @@ void LimitDirtyPages(dev_t mount_device);
 // each range that takes long is invalidated again in parts, which reaches the pages behind it.
 class CacheExpiration {
  public:
-  CacheExpiration(HelperMount mount, CacheRegistry& registry);
+  // Raises no size once the node has renewed `registry.expiry_time` beyond `expiry_time`.
+  CacheExpiration(HelperMount mount, CacheRegistry& registry, Instant expiry_time);
   CacheExpiration(const CacheExpiration&) = delete;
   CacheExpiration& operator=(const CacheExpiration&) = delete;
   // Requires that Poll has returned false.

@@ -18,6 +18,7 @@
 #include "base/process_status.h"
 #include "frontend/linux/cache_expiration.h"
 #include "frontend/linux/mount_namespace.h"
+#include "frontend/linux/orphaned_pages.h"
 
 namespace diskbound {
 namespace {
@@ -260,14 +261,14 @@ void HelperProcess::CleanUpKilledHelper(int fuse_descriptor) const {
 }
 
 Task<> HelperProcess::WaitForOrphanedPages() {
-  if (!registry_.HasOrphanedPages(fuse_descriptor_)) {
-    co_return;
-  }
+  const bool has_orphaned_pages = registry_.HasOrphanedPages(fuse_descriptor_);
   // The limit is for a stopped or killed watchdog.
   const Instant deadline = loop_.Now() + std::chrono::seconds(6);
-  while (!registry_.has_invalidated_orphaned_pages && loop_.Now() < deadline) {
+  while (has_orphaned_pages && !registry_.has_invalidated_orphaned_pages &&
+         loop_.Now() < deadline) {
     co_await loop_.Sleep(std::chrono::milliseconds(10));
   }
+  std::ranges::for_each(registry_.TakeTerminatedMappers(), LogTerminatedMapper);
 }
 
 void HelperProcess::Detach() {

@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -14,6 +14,7 @@
 #include <future>
 #include <thread>
 
+#include "base/text_file.h"
 #include "frontend/linux/helper_calls.h"
 #include "frontend/linux/process_descriptors.h"
 
@@ -44,6 +45,7 @@ uint64_t InvalidatePagesOfDescriptor(pid_t process_id, int number) {
 }
 
 // On a disconnected mount, only a cached page is readable. `address_range` is "BEGIN-END".
+// Each probe is a page fault, so a large mapping is assumed to have one.
 bool MayHaveCachedPage(pid_t process_id, const std::string& address_range) {
   constexpr uint64_t kMaxProbedSize = 64 << 20;
   const uint64_t begin = std::stoull(address_range, nullptr, 16);
@@ -78,39 +80,82 @@ bool HasStaleMapping(pid_t process_id, const std::string& device,
   return false;
 }
 
-// Sends the signal that the next access would cause after an invalidation, and then SIGKILL.
-void TerminateMapper(pid_t process_id) {
-  constexpr int kExitTimeoutMilliseconds = 100;
-  pollfd process = {static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)), POLLIN};
-  syscall(SYS_pidfd_send_signal, process.fd, SIGBUS, nullptr, 0);
-  if (poll(&process, 1, kExitTimeoutMilliseconds) <= 0) {
-    syscall(SYS_pidfd_send_signal, process.fd, SIGKILL, nullptr, 0);
+TerminatedMapper DescribeMapper(pid_t process_id) {
+  TerminatedMapper mapper = {.process_id = process_id};
+  const std::string line = ReadTextFile(fmt::format("/proc/{}/comm", process_id)).value_or("");
+  line.substr(0, line.rfind('\n')).copy(mapper.name.data(), mapper.name.size() - 1);
+  return mapper;
+}
+
+// Sends the signal that the next access would cause after an invalidation, and then SIGKILL, since
+// a process that handles SIGBUS would continue with the stale pages. Closes the descriptors.
+void TerminateMappers(const std::vector<int>& process_descriptors) {
+  for (const int process : process_descriptors) {
+    syscall(SYS_pidfd_send_signal, process, SIGBUS, nullptr, 0);
   }
-  close(process.fd);
+  if (!process_descriptors.empty()) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+  for (const int process : process_descriptors) {
+    syscall(SYS_pidfd_send_signal, process, SIGKILL, nullptr, 0);
+    close(process);
+  }
+}
+
+void InvalidatePagesOfDevice(
+    const std::string& device,
+    const std::function<void(const TerminatedMapper&)>& report_termination) {
+  std::set<uint64_t> invalidated_ids;
+  for (const pid_t process_id : ListProcesses()) {
+    for (const int number : ListDescriptorNumbers(process_id, device)) {
+      invalidated_ids.insert(InvalidatePagesOfDescriptor(process_id, number));
+    }
+  }
+  invalidated_ids.erase(0);
+  constexpr size_t kMaxDescriptorCount = 256;
+  std::set<pid_t> inspected_ids;
+  std::vector<int> process_descriptors;
+  // Repeats, because a mapper can fork during the scan.
+  do {
+    process_descriptors.clear();
+    for (const pid_t process_id : ListProcesses()) {
+      if (process_descriptors.size() == kMaxDescriptorCount) {
+        break;
+      }
+      // Precedes the inspection, so that no signal reaches a later process with the same id.
+      const auto process = static_cast<int>(syscall(SYS_pidfd_open, process_id, 0));
+      if (process >= 0 && inspected_ids.insert(process_id).second &&
+          HasStaleMapping(process_id, device, invalidated_ids)) {
+        report_termination(DescribeMapper(process_id));
+        process_descriptors.push_back(process);
+      } else {
+        close(process);
+      }
+    }
+    TerminateMappers(process_descriptors);
+  } while (!process_descriptors.empty());
 }
 
 }  // namespace
 
-void InvalidateOrphanedPages(std::set<std::string> devices) {
+void LogTerminatedMapper(const TerminatedMapper& mapper) {
+  spdlog::warn(
+      "ended process {} ({:?}) with SIGBUS: it maps a file of a disconnected mount, whose cached "
+      "pages cannot be invalidated",
+      mapper.process_id, std::string_view(mapper.name.data()));
+}
+
+void InvalidateOrphanedPages(std::set<std::string> devices,
+                             std::function<void(const TerminatedMapper&)> report_termination) {
   if (devices.empty()) {
     return;
   }
-  std::packaged_task<void()> task([devices = std::move(devices)] {
-    for (const std::string& device : devices) {
-      std::set<uint64_t> invalidated_ids;
-      for (const pid_t process_id : ListProcesses()) {
-        for (const int number : ListDescriptorNumbers(process_id, device)) {
-          invalidated_ids.insert(InvalidatePagesOfDescriptor(process_id, number));
+  std::packaged_task<void()> task(
+      [devices = std::move(devices), report = std::move(report_termination)] {
+        for (const std::string& device : devices) {
+          InvalidatePagesOfDevice(device, report);
         }
-      }
-      invalidated_ids.erase(0);
-      for (const pid_t process_id : ListProcesses()) {
-        if (HasStaleMapping(process_id, device, invalidated_ids)) {
-          TerminateMapper(process_id);
-        }
-      }
-    }
-  });
+      });
   const std::future<void> completion = task.get_future();
   // A stopped helper keeps the connection open, which blocks fstatfs(2).
   std::thread(std::move(task)).detach();

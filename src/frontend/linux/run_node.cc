@@ -124,7 +124,8 @@ Status JoinAndServe(MountOptions options, const std::function<void()>& report_mo
   RETURN_IF_ERROR(RequireSupportedHost(options));
   // Joining the cluster voids the keys of this node's previous mounts.
   InvalidateOrphanedPages(
-      LockRegistry(superblock.volume_key, options.node_name, "").ListEndedMountDevices());
+      LockRegistry(superblock.volume_key, options.node_name, "").ListEndedMountDevices(),
+      LogTerminatedMapper);
 
   const Timing timing = {superblock.lease_period};
   const LinuxHost host;

@@ -20,6 +20,7 @@
 #include "device/block_device.h"
 #include "frontend/linux/cache_expiration.h"
 #include "frontend/linux/orphaned_pages.h"
+#include "frontend/locks/lock_registry.h"
 
 namespace diskbound {
 namespace {
@@ -30,16 +31,20 @@ Instant ReadBootTime() {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
+std::string FormatMountDevice(const HelperMount& mount) {
+  return fmt::format("{}:{}", major(mount.device), minor(mount.device));
+}
+
 void InvalidatePagesIfAborted(const HelperMount& mount, CacheRegistry& registry) {
   if (registry.HasOrphanedPages(mount.fuse_descriptor)) {
-    InvalidateOrphanedPages({fmt::format("{}:{}", major(mount.device), minor(mount.device))});
+    InvalidateOrphanedPages({FormatMountDevice(mount)},
+                            std::bind_front(&CacheRegistry::RecordTerminatedMapper, &registry));
     registry.has_invalidated_orphaned_pages = true;
   }
 }
 
-// The kernel sends the timer's SIGCONT also to a stopped process, so SIGSTOP lasts for at most
-// `interval`, which must be below a second.
-void StartContinuationTimer(std::chrono::nanoseconds interval) {
+// Returns a timer that sends SIGCONT, which the kernel also does if this process is stopped.
+timer_t CreateContinuationTimer() {
   sigevent event{};
   event.sigev_notify = SIGEV_SIGNAL;
   event.sigev_signo = SIGCONT;
@@ -48,10 +53,9 @@ void StartContinuationTimer(std::chrono::nanoseconds interval) {
   action.sa_handler = [](int /*signal_number*/) {};
   action.sa_flags = SA_RESTART;
   sigaction(SIGCONT, &action, nullptr);
-  static timer_t timer;
-  static const bool has_timer = timer_create(CLOCK_BOOTTIME, &event, &timer) == 0;
-  const itimerspec times = {{0, interval.count()}, {0, interval.count()}};
-  CHECK(has_timer && timer_settime(timer, 0, &times, nullptr) == 0);
+  timer_t timer{};
+  CHECK(timer_create(CLOCK_BOOTTIME, &event, &timer) == 0);
+  return timer;
 }
 
 [[noreturn]] void RunWatchdog(const HelperMount& mount, pid_t helper_id, int socket_descriptor,
@@ -64,14 +68,18 @@ void StartContinuationTimer(std::chrono::nanoseconds interval) {
   close(STDIN_FILENO);
   std::optional<CacheExpiration> expiration;
   Instant repetition_time{};
+  constexpr timespec kMaxStopTime = {0, std::chrono::nanoseconds(2 * kPollInterval).count()};
+  constexpr itimerspec kContinuationTimes = {kMaxStopTime, kMaxStopTime};
+  timer_t continuation_timer = CreateContinuationTimer();
   while (!HasKilledThreads(helper_id)) {
     // A SIGSTOP discards a pending SIGCONT, so the timer must not expire while this loop runs.
-    StartContinuationTimer(2 * kPollInterval);
+    timer_settime(continuation_timer, 0, &kContinuationTimes, nullptr);
     InvalidatePagesIfAborted(mount, registry);
     const Instant now = ReadBootTime();
-    const Duration delay = std::max(registry.expiry_time.load(), repetition_time) - now;
+    const Instant expiry_time = registry.expiry_time;
+    const Duration delay = std::max(expiry_time, repetition_time) - now;
     if (!expiration && delay.count() <= 0) {
-      expiration.emplace(mount, registry);
+      expiration.emplace(mount, registry, expiry_time);
     }
     // Repeats, because the node can answer a page read that it had admitted earlier.
     if (expiration && !expiration->Poll()) {
@@ -88,7 +96,12 @@ void StartContinuationTimer(std::chrono::nanoseconds interval) {
   InvalidatePagesAndFailRequests(mount, registry, [&] {
     return (expiration && expiration->Poll()) || HasKilledThreads(helper_id);
   });
-  InvalidatePagesIfAborted(mount, registry);
+  // POLLERR needs no bit in `events`. Without it, the kernel has accepted the invalidations.
+  if (pollfd connection = {.fd = mount.fuse_descriptor}; poll(&connection, 1, 0) == 0) {
+    LockRegistry::RecordInvalidatedPages(FormatMountDevice(mount));
+  } else {
+    InvalidatePagesIfAborted(mount, registry);
+  }
   _exit(0);
 }
 
@@ -188,7 +201,7 @@ bool Watchdog::PollExit() {
 
 void InvalidatePagesAndFailRequests(const HelperMount& mount, CacheRegistry& registry,
                                     absl::FunctionRef<bool()> condition) {
-  CacheExpiration expiration(mount, registry);
+  CacheExpiration expiration(mount, registry, registry.expiry_time);
   FailRequestsWhile(mount.fuse_descriptor, [&] { return expiration.Poll() || condition(); });
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <glob.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -16,6 +17,14 @@ namespace {
 constexpr std::string_view kRegistryDirectory = "/dev/shm";
 // A file's name is PREFIX.NODE_HASH.DEVICE.VOLUME_HASH-RANDOM, so that no other user can occupy it.
 constexpr std::string_view kRegistryPrefix = "diskbound-locks";
+// The file of a mount becomes read-only once its pages have been invalidated for the last time.
+constexpr mode_t kInvalidatedPagesMode = S_IRUSR;
+
+bool HasInvalidatedPagesMode(const std::filesystem::path& path) {
+  struct stat attributes{};
+  return lstat(path.c_str(), &attributes) == 0 &&
+         (attributes.st_mode & ALLPERMS) == kInvalidatedPagesMode;
+}
 
 bool IsOwnRegularFile(const std::filesystem::path& path) {
   struct stat attributes{};
@@ -101,11 +110,24 @@ std::vector<PreviousMount> LockRegistry::LoadPreviousMounts() const {
 std::set<std::string> LockRegistry::ListEndedMountDevices() const {
   std::set<std::string> devices;
   for (const PreviousMount& mount : LoadPreviousMounts()) {
-    if (HasRegistryOwnerEnded(mount.registry_path)) {
+    if (HasRegistryOwnerEnded(mount.registry_path) &&
+        !HasInvalidatedPagesMode(mount.registry_path)) {
       devices.insert(mount.device);
     }
   }
   return devices;
+}
+
+void LockRegistry::RecordInvalidatedPages(const std::string& device) {
+  glob_t paths{};
+  glob(fmt::format("{}/{}.*.{}.*", kRegistryDirectory, kRegistryPrefix, device).c_str(), 0, nullptr,
+       &paths);
+  for (const char* const path : std::span(paths.gl_pathv, paths.gl_pathc)) {
+    if (IsOwnRegularFile(path)) {
+      chmod(path, kInvalidatedPagesMode);
+    }
+  }
+  globfree(&paths);
 }
 
 Status LockRegistry::CreateFile() {

@@ -36,8 +36,11 @@ class LockRegistry {
   // Also removes the lists of earlier mounts with this mount's device number, which the kernel
   // reuses only after their last descriptor has been closed. Must precede SetEntry.
   [[nodiscard]] std::vector<PreviousMount> LoadPreviousMounts() const;
-  // Returns the devices of those previous mounts whose node process has ended.
+  // Returns the devices of those previous mounts whose node process has ended, unless
+  // RecordInvalidatedPages has been called for them.
   [[nodiscard]] std::set<std::string> ListEndedMountDevices() const;
+  // Records that the kernel has no page of the ended mount on `device`. Any process may call it.
+  static void RecordInvalidatedPages(const std::string& device);
   // Does nothing if the file exists.
   Status CreateFile();
 

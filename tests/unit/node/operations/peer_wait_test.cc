@@ -26,9 +26,9 @@ class PeerWaitTest : public NodePairTest {
 
   Task<Status> Rename() { return second_.Rename(root_, source_, target_, RenameMode::kReplace); }
   // These two stand for the FUSE requests.
-  int SendRename(pid_t thread_id = kThreadId) {
+  int SendRename() {
     return RunForErrno(RunWithWaiter(
-        waiter_, repeated_calls_.RunChange(thread_id, target_, [this] { return Rename(); })));
+        waiter_, repeated_calls_.RunChange(kThreadId, target_, [this] { return Rename(); })));
   }
   Task<Status> HandleLookup() {
     co_await RunWithWaiter(waiter_, repeated_calls_.FinishDeferredWait(kThreadId));

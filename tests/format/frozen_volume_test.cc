@@ -9,6 +9,7 @@
 #include "base/text_file.h"
 #include "format/deferred_intents.h"
 #include "format/format1.h"
+#include "format/format2_inode.h"
 #include "format/key_records.h"
 #include "format/slot_area.h"
 #include "format/space_records.h"
@@ -84,6 +85,9 @@ class FrozenVolumeTest : public testing::TestWithParam<uint32_t> {
     return records;
   }
   static Bytes GetStoredBody(Bytes body) {
+    if (GetParam() <= 2) {
+      ConvertToFormat2Inode(body);
+    }
     if (GetParam() == 1) {
       ConvertToFormat1(body);
     }
@@ -136,7 +140,7 @@ TEST_P(FrozenVolumeTest, HoldsDeferredIntentsFromVersion2) {
   std::set<int> types;
   for (const RecordImage& record : ReadAllRecords()) {
     if (!ListDeferredIntents(record.body).empty()) {
-      types.insert(record.body.front());
+      types.insert(GetStoredBody(record.body).front());
     }
   }
   EXPECT_EQ(types, GetParam() == 1 ? std::set<int>() : std::set<int>({12, 14}));
@@ -153,6 +157,9 @@ TEST_P(FrozenVolumeTest, EncodesEveryRecordToTheSameBytes) {
                      LeafBucket, InteriorBucket, SlotBackup, JournalBackup, KeyList, RequestList>(
               record->body);
       record->body = GetStoredBody(record->body);
+      if (record->previous_body) {
+        record->previous_body = GetStoredBody(*record->previous_body);
+      }
       EXPECT_EQ(EncodeRecord(*record, superblock.volume_key, sector), store.ReadSector(sector))
           << "sector " << sector;
     }

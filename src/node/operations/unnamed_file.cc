@@ -91,7 +91,8 @@ Task<Status> AddFirstEntry(Node& node, Session& session, Transaction& transactio
                       co_await LocateEntry(node, editor, caller, entry));
   CO_RETURN_IF_ERROR(co_await VacateEntry(session, transaction, caller, located, replaces));
   inode.link_count = 1;
-  inode.parent = node.contents_guard.ChooseInitialMark(session, entry.directory);
+  inode.parent = entry.directory;
+  inode.has_contents_mark = node.contents_guard.ShouldMarkNewFile(session);
   inode.change_time = AdvanceTime(inode.change_time, node.GetWallTime());
   editor.Put(located.position, id, DT_REG);
   co_return co_await editor.Finish();

@@ -13,3 +13,10 @@
 `tests/regression/bug_716_undetected_faults.py`.
 
 **Cost.** On a LUN that rejects FUA and hides its caching page, an unregistered host sends each read twice.
+
+## `fsck` names a lost write
+
+A reverted inode leaves its newer blocks allocated without an owner. No crash does that, so if `fsck` finds a leak and no problem
+other than accounting errors, it says that the array has probably lost a write (`suggests_lost_write` in its JSON). A damaged record
+also leaks blocks, and then it says nothing. The test is `tests/regression/bug_716_lost_write_is_not_named.py`, whose first case fails
+with 0.3.2. It costs no command.

@@ -549,6 +549,36 @@ TEST_P(SectorSweepTest, RebuildKeepsTheFilesThatAPeerPublishesMeanwhile) {
   }
 }
 
+TEST_P(SectorSweepTest, RepairKeepsAFileThatAPeerRewritesMeanwhile) {
+  const std::string path = "scenes/small";
+  const std::string contents(kBlockSize, 'n');
+  bool is_finished = false;
+  for (int delay = 0; !is_finished && !HasFailure(); ++delay) {
+    SCOPED_TRACE(delay);
+    SweptVolume swept = CopyVolume();
+    TestNode& writer = *swept.first;
+    const InodeId id = swept.LookUp(writer, path).value().id;
+    const FileHandle handle = writer.Run(writer.filesystem.Open(swept.root, id, O_WRONLY));
+    const Inode inode = swept.volume.ReadRecord<Inode>(id.GetAddress()).value();
+    swept.volume.RefuseSectors({GetFirstSector(inode.extents.at(0).block)});
+    const EntryName entry = swept.Resolve(*swept.second, path).value();
+    const auto result = swept.volume.world.Start(
+        swept.second->process, swept.second->filesystem.RepairEntry(swept.root, entry));
+    swept.volume.world.RunFor(delay * std::chrono::milliseconds(2));
+    is_finished = result->has_value();
+    ASSERT_OK(
+        swept.Run(writer, writer.filesystem.Write(swept.root, handle, 0, ViewAsBytes(contents))));
+    ASSERT_OK(swept.Run(writer, writer.filesystem.Sync(handle)));
+    const bool had_name_after_write = swept.LookUp(writer, path).has_value();
+    ASSERT_TRUE(
+        swept.volume.world.RunUntil([&] { return result->has_value(); }, superblock_.lease_period));
+    ASSERT_OK(result->value());
+    EXPECT_FALSE(is_finished && had_name_after_write);
+    EXPECT_EQ(swept.ReadFile(writer, path) == contents, had_name_after_write);
+    writer.filesystem.Release(handle);
+  }
+}
+
 TEST_P(SectorSweepTest, OldDirectoryOfARebuildHidesNoFileAndAcceptsNone) {
   // The root bucket of "scenes" is a leaf.
   for (const char* const path : {"scenes/small", "tiles/nested"}) {

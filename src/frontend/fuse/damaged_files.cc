@@ -135,4 +135,13 @@ Task<Status> RepairNamedEntry(Request& request, fuse_ino_t node_id, std::string 
   co_return Status();
 }
 
+Task<Status> VerifyNamedEntry(Request& request, fuse_ino_t node_id, std::string name) {
+  CO_ASSIGN_OR_RETURN(const EntryName entry,
+                      request.GetEntryName(node_id, name.substr(0, name.find('\0'))));
+  CO_ASSIGN_OR_RETURN(const repair_protocol::EntryState state,
+                      co_await request.GetFilesystem().VerifyEntry(request.GetCaller(), entry));
+  request.Reply(fuse_reply_ioctl, static_cast<int>(state), nullptr, 0);
+  co_return Status();
+}
+
 }  // namespace diskbound

@@ -41,7 +41,9 @@ void WriteBuffer::ApplyTo(Inode& inode) const {
   inode.block_count =
       std::min(inode_.GetValue().block_count + added_block_count_, GetBlockCount(size_));
   if (HasWrites()) {
-    inode.modification_time = write_time_;
+    if (!keeps_modification_time_) {
+      inode.modification_time = write_time_;
+    }
     // Each write also advances a change time that is ahead of the clock.
     inode.change_time = std::max(inode.change_time + write_count_, write_change_time_);
   }
@@ -127,6 +129,7 @@ Task<Status> WriteBuffer::Write(uint64_t offset, std::span<const uint8_t> data,
                             : ChooseModificationTime(inode_.GetValue(), now);
   write_change_time_ = HasWrites() ? AdvanceTime(write_change_time_, write_time_) : write_time_;
   ++write_count_;
+  keeps_modification_time_ = false;
   cleared_mode_bits_ |= cleared_mode_bits;
   size_ = std::max(size_, end);
   ReserveTreeNodes(reservation);

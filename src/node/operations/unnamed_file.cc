@@ -122,13 +122,17 @@ Task<Status> StoreIfUnnamed(Node& node, InodeId id) {
                           : Status();
 }
 
-Task<Result<std::optional<Attributes>>> EditIfUnstored(Node& node, InodeId id, InodeEdit edit) {
+Task<Result<std::optional<Attributes>>> EditIfUnstored(Node& node, InodeId id, InodeEdit edit,
+                                                       bool sets_modification_time) {
   CO_ASSIGN_OR_RETURN(const UnstoredFile unstored, co_await LockIfUnstored(node, id));
   if (!unstored.file) {
     co_return std::nullopt;
   }
   CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
   CO_RETURN_IF_ERROR(unstored.file->buffer->GetLockedInode().EditUnstored(edit));
+  if (sets_modification_time) {
+    unstored.file->buffer->KeepModificationTime();
+  }
   co_return MakeAttributes(id, unstored.file->GetBufferedInode());
 }
 

@@ -7,3 +7,4 @@
   of the changelog, from which the installation removes `docs/`.
 - **Test.** `test_document_links` in `tests/package/check-installation`.
 - **Cost.** None.
+- **Wrong guess.** Once `packaging/install` had installed `CHANGELOG.md`, `dh_installchangelogs` took it for Debian's changelog, and lintian failed. The rule now excludes it.

@@ -50,3 +50,6 @@ hidden from ThreadSanitizer.
 `test_unsupported_host_is_refused_unless_overridden` in `tests/istgt` drops three capabilities and the loop devices in turn.
 `1002.host_check_detects_page_cache` compares the warning with a `sendfile` on a stopped node, on 7.3.0 and on 6.12.124. The guests of `tests/lio`
 now all load the loop module, where only one did. The check takes 0.9 to 3.4 ms per mount (40 runs of unoptimized builds with sanitizers), and no LUN command.
+
+The 14 cases of `make test-sendfile` passed in three of three guests, on a loaded machine. Two runs of that target took just under 6 minutes each, including
+the build and the download. All 33 cases of those seven bugs that were tried took almost 9 minutes, so the target has only those that need the guest.

@@ -49,11 +49,14 @@ No rule sends a command. These are the times of an unrelated process: three alte
 | `pwrite` of one byte, median of 500 | 1.1 to 1.2 ms | 1.1 to 1.2 ms |
 
 While the node has any lock, recording the ancestors added 0.16 to 0.42 ms to an open for writing and its close, which took 4.6 ms.
-That runs on the event loop, so each thread's ancestors are now cached for 200 ms.
+That runs on the event loop, so each thread's ancestors are now cached for 200 ms. In three more runs, the pair then took 4.4 to 4.6 ms,
+against 4.5 to 4.8 ms without the rules.
 
 ## What is left
 
 - A process outside the holder's tree that opens the file itself, as a server does for a client, is another process.
+- By reading, a writeback's inspection could wait for an `execve` that waits for that writeback. It then refuses the page after 30 s.
+  `113.unsynced_stores_of_successor.execve` tries that, and passes on Linux 6.12 and 7.3.
 - An opener that has exited is unknown if the node had no lock at that open.
 - A process is missed if it receives the lost lock after a search has cleared it, has neither opened the mapped file nor read
   a page of it, and stores only to pages that others have read.

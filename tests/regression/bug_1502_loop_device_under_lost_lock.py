@@ -5,6 +5,7 @@ import fcntl
 import os
 import signal
 import struct
+import subprocess
 
 from harness import expect_equal, get_outcome, read_file, register_case, write_file
 from lock_calls import open_locked_file, revoke_locks
@@ -14,11 +15,11 @@ BLKZEROOUT = 0x127F
 
 
 @contextlib.contextmanager
-def open_loop_device(cluster, path):
-    """Yields a descriptor. The process that attaches the device is related to no lock holder."""
-    result = cluster.run_command("losetup", "--find", "--show", path)
-    result.check_returncode()
-    device = result.stdout.strip()
+def open_loop_device(cluster, path, client=None):
+    """Yields a descriptor. A child of `client`, or else of a new client, attaches the device."""
+    command = ["losetup", "--find", "--show", path]
+    client = client or cluster.start_client()
+    device = client.run_call(subprocess.check_output, command, text=True).strip()
     descriptor = os.open(device, os.O_RDWR)
     try:
         # Takes effect at the last close.
@@ -59,6 +60,18 @@ def check_attached_device_is_refused(cluster, variant):
         expect_equal(get_outcome(write_block, device, b"stale"), "EIO", "the write")
         expect_equal(get_outcome(zero_block, device), "EIO", "BLKZEROOUT")
     expect_equal(read_file(f"{peer}/image")[:5], b"newer", "the image")
+
+
+@register_case()
+def check_device_that_holder_attaches_later_is_refused(cluster):
+    root, peer = start_nodes_with_image(cluster)
+    holder = cluster.start_client()
+    lock = holder.run_call(open_locked_file, f"{root}/lock")
+    revoke_locks(cluster, "node")
+    with open_loop_device(cluster, f"{root}/image", holder) as device:
+        holder.get_outcome(os.close, lock)
+        expect_equal(get_outcome(write_block, device, b"stale"), "EIO", "the write")
+    expect_equal(read_file(f"{peer}/image")[:5], b"older", "the image")
 
 
 @register_case()

@@ -47,7 +47,7 @@ latest intent, the rename is certain, which also ends the cost of the first fix 
 **Tests of the fourth fix.** `702.chmod_beside_unwritable_leaf` fails on 0.3.2 and is now an ordinary case.
 `DeferredIntentToolTest.LostJournalDoesNotRenameAFileWithAnotherChange` and `LostJournalKeepsAReplacementAfterBothFilesHaveChanged`
 test the repair. The simulator compares the flag with the journal at each change of a journal (`WriteChecker::CheckEntryOutcomes`),
-which catches the mutant `entry_outcome_recorded`.
+which caught the mutant `entry_outcome_recorded` in 9 of 20 seeds.
 
 **Cost of the fourth fix.** One bit, and no command. Create, `fsync`, `chmod` and rename now change the leaf with one CAW, as a
 publish without the `chmod` does (`DeferredIntentTest.ChangeOfModeAfterTheSyncKeepsTheEntrysIntent`), and peers no longer write the backup.

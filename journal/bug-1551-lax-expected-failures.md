@@ -14,12 +14,13 @@ intermittent: that is `NOREPRO`, which ctest lists as skipped.
 | option | result |
 | --- | --- |
 | pytest's `xfail(strict=True, raises=...)` | It matches the type of the exception, and every violation has the same type. |
-| Repeat an intermittent case until it shows | `206.asynchronous_readv` showed in 2 of 10 runs, and 1243's three variants in none, so a limit would fail at random. |
+| Repeat an intermittent case until it shows | `206.asynchronous_readv` showed in 2 of 13 runs, and 1243's three variants in none, so a limit would fail at random. |
 | Classify by measurement alone | Ten runs cannot exclude a rate of 1%, which in 40 cases would fail a third of all CI runs. |
 | Classify by reading, and confirm by measurement | Chosen. A case is intermittent if it needs a race that it cannot force, or races a timer. |
 
-**Measured** on Linux 7.3 beside other builds: four rounds with 16 cases at a time on 32 cores, and six with 20 at a
-time on four cores. The 39 deterministic cases gave their wrong result in all 389 runs that the next paragraphs do not explain.
+**Measured** on Linux 7.3 beside other builds: four rounds with 16 cases at a time on 32 cores, six with 20 at a
+time on four cores, and three at a load average above 100. The 42 deterministic cases gave their wrong result in 556 of
+558 runs; the other two are the false lead below. Of the 19 intermittent cases, 16 showed in every run.
 
 The sanitizer builds run no regression case. Of the coherence cases, `directory_flock` and `fallocate_reservation`
 involve no race. The `OpenBug` unit tests needed no change: they run in virtual time, `EXPECT_NONFATAL_FAILURE` fails

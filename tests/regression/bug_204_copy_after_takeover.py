@@ -6,7 +6,7 @@ import time
 from harness import BackgroundCall, expect_equal, register_case, write_file
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="copy_file_range on the stopped node: 0,")
 def check_copy_through_appending_descriptor(cluster):
     node, peer = cluster.start_nodes("node", "peer")
     write_file(f"{peer}/source", b"old")

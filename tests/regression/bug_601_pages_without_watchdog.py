@@ -16,7 +16,7 @@ def kill_stopped_processes(cluster):
 
 
 @register_case("frozen")
-@register_case("killed", is_open=True)
+@register_case("killed", wrong_result="the mapping has the old data", is_intermittent=True)
 def check_page_after_takeover(cluster, variant):
     node, peer = cluster.start_nodes("node", "peer")
     write_file(f"{peer}/file", b"old")

@@ -24,6 +24,6 @@ def check_capacity_survives_both_volume_records(cluster, variant):
     expect_unchanged_capacity(cluster, variant)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result=r"the capacity: \d+,")
 def check_grown_capacity_survives_both_volume_records(cluster):
     expect_unchanged_capacity(cluster, "grown")

@@ -24,13 +24,11 @@ class Case:
 CASES: dict[str, Case] = {}
 
 
-def register_case(*variants, wrong_result=None, is_intermittent=False, is_open=False):
+def register_case(*variants, wrong_result=None, is_intermittent=False):
     """Registers check_NAME(cluster), or check_NAME(cluster, variant) for each of `variants`.
 
     `wrong_result` and `is_intermittent` make the case an ExpectedFailure.
     """
-    if is_open:
-        wrong_result, is_intermittent = ".", True
     expected_failure = ExpectedFailure(wrong_result, is_intermittent) if wrong_result else None
 
     def add_cases(function):

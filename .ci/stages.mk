@@ -3,7 +3,8 @@
 #
 # The ctest runs have short timeouts, so they come last and overlap nothing. Before them, the
 # background stages run at the lowest priority on the cores that the foreground stages leave idle.
-FOREGROUND_STAGES = lint-format lint-shell lint-python test-programs test-lio test-package
+FOREGROUND_STAGES = lint-format lint-shell lint-python test-programs test-lio test-sendfile \
+  test-package
 BACKGROUND_STAGES = lint-tidy asan-programs tsan-programs test-mutation
 CTEST_STAGES = test test-asan test-tsan
 STAGES = $(FOREGROUND_STAGES) $(BACKGROUND_STAGES) $(CTEST_STAGES)
@@ -17,7 +18,7 @@ export START_TIME := $(shell date +%s)
 all: $(STAGES)
 	@$(SCRIPT_DIRECTORY)print-summary
 
-test-lio test-package asan-programs: test-programs
+test-lio test-sendfile test-package asan-programs: test-programs
 # Two stages compile at a time, so that one uses the cores that the end of the other leaves idle.
 tsan-programs: lint-tidy
 test-mutation: test-programs tsan-programs

@@ -39,6 +39,24 @@ an incomplete copy for ever.
 
 **TARGET must be on Diskbound,** where each of these calls is durable on return. `syncfs` would add nothing, and fails for other programs' losses.
 
+## Measurements
+
+Seconds to copy a tree from tmpfs through one node on `modest`, as root, in three alternating runs. A second node verified the data.
+The machine was a 32-core Intel Xeon virtual machine that other work had overloaded.
+
+| tree | `diskbound restore` | `cp -a` | `rsync -aHXS` | a repeated `restore` |
+| --- | --- | --- | --- | --- |
+| 2,000 files of 32 KiB in 40 directories | 2.0–3.3 | 40.0–41.1 | 116–117 | 0.4–0.5 |
+| 1,000 such files in one directory | 6.2–6.5 | 16.1–16.8 | 57.7–59.0 | 0.3–0.5 |
+| 8 files of 256 MiB | 3.7–4.8 | 2.8–4.2 | 4.8–11.8 | 2.4–3.8 |
+
+Single runs:
+
+- The first tree took 23.8 s on 1 thread, 3.3 s on 8, 2.0 s on 32 and 2.0 s on 64. The default is 32.
+- Large files gain nothing over `cp`, probably because the node has one thread. With less other load they took 2.6 s, and 1.0 s to repeat.
+- 500 small files with one extended attribute each took 7.4 s, and 12.5 s with `cp -a`. Setting those in memory too is the next step.
+- A tree of 64,051 names with 2,000 hard links took 20 MB of memory. After three kills on two nodes, its modes, times and link counts were exact.
+
 ## Wrong guesses
 
 - `O_TMPFILE` was expected to take one transaction. But `futimens` stored the inode as a pinned orphan, and 2,000 small files took

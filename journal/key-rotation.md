@@ -31,7 +31,7 @@ before it returns, the node must rejoin and loses its unsynced writes. With enou
 **Tests.** `ScsiKeyRotationTest` runs whole nodes on the mock target in virtual time. At each command it checks that both copies of the slot list
 every registered key, that no held write can reach reused blocks, and that no write can land after the slot was freed. `ScsiRandomKeyRotationTest`
 adds lost reservation commands and answers, pauses, deleted and returning paths, and all three scopes of registrations.
-`tests/mutation/safety_rules/key_rotation.toml` has the mutants.
+`tests/mutation/safety_rules/key_rotation.toml` has ten mutants. `test_key_rotation_drains_a_lost_path` runs steps 2 and 3 on LIO.
 
 **Failures.** Seed 38 found that both keys stayed listed for ever after a lost answer to step 3, if Linux had deleted the path meanwhile. The checker first
 required that no path have a key of a freed slot, and failed 8 of 400 seeds. That was wrong: a returning path can restore a preempted key, and

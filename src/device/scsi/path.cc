@@ -13,7 +13,7 @@ struct Path::Exchange {
   std::shared_ptr<CommandCopies> copies;
   Priority priority;
   bool is_write;
-  Instant send_time;
+  SendState sent;
   bool is_overdue = false;
   std::optional<Reply> reply;
 };
@@ -52,28 +52,46 @@ Task<Reply> Path::Send(Request request, Priority priority, Duration timeout,
   co_return reply;
 }
 
-Task<Reply> Path::ConfirmReply(const Request& request, Reply reply, Instant send_time,
+void Path::StartConcurrentCheck(Duration timeout) {
+  if (nexus_error_count_ && IsIdentityConfirmed() && !IsStalled()) {
+    runtime_.Spawn(RunConcurrentCheck(shared_from_this(), started_check_number_, timeout));
+  }
+}
+
+Task<> Path::RunConcurrentCheck(std::shared_ptr<Path> path, uint64_t earlier_number,
+                                Duration timeout) {
+  std::ignore =
+      co_await path->ShareIdentityCheck(earlier_number, path->runtime_.Now() + timeout, timeout);
+}
+
+Task<Reply> Path::ConfirmReply(const Request& request, Reply reply, SendState sent,
                                Duration timeout) {
-  const uint64_t earlier_number = started_check_number_;
-  if (const Status identity = co_await ShareIdentityCheck(timeout); !identity) {
+  const bool is_undisturbed_read = IsRead(request) && reply.outcome == Outcome::kGood &&
+                                   sent.nexus_error_count &&
+                                   reply.nexus_error_count == sent.nexus_error_count;
+  const uint64_t earlier_number =
+      is_undisturbed_read ? sent.started_check_number : started_check_number_;
+  // If the concurrent check has no answer, a second one would only delay the failover.
+  const Instant deadline =
+      (is_undisturbed_read && !IsStalled() ? sent.time : runtime_.Now()) + timeout;
+  if (const Status identity = co_await ShareIdentityCheck(earlier_number, deadline, timeout);
+      !identity) {
     co_return Reply{.outcome = Outcome::kAborted, .description = identity.error().ToString()};
   }
-  if (remapping_time_ >= send_time) {
+  if (remapping_time_ >= sent.time) {
     co_return Reply{.outcome = Outcome::kAborted, .description = "the path has led to another LUN"};
   }
   // A reset empties a cache that had been enabled, and can disable it again.
   if (lun_state_.has_disabled_cache && reply.outcome == Outcome::kGood &&
       (IsPlainWrite(request) || IsCompareAndWrite(request)) &&
-      (cache_check_number_ <= earlier_number || unit_attention_time_ > send_time)) {
+      (cache_check_number_ <= earlier_number || unit_attention_time_ > sent.time)) {
     co_return Reply{.outcome = Outcome::kAborted,
                     .description = "the write cache may have been enabled"};
   }
   co_return reply;
 }
 
-Task<Status> Path::ShareIdentityCheck(Duration timeout) {
-  const Instant deadline = runtime_.Now() + timeout;
-  const uint64_t earlier_number = started_check_number_;
+Task<Status> Path::ShareIdentityCheck(uint64_t earlier_number, Instant deadline, Duration timeout) {
   while (is_shared_check_running_ && passed_check_number_ <= earlier_number) {
     if (runtime_.Now() >= deadline || !co_await shared_check_finished_.WaitFor(timeout)) {
       break;
@@ -98,7 +116,7 @@ Task<Reply> Path::Transmit(Request request, Priority priority, Duration timeout,
   const std::shared_ptr<Exchange> exchange(new Exchange{.copies = copies,
                                                         .priority = priority,
                                                         .is_write = request.IsWrite(),
-                                                        .send_time = runtime_.Now()});
+                                                        .sent = GetSendState()});
   ++in_flight_counts_[static_cast<size_t>(priority)];
   in_flight_write_count_ += exchange->is_write;
   channel_->Submit(std::move(request), [this, exchange](Response response) {
@@ -127,6 +145,7 @@ void Path::Complete(Exchange& exchange, Response response) {
   overdue_count_ -= exchange.is_overdue;
   overdue_write_count_ -= exchange.is_overdue && exchange.is_write;
 
+  nexus_error_count_ = reply.nexus_error_count;
   const Outcome outcome = reply.outcome;
   if (outcome == Outcome::kNoAnswer || outcome == Outcome::kPathUnavailable) {
     LeaveService(reply.description);
@@ -155,7 +174,9 @@ void Path::Complete(Exchange& exchange, Response response) {
     exchange.reply = std::move(reply);
     copies.completed.NotifyAll();
   } else if (is_final && IsIdentityConfirmed() && !copies.late_reply) {
-    copies.late_reply = {weak_from_this(), exchange.send_time, std::move(reply)};
+    // The path has been stalled, so a concurrent check may have been omitted or have timed out.
+    reply.nexus_error_count.reset();
+    copies.late_reply = {weak_from_this(), exchange.sent, std::move(reply)};
     copies.completed.NotifyAll();
   }
 }
@@ -182,8 +203,13 @@ Task<Status> Path::CheckIdentity(Duration timeout) {
   const uint64_t epoch = identity_epoch_;
   const uint64_t check_number = ++started_check_number_;
   // Unlike TEST UNIT READY, INQUIRY also works on a standby port, which needs a registration too.
-  const Reply reply =
-      co_await SendWithRetry(EncodeInquiry(VpdPage::kDeviceIdentification), timeout);
+  std::vector<Task<Reply>> queries;
+  queries.push_back(SendWithRetry(EncodeInquiry(VpdPage::kDeviceIdentification), timeout));
+  if (lun_state_.has_disabled_cache) {
+    queries.push_back(SendWithRetry(EncodeCachingModeSense(), timeout));
+  }
+  const std::vector<Reply> replies = co_await WhenAll(std::move(queries));
+  const Reply& reply = replies.front();
   if (reply.outcome != Outcome::kGood) {
     co_return MakeCommandError(fmt::format("INQUIRY on {}", info_.name), reply);
   }
@@ -198,8 +224,8 @@ Task<Status> Path::CheckIdentity(Duration timeout) {
     remapping_time_ = runtime_.Now();
     status = MakeError(EXDEV, "path {} leads to another LUN: identifier {}, expected {}",
                        info_.name, identity.ToString(), lun_state_.identity.ToString());
-  } else if (lun_state_.has_disabled_cache) {
-    status = co_await CheckCacheIsDisabled(check_number, timeout);
+  } else if (replies.size() > 1) {
+    status = co_await CheckCacheIsDisabled(replies.back(), check_number, timeout);
   }
   if (status) {
     confirmed_epoch_ = std::max(confirmed_epoch_, epoch);
@@ -213,8 +239,8 @@ Task<Status> Path::CheckIdentity(Duration timeout) {
   co_return status;
 }
 
-Task<Status> Path::CheckCacheIsDisabled(uint64_t check_number, Duration timeout) {
-  const Reply reply = co_await SendWithRetry(EncodeCachingModeSense(), timeout);
+Task<Status> Path::CheckCacheIsDisabled(const Reply& reply, uint64_t check_number,
+                                        Duration timeout) {
   // A standby port or a reservation can refuse the command. Such a path stays in service.
   if (reply.outcome != Outcome::kGood) {
     co_return {};

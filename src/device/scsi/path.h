@@ -23,9 +23,16 @@ struct SharedLunState {
 
 class Path;
 
+// A path's state when it was given a command.
+struct SendState {
+  Instant time{};
+  uint64_t started_check_number = 0;
+  std::optional<uint64_t> nexus_error_count;
+};
+
 struct LateReply {
   std::weak_ptr<Path> path;
-  Instant send_time;
+  SendState sent;
   Reply reply;
 };
 
@@ -58,12 +65,16 @@ class Path : public std::enable_shared_from_this<Path> {
   // `copies` ends the wait like the timeout.
   Task<Reply> Send(Request request, Priority priority, Duration timeout,
                    std::shared_ptr<CommandCopies> copies = nullptr);
-  // Returns `reply`, the answer to a command that was sent at `send_time`, or kAborted unless a
-  // later check shows the expected LUN. Linux's ALUA handler consumes the unit attention of a
-  // remapping. A write that relies on a disabled write cache also needs a report of that.
-  // Takes up to twice `timeout`.
-  Task<Reply> ConfirmReply(const Request& request, Reply reply, Instant send_time,
-                           Duration timeout);
+  [[nodiscard]] SendState GetSendState() const {
+    return {runtime_.Now(), started_check_number_, nexus_error_count_};
+  }
+  // Starts an identity check that can confirm a read which is sent now.
+  void StartConcurrentCheck(Duration timeout);
+  // Returns `reply`, the answer to `request`, or kAborted unless a later check shows the expected
+  // LUN, because Linux's ALUA handler consumes the unit attention of a remapping. For a successful
+  // read during which the nexus has had no error, any check since `sent` suffices. A write that
+  // relies on a disabled write cache also needs a report of that. Takes up to twice `timeout`.
+  Task<Reply> ConfirmReply(const Request& request, Reply reply, SendState sent, Duration timeout);
   // Sends a control command, and again for as long as the outcome is kRetry.
   Task<Reply> SendWithRetry(Request request, Duration timeout);
 
@@ -112,10 +123,13 @@ class Path : public std::enable_shared_from_this<Path> {
   // Send, whatever LUN the path leads to.
   Task<Reply> Transmit(Request request, Priority priority, Duration timeout,
                        std::shared_ptr<CommandCopies> copies);
-  // Like CheckIdentity, but shares a check that another caller starts after this call.
-  Task<Status> ShareIdentityCheck(Duration timeout);
-  // Fails with ENOTSUP if the path reports an enabled write cache.
-  Task<Status> CheckCacheIsDisabled(uint64_t check_number, Duration timeout);
+  // Like CheckIdentity, but shares any check that follows the one with `earlier_number`.
+  // Starts none after `deadline`.
+  Task<Status> ShareIdentityCheck(uint64_t earlier_number, Instant deadline, Duration timeout);
+  static Task<> RunConcurrentCheck(std::shared_ptr<Path> path, uint64_t earlier_number,
+                                   Duration timeout);
+  // Fails with ENOTSUP if `reply`, the answer to MODE SENSE, reports an enabled write cache.
+  Task<Status> CheckCacheIsDisabled(const Reply& reply, uint64_t check_number, Duration timeout);
   void Complete(Exchange& exchange, Response response);
   void LeaveService(std::string_view reason);
 
@@ -144,6 +158,7 @@ class Path : public std::enable_shared_from_this<Path> {
   WaitQueue shared_check_finished_{runtime_};
   // When a check last found another LUN.
   std::optional<Instant> remapping_time_;
+  std::optional<uint64_t> nexus_error_count_;  // From the last answer.
   Instant success_time_{};
   bool has_lost_write_ = false;
   bool is_in_service_ = false;

@@ -139,7 +139,7 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
         co_return std::move(late->reply);
       }
       if (const std::shared_ptr<Path> path = late->path.lock()) {
-        reply = co_await path->ConfirmReply(request, std::move(late->reply), late->send_time,
+        reply = co_await path->ConfirmReply(request, std::move(late->reply), late->sent,
                                             command_timeout_);
         if (reply.outcome != Outcome::kAborted) {
           co_return reply;
@@ -172,13 +172,16 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
     const Duration timeout =
         can_fail_over ? std::min(remaining_time, GetPathTimeout()) : remaining_time;
     const uint64_t path_key = path.confirmed_key;
-    const Instant send_time = runtime_.Now();
+    // Only the first check fails over, because INQUIRY may be slow on all paths.
+    const Duration check_timeout =
+        can_fail_over && !has_failed_check ? GetPathTimeout() : command_timeout_;
+    const SendState sent = path.GetSendState();
+    if (IsRead(request)) {
+      path.StartConcurrentCheck(check_timeout);
+    }
     reply = co_await path.Send(request, priority, timeout, is_repeatable ? copies : nullptr);
     if (NeedsIdentityCheck(request, priority, reply)) {
-      // Only the first check fails over, because INQUIRY may be slow on all paths.
-      reply = co_await path.ConfirmReply(
-          request, std::move(reply), send_time,
-          can_fail_over && !has_failed_check ? GetPathTimeout() : command_timeout_);
+      reply = co_await path.ConfirmReply(request, std::move(reply), sent, check_timeout);
       has_failed_check |= reply.outcome == Outcome::kAborted;
     }
 

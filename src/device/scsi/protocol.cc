@@ -178,6 +178,7 @@ Reply ClassifyResponse(Response response) {
   Reply reply = ClassifyStatus(response);
   reply.data = std::move(response.data_in);
   reply.residual_size = response.residual_size;
+  reply.nexus_error_count = response.nexus_error_count;
   return reply;
 }
 
@@ -233,6 +234,8 @@ Request EncodeCommand(const Command& command, bool force_unit_access) {
   request.data_out = std::move(data);
   return request;
 }
+
+bool IsRead(const Request& request) { return request.cdb[0] == kRead16Opcode; }
 
 bool IsPlainWrite(const Request& request) { return request.cdb[0] == kWrite16Opcode; }
 

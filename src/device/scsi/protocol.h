@@ -49,6 +49,7 @@ struct Reply {
   std::string description;  // For error messages.
   Buffer data;
   size_t residual_size = 0;
+  std::optional<uint64_t> nexus_error_count;
   // The target reports the failure of an earlier command, which it had acknowledged.
   bool is_deferred_error = false;
 };
@@ -92,6 +93,7 @@ inline constexpr uint8_t kWriteExclusiveAllRegistrants = 7;
 
 // Returns READ(16), WRITE(16) or COMPARE AND WRITE, with a copy of the data to be sent.
 Request EncodeCommand(const Command& command, bool force_unit_access);
+bool IsRead(const Request& request);
 bool IsPlainWrite(const Request& request);
 bool IsCompareAndWrite(const Request& request);
 // Covers the whole LUN, as the command that Linux sends does.

@@ -445,7 +445,7 @@ TEST_F(ScsiRemappingTest, ReplyThatArrivesAfterTheMappingHasReturnedIsIgnored) {
   Initiator& node = OpenNode();
   MockPath& path = node.host.paths[0];
   RemapLunSilently(path);
-  path.should_hold = IsAnyCommand;
+  path.should_hold = IsRead;
   const auto value = StartRead(node);
   world.RunFor(1ms);
   const auto held_commands = std::exchange(path.held_commands, {});

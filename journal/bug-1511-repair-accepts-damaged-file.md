@@ -16,7 +16,7 @@ replace newer, intact data by its backup.
 **Rejected.** Reading the file in the tool: the node can answer from its cache, and the tool's verdict cannot be part of a transaction.
 
 **Test.** The three cases of `tests/regression/bug_1511_repair_accepts_damaged_file.py` fail with 0.3.2.
-`SectorSweepTest.RepairKeepsAFileThatAPeerRewritesMeanwhile` rewrites the file every 2 ms of a repair, for the mutant `isolation_of_rewritten_file`.
+`SectorSweepTest.RepairKeepsAFileThatAPeerRewritesMeanwhile` pauses a repair at every 0.5 ms and rewrites the file, for the mutant `isolation_of_rewritten_file`.
 
 **Cost.** The repair of a file reads it once, with one command per extent.
 

@@ -564,12 +564,14 @@ TEST_P(SectorSweepTest, RepairKeepsAFileThatAPeerRewritesMeanwhile) {
     const EntryName entry = swept.Resolve(*swept.second, path).value();
     const auto result = swept.volume.world.Start(
         swept.second->process, swept.second->filesystem.RepairEntry(swept.root, entry));
-    swept.volume.world.RunFor(delay * std::chrono::milliseconds(2));
+    swept.volume.world.RunFor(delay * std::chrono::microseconds(500));
     is_finished = result->has_value();
+    swept.second->process.Pause();
     ASSERT_OK(
         swept.Run(writer, writer.filesystem.Write(swept.root, handle, 0, ViewAsBytes(contents))));
     ASSERT_OK(swept.Run(writer, writer.filesystem.Sync(handle)));
     const bool had_name_after_write = swept.LookUp(writer, path).has_value();
+    swept.second->process.Resume();
     ASSERT_TRUE(
         swept.volume.world.RunUntil([&] { return result->has_value(); }, superblock_.lease_period));
     ASSERT_OK(result->value());

@@ -29,7 +29,7 @@ add_executable(generate_volume format/generate_volume.cc)
 target_include_directories(generate_volume PRIVATE .)
 target_link_libraries(generate_volume PRIVATE diskbound_libraries)
 add_custom_target(freeze_volume COMMAND generate_volume > volume.img
-  COMMAND gzip -9 < volume.img > ${CMAKE_CURRENT_SOURCE_DIR}/format/version2.img.gz)
+  COMMAND gzip -9 < volume.img > ${CMAKE_CURRENT_SOURCE_DIR}/format/version3.img.gz)
 
 add_test(NAME ci.stages COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/ci/check-stages)
 

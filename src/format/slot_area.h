@@ -1,5 +1,5 @@
-// Records in the six sectors of a slot's area that follow the adoption marker. mkfs fills those
-// sectors with zeros, which stand for a record that has never been written.
+// Records in the six sectors of a slot's area that follow the adoption marker. A pin list is zeros
+// until its first use.
 #pragma once
 
 #include <sys/stat.h>
@@ -16,6 +16,9 @@ namespace diskbound {
 struct SlotBackup {
   static constexpr RecordType kType = RecordType::kSlotBackup;
   void Visit(auto& archive) { archive(slot); }
+  // Whether mkfs or upgrade wrote this value. It does not stand in for the slot, since the device
+  // may have refused an owner's backup.
+  [[nodiscard]] bool IsInitial() const { return slot.incarnation == kNoIncarnation; }
 
   Slot slot;
 };

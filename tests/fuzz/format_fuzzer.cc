@@ -48,8 +48,9 @@ void CheckRecord(Sector sector) {
 // The input is a difference from a valid superblock.
 void CheckSuperblock(Sector sector) {
   constexpr size_t kChecksumOffset = kSectorSize - sizeof(uint64_t);
-  std::ranges::transform(sector, EncodeSuperblock({.region_capacity = 1, .journal_capacity = 2}),
-                         sector.begin(), std::bit_xor());
+  Superblock valid = {.region_capacity = 1, .journal_capacity = 2};
+  CHECK(AllocateBackupArea(valid));
+  std::ranges::transform(sector, EncodeSuperblock(valid), sector.begin(), std::bit_xor());
   const uint64_t checksum = ComputeChecksum(std::span(sector).first(kChecksumOffset), 0);
   std::memcpy(&sector[kChecksumOffset], &checksum, sizeof(checksum));
   if (const Result<Superblock> superblock = DecodeSuperblock(sector)) {

@@ -365,7 +365,8 @@ TEST_P(SectorSweepTest, RootMirrorEqualsTheRootAfterACrashAtAnyWrite) {
 }
 
 TEST_P(SectorSweepTest, RepairRestoresEitherCopyOfTheRootFromTheOther) {
-  for (const BlockNumber block : {superblock_.GetRootInode().block, kRootMirrorBlock}) {
+  for (const BlockNumber block :
+       {superblock_.GetRootInode().block, GetContainingBlock(superblock_.backup_area_sector)}) {
     SCOPED_TRACE(block.GetValue());
     SweptVolume swept = CopyVolume();
     swept.volume.lun.GetStore().Write(GetFirstSector(block), Bytes(kBlockSize));

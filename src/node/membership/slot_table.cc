@@ -14,7 +14,7 @@ std::optional<SlotBackup> DecodeBackup(const Volume& volume, RecordAddress addre
     return std::nullopt;
   }
   Result<SlotBackup> backup = volume.DecodePlainRecord<SlotBackup>(address, image);
-  return backup ? std::optional(std::move(*backup)) : std::nullopt;
+  return backup && !backup->IsInitial() ? std::optional(std::move(*backup)) : std::nullopt;
 }
 
 // `previous` may be null.

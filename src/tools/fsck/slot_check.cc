@@ -57,7 +57,7 @@ class SlotCheck {
     for (uint32_t record = 0; record < superblock_.orphan_record_count; ++record) {
       CollectQueuedOrphans(superblock_.GetOrphanQueueAddress(index_, record));
     }
-    for (uint32_t record = 0; record < superblock_.open_record_count; ++record) {
+    for (uint32_t record = 0; record < superblock_.GetOpenListCount(); ++record) {
       DecodeOrReset<OpenList>("open file list", superblock_.GetOpenListAddress(index_, record));
     }
     Bytes pin_lists(kPinListCount * kSectorSize);

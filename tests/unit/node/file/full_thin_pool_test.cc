@@ -209,8 +209,7 @@ using ThinJournalTableTest = NodePairTest;
 TEST_P(ThinJournalTableTest, NodeRejoinsAndUnmountsWithoutNewBlocks) {
   WriteDurably(second_, "file", "contents");
   const Superblock& superblock = first_.GetSuperblock();
-  const SectorNumber end_sector =
-      superblock.GetJournalAddress(superblock.GetEndIncarnation()).sector;
+  const SectorNumber end_sector = superblock.GetJournalTableEnd();
   const auto refuse_allocation = [&](const LunCommand& command, CommandPlan& plan) {
     if (command.kind != Command::Kind::kRead &&
         command.sector >= superblock.GetJournalTableSector() && command.sector < end_sector) {

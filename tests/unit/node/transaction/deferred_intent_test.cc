@@ -85,7 +85,8 @@ class DeferredIntentTest : public FencingModeTest {
   Predicate MatchJournal(Command::Kind kind) {
     const Superblock& superblock = cluster.GetSuperblock();
     return [&superblock, kind](const LunCommand& command) {
-      return command.kind == kind && command.sector - superblock.GetJournalTableSector() < 32;
+      return command.kind == kind &&
+             command.sector - superblock.GetJournalTableSector() < superblock.journal_capacity / 2;
     };
   }
   static Predicate MatchBody(InodeId id) {

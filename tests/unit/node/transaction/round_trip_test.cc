@@ -117,13 +117,14 @@ TEST_P(RoundTripTest, FlushesShareTheCommitsOfQueuedDirectoryChanges) {
   constexpr size_t kThreadCount = 4;
   constexpr size_t kFileCount = 200;
   SimulatedProcess& process = *cluster.GetNode(0).process;
-  const SectorNumber journal_sector =
-      cluster.GetSuperblock().GetJournalAddress(Incarnation(1)).sector;
-  const SectorNumber end_sector =
-      cluster.GetSuperblock().GetJournalAddress(kFirstIncarnation + kNodeCount).sector;
+  std::set<SectorNumber> journal_sectors;
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    journal_sectors.insert(
+        cluster.GetSuperblock().GetJournalAddress(kFirstIncarnation + index).sector);
+  }
   size_t commit_count = 0;
   cluster.GetLun().SetInterceptor([&](const LunCommand& command, CommandPlan& /*plan*/) {
-    const bool is_journal = command.sector >= journal_sector && command.sector < end_sector;
+    const bool is_journal = journal_sectors.contains(command.sector);
     commit_count += is_journal && command.kind == Command::Kind::kCompareAndWrite ? 1 : 0;
   });
   Semaphore directory_lock(process, 1);

@@ -2,6 +2,7 @@
 
 #include "support/reserving_device.h"
 #include "support/run_diskbound.h"
+#include "tools/admin/labels.h"
 #include "tools/admin/maintenance.h"
 #include "tools/fsck/block_set.h"
 #include "unit/tools/fsck/damage_cases.h"
@@ -258,7 +259,8 @@ TEST_F(RepairTest, VolumeRecordWithoutBackupCoversAllRegionsAndFiles) {
   const auto files = ReadAllFiles();
   const auto rebuild_record = [&] {
     device.sectors.erase(address.sector);
-    device.sectors.erase(Superblock::GetVolumeBackupAddress().sector);
+    device.sectors.erase(superblock.GetVolumeBackupAddress().sector);
+    device.sectors.erase(SizeLabel::kAddress.sector);
     ASSERT_THAT(RunRepair(*this), Succeeds());
     ExpectRepaired(*this, files, 0);
   };

@@ -1,5 +1,6 @@
 // Upgrades the full, crashed volumes that check_old_release.py made with released executables.
 #include "format/key_records.h"
+#include "format/reserved_records.h"
 #include "format/root_mirror.h"
 #include "format/sector_faults.h"
 #include "format/slot_area.h"

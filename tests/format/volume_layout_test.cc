@@ -149,6 +149,37 @@ TEST_P(AdjacentDamageTest, BadPhysicalSectorFailsTheCommitOfOnlyOneNode) {
   }
 }
 
+// A host adapter repeats commands, so a refusal does not prove that the commit has failed.
+TEST_P(AdjacentDamageTest, CommitThatLandedBeforeItsJournalFailedIsNeverUndone) {
+  Format({.slot_count = 8, .journal_capacity = 16'384});
+  const Superblock superblock = volume.GetSuperblock();
+  const auto owner = volume.StartNode("owner");
+  const auto peer = volume.StartNode("peer");
+  owner->Run(owner->filesystem.Mount());
+  peer->Run(peer->filesystem.Mount());
+  owner->Run(WriteRootFile(owner->filesystem, "file", "synced"));
+  const Credentials caller;
+  const EntryName entry = {superblock.GetRootInode(), "file"};
+  const InodeId id = owner->Run(owner->filesystem.Lookup(caller, entry)).id;
+  volume.world.RunFor(superblock.lease_period);
+  const SectorNumber sector = superblock.GetJournalAddress(kFirstIncarnation).sector;
+  bool has_landed = false;
+  volume.lun.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    if (command.sector == sector && command.kind == Command::Kind::kCompareAndWrite &&
+        !std::exchange(has_landed, true)) {
+      volume.lun.GetStore().Write(sector, command.data);
+    }
+    plan.is_refused = has_landed && command.sector == sector;
+  });
+  const AttributeChanges changes = {.mode = 0600};
+  ASSERT_FALSE(volume.world.Run(owner->process, owner->filesystem.SetAttributes(caller, id, changes)));
+  volume.world.RunFor(superblock.lease_period);
+  const auto during = volume.world.Run(peer->process, peer->filesystem.Lookup(caller, entry));
+  EXPECT_TRUE(HasErrorCode(during, EIO) || during.value().mode == (S_IFREG | 0600));
+  volume.RefuseSectors({});
+  EXPECT_EQ(peer->Run(peer->filesystem.Lookup(caller, entry)).mode, S_IFREG | 0600);
+}
+
 // Bug 1507.
 TEST_P(AdjacentDamageTest, NodeMountsAndReadsWithoutTheFirstStrip) {
   FormatOptions options = {.slot_count = 8, .journal_capacity = 64};

@@ -30,7 +30,7 @@ class IstgtTest(unittest.TestCase):
         # istgt takes a second for each login, so this host has one path.
         self.admin_host = Host(self.directory / "admin", urls[:1])
         self.publishers = []
-        self.admin_host.run_command("mkfs", "--slots", "8", "--lease-period", "8s")
+        self.admin_host.run_command("mkfs", "--accept-quarantine", "--slots", "8", "--lease-period", "8s")
 
     def tearDown(self):
         # A load cannot end while it waits for a paused node.
@@ -124,6 +124,10 @@ class IstgtTest(unittest.TestCase):
         host.mount_volume("allow_unsupported_host", ["setpriv", "--bounding-set", "-sys_ptrace"])
         self.assertEqual(self.list_live_nodes(), [host.name])
         self.assertIn("CAP_SYS_PTRACE", host.directory.with_suffix(".log").read_text())
+
+    def test_mkfs_needs_a_flag_without_reservations(self):
+        process = self.admin_host.run_command("mkfs", "--force", exit_code=1)
+        self.assertIn("--accept-quarantine", process.stderr)
 
     def test_write_cache_without_fua_is_refused_by_every_writer(self):
         host = self.admin_host

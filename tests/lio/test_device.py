@@ -138,7 +138,7 @@ class DeviceTest(LioFixture):
         self.nodes[0].run_command(f"""
             exec 3<{disk}
             dd if=/dev/zero of={disk} bs=1M count=1
-            diskbound mkfs --force --slots 2 {disk}
+            diskbound mkfs --force --accept-quarantine --slots 2 {disk}
             exec 3<&-
             diskbound fsck {disk}""")
 

@@ -11,12 +11,14 @@
 #include "format/format1.h"
 #include "format/format2_inode.h"
 #include "format/key_records.h"
+#include "format/reserved_records.h"
 #include "format/slot_area.h"
 #include "format/space_records.h"
 #include "format/test_volume.h"
 #include "support/run_diskbound.h"
 #include "support/temporary_directory.h"
 #include "testing/simulator/volume_view.h"
+#include "tools/admin/labels.h"
 #include "tools/admin/upgrade.h"
 #include "tools/fsck/extract.h"
 #include "tools/fsck/fsck.h"
@@ -127,9 +129,12 @@ TEST_P(FrozenVolumeTest, HoldsEveryRecordTypeAndUncommittedIntents) {
   }
   if (GetParam() == 1) {
     EXPECT_THAT(types, ElementsAre(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15));
-  } else {
+  } else if (GetParam() == 2) {
     EXPECT_THAT(types,
                 ElementsAre(1, 6, 7, 8, 9, 10, 11, 12, 13, 14, 18, 19, 20, 21, 22, 23, 24, 32));
+  } else {
+    EXPECT_THAT(types, ElementsAre(1, 6, 7, 8, 9, 10, 11, 13, 14, 18, 19, 20, 21, 22, 23, 24, 25,
+                                   26, 32, 33));
   }
   const uint64_t last_sequence = ReadJournal(kWriting).last_sequence;
   EXPECT_THAT(pending_sequences,
@@ -143,7 +148,8 @@ TEST_P(FrozenVolumeTest, HoldsDeferredIntentsFromVersion2) {
       types.insert(GetStoredBody(record.body).front());
     }
   }
-  EXPECT_EQ(types, GetParam() == 1 ? std::set<int>() : std::set<int>({12, 14}));
+  const int inode_type = GetParam() == 2 ? 12 : 33;
+  EXPECT_EQ(types, GetParam() == 1 ? std::set<int>() : std::set<int>({inode_type, 14}));
 }
 
 TEST_P(FrozenVolumeTest, EncodesEveryRecordToTheSameBytes) {
@@ -154,8 +160,8 @@ TEST_P(FrozenVolumeTest, EncodesEveryRecordToTheSameBytes) {
       record->body =
           ReencodeAs<Tombstone, VolumeRecord, Slot, Journal, FlushRequests, AdoptionMarker,
                      OpenList, PoolRecord, OrphanQueue, Region, Group, Inode, DirectoryState,
-                     LeafBucket, InteriorBucket, SlotBackup, JournalBackup, KeyList, RequestList>(
-              record->body);
+                     LeafBucket, InteriorBucket, SlotBackup, JournalBackup, KeyList, RequestList,
+                     SizeLabel, EpochRecord>(record->body);
       record->body = GetStoredBody(record->body);
       if (record->previous_body) {
         record->previous_body = GetStoredBody(*record->previous_body);
@@ -358,9 +364,9 @@ TEST_P(MountedFrozenVolumeTest, RecoversAndKeepsTheContents) {
   EXPECT_EQ(report.pool_block_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, FrozenVolumeTest, testing::Range(1U, kFormatVersion),
+INSTANTIATE_TEST_SUITE_P(Versions, FrozenVolumeTest, testing::Range(1U, kFormatVersion + 1),
                          testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(Versions, MountedFrozenVolumeTest, testing::Range(1U, kFormatVersion),
+INSTANTIATE_TEST_SUITE_P(Versions, MountedFrozenVolumeTest, testing::Range(1U, kFormatVersion + 1),
                          testing::PrintToStringParamName());
 
 }  // namespace

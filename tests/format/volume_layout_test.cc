@@ -172,7 +172,8 @@ TEST_P(AdjacentDamageTest, CommitThatLandedBeforeItsJournalFailedIsNeverUndone) 
     plan.is_refused = has_landed && command.sector == sector;
   });
   const AttributeChanges changes = {.mode = 0600};
-  ASSERT_FALSE(volume.world.Run(owner->process, owner->filesystem.SetAttributes(caller, id, changes)));
+  ASSERT_FALSE(
+      volume.world.Run(owner->process, owner->filesystem.SetAttributes(caller, id, changes)));
   volume.world.RunFor(superblock.lease_period);
   const auto during = volume.world.Run(peer->process, peer->filesystem.Lookup(caller, entry));
   EXPECT_TRUE(HasErrorCode(during, EIO) || during.value().mode == (S_IFREG | 0600));

@@ -45,15 +45,16 @@ class RoundTripTest : public FencingModeTest {
   World& world = cluster.GetWorld();
 };
 
-TEST_P(RoundTripTest, OneJournalReadDecidesTheIntentsOfAllPeers) {
+TEST_P(RoundTripTest, EachPeersJournalIsReadOnce) {
   std::vector<InodeId> directories;
   for (size_t index = 1; index < kNodeCount; ++index) {
     directories.push_back(MakeDirectory(cluster, 0, {cluster.GetRoot(), std::to_string(index)}));
     MakeDirectory(cluster, index, {directories.back(), "child"});
   }
-  EXPECT_EQ(LookUpMissingName(directories[0], "missing"), 2);
-  EXPECT_EQ(LookUpMissingName(directories[1], "missing"), 1);
-  EXPECT_EQ(LookUpMissingName(directories[2], "missing"), 1);
+  for (const InodeId directory : directories) {
+    EXPECT_EQ(LookUpMissingName(directory, "missing"), 2);
+    EXPECT_EQ(LookUpMissingName(directory, "other"), 1);
+  }
 }
 
 TEST_P(RoundTripTest, OneReadFindsTheSplitsOfAllSiblings) {

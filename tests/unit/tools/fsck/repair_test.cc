@@ -313,6 +313,7 @@ TEST(RepairSizeTest, SearchesUnusedRegionsOnceAndCoversGroupsWithoutRecords) {
              Group{GetGroupRecordMask(superblock, kFirstMappedGroup)});
   // As after a grow, no record shows the last group.
   auto& sectors = volume.device.sectors;
+  sectors.erase(superblock.GetVolumeBackupAddress().sector);
   sectors.erase(superblock.GetGroupAddress(volume.volume.GetMaxGroupCount() - 1).sector);
   for (SectorNumber sector(0); sector < superblock.GetJournalTableSector(); ++sector) {
     sectors.erase(sector);

@@ -38,7 +38,7 @@ def check_call_after_truncation(cluster, variant):
     descriptor = client.run_call(os.open, path, os.O_RDWR)
     client.run_call(Mapping.store_bytes, client.run_call(Mapping, descriptor), 0, b"x")
     # The helper then queues for the inode lock behind the call.
-    helper_ids = list_descendants(cluster.node_process_ids["node"])[1:]
+    helper_ids = list_descendants(cluster.node_process_ids["node"])
     signal_processes(helper_ids, signal.SIGSTOP)
     client.start_call(truncate_and_call, variant, path, descriptor)
     time.sleep(0.5)

@@ -18,7 +18,7 @@ only for them. So did parts of 206, 949, 969, 973 and 1304. This family has the 
 
 The refusal is `EACCES`. A LOOKUP gets `ENOMEM`, because after any other error but `EINTR` the kernel detaches the mounts below that name.
 With the default options, a path walk fails at its permission check, before any LOOKUP. The requests that the kernel sends for no
-caller, and those of `close`, `sync` and `statfs`, are served, so that the host's `df` and shutdown work.
+caller, and those of `close`, `fsync`, `sync` and `statfs`, are served, so that the host's `df` and shutdown work.
 
 ## Cost
 

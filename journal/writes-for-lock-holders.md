@@ -57,6 +57,7 @@ against 4.5 to 4.8 ms without the rules.
 - A process outside the holder's tree that opens the file itself, as a server does for a client, is another process.
 - By reading, a writeback's inspection could wait for an `execve` that waits for that writeback. It then refuses the page after 30 s.
   `113.unsynced_stores_of_successor.execve` tries that, and passes on Linux 6.12 and 7.3.
-- An opener that has exited is unknown if the node had no lock at that open.
+- An opener whose process has exited is unknown if the node had no lock at that open. Otherwise, its former ancestors count only for
+  the lock descriptors that existed at that open ([bug 1703](bug-1703-daemon-detached-before-lock.md)).
 - A process is missed if it receives the lost lock after a search has cleared it, has neither opened the mapped file nor read
   a page of it, and stores only to pages that others have read.

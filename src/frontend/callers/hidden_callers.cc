@@ -29,6 +29,9 @@ bool RequiresVisibleCaller(const fuse_in_header& header, const void* request) {
     case FUSE_RELEASEDIR:
     case FUSE_STATFS:
     case FUSE_SYNCFS:
+    // A kernel thread sends these two for Linux AIO.
+    case FUSE_FSYNC:
+    case FUSE_FSYNCDIR:
       return false;
     case FUSE_READ:
       return (CopyRequestBody<fuse_read_in>(request).read_flags & FUSE_READ_LOCKOWNER) != 0;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <iterator>
 
 #include "base/process_status.h"
 #include "frontend/linux/process_descriptors.h"
@@ -13,6 +14,20 @@ namespace {
 
 // Ends a deadlock with an execve(2) that waits for the inspected page.
 constexpr Duration kPageInspectionTimeout = std::chrono::seconds(30);
+
+// A former ancestor of the opener of `handle` counts only for the locks that were open before it.
+// Removes the others, and returns whether there was one. The opener may still have those.
+bool RemoveNewerLocks(LostLockSet& lost_locks, FileHandle handle) {
+  return std::erase_if(lost_locks, [&](FileHandle lock) {
+           return lock > handle && lock != kPreviousMountHandle;
+         }) > 0;
+}
+
+// Returns the opener's id. An inspection adds its current ancestors.
+std::vector<pid_t> OmitAncestors(std::vector<pid_t> ancestry) {
+  ancestry.resize(std::min<size_t>(ancestry.size(), 1));
+  return ancestry;
+}
 
 }  // namespace
 
@@ -34,12 +49,15 @@ Task<HandleHolders::OpenerState> HandleHolders::InspectOpener(pid_t thread_id, i
   if ((flags & O_ACCMODE) == O_RDONLY) {
     co_return OpenerState();
   }
-  OpenerState opener = {.ancestry = {thread_id},
-                        .close_numbers = filesystem_.GetLockCloseNumbers()};
+  OpenerState opener = {.close_numbers = filesystem_.GetLockCloseNumbers()};
   // The opener can pass the descriptor on and exit, as a daemon's first process does.
   if (!registry_->IsEmpty() || HasPreviousMounts()) {
     opener.ancestry = GetRecentAncestry(thread_id);
     opener.had_lost_lock = co_await HasLostLock(thread_id);
+  } else {
+    // The thread can exit before its process takes a lock.
+    const pid_t process_id = ReadProcessId(thread_id);
+    opener.ancestry = {process_id != 0 ? process_id : thread_id};
   }
   co_return opener;
 }
@@ -84,8 +102,12 @@ Task<bool> HandleHolders::MayWriterHaveLostLock(WriteArrival arrival) {
       co_return true;
     }
   }
-  const LostLockSet open_locks =
+  LostLockSet open_locks =
       co_await FindLostLocksOfTransfer(arrival.thread_id, arrival.handle, opener.ancestry);
+  if (RemoveNewerLocks(open_locks, arrival.handle.second)) {
+    open_locks.merge(co_await FindLostLocksOfTransfer(arrival.thread_id, arrival.handle,
+                                                      OmitAncestors(opener.ancestry)));
+  }
   // If the thread has exited, each lost lock that was closed since the arrival counts too.
   const bool has_closed_lock =
       filesystem_.GetLockCloseNumbers().last_lost > arrival.lock_close_number ||
@@ -168,8 +190,13 @@ Task<> HandleHolders::InspectMappers(KernelInode inode, FileHandle read_handle, 
   if (const auto entry = writable_handles_.find({inode.id, read_handle});
       entry != writable_handles_.end()) {
     entry->second.page_reader_ids.insert(ReadProcessId(thread_id));
-    mapper_locks.merge(
-        co_await FindLostLocks(thread_id, entry->second.opener.ancestry, kPageInspectionTimeout));
+    const std::vector<pid_t> ancestry = entry->second.opener.ancestry;
+    LostLockSet user_locks = co_await FindLostLocks(thread_id, ancestry, kPageInspectionTimeout);
+    if (RemoveNewerLocks(user_locks, read_handle)) {
+      user_locks.merge(
+          co_await FindLostLocks(thread_id, OmitAncestors(ancestry), kPageInspectionTimeout));
+    }
+    mapper_locks.merge(user_locks);
   }
   for (WritableHandle* const handle : ListMappableHandles(inode)) {
     handle->mapper_locks.insert(mapper_locks.begin(), mapper_locks.end());
@@ -179,16 +206,30 @@ Task<> HandleHolders::InspectMappers(KernelInode inode, FileHandle read_handle, 
 Task<bool> HandleHolders::MayMapperHaveLostLock(KernelInode inode) {
   const LostLockSet lost_locks = ListLostLocks();
   std::vector<pid_t> user_ids;
-  for (const WritableHandle* const handle : ListMappableHandles(inode)) {
-    if (std::ranges::find_first_of(lost_locks, handle->mapper_locks) != lost_locks.end()) {
+  std::vector<pid_t> related_ids;
+  FileHandle newest_handle = 0;
+  for (auto entry = writable_handles_.lower_bound({inode.id, 0});
+       entry != writable_handles_.end() && entry->first.first == inode.id; ++entry) {
+    const WritableHandle& handle = entry->second;
+    if (handle.mappable_node_id != inode.node_id) {
+      continue;
+    }
+    if (std::ranges::find_first_of(lost_locks, handle.mapper_locks) != lost_locks.end()) {
       co_return true;
     }
-    user_ids.insert(user_ids.end(), handle->page_reader_ids.begin(), handle->page_reader_ids.end());
-    user_ids.insert(user_ids.end(), handle->opener.ancestry.begin(), handle->opener.ancestry.end());
+    std::ranges::copy(handle.page_reader_ids, std::back_inserter(user_ids));
+    std::ranges::copy(OmitAncestors(handle.opener.ancestry), std::back_inserter(user_ids));
+    std::ranges::copy(handle.opener.ancestry, std::back_inserter(related_ids));
+    newest_handle = entry->first.second;
   }
+  std::ranges::copy(user_ids, std::back_inserter(related_ids));
   // A process can receive the descriptor of a lost lock after its last page read.
-  const LostLockSet user_locks =
-      co_await FindLostLocks(/*thread_id=*/0, std::move(user_ids), kPageInspectionTimeout);
+  LostLockSet user_locks =
+      co_await FindLostLocks(/*thread_id=*/0, std::move(related_ids), kPageInspectionTimeout);
+  if (RemoveNewerLocks(user_locks, newest_handle)) {
+    user_locks.merge(
+        co_await FindLostLocks(/*thread_id=*/0, std::move(user_ids), kPageInspectionTimeout));
+  }
   co_return !user_locks.empty();
 }
 

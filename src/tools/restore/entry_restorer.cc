@@ -1,5 +1,6 @@
 #include "tools/restore/entry_restorer.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include "tools/admin/text.h"
@@ -9,7 +10,17 @@ namespace diskbound {
 
 Status TargetEntry::Verify() {
   ASSIGN_OR_RETURN(state, RequestVerification(directory, name));
-  return {};
+  if (state != repair_protocol::EntryState::kIntactFile) {
+    return {};
+  }
+  const Result<OwnedDescriptor> file =
+      OpenDescriptor(directory, name, O_PATH | O_NOFOLLOW, "open the target");
+  if (HasErrorCode(file, ENOENT)) {
+    // The name was removed after the verification.
+    return {};
+  }
+  // A marked file is not replaced, because it can have synced data that its source lacks.
+  return file ? CheckNoLostWrites(*file, "it") : tl::unexpected(file.error());
 }
 
 Result<bool> EntryRestorer::NeedsRestore(const TargetEntry& target, bool is_source_directory) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 
@@ -53,6 +54,22 @@ Result<repair_protocol::EntryState> RequestVerification(int directory, const std
   }
   RETURN_IF_ERROR(CheckCall(state, "verify the target"));
   return static_cast<repair_protocol::EntryState>(state);
+}
+
+Status CheckNoLostWrites(const OwnedDescriptor& file, std::string_view subject) {
+  constexpr const char* kAttributeName = "user.diskbound.lost_writes";
+  if (getxattr(file.GetPath().c_str(), kAttributeName, nullptr, 0) >= 0) {
+    return MakeError(EIO,
+                     "{} may have lost unsynced writes; delete it, or accept its contents with "
+                     "setfattr -x {} FILE, and repeat the restore",
+                     subject, kAttributeName);
+  }
+  // EACCES: the caller may not read the file. ENOENT and ESTALE: a peer has deleted it.
+  if (errno == ENODATA || errno == EOPNOTSUPP || errno == EACCES || errno == ENOENT ||
+      errno == ESTALE) {
+    return {};
+  }
+  return MakeCallError("check for lost writes");
 }
 
 }  // namespace diskbound

@@ -16,4 +16,8 @@ Result<std::string> RequestRepair(int directory, const std::string& name);
 // `directory` must be open for reading.
 Result<repair_protocol::EntryState> RequestVerification(int directory, const std::string& name);
 
+// Fails if `file`, which can be on any filesystem, has a lost-writes mark. The error's message
+// starts with `subject`.
+Status CheckNoLostWrites(const OwnedDescriptor& file, std::string_view subject);
+
 }  // namespace diskbound

@@ -147,6 +147,12 @@ class TreeRestore {
       RETURN_IF_ERROR(target.Verify());
       ASSIGN_OR_RETURN(const auto copy, restorer_.RestoreByCopy(roots_.source, target));
       if (!S_ISDIR(roots_.source.status.st_mode)) {
+        if (copy && roots_.source.status.st_nlink > 1) {
+          log_.ReportNotice(
+              "", fmt::format("its source has {} hard links, and the copy has 1; to link them, "
+                              "delete the copy and restore a directory that contains all of them",
+                              roots_.source.status.st_nlink));
+        }
         return {};
       }
       is_new = copy.has_value();

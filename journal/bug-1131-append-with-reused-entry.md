@@ -17,3 +17,5 @@
 - **Tests.** `WritePositionsTest` constructs the request, since nothing can block a real kernel between those reads. `AppendOffsetsTest.RaiseBesideAWritableHandleHoldsTheInodeLock` catches the mutant `raise_under_inode_lock`.
 - **Cost.** One more helper call per raise beside a writable handle without `O_APPEND`. A synced append beside a peer's idle `O_RDWR` descriptor took 4.3, 2.3 and 2.7 ms,
   against 5.1, 2.6 and 2.3 ms on 0.3.2. (Medians of three alternating runs on a busy 32-core machine, with the disk server in memory and no added latency.)
+- **Side effect on a test.** With the additional call, the mutant `pinned_truncation` survived. The simulated kernel invalidated a zeroed page at once, so a fault saw it only in one schedule.
+  Scripted races now keep that page for 10 ms, which catches the mutant again.

@@ -19,3 +19,7 @@ ordinary version, which also outlasts later writes.
 **Cost.** None while the pool has space.
 
 **Limits.** A write or truncation during such a read, before the commit, shortens it, because the old contents existed only in memory. So can the commit, if the node cannot inspect the caller.
+
+**A test that expected the old limit.** `VersionWithRefusedWritesEndsAtTheNextWrite` required `ESTALE` after a local write. Such a write now commits the
+refused ones first, so the read continues in their extents. That test now uses a writeback, which still changes the buffer in place, and
+`VersionWithRefusedWritesOutlastsALocalWriteThatCommitsThem` requires the old byte after an ordinary write.

@@ -98,8 +98,21 @@ TEST_P(FullThinPoolTest, VersionWithRefusedWritesEndsAtTheNextWrite) {
   ASSERT_OK(second_part);
   EXPECT_EQ(second_part->buffer[0], 'x');
   AddSpace();
-  ASSERT_OK(Run(first_.Write(root_, handle_, kBlockSize, Bytes(1, 'y'))));
+  // Only a writeback changes the buffer without committing the refused writes first.
+  ASSERT_OK(Run(first_.Write(root_, handle_, kBlockSize, Bytes(1, 'y'), {.is_writeback = true})));
   EXPECT_EQ(RunForErrno(first_.ReadShared(handle_, kBlockSize, 1, options)), ESTALE);
+}
+
+TEST_P(FullThinPoolTest, VersionWithRefusedWritesOutlastsALocalWriteThatCommitsThem) {
+  const Result<ReadResult> first_part =
+      Run(first_.ReadShared(handle_, 0, kBlockSize, {.needs_version = true}));
+  ASSERT_OK(first_part);
+  AddSpace();
+  ASSERT_OK(Run(first_.Write(root_, handle_, kBlockSize, Bytes(1, 'y'))));
+  const Result<ReadResult> second_part =
+      Run(first_.ReadShared(handle_, kBlockSize, 1, {.version = first_part->version}));
+  ASSERT_OK(second_part);
+  EXPECT_EQ(second_part->buffer[0], 'x');
 }
 
 TEST_P(FullThinPoolTest, VersionWithRefusedWritesOutlastsTheirCommitAndAPeersWrite) {

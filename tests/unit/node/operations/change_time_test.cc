@@ -112,6 +112,19 @@ TEST_P(ChangeTimeTest, ModificationTimeFollowsTheWritersClockInBothDirections) {
   }
 }
 
+TEST_P(ChangeTimeTest, TouchAdvancesADirectoryTimeThatIsAheadWithinTheSecond) {
+  const InodeId directory = MakeName("").directory;
+  machine_.wall_clock_offset += std::chrono::milliseconds(10'500) -
+                                Duration(process_.GetWallTime()) % std::chrono::seconds(1);
+  WriteDurably(first_, "tile", "data");
+  const int64_t previous_time = Run(first_.GetAttributes(directory)).value().modification_time;
+  machine_.wall_clock_offset -= std::chrono::milliseconds(400);
+  ASSERT_OK(
+      Run(second_.SetAttributes(root_, directory, {.modification_time = AttributeChanges::kNow})));
+  ASSERT_LT(process_.GetWallTime(), previous_time);
+  EXPECT_GT(Run(first_.GetAttributes(directory)).value().modification_time, previous_time);
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, ChangeTimeTest, testing::Values(false), GetFencingModeName);
 
 }  // namespace

@@ -22,6 +22,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 
 - [flock and fcntl locks: one list per file, one entry per node and range](advisory-locks.md)
 - [Splitting the allocator, and its remaining damage cases](allocator-split.md)
+- [Which faults need an array that breaks an assumption](array-assumptions.md)
 - [Review of the assumptions about SCSI, multipath and FUSE](assumption-review.md)
 - [Heartbeats in the slot's backup](backup-heartbeats.md)
 - [Baseline](baseline.md)
@@ -46,18 +47,24 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [When a volume is full](enospc-evidence.md)
 - [The first attempt at format 2](format-2-first-attempt.md)
 - [Format 2: one version number, backups, and an offline upgrade](format-2.md)
+- [The records of format 3](format-3-records.md)
+- [Reserved space in format 3](format-3-volume-layout.md)
 - [Writes to fragmented free space](fragmented-writes.md)
 - [fsck: one traversal, two bits per block, regular files on worker threads](fsck.md)
 - [What the mount assumes about Linux and libfuse](fuse-assumptions.md)
 - [FUSE over io_uring](fuse-io-uring.md)
 - [The FUSE mount: one thread, no kernel caches, Debian's libfuse](fuse-mount.md)
 - [Debian's kernels, and a mount without root](guest-kernels.md)
+- [Refuse callers outside the node's PID namespace](hidden-callers.md)
+- [Checking the host at mount](host-check.md)
 - [Round trips and commands in a hot directory](hot-directory.md)
 - [A volume without incarnation numbers](incarnation-exhaustion.md)
 - [The independent check](independent-check.md)
 - [Reusing journals, and surviving the loss of one](journal-ring.md)
+- [Wrong results that only a kernel change can remove](kernel-limits.md)
 - [A model of the kernel in the simulator](kernel-model.md)
 - [Sizes and pages that the kernel uses without asking](kernel-sizes.md)
+- [Draining a lost path by rotating the reservation key](key-rotation.md)
 - [The p99 of the lab's load](lab-load-latency.md)
 - [Listings of a large directory that peers change](large-listings.md)
 - [Walks that end without a request](last-lookups.md)
@@ -83,6 +90,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [rename advances the change time, and a publish does not pay for it](rename-change-time.md)
 - [Renames that the kernel decides by itself](rename-lookups.md)
 - [Repair: staged passes of single-sector changes](repair.md)
+- [`diskbound restore`](restore-command.md)
 - [Results against the goals](results-against-goals.md)
 - [A mirror of the root directory](root-mirror.md)
 - [Defaults of the operator tools and the SCSI back end](safe-defaults.md)
@@ -110,20 +118,27 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Waits for a peer under the kernel's directory lock](waits-under-directory-locks.md)
 - [getcwd and ".." after a peer's rename](working-directories.md)
 - [The structure of the write path, and writes on a full thin pool](write-path-structure.md)
+- [Writes on behalf of a lost lock's holder](writes-for-lock-holders.md)
 
 ## Bugs with a remainder in the known issues
 
+- [Bug 104: a lock holder kept writing after its node's restart](bug-104-lock-holder-after-restart.md)
 - [106: a hole punch zeroed a peer's later write](bug-106-late-hole-punch.md)
+- [Bug 110: asynchronous RWF_APPEND overwrote a peer's records](bug-110-asynchronous-append.md)
+- [Bug 111: an asynchronous read into a shared mapping was lost](bug-111-read-into-mapping.md)
 - [116: `sync` and `syncfs` succeeded without effect](bug-116-syncfs-without-effect.md)
 - [204: a stopped node's kernel kept its old size](bug-204-size-after-takeover.md)
 - [Bug 207: `..` and getcwd missed a peer's rename](bug-207-parent-after-rename.md)
 - [213: an interrupted truncation left stale pages](bug-213-interrupted-truncation.md)
 - [214: the result of a truncation hid its push](bug-214-unreported-push-failure.md)
 - [Bug 215: a zeroed directory gave `ENOENT` and an empty listing](bug-215-zeroed-directory.md)
+- [Bug 221: link gave ENOENT for an existing file](bug-221-link-beside-unlink.md)
+- [Bug 223: a valid rename gave EISDIR](bug-223-rename-type-error.md)
 - [225: the position after an append was wrong](bug-225-append-position.md)
 - [Bug 226: io_uring did not advance the file position](bug-226-io-uring-position.md)
 - [Bug 228: a lock outlived its release](bug-228-lock-outlives-release.md)
 - [Bug 230: intact files were reported as having lost writes](bug-230-intact-file-is-marked.md)
+- [Bug 236: one node granted two exclusive locks on a moved directory](bug-236-moved-directory-lock.md)
 - [Bug 237: a lock between `mmap` and the first access did not exclude peers](bug-237-lock-before-first-access.md)
 - [304: crossed writes from mappings deadlocked two nodes](bug-304-crossed-writes-from-mappings.md)
 - [307: calls waited without limit for a peer that only sent heartbeats](bug-307-wait-for-stalled-peer.md)
@@ -137,6 +152,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [602: another mount's direct read into a mapping is lost](bug-602-foreign-read-into-mapping.md)
 - [Bug 603: locks on directories and FIFOs hold on one node only](bug-603-local-locks.md)
 - [604: a mutex in a mapping wakes no waiter on another node](bug-604-futex-in-mapping.md)
+- [Bug 702: `fsck --repair` of a lost journal performed a rename that had not begun](bug-702-repair-guesses-rename.md)
 - [Bug 703: a paused node's writes could land after its takeover](bug-703-late-writes.md)
 - [Bug 704: a second host, a clone or a remapped LUN defeated fencing](bug-704-second-host-and-remapping.md)
 - [Bug 706: four assumptions about arrays](bug-706-array-assumptions.md)
@@ -161,6 +177,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1072: unsynced writes on a full thin pool block reads of their file](bug-1072-thin-pool-blocks-reads.md)
 - [Bug 1133: an evicted node reported the old end of a file](bug-1133-size-after-evict.md)
 - [Bug 1137: a writer that died before its size push left peers at the old size](bug-1137-size-after-writer-crash.md)
+- [1138: `RWF_APPEND` overwrote a peer's record after a truncation or a failed write](bug-1138-append-below-recorded-size.md)
 - [Bug 1160: stale pages after `umount --force` of a busy mount](bug-1160-forced-unmount.md)
 - [Bug 1180: an asynchronous read into a mapping starves beside `close` and `mmap`](bug-1180-read-starves-beside-mmap.md)
 - [Bug 1191: a large read was short when a thin pool accepted a commit again](bug-1191-short-read-after-commit.md)
@@ -168,24 +185,34 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [1202: `sendfile` missed a record that a read had already returned](bug-1202-size-after-read.md)
 - [Bug 1232: `scrub` listed lost writes for a live node](bug-1232-scrub-lists-live-file.md)
 - [1243: `sendfile` returns zeros beyond the end after a truncation and an append](bug-1243-zeros-beyond-end.md)
+- [Bug 1251: an unanswered write on a full volume blocks peers](bug-1251-unanswered-write-blocks-peers.md)
+- [Bug 1252: unanswered writes use up the reserve of a full volume](bug-1252-unanswered-writes-exhaust-reserve.md)
 - [Bug 1301: a directory's time missed a change after a `stat` on a full thin pool](bug-1301-directory-time-on-full-thin-pool.md)
 - [Bug 1303: after a lost race, a rename blocked its node's unrelated renames](bug-1303-unrelated-renames-wait.md)
 - [Bug 1324: the background job of a lock's next holder counted as the holder of the lost lock](bug-1324-successor-of-lost-lock.md)
 - [Bug 1343: `repair` on a nearly full volume made readable files give `EIO`](bug-1343-repair-on-full-volume.md)
 - [Bug 1441: a crash during a size query marks a synced file](bug-1441-mark-after-size-query.md)
+- [Bug 1501: a passed descriptor escaped a lost lock](bug-1501-passed-descriptors.md)
+- [Bug 1502: a loop device wrote for the holder of a lost lock](bug-1502-loop-device-under-lost-lock.md)
+- [Bug 1702: a descriptor that an exited thread had opened escaped a lost lock](bug-1702-descriptor-of-exited-thread.md)
+- [Bug 1703: a daemon was refused for a later lock of its former shell](bug-1703-daemon-detached-before-lock.md)
+- [Bug 1705: with clock skew, the change time can miss a change](bug-1705-change-time-with-skew.md)
+- [Bug 1721: `restore` treated a file with lost writes as intact](bug-1721-restore-ignores-lost-writes.md)
+- [Bug 1722: restoring one path at a time split hard links silently](bug-1722-restore-splits-hard-links.md)
+- [Bug 1723: `restore` does not report every damaged directory](bug-1723-restore-accepts-damaged-directory.md)
+- [Bug 1741: a peer's lock lets a repair undo a rename](bug-1741-lock-undoes-rename.md)
+- [Bug 1761: one sector's HARDWARE ERROR counts as an outage](bug-1761-hardware-error-of-one-sector.md)
+- [Bugs 1762 and 1763: a second mount under a running node's name](bug-1762-second-mount-takes-over-stopped-node.md)
 
 ## Other bugs
 
 - [Bug 101: a failed writeback dropped stores without a mark](bug-101-failed-writeback.md)
 - [Bug 102: an earlier lookup gave a file two kernel inodes](bug-102-second-kernel-inode.md)
 - [103: sparse copies took a mapping's stores for holes](bug-103-sparse-copy-of-mapping.md)
-- [Bug 104: a lock holder kept writing after its node's restart](bug-104-lock-holder-after-restart.md)
 - [105: `open(O_TRUNC)` left the kernel's size at 0](bug-105-truncating-open.md)
 - [107: `copy_file_range` discarded mapped stores](bug-107-copy-beside-stores.md)
 - [108: `fchmod` discarded stores](bug-108-starved-chmod.md)
 - [Bug 109: an AIO write at an offset was appended](bug-109-asynchronous-write-offset.md)
-- [Bug 110: asynchronous RWF_APPEND overwrote a peer's records](bug-110-asynchronous-append.md)
-- [Bug 111: an asynchronous read into a shared mapping was lost](bug-111-read-into-mapping.md)
 - [Bug 112: the holder of a lost lock overwrote its successor through a mapping](bug-112-stores-under-lost-lock.md)
 - [Bug 113: one lost lock discarded the stores of unrelated processes](bug-113-unrelated-stores.md)
 - [Bug 114: a large asynchronous append stored its parts out of order, or with a gap](bug-114-asynchronous-append-order.md)
@@ -219,9 +246,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 218: killing one process failed another's listing](bug-218-abandoned-listing.md)
 - [Bug 219: a directory that a peer had moved gave ESTALE](bug-219-moved-directory-is-stale.md)
 - [Bug 220: valid relative paths gave ESTALE after a rejoin](bug-220-relative-path-after-rejoin.md)
-- [Bug 221: link gave ENOENT for an existing file](bug-221-link-beside-unlink.md)
 - [Bug 222: two callers both won one rename](bug-222-hidden-rename-race.md)
-- [Bug 223: a valid rename gave EISDIR](bug-223-rename-type-error.md)
 - [Bug 224: a create committed after the chmod that forbade it](bug-224-create-after-chmod.md)
 - [Bug 227: a peer could overwrite a running program](bug-227-running-program.md)
 - [Bug 229: one bad bitmap sector kept a lock held, and failed `setxattr` and `rmdir`](bug-229-damaged-group-record.md)
@@ -230,7 +255,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 233: an open, unlinked FIFO gave ESTALE](bug-233-unlinked-fifo.md)
 - [Bug 234: a peer's chown of a directory was missed](bug-234-owner-after-peer-chown.md)
 - [Bug 235: a rename or chmod did not advance the change time](bug-235-change-time.md)
-- [Bug 236: one node granted two exclusive locks on a moved directory](bug-236-moved-directory-lock.md)
 - [Bug 238: `futimens` succeeded on a failed descriptor](bug-238-futimens-after-loss.md)
 - [Bug 301: a slow host with several paths was taken over](bug-301-slow-multipath-host.md)
 - [Bug 302: a node that joined on a slow LUN was taken over](bug-302-slow-join.md)
@@ -258,7 +282,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 508: io_uring could not shrink a file](bug-508-io-uring-truncation.md)
 - [Bug 509: a publisher refused valid batches](bug-509-publisher-limits.md)
 - [Bug 701: a file with a damaged inode replaced a readable one](bug-701-damaged-file-replaces-another.md)
-- [Bug 702: `fsck --repair` of a lost journal performed a rename that had not begun](bug-702-repair-guesses-rename.md)
 - [Bug 705: `fsck --repair` freed the slot of an unfenced node](bug-705-repair-frees-unknown-slot.md)
 - [707: the kernel's own truncation was taken for `ftruncate`](bug-707-truncation-after-failed-write.md)
 - [Bug 707: a lost lock's holder was missed if its descriptors were unreadable](bug-707-unreadable-lock-holder.md)
@@ -338,7 +361,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [1134: a crash marked a file that had been written and closed](bug-1134-close-keeps-lock.md)
 - [1135: SIGTERM marked an intact mapped file](bug-1135-clean-stop-marks-file.md)
 - [Bug 1136: an asynchronous write escaped a lost lock](bug-1136-transfer-of-exited-thread.md)
-- [1138: `RWF_APPEND` overwrote a peer's record after a truncation or a failed write](bug-1138-append-below-recorded-size.md)
 - [1139: an append became an overwrite if its descriptor was replaced](bug-1139-append-beside-descriptor-close.md)
 - [Bug 1140: the server fuzzer aborted on its own timer signal](bug-1140-server-fuzzer-connect.md)
 - [Bug 1141: `extract` and `scrub` skipped files after refused reads](bug-1141-walk-skips-unreadable.md)
@@ -356,7 +378,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1193: a second writeback on a full thin pool lost the file's unsynced writes](bug-1193-stores-on-full-thin-pool.md)
 - [1201: one truncation of a shared log stalled all appenders](bug-1201-appends-during-deferred-shrink.md)
 - [1203: a plain write inherited the error of a refused asynchronous write](bug-1203-write-after-refused-write.md)
-- [1204: a hidden caller's `pwrite` gives `EINTR` without a peer](bug-1204-hidden-write-without-peer.md)
+- [1204: a hidden caller's `pwrite` gave `EINTR` without a peer](bug-1204-hidden-write-without-peer.md)
 - [Bug 1221: the write of a killed holder escaped its lost lock](bug-1221-write-of-killed-holder.md)
 - [Bug 1222: a holder whose main thread had exited was missed](bug-1222-holder-without-main-thread.md)
 - [Bug 1223: an `unlink` through `/proc/self` blocked its directory](bug-1223-unlink-through-proc-self.md)
@@ -364,8 +386,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1233: a stall of reads gave an append the wrong file position](bug-1233-position-after-read-stall.md)
 - [1241: `RWF_APPEND` wrote at the size from before a truncation](bug-1241-append-at-stale-size.md)
 - [1242: a store to a record that was being appended was lost](bug-1242-store-beside-append.md)
-- [Bug 1251: an unanswered write on a full volume blocks peers (open)](bug-1251-unanswered-write-blocks-peers.md)
-- [Bug 1252: unanswered writes use up the reserve of a full volume (open)](bug-1252-unanswered-writes-exhaust-reserve.md)
 - [1253: a write keeps a stale page across a rejoin](bug-1253-stale-page-after-rejoin.md)
 - [1261: a hidden caller's `RWF_NOAPPEND` is ignored beside a local append](bug-1261-overwrite-beside-local-append.md)
 - [1262: a directory's `stat` mixed two states](bug-1262-torn-directory-times.md)
@@ -388,11 +408,37 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [1403: an append behind an overwrite leaves a hole after a peer's truncation](bug-1403-append-behind-overwrite.md)
 - [Bug 1411: a blocked write delayed links of unrelated files](bug-1411-unrelated-link-is-delayed.md)
 - [Bug 1412: a rename onto a non-empty directory gave `EBUSY`](bug-1412-busy-directory.md)
-- [Bug 1413: a directory that is opened during a rename can list as empty (open)](bug-1413-directory-opened-during-rename.md)
-- [Bug 1414: an `unlink` through a symbolic link loop waits for a takeover (open)](bug-1414-unlink-through-link-loop.md)
+- [Bug 1413: a directory that is opened during a rename listed as empty](bug-1413-directory-opened-during-rename.md)
+- [Bug 1414: an `unlink` through a symbolic link loop waited for a takeover](bug-1414-unlink-through-link-loop.md)
 - [Bug 1415: a hidden caller's `rename` or `rmdir` gave a false `EBUSY`](bug-1415-hidden-caller-gets-busy.md)
 - [Bug 1421: the manual's restore overwrote a file that was published while it ran](bug-1421-restore-beside-writers.md)
 - [Bug 1422: `repair` underestimated the space of a rebuild](bug-1422-repair-underestimates-space.md)
 - [Bug 1431: one damaged subdirectory made a directory's restore restore nothing](bug-1431-restore-beside-damage.md)
 - [Bug 1432: a file's restore overwrote data that was written during its copy](bug-1432-restore-beside-rewrite.md)
 - [Bug 1433: a restore published a file without its extended attributes](bug-1433-restore-without-attributes.md)
+- [Bug 1503: clock skew hid an overwrite from `rsync`](bug-1503-clock-skew-hides-overwrite.md)
+- [1504: the mount table said `relatime`](bug-1504-relatime.md)
+- [Bug 1505: three seconds of write protection lost accepted writes](bug-1505-write-protection-loses-writes.md)
+- [Bugs 1506 and 1525: eight journals shared a physical sector](bug-1506-journals-share-a-sector.md)
+- [Bug 1507: the root, the volume record and their copies shared 64 KiB](bug-1507-copies-share-a-strip.md)
+- [1508: a mistake in the options silently dropped `ro`](bug-1508-ignored-options.md)
+- [Bug 1509: a deferred error was not logged](bug-1509-deferred-error-is-not-logged.md)
+- [Bug 1510: nodes reported damage on a healthy LUN](bug-1510-false-damage-report.md)
+- [Bug 1511: `repair` exited with 0 for a file with damaged data](bug-1511-repair-accepts-damaged-file.md)
+- [Bug 1512: an interrupted `scrub` named none of the files that it had counted](bug-1512-interrupted-tool-omits-paths.md)
+- [Bug 1524: identity checks doubled the round trips on SCSI](bug-1524-identity-checks-double-latency.md)
+- [1528: the service gave up on a late LUN](bug-1528-late-lun.md)
+- [Bug 1541: a clone's mount reset the LUN once per node, or reported its name as in use](bug-1541-mounting-a-clone.md)
+- [Bug 1542: an added designator stopped all paths](bug-1542-added-designator-stops-paths.md)
+- [1544: generic mount options failed](bug-1544-fstab-options.md)
+- [1545: `updatedb` walked the volume](bug-1545-updatedb.md)
+- [1546: a container's copy of the mount blocked the next mount](bug-1546-container-keeps-mount.md)
+- [1548: the package omitted the known issues](bug-1548-package-omits-known-issues.md)
+- [1549: two misleading messages](bug-1549-misleading-messages.md)
+- [Bug 1551: no expected failure on real mounts could fail CI](bug-1551-lax-expected-failures.md)
+- [Bug 1642: the mount after an ordinary crash ended processes without a stale page](bug-1642-restart-ends-mapper-without-pages.md)
+- [Bug 1661: a reset hid that the write cache had been enabled](bug-1661-reset-hides-enabled-cache.md)
+- [Bug 1671: the manual's restore omitted ACLs and the times of directories](bug-1671-restore-omits-attributes.md)
+- [Bug 1672: `mkfs` took an unreadable sector for a blank one](bug-1672-mkfs-with-unreadable-signature.md)
+- [Bug 1701: an AIO sync failed on a node in a container](bug-1701-asynchronous-sync-in-container.md)
+- [Bug 1704: `touch` let a directory's modification time repeat](bug-1704-touch-repeats-directory-time.md)

@@ -97,9 +97,9 @@ TEST_P(FullThinPoolTest, VersionWithRefusedWritesEndsAtTheNextWrite) {
   const Result<ReadResult> second_part = Run(first_.ReadShared(handle_, kBlockSize, 1, options));
   ASSERT_OK(second_part);
   EXPECT_EQ(second_part->buffer[0], 'x');
-  AddSpace();
   // Only a writeback changes the buffer without committing the refused writes first.
   ASSERT_OK(Run(first_.Write(root_, handle_, kBlockSize, Bytes(1, 'y'), {.is_writeback = true})));
+  AddSpace();
   EXPECT_EQ(RunForErrno(first_.ReadShared(handle_, kBlockSize, 1, options)), ESTALE);
 }
 
@@ -112,7 +112,8 @@ TEST_P(FullThinPoolTest, VersionWithRefusedWritesOutlastsALocalWriteThatCommitsT
   const Result<ReadResult> second_part =
       Run(first_.ReadShared(handle_, kBlockSize, 1, {.version = first_part->version}));
   ASSERT_OK(second_part);
-  EXPECT_EQ(second_part->buffer[0], 'x');
+  const SharedRanges& shared = second_part->shared;
+  EXPECT_EQ(shared.empty() ? second_part->buffer[0] : *shared[0].source.get(), 'x');
 }
 
 TEST_P(FullThinPoolTest, VersionWithRefusedWritesOutlastsTheirCommitAndAPeersWrite) {

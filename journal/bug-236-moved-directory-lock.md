@@ -13,5 +13,17 @@ repeated walk finds the locked inode.
 
 **Cost.** That call waits for the move.
 
-**Rejected, and left open.** If the kernel refuses the move for 20 s, because the node keeps renaming between
-directories, the open still gets the second inode.
+## A move that the kernel keeps refusing
+
+**Cause.** The kernel moves no dentry while a local rename between directories is running. After 200 attempts in 20 s, the open got the second inode.
+
+**Fix.** That `open` or `chdir` fails with `ETIMEDOUT`.
+
+**Test.** `second_lock_beside_local_renames`, in which three processes keep renaming. Without the fix, the second lock is granted.
+
+**Cost.** None for other calls. The call that fails had already waited that long.
+
+**Rejected.** Failing every open of a directory that is also open under another dentry would make `ls` fail in a working directory for as long as the other descriptor exists.
+
+**Left,** by reading. A process can reach the second inode through an `O_PATH` descriptor or io_uring, or if a peer moves the directory again during its `open`.
+The node never learns of a directory's locks ([L6](kernel-limits.md#l6-some-locks-hold-on-one-node-only)).

@@ -48,7 +48,7 @@ Task<> PrepareVolume(Runtime& runtime, VirtualLun& lun, Workload& aging, const O
   }
   RequireSuccess(co_await FormatVolume(
       runtime, lun,
-      {.slot_count = std::max<uint32_t>(FormatOptions().slot_count, options.node_count),
+      {.slot_count = std::max<uint32_t>(kDefaultSlotCount, options.node_count),
        .groups_per_region = options.groups_per_region}));
   if (options.fill_percent > 0) {
     co_await aging.MountNodes("aging");

@@ -24,6 +24,9 @@ class AdmissionDevice final : public BlockDevice {
   [[nodiscard]] Duration GetFailoverTimeout() const override {
     return device_.GetFailoverTimeout();
   }
+  [[nodiscard]] uint32_t GetDeferredErrorCount() const override {
+    return device_.GetDeferredErrorCount();
+  }
   Task<IoStatus> Execute(Command command) override;
   Task<Status> Drain() override { return device_.Drain(); }
   Task<Status> DrainOwnCommands() override { return device_.DrainOwnCommands(); }
@@ -33,10 +36,17 @@ class AdmissionDevice final : public BlockDevice {
   Task<Status> PreemptAndAbort(uint64_t victim_key) override {
     return device_.PreemptAndAbort(victim_key);
   }
+  [[nodiscard]] bool CanRotateKey() const override { return device_.CanRotateKey(); }
+  Task<Result<uint64_t>> RotateKey(uint64_t old_key, uint64_t new_key) override {
+    return device_.RotateKey(old_key, new_key);
+  }
+  void ConfirmKeyRotation(uint64_t old_key) override { device_.ConfirmKeyRotation(old_key); }
   [[nodiscard]] bool MayBePreempting(uint64_t absent_key) const override {
     return device_.MayBePreempting(absent_key);
   }
-  Task<Status> ResetLun() override { return device_.ResetLun(); }
+  Task<Status> ResetLun(uint64_t absent_key, std::span<const uint64_t> other_keys) override {
+    return device_.ResetLun(absent_key, other_keys);
+  }
 
  private:
   struct CommandClass;

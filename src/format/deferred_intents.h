@@ -9,9 +9,6 @@
 
 namespace diskbound {
 
-// The sector of an inode's block that holds its body once its deferred intent has committed.
-inline constexpr size_t kDeferredBodyIndex = 1;
-
 // Returns the deferred intents in `body`, which may be of any type.
 std::vector<Stamp> ListDeferredIntents(const Bytes& body);
 
@@ -22,9 +19,9 @@ bool CoversName(const DirectoryEntry& entry, std::string_view name);
 // The result is empty if `body` is invalid.
 Bytes ResolveEntryIntents(const Bytes& body, absl::FunctionRef<Outcome(Stamp)> get_outcome);
 
-// Release 0.2.0 stores a change time in the future at the first fsync, and then renames the file
-// without writing its inode.
-bool MayHaveUnrecordedRename(const Inode& inode);
+// Returns the outcome of the deferred intent in the entry for `inode`, given the inode's value and
+// its `image`, but no journal. kPending means that a transaction has begun to commit the intent.
+Outcome InferEntryOutcome(const Inode& inode, const RecordImage& image);
 
 // Returns the value of the inode `body` after the abort of its deferred intent.
 Bytes AbortInodeIntent(const Bytes& body);

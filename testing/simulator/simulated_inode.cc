@@ -204,6 +204,10 @@ Task<> SimulatedInode::AdoptSize(pid_t thread_id, uint64_t new_size) {
   }
   co_await mount_.Preempt(page_truncation_delay);
   co_await TruncatePages(thread_id, {.begin = new_size});
+  // In a scripted race, a waiting fault must see the zeroed page before its invalidation.
+  if (page_truncation_delay > Duration()) {
+    co_await mount_.runtime.Sleep(std::chrono::milliseconds(10));
+  }
   co_await InvalidatePages(thread_id, {});
 }
 

@@ -126,8 +126,7 @@ Task<Result<uint64_t>> SimulatedKernel::Write(Descriptor descriptor, std::option
                                                  part, options);
     };
     const auto kind = offset ? KernelWrite::Kind::kWrite : KernelWrite::Kind::kAppend;
-    status = co_await cache_.RunWrite(
-        {kind, descriptor.handle, file.is_writer_hidden ? 0 : thread.id, range}, write);
+    status = co_await cache_.RunWrite({kind, descriptor.handle, thread.id, range}, write);
     co_await mount_.Preempt(file.write_reply_delay);
   }
   file.ExtendSize(status ? start + part_count * part.size() : 0);

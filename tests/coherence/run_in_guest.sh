@@ -2,14 +2,16 @@
 # Runs a command under a Debian kernel in an emulated guest without a network. The guest sees /usr
 # and the current directory, both read-only. The packages are unpacked, not installed.
 # Usage: [GUEST_UID=65534] run_in_guest.sh KERNEL_PACKAGE COMMAND...
-# Example: run_in_guest.sh linux-image-6.1.0-61-amd64 tests/coherence/run_cases.py \
+# Example: run_in_guest.sh linux-image-6.12-amd64 tests/coherence/run_cases.py \
 #   --lease-seconds 12
 set -euo pipefail
 if (($# < 2)); then
   echo "usage: $0 KERNEL_PACKAGE COMMAND..." >&2
   exit 2
 fi
-kernel_package=$1
+# A metapackage depends on the current kernel of its series.
+kernel_package=$(apt-cache depends "$1" | awk '/Depends: linux-image/ { print $2 }')
+kernel_package=${kernel_package:-$1}
 shift
 user_id=${GUEST_UID:-0}
 PATH=$PATH:/usr/sbin:/sbin

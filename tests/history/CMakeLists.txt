@@ -9,13 +9,21 @@ function(add_history_test name)
   add_test(NAME history.${name} COMMAND ${test_launcher} ${Python3_EXECUTABLE} -B ${ARGN}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(history.${name} PROPERTIES
-    ENVIRONMENT DISKBOUND_BINARY=$<TARGET_FILE:diskbound> PROCESSORS 2 TIMEOUT 900)
+    ENVIRONMENT DISKBOUND_BINARY=$<TARGET_FILE:diskbound> PROCESSORS ${three_core_slot_count}
+    TIMEOUT 900)
 endfunction()
 
+# These suites keep clients running in loops. The others mostly wait for timeouts.
+set(busy_suites contents_keys dead_writer directory_keys fencing limits programs)
+
 function(add_history_suite suite suffix cluster_options)
-  add_history_test(${suite}${suffix} -m unittest test_${suite})
-  set_property(TEST history.${suite}${suffix}
-               APPEND PROPERTY ENVIRONMENT "CLUSTER_OPTIONS=${cluster_options}")
+  set(slot_count ${waiting_test_slot_count})
+  if(suite IN_LIST busy_suites)
+    set(slot_count ${two_core_slot_count})
+  endif()
+  set(script ${CMAKE_CURRENT_BINARY_DIR}/discover_${suite}${suffix}.cmake)
+  configure_file(discover_tests.cmake.in ${script} @ONLY)
+  set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${script})
 endfunction()
 
 add_history_test(checker -m unittest test_checker)

@@ -62,8 +62,7 @@ class SafetyRuleTest : public FencingModeTest {
       PlanCommand(1, Command::Kind::kRead, leaf_sector, leaf_sector, {.reply_delay = 5s});
     } else {
       PlanCommand(1, Command::Kind::kRead, superblock.GetJournalTableSector(),
-                  superblock.GetJournalAddress(superblock.GetEndIncarnation() - 1).sector,
-                  {.request_delay = 5s});
+                  superblock.GetJournalTableEnd() - 1, {.request_delay = 5s});
     }
     const auto lookup = Start(1, {.type = kLookup, .entry = entry});
     const InodeId winner = MakeDirectory(cluster, 2, entry);

@@ -111,7 +111,7 @@ def check_changed_published_file_keeps_its_name(cluster, variant):
     expect_equal(list(read_files_after_repair(cluster, lun)), ["t.png"], "the names")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_chmod_beside_unwritable_leaf(cluster):
     """The node cannot remove the rename's deferred intent from the leaf before the chmod."""
     lun = LunFile(cluster, lease_seconds=8)

@@ -301,7 +301,7 @@ TEST_P(FullVolumeTest, DelayedNoSpaceDecisionIsNotReported) {
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
     if (command.process == cluster.GetNode(0).process && command.kind == Command::Kind::kRead &&
         command.sector >= superblock.GetJournalTableSector() &&
-        command.sector < superblock.GetJournalAddress(superblock.GetEndIncarnation()).sector) {
+        command.sector < superblock.GetJournalTableEnd()) {
       plan.is_held = !std::exchange(has_decided, true);
     }
   };

@@ -60,12 +60,7 @@ Task<IoStatus> ScsiDevice::ExecuteTransfer(Command command) {
   if (!policy && !is_read) {
     co_return IoStatus::kReservationConflict;
   }
-  // While a reservation hides the cache's settings, a read uses FUA unless the LUN rejects that.
-  const bool uses_fua = !policy || (is_read ? policy->reads_with_fua : policy->writes_with_fua);
-  Reply reply = co_await paths_.Send(EncodeCommand(command, uses_fua), command.priority);
-  if (!policy && reply.sense_key == SenseKey::kIllegalRequest) {
-    reply = co_await paths_.Send(EncodeCommand(command, false), command.priority);
-  }
+  const Reply reply = co_await SendTransfer(command);
   switch (reply.outcome) {
     case Outcome::kGood:
       // A target can transfer part of a READ or WRITE and still report GOOD.
@@ -83,26 +78,56 @@ Task<IoStatus> ScsiDevice::ExecuteTransfer(Command command) {
     case Outcome::kReservationConflict:
       co_return IoStatus::kReservationConflict;
     case Outcome::kRejected:
-      co_return ReportRejection(command, reply);
+      if (!IsSectorError(reply)) {
+        co_return IoStatus::kNoSpace;
+      }
+      spdlog::error("the LUN rejected a command for {} bytes at sector {}: {}", command.GetSize(),
+                    command.sector, reply.description);
+      co_return IoStatus::kFailed;
     default:
       co_return IoStatus::kUnknown;
   }
 }
 
-IoStatus ScsiDevice::ReportRejection(const Command& command, const Reply& reply) {
-  const bool is_pool_full = command.kind != Command::Kind::kRead &&
-                            reply.sense_key == SenseKey::kDataProtect &&
-                            reply.sense_code == kSpaceAllocationFailed;
-  if (!is_pool_full) {
-    spdlog::error("the LUN rejected a command for {} bytes at sector {}: {}", command.GetSize(),
-                  command.sector, reply.description);
-    return IoStatus::kFailed;
+Task<Reply> ScsiDevice::SendTransfer(Command command) {
+  Runtime& runtime = paths_.GetRuntime();
+  const bool is_read = command.kind == Command::Kind::kRead;
+  const std::optional<DurabilityPolicy> policy = report_.properties.durability;
+  // While a reservation hides the cache's settings, a read uses FUA unless the LUN rejects that.
+  const bool uses_fua = !policy || (is_read ? policy->reads_with_fua : policy->writes_with_fua);
+  const Instant deadline = runtime.Now() + paths_.GetCommandTimeout();
+  for (Duration delay = kRetryDelay;; delay = GetNextRetryDelay(delay)) {
+    Reply reply = co_await paths_.Send(EncodeCommand(command, uses_fua), command.priority);
+    if (!policy && reply.sense_key == SenseKey::kIllegalRequest) {
+      reply = co_await paths_.Send(EncodeCommand(command, false), command.priority);
+    }
+    if (!is_read && reply.outcome == Outcome::kGood) {
+      protection_deadline_.reset();
+    }
+    if (reply.outcome != Outcome::kRejected || IsSectorError(reply)) {
+      co_return reply;
+    }
+    LogLunState(command, reply);
+    if (!is_read && reply.sense_key == SenseKey::kDataProtect) {
+      // Queries write too, so a lasting protection must not delay each of them.
+      protection_deadline_ = protection_deadline_.value_or(deadline);
+      if (reply.sense_code == kSpaceAllocationFailed ||
+          runtime.Now() >= std::min(deadline, *protection_deadline_)) {
+        co_return reply;
+      }
+    } else if (runtime.Now() >= deadline) {
+      co_return Reply{.outcome = Outcome::kNoAnswer};
+    }
+    co_await runtime.Sleep(delay);
   }
-  if (const Instant now = paths_.GetRuntime().Now(); now >= next_full_pool_log_time_) {
-    next_full_pool_log_time_ = now + std::chrono::minutes(1);
-    spdlog::error("the LUN rejects writes: {}", reply.description);
+}
+
+void ScsiDevice::LogLunState(const Command& command, const Reply& reply) {
+  if (const Instant now = paths_.GetRuntime().Now(); now >= next_state_log_time_) {
+    next_state_log_time_ = now + std::chrono::minutes(1);
+    spdlog::error("the LUN rejects {}: {}",
+                  command.kind == Command::Kind::kRead ? "reads" : "writes", reply.description);
   }
-  return IoStatus::kNoSpace;
 }
 
 Task<IoStatus> ScsiDevice::VerifyMiscompare(Command command) {
@@ -156,18 +181,6 @@ Task<Status> ScsiDevice::RemoveTemporaryKey() {
 Task<Status> ScsiDevice::PreemptAndAbort(uint64_t victim_key) {
   CHECK(HasReservations());
   return reservations_.PreemptAndAbort(victim_key);
-}
-
-Task<Status> ScsiDevice::ResetLun() {
-  const std::shared_ptr<Path> path = paths_.SelectWritePath();
-  if (!path) {
-    co_return MakeError(ErrorKind::kUnavailable, "no registered path is in service");
-  }
-  const Reply reply = co_await path->SendWithRetry(EncodeLunReset(), paths_.GetCommandTimeout());
-  if (reply.outcome != Outcome::kGood) {
-    co_return MakeCommandError("LOGICAL UNIT RESET", reply);
-  }
-  co_return {};
 }
 
 Task<> ScsiDevice::MonitorPaths() {

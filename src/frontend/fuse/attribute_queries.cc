@@ -3,9 +3,10 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "frontend/dentries/blocked_files.h"
 #include "frontend/fuse/dispatch.h"
 #include "frontend/fuse/replies.h"
-#include "frontend/fuse/workarounds/blocked_files.h"
+#include "frontend/linux/process_descriptors.h"
 
 namespace diskbound {
 namespace {
@@ -42,7 +43,9 @@ bool ChecksOnlyPermissions(const SystemCall& call) {
 // this request and the directory's next change write them.
 Task<Result<Attributes>> QueryPermissions(MountState& mount, KernelInode inode) {
   CO_ASSIGN_OR_RETURN(Attributes attributes, co_await mount.filesystem.GetPermissions(inode.id));
-  attributes.size = co_await mount.kernel_cache.PrepareLookupSize(inode, attributes.size);
+  if (S_ISREG(attributes.mode)) {
+    attributes.size = co_await mount.kernel_cache.PrepareLookupSize(inode, attributes.size);
+  }
   co_return attributes;
 }
 
@@ -104,6 +107,16 @@ Task<Status> GetAttributes(Request& request, fuse_ino_t node_id, fuse_file_info 
   }
   co_await mount.repeated_calls.FinishDeferredWait(request.GetThreadId());
   co_await mount.link_counts.WaitForDecrement(request.GetInode(node_id));
+  // stat(2) returns the count in the reply even if the kernel discards it. Each permission check
+  // by path follows a LOOKUP, whose reply has updated the mode.
+  bool is_reply_discarded = false;
+  if (mount.link_counts.MayRaiseLinkCount(request.GetInode(node_id)) && file.fh == 0 &&
+      !HasThread(mount.helper.GetProcessId(), request.GetThreadId())) {
+    pid_t helper_thread_id = 0;
+    is_reply_discarded = (co_await mount.kernel.LowerSize(request.GetKernelInode(node_id),
+                                                          UINT64_MAX, helper_thread_id))
+                             .has_value();
+  }
   Result<Attributes> attributes =
       co_await QueryAttributes(request, node_id, /*is_seek=*/file.fh != 0);
   if (!attributes && created) {
@@ -113,7 +126,9 @@ Task<Status> GetAttributes(Request& request, fuse_ino_t node_id, fuse_file_info 
         request.GetKernelInode(node_id), created->size);
   }
   CO_RETURN_IF_ERROR(attributes);
-  attributes->link_count = mount.link_counts.GetReplyLinkCount(*attributes);
+  if (!is_reply_discarded) {
+    attributes->link_count = mount.link_counts.GetReplyLinkCount(*attributes);
+  }
   ReplyWithAttributes(request, node_id, *attributes);
   co_return Status();
 }

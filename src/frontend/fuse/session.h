@@ -4,9 +4,9 @@
 #include <asio/posix/stream_descriptor.hpp>
 
 #include "base/event_loop.h"
-#include "frontend/fuse/block_mount.h"
 #include "frontend/fuse/request.h"
-#include "frontend/fuse/workarounds/sync_trigger.h"
+#include "frontend/kernel/sync_trigger.h"
+#include "frontend/linux/block_mount.h"
 
 namespace diskbound {
 
@@ -35,8 +35,8 @@ class FuseSession {
   Task<Status> ServeUntilStopped();
 
  private:
-  // Returns the descriptor of /dev/fuse, or -1.
-  int Mount(const MountOptions& options);
+  // Returns the descriptor of /dev/fuse.
+  Result<int> Mount(const MountOptions& options);
   void WaitForRequests();
   void ReceiveRequests();
   Task<Status> ServeSyncTrigger();

@@ -46,6 +46,10 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   }
   // Makes `inode` show the uncommitted writes.
   void ApplyTo(Inode& inode) const;
+  // Returns FileVersion::committed_extents for the current contents. Requires HasWrites().
+  std::shared_ptr<const std::optional<ExtentList>> GetCommittedExtents();
+  // Says that the inode's modification time was set after the writes so far.
+  void KeepModificationTime() { keeps_modification_time_ = true; }
 
   // Sets aside the tree nodes that the commit may need after a write of `size` bytes, from
   // `reservation` and then from the pool. Returns false if the pool has too few.
@@ -113,7 +117,10 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   int64_t write_count_ = 0;
   uint32_t cleared_mode_bits_ = 0;
   bool has_random_access_ = false;
+  bool keeps_modification_time_ = false;
   int64_t write_time_ = 0;
+  // Like `write_time_`, but does not follow the clock backwards.
+  int64_t write_change_time_ = 0;
   Instant clean_time_;
 
   // The chunks that are not sealed.
@@ -122,6 +129,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // The number of blocks in `chunks_` and `sealed_chunks_`.
   uint64_t added_block_count_ = 0;
   Reservation tree_reservation_;
+  // Null unless GetCommittedExtents has been called since the contents last changed.
+  std::shared_ptr<std::optional<ExtentList>> committed_extents_;
   // Set during WriteStaged.
   StagingInode* staging_ = nullptr;
 };

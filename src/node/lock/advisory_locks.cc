@@ -421,6 +421,11 @@ Task<Status> AdvisoryLocks::Confirm(InodeId id, const Inode& inode) {
 void AdvisoryLocks::DiscardAll() {
   close_numbers_.last_lost = close_numbers_.last;
   const auto states = std::exchange(states_, {});
+  // A lock that is released after the takeover has left the table, but is still listed.
+  const auto has_lock = [](const auto& entry) {
+    return !entry.second->table.IsEmpty() || !entry.second->listed_ranges.empty();
+  };
+  close_numbers_.loss_count += std::ranges::any_of(states, has_lock) ? 1 : 0;
   // A handle that only waits for a lock has lost nothing.
   std::vector<HandlePointer> waiters;
   for (const auto& entry : requesters_) {
@@ -440,6 +445,7 @@ void AdvisoryLocks::DiscardAll() {
       CountBranch("advisory_lock.lost_to_takeover");
       spdlog::warn("inode {}: flock and fcntl locks are lost with the incarnation", id.block);
       state->file->FailHandles();
+      state->file->last_lock_loss_number = state->file->loss_count;
     }
     for (const FileLock& lock : state->table.GetLocks()) {
       if (requesters_.contains(lock.handle)) {

@@ -110,6 +110,10 @@ Task<Status> FileKeys::RefreshSizeIfOutdated(Session& session, InodeId id) {
   if (!file || !file->size_key) {
     co_return Status();
   }
+  // An aborted inode looks damaged. A committed one needs the refresh, so the caller repeats it.
+  if (file->has_pending_create) {
+    co_return MakeError(ErrorKind::kUnavailable);
+  }
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await ReadAttributesWithoutMutex(session, file));
   if (hooks_ == nullptr || hooks_->HasCachedSize(id, attributes.size)) {

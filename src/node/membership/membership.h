@@ -2,7 +2,7 @@
 #pragma once
 
 #include "node/membership/grace_period.h"
-#include "node/membership/lease_renewer.h"
+#include "node/membership/key_rotator.h"
 
 namespace diskbound {
 
@@ -47,6 +47,10 @@ class Membership {
   [[nodiscard]] Instant GetOverdueTime() const { return renewer_.GetOverdueTime(); }
   void AddUnlistedKeyRow(uint32_t row) { renewer_.AddUnlistedKeyRow(row); }
 
+  // See KeyRotator.
+  [[nodiscard]] bool CanRotateKey() const { return rotator_.CanRotateKey(); }
+  Task<> RotateKey() { return rotator_.RotateKey(); }
+
   // See SpacePressure.
   void SignalPressure() { pressure_.Signal(); }
   void SignalUrgentPressure() { pressure_.SignalUrgently(); }
@@ -84,6 +88,7 @@ class Membership {
   FailureDetector detector_;
   SpacePressure pressure_;
   LeaseRenewer renewer_;
+  KeyRotator rotator_;
 };
 
 }  // namespace diskbound

@@ -9,12 +9,19 @@
 
 namespace diskbound {
 
+// A read must fail this many times before a repair acts on it.
+inline constexpr int kDamageAttemptCount = 3;
+
 // Like LocateEntry, but fails with ENOENT if there is no entry.
 Task<Result<EntryEditor::Position>> LocateExistingEntry(Node& node, EntryEditor& editor,
                                                         const Credentials& caller,
                                                         const EntryName& name);
 
-// Returns the entry `name` without reading its inode. Fails with EPERM unless `caller` is root.
+// Returns the entry `name` without reading its inode.
+Task<Result<DirectoryEntry>> FindExistingEntry(Node& node, Session& session,
+                                               const Credentials& caller, const EntryName& name);
+
+// Like FindExistingEntry, but fails with EPERM unless `caller` is root.
 Task<Result<DirectoryEntry>> FindEntryForRepair(Node& node, Session& session,
                                                 const Credentials& caller, const EntryName& name);
 
@@ -54,5 +61,10 @@ Task<Result<LostAndFound>> OpenLostAndFoundForRebuild(Filesystem& filesystem,
 
 // Whether the name of `entry` is one that LostAndFound::GetEntryName gives its inode.
 bool HasIsolatedName(const DirectoryEntry& entry);
+
+// Filesystem::RepairEntry for a file whose inode, `entry.expected_inode`, is intact. Fails with
+// EBUSY if its data is damaged and it changes during every attempt.
+Task<Result<std::string>> IsolateIfDataIsDamaged(Filesystem& filesystem, Node& node,
+                                                 const Credentials& caller, const EntryName& entry);
 
 }  // namespace diskbound

@@ -117,7 +117,6 @@ Task<Result<RecordVersionPointer>> RecordReader::ResolveInodeIntent(RecordVersio
     }
     const bool is_certain = GetDeferredOutcome(stamp, version->issue_time) == Outcome::kCommitted;
     resolved->deferred_intents.clear();
-    resolved->guarding_intent = GetGuardingIntent(stamp);
     resolved->body = DecodeDeferredBody(body_image, volume_key, address, stamp);
     if (resolved->body.empty()) {
       CountBranch("deferred.body_reread");

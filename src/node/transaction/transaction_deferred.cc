@@ -2,7 +2,6 @@
 #include "base/coverage.h"
 #include "format/deferred_intents.h"
 #include "node/transaction/transaction_runner.h"
-#include "node/volume/journal_backup.h"
 
 namespace diskbound {
 namespace {
@@ -30,16 +29,6 @@ Task<Status> RemoveInodeIntent(TransactionRunner& runner, RecordAddress address)
   }
 }
 
-// Whether a peer has aborted a deferred intent that the live owner of `journal` has not removed
-// yet.
-bool HasAbortedDeferredIntent(const Journal& journal) {
-  return !journal.is_closed &&
-         (journal.deferred_abort_horizon > journal.last_sequence ||
-          std::ranges::any_of(journal.uncommitted_offsets, [&](uint32_t offset) {
-            return journal.last_sequence - offset <= journal.deferred_abort_horizon;
-          }));
-}
-
 }  // namespace
 
 void Transaction::WriteNewLockedInode(InodeId id, Inode inode) {
@@ -53,7 +42,7 @@ void Transaction::WriteNewLockedInode(InodeId id, Inode inode) {
   inode.deferred_sequence = stamp ? stamp->sequence : 0;
   WriteRecords(id, {EncodeBody(inode)});
   if (stamp) {
-    intents.SetImage(*stamp, new_records_.back()->stamp);
+    intents.SetImage(*stamp, new_records_.back().changed->stamp);
   }
 }
 
@@ -61,36 +50,25 @@ void Transaction::WriteLockedInode(InodeId id, Inode inode) {
   Entry& entry = entries_.at(id.GetAddress());
   const std::optional<Stamp> stamp = entry.original->FindInodeIntent();
   if (stamp && runner_.GetOwnIntents().IsUsable(*stamp)) {
-    CommitDeferredIntent(*stamp);
+    deferred_intents_.push_back(*stamp);
     entry.is_deferred = true;
     inode.deferred_sequence = 0;
   }
   Write(id.GetAddress(), inode);
 }
 
-Task<> Transaction::RecordEntryIntentAborts() {
-  OwnIntents& intents = runner_.GetOwnIntents();
-  for (const auto& [address, entry] : entries_) {
-    const std::optional<Inode> inode =
-        entry.changed ? DecodeBody<Inode>(entry.changed->body) : std::nullopt;
-    if (!inode || inode->link_count == 0 || inode->creator == kNoIncarnation) {
-      continue;
-    }
-    if (inode->creator != runner_.GetJournal().GetIncarnation()) {
-      // This node cannot find the entry, but its lookup has read the abort in the journal.
-      const Journal* const journal = runner_.GetReader().FindCachedJournal(inode->creator);
-      if (journal != nullptr && HasAbortedDeferredIntent(*journal)) {
-        CountBranch("deferred.abort_backed_up");
-        std::ignore = co_await AdvanceJournalBackup(runner_.GetChannel(), inode->creator, *journal);
-      }
-    } else if (const std::optional<Stamp> stamp = intents.FindEntryIntent(address);
-               stamp && std::ranges::count(deferred_intents_, *stamp) == 0 &&
-               (!AwaitsFirstCommit(DecodeBody<Inode>(entry.original->body).value_or(Inode())) ||
-                MayHaveUnrecordedRename(*inode))) {
-      CountBranch("deferred.entry_intent_cancelled_by_change");
-      std::ignore = co_await intents.CancelAndRemove(*stamp);
-    }
+bool Transaction::TryCommitEntryIntent(const DirectoryEntry& entry) {
+  const auto found = entries_.find(entry.inode.GetAddress());
+  std::optional<Inode> inode = found != entries_.end() && found->second.changed
+                                   ? DecodeBody<Inode>(found->second.changed->body)
+                                   : std::nullopt;
+  if (!inode || !runner_.GetOwnIntents().IsUsable(entry.intent.stamp)) {
+    return false;
   }
+  inode->has_committed_entry_intent = true;
+  Write(entry.inode.GetAddress(), *inode);
+  deferred_intents_.push_back(entry.intent.stamp);
+  return true;
 }
 
 bool Transaction::TakeDeferredIntents(JournalWriter::Ticket& ticket) {
@@ -123,7 +101,6 @@ Task<Status> Transaction::WriteDeferredBody(Entry& entry) {
   RecordVersion& version = *entry.changed;
   version.stamp = entry.original->stamp;
   version.image = entry.original->image;
-  version.guarding_intent = GetGuardingIntent(stamp);
   const Sector image =
       EncodeDeferredBody(version.body, runner_.GetSuperblock().volume_key, version.address, stamp);
   const Status status = co_await runner_.GetChannel().Write(

@@ -60,6 +60,14 @@ std::string FormatSummary(const VolumeStatus& status) {
     text += fmt::format("damaged slots: {}; run `diskbound fsck`\n",
                         fmt::join(status.damaged_slots, ", "));
   }
+  for (const NodeStatus& node : status.nodes) {
+    if (node.slot.deferred_error_count > 0) {
+      text += fmt::format(
+          "warning: lost writes that the array has reported to node {}: {}; see its log, and run "
+          "`diskbound scrub`\n",
+          QuoteText(node.slot.node_name), node.slot.deferred_error_count);
+    }
+  }
   return text;
 }
 
@@ -133,6 +141,7 @@ nlohmann::ordered_json ConvertToJson(const VolumeStatus& status) {
                      {"window_bytes", node.GetPoolBytes()},
                      {"orphan_count", node.slot.orphan_count},
                      {"needs_space", node.slot.needs_space},
+                     {"deferred_error_count", node.slot.deferred_error_count},
                      {"totals",
                       {{"creates", counts.create_count},
                        {"renames", counts.rename_count},

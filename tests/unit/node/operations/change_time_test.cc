@@ -1,4 +1,4 @@
-// Every change advances the change time.
+// Every change advances the change time, and takes the modification time from its node's clock.
 #include "support/node_pair_fixture.h"
 
 namespace diskbound {
@@ -78,6 +78,51 @@ TEST_P(ChangeTimeTest, FileChangeAdvancesATimeThatIsAheadOfTheClock) {
     expect_change();
   }
   EXPECT_GT(change_time, process_.GetWallTime());
+}
+
+TEST_P(ChangeTimeTest, ModificationTimeFollowsTheWritersClockInBothDirections) {
+  const InodeId directory = MakeName("").directory;
+  const OpenedFile file = OpenAndAppend(first_, "scene", "first");
+  const InodeId id = file.attributes.id;
+  int entry_count = 0;
+  const auto set_attributes = [&](InodeId target, const AttributeChanges& changes) {
+    ASSERT_OK(Run(second_.SetAttributes(root_, target, changes)));
+  };
+  const AttributeChanges touch = {.modification_time = AttributeChanges::kNow};
+  const std::vector<std::pair<InodeId, std::function<void()>>> changes = {
+      {id, [&] { ASSERT_OK(Run(Append(first_, file.handle, "more"))); }},
+      {id, [&] { WriteDurably(second_, "scene", "other"); }},
+      {id, [&] { set_attributes(id, {.size = 1}); }},
+      {id, [&] { set_attributes(id, touch); }},
+      {directory, [&] { set_attributes(directory, touch); }},
+      {directory, [&] { WriteDurably(second_, std::to_string(++entry_count), "tile"); }}};
+  for (size_t index = 0; index < changes.size(); ++index) {
+    const auto& [target, change] = changes[index];
+    for (const int step_seconds : {30, -25, -3, -2}) {
+      SCOPED_TRACE(fmt::format("change {} after a step of {} s", index, step_seconds));
+      const int64_t change_time = GetChangeTime(first_, target);
+      machine_.wall_clock_offset += std::chrono::seconds(step_seconds);
+      const int64_t start_time = process_.GetWallTime();
+      change();
+      const Attributes attributes = Run(first_.GetAttributes(target)).value();
+      EXPECT_GE(attributes.modification_time, start_time);
+      EXPECT_LE(attributes.modification_time, process_.GetWallTime());
+      EXPECT_GE(attributes.change_time, std::max(change_time + 1, start_time));
+    }
+  }
+}
+
+TEST_P(ChangeTimeTest, TouchAdvancesADirectoryTimeThatIsAheadWithinTheSecond) {
+  const InodeId directory = MakeName("").directory;
+  machine_.wall_clock_offset += std::chrono::milliseconds(10'500) -
+                                Duration(process_.GetWallTime()) % std::chrono::seconds(1);
+  WriteDurably(first_, "tile", "data");
+  const int64_t previous_time = Run(first_.GetAttributes(directory)).value().modification_time;
+  machine_.wall_clock_offset -= std::chrono::milliseconds(400);
+  ASSERT_OK(
+      Run(second_.SetAttributes(root_, directory, {.modification_time = AttributeChanges::kNow})));
+  ASSERT_LT(process_.GetWallTime(), previous_time);
+  EXPECT_GT(Run(first_.GetAttributes(directory)).value().modification_time, previous_time);
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, ChangeTimeTest, testing::Values(false), GetFencingModeName);

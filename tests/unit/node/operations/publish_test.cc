@@ -179,6 +179,9 @@ TEST_P(PublishTest, BatchHasOneTimeout) {
   for (size_t index = 0; index < files.size(); ++index) {
     files[index] = {std::to_string(index), small_};
   }
+  // The others conflict in one leaf, so it is random whether any of them succeeds.
+  const EntryName first_entry = {CreateDirectory(MakeName("d")), "0"};
+  files.front().path = "d/0";
   const Instant start = world_.Now();
   const std::vector<int> codes = Publish(files);
   EXPECT_LT(world_.Now() - start, kLeasePeriod * 11 / 5);
@@ -186,7 +189,8 @@ TEST_P(PublishTest, BatchHasOneTimeout) {
   EXPECT_THAT(codes, testing::IsSupersetOf({0, ETIMEDOUT}));
   Heal();
   for (size_t index = 0; index < files.size(); ++index) {
-    EXPECT_EQ(ReadOnPeer(MakeName(files[index].path)).has_value(), codes[index] == 0);
+    const EntryName entry = index == 0 ? first_entry : MakeName(files[index].path);
+    EXPECT_EQ(ReadOnPeer(entry).has_value(), codes[index] == 0);
   }
 }
 

@@ -85,7 +85,8 @@ class DeferredIntentTest : public FencingModeTest {
   Predicate MatchJournal(Command::Kind kind) {
     const Superblock& superblock = cluster.GetSuperblock();
     return [&superblock, kind](const LunCommand& command) {
-      return command.kind == kind && command.sector - superblock.GetJournalTableSector() < 32;
+      return command.kind == kind &&
+             command.sector - superblock.GetJournalTableSector() < superblock.journal_capacity / 2;
     };
   }
   static Predicate MatchBody(InodeId id) {
@@ -119,6 +120,15 @@ TEST_P(DeferredIntentTest, PublishSwapsOneLeafAndItsInodeOnlyForTheChangeTime) {
   EXPECT_EQ(LookUp(1, target), id);
   EXPECT_EQ(LookUp(1, temporary), InodeId());
   EXPECT_EQ(GetAttributesOnPeer(id).size, 5000);
+}
+
+TEST_P(DeferredIntentTest, ChangeOfModeAfterTheSyncKeepsTheEntrysIntent) {
+  const InodeId id = WriteFile(temporary);
+  ASSERT_EQ(cluster.Run(0, {.type = kChangeMode, .inode = id, .mode = 0604}).error, 0);
+  ASSERT_EQ(Rename(temporary, target), 0);
+  world.RunFor(4s);
+  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
+  EXPECT_EQ(LookUp(1, target), id);
 }
 
 TEST_P(DeferredIntentTest, ReplacementAlsoSwapsOnlyTheReplacedInode) {
@@ -388,8 +398,8 @@ TEST_P(DeferredIntentTest, RenameSyncsTheWritesOfAPeerThatHasNotLookedTheFileUp)
   const Operation& opener = cluster.Run(1, {.type = kOpen, .inode = id, .flags = O_RDWR});
   ASSERT_EQ(cluster.Run(1, {.type = kWrite, .opener = &opener, .size = 6000}).error, 0);
   ASSERT_EQ(Rename(temporary, target), 0);
-  // The peer has aborted the entry's intent, so the rename needs its own swap of the leaf.
-  EXPECT_GT(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
+  // The rename finds the peer's lock in the inode, and still uses the entry's intent.
+  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
   EXPECT_EQ(view.ReadRecord<Inode>(id.GetAddress()).value().size, 5000 + 6000);
 }
 

@@ -1,0 +1,11 @@
+# Bug 1501: a passed descriptor escaped a lost lock
+
+- **Found by** an independent model tester, from the last line of bug 112's record.
+- **Symptom.** The holder of a lost lock received a descriptor over a socket, mapped it, and overwrote its successor's synced
+  data. Release 0.2.0 refused that.
+- **Cause.** The node inspected each handle once, at its open or at the first page read after the loss, and kept the answer.
+- **More of its kind,** found by writing the test: `pidfd_getfd`; a process that receives the holder's descriptor and uses `pwrite`,
+  `ftruncate`, `fallocate`, AIO or io_uring; a daemon that the holder has started; and a mapper that receives the lost lock.
+- **Fix.** Each page read repeats the inspection, and a write also has the lost locks of its descriptor's opener.
+  [Writes on behalf of a holder](writes-for-lock-holders.md) has the options, the costs and the remainder.
+- **Test.** `tests/regression/bug_1501_passed_descriptors.py`. 13 of its 15 cases fail without the fix.

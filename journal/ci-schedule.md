@@ -122,3 +122,15 @@ Everything that compiles now precedes the three ctest runs, beside the guests.
 
 That adds up to 9 minutes of 32 cores. **A whole run on an idle machine has not been timed.** These figures are from a run
 at load averages of 25 to 130, whose elapsed times say little.
+
+## Five failures after the layout of format 3
+
+The first whole run on format 3 took 2,636 s with warm builds, and failed. No failure was a bug in the product.
+
+| failure | cause | fix |
+| --- | --- | --- |
+| Two cases that stall a peer's polls succeeded instead of timing out. | A slot's area grew from 648 to 656 sectors, and the cases stalled a sector that nobody reads. Bug 1145's case had a copy of the same constant. | One constant in `lun_file.py`. |
+| The sweep of damaged extended attributes expected another sector. | It looked the sector up in a map from before the attribute's block was allocated. | It expects the damaged sector itself. |
+| The mutant `mount_through_second_copy` survived. | Its test was not linked into the mutants' program. A survivor runs the whole suite, so the stage took 917 s. | The test is linked. |
+| The mutant `zero_shrink_end` survived. | The test delayed the fault's repeated read by 300 ms, until the race was over. The first guess, a new delay of 10 ms in the simulated kernel, was wrong: removing it changed nothing. | A second schedule without that delay. The first stays. |
+| Under ThreadSanitizer, seeds 70, 139 and 185 counted as hung. | Seed 70 takes 4.3 s of CPU time in the normal build, and the sanitizer's factor of about 30 reaches the limit of 120 s. | That build's limit is five times as high, which equals 20 s in the normal build. The normal and ASan builds run the same seeds with 120 s. |

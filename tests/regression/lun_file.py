@@ -8,6 +8,8 @@ import signal
 SECTOR_SIZE = 512
 SECTORS_PER_BLOCK = 8
 SLOT_TABLE_SECTOR = 256
+# The header, the pool records, the orphan queue and the open file lists.
+SLOT_AREA_SECTOR_COUNT = 8 + 64 + 512 + 72
 JOURNAL_RECORD_TYPE = 21
 KEY_LIST_RECORD_TYPE = 23
 BACKUP_AREA_FIELD_OFFSET = 121

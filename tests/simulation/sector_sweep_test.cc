@@ -208,8 +208,7 @@ class SectorSweepTest : public FencingModeTest {
     for (const Problem& problem : report.problems) {
       ASSERT_EQ(problem.path, "/" + owner);
       if (fault.size() == 1) {
-        const SectorNumber first_used = uses_.lower_bound(*fault.begin())->first;
-        EXPECT_THAT(problem.description, HasSubstr(fmt::format("sector {}", first_used)));
+        EXPECT_THAT(problem.description, HasSubstr(fmt::format("sector {}", *fault.begin())));
       }
       ASSERT_OK(swept.Repair(*swept.second, problem.path));
     }

@@ -37,6 +37,25 @@ class KernelShrinkTest : public KeyFixture {
     page->is_dirty = true;
   }
 
+  // `second_read_delay` delays a fault's reads after the kernel's size has become 0.
+  void ExpectStoreAfterZeroShrink(Duration second_read_delay) {
+    const Descriptor descriptor = OpenInKernel(O_RDWR);
+    descriptor.file->readahead_delay = 300ms;
+    descriptor.file->page_truncation_delay = 400ms;
+    const auto fault = world_.Start(process_, kernel_->FaultPage(descriptor, 0));
+    world_.Start(process_, Truncate(second_, 0));
+    ASSERT_TRUE(world_.RunUntil([&] { return descriptor.file->size == 0; }, 5s));
+    descriptor.file->readahead_delay = second_read_delay;
+    ASSERT_OK(Run(second_.Write(root_, peer_handle_, kExtensionOffset, data_)));
+    world_.Start(process_, second_.Sync(peer_handle_));
+    ASSERT_TRUE(world_.RunUntil([&] { return *fault && descriptor.file->size > 0; }, 5s));
+    EXPECT_THAT(**fault, Succeeds());
+    descriptor.file->readahead_delay = 0s;
+    StoreByte(descriptor, 0);
+    world_.RunFor(1s);
+    EXPECT_EQ(ReadText(second_, "file")[0], 's');
+  }
+
   // Appends once a shrink has changed the attribute version from `version`, but not yet the size.
   void ExpectVisibleAppendDuringShrink(Descriptor writer, Descriptor reader, uint64_t version) {
     ASSERT_TRUE(world_.RunUntil([&] { return reader.file->attribute_version != version; }, 5s));
@@ -123,20 +142,11 @@ TEST_P(KernelShrinkTest, FirstPageReadSurvivesALocalTruncationAndAPeersExtension
 }
 
 TEST_P(KernelShrinkTest, StoreAfterAPeersTruncationToZeroAndExtensionIsKept) {
-  const Descriptor descriptor = OpenInKernel(O_RDWR);
-  descriptor.file->readahead_delay = 300ms;
-  descriptor.file->page_truncation_delay = 400ms;
-  const auto fault = world_.Start(process_, kernel_->FaultPage(descriptor, 0));
-  world_.Start(process_, Truncate(second_, 0));
-  ASSERT_TRUE(world_.RunUntil([&] { return descriptor.file->size == 0; }, 5s));
-  ASSERT_OK(Run(second_.Write(root_, peer_handle_, kExtensionOffset, data_)));
-  world_.Start(process_, second_.Sync(peer_handle_));
-  ASSERT_TRUE(world_.RunUntil([&] { return *fault && descriptor.file->size > 0; }, 5s));
-  EXPECT_THAT(**fault, Succeeds());
-  descriptor.file->readahead_delay = 0s;
-  StoreByte(descriptor, 0);
-  world_.RunFor(1s);
-  EXPECT_EQ(ReadText(second_, "file")[0], 's');
+  ExpectStoreAfterZeroShrink(0ms);
+}
+
+TEST_P(KernelShrinkTest, StoreAfterAPeersTruncationToZeroAndASlowReadIsKept) {
+  ExpectStoreAfterZeroShrink(300ms);
 }
 
 TEST_P(KernelShrinkTest, PageShowsAnAppendThatAPeersTruncationHasMovedIntoIt) {

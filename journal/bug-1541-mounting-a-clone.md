@@ -18,8 +18,8 @@ recovery. `release-quarantine --all` frees every quarantine.
 `HostMountsACloneOfItsMountedVolumeUnderTheSameName` and `OperatorCommandsTest.ReleaseOfQuarantinesNeedsEitherANameOrAll`.
 
 **Cost.** One read of the slot table and one READ KEYS per reset. Each node that mounts the clone during its recovery can send one reset.
-A second mount of one name on one host is refused after two heartbeats instead of at once. It takes over a first mount that is
-stopped for 16 s, as a mount on another host does, except on a SCSI LUN with reservations, which only one process per host can use.
+Counting every running process as remote caused [bugs 1762 and 1763](bug-1762-second-mount-takes-over-stopped-node.md). It now applies only
+to a process that has opened another LUN.
 
 **Not understood.** `test_preemption_waits_for_a_write_inside_the_target` on LIO failed in 2 of 9 freshly booted runs after this change, and in none of 7
 before it. Both failures came at a load average of about 100 or more. The reset did wait for the write, but the concurrent preemption gave `ETIMEDOUT` instead of

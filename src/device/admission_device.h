@@ -21,6 +21,7 @@ class AdmissionDevice final : public BlockDevice {
   AdmissionDevice(Runtime& runtime, BlockDevice& device);
 
   [[nodiscard]] uint64_t GetSectorCount() const override { return device_.GetSectorCount(); }
+  [[nodiscard]] uint64_t GetLunId() const override { return device_.GetLunId(); }
   [[nodiscard]] Duration GetFailoverTimeout() const override {
     return device_.GetFailoverTimeout();
   }

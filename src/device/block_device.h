@@ -70,6 +70,9 @@ class BlockDevice {
   [[nodiscard]] virtual uint64_t GetSectorCount() const = 0;
   // The address after the last sector.
   [[nodiscard]] SectorNumber GetEndSector() const { return SectorNumber(GetSectorCount()); }
+  // Distinguishes the LUN from its clones, and is constant while the device is open. Another
+  // process of this host gets the same value unless the LUN's address or designators have changed.
+  [[nodiscard]] virtual uint64_t GetLunId() const { return 0; }
   // For how long a healthy device may leave commands unanswered, as during a controller failover.
   [[nodiscard]] virtual std::chrono::nanoseconds GetFailoverTimeout() const { return {}; }
   // How often the device has reported the loss of a write that it had acknowledged, to any host.

@@ -91,10 +91,10 @@ size_t MeasureEncoding(const Body& value) {
 
 // Only trailing zeros are omitted, so each value sets its last field and fills its lists.
 TEST(VolumeLayoutTest, LargestEncodingsFitInARecord) {
-  Slot slot = {.node_name = std::string(kMaxNodeNameSize, 'n'), .deferred_error_count = UINT32_MAX};
+  Slot slot = {.node_name = std::string(kMaxNodeNameSize, 'n'), .lun_id = UINT64_MAX};
   slot.open_inodes.resize(Slot::kMaxOpenInodeCount);
-  EXPECT_EQ(MeasureEncoding(slot), 428);
-  EXPECT_EQ(MeasureEncoding(SlotBackup{slot}), 428);
+  EXPECT_EQ(MeasureEncoding(slot), 436);
+  EXPECT_EQ(MeasureEncoding(SlotBackup{slot}), 436);
   EXPECT_EQ(MeasureEncoding(VolumeRecord{.additional_lun_count = UINT16_MAX}), 25);
   EXPECT_EQ(MeasureEncoding(SizeLabel{UINT64_MAX}), 9);
   EXPECT_EQ(MeasureEncoding(EpochRecord{.catalog = {.allocation_id = UINT64_MAX}}), 24);

@@ -1,5 +1,7 @@
 #include "device/scsi/lun_identity.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "device/scsi/protocol.h"
@@ -18,6 +20,11 @@ bool LunIdentity::IsSameLun(const LunIdentity& other) const {
 std::string LunIdentity::ToString() const {
   return fmt::format(
       "{}", fmt::join(permanent_designators.empty() ? designators : permanent_designators, ","));
+}
+
+uint64_t LunIdentity::ComputeHash() const {
+  const std::string text = ToString();
+  return XXH3_64bits(text.data(), text.size());
 }
 
 LunIdentity ParseLunIdentity(std::span<const uint8_t> page) {

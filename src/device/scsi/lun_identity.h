@@ -13,6 +13,7 @@ struct LunIdentity {
   // A common designator is not enough: a clone can have its origin's beside its own.
   [[nodiscard]] bool IsSameLun(const LunIdentity& other) const;
   [[nodiscard]] std::string ToString() const;
+  [[nodiscard]] uint64_t ComputeHash() const;
 
   // In hexadecimal.
   std::set<std::string> designators;

@@ -31,6 +31,9 @@ class ScsiDevice final : public BlockDevice {
   Task<Result<std::multiset<uint64_t>>> ReadKeys() { return reservations_.ReadKeys(); }
 
   [[nodiscard]] uint64_t GetSectorCount() const override { return report_.properties.sector_count; }
+  [[nodiscard]] uint64_t GetLunId() const override {
+    return paths_.GetLunState().identity.ComputeHash();
+  }
   // Arrays take up to 300 s for a controller failover. The rest is for paths to return.
   [[nodiscard]] Duration GetFailoverTimeout() const override { return std::chrono::seconds(360); }
   [[nodiscard]] uint32_t GetDeferredErrorCount() const override {

@@ -240,6 +240,7 @@ TEST_F(ScsiFilesystemTest, HostMountsACloneOfItsMountedVolumeUnderTheSameName) {
   ASSERT_THAT(node.initiator.Run(node.PublishFile("tile")), Succeeds());
   const std::vector<uint64_t> keys = target.ListKeys();
   MockTarget clone(world);
+  clone.designator_prefix = target.designator_prefix + 1;
   clone.store.sectors = target.store.sectors;
   MockHost& host = clone.AddHost(1);
   // The second mount finds the running process in a quarantined slot.

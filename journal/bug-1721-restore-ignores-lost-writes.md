@@ -5,15 +5,13 @@
 
 **Cause.** The verification reads only blocks and checksums, and no call could read the mark without clearing or reporting it.
 
-**Fix.** `getxattr` of `user.diskbound.lost_writes` succeeds for a marked file. `restore` calls it for each intact
-target, and for each source after reading its data. A mark is a failure of that name.
+**Fix.** The node's verification of a target returns the state `kMarkedFile`. For a source, `getxattr` of
+`user.diskbound.lost_writes` succeeds if it is marked; `restore` calls it after reading the data. A mark is a failure of that name.
 
-**Rejected.** Replacing the target could discard synced data that is newer than the backup. A new state in the
-verification ioctl would not have covered sources without reading each of them twice.
+**Rejected.** Replacing the target could discard synced data that is newer than the backup. The first fix used `getxattr` for targets
+too, but that needs read permission, so a user who could not read a marked target got no report. The verification ioctl cannot
+cover sources without reading each of them twice.
 
-**Cost.** An `O_PATH` open and a `getxattr` for each kept file, and a `getxattr` for each copied source. Their time was
-not measured. Other calls are unchanged.
-
-**Open.** `getxattr` needs read permission, so a user who may not read a marked target gets no report.
+**Cost.** One read of the inode for each kept file, and a `getxattr` for each copied source. Other calls are unchanged.
 
 **Test.** `tests/regression/bug_1721_restore_ignores_lost_writes.py`.

@@ -18,18 +18,23 @@ inline constexpr uint32_t kCommand = _IOWR(0xDB, 0x7A, Text);
 // The error of kCommand for a file in the state kDamagedAttachment.
 inline constexpr int kDamagedAttachmentError = EBADMSG;
 
-// For the parent directory, opened with O_RDONLY. The call returns an EntryState.
+// For the parent directory, opened with O_RDONLY. The call returns an EntryState. The name "."
+// verifies the records of that directory itself.
 inline constexpr uint32_t kVerifyCommand = _IOW(0xDB, 0x7B, Text);
 
 enum class EntryState : uint8_t {
   kMissing,
-  // Its records have not been verified.
+  // Its records have been verified only for the name ".".
   kDirectory,
   kIntactFile,
   // The inode, the extent tree or the data is damaged.
   kDamagedFile,
   // Only the extended attributes or the lock table are damaged.
   kDamagedAttachment,
+  // The blocks are intact, but the file is marked as having lost writes.
+  kMarkedFile,
+  // Only for the name ".".
+  kDamagedDirectory,
 };
 
 // Access times, in nanoseconds since the Unix epoch, that mark a directory whose attributes

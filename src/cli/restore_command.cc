@@ -86,6 +86,8 @@ void DefineRestore(CLI::App& application) {
       ->capture_default_str();
   command.add_flag("--no-owner", options.skips_owners,
                    "Give the copies to the caller, without set-user-ID and set-group-ID bits");
+  command.add_flag("--split-links", options.splits_links,
+                   "Copy a single file although it has other hard links");
   command
       .add_option("--skip-attribute", options.skipped_attributes,
                   "Do not copy this extended attribute; can be repeated")

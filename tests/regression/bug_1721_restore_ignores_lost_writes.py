@@ -49,3 +49,15 @@ def check_marked_source_is_reported(cluster):
     os.removexattr(f"{root}/tiles/scene", "user.diskbound.lost_writes")
     expect_equal(cluster.run_command(*command).returncode, 0, "the exit code without the mark")
     expect_equal(read_file(f"{root}/copy/scene"), read_file(f"{root}/tiles/scene"), "the copy")
+
+
+@register_case()
+def check_unreadable_marked_target_is_reported(cluster):
+    root = create_marked_file(cluster)
+    os.chmod(f"{root}/tiles/scene", 0o600)
+    os.makedirs(f"{cluster.directory}/backup/tiles")
+    write_file(f"{cluster.directory}/backup/tiles/scene", b"backup")
+    prefix = ["setpriv", "--reuid=1000", "--regid=1000", "--clear-groups"]
+    result = run_restore(cluster, root, "--no-owner", prefix=prefix)
+    expect_equal(result.returncode, 1, "the exit code")
+    expect_true("it may have lost unsynced writes" in str(result.stderr), "the cause is reported")

@@ -505,6 +505,15 @@ Task<Status> RebuildDirectory(Node& node, const Credentials& caller, const Rebui
 
 }  // namespace
 
+Task<Result<bool>> IsDirectoryDamaged(Node& node, InodeId id) {
+  CO_ASSIGN_OR_RETURN(const std::optional<Attachment> damaged_attributes,
+                      co_await RunCall<FindDamagedAttributes>(node, CallType::kQuery, id));
+  if (damaged_attributes) {
+    co_return true;
+  }
+  co_return co_await HasDamagedRecords(node, id);
+}
+
 Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, EntryName entry) {
   CO_ASSIGN_OR_RETURN(const DirectoryEntry found, co_await RunCall<FindEntryForRepair>(
                                                       *node_, CallType::kQuery, caller, entry));

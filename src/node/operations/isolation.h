@@ -34,6 +34,10 @@ Task<Result<bool>> KeepsMeetingDamage(Session& session, BlockNumber block,
 // counts too, so the caller must find its entry again afterwards.
 Task<Result<bool>> IsInodeDamaged(Node& node, Session& session, InodeId id);
 
+// Returns whether Filesystem::RepairEntry would rebuild the directory `id`, whose inode is
+// readable. Writes nothing.
+Task<Result<bool>> IsDirectoryDamaged(Node& node, InodeId id);
+
 struct LostAndFound {
   // The entry for the isolated inode `isolated_id`. Its further hard links have `index` above 0.
   [[nodiscard]] EntryName GetEntryName(InodeId isolated_id, uint32_t index = 0) const;

@@ -94,6 +94,20 @@ Task<Result<VerificationStep>> RunVerificationStep(Node& node, Session& session,
   co_return step;
 }
 
+Task<Result<EntryState>> ClassifyIntactFile(Node& node, Session& session, InodeId id) {
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await session.GetRunner().ReadInode(id));
+  CO_RETURN_IF_ERROR(co_await node.lost_writes.ResolveVoidLock(session, id, inode));
+  co_return inode.has_lost_writes ? EntryState::kMarkedFile : EntryState::kIntactFile;
+}
+
+Task<Result<EntryState>> VerifyFile(Node& node, InodeId id) {
+  CO_ASSIGN_OR_RETURN(const FileVerification verification, co_await VerifyFileBlocks(node, id));
+  if (verification.state != EntryState::kIntactFile) {
+    co_return verification.state;
+  }
+  co_return co_await RunCall<ClassifyIntactFile>(node, CallType::kQuery, id);
+}
+
 }  // namespace
 
 Task<Result<FileVerification>> VerifyFileBlocks(Node& node, InodeId id) {
@@ -107,6 +121,11 @@ Task<Result<FileVerification>> VerifyFileBlocks(Node& node, InodeId id) {
 
 Task<Result<repair_protocol::EntryState>> Filesystem::VerifyEntry(const Credentials& caller,
                                                                   EntryName entry) {
+  if (entry.name == ".") {
+    CO_ASSIGN_OR_RETURN(const bool is_damaged,
+                        co_await IsDirectoryDamaged(*node_, entry.directory));
+    co_return is_damaged ? EntryState::kDamagedDirectory : EntryState::kDirectory;
+  }
   // An inode is also unreadable if it was deleted after the lookup.
   for (std::optional<InodeId> unreadable_id;;) {
     const Result<DirectoryEntry> found =
@@ -121,10 +140,9 @@ Task<Result<repair_protocol::EntryState>> Filesystem::VerifyEntry(const Credenti
     if (found->inode == unreadable_id) {
       co_return EntryState::kDamagedFile;
     }
-    const Result<FileVerification> result = co_await VerifyFileBlocks(*node_, found->inode);
+    const Result<EntryState> result = co_await VerifyFile(*node_, found->inode);
     if (!IsDamage(result) && !HasErrorCode(result, ESTALE)) {
-      CO_RETURN_IF_ERROR(result);
-      co_return result->state;
+      co_return result;
     }
     unreadable_id = found->inode;
   }

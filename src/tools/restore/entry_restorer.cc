@@ -1,6 +1,5 @@
 #include "tools/restore/entry_restorer.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include "tools/admin/text.h"
@@ -10,17 +9,8 @@ namespace diskbound {
 
 Status TargetEntry::Verify() {
   ASSIGN_OR_RETURN(state, RequestVerification(directory, name));
-  if (state != repair_protocol::EntryState::kIntactFile) {
-    return {};
-  }
-  const Result<OwnedDescriptor> file =
-      OpenDescriptor(directory, name, O_PATH | O_NOFOLLOW, "open the target");
-  if (HasErrorCode(file, ENOENT)) {
-    // The name was removed after the verification.
-    return {};
-  }
   // A marked file is not replaced, because it can have synced data that its source lacks.
-  return file ? CheckNoLostWrites(*file, "it") : tl::unexpected(file.error());
+  return state == repair_protocol::EntryState::kMarkedFile ? MakeLostWritesError("it") : Status();
 }
 
 Result<bool> EntryRestorer::NeedsRestore(const TargetEntry& target, bool is_source_directory) {
@@ -31,7 +21,7 @@ Result<bool> EntryRestorer::NeedsRestore(const TargetEntry& target, bool is_sour
   if (target.state == kDamagedFile && geteuid() != 0) {
     return MakeError(EPERM, "it is damaged, and only root can move it to lost+found");
   }
-  if (target.state == kMissing || target.state == kDamagedFile) {
+  if (target.NeedsCopy()) {
     return true;
   }
   if (is_source_directory != (target.state == kDirectory)) {

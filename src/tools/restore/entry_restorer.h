@@ -18,6 +18,10 @@ struct TargetEntry {
 
   // Sets `state`.
   Status Verify();
+  [[nodiscard]] bool NeedsCopy() const {
+    using enum repair_protocol::EntryState;
+    return state == kMissing || state == kDamagedFile;
+  }
 };
 
 class EntryRestorer {

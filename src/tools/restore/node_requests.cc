@@ -10,6 +10,8 @@
 namespace diskbound {
 namespace {
 
+constexpr const char* kLostWritesName = "user.diskbound.lost_writes";
+
 // A name that this truncates is still too long for the node.
 repair_protocol::Text EncodeEntryName(const std::string& name) {
   repair_protocol::Text text{};
@@ -23,6 +25,13 @@ tl::unexpected<Error> MakeDamagedAttachmentError() {
   return MakeError(repair_protocol::kDamagedAttachmentError,
                    "its extended attributes or its lock table are damaged, and its data is intact; "
                    "replace it with a copy of itself, or delete it and restore it");
+}
+
+tl::unexpected<Error> MakeLostWritesError(std::string_view subject) {
+  return MakeError(EIO,
+                   "{} may have lost unsynced writes; delete it, or accept its contents with "
+                   "setfattr -x {} FILE, and repeat the restore",
+                   subject, kLostWritesName);
 }
 
 Result<std::string> RequestRepair(int directory, const std::string& name) {
@@ -56,17 +65,21 @@ Result<repair_protocol::EntryState> RequestVerification(int directory, const std
   return static_cast<repair_protocol::EntryState>(state);
 }
 
-Status CheckNoLostWrites(const OwnedDescriptor& file, std::string_view subject) {
-  constexpr const char* kAttributeName = "user.diskbound.lost_writes";
-  if (getxattr(file.GetPath().c_str(), kAttributeName, nullptr, 0) >= 0) {
-    return MakeError(EIO,
-                     "{} may have lost unsynced writes; delete it, or accept its contents with "
-                     "setfattr -x {} FILE, and repeat the restore",
-                     subject, kAttributeName);
+Status CheckDirectoryIsIntact(int directory) {
+  ASSIGN_OR_RETURN(const repair_protocol::EntryState state, RequestVerification(directory, "."));
+  if (state == repair_protocol::EntryState::kDamagedDirectory) {
+    return MakeError(
+        EIO, "it is a damaged directory; run `diskbound repair` on it, and repeat the restore");
   }
-  // EACCES: the caller may not read the file. ENOENT and ESTALE: a peer has deleted it.
-  if (errno == ENODATA || errno == EOPNOTSUPP || errno == EACCES || errno == ENOENT ||
-      errno == ESTALE) {
+  return {};
+}
+
+Status CheckSourceHasNoLostWrites(const OwnedDescriptor& source) {
+  if (fgetxattr(source.Get(), kLostWritesName, nullptr, 0) >= 0) {
+    return MakeLostWritesError("its source");
+  }
+  // ENOENT and ESTALE: a peer has deleted it.
+  if (errno == ENODATA || errno == EOPNOTSUPP || errno == ENOENT || errno == ESTALE) {
     return {};
   }
   return MakeCallError("check for lost writes");

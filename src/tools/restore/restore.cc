@@ -134,6 +134,20 @@ class TreeRestore {
     return status.has_value();
   }
 
+  // Separate copies of a file's names could not be linked later, since a restore keeps intact
+  // files.
+  Status CheckNoLinksAreOmitted(const TargetEntry& target) const {
+    const struct stat& source = roots_.source.status;
+    if (S_ISDIR(source.st_mode) || source.st_nlink <= 1 || options_.splits_links ||
+        !target.NeedsCopy()) {
+      return {};
+    }
+    return MakeError(EINVAL,
+                     "its source has {} hard links; restore a directory that contains all of them, "
+                     "or pass --split-links for a separate copy",
+                     source.st_nlink);
+  }
+
   Status RestoreRoot() {
     bool is_new = false;
     if (target_name_.empty()) {
@@ -145,14 +159,9 @@ class TreeRestore {
         std::ignore = RemoveAbandonedCopies(target.directory);
       }
       RETURN_IF_ERROR(target.Verify());
+      RETURN_IF_ERROR(CheckNoLinksAreOmitted(target));
       ASSIGN_OR_RETURN(const auto copy, restorer_.RestoreByCopy(roots_.source, target));
       if (!S_ISDIR(roots_.source.status.st_mode)) {
-        if (copy && roots_.source.status.st_nlink > 1) {
-          log_.ReportNotice(
-              "", fmt::format("its source has {} hard links, and the copy has 1; to link them, "
-                              "delete the copy and restore a directory that contains all of them",
-                              roots_.source.status.st_nlink));
-        }
         return {};
       }
       is_new = copy.has_value();
@@ -167,7 +176,10 @@ class TreeRestore {
 
   Status QueueDirectory(std::unique_ptr<DirectoryPair> pair) {
     if (!pair->is_new) {
-      pair->has_failure = !CheckOutcome(pair->path, RemoveAbandonedCopies(pair->target.Get()));
+      const int target = pair->target.Get();
+      pair->has_failure = !CheckOutcome(pair->path, CheckDirectoryIsIntact(target).and_then([&] {
+        return RemoveAbandonedCopies(target);
+      }));
     }
     ASSIGN_OR_RETURN(pair->reader,
                      NameReader::Open(pair->source.descriptor.Get(), "list the source"));

@@ -30,6 +30,8 @@ struct RestoreOptions {
   size_t thread_count = 32;
   // Copies belong to the caller, and get no set-user-ID or set-group-ID bit.
   bool skips_owners = false;
+  // `source` may be a file with several hard links, although its copy has only one.
+  bool splits_links = false;
   // Names of extended attributes that are not copied.
   std::set<std::string> skipped_attributes;
 

@@ -81,7 +81,7 @@ Status SourceFile::CopyData(const OwnedDescriptor& copy,
   }
   ASSIGN_OR_RETURN(const struct stat current, input.ReadStatus());
   // Follows the reads, because they can have waited for the takeover of a failed writer.
-  RETURN_IF_ERROR(CheckNoLostWrites(input, "its source"));
+  RETURN_IF_ERROR(CheckSourceHasNoLostWrites(input));
   const bool is_unchanged = current.st_size == status.st_size &&
                             AreTimesEqual(current.st_mtim, status.st_mtim) &&
                             AreTimesEqual(current.st_ctim, status.st_ctim);

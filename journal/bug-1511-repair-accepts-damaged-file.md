@@ -34,3 +34,6 @@ sector into zeros, by reading:
 | `fsck`, `scrub`, `extract` | is a problem if they need it; `fsck --repair` stops |
 | the labels, in `fsck` | is printed as a missing label, which is not damage |
 | `status`, `metrics` | is listed as a damaged slot; their exit code says nothing about health |
+
+`status` keeps its exit code 0 with a damaged slot. Its man page promises that, its output names the slot, and the systemd service waits for
+that code before it mounts, so one bad sector would keep every host out.

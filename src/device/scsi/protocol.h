@@ -60,9 +60,13 @@ inline bool HasUnknownOutcome(const Reply& reply) {
   return reply.outcome == Outcome::kAborted || reply.outcome == Outcome::kNoAnswer;
 }
 
-// Whether a `reply` with kRejected describes the command's sectors. Any other describes a state of
-// the LUN or of the host, which can end.
+// Whether a `reply` with kRejected describes the command's sectors. Any other can describe a state
+// of the LUN or of the host, which can end.
 bool IsSectorError(const Reply& reply);
+// Also true of the replies that arrays use both for a bad sector and for a failure of the LUN.
+inline bool MayBeSectorError(const Reply& reply) {
+  return reply.sense_key == SenseKey::kMediumError || reply.sense_key == SenseKey::kHardwareError;
+}
 
 // Returns the error for a `reply` other than kGood: EIO if it is permanent, else ETIMEDOUT.
 tl::unexpected<Error> MakeCommandError(std::string_view command_name, const Reply& reply);

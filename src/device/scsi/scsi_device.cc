@@ -78,7 +78,7 @@ Task<IoStatus> ScsiDevice::ExecuteTransfer(Command command) {
     case Outcome::kReservationConflict:
       co_return IoStatus::kReservationConflict;
     case Outcome::kRejected:
-      if (!IsSectorError(reply)) {
+      if (reply.sense_key == SenseKey::kDataProtect) {
         co_return IoStatus::kNoSpace;
       }
       spdlog::error("the LUN rejected a command for {} bytes at sector {}: {}", command.GetSize(),
@@ -89,26 +89,49 @@ Task<IoStatus> ScsiDevice::ExecuteTransfer(Command command) {
   }
 }
 
-Task<Reply> ScsiDevice::SendTransfer(Command command) {
-  Runtime& runtime = paths_.GetRuntime();
+Task<Reply> ScsiDevice::SendOnce(Command command) {
   const bool is_read = command.kind == Command::Kind::kRead;
   const std::optional<DurabilityPolicy> policy = report_.properties.durability;
   // While a reservation hides the cache's settings, a read uses FUA unless the LUN rejects that.
   const bool uses_fua = !policy || (is_read ? policy->reads_with_fua : policy->writes_with_fua);
-  const Instant deadline = runtime.Now() + paths_.GetCommandTimeout();
-  for (Duration delay = kRetryDelay;; delay = GetNextRetryDelay(delay)) {
-    Reply reply = co_await paths_.Send(EncodeCommand(command, uses_fua), command.priority);
-    if (!policy && reply.sense_key == SenseKey::kIllegalRequest) {
-      reply = co_await paths_.Send(EncodeCommand(command, false), command.priority);
-    }
-    if (!is_read && reply.outcome == Outcome::kGood) {
+  const Instant send_time = paths_.GetRuntime().Now();
+  Reply reply = co_await paths_.Send(EncodeCommand(command, uses_fua), command.priority);
+  if (!policy && reply.sense_key == SenseKey::kIllegalRequest) {
+    reply = co_await paths_.Send(EncodeCommand(command, false), command.priority);
+  }
+  if (reply.outcome == Outcome::kGood) {
+    sector_errors_.RecordSuccess(command.kind, send_time);
+    if (!is_read) {
       protection_deadline_.reset();
     }
-    if (reply.outcome != Outcome::kRejected || IsSectorError(reply)) {
-      co_return reply;
+  }
+  co_return reply;
+}
+
+Task<Reply> ScsiDevice::SendTransfer(Command command) {
+  Runtime& runtime = paths_.GetRuntime();
+  const Instant deadline = runtime.Now() + paths_.GetCommandTimeout();
+  Reply reply = co_await SendOnce(command);
+  const Instant rejection_time = runtime.Now();
+  // A heartbeat must not spend the lease on one sector.
+  const Instant damage_time = command.priority == Priority::kHeartbeat
+                                  ? std::min(deadline, rejection_time + paths_.GetPathTimeout())
+                                  : deadline;
+  for (Duration delay = kRetryDelay; reply.outcome == Outcome::kRejected && !IsSectorError(reply);
+       delay = GetNextRetryDelay(delay)) {
+    const bool is_due =
+        runtime.Now() >= damage_time || sector_errors_.OverlapsSectorError(command, runtime.Now());
+    if (is_due && MayBeSectorError(reply) && co_await IsLunExecuting(command, rejection_time)) {
+      // The LUN may have recovered since the last rejection.
+      reply = co_await SendOnce(command);
+      if (MayBeSectorError(reply)) {
+        sector_errors_.RecordSectorError(command, runtime.Now());
+        co_return reply;
+      }
+      continue;
     }
     LogLunState(command, reply);
-    if (!is_read && reply.sense_key == SenseKey::kDataProtect) {
+    if (command.kind != Command::Kind::kRead && reply.sense_key == SenseKey::kDataProtect) {
       // Queries write too, so a lasting protection must not delay each of them.
       protection_deadline_ = protection_deadline_.value_or(deadline);
       if (reply.sense_code == kSpaceAllocationFailed ||
@@ -119,7 +142,24 @@ Task<Reply> ScsiDevice::SendTransfer(Command command) {
       co_return Reply{.outcome = Outcome::kNoAnswer};
     }
     co_await runtime.Sleep(delay);
+    reply = co_await SendOnce(command);
   }
+  co_return reply;
+}
+
+Task<bool> ScsiDevice::IsLunExecuting(Command command, Instant rejection_time) {
+  Runtime& runtime = paths_.GetRuntime();
+  if (command.kind == Command::Kind::kRead &&
+      !sector_errors_.HasEvidence(command.kind, rejection_time, runtime.Now())) {
+    // A fixed sector could be damaged too, or stay in the array's cache during a failure.
+    Sector contents{};
+    std::ignore =
+        co_await SendOnce({.kind = Command::Kind::kRead,
+                           .priority = command.priority,
+                           .sector = SectorNumber(runtime.GenerateRandom() % GetSectorCount()),
+                           .destination = contents});
+  }
+  co_return sector_errors_.HasEvidence(command.kind, rejection_time, runtime.Now());
 }
 
 void ScsiDevice::LogLunState(const Command& command, const Reply& reply) {

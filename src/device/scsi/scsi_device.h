@@ -7,6 +7,7 @@
 #include "device/open_device.h"
 #include "device/scsi/lun_checks.h"
 #include "device/scsi/reservations.h"
+#include "device/scsi/sector_error_detector.h"
 
 namespace diskbound::scsi {
 
@@ -16,7 +17,8 @@ class ScsiDevice final : public BlockDevice {
   ScsiDevice(Runtime& runtime, std::unique_ptr<Transport> transport, DeviceOptions options)
       : options_(std::move(options)),
         paths_(runtime, std::move(transport), options_.command_timeout),
-        reservations_(paths_) {}
+        reservations_(paths_),
+        sector_errors_(paths_.GetPathTimeout()) {}
 
   // Finds the paths and runs the checks. Fails with ENOTSUP and the reason if the LUN is unfit. On
   // success it spawns tasks, so Runtime::DestroyTasks() must precede the destructor.
@@ -74,9 +76,14 @@ class ScsiDevice final : public BlockDevice {
   [[nodiscard]] Status CheckFitness() const;
   // `command` must be within the transfer limit.
   Task<IoStatus> ExecuteTransfer(Command command);
-  // Sends `command` with the durability policy, and again while the state of the LUN rejects it,
-  // for up to the command timeout. That ends as kNoAnswer, unless the LUN refuses only writes.
+  // Sends `command` with the durability policy.
+  Task<Reply> SendOnce(Command command);
+  // Repeats `command` while the state of the LUN may be what rejects it, for up to the command
+  // timeout. That ends as kNoAnswer, unless the LUN refuses only writes or only these sectors.
   Task<Reply> SendTransfer(Command command);
+  // Whether the LUN has executed another command of this kind since `rejection_time`. For a read,
+  // it sends one if necessary.
+  Task<bool> IsLunExecuting(Command command, Instant rejection_time);
   void LogLunState(const Command& command, const Reply& reply);
   // Returns the outcome of a COMPARE AND WRITE whose last copy miscompared.
   Task<IoStatus> VerifyMiscompare(Command command);
@@ -86,6 +93,7 @@ class ScsiDevice final : public BlockDevice {
   const DeviceOptions options_;
   PathSet paths_;
   Reservations reservations_;
+  SectorErrorDetector sector_errors_;
   LunReport report_;
   bool has_registered_ = false;
   // Until when writes wait for the end of a write protection. Unset after a successful write, so a

@@ -1,4 +1,5 @@
 // Answers that describe the LUN, or an earlier command, rather than the sectors of their command.
+#include "device/command_parts.h"
 #include "tools/admin/metrics.h"
 #include "tools/admin/status_format.h"
 #include "unit/device/scsi/filesystem_fixture.h"
@@ -66,10 +67,85 @@ INSTANTIATE_TEST_SUITE_P(
                     LunState{"AccessDenied", MakeSense(0x5, 0x20, 0x02), true},
                     LunState{"InvalidOpcode", MakeSense(0x5, 0x20, 0x00)},
                     LunState{"InternalTargetFailure", MakeSense(0x4, 0x44, 0x00), true},
+                    LunState{"InternalTargetFailureOfWrites", MakeSense(0x4, 0x44, 0x00)},
                     LunState{"LogicalUnitFailure", MakeSense(0x4, 0x3E, 0x01), true},
                     LunState{"MediumFormatCorrupted", MakeSense(0x3, 0x31, 0x00), true},
                     LunState{"HostDeniesAccess", {.system_error = EPERM}, true}),
     testing::PrintToStringParamName());
+
+// Answers the commands that include `sector` with INTERNAL TARGET FAILURE.
+void RejectSector(MockHost& host, SectorNumber sector) {
+  for (MockPath& path : host.paths) {
+    path.intercept = [sector](const Request& request) {
+      const bool is_included =
+          sector.GetValue() - LoadBigEndian(request.cdb, 2, 8) < LoadBigEndian(request.cdb, 10, 4);
+      return IsTransfer(request) && is_included ? std::optional(MakeSense(0x4, 0x44, 0x00))
+                                                : std::nullopt;
+    };
+  }
+}
+
+using ScsiSectorErrorTest = ScsiFilesystemTest;
+
+TEST_F(ScsiSectorErrorTest, BisectionFindsTheSectorAfterOneTimeout) {
+  Initiator& tool = Open(2);
+  RejectSector(tool.host, SectorNumber(1077));
+  Bytes buffer(256 * kSectorSize);
+  const auto read = [&](SectorNumber sector, std::span<uint8_t> part) -> Task<Status> {
+    const IoStatus status = co_await tool.device.Read(sector, part);
+    co_return status == IoStatus::kOk
+        ? Status()
+        : MakeError(status == IoStatus::kFailed ? ErrorKind::kMediumError
+                                                : ErrorKind::kUnavailable);
+  };
+  const Instant start = world.Now();
+  const auto sectors =
+      tool.Run(ReadWithBisection(SectorNumber(1000), buffer, BisectionOrder::kConcurrent, read));
+  ASSERT_THAT(sectors, Succeeds());
+  EXPECT_THAT(*sectors, testing::ElementsAre(SectorNumber(1077)));
+  EXPECT_LT(world.Now() - start, kCommandTimeout + 1s);
+
+  // A failure of the whole LUN is still no damage.
+  SetLunState(tool.host, LunState{"", MakeSense(0x4, 0x44, 0x00), true});
+  EXPECT_EQ(tool.Run(tool.device.Read(SectorNumber(1000), buffer)), IoStatus::kUnknown);
+}
+
+TEST_F(ScsiSectorErrorTest, TenSecondsOfRejectionsOfOneSectorFailNoRead) {
+  Initiator& tool = Open(2);
+  RejectSector(tool.host, SectorNumber(1077));
+  Sector contents{};
+  const auto status = world.Start(tool.process, tool.device.Read(SectorNumber(1077), contents));
+  world.RunFor(10s);
+  SetLunState(tool.host, std::nullopt);
+  world.RunFor(1s);
+  EXPECT_EQ(*status, IoStatus::kOk);
+}
+
+TEST_F(ScsiSectorErrorTest, NodeMountsDespiteAFreeSlot) {
+  ScsiNode& peer = MountNode();
+  ScsiNode& node = nodes.emplace_back(Open(4), "second");
+  RejectSector(node.initiator.host,
+               peer.filesystem.GetSuperblock().GetSlotAddress(SlotIndex(6)).sector);
+  const auto status = world.Start(node.initiator.process, node.filesystem.Mount());
+  world.RunFor(20s);
+  ASSERT_THAT(status->value_or(MakeError(EINPROGRESS)), Succeeds());
+  EXPECT_THAT(node.initiator.Run(node.PublishFile("tile")), Succeeds());
+}
+
+TEST_F(ScsiSectorErrorTest, NodeKeepsItsWritesDespiteItsOwnSlot) {
+  ScsiNode& node = MountNode();
+  ScsiNode& peer = MountNode();
+  const FileHandle handle = node.initiator.Run(node.WriteTemporaryFile("file")).value();
+  for (const ScsiNode& affected : nodes) {
+    RejectSector(affected.initiator.host,
+                 node.filesystem.GetSuperblock().GetSlotAddress(SlotIndex(0)).sector);
+  }
+  world.RunFor(2min);
+  const auto status = world.Start(node.initiator.process, node.SyncAndRename(handle, "file"));
+  world.RunFor(20s);
+  ASSERT_THAT(status->value_or(MakeError(EINPROGRESS)), Succeeds());
+  EXPECT_THAT(peer.initiator.Run(peer.VerifyFile("file")), Succeeds());
+}
 
 TEST_F(ScsiFilesystemTest, LastingWriteProtectionFailsChangesAndAllowsReads) {
   ScsiNode& node = MountNode();

@@ -16,5 +16,12 @@
 - **Fix.** An append holds the inode lock until its reply. So the size before a raise stays a possible append offset until the helper has passed that lock.
 - **Test.** `AppendOffsetsTest.HeldBackAppendIsInspected`, which catches the mutant `size_before_raise`.
 - **Cost.** That of [bug 1131](bug-1131-append-with-reused-entry.md). Beside an `O_APPEND` handle, the additional helper call runs in the background.
-- **Left,** by reading. An append that also meets the race of 1131 releases the lock early. If the kernel holds that same request back too, it counts as positional, and overwrites the peer's record.
-  Only a kernel that sends `RWF_APPEND` excludes that ([L4](kernel-limits.md#l4-the-file-position-after-racing-appends)).
+
+## A withheld append that has released the lock
+
+- **Cause,** by reading. An append that also meets the race of 1131 releases the lock early. If the kernel withheld that same request, it counted as positional.
+  The wait for queued requests also gave up after 128 batches, which a queue of large writes can exceed.
+- **Fix.** The kernel withholds a request only while its limit of them is unanswered, and the node can count those. So the size before a raise stays a possible offset until, at one instant,
+  the queue is empty and at most half of that limit is unanswered (`Kernel::MayWithholdRequests`). An earlier note here said that only a kernel change could exclude this case, which was wrong.
+- **Test.** `AppendOffsetsTest.WithheldAppendWithoutTheInodeLockIsInspected`, which catches the mutant `size_before_raise_while_withheld`. Nothing can stop a real kernel between its two reads of the size.
+- **Cost.** No command. On a saturated mount, an asynchronous positional write at exactly such a size gets `EINTR` until the queue has once been empty.

@@ -68,6 +68,9 @@ class Kernel {
   virtual Duration GetThreadCpuTime(pid_t thread_id) = 0;
   // Whether the kernel has sent a request that the node has not received.
   virtual bool HasQueuedRequest() = 0;
+  // Whether so many requests are unanswered that the kernel may withhold asynchronous ones, which
+  // HasQueuedRequest does not show.
+  [[nodiscard]] virtual bool MayWithholdRequests() const = 0;
   [[nodiscard]] virtual uint64_t GetPageSize() const = 0;
   // Makes later lookups of the file return another kernel inode.
   virtual void RetireInode(KernelInode inode) = 0;

@@ -66,7 +66,10 @@ Task<> EraseSizesBeforeRaises(std::shared_ptr<CachedFile> file) {
   while (const size_t count = file->ended_raise_count) {
     pid_t thread_id = 0;
     std::ignore = co_await file->kernel.PassInodeLock(file->inode, thread_id);
-    co_await WaitForQueuedRequests(file->runtime, file->kernel);
+    // An append that has met the raise does not hold that lock until its reply.
+    while (file->kernel.MayWithholdRequests() || file->kernel.HasQueuedRequest()) {
+      co_await file->runtime.Sleep(kKernelPollInterval * 10);
+    }
     std::vector<SizeBounds>& sizes = file->sizes_before_raises;
     sizes.erase(sizes.begin(), sizes.begin() + count);
     file->ended_raise_count -= count;

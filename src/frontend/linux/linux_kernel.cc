@@ -17,7 +17,20 @@ HelperCall MakeHelperCall(HelperCall::Type type, KernelInode inode, uint64_t off
                         offset, size}};
 }
 
+// Without CAP_SYS_ADMIN, a mount gets at most this number of asynchronous requests.
+size_t ReadUserBackgroundLimit() {
+  const std::string text = ReadTextFile("/sys/module/fuse/parameters/max_user_bgreq").value_or("");
+  const size_t limit = std::strtoul(text.c_str(), nullptr, 10);
+  return limit > 0 ? limit : SIZE_MAX;
+}
+
 }  // namespace
+
+LinuxKernel::LinuxKernel(HelperProcess& helper, NodeIdTable& node_ids, const size_t& request_count)
+    : helper_(helper),
+      node_ids_(node_ids),
+      request_count_(request_count),
+      background_limit_(std::min(kMaxBackgroundCount, ReadUserBackgroundLimit())) {}
 
 std::string GetKernelRelease() {
   utsname system{};
@@ -128,6 +141,9 @@ bool LinuxKernel::HasQueuedRequest() {
   pollfd event = {fuse_descriptor_, POLLIN};
   return poll(&event, 1, 0) > 0 && event.revents == POLLIN;
 }
+
+// The other half covers replies that are still being written, and requests of the helper.
+bool LinuxKernel::MayWithholdRequests() const { return request_count_ > background_limit_ / 2; }
 
 uint64_t LinuxKernel::GetPageSize() const { return getpagesize(); }
 

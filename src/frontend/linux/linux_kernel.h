@@ -14,8 +14,13 @@ std::string GetKernelRelease();
 
 class LinuxKernel final : public Kernel {
  public:
-  LinuxKernel(HelperProcess& helper, NodeIdTable& node_ids)
-      : helper_(helper), node_ids_(node_ids) {}
+  // The limit of asynchronous requests that a mount asks for: RELEASE, read-ahead and asynchronous
+  // I/O together. Page reads that wait for a peer must leave slots for the writeback that the peer
+  // waits for.
+  static constexpr size_t kMaxBackgroundCount = 4096;
+
+  // `request_count` is the number of requests that the node has received and not answered.
+  LinuxKernel(HelperProcess& helper, NodeIdTable& node_ids, const size_t& request_count);
 
   // Makes the kernel request the attributes of `id`. Never fails, so that no recall repeats it.
   Task<Status> RefreshAttributes(InodeId id);
@@ -36,6 +41,7 @@ class LinuxKernel final : public Kernel {
   ThreadState GetThreadState(pid_t thread_id) override;
   Duration GetThreadCpuTime(pid_t thread_id) override;
   bool HasQueuedRequest() override;
+  [[nodiscard]] bool MayWithholdRequests() const override;
   [[nodiscard]] uint64_t GetPageSize() const override;
   void RetireInode(KernelInode inode) override;
 
@@ -44,6 +50,9 @@ class LinuxKernel final : public Kernel {
 
   HelperProcess& helper_;
   NodeIdTable& node_ids_;
+  const size_t& request_count_;
+  // At most the limit that the kernel has granted.
+  const size_t background_limit_;
   int fuse_descriptor_ = -1;
   std::list<pid_t> refresh_thread_ids_;
   size_t running_invalidation_count_ = 0;

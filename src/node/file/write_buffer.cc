@@ -44,8 +44,13 @@ void WriteBuffer::ApplyTo(Inode& inode) const {
     if (!keeps_modification_time_) {
       inode.modification_time = write_time_;
     }
-    // Each write also advances a change time that is ahead of the clock.
-    inode.change_time = std::max(inode.change_time + write_count_, write_change_time_);
+    if (std::ranges::count(inode_change_times_, inode.change_time) == 0) {
+      inode_change_times_.push_back(inode.change_time);
+    }
+    // Each write advances the result even if the inode's time is the later one, and each change of
+    // the inode does so even if `write_change_time_` is.
+    inode.change_time = std::max(inode.change_time + write_count_,
+                                 write_change_time_ + std::ssize(inode_change_times_) - 1);
   }
   inode.mode &= ~cleared_mode_bits_;
 }
@@ -249,6 +254,7 @@ void WriteBuffer::Reset() {
   tree_reservation_.Release();
   size_ = inode_.GetValue().size;
   write_count_ = 0;
+  inode_change_times_.clear();
   cleared_mode_bits_ = 0;
   clean_time_ = session_.GetVolume().GetRuntime().Now();
 }

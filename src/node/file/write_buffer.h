@@ -1,6 +1,8 @@
 // The uncommitted writes to a file whose write lock this node holds.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 
 #include "base/limits.h"
@@ -121,6 +123,9 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   int64_t write_time_ = 0;
   // Like `write_time_`, but does not follow the clock backwards.
   int64_t write_change_time_ = 0;
+  // The distinct change times that ApplyTo has got since the first write. Peers change links and
+  // permissions without the write lock, and concurrent reads of the inode can end in any order.
+  mutable absl::InlinedVector<int64_t, 2> inode_change_times_;
   Instant clean_time_;
 
   // The chunks that are not sealed.

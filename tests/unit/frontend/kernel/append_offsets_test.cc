@@ -41,6 +41,27 @@ TEST_P(AppendOffsetsTest, HeldBackAppendIsInspected) {
   EXPECT_FALSE(cache.MayPrecedeRaise(handle, append_offset));
 }
 
+// Bug 1138: an append that meets a raise releases the inode lock before its request is sent.
+TEST_P(AppendOffsetsTest, WithheldAppendWithoutTheInodeLockIsInspected) {
+  SimulatedKernel& kernel = kernel_.emplace(process_, first_, MakeName("file"), Duration());
+  const SimulatedInode& file = *Run(kernel.Open(O_WRONLY)).value().file;
+  const uint64_t append_offset = file.size;
+  KernelCache& cache = cache_.emplace(process_, first_, kernel);
+  first_.SetCacheHooks(&cache);
+  cache.RecordRepliedSize(file.inode, file.size);
+  const auto open = [&] { return first_.Open(root_, file_, O_RDWR); };
+  const FileHandle handle = Run(cache.RunOpen(file.inode, O_RDWR | O_APPEND, open)).value();
+
+  kernel.SetWithholdsRequests(true);
+  ASSERT_OK(Run(Append(second_, OpenFile(second_, O_WRONLY | O_SYNC), "record")));
+  ASSERT_GT(file.size, append_offset);
+  world_.RunFor(std::chrono::seconds(5));
+  EXPECT_TRUE(cache.MayPrecedeRaise(handle, append_offset));
+  kernel.SetWithholdsRequests(false);
+  world_.RunFor(std::chrono::seconds(1));
+  EXPECT_FALSE(cache.MayPrecedeRaise(handle, append_offset));
+}
+
 // Bug 1131: an append reads the size twice while it holds the inode lock.
 TEST_P(AppendOffsetsTest, RaiseBesideAWritableHandleHoldsTheInodeLock) {
   SimulatedKernel& kernel =

@@ -125,6 +125,59 @@ TEST_P(ChangeTimeTest, TouchAdvancesADirectoryTimeThatIsAheadWithinTheSecond) {
   EXPECT_GT(Run(first_.GetAttributes(directory)).value().modification_time, previous_time);
 }
 
+// Bug 1705.
+TEST_P(ChangeTimeTest, PeersChangeAdvancesTheTimeOfUnsyncedWrites) {
+  for (const int skew_seconds : {5, 100}) {
+    SCOPED_TRACE(skew_seconds);
+    const std::string name = fmt::format("log{}", skew_seconds);
+    const OpenedFile file = OpenAndAppend(first_, name, "first");
+    const InodeId id = file.attributes.id;
+    ASSERT_OK(Run(first_.Link(root_, id, MakeName("link"))));
+    machine_.wall_clock_offset += std::chrono::seconds(skew_seconds);
+    ASSERT_OK(Run(Append(first_, file.handle, "more")));
+    machine_.wall_clock_offset -= std::chrono::seconds(skew_seconds);
+    const int64_t write_time = GetChangeTime(first_, id);
+
+    ASSERT_OK(Run(second_.SetAttributes(root_, id, {.mode = 0600})));
+    const int64_t mode_time = GetChangeTime(first_, id);
+    EXPECT_GT(mode_time, write_time);
+    EXPECT_EQ(GetChangeTime(first_, id), mode_time);
+    ASSERT_OK(Run(second_.Unlink(root_, MakeName("link"))));
+    // This call makes the first node commit.
+    const int64_t unlink_time = GetChangeTime(second_, id);
+    EXPECT_GT(unlink_time, mode_time);
+    EXPECT_EQ(GetChangeTime(first_, id), unlink_time);
+  }
+}
+
+// Bug 1705.
+TEST_P(ChangeTimeTest, DirectoryChangeAltersATimeThatIsMinutesAhead) {
+  const InodeId id = Run(first_.MakeNode(root_, MakeName("tiles"), S_IFDIR | 0755)).value().id;
+  int entry_count = 0;
+  const std::function<void()> add_entry = [&] {
+    ASSERT_OK(Run(second_.MakeNode(root_, {id, std::to_string(++entry_count)}, S_IFREG | 0644)));
+  };
+  const std::vector<std::function<void()>> changes = {
+      add_entry, [&] { ASSERT_OK(Run(first_.SetAttributes(root_, id, {.mode = 0700}))); },
+      [&] { ASSERT_OK(Run(first_.SetAttributes(root_, id, {.modification_time = 1}))); },
+      [&] { ASSERT_OK(Run(first_.SetExtendedAttribute(root_, id, "user.a", "", 0))); }};
+  for (const auto& early_change : changes) {
+    for (const auto& late_change : changes) {
+      SCOPED_TRACE(fmt::format("change {} after change {}", &late_change - changes.data(),
+                               &early_change - changes.data()));
+      machine_.wall_clock_offset += std::chrono::seconds(100);
+      early_change();
+      machine_.wall_clock_offset -= std::chrono::seconds(100);
+      std::set<int64_t> change_times = {GetChangeTime(first_, id)};
+      for (int count = 0; count < 3; ++count) {
+        late_change();
+        EXPECT_TRUE(change_times.insert(GetChangeTime(first_, id)).second);
+      }
+    }
+  }
+  EXPECT_LE(GetChangeTime(first_, id), process_.GetWallTime());
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, ChangeTimeTest, testing::Values(false), GetFencingModeName);
 
 }  // namespace

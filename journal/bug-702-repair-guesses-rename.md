@@ -53,5 +53,5 @@ which caught the mutant `entry_outcome_recorded` in 9 of 20 seeds.
 publish without the `chmod` does (`DeferredIntentTest.ChangeOfModeAfterTheSyncKeepsTheEntrysIntent`), and peers no longer write the backup.
 
 **What remains.** An inode that format 2 created has no flag, so the repair still infers its rename as the second fix did. After an
-upgrade, that takes the loss of both the closed journal and its backup. The repair can also still undo a rename whose inode
-has not changed since, if the replaced file has another link and a peer has changed it. Both files then keep their data, under their previous names.
+upgrade, that takes the loss of both the closed journal and its backup. No repair can decide that case: "sync, chmod" and "sync, rename, chmod" then
+leave images that differ only in a time. [Bug 1741](bug-1741-lock-undoes-rename.md) ended the undoing of a rename whose replaced file has another link.

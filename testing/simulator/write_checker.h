@@ -39,6 +39,12 @@ class WriteChecker {
     uint64_t reservation_key;
   };
 
+  struct EntryIntentInodes {
+    InodeId source;
+    // The inode that the commit of the intent replaces, if any.
+    InodeId replaced;
+  };
+
   [[nodiscard]] Status CheckPlainWrite(const LunCommand& command, SectorNumber sector,
                                        size_t size) const;
   // Whether the inode before `sector` still awaits a deferred body from `process`.
@@ -56,7 +62,7 @@ class WriteChecker {
   // For each incarnation, the sequence number of its intent in each sector that holds one.
   std::map<Incarnation, std::map<SectorNumber, uint64_t>> intents_;
   // The inodes of the entries with deferred intents, by the intents' sequence numbers.
-  std::map<Incarnation, std::map<uint64_t, InodeId>> entry_intents_;
+  std::map<Incarnation, std::map<uint64_t, EntryIntentInodes>> entry_intents_;
   std::map<std::string, uint64_t> last_keys_;
   // By command id: the last key that its initiator had registered.
   std::vector<uint64_t> command_keys_;

@@ -141,6 +141,18 @@ TEST_P(DeferredIntentTest, ReplacementAlsoSwapsOnlyTheReplacedInode) {
   EXPECT_EQ(LookUp(1, target), id);
 }
 
+// Bug 1741.
+TEST_P(DeferredIntentTest, ReplacementOfAFileWithAnotherLinkSwapsTheLeaf) {
+  const InodeId replaced = WriteFile(target);
+  ASSERT_EQ(cluster.Run(0, {.type = kLink, .entry = MakeEntry("link"), .inode = replaced}).error,
+            0);
+  const InodeId id = WriteFile(temporary);
+  swap_counts.clear();
+  ASSERT_EQ(Rename(temporary, target), 0);
+  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
+  EXPECT_EQ(LookUp(1, target), id);
+}
+
 TEST_P(DeferredIntentTest, RenameFromAStagingDirectorySwapsOnlyTheTargetsLeaf) {
   const InodeId staging = MakeDirectory(cluster, 0, MakeEntry("staging"));
   for (const std::string name : {"first", "second"}) {

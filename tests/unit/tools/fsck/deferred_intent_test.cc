@@ -144,14 +144,25 @@ TEST_F(DeferredIntentToolTest, LostJournalReplacesNoFileWhoseUnlinkHasNotBegun) 
             (std::map<std::string, InodeId>{{"tile.png", published}, {"tile.png.tmp", tile}}));
 }
 
-TEST_F(DeferredIntentToolTest, LostJournalKeepsTheReplacementOfAFileWithAnotherLink) {
-  BeginRename();
+TEST_F(DeferredIntentToolTest, LostJournalKeepsTheReplacementOfAFileWithAnotherLinkInFormat2) {
+  ConvertTileToFormat2(/*time_offset=*/0);
+  BeginChange([](Inode& inode) { ++inode.change_time; });
   AddEntry(column, {"tile.png", file, DT_REG});
   const Inode unlinked = GetInode(file);
   EditInode(file, [](Inode& inode) { ++inode.link_count; });
   PutIntent(file.GetAddress(), {live, kRenameSequence + 2}, EncodeBody(unlinked));
   EXPECT_EQ(RepairLostJournal({.last_sequence = 3, .uncommitted_offsets = {1}}),
             (std::map<std::string, InodeId>{{"tile.png", tile}}));
+}
+
+TEST_F(DeferredIntentToolTest, LostJournalTakesNoOtherChangeOfTheTargetForItsUnlink) {
+  const InodeId published = AddFile(column, "tile.png");
+  Inode changed = GetInode(published);
+  changed.mode = S_IFREG | S_IRUSR;
+  PutIntent(published.GetAddress(), {live, kRenameSequence + 2}, EncodeBody(changed));
+  BeginRename();
+  EXPECT_EQ(RepairLostJournal({.last_sequence = 3, .uncommitted_offsets = {1}}),
+            (std::map<std::string, InodeId>{{"tile.png", published}, {"tile.png.tmp", tile}}));
 }
 
 // Bug 702.

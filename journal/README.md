@@ -177,7 +177,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1072: unsynced writes on a full thin pool block reads of their file](bug-1072-thin-pool-blocks-reads.md)
 - [Bug 1133: an evicted node reported the old end of a file](bug-1133-size-after-evict.md)
 - [Bug 1137: a writer that died before its size push left peers at the old size](bug-1137-size-after-writer-crash.md)
-- [1138: `RWF_APPEND` overwrote a peer's record after a truncation or a failed write](bug-1138-append-below-recorded-size.md)
 - [Bug 1160: stale pages after `umount --force` of a busy mount](bug-1160-forced-unmount.md)
 - [Bug 1180: an asynchronous read into a mapping starves beside `close` and `mmap`](bug-1180-read-starves-beside-mmap.md)
 - [Bug 1191: a large read was short when a thin pool accepted a commit again](bug-1191-short-read-after-commit.md)
@@ -196,13 +195,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1502: a loop device wrote for the holder of a lost lock](bug-1502-loop-device-under-lost-lock.md)
 - [Bug 1702: a descriptor that an exited thread had opened escaped a lost lock](bug-1702-descriptor-of-exited-thread.md)
 - [Bug 1703: a daemon was refused for a later lock of its former shell](bug-1703-daemon-detached-before-lock.md)
-- [Bug 1705: with clock skew, the change time can miss a change](bug-1705-change-time-with-skew.md)
-- [Bug 1721: `restore` treated a file with lost writes as intact](bug-1721-restore-ignores-lost-writes.md)
-- [Bug 1722: restoring one path at a time split hard links silently](bug-1722-restore-splits-hard-links.md)
-- [Bug 1723: `restore` does not report every damaged directory](bug-1723-restore-accepts-damaged-directory.md)
-- [Bug 1741: a peer's lock lets a repair undo a rename](bug-1741-lock-undoes-rename.md)
-- [Bug 1761: one sector's HARDWARE ERROR counts as an outage](bug-1761-hardware-error-of-one-sector.md)
-- [Bugs 1762 and 1763: a second mount under a running node's name](bug-1762-second-mount-takes-over-stopped-node.md)
 
 ## Other bugs
 
@@ -361,6 +353,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [1134: a crash marked a file that had been written and closed](bug-1134-close-keeps-lock.md)
 - [1135: SIGTERM marked an intact mapped file](bug-1135-clean-stop-marks-file.md)
 - [Bug 1136: an asynchronous write escaped a lost lock](bug-1136-transfer-of-exited-thread.md)
+- [1138: `RWF_APPEND` overwrote a peer's record after a truncation or a failed write](bug-1138-append-below-recorded-size.md)
 - [1139: an append became an overwrite if its descriptor was replaced](bug-1139-append-beside-descriptor-close.md)
 - [Bug 1140: the server fuzzer aborted on its own timer signal](bug-1140-server-fuzzer-connect.md)
 - [Bug 1141: `extract` and `scrub` skipped files after refused reads](bug-1141-walk-skips-unreadable.md)
@@ -442,3 +435,11 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1672: `mkfs` took an unreadable sector for a blank one](bug-1672-mkfs-with-unreadable-signature.md)
 - [Bug 1701: an AIO sync failed on a node in a container](bug-1701-asynchronous-sync-in-container.md)
 - [Bug 1704: `touch` let a directory's modification time repeat](bug-1704-touch-repeats-directory-time.md)
+- [Bug 1705: with clock skew, the change time can miss a change](bug-1705-change-time-with-skew.md)
+- [Bug 1721: `restore` treated a file with lost writes as intact](bug-1721-restore-ignores-lost-writes.md)
+- [Bug 1722: restoring one path at a time split hard links silently](bug-1722-restore-splits-hard-links.md)
+- [Bug 1723: `restore` did not report every damaged directory](bug-1723-restore-accepts-damaged-directory.md)
+- [Bug 1741: a peer's lock let a repair undo a rename](bug-1741-lock-undoes-rename.md)
+- [Bug 1761: one sector's HARDWARE ERROR counted as an outage](bug-1761-hardware-error-of-one-sector.md)
+- [Bugs 1762 and 1763: a second mount under a running node's name](bug-1762-second-mount-takes-over-stopped-node.md)
+- [Bug 1811: a node's transactions kept each other from committing](bug-1811-own-transactions-livelock.md)

@@ -45,6 +45,24 @@ TEST_P(PublishTest, SmallFileTakesOneTransactionAndOneWrite) {
   EXPECT_EQ(write_count_, 1);
 }
 
+// Bug 1811.
+TEST_P(PublishTest, FilesOfOneLeafDoNotRaceForIt) {
+  std::vector<NewFile> files(8);
+  for (size_t index = 0; index < files.size(); ++index) {
+    files[index] = {std::to_string(index), small_};
+  }
+  const Instant end_time = world_.Now() + std::chrono::seconds(1);
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    if (command.kind == Command::Kind::kWrite && world_.Now() < end_time) {
+      plan.request_delay = end_time - world_.Now();
+      ++write_count_;
+    }
+  });
+  EXPECT_THAT(Publish(files), testing::Each(0));
+  EXPECT_EQ(write_count_, 1);
+  Heal();
+}
+
 TEST_P(PublishTest, EachFileHasItsOwnOutcome) {
   const InodeId directory = CreateDirectory(MakeName("d"));
   WriteDurably(second_, "file", "old");
@@ -179,9 +197,6 @@ TEST_P(PublishTest, BatchHasOneTimeout) {
   for (size_t index = 0; index < files.size(); ++index) {
     files[index] = {std::to_string(index), small_};
   }
-  // The others conflict in one leaf, so it is random whether any of them succeeds.
-  const EntryName first_entry = {CreateDirectory(MakeName("d")), "0"};
-  files.front().path = "d/0";
   const Instant start = world_.Now();
   const std::vector<int> codes = Publish(files);
   EXPECT_LT(world_.Now() - start, kLeasePeriod * 11 / 5);
@@ -189,8 +204,7 @@ TEST_P(PublishTest, BatchHasOneTimeout) {
   EXPECT_THAT(codes, testing::IsSupersetOf({0, ETIMEDOUT}));
   Heal();
   for (size_t index = 0; index < files.size(); ++index) {
-    const EntryName entry = index == 0 ? first_entry : MakeName(files[index].path);
-    EXPECT_EQ(ReadOnPeer(entry).has_value(), codes[index] == 0);
+    EXPECT_EQ(ReadOnPeer(MakeName(files[index].path)).has_value(), codes[index] == 0);
   }
 }
 

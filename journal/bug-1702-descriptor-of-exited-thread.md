@@ -9,3 +9,10 @@
   reads took 8.6 to 9.6 µs of CPU time per read, in three runs on a loaded 32-core machine. The effect on tiles/s was not measured.
   Recording all ancestors would also cover an exited process, but takes [0.16 to 0.42 ms](writes-for-lock-holders.md) when uncached.
 - **Test.** `tests/regression/bug_1702_descriptor_of_exited_thread.py`. Both cases fail without the fix.
+
+## An opener whose process has exited
+
+- **Fix.** Every open for writing records the ancestors, from a cache of each process's parent. The receiver also has the lost locks of
+  the descriptor's earlier users, as in [bug 1501](bug-1501-passed-descriptors.md).
+- **Test.** `descriptor_of_exited_process`. Both cases fail without the fix.
+- **Left.** A receiver that started after the open [needs a kernel change](writes-for-lock-holders.md#what-needs-a-kernel-change).

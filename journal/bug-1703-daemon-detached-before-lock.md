@@ -9,6 +9,6 @@
 - **Alternative, not built.** Comparing the time of the lock request would need more state, and would miss a shell that unlocks and
   locks the same descriptor again.
 - **Cost.** A second inspection of `/proc`, only if the first has found a lost lock with a newer handle. No LUN command.
-- **What is left,** by reading. A writeback names no process, so it is compared with the file's newest `O_RDWR` handle. If that is newer
-  than the lock, the daemon's stores are still refused.
-- **Test.** `tests/regression/bug_1703_daemon_detached_before_lock.py`. Both cases fail without the fix.
+- **A second cause.** A writeback compared each lock with the file's newest `O_RDWR` handle, so another process's open still refused the
+  daemon's stores. It now inspects each handle's opener apart.
+- **Test.** `tests/regression/bug_1703_daemon_detached_before_lock.py`. All three cases fail without the fix.

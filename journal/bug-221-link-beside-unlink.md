@@ -37,4 +37,14 @@ deleted file above 0, and by reading, inotify would then miss `IN_DELETE_SELF`.
 
 **Cost.** A table entry per unlink, and one read of `/proc` at the first `fstat` of a file that has just been unlinked. No command on the LUN.
 
-**Left,** by reading. A `link` through `/proc/PID/fd` sends no lookup. It can still fail if the node's first query since the peer's link falls between the commit and its reply.
+## The same, without a lookup or a query
+
+**Cause.** `LinkCounts` inferred the count at the commit from other replies. A `link` through `/proc/PID/fd` sends no lookup, and no query need
+fall between the peer's link and the commit. The kernel then decremented its count of 1 to 0.
+
+**Fix.** Each attempt of the removal reports the count that it has read (`EntryName::observed_link_count`), which replaces the inference. If that
+exceeds 1, the node makes sure that the kernel's count does too, before it replies.
+
+**Test.** `link_without_query_after_link_by_peer`. Both cases fail without the fix.
+
+**Cost.** The removal of one of several links takes one call of the helper process, and no longer reads the inode beforehand. Other removals are unchanged.

@@ -25,5 +25,18 @@ repeated walk finds the locked inode.
 
 **Rejected.** Failing every open of a directory that is also open under another dentry would make `ls` fail in a working directory for as long as the other descriptor exists.
 
-**Left,** by reading. A process can reach the second inode through an `O_PATH` descriptor or io_uring, or if a peer moves the directory again during its `open`.
-The node never learns of a directory's locks ([L6](kernel-limits.md#l6-some-locks-hold-on-one-node-only)).
+## Other ways to the second inode
+
+**Cause.** The repetition of the walk needs a path that the node can read. An `O_PATH` descriptor or io_uring has none, and a peer can move the directory again.
+
+**Fix.** Each of them needs an OPENDIR before it can lock. If the directory is then still open under another node id, and `/proc/locks` lists a lock
+of it, the OPENDIR fails with `ESTALE`.
+
+**Test.** `second_lock_through_path_descriptor`. Without the fix, the second lock is granted.
+
+**Cost.** One read of `/proc/locks`, only for a directory that is open under two node ids.
+
+**What needs a kernel change.** Both processes can open the directory first, and lock it afterwards. `fuse_dir_operations` has no `.flock`, so neither
+lock sends a request ([L6](kernel-limits.md#l6-some-locks-hold-on-one-node-only)). At the second OPENDIR, the node sees the same as for an `ls` in that
+directory, which must succeed. It cannot return the first inode instead: OPENDIR names an inode that the walk has already chosen, and `__d_unalias` can refuse
+a lookup that returns the old node id.

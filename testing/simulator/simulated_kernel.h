@@ -54,6 +54,9 @@ class SimulatedKernel final : public Kernel {
   Task<Status> PassInodeLock(KernelInode inode, pid_t& thread_id) override;
   Task<Status> HoldInodeLock(KernelInode inode, pid_t& thread_id) override;
   Task<Result<uint64_t>> ReadSize(KernelInode inode) override;
+  Task<Result<uint64_t>> RefreshLinkCount(KernelInode /*inode*/) override {
+    co_return MakeError(ENOENT);
+  }
   ThreadState GetThreadState(pid_t thread_id) override;
   Duration GetThreadCpuTime(pid_t /*thread_id*/) override { return {}; }
   bool HasQueuedRequest() override { return mount_.queued_request_count > 0; }

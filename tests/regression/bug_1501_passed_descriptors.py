@@ -182,3 +182,62 @@ def check_opener_keeps_log_that_holder_shares(cluster):
     catalog.revoke_lock()
     expect_equal(holder.get_outcome(os.write, shared_log, b"x"), "EIO", "the holder's write")
     expect_equal(opener.get_outcome(os.write, log, b"x"), 1, "the opener's write")
+
+
+def change_file_in_child(descriptor):
+    process_id = os.fork()
+    if process_id == 0:
+        os._exit(get_outcome(change_file, descriptor, "pwrite") == "EIO")
+    return "EIO" if os.waitpid(process_id, 0)[1] else "ok"
+
+
+@register_case("pwrite", "store", "kept_by_holder", "forking_server")
+def check_server_uses_descriptor_forwarded_by_holder(cluster, variant):
+    catalog = LockedCatalog(cluster)
+    holder, opener, server = catalog.holder, catalog.other, cluster.start_client()
+    catalog.revoke_lock()
+    original = opener.run_call(os.open, catalog.path, os.O_RDWR)
+    forwarded = pass_descriptor(opener, holder, original)
+    descriptor = server.run_call(copy_descriptor, holder.process_id, forwarded)
+    if variant != "kept_by_holder":
+        holder.run_call(os.close, forwarded)
+    if variant == "forking_server":
+        outcome = server.run_call(change_file_in_child, descriptor)
+    else:
+        method = "store" if variant == "store" else "pwrite"
+        outcome = server.get_outcome(change_file, descriptor, method)
+    expect_equal(outcome, "EIO", "the server's write")
+    catalog.expect_successor_data()
+
+
+@register_case()
+def check_server_uses_descriptor_of_unrelated_client(cluster):
+    catalog = LockedCatalog(cluster)
+    client, server = catalog.other, cluster.start_client()
+    catalog.revoke_lock()
+    original = client.run_call(os.open, catalog.path, os.O_RDWR)
+    descriptor = pass_descriptor(client, server, original)
+    client.run_call(os.close, original)
+    for method in ("pwrite", "store"):
+        expect_equal(server.get_outcome(change_file, descriptor, method), "ok", method)
+
+
+@register_case("descriptor_open", "unmapped", "lock_closed")
+def check_receiver_of_lost_lock_stores_to_cached_page(cluster, variant):
+    catalog = LockedCatalog(cluster)
+    reader, receiver = catalog.other, cluster.start_client()
+    catalog.revoke_lock()
+    original = reader.run_call(os.open, catalog.path, os.O_RDWR)
+    descriptor = receiver.run_call(copy_descriptor, reader.process_id, original)
+    mapping = receiver.run_call(Mapping, descriptor)
+    reader_mapping = reader.run_call(map_and_load, original)
+    if variant == "unmapped":
+        receiver.run_call(os.close, descriptor)
+    lock = pass_descriptor(catalog.holder, receiver, catalog.lock)
+    receiver.run_call(mapping.store_bytes, 0, b"stale")
+    if variant == "unmapped":
+        receiver.run_call(mapping.unmap_pages)
+    elif variant == "lock_closed":
+        receiver.get_outcome(os.close, lock)
+    reader.get_outcome(reader_mapping.sync_pages)
+    catalog.expect_successor_data()

@@ -95,3 +95,33 @@ def check_link_added_by_peer_during_unlink(cluster, variant):
             os.unlink(f"{peer}/third/{index}")
             assert query.receive_outcome() == "ok"
         assert remover.receive_outcome() == "ok"
+
+
+@register_case("unlink", "rename")
+def check_link_without_query_after_link_by_peer(cluster, variant):
+    # With fs.protected_hardlinks, a permission check would query the file.
+    options = "no_default_permissions"
+    node, peer = cluster.start_nodes("node", "peer", mount_options=options, lease_seconds=20)
+    for name in ("first", "second", "third"):
+        os.mkdir(f"{peer}/{name}")
+    cluster.inject_fault("--initiator", "node", "--kind", "caw", "--latency", "200ms")
+    race_count = 0
+    for index in range(3):
+        path = f"{node}/first/{index}"
+        os.mknod(f"{peer}/first/{index}")
+        os.mknod(f"{peer}/first/new_{index}")
+        descriptor = os.open(path, os.O_PATH)
+        if variant == "unlink":
+            removal = BackgroundCall(os.unlink, path)
+        else:
+            removal = BackgroundCall(os.rename, f"{node}/first/new_{index}", path)
+        time.sleep(0.05)
+        get_outcome(os.link, f"{peer}/first/{index}", f"{peer}/second/{index}")
+        assert removal.receive_outcome() == "ok"
+        status = get_outcome(os.stat, f"{peer}/second/{index}")
+        if status != "ENOENT" and status.st_nlink == 1:
+            race_count += 1
+            target = f"{node}/third/{index}"
+            outcome = get_outcome(link_target, f"/proc/self/fd/{descriptor}", target)
+            expect_equal(outcome, "ok", f"the result of link {index}")
+    assert race_count > 0

@@ -45,3 +45,14 @@ def check_second_lock_beside_local_renames(cluster):
     outcome = get_outcome(lock_directory, f"{node}/running/job")
     # The move can succeed between two renames.
     expect_true(outcome in ("ETIMEDOUT", "EAGAIN"), f"the second open and flock give {outcome}")
+
+
+@register_case()
+def check_second_lock_through_path_descriptor(cluster):
+    node, peer = start_job_queue(cluster)
+    lock_directory(f"{node}/queued/job")
+    move_job(peer)
+    descriptor = os.open(f"{node}/running/job", os.O_PATH)
+    outcome = get_outcome(lock_directory, f"/proc/self/fd/{descriptor}")
+    expect_true(outcome in ("ESTALE", "EAGAIN"), f"the second open and flock give {outcome}")
+    expect_equal(get_outcome(lock_directory, f"{node}/running/job"), "EAGAIN", "a lock by path")

@@ -34,6 +34,8 @@ class DirectoryPaths {
   // that of `node_id`. The kernel keeps the locks of each apart, so both functions fail with
   // ETIMEDOUT if the kernel keeps refusing to move the open dentry.
   Task<Status> PrepareOpen(pid_t thread_id, uint64_t node_id);
+  // Returns another node id under which the directory `node_id` is open, or 0.
+  [[nodiscard]] uint64_t FindOtherOpenDentry(uint64_t node_id) const;
   // For a request of `call` that has found the kernel's parent of `node_id` outdated. Moves the
   // dentry, and fails with ESTALE if that is impossible and a path of `call` contains "..".
   Task<Status> CorrectParent(pid_t thread_id, SystemCall call, uint64_t node_id);
@@ -81,8 +83,6 @@ class DirectoryPaths {
     const auto found = watches_.find(node_ids_.GetInode(node_id));
     return found != watches_.end() && found->second.node_id != node_id;
   }
-  // Returns another node id under which the directory `node_id` is open, or 0.
-  [[nodiscard]] uint64_t FindOtherOpenDentry(uint64_t node_id) const;
   // The part of PrepareDirectoryChange that fails with ESTALE or ETIMEDOUT.
   Task<Status> CheckPathNotReplaced(pid_t thread_id, uint64_t node_id);
   // Returns the directory `node_id` and as many ancestors as a path can have, without the root.

@@ -1,30 +1,41 @@
 #include "frontend/dentries/link_counts.h"
 
-#include <sys/stat.h>
-
 #include "frontend/kernel/pending_replies.h"
 
 namespace diskbound {
 
-void LinkCounts::BeginRemoval(KernelInode inode, const EntryName& entry, uint32_t link_count,
-                              pid_t thread_id) {
-  removals_.Insert(inode.id, {++removal_count_, link_count, thread_id, inode.node_id, entry});
+std::shared_ptr<uint32_t> LinkCounts::BeginRemoval(KernelInode inode, pid_t thread_id) {
+  auto link_count = std::make_shared<uint32_t>(0);
+  removals_.Insert(inode.id, {++removal_count_, link_count, thread_id, inode.node_id});
+  return link_count;
 }
 
-void LinkCounts::EndRemoval(InodeId inode, bool has_succeeded) {
+Task<> LinkCounts::EndRemoval(KernelInode inode, bool has_succeeded) {
+  // Ends a deadlock with a change of the size that waits for the remover's inode lock.
+  constexpr Duration kLinkCountTimeout = std::chrono::seconds(1);
   if (!has_succeeded) {
-    removals_.Erase(inode);
-  } else if (Removal* const removal = removals_.Find(inode)) {
+    removals_.Erase(inode.id);
+    co_return;
+  }
+  if (MayRaiseLinkCount(inode.id)) {
+    const auto has_ended = std::make_shared<Event>(runtime_);
+    runtime_.Spawn(RaiseKernelLinkCount(inode, has_ended));
+    co_await has_ended->WaitFor(kLinkCountTimeout);
+  }
+  if (Removal* const removal = removals_.Find(inode.id)) {
     removal->is_answered = true;
   }
 }
 
-void LinkCounts::RecordLookup(const EntryName& entry, const Attributes& attributes) {
-  Removal* const removal = S_ISDIR(attributes.mode) ? nullptr : removals_.Find(attributes.id);
-  if (removal != nullptr &&
-      (entry.directory != removal->entry.directory || entry.name != removal->entry.name)) {
-    removal->link_count = std::max(removal->link_count, 2U);
+Task<> LinkCounts::RaiseKernelLinkCount(KernelInode inode, std::shared_ptr<Event> has_ended) {
+  // The kernel discards the reply if another request for the inode overlaps it.
+  for (const Removal* removal = removals_.Find(inode.id);
+       removal != nullptr && !removal->is_answered; removal = removals_.Find(inode.id)) {
+    if ((co_await kernel_.RefreshLinkCount(inode)).value_or(UINT64_MAX) > 1) {
+      break;
+    }
   }
+  has_ended->Set();
 }
 
 void LinkCounts::ForgetInode(KernelInode inode) {
@@ -36,7 +47,7 @@ void LinkCounts::ForgetInode(KernelInode inode) {
 
 bool LinkCounts::MayRaiseLinkCount(InodeId inode) {
   const Removal* const removal = removals_.Find(inode);
-  return removal != nullptr && removal->link_count > 1;
+  return removal != nullptr && *removal->link_count > 1;
 }
 
 Task<> LinkCounts::PassInodeLock(KernelInode inode, KernelCallPointer call) {
@@ -66,14 +77,9 @@ Task<> LinkCounts::WaitForDecrement(InodeId inode) {
 }
 
 uint32_t LinkCounts::GetReplyLinkCount(const Attributes& attributes) {
-  Removal* const removal = removals_.Find(attributes.id);
-  if (removal == nullptr) {
-    return attributes.link_count;
-  }
-  removal->link_count = std::max(removal->link_count, attributes.link_count);
   // The removal of an only link is meant to take the kernel's count to 0.
-  const bool may_be_committed =
-      removal->link_count > 1 && attributes.link_count < removal->link_count;
+  const bool may_be_committed = MayRaiseLinkCount(attributes.id) &&
+                                attributes.link_count < *removals_.Find(attributes.id)->link_count;
   return attributes.link_count + (may_be_committed ? 1 : 0);
 }
 

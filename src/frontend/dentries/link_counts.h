@@ -10,21 +10,17 @@
 
 namespace diskbound {
 
-// After the reply to an UNLINK or RENAME, its thread decrements the kernel's link count. If another
-// reply has already given the kernel the new count, that can reach 0, and link(2) then fails with
-// ENOENT without a request. So replies keep the old count until the decrement.
+// After the reply to an UNLINK or RENAME, its thread decrements the kernel's link count. If that
+// reaches 0, link(2) fails with ENOENT without a request. So until the decrement, the kernel's
+// count includes the removed link, and any link that a peer has added before the commit.
 class LinkCounts {
  public:
   LinkCounts(Runtime& runtime, Kernel& kernel) : runtime_(runtime), kernel_(kernel) {}
 
-  // Records a request that removes `entry`, one of the `link_count` links of `inode`.
-  void BeginRemoval(KernelInode inode, const EntryName& entry, uint32_t link_count,
-                    pid_t thread_id);
+  // Records a request that removes a link of `inode`. Returns its EntryName::observed_link_count.
+  std::shared_ptr<uint32_t> BeginRemoval(KernelInode inode, pid_t thread_id);
   // Precedes the reply to that request.
-  void EndRemoval(InodeId inode, bool has_succeeded);
-  // Records that a lookup of `entry` has found `attributes`. A peer may have added that link during
-  // the removal of what was the only one.
-  void RecordLookup(const EntryName& entry, const Attributes& attributes);
+  Task<> EndRemoval(KernelInode inode, bool has_succeeded);
   // Records that the kernel has evicted `inode`.
   void ForgetInode(KernelInode inode);
   // Whether GetReplyLinkCount can exceed the count of `inode`.
@@ -38,17 +34,17 @@ class LinkCounts {
  private:
   struct Removal {
     uint64_t sequence_number = 0;
-    // The highest count that the inode is known to have had with `entry`.
-    uint32_t link_count = 0;
+    // Includes the removed link. It is 0 until the first attempt.
+    std::shared_ptr<uint32_t> link_count;
     pid_t thread_id = 0;
     uint64_t node_id = 0;
-    EntryName entry;
     bool is_answered = false;
     // As PendingReply::lock_call, for all waiters.
     KernelCallPointer lock_call{};
   };
 
   Task<> PassInodeLock(KernelInode inode, KernelCallPointer call);
+  Task<> RaiseKernelLinkCount(KernelInode inode, std::shared_ptr<Event> has_ended);
 
   Runtime& runtime_;
   Kernel& kernel_;

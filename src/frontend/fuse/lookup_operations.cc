@@ -42,7 +42,6 @@ Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
   }
   CO_ASSIGN_OR_RETURN(Attributes attributes, std::move(found));
   CO_RETURN_IF_ERROR(co_await CheckFifoPermission(request, attributes));
-  mount.link_counts.RecordLookup(entry, attributes);
   co_await mount.link_counts.WaitForDecrement(attributes.id);
   CO_ASSIGN_OR_RETURN(const uint64_t excluded_node_id,
                       co_await CheckRenameLookup(request, previous, parent, attributes));

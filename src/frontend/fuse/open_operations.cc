@@ -79,9 +79,11 @@ Task<Status> Flush(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   const InodeId inode = request.GetInode(node_id);
   request.GetMount().kernel_cache.RecordFlush(file.fh, request.GetThreadId());
   request.GetMount().flush_numbers.Insert(file.fh, ++request.GetMount().flush_count);
-  const Status status = co_await request.GetFilesystem().Flush(file.fh);
   HandleHolders& holders = request.GetMount().holders;
+  holders.RecordFormerUser({inode, file.fh}, request.GetThreadId());
+  const Status status = co_await request.GetFilesystem().Flush(file.fh);
   holders.RecordClose(inode, file.fh, request.GetThreadId());
+  co_await holders.RecordMappings(HandleHolders::HandleKey(inode, file.fh), request.GetThreadId());
   if (HasErrorKind(status, ErrorKind::kDataLoss)) {
     co_await holders.RecordCloseAfterFailure(inode, file.fh, request.GetThreadId());
   }

@@ -6,27 +6,21 @@ namespace diskbound {
 namespace {
 
 // Runs `remove`, which removes or replaces `entry`. `node_id` is from FindWalkedNodeId.
-Task<Status> RunRemoval(Request& request, uint64_t node_id, const EntryName& entry,
+Task<Status> RunRemoval(Request& request, uint64_t node_id, EntryName& entry,
                         absl::FunctionRef<Task<Status>()> remove) {
   if (node_id == 0) {
     co_return co_await request.RunRepeatableChange(entry, remove);
   }
   MountState& mount = request.GetMount();
   const KernelInode inode = request.GetKernelInode(node_id);
-  uint32_t link_count = mount.node_ids.GetLinkCount(node_id);
-  if (link_count > 1) {
-    // That reply may have preceded other removals, or have been raised for one.
-    const Result<Attributes> attributes = co_await mount.filesystem.GetPermissions(inode.id);
-    link_count = attributes ? attributes->link_count : link_count;
-  }
-  mount.link_counts.BeginRemoval(inode, entry, link_count, request.GetThreadId());
+  entry.observed_link_count = mount.link_counts.BeginRemoval(inode, request.GetThreadId());
   const Status status = co_await request.RunRepeatableChange(entry, remove);
-  mount.link_counts.EndRemoval(inode.id, status.has_value());
+  co_await mount.link_counts.EndRemoval(inode, status.has_value());
   co_return status;
 }
 
 Task<Status> Unlink(Request& request, fuse_ino_t parent, std::string name) {
-  CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
+  CO_ASSIGN_OR_RETURN(EntryName entry, request.GetEntryName(parent, std::move(name)));
   const auto unlink = [&] { return request.GetFilesystem().Unlink(request.GetCaller(), entry); };
   Status status =
       co_await RunRemoval(request, FindWalkedNodeId(request, parent, entry.name), entry, unlink);

@@ -61,6 +61,8 @@ class Kernel {
   virtual Task<Status> HoldInodeLock(KernelInode inode, pid_t& thread_id) = 0;
   // Waits for no page and no inode lock.
   virtual Task<Result<uint64_t>> ReadSize(KernelInode inode) = 0;
+  // Returns the kernel's link count. If that is under 2, first requests the attributes.
+  virtual Task<Result<uint64_t>> RefreshLinkCount(KernelInode inode) = 0;
 
   // Also brings the `thread_id` of every call up to date, as of an instant after the state's.
   virtual ThreadState GetThreadState(pid_t thread_id) = 0;

@@ -78,7 +78,6 @@ std::optional<InodeId> NodeIdTable::FindDirectory(uint64_t node_id) const {
 
 void NodeIdTable::RecordAttributes(uint64_t node_id, const Attributes& attributes) {
   Entry& entry = entries_.at(node_id - 1);
-  entry.link_count = std::max(entry.link_count, attributes.link_count);
   if (!S_ISREG(attributes.mode)) {
     entry.attributes = std::make_unique<Attributes>(attributes);
   }

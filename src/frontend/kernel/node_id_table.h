@@ -85,12 +85,8 @@ class NodeIdTable {
     return entries_.at(node_id - 1).is_temporary;
   }
 
-  // Records the attributes of a reply, for the next two.
+  // Records the attributes of a reply, for FindAttributes.
   void RecordAttributes(uint64_t node_id, const Attributes& attributes);
-  // Returns the highest count of any reply, since the kernel may have discarded a later one.
-  [[nodiscard]] uint32_t GetLinkCount(uint64_t node_id) const {
-    return entries_.at(node_id - 1).link_count;
-  }
   // Returns null for a regular file.
   [[nodiscard]] const Attributes* FindAttributes(uint64_t node_id) const {
     return entries_.at(node_id - 1).attributes.get();
@@ -109,7 +105,6 @@ class NodeIdTable {
     uint64_t lookup_count = 0;
     std::string name;
     std::unique_ptr<Attributes> attributes;
-    uint32_t link_count = 0;
     bool is_temporary = false;
     bool is_retired = false;
   };

@@ -35,7 +35,8 @@ Status SendNotification(const HelperMount& mount, int code, Body body, iovec pay
 
 Result<struct statx> ReadStatus(int directory, const char* path, int flags = AT_STATX_DONT_SYNC) {
   struct statx status{};
-  if (statx(directory, path, AT_EMPTY_PATH | flags, STATX_INO | STATX_SIZE, &status) != 0) {
+  if (statx(directory, path, AT_EMPTY_PATH | flags, STATX_INO | STATX_SIZE | STATX_NLINK,
+            &status) != 0) {
     return MakeError(errno);
   }
   return status;
@@ -177,6 +178,19 @@ Result<uint64_t> QuerySize(const HelperMount& mount, const HelperCall::Arguments
   return status.stx_size;
 }
 
+Result<uint64_t> RefreshLinkCount(const HelperMount& mount, const HelperCall::Arguments& inode) {
+  ASSIGN_OR_RETURN(const int descriptor, OpenKernelInode(mount, inode));
+  const absl::Cleanup close_file = [&] { close(descriptor); };
+  ASSIGN_OR_RETURN(const struct statx cached, ReadStatus(descriptor, ""));
+  if (cached.stx_nlink > 1) {
+    return cached.stx_nlink;
+  }
+  // This call returns the count in the reply, even if the kernel discards it.
+  RETURN_IF_ERROR(ReadStatus(descriptor, "", AT_STATX_FORCE_SYNC));
+  ASSIGN_OR_RETURN(const struct statx refreshed, ReadStatus(descriptor, ""));
+  return refreshed.stx_nlink;
+}
+
 Result<uint64_t> CopyToMappedBuffer(const HelperMount& mount,
                                     const HelperCall::Arguments& request) {
   CloseDeviceInThread(mount);
@@ -310,6 +324,9 @@ uint64_t ReadNodeId(const std::string& path) {
 Result<uint64_t> ExecuteHelperCall(const HelperMount& mount, const HelperCall& call) {
   if (call.arguments.type == HelperCall::Type::kReadSize) {
     return QuerySize(mount, call.arguments, UINT64_MAX);
+  }
+  if (call.arguments.type == HelperCall::Type::kRefreshLinkCount) {
+    return RefreshLinkCount(mount, call.arguments);
   }
   if (call.arguments.type == HelperCall::Type::kCopyToMappedBuffer) {
     return CopyToMappedBuffer(mount, call.arguments);

@@ -11,7 +11,7 @@
 namespace diskbound {
 
 struct HelperCall {
-  // The first seven implement the methods of Kernel with the same names.
+  // The first eight implement the methods of Kernel with the same names.
   enum class Type : uint64_t {
     kInvalidatePages,
     kWriteDirtyPages,
@@ -20,6 +20,7 @@ struct HelperCall {
     kPassInodeLock,
     kHoldInodeLock,
     kReadSize,
+    kRefreshLinkCount,
     // Like fstat(2).
     kRefreshAttributes,
     // Opens `path` with O_PATH.
@@ -65,9 +66,9 @@ dev_t ReadCachedDevice(const std::string& path);
 // Likewise returns its FUSE node id, or 0.
 uint64_t ReadNodeId(const std::string& path);
 
-// Blocks until `call` has ended. Returns the size for kReadSize, a MappingUse for
-// kCopyToMappedBuffer, an inode number for kResolvePath, and otherwise 0. A thread can make only
-// one call, which may close `mount.fuse_descriptor` for that thread.
+// Blocks until `call` has ended. Returns the size for kReadSize, the count for kRefreshLinkCount, a
+// MappingUse for kCopyToMappedBuffer, an inode number for kResolvePath, and otherwise 0. A thread
+// can make only one call, which may close `mount.fuse_descriptor` for that thread.
 Result<uint64_t> ExecuteHelperCall(const HelperMount& mount, const HelperCall& call);
 
 }  // namespace diskbound

@@ -103,12 +103,20 @@ Task<Result<uint64_t>> LinuxKernel::ReadSize(KernelInode inode) {
   co_return co_await helper_.Run(MakeHelperCall(HelperCall::Type::kReadSize, inode), thread_id);
 }
 
+Task<Result<uint64_t>> LinuxKernel::RunRefresh(HelperCall call) {
+  const auto thread_id = refresh_thread_ids_.emplace(refresh_thread_ids_.end());
+  const Result<uint64_t> result = co_await helper_.Run(std::move(call), *thread_id);
+  refresh_thread_ids_.erase(thread_id);
+  co_return result;
+}
+
+Task<Result<uint64_t>> LinuxKernel::RefreshLinkCount(KernelInode inode) {
+  return RunRefresh(MakeHelperCall(HelperCall::Type::kRefreshLinkCount, inode));
+}
+
 Task<Status> LinuxKernel::RefreshAttributes(InodeId id) {
   if (const KernelInode inode = {id, node_ids_.FindNodeId({id})}; inode.node_id != 0) {
-    const auto thread_id = refresh_thread_ids_.emplace(refresh_thread_ids_.end());
-    std::ignore = co_await helper_.Run(MakeHelperCall(HelperCall::Type::kRefreshAttributes, inode),
-                                       *thread_id);
-    refresh_thread_ids_.erase(thread_id);
+    std::ignore = co_await RunRefresh(MakeHelperCall(HelperCall::Type::kRefreshAttributes, inode));
   }
   co_return Status();
 }

@@ -38,6 +38,7 @@ class LinuxKernel final : public Kernel {
   Task<Status> PassInodeLock(KernelInode inode, pid_t& thread_id) override;
   Task<Status> HoldInodeLock(KernelInode inode, pid_t& thread_id) override;
   Task<Result<uint64_t>> ReadSize(KernelInode inode) override;
+  Task<Result<uint64_t>> RefreshLinkCount(KernelInode inode) override;
   ThreadState GetThreadState(pid_t thread_id) override;
   Duration GetThreadCpuTime(pid_t thread_id) override;
   bool HasQueuedRequest() override;
@@ -46,6 +47,8 @@ class LinuxKernel final : public Kernel {
   void RetireInode(KernelInode inode) override;
 
  private:
+  // Runs `call` on a thread for which IsRefreshThread is true.
+  Task<Result<uint64_t>> RunRefresh(HelperCall call);
   Task<Status> RunCall(HelperCall call, std::string_view action, pid_t& thread_id);
 
   HelperProcess& helper_;

@@ -98,10 +98,16 @@ std::vector<pid_t> ListAncestry(pid_t thread_id) {
   std::vector<pid_t> ancestry;
   // A process id that is reused during the walk could form a cycle.
   for (pid_t id = thread_id; id != 0 && std::ranges::count(ancestry, id) == 0;
-       id = static_cast<pid_t>(ParseField(ReadProcessFile(id, "status"), "PPid"))) {
+       id = ReadProcessIds(id).parent_id) {
     ancestry.push_back(id);
   }
   return ancestry;
+}
+
+ProcessIds ReadProcessIds(pid_t thread_id) {
+  const std::string status = ReadProcessFile(thread_id, "status");
+  return {static_cast<pid_t>(ParseField(status, "Tgid")),
+          static_cast<pid_t>(ParseField(status, "PPid"))};
 }
 
 bool HasThread(pid_t process_id, pid_t thread_id) {
@@ -113,9 +119,7 @@ bool HasDescriptorTable(pid_t thread_id) {
   return ParseField(ReadProcessFile(thread_id, "status"), "FDSize") != 0;
 }
 
-pid_t ReadProcessId(pid_t thread_id) {
-  return static_cast<pid_t>(ParseField(ReadProcessFile(thread_id, "status"), "Tgid"));
-}
+pid_t ReadProcessId(pid_t thread_id) { return ReadProcessIds(thread_id).process_id; }
 
 ProcessStart ReadProcessStart(pid_t thread_id) {
   // Of `starttime`, counted from the end of the command's name.
@@ -128,6 +132,14 @@ ProcessStart ReadProcessStart(pid_t thread_id) {
   }
   return {process_id, std::chrono::milliseconds(ParseLeadingNumber(fields[kStartTimeIndex]) * 1000 /
                                                 sysconf(_SC_CLK_TCK))};
+}
+
+std::chrono::milliseconds ReadProcessClock() {
+  timespec now{};
+  CHECK(clock_gettime(CLOCK_BOOTTIME, &now) == 0);
+  const int64_t tick_rate = sysconf(_SC_CLK_TCK);
+  const int64_t tick_count = now.tv_sec * tick_rate + now.tv_nsec * tick_rate / std::nano::den;
+  return std::chrono::milliseconds(tick_count * 1000 / tick_rate);
 }
 
 std::vector<pid_t> ListProcesses() {
@@ -225,6 +237,18 @@ Result<std::set<uint64_t>> ListSharedMappings(pid_t process_id,
     }
   }
   return inode_numbers;
+}
+
+bool HasLocalLock(const std::optional<std::string>& device, uint64_t inode_number) {
+  const std::string text = ReadTextFile("/proc/locks").value_or("");
+  const std::vector<std::string> words = absl::StrSplit(text, ' ');
+  return std::ranges::any_of(words, [&](const std::string& word) {
+    // The hexadecimal major and minor device number, and the inode number.
+    const std::vector<std::string> fields = absl::StrSplit(word, ':');
+    return fields.size() == 3 && ParseLeadingNumber(fields[2]) == inode_number &&
+           (!device || *device == fmt::format("{}:{}", ParseLeadingNumber(fields[0], 16),
+                                              ParseLeadingNumber(fields[1], 16)));
+  });
 }
 
 bool IsSameDescription(const ProcessDescriptor& first, const ProcessDescriptor& second) {

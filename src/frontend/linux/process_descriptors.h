@@ -28,6 +28,12 @@ std::optional<std::string> FindMountDevice(const std::string& mount_point);
 
 // Returns `thread_id`, its parent process, and so on to the root of this PID namespace.
 std::vector<pid_t> ListAncestry(pid_t thread_id);
+struct ProcessIds {
+  pid_t process_id = 0;
+  pid_t parent_id = 0;
+};
+// Both are 0 if the thread does not exist.
+ProcessIds ReadProcessIds(pid_t thread_id);
 // `process_id` may be any thread of its process.
 bool HasThread(pid_t process_id, pid_t thread_id);
 // False once the thread has begun to exit, from when /proc shows no descriptors of it.
@@ -42,6 +48,8 @@ struct ProcessStart {
 };
 // Blocks while the process is in execve(2).
 ProcessStart ReadProcessStart(pid_t thread_id);
+// Returns the ProcessStart::time of a process that starts now.
+std::chrono::milliseconds ReadProcessClock();
 // Returns the processes of this PID namespace.
 std::vector<pid_t> ListProcesses();
 // By process id, the inode number of the directory in /proc, which changes if the id is reused.
@@ -64,6 +72,10 @@ Result<std::optional<ProcessDescriptor>> ReadDescriptor(pid_t process_id, int nu
 // it. Blocks while the process changes its mappings, which may itself wait for a request.
 Result<std::set<uint64_t>> ListSharedMappings(pid_t process_id,
                                               const std::optional<std::string>& device);
+
+// Whether the kernel holds an flock or fcntl lock of `inode_number` on `device`, or on any device
+// without it.
+bool HasLocalLock(const std::optional<std::string>& device, uint64_t inode_number);
 
 // Whether both are known to refer to one open file description. Blocks while either process is in
 // execve(2), which may itself wait for a FLUSH request.

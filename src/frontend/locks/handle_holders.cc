@@ -182,7 +182,7 @@ Task<> HandleHolders::RecordCloseAfterFailure(InodeId file, FileHandle handle, p
   if (filesystem_.GetLostLocks().contains(handle)) {
     const pid_t process_id = ReadProcessId(thread_id);
     for (auto& [key, writable] : writable_handles_) {
-      if (writable.page_reader_ids.contains(process_id)) {
+      if (writable.mapper_ids.contains(process_id)) {
         writable.mapper_locks.insert(handle);
       }
     }

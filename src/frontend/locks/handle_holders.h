@@ -9,16 +9,20 @@
 
 namespace diskbound {
 
-// A change has the lost locks of its caller. A write also has those of the handle's opener, and a
-// page's writeback those of every process that could store to the page. A kernel thread may write
-// for any process. handle_writers.cc implements these rules for writes.
+// A change has the lost locks of its caller. A write also has those of the handle's opener and, if
+// the writer has received its descriptor, of every process that may have sent it. A page's
+// writeback has those of every process that could store to the page. A kernel thread may write for
+// any process. handle_writers.cc implements these rules for writes.
 class HandleHolders {
  public:
   using HandleKey = std::pair<InodeId, FileHandle>;
   // The state at the start of an open for writing.
   struct OpenerState {
-    // The opener and, unless the node had no locks, its ancestors.
+    pid_t thread_id = 0;
+    // The opener's process and its ancestors.
     std::vector<pid_t> ancestry;
+    // Of ReadProcessClock. An older process cannot have inherited the descriptor.
+    std::chrono::milliseconds open_time{};
     LockCloseNumbers close_numbers;
     bool had_lost_lock = false;
   };
@@ -51,6 +55,9 @@ class HandleHolders {
   Status UpdateRegistry(InodeId file, FileHandle handle);
   Task<> RecordCloseAfterFailure(InodeId file, FileHandle handle, pid_t thread_id);
   void RecordClose(InodeId file, FileHandle handle, pid_t thread_id);
+  // Both belong to each FLUSH, whose descriptor /proc no longer shows.
+  void RecordFormerUser(HandleKey handle, pid_t thread_id);
+  Task<> RecordMappings(HandleKey handle, pid_t thread_id);
   void RecordRelease(InodeId file, FileHandle handle);
 
   // Implements Credentials::has_lost_lock. Reads /proc on another thread, because that can block.
@@ -72,8 +79,14 @@ class HandleHolders {
     // Of the kernel inode, if the handle has O_RDWR, as a shared writable mapping requires. Else 0.
     uint64_t mappable_node_id = 0;
     OpenerState opener;
-    // The processes that have read pages through the handle while a lost lock was open.
-    std::set<pid_t> page_reader_ids;
+    // The other processes that have closed a descriptor of the handle, and their ancestors.
+    std::set<pid_t> former_user_ids;
+    // Those of them that have closed one themselves.
+    std::set<pid_t> closer_ids;
+    // The size of `former_user_ids` at which exited processes are removed from both.
+    size_t prune_threshold = 0;
+    // The processes that were seen to map the file while a lost lock was open.
+    std::set<pid_t> mapper_ids;
     // The lost locks whose holders may have stored to a page of the kernel inode.
     LostLockSet mapper_locks;
   };
@@ -84,6 +97,8 @@ class HandleHolders {
     uint64_t lock_close_number = 0;
     bool has_previous_mounts = false;
   };
+  // A process that an earlier scan has cleared can receive the descriptor of a lost lock.
+  enum class ScanScope : uint8_t { kUnclearedProcesses, kAllProcesses };
   using InspectionFunction = std::function<LostLockSet(const LostLockInspection&)>;
 
   [[nodiscard]] LostLockSet ListLostLocks() const;
@@ -101,14 +116,21 @@ class HandleHolders {
                                             std::vector<pid_t> related_ids = {});
   // Returns the thread's process and its ancestors, from a cache.
   std::vector<pid_t> GetRecentAncestry(pid_t thread_id);
+  // Returns the lost locks that `thread_id`, which may be 0, has as a user of `handle`.
+  Task<LostLockSet> FindLocksOfUser(pid_t thread_id, HandleKey handle);
+  // If `thread_id` has received its descriptor of `handle`, returns the lost locks of the processes
+  // that have or have had one.
+  Task<LostLockSet> FindLocksOfSenders(pid_t thread_id, HandleKey handle);
   Task<bool> MayWriterHaveLostLock(WriteArrival arrival);
   Task<bool> IsKernelThread(pid_t thread_id);
   // The pointers are valid until the next suspension.
   std::vector<WritableHandle*> ListMappableHandles(KernelInode inode);
   // Returns the holders of all lost locks, or nothing after a timeout.
-  Task<std::optional<std::map<pid_t, LostLockSet>>> ScanHolders();
+  Task<std::optional<std::map<pid_t, LostLockSet>>> ScanHolders(ScanScope scope);
+  // Returns the lost locks of the holders for which `predicate`, which may block, is true.
+  Task<LostLockSet> FindLocksOfHolders(ScanScope scope, std::function<bool(pid_t)> predicate);
   // Returns the lost locks whose holders can store to `file`.
-  Task<LostLockSet> FindLocksOfMappers(InodeId file);
+  Task<LostLockSet> FindLocksOfMappers(ScanScope scope, InodeId file);
   // Has the stores that may rely on `lost_lock` refused while that still counts as lost.
   Task<> WriteBackDependentPages(FileHandle lost_lock);
   // Removes each previous mount once no process has one of its locked files open.
@@ -124,11 +146,15 @@ class HandleHolders {
   absl::btree_map<HandleKey, HandleUsers> users_;
   uint64_t lock_gain_count_ = 0;
   std::map<HandleKey, WritableHandle> writable_handles_;
-  std::map<pid_t, std::vector<pid_t>> recent_ancestries_;
+  std::map<pid_t, ProcessIds> recent_process_ids_;
   Instant ancestry_expiry_time_{};
   // The processes in which the last scan found none of the lost locks of `scanned_handles_`.
   ProcessInodes other_processes_;
   std::vector<InspectedHandle> scanned_handles_;
+  uint64_t scan_count_ = 0;
+  // The `scan_count_` and the result of the last scan that has skipped no process.
+  uint64_t full_scan_number_ = 0;
+  std::map<pid_t, LostLockSet> full_scan_holders_;
   Semaphore scan_mutex_{runtime_, 1};
   // Not the mount's pool, whose threads an inspection would occupy without a timeout.
   WorkerPool inspector_;

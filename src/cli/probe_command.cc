@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "cli/device_command.h"
@@ -37,6 +38,20 @@ void PrintProbeChecks(const std::vector<ProbeCheck>& checks) {
   }
 }
 
+nlohmann::ordered_json ConvertRatesToJson(const LunRates& rates) {
+  return {{"reads_per_second", std::llround(rates.read_rate)},
+          {"caws_per_second", std::llround(rates.caw_rate)},
+          {"tiles_per_second", std::llround(rates.GetTileRate())}};
+}
+
+void PrintRates(const LunRates& rates) {
+  fmt::print(
+      std::cout,
+      "The LUN executes at least {:.0f} small reads/s, or {:.0f} compare-and-writes/s.\n"
+      "Without other load, that allows about {:.0f} tiles/s to be published, read and deleted.\n",
+      rates.read_rate, rates.caw_rate, rates.GetTileRate());
+}
+
 // Fails if one of the `checks` of `subject` is worse than a warning.
 Status RequireFitness(std::string_view subject, const std::vector<ProbeCheck>& checks) {
   const ProbeCheck& worst = *std::ranges::max_element(checks, {}, &ProbeCheck::severity);
@@ -51,21 +66,26 @@ Status RequireFitness(std::string_view subject, const std::vector<ProbeCheck>& c
 Status RunProbe(const ProbeArguments& arguments) {
   const std::string& location = arguments.location;
   ASSIGN_OR_RETURN(
-      const std::vector<ProbeCheck> checks,
+      const ProbeReport report,
       ProbeDevice({.location = location, .initiator_name = fmt::format("probe-{}", getpid())}));
   const std::vector<ProbeCheck> host_checks =
       CheckHost(IsHostCheckEnforced(location, arguments.allows_unsupported_host));
-  Status fitness = RequireFitness(location, checks).and_then([&] {
+  Status fitness = RequireFitness(location, report.checks).and_then([&] {
     return RequireFitness("this host", host_checks);
   });
   if (arguments.prints_json) {
-    PrintJson({{"device", location},
-               {"fit", fitness.has_value()},
-               {"checks", ConvertChecksToJson(checks)},
-               {"host_checks", ConvertChecksToJson(host_checks)}});
+    PrintJson(
+        {{"device", location},
+         {"fit", fitness.has_value()},
+         {"checks", ConvertChecksToJson(report.checks)},
+         {"host_checks", ConvertChecksToJson(host_checks)},
+         {"rates", report.rates ? ConvertRatesToJson(*report.rates) : nlohmann::ordered_json()}});
   } else {
-    PrintProbeChecks(checks);
+    PrintProbeChecks(report.checks);
     PrintProbeChecks(host_checks);
+    if (report.rates) {
+      PrintRates(*report.rates);
+    }
     if (fitness) {
       fmt::print(std::cout, "{} is fit for a Diskbound volume.\n", location);
     }

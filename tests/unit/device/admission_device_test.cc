@@ -6,8 +6,7 @@
 #include <numeric>
 #include <random>
 
-#include "support/memory_device.h"
-#include "testing/disk_server/service_queue.h"
+#include "support/timed_device.h"
 #include "testing/simulator/world.h"
 
 namespace diskbound {
@@ -15,34 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t kBandwidth = 3'500'000'000;
-
-// The disk server's timing model in virtual time, without contents.
-class TimedDevice final : public MemoryDevice {
- public:
-  explicit TimedDevice(Runtime& runtime) : MemoryDevice(0), runtime_(runtime) {
-    queue.SetLimits(kBandwidth, 20'000);
-  }
-
-  Task<IoStatus> Execute(Command command) override {
-    co_await runtime_.Sleep(Duration(runtime_.GenerateRandom(jitter.count())));
-    const auto schedule = queue.Enqueue(runtime_.Now(), command.GetSize(),
-                                        command.kind == Command::Kind::kCompareAndWrite);
-    co_await runtime_.Sleep(schedule.departure + latency - runtime_.Now());
-    transfer_time += schedule.transfer_time;
-    caw_time += schedule.caw_time;
-    co_return IoStatus::kOk;
-  }
-
-  disk_server::ServiceQueue queue;
-  Duration latency = 1ms;
-  Duration jitter = 200us;
-  Duration transfer_time{};
-  Duration caw_time{};
-
- private:
-  Runtime& runtime_;
-};
+constexpr uint64_t kBandwidth = TimedDevice::kBandwidth;
 
 // Each node is an AdmissionDevice on the one LUN.
 class AdmissionLoadTest : public testing::Test {

@@ -62,11 +62,17 @@ Task<Result<Attributes>> VirtualMount::LookUpEntry(EntryName entry) {
 }
 
 Task<> VirtualMount::WalkPath(const Directory& directory) {
-  if (!options_.has_cached_paths) {
+  CallContext& context = co_await GetCallContext();
+  const char* const label = std::exchange(context.label, "walk");
+  if (options_.has_one_read_walks) {
+    Sector sector;
+    co_await link_.Execute({.kind = Command::Kind::kRead, .destination = sector});
+  } else if (!options_.has_cached_paths) {
     for (const EntryName& entry : directory.path) {
       RequireSuccess(co_await LookUpEntry(entry));
     }
   }
+  context.label = label;
 }
 
 Task<Semaphore::Permit> VirtualMount::LockDirectory(InodeId id) {
@@ -74,6 +80,7 @@ Task<Semaphore::Permit> VirtualMount::LockDirectory(InodeId id) {
 }
 
 Task<Directory> VirtualMount::CreateDirectory(Directory parent, std::string name) {
+  (co_await GetCallContext()).label = "mkdir";
   const EntryName entry = {parent.id, std::move(name)};
   Result<Attributes> attributes = co_await filesystem_.MakeNode({}, entry, S_IFDIR | 0777);
   if (HasErrorCode(attributes, EEXIST)) {
@@ -106,6 +113,8 @@ Task<StepDurations> VirtualMount::PublishFile(FileRecord file, const Directory& 
   auto end_step = [&, index = 0, start_time = runtime_.Now()]() mutable {
     steps.at(index++) = runtime_.Now() - std::exchange(start_time, runtime_.Now());
   };
+  CallContext& context = co_await GetCallContext();
+  context.label = "create";
   co_await WalkPath(temporary_directory);
   end_step();
   Semaphore::Permit source_lock = co_await LockDirectory(source.directory);
@@ -118,17 +127,26 @@ Task<StepDurations> VirtualMount::PublishFile(FileRecord file, const Directory& 
   source_lock.reset();
   end_step();
 
+  context.label = "fsync";
   co_await WriteFile(file, handle, written_size);
   end_step();
-  co_await runtime_.Sleep(kRequestTime);
-  RequireSuccess(co_await filesystem_.Sync(handle));
+  if (!options_.omits_fsync) {
+    co_await runtime_.Sleep(kRequestTime);
+    RequireSuccess(co_await filesystem_.Sync(handle));
+  }
   co_await runtime_.Sleep(kRequestTime);
   RequireSuccess(co_await filesystem_.Flush(handle));
   filesystem_.Release(handle);
   end_step();
+  if (source.name == target.name) {
+    co_return steps;
+  }
 
+  context.label = "rename";
   co_await WalkPath(temporary_directory);
-  co_await WalkPath(*file.directory);
+  if (!options_.has_one_read_walks) {
+    co_await WalkPath(*file.directory);
+  }
   end_step();
   Semaphore::Permit rename_lock;
   Semaphore::Permit target_lock;
@@ -148,6 +166,7 @@ Task<StepDurations> VirtualMount::PublishFile(FileRecord file, const Directory& 
 }
 
 Task<> VirtualMount::VerifyFile(FileRecord file, uint64_t offset, uint64_t& read_size) {
+  (co_await GetCallContext()).label = "read";
   co_await WalkPath(*file.directory);
   const InodeId id = RequireSuccess(co_await LookUpEntry(file.GetEntry())).id;
   const FileHandle handle = RequireSuccess(co_await filesystem_.Open(caller_, id, O_RDONLY));
@@ -174,11 +193,18 @@ Task<> VirtualMount::VerifyFile(FileRecord file, uint64_t offset, uint64_t& read
 }
 
 Task<> VirtualMount::UnlinkFile(FileRecord file) {
+  (co_await GetCallContext()).label = "unlink";
   co_await WalkPath(*file.directory);
   const Semaphore::Permit lock = co_await LockDirectory(file.directory->id);
   RequireSuccess(co_await LookUpEntry(file.GetEntry()));
   co_await runtime_.Sleep(kRequestTime);
   RequireSuccess(co_await filesystem_.Unlink(caller_, file.GetEntry()));
+}
+
+Task<> VirtualMount::RemoveDirectory(const Directory& directory) {
+  (co_await GetCallContext()).label = "rmdir";
+  RequireSuccess(co_await LookUpEntry(directory.path.back()));
+  RequireSuccess(co_await filesystem_.RemoveDirectory({}, directory.path.back()));
 }
 
 Task<> VirtualMount::ListDirectory(const Directory& directory) {

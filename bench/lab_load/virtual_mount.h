@@ -25,6 +25,10 @@ struct Directory {
   InodeId id;
   // The entries from the root to this directory.
   std::vector<EntryName> path;
+  // For Options::tiles_per_directory.
+  mutable size_t planned_tile_count = 0;
+  mutable size_t unlinked_tile_count = 0;
+  mutable bool is_replaced = false;
 };
 
 struct FileRecord {
@@ -62,6 +66,7 @@ class VirtualMount final : private Host {
   // Verifies the bytes from `offset` on, which is a multiple of kBlockSize.
   Task<> VerifyFile(FileRecord file, uint64_t offset, uint64_t& read_size);
   Task<> UnlinkFile(FileRecord file);
+  Task<> RemoveDirectory(const Directory& directory);
   Task<> ListDirectory(const Directory& directory);
   Task<> LookUpAbsentName(const Directory& directory);
 

@@ -68,6 +68,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [The p99 of the lab's load](lab-load-latency.md)
 - [Listings of a large directory that peers change](large-listings.md)
 - [Walks that end without a request](last-lookups.md)
+- [A profile that limits commands, and the rates of `probe`](limited-profile.md)
 - [LIO's COMPARE AND WRITE is not atomic after a reservation conflict](lio-compare-and-write.md)
 - [Ordered waits for write locks and advisory locks](lock-queues.md)
 - [A lock that a peer requests right after the holder's close](locks-after-close.md)
@@ -96,6 +97,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Defaults of the operator tools and the SCSI back end](safe-defaults.md)
 - [The SCSI back end](scsi-back-end.md)
 - [Write caches without FUA](scsi-write-caches.md)
+- [A rename without a compare-and-write on the inode](second-deferred-body.md)
 - [Logic that nodes and tools share](shared-logic.md)
 - [Shared registrations and failed paths](shared-registrations.md)
 - [Refused commands and timeouts in the simulator](simulated-refusals-and-timeouts.md)
@@ -132,7 +134,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [213: an interrupted truncation left stale pages](bug-213-interrupted-truncation.md)
 - [214: the result of a truncation hid its push](bug-214-unreported-push-failure.md)
 - [Bug 215: a zeroed directory gave `ENOENT` and an empty listing](bug-215-zeroed-directory.md)
-- [Bug 221: link gave ENOENT for an existing file](bug-221-link-beside-unlink.md)
 - [Bug 223: a valid rename gave EISDIR](bug-223-rename-type-error.md)
 - [225: the position after an append was wrong](bug-225-append-position.md)
 - [Bug 226: io_uring did not advance the file position](bug-226-io-uring-position.md)
@@ -194,7 +195,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1501: a passed descriptor escaped a lost lock](bug-1501-passed-descriptors.md)
 - [Bug 1502: a loop device wrote for the holder of a lost lock](bug-1502-loop-device-under-lost-lock.md)
 - [Bug 1702: a descriptor that an exited thread had opened escaped a lost lock](bug-1702-descriptor-of-exited-thread.md)
-- [Bug 1703: a daemon was refused for a later lock of its former shell](bug-1703-daemon-detached-before-lock.md)
 
 ## Other bugs
 
@@ -238,6 +238,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 218: killing one process failed another's listing](bug-218-abandoned-listing.md)
 - [Bug 219: a directory that a peer had moved gave ESTALE](bug-219-moved-directory-is-stale.md)
 - [Bug 220: valid relative paths gave ESTALE after a rejoin](bug-220-relative-path-after-rejoin.md)
+- [Bug 221: link gave ENOENT for an existing file](bug-221-link-beside-unlink.md)
 - [Bug 222: two callers both won one rename](bug-222-hidden-rename-race.md)
 - [Bug 224: a create committed after the chmod that forbade it](bug-224-create-after-chmod.md)
 - [Bug 227: a peer could overwrite a running program](bug-227-running-program.md)
@@ -434,6 +435,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1671: the manual's restore omitted ACLs and the times of directories](bug-1671-restore-omits-attributes.md)
 - [Bug 1672: `mkfs` took an unreadable sector for a blank one](bug-1672-mkfs-with-unreadable-signature.md)
 - [Bug 1701: an AIO sync failed on a node in a container](bug-1701-asynchronous-sync-in-container.md)
+- [Bug 1703: a daemon was refused for a later lock of its former shell](bug-1703-daemon-detached-before-lock.md)
 - [Bug 1704: `touch` let a directory's modification time repeat](bug-1704-touch-repeats-directory-time.md)
 - [Bug 1705: with clock skew, the change time can miss a change](bug-1705-change-time-with-skew.md)
 - [Bug 1721: `restore` treated a file with lost writes as intact](bug-1721-restore-ignores-lost-writes.md)

@@ -17,6 +17,6 @@ as long as the slowest write. A queue per record needs a new wait with its own b
 transaction's images in one step or reports a conflict, and the usual retry follows. A commutative change of a bitmap is exempt, since it survives a miscompare.
 
 **Test.** `BatchHasOneTimeout` has its old workload, and passed in 122 of 122 such runs. `PublishTest.FilesOfOneLeafDoNotRaceForIt` counts the data writes while the
-first is in flight: 1, and without the fix 8 (mutant `own_images_registered`).
+first is in flight: 1, and without the fix 3 (mutant `own_images_registered`).
 
 **Cost.** A hash lookup per changed record, and no command. A transaction whose intent is delayed now also delays its node's other changes of that record, as one whose commit is delayed always did.

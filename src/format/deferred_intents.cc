@@ -107,23 +107,33 @@ Outcome InferEntryOutcome(const Inode& inode, const RecordImage& image) {
 Bytes AbortInodeIntent(const Bytes& body) {
   Inode inode = DecodeBody<Inode>(body).value();
   inode.deferred_sequence = 0;
+  inode.uses_second_deferred_body = false;
   inode.has_aborted_intent = true;
   return EncodeBody(inode);
 }
 
+size_t GetDeferredBodyIndex(const Bytes& body) {
+  return DecodeBody<Inode>(body).value().uses_second_deferred_body ? kSecondDeferredBodyIndex
+                                                                   : kDeferredBodyIndex;
+}
+
 Bytes DecodeDeferredBody(const Sector& image, uint64_t volume_key, RecordAddress address,
                          Stamp stamp) {
-  std::optional<RecordImage> record =
-      DecodeRecord(image, volume_key, address.sector + kDeferredBodyIndex);
-  return record && record->stamp == stamp && record->allocation_id == address.allocation_id
-             ? std::move(record->body)
-             : Bytes();
+  std::optional<RecordImage> record = DecodeRecord(image, volume_key, address.sector);
+  if (!record || record->stamp != stamp || record->allocation_id != address.allocation_id) {
+    return {};
+  }
+  // A further intent must be for a later sector, so that resolution ends on any input.
+  const bool is_valid = ListDeferredIntents(record->body).empty() ||
+                        (HasType<Inode>(record->body) &&
+                         GetDeferredBodyIndex(record->body) > GetIndexInBlock(address.sector));
+  return is_valid ? std::move(record->body) : Bytes();
 }
 
 Sector EncodeDeferredBody(Bytes body, uint64_t volume_key, RecordAddress address, Stamp stamp) {
   return EncodeRecord(
       {.allocation_id = address.allocation_id, .stamp = stamp, .body = std::move(body)}, volume_key,
-      address.sector + kDeferredBodyIndex);
+      address.sector);
 }
 
 }  // namespace diskbound

@@ -26,9 +26,12 @@ Outcome InferEntryOutcome(const Inode& inode, const RecordImage& image);
 // Returns the value of the inode `body` after the abort of its deferred intent.
 Bytes AbortInodeIntent(const Bytes& body);
 
-// Returns the value of the inode at `address` after the commit of its deferred intent `stamp`,
-// given the `image` of its sector kDeferredBodyIndex. The result is empty if that is not the
-// intent's.
+// Returns the index, in its block, of the sector for the deferred body of the inode `body`.
+size_t GetDeferredBodyIndex(const Bytes& body);
+
+// Returns the value of an inode after the commit of its deferred intent `stamp`, given the `image`
+// at the `address` of that intent's body. The result is empty if `image` is not the intent's, and
+// may have a further deferred intent.
 Bytes DecodeDeferredBody(const Sector& image, uint64_t volume_key, RecordAddress address,
                          Stamp stamp);
 Sector EncodeDeferredBody(Bytes body, uint64_t volume_key, RecordAddress address, Stamp stamp);

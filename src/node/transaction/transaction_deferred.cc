@@ -31,28 +31,55 @@ Task<Status> RemoveInodeIntent(TransactionRunner& runner, RecordAddress address)
 
 }  // namespace
 
-void Transaction::WriteNewLockedInode(InodeId id, Inode inode) {
-  CHECK(inode.creator == runner_.GetJournal().GetIncarnation());
+std::optional<Stamp> Transaction::AddInodeIntent(InodeId id) {
   OwnIntents& intents = runner_.GetOwnIntents();
   const auto remove = [&runner = runner_, id](Stamp /*stamp*/) {
     return RemoveInodeIntent(runner, id.GetAddress());
   };
-  const std::optional<Stamp> stamp =
-      intents.AllowsInodeIntents() ? intents.Add(*this, remove) : std::nullopt;
+  return intents.AllowsInodeIntents() ? intents.Add(*this, remove) : std::nullopt;
+}
+
+bool Transaction::TryCommitInodeIntent(InodeId id, DeferredBody body, Inode& inode) {
+  Entry& entry = entries_.at(id.GetAddress());
+  const std::optional<Stamp> stamp = entry.original->FindInodeIntent();
+  if (!stamp || !runner_.GetOwnIntents().IsUsable(*stamp) || inode.deferred_sequence == 0 ||
+      inode.uses_second_deferred_body != (body == DeferredBody::kSecond)) {
+    return false;
+  }
+  deferred_intents_.push_back(*stamp);
+  entry.deferred_body = body;
+  inode.deferred_sequence = 0;
+  inode.uses_second_deferred_body = false;
+  return true;
+}
+
+void Transaction::WriteNewLockedInode(InodeId id, Inode inode) {
+  CHECK(inode.creator == runner_.GetJournal().GetIncarnation());
+  const std::optional<Stamp> stamp = AddInodeIntent(id);
   inode.deferred_sequence = stamp ? stamp->sequence : 0;
   WriteRecords(id, {EncodeBody(inode)});
   if (stamp) {
-    intents.SetImage(*stamp, new_records_.back().changed->stamp);
+    runner_.GetOwnIntents().SetImage(*stamp, new_records_.back().changed->stamp);
   }
 }
 
 void Transaction::WriteLockedInode(InodeId id, Inode inode) {
-  Entry& entry = entries_.at(id.GetAddress());
-  const std::optional<Stamp> stamp = entry.original->FindInodeIntent();
-  if (stamp && runner_.GetOwnIntents().IsUsable(*stamp)) {
-    deferred_intents_.push_back(*stamp);
-    entry.is_deferred = true;
-    inode.deferred_sequence = 0;
+  OwnIntents& intents = runner_.GetOwnIntents();
+  // A file whose entry has an intent is about to be renamed, once its writer has finished.
+  if (TryCommitInodeIntent(id, DeferredBody::kFirst, inode) && inode.writer == kNoIncarnation &&
+      intents.HasEntryIntent(id)) {
+    if (const std::optional<Stamp> stamp = AddInodeIntent(id)) {
+      inode.deferred_sequence = stamp->sequence;
+      inode.uses_second_deferred_body = true;
+      intents.SetImage(*stamp, entries_.at(id.GetAddress()).original->stamp);
+    }
+  }
+  Write(id.GetAddress(), inode);
+}
+
+void Transaction::WriteInodeOfEntry(InodeId id, Inode inode) {
+  if (TryCommitInodeIntent(id, DeferredBody::kSecond, inode)) {
+    CountBranch("deferred.second_body_taken");
   }
   Write(id.GetAddress(), inode);
 }
@@ -101,10 +128,12 @@ Task<Status> Transaction::WriteDeferredBody(Entry& entry) {
   RecordVersion& version = *entry.changed;
   version.stamp = entry.original->stamp;
   version.image = entry.original->image;
+  const RecordAddress address = entry.original->GetDeferredBodyAddress();
   const Sector image =
-      EncodeDeferredBody(version.body, runner_.GetSuperblock().volume_key, version.address, stamp);
-  const Status status = co_await runner_.GetChannel().Write(
-      version.address.sector + kDeferredBodyIndex, image, Priority::kMetadata);
+      EncodeDeferredBody(version.body, runner_.GetSuperblock().volume_key, address, stamp);
+  entry.is_body_sent = true;
+  const Status status =
+      co_await runner_.GetChannel().Write(address.sector, image, Priority::kMetadata);
   if (HasErrorKind(status, ErrorKind::kUnknownOutcome)) {
     CountBranch("deferred.stray_body");
     runner_.GetOwnIntents().RecordStrayWrite(stamp);
@@ -121,6 +150,9 @@ void Transaction::ReleaseDeferredIntents(bool is_committed) {
   for (const auto& [address, entry] : entries_) {
     if (entry.has_reserved_image && is_committed) {
       intents.SetImage(*entry.original->FindInodeIntent(), entry.changed->stamp);
+    } else if (entry.has_reserved_image && entry.deferred_body != DeferredBody::kNone &&
+               !entry.is_body_sent) {
+      intents.SetImage(*entry.original->FindInodeIntent(), entry.original->stamp);
     } else if (entry.has_reserved_image) {
       // A body is written only once, and the image after a rollback is unknown.
       intents.Cancel(*entry.original->FindInodeIntent());

@@ -89,10 +89,8 @@ class DeferredIntentTest : public FencingModeTest {
              command.sector - superblock.GetJournalTableSector() < superblock.journal_capacity / 2;
     };
   }
-  static Predicate MatchBody(InodeId id) {
-    return [id](const LunCommand& command) {
-      return command.sector == id.GetAddress(kDeferredBodyIndex).sector;
-    };
+  static Predicate MatchBody(InodeId id, size_t index = kDeferredBodyIndex) {
+    return [=](const LunCommand& command) { return command.sector == id.GetAddress(index).sector; };
   }
 
   SimulatedCluster cluster;
@@ -110,15 +108,16 @@ class DeferredIntentTest : public FencingModeTest {
   CommandPlan plan_;
 };
 
-TEST_P(DeferredIntentTest, PublishSwapsOneLeafAndItsInodeOnlyForTheChangeTime) {
+TEST_P(DeferredIntentTest, PublishSwapsOneLeafAndNoInode) {
   const InodeId id = WriteFile(temporary);
-  EXPECT_EQ(swap_counts[RecordType::kInode], 0);
+  const int64_t sync_time = view.ReadRecord<Inode>(id.GetAddress()).value().change_time;
   ASSERT_EQ(Rename(temporary, target), 0);
   world.RunFor(4s);
   EXPECT_EQ(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
-  EXPECT_EQ(swap_counts[RecordType::kInode], 1);
+  EXPECT_EQ(swap_counts[RecordType::kInode], 0);
   EXPECT_EQ(LookUp(1, target), id);
   EXPECT_EQ(LookUp(1, temporary), InodeId());
+  EXPECT_GT(GetAttributesOnPeer(id).change_time, sync_time);
   EXPECT_EQ(GetAttributesOnPeer(id).size, 5000);
 }
 
@@ -128,7 +127,9 @@ TEST_P(DeferredIntentTest, ChangeOfModeAfterTheSyncKeepsTheEntrysIntent) {
   ASSERT_EQ(Rename(temporary, target), 0);
   world.RunFor(4s);
   EXPECT_EQ(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
+  EXPECT_EQ(swap_counts[RecordType::kInode], 1);
   EXPECT_EQ(LookUp(1, target), id);
+  EXPECT_EQ(GetAttributesOnPeer(id).mode, S_IFREG | 0604);
 }
 
 TEST_P(DeferredIntentTest, ReplacementAlsoSwapsOnlyTheReplacedInode) {
@@ -137,7 +138,7 @@ TEST_P(DeferredIntentTest, ReplacementAlsoSwapsOnlyTheReplacedInode) {
   const InodeId id = WriteFile(temporary);
   ASSERT_EQ(Rename(temporary, target), 0);
   EXPECT_EQ(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
-  EXPECT_EQ(swap_counts[RecordType::kInode], 2);
+  EXPECT_EQ(swap_counts[RecordType::kInode], 1);
   EXPECT_EQ(LookUp(1, target), id);
 }
 
@@ -168,6 +169,7 @@ TEST_P(DeferredIntentTest, ChangeOfModeKeepsTheInodesIntent) {
   const Operation& opener = CreateFile(cluster, 0, temporary, 5000);
   ASSERT_EQ(cluster.Run(0, {.type = kChangeMode, .inode = opener.inode, .mode = 0604}).error, 0);
   ASSERT_EQ(Sync(opener), 0);
+  ASSERT_EQ(Rename(temporary, target), 0);
   world.RunFor(4s);
   EXPECT_EQ(swap_counts[RecordType::kInode], 1);
   EXPECT_EQ(GetAttributesOnPeer(opener.inode).mode, S_IFREG | 0604);
@@ -406,7 +408,10 @@ TEST_P(DeferredIntentTest, RenameDoesNotReadTheInodeOfASyncedFile) {
 }
 
 TEST_P(DeferredIntentTest, RenameSyncsTheWritesOfAPeerThatHasNotLookedTheFileUp) {
-  const InodeId id = WriteFile(temporary);
+  // The abort of a second body's intent would include the entry's, which is older.
+  const Operation& creator = CreateFile(cluster, 0, temporary, 5000);
+  GetAttributesOnPeer(creator.inode);
+  const InodeId id = CloseFile(cluster, creator);
   const Operation& opener = cluster.Run(1, {.type = kOpen, .inode = id, .flags = O_RDWR});
   ASSERT_EQ(cluster.Run(1, {.type = kWrite, .opener = &opener, .size = 6000}).error, 0);
   ASSERT_EQ(Rename(temporary, target), 0);
@@ -437,6 +442,141 @@ TEST_P(DeferredIntentTest, LookupWithoutAReadLeaseReadsTheLeaf) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, DeferredIntentTest, testing::Bool(), GetFencingModeName);
+
+// Rule D15. Node 0 has synced `temporary`, whose inode then has its second intent.
+class SecondBodyTest : public DeferredIntentTest {
+ protected:
+  void SetUp() override {
+    DeferredIntentTest::SetUp();
+    directory = MakeDirectory(cluster, 0, MakeEntry("directory"));
+    id = WriteFile(temporary);
+    swap_counts.clear();
+  }
+
+  Predicate MatchSecondBody() const { return MatchBody(id, kSecondDeferredBodyIndex); }
+  Inode ReadInode() const { return view.ReadRecord<Inode>(id.GetAddress()).value(); }
+
+  InodeId directory;
+  InodeId id;
+};
+
+TEST_P(SecondBodyTest, RenameReadsTheTimesBesideTheBodysWrite) {
+  read_counts.clear();
+  const Call call = InterceptCall(0, rename, MatchSecondBody());
+  world.RunFor(5ms);
+  EXPECT_GE(read_counts[cluster.GetRoot().GetAddress(kDirectoryStateIndex).sector], 1);
+  EXPECT_EQ(FinishCall(call).error, 0);
+}
+
+TEST_P(SecondBodyTest, RenameWithAnOrdinaryIntentReadsTheTimesAfterIt) {
+  // Its times are now recent and unobserved.
+  MakeDirectory(cluster, 0, {directory, "sibling"});
+  const Call call =
+      InterceptCall(0, {.type = kRename, .entry = temporary, .target = {directory, "other"}},
+                    [&](const LunCommand& command) {
+                      return command.kind == Command::Kind::kCompareAndWrite &&
+                             command.sector == directory.GetAddress(kRootBucketIndex).sector;
+                    });
+  world.RunFor(5ms);
+  const int64_t old_time = GetAttributesOnPeer(directory).modification_time;
+  EXPECT_EQ(cluster.Run(1, {.type = kList, .inode = directory}).listing.entries.size(), 1);
+  EXPECT_EQ(FinishCall(call).error, 0);
+  EXPECT_GT(GetAttributesOnPeer(directory).modification_time, old_time);
+}
+
+TEST_P(SecondBodyTest, UnlinkSwapsNoInode) {
+  ASSERT_EQ(cluster.Run(0, {.type = kUnlink, .entry = temporary}).error, 0);
+  EXPECT_EQ(swap_counts[RecordType::kInode], 0);
+  world.RunFor(cluster.GetLeasePeriod());
+}
+
+TEST_P(SecondBodyTest, MiscompareOfTheTargetsLeafKeepsTheIntent) {
+  LookUp(0, {directory, "other"});
+  MakeDirectory(cluster, 1, {directory, "sibling"});
+  ASSERT_EQ(Rename(temporary, {directory, "other"}), 0);
+  world.RunFor(4s);
+  EXPECT_EQ(swap_counts[RecordType::kInode], 0);
+  EXPECT_EQ(LookUp(1, {directory, "other"}), id);
+}
+
+TEST_P(SecondBodyTest, UnusedIntentIsRemoved) {
+  world.RunFor(4s);
+  EXPECT_EQ(swap_counts[RecordType::kInode], 1);
+  EXPECT_FALSE(ReadInode().has_aborted_intent);
+  EXPECT_EQ(GetAttributesOnPeer(id).size, 5000);
+}
+
+TEST_P(SecondBodyTest, PeersChangeOfTheModeSurvives) {
+  ASSERT_EQ(cluster.Run(1, {.type = kChangeMode, .inode = id, .mode = 0604}).error, 0);
+  ASSERT_EQ(Rename(temporary, target), 0);
+  EXPECT_EQ(GetAttributesOnPeer(id).mode, S_IFREG | 0604);
+}
+
+TEST_P(SecondBodyTest, ChangeOfModeDuringTheRenameIsNotLost) {
+  const Call call = InterceptCall(0, rename, MatchSecondBody());
+  const Call change = StartCall(0, {.type = kChangeMode, .inode = id, .mode = 0604});
+  world.RunFor(50ms);
+  EXPECT_EQ(FinishCall(call).error, 0);
+  EXPECT_EQ(FinishCall(change).error, 0);
+  EXPECT_EQ(GetAttributesOnPeer(id).mode, S_IFREG | 0604);
+}
+
+TEST_P(SecondBodyTest, ChangeOfModeSurvivesALateReplyThatCachesTheOldInode) {
+  const Call lookup = InterceptCall(0, {.type = kLookup, .entry = temporary},
+                                    MatchBody(id, /*index=*/0), {.reply_delay = 50ms});
+  world.RunFor(1ms);
+  ASSERT_EQ(cluster.Run(0, {.type = kChangeMode, .inode = id, .mode = 0604}).error, 0);
+  FinishCall(lookup);
+  ASSERT_EQ(Rename(temporary, target), 0);
+  EXPECT_EQ(GetAttributesOnPeer(id).mode, S_IFREG | 0604);
+}
+
+TEST_P(SecondBodyTest, QueryAbortsACommitInFlight) {
+  InterceptCall(0, rename, MatchJournal(Command::Kind::kCompareAndWrite));
+  cluster.CrashNode(0);
+  const int64_t change_time = GetAttributesOnPeer(id).change_time;
+  cluster.GetLun().ReleaseHeldCommands();
+  world.RunFor(50ms);
+  EXPECT_EQ(ReadInode().change_time, change_time);
+  EXPECT_EQ(view.FindEntry(temporary), id);
+}
+
+TEST_P(SecondBodyTest, QueryNeedsNoAbortOnAFullThinPool) {
+  const Call query = InterceptCall(1, {.type = kGetAttributes, .inode = id},
+                                   MatchJournal(Command::Kind::kCompareAndWrite),
+                                   {.is_refused = true, .refusal_status = IoStatus::kNoSpace});
+  EXPECT_EQ(FinishCall(query).attributes.size, 5000);
+}
+
+TEST_P(SecondBodyTest, QueryDoesNotIgnoreACommitInFlightOnAFullThinPool) {
+  const Call call = InterceptCall(0, rename, MatchJournal(Command::Kind::kCompareAndWrite));
+  const Call query = InterceptCall(1, {.type = kGetAttributes, .inode = id},
+                                   MatchJournal(Command::Kind::kCompareAndWrite),
+                                   {.is_refused = true, .refusal_status = IoStatus::kNoSpace});
+  world.RunFor(50ms);
+  EXPECT_EQ(FinishCall(query).error, ENOSPC);
+  EXPECT_EQ(FinishCall(call).error, 0);
+}
+
+TEST_P(SecondBodyTest, RollbackRemovesTheIntentOfAWrittenBody) {
+  const Call call =
+      InterceptCall(0, rename, MatchJournal(Command::Kind::kCompareAndWrite), {.is_refused = true});
+  ASSERT_TRUE(world.RunUntil([&] { return swap_counts[RecordType::kInode] > 0; }, 5ms));
+  FinishCall(call);
+}
+
+TEST_P(SecondBodyTest, BlockIsNotFreedWhileTheBodyIsInFlight) {
+  InterceptCall(0, rename, MatchSecondBody());
+  cluster.CrashNode(0);
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = temporary}).error, 0);
+  world.RunFor(2 * cluster.GetLeasePeriod());
+  const bool has_reservations = GetParam();
+  EXPECT_EQ(view.ReadRecord<Tombstone>(id.GetAddress()).has_value(), has_reservations);
+  cluster.GetLun().ReleaseHeldCommands();
+  world.RunFor(50ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, SecondBodyTest, testing::Bool(), GetFencingModeName);
 
 class IntentLeaseTest : public DeferredIntentTest {
  protected:

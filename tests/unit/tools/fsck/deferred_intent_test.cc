@@ -15,11 +15,13 @@ class DeferredIntentToolTest : public testing::Test, public SampleVolume {
  protected:
   static constexpr uint64_t kSyncSequence = 1;
   static constexpr uint64_t kRenameSequence = 2;
+  static constexpr uint64_t kSecondBodySequence = 4;
 
   DeferredIntentToolTest() {
     const Inode inode = GetInode(tile);
-    device.sectors[body_sector] = EncodeDeferredBody(EncodeBody(inode), superblock.volume_key,
-                                                     tile.GetAddress(), {live, kSyncSequence});
+    device.sectors[body_sector] =
+        EncodeDeferredBody(EncodeBody(inode), superblock.volume_key,
+                           tile.GetAddress(kDeferredBodyIndex), {live, kSyncSequence});
     Put(tile.GetAddress(), created_inode);
     SetEntryIntent({EntryEffect::kRenameToStem, {live, kRenameSequence}});
     SetJournal({.last_sequence = 3});
@@ -39,6 +41,22 @@ class DeferredIntentToolTest : public testing::Test, public SampleVolume {
   void BeginRename() {
     BeginChange([](Inode& inode) { inode.has_committed_entry_intent = true; });
   }
+  void PutBody(size_t index, uint64_t sequence, const Inode& inode) {
+    const RecordAddress address = tile.GetAddress(index);
+    device.sectors[address.sector] =
+        EncodeDeferredBody(EncodeBody(inode), superblock.volume_key, address, {live, sequence});
+  }
+  // Gives the tile's first body a second intent, and returns the body that a rename writes for it.
+  Inode AddSecondIntent() {
+    auto renamed = ReadResolvedRecord<Inode>(tile.GetAddress());
+    renamed.creator = live;
+    Inode synced = renamed;
+    synced.deferred_sequence = kSecondBodySequence;
+    synced.uses_second_deferred_body = true;
+    PutBody(kDeferredBodyIndex, kSyncSequence, synced);
+    renamed.has_committed_entry_intent = true;
+    return renamed;
+  }
   // Stores the tile as format 2 did, with a change time `time_offset` after the modification time.
   void ConvertTileToFormat2(int64_t time_offset) {
     auto inode = ReadResolvedRecord<Inode>(tile.GetAddress());
@@ -47,7 +65,7 @@ class DeferredIntentToolTest : public testing::Test, public SampleVolume {
     Put(tile.GetAddress(), Format2Inode{created_inode});
     device.sectors[body_sector] =
         EncodeDeferredBody(EncodeBody(Format2Inode{inode}), superblock.volume_key,
-                           tile.GetAddress(), {live, kSyncSequence});
+                           tile.GetAddress(kDeferredBodyIndex), {live, kSyncSequence});
   }
   void SetJournal(const Journal& journal) { Put(superblock.GetJournalAddress(live), journal); }
   // Repairs the volume after the loss of the live node's journal, and returns the column's entries.
@@ -113,10 +131,41 @@ TEST_F(DeferredIntentToolTest, ScrubIsNotMisledByAPrunedIntent) {
 }
 
 TEST_F(DeferredIntentToolTest, BodyOfAnotherIntentIsDamageNotAnEmptyFile) {
-  device.sectors[body_sector] = EncodeDeferredBody(
-      EncodeBody(GetInode(file)), superblock.volume_key, tile.GetAddress(), {live, 9});
+  device.sectors[body_sector] =
+      EncodeDeferredBody(EncodeBody(GetInode(file)), superblock.volume_key,
+                         tile.GetAddress(kDeferredBodyIndex), {live, 9});
   EXPECT_EQ(FindDamagedPath(), "/column/tile.png");
   EXPECT_THAT(GetProblemTypes(Check()), testing::Contains("dangling_entry"));
+}
+
+TEST_F(DeferredIntentToolTest, SecondBodyCountsOnceItHasCommitted) {
+  const Inode renamed = AddSecondIntent();
+  PutBody(kSecondDeferredBodyIndex, kSecondBodySequence, renamed);
+  SetJournal({.last_sequence = 5, .uncommitted_offsets = {3, 1}});
+  EXPECT_FALSE(ReadResolvedRecord<Inode>(tile.GetAddress()).has_committed_entry_intent);
+  EXPECT_EQ(FormatProblems(Check()), "");
+  SetJournal({.last_sequence = 6});
+  EXPECT_EQ(ReadResolvedRecord<Inode>(tile.GetAddress()), renamed);
+  EXPECT_EQ(FormatProblems(Check()), "");
+}
+
+TEST_F(DeferredIntentToolTest, BodyThatRefersToItselfIsDamage) {
+  PutBody(kDeferredBodyIndex, kSyncSequence, created_inode);
+  EXPECT_THAT(GetProblemTypes(Check()), testing::Contains("dangling_entry"));
+}
+
+TEST_F(DeferredIntentToolTest, LostJournalKeepsARenameWhoseBodyExists) {
+  PutBody(kSecondDeferredBodyIndex, kSecondBodySequence, AddSecondIntent());
+  EXPECT_EQ(RepairLostJournal({.last_sequence = 5, .uncommitted_offsets = {3, 1}}),
+            (std::map<std::string, InodeId>{{"tile.png", tile}}));
+}
+
+TEST_F(DeferredIntentToolTest, LostJournalDoesNotRenameAFileWithoutASecondBody) {
+  AddSecondIntent();
+  // The backup predates the retry of a failed first commit, which has pruned the second intent.
+  EXPECT_EQ(RepairLostJournal({.last_sequence = 5, .uncommitted_offsets = {4, 3}}),
+            (std::map<std::string, InodeId>{{"tile.png.tmp", tile}}));
+  EXPECT_GT(ReadResolvedRecord<Inode>(tile.GetAddress()).size, 0);
 }
 
 TEST_F(DeferredIntentToolTest, RepairFreesNoInodeWhoseBodyCanStillLand) {

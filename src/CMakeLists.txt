@@ -27,7 +27,8 @@ add_module(node/lock USES ${session_layers} node/keys node/file)
 add_module(node/contents USES ${session_layers} node/membership node/keys node/file node/lock)
 # Implements node/api/filesystem.h, so the users of that header link it.
 add_module(node/operations
-  USES ${session_layers} node/directory node/keys node/paths node/file node/lock node/contents)
+  USES ${session_layers} node/membership node/directory node/keys node/paths node/file node/lock
+       node/contents)
 
 add_module(frontend USES ${shared} node/api LIBRARIES diskbound_node_operations PkgConfig::fuse3)
 

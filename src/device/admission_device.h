@@ -49,6 +49,14 @@ class AdmissionDevice final : public BlockDevice {
     return device_.ResetLun(absent_key, other_keys);
   }
 
+  // `bandwidth` is the LUN's measured one, in bytes per second. The window of the writes with
+  // Priority::kData always allows an equal share of it. `node_count` must be positive.
+  void SetClusterLoad(double bandwidth, size_t node_count);
+  // The bytes of writes with Priority::kData that wait for their window.
+  [[nodiscard]] size_t GetQueuedWriteSize() const { return data_writes_->queued_cost; }
+  // Waits until a write with Priority::kData completes.
+  WaitQueue::Awaiter WaitForWrite(Duration timeout) { return write_completed_.WaitFor(timeout); }
+
  private:
   struct CommandClass;
 
@@ -69,6 +77,7 @@ class AdmissionDevice final : public BlockDevice {
 
     CongestionWindow window;
     size_t cost_in_flight = 0;
+    size_t queued_cost = 0;
     uint64_t answer_count = 0;
     // Queue 0 has the small commands and queue 1 the parts of bulk commands. They take turns, so
     // that a small command does not wait for a backlog of parts.
@@ -83,6 +92,9 @@ class AdmissionDevice final : public BlockDevice {
   Runtime& runtime_;
   BlockDevice& device_;
   std::map<std::pair<Priority, Command::Kind>, CommandClass> classes_;
+  CommandClass* data_writes_;
+  WaitQueue write_completed_;
+  size_t node_count_ = 1;
 };
 
 }  // namespace diskbound

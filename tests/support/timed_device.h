@@ -6,12 +6,13 @@
 
 namespace diskbound {
 
-// The disk server's timing model in virtual time, without contents.
+// The disk server's timing model in virtual time, with contents only if `size` is positive.
 class TimedDevice final : public MemoryDevice {
  public:
   static constexpr uint64_t kBandwidth = 3'500'000'000;
 
-  explicit TimedDevice(Runtime& runtime) : MemoryDevice(0), runtime_(runtime) {
+  explicit TimedDevice(Runtime& runtime, uint64_t size = 0)
+      : MemoryDevice(size), runtime_(runtime) {
     queue.SetLimits(kBandwidth, 20'000);
   }
 
@@ -22,7 +23,7 @@ class TimedDevice final : public MemoryDevice {
     co_await runtime_.Sleep(schedule.departure + latency - runtime_.Now());
     transfer_time += schedule.transfer_time;
     caw_time += schedule.caw_time;
-    co_return IoStatus::kOk;
+    co_return GetSectorCount() > 0 ? Apply(command) : IoStatus::kOk;
   }
 
   disk_server::ServiceQueue queue;

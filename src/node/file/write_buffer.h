@@ -33,6 +33,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   [[nodiscard]] bool HasWrites() const { return write_count_ > 0; }
   // When the lock was taken or the buffer last became empty.
   [[nodiscard]] Instant GetCleanTime() const { return clean_time_; }
+  // Sets that time to now. Requires !HasWrites().
+  void RenewCleanTime() { clean_time_ = session_.GetVolume().GetRuntime().Now(); }
   // Whether so much is uncommitted that the next write should wait for a commit.
   [[nodiscard]] bool IsFull(uint64_t max_block_count = kMaxUncommittedBlockCount) const;
   // Whether Commit must come before a read or write of these bytes.

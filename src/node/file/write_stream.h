@@ -5,6 +5,14 @@
 
 namespace diskbound {
 
+// See StreamScheduler.
+struct StreamTurn {
+  // 0 until the file has had a stream.
+  uint64_t ticket = 0;
+  // Written with this ticket.
+  uint64_t byte_count = 0;
+};
+
 class WriteStream {
  public:
   void BeginWrite(Instant now, size_t size) {
@@ -29,14 +37,14 @@ class WriteStream {
   [[nodiscard]] bool IsActive(Instant now) const {
     return byte_count_ > kMinByteCount && IsContinuous(now);
   }
+  // Whether a write is running, or has ended within kMaxGap before `now`.
+  [[nodiscard]] bool IsContinuous(Instant now) const {
+    return running_write_count_ > 0 || now - end_time_ < kMaxGap;
+  }
 
  private:
   static constexpr uint64_t kMinByteCount = 1 << 20;
   static constexpr Duration kMaxGap = std::chrono::milliseconds(50);
-
-  [[nodiscard]] bool IsContinuous(Instant now) const {
-    return running_write_count_ > 0 || now - end_time_ < kMaxGap;
-  }
 
   uint64_t byte_count_ = 0;
   uint64_t hold_byte_count_ = 0;

@@ -163,6 +163,9 @@ TEST_F(AdmissionLoadTest, OpenLoopIngestGetsItsRateBesideTiles) {
 
 TEST_F(AdmissionLoadTest, TwoHundredFiftySixNodesShareTheLun) {
   AddNodes(256, 2, bulk_write_);
+  for (Node& node : nodes_) {
+    node.device.SetClusterLoad(kBandwidth, 256);
+  }
   const Measurement result = Measure(2s, 5s);
   EXPECT_GT(result.transfer_utilization, 0.95);
   EXPECT_GT(result.min_share, 0.5);
@@ -227,6 +230,25 @@ TEST_F(AdmissionLoadTest, BurstsOfCawsDoNotCloseTheDataWindowsOfASlowLun) {
   world_.Start(process_, SendCawBursts(8'000, 10));
   AddNodes(64, 4, bulk_write_);
   EXPECT_GT(Measure(4s, 3s).transfer_utilization, 0.6);
+}
+
+TEST_F(AdmissionLoadTest, BandwidthSharesFillASlowLunBesideBurstsOfCaws) {
+  lun_.latency = 5ms;
+  lun_.queue.SetLimits(kBandwidth, 10'000);
+  world_.Start(process_, SendCawBursts(8'000, 10));
+  AddNodes(64, 4, bulk_write_);
+  for (Node& node : nodes_) {
+    node.device.SetClusterLoad(kBandwidth, 64);
+  }
+  const Measurement result = Measure(2s, 2s);
+  EXPECT_GT(result.transfer_utilization, 0.93);
+  EXPECT_LT(result.heartbeat_p99, 25ms);
+}
+
+TEST_F(AdmissionLoadTest, OverloadDoesNotMultiplyTheCommands) {
+  lun_.queue.SetLimits(kBandwidth, 0, 30'000);
+  AddNodes(64, 4, bulk_write_);
+  EXPECT_GT(Measure(1s, 1s).transfer_utilization, 0.9);
 }
 
 TEST(CongestionWindowTest, NoiseRaisesTheThresholdOnlyDuringALongBacklog) {

@@ -1,0 +1,78 @@
+#include "node/lock/stream_scheduler.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/coverage.h"
+
+namespace diskbound {
+namespace {
+
+// After this many bytes a stream takes a new ticket, so that a long one cannot starve the others.
+constexpr uint64_t kTurnSize = 128 << 20;
+// Less than the largest write, so that one write which passes the leader stops the next.
+constexpr size_t kMinBacklogSize = kMaxTransferSize / 2;
+constexpr Duration kTurnPollInterval = std::chrono::milliseconds(50);
+
+}  // namespace
+
+bool StreamScheduler::HasBacklog(Session& session) const {
+  return admission_.GetQueuedWriteSize() >= kMinBacklogSize || session.GetAllocator().HasWaiters();
+}
+
+bool StreamScheduler::HasLeader() const {
+  const std::shared_ptr<File> leader = leader_.lock();
+  return leader && leader->write_stream.IsContinuous(volume_.GetRuntime().Now());
+}
+
+void StreamScheduler::NotifyFirstWaiter() {
+  if (!waiters_.empty()) {
+    waiters_.begin()->second->NotifyOne();
+  }
+}
+
+Task<> StreamScheduler::WaitForTurn(Session& session, std::shared_ptr<File> file, size_t size) {
+  if (file->write_stream.GetByteCount() < kMinLargeFileSize) {
+    co_return;
+  }
+  const auto is_leader = [&] { return leader_.lock() == file; };
+  StreamTurn& turn = file->stream_turn;
+  if (turn.ticket == 0 || turn.byte_count >= kTurnSize) {
+    turn = {.ticket = ++last_ticket_};
+    if (is_leader()) {
+      leader_.reset();
+    }
+  }
+  turn.byte_count += size;
+  if (is_leader()) {
+    co_return;
+  }
+  Runtime& runtime = volume_.GetRuntime();
+  WaitQueue became_first(runtime);
+  const auto waiter = waiters_.emplace(turn.ticket, &became_first);
+  ++file->queued_write_count;
+  const absl::Cleanup remove_waiter = [&] {
+    --file->queued_write_count;
+    waiters_.erase(waiter);
+  };
+  const CallContext& call = co_await GetCallContext();
+  const Instant deadline = runtime.Now() + volume_.GetTiming().max_stream_wait_time;
+  while (!is_leader()) {
+    const bool keeps_lock = file->buffer && file->release_state == ReleaseState::kNone;
+    if (!keeps_lock || runtime.Now() >= deadline || call.IsCancelled()) {
+      CountBranch("stream.wait_ended_early");
+      break;
+    }
+    if (waiter != waiters_.begin()) {
+      co_await became_first.WaitFor(kTurnPollInterval);
+    } else if (!HasLeader()) {
+      leader_ = file;
+    } else if (HasBacklog(session)) {
+      co_await admission_.WaitForWrite(kTurnPollInterval);
+    } else {
+      CountBranch("stream.leader_passed");
+      break;
+    }
+  }
+}
+
+}  // namespace diskbound

@@ -73,7 +73,7 @@ Task<> MeasureLoad(Runtime& runtime, VirtualLun& lun, Workload& workload, const 
                  options.caw_rate.value_or(is_slow    ? 10'000
                                            : is_flash ? 0
                                                       : 20'000),
-                 options.command_rate);
+                 options.command_rate.value_or(options.profile == "limited" ? 100'000 : 0));
   co_await workload.MountNodes("load");
   lun.SetVolumeKey(workload.GetFilesystem().GetSuperblock().volume_key);
   co_await workload.PublishInitialTiles();
@@ -145,10 +145,10 @@ void AddOptions(CLI::App& application, Options& options) {
   };
   const CLI::Validator& positive = CLI::PositiveNumber;
   add_option("--seed", options.seed, "Seed of all random choices");
-  add_option("--profile", options.profile, "flash, modest or slow",
-             CLI::IsMember({"flash", "modest", "slow"}));
+  add_option("--profile", options.profile, "flash, modest, slow or limited",
+             CLI::IsMember({"flash", "modest", "slow", "limited"}));
   add_option("--command-rate", options.command_rate,
-             "The LUN's commands/s, of which a CAW takes two; 0 for no limit");
+             "Overrides the profile's commands/s, of which a CAW takes two; 0 for no limit");
   add_option("--stall", options.stall_seconds, "Seconds for which the LUN stalls after the warmup");
   add_option("--tiles-per-directory", options.tiles_per_directory,
              "Replaces a directory after this many tiles, and removes it once it is empty");

@@ -12,7 +12,7 @@ struct Options {
   std::string profile = "modest";
   std::optional<double> latency_ms;
   std::optional<uint64_t> caw_rate;
-  uint64_t command_rate = 0;
+  std::optional<uint64_t> command_rate;
   double stall_seconds = 0;
   size_t node_count = 64;
   double warmup_seconds = 5;

@@ -83,6 +83,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Open, unlinked files without a limit](open-orphans.md)
 - [Cached pages at the end of an incarnation](page-expiry.md)
 - [Measuring against OCFS2 and GFS2](peer-comparison.md)
+- [Key lists by plain writes](plain-key-writes.md)
 - [Publishing speed: where the time goes, and what was tried](publish-speed.md)
 - [A read whose buffer is a shared mapping](reads-into-mappings.md)
 - [Round trips of real programs](real-programs.md)
@@ -145,7 +146,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [307: calls waited without limit for a peer that only sent heartbeats](bug-307-wait-for-stalled-peer.md)
 - [308: an append timed out with `EIO`](bug-308-append-timeout.md)
 - [309: calls ignored `io_timeout` and signals](bug-309-waits-in-outage.md)
-- [Bug 312: on a nearly full volume, an overload outlasts its trigger](bug-312-overload-outlasts-stall.md)
+- [Bugs 312 and 1520: an overload outlasted its trigger](bug-312-overload-outlasts-stall.md)
 - [Bug 313: requests in flight have no memory limit](bug-313-memory-of-requests.md)
 - [Bug 316: a dead node delays unrelated calls until its takeover](bug-316-dead-node-delays-others.md)
 - [Bug 502: a full thin pool fails some queries](bug-502-full-thin-pool-queries.md)

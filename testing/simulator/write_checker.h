@@ -67,6 +67,7 @@ class WriteChecker {
   // By command id: the last key that its initiator had registered.
   std::vector<uint64_t> command_keys_;
   std::set<uint64_t> fenced_keys_;
+  std::map<SectorNumber, uint64_t> last_key_command_ids_;
 };
 
 }  // namespace diskbound

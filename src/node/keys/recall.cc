@@ -137,6 +137,12 @@ Task<Status> FindHoldersInRun(Session& session, Key key, KeyRowRun run,
     }
     if (holder.is_unlisted) {
       holder.incarnation = unlisted_owner;
+      const auto record =
+          DecodeRecord(images[index], volume.GetSuperblock().volume_key, run.sector + index);
+      const auto list = record ? DecodeBody<KeyList>(record->body) : std::nullopt;
+      holder.is_exact_match = list && list->is_kept_while_unlisted &&
+                              list->holder == unlisted_owner &&
+                              std::ranges::count(list->fingerprints, key.GetFingerprint()) > 0;
     } else if (const auto list =
                    volume.DecodePlainRecord<KeyList>({run.sector + index}, images[index]);
                !list) {

@@ -39,6 +39,7 @@ While a node has a backlog, one stream writes and the others wait in the order o
 | The measured share instead of the fixed one | **3,309; 45%** | **3,296; 66%** |
 
 The link is then 98% to 99% busy. Without a stall, aged uses 61% of the CAW rate for 3,000 MB/s, so the backlog no longer raises the cost per byte.
+With the lab's 556 tiles/s, aged drains at 3,049 to 3,180 MB/s, and on `limited`, after a stall of 30 s, at 3,219 to 3,243.
 The scaled model of bug 312 (12 GB, 4,400 CAWs/s, 590 MB/s offered) drains at 757 MB/s, where it had fallen to 412. Memory of the whole crowded run fell from 10.6 to 3.1 GB.
 
 ## What failed, and wrong guesses
@@ -56,8 +57,13 @@ The scaled model of bug 312 (12 GB, 4,400 CAWs/s, 590 MB/s offered) drains at 75
 ## Cost
 
 Nothing waits while the LUN keeps up. During a backlog, a file of a few MiB waits behind the node's earlier streams, for up to 10 s per write, where it used to get
-an equal share. A local `unlink` or `rename` of that file waits for the same write. A turn ends after 128 MiB, so much larger files still share the bandwidth, and
-can together exceed the free space before any of them is finished.
+an equal share. A local `unlink` or `rename` of that file waits for the same write.
+
+## The length of a turn
+
+A turn ends after 128 MiB, so that an endless stream cannot starve the others. That brought the collapse back for larger files: with scenes of 300 MB on
+64 GB and a stall of 40 s, ingest fell to 36 MB/s. So a turn lasts for 1 GiB unless the node's share of the free space has that much for each waiting stream.
+The same run then drains at 3,319 to 3,348 MB/s. Files of several GiB still share the bandwidth, and can together exceed the free space before any is finished.
 
 ## Tests
 

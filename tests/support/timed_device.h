@@ -6,7 +6,8 @@
 
 namespace diskbound {
 
-// The disk server's timing model in virtual time, with contents only if `size` is positive.
+// The disk server's timing model in virtual time, without contents. If it has a size, it stores
+// all but bulk data.
 class TimedDevice final : public MemoryDevice {
  public:
   static constexpr uint64_t kBandwidth = 3'500'000'000;
@@ -23,7 +24,8 @@ class TimedDevice final : public MemoryDevice {
     co_await runtime_.Sleep(schedule.departure + latency - runtime_.Now());
     transfer_time += schedule.transfer_time;
     caw_time += schedule.caw_time;
-    co_return GetSectorCount() > 0 ? Apply(command) : IoStatus::kOk;
+    co_return GetSectorCount() > 0 && command.priority != Priority::kData ? Apply(command)
+                                                                          : IoStatus::kOk;
   }
 
   disk_server::ServiceQueue queue;

@@ -9,6 +9,7 @@ namespace {
 
 // After this many bytes a stream takes a new ticket, so that a long one cannot starve the others.
 constexpr uint64_t kTurnSize = 128 << 20;
+constexpr uint64_t kLongTurnSize = 1 << 30;
 // Less than the largest write, so that one write which passes the leader stops the next.
 constexpr size_t kMinBacklogSize = kMaxTransferSize / 2;
 constexpr Duration kTurnPollInterval = std::chrono::milliseconds(50);
@@ -24,6 +25,15 @@ bool StreamScheduler::HasLeader() const {
   return leader && leader->write_stream.IsContinuous(volume_.GetRuntime().Now());
 }
 
+bool StreamScheduler::HasUsedTurn(Session& session, const StreamTurn& turn) const {
+  if (turn.byte_count < kTurnSize || turn.byte_count >= kLongTurnSize) {
+    return turn.byte_count >= kTurnSize;
+  }
+  // Short turns leave all files unfinished, so they need room for that.
+  return waiters_.size() * kLongTurnSize * session.GetMembership().GetLiveCount() <=
+         session.GetAllocator().GetSummary().available_block_count * kBlockSize;
+}
+
 void StreamScheduler::NotifyFirstWaiter() {
   if (!waiters_.empty()) {
     waiters_.begin()->second->NotifyOne();
@@ -36,7 +46,7 @@ Task<> StreamScheduler::WaitForTurn(Session& session, std::shared_ptr<File> file
   }
   const auto is_leader = [&] { return leader_.lock() == file; };
   StreamTurn& turn = file->stream_turn;
-  if (turn.ticket == 0 || turn.byte_count >= kTurnSize) {
+  if (turn.ticket == 0 || HasUsedTurn(session, turn)) {
     turn = {.ticket = ++last_ticket_};
     if (is_leader()) {
       leader_.reset();

@@ -29,6 +29,7 @@ class StreamScheduler {
   // Whether data waits for the device, or a write for blocks.
   [[nodiscard]] bool HasBacklog(Session& session) const;
   [[nodiscard]] bool HasLeader() const;
+  [[nodiscard]] bool HasUsedTurn(Session& session, const StreamTurn& turn) const;
 
   const Volume& volume_;
   AdmissionDevice& admission_;

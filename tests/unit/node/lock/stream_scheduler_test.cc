@@ -95,6 +95,22 @@ TEST_F(StreamSchedulerTest, WritersInProgressMayExceedTheFreeSpace) {
   EXPECT_LT(process_.Now() - start_time_, 17s);
 }
 
+TEST_F(StreamSchedulerTest, LongStreamYieldsAfterItsTurn) {
+  MountNodes(uint64_t{64} << 30, 100);
+  StartFile("long", 200 * kMebibyte);
+  const auto waiter = StartFile("waiter", 2 * kMebibyte);
+  world_.RunFor(2s);
+  EXPECT_LT(waiter->value().value(), 1700ms);
+}
+
+TEST_F(StreamSchedulerTest, TurnsAreLongWhileSpaceIsShort) {
+  MountNodes(1 << 30, 100);
+  const auto first = StartFile("first", 160 * kMebibyte);
+  StartFile("second", 128 * kMebibyte);
+  world_.RunFor(4s);
+  EXPECT_LT(first->value().value(), 2s);
+}
+
 TEST_F(StreamSchedulerTest, WriteWaitsForAtMostHalfALeasePeriod) {
   MountNodes(1 << 30, 1);
   StartFile("leader", 24 * kMebibyte);

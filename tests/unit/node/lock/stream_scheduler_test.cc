@@ -112,11 +112,12 @@ TEST_F(StreamSchedulerTest, TurnsAreLongWhileSpaceIsShort) {
 }
 
 TEST_F(StreamSchedulerTest, WriteWaitsForAtMostHalfALeasePeriod) {
-  MountNodes(1 << 30, 1);
-  StartFile("leader", 24 * kMebibyte);
-  const auto waiter = StartFile("waiter", kMebibyte);
+  MountNodes(1 << 30, 8);
+  for (int index = 0; index < 12; ++index) {
+    StartFile(std::to_string(index), 12 * kMebibyte);
+  }
   world_.RunFor(20s);
-  EXPECT_THAT(waiter->value(), Succeeds());
+  EXPECT_GE(max_write_time_, 10s);
   EXPECT_LT(max_write_time_, 11s);
 }
 

@@ -55,6 +55,8 @@ struct Timing {
   // A contents key is taken for what no peer has changed for this long, and ends when it is idle.
   Duration contents_settle_time = lease_period / 2;
   Duration contents_idle_timeout = lease_period * 3 / 2;
+  // How long after the last change of a file's size a holder of its size key polls the inode.
+  Duration size_watch_duration = heartbeat_interval * 5;
   Duration reserved_key_lifetime = heartbeat_interval * 2;
   Duration busy_key_removal_delay = heartbeat_interval * 8;
 

@@ -30,6 +30,12 @@ enum class KeyKind : uint8_t {
   kContents,
   // The node executes the file, so a peer's change fails with ETXTBSY.
   kExecution,
+  // The node may have released its size key although it has a readable handle. Recalled after a
+  // truncation.
+  kFollower,
+  // Never recalled. The kernel has got the size whose Inode::size_change_count the key's id
+  // encodes.
+  kSizeReceipt,
 };
 
 struct Key {

@@ -148,7 +148,9 @@ Task<> SimulatedInode::WriteBackPage(pid_t thread_id, uint64_t index, Page& page
   }
   const FileHandle handle = *read_write_handles.begin();
   ++mount_.request_counts[handle];
+  ++suspended_writeback_count;
   co_await mount_.BlockUntil(thread_id, [this] { return !is_writeback_suspended; });
+  --suspended_writeback_count;
   // fuse_send_writepage crops the request.
   if (const uint64_t offset = index * kSimulatedPageSize; offset < size) {
     const auto data = std::span(page.bytes).first(std::min(kSimulatedPageSize, size - offset));

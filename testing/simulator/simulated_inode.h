@@ -77,6 +77,7 @@ class SimulatedInode {
   // FUSE_I_SIZE_UNSTABLE and FUSE_NOWRITE, which a truncation sets.
   bool is_size_unstable = false;
   bool is_writeback_suspended = false;
+  size_t suspended_writeback_count = 0;
   size_t running_writeback_count = 0;
   size_t failed_writeback_count = 0;
   std::set<FileHandle> read_write_handles;

@@ -24,6 +24,8 @@ class SimulatedKernel final : public Kernel {
   // Sets the result of MayWithholdRequests. The model itself has no limit of requests.
   void SetWithholdsRequests(bool withholds_requests) { withholds_requests_ = withholds_requests; }
 
+  KernelCache& GetCache() { return cache_; }
+
   // System calls, each on a new thread.
   Task<Result<Descriptor>> Open(int flags);
   Task<Status> Close(Descriptor descriptor);
@@ -59,7 +61,7 @@ class SimulatedKernel final : public Kernel {
   }
   ThreadState GetThreadState(pid_t thread_id) override;
   Duration GetThreadCpuTime(pid_t /*thread_id*/) override { return {}; }
-  bool HasQueuedRequest() override { return mount_.queued_request_count > 0; }
+  bool HasQueuedRequest() override;
   [[nodiscard]] bool MayWithholdRequests() const override { return withholds_requests_; }
   [[nodiscard]] uint64_t GetPageSize() const override { return kSimulatedPageSize; }
   void RetireInode(KernelInode inode) override;

@@ -49,7 +49,8 @@ add_history_test(faults_on_full_volume_with_read_leases
                  run_history.py --size 512M --fill -o read_leases=on)
 add_history_test(faults_on_caches run_history.py -o read_leases=on --reservations)
 add_history_test(faults_on_contents run_history.py -o read_leases=on)
-foreach(workloads caches contents)
+add_history_test(faults_on_shared run_history.py)
+foreach(workloads caches contents shared)
   set_property(TEST history.faults_on_${workloads}
                APPEND PROPERTY ENVIRONMENT HISTORY_WORKLOADS=${workloads})
   set_property(TEST history.faults_on_${workloads} PROPERTY SKIP_RETURN_CODE 77)

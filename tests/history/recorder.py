@@ -43,6 +43,7 @@ from namespace_workloads import (
     SubtreeWorkload,
 )
 from publish_workloads import LibraryWorkload, UnnamedFileWorkload
+from shared_workloads import AppendLockWorkload, FollowedLogWorkload, FollowerWorkload
 
 WORKLOADS = {
     workload.name: workload
@@ -82,6 +83,9 @@ elif os.environ.get("HISTORY_WORKLOADS") == "contents":
         workload.name: workload for workload in (SettledDirectoryWorkload, QueuedLockWorkload)
     }
     LISTING_WORKLOAD = SettledDirectoryReadWorkload
+elif os.environ.get("HISTORY_WORKLOADS") == "shared":
+    WORKLOADS = {workload.name: workload for workload in (FollowedLogWorkload, AppendLockWorkload)}
+    LISTING_WORKLOAD = FollowerWorkload
 
 
 def create_directories(mount_point):

@@ -122,6 +122,11 @@ struct CachedFile : std::enable_shared_from_this<CachedFile> {
   [[nodiscard]] bool HasWritableHandle() const {
     return !read_write_handles.empty() || handle_count > readable_handle_count;
   }
+  // Whether the node may lack the size key, so that only a pinning shrink may lower the size.
+  [[nodiscard]] bool MayHaveSuspendedSize() const { return bounds->max_size >= kMinSuspendedSize; }
+  [[nodiscard]] bool HasSuspendedSize() const {
+    return MayHaveSuspendedSize() && bounds->min_size >= kMinSuspendedSize;
+  }
   // Whether appends must wait for a deferred shrink. RWF_APPEND and fcntl(2) let any writable
   // handle append.
   [[nodiscard]] bool NeedsAppendBarrier() const {
@@ -259,6 +264,25 @@ struct CachedFile : std::enable_shared_from_this<CachedFile> {
   // How often this node has gained an advisory lock, and the count that the size reflects.
   uint64_t lock_count = 0;
   uint64_t refreshed_lock_count = 0;
+
+  // See suspended_size.h.
+  // At least the file's size at the last push or page read. A larger size implies that a peer has
+  // acquired the write lock since the last page read, and thus has recalled all pages.
+  uint64_t observed_size = 0;
+  // The number of pushes that have exceeded `observed_size`. A shrink limits it to 1, so that 0
+  // means that no suspension has started.
+  uint64_t growth_push_count = 0;
+  // The file's size that the kernel's suspended size stands for.
+  uint64_t followed_size = 0;
+  // The low 32 bits of each generation's size.
+  std::vector<uint32_t> suspended_size_remainders;
+  // The running opens and attribute changes.
+  uint32_t exact_size_request_count = 0;
+  // See KernelCache::RequireExactSize.
+  bool needs_exact_size = false;
+  // The caller of lseek(2) may still read the kernel's size under the inode lock.
+  bool has_seek_reply = false;
+  bool has_follower_poll = false;
 
   // The handle and thread of a write(2) that may send more requests. The handle is 0 if none may.
   FileHandle partial_write_handle = 0;

@@ -29,6 +29,8 @@ struct ByteRange {
 
 // A size at which the kernel reports no end of file without a request.
 inline constexpr uint64_t kExpiredSize = uint64_t{1} << 56;
+// Likewise, the lowest size of suspended_size.h. Programs lock no offset near it or just above.
+inline constexpr uint64_t kMinSuspendedSize = uint64_t{0x51} << 56;
 
 enum class ThreadState : uint8_t {
   kRunnable,

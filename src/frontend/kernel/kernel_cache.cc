@@ -109,6 +109,10 @@ void KernelCache::ReleaseHandle(FileHandle handle) {
   }
   file->readable_handle_count -= is_readable ? 1 : 0;
   file->has_pages &= --file->handle_count > 0;
+  file->needs_exact_size &= file->handle_count > 0;
+  if (file->handle_count == 0 && file->MayHaveSuspendedSize()) {
+    ScheduleSizeUpdate(*file);
+  }
   if (file->running_writeback_count > 0) {
     runtime_.Spawn(ReleaseAfterWriteback(filesystem_, file, handle));
   } else {

@@ -85,10 +85,19 @@ class KernelCache final : public CacheHooks {
   void RecordRepliedSize(KernelInode inode, uint64_t size);
   // Records that the kernel's size has been raised to at least `size`, and starts to restore it.
   void RecordExpiredSize(KernelInode inode, uint64_t size);
+  // `collector` must call RecordExpiredSize for each such raise so far, and postpone further ones.
+  void SetExpiredSizeCollector(std::function<void()> collector) {
+    collect_expired_sizes_ = std::move(collector);
+  }
   // Returns the lowest such size since the file was opened, or else kExpiredSize.
   [[nodiscard]] uint64_t GetExpiredSize(KernelInode inode) const;
   // Returns once the kernel no longer has that size. May wait for peers.
   Task<Status> LowerExpiredSize(KernelInode inode);
+  // For a part of the kernel that uses the size of an open file without a request, as a loop device
+  // does. Ends a suspension of the size, and allows none until the last handle is released.
+  Task<Status> RequireExactSize(KernelInode inode);
+  // Returns the start of an fcntl(2) lock, which the kernel may have derived from a suspended size.
+  Task<Result<int64_t>> ResolveLockOffset(KernelInode inode, int64_t offset);
   [[nodiscard]] SizeBounds GetSizeBounds(KernelInode inode) { return GetEntry(inode).bounds; }
   // Must be called at the arrival of each WRITE other than writeback. Returns the bounds of its
   // offset if it is the first request of an append.
@@ -131,6 +140,8 @@ class KernelCache final : public CacheHooks {
 
   Task<> DropPages(InodeId id) override;
   Task<Status> SetSize(InodeId id, AttributeReader read_attributes) override;
+  Task<Status> SetSizeOrSuspendKey(InodeId id, AttributeReader read_attributes,
+                                   SizeKeySuspension suspension) override;
   bool HasCachedSize(InodeId id, uint64_t size) override;
   Task<> BeginRelease(InodeId id, bool needs_barrier) override;
   void EndRelease(InodeId id) override;
@@ -205,6 +216,13 @@ class KernelCache final : public CacheHooks {
   // Releases `permit` while it waits for a peer. Returns nothing after a failure.
   Task<std::optional<PreparedPages>> PreparePin(CachedFile& file, Semaphore::Permit& permit);
   Task<Status> ApplyPushedSize(CachedFile& file, const AttributeReader& read_attributes);
+  // Returns whether it has released the size key.
+  Task<bool> TrySuspendSize(CachedFile& file, const AttributeReader& read_attributes,
+                            const SizeKeySuspension& suspension);
+  // Keeps a suspended size up to date for FIONREAD, and ends the suspension once the file is idle.
+  Task<> PollFollowedSize(std::weak_ptr<CachedFile> weak_file);
+  // Replaces a suspended size with the exact one, and restores the size key. May wait for peers.
+  Task<Status> ResumeSize(CachedFile& file);
   // Gives the size after a local change through `file` to the file's other kernel inodes.
   Task<> UpdateOtherInodes(const CachedFile& file);
   Task<Status> DropAllPages(CachedFile& file, InodeLock inode_lock);
@@ -214,6 +232,7 @@ class KernelCache final : public CacheHooks {
   Runtime& runtime_;
   Filesystem& filesystem_;
   Kernel& kernel_;
+  std::function<void()> collect_expired_sizes_ = [] {};
   // By node id.
   std::deque<Entry> entries_;
   std::map<KernelInode, CachedFile*> files_;

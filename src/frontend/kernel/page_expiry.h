@@ -9,7 +9,12 @@ namespace diskbound {
 class PageExpiry {
  public:
   PageExpiry(Runtime& runtime, Filesystem& filesystem, HelperProcess& helper, KernelCache& cache)
-      : runtime_(runtime), filesystem_(filesystem), helper_(helper), cache_(cache) {}
+      : runtime_(runtime), filesystem_(filesystem), helper_(helper), cache_(cache) {
+    cache.SetExpiredSizeCollector([this] {
+      RenewExpiryTime();
+      CollectRaisedSizes();
+    });
+  }
 
   // `flags` are those of open(2). The first must precede the reply.
   void RegisterHandle(KernelInode inode, int flags, pid_t thread_id);

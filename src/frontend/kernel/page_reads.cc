@@ -78,6 +78,7 @@ Task<Result<ReadResult>> KernelCache::ReadPages(FileHandle handle, uint64_t offs
   if (refuses_page_reads_) {
     co_return MakeError(ENOTCONN);
   }
+  file->observed_size = file->bounds->max_size;
   if (!file->read_write_handles.empty()) {
     ++file->writable_read_count;
     SetWritablePages(*file, true);
@@ -172,9 +173,10 @@ Task<Result<PreparedPages>> KernelCache::PreparePages(const PageRead& read) {
   read.request.is_outdated = false;
   // The first store to a clean page sends no request.
   const bool is_writable = !file.read_write_handles.empty();
-  CO_ASSIGN_OR_RETURN(
-      PreparedPages pages,
-      co_await RunUnlessPinned(file, filesystem_.PreparePageRead(read.handle, is_writable)));
+  const uint64_t end_offset = read.size > 0 ? read.request.range.end : UINT64_MAX;
+  CO_ASSIGN_OR_RETURN(PreparedPages pages,
+                      co_await RunUnlessPinned(
+                          file, filesystem_.PreparePageRead(read.handle, is_writable, end_offset)));
   // The writers for which the read has waited have all asked for a drop.
   if (read.request.outdated_time < pages.read_time &&
       !HasOverlappingChange(file, read.request.range) &&
@@ -201,8 +203,9 @@ Task<Result<ReadResult>> KernelCache::TryReadPages(const PageRead& read) {
   CO_ASSIGN_OR_RETURN(const PreparedPages pages, co_await PreparePages(read));
   CO_RETURN_IF_ERROR(co_await WaitForLastWriter(read, pages.size));
   // By a second read of the inode, a busy writer has the lock again, and this read would starve.
-  const ReadOptions options{.version =
-                                request.outdated_time != Instant() ? pages.version : std::nullopt};
+  const ReadOptions options{
+      .version = request.outdated_time != Instant() ? pages.version : std::nullopt,
+      .get_call_size = MakeCallSizeGetter(read.size)};
   Result<ReadResult> result = co_await RunUnlessPinned(
       file, filesystem_.ReadShared(read.handle, read.offset, read.size, options));
   if (!result && !request.is_outdated) {

@@ -1,4 +1,5 @@
 // The requests of KernelCache that give the kernel a size.
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -94,7 +95,8 @@ Task<Status> KernelCache::ApplyPushedSize(CachedFile& file,
   std::ignore = co_await DiscardAttributeReplies(file);
   permit.reset();
   // Otherwise the next lseek or page read lowers the size.
-  if (file.has_excess_size && (file.NeedsAppendBarrier() || !file.has_pages)) {
+  if (file.has_excess_size && !file.HasSuspendedSize() &&
+      (file.NeedsAppendBarrier() || !file.has_pages)) {
     co_await DeferShrink(file);
     // One deadline covers all pushes, since each writer ahead of the pin in the lock queue pushes.
     const Instant deadline = file.push_deadline.value_or(runtime_.Now() + kMaxPinDelay);
@@ -125,6 +127,11 @@ void KernelCache::RecordRepliedSize(KernelInode inode, uint64_t size) {
   }
   SizeBounds& bounds = GetEntry(inode).bounds;
   if (const FilePointer file = FindFile(inode)) {
+    // A reply without a pin, such as that to CREATE, has not restored the size key.
+    if (file->HasSuspendedSize() && size < kMinSuspendedSize && file->MayReadPages() &&
+        !std::exchange(file->has_expired_size, true)) {
+      runtime_.Spawn(RestoreExpiredSize(file));
+    }
     file->replied_bounds.IncludeSize(size);
     if (size < file->GetBoundsAfterWrite().min_size) {
       file->RecordShrinkSize(size);
@@ -159,7 +166,10 @@ Task<Result<Attributes>> KernelCache::RefreshSize(CachedFile& file, bool is_seek
   file.size_reads.push_back(read);
   std::optional<Attributes> known =
       needs_only_size ? filesystem_.FindCurrentSize(file.inode.id) : std::nullopt;
-  if (!known) {
+  if (!known && is_seek && file.HasSuspendedSize() && file.MayReadPages()) {
+    // LowerSizeWithPin waits for the writer.
+    CO_ASSIGN_OR_RETURN(known, co_await file.peek_attributes());
+  } else if (!known) {
     CO_ASSIGN_OR_RETURN(known, co_await filesystem_.GetAttributes(file.inode.id));
   }
   const Attributes attributes = *known;
@@ -175,9 +185,24 @@ Task<Result<Attributes>> KernelCache::RefreshSize(CachedFile& file, bool is_seek
          (file.running_truncation_count > 0 || file.has_scheduled_update)) {
     co_await file.changed.WaitFor(kKernelPollInterval * 10);
   }
-  if (is_seek) {
-    const Semaphore::Permit permit = co_await file.size_mutex.Acquire();
+  // A suspension or the watchdog can raise the size at any time during the request.
+  const auto has_raised_size = [&] {
+    return file.MayHaveSuspendedSize() ||
+           (file.has_excess_size && file.bounds->max_size >= file.expired_size);
+  };
+  while (is_seek) {
+    Semaphore::Permit permit = co_await file.size_mutex.Acquire();
     co_await WaitForForcedReplies(file);
+    collect_expired_sizes_();
+    if (!has_raised_size()) {
+      file.has_seek_reply = true;
+      break;
+    }
+    permit.reset();
+    CO_RETURN_IF_ERROR(co_await LowerSizeWithPin(file));
+    if (has_raised_size()) {
+      co_await file.changed.WaitFor(kKernelPollInterval * 10);
+    }
   }
   co_return attributes;
 }
@@ -198,6 +223,7 @@ Task<Result<Attributes>> KernelCache::GetAttributes(KernelInode inode, pid_t thr
   // lseek(2) holds the inode lock, so the last writer has raised the kernel's size.
   if (is_seek) {
     file->replied_write = {};
+    file->has_seek_reply = false;
   }
   CO_ASSIGN_OR_RETURN(Attributes attributes,
                       co_await RefreshSize(*file, is_seek, /*needs_only_size=*/is_seek));
@@ -219,11 +245,15 @@ Task<> KernelCache::RaiseSizeAfterRead(KernelInode inode, uint64_t end_offset) {
   if (file && file->has_unconfirmed_growth && IsReplyPending(*file, file->write_reply)) {
     DiscountRunningWrite(*file);
   }
-  if (!file || (end_offset <= file->bounds->min_size && !file->MayGrowthBeBlocked())) {
+  const auto needs_raise = [&] {
+    return end_offset > (file->HasSuspendedSize() ? file->followed_size : file->bounds->min_size) ||
+           file->MayGrowthBeBlocked();
+  };
+  if (!file || !needs_raise()) {
     co_return;
   }
   const Semaphore::Permit permit = co_await file->size_mutex.Acquire();
-  if (end_offset > file->bounds->min_size || file->MayGrowthBeBlocked()) {
+  if (needs_raise()) {
     // A truncation may have followed the read. After a failure, the write's push sets the size.
     std::ignore = co_await UpdateKernelSize(*file, file->peek_attributes, {});
   }
@@ -275,6 +305,12 @@ Task<Result<Attributes>> KernelCache::RunAttributeChange(KernelInode inode, pid_
     file->is_raise_barrier_held = false;
     file->raise_barrier = nullptr;
     co_return MakeError(ECANCELED);
+  }
+  // The kernel adopts the size in the reply, even if no pin can be prepared for it.
+  ++file->exact_size_request_count;
+  const absl::Cleanup end_change = [&] { --file->exact_size_request_count; };
+  if (const FileHandle handle = file->MayHaveSuspendedSize() ? FindReadableHandle(*file) : 0) {
+    std::ignore = co_await filesystem_.AcquireSizeKey(handle);
   }
   const uint64_t push_number = push_count_;
   RangeRequest truncation;
@@ -368,6 +404,11 @@ Task<Result<FileHandle>> KernelCache::RunOpen(KernelInode inode, int flags,
   if (file->is_retired) {
     co_return MakeError(ESTALE);
   }
+  ++file->exact_size_request_count;
+  const absl::Cleanup end_open = [&] { --file->exact_size_request_count; };
+  // Every open gives the kernel the exact size. `open` would store the size key before it waits for
+  // the writer, which would push each write meanwhile.
+  CO_RETURN_IF_ERROR(co_await ResumeSize(*file));
   RangeRequest read{.range = {0, 0}};
   file->size_reads.push_back(read);
   file->has_appender |= (flags & O_APPEND) != 0;

@@ -3,21 +3,13 @@
 #include <algorithm>
 
 #include "frontend/kernel/pending_replies.h"
+#include "frontend/kernel/suspended_size.h"
 
 namespace diskbound {
 namespace {
 
 constexpr int kMaxShrinkAttemptCount = 8;
 constexpr Duration kBackgroundUpdateDelay = std::chrono::milliseconds(1);
-
-Task<> WaitUntilEndedOrBlocked(CachedFile& file, const KernelCall& call) {
-  while (!call.has_ended) {
-    co_await file.changed.WaitFor(kKernelPollInterval * 2);
-    if (file.IsBlocked(call)) {
-      break;
-    }
-  }
-}
 
 bool HasPageReadBeyond(const CachedFile& file, uint64_t size) {
   return std::ranges::any_of(file.page_reads,
@@ -93,45 +85,6 @@ Task<> TryHoldInodeLock(CachedFile& file) {
   co_await WaitForQueuedRequests(file.runtime, file.kernel);
 }
 
-Task<Status> RaiseKernelSize(CachedFile& file, uint64_t size) {
-  if (size == 0 || (size <= file.bounds->min_size && !file.MayGrowthBeBlocked())) {
-    co_return Status();
-  }
-  file.is_raising_size = true;
-  if (file.HasWritableHandle() && !file.has_appender) {
-    co_await TryHoldInodeLock(file);
-  }
-  co_await WaitForForcedReplies(file);
-  const bool may_have_appender = file.HasWritableHandle() && !file.is_raise_barrier_held;
-  const bool had_extending_write = file.extending_write_count > 0;
-  const uint64_t ended_change_count = file.ended_change_count;
-  if (may_have_appender) {
-    file.sizes_before_raises.push_back(file.GetBoundsAfterWrite());
-  }
-  file.bounds->max_size = std::max(file.bounds->max_size, size);
-  file.replied_bounds = {};
-  const Status status = co_await RaiseAndConfirmSize(file, size);
-  file.is_raising_size = false;
-  file.changed.NotifyAll();
-  if (may_have_appender && had_extending_write && file.extending_write_count > 0 &&
-      file.ended_change_count == ended_change_count) {
-    // One write has held the inode lock throughout.
-    file.sizes_before_raises.pop_back();
-  } else if (may_have_appender && ++file.ended_raise_count == 1) {
-    file.runtime.Spawn(EraseSizesBeforeRaises(file.shared_from_this()));
-  }
-  if (status && file.HasWritableHandle()) {
-    // See ResetAppendOffsets: an asynchronous write may have been sent before the raise.
-    co_await WaitForQueuedRequests(file.runtime, file.kernel);
-  }
-  if (status) {
-    file.has_unconfirmed_growth &= size < file.bounds->max_size;
-    file.bounds->min_size =
-        std::max(file.bounds->min_size, std::min(size, file.replied_bounds.min_size));
-  }
-  co_return HasErrorCode(status, ENOENT) ? Status() : status;
-}
-
 // Returns whether the kernel's size is now at most `attributes.size`.
 Task<Result<bool>> TryLowerKernelSize(CachedFile& file, const Attributes& attributes,
                                       const std::optional<PreparedPages>& pinned_pages) {
@@ -180,6 +133,54 @@ Task<> UpdateSizeInBackground(std::shared_ptr<CachedFile> file) {
 
 }  // namespace
 
+Task<> WaitUntilEndedOrBlocked(CachedFile& file, const KernelCall& call) {
+  while (!call.has_ended) {
+    co_await file.changed.WaitFor(kKernelPollInterval * 2);
+    if (file.IsBlocked(call)) {
+      break;
+    }
+  }
+}
+
+Task<Status> RaiseKernelSize(CachedFile& file, uint64_t size) {
+  if (size == 0 || (size <= file.bounds->min_size && !file.MayGrowthBeBlocked())) {
+    co_return Status();
+  }
+  file.is_raising_size = true;
+  if (file.HasWritableHandle() && !file.has_appender) {
+    co_await TryHoldInodeLock(file);
+  }
+  co_await WaitForForcedReplies(file);
+  const bool may_have_appender = file.HasWritableHandle() && !file.is_raise_barrier_held;
+  const bool had_extending_write = file.extending_write_count > 0;
+  const uint64_t ended_change_count = file.ended_change_count;
+  if (may_have_appender) {
+    file.sizes_before_raises.push_back(file.GetBoundsAfterWrite());
+  }
+  file.bounds->max_size = std::max(file.bounds->max_size, size);
+  file.replied_bounds = {};
+  const Status status = co_await RaiseAndConfirmSize(file, size);
+  file.is_raising_size = false;
+  file.changed.NotifyAll();
+  if (may_have_appender && had_extending_write && file.extending_write_count > 0 &&
+      file.ended_change_count == ended_change_count) {
+    // One write has held the inode lock throughout.
+    file.sizes_before_raises.pop_back();
+  } else if (may_have_appender && ++file.ended_raise_count == 1) {
+    file.runtime.Spawn(EraseSizesBeforeRaises(file.shared_from_this()));
+  }
+  if (status && file.HasWritableHandle()) {
+    // See ResetAppendOffsets: an asynchronous write may have been sent before the raise.
+    co_await WaitForQueuedRequests(file.runtime, file.kernel);
+  }
+  if (status) {
+    file.has_unconfirmed_growth &= size < file.bounds->max_size;
+    file.bounds->min_size =
+        std::max(file.bounds->min_size, std::min(size, file.replied_bounds.min_size));
+  }
+  co_return HasErrorCode(status, ENOENT) ? Status() : status;
+}
+
 Task<Status> UpdateKernelSize(CachedFile& file, const CacheHooks::AttributeReader& read_attributes,
                               SizeUpdateOptions options) {
   CHECK(!file.size_mutex.IsAvailable());
@@ -189,14 +190,16 @@ Task<Status> UpdateKernelSize(CachedFile& file, const CacheHooks::AttributeReade
     const uint64_t size = attributes.size;
     const auto is_zero_shrink = [&] {
       return attributes.size == 0 && file.MayReadPages() && !file.has_pages &&
-             !options.pinned_pages && file.changes.empty() && !HasRunningShrink(file);
+             !options.pinned_pages && file.changes.empty() && !HasRunningShrink(file) &&
+             !file.MayHaveSuspendedSize();
     };
     const auto may_lower_size = [&] {
       attributes.size = std::max(size, file.written_size);
       // The kernel discards all sizes during a truncation, whose own reply will be current.
       return attributes.size < file.bounds->max_size && file.running_truncation_count == 0 &&
              (!file.MayReadPages() || options.pinned_pages || is_zero_shrink() ||
-              (options.is_forced && !HasPageReadBeyond(file, attributes.size)));
+              (options.is_forced && !HasPageReadBeyond(file, attributes.size) &&
+               !file.MayHaveSuspendedSize()));
     };
     if (may_lower_size()) {
       co_await WaitForForcedReplies(file);
@@ -204,6 +207,9 @@ Task<Status> UpdateKernelSize(CachedFile& file, const CacheHooks::AttributeReade
     }
     const bool lowers_size = may_lower_size();
     file.has_excess_size = attributes.size < file.bounds->max_size;
+    if (!lowers_size && file.HasSuspendedSize()) {
+      co_return co_await RaiseToSuspendedSize(file, size);
+    }
     if (!lowers_size) {
       DiscountRunningWrite(file);
       co_return co_await RaiseKernelSize(file, size);
@@ -217,6 +223,10 @@ Task<Status> UpdateKernelSize(CachedFile& file, const CacheHooks::AttributeReade
     file.replied_bounds = {};
     file.RecordShrinkSize(attributes.size);
     file.RecordShrinkSize(file.bounds->max_size);
+    // Even an attempt that fails may lower the size, so a later suspension must raise it again.
+    if (file.HasSuspendedSize()) {
+      file.LowerMinSize(attributes.size);
+    }
     file.is_lowering_size = true;
     const Result<bool> is_lowered =
         co_await (is_zero_shrink() ? TryLowerKernelSizeToZero(file, attributes)
@@ -238,6 +248,10 @@ Task<Status> UpdateKernelSize(CachedFile& file, const CacheHooks::AttributeReade
 }
 
 Task<Status> ApplyKernelSize(CachedFile& file, uint64_t size, const RangeRequest& read) {
+  // A lower `size` may be older than `followed_size`. The recall after a truncation lowers that.
+  if (!read.is_outdated && file.HasSuspendedSize() && file.MayReadPages()) {
+    return RaiseToSuspendedSize(file, std::max(size, file.followed_size));
+  }
   return !read.is_outdated && (size >= file.bounds->max_size || file.MayReadPages())
              ? RaiseKernelSize(file, size)
              : UpdateKernelSize(file, file.peek_attributes, {.own_read = &read});

@@ -24,6 +24,9 @@ Task<Status> UpdateKernelSize(CachedFile& file, const CacheHooks::AttributeReade
 // outdated or may be below the kernel's size.
 Task<Status> ApplyKernelSize(CachedFile& file, uint64_t size, const RangeRequest& read);
 
+// Raises the kernel's size to at least `size`. Requires `file.size_mutex`.
+Task<Status> RaiseKernelSize(CachedFile& file, uint64_t size);
+
 // Raises `file.bounds` if a writer has undone an unconfirmed shrink. Requires `file.size_mutex`.
 Task<> DetectUndoneShrink(CachedFile& file);
 
@@ -38,6 +41,7 @@ void PinUntilInodeUnlock(CachedFile& file, pid_t thread_id, PreparedPages pages)
 // Ends those pins and the pending replies, because another request holds the inode lock.
 void RecordInodeUnlock(CachedFile& file);
 
+Task<> WaitUntilEndedOrBlocked(CachedFile& file, const KernelCall& call);
 // Returns when each of `file.shrinks` has ended or is blocked.
 Task<> WaitForRunnableShrinks(CachedFile& file);
 

@@ -136,6 +136,10 @@ Task<Result<ReadResult>> SplitReads::ReadAfterPreviousPart(Transfer transfer) {
 
 Task<Result<ReadResult>> SplitReads::ReadCurrentVersion(Transfer transfer) {
   ReadOptions options = {.needs_version = transfer.HasMaxPageCount()};
+  options.get_call_size = [this, transfer]() -> Task<uint64_t> {
+    const TransferOrigin origin = co_await inspector_.FindOrigin(transfer);
+    co_return origin.kind == TransferOrigin::Kind::kSynchronous ? origin.call_size : UINT64_MAX;
+  };
   const auto read = [&] {
     return filesystem_.ReadShared(transfer.handle, transfer.offset, transfer.size, options);
   };

@@ -44,6 +44,7 @@ void OpenFiles::RemoveHandle(uint64_t number) {
     handle.file->writable_handle_count -= handle.is_writable ? 1 : 0;
     if (--handle.file->handle_count == 0) {
       handle.file->size_key = handle.file->page_key = nullptr;
+      handle.file->follower_keys.clear();
       handle.file->contents.DropKey();
     }
     if (--handle_counts_[handle.file->id.block] == 0) {

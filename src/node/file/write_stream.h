@@ -18,6 +18,7 @@ class WriteStream {
   void BeginWrite(Instant now, size_t size) {
     byte_count_ = (IsContinuous(now) ? byte_count_ : 0) + size;
     hold_byte_count_ += size;
+    last_gap_ = running_write_count_ > 0 ? Duration() : now - end_time_;
     ++running_write_count_;
   }
   void EndWrite(Instant now) {
@@ -37,9 +38,13 @@ class WriteStream {
   [[nodiscard]] bool IsActive(Instant now) const {
     return byte_count_ > kMinByteCount && IsContinuous(now);
   }
-  // Whether a write is running, or has ended within kMaxGap before `now`.
-  [[nodiscard]] bool IsContinuous(Instant now) const {
-    return running_write_count_ > 0 || now - end_time_ < kMaxGap;
+  // Whether a write is running, or has ended within `max_gap` before `now`.
+  [[nodiscard]] bool IsContinuous(Instant now, Duration max_gap = kMaxGap) const {
+    return running_write_count_ > 0 || now - end_time_ < max_gap;
+  }
+  // Whether both the gap before the last write and the time since its end are below `max_gap`.
+  [[nodiscard]] bool IsNextWriteExpected(Instant now, Duration max_gap) const {
+    return last_gap_ < max_gap && IsContinuous(now, max_gap);
   }
 
  private:
@@ -50,6 +55,7 @@ class WriteStream {
   uint64_t hold_byte_count_ = 0;
   size_t running_write_count_ = 0;
   Instant end_time_{};
+  Duration last_gap_ = Duration::max();
 };
 
 }  // namespace diskbound

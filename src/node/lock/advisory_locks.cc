@@ -251,7 +251,9 @@ Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const Fi
   requesters_[request.handle].handle = std::move(handle);
   requesters_[request.handle].owner = request.owner;
   const StatePointer state = states_[id];
-  if (prefers_delegation && state->table.IsEmpty() && session.HasReadLease()) {
+  // Without a read lease, a delegation saves less, and repays its key only in a loop of requests.
+  if (prefers_delegation && state->table.IsEmpty() &&
+      (session.HasReadLease() || requesters_[request.handle].has_had_lock)) {
     // A delegation is no effect of the call.
     CallContext context;
     context.is_foreground = true;
@@ -284,9 +286,11 @@ Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const Fi
     }
   }
   if (const auto requester = requesters_.find(request.handle);
-      status && requester != requesters_.end() && request.range.mode > state->delegation &&
-      session.HasReadLease()) {
-    if (const auto mode = requester->second.delegation_policy.RecordGrant(request.range.mode)) {
+      status && requester != requesters_.end() && request.range.mode > state->delegation) {
+    requester->second.has_had_lock = true;
+    if (const auto mode = session.HasReadLease()
+                              ? requester->second.delegation_policy.RecordGrant(request.range.mode)
+                              : std::nullopt) {
       session.GetChannel().GetTasks().Spawn(AcquireDelegation(state, request.handle, *mode));
     }
   }

@@ -401,15 +401,21 @@ TEST_P(KernelShrinkTest, HolePunchByAThreadWithoutCpuTimeKeepsAPeersLaterWrite) 
 
 TEST_P(KernelShrinkTest, WritebackThatATruncationSuspendsPrecedesAPeersWrite) {
   const Descriptor descriptor = OpenInKernel(O_RDWR);
-  StoreByte(descriptor, 0);
-  descriptor.file->reply_delay = 3s;
-  world_.Start(process_, kernel_->Truncate(descriptor, kInitialSize));
-  world_.RunFor(100ms);
-  const auto writeback = world_.Start(process_, kernel_->WriteBackPageCopy(descriptor, 0));
-  ASSERT_OK(Run(second_.Write(root_, peer_handle_, 1, data_)));
-  ASSERT_OK(Run(second_.Sync(peer_handle_)));
-  ASSERT_TRUE(world_.RunUntil([&] { return writeback->has_value(); }, 5s));
-  EXPECT_EQ(ReadText(second_, "file").substr(0, 2), "sx");
+  for (const Duration delay : {0ms, 3ms, 10ms, 20ms, 70ms, 100ms, 200ms, 500ms, 1000ms, 2500ms}) {
+    descriptor.file->reply_delay = {};
+    const Bytes data = {static_cast<uint8_t>('a' + delay / 1ms % 23)};
+    StoreByte(descriptor, 0);
+    descriptor.file->reply_delay = 3s;
+    world_.Start(process_, kernel_->Truncate(descriptor, kInitialSize));
+    world_.RunFor(100ms);
+    const auto writeback = world_.Start(process_, kernel_->WriteBackPageCopy(descriptor, 0));
+    world_.RunFor(delay);
+    ASSERT_OK(Run(second_.Write(root_, peer_handle_, 1, data)));
+    ASSERT_OK(Run(second_.Sync(peer_handle_)));
+    ASSERT_TRUE(world_.RunUntil([&] { return writeback->has_value(); }, 5s));
+    EXPECT_EQ(ReadText(second_, "file").substr(0, 2),
+              std::string({'s', static_cast<char>(data[0])}));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, KernelShrinkTest, testing::Bool(), GetFencingModeName);

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/concurrency.h"
+#include "frontend/kernel/pending_replies.h"
 
 namespace diskbound {
 namespace {
@@ -70,12 +71,13 @@ std::shared_ptr<BackgroundRefresh> StartBackgroundRefresh(Runtime& runtime, Task
 }  // namespace
 
 DirectoryPaths::DirectoryPaths(Runtime& runtime, Filesystem& filesystem, NodeIdTable& node_ids,
-                               WorkerPool& workers, HelperProcess& helper)
+                               WorkerPool& workers, HelperProcess& helper, Kernel& kernel)
     : runtime_(runtime),
       filesystem_(filesystem),
       node_ids_(node_ids),
       workers_(workers),
-      helper_(helper) {
+      helper_(helper),
+      kernel_(kernel) {
   filesystem_.SetPathHandler([this](InodeId id) { return ServeRecall(id); });
 }
 
@@ -267,6 +269,7 @@ Task<Status> DirectoryPaths::WatchPath(uint64_t node_id) {
 
 Task<Status> DirectoryPaths::AddWatch(uint64_t node_id) {
   const InodeId id = node_ids_.GetInode(node_id);
+  watched_names_.Insert({node_ids_.GetParent(node_id), node_ids_.GetName(node_id)}, id);
   if (const auto found = watches_.find(id);
       found != watches_.end() && found->second.node_id == node_id) {
     found->second.use_time = runtime_.Now();
@@ -356,6 +359,25 @@ void DirectoryPaths::EndMove(HelperWalk& walk, bool has_succeeded) {
   }
 }
 
+void DirectoryPaths::RecordLookupResult(pid_t thread_id, uint64_t parent_node_id,
+                                        const std::string& name, std::optional<InodeId> inode) {
+  const InodeId* const id =
+      watches_.empty() ? nullptr : watched_names_.Find({parent_node_id, name});
+  if (id != nullptr && *id != inode && watches_.contains(*id) &&
+      FindHelperWalk(thread_id) == nullptr) {
+    runtime_.Spawn(RestoreDentry(*id, thread_id));
+  }
+}
+
+Task<> DirectoryPaths::RestoreDentry(InodeId id, pid_t thread_id) {
+  PendingReply reply = {.thread_id = thread_id};
+  do {
+    co_await runtime_.Sleep(kKernelPollInterval);
+  } while (IsReplyPending(kernel_, reply));
+  // After a failure, the next lookup of the directory restores its dentry.
+  std::ignore = co_await MoveDentryIfRenamed(id, /*may_be_removed=*/true);
+}
+
 Task<uint64_t> DirectoryPaths::PrepareLookupReply(pid_t thread_id, NodeIdTable::Key key) {
   HelperWalk* const walk = FindHelperWalk(thread_id);
   if (walk == nullptr) {
@@ -425,7 +447,7 @@ Task<Status> DirectoryPaths::RefreshDentry(uint64_t node_id) {
   co_return co_await RefreshName(id);
 }
 
-Task<Status> DirectoryPaths::MoveDentryIfRenamed(InodeId id) {
+Task<Status> DirectoryPaths::MoveDentryIfRenamed(InodeId id, bool may_be_removed) {
   // The kernel refuses the move while it cannot lock the old parent, or any rename between
   // directories is running. The path may also have changed again.
   constexpr int kMaxAttemptCount = 200;
@@ -438,7 +460,7 @@ Task<Status> DirectoryPaths::MoveDentryIfRenamed(InodeId id) {
           ? Status()
           : tl::unexpected(entry.error());
     }
-    if (attempt == 0 && entry->directory == kernel_entry->directory &&
+    if (attempt == 0 && !may_be_removed && entry->directory == kernel_entry->directory &&
         entry->name == kernel_entry->name) {
       break;
     }

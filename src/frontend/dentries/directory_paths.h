@@ -8,6 +8,7 @@
 #include "base/bounded_cache.h"
 #include "base/limits.h"
 #include "frontend/callers/system_call.h"
+#include "frontend/kernel/kernel.h"
 #include "frontend/kernel/node_id_table.h"
 #include "frontend/linux/helper_process.h"
 #include "node/api/filesystem.h"
@@ -21,7 +22,7 @@ namespace diskbound {
 class DirectoryPaths {
  public:
   DirectoryPaths(Runtime& runtime, Filesystem& filesystem, NodeIdTable& node_ids,
-                 WorkerPool& workers, HelperProcess& helper);
+                 WorkerPool& workers, HelperProcess& helper, Kernel& kernel);
   DirectoryPaths(const DirectoryPaths&) = delete;
   DirectoryPaths& operator=(const DirectoryPaths&) = delete;
 
@@ -49,6 +50,11 @@ class DirectoryPaths {
   [[nodiscard]] std::shared_ptr<void> GetRenameToken() const { return rename_token_; }
   // Follows the reply to a local rename of `node_id`, which may be any number.
   void WatchNewAncestors(uint64_t node_id);
+  // Precedes the reply to each lookup of `name` in `parent_node_id`. `inode` is absent if it fails.
+  // The kernel may have been revalidating a watched dentry under that name, and then removes it
+  // although it has moved meanwhile.
+  void RecordLookupResult(pid_t thread_id, uint64_t parent_node_id, const std::string& name,
+                          std::optional<InodeId> inode);
   // Precedes the reply to a lookup by `thread_id` that has found `key`. If the reply is to move a
   // watched dentry, counts the lookup and returns that node id. Otherwise returns 0.
   Task<uint64_t> PrepareLookupReply(pid_t thread_id, NodeIdTable::Key key);
@@ -105,7 +111,10 @@ class DirectoryPaths {
   Task<Status> ServeRecall(InodeId id);
   // Watches the path of `node_id`, and updates its name.
   Task<Status> RefreshDentry(uint64_t node_id);
-  Task<Status> MoveDentryIfRenamed(InodeId id);
+  // With `may_be_removed`, it looks the name up even if that is unchanged.
+  Task<Status> MoveDentryIfRenamed(InodeId id, bool may_be_removed = false);
+  // Looks the watched directory `id` up again, once `thread_id` has applied its reply.
+  Task<> RestoreDentry(InodeId id, pid_t thread_id);
   // Returns the entry that the kernel has for `id`, if that is watched.
   [[nodiscard]] std::optional<EntryName> GetKernelEntry(InodeId id) const;
   // Makes the kernel look up the path of `entry`.
@@ -118,7 +127,10 @@ class DirectoryPaths {
   NodeIdTable& node_ids_;
   WorkerPool& workers_;
   HelperProcess& helper_;
+  Kernel& kernel_;
   std::map<InodeId, Watch> watches_;
+  // The current and the earlier names of watched dentries, by the node id of the parent.
+  BoundedCache<std::pair<uint64_t, std::string>, InodeId> watched_names_{kThreadHistorySize};
   // Of the running MoveDentry calls.
   std::list<HelperWalk> helper_walks_;
   WaitQueue move_ended_{runtime_};

@@ -32,6 +32,8 @@ Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
   const LookupHistory::Lookup previous = mount.lookups.StartLookup(thread_id, parent, entry.name);
   co_await mount.repeated_calls.FinishDeferredWait(thread_id);
   Result<Attributes> found = co_await LookUpWithRetries(request, entry);
+  mount.directory_paths.RecordLookupResult(thread_id, parent, entry.name,
+                                           found ? std::optional(found->id) : std::nullopt);
   if (HasErrorCode(found, ESTALE)) {
     mount.repeated_calls.RecordRepetition(thread_id);
   } else if (IsDamage(found)) {

@@ -42,7 +42,10 @@ void NodeIdTable::RemoveLookups(uint64_t node_id, uint64_t count) {
   if (count > 0 && entry.lookup_count == 0) {
     RemoveKey(node_id);
     entry.attributes.reset();
-    free_node_ids_.push_back(node_id);
+    // KernelCache can outlast the kernel's inode, and would take a new one of the file for retired.
+    if (!entry.is_retired) {
+      free_node_ids_.push_back(node_id);
+    }
     min_valid_count_ = std::min(min_valid_count_, GetValidCount());
   }
 }

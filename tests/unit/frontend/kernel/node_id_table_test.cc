@@ -14,6 +14,14 @@ class NodeIdTableTest : public testing::Test {
   const InodeId inode_ = {BlockNumber(3), 1};
 };
 
+// Bug 1873.
+TEST_F(NodeIdTableTest, RetiredNodeIdIsNotReused) {
+  const uint64_t node_id = table_.AddLookup({inode_});
+  table_.RetireNodeId(node_id);
+  table_.RemoveLookups(node_id, 1);
+  EXPECT_NE(table_.AddLookup({inode_}), node_id);
+}
+
 TEST_F(NodeIdTableTest, ExclusionGivesAFileATemporaryNodeId) {
   const uint64_t node_id = table_.AddLookup({inode_});
   const uint64_t temporary_node_id = table_.AddLookup({inode_}, node_id);

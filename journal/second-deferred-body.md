@@ -36,6 +36,10 @@ the same build without the second intent. Cells are the range over seeds 1 to 3,
 The floor is one CAW per changed leaf. A staging directory adds 1.95 for commits, which its renames cannot share because the kernel runs them one at a time, and 0.35 for
 directory times. With the final name, 0.22 are commits, 0.11 checkpoints of the allocation log and 0.06 directory times.
 
+**Checkpoints.** Each transaction that found the allocation log full queued for the pool's records, and then wrote them although the first one had emptied the log. It now waits, and
+looks again (`ConsumedRunWriter::PrepareCommit`). By itself, with seed 1, that gave 14,618 tiles/s (1.37) for the final name, which meets the target, 13,257 (1.51) for `NAME.tmp`,
+7,639 (2.62) for random names and 4,578 (4.36) for staging. Joining adjacent entries of the log would save the remaining 0.04 to 0.06, but a checkpoint in flight would then have to split them, which can overflow the log.
+
 A rename to the stem takes two round trips instead of three, because the read of the times need not follow intents that are on the LUN already (`early_checks.pml`).
 
 ## Costs

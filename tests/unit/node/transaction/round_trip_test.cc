@@ -158,6 +158,32 @@ TEST_P(RoundTripTest, FlushesShareTheCommitsOfQueuedDirectoryChanges) {
   EXPECT_LT(commit_count, kFileCount * 5 / 4);
 }
 
+TEST_P(RoundTripTest, ChangesThatOverflowTheAllocationLogShareACheckpoint) {
+  std::vector<InodeId> directories(Journal::kMaxConsumedRunCount * 3 / 2);
+  for (size_t index = 0; index < directories.size(); ++index) {
+    directories[index] = MakeDirectory(cluster, 0, {cluster.GetRoot(), std::to_string(index)});
+  }
+  size_t pool_swap_count = 0;
+  cluster.GetLun().SetInterceptor([&](const LunCommand& command, CommandPlan& /*plan*/) {
+    if (command.kind == Command::Kind::kCompareAndWrite &&
+        PeekRecordType(CopySector(command.data)) == RecordType::kPool) {
+      ++pool_swap_count;
+    }
+  });
+  size_t finished_count = 0;
+  const auto make_child = [&](InodeId directory) -> Task<> {
+    const Operation request = {.type = kMakeDirectory, .entry = {directory, "child"}};
+    EXPECT_TRUE((co_await cluster.Execute(0, request))->HasSucceeded());
+    ++finished_count;
+  };
+  for (const InodeId directory : directories) {
+    world.Start(*cluster.GetNode(0).process, make_child(directory));
+  }
+  ASSERT_OK(cluster.WaitUntil([&] { return finished_count == directories.size(); }, 1s, "mkdir"));
+  cluster.GetLun().SetInterceptor({});
+  EXPECT_THAT(pool_swap_count, testing::AnyOf(1, 2));
+}
+
 INSTANTIATE_TEST_SUITE_P(, RoundTripTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

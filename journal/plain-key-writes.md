@@ -38,3 +38,5 @@ to 100 ms, until the node's next incarnation.
 **Tests.** `key_row.pml` with `DRAINED_WRITES` passes, and fails without the drain or without the quarantine. The simulator rejects a plain write of a list that lands after a later one, or
 after its slot was freed. `EndedIncarnationLeavesTheKeysOfTheNextOwner` gives a slot to the next owner while the previous one can still write, which only a LUN without a drain
 could allow, so it now runs on one. `SlotHasNoNextOwnerWhileAWriteOfItsKeysCanLand` covers the other LUNs. Tests that counted CAWs on key lists now count writes of either kind.
+History tests that stall a node's data, and then open a file, now select the data area instead of every plain write. `FencingTest` also accepts late writes to the paused
+node's own key lists, and to the second deferred body of a file that it had not renamed.

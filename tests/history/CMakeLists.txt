@@ -1,6 +1,6 @@
 find_package(Python3 3.11 REQUIRED)
 
-foreach(program overwrite_sector print_quarantine)
+foreach(program overwrite_sector print_key_table print_quarantine)
   add_executable(${program} ${program}.cc)
   target_link_libraries(${program} PRIVATE diskbound_libraries)
 endforeach()

@@ -288,7 +288,8 @@ TEST_P(DeferredIntentTest, PeerMergesBucketsThatACommittedRemovalHasEmptied) {
     WriteFile({directory, name});
     // The peer caches a journal in which the intent is pending.
     LookUp(1, last);
-    cluster.Run(1, {.type = kGetAttributes, .inode = view.FindEntry({directory, name})});
+    cluster.Run(0, {.type = kChangeMode, .inode = directory, .mode = 0777});
+    GetAttributesOnPeer(directory);
     ASSERT_EQ(cluster.Run(0, {.type = kUnlink, .entry = {directory, name}}).error, 0);
     world.RunFor(50ms);
     ASSERT_TRUE(view.ReadRecord<InteriorBucket>(root));

@@ -40,7 +40,7 @@ import call_cases  # noqa: F401
 import race_cases  # noqa: F401
 from cluster import start_cluster
 from expected_failure import ExpectedFailure
-from framework import CASES, CallRefused, CaseSkipped, Context
+from framework import CASES, CallRefused, CaseSkipped, Context, add_guest_options
 
 # docs/manual/known-issues.md describes these. Each pattern matches the repr of the actual value.
 EXPECTED_FAILURES = {
@@ -141,7 +141,7 @@ def main():
     options = parse_options()
     excluded_names = HOST_WIDE_CASES.union(options.exclude)
     names = options.case or [name for name in CASES if name not in excluded_names]
-    cluster_arguments = ["--size", "2G", "--memory", "-o", options.mount_options]
+    cluster_arguments = ["--size", "2G", "--memory", "-o", add_guest_options(options.mount_options)]
     verdict_counts = collections.Counter()
     with (
         contextlib.nullcontext()

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Runs a command under a Debian kernel in an emulated guest without a network. The guest sees /usr
 # and the current directory, both read-only. The packages are unpacked, not installed.
+# Call counters can hang such a guest, so COMMAND must mount with $GUEST_MOUNT_OPTIONS.
 # Usage: [GUEST_UID=65534] run_in_guest.sh KERNEL_PACKAGE COMMAND...
 # Example: run_in_guest.sh linux-image-6.12-amd64 tests/coherence/run_cases.py \
 #   --lease-seconds 12
@@ -56,7 +57,7 @@ for module in ${modules[*]##*/}; do /busybox insmod /modules/\$module; done
 /busybox mount -t 9p -o ro,cache=loose,msize=512000 work ${PWD@Q}
 /busybox ip link set lo up
 /busybox tr -d - </proc/sys/kernel/random/uuid >/etc/machine-id
-cd ${PWD@Q} && PATH=/usr/bin:/usr/sbin \\
+cd ${PWD@Q} && PATH=/usr/bin:/usr/sbin GUEST_MOUNT_OPTIONS=call_counters=off \\
   /usr/bin/setpriv --reuid $user_id --regid $user_id --clear-groups bash /command
 echo "guest exit code: \$?"
 /busybox poweroff -f

@@ -29,7 +29,7 @@ class FilesystemTest(LioFixture):
     def mount_volume(self, node: Guest) -> None:
         node.start_command(f"""
             rm -f /tmp/mount.status
-            diskbound mount {MULTIPATH_DEVICE} /mnt --foreground &
+            diskbound mount {MULTIPATH_DEVICE} /mnt --foreground -o call_counters=off &
             echo $! >/tmp/mount.pid
             wait $! && status=0 || status=$?
             echo $status >/tmp/mount.status""")

@@ -29,6 +29,7 @@ def check_creates_send_no_more_writes(cluster):
     expect_two_writes_per_create(cluster, calls_stat=False)
 
 
-@register_case(wrong_result=r"a create takes [2-4]\.\d+ compare-and-writes")
+@register_case()
 def check_stat_of_entry_sends_no_write(cluster):
+    cluster.require_call_counters()
     expect_two_writes_per_create(cluster, calls_stat=True)

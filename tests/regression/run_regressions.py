@@ -27,7 +27,7 @@ from case_cluster import (
     signal_processes,
 )
 from cluster import BINARY
-from framework import CallRefused, CaseSkipped
+from framework import CallRefused, CaseSkipped, add_guest_options
 from harness import CASES, PromiseViolation
 from launcher import LauncherManager
 from system_calls import libc
@@ -113,7 +113,9 @@ def parse_options():
     parser.add_argument("--min-lease-seconds", type=int, default=0, help="for slow machines")
     parser.add_argument("--timeout", type=float, default=300, help="seconds per case")
     parser.add_argument("--verbose", action="store_true", help="always print the logs")
-    return parser.parse_intermixed_args()
+    options = parser.parse_intermixed_args()
+    options.mount_options = add_guest_options(options.mount_options)
+    return options
 
 
 def main():

@@ -74,6 +74,15 @@ bool SystemCall::MayBeRename() const {
                                   SYS_execveat, SYS_chroot, SYS_mount, SYS_inotify_add_watch}));
 }
 
+bool SystemCall::ChecksOnlyPermissions() const {
+#ifdef SYS_stat
+  if (IsAnyOf({SYS_stat, SYS_lstat})) {
+    return false;
+  }
+#endif
+  return GetPathArguments() && !IsAnyOf({SYS_fstat, SYS_newfstatat, SYS_statx});
+}
+
 int SystemCall::GetWriteFlags() const {
   return number == SYS_pwritev2 ? static_cast<int>(arguments[5]) : 0;
 }
@@ -148,8 +157,10 @@ std::optional<std::vector<PathArgument>> SystemCall::GetPathArguments() const {
   return std::nullopt;
 }
 
-SystemCall InspectThread(pid_t thread_id) {
-  const std::string text = ReadCallLine(thread_id);
+SystemCall InspectThread(pid_t thread_id, std::string text) {
+  if (text.empty() || text.starts_with("running")) {
+    text = ReadCallLine(thread_id);
+  }
   if (text.empty() || text.starts_with("running")) {
     return {text.empty() ? SystemCall::State::kUnreadable : SystemCall::State::kRunning};
   }

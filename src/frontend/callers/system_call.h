@@ -5,6 +5,7 @@
 
 #include <array>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "frontend/linux/worker_pool.h"
@@ -33,6 +34,8 @@ struct SystemCall {
   [[nodiscard]] bool IsRename() const;
   // Also true for a call that is not decoded.
   [[nodiscard]] bool MayBeRename() const;
+  // Whether the call is known to use attributes only for permission checks.
+  [[nodiscard]] bool ChecksOnlyPermissions() const;
   // Returns the RWF flags of pwritev2(2), and 0 for any other call.
   [[nodiscard]] int GetWriteFlags() const;
   // Returns the file offset at which a call of the read(2) family started.
@@ -55,7 +58,8 @@ struct SystemCall {
 };
 
 // These two may block, so they run on a worker. The first is the body of ReadSystemCall.
-SystemCall InspectThread(pid_t thread_id);
+// `text` is empty, or from a read of /proc/TID/syscall during the current request.
+SystemCall InspectThread(pid_t thread_id, std::string text = "");
 // Returns the path at `address` in the memory of `thread_id`. A null pointer is the empty path.
 std::optional<std::string> ReadPathArgument(pid_t thread_id, uint64_t address);
 

@@ -23,9 +23,10 @@ Task<Status> CheckNotLockedElsewhere(MountState& mount, fuse_ino_t node_id) {
 
 Task<Status> OpenDirectory(Request& request, fuse_ino_t node_id, fuse_file_info /*file*/) {
   MountState& mount = request.GetMount();
+  const PathWalkPointer walk = mount.calls.FinishCall(request.GetThreadId());
   if (!IsRoot(request.GetCaller())) {
-    CO_RETURN_IF_ERROR(co_await mount.filesystem.CheckAccess(request.GetCaller(),
-                                                             request.GetInode(node_id), R_OK));
+    CO_RETURN_IF_ERROR(co_await mount.filesystem.CheckAccess(
+        request.GetCaller(), request.GetInode(node_id), R_OK, walk));
   }
   CO_RETURN_IF_ERROR(co_await mount.directory_paths.PrepareOpen(request.GetThreadId(), node_id));
   CO_RETURN_IF_ERROR(co_await CheckNotLockedElsewhere(mount, node_id));

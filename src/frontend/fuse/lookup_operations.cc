@@ -10,13 +10,17 @@ namespace {
 
 // After any error but EINTR or ENOMEM, the kernel drops the dentry and detaches the mounts below
 // it. So a lookup times out only with the option "io_timeout".
-Task<Result<Attributes>> LookUpWithRetries(Request& request, const EntryName& entry) {
+Task<Result<Attributes>> LookUpWithRetries(Request& request, const EntryName& entry,
+                                           PathWalkPointer walk) {
   MountState& mount = request.GetMount();
   while (!request.IsAbandoned()) {
-    Result<Attributes> attributes = co_await mount.filesystem.Lookup(request.GetCaller(), entry);
+    Result<Attributes> attributes =
+        co_await mount.filesystem.Lookup(request.GetCaller(), entry, std::exchange(walk, nullptr));
     if (!HasErrorCode(attributes, ETIMEDOUT)) {
       co_return attributes;
     }
+    // The cancelled lookup may still use the walk.
+    mount.calls.EndCall(request.GetThreadId());
     if (mount.has_io_timeout && !request.IsAbandoned()) {
       co_return tl::unexpected(
           co_await ProtectNestedMounts(mount.workers, entry.name, attributes.error()));
@@ -31,10 +35,14 @@ Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
   const pid_t thread_id = request.GetThreadId();
   const LookupHistory::Lookup previous = mount.lookups.StartLookup(thread_id, parent, entry.name);
   co_await mount.repeated_calls.FinishDeferredWait(thread_id);
-  Result<Attributes> found = co_await LookUpWithRetries(request, entry);
+  const TrackedCallPointer tracked = mount.calls.ContinueWithLookup(thread_id, parent, entry.name);
+  Result<Attributes> found =
+      co_await LookUpWithRetries(request, entry, tracked ? tracked->walk : nullptr);
   mount.directory_paths.RecordLookupResult(thread_id, parent, entry.name,
                                            found ? std::optional(found->id) : std::nullopt);
-  if (HasErrorCode(found, ESTALE)) {
+  if (tracked && HasErrorCode(found, ENOENT)) {
+    tracked->prediction->RecordLookupReply(0, 0);
+  } else if (HasErrorCode(found, ESTALE)) {
     mount.repeated_calls.RecordRepetition(thread_id);
   } else if (IsDamage(found)) {
     if (co_await ReplyWithPlaceholder(request, parent, entry)) {
@@ -60,6 +68,9 @@ Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
   if (ReplyWithNodeId(request, node_id, attributes) != 0) {
     mount.node_ids.SetName(node_id, entry.name);
     mount.lookups.FinishLookup(thread_id, node_id);
+    if (tracked) {
+      tracked->prediction->RecordLookupReply(node_id, attributes.mode);
+    }
   }
   co_return Status();
 }
@@ -80,6 +91,7 @@ void Forget(fuse_req_t request, fuse_ino_t node_id, uint64_t lookup_count) {
 Task<Status> ReadLink(Request& request, fuse_ino_t node_id) {
   CO_ASSIGN_OR_RETURN(const std::string target,
                       co_await request.GetFilesystem().ReadLink(request.GetInode(node_id)));
+  request.GetMount().calls.RecordLink(request.GetCaller(), request.GetThreadId(), node_id, target);
   request.Reply(fuse_reply_readlink, target.c_str());
   co_return Status();
 }

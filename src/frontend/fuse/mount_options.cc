@@ -26,6 +26,7 @@ constexpr std::array kAccessTimeOptions = {"atime", "diratime", "strictatime"};
 constexpr std::string_view kNodeNamePrefix = "node_name=";
 constexpr std::string_view kIoTimeoutPrefix = "io_timeout=";
 constexpr std::string_view kReadLeasesPrefix = "read_leases=";
+constexpr std::string_view kCallCountersPrefix = "call_counters=";
 constexpr std::string_view kDataCachePrefix = "data_cache=";
 
 Result<std::chrono::nanoseconds> ParseIoTimeout(const std::string& text) {
@@ -36,6 +37,16 @@ Result<std::chrono::nanoseconds> ParseIoTimeout(const std::string& text) {
                              : "a number and one of the units ms, s, min, h and d");
   }
   return *timeout;
+}
+
+// `item` has the form NAME=VALUE.
+Result<bool> ParseSwitch(const std::string& item) {
+  const size_t index = item.find('=');
+  const std::string value = item.substr(index + 1);
+  if (value != "on" && value != "off") {
+    return MakeError(EINVAL, "invalid {} '{}'; expected on or off", item.substr(0, index), value);
+  }
+  return value == "on";
 }
 
 Result<size_t> ParseDataCacheSize(const std::string& text) {
@@ -83,11 +94,12 @@ Status ApplyGenericOption(const std::string& item, MountOptions& options) {
                      "every mount has noatime",
                      item);
   } else if (!IsIgnoredOption(item)) {
-    return MakeError(EINVAL,
-                     "unknown mount option '{}'; expected {}NAME, {}DURATION, {}on|off, {}SIZE "
-                     "or one of: {}, no_default_permissions, allow_unsupported_host",
-                     item, kNodeNamePrefix, kIoTimeoutPrefix, kReadLeasesPrefix, kDataCachePrefix,
-                     fmt::join(kKernelOptions, ", "));
+    return MakeError(
+        EINVAL,
+        "unknown mount option '{}'; expected {}NAME, {}DURATION, {}on|off, {}on|off, {}SIZE "
+        "or one of: {}, no_default_permissions, allow_unsupported_host",
+        item, kNodeNamePrefix, kIoTimeoutPrefix, kReadLeasesPrefix, kCallCountersPrefix,
+        kDataCachePrefix, fmt::join(kKernelOptions, ", "));
   }
   return {};
 }
@@ -109,11 +121,9 @@ Status ApplyMountOption(const std::string& item, MountOptions& options) {
   } else if (item.starts_with(kIoTimeoutPrefix)) {
     ASSIGN_OR_RETURN(options.io_timeout, ParseIoTimeout(item.substr(kIoTimeoutPrefix.size())));
   } else if (item.starts_with(kReadLeasesPrefix)) {
-    const std::string value = item.substr(kReadLeasesPrefix.size());
-    if (value != "on" && value != "off") {
-      return MakeError(EINVAL, "invalid read_leases '{}'; expected on or off", value);
-    }
-    options.uses_read_leases = value == "on";
+    ASSIGN_OR_RETURN(options.uses_read_leases, ParseSwitch(item));
+  } else if (item.starts_with(kCallCountersPrefix)) {
+    ASSIGN_OR_RETURN(options.uses_call_counters, ParseSwitch(item));
   } else if (item.starts_with(kDataCachePrefix)) {
     ASSIGN_OR_RETURN(options.data_cache_bytes,
                      ParseDataCacheSize(item.substr(kDataCachePrefix.size())));

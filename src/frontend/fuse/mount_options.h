@@ -21,6 +21,9 @@ struct MountOptions {
   // Saves the commands of repeated reads and locks. Off, because a pause that the clock misses
   // then gives stale data; turn it on where no pause can (journal/bug-209-read-leases.md).
   bool uses_read_leases = false;
+  // Lets a path walk take one round trip at any depth. Turn it off in a guest under multithreaded
+  // emulation, which the tracepoints can hang (journal/path-walks.md).
+  bool uses_call_counters = true;
   size_t data_cache_bytes = kDefaultDataCacheBytes;
   // Mounts a SCSI LUN although CheckHost fails. Off, because the guarantees then do not hold; turn
   // it on only for trials and rescues (journal/host-check.md).

@@ -21,7 +21,7 @@ class FuseSession {
   ~FuseSession();
 
   // Mounts at `options.mount_point`, an absolute path, and starts to serve requests.
-  Status Attach(const MountOptions& options);
+  Status Attach(const MountOptions& options, const CallCounterSource& call_counters);
   // Fails if the kernel lacks a behaviour on which the mount relies. Requires Attach().
   Task<Status> TestKernel();
   // Stops accepting requests. The kernel's unmount has the same effect.

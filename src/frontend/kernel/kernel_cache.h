@@ -64,7 +64,8 @@ class KernelCache final : public CacheHooks {
   // Like Filesystem::GetAttributes. If the file is open, the kernel's size then covers all writes
   // that any node had completed before the call. `is_seek` says that the caller, as lseek(2) does,
   // uses the kernel's size instead of the reply's.
-  Task<Result<Attributes>> GetAttributes(KernelInode inode, pid_t thread_id, bool is_seek);
+  Task<Result<Attributes>> GetAttributes(KernelInode inode, pid_t thread_id, bool is_seek,
+                                         PathWalkPointer walk = nullptr);
   // Precedes the reply to a read whose data ends at `end_offset`. That data may belong to a running
   // write, whose size the kernel does not have yet.
   Task<> RaiseSizeAfterRead(KernelInode inode, uint64_t end_offset);

@@ -208,10 +208,11 @@ Task<Result<Attributes>> KernelCache::RefreshSize(CachedFile& file, bool is_seek
 }
 
 Task<Result<Attributes>> KernelCache::GetAttributes(KernelInode inode, pid_t thread_id,
-                                                    bool is_seek) {
+                                                    bool is_seek, PathWalkPointer walk) {
   FilePointer file = FindFile(inode);
   if (!file) {
-    CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await filesystem_.GetAttributes(inode.id));
+    CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                        co_await filesystem_.GetAttributes(inode.id, std::move(walk)));
     if (!S_ISREG(attributes.mode) || attributes.size == GetLookupSize(inode, attributes.size)) {
       co_return attributes;
     }

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <asio/signal_set.hpp>
 #include <csignal>
@@ -15,6 +16,7 @@
 #include "frontend/linux/linux_host.h"
 #include "frontend/linux/mount_namespace.h"
 #include "frontend/linux/orphaned_pages.h"
+#include "frontend/linux/perf_call_counters.h"
 #include "frontend/locks/lock_registry.h"
 #include "protocol/read_superblock.h"
 
@@ -64,6 +66,23 @@ Status RequireSupportedHost(const MountOptions& options) {
   return {};
 }
 
+// A calling thread takes up to five descriptors.
+void RaiseDescriptorLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+CallCounterState GetRequestedCounterState(const MountOptions& options) {
+  if (!options.uses_call_counters) {
+    return CallCounterState::kDisabled;
+  }
+  return std::ranges::count(options.kernel_options, "default_permissions") > 0
+             ? CallCounterState::kOn
+             : CallCounterState::kNoDefaultPermissions;
+}
+
 // For the lines that `cluster up` and `cluster down` look for.
 void LogAtAnyLevel(const std::string& message) {
   const auto logger = spdlog::default_logger()->clone(spdlog::default_logger()->name());
@@ -77,8 +96,9 @@ Task<> LeaveCluster(Filesystem& filesystem, Status& status, Event& finished) {
 }
 
 Status AttachAndServe(EventLoop& loop, FuseSession& session, const MountOptions& options,
+                      const CallCounterSource& call_counters,
                       const std::function<void()>& report_mounted) {
-  RETURN_IF_ERROR(session.Attach(options));
+  RETURN_IF_ERROR(session.Attach(options, call_counters));
   const Status test_status = loop.Run(session.TestKernel());
   if (test_status) {
     report_mounted();
@@ -93,8 +113,8 @@ Status AttachAndServe(EventLoop& loop, FuseSession& session, const MountOptions&
 }
 
 Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions& options,
-                     HelperConnection helper_connection, Duration leave_timeout,
-                     const std::function<void()>& report_mounted) {
+                     const CallCounterSource& call_counters, HelperConnection helper_connection,
+                     Duration leave_timeout, const std::function<void()>& report_mounted) {
   FuseSession session(loop, filesystem, helper_connection);
   Event has_left(loop);
   Status leave_status =
@@ -108,7 +128,7 @@ Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions
       session.StopAfterWriteback();
     }
   });
-  const Status serve_status = AttachAndServe(loop, session, options, report_mounted);
+  const Status serve_status = AttachAndServe(loop, session, options, call_counters, report_mounted);
   loop.Spawn(LeaveCluster(filesystem, leave_status, has_left));
   loop.Run(has_left.WaitFor(leave_timeout));
   return serve_status ? leave_status : serve_status;
@@ -127,6 +147,12 @@ Status JoinAndServe(MountOptions options, const std::function<void()>& report_mo
       LockRegistry(superblock.volume_key, options.node_name, "").ListEndedMountDevices(),
       LogTerminatedMapper);
 
+  RaiseDescriptorLimit();
+  const PerfCallCounters call_counters(GetRequestedCounterState(options));
+  if (call_counters.GetState() != CallCounterState::kOn) {
+    spdlog::info("{}: {}", kNoCallCountersText, DescribeCallCounterState(call_counters.GetState()));
+  }
+
   const Timing timing = {superblock.lease_period};
   const LinuxHost host;
   EventLoop loop;
@@ -134,14 +160,16 @@ Status JoinAndServe(MountOptions options, const std::function<void()>& report_mo
                    loop.Run(OpenDevice(loop, {.location = options.device_location,
                                               .initiator_name = options.node_name,
                                               .command_timeout = timing.command_timeout})));
-  Filesystem filesystem(
-      loop, *device, host, options.node_name, options.io_timeout,
-      {.uses_read_leases = options.uses_read_leases, .data_cache_bytes = options.data_cache_bytes});
+  Filesystem filesystem(loop, *device, host, options.node_name, options.io_timeout,
+                        {.uses_read_leases = options.uses_read_leases,
+                         .data_cache_bytes = options.data_cache_bytes,
+                         .call_counter_state = call_counters.GetState()});
   const absl::Cleanup destroy_tasks = [&] { loop.DestroyTasks(); };
   RETURN_IF_ERROR(loop.Run(RetryWhileNodeLeaves(loop, [&] { return filesystem.Mount(); })));
   const Duration leave_timeout = std::max<Duration>(
       timing.max_call_time, options.io_timeout.value_or(device->GetFailoverTimeout()));
-  return ServeAndLeave(loop, filesystem, options, helper_connection, leave_timeout, report_mounted);
+  return ServeAndLeave(loop, filesystem, options, call_counters, helper_connection, leave_timeout,
+                       report_mounted);
 }
 
 }  // namespace

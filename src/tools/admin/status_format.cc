@@ -68,6 +68,17 @@ std::string FormatSummary(const VolumeStatus& status) {
           QuoteText(node.slot.node_name), node.slot.deferred_error_count);
     }
   }
+  std::map<CallCounterState, std::vector<std::string>> node_names;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.slot.state == SlotState::kLive &&
+        node.slot.call_counter_state != CallCounterState::kOn) {
+      node_names[node.slot.call_counter_state].push_back(QuoteText(node.slot.node_name));
+    }
+  }
+  for (const auto& [state, names] : node_names) {
+    text += fmt::format("{}, on {}: {}\n", kNoCallCountersText, fmt::join(names, ", "),
+                        DescribeCallCounterState(state));
+  }
   return text;
 }
 
@@ -142,6 +153,7 @@ nlohmann::ordered_json ConvertToJson(const VolumeStatus& status) {
                      {"orphan_count", node.slot.orphan_count},
                      {"needs_space", node.slot.needs_space},
                      {"deferred_error_count", node.slot.deferred_error_count},
+                     {"call_counters", DescribeCallCounterState(node.slot.call_counter_state)},
                      {"totals",
                       {{"creates", counts.create_count},
                        {"renames", counts.rename_count},

@@ -19,9 +19,11 @@ struct LookupVersions {
   bool is_inode_read_after_leaf = false;
 };
 
-// As Filesystem::Lookup.
-Task<Result<Attributes>> LookUpEntry(Node& node, Session& session, const Credentials& caller,
-                                     const EntryName& entry, LookupVersions* versions = nullptr);
+// As Filesystem::Lookup. `handle_entry` gets each entry whose inode is about to be read.
+Task<Result<Attributes>> LookUpEntry(
+    Node& node, Session& session, const Credentials& caller, const EntryName& entry,
+    LookupVersions* versions = nullptr,
+    std::function<void(const DirectoryEntry&)> handle_entry = nullptr);
 
 // As Filesystem::Open.
 Task<Result<FileHandle>> OpenFile(Node& node, Session& session, const Credentials& caller,

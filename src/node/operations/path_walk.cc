@@ -1,5 +1,7 @@
 #include "node/operations/path_walk.h"
 
+#include <dirent.h>
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -14,6 +16,12 @@ namespace {
 // An image never repeats, so a record that shows one version twice was constant in between.
 bool IsSameVersion(const RecordVersionPointer& first, const RecordVersionPointer& second) {
   return first && second && first->HasSameValue(*second);
+}
+
+// Without a reference, the key stays in the table until the next write of its row.
+Task<> StoreSizeKey(Node& node, Session& session, InodeId id) {
+  const Key key = {id, KeyKind::kSize};
+  std::ignore = co_await node.keys.Acquire(session, key);
 }
 
 }  // namespace
@@ -48,10 +56,18 @@ PathWalk::ReadPointer<Value> PathWalk::StartRead(Session& session, Task<Result<V
 }
 
 Task<Result<PathWalk::LookupResult>> PathWalk::ReadEntry(Node& node, Session& session,
-                                                         EntryName entry) {
+                                                         EntryName entry, bool opens_file) {
   const Credentials root;
   LookupVersions versions;
-  const Result<Attributes> found = co_await LookUpEntry(node, session, root, entry, &versions);
+  InodeId keyed_id;
+  const auto store_key = [&](const DirectoryEntry& target) {
+    if (opens_file && target.type == DT_REG &&
+        std::exchange(keyed_id, target.inode) != target.inode) {
+      session.GetChannel().GetTasks().Spawn(StoreSizeKey(node, session, target.inode));
+    }
+  };
+  const Result<Attributes> found =
+      co_await LookUpEntry(node, session, root, entry, &versions, store_key);
   if (HasErrorCode(found, ENOENT) && versions.leaf) {
     co_return LookupResult{std::nullopt, versions};
   }
@@ -78,6 +94,9 @@ void PathWalk::Prefetch(Session& session, const Credentials& caller,
 
 void PathWalk::PrefetchPath(Session& session, const Credentials& caller, const PathHint& hint) {
   constexpr size_t kMaxLookupCount = 16;
+  if (hint.opens_for_reading && !hint.names.empty() && node_.file_keys.NeedsSizeKey(O_RDONLY)) {
+    opened_name_ = hint.names.back();
+  }
   InodeId id = hint.directory;
   DirectoryKeyPointer key = node_.directory_keys.FindKey(id);
   std::span<const std::string> names = hint.names;
@@ -110,10 +129,11 @@ void PathWalk::PrefetchPath(Session& session, const Credentials& caller, const P
     const auto duplicate = std::ranges::find_if(lookups_, [&](const PendingLookup& lookup) {
       return lookup.entry.directory == id && lookup.entry.name == name;
     });
-    lookups_.push_back({entry, FindCachedVersions(entry),
-                        duplicate != lookups_.end()
-                            ? duplicate->read
-                            : StartRead(session, ReadEntry(node_, session, entry))});
+    lookups_.push_back(
+        {entry, FindCachedVersions(entry),
+         duplicate != lookups_.end()
+             ? duplicate->read
+             : StartRead(session, ReadEntry(node_, session, entry, entry.name == opened_name_))});
     const std::optional<DirectoryEntry> cached = node_.trie.FindCachedEntry(id, name);
     if (!cached) {
       return;
@@ -145,6 +165,26 @@ Task<bool> PathWalk::ConfirmKey(Session& session, DirectoryKeyPointer key) {
   }
   const bool is_key_held = node_.directory_keys.FindKey(key->id) == key;
   co_return (is_key_held && key->load_time == load_time);
+}
+
+bool PathWalk::IsConfirmed(const DirectoryKeyPointer& key) const {
+  return key && key->load_time <= min_time_ && confirmation_ &&
+         confirmation_->issue_time >= min_time_ && confirmation_->finished.IsSet() &&
+         confirmation_->result.has_value();
+}
+
+DirectoryKeyPointer PathWalk::FindConfirmedKey(InodeId id) {
+  DirectoryKeyPointer key = node_.directory_keys.FindKey(id);
+  return IsConfirmed(key) ? key : nullptr;
+}
+
+DirectoryKeyPointer PathWalk::FindConfirmedKey(const Credentials& caller, const EntryName& entry) {
+  const DirectoryKeyPointer parent = FindConfirmedKey(entry.directory);
+  if (!parent || !CheckPermission(caller, parent->inode, X_OK)) {
+    return nullptr;
+  }
+  DirectoryKeyPointer key = node_.directory_keys.FindKey(entry);
+  return IsConfirmed(key) ? key : nullptr;
 }
 
 // A lookup on the device makes a parent without a key a candidate for one.
@@ -249,7 +289,8 @@ Task<Result<Attributes>> PathWalk::LookUp(Session& session, const Credentials& c
   }
   const LookupVersions previous = FindCachedVersions(entry);
   const uint64_t issue_time = node_.reader.AdvanceClock();
-  CO_ASSIGN_OR_RETURN(const LookupResult result, co_await ReadEntry(node_, session, entry));
+  CO_ASSIGN_OR_RETURN(const LookupResult result,
+                      co_await ReadEntry(node_, session, entry, entry.name == opened_name_));
   co_return RecordLookup(previous, result, issue_time);
 }
 
@@ -275,6 +316,10 @@ Task<std::optional<Attributes>> PathWalk::FindAttributes(InodeId id) {
 void PathWalk::RecordCreation(InodeId id) {
   inodes_[id] = {node_.reader.FindCachedRecord(id.GetAddress()), node_.reader.AdvanceClock(),
                  min_time_};
+}
+
+Task<Result<Attributes>> GetKeyAttributes(DirectoryKeyPointer key) {
+  co_return MakeAttributes(key->id, key->inode);
 }
 
 PathWalkPointer Filesystem::BeginWalk(const Credentials& caller, std::span<const PathHint> hints) {

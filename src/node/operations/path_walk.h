@@ -31,6 +31,10 @@ class PathWalk {
   Task<Result<Inode>> ReadPermissions(Session& session, InodeId id);
   // Returns the result of Filesystem::GetAttributes, if that takes no further command.
   Task<std::optional<Attributes>> FindAttributes(InodeId id);
+  // These two return the key that answers a lookup of `entry`, or a permission check of `id`, if
+  // that takes no wait. Most requests of a walk are answered so, without the cost of RunCall.
+  DirectoryKeyPointer FindConfirmedKey(const Credentials& caller, const EntryName& entry);
+  DirectoryKeyPointer FindConfirmedKey(InodeId id);
   // Records that the system call has created the file `id`.
   void RecordCreation(InodeId id);
 
@@ -76,14 +80,17 @@ class PathWalk {
   static Task<> RunRead(ReadPointer<Value> read, Task<Result<Value>> task);
   // Returns false if the current call is cancelled first.
   static Task<bool> WaitForRead(BackgroundRead& read);
-  // Checks no permission.
-  static Task<Result<LookupResult>> ReadEntry(Node& node, Session& session, EntryName entry);
+  // Checks no permission. With `opens_file`, also starts to store the key for the open of a file.
+  static Task<Result<LookupResult>> ReadEntry(Node& node, Session& session, EntryName entry,
+                                              bool opens_file);
   LookupVersions FindCachedVersions(const EntryName& entry);
   void PrefetchPath(Session& session, const Credentials& caller, const PathHint& hint);
   // Does nothing if `confirmation_` satisfies rule W1.
   void StartConfirmation(Session& session);
   // Whether the walk may use `key`, which may be null, before its next suspension.
   Task<bool> ConfirmKey(Session& session, DirectoryKeyPointer key);
+  // Whether ConfirmKey would return true at once, and leave `min_time_` unchanged.
+  [[nodiscard]] bool IsConfirmed(const DirectoryKeyPointer& key) const;
   DirectoryKeyPointer FindEntryKey(const EntryName& entry);
   std::optional<Inode> FindKnownInode(InodeId id);
   // Returns the finished prefetch of `entry` if the rules allow its result.
@@ -96,6 +103,8 @@ class PathWalk {
   std::vector<std::shared_ptr<BackgroundRead>> reads_;
   ReadPointer<void> confirmation_;
   std::vector<PendingLookup> lookups_;
+  // The last name of a path that the call opens for reading, or empty.
+  std::string opened_name_;
   // The prefetched attributes of the directory of `target_key_`.
   ReadPointer<Attributes> target_attributes_;
   DirectoryKeyPointer target_key_;
@@ -103,5 +112,8 @@ class PathWalk {
   RecordVersionPointer start_version_;
   absl::flat_hash_map<InodeId, KnownInode> inodes_;
 };
+
+// Returns the attributes of the directory of `key`, without a suspension.
+Task<Result<Attributes>> GetKeyAttributes(DirectoryKeyPointer key);
 
 }  // namespace diskbound

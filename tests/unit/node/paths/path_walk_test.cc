@@ -1,5 +1,6 @@
 // Rules W1 to W3 of PathWalk.
 #include "support/directory_key_fixture.h"
+#include "support/key_fixture.h"
 
 namespace diskbound {
 namespace {
@@ -21,8 +22,10 @@ class PathWalkTest : public DirectoryKeyFixture {
     CHECK(Run(SendLookup({outer_, "file"})));
     return id;
   }
-  void BeginWalk(std::vector<std::string> names) {
-    const PathHint hint = {outer_name_.directory, std::move(names)};
+  void BeginWalk(std::vector<std::string> names, bool opens_for_reading = false) {
+    const PathHint hint = {.directory = outer_name_.directory,
+                           .names = std::move(names),
+                           .opens_for_reading = opens_for_reading};
     walk_ = first_.BeginWalk(user_, {&hint, 1});
   }
   // Sends the GETATTR and the LOOKUP of each component.
@@ -40,6 +43,7 @@ class PathWalkTest : public DirectoryKeyFixture {
     walk_ = nullptr;
   }
 
+  RecordingHooks hooks_{process_};
   PathWalkPointer walk_;
 };
 
@@ -57,6 +61,20 @@ TEST_P(PathWalkTest, KnownPathTakesOneRoundTrip) {
   EXPECT_EQ(result->value().value().id, id);
   const auto attributes = world_.Start(process_, first_.GetAttributes(id, walk_));
   EXPECT_TRUE(world_.RunUntil([&] { return attributes->has_value(); }, 1s));
+}
+
+TEST_P(PathWalkTest, WalkStoresTheKeyOfItsOpen) {
+  first_.SetCacheHooks(&hooks_);
+  // The first open also stores a key for the whole kernel.
+  ASSERT_OK(Run(first_.Open(root_, WriteDurably(second_, "other", "text"), O_RDONLY)));
+  const InodeId id = WriteDurably(second_, "tile", "text");
+  BeginWalk({"tile"}, /*opens_for_reading=*/true);
+  ASSERT_OK(Run(WalkPath({"tile"})));
+  world_.RunFor(5ms);
+  HoldCommands([this](const LunCommand& command) { return IsKeyWrite(command); });
+  const auto opened = world_.Start(process_, first_.Open(user_, id, O_RDONLY));
+  ASSERT_TRUE(world_.RunUntil([&] { return opened->has_value(); }, 100ms));
+  EXPECT_TRUE(opened->value());
 }
 
 TEST_P(PathWalkTest, KeyIsNotUsedAfterAnUnnoticedTakeover) {

@@ -152,8 +152,6 @@ void AddOptions(CLI::App& application, Options& options) {
   add_option("--stall", options.stall_seconds, "Seconds for which the LUN stalls after the warmup");
   add_option("--tiles-per-directory", options.tiles_per_directory,
              "Replaces a directory after this many tiles, and removes it once it is empty");
-  application.add_flag("--one-read-walks", options.has_one_read_walks,
-                       "Replaces the path walks of each system call by a read of one sector");
   application.add_flag("--no-fsync", options.omits_fsync, "Files are closed without an fsync");
   application.add_flag("--accounting", options.prints_accounting,
                        "Prints the commands per tile, or else per GB, by call and record type");

@@ -33,7 +33,6 @@ struct Options {
   uint32_t uid = 65534;
   size_t path_depth = 6;
   bool has_cached_paths = false;
-  bool has_one_read_walks = false;
   bool has_cold_directories = false;
   double kill_period_seconds = 0;
 

@@ -56,22 +56,37 @@ VirtualMount::VirtualMount(Runtime& runtime, BlockDevice& device, const Options&
 
 Task<> VirtualMount::Mount() { RequireSuccess(co_await filesystem_.Mount()); }
 
-Task<Result<Attributes>> VirtualMount::LookUpEntry(EntryName entry) {
-  co_await runtime_.Sleep(kRequestTime);
-  co_return co_await filesystem_.Lookup(caller_, entry);
+PathWalkPointer VirtualMount::BeginWalk(std::initializer_list<WalkedPath> paths) {
+  std::vector<PathHint> hints;
+  for (const WalkedPath& path : paths) {
+    PathHint& hint = hints.emplace_back(filesystem_.GetSuperblock().GetRootInode());
+    std::ranges::transform(path.directory.path, std::back_inserter(hint.names), &EntryName::name);
+    hint.names.push_back(path.name);
+  }
+  return options_.has_cached_paths ? nullptr : filesystem_.BeginWalk(caller_, hints);
 }
 
-Task<> VirtualMount::WalkPath(const Directory& directory) {
+Task<Result<Attributes>> VirtualMount::LookUpEntry(EntryName entry, PathWalkPointer walk) {
+  co_await runtime_.Sleep(kRequestTime);
+  co_return co_await filesystem_.Lookup(caller_, entry, std::move(walk));
+}
+
+Task<> VirtualMount::CheckPermissions(InodeId directory, PathWalkPointer walk) {
+  co_await runtime_.Sleep(kRequestTime);
+  RequireSuccess(co_await filesystem_.GetPermissions(directory, std::move(walk)));
+}
+
+Task<> VirtualMount::WalkPath(const Directory& directory, PathWalkPointer walk) {
+  if (options_.has_cached_paths) {
+    co_return;
+  }
   CallContext& context = co_await GetCallContext();
   const char* const label = std::exchange(context.label, "walk");
-  if (options_.has_one_read_walks) {
-    Sector sector;
-    co_await link_.Execute({.kind = Command::Kind::kRead, .destination = sector});
-  } else if (!options_.has_cached_paths) {
-    for (const EntryName& entry : directory.path) {
-      RequireSuccess(co_await LookUpEntry(entry));
-    }
+  for (const EntryName& entry : directory.path) {
+    co_await CheckPermissions(entry.directory, walk);
+    RequireSuccess(co_await LookUpEntry(entry, walk));
   }
+  co_await CheckPermissions(directory.id, walk);
   context.label = label;
 }
 
@@ -115,11 +130,12 @@ Task<StepDurations> VirtualMount::PublishFile(FileRecord file, const Directory& 
   };
   CallContext& context = co_await GetCallContext();
   context.label = "create";
-  co_await WalkPath(temporary_directory);
+  PathWalkPointer walk = BeginWalk({{temporary_directory, source.name}});
+  co_await WalkPath(temporary_directory, walk);
   end_step();
   Semaphore::Permit source_lock = co_await LockDirectory(source.directory);
   end_step();
-  CHECK(HasErrorCode(co_await LookUpEntry(source), ENOENT));
+  CHECK(HasErrorCode(co_await LookUpEntry(source, walk), ENOENT));
   end_step();
   co_await runtime_.Sleep(kRequestTime);
   const FileHandle handle =
@@ -143,10 +159,9 @@ Task<StepDurations> VirtualMount::PublishFile(FileRecord file, const Directory& 
   }
 
   context.label = "rename";
-  co_await WalkPath(temporary_directory);
-  if (!options_.has_one_read_walks) {
-    co_await WalkPath(*file.directory);
-  }
+  walk = BeginWalk({{temporary_directory, source.name}, {*file.directory, target.name}});
+  co_await WalkPath(temporary_directory, walk);
+  co_await WalkPath(*file.directory, walk);
   end_step();
   Semaphore::Permit rename_lock;
   Semaphore::Permit target_lock;
@@ -156,8 +171,8 @@ Task<StepDurations> VirtualMount::PublishFile(FileRecord file, const Directory& 
   }
   source_lock = co_await LockDirectory(source.directory);
   end_step();
-  RequireSuccess(co_await LookUpEntry(source));
-  std::ignore = co_await LookUpEntry(target);
+  RequireSuccess(co_await LookUpEntry(source, walk));
+  std::ignore = co_await LookUpEntry(target, walk);
   end_step();
   co_await runtime_.Sleep(kRequestTime);
   RequireSuccess(co_await filesystem_.Rename(caller_, source, target, RenameMode::kReplace));
@@ -167,8 +182,9 @@ Task<StepDurations> VirtualMount::PublishFile(FileRecord file, const Directory& 
 
 Task<> VirtualMount::VerifyFile(FileRecord file, uint64_t offset, uint64_t& read_size) {
   (co_await GetCallContext()).label = "read";
-  co_await WalkPath(*file.directory);
-  const InodeId id = RequireSuccess(co_await LookUpEntry(file.GetEntry())).id;
+  const PathWalkPointer walk = BeginWalk({{*file.directory, file.GetEntry().name}});
+  co_await WalkPath(*file.directory, walk);
+  const InodeId id = RequireSuccess(co_await LookUpEntry(file.GetEntry(), walk)).id;
   const FileHandle handle = RequireSuccess(co_await filesystem_.Open(caller_, id, O_RDONLY));
   for (; offset < file.size; offset += kMaxTransferSize) {
     const size_t size = std::min<uint64_t>(kMaxTransferSize, file.size - offset);
@@ -194,9 +210,10 @@ Task<> VirtualMount::VerifyFile(FileRecord file, uint64_t offset, uint64_t& read
 
 Task<> VirtualMount::UnlinkFile(FileRecord file) {
   (co_await GetCallContext()).label = "unlink";
-  co_await WalkPath(*file.directory);
+  const PathWalkPointer walk = BeginWalk({{*file.directory, file.GetEntry().name}});
+  co_await WalkPath(*file.directory, walk);
   const Semaphore::Permit lock = co_await LockDirectory(file.directory->id);
-  RequireSuccess(co_await LookUpEntry(file.GetEntry()));
+  RequireSuccess(co_await LookUpEntry(file.GetEntry(), walk));
   co_await runtime_.Sleep(kRequestTime);
   RequireSuccess(co_await filesystem_.Unlink(caller_, file.GetEntry()));
 }
@@ -208,7 +225,7 @@ Task<> VirtualMount::RemoveDirectory(const Directory& directory) {
 }
 
 Task<> VirtualMount::ListDirectory(const Directory& directory) {
-  co_await WalkPath(directory);
+  co_await WalkPath(directory, BeginWalk({{directory, "."}}));
   RequireSuccess(co_await filesystem_.ListDirectory(caller_, directory.id));
 }
 

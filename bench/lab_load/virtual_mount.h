@@ -71,13 +71,21 @@ class VirtualMount final : private Host {
   Task<> LookUpAbsentName(const Directory& directory);
 
  private:
+  struct WalkedPath {
+    const Directory& directory;
+    std::string name;
+  };
+
   [[nodiscard]] ProcessIdentity GetIdentity() const override {
     return {host_id_, host_id_, 1, start_time_};
   }
   [[nodiscard]] bool IsRunning(const ProcessIdentity& /*process*/) const override { return false; }
 
-  Task<Result<Attributes>> LookUpEntry(EntryName entry);
-  Task<> WalkPath(const Directory& directory);
+  // Starts a system call with the path arguments `paths`. The result may be null.
+  PathWalkPointer BeginWalk(std::initializer_list<WalkedPath> paths);
+  Task<Result<Attributes>> LookUpEntry(EntryName entry, PathWalkPointer walk = nullptr);
+  Task<> CheckPermissions(InodeId directory, PathWalkPointer walk);
+  Task<> WalkPath(const Directory& directory, PathWalkPointer walk);
   Task<Semaphore::Permit> LockDirectory(InodeId id);
   Task<> WriteFile(const FileRecord& file, FileHandle handle, uint64_t& written_size);
 

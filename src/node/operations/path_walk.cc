@@ -35,6 +35,7 @@ PathWalk::~PathWalk() {
 template <typename Value>
 Task<> PathWalk::RunRead(ReadPointer<Value> read, Task<Result<Value>> task) {
   read->context.is_foreground = true;
+  read->context.label = "walk";
   read->result = co_await std::move(task).WithContext(read->context);
   read->finished.Set();
 }

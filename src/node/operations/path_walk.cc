@@ -277,16 +277,17 @@ Task<Result<Attributes>> PathWalk::LookUp(Session& session, const Credentials& c
   CO_RETURN_IF_ERROR(CheckName(entry.name));
   CO_RETURN_IF_ERROR(
       CheckDirectory(caller, co_await ReadPermissions(session, entry.directory), X_OK));
-  if (const DirectoryKeyPointer key = FindEntryKey(entry); co_await ConfirmKey(session, key)) {
-    CountBranch("walk.lookup_under_key");
-    co_return MakeAttributes(key->id, key->inode);
-  }
+  // A key for a prefetched entry is newer than the walk, and would need another confirmation.
   // Buffered writes change the attributes without a new version.
   if (const std::optional<PendingLookup> lookup = co_await TakePrefetchedLookup(entry);
       lookup && !(lookup->read->result->attributes &&
                   node_.FindWriteBuffer(lookup->read->result->attributes->id))) {
     CountBranch("walk.prefetch_used");
     co_return RecordLookup(lookup->previous, *lookup->read->result, lookup->read->issue_time);
+  }
+  if (const DirectoryKeyPointer key = FindEntryKey(entry); co_await ConfirmKey(session, key)) {
+    CountBranch("walk.lookup_under_key");
+    co_return MakeAttributes(key->id, key->inode);
   }
   const LookupVersions previous = FindCachedVersions(entry);
   const uint64_t issue_time = node_.reader.AdvanceClock();

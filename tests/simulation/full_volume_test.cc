@@ -192,13 +192,12 @@ TEST_P(FullVolumeTest, OrphanOfAnUnlinkThatWaitsForTheDirectoryTimesDoesNotStayP
   const auto unlink =
       cluster.GetWorld().Start(*cluster.GetNode(1).process,
                                cluster.Execute(1, {.type = kUnlink, .entry = {root, "victim"}}));
-  const VolumeView view(cluster.GetLun().GetStore(), cluster.GetSuperblock());
   cluster.GetWorld().RunFor(5 * cluster.GetSuperblock().GetHeartbeatInterval());
   ASSERT_FALSE(unlink->has_value());
-  ASSERT_TRUE(view.ReadRecord<Inode>(victim.GetAddress()));
+  ASSERT_FALSE(cluster.IsReclaimed(victim));
   cluster.Heal();
-  ASSERT_OK(cluster.WaitUntil([&] { return !view.ReadRecord<Inode>(victim.GetAddress()); },
-                              cluster.GetLeasePeriod(), "the reclamation"));
+  ASSERT_OK(cluster.WaitUntil([&] { return cluster.IsReclaimed(victim); }, cluster.GetLeasePeriod(),
+                              "the reclamation"));
   while (Append().error == 0) {
   }
   ExpectPromptNoSpace(Append());

@@ -80,6 +80,13 @@ class Membership {
   Task<Result<absl::flat_hash_set<BlockNumber>>> ReadOpenFiles() {
     return open_lists_.ReadOpenFiles(GetTable());
   }
+  // Whether ReadOpenFiles covers every incarnation that can still commit. It omits a node in
+  // recovery, whose journal may be open.
+  [[nodiscard]] bool ListsAllWriters() const {
+    return std::ranges::none_of(GetTable(), [](const SlotEntry& slot) {
+      return slot.value.state == SlotState::kRecovering || slot.is_damaged;
+    });
+  }
 
  private:
   Volume& volume_;

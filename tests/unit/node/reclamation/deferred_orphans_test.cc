@@ -41,9 +41,7 @@ class DeferredOrphansTest : public testing::Test {
   }
   void WaitForGracePeriod() { cluster.GetWorld().RunFor(cluster.GetLeasePeriod() * 2 / 5); }
   size_t CountUnreleased(const std::vector<InodeId>& orphans) {
-    const VolumeView view(cluster.GetLun().GetStore(), cluster.GetSuperblock());
-    return std::ranges::count_if(
-        orphans, [&](InodeId id) { return view.ReadRecord<Inode>(id.GetAddress()).has_value(); });
+    return std::ranges::count_if(orphans, [&](InodeId id) { return !cluster.IsReclaimed(id); });
   }
 
   SimulatedCluster cluster{1, GetOptions()};

@@ -361,7 +361,7 @@ TEST_P(DeferredIntentTest, BlockIsNotFreedWhileItsBodyIsInFlight) {
   ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = target}).error, 0);
   world.RunFor(2 * cluster.GetLeasePeriod());
   const bool has_reservations = GetParam();
-  EXPECT_EQ(view.ReadRecord<Tombstone>(opener.inode.GetAddress()).has_value(), has_reservations);
+  EXPECT_EQ(cluster.IsReclaimed(opener.inode), has_reservations);
   cluster.GetLun().ReleaseHeldCommands();
   world.RunFor(50ms);
 }
@@ -374,7 +374,7 @@ TEST_P(DeferredIntentTest, UnansweredBodyIsDrainedBeforeItsBlockIsFreed) {
   CloseFile(cluster, opener);
   ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = target}).error, 0);
   world.RunFor(cluster.GetLeasePeriod());
-  EXPECT_TRUE(view.ReadRecord<Tombstone>(opener.inode.GetAddress()));
+  EXPECT_TRUE(cluster.IsReclaimed(opener.inode));
   EXPECT_EQ(FinishCall(sync).error, 0);
   world.RunFor(50ms);
 }
@@ -394,7 +394,9 @@ TEST_P(DeferredIntentTest, IntentIsPrunedIfItsInodeIsFreedDuringTheRemoval) {
   world.RunFor(50ms);
   ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = target}).error, 0);
   world.RunFor(9s);
-  ASSERT_TRUE(view.ReadRecord<Tombstone>(address));
+  ASSERT_TRUE(cluster.IsReclaimed(opener.inode));
+  // The block's next owner replaces the inode.
+  cluster.GetLun().GetStore().Write(address.sector, Sector());
   ExpireIntents();
   const RecordAddress journal_address = cluster.GetSuperblock().GetJournalAddress(creator);
   EXPECT_THAT(view.ReadRecord<Journal>(journal_address).value().uncommitted_offsets,

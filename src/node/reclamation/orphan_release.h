@@ -20,6 +20,8 @@ enum class Retention : uint8_t {
 // Called after the transaction has read the inode.
 using OrphanFilter = std::function<Task<Result<Retention>>(InodeId, const Inode&)>;
 
+std::vector<BlockNumber> ListAttachmentBlocks(const Inode& inode);
+
 struct ReleaseResult {
   // How many orphans at the front are now gone from the queue or in `retained_inodes`. If none, the
   // first has been freed in part.

@@ -33,6 +33,8 @@ class Reclaimer {
   // The orphans of this node's queue that are neither open nor damaged.
   [[nodiscard]] size_t GetBacklog() const;
   [[nodiscard]] size_t GetOpenCount() const { return open_count_; }
+  // See DeferredOrphans.
+  [[nodiscard]] bool AwaitsMerge() const { return deferred_.AwaitsMerge(); }
 
  private:
   struct Batch {

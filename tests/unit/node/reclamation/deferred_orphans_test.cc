@@ -52,7 +52,15 @@ TEST_F(DeferredOrphansTest, FewDeletingNodesReleaseAtOnce) {
 }
 
 TEST_F(DeferredOrphansTest, OnlySmallOrphansWaitAndTheirDelayIsBounded) {
-  const std::vector<InodeId> small_orphans = CreateSmallOrphans(kNodeCount);
+  // No merge takes a directory.
+  std::vector<InodeId> small_orphans;
+  const EntryName entry = {cluster.GetRoot(), "directory"};
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    small_orphans.push_back(MakeDirectory(cluster, index, entry));
+    ASSERT_EQ(cluster.Run(index, {.type = OperationType::kRemoveDirectory, .entry = entry}).error,
+              0);
+  }
+  WaitForGracePeriod();
   const std::vector<InodeId> large_orphans = {CreateOrphan(0, 4), CreateOrphan(1, 4)};
   WaitForGracePeriod();
   EXPECT_EQ(CountUnreleased(large_orphans), 0);

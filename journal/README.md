@@ -81,7 +81,9 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Publishing in one transaction](one-transaction-publish.md)
 - [Online repair of a file or directory](online-repair.md)
 - [Open, unlinked files without a limit](open-orphans.md)
+- [Merging all nodes' small orphans](orphan-merging.md)
 - [Cached pages at the end of an incarnation](page-expiry.md)
+- [Path walks in one round trip, without a clock](path-walks.md)
 - [Measuring against OCFS2 and GFS2](peer-comparison.md)
 - [Key lists by plain writes](plain-key-writes.md)
 - [Publishing speed: where the time goes, and what was tried](publish-speed.md)
@@ -89,6 +91,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Round trips of real programs](real-programs.md)
 - [A compare-and-write that the device refuses](refused-commands.md)
 - [Region maps, shared pool records and batched refills](region-maps.md)
+- [Freeing a file without a tombstone](release-without-tombstone.md)
 - [rename advances the change time, and a publish does not pay for it](rename-change-time.md)
 - [Renames that the kernel decides by itself](rename-lookups.md)
 - [Repair: staged passes of single-sector changes](repair.md)
@@ -99,6 +102,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [The SCSI back end](scsi-back-end.md)
 - [Write caches without FUA](scsi-write-caches.md)
 - [A rename without a compare-and-write on the inode](second-deferred-body.md)
+- [Files that several nodes have open](shared-files.md)
 - [Logic that nodes and tools share](shared-logic.md)
 - [Shared registrations and failed paths](shared-registrations.md)
 - [Refused commands and timeouts in the simulator](simulated-refusals-and-timeouts.md)
@@ -135,6 +139,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [213: an interrupted truncation left stale pages](bug-213-interrupted-truncation.md)
 - [214: the result of a truncation hid its push](bug-214-unreported-push-failure.md)
 - [Bug 215: a zeroed directory gave `ENOENT` and an empty listing](bug-215-zeroed-directory.md)
+- [Bug 221: link gave ENOENT for an existing file](bug-221-link-beside-unlink.md)
 - [Bug 223: a valid rename gave EISDIR](bug-223-rename-type-error.md)
 - [225: the position after an append was wrong](bug-225-append-position.md)
 - [Bug 226: io_uring did not advance the file position](bug-226-io-uring-position.md)
@@ -195,7 +200,10 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1441: a crash during a size query marks a synced file](bug-1441-mark-after-size-query.md)
 - [Bug 1501: a passed descriptor escaped a lost lock](bug-1501-passed-descriptors.md)
 - [Bug 1502: a loop device wrote for the holder of a lost lock](bug-1502-loop-device-under-lost-lock.md)
+- [Bug 1521: one idle descriptor on a peer slowed a writer to 1% of its rate](bug-1521-follower-throttles-writer.md)
+- [Bug 1523: a line in a log that 64 nodes have open took 263 compare-and-writes](bug-1523-shared-log-costs-caws.md)
 - [Bug 1702: a descriptor that an exited thread had opened escaped a lost lock](bug-1702-descriptor-of-exited-thread.md)
+- [Bug 1871: `getcwd` kept failing after a rename](bug-1871-getcwd-after-raced-rename.md)
 
 ## Other bugs
 
@@ -239,7 +247,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 218: killing one process failed another's listing](bug-218-abandoned-listing.md)
 - [Bug 219: a directory that a peer had moved gave ESTALE](bug-219-moved-directory-is-stale.md)
 - [Bug 220: valid relative paths gave ESTALE after a rejoin](bug-220-relative-path-after-rejoin.md)
-- [Bug 221: link gave ENOENT for an existing file](bug-221-link-beside-unlink.md)
 - [Bug 222: two callers both won one rename](bug-222-hidden-rename-race.md)
 - [Bug 224: a create committed after the chmod that forbade it](bug-224-create-after-chmod.md)
 - [Bug 227: a peer could overwrite a running program](bug-227-running-program.md)
@@ -421,6 +428,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1510: nodes reported damage on a healthy LUN](bug-1510-false-damage-report.md)
 - [Bug 1511: `repair` exited with 0 for a file with damaged data](bug-1511-repair-accepts-damaged-file.md)
 - [Bug 1512: an interrupted `scrub` named none of the files that it had counted](bug-1512-interrupted-tool-omits-paths.md)
+- [Bug 1522: each handover of a write lock recalled all size keys](bug-1522-handover-recalls-size-keys.md)
 - [Bug 1524: identity checks doubled the round trips on SCSI](bug-1524-identity-checks-double-latency.md)
 - [1528: the service gave up on a late LUN](bug-1528-late-lun.md)
 - [Bug 1541: a clone's mount reset the LUN once per node, or reported its name as in use](bug-1541-mounting-a-clone.md)
@@ -446,3 +454,5 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1761: one sector's HARDWARE ERROR counted as an outage](bug-1761-hardware-error-of-one-sector.md)
 - [Bugs 1762 and 1763: a second mount under a running node's name](bug-1762-second-mount-takes-over-stopped-node.md)
 - [Bug 1811: a node's transactions kept each other from committing](bug-1811-own-transactions-livelock.md)
+- [Bug 1841: `SEEK_END` returned a size far beyond the file's](bug-1841-seek-returns-expired-size.md)
+- [Bug 1873: an `open` after a takeover gave `ESTALE`](bug-1873-open-after-takeover-is-stale.md)

@@ -112,6 +112,8 @@ TEST_P(SafetyRuleTest, OrphanWaitsForANodeThatHasNotReportedItsOpen) {
   cluster.PauseNode(1);
   ASSERT_EQ(cluster.Run(0, {.type = kUnlink, .entry = {root, "a"}}).error, 0);
   world.RunFor(lease_period / 2);
+  // A freed file can still be readable.
+  EXPECT_FALSE(cluster.IsReclaimed(file));
   cluster.ResumeNode(1);
   EXPECT_EQ(
       cluster.Run(1, {.type = kRead, .opener = &opener, .offset = 0, .size = 9000}).data.size(),

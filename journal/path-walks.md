@@ -54,6 +54,47 @@ The prediction changed none of these: a publish took 204 ms and 8.5 reads, a `st
 | `tar -c` | 0.03 | 3.5 | 2.5 |
 | 300 SQLite queries | 0.03 | 18 | 7.9 |
 
+## Later steps
+
+| change | gain by itself | kept |
+| --- | --- | --- |
+| An `open` for reading stores its size key beside the walk's reads. | A read of a peer's tile takes 3 round trips instead of 4, and of a new one 5 instead of 6. | yes |
+| A confirmed key answers without `RunCall`. | The node's µs per tile: 951, 905, 858 instead of 927, 1,081, 909. That is within the noise. | yes |
+| A prefetch takes precedence over a key that is newer than the walk. | A first tile's create acquires its directory's key, which cost the rename two more round trips. From a cold start, p50 and p99 fell from 87.5 and 161 ms to 75.3 and 146. | yes |
+| The lookup of an unknown directory also descends its trie. | 73.9 and 149 ms, for 9% more reads. Rule W2 forbids using that read, so the leaf is read twice. | no |
+
+The last two rows are single runs in virtual time of `lab_load --profile slow --cold-directories --initial-tiles 64 --warmup 0 --duration 4 --threads 4
+--ingest-mb 0 --read-tiles --old-tiles unlink --scratch-rate 50`.
+
+## CPU time
+
+`bench publish --depth 6 --threads 16 --directories 64 --duration 5s` as an unprivileged user, on two nodes on `flash`, without polling or PGO. Three alternating runs
+on a 32-core virtual machine with a load of about 75, so only the ratios mean much. The first row also lacks that day's changes to the commit path.
+
+| µs per tile | node | disk server | load generator |
+| --- | --- | --- | --- |
+| before | 2,462; 1,684; 1,906 | 405; 275; 313 | 395; 264; 266 |
+| path walks | 1,066; 813; 882 | 128; 95; 105 | 396; 253; 329 |
+| `read_leases=on` | 823; 923; 859 | 103; 107; 119 | 367; 347; 280 |
+| `read_leases=on,no_default_permissions` | 544; 622; 535 | 85; 103; 89 | 191; 180; 142 |
+
+The test rig was not changed: the disk server gains because it gets 10 reads instead of 92. Read leases no longer save CPU time.
+
+In a profile, the event loop had 91% of the node's samples, and the workers that inspect callers 9%. Of the loop's samples, 58% were in its own code, where no
+function but the clock had over 3%. Replies had 16%, mostly to wake the caller, reads of `/dev/fuse` 4%, sends to the LUN 4% and the counters 3%. So neither the counters
+nor the hand-offs are the limit. The 52 requests are, and the last row shows what half of them cost.
+
+## Not built
+
+- **Kernel caching under `read_leases=on`.** The kernel starts a timeout when the caller applies the reply, which a pause can delay for any time, so the timeout cannot end with
+  the lease. A cached directory would also give `stat` old times, since FUSE has one timeout for the mode and the times. Only directories with contents keys could be cached,
+  and the watchdog would have to expire them as it does pages.
+- **A reopen in one round trip.** The `open` would have to reuse the walk's inode. That needs a size key that was stored before the walk's read, and a record of the recalls
+  between that read and the OPEN, although no handle exists yet.
+- **A peer's new file in two round trips,** by reading its inode beside the peer's journal. It takes three.
+
+`statx` in `ls -lR` takes 1.1 round trips, and `newfstatat` in Python's imports 1.2.
+
 ## Costs
 
 - Every system call on the host takes about 0.1 µs longer, and those of a tracked thread 0.4 µs.

@@ -138,10 +138,13 @@ TEST_P(PathWalkTest, ReusedInodeDoesNotUndoALocalChange) {
 }
 
 TEST_P(PathWalkTest, AttributesIncludeAPeersUnsyncedWrites) {
-  const InodeId id = OpenAndAppend(second_, "log", "text").attributes.id;
+  const InodeId id = WriteDurably(second_, "log", "old");
+  OpenAndAppend(second_, "log", "new", O_APPEND);
+  // The walk reuses only an inode whose version has no undecided intent and is cached.
+  ASSERT_OK(Run(SendLookup(MakeName("log"))));
   BeginWalk({"log"});
-  ASSERT_OK(Run(WalkPath({"log"})));
-  EXPECT_EQ(Run(first_.GetAttributes(id, walk_)).value().size, 4);
+  ASSERT_EQ(Run(WalkPath({"log"})).value().size, 3);
+  EXPECT_EQ(Run(first_.GetAttributes(id, walk_)).value().size, 6);
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, PathWalkTest, testing::Bool(), GetFencingModeName);

@@ -477,6 +477,9 @@ TEST_P(FileKeysTest, SizeRefreshDoesNotReportTheInodeOfAnAbortedCreateAsDamaged)
   bool has_delayed_intent = false;
   bool has_delayed_read = false;
   InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    if (IsInKeyTable(command)) {
+      return;
+    }
     if (command.kind == Command::Kind::kWrite) {
       // The next attempt reuses the block.
       plan.request_delay += inode_sector ? 6s : 0s;

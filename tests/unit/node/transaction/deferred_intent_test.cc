@@ -288,8 +288,8 @@ TEST_P(DeferredIntentTest, PeerMergesBucketsThatACommittedRemovalHasEmptied) {
     WriteFile({directory, name});
     // The peer caches a journal in which the intent is pending.
     LookUp(1, last);
-    cluster.Run(0, {.type = kChangeMode, .inode = directory, .mode = 0777});
-    GetAttributesOnPeer(directory);
+    cluster.Run(0, {.type = kChangeMode, .inode = cluster.GetRoot(), .mode = 0777});
+    GetAttributesOnPeer(cluster.GetRoot());
     ASSERT_EQ(cluster.Run(0, {.type = kUnlink, .entry = {directory, name}}).error, 0);
     world.RunFor(50ms);
     ASSERT_TRUE(view.ReadRecord<InteriorBucket>(root));

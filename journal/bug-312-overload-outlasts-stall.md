@@ -65,6 +65,12 @@ A turn ends after 128 MiB, so that an endless stream cannot starve the others. T
 64 GB and a stall of 40 s, ingest fell to 36 MB/s. So a turn lasts for 1 GiB unless the node's share of the free space has that much for each waiting stream.
 The same run then drains at 3,319 to 3,348 MB/s. Files of several GiB still share the bandwidth, and can together exceed the free space before any is finished.
 
+## Few streams
+
+An independent model tester found that turns made a 12 MB file take 35 s instead of 1.7 s, beside five streams of one node on a LUN with 60 MB/s (bug 1812). The harm of sharing
+grows with the streams of the whole cluster, which were five there. So there are no turns while a node's streams times the live nodes are at most 64, and each has 256 MiB of free space.
+Among 64 nodes, that changes nothing.
+
 ## Tests
 
 `StreamSchedulerTest`, with the mutants of `streams.toml`. `bug_312_cost_of_backlog.py` remains an expected failure. It has no backlog: its one thread interleaves

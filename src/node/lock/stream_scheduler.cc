@@ -25,6 +25,21 @@ bool StreamScheduler::HasLeader() const {
   return leader && leader->write_stream.IsContinuous(volume_.GetRuntime().Now());
 }
 
+bool StreamScheduler::MayShareBandwidth(Session& session, const std::shared_ptr<File>& file) {
+  constexpr uint64_t kMaxClusterStreamCount = 64;
+  constexpr uint64_t kMinSpacePerStream = 256 << 20;
+  std::erase_if(streams_, [&](const std::weak_ptr<File>& stream) {
+    const std::shared_ptr<File> other = stream.lock();
+    return !other || other == file || !other->write_stream.IsContinuous(volume_.GetRuntime().Now());
+  });
+  streams_.push_back(file);
+  // An overload affects all nodes alike.
+  const uint64_t stream_count = streams_.size() * session.GetMembership().GetLiveCount();
+  return stream_count <= kMaxClusterStreamCount &&
+         stream_count * kMinSpacePerStream <=
+             session.GetAllocator().GetSummary().available_block_count * kBlockSize;
+}
+
 bool StreamScheduler::HasUsedTurn(Session& session, const StreamTurn& turn) const {
   if (turn.byte_count < kTurnSize || turn.byte_count >= kLongTurnSize) {
     return turn.byte_count >= kTurnSize;
@@ -56,6 +71,9 @@ Task<> StreamScheduler::WaitForTurn(Session& session, std::shared_ptr<File> file
   if (is_leader()) {
     co_return;
   }
+  if (MayShareBandwidth(session, file) && waiters_.empty() && HasLeader()) {
+    co_return;
+  }
   Runtime& runtime = volume_.GetRuntime();
   WaitQueue became_first(runtime);
   const auto waiter = waiters_.emplace(turn.ticket, &became_first);
@@ -76,7 +94,7 @@ Task<> StreamScheduler::WaitForTurn(Session& session, std::shared_ptr<File> file
       co_await became_first.WaitFor(kTurnPollInterval);
     } else if (!HasLeader()) {
       leader_ = file;
-    } else if (HasBacklog(session)) {
+    } else if (HasBacklog(session) && !MayShareBandwidth(session, file)) {
       co_await admission_.WaitForWrite(kTurnPollInterval);
     } else {
       CountBranch("stream.leader_passed");

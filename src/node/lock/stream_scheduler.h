@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "device/admission_device.h"
 #include "node/file/open_files.h"
@@ -29,12 +30,16 @@ class StreamScheduler {
   // Whether data waits for the device, or a write for blocks.
   [[nodiscard]] bool HasBacklog(Session& session) const;
   [[nodiscard]] bool HasLeader() const;
+  // Counts `file` as a stream. Returns whether the cluster has so few, and so much free space, that
+  // turns would only add waits.
+  bool MayShareBandwidth(Session& session, const std::shared_ptr<File>& file);
   [[nodiscard]] bool HasUsedTurn(Session& session, const StreamTurn& turn) const;
 
   const Volume& volume_;
   AdmissionDevice& admission_;
   uint64_t last_ticket_ = 0;
   std::weak_ptr<File> leader_;
+  std::vector<std::weak_ptr<File>> streams_;
   // By ticket.
   std::multimap<uint64_t, WaitQueue*> waiters_;
 };

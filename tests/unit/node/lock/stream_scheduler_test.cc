@@ -26,6 +26,8 @@ class StreamSchedulerTest : public testing::Test {
     ASSERT_THAT(world_.Run(process_, FormatVolume(process_, lun_, {.slot_count = 4})), Succeeds());
     ASSERT_THAT(world_.Run(process_, node_.Mount()), Succeeds());
     ASSERT_THAT(world_.Run(process_, peer_.Mount()), Succeeds());
+    // Each node sees the other after a heartbeat.
+    world_.RunFor(2s);
     lun_.queue.SetLimits(mebibytes_per_second * kMebibyte, 0);
     start_time_ = process_.Now();
   }
@@ -96,11 +98,29 @@ TEST_F(StreamSchedulerTest, WritersInProgressMayExceedTheFreeSpace) {
 }
 
 TEST_F(StreamSchedulerTest, LongStreamYieldsAfterItsTurn) {
-  MountNodes(uint64_t{64} << 30, 100);
-  StartFile("long", 200 * kMebibyte);
-  const auto waiter = StartFile("waiter", 2 * kMebibyte);
-  world_.RunFor(2s);
-  EXPECT_LT(waiter->value().value(), 1700ms);
+  MountNodes(uint64_t{256} << 30, 100);
+  StartFile("long", 260 * kMebibyte);
+  world_.RunFor(100ms);
+  std::vector<Task<Result<Duration>>> waiters;
+  waiters.reserve(80);
+  for (int index = 0; index < 80; ++index) {
+    waiters.push_back(WriteFile(std::to_string(index), kMebibyte));
+  }
+  for (const Result<Duration>& time : world_.Run(process_, WhenAll(std::move(waiters)))) {
+    EXPECT_LT(time.value(), 2800ms);
+  }
+  EXPECT_GT(max_write_time_, 500ms);
+}
+
+// Bug 1812.
+TEST_F(StreamSchedulerTest, FewStreamsWithAmpleSpaceShareTheBandwidth) {
+  MountNodes(uint64_t{8} << 30, 20);
+  StartFile("first", 100 * kMebibyte);
+  StartFile("second", 100 * kMebibyte);
+  const auto third = StartFile("third", 12 * kMebibyte);
+  world_.RunFor(3s);
+  ASSERT_TRUE(third->has_value());
+  EXPECT_THAT(**third, Succeeds());
 }
 
 TEST_F(StreamSchedulerTest, TurnsAreLongWhileSpaceIsShort) {

@@ -67,3 +67,8 @@ would leave about 15. A program that keeps the file open gets a time slice, and 
 
 **25 MB/s from nodes that each compute 20 MB/s.** One node writes at a time, and the others' programs wait in `write`, so the limit is 20 MB/s less the handovers.
 More needs byte-range write locks.
+
+## Later figures
+
+With key lists stored by plain writes, a line in a log that 24 nodes have open takes 4.2 CAWs and 30 ms. The locked counter of bug 1522 on 64 nodes
+drained its backlog within 30 s of a stall, at 39 to 56 CAWs per update, and a dead waiter delayed the holder by 0.2 s.

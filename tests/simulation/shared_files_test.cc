@@ -56,6 +56,19 @@ class SharedFilesTest : public ContentionFixture {
     node.Release(handle);
     co_return status ? flush_status : status;
   }
+  // Records the longest time from the return of node 0's open to that of its write.
+  Task<Status> OpenAndAppend(size_t index) {
+    Filesystem& node = GetFilesystem(index);
+    co_return co_await RunWithOpenFile(
+        node, O_WRONLY | O_APPEND, [&](FileHandle handle) -> Task<Status> {
+          const Instant start_time = GetWorld().Now();
+          const Status status = co_await node.Write(caller, handle, std::nullopt, record);
+          if (index == 0) {
+            max_write_time_ = std::max(max_write_time_, GetWorld().Now() - start_time);
+          }
+          co_return status;
+        });
+  }
   Task<Status> WriteAndCompute(size_t index, FileHandle handle) {
     const Status status =
         co_await GetFilesystem(index).Write(caller, handle, index * kBlockSize, record);
@@ -79,6 +92,7 @@ class SharedFilesTest : public ContentionFixture {
   std::deque<RecordingHooks> hooks_;
   InodeId file_;
   uint64_t increment_count_ = 0;
+  Duration max_write_time_{};
 };
 
 TEST_F(SharedFilesTest, CounterThroughOpenDescriptors) {
@@ -115,6 +129,19 @@ TEST_F(SharedFilesTest, ContinuousWritersKeepTheLockForManyWrites) {
   for (const LoopResult& loop : loops) {
     EXPECT_LT(loop.max_step_time, 2s);
   }
+}
+
+// Bug 1527: with its size key, the slow node would delay every peer's write while it queues again.
+TEST_F(SharedFilesTest, SlowAppenderKeepsTheLockFromItsOpenToItsWrite) {
+  ASSERT_NO_FATAL_FAILURE(StartKernels(4, 0));
+  SlowDownFirstNode();
+  for (size_t index = 0; index < 4; ++index) {
+    StartLoop(index, [this, index](Filesystem&, auto) { return OpenAndAppend(index); });
+  }
+  MeasureRate(15s);
+  EXPECT_GT(loops[0].success_count, 1);
+  EXPECT_LT(max_write_time_ / kSlowLatency, 20);
+             loops[1].success_count);
 }
 
 }  // namespace

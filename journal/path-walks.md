@@ -82,7 +82,11 @@ The test rig was not changed: the disk server gains because it gets 10 reads ins
 
 In a profile, the event loop had 91% of the node's samples, and the workers that inspect callers 9%. Of the loop's samples, 58% were in its own code, where no
 function but the clock had over 3%. Replies had 16%, mostly to wake the caller, reads of `/dev/fuse` 4%, sends to the LUN 4% and the counters 3%. So neither the counters
-nor the hand-offs are the limit. The 52 requests are, and the last row shows what half of them cost.
+nor the hand-offs are the limit. The 52 requests are: the last row omits 34 of them, at about 10 µs each.
+
+**The floor.** `ceiling_filesystem`, mounted with `default_permissions`, took 208, 183 and 199 µs per tile for 16 Python processes, at a load of about 60. That is under 4 µs per
+request, so the node is 4 to 5 times above the floor. The largest step left is to answer a keyed directory's requests in the dispatcher, without libfuse and the handlers'
+coroutines. It was not tried, because it would duplicate the checks that those handlers make for moved directories, link counts and renames.
 
 ## Not built
 

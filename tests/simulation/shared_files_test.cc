@@ -141,7 +141,6 @@ TEST_F(SharedFilesTest, SlowAppenderKeepsTheLockFromItsOpenToItsWrite) {
   MeasureRate(15s);
   EXPECT_GT(loops[0].success_count, 1);
   EXPECT_LT(max_write_time_ / kSlowLatency, 20);
-             loops[1].success_count);
 }
 
 }  // namespace

@@ -74,6 +74,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [A lock that a peer requests right after the holder's close](locks-after-close.md)
 - [Locks on a full volume](locks-on-a-full-volume.md)
 - [Reporting another node's lost writes](lost-writes.md)
+- [The main job in 0.4.0: figures and missed targets](main-job-results.md)
 - [What a mass removal costs](mass-removal.md)
 - [The parts of membership, and orphans that never came back](membership-split.md)
 - [The source tree and its build targets](module-structure.md)
@@ -202,6 +203,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1502: a loop device wrote for the holder of a lost lock](bug-1502-loop-device-under-lost-lock.md)
 - [Bug 1521: one idle descriptor on a peer slowed a writer to 1% of its rate](bug-1521-follower-throttles-writer.md)
 - [Bug 1523: a line in a log that 64 nodes have open took 263 compare-and-writes](bug-1523-shared-log-costs-caws.md)
+- [Bug 1527: one slow node makes its peers' appends take a minute](bug-1527-slow-node-delays-appends.md)
 - [Bug 1702: a descriptor that an exited thread had opened escaped a lost lock](bug-1702-descriptor-of-exited-thread.md)
 - [Bug 1871: `getcwd` kept failing after a rename](bug-1871-getcwd-after-raced-rename.md)
 
@@ -454,5 +456,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1761: one sector's HARDWARE ERROR counted as an outage](bug-1761-hardware-error-of-one-sector.md)
 - [Bugs 1762 and 1763: a second mount under a running node's name](bug-1762-second-mount-takes-over-stopped-node.md)
 - [Bug 1811: a node's transactions kept each other from committing](bug-1811-own-transactions-livelock.md)
+- [Bug 1812: slow writers starved behind bulk streams](bug-1812-paced-writers-starve.md)
 - [Bug 1841: `SEEK_END` returned a size far beyond the file's](bug-1841-seek-returns-expired-size.md)
 - [Bug 1873: an `open` after a takeover gave `ESTALE`](bug-1873-open-after-takeover-is-stale.md)

@@ -1,6 +1,9 @@
 // Recognizes a program that writes a file continuously.
 #pragma once
 
+#include <algorithm>
+#include <optional>
+
 #include "base/runtime.h"
 
 namespace diskbound {
@@ -19,6 +22,11 @@ class WriteStream {
     byte_count_ = (IsContinuous(now) ? byte_count_ : 0) + size;
     hold_byte_count_ += size;
     last_gap_ = running_write_count_ > 0 ? Duration() : now - end_time_;
+    // A file's first write has no gap that could show a pace.
+    const Duration earlier_lead = lead_ ? std::max(*lead_ - last_gap_, Duration()) : Duration(1);
+    lead_ = std::min(earlier_lead + kMaxGap * static_cast<int64_t>(size) / int64_t{kMinByteCount},
+                     2 * kMaxGap);
+    is_paced_ = earlier_lead == Duration() || lead_ < kMaxGap / 2;
     ++running_write_count_;
   }
   void EndWrite(Instant now) {
@@ -32,6 +40,10 @@ class WriteStream {
       byte_count_ = std::min(byte_count_, hold_byte_count);
     }
   }
+  // Whether the program's own gaps kept it below kMinByteCount per kMaxGap at its last write.
+  [[nodiscard]] bool IsPaced() const { return is_paced_; }
+  // Makes the next write count as paced.
+  void ResetPace() { lead_ = Duration(); }
   // The bytes written since the last gap of kMaxGap.
   [[nodiscard]] uint64_t GetByteCount() const { return byte_count_; }
   // Whether more than kMinByteCount bytes have been written without a gap of kMaxGap, up to `now`.
@@ -56,6 +68,9 @@ class WriteStream {
   size_t running_write_count_ = 0;
   Instant end_time_{};
   Duration last_gap_ = Duration::max();
+  // The gaps that the recent writes would still need for that pace. Nothing before the first write.
+  std::optional<Duration> lead_;
+  bool is_paced_ = false;
 };
 
 }  // namespace diskbound

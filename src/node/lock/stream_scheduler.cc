@@ -56,7 +56,7 @@ void StreamScheduler::NotifyFirstWaiter() {
 }
 
 Task<> StreamScheduler::WaitForTurn(Session& session, std::shared_ptr<File> file, size_t size) {
-  if (file->write_stream.GetByteCount() < kMinLargeFileSize) {
+  if (file->write_stream.GetByteCount() < kMinLargeFileSize || file->write_stream.IsPaced()) {
     co_return;
   }
   const auto is_leader = [&] { return leader_.lock() == file; };
@@ -88,6 +88,10 @@ Task<> StreamScheduler::WaitForTurn(Session& session, std::shared_ptr<File> file
     const bool keeps_lock = file->buffer && file->release_state == ReleaseState::kNone;
     if (!keeps_lock || runtime.Now() >= deadline || call.IsCancelled()) {
       CountBranch("stream.wait_ended_early");
+      // The kernel can send one write(2) as two requests, which must not both wait that long.
+      if (runtime.Now() >= deadline) {
+        file->write_stream.ResetPace();
+      }
       break;
     }
     if (waiter != waiters_.begin()) {

@@ -52,6 +52,18 @@ class StreamSchedulerTest : public testing::Test {
     co_return process_.Now() - start_time_;
   }
 
+  // Writes 4 MiB with `gap` after each write of `size` bytes. Returns the time since MountNodes.
+  Task<Result<Duration>> WritePacedFile(std::string name, uint64_t size, Duration gap) {
+    CO_ASSIGN_OR_RETURN(const OpenedFile file,
+                        co_await node_.Create({}, GetEntry(name), 0644, O_WRONLY));
+    for (uint64_t offset = 0; offset < 4 * kMebibyte; offset += size) {
+      CO_RETURN_IF_ERROR(
+          co_await node_.Write({}, file.handle, offset, std::span(data_).first(size)));
+      co_await process_.Sleep(gap);
+    }
+    co_return process_.Now() - start_time_;
+  }
+
   // Starts 100 ms after the previous file.
   auto StartFile(std::string name, uint64_t size) {
     world_.RunFor(100ms);
@@ -139,6 +151,20 @@ TEST_F(StreamSchedulerTest, WriteWaitsForAtMostHalfALeasePeriod) {
   world_.RunFor(20s);
   EXPECT_GE(max_write_time_, 10s);
   EXPECT_LT(max_write_time_, 11s);
+}
+
+// Bug 1812.
+TEST_F(StreamSchedulerTest, PacedWritersDoNotWaitForABulkStream) {
+  MountNodes(256 * kMebibyte, 20);
+  StartFile("leader", 100 * kMebibyte);
+  world_.RunFor(200ms);
+  const auto recording = world_.Start(process_, WritePacedFile("recording", 64 << 10, 20ms));
+  const auto log = world_.Start(process_, WritePacedFile("log", 4 << 10, 1ms));
+  world_.RunFor(3s);
+  for (const auto& result : {recording, log}) {
+    ASSERT_TRUE(result->has_value());
+    EXPECT_THAT(**result, Succeeds());
+  }
 }
 
 TEST_F(StreamSchedulerTest, WaitingStreamDelaysNoPeer) {

@@ -31,10 +31,8 @@ std::optional<ProcessStatus> ReadProcessStatus(const std::filesystem::path& dire
     return std::nullopt;
   }
   status.state = fields[kStateIndex].front();
-  // The kernel's PF_EXITING and PF_KTHREAD.
+  // The kernel's PF_EXITING.
   constexpr uint32_t kExitingFlag = 4;
-  constexpr uint32_t kKernelThreadFlag = 0x200000;
-  status.is_kernel_thread = (flags & kKernelThreadFlag) != 0;
   status.has_started_exit = (flags & kExitingFlag) != 0;
   return status;
 }

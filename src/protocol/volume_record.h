@@ -18,8 +18,7 @@ class VolumeRecordAccess {
     std::function<Task<Result<bool>>(RecordAddress, Sector expected, VolumeRecord value)> replace;
   };
 
-  VolumeRecordAccess(const Superblock& superblock, SectorAccess access)
-      : access_(std::move(access)), backup_{superblock.GetVolumeBackupAddress()} {}
+  explicit VolumeRecordAccess(SectorAccess access) : access_(std::move(access)) {}
 
   // Returns the record, or its backup if it is damaged, with the higher of their counters.
   Task<Result<VolumeRecord>> Read();
@@ -41,7 +40,7 @@ class VolumeRecordAccess {
 
   SectorAccess access_;
   Copy primary_{Superblock::GetVolumeAddress()};
-  Copy backup_;
+  Copy backup_{Superblock::GetVolumeBackupAddress()};
 };
 
 }  // namespace diskbound

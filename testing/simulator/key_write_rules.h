@@ -10,15 +10,13 @@ struct KeySector {
   // kKeyList or kRequestList.
   RecordType type = RecordType::kKeyList;
   SlotIndex slot;
-  // Of a key list. A sector in kSpareRequestListRow may hold either type.
-  uint32_t row = 0;
+  // The sector is in kSpareRequestListRow, and may hold either type.
+  bool is_spare = false;
 };
 
 std::optional<KeySector> FindKeySector(const Superblock& superblock, SectorNumber sector);
 
-// Checks `command`, which is about to write to `sector`, and updates the highest id of a command
-// that has done so.
-Status CheckKeySectorWrite(const VolumeView& view, KeySector sector, const LunCommand& command,
-                           uint64_t& last_command_id);
+// Checks `command`, which is about to write to `sector`.
+Status CheckKeySectorWrite(const VolumeView& view, KeySector sector, const LunCommand& command);
 
 }  // namespace diskbound

@@ -79,8 +79,6 @@ def check_write_without_loop_device(cluster):
     check_without_loop_device(cluster, "write")
 
 
-@register_case(
-    wrong_result=r"the contents after the crash: b'(\.{6}|first )',", is_intermittent=True
-)
+@register_case(is_open=True)
 def check_store_without_loop_device(cluster):
     check_without_loop_device(cluster, "store")

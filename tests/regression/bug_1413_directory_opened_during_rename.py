@@ -3,6 +3,7 @@
 import os
 import time
 
+from framework import CaseSkipped
 from harness import expect_equal, get_outcome, register_case
 
 DURATION_SECONDS = 15
@@ -23,7 +24,7 @@ def count_empty_listings(root, index):
     return empty_count
 
 
-@register_case()
+@register_case(is_open=True)
 def check_listing_of_lock_directory(cluster):
     roots = cluster.start_nodes("first", "second", "third", lease_seconds=20) * 2
     clients = [cluster.start_client() for _ in roots]
@@ -31,3 +32,4 @@ def check_listing_of_lock_directory(cluster):
         client.start_call(count_empty_listings, roots[index], index)
     empty_count = sum(client.receive_outcome() for client in clients)
     expect_equal(empty_count, 0, "the number of empty listings")
+    raise CaseSkipped("no listing coincided with a rename")

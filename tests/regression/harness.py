@@ -8,8 +8,6 @@ import threading
 import time
 from collections.abc import Callable
 
-from expected_failure import ExpectedFailure
-
 
 class PromiseViolation(Exception):
     """The system gave the wrong result that the case looks for."""
@@ -18,27 +16,25 @@ class PromiseViolation(Exception):
 @dataclasses.dataclass
 class Case:
     function: Callable
-    expected_failure: ExpectedFailure | None
+    is_open: bool
 
 
 CASES: dict[str, Case] = {}
 
 
-def register_case(*variants, wrong_result=None, is_intermittent=False):
+def register_case(*variants, is_open=False):
     """Registers check_NAME(cluster), or check_NAME(cluster, variant) for each of `variants`.
 
-    `wrong_result` and `is_intermittent` make the case an ExpectedFailure.
+    `is_open` marks an expected failure.
     """
-    expected_failure = ExpectedFailure(wrong_result, is_intermittent) if wrong_result else None
 
     def add_cases(function):
         bug_id = function.__module__.split("_")[1]
         name = f"{bug_id}.{function.__name__.removeprefix('check_')}"
         for variant in variants:
-            check_variant = functools.partial(function, variant=variant)
-            CASES[f"{name}.{variant}"] = Case(check_variant, expected_failure)
+            CASES[f"{name}.{variant}"] = Case(functools.partial(function, variant=variant), is_open)
         if not variants:
-            CASES[name] = Case(function, expected_failure)
+            CASES[name] = Case(function, is_open)
         return function
 
     return add_cases

@@ -6,8 +6,8 @@
 namespace diskbound {
 
 // Sets the size of a regular file under its write lock, and applies `edit` and `lock_action` in the
-// same transaction.
+// same transaction. See AttributeChanges for `requires_equal_size`.
 Task<Status> TruncateFile(Node& node, Session& session, InodeId id, uint64_t size,
-                          LockAction lock_action, InodeEdit edit);
+                          LockAction lock_action, InodeEdit edit, bool requires_equal_size = false);
 
 }  // namespace diskbound

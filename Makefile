@@ -1,12 +1,15 @@
 BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
 
+CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 -DDISKBOUND_PGO=use
 LIST_FILES = git ls-files -co --exclude-standard
+# For targets that .ci/run starts at the same time: ninja does not lock its directory.
+LOCKED_BUILD = flock $(BUILD_DIRECTORY) cmake --build $(BUILD_DIRECTORY)
 
 ASAN_VARIABLES = BUILD_DIRECTORY=build-asan CMAKE_OPTIONS=-DDISKBOUND_SANITIZERS=address,undefined
 TSAN_VARIABLES = BUILD_DIRECTORY=build-tsan CMAKE_OPTIONS=-DDISKBOUND_SANITIZERS=thread
 
-.PHONY: all test-programs test format clean
+.PHONY: all test-programs test test-durations format clean
 .PHONY: asan-programs test-asan tsan-programs test-tsan
 .PHONY: lint lint-format lint-shell lint-python lint-tidy
 
@@ -16,8 +19,17 @@ all: $(BUILD_DIRECTORY)/build.ninja
 test-programs: $(BUILD_DIRECTORY)/build.ninja
 	cmake --build $(BUILD_DIRECTORY)
 
+# cmake/test_schedule.cmake explains the factor.
 test: test-programs
-	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $$(nproc)
+	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $$((3 * $$(nproc)))
+
+# Saves the durations of the long tests. Run it after test, test-asan and test-tsan.
+save_durations = awk 'NF == 3 && $$3 >= 20 { printf "%s 1 %d\n", $$1, $$3 }' \
+  $(1)/Testing/Temporary/CTestCostData.txt >tests/ci/durations/$(2).txt
+test-durations:
+	$(call save_durations,build,default)
+	$(call save_durations,build-asan,address_undefined)
+	$(call save_durations,build-tsan,thread)
 
 asan-programs:
 	$(MAKE) test-programs $(ASAN_VARIABLES)
@@ -32,19 +44,29 @@ test-tsan:
 	TSAN_OPTIONS="halt_on_error=1 suppressions=$(CURDIR)/tests/tsan.supp" \
 	  $(MAKE) test $(TSAN_VARIABLES)
 
-FUZZ_SECONDS ?= 20
-.PHONY: fuzz-programs test-fuzz test-mutation bench-defences
+# These cases skip on a kernel whose sendfile uses the page cache. In this guest, a skip fails.
+.PHONY: test-sendfile
+test-sendfile: $(BUILD_DIRECTORY)/build.ninja
+	$(LOCKED_BUILD) --target diskbound
+	tests/coherence/run_in_guest.sh linux-image-6.12-amd64 tests/regression/run_regressions.py \
+	  --binary $(BUILD_DIRECTORY)/diskbound --min-lease-seconds 10 \
+	  204.appending 204.file_with 1002. 1133.open 1137.size_directly 1160.end_of_file \
+	  1202.sendfile_after_peer_read 1243.sendfile
+
+FUZZ_SECONDS ?= 1800
+.PHONY: fuzz-programs fuzz test-mutation bench-defences
 
 fuzz-programs:
 	$(MAKE) build-fuzz/build.ninja BUILD_DIRECTORY=build-fuzz \
 	  CMAKE_OPTIONS=-DDISKBOUND_SANITIZERS=address,undefined,fuzzer-no-link
 	cmake --build build-fuzz --target fuzzers
 
-test-fuzz: fuzz-programs
+# Updates tests/fuzz/corpus/, which test-asan replays.
+fuzz: fuzz-programs
 	tests/fuzz/run build-fuzz/tests/fuzz $(FUZZ_SECONDS)
 
 test-mutation: $(BUILD_DIRECTORY)/build.ninja
-	cmake --build $(BUILD_DIRECTORY) --target simulated_tests
+	$(LOCKED_BUILD) --target simulated_tests
 	python3 tests/mutation/check_mutants.py --build-directory $(BUILD_DIRECTORY) $(OPTIONS)
 
 bench-defences: $(BUILD_DIRECTORY)/build.ninja
@@ -55,7 +77,7 @@ GUEST_PROGRAMS = diskbound tests/device_shell tests/memory_backstore tests/node_
 .PHONY: guest-image test-lio test-system-mutation bench-peers
 
 guest-image: $(BUILD_DIRECTORY)/build.ninja
-	cmake --build $(BUILD_DIRECTORY) --target $(notdir $(GUEST_PROGRAMS))
+	$(LOCKED_BUILD) --target $(notdir $(GUEST_PROGRAMS))
 	tests/lio/build_image.sh $(BUILD_DIRECTORY)/guest-image $(addprefix $(BUILD_DIRECTORY)/,$(GUEST_PROGRAMS))
 
 test-lio: guest-image
@@ -106,17 +128,17 @@ lint-python:
 
 # Configuring again adds new source files to compile_commands.json. Unlike version 19, clang-tidy 22
 # does not run its checks over system headers, which took two thirds of the time.
-lint-tidy: $(BUILD_DIRECTORY)/build.ninja
-	cmake --build $(BUILD_DIRECTORY) --target rebuild_cache
-	$(LIST_FILES) '*.cc' | xargs ls -S | \
-	  xargs -n 1 -P $$(nproc) clang-tidy-22 --quiet -p $(BUILD_DIRECTORY)
+lint-tidy:
+	$(CONFIGURE) -B build-tidy-unity -DDISKBOUND_UNITY_BUILD=ON
+	$(CONFIGURE) -B build-tidy
+	scripts/run-clang-tidy build-tidy-unity build-tidy
 
 format:
 	$(LIST_FILES) '*.cc' '*.h' | xargs clang-format-19 -i
 
 clean:
-	rm -rf $(BUILD_DIRECTORY) build-asan build-tsan build-fuzz build-tidy build-cache
+	rm -rf $(BUILD_DIRECTORY) build-asan build-tsan build-fuzz build-tidy build-tidy-unity \
+	  build-cache build-logs
 
 $(BUILD_DIRECTORY)/build.ninja:
-	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 -DDISKBOUND_PGO=use \
-	  $(CMAKE_OPTIONS)
+	$(CONFIGURE) -B $(BUILD_DIRECTORY) $(CMAKE_OPTIONS)

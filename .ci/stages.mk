@@ -1,44 +1,36 @@
 # The order of .ci/run's stages, which are targets of the top-level Makefile. Every stage runs even
-# if an earlier one has failed, and the run then fails.
+# if an earlier one has failed, and the run then fails. journal/ci-schedule.md has the measurements.
 #
-# The ctest runs have short timeouts, and overlap nothing. Builds, clang-tidy and the mutants run
-# at the lowest priority on the cores that the guests and the package test leave idle.
-FOREGROUND_STAGES = lint-format lint-shell lint-python test-programs test test-package test-lio \
-  test-asan test-tsan test-fuzz
-BACKGROUND_STAGES = asan-programs tsan-programs fuzz-programs lint-tidy test-mutation
-STAGES = $(FOREGROUND_STAGES) $(BACKGROUND_STAGES)
+# The ctest runs have short timeouts, so they come last and overlap nothing. Before them, the
+# background stages run at the lowest priority on the cores that the foreground stages leave idle.
+FOREGROUND_STAGES = lint-format lint-shell lint-python test-programs test-lio test-sendfile \
+  test-package
+BACKGROUND_STAGES = lint-tidy asan-programs tsan-programs test-mutation
+CTEST_STAGES = test test-asan test-tsan
+STAGES = $(FOREGROUND_STAGES) $(BACKGROUND_STAGES) $(CTEST_STAGES)
 
-START_TIME := $(shell date +%s)
-ELAPSED_SECONDS = $$(($$(date +%s) - $(START_TIME)))
-FAILURE_LIST := $(shell mktemp)
+SCRIPT_DIRECTORY := $(dir $(lastword $(MAKEFILE_LIST)))
+export LOG_DIRECTORY = build-logs
+export START_TIME := $(shell date +%s)
 
-.PHONY: all $(STAGES)
+.PHONY: all clear-logs $(STAGES)
 
 all: $(STAGES)
-	@failures=$$(xargs <$(FAILURE_LIST)); rm $(FAILURE_LIST); \
-	  test -z "$$failures" || { echo "== FAILED after $(ELAPSED_SECONDS) s: $$failures"; exit 1; }; \
-	  echo "== passed in $(ELAPSED_SECONDS) s"
+	@$(SCRIPT_DIRECTORY)print-summary
 
-test: test-programs
-test-package test-lio: test
-test-asan: test-package test-lio lint-tidy test-mutation
-test-tsan: test-asan tsan-programs
-test-fuzz: test-tsan fuzz-programs
-
-asan-programs: test
-tsan-programs: asan-programs
-fuzz-programs: tsan-programs
-lint-tidy: fuzz-programs
-# Both run ninja in the same directory.
-test-mutation: test-lio
+test-lio test-sendfile test-package asan-programs: test-programs
+# Two stages compile at a time, so that one uses the cores that the end of the other leaves idle.
+tsan-programs: lint-tidy
+test-mutation: test-programs tsan-programs
+test: $(FOREGROUND_STAGES) $(BACKGROUND_STAGES)
+test-asan: test
+test-tsan: test-asan
 
 $(BACKGROUND_STAGES): private STAGE_LAUNCHER = nice -n 19
-# clang-tidy's stage configures its directory, which must not happen under a running build.
-lint-tidy: private STAGE_OPTIONS = BUILD_DIRECTORY=build-tidy
 
-# Without MAKEFLAGS, the top-level Makefile runs as it does when typed.
-$(STAGES):
-	@echo "== make $@ (at $(ELAPSED_SECONDS) s)"; \
-	  env -u MAKEFLAGS -u MAKELEVEL $(STAGE_LAUNCHER) make $@ $(STAGE_OPTIONS) 2>&1 && result=passed || \
-	    { result=FAILED; echo $@ >>$(FAILURE_LIST); }; \
-	  echo "== $@ $$result (at $(ELAPSED_SECONDS) s)"
+$(STAGES): clear-logs
+	@$(STAGE_LAUNCHER) $(SCRIPT_DIRECTORY)run-stage $@
+
+clear-logs:
+	@rm -rf $(LOG_DIRECTORY)
+	@mkdir $(LOG_DIRECTORY)

@@ -136,3 +136,35 @@ Each older rule was then removed in turn:
 | subtracting half a part | publish p99 48 → 69 ms | kept |
 | slow start | a new node uses 0.78 instead of 0.93 | kept |
 | fast growth; proportional growth | one node uses 0.78 at 5 ms; 0.92 at 1 ms | kept |
+
+## Overload of a whole cluster
+
+A backlog makes all nodes write at once, so their windows are small. Two effects then kept the backlog from draining. The figures are from `lab_load`; "aged" is
+the load of [bug 312](bug-312-overload-outlasts-stall.md).
+
+**Small windows split writes to 64 KiB.** With 65,000 commands/s and a stall of 2 s, ingest stayed at 1,800 MB/s. If a 128 KiB extent is never split, it is 3,130.
+The rounding of the window is dithered, because a window now holds one or two commands. The cost is a longer queue:
+
+| load | parts of 64 KiB | whole extents |
+| --- | --- | --- |
+| 3,000 tiles/s and 3 GB/s, 40,000 CAWs/s: tile p99 | 46 to 48 ms | 50 ms |
+| 64 overloading nodes (`AdmissionLoadTest`): publish p99 | 47 ms | 68 ms |
+| 256 overloading nodes: tile p99 | 140 ms | 303 ms |
+
+So extents stay whole only among at most 128 live nodes. Writes of 256 KiB with pacing left the link about 80% busy.
+
+**Bursts of CAWs look like a full link.** A window now never falls below the node's share of the bandwidth, times its lowest round trip.
+
+| lower bound, on aged | MB/s while draining | tile p99 |
+| --- | --- | --- |
+| none | 2,730 to 2,892, so the backlog grows | 122 to 164 ms |
+| a constant 55 MB/s | 3,246 to 3,269 | 178 to 184 ms |
+| measured | 3,278 to 3,296 | 177 to 183 ms |
+
+The constant is right only for 64 nodes: with 256, it raised the p99 to 1,106 ms. The heartbeats already count each node's written bytes, so their highest recent sum measures the
+bandwidth at no cost. It is a lower bound, so the share gets 25% of headroom, which lets the measurement climb. That much queue would creep into the base latency, so the
+bound uses the lowest round trip ever. Overwrites in a buffer count as written bytes, so the bound is limited to 512 KiB.
+
+Two smaller savings came with these. A holder polls for requests for a stream's write lock after half of the lock's age, and at least every 100 ms. (For all locks, that delayed
+the handover of small files tenfold.) With the first version and the scheduler, the crowded load's 4,065
+polls/s became 1,090. A lookup reads a bucket's siblings only after it has found a split: a create reads 1.9 instead of 3.9 kB of leaves.

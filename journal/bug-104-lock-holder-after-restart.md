@@ -11,5 +11,9 @@
   with any descriptor of the old mount needs no state, but a daemon with an open log would stop all its jobs.
 - **Test.** `tests/regression/bug_104_lock_holder_after_restart.py`.
 - **Cost.** A write to tmpfs per lock and unlock. Without a writable `/dev/shm`, lock requests fail with `EIO`.
-- **Not covered.** A restart with another node name or another `/dev/shm`, a previous mount by an earlier release, and
+- **Second fix.** A mount under another node name ignored the list. Its file name now also identifies the volume, and a mount
+  adopts each list of that volume that has a lock and whose `flock` is free, which shows that its node has ended. Requiring a lock
+  matters: a node that is starting has created its file but not yet locked it. `104.restart_under_another_name` fails without
+  this fix. A mount reads one more file for each other mount of the volume on its host.
+- **Not covered.** A mount under another name while the old node's process exists, another `/dev/shm`, a previous mount by an earlier release, and
   holders that the node may not trace.

@@ -10,6 +10,7 @@
 A pin, as for a truncation, would not do: the lock can change hands while the pin is prepared, and a punch has no reply that could be brought up to date.
 
 **Left.** A local store into the range, made before `fallocate` has returned, can be zeroed even after a load has seen the hole.
+That [needs a kernel change](kernel-limits.md).
 
 **Test.** `KernelShrinkTest.HolePunchByAThreadWithoutCpuTimeKeepsAPeersLaterWrite`.
 

@@ -8,4 +8,4 @@
 
 **Fix.** The bit stays in that case. It grants nothing, since the group cannot execute the file.
 
-**Test.** `tests/regression/bug_1063_set_group_id_of_hidden_caller.py`.
+**Test.** `tests/regression/bug_1063_set_group_id_of_group_member.py`, with an ordinary caller since [hidden callers are refused](hidden-callers.md).

@@ -19,8 +19,7 @@ kernel's size is corrected, so that a repetition is unambiguous. Writes that may
 or an io_uring worker's queue entry has been reused.
 
 **Rejected, and left open.** Refusing every such append failed 23 to 30 of 40 contended ones. EAGAIN makes Python return
-None and Go hang, whereas most libraries repeat a call after EINTR. Refusing all callers outside the PID namespace was
-unnecessary.
+None and Go hang, whereas most libraries repeat a call after EINTR.
 
 ## 32-bit callers and `RWF_NOAPPEND`
 
@@ -34,12 +33,8 @@ the kernel cannot have had as its size, and a submitter that does not wait. A ra
 
 **Cause.** Every size that the kernel had had since the previous write counted as a possible append, so a write into a peer's extension was appended.
 
-**Fix.** An append holds the inode lock from the choice of its offset to its reply. If a hidden caller has opened the file with `O_APPEND`, each push passes that lock. A later
-request below the pushed size then gets `EINTR`, and its repetition keeps the offset.
+**First fix.** If a hidden caller had opened the file with `O_APPEND`, each push passed the inode lock, which excluded the offsets below the pushed size. That cost a helper call per push.
+It could not cover a write during a peer's change of the size, or beyond the end after a peer's truncation, whose request equals that of a racing append.
 
-**Test.** `hidden_no_append_within_extension`, which fails without the fix.
-
-**Cost.** A helper call per push to such a file.
-
-**Open** during a peer's change of the size, and beyond the end after a peer's truncation (`hidden_no_append_after_truncation`). The first request equals that of a plain append
-which races with that change, and `EINTR` for those loses records (bug 225).
+**Fix.** Since 0.4.0, [hidden callers are refused](hidden-callers.md), and the first fix is deleted. `regression.1641` tests the refusal. It costs a node in a container `--pid=host`.
+A node without `CAP_SYS_PTRACE` still has the bug, so `mount` checks for that capability.

@@ -12,4 +12,5 @@
 - **Test.** `tests/regression/bug_112_stores_under_lost_lock.py`.
 - **Cost.** One scan of `/proc` per loss, which that page fault waits for. A refused writeback marks the file, since other
   processes may have stored to the page. If a holder's mappings are unreadable for 5 s, all older handles depend on its lock.
-- **Not covered.** A descriptor that a holder receives over a socket after the inspection.
+- **Not covered.** A descriptor that a holder receives over a socket after the inspection. That became
+  [bug 1501](bug-1501-passed-descriptors.md), whose fix repeats the inspection at each page read.

@@ -19,3 +19,10 @@ because reads must work there (`open_on_full_thin_pool` is an expected failure).
 
 **Cost.** `evict` of an unresponsive node, and the first mount after a crash of its host, take up to 16 s if it had a file open for reading or
 appending in its last 40 s. Such a node reads two more sectors a second. Its first such open takes another CAW and a read of the slot.
+
+## Since 0.4.0
+
+Linux 6.12.119 and 7.3.6 send `sendfile` to the node, as 6.1 does, and [the host check](host-check.md) warns about the kernels between them.
+`open_on_full_thin_pool` is an ordinary case.
+`make test-sendfile` runs it in a guest, where it passed on 6.12.124. It skips on a kernel without the change.
+`copy_file_range`, asynchronous reads and page faults still use the cached size.

@@ -22,3 +22,10 @@ A push by the node that reads the new size fixed the test, but let any paused no
 **Test.** `bug_1137_size_after_writer_crash.py`. `size_directly_after_truncation_by_path` is an expected failure.
 
 **Cost.** One read per open readable file on each node, at most once per heartbeat, when a peer joins, leaves or falls silent.
+
+## Since 0.4.0
+
+Linux 6.12.119 and 7.3.6 send `sendfile` to the node, as 6.1 does, and [the host check](host-check.md) warns about the kernels between them.
+`size_directly_after_truncation_by_path` is an ordinary case.
+`make test-sendfile` runs it in a guest, where it passed on 6.12.124. It skips on a kernel without the change.
+`copy_file_range`, asynchronous reads and page faults still use the cached size.

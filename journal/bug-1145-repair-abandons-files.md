@@ -18,7 +18,7 @@ backup, the last intact group record gives the size, and inodes that are found i
 **Cost.** With damaged counters, up to 2 GiB of reads per used region whose record is damaged. Inodes that were never committed can
 reach `lost+found`. Without both volume records, up to 1/8,192 of the device beyond the volume is read.
 
-**Limits.** A region that lost its record and all its group records, and has no owned block, looks unused. It is searched only if the counters
-show missing inodes, or after an overwrite that reached the data area (bug 1190). Unused regions at the end are dropped until a `grow` if the last group has no record: after a `grow`, or if it is first in its region.
+**Limits.** A region that lost its record and all its group records, and has no owned block, looked unused. The second fix of bug 1190
+searches it too. Unused regions at the end are dropped until a `grow` if the last group has no record: after a `grow`, or if it is first in its region.
 
 **Without the fix.** Both regression cases fail on f544e51: 0 and 33 of 580 files remain. The unit tests were not run there.

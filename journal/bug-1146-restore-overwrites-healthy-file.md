@@ -15,3 +15,5 @@ A third showed that a repetition kept the partial file of an interrupted copy, s
 **Test.** The four `test_restore_*` cases of `tests/history/test_runbook.py`.
 
 **Cost.** A readable file with damaged extended attributes or locks needs a manual copy.
+
+**Since 0.4.0,** [`diskbound restore`](restore-command.md) replaces those commands, and the tests run it.

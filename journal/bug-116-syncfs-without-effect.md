@@ -33,3 +33,9 @@ its watchdog stopped, a store and the following `syncfs` both succeed. Refusing 
 
 By reading, the kernel gives the failure of the trigger's write to only one of several concurrent `syncfs` calls, and can give
 that of a periodic writeback to the next call.
+
+## Since 0.4.0
+
+On a SCSI LUN, [the host check](host-check.md) refuses a node that cannot mount as `fuseblk`. The open case needs the disk server or
+`allow_unsupported_host`, and the node then warns. A prototype refused `MAP_SHARED` on such a mount instead. It was not taken, because `numpy.memmap` and
+SQLite's WAL mode would fail in every trial without root.

@@ -7,12 +7,19 @@
 **Cause.** After `ENOSPC`, the first part of the read got a version that included the buffered writes. Their commit ended that
 version, although the contents stayed the same.
 
-**Fix.** The size and the change time identify such a version, and the commit keeps both. Later parts read the current contents if those
-match, also after the write lock's release. A loss of the writes fails the handle, so no other contents can have that change time.
+**First fix.** The size and the change time identified such a version. A `chmod` or `link` during the read advances the change time, and so still
+shortened it.
 
-**Test.** `tests/regression/bug_1191_short_read_after_commit.py`, and
-`FullThinPoolTest.VersionWithRefusedWritesLastsBeyondTheirCommitUntilAPeerWrites`.
+**Fix.** The version shares a pointer with the write buffer, through which the commit hands over the file's extents. From then on it is an
+ordinary version, which also outlasts later writes.
+
+**Test.** `tests/regression/bug_1191_short_read_after_commit.py`, `FullThinPoolTest.VersionWithRefusedWritesOutlastsTheirCommitAndAPeersWrite`, and
+`VersionWithRefusedWritesOutlastsAChangeOfAttributes`, which gave `ESTALE` with the first fix.
 
 **Cost.** None while the pool has space.
 
-**Limits.** A change of the file's attributes or links during such a read still shortens it. So can the commit, if the node cannot inspect the caller.
+**Limits.** A write or truncation during such a read, before the commit, shortens it, because the old contents existed only in memory. So can the commit, if the node cannot inspect the caller.
+
+**A test that expected the old limit.** `VersionWithRefusedWritesEndsAtTheNextWrite` required `ESTALE` after a local write. Such a write now commits the
+refused ones first, so the read continues in their extents. That test now uses a writeback, which still changes the buffer in place, and
+`VersionWithRefusedWritesOutlastsALocalWriteThatCommitsThem` requires the old byte after an ordinary write.

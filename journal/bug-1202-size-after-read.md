@@ -27,3 +27,10 @@ file's, and the kernel takes append offsets and its own truncations from that si
 **Tried and undone: the reader pushes.** A node that read a size which was new to it recalled the size key before it answered. That fixed `writer` and the expected failure of bug 1137, but
 not `follower`, whose read runs on the writer's node. The median read of a new record took 4.0 ms instead of 0.5 ms. While a third node with the file open was paused, a read took 16 s and the first `stat` of an idle file 6.6 s,
 instead of 1 ms (single runs). Recalling only while the inode names a writer fixed none of the three cases.
+
+## Since 0.4.0
+
+Linux 6.12.119 and 7.3.6 send `sendfile` to the node, as 6.1 does, and [the host check](host-check.md) warns about the kernels between them.
+Both variants of `sendfile_after_peer_read` are ordinary cases.
+`make test-sendfile` runs them in a guest, where they passed on 6.12.124. They skip on a kernel without the change.
+`copy_file_range`, asynchronous reads and page faults still use the cached size.

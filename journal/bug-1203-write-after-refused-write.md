@@ -5,4 +5,4 @@
 - **Fix.** It first inspects the caller, as `SplitWrites` does. A synchronous call sends no part after an error, so its request starts a new call.
 - **Test.** `regression.1203`, which gives `ESPIPE` without the fix.
 - **Cost.** One inspection for each write that is adjacent to a refused one.
-- **Left.** A hidden caller's write still inherits the error.
+- **Hidden callers** still inherited the error. Since 0.4.0, [hidden callers are refused](hidden-callers.md) (`regression.1641`).

@@ -22,5 +22,6 @@ without it, `mkfs` and `upgrade` look for the intent by which a recovery release
 does only after a fence or drain. Otherwise they name the node and refuse. The tests are in `FreedSlotTest`. An earlier release's
 node that unmounted without a window now needs `--hosts-were-reset` too.
 
-**Open.** A later owner overwrites the slot and its pool records, and the closed journal does not record a fence. Only refusing every
-volume that an earlier release may have used would cover that. `FreedSlotTest.OpenBugReuseOfTheSlotHidesAnUnfencedOwner` shows it.
+**Format 3.** That inference failed once a later owner had overwritten the slot and its pool records, so it is deleted. Without reservations,
+`mkfs` and `upgrade` now need `--hosts-were-reset` for every volume of format 1 or 2, even a cleanly unmounted one. The test is
+`FreedSlotTest.ToolsTrustNoFreeSlotOfAnEarlierFormatWithoutReservations`.

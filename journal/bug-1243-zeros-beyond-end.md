@@ -16,3 +16,10 @@
   or if a reader is preempted between finding the page and reading the size.
 - **Review.** An independent reviewer judged the split of the test a weakening, since the failure in round 54 was neither traced nor fixed.
   Without the fix, the variant `single_page` of `zeros_are_rare_and_transient` failed in only 3 of 8 runs. The other two always failed.
+
+## Since 0.4.0
+
+Linux 6.12.119 and 7.3.6 send `sendfile` to the node, as 6.1 does, and [the host check](host-check.md) warns about the kernels between them.
+`sendfile_beside_append` and `sendfile_beside_several_writers` are ordinary cases that allow no wrong result, and the second now also fails if a workload gets an error.
+`make test-sendfile` runs them in a guest, where they passed on 6.12.124. They skip on a kernel without the change.
+`zeros_are_rare_and_transient` still covers the workaround there.

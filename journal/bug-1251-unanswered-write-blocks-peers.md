@@ -1,4 +1,4 @@
-# Bug 1251: an unanswered write on a full volume blocks peers (open)
+# Bug 1251: an unanswered write on a full volume blocks peers
 
 **Found by** the simulator, with seed 6057765 on 830c3ab5. It was not shown on real mounts.
 
@@ -22,5 +22,9 @@ them by then. Preventing that needs a record on the LUN, which is a change of th
 - Discarding the buffer loses accepted writes, which is bug 710. Bug 1072 explains why a peer can get neither the old size nor the new one.
 - Reserving each block twice covers only one lost reply, and refuses writes that fit.
 
-**Test.** `UnansweredWriteSpaceTest.OpenBugPeerTimesOutWithoutDrain` is an expected failure without a drain, and passes with one.
+**Fix.** On a LUN with reservations, the node [rotates its key](key-rotation.md), which drains the lost path. The bug remains where that is
+impossible.
+
+**Test.** `ScsiKeyRotationTest.LostPathsCostNoSpace`. For a LUN without reservations,
+`UnansweredWriteSpaceTest.OpenBugPeerTimesOutWithoutDrain` is an expected failure without a drain, and passes with one.
 It also requires that the write is committed after another file has been deleted.

@@ -1,4 +1,4 @@
-# Bug 1252: unanswered writes use up the reserve of a full volume (open)
+# Bug 1252: unanswered writes use up the reserve of a full volume
 
 **Found by** the simulator, with seed 6048717 on 830c3ab5. It was not shown on real mounts. The seed passes on 782712e8, which has no fix.
 
@@ -20,5 +20,9 @@ The reserve did not go into a quarantine: all 16 blocks were free after the last
 
 **Rejected, by reasoning.** Returning the blocks of a failed refill would have left 3 in this seed. But successful refills can take all 16.
 
-**Test.** `UnansweredWriteSpaceTest.OpenBugRetriesExhaustVolumeReserveWithoutDrain` is an expected failure without a drain, and passes with one.
+**Fix.** On a LUN with reservations, the node [rotates its key](key-rotation.md), which drains the lost path. The bug remains where that is
+impossible.
+
+**Test.** `ScsiKeyRotationTest.LostPathsCostNoSpace`. For a LUN without reservations,
+`UnansweredWriteSpaceTest.OpenBugRetriesExhaustVolumeReserveWithoutDrain` is an expected failure without a drain, and passes with one.
 It also requires that `removexattr` works after a file has been deleted.

@@ -14,5 +14,9 @@
 
 **Cost.** While the pool is full, such a `stat` waits for up to 1 s.
 
-**Limits, by reading.** The wait assumes equal clocks. A change can also be missed if the pool accepts another during the wait, refuses the
-second mark, and accepts that change, all within 1 s.
+**Second fix.** If the times advanced during the wait and the second mark was refused too, the call returned the new, unmarked times, and the next
+change kept them. It now waits for each new value, and fails with `ENOSPC` at the fourth.
+`FullThinPoolTest.DirectoryTimeShowsAChangeThatFollowsAnUnmarkedStat` failed before that.
+
+**Limits, by reading.** The wait assumes equal clocks. A host whose clock is *d* behind takes the times for recent until they are *d* + 1 s old. Only a
+write can tell it of the `stat`, and the LUN refuses that, which breaks [a stated assumption](array-assumptions.md).

@@ -16,5 +16,12 @@ the previous removal had raised. So it passed from one removal to the next.
 **Rejected.** Raising replies only to 2 lets two overlapping removals take the kernel's count to 0, which is bug 221.
 A `stat` cannot wait for the removal after its query, because the size bounds assume that the reply follows at once.
 
-**Still open.** If a peer removes a link while a local removal is running, the node takes the lower count for its own
-commit. `stat` gives 1 too many until the local removal commits. That case is an expected failure.
+## A peer's unlink during a local one
+
+**Cause.** The node took the lower count for its own commit, so `stat` gave 1 too many until that commit.
+
+**Fix.** `stat` returns the count in the reply even if the kernel discards that reply. During a removal, the helper first makes the kernel discard it, and the node replies with the exact count.
+
+**Test.** `count_after_peer_unlink_during_local_unlink`, which fails on 0.3.2.
+
+**Cost.** A helper call per `stat` of a file while one of its several links is being removed.

@@ -14,3 +14,5 @@ existing directories. A second call sets the attributes of the damaged directory
 
 **Cost.** Two `test` processes per directory of the backup. A repeated restore does not correct the attributes of a subdirectory
 that the interrupted one had only just created.
+
+**Since 0.4.0,** [`diskbound restore`](restore-command.md) replaces those commands, and the tests run it.

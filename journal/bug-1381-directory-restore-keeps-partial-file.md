@@ -14,3 +14,5 @@
 
 **Cost.** The host needs `rsync`, and a crash can leave its temporary file. An existing directory loses the extended attributes that its backup lacks;
 `cp` only overwrote the others. A receiver's filter rule kept them, but then restored none.
+
+**Since 0.4.0,** [`diskbound restore`](restore-command.md) replaces those commands, and the tests run it.

@@ -9,3 +9,5 @@
 **Fix and cost.** As for bug 1381: the step skips every existing file.
 
 **Test.** `test_restore_of_a_directory_adds_only_missing_entries` in `tests/history/test_runbook.py`, which fails with the old command.
+
+**Since 0.4.0,** [`diskbound restore`](restore-command.md) replaces those commands, and the tests run it.

@@ -9,6 +9,6 @@
 
 **Fix.** `RemoveLookedUpEntry` omits that check for thread id 0.
 
-**Test.** `tests/regression/bug_1415_hidden_caller_gets_busy.py`.
+**Test.** Deleted, because [hidden callers are refused](hidden-callers.md) since 0.4.0.
 
 **Cost.** The fix of bug 1304 never applies to hidden callers. The lookup history can still record the wrong node id for them.

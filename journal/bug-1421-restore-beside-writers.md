@@ -14,3 +14,7 @@ file first would have the same race.
 **Cost.** Up to two processes per entry. An interrupted restore copies again, and restored directories get the current time.
 
 **Test.** `tests/regression/bug_1421_restore_beside_writers.py`, which runs the manual's text.
+
+**Closed in 0.4.0** by [`diskbound restore`](restore-command.md), which only ever fills an absent name. The node removes a damaged
+file from its name in a transaction that requires an unchanged inode. The former expected failure is now
+`1421.file_published_before_call_is_kept.linkat`.

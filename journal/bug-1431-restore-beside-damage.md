@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/regression/bug_1431_restore_beside_damage.py`.
+
+**Since 0.4.0,** [`diskbound restore`](restore-command.md) replaces those commands, and the tests run it.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/regression/bug_1432_restore_beside_rewrite.py`.
+
+**Since 0.4.0,** [`diskbound restore`](restore-command.md) replaces those commands, and the tests run it.

@@ -9,3 +9,5 @@
 **Cost.** If one file of the backup is unreadable, a directory's restore fails and restores no file.
 
 **Test.** `tests/regression/bug_1433_restore_without_attributes.py`.
+
+**Since 0.4.0,** [`diskbound restore`](restore-command.md) replaces those commands, and the tests run it.

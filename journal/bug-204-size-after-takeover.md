@@ -17,3 +17,10 @@ position 2^56, as in bug 969, and `EINTR` for `O_APPEND` loses records (bug 225)
 **Test.** `tests/regression/bug_204_size_after_takeover.py`. The read-only case fails on 9daeea5, the writable one on 653f0d1, and those with an appender, a dirty page or a page read are expected failures.
 
 **Cost.** From 13 s without a heartbeat until the node has lowered it, `FIONREAD` and `statx` with `AT_STATX_DONT_SYNC` show the raised size.
+
+## Since 0.4.0
+
+Linux 6.12.119 and 7.3.6 send `sendfile` to the node, as 6.1 does, and [the host check](host-check.md) warns about the kernels between them.
+The three expected failures with `sendfile` are ordinary cases.
+`make test-sendfile` runs them in a guest, where they passed on 6.12.124. They skip on a kernel without the change.
+`copy_file_range` compares with the cached size on every kernel, so `copy_through_appending_descriptor` stays an expected failure.

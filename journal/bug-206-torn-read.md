@@ -24,4 +24,4 @@ writes. A submitter that never sleeps delays a large read by 10 ms of its CPU ti
 inspected, and an AIO read of 4 KiB whose submitter polls took 11.7 ms instead of 44 µs. It occupies a worker meanwhile, which path walks also need.
 
 Without an inspection, the parts of a `readv` equal the requests of consecutive reads, which must see a write in between. No reply suits both, and
-`EINTR` would fail every sequential reader of a changing file. `asynchronous_readv` and `readv_of_hidden_caller` are expected failures.
+`EINTR` would fail every sequential reader of a changing file. `asynchronous_readv` is an expected failure, which [ext4 shares](kernel-limits.md#what-ext4-shares). Since 0.4.0, [hidden callers are refused](hidden-callers.md).

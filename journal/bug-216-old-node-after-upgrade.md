@@ -17,5 +17,5 @@ quarantine the window. Making a marked record undecodable for format 1 was rejec
 **Cost.** Upgrading a crashed volume without reservations, or one with a quarantine, needs `--hosts-were-reset`. So can
 the repetition of an upgrade that was interrupted just after its preemptions.
 
-The previous release frees the slot of a paused node that had no window. `upgrade` sees such a node until the slot is reused;
-[bug 123](bug-123-paused-node-without-window.md) has the fix and the expected failure.
+The previous release frees the slot of a paused node that had no window. So `upgrade` always needs the flag without reservations;
+see [bug 123](bug-123-paused-node-without-window.md).

@@ -14,9 +14,6 @@ has applied the reply.
 
 **Cost.** One inspection after the removal of one of several links.
 
-**Rejected, and left open.** The same error remains possible if a peer adds the second link between the lookup and the
-commit of a local unlink.
-
 **A second cause.** On de1f4f1, the tester's script still got `ENOENT` once in 4,000 rounds. The wait took a system call
 in `/proc/TID/syscall` as proof that the thread had run and slept again. That file also shows one for a thread that is
 being woken: in a test with a pipe, in 5,354 of 10,000 reads directly after the wakeup. `/proc/TID/status` never showed
@@ -24,4 +21,30 @@ such a thread as sleeping, and needs no permission to trace. `LinkCounts` now us
 script's failure did not repeat in 24,000 calls before this change. The case `untraceable_caller` failed in 3 of 1,000.
 A `stat` now waits for up to 50 ms of the unlinking thread's CPU time, instead of 10 ms.
 
-**Still open.** The node cannot observe a thread outside its PID namespace. That case is an expected failure.
+**Hidden callers.** The node cannot observe a thread outside its PID namespace. Since 0.4.0, [hidden callers are refused](hidden-callers.md).
+
+## A peer adds the second link during the unlink
+
+**Cause.** `LinkCounts` ignored the removal of what it took for the only link. A reply between the commit and the decrement then gave the kernel a count of 1.
+
+**Fix.** It records every removal. A lookup of another name, or a reply with a higher count, shows that the file has had two links, and later replies keep that count.
+FORGET deletes the record, so that a stream of unlinks does not displace a running one from the table.
+
+**Rejected.** Recording the removal is not enough, since the count is 1 before and after it. Adding 1 to every reply during a removal would keep the kernel's count of a
+deleted file above 0, and by reading, inotify would then miss `IN_DELETE_SELF`.
+
+**Test.** `link_added_by_peer_during_unlink`. Without the fix, both variants failed in their first round.
+
+**Cost.** A table entry per unlink, and one read of `/proc` at the first `fstat` of a file that has just been unlinked. No command on the LUN.
+
+## The same, without a lookup or a query
+
+**Cause.** `LinkCounts` inferred the count at the commit from other replies. A `link` through `/proc/PID/fd` sends no lookup, and no query need
+fall between the peer's link and the commit. The kernel then decremented its count of 1 to 0.
+
+**Fix.** Each attempt of the removal reports the count that it has read (`EntryName::observed_link_count`), which replaces the inference. If that
+exceeds 1, the node makes sure that the kernel's count does too, before it replies.
+
+**Test.** `link_without_query_after_link_by_peer`. Both cases fail without the fix.
+
+**Cost.** The removal of one of several links takes one call of the helper process, and no longer reads the inode beforehand. Other removals are unchanged.

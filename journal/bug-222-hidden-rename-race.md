@@ -10,7 +10,7 @@ lookups from returning one node id.
 **Fix.** `AnonymousLookups` records the name under which such callers got each node id. Under another name they get a
 different id, until the helper has passed the lock of the first name's directory, which any running rename holds.
 
-**Test.** `tests/regression/bug_222_hidden_rename_race.py`.
+**Test.** `tests/regression/bug_222_untraceable_rename_race.py`. Since 0.4.0, [hidden callers are refused](hidden-callers.md), and `AnonymousLookups` is deleted.
 
 **Cost.** A second path walk for such a caller's first open of a file under a new name.
 

@@ -14,4 +14,4 @@ repeats the call.
 
 **Cost.** An inspection and a lookup when the types differ.
 
-**Rejected, and left open.** A caller that cannot be inspected can still get the error.
+**Callers that cannot be inspected** could still get the error. Since 0.4.0, [hidden callers are refused](hidden-callers.md), and `mount` checks for `CAP_SYS_PTRACE`.

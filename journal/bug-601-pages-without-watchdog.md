@@ -11,6 +11,12 @@ service restarts after 5 s, and a takeover takes 16 s. The cost is a file in `/d
 **Failed attempt** for a mapping without a descriptor. Opening `/proc/PID/map_files` gave `ENOTCONN`. `process_madvise` with
 `MADV_PAGEOUT` removed a page that one process had mapped, but not one of two processes.
 
-**Open** for such mappings, for a frozen node, and until the next mount. Peers could refuse to change every file that a failed node had mapped, or mounts could refuse `MAP_SHARED`. The first blocks writers after every crash, and the second breaks SQLite's WAL mode and `numpy.memmap`. Both are worse than the bug.
+**A stopped watchdog** resumes itself: a POSIX timer sends it SIGCONT, which the kernel also does for a stopped process. The loop rearms the timer every 250 ms, so it expires only during a stop.
 
-**Test.** `tests/regression/bug_601_pages_without_watchdog.py`. Its cases without a restart are expected failures.
+**A mapping without a descriptor.** The next mount reads each of its pages through `/proc/PID/mem`, which on a disconnected mount succeeds only for a cached page. If there is one, it
+sends the process SIGBUS, as its next access would after an invalidation. SIGKILL follows after 100 ms, because a handler could return to the stale page. The node logs each such process.
+The cost is that the process ends even if it would not have used the mapping again. A mapping of over 64 MiB, and a private copy of a page, count as stale ([bug 1642](bug-1642-restart-ends-mapper-without-pages.md)).
+
+**Open** in a frozen cgroup, and until the next mount ([L2](kernel-limits.md#l2-mapped-pages-are-stale-while-no-process-of-the-node-runs)). Peers could refuse to change every file that a failed node had mapped, or mounts could refuse `MAP_SHARED`. The first blocks writers after every crash, and the second breaks SQLite's WAL mode and `numpy.memmap`. Both are worse than the bug.
+
+**Test.** `tests/regression/bug_601_pages_without_watchdog.py`. `page_after_takeover.frozen` and `restart_ends_stale_mapper` fail on 0.3.2. `page_after_takeover.killed` is an expected failure.

@@ -32,8 +32,26 @@ its leaf. A peer has only the inode, but its lookup has aborted the intent, so i
 A peer that changes a file while its creator's journal lists an aborted deferred intent reads the backup, and writes it if it is older.
 These counts follow from the code, and were not benchmarked.
 
-**Limit.** A failure of the removal or of the backup's write does not fail the change, because a file must stay usable behind a bad
-sector of its directory. The repair then guesses as before (`702.chmod_beside_unwritable_leaf`, an expected failure). It also does so if a node of an earlier release made the change, or if the
+**Limit of the third fix.** A failure of the removal or of the backup's write does not fail the change, because a file must stay usable behind a bad
+sector of its directory. The repair then guesses as before (`702.chmod_beside_unwritable_leaf`). It also does so if a node of an earlier release made the change, or if the
 change came in the moment between the intent's expiry and its removal.
 
-**Rejected.** A trailing field of the inode that records the outcome passed the same kinds of case and costs no command, but it changes the format.
+**Rejected in format 2.** A trailing field of the inode that records the outcome passed the same kinds of case and costs no command, but it changes the format.
+
+**Fourth fix, in format 3: the inode records the outcome.** All three fixes inferred a rename from side effects, and each
+left a change that looked like one. Now the transaction that commits an entry's intent sets the flag
+`has_committed_entry_intent` in the entry's inode, which it writes anyway. A transaction that does not write that inode takes
+the ordinary path. The repair commits the intent only if the flag is set. If the flag is already in the value below the inode's
+latest intent, the rename is certain, which also ends the cost of the first fix for a file that has changed since. The third fix is deleted.
+
+**Tests of the fourth fix.** `702.chmod_beside_unwritable_leaf` fails on 0.3.2 and is now an ordinary case.
+`DeferredIntentToolTest.LostJournalDoesNotRenameAFileWithAnotherChange` and `LostJournalKeepsAReplacementAfterBothFilesHaveChanged`
+test the repair. The simulator compares the flag with the journal at each change of a journal (`WriteChecker::CheckEntryOutcomes`),
+which caught the mutant `entry_outcome_recorded` in 9 of 20 seeds.
+
+**Cost of the fourth fix.** One bit, and no command. Create, `fsync`, `chmod` and rename now change the leaf with one CAW, as a
+publish without the `chmod` does (`DeferredIntentTest.ChangeOfModeAfterTheSyncKeepsTheEntrysIntent`), and peers no longer write the backup.
+
+**What remains.** An inode that format 2 created has no flag, so the repair still infers its rename as the second fix did. After an
+upgrade, that takes the loss of both the closed journal and its backup. No repair can decide that case: "sync, chmod" and "sync, rename, chmod" then
+leave images that differ only in a time. [Bug 1741](bug-1741-lock-undoes-rename.md) ended the undoing of a rename whose replaced file has another link.

@@ -11,6 +11,8 @@
 
 **Cost.** On an array with one registration per host, deleting a lost path no longer lets a node rejoin; a new mount does.
 
-**What remains.** A LIO target that changes both identifiers passes, since no harmless command shows the defect. A commit
-is lost if the array resets within 4 s of the enabling of its cache, with the unit attention consumed. A new process cannot
-know of its predecessor's deleted paths.
+**The lost commit** after a reset was shown and fixed as [bug 1661](bug-1661-reset-hides-enabled-cache.md).
+
+**What remains.** A LIO target that changes both identifiers passes `probe`. A commit is lost if the cache is enabled, emptied and disabled
+again between two checks, without an error or unit attention that the node sees. A new process cannot know of its predecessor's deleted
+paths. Each needs an array that breaks [a stated assumption](array-assumptions.md).

@@ -34,3 +34,8 @@ counts as made at that time, and any other fails with `EINTR`.
 
 **Cost.** A hidden caller's `chown` of a file that its node has open for writing waits for a peer's write lock, as `fstat` does. Its `ftruncate` can give `EINTR` if a peer
 changes the size past the requested one during the call. In one run with truncations on two nodes beside appends and `sendfile`, the rate of changes fell to 41%, and none of them failed.
+
+## Since 0.4.0
+
+[Hidden callers are refused](hidden-callers.md), and the code for them is deleted. Their cases run with ordinary callers, as
+`failed_write_after_call`, `truncation_to_outdated_size` and `failed_writes_beside_appends`.

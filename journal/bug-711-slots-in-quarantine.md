@@ -15,3 +15,6 @@ not run.
 
 **Test.** `bug_711_slots_in_quarantine.py`, whose `mount_under_new_name` is an expected failure, and
 `ScsiAbortedWriteTest.UnmountLeavesNoQuarantine`.
+
+Since format 3, `mkfs` refuses a SCSI LUN without reservations unless `--accept-quarantine` is given, so this bug and bug 703 need an
+explicit choice. The test is `test_mkfs_needs_a_flag_without_reservations`.

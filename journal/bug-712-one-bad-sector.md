@@ -36,6 +36,7 @@ an earlier release.
 **Rejected.** A scan for open journals without a slot would need no new write, but each unmount leaves such a journal.
 
 **Tests.** `712.bad_sectors_of_an_unused_slot_fail_no_file`, and `712.holder_without_backup_is_not_skipped` for the opposite mistake.
-`712.holder_with_zeroed_backup_and_unused_pool` is an expected failure for the limit.
+`712.holder_with_zeroed_backup_and_unused_pool` covers a backup that reverts to zeros. Format 3 fixes that part of the limit: `mkfs` and `upgrade` write
+an initial backup, so zeros no longer mean an unused slot.
 
 **Cost.** Three more reads per recall that meets such a slot.

@@ -1,3 +1,5 @@
+# Bug 805: fixes had narrowed their tests
+
 - **214.** The old test refused every read after the commit of `open(O_TRUNC)`, and required success. It fails with `EIO`: the node
   cannot find the peers whose size it must lower, and success would leave them the old size. It is now the expected failure
   `LossMarkTest.OpenBugTruncatingOpenFailsAfterItsCommit`.

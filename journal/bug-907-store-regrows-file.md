@@ -9,3 +9,8 @@
 **Left.** Such a mapping can show zeros beyond the end of the file, instead of SIGBUS.
 
 **Test.** `tests/regression/bug_907_store_regrows_file.py`, which fails on 9daeea5.
+
+## Since 0.4.0
+
+On a SCSI LUN, [the host check](host-check.md) refuses a node without `CAP_DAC_READ_SEARCH`, which `open_by_handle_at` needs. The zeros remain
+possible on the disk server and with `allow_unsupported_host`, and the node then warns.

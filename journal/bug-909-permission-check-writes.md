@@ -14,7 +14,6 @@ listing needs the same sector to pause writers.
 
 **Cost.** The inspection of bug 207.
 
-**Rejected, and left open.** A `stat` still observes every directory of its path, because a symbolic link can make any
-of them the last. So does each call of a caller that cannot be inspected.
-A `stat` before each create raises it from 2 to 4 compare-and-writes, which is an expected failure. No fix for that was
-built: it only costs time, and a wrong guess would let a directory's time miss a change.
+**The same for `stat`.** It sends one kind of request for its path and for its result, and a symbolic link can make any directory
+the last. So a `stat` before each create raised that from 2 to 4 compare-and-writes. [Path walks](path-walks.md) fixed this by reading
+the caller's kernel stack. A node without call counters, and a caller that cannot be inspected, still observe every directory.

@@ -12,5 +12,7 @@ region's end would bring bug 127 back.
 
 **Test.** `tests/regression/bug_928_repair_shrinks_volume.py`.
 
-**Open** for grown volumes and those of earlier releases. The same write in `grow` restored the capacity, but failed
-`LabelsTest.ToolsWithoutTheMaintenanceLockWriteOnlyBeforeTheDataArea`. That rule protects files, and this bug affects none.
+**Grown volumes.** The same write in `grow` restored the capacity, but failed
+`LabelsTest.ToolsWithoutTheMaintenanceLockWriteOnlyBeforeTheDataArea`, a rule that protects files. Format 3 instead has a size label in
+sector 129, which `mkfs`, `upgrade` and `grow` write. The test is `928.grown_capacity_survives_both_volume_records`, and the cost is one
+compare-and-write per `grow`.

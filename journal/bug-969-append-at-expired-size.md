@@ -25,6 +25,23 @@ and appends with `RWF_APPEND`. The data is right, but the position is 2^56 + 3, 
 
 **Cost.** One `prlimit` call per writable open. Bug 204 returns for offsets beyond that lower size, which is over a quarter of the limit.
 
-**Left.** A hidden caller's limit is unknown, and so is one that is set after the open or belongs to another process (`limit_set_after_open` is an expected failure).
+**Left.** A limit is unknown if it is set after the open or belongs to another process (`limit_set_after_open` is an expected failure).
 The first write after `fcntl` has set `O_APPEND` succeeds with the wrong position, since stdio would discard its data after `EINTR`
 (`append_mode_set_after_open` is an expected failure).
+
+## The watchdog raised the size again after the open
+
+**Found by** an independent model tester: `position_after_pause.new_descriptor` gave `EINTR` in 3 of 96 runs under load.
+
+**Cause.** The watchdog repeats its raise every 250 ms until the node renews the expiry time. The node copied that time once per heartbeat interval. After a pause, the copy ran
+before the first heartbeat had completed, so the raises went on for another interval. One could fall between the `open` and the append.
+
+**Fix.** A writable open waits until the expiry time is renewed, and only then lowers the size. Each open and create copies the time. By reading, the watchdog could also take a renewed time for the
+one that had expired, because it read it twice. It now reads it once.
+
+**Rejected.** Copying the time without a wait leaves the same race while the heartbeat is in flight. A wait without a limit would fail writable opens on a full thin pool, where heartbeats fail.
+
+**Test.** `open_before_first_heartbeat` waits 0.3 s between the two calls. It failed in 2 of 2 runs without the fix.
+
+**Cost.** None on a healthy node. While its last heartbeat is over 13 s old, a writable open waits for up to two heartbeat intervals. If none succeeds by then,
+its `RWF_APPEND` can give `EINTR`, as for an older descriptor.

@@ -41,3 +41,8 @@ taken showed its last thread in `fuse_dev_release`, which ends the unanswered re
 
 **Open,** by reading. Linux 6.6 to 6.8 lack that notification. And `fuse_dev_release` and an abort end all received requests on one thread. If an unanswered
 asynchronous read precedes the WRITE for which an invalidation of its buffer waits, that thread blocks until a reboot. No test provokes this, since it could not clean up.
+
+## Since 0.4.0
+
+The node allows `MAP_SHARED` only if the kernel's INIT request has `FUSE_HAS_RESEND`, so Linux 6.6 to 6.8 give `ENODEV` like 6.1. None of them was run:
+`no_shared_mapping_without_resend` hides the flag with a preloaded library, and fails on 0.3.2. The rare order of requests remains open.

@@ -80,3 +80,57 @@ clang-tidy now add up to about 55 minutes of 2 cores. `taskset -c 22,23 make tes
 58 minutes under this load, and `ctest` would run two at a time. The largest parts are the 500
 simulator seeds (10 minutes) and the crash points (4), whose nodes share one thread. Leaving them out
 there would be the next step, but it removes tests from a run.
+
+## From 35 minutes towards 20
+
+Release 0.3.2 had 635 source files, and its run took 35 minutes on 32 cores. The samples below are processor time from
+one run each, beside other builds.
+
+| option | on the sample | result |
+| --- | --- | --- |
+| clang-tidy on one unit per directory | 15 s for `node/lock`, one of whose 12 files takes 9 s alone | Chosen. All code takes 22 CPU-minutes, against an estimated 91. |
+| A precompiled header of the libraries | Three files compile in 29 s instead of 37, and clang-tidy takes 23 s instead of 27. | Not chosen: most of the time goes to the project's own headers and their templates. |
+| A unity build of the released binary | not measured | Not chosen: the profile identifies a function with internal linkage by its file's name. |
+| A unity build of the tests in the normal build | not measured | Not chosen: Clang reports an unused constant only in the main file, and no build would compile each test alone. |
+| Mutants at `-O0` | 8.5 s instead of 14 | Not chosen: a failure that only the optimization level causes would count as a caught mutant. |
+| Read ninja's dependencies once for all mutants | not measured alone | Chosen. Each mutant parsed the whole list, under Python's global lock. |
+| Replay a corpus in the ASan build | | Chosen. It removes the fourth build, and a random failure of CI. |
+| One ctest pool for the three builds | not built | ctest sets properties by name, so a test without a prefix for its build would silently run the wrong binary. |
+| Three slots per core, and two for a test that waits | see below | Chosen. |
+| One test per history method, longest tests first | | Chosen. A first version listed each of the 35 suites separately, which added 7 s to every ctest command; one listing takes 0.3 s. |
+
+Two of clang-tidy's enabled checks see only the main file, so the files with a using-declaration or a namespace alias
+are also checked alone. Of 19 injected findings, the unit of a directory reported 18, and the file alone also the unused
+alias. Headers in `testing/` were outside the header filter, and are now checked too.
+
+**Wrong guess.** The review had estimated 14 s per regression case, at 15% of a core. Every third case took 5 s on
+average, and the open cases used half a core, because some provoke races. With one slot each, 185 of 185 passed on four
+cores in 105 s. Two slots cost only about 15 s more on 32 cores, so they get two. The histories with faults used 1.9 to
+2.8 cores, and now reserve three instead of two.
+
+Everything that compiles now precedes the three ctest runs, beside the guests.
+
+| stage | CPU-minutes |
+| --- | --- |
+| normal build | 84 |
+| ASan build | 55 |
+| TSan build | 31 |
+| clang-tidy | 23 |
+| mutants | 66 |
+| SCSI guests | 14 |
+| sendfile guest | 5 |
+
+That adds up to 9 minutes of 32 cores. **A whole run on an idle machine has not been timed.** These figures are from a run
+at load averages of 25 to 130, whose elapsed times say little.
+
+## Five failures after the layout of format 3
+
+The first whole run on format 3 took 2,636 s with warm builds, and failed. No failure was a bug in the product.
+
+| failure | cause | fix |
+| --- | --- | --- |
+| Two cases that stall a peer's polls succeeded instead of timing out. | A slot's area grew from 648 to 656 sectors, and the cases stalled a sector that nobody reads. Bug 1145's case had a copy of the same constant. | One constant in `lun_file.py`. |
+| The sweep of damaged extended attributes expected another sector. | It looked the sector up in a map from before the attribute's block was allocated. | It expects the damaged sector itself. |
+| The mutant `mount_through_second_copy` survived. | Its test was not linked into the mutants' program. A survivor runs the whole suite, so the stage took 917 s. | The test is linked. |
+| The mutant `zero_shrink_end` survived. | The test delayed the fault's repeated read by 300 ms, until the race was over. The first guess, a new delay of 10 ms in the simulated kernel, was wrong: removing it changed nothing. | A second schedule without that delay. The first stays. |
+| Under ThreadSanitizer, seeds 70, 139 and 185 counted as hung. | Seed 70 takes 4.3 s of CPU time in the normal build, and the sanitizer's factor of about 30 reaches the limit of 120 s. | That build's limit is five times as high, which equals 20 s in the normal build. The normal and ASan builds run the same seeds with 120 s. |

@@ -51,7 +51,7 @@ at any time.
 
 ## Mappings
 
-A page writeback names no process. Attributing it to the handle's opener let a forked child with a lost lock
+[Writes on behalf of a holder](writes-for-lock-holders.md) has the current rules. A page writeback names no process. Attributing it to the handle's opener let a forked child with a lost lock
 overwrite its successor's synced data.
 
 | option | verdict |

@@ -32,7 +32,7 @@ and unlink in one directory. The figures are the slow node's longest step.
 | 1 s, only the first lookup; 5 peers | 15.2–24.3 s | 12.1–33.5 s | 7.1–12.2 s |
 
 At 200 and 500 ms the changes gain nothing. This workload does not reproduce the first cause in the
-simulator. `SlowLookupEndsWhilePeerSplitsAndMergesTheTrie` does: its longest lookup takes 8.1 s without
+simulator. `SlowDescentTest` does: its longest lookup takes 8.1 s without
 the descent's claims, and less than 4 s with them.
 
 Through real mounts, the failing test ran 12 times at once on a shared 32-core virtual machine, 8 of them

@@ -1,12 +1,12 @@
-/* Rules D13 and D14: what the owner of an entry's deferred intent assumes without a read, against a
- * peer that changes the inode or a covered name. Any process may pause between two steps. Time
+/* Rule D14: what the owner of an entry's deferred intent assumes without a read, against a
+ * peer that changes a covered name. Any process may pause between two steps. Time
  * passes in ticks, and each age saturates. Each MUTATE_ macro removes one rule. */
 #define LEASE 2
 #define AGE(age) age = (age < LEASE -> age + 1 : age)
 
 mtype = { PENDING, COMMITTED, ABORTED };
 mtype outcome = PENDING;
-bool is_name_changed, is_inode_changed;
+bool is_name_changed;
 byte send_age, lease_age = LEASE, wait_age;
 
 active proctype Clock() {
@@ -23,7 +23,7 @@ active proctype Owner() {
 #endif
      lease_age = send_age
   :: atomic { lease_age < LEASE -> assert(!is_name_changed) }  /* A lookup. */
-  :: atomic { outcome == PENDING -> outcome = COMMITTED; assert(!is_inode_changed) }  /* The rename. */
+  :: atomic { outcome == PENDING -> outcome = COMMITTED }  /* The rename. */
      break
   od
 }
@@ -35,11 +35,6 @@ active proctype Reader() { decide_intent() }
 
 active proctype Peer() {
   if
-  :: skip;
-#ifndef MUTATE_INODE_NOT_GUARDED
-     decide_intent();
-#endif
-     is_inode_changed = true
   :: decide_intent();
      if :: outcome == ABORTED -> wait_age = 0; wait_age == LEASE; is_name_changed = true :: else fi
 #ifdef MUTATE_ONLY_ABORTER_WAITS

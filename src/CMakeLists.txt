@@ -27,17 +27,19 @@ add_module(node/lock USES ${session_layers} node/keys node/file)
 add_module(node/contents USES ${session_layers} node/membership node/keys node/file node/lock)
 # Implements node/api/filesystem.h, so the users of that header link it.
 add_module(node/operations
-  USES ${session_layers} node/directory node/keys node/paths node/file node/lock node/contents)
+  USES ${session_layers} node/membership node/directory node/keys node/paths node/file node/lock
+       node/contents)
 
-add_module(node/cache USES ${shared} node/api LIBRARIES diskbound_node_operations)
-add_module(frontend/fuse USES ${shared} node/api node/cache LIBRARIES PkgConfig::fuse3)
+add_module(frontend USES ${shared} node/api LIBRARIES diskbound_node_operations PkgConfig::fuse3)
 
 add_module(tools/admin USES ${shared})
 # The check uses no module of the node whose work it checks.
 add_module(tools/fsck USES ${shared} tools/admin)
+add_module(tools/restore USES base tools/admin)
 add_module(tools/grow USES ${shared} node/volume node/transaction tools/admin)
 add_module(tools/eviction USES ${shared} node/volume node/membership node/session tools/admin)
 
 add_module(cli OBJECT
-  USES ${shared} node/volume frontend/fuse tools/admin tools/fsck tools/grow tools/eviction)
+  USES ${shared} node/volume frontend tools/admin tools/fsck tools/grow tools/eviction
+       tools/restore)
 target_compile_definitions(diskbound_cli PRIVATE DISKBOUND_VERSION="${PROJECT_VERSION}")

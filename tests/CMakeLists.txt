@@ -15,7 +15,8 @@ set_property(SOURCE format/frozen_volume_test.cc format/upgrade_test.cc posix/pr
              PROPERTY COMPILE_DEFINITIONS TEST_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}")
 add_dependencies(diskbound_tests diskbound ceiling_filesystem)
 set_target_properties(diskbound_tests PROPERTIES CROSSCOMPILING_EMULATOR ${test_launcher})
-gtest_discover_tests(diskbound_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 900)
+gtest_discover_tests(diskbound_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                     PROPERTIES PROCESSORS ${one_core_slot_count} TIMEOUT 900)
 
 foreach(program device_shell memory_backstore node_load)
   add_executable(${program} EXCLUDE_FROM_ALL lio/${program}.cc)
@@ -28,7 +29,7 @@ add_executable(generate_volume format/generate_volume.cc)
 target_include_directories(generate_volume PRIVATE .)
 target_link_libraries(generate_volume PRIVATE diskbound_libraries)
 add_custom_target(freeze_volume COMMAND generate_volume > volume.img
-  COMMAND gzip -9 < volume.img > ${CMAKE_CURRENT_SOURCE_DIR}/format/version2.img.gz)
+  COMMAND gzip -9 < volume.img > ${CMAKE_CURRENT_SOURCE_DIR}/format/version3.img.gz)
 
 add_test(NAME ci.stages COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/ci/check-stages)
 

@@ -19,7 +19,7 @@ double GetRatio(auto numerator, auto denominator) {
 }  // namespace
 
 void PrintSummary(const LoadStatistics& load, const LunStatistics& lun, double seconds,
-                  uint64_t available_size) {
+                  uint64_t available_size, uint64_t inode_count) {
   std::vector<Duration> tiles(load.tile_latencies.size());
   std::ranges::transform(load.tile_latencies, tiles.begin(), &TileLatency::total);
   fmt::print(
@@ -39,6 +39,10 @@ void PrintSummary(const LoadStatistics& load, const LunStatistics& lun, double s
     fmt::print(" CAWs/tile={:.2f} reads/tile={:.1f}", GetRatio(lun.total.caw_count, tiles.size()),
                GetRatio(lun.total.read_count, tiles.size()));
   }
+  fmt::print(" unlinks/s={:.0f} inodes={} commands/s={:.0f} queue_depth={:.0f}",
+             GetRatio(load.unlinked_tile_count, seconds), inode_count,
+             GetRatio(lun.total.read_count + lun.total.write_count + lun.total.caw_count, seconds),
+             GetMilliseconds(lun.latency_sum) / seconds / 1e3);
   if (!load.listing_latencies.empty()) {
     fmt::print(" listing_p50_ms={:.0f} listing_max_ms={:.0f}",
                GetPercentile(load.listing_latencies, 50),
@@ -65,6 +69,39 @@ void PrintStepLatencies(std::vector<TileLatency> tiles) {
       fmt::print(" {}={:.1f}", kStepNames[step], GetRatio(GetMilliseconds(sum), 2 * radius + 1));
     }
     fmt::print("\n");
+  }
+}
+
+void PrintAccounting(const LoadStatistics& load, const LunStatistics& lun, double seconds) {
+  const bool has_tiles = !load.tile_latencies.empty();
+  const bool has_scenes = load.scene_written_size > 0;
+  const double divisor = has_tiles    ? static_cast<double>(load.tile_latencies.size())
+                         : has_scenes ? GetRatio(load.scene_written_size, 1e9)
+                                      : seconds;
+  const auto print_row = [&](std::string_view call, std::string_view record,
+                             const CommandCounts& counts) {
+    constexpr double kMinPrintedCount = 0.005;
+    if (GetRatio(counts.read_count + counts.write_count + counts.caw_count, divisor) >=
+            kMinPrintedCount ||
+        GetRatio(counts.transfer_size, divisor) >= 100) {
+      fmt::print("  {:12}{:16}{:10.2f}{:10.2f}{:10.2f}{:12.1f}\n", call, record,
+                 GetRatio(counts.read_count, divisor), GetRatio(counts.write_count, divisor),
+                 GetRatio(counts.caw_count, divisor),
+                 GetRatio(counts.transfer_size, divisor * 1e3));
+    }
+  };
+  fmt::print("  per {:24}{:>10}{:>10}{:>10}{:>12}\n",
+             has_tiles    ? "tile"
+             : has_scenes ? "GB"
+                          : "second",
+             "reads", "writes", "CAWs", "kB");
+  for (const auto& [key, counts] : std::map(lun.counts_by_call.begin(), lun.counts_by_call.end())) {
+    print_row(key.first, key.second, counts);
+  }
+  print_row("all", "all", lun.total);
+  if (const auto leaves = lun.counts_by_record.find("leaf"); leaves != lun.counts_by_record.end()) {
+    fmt::print("  {:.1f}% of the intents on leaves replace one of the same node\n",
+               100 * GetRatio(lun.repeated_leaf_intent_count, leaves->second.intent_count));
   }
 }
 

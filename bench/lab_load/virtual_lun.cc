@@ -38,10 +38,11 @@ std::string_view GetRecordName(const std::optional<RecordImage>& image) {
 
 Task<IoStatus> VirtualLun::Execute(Command command) {
   const bool is_caw = command.kind == Command::Kind::kCompareAndWrite;
-  const auto schedule =
-      queue_.Enqueue(runtime_.Now(), command.GetSize() + command.expected.size(), is_caw);
+  const auto schedule = queue_.Enqueue(std::max(runtime_.Now(), stall_end_time_),
+                                       command.GetSize() + command.expected.size(), is_caw);
   const Duration latency = schedule.departure - runtime_.Now() + latency_;
   statistics_.transfer_time += schedule.transfer_time;
+  statistics_.latency_sum += latency;
   statistics_.caw_time += schedule.caw_time;
   if (is_caw && command.priority == Priority::kHeartbeat) {
     statistics_.heartbeat_latencies.push_back(latency);
@@ -50,7 +51,7 @@ Task<IoStatus> VirtualLun::Execute(Command command) {
   co_await timer.WaitFor(latency + kTransportTime / 2 +
                          Duration(runtime_.GenerateRandom(kTransportTime.count())));
   const IoStatus status = ApplyCommand(command);
-  CountCommand(command, status);
+  CountCommand(command, status, (co_await GetCallContext()).label);
   co_return status;
 }
 
@@ -71,15 +72,23 @@ IoStatus VirtualLun::ApplyCommand(const Command& command) {
   return IoStatus::kOk;
 }
 
-void VirtualLun::CountCommand(const Command& command, IoStatus status) {
+void VirtualLun::CountCommand(const Command& command, IoStatus status, std::string_view label) {
   const bool is_read = command.kind == Command::Kind::kRead;
   const bool is_caw = command.kind == Command::Kind::kCompareAndWrite;
   Sector sector;
   std::copy_n(is_read ? command.destination.data() : command.source.data(), kSectorSize,
               sector.data());
   const std::optional<RecordImage> image = DecodeRecord(sector, volume_key_, command.sector);
-  for (CommandCounts* counts :
-       {&statistics_.total, &statistics_.counts_by_record[GetRecordName(image)]}) {
+  const std::string_view name = GetRecordName(image);
+  if (is_caw && name == "leaf" && image->previous_body) {
+    std::ranges::copy(command.expected, sector.begin());
+    const std::optional<RecordImage> previous = DecodeRecord(sector, volume_key_, command.sector);
+    statistics_.repeated_leaf_intent_count +=
+        previous && previous->stamp.incarnation == image->stamp.incarnation ? 1 : 0;
+  }
+  for (CommandCounts* counts : {&statistics_.total, &statistics_.counts_by_record[name],
+                                &statistics_.counts_by_call[{label, name}]}) {
+    counts->transfer_size += command.GetSize() + command.expected.size();
     ++(is_caw ? counts->caw_count : is_read ? counts->read_count : counts->write_count);
     counts->intent_count += is_caw && image && image->previous_body ? 1 : 0;
     counts->miscompare_count += status == IoStatus::kMiscompare ? 1 : 0;

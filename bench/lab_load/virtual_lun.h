@@ -16,12 +16,18 @@ struct CommandCounts {
   // The remaining counts are parts of `caw_count`.
   uint64_t intent_count = 0;
   uint64_t miscompare_count = 0;
+  uint64_t transfer_size = 0;
 };
 
 struct LunStatistics {
   CommandCounts total;
   // By the type of the record in the command's first sector.
   std::map<std::string_view, CommandCounts> counts_by_record;
+  // By CallContext::label and that type.
+  absl::flat_hash_map<std::pair<std::string_view, std::string_view>, CommandCounts> counts_by_call;
+  // The intents on leaves that replace an intent of the same incarnation.
+  uint64_t repeated_leaf_intent_count = 0;
+  Duration latency_sum{};
   Duration transfer_time{};
   Duration caw_time{};
   std::vector<Duration> heartbeat_latencies;
@@ -32,10 +38,13 @@ class VirtualLun final : public BlockDevice {
   VirtualLun(Runtime& runtime, uint64_t size) : runtime_(runtime), size_(size) {}
 
   // `bandwidth` and `caw_rate` are as in ServiceQueue::SetLimits.
-  void SetProfile(Duration latency, uint64_t bandwidth, uint64_t caw_rate) {
+  void SetProfile(Duration latency, uint64_t bandwidth, uint64_t caw_rate,
+                  uint64_t command_rate = 0) {
     latency_ = latency;
-    queue_.SetLimits(bandwidth, caw_rate);
+    queue_.SetLimits(bandwidth, caw_rate, command_rate);
   }
+  // No command that starts after this call is served until `duration` has passed.
+  void Stall(Duration duration) { stall_end_time_ = runtime_.Now() + duration; }
   // Lets the statistics tell records from other sectors.
   void SetVolumeKey(uint64_t volume_key) { volume_key_ = volume_key; }
   BlockStore& GetStore() { return store_; }
@@ -50,12 +59,13 @@ class VirtualLun final : public BlockDevice {
 
  private:
   IoStatus ApplyCommand(const Command& command);
-  void CountCommand(const Command& command, IoStatus status);
+  void CountCommand(const Command& command, IoStatus status, std::string_view label);
 
   Runtime& runtime_;
   const uint64_t size_;
   BlockStore store_;
   Duration latency_{};
+  Instant stall_end_time_{};
   uint64_t volume_key_ = 0;
   LunStatistics statistics_;
   disk_server::ServiceQueue queue_;

@@ -56,17 +56,38 @@ VirtualMount::VirtualMount(Runtime& runtime, BlockDevice& device, const Options&
 
 Task<> VirtualMount::Mount() { RequireSuccess(co_await filesystem_.Mount()); }
 
-Task<Result<Attributes>> VirtualMount::LookUpEntry(EntryName entry) {
-  co_await runtime_.Sleep(kRequestTime);
-  co_return co_await filesystem_.Lookup(caller_, entry);
+PathWalkPointer VirtualMount::BeginWalk(std::initializer_list<WalkedPath> paths) {
+  std::vector<PathHint> hints;
+  for (const WalkedPath& path : paths) {
+    PathHint& hint = hints.emplace_back(filesystem_.GetSuperblock().GetRootInode());
+    std::ranges::transform(path.directory.path, std::back_inserter(hint.names), &EntryName::name);
+    hint.names.push_back(path.name);
+  }
+  return options_.has_cached_paths ? nullptr : filesystem_.BeginWalk(caller_, hints);
 }
 
-Task<> VirtualMount::WalkPath(const Directory& directory) {
-  if (!options_.has_cached_paths) {
-    for (const EntryName& entry : directory.path) {
-      RequireSuccess(co_await LookUpEntry(entry));
-    }
+Task<Result<Attributes>> VirtualMount::LookUpEntry(EntryName entry, PathWalkPointer walk) {
+  co_await runtime_.Sleep(kRequestTime);
+  co_return co_await filesystem_.Lookup(caller_, entry, std::move(walk));
+}
+
+Task<> VirtualMount::CheckPermissions(InodeId directory, PathWalkPointer walk) {
+  co_await runtime_.Sleep(kRequestTime);
+  RequireSuccess(co_await filesystem_.GetPermissions(directory, std::move(walk)));
+}
+
+Task<> VirtualMount::WalkPath(const Directory& directory, PathWalkPointer walk) {
+  if (options_.has_cached_paths) {
+    co_return;
   }
+  CallContext& context = co_await GetCallContext();
+  const char* const label = std::exchange(context.label, "walk");
+  for (const EntryName& entry : directory.path) {
+    co_await CheckPermissions(entry.directory, walk);
+    RequireSuccess(co_await LookUpEntry(entry, walk));
+  }
+  co_await CheckPermissions(directory.id, walk);
+  context.label = label;
 }
 
 Task<Semaphore::Permit> VirtualMount::LockDirectory(InodeId id) {
@@ -74,6 +95,7 @@ Task<Semaphore::Permit> VirtualMount::LockDirectory(InodeId id) {
 }
 
 Task<Directory> VirtualMount::CreateDirectory(Directory parent, std::string name) {
+  (co_await GetCallContext()).label = "mkdir";
   const EntryName entry = {parent.id, std::move(name)};
   Result<Attributes> attributes = co_await filesystem_.MakeNode({}, entry, S_IFDIR | 0777);
   if (HasErrorCode(attributes, EEXIST)) {
@@ -106,11 +128,14 @@ Task<StepDurations> VirtualMount::PublishFile(FileRecord file, const Directory& 
   auto end_step = [&, index = 0, start_time = runtime_.Now()]() mutable {
     steps.at(index++) = runtime_.Now() - std::exchange(start_time, runtime_.Now());
   };
-  co_await WalkPath(temporary_directory);
+  CallContext& context = co_await GetCallContext();
+  context.label = "create";
+  PathWalkPointer walk = BeginWalk({{temporary_directory, source.name}});
+  co_await WalkPath(temporary_directory, walk);
   end_step();
   Semaphore::Permit source_lock = co_await LockDirectory(source.directory);
   end_step();
-  CHECK(HasErrorCode(co_await LookUpEntry(source), ENOENT));
+  CHECK(HasErrorCode(co_await LookUpEntry(source, walk), ENOENT));
   end_step();
   co_await runtime_.Sleep(kRequestTime);
   const FileHandle handle =
@@ -118,17 +143,25 @@ Task<StepDurations> VirtualMount::PublishFile(FileRecord file, const Directory& 
   source_lock.reset();
   end_step();
 
+  context.label = "fsync";
   co_await WriteFile(file, handle, written_size);
   end_step();
-  co_await runtime_.Sleep(kRequestTime);
-  RequireSuccess(co_await filesystem_.Sync(handle));
+  if (!options_.omits_fsync) {
+    co_await runtime_.Sleep(kRequestTime);
+    RequireSuccess(co_await filesystem_.Sync(handle));
+  }
   co_await runtime_.Sleep(kRequestTime);
   RequireSuccess(co_await filesystem_.Flush(handle));
   filesystem_.Release(handle);
   end_step();
+  if (source.name == target.name) {
+    co_return steps;
+  }
 
-  co_await WalkPath(temporary_directory);
-  co_await WalkPath(*file.directory);
+  context.label = "rename";
+  walk = BeginWalk({{temporary_directory, source.name}, {*file.directory, target.name}});
+  co_await WalkPath(temporary_directory, walk);
+  co_await WalkPath(*file.directory, walk);
   end_step();
   Semaphore::Permit rename_lock;
   Semaphore::Permit target_lock;
@@ -138,8 +171,8 @@ Task<StepDurations> VirtualMount::PublishFile(FileRecord file, const Directory& 
   }
   source_lock = co_await LockDirectory(source.directory);
   end_step();
-  RequireSuccess(co_await LookUpEntry(source));
-  std::ignore = co_await LookUpEntry(target);
+  RequireSuccess(co_await LookUpEntry(source, walk));
+  std::ignore = co_await LookUpEntry(target, walk);
   end_step();
   co_await runtime_.Sleep(kRequestTime);
   RequireSuccess(co_await filesystem_.Rename(caller_, source, target, RenameMode::kReplace));
@@ -148,8 +181,10 @@ Task<StepDurations> VirtualMount::PublishFile(FileRecord file, const Directory& 
 }
 
 Task<> VirtualMount::VerifyFile(FileRecord file, uint64_t offset, uint64_t& read_size) {
-  co_await WalkPath(*file.directory);
-  const InodeId id = RequireSuccess(co_await LookUpEntry(file.GetEntry())).id;
+  (co_await GetCallContext()).label = "read";
+  const PathWalkPointer walk = BeginWalk({{*file.directory, file.GetEntry().name}});
+  co_await WalkPath(*file.directory, walk);
+  const InodeId id = RequireSuccess(co_await LookUpEntry(file.GetEntry(), walk)).id;
   const FileHandle handle = RequireSuccess(co_await filesystem_.Open(caller_, id, O_RDONLY));
   for (; offset < file.size; offset += kMaxTransferSize) {
     const size_t size = std::min<uint64_t>(kMaxTransferSize, file.size - offset);
@@ -174,15 +209,23 @@ Task<> VirtualMount::VerifyFile(FileRecord file, uint64_t offset, uint64_t& read
 }
 
 Task<> VirtualMount::UnlinkFile(FileRecord file) {
-  co_await WalkPath(*file.directory);
+  (co_await GetCallContext()).label = "unlink";
+  const PathWalkPointer walk = BeginWalk({{*file.directory, file.GetEntry().name}});
+  co_await WalkPath(*file.directory, walk);
   const Semaphore::Permit lock = co_await LockDirectory(file.directory->id);
-  RequireSuccess(co_await LookUpEntry(file.GetEntry()));
+  RequireSuccess(co_await LookUpEntry(file.GetEntry(), walk));
   co_await runtime_.Sleep(kRequestTime);
   RequireSuccess(co_await filesystem_.Unlink(caller_, file.GetEntry()));
 }
 
+Task<> VirtualMount::RemoveDirectory(const Directory& directory) {
+  (co_await GetCallContext()).label = "rmdir";
+  RequireSuccess(co_await LookUpEntry(directory.path.back()));
+  RequireSuccess(co_await filesystem_.RemoveDirectory({}, directory.path.back()));
+}
+
 Task<> VirtualMount::ListDirectory(const Directory& directory) {
-  co_await WalkPath(directory);
+  co_await WalkPath(directory, BeginWalk({{directory, "."}}));
   RequireSuccess(co_await filesystem_.ListDirectory(caller_, directory.id));
 }
 

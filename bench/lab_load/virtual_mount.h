@@ -25,6 +25,10 @@ struct Directory {
   InodeId id;
   // The entries from the root to this directory.
   std::vector<EntryName> path;
+  // For Options::tiles_per_directory.
+  mutable size_t planned_tile_count = 0;
+  mutable size_t unlinked_tile_count = 0;
+  mutable bool is_replaced = false;
 };
 
 struct FileRecord {
@@ -62,17 +66,26 @@ class VirtualMount final : private Host {
   // Verifies the bytes from `offset` on, which is a multiple of kBlockSize.
   Task<> VerifyFile(FileRecord file, uint64_t offset, uint64_t& read_size);
   Task<> UnlinkFile(FileRecord file);
+  Task<> RemoveDirectory(const Directory& directory);
   Task<> ListDirectory(const Directory& directory);
   Task<> LookUpAbsentName(const Directory& directory);
 
  private:
+  struct WalkedPath {
+    const Directory& directory;
+    std::string name;
+  };
+
   [[nodiscard]] ProcessIdentity GetIdentity() const override {
     return {host_id_, host_id_, 1, start_time_};
   }
   [[nodiscard]] bool IsRunning(const ProcessIdentity& /*process*/) const override { return false; }
 
-  Task<Result<Attributes>> LookUpEntry(EntryName entry);
-  Task<> WalkPath(const Directory& directory);
+  // Starts a system call with the path arguments `paths`. The result may be null.
+  PathWalkPointer BeginWalk(std::initializer_list<WalkedPath> paths);
+  Task<Result<Attributes>> LookUpEntry(EntryName entry, PathWalkPointer walk = nullptr);
+  Task<> CheckPermissions(InodeId directory, PathWalkPointer walk);
+  Task<> WalkPath(const Directory& directory, PathWalkPointer walk);
   Task<Semaphore::Permit> LockDirectory(InodeId id);
   Task<> WriteFile(const FileRecord& file, FileHandle handle, uint64_t& written_size);
 

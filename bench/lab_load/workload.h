@@ -61,6 +61,8 @@ class Workload {
   uint64_t GenerateSize(double mean_size);
   const Directory& SelectTileDirectory();
   FileRecord PlanTile();
+  // Creates a sibling of `current_directories_[index]`, which takes its index.
+  Task<> ReplaceDirectory(size_t index);
   Task<StepDurations> PublishFile(LoadNode& node, FileRecord file);
   Task<StepDurations> PublishTile(LoadNode& node, FileRecord file);
   Task<> VerifyScene(VirtualMount& mount, FileRecord file);
@@ -84,13 +86,16 @@ class Workload {
   std::vector<std::unique_ptr<LoadNode>> nodes_;
   // Suspended tasks still refer to these.
   std::vector<std::unique_ptr<LoadNode>> replaced_nodes_;
-  std::vector<Directory> tile_directories_;
+  // Includes those that have been replaced.
+  std::deque<Directory> tile_directories_;
+  std::vector<const Directory*> current_directories_;
   std::discrete_distribution<size_t> directory_distribution_;
   Directory scene_directory_;
   Directory scratch_directory_;
   std::deque<FileRecord> tiles_;
   std::deque<FileRecord> scenes_;
   uint64_t next_file_number_ = 100'000;
+  bool is_started_ = false;
   bool is_stopping_ = false;
   LoadStatistics statistics_;
   TaskGroup tasks_{runtime_};

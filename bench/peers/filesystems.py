@@ -75,7 +75,9 @@ def mount_gfs2(guests: Sequence[Guest], device: str) -> None:
 
 def mount_diskbound(guests: Sequence[Guest], device: str) -> None:
     guests[0].run_command(f"diskbound mkfs --force {device}", 600)
-    map_concurrently(lambda guest: guest.run_command(f"diskbound mount {device} /mnt", 300), guests)
+    # Call counters can hang an emulated guest.
+    command = f"diskbound mount {device} /mnt -o call_counters=off"
+    map_concurrently(lambda guest: guest.run_command(command, 300), guests)
 
 
 MOUNT_FUNCTIONS: dict[str, Callable[[Sequence[Guest], str], None]] = {

@@ -31,8 +31,10 @@ std::optional<ProcessStatus> ReadProcessStatus(const std::filesystem::path& dire
     return std::nullopt;
   }
   status.state = fields[kStateIndex].front();
-  // The kernel's PF_EXITING.
+  // The kernel's PF_EXITING and PF_KTHREAD.
   constexpr uint32_t kExitingFlag = 4;
+  constexpr uint32_t kKernelThreadFlag = 0x200000;
+  status.is_kernel_thread = (flags & kKernelThreadFlag) != 0;
   status.has_started_exit = (flags & kExitingFlag) != 0;
   return status;
 }

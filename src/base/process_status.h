@@ -18,6 +18,7 @@ struct ProcessStatus {
   uint64_t start_time = 0;
   // Also true for a zombie.
   bool has_started_exit = false;
+  bool is_kernel_thread = false;
 };
 
 // `directory` is /proc/PID or /proc/PID/task/TID. Returns nothing if the process does not exist or

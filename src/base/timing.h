@@ -39,6 +39,7 @@ struct Timing {
   // Without a renewal for this long, a node expects its takeover.
   Duration renewal_overdue_time = takeover_delay - heartbeat_interval * 3;
   Duration space_pressure_duration = heartbeat_interval * 3;
+  Duration bandwidth_sample_interval = heartbeat_interval * 4;
 
   // Read leases.
   // How long after the sending of a heartbeat its node may answer without a command.
@@ -54,6 +55,8 @@ struct Timing {
   // A contents key is taken for what no peer has changed for this long, and ends when it is idle.
   Duration contents_settle_time = lease_period / 2;
   Duration contents_idle_timeout = lease_period * 3 / 2;
+  // How long after the last change of a file's size a holder of its size key polls the inode.
+  Duration size_watch_duration = heartbeat_interval * 5;
   Duration reserved_key_lifetime = heartbeat_interval * 2;
   Duration busy_key_removal_delay = heartbeat_interval * 8;
 
@@ -67,6 +70,8 @@ struct Timing {
   Duration lock_release_retry_delay = heartbeat_interval / 2;
   // How long writes stay uncommitted, and an unused lock is kept.
   Duration max_lock_age = heartbeat_interval * 2;
+  // How long a write of a stream waits for the node's earlier streams.
+  Duration max_stream_wait_time = lease_period / 2;
   // The range of the doubling delay after a medium error in a commit of acknowledged writes.
   Duration min_commit_retry_delay = heartbeat_interval / 20;
   Duration max_commit_retry_delay = heartbeat_interval / 2;

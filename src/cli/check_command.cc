@@ -33,6 +33,11 @@ nlohmann::ordered_json ConvertToJson(const std::vector<Problem>& problems) {
   return list;
 }
 
+void PrintFinding(bool prints_json, std::string_view line) {
+  fmt::print(prints_json ? std::cerr : std::cout, "{}\n", line);
+  std::fflush(stdout);
+}
+
 void PrintProblems(const std::vector<Problem>& problems, uint64_t problem_count) {
   for (const Problem& problem : problems) {
     fmt::print(std::cout, "{}\n", problem.ToString());

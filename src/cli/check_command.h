@@ -22,6 +22,10 @@ void SetCheckAction(CLI::App& command, std::function<Status(CheckExitCode&)> act
 
 nlohmann::ordered_json ConvertToJson(const std::vector<Problem>& problems);
 
+// Prints `line` at once, so that an interrupted command has named what it has found. With
+// `prints_json`, it goes to standard error.
+void PrintFinding(bool prints_json, std::string_view line);
+
 // Prints one problem per line. `problem_count` includes those that are not listed.
 void PrintProblems(const std::vector<Problem>& problems, uint64_t problem_count);
 

@@ -11,6 +11,7 @@ namespace {
 struct EvictArguments : DeviceArguments {
   std::string node_name;
   std::optional<uint32_t> slot_index;
+  bool selects_all = false;
 };
 
 using Recovery = Task<Result<std::vector<RecoveredSlot>>> (*)(Runtime&, BlockDevice&,
@@ -23,16 +24,19 @@ void PrintSlots(const std::vector<RecoveredSlot>& slots, const EvictArguments& a
     list.push_back({{"slot", slot.index},
                     {"incarnation", slot.incarnation},
                     {"is_quarantined", slot.is_quarantined},
-                    {"quarantined_bytes", size}});
+                    {"quarantined_bytes", size},
+                    {"node_name", slot.node_name}});
     if (!arguments.prints_json) {
       fmt::print(std::cout, "slot {} of node {} (incarnation {}) {}\n", slot.index,
-                 QuoteText(arguments.node_name), slot.incarnation,
+                 QuoteText(slot.node_name), slot.incarnation,
                  slot.is_quarantined ? fmt::format("holds {} in quarantine", FormatSize(size))
                                      : "is free");
     }
   }
   if (arguments.prints_json) {
-    PrintJson({{"node_name", arguments.node_name}, {"slots", list}});
+    using Json = nlohmann::ordered_json;
+    PrintJson({{"node_name", arguments.selects_all ? Json() : Json(arguments.node_name)},
+               {"slots", list}});
   }
 }
 
@@ -69,6 +73,9 @@ void DefineReleaseQuarantine(CLI::App& application) {
   CLI::App& command = AddNodeCommand(
       application, "release-quarantine", "Free the blocks and slots that a node left in quarantine",
       arguments, [](Runtime& runtime, BlockDevice& device, const EvictArguments& parsed) {
+        if (parsed.selects_all) {
+          return ReleaseAllQuarantines(runtime, device, DescribeToolProcess(parsed, device));
+        }
         return ReleaseQuarantine(runtime, device, parsed.node_name,
                                  std::optional<SlotIndex>(parsed.slot_index),
                                  DescribeToolProcess(parsed, device));
@@ -84,6 +91,17 @@ void DefineReleaseQuarantine(CLI::App& application) {
       .add_option("--slot", arguments->slot_index,
                   "Release only this slot; required if several hosts have used the name")
       ->type_name("N");
+  CLI::Option* const node_name = command.get_option("NODE_NAME")->required(false);
+  command
+      .add_flag("--all", arguments->selects_all,
+                "Release the slots of all nodes, as on an array's clone of a mounted volume")
+      ->disable_flag_override()
+      ->excludes(node_name, "--slot");
+  command.parse_complete_callback([arguments, node_name] {
+    if (node_name->empty() && !arguments->selects_all) {
+      throw CLI::RequiredError("NODE_NAME or --all");
+    }
+  });
 }
 
 const CommandRegistration kEvictRegistration(DefineEvict);

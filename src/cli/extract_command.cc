@@ -25,10 +25,8 @@ Task<Status> ExtractDevice(Runtime& runtime, BlockDevice& device, const ExtractA
   options.report_failure = [&](const std::string& path, const std::string& reason) {
     if (arguments.prints_json) {
       failures.push_back({{"path", path}, {"reason", reason}});
-    } else {
-      fmt::print(std::cout, "{}: {}\n", QuoteText(path), reason);
-      std::fflush(stdout);
     }
+    PrintFinding(arguments.prints_json, fmt::format("{}: {}", QuoteText(path), reason));
   };
   options.report_progress = [](const ExtractReport& report) {
     fmt::print(std::cerr, "so far {}\n", FormatCounts(report));

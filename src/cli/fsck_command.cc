@@ -1,4 +1,7 @@
 // diskbound fsck: checks or repairs a volume that no node is using.
+#include <mutex>
+#include <set>
+
 #include "base/leaving_node.h"
 #include "base/units.h"
 #include "cli/check_command.h"
@@ -40,6 +43,7 @@ nlohmann::ordered_json ConvertToJson(const CheckReport& report) {
   return {{"is_clean", report.IsClean()},
           {"problem_count", report.problem_count},
           {"problems", ConvertToJson(report.problems)},
+          {"suggests_lost_write", report.SuggestsLostWrite()},
           {"block_size", kBlockSize},
           {"capacity_block_count", report.capacity_block_count},
           {"used_block_count", report.used_block_count},
@@ -53,6 +57,16 @@ nlohmann::ordered_json ConvertToJson(const CheckReport& report) {
           {"quarantines", quarantines},
           {"missing_labels", report.missing_labels},
           {"is_in_maintenance", report.is_in_maintenance}};
+}
+
+void PrintLikelyCause(const CheckReport& report) {
+  if (report.SuggestsLostWrite()) {
+    fmt::print(
+        std::cout,
+        "no crash leaks space, so the likely cause is a lost write: the array has reverted a "
+        "sector that it had confirmed, and a file may lack synced changes; check the array's "
+        "logs, and compare recent files with their sources\n");
+  }
 }
 
 void PrintReport(const CheckReport& report) {
@@ -78,6 +92,7 @@ void PrintReport(const CheckReport& report) {
                "an offline tool was interrupted; run `diskbound fsck --repair`, or the interrupted "
                "`diskbound upgrade`, before mounting\n");
   }
+  PrintLikelyCause(report);
   if (!report.IsClean()) {
     fmt::print(std::cout, "the volume has {} problems\n", report.problem_count);
   }
@@ -110,12 +125,14 @@ Task<Status> RepairDevice(Runtime& runtime, BlockDevice& device, const FsckArgum
     nlohmann::ordered_json json = ConvertToJson(report.after);
     json["repair"] = {{"problem_count", report.before.problem_count},
                       {"problems", ConvertToJson(report.before.problems)},
+                      {"suggests_lost_write", report.before.SuggestsLostWrite()},
                       {"written_sector_count", report.written_sector_count},
                       {"salvaged_inode_count", report.salvaged_inode_count},
                       {"salvaged_paths", report.salvaged_paths}};
     PrintJson(json);
   } else {
     PrintProblems(report.before.problems, report.before.problem_count);
+    PrintLikelyCause(report.before);
     for (const std::string& path : report.salvaged_paths) {
       fmt::print(std::cout, "salvaged {}\n", QuoteText(path));
     }
@@ -135,6 +152,14 @@ Task<Status> RepairDevice(Runtime& runtime, BlockDevice& device, const FsckArgum
 
 Task<Status> RunFsck(EventLoop& loop, BlockDevice& device, FsckArguments arguments,
                      CheckExitCode& code) {
+  std::mutex mutex;
+  std::set<std::string> printed_lines;
+  arguments.options.report_problem = [&](const Problem& problem) {
+    const std::scoped_lock lock(mutex);
+    if (const auto [line, is_new] = printed_lines.insert(problem.ToString()); is_new) {
+      fmt::print(std::cerr, "preliminary: {}\n", *line);
+    }
+  };
   std::vector<std::unique_ptr<WorkerThread>> threads(arguments.thread_count);
   for (std::unique_ptr<WorkerThread>& thread : threads) {
     // The disk server executes the commands of one initiator one at a time.

@@ -3,7 +3,54 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "cli/command.h"
+
+namespace diskbound {
+namespace {
+
+// CLI11 reports a misspelled subcommand only as a missing one.
+std::string DescribeParseError(const CLI::App* application, const CLI::Error& error) {
+  const CLI::App* command = application;
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+  }
+  const std::vector<std::string> unknown_arguments = command->remaining();
+  if (command->get_require_subcommand_min() == 0 || unknown_arguments.empty()) {
+    return CLI::FailureMessage::simple(application, error);
+  }
+  std::vector<std::string> names;
+  for (const CLI::App* subcommand : command->get_subcommands({})) {
+    if (!subcommand->get_name().empty() && !subcommand->get_group().empty()) {
+      names.push_back(subcommand->get_name());
+    }
+  }
+  std::ranges::sort(names);
+  return fmt::format("{}: unknown subcommand {:?}; expected one of: {}\n", application->get_name(),
+                     unknown_arguments.front(), fmt::join(names, ", "));
+}
+
+// Returns the exit code.
+int RunCommandLine(CLI::App& application, std::vector<std::string> arguments) {
+  // `help mount` means `mount --help`.
+  if (!arguments.empty() && (arguments.front() == "help" || arguments.front() == "version")) {
+    arguments.push_back("--" + arguments.front());
+    arguments.erase(arguments.begin());
+  }
+  // CLI11 takes arguments from the end.
+  std::ranges::reverse(arguments);
+  application.failure_message(DescribeParseError);
+  try {
+    application.parse(std::move(arguments));
+  } catch (const CLI::ParseError& error) {
+    return application.exit(error);
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace diskbound
 
 int main(int argc, char** argv) try {
   spdlog::set_default_logger(spdlog::stderr_color_mt("diskbound"));
@@ -21,8 +68,7 @@ int main(int argc, char** argv) try {
     define(application);
   }
   diskbound::IgnoreLeadingZeros(application);
-  CLI11_PARSE(application, argc, argv);
-  return 0;
+  return diskbound::RunCommandLine(application, {argv + 1, argv + argc});
 } catch (const std::exception& exception) {
   std::fprintf(stderr, "diskbound: %s\n", exception.what());
   return 1;

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "cli/device_command.h"
 #include "cli/tool_process.h"
+#include "device/open_device.h"
 #include "tools/admin/mkfs.h"
 
 namespace diskbound {
@@ -16,9 +17,17 @@ constexpr uint32_t kMaxIncarnationCount = 4'000'000'000;
 
 struct MkfsArguments : DeviceArguments {
   FormatOptions options;
+  bool accepts_quarantine = false;
 };
 
 Task<Status> FormatDevice(Runtime& runtime, BlockDevice& device, const MkfsArguments& arguments) {
+  if (!device.HasReservations() && !IsDiskServerLocation(arguments.location) &&
+      !arguments.accepts_quarantine) {
+    co_return MakeError(EOPNOTSUPP,
+                        "the LUN has no persistent reservations, so a failed node cannot be "
+                        "fenced, and its slot and free space stay in quarantine until its host is "
+                        "reset; enable reservations on the array, or add --accept-quarantine");
+  }
   CO_RETURN_IF_ERROR(co_await RetryWhileNodeLeaves(runtime, [&] {
     return FormatVolume(runtime, device, arguments.options, DescribeToolProcess(arguments, device));
   }));
@@ -45,10 +54,9 @@ void DefineMkfs(CLI::App& application) {
   // Nobody could change the owner through an unprivileged mount, which does not admit root.
   arguments->options.root_owner = {geteuid(), getegid()};
   CLI::App& command = AddDeviceCommand(application, "mkfs", "Format a device", *arguments);
-  command
-      .add_option("--slots", arguments->options.slot_count,
-                  "The number of nodes that can mount at once, quarantined ones included")
-      ->capture_default_str();
+  command.add_option("--slots", arguments->options.slot_count,
+                     "The number of nodes that can mount at once, quarantined ones included "
+                     "(default: 512, or 256 on a device of less than 100 GB)");
   AddDurationOption(command, "--lease-period", arguments->options.lease_period,
                     "The time within which an unresponsive node is taken over (default: 20s)");
   AddSizeOption(command, "--size", arguments->options.size,
@@ -63,6 +71,8 @@ void DefineMkfs(CLI::App& application) {
   CLI::Option* force =
       command.add_flag("--force", arguments->options.force, "Destroy the data on the device");
   AddHostsWereResetFlag(command, arguments->options.were_hosts_reset)->needs(force);
+  command.add_flag("--accept-quarantine", arguments->accepts_quarantine,
+                   "Format a SCSI LUN that has no persistent reservations");
   AddJsonFlag(command, *arguments);
   SetAction(command, [arguments] {
     return RunOnDevice(*arguments, DeviceAccess::kExclusive,

@@ -7,8 +7,7 @@
 #include <asio/ip/host_name.hpp>
 
 #include "cli/command.h"
-#include "format/node_records.h"
-#include "frontend/fuse/run_node.h"
+#include "frontend/linux/run_node.h"
 #include "node/volume/damage_log_filter.h"
 
 namespace diskbound {
@@ -16,6 +15,7 @@ namespace {
 
 struct MountArguments {
   MountOptions options;
+  std::optional<std::string> node_name;
   std::vector<std::string> option_lists;
   bool is_foreground = false;
 };
@@ -76,12 +76,15 @@ Status RunNodeInBackground(const MountOptions& options) {
 
 Status Mount(MountArguments arguments) {
   MountOptions& options = arguments.options;
+  if (arguments.node_name) {
+    RETURN_IF_ERROR(CheckNodeName(*arguments.node_name));
+  }
+  options.node_name = arguments.node_name.value_or(asio::ip::host_name());
   for (const std::string& list : arguments.option_lists) {
     RETURN_IF_ERROR(ParseMountOptions(list, options));
   }
-  if (options.node_name.empty() || options.node_name.size() > kMaxNodeNameSize) {
-    return MakeError(EINVAL, "the node name has {} bytes; expected 1 to {}",
-                     options.node_name.size(), kMaxNodeNameSize);
+  if (options.node_name.empty()) {
+    return MakeError(EINVAL, "the host name is empty; pass --node-name");
   }
   SetLogDestination(spdlog::default_logger()->sinks().front());
   return arguments.is_foreground ? RunNode(options, [] {}) : RunNodeInBackground(options);
@@ -90,26 +93,28 @@ Status Mount(MountArguments arguments) {
 void DefineMount(CLI::App& application) {
   const auto arguments = std::make_shared<MountArguments>();
   MountOptions& options = arguments->options;
-  options.node_name = asio::ip::host_name();
 
   CLI::App& command = *application.add_subcommand("mount", "Run one node and mount the volume");
   command.add_option("DEVICE", options.device_location, "tcp://HOST:PORT or a SCSI device")
       ->required();
   command.add_option("MOUNTPOINT", options.mount_point, "An existing directory")->required();
   command
-      .add_option("--node-name", options.node_name,
-                  "Unique among the volume's mounts; default: the host name")
+      .add_option_function<std::string>(
+          "--node-name", [arguments](const std::string& name) { arguments->node_name = name; },
+          "Unique among the volume's mounts; default: the host name")
       ->type_name("NAME");
   command.add_flag("--foreground", arguments->is_foreground,
                    "Run until unmounted, and log to standard error instead of syslog");
   command
-      .add_option("-o,--options", arguments->option_lists,
-                  "Comma-separated: ro, noexec, sync, suid or allow_suid, dev or allow_dev, "
-                  "allow_other, no_default_permissions (faster, but skips some mode checks), "
-                  "node_name=NAME, io_timeout=DURATION (how long a call waits for a LUN that does "
-                  "not answer; default: no limit), read_leases=on|off (whether a recent heartbeat "
-                  "lets the node answer from memory; default: off), "
-                  "data_cache=SIZE (memory for file data; default: 128MiB)")
+      .add_option(
+          "-o,--options", arguments->option_lists,
+          "Comma-separated: ro, noexec, nosymfollow, sync, suid or allow_suid, dev or allow_dev, "
+          "allow_other, no_default_permissions (faster, but skips some mode checks), "
+          "node_name=NAME, io_timeout=DURATION (how long a call waits for a LUN that does "
+          "not answer; default: no limit), read_leases=on|off (whether a recent heartbeat "
+          "lets the node answer from memory; default: off), "
+          "data_cache=SIZE (memory for file data; default: 128MiB), "
+          "allow_unsupported_host (mount a SCSI LUN although the host check fails)")
       ->type_name("LIST")
       ->allow_extra_args(false);
   SetAction(command, [arguments] { return Mount(*arguments); });

@@ -1,6 +1,7 @@
 // diskbound registrations: lists the reservation keys on a SCSI LUN, and removes this host's.
 #include "cli/device_command.h"
 #include "device/scsi/scsi_device.h"
+#include "format/slot_state.h"
 #include "tools/admin/text.h"
 
 namespace diskbound {
@@ -16,7 +17,9 @@ Task<Result<std::map<uint64_t, std::string>>> ReadKeyOwners(const AdminVolume& v
   std::map<uint64_t, std::string> owners;
   for (const std::optional<Slot>& slot : volume.DecodeSlotTable(table)) {
     if (slot && slot->state != SlotState::kFree) {
-      owners[slot->reservation_key] = slot->node_name;
+      for (const uint64_t key : ListReservationKeys(*slot)) {
+        owners[key] = slot->node_name;
+      }
     }
   }
   co_return owners;

@@ -1,17 +1,13 @@
 // diskbound repair: isolates damaged files and rebuilds damaged directories, through a mount.
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <linux/magic.h>
-#include <sys/vfs.h>
-#include <unistd.h>
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "base/limits.h"
-#include "base/repair_protocol.h"
 #include "cli/command.h"
 #include "tools/admin/text.h"
+#include "tools/restore/node_requests.h"
 
 namespace diskbound {
 namespace {
@@ -22,7 +18,7 @@ struct RepairArguments {
 };
 
 // Returns where the damaged inode is now, relative to the volume's root, or an empty string.
-Result<std::string> RequestRepair(std::string path_text) {
+Result<std::string> RequestRepairOfPath(std::string path_text) {
   while (path_text.size() > 1 && path_text.ends_with('/')) {
     path_text.pop_back();
   }
@@ -33,35 +29,31 @@ Result<std::string> RequestRepair(std::string path_text) {
                      kMaxNameSize);
   }
   const std::string directory = path.has_parent_path() ? path.parent_path().string() : ".";
-  const auto foreign_error = MakeError(
-      EINVAL, "{} is not inside a Diskbound mount; a volume's root needs `diskbound fsck --repair`",
-      QuoteText(path_text));
-  struct statfs filesystem{};
-  if (statfs(directory.c_str(), &filesystem) == 0 && filesystem.f_type != FUSE_SUPER_MAGIC) {
-    return foreign_error;
+  const Result<std::string> isolated_path =
+      OpenDescriptor(AT_FDCWD, directory, O_PATH | O_DIRECTORY, "open its directory")
+          .and_then(
+              [&](const OwnedDescriptor& parent) { return RequestRepair(parent.Get(), name); });
+  if (HasErrorCode(isolated_path, ENOTTY)) {
+    return MakeError(
+        EINVAL,
+        "{} is not inside a Diskbound mount; a volume's root needs `diskbound fsck --repair`",
+        QuoteText(path_text));
   }
-  const int descriptor = open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0);
-  if (descriptor < 0) {
-    return MakeSystemError("open", directory);
+  if (!isolated_path) {
+    return MakeError(isolated_path.error().code, "{}: {}", QuoteText(path_text),
+                     isolated_path.error().ToString());
   }
-  const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
-  repair_protocol::Text text{};
-  std::ranges::copy(name, text.begin());
-  if (ioctl(descriptor, repair_protocol::kCommand, text.data()) < 0) {
-    return errno == ENOTTY ? foreign_error : MakeSystemError("repair", path_text);
-  }
-  return std::string(text.begin(), std::ranges::find(text, '\0'));
+  return *isolated_path;
 }
 
 Status RepairPath(const RepairArguments& arguments) {
-  ASSIGN_OR_RETURN(const std::string isolated_path, RequestRepair(arguments.path));
+  ASSIGN_OR_RETURN(const std::string isolated_path, RequestRepairOfPath(arguments.path));
   if (arguments.prints_json) {
     PrintJson({{"path", arguments.path},
                {"was_damaged", !isolated_path.empty()},
                {"isolated_path", isolated_path}});
   } else if (isolated_path.empty()) {
-    fmt::print(std::cout, "{} has no damaged inode or directory record\n",
-               QuoteText(arguments.path));
+    fmt::print(std::cout, "{} has no damaged record or data\n", QuoteText(arguments.path));
   } else {
     fmt::print(std::cout, "the damaged part of {} is now {} in the volume\n",
                QuoteText(arguments.path), QuoteText(isolated_path));

@@ -4,7 +4,7 @@
 #include <future>
 
 #include "device/open_device.h"
-#include "frontend/fuse/linux_host.h"
+#include "frontend/linux/linux_host.h"
 
 namespace diskbound {
 namespace {

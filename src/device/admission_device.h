@@ -21,8 +21,12 @@ class AdmissionDevice final : public BlockDevice {
   AdmissionDevice(Runtime& runtime, BlockDevice& device);
 
   [[nodiscard]] uint64_t GetSectorCount() const override { return device_.GetSectorCount(); }
+  [[nodiscard]] uint64_t GetLunId() const override { return device_.GetLunId(); }
   [[nodiscard]] Duration GetFailoverTimeout() const override {
     return device_.GetFailoverTimeout();
+  }
+  [[nodiscard]] uint32_t GetDeferredErrorCount() const override {
+    return device_.GetDeferredErrorCount();
   }
   Task<IoStatus> Execute(Command command) override;
   Task<Status> Drain() override { return device_.Drain(); }
@@ -33,10 +37,25 @@ class AdmissionDevice final : public BlockDevice {
   Task<Status> PreemptAndAbort(uint64_t victim_key) override {
     return device_.PreemptAndAbort(victim_key);
   }
+  [[nodiscard]] bool CanRotateKey() const override { return device_.CanRotateKey(); }
+  Task<Result<uint64_t>> RotateKey(uint64_t old_key, uint64_t new_key) override {
+    return device_.RotateKey(old_key, new_key);
+  }
+  void ConfirmKeyRotation(uint64_t old_key) override { device_.ConfirmKeyRotation(old_key); }
   [[nodiscard]] bool MayBePreempting(uint64_t absent_key) const override {
     return device_.MayBePreempting(absent_key);
   }
-  Task<Status> ResetLun() override { return device_.ResetLun(); }
+  Task<Status> ResetLun(uint64_t absent_key, std::span<const uint64_t> other_keys) override {
+    return device_.ResetLun(absent_key, other_keys);
+  }
+
+  // `bandwidth` is the LUN's measured one, in bytes per second. The window of the writes with
+  // Priority::kData always allows an equal share of it. `node_count` must be positive.
+  void SetClusterLoad(double bandwidth, size_t node_count);
+  // The bytes of writes with Priority::kData that wait for their window.
+  [[nodiscard]] size_t GetQueuedWriteSize() const { return data_writes_->queued_cost; }
+  // Waits until a write with Priority::kData completes.
+  WaitQueue::Awaiter WaitForWrite(Duration timeout) { return write_completed_.WaitFor(timeout); }
 
  private:
   struct CommandClass;
@@ -58,6 +77,7 @@ class AdmissionDevice final : public BlockDevice {
 
     CongestionWindow window;
     size_t cost_in_flight = 0;
+    size_t queued_cost = 0;
     uint64_t answer_count = 0;
     // Queue 0 has the small commands and queue 1 the parts of bulk commands. They take turns, so
     // that a small command does not wait for a backlog of parts.
@@ -72,6 +92,9 @@ class AdmissionDevice final : public BlockDevice {
   Runtime& runtime_;
   BlockDevice& device_;
   std::map<std::pair<Priority, Command::Kind>, CommandClass> classes_;
+  CommandClass* data_writes_;
+  WaitQueue write_completed_;
+  size_t node_count_ = 1;
 };
 
 }  // namespace diskbound

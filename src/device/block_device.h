@@ -33,8 +33,8 @@ enum class IoStatus : uint8_t {
   // The device refused the command for good (medium error, address out of range). It will not take
   // effect later, but a write may have changed some of its sectors.
   kFailed,
-  // Like kFailed, for a write or compare-and-write that a thin LUN refused because its pool is
-  // full.
+  // Like kFailed, for a write or compare-and-write that the LUN refused because its thin pool is
+  // full or because it is write-protected. The sectors are intact.
   kNoSpace,
 };
 
@@ -70,8 +70,13 @@ class BlockDevice {
   [[nodiscard]] virtual uint64_t GetSectorCount() const = 0;
   // The address after the last sector.
   [[nodiscard]] SectorNumber GetEndSector() const { return SectorNumber(GetSectorCount()); }
+  // Distinguishes the LUN from its clones, and is constant while the device is open. Another
+  // process of this host gets the same value unless the LUN's address or designators have changed.
+  [[nodiscard]] virtual uint64_t GetLunId() const { return 0; }
   // For how long a healthy device may leave commands unanswered, as during a controller failover.
   [[nodiscard]] virtual std::chrono::nanoseconds GetFailoverTimeout() const { return {}; }
+  // How often the device has reported the loss of a write that it had acknowledged, to any host.
+  [[nodiscard]] virtual uint32_t GetDeferredErrorCount() const { return 0; }
 
   virtual Task<IoStatus> Execute(Command command) = 0;
 
@@ -101,11 +106,27 @@ class BlockDevice {
   // the key is gone but its commands may not be: it was replaced, or no preemption of this
   // initiator is known to have removed it, so another host's may still be ending them.
   virtual Task<Status> PreemptAndAbort(uint64_t victim_key) = 0;
+  // Whether a key rotation would end a write that keeps DrainOwnCommands() from succeeding.
+  [[nodiscard]] virtual bool CanRotateKey() const { return false; }
+  // Replaces `old_key` by `new_key` on the paths that answer, and preempts it on the others. Writes
+  // continue meanwhile. Whoever fences this initiator must know both keys before the call. Returns
+  // the only one that is still registered, which is `old_key` if no rotation was possible. After an
+  // error both may be, and the call must be repeated.
+  virtual Task<Result<uint64_t>> RotateKey(uint64_t old_key, uint64_t /*new_key*/) {
+    co_return old_key;
+  }
+  // Lets drains disregard the writes under `old_key`, which RotateKey() has found gone. The caller
+  // has since seen that no peer is fencing it, so no unfinished preemption has removed that key.
+  virtual void ConfirmKeyRotation(uint64_t /*old_key*/) {}
   // After kKeyAlreadyRemoved: whether the device may still be executing commands of `absent_key`
   // that an unfinished preemption is ending. ResetLun() requires that.
   [[nodiscard]] virtual bool MayBePreempting(uint64_t /*absent_key*/) const { return false; }
-  // Returns once the device has ended every command that it had accepted, of all hosts.
-  virtual Task<Status> ResetLun() { co_return MakeError(ENOTSUP); }
+  // Ends every command that the device has accepted, of all hosts, unless an earlier reset has
+  // covered `absent_key`. The reset also covers those of `other_keys` that were absent before it.
+  // None of them may be registered for the first time later.
+  virtual Task<Status> ResetLun(uint64_t /*absent_key*/, std::span<const uint64_t> /*other_keys*/) {
+    co_return MakeError(ENOTSUP);
+  }
 
   Task<IoStatus> Read(SectorNumber sector, std::span<uint8_t> destination,
                       Priority priority = Priority::kMetadata) {

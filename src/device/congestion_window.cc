@@ -27,6 +27,10 @@ constexpr int kBackoffPeriodCount = 5;
 constexpr double kDrainFactor = 0.9;
 // Rounding to whole commands undoes that factor in a smaller window, which therefore shrinks more.
 constexpr size_t kMaxRoundedSize = 4 * CongestionWindow::kMinSize;
+// A node's share of the bandwidth gets this factor, so that a measured bandwidth can rise.
+constexpr double kShareHeadroomFactor = 1.25;
+// Limits the harm of a share that is too high. Few nodes, with larger shares, need no lower bound.
+constexpr size_t kMaxShareSize = 8 * CongestionWindow::kMinSize;
 
 constexpr int kNoiseAveragingCount = 32;
 // Nodes that start and stop writing cause noise too, up to this fraction of the threshold with
@@ -72,6 +76,7 @@ void CongestionWindow::UpdateBaseLatency(Duration round_trip, Instant now) {
     epoch_start_ = now;
     epoch_decrease_count_ = 0;
   }
+  lowest_round_trip_ = std::min(lowest_round_trip_, round_trip);
   epoch_minimum_ = std::min(epoch_minimum_, round_trip);
   base_latency_ = std::min(base_latency_, round_trip);
 }
@@ -109,7 +114,11 @@ void CongestionWindow::AdjustSize(Duration round_trip) {
     const bool is_fast = periods_without_queue_ == kPeriodsBeforeFastGrowth;
     size_ += kAdditiveIncrease + size_ / (is_fast ? kFastGrowthDivisor : kSlowGrowthDivisor);
   }
-  size_ = std::clamp(size_, kMinSize, kMaxSize);
+  const double share_size = kShareHeadroomFactor * bandwidth_share_ *
+                            std::chrono::duration<double>(lowest_round_trip_).count();
+  const auto min_size =
+      static_cast<size_t>(std::clamp<double>(share_size, kMinSize, kMaxShareSize));
+  size_ = std::clamp(size_, min_size, kMaxSize);
 }
 
 }  // namespace diskbound

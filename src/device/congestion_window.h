@@ -26,6 +26,9 @@ class CongestionWindow {
   [[nodiscard]] size_t GetSize() const { return size_; }
   // Records that a command had to wait. A window that limits nothing does not grow.
   void MarkLimiting() { is_limiting_ = true; }
+  // No delay reduces the window below what `bytes_per_second` need on an idle LUN: a queue of
+  // compare-and-writes looks like one of data, but does not shrink with the window.
+  void SetBandwidthShare(double bytes_per_second) { bandwidth_share_ = bytes_per_second; }
   // Records a command that the device answered.
   void AddSample(Instant send_time, Instant now);
 
@@ -57,6 +60,10 @@ class CongestionWindow {
   int epoch_decrease_count_ = 0;
   Duration epoch_minimum_ = Duration::max();
   Duration base_latency_ = Duration::max();
+
+  double bandwidth_share_ = 0;
+  // Of all time. The base latency can include the queue that the shares cause, and would creep.
+  Duration lowest_round_trip_ = Duration::max();
 };
 
 }  // namespace diskbound

@@ -65,39 +65,51 @@ Task<ProbeCheck> CheckCompareAndWrite(Runtime& runtime, BlockDevice& device, std
   co_return ProbeCheck{name, Severity::kFailed, "refused although the contents were equal"};
 }
 
-Task<Result<std::vector<ProbeCheck>>> ProbeScsiDevice(Runtime& runtime, scsi::ScsiDevice& device) {
+// Adds the checks of ProbeCommands to `report`, and the rates if they pass.
+Task<> AddCommandResults(Runtime& runtime, BlockDevice& device, ProbeReport& report) {
+  const std::vector<ProbeCheck> checks = co_await ProbeCommands(runtime, device);
+  report.checks.insert(report.checks.end(), checks.begin(), checks.end());
+  if (std::ranges::max(checks, {}, &ProbeCheck::severity).severity == Severity::kPassed) {
+    report.rates = co_await MeasureRates(runtime, device, kProbeSector);
+  }
+}
+
+Task<Result<ProbeReport>> ProbeScsiDevice(Runtime& runtime, scsi::ScsiDevice& device) {
   if (const Status status = co_await device.Open(); !status) {
     if (device.GetChecks().empty()) {
       co_return tl::unexpected(status.error());
     }
-    co_return device.GetChecks();
+    co_return ProbeReport{.checks = device.GetChecks()};
   }
   const bool needs_key = device.IsUnverified() && device.HasReservations();
   const Status registration =
       needs_key ? co_await device.Register(runtime.GenerateRandom() | 1) : Status();
-  std::vector<ProbeCheck> checks = device.GetChecks();
+  ProbeReport report = {.checks = device.GetChecks()};
   if (!registration) {
-    checks.push_back({"registration", Severity::kUnverified, registration.error().ToString()});
+    report.checks.push_back(
+        {"registration", Severity::kUnverified, registration.error().ToString()});
   } else if (!device.IsUnverified()) {
-    std::ranges::move(co_await ProbeCommands(runtime, device), std::back_inserter(checks));
+    co_await AddCommandResults(runtime, device, report);
   }
   CO_RETURN_IF_ERROR(co_await device.RemoveTemporaryKey());
-  co_return checks;
+  co_return report;
 }
 
-Task<Result<std::vector<ProbeCheck>>> ProbeDiskServer(Runtime& runtime, BlockDevice& device) {
-  std::vector<ProbeCheck> checks = co_await ProbeCommands(runtime, device);
-  const bool needs_key = checks.back().severity == Severity::kUnverified;
+Task<Result<ProbeReport>> ProbeDiskServer(Runtime& runtime, BlockDevice& device) {
+  ProbeReport report;
+  co_await AddCommandResults(runtime, device, report);
+  const bool needs_key = report.checks.back().severity == Severity::kUnverified;
   if (needs_key) {
     CO_RETURN_IF_ERROR(co_await device.Register(runtime.GenerateRandom() | 1));
-    checks = co_await ProbeCommands(runtime, device);
+    report = {};
+    co_await AddCommandResults(runtime, device, report);
     CO_RETURN_IF_ERROR(co_await device.Register(0));
   }
-  checks.push_back(device.HasReservations()
-                       ? ProbeCheck{"reservations", Severity::kPassed, "supported"}
-                       : ProbeCheck{"reservations", Severity::kWarning,
-                                    "the disk server runs without --reservations"});
-  co_return checks;
+  report.checks.push_back(device.HasReservations()
+                              ? ProbeCheck{"reservations", Severity::kPassed, "supported"}
+                              : ProbeCheck{"reservations", Severity::kWarning,
+                                           "the disk server runs without --reservations"});
+  co_return report;
 }
 
 }  // namespace
@@ -112,7 +124,7 @@ Task<std::vector<ProbeCheck>> ProbeCommands(Runtime& runtime, BlockDevice& devic
   co_return checks;
 }
 
-Result<std::vector<ProbeCheck>> ProbeDevice(DeviceOptions options) {
+Result<ProbeReport> ProbeDevice(DeviceOptions options) {
   options.has_repeating_images = true;
   options.allows_atomicity_defect = true;
   EventLoop loop;

@@ -26,7 +26,6 @@ struct LockRange {
   static constexpr uint64_t kMaxOffset = INT64_MAX;
 
   auto operator<=>(const LockRange&) const = default;
-  void Visit(auto& archive) { archive(kind, mode, first_offset, last_offset); }
 
   LockKind kind = LockKind::kFcntl;
   LockMode mode = LockMode::kUnlocked;
@@ -38,11 +37,10 @@ struct LockRange {
 // A range that one or more processes of a node have locked. Only that node knows which. The lock is
 // void if the holder's journal is closed.
 struct NodeLock {
-  // How many fit in a block.
+  // How many fit in a block, whatever their ranges.
   static constexpr size_t kMaxCount = 186;
 
   bool operator==(const NodeLock&) const = default;
-  void Visit(auto& archive) { archive(holder, range); }
 
   Incarnation holder;
   LockRange range;
@@ -53,6 +51,16 @@ struct AttachmentContents {
   void Visit(auto& archive) { archive(LongSequence<decltype(entries)>{entries}); }
 
   std::vector<Entry> entries;
+};
+
+// Consecutive entries with equal ranges store that range once, so that every slot's owner can hold
+// the same shared lock.
+template <>
+struct AttachmentContents<NodeLock> {
+  void Visit(Encoder& encoder) const;
+  void Visit(Decoder& decoder);
+
+  std::vector<NodeLock> entries;
 };
 
 }  // namespace diskbound

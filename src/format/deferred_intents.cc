@@ -20,6 +20,19 @@ bool HasEntryIntent(const Bytes& body) {
   return false;
 }
 
+// Format 2 recorded no outcome, so any change after the file's first commit counts as its rename.
+bool MayHaveFormat2Rename(const Inode& inode, const Inode& base, bool has_intent) {
+  // Release 0.2.0 postdated the change time at the first commit, and its rename wrote no inode.
+  constexpr std::chrono::nanoseconds kPostdatingOffset = std::chrono::milliseconds(250);
+  const bool is_postdated =
+      inode.writer != inode.creator &&
+      absl::int128(inode.change_time) - inode.modification_time >= kPostdatingOffset.count();
+  // A file that has started without the write lock has no first commit.
+  const bool is_unchanged = AwaitsFirstCommit(base) || (!has_intent && base.lock_epoch == 0 &&
+                                                        base.change_time == base.modification_time);
+  return is_postdated || !is_unchanged;
+}
+
 }  // namespace
 
 std::vector<Stamp> ListDeferredIntents(const Bytes& body) {
@@ -79,31 +92,48 @@ Bytes ResolveEntryIntents(const Bytes& body, absl::FunctionRef<Outcome(Stamp)> g
   return EncodeBody(*leaf);
 }
 
-bool MayHaveUnrecordedRename(const Inode& inode) {
-  constexpr std::chrono::nanoseconds kPostdatingOffset = std::chrono::milliseconds(250);
-  return absl::int128(inode.change_time) - inode.modification_time >= kPostdatingOffset.count();
+Outcome InferEntryOutcome(const Inode& inode, const RecordImage& image) {
+  // The value before any intent in the image, which no journal decides.
+  const Inode base = DecodeBody<Inode>(image.previous_body.value_or(image.body)).value_or(Inode());
+  if (base.has_committed_entry_intent) {
+    return Outcome::kCommitted;
+  }
+  const bool has_begun = inode.predates_format3
+                             ? MayHaveFormat2Rename(inode, base, image.previous_body.has_value())
+                             : inode.has_committed_entry_intent;
+  return has_begun ? Outcome::kPending : Outcome::kAborted;
 }
 
 Bytes AbortInodeIntent(const Bytes& body) {
   Inode inode = DecodeBody<Inode>(body).value();
   inode.deferred_sequence = 0;
+  inode.uses_second_deferred_body = false;
   inode.has_aborted_intent = true;
   return EncodeBody(inode);
 }
 
+size_t GetDeferredBodyIndex(const Bytes& body) {
+  return DecodeBody<Inode>(body).value().uses_second_deferred_body ? kSecondDeferredBodyIndex
+                                                                   : kDeferredBodyIndex;
+}
+
 Bytes DecodeDeferredBody(const Sector& image, uint64_t volume_key, RecordAddress address,
                          Stamp stamp) {
-  std::optional<RecordImage> record =
-      DecodeRecord(image, volume_key, address.sector + kDeferredBodyIndex);
-  return record && record->stamp == stamp && record->allocation_id == address.allocation_id
-             ? std::move(record->body)
-             : Bytes();
+  std::optional<RecordImage> record = DecodeRecord(image, volume_key, address.sector);
+  if (!record || record->stamp != stamp || record->allocation_id != address.allocation_id) {
+    return {};
+  }
+  // A further intent must be for a later sector, so that resolution ends on any input.
+  const bool is_valid = ListDeferredIntents(record->body).empty() ||
+                        (HasType<Inode>(record->body) &&
+                         GetDeferredBodyIndex(record->body) > GetIndexInBlock(address.sector));
+  return is_valid ? std::move(record->body) : Bytes();
 }
 
 Sector EncodeDeferredBody(Bytes body, uint64_t volume_key, RecordAddress address, Stamp stamp) {
   return EncodeRecord(
       {.allocation_id = address.allocation_id, .stamp = stamp, .body = std::move(body)}, volume_key,
-      address.sector + kDeferredBodyIndex);
+      address.sector);
 }
 
 }  // namespace diskbound

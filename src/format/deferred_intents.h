@@ -9,9 +9,6 @@
 
 namespace diskbound {
 
-// The sector of an inode's block that holds its body once its deferred intent has committed.
-inline constexpr size_t kDeferredBodyIndex = 1;
-
 // Returns the deferred intents in `body`, which may be of any type.
 std::vector<Stamp> ListDeferredIntents(const Bytes& body);
 
@@ -22,16 +19,19 @@ bool CoversName(const DirectoryEntry& entry, std::string_view name);
 // The result is empty if `body` is invalid.
 Bytes ResolveEntryIntents(const Bytes& body, absl::FunctionRef<Outcome(Stamp)> get_outcome);
 
-// Release 0.2.0 stores a change time in the future at the first fsync, and then renames the file
-// without writing its inode.
-bool MayHaveUnrecordedRename(const Inode& inode);
+// Returns the outcome of the deferred intent in the entry for `inode`, given the inode's value and
+// its `image`, but no journal. kPending means that a transaction has begun to commit the intent.
+Outcome InferEntryOutcome(const Inode& inode, const RecordImage& image);
 
 // Returns the value of the inode `body` after the abort of its deferred intent.
 Bytes AbortInodeIntent(const Bytes& body);
 
-// Returns the value of the inode at `address` after the commit of its deferred intent `stamp`,
-// given the `image` of its sector kDeferredBodyIndex. The result is empty if that is not the
-// intent's.
+// Returns the index, in its block, of the sector for the deferred body of the inode `body`.
+size_t GetDeferredBodyIndex(const Bytes& body);
+
+// Returns the value of an inode after the commit of its deferred intent `stamp`, given the `image`
+// at the `address` of that intent's body. The result is empty if `image` is not the intent's, and
+// may have a further deferred intent.
 Bytes DecodeDeferredBody(const Sector& image, uint64_t volume_key, RecordAddress address,
                          Stamp stamp);
 Sector EncodeDeferredBody(Bytes body, uint64_t volume_key, RecordAddress address, Stamp stamp);

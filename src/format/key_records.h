@@ -30,6 +30,12 @@ enum class KeyKind : uint8_t {
   kContents,
   // The node executes the file, so a peer's change fails with ETXTBSY.
   kExecution,
+  // The node may have released its size key although it has a readable handle. Recalled after a
+  // truncation.
+  kFollower,
+  // Never recalled. The kernel has got the size whose Inode::size_change_count the key's id
+  // encodes.
+  kSizeReceipt,
 };
 
 struct Key {
@@ -60,7 +66,10 @@ struct KeyList {
   // The most fingerprints that a list with a filter has.
   static constexpr size_t kMaxExactCount = kCapacity / 2;
   bool operator==(const KeyList&) const = default;
-  void Visit(auto& archive) { archive(holder, fingerprints, LongSequence<Bytes>{filter}); }
+  void Visit(auto& archive) {
+    archive(holder, fingerprints, LongSequence<Bytes>{filter},
+            TrailingFields(is_kept_while_unlisted));
+  }
 
   // `exact_fingerprints` are those of `fingerprints` that are listed also beside a filter.
   static KeyList Make(Incarnation holder, std::vector<uint32_t> fingerprints,
@@ -73,6 +82,8 @@ struct KeyList {
   std::vector<uint32_t> fingerprints;
   // A Bloom filter of all fingerprints if there are more than kCapacity, or empty.
   Bytes filter;
+  // The holder has announced the row as unlisted, but still updates this list.
+  bool is_kept_while_unlisted = false;
 };
 
 struct RecallRequest {

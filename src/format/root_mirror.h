@@ -7,8 +7,6 @@
 
 namespace diskbound {
 
-inline constexpr BlockNumber kRootMirrorBlock(13);
-
 struct MirroredRecord {
   RecordAddress primary;
   RecordAddress mirror;
@@ -19,9 +17,11 @@ inline bool HasRootMirror(const Superblock& superblock) { return superblock.form
 
 inline std::array<MirroredRecord, 2> GetMirroredRecords(const Superblock& superblock) {
   const InodeId root = superblock.GetRootInode();
-  const BlockPointer mirror = {kRootMirrorBlock, root.allocation_id};
-  return {{{root.GetAddress(), mirror.GetAddress()},
-           {root.GetAddress(kRootBucketIndex), mirror.GetAddress(kRootBucketIndex)}}};
+  const auto get_mirror = [&](BackupIndex index) {
+    return RecordAddress{superblock.GetBackupSector(index), root.allocation_id};
+  };
+  return {{{root.GetAddress(), get_mirror(BackupIndex::kRootInode)},
+           {root.GetAddress(kRootBucketIndex), get_mirror(BackupIndex::kRootBucket)}}};
 }
 
 // Returns the address of the mirror of `primary`, if it has one.

@@ -1,5 +1,5 @@
-// Records in the six sectors of a slot's area that follow the adoption marker. mkfs fills those
-// sectors with zeros, which stand for a record that has never been written.
+// Records in the six sectors of a slot's area that follow the adoption marker. A pin list is zeros
+// until its first use.
 #pragma once
 
 #include <sys/stat.h>
@@ -16,6 +16,9 @@ namespace diskbound {
 struct SlotBackup {
   static constexpr RecordType kType = RecordType::kSlotBackup;
   void Visit(auto& archive) { archive(slot); }
+  // Whether mkfs or upgrade wrote this value. It does not stand in for the slot, since the device
+  // may have refused an owner's backup.
+  [[nodiscard]] bool IsInitial() const { return slot.incarnation == kNoIncarnation; }
 
   Slot slot;
 };
@@ -33,26 +36,12 @@ struct PinList {
 
 inline constexpr uint32_t kPinListCount = 5;
 
-// What Inode::parent holds in an orphan that is in a PinList. It is zero in any other orphan.
-struct PinLinks {
-  static PinLinks Load(const Inode& inode) {
-    return {.previous_sector = SectorNumber(inode.parent.allocation_id),
-            .next_block = inode.parent.block};
-  }
-  void Store(Inode& inode) const { inode.parent = {next_block, previous_sector.GetValue()}; }
-
-  // The sector of the preceding inode, or of the PinList.
-  SectorNumber previous_sector;
-  // kNoBlock at the end of the list.
-  BlockNumber next_block;
-};
-
 // A node has handles only on regular files and on staging inodes, whose mode is 0.
 inline bool CanBePinned(const Inode& inode) { return S_ISREG(inode.mode) || inode.mode == 0; }
 
 inline bool IsPinned(const Inode& inode) {
   return CanBePinned(inode) && inode.link_count == 0 &&
-         PinLinks::Load(inode).previous_sector != SectorNumber(0);
+         inode.pin_links.previous_sector != SectorNumber(0);
 }
 
 inline RecordAddress GetSlotBackupAddress(const Superblock& superblock, SlotIndex slot) {

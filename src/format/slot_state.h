@@ -20,6 +20,14 @@ inline bool HasLaterHeartbeat(const Slot& slot, const Slot& other) {
          slot.heartbeat_count > other.heartbeat_count;
 }
 
+// The keys that the owner of `slot` may have registered, in the order in which to preempt them.
+// Only a path that has the first can take the second.
+inline std::vector<uint64_t> ListReservationKeys(const Slot& slot) {
+  std::vector<uint64_t> keys = {slot.reservation_key, slot.second_reservation_key};
+  std::erase(keys, 0);
+  return keys;
+}
+
 // The value of `slot` after a takeover by `recoverer`.
 inline Slot MakeRecoveringSlot(Slot slot, Incarnation recoverer) {
   slot.state = SlotState::kRecovering;

@@ -14,13 +14,18 @@ Task<Result<bool>> EndCommands(const FencingAccess& access, const Slot& slot) {
   if (access.was_host_reset && slot.state == SlotState::kQuarantined) {
     co_return true;
   }
-  const Status status = co_await access.preempt(slot.reservation_key);
-  if (HasErrorKind(status, ErrorKind::kKeyAlreadyRemoved)) {
-    // Only the host that removed the key knows when its preemption has completed.
-    CountBranch("recovery.key_already_removed");
-    co_return false;
+  bool is_quiescent = true;
+  for (const uint64_t key : ListReservationKeys(slot)) {
+    const Status status = co_await access.preempt(key);
+    if (HasErrorKind(status, ErrorKind::kKeyAlreadyRemoved)) {
+      // Only the host that removed the key knows when its preemption has completed.
+      CountBranch("recovery.key_already_removed");
+      is_quiescent = false;
+    } else {
+      CO_RETURN_IF_ERROR(status);
+    }
   }
-  co_return status.map([] { return true; });
+  co_return is_quiescent;
 }
 
 // The journal is the only sector that every recovery must be able to write.

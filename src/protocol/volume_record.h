@@ -18,7 +18,8 @@ class VolumeRecordAccess {
     std::function<Task<Result<bool>>(RecordAddress, Sector expected, VolumeRecord value)> replace;
   };
 
-  explicit VolumeRecordAccess(SectorAccess access) : access_(std::move(access)) {}
+  VolumeRecordAccess(const Superblock& superblock, SectorAccess access)
+      : access_(std::move(access)), backup_{superblock.GetVolumeBackupAddress()} {}
 
   // Returns the record, or its backup if it is damaged, with the higher of their counters.
   Task<Result<VolumeRecord>> Read();
@@ -40,7 +41,7 @@ class VolumeRecordAccess {
 
   SectorAccess access_;
   Copy primary_{Superblock::GetVolumeAddress()};
-  Copy backup_{Superblock::GetVolumeBackupAddress()};
+  Copy backup_;
 };
 
 }  // namespace diskbound

@@ -25,7 +25,7 @@ void DefineUp(CLI::App& cluster_command) {
       ->required()
       ->check(CLI::Range(size_t{0}, ClusterOptions::kMaxNodeCount));
   command.add_option("--profile", options->profile, "Latency and limits of the LUN")
-      ->check(CLI::IsMember({"flash", "modest", "slow"}));
+      ->check(CLI::IsMember({"flash", "modest", "slow", "limited"}));
   AddDurationOption(command, "--lease-period", options->lease_period, "Passed to mkfs");
   command.add_option("--slots", options->slot_count, "Passed to mkfs");
   command.add_flag(

@@ -61,6 +61,10 @@ void DefineDiskServerCommand(CLI::App& application) {
   AddSizeOption(command, "--caw-rate", options.profile.caw_rate,
                 "Compare-and-writes per second for the whole LUN (default: no limit)")
       ->type_name("N");
+  AddSizeOption(
+      command, "--command-rate", options.profile.command_rate,
+      "Commands per second for the whole LUN; a compare-and-write counts twice (default: no limit)")
+      ->type_name("N");
   command.add_flag("--reservations", options.has_reservations,
                    "Offer SCSI-3 persistent reservations");
   command

@@ -52,7 +52,8 @@ nlohmann::json BuildRequest(const CLI::App& command, FaultArguments arguments) {
     for (const auto& [option, field, value] :
          {std::tuple("--latency", "latency_ns", rule.latency_ns),
           std::tuple("--bandwidth", "bandwidth", rule.bandwidth),
-          std::tuple("--caw-rate", "caw_rate", rule.caw_rate)}) {
+          std::tuple("--caw-rate", "caw_rate", rule.caw_rate),
+          std::tuple("--command-rate", "command_rate", rule.command_rate)}) {
       if (command.count(option) > 0) {
         profile[field] = value;
       }
@@ -165,6 +166,9 @@ void DefineFaultCommand(CLI::App& application) {
       AddDurationOption(command, "--latency", arguments->latency, "Add a delay"),
       AddSizeOption(command, "--bandwidth", arguments->rule.bandwidth, "Limit bytes per second"),
       AddSizeOption(command, "--caw-rate", arguments->rule.caw_rate, "Limit CAWs per second")
+          ->type_name("N"),
+      AddSizeOption(command, "--command-rate", arguments->rule.command_rate,
+                    "Limit commands per second; a CAW counts twice")
           ->type_name("N")};
   const std::vector<CLI::Option*> rule_options = AddRuleOptions(command, *arguments);
 
@@ -173,9 +177,8 @@ void DefineFaultCommand(CLI::App& application) {
   CLI::Option* release = command.add_flag("--release")->description("Execute the held commands");
   CLI::Option* counters =
       command.add_flag("--counters")->description("Show the commands per initiator");
-  CLI::Option* profile =
-      command.add_flag("--profile")
-          ->description("Change the LUN's own --latency, --bandwidth or --caw-rate; 0 removes one");
+  CLI::Option* profile = command.add_flag("--profile")
+                             ->description("Change the LUN's own latency or limits; 0 removes one");
   command.add_option("--rule", arguments->rule_id, "Clear only the rule with this id")
       ->check(CLI::PositiveNumber)
       ->needs(clear);

@@ -14,8 +14,10 @@ struct Profile {
   uint64_t latency_ns = 0;
   uint64_t bandwidth = 0;
   uint64_t caw_rate = 0;
+  uint64_t command_rate = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Profile, latency_ns, bandwidth, caw_rate)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Profile, latency_ns, bandwidth, caw_rate,
+                                                command_rate)
 
 // A selection of commands and what happens to them. The effects of all matching rules add up.
 struct FaultRule {
@@ -33,6 +35,7 @@ struct FaultRule {
   // Limits of a queue that the selected commands share.
   uint64_t bandwidth = 0;
   uint64_t caw_rate = 0;
+  uint64_t command_rate = 0;
   bool stall = false;  // The commands wait until the rule ends.
   bool hold = false;   // The commands wait for a release, also after the rule has ended.
   bool drop_reply = false;
@@ -42,8 +45,9 @@ struct FaultRule {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FaultRule, initiator, kinds, first_sector,
                                                 last_sector, skip_count, count, duration_ns,
-                                                latency_ns, jitter_ns, bandwidth, caw_rate, stall,
-                                                hold, drop_reply, fail, no_space, crash)
+                                                latency_ns, jitter_ns, bandwidth, caw_rate,
+                                                command_rate, stall, hold, drop_reply, fail,
+                                                no_space, crash)
 
 // Totals since the server started.
 struct Counters {

@@ -33,7 +33,8 @@ Status ValidateRule(const FaultRule& rule) {
                        kMaxFaultDuration.count())) {
     return MakeError(EINVAL, "latency, jitter and duration are limited to 365 days");
   }
-  if (std::max({rule.latency_ns, rule.jitter_ns, rule.bandwidth, rule.caw_rate}) == 0 &&
+  if (std::max({rule.latency_ns, rule.jitter_ns, rule.bandwidth, rule.caw_rate,
+                rule.command_rate}) == 0 &&
       !rule.stall && !rule.hold && !rule.drop_reply && !rule.fail && !rule.no_space &&
       rule.crash.empty()) {
     return MakeError(EINVAL, "the rule has no effect: give one, such as --latency or --stall");
@@ -74,7 +75,7 @@ Result<uint64_t> FaultInjector::AddRule(const FaultRule& rule) {
   ActiveRule& active = *rules_.emplace_back(std::make_shared<ActiveRule>());
   active.id = ++last_id_;
   active.rule = rule;
-  active.queue.SetLimits(rule.bandwidth, rule.caw_rate);
+  active.queue.SetLimits(rule.bandwidth, rule.caw_rate, rule.command_rate);
   if (rule.duration_ns != 0) {
     active.end_time = now + Duration(rule.duration_ns);
   }

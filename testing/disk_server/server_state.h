@@ -18,12 +18,12 @@ struct ServerState {
       return MakeError(EINVAL, "latency is limited to 365 days");
     }
     latency = Duration(profile.latency_ns);
-    queue.SetLimits(profile.bandwidth, profile.caw_rate);
+    queue.SetLimits(profile.bandwidth, profile.caw_rate, profile.command_rate);
     return {};
   }
   [[nodiscard]] Profile GetProfile() const {
-    return {static_cast<uint64_t>(latency.load().count()), queue.GetBandwidth(),
-            queue.GetCawRate()};
+    return {static_cast<uint64_t>(latency.load().count()), queue.GetBandwidth(), queue.GetCawRate(),
+            queue.GetCommandRate()};
   }
 
   ServiceQueue queue;

@@ -19,9 +19,14 @@ Result<OptionValues> GetProfile(const std::string& name) {
       {"", {}},
       {"flash", {{"--latency", "200us"}, {"--bandwidth", "6.4G"}}},
       {"modest", {{"--latency", "1ms"}, {"--bandwidth", "3.5G"}, {"--caw-rate", "20000"}}},
-      {"slow", {{"--latency", "5ms"}, {"--bandwidth", "3.5G"}, {"--caw-rate", "10000"}}}};
+      {"slow", {{"--latency", "5ms"}, {"--bandwidth", "3.5G"}, {"--caw-rate", "10000"}}},
+      {"limited",
+       {{"--latency", "1ms"},
+        {"--bandwidth", "3.5G"},
+        {"--caw-rate", "20000"},
+        {"--command-rate", "100000"}}}};
   if (!profiles.contains(name)) {
-    return MakeError(EINVAL, "invalid profile '{}': expected flash, modest or slow", name);
+    return MakeError(EINVAL, "invalid profile '{}': expected flash, modest, slow or limited", name);
   }
   return profiles.at(name);
 }

@@ -20,7 +20,7 @@ struct ClusterOptions {
   // The executable of mkfs and the nodes, if it is not `binary`.
   std::filesystem::path node_binary;
   size_t node_count = 2;
-  // "flash", "modest", "slow", or empty for a LUN without added latency or limits.
+  // "flash", "modest", "slow", "limited", or empty for a LUN without added latency or limits.
   std::string profile;
   // These take precedence over the profile and over the defaults, which are a 400 TB LUN in
   // `directory`/data on a free loopback port.

@@ -24,6 +24,7 @@ using Clock = std::chrono::steady_clock;
 // Long enough for --preallocate to take 100 GB from a slow hypervisor.
 constexpr Duration kDiskServerStartTimeout = 600s;
 constexpr std::string_view kListeningPrefix = "listening on ";
+constexpr std::string_view kCleanStopSuffix = "] the node has stopped cleanly\n";
 constexpr std::string_view kMountedPrefix = "] mounted ";
 constexpr std::string_view kUrlScheme = "tcp://";
 
@@ -221,7 +222,8 @@ Status LocalCluster::StopMembers(const std::vector<ClusterMember>& members, Dura
   std::vector<std::pair<ClusterMember, Process>> stopping;
   for (const ClusterMember member : members) {
     Result<Process> process = processes_.Open(member);
-    if (!process && processes_.RemovePidFile(member)) {
+    if (!process && processes_.RemovePidFile(member) &&
+        !processes_.ReadLog(member).ends_with(kCleanStopSuffix)) {
       add_problem(member, "had exited unexpectedly");
     }
     if (process) {

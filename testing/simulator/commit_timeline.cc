@@ -76,7 +76,7 @@ std::vector<InodeId> CommitTimeline::GetEntryInodes(const EntryName& entry,
   const Tick last_tick = GetLastTick(operation);
   std::vector<InodeId> inodes =
       GetValues(entries_, {entry.directory, entry.name},
-                operation.commit_tick != kNever ? last_tick : operation.invocation_tick, last_tick);
+                operation.commit_tick != kNever ? last_tick : operation.GetFirstTick(), last_tick);
   std::erase(inodes, InodeId());
   return inodes;
 }
@@ -93,7 +93,7 @@ std::vector<InodeId> CommitTimeline::GetParents(InodeId inode, const Operation& 
 
 std::vector<CommitTimeline::Ownership> CommitTimeline::GetOwnerships(
     InodeId inode, const Operation& operation) const {
-  return GetValues(ownerships_, inode, operation.invocation_tick, GetLastTick(operation));
+  return GetValues(ownerships_, inode, operation.GetFirstTick(), GetLastTick(operation));
 }
 
 bool CommitTimeline::IsRemoved(InodeId directory, const Operation& operation) const {

@@ -98,6 +98,10 @@ struct Operation {
   // The bytes of a write, an extended attribute or the target of a symbolic link. They follow from
   // `id` and `size`.
   [[nodiscard]] std::span<const uint8_t> GetPayload() const;
+  // The earliest tick whose state the result may show.
+  [[nodiscard]] Tick GetFirstTick() const {
+    return previous_lookup != nullptr ? previous_lookup->GetFirstTick() : invocation_tick;
+  }
   [[nodiscard]] std::string ToString() const;
 
   // Arguments. kChangeOwner sets the uid to `id`.
@@ -122,6 +126,9 @@ struct Operation {
   LockRange lock;
   // Makes a kPublish use Publish, which may replace as `rename_mode` says.
   std::shared_ptr<SharedPublishCall> shared_call;
+  // For a kLookup that continues a PathWalk: the lookup of its directory. The result must match a
+  // state that is no older than the one that matches that lookup.
+  const Operation* previous_lookup = nullptr;
 
   // Results. `inode` is also set by kCreate.
   int error = 0;

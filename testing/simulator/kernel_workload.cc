@@ -148,6 +148,7 @@ Task<Status> KernelWorkload::ReadCell(Call call) {
                                                         GetValueOffset(call.cell_index), bytes));
   CheckPresence(call, call.cell_index, size > 0);
   CheckValue(call, std::bit_cast<uint64_t>(bytes));
+  CheckAvailableSize(call, size > 0);
   co_return Status();
 }
 
@@ -316,6 +317,21 @@ void KernelWorkload::CheckSize(const Call& call, uint64_t size) {
   CheckPresence(call, size / kCellSize, false);
   if (size > 0) {
     CheckPresence(call, (size - 1) / kCellSize, true);
+  }
+}
+
+void KernelWorkload::CheckAvailableSize(const Call& call, bool has_read_cell) {
+  const uint64_t kernel_size = call.client.descriptor->file->size;
+  if (kernel_size < kMinSuspendedSize || has_had_failure_) {
+    return;
+  }
+  CountBranch("kernel.suspended_size_checked");
+  const auto size = static_cast<uint32_t>(kernel_size);
+  if (size > 0) {
+    CheckPresence(call, (size - 1) / kCellSize, true);
+  }
+  if (has_read_cell && size <= GetValueOffset(call.cell_index)) {
+    CheckPresence(call, call.cell_index, false);
   }
 }
 

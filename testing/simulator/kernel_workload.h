@@ -71,6 +71,8 @@ class KernelWorkload {
   void CheckValue(const Call& call, uint64_t value);
   void CheckPresence(const Call& call, uint64_t cell_index, bool is_present);
   void CheckSize(const Call& call, uint64_t size);
+  // Checks that FIONREAD, under a suspended size, is neither too large nor negative after the read.
+  void CheckAvailableSize(const Call& call, bool has_read_cell);
   void ReportViolation(const Call& call, const std::string& description);
 
   SimulatedCluster& cluster_;

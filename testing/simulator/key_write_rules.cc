@@ -24,17 +24,19 @@ std::optional<KeySector> FindKeySector(const Superblock& superblock, SectorNumbe
     return std::nullopt;
   }
   return KeySector{RecordType::kKeyList, SlotIndex(*index % superblock.slot_count),
-                   *index / superblock.slot_count == kSpareRequestListRow};
+                   *index / superblock.slot_count};
 }
 
-Status CheckKeySectorWrite(const VolumeView& view, KeySector sector, const LunCommand& command) {
+Status CheckKeySectorWrite(const VolumeView& view, KeySector sector, const LunCommand& command,
+                           uint64_t& last_command_id) {
   const std::optional<RecordImage> after =
       view.CreateViewAfterWrite(command.sector, command.data).ReadImage(command.sector);
-  if (sector.is_spare && after && HasType<RequestList>(after->body)) {
+  if (sector.row == kSpareRequestListRow && after && HasType<RequestList>(after->body)) {
     sector.type = RecordType::kRequestList;
   }
-  const RecordType expected_type =
-      command.kind == Command::Kind::kWrite ? RecordType::kTombstone : sector.type;
+  const bool is_plain = command.kind == Command::Kind::kWrite;
+  const bool is_key_list = after && HasType<KeyList>(after->body);
+  const RecordType expected_type = is_plain && !is_key_list ? RecordType::kTombstone : sector.type;
   if (command.data.size() != kSectorSize || !after || after->previous_body ||
       after->body.front() != static_cast<uint8_t>(expected_type)) {
     return MakeError(EPROTO, "a key sector of slot {} got no plain record of type {}", sector.slot,
@@ -45,6 +47,20 @@ Status CheckKeySectorWrite(const VolumeView& view, KeySector sector, const LunCo
   if (old_keys && new_keys && new_keys->holder < old_keys->holder) {
     return MakeError(EPROTO, "incarnation {} overwrote the keys of incarnation {}",
                      new_keys->holder, old_keys->holder);
+  }
+  const bool is_late = command.id < last_command_id;
+  last_command_id = std::max(last_command_id, command.id);
+  if (!is_plain || !new_keys) {
+    return {};
+  }
+  const std::optional<Slot> slot = view.ReadRecord<Slot>(Superblock::GetSlotAddress(sector.slot));
+  if (slot && (slot->incarnation > new_keys->holder ||
+               (slot->incarnation == new_keys->holder && slot->state == SlotState::kFree))) {
+    return MakeError(EPROTO, "incarnation {} wrote a key list after its slot {} was freed",
+                     new_keys->holder, sector.slot);
+  }
+  if (is_late && slot && (slot->unlisted_key_rows >> sector.row & 1) == 0) {
+    return MakeError(EPROTO, "a key list of incarnation {} replaced a later one", new_keys->holder);
   }
   return {};
 }

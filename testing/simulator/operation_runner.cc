@@ -47,6 +47,12 @@ AttributeChanges GetAttributeChanges(const Operation& operation) {
 
 }  // namespace
 
+Task<Status> RunWalkLookup(Filesystem& filesystem, Operation& operation, PathWalkPointer walk) {
+  const Credentials caller = {.uid = operation.caller, .gid = operation.caller};
+  co_return co_await StoreAttributes(operation,
+                                     filesystem.Lookup(caller, operation.entry, std::move(walk)));
+}
+
 Task<Status> RunOperation(Filesystem& filesystem, Operation& operation) {
   using enum OperationType;
   const Credentials caller = {.uid = operation.caller, .gid = operation.caller};

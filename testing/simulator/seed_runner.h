@@ -10,12 +10,15 @@
 
 namespace diskbound {
 
+// ThreadSanitizer makes a seed about 30 times slower (journal/ci-schedule.md).
+constexpr int kSeedTimeoutFactor = __has_feature(thread_sanitizer) ? 5 : 1;
+
 struct SeedRange {
   uint64_t first_seed = 0;
   uint64_t seed_count = 1;
   size_t job_count = 1;
   // CPU time after which a seed counts as hung.
-  std::chrono::seconds seed_timeout{120};
+  std::chrono::seconds seed_timeout{120 * kSeedTimeoutFactor};
 };
 
 struct SeedReport {

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "node/cache/kernel_cache.h"
+#include "frontend/kernel/kernel_cache.h"
 #include "testing/simulator/random.h"
 
 namespace diskbound {
@@ -69,6 +69,7 @@ class SimulatedInode {
   // inode_lock and inode_unlock. Waiters are served in order.
   Task<> Lock(pid_t thread_id);
   void Unlock();
+  [[nodiscard]] bool IsLocked() const { return lock_count_ != unlock_count_; }
 
   const KernelInode inode;
   uint64_t size;
@@ -76,6 +77,7 @@ class SimulatedInode {
   // FUSE_I_SIZE_UNSTABLE and FUSE_NOWRITE, which a truncation sets.
   bool is_size_unstable = false;
   bool is_writeback_suspended = false;
+  size_t suspended_writeback_count = 0;
   size_t running_writeback_count = 0;
   size_t failed_writeback_count = 0;
   std::set<FileHandle> read_write_handles;
@@ -88,8 +90,6 @@ class SimulatedInode {
   Duration write_delay{};
   // After the reply to each WRITE of write(2).
   Duration write_reply_delay{};
-  // Whether those requests have thread id 0, as for a caller outside the node's PID namespace.
-  bool is_writer_hidden = false;
 
  private:
   Task<> LockPage(pid_t thread_id, Page& page);

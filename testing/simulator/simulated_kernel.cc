@@ -126,8 +126,7 @@ Task<Result<uint64_t>> SimulatedKernel::Write(Descriptor descriptor, std::option
                                                  part, options);
     };
     const auto kind = offset ? KernelWrite::Kind::kWrite : KernelWrite::Kind::kAppend;
-    status = co_await cache_.RunWrite(
-        {kind, descriptor.handle, file.is_writer_hidden ? 0 : thread.id, range}, write);
+    status = co_await cache_.RunWrite({kind, descriptor.handle, thread.id, range}, write);
     co_await mount_.Preempt(file.write_reply_delay);
   }
   file.ExtendSize(status ? start + part_count * part.size() : 0);
@@ -220,9 +219,15 @@ Task<Result<uint64_t>> SimulatedKernel::RequestSize(pid_t thread_id, SimulatedIn
 
 Task<Result<uint64_t>> SimulatedKernel::QuerySize(Descriptor descriptor, bool is_seek) {
   const Thread thread(*this);
-  CO_ASSIGN_OR_RETURN(const uint64_t size,
-                      co_await RequestSize(thread.id, *descriptor.file, is_seek));
-  co_return is_seek ? descriptor.file->size : size;
+  if (!is_seek) {
+    co_return co_await RequestSize(thread.id, *descriptor.file, is_seek);
+  }
+  // lseek(2) holds the inode lock until it has read the kernel's size.
+  co_await descriptor.file->Lock(thread.id);
+  const Result<uint64_t> reply = co_await RequestSize(thread.id, *descriptor.file, is_seek);
+  const uint64_t size = descriptor.file->size;
+  descriptor.file->Unlock();
+  co_return reply.map([&](uint64_t /*reply_size*/) { return size; });
 }
 
 Task<Result<SimulatedInode::PagePointer>> SimulatedKernel::FaultPage(Descriptor descriptor,
@@ -310,6 +315,14 @@ ThreadState SimulatedKernel::GetThreadState(pid_t thread_id) {
     return ThreadState::kOther;
   }
   return thread->second && !thread->second() ? ThreadState::kBlocked : ThreadState::kRunnable;
+}
+
+bool SimulatedKernel::HasQueuedRequest() {
+  // fuse_release_nowrite queues the suspended requests itself, before the inode lock is released.
+  return mount_.queued_request_count > 0 ||
+         std::ranges::any_of(inodes_, [](const SimulatedInode& file) {
+           return file.suspended_writeback_count > 0 && !file.is_writeback_suspended;
+         });
 }
 
 void SimulatedKernel::RetireInode(KernelInode inode) {

@@ -21,6 +21,11 @@ class SimulatedKernel final : public Kernel {
   SimulatedKernel(Runtime& runtime, Filesystem& filesystem, EntryName entry,
                   Duration max_scheduling_delay);
 
+  // Sets the result of MayWithholdRequests. The model itself has no limit of requests.
+  void SetWithholdsRequests(bool withholds_requests) { withholds_requests_ = withholds_requests; }
+
+  KernelCache& GetCache() { return cache_; }
+
   // System calls, each on a new thread.
   Task<Result<Descriptor>> Open(int flags);
   Task<Status> Close(Descriptor descriptor);
@@ -51,9 +56,13 @@ class SimulatedKernel final : public Kernel {
   Task<Status> PassInodeLock(KernelInode inode, pid_t& thread_id) override;
   Task<Status> HoldInodeLock(KernelInode inode, pid_t& thread_id) override;
   Task<Result<uint64_t>> ReadSize(KernelInode inode) override;
+  Task<Result<uint64_t>> RefreshLinkCount(KernelInode /*inode*/) override {
+    co_return MakeError(ENOENT);
+  }
   ThreadState GetThreadState(pid_t thread_id) override;
   Duration GetThreadCpuTime(pid_t /*thread_id*/) override { return {}; }
-  bool HasQueuedRequest() override { return mount_.queued_request_count > 0; }
+  bool HasQueuedRequest() override;
+  [[nodiscard]] bool MayWithholdRequests() const override { return withholds_requests_; }
   [[nodiscard]] uint64_t GetPageSize() const override { return kSimulatedPageSize; }
   void RetireInode(KernelInode inode) override;
 
@@ -74,6 +83,7 @@ class SimulatedKernel final : public Kernel {
   // The inode that lookups return, or null.
   SimulatedInode* current_inode_ = nullptr;
   pid_t last_thread_id_ = 0;
+  bool withholds_requests_ = false;
 };
 
 }  // namespace diskbound

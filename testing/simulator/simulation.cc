@@ -91,7 +91,7 @@ class Simulation {
       return fmt::format(
           "{} nodes, {} slots, {} groups, lease period {} ms, command timeout {} ms, reservations "
           "{}, drain {}, I/O timeout {} ms",
-          options_.node_count, options_.format.slot_count, *options_.format.group_count,
+          options_.node_count, *options_.format.slot_count, *options_.format.group_count,
           options_.format.lease_period / 1ms, options_.lun.command_timeout / 1ms,
           options_.lun.has_reservations, options_.lun.supports_drain, *options_.io_timeout / 1ms);
     });

@@ -44,23 +44,22 @@ const Bytes& VolumeView::GetCommittedBody(const RecordImage& image) const {
 }
 
 Bytes VolumeView::GetValue(SectorNumber sector, const RecordImage& image) const {
-  const Bytes& body = GetCommittedBody(image);
-  const std::vector<Stamp> stamps = ListDeferredIntents(body);
+  Bytes body = GetCommittedBody(image);
   const auto get_outcome = [this](Stamp stamp) {
     return GetOutcome(stamp, IntentKind::kDeferred) == Outcome::kCommitted ? Outcome::kCommitted
                                                                            : Outcome::kAborted;
   };
-  if (stamps.empty()) {
-    return body;
+  for (std::vector<Stamp> stamps; !(stamps = ListDeferredIntents(body)).empty();) {
+    if (HasType<LeafBucket>(body)) {
+      return ResolveEntryIntents(body, get_outcome);
+    }
+    const RecordAddress address = {sector + GetDeferredBodyIndex(body), image.allocation_id};
+    body = get_outcome(stamps.front()) == Outcome::kAborted
+               ? AbortInodeIntent(body)
+               : DecodeDeferredBody(store_.ReadSector(address.sector), superblock_.volume_key,
+                                    address, stamps.front());
   }
-  if (HasType<LeafBucket>(body)) {
-    return ResolveEntryIntents(body, get_outcome);
-  }
-  return get_outcome(stamps.front()) == Outcome::kAborted
-             ? AbortInodeIntent(body)
-             : DecodeDeferredBody(store_.ReadSector(sector + kDeferredBodyIndex),
-                                  superblock_.volume_key, {sector, image.allocation_id},
-                                  stamps.front());
+  return body;
 }
 
 InodeId VolumeView::FindEntry(const EntryName& entry) const {

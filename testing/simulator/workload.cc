@@ -211,9 +211,24 @@ Task<> Workload::PublishFile(Client& client) {
 // nodes therefore move, remove and create again the directories that the others traverse.
 Task<EntryName> Workload::ResolvePath(Client& client, uint32_t caller) {
   EntryName entry = {cluster_.GetRoot(), options_.names[random_.GenerateBelow(2)]};
-  for (size_t depth = random_.GenerateBelow(4); depth > 0; --depth) {
-    const Operation* const lookup =
-        co_await Execute(client, {.type = kLookup, .entry = entry, .caller = caller});
+  size_t depth = random_.GenerateBelow(4);
+  // Other clients also draw from `random_`, so the hint's later names are often wrong.
+  PathHint hint = {entry.directory, {entry.name}};
+  for (Random preview = random_; hint.names.size() < depth;) {
+    hint.names.push_back(options_.names[preview.GenerateBelow(2)]);
+  }
+  const PathWalkPointer walk =
+      depth > 0 ? cluster_.BeginWalk(client.node_index, caller, hint) : nullptr;
+  for (const Operation* lookup = nullptr; depth > 0; --depth) {
+    const Operation request = {.type = kLookup,
+                               .entry = entry,
+                               .caller = caller,
+                               .previous_lookup = walk ? lookup : nullptr};
+    lookup = co_await (walk ? cluster_.Execute(client.node_index, request, walk)
+                            : Execute(client, request));
+    if (walk) {
+      generator_.LearnFromResult(*lookup);
+    }
     if (!S_ISDIR(lookup->attributes.mode)) {
       break;
     }

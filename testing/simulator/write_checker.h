@@ -39,12 +39,20 @@ class WriteChecker {
     uint64_t reservation_key;
   };
 
+  struct EntryIntentInodes {
+    InodeId source;
+    // The inode that the commit of the intent replaces, if any.
+    InodeId replaced;
+  };
+
   [[nodiscard]] Status CheckPlainWrite(const LunCommand& command, SectorNumber sector,
                                        size_t size) const;
   // Whether the inode before `sector` still awaits a deferred body from `process`.
   [[nodiscard]] bool AwaitsDeferredBody(SectorNumber sector, const SimulatedProcess* process) const;
   Status CheckCompareAndWrite(const LunCommand& command);
   Status CheckJournalChange(const LunCommand& command, const Journal& after);
+  // Rule D13 of deferred intents, for a `command` that changes a journal.
+  Status CheckEntryOutcomes(const LunCommand& command, const Journal& before, const Journal& after);
 
   SimulatedLun& lun_;
   const Superblock& superblock_;
@@ -53,10 +61,13 @@ class WriteChecker {
   std::map<const SimulatedProcess*, std::vector<Incarnation>> incarnations_by_process_;
   // For each incarnation, the sequence number of its intent in each sector that holds one.
   std::map<Incarnation, std::map<SectorNumber, uint64_t>> intents_;
+  // The inodes of the entries with deferred intents, by the intents' sequence numbers.
+  std::map<Incarnation, std::map<uint64_t, EntryIntentInodes>> entry_intents_;
   std::map<std::string, uint64_t> last_keys_;
   // By command id: the last key that its initiator had registered.
   std::vector<uint64_t> command_keys_;
   std::set<uint64_t> fenced_keys_;
+  std::map<SectorNumber, uint64_t> last_key_command_ids_;
 };
 
 }  // namespace diskbound

@@ -167,3 +167,8 @@ def run_in_processes(function, process_count):
     if any(exit_codes):
         raise ChildProcessError(f"the processes have the exit codes {exit_codes}")
     return [result for _, result in sorted(results.get() for _ in processes)]
+
+
+def add_guest_options(mount_options):
+    """Appends the mount options that run_in_guest.sh requires, if it has started this process."""
+    return ",".join(filter(None, [mount_options, os.environ.get("GUEST_MOUNT_OPTIONS")]))

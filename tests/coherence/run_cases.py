@@ -11,10 +11,13 @@ Each case runs in a child process and prints one line that starts with its verdi
     REFUSED  the call under test failed with an error that the case accepts, as on an old kernel
     SKIP     the kernel, the privileges or the mounts do not allow the case
     WRONG    every call succeeded and the actual value differs from the expected value
-    XFAIL    the same, in a case that shows a known limitation
+    XFAIL    a case in EXPECTED_FAILURES gave the wrong result that it names
+    FAIL     such a case gave another wrong result
+    XPASS    such a case passed, and is deterministic
+    NOREPRO  such a case passed, and is intermittent
     ERROR    an error, signal or timeout that the case does not accept
 
-The exit code is 1 if any case is WRONG or ERROR. Needs only Python's standard library.
+The exit code is 1 if any case is WRONG, FAIL, XPASS or ERROR. Needs only Python's standard library.
 """
 
 import argparse
@@ -36,13 +39,16 @@ sys.path.append(str(pathlib.Path(__file__).resolve().parents[1] / "history"))
 import call_cases  # noqa: F401
 import race_cases  # noqa: F401
 from cluster import start_cluster
-from framework import CASES, CallRefused, CaseSkipped, Context
+from expected_failure import ExpectedFailure
+from framework import CASES, CallRefused, CaseSkipped, Context, add_guest_options
 
-# Expected failures. The README's limits and known issues describe their results.
-KNOWN_LIMITATIONS = {
-    "append_position_concurrent",
-    "directory_flock",
-    "fallocate_reservation",
+# docs/manual/known-issues.md describes these. Each pattern matches the repr of the actual value.
+EXPECTED_FAILURES = {
+    "append_position_concurrent": ExpectedFailure(
+        r"'\d+ of \d+ positions wrong'", is_intermittent=True
+    ),
+    "directory_flock": ExpectedFailure("'second lock granted'"),
+    "fallocate_reservation": ExpectedFailure(r"{'written_size': \d+}"),
 }
 # These run only with --case: sync(2) waits for every mount of the host, including paused ones.
 HOST_WIDE_CASES = {"sync_durability"}
@@ -53,7 +59,7 @@ def evaluate_case(function, context):
     try:
         os.mkdir(context.directories[1])
         expected, actual = function(context)
-        return "PASS" if expected == actual else "WRONG", repr(expected), repr(actual)[:200]
+        return ("PASS" if expected == actual else "WRONG", repr(expected), repr(actual)[:200])
     except CallRefused as error:
         return "REFUSED", "the correct result or an error", str(error)
     except CaseSkipped as error:
@@ -121,9 +127,10 @@ def parse_options():
 def run_case(name, context, timeout):
     """Prints the result of the case `name`, and returns its verdict."""
     start_time = time.monotonic()
+    is_control = len(set(context.mount_points)) == 1
     verdict, expected, actual = run_in_child(lambda: evaluate_case(CASES[name], context), timeout)
-    if verdict == "WRONG" and name in KNOWN_LIMITATIONS:
-        verdict = "XFAIL"
+    if verdict in ("PASS", "WRONG") and name in EXPECTED_FAILURES and not is_control:
+        verdict, _ = EXPECTED_FAILURES[name].get_verdict(actual if verdict == "WRONG" else None)
     seconds = time.monotonic() - start_time
     print(f"{verdict:7} {name:33} {seconds:4.1f} s expected={expected} actual={actual}", flush=True)
     run_in_child(lambda: shutil.rmtree(context.directories[1], ignore_errors=True), timeout)
@@ -134,7 +141,7 @@ def main():
     options = parse_options()
     excluded_names = HOST_WIDE_CASES.union(options.exclude)
     names = options.case or [name for name in CASES if name not in excluded_names]
-    cluster_arguments = ["--size", "2G", "--memory", "-o", options.mount_options]
+    cluster_arguments = ["--size", "2G", "--memory", "-o", add_guest_options(options.mount_options)]
     verdict_counts = collections.Counter()
     with (
         contextlib.nullcontext()
@@ -149,7 +156,7 @@ def main():
             )
             verdict_counts[run_case(name, context, options.timeout)] += 1
         print(dict(verdict_counts))
-        if verdict_counts["WRONG"] or verdict_counts["ERROR"]:
+        if verdict_counts.keys() & {"WRONG", "FAIL", "XPASS", "ERROR"}:
             sys.exit(1)
         if cluster:
             cluster.stop_nodes()

@@ -1,15 +1,18 @@
 #!/bin/bash
 # Runs a command under a Debian kernel in an emulated guest without a network. The guest sees /usr
 # and the current directory, both read-only. The packages are unpacked, not installed.
+# Call counters can hang such a guest, so COMMAND must mount with $GUEST_MOUNT_OPTIONS.
 # Usage: [GUEST_UID=65534] run_in_guest.sh KERNEL_PACKAGE COMMAND...
-# Example: run_in_guest.sh linux-image-6.1.0-61-amd64 tests/coherence/run_cases.py \
+# Example: run_in_guest.sh linux-image-6.12-amd64 tests/coherence/run_cases.py \
 #   --lease-seconds 12
 set -euo pipefail
 if (($# < 2)); then
   echo "usage: $0 KERNEL_PACKAGE COMMAND..." >&2
   exit 2
 fi
-kernel_package=$1
+# A metapackage depends on the current kernel of its series.
+kernel_package=$(apt-cache depends "$1" | awk '/Depends: linux-image/ { print $2 }')
+kernel_package=${kernel_package:-$1}
 shift
 user_id=${GUEST_UID:-0}
 PATH=$PATH:/usr/sbin:/sbin
@@ -54,7 +57,7 @@ for module in ${modules[*]##*/}; do /busybox insmod /modules/\$module; done
 /busybox mount -t 9p -o ro,cache=loose,msize=512000 work ${PWD@Q}
 /busybox ip link set lo up
 /busybox tr -d - </proc/sys/kernel/random/uuid >/etc/machine-id
-cd ${PWD@Q} && PATH=/usr/bin:/usr/sbin \\
+cd ${PWD@Q} && PATH=/usr/bin:/usr/sbin GUEST_MOUNT_OPTIONS=call_counters=off \\
   /usr/bin/setpriv --reuid $user_id --regid $user_id --clear-groups bash /command
 echo "guest exit code: \$?"
 /busybox poweroff -f

@@ -19,7 +19,7 @@ UNPRIVILEGED_ID = 65534
 SYSCALL_NUMBERS = {
     "x86_64": {"io_setup": 206, "io_submit": 209, "io_getevents": 208, "statx": 332},
     "aarch64": {"io_setup": 0, "io_submit": 2, "io_getevents": 4, "statx": 291},
-}[platform.machine()] | {"io_uring_setup": 425, "io_uring_enter": 426}
+}[platform.machine()] | {"io_uring_setup": 425, "io_uring_enter": 426, "pidfd_getfd": 438}
 
 libc = ctypes.CDLL(None, use_errno=True)
 libc.syscall.restype = ctypes.c_long
@@ -92,10 +92,11 @@ def get_address(buffer):
 
 
 def submit_aio(
-    is_write, descriptor, address, size, offset, flags=0, on_submission=None
+    opcode, descriptor, address, size, offset, flags=0, on_submission=None
 ):
-    """Runs one Linux AIO read or write and returns its byte count.
+    """Runs one Linux AIO request and returns its byte count.
 
+    False and True are the `opcode` of a read and a write.
     `on_submission` is called with an eventfd that signals the completion.
     """
     context = ctypes.c_ulong(0)
@@ -103,7 +104,7 @@ def submit_aio(
     event_descriptor = os.eventfd(0)
     fields = (
         flags,
-        int(is_write),
+        int(opcode),
         0,
         descriptor,
         address,

@@ -194,7 +194,7 @@ TEST_P(BackupTest, MountedNodeFindsAGrowthInTheBackup) {
   ASSERT_OK(volume.RunTool([&](auto&... tool) { return FormatVolume(tool..., options); }));
   const auto node = MountAndWriteFile();
   // The first run misses the backup, as if it had been interrupted.
-  volume.RefuseSectors({Superblock::GetVolumeBackupAddress().sector});
+  volume.RefuseSectors({volume.GetSuperblock().GetVolumeBackupAddress().sector});
   for (int run = 0; run < 2; ++run) {
     ASSERT_OK(volume.RunTool([](Runtime& runtime, BlockDevice& device) -> Task<Result<GrowReport>> {
       CO_ASSIGN_OR_RETURN(const AdminVolume opened, co_await AdminVolume::Open(runtime, device));
@@ -210,7 +210,7 @@ TEST_P(BackupTest, MountedNodeFindsAGrowthInTheBackup) {
 }
 
 TEST_P(BackupTest, JoinThroughAnOutdatedBackupReusesNoIncarnation) {
-  volume.RefuseSectors({Superblock::GetVolumeBackupAddress().sector});
+  volume.RefuseSectors({volume.GetSuperblock().GetVolumeBackupAddress().sector});
   ExpectFiles({}, files);
   volume.RefuseSectors({record_sector});
   ExpectFiles(files);

@@ -5,9 +5,11 @@ Run it before each release. With --image, it writes a crashed volume for upgrade
 """
 
 import argparse
+import concurrent.futures
 import contextlib
 import errno
 import gzip
+import itertools
 import json
 import os
 import pathlib
@@ -19,7 +21,8 @@ import tempfile
 import time
 
 IMAGE_SIZE = 20 << 20
-OLD_NODE_ERROR_PATTERN = "Resource temporarily unavailable"
+# A node that cannot rejoin gives EAGAIN in format 1, and ETIMEDOUT in format 2.
+OLD_NODE_ERROR_PATTERN = "Resource temporarily unavailable|Connection timed out"
 TILES = {f"tile-{index}": f"tile-{index};".encode() * 100 * index for index in range(24)}
 # A separate process holds the descriptors, because closing one on a paused node blocks.
 CLIENT_PROGRAM = """
@@ -202,6 +205,39 @@ def resume_joining_node(volume):
     volume.check_files({"file": b"contents"})
 
 
+def crash_under_load(volume):
+    """Four nodes are killed while they publish files."""
+    nodes = [volume.mount_node(volume.old_binary, f"node{index}") for index in range(4)]
+    published = {}
+
+    def publish_files(node, prefix):
+        with contextlib.suppress(OSError):
+            for index in itertools.count():
+                name = f"{prefix}-{index}.png"
+                contents = name.encode() * (index % 500 + 1)
+                append_durably(node.path / f"{name}.tmp", contents)
+                os.rename(node.path / f"{name}.tmp", node.path / name)
+                published[name] = contents
+
+    with concurrent.futures.ThreadPoolExecutor(2 * len(nodes)) as executor:
+        for prefix, node in enumerate(2 * nodes):
+            executor.submit(publish_files, node, prefix)
+        try:
+            wait_until(lambda: len(published) >= 1000)
+        finally:
+            for node in nodes:
+                node.kill()
+    flags = [] if "--reservations" in volume.server.args else ["--hosts-were-reset"]
+    volume.run_tool(volume.new_binary, "upgrade", *flags)
+    volume.run_tool(volume.new_binary, "fsck", "--verify-data")
+    reader = volume.mount_node(volume.new_binary, "reader")
+    assert {name: (reader.path / name).read_bytes() for name in published} == published
+    for path in reader.path.iterdir():
+        path.unlink()
+    volume.unmount_node(reader)
+    volume.check_files({})
+
+
 def write_image(volume, path, incarnation_count):
     data_directory = volume.directory / "data"
     volume.create(
@@ -226,7 +262,7 @@ def main():
         with Volume(arguments.old_binary, arguments.new_binary) as volume:
             write_image(volume, arguments.image, arguments.incarnations)
         return
-    for scenario in (resume_mounted_node, resume_joining_node):
+    for scenario in (resume_mounted_node, resume_joining_node, crash_under_load):
         for server_options in ([], ["--reservations"]):
             with Volume(arguments.old_binary, arguments.new_binary) as volume:
                 volume.create(["--size", "200M", "--memory", *server_options], [])

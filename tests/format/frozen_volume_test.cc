@@ -9,13 +9,16 @@
 #include "base/text_file.h"
 #include "format/deferred_intents.h"
 #include "format/format1.h"
+#include "format/format2_inode.h"
 #include "format/key_records.h"
+#include "format/reserved_records.h"
 #include "format/slot_area.h"
 #include "format/space_records.h"
 #include "format/test_volume.h"
 #include "support/run_diskbound.h"
 #include "support/temporary_directory.h"
 #include "testing/simulator/volume_view.h"
+#include "tools/admin/labels.h"
 #include "tools/admin/upgrade.h"
 #include "tools/fsck/extract.h"
 #include "tools/fsck/fsck.h"
@@ -84,6 +87,9 @@ class FrozenVolumeTest : public testing::TestWithParam<uint32_t> {
     return records;
   }
   static Bytes GetStoredBody(Bytes body) {
+    if (GetParam() <= 2) {
+      ConvertToFormat2Inode(body);
+    }
     if (GetParam() == 1) {
       ConvertToFormat1(body);
     }
@@ -123,9 +129,12 @@ TEST_P(FrozenVolumeTest, HoldsEveryRecordTypeAndUncommittedIntents) {
   }
   if (GetParam() == 1) {
     EXPECT_THAT(types, ElementsAre(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15));
-  } else {
+  } else if (GetParam() == 2) {
     EXPECT_THAT(types,
                 ElementsAre(1, 6, 7, 8, 9, 10, 11, 12, 13, 14, 18, 19, 20, 21, 22, 23, 24, 32));
+  } else {
+    EXPECT_THAT(types, ElementsAre(1, 6, 7, 8, 9, 10, 11, 13, 14, 18, 19, 20, 21, 22, 23, 24, 25,
+                                   26, 32, 33));
   }
   const uint64_t last_sequence = ReadJournal(kWriting).last_sequence;
   EXPECT_THAT(pending_sequences,
@@ -136,10 +145,11 @@ TEST_P(FrozenVolumeTest, HoldsDeferredIntentsFromVersion2) {
   std::set<int> types;
   for (const RecordImage& record : ReadAllRecords()) {
     if (!ListDeferredIntents(record.body).empty()) {
-      types.insert(record.body.front());
+      types.insert(GetStoredBody(record.body).front());
     }
   }
-  EXPECT_EQ(types, GetParam() == 1 ? std::set<int>() : std::set<int>({12, 14}));
+  const int inode_type = GetParam() == 2 ? 12 : 33;
+  EXPECT_EQ(types, GetParam() == 1 ? std::set<int>() : std::set<int>({inode_type, 14}));
 }
 
 TEST_P(FrozenVolumeTest, EncodesEveryRecordToTheSameBytes) {
@@ -150,9 +160,12 @@ TEST_P(FrozenVolumeTest, EncodesEveryRecordToTheSameBytes) {
       record->body =
           ReencodeAs<Tombstone, VolumeRecord, Slot, Journal, FlushRequests, AdoptionMarker,
                      OpenList, PoolRecord, OrphanQueue, Region, Group, Inode, DirectoryState,
-                     LeafBucket, InteriorBucket, SlotBackup, JournalBackup, KeyList, RequestList>(
-              record->body);
+                     LeafBucket, InteriorBucket, SlotBackup, JournalBackup, KeyList, RequestList,
+                     SizeLabel, EpochRecord>(record->body);
       record->body = GetStoredBody(record->body);
+      if (record->previous_body) {
+        record->previous_body = GetStoredBody(*record->previous_body);
+      }
       EXPECT_EQ(EncodeRecord(*record, superblock.volume_key, sector), store.ReadSector(sector))
           << "sector " << sector;
     }

@@ -1,12 +1,12 @@
 // Upgrades the full, crashed volumes that check_old_release.py made with released executables.
-#include <gtest/gtest-spi.h>
-
 #include "format/key_records.h"
+#include "format/reserved_records.h"
 #include "format/root_mirror.h"
 #include "format/sector_faults.h"
 #include "format/slot_area.h"
 #include "format/space_records.h"
 #include "format/test_volume.h"
+#include "tools/admin/convert_superblock.h"
 #include "tools/eviction/eviction.h"
 
 namespace diskbound::frozen {
@@ -81,7 +81,7 @@ class UpgradeTest : public testing::TestWithParam<ReleaseImage> {
     // An interrupted tool that cannot be fenced stays listed there.
     contents.erase(kToolTableSector);
     // It can lag behind the last write until a node joins.
-    contents.erase(Superblock::GetVolumeBackupAddress().sector);
+    contents.erase(volume.GetSuperblock().GetVolumeBackupAddress().sector);
     return contents;
   }
   static void ExpectContents(TestVolume& volume, const std::map<SectorNumber, Bytes>& contents) {
@@ -91,11 +91,17 @@ class UpgradeTest : public testing::TestWithParam<ReleaseImage> {
     }
   }
 
+  [[nodiscard]] Superblock GetNewSuperblock() const {
+    const VolumeView view(image, old_superblock);
+    const auto record = view.ReadRecord<VolumeRecord>(Superblock::GetVolumeAddress());
+    return ConvertSuperblock(old_superblock, record.value().next_incarnation).value();
+  }
+
   // The sectors that no node can convert later.
   [[nodiscard]] std::set<SectorNumber> ListRequiredSectors() const {
     std::set<SectorNumber> sectors = {kSuperblockSector, kSuperblockCopySector,
                                       GetSecondCopySector(old_superblock)};
-    for (const auto& [primary, mirror] : GetMirroredRecords(old_superblock)) {
+    for (const auto& [primary, mirror] : GetMirroredRecords(GetNewSuperblock())) {
       sectors.insert({primary.sector, mirror.sector});
     }
     return sectors;
@@ -336,7 +342,8 @@ TEST_P(UpgradeTest, RepairRestoresNoSuperblockOfThePreviousFormat) {
 }
 
 TEST_P(UpgradeTest, NoOtherUnreadableSectorOrBlockPreventsIt) {
-  std::set<SectorNumber> sectors = {kToolTableSector, Superblock::GetVolumeBackupAddress().sector};
+  std::set<SectorNumber> sectors = {kToolTableSector,
+                                    GetNewSuperblock().GetVolumeBackupAddress().sector};
   // The upgrade touches no other sector.
   for (const auto& [sector, contents] : RecordUpgrade()) {
     sectors.insert(sector);
@@ -439,6 +446,75 @@ INSTANTIATE_TEST_SUITE_P(Releases, UpgradeTest,
                                          ReleaseImage{"6eb1039", KeyTableLayout::kContiguous}),
                          testing::PrintToStringParamName());
 
+class Format2UpgradeTest : public testing::Test {
+ protected:
+  // Succeeds if a new node finds a file of the image.
+  static Status MountAndLookUp(TestVolume& volume) {
+    const auto node = volume.StartNode("reader");
+    RETURN_IF_ERROR(volume.world.Run(node->process, node->filesystem.Mount()));
+    const Credentials caller;
+    const EntryName entry = {node->filesystem.GetSuperblock().GetRootInode(), "large"};
+    RETURN_IF_ERROR(volume.world.Run(node->process, node->filesystem.Lookup(caller, entry)));
+    return volume.world.Run(node->process, node->filesystem.Unmount());
+  }
+
+  const SectorStore image = LoadImage(fmt::format("{}/format/version2.img.gz", TEST_DIRECTORY));
+};
+
+TEST_F(Format2UpgradeTest, VolumeGainsItsBackupsAfterACrashAtAnyWrite) {
+  bool is_interrupted = true;
+  for (uint64_t count = 0; is_interrupted && !HasFailure(); ++count) {
+    SCOPED_TRACE(count);
+    TestVolume volume(image);
+    const auto first = volume.StartNode("first");
+    const auto result = volume.world.Start(
+        first->process, UpgradeVolume(first->process, first->device, /*were_hosts_reset=*/true));
+    is_interrupted = volume.PauseAfterCommands(*first, count, result, /*counts_reads=*/false);
+    first->process.Crash();
+    volume.lun.ReleaseHeldCommands();
+    volume.world.RunFor(std::chrono::seconds(1));
+    ASSERT_OK(volume.RunUpgrade(/*were_hosts_reset=*/true));
+    const CheckReport report = volume.RunCheck();
+    EXPECT_FALSE(report.NeedsRepair());
+    EXPECT_THAT(report.missing_labels, testing::IsEmpty());
+    const Superblock superblock = volume.GetSuperblock();
+    for (const SlotIndex slot : superblock.GetSlotIndexes()) {
+      EXPECT_TRUE(volume.ReadRecord<SlotBackup>(GetSlotBackupAddress(superblock, slot)));
+    }
+    for (const RecordAddress address : GetEpochAddresses(superblock)) {
+      EXPECT_TRUE(volume.ReadRecord<EpochRecord>(address));
+    }
+    ASSERT_OK(MountAndLookUp(volume));
+    const auto first_strip = MakeIndexRange<SectorNumber>(kSuperblockCopySector.GetValue());
+    volume.RefuseSectors({first_strip.begin(), first_strip.end()});
+    ASSERT_OK(MountAndLookUp(volume));
+  }
+}
+
+TEST_F(Format2UpgradeTest, DamagedRootKeepsItsMirror) {
+  TestVolume volume(image);
+  for (const MirroredRecord& record : GetMirroredRecords(volume.GetSuperblock())) {
+    volume.lun.GetStore().FlipBit(record.primary.sector, 0);
+  }
+  ASSERT_OK(volume.RunUpgrade(/*were_hosts_reset=*/true));
+  EXPECT_THAT(MountAndLookUp(volume), Succeeds());
+}
+
+TEST_F(Format2UpgradeTest, FailureAfterTheFirstSuperblockNeverClearsTheFlag) {
+  TestVolume volume(image);
+  // The first write is the trial.
+  int write_count = 0;
+  volume.lun.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.sector == kSuperblockCopySector &&
+                      command.kind != Command::Kind::kRead && ++write_count > 1;
+  });
+  for (int run = 0; run < 2; ++run) {
+    ASSERT_THAT(volume.RunUpgrade(/*were_hosts_reset=*/true), FailsWithText(EIO, "sector 128"));
+    EXPECT_TRUE(
+        volume.ReadRecord<VolumeRecord>(Superblock::GetVolumeAddress()).value().is_in_maintenance);
+  }
+}
+
 TEST(KeyTableLayoutTest, RunsCoverEachSlotOnceAndOverlapNoOtherRecord) {
   for (const KeyTableLayout layout : {KeyTableLayout::kContiguous, KeyTableLayout::kInSlotAreas}) {
     for (const uint32_t slot_count : {1, 5, 33, 256}) {
@@ -446,9 +522,9 @@ TEST(KeyTableLayoutTest, RunsCoverEachSlotOnceAndOverlapNoOtherRecord) {
                                      .region_capacity = 1,
                                      .journal_capacity = 8,
                                      .key_table_layout = layout};
-      std::set<SectorNumber> sectors = {
-          GetSecondCopySector(superblock), superblock.GetRegionAddress(0).sector,
-          superblock.GetJournalAddress(superblock.GetEndIncarnation() - 1).sector};
+      std::set<SectorNumber> sectors = {GetSecondCopySector(superblock),
+                                        superblock.GetRegionAddress(0).sector,
+                                        superblock.GetJournalTableEnd() - 1};
       for (const SlotIndex slot : superblock.GetSlotIndexes()) {
         sectors.insert(superblock.GetAdoptionMarkerAddress(slot).sector - 1);
         sectors.insert(
@@ -537,40 +613,25 @@ Status FormatAgain(TestVolume& volume, bool were_hosts_reset = false) {
   return volume.RunTool([&](auto&... tool) { return FormatVolume(tool..., options); });
 }
 
-TEST_F(FreedSlotTest, ToolsRefuseAnOwnerThatAnEarlierReleaseHasNotFenced) {
-  TestVolume volume(/*has_reservations=*/false);
-  const auto node = volume.StartNode("node");
-  node->Run(node->filesystem.Mount());
-  node->process.Pause();
-  FreeSlotWithoutFencing(volume);
-  EXPECT_THAT(FormatAgain(volume), FailsWithText(EPERM, "\"node\" in slot 0"));
-  SetVersion(volume, kFormatVersion - 1);
-  EXPECT_THAT(volume.RunUpgrade(), FailsWithText(EPERM, "\"node\" in slot 0"));
-  EXPECT_THAT(FormatAgain(volume, /*were_hosts_reset=*/true), Succeeds());
-}
-
-TEST_F(FreedSlotTest, ReleasedPoolProvesTheUnmountOfAnEarlierRelease) {
-  TestVolume volume(/*has_reservations=*/false);
-  ASSERT_OK(volume.MountAndRead({{"file", "contents"}}));
-  volume.EditRecord<Slot>(Superblock::GetSlotAddress(SlotIndex(0)),
-                          [](Slot& slot) { slot.is_quiescent = false; });
-  EXPECT_THAT(FormatAgain(volume), Succeeds());
-}
-
 // Bugs 123 and 216.
-TEST_F(FreedSlotTest, OpenBugReuseOfTheSlotHidesAnUnfencedOwner) {
-  TestVolume volume(/*has_reservations=*/false);
-  const auto node = volume.StartNode("node");
-  node->Run(node->filesystem.Mount());
-  node->process.Pause();
-  FreeSlotWithoutFencing(volume);
-  ASSERT_OK(volume.MountAndRead());
-  TestVolume copy(volume.lun.GetStore(), {.has_reservations = false});
-  const bool has_formatted = FormatAgain(copy).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_formatted), "has_formatted");
-  SetVersion(volume, kFormatVersion - 1);
-  const bool has_upgraded = volume.RunUpgrade().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_upgraded), "has_upgraded");
+TEST_F(FreedSlotTest, ToolsTrustNoFreeSlotOfAnEarlierFormatWithoutReservations) {
+  for (const bool is_slot_reused : {false, true}) {
+    TestVolume volume(/*has_reservations=*/false);
+    const auto node = volume.StartNode("node");
+    node->Run(node->filesystem.Mount());
+    node->process.Pause();
+    FreeSlotWithoutFencing(volume);
+    if (is_slot_reused) {
+      ASSERT_OK(volume.MountAndRead());
+    }
+    SetVersion(volume, 2);
+    TestVolume copy(volume.lun.GetStore(), {.has_reservations = false});
+    EXPECT_THAT(FormatAgain(copy), FailsWithText(EPERM, "--hosts-were-reset"));
+    EXPECT_THAT(FormatAgain(copy, /*were_hosts_reset=*/true), Succeeds());
+    EXPECT_THAT(volume.RunUpgrade(), FailsWithText(EPERM, "--hosts-were-reset"));
+    EXPECT_THAT(volume.RunUpgrade(/*were_hosts_reset=*/true), Succeeds());
+    EXPECT_THAT(FormatAgain(volume), Succeeds());
+  }
 }
 
 TEST_P(NextUpgradeTest, PreemptionOutlastsAFailedRunAndAnUnreadableJournal) {

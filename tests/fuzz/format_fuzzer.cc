@@ -1,5 +1,6 @@
 // The on-disk decoders. Whatever one accepts must encode to something that decodes to the same.
 #include "format/attachments.h"
+#include "format/format2_inode.h"
 #include "format/key_records.h"
 #include "format/node_records.h"
 #include "format/space_records.h"
@@ -32,11 +33,14 @@ void CheckBlock(const Bytes& block) {
 void CheckRecord(Sector sector) {
   const uint64_t checksum = ComputeChecksum(std::span(sector).subspan(sizeof(checksum)), 0);
   std::memcpy(sector.data(), &checksum, sizeof(checksum));
-  if (const std::optional<RecordImage> record = DecodeRecord(sector, 0, SectorNumber(0))) {
+  // The conversion of format 2 enlarges inodes, so an intent with invalid ones may no longer fit.
+  if (const std::optional<RecordImage> record = DecodeRecord(sector, 0, SectorNumber(0));
+      record && GetPayloadSize(*record) <= kRecordCapacity) {
     const RecordImage copy =
         DecodeRecord(EncodeRecord(*record, 0, SectorNumber(0)), 0, SectorNumber(0)).value();
     CHECK(copy.allocation_id == record->allocation_id && copy.stamp == record->stamp &&
-          copy.body == record->body && copy.previous_body == record->previous_body);
+          copy.body == record->body && copy.previous_body == record->previous_body &&
+          copy.tag == record->tag && copy.previous_tag == record->previous_tag);
     CHECK(!DecodeRecord(sector, 0, SectorNumber(1)));
   }
 }
@@ -44,8 +48,9 @@ void CheckRecord(Sector sector) {
 // The input is a difference from a valid superblock.
 void CheckSuperblock(Sector sector) {
   constexpr size_t kChecksumOffset = kSectorSize - sizeof(uint64_t);
-  std::ranges::transform(sector, EncodeSuperblock({.region_capacity = 1, .journal_capacity = 2}),
-                         sector.begin(), std::bit_xor());
+  Superblock valid = {.region_capacity = 1, .journal_capacity = 2};
+  CHECK(AllocateBackupArea(valid));
+  std::ranges::transform(sector, EncodeSuperblock(valid), sector.begin(), std::bit_xor());
   const uint64_t checksum = ComputeChecksum(std::span(sector).first(kChecksumOffset), 0);
   std::memcpy(&sector[kChecksumOffset], &checksum, sizeof(checksum));
   if (const Result<Superblock> superblock = DecodeSuperblock(sector)) {
@@ -60,8 +65,8 @@ void CheckSuperblock(Sector sector) {
 
 void CheckInput(Bytes input) {
   CheckBodies<Tombstone, VolumeRecord, Slot, Journal, KeyList, RequestList, AdoptionMarker,
-              OpenList, PoolRecord, OrphanQueue, Region, Group, Inode, DirectoryState, LeafBucket,
-              InteriorBucket>(input);
+              OpenList, PoolRecord, OrphanQueue, Region, Group, Inode, Format2Inode, DirectoryState,
+              LeafBucket, InteriorBucket>(input);
   input.resize(kBlockSize);
   CheckBlock<ExtentNode>(input);
   CheckBlock<AttachmentContents<ExtendedAttribute>>(input);

@@ -1,4 +1,5 @@
 // Records with wrong contents under correct checksums that must cause no crash and no hang.
+#include "format/root_mirror.h"
 #include "support/scenario_support.h"
 #include "unit/node/session/slot_support.h"
 
@@ -40,6 +41,14 @@ TEST_F(WrongContentsTest, BucketsPointToTheirOwnBlock) {
     WriteRecord(interior.children.GetAddress(index), EncodeBody(interior));
   }
   ExpectIoError({.type = OperationType::kList, .inode = root});
+}
+
+TEST_F(WrongContentsTest, ExtentsLeaveNoRoomForAnIntent) {
+  Inode inode = view.ReadRecord<Inode>(root.GetAddress()).value();
+  inode.extents.assign(14, {.file_block = kMaxFileSize / kBlockSize});
+  WriteRecord(root.GetAddress(), EncodeBody(inode));
+  WriteRecord(FindMirror(cluster.GetSuperblock(), root.GetAddress()).value(), EncodeBody(inode));
+  ExpectIoError({.type = OperationType::kChangeOwner, .inode = root});
 }
 
 TEST_F(WrongContentsTest, InodeLeavesNoRoomForAnIntent) {

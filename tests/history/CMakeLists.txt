@@ -1,6 +1,6 @@
 find_package(Python3 3.11 REQUIRED)
 
-foreach(program overwrite_sector print_quarantine)
+foreach(program overwrite_sector print_key_table print_quarantine)
   add_executable(${program} ${program}.cc)
   target_link_libraries(${program} PRIVATE diskbound_libraries)
 endforeach()
@@ -9,13 +9,21 @@ function(add_history_test name)
   add_test(NAME history.${name} COMMAND ${test_launcher} ${Python3_EXECUTABLE} -B ${ARGN}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(history.${name} PROPERTIES
-    ENVIRONMENT DISKBOUND_BINARY=$<TARGET_FILE:diskbound> PROCESSORS 2 TIMEOUT 900)
+    ENVIRONMENT DISKBOUND_BINARY=$<TARGET_FILE:diskbound> PROCESSORS ${three_core_slot_count}
+    TIMEOUT 900)
 endfunction()
 
+# These suites keep clients running in loops. The others mostly wait for timeouts.
+set(busy_suites contents_keys dead_writer directory_keys fencing limits programs)
+
 function(add_history_suite suite suffix cluster_options)
-  add_history_test(${suite}${suffix} -m unittest test_${suite})
-  set_property(TEST history.${suite}${suffix}
-               APPEND PROPERTY ENVIRONMENT "CLUSTER_OPTIONS=${cluster_options}")
+  set(slot_count ${waiting_test_slot_count})
+  if(suite IN_LIST busy_suites)
+    set(slot_count ${two_core_slot_count})
+  endif()
+  set(script ${CMAKE_CURRENT_BINARY_DIR}/discover_${suite}${suffix}.cmake)
+  configure_file(discover_tests.cmake.in ${script} @ONLY)
+  set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${script})
 endfunction()
 
 add_history_test(checker -m unittest test_checker)
@@ -41,7 +49,8 @@ add_history_test(faults_on_full_volume_with_read_leases
                  run_history.py --size 512M --fill -o read_leases=on)
 add_history_test(faults_on_caches run_history.py -o read_leases=on --reservations)
 add_history_test(faults_on_contents run_history.py -o read_leases=on)
-foreach(workloads caches contents)
+add_history_test(faults_on_shared run_history.py)
+foreach(workloads caches contents shared)
   set_property(TEST history.faults_on_${workloads}
                APPEND PROPERTY ENVIRONMENT HISTORY_WORKLOADS=${workloads})
   set_property(TEST history.faults_on_${workloads} PROPERTY SKIP_RETURN_CODE 77)

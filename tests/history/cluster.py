@@ -93,6 +93,19 @@ class Cluster:
     def find_slot_sector(self, node_index):
         return FIRST_SLOT_SECTOR + self.find_slot(node_index)["slot"]
 
+    def read_key_table_layout(self):
+        """Returns the key table's first sector, its end and the slot count."""
+        return map(int, run_test_program("print_key_table", self.device).split())
+
+    def list_key_sectors(self, node_index):
+        first_sector, end_sector, slot_count = self.read_key_table_layout()
+        return range(first_sector + self.find_slot(node_index)["slot"], end_sector, slot_count)
+
+    def select_data_writes(self):
+        """Returns the options of a fault for all plain writes except those of key lists."""
+        _, end_sector, _ = self.read_key_table_layout()
+        return ["--kind", "write", "--sectors", f"{end_sector}-{1 << 60}"]
+
     def wait_for_recovery(self, node_index):
         def is_recovered():
             slot = self.find_slot(node_index)

@@ -184,7 +184,9 @@ class LockWorkload(LinearizableWorkload):
 
     def swap_cell(self, root, key, value):
         with self.open_locked_file(root, key) as descriptor:
-            old_value = self.read_cell(descriptor)
+            # Like EIO, a lost lock needs a fault of this node.
+            with convert_to_eio({"ENOLCK"}):
+                old_value = self.read_cell(descriptor)
             os.pwrite(descriptor, encode_value(value, self.cell_size), 0)
             with convert_to_eio(RETRYABLE_ERRORS):
                 os.fsync(descriptor)

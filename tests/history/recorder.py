@@ -5,6 +5,7 @@ import argparse
 import concurrent.futures
 import contextlib
 import os
+import random
 import signal
 import threading
 
@@ -42,6 +43,7 @@ from namespace_workloads import (
     SubtreeWorkload,
 )
 from publish_workloads import LibraryWorkload, UnnamedFileWorkload
+from shared_workloads import AppendLockWorkload, FollowedLogWorkload, FollowerWorkload
 
 WORKLOADS = {
     workload.name: workload
@@ -81,6 +83,9 @@ elif os.environ.get("HISTORY_WORKLOADS") == "contents":
         workload.name: workload for workload in (SettledDirectoryWorkload, QueuedLockWorkload)
     }
     LISTING_WORKLOAD = SettledDirectoryReadWorkload
+elif os.environ.get("HISTORY_WORKLOADS") == "shared":
+    WORKLOADS = {workload.name: workload for workload in (FollowedLogWorkload, AppendLockWorkload)}
+    LISTING_WORKLOAD = FollowerWorkload
 
 
 def create_directories(mount_point):
@@ -146,6 +151,7 @@ def main():
     load.add_argument("node_index", type=int)
     load.add_argument("node_count", type=int)
     load.add_argument("--fill", action="store_true", help="also fill the volume repeatedly")
+    load.add_argument("--seed", type=int, help="use each seed once per history; default: random")
     final = commands.add_parser("final", help="read every key after all loads have ended")
     final.add_argument("collector", metavar="HOST:PORT")
     final.add_argument("history_path")
@@ -153,6 +159,8 @@ def main():
     if options.command == "prepare":
         create_directories(options.mount_point)
     elif options.command == "load":
+        if options.seed is not None:
+            random.seed(f"{options.seed}/{options.node_index}")
         record_load(
             options.collector,
             options.mount_point,

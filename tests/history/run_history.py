@@ -46,29 +46,29 @@ def record_fault(cluster, collector_address, fault, *victim):
         client.send_event("complete", None, time.monotonic() - start_time)
 
 
-def inject_every_fault(cluster, collector_address):
+def inject_every_fault(cluster, collector_address, generator):
     """Injects each fault once, in random order, on up to half of the nodes at a time."""
     node_count = len(cluster.mount_points)
-    node_faults = random.sample(faults.NODE_FAULTS, len(faults.NODE_FAULTS))
+    node_faults = generator.sample(faults.NODE_FAULTS, len(faults.NODE_FAULTS))
     groups = [[(fault,)] for fault in faults.CLUSTER_FAULTS]
     while node_faults:
-        victims = random.sample(range(node_count), min(node_count // 2, len(node_faults)))
+        victims = generator.sample(range(node_count), min(node_count // 2, len(node_faults)))
         groups.append([(node_faults.pop(), victim) for victim in victims])
-    for group in random.sample(groups, len(groups)):
+    for group in generator.sample(groups, len(groups)):
         time.sleep(1)
         check_members(cluster)
         print("fault:", *[(fault.__name__, *victim) for fault, *victim in group], flush=True)
         run_concurrently(lambda call: record_fault(cluster, collector_address, *call), group)
 
 
-def restart_nodes_repeatedly(cluster, crash_count):
+def restart_nodes_repeatedly(cluster, crash_count, generator):
     for _ in range(crash_count):
-        time.sleep(random.uniform(0, 0.1))
+        time.sleep(generator.uniform(0, 0.1))
         check_members(cluster)
-        faults.restart_node(cluster, random.randrange(len(cluster.mount_points)))
+        faults.restart_node(cluster, generator.randrange(len(cluster.mount_points)))
 
 
-def record_history(cluster, history_path, inject_faults, fills_volume):
+def record_history(cluster, history_path, inject_faults, fills_volume, seed):
     create_directories(cluster.mount_points[0])
     with contextlib.ExitStack() as stack:
 
@@ -79,6 +79,7 @@ def record_history(cluster, history_path, inject_faults, fills_volume):
         collector = start_script("collector.py", history_path, stdout=subprocess.PIPE)
         address = collector.stdout.readline().strip()
         load_arguments = [len(cluster.mount_points), *(["--fill"] if fills_volume else [])]
+        load_arguments += ["--seed", seed]
         recorders = [
             start_script("recorder.py", path, "load", address, index, *load_arguments)
             for index, path in enumerate(cluster.mount_points)
@@ -124,8 +125,15 @@ def main():
     parser.add_argument("--crashes", type=int, default=0, help="additional node restarts")
     parser.add_argument("--final-seconds", type=float, default=2, help="load after the last fault")
     parser.add_argument("--fill", action="store_true", help="fill the volume; use a small --size")
+    parser.add_argument(
+        "--seed", type=int, default=random.getrandbits(32), help="of the faults and the clients"
+    )
     options, cluster_arguments = parser.parse_known_args()
     exit_if_unsupported()
+    print("seed:", options.seed, flush=True)
+    random.seed(options.seed)
+    # Concurrent faults draw from the global generator in any order, so the schedule has its own.
+    generator = random.Random(random.getrandbits(64))
 
     # Without a limit, no call would time out in an outage.
     cluster_arguments += ["-o", f"io_timeout={2 * options.lease_seconds}s"]
@@ -133,12 +141,12 @@ def main():
 
         def inject_faults(collector_address):
             for _ in range(options.repeats):
-                inject_every_fault(cluster, collector_address)
-            restart_nodes_repeatedly(cluster, options.crashes)
+                inject_every_fault(cluster, collector_address, generator)
+            restart_nodes_repeatedly(cluster, options.crashes, generator)
             time.sleep(options.final_seconds)
 
         history_path = cluster.directory / "history.jsonl"
-        record_history(cluster, history_path, inject_faults, options.fill)
+        record_history(cluster, history_path, inject_faults, options.fill, options.seed)
         forbidden_errors = get_forbidden_errors(options.repeats + options.crashes > 0, options.fill)
         violation_count = check_history(history_path, forbidden_errors)
         check_space(cluster)

@@ -23,7 +23,7 @@ class DeadWriterTest(ClusterTestCase):
         paths = [self.cluster.mount_points[0] / name for name in names]
         with start_file_holder() as call:
             descriptors = [call(os.open, path, os.O_CREAT | os.O_WRONLY) for path in paths]
-            self.cluster.run_fault_command(0, "--hold", "--kind", "write")
+            self.cluster.run_fault_command(0, "--hold", *self.cluster.select_data_writes())
             for descriptor in descriptors:
                 call(os.write, descriptor, b"x" * 5000)
             self.cluster.control_member("kill", 0)

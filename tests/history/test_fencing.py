@@ -97,7 +97,7 @@ def pause_during_writes(cluster, stack):
         writers.append(stack.enter_context(process))
     wait_until(lambda: all((path / "file").exists() for path in directories), "all have written")
     # Each held command blocks at most one writer, so others remain to be caught in a commit.
-    cluster.run_fault_command(0, "--hold", "--kind", "write", "--count", 2)
+    cluster.run_fault_command(0, "--hold", *cluster.select_data_writes(), "--count", 2)
     wait_until(lambda: count_held_commands(cluster, "write") == 2, "two writes are held")
     cluster.run_fault_command(0, "--hold", "--kind", "write,caw")
     wait_until(lambda: count_held_commands(cluster, "caw") > 0, "a compare-and-write is held")
@@ -113,7 +113,8 @@ class FencingTest(unittest.TestCase):
     def trace_paused_node(self, *arguments):
         """Returns what node 0's old incarnation sent after the takeover, and its quarantine.
 
-        The third result is the sector of the deferred body of each file that it had not synced.
+        The third result is the other sectors that it still owned: its key lists, and the deferred
+        body of each file that it had not synced or not renamed.
         """
         arguments = (*os.environ.get("CLUSTER_OPTIONS", "").split(), *arguments)
         with (
@@ -122,6 +123,7 @@ class FencingTest(unittest.TestCase):
         ):
             trace_path = cluster.directory / "trace"
             incarnation = cluster.find_slot(0)["incarnation"]
+            owned_sectors = set(cluster.list_key_sectors(0))
             directory, peer_directory = (path / "shared" for path in cluster.mount_points)
             peer_directory.mkdir()
             for name in INITIAL_NAMES:
@@ -132,10 +134,12 @@ class FencingTest(unittest.TestCase):
             cluster.wait_for_recovery(0)
             takeover_offset = trace_path.read_bytes().rindex(b"\n") + 1
             files = hash_files(cluster.mount_points[1])
-            statuses = [(cluster.mount_points[1] / path).stat() for path in files]
-            body_sectors = {
-                status.st_ino * SECTORS_PER_BLOCK + 1 for status in statuses if status.st_size == 0
-            }
+            for path in files:
+                status = (cluster.mount_points[1] / path).stat()
+                if status.st_size == 0:
+                    owned_sectors.add(status.st_ino * SECTORS_PER_BLOCK + 1)
+                elif path.name == "temporary":
+                    owned_sectors.add(status.st_ino * SECTORS_PER_BLOCK + 2)
             cluster.control_member("pause", 1)
             report = cluster.check_volume()
             quarantine = read_quarantine(cluster, incarnation)
@@ -168,7 +172,7 @@ class FencingTest(unittest.TestCase):
         outcomes = sorted((command["kind"], command["result"]) for command in commands)
         print({outcome: outcomes.count(outcome) for outcome in outcomes})
         self.assertEqual({command["kind"] for command in commands}, {"write", "caw"})
-        return commands, quarantine, body_sectors
+        return commands, quarantine, owned_sectors
 
     def test_no_command_lands_with_reservations(self):
         commands, quarantine, _ = self.trace_paused_node("--reservations")
@@ -176,9 +180,9 @@ class FencingTest(unittest.TestCase):
         self.assertEqual(quarantine, set())
 
     def test_writes_land_only_in_quarantine_without_reservations(self):
-        commands, quarantine, body_sectors = self.trace_paused_node()
+        commands, quarantine, owned_sectors = self.trace_paused_node()
         writes = [command for command in commands if command["kind"] == "write"]
         self.assertIn("ok", [write["result"] for write in writes])
         for write in writes:
-            is_body = write["length"] == SECTOR_SIZE and write["sector"] in body_sectors
-            self.assertTrue(is_body or quarantine.issuperset(list_blocks(write)), write)
+            is_owned = write["length"] == SECTOR_SIZE and write["sector"] in owned_sectors
+            self.assertTrue(is_owned or quarantine.issuperset(list_blocks(write)), write)

@@ -182,7 +182,7 @@ class ProgramTest(ClusterTestCase):
         for name, program in PROGRAMS.items():
             flags = os.O_WRONLY | (0 if program.has_descriptors else os.O_APPEND)
             descriptors.append(call(os.open, writer / name / "source", flags))
-        self.cluster.run_fault_command(0, "--hold", "--kind", "write")
+        self.cluster.run_fault_command(0, "--hold", *self.cluster.select_data_writes())
         call(write_unsynced_text, descriptors)
         return descriptors
 

@@ -235,7 +235,7 @@ class ScenarioTest(ClusterTestCase):
         incarnation = self.cluster.find_slot(0)["incarnation"]
         with start_file_holder() as call:
             descriptor = call(os.open, local / "temporary", os.O_CREAT | os.O_RDWR)
-            self.cluster.run_fault_command(0, "--hold", "--kind", "write")
+            self.cluster.run_fault_command(0, "--hold", *self.cluster.select_data_writes())
             call(os.write, descriptor, encode_file(5))
             self.cluster.control_member("pause", 0)
             self.cluster.wait_for_recovery(0)

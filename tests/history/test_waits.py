@@ -89,7 +89,7 @@ class PeerWaitTest(WaitTestCase):
         directories[1].mkdir()
         for name in ("first", "second"):
             write_file(directories[1] / name, b"")
-        self.cluster.run_fault_command(0, "--stall", "--kind", "write")
+        self.cluster.run_fault_command(0, "--stall", *self.cluster.select_data_writes())
         return directories
 
     def test_rename_and_link_wait_without_blocking_the_directory(self):
@@ -183,7 +183,7 @@ class PeerWaitTest(WaitTestCase):
         mapping = self.stack.enter_context(mmap.mmap(descriptor, 4))
         # Before the store, because a child that closes `descriptor` writes the page back.
         self.cluster.run_fault_command(
-            0, "--stall", "--kind", "write", "--duration", "6s"
+            0, "--stall", *self.cluster.select_data_writes(), "--duration", "6s"
         )
         mapping[:] = b"new "
         self.write_unsynced(writer / "file", is_open_on_peer=True)

@@ -113,10 +113,12 @@ class Host:
     def fail_path(self, index):
         self.write_file(f"dev/iscsi{index}.is_down", "")
 
-    def run_command(self, name, *arguments, exit_code=0):
-        """Runs a subcommand on the LUN, and returns the completed process."""
+    def run_command(self, name, *arguments, exit_code=0, prefix=()):
+        """Runs a subcommand on the LUN under the command `prefix`. Returns the completed process."""
+        if name == "probe" and os.geteuid() != 0:
+            arguments += ("--allow-unsupported-host",)
         process = subprocess.run(
-            [BINARY, name, self.directory / "device", *arguments],
+            [*prefix, BINARY, name, self.directory / "device", *arguments],
             env=self.environment,
             capture_output=True,
             text=True,
@@ -135,8 +137,11 @@ class Host:
         log_path.unlink()
         return [tuple(map(int, line.split())) for line in lines]
 
-    def mount_volume(self):
+    def mount_volume(self, options="defaults", prefix=()):
+        if os.geteuid() != 0:
+            options += ",allow_unsupported_host"
         command = [
+            *prefix,
             BINARY,
             "mount",
             self.directory / "device",
@@ -145,7 +150,7 @@ class Host:
         ]
         with open(self.directory.with_suffix(".log"), "a") as log:
             self.node = subprocess.Popen(
-                [*command, "--node-name", self.name],
+                [*command, "--node-name", self.name, "-o", options],
                 env=self.environment,
                 stdout=log,
                 stderr=log,

@@ -30,7 +30,7 @@ class IstgtTest(unittest.TestCase):
         # istgt takes a second for each login, so this host has one path.
         self.admin_host = Host(self.directory / "admin", urls[:1])
         self.publishers = []
-        self.admin_host.run_command("mkfs", "--slots", "8", "--lease-period", "8s")
+        self.admin_host.run_command("mkfs", "--accept-quarantine", "--slots", "8", "--lease-period", "8s")
 
     def tearDown(self):
         # A load cannot end while it waits for a paused node.
@@ -103,6 +103,31 @@ class IstgtTest(unittest.TestCase):
         self.assertIn("write cache disabled", checks["durability"]["detail"])
         process = self.admin_host.run_command("registrations", exit_code=1)
         self.assertIn("not a SCSI LUN with persistent reservations", process.stderr)
+
+    @unittest.skipUnless(os.geteuid() == 0, "dropping single capabilities needs root")
+    def test_unsupported_host_is_refused_unless_overridden(self):
+        host = self.hosts[1]
+        hide_loop_devices = 'mount --bind /dev/null /dev/loop-control && exec "$@"'
+        for prefix, remedy in [
+            (["setpriv", "--bounding-set", "-sys_ptrace"], "CAP_SYS_PTRACE"),
+            (["setpriv", "--bounding-set", "-sys_admin"], "CAP_SYS_ADMIN"),
+            (["setpriv", "--bounding-set", "-dac_read_search"], "CAP_DAC_READ_SEARCH"),
+            (["unshare", "--mount", "sh", "-c", hide_loop_devices, "sh"], "modprobe -a fuse loop"),
+        ]:
+            with self.subTest(remedy):
+                for command in (["probe"], ["mount", host.mount_point]):
+                    process = host.run_command(*command, exit_code=1, prefix=prefix)
+                    self.assertIn(remedy, process.stderr)
+                process = host.run_command("probe", "--allow-unsupported-host", prefix=prefix)
+                self.assertRegex(process.stdout, f"warning .*{remedy}")
+        self.assertEqual(self.list_live_nodes(), [])
+        host.mount_volume("allow_unsupported_host", ["setpriv", "--bounding-set", "-sys_ptrace"])
+        self.assertEqual(self.list_live_nodes(), [host.name])
+        self.assertIn("CAP_SYS_PTRACE", host.directory.with_suffix(".log").read_text())
+
+    def test_mkfs_needs_a_flag_without_reservations(self):
+        process = self.admin_host.run_command("mkfs", "--force", exit_code=1)
+        self.assertIn("--accept-quarantine", process.stderr)
 
     def test_write_cache_without_fua_is_refused_by_every_writer(self):
         host = self.admin_host

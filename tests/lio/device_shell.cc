@@ -134,8 +134,15 @@ Task<std::string> RunRequest(BlockDevice& device, std::string request) {
   if (operation == "preempt") {
     co_return FormatStatus(co_await device.PreemptAndAbort(first));
   }
+  if (operation == "rotate") {
+    const Result<uint64_t> key = co_await device.RotateKey(first, second);
+    if (key == second) {
+      device.ConfirmKeyRotation(first);
+    }
+    co_return key ? std::to_string(*key) : key.error().ToString();
+  }
   if (operation == "reset") {
-    co_return FormatStatus(co_await device.ResetLun());
+    co_return FormatStatus(co_await device.ResetLun(/*absent_key=*/0, {}));
   }
   CHECK(operation == "drain");
   co_return FormatStatus(co_await device.Drain());

@@ -15,7 +15,7 @@ mount -t sysfs sysfs /sys
 mount -t devtmpfs devtmpfs /dev
 mkdir /dev/shm
 mount -t tmpfs tmpfs /dev/shm
-modprobe -a virtio_pci virtio_console virtio_net crc32c_generic crc32c-intel configfs fuse
+modprobe -a virtio_pci virtio_console virtio_net crc32c_generic crc32c-intel configfs fuse loop
 mount -t configfs configfs /sys/kernel/config
 ip link set lo up
 tr -d - </proc/sys/kernel/random/uuid >/etc/machine-id

@@ -138,7 +138,7 @@ class DeviceTest(LioFixture):
         self.nodes[0].run_command(f"""
             exec 3<{disk}
             dd if=/dev/zero of={disk} bs=1M count=1
-            diskbound mkfs --force --slots 2 {disk}
+            diskbound mkfs --force --accept-quarantine --slots 2 {disk}
             exec 3<&-
             diskbound fsck {disk}""")
 
@@ -301,6 +301,42 @@ class DeviceTest(LioFixture):
         self.target.set_backing_store_stalled(is_stalled=False)
         wait_until(lambda: shell.run_request("drain") == "ok", "the write has ended")
         self.assertEqual(shell.run_request("read 32"), "1")
+
+    def test_device_follows_the_kernels_error_counters(self) -> None:
+        shell = self.open_shell(self.nodes[0], 1)
+        self.assertEqual(shell.run_request("write 56 1"), "ok")
+
+        listing = "ls -l /proc/$(pidof device_shell)/fd | grep -o '/sys/.*/ioerr_cnt' || true"
+        paths: set[str] = set()
+
+        def has_opened_counters() -> bool:
+            paths.update(shell.guest.run_command(listing).split())
+            return len({path.rsplit("/", 2)[0] for path in paths}) == 2
+
+        wait_until(has_opened_counters, "the counters of both paths are open")
+
+        def read_error_count() -> int:
+            command = f"cat {' '.join(paths)}"
+            return sum(int(count, 16) for count in shell.guest.run_command(command).split())
+
+        initial_count = read_error_count()
+        self.assertEqual(shell.run_request("swap 56 2 3"), "miscompare")
+        self.assertGreater(read_error_count(), initial_count)
+
+    def test_key_rotation_drains_a_lost_path(self) -> None:
+        node = self.nodes[2]
+        shell = self.open_shells()[2]
+        node.set_link(0, is_up=False)
+        self.addCleanup(node.set_link, 0, is_up=True)
+        self.assertIn("unknown", [shell.run_request("write 48 1") for _ in range(2)])
+        self.assertEqual(shell.run_request("rotate 3 5"), "5")
+        self.assertEqual(self.list_keys(), [1, 1, 2, 2, 5])
+        self.assertEqual(shell.run_request("drain"), "ok")
+        self.assertEqual(shell.run_request("write 48 2"), "ok")
+
+        node.set_link(0, is_up=True)
+        wait_until(lambda: self.list_keys().count(5) == 2, "the returning path is registered")
+        self.assertEqual(shell.run_request("read 48"), "2")
 
     def test_survives_the_loss_of_each_path_in_turn(self) -> None:
         node = self.nodes[2]

@@ -29,7 +29,7 @@ class FilesystemTest(LioFixture):
     def mount_volume(self, node: Guest) -> None:
         node.start_command(f"""
             rm -f /tmp/mount.status
-            diskbound mount {MULTIPATH_DEVICE} /mnt --foreground &
+            diskbound mount {MULTIPATH_DEVICE} /mnt --foreground -o call_counters=off &
             echo $! >/tmp/mount.pid
             wait $! && status=0 || status=$?
             echo $status >/tmp/mount.status""")
@@ -164,8 +164,6 @@ class FilesystemTest(LioFixture):
     def test_acknowledged_tiles_survive_path_and_node_failures(self) -> None:
         first, second, third = self.nodes
         first.run_command(f"diskbound mkfs {MULTIPATH_DEVICE} --slots 8")
-        # Without a loop device, every write is synchronous.
-        first.run_command("modprobe loop")
         map_concurrently(self.mount_volume, self.nodes)
         self.kill_and_remount_after_sync(first)
         create_directories(first, DIRECTORY, owner_count=0)

@@ -26,7 +26,7 @@ class PathDiscoveryTest(unittest.TestCase):
 
     def mount_new_volume(self, device: str) -> None:
         self.guest.run_command(f"diskbound mkfs {device} --slots 2")
-        self.guest.start_command(f"diskbound mount {device} /mnt --foreground")
+        self.guest.start_command(f"diskbound mount {device} /mnt --foreground -o call_counters=off")
         wait_until(lambda: f"mounted {device}" in self.guest.read_console(), "the node has mounted")
 
     def check_node_outlasts_deletion(self) -> None:

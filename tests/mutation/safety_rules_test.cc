@@ -62,8 +62,7 @@ class SafetyRuleTest : public FencingModeTest {
       PlanCommand(1, Command::Kind::kRead, leaf_sector, leaf_sector, {.reply_delay = 5s});
     } else {
       PlanCommand(1, Command::Kind::kRead, superblock.GetJournalTableSector(),
-                  superblock.GetJournalAddress(superblock.GetEndIncarnation() - 1).sector,
-                  {.request_delay = 5s});
+                  superblock.GetJournalTableEnd() - 1, {.request_delay = 5s});
     }
     const auto lookup = Start(1, {.type = kLookup, .entry = entry});
     const InodeId winner = MakeDirectory(cluster, 2, entry);
@@ -113,6 +112,8 @@ TEST_P(SafetyRuleTest, OrphanWaitsForANodeThatHasNotReportedItsOpen) {
   cluster.PauseNode(1);
   ASSERT_EQ(cluster.Run(0, {.type = kUnlink, .entry = {root, "a"}}).error, 0);
   world.RunFor(lease_period / 2);
+  // A freed file can still be readable.
+  EXPECT_FALSE(cluster.IsReclaimed(file));
   cluster.ResumeNode(1);
   EXPECT_EQ(
       cluster.Run(1, {.type = kRead, .opener = &opener, .offset = 0, .size = 9000}).data.size(),

@@ -5,6 +5,7 @@ A table is a TOML file with one section per variant: a `description`; `substitut
 safety_rules/ is a GoogleTest filter. As a script, checks that every substitution applies.
 """
 
+import functools
 import json
 import re
 import shlex
@@ -70,11 +71,10 @@ class VariantBuilder:
         entries = json.loads((self.build_directory / "compile_commands.json").read_text())
         self.compile_commands = {Path(entry["file"]): entry["command"] for entry in entries}
         line = subprocess.check_output(
-            ["ninja", "-t", "commands", "-s", target],
-            cwd=self.build_directory,
-            text=True,
+            ["ninja", "-t", "commands", "-s", target], cwd=self.build_directory, text=True
         )
         self.link_command = [word for word in shlex.split(line) if word not in (":", "&&")]
+        self.units_by_source = self.read_dependencies()
 
     def build(self, variant: Variant, output_directory: Path) -> Path:
         # A substitution leaves unused variables behind.
@@ -92,26 +92,28 @@ class VariantBuilder:
         self.run_command([self.link_command[0], *objects, *self.link_command[1:]], program)
         return program
 
-    def find_units(self, source: Path) -> set[Path]:
-        """Returns the translation units that are `source` or include it."""
+    def read_dependencies(self) -> dict[Path, set[Path]]:
+        """Maps each of the project's files to the translation units that are it or include it."""
+        units_by_object = {}
+        for unit, command in self.compile_commands.items():
+            words = shlex.split(command)
+            units_by_object[words[words.index("-o") + 1]] = unit
         output = subprocess.check_output(
             ["ninja", "-t", "deps"], cwd=self.build_directory, text=True
         )
-        objects = set()
+        resolve_path = functools.cache(lambda path: (self.build_directory / path).resolve())
+        units_by_source: dict[Path, set[Path]] = {}
         # A record is a line that starts with an object's path, and then its inputs.
         for record in output.split("\n\n"):
-            inputs = [line.strip() for line in record.splitlines()[1:]]
-            candidates = (path for path in inputs if path.endswith(source.name))
-            if any((self.build_directory / path).resolve() == source for path in candidates):
-                objects.add(record.partition(": ")[0])
-        units = {
-            unit
-            for unit, command in self.compile_commands.items()
-            if not objects.isdisjoint(shlex.split(command))
-        }
-        if not units:
+            if unit := units_by_object.get(record.partition(": ")[0]):
+                for line in record.splitlines()[1:]:
+                    units_by_source.setdefault(resolve_path(line.strip()), set()).add(unit)
+        return units_by_source
+
+    def find_units(self, source: Path) -> set[Path]:
+        if source not in self.units_by_source:
             raise subprocess.SubprocessError(f"no object of the build depends on {source}")
-        return units
+        return self.units_by_source[source]
 
     def run_command(self, command: list, output: Path) -> None:
         command[command.index("-o") + 1] = output

@@ -243,14 +243,14 @@ TEST_F(LockLifetimeTest, EvictedHoldersDescriptorsFail) {
   EXPECT_EQ(read_result.wait_for(100ms), std::future_status::timeout);
   ASSERT_THAT(GetCluster().Resume(ClusterMember::ForNode(0)), Succeeds());
 
-  EXPECT_EQ(read_result.get(), EIO);
+  EXPECT_EQ(read_result.get(), ENOLCK);
   EXPECT_EQ(GetErrno(pwrite(holder.Get(), "bad", 3, 0)), EIO);
   EXPECT_EQ(GetErrno(ftruncate(holder.Get(), 0)), EIO);
   EXPECT_EQ(SetLock(holder, F_SETLK, F_WRLCK), EIO);
   EXPECT_EQ(unlocked.ReadAll(), "contents");
   const File reopened(GetPath(0, "file"), kOpenFlags);
   // An fcntl lock belongs to the process, which may rely on it through any descriptor.
-  EXPECT_EQ(GetErrno(pread(reopened.Get(), &byte, 1, 0)), EIO);
+  EXPECT_EQ(GetErrno(pread(reopened.Get(), &byte, 1, 0)), ENOLCK);
   EXPECT_EQ(SetLock(holder, F_SETLK, F_UNLCK), 0);
   EXPECT_EQ(reopened.ReadAll(), "new");
   EXPECT_EQ(SetLock(reopened, F_SETLK, F_RDLCK), EAGAIN);

@@ -8,7 +8,7 @@ from system_calls import RWF_APPEND
 from transfer_calls import map_first_page, start_node_and_peer, transfer_synchronously
 
 
-@register_case("visible_caller", "hidden_caller")
+@register_case("traceable_caller", "untraceable_caller")
 def check_append_beside_regrowth(cluster, variant):
     node, peer = start_node_and_peer(cluster, variant)
     source_node = cluster.mount_node("source")
@@ -16,7 +16,7 @@ def check_append_beside_regrowth(cluster, variant):
     client = cluster.start_client()
     address = client.run_call(map_first_page, f"{source_node}/source")
     open_flags, flags = (
-        (os.O_APPEND, 0) if variant == "hidden_caller" else (0, RWF_APPEND)
+        (os.O_APPEND, 0) if variant == "untraceable_caller" else (0, RWF_APPEND)
     )
     descriptor = client.run_call(
         os.open, f"{node}/file", os.O_RDWR | os.O_CREAT | open_flags

@@ -51,3 +51,17 @@ def check_size_between_parts_of_write(cluster, variant):
     cluster.signal_node("source", signal.SIGCONT)
     assert writer.receive_outcome() == 256 + len(RECORD)
     expect_equal(size, 3, "the kernel's size during the write")
+
+
+@register_case()
+def check_size_of_file_without_readable_handle(cluster):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
+    write_file(f"{peer}/log", b"old")
+    descriptor = os.open(f"{node}/log", os.O_PATH)
+    write_file(f"{peer}/log", b"er", "ab")
+    os.open(f"{node}/log", os.O_PATH)
+    expect_equal(get_cached_size(descriptor), 3, "the kernel's size after a lookup")
+    expect_equal(os.stat(f"{node}/log").st_size, 5, "st_size after the append")
+    os.truncate(f"{peer}/log", 1)
+    expect_equal(os.stat(f"{node}/log").st_size, 1, "st_size after the truncation")
+    expect_equal(read_file(f"{node}/log"), b"o", "the contents")

@@ -34,3 +34,19 @@ def check_only_holder_is_refused(cluster, variant):
     expect_equal(get_outcome(read_file, paths[1]), b"newer", "the catalog")
     holder.get_outcome(os.close, lock)
     expect_equal(holder.get_outcome(os.rename, *paths), "ok", "a rename after the close")
+
+
+@register_case("SIGKILL", "SIGTERM")
+def check_restart_under_another_name(cluster, variant):
+    root, live_peer = cluster.start_nodes("node", "peer")
+    holder, peer_holder = cluster.start_client(), cluster.start_client()
+    lock = holder.run_call(open_locked_file, f"{root}/lock")
+    peer_holder.run_call(open_locked_file, f"{live_peer}/other_lock")
+    cluster.stop_node("node", signal.Signals[variant])
+    cluster.wait_for_takeover("node")
+    root = cluster.mount_node("renamed")
+
+    expect_equal(holder.get_outcome(os.mkdir, f"{root}/stale"), "EIO", "the holder's mkdir")
+    expect_equal(peer_holder.get_outcome(os.mkdir, f"{root}/other"), "ok", "an intact lock's mkdir")
+    holder.get_outcome(os.close, lock)
+    expect_equal(holder.get_outcome(os.mkdir, f"{root}/stale"), "ok", "a mkdir after the close")

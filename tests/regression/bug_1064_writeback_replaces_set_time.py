@@ -8,7 +8,6 @@ import signal
 from foreign_reads import expect_stored_read
 from harness import expect_equal, expect_true, read_file, register_case, write_file
 from system_calls import Mapping
-from transfer_calls import start_node_and_peer
 
 TIME_SECONDS = 1_000_000_000
 
@@ -36,15 +35,15 @@ def check_time_survives_writeback(cluster):
     expect_time_after_writeback(cluster, has_write_lease=False)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result=r"the modification time: \d+\.\d+, expected 1000000000")
 def check_time_beside_write_lease(cluster):
     """The lease fails the open that the node needs for the writeback."""
     expect_time_after_writeback(cluster, has_write_lease=True)
 
 
-@register_case("visible_caller", "hidden_caller")
-def check_only_later_store_changes_time(cluster, variant):
-    node, peer = start_node_and_peer(cluster, variant)
+@register_case()
+def check_only_later_store_changes_time(cluster):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     write_file(f"{node}/file", b"old")
     mapping = Mapping(os.open(f"{node}/file", os.O_RDWR))
     mapping.store_bytes(0, b"one")

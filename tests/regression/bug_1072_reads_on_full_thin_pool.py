@@ -81,7 +81,7 @@ def check_later_write_is_refused_and_blocks_no_peer(cluster):
     expect_equal(read_file(f"{peer}/other"), SYNCED_DATA + UNSYNCED_DATA, "the contents")
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the size: 'ETIMEDOUT',")
 def check_stat_on_peer(cluster):
     writer, peer = cluster.start_nodes("writer", "peer")
     append_to_full_pool(cluster, writer, SYNCED_DATA, "--kind", "write")

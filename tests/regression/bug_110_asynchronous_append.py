@@ -5,7 +5,6 @@ import functools
 import os
 import platform
 import random
-import time
 
 from framework import CaseSkipped, accept_errors
 from harness import (
@@ -35,7 +34,7 @@ def open_empty_file(cluster, variant):
         call = (write_data, SUBMITTERS[variant], descriptor, data, offset)
         # Only a caller that the node cannot inspect may have to repeat its write.
         function, *arguments = (
-            (retry_after_eintr, *call) if variant == "hidden_caller" else call
+            (retry_after_eintr, *call) if variant == "untraceable_caller" else call
         )
         assert function(*arguments, flags=flags) == len(data)
         os.fsync(descriptor)
@@ -87,7 +86,7 @@ def check_write_at_outdated_size_keeps_offset(cluster, variant):
     expect_equal(read_file(peer_path), b"AABB", "the contents")
 
 
-@register_case("aio", "hidden_caller")
+@register_case("aio", "untraceable_caller")
 def check_no_append(cluster, variant):
     node, peer = start_node_and_peer(cluster, variant)
     write_file(f"{node}/file", b"....")
@@ -97,49 +96,24 @@ def check_no_append(cluster, variant):
     )
     repeat_write = functools.partial(retry_after_eintr, write)
     with accept_errors(errno.EOPNOTSUPP):
-        (repeat_write if variant == "hidden_caller" else write)(b"A", 0)
+        (repeat_write if variant == "untraceable_caller" else write)(b"A", 0)
     expect_equal(read_file(f"{peer}/file"), b"A...", "the contents")
     os.write(descriptor, b"B")
     repeat_write(b"C", 2)
     expect_equal(read_file(f"{peer}/file"), b"A.C.B", "the contents after an append")
 
 
-def expect_no_append_within_extension(cluster, variant):
-    node, peer = start_node_and_peer(cluster, variant)
+@register_case()
+def check_no_append_within_extension(cluster):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     descriptor = os.open(
         f"{node}/file", os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT
     )
     write_file(f"{peer}/file", b"....", "ab")
-    if variant == "hidden_caller":
-        # The push does not wait for a helper thread that is blocked, for whatever reason.
-        time.sleep(0.2)
-    call = (write_data, SUBMITTERS[variant], descriptor, b"A", 0)
+    call = (write_data, SUBMITTERS["aio"], descriptor, b"A", 0)
     with accept_errors(errno.EOPNOTSUPP):
         retry_after_eintr(*call, flags=RWF_NOAPPEND)
     expect_equal(read_file(f"{peer}/file"), b"A...", "the contents")
-
-
-@register_case()
-def check_no_append_within_extension(cluster):
-    expect_no_append_within_extension(cluster, "aio")
-
-
-@register_case()
-def check_hidden_no_append_within_extension(cluster):
-    expect_no_append_within_extension(cluster, "hidden_caller")
-
-
-@register_case(is_open=True)
-def check_hidden_no_append_after_truncation(cluster):
-    """The request equals that of an append which has raced with the peer's truncation."""
-    node, peer = start_node_and_peer(cluster, "hidden_caller")
-    descriptor = os.open(f"{node}/file", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-    os.write(descriptor, b"....")
-    os.truncate(f"{peer}/file", 2)
-    call = (write_data, SUBMITTERS["hidden_caller"], descriptor, b"A", 4)
-    with accept_errors(errno.EOPNOTSUPP):
-        retry_after_eintr(*call, flags=RWF_NOAPPEND)
-    expect_equal(read_file(f"{peer}/file"), b"..\0\0A", "the contents")
 
 
 def build_i386_writer(cluster, uses_aio):

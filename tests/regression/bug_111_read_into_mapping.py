@@ -46,19 +46,13 @@ def expect_unrelated_read_succeeds(variant, source, concurrent_call):
     expect_equal(call.receive_outcome(), SIZE, "the result of the read")
 
 
-@register_case("aio", "io_uring")
+@register_case("aio", "io_uring", "untraceable_caller")
 def check_msync_fails_no_unrelated_read(cluster, variant):
     source, _, mapping, _ = prepare_slow_read(cluster, variant)
     expect_unrelated_read_succeeds(variant, source, mapping.sync_pages)
 
 
-@register_case(is_open=True)
-def check_msync_fails_no_read_of_hidden_caller(cluster):
-    source, _, mapping, _ = prepare_slow_read(cluster, "hidden_caller")
-    expect_unrelated_read_succeeds("hidden_caller", source, mapping.sync_pages)
-
-
-@register_case("aio", "hidden_caller", is_open=True)
+@register_case("aio", wrong_result="the result of the read: 'EINTR',", is_intermittent=True)
 def check_second_mmap_fails_no_unrelated_read(cluster, variant):
     source, target, _, _ = prepare_slow_read(cluster, variant)
     expect_unrelated_read_succeeds(variant, source, lambda: Mapping(target, SIZE))

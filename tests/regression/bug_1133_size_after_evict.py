@@ -4,6 +4,7 @@ import os
 import signal
 import time
 
+from direct_sendfile import require_direct_sendfile
 from harness import BackgroundCall, expect_true, register_case, write_file
 
 
@@ -30,9 +31,10 @@ def check_size_after_evict(cluster, variant):
     expect_true(outcome != 0, "sendfile reports the end of the file before a peer's synced append")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_open_on_full_thin_pool(cluster):
     reader, writer = cluster.start_nodes("reader", "writer", lease_seconds=8)
+    require_direct_sendfile(cluster)
     write_file(f"{writer}/file", b"old")
     # The slot table, which precedes these sectors, still accepts heartbeats.
     cluster.inject_fault("--no-space", "--initiator", "reader", "--sectors", "600-4000000")

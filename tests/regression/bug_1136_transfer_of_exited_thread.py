@@ -88,4 +88,4 @@ def check_read_after_lost_range_lock(cluster):
     reader.start_call(transfer_from_exiting_thread, descriptor, is_write=False)
     wait_until(lambda: os.path.exists("submitted"), "the read is in flight")
     cluster.resume_until_rejoin("node")
-    expect_equal(reader.receive_outcome(), -errno.EIO, "the result of the read")
+    expect_equal(reader.receive_outcome(), -errno.ENOLCK, "the result of the read")

@@ -4,6 +4,7 @@ import os
 import signal
 import time
 
+from direct_sendfile import require_direct_sendfile
 from harness import (
     BackgroundCall,
     expect_equal,
@@ -68,8 +69,9 @@ def check_size_follows_eviction(cluster):
     expect_equal(get_cached_size(source), NEW_SIZE, "the reader's size")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_size_directly_after_truncation_by_path(cluster):
     source, path = kill_writer_before_push(cluster, "truncate", lease_seconds=20)
+    require_direct_sendfile(cluster)
     size = os.path.getsize(path)
     expect_equal(get_cached_size(source), size, "the reader's size")

@@ -3,12 +3,11 @@
 import os
 
 from harness import expect_equal, read_file, register_case, write_file
-from lun_file import SLOT_TABLE_SECTOR, LunFile
+from lun_file import SLOT_AREA_SECTOR_COUNT, SLOT_TABLE_SECTOR, LunFile
 
 # Its last region has several groups, so mkfs writes the record of the last one.
 LUN_SIZE = "20004M"
 SLOT_COUNT = 4
-SLOT_AREA_SECTOR_COUNT = 8 + 64 + 512 + 64
 REGION_TABLE_SECTOR = SLOT_TABLE_SECTOR + SLOT_COUNT * (1 + SLOT_AREA_SECTOR_COUNT)
 
 

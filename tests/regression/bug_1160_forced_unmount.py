@@ -3,6 +3,8 @@
 import os
 import signal
 
+from bug_601_pages_without_watchdog import expect_terminated_mapper
+from direct_sendfile import require_direct_sendfile
 from harness import expect_equal, expect_true, get_outcome, register_case, write_file
 from system_calls import Mapping, libc
 
@@ -55,19 +57,20 @@ def check_system_calls(cluster):
     expect_true(outcome in ("ENOTCONN", "EIO"), f"sendfile gives {outcome}")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_mapping_without_descriptor(cluster):
     node, peer = start_nodes_with_file(cluster)
     client, descriptor, mapping = map_file(cluster, f"{node}/file")
     client.run_call(os.close, descriptor)
     abort_connection(node)
     write_file(f"{peer}/file", b"new", "r+b")
-    expect_equal(client.get_outcome(Mapping.load_bytes, mapping, 0, 3), "SIGBUS", "a load")
+    expect_terminated_mapper(cluster, client, mapping)
 
 
-@register_case(is_open=True)
+@register_case()
 def check_end_of_file(cluster):
     node, peer = start_nodes_with_file(cluster)
+    require_direct_sendfile(cluster)
     descriptor = os.open(f"{node}/file", os.O_RDONLY)
     abort_connection(node)
     write_file(f"{peer}/file", b"new", "ab")
@@ -75,7 +78,7 @@ def check_end_of_file(cluster):
     expect_true(outcome != 0, "sendfile reports the end of the file before a synced append")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_mapping_with_write_only_descriptor(cluster):
     node, peer = start_nodes_with_file(cluster)
     client, descriptor, mapping = map_file(cluster, f"{node}/file")
@@ -84,4 +87,4 @@ def check_mapping_with_write_only_descriptor(cluster):
     client.run_call(Mapping.load_bytes, mapping, 0, 3)
     abort_connection(node)
     write_file(f"{peer}/file", b"new", "r+b")
-    expect_equal(client.get_outcome(Mapping.load_bytes, mapping, 0, 3), "SIGBUS", "a load")
+    expect_terminated_mapper(cluster, client, mapping)

@@ -7,7 +7,6 @@ import time
 from case_cluster import list_descendants, signal_processes
 from harness import expect_true, register_case, write_file
 from system_calls import Mapping
-from transfer_calls import start_node_and_peer
 
 CALLS = {
     "link": lambda path, _: os.link(path, f"{path}.new"),
@@ -30,17 +29,16 @@ def truncate_and_call(variant, path, descriptor):
 @register_case(*CALLS)
 def check_call_after_truncation(cluster, variant):
     """Such a wait ends only at its timeout of 10 s."""
-    node, _ = start_node_and_peer(cluster, "hidden_caller")
+    [node] = cluster.start_nodes("node", lease_seconds=20)
     path = f"{node}/file"
     write_file(path, b"data")
     write_file(f"{path}.other", b"data")
     os.setxattr(path, "user.name", b"old")
-    # The node cannot observe that a thread in another PID namespace has returned.
     client = cluster.start_client()
     descriptor = client.run_call(os.open, path, os.O_RDWR)
     client.run_call(Mapping.store_bytes, client.run_call(Mapping, descriptor), 0, b"x")
     # The helper then queues for the inode lock behind the call.
-    helper_ids = list_descendants(cluster.node_process_ids["node"])[1:]
+    helper_ids = list_descendants(cluster.node_process_ids["node"])
     signal_processes(helper_ids, signal.SIGSTOP)
     client.start_call(truncate_and_call, variant, path, descriptor)
     time.sleep(0.5)

@@ -79,6 +79,8 @@ def check_write_without_loop_device(cluster):
     check_without_loop_device(cluster, "write")
 
 
-@register_case(is_open=True)
+@register_case(
+    wrong_result=r"the contents after the crash: b'(\.{6}|first )',", is_intermittent=True
+)
 def check_store_without_loop_device(cluster):
     check_without_loop_device(cluster, "store")

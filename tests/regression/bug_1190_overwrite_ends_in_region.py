@@ -1,4 +1,4 @@
-"""fsck --repair after zeros have overwritten the metadata and the start of the data area."""
+"""fsck --repair after zeros have overwritten the usage counters and all records of a region."""
 
 import os
 
@@ -11,7 +11,7 @@ LUN_SIZE = f"{LUN_SIZE_MIB}M"
 REGION_SECTOR_COUNT = 8192
 
 
-@register_case("first_region", "second_region")
+@register_case("first_region", "second_region", "separate_overwrites", "last_regions")
 def check_intact_files_are_salvaged(cluster, variant):
     lun = LunFile(cluster, size=LUN_SIZE)
     mount = cluster.mount_node("node")
@@ -30,6 +30,12 @@ def check_intact_files_are_salvaged(cluster, variant):
     # The superblock's second copy precedes the data area.
     data_sector = image.rindex(image[:SECTOR_SIZE]) // SECTOR_SIZE + 1
     end_sector = data_sector + REGION_SECTOR_COUNT * (variant == "second_region") + 1
+    group_sectors = range(data_sector, LUN_SIZE_MIB * 10**6 // SECTOR_SIZE, REGION_SECTOR_COUNT)
+    separate_sectors = {"separate_overwrites": group_sectors[:1], "last_regions": group_sectors[2:]}
+    for sector in separate_sectors.get(variant, []):
+        lun.zero_sectors(sector)
+        # The first overwrite spares the second copy.
+        end_sector = data_sector - 1
     lun.zero_sectors(SLOT_TABLE_SECTOR, end_sector - SLOT_TABLE_SECTOR)
     lun.zero_sectors(0, 128)
     expected = {

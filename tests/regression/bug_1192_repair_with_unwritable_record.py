@@ -59,7 +59,7 @@ def create_damaged_directory(cluster):
     return directory, inode_sector + ROOT_BUCKET_INDEX
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the exit code after .*Input/output error.*: 1,")
 def check_rebuild_with_unwritable_bucket(cluster):
     directory, bucket_sector = create_damaged_directory(cluster)
     if not cluster.is_control:
@@ -68,7 +68,7 @@ def check_rebuild_with_unwritable_bucket(cluster):
     expect_equal(result.returncode, 0, f"the exit code after {result.stderr!r}")
 
 
-@register_case(is_open=True)
+@register_case(wrong_result=r"the file after \d+ successful CAWs: 'EIO',")
 def check_bucket_fails_after_its_seal(cluster):
     directory, bucket_sector = create_damaged_directory(cluster)
     # Each iteration starts the fault one CAW later.

@@ -43,7 +43,7 @@ def check_stores_survive(cluster, variant):
     expect_stores_survive(cluster, 8, "--skip", 4 if variant == "some_chunks_written" else 0)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="msync without space: 'EIO',")
 def check_stores_beyond_memory_limit(cluster):
     # The append takes the last chunk.
     expect_stores_survive(cluster, MAX_NODE_CHUNK_COUNT - 1)

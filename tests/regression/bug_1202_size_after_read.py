@@ -2,6 +2,7 @@
 
 import os
 
+from direct_sendfile import require_direct_sendfile
 from harness import BackgroundCall, expect_equal, register_case, wait_until, write_file
 from stalled_peers import get_request_list_sector
 
@@ -12,6 +13,8 @@ RECORD = b"record"
 def expect_record_in_sendfile(cluster, reader_name, sender_name):
     names = ["writer", "follower"]
     nodes = dict(zip(names, cluster.start_nodes(*names, lease_seconds=20), strict=True))
+    if reader_name != sender_name:
+        require_direct_sendfile(cluster)
     paths = {name: f"{node}/log" for name, node in nodes.items()}
     write_file(paths["writer"], HEADER)
     descriptors = {name: os.open(path, os.O_RDONLY) for name, path in paths.items()}
@@ -37,7 +40,7 @@ def check_sendfile_after_local_read(cluster, variant):
     expect_record_in_sendfile(cluster, reader_name=variant, sender_name=variant)
 
 
-@register_case("writer", "follower", is_open=True)
+@register_case("writer", "follower")
 def check_sendfile_after_peer_read(cluster, variant):
     reader_name = "follower" if variant == "writer" else "writer"
     expect_record_in_sendfile(cluster, reader_name, sender_name=variant)

@@ -33,7 +33,7 @@ def check_heartbeats_in_backup(cluster):
     expect_equal(paths, [], "lost_write_paths")
 
 
-@register_case(is_open=True)
+@register_case(wrong_result=r"lost_write_paths: \['/log'\],", is_intermittent=True)
 def check_full_thin_pool(cluster):
     descriptor = open_written_file(cluster)
     cluster.inject_fault("--no-space")

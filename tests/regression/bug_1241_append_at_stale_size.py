@@ -12,7 +12,7 @@ from harness import (
     write_file,
 )
 from system_calls import RWF_APPEND, RWF_NOAPPEND
-from transfer_calls import HIDING_PREFIX, SUBMITTERS, write_data
+from transfer_calls import SUBMITTERS, start_node_and_peer, write_data
 
 RECORD = b"record"
 OLD_SIZE = 3 * 4096 + 100
@@ -59,11 +59,9 @@ def check_append_after_an_overwrite(cluster):
         expect_contiguous_appends(cluster, node, peer, f"log{index}", overwrites=True)
 
 
-@register_case("hidden_caller", "aio", "io_uring", "io_uring_worker")
+@register_case("untraceable_caller", "aio", "io_uring", "io_uring_worker")
 def check_repeated_write(cluster, variant):
-    [peer] = cluster.start_nodes("peer", lease_seconds=20)
-    cluster.mount_node("node", prefix=HIDING_PREFIX if variant == "hidden_caller" else ())
-    node = f"/proc/{cluster.node_process_ids['node']}/root{cluster.get_mount_point('node')}"
+    node, peer = start_node_and_peer(cluster, variant)
     write_file(f"{peer}/file", b"")
     descriptor = os.open(f"{node}/file", os.O_RDWR | os.O_DIRECT)
     os.write(descriptor, b"x" * 65536)
@@ -94,10 +92,8 @@ def check_position_after_link(cluster):
 
 
 @register_case()
-def check_hidden_no_append_keeps_offset(cluster):
-    [peer] = cluster.start_nodes("peer", lease_seconds=20)
-    cluster.mount_node("node", prefix=HIDING_PREFIX)
-    node = f"/proc/{cluster.node_process_ids['node']}/root{cluster.get_mount_point('node')}"
+def check_untraceable_no_append_keeps_offset(cluster):
+    node, peer = start_node_and_peer(cluster, "untraceable_caller")
     write_file(f"{peer}/file", b"")
     descriptor = os.open(f"{node}/file", os.O_RDWR | os.O_APPEND)
     os.write(descriptor, b"a" * 9000)

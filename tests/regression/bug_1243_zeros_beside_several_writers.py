@@ -4,6 +4,7 @@ import os
 import random
 import time
 
+from direct_sendfile import require_direct_sendfile
 from harness import expect_true, register_case, write_file
 from system_calls import RWF_APPEND
 
@@ -37,9 +38,10 @@ def repeat_call(function, path, flags, max_delay, marker_path):
         time.sleep(random.uniform(0, max_delay))
 
 
-@register_case(is_open=True)
+@register_case()
 def check_sendfile_beside_several_writers(cluster):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
+    require_direct_sendfile(cluster)
     write_file(f"{peer}/file", b"x" * PREFIX_SIZE)
     marker_path = f"{node}.has_zeros"
     cluster.inject_fault("--initiator", "node", "--kind", "caw", "--latency", "1ms")
@@ -51,7 +53,6 @@ def check_sendfile_beside_several_writers(cluster):
     clients = [cluster.start_client() for _ in workloads]
     for client, workload in zip(clients, workloads, strict=True):
         client.start_call(repeat_call, *workload, marker_path)
-    deadline = time.monotonic() + RUN_SECONDS
-    while time.monotonic() < deadline:
-        time.sleep(0.1)
-        expect_true(not os.path.exists(marker_path), "the data from sendfile contained zeros")
+    outcomes = [client.receive_outcome() for client in clients]
+    expect_true(set(outcomes) == {"ok"}, f"the workloads ended with {outcomes}")
+    expect_true(not os.path.exists(marker_path), "the data from sendfile contained zeros")

@@ -3,6 +3,7 @@
 import os
 import time
 
+from direct_sendfile import require_direct_sendfile
 from harness import expect_equal, expect_true, register_case, write_file
 from system_calls import RWF_APPEND
 
@@ -27,11 +28,13 @@ def find_max_sent_size(source, seconds, offset=0):
     return max_size
 
 
-def run_rounds(cluster, variant):
+def run_rounds(cluster, variant, needs_direct_sendfile=False):
     """Yields the wrong results of sendfile in each round, and fails if one persists."""
     old_size = SMALL_OLD_SIZE if variant == "single_page" else OLD_SIZE
     offsets = (OLD_SIZE - 1 if variant == "old_last_page" else 0, 0, 0)
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
+    if needs_direct_sendfile:
+        require_direct_sendfile(cluster)
     appender = cluster.start_client()
     readers = [cluster.start_client() for _ in offsets]
     cluster.inject_fault("--initiator", "node", "--kind", "caw", "--latency", "10ms")
@@ -71,9 +74,9 @@ def run_rounds(cluster, variant):
         yield wrong_sizes
 
 
-@register_case(*VARIANTS, is_open=True)
+@register_case(*VARIANTS)
 def check_sendfile_beside_append(cluster, variant):
-    for index, wrong_sizes in enumerate(run_rounds(cluster, variant)):
+    for index, wrong_sizes in enumerate(run_rounds(cluster, variant, needs_direct_sendfile=True)):
         expect_equal(wrong_sizes, [], f"the wrong results of sendfile in round {index}")
 
 

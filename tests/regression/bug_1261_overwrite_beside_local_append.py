@@ -6,7 +6,7 @@ import time
 
 from harness import expect_equal, get_outcome, read_file, register_case, write_file
 from system_calls import RWF_NOAPPEND
-from transfer_calls import HIDING_PREFIX
+from transfer_calls import NO_PTRACE_PREFIX
 
 DURATION_SECONDS = 3
 APPENDER = """
@@ -30,19 +30,14 @@ def repeat_call(call_name, path):
 
 
 @register_case("pread", "open")
-def check_hidden_overwrite(cluster, variant):
-    cluster.create_volume(lease_seconds=20)
-    cluster.mount_node("node", prefix=HIDING_PREFIX)
-    process_id, mount_point = cluster.node_process_ids["node"], cluster.get_mount_point("node")
-    path = f"/proc/{process_id}/root{mount_point}/file"
+def check_untraceable_overwrite(cluster, variant):
+    [node] = cluster.start_nodes("node", prefix=NO_PTRACE_PREFIX, lease_seconds=20)
+    path = f"{node}/file"
     write_file(path, b"h" * 64)
     reader = cluster.start_client()
     descriptor = os.open(path, os.O_RDWR | os.O_APPEND)
     os.pwrite(descriptor, b"a", 64)
-    cluster.start_process(
-        "nsenter", f"--mount=/proc/{process_id}/ns/mnt", f"--pid=/proc/{process_id}/ns/pid_for_children",
-        sys.executable, "-c", APPENDER, f"{mount_point}/file", str(DURATION_SECONDS),
-    )
+    cluster.start_process(sys.executable, "-c", APPENDER, path, DURATION_SECONDS)
     reader.start_call(repeat_call, variant, path)
     deadline = time.monotonic() + DURATION_SECONDS
     while time.monotonic() < deadline:

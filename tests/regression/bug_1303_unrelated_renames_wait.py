@@ -73,7 +73,7 @@ def check_rename_after_lost_race(cluster):
     check_unrelated_rename(cluster, worker, "queue/second", "done/second")
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the unrelated rename ends before the takeover", is_intermittent=True)
 def check_rename_to_same_name_after_lost_race(cluster):
     worker, target = lose_rename_race(cluster)
     check_unrelated_rename(cluster, worker, "queue/second", target)

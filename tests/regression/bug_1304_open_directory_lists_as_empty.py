@@ -84,6 +84,6 @@ def check_open_directory_after_deferral(cluster, variant):
     run_race_after_deferral(cluster, variant, os.O_RDONLY)
 
 
-@register_case(is_open=True)
+@register_case()
 def check_path_descriptor_after_deferral(cluster):
     run_race_after_deferral(cluster, "moved", os.O_PATH)

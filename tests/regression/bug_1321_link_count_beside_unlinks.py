@@ -40,7 +40,7 @@ def check_count_beside_local_unlinks(cluster):
     expect_equal(max_excess, 0, "the excess of st_nlink")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_count_after_peer_unlink_during_local_unlink(cluster):
     node, peer = create_links(cluster, 2, 1)
     remover = cluster.start_client()

@@ -53,7 +53,7 @@ def check_job_of_waiter(cluster, variant):
     expect_working_job(cluster, SCRIPTS[variant])
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the exit code of mkdir: 1,")
 def check_holder_that_closed_a_duplicate(cluster):
     holder, path = start_holder(cluster)
     descriptor = holder.run_call(open_locked_file, path)

@@ -1,40 +1,17 @@
-"""Step 3 of "A sector fails" must complete a directory, and keep its intact files."""
+"""A restore must complete a directory, and keep its intact files."""
 
 import os
-import pathlib
-import re
 import shutil
-import textwrap
 
 from harness import expect_equal, read_file, register_case, write_file
-from lun_file import get_inode_sector
-
-MANUAL_PATH = pathlib.Path(__file__).resolve().parents[2] / "docs/manual/operations.md"
-STATE_INDEX, ROOT_BUCKET_INDEX = 1, 2
-
-
-def run_restore(cluster, root, prefix=""):
-    blocks = re.findall(r"```sh\n(.*?) *```", MANUAL_PATH.read_text(), re.DOTALL)
-    script = textwrap.dedent(next(block for block in blocks if 'source="/backup' in block))
-    script = script.replace("/backup", f"{cluster.directory}/backup").replace("/mnt/imagery", root)
-    return cluster.run_command("bash", "-c", f"{prefix}\nDAMAGED=/tiles\n{script}")
-
-
-def create_directory(cluster):
-    root, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
-    os.makedirs(f"{root}/tiles/7")
-    return root, peer
-
-
-def create_backup(cluster, root):
-    assert cluster.run_command("cp", "-a", root, f"{cluster.directory}/backup").returncode == 0
-
-
-def damage_and_repair(cluster, root, record_index):
-    sector = get_inode_sector(f"{root}/tiles") + record_index
-    cluster.inject_fault("--fail", "--sectors", sector)
-    assert [item["path"] for item in cluster.get_json("scrub")["problems"]] == ["/tiles"]
-    assert cluster.run_command(cluster.binary, "repair", f"{root}/tiles").returncode == 0
+from restores import (
+    ROOT_BUCKET_INDEX,
+    STATE_INDEX,
+    create_backup,
+    create_directory,
+    damage_and_repair,
+    run_restore,
+)
 
 
 @register_case()
@@ -46,7 +23,8 @@ def check_interrupted_copy_is_completed(cluster):
     damage_and_repair(cluster, root, ROOT_BUCKET_INDEX)
     if not cluster.is_control:
         # SIGXFSZ stands for Ctrl-C, ENOSPC or a crash.
-        assert run_restore(cluster, root, "ulimit -c 0; ulimit -f 1024").returncode != 0
+        prefix = ["prlimit", "--core=0", f"--fsize={1 << 20}"]
+        assert run_restore(cluster, root, prefix=prefix).returncode != 0
     assert run_restore(cluster, root).returncode == 0
     cluster.run_tool("scrub")
     expect_equal(len(read_file(f"{peer}/tiles/7/scene")), len(data), "the restored size")

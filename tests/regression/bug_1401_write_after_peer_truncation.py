@@ -1,4 +1,4 @@
-"""The repetition of a hidden caller's write after a peer's truncation must succeed."""
+"""The repetition of an untraceable caller's write after a peer's truncation must succeed."""
 
 import ctypes
 import errno
@@ -15,7 +15,7 @@ TIMEOUT_SECONDS = 10
 
 @register_case("write_only", "read_write")
 def check_sequential_write_after_truncation(cluster, variant):
-    node, peer = start_node_and_peer(cluster, "hidden_caller")
+    node, peer = start_node_and_peer(cluster, "untraceable_caller")
     write_file(f"{peer}/log", b"")
     descriptor = os.open(f"{node}/log", os.O_WRONLY if variant == "write_only" else os.O_RDWR)
     os.write(descriptor, DATA)

@@ -3,7 +3,6 @@
 import os
 import time
 
-from framework import CaseSkipped
 from harness import expect_equal, get_outcome, register_case
 
 DURATION_SECONDS = 15
@@ -24,7 +23,7 @@ def count_empty_listings(root, index):
     return empty_count
 
 
-@register_case(is_open=True)
+@register_case()
 def check_listing_of_lock_directory(cluster):
     roots = cluster.start_nodes("first", "second", "third", lease_seconds=20) * 2
     clients = [cluster.start_client() for _ in roots]
@@ -32,4 +31,3 @@ def check_listing_of_lock_directory(cluster):
         client.start_call(count_empty_listings, roots[index], index)
     empty_count = sum(client.receive_outcome() for client in clients)
     expect_equal(empty_count, 0, "the number of empty listings")
-    raise CaseSkipped("no listing coincided with a rename")

@@ -1,17 +1,18 @@
-"""Step 3 of "A sector fails" must keep a file that is published while it runs."""
+"""A restore must keep a file that is published while it runs."""
 
 import concurrent.futures
 import os
 import time
 
-from bug_1341_directory_restore import (
+from harness import expect_equal, read_file, register_case, wait_until, write_file
+from restores import (
     ROOT_BUCKET_INDEX,
     create_backup,
     create_directory,
     damage_and_repair,
+    expect_restore_succeeds,
     run_restore,
 )
-from harness import expect_equal, read_file, register_case, wait_until, write_file
 
 
 @register_case()
@@ -61,24 +62,32 @@ def check_entry_types_and_attributes(cluster):
         expect_equal(list_entries(), expected_entries, "the entries")
 
 
-def expect_published_file_is_kept(cluster, wrapper):
-    """`wrapper` is a shell function that calls publish_file within the restore of one file."""
+@register_case("utimensat", "linkat")
+def check_file_published_before_call_is_kept(cluster, variant):
+    """utimensat ends the copy, and linkat follows the last check."""
     root, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     write_file(f"{root}/tiles", b"old")
     create_backup(cluster, root)
     os.unlink(f"{root}/tiles")
     write_file(f"{peer}/new", b"new")
-    publisher = f"publish_file() {{ command mv {peer}/new {peer}/tiles; }}"
-    run_restore(cluster, root, f"{publisher}\n{wrapper}")
+    expect_restore_succeeds(cluster, root, hook=(variant, f"mv {peer}/new {peer}/tiles"))
     expect_equal(read_file(f"{peer}/tiles"), b"new", "the published file")
     expect_equal(os.listdir(peer), ["tiles"], "the entries")
 
 
-@register_case()
-def check_file_published_during_its_copy_is_kept(cluster):
-    expect_published_file_is_kept(cluster, 'cp() { command cp "$@" && publish_file; }')
-
-
-@register_case(is_open=True)
-def check_file_published_after_the_last_check_is_kept(cluster):
-    expect_published_file_is_kept(cluster, 'mv() { publish_file && command mv "$@"; }')
+@register_case("file", "symlink", "directory")
+def check_entry_published_after_the_last_check_is_kept(cluster, variant):
+    root, peer = create_directory(cluster)
+    create_backup(cluster, root)
+    source = f"{cluster.directory}/backup/tiles/7/entry"
+    if variant == "file":
+        write_file(source, b"old")
+    elif variant == "symlink":
+        os.symlink("old", source)
+    else:
+        os.mkdir(source)
+    write_file(f"{peer}/new", b"new")
+    hook = "linkat" if variant == "file" else "renameat2", f"mv {peer}/new {peer}/tiles/7/entry"
+    expect_restore_succeeds(cluster, root, hook=hook)
+    expect_equal(read_file(f"{peer}/tiles/7/entry"), b"new", "the published file")
+    expect_equal(os.listdir(f"{peer}/tiles/7"), ["entry"], "the entries")

@@ -2,14 +2,9 @@
 
 import os
 
-from bug_1341_directory_restore import (
-    ROOT_BUCKET_INDEX,
-    create_backup,
-    create_directory,
-    run_restore,
-)
 from harness import expect_equal, read_file, register_case, write_file
 from lun_file import get_inode_sector
+from restores import ROOT_BUCKET_INDEX, create_backup, create_directory, run_restore
 
 
 @register_case("inode", "bucket")

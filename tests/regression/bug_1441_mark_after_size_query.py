@@ -24,7 +24,7 @@ def repeat_truncation(path):
         time.sleep(0.001)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the result of rename: 'EIO',", is_intermittent=True)
 def check_synced_file_is_not_marked(cluster):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     reader, truncator = cluster.start_client(), cluster.start_client()

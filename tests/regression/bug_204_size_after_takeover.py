@@ -5,12 +5,15 @@ import os
 import resource
 import time
 
+from direct_sendfile import require_direct_sendfile
 from harness import BackgroundCall, expect_equal, expect_true, register_case, write_file
 from system_calls import PAGE_SIZE, Mapping
 
 
 def expect_current_sizes(cluster, flags):
     node, peer = cluster.start_nodes("node", "peer")
+    if flags & os.O_APPEND:
+        require_direct_sendfile(cluster)
     for name in ("extended", "unchanged"):
         write_file(f"{peer}/{name}", b"old")
     extended, unchanged = (
@@ -53,7 +56,7 @@ def check_writable_descriptor_with_file_size_limit(cluster):
     expect_current_sizes(cluster, os.O_RDWR)
 
 
-@register_case(is_open=True)
+@register_case()
 def check_appending_descriptor(cluster):
     expect_current_sizes(cluster, os.O_RDWR | os.O_APPEND)
 
@@ -85,6 +88,8 @@ def check_dirty_page_exposes_no_zeros(cluster):
 
 def expect_no_early_end_of_file(cluster, open_file, has_page_read=False):
     node, peer = cluster.start_nodes("node", "peer")
+    if has_page_read or open_file is store_first_byte:
+        require_direct_sendfile(cluster)
     write_file(f"{peer}/file", bytes(PAGE_SIZE))
     client = cluster.start_client()
     descriptor = client.run_call(open_file, f"{node}/file")
@@ -112,12 +117,12 @@ def check_writable_descriptor_with_cached_page(cluster):
     expect_no_early_end_of_file(cluster, cache_first_page)
 
 
-@register_case(is_open=True)
+@register_case()
 def check_file_with_dirty_page(cluster):
     expect_no_early_end_of_file(cluster, store_first_byte)
 
 
-@register_case(is_open=True)
+@register_case()
 def check_file_with_running_page_read(cluster):
     open_file = functools.partial(os.open, flags=os.O_RDONLY)
     expect_no_early_end_of_file(cluster, open_file, has_page_read=True)

@@ -39,11 +39,13 @@ def check_large_read(cluster, variant):
     for _ in range(20):
         data = retry_after_eintr(read_asynchronously, SUBMITTERS[variant], descriptor, size, 0)
         expect_one_version(data)
-        min_size = MIB if variant == "hidden_caller" else size
+        min_size = MIB if variant == "untraceable_caller" else size
         expect_true(len(data) >= min_size, f"the read returned only {len(data)} bytes")
 
 
-def expect_untorn_readv(cluster, node):
+@register_case()
+def check_readv_beside_local_writes(cluster):
+    (node,) = cluster.start_nodes("node", lease_seconds=20)
     buffers = [bytearray(8) for _ in range(1000)]
     descriptor = open_changing_file(cluster, node, node, 8000)
     for _ in range(100):
@@ -51,19 +53,7 @@ def expect_untorn_readv(cluster, node):
         expect_one_version(b"".join(buffers))
 
 
-@register_case()
-def check_readv_beside_local_writes(cluster):
-    expect_untorn_readv(cluster, *cluster.start_nodes("node", lease_seconds=20))
-
-
-@register_case(is_open=True)
-def check_readv_of_hidden_caller(cluster):
-    """Its small parts look like separate reads."""
-    node, _ = start_node_and_peer(cluster, "hidden_caller")
-    expect_untorn_readv(cluster, node)
-
-
-@register_case(is_open=True)
+@register_case(wrong_result="the read has the versions", is_intermittent=True)
 def check_asynchronous_readv(cluster):
     (node,) = cluster.start_nodes("node", lease_seconds=20)
     data = bytearray(8000)

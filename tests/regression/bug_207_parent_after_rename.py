@@ -28,7 +28,7 @@ def check_getcwd(cluster, variant):
     expect_equal(get_outcome(os.getcwd), f"{node}/running/job", "getcwd")
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="getcwd: '[^']*/queued/job',")
 def check_getcwd_after_takeover(cluster):
     """The kernel answers getcwd without a request."""
     node, peer = start_job_queue(cluster)

@@ -43,7 +43,7 @@ def check_new_descriptor_reads_only_after_unlock(cluster):
     holder.run_call(fcntl.lockf, descriptor, fcntl.LOCK_SH)
     revoke_locks(cluster, "node")
     new_descriptor = holder.run_call(os.open, f"{root}/file", os.O_RDONLY)
-    expect_equal(holder.get_outcome(os.read, new_descriptor, 4), "EIO", "the holder's read")
+    expect_equal(holder.get_outcome(os.read, new_descriptor, 4), "ENOLCK", "the holder's read")
     expect_equal(get_outcome(read_file, f"{root}/file"), b"data", "another process's read")
     holder.run_call(fcntl.lockf, descriptor, fcntl.LOCK_UN)
     expect_equal(holder.get_outcome(os.read, new_descriptor, 4), b"data", "a read after the unlock")

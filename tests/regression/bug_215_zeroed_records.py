@@ -41,7 +41,7 @@ def check_reused_block_of_removed_directory_gives_estale(cluster):
     expect_equal(list_removed_directory_after_reuse(cluster), "ESTALE", "the listing")
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the listing: 'ESTALE',")
 def check_removed_directory_is_empty_after_reuse(cluster):
     """POSIX requires this. A fix replaces the previous case."""
     expect_equal(list_removed_directory_after_reuse(cluster), [], "the listing")

@@ -7,7 +7,7 @@ from harness import BackgroundCall, expect_equal, register_case, write_file
 from lun_file import get_inode_sector
 
 
-@register_case(is_open=True)
+@register_case(wrong_result=r"the result: \(0, False\),", is_intermittent=True)
 def check_incomplete_scrub_exits_with_8(cluster):
     (root,) = cluster.start_nodes("node", lease_seconds=20)
     os.mkdir(f"{root}/queue")

@@ -2,10 +2,11 @@
 
 import collections
 import os
+import time
 
-from harness import expect_equal, get_outcome, register_case, set_user
+from harness import BackgroundCall, expect_equal, get_outcome, register_case, set_user
 from system_calls import UNPRIVILEGED_ID
-from transfer_calls import start_node_and_peer
+from transfer_calls import NO_PTRACE_PREFIX
 
 FILE_COUNT = 1000
 
@@ -46,11 +47,81 @@ def run_link_race(cluster, node):
 
 @register_case("default", "untraceable_caller")
 def check_link_finds_published_file(cluster, variant):
-    prefix = [] if variant == "default" else ["setpriv", "--bounding-set=-sys_ptrace"]
+    prefix = () if variant == "default" else NO_PTRACE_PREFIX
     cluster.create_volume(lease_seconds=20)
     run_link_race(cluster, cluster.mount_node("node", "read_leases=on", prefix))
 
 
-@register_case(is_open=True)
-def check_link_beside_hidden_caller(cluster):
-    run_link_race(cluster, start_node_and_peer(cluster, "hidden_caller")[0])
+def occupy_processor():
+    while True:
+        pass
+
+
+def link_target(source, target):
+    # With a directory descriptor, Python calls linkat(2) with AT_SYMLINK_FOLLOW.
+    os.link(source, target, src_dir_fd=0)
+
+
+def wait_for_link_count(path, link_count):
+    while os.stat(path).st_nlink != link_count:
+        pass
+
+
+@register_case("path", "descriptor")
+def check_link_added_by_peer_during_unlink(cluster, variant):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
+    for name in ("first", "second", "third"):
+        os.mkdir(f"{peer}/{name}")
+    # The remover applies its reply late, because a busy process has priority on its processor.
+    remover, busy_client = cluster.start_client(), cluster.start_client()
+    for client in (remover, busy_client):
+        os.sched_setaffinity(client.process_id, {min(os.sched_getaffinity(0))})
+    busy_client.start_call(occupy_processor)
+    cluster.inject_fault("--initiator", "node", "--kind", "caw", "--latency", "200ms")
+    for index in range(5):
+        os.mknod(f"{peer}/first/{index}")
+        descriptor = os.open(f"{node}/first/{index}", os.O_PATH)
+        source = f"{node}/second/{index}" if variant == "path" else f"/proc/self/fd/{descriptor}"
+        remover.start_call(os.unlink, f"{node}/first/{index}")
+        time.sleep(0.05)
+        if get_outcome(os.link, f"{peer}/first/{index}", f"{peer}/second/{index}") == "ok":
+            os.sched_setscheduler(remover.process_id, os.SCHED_IDLE, os.sched_param(0))
+            # Waits for the inode lock, which the remover holds until its decrement.
+            link = BackgroundCall(link_target, source, f"{node}/third/{index}")
+            query = BackgroundCall(wait_for_link_count, source, 1)
+            query.receive_outcome(2)
+            os.sched_setscheduler(remover.process_id, os.SCHED_OTHER, os.sched_param(0))
+            expect_equal(link.receive_outcome(), "ok", f"the result of link {index}")
+            os.unlink(f"{peer}/third/{index}")
+            assert query.receive_outcome() == "ok"
+        assert remover.receive_outcome() == "ok"
+
+
+@register_case("unlink", "rename")
+def check_link_without_query_after_link_by_peer(cluster, variant):
+    # With fs.protected_hardlinks, a permission check would query the file.
+    options = "no_default_permissions"
+    node, peer = cluster.start_nodes("node", "peer", mount_options=options, lease_seconds=20)
+    for name in ("first", "second", "third"):
+        os.mkdir(f"{peer}/{name}")
+    cluster.inject_fault("--initiator", "node", "--kind", "caw", "--latency", "200ms")
+    race_count = 0
+    for index in range(3):
+        path = f"{node}/first/{index}"
+        os.mknod(f"{peer}/first/{index}")
+        os.mknod(f"{peer}/first/new_{index}")
+        descriptor = os.open(path, os.O_PATH)
+        if variant == "unlink":
+            removal = BackgroundCall(os.unlink, path)
+        else:
+            removal = BackgroundCall(os.rename, f"{node}/first/new_{index}", path)
+        time.sleep(0.05)
+        get_outcome(os.link, f"{peer}/first/{index}", f"{peer}/second/{index}")
+        assert removal.receive_outcome() == "ok"
+        status = get_outcome(os.stat, f"{peer}/second/{index}")
+        if status != "ENOENT" and status.st_nlink == 1:
+            race_count += 1
+            target = f"{node}/third/{index}"
+            outcome = get_outcome(link_target, f"/proc/self/fd/{descriptor}", target)
+            expect_equal(outcome, "ok", f"the result of link {index}")
+    assert race_count > 0

@@ -35,7 +35,7 @@ def check_sequential_appends(cluster):
     expect_positions(cluster, positions)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the positions: {", is_intermittent=True)
 def check_concurrent_appends(cluster):
     calls = [
         BackgroundCall(append_bytes, descriptor, range(index, 60, 2))
@@ -58,7 +58,7 @@ def check_later_appends_without_open_flag(cluster, variant):
     expect_equal(positions[1:], [4, 6, 8], "the positions after the first")
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the position: 1,")
 def check_write_only_descriptor(cluster):
     """After an open with plain O_WRONLY, peers push no size until the node has seen an append."""
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)

@@ -74,14 +74,14 @@ def check_plain_write_after_io_uring(cluster):
     expect_first_write_kept(cluster, submit_to_lasting_ring, 3, os.write)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="wrong contents after the result 3$")
 def check_plain_write_after_closed_ring(cluster):
     """Without the queue entry, the node cannot tell this write(2) from one after lseek(2)."""
     # Linux 7.3 does advance the position after a write that extends the file.
     expect_first_write_kept(cluster, submit_io_uring, 3, os.write, initial_data=b"...")
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="wrong contents after 1$")
 def check_write_after_io_uring_read(cluster):
     """The node cannot tell this write(2) from one that follows lseek(2), which is common."""
     descriptor = read_first_half(cluster)
@@ -125,7 +125,7 @@ def check_rewind_after_entry_of_equal_size(cluster):
     expect_rewind_after_entry_of_equal_size(cluster, 0)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the write of b'two' gives ESPIPE")
 def check_seek_after_entry_of_equal_size(cluster):
     """Only a transfer at offset 0 is inspected before its offset is repeated."""
     expect_rewind_after_entry_of_equal_size(cluster, 1)

@@ -54,7 +54,7 @@ def check_zeroed_key_list(cluster):
     overwrite_program_after_damage(cluster, LunFile.zero_sectors)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="a write: 'ok',")
 def check_unusable_key_list(cluster):
     overwrite_program_after_damage(
         cluster, lambda _, sector: cluster.inject_fault("--sectors", sector, "--fail")

@@ -26,7 +26,7 @@ def check_close_of_alternate_locks(cluster):
     expect_equal(set_byte_lock(peer, 399), "EAGAIN", "the peer's lock of a held byte")
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="a released byte gives EAGAIN")
 def check_release_in_full_list(cluster):
     first, second, peer = open_descriptors(cluster)
     for offset in range(3):

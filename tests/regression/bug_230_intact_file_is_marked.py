@@ -22,7 +22,7 @@ def expect_no_mark_after_crash(cluster):
     expect_equal(get_outcome(os.rename, f"{root}/file", f"{root}/published"), "ok", "rename")
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="rename: 'EIO',")
 def check_synced_mapping(cluster):
     mapping = Mapping(open_synced_file(cluster))
     mapping.store_bytes(0, b"x")
@@ -52,7 +52,7 @@ def check_copy_beside_idle_descriptor(cluster):
     expect_no_mark_after_crash(cluster)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="rename: 'EIO',")
 def check_load_from_writable_mapping(cluster):
     Mapping(open_synced_file(cluster)).load_bytes(0, 1)
     expect_no_mark_after_crash(cluster)

@@ -3,7 +3,7 @@
 import fcntl
 import os
 
-from harness import expect_equal, get_outcome, register_case
+from harness import expect_equal, expect_true, get_outcome, register_case, wait_until
 from moved_directories import move_job, start_job_queue
 
 
@@ -18,3 +18,41 @@ def check_second_lock_is_refused(cluster, variant):
         path = "."
     outcome = get_outcome(fcntl.flock, os.open(path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
     expect_equal(outcome, "EAGAIN", "the second flock")
+
+
+def rename_between_directories(directory):
+    while True:
+        os.rename(f"{directory}/file", f"{directory}/child/file")
+        os.rename(f"{directory}/child/file", f"{directory}/file")
+
+
+def lock_directory(path):
+    fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@register_case()
+def check_second_lock_beside_local_renames(cluster):
+    """The kernel moves no dentry while a rename between directories is running."""
+    node, peer = start_job_queue(cluster)
+    lock_directory(f"{node}/queued/job")
+    cluster.inject_fault("--initiator", "node", "--kind", "caw", "--latency", "200ms")
+    for index in range(3):
+        os.makedirs(f"{peer}/{index}/child")
+        os.mknod(f"{peer}/{index}/file")
+        cluster.start_client().start_call(rename_between_directories, f"{node}/{index}")
+    wait_until(lambda: os.path.exists(f"{peer}/2/child/file"), "the renames have started")
+    move_job(peer)
+    outcome = get_outcome(lock_directory, f"{node}/running/job")
+    # The move can succeed between two renames.
+    expect_true(outcome in ("ETIMEDOUT", "EAGAIN"), f"the second open and flock give {outcome}")
+
+
+@register_case()
+def check_second_lock_through_path_descriptor(cluster):
+    node, peer = start_job_queue(cluster)
+    lock_directory(f"{node}/queued/job")
+    move_job(peer)
+    descriptor = os.open(f"{node}/running/job", os.O_PATH)
+    outcome = get_outcome(lock_directory, f"/proc/self/fd/{descriptor}")
+    expect_true(outcome in ("ESTALE", "EAGAIN"), f"the second open and flock give {outcome}")
+    expect_equal(get_outcome(lock_directory, f"{node}/running/job"), "EAGAIN", "a lock by path")

@@ -42,7 +42,7 @@ def count_continuous_writes(source_path, target_path):
     return write_count
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the numbers of writes are", is_intermittent=True)
 def check_no_writer_starves(cluster):
     nodes = cluster.start_nodes("first", "second", lease_seconds=20)
     clients = [cluster.start_client() for _ in nodes]

@@ -53,7 +53,7 @@ def check_asynchronous_append(cluster):
     )
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="close gives EIO", is_intermittent=True)
 def check_close_beside_stalled_reader(cluster):
     """The peer's open commits the growth, whose push the close then waits for."""
     node, peer = cluster.start_nodes("node", "peer")
@@ -69,7 +69,7 @@ def check_close_beside_stalled_reader(cluster):
     expect_true(outcome in ("ok", "ETIMEDOUT"), f"close gives {outcome}")
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the result of the append: 'EIO',", is_intermittent=True)
 def check_partly_stored_asynchronous_append(cluster):
     """The first parts fit into the write buffer, and a later one waits for the stalled LUN."""
     (node,) = cluster.start_nodes("node", mount_options="io_timeout=5s", lease_seconds=20)

@@ -98,7 +98,7 @@ def check_stall_of_writes_only(cluster):
     expect_timeout(os.fsync, descriptor)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="stat: 'BLOCKED',")
 def check_stall_of_one_sector(cluster):
     """The LUN answers the node's other reads, so io_timeout never expires."""
     node = start_node_with_timeout(cluster)

@@ -23,7 +23,7 @@ def count_caws(cluster, prefix, file_indexes):
     return cluster.get_json("fault", "--counters")["total"]["caws"] - first_count
 
 
-@register_case(is_open=True)
+@register_case(wrong_result=r"concurrent streams take \d{3} CAWs")
 def check_concurrent_streams(cluster):
     [node] = cluster.start_nodes("node", size="500M")
     file_indexes = list(range(FILE_COUNT)) * WRITES_PER_FILE

@@ -27,7 +27,7 @@ def fill_directory(path):
         os.mknod(str(index), dir_fd=descriptor)
 
 
-@register_case(is_open=not HAS_PRUNING)
+@register_case(wrong_result=None if HAS_PRUNING else "the hint of 'unused'", is_intermittent=True)
 def check_unused_inode_is_evicted(cluster):
     [node] = cluster.start_nodes("node", lease_seconds=20)
     for name in ("unused", "open"):

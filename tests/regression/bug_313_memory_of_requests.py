@@ -41,6 +41,6 @@ def check_asynchronous_reads(cluster):
     expect_bounded_memory(cluster, is_write=False)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result=r"the node's peak memory is \d+ MiB", is_intermittent=True)
 def check_asynchronous_writes(cluster):
     expect_bounded_memory(cluster, is_write=True)

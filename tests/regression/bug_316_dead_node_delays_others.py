@@ -66,12 +66,12 @@ def check_rename_behind_write(cluster):
     expect_create_beside_blocked_rename(cluster)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the create waited for the takeover", is_intermittent=True)
 def check_rename_directly_behind_write(cluster):
     expect_create_beside_blocked_rename(cluster, delay_seconds=0.02)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the create waited for the takeover")
 def check_rename_without_default_permissions(cluster):
     expect_create_beside_blocked_rename(cluster, mount_options="no_default_permissions")
 

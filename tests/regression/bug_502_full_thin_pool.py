@@ -22,7 +22,7 @@ def check_read_beside_unfinished_publish(cluster):
     expect_equal(get_outcome(read_file, f"{reader}/tile"), b"old", "the published file")
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the listing: 'ENOSPC',")
 def check_listing_beside_unfinished_publish(cluster):
     writer, reader = cluster.start_nodes("writer", "reader", lease_seconds=60)
     write_file(f"{writer}/tile.tmp", b"new")

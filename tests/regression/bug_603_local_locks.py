@@ -6,7 +6,7 @@ import os
 from harness import expect_true, get_outcome, register_case
 
 
-@register_case("directory", "fifo", is_open=True)
+@register_case("directory", "fifo", wrong_result="both nodes have the exclusive lock")
 def check_one_holder(cluster, variant):
     roots = cluster.start_nodes("node", "peer", lease_seconds=20)
     (os.mkdir if variant == "directory" else os.mkfifo)(f"{roots[0]}/lock")

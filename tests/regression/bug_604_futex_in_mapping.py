@@ -12,7 +12,7 @@ def call_semaphore_function(name, mapping, *arguments):
     raise_on_failure(getattr(libc, name)(ctypes.c_void_p(mapping.address), *arguments))
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="sem_wait: 'BLOCKED',")
 def check_semaphore_wakes_peer(cluster):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     write_file(f"{node}/semaphore", bytes(PAGE_SIZE))

@@ -1,5 +1,6 @@
 """fsck --repair of a lost journal performed a rename that had not begun."""
 
+import fcntl
 import os
 import signal
 
@@ -111,7 +112,7 @@ def check_changed_published_file_keeps_its_name(cluster, variant):
     expect_equal(list(read_files_after_repair(cluster, lun)), ["t.png"], "the names")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_chmod_beside_unwritable_leaf(cluster):
     """The node cannot remove the rename's deferred intent from the leaf before the chmod."""
     lun = LunFile(cluster, lease_seconds=8)
@@ -124,3 +125,23 @@ def check_chmod_beside_unwritable_leaf(cluster):
     cluster.clear_faults()
     files = read_files_after_repair(cluster, lun, is_running=False)
     expect_equal(files, {"t.png.tmp": b"draft"}, "the files")
+
+
+@register_case("flock", "chmod")
+def check_replacement_survives_use_of_other_link(cluster, variant):
+    """Bug 1741: a peer's transaction replaces the rename's intent on the replaced inode."""
+    lun = LunFile(cluster, lease_seconds=8)
+    root, peer = cluster.mount_node("node"), cluster.mount_node("peer")
+    write_file(f"{root}/t.png", b"old")
+    os.link(f"{root}/t.png", f"{root}/link")
+    write_file(f"{root}/t.png.tmp", b"new")
+    os.rename(f"{root}/t.png.tmp", f"{root}/t.png")
+    if variant == "chmod":
+        os.chmod(f"{peer}/link", 0o444)
+    else:
+        with open(f"{peer}/link", "rb") as file:
+            fcntl.flock(file, fcntl.LOCK_SH)
+    cluster.stop_node("node", signal.SIGKILL)
+    cluster.stop_node("peer", signal.SIGKILL)
+    files = read_files_after_repair(cluster, lun, is_running=False)
+    expect_equal(files, {"t.png": b"new", "link": b"old"}, "the files")

@@ -9,7 +9,7 @@ from harness import expect_equal, register_case, wait_until, write_file
 from lun_file import SECTOR_SIZE, SECTORS_PER_BLOCK, LunFile, get_inode_sector
 
 
-@register_case(is_open=True)
+@register_case(wrong_result=r"the offset of the late data on the LUN: \d+,")
 def check_no_write_lands_after_takeover(cluster):
     lun = LunFile(cluster, lease_seconds=4)
     victim = cluster.mount_node("victim")

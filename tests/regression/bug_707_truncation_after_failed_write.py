@@ -11,19 +11,19 @@ from harness import (
     write_file,
 )
 from system_calls import PAGE_SIZE, UNMAPPED_ADDRESS, libc, submit_aio
-from transfer_calls import start_node_and_peer
 
 
-def expect_intact_file(cluster, caller, previous_call):
-    node, peer = start_node_and_peer(cluster, caller)
+@register_case("getxattr", "removexattr", "copy_file_range")
+def check_failed_write_after_call(cluster, variant):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     write_file(f"{peer}/source", b"s")
     source = os.open(f"{node}/source", os.O_RDONLY)
     descriptor = os.open(f"{node}/file", os.O_WRONLY | os.O_CREAT)
-    if previous_call != "copy_file_range":
+    if variant != "copy_file_range":
         libc.fgetxattr(descriptor, b"security.capability", None, 0)
     else:
         os.copy_file_range(source, descriptor, 1)
-    if previous_call == "removexattr":
+    if variant == "removexattr":
         libc.fremovexattr(descriptor, b"security.capability")
     write_file(f"{peer}/file", b"synced", "r+b")
     assert (
@@ -31,21 +31,6 @@ def expect_intact_file(cluster, caller, previous_call):
         == "EFAULT"
     )
     expect_equal(read_file(f"{peer}/file"), b"synced", "the contents")
-
-
-@register_case("getxattr", "removexattr", "copy_file_range")
-def check_visible_caller(cluster, variant):
-    expect_intact_file(cluster, "visible_caller", variant)
-
-
-@register_case()
-def check_hidden_caller_after_copy(cluster):
-    expect_intact_file(cluster, "hidden_caller", "copy_file_range")
-
-
-@register_case()
-def check_hidden_caller_after_query(cluster):
-    expect_intact_file(cluster, "hidden_caller", "getxattr")
 
 
 def truncate_repeatedly(path):
@@ -62,9 +47,9 @@ def query_capabilities(descriptor):
     }
 
 
-@register_case("visible_caller", "hidden_caller")
-def check_truncations_beside_queries(cluster, variant):
-    node, _ = start_node_and_peer(cluster, variant)
+@register_case()
+def check_truncations_beside_queries(cluster):
+    [node] = cluster.start_nodes("node", lease_seconds=20)
     descriptor = os.open(f"{node}/file", os.O_RDWR | os.O_CREAT)
     calls = [BackgroundCall(truncate_repeatedly, f"{node}/file") for _ in range(3)]
     calls.append(BackgroundCall(query_capabilities, descriptor))
@@ -73,16 +58,10 @@ def check_truncations_beside_queries(cluster, variant):
     )
 
 
-@register_case()
-def check_hidden_caller_after_removal(cluster):
-    """A caller that is killed in ftruncate(2) leaves the same requests."""
-    expect_intact_file(cluster, "hidden_caller", "removexattr")
-
-
 @register_case("O_WRONLY", "O_RDWR")
-def check_hidden_truncation_to_outdated_size(cluster, variant):
+def check_truncation_to_outdated_size(cluster, variant):
     """The size of each truncation is the last one that the node has given its kernel."""
-    node, peer = start_node_and_peer(cluster, "hidden_caller")
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     descriptor = os.open(f"{node}/file", getattr(os, variant) | os.O_CREAT)
     os.write(descriptor, b"old")
     for peer_data, expected in ((b"longer", b"lon"), (b"s", b"s\0\0"), (b"new", b"new")):
@@ -99,8 +78,8 @@ def append_records(path, count):
 
 
 @register_case("O_WRONLY", "O_RDWR")
-def check_hidden_failed_writes_beside_appends(cluster, variant):
-    node, peer = start_node_and_peer(cluster, "hidden_caller")
+def check_failed_writes_beside_appends(cluster, variant):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     descriptor = os.open(f"{node}/file", getattr(os, variant) | os.O_CREAT)
     appender = BackgroundCall(append_records, f"{peer}/file", 30)
     while (outcome := appender.receive_outcome(0.001)) == "BLOCKED":

@@ -6,7 +6,7 @@ from harness import expect_true, register_case, write_file
 from system_calls import Mapping
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="st_mtime misses b'one'")
 def check_store_advances_modification_time(cluster):
     (node,) = cluster.start_nodes("node", lease_seconds=20)
     path = f"{node}/file"

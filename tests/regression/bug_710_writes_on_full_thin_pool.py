@@ -57,7 +57,7 @@ def check_failed_close_marks_file(cluster):
     expect_equal(get_outcome(os.rename, peer_path, f"{peer_path}.1"), "EIO", "rename")
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the size: 0,")
 def check_writes_outlive_failed_close(cluster):
     descriptor, peer_path = write_to_full_pool(cluster, "--kind", "write")
     assert get_outcome(os.close, descriptor) == "ENOSPC"

@@ -96,6 +96,6 @@ def check_holder_without_backup_is_not_skipped(cluster, variant):
     expect_holder_is_not_skipped(cluster, is_backup_refused=is_refused, is_pool_unused=is_refused)
 
 
-@register_case(is_open=True)
+@register_case()
 def check_holder_with_zeroed_backup_and_unused_pool(cluster):
     expect_holder_is_not_skipped(cluster, is_backup_refused=False, is_pool_unused=True)

@@ -11,7 +11,7 @@ from harness import expect_true, register_case, write_file
 HEARTBEAT_SECTORS = ("256-511", "514")
 
 
-@register_case(is_open=True)
+@register_case(wrong_result=r"flock waited for [12]\d\.\d s")
 def check_lock_of_dead_node(cluster):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=10)
     write_file(f"{peer}/lock", b"")

@@ -16,7 +16,7 @@ from lun_file import SECTOR_SIZE, LunFile, get_inode_sector
 REGION_RECORD_TYPE = 10
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the read lacks a synced append")
 def check_reverted_inode_gives_no_old_contents(cluster):
     lun = LunFile(cluster)
     path = f"{cluster.mount_node('writer')}/file"
@@ -31,7 +31,7 @@ def check_reverted_inode_gives_no_old_contents(cluster):
     expect_true(outcome != b"a" * 4096, "the read lacks a synced append")
 
 
-@register_case(is_open=True)
+@register_case(wrong_result=r"\d+ bytes are free after a failed write")
 def check_statfs_omits_damaged_space(cluster):
     lun = LunFile(cluster)
     lun.zero_sectors(lun.find_first_record(REGION_RECORD_TYPE) + 4, 4)
@@ -44,7 +44,7 @@ def check_statfs_omits_damaged_space(cluster):
     expect_true(available_bytes < 8 << 20, f"{available_bytes} bytes are free after a failed write")
 
 
-@register_case(is_open=True)
+@register_case()
 def check_sqlite_reports_a_lost_lock_as_io_error(cluster):
     node, peer = cluster.start_nodes("node", "peer")
     connection = sqlite3.connect(f"{node}/database", isolation_level=None)

@@ -7,7 +7,7 @@ from harness import expect_equal, register_case, write_file
 from lock_calls import set_byte_lock
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the peer's lock: 'EAGAIN',")
 def check_peer_locks_other_byte(cluster):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     write_file(f"{node}/file", b"data")

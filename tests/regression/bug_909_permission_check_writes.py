@@ -29,6 +29,7 @@ def check_creates_send_no_more_writes(cluster):
     expect_two_writes_per_create(cluster, calls_stat=False)
 
 
-@register_case(is_open=True)
+@register_case()
 def check_stat_of_entry_sends_no_write(cluster):
+    cluster.require_call_counters()
     expect_two_writes_per_create(cluster, calls_stat=True)

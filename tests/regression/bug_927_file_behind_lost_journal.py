@@ -38,7 +38,7 @@ def check_repair_isolates_undecided_file(cluster):
     expect_equal(read_file(path), b"restored", "the contents")
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the listing after .*Input/output error.*: 'EIO',")
 def check_repair_of_undecided_directory(cluster):
     lun, path = crash_after_chmod(cluster, is_directory=True)
     lun.zero_sectors(lun.find_first_journal())

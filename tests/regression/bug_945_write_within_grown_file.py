@@ -33,8 +33,8 @@ def check_aio_write_before_equal_append(cluster, variant):
 
 
 @register_case(*GROWTH_CALLS)
-def check_pwrite_of_hidden_caller(cluster, variant):
-    node, _ = start_node_and_peer(cluster, "hidden_caller")
+def check_pwrite_of_untraceable_caller(cluster, variant):
+    node, _ = start_node_and_peer(cluster, "untraceable_caller")
     descriptor = os.open(f"{node}/file", os.O_WRONLY | os.O_CREAT)
     GROWTH_CALLS[variant](descriptor, f"{node}/file")
     expect_equal(libc.pwrite(descriptor, b"AA", 2, ctypes.c_long(0)), 2, "the result of pwrite")

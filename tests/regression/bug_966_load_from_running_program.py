@@ -7,7 +7,7 @@ from harness import expect_equal, register_case
 from system_calls import Mapping
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the load: 'SIGBUS',")
 def check_load_through_read_write_descriptor(cluster):
     root, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     program = shutil.copy(shutil.which("sleep"), peer)

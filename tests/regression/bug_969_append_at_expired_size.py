@@ -46,6 +46,24 @@ def check_position_after_pause(cluster, variant):
     expect_position_after_pause(cluster, client, append_record, f"{root}/file", descriptor)
 
 
+def append_after_delay(path):
+    descriptor = os.open(path, os.O_WRONLY)
+    # Exceeds the interval at which the watchdog repeats its raise.
+    time.sleep(0.3)
+    write_data(transfer_synchronously, descriptor, b"new", -1, flags=os.RWF_APPEND)
+    return os.lseek(descriptor, 0, os.SEEK_CUR)
+
+
+@register_case()
+def check_open_before_first_heartbeat(cluster):
+    (root,) = cluster.start_nodes("node", lease_seconds=10)
+    write_file(f"{root}/file", b"old")
+    client = cluster.start_client()
+    client.run_call(os.open, f"{root}/file", os.O_RDONLY)
+    cluster.inject_fault("--initiator", "node", "--kind", "caw", "--latency", "100ms")
+    expect_position_after_pause(cluster, client, append_after_delay, f"{root}/file")
+
+
 def expect_append_within_limit(cluster, is_limit_set_before_open):
     (root,) = cluster.start_nodes("node", lease_seconds=10)
     write_file(f"{root}/file", b"old")
@@ -63,7 +81,7 @@ def check_append_with_file_size_limit(cluster):
     expect_append_within_limit(cluster, is_limit_set_before_open=True)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the file position: 'EFBIG',")
 def check_limit_set_after_open(cluster):
     expect_append_within_limit(cluster, is_limit_set_before_open=False)
 
@@ -74,7 +92,7 @@ def write_record(descriptor):
     return os.lseek(descriptor, 0, os.SEEK_CUR)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the file position: 72057594037927939,")
 def check_append_mode_set_after_open(cluster):
     (root,) = cluster.start_nodes("node", lease_seconds=10)
     write_file(f"{root}/file", b"old")

@@ -1,6 +1,7 @@
 """The reply to an asynchronous read locks its buffer's pages, whose writeback needs the node."""
 
 import itertools
+import mmap
 import os
 import pathlib
 import random
@@ -88,6 +89,18 @@ def check_kill_during_blocked_reply(cluster):
 
 def map_page(descriptor):
     Mapping(descriptor)
+
+
+@register_case()
+def check_no_shared_mapping_without_resend(cluster):
+    source = pathlib.Path(__file__).with_name("hidden_resend_flag.c")
+    library = f"{cluster.directory}/hidden_resend_flag.so"
+    cluster.run_command("gcc", "-shared", "-fPIC", "-o", library, source).check_returncode()
+    (node,) = cluster.start_nodes("node", prefix=["env", f"LD_PRELOAD={library}"], lease_seconds=20)
+    write_file(f"{node}/file", bytes(PAGE_SIZE))
+    descriptor = os.open(f"{node}/file", os.O_RDWR)
+    expect_equal(get_outcome(mmap.mmap, descriptor, PAGE_SIZE), "ENODEV", "a shared mapping")
+    expect_equal(mmap.mmap(descriptor, PAGE_SIZE, mmap.MAP_PRIVATE)[0], 0, "a private mapping")
 
 
 @register_case()

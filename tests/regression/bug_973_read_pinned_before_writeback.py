@@ -113,7 +113,7 @@ def check_read_with_reused_iocb(cluster):
     read.expect_stored_read(context.submit_transfer)
 
 
-@register_case("aio", "hidden_caller", is_open=True)
+@register_case("aio", wrong_result="the number of stored bytes: 0,", is_intermittent=True)
 def check_read_without_visible_arguments(cluster, variant):
     DelayedRead(cluster, variant).expect_stored_read(SUBMITTERS[variant])
 
@@ -196,7 +196,7 @@ def check_read_beside_writeback_and_mmap(cluster, variant):
     expect_stored_reads(cluster, write_back_and_map_repeatedly, variant)
 
 
-@register_case(is_open=True)
+@register_case(wrong_result="the number of reads that gave EINTR 20 times", is_intermittent=True)
 def check_repeated_read_does_not_starve(cluster):
     """Bug 1180."""
     pause_count = expect_stored_reads(cluster, write_back_and_map_repeatedly, "io_uring")

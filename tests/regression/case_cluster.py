@@ -7,6 +7,7 @@ import pathlib
 import re
 import signal
 
+from framework import CaseSkipped
 from harness import read_file, wait_until
 from remote_client import start_remote_client
 from system_calls import libc
@@ -127,6 +128,10 @@ class CaseCluster:
 
     def clear_faults(self):
         self.run_tool("fault", "--clear")
+
+    def require_call_counters(self):
+        if "call_counters=off" in self.options.mount_options:
+            raise CaseSkipped("the case needs call counters")
 
     def get_mount_point(self, name):
         return f"{self.directory}/{name}"

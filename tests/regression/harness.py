@@ -8,6 +8,8 @@ import threading
 import time
 from collections.abc import Callable
 
+from expected_failure import ExpectedFailure
+
 
 class PromiseViolation(Exception):
     """The system gave the wrong result that the case looks for."""
@@ -16,25 +18,27 @@ class PromiseViolation(Exception):
 @dataclasses.dataclass
 class Case:
     function: Callable
-    is_open: bool
+    expected_failure: ExpectedFailure | None
 
 
 CASES: dict[str, Case] = {}
 
 
-def register_case(*variants, is_open=False):
+def register_case(*variants, wrong_result=None, is_intermittent=False):
     """Registers check_NAME(cluster), or check_NAME(cluster, variant) for each of `variants`.
 
-    `is_open` marks an expected failure.
+    `wrong_result` and `is_intermittent` make the case an ExpectedFailure.
     """
+    expected_failure = ExpectedFailure(wrong_result, is_intermittent) if wrong_result else None
 
     def add_cases(function):
         bug_id = function.__module__.split("_")[1]
         name = f"{bug_id}.{function.__name__.removeprefix('check_')}"
         for variant in variants:
-            CASES[f"{name}.{variant}"] = Case(functools.partial(function, variant=variant), is_open)
+            check_variant = functools.partial(function, variant=variant)
+            CASES[f"{name}.{variant}"] = Case(check_variant, expected_failure)
         if not variants:
-            CASES[name] = Case(function, is_open)
+            CASES[name] = Case(function, expected_failure)
         return function
 
     return add_cases

@@ -8,8 +8,11 @@ import signal
 SECTOR_SIZE = 512
 SECTORS_PER_BLOCK = 8
 SLOT_TABLE_SECTOR = 256
+# The header, the pool records, the orphan queue and the open file lists.
+SLOT_AREA_SECTOR_COUNT = 8 + 64 + 512 + 72
 JOURNAL_RECORD_TYPE = 21
 KEY_LIST_RECORD_TYPE = 23
+BACKUP_AREA_FIELD_OFFSET = 121
 
 
 class LunFile:
@@ -28,6 +31,10 @@ class LunFile:
     def read_record_body(self, sector):
         header_size = 40
         return os.pread(self.descriptor, SECTOR_SIZE, sector * SECTOR_SIZE)[header_size:]
+
+    def find_backup_area(self):
+        """Returns the sector of the root inode's mirror, which the other backups follow."""
+        return int.from_bytes(os.pread(self.descriptor, 6, BACKUP_AREA_FIELD_OFFSET), "little")
 
     def find_first_journal(self):
         return self.find_first_record(JOURNAL_RECORD_TYPE)

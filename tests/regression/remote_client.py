@@ -20,7 +20,9 @@ class RemoteClient:
         self.channel = channel
 
     def start_call(self, function, *arguments, **keywords):
-        self.channel.send((function, arguments, keywords))
+        # receive_outcome reports the signal that has ended the process.
+        with contextlib.suppress(BrokenPipeError):
+            self.channel.send((function, arguments, keywords))
 
     def receive_outcome(self, timeout=TIMEOUT_SECONDS):
         """Like get_outcome, or "BLOCKED" after `timeout`, or the name of a fatal signal."""

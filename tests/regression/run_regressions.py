@@ -27,7 +27,7 @@ from case_cluster import (
     signal_processes,
 )
 from cluster import BINARY
-from framework import CallRefused, CaseSkipped
+from framework import CallRefused, CaseSkipped, add_guest_options
 from harness import CASES, PromiseViolation
 from launcher import LauncherManager
 from system_calls import libc
@@ -38,19 +38,20 @@ PR_SET_CHILD_SUBREAPER = 36
 
 def evaluate_case(case, directory, options):
     """Returns the verdict and its reason."""
+    violation = None
     try:
         manager = LauncherManager(f"{directory}/launcher.socket")
         manager.start()
         case.function(CaseCluster(manager.Launcher(), directory, options))
-    except PromiseViolation as violation:
-        return "XFAIL" if case.is_open and not options.control else "FAIL", str(violation)
+    except PromiseViolation as error:
+        violation = str(error)
     except (CallRefused, CaseSkipped) as reason:
         return "SKIP", str(reason)
     except Exception:  # noqa: BLE001
         return "ERROR", traceback.format_exc()
-    if case.is_open and not options.control:
-        return "SKIP", "the open bug did not show"
-    return "PASS", ""
+    if case.expected_failure and not options.control:
+        return case.expected_failure.get_verdict(violation)
+    return ("PASS", "") if violation is None else ("FAIL", violation)
 
 
 def remove_cluster(directory):
@@ -112,18 +113,21 @@ def parse_options():
     parser.add_argument("--min-lease-seconds", type=int, default=0, help="for slow machines")
     parser.add_argument("--timeout", type=float, default=300, help="seconds per case")
     parser.add_argument("--verbose", action="store_true", help="always print the logs")
-    return parser.parse_intermixed_args()
+    options = parser.parse_intermixed_args()
+    options.mount_options = add_guest_options(options.mount_options)
+    return options
 
 
 def main():
     options = parse_options()
-    for path in sorted(DIRECTORY.glob("bug_*.py")):
+    pattern = f"bug_{options.case.partition('.')[0]}_*.py" if options.case else "bug_*.py"
+    for path in sorted(DIRECTORY.glob(pattern)):
         importlib.import_module(path.stem)
     prefixes = tuple(options.prefixes or [""])
     names = [name for name in CASES if name.startswith(prefixes) and options.case in (None, name)]
     if options.list:
         for name in names:
-            print(name + (".expected_failure" if CASES[name].is_open else ""))
+            print(name + (".expected_failure" if CASES[name].expected_failure else ""))
         return 0
     if not names:
         return f"no case matches {options.case or prefixes}"
@@ -135,9 +139,9 @@ def main():
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
     verdicts = {run_case(name, options) for name in names}
-    if verdicts & {"FAIL", "ERROR"}:
+    if verdicts & {"FAIL", "XPASS", "ERROR"}:
         return 1
-    return SKIP_EXIT_CODE if "SKIP" in verdicts else 0
+    return SKIP_EXIT_CODE if verdicts & {"SKIP", "NOREPRO"} else 0
 
 
 if __name__ == "__main__":

@@ -2,13 +2,14 @@
 
 import os
 
-FIRST_SLOT_AREA_SECTOR = 512
-SLOT_AREA_SECTOR_COUNT = 648
+from lun_file import SLOT_AREA_SECTOR_COUNT, SLOT_TABLE_SECTOR
+
+DEFAULT_SLOT_COUNT = 256
 
 
 def get_request_list_sector(cluster, name):
     (slot,) = (node["slot"] for node in cluster.get_json("status")["nodes"] if node["name"] == name)
-    return FIRST_SLOT_AREA_SECTOR + slot * SLOT_AREA_SECTOR_COUNT
+    return SLOT_TABLE_SECTOR + DEFAULT_SLOT_COUNT + slot * SLOT_AREA_SECTOR_COUNT
 
 
 def stall_request_polls(cluster, name):

@@ -14,7 +14,8 @@ from system_calls import (
     submit_io_uring,
 )
 
-HIDING_PREFIX = ("unshare", "--pid", "--fork", "--mount-proc", "--propagation", "unchanged")
+# A node with this prefix can read neither the system call nor the memory of a caller.
+NO_PTRACE_PREFIX = ("setpriv", "--bounding-set=-sys_ptrace")
 
 
 def transfer_synchronously(is_write, descriptor, address, size, offset, flags=0):
@@ -28,20 +29,15 @@ SUBMITTERS = {
     "aio": submit_aio,
     "io_uring": submit_io_uring,
     "io_uring_worker": functools.partial(submit_io_uring, uses_worker=True),
-    "hidden_caller": transfer_synchronously,
+    "untraceable_caller": transfer_synchronously,
 }
 
 
 def start_node_and_peer(cluster, variant):
-    """Returns both mount points. For "hidden_caller", the node has a PID namespace of its own."""
+    """Returns both mount points. For "untraceable_caller", the node lacks CAP_SYS_PTRACE."""
     [peer] = cluster.start_nodes("peer", lease_seconds=20)
-    if variant != "hidden_caller":
-        return cluster.mount_node("node"), peer
-    # The node needs a mount namespace for its /proc, and this propagates its mount from there.
-    path = cluster.get_mount_point("node")
-    result = cluster.run_command("mount", "--mkdir", "--make-shared", "-t", "tmpfs", "none", path)
-    assert result.returncode == 0, result.stderr
-    return cluster.mount_node("node", prefix=HIDING_PREFIX), peer
+    prefix = NO_PTRACE_PREFIX if variant == "untraceable_caller" else ()
+    return cluster.mount_node("node", prefix=prefix), peer
 
 
 def map_first_page(path):

@@ -192,13 +192,12 @@ TEST_P(FullVolumeTest, OrphanOfAnUnlinkThatWaitsForTheDirectoryTimesDoesNotStayP
   const auto unlink =
       cluster.GetWorld().Start(*cluster.GetNode(1).process,
                                cluster.Execute(1, {.type = kUnlink, .entry = {root, "victim"}}));
-  const VolumeView view(cluster.GetLun().GetStore(), cluster.GetSuperblock());
   cluster.GetWorld().RunFor(5 * cluster.GetSuperblock().GetHeartbeatInterval());
   ASSERT_FALSE(unlink->has_value());
-  ASSERT_TRUE(view.ReadRecord<Inode>(victim.GetAddress()));
+  ASSERT_FALSE(cluster.IsReclaimed(victim));
   cluster.Heal();
-  ASSERT_OK(cluster.WaitUntil([&] { return !view.ReadRecord<Inode>(victim.GetAddress()); },
-                              cluster.GetLeasePeriod(), "the reclamation"));
+  ASSERT_OK(cluster.WaitUntil([&] { return cluster.IsReclaimed(victim); }, cluster.GetLeasePeriod(),
+                              "the reclamation"));
   while (Append().error == 0) {
   }
   ExpectPromptNoSpace(Append());
@@ -301,7 +300,7 @@ TEST_P(FullVolumeTest, DelayedNoSpaceDecisionIsNotReported) {
   cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& plan) {
     if (command.process == cluster.GetNode(0).process && command.kind == Command::Kind::kRead &&
         command.sector >= superblock.GetJournalTableSector() &&
-        command.sector < superblock.GetJournalAddress(superblock.GetEndIncarnation()).sector) {
+        command.sector < superblock.GetJournalTableEnd()) {
       plan.is_held = !std::exchange(has_decided, true);
     }
   };

@@ -236,13 +236,15 @@ class SectorSweepTest : public FencingModeTest {
 
   // Returns a leaf of "tiles" that has some of its files.
   [[nodiscard]] SectorNumber FindTileLeaf() const {
-    return std::ranges::find_if(uses_,
-                                [](const auto& use) {
-                                  const std::set<std::string>& dependents = use.second.dependents;
-                                  return use.second.owner == "tiles" && !dependents.empty() &&
-                                         !dependents.contains("tiles") &&
-                                         !dependents.contains("tiles/nested");
-                                })
+    return std::ranges::find_if(
+               uses_,
+               [this](const auto& use) {
+                 const Sector image = original_->volume.lun.GetStore().ReadSector(use.first);
+                 const std::set<std::string>& dependents = use.second.dependents;
+                 return PeekRecordType(image) == RecordType::kLeafBucket &&
+                        use.second.owner == "tiles" && !dependents.empty() &&
+                        !dependents.contains("tiles") && !dependents.contains("tiles/nested");
+               })
         ->first;
   }
 
@@ -269,7 +271,8 @@ TEST_P(SectorSweepTest, SectorOfAFileOrDirectoryAffectsOnlyThatAndIsRepairedOnli
       // The root has no entry to exchange, so only an offline repair replaces its sectors.
       const Problem problem = swept.Scrub().problems.at(0);
       EXPECT_EQ(problem.path, "/");
-      EXPECT_THAT(problem.description, HasSubstr(fmt::format("sector {}", *fault.begin())));
+      const SectorNumber first_used = uses_.lower_bound(*fault.begin())->first;
+      EXPECT_THAT(problem.description, HasSubstr(fmt::format("sector {}", first_used)));
       ExpectCoherentChanges(swept, "tiles/new");
       if (const MirroredRecord bucket = GetMirroredRecords(superblock_).back();
           !fault.contains(bucket.primary.sector) && !fault.contains(bucket.mirror.sector)) {
@@ -365,8 +368,10 @@ TEST_P(SectorSweepTest, RootMirrorEqualsTheRootAfterACrashAtAnyWrite) {
 }
 
 TEST_P(SectorSweepTest, RepairRestoresEitherCopyOfTheRootFromTheOther) {
-  for (const BlockNumber block : {superblock_.GetRootInode().block, kRootMirrorBlock}) {
-    SCOPED_TRACE(block.GetValue());
+  for (const SectorNumber sector :
+       {superblock_.GetRootInode().GetAddress().sector, superblock_.backup_area_sector}) {
+    SCOPED_TRACE(sector.GetValue());
+    const BlockNumber block = GetContainingBlock(sector);
     SweptVolume swept = CopyVolume();
     swept.volume.lun.GetStore().Write(GetFirstSector(block), Bytes(kBlockSize));
     ExpectFiles(swept, *swept.first, {});
@@ -374,7 +379,7 @@ TEST_P(SectorSweepTest, RepairRestoresEitherCopyOfTheRootFromTheOther) {
     swept.first->Run(swept.first->filesystem.Unmount());
     swept.second->Run(swept.second->filesystem.Unmount());
     EXPECT_THAT(swept.volume.RunCheck().problems.at(0).description,
-                HasSubstr(fmt::format("sector {}", GetFirstSector(block))));
+                HasSubstr(fmt::format("sector {}", sector)));
     ASSERT_OK(swept.volume.RunRepair());
     swept.volume.ExpectNoProblem();
     SweptVolume repaired(swept.volume.lun.GetStore(), swept.volume.lun.GetOptions());
@@ -549,6 +554,38 @@ TEST_P(SectorSweepTest, RebuildKeepsTheFilesThatAPeerPublishesMeanwhile) {
   }
 }
 
+TEST_P(SectorSweepTest, RepairKeepsAFileThatAPeerRewritesMeanwhile) {
+  const std::string path = "scenes/small";
+  const std::string contents(kBlockSize, 'n');
+  bool is_finished = false;
+  for (int delay = 0; !is_finished && !HasFailure(); ++delay) {
+    SCOPED_TRACE(delay);
+    SweptVolume swept = CopyVolume();
+    TestNode& writer = *swept.first;
+    const InodeId id = swept.LookUp(writer, path).value().id;
+    const FileHandle handle = writer.Run(writer.filesystem.Open(swept.root, id, O_WRONLY));
+    const Inode inode = swept.volume.ReadRecord<Inode>(id.GetAddress()).value();
+    swept.volume.RefuseSectors({GetFirstSector(inode.extents.at(0).block)});
+    const EntryName entry = swept.Resolve(*swept.second, path).value();
+    const auto result = swept.volume.world.Start(
+        swept.second->process, swept.second->filesystem.RepairEntry(swept.root, entry));
+    swept.volume.world.RunFor(delay * std::chrono::microseconds(500));
+    is_finished = result->has_value();
+    swept.second->process.Pause();
+    ASSERT_OK(
+        swept.Run(writer, writer.filesystem.Write(swept.root, handle, 0, ViewAsBytes(contents))));
+    ASSERT_OK(swept.Run(writer, writer.filesystem.Sync(handle)));
+    const bool had_name_after_write = swept.LookUp(writer, path).has_value();
+    swept.second->process.Resume();
+    ASSERT_TRUE(
+        swept.volume.world.RunUntil([&] { return result->has_value(); }, superblock_.lease_period));
+    ASSERT_OK(result->value());
+    EXPECT_FALSE(is_finished && had_name_after_write);
+    EXPECT_EQ(swept.ReadFile(writer, path) == contents, had_name_after_write);
+    writer.filesystem.Release(handle);
+  }
+}
+
 TEST_P(SectorSweepTest, OldDirectoryOfARebuildHidesNoFileAndAcceptsNone) {
   // The root bucket of "scenes" is a leaf.
   for (const char* const path : {"scenes/small", "tiles/nested"}) {
@@ -699,8 +736,7 @@ TEST_P(SectorSweepTest, ChangedModeOfLostAndFoundHidesNoInterruptedRebuild) {
     const RecordAddress root_bucket = id.GetAddress(kRootBucketIndex);
     const SectorNumber leaf_sector = FindTileLeaf();
     const RecordAddress leaf = {
-        leaf_sector,
-        swept.volume.ReadRecord<InteriorBucket>(root_bucket).value().children.allocation_id};
+        leaf_sector, PeekAllocationId(swept.volume.lun.GetStore().ReadSector(leaf_sector))};
     ASSERT_TRUE(swept.volume.ReadRecord<LeafBucket>(leaf));
     swept.volume.lun.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
       plan.is_refused = command.sector == root_bucket.sector &&

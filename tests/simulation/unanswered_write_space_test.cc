@@ -1,5 +1,6 @@
 // A data write without a reply is repeated to other blocks, and its first blocks are reusable only
 // after a drain. These tests show the effects on a full volume, with and without a drain.
+// They have no reservations, with which a key rotation would drain a lost path.
 #include <gtest/gtest-spi.h>
 
 #include "node/space/reserves.h"

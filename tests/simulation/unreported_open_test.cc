@@ -51,14 +51,14 @@ class UnreportedOpenTest : public FencingModeTest {
                                 "the append"));
     world.RunFor(cluster.GetLeasePeriod());
     EXPECT_EQ(cluster.Run(1, {.type = kSync, .opener = &opener}).error, 0);
-    EXPECT_TRUE(view.ReadRecord<Inode>(opener.inode.GetAddress()));
+    EXPECT_FALSE(cluster.IsReclaimed(opener.inode));
   }
 
   void ExpectOnlyClosedFileReclaimed(const Operation& opener) {
     ASSERT_EQ(opener.error, 0);
     cluster.PauseNode(1);
     UnlinkUnderPressure();
-    EXPECT_FALSE(view.ReadRecord<Inode>(closed_file.GetAddress()));
+    EXPECT_TRUE(cluster.IsReclaimed(closed_file));
     ExpectUsableHandle(opener);
   }
 

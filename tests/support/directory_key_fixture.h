@@ -73,7 +73,7 @@ class DirectoryKeyFixture : public NodePairTest {
   [[nodiscard]] bool IsKeyWrite(const LunCommand& command) const {
     const Superblock& superblock = first_.GetSuperblock();
     const SectorNumber start = superblock.GetKeyAddress(0, SlotIndex(0)).sector;
-    return command.kind == Command::Kind::kCompareAndWrite && command.sector >= start &&
+    return command.kind != Command::Kind::kRead && command.sector >= start &&
            command.sector < start + uint64_t{kKeyRowCount} * superblock.slot_count;
   }
 

@@ -18,14 +18,18 @@ class MockChannel final : public Channel {
       : target_(target), path_(path), process_(process) {}
 
   void Submit(Request request, Callback callback) override {
-    target_.Submit(
-        path_, std::move(request),
-        [callback, lifetime = std::weak_ptr(lifetime_), &process = process_](Response response) {
-          if (!lifetime.expired()) {
-            callback(std::move(response));
-            process.RequestRun();
-          }
-        });
+    target_.Submit(path_, std::move(request),
+                   [callback, lifetime = std::weak_ptr(lifetime_), &process = process_,
+                    &path = path_](Response response) {
+                     if (path.error_count && (response.status != 0 || response.host_status != 0)) {
+                       ++*path.error_count;
+                     }
+                     response.nexus_error_count = path.error_count;
+                     if (!lifetime.expired()) {
+                       callback(std::move(response));
+                       process.RequestRun();
+                     }
+                   });
   }
 
  private:

@@ -40,6 +40,8 @@ struct MockPath {
   Duration write_delay{};
   uint8_t lun_identifier = 1;
   uint64_t key = 0;
+  // Counts the answers other than GOOD. A test adds the unit attentions that the kernel consumes.
+  std::optional<uint64_t> error_count = 0;
   // Sees each command on arrival. If it returns a response, the command is not executed.
   std::function<std::optional<Response>(const Request&)> intercept;
   // Selects commands that stay in the fabric until Release() or Drop().

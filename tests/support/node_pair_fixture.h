@@ -90,7 +90,7 @@ class NodePairTest : public FencingModeTest {
     const Superblock& superblock = first_.GetSuperblock();
     return command.kind == Command::Kind::kCompareAndWrite &&
            command.sector >= superblock.GetJournalTableSector() &&
-           command.sector < superblock.GetJournalAddress(superblock.GetEndIncarnation()).sector;
+           command.sector < superblock.GetJournalTableEnd();
   }
 
   const std::optional<Duration> io_timeout_;

@@ -17,7 +17,7 @@ using Severity = ProbeCheck::Severity;
 constexpr size_t kMinQueueDepth = 4;
 
 // NAA 6 with LIO's default company id, which a change of the vendor string leaves as it is.
-constexpr const char* kLioDesignatorPrefix = ",6001405";
+constexpr const char* kLioDesignatorPrefix = "6001405";
 
 constexpr const char* kDurabilityCheckName = "durability";
 
@@ -37,9 +37,11 @@ Task<Result<ProbeCheck>> CheckDeviceType(PathSet& paths, LunProperties& properti
   }
   // A defect that no harmless command can reveal; journal/lio-compare-and-write.md has the
   // evidence.
-  const bool is_lio =
-      model.starts_with("LIO-ORG") ||
-      absl::StrContains("," + paths.GetExpectations().identifier, kLioDesignatorPrefix);
+  const bool is_lio = model.starts_with("LIO-ORG") ||
+                      std::ranges::any_of(paths.GetLunState().identity.designators,
+                                          [](const std::string& designator) {
+                                            return designator.starts_with(kLioDesignatorPrefix);
+                                          });
   if (is_lio && !absl::StrContains(model, "TCMU")) {
     properties.has_atomicity_defect = true;
     co_return ProbeCheck{
@@ -159,7 +161,7 @@ Task<Result<ProbeCheck>> CheckDurability(PathSet& paths, LunProperties& properti
   }
   properties.durability =
       DurabilityPolicy{.reads_with_fua = has_write_cache, .writes_with_fua = has_fua};
-  paths.GetExpectations().has_disabled_cache = !has_fua;
+  paths.GetLunState().has_disabled_cache = !has_fua;
   co_return ProbeCheck{
       kDurabilityCheckName, Severity::kPassed,
       fmt::format("write cache {}, FUA {}", has_write_cache ? "enabled" : "disabled",

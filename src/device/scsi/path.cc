@@ -13,17 +13,17 @@ struct Path::Exchange {
   std::shared_ptr<CommandCopies> copies;
   Priority priority;
   bool is_write;
-  Instant send_time;
+  SendState sent;
   bool is_overdue = false;
   std::optional<Reply> reply;
 };
 
 Path::Path(Runtime& runtime, PathInfo info, std::unique_ptr<Channel> channel,
-           LunExpectations& expectations, std::function<void()> on_change)
+           SharedLunState& lun_state, std::function<void()> on_change)
     : runtime_(runtime),
       info_(std::move(info)),
       channel_(std::move(channel)),
-      expectations_(expectations),
+      lun_state_(lun_state),
       on_change_(std::move(on_change)) {}
 
 Task<Reply> Path::Send(Request request, Priority priority, Duration timeout,
@@ -52,19 +52,46 @@ Task<Reply> Path::Send(Request request, Priority priority, Duration timeout,
   co_return reply;
 }
 
-Task<Reply> Path::ConfirmReply(Reply reply, Instant send_time, Duration timeout) {
-  if (const Status identity = co_await ShareIdentityCheck(timeout); !identity) {
+void Path::StartConcurrentCheck(Duration timeout) {
+  if (nexus_error_count_ && IsIdentityConfirmed() && !IsStalled()) {
+    runtime_.Spawn(RunConcurrentCheck(shared_from_this(), started_check_number_, timeout));
+  }
+}
+
+Task<> Path::RunConcurrentCheck(std::shared_ptr<Path> path, uint64_t earlier_number,
+                                Duration timeout) {
+  std::ignore =
+      co_await path->ShareIdentityCheck(earlier_number, path->runtime_.Now() + timeout, timeout);
+}
+
+Task<Reply> Path::ConfirmReply(const Request& request, Reply reply, SendState sent,
+                               Duration timeout) {
+  const bool is_undisturbed_read = IsRead(request) && reply.outcome == Outcome::kGood &&
+                                   sent.nexus_error_count &&
+                                   reply.nexus_error_count == sent.nexus_error_count;
+  const uint64_t earlier_number =
+      is_undisturbed_read ? sent.started_check_number : started_check_number_;
+  // If the concurrent check has no answer, a second one would only delay the failover.
+  const Instant deadline =
+      (is_undisturbed_read && !IsStalled() ? sent.time : runtime_.Now()) + timeout;
+  if (const Status identity = co_await ShareIdentityCheck(earlier_number, deadline, timeout);
+      !identity) {
     co_return Reply{.outcome = Outcome::kAborted, .description = identity.error().ToString()};
   }
-  if (remapping_time_ >= send_time) {
+  if (remapping_time_ >= sent.time) {
     co_return Reply{.outcome = Outcome::kAborted, .description = "the path has led to another LUN"};
+  }
+  // A reset empties a cache that had been enabled, and can disable it again.
+  if (lun_state_.has_disabled_cache && reply.outcome == Outcome::kGood &&
+      (IsPlainWrite(request) || IsCompareAndWrite(request)) &&
+      (cache_check_number_ <= earlier_number || unit_attention_time_ > sent.time)) {
+    co_return Reply{.outcome = Outcome::kAborted,
+                    .description = "the write cache may have been enabled"};
   }
   co_return reply;
 }
 
-Task<Status> Path::ShareIdentityCheck(Duration timeout) {
-  const Instant deadline = runtime_.Now() + timeout;
-  const uint64_t earlier_number = started_check_number_;
+Task<Status> Path::ShareIdentityCheck(uint64_t earlier_number, Instant deadline, Duration timeout) {
   while (is_shared_check_running_ && passed_check_number_ <= earlier_number) {
     if (runtime_.Now() >= deadline || !co_await shared_check_finished_.WaitFor(timeout)) {
       break;
@@ -89,7 +116,7 @@ Task<Reply> Path::Transmit(Request request, Priority priority, Duration timeout,
   const std::shared_ptr<Exchange> exchange(new Exchange{.copies = copies,
                                                         .priority = priority,
                                                         .is_write = request.IsWrite(),
-                                                        .send_time = runtime_.Now()});
+                                                        .sent = GetSendState()});
   ++in_flight_counts_[static_cast<size_t>(priority)];
   in_flight_write_count_ += exchange->is_write;
   channel_->Submit(std::move(request), [this, exchange](Response response) {
@@ -118,6 +145,7 @@ void Path::Complete(Exchange& exchange, Response response) {
   overdue_count_ -= exchange.is_overdue;
   overdue_write_count_ -= exchange.is_overdue && exchange.is_write;
 
+  nexus_error_count_ = reply.nexus_error_count;
   const Outcome outcome = reply.outcome;
   if (outcome == Outcome::kNoAnswer || outcome == Outcome::kPathUnavailable) {
     LeaveService(reply.description);
@@ -125,9 +153,16 @@ void Path::Complete(Exchange& exchange, Response response) {
   } else if (outcome == Outcome::kNotReady) {
     not_ready_until_ = runtime_.Now() + std::chrono::seconds(1);
   } else if (reply.sense_key == SenseKey::kUnitAttention) {
+    unit_attention_time_ = runtime_.Now();
     ++identity_epoch_;
   } else if (outcome == Outcome::kGood) {
     success_time_ = runtime_.Now();
+  } else if (reply.is_deferred_error) {
+    ++lun_state_.deferred_error_count;
+    spdlog::error(
+        "the array has lost a write that it had acknowledged: SCSI path {} reports a {}; run "
+        "`diskbound scrub` and `diskbound fsck`",
+        info_.name, reply.description);
   }
   // A queued command must resume before this sender can take the free slot for its next command.
   on_change_();
@@ -139,7 +174,9 @@ void Path::Complete(Exchange& exchange, Response response) {
     exchange.reply = std::move(reply);
     copies.completed.NotifyAll();
   } else if (is_final && IsIdentityConfirmed() && !copies.late_reply) {
-    copies.late_reply = {weak_from_this(), exchange.send_time, std::move(reply)};
+    // The path has been stalled, so a concurrent check may have been omitted or have timed out.
+    reply.nexus_error_count.reset();
+    copies.late_reply = {weak_from_this(), exchange.sent, std::move(reply)};
     copies.completed.NotifyAll();
   }
 }
@@ -166,24 +203,29 @@ Task<Status> Path::CheckIdentity(Duration timeout) {
   const uint64_t epoch = identity_epoch_;
   const uint64_t check_number = ++started_check_number_;
   // Unlike TEST UNIT READY, INQUIRY also works on a standby port, which needs a registration too.
-  const Reply reply =
-      co_await SendWithRetry(EncodeInquiry(VpdPage::kDeviceIdentification), timeout);
+  std::vector<Task<Reply>> queries;
+  queries.push_back(SendWithRetry(EncodeInquiry(VpdPage::kDeviceIdentification), timeout));
+  if (lun_state_.has_disabled_cache) {
+    queries.push_back(SendWithRetry(EncodeCachingModeSense(), timeout));
+  }
+  const std::vector<Reply> replies = co_await WhenAll(std::move(queries));
+  const Reply& reply = replies.front();
   if (reply.outcome != Outcome::kGood) {
     co_return MakeCommandError(fmt::format("INQUIRY on {}", info_.name), reply);
   }
-  const std::string identifier = ParseLunIdentifier(reply.data);
-  if (expectations_.identifier.empty()) {
-    expectations_.identifier = identifier;
+  const LunIdentity identity = ParseLunIdentity(reply.data);
+  if (lun_state_.identity.designators.empty()) {
+    lun_state_.identity = identity;
   }
   Status status;
-  if (identifier.empty()) {
+  if (identity.designators.empty()) {
     status = MakeError(ENODEV, "path {} reports no LUN identifier", info_.name);
-  } else if (identifier != expectations_.identifier) {
+  } else if (!identity.IsSameLun(lun_state_.identity)) {
     remapping_time_ = runtime_.Now();
     status = MakeError(EXDEV, "path {} leads to another LUN: identifier {}, expected {}",
-                       info_.name, identifier, expectations_.identifier);
-  } else if (expectations_.has_disabled_cache) {
-    status = co_await CheckCacheIsDisabled(timeout);
+                       info_.name, identity.ToString(), lun_state_.identity.ToString());
+  } else if (replies.size() > 1) {
+    status = co_await CheckCacheIsDisabled(replies.back(), check_number, timeout);
   }
   if (status) {
     confirmed_epoch_ = std::max(confirmed_epoch_, epoch);
@@ -197,10 +239,14 @@ Task<Status> Path::CheckIdentity(Duration timeout) {
   co_return status;
 }
 
-Task<Status> Path::CheckCacheIsDisabled(Duration timeout) {
-  const Reply reply = co_await SendWithRetry(EncodeCachingModeSense(), timeout);
-  // A standby port or a reservation can refuse the command, and then refuses writes too.
-  if (reply.outcome != Outcome::kGood || !MayHaveWriteCache(reply.data)) {
+Task<Status> Path::CheckCacheIsDisabled(const Reply& reply, uint64_t check_number,
+                                        Duration timeout) {
+  // A standby port or a reservation can refuse the command. Such a path stays in service.
+  if (reply.outcome != Outcome::kGood) {
+    co_return {};
+  }
+  if (!MayHaveWriteCache(reply.data)) {
+    cache_check_number_ = std::max(cache_check_number_, check_number);
     co_return {};
   }
   // For the writes since the last check.

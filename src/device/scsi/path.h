@@ -7,23 +7,32 @@
 #include <optional>
 
 #include "base/synchronization.h"
+#include "device/scsi/lun_identity.h"
 #include "device/scsi/protocol.h"
 
 namespace diskbound::scsi {
 
-// What every path must report to stay in service.
-struct LunExpectations {
-  // Filled in by the first path that answers.
-  std::string identifier;
+// What the paths know about the LUN.
+struct SharedLunState {
+  // Filled in by the first path that answers. Every path must report it to stay in service.
+  LunIdentity identity;
   // Set if writes are durable only because the write cache is disabled.
   bool has_disabled_cache = false;
+  uint32_t deferred_error_count = 0;
 };
 
 class Path;
 
+// A path's state when it was given a command.
+struct SendState {
+  Instant time{};
+  uint64_t started_check_number = 0;
+  std::optional<uint64_t> nexus_error_count;
+};
+
 struct LateReply {
   std::weak_ptr<Path> path;
-  Instant send_time;
+  SendState sent;
   Reply reply;
 };
 
@@ -46,20 +55,26 @@ struct CommandCopies {
 // LUN identifier again.
 class Path : public std::enable_shared_from_this<Path> {
  public:
-  // All paths share `expectations`. `on_change` runs whenever
+  // All paths share `lun_state`. `on_change` runs whenever
   // the path may have become able, or unable, to take a command.
-  Path(Runtime& runtime, PathInfo info, std::unique_ptr<Channel> channel,
-       LunExpectations& expectations, std::function<void()> on_change);
+  Path(Runtime& runtime, PathInfo info, std::unique_ptr<Channel> channel, SharedLunState& lun_state,
+       std::function<void()> on_change);
 
   // Sends `request` at most once. After `timeout` the reply is kNoAnswer, and the command is
   // overdue. The reply is kAborted if another LUN may have executed the command. A late reply in
   // `copies` ends the wait like the timeout.
   Task<Reply> Send(Request request, Priority priority, Duration timeout,
                    std::shared_ptr<CommandCopies> copies = nullptr);
-  // Returns `reply`, the answer to a command that was sent at `send_time`, or kAborted unless a
-  // later check shows the expected LUN. Linux's ALUA handler consumes the unit attention of a
-  // remapping. Takes up to twice `timeout`.
-  Task<Reply> ConfirmReply(Reply reply, Instant send_time, Duration timeout);
+  [[nodiscard]] SendState GetSendState() const {
+    return {runtime_.Now(), started_check_number_, nexus_error_count_};
+  }
+  // Starts an identity check that can confirm a read which is sent now.
+  void StartConcurrentCheck(Duration timeout);
+  // Returns `reply`, the answer to `request`, or kAborted unless a later check shows the expected
+  // LUN, because Linux's ALUA handler consumes the unit attention of a remapping. For a successful
+  // read during which the nexus has had no error, any check since `sent` suffices. A write that
+  // relies on a disabled write cache also needs a report of that. Takes up to twice `timeout`.
+  Task<Reply> ConfirmReply(const Request& request, Reply reply, SendState sent, Duration timeout);
   // Sends a control command, and again for as long as the outcome is kRetry.
   Task<Reply> SendWithRetry(Request request, Duration timeout);
 
@@ -86,6 +101,9 @@ class Path : public std::enable_shared_from_this<Path> {
   [[nodiscard]] bool IsNotReady() const { return runtime_.Now() < not_ready_until_; }
   // Whether every write that had no answer has ended.
   [[nodiscard]] bool IsDrained() const { return overdue_write_count_ == 0 && !has_lost_write_; }
+  // Whether a write that had no answer can take effect while the path's registration stays as it
+  // is.
+  [[nodiscard]] bool HasStrayWrite() const { return !IsDrained() && write_key.has_value(); }
   [[nodiscard]] size_t GetInFlightCount() const;
   // Data and metadata each get under half of the kernel's queue, so that neither starves the other
   // and a heartbeat never waits for a slot.
@@ -93,6 +111,9 @@ class Path : public std::enable_shared_from_this<Path> {
 
   // The reservation key under which this path may carry writes, or 0.
   uint64_t confirmed_key = 0;
+  // The key whose removal ends the path's writes, or 0 if it has had none. Unset after that
+  // removal.
+  std::optional<uint64_t> write_key = 0;
   // Delays the next attempt after the target has rejected a registration.
   Instant next_registration_time{};
   bool is_being_checked = false;
@@ -102,17 +123,20 @@ class Path : public std::enable_shared_from_this<Path> {
   // Send, whatever LUN the path leads to.
   Task<Reply> Transmit(Request request, Priority priority, Duration timeout,
                        std::shared_ptr<CommandCopies> copies);
-  // Like CheckIdentity, but shares a check that another caller starts after this call.
-  Task<Status> ShareIdentityCheck(Duration timeout);
-  // Fails with ENOTSUP if the path reports an enabled write cache.
-  Task<Status> CheckCacheIsDisabled(Duration timeout);
+  // Like CheckIdentity, but shares any check that follows the one with `earlier_number`.
+  // Starts none after `deadline`.
+  Task<Status> ShareIdentityCheck(uint64_t earlier_number, Instant deadline, Duration timeout);
+  static Task<> RunConcurrentCheck(std::shared_ptr<Path> path, uint64_t earlier_number,
+                                   Duration timeout);
+  // Fails with ENOTSUP if `reply`, the answer to MODE SENSE, reports an enabled write cache.
+  Task<Status> CheckCacheIsDisabled(const Reply& reply, uint64_t check_number, Duration timeout);
   void Complete(Exchange& exchange, Response response);
   void LeaveService(std::string_view reason);
 
   Runtime& runtime_;
   PathInfo info_;
   std::unique_ptr<Channel> channel_;
-  LunExpectations& expectations_;
+  SharedLunState& lun_state_;
   std::function<void()> on_change_;
 
   std::array<size_t, 3> in_flight_counts_{};  // By priority. Includes overdue commands.
@@ -127,10 +151,14 @@ class Path : public std::enable_shared_from_this<Path> {
   // Checks are numbered from 1 as they start.
   uint64_t started_check_number_ = 0;
   uint64_t passed_check_number_ = 0;
+  // The last check to which the path has reported a disabled write cache.
+  uint64_t cache_check_number_ = 0;
+  std::optional<Instant> unit_attention_time_;
   bool is_shared_check_running_ = false;
   WaitQueue shared_check_finished_{runtime_};
   // When a check last found another LUN.
   std::optional<Instant> remapping_time_;
+  std::optional<uint64_t> nexus_error_count_;  // From the last answer.
   Instant success_time_{};
   bool has_lost_write_ = false;
   bool is_in_service_ = false;

@@ -74,8 +74,10 @@ void PathSet::UpdatePathList() {
         !path->IsInService() && path->GetInFlightCount() == 0 &&
         std::ranges::find(listed, path->GetInfo().name, &PathInfo::name) == listed.end();
     if (is_gone && !path->IsDrained()) {
-      has_orphaned_write_ = true;
-      undrained_paths_.push_back({path->GetInfo(), path->confirmed_key});
+      if (path->write_key) {
+        orphaned_write_keys_.insert(*path->write_key);
+      }
+      undrained_paths_.push_back({path->GetInfo(), path->confirmed_key, path->write_key});
     }
     if (is_gone && path->confirmed_key == key_) {
       removed_path_key_ = key_;
@@ -89,7 +91,7 @@ void PathSet::UpdatePathList() {
       (*known)->SetInfo(info);
     } else if (info.max_transfer_size >= max_transfer_size_) {
       paths_.push_back(std::make_shared<Path>(runtime_, info, transport_->OpenChannel(info.name),
-                                              expectations_, [this] { NotifyQueuedCommands(); }));
+                                              lun_state_, [this] { NotifyQueuedCommands(); }));
     }
   }
 }
@@ -119,7 +121,7 @@ Task<> PathSet::CheckPath(std::shared_ptr<Path> path) {
 Task<Reply> PathSet::Send(Request request, Priority priority) {
   const Instant deadline = runtime_.Now() + command_timeout_;
   const bool is_write = request.IsWrite();
-  const uint64_t key = key_;
+  const uint64_t key_epoch = key_epoch_;
   Reply reply{.description = "no path could take the command before its timeout"};
   Duration retry_delay = kRetryDelay;
   // A heartbeat must not spend the lease on an unresponsive path.
@@ -137,15 +139,15 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
         co_return std::move(late->reply);
       }
       if (const std::shared_ptr<Path> path = late->path.lock()) {
-        reply =
-            co_await path->ConfirmReply(std::move(late->reply), late->send_time, command_timeout_);
+        reply = co_await path->ConfirmReply(request, std::move(late->reply), late->sent,
+                                            command_timeout_);
         if (reply.outcome != Outcome::kAborted) {
           co_return reply;
         }
       }
       continue;
     }
-    if (is_write && !MayWrite(key)) {
+    if (is_write && (key_epoch != key_epoch_ || !MayWrite(key_))) {
       co_return Reply{
           .outcome = has_stray_write ? Outcome::kNoAnswer : Outcome::kReservationConflict,
           .description = "no path is registered"};
@@ -170,13 +172,16 @@ Task<Reply> PathSet::Send(Request request, Priority priority) {
     const Duration timeout =
         can_fail_over ? std::min(remaining_time, GetPathTimeout()) : remaining_time;
     const uint64_t path_key = path.confirmed_key;
-    const Instant send_time = runtime_.Now();
+    // Only the first check fails over, because INQUIRY may be slow on all paths.
+    const Duration check_timeout =
+        can_fail_over && !has_failed_check ? GetPathTimeout() : command_timeout_;
+    const SendState sent = path.GetSendState();
+    if (IsRead(request)) {
+      path.StartConcurrentCheck(check_timeout);
+    }
     reply = co_await path.Send(request, priority, timeout, is_repeatable ? copies : nullptr);
     if (NeedsIdentityCheck(request, priority, reply)) {
-      // Only the first check fails over, because INQUIRY may be slow on all paths.
-      reply = co_await path.ConfirmReply(
-          std::move(reply), send_time,
-          can_fail_over && !has_failed_check ? GetPathTimeout() : command_timeout_);
+      reply = co_await path.ConfirmReply(request, std::move(reply), sent, check_timeout);
       has_failed_check |= reply.outcome == Outcome::kAborted;
     }
 
@@ -243,19 +248,39 @@ Task<Status> PathSet::WaitUntilDrained() {
   CO_RETURN_IF_ERROR(co_await Query("INQUIRY", EncodeInquiry()));
   const Instant deadline = runtime_.Now() + GetPathTimeout();
   for (const auto& path : PathList(paths_)) {
-    while (!path->IsDrained() && runtime_.Now() < deadline) {
+    while (path->HasStrayWrite() && runtime_.Now() < deadline) {
       co_await runtime_.Sleep(kRetryDelay);
     }
-    if (!path->IsDrained()) {
+    if (path->HasStrayWrite()) {
       co_return MakeError(ErrorKind::kCannotDrain,
                           "a write on path {} has no answer and may still take effect",
                           path->GetInfo().name);
     }
   }
-  if (has_orphaned_write_) {
+  if (!orphaned_write_keys_.empty()) {
     co_return MakeError(ErrorKind::kCannotDrain, "a write on a removed path had no answer");
   }
   co_return {};
+}
+
+bool PathSet::HasStrayWrite(uint64_t key) const {
+  return orphaned_write_keys_.contains(key) || std::ranges::any_of(paths_, [&](const auto& path) {
+           return path->write_key == key && path->HasStrayWrite();
+         });
+}
+
+void PathSet::MarkFenced(uint64_t key) {
+  orphaned_write_keys_.erase(key);
+  for (const auto& path : paths_) {
+    if (path->write_key == key) {
+      path->write_key.reset();
+    }
+  }
+  for (UndrainedPath& path : undrained_paths_) {
+    if (path.write_key == key) {
+      path.write_key.reset();
+    }
+  }
 }
 
 std::shared_ptr<Path> PathSet::SelectWritePath() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,7 @@ class PathSet {
   struct UndrainedPath {
     PathInfo info;
     uint64_t confirmed_key = 0;
+    std::optional<uint64_t> write_key;
   };
 
   PathSet(Runtime& runtime, std::unique_ptr<Transport> transport, Duration command_timeout);
@@ -48,7 +50,13 @@ class PathSet {
   Task<Status> WaitUntilDrained();
 
   // Restricts writes to the paths whose confirmed_key is `key`. 0 lifts the restriction.
-  void SetKey(uint64_t key) { key_ = key; }
+  void SetKey(uint64_t key) { key_epoch_ += std::exchange(key_, key) != key ? 1 : 0; }
+  // Like SetKey, but the writes that have started continue under `key`.
+  void SetRotatedKey(uint64_t key) { key_ = key; }
+  // Whether a write without an answer can take effect for as long as `key` is registered.
+  [[nodiscard]] bool HasStrayWrite(uint64_t key) const;
+  // Records that `key` has no registration and no running command any more.
+  void MarkFenced(uint64_t key);
   [[nodiscard]] uint64_t GetKey() const { return key_; }
   // Whether `key` is still current, and is 0 or confirmed on a path, which may be out of service
   // or removed.
@@ -69,7 +77,8 @@ class PathSet {
   [[nodiscard]] Duration GetCommandTimeout() const { return command_timeout_; }
   // How long to wait for one path when another could do the work.
   [[nodiscard]] Duration GetPathTimeout() const { return command_timeout_ / 5; }
-  LunExpectations& GetExpectations() { return expectations_; }
+  SharedLunState& GetLunState() { return lun_state_; }
+  [[nodiscard]] const SharedLunState& GetLunState() const { return lun_state_; }
   Transport& GetTransport() { return *transport_; }
   Runtime& GetRuntime() { return runtime_; }
 
@@ -87,16 +96,17 @@ class PathSet {
   const std::unique_ptr<Transport> transport_;
   const Duration command_timeout_;
   std::array<WaitQueue, 3> admission_queues_;  // By priority.
-  LunExpectations expectations_;
+  SharedLunState lun_state_;
   PathList paths_;
   std::vector<UndrainedPath> undrained_paths_;
   size_t max_transfer_size_ = kMaxTransferSize;
   uint64_t key_ = 0;
+  uint64_t key_epoch_ = 0;
   // The target keeps the registration of a path that the host has removed.
   uint64_t removed_path_key_ = 0;
   size_t rotation_ = 0;
-  // A path left the host's list with a lost write, which nothing can drain any more.
-  bool has_orphaned_write_ = false;
+  // Path::write_key of the paths that left the host's list with a stray write.
+  std::set<uint64_t> orphaned_write_keys_;
 };
 
 }  // namespace diskbound::scsi

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
-#include <set>
+#include <optional>
 
 namespace diskbound::scsi {
 namespace {
@@ -78,22 +78,47 @@ std::string_view ExplainSenseCode(uint64_t code) {
   }
 }
 
+// Returns the INFORMATION field if it is valid. For a disk it is the sector of the error.
+std::optional<uint64_t> FindSenseInformation(std::span<const uint8_t> sense, bool is_fixed_format) {
+  constexpr uint8_t kValidBit = 0x80;
+  if (is_fixed_format) {
+    const bool is_valid = sense.size() >= 7 && (sense[0] & kValidBit) != 0;
+    return is_valid ? std::optional(LoadBigEndian(sense, 3, 4)) : std::nullopt;
+  }
+  constexpr uint8_t kInformationDescriptor = 0x00;
+  for (size_t offset = 8; offset + 12 <= sense.size(); offset += 2 + sense[offset + 1]) {
+    if (sense[offset] == kInformationDescriptor && (sense[offset + 2] & kValidBit) != 0) {
+      return LoadBigEndian(sense, offset + 4, 8);
+    }
+  }
+  return std::nullopt;
+}
+
 Reply ClassifyCheckCondition(std::span<const uint8_t> sense) {
   const uint64_t format = LoadBigEndian(sense, 0, 1) & 0x7F;
-  const bool is_fixed_format = format == 0x70;
-  // The key of a deferred error (0x71, 0x73) describes an earlier command, not this one.
-  if (!is_fixed_format && format != 0x72) {
+  if (format < 0x70 || format > 0x73) {
     return {.outcome = Outcome::kAborted,
             .description = fmt::format("CHECK CONDITION with sense format {:#04x}", format)};
   }
+  const bool is_fixed_format = format < 0x72;
   const uint64_t key_number = LoadBigEndian(sense, is_fixed_format ? 2 : 1, 1) & 0xF;
   const uint64_t code = LoadBigEndian(sense, is_fixed_format ? 12 : 2, 2);
   const auto key = static_cast<SenseKey>(key_number);
+  std::string description = fmt::format("{}, ASC/ASCQ {:02X}/{:02X}{}", kSenseKeyNames[key_number],
+                                        code >> 8, code & 0xFF, ExplainSenseCode(code));
+  // The key of a deferred error describes an earlier command, not this one.
+  if (format == 0x71 || format == 0x73) {
+    const std::optional<uint64_t> sector = FindSenseInformation(sense, is_fixed_format);
+    return {.outcome = Outcome::kAborted,
+            .description = fmt::format(
+                "deferred {} at {}", description,
+                sector ? fmt::format("sector {}", *sector) : "a sector that it does not name"),
+            .is_deferred_error = key != SenseKey::kRecoveredError && key != SenseKey::kNoSense};
+  }
   return {.outcome = ClassifySense(key, code),
           .sense_key = key,
           .sense_code = static_cast<uint16_t>(code),
-          .description = fmt::format("{}, ASC/ASCQ {:02X}/{:02X}{}", kSenseKeyNames[key_number],
-                                     code >> 8, code & 0xFF, ExplainSenseCode(code))};
+          .description = std::move(description)};
 }
 
 Reply ClassifySystemError(int error) {
@@ -153,7 +178,30 @@ Reply ClassifyResponse(Response response) {
   Reply reply = ClassifyStatus(response);
   reply.data = std::move(response.data_in);
   reply.residual_size = response.residual_size;
+  reply.nexus_error_count = response.nexus_error_count;
   return reply;
+}
+
+bool IsSectorError(const Reply& reply) {
+  // NOT READY, NO RESPONSE TO SELECTION, COMMUNICATION FAILURE, WRITE PROTECTED, INCOMPATIBLE
+  // MEDIUM, FORMAT CORRUPTED, MEDIUM NOT PRESENT, LOGICAL UNIT FAILURE, INTERNAL TARGET FAILURE,
+  // FAILED SELF-CONFIGURATION, SYSTEM RESOURCE FAILURE and NOT CONFIGURED.
+  constexpr std::array kLunCodes = {0x04, 0x05, 0x08, 0x27, 0x30, 0x31,
+                                    0x3A, 0x3E, 0x44, 0x4C, 0x55, 0x68};
+  // WRITE FAULT, WRITE ERROR, the errors of finding and reading a sector, and NO DEFECT SPARE.
+  constexpr std::array kSectorCodes = {0x03, 0x0C, 0x10, 0x11, 0x12, 0x13, 0x14, 0x16, 0x32};
+  constexpr int kAddressOutOfRange = 0x21;
+  const int code = reply.sense_code >> 8;
+  switch (reply.sense_key) {
+    case SenseKey::kMediumError:
+      return !std::ranges::binary_search(kLunCodes, code);
+    case SenseKey::kHardwareError:
+      return std::ranges::binary_search(kSectorCodes, code);
+    case SenseKey::kIllegalRequest:
+      return code == kAddressOutOfRange;
+    default:
+      return false;
+  }
 }
 
 tl::unexpected<Error> MakeCommandError(std::string_view command_name, const Reply& reply) {
@@ -186,6 +234,8 @@ Request EncodeCommand(const Command& command, bool force_unit_access) {
   request.data_out = std::move(data);
   return request;
 }
+
+bool IsRead(const Request& request) { return request.cdb[0] == kRead16Opcode; }
 
 bool IsPlainWrite(const Request& request) { return request.cdb[0] == kWrite16Opcode; }
 
@@ -251,26 +301,6 @@ Request EncodeReserveOut(ReserveOutAction action, uint64_t key, uint64_t action_
   return {.cdb = {kReserveOutOpcode, static_cast<uint8_t>(action), type, 0, 0, 0, 0, 0,
                   kParameterSize, 0},
           .data_out = std::move(parameters)};
-}
-
-std::string ParseLunIdentifier(std::span<const uint8_t> page) {
-  const size_t page_end = std::min<size_t>(page.size(), 4 + LoadBigEndian(page, 2, 2));
-  constexpr uint8_t kEui64Type = 2;
-  constexpr uint8_t kNaaType = 3;
-  std::set<std::string> permanent_designators;
-  std::set<std::string> other_designators;
-  for (size_t offset = 4; offset + 4 <= page_end; offset += 4 + page[offset + 3]) {
-    const size_t size = std::min<size_t>(page[offset + 3], page_end - offset - 4);
-    const bool names_logical_unit = (page[offset + 1] & 0x30) == 0;
-    if (names_logical_unit) {
-      const uint8_t type = page[offset + 1] & 0x0F;
-      (type == kEui64Type || type == kNaaType ? permanent_designators : other_designators)
-          .insert(fmt::format("{:02x}", fmt::join(page.subspan(offset + 4, size), "")));
-    }
-  }
-  return fmt::format(
-      "{}",
-      fmt::join(permanent_designators.empty() ? other_designators : permanent_designators, ","));
 }
 
 }  // namespace diskbound::scsi

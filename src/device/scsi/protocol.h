@@ -14,7 +14,7 @@ enum class Outcome : uint8_t {
   kGood,
   kMiscompare,
   kReservationConflict,
-  kRejected,  // Ended with a permanent error.
+  kRejected,  // Ended with an error of its sectors or of the whole LUN.
 
   // The command was not executed, so it may be sent again.
   kRetry,            // A unit attention, or a full queue.
@@ -49,12 +49,23 @@ struct Reply {
   std::string description;  // For error messages.
   Buffer data;
   size_t residual_size = 0;
+  std::optional<uint64_t> nexus_error_count;
+  // The target reports the failure of an earlier command, which it had acknowledged.
+  bool is_deferred_error = false;
 };
 
 Reply ClassifyResponse(Response response);
 
 inline bool HasUnknownOutcome(const Reply& reply) {
   return reply.outcome == Outcome::kAborted || reply.outcome == Outcome::kNoAnswer;
+}
+
+// Whether a `reply` with kRejected describes the command's sectors. Any other can describe a state
+// of the LUN or of the host, which can end.
+bool IsSectorError(const Reply& reply);
+// Also true of the replies that arrays use both for a bad sector and for a failure of the LUN.
+inline bool MayBeSectorError(const Reply& reply) {
+  return reply.sense_key == SenseKey::kMediumError || reply.sense_key == SenseKey::kHardwareError;
 }
 
 // Returns the error for a `reply` other than kGood: EIO if it is permanent, else ETIMEDOUT.
@@ -86,6 +97,7 @@ inline constexpr uint8_t kWriteExclusiveAllRegistrants = 7;
 
 // Returns READ(16), WRITE(16) or COMPARE AND WRITE, with a copy of the data to be sent.
 Request EncodeCommand(const Command& command, bool force_unit_access);
+bool IsRead(const Request& request);
 bool IsPlainWrite(const Request& request);
 bool IsCompareAndWrite(const Request& request);
 // Covers the whole LUN, as the command that Linux sends does.
@@ -104,9 +116,5 @@ bool MayHaveWriteCache(std::span<const uint8_t> mode_data);
 Request EncodeReserveIn(ReserveInAction action);
 // Registrations set APTPL. The other actions name kWriteExclusiveAllRegistrants.
 Request EncodeReserveOut(ReserveOutAction action, uint64_t key, uint64_t action_key);
-
-// Returns the designators in a Device Identification page that belong to the logical unit, and so
-// are equal on all paths. If it has EUI-64 or NAA designators, which are permanent, only those.
-std::string ParseLunIdentifier(std::span<const uint8_t> page);
 
 }  // namespace diskbound::scsi

@@ -1,5 +1,6 @@
 #include "device/scsi/reservations.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -40,6 +41,7 @@ Task<Status> Reservations::Register(uint64_t key) {
   unusable_key_time_.reset();
   const PathSet::PathList paths = paths_.GetPathsInService();
   if (is_new_key) {
+    rotation_state_ = RotationState::kNone;
     unconfirmed_registrations_.clear();
     co_await MeasureScope(paths);
   }
@@ -64,7 +66,7 @@ Task<Status> Reservations::Register(uint64_t key) {
     }
   }
   CO_ASSIGN_OR_RETURN(const std::multiset<uint64_t> keys, co_await ReadKeys());
-  std::ranges::copy_if(earlier_keys, std::inserter(replaced_keys_, replaced_keys_.end()),
+  std::ranges::copy_if(earlier_keys, std::inserter(ended_keys_, ended_keys_.end()),
                        [&](uint64_t earlier_key) { return !keys.contains(earlier_key); });
   co_return co_await EnsureReserved();
 }
@@ -102,6 +104,11 @@ Task<Status> Reservations::PreemptAndAbort(uint64_t victim_key) {
   if (victim_key == 0 || victim_key == kPlaceholderKey || victim_key == paths_.GetKey()) {
     co_return MakeError(EINVAL, "victim_key {:#x} is reserved or is this host's key", victim_key);
   }
+  if (rotation_state_ == RotationState::kRegistering) {
+    co_return MakeError(ErrorKind::kUnavailable, "this host is replacing its reservation key");
+  }
+  ++running_preemption_count_;
+  const absl::Cleanup finish_preemption = [this] { --running_preemption_count_; };
   CO_RETURN_IF_ERROR(co_await EnsureReserved());
   // A conflict has two causes: the victim's key has just gone, or the path is not registered.
   for (size_t attempt = 0; attempt <= paths_.GetPaths().size(); ++attempt) {
@@ -148,14 +155,37 @@ Status Reservations::CheckCommandsEnded(uint64_t absent_key) {
   return MakeError(ErrorKind::kKeyAlreadyRemoved);
 }
 
+Task<Status> Reservations::ResetLun(uint64_t absent_key, std::span<const uint64_t> other_keys) {
+  const Semaphore::Permit permit = co_await reset_mutex_.Acquire();
+  if (!MayBePreempting(absent_key)) {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(const std::multiset<uint64_t> keys, co_await ReadKeys());
+  const std::shared_ptr<Path> path = paths_.SelectWritePath();
+  if (!path) {
+    co_return MakeError(ErrorKind::kUnavailable, "no registered path is in service");
+  }
+  const Reply reply = co_await path->SendWithRetry(EncodeLunReset(), paths_.GetCommandTimeout());
+  if (reply.outcome != Outcome::kGood) {
+    co_return MakeCommandError("LOGICAL UNIT RESET", reply);
+  }
+  ended_keys_.insert(absent_key);
+  std::ranges::copy_if(other_keys, std::inserter(ended_keys_, ended_keys_.end()),
+                       [&](uint64_t other_key) { return !keys.contains(other_key); });
+  co_return {};
+}
+
 Task<> Reservations::Maintain() {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   if (paths_.GetKey() == 0) {
     co_return;
   }
-  co_await AdmitRegisteredPaths();
+  const bool is_key_known = rotation_state_ != RotationState::kRegistering;
+  if (is_key_known) {
+    co_await AdmitRegisteredPaths();
+  }
   co_await AbandonUnusableKey();
-  if (!paths_.SelectWritePath()) {
+  if (!is_key_known || !paths_.SelectWritePath()) {
     co_return;
   }
   // Polling is needed because the kernel's ALUA handler consumes the unit attention of a reset.
@@ -173,6 +203,7 @@ Task<> Reservations::Maintain() {
 
 void Reservations::AdmitPath(const std::shared_ptr<Path>& path) {
   path->confirmed_key = paths_.GetKey();
+  path->write_key = paths_.GetKey();
   unconfirmed_registrations_.erase(path);
 }
 
@@ -312,7 +343,8 @@ Task<Status> Reservations::ReplaceKey(std::shared_ptr<Path> path, ReserveOutActi
   }
   for (const PathSet::UndrainedPath& other : paths_.GetUndrainedPaths()) {
     // A host with one path cannot measure the scope, and its path can return at another address.
-    if (scope_.IsKnown(path->GetInfo(), other.info) &&
+    // After a key rotation, however, the blocks of the write are in use again.
+    if ((scope_.IsKnown(path->GetInfo(), other.info) || !other.write_key) &&
         scope_.MayShare(path->GetInfo(), other.info) && other.confirmed_key != new_key) {
       co_return MakeError(ErrorKind::kUnavailable,
                           "{} must wait for an earlier write on the deleted path {}", name,

@@ -20,7 +20,8 @@ Task<Result<uint8_t>> ReadReservationType(PathSet& paths);
 
 // Invariant: a path's key is replaced or removed only after every write has ended on that path and
 // on those that may share its registration. Otherwise a new key would admit the old writes, and a
-// peer that finds the old key absent would take them to be aborted.
+// peer that finds the old key absent would take them to be aborted. A rotation does not wait for
+// writes in flight, because its peers preempt both keys.
 class Reservations {
  public:
   explicit Reservations(PathSet& paths) : paths_(paths), mutex_(paths.GetRuntime(), 1) {}
@@ -42,9 +43,13 @@ class Reservations {
   // See BlockDevice::PreemptAndAbort.
   Task<Status> PreemptAndAbort(uint64_t victim_key);
 
-  // Whether a Register() of this process has removed `key`, after the writes of its paths had
-  // ended.
-  [[nodiscard]] bool HasReplacedKey(uint64_t key) const { return replaced_keys_.contains(key); }
+  // See BlockDevice.
+  [[nodiscard]] bool MayBePreempting(uint64_t absent_key) const {
+    return !ended_keys_.contains(absent_key);
+  }
+  Task<Status> ResetLun(uint64_t absent_key, std::span<const uint64_t> other_keys);
+  [[nodiscard]] bool CanRotateKey() const;
+  Task<Result<uint64_t>> RotateKey(uint64_t old_key, uint64_t new_key);
 
   // Registers the paths that lack the key, and checks that the reservation still exists.
   Task<> Maintain();
@@ -55,6 +60,24 @@ class Reservations {
  private:
   // A key that is no longer listed counts as removed by another host, which is safe.
   static constexpr size_t kMaxPreemptedKeyCount = 4096;
+
+  enum class RotationState : uint8_t {
+    kNone,
+    // Paths may have the new key, and none is known to. Commands that name a key must wait.
+    kRegistering,
+    // The new key is the current one.
+    kRegistered,
+    // A preemption of the old key may have been sent.
+    kPreempting,
+  };
+
+  // The steps of RotateKey, in key_rotation.cc. Returns the paths that can take a new key without
+  // passing it on to a write that had no answer.
+  [[nodiscard]] PathSet::PathList ListRotatablePaths() const;
+  Task<Status> RegisterRotatedKey(uint64_t new_key);
+  // Returns whether `path` is known to have `new_key`.
+  Task<bool> RotatePath(std::shared_ptr<Path> path, uint64_t new_key);
+  Task<Status> RemoveOldKey(uint64_t old_key);
 
   Task<Result<bool>> IsReserved();
   Task<Status> EnsureReserved();
@@ -88,9 +111,14 @@ class Reservations {
   PathSet& paths_;
   Semaphore mutex_;  // Held while registrations change.
   RegistrationScope scope_;
+  RotationState rotation_state_ = RotationState::kNone;
+  size_t running_preemption_count_ = 0;
   // The paths on which the current key may have been registered after its preemption.
   std::set<std::weak_ptr<Path>, std::owner_less<>> unconfirmed_registrations_;
-  std::set<uint64_t> replaced_keys_;
+  // The keys that Register() has removed after the writes of their paths had ended, and those that
+  // were absent before a reset.
+  std::set<uint64_t> ended_keys_;
+  Semaphore reset_mutex_{paths_.GetRuntime(), 1};
   // Since when only paths without the key have answered.
   std::optional<Instant> unusable_key_time_;
   // By victim key, the path on which a PREEMPT AND ABORT had no answer.

@@ -60,12 +60,7 @@ Task<IoStatus> ScsiDevice::ExecuteTransfer(Command command) {
   if (!policy && !is_read) {
     co_return IoStatus::kReservationConflict;
   }
-  // While a reservation hides the cache's settings, a read uses FUA unless the LUN rejects that.
-  const bool uses_fua = !policy || (is_read ? policy->reads_with_fua : policy->writes_with_fua);
-  Reply reply = co_await paths_.Send(EncodeCommand(command, uses_fua), command.priority);
-  if (!policy && reply.sense_key == SenseKey::kIllegalRequest) {
-    reply = co_await paths_.Send(EncodeCommand(command, false), command.priority);
-  }
+  const Reply reply = co_await SendTransfer(command);
   switch (reply.outcome) {
     case Outcome::kGood:
       // A target can transfer part of a READ or WRITE and still report GOOD.
@@ -83,26 +78,96 @@ Task<IoStatus> ScsiDevice::ExecuteTransfer(Command command) {
     case Outcome::kReservationConflict:
       co_return IoStatus::kReservationConflict;
     case Outcome::kRejected:
-      co_return ReportRejection(command, reply);
+      if (reply.sense_key == SenseKey::kDataProtect) {
+        co_return IoStatus::kNoSpace;
+      }
+      spdlog::error("the LUN rejected a command for {} bytes at sector {}: {}", command.GetSize(),
+                    command.sector, reply.description);
+      co_return IoStatus::kFailed;
     default:
       co_return IoStatus::kUnknown;
   }
 }
 
-IoStatus ScsiDevice::ReportRejection(const Command& command, const Reply& reply) {
-  const bool is_pool_full = command.kind != Command::Kind::kRead &&
-                            reply.sense_key == SenseKey::kDataProtect &&
-                            reply.sense_code == kSpaceAllocationFailed;
-  if (!is_pool_full) {
-    spdlog::error("the LUN rejected a command for {} bytes at sector {}: {}", command.GetSize(),
-                  command.sector, reply.description);
-    return IoStatus::kFailed;
+Task<Reply> ScsiDevice::SendOnce(Command command) {
+  const bool is_read = command.kind == Command::Kind::kRead;
+  const std::optional<DurabilityPolicy> policy = report_.properties.durability;
+  // While a reservation hides the cache's settings, a read uses FUA unless the LUN rejects that.
+  const bool uses_fua = !policy || (is_read ? policy->reads_with_fua : policy->writes_with_fua);
+  const Instant send_time = paths_.GetRuntime().Now();
+  Reply reply = co_await paths_.Send(EncodeCommand(command, uses_fua), command.priority);
+  if (!policy && reply.sense_key == SenseKey::kIllegalRequest) {
+    reply = co_await paths_.Send(EncodeCommand(command, false), command.priority);
   }
-  if (const Instant now = paths_.GetRuntime().Now(); now >= next_full_pool_log_time_) {
-    next_full_pool_log_time_ = now + std::chrono::minutes(1);
-    spdlog::error("the LUN rejects writes: {}", reply.description);
+  if (reply.outcome == Outcome::kGood) {
+    sector_errors_.RecordSuccess(command.kind, send_time);
+    if (!is_read) {
+      protection_deadline_.reset();
+    }
   }
-  return IoStatus::kNoSpace;
+  co_return reply;
+}
+
+Task<Reply> ScsiDevice::SendTransfer(Command command) {
+  Runtime& runtime = paths_.GetRuntime();
+  const Instant deadline = runtime.Now() + paths_.GetCommandTimeout();
+  Reply reply = co_await SendOnce(command);
+  const Instant rejection_time = runtime.Now();
+  // A heartbeat must not spend the lease on one sector.
+  const Instant damage_time = command.priority == Priority::kHeartbeat
+                                  ? std::min(deadline, rejection_time + paths_.GetPathTimeout())
+                                  : deadline;
+  for (Duration delay = kRetryDelay; reply.outcome == Outcome::kRejected && !IsSectorError(reply);
+       delay = GetNextRetryDelay(delay)) {
+    const bool is_due =
+        runtime.Now() >= damage_time || sector_errors_.OverlapsSectorError(command, runtime.Now());
+    if (is_due && MayBeSectorError(reply) && co_await IsLunExecuting(command, rejection_time)) {
+      // The LUN may have recovered since the last rejection.
+      reply = co_await SendOnce(command);
+      if (MayBeSectorError(reply)) {
+        sector_errors_.RecordSectorError(command, runtime.Now());
+        co_return reply;
+      }
+      continue;
+    }
+    LogLunState(command, reply);
+    if (command.kind != Command::Kind::kRead && reply.sense_key == SenseKey::kDataProtect) {
+      // Queries write too, so a lasting protection must not delay each of them.
+      protection_deadline_ = protection_deadline_.value_or(deadline);
+      if (reply.sense_code == kSpaceAllocationFailed ||
+          runtime.Now() >= std::min(deadline, *protection_deadline_)) {
+        co_return reply;
+      }
+    } else if (runtime.Now() >= deadline) {
+      co_return Reply{.outcome = Outcome::kNoAnswer};
+    }
+    co_await runtime.Sleep(delay);
+    reply = co_await SendOnce(command);
+  }
+  co_return reply;
+}
+
+Task<bool> ScsiDevice::IsLunExecuting(Command command, Instant rejection_time) {
+  Runtime& runtime = paths_.GetRuntime();
+  if (command.kind == Command::Kind::kRead &&
+      !sector_errors_.HasEvidence(command.kind, rejection_time, runtime.Now())) {
+    // A fixed sector could be damaged too, or stay in the array's cache during a failure.
+    Sector contents{};
+    std::ignore =
+        co_await SendOnce({.kind = Command::Kind::kRead,
+                           .priority = command.priority,
+                           .sector = SectorNumber(runtime.GenerateRandom() % GetSectorCount()),
+                           .destination = contents});
+  }
+  co_return sector_errors_.HasEvidence(command.kind, rejection_time, runtime.Now());
+}
+
+void ScsiDevice::LogLunState(const Command& command, const Reply& reply) {
+  if (const Instant now = paths_.GetRuntime().Now(); now >= next_state_log_time_) {
+    next_state_log_time_ = now + std::chrono::minutes(1);
+    spdlog::error("the LUN rejects {}: {}",
+                  command.kind == Command::Kind::kRead ? "reads" : "writes", reply.description);
+  }
 }
 
 Task<IoStatus> ScsiDevice::VerifyMiscompare(Command command) {
@@ -156,18 +221,6 @@ Task<Status> ScsiDevice::RemoveTemporaryKey() {
 Task<Status> ScsiDevice::PreemptAndAbort(uint64_t victim_key) {
   CHECK(HasReservations());
   return reservations_.PreemptAndAbort(victim_key);
-}
-
-Task<Status> ScsiDevice::ResetLun() {
-  const std::shared_ptr<Path> path = paths_.SelectWritePath();
-  if (!path) {
-    co_return MakeError(ErrorKind::kUnavailable, "no registered path is in service");
-  }
-  const Reply reply = co_await path->SendWithRetry(EncodeLunReset(), paths_.GetCommandTimeout());
-  if (reply.outcome != Outcome::kGood) {
-    co_return MakeCommandError("LOGICAL UNIT RESET", reply);
-  }
-  co_return {};
 }
 
 Task<> ScsiDevice::MonitorPaths() {

@@ -7,6 +7,7 @@
 #include "device/open_device.h"
 #include "device/scsi/lun_checks.h"
 #include "device/scsi/reservations.h"
+#include "device/scsi/sector_error_detector.h"
 
 namespace diskbound::scsi {
 
@@ -16,7 +17,8 @@ class ScsiDevice final : public BlockDevice {
   ScsiDevice(Runtime& runtime, std::unique_ptr<Transport> transport, DeviceOptions options)
       : options_(std::move(options)),
         paths_(runtime, std::move(transport), options_.command_timeout),
-        reservations_(paths_) {}
+        reservations_(paths_),
+        sector_errors_(paths_.GetPathTimeout()) {}
 
   // Finds the paths and runs the checks. Fails with ENOTSUP and the reason if the LUN is unfit. On
   // success it spawns tasks, so Runtime::DestroyTasks() must precede the destructor.
@@ -31,8 +33,14 @@ class ScsiDevice final : public BlockDevice {
   Task<Result<std::multiset<uint64_t>>> ReadKeys() { return reservations_.ReadKeys(); }
 
   [[nodiscard]] uint64_t GetSectorCount() const override { return report_.properties.sector_count; }
+  [[nodiscard]] uint64_t GetLunId() const override {
+    return paths_.GetLunState().identity.ComputeHash();
+  }
   // Arrays take up to 300 s for a controller failover. The rest is for paths to return.
   [[nodiscard]] Duration GetFailoverTimeout() const override { return std::chrono::seconds(360); }
+  [[nodiscard]] uint32_t GetDeferredErrorCount() const override {
+    return paths_.GetLunState().deferred_error_count;
+  }
   // A reservation can keep a host that is not registered from learning whether reads need FUA.
   // A read succeeds, and its result is durable once Register() has succeeded.
   // Like a host adapter, it can repeat a compare-and-write that has Priority::kHeartbeat.
@@ -52,17 +60,31 @@ class ScsiDevice final : public BlockDevice {
   [[nodiscard]] bool HasRegistrationsPerHost() const override { return HasReservations(); }
   Task<Status> Register(uint64_t key) override;
   Task<Status> PreemptAndAbort(uint64_t victim_key) override;
-  [[nodiscard]] bool MayBePreempting(uint64_t absent_key) const override {
-    return !reservations_.HasReplacedKey(absent_key);
+  [[nodiscard]] bool CanRotateKey() const override { return reservations_.CanRotateKey(); }
+  Task<Result<uint64_t>> RotateKey(uint64_t old_key, uint64_t new_key) override {
+    return reservations_.RotateKey(old_key, new_key);
   }
-  Task<Status> ResetLun() override;
+  void ConfirmKeyRotation(uint64_t old_key) override { paths_.MarkFenced(old_key); }
+  [[nodiscard]] bool MayBePreempting(uint64_t absent_key) const override {
+    return reservations_.MayBePreempting(absent_key);
+  }
+  Task<Status> ResetLun(uint64_t absent_key, std::span<const uint64_t> other_keys) override {
+    return reservations_.ResetLun(absent_key, other_keys);
+  }
 
  private:
   [[nodiscard]] Status CheckFitness() const;
   // `command` must be within the transfer limit.
   Task<IoStatus> ExecuteTransfer(Command command);
-  // Logs a command that ended with Outcome::kRejected, and returns its status.
-  IoStatus ReportRejection(const Command& command, const Reply& reply);
+  // Sends `command` with the durability policy.
+  Task<Reply> SendOnce(Command command);
+  // Repeats `command` while the state of the LUN may be what rejects it, for up to the command
+  // timeout. That ends as kNoAnswer, unless the LUN refuses only writes or only these sectors.
+  Task<Reply> SendTransfer(Command command);
+  // Whether the LUN has executed another command of this kind since `rejection_time`. For a read,
+  // it sends one if necessary.
+  Task<bool> IsLunExecuting(Command command, Instant rejection_time);
+  void LogLunState(const Command& command, const Reply& reply);
   // Returns the outcome of a COMPARE AND WRITE whose last copy miscompared.
   Task<IoStatus> VerifyMiscompare(Command command);
   Task<> MonitorPaths();
@@ -71,9 +93,13 @@ class ScsiDevice final : public BlockDevice {
   const DeviceOptions options_;
   PathSet paths_;
   Reservations reservations_;
+  SectorErrorDetector sector_errors_;
   LunReport report_;
   bool has_registered_ = false;
-  Instant next_full_pool_log_time_{};
+  // Until when writes wait for the end of a write protection. Unset after a successful write, so a
+  // LUN that has been protected since Open() refuses them at once.
+  std::optional<Instant> protection_deadline_ = Instant();
+  Instant next_state_log_time_{};
 };
 
 // Returns a device on the Linux transport that is yet to be opened.

@@ -11,6 +11,8 @@
 #include <deque>
 #include <thread>
 
+#include "device/scsi/nexus_error_counter.h"
+
 namespace diskbound::scsi {
 namespace {
 
@@ -59,10 +61,12 @@ class SgChannel final : public Channel {
  public:
   SgChannel(EventLoop& loop, const std::string& path_name, Duration timeout,
             std::shared_ptr<DeviceFile> exclusive_file)
-      : state_(new State{.context = loop.GetContext(),
-                         .timeout = timeout,
-                         .exclusive_file = std::move(exclusive_file),
-                         .file = DeviceFile("/dev/" + path_name, O_NONBLOCK)}) {}
+      : state_(new State{
+            .context = loop.GetContext(),
+            .timeout = timeout,
+            .exclusive_file = std::move(exclusive_file),
+            .file = DeviceFile("/dev/" + path_name, O_NONBLOCK),
+            .error_counter = NexusErrorCounter("/sys/block/" + path_name + "/device/..")}) {}
 
   ~SgChannel() override {
     const std::lock_guard lock(state_->mutex);
@@ -94,6 +98,7 @@ class SgChannel final : public Channel {
     const Duration timeout;
     const std::shared_ptr<DeviceFile> exclusive_file;
     DeviceFile file;
+    NexusErrorCounter error_counter;
 
     std::mutex mutex;
     std::condition_variable has_work;
@@ -114,6 +119,7 @@ class SgChannel final : public Channel {
       --state->idle_thread_count;
       lock.unlock();
       Response response = ExecuteSgIo(state->file, job.request, state->timeout);
+      response.nexus_error_count = state->error_counter.ReadCount();
       lock.lock();
       ++state->idle_thread_count;
       if (!state->is_closed) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -39,6 +40,9 @@ struct Response {
   size_t residual_size = 0;   // The bytes that were not transferred, in either direction.
   std::vector<uint8_t> sense;
   Buffer data_in;  // Only the bytes that arrived.
+  // Read after the command. It changes with each error on the path's nexus, such as a unit
+  // attention that the kernel or another program has consumed. Unset if the host cannot tell.
+  std::optional<uint64_t> nexus_error_count;
 };
 
 // One initiator-target path (I_T nexus) to the LUN.

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
 #include "device/tcp/tcp_socket.h"
 
@@ -143,6 +144,10 @@ Task<Status> TcpDevice::Connect(Instant deadline) {
                "the server has another LUN, a smaller one, or another --reservations setting"};
     } else {
       std::move(close_connection).Cancel();
+      if (!identity_) {
+        // A copy of the server's data directory has the same serial number, at another address.
+        lun_id_ = XXH3_64bits_withSeed(endpoint.data(), endpoint.size(), identity->serial_number);
+      }
       identity_ = *identity;
       connection_ = connection;
       co_return Status();

@@ -20,6 +20,7 @@ class TcpDevice final : public BlockDevice {
   ~TcpDevice() override;
 
   [[nodiscard]] uint64_t GetSectorCount() const override { return identity_->sector_count; }
+  [[nodiscard]] uint64_t GetLunId() const override { return lun_id_; }
   Task<IoStatus> Execute(Command command) override;
   Task<Status> Drain() override;
   void RenewClientId() override;
@@ -53,6 +54,7 @@ class TcpDevice final : public BlockDevice {
   uint64_t client_id_ = loop_.GenerateRandom() | 1;
   bool may_be_fenced_ = false;
   std::optional<wire::LunIdentity> identity_;
+  uint64_t lun_id_ = 0;
   std::shared_ptr<TcpConnection> connection_;
   bool is_reconnecting_ = false;
   WaitQueue reconnect_ended_{loop_};

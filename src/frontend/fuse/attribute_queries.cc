@@ -3,9 +3,10 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "frontend/dentries/blocked_files.h"
 #include "frontend/fuse/dispatch.h"
 #include "frontend/fuse/replies.h"
-#include "frontend/fuse/workarounds/blocked_files.h"
+#include "frontend/linux/process_descriptors.h"
 
 namespace diskbound {
 namespace {
@@ -28,21 +29,15 @@ Task<Result<Attributes>> GetReclaimedAttributes(Request& request, fuse_ino_t nod
   co_return attributes;
 }
 
-// Whether `call` uses attributes only for permission checks.
-bool ChecksOnlyPermissions(const SystemCall& call) {
-#ifdef SYS_stat
-  if (call.IsAnyOf({SYS_stat, SYS_lstat})) {
-    return false;
-  }
-#endif
-  return call.GetPathArguments() && !call.IsAnyOf({SYS_fstat, SYS_newfstatat, SYS_statx});
-}
-
 // Waits for no writer of a file, and does not observe a directory's times, which would make both
 // this request and the directory's next change write them.
-Task<Result<Attributes>> QueryPermissions(MountState& mount, KernelInode inode) {
-  CO_ASSIGN_OR_RETURN(Attributes attributes, co_await mount.filesystem.GetPermissions(inode.id));
-  attributes.size = co_await mount.kernel_cache.PrepareLookupSize(inode, attributes.size);
+Task<Result<Attributes>> QueryPermissions(MountState& mount, KernelInode inode,
+                                          PathWalkPointer walk) {
+  CO_ASSIGN_OR_RETURN(Attributes attributes,
+                      co_await mount.filesystem.GetPermissions(inode.id, std::move(walk)));
+  if (S_ISREG(attributes.mode)) {
+    attributes.size = co_await mount.kernel_cache.PrepareLookupSize(inode, attributes.size);
+  }
   co_return attributes;
 }
 
@@ -62,26 +57,52 @@ Task<Status> UpdateDirectoryPath(Request& request, const SystemCall& call, fuse_
   co_return Status();
 }
 
+// Never returns null. The result has an unknown call if no inspection is necessary.
+Task<TrackedCallPointer> IdentifyCall(Request& request, fuse_ino_t node_id, bool is_seek) {
+  MountState& mount = request.GetMount();
+  const pid_t thread_id = request.GetThreadId();
+  if (TrackedCallPointer tracked = mount.calls.ContinueWithAttributeQuery(thread_id, node_id)) {
+    co_return tracked;
+  }
+  SystemCall call;
+  if (mount.has_default_permissions && !is_seek) {
+    // Every path walk starts with the GETATTR of a directory.
+    if (IsDirectoryNodeId(mount, node_id)) {
+      co_return co_await mount.calls.BeginCall(request.GetCaller(), thread_id, node_id);
+    }
+    // The checks of execve(2) that follow its OPEN hold a lock for which an inspection would wait.
+    if (mount.lookups.FollowsLookup(thread_id)) {
+      call = co_await ReadSystemCall(mount.workers, thread_id);
+    }
+  }
+  co_return std::make_shared<TrackedCall>(call);
+}
+
 Task<Result<Attributes>> QueryAttributes(Request& request, fuse_ino_t node_id, bool is_seek) {
   MountState& mount = request.GetMount();
   const pid_t thread_id = request.GetThreadId();
   const KernelInode inode = request.GetKernelInode(node_id);
   if (mount.kernel.IsWritebackThread(thread_id)) {
-    co_return co_await QueryPermissions(mount, inode);
+    co_return co_await QueryPermissions(mount, inode, nullptr);
   }
-  SystemCall call;
-  // The checks of execve(2) that follow its OPEN hold a lock for which an inspection would wait.
-  if (mount.has_default_permissions && !is_seek &&
-      (IsDirectoryNodeId(mount, node_id) || mount.lookups.FollowsLookup(thread_id))) {
-    call = co_await ReadSystemCall(mount.workers, thread_id);
-  }
+  const TrackedCallPointer tracked = co_await IdentifyCall(request, node_id, is_seek);
+  const SystemCall& call = tracked->call;
+  bool is_permission_check =
+      call.ChecksOnlyPermissions() || mount.kernel.IsRefreshThread(thread_id);
   if (IsDirectoryNodeId(mount, node_id)) {
     CO_RETURN_IF_ERROR(co_await WaitForBlockedFiles(request, call, inode.id));
+    // stat(2) sends the same request for the directories of its path as for its result.
+    if (!is_permission_check) {
+      is_permission_check = co_await mount.calls.IsInPermissionCheck(thread_id, *tracked);
+    }
   }
   Result<Attributes> attributes =
-      co_await (ChecksOnlyPermissions(call) || mount.kernel.IsRefreshThread(thread_id)
-                    ? QueryPermissions(mount, inode)
-                    : mount.kernel_cache.GetAttributes(inode, thread_id, is_seek));
+      co_await (is_permission_check
+                    ? QueryPermissions(mount, inode, tracked->walk)
+                    : mount.kernel_cache.GetAttributes(inode, thread_id, is_seek, tracked->walk));
+  if (!attributes) {
+    mount.calls.EndCall(thread_id);
+  }
   if (HasErrorCode(attributes, ESTALE)) {
     attributes = co_await GetReclaimedAttributes(request, node_id, attributes.error());
   }
@@ -104,6 +125,16 @@ Task<Status> GetAttributes(Request& request, fuse_ino_t node_id, fuse_file_info 
   }
   co_await mount.repeated_calls.FinishDeferredWait(request.GetThreadId());
   co_await mount.link_counts.WaitForDecrement(request.GetInode(node_id));
+  // stat(2) returns the count in the reply even if the kernel discards it. Each permission check
+  // by path follows a LOOKUP, whose reply has updated the mode.
+  bool is_reply_discarded = false;
+  if (mount.link_counts.MayRaiseLinkCount(request.GetInode(node_id)) && file.fh == 0 &&
+      !HasThread(mount.helper.GetProcessId(), request.GetThreadId())) {
+    pid_t helper_thread_id = 0;
+    is_reply_discarded = (co_await mount.kernel.LowerSize(request.GetKernelInode(node_id),
+                                                          UINT64_MAX, helper_thread_id))
+                             .has_value();
+  }
   Result<Attributes> attributes =
       co_await QueryAttributes(request, node_id, /*is_seek=*/file.fh != 0);
   if (!attributes && created) {
@@ -113,7 +144,9 @@ Task<Status> GetAttributes(Request& request, fuse_ino_t node_id, fuse_file_info 
         request.GetKernelInode(node_id), created->size);
   }
   CO_RETURN_IF_ERROR(attributes);
-  attributes->link_count = mount.link_counts.GetReplyLinkCount(*attributes);
+  if (!is_reply_discarded) {
+    attributes->link_count = mount.link_counts.GetReplyLinkCount(*attributes);
+  }
   ReplyWithAttributes(request, node_id, *attributes);
   co_return Status();
 }

@@ -6,9 +6,9 @@
 #include <filesystem>
 
 #include "base/repair_protocol.h"
-#include "frontend/fuse/process_descriptors.h"
+#include "frontend/callers/system_call.h"
 #include "frontend/fuse/replies.h"
-#include "frontend/fuse/workarounds/system_call.h"
+#include "frontend/linux/process_descriptors.h"
 
 namespace diskbound {
 namespace {
@@ -132,6 +132,15 @@ Task<Status> RepairNamedEntry(Request& request, fuse_ino_t node_id, std::string 
                       co_await filesystem.RepairEntry(request.GetCaller(), entry));
   CHECK(path.size() < sizeof(repair_protocol::Text));
   request.Reply(fuse_reply_ioctl, 0, path.c_str(), path.size() + 1);
+  co_return Status();
+}
+
+Task<Status> VerifyNamedEntry(Request& request, fuse_ino_t node_id, std::string name) {
+  CO_ASSIGN_OR_RETURN(const EntryName entry,
+                      request.GetEntryName(node_id, name.substr(0, name.find('\0'))));
+  CO_ASSIGN_OR_RETURN(const repair_protocol::EntryState state,
+                      co_await request.GetFilesystem().VerifyEntry(request.GetCaller(), entry));
+  request.Reply(fuse_reply_ioctl, static_cast<int>(state), nullptr, 0);
   co_return Status();
 }
 

@@ -24,4 +24,7 @@ Task<Status> IsolateIfDamaged(Request& request, Status status, const EntryName& 
 // Serves repair_protocol::kCommand on the unnamed file `node_id`.
 Task<Status> RepairNamedEntry(Request& request, fuse_ino_t node_id, std::string name);
 
+// Serves repair_protocol::kVerifyCommand on the directory `node_id`.
+Task<Status> VerifyNamedEntry(Request& request, fuse_ino_t node_id, std::string name);
+
 }  // namespace diskbound

@@ -4,17 +4,32 @@
 #include <unistd.h>
 
 #include "frontend/fuse/dispatch.h"
+#include "frontend/linux/process_descriptors.h"
 
 namespace diskbound {
 namespace {
 
+// The kernel keeps the locks of each node id apart, so a descriptor of `node_id` would ignore a
+// lock of the same directory under another.
+Task<Status> CheckNotLockedElsewhere(MountState& mount, fuse_ino_t node_id) {
+  if (mount.directory_paths.FindOtherOpenDentry(node_id) == 0) {
+    co_return Status();
+  }
+  std::function<bool()> has_lock = std::bind_front(
+      HasLocalLock, mount.holders.GetDevice(), mount.node_ids.GetInode(node_id).block.GetValue());
+  const bool is_locked = (co_await mount.workers.RunFunction(std::move(has_lock))).value_or(true);
+  co_return is_locked ? MakeError(ESTALE) : Status();
+}
+
 Task<Status> OpenDirectory(Request& request, fuse_ino_t node_id, fuse_file_info /*file*/) {
   MountState& mount = request.GetMount();
+  const PathWalkPointer walk = mount.calls.FinishCall(request.GetThreadId());
   if (!IsRoot(request.GetCaller())) {
-    CO_RETURN_IF_ERROR(co_await mount.filesystem.CheckAccess(request.GetCaller(),
-                                                             request.GetInode(node_id), R_OK));
+    CO_RETURN_IF_ERROR(co_await mount.filesystem.CheckAccess(
+        request.GetCaller(), request.GetInode(node_id), R_OK, walk));
   }
   CO_RETURN_IF_ERROR(co_await mount.directory_paths.PrepareOpen(request.GetThreadId(), node_id));
+  CO_RETURN_IF_ERROR(co_await CheckNotLockedElsewhere(mount, node_id));
   const fuse_file_info file{.fh = mount.directory_streams.OpenStream()};
   if (request.Reply(fuse_reply_open, &file)) {
     mount.directory_paths.RecordOpen(node_id);

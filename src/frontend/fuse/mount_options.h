@@ -21,10 +21,20 @@ struct MountOptions {
   // Saves the commands of repeated reads and locks. Off, because a pause that the clock misses
   // then gives stale data; turn it on where no pause can (journal/bug-209-read-leases.md).
   bool uses_read_leases = false;
+  // Lets a path walk take one round trip at any depth. Turn it off in a guest under multithreaded
+  // emulation, which the tracepoints can hang (journal/path-walks.md).
+  bool uses_call_counters = true;
   size_t data_cache_bytes = kDefaultDataCacheBytes;
-  // Options such as "ro" that the kernel enforces. Later ones override earlier ones.
-  std::vector<std::string> kernel_options = {"default_permissions"};
+  // Mounts a SCSI LUN although CheckHost fails. Off, because the guarantees then do not hold; turn
+  // it on only for trials and rescues (journal/host-check.md).
+  bool allows_unsupported_host = false;
+  // Options such as "ro" that the kernel enforces. Later ones override earlier ones. Reads never
+  // update access times, and programs learn that from the mount table.
+  std::vector<std::string> kernel_options = {"default_permissions", "noatime"};
 };
+
+// Fails with EINVAL unless `name`, which a user has chosen, has the form of a host name.
+Status CheckNodeName(const std::string& name);
 
 // Applies `list`, a comma-separated list as for mount(8) -o. Ignores the options that only mount(8)
 // and systemd interpret, and fails with EINVAL for an unknown one.

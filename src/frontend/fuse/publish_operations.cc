@@ -2,7 +2,7 @@
 #include "base/publish_protocol.h"
 #include "base/repair_protocol.h"
 #include "frontend/fuse/dispatch.h"
-#include "frontend/fuse/mount_table.h"
+#include "frontend/linux/mount_table.h"
 
 namespace diskbound {
 namespace {
@@ -42,6 +42,12 @@ template <typename Command>
 void DispatchIoctl(fuse_req_t request, fuse_ino_t node_id, Command command, void* /*address*/,
                    fuse_file_info* file, unsigned flags, const void* input, size_t input_size,
                    size_t /*output_size*/) {
+  if ((flags & FUSE_IOCTL_DIR) != 0 &&
+      static_cast<uint32_t>(command) == repair_protocol::kVerifyCommand) {
+    SpawnRequest<VerifyNamedEntry>(request, node_id,
+                                   std::string(static_cast<const char*>(input), input_size));
+    return;
+  }
   switch ((flags & FUSE_IOCTL_DIR) != 0 ? 0 : static_cast<uint32_t>(command)) {
     case publish_protocol::kOpenChannelCommand:
       SpawnRequest<OpenPublishChannel>(request, node_id, file->fh);

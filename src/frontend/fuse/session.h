@@ -4,9 +4,9 @@
 #include <asio/posix/stream_descriptor.hpp>
 
 #include "base/event_loop.h"
-#include "frontend/fuse/block_mount.h"
 #include "frontend/fuse/request.h"
-#include "frontend/fuse/workarounds/sync_trigger.h"
+#include "frontend/kernel/sync_trigger.h"
+#include "frontend/linux/block_mount.h"
 
 namespace diskbound {
 
@@ -21,7 +21,7 @@ class FuseSession {
   ~FuseSession();
 
   // Mounts at `options.mount_point`, an absolute path, and starts to serve requests.
-  Status Attach(const MountOptions& options);
+  Status Attach(const MountOptions& options, const CallCounterSource& call_counters);
   // Fails if the kernel lacks a behaviour on which the mount relies. Requires Attach().
   Task<Status> TestKernel();
   // Stops accepting requests. The kernel's unmount has the same effect.
@@ -35,8 +35,8 @@ class FuseSession {
   Task<Status> ServeUntilStopped();
 
  private:
-  // Returns the descriptor of /dev/fuse, or -1.
-  int Mount(const MountOptions& options);
+  // Returns the descriptor of /dev/fuse.
+  Result<int> Mount(const MountOptions& options);
   void WaitForRequests();
   void ReceiveRequests();
   Task<Status> ServeSyncTrigger();

@@ -19,6 +19,14 @@ struct PreparedPages {
   Incarnation incarnation;
 };
 
+// The two steps by which a node stops receiving the pushes of a file's growth.
+struct SizeKeySuspension {
+  // Stores the keys that replace the size key. Waits for no peer.
+  std::function<Task<Status>()> acquire_follower_keys;
+  // Filesystem::PreparePageRead or Filesystem::Open must then precede a shrink.
+  std::function<void()> release_size_key;
+};
+
 // The node holds no file's mutex during these calls, so the front end may call Filesystem to write
 // pages back. Calls for one file may overlap, except BeginRelease.
 class CacheHooks {
@@ -34,6 +42,12 @@ class CacheHooks {
   // Sets the kernel's size to what `read_attributes` returns, and fails if that fails. Updates of
   // one kernel inode must not overlap, from the read to the end.
   virtual Task<Status> SetSize(InodeId id, AttributeReader read_attributes) = 0;
+  // Like SetSize. For a growing file, it may instead give the kernel a size above every file's, and
+  // perform `suspension`.
+  virtual Task<Status> SetSizeOrSuspendKey(InodeId id, AttributeReader read_attributes,
+                                           SizeKeySuspension /*suspension*/) {
+    return SetSize(id, std::move(read_attributes));
+  }
   // Whether the kernel is known to have `size`, wherever it uses a cached size of the file.
   virtual bool HasCachedSize(InodeId id, uint64_t size) = 0;
 

@@ -8,14 +8,14 @@ namespace {
 
 // Whether `change` of the inode `original` affects anything that a holder uses.
 bool ChangesCachedFields(Inode original, const RecordChange& change) {
-  original.file_locks = DecodeBody<Inode>(change.changed->body).value_or(Inode()).file_locks;
-  return EncodeBody(original) != change.changed->body;
+  original.file_locks = DecodeBody<Inode>(change.GetNewBody()).value_or(Inode()).file_locks;
+  return EncodeBody(original) != change.GetNewBody();
 }
 
 }  // namespace
 
-void ContentsGuard::PrepareCommit(Session& session, Transaction& transaction,
-                                  PendingRecalls& recalls) {
+Task<Status> ContentsGuard::PrepareCommit(Session& session, Transaction& transaction) {
+  PendingRecalls& recalls = transaction.GetRecalls();
   bool edits_entries = false;
   transaction.VisitRecords([&](const RecordChange& record) {
     if (record.directory != InodeId()) {
@@ -24,7 +24,7 @@ void ContentsGuard::PrepareCommit(Session& session, Transaction& transaction,
     }
   });
   if (edits_entries) {
-    transaction.SetLateIntentCheck([this, &session, &recalls](const RecordVersion& state) {
+    transaction.AddLateIntentCheck([this, &session, &recalls](const RecordVersion& state) {
       return CheckTimesNotCached(session, state, recalls);
     });
   }
@@ -45,16 +45,17 @@ void ContentsGuard::PrepareCommit(Session& session, Transaction& transaction,
       transaction.AddCommitCheck(CheckNoContentsHolders(session, directory, recalls));
     }
   }
+  co_return Status();
 }
 
 void ContentsGuard::AddInodeChange(Session& session, const RecordChange& change, bool edits_entries,
                                    ChangesByDirectory& changes) {
   const RecordAddress address = change.original->address;
   const InodeId id = {GetContainingBlock(address.sector), address.allocation_id};
-  const Inode original = DecodeBody<Inode>(change.original->body).value_or(Inode());
+  const Inode original = DecodeBody<Inode>(change.GetOldBody()).value_or(Inode());
   const bool is_marked = S_ISDIR(original.mode)
                              ? change.original->cache_mark != CacheMark::kNone
-                             : IsCacheableFile(original) && original.parent != InodeId();
+                             : IsCacheableFile(original) && original.has_contents_mark;
   if (!is_marked || !ChangesCachedFields(original, change)) {
     return;
   }
@@ -64,7 +65,7 @@ void ContentsGuard::AddInodeChange(Session& session, const RecordChange& change,
     change.changed->cache_mark = CacheMark::kNone;
     return;
   }
-  std::optional<Inode> changed = DecodeBody<Inode>(change.changed->body);
+  std::optional<Inode> changed = DecodeBody<Inode>(change.GetNewBody());
   // A rename or unlink changes the file's only entry, whose leaf any holder has marked.
   if (edits_entries && changed.value_or(Inode()).link_count <= original.link_count) {
     return;
@@ -72,7 +73,7 @@ void ContentsGuard::AddInodeChange(Session& session, const RecordChange& change,
   changes[original.parent].files.push_back(id);
   changes[original.parent].may_have_peer_holder = true;
   if (changed && changed->parent == original.parent) {
-    changed->parent = {};
+    changed->has_contents_mark = false;
     change.changed->SetBody(EncodeBody(*changed));
     if (original.creator == session.GetIncarnation()) {
       const Volume& volume = session.GetVolume();
@@ -124,10 +125,8 @@ Task<Status> ContentsGuard::CheckTimesNotCached(Session& session, const RecordVe
   co_return co_await CheckNoContentsHolders(session, directory, recalls);
 }
 
-InodeId ContentsGuard::ChooseInitialMark(const Session& session, InodeId directory) const {
-  return session.HasReadLease() && session.GetVolume().GetRuntime().Now() >= initial_mark_time_
-             ? directory
-             : InodeId();
+bool ContentsGuard::ShouldMarkNewFile(const Session& session) const {
+  return session.HasReadLease() && session.GetVolume().GetRuntime().Now() >= initial_mark_time_;
 }
 
 }  // namespace diskbound

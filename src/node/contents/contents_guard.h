@@ -5,16 +5,17 @@
 
 namespace diskbound {
 
-class ContentsGuard final : public ChangeGuard {
+class ContentsGuard {
  public:
   explicit ContentsGuard(ContentsKeys& keys) : keys_(keys) {}
 
-  void PrepareCommit(Session& session, Transaction& transaction, PendingRecalls& recalls) override;
+  // A CommitHook. It makes the commit wait for the keys that cache the changed records.
+  Task<Status> PrepareCommit(Session& session, Transaction& transaction);
 
-  // Returns Inode::parent for a file that gets its first name in `directory`. That mark saves the
-  // first walk a write, but costs a read at the file's next change. So a node that changes its new
-  // files, as unzip does, leaves it out.
-  [[nodiscard]] InodeId ChooseInitialMark(const Session& session, InodeId directory) const;
+  // Returns Inode::has_contents_mark for a file that gets its first name. That mark saves the first
+  // walk a write, but costs a read at the file's next change. So a node that changes its new files,
+  // as unzip does, leaves it out.
+  [[nodiscard]] bool ShouldMarkNewFile(const Session& session) const;
 
  private:
   // The marked records that one transaction changes under one key.

@@ -159,11 +159,10 @@ Task<Result<DirectoryState>> MarkDirectoryState(Session& session, InodeId direct
       const RecordVersionPointer version,
       co_await session.GetRunner().ReadResolvedRecord(directory.GetAddress(kDirectoryStateIndex)));
   CO_ASSIGN_OR_RETURN(DirectoryState state, version->Decode<DirectoryState>());
-  state.is_observed = true;
-  // Even a marked record is rewritten. Release 0.2.0 recalls the holders before it writes the
-  // times, and may have missed this key.
-  CO_RETURN_IF_ERROR(co_await WriteMark(session, *version, EncodeBody(state),
-                                        CombineMarks(*version, GetOwnMark(session))));
+  const CacheMark mark = CombineMarks(*version, GetOwnMark(session));
+  if (!std::exchange(state.is_observed, true) || mark != version->cache_mark) {
+    CO_RETURN_IF_ERROR(co_await WriteMark(session, *version, EncodeBody(state), mark));
+  }
   co_return state;
 }
 
@@ -181,9 +180,11 @@ Task<std::map<InodeId, Inode>> MarkFiles(Session& session, InodeId directory,
     if (!inode || !IsCacheableFile(*inode)) {
       co_return Status();
     }
-    if (std::exchange(inode->parent, directory) == directory) {
+    if (inode->has_contents_mark && inode->parent == directory) {
       inodes.emplace(id, std::move(*inode));
     } else if (IsSettled(session.GetVolume(), inode->change_time)) {
+      inode->parent = directory;
+      inode->has_contents_mark = true;
       if (batches.empty() || batches.back().size() == kFilesPerTransaction) {
         batches.emplace_back();
       }

@@ -32,8 +32,9 @@ class DirectoryTimes {
  public:
   explicit DirectoryTimes(RecordReader& reader) : reader_(reader) {}
 
-  // If `inode`, the changed value of `id`, is a directory's, advances its time past the other.
-  void AdvancePastState(Transaction& transaction, InodeId id, Inode& inode);
+  // If `inode`, the changed value of `id`, is a directory's, advances its time past the other, or
+  // sets the other back if that is over a minute ahead.
+  Task<Status> AdvancePastState(Transaction& transaction, InodeId id, Inode& inode);
 
  private:
   Task<Status> CheckPastState(InodeId id, int64_t inode_time);

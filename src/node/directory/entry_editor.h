@@ -29,6 +29,8 @@ class EntryEditor {
   // kRenameToStem, if the journal has room.
   void AddDeferredIntent(const Position& position, EntryEffect effect);
   void Remove(const Position& position);
+  // Makes Finish write the leaves instead of committing the deferred intents of their entries.
+  void DisableDeferredCommits() { allows_deferred_commits_ = false; }
   // Like Transaction::Lock, for the leaf of `position`.
   void LockLeaf(const Position& position) {
     transaction_.Lock(leaves_.at(position.sector).leaf.version->address);
@@ -69,6 +71,7 @@ class EntryEditor {
   std::map<SectorNumber, EditedLeaf> leaves_;
   // From AddDeferredIntent.
   std::optional<Stamp> new_intent_;
+  bool allows_deferred_commits_ = true;
 };
 
 }  // namespace diskbound

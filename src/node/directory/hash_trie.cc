@@ -77,7 +77,15 @@ Task<Result<RecordVersionPointer>> HashTrie::ReadBucket(RecordAddress address, s
   if (depth < kMinSiblingDepth) {
     co_return co_await reader_.Read(address);
   }
-  co_return co_await reader_.ReadWithSiblings(
+  CO_ASSIGN_OR_RETURN(RecordVersionPointer version, co_await reader_.Read(address));
+  if (version->Is<InteriorBucket>()) {
+    volume_.GetTasks().Spawn(CacheInteriorSiblings(address));
+  }
+  co_return version;
+}
+
+Task<> HashTrie::CacheInteriorSiblings(RecordAddress address) {
+  std::ignore = co_await reader_.ReadWithSiblings(
       address, LeafBucket::kType, [this](const RecordVersion& sibling) {
         if (const std::optional<InteriorBucket> interior =
                 DecodeBody<InteriorBucket>(sibling.body)) {

@@ -80,8 +80,9 @@ class HashTrie {
   // Claims the bucket at `address` for the rest of the descent, and for the change that usually
   // follows a lookup. Returns whether the claim is new.
   bool ClaimBucket(RecordAddress address);
-  // Reads the bucket at `depth`, and caches the interior buckets among its siblings.
+  // Reads the bucket at `depth`. If it has been split, its siblings follow in the background.
   Task<Result<RecordVersionPointer>> ReadBucket(RecordAddress address, size_t depth);
+  Task<> CacheInteriorSiblings(RecordAddress address);
 
   Volume& volume_;
   RecordReader& reader_;

@@ -40,7 +40,7 @@ Task<Result<AttachedList<Entry>>> ReadAttachedList(Session& session, Transaction
   auto contents = co_await ReadImmutableBlock<AttachmentContents<Entry>>(
       session.GetVolume(), attachment.block, attachment.checksum);
   if (MayBeStaleRead(contents)) {
-    co_return co_await ClassifyReadError(session.GetReader(), *version, contents.error());
+    co_return co_await ClassifyReadError(session, *version, contents.error());
   }
   if (!contents) {
     co_return tl::unexpected(contents.error());

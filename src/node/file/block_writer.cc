@@ -48,9 +48,12 @@ Task<Status> BlockWriter::WritePiece(Piece piece) {
   } else if (is_refused && piece.extent.block_count > 1) {
     const auto get_part = [&](uint8_t first, uint8_t count) {
       const auto data = piece.data.subspan(first * kBlockSize, count * kBlockSize);
-      return Piece{{piece.extent.file_block + first, piece.extent.block + first, count, 0,
-                    ComputeChecksum(data, session_.GetVolume().GetSuperblock().volume_key)},
-                   data};
+      return Piece{
+          {.file_block = piece.extent.file_block + first,
+           .block = piece.extent.block + first,
+           .block_count = count,
+           .checksum = ComputeChecksum(data, session_.GetVolume().GetSuperblock().volume_key)},
+          data};
     };
     const uint8_t half = piece.extent.block_count / 2;
     co_await WhenBoth(WritePiece(get_part(0, half)),

@@ -8,19 +8,23 @@
 
 namespace diskbound {
 
-Task<tl::unexpected<Error>> ClassifyReadError(RecordReader& reader, const RecordVersion& version,
+Task<tl::unexpected<Error>> ClassifyReadError(Session& session, const RecordVersion& version,
                                               const Error& error) {
-  CO_ASSIGN_OR_RETURN(const RecordVersionPointer current, co_await reader.Read(version.address));
+  CO_ASSIGN_OR_RETURN(const RecordVersionPointer current,
+                      co_await session.GetReader().Read(version.address));
   // `image` names its transaction, so it differs even if a pointer has changed and changed back.
   // The commit of an intent changes only `body`.
   if (current->image != version.image || current->body != version.body) {
     CountBranch("file.read_raced_with_reuse");
     co_return MakeError(ErrorKind::kConflict);
   }
+  const InodeId id = {GetContainingBlock(version.address.sector), version.address.allocation_id};
+  CO_ASSIGN_OR_RETURN(const Inode inode, version.Decode<Inode>());
+  CO_RETURN_IF_ERROR(co_await session.ConfirmNotFreed(id, inode));
   if (error.kind == ErrorKind::kMediumError) {
     co_return tl::unexpected(error);
   }
-  spdlog::error("inode {}: {}", GetContainingBlock(version.address.sector), error.message);
+  spdlog::error("inode {}: {}", id.block, error.message);
   co_return MakeError(ErrorKind::kCorruption, "{}", error.message);
 }
 
@@ -33,7 +37,7 @@ Task<Result<Inode>> ReadInodeAndBlocks(Session& session, InodeId id,
     CO_RETURN_IF_ERROR(CheckNotReclaimed(inode));
     Status status = co_await read_blocks(inode);
     if (MayBeStaleRead(status)) {
-      status = co_await ClassifyReadError(reader, *version, status.error());
+      status = co_await ClassifyReadError(session, *version, status.error());
     }
     if (!HasErrorKind(status, ErrorKind::kConflict)) {
       co_return status.map([&] { return std::move(inode); });

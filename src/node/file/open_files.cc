@@ -2,7 +2,15 @@
 
 #include <fcntl.h>
 
+#include "base/coverage.h"
+
 namespace diskbound {
+namespace {
+
+// A lookup protects its file during the epoch in which it began, and the next.
+constexpr uint64_t kLookupEpochCount = 2;
+
+}  // namespace
 
 std::shared_ptr<File> OpenFiles::FindFile(InodeId id) const {
   const auto found = files_.find(id);
@@ -44,6 +52,7 @@ void OpenFiles::RemoveHandle(uint64_t number) {
     handle.file->writable_handle_count -= handle.is_writable ? 1 : 0;
     if (--handle.file->handle_count == 0) {
       handle.file->size_key = handle.file->page_key = nullptr;
+      handle.file->follower_keys.clear();
       handle.file->contents.DropKey();
     }
     if (--handle_counts_[handle.file->id.block] == 0) {
@@ -72,8 +81,19 @@ Result<HandlePointer> OpenFiles::GetHandle(uint64_t number) const {
 bool OpenFiles::IsProtected(InodeId id) const {
   const std::shared_ptr<File> file = FindFile(id);
   const auto lookup = lookups_.find(id);
-  return (file && !file->is_unprotected && file->handle_count > file->opening_count) ||
-         (lookup != lookups_.end() && lookup->second + 1 >= epoch_);
+  return (file && file->protection == Protection::kIntact &&
+          file->handle_count + file->protecting_opening_count > file->opening_count) ||
+         (lookup != lookups_.end() && lookup->second + kLookupEpochCount > epoch_);
+}
+
+Status OpenFiles::CheckProtected(InodeId id) const {
+  if (IsProtected(id)) {
+    return {};
+  }
+  CountBranch("file.orphan_unprotected");
+  const std::shared_ptr<File> file = FindFile(id);
+  return file && file->protection == Protection::kRestoring ? MakeError(ErrorKind::kConflict)
+                                                            : MakeError(ESTALE);
 }
 
 std::vector<std::shared_ptr<File>> OpenFiles::ListOpenFiles() const {
@@ -88,17 +108,18 @@ std::vector<std::shared_ptr<File>> OpenFiles::ListOpenFiles() const {
 }
 
 std::vector<std::shared_ptr<File>> OpenFiles::EndProtection() {
-  lookups_.clear();
+  epoch_ += kLookupEpochCount;
   std::vector<std::shared_ptr<File>> open_files = ListOpenFiles();
   for (const std::shared_ptr<File>& file : open_files) {
-    file->is_unprotected = true;
+    file->protection = Protection::kRestoring;
   }
   return open_files;
 }
 
 std::optional<std::vector<InodeBlock>> OpenFiles::CollectOpenFiles(size_t max_count) {
   ++epoch_;
-  absl::erase_if(lookups_, [&](const auto& lookup) { return lookup.second + 1 < epoch_; });
+  absl::erase_if(lookups_,
+                 [&](const auto& lookup) { return lookup.second + kLookupEpochCount <= epoch_; });
   if (handle_counts_.size() > max_count) {
     return std::nullopt;
   }

@@ -244,7 +244,7 @@ Task<Result<ExtentList>> TreeUpdate::Pack(const ExtentList& entries, bool is_rig
 }
 
 Task<Result<ExtentList>> TreeUpdate::PackForInode(ExtentList entries) {
-  while (entries.size() > Inode::kMaxExtentCount) {
+  while (!FitsInInode(entries)) {
     CO_ASSIGN_OR_RETURN(entries, co_await Pack(entries, /*is_rightmost=*/true));
   }
   co_return entries;

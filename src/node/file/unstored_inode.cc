@@ -20,6 +20,7 @@ UnstoredInode::~UnstoredInode() {
 
 Task<Status> UnstoredInode::DrainStrayWrite() {
   CountBranch("unnamed.stray_write_met");
+  co_await session_.GetMembership().RotateKey();
   CO_ASSIGN_OR_RETURN(const bool is_drained,
                       co_await DrainDevice(session_.GetVolume(), &BlockDevice::DrainOwnCommands));
   if (!is_drained) {

@@ -41,11 +41,25 @@ void WriteBuffer::ApplyTo(Inode& inode) const {
   inode.block_count =
       std::min(inode_.GetValue().block_count + added_block_count_, GetBlockCount(size_));
   if (HasWrites()) {
-    inode.modification_time = write_time_;
-    // Each write also advances a change time that is ahead of the clock.
-    inode.change_time = std::max(inode.change_time + write_count_, write_time_);
+    if (!keeps_modification_time_) {
+      inode.modification_time = write_time_;
+    }
+    if (std::ranges::count(inode_change_times_, inode.change_time) == 0) {
+      inode_change_times_.push_back(inode.change_time);
+    }
+    // Each write advances the result even if the inode's time is the later one, and each change of
+    // the inode does so even if `write_change_time_` is.
+    inode.change_time = std::max(inode.change_time + write_count_,
+                                 write_change_time_ + std::ssize(inode_change_times_) - 1);
   }
   inode.mode &= ~cleared_mode_bits_;
+}
+
+std::shared_ptr<const std::optional<ExtentList>> WriteBuffer::GetCommittedExtents() {
+  if (!committed_extents_) {
+    committed_extents_ = std::make_shared<std::optional<ExtentList>>();
+  }
+  return committed_extents_;
 }
 
 bool WriteBuffer::HasBlockAt(uint64_t offset) const {
@@ -86,6 +100,7 @@ Task<Status> WriteBuffer::Store(uint64_t offset, std::span<const uint8_t> data,
     }
   }
   CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
+  committed_extents_.reset();
   for (const auto& [block_offset, contents] : partial_blocks) {
     StoreInChunks(block_offset, contents, nullptr, reservation);
   }
@@ -115,9 +130,11 @@ Task<Status> WriteBuffer::Write(uint64_t offset, std::span<const uint8_t> data,
   }
   const uint64_t end = offset + data.size();
   const int64_t now = session_.GetVolume().GetRuntime().GetWallTime();
-  write_time_ =
-      HasWrites() ? AdvanceTime(write_time_, now) : AdvanceModificationTime(inode_.GetValue(), now);
+  write_time_ = HasWrites() ? ChooseModificationTime(write_time_, now)
+                            : ChooseModificationTime(inode_.GetValue(), now);
+  write_change_time_ = HasWrites() ? AdvanceTime(write_change_time_, write_time_) : write_time_;
   ++write_count_;
+  keeps_modification_time_ = false;
   cleared_mode_bits_ |= cleared_mode_bits;
   size_ = std::max(size_, end);
   ReserveTreeNodes(reservation);
@@ -230,12 +247,14 @@ void WriteBuffer::Discard() {
 }
 
 void WriteBuffer::Reset() {
+  committed_extents_.reset();
   chunks_.clear();
   sealed_chunks_->Clear();
   added_block_count_ = 0;
   tree_reservation_.Release();
   size_ = inode_.GetValue().size;
   write_count_ = 0;
+  inode_change_times_.clear();
   cleared_mode_bits_ = 0;
   clean_time_ = session_.GetVolume().GetRuntime().Now();
 }

@@ -1,6 +1,8 @@
 // The uncommitted writes to a file whose write lock this node holds.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 
 #include "base/limits.h"
@@ -31,6 +33,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   [[nodiscard]] bool HasWrites() const { return write_count_ > 0; }
   // When the lock was taken or the buffer last became empty.
   [[nodiscard]] Instant GetCleanTime() const { return clean_time_; }
+  // Sets that time to now. Requires !HasWrites().
+  void RenewCleanTime() { clean_time_ = session_.GetVolume().GetRuntime().Now(); }
   // Whether so much is uncommitted that the next write should wait for a commit.
   [[nodiscard]] bool IsFull(uint64_t max_block_count = kMaxUncommittedBlockCount) const;
   // Whether Commit must come before a read or write of these bytes.
@@ -46,6 +50,10 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   }
   // Makes `inode` show the uncommitted writes.
   void ApplyTo(Inode& inode) const;
+  // Returns FileVersion::committed_extents for the current contents. Requires HasWrites().
+  std::shared_ptr<const std::optional<ExtentList>> GetCommittedExtents();
+  // Says that the inode's modification time was set after the writes so far.
+  void KeepModificationTime() { keeps_modification_time_ = true; }
 
   // Sets aside the tree nodes that the commit may need after a write of `size` bytes, from
   // `reservation` and then from the pool. Returns false if the pool has too few.
@@ -113,7 +121,13 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   int64_t write_count_ = 0;
   uint32_t cleared_mode_bits_ = 0;
   bool has_random_access_ = false;
+  bool keeps_modification_time_ = false;
   int64_t write_time_ = 0;
+  // Like `write_time_`, but does not follow the clock backwards.
+  int64_t write_change_time_ = 0;
+  // The distinct change times that ApplyTo has got since the first write. Peers change links and
+  // permissions without the write lock, and concurrent reads of the inode can end in any order.
+  mutable absl::InlinedVector<int64_t, 2> inode_change_times_;
   Instant clean_time_;
 
   // The chunks that are not sealed.
@@ -122,6 +136,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   // The number of blocks in `chunks_` and `sealed_chunks_`.
   uint64_t added_block_count_ = 0;
   Reservation tree_reservation_;
+  // Null unless GetCommittedExtents has been called since the contents last changed.
+  std::shared_ptr<std::optional<ExtentList>> committed_extents_;
   // Set during WriteStaged.
   StagingInode* staging_ = nullptr;
 };

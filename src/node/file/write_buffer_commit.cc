@@ -11,6 +11,9 @@ Task<Status> WriteBuffer::Commit(const CommitOptions& options) {
 
 Task<Status> WriteBuffer::CommitWithHole(BlockRange removed, uint64_t file_size,
                                          const CommitOptions& options) {
+  if (size_ != file_size || removed.begin < removed.end) {
+    committed_extents_.reset();
+  }
   size_ = file_size;
   const bool is_pipelined = IsSmall() && !chunks_.empty() && staging_ == nullptr;
   Status status;
@@ -104,6 +107,9 @@ Task<Status> WriteBuffer::CommitExtents(ExtentList added, BlockRange removed,
                                        .protects_reserves = options.protects_reserves};
   CO_RETURN_IF_ERROR(co_await inode_.Commit(
       {std::move(added), removed, tree_reservation_, staging_}, inode_options, wait_for_data));
+  if (committed_extents_) {
+    *committed_extents_ = inode_.GetValue().extents;
+  }
   Reset();
   co_return Status();
 }

@@ -9,8 +9,9 @@ int64_t AdvanceTime(int64_t previous, int64_t now) {
   return now > previous || previous > now + kMaxSkew ? now : previous + 1;
 }
 
-int64_t AdvanceModificationTime(const Inode& inode, int64_t now) {
-  return AdvanceTime(std::min(inode.modification_time, inode.change_time), now);
+int64_t ChooseModificationTime(int64_t previous, int64_t now) {
+  constexpr int64_t kSecond = Duration(std::chrono::seconds(1)).count();
+  return previous / kSecond == now / kSecond ? std::max(now, previous + 1) : now;
 }
 
 tl::unexpected<Error> MapDirectoryError(Error error) {

@@ -63,21 +63,29 @@ bool IsOwnerOrRoot(const Credentials& caller, const Inode& inode) {
   return IsRoot(caller) || caller.uid == inode.uid;
 }
 
-Status CheckPermission(const Credentials& caller, const Inode& inode, int mask) {
+Permissions GetPermissions(const Inode& inode) {
+  return {.mode = inode.mode,
+          .uid = inode.uid,
+          .gid = inode.gid,
+          .access_control_list = inode.access_control_list,
+          .is_immutable = inode.is_immutable,
+          .is_append_only = inode.is_append_only};
+}
+
+Status Permissions::CheckAccess(const Credentials& caller, int mask) const {
   // R_OK, W_OK and X_OK equal S_IROTH, S_IWOTH and S_IXOTH.
-  const bool allows_owner = (mask & ~(inode.mode >> 6)) == 0;
-  const bool allows_group = (mask & ~(inode.mode >> 3)) == 0;
-  const bool allows_others = (mask & ~inode.mode) == 0;
+  const bool allows_owner = (mask & ~(mode >> 6)) == 0;
+  const bool allows_group = (mask & ~(mode >> 3)) == 0;
+  const bool allows_others = (mask & ~mode) == 0;
   bool is_allowed = allows_others;
   if (IsRoot(caller)) {
-    is_allowed = (mask & X_OK) == 0 || S_ISDIR(inode.mode) ||
-                 (inode.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
-  } else if (caller.uid == inode.uid) {
+    is_allowed = (mask & X_OK) == 0 || S_ISDIR(mode) || (mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+  } else if (caller.uid == uid) {
     is_allowed = allows_owner;
   } else if (allows_group != allows_others) {
     // Supplementary groups are costly to get, so they are asked for only if they decide. If they
     // are unknown, access is denied.
-    is_allowed = FindGroupMembership(caller, inode.gid) == allows_group;
+    is_allowed = FindGroupMembership(caller, gid) == allows_group;
   }
   return is_allowed ? Status() : MakeError(EACCES);
 }
@@ -121,7 +129,7 @@ void InitializeInode(const Credentials& caller, const Inode& parent, int64_t now
 Status ApplyChanges(const Credentials& caller, const AttributeChanges& changes,
                     bool has_writable_handle, int64_t now, Inode& inode) {
   const int64_t change_time = AdvanceTime(inode.change_time, now);
-  now = AdvanceModificationTime(inode, now);
+  now = ChooseModificationTime(inode, now);
   RETURN_IF_ERROR(CheckTimeChange(caller, changes, inode));
   if (changes.size) {
     if (!S_ISREG(inode.mode)) {

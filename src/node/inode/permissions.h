@@ -5,14 +5,33 @@
 
 namespace diskbound {
 
+// Everything in an inode that decides who may access it. A permission check stays valid for as long
+// as this value is unchanged.
+struct Permissions {
+  bool operator==(const Permissions&) const = default;
+
+  // `mask` is a combination of R_OK, W_OK and X_OK. Fails with EACCES.
+  [[nodiscard]] Status CheckAccess(const Credentials& caller, int mask) const;
+
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  Attachment access_control_list;
+  bool is_immutable = false;
+  bool is_append_only = false;
+};
+
+Permissions GetPermissions(const Inode& inode);
+
 bool IsInGroup(const Credentials& caller, uint32_t gid);
 bool IsOwnerOrRoot(const Credentials& caller, const Inode& inode);
 
 // Returns the set-id bits of `inode` that a write, truncation or chown by `caller` may clear.
 uint32_t GetPrivilegeBits(const Credentials& caller, const Inode& inode);
 
-// `mask` is a combination of R_OK, W_OK and X_OK. Fails with EACCES.
-Status CheckPermission(const Credentials& caller, const Inode& inode, int mask);
+inline Status CheckPermission(const Credentials& caller, const Inode& inode, int mask) {
+  return GetPermissions(inode).CheckAccess(caller, mask);
+}
 
 // Like CheckPermission, for the result of reading a directory's inode. Fails with ENOENT if the
 // directory has been removed.

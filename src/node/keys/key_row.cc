@@ -57,12 +57,11 @@ bool KeyRow::IsStored(Key key) const {
   if (is_unlisted_) {
     return true;
   }
-  return !IsEmpty() && HasKey(*stored_, key) && (!pending_ || HasKey(*pending_, key));
+  return HasOwnList() && HasKey(*stored_, key) && (!pending_ || HasKey(*pending_, key));
 }
 
 bool KeyRow::IsEmpty() const {
-  return !is_unlisted_ &&
-         (!stored_ || stored_->holder != session_.GetIncarnation() || stored_->IsEmpty());
+  return !is_unlisted_ && !is_unreliable_ && (!HasOwnList() || stored_->IsEmpty());
 }
 
 Task<Status> KeyRow::StoreKey(Key key) {
@@ -104,8 +103,29 @@ Task<Status> KeyRow::ConvertToRequestList() {
   co_return Status();
 }
 
+Task<Status> KeyRow::EndStrayWrite() {
+  if (session_.IsRevoked()) {
+    co_return MakeError(ErrorKind::kRevoked);
+  }
+  const Status status = co_await session_.GetVolume().GetDevice().DrainOwnCommands();
+  if (HasErrorKind(status, ErrorKind::kCannotDrain)) {
+    CountBranch("keys.row_unreliable");
+    CO_RETURN_IF_ERROR(co_await AnnounceUnlistedRow(session_, row_));
+    spdlog::warn("peers now recall all keys of row {}: {}", row_, status.error().ToString());
+    is_unreliable_ = true;
+  } else if (!status) {
+    co_return MakeError(ErrorKind::kConflict);
+  }
+  CountBranch("keys.stray_write_ended");
+  has_stray_write_ = false;
+  co_return Status();
+}
+
 Task<Status> KeyRow::Load() {
   CHECK(!mutex_.IsAvailable() && !pending_);
+  if (has_stray_write_) {
+    CO_RETURN_IF_ERROR(co_await EndStrayWrite());
+  }
   CO_RETURN_IF_ERROR(co_await sector_.Read());
   stored_ = sector_.Decode<KeyList>();
   // A damaged sector does not show a later owner. While the journal is open there is none, so the
@@ -120,7 +140,7 @@ Task<Status> KeyRow::Load() {
   co_return Status();
 }
 
-Task<Status> KeyRow::TryWrite() {
+Task<Status> KeyRow::TryWrite(bool is_plain) {
   // IsStored accounts for only one running write.
   CHECK(!mutex_.IsAvailable() && !pending_ && !is_unlisted_);
   if (!sector_.HasImage()) {
@@ -136,23 +156,34 @@ Task<Status> KeyRow::TryWrite() {
   }
   KeyList list = KeyList::Make(session_.GetIncarnation(), std::move(fingerprints),
                                std::move(exact_fingerprints));
+  list.is_kept_while_unlisted = is_unreliable_;
   if (stored_ && (list == *stored_ || (list.IsEmpty() && stored_->IsEmpty()))) {
     co_return Status();
   }
   pending_ = std::move(list);
-  const Result<bool> is_swapped = co_await sector_.Replace(EncodeBody(*pending_));
+  is_plain &= !is_unreliable_;
+  Task<Result<bool>> write =
+      is_plain ? sector_.Overwrite(EncodeBody(*pending_)) : sector_.Replace(EncodeBody(*pending_));
+  const Result<bool> is_written = co_await std::move(write);
   stored_ = std::exchange(pending_, std::nullopt);
-  if (!is_swapped.value_or(false)) {
+  if (!is_written.value_or(false)) {
     stored_.reset();
-    CO_RETURN_IF_ERROR(is_swapped);
+    CO_RETURN_IF_ERROR(is_written);
+    has_stray_write_ = is_plain;
     co_return MakeError(ErrorKind::kConflict);
   }
   co_return Status();
 }
 
 Task<Status> KeyRow::Write() {
+  // The slot gets no other owner until a fence or a drain has ended a plain write.
+  bool is_plain = session_.GetRunner().GetOwnIntents().AllowsInodeIntents();
   for (Backoff backoff(session_.GetVolume()); !is_unlisted_;) {
-    const Status status = co_await TryWrite();
+    const Status status = co_await TryWrite(is_plain);
+    // A full thin pool may refuse only plain writes.
+    if (HasErrorCode(status, ENOSPC) && std::exchange(is_plain, false)) {
+      continue;
+    }
     if (IsDamage(status) && sector_.IsUnusable()) {
       CountBranch("keys.row_unlisted");
       CO_RETURN_IF_ERROR(co_await AnnounceUnlistedRow(session_, row_));

@@ -24,8 +24,9 @@ class KeySet {
   std::map<std::pair<uint64_t, KeyKind>, std::weak_ptr<Key>> keys_;
 };
 
-// Stores a KeySet in one incarnation's sector, with one compare-and-write at a time. If the device
-// keeps refusing the sector, the row becomes unlisted: peers then recall all its keys.
+// Stores a KeySet in one incarnation's sector, with one write at a time. If the device keeps
+// refusing the sector, the row becomes unlisted: peers then recall all its keys. They also do so if
+// no drain can end a plain write without an answer.
 class KeyRow {
  public:
   KeyRow(Session& session, uint32_t row, KeySet& keys);
@@ -47,9 +48,13 @@ class KeyRow {
   Task<Status> ConvertToRequestList();
 
  private:
-  // These require `mutex_`. TryWrite fails with kConflict if the image was out of date.
+  [[nodiscard]] bool HasOwnList() const {
+    return stored_ && stored_->holder == session_.GetIncarnation();
+  }
+  // These require `mutex_`, and fail with kConflict if another attempt is needed.
+  Task<Status> EndStrayWrite();
   Task<Status> Load();
-  Task<Status> TryWrite();
+  Task<Status> TryWrite(bool is_plain);
   Task<Status> Write();
 
   Session& session_;
@@ -62,6 +67,11 @@ class KeyRow {
   // The value of the running write.
   std::optional<KeyList> pending_;
   bool is_unlisted_ = false;
+  // A plain write had no answer, and can still replace a later list.
+  bool has_stray_write_ = false;
+  // Such a write could not be drained, so peers recall all keys of the row. The list remains for
+  // the keys that need an exact match.
+  bool is_unreliable_ = false;
   uint64_t store_count_ = 0;
   Instant store_time_ = Instant::min();
 };

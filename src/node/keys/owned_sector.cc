@@ -20,15 +20,29 @@ Task<Status> OwnedSector::Read() {
 Task<Result<bool>> OwnedSector::Replace(Bytes body) {
   const Sector expected = std::exchange(image_, std::nullopt).value();
   const Sector desired = session_.GetVolume().MakePlainImage(address_, std::move(body));
-  const Result<bool> is_swapped =
-      co_await session_.GetChannel().Swap(address_.sector, expected, desired);
-  if (is_swapped.value_or(false)) {
-    image_ = desired;
-    refused_swap_count_ = 0;
-  } else if (IsDamage(is_swapped)) {
-    co_await RecordRefusal(refused_swap_count_);
+  co_return co_await RecordWrite(
+      desired, co_await session_.GetChannel().Swap(address_.sector, expected, desired));
+}
+
+Task<Result<bool>> OwnedSector::Overwrite(Bytes body) {
+  image_.reset();
+  const Sector desired = session_.GetVolume().MakePlainImage(address_, std::move(body));
+  const Status status =
+      co_await session_.GetChannel().Write(address_.sector, desired, Priority::kMetadata);
+  if (HasErrorKind(status, ErrorKind::kUnknownOutcome)) {
+    co_return false;
   }
-  co_return is_swapped;
+  co_return co_await RecordWrite(desired, status.map([] { return true; }));
+}
+
+Task<Result<bool>> OwnedSector::RecordWrite(Sector desired, Result<bool> result) {
+  if (result.value_or(false)) {
+    image_ = desired;
+    refused_write_count_ = 0;
+  } else if (IsDamage(result)) {
+    co_await RecordRefusal(refused_write_count_);
+  }
+  co_return result;
 }
 
 // Only a plain write makes a device replace an unreadable sector. This one may land at any later

@@ -121,7 +121,7 @@ Task<Result<SlotEntry>> ReadHolderSlot(Session& session, SlotIndex index) {
   co_return slot;
 }
 
-Task<Status> FindHoldersInRun(Session& session, Key key, KeyRowRun run,
+Task<Status> FindHoldersInRun(Session& session, Key key, Key other_key, KeyRowRun run,
                               std::vector<PeerHolder>& holders) {
   Volume& volume = session.GetVolume();
   std::vector<Sector> images(run.slot_count);
@@ -137,15 +137,22 @@ Task<Status> FindHoldersInRun(Session& session, Key key, KeyRowRun run,
     }
     if (holder.is_unlisted) {
       holder.incarnation = unlisted_owner;
+      const auto record =
+          DecodeRecord(images[index], volume.GetSuperblock().volume_key, run.sector + index);
+      const auto list = record ? DecodeBody<KeyList>(record->body) : std::nullopt;
+      holder.is_exact_match = list && list->is_kept_while_unlisted &&
+                              list->holder == unlisted_owner &&
+                              std::ranges::count(list->fingerprints, key.GetFingerprint()) > 0;
     } else if (const auto list =
                    volume.DecodePlainRecord<KeyList>({run.sector + index}, images[index]);
                !list) {
       CountBranch("keys.damaged_list_met");
       CO_ASSIGN_OR_RETURN(const SlotEntry slot, co_await ReadHolderSlot(session, holder.slot));
       holder.incarnation = slot.value.incarnation;
-    } else if (list->Contains(key.GetFingerprint())) {
+    } else if (list->Contains(key.GetFingerprint()) || list->Contains(other_key.GetFingerprint())) {
       holder.incarnation = list->holder;
       holder.is_exact_match = std::ranges::count(list->fingerprints, key.GetFingerprint()) > 0;
+      holder.fingerprints = list->fingerprints;
     }
     if (holder.incarnation == kNoIncarnation || holder.incarnation == session.GetIncarnation()) {
       continue;
@@ -193,11 +200,13 @@ Task<Status> RecallHolder(Session& session, Key key, PeerHolder holder) {
 
 }  // namespace
 
-Task<Result<std::vector<PeerHolder>>> FindHolders(Session& session, Key key) {
+Task<Result<std::vector<PeerHolder>>> FindHolders(Session& session, Key key,
+                                                  std::optional<KeyKind> other_kind) {
+  const Key other_key = {key.inode, other_kind.value_or(key.kind)};
   std::vector<PeerHolder> holders;
   std::vector<KeyRowRun> runs = session.GetVolume().GetSuperblock().GetKeyRowRuns(key.GetRow());
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(runs, runs.size(), [&](KeyRowRun run) {
-    return FindHoldersInRun(session, key, run, holders);
+    return FindHoldersInRun(session, key, other_key, run, holders);
   }));
   co_return holders;
 }

@@ -17,11 +17,15 @@ struct PeerHolder {
   bool is_unlisted = false;
   // Its KeyList has the key's fingerprint, and not only a filter that matches it.
   bool is_exact_match = false;
+  // KeyList::fingerprints, if the list is valid.
+  std::vector<uint32_t> fingerprints{};
 };
 
 // Reads the row of `key`, and returns every live peer that had stored it before the call. A damaged
-// sector matches every key, and so does a row in Slot::unlisted_key_rows.
-Task<Result<std::vector<PeerHolder>>> FindHolders(Session& session, Key key);
+// sector matches every key, and so does a row in Slot::unlisted_key_rows. With `other_kind`, the
+// result includes the holders of that key of the same inode.
+Task<Result<std::vector<PeerHolder>>> FindHolders(Session& session, Key key,
+                                                  std::optional<KeyKind> other_kind = std::nullopt);
 
 // Returns once each of `holders` has run its handler for `key` from start to end during this call,
 // has removed the key, or has been taken over. Fails with kUnavailable after a lease period.

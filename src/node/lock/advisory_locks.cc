@@ -251,7 +251,9 @@ Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const Fi
   requesters_[request.handle].handle = std::move(handle);
   requesters_[request.handle].owner = request.owner;
   const StatePointer state = states_[id];
-  if (prefers_delegation && state->table.IsEmpty() && session.HasReadLease()) {
+  // Without a read lease, a delegation saves less, and repays its key only in a loop of requests.
+  if (prefers_delegation && state->table.IsEmpty() &&
+      (session.HasReadLease() || requesters_[request.handle].has_had_lock)) {
     // A delegation is no effect of the call.
     CallContext context;
     context.is_foreground = true;
@@ -284,9 +286,11 @@ Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const Fi
     }
   }
   if (const auto requester = requesters_.find(request.handle);
-      status && requester != requesters_.end() && request.range.mode > state->delegation &&
-      session.HasReadLease()) {
-    if (const auto mode = requester->second.delegation_policy.RecordGrant(request.range.mode)) {
+      status && requester != requesters_.end() && request.range.mode > state->delegation) {
+    requester->second.has_had_lock = true;
+    if (const auto mode = session.HasReadLease()
+                              ? requester->second.delegation_policy.RecordGrant(request.range.mode)
+                              : std::nullopt) {
       session.GetChannel().GetTasks().Spawn(AcquireDelegation(state, request.handle, *mode));
     }
   }
@@ -421,6 +425,11 @@ Task<Status> AdvisoryLocks::Confirm(InodeId id, const Inode& inode) {
 void AdvisoryLocks::DiscardAll() {
   close_numbers_.last_lost = close_numbers_.last;
   const auto states = std::exchange(states_, {});
+  // A lock that is released after the takeover has left the table, but is still listed.
+  const auto has_lock = [](const auto& entry) {
+    return !entry.second->table.IsEmpty() || !entry.second->listed_ranges.empty();
+  };
+  close_numbers_.loss_count += std::ranges::any_of(states, has_lock) ? 1 : 0;
   // A handle that only waits for a lock has lost nothing.
   std::vector<HandlePointer> waiters;
   for (const auto& entry : requesters_) {
@@ -440,6 +449,7 @@ void AdvisoryLocks::DiscardAll() {
       CountBranch("advisory_lock.lost_to_takeover");
       spdlog::warn("inode {}: flock and fcntl locks are lost with the incarnation", id.block);
       state->file->FailHandles();
+      state->file->last_lock_loss_number = state->file->loss_count;
     }
     for (const FileLock& lock : state->table.GetLocks()) {
       if (requesters_.contains(lock.handle)) {

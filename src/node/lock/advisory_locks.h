@@ -94,6 +94,7 @@ class AdvisoryLocks {
     HandlePointer handle;
     // Of the last request.
     uint64_t owner = 0;
+    bool has_had_lock = false;
     DelegationPolicy delegation_policy;
   };
 

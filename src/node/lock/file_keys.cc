@@ -22,16 +22,6 @@ Task<> DropPagesOfFiles(CacheHooks& hooks, std::vector<InodeId> ids,
   has_ended->Set();
 }
 
-Task<Result<Attributes>> ReadPushedAttributes(Session& session, std::shared_ptr<File> file) {
-  CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await ReadAttributesWithoutMutex(session, file));
-  // Peers' kernels get this size too, so a return to `synced_size` needs another push.
-  if (attributes.size != file->synced_size) {
-    file->synced_size.reset();
-  }
-  co_return attributes;
-}
-
 // For each slot, its progress and whether its owner is silent.
 using PeerStates = std::vector<std::pair<std::pair<Incarnation, int>, bool>>;
 
@@ -51,8 +41,14 @@ PeerStates GetPeerStates(const Membership& membership) {
 }  // namespace
 
 FileKeys::FileKeys(KeyHolder& keys, const OpenFiles& files) : keys_(keys), files_(files) {
-  for (const KeyKind kind : {KeyKind::kSize, KeyKind::kPages}) {
-    keys.SetHandler(kind, [this](Session& session, Key key) { return RefreshCache(session, key); });
+  for (const KeyKind kind : {KeyKind::kSize, KeyKind::kPages, KeyKind::kFollower}) {
+    keys.SetHandler(kind, [this](Session& session, Key key) {
+      if (const std::shared_ptr<File> file = files_.FindFile(key.inode);
+          file && key.kind == KeyKind::kSize) {
+        size_watches_.RecordRecall(session, file);
+      }
+      return RefreshCache(session, key);
+    });
   }
 }
 
@@ -109,6 +105,10 @@ Task<Status> FileKeys::RefreshSizeIfOutdated(Session& session, InodeId id) {
   const std::shared_ptr<File> file = files_.FindFile(id);
   if (!file || !file->size_key) {
     co_return Status();
+  }
+  // An aborted inode looks damaged. A committed one needs the refresh, so the caller repeats it.
+  if (file->has_pending_create) {
+    co_return MakeError(ErrorKind::kUnavailable);
   }
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await ReadAttributesWithoutMutex(session, file));
@@ -205,9 +205,6 @@ bool FileKeys::NeedsSizeKey(int flags) const {
 
 Task<Status> FileKeys::AcquireSizeKey(Session& session, std::shared_ptr<File> file) {
   const Key key = {file->id, KeyKind::kSize};
-  if (!file->size_key) {
-    file->synced_size.reset();
-  }
   CO_ASSIGN_OR_RETURN(file->size_key, co_await keys_.Acquire(session, key));
   // A damaged slot must not fail the open. RunPageExpiryExtensions repeats the attempt.
   std::ignore = co_await AcquireKernelPagesKey(session);
@@ -231,6 +228,19 @@ Task<> FileKeys::AcquireContentKey(Session& session, std::shared_ptr<File> file)
   }
 }
 
+Task<Status> FileKeys::AcquireFollowerKeys(Session& session, File& file) {
+  // The open key prevents reclamation, and receives changes of the owner. One write stores both.
+  std::vector<KeyReference> references = {keys_.AddKey({file.id, KeyKind::kOpen}),
+                                          keys_.AddKey({file.id, KeyKind::kFollower})};
+  for (const KeyReference& reference : references) {
+    CO_RETURN_IF_ERROR(co_await keys_.Acquire(session, *reference));
+  }
+  if (file.handle_count > 0) {
+    file.follower_keys = std::move(references);
+  }
+  co_return Status();
+}
+
 Task<Status> FileKeys::RefreshCache(Session& session, Key key) {
   const std::shared_ptr<File> file = files_.FindFile(key.inode);
   if (!file) {
@@ -248,8 +258,14 @@ Task<Status> FileKeys::RefreshCache(Session& session, Key key) {
   if (hooks_ == nullptr) {
     co_return Status();
   }
+  const auto read_attributes = [&] { return ReadAttributesWithoutMutex(session, file); };
+  const SizeKeySuspension suspension = {
+      .acquire_follower_keys = [&] { return AcquireFollowerKeys(session, *file); },
+      .release_size_key = [&] { file->size_key = nullptr; }};
   const Status status =
-      co_await hooks_->SetSize(file->id, [&] { return ReadPushedAttributes(session, file); });
+      co_await (key.kind == KeyKind::kSize
+                    ? hooks_->SetSizeOrSuspendKey(file->id, read_attributes, suspension)
+                    : hooks_->SetSize(file->id, read_attributes));
   // A file that was reclaimed after this node's takeover has no size.
   co_return HasErrorCode(status, ESTALE) ? Status() : status;
 }

@@ -4,11 +4,12 @@
 #include "node/api/cache_hooks.h"
 #include "node/file/open_files.h"
 #include "node/keys/key_holder.h"
+#include "node/lock/size_watch.h"
 
 namespace diskbound {
 
 // A file keeps its keys until its last handle is released. A recall leaves them in the table,
-// except for a page key that only KeyedContents uses.
+// except for a page key that only KeyedContents uses, and a size key that the front end suspends.
 class FileKeys {
  public:
   FileKeys(KeyHolder& keys, const OpenFiles& files);
@@ -50,11 +51,15 @@ class FileKeys {
   [[nodiscard]] bool HavePagesExpired(Session& session) const;
   void ReleaseUnusedKernelPagesKey(const Volume& volume);
   Task<Status> RefreshSizeIfOutdated(Session& session, InodeId id);
+  Task<Status> AcquireFollowerKeys(Session& session, File& file);
   // Takes no file's mutex, whose holder may be waiting for the requester.
   Task<Status> RefreshCache(Session& session, Key key);
 
   KeyHolder& keys_;
   const OpenFiles& files_;
+  SizeWatches size_watches_{keys_, [this](Session& session, InodeId id) {
+                              return RefreshCache(session, {id, KeyKind::kSize});
+                            }};
   CacheHooks* hooks_ = nullptr;
   // Whether pages have been admitted since DropPagesBeforeTakeover last dropped them.
   bool has_new_pages_ = false;

@@ -2,10 +2,30 @@
 
 #include "node/inode/inode_state.h"
 #include "node/keys/recall.h"
+#include "node/lock/size_watch.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
 namespace {
+
+// Whether the node that has committed the size, which may be a peer, may not have pushed it.
+bool HasInheritedSize(const File& file) {
+  return IsSizePushPending(file.seen_size_count) && file.seen_size_count != file.pushed_size_count;
+}
+
+// A stalled watcher keeps its last receipt, so an old one does not show that it would serve a push.
+bool MayBeWatched(const Volume& volume, const File& file) {
+  return file.seen_change_time >
+         volume.GetRuntime().GetWallTime() - volume.GetTiming().size_watch_duration.count();
+}
+
+void RecordPushedSize(File& file, uint32_t size_count, bool includes_own_kernel) {
+  file.pushed_size_count = size_count;
+  // This node's kernel may still await a peer's push, or adopt the size only after a reply.
+  if (file.buffer && (includes_own_kernel || !file.size_key)) {
+    file.buffer->GetLockedInode().SetPushedSizeCount(size_count);
+  }
+}
 
 Task<> PushSizeAfterDelay(Session& session, std::shared_ptr<File> file) {
   const bool is_live = co_await session.GetChannel().Sleep(
@@ -29,24 +49,38 @@ Task<Status> RecallSizeKeyAfterCommit(Session& session, File& file) {
 
 }  // namespace
 
-Task<Status> RecallSizeKey(Session& session, File& file) {
+Task<Status> RecallSizeKey(Session& session, File& file, SizeRecall recall) {
   const Key key = {file.id, KeyKind::kSize};
   file.CollectSizeChanges();
   const uint64_t change_count = file.size_change_count;
-  const uint64_t lock_count = file.lock_count;
-  CO_ASSIGN_OR_RETURN(std::vector<PeerHolder> holders, co_await FindHolders(session, key));
+  const uint32_t seen_size_count = file.seen_size_count;
+  const bool includes_followers =
+      recall == SizeRecall::kBeforeShrink || file.shrink_change_count > file.pushed_change_count;
+  CO_ASSIGN_OR_RETURN(
+      std::vector<PeerHolder> holders,
+      co_await FindHolders(session, key, includes_followers ? KeyKind::kFollower : key.kind));
   const bool has_holders = !holders.empty();
+  const bool includes_own_kernel = recall == SizeRecall::kBeforeOverwrite && file.size_key;
+  if (includes_own_kernel) {
+    holders.push_back({session.GetMembership().GetSlotIndex(), session.GetIncarnation()});
+  }
   CallContext& call = co_await GetCallContext();
   call.is_pushing_result = true;
-  const Status status = co_await RecallHolders(session, key, std::move(holders));
+  Status status =
+      co_await (!includes_followers && MayBeWatched(session.GetVolume(), file)
+                    ? RecallUnlessReceived(session, file.id, seen_size_count, std::move(holders))
+                    : RecallHolders(session, key, std::move(holders)));
+  // A holder of the size key may have become a follower since the read of the row.
+  if (status && has_holders && includes_followers) {
+    const Key follower_key = {file.id, KeyKind::kFollower};
+    status = co_await RecallKey(session, follower_key);
+  }
   call.is_pushing_result = false;
   file.size_recall_time =
       status && has_holders ? session.GetVolume().GetRuntime().Now() : Instant();
   if (status) {
     file.pushed_change_count = std::max(file.pushed_change_count, change_count);
-    if (file.inherited_size_lock_count <= lock_count) {
-      file.inherited_size_lock_count = 0;
-    }
+    RecordPushedSize(file, seen_size_count, includes_own_kernel);
   }
   co_return status;
 }
@@ -59,6 +93,7 @@ Task<Result<bool>> IsSizeCachedByPeer(File& file) {
   }
   if (const uint32_t epoch = inode.lock_epoch; file.size_holder_epoch != epoch) {
     const Key key = {file.id, KeyKind::kSize};
+    const uint32_t size_count = inode.size_change_count;
     CO_ASSIGN_OR_RETURN(const std::vector<PeerHolder> holders, co_await FindHolders(session, key));
     if (session.IsRevoked()) {
       co_return MakeError(ErrorKind::kRevoked);
@@ -67,18 +102,23 @@ Task<Result<bool>> IsSizeCachedByPeer(File& file) {
     file.is_size_cached_by_peer = !holders.empty();
     file.size_holder_epoch = epoch;
     if (holders.empty()) {
-      file.inherited_size_lock_count = 0;
+      RecordPushedSize(file, size_count, /*includes_own_kernel=*/false);
     }
   }
   co_return file.is_size_cached_by_peer;
 }
 
-bool MayHaveUnpushedSize(File& file) {
-  return file.CollectSizeChanges() || file.inherited_size_lock_count != 0;
-}
+bool MayHaveUnpushedSize(File& file) { return file.CollectSizeChanges() || HasInheritedSize(file); }
 
 void IncludeInheritedSize(File& file) {
-  file.size_change_count += std::exchange(file.inherited_size_lock_count, 0) != 0 ? 1 : 0;
+  file.CollectSizeChanges();
+  file.size_change_count += HasInheritedSize(file) ? 1 : 0;
+}
+
+Task<Status> PushSyncedSize(Session& session, std::shared_ptr<File> file, const Inode& inode) {
+  file->seen_size_count = inode.size_change_count;
+  file->size_change_count += HasInheritedSize(*file) ? 1 : 0;
+  return PushSize(session, std::move(file));
 }
 
 Task<Status> PushSize(Session& session, std::shared_ptr<File> file) {

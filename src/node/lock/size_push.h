@@ -5,13 +5,21 @@
 
 namespace diskbound {
 
+enum class SizeRecall : uint8_t {
+  kOrdinary,
+  // Includes the holders of the follower key.
+  kBeforeShrink,
+  // Includes this node, so that the next commit can record that no push is due.
+  kBeforeOverwrite,
+};
+
 // Returns once those kernels have every size that this node committed before the call. Sends no
 // command if they already do. The caller must not hold the file's mutex.
 Task<Status> PushSize(Session& session, std::shared_ptr<File> file);
 
 // Like PushSize, but unconditional. It precedes a change of the size, so that a stalled peer causes
 // a timeout while the call has no effect yet.
-Task<Status> RecallSizeKey(Session& session, File& file);
+Task<Status> RecallSizeKey(Session& session, File& file, SizeRecall recall = SizeRecall::kOrdinary);
 
 // Requires the file's mutex and write lock. A peer that opens the file later waits for the next
 // Inode::lock_epoch, so the result holds until the next commit.
@@ -23,6 +31,9 @@ bool MayHaveUnpushedSize(File& file);
 
 // Makes the next PushSize also cover a size that an earlier holder of the lock has committed.
 void IncludeInheritedSize(File& file);
+
+// Like PushSize, but also covers the size of `inode`, even if a peer has committed that.
+Task<Status> PushSyncedSize(Session& session, std::shared_ptr<File> file, const Inode& inode);
 
 // Calls PushSize in the background, a heartbeat interval later.
 void ScheduleSizePush(Session& session, const std::shared_ptr<File>& file);

@@ -53,7 +53,7 @@ Task<> LeaseRenewer::Run() {
     const bool is_damaged = IsDamage(status) || detector_.GetTable()[slot_index_].is_damaged;
     if (!status || is_damaged) {
       StartBackupHeartbeats();
-    } else if (last_delay_ < interval) {
+    } else if (last_delay_ < interval && AreKeysPublished()) {
       needs_backup_ = false;
     }
     if (is_damaged && is_backup_damaged_) {
@@ -75,6 +75,13 @@ void LeaseRenewer::AddUnlistedKeyRow(uint32_t row) {
   CHECK(row < kKeyRowCount);
   unlisted_key_rows_ |= 1U << row;
   // If the slot's sector fails later, a node that joins reads only the backup.
+  StartBackupHeartbeats();
+}
+
+void LeaseRenewer::SetReservationKeys(uint64_t key, uint64_t second_key) {
+  reservation_key_ = key;
+  second_reservation_key_ = second_key;
+  keys_report_number_ = reporter_.GetNextNumber();
   StartBackupHeartbeats();
 }
 
@@ -122,6 +129,9 @@ Task<Status> LeaseRenewer::SendHeartbeat(HeartbeatSeries& series, WriteFunction 
     series.report_time = latest_report_time_;
   }
   Slot next = slot_.value;
+  next.reservation_key = reservation_key_;
+  next.second_reservation_key = second_reservation_key_;
+  next.deferred_error_count = volume_.GetDevice().GetDeferredErrorCount();
   next.needs_space = pressure_.IsSignaledLocally();
   next.needs_space_urgently = pressure_.IsUrgentLocally();
   next.unlisted_key_rows = unlisted_key_rows_;
@@ -135,6 +145,7 @@ Task<Status> LeaseRenewer::SendHeartbeat(HeartbeatSeries& series, WriteFunction 
   const Status status = co_await (this->*write)(std::move(next));
   series.min_report_number = reporter_.GetNextNumber();
   if (status) {
+    series.written_report_number = series.report.number;
     // A takeover compares the image of the slot's sector, but only the backup's `heartbeat_count`.
     const bool is_backup = &series == &backup_series_;
     renewal_time_ = std::max(renewal_time_, is_backup ? series.report_time : start);

@@ -40,6 +40,14 @@ class LeaseRenewer {
   }
   // Sets the bit of `row` in Slot::unlisted_key_rows of every later heartbeat.
   void AddUnlistedKeyRow(uint32_t row);
+  [[nodiscard]] uint64_t GetReservationKey() const { return reservation_key_; }
+  // Puts the keys into every later heartbeat.
+  void SetReservationKeys(uint64_t key, uint64_t second_key);
+  // Whether the slot and its backup both have those keys, so that every takeover finds them.
+  [[nodiscard]] bool AreKeysPublished() const {
+    return std::min(sector_series_.written_report_number, backup_series_.written_report_number) >=
+           keys_report_number_;
+  }
 
  private:
   // The heartbeats in one of the two sectors.
@@ -50,6 +58,8 @@ class LeaseRenewer {
     Instant report_time{};
     // GracePeriod requires that a report be started after the previous heartbeat of its series.
     uint64_t min_report_number = 0;
+    // The number of the last report that is known to have been written.
+    uint64_t written_report_number = 0;
     // When the next heartbeat is due without space pressure.
     Instant due_time{};
   };
@@ -86,6 +96,11 @@ class LeaseRenewer {
   Instant renewal_time_ = volume_.GetRuntime().Now();
   // How long the last compare-and-write of the slot's sector took.
   Duration last_delay_{};
+  uint64_t reservation_key_ = slot_.value.reservation_key;
+  uint64_t second_reservation_key_ = 0;
+  // Every heartbeat from this report on has those keys. Peers prefer the value with the later
+  // report.
+  uint64_t keys_report_number_ = 0;
   uint32_t unlisted_key_rows_ = 0;
   bool needs_backup_ = false;
   bool is_backup_running_ = false;

@@ -11,7 +11,8 @@ Membership::Membership(WriteChannel& channel, SlotIndex slot_index, StoredRecord
       open_lists_(channel, slot_index, slot.value.incarnation),
       detector_(channel, slot_index, slot.value, std::move(table)),
       pressure_(volume_, detector_),
-      renewer_(channel, slot_index, std::move(slot), detector_, pressure_, std::move(callbacks)) {}
+      renewer_(channel, slot_index, std::move(slot), detector_, pressure_, std::move(callbacks)),
+      rotator_(channel, renewer_) {}
 
 Task<> Membership::Run(std::function<void()> on_table_read) {
   std::vector<Task<>> loops;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "node/membership/grace_period.h"
-#include "node/membership/lease_renewer.h"
+#include "node/membership/key_rotator.h"
 
 namespace diskbound {
 
@@ -47,6 +47,10 @@ class Membership {
   [[nodiscard]] Instant GetOverdueTime() const { return renewer_.GetOverdueTime(); }
   void AddUnlistedKeyRow(uint32_t row) { renewer_.AddUnlistedKeyRow(row); }
 
+  // See KeyRotator.
+  [[nodiscard]] bool CanRotateKey() const { return rotator_.CanRotateKey(); }
+  Task<> RotateKey() { return rotator_.RotateKey(); }
+
   // See SpacePressure.
   void SignalPressure() { pressure_.Signal(); }
   void SignalUrgentPressure() { pressure_.SignalUrgently(); }
@@ -76,6 +80,13 @@ class Membership {
   Task<Result<absl::flat_hash_set<BlockNumber>>> ReadOpenFiles() {
     return open_lists_.ReadOpenFiles(GetTable());
   }
+  // Whether ReadOpenFiles covers every incarnation that can still commit. It omits a node in
+  // recovery, whose journal may be open.
+  [[nodiscard]] bool ListsAllWriters() const {
+    return std::ranges::none_of(GetTable(), [](const SlotEntry& slot) {
+      return slot.value.state == SlotState::kRecovering || slot.is_damaged;
+    });
+  }
 
  private:
   Volume& volume_;
@@ -84,6 +95,7 @@ class Membership {
   FailureDetector detector_;
   SpacePressure pressure_;
   LeaseRenewer renewer_;
+  KeyRotator rotator_;
 };
 
 }  // namespace diskbound

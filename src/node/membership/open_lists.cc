@@ -8,7 +8,7 @@ namespace diskbound {
 Task<Result<std::vector<StoredRecord<OpenList>>>> OpenLists::ReadOpenLists(SlotIndex slot,
                                                                            Priority priority) {
   const Superblock& superblock = volume_.GetSuperblock();
-  std::vector<Sector> images(superblock.open_record_count);
+  std::vector<Sector> images(superblock.GetOpenListCount());
   CO_RETURN_IF_ERROR(co_await volume_.Read(superblock.GetOpenListAddress(slot, 0).sector,
                                            AsBytes(images), priority));
   std::vector<StoredRecord<OpenList>> lists;
@@ -70,7 +70,7 @@ Task<Result<std::optional<OpenFileReport>>> OpenLists::ReportOpenFiles(
     co_return OpenFileReport{.open_inodes = std::move(files)};
   }
   CountBranch("membership.open_list_overflow");
-  std::vector<OpenList> lists(volume_.GetSuperblock().open_record_count);
+  std::vector<OpenList> lists(volume_.GetSuperblock().GetOpenListCount());
   for (const InodeBlock& file : files) {
     OpenList& list =
         lists[(((file.block.GetValue() * kHashMultiplier) >> 32) * lists.size()) >> 32];

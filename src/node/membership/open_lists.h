@@ -26,7 +26,7 @@ class OpenLists {
 
   // More files than this never fit.
   [[nodiscard]] size_t GetCapacity() const {
-    return volume_.GetSuperblock().open_record_count * OpenList::kCapacity;
+    return volume_.GetSuperblock().GetOpenListCount() * OpenList::kCapacity;
   }
 
   // Returns the report that lists the sorted `files`, or nothing if a record overflows or is

@@ -14,7 +14,7 @@ std::optional<SlotBackup> DecodeBackup(const Volume& volume, RecordAddress addre
     return std::nullopt;
   }
   Result<SlotBackup> backup = volume.DecodePlainRecord<SlotBackup>(address, image);
-  return backup ? std::optional(std::move(*backup)) : std::nullopt;
+  return backup && !backup->IsInitial() ? std::optional(std::move(*backup)) : std::nullopt;
 }
 
 // `previous` may be null.
@@ -139,9 +139,15 @@ Task<Result<Slot>> AdvanceSlotBackup(WriteChannel& channel, SlotIndex index, Slo
   for (bool is_written = false; !is_written;) {
     StoredRecord<SlotBackup> record;
     CO_RETURN_IF_ERROR(co_await volume.Read(address.sector, record.image, priority));
-    if (std::optional<SlotBackup> backup = DecodeBackup(volume, address, record.image);
-        backup && GetSlotProgress(backup->slot) > GetSlotProgress(value)) {
+    std::optional<SlotBackup> backup = DecodeBackup(volume, address, record.image);
+    if (backup && GetSlotProgress(backup->slot) > GetSlotProgress(value)) {
       co_return std::move(backup->slot);
+    }
+    // A takeover may have read `value` before the owner rotated its key.
+    if (backup && backup->slot.incarnation == value.incarnation &&
+        value.state == SlotState::kRecovering) {
+      value.reservation_key = backup->slot.reservation_key;
+      value.second_reservation_key = backup->slot.second_reservation_key;
     }
     CO_ASSIGN_OR_RETURN(is_written, co_await channel.Replace(address, record, SlotBackup{value},
                                                              priority, LateSwap::kTolerated));

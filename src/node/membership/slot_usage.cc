@@ -25,15 +25,12 @@ Task<Status> RecordSlotUsage(WriteChannel& channel, SlotIndex index, Incarnation
 
 Task<Result<bool>> IsSlotUnused(Volume& volume, SlotIndex index) {
   const Superblock& superblock = volume.GetSuperblock();
-  Sector image;
-  CO_RETURN_IF_ERROR(co_await volume.Read(GetSlotBackupAddress(superblock, index).sector, image));
-  if (image != Sector()) {
-    co_return false;
-  }
   const std::array initial_bodies = {
+      std::pair(GetSlotBackupAddress(superblock, index).sector, EncodeBody(SlotBackup())),
       std::pair(superblock.GetRequestListAddress(index).sector, EncodeBody(RequestList())),
       std::pair(superblock.GetPoolAddress(index, 0).sector, EncodeBody(PoolRecord()))};
   for (const auto& [sector, body] : initial_bodies) {
+    Sector image;
     CO_RETURN_IF_ERROR(co_await volume.Read(sector, image));
     const std::optional<RecordImage> record = DecodeRecord(image, superblock.volume_key, sector);
     if (!record || record->previous_body || record->body != body) {

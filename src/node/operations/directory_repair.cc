@@ -213,9 +213,7 @@ class RebuildStep {
       editor.Put(isolated.position, old_id_, DT_DIR);
       CO_RETURN_IF_ERROR(co_await MoveDirectory(transaction, new_id_, plan_.old_entry.directory));
       CO_RETURN_IF_ERROR(co_await MoveDirectory(transaction, old_id_, plan_.new_entry.directory));
-      if (!plan_.is_inode_damaged) {
-        CO_RETURN_IF_ERROR(co_await TransferAttributes(transaction));
-      }
+      CO_RETURN_IF_ERROR(co_await TransferAttributes(transaction));
       co_return co_await editor.Finish();
     }));
     co_return is_sealed();
@@ -281,14 +279,21 @@ class RebuildStep {
   }
 
   Task<Status> TransferAttributes(Transaction& transaction) {
-    CO_ASSIGN_OR_RETURN(Inode old_inode, co_await ReadEntryInode(transaction, old_id_));
     CO_ASSIGN_OR_RETURN(Inode new_inode, co_await ReadEntryInode(transaction, new_id_));
+    if (plan_.is_inode_damaged) {
+      new_inode.access_time = repair_protocol::kLostInodeAccessTime;
+      transaction.Write(new_id_.GetAddress(), new_inode);
+      co_return Status();
+    }
+    CO_ASSIGN_OR_RETURN(Inode old_inode, co_await ReadEntryInode(transaction, old_id_));
     // A damaged leaf has no seal, and would accept entries if its sector worked again.
     new_inode.mode = std::exchange(old_inode.mode, S_IFDIR);
     new_inode.uid = old_inode.uid;
     new_inode.gid = old_inode.gid;
     if (old_inode.extended_attributes != plan_.damaged_attributes) {
       std::swap(new_inode.extended_attributes, old_inode.extended_attributes);
+    } else {
+      new_inode.access_time = repair_protocol::kIncompleteAccessTime;
     }
     transaction.Write(old_id_.GetAddress(), old_inode);
     transaction.Write(new_id_.GetAddress(), new_inode);
@@ -500,13 +505,25 @@ Task<Status> RebuildDirectory(Node& node, const Credentials& caller, const Rebui
 
 }  // namespace
 
+Task<Result<bool>> IsDirectoryDamaged(Node& node, InodeId id) {
+  CO_ASSIGN_OR_RETURN(const std::optional<Attachment> damaged_attributes,
+                      co_await RunCall<FindDamagedAttributes>(node, CallType::kQuery, id));
+  if (damaged_attributes) {
+    co_return true;
+  }
+  co_return co_await HasDamagedRecords(node, id);
+}
+
 Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, EntryName entry) {
   CO_ASSIGN_OR_RETURN(const DirectoryEntry found, co_await RunCall<FindEntryForRepair>(
                                                       *node_, CallType::kQuery, caller, entry));
   entry.expected_inode = found.inode;
   if (found.type != DT_DIR) {
     const Result<std::string> path = co_await IsolateFile(caller, entry, std::nullopt);
-    co_return HasErrorCode(path, EALREADY) ? std::string() : path;
+    if (!HasErrorCode(path, EALREADY)) {
+      co_return path;
+    }
+    co_return co_await IsolateIfDataIsDamaged(*this, *node_, caller, entry);
   }
   CO_ASSIGN_OR_RETURN(const bool is_inode_damaged,
                       co_await RunCall<IsInodeDamaged>(*node_, CallType::kQuery, found.inode));

@@ -8,6 +8,7 @@
 #include "format/lost_and_found.h"
 #include "node/inode/inode_state.h"
 #include "node/operations/call.h"
+#include "node/operations/verification.h"
 #include "node/paths/directory_change.h"
 
 namespace diskbound {
@@ -65,9 +66,30 @@ Task<Status> RenameReplacement(Node& node, EntryEditor& editor, const Credential
   co_return node.lost_writes.CheckPublishable(id);
 }
 
+Task<Result<Inode>> CommitFileWrites(Node& node, Session& session, InodeId id) {
+  return node.locks.Synchronize(session, id, LockAction::kRelease);
+}
+
+// Makes the commit require that the inode `id` equals `expected`. Fails with EBUSY if it differs,
+// or if a live node has its write lock and so may have writes that the inode does not show.
+Task<Status> RequireUnchangedInode(Session& session, Transaction& transaction, InodeId id,
+                                   const Inode& expected) {
+  CO_ASSIGN_OR_RETURN(const Inode inode, co_await ReadEntryInode(transaction, id));
+  bool is_unchanged = EncodeBody(inode) == EncodeBody(expected);
+  if (is_unchanged && inode.writer != kNoIncarnation) {
+    CO_ASSIGN_OR_RETURN(is_unchanged, co_await session.GetReader().IsJournalClosed(inode.writer));
+  }
+  if (!is_unchanged) {
+    co_return MakeError(EBUSY);
+  }
+  transaction.Lock(id.GetAddress());
+  co_return Status();
+}
+
 Task<Result<std::string>> IsolateEntry(Node& node, Session& session, const Credentials& caller,
                                        const EntryName& name, const LostAndFound& directory,
-                                       std::optional<EntryName> replacement) {
+                                       std::optional<EntryName> replacement,
+                                       const std::optional<Inode>& expected_value) {
   CHECK(name.expected_inode);
   CO_RETURN_IF_ERROR(co_await PrepareEntryChange(session, name));
   if (replacement) {
@@ -80,6 +102,10 @@ Task<Result<std::string>> IsolateEntry(Node& node, Session& session, const Crede
     EntryEditor editor(session, node.trie, transaction);
     CO_ASSIGN_OR_RETURN(const EntryEditor::Position position,
                         co_await LocateExistingEntry(node, editor, caller, name));
+    if (expected_value) {
+      CO_RETURN_IF_ERROR(co_await RequireUnchangedInode(session, transaction, position.entry->inode,
+                                                        *expected_value));
+    }
     CO_ASSIGN_OR_RETURN(path, co_await AddToLostAndFound(node, editor, caller, *position.entry,
                                                          directory, new_name));
     if (replacement) {
@@ -123,6 +149,11 @@ Task<Result<DirectoryEntry>> FindEntryForRepair(Node& node, Session& session,
   if (!IsRoot(caller)) {
     co_return MakeError(EPERM);
   }
+  co_return co_await FindExistingEntry(node, session, caller, name);
+}
+
+Task<Result<DirectoryEntry>> FindExistingEntry(Node& node, Session& session,
+                                               const Credentials& caller, const EntryName& name) {
   CO_RETURN_IF_ERROR(CheckName(name.name));
   DirectoryEntry entry;
   CO_RETURN_IF_ERROR(co_await session.Run([&](Transaction& transaction) -> Task<Status> {
@@ -137,14 +168,13 @@ Task<Result<DirectoryEntry>> FindEntryForRepair(Node& node, Session& session,
 
 Task<Result<bool>> KeepsMeetingDamage(Session& session, BlockNumber block,
                                       absl::FunctionRef<Task<Status>()> access) {
-  constexpr int kAttemptCount = 3;
   for (int attempt = 1;; ++attempt) {
     const Status status = co_await access();
     const std::optional<uint64_t> sector = IsDamage(status) ? status.error().sector : std::nullopt;
     if (!sector || GetContainingBlock(SectorNumber(*sector)) != block) {
       co_return status.map([] { return false; });
     }
-    if (attempt == kAttemptCount) {
+    if (attempt == kDamageAttemptCount) {
       co_return true;
     }
     co_await session.GetChannel().Sleep(session.GetVolume().GetTiming().min_commit_retry_delay);
@@ -240,6 +270,32 @@ bool HasIsolatedName(const DirectoryEntry& entry) {
   return entry.name.starts_with(LostAndFound().GetEntryName(entry.inode).name);
 }
 
+Task<Result<std::string>> IsolateIfDataIsDamaged(Filesystem& filesystem, Node& node,
+                                                 const Credentials& caller,
+                                                 const EntryName& entry) {
+  const InodeId id = entry.expected_inode.value();
+  Result<std::string> path = MakeError(EBUSY);
+  for (int attempt = 0; attempt < kDamageAttemptCount && HasErrorCode(path, EBUSY); ++attempt) {
+    CO_RETURN_IF_ERROR(co_await RunCall<CommitFileWrites>(node, CallType::kQuery, id));
+    CO_ASSIGN_OR_RETURN(const FileVerification verification, co_await VerifyFileBlocks(node, id));
+    if (verification.state == repair_protocol::EntryState::kIntactFile) {
+      co_return std::string();
+    }
+    if (verification.state == repair_protocol::EntryState::kDamagedAttachment) {
+      co_return MakeError(repair_protocol::kDamagedAttachmentError);
+    }
+    CO_ASSIGN_OR_RETURN(const LostAndFound directory,
+                        co_await OpenLostAndFound(filesystem, caller, id));
+    if (entry.directory == directory.id && HasIsolatedName({entry.name, id})) {
+      co_return directory.GetPath(entry);
+    }
+    const std::optional<Inode> expected_value = verification.inode;
+    path = co_await RunCall<IsolateEntry>(node, CallType::kDirectoryChange, caller, entry,
+                                          directory, std::optional<EntryName>(), expected_value);
+  }
+  co_return path;
+}
+
 Task<Result<DirectoryEntry>> Filesystem::FindDamagedFile(const Credentials& caller,
                                                          const EntryName& entry) {
   CO_ASSIGN_OR_RETURN(DirectoryEntry found, co_await RunCall<FindEntryForRepair>(
@@ -266,7 +322,7 @@ Task<Result<std::string>> Filesystem::IsolateFile(const Credentials& caller, Ent
   }
   entry.expected_inode = found.inode;
   co_return co_await RunCall<IsolateEntry>(*node_, CallType::kDirectoryChange, caller, entry,
-                                           directory, replacement);
+                                           directory, replacement, std::optional<Inode>());
 }
 
 }  // namespace diskbound

@@ -9,12 +9,19 @@
 
 namespace diskbound {
 
+// A read must fail this many times before a repair acts on it.
+inline constexpr int kDamageAttemptCount = 3;
+
 // Like LocateEntry, but fails with ENOENT if there is no entry.
 Task<Result<EntryEditor::Position>> LocateExistingEntry(Node& node, EntryEditor& editor,
                                                         const Credentials& caller,
                                                         const EntryName& name);
 
-// Returns the entry `name` without reading its inode. Fails with EPERM unless `caller` is root.
+// Returns the entry `name` without reading its inode.
+Task<Result<DirectoryEntry>> FindExistingEntry(Node& node, Session& session,
+                                               const Credentials& caller, const EntryName& name);
+
+// Like FindExistingEntry, but fails with EPERM unless `caller` is root.
 Task<Result<DirectoryEntry>> FindEntryForRepair(Node& node, Session& session,
                                                 const Credentials& caller, const EntryName& name);
 
@@ -26,6 +33,10 @@ Task<Result<bool>> KeepsMeetingDamage(Session& session, BlockNumber block,
 // Returns whether the linked inode `id` cannot be read or written. One that has been unlinked
 // counts too, so the caller must find its entry again afterwards.
 Task<Result<bool>> IsInodeDamaged(Node& node, Session& session, InodeId id);
+
+// Returns whether Filesystem::RepairEntry would rebuild the directory `id`, whose inode is
+// readable. Writes nothing.
+Task<Result<bool>> IsDirectoryDamaged(Node& node, InodeId id);
 
 struct LostAndFound {
   // The entry for the isolated inode `isolated_id`. Its further hard links have `index` above 0.
@@ -54,5 +65,10 @@ Task<Result<LostAndFound>> OpenLostAndFoundForRebuild(Filesystem& filesystem,
 
 // Whether the name of `entry` is one that LostAndFound::GetEntryName gives its inode.
 bool HasIsolatedName(const DirectoryEntry& entry);
+
+// Filesystem::RepairEntry for a file whose inode, `entry.expected_inode`, is intact. Fails with
+// EBUSY if its data is damaged and it changes during every attempt.
+Task<Result<std::string>> IsolateIfDataIsDamaged(Filesystem& filesystem, Node& node,
+                                                 const Credentials& caller, const EntryName& entry);
 
 }  // namespace diskbound

@@ -1,4 +1,5 @@
 // The calls of a front end that keeps its kernel's page cache coherent.
+#include "base/coverage.h"
 #include "node/api/filesystem.h"
 #include "node/inode/inode_state.h"
 #include "node/keys/recall.h"
@@ -7,6 +8,10 @@
 
 namespace diskbound {
 namespace {
+
+bool IsBelowAppendLock(const Inode& inode, uint64_t end_offset) {
+  return inode.is_append_lock && end_offset <= inode.size;
+}
 
 // Returns the inode if this node holds the write lock and is not releasing it.
 Task<Result<std::optional<Inode>>> PrepareUnderLock(Node& node, Session& session, FileHandle handle,
@@ -28,8 +33,10 @@ Task<Result<std::optional<Inode>>> PrepareUnderLock(Node& node, Session& session
   co_return file->GetBufferedInode();
 }
 
-// Returns the inode if no live peer holds the write lock, and otherwise requests its release.
-Task<Result<std::optional<Inode>>> PrepareWithoutLock(Session& session, const File& file) {
+// Returns the inode if no live peer holds a write lock that covers an offset below `end_offset`,
+// and otherwise requests its release.
+Task<Result<std::optional<Inode>>> PrepareWithoutLock(Session& session, const File& file,
+                                                      uint64_t end_offset) {
   for (Incarnation ended_holder;;) {
     const uint64_t lock_count = file.lock_count;
     CO_ASSIGN_OR_RETURN(Inode inode, co_await session.GetRunner().ReadInode(file.id));
@@ -39,6 +46,10 @@ Task<Result<std::optional<Inode>>> PrepareWithoutLock(Session& session, const Fi
     }
     if (inode.writer == kNoIncarnation || inode.writer == ended_holder ||
         inode.writer == session.GetIncarnation()) {
+      co_return inode;
+    }
+    if (IsBelowAppendLock(inode, end_offset)) {
+      CountBranch("cache.pages_read_below_append_lock");
       co_return inode;
     }
     CO_ASSIGN_OR_RETURN(const bool is_closed,
@@ -53,7 +64,7 @@ Task<Result<std::optional<Inode>>> PrepareWithoutLock(Session& session, const Fi
 }
 
 Task<Result<PreparedPages>> PreparePages(Node& node, Session& session, FileHandle handle,
-                                         bool is_writable) {
+                                         bool is_writable, uint64_t end_offset) {
   CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(handle));
   const std::shared_ptr<File>& file = opened->file;
   CO_RETURN_IF_ERROR(co_await node.file_keys.AcquirePageKey(session, file));
@@ -64,7 +75,12 @@ Task<Result<PreparedPages>> PreparePages(Node& node, Session& session, FileHandl
     CO_ASSIGN_OR_RETURN(
         const std::optional<Inode> inode,
         co_await (uses_lock ? PrepareUnderLock(node, session, handle, file, is_writable)
-                            : PrepareWithoutLock(session, *file)));
+                            : PrepareWithoutLock(session, *file, end_offset)));
+    // A peer that acquires the write lock after that read recalls the page key. This either
+    // outdates the result, or ends after the size key has been stored.
+    if (inode && inode->size < end_offset && !file->size_key && !file->follower_keys.empty()) {
+      CO_RETURN_IF_ERROR(co_await node.file_keys.AcquireSizeKey(session, file));
+    }
     if (session.IsRevoked()) {
       co_return MakeError(ErrorKind::kRevoked);
     }
@@ -101,8 +117,9 @@ std::optional<Instant> Filesystem::GetPageExpiryTime() const {
 
 void Filesystem::SetCacheHooks(CacheHooks* hooks) { node_->file_keys.SetHooks(hooks); }
 
-Task<Result<PreparedPages>> Filesystem::PreparePageRead(FileHandle handle, bool is_writable) {
-  return RunCall<PreparePages>(*node_, CallType::kQuery, handle, is_writable);
+Task<Result<PreparedPages>> Filesystem::PreparePageRead(FileHandle handle, bool is_writable,
+                                                        uint64_t end_offset) {
+  return RunCall<PreparePages>(*node_, CallType::kQuery, handle, is_writable, end_offset);
 }
 
 bool Filesystem::TryAdmitPages(const PreparedPages& pages) {

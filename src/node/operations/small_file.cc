@@ -96,7 +96,8 @@ Task<Result<Attributes>> PublishSmallFile(Node& node, Session& session, const Cr
                         co_await LocateEntry(node, editor, caller, entry));
     CO_RETURN_IF_ERROR(co_await VacateEntry(session, transaction, caller, located, file.replaces));
     Inode inode = {.mode = S_IFREG | (file.mode & ALLPERMS),
-                   .parent = node.contents_guard.ChooseInitialMark(session, entry.directory)};
+                   .parent = entry.directory,
+                   .has_contents_mark = node.contents_guard.ShouldMarkNewFile(session)};
     InitializeInode(caller, located.parent, node.GetWallTime(), inode);
     CO_ASSIGN_OR_RETURN(const InodeId id,
                         co_await WriteSmallFile(session, transaction, file.data, inode));

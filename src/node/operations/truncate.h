@@ -6,8 +6,8 @@
 namespace diskbound {
 
 // Sets the size of a regular file under its write lock, and applies `edit` and `lock_action` in the
-// same transaction. See AttributeChanges for `requires_equal_size`.
+// same transaction.
 Task<Status> TruncateFile(Node& node, Session& session, InodeId id, uint64_t size,
-                          LockAction lock_action, InodeEdit edit, bool requires_equal_size = false);
+                          LockAction lock_action, InodeEdit edit);
 
 }  // namespace diskbound

@@ -91,7 +91,8 @@ Task<Status> AddFirstEntry(Node& node, Session& session, Transaction& transactio
                       co_await LocateEntry(node, editor, caller, entry));
   CO_RETURN_IF_ERROR(co_await VacateEntry(session, transaction, caller, located, replaces));
   inode.link_count = 1;
-  inode.parent = node.contents_guard.ChooseInitialMark(session, entry.directory);
+  inode.parent = entry.directory;
+  inode.has_contents_mark = node.contents_guard.ShouldMarkNewFile(session);
   inode.change_time = AdvanceTime(inode.change_time, node.GetWallTime());
   editor.Put(located.position, id, DT_REG);
   co_return co_await editor.Finish();
@@ -121,13 +122,17 @@ Task<Status> StoreIfUnnamed(Node& node, InodeId id) {
                           : Status();
 }
 
-Task<Result<std::optional<Attributes>>> EditIfUnstored(Node& node, InodeId id, InodeEdit edit) {
+Task<Result<std::optional<Attributes>>> EditIfUnstored(Node& node, InodeId id, InodeEdit edit,
+                                                       bool sets_modification_time) {
   CO_ASSIGN_OR_RETURN(const UnstoredFile unstored, co_await LockIfUnstored(node, id));
   if (!unstored.file) {
     co_return std::nullopt;
   }
   CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
   CO_RETURN_IF_ERROR(unstored.file->buffer->GetLockedInode().EditUnstored(edit));
+  if (sets_modification_time) {
+    unstored.file->buffer->KeepModificationTime();
+  }
   co_return MakeAttributes(id, unstored.file->GetBufferedInode());
 }
 

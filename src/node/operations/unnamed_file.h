@@ -10,8 +10,9 @@ namespace diskbound {
 Task<Status> StoreIfUnnamed(Node& node, InodeId id);
 
 // Applies `edit` if the inode `id` is only in memory, and then returns its attributes. `edit` must
-// change neither the size nor the modification time.
-Task<Result<std::optional<Attributes>>> EditIfUnstored(Node& node, InodeId id, InodeEdit edit);
+// not change the size, and the modification time only with `sets_modification_time`.
+Task<Result<std::optional<Attributes>>> EditIfUnstored(Node& node, InodeId id, InodeEdit edit,
+                                                       bool sets_modification_time = false);
 
 // Gives the unnamed file `id` its first name. Returns nothing if it has had one.
 Task<Result<std::optional<Attributes>>> LinkIfUnnamed(Node& node, Session& session,

@@ -62,6 +62,7 @@ void DirectoryKeys::RecordLookup(const EntryName& entry, InodeId id, Instant sta
   if (key && key->name.empty() && key->acquisition_time < start_time &&
       key->inode.parent == entry.directory && !FindKey(entry)) {
     key->name = entry.name;
+    key->load_time = session_->GetReader().AdvanceClock();
     named_keys_[{entry.directory, key->name}] = key;
   }
   RecordMiss(key ? entry.directory : id);
@@ -145,6 +146,7 @@ Task<> DirectoryKeys::AcquireKey(Session& session, DirectoryKeyPointer key) {
   CountBranch("directory_key.acquired");
   key->state = DirectoryKey::State::kValid;
   key->acquisition_time = runtime_.Now();
+  key->load_time = session.GetReader().AdvanceClock();
   key->version = std::move(version);
   key->inode = std::move(*inode);
 }

@@ -22,6 +22,8 @@ struct DirectoryKey {
   Inode inode;
   // The directory's name in `inode.parent`. Empty until a lookup has found it under this key.
   std::string name;
+  // RecordReader's logical clock when `inode` or `name` was last set.
+  uint64_t load_time = 0;
 };
 using DirectoryKeyPointer = std::shared_ptr<DirectoryKey>;
 

@@ -11,13 +11,16 @@ namespace {
 // A background checkpoint starts when the allocation log has this many orphans.
 constexpr size_t kCheckpointThreshold = Journal::kMaxOrphanCount * 2 / 3;
 
+// Whether the record with this index must not get the orphans.
+using RecordExclusion = absl::FunctionRef<bool(uint32_t, const std::vector<InodeBlock>&)>;
+
 // Fills the queue's records in order from the one at `cursor`. The owner of a slot keeps room for
 // its whole allocation log, unless records are damaged.
 Task<Result<std::vector<QueuedOrphan>>> AppendOrphans(const Superblock& superblock,
                                                       Transaction& transaction, SlotIndex slot,
                                                       uint32_t cursor,
                                                       const std::vector<InodeBlock>& orphans,
-                                                      const std::set<uint32_t>& skipped_records) {
+                                                      RecordExclusion is_excluded) {
   std::vector<QueuedOrphan> queued;
   for (uint32_t step = 0; queued.size() < orphans.size(); ++step) {
     const uint32_t record = (cursor + step) % superblock.orphan_record_count;
@@ -25,7 +28,7 @@ Task<Result<std::vector<QueuedOrphan>>> AppendOrphans(const Superblock& superblo
     if (step == superblock.orphan_record_count) {
       co_return MakeError(ErrorKind::kCorruption, "the orphan queue of slot {} is full", slot);
     }
-    if (skipped_records.contains(record)) {
+    if (is_excluded(record, orphans)) {
       continue;
     }
     const Result<RecordVersionPointer> loaded =
@@ -49,14 +52,18 @@ Task<Result<std::vector<QueuedOrphan>>> AppendOrphans(const Superblock& superblo
 // Runs a transaction that appends the orphans which `take_orphans` removes from their owner. If the
 // device refuses it, it is repeated without each of the records that it used in turn.
 Task<Result<std::vector<QueuedOrphan>>> RunAppend(
-    TransactionRunner& runner, SlotIndex slot, uint32_t cursor, std::set<uint32_t> skipped_records,
+    TransactionRunner& runner, SlotIndex slot, uint32_t cursor, RecordExclusion is_excluded,
     absl::FunctionRef<Task<Result<std::vector<InodeBlock>>>(Transaction&)> take_orphans) {
   std::vector<QueuedOrphan> queued;
+  std::optional<uint32_t> suspect_record;
+  const auto is_skipped = [&](uint32_t record, const std::vector<InodeBlock>& orphans) {
+    return record == suspect_record || is_excluded(record, orphans);
+  };
   const auto append = [&](Transaction& transaction) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const std::vector<InodeBlock> orphans, co_await take_orphans(transaction));
     CO_ASSIGN_OR_RETURN(
         queued, co_await AppendOrphans(runner.GetVolume().GetSuperblock(), transaction, slot,
-                                       cursor, orphans, skipped_records));
+                                       cursor, orphans, is_skipped));
     co_return Status();
   };
   Status status = co_await runner.Run(append);
@@ -67,9 +74,8 @@ Task<Result<std::vector<QueuedOrphan>>> RunAppend(
   for (const uint32_t record : used_records) {
     if (IsDamage(status)) {
       CountBranch("orphans.queue_record_skipped");
-      skipped_records.insert(record);
+      suspect_record = record;
       status = co_await runner.Run(append);
-      skipped_records.erase(record);
     }
   }
   CO_RETURN_IF_ERROR(status);
@@ -96,8 +102,9 @@ Task<Status> AdoptOrphans(TransactionRunner& runner, SlotIndex slot, Incarnation
     transaction.Write(address, AdoptionMarker{owner});
     co_return journal.orphans;
   };
+  const auto is_excluded = [](uint32_t /*record*/, const auto& /*orphans*/) { return false; };
   CO_RETURN_IF_ERROR(co_await RunAppend(
-      runner, slot, owner.GetValue() % superblock.orphan_record_count, {}, take_orphans));
+      runner, slot, owner.GetValue() % superblock.orphan_record_count, is_excluded, take_orphans));
   co_return Status();
 }
 
@@ -106,11 +113,11 @@ OrphanQueueWriter::OrphanQueueWriter(TransactionRunner& runner, SlotIndex slot,
     : runner_(runner),
       slot_(slot),
       on_backlog_(std::move(on_backlog)),
-      queued_(std::move(contents.orphans)),
       unread_records_(std::move(contents.damaged_records)),
       mutex_(runner.GetVolume().GetRuntime(), 1),
       room_freed_(runner.GetVolume().GetRuntime()) {
-  for (const QueuedOrphan& orphan : queued_) {
+  for (const QueuedOrphan& orphan : contents.orphans) {
+    TrackEntry(orphan);
     entries_.insert(orphan.inode);
   }
 }
@@ -122,7 +129,7 @@ Task<Status> OrphanQueueWriter::RereadDamagedRecords() {
   CO_ASSIGN_OR_RETURN(const OrphanQueueContents contents, co_await ScanOrphanQueue(runner_, slot_));
   for (const QueuedOrphan& orphan : contents.orphans) {
     if (unread_records_.contains(orphan.record)) {
-      queued_.push_back(orphan);
+      TrackEntry(orphan);
       entries_.insert(orphan.inode);
     }
   }
@@ -138,10 +145,18 @@ Task<> OrphanQueueWriter::BeginRelease(uint32_t record) {
   }
 }
 
-void OrphanQueueWriter::Remove(InodeBlock inode) {
+void OrphanQueueWriter::TrackEntry(const QueuedOrphan& orphan) {
+  queued_.push_back(orphan);
+  tracked_entries_.emplace(orphan.record, orphan.inode);
+}
+
+void OrphanQueueWriter::Remove(const QueuedOrphan& orphan) {
   CHECK(eligible_count_ > 0);
   --eligible_count_;
-  EraseEntry(inode);
+  const auto tracked = tracked_entries_.find({orphan.record, orphan.inode});
+  CHECK(tracked != tracked_entries_.end());
+  tracked_entries_.erase(tracked);
+  EraseEntry(orphan.inode);
   room_freed_.NotifyAll();
 }
 
@@ -230,14 +245,19 @@ Task<Status> OrphanQueueWriter::Checkpoint() {
     co_return transaction.GetAllocationLog().checkpointed_orphans =
         runner_.GetJournal().GetJournal().orphans;
   };
+  const auto is_excluded = [&](uint32_t record, const std::vector<InodeBlock>& orphans) {
+    return unread_records_.contains(record) || std::ranges::any_of(orphans, [&](InodeBlock orphan) {
+             return tracked_entries_.contains({record, orphan});
+           });
+  };
   if (busy_records_.contains(cursor_)) {
     cursor_ = (cursor_ + 1) % runner_.GetVolume().GetSuperblock().orphan_record_count;
   }
   CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> queued,
-                      co_await RunAppend(runner_, slot_, cursor_, unread_records_, take_orphans));
+                      co_await RunAppend(runner_, slot_, cursor_, is_excluded, take_orphans));
   CHECK(!queued.empty());
   cursor_ = queued.back().record;
-  queued_.insert(queued_.end(), queued.begin(), queued.end());
+  std::ranges::for_each(queued, std::bind_front(&OrphanQueueWriter::TrackEntry, this));
   co_return Status();
 }
 

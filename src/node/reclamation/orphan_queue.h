@@ -42,7 +42,7 @@ class OrphanQueueWriter {
     ++eligible_count_;
   }
   // Reports that an eligible entry has left the queue.
-  void Remove(InodeBlock inode);
+  void Remove(const QueuedOrphan& orphan);
   // The orphans in the queue, in the allocation log and in transactions that are committing.
   [[nodiscard]] size_t GetCount() const { return entries_.size(); }
   [[nodiscard]] bool ContainsOrphan(InodeBlock inode) const { return entries_.contains(inode); }
@@ -50,6 +50,7 @@ class OrphanQueueWriter {
  private:
   [[nodiscard]] size_t GetAllocationLogCount() const;
   Task<> CheckpointInBackground();
+  void TrackEntry(const QueuedOrphan& orphan);
   void EraseEntry(InodeBlock inode);
 
   TransactionRunner& runner_;
@@ -59,6 +60,9 @@ class OrphanQueueWriter {
   std::vector<QueuedOrphan> queued_;
   std::vector<InodeBlock> committed_;
   absl::btree_multiset<InodeBlock> entries_;
+  // The record and the inode of each entry, from its checkpoint to its Remove. A peer may have
+  // taken it already, and a new orphan in the same block and record would inherit its grace period.
+  absl::btree_multiset<std::pair<uint32_t, InodeBlock>> tracked_entries_;
   // Records whose entries are unknown, and which therefore get no new ones.
   std::set<uint32_t> unread_records_;
   std::multiset<uint32_t> busy_records_;

@@ -7,11 +7,20 @@
 
 namespace diskbound {
 
-// Which blocks of an orphan must not be freed yet. With any, it stays in its queue.
-enum class Retention : uint8_t { kNone, kInodeBlock, kAll };
+// What must remain of an orphan, in increasing order.
+enum class Retention : uint8_t {
+  kNone,
+  // Its blocks are freed, but a late transaction on its inode must miscompare.
+  kTombstone,
+  // With these two, it stays in its queue.
+  kInodeBlock,
+  kAll,
+};
 
 // Called after the transaction has read the inode.
 using OrphanFilter = std::function<Task<Result<Retention>>(InodeId, const Inode&)>;
+
+std::vector<BlockNumber> ListAttachmentBlocks(const Inode& inode);
 
 struct ReleaseResult {
   // How many orphans at the front are now gone from the queue or in `retained_inodes`. If none, the

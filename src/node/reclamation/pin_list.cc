@@ -30,7 +30,7 @@ class PinListEditor {
   // Returns nothing unless `sector` holds a pinned inode.
   std::optional<PinLinks> GetLinks(SectorNumber sector) {
     const std::optional<Inode> inode = DecodeRecord<Inode>(sector);
-    return inode && IsPinned(*inode) ? std::optional(PinLinks::Load(*inode)) : std::nullopt;
+    return inode && IsPinned(*inode) ? std::optional(inode->pin_links) : std::nullopt;
   }
 
   // `sector` holds a PinList or a pinned inode.
@@ -119,7 +119,7 @@ class PinListEditor {
 
   void SetLinks(SectorNumber sector, PinLinks links) {
     Inode inode = DecodeRecord<Inode>(sector).value();
-    links.Store(inode);
+    inode.pin_links = links;
     transaction_.Write(loaded_.at(sector)->address, inode);
   }
 
@@ -232,7 +232,7 @@ Task<Status> AddNewInodeToPinList(TransactionRunner& runner, Transaction& transa
   CO_ASSIGN_OR_RETURN(const BlockNumber first_block, editor.GetNextBlock(address.sector));
   CO_RETURN_IF_ERROR(co_await editor.LoadRecords({GetFirstSector(first_block)}));
   CO_ASSIGN_OR_RETURN(const PinLinks links, editor.LinkFirstElement(address.sector, block));
-  links.Store(inode);
+  inode.pin_links = links;
   co_return Status();
 }
 

@@ -13,8 +13,7 @@ namespace diskbound {
 
 // Works like RCU: an orphan waits for a grace period, by the end of which every node has listed or
 // pinned it if it is open there. It handles this node's queue, and a share of the queues of slots
-// that have no live owner. Safety does not depend on the grace period: a reader that is too late
-// gets ESTALE.
+// that have no live owner. See docs/internals/reclamation.md.
 class Reclaimer {
  public:
   // `is_open` says whether this node has a handle on the inode.
@@ -34,6 +33,8 @@ class Reclaimer {
   // The orphans of this node's queue that are neither open nor damaged.
   [[nodiscard]] size_t GetBacklog() const;
   [[nodiscard]] size_t GetOpenCount() const { return open_count_; }
+  // See DeferredOrphans.
+  [[nodiscard]] bool AwaitsMerge() const { return deferred_.AwaitsMerge(); }
 
  private:
   struct Batch {
@@ -56,7 +57,7 @@ class Reclaimer {
   [[nodiscard]] uint64_t GetFreeShare() const;
   void CollectEligibleBatches();
   // Returns the filter for the files that skipped nodes have opened since their current reports,
-  // and for those of `late_bodies_`.
+  // and for those of `late_bodies_`. ReadOpenFiles must follow without a suspension.
   OrphanFilter MakeUnreportedOpenFilter();
   [[nodiscard]] bool IsReportedOpen(const QueuedOrphan& orphan,
                                     const absl::flat_hash_set<BlockNumber>& open_files) const;

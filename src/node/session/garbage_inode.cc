@@ -3,15 +3,106 @@
 #include "node/space/bitmap.h"
 
 namespace diskbound {
+namespace {
 
-Task<Result<InodeId>> AddGarbageInode(Session& session, Transaction& transaction,
-                                      std::vector<Extent> root, ReserveAccess reserve_access) {
+Task<Result<InodeId>> AddOrphan(Session& session, Transaction& transaction, Inode inode,
+                                ReserveAccess reserve_access) {
   CO_ASSIGN_OR_RETURN(const InodeId id, co_await session.GetAllocator().AllocateRecordBlock(
                                             transaction, reserve_access));
-  transaction.WriteRecords(id, {EncodeBody(Inode{.extents = std::move(root)})});
+  transaction.WriteRecords(id, {EncodeBody(inode)});
   transaction.GetAllocationLog().orphans.push_back({id.block});
   ++transaction.GetAllocationLog().usage.inode_count;
   co_return id;
+}
+
+// Sorts `runs`, and joins adjacent ones.
+std::vector<Extent> ConvertToExtents(const Superblock& superblock, std::vector<BlockRun> runs) {
+  std::ranges::sort(runs, {}, &BlockRun::block);
+  std::vector<Extent> extents;
+  for (const BlockRun& run : runs) {
+    Extent* const last = extents.empty() ? nullptr : &extents.back();
+    if (last != nullptr && last->block + last->block_count == run.block &&
+        uint64_t{last->block_count} + run.count <= kMaxExtentBlockCount &&
+        superblock.GetGroup(last->block) == superblock.GetGroup(run.block)) {
+      last->block_count += run.count;
+    } else {
+      extents.push_back({.block = run.block, .block_count = static_cast<uint8_t>(run.count)});
+    }
+  }
+  return extents;
+}
+
+// Makes `transaction` write a tree of `extents`, and returns its root.
+Task<Result<std::vector<Extent>>> WriteGarbageTree(Session& session, Transaction& transaction,
+                                                   std::vector<Extent> extents) {
+  const Superblock& superblock = session.GetVolume().GetSuperblock();
+  for (uint8_t height = 1; !FitsInInode(extents); ++height) {
+    std::vector<Extent> pointers;
+    for (size_t begin = 0; begin < extents.size(); begin += superblock.extent_node_capacity) {
+      const size_t end = std::min<size_t>(begin + superblock.extent_node_capacity, extents.size());
+      CO_ASSIGN_OR_RETURN(const BlockNumber block, co_await session.GetAllocator().AllocateBlock(
+                                                       transaction, ReserveAccess::kNone));
+      const ExtentNode node = {std::vector(extents.begin() + begin, extents.begin() + end)};
+      Bytes contents = EncodeBlock(node).value();
+      pointers.push_back({.block = block,
+                          .block_count = 1,
+                          .height = height,
+                          .checksum = ComputeChecksum(contents, superblock.volume_key)});
+      transaction.WriteBlock(block, std::move(contents));
+    }
+    extents = std::move(pointers);
+  }
+  co_return extents;
+}
+
+}  // namespace
+
+Task<Result<InodeId>> AddGarbageInode(Session& session, Transaction& transaction,
+                                      std::vector<Extent> root, ReserveAccess reserve_access) {
+  return AddOrphan(session, transaction, {.extents = std::move(root)}, reserve_access);
+}
+
+bool AppendFileRuns(const Superblock& superblock, BlockNumber block, const Inode& inode,
+                    std::vector<BlockRun>& runs) {
+  std::vector<BlockRun> added = {{block, 1}};
+  for (const Extent& extent : inode.extents) {
+    CHECK(extent.height == 0);
+    added.push_back({extent.block, extent.block_count});
+  }
+  for (const BlockNumber attachment : ListAttachmentBlocks(inode)) {
+    added.push_back({attachment, 1});
+  }
+  // An invalid run would stop the release of all other files in the garbage inode.
+  GroupMasks masks;
+  for (const BlockRun& run : added) {
+    if (run.count > kMaxExtentBlockCount || !AddBlocks(superblock, run.block, run.count, masks)) {
+      return false;
+    }
+  }
+  runs.insert(runs.end(), added.begin(), added.end());
+  return true;
+}
+
+Task<Status> AddGarbageRuns(Session& session, Transaction& transaction,
+                            std::vector<BlockRun> runs) {
+  const Superblock& superblock = session.GetVolume().GetSuperblock();
+  // With this count, the release is not delayed, and the blocks cause no further space pressure.
+  Inode inode = {.block_count = kBlocksPerGroup};
+  CO_ASSIGN_OR_RETURN(inode.extents,
+                      co_await WriteGarbageTree(session, transaction,
+                                                ConvertToExtents(superblock, std::move(runs))));
+  CO_RETURN_IF_ERROR(
+      co_await AddOrphan(session, transaction, std::move(inode), ReserveAccess::kNone));
+  co_return Status();
+}
+
+uint64_t GetMaxGarbageBlockCount(const Superblock& superblock, size_t run_count) {
+  uint64_t block_count = 1;
+  while (run_count > 1) {
+    run_count = (run_count - 1) / superblock.extent_node_capacity + 1;
+    block_count += run_count;
+  }
+  return block_count;
 }
 
 Task<Status> FreeMetadataBlock(Session& session, Transaction& transaction, BlockNumber block,

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "format/slot_state.h"
+#include "node/membership/slot_table.h"
 
 namespace diskbound {
 namespace {
@@ -38,13 +39,26 @@ Task<Result<bool>> WaitForResetTurn(TransactionRunner& runner, const FencingAcce
   }
 }
 
+// An array's clone of the LUN lacks the key of every slot, and one reset serves them all.
+Task<Status> ResetLunForAllSlots(Volume& volume, const Slot& victim) {
+  std::vector<uint64_t> keys = ListReservationKeys(victim);
+  for (const SlotEntry& entry : (co_await ReadSlotTable(volume)).value_or(SlotTable())) {
+    keys.push_back(entry.value.reservation_key);
+  }
+  for (const uint64_t absent_key : ListReservationKeys(victim)) {
+    CO_RETURN_IF_ERROR(co_await volume.GetDevice().ResetLun(absent_key, keys));
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Status> EndAcceptedCommands(TransactionRunner& runner, const FencingAccess& access,
                                  Slot victim) {
-  BlockDevice& device = runner.GetVolume().GetDevice();
-  if (!access.has_reservations || victim.reservation_key == 0 ||
-      !device.MayBePreempting(victim.reservation_key)) {
+  const BlockDevice& device = runner.GetVolume().GetDevice();
+  if (!access.has_reservations ||
+      std::ranges::none_of(ListReservationKeys(victim),
+                           [&](uint64_t key) { return device.MayBePreempting(key); })) {
     co_return Status();
   }
   for (int count = 0; count < kMaxLunResetCount; ++count) {
@@ -52,7 +66,7 @@ Task<Status> EndAcceptedCommands(TransactionRunner& runner, const FencingAccess&
     if (!needs_reset) {
       break;
     }
-    const Status status = co_await device.ResetLun();
+    const Status status = co_await ResetLunForAllSlots(runner.GetVolume(), victim);
     spdlog::warn("the preemption of node {:?} was not confirmed; {}", victim.node_name,
                  status ? "the LUN has been reset" : status.error().ToString());
     if (status) {

@@ -25,6 +25,7 @@ class SessionManager {
 
   // Applies to the sessions that start afterwards.
   void SetReadLeases(bool is_enabled) { uses_read_leases_ = is_enabled; }
+  void SetCallCounterState(CallCounterState state) { call_counter_state_ = state; }
 
   // Starts the first session. From then on the node rejoins by itself, until Leave.
   Task<Status> Join();
@@ -81,6 +82,7 @@ class SessionManager {
   // Held while the node rejoins or leaves.
   Semaphore mutex_;
   bool uses_read_leases_ = false;
+  CallCounterState call_counter_state_ = CallCounterState::kOn;
   bool is_leaving_ = false;
   // A key has been registered by an attempt to join that has not succeeded.
   bool has_slotless_key_ = false;

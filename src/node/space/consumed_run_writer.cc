@@ -21,6 +21,10 @@ Task<Status> ConsumedRunWriter::PrepareCommit(Transaction& transaction) {
   if (count == 0) {
     co_return Status();
   }
+  // Each of those edits empties the allocation log.
+  if (count <= kMaxAllocationLogRunCount && !HasAllocationLogRoom(count)) {
+    co_await records_.WaitForEdits();
+  }
   const size_t used_count = runner_.GetJournal().GetJournal().consumed_runs.size();
   transaction.GetAllocationLog().consumed_runs = std::move(runs);
   if (count > kMaxAllocationLogRunCount || !HasAllocationLogRoom(count)) {

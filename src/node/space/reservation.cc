@@ -48,8 +48,6 @@ Reservation::Reservation(ReservationTracker& tracker, uint64_t count)
 }
 
 void Reservation::SetFile(BlockNumber inode_block, uint64_t size) {
-  // Just below the largest write, which is shorter if it comes from an unaligned buffer.
-  constexpr uint64_t kMinLargeFileSize = kMaxTransferSize - kBlockSize;
   large_file_ = size >= kMinLargeFileSize ? inode_block : kNoBlock;
 }
 

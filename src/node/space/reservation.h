@@ -10,6 +10,9 @@ namespace diskbound {
 
 class Allocator;
 
+// Just below the largest write, which is shorter if it comes from an unaligned buffer.
+inline constexpr uint64_t kMinLargeFileSize = kMaxTransferSize - kBlockSize;
+
 // Which of the reserves in reserves.h a request may use.
 enum class ReserveAccess : uint8_t {
   kNone,

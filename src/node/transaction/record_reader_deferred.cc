@@ -10,6 +10,10 @@ bool AllowsIntentLease(const LeafBucket& leaf, const DirectoryEntry& entry) {
          std::ranges::count(leaf.entries, GetStem(entry.name), &DirectoryEntry::name) == 0;
 }
 
+RecordAddress RecordVersion::GetDeferredBodyAddress() const {
+  return {address.sector + GetDeferredBodyIndex(body), address.allocation_id};
+}
+
 void RecordReader::SetUnused(Stamp stamp, bool is_unused) {
   if (is_unused) {
     unused_intents_.insert(stamp);
@@ -100,7 +104,7 @@ RecordVersionPointer RecordReader::ApplyKnownOutcomes(
 }
 
 Task<Result<RecordVersionPointer>> RecordReader::ResolveInodeIntent(RecordVersionPointer version,
-                                                                    Sector body_image) {
+                                                                    RecordImages& images) {
   const RecordAddress address = version->address;
   const uint64_t volume_key = volume_.GetSuperblock().volume_key;
   while (NeedsInodeOutcome(*version)) {
@@ -116,31 +120,41 @@ Task<Result<RecordVersionPointer>> RecordReader::ResolveInodeIntent(RecordVersio
       co_return resolved;
     }
     const bool is_certain = GetDeferredOutcome(stamp, version->issue_time) == Outcome::kCommitted;
-    resolved->deferred_intents.clear();
-    resolved->guarding_intent = GetGuardingIntent(stamp);
-    resolved->body = DecodeDeferredBody(body_image, volume_key, address, stamp);
+    const RecordAddress body_address = version->GetDeferredBodyAddress();
+    Sector& body_image = images.at(body_address.sector - address.sector);
+    resolved->SetBody(DecodeDeferredBody(body_image, volume_key, body_address, stamp));
     if (resolved->body.empty()) {
       CountBranch("deferred.body_reread");
-      CO_RETURN_IF_ERROR(co_await volume_.Read(address.sector + kDeferredBodyIndex, body_image));
-      resolved->body = DecodeDeferredBody(body_image, volume_key, address, stamp);
+      CO_RETURN_IF_ERROR(co_await volume_.Read(body_address.sector, body_image));
+      resolved->SetBody(DecodeDeferredBody(body_image, volume_key, body_address, stamp));
     }
-    if (is_certain && !resolved->body.empty()) {
-      co_return resolved;
-    }
-    // The intent may have been removed and pruned, or the block reused.
-    CountBranch("deferred.inode_reread");
-    const uint64_t issue_time = ++clock_;
-    Sector current;
-    CO_RETURN_IF_ERROR(co_await volume_.Read(address.sector, current));
-    if (current == version->image) {
-      if (resolved->body.empty()) {
-        co_return ReportDamage(address.sector + kDeferredBodyIndex, "invalid body of an inode");
+    if (!is_certain || resolved->body.empty()) {
+      // The intent may have been removed and pruned, or the block reused.
+      CountBranch("deferred.inode_reread");
+      const uint64_t issue_time = ++clock_;
+      Sector current;
+      CO_RETURN_IF_ERROR(co_await volume_.Read(address.sector, current));
+      if (current != version->image) {
+        CO_ASSIGN_OR_RETURN(version, co_await Resolve(address, current, issue_time));
+        continue;
       }
-      co_return resolved;
+      resolved->issue_time = issue_time;
     }
-    CO_ASSIGN_OR_RETURN(version, co_await Resolve(address, current, issue_time));
+    if (resolved->body.empty()) {
+      co_return ReportDamage(body_address.sector, "invalid body of an inode");
+    }
+    version = std::move(resolved);
   }
   co_return version;
+}
+
+Task<Result<bool>> RecordReader::HasDeferredBody(const RecordVersion& version) {
+  const RecordAddress address = version.GetDeferredBodyAddress();
+  Sector image;
+  CO_RETURN_IF_ERROR(co_await volume_.Read(address.sector, image));
+  co_return !DecodeDeferredBody(image, volume_.GetSuperblock().volume_key, address,
+                                version.FindInodeIntent().value())
+      .empty();
 }
 
 }  // namespace diskbound

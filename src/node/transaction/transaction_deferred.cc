@@ -2,7 +2,6 @@
 #include "base/coverage.h"
 #include "format/deferred_intents.h"
 #include "node/transaction/transaction_runner.h"
-#include "node/volume/journal_backup.h"
 
 namespace diskbound {
 namespace {
@@ -30,67 +29,73 @@ Task<Status> RemoveInodeIntent(TransactionRunner& runner, RecordAddress address)
   }
 }
 
-// Whether a peer has aborted a deferred intent that the live owner of `journal` has not removed
-// yet.
-bool HasAbortedDeferredIntent(const Journal& journal) {
-  return !journal.is_closed &&
-         (journal.deferred_abort_horizon > journal.last_sequence ||
-          std::ranges::any_of(journal.uncommitted_offsets, [&](uint32_t offset) {
-            return journal.last_sequence - offset <= journal.deferred_abort_horizon;
-          }));
-}
-
 }  // namespace
 
-void Transaction::WriteNewLockedInode(InodeId id, Inode inode) {
-  CHECK(inode.creator == runner_.GetJournal().GetIncarnation());
+std::optional<Stamp> Transaction::AddInodeIntent(InodeId id) {
   OwnIntents& intents = runner_.GetOwnIntents();
   const auto remove = [&runner = runner_, id](Stamp /*stamp*/) {
     return RemoveInodeIntent(runner, id.GetAddress());
   };
-  const std::optional<Stamp> stamp =
-      intents.AllowsInodeIntents() ? intents.Add(*this, remove) : std::nullopt;
+  return intents.AllowsInodeIntents() ? intents.Add(*this, remove) : std::nullopt;
+}
+
+bool Transaction::TryCommitInodeIntent(InodeId id, DeferredBody body, Inode& inode) {
+  Entry& entry = entries_.at(id.GetAddress());
+  const std::optional<Stamp> stamp = entry.original->FindInodeIntent();
+  if (!stamp || !runner_.GetOwnIntents().IsUsable(*stamp) || inode.deferred_sequence == 0 ||
+      inode.uses_second_deferred_body != (body == DeferredBody::kSecond)) {
+    return false;
+  }
+  deferred_intents_.push_back(*stamp);
+  entry.deferred_body = body;
+  inode.deferred_sequence = 0;
+  inode.uses_second_deferred_body = false;
+  return true;
+}
+
+void Transaction::WriteNewLockedInode(InodeId id, Inode inode) {
+  CHECK(inode.creator == runner_.GetJournal().GetIncarnation());
+  const std::optional<Stamp> stamp = AddInodeIntent(id);
   inode.deferred_sequence = stamp ? stamp->sequence : 0;
   WriteRecords(id, {EncodeBody(inode)});
   if (stamp) {
-    intents.SetImage(*stamp, new_records_.back()->stamp);
+    runner_.GetOwnIntents().SetImage(*stamp, new_records_.back().changed->stamp);
   }
 }
 
 void Transaction::WriteLockedInode(InodeId id, Inode inode) {
-  Entry& entry = entries_.at(id.GetAddress());
-  const std::optional<Stamp> stamp = entry.original->FindInodeIntent();
-  if (stamp && runner_.GetOwnIntents().IsUsable(*stamp)) {
-    CommitDeferredIntent(*stamp);
-    entry.is_deferred = true;
-    inode.deferred_sequence = 0;
+  OwnIntents& intents = runner_.GetOwnIntents();
+  // A file whose entry has an intent is about to be renamed, once its writer has finished.
+  if (TryCommitInodeIntent(id, DeferredBody::kFirst, inode) && inode.writer == kNoIncarnation &&
+      intents.HasEntryIntent(id)) {
+    if (const std::optional<Stamp> stamp = AddInodeIntent(id)) {
+      inode.deferred_sequence = stamp->sequence;
+      inode.uses_second_deferred_body = true;
+      intents.SetImage(*stamp, entries_.at(id.GetAddress()).original->stamp);
+    }
   }
   Write(id.GetAddress(), inode);
 }
 
-Task<> Transaction::RecordEntryIntentAborts() {
-  OwnIntents& intents = runner_.GetOwnIntents();
-  for (const auto& [address, entry] : entries_) {
-    const std::optional<Inode> inode =
-        entry.changed ? DecodeBody<Inode>(entry.changed->body) : std::nullopt;
-    if (!inode || inode->link_count == 0 || inode->creator == kNoIncarnation) {
-      continue;
-    }
-    if (inode->creator != runner_.GetJournal().GetIncarnation()) {
-      // This node cannot find the entry, but its lookup has read the abort in the journal.
-      const Journal* const journal = runner_.GetReader().FindCachedJournal(inode->creator);
-      if (journal != nullptr && HasAbortedDeferredIntent(*journal)) {
-        CountBranch("deferred.abort_backed_up");
-        std::ignore = co_await AdvanceJournalBackup(runner_.GetChannel(), inode->creator, *journal);
-      }
-    } else if (const std::optional<Stamp> stamp = intents.FindEntryIntent(address);
-               stamp && std::ranges::count(deferred_intents_, *stamp) == 0 &&
-               (!AwaitsFirstCommit(DecodeBody<Inode>(entry.original->body).value_or(Inode())) ||
-                MayHaveUnrecordedRename(*inode))) {
-      CountBranch("deferred.entry_intent_cancelled_by_change");
-      std::ignore = co_await intents.CancelAndRemove(*stamp);
-    }
+void Transaction::WriteInodeOfEntry(InodeId id, Inode inode) {
+  if (TryCommitInodeIntent(id, DeferredBody::kSecond, inode)) {
+    CountBranch("deferred.second_body_taken");
   }
+  Write(id.GetAddress(), inode);
+}
+
+bool Transaction::TryCommitEntryIntent(const DirectoryEntry& entry) {
+  const auto found = entries_.find(entry.inode.GetAddress());
+  std::optional<Inode> inode = found != entries_.end() && found->second.changed
+                                   ? DecodeBody<Inode>(found->second.changed->body)
+                                   : std::nullopt;
+  if (!inode || !runner_.GetOwnIntents().IsUsable(entry.intent.stamp)) {
+    return false;
+  }
+  inode->has_committed_entry_intent = true;
+  Write(entry.inode.GetAddress(), *inode);
+  deferred_intents_.push_back(entry.intent.stamp);
+  return true;
 }
 
 bool Transaction::TakeDeferredIntents(JournalWriter::Ticket& ticket) {
@@ -123,11 +128,12 @@ Task<Status> Transaction::WriteDeferredBody(Entry& entry) {
   RecordVersion& version = *entry.changed;
   version.stamp = entry.original->stamp;
   version.image = entry.original->image;
-  version.guarding_intent = GetGuardingIntent(stamp);
+  const RecordAddress address = entry.original->GetDeferredBodyAddress();
   const Sector image =
-      EncodeDeferredBody(version.body, runner_.GetSuperblock().volume_key, version.address, stamp);
-  const Status status = co_await runner_.GetChannel().Write(
-      version.address.sector + kDeferredBodyIndex, image, Priority::kMetadata);
+      EncodeDeferredBody(version.body, runner_.GetSuperblock().volume_key, address, stamp);
+  entry.is_body_sent = true;
+  const Status status =
+      co_await runner_.GetChannel().Write(address.sector, image, Priority::kMetadata);
   if (HasErrorKind(status, ErrorKind::kUnknownOutcome)) {
     CountBranch("deferred.stray_body");
     runner_.GetOwnIntents().RecordStrayWrite(stamp);
@@ -144,6 +150,9 @@ void Transaction::ReleaseDeferredIntents(bool is_committed) {
   for (const auto& [address, entry] : entries_) {
     if (entry.has_reserved_image && is_committed) {
       intents.SetImage(*entry.original->FindInodeIntent(), entry.changed->stamp);
+    } else if (entry.has_reserved_image && entry.deferred_body != DeferredBody::kNone &&
+               !entry.is_body_sent) {
+      intents.SetImage(*entry.original->FindInodeIntent(), entry.original->stamp);
     } else if (entry.has_reserved_image) {
       // A body is written only once, and the image after a rollback is unknown.
       intents.Cancel(*entry.original->FindInodeIntent());

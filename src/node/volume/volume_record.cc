@@ -21,14 +21,14 @@ Task<Result<bool>> ReplaceVolumeRecord(WriteChannel& channel, RecordAddress addr
 }  // namespace
 
 Task<Result<VolumeRecord>> ReadVolumeRecord(Volume& volume) {
-  VolumeRecordAccess access(MakeReadOnlyAccess(volume));
+  VolumeRecordAccess access(volume.GetSuperblock(), MakeReadOnlyAccess(volume));
   co_return co_await access.Read();
 }
 
 VolumeRecordAccess MakeVolumeRecordAccess(WriteChannel& channel) {
   VolumeRecordAccess::SectorAccess access = MakeReadOnlyAccess(channel.GetVolume());
   access.replace = std::bind_front(ReplaceVolumeRecord, std::ref(channel));
-  return VolumeRecordAccess(std::move(access));
+  return {channel.GetVolume().GetSuperblock(), std::move(access)};
 }
 
 }  // namespace diskbound

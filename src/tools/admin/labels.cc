@@ -4,8 +4,27 @@
 
 #include <algorithm>
 
+#include "tools/admin/volume_record.h"
+
 namespace diskbound {
 namespace {
+
+Task<Result<std::vector<Label>>> ReadExpectedLabels(const AdminVolume& volume) {
+  const Result<VolumeRecord> record = co_await ReadVolumeRecord(volume);
+  if (HasErrorKind(record, ErrorKind::kUnavailable)) {
+    co_return tl::unexpected(record.error());
+  }
+  co_return GetLabels(volume.superblock,
+                      record ? std::optional(record->group_count) : std::nullopt);
+}
+
+// A concurrent grow may have stored a larger size than `label` has.
+bool HoldsLabel(const AdminVolume& volume, const Label& label, const Sector& contents) {
+  const auto stored = volume.Decode<SizeLabel>({label.sector}, contents);
+  const auto expected = volume.Decode<SizeLabel>({label.sector}, label.contents);
+  return stored && expected ? stored->group_count >= expected->group_count
+                            : contents == label.contents;
+}
 
 // Returns whether it wrote the label.
 Task<Result<bool>> RestoreLabel(const AdminVolume& volume, const Label& label) {
@@ -15,7 +34,7 @@ Task<Result<bool>> RestoreLabel(const AdminVolume& volume, const Label& label) {
     co_return false;
   }
   CO_RETURN_IF_ERROR(previous);
-  if (*previous == label.contents) {
+  if (HoldsLabel(volume, label, *previous)) {
     co_return false;
   }
   co_return co_await volume.CompareAndWrite(label.sector, *previous, label.contents);
@@ -33,17 +52,25 @@ Sector EncodeSignature() {
   return bytes;
 }
 
-std::vector<Label> GetLabels(const Superblock& superblock) {
-  return {{kSignatureSector, EncodeSignature(), "the signature by which blkid sees it as in use"},
-          {GetSecondCopySector(superblock), EncodeSuperblock(superblock),
-           "the second copy of the superblock"}};
+std::vector<Label> GetLabels(const Superblock& superblock, std::optional<uint64_t> group_count) {
+  std::vector<Label> labels = {
+      {kSignatureSector, EncodeSignature(), "the signature by which blkid sees it as in use"},
+      {GetSecondCopySector(superblock), EncodeSuperblock(superblock),
+       "the second copy of the superblock"}};
+  if (group_count && superblock.format_version >= 3) {
+    const Sector image = EncodePlainRecord(SizeLabel::kAddress, EncodeBody(SizeLabel{*group_count}),
+                                           superblock.volume_key, /*nonce=*/*group_count);
+    labels.push_back({SizeLabel::kAddress.sector, image, "the label with its size"});
+  }
+  return labels;
 }
 
 Task<Result<std::vector<std::string>>> FindMissingLabels(const AdminVolume& volume) {
   std::vector<std::string> descriptions;
-  for (const Label& label : GetLabels(volume.superblock)) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Label> labels, co_await ReadExpectedLabels(volume));
+  for (const Label& label : labels) {
     CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await volume.ReadSectorsOrZeros(label.sector, 1));
-    if (CopySector(bytes) != label.contents) {
+    if (!HoldsLabel(volume, label, CopySector(bytes))) {
       descriptions.push_back(fmt::format("{} (sector {})", label.description, label.sector));
     }
   }
@@ -52,7 +79,8 @@ Task<Result<std::vector<std::string>>> FindMissingLabels(const AdminVolume& volu
 
 Task<Result<uint64_t>> RestoreLabels(const AdminVolume& volume) {
   uint64_t written_count = 0;
-  for (const Label& label : GetLabels(volume.superblock)) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Label> labels, co_await ReadExpectedLabels(volume));
+  for (const Label& label : labels) {
     CO_ASSIGN_OR_RETURN(const bool is_written, co_await RestoreLabel(volume, label));
     written_count += is_written ? 1 : 0;
   }

@@ -68,7 +68,9 @@ std::vector<Metric> GetNodeMetrics(const NodeStatus& node) {
       MakeMetric("node_written_bytes_total", "Bytes written.", counts.written_bytes),
       MakeMetric("node_commits_total", "Transactions committed.", counts.commit_count),
       MakeMetric("node_conflicts_total", "Transactions retried after a conflict.",
-                 counts.conflict_count)};
+                 counts.conflict_count),
+      MakeMetric("node_deferred_errors_total", "Lost writes that the array has reported.",
+                 node.slot.deferred_error_count)};
 }
 
 std::string FormatMetricHeader(const Metric& metric) {

@@ -13,8 +13,11 @@ struct DirectoryOwner {
   uint32_t gid = 0;
 };
 
+inline constexpr uint32_t kDefaultSlotCount = 512;
+
 struct FormatOptions {
-  uint32_t slot_count = Superblock().slot_count;
+  // By default kDefaultSlotCount, or half of that on a device of less than 100 GB.
+  std::optional<uint32_t> slot_count;
   Duration lease_period = Superblock().lease_period;
   // How many bytes of the device to use, or 0 for all. GrowVolume can add the rest.
   uint64_t size = 0;
@@ -29,6 +32,7 @@ struct FormatOptions {
   // are for tests.
   uint32_t pool_record_count = Superblock().pool_record_count;
   uint32_t orphan_record_count = Superblock().orphan_record_count;
+  // Without the ring of events.
   uint32_t open_record_count = Superblock().open_record_count;
   uint32_t extent_node_capacity = Superblock().extent_node_capacity;
   // By default, these follow from the size of the device.

@@ -34,30 +34,34 @@ Task<Result<bool>> HasRecordedEnd(const AdminVolume& volume, Incarnation incarna
 Task<Result<std::optional<Incarnation>>> FindUnfinishedIncarnation(const AdminVolume& volume,
                                                                    Incarnation first,
                                                                    Incarnation next_incarnation) {
-  constexpr size_t kConcurrency = 64;
+  constexpr size_t kConcurrency = 16;
   CO_ASSIGN_OR_RETURN(const Bytes table, co_await volume.ReadSlotTable());
   std::set<Incarnation> slot_owners;
   for (const std::optional<Slot>& slot : volume.DecodeSlotTable(table)) {
     slot_owners.insert(slot.value_or(Slot()).incarnation);
   }
   std::set<Incarnation> unfinished;
-  while (unfinished.empty() && first < next_incarnation) {
-    const uint64_t count = std::min<uint64_t>(next_incarnation - first, kMaxTransferSectorCount);
+  const JournalTable journals = volume.superblock.GetJournalTable();
+  const std::vector<SectorRun> runs = journals.ListRuns(next_incarnation);
+  const auto scan_run = [&](uint64_t run_index) -> Task<Status> {
+    const SectorRun run = runs[run_index];
     CO_ASSIGN_OR_RETURN(const Bytes images,
-                        co_await volume.ReadSectorsOrZeros(
-                            volume.superblock.GetJournalAddress(first).sector, count));
-    CO_RETURN_IF_ERROR(
-        co_await RunConcurrently(count, kConcurrency, [&](uint64_t index) -> Task<Status> {
-          CO_ASSIGN_OR_RETURN(const bool has_ended,
-                              co_await HasRecordedEnd(volume, first + index,
-                                                      GetSector(images, index), next_incarnation));
-          if (!has_ended && !slot_owners.contains(first + index)) {
-            unfinished.insert(first + index);
-          }
-          co_return Status();
-        }));
-    first += count;
-  }
+                        co_await volume.ReadSectorsOrZeros(run.first, run.count));
+    const auto check_journal = [&](uint64_t index) -> Task<Status> {
+      const Incarnation owner = journals.GetOwner(run.first + index);
+      if (owner >= first && !slot_owners.contains(owner)) {
+        CO_ASSIGN_OR_RETURN(
+            const bool has_ended,
+            co_await HasRecordedEnd(volume, owner, GetSector(images, index), next_incarnation));
+        if (!has_ended) {
+          unfinished.insert(owner);
+        }
+      }
+      co_return Status();
+    };
+    co_return co_await RunConcurrently(run.count, kConcurrency, check_journal);
+  };
+  CO_RETURN_IF_ERROR(co_await RunConcurrently(runs.size(), kConcurrency, scan_run));
   co_return unfinished.empty() ? std::nullopt : std::optional(*unfinished.begin());
 }
 

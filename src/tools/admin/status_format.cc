@@ -60,6 +60,25 @@ std::string FormatSummary(const VolumeStatus& status) {
     text += fmt::format("damaged slots: {}; run `diskbound fsck`\n",
                         fmt::join(status.damaged_slots, ", "));
   }
+  for (const NodeStatus& node : status.nodes) {
+    if (node.slot.deferred_error_count > 0) {
+      text += fmt::format(
+          "warning: lost writes that the array has reported to node {}: {}; see its log, and run "
+          "`diskbound scrub`\n",
+          QuoteText(node.slot.node_name), node.slot.deferred_error_count);
+    }
+  }
+  std::map<CallCounterState, std::vector<std::string>> node_names;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.slot.state == SlotState::kLive &&
+        node.slot.call_counter_state != CallCounterState::kOn) {
+      node_names[node.slot.call_counter_state].push_back(QuoteText(node.slot.node_name));
+    }
+  }
+  for (const auto& [state, names] : node_names) {
+    text += fmt::format("{}, on {}: {}\n", kNoCallCountersText, fmt::join(names, ", "),
+                        DescribeCallCounterState(state));
+  }
   return text;
 }
 
@@ -133,6 +152,8 @@ nlohmann::ordered_json ConvertToJson(const VolumeStatus& status) {
                      {"window_bytes", node.GetPoolBytes()},
                      {"orphan_count", node.slot.orphan_count},
                      {"needs_space", node.slot.needs_space},
+                     {"deferred_error_count", node.slot.deferred_error_count},
+                     {"call_counters", DescribeCallCounterState(node.slot.call_counter_state)},
                      {"totals",
                       {{"creates", counts.create_count},
                        {"renames", counts.rename_count},

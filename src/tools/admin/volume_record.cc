@@ -7,6 +7,7 @@ namespace {
 
 VolumeRecordAccess MakeVolumeRecordAccess(const AdminVolume& volume) {
   return VolumeRecordAccess(
+      volume.superblock,
       {.read = [&](RecordAddress address,
                    Sector& image) { return volume.ReadInto(address.sector, image); },
        .decode = [&](RecordAddress address, const Sector& image) -> Result<VolumeRecord> {

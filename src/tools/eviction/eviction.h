@@ -19,6 +19,7 @@ struct RecoveredSlot {
   uint64_t quarantined_block_count = 0;
   // Otherwise the slot has become free. A quarantine can be without blocks.
   bool is_quarantined = false;
+  std::string node_name;
 };
 
 // Takes over every live incarnation named `node_name` without waiting for its lease. A node that is
@@ -33,5 +34,10 @@ Task<Result<std::vector<RecoveredSlot>>> ReleaseQuarantine(Runtime& runtime, Blo
                                                            std::string node_name,
                                                            std::optional<SlotIndex> slot_index = {},
                                                            ToolProcess process = {});
+
+// Like ReleaseQuarantine for every node and machine.
+Task<Result<std::vector<RecoveredSlot>>> ReleaseAllQuarantines(Runtime& runtime,
+                                                               BlockDevice& device,
+                                                               ToolProcess process = {});
 
 }  // namespace diskbound

@@ -50,6 +50,8 @@ struct Suspects {
   absl::flat_hash_set<InodeId> damaged_files;
   // From entries that a repair removes, and from buckets that no directory points to.
   absl::flat_hash_map<InodeId, std::string> former_names;
+  // Groups without a bitmap that a pass has read completely, so that later passes need not.
+  std::vector<bool> groups_without_records;
 };
 
 // One element of an orphan queue or of a journal's allocation log.
@@ -92,7 +94,8 @@ struct Analysis {
         shared_owned_blocks(std::move(block_set)) {}
 
   // For a problem with the blocks or records from `block` on.
-  void Report(ProblemType type, BlockNumber block, std::string description);
+  void Report(ProblemType type, BlockNumber block, std::string description,
+              const PathNode* file = nullptr);
   // For a problem with an inode or its name.
   void Report(ProblemType type, const PathNode& file, std::string_view description);
   void ReportBadRecord(std::string_view name, RecordAddress address);

@@ -1,5 +1,7 @@
 #include "tools/fsck/fsck.h"
 
+#include <algorithm>
+
 #include "tools/admin/maintenance.h"
 #include "tools/admin/text.h"
 #include "tools/fsck/analysis.h"
@@ -25,6 +27,18 @@ std::string_view GetProblemTypeName(ProblemType type) {
 std::string Problem::ToString() const {
   return fmt::format("{}: {}{}", GetProblemTypeName(type),
                      path.empty() ? "" : QuoteText(path) + ": ", description);
+}
+
+bool CheckReport::SuggestsLostWrite() const {
+  const auto is_leak = [](const Problem& problem) {
+    return problem.type == ProblemType::kLeakedBlock || problem.type == ProblemType::kLeakedInode;
+  };
+  const auto is_accounting_error = [&](const Problem& problem) {
+    return is_leak(problem) || problem.type == ProblemType::kUnallocatedBlock ||
+           problem.type == ProblemType::kWrongUsage;
+  };
+  return std::ranges::any_of(problems, is_leak) &&
+         std::ranges::all_of(problems, is_accounting_error);
 }
 
 Task<Result<CheckReport>> CheckVolume(Runtime& runtime, BlockDevice& device, CheckOptions options) {

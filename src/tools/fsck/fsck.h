@@ -87,11 +87,17 @@ struct CheckOptions {
   std::vector<CheckWorker> workers;
   // Called about once a second.
   std::function<void(const CheckProgress&)> report_progress;
+  // Called for each listed problem when it is found, also on the threads of `workers`. The check
+  // can repeat such a problem, or omit it from its report.
+  std::function<void(const Problem&)> report_problem;
 };
 
 struct CheckReport {
   [[nodiscard]] bool IsClean() const { return problem_count == 0; }
   [[nodiscard]] bool NeedsRepair() const { return !IsClean() || is_in_maintenance; }
+  // Whether space has leaked although every record is intact. No crash has that result, but a
+  // sector that has reverted to an earlier image does.
+  [[nodiscard]] bool SuggestsLostWrite() const;
 
   std::vector<Problem> problems;
   uint64_t problem_count = 0;

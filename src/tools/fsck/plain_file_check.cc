@@ -53,7 +53,8 @@ PlainFileCheck::Worker::Worker(const CheckWorker& check_worker, const Analysis& 
 PlainFileCheck::PlainFileCheck(Analysis& analysis)
     : analysis_(analysis),
       worker_options_{.verify_data = analysis.options.verify_data,
-                      .max_listed_problem_count = analysis.options.max_listed_problem_count} {
+                      .max_listed_problem_count = analysis.options.max_listed_problem_count,
+                      .report_problem = analysis.options.report_problem} {
   for (const CheckWorker& worker : analysis.options.workers) {
     workers_.push_back(std::make_unique<Worker>(worker, analysis, worker_options_));
   }

@@ -135,7 +135,8 @@ class Salvage {
       const auto part = bytes.first(run.count * kBlockSize);
       CO_RETURN_IF_ERROR(co_await writer_.WriteBlocks(run.block, part));
       extents.push_back({pattern.file_block, run.block, static_cast<uint8_t>(run.count),
-                         pattern.height, ComputeChecksum(part, superblock_.volume_key)});
+                         pattern.height, pattern.birth_epoch,
+                         ComputeChecksum(part, superblock_.volume_key)});
       pattern.file_block += run.count;
       bytes = bytes.subspan(part.size());
     }

@@ -57,7 +57,7 @@ class SlotCheck {
     for (uint32_t record = 0; record < superblock_.orphan_record_count; ++record) {
       CollectQueuedOrphans(superblock_.GetOrphanQueueAddress(index_, record));
     }
-    for (uint32_t record = 0; record < superblock_.open_record_count; ++record) {
+    for (uint32_t record = 0; record < superblock_.GetOpenListCount(); ++record) {
       DecodeOrReset<OpenList>("open file list", superblock_.GetOpenListAddress(index_, record));
     }
     Bytes pin_lists(kPinListCount * kSectorSize);
@@ -178,7 +178,7 @@ class SlotCheck {
       }
       const std::optional<Inode> inode = value.Decode<Inode>(value.allocation_id);
       // The backward links also rule out a cycle.
-      if (!inode || !IsPinned(*inode) || PinLinks::Load(*inode).previous_sector != address.sector) {
+      if (!inode || !IsPinned(*inode) || inode->pin_links.previous_sector != address.sector) {
         analysis_.Report(ProblemType::kBadOrphan, block,
                          fmt::format("a pin list of slot {} leads from sector {} to block {}, "
                                      "which holds no orphan that points back",
@@ -188,10 +188,9 @@ class SlotCheck {
       }
       analysis_.orphans.push_back({block, std::move(truncation)});
       address = {GetFirstSector(block), value.allocation_id};
-      truncation = EditRecord<Inode>(RepairStage::kStructure, address, [](Inode& last) {
-        PinLinks{.previous_sector = PinLinks::Load(last).previous_sector}.Store(last);
-      });
-      block = PinLinks::Load(*inode).next_block;
+      truncation = EditRecord<Inode>(RepairStage::kStructure, address,
+                                     [](Inode& last) { last.pin_links.next_block = kNoBlock; });
+      block = inode->pin_links.next_block;
     }
     co_return Status();
   }

@@ -1,6 +1,7 @@
 #include "tools/fsck/space_check.h"
 
 #include <algorithm>
+#include <cstring>
 
 namespace diskbound {
 namespace {
@@ -73,14 +74,14 @@ class SpaceCheck {
 
   Task<Status> Run(bool is_size_inferred) {
     CO_RETURN_IF_ERROR(co_await CompareRegions());
-    if (analysis_.inconsistent_regions.empty()) {
+    if (analysis_.inconsistent_regions.empty() && !is_size_inferred) {
       co_return Status();
     }
     // A mapped group can be in use without a record, so an inferred size can exclude lost inodes.
     VolumeReader& reader = analysis_.reader;
     const uint64_t group_count = reader.GetGroupCount();
     reader.SetGroupCount(is_size_inferred ? analysis_.volume.GetMaxGroupCount() : group_count);
-    CO_RETURN_IF_ERROR(co_await SearchRegions());
+    CO_RETURN_IF_ERROR(co_await SearchRegions(superblock_.GetRegionCount(group_count)));
     reader.SetGroupCount(
         analysis_.owned_blocks.FindEndOfMembers(group_count, reader.GetGroupCount()));
     ReportStaleRecords();
@@ -99,8 +100,6 @@ class SpaceCheck {
   struct UnknownGroups {
     uint64_t first_group = 0;
     std::vector<bool> mask;
-    // The region has an intact group record or an owned block.
-    bool has_evidence_of_use = false;
   };
 
   Task<Status> CompareRegions() {
@@ -203,7 +202,8 @@ class SpaceCheck {
     return analysis_.recorded_usage.inode_count > static_cast<int64_t>(analysis_.GetInodeCount());
   }
 
-  Task<Status> SearchRegions() {
+  // The regions from `compared_region_count` on are beyond an inferred size, and have no record.
+  Task<Status> SearchRegions(uint64_t compared_region_count) {
     std::vector<UnknownGroups> regions;
     for (const uint64_t region : analysis_.inconsistent_regions) {
       CO_ASSIGN_OR_RETURN(UnknownGroups groups, co_await SearchAllocatedBlocks(region));
@@ -214,23 +214,14 @@ class SpaceCheck {
     if (!analysis_.is_usage_incomplete && !AreInodesMissing()) {
       co_return Status();
     }
-    for (const UnknownGroups& groups : regions) {
-      if (groups.has_evidence_of_use) {
-        CO_RETURN_IF_ERROR(co_await SearchUnknownGroups(groups));
-      }
+    const uint64_t compared_end = compared_region_count * superblock_.groups_per_region;
+    if (const uint64_t end = analysis_.reader.GetGroupCount(); compared_end < end) {
+      regions.push_back({compared_end, std::vector(end - compared_end, true)});
     }
-    // The other regions can be most of the device. But group records are first in their region, so
-    // an overwrite that reaches the data area leaves no evidence in the region in which it ends.
-    // It also destroys the superblock's second copy, which a repair restores last.
-    Sector second_copy{};
-    CO_RETURN_IF_ERROR(
-        co_await analysis_.reader.ReadMetadata(GetSecondCopySector(superblock_), second_copy));
-    const bool may_lack_evidence = second_copy != EncodeSuperblock(superblock_);
+    // This can be most of the device, but a region whose records were all overwritten cannot be
+    // told from an unused one in any other way.
     for (const UnknownGroups& groups : regions) {
-      if (!groups.has_evidence_of_use &&
-          (AreInodesMissing() || (analysis_.is_usage_incomplete && may_lack_evidence))) {
-        CO_RETURN_IF_ERROR(co_await SearchUnknownGroups(groups));
-      }
+      CO_RETURN_IF_ERROR(co_await SearchUnknownGroups(groups));
     }
     co_return Status();
   }
@@ -238,10 +229,7 @@ class SpaceCheck {
   Task<Result<UnknownGroups>> SearchAllocatedBlocks(uint64_t region) {
     CO_ASSIGN_OR_RETURN(const RegionState state, co_await ReadRegion(analysis_, region));
     const uint64_t first = state.first_group;
-    UnknownGroups unknown = {
-        first, std::vector(state.group_count, state.is_record_damaged),
-        !state.groups.empty() ||
-            analysis_.owned_blocks.FindEndOfMembers(first, first + state.group_count) > first};
+    UnknownGroups unknown = {first, std::vector(state.group_count, state.is_record_damaged)};
     for (size_t index = 0; index < state.groups.size(); ++index) {
       const std::optional<Group>& record = state.groups[index];
       unknown.mask[index] = !record;
@@ -253,12 +241,39 @@ class SpaceCheck {
   }
 
   Task<Status> SearchUnknownGroups(const UnknownGroups& groups) {
-    for (size_t index = 0; index < groups.mask.size(); ++index) {
-      if (groups.mask[index]) {
-        CO_RETURN_IF_ERROR(co_await SearchGroup(groups.first_group + index, ~BlockMask()));
+    std::vector<bool>& is_empty = analysis_.suspects.groups_without_records;
+    is_empty.resize(analysis_.volume.GetMaxGroupCount());
+    const auto search = [&](uint64_t index) -> Task<Status> {
+      const uint64_t group = groups.first_group + index;
+      if (!groups.mask[index] || is_empty[group]) {
+        co_return Status();
+      }
+      CO_ASSIGN_OR_RETURN(const bool has_record, co_await HasAnyRecord(group));
+      is_empty[group] = !has_record;
+      analysis_.ReportProgress("groups without a bitmap");
+      co_return has_record ? co_await SearchGroup(group, ~BlockMask()) : Status();
+    };
+    co_return co_await RunConcurrently(groups.mask.size(), kChunkConcurrency, search);
+  }
+
+  // Takes a fraction of the processor time of SearchGroup.
+  Task<Result<bool>> HasAnyRecord(uint64_t group) {
+    const SectorNumber first_sector = GetFirstSector(superblock_.GetFirstBlock(group));
+    const SectorNumber end_sector = first_sector + kBlocksPerGroup * kSectorsPerBlock;
+    Bytes bytes(kMaxTransferSize);
+    for (SectorNumber sector = first_sector; sector < end_sector;
+         sector += kMaxTransferSectorCount) {
+      CO_RETURN_IF_ERROR(co_await analysis_.reader.ReadMetadata(sector, bytes));
+      for (size_t index = 0; index < kMaxTransferSectorCount; ++index) {
+        static constexpr Sector kZeros{};
+        const std::span<const uint8_t> image = GetSector(bytes, index);
+        if (std::memcmp(image.data(), kZeros.data(), kSectorSize) != 0 &&
+            DecodeRecord(CopySector(image), superblock_.volume_key, sector + index)) {
+          co_return true;
+        }
       }
     }
-    co_return Status();
+    co_return false;
   }
 
   Task<Status> SearchGroup(uint64_t group, BlockMask allocated) {
@@ -277,6 +292,7 @@ class SpaceCheck {
           co_return Status();
         }));
     analysis_.ReportProgress("leaked blocks");
+    const Semaphore::Permit permit = co_await tree_mutex_.Acquire();
     co_return co_await tree_.CheckDetached(std::move(inodes));
   }
 
@@ -318,6 +334,7 @@ class SpaceCheck {
   Analysis& analysis_;
   const Superblock& superblock_;
   TreeCheck& tree_;
+  Semaphore tree_mutex_{analysis_.volume.runtime, 1};
   bool is_reporting_ = false;
   std::vector<StaleRecord> stale_records_;
 };

@@ -18,6 +18,14 @@ TEST(ServiceQueueTest, ResourcesOverlapButNothingOvertakes) {
   EXPECT_EQ(queue.Enqueue(1s, 1000, false).departure, 1001ms);  // Idle time earns no credit.
 }
 
+TEST(ServiceQueueTest, CompareAndWriteCountsAsTwoCommands) {
+  disk_server::ServiceQueue queue;
+  queue.SetLimits(1'000'000, 0, 100);
+  EXPECT_EQ(queue.Enqueue(0ms, 1000, false).departure, 11ms);
+  EXPECT_EQ(queue.Enqueue(0ms, 1000, true).departure, 31ms);
+  EXPECT_EQ(queue.Enqueue(0ms, 1000, false).departure, 41ms);
+}
+
 class DiskFaultTest : public ServerFixture {
  protected:
   DiskFaultTest() {
@@ -54,6 +62,8 @@ TEST_F(DiskFaultTest, ProfileDelaysCommandsAndCountsBusyTime) {
   EXPECT_GE(MeasureCompareAndWrites(device, 50), 50ms);
   SetProfile({.bandwidth = 1'024'000});
   EXPECT_GE(MeasureCompareAndWrites(device, 40), 40ms);
+  SetProfile({.command_rate = 1000});
+  EXPECT_GE(MeasureCompareAndWrites(device, 20), 40ms);
   const auto total = GetValue(disk_server::FetchCounters(location_)).total;
   EXPECT_EQ(Duration(total.caw_busy_ns), 50ms);
   EXPECT_EQ(Duration(total.transfer_busy_ns), 40ms);

@@ -76,7 +76,11 @@ TEST(UnitsTest, ParsesSizesAndDurations) {
   EXPECT_EQ(ParseSize("3.5G").value(), 3'500'000'000);
   EXPECT_EQ(ParseSize("32KiB").value(), 32768);
   EXPECT_EQ(ParseDuration("200us").value(), 200us);
-  for (const char* text : {"", "-1", "G", "1X", "nan", "inf", "99999999P"}) {
+  EXPECT_EQ(ParseSize("1g").value(), 1'000'000'000);
+  EXPECT_EQ(ParseSize("512mib").value(), 512 << 20);
+  EXPECT_EQ(ParseDuration("5min").value(), 300s);
+  EXPECT_EQ(ParseDuration("1d").value(), 24h);
+  for (const char* text : {"", "-1", "G", "1X", "32Gb", "nan", "inf", "99999999P"}) {
     EXPECT_FALSE(ParseSize(text)) << text;
   }
   EXPECT_FALSE(ParseDuration("20"));

@@ -6,8 +6,7 @@
 #include <numeric>
 #include <random>
 
-#include "support/memory_device.h"
-#include "testing/disk_server/service_queue.h"
+#include "support/timed_device.h"
 #include "testing/simulator/world.h"
 
 namespace diskbound {
@@ -15,34 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t kBandwidth = 3'500'000'000;
-
-// The disk server's timing model in virtual time, without contents.
-class TimedDevice final : public MemoryDevice {
- public:
-  explicit TimedDevice(Runtime& runtime) : MemoryDevice(0), runtime_(runtime) {
-    queue.SetLimits(kBandwidth, 20'000);
-  }
-
-  Task<IoStatus> Execute(Command command) override {
-    co_await runtime_.Sleep(Duration(runtime_.GenerateRandom(jitter.count())));
-    const auto schedule = queue.Enqueue(runtime_.Now(), command.GetSize(),
-                                        command.kind == Command::Kind::kCompareAndWrite);
-    co_await runtime_.Sleep(schedule.departure + latency - runtime_.Now());
-    transfer_time += schedule.transfer_time;
-    caw_time += schedule.caw_time;
-    co_return IoStatus::kOk;
-  }
-
-  disk_server::ServiceQueue queue;
-  Duration latency = 1ms;
-  Duration jitter = 200us;
-  Duration transfer_time{};
-  Duration caw_time{};
-
- private:
-  Runtime& runtime_;
-};
+constexpr uint64_t kBandwidth = TimedDevice::kBandwidth;
 
 // Each node is an AdmissionDevice on the one LUN.
 class AdmissionLoadTest : public testing::Test {
@@ -191,6 +163,9 @@ TEST_F(AdmissionLoadTest, OpenLoopIngestGetsItsRateBesideTiles) {
 
 TEST_F(AdmissionLoadTest, TwoHundredFiftySixNodesShareTheLun) {
   AddNodes(256, 2, bulk_write_);
+  for (Node& node : nodes_) {
+    node.device.SetClusterLoad(kBandwidth, 256);
+  }
   const Measurement result = Measure(2s, 5s);
   EXPECT_GT(result.transfer_utilization, 0.95);
   EXPECT_GT(result.min_share, 0.5);
@@ -255,6 +230,25 @@ TEST_F(AdmissionLoadTest, BurstsOfCawsDoNotCloseTheDataWindowsOfASlowLun) {
   world_.Start(process_, SendCawBursts(8'000, 10));
   AddNodes(64, 4, bulk_write_);
   EXPECT_GT(Measure(4s, 3s).transfer_utilization, 0.6);
+}
+
+TEST_F(AdmissionLoadTest, BandwidthSharesFillASlowLunBesideBurstsOfCaws) {
+  lun_.latency = 5ms;
+  lun_.queue.SetLimits(kBandwidth, 10'000);
+  world_.Start(process_, SendCawBursts(8'000, 10));
+  AddNodes(64, 4, bulk_write_);
+  for (Node& node : nodes_) {
+    node.device.SetClusterLoad(kBandwidth, 64);
+  }
+  const Measurement result = Measure(2s, 2s);
+  EXPECT_GT(result.transfer_utilization, 0.93);
+  EXPECT_LT(result.heartbeat_p99, 25ms);
+}
+
+TEST_F(AdmissionLoadTest, OverloadDoesNotMultiplyTheCommands) {
+  lun_.queue.SetLimits(kBandwidth, 0, 30'000);
+  AddNodes(64, 4, bulk_write_);
+  EXPECT_GT(Measure(1s, 1s).transfer_utilization, 0.9);
 }
 
 TEST(CongestionWindowTest, NoiseRaisesTheThresholdOnlyDuringALongBacklog) {

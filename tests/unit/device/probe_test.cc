@@ -77,6 +77,7 @@ TEST_F(ProbeServerTest, PassesOnAReservedLunAndLeavesItAsItWas) {
   for (const auto& check : report["checks"]) {
     EXPECT_EQ(check["verdict"], "passed") << check;
   }
+  EXPECT_GT(report["rates"]["caws_per_second"], 0);
   EXPECT_EQ(CompareAndWrite(owner, SectorNumber(7), 7, 8), IoStatus::kOk);
 }
 

@@ -92,6 +92,26 @@ TEST_F(ScsiDurabilityTest, WritesStopWhileTheCacheOfALunWithoutFuaIsEnabled) {
   EXPECT_EQ(node.Write(SectorNumber(2), 1), IoStatus::kOk);
 }
 
+// The reset empties the cache, and restores the saved mode page, in which the cache is disabled.
+TEST_F(ScsiDurabilityTest, WriteIsUnknownIfTheArrayResetsBeforeItsCacheIsChecked) {
+  target.has_fua = target.has_write_cache = false;
+  for (const Response& response : {MakeTransportError(), MakeSense(0x2, 0x04, 0x01),
+                                   MakeSense(0x6, 0x29, 0x00), Response{.status = 0x18}}) {
+    Initiator& node = Open(1, initiators.size() + 1);
+    node.host.paths[0].intercept = [&,
+                                    response](const Request& request) -> std::optional<Response> {
+      if (request.cdb[0] != kModeSenseOpcode || !std::exchange(target.has_write_cache, false)) {
+        return std::nullopt;
+      }
+      target.DiscardCache();
+      return response;
+    };
+    target.has_write_cache = true;
+    EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kUnknown);
+    ASSERT_EQ(GetValue(SectorNumber(1)), 0);
+  }
+}
+
 TEST_F(ScsiDurabilityTest, NonVolatileCacheNeedsNeitherFuaNorSynchronizeCache) {
   target.cache_support = 2;
   for (const bool has_fua : {true, false}) {

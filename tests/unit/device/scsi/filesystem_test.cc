@@ -1,113 +1,15 @@
 // Whole nodes with default options on the mock target, in virtual time.
-#include "node/api/filesystem.h"
+#include <absl/cleanup/cleanup.h>
 
-#include <fcntl.h>
-
-#include "tools/admin/mkfs.h"
 #include "tools/eviction/eviction.h"
 #include "tools/fsck/fsck.h"
 #include "tools/fsck/repair.h"
-#include "unit/device/scsi/scsi_fixture.h"
+#include "unit/device/scsi/filesystem_fixture.h"
 
 namespace diskbound::scsi {
 namespace {
 
 using namespace std::chrono_literals;
-
-struct ScsiNode {
-  ScsiNode(Initiator& initiator_in, const std::string& name)
-      : initiator(initiator_in),
-        filesystem(initiator.process, initiator.device, initiator.process, name) {}
-  ~ScsiNode() { initiator.process.Crash(); }
-
-  [[nodiscard]] EntryName GetEntry(const std::string& name) const {
-    return {filesystem.GetSuperblock().GetRootInode(), name};
-  }
-  Task<Result<FileHandle>> WriteTemporaryFile(std::string name) {
-    CO_ASSIGN_OR_RETURN(
-        const OpenedFile file,
-        co_await filesystem.Create({}, GetEntry(name + ".tmp"), 0644, O_WRONLY | O_EXCL));
-    CO_RETURN_IF_ERROR(co_await filesystem.Write({}, file.handle, 0, contents));
-    co_return file.handle;
-  }
-  Task<Status> SyncAndRename(FileHandle handle, std::string name) {
-    CO_RETURN_IF_ERROR(co_await filesystem.Sync(handle));
-    filesystem.Release(handle);
-    co_return co_await filesystem.Rename({}, GetEntry(name + ".tmp"), GetEntry(name),
-                                         RenameMode::kReplace);
-  }
-  Task<Status> PublishFile(std::string name) {
-    CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await WriteTemporaryFile(name));
-    co_return co_await SyncAndRename(handle, name);
-  }
-  Task<Status> VerifyFile(std::string name) {
-    CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                        co_await filesystem.Lookup({}, GetEntry(name)));
-    CO_ASSIGN_OR_RETURN(const FileHandle handle,
-                        co_await filesystem.Open({}, attributes.id, O_RDONLY));
-    Bytes buffer(contents.size());
-    CO_RETURN_IF_ERROR(co_await filesystem.Read(handle, 0, buffer));
-    filesystem.Release(handle);
-    co_return buffer == contents ? Status() : MakeError(EIO, "{} has wrong contents", name);
-  }
-
-  Initiator& initiator;
-  Filesystem filesystem;
-  const Bytes contents = Bytes(100'000, 7);
-};
-
-class ScsiFilesystemTest : public ScsiFixture {
- protected:
-  ScsiFilesystemTest() {
-    target.store.Resize(uint64_t{4} << 30);
-    Initiator& tool = Open(1);
-    EXPECT_THAT(tool.Run(FormatVolume(tool.process, tool.device, {.slot_count = 8})), Succeeds());
-  }
-
-  ScsiNode& MountNode(size_t path_count = 4) {
-    ScsiNode& node = nodes.emplace_back(Open(path_count), fmt::format("node-{}", nodes.size()));
-    EXPECT_THAT(node.initiator.Run(node.filesystem.Mount()), Succeeds());
-    return node;
-  }
-
-  // Applies `fail` to every path for 300 s, and then `recover`. No call may fail.
-  void RunFailover(const std::function<void(MockPath&)>& fail,
-                   const std::function<void(MockPath&)>& recover) {
-    ScsiNode& first = MountNode();
-    ScsiNode& second = MountNode();
-    ASSERT_THAT(first.initiator.Run(first.PublishFile("old")), Succeeds());
-    const Result<FileHandle> handle = first.initiator.Run(first.WriteTemporaryFile("dirty"));
-    ASSERT_THAT(handle, Succeeds());
-    std::map<std::string, std::shared_ptr<std::optional<Status>>> results;
-    // The failover interrupts each of these at another step.
-    for (int index = 0; index < 20; ++index) {
-      const std::string name = std::to_string(index);
-      results[name] = world.Start(second.initiator.process, second.PublishFile(name));
-      world.RunFor(3ms);
-    }
-
-    for (const ScsiNode& node : nodes) {
-      std::ranges::for_each(node.initiator.host.paths, fail);
-    }
-    results["dirty"] = world.Start(first.initiator.process, first.SyncAndRename(*handle, "dirty"));
-    results["new"] = world.Start(first.initiator.process, first.PublishFile("new"));
-    results["old"] = world.Start(second.initiator.process, second.VerifyFile("old"));
-    world.RunFor(300s);
-    for (const ScsiNode& node : nodes) {
-      std::ranges::for_each(node.initiator.host.paths, recover);
-    }
-    world.RunFor(30s);
-
-    for (const auto& [name, result] : results) {
-      EXPECT_THAT(result->value_or(MakeError(EINPROGRESS)), Succeeds()) << name;
-      for (ScsiNode& node : nodes) {
-        EXPECT_THAT(node.initiator.Run(node.VerifyFile(name)), Succeeds()) << name;
-      }
-    }
-  }
-
-  std::list<ScsiNode> nodes;
-};
 
 TEST_F(ScsiFilesystemTest, CallsOutlastAnAluaTransition) {
   RunFailover(
@@ -303,6 +205,58 @@ TEST_F(ScsiFilesystemTest, UnmountWithoutADrainResetsNoLun) {
   EXPECT_EQ(target.reset_count, 0);
 }
 
+TEST_F(ScsiFilesystemTest, CloneOfAMountedVolumeIsResetOnce) {
+  for (int index = 0; index < 6; ++index) {
+    MountNode();
+  }
+  // A clone has the slots of live nodes, and none of their registrations.
+  for (ScsiNode& node : nodes) {
+    std::ranges::for_each(node.initiator.host.paths, [](MockPath& path) { path.key = 0; });
+    node.initiator.process.Crash();
+  }
+  MountNode();
+  // This node joins after the takeovers, and before the reset.
+  world.RunFor(25s);
+  Initiator& victim = MountNode().initiator;
+  ASSERT_EQ(target.reset_count, 0);
+  world.RunFor(300s);
+  EXPECT_EQ(target.reset_count, 1);
+
+  // That reset proves nothing about a key that is removed later.
+  ASSERT_THAT(victim.Register(7), Succeeds());
+  victim.process.Crash();
+  world.RunFor(60s);
+  EXPECT_EQ(target.reset_count, 2);
+
+  Initiator& tool = Open(1);
+  EXPECT_THAT(tool.Run(ReleaseAllQuarantines(tool.process, tool.device)).value(),
+              testing::AllOf(testing::SizeIs(7),
+                             testing::Each(testing::Field(&RecoveredSlot::is_quarantined, false))));
+  EXPECT_THAT(tool.Run(ReleaseAllQuarantines(tool.process, tool.device)), FailsWithCode(ENOENT));
+}
+
+TEST_F(ScsiFilesystemTest, HostMountsACloneOfItsMountedVolumeUnderTheSameName) {
+  ScsiNode& node = MountNode();
+  ASSERT_THAT(node.initiator.Run(node.PublishFile("tile")), Succeeds());
+  const std::vector<uint64_t> keys = target.ListKeys();
+  MockTarget clone(world);
+  clone.designator_prefix = target.designator_prefix + 1;
+  clone.store.sectors = target.store.sectors;
+  MockHost& host = clone.AddHost(1);
+  // The second mount finds the running process in a quarantined slot.
+  for (int count = 0; count < 2; ++count) {
+    SimulatedProcess& process = world.StartProcess(node.initiator.machine);
+    ScsiDevice device(process, clone.CreateTransport(host, process), {});
+    EXPECT_THAT(world.Run(process, device.Open()), Succeeds());
+    Filesystem filesystem(process, device, process, "node-0");
+    const absl::Cleanup end_process = [&] { process.Crash(); };
+    ASSERT_THAT(world.Run(process, filesystem.Mount()), Succeeds());
+    EXPECT_THAT(world.Run(process, filesystem.Lookup({}, node.GetEntry("tile"))), Succeeds());
+    EXPECT_THAT(world.Run(process, filesystem.Unmount()), Succeeds());
+  }
+  EXPECT_EQ(target.ListKeys(), keys);
+}
+
 TEST_F(ScsiFilesystemTest, MountedHostReleasesAQuarantine) {
   MockHost& host = MountNode().initiator.host;
   Initiator& victim = MountNode().initiator;
@@ -440,8 +394,7 @@ class ScsiSlowHostTest : public ScsiFilesystemTest, public testing::WithParamInt
         continue;
       }
       host.paths[index].intercept = [](const Request& request) {
-        const bool is_transfer = request.cdb[0] >= kReadOpcode && request.cdb[0] <= kWriteOpcode;
-        return is_transfer ? std::optional(MakeSense(0x2, 0x04, 0x0B)) : std::nullopt;
+        return IsTransfer(request) ? std::optional(MakeSense(0x2, 0x04, 0x0B)) : std::nullopt;
       };
     }
     world.RunFor(300s);

@@ -104,15 +104,16 @@ TEST_F(ScsiDeviceTest, ReportsAFullThinPoolAsNoSpace) {
   EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kOk);
 
   // Only the second transfer of a write is refused.
-  uint8_t qualifier = 0x07;
+  Response refusal = MakeSense(0x7, 0x27, 0x07);
   node.host.paths[0].intercept = [&](const Request& request) {
-    return IsPlainWrite(request) && request.cdb[9] == 1
-               ? std::optional(MakeSense(0x7, 0x27, qualifier))
-               : std::nullopt;
+    return IsPlainWrite(request) && request.cdb[9] == 1 ? std::optional(refusal) : std::nullopt;
   };
   EXPECT_EQ(node.Run(node.device.Write(SectorNumber(0), std::vector<uint8_t>(1024, 1))),
             IoStatus::kNoSpace);
-  qualifier = 0x00;  // WRITE PROTECTED
+  refusal = MakeSense(0x7, 0x27, 0x00);  // WRITE PROTECTED
+  EXPECT_EQ(node.Run(node.device.Write(SectorNumber(0), std::vector<uint8_t>(1024, 1))),
+            IoStatus::kNoSpace);
+  refusal = MakeSense(0x3, 0x0C, 0x00);  // WRITE ERROR
   EXPECT_EQ(node.Run(node.device.Write(SectorNumber(0), std::vector<uint8_t>(1024, 1))),
             IoStatus::kFailed);
 }
@@ -444,7 +445,7 @@ TEST_F(ScsiRemappingTest, ReplyThatArrivesAfterTheMappingHasReturnedIsIgnored) {
   Initiator& node = OpenNode();
   MockPath& path = node.host.paths[0];
   RemapLunSilently(path);
-  path.should_hold = IsAnyCommand;
+  path.should_hold = IsRead;
   const auto value = StartRead(node);
   world.RunFor(1ms);
   const auto held_commands = std::exchange(path.held_commands, {});

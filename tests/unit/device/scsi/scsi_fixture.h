@@ -24,6 +24,9 @@ inline Sector MakeSector(uint8_t value) {
 }
 
 inline bool IsAnyCommand(const Request& /*request*/) { return true; }
+inline bool IsTransfer(const Request& request) {
+  return request.cdb[0] >= kReadOpcode && request.cdb[0] <= kWriteOpcode;
+}
 inline bool IsReserveOut(const Request& request, ReserveOutAction action) {
   return request.cdb[0] == kReserveOutOpcode && request.cdb[1] == static_cast<uint8_t>(action);
 }
@@ -46,7 +49,8 @@ struct Initiator {
   Initiator(World& world_in, MockTarget& target, MockHost& host_in, DeviceOptions options = {})
       : world(world_in),
         host(host_in),
-        process(world.StartProcess(world.AddMachine())),
+        machine(world.AddMachine()),
+        process(world.StartProcess(machine)),
         device(process, target.CreateTransport(host, process), std::move(options)) {}
   ~Initiator() { process.Crash(); }
 
@@ -79,6 +83,7 @@ struct Initiator {
 
   World& world;
   MockHost& host;
+  SimulatedMachine& machine;
   SimulatedProcess& process;
   ScsiDevice device;
 };

@@ -366,6 +366,15 @@ TEST_P(ContentsKeysTest, LateChangeOfTheTimesRecallsTheKey) {
   }
 }
 
+TEST_P(ContentsKeysTest, MarkedTimesAreCachedAgainWithoutAWrite) {
+  ASSERT_NO_FATAL_FAILURE(CacheContents(first_));
+  ASSERT_NO_FATAL_FAILURE(CacheAndExpire());
+  const SectorNumber sector = inner_.GetAddress(kDirectoryStateIndex).sector;
+  const Sector image = lun_.GetStore().ReadSector(sector);
+  ASSERT_NO_FATAL_FAILURE(CacheContents(first_));
+  EXPECT_EQ(lun_.GetStore().ReadSector(sector), image);
+}
+
 // Removes the leaf's mark, whose recall would otherwise hide a missing one for the times.
 TEST_P(ContentsKeysTest, MarkOfTheTimesAloneRecallsTheKey) {
   ASSERT_NO_FATAL_FAILURE(CacheContents(first_));

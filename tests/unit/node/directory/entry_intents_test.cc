@@ -3,7 +3,6 @@
 
 #include <gtest/gtest.h>
 
-#include "format/deferred_intents.h"
 #include "support/memory_device.h"
 #include "support/virtual_runtime.h"
 
@@ -49,38 +48,6 @@ TEST_F(EntryIntentsTest, CancelledIntentIsRemovedWithoutACachedOutcome) {
   entry.intent = {};
   EXPECT_EQ(runtime.Run(volume.ReadPlainRecord<LeafBucket>(root)).value().value.entries,
             std::vector{entry});
-}
-
-// The creator may run release 0.2.0, whose rename does not validate the inode.
-TEST_F(EntryIntentsTest, ChangeOfAnInodeAbortsItsGuardingIntent) {
-  const Stamp inode_intent = {Incarnation(2), 1};
-  const RecordAddress address = file.GetAddress();
-  StoreRecord(superblock.GetJournalAddress(inode_intent.incarnation), Journal{.last_sequence = 1});
-  StoreRecord(address, Inode{.creator = inode_intent.incarnation, .deferred_sequence = 1});
-  device.sectors[address.sector + kDeferredBodyIndex] = EncodeDeferredBody(
-      EncodeBody(Inode()), runner.GetSuperblock().volume_key, address, inode_intent);
-
-  ASSERT_TRUE(runtime.Run(runner.Run([&](Transaction& transaction) -> Task<Status> {
-    CO_RETURN_IF_ERROR(co_await transaction.Read<Inode>(address));
-    transaction.Lock(address);
-    co_return Status();
-  })));
-
-  EXPECT_EQ(runtime.Run(reader.ReadDeferredOutcome(GetGuardingIntent(inode_intent))).value(),
-            Outcome::kAborted);
-}
-
-// The new image no longer tells later transactions about the guarding intent.
-TEST_F(EntryIntentsTest, HintInAnInodeAbortsItsGuardingIntent) {
-  const Stamp peer_intent = {Incarnation(2), 1};
-  StoreJournal(peer_intent.incarnation);
-  StoreRecord(file.GetAddress(), Inode());
-  RecordVersion version = *runtime.Run(reader.Read(file.GetAddress())).value();
-  version.guarding_intent = peer_intent;
-
-  ASSERT_TRUE(runtime.Run(runner.Overwrite(version, version.body)).value());
-
-  EXPECT_EQ(runtime.Run(reader.ReadDeferredOutcome(peer_intent)).value(), Outcome::kAborted);
 }
 
 }  // namespace

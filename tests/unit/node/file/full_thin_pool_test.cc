@@ -10,7 +10,9 @@ class FullThinPoolTest : public NodePairTest {
  protected:
   void SetUp() override {
     NodePairTest::SetUp();
-    handle_ = OpenAndAppend(first_, "file", "").handle;
+    const OpenedFile file = OpenAndAppend(first_, "file", "");
+    handle_ = file.handle;
+    id_ = file.attributes.id;
     InterceptFirst([this](const LunCommand& command, CommandPlan& plan) {
       // Tree nodes are accepted, so that only the data can fail a commit.
       plan.is_refused = command.kind == Command::Kind::kWrite && command.data.size() > kBlockSize;
@@ -36,6 +38,7 @@ class FullThinPoolTest : public NodePairTest {
 
   const Bytes data_ = Bytes(kMaxTransferSize, 'x');
   FileHandle handle_ = 0;
+  InodeId id_;
   size_t refusal_count_ = 0;
 };
 
@@ -94,16 +97,30 @@ TEST_P(FullThinPoolTest, VersionWithRefusedWritesEndsAtTheNextWrite) {
   const Result<ReadResult> second_part = Run(first_.ReadShared(handle_, kBlockSize, 1, options));
   ASSERT_OK(second_part);
   EXPECT_EQ(second_part->buffer[0], 'x');
+  // Only a writeback changes the buffer without committing the refused writes first.
+  ASSERT_OK(Run(first_.Write(root_, handle_, kBlockSize, Bytes(1, 'y'), {.is_writeback = true})));
   AddSpace();
-  ASSERT_OK(Run(first_.Write(root_, handle_, kBlockSize, Bytes(1, 'y'))));
   EXPECT_EQ(RunForErrno(first_.ReadShared(handle_, kBlockSize, 1, options)), ESTALE);
 }
 
-TEST_P(FullThinPoolTest, VersionWithRefusedWritesLastsBeyondTheirCommitUntilAPeerWrites) {
+TEST_P(FullThinPoolTest, VersionWithRefusedWritesOutlastsALocalWriteThatCommitsThem) {
   const Result<ReadResult> first_part =
       Run(first_.ReadShared(handle_, 0, kBlockSize, {.needs_version = true}));
   ASSERT_OK(first_part);
-  ASSERT_TRUE(first_part->version.value().buffered_change_time);
+  AddSpace();
+  ASSERT_OK(Run(first_.Write(root_, handle_, kBlockSize, Bytes(1, 'y'))));
+  const Result<ReadResult> second_part =
+      Run(first_.ReadShared(handle_, kBlockSize, 1, {.version = first_part->version}));
+  ASSERT_OK(second_part);
+  const SharedRanges& shared = second_part->shared;
+  EXPECT_EQ(shared.empty() ? second_part->buffer[0] : *shared[0].source.get(), 'x');
+}
+
+TEST_P(FullThinPoolTest, VersionWithRefusedWritesOutlastsTheirCommitAndAPeersWrite) {
+  const Result<ReadResult> first_part =
+      Run(first_.ReadShared(handle_, 0, kBlockSize, {.needs_version = true}));
+  ASSERT_OK(first_part);
+  ASSERT_TRUE(first_part->version.value().committed_extents);
   const auto read_second_part = [&] {
     return RunForErrno(first_.ReadShared(handle_, kBlockSize, 1, {.version = first_part->version}));
   };
@@ -114,7 +131,24 @@ TEST_P(FullThinPoolTest, VersionWithRefusedWritesLastsBeyondTheirCommitUntilAPee
   EXPECT_EQ(read_second_part(), 0);
   const FileHandle peer_handle = OpenAndAppend(second_, "file", "").handle;
   ASSERT_OK(Run(second_.Write(root_, peer_handle, kBlockSize, Bytes(1, 'y'))));
-  EXPECT_EQ(read_second_part(), ESTALE);
+  const Result<ReadResult> last_part =
+      Run(first_.ReadShared(handle_, kBlockSize, 1, {.version = first_part->version}));
+  ASSERT_OK(last_part);
+  EXPECT_EQ(last_part->shared.empty() ? last_part->buffer[0] : *last_part->shared[0].source.get(),
+            'x');
+}
+
+TEST_P(FullThinPoolTest, VersionWithRefusedWritesOutlastsAChangeOfAttributes) {
+  const Result<ReadResult> first_part =
+      Run(first_.ReadShared(handle_, 0, kBlockSize, {.needs_version = true}));
+  ASSERT_OK(first_part);
+  AddSpace();
+  ASSERT_OK(Run(first_.SetAttributes(root_, id_, {.mode = 0600})));
+  ASSERT_OK(Run(first_.Sync(handle_)));
+  const Result<ReadResult> second_part =
+      Run(first_.ReadShared(handle_, kBlockSize, 1, {.version = first_part->version}));
+  ASSERT_OK(second_part);
+  EXPECT_EQ(second_part->size, 1);
 }
 
 TEST_P(FullThinPoolTest, OtherFilesBufferNoWritesUntilSpaceHasReturned) {
@@ -162,13 +196,34 @@ TEST_P(FullThinPoolTest, QueriesSucceedIfOverwritesAreRefusedToo) {
   ExpectDataIntact();
 }
 
+TEST_P(FullThinPoolTest, DirectoryTimeShowsAChangeThatFollowsAnUnmarkedStat) {
+  const InodeId directory = first_.GetSuperblock().GetRootInode();
+  const auto advance_times = [&](const std::string& name) {
+    ASSERT_OK(Run(second_.GetAttributes(directory)));
+    WriteDurably(second_, name, "");
+  };
+  advance_times("before");
+  InterceptFirst([](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.kind != Command::Kind::kRead;
+    plan.refusal_status = IoStatus::kNoSpace;
+  });
+  const auto attributes = world_.Start(process_, first_.GetAttributes(directory));
+  world_.RunFor(800ms);
+  advance_times("during");
+  ASSERT_TRUE(world_.RunUntil([&] { return attributes->has_value(); }, kLeasePeriod));
+  ASSERT_OK(**attributes);
+  WriteDurably(second_, "after", "");
+  EXPECT_GT(Run(second_.GetAttributes(directory)).value().modification_time,
+            (**attributes)->modification_time);
+  AddSpace();
+}
+
 using ThinJournalTableTest = NodePairTest;
 
 TEST_P(ThinJournalTableTest, NodeRejoinsAndUnmountsWithoutNewBlocks) {
   WriteDurably(second_, "file", "contents");
   const Superblock& superblock = first_.GetSuperblock();
-  const SectorNumber end_sector =
-      superblock.GetJournalAddress(superblock.GetEndIncarnation()).sector;
+  const SectorNumber end_sector = superblock.GetJournalTableEnd();
   const auto refuse_allocation = [&](const LunCommand& command, CommandPlan& plan) {
     if (command.kind != Command::Kind::kRead &&
         command.sector >= superblock.GetJournalTableSector() && command.sector < end_sector) {

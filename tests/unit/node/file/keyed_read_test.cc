@@ -30,7 +30,7 @@ class KeyedReadTest : public testing::Test {
         const bool reads_inode = command.sector == file_.GetAddress().sector;
         inode_read_count_ += reads_inode ? 1 : 0;
         data_read_bytes_ += command.data.size() >= kBlockSize ? command.data.size() : 0;
-        swap_count_ += command.kind == Command::Kind::kCompareAndWrite ? 1 : 0;
+        write_count_ += command.kind != Command::Kind::kRead ? 1 : 0;
         plan.reply_delay += reads_inode ? std::exchange(next_inode_delay_, {}) : Duration();
       }
     });
@@ -108,7 +108,7 @@ class KeyedReadTest : public testing::Test {
   // The reader's commands.
   size_t inode_read_count_ = 0;
   size_t data_read_bytes_ = 0;
-  size_t swap_count_ = 0;
+  size_t write_count_ = 0;
   Duration next_inode_delay_{};
 };
 
@@ -118,7 +118,7 @@ TEST_F(KeyedReadTest, PublishedTileIsReadWithoutCommandAfterItsOpen) {
   EXPECT_EQ(ReadAll(handle), contents_);
   EXPECT_EQ(reader_.FindCurrentSize(file_).value().size, contents_.size());
   EXPECT_EQ(world_.Now(), start);
-  EXPECT_EQ(swap_count_, 1);
+  EXPECT_EQ(write_count_, 1);
   EXPECT_EQ(inode_read_count_, 1);
   EXPECT_EQ(data_read_bytes_, 32'768);
 }
@@ -129,7 +129,7 @@ TEST_F(KeyedReadTest, KeysOfSuccessiveTilesLeaveWithLaterOpens) {
     Publish(std::to_string(index), 1);
     reader_.Release(OpenOnReader());
   }
-  EXPECT_LT(swap_count_, kTileCount * 12 / 10);
+  EXPECT_LT(write_count_, kTileCount * 12 / 10);
 }
 
 TEST_F(KeyedReadTest, WriteOfAPeerRecallsTheKey) {

@@ -60,6 +60,25 @@ class TreeUpdateTest : public SimulatedVolumeTest {
   std::array<bool, kBlockCount> is_present{};
 };
 
+using ExtentRootTest = SimulatedVolumeTest;
+
+TEST_F(ExtentRootTest, FifthExtentNeedsANodeOnlyFrom64GiBOn) {
+  constexpr uint64_t kLimit = uint64_t{64} << 30;
+  Format({.group_count = 8});
+  ASSERT_OK(Run(filesystem.Mount()));
+  const Bytes data = GenerateBytes(kBlockSize);
+  for (const uint64_t last_offset : {kLimit - kBlockSize, kLimit, kMaxFileSize - kBlockSize}) {
+    const std::string name = std::to_string(last_offset);
+    for (uint64_t index = 0; index < Inode::kMaxExtentCount; ++index) {
+      ASSERT_OK(WriteFile(name, data, last_offset - 2 * index * kBlockSize));
+    }
+    const auto stored = ReadRecord<Inode>(OpenFile(name).attributes.id.GetAddress());
+    EXPECT_EQ(stored.extents.size(), last_offset < kLimit ? Inode::kMaxExtentCount : 1);
+    EXPECT_EQ(ReadFile(name, last_offset), data);
+  }
+  ExpectCleanVolume();
+}
+
 TEST_F(TreeUpdateTest, TreeGrowsInHeightAndAHoleRemovesIt) {
   for (uint64_t block(0); block < 60; block += 2) {
     ASSERT_NO_FATAL_FAILURE(UpdateTree(WriteBlocks({block, block + 1}), {}));

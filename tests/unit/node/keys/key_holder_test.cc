@@ -50,8 +50,8 @@ TEST_P(KeyTableTest, OnlyTheFirstOpenSendsACommand) {
   OpenFile(first_, O_RDONLY);
   world_.RunFor(5 * kHeartbeatInterval);
   // The size key and kKernelPagesKey.
-  EXPECT_EQ(key_command_counts_[kCompareAndWrite], 2);
-  EXPECT_EQ(key_command_counts_[kRead] + key_command_counts_[kWrite], 0);
+  EXPECT_EQ(key_command_counts_[kWrite], 2);
+  EXPECT_EQ(key_command_counts_[kRead] + key_command_counts_[kCompareAndWrite], 0);
 }
 
 TEST_P(KeyTableTest, KeysLastUntilTheLastHandleIsReleased) {
@@ -73,8 +73,8 @@ TEST_P(KeyTableTest, ReadWritePublishesShareOneCommand) {
     world_.RunFor(100ms);
   }
   // One stores each batch, one removes the first, and one stores kKernelPagesKey.
-  EXPECT_EQ(key_command_counts_[kCompareAndWrite], 4);
-  EXPECT_EQ(key_command_counts_[kRead] + key_command_counts_[kWrite], 0);
+  EXPECT_EQ(key_command_counts_[kWrite], 4);
+  EXPECT_EQ(key_command_counts_[kRead] + key_command_counts_[kCompareAndWrite], 0);
 }
 
 TEST_P(KeyTableTest, FilesOfABusyCreatorAreSpreadOverTheRows) {
@@ -123,6 +123,29 @@ TEST_P(KeyTableTest, DelayedWriteCannotRemoveALaterKey) {
   lun_.ReleaseHeldCommands();
   world_.RunFor(10ms);
   EXPECT_TRUE(IsStoredByFirst(KeyKind::kPages));
+}
+
+TEST_P(KeyTableTest, PeersRecallARowWhoseDelayedWriteCannotBeDrained) {
+  ASSERT_OK(Run(second_.SetAttributes(root_, file_, {.mode = 0755})));
+  lun_.GetOptions().supports_drain = false;
+  bool is_delayed = false;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    if (command.sector == GetFirstKeyAddress().sector && command.kind == kWrite &&
+        !std::exchange(is_delayed, true)) {
+      plan.is_held = plan.is_abandoned_early = true;
+    }
+  });
+  const FileHandle execution = Run(first_.Open(root_, file_, O_RDONLY, true)).value();
+  ASSERT_OK(Run(first_.PreparePageRead(execution, false)));
+  EXPECT_EQ(RunForErrno(Truncate(second_, 2)), ETXTBSY);
+  MapFile(first_, O_RDONLY);
+  first_.Release(execution);
+  lun_.ReleaseHeldCommands();
+  world_.RunFor(10ms);
+  ASSERT_FALSE(IsStoredByFirst(KeyKind::kPages));
+  first_hooks_.events.clear();
+  ASSERT_OK(Run(Truncate(second_, 1)));
+  EXPECT_THAT(first_hooks_.events, testing::Contains("drop"));
 }
 
 TEST_P(KeyTableTest, DamagedKeyListMatchesAndIsRepaired) {
@@ -206,23 +229,25 @@ TEST_P(KeyTableTest, RequestsForTheNextOwnerOfTheSlotStay) {
   EXPECT_EQ(ReadRequests().requests.size(), 1);
 }
 
-TEST_P(KeyTableTest, EndedIncarnationLeavesTheKeysOfTheNextOwner) {
-  const RecordAddress address = GetFirstKeyAddress();
-  const Superblock& superblock = first_.GetSuperblock();
-  const RecordAddress journal_address = superblock.GetJournalAddress(
-      GetView().ReadRecord<Slot>(Superblock::GetSlotAddress(FindFirstSlot()))->incarnation);
-  Journal journal = GetView().ReadRecord<Journal>(journal_address).value();
-  journal.is_closed = true;
-  StoreRecord(journal_address, journal);
-  const KeyList next_keys = KeyList::Make(Incarnation(100), {1});
-  StoreRecord(address, next_keys);
-  // Keeps the node from rejoining.
-  InterceptFirst([](const LunCommand& command, CommandPlan& plan) {
-    plan.is_held = command.sector == Superblock::GetVolumeAddress().sector;
+TEST_P(KeyTableTest, SlotHasNoNextOwnerWhileAWriteOfItsKeysCanLand) {
+  const RecordAddress slot_address = Superblock::GetSlotAddress(FindFirstSlot());
+  const RecordAddress key_address = GetFirstKeyAddress();
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    if (command.sector == key_address.sector && command.kind == kWrite) {
+      plan.is_held = true;
+      world_.Schedule({}, [this] { StallFirst(); });
+    }
   });
   world_.Start(process_, first_.Open(root_, file_, O_RDONLY));
-  world_.RunFor(100ms);
-  EXPECT_EQ(GetView().ReadRecord<KeyList>(address), next_keys);
+  world_.RunFor(2 * kLeasePeriod);
+  const bool has_reservations = GetParam();
+  EXPECT_EQ(GetView().ReadRecord<Slot>(slot_address).value().state,
+            has_reservations ? SlotState::kFree : SlotState::kQuarantined);
+  lun_.ReleaseHeldCommands();
+  world_.RunFor(10ms);
+  if (has_reservations) {
+    EXPECT_TRUE(GetView().ReadRecord<KeyList>(key_address).value().IsEmpty());
+  }
 }
 
 TEST_P(KeyTableTest, RecallEndsWhenTheKeyIsRemoved) {
@@ -253,6 +278,41 @@ TEST_P(KeyTableTest, StalledHolderDelaysOnlyItsFilesAndRefreshesAfterRejoining) 
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, KeyTableTest, testing::Bool(), GetFencingModeName);
+
+// Nothing can end a plain write, so key lists change by compare-and-write.
+class UndrainableKeyTableTest : public KeyFixture {
+ protected:
+  UndrainableKeyTableTest() { lun_.GetOptions().supports_drain = false; }
+};
+
+TEST_P(UndrainableKeyTableTest, OpenSendsNoPlainWrite) {
+  CountKeyCommands();
+  OpenFile(first_, O_RDONLY);
+  EXPECT_EQ(key_command_counts_[kCompareAndWrite], 2);
+  EXPECT_EQ(key_command_counts_[kWrite], 0);
+}
+
+TEST_P(UndrainableKeyTableTest, EndedIncarnationLeavesTheKeysOfTheNextOwner) {
+  const RecordAddress address = GetFirstKeyAddress();
+  const Superblock& superblock = first_.GetSuperblock();
+  const RecordAddress journal_address = superblock.GetJournalAddress(
+      GetView().ReadRecord<Slot>(Superblock::GetSlotAddress(FindFirstSlot()))->incarnation);
+  Journal journal = GetView().ReadRecord<Journal>(journal_address).value();
+  journal.is_closed = true;
+  StoreRecord(journal_address, journal);
+  const KeyList next_keys = KeyList::Make(Incarnation(100), {1});
+  StoreRecord(address, next_keys);
+  // Keeps the node from rejoining.
+  InterceptFirst([](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.sector == Superblock::GetVolumeAddress().sector;
+  });
+  world_.Start(process_, first_.Open(root_, file_, O_RDONLY));
+  world_.RunFor(100ms);
+  EXPECT_EQ(GetView().ReadRecord<KeyList>(address), next_keys);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, UndrainableKeyTableTest, testing::Values(false),
+                         GetFencingModeName);
 
 }  // namespace
 }  // namespace diskbound

@@ -1,4 +1,6 @@
 // When the write lock's holder recalls pages, pushes sizes, and involves its kernel in a release.
+#include "base/concurrency.h"
+#include "base/coverage.h"
 #include "format/slot_area.h"
 #include "support/key_fixture.h"
 #include "testing/simulator/simulated_kernel.h"
@@ -465,6 +467,49 @@ TEST_P(FileKeysTest, OpenAfterATakeoverGetsAKernelInodeWithoutTheWritablePages) 
   Heal();
   EXPECT_NE(Run(kernel.Open(O_RDWR)).value().file, earlier.file);
   process_.Crash();
+}
+
+TEST_P(FileKeysTest, SizeRefreshDoesNotReportTheInodeOfAnAbortedCreateAsDamaged) {
+  // Delays the intent of a create until the leaf has changed and a heartbeat has shown an unmount.
+  // A read of the inode then executes after the abort.
+  const SectorNumber leaf_sector = MakeName("").directory.GetAddress(kRootBucketIndex).sector;
+  std::optional<SectorNumber> inode_sector;
+  bool has_delayed_intent = false;
+  bool has_delayed_read = false;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    if (IsInKeyTable(command)) {
+      return;
+    }
+    if (command.kind == Command::Kind::kWrite) {
+      // The next attempt reuses the block.
+      plan.request_delay += inode_sector ? 6s : 0s;
+      inode_sector = inode_sector.value_or(command.sector);
+    } else if (command.kind == Command::Kind::kRead) {
+      const bool is_delayed =
+          command.sector == inode_sector && !std::exchange(has_delayed_read, true);
+      plan.request_delay += is_delayed ? 4s : 0s;
+    } else if (command.sector == leaf_sector && !std::exchange(has_delayed_intent, true)) {
+      plan.request_delay += 4s;
+    }
+  });
+  const auto create_and_unmount = [&]() -> Task<Status> {
+    co_await process_.Sleep(100ms);
+    CO_RETURN_IF_ERROR(co_await second_.MakeNode(root_, MakeName("other"), S_IFREG | 0644));
+    CO_RETURN_IF_ERROR(co_await second_.Unmount());
+    // This commit prunes the aborted attempt's deferred intent, which then counts as committed.
+    co_await process_.Sleep(4200ms);
+    CO_RETURN_IF_ERROR(co_await first_.SetAttributes(root_, file_, {.mode = 0600}));
+    co_return Status();
+  };
+  TakeBranchCounts();
+  const auto [created, unmounted] =
+      Run(WhenBoth(first_.Create(root_, MakeName("new"), 0644, O_RDWR), create_and_unmount()));
+  ASSERT_OK(created);
+  ASSERT_OK(unmounted);
+  ASSERT_TRUE(has_delayed_intent);
+  Heal();
+  // This branch precedes the report of an invalid body.
+  EXPECT_EQ(TakeBranchCounts()["deferred.body_reread"], 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, FileKeysTest, testing::Bool(), GetFencingModeName);

@@ -229,10 +229,9 @@ TEST_P(LossMarkTest, TruncatingOpenNeedsNoJournalAfterItsCommit) {
   InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
     commit_count += IsCommit(command) ? 1 : 0;
     const Superblock& superblock = first_.GetSuperblock();
-    plan.is_refused =
-        commit_count >= 2 && command.kind == Command::Kind::kRead &&
-        command.sector >= superblock.GetJournalTableSector() &&
-        command.sector < superblock.GetJournalAddress(superblock.GetEndIncarnation()).sector;
+    plan.is_refused = commit_count >= 2 && command.kind == Command::Kind::kRead &&
+                      command.sector >= superblock.GetJournalTableSector() &&
+                      command.sector < superblock.GetJournalTableEnd();
   });
   ASSERT_OK(Run(first_.Open(root_, id_, O_WRONLY | O_TRUNC)));
   Heal();

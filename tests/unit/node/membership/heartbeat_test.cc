@@ -134,8 +134,8 @@ TEST_P(LateSlotTableTest, ReclamationContinuesAndKeepsOpenFiles) {
     const InodeId closed = CloseFile(cluster, CreateFile(cluster, 1, entry, 1));
     ASSERT_EQ(cluster.Run(0, {.type = OperationType::kUnlink, .entry = entry}).error, 0);
     cluster.GetWorld().RunFor(lease_period * 9 / 20);
-    EXPECT_FALSE(view.ReadRecord<Inode>(closed.GetAddress()));
-    EXPECT_TRUE(view.ReadRecord<Inode>(opener.inode.GetAddress()));
+    EXPECT_TRUE(cluster.IsReclaimed(closed));
+    EXPECT_FALSE(cluster.IsReclaimed(opener.inode));
   }
 }
 

@@ -1,7 +1,7 @@
 // Calls that wait: deferral, abandonment and outages without `io_timeout`.
 #include <gtest/gtest-spi.h>
 
-#include "frontend/fuse/workarounds/repeated_calls.h"
+#include "frontend/callers/repeated_calls.h"
 #include "support/node_pair_fixture.h"
 #include "support/run_with_waiter.h"
 
@@ -26,9 +26,9 @@ class PeerWaitTest : public NodePairTest {
 
   Task<Status> Rename() { return second_.Rename(root_, source_, target_, RenameMode::kReplace); }
   // These two stand for the FUSE requests.
-  int SendRename(pid_t thread_id = kThreadId) {
+  int SendRename() {
     return RunForErrno(RunWithWaiter(
-        waiter_, repeated_calls_.RunChange(thread_id, target_, [this] { return Rename(); })));
+        waiter_, repeated_calls_.RunChange(kThreadId, target_, [this] { return Rename(); })));
   }
   Task<Status> HandleLookup() {
     co_await RunWithWaiter(waiter_, repeated_calls_.FinishDeferredWait(kThreadId));
@@ -93,7 +93,6 @@ TEST_P(PeerWaitTest, TimeoutOfADeferredWaitDoesNotFailAnotherChange) {
 }
 
 TEST_P(PeerWaitTest, EstaleIsNotSentUnlessTheKernelRepeatsTheCall) {
-  EXPECT_EQ(SendRename(/*thread_id=*/0), ETIMEDOUT);
   ASSERT_EQ(SendRename(), ESTALE);
   EXPECT_EQ(SendRename(), ETIMEDOUT);
   EXPECT_EQ(SendRename(), ESTALE);

@@ -45,6 +45,24 @@ TEST_P(PublishTest, SmallFileTakesOneTransactionAndOneWrite) {
   EXPECT_EQ(write_count_, 1);
 }
 
+// Bug 1811.
+TEST_P(PublishTest, FilesOfOneLeafDoNotRaceForIt) {
+  std::vector<NewFile> files(8);
+  for (size_t index = 0; index < files.size(); ++index) {
+    files[index] = {std::to_string(index), small_};
+  }
+  const Instant end_time = world_.Now() + std::chrono::seconds(1);
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    if (command.kind == Command::Kind::kWrite && world_.Now() < end_time) {
+      plan.request_delay = end_time - world_.Now();
+      ++write_count_;
+    }
+  });
+  EXPECT_THAT(Publish(files), testing::Each(0));
+  EXPECT_EQ(write_count_, 1);
+  Heal();
+}
+
 TEST_P(PublishTest, EachFileHasItsOwnOutcome) {
   const InodeId directory = CreateDirectory(MakeName("d"));
   WriteDurably(second_, "file", "old");

@@ -41,9 +41,7 @@ class DeferredOrphansTest : public testing::Test {
   }
   void WaitForGracePeriod() { cluster.GetWorld().RunFor(cluster.GetLeasePeriod() * 2 / 5); }
   size_t CountUnreleased(const std::vector<InodeId>& orphans) {
-    const VolumeView view(cluster.GetLun().GetStore(), cluster.GetSuperblock());
-    return std::ranges::count_if(
-        orphans, [&](InodeId id) { return view.ReadRecord<Inode>(id.GetAddress()).has_value(); });
+    return std::ranges::count_if(orphans, [&](InodeId id) { return !cluster.IsReclaimed(id); });
   }
 
   SimulatedCluster cluster{1, GetOptions()};
@@ -54,7 +52,15 @@ TEST_F(DeferredOrphansTest, FewDeletingNodesReleaseAtOnce) {
 }
 
 TEST_F(DeferredOrphansTest, OnlySmallOrphansWaitAndTheirDelayIsBounded) {
-  const std::vector<InodeId> small_orphans = CreateSmallOrphans(kNodeCount);
+  // No merge takes a directory.
+  std::vector<InodeId> small_orphans;
+  const EntryName entry = {cluster.GetRoot(), "directory"};
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    small_orphans.push_back(MakeDirectory(cluster, index, entry));
+    ASSERT_EQ(cluster.Run(index, {.type = OperationType::kRemoveDirectory, .entry = entry}).error,
+              0);
+  }
+  WaitForGracePeriod();
   const std::vector<InodeId> large_orphans = {CreateOrphan(0, 4), CreateOrphan(1, 4)};
   WaitForGracePeriod();
   EXPECT_EQ(CountUnreleased(large_orphans), 0);

@@ -213,7 +213,7 @@ TEST_P(OpenFileLimitTest, KeepsFilesWhoseOpenListIsCorruptedAfterItsWrite) {
   ASSERT_EQ(CountOrphansAfterReclamation(), kListedCount);
   const SectorNumber sector = superblock.GetOpenListAddress(FindSlotIndex(cluster, 1), 0).sector;
   const auto flip_bits = [&] {
-    for (uint32_t index = 0; index < superblock.open_record_count; ++index) {
+    for (uint32_t index = 0; index < superblock.GetOpenListCount(); ++index) {
       cluster.GetLun().GetStore().FlipBit(sector + index, 0);
     }
   };

@@ -65,10 +65,6 @@ class SlotDamageTest : public testing::TestWithParam<std::tuple<SectorFault, boo
     return cluster.Run(1, {.type = kRead, .opener = &opener, .offset = 0, .size = 1}).error;
   }
 
-  [[nodiscard]] bool IsReclaimed(InodeId id) const {
-    return !view.ReadRecord<Inode>(id.GetAddress());
-  }
-
   void ExpectWorkingCluster() {
     SimulatedNode& node = cluster.GetNode(0);
     EXPECT_THAT(cluster.GetWorld().Run(*node.process, node.filesystem->GetSpaceStatistics()),
@@ -76,7 +72,7 @@ class SlotDamageTest : public testing::TestWithParam<std::tuple<SectorFault, boo
     ASSERT_OK(cluster.MountAll());
     const InodeId orphan = CreateOrphan(1);
     RunForLeasePeriods(2);
-    EXPECT_TRUE(IsReclaimed(orphan));
+    EXPECT_TRUE(cluster.IsReclaimed(orphan));
     ASSERT_OK(cluster.GetStatus());
   }
 
@@ -121,7 +117,7 @@ TEST_P(SlotDamageTest, DeadNodeLosesItsLocks) {
   RunForLeasePeriods(2);
   ASSERT_TRUE(cluster.GetNode(0).is_mounted);
   EXPECT_EQ(cluster.Run(0, {.type = kGetAttributes, .inode = locked}).error, 0);
-  EXPECT_TRUE(IsReclaimed(orphan));
+  EXPECT_TRUE(cluster.IsReclaimed(orphan));
   ExpectWorkingCluster();
   ExpectRecoveryAfterRestoration(address);
 }
@@ -262,7 +258,7 @@ TEST_P(SlotDamageTest, PeersNoticeAQuarantineThatEndedInTheBackup) {
   ASSERT_OK(cluster.MountAll());
   cluster.CrashNode(1);
   RunForLeasePeriods(3);
-  EXPECT_TRUE(IsReclaimed(orphan));
+  EXPECT_TRUE(cluster.IsReclaimed(orphan));
   cluster.Heal();
   RunForLeasePeriods(1);
   EXPECT_EQ(view.ReadRecord<Slot>(address).value().state, SlotState::kFree);

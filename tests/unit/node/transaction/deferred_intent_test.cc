@@ -85,13 +85,12 @@ class DeferredIntentTest : public FencingModeTest {
   Predicate MatchJournal(Command::Kind kind) {
     const Superblock& superblock = cluster.GetSuperblock();
     return [&superblock, kind](const LunCommand& command) {
-      return command.kind == kind && command.sector - superblock.GetJournalTableSector() < 32;
+      return command.kind == kind &&
+             command.sector - superblock.GetJournalTableSector() < superblock.journal_capacity / 2;
     };
   }
-  static Predicate MatchBody(InodeId id) {
-    return [id](const LunCommand& command) {
-      return command.sector == id.GetAddress(kDeferredBodyIndex).sector;
-    };
+  static Predicate MatchBody(InodeId id, size_t index = kDeferredBodyIndex) {
+    return [=](const LunCommand& command) { return command.sector == id.GetAddress(index).sector; };
   }
 
   SimulatedCluster cluster;
@@ -109,16 +108,28 @@ class DeferredIntentTest : public FencingModeTest {
   CommandPlan plan_;
 };
 
-TEST_P(DeferredIntentTest, PublishSwapsOneLeafAndItsInodeOnlyForTheChangeTime) {
+TEST_P(DeferredIntentTest, PublishSwapsOneLeafAndNoInode) {
   const InodeId id = WriteFile(temporary);
+  const int64_t sync_time = view.ReadRecord<Inode>(id.GetAddress()).value().change_time;
+  ASSERT_EQ(Rename(temporary, target), 0);
+  world.RunFor(4s);
+  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
   EXPECT_EQ(swap_counts[RecordType::kInode], 0);
+  EXPECT_EQ(LookUp(1, target), id);
+  EXPECT_EQ(LookUp(1, temporary), InodeId());
+  EXPECT_GT(GetAttributesOnPeer(id).change_time, sync_time);
+  EXPECT_EQ(GetAttributesOnPeer(id).size, 5000);
+}
+
+TEST_P(DeferredIntentTest, ChangeOfModeAfterTheSyncKeepsTheEntrysIntent) {
+  const InodeId id = WriteFile(temporary);
+  ASSERT_EQ(cluster.Run(0, {.type = kChangeMode, .inode = id, .mode = 0604}).error, 0);
   ASSERT_EQ(Rename(temporary, target), 0);
   world.RunFor(4s);
   EXPECT_EQ(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
   EXPECT_EQ(swap_counts[RecordType::kInode], 1);
   EXPECT_EQ(LookUp(1, target), id);
-  EXPECT_EQ(LookUp(1, temporary), InodeId());
-  EXPECT_EQ(GetAttributesOnPeer(id).size, 5000);
+  EXPECT_EQ(GetAttributesOnPeer(id).mode, S_IFREG | 0604);
 }
 
 TEST_P(DeferredIntentTest, ReplacementAlsoSwapsOnlyTheReplacedInode) {
@@ -127,7 +138,19 @@ TEST_P(DeferredIntentTest, ReplacementAlsoSwapsOnlyTheReplacedInode) {
   const InodeId id = WriteFile(temporary);
   ASSERT_EQ(Rename(temporary, target), 0);
   EXPECT_EQ(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
-  EXPECT_EQ(swap_counts[RecordType::kInode], 2);
+  EXPECT_EQ(swap_counts[RecordType::kInode], 1);
+  EXPECT_EQ(LookUp(1, target), id);
+}
+
+// Bug 1741.
+TEST_P(DeferredIntentTest, ReplacementOfAFileWithAnotherLinkSwapsTheLeaf) {
+  const InodeId replaced = WriteFile(target);
+  ASSERT_EQ(cluster.Run(0, {.type = kLink, .entry = MakeEntry("link"), .inode = replaced}).error,
+            0);
+  const InodeId id = WriteFile(temporary);
+  swap_counts.clear();
+  ASSERT_EQ(Rename(temporary, target), 0);
+  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
   EXPECT_EQ(LookUp(1, target), id);
 }
 
@@ -146,6 +169,7 @@ TEST_P(DeferredIntentTest, ChangeOfModeKeepsTheInodesIntent) {
   const Operation& opener = CreateFile(cluster, 0, temporary, 5000);
   ASSERT_EQ(cluster.Run(0, {.type = kChangeMode, .inode = opener.inode, .mode = 0604}).error, 0);
   ASSERT_EQ(Sync(opener), 0);
+  ASSERT_EQ(Rename(temporary, target), 0);
   world.RunFor(4s);
   EXPECT_EQ(swap_counts[RecordType::kInode], 1);
   EXPECT_EQ(GetAttributesOnPeer(opener.inode).mode, S_IFREG | 0604);
@@ -264,7 +288,8 @@ TEST_P(DeferredIntentTest, PeerMergesBucketsThatACommittedRemovalHasEmptied) {
     WriteFile({directory, name});
     // The peer caches a journal in which the intent is pending.
     LookUp(1, last);
-    cluster.Run(1, {.type = kGetAttributes, .inode = view.FindEntry({directory, name})});
+    cluster.Run(0, {.type = kChangeMode, .inode = cluster.GetRoot(), .mode = 0777});
+    GetAttributesOnPeer(cluster.GetRoot());
     ASSERT_EQ(cluster.Run(0, {.type = kUnlink, .entry = {directory, name}}).error, 0);
     world.RunFor(50ms);
     ASSERT_TRUE(view.ReadRecord<InteriorBucket>(root));
@@ -336,7 +361,7 @@ TEST_P(DeferredIntentTest, BlockIsNotFreedWhileItsBodyIsInFlight) {
   ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = target}).error, 0);
   world.RunFor(2 * cluster.GetLeasePeriod());
   const bool has_reservations = GetParam();
-  EXPECT_EQ(view.ReadRecord<Tombstone>(opener.inode.GetAddress()).has_value(), has_reservations);
+  EXPECT_EQ(cluster.IsReclaimed(opener.inode), has_reservations);
   cluster.GetLun().ReleaseHeldCommands();
   world.RunFor(50ms);
 }
@@ -349,7 +374,7 @@ TEST_P(DeferredIntentTest, UnansweredBodyIsDrainedBeforeItsBlockIsFreed) {
   CloseFile(cluster, opener);
   ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = target}).error, 0);
   world.RunFor(cluster.GetLeasePeriod());
-  EXPECT_TRUE(view.ReadRecord<Tombstone>(opener.inode.GetAddress()));
+  EXPECT_TRUE(cluster.IsReclaimed(opener.inode));
   EXPECT_EQ(FinishCall(sync).error, 0);
   world.RunFor(50ms);
 }
@@ -369,7 +394,9 @@ TEST_P(DeferredIntentTest, IntentIsPrunedIfItsInodeIsFreedDuringTheRemoval) {
   world.RunFor(50ms);
   ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = target}).error, 0);
   world.RunFor(9s);
-  ASSERT_TRUE(view.ReadRecord<Tombstone>(address));
+  ASSERT_TRUE(cluster.IsReclaimed(opener.inode));
+  // The block's next owner replaces the inode.
+  cluster.GetLun().GetStore().Write(address.sector, Sector());
   ExpireIntents();
   const RecordAddress journal_address = cluster.GetSuperblock().GetJournalAddress(creator);
   EXPECT_THAT(view.ReadRecord<Journal>(journal_address).value().uncommitted_offsets,
@@ -384,12 +411,15 @@ TEST_P(DeferredIntentTest, RenameDoesNotReadTheInodeOfASyncedFile) {
 }
 
 TEST_P(DeferredIntentTest, RenameSyncsTheWritesOfAPeerThatHasNotLookedTheFileUp) {
-  const InodeId id = WriteFile(temporary);
+  // The abort of a second body's intent would include the entry's, which is older.
+  const Operation& creator = CreateFile(cluster, 0, temporary, 5000);
+  GetAttributesOnPeer(creator.inode);
+  const InodeId id = CloseFile(cluster, creator);
   const Operation& opener = cluster.Run(1, {.type = kOpen, .inode = id, .flags = O_RDWR});
   ASSERT_EQ(cluster.Run(1, {.type = kWrite, .opener = &opener, .size = 6000}).error, 0);
   ASSERT_EQ(Rename(temporary, target), 0);
-  // The peer has aborted the entry's intent, so the rename needs its own swap of the leaf.
-  EXPECT_GT(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
+  // The rename finds the peer's lock in the inode, and still uses the entry's intent.
+  EXPECT_EQ(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
   EXPECT_EQ(view.ReadRecord<Inode>(id.GetAddress()).value().size, 5000 + 6000);
 }
 
@@ -415,6 +445,141 @@ TEST_P(DeferredIntentTest, LookupWithoutAReadLeaseReadsTheLeaf) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, DeferredIntentTest, testing::Bool(), GetFencingModeName);
+
+// Rule D15. Node 0 has synced `temporary`, whose inode then has its second intent.
+class SecondBodyTest : public DeferredIntentTest {
+ protected:
+  void SetUp() override {
+    DeferredIntentTest::SetUp();
+    directory = MakeDirectory(cluster, 0, MakeEntry("directory"));
+    id = WriteFile(temporary);
+    swap_counts.clear();
+  }
+
+  Predicate MatchSecondBody() const { return MatchBody(id, kSecondDeferredBodyIndex); }
+  Inode ReadInode() const { return view.ReadRecord<Inode>(id.GetAddress()).value(); }
+
+  InodeId directory;
+  InodeId id;
+};
+
+TEST_P(SecondBodyTest, RenameReadsTheTimesBesideTheBodysWrite) {
+  read_counts.clear();
+  const Call call = InterceptCall(0, rename, MatchSecondBody());
+  world.RunFor(5ms);
+  EXPECT_GE(read_counts[cluster.GetRoot().GetAddress(kDirectoryStateIndex).sector], 1);
+  EXPECT_EQ(FinishCall(call).error, 0);
+}
+
+TEST_P(SecondBodyTest, RenameWithAnOrdinaryIntentReadsTheTimesAfterIt) {
+  // Its times are now recent and unobserved.
+  MakeDirectory(cluster, 0, {directory, "sibling"});
+  const Call call =
+      InterceptCall(0, {.type = kRename, .entry = temporary, .target = {directory, "other"}},
+                    [&](const LunCommand& command) {
+                      return command.kind == Command::Kind::kCompareAndWrite &&
+                             command.sector == directory.GetAddress(kRootBucketIndex).sector;
+                    });
+  world.RunFor(5ms);
+  const int64_t old_time = GetAttributesOnPeer(directory).modification_time;
+  EXPECT_EQ(cluster.Run(1, {.type = kList, .inode = directory}).listing.entries.size(), 1);
+  EXPECT_EQ(FinishCall(call).error, 0);
+  EXPECT_GT(GetAttributesOnPeer(directory).modification_time, old_time);
+}
+
+TEST_P(SecondBodyTest, UnlinkSwapsNoInode) {
+  ASSERT_EQ(cluster.Run(0, {.type = kUnlink, .entry = temporary}).error, 0);
+  EXPECT_EQ(swap_counts[RecordType::kInode], 0);
+  world.RunFor(cluster.GetLeasePeriod());
+}
+
+TEST_P(SecondBodyTest, MiscompareOfTheTargetsLeafKeepsTheIntent) {
+  LookUp(0, {directory, "other"});
+  MakeDirectory(cluster, 1, {directory, "sibling"});
+  ASSERT_EQ(Rename(temporary, {directory, "other"}), 0);
+  world.RunFor(4s);
+  EXPECT_EQ(swap_counts[RecordType::kInode], 0);
+  EXPECT_EQ(LookUp(1, {directory, "other"}), id);
+}
+
+TEST_P(SecondBodyTest, UnusedIntentIsRemoved) {
+  world.RunFor(4s);
+  EXPECT_EQ(swap_counts[RecordType::kInode], 1);
+  EXPECT_FALSE(ReadInode().has_aborted_intent);
+  EXPECT_EQ(GetAttributesOnPeer(id).size, 5000);
+}
+
+TEST_P(SecondBodyTest, PeersChangeOfTheModeSurvives) {
+  ASSERT_EQ(cluster.Run(1, {.type = kChangeMode, .inode = id, .mode = 0604}).error, 0);
+  ASSERT_EQ(Rename(temporary, target), 0);
+  EXPECT_EQ(GetAttributesOnPeer(id).mode, S_IFREG | 0604);
+}
+
+TEST_P(SecondBodyTest, ChangeOfModeDuringTheRenameIsNotLost) {
+  const Call call = InterceptCall(0, rename, MatchSecondBody());
+  const Call change = StartCall(0, {.type = kChangeMode, .inode = id, .mode = 0604});
+  world.RunFor(50ms);
+  EXPECT_EQ(FinishCall(call).error, 0);
+  EXPECT_EQ(FinishCall(change).error, 0);
+  EXPECT_EQ(GetAttributesOnPeer(id).mode, S_IFREG | 0604);
+}
+
+TEST_P(SecondBodyTest, ChangeOfModeSurvivesALateReplyThatCachesTheOldInode) {
+  const Call lookup = InterceptCall(0, {.type = kLookup, .entry = temporary},
+                                    MatchBody(id, /*index=*/0), {.reply_delay = 50ms});
+  world.RunFor(1ms);
+  ASSERT_EQ(cluster.Run(0, {.type = kChangeMode, .inode = id, .mode = 0604}).error, 0);
+  FinishCall(lookup);
+  ASSERT_EQ(Rename(temporary, target), 0);
+  EXPECT_EQ(GetAttributesOnPeer(id).mode, S_IFREG | 0604);
+}
+
+TEST_P(SecondBodyTest, QueryAbortsACommitInFlight) {
+  InterceptCall(0, rename, MatchJournal(Command::Kind::kCompareAndWrite));
+  cluster.CrashNode(0);
+  const int64_t change_time = GetAttributesOnPeer(id).change_time;
+  cluster.GetLun().ReleaseHeldCommands();
+  world.RunFor(50ms);
+  EXPECT_EQ(ReadInode().change_time, change_time);
+  EXPECT_EQ(view.FindEntry(temporary), id);
+}
+
+TEST_P(SecondBodyTest, QueryNeedsNoAbortOnAFullThinPool) {
+  const Call query = InterceptCall(1, {.type = kGetAttributes, .inode = id},
+                                   MatchJournal(Command::Kind::kCompareAndWrite),
+                                   {.is_refused = true, .refusal_status = IoStatus::kNoSpace});
+  EXPECT_EQ(FinishCall(query).attributes.size, 5000);
+}
+
+TEST_P(SecondBodyTest, QueryDoesNotIgnoreACommitInFlightOnAFullThinPool) {
+  const Call call = InterceptCall(0, rename, MatchJournal(Command::Kind::kCompareAndWrite));
+  const Call query = InterceptCall(1, {.type = kGetAttributes, .inode = id},
+                                   MatchJournal(Command::Kind::kCompareAndWrite),
+                                   {.is_refused = true, .refusal_status = IoStatus::kNoSpace});
+  world.RunFor(50ms);
+  EXPECT_EQ(FinishCall(query).error, ENOSPC);
+  EXPECT_EQ(FinishCall(call).error, 0);
+}
+
+TEST_P(SecondBodyTest, RollbackRemovesTheIntentOfAWrittenBody) {
+  const Call call =
+      InterceptCall(0, rename, MatchJournal(Command::Kind::kCompareAndWrite), {.is_refused = true});
+  ASSERT_TRUE(world.RunUntil([&] { return swap_counts[RecordType::kInode] > 0; }, 5ms));
+  FinishCall(call);
+}
+
+TEST_P(SecondBodyTest, BlockIsNotFreedWhileTheBodyIsInFlight) {
+  InterceptCall(0, rename, MatchSecondBody());
+  cluster.CrashNode(0);
+  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = temporary}).error, 0);
+  world.RunFor(2 * cluster.GetLeasePeriod());
+  const bool has_reservations = GetParam();
+  EXPECT_EQ(view.ReadRecord<Tombstone>(id.GetAddress()).has_value(), has_reservations);
+  cluster.GetLun().ReleaseHeldCommands();
+  world.RunFor(50ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, SecondBodyTest, testing::Bool(), GetFencingModeName);
 
 class IntentLeaseTest : public DeferredIntentTest {
  protected:

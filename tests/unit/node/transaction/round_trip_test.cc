@@ -45,15 +45,16 @@ class RoundTripTest : public FencingModeTest {
   World& world = cluster.GetWorld();
 };
 
-TEST_P(RoundTripTest, OneJournalReadDecidesTheIntentsOfAllPeers) {
+TEST_P(RoundTripTest, EachPeersJournalIsReadOnce) {
   std::vector<InodeId> directories;
   for (size_t index = 1; index < kNodeCount; ++index) {
     directories.push_back(MakeDirectory(cluster, 0, {cluster.GetRoot(), std::to_string(index)}));
     MakeDirectory(cluster, index, {directories.back(), "child"});
   }
-  EXPECT_EQ(LookUpMissingName(directories[0], "missing"), 2);
-  EXPECT_EQ(LookUpMissingName(directories[1], "missing"), 1);
-  EXPECT_EQ(LookUpMissingName(directories[2], "missing"), 1);
+  for (const InodeId directory : directories) {
+    EXPECT_EQ(LookUpMissingName(directory, "missing"), 2);
+    EXPECT_EQ(LookUpMissingName(directory, "other"), 1);
+  }
 }
 
 TEST_P(RoundTripTest, OneReadFindsTheSplitsOfAllSiblings) {
@@ -117,13 +118,14 @@ TEST_P(RoundTripTest, FlushesShareTheCommitsOfQueuedDirectoryChanges) {
   constexpr size_t kThreadCount = 4;
   constexpr size_t kFileCount = 200;
   SimulatedProcess& process = *cluster.GetNode(0).process;
-  const SectorNumber journal_sector =
-      cluster.GetSuperblock().GetJournalAddress(Incarnation(1)).sector;
-  const SectorNumber end_sector =
-      cluster.GetSuperblock().GetJournalAddress(kFirstIncarnation + kNodeCount).sector;
+  std::set<SectorNumber> journal_sectors;
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    journal_sectors.insert(
+        cluster.GetSuperblock().GetJournalAddress(kFirstIncarnation + index).sector);
+  }
   size_t commit_count = 0;
   cluster.GetLun().SetInterceptor([&](const LunCommand& command, CommandPlan& /*plan*/) {
-    const bool is_journal = command.sector >= journal_sector && command.sector < end_sector;
+    const bool is_journal = journal_sectors.contains(command.sector);
     commit_count += is_journal && command.kind == Command::Kind::kCompareAndWrite ? 1 : 0;
   });
   Semaphore directory_lock(process, 1);
@@ -154,6 +156,32 @@ TEST_P(RoundTripTest, FlushesShareTheCommitsOfQueuedDirectoryChanges) {
   cluster.GetLun().SetInterceptor({});
   EXPECT_GE(commit_count, kFileCount);
   EXPECT_LT(commit_count, kFileCount * 5 / 4);
+}
+
+TEST_P(RoundTripTest, ChangesThatOverflowTheAllocationLogShareACheckpoint) {
+  std::vector<InodeId> directories(Journal::kMaxConsumedRunCount * 3 / 2);
+  for (size_t index = 0; index < directories.size(); ++index) {
+    directories[index] = MakeDirectory(cluster, 0, {cluster.GetRoot(), std::to_string(index)});
+  }
+  size_t pool_swap_count = 0;
+  cluster.GetLun().SetInterceptor([&](const LunCommand& command, CommandPlan& /*plan*/) {
+    if (command.kind == Command::Kind::kCompareAndWrite &&
+        PeekRecordType(CopySector(command.data)) == RecordType::kPool) {
+      ++pool_swap_count;
+    }
+  });
+  size_t finished_count = 0;
+  const auto make_child = [&](InodeId directory) -> Task<> {
+    const Operation request = {.type = kMakeDirectory, .entry = {directory, "child"}};
+    EXPECT_TRUE((co_await cluster.Execute(0, request))->HasSucceeded());
+    ++finished_count;
+  };
+  for (const InodeId directory : directories) {
+    world.Start(*cluster.GetNode(0).process, make_child(directory));
+  }
+  ASSERT_OK(cluster.WaitUntil([&] { return finished_count == directories.size(); }, 1s, "mkdir"));
+  cluster.GetLun().SetInterceptor({});
+  EXPECT_THAT(pool_swap_count, testing::AnyOf(1, 2));
 }
 
 INSTANTIATE_TEST_SUITE_P(, RoundTripTest, testing::Bool(), GetFencingModeName);

@@ -137,7 +137,10 @@ TEST_F(StarvationTest, IntentAndClaimsOfDeadSlowNodeDelayPeersBriefly) {
   }
 }
 
-TEST_F(StarvationTest, SlowLookupEndsWhilePeerSplitsAndMergesTheTrie) {
+// The parameter is the time in milliseconds for which the root bucket stays split.
+class SlowDescentTest : public StarvationTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SlowDescentTest, LookupEndsWhilePeerSplitsAndMergesTheTrie) {
   // The root is nearly always an interior bucket, whose children last less than 2 * kSlowLatency.
   StartLoop(1, [this](Filesystem& filesystem, std::string prefix) -> Task<Status> {
     Runtime& runtime = *cluster->GetNode(1).process;
@@ -146,7 +149,7 @@ TEST_F(StarvationTest, SlowLookupEndsWhilePeerSplitsAndMergesTheTrie) {
       entries.push_back({root, prefix + std::string(200, letter)});
       CO_RETURN_IF_ERROR(co_await filesystem.MakeNode(caller, entries.back(), S_IFREG));
     }
-    co_await runtime.Sleep(120ms);
+    co_await runtime.Sleep(1ms * GetParam());
     for (const EntryName& entry : entries) {
       CO_RETURN_IF_ERROR(co_await filesystem.Unlink(caller, entry));
     }
@@ -165,6 +168,8 @@ TEST_F(StarvationTest, SlowLookupEndsWhilePeerSplitsAndMergesTheTrie) {
   EXPECT_LT(lookups.max_step_time / 1ms, 4000);
   EXPECT_EQ(loops.front().error_count, 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(Durations, SlowDescentTest, testing::Values(120, 150));
 
 TEST_F(StarvationTest, NodeWithOneSecondOfLatencyWinsAContendedRecord) {
   cluster->GetLun().GetOptions().max_latency = 4ms;

@@ -142,6 +142,21 @@ TEST_F(OperatorCommandsTest, NegatedConfirmationReleasesNoQuarantine) {
   EXPECT_EQ(RunJson({"fsck"})["quarantined_block_count"], 0);
 }
 
+TEST_F(OperatorCommandsTest, ReleaseOfQuarantinesNeedsEitherANameOrAll) {
+  ASSERT_THAT(sample.CopyTo(server->GetLocation()), Succeeds());
+  const std::string device = server->GetLocation();
+  EXPECT_THAT(RunDiskbound({"release-quarantine", device, "--host-was-reset"}).standard_error,
+              HasSubstr("NODE_NAME or --all is required"));
+  EXPECT_NE(RunDiskbound({"release-quarantine", device, "--all"}).exit_code, 0);
+  EXPECT_NE(
+      RunDiskbound({"release-quarantine", device, "node", "--all", "--host-was-reset"}).exit_code,
+      0);
+  EXPECT_GT(RunJson({"fsck"})["quarantined_block_count"], 0);
+  EXPECT_EQ(RunJson({"release-quarantine", "--all", "--host-was-reset"})["slots"][0]["node_name"],
+            "node");
+  EXPECT_EQ(RunJson({"fsck"})["quarantined_block_count"], 0);
+}
+
 TEST_F(OperatorCommandsTest, ScrubNamesDamagedFile) {
   const InodeId file = sample.AddFile(sample.outer, "a\n\xff");
   sample.FlipBit(GetFirstSector(sample.GetInode(file).extents[0].block));

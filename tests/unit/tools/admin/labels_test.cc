@@ -142,8 +142,7 @@ TEST_F(LabelsTest, ToolsWithoutTheMaintenanceLockWriteOnlyBeforeTheDataArea) {
 TEST_F(LabelsTest, SecondCopyFollowsTheJournalTableAtEveryAlignment) {
   Superblock layout = superblock;
   for (layout.journal_capacity = 2; layout.journal_capacity < 5000; ++layout.journal_capacity) {
-    ASSERT_GT(GetSecondCopySector(layout),
-              layout.GetJournalAddress(layout.GetEndIncarnation() - 1).sector);
+    ASSERT_GT(GetSecondCopySector(layout), layout.GetJournalTableEnd() - 1);
   }
 }
 

@@ -144,13 +144,22 @@ TEST(MkfsTest, WaitsOnlyForLiveSlotAndFencesItsNode) {
   const Incarnation live = volume.AddNodeSlot(SlotIndex(0), SlotState::kLive);
   volume.Edit<Slot>(Superblock::GetSlotAddress(SlotIndex(0)),
                     [](Slot& slot) { slot.reservation_key = 77; });
+  // The new volume's filler replaces the journal.
+  const RecordAddress journal = volume.superblock.GetJournalAddress(live);
+  bool was_closed = false;
+  volume.device.intercept = [&](const Command& command) {
+    if (command.kind == Command::Kind::kWrite && command.sector == kSlotTableSector) {
+      was_closed = volume.Get<Journal>(journal).is_closed;
+    }
+    return std::nullopt;
+  };
   ReservingDevice reserved(volume.device);
   ASSERT_THAT(volume.runtime.Run(FormatVolume(volume.runtime, reserved, GetForcedOptions())),
               Succeeds());
   EXPECT_GE(volume.runtime.Now(), volume.superblock.lease_period);
   EXPECT_THAT(reserved.preempted_keys, testing::ElementsAre(77));
   EXPECT_EQ(reserved.key, 0);
-  EXPECT_TRUE(volume.Get<Journal>(volume.superblock.GetJournalAddress(live)).is_closed);
+  EXPECT_TRUE(was_closed);
 }
 
 TEST(MkfsTest, InterruptionLeavesOldVolumeNewVolumeOrNone) {

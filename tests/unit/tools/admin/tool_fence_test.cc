@@ -157,7 +157,8 @@ class PausedToolTest : public testing::TestWithParam<bool> {
       std::vector<SectorNumber> sectors = scenario.ResumeTool();
       if (successor_kind == ToolKind::kRepair) {
         // A repair that has released the volume has no successor, and may update the backup.
-        std::erase(sectors, Superblock::GetVolumeBackupAddress().sector);
+        const Sector image = scenario.lun.GetStore().ReadSector(kSuperblockSector);
+        std::erase(sectors, DecodeSuperblock(image).value().GetVolumeBackupAddress().sector);
       }
       ASSERT_THAT(sectors, testing::IsEmpty());
     }

@@ -106,7 +106,12 @@ TEST_F(ToolMediumErrorTest, MkfsTellsABlankDeviceFromAnUnreadableOne) {
   };
   EXPECT_TRUE(HasErrorCode(runtime.Run(FormatVolume(runtime, device, kSmallFormat)), EIO));
   MakeUnreadable(SectorNumber(77));
-  EXPECT_THAT(runtime.Run(FormatVolume(runtime, device, kSmallFormat)), Succeeds());
+  FormatOptions options = kSmallFormat;
+  EXPECT_THAT(GetErrorText(runtime.Run(FormatVolume(runtime, device, options))),
+              HasSubstr("sector 77"));
+  EXPECT_TRUE(device.sectors.empty());
+  options.force = true;
+  EXPECT_THAT(runtime.Run(FormatVolume(runtime, device, options)), Succeeds());
 }
 
 TEST_F(ToolMediumErrorTest, CheckGivesAReportAndRepairNamesTheSector) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include "format/slot_area.h"
 #include "testing/simulator/simulated_cluster.h"
 
 namespace diskbound {
@@ -44,7 +45,7 @@ TEST_P(EvictionTest, QuarantinesDeadNodeUntilReleased) {
   EXPECT_EQ(GetQuarantinedBlockCount(), 0);
 }
 
-TEST_P(EvictionTest, OnlyAFileThatHadALinkAtTheRejoinCanBeReopenedWithoutOne) {
+TEST_P(EvictionTest, FileThatIsLinkedOrPinnedAtTheRejoinCanBeReopenedWithoutALink) {
   std::vector<const Operation*> files;
   for (const std::string name : {"early", "late"}) {
     files.push_back(&cluster_.Run(
@@ -57,8 +58,9 @@ TEST_P(EvictionTest, OnlyAFileThatHadALinkAtTheRejoinCanBeReopenedWithoutOne) {
   cluster_.GetWorld().RunFor(cluster_.GetLeasePeriod());
   ASSERT_EQ(cluster_.Run(0, {.type = OperationType::kUnlink, .entry = files[1]->entry}).error, 0);
   // A paused peer may have decided to free the first file while the node had no slot.
-  EXPECT_EQ(cluster_.Run(0, {.type = OperationType::kOpen, .inode = files[0]->inode}).error,
-            ESTALE);
+  const VolumeView view(cluster_.GetLun().GetStore(), cluster_.GetSuperblock());
+  EXPECT_TRUE(IsPinned(view.ReadRecord<Inode>(files[0]->inode.GetAddress()).value()));
+  EXPECT_EQ(cluster_.Run(0, {.type = OperationType::kOpen, .inode = files[0]->inode}).error, 0);
   EXPECT_EQ(cluster_.Run(0, {.type = OperationType::kOpen, .inode = files[1]->inode}).error, 0);
 }
 

@@ -1,5 +1,6 @@
 // The tools on a volume with deferred intents.
 #include "format/deferred_intents.h"
+#include "format/format2_inode.h"
 #include "support/run_diskbound.h"
 #include "tools/fsck/repair.h"
 #include "tools/fsck/scrub.h"
@@ -14,16 +15,14 @@ class DeferredIntentToolTest : public testing::Test, public SampleVolume {
  protected:
   static constexpr uint64_t kSyncSequence = 1;
   static constexpr uint64_t kRenameSequence = 2;
+  static constexpr uint64_t kSecondBodySequence = 4;
 
   DeferredIntentToolTest() {
-    Inode inode = GetInode(tile);
-    device.sectors[body_sector] = EncodeDeferredBody(EncodeBody(inode), superblock.volume_key,
-                                                     tile.GetAddress(), {live, kSyncSequence});
-    Put(tile.GetAddress(), Inode{.mode = inode.mode,
-                                 .link_count = 1,
-                                 .writer = live,
-                                 .creator = live,
-                                 .deferred_sequence = kSyncSequence});
+    const Inode inode = GetInode(tile);
+    device.sectors[body_sector] =
+        EncodeDeferredBody(EncodeBody(inode), superblock.volume_key,
+                           tile.GetAddress(kDeferredBodyIndex), {live, kSyncSequence});
+    Put(tile.GetAddress(), created_inode);
     SetEntryIntent({EntryEffect::kRenameToStem, {live, kRenameSequence}});
     SetJournal({.last_sequence = 3});
   }
@@ -32,18 +31,41 @@ class DeferredIntentToolTest : public testing::Test, public SampleVolume {
     Edit<LeafBucket>(column.GetAddress(kRootBucketIndex),
                      [&](LeafBucket& leaf) { leaf.entries.at(0).intent = intent; });
   }
-  // Places the intent by which a rename advances the tile's change time.
-  void BeginRename() {
-    const auto inode = ReadResolvedRecord<Inode>(tile.GetAddress());
+  // Places an intent of the live node on the tile's inode.
+  void BeginChange(absl::FunctionRef<void(Inode&)> edit) {
+    auto inode = ReadResolvedRecord<Inode>(tile.GetAddress());
     Put(tile.GetAddress(), inode);
+    edit(inode);
     PutIntent(tile.GetAddress(), {live, kRenameSequence + 3}, EncodeBody(inode));
   }
-  // As release 0.2.0 does, whose rename places no such intent.
-  void PostdateChangeTime() {
+  void BeginRename() {
+    BeginChange([](Inode& inode) { inode.has_committed_entry_intent = true; });
+  }
+  void PutBody(size_t index, uint64_t sequence, const Inode& inode) {
+    const RecordAddress address = tile.GetAddress(index);
+    device.sectors[address.sector] =
+        EncodeDeferredBody(EncodeBody(inode), superblock.volume_key, address, {live, sequence});
+  }
+  // Gives the tile's first body a second intent, and returns the body that a rename writes for it.
+  Inode AddSecondIntent() {
+    auto renamed = ReadResolvedRecord<Inode>(tile.GetAddress());
+    renamed.creator = live;
+    Inode synced = renamed;
+    synced.deferred_sequence = kSecondBodySequence;
+    synced.uses_second_deferred_body = true;
+    PutBody(kDeferredBodyIndex, kSyncSequence, synced);
+    renamed.has_committed_entry_intent = true;
+    return renamed;
+  }
+  // Stores the tile as format 2 did, with a change time `time_offset` after the modification time.
+  void ConvertTileToFormat2(int64_t time_offset) {
     auto inode = ReadResolvedRecord<Inode>(tile.GetAddress());
-    inode.change_time = inode.modification_time + 250'000'000;
-    device.sectors[body_sector] = EncodeDeferredBody(EncodeBody(inode), superblock.volume_key,
-                                                     tile.GetAddress(), {live, kSyncSequence});
+    inode.creator = live;
+    inode.change_time = inode.modification_time + time_offset;
+    Put(tile.GetAddress(), Format2Inode{created_inode});
+    device.sectors[body_sector] =
+        EncodeDeferredBody(EncodeBody(Format2Inode{inode}), superblock.volume_key,
+                           tile.GetAddress(kDeferredBodyIndex), {live, kSyncSequence});
   }
   void SetJournal(const Journal& journal) { Put(superblock.GetJournalAddress(live), journal); }
   // Repairs the volume after the loss of the live node's journal, and returns the column's entries.
@@ -72,6 +94,11 @@ class DeferredIntentToolTest : public testing::Test, public SampleVolume {
 
   const InodeId column = AddDirectory(root, "column");
   const InodeId tile = AddFile(column, "tile.png.tmp");
+  const Inode created_inode = {.mode = GetInode(tile).mode,
+                               .link_count = 1,
+                               .writer = live,
+                               .creator = live,
+                               .deferred_sequence = kSyncSequence};
   const SectorNumber body_sector = tile.GetAddress(kDeferredBodyIndex).sector;
   const SectorNumber data_sector = GetFirstSector(GetInode(tile).extents.at(0).block);
 };
@@ -104,10 +131,41 @@ TEST_F(DeferredIntentToolTest, ScrubIsNotMisledByAPrunedIntent) {
 }
 
 TEST_F(DeferredIntentToolTest, BodyOfAnotherIntentIsDamageNotAnEmptyFile) {
-  device.sectors[body_sector] = EncodeDeferredBody(
-      EncodeBody(GetInode(file)), superblock.volume_key, tile.GetAddress(), {live, 9});
+  device.sectors[body_sector] =
+      EncodeDeferredBody(EncodeBody(GetInode(file)), superblock.volume_key,
+                         tile.GetAddress(kDeferredBodyIndex), {live, 9});
   EXPECT_EQ(FindDamagedPath(), "/column/tile.png");
   EXPECT_THAT(GetProblemTypes(Check()), testing::Contains("dangling_entry"));
+}
+
+TEST_F(DeferredIntentToolTest, SecondBodyCountsOnceItHasCommitted) {
+  const Inode renamed = AddSecondIntent();
+  PutBody(kSecondDeferredBodyIndex, kSecondBodySequence, renamed);
+  SetJournal({.last_sequence = 5, .uncommitted_offsets = {3, 1}});
+  EXPECT_FALSE(ReadResolvedRecord<Inode>(tile.GetAddress()).has_committed_entry_intent);
+  EXPECT_EQ(FormatProblems(Check()), "");
+  SetJournal({.last_sequence = 6});
+  EXPECT_EQ(ReadResolvedRecord<Inode>(tile.GetAddress()), renamed);
+  EXPECT_EQ(FormatProblems(Check()), "");
+}
+
+TEST_F(DeferredIntentToolTest, BodyThatRefersToItselfIsDamage) {
+  PutBody(kDeferredBodyIndex, kSyncSequence, created_inode);
+  EXPECT_THAT(GetProblemTypes(Check()), testing::Contains("dangling_entry"));
+}
+
+TEST_F(DeferredIntentToolTest, LostJournalKeepsARenameWhoseBodyExists) {
+  PutBody(kSecondDeferredBodyIndex, kSecondBodySequence, AddSecondIntent());
+  EXPECT_EQ(RepairLostJournal({.last_sequence = 5, .uncommitted_offsets = {3, 1}}),
+            (std::map<std::string, InodeId>{{"tile.png", tile}}));
+}
+
+TEST_F(DeferredIntentToolTest, LostJournalDoesNotRenameAFileWithoutASecondBody) {
+  AddSecondIntent();
+  // The backup predates the retry of a failed first commit, which has pruned the second intent.
+  EXPECT_EQ(RepairLostJournal({.last_sequence = 5, .uncommitted_offsets = {4, 3}}),
+            (std::map<std::string, InodeId>{{"tile.png.tmp", tile}}));
+  EXPECT_GT(ReadResolvedRecord<Inode>(tile.GetAddress()).size, 0);
 }
 
 TEST_F(DeferredIntentToolTest, RepairFreesNoInodeWhoseBodyCanStillLand) {
@@ -135,8 +193,9 @@ TEST_F(DeferredIntentToolTest, LostJournalReplacesNoFileWhoseUnlinkHasNotBegun) 
             (std::map<std::string, InodeId>{{"tile.png", published}, {"tile.png.tmp", tile}}));
 }
 
-TEST_F(DeferredIntentToolTest, LostJournalKeepsTheReplacementOfAFileWithAnotherLink) {
-  BeginRename();
+TEST_F(DeferredIntentToolTest, LostJournalKeepsTheReplacementOfAFileWithAnotherLinkInFormat2) {
+  ConvertTileToFormat2(/*time_offset=*/0);
+  BeginChange([](Inode& inode) { ++inode.change_time; });
   AddEntry(column, {"tile.png", file, DT_REG});
   const Inode unlinked = GetInode(file);
   EditInode(file, [](Inode& inode) { ++inode.link_count; });
@@ -145,8 +204,48 @@ TEST_F(DeferredIntentToolTest, LostJournalKeepsTheReplacementOfAFileWithAnotherL
             (std::map<std::string, InodeId>{{"tile.png", tile}}));
 }
 
+TEST_F(DeferredIntentToolTest, LostJournalTakesNoOtherChangeOfTheTargetForItsUnlink) {
+  const InodeId published = AddFile(column, "tile.png");
+  Inode changed = GetInode(published);
+  changed.mode = S_IFREG | S_IRUSR;
+  PutIntent(published.GetAddress(), {live, kRenameSequence + 2}, EncodeBody(changed));
+  BeginRename();
+  EXPECT_EQ(RepairLostJournal({.last_sequence = 3, .uncommitted_offsets = {1}}),
+            (std::map<std::string, InodeId>{{"tile.png", published}, {"tile.png.tmp", tile}}));
+}
+
+// Bug 702.
+TEST_F(DeferredIntentToolTest, LostJournalDoesNotRenameAFileWithAnotherChange) {
+  BeginChange([](Inode& inode) { inode.mode = S_IFREG | S_IRUSR; });
+  EXPECT_EQ(RepairLostJournal({.last_sequence = 3, .uncommitted_offsets = {1}}),
+            (std::map<std::string, InodeId>{{"tile.png.tmp", tile}}));
+}
+
+TEST_F(DeferredIntentToolTest, LostJournalKeepsAReplacementAfterBothFilesHaveChanged) {
+  auto inode = ReadResolvedRecord<Inode>(tile.GetAddress());
+  inode.has_committed_entry_intent = true;
+  Put(tile.GetAddress(), inode);
+  AddEntry(column, {"tile.png", file, DT_REG});
+  EXPECT_EQ(RepairLostJournal({.last_sequence = 3, .uncommitted_offsets = {1}}),
+            (std::map<std::string, InodeId>{{"tile.png", tile}}));
+}
+
+TEST_F(DeferredIntentToolTest, LostJournalDoesNotRenameAnUnchangedFileOfFormat2) {
+  ConvertTileToFormat2(/*time_offset=*/0);
+  EXPECT_EQ(RepairLostJournal({.last_sequence = 3, .uncommitted_offsets = {1}}),
+            (std::map<std::string, InodeId>{{"tile.png.tmp", tile}}));
+}
+
+TEST_F(DeferredIntentToolTest, LostJournalKeepsTheRenameOfAFileOfFormat2) {
+  ConvertTileToFormat2(/*time_offset=*/0);
+  BeginChange([](Inode& inode) { ++inode.change_time; });
+  EXPECT_EQ(RepairLostJournal({.last_sequence = 3, .uncommitted_offsets = {1}}),
+            (std::map<std::string, InodeId>{{"tile.png", tile}}));
+}
+
 TEST_F(DeferredIntentToolTest, LostJournalKeepsASyncedFileBelowTheOrdinaryAbortHorizon) {
-  PostdateChangeTime();
+  // Release 0.2.0 postdated the change time, and its rename wrote no inode.
+  ConvertTileToFormat2(/*time_offset=*/250'000'000);
   EXPECT_EQ(
       RepairLostJournal({.last_sequence = 3, .abort_horizon = 4, .uncommitted_offsets = {2, 1}}),
       (std::map<std::string, InodeId>{{"tile.png", tile}}));

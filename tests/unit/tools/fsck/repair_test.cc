@@ -2,6 +2,7 @@
 
 #include "support/reserving_device.h"
 #include "support/run_diskbound.h"
+#include "tools/admin/labels.h"
 #include "tools/admin/maintenance.h"
 #include "tools/fsck/block_set.h"
 #include "unit/tools/fsck/damage_cases.h"
@@ -258,7 +259,8 @@ TEST_F(RepairTest, VolumeRecordWithoutBackupCoversAllRegionsAndFiles) {
   const auto files = ReadAllFiles();
   const auto rebuild_record = [&] {
     device.sectors.erase(address.sector);
-    device.sectors.erase(Superblock::GetVolumeBackupAddress().sector);
+    device.sectors.erase(superblock.GetVolumeBackupAddress().sector);
+    device.sectors.erase(SizeLabel::kAddress.sector);
     ASSERT_THAT(RunRepair(*this), Succeeds());
     ExpectRepaired(*this, files, 0);
   };
@@ -301,7 +303,7 @@ TEST(RepairInterruptionTest, KeepsDetachedFilesWithoutBitmapAndUsageCounters) {
   }
 }
 
-TEST(RepairSizeTest, SearchesOnlyUsedRegionsAndCoversTheirGroupsWithoutRecords) {
+TEST(RepairSizeTest, SearchesUnusedRegionsOnceAndCoversGroupsWithoutRecords) {
   constexpr uint64_t kUsedGroup = kFirstMappedGroup + 2;
   VolumeBuilder volume(512 << 20);
   const Superblock& superblock = volume.superblock;
@@ -311,6 +313,7 @@ TEST(RepairSizeTest, SearchesOnlyUsedRegionsAndCoversTheirGroupsWithoutRecords) 
              Group{GetGroupRecordMask(superblock, kFirstMappedGroup)});
   // As after a grow, no record shows the last group.
   auto& sectors = volume.device.sectors;
+  sectors.erase(superblock.GetVolumeBackupAddress().sector);
   sectors.erase(superblock.GetGroupAddress(volume.volume.GetMaxGroupCount() - 1).sector);
   for (SectorNumber sector(0); sector < superblock.GetJournalTableSector(); ++sector) {
     sectors.erase(sector);
@@ -321,7 +324,8 @@ TEST(RepairSizeTest, SearchesOnlyUsedRegionsAndCoversTheirGroupsWithoutRecords) 
     return std::nullopt;
   };
   EXPECT_EQ(RunRepair(volume).value().salvaged_inode_count, 1);
-  EXPECT_LT(read_bytes, 64 << 20);
+  // No record shows that a region is unused, so one pass must read each.
+  EXPECT_LT(read_bytes, (512 + 64) << 20);
   EXPECT_EQ(volume.Get<VolumeRecord>(Superblock::GetVolumeAddress()).group_count, kUsedGroup + 1);
   EXPECT_EQ(FormatProblems(volume.Check()), "");
 }

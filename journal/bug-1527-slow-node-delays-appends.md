@@ -1,0 +1,19 @@
+# Bug 1527: one slow node makes its peers' appends take a minute
+
+**Found by** an independent model tester. **Open** at 1 s of latency; it changes no result.
+
+**Symptom.** Eight nodes open a log, append and close about once a second. With 1 s of extra latency on one, the longest append of the others took 50 to 71 s, and some timed out.
+
+**Cause,** from a trace in virtual time. The slow node held the size key for 20 to 50 s per append, most of it while it queued for the write lock. Meanwhile each
+peer's write paid two recalls of 5 to 7 s. It queued up to three times, because it released the lock after its open, and again during the recall before its write.
+
+| attempt | result |
+| --- | --- |
+| The size counter and watchers | No change: each append changes the size, and no descriptor lives long enough for a watch. |
+| **Keep the lock for 6 round trips after the open and during that recall, by the heartbeat's delay** | Kept. At 100 ms of latency, the slow node's `write` took 0.2 to 6.2 s in 16 calls, instead of 0.2 to 12.9 s in 18. At 1 s the tester's script still fails. |
+| A slow node's open always takes the lock before the key | Dropped. In virtual time the peers made half as many appends again, but their longest took 38 s instead of 32. |
+
+**Why it stays.** An append needs about 15 round trips of the slow node during which peers wait for its lock or its key, and its claim holds them back for several more.
+Removing the key would make the position after an append wrong.
+
+**Test.** `SharedFilesTest.SlowAppenderKeepsTheLockFromItsOpenToItsWrite`, with the mutant `release_postponed_for_write`.

@@ -1,0 +1,34 @@
+# The main job in 0.4.0: figures and missed targets
+
+## Through 64 mounts
+
+64 mounts with default settings, a 48 GB LUN in memory with the modest profile, and the load generator shared a 32-core AMD EPYC virtual machine that ran nothing
+else. The callers were unprivileged and six directories deep. Data was verified, and `fsck` was clean. Each range covers three runs, which alternated between release 0.3.2 and commit 10f9a6c8.
+`bench/tile-life` has the loads. Peak ran for 10 s, and the others for 15 s, including the start.
+
+| load | figure | 0.3.2 | 10f9a6c8 | target |
+| --- | --- | --- | --- | --- |
+| peak: publishes only | tiles/s | 5,809 to 5,976 | 10,729 to 10,937 | 13,000: missed |
+| | CAWs; reads per tile | 3.2; 94 | 1.5; 15 | |
+| lab: 556 tiles/s, each read and deleted, and 3 GB/s | p99 | 176 to 181 ms | 61 to 63 ms | 40 ms: missed |
+| | GB/s | 2.96 to 2.97 | 2.98 to 2.99 | |
+| | CAWs; reads per tile | 12.7; 171 | 9.5; 39 | |
+| target: the same with 3,000 tiles/s | tiles/s | 2,154 to 2,215 | 2,946 to 2,979 | 3,000: missed by 1 to 2% |
+| | GB/s | 2.67 to 2.79 | 2.88 to 2.89 | 3: missed |
+| | p99 | 5.2 to 5.8 s | 176 to 197 ms | 100 ms: missed |
+| | CAWs; reads per tile | 7.1; 153 | 4.7 to 4.8; 30 | |
+
+**The one machine's CPU is the likely limit.** It was 6 to 7% idle in peak, 8 to 9% in target and 19 to 21% in lab, and two thirds of all time was in the kernel. Peak used 16,400 of the LUN's
+20,000 CAWs/s, so its roofline is 13,300 tiles/s. In virtual time, where nodes take no CPU, lab has a p99 of 25 ms and target of 73 ms, both at their full rates.
+
+## In virtual time
+
+Single runs of `lab_load` at 10f9a6c8, with 64 nodes and `--scene-mb 65.02 --read-tiles --old-tiles unlink --cold-directories --scratch-rate 50`. Each offers 3,000 MB/s.
+
+| load | options | result |
+| --- | --- | --- |
+| 1,500 tiles/s on limited, 60 s | `--profile limited --tile-rate 1500 --threads 6 --scene-threads 6 --warmup 10` | All tiles, and 3,010 MB/s. The p99 falls from 154 to 71 ms as the nodes learn the directories. The command rate is 98 to 100% used, so this is the limit. |
+| The lab's load on slow, 400 GB aged to 95%, after a stall of 8 s | `--profile slow --threads 16 --scene-threads 16 --stall 8` | The backlog drains at 3,264 to 3,276 MB/s for 80 s, with the link 99% busy and a constant 12.1 CAWs per tile. The p99 is 163 to 179 ms meanwhile. |
+| The lab's load on 2 TB at 95%, a node killed each minute, 10 minutes (commit d68a5096) | `--kill-period 60 --threads 6 --scene-threads 4`, on the image of `--fill 95 --aged 4 --aging-mb 6000` | In each 30 s: 556 tiles/s, at least 2,998 MB/s, and a p99 under 30 ms. |
+
+`lab_load` cannot pause a node, and only 4% of that 2 TB volume is aged.

@@ -1,0 +1,220 @@
+#include "frontend/callers/call_tracker.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <linux/fuse.h>
+
+namespace diskbound {
+namespace {
+
+struct CallInspection {
+  SystemCall call;
+  // One for each of call.GetPathArguments(). Another thread can overwrite them in the caller.
+  std::vector<std::string> paths;
+  // Null unless the call walks a known path.
+  std::shared_ptr<CallCounter> counter;
+};
+
+// `counter` is null, or the last one that was opened for `thread_id`. Runs on a worker.
+CallInspection InspectPathCall(const CallCounterSource* counters, pid_t thread_id,
+                               std::shared_ptr<CallCounter> counter) {
+  const std::string line = counter ? counter->ReadCallLine() : "";
+  CallInspection result = {InspectThread(thread_id, line)};
+  // Each of these calls is one operation, unlike io_uring_enter(2).
+  for (const PathArgument& argument :
+       result.call.GetPathArguments().value_or(std::vector<PathArgument>())) {
+    result.paths.push_back(ReadPathArgument(thread_id, argument.address).value_or(""));
+  }
+  if (!std::ranges::all_of(result.paths, &std::string::empty)) {
+    result.counter = line.empty() ? counters->OpenCounter(thread_id) : std::move(counter);
+  }
+  return result;
+}
+
+}  // namespace
+
+void CallTracker::Attach(const CallCounterSource& counters, std::string mount_point) {
+  counters_ = &counters;
+  max_thread_count_ = counters.GetMaxCounterCount();
+  mount_point_ = std::move(mount_point);
+}
+
+CallerPath CallTracker::ParsePath(std::string_view text, uint64_t start_node_id) const {
+  const bool names_mount_point =
+      text.starts_with(mount_point_) &&
+      (text.size() == mount_point_.size() || text[mount_point_.size()] == '/');
+  text.remove_prefix(names_mount_point ? mount_point_.size() : 0);
+  return {.start_node_id = names_mount_point ? FUSE_ROOT_ID : start_node_id,
+          .names = absl::StrSplit(std::string(text), '/', absl::SkipEmpty()),
+          .has_known_start = names_mount_point,
+          .may_have_prefix = !names_mount_point};
+}
+
+std::vector<CallerPath> CallTracker::ParsePaths(const SystemCall& call,
+                                                const std::vector<std::string>& texts,
+                                                uint64_t directory) const {
+  const std::vector<PathArgument> arguments = call.GetPathArguments().value();
+  std::vector<CallerPath> paths;
+  for (size_t index = 0; index < texts.size(); ++index) {
+    CallerPath& path = paths.emplace_back(ParsePath(texts[index], directory));
+    if (index == 0 && path.start_node_id != directory) {
+      // The earlier requests of this call were not recognized.
+      path.start_node_id = directory;
+      path.may_have_prefix = true;
+    }
+    const bool is_absolute = texts[index].starts_with('/');
+    path.has_known_start |= is_absolute == texts[0].starts_with('/') &&
+                            (is_absolute || arguments[index].descriptor == arguments[0].descriptor);
+  }
+  return paths;
+}
+
+PathWalkPointer CallTracker::BeginWalk(const Credentials& caller, const SystemCall& call,
+                                       const std::vector<CallerPath>& paths) {
+  std::vector<PathHint> hints;
+  for (const CallerPath& path : paths) {
+    if (path.has_known_start) {
+      hints.push_back(
+          {.directory = node_ids_.GetInode(path.start_node_id),
+           .names = path.names,
+           .needs_attributes = !call.ChecksOnlyPermissions(),
+           .opens_for_reading = (call.GetOpenFlags().value_or(O_PATH) &
+                                 (O_ACCMODE | O_PATH | O_DIRECTORY | O_CREAT)) == O_RDONLY,
+           .may_have_prefix = path.may_have_prefix});
+    }
+  }
+  return filesystem_.BeginWalk(caller, hints);
+}
+
+Task<TrackedCallPointer> CallTracker::BeginCall(const Credentials& caller, pid_t thread_id,
+                                                uint64_t directory) {
+  if (thread_id == 0 || max_thread_count_ == 0) {
+    co_return std::make_shared<TrackedCall>(co_await ReadSystemCall(workers_, thread_id));
+  }
+  const auto found = threads_.find(thread_id);
+  const auto inspect = std::bind_front(InspectPathCall, counters_, thread_id,
+                                       found != threads_.end() ? found->second.counter : nullptr);
+  const CallInspection inspection =
+      (co_await workers_.RunFunction(inspect)).value_or(CallInspection());
+  const auto tracked = std::make_shared<TrackedCall>(inspection.call);
+  if (const auto reading = inspection.counter ? inspection.counter->ReadCount() : std::nullopt) {
+    std::vector<CallerPath> paths = ParsePaths(tracked->call, inspection.paths, directory);
+    tracked->counter = inspection.counter;
+    tracked->walk = BeginWalk(caller, tracked->call, paths);
+    tracked->prediction.emplace(node_ids_, tracked->call, std::move(paths));
+    AddThread(thread_id, {inspection.counter, tracked, *reading});
+  }
+  co_return tracked;
+}
+
+void CallTracker::AddThread(pid_t thread_id, Thread thread) {
+  if (threads_.size() >= max_thread_count_ && !threads_.contains(thread_id)) {
+    threads_.erase(std::next(threads_.begin(), runtime_.GenerateRandom() % threads_.size()));
+  }
+  threads_[thread_id] = std::move(thread);
+  if (!std::exchange(is_closing_counters_, true)) {
+    runtime_.Spawn(CloseIdleCounters());
+  }
+}
+
+TrackedCallPointer CallTracker::ContinueCall(
+    pid_t thread_id, absl::FunctionRef<bool(RequestPrediction&)> is_predicted) {
+  const auto found = threads_.find(thread_id);
+  if (found == threads_.end() || !found->second.call) {
+    return nullptr;
+  }
+  Thread& thread = found->second;
+  if (!is_predicted(thread.call->prediction.value())) {
+    return thread.call = nullptr;
+  }
+  const std::optional<CallCounter::Reading> reading = thread.counter->ReadCount();
+  // The kernel detaches the events at an exit and at a set-user-ID execve(2), which stops their
+  // time.
+  if (!reading || reading->run_nanoseconds <= thread.reading.run_nanoseconds) {
+    threads_.erase(found);
+    return nullptr;
+  }
+  if (reading->event_count != thread.reading.event_count) {
+    thread.call = nullptr;
+  }
+  thread.reading = *reading;
+  thread.is_recently_used = true;
+  return thread.call;
+}
+
+TrackedCallPointer CallTracker::ContinueWithAttributeQuery(pid_t thread_id, uint64_t node_id) {
+  return ContinueCall(thread_id, [&](RequestPrediction& prediction) {
+    return prediction.ConsumeAttributeQuery(node_id);
+  });
+}
+
+TrackedCallPointer CallTracker::ContinueWithLookup(pid_t thread_id, uint64_t parent,
+                                                   const std::string& name) {
+  return ContinueCall(thread_id, [&](RequestPrediction& prediction) {
+    return prediction.ConsumeLookup(parent, name);
+  });
+}
+
+// The operation of a later call would have followed a GETATTR, which ends the earlier call.
+PathWalkPointer CallTracker::FinishCall(pid_t thread_id) {
+  const TrackedCallPointer tracked =
+      ContinueCall(thread_id, [](RequestPrediction&) { return true; });
+  EndCall(thread_id);
+  return tracked ? tracked->walk : nullptr;
+}
+
+void CallTracker::RecordCreation(pid_t thread_id, KernelInode inode) {
+  const TrackedCallPointer tracked = ContinueCall(thread_id, [&](RequestPrediction& prediction) {
+    prediction.RecordCreation(inode.node_id);
+    return true;
+  });
+  if (tracked && tracked->walk) {
+    Filesystem::RecordCreation(*tracked->walk, inode.id);
+  }
+}
+
+void CallTracker::RecordLink(const Credentials& caller, pid_t thread_id, uint64_t node_id,
+                             std::string_view target) {
+  CallerPath path = ParsePath(target, 0);
+  // Any other absolute target may leave the mount.
+  const bool has_known_start = path.has_known_start || !target.starts_with('/');
+  path.has_known_start = true;
+  path.may_have_prefix = false;
+  std::optional<std::vector<CallerPath>> paths;
+  const TrackedCallPointer tracked = ContinueCall(thread_id, [&](RequestPrediction& prediction) {
+    paths = has_known_start ? prediction.FollowLink(node_id, path) : std::nullopt;
+    return paths.has_value();
+  });
+  if (tracked) {
+    tracked->walk = BeginWalk(caller, tracked->call, paths.value());
+  }
+}
+
+void CallTracker::EndCall(pid_t thread_id) {
+  if (const auto found = threads_.find(thread_id); found != threads_.end()) {
+    found->second.call = nullptr;
+  }
+}
+
+Task<bool> CallTracker::IsInPermissionCheck(pid_t thread_id, const TrackedCall& call) {
+  if (!call.counter) {
+    co_return false;
+  }
+  // An inspection waits until the thread sleeps.
+  if (!call.counter->IsSleeping() &&
+      (co_await ReadSystemCall(workers_, thread_id)).state != SystemCall::State::kSleeping) {
+    co_return false;
+  }
+  co_return call.counter->IsInPermissionCheck();
+}
+
+Task<> CallTracker::CloseIdleCounters() {
+  while (!threads_.empty()) {
+    co_await runtime_.Sleep(std::chrono::seconds(5));
+    absl::erase_if(
+        threads_, [](auto& entry) { return !std::exchange(entry.second.is_recently_used, false); });
+  }
+  is_closing_counters_ = false;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,89 @@
+// Tells whether two requests belong to the same system call, which FUSE does not say.
+// docs/internals/path-walks.md describes the evidence.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "frontend/callers/call_counter.h"
+#include "frontend/callers/request_prediction.h"
+#include "frontend/kernel/kernel.h"
+#include "node/api/filesystem.h"
+
+namespace diskbound {
+
+struct TrackedCall {
+  SystemCall call;
+  // Both are set if later requests of the system call can be recognized.
+  std::shared_ptr<CallCounter> counter;
+  std::optional<RequestPrediction> prediction;
+  // For the calls of Filesystem that serve these requests. May be null.
+  PathWalkPointer walk;
+};
+using TrackedCallPointer = std::shared_ptr<TrackedCall>;
+
+// A request continues its thread's previous system call if the call's paths predict it, and the
+// thread's CallCounter has not changed. A method that takes `thread_id` requires that this thread
+// waits for the reply to the current request.
+class CallTracker {
+ public:
+  CallTracker(Runtime& runtime, Filesystem& filesystem, const NodeIdTable& node_ids,
+              WorkerPool& workers)
+      : runtime_(runtime), filesystem_(filesystem), node_ids_(node_ids), workers_(workers) {}
+
+  // Until this call, no request is recognized. `counters` must outlive the workers.
+  void Attach(const CallCounterSource& counters, std::string mount_point);
+
+  // Inspects the thread, whose GETATTR of `directory` is the first known request of its call.
+  // Never returns null.
+  Task<TrackedCallPointer> BeginCall(const Credentials& caller, pid_t thread_id,
+                                     uint64_t directory);
+  // These two return the call that the request continues, or end the thread's call and return null.
+  TrackedCallPointer ContinueWithAttributeQuery(pid_t thread_id, uint64_t node_id);
+  TrackedCallPointer ContinueWithLookup(pid_t thread_id, uint64_t parent, const std::string& name);
+  // For the request that performs the call's operation. Ends the call, and returns its walk or
+  // null.
+  PathWalkPointer FinishCall(pid_t thread_id);
+  // These two precede the replies to CREATE and READLINK.
+  void RecordCreation(pid_t thread_id, KernelInode inode);
+  void RecordLink(const Credentials& caller, pid_t thread_id, uint64_t node_id,
+                  std::string_view target);
+  // Makes the thread's next request count as the first of a system call.
+  void EndCall(pid_t thread_id);
+
+  // Whether the thread's current GETATTR is known to be for a permission check.
+  Task<bool> IsInPermissionCheck(pid_t thread_id, const TrackedCall& call);
+
+ private:
+  struct Thread {
+    std::shared_ptr<CallCounter> counter;
+    TrackedCallPointer call;
+    // Taken during the last request of `call`.
+    CallCounter::Reading reading;
+    bool is_recently_used = true;
+  };
+
+  // Returns the thread's call if `is_predicted` accepts the request and the counter agrees.
+  TrackedCallPointer ContinueCall(pid_t thread_id,
+                                  absl::FunctionRef<bool(RequestPrediction&)> is_predicted);
+  // A path that does not name the mount point gets `start_node_id`.
+  [[nodiscard]] CallerPath ParsePath(std::string_view text, uint64_t start_node_id) const;
+  [[nodiscard]] std::vector<CallerPath> ParsePaths(const SystemCall& call,
+                                                   const std::vector<std::string>& texts,
+                                                   uint64_t directory) const;
+  PathWalkPointer BeginWalk(const Credentials& caller, const SystemCall& call,
+                            const std::vector<CallerPath>& paths);
+  void AddThread(pid_t thread_id, Thread thread);
+  Task<> CloseIdleCounters();
+
+  Runtime& runtime_;
+  Filesystem& filesystem_;
+  const NodeIdTable& node_ids_;
+  WorkerPool& workers_;
+  const CallCounterSource* counters_ = nullptr;
+  size_t max_thread_count_ = 0;
+  std::string mount_point_;
+  absl::flat_hash_map<pid_t, Thread> threads_;
+  bool is_closing_counters_ = false;
+};
+
+}  // namespace diskbound

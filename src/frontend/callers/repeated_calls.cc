@@ -1,0 +1,73 @@
+#include "frontend/callers/repeated_calls.h"
+
+namespace diskbound {
+
+bool RepeatedCalls::MayRepeat(pid_t thread_id) { return repetitions_.Find(thread_id) == nullptr; }
+
+void RepeatedCalls::RecordRepetition(pid_t thread_id) {
+  RecordOpenRepetition(thread_id);
+  if (Repetition* const repetition = repetitions_.Find(thread_id)) {
+    repetition->is_call_unknown = true;
+  }
+}
+
+void RepeatedCalls::RecordOpenRepetition(pid_t thread_id) {
+  if (MayRepeat(thread_id)) {
+    repetitions_.Insert(thread_id, {});
+  }
+}
+
+void RepeatedCalls::DiscardEarlierCall(pid_t thread_id, std::string_view name) {
+  if (const Repetition* const repetition = repetitions_.Find(thread_id);
+      repetition != nullptr && !repetition->is_call_unknown && repetition->subject.name != name) {
+    repetitions_.Erase(thread_id);
+  }
+}
+
+Task<Status> RepeatedCalls::RunChange(pid_t thread_id, const EntryName& subject,
+                                      absl::FunctionRef<Task<Status>()> change) {
+  // An older result may belong to an earlier system call.
+  constexpr Duration kMaxWaitStatusAge = std::chrono::seconds(1);
+  const bool may_repeat = MayRepeat(thread_id);
+  Status wait_status;
+  if (const Repetition* const repetition = repetitions_.Find(thread_id)) {
+    if (repetition->subject.directory == subject.directory &&
+        repetition->subject.name == subject.name &&
+        runtime_.Now() - repetition->wait_end_time < kMaxWaitStatusAge) {
+      wait_status = repetition->wait_status;
+    }
+    repetitions_.Erase(thread_id);
+  }
+  CallWaiter& waiter = *(co_await GetCallContext()).waiter;
+  // If the change blocks again after a failed wait, it returns that failure instead of waiting.
+  waiter.may_defer = may_repeat || !wait_status;
+  const Status status = co_await change();
+  waiter.may_defer = false;
+  DeferredWait wait = std::exchange(waiter.deferred_wait, nullptr);
+  const bool is_deferred = HasErrorKind(status, ErrorKind::kDeferred);
+  if (may_repeat && HasErrorCode(status, ESTALE)) {
+    repetitions_.Insert(thread_id, {.subject = subject, .wait = std::move(wait)});
+  } else if (is_deferred) {
+    CHECK(!wait_status);
+    co_return wait_status;
+  }
+  co_return status;
+}
+
+Task<> RepeatedCalls::FinishDeferredWait(pid_t thread_id) {
+  Repetition* const found = repetitions_.Find(thread_id);
+  if (found == nullptr || !found->wait) {
+    co_return;
+  }
+  const DeferredWait wait = std::exchange(found->wait, nullptr);
+  Repetition repetition = *found;
+  const Status status = co_await wait();
+  // These two say nothing about the repeated call, which has another file or another session.
+  if (!HasErrorCode(status, ESTALE) && !HasErrorKind(status, ErrorKind::kRevoked)) {
+    repetition.wait_status = status;
+  }
+  repetition.wait_end_time = runtime_.Now();
+  repetitions_.Insert(thread_id, std::move(repetition));
+}
+
+}  // namespace diskbound

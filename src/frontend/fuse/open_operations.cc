@@ -1,0 +1,118 @@
+// FUSE operations that open and close regular files.
+#include <fcntl.h>
+
+#include "frontend/fuse/dispatch.h"
+#include "frontend/fuse/replies.h"
+
+namespace diskbound {
+namespace {
+
+// The kernel's __FMODE_EXEC, which marks the open of execve(2).
+constexpr int kExecutionFlag = 0x20;
+
+Task<Status> Create(Request& request, fuse_ino_t parent, std::string name, mode_t mode,
+                    fuse_file_info file) {
+  CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
+  const auto create = [&] {
+    Filesystem& filesystem = request.GetFilesystem();
+    return (file.flags & O_TMPFILE) == O_TMPFILE
+               ? filesystem.CreateUnnamed(request.GetCaller(), entry.directory, mode, file.flags)
+               : filesystem.Create(request.GetCaller(), entry, mode, file.flags);
+  };
+  co_return co_await request.RunRepeatableChange(entry, [&]() -> Task<Status> {
+    HandleHolders& holders = request.GetMount().holders;
+    auto opener = co_await holders.InspectOpener(request.GetThreadId(), file.flags);
+    CO_ASSIGN_OR_RETURN(const OpenedFile created,
+                        co_await request.GetMount().kernel_cache.RunCreate(create));
+    ReplyWithCreatedFile(request, created, file.flags);
+    holders.SetOpenerState(created.attributes.id, created.handle, std::move(opener));
+    co_return Status();
+  });
+}
+
+Task<Status> Open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
+  MountState& mount = request.GetMount();
+  if (mount.kernel.IsWritebackThread(request.GetThreadId())) {
+    // Handle 0 is only released. A FLUSH would first wait for the inode lock.
+    const fuse_file_info empty_file = {.direct_io = 1, .keep_cache = 1, .noflush = 1};
+    request.Reply(fuse_reply_open, &empty_file);
+    co_return Status();
+  }
+  if (mount.node_ids.IsTemporary(node_id)) {
+    // The kernel repeats the path walk, which then gets the file's own node id.
+    mount.repeated_calls.RecordOpenRepetition(request.GetThreadId());
+    co_return MakeError(ESTALE);
+  }
+  CO_RETURN_IF_ERROR(mount.refused_renames.CheckOpen(request.GetThreadId(),
+                                                     request.GetInode(node_id), file.flags));
+  const auto open = [&]() -> Task<Result<FileHandle>> {
+    Result<FileHandle> handle =
+        co_await mount.filesystem.Open(request.GetCaller(), request.GetInode(node_id), file.flags,
+                                       (file.flags & kExecutionFlag) != 0);
+    // RunOpen then lowers a raised size, from which an append would take its position.
+    if (handle && (file.flags & O_ACCMODE) != O_RDONLY) {
+      co_await mount.page_expiry.WaitForRenewal();
+    }
+    co_return handle;
+  };
+  const InodeId inode = request.GetInode(node_id);
+  auto opener = co_await mount.holders.InspectOpener(request.GetThreadId(), file.flags);
+  const auto inheritance = co_await mount.holders.CheckInheritance(inode, request.GetThreadId());
+  const Result<FileHandle> opened =
+      co_await mount.kernel_cache.RunOpen(request.GetKernelInode(node_id), file.flags, open);
+  if (HasErrorCode(opened, ESTALE)) {
+    // With O_CREAT, the repetition sends a CREATE.
+    mount.repeated_calls.RecordOpenRepetition(request.GetThreadId());
+  }
+  CO_ASSIGN_OR_RETURN(const FileHandle handle, opened);
+  mount.mapped_reads.RecordOpen(request.GetKernelInode(node_id));
+  ReplyWithOpenedFile(request, node_id, handle, file.flags);
+  mount.holders.SetOpenerState(inode, handle, std::move(opener));
+  mount.holders.SetInheritedLock(inode, handle, inheritance);
+  co_return Status();
+}
+
+Task<Status> Flush(Request& request, fuse_ino_t node_id, fuse_file_info file) {
+  if (file.fh == 0) {
+    co_return Status();
+  }
+  const InodeId inode = request.GetInode(node_id);
+  request.GetMount().kernel_cache.RecordFlush(file.fh, request.GetThreadId());
+  request.GetMount().flush_numbers.Insert(file.fh, ++request.GetMount().flush_count);
+  HandleHolders& holders = request.GetMount().holders;
+  holders.RecordFormerUser({inode, file.fh}, request.GetThreadId());
+  const Status status = co_await request.GetFilesystem().Flush(file.fh);
+  holders.RecordClose(inode, file.fh, request.GetThreadId());
+  co_await holders.RecordMappings(HandleHolders::HandleKey(inode, file.fh), request.GetThreadId());
+  if (HasErrorKind(status, ErrorKind::kDataLoss)) {
+    co_await holders.RecordCloseAfterFailure(inode, file.fh, request.GetThreadId());
+  }
+  co_await request.GetFilesystem().ReleaseLocks(inode, file.lock_owner, file.fh);
+  std::ignore = holders.UpdateRegistry(inode, file.fh);
+  // The descriptor is closed whatever the reply, and its writes may be committed later.
+  co_return ConvertTimeoutToIoError(status, "close");
+}
+
+Task<Status> Release(Request& request, fuse_ino_t node_id, fuse_file_info file) {
+  if (file.fh == 0) {
+    co_return Status();
+  }
+  request.GetMount().holders.RecordRelease(request.GetInode(node_id), file.fh);
+  request.GetMount().publish_channels.CloseChannel(file.fh);
+  request.GetMount().split_writes.RecordRelease(file.fh);
+  request.GetMount().page_expiry.UnregisterHandle(node_id, file.flags);
+  request.GetMount().kernel_cache.ReleaseHandle(file.fh);
+  request.GetMount().node_ids.RemoveLookups(node_id, 1);
+  co_return Status();
+}
+
+}  // namespace
+
+void AddOpenOperations(fuse_lowlevel_ops& operations) {
+  operations.create = Dispatch<Create>;
+  operations.open = Dispatch<Open>;
+  operations.flush = Dispatch<Flush>;
+  operations.release = Dispatch<Release>;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,183 @@
+#include "frontend/linux/run_node.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <asio/signal_set.hpp>
+#include <csignal>
+#include <filesystem>
+
+#include "base/block_cache.h"
+#include "base/leaving_node.h"
+#include "device/open_device.h"
+#include "frontend/fuse/session.h"
+#include "frontend/linux/host_check.h"
+#include "frontend/linux/linux_host.h"
+#include "frontend/linux/mount_namespace.h"
+#include "frontend/linux/orphaned_pages.h"
+#include "frontend/linux/perf_call_counters.h"
+#include "frontend/locks/lock_registry.h"
+#include "protocol/read_superblock.h"
+
+namespace diskbound {
+namespace {
+
+Result<std::string> ResolveMountPoint(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::path resolved = std::filesystem::canonical(path, error);
+  if (!error && std::filesystem::is_directory(resolved, error)) {
+    return resolved.string();
+  }
+  if (error.value() == ENOTCONN) {
+    return MakeError(ENOTCONN, "mount point {} holds a mount whose process has ended; umount it",
+                     path);
+  }
+  const int code = error ? error.value() : ENOTDIR;
+  return MakeError(code, "mount point {}: {}", path, std::generic_category().message(code));
+}
+
+// Uses a connection of its own, because the lease period sets an option of the node's connection.
+Result<Superblock> FetchSuperblock(const MountOptions& options) {
+  EventLoop loop;
+  ASSIGN_OR_RETURN(const std::unique_ptr<BlockDevice> device,
+                   loop.Run(OpenDevice(loop, {.location = options.device_location,
+                                              .initiator_name = options.node_name})));
+  Result<Superblock> superblock = loop.Run(ReadSuperblock(loop, *device));
+  loop.DestroyTasks();
+  return superblock;
+}
+
+Status RequireSupportedHost(const MountOptions& options) {
+  std::vector<std::string> failures;
+  for (const ProbeCheck& check :
+       CheckHost(IsHostCheckEnforced(options.device_location, options.allows_unsupported_host))) {
+    if (check.severity == ProbeCheck::Severity::kFailed) {
+      failures.push_back(fmt::format("{}: {}", check.name, check.detail));
+    } else if (check.severity != ProbeCheck::Severity::kPassed) {
+      spdlog::warn("{}: {}", check.name, check.detail);
+    }
+  }
+  if (!failures.empty()) {
+    return MakeError(ENOTSUP,
+                     "this host is unsupported (-o allow_unsupported_host overrides that)\n{}",
+                     fmt::join(failures, "\n"));
+  }
+  return {};
+}
+
+// A calling thread takes up to five descriptors.
+void RaiseDescriptorLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+CallCounterState GetRequestedCounterState(const MountOptions& options) {
+  if (!options.uses_call_counters) {
+    return CallCounterState::kDisabled;
+  }
+  return std::ranges::count(options.kernel_options, "default_permissions") > 0
+             ? CallCounterState::kOn
+             : CallCounterState::kNoDefaultPermissions;
+}
+
+// For the lines that `cluster up` and `cluster down` look for.
+void LogAtAnyLevel(const std::string& message) {
+  const auto logger = spdlog::default_logger()->clone(spdlog::default_logger()->name());
+  logger->set_level(spdlog::level::info);
+  logger->info("{}", message);
+}
+
+Task<> LeaveCluster(Filesystem& filesystem, Status& status, Event& finished) {
+  status = co_await filesystem.Unmount();
+  finished.Set();
+}
+
+Status AttachAndServe(EventLoop& loop, FuseSession& session, const MountOptions& options,
+                      const CallCounterSource& call_counters,
+                      const std::function<void()>& report_mounted) {
+  RETURN_IF_ERROR(session.Attach(options, call_counters));
+  const Status test_status = loop.Run(session.TestKernel());
+  if (test_status) {
+    report_mounted();
+    LogAtAnyLevel(fmt::format("mounted {} at {}", options.device_location, options.mount_point));
+  } else {
+    session.Stop();
+  }
+  Status stop_status = loop.Run(session.ServeUntilStopped());
+  RETURN_IF_ERROR(test_status);
+  spdlog::info("unmounted {}", options.mount_point);
+  return stop_status;
+}
+
+Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions& options,
+                     const CallCounterSource& call_counters, HelperConnection helper_connection,
+                     Duration leave_timeout, const std::function<void()>& report_mounted) {
+  FuseSession session(loop, filesystem, helper_connection);
+  Event has_left(loop);
+  Status leave_status =
+      MakeError(ETIMEDOUT, "cannot leave the cluster within io_timeout: {} does not answer",
+                options.device_location);
+  const absl::Cleanup destroy_tasks = [&] { loop.DestroyTasks(); };
+
+  asio::signal_set signals(loop.GetContext(), SIGTERM, SIGINT, SIGHUP);
+  signals.async_wait([&](const asio::error_code& error, int /*signal*/) {
+    if (!error) {
+      session.StopAfterWriteback();
+    }
+  });
+  const Status serve_status = AttachAndServe(loop, session, options, call_counters, report_mounted);
+  loop.Spawn(LeaveCluster(filesystem, leave_status, has_left));
+  loop.Run(has_left.WaitFor(leave_timeout));
+  return serve_status ? leave_status : serve_status;
+}
+
+Status JoinAndServe(MountOptions options, const std::function<void()>& report_mounted) {
+  std::signal(SIGPIPE, SIG_IGN);
+  ASSIGN_OR_RETURN(options.mount_point, ResolveMountPoint(options.mount_point));
+  ASSIGN_OR_RETURN(const HelperConnection helper_connection, HelperProcess::Start());
+  RetainMountNamespace();
+  thread_block_cache.EnableHugePages();
+  ASSIGN_OR_RETURN(const Superblock superblock, FetchSuperblock(options));
+  RETURN_IF_ERROR(RequireSupportedHost(options));
+  // Joining the cluster voids the keys of this node's previous mounts.
+  InvalidateOrphanedPages(
+      LockRegistry(superblock.volume_key, options.node_name, "").ListEndedMountDevices(),
+      LogTerminatedMapper);
+
+  RaiseDescriptorLimit();
+  const PerfCallCounters call_counters(GetRequestedCounterState(options));
+  if (call_counters.GetState() != CallCounterState::kOn) {
+    spdlog::info("{}: {}", kNoCallCountersText, DescribeCallCounterState(call_counters.GetState()));
+  }
+
+  const Timing timing = {superblock.lease_period};
+  const LinuxHost host;
+  EventLoop loop;
+  ASSIGN_OR_RETURN(const std::unique_ptr<BlockDevice> device,
+                   loop.Run(OpenDevice(loop, {.location = options.device_location,
+                                              .initiator_name = options.node_name,
+                                              .command_timeout = timing.command_timeout})));
+  Filesystem filesystem(loop, *device, host, options.node_name, options.io_timeout,
+                        {.uses_read_leases = options.uses_read_leases,
+                         .data_cache_bytes = options.data_cache_bytes,
+                         .call_counter_state = call_counters.GetState()});
+  const absl::Cleanup destroy_tasks = [&] { loop.DestroyTasks(); };
+  RETURN_IF_ERROR(loop.Run(RetryWhileNodeLeaves(loop, [&] { return filesystem.Mount(); })));
+  const Duration leave_timeout = std::max<Duration>(
+      timing.max_call_time, options.io_timeout.value_or(device->GetFailoverTimeout()));
+  return ServeAndLeave(loop, filesystem, options, call_counters, helper_connection, leave_timeout,
+                       report_mounted);
+}
+
+}  // namespace
+
+Status RunNode(MountOptions options, const std::function<void()>& report_mounted) {
+  RETURN_IF_ERROR(JoinAndServe(std::move(options), report_mounted));
+  LogAtAnyLevel("the node has stopped cleanly");
+  return {};
+}
+
+}  // namespace diskbound

@@ -1,0 +1,310 @@
+#include "frontend/locks/lost_lock_inspection.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <functional>
+#include <iterator>
+
+#include "frontend/linux/helper_calls.h"
+#include "frontend/linux/process_descriptors.h"
+
+namespace diskbound {
+namespace {
+
+// EACCES, or EPERM with hidepid=1, is the error for another user's process.
+bool IsAccessDenied(const Error& error) { return error.code == EACCES || error.code == EPERM; }
+bool IsProcessMissing(const Error& error) { return error.code == ENOENT || error.code == ESRCH; }
+
+// Collects the lost locks of one process and its ancestors.
+class AncestryInspection {
+ public:
+  explicit AncestryInspection(const LostLockInspection& inspection) : inspection_(inspection) {
+    for (const InspectedHandle& handle : inspection.handles) {
+      inode_numbers_.insert(handle.inode_number);
+    }
+  }
+
+  [[nodiscard]] const LostLockSet& GetLostLocks() const { return lost_locks_; }
+
+  // Ancestors come first. A caller that cannot be inspected may have any lock. The same assumption
+  // for others would refuse every process below a daemon of another user.
+  void InspectProcess(pid_t process_id, bool is_caller) {
+    const auto may_have_any_lock = [&](const Error& error) {
+      return IsAccessDenied(error) ? is_caller : !IsProcessMissing(error);
+    };
+    if (inode_numbers_.empty()) {
+      return;
+    }
+    const auto descriptors = ListDescriptors(process_id, inspection_.device, inode_numbers_);
+    if (!descriptors) {
+      AddLostLocks([&](const InspectedHandle& handle) {
+        return may_have_any_lock(descriptors.error()) ||
+               (IsAccessDenied(descriptors.error()) && IsUser(process_id, handle));
+      });
+    } else if (!descriptors->empty()) {
+      InspectDescriptors(process_id, *descriptors);
+    }
+  }
+
+  // Adds the lost locks that satisfy `predicate`, and returns whether there is one.
+  bool AddLostLocks(const std::function<bool(const InspectedHandle&)>& predicate) {
+    bool has_match = false;
+    for (const InspectedHandle& handle : inspection_.handles) {
+      if (handle.has_lost_lock && predicate(handle)) {
+        lost_locks_.insert(handle.handle);
+        has_match = true;
+      }
+    }
+    return has_match;
+  }
+
+ private:
+  static bool IsUser(pid_t process_id, const InspectedHandle& handle) {
+    return HasThread(process_id, handle.users.opener) || HasThread(process_id, handle.users.locker);
+  }
+
+  // Whether each descriptor that the opener of `lock` has of its file belongs to that handle. The
+  // opener can have inherited only older handles.
+  [[nodiscard]] bool IsOnlyHandleOfOpener(const InspectedHandle& lock) const {
+    const pid_t opener = lock.users.opener;
+    return lock.handle != kPreviousMountHandle && !lock.users.is_closed &&
+           std::ranges::none_of(inspection_.handles, [&](const InspectedHandle& other) {
+             return &other != &lock && other.inode_number == lock.inode_number &&
+                    (other.handle < lock.handle || IsUser(opener, other));
+           });
+  }
+
+  // Whether the opener of `lock` still has its open file description, and `descriptor` has another.
+  [[nodiscard]] bool DiffersFromLock(const ProcessDescriptor& descriptor,
+                                     const InspectedHandle& lock) const {
+    if (!IsOnlyHandleOfOpener(lock)) {
+      return false;
+    }
+    const auto is_different = [&](const ProcessDescriptor& original) {
+      // The opener can reuse `original.number` for another file before the comparison.
+      return IsDifferentDescription(original, descriptor) &&
+             ReadDescriptor(original.process_id, original.number, inspection_.device,
+                            {lock.inode_number})
+                 .value_or(std::nullopt)
+                 .has_value();
+    };
+    const auto originals =
+        ListDescriptors(lock.users.opener, inspection_.device, {lock.inode_number});
+    return originals && !originals->empty() && std::ranges::all_of(*originals, is_different);
+  }
+
+  void InspectDescriptors(pid_t process_id, const std::vector<ProcessDescriptor>& descriptors) {
+    // Each intact handle explains one descriptor.
+    std::set<const InspectedHandle*> matched_handles;
+    for (const ProcessDescriptor& descriptor : descriptors) {
+      const auto is_same_description = [&](const ProcessDescriptor& intact) {
+        return IsSameDescription(intact, descriptor);
+      };
+      const uint64_t node_id =
+          ReadNodeId(fmt::format("/proc/{}/fd/{}", descriptor.process_id, descriptor.number));
+      const auto is_same_file = [&](const InspectedHandle& handle) {
+        return handle.inode_number == descriptor.inode_number &&
+               (node_id == 0 || handle.users.node_id == 0 || handle.users.node_id == node_id);
+      };
+      const auto is_used_handle = [&](const InspectedHandle& handle) {
+        return is_same_file(handle) && IsUser(process_id, handle);
+      };
+      const auto is_own_handle = [&](const InspectedHandle& handle) {
+        return is_used_handle(handle) && !handle.users.is_closed_after_failure;
+      };
+      if (std::ranges::any_of(intact_descriptors_, is_same_description) ||
+          AddLostLocks(is_own_handle)) {
+        continue;
+      }
+      // A process that has closed a descriptor of each handle may have kept that of the lost lock.
+      const bool has_used_lost_lock =
+          std::ranges::any_of(inspection_.handles, [&](const InspectedHandle& handle) {
+            return handle.has_lost_lock && is_used_handle(handle);
+          });
+      const auto intact_handle =
+          std::ranges::find_if(inspection_.handles, [&](const InspectedHandle& handle) {
+            return !handle.has_lost_lock && !handle.is_ambiguous &&
+                   !(has_used_lost_lock && handle.users.is_closed) &&
+                   !matched_handles.contains(&handle) && is_used_handle(handle);
+          });
+      if (intact_handle == inspection_.handles.end()) {
+        const bool has_intact_lock =
+            std::ranges::any_of(inspection_.handles, [&](const InspectedHandle& handle) {
+              return is_same_file(handle) && !handle.has_lost_lock &&
+                     handle.users.lock_gain_number != 0;
+            });
+        AddLostLocks([&](const InspectedHandle& handle) {
+          return is_same_file(handle) && !(has_intact_lock && DiffersFromLock(descriptor, handle));
+        });
+      } else {
+        matched_handles.insert(&*intact_handle);
+        intact_descriptors_.push_back(descriptor);
+      }
+    }
+  }
+
+  const LostLockInspection& inspection_;
+  std::set<uint64_t> inode_numbers_;
+  std::vector<ProcessDescriptor> intact_descriptors_;
+  LostLockSet lost_locks_;
+};
+
+LostLockInspection MakePreviousMountInspection(const PreviousMount& mount) {
+  return access(mount.registry_path.c_str(), F_OK) == 0
+             ? LostLockInspection{mount.device, mount.handles}
+             : LostLockInspection();
+}
+
+// Returns `inspection`, and one for each of its previous mounts.
+std::vector<LostLockInspection> ListMountInspections(const LostLockInspection& inspection) {
+  std::vector<LostLockInspection> inspections = {inspection};
+  std::ranges::transform(inspection.previous_mounts, std::back_inserter(inspections),
+                         MakePreviousMountInspection);
+  return inspections;
+}
+
+}  // namespace
+
+LostLockSet LostLockInspection::FindLostLocks(pid_t thread_id,
+                                              const std::vector<pid_t>& related_ids) const {
+  LostLockSet lost_locks;
+  std::set<pid_t> inspected_ids;
+  const auto inspect_ancestry = [&](pid_t first_id) {
+    AncestryInspection inspection(*this);
+    for (std::vector<pid_t> ancestry = ListAncestry(first_id); !ancestry.empty();
+         ancestry.pop_back()) {
+      inspection.InspectProcess(ancestry.back(), /*is_caller=*/ancestry.back() == thread_id);
+      inspected_ids.insert(ancestry.back());
+    }
+    lost_locks.insert(inspection.GetLostLocks().begin(), inspection.GetLostLocks().end());
+  };
+  inspect_ancestry(thread_id);
+  for (const pid_t id : related_ids) {
+    if (!inspected_ids.contains(id)) {
+      inspect_ancestry(id);
+    }
+  }
+  for (const PreviousMount& mount : previous_mounts) {
+    lost_locks.merge(MakePreviousMountInspection(mount).FindLostLocks(thread_id, related_ids));
+  }
+  return lost_locks;
+}
+
+LostLockSet LostLockInspection::FindLostLocksOfTransfer(
+    pid_t thread_id, pid_t opener, uint64_t inode_number,
+    const std::vector<pid_t>& related_ids) const {
+  // Each thread is tested after its inspection, during which it can exit.
+  LostLockSet lost_locks = FindLostLocks(thread_id, related_ids);
+  if (HasDescriptorTable(thread_id)) {
+    return lost_locks;
+  }
+  lost_locks.merge(FindLostLocks(opener));
+  const bool has_opener_exited = !HasDescriptorTable(opener);
+  const auto may_share_handle = [&](pid_t process_id) {
+    const auto descriptors = ListDescriptors(process_id, device, {inode_number});
+    return has_opener_exited || !descriptors || !descriptors->empty() ||
+           std::ranges::any_of(ListAncestry(process_id),
+                               [&](pid_t id) { return HasThread(id, opener); });
+  };
+  for (const LostLockInspection& inspection : ListMountInspections(*this)) {
+    LostLockSet held_locks;
+    for (auto& [process_id, locks] : inspection.FindHolders()) {
+      held_locks.insert(locks.begin(), locks.end());
+      if (may_share_handle(process_id)) {
+        lost_locks.merge(locks);
+      }
+    }
+    // /proc shows no descriptors of an exiting holder, which may have sent the transfer.
+    for (const InspectedHandle& handle : inspection.handles) {
+      if (handle.has_lost_lock &&
+          (!held_locks.contains(handle.handle) || !HasDescriptorTable(handle.users.locker))) {
+        lost_locks.insert(handle.handle);
+      }
+    }
+  }
+  return lost_locks;
+}
+
+pid_t PreviousMount::FindHolder(pid_t candidate_id) const {
+  const LostLockInspection inspection = MakePreviousMountInspection(*this);
+  if (candidate_id != 0 && !inspection.FindLostLocks(candidate_id).empty()) {
+    return candidate_id;
+  }
+  const std::map<pid_t, LostLockSet> holders = inspection.FindHolders();
+  return holders.empty() ? 0 : holders.begin()->first;
+}
+
+std::map<pid_t, LostLockSet> LostLockInspection::FindHolders(
+    const ProcessInodes& skipped_processes) const {
+  if (handles.empty()) {
+    return {};
+  }
+  // Each process continues a copy of its parent's inspection.
+  std::map<pid_t, AncestryInspection> inspections = {{0, AncestryInspection(*this)}};
+  std::map<pid_t, LostLockSet> holders;
+  // The second pass finds the children of holders that have exited during the first.
+  for (int pass = 0; pass < 2; ++pass) {
+    for (const pid_t process_id : ListProcesses()) {
+      if (skipped_processes.contains(process_id)) {
+        continue;
+      }
+      pid_t parent_id = 0;
+      for (std::vector<pid_t> ancestry = ListAncestry(process_id); !ancestry.empty();
+           ancestry.pop_back()) {
+        const pid_t id = ancestry.back();
+        const auto [entry, is_new] =
+            inspections.try_emplace(id, inspections.at(std::exchange(parent_id, id)));
+        if (is_new) {
+          entry->second.InspectProcess(id, /*is_caller=*/false);
+        }
+      }
+      if (const LostLockSet& locks = inspections.at(process_id).GetLostLocks(); !locks.empty()) {
+        holders[process_id] = locks;
+      }
+    }
+  }
+  return holders;
+}
+
+HolderScan LostLockInspection::ScanProcesses(const ProcessInodes& other_processes) const {
+  HolderScan scan = {.other_processes = ListProcessInodes()};
+  ProcessInodes skipped_processes;
+  std::ranges::set_intersection(other_processes, scan.other_processes,
+                                std::inserter(skipped_processes, skipped_processes.end()));
+  for (const LostLockInspection& inspection : ListMountInspections(*this)) {
+    for (auto& [process_id, locks] : inspection.FindHolders(skipped_processes)) {
+      scan.holders[process_id].merge(locks);
+      scan.other_processes.erase(process_id);
+    }
+  }
+  return scan;
+}
+
+bool HasSeveralDescriptions(pid_t first_id, pid_t second_id,
+                            const std::optional<std::string>& device, uint64_t inode_number) {
+  std::vector<ProcessDescriptor> descriptors;
+  for (const pid_t id : {first_id, second_id}) {
+    if (const auto listed = ListDescriptors(id, device, {inode_number})) {
+      descriptors.insert(descriptors.end(), listed->begin(), listed->end());
+    }
+  }
+  return std::ranges::adjacent_find(descriptors, std::not_fn(IsSameDescription)) !=
+         descriptors.end();
+}
+
+bool MayStoreToFile(pid_t process_id, const std::optional<std::string>& device,
+                    uint64_t inode_number) {
+  // In this order, because a descriptor can become a mapping.
+  const auto descriptors = ListDescriptors(process_id, device, {inode_number});
+  if (!descriptors) {
+    return !IsProcessMissing(descriptors.error());
+  }
+  if (std::ranges::any_of(*descriptors, &ProcessDescriptor::is_read_write)) {
+    return true;
+  }
+  const Result<std::set<uint64_t>> files = ListSharedMappings(process_id, device);
+  return files ? files->contains(inode_number) : !IsProcessMissing(files.error());
+}
+
+}  // namespace diskbound

@@ -1,0 +1,339 @@
+#include "node/operations/path_walk.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/coverage.h"
+#include "node/api/filesystem.h"
+#include "node/inode/inode_state.h"
+#include "node/inode/permissions.h"
+
+namespace diskbound {
+namespace {
+
+// An image never repeats, so a record that shows one version twice was constant in between.
+bool IsSameVersion(const RecordVersionPointer& first, const RecordVersionPointer& second) {
+  return first && second && first->HasSameValue(*second);
+}
+
+// Without a reference, the key stays in the table until the next write of its row.
+Task<> StoreSizeKey(Node& node, Session& session, InodeId id) {
+  const Key key = {id, KeyKind::kSize};
+  std::ignore = co_await node.keys.Acquire(session, key);
+}
+
+}  // namespace
+
+PathWalk::~PathWalk() {
+  for (const std::shared_ptr<BackgroundRead>& read : reads_) {
+    read->context.Cancel();
+  }
+}
+
+template <typename Value>
+Task<> PathWalk::RunRead(ReadPointer<Value> read, Task<Result<Value>> task) {
+  read->context.is_foreground = true;
+  read->context.label = "walk";
+  read->result = co_await std::move(task).WithContext(read->context);
+  read->finished.Set();
+}
+
+Task<bool> PathWalk::WaitForRead(BackgroundRead& read) {
+  const CallContext& context = co_await GetCallContext();
+  while (!read.finished.IsSet() && !context.IsCancelled()) {
+    co_await read.finished.WaitFor(std::chrono::seconds(1));
+  }
+  co_return read.finished.IsSet();
+}
+
+template <typename Value>
+PathWalk::ReadPointer<Value> PathWalk::StartRead(Session& session, Task<Result<Value>> task) {
+  auto read = std::make_shared<PendingRead<Value>>(node_.volume.GetRuntime(), min_time_);
+  reads_.push_back(read);
+  session.GetChannel().GetTasks().Spawn(RunRead<Value>(read, std::move(task)));
+  return read;
+}
+
+Task<Result<PathWalk::LookupResult>> PathWalk::ReadEntry(Node& node, Session& session,
+                                                         EntryName entry, bool opens_file) {
+  const Credentials root;
+  LookupVersions versions;
+  InodeId keyed_id;
+  const auto store_key = [&](const DirectoryEntry& target) {
+    if (opens_file && target.type == DT_REG &&
+        std::exchange(keyed_id, target.inode) != target.inode) {
+      session.GetChannel().GetTasks().Spawn(StoreSizeKey(node, session, target.inode));
+    }
+  };
+  const Result<Attributes> found =
+      co_await LookUpEntry(node, session, root, entry, &versions, store_key);
+  if (HasErrorCode(found, ENOENT) && versions.leaf) {
+    co_return LookupResult{std::nullopt, versions};
+  }
+  CO_RETURN_IF_ERROR(found);
+  co_return LookupResult{*found, versions};
+}
+
+LookupVersions PathWalk::FindCachedVersions(const EntryName& entry) {
+  const Leaf leaf = node_.trie.FindCachedLeaf(entry.directory, entry.name);
+  const DirectoryEntry* const found = leaf.Find(entry.name);
+  return {leaf.version,
+          found != nullptr ? node_.reader.FindCachedRecord(found->inode.GetAddress()) : nullptr};
+}
+
+void PathWalk::Prefetch(Session& session, const Credentials& caller,
+                        std::span<const PathHint> hints) {
+  if (!hints.empty()) {
+    start_version_ = node_.reader.FindCachedRecord(hints.front().directory.GetAddress());
+  }
+  for (const PathHint& hint : hints) {
+    PrefetchPath(session, caller, hint);
+  }
+}
+
+void PathWalk::PrefetchPath(Session& session, const Credentials& caller, const PathHint& hint) {
+  constexpr size_t kMaxLookupCount = 16;
+  if (hint.opens_for_reading && !hint.names.empty() && node_.file_keys.NeedsSizeKey(O_RDONLY)) {
+    opened_name_ = hint.names.back();
+  }
+  InodeId id = hint.directory;
+  DirectoryKeyPointer key = node_.directory_keys.FindKey(id);
+  std::span<const std::string> names = hint.names;
+  if (hint.may_have_prefix) {
+    const auto first_known = std::ranges::find_if(names, [&](const std::string& name) {
+      return name == "." || name == ".." || FindEntryKey({id, name}) ||
+             node_.trie.FindCachedEntry(id, name);
+    });
+    names = first_known != names.end() ? std::span(first_known, names.end())
+                                       : names.first(names.size() == 1 ? 1 : 0);
+  }
+  for (const std::string& name : names) {
+    const std::optional<Inode> directory = key ? key->inode : node_.FindCachedInode(id);
+    if (directory && (name == "." || name == "..")) {
+      id = name == "." ? id : directory->parent;
+      key = node_.directory_keys.FindKey(id);
+      continue;
+    }
+    if (!directory || !CheckDirectory(caller, *directory, X_OK) || !CheckName(name) ||
+        lookups_.size() == kMaxLookupCount) {
+      return;
+    }
+    const EntryName entry = {id, name};
+    key = FindEntryKey(entry);
+    if (key) {
+      StartConfirmation(session);
+      id = key->id;
+      continue;
+    }
+    const auto duplicate = std::ranges::find_if(lookups_, [&](const PendingLookup& lookup) {
+      return lookup.entry.directory == id && lookup.entry.name == name;
+    });
+    lookups_.push_back(
+        {entry, FindCachedVersions(entry),
+         duplicate != lookups_.end()
+             ? duplicate->read
+             : StartRead(session, ReadEntry(node_, session, entry, entry.name == opened_name_))});
+    const std::optional<DirectoryEntry> cached = node_.trie.FindCachedEntry(id, name);
+    if (!cached) {
+      return;
+    }
+    id = cached->inode;
+  }
+  if (key && hint.needs_attributes && !hint.names.empty()) {
+    target_key_ = key;
+    target_attributes_ = StartRead(session, ReadDirectoryAttributes(node_, session, id));
+  }
+}
+
+void PathWalk::StartConfirmation(Session& session) {
+  if (!confirmation_ || confirmation_->issue_time < min_time_) {
+    confirmation_ = StartRead(session, session.ConfirmJournal());
+  }
+}
+
+Task<bool> PathWalk::ConfirmKey(Session& session, DirectoryKeyPointer key) {
+  if (!key) {
+    co_return false;
+  }
+  const uint64_t load_time = key->load_time;
+  min_time_ = std::max(min_time_, load_time);
+  StartConfirmation(session);
+  const ReadPointer<void> confirmation = confirmation_;
+  if (!co_await WaitForRead(*confirmation) || !confirmation->result) {
+    co_return false;
+  }
+  const bool is_key_held = node_.directory_keys.FindKey(key->id) == key;
+  co_return (is_key_held && key->load_time == load_time);
+}
+
+bool PathWalk::IsConfirmed(const DirectoryKeyPointer& key) const {
+  return key && key->load_time <= min_time_ && confirmation_ &&
+         confirmation_->issue_time >= min_time_ && confirmation_->finished.IsSet() &&
+         confirmation_->result.has_value();
+}
+
+DirectoryKeyPointer PathWalk::FindConfirmedKey(InodeId id) {
+  DirectoryKeyPointer key = node_.directory_keys.FindKey(id);
+  return IsConfirmed(key) ? key : nullptr;
+}
+
+DirectoryKeyPointer PathWalk::FindConfirmedKey(const Credentials& caller, const EntryName& entry) {
+  const DirectoryKeyPointer parent = FindConfirmedKey(entry.directory);
+  if (!parent || !CheckPermission(caller, parent->inode, X_OK)) {
+    return nullptr;
+  }
+  DirectoryKeyPointer key = node_.directory_keys.FindKey(entry);
+  return IsConfirmed(key) ? key : nullptr;
+}
+
+// A lookup on the device makes a parent without a key a candidate for one.
+DirectoryKeyPointer PathWalk::FindEntryKey(const EntryName& entry) {
+  DirectoryKeys& keys = node_.directory_keys;
+  return keys.FindKey(entry.directory) ? keys.FindKey(entry) : nullptr;
+}
+
+std::optional<Inode> PathWalk::FindKnownInode(InodeId id) {
+  const auto found = inodes_.find(id);
+  if (found == inodes_.end()) {
+    return std::nullopt;
+  }
+  const KnownInode& known = found->second;
+  return known.version && known.max_time >= min_time_ &&
+                 node_.reader.IsLatestVersion(*known.version, known.issue_time)
+             ? DecodeBody<Inode>(known.version->body)
+             : std::nullopt;
+}
+
+Task<Result<Inode>> PathWalk::ReadPermissions(Session& session, InodeId id) {
+  if (std::optional<Inode> known = FindKnownInode(id)) {
+    CountBranch("walk.inode_reused");
+    co_return std::move(*known);
+  }
+  if (const DirectoryKeyPointer key = node_.directory_keys.FindKey(id);
+      co_await ConfirmKey(session, key)) {
+    co_return key->inode;
+  }
+  const uint64_t issue_time = node_.reader.AdvanceClock();
+  CO_ASSIGN_OR_RETURN(RecordVersionPointer version, co_await node_.reader.Read(id.GetAddress()));
+  Result<Inode> inode =
+      version->is_pending ? co_await session.GetRunner().ReadInode(id) : version->Decode<Inode>();
+  if (!IsSameVersion(version, start_version_)) {
+    min_time_ = node_.reader.AdvanceClock();
+  }
+  inodes_[id] = {std::move(version), issue_time, min_time_};
+  co_return inode;
+}
+
+Task<std::optional<PathWalk::PendingLookup>> PathWalk::TakePrefetchedLookup(
+    const EntryName& entry) {
+  const auto found = std::ranges::find_if(lookups_, [&](const PendingLookup& lookup) {
+    return lookup.entry.directory == entry.directory && lookup.entry.name == entry.name;
+  });
+  if (found == lookups_.end()) {
+    co_return std::nullopt;
+  }
+  PendingLookup lookup = std::move(*found);
+  lookups_.erase(found);
+  const PendingRead<LookupResult>& read = *lookup.read;
+  if (!co_await WaitForRead(*lookup.read) || !read.result || read.issue_time < min_time_) {
+    co_return std::nullopt;
+  }
+  const auto is_latest = [&](const RecordVersionPointer& version) {
+    return version && node_.reader.IsLatestVersion(*version, read.issue_time);
+  };
+  if (!is_latest(read.result->versions.leaf) ||
+      (read.result->attributes && !is_latest(read.result->versions.inode))) {
+    CountBranch("walk.prefetch_superseded");
+    co_return std::nullopt;
+  }
+  co_return lookup;
+}
+
+Result<Attributes> PathWalk::RecordLookup(const LookupVersions& previous,
+                                          const LookupResult& result, uint64_t issue_time) {
+  // A path ends at a missing name and at a regular file, so these leave `min_time_` unchanged.
+  if (!result.attributes) {
+    return MakeError(ENOENT);
+  }
+  const InodeId id = result.attributes->id;
+  const LookupVersions& versions = result.versions;
+  const bool is_leaf_unchanged = IsSameVersion(previous.leaf, versions.leaf);
+  if (!S_ISREG(result.attributes->mode)) {
+    min_time_ = is_leaf_unchanged && IsSameVersion(previous.inode, versions.inode)
+                    ? std::max(min_time_, issue_time)
+                    : node_.reader.AdvanceClock();
+  }
+  // An inode that was read beside a changed leaf can be older than its entry.
+  const bool is_ordered = is_leaf_unchanged || versions.is_inode_read_after_leaf;
+  inodes_[id] = {is_ordered ? versions.inode : nullptr, issue_time,
+                 std::max(min_time_, issue_time)};
+  return *result.attributes;
+}
+
+Task<Result<Attributes>> PathWalk::LookUp(Session& session, const Credentials& caller,
+                                          const EntryName& entry) {
+  CO_RETURN_IF_ERROR(CheckName(entry.name));
+  CO_RETURN_IF_ERROR(
+      CheckDirectory(caller, co_await ReadPermissions(session, entry.directory), X_OK));
+  // A key for a prefetched entry is newer than the walk, and would need another confirmation.
+  // Buffered writes change the attributes without a new version.
+  if (const std::optional<PendingLookup> lookup = co_await TakePrefetchedLookup(entry);
+      lookup && !(lookup->read->result->attributes &&
+                  node_.FindWriteBuffer(lookup->read->result->attributes->id))) {
+    CountBranch("walk.prefetch_used");
+    co_return RecordLookup(lookup->previous, *lookup->read->result, lookup->read->issue_time);
+  }
+  if (const DirectoryKeyPointer key = FindEntryKey(entry); co_await ConfirmKey(session, key)) {
+    CountBranch("walk.lookup_under_key");
+    co_return MakeAttributes(key->id, key->inode);
+  }
+  const LookupVersions previous = FindCachedVersions(entry);
+  const uint64_t issue_time = node_.reader.AdvanceClock();
+  CO_ASSIGN_OR_RETURN(const LookupResult result,
+                      co_await ReadEntry(node_, session, entry, entry.name == opened_name_));
+  co_return RecordLookup(previous, result, issue_time);
+}
+
+Task<std::optional<Attributes>> PathWalk::FindAttributes(InodeId id) {
+  if (const std::optional<Inode> inode = FindKnownInode(id); inode && !S_ISDIR(inode->mode) &&
+                                                             inode->writer == kNoIncarnation &&
+                                                             CheckNotReclaimed(*inode)) {
+    co_return MakeAttributes(id, *inode);
+  }
+  if (!target_attributes_ || target_key_->id != id) {
+    co_return std::nullopt;
+  }
+  const ReadPointer<Attributes> read = std::exchange(target_attributes_, nullptr);
+  if (!co_await WaitForRead(*read)) {
+    co_return std::nullopt;
+  }
+  // The key shows that the mode and owner are still the latest.
+  const bool is_usable = read->result && read->issue_time >= min_time_ &&
+                         node_.directory_keys.FindKey(id) == target_key_;
+  co_return is_usable ? std::optional(*read->result) : std::nullopt;
+}
+
+void PathWalk::RecordCreation(InodeId id) {
+  inodes_[id] = {node_.reader.FindCachedRecord(id.GetAddress()), node_.reader.AdvanceClock(),
+                 min_time_};
+}
+
+Task<Result<Attributes>> GetKeyAttributes(DirectoryKeyPointer key) {
+  co_return MakeAttributes(key->id, key->inode);
+}
+
+PathWalkPointer Filesystem::BeginWalk(const Credentials& caller, std::span<const PathHint> hints) {
+  Session* const session = node_->sessions.GetSession();
+  if (session == nullptr || session->HasReadLease()) {
+    return nullptr;
+  }
+  auto walk = std::make_shared<PathWalk>(*node_);
+  walk->Prefetch(*session, caller, hints);
+  return walk;
+}
+
+void Filesystem::RecordCreation(PathWalk& walk, InodeId id) { walk.RecordCreation(id); }
+
+}  // namespace diskbound

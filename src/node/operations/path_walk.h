@@ -1,0 +1,119 @@
+// Answers the requests of one system call from commands that were issued during that call.
+#pragma once
+
+#include "node/operations/path_operations.h"
+
+namespace diskbound {
+
+// All times are values of RecordReader's logical clock. Three rules decide every answer:
+//   W1  It rests on a command that was issued at or after `min_time_`: a read of its record, or a
+//       read that has found this node's journal open, if a directory key covers it.
+//   W2  `min_time_` starts within the system call, and advances to a time at which the node had
+//       each directory or symbolic link that it has reported. So no answer is older than a
+//       previous component's.
+//   W3  It is the latest version that this node has seen, because the kernel applies it to the
+//       dentries and inodes that other threads use.
+// spec/path_walk.pml is the model. The methods must not run concurrently.
+class PathWalk {
+ public:
+  explicit PathWalk(Node& node) : node_(node), min_time_(node.reader.AdvanceClock()) {}
+  PathWalk(const PathWalk&) = delete;
+  PathWalk& operator=(const PathWalk&) = delete;
+  ~PathWalk();
+
+  // Issues the commands that a walk of `hints` would need.
+  void Prefetch(Session& session, const Credentials& caller, std::span<const PathHint> hints);
+
+  // As LookUpEntry.
+  Task<Result<Attributes>> LookUp(Session& session, const Credentials& caller,
+                                  const EntryName& entry);
+  // As ReadDirectoryInode.
+  Task<Result<Inode>> ReadPermissions(Session& session, InodeId id);
+  // Returns the result of Filesystem::GetAttributes, if that takes no further command.
+  Task<std::optional<Attributes>> FindAttributes(InodeId id);
+  // These two return the key that answers a lookup of `entry`, or a permission check of `id`, if
+  // that takes no wait. Most requests of a walk are answered so, without the cost of RunCall.
+  DirectoryKeyPointer FindConfirmedKey(const Credentials& caller, const EntryName& entry);
+  DirectoryKeyPointer FindConfirmedKey(InodeId id);
+  // Records that the system call has created the file `id`.
+  void RecordCreation(InodeId id);
+
+ private:
+  // A background task that starts at or after `issue_time`.
+  struct BackgroundRead {
+    BackgroundRead(Runtime& runtime, uint64_t time) : issue_time(time), finished(runtime) {}
+
+    uint64_t issue_time;
+    CallContext context;
+    Event finished;
+  };
+  template <typename Value>
+  struct PendingRead : BackgroundRead {
+    using BackgroundRead::BackgroundRead;
+
+    Result<Value> result;
+  };
+  template <typename Value>
+  using ReadPointer = std::shared_ptr<PendingRead<Value>>;
+
+  struct LookupResult {
+    // Empty for ENOENT.
+    std::optional<Attributes> attributes;
+    LookupVersions versions;
+  };
+  struct PendingLookup {
+    EntryName entry;
+    // The cached versions at the read's `issue_time`, or null.
+    LookupVersions previous;
+    ReadPointer<LookupResult> read;
+  };
+  struct KnownInode {
+    RecordVersionPointer version;
+    uint64_t issue_time = 0;
+    // The highest `min_time_` for which rule W1 allows `version`.
+    uint64_t max_time = 0;
+  };
+
+  template <typename Value>
+  ReadPointer<Value> StartRead(Session& session, Task<Result<Value>> task);
+  template <typename Value>
+  static Task<> RunRead(ReadPointer<Value> read, Task<Result<Value>> task);
+  // Returns false if the current call is cancelled first.
+  static Task<bool> WaitForRead(BackgroundRead& read);
+  // Checks no permission. With `opens_file`, also starts to store the key for the open of a file.
+  static Task<Result<LookupResult>> ReadEntry(Node& node, Session& session, EntryName entry,
+                                              bool opens_file);
+  LookupVersions FindCachedVersions(const EntryName& entry);
+  void PrefetchPath(Session& session, const Credentials& caller, const PathHint& hint);
+  // Does nothing if `confirmation_` satisfies rule W1.
+  void StartConfirmation(Session& session);
+  // Whether the walk may use `key`, which may be null, before its next suspension.
+  Task<bool> ConfirmKey(Session& session, DirectoryKeyPointer key);
+  // Whether ConfirmKey would return true at once, and leave `min_time_` unchanged.
+  [[nodiscard]] bool IsConfirmed(const DirectoryKeyPointer& key) const;
+  DirectoryKeyPointer FindEntryKey(const EntryName& entry);
+  std::optional<Inode> FindKnownInode(InodeId id);
+  // Returns the finished prefetch of `entry` if the rules allow its result.
+  Task<std::optional<PendingLookup>> TakePrefetchedLookup(const EntryName& entry);
+  Result<Attributes> RecordLookup(const LookupVersions& previous, const LookupResult& result,
+                                  uint64_t issue_time);
+
+  Node& node_;
+  uint64_t min_time_;
+  std::vector<std::shared_ptr<BackgroundRead>> reads_;
+  ReadPointer<void> confirmation_;
+  std::vector<PendingLookup> lookups_;
+  // The last name of a path that the call opens for reading, or empty.
+  std::string opened_name_;
+  // The prefetched attributes of the directory of `target_key_`.
+  ReadPointer<Attributes> target_attributes_;
+  DirectoryKeyPointer target_key_;
+  // The inode of the first hint's directory as it was cached at the initial `min_time_`.
+  RecordVersionPointer start_version_;
+  absl::flat_hash_map<InodeId, KnownInode> inodes_;
+};
+
+// Returns the attributes of the directory of `key`, without a suspension.
+Task<Result<Attributes>> GetKeyAttributes(DirectoryKeyPointer key);
+
+}  // namespace diskbound

@@ -1,0 +1,62 @@
+#include "tools/restore/descriptors.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+namespace diskbound {
+
+tl::unexpected<Error> MakeCallError(std::string_view action) {
+  return MakeSystemError("cannot", action);
+}
+
+Status CheckCall(int64_t result, std::string_view action) {
+  return result < 0 ? MakeCallError(action) : Status();
+}
+
+OwnedDescriptor::~OwnedDescriptor() {
+  if (number_ >= 0) {
+    close(number_);
+  }
+}
+
+std::string OwnedDescriptor::GetPath() const { return fmt::format("/proc/self/fd/{}", number_); }
+
+Result<struct stat> OwnedDescriptor::ReadStatus() const {
+  struct stat status{};
+  RETURN_IF_ERROR(CheckCall(fstat(number_, &status), "read the attributes"));
+  return status;
+}
+
+Result<OwnedDescriptor> OpenDescriptor(int directory, const std::string& name, int flags,
+                                       std::string_view action, mode_t mode) {
+  const int number = openat(directory, name.c_str(), flags | O_CLOEXEC, mode);
+  RETURN_IF_ERROR(CheckCall(number, action));
+  return OwnedDescriptor(number);
+}
+
+Result<NameReader> NameReader::Open(int directory, std::string action) {
+  ASSIGN_OR_RETURN(OwnedDescriptor descriptor,
+                   OpenDescriptor(directory, ".", O_RDONLY | O_DIRECTORY, action));
+  DIR* const stream = fdopendir(descriptor.Get());
+  if (stream == nullptr) {
+    return MakeCallError(action);
+  }
+  descriptor.Release();
+  return NameReader(stream, std::move(action));
+}
+
+Result<std::optional<std::string>> NameReader::ReadName() {
+  while (true) {
+    errno = 0;
+    const dirent* const entry = readdir(stream_.get());
+    if (entry == nullptr) {
+      RETURN_IF_ERROR(CheckCall(-errno, action_));
+      return std::nullopt;
+    }
+    if (std::string name = entry->d_name; name != "." && name != "..") {
+      return name;
+    }
+  }
+}
+
+}  // namespace diskbound

@@ -1,0 +1,129 @@
+#include "tools/restore/pending_copy.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <random>
+
+namespace diskbound {
+namespace {
+
+constexpr std::string_view kTemporaryPrefix = ".diskbound-restore-";
+constexpr size_t kTemporaryDigitCount = 16;
+
+bool IsTemporaryName(std::string_view name) {
+  return name.starts_with(kTemporaryPrefix) &&
+         name.size() == kTemporaryPrefix.size() + kTemporaryDigitCount &&
+         name.find_first_not_of("0123456789abcdef", kTemporaryPrefix.size()) ==
+             std::string_view::npos;
+}
+
+// Keeps a regular file and a directory with entries, since no restore has created those.
+void RemoveTemporaryName(int directory, const std::string& name) {
+  struct stat status{};
+  if (fstatat(directory, name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0 &&
+      !S_ISREG(status.st_mode)) {
+    unlinkat(directory, name.c_str(), S_ISDIR(status.st_mode) ? AT_REMOVEDIR : 0);
+  }
+}
+
+}  // namespace
+
+PendingCopy::~PendingCopy() {
+  if (!temporary_name_.empty()) {
+    RemoveTemporaryName(directory_, temporary_name_);
+  }
+}
+
+Status PendingCopy::CreateUnderTemporaryName(const CopiedAttributes& attributes) {
+  thread_local std::random_device random;
+  const std::string name = fmt::format("{}{:08x}{:08x}", kTemporaryPrefix, random(), random());
+  const struct stat& source = attributes.status;
+  int result = 0;
+  if (S_ISDIR(source.st_mode)) {
+    result = mkdirat(directory_, name.c_str(), S_IRWXU);
+  } else if (S_ISLNK(source.st_mode)) {
+    result = symlinkat(attributes.link_target.c_str(), directory_, name.c_str());
+  } else {
+    result = mknodat(directory_, name.c_str(), source.st_mode & S_IFMT, source.st_rdev);
+  }
+  RETURN_IF_ERROR(CheckCall(result, "create the copy"));
+  temporary_name_ = name;
+  ASSIGN_OR_RETURN(descriptor_,
+                   OpenDescriptor(directory_, name, O_PATH | O_NOFOLLOW, "open the copy"));
+  return {};
+}
+
+Status PendingCopy::Create(const SourceFile& source, const RestoreOptions& options,
+                           std::atomic<uint64_t>& written_bytes) {
+  ASSIGN_OR_RETURN(CopiedAttributes attributes,
+                   ReadCopiedAttributes(source.descriptor, source.status, options));
+  const mode_t type = source.status.st_mode & S_IFMT;
+  if (type == S_IFDIR) {
+    attributes = MakeIncompleteAttributes(std::move(attributes));
+  }
+  if (type == S_IFREG) {
+    // The owner needs the write permission to set extended attributes.
+    ASSIGN_OR_RETURN(descriptor_,
+                     OpenDescriptor(directory_, ".", O_TMPFILE | O_WRONLY, "create the copy",
+                                    (attributes.status.st_mode & ACCESSPERMS) | S_IWUSR));
+  } else {
+    RETURN_IF_ERROR(CreateUnderTemporaryName(attributes));
+  }
+  ASSIGN_OR_RETURN(const struct stat current, descriptor_.ReadStatus());
+  // Whoever may write to the directory can rename another inode to the temporary name.
+  bool is_in_use = current.st_nlink > 1;
+  if (type == S_IFDIR) {
+    ASSIGN_OR_RETURN(NameReader reader, NameReader::Open(descriptor_.Get(), "list the copy"));
+    ASSIGN_OR_RETURN(const std::optional<std::string> first_name, reader.ReadName());
+    is_in_use = first_name.has_value();
+  }
+  if ((current.st_mode & S_IFMT) != type || current.st_uid != geteuid() || is_in_use) {
+    return MakeError(EAGAIN, "another process has replaced the temporary copy");
+  }
+  if (type == S_IFREG) {
+    RETURN_IF_ERROR(source.CopyData(descriptor_, written_bytes));
+  }
+  RETURN_IF_ERROR(ApplyAttributes(descriptor_, current, attributes));
+  return ApplyTimes(descriptor_, attributes.status);
+}
+
+Status PendingCopy::Publish(const std::string& name) {
+  if (temporary_name_.empty()) {
+    return AddLink(descriptor_, directory_, name);
+  }
+  RETURN_IF_ERROR(CheckCall(
+      renameat2(directory_, temporary_name_.c_str(), directory_, name.c_str(), RENAME_NOREPLACE),
+      "rename the copy"));
+  temporary_name_.clear();
+  return {};
+}
+
+bool PendingCopy::WasRemoved() const {
+  struct stat status{};
+  return !temporary_name_.empty() &&
+         fstatat(directory_, temporary_name_.c_str(), &status, AT_SYMLINK_NOFOLLOW) < 0 &&
+         errno == ENOENT;
+}
+
+Status AddLink(const OwnedDescriptor& file, int directory, const std::string& name) {
+  const std::string path = file.GetPath();
+  return CheckCall(linkat(AT_FDCWD, path.c_str(), directory, name.c_str(), AT_SYMLINK_FOLLOW),
+                   "link the copy");
+}
+
+Status RemoveAbandonedCopies(int directory) {
+  ASSIGN_OR_RETURN(NameReader reader, NameReader::Open(directory, "list the target"));
+  while (true) {
+    ASSIGN_OR_RETURN(const std::optional<std::string> name, reader.ReadName());
+    if (!name) {
+      return {};
+    }
+    if (IsTemporaryName(*name)) {
+      RemoveTemporaryName(directory, *name);
+    }
+  }
+}
+
+}  // namespace diskbound

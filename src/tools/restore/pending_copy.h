@@ -1,0 +1,41 @@
+// A complete copy of one inode that does not have its name yet.
+#pragma once
+
+#include "tools/restore/source_file.h"
+
+namespace diskbound {
+
+// A regular file is created with O_TMPFILE. The other types need a temporary name.
+class PendingCopy {
+ public:
+  // The descriptor `directory` must outlive the object.
+  explicit PendingCopy(int directory) : directory_(directory) {}
+  PendingCopy(const PendingCopy&) = delete;
+  PendingCopy& operator=(const PendingCopy&) = delete;
+  ~PendingCopy();
+
+  // The copy of a directory is empty, and needs CompleteDirectory.
+  Status Create(const SourceFile& source, const RestoreOptions& options,
+                std::atomic<uint64_t>& written_bytes);
+  // Makes the copy durable under `name`. Fails with EEXIST if that exists.
+  Status Publish(const std::string& name);
+  // Whether RemoveAbandonedCopies in a concurrent restore has removed the temporary name.
+  [[nodiscard]] bool WasRemoved() const;
+
+  OwnedDescriptor TakeDescriptor() { return std::move(descriptor_); }
+
+ private:
+  Status CreateUnderTemporaryName(const CopiedAttributes& attributes);
+
+  int directory_;
+  OwnedDescriptor descriptor_;
+  std::string temporary_name_;
+};
+
+// Gives `file` a further name. Fails with EEXIST if that exists.
+Status AddLink(const OwnedDescriptor& file, int directory, const std::string& name);
+
+// Removes the temporary names that a killed restore has left in `directory`.
+Status RemoveAbandonedCopies(int directory);
+
+}  // namespace diskbound

@@ -1,0 +1,69 @@
+#include "testing/simulator/orphan_checker.h"
+
+#include "base/coverage.h"
+#include "format/slot_area.h"
+
+namespace diskbound {
+namespace {
+
+bool IsIntactOrphan(const std::optional<Inode>& inode) {
+  return inode && inode->link_count == 0 && inode->reclaim_cursor.empty();
+}
+
+}  // namespace
+
+void OrphanChecker::RecordIntent(SectorNumber sector, const RecordImage& image) {
+  if (HasType<OrphanQueue>(image.body) || IsIntactOrphan(DecodeBody<Inode>(image.body))) {
+    intents_.emplace_back(sector, image);
+  }
+}
+
+Status OrphanChecker::CheckCommit(const VolumeView& after, OpenerLookup find_openers) {
+  for (auto& [sector, intent] : std::exchange(intents_, {})) {
+    // After a rollback, the journal may show the transaction as committed.
+    const std::optional<RecordImage> current = after.ReadImage(sector);
+    const bool is_present = current && current->previous_body && current->stamp == intent.stamp;
+    const Outcome outcome = is_present ? after.GetOutcome(intent.stamp) : Outcome::kAborted;
+    if (outcome == Outcome::kPending) {
+      intents_.emplace_back(sector, std::move(intent));
+    } else if (outcome != Outcome::kCommitted) {
+      continue;
+    } else if (HasType<OrphanQueue>(intent.body)) {
+      RETURN_IF_ERROR(CheckQueueChange(after, intent, find_openers));
+    } else if (freed_.contains({GetContainingBlock(sector), intent.allocation_id})) {
+      return MakeError(EPROTO, "a change of inode {} committed after its release",
+                       GetContainingBlock(sector));
+    }
+  }
+  return {};
+}
+
+Status OrphanChecker::CheckQueueChange(const VolumeView& after, const RecordImage& intent,
+                                       OpenerLookup find_openers) {
+  const OrphanQueue previous = DecodeBody<OrphanQueue>(*intent.previous_body).value();
+  const OrphanQueue current = DecodeBody<OrphanQueue>(intent.body).value();
+  for (const InodeBlock orphan : previous.inodes) {
+    if (std::ranges::count(current.inodes, orphan) > 0) {
+      continue;
+    }
+    const std::optional<RecordImage> image = after.ReadImage(GetFirstSector(orphan.block));
+    const InodeId id = {orphan.block, image ? image->allocation_id : 0};
+    const std::optional<Inode> inode = after.ReadRecord<Inode>(id.GetAddress());
+    if (!inode || IsPinned(*inode)) {
+      continue;
+    }
+    CountBranch("check.orphan_freed_without_tombstone");
+    freed_.insert(id);
+    for (const Incarnation opener : find_openers(id)) {
+      const std::optional<Journal> journal =
+          view_.ReadRecord<Journal>(view_.GetSuperblock().GetJournalAddress(opener));
+      if (journal && !journal->is_closed) {
+        return MakeError(EPROTO, "inode {} was freed while incarnation {} had it open", id.block,
+                         opener);
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace diskbound

@@ -1,0 +1,202 @@
+// Answers that describe the LUN, or an earlier command, rather than the sectors of their command.
+#include "device/command_parts.h"
+#include "tools/admin/metrics.h"
+#include "tools/admin/status_format.h"
+#include "unit/device/scsi/filesystem_fixture.h"
+
+namespace diskbound::scsi {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct LunState {
+  const char* name;
+  Response response;
+  bool refuses_reads = false;
+};
+
+void PrintTo(const LunState& state, std::ostream* output) { *output << state.name; }
+
+void SetLunState(MockHost& host, std::optional<LunState> state) {
+  for (MockPath& path : host.paths) {
+    path.intercept = [state](const Request& request) {
+      return state && IsTransfer(request) && (request.IsWrite() || state->refuses_reads)
+                 ? std::optional(state->response)
+                 : std::nullopt;
+    };
+  }
+}
+
+class ScsiLunStateTest : public ScsiFilesystemTest, public testing::WithParamInterface<LunState> {
+ protected:
+  ScsiNode& node = MountNode();
+  ScsiNode& peer = MountNode();
+  const FileHandle handle = node.initiator.Run(node.WriteTemporaryFile("file")).value();
+
+  void SetState(const std::optional<LunState>& state) {
+    SetLunState(node.initiator.host, state);
+    SetLunState(peer.initiator.host, state);
+  }
+};
+
+TEST_P(ScsiLunStateTest, TenSecondsFailNoCall) {
+  SetState(GetParam());
+  const auto status = world.Start(node.initiator.process, node.SyncAndRename(handle, "file"));
+  world.RunFor(10s);
+  SetState(std::nullopt);
+  world.RunFor(1s);
+  EXPECT_THAT(status->value_or(MakeError(EINPROGRESS)), Succeeds());
+  EXPECT_THAT(peer.initiator.Run(peer.VerifyFile("file")), Succeeds());
+}
+
+TEST_P(ScsiLunStateTest, OpenFileKeepsItsWritesForTenMinutes) {
+  const std::vector<uint64_t> keys = target.ListKeys();
+  SetState(GetParam());
+  world.RunFor(10min);
+  SetState(std::nullopt);
+  EXPECT_THAT(node.initiator.Run(node.SyncAndRename(handle, "file")), Succeeds());
+  EXPECT_THAT(peer.initiator.Run(peer.VerifyFile("file")), Succeeds());
+  EXPECT_EQ(target.ListKeys(), keys);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Senses, ScsiLunStateTest,
+    testing::Values(LunState{"WriteProtected", MakeSense(0x7, 0x27, 0x00)},
+                    LunState{"SoftwareWriteProtected", MakeSense(0x7, 0x27, 0x02)},
+                    LunState{"AccessNotAuthorized", MakeSense(0x7, 0x74, 0x71), true},
+                    LunState{"AccessDenied", MakeSense(0x5, 0x20, 0x02), true},
+                    LunState{"InvalidOpcode", MakeSense(0x5, 0x20, 0x00)},
+                    LunState{"InternalTargetFailure", MakeSense(0x4, 0x44, 0x00), true},
+                    LunState{"InternalTargetFailureOfWrites", MakeSense(0x4, 0x44, 0x00)},
+                    LunState{"LogicalUnitFailure", MakeSense(0x4, 0x3E, 0x01), true},
+                    LunState{"MediumFormatCorrupted", MakeSense(0x3, 0x31, 0x00), true},
+                    LunState{"HostDeniesAccess", {.system_error = EPERM}, true}),
+    testing::PrintToStringParamName());
+
+// Answers the commands that include `sector` with INTERNAL TARGET FAILURE.
+void RejectSector(MockHost& host, SectorNumber sector) {
+  for (MockPath& path : host.paths) {
+    path.intercept = [sector](const Request& request) {
+      const bool is_included =
+          sector.GetValue() - LoadBigEndian(request.cdb, 2, 8) < LoadBigEndian(request.cdb, 10, 4);
+      return IsTransfer(request) && is_included ? std::optional(MakeSense(0x4, 0x44, 0x00))
+                                                : std::nullopt;
+    };
+  }
+}
+
+using ScsiSectorErrorTest = ScsiFilesystemTest;
+
+TEST_F(ScsiSectorErrorTest, BisectionFindsTheSectorAfterOneTimeout) {
+  Initiator& tool = Open(2);
+  RejectSector(tool.host, SectorNumber(1077));
+  Bytes buffer(256 * kSectorSize);
+  const auto read = [&](SectorNumber sector, std::span<uint8_t> part) -> Task<Status> {
+    const IoStatus status = co_await tool.device.Read(sector, part);
+    co_return status == IoStatus::kOk
+        ? Status()
+        : MakeError(status == IoStatus::kFailed ? ErrorKind::kMediumError
+                                                : ErrorKind::kUnavailable);
+  };
+  const Instant start = world.Now();
+  const auto sectors =
+      tool.Run(ReadWithBisection(SectorNumber(1000), buffer, BisectionOrder::kConcurrent, read));
+  ASSERT_THAT(sectors, Succeeds());
+  EXPECT_THAT(*sectors, testing::ElementsAre(SectorNumber(1077)));
+  EXPECT_LT(world.Now() - start, kCommandTimeout + 1s);
+
+  // A failure of the whole LUN is still no damage.
+  SetLunState(tool.host, LunState{"", MakeSense(0x4, 0x44, 0x00), true});
+  EXPECT_EQ(tool.Run(tool.device.Read(SectorNumber(1000), buffer)), IoStatus::kUnknown);
+}
+
+TEST_F(ScsiSectorErrorTest, TenSecondsOfRejectionsOfOneSectorFailNoRead) {
+  Initiator& tool = Open(2);
+  RejectSector(tool.host, SectorNumber(1077));
+  Sector contents{};
+  const auto status = world.Start(tool.process, tool.device.Read(SectorNumber(1077), contents));
+  world.RunFor(10s);
+  SetLunState(tool.host, std::nullopt);
+  world.RunFor(1s);
+  EXPECT_EQ(*status, IoStatus::kOk);
+}
+
+TEST_F(ScsiSectorErrorTest, NodeMountsDespiteAFreeSlot) {
+  ScsiNode& peer = MountNode();
+  ScsiNode& node = nodes.emplace_back(Open(4), "second");
+  RejectSector(node.initiator.host,
+               peer.filesystem.GetSuperblock().GetSlotAddress(SlotIndex(6)).sector);
+  const auto status = world.Start(node.initiator.process, node.filesystem.Mount());
+  world.RunFor(20s);
+  ASSERT_THAT(status->value_or(MakeError(EINPROGRESS)), Succeeds());
+  EXPECT_THAT(node.initiator.Run(node.PublishFile("tile")), Succeeds());
+}
+
+TEST_F(ScsiSectorErrorTest, NodeKeepsItsWritesDespiteItsOwnSlot) {
+  ScsiNode& node = MountNode();
+  ScsiNode& peer = MountNode();
+  const FileHandle handle = node.initiator.Run(node.WriteTemporaryFile("file")).value();
+  for (const ScsiNode& affected : nodes) {
+    RejectSector(affected.initiator.host,
+                 node.filesystem.GetSuperblock().GetSlotAddress(SlotIndex(0)).sector);
+  }
+  world.RunFor(2min);
+  const auto status = world.Start(node.initiator.process, node.SyncAndRename(handle, "file"));
+  world.RunFor(20s);
+  ASSERT_THAT(status->value_or(MakeError(EINPROGRESS)), Succeeds());
+  EXPECT_THAT(peer.initiator.Run(peer.VerifyFile("file")), Succeeds());
+}
+
+TEST_F(ScsiFilesystemTest, LastingWriteProtectionFailsChangesAndAllowsReads) {
+  ScsiNode& node = MountNode();
+  ASSERT_THAT(node.initiator.Run(node.PublishFile("before")), Succeeds());
+  SetLunState(node.initiator.host, LunState{"", MakeSense(0x7, 0x27, 0x00)});
+  EXPECT_THAT(node.initiator.Run(node.PublishFile("refused")), FailsWithCode(ENOSPC));
+  const Instant start = world.Now();
+  EXPECT_THAT(node.initiator.Run(node.VerifyFile("before")), Succeeds());
+  EXPECT_LT(world.Now() - start, 1s);
+  SetLunState(node.initiator.host, std::nullopt);
+  EXPECT_THAT(node.initiator.Run(node.PublishFile("after")), Succeeds());
+}
+
+TEST_F(ScsiFilesystemTest, DeferredErrorsAreCountedInStatusAndMetrics) {
+  ScsiNode& node = MountNode(1);
+  int error_count = 0;
+  node.initiator.host.paths[0].intercept = [&](const Request& request) -> std::optional<Response> {
+    if (!IsTransfer(request) || error_count == 3) {
+      return std::nullopt;
+    }
+    ++error_count;
+    return Response{.status = 0x02, .sense = {0x73, 0x3, 0x0C, 0}};
+  };
+  ASSERT_THAT(node.initiator.Run(node.PublishFile("tile")), Succeeds());
+  world.RunFor(2s);
+  Initiator& tool = Open(1);
+  const AdminVolume volume = {tool.process, tool.device, node.filesystem.GetSuperblock()};
+  StatusMonitor monitor(volume);
+  const VolumeStatus status = tool.Run(monitor.Poll()).value();
+  EXPECT_THAT(FormatStatus(status), testing::ContainsRegex("lost writes .*node-0.*: 3;"));
+  EXPECT_THAT(FormatMetrics(status), testing::ContainsRegex("deferred_errors_total[^ ]* 3\n"));
+}
+
+TEST_F(ScsiFilesystemTest, AddedDesignatorStopsNoPath) {
+  ScsiNode& node = MountNode();
+  for (const uint8_t type : {0x02, 0x03}) {
+    for (MockPath& path : node.initiator.host.paths) {
+      path.intercept = [&, type](const Request& request) {
+        Response response = target.Execute(path, request);
+        if (IsInquiry(request) && request.cdb[2] == 0x83) {
+          response.data_in.insert(response.data_in.end(), {1, type, 0, 1, 0xEE});
+          response.data_in[3] += 5;
+        }
+        return response;
+      };
+    }
+    const auto status = world.Start(node.initiator.process, node.PublishFile(std::to_string(type)));
+    world.RunFor(10s);
+    EXPECT_THAT(status->value_or(MakeError(EINPROGRESS)), Succeeds());
+  }
+}
+
+}  // namespace
+}  // namespace diskbound::scsi

@@ -56,6 +56,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [The FUSE mount: one thread, no kernel caches, Debian's libfuse](fuse-mount.md)
 - [Debian's kernels, and a mount without root](guest-kernels.md)
 - [Refuse callers outside the node's PID namespace](hidden-callers.md)
+- [The linearizability search and concurrent appends](history-search-and-appends.md)
 - [Checking the host at mount](host-check.md)
 - [Round trips and commands in a hot directory](hot-directory.md)
 - [A volume without incarnation numbers](incarnation-exhaustion.md)

@@ -12,6 +12,7 @@ import random
 import time
 import zlib
 
+import linearizability
 from client import close_quietly, convert_to_eio, open_descriptor
 from contents import (
     CORRUPT,
@@ -387,7 +388,41 @@ class OverwriteWorkload(SessionWorkload, LinearizableWorkload):
                     # The writes may be lost, and the reads may have seen them.
                     operation = dataclasses.replace(operation, result="UNANSWERED")
                 selected.append(operation)
-        return violations or super().find_violations(selected)
+        return violations or linearizability.find_violations(
+            ObservedCellsModel(self, selected), selected
+        )
+
+
+class ObservedCellsModel:
+    """An OverwriteWorkload's model that does not try each order of concurrent appends.
+
+    Values are unique and cells never move. So a value that a read has returned was stored at that
+    index, and values that no read has returned need not be told apart.
+    """
+
+    UNOBSERVED = "unobserved"
+
+    def __init__(self, workload, operations):
+        self.workload = workload
+        self.initial_state = workload.initial_state
+        self.read_functions = workload.read_functions
+        self.observed_indexes = {
+            value: index
+            for read in operations
+            if read.function in ("read_cells", "read_final") and read.is_success
+            for index, value in enumerate(read.result, *read.arguments)
+        }
+
+    def apply(self, state, operation):
+        next_state, results = self.workload.apply(state, operation)
+        if operation.function not in ("append_cell", "write_cells"):
+            return next_state, results
+        value = operation.arguments[-1]
+        if value not in self.observed_indexes:
+            return tuple(self.UNOBSERVED if cell == value else cell for cell in next_state), results
+        if operation.function == "append_cell" and self.observed_indexes[value] != len(state):
+            return state, []
+        return next_state, results
 
 
 class RewriteWorkload(OverwriteWorkload):

@@ -15,7 +15,7 @@ from checker import (
     get_forbidden_errors,
 )
 from contents import CORRUPT, HOLE, decode_cells, decode_file, encode_file, encode_value
-from file_workloads import ReplaceWorkload
+from file_workloads import ObservedCellsModel, OverwriteWorkload, ReplaceWorkload
 from history import Operation
 from linearizability import find_violations
 from namespace_workloads import RENAME_EXCHANGE
@@ -61,6 +61,55 @@ class CheckerTest(unittest.TestCase):
                 operations = build_sequence(*calls, ("final", "read_final", (), final_result))
                 violations = check_key(workload_name, operations)
                 self.assertEqual(not violations, final_result in accepted, violations)
+
+    def test_concurrent_appends_are_decided(self):
+        values = tuple(range(2, 16))
+        appends = [
+            Operation(str(value), "", "", "append_cell", (value,), value, 20 + value, None)
+            for value in values
+        ]
+        workload = OverwriteWorkload()
+        for cell_count, final_cells, is_linearizable in [
+            (14, values[::-1], True),
+            (2, (15, 14), True),
+            (2, (15, 15), False),
+            (14, values[:0:-1], False),
+        ]:
+            operations = [
+                *appends,
+                Operation("0", "", "", "truncate_file", (cell_count,), 40, 41, None),
+                Operation("0", "", "", "read_final", (), 42, 43, final_cells),
+            ]
+            violations = find_violations(ObservedCellsModel(workload, operations), operations)
+            self.assertEqual(not violations, is_linearizable, violations)
+            self.assertNotIn("undecided", str(violations))
+
+    def test_observed_cells_model_agrees_with_its_workload(self):
+        generator = random.Random(1)
+        workload = OverwriteWorkload()
+        results = []
+        for _ in range(3000):
+            state, operations = (), []
+            for index in range(7):
+                function, *arguments = generator.choice(
+                    [
+                        *[("append_cell", index + 2)] * 3,
+                        ("write_cells", generator.randrange(3), 2, index + 2),
+                        ("truncate_file", generator.randrange(4)),
+                        ("punch_hole", generator.randrange(3), 1),
+                        *[("read_cells", generator.randrange(2))] * 3,
+                    ]
+                )
+                # A quarter of the calls are recorded away from the time of their effect.
+                start = index + generator.choice([0, 0, 0, 3]) - 2 * generator.random()
+                call = Operation("0", "", "", function, tuple(arguments), start, start + 2)
+                state, (result,) = workload.apply(state, call)
+                result = generator.choice([result] * 9 + ["EIO"])
+                operations.append(dataclasses.replace(call, result=result))
+            results.append(not find_violations(workload, operations))
+            model = ObservedCellsModel(workload, operations)
+            self.assertEqual(not find_violations(model, operations), results[-1], operations)
+        self.assertGreater(min(results.count(True), results.count(False)), 200)
 
     def test_search_agrees_with_enumeration(self):
         generator = random.Random(1)

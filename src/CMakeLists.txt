@@ -25,10 +25,11 @@ add_module(node/paths USES ${session_layers} node/keys)
 add_module(node/file USES ${session_layers} node/keys)
 add_module(node/lock USES ${session_layers} node/keys node/file)
 add_module(node/contents USES ${session_layers} node/membership node/keys node/file node/lock)
+add_module(node/diagnosis USES ${session_layers} node/lock)
 # Implements node/api/filesystem.h, so the users of that header link it.
 add_module(node/operations
   USES ${session_layers} node/membership node/directory node/keys node/paths node/file node/lock
-       node/contents)
+       node/contents node/diagnosis)
 
 add_module(frontend USES ${shared} node/api LIBRARIES diskbound_node_operations PkgConfig::fuse3)
 
@@ -40,6 +41,6 @@ add_module(tools/grow USES ${shared} node/volume node/transaction tools/admin)
 add_module(tools/eviction USES ${shared} node/volume node/membership node/session tools/admin)
 
 add_module(cli OBJECT
-  USES ${shared} node/volume frontend tools/admin tools/fsck tools/grow tools/eviction
+  USES ${shared} node/api node/volume frontend tools/admin tools/fsck tools/grow tools/eviction
        tools/restore)
 target_compile_definitions(diskbound_cli PRIVATE DISKBOUND_VERSION="${PROJECT_VERSION}")

@@ -77,9 +77,12 @@ void IgnoreLeadingZeros(CLI::App& command) {
   }
 }
 
-void PrintJson(const nlohmann::ordered_json& value) {
-  fmt::print(std::cout, "{}\n",
-             value.dump(2, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace));
+void PrintJson(const nlohmann::ordered_json& value, int indent) {
+  fmt::print(
+      std::cout, "{}\n",
+      value.dump(indent, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace));
 }
+
+void PrintJsonLine(const nlohmann::ordered_json& value) { PrintJson(value, /*indent=*/-1); }
 
 }  // namespace diskbound

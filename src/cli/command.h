@@ -45,6 +45,8 @@ CLI::Option* AddDurationOption(CLI::App& command, const std::string& name, Durat
 void IgnoreLeadingZeros(CLI::App& command);
 
 // Prints `value` to standard output. Bytes that are not UTF-8 become U+FFFD.
-void PrintJson(const nlohmann::ordered_json& value);
+void PrintJson(const nlohmann::ordered_json& value, int indent = 2);
+// Likewise, on one line.
+void PrintJsonLine(const nlohmann::ordered_json& value);
 
 }  // namespace diskbound

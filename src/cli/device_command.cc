@@ -1,11 +1,42 @@
 #include "cli/device_command.h"
 
+#include <mntent.h>
+
+#include <filesystem>
 #include <random>
 
 #include "base/leaving_node.h"
 #include "device/open_device.h"
 
 namespace diskbound {
+namespace {
+
+// Returns the device of the volume that is mounted at `path`, or else nothing.
+std::optional<std::string> FindMountedDevice(const std::filesystem::path& path) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
+                                                    endmntent);
+  std::optional<std::string> device;
+  while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
+    if (std::filesystem::path(entry->mnt_dir) / "" == (path / "").lexically_normal() &&
+        std::string_view(entry->mnt_type).ends_with(".diskbound")) {
+      device = entry->mnt_fsname;
+    }
+  }
+  return device;
+}
+
+// Replaces a mount point by its device. A path without symbolic links is not accessed, because its
+// node may be unresponsive.
+std::string ResolveDeviceLocation(const std::string& location) {
+  std::error_code error;
+  std::optional<std::string> device = FindMountedDevice(std::filesystem::absolute(location, error));
+  if (!device) {
+    device = FindMountedDevice(std::filesystem::canonical(location, error));
+  }
+  return device.value_or(location);
+}
+
+}  // namespace
 
 CLI::App& AddDeviceCommand(CLI::App& application, const std::string& name,
                            const std::string& description, DeviceArguments& arguments) {
@@ -37,7 +68,9 @@ Status RunOnDevice(const DeviceArguments& arguments, DeviceAccess access,
   // because the disk server keeps an entry per name.
   const std::string initiator_name =
       access == DeviceAccess::kRead ? arguments.command_name : arguments.writer_name;
-  const DeviceOptions options = {.location = arguments.location,
+  const DeviceOptions options = {.location = access == DeviceAccess::kRead
+                                                 ? ResolveDeviceLocation(arguments.location)
+                                                 : arguments.location,
                                  .initiator_name = initiator_name,
                                  .is_exclusive = access == DeviceAccess::kExclusive,
                                  .is_read_only = access == DeviceAccess::kRead};

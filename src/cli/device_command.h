@@ -28,7 +28,8 @@ CLI::Option* AddHostsWereResetFlag(CLI::App& command, bool& were_hosts_reset);
 // kRead sets DeviceOptions::is_read_only. kExclusive is kWrite with DeviceOptions::is_exclusive.
 enum class DeviceAccess : uint8_t { kRead, kWrite, kExclusive };
 
-// Opens the device and runs `action` on a new event loop.
+// With kRead, the location may be a mount point. Opens the device and runs `action` on a new event
+// loop.
 Status RunOnDevice(const DeviceArguments& arguments, DeviceAccess access,
                    const std::function<Task<Status>(EventLoop&, BlockDevice&)>& action);
 

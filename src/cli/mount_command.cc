@@ -20,14 +20,17 @@ struct MountArguments {
   bool is_foreground = false;
 };
 
-void SetLogDestination(spdlog::sink_ptr destination) {
-  spdlog::default_logger()->sinks() = {std::make_shared<DamageLogFilter>(std::move(destination))};
+void SetLogDestination(spdlog::sink_ptr destination, std::shared_ptr<EventLog> event_log) {
+  const auto filter = std::make_shared<DamageLogFilter>(std::move(destination));
+  filter->add_sink(std::move(event_log));
+  spdlog::default_logger()->sinks() = {filter};
 }
 
 // Gives up the terminal and the working directory, and sends the log to syslog.
-void DetachProcess() {
+void DetachProcess(std::shared_ptr<EventLog> event_log) {
   SetLogDestination(std::make_shared<spdlog::sinks::syslog_sink_mt>(
-      "diskbound", LOG_PID, LOG_DAEMON, /*enable_formatting=*/false));
+                        "diskbound", LOG_PID, LOG_DAEMON, /*enable_formatting=*/false),
+                    std::move(event_log));
   CHECK(setsid() >= 0 && chdir("/") == 0);
   const int null_device = open("/dev/null", O_RDWR);
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
@@ -40,7 +43,8 @@ void DetachProcess() {
 
 // Returns in the parent once the child has mounted or has exited. Until it has mounted, the child
 // prints its own errors.
-Status RunNodeInBackground(const MountOptions& options) {
+Status RunNodeInBackground(const MountOptions& options,
+                           const std::shared_ptr<EventLog>& event_log) {
   std::array<int, 2> pipe_ends{};
   const pid_t child = pipe2(pipe_ends.data(), O_CLOEXEC) == 0 ? fork() : -1;
   if (child < 0) {
@@ -51,8 +55,8 @@ Status RunNodeInBackground(const MountOptions& options) {
   if (child == 0) {
     close(read_end);
     bool is_detached = false;
-    Status status = RunNode(options, [&] {
-      DetachProcess();
+    Status status = RunNode(options, *event_log, [&] {
+      DetachProcess(event_log);
       is_detached = true;
       std::ignore = write(write_end, &byte, 1);
       close(write_end);
@@ -86,8 +90,10 @@ Status Mount(MountArguments arguments) {
   if (options.node_name.empty()) {
     return MakeError(EINVAL, "the host name is empty; pass --node-name");
   }
-  SetLogDestination(spdlog::default_logger()->sinks().front());
-  return arguments.is_foreground ? RunNode(options, [] {}) : RunNodeInBackground(options);
+  const auto event_log = std::make_shared<EventLog>(DISKBOUND_VERSION, FormatMountOptions(options));
+  SetLogDestination(spdlog::default_logger()->sinks().front(), event_log);
+  return arguments.is_foreground ? RunNode(options, *event_log, [] {})
+                                 : RunNodeInBackground(options, event_log);
 }
 
 void DefineMount(CLI::App& application) {

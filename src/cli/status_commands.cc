@@ -1,8 +1,10 @@
 // diskbound status, top and metrics: three views of the slot table.
+#include <absl/strings/str_join.h>
 #include <unistd.h>
 
 #include "base/text_file.h"
 #include "cli/device_command.h"
+#include "tools/admin/health.h"
 #include "tools/admin/metrics.h"
 #include "tools/admin/status_format.h"
 
@@ -13,14 +15,21 @@ struct StatusArguments : DeviceArguments {
   Duration interval = std::chrono::seconds(2);
   uint64_t count = 0;
   std::string output_path;
+  bool checks_health = false;
 };
 
 Task<Status> ShowStatus(const AdminVolume& volume, const StatusArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const VolumeStatus status, co_await StatusMonitor(volume).Observe());
+  const std::vector<std::string> problems = ListHealthProblems(status);
   if (arguments.prints_json) {
     PrintJson(ConvertToJson(status));
+  } else if (arguments.checks_health) {
+    fmt::print(std::cout, "{}\n", problems.empty() ? "healthy" : absl::StrJoin(problems, "\n"));
   } else {
     fmt::print(std::cout, "{}", FormatStatus(status));
+  }
+  if (arguments.checks_health && !problems.empty()) {
+    co_return MakeError(EIO, "the volume needs attention");
   }
   co_return Status();
 }
@@ -58,6 +67,8 @@ void DefineStatus(CLI::App& application) {
   CLI::App& command =
       AddDeviceCommand(application, "status",
                        "Show the nodes, their leases, the space and the quarantines", *arguments);
+  command.add_flag("--check", arguments->checks_health,
+                   "Print only the problems, and exit with 1 if there is one");
   AddJsonFlag(command, *arguments);
   SetVolumeAction(command, arguments, DeviceAccess::kRead, ShowStatus);
 }

@@ -3,8 +3,6 @@
 // others are created on first use: a sector with any other contents stands for the default value.
 #pragma once
 
-#include <string>
-
 #include "format/superblock.h"
 
 namespace diskbound {
@@ -58,35 +56,5 @@ struct RegionSummary {
 
   std::array<uint8_t, 448> full_bits{};
 };
-
-struct NodeEvent {
-  static constexpr size_t kMaxMessageSize = 255;
-  void Visit(auto& archive) { archive(wall_time, incarnation, kind, message); }
-
-  int64_t wall_time = 0;
-  Incarnation incarnation;
-  uint16_t kind = 0;
-  std::string message;
-};
-
-// One record of a slot's ring, with as many events as fit.
-struct EventList {
-  static constexpr RecordType kType = RecordType::kEventList;
-  void Visit(auto& archive) { archive(first_number, TrailingSequence<decltype(events)>{events}); }
-
-  // A slot's events are numbered consecutively across its owners.
-  uint64_t first_number = 0;
-  std::vector<NodeEvent> events;
-};
-
-// The size of the ring that mkfs adds to `open_list_count` sectors, and that upgrade takes from
-// them.
-constexpr uint32_t ChooseEventRecordCount(uint32_t open_list_count) { return open_list_count / 8; }
-
-// `index` must be below Superblock::event_record_count.
-inline RecordAddress GetEventListAddress(const Superblock& superblock, SlotIndex slot,
-                                         uint32_t index) {
-  return superblock.GetOpenListAddress(slot, superblock.GetOpenListCount() + index);
-}
 
 }  // namespace diskbound

@@ -1,4 +1,5 @@
 // The addresses and sizes of the volume-level records.
+#include "format/event_records.h"
 #include "format/reserved_records.h"
 #include "format/slot_area.h"
 #include "format/test_volume.h"
@@ -74,7 +75,7 @@ TEST(VolumeLayoutTest, UpgradeFindsABackupAreaForEverySizeOfThePadding) {
         ASSERT_TRUE(
             contains_area(current.GetPaddingSector(), GetSecondCopySector(current)) ||
             contains_area(
-                GetEventListAddress(current, last, current.event_record_count - 1).sector + 1,
+                GetEventRecordAddress(current, last, current.event_record_count - 1).sector + 1,
                 current.GetOpenListAddress(last, current.open_record_count).sector));
       }
     }
@@ -104,7 +105,11 @@ TEST(VolumeLayoutTest, LargestEncodingsFitInARecord) {
   summary.full_bits.fill(UINT8_MAX);
   EXPECT_EQ(MeasureEncoding(summary), 449);
   const NodeEvent event = {.message = std::string(NodeEvent::kMaxMessageSize, 'm')};
-  EXPECT_EQ(MeasureEncoding(EventList{.events = {event}}), 279);
+  EXPECT_EQ(MeasureEncoding(EventList{.node_name = slot.node_name, .events = {event}}), 339);
+  EXPECT_EQ(MeasureEncoding(NodeReport{.release = std::string(NodeReport::kMaxReleaseSize, 'r'),
+                                       .options = std::string(NodeReport::kMaxOptionsSize, 'o'),
+                                       .last_error = event}),
+            464);
 }
 
 class AdjacentDamageTest : public FencingModeTest {

@@ -163,4 +163,32 @@ Status ParseMountOptions(std::string_view list, MountOptions& options) {
   return {};
 }
 
+std::string FormatMountOptions(const MountOptions& options) {
+  const MountOptions defaults;
+  std::vector<std::string> items;
+  std::ranges::copy_if(options.kernel_options, std::back_inserter(items),
+                       [&](const std::string& item) {
+                         return std::ranges::count(defaults.kernel_options, item) == 0;
+                       });
+  if (std::ranges::count(options.kernel_options, "default_permissions") == 0) {
+    items.emplace_back("no_default_permissions");
+  }
+  if (options.io_timeout) {
+    items.push_back(fmt::format("{}{}s", kIoTimeoutPrefix, options.io_timeout->count() / 1e9));
+  }
+  if (options.uses_read_leases) {
+    items.push_back(fmt::format("{}on", kReadLeasesPrefix));
+  }
+  if (!options.uses_call_counters) {
+    items.push_back(fmt::format("{}off", kCallCountersPrefix));
+  }
+  if (options.data_cache_bytes != defaults.data_cache_bytes) {
+    items.push_back(fmt::format("{}{}", kDataCachePrefix, options.data_cache_bytes));
+  }
+  if (options.allows_unsupported_host) {
+    items.emplace_back("allow_unsupported_host");
+  }
+  return fmt::format("{}", fmt::join(items, ","));
+}
+
 }  // namespace diskbound

@@ -40,4 +40,7 @@ Status CheckNodeName(const std::string& name);
 // and systemd interpret, and fails with EINVAL for an unknown one.
 Status ParseMountOptions(std::string_view list, MountOptions& options);
 
+// Returns the options that differ from their defaults, comma-separated, without the node name.
+std::string FormatMountOptions(const MountOptions& options);
+
 }  // namespace diskbound

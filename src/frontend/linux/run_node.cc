@@ -90,7 +90,26 @@ void LogAtAnyLevel(const std::string& message) {
   logger->info("{}", message);
 }
 
-Task<> LeaveCluster(Filesystem& filesystem, Status& status, Event& finished) {
+// Flushes `event_log` once per heartbeat interval, and once more when `stop_requested` is set.
+struct EventLogFlusher {
+  Task<> Run(Filesystem& filesystem) {
+    for (bool is_last = false; !is_last;) {
+      is_last = stop_requested.IsSet();
+      co_await event_log.Flush(filesystem);
+      co_await stop_requested.WaitFor(filesystem.GetSuperblock().GetHeartbeatInterval());
+    }
+    stopped.Set();
+  }
+
+  EventLog& event_log;
+  Event stop_requested;
+  Event stopped;
+};
+
+Task<> LeaveCluster(Filesystem& filesystem, EventLogFlusher& flusher, Status& status,
+                    Event& finished) {
+  flusher.stop_requested.Set();
+  co_await flusher.stopped.WaitFor(filesystem.GetSuperblock().GetHeartbeatInterval());
   status = co_await filesystem.Unmount();
   finished.Set();
 }
@@ -114,8 +133,10 @@ Status AttachAndServe(EventLoop& loop, FuseSession& session, const MountOptions&
 
 Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions& options,
                      const CallCounterSource& call_counters, HelperConnection helper_connection,
-                     Duration leave_timeout, const std::function<void()>& report_mounted) {
+                     Duration leave_timeout, EventLog& event_log,
+                     const std::function<void()>& report_mounted) {
   FuseSession session(loop, filesystem, helper_connection);
+  EventLogFlusher flusher = {event_log, Event(loop), Event(loop)};
   Event has_left(loop);
   Status leave_status =
       MakeError(ETIMEDOUT, "cannot leave the cluster within io_timeout: {} does not answer",
@@ -128,13 +149,15 @@ Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions
       session.StopAfterWriteback();
     }
   });
+  loop.Spawn(flusher.Run(filesystem));
   const Status serve_status = AttachAndServe(loop, session, options, call_counters, report_mounted);
-  loop.Spawn(LeaveCluster(filesystem, leave_status, has_left));
+  loop.Spawn(LeaveCluster(filesystem, flusher, leave_status, has_left));
   loop.Run(has_left.WaitFor(leave_timeout));
   return serve_status ? leave_status : serve_status;
 }
 
-Status JoinAndServe(MountOptions options, const std::function<void()>& report_mounted) {
+Status JoinAndServe(MountOptions options, EventLog& event_log,
+                    const std::function<void()>& report_mounted) {
   std::signal(SIGPIPE, SIG_IGN);
   ASSIGN_OR_RETURN(options.mount_point, ResolveMountPoint(options.mount_point));
   ASSIGN_OR_RETURN(const HelperConnection helper_connection, HelperProcess::Start());
@@ -169,13 +192,14 @@ Status JoinAndServe(MountOptions options, const std::function<void()>& report_mo
   const Duration leave_timeout = std::max<Duration>(
       timing.max_call_time, options.io_timeout.value_or(device->GetFailoverTimeout()));
   return ServeAndLeave(loop, filesystem, options, call_counters, helper_connection, leave_timeout,
-                       report_mounted);
+                       event_log, report_mounted);
 }
 
 }  // namespace
 
-Status RunNode(MountOptions options, const std::function<void()>& report_mounted) {
-  RETURN_IF_ERROR(JoinAndServe(std::move(options), report_mounted));
+Status RunNode(MountOptions options, EventLog& event_log,
+               const std::function<void()>& report_mounted) {
+  RETURN_IF_ERROR(JoinAndServe(std::move(options), event_log, report_mounted));
   LogAtAnyLevel("the node has stopped cleanly");
   return {};
 }

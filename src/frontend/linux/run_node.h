@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "frontend/diagnosis/event_log.h"
 #include "frontend/fuse/mount_options.h"
 
 namespace diskbound {
@@ -10,7 +11,8 @@ namespace diskbound {
 // Joins the cluster, mounts, calls `report_mounted`, and serves requests until the filesystem is
 // unmounted or the process receives SIGTERM, SIGINT or SIGHUP. Then commits all writes and leaves
 // the cluster. Fails if leaving outlasts two lease periods and the I/O timeout; peers then take the
-// node over.
-Status RunNode(MountOptions options, const std::function<void()>& report_mounted);
+// node over. Stores the messages of `event_log` on the LUN meanwhile.
+Status RunNode(MountOptions options, EventLog& event_log,
+               const std::function<void()>& report_mounted);
 
 }  // namespace diskbound

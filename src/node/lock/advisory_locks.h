@@ -35,6 +35,9 @@ class AdvisoryLocks {
   [[nodiscard]] bool HoldsLock(InodeId id, uint64_t owner) const {
     return HasLocks(id) && states_.at(id)->table.HasOwner(owner);
   }
+  [[nodiscard]] std::vector<FileLock> ListLocalLocks(InodeId id) const {
+    return HasLocks(id) ? states_.at(id)->table.GetLocks() : std::vector<FileLock>();
+  }
   // Implements Filesystem::HasLock.
   [[nodiscard]] bool HasLock(FileHandle handle) const;
 

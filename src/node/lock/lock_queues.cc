@@ -17,6 +17,8 @@ Duration GetWaiterPollInterval(Duration min_interval, Duration wait_time) {
                     kMaxWaiterPollInterval);
 }
 
+}  // namespace
+
 ClaimKey MakeQueueKey(InodeId id, LockRange range) {
   Bytes bytes;
   Encoder encoder(bytes);
@@ -24,7 +26,17 @@ ClaimKey MakeQueueKey(InodeId id, LockRange range) {
   return {ClaimType::kAdvisoryLock, SectorNumber(ComputeChecksum(bytes, 0) >> 16)};
 }
 
-}  // namespace
+std::vector<FileLock> LockQueues::ListWaitingRequests(InodeId id) const {
+  std::vector<FileLock> requests;
+  for (const auto& [key, queue] : queues_) {
+    for (const EntryPointer& entry : queue) {
+      if (entry->id == id && !entry->grant_time) {
+        requests.push_back(entry->request);
+      }
+    }
+  }
+  return requests;
+}
 
 Task<Status> LockQueues::RunRequest(HandlePointer handle, const FileLock& request,
                                     const LockWait& wait, Attempt attempt) {

@@ -8,6 +8,9 @@
 
 namespace diskbound {
 
+// Returns the claim of the queue for `range`, whatever its mode.
+ClaimKey MakeQueueKey(InodeId id, LockRange range);
+
 // Each range of a file has one queue. A node orders its own entries in memory, and its first entry
 // takes a ticket in the ClaimTable. Queues decide only when a request makes an attempt, so a stale
 // view costs fairness and never exclusion.
@@ -29,6 +32,7 @@ class LockQueues {
   // Returns the result of the last call of `attempt`, or the error of `wait.check_interruption`.
   Task<Status> RunRequest(HandlePointer handle, const FileLock& request, const LockWait& wait,
                           Attempt attempt);
+  [[nodiscard]] std::vector<FileLock> ListWaitingRequests(InodeId id) const;
 
  private:
   struct Entry {

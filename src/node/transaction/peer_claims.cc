@@ -58,6 +58,16 @@ Duration PeerClaims::GetMaxClaimantLatency(ClaimKey key) const {
   return latency;
 }
 
+std::vector<uint32_t> PeerClaims::ListClaimants(ClaimKey key) const {
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < records_.size(); ++index) {
+    if (std::ranges::count(records_[index].claims, key, &Claim::key) > 0) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
 size_t PeerClaims::CountPredecessors(const Claim& claim, size_t index) const {
   size_t count = 0;
   for (size_t peer_index = 0; peer_index < records_.size(); ++peer_index) {

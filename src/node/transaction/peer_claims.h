@@ -26,6 +26,8 @@ class PeerClaims {
   [[nodiscard]] size_t CountPredecessors(const Claim& claim, size_t index) const;
   // The highest latency among the peers that claim `key`, or zero.
   [[nodiscard]] Duration GetMaxClaimantLatency(ClaimKey key) const;
+  // The indexes of the records that claim `key`.
+  [[nodiscard]] std::vector<uint32_t> ListClaimants(ClaimKey key) const;
   [[nodiscard]] uint64_t GetMaxTicket() const { return max_ticket_; }
 
  private:

@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "base/runtime.h"
+#include "base/latency_histogram.h"
 #include "base/task_group.h"
 #include "device/block_device.h"
 #include "format/superblock.h"
@@ -48,6 +48,15 @@ class Volume {
   // Likewise for each Command::Kind, whose commands can stall while others are answered.
   using StallTimes = std::array<Duration, 3>;
   [[nodiscard]] StallTimes GetStallTimes() const;
+
+  struct CommandCounts {
+    // A miscompare is no error.
+    uint64_t error_count = 0;
+    uint64_t byte_count = 0;
+    LatencyHistogram latencies;
+  };
+  // By Command::Kind.
+  [[nodiscard]] std::span<const CommandCounts> GetCommandCounts() const { return command_counts_; }
 
   // Owns the node's tasks that do not belong to one incarnation.
   TaskGroup& GetTasks() { return tasks_; }
@@ -103,6 +112,7 @@ class Volume {
   OutageTracker outages_;
   // By Command::Kind, without heartbeats.
   std::array<OutageTracker, 3> stalls_;
+  std::array<CommandCounts, 3> command_counts_;
   TaskGroup tasks_;
 };
 

@@ -1,6 +1,6 @@
 #include "tools/admin/convert_superblock.h"
 
-#include "format/reserved_records.h"
+#include "format/event_records.h"
 
 namespace diskbound {
 namespace {

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "tools/admin/health.h"
+
 namespace diskbound {
 namespace {
 
@@ -40,6 +42,8 @@ std::vector<Metric> GetVolumeMetrics(const VolumeStatus& status) {
       MakeMetric("low_on_incarnations", "1 if at most a quarter of the incarnations remain.",
                  status.is_low_on_incarnations),
       MakeMetric("in_maintenance", "1 if no node can mount.", status.is_in_maintenance),
+      MakeMetric("problems", "Conditions that `status --check` lists.",
+                 ListHealthProblems(status).size()),
       MakeMetric("live_slots", "Slots with a lease.", status.CountNodes(SlotState::kLive)),
       MakeMetric("recovering_slots", "Slots that were taken over and await recovery.",
                  status.CountNodes(SlotState::kRecovering)),
@@ -51,12 +55,17 @@ std::vector<Metric> GetVolumeMetrics(const VolumeStatus& status) {
 
 std::vector<Metric> GetNodeMetrics(const NodeStatus& node) {
   const NodeStatistics& counts = node.slot.statistics;
+  const NodeReport report = node.report.value_or(NodeReport());
   return {
       MakeMetric("node_up", "1 if the node is heartbeating.", node.is_heartbeating),
       MakeMetric("node_incarnation", "Changes with each mount and rejoin.",
                  node.slot.incarnation.GetValue()),
       MakeMetric("node_heartbeat_delay_seconds", "Duration of the previous heartbeat.",
                  node.GetHeartbeatDelaySeconds()),
+      MakeMetric("node_clock_skew_seconds", "How far the node's clock is ahead of this host's.",
+                 std::chrono::duration<double>(node.clock_skew).count()),
+      MakeMetric("node_errors_total", "Errors logged.", report.error_count),
+      MakeMetric("node_warnings_total", "Warnings logged.", report.warning_count),
       MakeMetric("node_window_bytes", "Space that only this node may allocate, or its quarantine.",
                  node.GetPoolBytes()),
       MakeMetric("node_waiting", "1 if the node waited for a peer's lock.",
@@ -88,9 +97,15 @@ std::string FormatMetrics(const VolumeStatus& status) {
   }
   // The samples of one metric must be adjacent.
   std::vector<std::string> families;
+  std::string info_samples;
   for (const NodeStatus& node : status.nodes) {
     const std::string labels = fmt::format(R"(volume="{}",slot="{}",node="{}")", status.uuid,
                                            node.slot_index, EscapeLabel(node.slot.node_name));
+    if (node.report) {
+      info_samples +=
+          fmt::format("diskbound_node_info{{{},release=\"{}\",options=\"{}\"}} 1\n", labels,
+                      EscapeLabel(node.report->release), EscapeLabel(node.report->options));
+    }
     const std::vector<Metric> metrics = GetNodeMetrics(node);
     for (size_t index = 0; index < metrics.size(); ++index) {
       if (index == families.size()) {
@@ -99,6 +114,10 @@ std::string FormatMetrics(const VolumeStatus& status) {
       families[index] +=
           fmt::format("diskbound_{}{{{}}} {}\n", metrics[index].name, labels, metrics[index].value);
     }
+  }
+  if (!info_samples.empty()) {
+    families.push_back(FormatMetricHeader({"node_info", "The release and the mount options."}) +
+                       info_samples);
   }
   return fmt::format("{}{}", text, fmt::join(families, ""));
 }

@@ -9,6 +9,7 @@ namespace diskbound {
 namespace {
 
 constexpr int kPollsPerHeartbeat = 10;
+constexpr size_t kReadConcurrency = 32;
 
 NodeRates ComputeRates(const NodeStatistics& earlier, const NodeStatistics& later) {
   const double seconds = (later.wall_time - earlier.wall_time) / 1e9;
@@ -65,12 +66,14 @@ NodeStatus StatusMonitor::TrackSlot(SlotIndex index, const Slot& slot) {
     history = {.slot = slot,
                .change_time = now,
                .has_changed = true,
-               .rates = ComputeRates(history.slot->statistics, slot.statistics)};
+               .rates = ComputeRates(history.slot->statistics, slot.statistics),
+               .clock_skew = Duration(slot.statistics.wall_time - volume_.runtime.GetWallTime())};
   }
   NodeStatus node = {
       .slot_index = index, .slot = slot, .unchanged_duration = now - history.change_time};
   node.is_heartbeating = history.has_changed && MayBeHeartbeating(node, volume_.superblock);
   node.rates = node.is_heartbeating ? history.rates : NodeRates();
+  node.clock_skew = node.is_heartbeating ? history.clock_skew : Duration();
   return node;
 }
 
@@ -163,6 +166,14 @@ Task<Result<VolumeStatus>> StatusMonitor::Observe() {
     co_await volume_.runtime.Sleep(interval / kPollsPerHeartbeat);
     status = co_await Poll();
   }
+  CO_RETURN_IF_ERROR(status);
+  const auto read_report = [&](uint64_t index) -> Task<Status> {
+    NodeStatus& node = status->nodes[index];
+    CO_ASSIGN_OR_RETURN(node.report,
+                        co_await ReadNodeReport(volume_, node.slot_index, node.slot.incarnation));
+    co_return Status();
+  };
+  CO_RETURN_IF_ERROR(co_await RunConcurrently(status->nodes.size(), kReadConcurrency, read_report));
   co_return status;
 }
 

@@ -1,7 +1,7 @@
 // The state of the cluster, as any host can read it from the slot table.
 #pragma once
 
-#include "tools/admin/volume.h"
+#include "tools/admin/node_events.h"
 
 namespace diskbound {
 
@@ -33,6 +33,11 @@ struct NodeStatus {
   bool is_heartbeating = false;
   // Zero unless the node is heartbeating.
   NodeRates rates;
+  // How far the node's clock is ahead of this host's, to within the time between two polls. Zero
+  // unless the node is heartbeating.
+  Duration clock_skew{};
+  // Set only by StatusMonitor::Observe, once the node has stored one.
+  std::optional<NodeReport> report;
 };
 
 // The counts are as of each node's last heartbeat.
@@ -79,7 +84,8 @@ class StatusMonitor {
 
   // The first call cannot tell who is heartbeating.
   Task<Result<VolumeStatus>> Poll();
-  // Polls until every live node has heartbeated, or for two heartbeat intervals.
+  // Polls until every live node has heartbeated, or for two heartbeat intervals. Then reads each
+  // node's report.
   Task<Result<VolumeStatus>> Observe();
 
  private:
@@ -88,6 +94,7 @@ class StatusMonitor {
     Instant change_time{};
     bool has_changed = false;
     NodeRates rates;
+    Duration clock_skew{};
   };
 
   NodeStatus TrackSlot(SlotIndex index, const Slot& slot);

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
+#include "tools/admin/health.h"
 #include "tools/admin/text.h"
 
 namespace diskbound {
@@ -82,6 +83,39 @@ std::string FormatSummary(const VolumeStatus& status) {
   return text;
 }
 
+std::string FormatNodeReports(const VolumeStatus& status) {
+  constexpr std::string_view kRowFormat = "{:<20} {:<8} {:>7} {:>8} {:>10} {:>9}  {}\n";
+  std::string rows;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.is_heartbeating && node.report) {
+      rows +=
+          fmt::format(kRowFormat, QuoteText(node.slot.node_name), EscapeText(node.report->release),
+                      node.report->error_count, node.report->warning_count,
+                      fmt::format("{:.1f} ms", node.GetHeartbeatDelaySeconds() * 1e3),
+                      fmt::format("{:+} s", std::llround(ConvertToSeconds(node.clock_skew))),
+                      node.report->options.empty() ? "defaults" : EscapeText(node.report->options));
+    }
+  }
+  return rows.empty() ? ""
+                      : "\n" +
+                            fmt::format(kRowFormat, "NODE", "RELEASE", "ERRORS", "WARNINGS",
+                                        "LATENCY", "SKEW", "OPTIONS") +
+                            rows;
+}
+
+nlohmann::ordered_json ConvertReportToJson(const std::optional<NodeReport>& report) {
+  if (!report) {
+    return nullptr;
+  }
+  const nlohmann::ordered_json last_error = {{"time", FormatWallTime(report->last_error.wall_time)},
+                                             {"message", report->last_error.message}};
+  return {{"release", report->release},
+          {"options", report->options},
+          {"warning_count", report->warning_count},
+          {"error_count", report->error_count},
+          {"last_error", report->error_count > 0 ? last_error : nullptr}};
+}
+
 }  // namespace
 
 std::string FormatStatus(const VolumeStatus& status) {
@@ -96,7 +130,7 @@ std::string FormatStatus(const VolumeStatus& status) {
                         node.slot.incarnation, FormatSize(node.GetPoolBytes()),
                         node.slot.orphan_count, DescribeState(status, node));
   }
-  return text;
+  return text + FormatNodeReports(status);
 }
 
 std::string FormatActivity(const VolumeStatus& status) {
@@ -146,6 +180,8 @@ nlohmann::ordered_json ConvertToJson(const VolumeStatus& status) {
                      {"is_heartbeating", node.is_heartbeating},
                      {"unchanged_seconds", ConvertToSeconds(node.unchanged_duration)},
                      {"heartbeat_delay_seconds", node.GetHeartbeatDelaySeconds()},
+                     {"clock_skew_seconds", ConvertToSeconds(node.clock_skew)},
+                     {"report", ConvertReportToJson(node.report)},
                      {"recoverer", node.slot.recoverer},
                      {"awaited_incarnation", counts.awaited_incarnation},
                      {"process_id", node.slot.process.process_id},
@@ -187,6 +223,7 @@ nlohmann::ordered_json ConvertToJson(const VolumeStatus& status) {
           {"growable_bytes", status.growable_bytes},
           {"inode_count", status.inode_count},
           {"orphan_count", status.orphan_count},
+          {"problems", ListHealthProblems(status)},
           {"nodes", nodes}};
 }
 

@@ -46,15 +46,20 @@ Result<NameReader> NameReader::Open(int directory, std::string action) {
 }
 
 Result<std::optional<std::string>> NameReader::ReadName() {
+  ASSIGN_OR_RETURN(const dirent* entry, ReadEntry());
+  return entry != nullptr ? std::optional<std::string>(entry->d_name) : std::nullopt;
+}
+
+Result<const dirent*> NameReader::ReadEntry() {
   while (true) {
     errno = 0;
     const dirent* const entry = readdir(stream_.get());
     if (entry == nullptr) {
       RETURN_IF_ERROR(CheckCall(-errno, action_));
-      return std::nullopt;
+      return nullptr;
     }
-    if (std::string name = entry->d_name; name != "." && name != "..") {
-      return name;
+    if (const std::string_view name = entry->d_name; name != "." && name != "..") {
+      return entry;
     }
   }
 }

@@ -49,6 +49,8 @@ class NameReader {
 
   // Returns nothing at the end.
   Result<std::optional<std::string>> ReadName();
+  // Returns null at the end. The entry is valid until the next call.
+  Result<const dirent*> ReadEntry();
 
  private:
   NameReader(DIR* stream, std::string action)

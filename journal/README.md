@@ -101,6 +101,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Results against the goals](results-against-goals.md)
 - [A mirror of the root directory](root-mirror.md)
 - [Defaults of the operator tools and the SCSI back end](safe-defaults.md)
+- [Listing a tree with attributes](scan.md)
 - [The SCSI back end](scsi-back-end.md)
 - [Write caches without FUA](scsi-write-caches.md)
 - [A rename without a compare-and-write on the inode](second-deferred-body.md)

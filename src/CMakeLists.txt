@@ -36,10 +36,11 @@ add_module(tools/admin USES ${shared})
 # The check uses no module of the node whose work it checks.
 add_module(tools/fsck USES ${shared} tools/admin)
 add_module(tools/restore USES base tools/admin)
+add_module(tools/tree USES base tools/admin tools/restore)
 add_module(tools/grow USES ${shared} node/volume node/transaction tools/admin)
 add_module(tools/eviction USES ${shared} node/volume node/membership node/session tools/admin)
 
 add_module(cli OBJECT
   USES ${shared} node/volume frontend tools/admin tools/fsck tools/grow tools/eviction
-       tools/restore)
+       tools/restore tools/tree)
 target_compile_definitions(diskbound_cli PRIVATE DISKBOUND_VERSION="${PROJECT_VERSION}")

@@ -66,7 +66,7 @@ CLI::Option* AddDurationOption(CLI::App& command, const std::string& name, Durat
 void IgnoreLeadingZeros(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     // A validator appends its description to the type name.
-    if (std::regex_match(option->get_type_name(), std::regex("(U?INT|N)(:.*)?"))) {
+    if (std::regex_match(option->get_type_name(), std::regex("(U?INT|N|DEPTH)(:.*)?"))) {
       option->transform([](const std::string& text) {
         return std::regex_replace(text, std::regex("^0+(?=[0-9])"), "");
       });

@@ -1,12 +1,11 @@
 // diskbound restore: copies a tree into a mount, and replaces only what is missing or damaged.
-#include <sys/resource.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
 #include "cli/command.h"
+#include "cli/tree_output.h"
 #include "tools/admin/text.h"
 #include "tools/restore/restore.h"
 
@@ -27,17 +26,13 @@ std::string FormatCounts(const RestoreReport& report) {
 Status RunRestore(const RestoreArguments& arguments) {
   // Standard error gets all of them.
   constexpr size_t kMaxListedPathCount = 1000;
-  // Each open directory takes three descriptors, and their number grows with the tree's depth.
-  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &limit);
-  }
+  RaiseDescriptorLimit();
   umask(0);
-  const bool shows_progress = isatty(STDERR_FILENO) != 0;
-  const std::string_view erase_line = shows_progress ? "\r\x1b[K" : "";
+  ProgressLine progress;
   const auto report_path = [&](nlohmann::ordered_json& list, const std::string& path,
                                const std::string& reason) {
-    fmt::print(std::cerr, "{}{}: {}\n", erase_line, QuoteText(path), reason);
+    progress.Erase();
+    fmt::print(std::cerr, "{}: {}\n", QuoteText(path), reason);
     if (list.size() < kMaxListedPathCount) {
       list.push_back({{"path", path}, {"reason", reason}});
     }
@@ -48,12 +43,10 @@ Status RunRestore(const RestoreArguments& arguments) {
   options.report_failure = std::bind_front(report_path, std::ref(failures));
   options.report_notice = std::bind_front(report_path, std::ref(notices));
   options.report_progress = [&](const RestoreReport& report) {
-    if (shows_progress) {
-      fmt::print(std::cerr, "{}{}", erase_line, FormatCounts(report));
-    }
+    progress.Show(FormatCounts(report));
   };
   ASSIGN_OR_RETURN(const RestoreReport report, RestoreTree(options));
-  fmt::print(std::cerr, "{}", erase_line);
+  progress.Erase();
   if (arguments.prints_json) {
     PrintJson({{"created_count", report.created_count},
                {"replaced_count", report.replaced_count},

@@ -86,7 +86,9 @@ class TemporaryNameWorkload(LinearizableWorkload):
     def rename_link(self, root, key, name):
         target = self.get_path(key, self.TARGET_NAME)
         with clear_refused_rename(f"{self.name}/unrelated", root):
-            os.rename(self.get_path(key, name), target, src_dir_fd=root, dst_dir_fd=root)
+            os.rename(
+                self.get_path(key, name), target, src_dir_fd=root, dst_dir_fd=root
+            )
 
     def unlink_file(self, root, key, name):
         os.unlink(self.get_path(key, name), dir_fd=root)
@@ -110,7 +112,10 @@ class TemporaryNameWorkload(LinearizableWorkload):
         return sorted(name for prefix, _, name in parts if prefix == key)
 
     def read_final(self, root, key):
-        return [(name, self.read_file(root, key, name)) for name in self.list_names(root, key)]
+        return [
+            (name, self.read_file(root, key, name))
+            for name in self.list_names(root, key)
+        ]
 
     def record_publish(self, client, key):
         value = generate_value()
@@ -131,14 +136,18 @@ class TemporaryNameWorkload(LinearizableWorkload):
             return
         names = client.record_call(self, key, "list_names")
         for name in names if isinstance(names, list) else []:
-            function = random.choice(["open_read_only"] * 2 + ["unlink_file", "rename_link"])
+            function = random.choice(
+                ["open_read_only"] * 2 + ["unlink_file", "rename_link"]
+            )
             result = client.record_call(self, key, function, name)
             if function == "open_read_only" and result is None:
                 client.record_call(self, key, "read_and_close_file")
 
     def apply(self, state, operation):
         entries, written, descriptors = dict(state[0]), state[1], dict(state[2])
-        contents = {name: value if value in written else HOLE for name, value in entries.items()}
+        contents = {
+            name: value if value in written else HOLE for name, value in entries.items()
+        }
         match operation.function, *operation.arguments:
             case ("list_names",):
                 return state, [tuple(sorted(entries))]
@@ -162,7 +171,9 @@ class TemporaryNameWorkload(LinearizableWorkload):
                 del entries[name]
             case "rename_link", name:
                 entries[self.TARGET_NAME] = entries.pop(name)
-        return (frozenset(entries.items()), written, frozenset(descriptors.items())), [None]
+        return (frozenset(entries.items()), written, frozenset(descriptors.items())), [
+            None
+        ]
 
 
 class TemporaryNameListingWorkload(TemporaryNameWorkload):
@@ -192,7 +203,9 @@ class MappingWorkload(LinearizableWorkload):
     def open_file(self, root, key, is_writable):
         path = f"{self.name}/{key}"
         flags = os.O_CREAT | (os.O_RDWR if is_writable else os.O_RDONLY)
-        self.descriptor = self.resources.enter_context(open_descriptor(path, flags, root))
+        self.descriptor = self.resources.enter_context(
+            open_descriptor(path, flags, root)
+        )
         if os.fstat(self.descriptor).st_size == 0:
             os.truncate(f"/proc/self/fd/{self.descriptor}", self.FILE_SIZE)
         access = mmap.ACCESS_WRITE if is_writable else mmap.ACCESS_READ
@@ -231,7 +244,9 @@ class MappingWorkload(LinearizableWorkload):
                 return
             with self.get_word_view(index) as view:
                 self.copy_word(data, view)
-            address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(self.mapping)))
+            address = ctypes.c_void_p(
+                ctypes.addressof(ctypes.c_char.from_buffer(self.mapping))
+            )
             if LIBC.msync(address, ctypes.c_size_t(self.FILE_SIZE), self.MS_SYNC) != 0:
                 raise OSError(ctypes.get_errno(), "msync")
 
@@ -242,7 +257,9 @@ class MappingWorkload(LinearizableWorkload):
     def read_final(self, root, key):
         with self.resources:
             self.open_file(root, key, is_writable=False)
-            return [self.read_word(root, key, index) for index in range(len(self.OFFSETS))]
+            return [
+                self.read_word(root, key, index) for index in range(len(self.OFFSETS))
+            ]
 
     def run_step(self, client):
         key, is_writable = client.choose_key(), random.random() < 0.5
@@ -306,7 +323,11 @@ class PermissionWorkload(LinearizableWorkload):
 
     def rename_directory(self, root, key, is_renamed):
         paths = [self.get_changed_path(key), f"{self.name}/{key}/moved"]
-        os.rename(*(paths if is_renamed else reversed(paths)), src_dir_fd=root, dst_dir_fd=root)
+        os.rename(
+            *(paths if is_renamed else reversed(paths)),
+            src_dir_fd=root,
+            dst_dir_fd=root,
+        )
 
     def read_status(self, root, key):
         with switch_user(self.USER_ID):
@@ -340,7 +361,11 @@ class PermissionWorkload(LinearizableWorkload):
         if random.random() > 0.1 / client.node_count:
             interface = random.choice(["library", "tmpfile", "create"])
             call = random.choice(
-                [("read_status",), ("read_status",), ("publish_file", generate_value(), interface)]
+                [
+                    ("read_status",),
+                    ("read_status",),
+                    ("publish_file", generate_value(), interface),
+                ]
             )
         elif key == "renamed":
             call = ("rename_directory", random.random() < 0.4)
@@ -359,7 +384,9 @@ class PermissionWorkload(LinearizableWorkload):
             case "change_owner", new_owner:
                 return (mode, new_owner, is_renamed), [None]
             case "rename_directory", target:
-                return (mode, owner, target), ["ENOENT" if target == is_renamed else None]
+                return (mode, owner, target), [
+                    "ENOENT" if target == is_renamed else None
+                ]
             case ("read_final",):
                 # find_violations checks the listing.
                 return state, [operation.result]
@@ -469,17 +496,24 @@ class DelegatedLockWorkload(LockWorkload):
 
     def run_step(self, client):
         # Delegations take 6 and then 24 grants through one descriptor.
-        for index, count in (client.node_index, 80), (random.randrange(client.node_count), 1):
+        for index, count in (
+            (client.node_index, 80),
+            (random.randrange(client.node_count), 1),
+        ):
             key = str(index)
             if client.record_call(self, key, "open_file") is not None:
                 return
             for _ in range(count):
-                if isinstance(client.record_call(self, key, "swap_cell", generate_value()), str):
+                if isinstance(
+                    client.record_call(self, key, "swap_cell", generate_value()), str
+                ):
                     break
             close_quietly(self.descriptor)
 
     def open_file(self, root, key):
-        self.descriptor = os.open(f"{self.name}/{key}", os.O_CREAT | os.O_RDWR, dir_fd=root)
+        self.descriptor = os.open(
+            f"{self.name}/{key}", os.O_CREAT | os.O_RDWR, dir_fd=root
+        )
 
     def apply(self, state, operation):
         if operation.function == "open_file":

@@ -47,10 +47,14 @@ def check_workload(workload_name, operations, forbidden_errors):
         for key, key_operations in by_key.items()
         for violation in check_key(workload_name, key_operations)
     ]
-    if not any(call.is_success and call.function != "read_final" for call in operations):
+    if not any(
+        call.is_success and call.function != "read_final" for call in operations
+    ):
         violations.append("no operation succeeded")
     return violations + [
-        f"error without a cause: {call}" for call in operations if call.result in forbidden_errors
+        f"error without a cause: {call}"
+        for call in operations
+        if call.result in forbidden_errors
     ]
 
 
@@ -65,7 +69,9 @@ def find_open_calls(operations):
         if call.function in OPEN_FUNCTIONS:
             latest_open_calls[call.client, call.key] = call
         elif call.function in DESCRIPTOR_FUNCTIONS:
-            open_calls[call.start] = latest_open_calls.get((call.client, call.key), call)
+            open_calls[call.start] = latest_open_calls.get(
+                (call.client, call.key), call
+            )
     return open_calls
 
 
@@ -78,7 +84,9 @@ def find_unexplained_eio(operations, faults, all_operations=()):
 
     def overlaps_fault(call):
         """Whether the node had a fault during `call`, or since its descriptor was opened."""
-        interval = dataclasses.replace(call, start=open_calls.get(call.start, call).start)
+        interval = dataclasses.replace(
+            call, start=open_calls.get(call.start, call).start
+        )
         return any(
             fault.key in (None, call.node_index) and are_concurrent(fault, interval)
             for fault in faults
@@ -88,7 +96,8 @@ def find_unexplained_eio(operations, faults, all_operations=()):
     lock_losers = [
         call
         for call in all_operations
-        if call.function == "swap_cell" and (call.result == "EIO" or overlaps_fault(call))
+        if call.function == "swap_cell"
+        and (call.result == "EIO" or overlaps_fault(call))
     ]
 
     def may_have_lost_lock(call):
@@ -131,7 +140,9 @@ def get_forbidden_errors(has_faults, is_volume_filled):
 def check_history(history_path, forbidden_errors):
     """Prints a summary per workload, and returns the number of violations."""
     history = load_history(history_path)
-    faults = [operation for operation in history if operation.workload == FAULT_WORKLOAD]
+    faults = [
+        operation for operation in history if operation.workload == FAULT_WORKLOAD
+    ]
     violation_count = 0
     for name in WORKLOADS:
         operations = [operation for operation in history if operation.workload == name]
@@ -156,7 +167,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("history_path")
     parser.add_argument(
-        "--no-faults", action="store_true", help="count ETIMEDOUT, ESTALE and EIO as violations"
+        "--no-faults",
+        action="store_true",
+        help="count ETIMEDOUT, ESTALE and EIO as violations",
     )
     parser.add_argument("--fill", action="store_true", help="accept ENOSPC and ENOLCK")
     options = parser.parse_args()

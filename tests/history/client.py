@@ -37,7 +37,9 @@ class Client:
         if self.is_disconnected:
             self.close_root()
             with contextlib.suppress(OSError):
-                self.root = os.open(os.path.join(self.mount_point, ROOT_NAME), os.O_DIRECTORY)
+                self.root = os.open(
+                    os.path.join(self.mount_point, ROOT_NAME), os.O_DIRECTORY
+                )
                 self.is_disconnected = False
         return not self.is_disconnected
 
@@ -63,7 +65,9 @@ class Client:
         return key or f"{self.epoch}-{random.randrange(max(1, self.node_count // 4))}"
 
     def send_event(self, event_type, *fields):
-        self.connection.sendall(json.dumps([event_type, self.name, *fields]).encode() + b"\n")
+        self.connection.sendall(
+            json.dumps([event_type, self.name, *fields]).encode() + b"\n"
+        )
 
     def record_invocation(self, workload_name, key, function, arguments):
         self.send_event("invoke", workload_name, key, function, arguments)

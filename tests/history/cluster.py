@@ -11,7 +11,9 @@ import tempfile
 import time
 
 SOURCE_DIRECTORY = pathlib.Path(__file__).resolve().parent
-BINARY = os.environ.get("DISKBOUND_BINARY", str(SOURCE_DIRECTORY.parents[1] / "build/diskbound"))
+BINARY = os.environ.get(
+    "DISKBOUND_BINARY", str(SOURCE_DIRECTORY.parents[1] / "build/diskbound")
+)
 TIMEOUT_SECONDS = 120
 # docs/internals/format.md: the slot table, with the default of 256 slots.
 FIRST_SLOT_SECTOR = 256
@@ -20,10 +22,14 @@ SECTORS_AFTER_SLOT_TABLE = f"{FIRST_SLOT_SECTOR + 256}-{1 << 60}"
 
 def run_diskbound(*arguments, exit_code=0):
     command = [BINARY, *map(str, arguments)]
-    process = subprocess.run(command, capture_output=True, text=True, check=False, timeout=600)
+    process = subprocess.run(
+        command, capture_output=True, text=True, check=False, timeout=600
+    )
     if process.returncode != exit_code:
         output = process.stdout + process.stderr
-        raise AssertionError(f"{command} exited with {process.returncode}: {output[-4000:]}")
+        raise AssertionError(
+            f"{command} exited with {process.returncode}: {output[-4000:]}"
+        )
     return process.stdout
 
 
@@ -36,7 +42,9 @@ def wait_until(predicate, description):
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while not predicate():
         if time.monotonic() > deadline:
-            raise AssertionError(f"timeout after {TIMEOUT_SECONDS} s waiting until {description}")
+            raise AssertionError(
+                f"timeout after {TIMEOUT_SECONDS} s waiting until {description}"
+            )
         time.sleep(0.02)
 
 
@@ -50,7 +58,9 @@ class Cluster:
     def __init__(self, directory, node_count, lease_period):
         self.directory = directory
         self.lease_period = lease_period
-        self.mount_points = [directory / "mnt" / str(index) for index in range(node_count)]
+        self.mount_points = [
+            directory / "mnt" / str(index) for index in range(node_count)
+        ]
         self.device = (directory / "device").read_text().strip()
 
     def control_member(self, action, member):
@@ -68,8 +78,12 @@ class Cluster:
 
     def run_fault_command(self, node_index, *arguments):
         """Applies to every node if `node_index` is None."""
-        initiator = [] if node_index is None else ["--initiator", get_node_name(node_index)]
-        return json.loads(run_diskbound("fault", self.device, "--json", *initiator, *arguments))
+        initiator = (
+            [] if node_index is None else ["--initiator", get_node_name(node_index)]
+        )
+        return json.loads(
+            run_diskbound("fault", self.device, "--json", *initiator, *arguments)
+        )
 
     def end_faults(self):
         self.run_fault_command(None, "--clear")
@@ -87,7 +101,11 @@ class Cluster:
 
     def find_slot(self, node_index):
         """Returns the slot of the node's latest incarnation, or None if that slot is free."""
-        slots = [slot for slot in self.list_slots() if slot["name"] == get_node_name(node_index)]
+        slots = [
+            slot
+            for slot in self.list_slots()
+            if slot["name"] == get_node_name(node_index)
+        ]
         return max(slots, key=lambda slot: slot["incarnation"], default=None)
 
     def find_slot_sector(self, node_index):
@@ -99,7 +117,9 @@ class Cluster:
 
     def list_key_sectors(self, node_index):
         first_sector, end_sector, slot_count = self.read_key_table_layout()
-        return range(first_sector + self.find_slot(node_index)["slot"], end_sector, slot_count)
+        return range(
+            first_sector + self.find_slot(node_index)["slot"], end_sector, slot_count
+        )
 
     def select_data_writes(self):
         """Returns the options of a fault for all plain writes except those of key lists."""
@@ -115,7 +135,12 @@ class Cluster:
 
     def stop_nodes(self):
         run_diskbound(
-            "cluster", "down", "--directory", self.directory, "--keep-disk-server", "--strict"
+            "cluster",
+            "down",
+            "--directory",
+            self.directory,
+            "--keep-disk-server",
+            "--strict",
         )
 
     def check_volume(self):
@@ -136,7 +161,9 @@ def start_cluster(node_count, lease_period, *arguments):
             )
             yield Cluster(directory, node_count, lease_period)
         finally:
-            subprocess.run([BINARY, "cluster", "down", "--directory", directory], check=False)
+            subprocess.run(
+                [BINARY, "cluster", "down", "--directory", directory], check=False
+            )
     except BaseException:
         for log_path in sorted(directory.glob("log/*.log")):
             lines = log_path.read_text(errors="replace").splitlines()

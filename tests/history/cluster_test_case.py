@@ -55,7 +55,9 @@ class ClusterTestCase(unittest.TestCase):
 
     def start_nodes(self, node_count=2, lease_period=4, options=()):
         options = [*os.environ.get("CLUSTER_OPTIONS", "").split(), *options]
-        self.cluster = self.enterContext(start_cluster(node_count, lease_period, *options))
+        self.cluster = self.enterContext(
+            start_cluster(node_count, lease_period, *options)
+        )
         return self.cluster.mount_points
 
     def tearDown(self):

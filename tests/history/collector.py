@@ -25,7 +25,9 @@ async def serve_clients(host, port, history_file):
             pass  # The operation of a killed client stays unanswered.
         writer.close()
 
-    server = await asyncio.start_server(serve_client, host, port, limit=1 << 26, backlog=1024)
+    server = await asyncio.start_server(
+        serve_client, host, port, limit=1 << 26, backlog=1024
+    )
     print(f"{host}:{server.sockets[0].getsockname()[1]}", flush=True)
     await server.serve_forever()
 

@@ -7,7 +7,12 @@ import random
 HOLE = 0
 # The value of bytes that no client wrote.
 CORRUPT = -1
-FILE_SIZES = (8, 100, 4096, 4097, 9000, 20_000) * 10 + (140_000, 140_000, 300_000, 1_100_000)
+FILE_SIZES = (8, 100, 4096, 4097, 9000, 20_000) * 10 + (
+    140_000,
+    140_000,
+    300_000,
+    1_100_000,
+)
 SCENE_SIZES = (1_500_000, 2 << 20, 3_000_001, 9_000_000)
 
 
@@ -37,7 +42,9 @@ def decode_cell(data, cell_size):
 
 def decode_cells(data, cell_size):
     offsets = range(0, len(data), cell_size)
-    return [decode_cell(data[offset : offset + cell_size], cell_size) for offset in offsets]
+    return [
+        decode_cell(data[offset : offset + cell_size], cell_size) for offset in offsets
+    ]
 
 
 def read_all(descriptor):

@@ -108,7 +108,9 @@ class Register:
             raise
 
     def read_status(self, path, method):
-        return self.use_descriptor(path, os.fstat) if method == "fstat" else os.stat(path)
+        return (
+            self.use_descriptor(path, os.fstat) if method == "fstat" else os.stat(path)
+        )
 
 
 class NameRegister(Register):
@@ -129,7 +131,9 @@ class NameRegister(Register):
         elif method == "symlink":
             os.symlink("absent", path)
         elif method == "tmpfile":
-            with open_descriptor(os.path.dirname(path), os.O_TMPFILE | os.O_WRONLY) as descriptor:
+            with open_descriptor(
+                os.path.dirname(path), os.O_TMPFILE | os.O_WRONLY
+            ) as descriptor:
                 link_descriptor(descriptor, path)
         elif method == "library":
             publish_with_library(path, b"tile", replaces=False)
@@ -164,7 +168,9 @@ class LinkRegister(NameRegister):
         os.mknod(path)
 
     def write_value(self, path, value, _method):
-        link_path = get_spool_path(path, "link-" + os.path.basename(os.path.dirname(path)))
+        link_path = get_spool_path(
+            path, "link-" + os.path.basename(os.path.dirname(path))
+        )
         os.link(path, link_path) if value else os.unlink(link_path)
 
     def read_value(self, path, method):
@@ -181,7 +187,9 @@ class ReplacedFileRegister(Register):
             publish_with_library(path, encode_value(value, value), replaces=True)
             return
         name = generate_value()
-        temporary_path = get_spool_path(path, name) if method == "move" else f"{path}.{name}"
+        temporary_path = (
+            get_spool_path(path, name) if method == "move" else f"{path}.{name}"
+        )
         write_file(temporary_path, encode_value(value, value))
         os.rename(temporary_path, path)
 
@@ -189,7 +197,9 @@ class ReplacedFileRegister(Register):
         if method == "stat":
             return os.stat(path).st_size
         data = read_file(path)
-        is_intact = len(data) >= MIN_VALUE and data == encode_value(len(data), len(data))
+        is_intact = len(data) >= MIN_VALUE and data == encode_value(
+            len(data), len(data)
+        )
         return len(data) if is_intact else CORRUPT
 
 
@@ -220,7 +230,9 @@ class SizeRegister(Register):
 
     def read_value(self, path, method):
         if method == "seek":
-            return self.use_descriptor(path, lambda file: os.lseek(file, 0, os.SEEK_END))
+            return self.use_descriptor(
+                path, lambda file: os.lseek(file, 0, os.SEEK_END)
+            )
         return self.read_status(path, method).st_size
 
 
@@ -301,12 +313,17 @@ class MovedFileTimeRegister(Register):
     def open_file(self, path):
         while True:
             with contextlib.suppress(FileNotFoundError):
-                return os.open(f"{path}/{random.choice(self.SUBDIRECTORIES)}/file", os.O_RDONLY)
+                return os.open(
+                    f"{path}/{random.choice(self.SUBDIRECTORIES)}/file", os.O_RDONLY
+                )
 
     def write_value(self, path, value, method):
         if method == "move":
             source, target = random.sample(self.SUBDIRECTORIES, 2)
-            with contextlib.suppress(FileNotFoundError), clear_refused_rename(f"{path}/unrelated"):
+            with (
+                contextlib.suppress(FileNotFoundError),
+                clear_refused_rename(f"{path}/unrelated"),
+            ):
                 os.rename(f"{path}/{source}/file", f"{path}/{target}/file")
         with contextlib.ExitStack() as stack:
             stack.callback(close_quietly, descriptor := self.open_file(path))
@@ -332,7 +349,10 @@ class SettledDirectoryWorkload(LinearizableWorkload):
     ACTIVE_DIRECTORY_COUNT = 10
     # For one directory. It must exceed half of the lease period.
     MEAN_BURST_INTERVAL_SECONDS = 4
-    directories = ("settled/spool", *(f"settled/{index}" for index in range(DIRECTORY_COUNT)))
+    directories = (
+        "settled/spool",
+        *(f"settled/{index}" for index in range(DIRECTORY_COUNT)),
+    )
     read_functions = ("read_value", "read_final")
     # Stands for the register's `initial_value`.
     initial_state = None
@@ -380,7 +400,9 @@ class SettledDirectoryWorkload(LinearizableWorkload):
         return self.read_value(root, key, self.get_register(key).read_methods[0])
 
     def choose_directory(self, client):
-        return (client.epoch + random.randrange(self.ACTIVE_DIRECTORY_COUNT)) % self.DIRECTORY_COUNT
+        return (
+            client.epoch + random.randrange(self.ACTIVE_DIRECTORY_COUNT)
+        ) % self.DIRECTORY_COUNT
 
     def choose_key(self, directory):
         return f"{directory}/{random.choice(list(self.registers))}"
@@ -396,13 +418,17 @@ class SettledDirectoryWorkload(LinearizableWorkload):
         for _ in range(random.randint(1, 3)):
             key = self.choose_key(directory)
             register, current = self.get_register(key), self.record_read(client, key)
-            value = not current if isinstance(current, bool) else register.choose_value()
+            value = (
+                not current if isinstance(current, bool) else register.choose_value()
+            )
             method = random.choice(register.write_methods)
             client.record_call(self, key, register.write_function, value, method)
             self.record_read(client, key)
 
     def apply(self, state, operation):
-        current = self.get_register(operation.key).initial_value if state is None else state
+        current = (
+            self.get_register(operation.key).initial_value if state is None else state
+        )
         if operation.function in self.read_functions:
             return state, [current]
         value = operation.arguments[0]
@@ -432,6 +458,8 @@ class QueuedLockWorkload(DelegatedLockWorkload):
         if client.record_call(self, key, "open_file") is not None:
             return
         for _ in range(random.randint(1, 30)):
-            if isinstance(client.record_call(self, key, "swap_cell", generate_value()), str):
+            if isinstance(
+                client.record_call(self, key, "swap_cell", generate_value()), str
+            ):
                 break
         close_quietly(self.descriptor)

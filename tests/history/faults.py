@@ -47,7 +47,9 @@ def apply_rule(cluster, node_index, lease_fraction, *arguments):
 
 def release_commands(cluster, node_index):
     seed = random.getrandbits(32)
-    cluster.run_fault_command(node_index, "--release", "--order", "random", "--seed", seed)
+    cluster.run_fault_command(
+        node_index, "--release", "--order", "random", "--seed", seed
+    )
 
 
 def hold_all_commands(cluster, node_index):
@@ -113,7 +115,9 @@ def restart_disk_server(cluster):
 def crash_disk_server_in_command(cluster):
     kind, crash_point = random.choice([("write", "middle"), ("caw", "after")])
     # The server may exit before it has answered `fault` unless some commands pass first.
-    cluster.run_fault_command(None, "--crash", crash_point, "--kind", kind, "--skip", 50)
+    cluster.run_fault_command(
+        None, "--crash", crash_point, "--kind", kind, "--skip", 50
+    )
     wait_until(lambda: not cluster.is_running(None), "the disk server has crashed")
     cluster.control_member("restart", None)
 

@@ -36,7 +36,10 @@ FALLOC_FL_PUNCH_HOLE = 2
 
 def punch_hole(descriptor, offset, length):
     mode = FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
-    if LIBC.fallocate(descriptor, mode, ctypes.c_int64(offset), ctypes.c_int64(length)) != 0:
+    if (
+        LIBC.fallocate(descriptor, mode, ctypes.c_int64(offset), ctypes.c_int64(length))
+        != 0
+    ):
         raise OSError(ctypes.get_errno(), "fallocate")
 
 
@@ -58,7 +61,9 @@ class ReplaceWorkload(LinearizableWorkload):
 
     def publish_file(self, root, key, value, mode):
         temporary_path = f"{self.name}/temporary-{value}"
-        descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, dir_fd=root)
+        descriptor = os.open(
+            temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, dir_fd=root
+        )
         try:
             self.write_contents(descriptor, value)
             if mode == "fsync":
@@ -66,7 +71,9 @@ class ReplaceWorkload(LinearizableWorkload):
             if mode != "open":
                 closed_descriptor, descriptor = descriptor, None
                 os.close(closed_descriptor)
-            os.rename(temporary_path, f"{self.name}/{key}", src_dir_fd=root, dst_dir_fd=root)
+            os.rename(
+                temporary_path, f"{self.name}/{key}", src_dir_fd=root, dst_dir_fd=root
+            )
         finally:
             if descriptor is not None:
                 close_quietly(descriptor)
@@ -115,7 +122,9 @@ class TileWorkload(ReplaceWorkload):
         self.tile_counts = collections.Counter()
 
     def run_step(self, client):
-        function = random.choice(["publish_file", "publish_file", "read_file", "unlink_file"])
+        function = random.choice(
+            ["publish_file", "publish_file", "read_file", "unlink_file"]
+        )
         if function == "publish_file":
             index = self.tile_counts[client.epoch]
             self.tile_counts[client.epoch] += 1
@@ -143,12 +152,16 @@ class SceneWorkload(ReplaceWorkload):
     def write_contents(self, descriptor, value):
         data = memoryview(encode_file(value, SCENE_SIZES))
         while data:
-            data = data[os.write(descriptor, data[: random.choice(self.REQUEST_SIZES)]) :]
+            data = data[
+                os.write(descriptor, data[: random.choice(self.REQUEST_SIZES)]) :
+            ]
 
     def read_contents(self, descriptor):
         parts = [os.read(descriptor, 4096) for _ in range(random.randrange(16))]
         time.sleep(random.uniform(0, self.MAX_READ_DELAY_SECONDS))
-        parts += iter(lambda: os.read(descriptor, random.choice(self.REQUEST_SIZES)), b"")
+        parts += iter(
+            lambda: os.read(descriptor, random.choice(self.REQUEST_SIZES)), b""
+        )
         return decode_file(b"".join(parts), SCENE_SIZES)
 
     def run_step(self, client):
@@ -179,7 +192,9 @@ class LockWorkload(LinearizableWorkload):
 
     @contextlib.contextmanager
     def open_locked_file(self, root, key):
-        with open_descriptor(f"{self.name}/{key}", os.O_RDWR | os.O_CREAT, root) as descriptor:
+        with open_descriptor(
+            f"{self.name}/{key}", os.O_RDWR | os.O_CREAT, root
+        ) as descriptor:
             self.get_lock_function(key)(descriptor, fcntl.LOCK_EX)
             yield descriptor
 
@@ -204,7 +219,9 @@ class LockWorkload(LinearizableWorkload):
         client.record_call(self, client.choose_key(), "swap_cell", generate_value())
 
     def apply(self, state, operation):
-        return (operation.arguments[0] if operation.function == "swap_cell" else state), [state]
+        return (
+            operation.arguments[0] if operation.function == "swap_cell" else state
+        ), [state]
 
 
 class FillWorkload:
@@ -217,7 +234,9 @@ class FillWorkload:
     def run_step(self, client):
         flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
         try:
-            with open_descriptor(f"filler-{client.node_index}", flags, client.root) as descriptor:
+            with open_descriptor(
+                f"filler-{client.node_index}", flags, client.root
+            ) as descriptor:
                 for _ in range(self.MAX_WRITE_COUNT):
                     os.write(descriptor, bytes(1 << random.randint(12, 20)))
         except OSError as error:
@@ -225,7 +244,10 @@ class FillWorkload:
             time.sleep(random.uniform(0, self.MAX_DELAY_SECONDS))
             if error.errno == errno.ENOSPC:
                 with contextlib.suppress(OSError):
-                    os.unlink(f"filler-{random.randrange(client.node_count)}", dir_fd=client.root)
+                    os.unlink(
+                        f"filler-{random.randrange(client.node_count)}",
+                        dir_fd=client.root,
+                    )
 
 
 class SessionWorkload:
@@ -242,7 +264,9 @@ class SessionWorkload:
         self.descriptor = None
 
     def open_file(self, root, key, flags):
-        self.descriptor = os.open(f"{self.name}/{key}", os.O_RDWR | os.O_CREAT | flags, dir_fd=root)
+        self.descriptor = os.open(
+            f"{self.name}/{key}", os.O_RDWR | os.O_CREAT | flags, dir_fd=root
+        )
 
     def sync_file(self, root, key):
         os.fsync(self.descriptor)
@@ -259,7 +283,9 @@ class SessionWorkload:
 
     def read_cells(self, root, key, index):
         size = self.get_read_limit() * self.cell_size
-        return decode_cells(os.pread(self.descriptor, size, index * self.cell_size), self.cell_size)
+        return decode_cells(
+            os.pread(self.descriptor, size, index * self.cell_size), self.cell_size
+        )
 
     def read_final(self, root, key):
         try:
@@ -276,7 +302,9 @@ class SessionWorkload:
         for call in [("open_file", flags), *calls]:
             # close(2) releases the descriptor even if it fails.
             is_close = call[0] == "close_file"
-            record_call = client.record_call if is_close else client.record_call_with_retries
+            record_call = (
+                client.record_call if is_close else client.record_call_with_retries
+            )
             result = record_call(self, key, *call)
             if isinstance(result, str):
                 break
@@ -297,7 +325,13 @@ def split_sessions(operations):
         current_sessions[operation.client].append(operation)
     durable_functions = ("sync_file", "close_file", "read_final")
     return [
-        (session, any(call.function in durable_functions and call.is_success for call in session))
+        (
+            session,
+            any(
+                call.function in durable_functions and call.is_success
+                for call in session
+            ),
+        )
         for session in sessions
     ]
 
@@ -336,7 +370,12 @@ class OverwriteWorkload(SessionWorkload, LinearizableWorkload):
     def choose_call(self):
         return random.choice(
             [
-                ("write_cells", random.randrange(4), random.randint(1, 3), generate_value()),
+                (
+                    "write_cells",
+                    random.randrange(4),
+                    random.randint(1, 3),
+                    generate_value(),
+                ),
                 ("write_cells", 0, 4, generate_value()),
                 ("append_cell", generate_value()),
                 ("truncate_file", random.randrange(6)),
@@ -380,7 +419,8 @@ class OverwriteWorkload(SessionWorkload, LinearizableWorkload):
                 if isinstance(operation.result, tuple) and CORRUPT in operation.result:
                     violations.append(f"corrupt data: {operation}")
                 if operation.function in ("sync_file", "close_file") or (
-                    operation.function == "open_file" and not operation.arguments[0] & os.O_TRUNC
+                    operation.function == "open_file"
+                    and not operation.arguments[0] & os.O_TRUNC
                 ):
                     continue
                 is_durable = is_synced or operation.function in self.DURABLE_FUNCTIONS
@@ -419,8 +459,12 @@ class ObservedCellsModel:
             return next_state, results
         value = operation.arguments[-1]
         if value not in self.observed_indexes:
-            return tuple(self.UNOBSERVED if cell == value else cell for cell in next_state), results
-        if operation.function == "append_cell" and self.observed_indexes[value] != len(state):
+            return tuple(
+                self.UNOBSERVED if cell == value else cell for cell in next_state
+            ), results
+        if operation.function == "append_cell" and self.observed_indexes[value] != len(
+            state
+        ):
             return state, []
         return next_state, results
 
@@ -432,7 +476,10 @@ class RewriteWorkload(OverwriteWorkload):
     directories = ("rewrite",)
 
     def run_step(self, client):
-        calls = [("write_cells", 0, random.randint(1, 3), generate_value()), ("sync_file",)]
+        calls = [
+            ("write_cells", 0, random.randint(1, 3), generate_value()),
+            ("sync_file",),
+        ]
         self.run_session(client, client.choose_key(), os.O_TRUNC, calls)
 
 
@@ -455,7 +502,9 @@ class AppendWorkload(SessionWorkload):
         os.write(self.descriptor, encode_value(value, self.cell_size))
 
     def link_file(self, root, key, value):
-        os.link(f"append/{key}", f"append/link-{value}", src_dir_fd=root, dst_dir_fd=root)
+        os.link(
+            f"append/{key}", f"append/link-{value}", src_dir_fd=root, dst_dir_fd=root
+        )
 
     def rename_link(self, root, key, value):
         rename_with_flags(root, f"append/link-{value}", f"append/renamed-{value}", 0)
@@ -478,14 +527,20 @@ class AppendWorkload(SessionWorkload):
             self.followed_counts[key] += len(result)
 
     def find_violations(self, operations):
-        final = next(call.result for call in reversed(operations) if call.function == "read_final")
+        final = next(
+            call.result
+            for call in reversed(operations)
+            if call.function == "read_final"
+        )
         appends = {
             call.arguments[0]: call
             for call in operations
             if call.function == "append_cell" and call.result not in RETRYABLE_ERRORS
         }
         if len(set(final)) != len(final) or not appends.keys() >= set(final):
-            return ["the file has a duplicate cell, zeros, or a cell that no append wrote"]
+            return [
+                "the file has a duplicate cell, zeros, or a cell that no append wrote"
+            ]
         # first_ends[index]: when the first append of a cell at `index` or later returned.
         first_ends = [math.inf] * (len(final) + 1)
         violations = find_session_errors(operations)
@@ -501,7 +556,10 @@ class AppendWorkload(SessionWorkload):
                 start, end = read.arguments[0], read.arguments[0] + len(read.result)
                 if end > len(final) or read.result != final[start:end]:
                     violations.append(f"read cells that the final file lacks: {read}")
-                elif len(read.result) < self.get_read_limit() and first_ends[end] < read.start:
+                elif (
+                    len(read.result) < self.get_read_limit()
+                    and first_ends[end] < read.start
+                ):
                     violations.append(f"missed a completed append: {read}")
         return violations
 
@@ -509,7 +567,10 @@ class AppendWorkload(SessionWorkload):
         for session, _ in split_sessions(operations):
             lost_append = None
             for call in session:
-                if call.function == "append_cell" and call.result not in RETRYABLE_ERRORS:
+                if (
+                    call.function == "append_cell"
+                    and call.result not in RETRYABLE_ERRORS
+                ):
                     if call.arguments[0] in stored_values:
                         if lost_append:
                             yield f"lost although a later append survived: {lost_append}"
@@ -517,7 +578,11 @@ class AppendWorkload(SessionWorkload):
                         yield f"lost despite O_SYNC: {call}"
                     else:
                         lost_append = call
-                elif lost_append and call.function in self.SYNC_FUNCTIONS and call.is_success:
+                elif (
+                    lost_append
+                    and call.function in self.SYNC_FUNCTIONS
+                    and call.is_success
+                ):
                     yield f"lost after {call.function}: {lost_append}"
 
     def find_unreported_losses(self, operations, stored_values):
@@ -526,7 +591,9 @@ class AppendWorkload(SessionWorkload):
         """
         sessions = [session for session, _ in split_sessions(operations)]
         appends = [call for call in operations if call.function == "append_cell"]
-        stored_appends = [call for call in appends if call.arguments[0] in stored_values]
+        stored_appends = [
+            call for call in appends if call.arguments[0] in stored_values
+        ]
 
         def may_follow_report(append, loss_start):
             return any(
@@ -550,14 +617,18 @@ class AppendWorkload(SessionWorkload):
                     for other in stored_appends
                 )
             return session[0].end < loss_start and not any(
-                other.function == "sync_file" and other.result == "EIO" and other.end < call.start
+                other.function == "sync_file"
+                and other.result == "EIO"
+                and other.end < call.start
                 for other in session
             )
 
         for writer_session in sessions:
             calls = [call for call in writer_session if call.function == "append_cell"]
             losses = [
-                call for call in calls if call.is_success and call.arguments[0] not in stored_values
+                call
+                for call in calls
+                if call.is_success and call.arguments[0] not in stored_values
             ]
             for session in sessions if losses else ():
                 for call in session:

@@ -20,7 +20,10 @@ def select_operations(model, operations):
         operation
         for operation in operations
         if operation.result not in RETRYABLE_ERRORS
-        and not (operation.result in UNKNOWN_ERRORS and operation.function in model.read_functions)
+        and not (
+            operation.result in UNKNOWN_ERRORS
+            and operation.function in model.read_functions
+        )
     ]
     return sorted(selected, key=lambda operation: operation.start)
 
@@ -33,13 +36,17 @@ def list_successors(model, operations, return_times, pending, state):
         next_state, results = model.apply(state, operation)
         # A call with an unknown outcome that had returned by then can no longer take effect.
         others = tuple(
-            other for other in pending if other != index and return_times[other] > operation.start
+            other
+            for other in pending
+            if other != index and return_times[other] > operation.start
         )
         if operation.end == math.inf:
             if next_state != state:
                 successors.append((index, next_state, others))
         elif operation.result in results:
-            is_read = operation.function in model.read_functions or not operation.is_success
+            is_read = (
+                operation.function in model.read_functions or not operation.is_success
+            )
             if is_read and len(others) == len(pending) - 1:
                 # It changes no state wherever it is ordered, so no other choice can do better.
                 return [(index, state, others)]
@@ -68,13 +75,18 @@ def find_violations(model, operations):
     while queue:
         cost, _, admitted_count, pending, state = heapq.heappop(queue)
         first_end = min((operations[index].end for index in pending), default=math.inf)
-        while admitted_count < len(operations) and operations[admitted_count].start < first_end:
+        while (
+            admitted_count < len(operations)
+            and operations[admitted_count].start < first_end
+        ):
             first_end = min(first_end, operations[admitted_count].end)
             pending += (admitted_count,)
             admitted_count += 1
         if first_end == math.inf:
             return []
-        pending = tuple(sorted(pending, key=lambda index: (operations[index].end, index)))
+        pending = tuple(
+            sorted(pending, key=lambda index: (operations[index].end, index))
+        )
         if (admitted_count, pending, state) in visited:
             continue
         visited.add((admitted_count, pending, state))
@@ -85,7 +97,15 @@ def find_violations(model, operations):
         successors = list_successors(model, operations, return_times, pending, state)
         for index, next_state, others in reversed(successors):
             step_cost = 2 if operations[index].end == math.inf else -1
-            entry = (cost + step_cost, next(tie_breakers), admitted_count, others, next_state)
+            entry = (
+                cost + step_cost,
+                next(tie_breakers),
+                admitted_count,
+                others,
+                next_state,
+            )
             heapq.heappush(queue, entry)
     _, pending, state = furthest
-    return [f"not linearizable: no order explains {operations[pending[0]]}; last state {state}"]
+    return [
+        f"not linearizable: no order explains {operations[pending[0]]}; last state {state}"
+    ]

@@ -54,7 +54,9 @@ def measure_dirty_file_wait(cluster):
     start_time = time.monotonic()
     cluster.control_member("pause", PAUSED_NODE)
     contents = (cluster.mount_points[-1] / "dirty").read_bytes()
-    print(f"read of the dirty file: {contents} after {time.monotonic() - start_time:.2f} s")
+    print(
+        f"read of the dirty file: {contents} after {time.monotonic() - start_time:.2f} s"
+    )
 
 
 def main():
@@ -68,13 +70,18 @@ def main():
 
     with (
         concurrent.futures.ProcessPoolExecutor(len(node_indexes)) as executor,
-        start_cluster(options.nodes, options.lease_seconds, *cluster_arguments) as cluster,
+        start_cluster(
+            options.nodes, options.lease_seconds, *cluster_arguments
+        ) as cluster,
     ):
         (cluster.mount_points[0] / "tiles").mkdir()
         fault_time = time.monotonic() + FAULT_DELAY_SECONDS
         futures = [
             executor.submit(
-                publish_tiles, cluster.mount_points[node] / "tiles", index, fault_time + period
+                publish_tiles,
+                cluster.mount_points[node] / "tiles",
+                index,
+                fault_time + period,
             )
             for index, node in enumerate(node_indexes)
         ]
@@ -86,8 +93,12 @@ def main():
             if node not in (KILLED_NODE, PAUSED_NODE)
             for sample in future.result()
         ]
-        before = [duration for start, duration in samples if start + duration < fault_time]
-        after = [duration for start, duration in samples if start + duration >= fault_time]
+        before = [
+            duration for start, duration in samples if start + duration < fault_time
+        ]
+        after = [
+            duration for start, duration in samples if start + duration >= fault_time
+        ]
         print_latencies("survivors before the faults", before, FAULT_DELAY_SECONDS)
         print_latencies("survivors after the faults", after, period)
 

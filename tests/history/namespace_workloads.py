@@ -66,7 +66,9 @@ class NameWorkload(LinearizableWorkload):
         os.unlink(self.get_path(key, index), dir_fd=root)
 
     def rename_name(self, root, key, source, target, flags):
-        rename_with_flags(root, self.get_path(key, source), self.get_path(key, target), flags)
+        rename_with_flags(
+            root, self.get_path(key, source), self.get_path(key, target), flags
+        )
 
     def read_name(self, root, key, index):
         try:
@@ -109,17 +111,23 @@ class NameWorkload(LinearizableWorkload):
             case ("read_final",):
                 return state, [state]
             case "unlink_name", index:
-                return replace_elements(state, {index: 0}), [None if state[index] else "ENOENT"]
+                return replace_elements(state, {index: 0}), [
+                    None if state[index] else "ENOENT"
+                ]
             case "rename_name", source, target, flags:
                 errors = []
-                if not state[source] or (flags == RENAME_EXCHANGE and not state[target]):
+                if not state[source] or (
+                    flags == RENAME_EXCHANGE and not state[target]
+                ):
                     errors.append("ENOENT")
                 if flags == RENAME_NOREPLACE and state[target]:
                     errors.append("EEXIST")
                 if errors:
                     return state, errors
                 remainder = state[target] if flags == RENAME_EXCHANGE else 0
-                return replace_elements(state, {source: remainder, target: state[source]}), [None]
+                return replace_elements(
+                    state, {source: remainder, target: state[source]}
+                ), [None]
             case _, index, *values:
                 if state[index]:
                     return state, ["EEXIST"]
@@ -192,7 +200,11 @@ class AttributeWorkload(LinearizableWorkload):
                 ("change_mode", self.INITIAL_MODE | random.randrange(0o100)),
                 ("add_link",),
                 ("remove_link",),
-                ("set_attribute", generate_value(), random.choice([0, os.XATTR_CREATE])),
+                (
+                    "set_attribute",
+                    generate_value(),
+                    random.choice([0, os.XATTR_CREATE]),
+                ),
                 ("remove_attribute",),
                 *[("read_status",), ("read_attribute",)] * 2,
             ]
@@ -315,7 +327,9 @@ class MoveWorkload(LinearizableWorkload):
 
     def read_final(self, root, key):
         paths = self.find_paths(root, key)[1:]
-        return [(self.TOP, *path)[-2] for path in sorted(paths, key=lambda path: path[-1])]
+        return [
+            (self.TOP, *path)[-2] for path in sorted(paths, key=lambda path: path[-1])
+        ]
 
     def run_step(self, client):
         key = client.choose_key()
@@ -331,7 +345,9 @@ class MoveWorkload(LinearizableWorkload):
         if len(paths) > 1:
             source, parent = random.choice(paths[1:]), random.choice(paths)
             if source[-1] not in parent and source[:-1][-1:] != parent[-1:]:
-                client.record_call(self, key, "move_directory", source, (*parent, source[-1]))
+                client.record_call(
+                    self, key, "move_directory", source, (*parent, source[-1])
+                )
 
     def apply(self, state, operation):
         if operation.function == "read_final":
@@ -347,7 +363,9 @@ class MoveWorkload(LinearizableWorkload):
         return replace_elements(state, {directory: new_parent}), [True]
 
     def find_violations(self, operations):
-        if not any(call.function == "create_tree" and call.is_success for call in operations):
+        if not any(
+            call.function == "create_tree" and call.is_success for call in operations
+        ):
             return []
         return super().find_violations(
             call

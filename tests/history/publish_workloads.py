@@ -51,7 +51,9 @@ class UnnamedFileWorkload(ReplaceWorkload):
             super().run_step(client)
 
     def apply(self, state, operation):
-        is_exclusive = operation.function == "publish_file" and operation.arguments[1] != "replace"
+        is_exclusive = (
+            operation.function == "publish_file" and operation.arguments[1] != "replace"
+        )
         if is_exclusive and state is not None:
             return state, ["EEXIST"]
         return super().apply(state, operation)
@@ -66,7 +68,9 @@ class LibraryWorkload(UnnamedFileWorkload):
 
     def publish_file(self, root, key, value, mode):
         files = [
-            diskbound.File(f"{self.name}/{key}", encode_file(value), replace=mode == "replace"),
+            diskbound.File(
+                f"{self.name}/{key}", encode_file(value), replace=mode == "replace"
+            ),
             diskbound.File(f"{self.name}/other-{value % 16}", b"other", replace=True),
         ]
         with open_publisher(f"/proc/self/fd/{root}") as publisher:

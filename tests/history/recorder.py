@@ -80,11 +80,15 @@ if os.environ.get("HISTORY_WORKLOADS") == "caches":
     LISTING_WORKLOAD = TemporaryNameListingWorkload
 elif os.environ.get("HISTORY_WORKLOADS") == "contents":
     WORKLOADS = {
-        workload.name: workload for workload in (SettledDirectoryWorkload, QueuedLockWorkload)
+        workload.name: workload
+        for workload in (SettledDirectoryWorkload, QueuedLockWorkload)
     }
     LISTING_WORKLOAD = SettledDirectoryReadWorkload
 elif os.environ.get("HISTORY_WORKLOADS") == "shared":
-    WORKLOADS = {workload.name: workload for workload in (FollowedLogWorkload, AppendLockWorkload)}
+    WORKLOADS = {
+        workload.name: workload
+        for workload in (FollowedLogWorkload, AppendLockWorkload)
+    }
     LISTING_WORKLOAD = FollowerWorkload
 
 
@@ -127,11 +131,15 @@ def record_load(collector_address, mount_point, node_index, node_count, fills_vo
 def record_final_reads(collector_address, mount_points, history_path):
     """Reads every key of the history once. No other client may be running."""
     history = load_history(history_path)
-    keys = sorted({(call.workload, call.key) for call in history if call.workload in WORKLOADS})
+    keys = sorted(
+        {(call.workload, call.key) for call in history if call.workload in WORKLOADS}
+    )
     client_count = max(8, len(mount_points))
 
     def read_keys(index):
-        client = Client(collector_address, mount_points[index % len(mount_points)], "final", 1)
+        client = Client(
+            collector_address, mount_points[index % len(mount_points)], "final", 1
+        )
         with contextlib.closing(client):
             if not client.open_root():
                 raise RuntimeError(f"cannot open {ROOT_NAME} in {client.mount_point}")
@@ -150,9 +158,15 @@ def main():
     load.add_argument("collector", metavar="HOST:PORT")
     load.add_argument("node_index", type=int)
     load.add_argument("node_count", type=int)
-    load.add_argument("--fill", action="store_true", help="also fill the volume repeatedly")
-    load.add_argument("--seed", type=int, help="use each seed once per history; default: random")
-    final = commands.add_parser("final", help="read every key after all loads have ended")
+    load.add_argument(
+        "--fill", action="store_true", help="also fill the volume repeatedly"
+    )
+    load.add_argument(
+        "--seed", type=int, help="use each seed once per history; default: random"
+    )
+    final = commands.add_parser(
+        "final", help="read every key after all loads have ended"
+    )
     final.add_argument("collector", metavar="HOST:PORT")
     final.add_argument("history_path")
     options = parser.parse_args()
@@ -169,7 +183,9 @@ def main():
             options.fill,
         )
     else:
-        record_final_reads(options.collector, [options.mount_point], options.history_path)
+        record_final_reads(
+            options.collector, [options.mount_point], options.history_path
+        )
 
 
 if __name__ == "__main__":

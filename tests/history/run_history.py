@@ -28,7 +28,9 @@ def exit_if_unsupported():
     min_version = {"caches": (6, 6), "contents": (6, 1)}.get(workloads)
     version = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
     if min_version and (os.geteuid() != 0 or version < min_version):
-        print(f"the {workloads} workloads need root and Linux {min_version[0]}.{min_version[1]}")
+        print(
+            f"the {workloads} workloads need root and Linux {min_version[0]}.{min_version[1]}"
+        )
         sys.exit(SKIP_EXIT_CODE)
 
 
@@ -38,9 +40,13 @@ def check_members(cluster):
 
 
 def record_fault(cluster, collector_address, fault, *victim):
-    with contextlib.closing(Client(collector_address, None, FAULT_WORKLOAD, 1)) as client:
+    with contextlib.closing(
+        Client(collector_address, None, FAULT_WORKLOAD, 1)
+    ) as client:
         key = str(*victim) if victim else None
-        client.record_invocation(FAULT_WORKLOAD, key, fault.__name__, [cluster.lease_period])
+        client.record_invocation(
+            FAULT_WORKLOAD, key, fault.__name__, [cluster.lease_period]
+        )
         start_time = time.monotonic()
         fault(cluster, *victim)
         client.send_event("complete", None, time.monotonic() - start_time)
@@ -52,13 +58,21 @@ def inject_every_fault(cluster, collector_address, generator):
     node_faults = generator.sample(faults.NODE_FAULTS, len(faults.NODE_FAULTS))
     groups = [[(fault,)] for fault in faults.CLUSTER_FAULTS]
     while node_faults:
-        victims = generator.sample(range(node_count), min(node_count // 2, len(node_faults)))
+        victims = generator.sample(
+            range(node_count), min(node_count // 2, len(node_faults))
+        )
         groups.append([(node_faults.pop(), victim) for victim in victims])
     for group in generator.sample(groups, len(groups)):
         time.sleep(1)
         check_members(cluster)
-        print("fault:", *[(fault.__name__, *victim) for fault, *victim in group], flush=True)
-        run_concurrently(lambda call: record_fault(cluster, collector_address, *call), group)
+        print(
+            "fault:",
+            *[(fault.__name__, *victim) for fault, *victim in group],
+            flush=True,
+        )
+        run_concurrently(
+            lambda call: record_fault(cluster, collector_address, *call), group
+        )
 
 
 def restart_nodes_repeatedly(cluster, crash_count, generator):
@@ -78,7 +92,10 @@ def record_history(cluster, history_path, inject_faults, fills_volume, seed):
 
         collector = start_script("collector.py", history_path, stdout=subprocess.PIPE)
         address = collector.stdout.readline().strip()
-        load_arguments = [len(cluster.mount_points), *(["--fill"] if fills_volume else [])]
+        load_arguments = [
+            len(cluster.mount_points),
+            *(["--fill"] if fills_volume else []),
+        ]
         load_arguments += ["--seed", seed]
         recorders = [
             start_script("recorder.py", path, "load", address, index, *load_arguments)
@@ -113,7 +130,9 @@ def check_space(cluster):
     cluster.stop_nodes()
     report = cluster.check_volume()
     assert report["used_inode_count"] == inode_count, (inode_count, report)
-    assert report["quarantined_block_count"] == report["window_block_count"] == 0, report
+    assert report["quarantined_block_count"] == report["window_block_count"] == 0, (
+        report
+    )
     print(f"fsck: clean, {inode_count} inodes, nothing in quarantine")
 
 
@@ -121,12 +140,23 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--lease-seconds", type=int, default=2)
-    parser.add_argument("--repeats", type=int, default=1, help="times that each fault is injected")
-    parser.add_argument("--crashes", type=int, default=0, help="additional node restarts")
-    parser.add_argument("--final-seconds", type=float, default=2, help="load after the last fault")
-    parser.add_argument("--fill", action="store_true", help="fill the volume; use a small --size")
     parser.add_argument(
-        "--seed", type=int, default=random.getrandbits(32), help="of the faults and the clients"
+        "--repeats", type=int, default=1, help="times that each fault is injected"
+    )
+    parser.add_argument(
+        "--crashes", type=int, default=0, help="additional node restarts"
+    )
+    parser.add_argument(
+        "--final-seconds", type=float, default=2, help="load after the last fault"
+    )
+    parser.add_argument(
+        "--fill", action="store_true", help="fill the volume; use a small --size"
+    )
+    parser.add_argument(
+        "--seed",
+        type=int,
+        default=random.getrandbits(32),
+        help="of the faults and the clients",
     )
     options, cluster_arguments = parser.parse_known_args()
     exit_if_unsupported()
@@ -137,7 +167,9 @@ def main():
 
     # Without a limit, no call would time out in an outage.
     cluster_arguments += ["-o", f"io_timeout={2 * options.lease_seconds}s"]
-    with start_cluster(options.nodes, options.lease_seconds, *cluster_arguments) as cluster:
+    with start_cluster(
+        options.nodes, options.lease_seconds, *cluster_arguments
+    ) as cluster:
 
         def inject_faults(collector_address):
             for _ in range(options.repeats):
@@ -147,7 +179,9 @@ def main():
 
         history_path = cluster.directory / "history.jsonl"
         record_history(cluster, history_path, inject_faults, options.fill, options.seed)
-        forbidden_errors = get_forbidden_errors(options.repeats + options.crashes > 0, options.fill)
+        forbidden_errors = get_forbidden_errors(
+            options.repeats + options.crashes > 0, options.fill
+        )
         violation_count = check_history(history_path, forbidden_errors)
         check_space(cluster)
         assert violation_count == 0, f"{violation_count} violations in {history_path}"

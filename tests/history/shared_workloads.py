@@ -23,7 +23,9 @@ class FollowedLogWorkload(AppendWorkload):
         """With a `size_method`, reads exactly the cells below the size that it finds."""
         offset, size = index * self.cell_size, self.MAX_READ_SIZE
         if size_method == "seek":
-            size = min(size, (file_size := os.lseek(self.descriptor, 0, os.SEEK_END)) - offset)
+            size = min(
+                size, (file_size := os.lseek(self.descriptor, 0, os.SEEK_END)) - offset
+            )
         elif size_method == "fstat":
             size = min(size, (file_size := os.fstat(self.descriptor).st_size) - offset)
         data = os.pread(self.descriptor, size, offset)
@@ -43,8 +45,12 @@ class FollowedLogWorkload(AppendWorkload):
         key = str(client.epoch // 2)
         if not self.is_writer(client, key):
             return self.advance_epoch(client, key)
-        calls = [("append_cell", generate_value()) for _ in range(random.randint(1, 30))]
-        self.run_session(client, key, os.O_WRONLY | os.O_APPEND, [*calls, ("sync_file",)])
+        calls = [
+            ("append_cell", generate_value()) for _ in range(random.randint(1, 30))
+        ]
+        self.run_session(
+            client, key, os.O_WRONLY | os.O_APPEND, [*calls, ("sync_file",)]
+        )
 
 
 class FollowerWorkload(FollowedLogWorkload):
@@ -59,7 +65,9 @@ class FollowerWorkload(FollowedLogWorkload):
         while not isinstance(result, str) and key == str(client.epoch // 2):
             time.sleep(random.choice([0, 0, 0, 0, 0.02]))
             size_method = random.choice([None] * 20 + ["fstat", "fstat", "seek"])
-            result = client.record_call_with_retries(self, key, "read_cells", index, size_method)
+            result = client.record_call_with_retries(
+                self, key, "read_cells", index, size_method
+            )
             index += 0 if isinstance(result, str) else len(result)
         if self.descriptor is not None:
             close_quietly(self.descriptor)

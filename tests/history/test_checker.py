@@ -46,7 +46,9 @@ def is_linearizable_by_enumeration(model, operations):
         return True
 
     # An operation with an unknown outcome takes effect within its interval, or is left out.
-    choices = [[[call], []] if call.result == "EIO" else [[call]] for call in operations]
+    choices = [
+        [[call], []] if call.result == "EIO" else [[call]] for call in operations
+    ]
     return any(
         is_valid(order)
         for selection in itertools.product(*choices)
@@ -58,14 +60,18 @@ class CheckerTest(unittest.TestCase):
     def check_final_results(self, workload_name, calls, accepted, rejected):
         for final_result in [*accepted, *rejected]:
             with self.subTest(calls=calls, final_result=final_result):
-                operations = build_sequence(*calls, ("final", "read_final", (), final_result))
+                operations = build_sequence(
+                    *calls, ("final", "read_final", (), final_result)
+                )
                 violations = check_key(workload_name, operations)
                 self.assertEqual(not violations, final_result in accepted, violations)
 
     def test_concurrent_appends_are_decided(self):
         values = tuple(range(2, 16))
         appends = [
-            Operation(str(value), "", "", "append_cell", (value,), value, 20 + value, None)
+            Operation(
+                str(value), "", "", "append_cell", (value,), value, 20 + value, None
+            )
             for value in values
         ]
         workload = OverwriteWorkload()
@@ -80,7 +86,9 @@ class CheckerTest(unittest.TestCase):
                 Operation("0", "", "", "truncate_file", (cell_count,), 40, 41, None),
                 Operation("0", "", "", "read_final", (), 42, 43, final_cells),
             ]
-            violations = find_violations(ObservedCellsModel(workload, operations), operations)
+            violations = find_violations(
+                ObservedCellsModel(workload, operations), operations
+            )
             self.assertEqual(not violations, is_linearizable, violations)
             self.assertNotIn("undecided", str(violations))
 
@@ -102,13 +110,17 @@ class CheckerTest(unittest.TestCase):
                 )
                 # A quarter of the calls are recorded away from the time of their effect.
                 start = index + generator.choice([0, 0, 0, 3]) - 2 * generator.random()
-                call = Operation("0", "", "", function, tuple(arguments), start, start + 2)
+                call = Operation(
+                    "0", "", "", function, tuple(arguments), start, start + 2
+                )
                 state, (result,) = workload.apply(state, call)
                 result = generator.choice([result] * 9 + ["EIO"])
                 operations.append(dataclasses.replace(call, result=result))
             results.append(not find_violations(workload, operations))
             model = ObservedCellsModel(workload, operations)
-            self.assertEqual(not find_violations(model, operations), results[-1], operations)
+            self.assertEqual(
+                not find_violations(model, operations), results[-1], operations
+            )
         self.assertGreater(min(results.count(True), results.count(False)), 200)
 
     def test_search_agrees_with_enumeration(self):
@@ -132,7 +144,9 @@ class CheckerTest(unittest.TestCase):
                 end = generator.choice([end, math.inf]) if call[2] == "EIO" else end
                 operations.append(Operation("", "", "", *call[:2], start, end, call[2]))
             results.append(is_linearizable_by_enumeration(model, operations))
-            self.assertEqual(not find_violations(model, operations), results[-1], operations)
+            self.assertEqual(
+                not find_violations(model, operations), results[-1], operations
+            )
         self.assertGreater(min(results.count(True), results.count(False)), 300)
 
     def test_damaged_contents_are_detected(self):
@@ -145,7 +159,10 @@ class CheckerTest(unittest.TestCase):
 
     def test_published_file_is_durable(self):
         for result, accepted in ((None, [6]), ("ETIMEDOUT", [5]), ("EIO", [5, 6])):
-            calls = [("a", "publish_file", (5,), None), ("b", "publish_file", (6,), result)]
+            calls = [
+                ("a", "publish_file", (5,), None),
+                ("b", "publish_file", (6,), result),
+            ]
             rejected = {5, 6, None, CORRUPT, "EIO"} - set(accepted)
             self.check_final_results("replace", calls, accepted, rejected)
 
@@ -157,7 +174,10 @@ class CheckerTest(unittest.TestCase):
         create = ("a", "create_file", ("tmp", 5), None)
         open_call = ("b", "open_read_only", ("tmp",), None)
         write = ("a", "sync_file", (5,), None)
-        recreate = [("c", "create_file", ("tmp", 6), None), ("c", "sync_file", (6,), None)]
+        recreate = [
+            ("c", "create_file", ("tmp", 6), None),
+            ("c", "sync_file", (6,), None),
+        ]
         for function in ("unlink_file", "rename_link"):
             remove = ("c", function, ("tmp",), None)
             for calls, accepted in (
@@ -170,11 +190,16 @@ class CheckerTest(unittest.TestCase):
                     with self.subTest(calls=calls, result=result):
                         read = ("b", "read_and_close_file", (), result)
                         operations = build_sequence(create, *calls, read)
-                        violations = find_violations(TemporaryNameWorkload(), operations)
+                        violations = find_violations(
+                            TemporaryNameWorkload(), operations
+                        )
                         self.assertEqual(not violations, result in accepted, violations)
 
     def test_rename_is_atomic(self):
-        calls = [("a", "create_symlink", (0, 5), None), ("a", "rename_name", (0, 1, 0), "EIO")]
+        calls = [
+            ("a", "create_symlink", (0, 5), None),
+            ("a", "rename_name", (0, 1, 0), "EIO"),
+        ]
         accepted, rejected = [(5, 0, 0, 0), (0, 5, 0, 0)], [(5, 5, 0, 0), (0, 0, 0, 0)]
         self.check_final_results("names", calls, accepted, rejected)
         for listing in ((1, 1, 0), (0, 0, 0), (2, 0, 0)):
@@ -201,16 +226,23 @@ class CheckerTest(unittest.TestCase):
         self.check_final_results("subtree", calls, [], [(), ("/a",), ("", "/a")])
 
     def test_crossing_moves_do_not_both_succeed(self):
-        calls = [("a", "create_tree", (), None), ("a", "move_directory", ((0,), (1, 0)), True)]
+        calls = [
+            ("a", "create_tree", (), None),
+            ("a", "move_directory", ((0,), (1, 0)), True),
+        ]
         self.check_final_results("moves", calls, [(1, 3, 3)], [(3, 3, 3), (3,)])
         calls.append(("b", "move_directory", ((1,), (0, 1)), True))
         self.check_final_results("moves", calls, [], [(1, 0, 3), (1, 3, 3), (3,)])
 
     def test_only_unsynced_writes_may_be_lost(self):
         write = ("write_cells", (1, 2, 5), None)
-        self.check_final_results("overwrite", build_session("a", write), [(0, 5, 5)], [()])
+        self.check_final_results(
+            "overwrite", build_session("a", write), [(0, 5, 5)], [()]
+        )
         unsynced = build_session("a", write, sync_result="EIO")
-        self.check_final_results("overwrite", unsynced, [(0, 5, 5), ()], [(0, 5), (0, 0, 0)])
+        self.check_final_results(
+            "overwrite", unsynced, [(0, 5, 5), ()], [(0, 5), (0, 0, 0)]
+        )
 
     def test_appends_keep_their_order_and_lose_only_a_suffix(self):
         appends = [("append_cell", (value,), None) for value in (5, 6)]
@@ -232,7 +264,9 @@ class CheckerTest(unittest.TestCase):
         calls = [("open_file", (0,), None), ("write_cells", (0, 2, 5), None)]
         calls += [("punch_hole", (1, 3), None), ("close_file", (), None)]
         session = [("a", *call) for call in calls]
-        self.check_final_results("overwrite", session, [(5, 0)], [(), (5, 5), (5, 0, 0, 0)])
+        self.check_final_results(
+            "overwrite", session, [(5, 0)], [(), (5, 5), (5, 0, 0, 0)]
+        )
 
     def test_two_lock_holders_do_not_read_the_same_value(self):
         for old_value in (5, 0):
@@ -242,18 +276,29 @@ class CheckerTest(unittest.TestCase):
                 ("final", "read_final", (), 6),
             )
             first.end = second.end + 0.5
-            self.assertEqual(not check_key("locks", [first, second, final]), old_value == 5)
+            self.assertEqual(
+                not check_key("locks", [first, second, final]), old_value == 5
+            )
 
     def test_attribute_changes_are_durable_and_independent(self):
-        calls = [("create_file", (), None), ("change_mode", (0o640,), None), ("add_link", (), None)]
-        calls = [("a", *call) for call in calls] + [("b", "set_attribute", (5, 0), None)]
+        calls = [
+            ("create_file", (), None),
+            ("change_mode", (0o640,), None),
+            ("add_link", (), None),
+        ]
+        calls = [("a", *call) for call in calls] + [
+            ("b", "set_attribute", (5, 0), None)
+        ]
         rejected = [(0o600, 2, 5), (0o640, 1, 5), (0o640, 2, 0), "ENOENT"]
         self.check_final_results("attributes", calls, [(0o640, 2, 5)], rejected)
 
     def test_failed_call_takes_no_effect_after_a_later_call(self):
         for error in ("ETIMEDOUT", "EIO", "ECONNABORTED"):
             calls = [("a", "publish_file", (5,), None), ("a", "unlink_file", (), error)]
-            later_change, later_read = ("b", "publish_file", (6,), None), ("b", "read_file", (), 5)
+            later_change, later_read = (
+                ("b", "publish_file", (6,), None),
+                ("b", "read_file", (), 5),
+            )
             self.check_final_results("tiles", [*calls, later_change], [6], [None, 5])
             self.check_final_results("tiles", [*calls, later_read], [5], [None])
 
@@ -279,7 +324,10 @@ class CheckerTest(unittest.TestCase):
         self.check_final_results("append", build_session("a", appends[0]), [()], [(5,)])
 
     def test_failed_append_is_not_stored_after_a_later_one(self):
-        calls = [("a", "open_file", (os.O_SYNC,), None), ("a", "append_cell", (5,), "EIO")]
+        calls = [
+            ("a", "open_file", (os.O_SYNC,), None),
+            ("a", "append_cell", (5,), "EIO"),
+        ]
         calls += build_session("b", ("append_cell", (6,), None))
         self.check_final_results("append", calls, [(6,), (5, 6)], [(6, 5)])
 
@@ -297,7 +345,10 @@ class CheckerTest(unittest.TestCase):
         calls = [("b", "open_file", (0,), None), ("a", "open_file", (0,), None)]
         calls += [("c", "open_file", (0,), None), ("a", "append_cell", (5,), None)]
         for reporter, function in itertools.product("bc", ("link_file", "sync_file")):
-            later_calls = [(reporter, "link_file", (), "EIO"), ("b", "append_cell", (6,), None)]
+            later_calls = [
+                (reporter, "link_file", (), "EIO"),
+                ("b", "append_cell", (6,), None),
+            ]
             later_calls.append(("b", function, (), None))
             is_hidden = (reporter, function) == ("b", "link_file")
             expectations = ([(6,)], []) if is_hidden else ([(5, 6)], [(6,)])
@@ -313,24 +364,36 @@ class CheckerTest(unittest.TestCase):
             ("1/b", "read_file", 5, False),
         ):
             call = Operation(client, "names", "", function, (), start, start + 1, "EIO")
-            self.assertEqual(not find_unexplained_eio([call], faults, [swap]), is_explained, call)
+            self.assertEqual(
+                not find_unexplained_eio([call], faults, [swap]), is_explained, call
+            )
 
     def test_timeout_with_eio_needs_a_fault_of_the_callers_node(self):
-        call = Operation("1/a", "overwrite", "", "write_cells", (), 10, 20, "EIO", duration=4.1)
+        call = Operation(
+            "1/a", "overwrite", "", "write_cells", (), 10, 20, "EIO", duration=4.1
+        )
         for victim, start, is_explained in (
             ("1", 15, True),
             (None, 15, True),
             ("2", 15, False),
             ("1", 25, False),
         ):
-            fault = Operation("", "faults", victim, "stall_node", (2,), start, start + 10)
-            self.assertEqual(not find_unexplained_eio([call], [fault]), is_explained, fault)
+            fault = Operation(
+                "", "faults", victim, "stall_node", (2,), start, start + 10
+            )
+            self.assertEqual(
+                not find_unexplained_eio([call], [fault]), is_explained, fault
+            )
 
     def test_timeout_of_an_append_needs_a_concurrent_fault_of_any_node(self):
-        call = Operation("1/a", "append", "", "append_cell", (), 10, 20, "EIO", duration=4.1)
+        call = Operation(
+            "1/a", "append", "", "append_cell", (), 10, 20, "EIO", duration=4.1
+        )
         for start, is_explained in ((15, True), (25, False)):
             fault = Operation("", "faults", "2", "stall_node", (2,), start, start + 10)
-            self.assertEqual(not find_unexplained_eio([call], [fault]), is_explained, fault)
+            self.assertEqual(
+                not find_unexplained_eio([call], [fault]), is_explained, fault
+            )
 
     def test_descriptor_error_needs_a_fault_of_its_node_since_the_open(self):
         for function, error in (
@@ -341,7 +404,10 @@ class CheckerTest(unittest.TestCase):
             ("read_mapped_word", "EFAULT"),
             ("sync_file", "EFAULT"),
         ):
-            calls = [Operation("1/a", "mappings", "", "open_file", (), i, i + 1) for i in (1, 10)]
+            calls = [
+                Operation("1/a", "mappings", "", "open_file", (), i, i + 1)
+                for i in (1, 10)
+            ]
             calls.append(Operation("1/a", "mappings", "", function, (), 20, 30, error))
             for victim, start, is_explained in (
                 ("1", 15, True),
@@ -350,14 +416,20 @@ class CheckerTest(unittest.TestCase):
                 ("1", 5, False),
                 ("1", 35, False),
             ):
-                fault = Operation("", "faults", victim, "stall_node", (2,), start, start + 1)
+                fault = Operation(
+                    "", "faults", victim, "stall_node", (2,), start, start + 1
+                )
                 with self.subTest(call=calls[-1], fault=fault):
-                    self.assertEqual(not find_unexplained_eio(calls, [fault]), is_explained)
+                    self.assertEqual(
+                        not find_unexplained_eio(calls, [fault]), is_explained
+                    )
 
     def test_earlier_append_of_the_same_session_hides_no_loss_from_link(self):
         calls = [("b", "open_file", (0,), None), ("a", "open_file", (0,), None)]
         calls += [("a", "append_cell", (value,), None) for value in (5, 6)]
-        self.check_final_results("append", [*calls, ("b", "link_file", (), None)], [(5, 6)], [(5,)])
+        self.check_final_results(
+            "append", [*calls, ("b", "link_file", (), None)], [(5, 6)], [(5,)]
+        )
 
     def test_enospc_needs_a_filled_volume(self):
         operations = build_sequence(
@@ -366,5 +438,9 @@ class CheckerTest(unittest.TestCase):
             ("final", "read_final", (), 5),
         )
         for is_filled in (False, True):
-            forbidden_errors = get_forbidden_errors(has_faults=True, is_volume_filled=is_filled)
-            self.assertEqual(not check_workload("replace", operations, forbidden_errors), is_filled)
+            forbidden_errors = get_forbidden_errors(
+                has_faults=True, is_volume_filled=is_filled
+            )
+            self.assertEqual(
+                not check_workload("replace", operations, forbidden_errors), is_filled
+            )

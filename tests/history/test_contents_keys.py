@@ -17,7 +17,9 @@ from test_directory_keys import FORK_CONTEXT, NODE_COUNT, DirectoryKeyTestCase
 LEASE_SECONDS = 2
 CHANGES = ("rename", "replace", "append", "utime")
 # Each subject is a directory that one node changes, and all nodes read.
-SUBJECTS = [(change, node_index) for change in CHANGES for node_index in range(NODE_COUNT)]
+SUBJECTS = [
+    (change, node_index) for change in CHANGES for node_index in range(NODE_COUNT)
+]
 
 started_versions = FORK_CONTEXT.RawArray("q", len(SUBJECTS))
 # A version that a completed change has written, or that a completed call has seen.
@@ -61,8 +63,14 @@ def run_changes(mount_point, index):
         # Long enough for the directory to settle.
         time.sleep(random.uniform(0.6, 1) * LEASE_SECONDS)
         started_versions[index] += 1
-        arguments = SUBJECTS[index][0], mount_point / str(index), started_versions[index]
-        call_with_retries(write_version, *arguments, error_numbers=(errno.ETIMEDOUT, errno.EIO))
+        arguments = (
+            SUBJECTS[index][0],
+            mount_point / str(index),
+            started_versions[index],
+        )
+        call_with_retries(
+            write_version, *arguments, error_numbers=(errno.ETIMEDOUT, errno.EIO)
+        )
         record_visible_version(index, started_versions[index])
     return {"changes": started_versions[index]}
 
@@ -85,7 +93,9 @@ def run_observer(mount_point):
             record_visible_version(index, version)
             results["correct"] += 1
         else:
-            results[f"wrong: {change} showed version {version} after {min_version}"] += 1
+            results[
+                f"wrong: {change} showed version {version} after {min_version}"
+            ] += 1
     return results
 
 
@@ -123,7 +133,9 @@ class ContentsKeyTest(DirectoryKeyTestCase):
         try:
             futures = [self.start_call(run_observer, path) for path in mount_points]
             for index, (_, node_index) in enumerate(SUBJECTS):
-                futures.append(self.start_call(run_changes, mount_points[node_index], index))
+                futures.append(
+                    self.start_call(run_changes, mount_points[node_index], index)
+                )
             for node_index in range(NODE_COUNT):
                 self.inject_faults(node_index)
             wait_until(lambda: min(visible_versions) >= 3, "every subject has changed")

@@ -22,8 +22,12 @@ class DeadWriterTest(ClusterTestCase):
         """Kills node 0 while it has 5,000 unsynced bytes in each of the new files `names`."""
         paths = [self.cluster.mount_points[0] / name for name in names]
         with start_file_holder() as call:
-            descriptors = [call(os.open, path, os.O_CREAT | os.O_WRONLY) for path in paths]
-            self.cluster.run_fault_command(0, "--hold", *self.cluster.select_data_writes())
+            descriptors = [
+                call(os.open, path, os.O_CREAT | os.O_WRONLY) for path in paths
+            ]
+            self.cluster.run_fault_command(
+                0, "--hold", *self.cluster.select_data_writes()
+            )
             for descriptor in descriptors:
                 call(os.write, descriptor, b"x" * 5000)
             self.cluster.control_member("kill", 0)
@@ -56,7 +60,9 @@ class DeadWriterTest(ClusterTestCase):
     def test_rename_and_link_of_its_files_delay_no_other_publication(self):
         self.start_nodes(lease_period=30)
         self.kill_writer(["rename", "link"])
-        self.assertEqual(self.publish_during_sync_calls(["rename", "link"]), ["EIO", "EIO"])
+        self.assertEqual(
+            self.publish_during_sync_calls(["rename", "link"]), ["EIO", "EIO"]
+        )
 
     def test_rename_behind_the_inode_lock_of_its_file_fails_no_other_call(self):
         _, peer = self.start_nodes(lease_period=10)
@@ -66,7 +72,9 @@ class DeadWriterTest(ClusterTestCase):
             # The kernel holds the inode lock during this call, as during write and fsync.
             utime_error = executor.submit(get_error_name, os.utime, peer / "file")
             time.sleep(0.2)
-            rename_error = executor.submit(get_error_name, os.rename, peer / "file", peer / "new")
+            rename_error = executor.submit(
+                get_error_name, os.rename, peer / "file", peer / "new"
+            )
             time.sleep(0.2)
             publish_file(peer / "tile", b"tile")
         self.assertEqual((utime_error.result(), rename_error.result()), (None, "EIO"))
@@ -81,7 +89,9 @@ class DeadWriterTest(ClusterTestCase):
         self.cluster.wait_for_recovery(0)
         self.cluster.control_member("restart", 0)
         errors = {}
-        for name, (function_name, node_index, earlier_access) in zip(names, cases, strict=True):
+        for name, (function_name, node_index, earlier_access) in zip(
+            names, cases, strict=True
+        ):
             if earlier_access == "read":
                 self.assertEqual((mount_points[1] / name).read_bytes(), b"")
             elif earlier_access != "none":
@@ -90,11 +100,15 @@ class DeadWriterTest(ClusterTestCase):
                     os.write(output, b"y")
                     os.fsync(output)
             paths = [mount_points[node_index] / f"{name}{end}" for end in ("", ".new")]
-            errors[name] = [get_error_name(SYNC_FUNCTIONS[function_name], *paths) for _ in range(2)]
+            errors[name] = [
+                get_error_name(SYNC_FUNCTIONS[function_name], *paths) for _ in range(2)
+            ]
         self.assertEqual(errors, {name: ["EIO", "EIO"] for name in names})
         self.assertCountEqual(os.listdir(mount_points[1]), names)
         report = json.loads(run_diskbound("scrub", self.cluster.device, "--json"))
-        self.assertCountEqual(report["lost_write_paths"], [f"/{name}" for name in names])
+        self.assertCountEqual(
+            report["lost_write_paths"], [f"/{name}" for name in names]
+        )
         log = (self.cluster.directory / "log/node-1.log").read_text()
         self.assertIn('cannot rename "rename-1-none"', log)
         for name in names:

@@ -25,7 +25,9 @@ USER_ID = 65534
 NODE_COUNT = 3
 CHANGES = ("rename", "rmdir", "chmod", "chown")
 # Each subject is a directory that one node changes, and all nodes walk.
-SUBJECTS = [(change, node_index) for change in CHANGES for node_index in range(NODE_COUNT)]
+SUBJECTS = [
+    (change, node_index) for change in CHANGES for node_index in range(NODE_COUNT)
+]
 FAULT_ROUND_COUNT = int(os.environ.get("FAULT_ROUND_COUNT", "1"))
 FORK_CONTEXT = multiprocessing.get_context("fork")
 
@@ -53,8 +55,14 @@ def run_changes(mount_point, index):
     while not is_stopping.value:
         time.sleep(random.uniform(0.2, 1))
         started_versions[index] += 1
-        arguments = SUBJECTS[index][0], mount_point / str(index), started_versions[index]
-        call_with_retries(apply_change, *arguments, error_numbers=(errno.ETIMEDOUT, errno.EIO))
+        arguments = (
+            SUBJECTS[index][0],
+            mount_point / str(index),
+            started_versions[index],
+        )
+        call_with_retries(
+            apply_change, *arguments, error_numbers=(errno.ETIMEDOUT, errno.EIO)
+        )
         completed_versions[index] += 1
     return {"changes": completed_versions[index]}
 
@@ -70,7 +78,9 @@ def observe_subject(index):
     if change == "rename":
         expected = None if name == version else "ENOENT"
     else:
-        expected = ("ENOENT" if change == "rmdir" else "EACCES") if version % 2 else None
+        expected = (
+            ("ENOENT" if change == "rmdir" else "EACCES") if version % 2 else None
+        )
     calls = [os.stat, os.listdir, os.listxattr, open_path]
     call = random.choice(calls + ([] if change == "rmdir" else [create_file]))
     error_name = get_error_name(call, f"{index}/{name}/inner")
@@ -80,7 +90,9 @@ def observe_subject(index):
         return "concurrent"
     if error_name in (expected, "ETIMEDOUT", "EIO"):
         return "correct" if error_name == expected else "failed"
-    return f"wrong: {call.__name__} after {change} gave {error_name}, expected {expected}"
+    return (
+        f"wrong: {call.__name__} after {change} gave {error_name}, expected {expected}"
+    )
 
 
 def run_observer(mount_point):
@@ -150,7 +162,9 @@ class DirectoryKeyTestCase(ClusterTestCase):
         for future in futures:
             results.update(future.result())
         print(dict(results))
-        self.assertEqual([result for result in results if result.startswith("wrong")], [])
+        self.assertEqual(
+            [result for result in results if result.startswith("wrong")], []
+        )
         self.assertGreater(results["correct"], 10 * results["failed"])
 
     def count_reads(self):
@@ -190,11 +204,15 @@ class CachedDirectoryTest(DirectoryKeyTestCase):
                     (os.stat, holder / "old/inner"),
                 ]
                 futures = [executor.submit(get_error_name, *call) for call in calls]
-            self.assertEqual([future.result() for future in futures], [None, None, None, "ENOENT"])
+            self.assertEqual(
+                [future.result() for future in futures], [None, None, None, "ENOENT"]
+            )
             use_directory(descriptor)
 
     def test_chmod_waits_for_a_paused_holder_without_blocking_the_directory(self):
-        holder, changer = (path / "outer/shared" for path in self.start_nodes(lease_period=60))
+        holder, changer = (
+            path / "outer/shared" for path in self.start_nodes(lease_period=60)
+        )
         changer.mkdir(parents=True)
         self.cache_path(holder)
         with concurrent.futures.ThreadPoolExecutor() as executor, self.pause_node(0):
@@ -219,7 +237,9 @@ class CachedDirectoryTest(DirectoryKeyTestCase):
 class WithoutReadLeaseTest(DirectoryKeyTestCase):
     def start_stalled_holder(self):
         """Node 0 has keys for old/inner. Its clock shows too little time to suggest a takeover."""
-        holder, changer = self.start_nodes(lease_period=200, options=["-o", "read_leases=off"])
+        holder, changer = self.start_nodes(
+            lease_period=200, options=["-o", "read_leases=off"]
+        )
         (changer / "old/inner").mkdir(parents=True)
         for _ in range(200):
             os.stat(holder / "old/inner")
@@ -240,7 +260,9 @@ class WithoutReadLeaseTest(DirectoryKeyTestCase):
             futures = [executor.submit(get_error_name, *call) for call in calls]
             concurrent.futures.wait(futures, 0.3)
             self.cluster.end_faults()
-        self.assertEqual([future.result() for future in futures], ["ENOENT"] * len(calls))
+        self.assertEqual(
+            [future.result() for future in futures], ["ENOENT"] * len(calls)
+        )
 
 
 @unittest.skipUnless(os.getuid() == 0, "requires root")
@@ -257,10 +279,14 @@ class HistoryTest(DirectoryKeyTestCase):
         try:
             futures = [self.start_call(run_observer, path) for path in mount_points * 2]
             for index, (_, node_index) in enumerate(SUBJECTS):
-                futures.append(self.start_call(run_changes, mount_points[node_index], index))
+                futures.append(
+                    self.start_call(run_changes, mount_points[node_index], index)
+                )
             for node_index in list(range(NODE_COUNT)) * FAULT_ROUND_COUNT:
                 self.inject_faults(node_index)
-            wait_until(lambda: min(completed_versions) >= 3, "every subject has changed")
+            wait_until(
+                lambda: min(completed_versions) >= 3, "every subject has changed"
+            )
         finally:
             is_stopping.value = True
             self.cluster.end_faults()

@@ -29,13 +29,16 @@ ALL_NAMES = (*INITIAL_NAMES, "created")
 # A node caches only what it has read repeatedly.
 CACHE_WARMUP_COUNT = 50
 WRITER_COUNT = 8
-WRITER_SCRIPT = """while head -c 300000 /dev/urandom >temporary && mv temporary file; do :; done"""
+WRITER_SCRIPT = (
+    """while head -c 300000 /dev/urandom >temporary && mv temporary file; do :; done"""
+)
 
 
 def hash_files(directory):
     paths = [path for path in directory.rglob("*") if path.is_file()]
     return {
-        path.relative_to(directory): hashlib.sha256(path.read_bytes()).digest() for path in paths
+        path.relative_to(directory): hashlib.sha256(path.read_bytes()).digest()
+        for path in paths
     }
 
 
@@ -51,7 +54,9 @@ def read_attributes(path):
 def read_directory_state(directory):
     """The calls are concurrent, so that each can precede the rejoin of a resumed node."""
     queries = [lambda: sorted(os.listdir(directory))]
-    queries += [functools.partial(read_attributes, directory / name) for name in ALL_NAMES]
+    queries += [
+        functools.partial(read_attributes, directory / name) for name in ALL_NAMES
+    ]
     queries += [(directory / name).read_bytes for name in ("overwritten", "replaced")]
     return run_concurrently(operator.call, queries)
 
@@ -65,7 +70,9 @@ def modify_entries(directory):
 
 def list_blocks(command):
     last_sector = command["sector"] + command["length"] // SECTOR_SIZE - 1
-    return range(command["sector"] // SECTORS_PER_BLOCK, last_sector // SECTORS_PER_BLOCK + 1)
+    return range(
+        command["sector"] // SECTORS_PER_BLOCK, last_sector // SECTORS_PER_BLOCK + 1
+    )
 
 
 def read_quarantine(cluster, incarnation):
@@ -88,19 +95,28 @@ def pause_during_writes(cluster, stack):
 
     Returns the killed writers, whose children may still be in a call.
     """
-    directories = [cluster.mount_points[0] / str(index) for index in range(WRITER_COUNT)]
+    directories = [
+        cluster.mount_points[0] / str(index) for index in range(WRITER_COUNT)
+    ]
     writers = []
     for directory in directories:
         directory.mkdir()
         options = {"cwd": directory, "stderr": subprocess.PIPE, "process_group": 0}
         process = start_process("sh", "-c", WRITER_SCRIPT, **options)
         writers.append(stack.enter_context(process))
-    wait_until(lambda: all((path / "file").exists() for path in directories), "all have written")
+    wait_until(
+        lambda: all((path / "file").exists() for path in directories),
+        "all have written",
+    )
     # Each held command blocks at most one writer, so others remain to be caught in a commit.
     cluster.run_fault_command(0, "--hold", *cluster.select_data_writes(), "--count", 2)
-    wait_until(lambda: count_held_commands(cluster, "write") == 2, "two writes are held")
+    wait_until(
+        lambda: count_held_commands(cluster, "write") == 2, "two writes are held"
+    )
     cluster.run_fault_command(0, "--hold", "--kind", "write,caw")
-    wait_until(lambda: count_held_commands(cluster, "caw") > 0, "a compare-and-write is held")
+    wait_until(
+        lambda: count_held_commands(cluster, "caw") > 0, "a compare-and-write is held"
+    )
     time.sleep(0.2)
     cluster.control_member("pause", 0)
     cluster.run_fault_command(0, "--clear")
@@ -124,7 +140,9 @@ class FencingTest(unittest.TestCase):
             trace_path = cluster.directory / "trace"
             incarnation = cluster.find_slot(0)["incarnation"]
             owned_sectors = set(cluster.list_key_sectors(0))
-            directory, peer_directory = (path / "shared" for path in cluster.mount_points)
+            directory, peer_directory = (
+                path / "shared" for path in cluster.mount_points
+            )
             peer_directory.mkdir()
             for name in INITIAL_NAMES:
                 (peer_directory / name).write_text(name)
@@ -145,7 +163,10 @@ class FencingTest(unittest.TestCase):
             quarantine = read_quarantine(cluster, incarnation)
 
             cluster.run_fault_command(0, "--release")
-            wait_until(lambda: b'"node-0"' in trace_path.read_bytes()[takeover_offset:], "release")
+            wait_until(
+                lambda: b'"node-0"' in trace_path.read_bytes()[takeover_offset:],
+                "release",
+            )
             self.assertEqual(cluster.check_volume(), report)
             cluster.control_member("resume", 1)
             self.assertEqual(hash_files(cluster.mount_points[1]), files)
@@ -165,7 +186,10 @@ class FencingTest(unittest.TestCase):
             commands = []
             for line in trace_path.read_bytes()[takeover_offset:].splitlines():
                 command = json.loads(line)
-                if command["initiator"] == get_node_name(0) and command["kind"] in ("write", "caw"):
+                if command["initiator"] == get_node_name(0) and command["kind"] in (
+                    "write",
+                    "caw",
+                ):
                     if command["sector"] == VOLUME_RECORD_SECTOR:
                         break
                     commands.append(command)
@@ -176,7 +200,9 @@ class FencingTest(unittest.TestCase):
 
     def test_no_command_lands_with_reservations(self):
         commands, quarantine, _ = self.trace_paused_node("--reservations")
-        self.assertEqual([command for command in commands if command["result"] == "ok"], [])
+        self.assertEqual(
+            [command for command in commands if command["result"] == "ok"], []
+        )
         self.assertEqual(quarantine, set())
 
     def test_writes_land_only_in_quarantine_without_reservations(self):
@@ -184,5 +210,9 @@ class FencingTest(unittest.TestCase):
         writes = [command for command in commands if command["kind"] == "write"]
         self.assertIn("ok", [write["result"] for write in writes])
         for write in writes:
-            is_owned = write["length"] == SECTOR_SIZE and write["sector"] in owned_sectors
-            self.assertTrue(is_owned or quarantine.issuperset(list_blocks(write)), write)
+            is_owned = (
+                write["length"] == SECTOR_SIZE and write["sector"] in owned_sectors
+            )
+            self.assertTrue(
+                is_owned or quarantine.issuperset(list_blocks(write)), write
+            )

@@ -26,7 +26,9 @@ class LimitTest(ClusterTestCase):
             descriptors = []
             for _ in range(600):
                 flags = os.O_RDWR | os.O_CREAT | os.O_EXCL
-                descriptor = stack.enter_context(open_descriptor(local / "temporary", flags))
+                descriptor = stack.enter_context(
+                    open_descriptor(local / "temporary", flags)
+                )
                 os.unlink(local / "temporary")
                 os.write(descriptor, encode_value(descriptor, file_size))
                 os.fsync(descriptor)
@@ -41,15 +43,21 @@ class LimitTest(ClusterTestCase):
         hole_count = 850
         with open_descriptor(local / "filler", os.O_WRONLY | os.O_CREAT) as descriptor:
             for size in (1 << 20, 1 << 16, BLOCK_SIZE):
-                while (error := get_error_name(os.write, descriptor, bytes(size))) is None:
+                while (
+                    error := get_error_name(os.write, descriptor, bytes(size))
+                ) is None:
                     pass
                 self.assertEqual(error, "ENOSPC")
             os.fsync(descriptor)
             # The holes are spread over all groups.
-            stride = os.fstat(descriptor).st_size // BLOCK_SIZE // hole_count * BLOCK_SIZE
+            stride = (
+                os.fstat(descriptor).st_size // BLOCK_SIZE // hole_count * BLOCK_SIZE
+            )
             for index in range(hole_count):
                 punch_hole(descriptor, index * stride, BLOCK_SIZE)
-        wait_until(lambda: os.statvfs(local).f_bavail * BLOCK_SIZE >= 3e6, "statfs offers 3 MB")
+        wait_until(
+            lambda: os.statvfs(local).f_bavail * BLOCK_SIZE >= 3e6, "statfs offers 3 MB"
+        )
         data = os.urandom(1_000_000)
         for name in ("first", "second"):
             write_file(local / name, data)
@@ -66,7 +74,10 @@ class LimitTest(ClusterTestCase):
         def run_node(node_index):
             try:
                 for call_index in itertools.count():
-                    if is_finished.is_set() or (node_index, call_index) == (0, slow_call_count):
+                    if is_finished.is_set() or (node_index, call_index) == (
+                        0,
+                        slow_call_count,
+                    ):
                         return call_index
                     function(node_index, call_index)
             finally:

@@ -20,7 +20,9 @@ class DelegationTest(WaitTestCase):
         options = ["-o", "read_leases=on"]
         for mount_point in self.start_nodes(lease_period=lease_period, options=options):
             path = mount_point / "file"
-            descriptors.append(self.call_in_holder(os.open, path, os.O_RDWR | os.O_CREAT))
+            descriptors.append(
+                self.call_in_holder(os.open, path, os.O_RDWR | os.O_CREAT)
+            )
             self.stack.callback(self.close_in_holder, descriptors[-1])
 
         def count_writes():
@@ -71,29 +73,45 @@ def run_sqlite(*arguments):
 
 class SqliteTest(WaitTestCase):
     def start_with_database(self, journal_mode):
-        paths = [path / "database" for path in self.start_nodes(lease_period=LONG_LEASE_PERIOD)]
+        paths = [
+            path / "database"
+            for path in self.start_nodes(lease_period=LONG_LEASE_PERIOD)
+        ]
         statements = "create table rows (value unique); insert into rows values (0)"
-        run_sqlite(paths[0], f"pragma journal_mode = {journal_mode}", statements).check_returncode()
+        run_sqlite(
+            paths[0], f"pragma journal_mode = {journal_mode}", statements
+        ).check_returncode()
         return paths
 
     def test_concurrent_writers_lose_no_row(self):
         paths = self.start_with_database("delete")
-        commands = [".timeout 60000", "insert into rows select max(value) + 1 from rows;" * 25]
+        commands = [
+            ".timeout 60000",
+            "insert into rows select max(value) + 1 from rows;" * 25,
+        ]
         with concurrent.futures.ThreadPoolExecutor(4) as executor:
             runs = executor.map(lambda path: run_sqlite(path, *commands), paths * 2)
             self.assertEqual([run.stderr for run in runs], [""] * 4)
-        result = run_sqlite(paths[0], "pragma integrity_check", "select max(value) from rows")
+        result = run_sqlite(
+            paths[0], "pragma integrity_check", "select max(value) from rows"
+        )
         self.assertEqual(result.stdout.split(), ["ok", "100"])
 
     @unittest.skipUnless(HAS_SHARED_MAPPINGS, "WAL mode requires MAP_SHARED")
     def test_wal_database_admits_readers_on_two_nodes_and_then_no_writer(self):
         paths = self.start_with_database("wal")
         insertion = "insert into rows values (1)"
-        with contextlib.closing(sqlite3.connect(f"file:{paths[0]}?mode=ro", uri=True)) as reader:
+        with contextlib.closing(
+            sqlite3.connect(f"file:{paths[0]}?mode=ro", uri=True)
+        ) as reader:
             self.assertEqual(reader.execute("select * from rows").fetchall(), [(0,)])
             result = run_sqlite("-readonly", paths[1], "select * from rows")
             self.assertEqual((result.stdout, result.stderr), ("0\n", ""))
             self.assertIn("locked", run_sqlite(paths[1], insertion).stderr)
             # A writer on the reader's node is admitted once the other node has left.
-            self.assertEqual(run_sqlite(paths[0], ".timeout 60000", insertion).stderr, "")
-            self.assertEqual(reader.execute("select * from rows").fetchall(), [(0,), (1,)])
+            self.assertEqual(
+                run_sqlite(paths[0], ".timeout 60000", insertion).stderr, ""
+            )
+            self.assertEqual(
+                reader.execute("select * from rows").fetchall(), [(0,), (1,)]
+            )

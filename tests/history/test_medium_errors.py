@@ -30,7 +30,11 @@ class MediumErrorTest(ClusterTestCase):
     def wait_for_lock(self, path):
         with open_descriptor(path, os.O_RDONLY) as descriptor:
             wait_until(
-                lambda: not get_error_name(fcntl.flock, descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB),
+                lambda: (
+                    not get_error_name(
+                        fcntl.flock, descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB
+                    )
+                ),
                 f"the lock on {path} is free",
             )
 
@@ -60,7 +64,9 @@ class MediumErrorTest(ClusterTestCase):
             # the fault.
             writer = call(os.open, local / "file", os.O_WRONLY | os.O_SYNC)
             call(os.write, writer, bytes(4096))
-            self.cluster.run_fault_command(0, "--fail", "--kind", "read", "--count", 1, *selection)
+            self.cluster.run_fault_command(
+                0, "--fail", "--kind", "read", "--count", 1, *selection
+            )
             call(os.write, writer, bytes(4096))
             # The release then conflicts, and reads the inode.
             call(os.fchmod, observer, 0o600)
@@ -86,7 +92,9 @@ class MediumErrorTest(ClusterTestCase):
         selection = ["--kind", "read", "--count", 2, *UNUSED_SLOT_SELECTION]
         self.cluster.run_fault_command(0, "--drop-reply", *selection)
         time.sleep(2 * self.cluster.lease_period)
-        self.assertGreater(self.cluster.run_fault_command(None)["rules"][0]["match_count"], 0)
+        self.assertGreater(
+            self.cluster.run_fault_command(None)["rules"][0]["match_count"], 0
+        )
         current_slot = self.cluster.find_slot(0) or {}
         for field in ("incarnation", "state"):
             self.assertEqual(current_slot.get(field), slot[field])
@@ -97,10 +105,14 @@ class MediumErrorTest(ClusterTestCase):
             call(fcntl.flock, call(os.open, local / "lock", os.O_CREAT), fcntl.LOCK_EX)
             sector = self.cluster.find_slot_sector(0)
             # With reservations, only a registered initiator may write.
-            run_test_program("overwrite_sector", self.cluster.device, get_node_name(1), sector)
+            run_test_program(
+                "overwrite_sector", self.cluster.device, get_node_name(1), sector
+            )
             time.sleep(self.cluster.lease_period)
             with open_descriptor(peer / "lock", os.O_RDONLY) as descriptor:
-                error = get_error_name(fcntl.flock, descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                error = get_error_name(
+                    fcntl.flock, descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB
+                )
             self.assertEqual(error, "EAGAIN")
             self.assertTrue(self.cluster.find_slot(0)["is_heartbeating"])
         self.wait_for_lock(peer / "lock")
@@ -108,6 +120,10 @@ class MediumErrorTest(ClusterTestCase):
         self.assertEqual((peer / "file").read_bytes(), b"data")
         # Only an offline repair rewrites the slot.
         self.cluster.stop_nodes()
-        output = run_diskbound("fsck", self.cluster.device, "--repair", "--json", exit_code=1)
+        output = run_diskbound(
+            "fsck", self.cluster.device, "--repair", "--json", exit_code=1
+        )
         (problem,) = json.loads(output)["repair"]["problems"]
-        self.assertIn(f"record of slot {sector - FIRST_SLOT_SECTOR}", problem["description"])
+        self.assertIn(
+            f"record of slot {sector - FIRST_SLOT_SECTOR}", problem["description"]
+        )

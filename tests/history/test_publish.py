@@ -36,23 +36,41 @@ class UnnamedFileTest(ClusterTestCase):
     def test_each_call_works_before_the_link(self):
         local, peer = self.start_nodes(lease_period=20)
         calls = {
-            "read": (lambda file: self.assertEqual(os.pread(file, 9, 0), b"data"), b"data"),
-            "fstat": (lambda file: self.assertEqual(os.fstat(file).st_nlink, 0), b"data"),
+            "read": (
+                lambda file: self.assertEqual(os.pread(file, 9, 0), b"data"),
+                b"data",
+            ),
+            "fstat": (
+                lambda file: self.assertEqual(os.fstat(file).st_nlink, 0),
+                b"data",
+            ),
             "fsync": (os.fsync, b"data"),
             "fchmod": (lambda file: os.fchmod(file, 0o604), b"data"),
             "futimens": (lambda file: os.utime(file, (1, 2)), b"data"),
             "ftruncate": (lambda file: os.ftruncate(file, 2), b"da"),
             "fallocate": (lambda file: os.posix_fallocate(file, 0, 6), b"data\0\0"),
-            "seek": (lambda file: self.assertEqual(os.lseek(file, 0, os.SEEK_HOLE), 4), b"data"),
+            "seek": (
+                lambda file: self.assertEqual(os.lseek(file, 0, os.SEEK_HOLE), 4),
+                b"data",
+            ),
             "setxattr": (lambda file: os.setxattr(file, "user.a", b"b"), b"data"),
             "flock": (lambda file: fcntl.flock(file, fcntl.LOCK_EX), b"data"),
             "close_copy": (lambda file: os.close(os.dup(file)), b"data"),
-            "reopen": (lambda file: pathlib.Path(f"/proc/self/fd/{file}").write_bytes(b"x"), b"x"),
+            "reopen": (
+                lambda file: pathlib.Path(f"/proc/self/fd/{file}").write_bytes(b"x"),
+                b"x",
+            ),
             "mmap": (store_through_mapping, b"Data"),
-            "stream": (lambda file: write_all(file, bytes(70 << 20)), b"data" + bytes(70 << 20)),
+            "stream": (
+                lambda file: write_all(file, bytes(70 << 20)),
+                b"data" + bytes(70 << 20),
+            ),
         }
         for name, (call, expected_data) in calls.items():
-            with self.subTest(name), open_descriptor(local, os.O_TMPFILE | os.O_RDWR) as file:
+            with (
+                self.subTest(name),
+                open_descriptor(local, os.O_TMPFILE | os.O_RDWR) as file,
+            ):
                 write_all(file, b"data")
                 inode_number = os.fstat(file).st_ino
                 # A mapping lasts until after the link.
@@ -62,7 +80,9 @@ class UnnamedFileTest(ClusterTestCase):
                 self.assertEqual((peer / name).stat().st_ino, inode_number)
                 self.assertEqual(os.fstat(file).st_nlink, 1)
                 with open_descriptor(peer / name, os.O_RDONLY) as other:
-                    error = get_error_name(fcntl.flock, other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    error = get_error_name(
+                        fcntl.flock, other, fcntl.LOCK_EX | fcntl.LOCK_NB
+                    )
                 self.assertEqual(error, "EAGAIN" if name == "flock" else None)
                 del result
         self.assertEqual((peer / "fchmod").stat().st_mode & 0o777, 0o604)
@@ -73,10 +93,14 @@ class UnnamedFileTest(ClusterTestCase):
         local, peer = self.start_nodes(lease_period=20)
         (peer / "taken").write_bytes(b"old")
         with open_descriptor(local, os.O_TMPFILE | os.O_WRONLY | os.O_EXCL) as file:
-            self.assertEqual(get_error_name(link_descriptor, file, local / "tile"), "ENOENT")
+            self.assertEqual(
+                get_error_name(link_descriptor, file, local / "tile"), "ENOENT"
+            )
         with open_descriptor(local, os.O_TMPFILE | os.O_WRONLY) as file:
             write_all(file, b"new")
-            self.assertEqual(get_error_name(link_descriptor, file, local / "taken"), "EEXIST")
+            self.assertEqual(
+                get_error_name(link_descriptor, file, local / "taken"), "EEXIST"
+            )
             self.assertEqual(os.listdir(peer), ["taken"])
             link_descriptor(file, local / "tile")
             write_all(file, b"er")
@@ -95,10 +119,20 @@ class ClientLibraryTest(ClusterTestCase):
             publisher.publish_file("replaced", bytearray(b"old"))
             self.assertRaises(FileExistsError, publisher.publish_file, "kept", b"new")
             self.assertEqual(publisher.publish_batch([]), [])
-            files = [File(path, b"new") for path in ("z/x/y", "kept", "missing/y", "../y")]
-            errors = publisher.publish_batch([*files, File("replaced", b"a\0b", replace=True)])
-        self.assertEqual(get_error_names(errors), [None, "EEXIST", "ENOENT", "EINVAL", None])
-        for path, data in {"z/x/y": b"new", "kept": b"old", "replaced": b"a\0b"}.items():
+            files = [
+                File(path, b"new") for path in ("z/x/y", "kept", "missing/y", "../y")
+            ]
+            errors = publisher.publish_batch(
+                [*files, File("replaced", b"a\0b", replace=True)]
+            )
+        self.assertEqual(
+            get_error_names(errors), [None, "EEXIST", "ENOENT", "EINVAL", None]
+        )
+        for path, data in {
+            "z/x/y": b"new",
+            "kept": b"old",
+            "replaced": b"a\0b",
+        }.items():
             self.assertEqual((self.peer / path).read_bytes(), data)
             self.assertEqual((self.peer / path).stat().st_mode & 0o777, 0o640)
         self.assertRaises(ValueError, publisher.publish_file, "closed", b"")
@@ -109,7 +143,9 @@ class ClientLibraryTest(ClusterTestCase):
         def publish(prefix):
             with open_publisher(self.local) as publisher:
                 indexes = range(diskbound.MAX_FILE_COUNT)
-                return publisher.publish_batch(File(f"{prefix}{index}", data) for index in indexes)
+                return publisher.publish_batch(
+                    File(f"{prefix}{index}", data) for index in indexes
+                )
 
         with concurrent.futures.ThreadPoolExecutor(5) as executor:
             results = list(executor.map(publish, ["tile", *["missing/"] * 4]))
@@ -120,14 +156,22 @@ class ClientLibraryTest(ClusterTestCase):
 
     def test_refuses_a_bad_batch_as_a_whole(self):
         batches = [
-            ("E2BIG", [File(str(index), b"") for index in range(diskbound.MAX_FILE_COUNT + 1)]),
+            (
+                "E2BIG",
+                [
+                    File(str(index), b"")
+                    for index in range(diskbound.MAX_FILE_COUNT + 1)
+                ],
+            ),
             ("E2BIG", [File("a", b"a"), File("b", bytes(diskbound.MAX_DATA_SIZE))]),
             ("EINVAL", [File("a", b""), File("b", b""), File("b", b"")]),
             ("EINVAL", [File("a", b""), File("b/" * 2048, b"")]),
         ]
         with open_publisher(self.local) as publisher:
             for expected_error, files in batches:
-                self.assertEqual(get_error_name(publisher.publish_batch, files), expected_error)
+                self.assertEqual(
+                    get_error_name(publisher.publish_batch, files), expected_error
+                )
             publisher.publish_file("valid", b"")
         self.assertEqual(os.listdir(self.peer), ["valid"])
 
@@ -136,16 +180,24 @@ class ClientLibraryTest(ClusterTestCase):
         with open_descriptor(self.local, os.O_TMPFILE | os.O_WRONLY) as channel:
 
             def commit():
-                return get_error_name(fcntl.ioctl, channel, COMMIT_COMMAND, bytearray(2048))
+                return get_error_name(
+                    fcntl.ioctl, channel, COMMIT_COMMAND, bytearray(2048)
+                )
 
             self.assertEqual(commit(), "EINVAL")
             self.assertEqual(get_error_name(fcntl.ioctl, channel, 0xDB7F), "ENOTTY")
             fcntl.ioctl(channel, OPEN_CHANNEL_COMMAND)
             self.assertEqual(commit(), "EINVAL")
-            self.assertEqual(get_error_name(os.pwrite, channel, b"\xff" * 8, 0), "E2BIG")
-            self.assertEqual(get_error_name(os.pwrite, channel, batch + b"x", 0), "EINVAL")
+            self.assertEqual(
+                get_error_name(os.pwrite, channel, b"\xff" * 8, 0), "E2BIG"
+            )
+            self.assertEqual(
+                get_error_name(os.pwrite, channel, batch + b"x", 0), "EINVAL"
+            )
             os.pwrite(channel, batch[:20], 0)
-            self.assertEqual(get_error_name(os.pwrite, channel, batch[21:], 21), "EINVAL")
+            self.assertEqual(
+                get_error_name(os.pwrite, channel, batch[21:], 21), "EINVAL"
+            )
             os.pwrite(channel, batch[:-1], 0)
             self.assertEqual(commit(), "EINVAL")
             self.assertEqual(os.listdir(self.peer), [])
@@ -162,7 +214,9 @@ class ClientLibraryTest(ClusterTestCase):
         with open_publisher(self.local) as publisher:
             os.seteuid(UNPRIVILEGED_UID)
             try:
-                errors = publisher.publish_batch([File("tile", b""), File("shared/tile", b"")])
+                errors = publisher.publish_batch(
+                    [File("tile", b""), File("shared/tile", b"")]
+                )
             finally:
                 os.seteuid(0)
         self.assertEqual(get_error_names(errors), ["EACCES", None])
@@ -173,11 +227,15 @@ class ClientLibraryTest(ClusterTestCase):
             self.skipTest("a bind mount requires root")
         protected = self.local / "read only"
         protected.mkdir()
-        subprocess.run(["mount", "--bind", "--read-only", protected, protected], check=True)
+        subprocess.run(
+            ["mount", "--bind", "--read-only", protected, protected], check=True
+        )
         try:
             self.assertEqual(get_error_name(open_publisher, protected), "EROFS")
             with open_publisher(self.local) as publisher:
-                errors = publisher.publish_batch([File("read only/tile", b""), File("tile", b"")])
+                errors = publisher.publish_batch(
+                    [File("read only/tile", b""), File("tile", b"")]
+                )
         finally:
             subprocess.run(["umount", "--internal-only", protected], check=True)
         self.assertEqual(get_error_names(errors), ["EXDEV", None])
@@ -189,7 +247,9 @@ class ClientLibraryTest(ClusterTestCase):
         protected.mkdir()
         files = [File("late/tile", b"")]
         with open_publisher(self.local) as publisher:
-            subprocess.run(["mount", "--bind", "--read-only", protected, protected], check=True)
+            subprocess.run(
+                ["mount", "--bind", "--read-only", protected, protected], check=True
+            )
             try:
                 errors = publisher.publish_batch(files)
             finally:
@@ -198,6 +258,9 @@ class ClientLibraryTest(ClusterTestCase):
         self.assertEqual(get_error_names(errors), ["EXDEV", None])
 
     def test_refuses_another_filesystem(self):
-        with tempfile.TemporaryDirectory() as directory, self.assertRaises(OSError) as raised:
+        with (
+            tempfile.TemporaryDirectory() as directory,
+            self.assertRaises(OSError) as raised,
+        ):
             open_publisher(directory)
         self.assertEqual(raised.exception.errno, errno.EOPNOTSUPP)

@@ -52,7 +52,11 @@ class ScenarioTest(ClusterTestCase):
         local, peer = self.start_nodes()
         (peer / "work").mkdir()
         script = "while read -r _; do ls -A; touch created; cat marker; echo done; done"
-        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
+        pipes = {
+            "stdin": subprocess.PIPE,
+            "stdout": subprocess.PIPE,
+            "stderr": subprocess.DEVNULL,
+        }
         with start_process("sh", "-c", script, cwd=local / "work", **pipes) as shell:
             # The later iterations come after the directory's block has been reclaimed.
             for _ in range(8):
@@ -72,17 +76,27 @@ class ScenarioTest(ClusterTestCase):
 
         def run_script(mount_point):
             options = {"cwd": mount_point, "env": {**os.environ, "LC_ALL": "C"}}
-            with start_process("bash", "-c", script, stderr=subprocess.PIPE, **options) as shell:
+            with start_process(
+                "bash", "-c", script, stderr=subprocess.PIPE, **options
+            ) as shell:
                 return shell.communicate(timeout=TIMEOUT_SECONDS)[1].splitlines()
 
-        lines = [line for output in run_concurrently(run_script, mount_points) for line in output]
+        lines = [
+            line
+            for output in run_concurrently(run_script, mount_points)
+            for line in output
+        ]
         # The same races give these errors on a local filesystem.
         expected = tuple(
-            map(os.strerror, (errno.ENOENT, errno.ENOTEMPTY, errno.EEXIST, errno.EISDIR))
+            map(
+                os.strerror, (errno.ENOENT, errno.ENOTEMPTY, errno.EEXIST, errno.EISDIR)
+            )
         )
         self.assertEqual([line for line in lines if not line.endswith(expected)], [])
         subprocess.run(["rm", "-rf", mount_points[0] / "tree"], check=True)
-        self.assertEqual([os.listdir(path) for path in mount_points], [[]] * len(mount_points))
+        self.assertEqual(
+            [os.listdir(path) for path in mount_points], [[]] * len(mount_points)
+        )
 
     def test_directory_time_changes_with_every_change_by_a_peer(self):
         mount_points = self.start_nodes(3)
@@ -104,10 +118,14 @@ class ScenarioTest(ClusterTestCase):
             for index in range(job_count):
                 barrier.wait()
                 with contextlib.suppress(FileNotFoundError):
-                    os.rename(mount_point / f"job-{index}", mount_point / f"claimed-{index}")
+                    os.rename(
+                        mount_point / f"job-{index}", mount_point / f"claimed-{index}"
+                    )
                     yield index
 
-        first, second = run_concurrently(lambda path: set(claim_jobs(path)), mount_points)
+        first, second = run_concurrently(
+            lambda path: set(claim_jobs(path)), mount_points
+        )
         self.assertEqual(len(first & second), 0, "jobs that both nodes claimed")
         self.assertEqual(len(first | second), job_count)
 
@@ -148,7 +166,12 @@ class ScenarioTest(ClusterTestCase):
             open_descriptor(local / "log", flags) as first,
             open_descriptor(peer / "log", flags) as second,
         ):
-            for descriptor, data in ((second, b"a"), (first, b"b"), (second, b"c"), (first, b"d")):
+            for descriptor, data in (
+                (second, b"a"),
+                (first, b"b"),
+                (second, b"c"),
+                (first, b"d"),
+            ):
                 os.write(descriptor, data)
             self.assertEqual((peer / "log").read_bytes(), b"abcd")
 
@@ -171,7 +194,9 @@ class ScenarioTest(ClusterTestCase):
                     contents[position : position + 5000] = data = os.urandom(5000)
                     os.pwrite(target, data, position)
                 expected = contents[offset : offset + request_size]
-                self.assertTrue(os.read(source, request_size) == expected, f"offset {offset}")
+                self.assertTrue(
+                    os.read(source, request_size) == expected, f"offset {offset}"
+                )
 
     def test_second_mount_under_one_name_is_refused(self):
         local, peer = self.start_nodes(lease_period=20)
@@ -194,7 +219,10 @@ class ScenarioTest(ClusterTestCase):
         local, peer, _ = self.start_nodes(3)
 
         def list_incarnations():
-            return [(slot["incarnation"], slot["state"]) for slot in self.cluster.list_slots()]
+            return [
+                (slot["incarnation"], slot["state"])
+                for slot in self.cluster.list_slots()
+            ]
 
         incarnations = list_incarnations()
         with start_file_holder() as call:
@@ -235,7 +263,9 @@ class ScenarioTest(ClusterTestCase):
         incarnation = self.cluster.find_slot(0)["incarnation"]
         with start_file_holder() as call:
             descriptor = call(os.open, local / "temporary", os.O_CREAT | os.O_RDWR)
-            self.cluster.run_fault_command(0, "--hold", *self.cluster.select_data_writes())
+            self.cluster.run_fault_command(
+                0, "--hold", *self.cluster.select_data_writes()
+            )
             call(os.write, descriptor, encode_file(5))
             self.cluster.control_member("pause", 0)
             self.cluster.wait_for_recovery(0)
@@ -244,10 +274,15 @@ class ScenarioTest(ClusterTestCase):
             self.cluster.run_fault_command(0, "--release")
             self.cluster.control_member("resume", 0)
             wait_until(
-                lambda: (self.cluster.find_slot(0) or {}).get("incarnation", 0) > incarnation,
+                lambda: (
+                    (self.cluster.find_slot(0) or {}).get("incarnation", 0)
+                    > incarnation
+                ),
                 "node 0 has rejoined",
             )
-            self.assert_fails_with_eio(os.rename, local / "temporary", local / "product")
+            self.assert_fails_with_eio(
+                os.rename, local / "temporary", local / "product"
+            )
             self.assert_fails_with_eio(os.link, local / "temporary", local / "link")
             self.assert_fails_with_eio(call, os.fsync, descriptor)
         # The holder has exited without looking at the result of close(2), as a shell does.
@@ -261,7 +296,9 @@ class ScenarioTest(ClusterTestCase):
                 (peer / "other").unlink()
 
         def rename_file():
-            self.assert_fails_with_eio(os.rename, local / "temporary", local / "product")
+            self.assert_fails_with_eio(
+                os.rename, local / "temporary", local / "product"
+            )
 
         run_concurrently(operator.call, [change_directory, rename_file])
         self.cluster.run_fault_command(0, "--clear")
@@ -272,7 +309,9 @@ class ScenarioTest(ClusterTestCase):
         (local / "program").write_bytes(b"old")
         (local / "program").chmod(0o4777)
         with start_file_holder() as call:
-            call(write_without_privileges, call(os.open, local / "program", os.O_WRONLY))
+            call(
+                write_without_privileges, call(os.open, local / "program", os.O_WRONLY)
+            )
             # Like execve, this uses the mode from the lookup, which flushes no writes.
             command = ["stat", "--cached=always", "--format=%a", peer / "program"]
             self.assertEqual(subprocess.check_output(command), b"777\n")

@@ -33,7 +33,9 @@ def open_with_truncation(path):
 
 
 def rewrite_file(path):
-    call_with_retries(write_file, path, NEW_CONTENTS, error_numbers=(errno.ETIMEDOUT, errno.EIO))
+    call_with_retries(
+        write_file, path, NEW_CONTENTS, error_numbers=(errno.ETIMEDOUT, errno.EIO)
+    )
 
 
 class TimeoutTest(ClusterTestCase):
@@ -72,9 +74,13 @@ class TimeoutTest(ClusterTestCase):
     def assert_new_contents(self, names):
         for mount_point in self.cluster.mount_points:
             paths = {name: mount_point / name / "file" for name in names}
-            contents = {name: path.exists() and path.read_bytes() for name, path in paths.items()}
+            contents = {
+                name: path.exists() and path.read_bytes()
+                for name, path in paths.items()
+            }
             self.assertEqual(
-                {name: data for name, data in contents.items() if data != NEW_CONTENTS}, {}
+                {name: data for name, data in contents.items() if data != NEW_CONTENTS},
+                {},
             )
 
     def find_journal_sector(self, path):
@@ -112,7 +118,9 @@ class TimeoutTest(ClusterTestCase):
             # No intent was stored, so no commit can have been sent.
             errors = run_concurrently(get_error_name, calls.values())
             for name in calls:
-                replace_file = publish_file if name in ("unlink", "rename") else write_file
+                replace_file = (
+                    publish_file if name in ("unlink", "rename") else write_file
+                )
                 call_with_retries(replace_file, peer / name / "file", NEW_CONTENTS)
             self.wait_for_late_effects()
         self.assert_new_contents(calls)
@@ -141,7 +149,9 @@ class TimeoutTest(ClusterTestCase):
                 (local / name).mkdir()
                 write_file(local / name / "file", OLD_CONTENTS)
                 # This path needs no lookup, so the request that times out is the truncating one.
-                descriptor = stack.enter_context(open_descriptor(local / name / "file", os.O_PATH))
+                descriptor = stack.enter_context(
+                    open_descriptor(local / name / "file", os.O_PATH)
+                )
                 paths.append(f"/proc/self/fd/{descriptor}")
             self.cluster.run_fault_command(None, "--hold")
             errors = run_concurrently(
@@ -158,7 +168,9 @@ class TimeoutTest(ClusterTestCase):
         local, peer = self.start_nodes(lease_period=2)
         write_file(local / "log", b"")
         selection = select_sector(get_inode_sector(peer / "log"))
-        self.cluster.run_fault_command(0, "--latency", "300ms", "--kind", "caw", *selection)
+        self.cluster.run_fault_command(
+            0, "--latency", "300ms", "--kind", "caw", *selection
+        )
         has_returned = threading.Event()
 
         def cause_conflicts():
@@ -174,7 +186,9 @@ class TimeoutTest(ClusterTestCase):
                 call_with_retries(os.write, descriptor, b"C")
 
         with (
-            open_descriptor(local / "log", os.O_WRONLY | os.O_APPEND | os.O_SYNC) as descriptor,
+            open_descriptor(
+                local / "log", os.O_WRONLY | os.O_APPEND | os.O_SYNC
+            ) as descriptor,
             open_descriptor(peer / "log", os.O_RDONLY) as peer_descriptor,
         ):
             os.write(descriptor, b"A")
@@ -189,7 +203,9 @@ class TimeoutTest(ClusterTestCase):
             descriptor = call(os.open, local / "log", flags)
             call(os.write, descriptor, b"A")
             self.cluster.run_fault_command(0, "--stall", "--kind", "write")
-            self.assertEqual(get_error_name(call, os.write, descriptor, b"B"), "ETIMEDOUT")
+            self.assertEqual(
+                get_error_name(call, os.write, descriptor, b"B"), "ETIMEDOUT"
+            )
             self.cluster.end_faults()
             call(os.write, descriptor, b"C")
         self.assertEqual((peer / "log").read_bytes(), b"AC")
@@ -204,7 +220,9 @@ class TimeoutTest(ClusterTestCase):
             os.rename(peer / "parent", peer / target)
             selection = ["--kind", "read,caw", "--sectors", SECTORS_AFTER_SLOT_TABLE]
             self.cluster.run_fault_command(0, "--latency", "300ms", *selection)
-            error = get_error_name(lambda: os.rename(local / "source", "moved", dst_dir_fd=parent))
+            error = get_error_name(
+                lambda: os.rename(local / "source", "moved", dst_dir_fd=parent)
+            )
         self.assertEqual(error, "ETIMEDOUT")
         self.wait_for_late_effects()
         self.assertEqual(os.listdir(peer / target), [])

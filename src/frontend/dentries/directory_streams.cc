@@ -11,7 +11,7 @@ constexpr size_t kPageEntryCount = 256;
 
 // `archive` is an Encoder or a Decoder.
 void VisitEntryFields(auto& archive, DirectoryEntry& entry) {
-  archive(entry.name, Uint48{entry.inode.block}, entry.type);
+  archive(entry.name, Uint48{entry.inode.block}, entry.inode.allocation_id, entry.type);
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ namespace diskbound {
 // listing has the same one. journal/directory-streams.md has the alternatives.
 class DirectoryStreams {
  public:
-  // Returns false to stop. `entry.inode` has no allocation id.
+  // Returns false to stop.
   using Visitor = absl::FunctionRef<bool(const DirectoryEntry& entry, size_t index)>;
 
   DirectoryStreams(size_t max_size, uint64_t digest_key)
@@ -33,6 +33,10 @@ class DirectoryStreams {
                     const std::shared_ptr<const Listing>& listing);
   // Visits the entries from `first_index` on. "." has index 0 and ".." index 1.
   void VisitEntries(uint64_t handle, size_t first_index, Visitor visit);
+  // Includes "." and "..". Requires SetListing.
+  [[nodiscard]] size_t GetEntryCount(uint64_t handle) const {
+    return snapshots_.at(digests_.at(handle)).entry_count;
+  }
 
   // The bytes of all snapshots that have not been evicted.
   [[nodiscard]] size_t GetSize() const { return size_; }

@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <unistd.h>
 
+#include "frontend/fuse/bulk_operations.h"
 #include "frontend/fuse/dispatch.h"
 #include "frontend/linux/process_descriptors.h"
 
@@ -65,12 +66,7 @@ Task<Status> ReadDirectory(Request& request, fuse_ino_t node_id, size_t size, of
   if (offset == 0) {
     streams.ResetStream(file.fh);
   }
-  if (streams.NeedsListing(file.fh, offset)) {
-    const InodeId directory = request.GetInode(node_id);
-    CO_ASSIGN_OR_RETURN(const std::shared_ptr<const Listing> listing,
-                        co_await mount.listings.ListDirectory(directory));
-    CO_RETURN_IF_ERROR(streams.SetListing(file.fh, directory, listing));
-  }
+  CO_RETURN_IF_ERROR(co_await LoadDirectoryStream(request, node_id, file.fh, offset));
   const RequestBufferPool::Buffer buffer = mount.buffers.Acquire();
   const std::span output(reinterpret_cast<char*>(buffer->data()), std::min(size, buffer->size()));
   request.Reply(fuse_reply_buf, output.data(), EncodeEntries(streams, file.fh, offset, output));

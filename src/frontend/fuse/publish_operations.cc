@@ -1,6 +1,8 @@
 // The ioctl commands of the client library and of `diskbound repair`.
+#include "base/bulk_protocol.h"
 #include "base/publish_protocol.h"
 #include "base/repair_protocol.h"
+#include "frontend/fuse/bulk_operations.h"
 #include "frontend/fuse/dispatch.h"
 #include "frontend/linux/mount_table.h"
 
@@ -46,6 +48,12 @@ void DispatchIoctl(fuse_req_t request, fuse_ino_t node_id, Command command, void
       static_cast<uint32_t>(command) == repair_protocol::kVerifyCommand) {
     SpawnRequest<VerifyNamedEntry>(request, node_id,
                                    std::string(static_cast<const char*>(input), input_size));
+    return;
+  }
+  if ((flags & FUSE_IOCTL_DIR) != 0 &&
+      static_cast<uint32_t>(command) == bulk_protocol::kListCommand) {
+    SpawnRequest<ListWithAttributes>(request, node_id, file->fh,
+                                     std::string(static_cast<const char*>(input), input_size));
     return;
   }
   switch ((flags & FUSE_IOCTL_DIR) != 0 ? 0 : static_cast<uint32_t>(command)) {

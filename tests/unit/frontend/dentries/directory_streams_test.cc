@@ -8,8 +8,8 @@ namespace {
 class DirectoryStreamsTest : public testing::Test {
  protected:
   static constexpr size_t kEntryCount = 1000;
-  // 8 bytes per entry beside its name, which has 10 bytes, and "." and "..".
-  static constexpr size_t kSnapshotSize = kEntryCount * 18 + 19;
+  // 16 bytes per entry beside its name, which has 10 bytes, and "." and "..".
+  static constexpr size_t kSnapshotSize = kEntryCount * 26 + 35;
 
   static std::string MakeName(size_t version, size_t index) {
     return fmt::format("{:05}{:05}", version, index);

@@ -29,7 +29,8 @@ struct diskbound_file {
   const char* path;
   const void* data;
   size_t size;
-  /* Permission bits. The umask as of diskbound_open_publisher applies. */
+  /* Permission bits. The directory's default ACL applies, or else the umask as of
+   * diskbound_open_publisher. */
   uint32_t mode;
   /* 0 or DISKBOUND_REPLACE. */
   uint32_t flags;

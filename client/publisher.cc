@@ -17,8 +17,6 @@
 
 struct diskbound_publisher {
   int descriptor;
-  // The mode bits that the umask clears.
-  uint32_t masked_bits;
   // Of the mount table, opened before the node last read it. -1 if the node must read it again.
   int mounts_descriptor;
 };
@@ -114,7 +112,7 @@ int WriteBatch(const diskbound_publisher& publisher, std::span<const diskbound_f
       const diskbound_file& file = files.front();
       headers[index] = {.path_size = static_cast<uint32_t>(std::strlen(file.path)),
                         .data_size = static_cast<uint32_t>(file.size),
-                        .mode = file.mode & ~publisher.masked_bits,
+                        .mode = file.mode,
                         .flags = file.flags};
       parts[part_count++] = {&headers[index], sizeof(headers[index])};
       parts[part_count++] = {const_cast<char*>(file.path), headers[index].path_size};
@@ -154,12 +152,10 @@ int diskbound_open_publisher(int directory_descriptor, const char* path,
     return ENOMEM;
   }
   *opened = {.descriptor = descriptor, .mounts_descriptor = -1};
-  struct stat status{};
-  if (const int error = fstat(descriptor, &status) == 0 ? RefreshChannel(*opened) : errno) {
+  if (const int error = RefreshChannel(*opened)) {
     diskbound_close_publisher(opened);
     return error;
   }
-  opened->masked_bits = ACCESSPERMS & ~status.st_mode;
   *publisher = opened;
   return 0;
 }

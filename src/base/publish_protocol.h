@@ -3,7 +3,7 @@
 // The library opens a directory with O_TMPFILE, so that the kernel checks the mount and the path,
 // and turns the descriptor into a channel with kOpenChannelCommand. For each batch it then writes,
 // from offset 0, a BatchHeader and per file a FileHeader, the path and the data. kCommitCommand
-// publishes the batch with the credentials of its caller.
+// publishes the batch with the credentials of its caller, and the umask of that open.
 #pragma once
 
 #include <sys/ioctl.h>
@@ -42,7 +42,9 @@ inline constexpr size_t kMaxBatchSize =
 using Outcomes = std::array<uint16_t, kMaxFileCount>;
 
 // Another version of the protocol gets other numbers.
-inline constexpr uint32_t kOpenChannelCommand = _IO(0xDB, 0x70);
+inline constexpr uint32_t kOpenChannelCommand = _IO(0xDB, 0x72);
+// The libraries up to release 0.3.2 send this instead, and apply the umask themselves.
+inline constexpr uint32_t kOpenMaskingChannelCommand = _IO(0xDB, 0x70);
 inline constexpr uint32_t kCommitCommand = _IOR(0xDB, 0x71, Outcomes);
 
 }  // namespace diskbound::publish_protocol

@@ -15,6 +15,7 @@ int GetErrno(ErrorKind kind) {
     case ErrorKind::kRevoked:
     case ErrorKind::kConflict:
     case ErrorKind::kRestart:
+    case ErrorKind::kAclNotLoaded:
       return ETIMEDOUT;
     case ErrorKind::kLockHeld:
       return EAGAIN;

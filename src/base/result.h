@@ -27,6 +27,8 @@ enum class ErrorKind : uint8_t {
   // A transaction needs another attempt: after a delay, or at once.
   kConflict,
   kRestart,
+  // The call needs an ACL that is not in memory. RunCall reads it and repeats the call.
+  kAclNotLoaded,
 
   // Another owner holds a write lock or an advisory lock. Only this maps to EAGAIN, which language
   // runtimes take for an empty pipe.

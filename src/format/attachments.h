@@ -1,5 +1,5 @@
-// The contents of the blocks that Inode::extended_attributes and Inode::file_locks point to. An
-// inode with an empty list has no block for it.
+// The contents of the blocks that an inode's attachments point to; see also format/acl.h. An inode
+// with an empty list has no block for it.
 #pragma once
 
 #include "format/inode_records.h"
@@ -53,8 +53,8 @@ struct AttachmentContents {
   std::vector<Entry> entries;
 };
 
-// Consecutive entries with equal ranges store that range once, so that every slot's owner can hold
-// the same shared lock.
+// Consecutive entries with equal ranges store that range once, and ascending holders take a byte or
+// two each, so that every slot's owner can hold the same shared lock.
 template <>
 struct AttachmentContents<NodeLock> {
   void Visit(Encoder& encoder) const;
@@ -62,5 +62,11 @@ struct AttachmentContents<NodeLock> {
 
   std::vector<NodeLock> entries;
 };
+
+// Gives `locks` the order that has the shortest encoding.
+void SortLockList(std::vector<NodeLock>& locks);
+// Returns how many entries with further ranges fit in the block of `locks`, or nothing if `locks`
+// exceed a block.
+std::optional<size_t> CountFreeLockRanges(const std::vector<NodeLock>& locks);
 
 }  // namespace diskbound

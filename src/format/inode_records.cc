@@ -86,6 +86,16 @@ void Inode::Visit(Decoder& decoder) {
   decoder.Require(reclaim_cursor.size() <= kMaxCursorSize);
 }
 
+std::vector<Attachment> ListAttachments(const Inode& inode) {
+  std::vector<Attachment> attachments;
+  for (Attachment Inode::* const field : kAttachmentFields) {
+    if ((inode.*field).block != kNoBlock) {
+      attachments.push_back(inode.*field);
+    }
+  }
+  return attachments;
+}
+
 bool FitsInInode(const std::vector<Extent>& extents) {
   return extents.size() <= Inode::kMaxExtentCount &&
          EncodeBody(Inode{.extents = extents}).size() <=

@@ -10,13 +10,13 @@ namespace diskbound {
 inline constexpr size_t kLockListOwnerSize = 22;
 
 // The hint takes the room of one entry, so a full list has none.
-inline void StoreLockListOwner(std::span<uint8_t> block, size_t entry_count, InodeId id,
-                               uint64_t volume_key) {
+inline void StoreLockListOwner(std::span<uint8_t> block, const std::vector<NodeLock>& locks,
+                               InodeId id, uint64_t volume_key) {
   Bytes bytes;
   Encoder encoder(bytes);
   encoder(id, volume_key);
   CHECK(bytes.size() == kLockListOwnerSize);
-  if (entry_count < NodeLock::kMaxCount) {
+  if (CountFreeLockRanges(locks) > 0) {
     std::ranges::copy(bytes, block.last(kLockListOwnerSize).begin());
   }
 }

@@ -1,5 +1,7 @@
 #include "format/offset_list.h"
 
+#include "format/leb128.h"
+
 namespace diskbound {
 namespace {
 
@@ -18,11 +20,7 @@ void OffsetList::Visit(Encoder& encoder) const {
   std::ranges::sort(sorted);
   uint32_t previous = 0;
   for (const uint32_t offset : sorted) {
-    uint32_t difference = offset - std::exchange(previous, offset);
-    for (; difference >= kHighBit; difference >>= 7) {
-      encoder(static_cast<uint8_t>(kHighBit | difference));
-    }
-    encoder(static_cast<uint8_t>(difference));
+    EncodeLeb128(encoder, offset - std::exchange(previous, offset));
   }
 }
 
@@ -36,15 +34,9 @@ void OffsetList::Visit(Decoder& decoder) const {
     std::ranges::for_each(offsets, std::ref(decoder));
     return;
   }
-  uint64_t sum = 0;
+  uint32_t previous = 0;
   for (uint32_t& offset : offsets) {
-    uint8_t byte = kHighBit;
-    for (int shift = 0; byte >= kHighBit && shift < 32; shift += 7) {
-      decoder(byte);
-      sum += static_cast<uint64_t>(byte % kHighBit) << shift;
-    }
-    decoder.Require(byte < kHighBit && sum <= UINT32_MAX);
-    offset = static_cast<uint32_t>(sum);
+    previous = offset = DecodeLeb128(decoder, previous);
   }
   std::ranges::reverse(offsets);
 }

@@ -167,13 +167,21 @@ TEST(RecordSizeTest, FullJournalFitsAnEpochAndAUsageDeltaPerOmittedRun) {
   }
 }
 
-TEST(RecordSizeTest, LockListFitsItsRangesOr512HoldersOfOneRange) {
+TEST(RecordSizeTest, LockListFitsItsRangesOrAHolderPerSlot) {
   AttachmentContents<NodeLock> distinct;
   for (uint64_t offset = 0; offset < NodeLock::kMaxCount; ++offset) {
     distinct.entries.push_back({.range = {.first_offset = offset}});
   }
   EXPECT_TRUE(EncodeBlock(distinct));
-  EXPECT_TRUE(EncodeBlock(AttachmentContents<NodeLock>{std::vector<NodeLock>(512)}));
+  // Holders from all over the default journal table, and in all slots of the largest volume.
+  for (const auto& [holder_count, stride] : {std::pair(512U, 32768U), std::pair(2048U, 127U)}) {
+    AttachmentContents<NodeLock> shared;
+    for (uint32_t index = 1; index <= holder_count; ++index) {
+      shared.entries.push_back({.holder = Incarnation(index * stride)});
+    }
+    EXPECT_EQ(DecodeBlock<decltype(shared)>(EncodeBlock(shared).value()).value().entries,
+              shared.entries);
+  }
 }
 
 }  // namespace

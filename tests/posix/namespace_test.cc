@@ -71,7 +71,8 @@ TEST_F(NamespaceTest, RenameReplacesRefusesOrExchanges) {
   WriteFile(GetPath(0, "first"), "1");
   WriteFile(GetPath(1, "second"), "2");
   EXPECT_EQ(Rename(GetPath(0, "first"), GetPath(0, "second"), RENAME_NOREPLACE), EEXIST);
-  EXPECT_EQ(Rename(GetPath(0, "first"), GetPath(0, "second"), RENAME_WHITEOUT), EINVAL);
+  EXPECT_EQ(Rename(GetPath(0, "first"), GetPath(0, "second"), RENAME_WHITEOUT | RENAME_EXCHANGE),
+            EINVAL);
   EXPECT_EQ(Rename(GetPath(0, "first"), GetPath(0, "second"), RENAME_EXCHANGE), 0);
   EXPECT_EQ(ReadFile(GetPath(1, "first")) + ReadFile(GetPath(1, "second")), "21");
   EXPECT_EQ(Rename(GetPath(1, "first"), GetPath(1, "second")), 0);

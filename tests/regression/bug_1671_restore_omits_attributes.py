@@ -97,9 +97,9 @@ def check_acl_is_not_dropped_silently(cluster, variant):
     entries = [(1, 6, -1), (2, user, USER_ID), (4, others, -1), (16, 4, -1), (32, others, -1)]
     acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
     os.setxattr(f"{source}/scene", ACL_NAME, acl)
-    result = run_restore(cluster, root)
-    expect_true(result.returncode == 1 and ACL_NAME in result.stderr, f"the result is {result}")
-    expect_equal(os.listdir(f"{root}/tiles"), [], "the entries")
+    expect_restore_succeeds(cluster, root)
+    expect_equal(os.getxattr(f"{root}/tiles/scene", ACL_NAME), acl, "the ACL")
+    os.unlink(f"{root}/tiles/scene")
     expect_restore_succeeds(cluster, root, "--skip-attribute", ACL_NAME)
     expect_equal(oct(os.stat(f"{root}/tiles/scene").st_mode), "0o100600", "the mode")
 

@@ -155,6 +155,13 @@ TrackedCallPointer CallTracker::ContinueWithLookup(pid_t thread_id, uint64_t par
   });
 }
 
+TrackedCallPointer CallTracker::ContinueWithAclQuery(pid_t thread_id,
+                                                     const TrackedCallPointer& call) {
+  return ContinueCall(thread_id, [&](RequestPrediction& prediction) {
+    return call && call->prediction && &prediction == &*call->prediction;
+  });
+}
+
 // The operation of a later call would have followed a GETATTR, which ends the earlier call.
 PathWalkPointer CallTracker::FinishCall(pid_t thread_id) {
   const TrackedCallPointer tracked =

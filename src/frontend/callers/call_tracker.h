@@ -40,6 +40,8 @@ class CallTracker {
   // These two return the call that the request continues, or end the thread's call and return null.
   TrackedCallPointer ContinueWithAttributeQuery(pid_t thread_id, uint64_t node_id);
   TrackedCallPointer ContinueWithLookup(pid_t thread_id, uint64_t parent, const std::string& name);
+  // Likewise, for a GETXATTR of an ACL that directly follows that inode's GETATTR in `call`.
+  TrackedCallPointer ContinueWithAclQuery(pid_t thread_id, const TrackedCallPointer& call);
   // For the request that performs the call's operation. Ends the call, and returns its walk or
   // null.
   PathWalkPointer FinishCall(pid_t thread_id);

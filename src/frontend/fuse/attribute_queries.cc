@@ -83,7 +83,11 @@ Task<Result<Attributes>> QueryAttributes(Request& request, fuse_ino_t node_id, b
   const pid_t thread_id = request.GetThreadId();
   const KernelInode inode = request.GetKernelInode(node_id);
   if (mount.kernel.IsWritebackThread(thread_id)) {
-    co_return co_await QueryPermissions(mount, inode, nullptr);
+    CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                        co_await QueryPermissions(mount, inode, nullptr));
+    mount.acl_queries.RecordAttributes(thread_id, node_id, attributes.has_acl, nullptr,
+                                       /*is_helper=*/true);
+    co_return attributes;
   }
   const TrackedCallPointer tracked = co_await IdentifyCall(request, node_id, is_seek);
   const SystemCall& call = tracked->call;
@@ -111,6 +115,10 @@ Task<Result<Attributes>> QueryAttributes(Request& request, fuse_ino_t node_id, b
   }
   if (attributes && attributes->link_count > 0 && mount.node_ids.FindDirectory(node_id)) {
     CO_RETURN_IF_ERROR(co_await UpdateDirectoryPath(request, call, node_id, attributes->parent));
+  }
+  if (attributes) {
+    mount.acl_queries.RecordAttributes(thread_id, node_id, attributes->has_acl, tracked,
+                                       mount.kernel.IsRefreshThread(thread_id));
   }
   co_return attributes;
 }

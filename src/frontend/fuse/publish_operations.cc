@@ -2,6 +2,7 @@
 #include "base/publish_protocol.h"
 #include "base/repair_protocol.h"
 #include "frontend/fuse/dispatch.h"
+#include "frontend/fuse/flag_operations.h"
 #include "frontend/linux/mount_table.h"
 
 namespace diskbound {
@@ -14,6 +15,7 @@ Task<Status> OpenPublishChannel(Request& request, fuse_ino_t node_id, FileHandle
   if (!directory) {
     co_return MakeError(EINVAL);
   }
+  const uint32_t umask = mount.filesystem.GetUnnamedFileUmask(request.GetInode(node_id));
   const auto read_names = std::bind_front(ReadNestedMountNames, request.GetThreadId(),
                                           mount.holders.GetDevice().value_or(""),
                                           request.GetInode(node_id).block.GetValue());
@@ -21,7 +23,7 @@ Task<Status> OpenPublishChannel(Request& request, fuse_ino_t node_id, FileHandle
                       (co_await mount.workers.RunFunction(read_names))
                           .value_or(MakeError(ErrorKind::kUnavailable,
                                               "reading the mounts of a publisher timed out")));
-  mount.publish_channels.OpenChannel(handle, *directory, std::move(names));
+  mount.publish_channels.OpenChannel(handle, *directory, umask, std::move(names));
   request.Reply(fuse_reply_ioctl, 0, nullptr, 0);
   co_return Status();
 }
@@ -42,6 +44,10 @@ template <typename Command>
 void DispatchIoctl(fuse_req_t request, fuse_ino_t node_id, Command command, void* /*address*/,
                    fuse_file_info* file, unsigned flags, const void* input, size_t input_size,
                    size_t /*output_size*/) {
+  if (DispatchFlagCommand(request, node_id, command,
+                          {static_cast<const char*>(input), input_size})) {
+    return;
+  }
   if ((flags & FUSE_IOCTL_DIR) != 0 &&
       static_cast<uint32_t>(command) == repair_protocol::kVerifyCommand) {
     SpawnRequest<VerifyNamedEntry>(request, node_id,
@@ -50,6 +56,7 @@ void DispatchIoctl(fuse_req_t request, fuse_ino_t node_id, Command command, void
   }
   switch ((flags & FUSE_IOCTL_DIR) != 0 ? 0 : static_cast<uint32_t>(command)) {
     case publish_protocol::kOpenChannelCommand:
+    case publish_protocol::kOpenMaskingChannelCommand:
       SpawnRequest<OpenPublishChannel>(request, node_id, file->fh);
       break;
     case publish_protocol::kCommitCommand:

@@ -33,7 +33,8 @@ Task<Status> WriteBackEntryPages(Request& request, uint64_t node_id, const Entry
 
 Task<Status> Rename(Request& request, fuse_ino_t source_parent, std::string source_name,
                     fuse_ino_t target_parent, std::string target_name, unsigned flags) {
-  CO_ASSIGN_OR_RETURN(const RenameMode mode, GetRenameMode(flags));
+  CO_ASSIGN_OR_RETURN(const RenameMode mode, GetRenameMode(flags & ~RENAME_WHITEOUT));
+  const bool leaves_whiteout = (flags & RENAME_WHITEOUT) != 0;
   CO_ASSIGN_OR_RETURN(const EntryName source,
                       request.GetEntryName(source_parent, std::move(source_name)));
   CO_ASSIGN_OR_RETURN(EntryName target,
@@ -56,8 +57,9 @@ Task<Status> Rename(Request& request, fuse_ino_t source_parent, std::string sour
         CO_RETURN_IF_ERROR(co_await WriteBackEntryPages(request, target_node_id, target));
       }
     }
-    Status renamed = co_await mount.filesystem.Rename(request.GetCaller(), source, target, mode);
-    if (IsDamage(renamed) && mode == RenameMode::kReplace) {
+    Status renamed = co_await mount.filesystem.Rename(request.GetCaller(), source, target, mode,
+                                                      leaves_whiteout);
+    if (IsDamage(renamed) && mode == RenameMode::kReplace && !leaves_whiteout) {
       renamed = co_await IsolateIfDamaged(request, renamed, target, &source);
     }
     co_return renamed;

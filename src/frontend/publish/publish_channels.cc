@@ -36,8 +36,9 @@ PublishChannels::Batch::~Batch() {
   owner.memory_freed_.NotifyAll();
 }
 
-void PublishChannels::OpenChannel(FileHandle handle, InodeId directory, MountNames mount_names) {
-  channels_[handle] = std::make_shared<Channel>(Channel{directory, std::move(mount_names)});
+void PublishChannels::OpenChannel(FileHandle handle, InodeId directory, uint32_t umask,
+                                  MountNames mount_names) {
+  channels_[handle] = std::make_shared<Channel>(Channel{directory, umask, std::move(mount_names)});
 }
 
 Task<Result<std::unique_ptr<PublishChannels::Batch>>> PublishChannels::StartBatch(
@@ -77,8 +78,7 @@ Task<Status> PublishChannels::Write(FileHandle handle, uint32_t uid, uint64_t of
   co_return Status();
 }
 
-Task<Result<std::vector<uint16_t>>> PublishChannels::Commit(FileHandle handle,
-                                                            const Credentials& caller,
+Task<Result<std::vector<uint16_t>>> PublishChannels::Commit(FileHandle handle, Credentials caller,
                                                             pid_t thread_id) {
   const std::shared_ptr<Channel> channel = channels_.at(handle);
   const std::unique_ptr<Batch> batch = std::move(channel->batch);
@@ -103,6 +103,7 @@ Task<Result<std::vector<uint16_t>>> PublishChannels::Commit(FileHandle handle,
       allowed_files.push_back(std::move(files[index]));
     }
   }
+  caller.umask = channel->umask;
   const std::vector<Result<Attributes>> outcomes =
       co_await filesystem_.Publish(caller, channel->directory, allowed_files, batch->bytes);
   for (size_t index = 0; index < outcomes.size(); ++index) {

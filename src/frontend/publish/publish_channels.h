@@ -26,7 +26,7 @@ class PublishChannels {
 
   // Paths of the channel start at `directory`. The node resolves them without the kernel, so it
   // refuses each that contains one of `mount_names` and might pass beneath that mount.
-  void OpenChannel(FileHandle handle, InodeId directory, MountNames mount_names);
+  void OpenChannel(FileHandle handle, InodeId directory, uint32_t umask, MountNames mount_names);
   // Ignores other handles.
   void CloseChannel(FileHandle handle) { channels_.erase(handle); }
   [[nodiscard]] bool IsChannel(FileHandle handle) const { return channels_.contains(handle); }
@@ -38,7 +38,7 @@ class PublishChannels {
                      std::span<const uint8_t> data);
   // Publishes and ends the batch. Returns an errno value or 0 for each file. After an error no
   // file has been published.
-  Task<Result<std::vector<uint16_t>>> Commit(FileHandle handle, const Credentials& caller,
+  Task<Result<std::vector<uint16_t>>> Commit(FileHandle handle, Credentials caller,
                                              pid_t thread_id);
 
  private:
@@ -59,6 +59,7 @@ class PublishChannels {
   };
   struct Channel {
     InodeId directory;
+    uint32_t umask = 0;
     MountNames mount_names;
     std::unique_ptr<Batch> batch;
   };

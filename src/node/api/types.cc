@@ -16,7 +16,9 @@ Attributes MakeAttributes(InodeId id, const Inode& inode) {
           .access_time = inode.access_time,
           .modification_time = inode.modification_time,
           .change_time = inode.change_time,
-          .parent = S_ISDIR(inode.mode) ? inode.parent : InodeId()};
+          .parent = S_ISDIR(inode.mode) ? inode.parent : InodeId(),
+          .has_acl = inode.access_control_list.block != kNoBlock,
+          .flags = {inode.is_immutable, inode.is_append_only}};
 }
 
 Status CheckName(std::string_view name) {

@@ -1,6 +1,7 @@
 // Reading and replacing the list in an inode's attachment block.
 #pragma once
 
+#include "format/acl.h"
 #include "format/lock_list_owner.h"
 #include "node/file/checksum_mismatch.h"
 #include "node/inode/inode_state.h"
@@ -49,6 +50,27 @@ Task<Result<AttachedList<Entry>>> ReadAttachedList(Session& session, Transaction
   co_return list;
 }
 
+// Makes `transaction` write `contents` to `block`, and returns the pointer to that.
+inline Attachment WriteAttachment(const Superblock& superblock, Transaction& transaction,
+                                  BlockNumber block, Bytes contents) {
+  const Attachment attachment = {block, ComputeChecksum(contents, superblock.volume_key)};
+  transaction.WriteBlock(block, std::move(contents));
+  return attachment;
+}
+
+// Makes `transaction` store the `entries` that the new `inode` inherits, unless there are none.
+inline Task<Status> AttachInheritedAcl(Session& session, Transaction& transaction,
+                                       const AclEntries& entries, Inode& inode) {
+  if (!entries.empty()) {
+    CO_ASSIGN_OR_RETURN(const BlockNumber block, co_await session.GetAllocator().AllocateBlock(
+                                                     transaction, ReserveAccess::kNone));
+    inode.access_control_list =
+        WriteAttachment(session.GetVolume().GetSuperblock(), transaction, block,
+                        EncodeBlock(AttachmentContents<AclEntry>{entries}).value());
+  }
+  co_return Status();
+}
+
 // Makes `transaction` replace the block of `field` with `list.entries` and write `list.inode`, in
 // which it sets `field`. Fails with ENOSPC if the entries exceed one block.
 template <typename Entry>
@@ -62,8 +84,8 @@ Task<Status> WriteAttachedList(Session& session, Transaction& transaction, Inode
     if (!contents) {
       co_return MakeError(ENOSPC);
     }
-    if (field == &Inode::file_locks) {
-      StoreLockListOwner(*contents, list.entries.size(), id, superblock.volume_key);
+    if constexpr (std::same_as<Entry, NodeLock>) {
+      StoreLockListOwner(*contents, list.entries, id, superblock.volume_key);
     }
     // A replacement frees as much as it takes, and must work on a full volume.
     const ReserveAccess reserve_access =
@@ -73,8 +95,7 @@ Task<Status> WriteAttachedList(Session& session, Transaction& transaction, Inode
         field == &Inode::file_locks ? allocator.AllocateLockBlock(transaction, previous.block)
                                     : allocator.AllocateBlock(transaction, reserve_access);
     CO_ASSIGN_OR_RETURN(const BlockNumber block, co_await std::move(allocation));
-    list.inode.*field = {block, ComputeChecksum(*contents, superblock.volume_key)};
-    transaction.WriteBlock(block, std::move(*contents));
+    list.inode.*field = WriteAttachment(superblock, transaction, block, std::move(*contents));
   }
   transaction.Write(id.GetAddress(), list.inode);
   if (previous.block == kNoBlock) {

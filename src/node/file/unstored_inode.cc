@@ -1,6 +1,7 @@
 #include "node/file/unstored_inode.h"
 
 #include "base/coverage.h"
+#include "node/file/attachment.h"
 
 namespace diskbound {
 
@@ -37,6 +38,7 @@ Task<Status> UnstoredInode::AddTo(Transaction& transaction, Inode& inode) {
   if (has_stray_write_) {
     CO_RETURN_IF_ERROR(co_await DrainStrayWrite());
   }
+  CO_RETURN_IF_ERROR(co_await AttachInheritedAcl(session_, transaction, acl_, inode));
   CO_RETURN_IF_ERROR(co_await (
       link_step_ != nullptr ? (*link_step_)(transaction, inode)
                             : session_.GetPinner().PinNewInode(transaction, id_.block, inode)));

@@ -1,6 +1,7 @@
 // The inode of an unnamed file (O_TMPFILE) until its first commit.
 #pragma once
 
+#include "format/acl.h"
 #include "node/session/session.h"
 
 namespace diskbound {
@@ -14,6 +15,7 @@ struct UnnamedFile {
   // Whether the inode has been committed. Until then its block may hold the image of an aborted
   // attempt, which nothing may read or change.
   bool is_stored = false;
+  uint32_t umask = 0;
 };
 
 // Owns the inode's block, which is taken from the pool, and puts it back unless a commit has
@@ -23,8 +25,9 @@ class UnstoredInode {
   // Adds the first entry for the inode to the transaction, and sets its link count.
   using LinkStep = absl::FunctionRef<Task<Status>(Transaction&, Inode&)>;
 
-  UnstoredInode(Session& session, InodeId id, std::shared_ptr<UnnamedFile> file)
-      : session_(session), id_(id), file_(std::move(file)) {}
+  // The commit attaches `acl` to the inode.
+  UnstoredInode(Session& session, InodeId id, std::shared_ptr<UnnamedFile> file, AclEntries acl)
+      : session_(session), id_(id), file_(std::move(file)), acl_(std::move(acl)) {}
   UnstoredInode(const UnstoredInode&) = delete;
   UnstoredInode& operator=(const UnstoredInode&) = delete;
   ~UnstoredInode();
@@ -42,6 +45,7 @@ class UnstoredInode {
   Session& session_;
   const InodeId id_;
   const std::shared_ptr<UnnamedFile> file_;
+  const AclEntries acl_;
   const LinkStep* link_step_ = nullptr;
   bool has_stray_write_ = false;
   bool has_refused_write_ = false;

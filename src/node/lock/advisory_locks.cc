@@ -65,8 +65,21 @@ bool HasClosingMark(const LockList& list, const NodeLock& lock) {
          0;
 }
 
-size_t CountLocks(const std::vector<LockRange>& ranges) {
-  return ranges.size() - std::ranges::count(ranges, LockMode::kUnlocked, &LockRange::mode);
+// Adds `ranges` of `holder` to `locks` and returns true, unless they would exceed a block.
+bool AddOwnRanges(std::vector<NodeLock>& locks, Incarnation holder,
+                  const std::vector<LockRange>& ranges, bool includes_marks) {
+  std::vector<NodeLock> extended = locks;
+  for (const LockRange& range : ranges) {
+    if (includes_marks || range.mode != LockMode::kUnlocked) {
+      extended.push_back({holder, range});
+    }
+  }
+  SortLockList(extended);
+  if (!CountFreeLockRanges(extended)) {
+    return false;
+  }
+  locks = std::move(extended);
+  return true;
 }
 
 // The time that a holder gets for serving a RELEASE that was queued before the peer's request.
@@ -138,23 +151,21 @@ Task<Status> AdvisoryLocks::UpdateList(const StatePointer& state_pointer, const 
       state.has_uncertain_conflict = MayLieInGap(requested, *conflict, list.entries);
       co_return MakeError(ErrorKind::kLockHeld);
     }
-    if (list.entries.size() + ranges.size() > NodeLock::kMaxCount) {
-      CO_RETURN_IF_ERROR(co_await RemoveVoidLocks(session, list.entries));
-    }
-    const auto has_room = [&](size_t count) {
-      return list.entries.size() + count <= NodeLock::kMaxCount;
+    const auto add_ranges = [&](const std::vector<LockRange>& added, bool includes_marks) {
+      return AddOwnRanges(list.entries, session.GetIncarnation(), added, includes_marks);
     };
-    listed_ranges = is_release && !has_room(CountLocks(ranges))
-                        ? ApproximateRanges(ranges, list.entries)
-                        : ranges;
-    if (!has_room(CountLocks(listed_ranges))) {
-      co_return MakeError(ENOLCK);
+    listed_ranges = ranges;
+    bool has_room = add_ranges(ranges, /*includes_marks=*/true);
+    if (!has_room) {
+      CO_RETURN_IF_ERROR(co_await RemoveVoidLocks(session, list.entries));
+      has_room = add_ranges(ranges, true) || add_ranges(ranges, false);
     }
-    const bool includes_marks = has_room(listed_ranges.size());
-    for (const LockRange& range : listed_ranges) {
-      if (includes_marks || range.mode != LockMode::kUnlocked) {
-        list.entries.push_back({session.GetIncarnation(), range});
-      }
+    if (!has_room && is_release) {
+      listed_ranges = ApproximateRanges(ranges, list.entries);
+      has_room = add_ranges(listed_ranges, true) || add_ranges(listed_ranges, false);
+    }
+    if (!has_room) {
+      co_return MakeError(ENOLCK);
     }
     if (listed_ranges == state.listed_ranges) {
       co_return Status();

@@ -16,8 +16,8 @@ LockRange MakeApproximationMark(uint64_t first_offset) {
 }  // namespace
 
 std::vector<LockRange> ApproximateRanges(std::vector<LockRange> ranges,
-                                         std::span<const NodeLock> peer_locks) {
-  const size_t free_count = NodeLock::kMaxCount - peer_locks.size();
+                                         const std::vector<NodeLock>& peer_locks) {
+  const size_t free_count = CountFreeLockRanges(peer_locks).value_or(0);
   std::optional<uint64_t> first_offset;
   for (size_t index = ranges.size(); index-- > 1 && ranges.size() > free_count / 2;) {
     LockRange joined = ranges[index - 1];

@@ -13,7 +13,7 @@ namespace diskbound {
 // `peer_locks` conflicts. It tries to leave half of the free entries to peers. If there is room,
 // it appends a mark that covers the joined ranges.
 std::vector<LockRange> ApproximateRanges(std::vector<LockRange> ranges,
-                                         std::span<const NodeLock> peer_locks);
+                                         const std::vector<NodeLock>& peer_locks);
 
 // Whether `requested` may lie in a gap of `conflict`, which is one of `locks`.
 bool MayLieInGap(LockRange requested, const NodeLock& conflict, std::span<const NodeLock> locks);

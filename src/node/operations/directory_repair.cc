@@ -28,8 +28,8 @@ struct RebuildPlan {
   // The damaged directory's future entry in lost+found.
   EntryName isolated_entry;
   bool is_inode_damaged = false;
-  // A block of extended attributes that stays with the damaged directory.
-  std::optional<Attachment> damaged_attributes;
+  // These blocks stay with the damaged directory.
+  std::vector<Attachment> damaged_attachments;
 };
 
 struct BucketView {
@@ -87,29 +87,29 @@ Task<Result<bool>> IsStateDamaged(Node& node, Session& session, InodeId id) {
   co_return co_await KeepsMeetingDamage(session, id.block, read);
 }
 
-// Returns the block of the extended attributes of `id`, if it is damaged.
-Task<Result<std::optional<Attachment>>> FindDamagedAttributes(Node& /*node*/, Session& session,
-                                                              InodeId id) {
+Task<Result<std::vector<Attachment>>> FindDamagedAttachments(Node& /*node*/, Session& session,
+                                                             InodeId id) {
   CO_ASSIGN_OR_RETURN(Inode inode, co_await session.GetRunner().ReadInode(id));
-  const Attachment attachment = inode.extended_attributes;
-  if (attachment.block == kNoBlock) {
-    co_return std::nullopt;
-  }
-  const auto read = [&]() -> Task<Status> {
-    Bytes bytes(kBlockSize);
-    Status status = co_await ReadChecked(session.GetVolume(), attachment.block, attachment.checksum,
-                                         bytes, Priority::kMetadata);
-    if (HasErrorKind(status, ErrorKind::kChecksumMismatch)) {
-      status.error().kind = ErrorKind::kCorruption;
+  std::vector<Attachment> damaged;
+  for (const Attachment& attachment : ListAttachments(inode)) {
+    const auto read = [&]() -> Task<Status> {
+      Bytes bytes(kBlockSize);
+      Status status = co_await ReadChecked(session.GetVolume(), attachment.block,
+                                           attachment.checksum, bytes, Priority::kMetadata);
+      if (HasErrorKind(status, ErrorKind::kChecksumMismatch)) {
+        status.error().kind = ErrorKind::kCorruption;
+      }
+      co_return status;
+    };
+    CO_ASSIGN_OR_RETURN(const bool is_damaged,
+                        co_await KeepsMeetingDamage(session, attachment.block, read));
+    // A change of the attachment frees its block.
+    CO_ASSIGN_OR_RETURN(inode, co_await session.GetRunner().ReadInode(id));
+    if (is_damaged && std::ranges::count(ListAttachments(inode), attachment) > 0) {
+      damaged.push_back(attachment);
     }
-    co_return status;
-  };
-  CO_ASSIGN_OR_RETURN(const bool is_damaged,
-                      co_await KeepsMeetingDamage(session, attachment.block, read));
-  // A change of the attributes frees the block.
-  CO_ASSIGN_OR_RETURN(inode, co_await session.GetRunner().ReadInode(id));
-  co_return is_damaged&& inode.extended_attributes == attachment ? std::optional(attachment)
-                                                                 : std::nullopt;
+  }
+  co_return damaged;
 }
 
 // Gets the addresses of a bucket and, unless that is the root, of its parent. Returns the bucket.
@@ -290,10 +290,17 @@ class RebuildStep {
     new_inode.mode = std::exchange(old_inode.mode, S_IFDIR);
     new_inode.uid = old_inode.uid;
     new_inode.gid = old_inode.gid;
-    if (old_inode.extended_attributes != plan_.damaged_attributes) {
-      std::swap(new_inode.extended_attributes, old_inode.extended_attributes);
-    } else {
+    new_inode.is_immutable = std::exchange(old_inode.is_immutable, false);
+    new_inode.is_append_only = std::exchange(old_inode.is_append_only, false);
+    for (const auto field : {&Inode::extended_attributes, &Inode::access_control_list}) {
+      if (std::ranges::count(plan_.damaged_attachments, old_inode.*field) == 0) {
+        std::swap(new_inode.*field, old_inode.*field);
+        continue;
+      }
       new_inode.access_time = repair_protocol::kIncompleteAccessTime;
+      if (field == &Inode::access_control_list) {
+        new_inode.mode = RestrictModeToOwner(new_inode.mode);
+      }
     }
     transaction.Write(old_id_.GetAddress(), old_inode);
     transaction.Write(new_id_.GetAddress(), new_inode);
@@ -506,9 +513,9 @@ Task<Status> RebuildDirectory(Node& node, const Credentials& caller, const Rebui
 }  // namespace
 
 Task<Result<bool>> IsDirectoryDamaged(Node& node, InodeId id) {
-  CO_ASSIGN_OR_RETURN(const std::optional<Attachment> damaged_attributes,
-                      co_await RunCall<FindDamagedAttributes>(node, CallType::kQuery, id));
-  if (damaged_attributes) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Attachment> damaged_attachments,
+                      co_await RunCall<FindDamagedAttachments>(node, CallType::kQuery, id));
+  if (!damaged_attachments.empty()) {
     co_return true;
   }
   co_return co_await HasDamagedRecords(node, id);
@@ -527,14 +534,14 @@ Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, Ent
   }
   CO_ASSIGN_OR_RETURN(const bool is_inode_damaged,
                       co_await RunCall<IsInodeDamaged>(*node_, CallType::kQuery, found.inode));
-  std::optional<Attachment> damaged_attributes;
+  std::vector<Attachment> damaged_attachments;
   if (!is_inode_damaged) {
-    CO_ASSIGN_OR_RETURN(damaged_attributes, co_await RunCall<FindDamagedAttributes>(
-                                                *node_, CallType::kQuery, found.inode));
+    CO_ASSIGN_OR_RETURN(damaged_attachments, co_await RunCall<FindDamagedAttachments>(
+                                                 *node_, CallType::kQuery, found.inode));
     CO_RETURN_IF_ERROR(
         co_await RunCall<CorrectParent>(*node_, CallType::kDirectoryChange, caller, entry));
     CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await HasDamagedRecords(*node_, found.inode));
-    if (!is_damaged && !damaged_attributes) {
+    if (!is_damaged && damaged_attachments.empty()) {
       co_return std::string();
     }
   }
@@ -546,12 +553,13 @@ Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, Ent
   if (entry.directory == directory.id && HasIsolatedName(found)) {
     CO_RETURN_IF_ERROR(co_await UnsealTrie(*node_, found.inode));
     CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await HasDamagedRecords(*node_, found.inode));
-    co_return is_damaged || is_inode_damaged || damaged_attributes ? directory.GetPath(entry)
-                                                                   : std::string();
+    co_return is_damaged || is_inode_damaged || !damaged_attachments.empty()
+        ? directory.GetPath(entry)
+        : std::string();
   }
   const EntryName new_entry = {directory.id, successor_name};
   RebuildPlan plan = {entry, new_entry, directory.GetEntryName(found.inode), is_inode_damaged,
-                      damaged_attributes};
+                      damaged_attachments};
   CO_RETURN_IF_ERROR(co_await CheckRecordsAreWritable(*node_, caller, plan));
   // Damage in the space records must not prevent the repair.
   if (const Result<SpaceStatistics> space = co_await GetSpaceStatistics()) {

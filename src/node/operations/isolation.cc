@@ -204,7 +204,10 @@ std::string LostAndFound::GetPath(const EntryName& entry) const {
 
 Task<Result<Attributes>> OpenPrivateDirectory(Filesystem& filesystem, const Credentials& caller,
                                               const EntryName& entry) {
-  Result<Attributes> created = co_await filesystem.MakeNode(caller, entry, S_IFDIR | S_IRWXU, 0);
+  Credentials creator = caller;
+  creator.umask = 0;
+  creator.ignores_default_acl = true;
+  Result<Attributes> created = co_await filesystem.MakeNode(creator, entry, S_IFDIR | S_IRWXU, 0);
   if (!HasErrorCode(created, EEXIST)) {
     co_return created;
   }

@@ -2,6 +2,7 @@
 #include "base/coverage.h"
 #include "node/api/filesystem.h"
 #include "node/inode/inode_state.h"
+#include "node/inode/permissions.h"
 #include "node/keys/recall.h"
 #include "node/operations/call.h"
 #include "node/volume/backoff.h"
@@ -24,6 +25,14 @@ Task<Result<std::optional<Inode>>> PrepareUnderLock(Node& node, Session& session
   }
   if (!file->buffer || file->release_state == ReleaseState::kClosed) {
     co_return std::nullopt;
+  }
+  if (const Status status = CheckNotProtected(file->buffer->GetLockedInode().GetValue());
+      is_writable && !status) {
+    // The first store to a page sends no request, and a fault does not say whether it is a store.
+    if (opened->is_writable) {
+      co_return tl::unexpected(status.error());
+    }
+    file->has_protected_pages = true;
   }
   if (is_writable && !file->HasWritablePages()) {
     file->buffer->GetLockedInode().SetWritablePages(true);
@@ -134,6 +143,7 @@ void Filesystem::EndPageReads(InodeId id, bool releases_lock) {
     return;
   }
   file->page_key = nullptr;
+  file->has_protected_pages = false;
   if (file->HasWritablePages()) {
     file->buffer->GetLockedInode().SetWritablePages(false);
     if (releases_lock) {

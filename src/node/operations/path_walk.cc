@@ -18,6 +18,12 @@ bool IsSameVersion(const RecordVersionPointer& first, const RecordVersionPointer
   return first && second && first->HasSameValue(*second);
 }
 
+// The lookup checks again, and loads an ACL.
+bool MaySearch(const Credentials& caller, const Inode& directory) {
+  const Status status = CheckDirectory(caller, directory, X_OK);
+  return status || HasErrorKind(status, ErrorKind::kAclNotLoaded);
+}
+
 // Without a reference, the key stays in the table until the next write of its row.
 Task<> StoreSizeKey(Node& node, Session& session, InodeId id) {
   const Key key = {id, KeyKind::kSize};
@@ -116,7 +122,7 @@ void PathWalk::PrefetchPath(Session& session, const Credentials& caller, const P
       key = node_.directory_keys.FindKey(id);
       continue;
     }
-    if (!directory || !CheckDirectory(caller, *directory, X_OK) || !CheckName(name) ||
+    if (!directory || !MaySearch(caller, *directory) || !CheckName(name) ||
         lookups_.size() == kMaxLookupCount) {
       return;
     }

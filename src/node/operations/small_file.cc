@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 
+#include "node/file/attachment.h"
 #include "node/inode/inode_state.h"
 #include "node/inode/permissions.h"
 #include "node/operations/path_operations.h"
@@ -98,7 +99,9 @@ Task<Result<Attributes>> PublishSmallFile(Node& node, Session& session, const Cr
     Inode inode = {.mode = S_IFREG | (file.mode & ALLPERMS),
                    .parent = entry.directory,
                    .has_contents_mark = node.contents_guard.ShouldMarkNewFile(session)};
-    InitializeInode(caller, located.parent, node.GetWallTime(), inode);
+    CO_ASSIGN_OR_RETURN(const AclEntries acl,
+                        InitializeInode(caller, located.parent, node.GetWallTime(), inode));
+    CO_RETURN_IF_ERROR(co_await AttachInheritedAcl(session, transaction, acl, inode));
     CO_ASSIGN_OR_RETURN(const InodeId id,
                         co_await WriteSmallFile(session, transaction, file.data, inode));
     attributes = MakeAttributes(id, inode);

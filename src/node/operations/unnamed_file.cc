@@ -20,6 +20,11 @@ Task<Result<OpenedFile>> CreateUnnamedFile(Node& node, Session& session, const C
                                            InodeId directory, uint32_t mode, int flags) {
   const Result<Inode> parent = co_await ReadDirectoryInode(node, session, directory);
   CO_RETURN_IF_ERROR(CheckDirectory(caller, parent, W_OK | X_OK));
+  Inode inode = {.mode = S_IFREG | (mode & ALLPERMS),
+                 .writer = session.GetIncarnation(),
+                 .creator = session.GetIncarnation()};
+  CO_ASSIGN_OR_RETURN(const AclEntries acl,
+                      InitializeInode(caller, *parent, node.GetWallTime(), inode));
   CO_ASSIGN_OR_RETURN(Reservation reservation,
                       co_await session.GetAllocator().Reserve(1, ReserveAccess::kNone));
   if (session.IsRevoked()) {
@@ -29,20 +34,25 @@ Task<Result<OpenedFile>> CreateUnnamedFile(Node& node, Session& session, const C
   const InodeId id = {reservation.TakeRun(1).block,
                       needs_size_key ? node.reserved_keys.TakeAllocationId(node.volume)
                                      : node.volume.GetRuntime().GenerateRandom() | 1};
-  Inode inode = {.mode = S_IFREG | (mode & ALLPERMS),
-                 .writer = session.GetIncarnation(),
-                 .creator = session.GetIncarnation()};
   inode.creator_report_number = session.GetMembership().GetNextReportNumber();
-  InitializeInode(caller, *parent, node.GetWallTime(), inode);
   inode.link_count = 0;
-  const OpenedFile opened = {MakeAttributes(id, inode), node.files.AddHandle(id, flags)};
+  OpenedFile opened = {MakeAttributes(id, inode), node.files.AddHandle(id, flags)};
   absl::Cleanup remove_handle = [&] { node.files.RemoveHandle(opened.handle); };
-  const auto unnamed = std::make_shared<UnnamedFile>(UnnamedFile{
-      .directory = directory, .creator = inode.creator, .is_linkable = (flags & O_EXCL) == 0});
+  const auto unnamed =
+      std::make_shared<UnnamedFile>(UnnamedFile{.directory = directory,
+                                                .creator = inode.creator,
+                                                .is_linkable = (flags & O_EXCL) == 0,
+                                                .umask = caller.umask});
   const std::shared_ptr<File> file = node.files.GetFile(id);
   const Semaphore::Permit permit = co_await file->mutex.Acquire();
   node.locks.Adopt(session, file, std::move(inode));
-  file->buffer->GetLockedInode().SetUnstored(std::make_unique<UnstoredInode>(session, id, unnamed));
+  file->buffer->GetLockedInode().SetUnstored(
+      std::make_unique<UnstoredInode>(session, id, unnamed, acl));
+  // Permission checks find an ACL only through a stored inode.
+  if (!acl.empty()) {
+    CO_RETURN_IF_ERROR(co_await node.locks.Commit(*file, LockAction::kKeep));
+    opened.attributes.has_acl = true;
+  }
   if (needs_size_key) {
     CO_RETURN_IF_ERROR(co_await node.file_keys.AcquireSizeKey(session, file));
   }
@@ -86,6 +96,7 @@ Task<Status> AddFirstEntry(Node& node, Session& session, Transaction& transactio
     co_return MakeError(ErrorKind::kDataLoss, "writes to inode {} were lost", id.block);
   }
   CO_RETURN_IF_ERROR(CheckLinkPermission(caller, inode));
+  CO_RETURN_IF_ERROR(CheckNotProtected(inode));
   EntryEditor editor(session, node.trie, transaction);
   CO_ASSIGN_OR_RETURN(const LocatedEntry located,
                       co_await LocateEntry(node, editor, caller, entry));
@@ -175,7 +186,7 @@ Task<Status> VacateEntry(Session& session, Transaction& transaction, const Crede
                          const LocatedEntry& located, bool replaces) {
   const std::optional<DirectoryEntry>& entry = located.position.entry;
   if (!entry) {
-    co_return CheckPermission(caller, located.parent, W_OK);
+    co_return CheckPermission(caller, located.parent, W_OK | X_OK);
   }
   if (!replaces) {
     co_return MakeError(EEXIST);
@@ -196,6 +207,10 @@ Task<Result<OpenedFile>> Filesystem::CreateUnnamed(const Credentials& caller, In
 std::optional<InodeId> Filesystem::FindUnnamedFileDirectory(InodeId id) const {
   const std::shared_ptr<const UnnamedFile> unnamed = node_->files.FindUnnamedFile(id);
   return unnamed ? std::optional(unnamed->directory) : std::nullopt;
+}
+
+uint32_t Filesystem::GetUnnamedFileUmask(InodeId id) const {
+  return node_->files.FindUnnamedFile(id)->umask;
 }
 
 void Filesystem::ForgetInode(InodeId id) { node_->files.RemoveUnnamedFile(id); }

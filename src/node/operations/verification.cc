@@ -58,8 +58,7 @@ Task<Result<VerificationStep>> RunVerificationStep(Node& node, Session& session,
   ExtentList extents;
   bool has_attachment = false;
   const auto check_data = [&](const Inode& inode) -> Task<Status> {
-    has_attachment =
-        inode.extended_attributes.block != kNoBlock || inode.file_locks.block != kNoBlock;
+    has_attachment = !ListAttachments(inode).empty();
     extents.clear();
     DataReader uncached_reader(node.volume);
     CO_RETURN_IF_ERROR(co_await uncached_reader.FindExtents(
@@ -70,11 +69,9 @@ Task<Result<VerificationStep>> RunVerificationStep(Node& node, Session& session,
         });
   };
   const auto check_attachments = [&](const Inode& inode) -> Task<Status> {
-    for (const Attachment& attachment : {inode.extended_attributes, inode.file_locks}) {
-      if (attachment.block != kNoBlock) {
-        CO_RETURN_IF_ERROR(
-            co_await VerifyBlocks(node.volume, attachment.block, 1, attachment.checksum));
-      }
+    for (const Attachment& attachment : ListAttachments(inode)) {
+      CO_RETURN_IF_ERROR(
+          co_await VerifyBlocks(node.volume, attachment.block, 1, attachment.checksum));
     }
     co_return Status();
   };

@@ -8,7 +8,7 @@
 namespace diskbound {
 
 // While the key is valid and its incarnation's journal is open, nobody changes the directory's
-// name, parent, mode, owner or group, or removes it.
+// name, parent or Permissions, or removes it.
 struct DirectoryKey {
   enum class State : uint8_t { kAcquiring, kValid, kReleasing };
 

@@ -116,17 +116,21 @@ Task<Status> FreeMetadataBlock(Session& session, Transaction& transaction, Block
   co_return Status();
 }
 
-Task<Status> RunFreeingTransaction(Session& session,
-                                   absl::FunctionRef<Task<Status>(Transaction&, FreeMethod)> body,
-                                   Visibility visibility) {
+Task<Status> RunFreeingTransaction(Session& session, FreeingBody body, Visibility visibility) {
+  co_return co_await RunFreeingTransaction(
+      [&](TransactionBody attempt) { return session.Run(attempt, visibility); }, body);
+}
+
+Task<Status> RunFreeingTransaction(absl::FunctionRef<Task<Status>(TransactionBody)> run,
+                                   FreeingBody body) {
   FreeMethod method = FreeMethod::kGroupRecord;
   const auto attempt = [&](Transaction& transaction) { return body(transaction, method); };
-  const Status status = co_await session.Run(attempt, visibility);
+  const Status status = co_await run(attempt);
   if (!IsDamage(status)) {
     co_return status;
   }
   method = FreeMethod::kGarbageInode;
-  co_return co_await session.Run(attempt, visibility);
+  co_return co_await run(attempt);
 }
 
 }  // namespace diskbound

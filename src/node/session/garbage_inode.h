@@ -25,10 +25,14 @@ enum class FreeMethod : uint8_t { kGroupRecord, kGarbageInode };
 Task<Status> FreeMetadataBlock(Session& session, Transaction& transaction, BlockNumber block,
                                FreeMethod method);
 
+using FreeingBody = absl::FunctionRef<Task<Status>(Transaction&, FreeMethod)>;
+
 // Runs a transaction that frees blocks. After damage, which may be that of their group records, it
 // repeats `body` with kGarbageInode.
-Task<Status> RunFreeingTransaction(Session& session,
-                                   absl::FunctionRef<Task<Status>(Transaction&, FreeMethod)> body,
+Task<Status> RunFreeingTransaction(Session& session, FreeingBody body,
                                    Visibility visibility = Visibility::kVisible);
+// Likewise, with `run` in place of Session::Run.
+Task<Status> RunFreeingTransaction(absl::FunctionRef<Task<Status>(TransactionBody)> run,
+                                   FreeingBody body);
 
 }  // namespace diskbound

@@ -24,7 +24,7 @@ const Slot* FindLateBodyWriter(const SlotTable& table, const Inode& inode) {
 bool AwaitsQuarantineEnd(const SlotTable& table, const Inode& inode) {
   const Slot* const slot = FindLateBodyWriter(table, inode);
   return slot != nullptr && slot->state == SlotState::kQuarantined && inode.extents.empty() &&
-         inode.extended_attributes.block == kNoBlock && inode.file_locks.block == kNoBlock;
+         ListAttachments(inode).empty();
 }
 
 }  // namespace diskbound

@@ -251,6 +251,17 @@ class Extraction {
         ReportFailure(path, "it was copied without its extended attributes, which are damaged");
       }
     }
+    if (inode.access_control_list.block != kNoBlock) {
+      CO_ASSIGN_OR_RETURN(const auto bytes,
+                          co_await reader_.ReadExtent(ConvertToExtent(inode.access_control_list)));
+      if (auto contents =
+              bytes ? DecodeBlock<AttachmentContents<AclEntry>>(*bytes) : std::nullopt) {
+        attributes.acl_entries = std::move(contents->entries);
+      } else {
+        attributes.mode = RestrictModeToOwner(attributes.mode);
+        ReportFailure(path, "its ACL is damaged, so only its owner can access the copy");
+      }
+    }
     co_return attributes;
   }
 

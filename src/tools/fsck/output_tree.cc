@@ -44,6 +44,8 @@ Result<OutputTree> OutputTree::Create(const std::string& directory) {
   for (const std::string& path : {directory, directory + "/incomplete"}) {
     const std::string action = "create the directory " + QuoteText(path);
     RETURN_IF_ERROR(CheckCall(mkdir(path.c_str(), S_IRWXU), action));
+    // The copies would inherit it. This fails on a filesystem without ACLs.
+    removexattr(path.c_str(), GetAclAttributeName(AclType::kDefault));
   }
   DirectoryStream stream(opendir(directory.c_str()), &closedir);
   RETURN_IF_ERROR(CheckCall(stream ? 0 : -1, "open the output directory"));
@@ -91,8 +93,19 @@ Status OutputTree::SetAttributes(const std::string& path,
   RETURN_IF_ERROR(
       CheckCall(lchown(local_path.c_str(), attributes.uid, attributes.gid), "set the owner"));
   if (!S_ISLNK(attributes.mode)) {
-    RETURN_IF_ERROR(
-        CheckCall(chmod(local_path.c_str(), attributes.mode & ALLPERMS), "set the mode"));
+    // The access ACL sets the other bits, so nobody gains access if the output cannot store it.
+    const uint32_t mode = HasAcl(attributes.acl_entries, AclType::kAccess)
+                              ? RestrictModeToOwner(attributes.mode)
+                              : attributes.mode;
+    RETURN_IF_ERROR(CheckCall(chmod(local_path.c_str(), mode & ALLPERMS), "set the mode"));
+  }
+  for (const AclType type : kAclTypes) {
+    if (HasAcl(attributes.acl_entries, type)) {
+      const std::string value = FormatAcl(attributes.acl_entries, type, attributes.mode);
+      RETURN_IF_ERROR(CheckCall(
+          lsetxattr(local_path.c_str(), GetAclAttributeName(type), value.data(), value.size(), 0),
+          "set the ACL"));
+    }
   }
   for (const auto& [name, value] : attributes.extended_attributes) {
     const std::string action = "set the extended attribute " + QuoteText(name);

@@ -8,7 +8,7 @@
 
 #include <memory>
 
-#include "format/attachments.h"
+#include "format/acl.h"
 
 namespace diskbound {
 
@@ -20,6 +20,7 @@ struct OutputAttributes {
   int64_t access_time = 0;
   int64_t modification_time = 0;
   std::vector<ExtendedAttribute> extended_attributes;
+  AclEntries acl_entries;
 };
 
 // Each `path` is absolute within the volume, and AddDirectory must have created its parent. Errors

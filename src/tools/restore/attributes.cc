@@ -11,6 +11,7 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <ranges>
 
 #include "base/repair_protocol.h"
 #include "tools/admin/text.h"
@@ -18,7 +19,8 @@
 namespace diskbound {
 namespace {
 
-constexpr std::string_view kAccessAclName = "system.posix_acl_access";
+constexpr const char* kAccessAclName = "system.posix_acl_access";
+constexpr const char* kDefaultAclName = "system.posix_acl_default";
 constexpr timespec kIncompleteTime = {0, repair_protocol::kIncompleteAccessTime};
 constexpr timespec kLostInodeTime = {0, repair_protocol::kLostInodeAccessTime};
 
@@ -65,7 +67,8 @@ mode_t RestrictModeToAcl(mode_t mode, std::string_view acl) {
 }
 
 Status ApplyExtendedAttributes(const std::string& path, const CopiedAttributes& attributes) {
-  for (const auto& [name, value] : attributes.extended_attributes) {
+  // The access ACL, which sorts before "user.", can take the write permission from the owner.
+  for (const auto& [name, value] : attributes.extended_attributes | std::views::reverse) {
     if (setxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0) < 0) {
       const Error cause = {.code = errno};
       // ENOSPC would end the restore, but here it can also mean that the attributes are too large.
@@ -122,6 +125,19 @@ bool HaveEqualAttributes(const CopiedAttributes& first, const CopiedAttributes& 
                                first.status.st_gid == second.status.st_gid));
 }
 
+Status RemoveInheritedAcls(const OwnedDescriptor& copy, mode_t type) {
+  const std::string path = copy.GetPath();
+  for (const char* const name : {kAccessAclName, kDefaultAclName}) {
+    const bool may_inherit = name == kAccessAclName ? type != S_IFLNK : type == S_IFDIR;
+    // Unlike a removal, a query does not store an unnamed file.
+    if (may_inherit && (getxattr(path.c_str(), name, nullptr, 0) >= 0 ||
+                        (errno != ENODATA && errno != EOPNOTSUPP))) {
+      RETURN_IF_ERROR(CheckCall(removexattr(path.c_str(), name), "remove the inherited ACL"));
+    }
+  }
+  return {};
+}
+
 Status ApplyAttributes(const OwnedDescriptor& copy, const struct stat& current,
                        const CopiedAttributes& attributes) {
   const std::string path = copy.GetPath();
@@ -136,7 +152,8 @@ Status ApplyAttributes(const OwnedDescriptor& copy, const struct stat& current,
                      cause.code == EPERM ? "; run as root, or add --no-owner" : "");
   }
   RETURN_IF_ERROR(ApplyExtendedAttributes(path, attributes));
-  return S_ISLNK(source.st_mode) || current.st_mode == source.st_mode
+  return S_ISLNK(source.st_mode) || (current.st_mode == source.st_mode &&
+                                     !attributes.extended_attributes.contains(kAccessAclName))
              ? Status()
              : CheckCall(chmod(path.c_str(), source.st_mode & ALLPERMS), "set the mode");
 }
@@ -173,6 +190,10 @@ Status CompleteDirectory(const OwnedDescriptor& directory, const CopiedAttribute
   if (!has_lost_inode || current.st_mode != (S_IFDIR | S_IRWXU) ||
       (current.st_uid != 0 && current.st_uid != attributes.status.st_uid)) {
     missing.status = current;
+    // A repair that drops a damaged ACL restricts the mode, which is a part of that ACL.
+    if (missing.extended_attributes.contains(kAccessAclName)) {
+      missing.status.st_mode = attributes.status.st_mode;
+    }
   }
   if (!has_lost_inode && has_all_entries) {
     missing.status.st_mode &= attributes.status.st_mode | ~mode_t{S_IRWXU};

@@ -24,6 +24,9 @@ Result<CopiedAttributes> ReadCopiedAttributes(const OwnedDescriptor& file,
 // Whether the two agree in everything that a copy preserves, apart from the access time.
 bool HaveEqualAttributes(const CopiedAttributes& first, const CopiedAttributes& second);
 
+// Removes what the new inode `copy` of `type` has got from its directory's default ACL.
+Status RemoveInheritedAcls(const OwnedDescriptor& copy, mode_t type);
+
 // Sets the owner, the extended attributes and the mode. `current` is the status of `copy`.
 Status ApplyAttributes(const OwnedDescriptor& copy, const struct stat& current,
                        const CopiedAttributes& attributes);

@@ -23,8 +23,8 @@ repair_protocol::Text EncodeEntryName(const std::string& name) {
 
 tl::unexpected<Error> MakeDamagedAttachmentError() {
   return MakeError(repair_protocol::kDamagedAttachmentError,
-                   "its extended attributes or its lock table are damaged, and its data is intact; "
-                   "replace it with a copy of itself, or delete it and restore it");
+                   "its extended attributes, its ACL or its lock table are damaged, and its data "
+                   "is intact; replace it with a copy of itself, or delete it and restore it");
 }
 
 tl::unexpected<Error> MakeLostWritesError(std::string_view subject) {

@@ -82,6 +82,7 @@ Status PendingCopy::Create(const SourceFile& source, const RestoreOptions& optio
   if ((current.st_mode & S_IFMT) != type || current.st_uid != geteuid() || is_in_use) {
     return MakeError(EAGAIN, "another process has replaced the temporary copy");
   }
+  RETURN_IF_ERROR(RemoveInheritedAcls(descriptor_, type));
   if (type == S_IFREG) {
     RETURN_IF_ERROR(source.CopyData(descriptor_, written_bytes));
   }

@@ -33,7 +33,8 @@ class File:
     """A file to publish.
 
     `path` is relative to the publisher's directory, without ".", "..", symbolic links or mount
-    points, and its parent must exist. The umask as of the publisher's creation applies to `mode`.
+    points, and its parent must exist. A default ACL applies to `mode`, or else the umask as of the
+    publisher's creation.
     Without `replace`, an existing name fails the file with FileExistsError.
     """
 

@@ -1,5 +1,6 @@
 #include "format/acl.h"
 #include "support/directory_key_fixture.h"
+#include "tools/fsck/repair.h"
 #include "unit/node/operations/publish_support.h"
 
 namespace diskbound {
@@ -100,9 +101,7 @@ TEST_P(AclTest, DamagedBlockGrantsNothingBeforeAndAfterARepair) {
   EXPECT_EQ(ReadText(first_, "file"), "data");
   ASSERT_OK(Run(first_.Unmount()));
   ASSERT_OK(Run(second_.Unmount()));
-  CheckOptions options;
-  options.repair = true;
-  ASSERT_OK(Run(CheckVolume(process_, first_device_, options)));
+  ASSERT_OK(Run(RepairVolume(process_, first_device_, {})));
   Filesystem node(process_, first_device_, process_, "first");
   ASSERT_OK(Run(node.Mount()));
   EXPECT_EQ(Run(node.GetAttributes(id)).value().mode, S_IFREG | S_IRWXU);
@@ -133,6 +132,7 @@ class CachedAclTest : public DirectoryKeyFixture {
 
 TEST_P(CachedAclTest, ChangeOfAnAclRecallsTheDirectoryKey) {
   ASSERT_OK(Run(second_.SetAcl(root_, outer_, AclType::kAccess, MakeAclValue(X_OK))));
+  ASSERT_OK(Run(SendLookup(inner_name_)));
   ASSERT_NO_FATAL_FAILURE(CacheInner());
   ASSERT_OK(Run(second_.SetAcl(root_, outer_, AclType::kAccess, MakeAclValue(0))));
   EXPECT_EQ(RunForErrno(SendLookup(inner_name_)), EACCES);

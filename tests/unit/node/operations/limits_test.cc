@@ -1,45 +1,50 @@
-#include "support/contention_fixture.h"
 #include "support/node_pair_fixture.h"
+#include "testing/simulator/volume_view.h"
 
 namespace diskbound {
 namespace {
 
-using LimitsTest = ContentionFixture;
+class LimitsTest : public NodePairTest {
+ protected:
+  void OverwriteInode(InodeId id, const Inode& inode) {
+    Volume volume(process_, first_device_, first_.GetSuperblock(), Volume::kNoIoTimeout);
+    lun_.GetStore().Write(id.GetAddress().sector,
+                          volume.MakePlainImage(id.GetAddress(), EncodeBody(inode)));
+  }
+};
 
 // Bug 1550.
-TEST_F(LimitsTest, MoreNodesShareALockThanAListHasRanges) {
-  constexpr size_t kNodeCount = NodeLock::kMaxCount + 14;
-  ASSERT_NO_FATAL_FAILURE(StartNodes(kNodeCount));
-  const InodeId id = MakeNode(0, {root, "file"}).value().id;
-  std::vector<FileHandle> handles;
-  const auto set_lock = [&](size_t index, LockMode mode) {
-    const FileLock request = {{LockKind::kFlock, mode}, /*owner=*/1, handles[index]};
-    return RunTask(index, GetFilesystem(index).SetLock(request));
+TEST_P(LimitsTest, SharedLockHasRoomForEverySlot) {
+  const InodeId id = WriteDurably(second_, "file", "");
+  const auto set_lock = [&](Filesystem& node, LockMode mode) {
+    const FileHandle handle = Run(node.Open(root_, id, O_RDONLY)).value();
+    return RunForErrno(node.SetLock({{LockKind::kFlock, mode}, /*owner=*/1, handle}));
   };
-  for (size_t index = 0; index < kNodeCount; ++index) {
-    handles.push_back(RunTask(index, GetFilesystem(index).Open(caller, id, O_RDONLY)).value());
-    ASSERT_OK(set_lock(index, LockMode::kShared));
-  }
-  for (size_t index = 0; index + 1 < kNodeCount; ++index) {
-    ASSERT_OK(set_lock(index, LockMode::kUnlocked));
-  }
-  EXPECT_TRUE(HasErrorCode(set_lock(0, LockMode::kExclusive), EAGAIN));
-  ASSERT_OK(set_lock(kNodeCount - 1, LockMode::kExclusive));
+  ASSERT_EQ(set_lock(second_, LockMode::kShared), 0);
+  // Copies of the entry of `second_` stand for the other live nodes.
+  const Superblock& superblock = first_.GetSuperblock();
+  Inode inode = VolumeView(lun_.GetStore(), superblock).ReadRecord<Inode>(id.GetAddress()).value();
+  Bytes block(kBlockSize);
+  lun_.GetStore().Read(GetFirstSector(inode.file_locks.block), block);
+  auto list = DecodeBlock<AttachmentContents<NodeLock>>(block).value();
+  list.entries.assign(2047, NodeLock(list.entries.at(0)));
+  block = EncodeBlock(list).value();
+  lun_.GetStore().Write(GetFirstSector(inode.file_locks.block), block);
+  inode.file_locks.checksum = ComputeChecksum(block, superblock.volume_key);
+  OverwriteInode(id, inode);
+
+  EXPECT_EQ(set_lock(first_, LockMode::kShared), 0);
+  EXPECT_EQ(set_lock(first_, LockMode::kExclusive), EAGAIN);
 }
 
-using LinkLimitTest = NodePairTest;
-
-TEST_P(LinkLimitTest, LinkCountReachesTheMaximumOfAnInt) {
+TEST_P(LimitsTest, LinkCountReachesTheMaximumOfAnInt) {
   const InodeId id = Run(first_.MakeNode(root_, MakeName("file"), S_IFREG)).value().id;
-  Volume volume(process_, first_device_, first_.GetSuperblock(), Volume::kNoIoTimeout);
-  const Inode inode = {.mode = S_IFREG, .link_count = INT32_MAX - 1};
-  lun_.GetStore().Write(id.GetAddress().sector,
-                        volume.MakePlainImage(id.GetAddress(), EncodeBody(inode)));
+  OverwriteInode(id, {.mode = S_IFREG, .link_count = INT32_MAX - 1});
   EXPECT_EQ(Run(second_.Link(root_, id, MakeName("last"))).value().link_count, INT32_MAX);
   EXPECT_EQ(RunForErrno(second_.Link(root_, id, MakeName("further"))), EMLINK);
 }
 
-INSTANTIATE_TEST_SUITE_P(Fencing, LinkLimitTest, testing::Values(false), GetFencingModeName);
+INSTANTIATE_TEST_SUITE_P(Fencing, LimitsTest, testing::Values(false), GetFencingModeName);
 
 }  // namespace
 }  // namespace diskbound

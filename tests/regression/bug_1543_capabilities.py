@@ -28,9 +28,15 @@ def check_backup_account_reads_but_cannot_write(cluster):
     create_private_directory(f"{node}/private", UNMAPPED_ID)
     client = cluster.start_client()
     client.run_call(set_user_with_capabilities, USER_ID, (), [CAP_DAC_READ_SEARCH])
-    expect_equal(client.get_outcome(os.listdir, f"{node}/private"), ["scene"], "the listing")
-    expect_equal(client.get_outcome(read_file, f"{node}/private/scene"), b"data", "the read")
-    expect_equal(client.get_outcome(os.unlink, f"{node}/private/scene"), "EACCES", "the unlink")
+    expect_equal(
+        client.get_outcome(os.listdir, f"{node}/private"), ["scene"], "the listing"
+    )
+    expect_equal(
+        client.get_outcome(read_file, f"{node}/private/scene"), b"data", "the read"
+    )
+    expect_equal(
+        client.get_outcome(os.unlink, f"{node}/private/scene"), "EACCES", "the unlink"
+    )
 
 
 @register_case()
@@ -48,4 +54,8 @@ def check_user_namespace_limits_capabilities(cluster):
     for name in "uid_map", "gid_map":
         pathlib.Path(f"/proc/{client.process_id}/{name}").write_text(f"0 {USER_ID} 2")
     files = {f"{owner}/new": b"data" for owner in ("own", MAPPED_ID, UNMAPPED_ID)}
-    expect_equal(client.run_call(publish_files, node, files), ["ok", "ok", "EACCES"], "the outcomes")
+    expect_equal(
+        client.run_call(publish_files, node, files),
+        ["ok", "ok", "EACCES"],
+        "the outcomes",
+    )

@@ -17,7 +17,9 @@ def check_overlay_keeps_changes(cluster):
 
     def run_in_overlay(mount, script):
         options = f"lowerdir={lower},upperdir={mount}/upper,workdir={mount}/work"
-        script = f"mount -t overlay -o {options} overlay {merged} && cd {merged} && {script}"
+        script = (
+            f"mount -t overlay -o {options} overlay {merged} && cd {merged} && {script}"
+        )
         result = cluster.run_command("unshare", "-m", "sh", "-c", script)
         expect_equal((result.returncode, result.stderr), (0, ""), "the result")
         return result.stdout
@@ -25,5 +27,9 @@ def check_overlay_keeps_changes(cluster):
     run_in_overlay(node, "echo new >> changed && mv moved target && rm -r removed tree")
     status = os.stat(f"{peer}/upper/moved")
     expect_equal((status.st_mode, status.st_rdev), (stat.S_IFCHR, 0), "the whiteout")
-    expect_equal(run_in_overlay(peer, "ls && cat *"), "changed\ntarget\noldnew\nold", "the overlay")
+    expect_equal(
+        run_in_overlay(peer, "ls && cat *"),
+        "changed\ntarget\noldnew\nold",
+        "the overlay",
+    )
     expect_equal(read_file(f"{lower}/changed"), b"old", "the lower file")

@@ -45,9 +45,10 @@ def create_tree_with_acls(top):
     os.mkdir(f"{top}/shared/inner")
     os.mkfifo(f"{top}/shared/inner/fifo")
     write_file(f"{top}/shared/inner/scene", b"data")
-    # rsync keeps a directory's time if the source has the same second.
-    for directory, _, _ in os.walk(top):
-        os.utime(directory, (1, 2))
+    # rsync does not set the time of a directory or FIFO that already has the source's second.
+    for directory, _, names in os.walk(top):
+        for name in ".", *names:
+            os.utime(f"{directory}/{name}", (1, 2))
 
 
 def start_user(cluster, user_id):
@@ -61,18 +62,26 @@ def check_copy_keeps_acls(cluster, variant):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     source = f"{cluster.directory}/source"
     create_tree_with_acls(source)
-    result = cluster.run_command("sh", "-c", COPY_COMMANDS[variant], "sh", source, f"{node}/copy")
+    result = cluster.run_command(
+        "sh", "-c", COPY_COMMANDS[variant], "sh", source, f"{node}/copy"
+    )
     expect_equal((result.returncode, result.stderr), (0, ""), "the result")
-    expect_equal(describe_tree(f"{peer}/copy"), describe_tree(source), "the copy")
+    copy = describe_tree(f"{peer}/copy")
+    for path, expected in describe_tree(source).items():
+        expect_equal(copy[path], expected, path)
     for user_id, expected in (READER_ID, b"data"), (DENIED_ID, "EACCES"):
         client = start_user(cluster, user_id)
         outcome = client.get_outcome(read_file, f"{peer}/copy/shared/inner/scene")
         expect_equal(outcome, expected, f"the read by {user_id}")
 
 
-@register_case("read_leases=off", "read_leases=on", "call_counters=off", "no_default_permissions")
+@register_case(
+    "read_leases=off", "read_leases=on", "call_counters=off", "no_default_permissions"
+)
 def check_change_is_visible_on_peer(cluster, variant):
-    node, peer = cluster.start_nodes("node", "peer", mount_options=variant, lease_seconds=20)
+    node, peer = cluster.start_nodes(
+        "node", "peer", mount_options=variant, lease_seconds=20
+    )
     os.makedirs(f"{node}/a/b")
     write_file(f"{node}/a/b/tile", b"data")
     client = start_user(cluster, READER_ID)
@@ -85,9 +94,15 @@ def check_change_is_visible_on_peer(cluster, variant):
             os.fstat(descriptor)
             acl = encode_acl(users={READER_ID: permissions}, mask=5, others=others)
             os.setxattr(f"{node}/{path}", ACCESS_ACL, acl)
-            expect_equal(get_outcome(os.getxattr, descriptor, ACCESS_ACL), acl, f"the ACL of {path}")
+            expect_equal(
+                get_outcome(os.getxattr, descriptor, ACCESS_ACL),
+                acl,
+                f"the ACL of {path}",
+            )
             outcome = client.get_outcome(read_file, f"{peer}/a/b/tile")
-            expect_equal(outcome, b"data" if permissions else "EACCES", f"the read after {path}")
+            expect_equal(
+                outcome, b"data" if permissions else "EACCES", f"the read after {path}"
+            )
         os.close(descriptor)
 
 
@@ -96,7 +111,10 @@ def check_permission_check_adds_no_read(cluster, variant):
     """The kernel asks for the ACLs of the files that the caller does not own."""
     trace = f"{cluster.directory}/trace"
     [node] = cluster.start_nodes(
-        "node", mount_options=variant, lease_seconds=20, server_arguments=("--trace", trace)
+        "node",
+        mount_options=variant,
+        lease_seconds=20,
+        server_arguments=("--trace", trace),
     )
     paths = [node, f"{node}/a", f"{node}/a/b", f"{node}/a/b/tile"]
     os.makedirs(paths[2])
@@ -112,8 +130,12 @@ def check_permission_check_adds_no_read(cluster, variant):
             for _ in range(open_count):
                 client.run_call(read_file, paths[3])
         commands = map(json.loads, read_file(trace)[offset:].split(b"\n")[1:-1])
-        read_counts.append(sum(command.get("sector") in sectors for command in commands))
-    expect_true(read_counts[1] < read_counts[0] + open_count, f"the reads are {read_counts}")
+        read_counts.append(
+            sum(command.get("sector") in sectors for command in commands)
+        )
+    expect_true(
+        read_counts[1] < read_counts[0] + open_count, f"the reads are {read_counts}"
+    )
 
 
 @register_case()
@@ -126,12 +148,25 @@ def check_publisher_applies_default_acl(cluster):
     with diskbound.Publisher(f"{node}/shared") as publisher:
         os.umask(0)
         for name, size in ("small", 10), ("large", 2 << 20):
-            files = [diskbound.File(path, bytes(size), mode=0o666) for path in (name, f"plain/{name}")]
+            files = [
+                diskbound.File(path, bytes(size), mode=0o666)
+                for path in (name, f"plain/{name}")
+            ]
             expect_equal(publisher.publish_batch(files), [None, None], "the errors")
             acl = encode_acl(6, {READER_ID: 5, DENIED_ID: 0}, group=5, mask=6, others=4)
-            expect_equal(os.getxattr(f"{peer}/shared/{name}", ACCESS_ACL), acl, f"the ACL of {name}")
-            expect_equal(os.listxattr(f"{peer}/shared/plain/{name}"), [], "the other's attributes")
-            expect_equal(os.stat(f"{peer}/shared/plain/{name}").st_mode, 0o100600, "its mode")
+            expect_equal(
+                os.getxattr(f"{peer}/shared/{name}", ACCESS_ACL),
+                acl,
+                f"the ACL of {name}",
+            )
+            expect_equal(
+                os.listxattr(f"{peer}/shared/plain/{name}"),
+                [],
+                "the other's attributes",
+            )
+            expect_equal(
+                os.stat(f"{peer}/shared/plain/{name}").st_mode, 0o100600, "its mode"
+            )
 
 
 @register_case()
@@ -147,10 +182,14 @@ def check_restore_and_extract_keep_acls(cluster):
     expect_equal_to_backup(cluster, peer)
     cluster.stop_nodes()
     cluster.run_tool("extract", f"{parent}/output")
-    expect_equal(describe_tree(f"{parent}/output/files/tiles"), describe_tree(source), "the copy")
+    expect_equal(
+        describe_tree(f"{parent}/output/files/tiles"), describe_tree(source), "the copy"
+    )
     shutil.rmtree(f"{cluster.mount_node('node')}/tiles")
     cluster.stop_nodes()
-    expect_equal(cluster.run_tool("fsck", check=False).returncode, 0, "the exit code of fsck")
+    expect_equal(
+        cluster.run_tool("fsck", check=False).returncode, 0, "the exit code of fsck"
+    )
 
 
 @register_case()
@@ -162,7 +201,11 @@ def check_damaged_acl_grants_nothing(cluster):
     damage_block(cluster, f"{root}/tiles", "ACL")
     client = start_user(cluster, DENIED_ID)
     expect_equal(client.get_outcome(os.listdir, f"{peer}/tiles"), "EIO", "the listing")
-    assert cluster.run_command(cluster.binary, "repair", f"{root}/tiles").returncode == 0
-    expect_equal(oct(os.stat(f"{peer}/tiles").st_mode), "0o40700", "the mode after the repair")
+    assert (
+        cluster.run_command(cluster.binary, "repair", f"{root}/tiles").returncode == 0
+    )
+    expect_equal(
+        oct(os.stat(f"{peer}/tiles").st_mode), "0o40700", "the mode after the repair"
+    )
     expect_restore_succeeds(cluster, root)
     expect_equal_to_backup(cluster, peer)

@@ -27,7 +27,9 @@ def open_and_write(path, flags, mode):
     if pathlib.Path(path).is_char_device():
         return
     descriptor = os.open(path, flags | os.O_NONBLOCK, mode)
-    if flags & os.O_ACCMODE != os.O_RDONLY and stat.S_ISREG(os.fstat(descriptor).st_mode):
+    if flags & os.O_ACCMODE != os.O_RDONLY and stat.S_ISREG(
+        os.fstat(descriptor).st_mode
+    ):
         os.write(descriptor, b"x")
     os.close(descriptor)
 
@@ -39,11 +41,15 @@ def update_flags_unless_device(path, flags):
 def link_unnamed_file(path, mode):
     descriptor = os.open(os.path.dirname(path) or ".", os.O_TMPFILE | os.O_WRONLY, mode)
     source = f"/proc/self/fd/{descriptor}".encode()
-    raise_on_failure(libc.linkat(AT_FDCWD, source, AT_FDCWD, path.encode(), AT_SYMLINK_FOLLOW))
+    raise_on_failure(
+        libc.linkat(AT_FDCWD, source, AT_FDCWD, path.encode(), AT_SYMLINK_FOLLOW)
+    )
 
 
 def rename_with_flags(source, target, flags):
-    raise_on_failure(libc.renameat2(AT_FDCWD, source.encode(), AT_FDCWD, target.encode(), flags))
+    raise_on_failure(
+        libc.renameat2(AT_FDCWD, source.encode(), AT_FDCWD, target.encode(), flags)
+    )
 
 
 def list_sorted(function, path):
@@ -58,7 +64,9 @@ def generate_acl(generator):
     has_mask = users or groups or generator.random() < 0.5
     owner, mask = (generator.choice([7, generator.randrange(8)]) for _ in range(2))
     group, others = generator.randrange(8), generator.randrange(8)
-    return acls.encode_acl(owner, users, group, groups, mask if has_mask else None, others)
+    return acls.encode_acl(
+        owner, users, group, groups, mask if has_mask else None, others
+    )
 
 
 def generate_call(generator, variant):
@@ -69,8 +77,13 @@ def generate_call(generator, variant):
     mode = generator.randrange(0o1000) | choose([0, 0o700, 0o770])
     mode |= choose([0, 0, 0o2000, generator.randrange(8) << 9])
     access_mode = choose([os.O_RDONLY, os.O_WRONLY, os.O_RDWR])
-    open_flags = access_mode | choose([0, os.O_APPEND, os.O_TRUNC, os.O_CREAT, os.O_CREAT])
-    acl_name, name = choose([acls.ACCESS_ACL, acls.DEFAULT_ACL]), choose(["user.a", "trusted.a"])
+    open_flags = access_mode | choose(
+        [0, os.O_APPEND, os.O_TRUNC, os.O_CREAT, os.O_CREAT]
+    )
+    acl_name, name = (
+        choose([acls.ACCESS_ACL, acls.DEFAULT_ACL]),
+        choose(["user.a", "trusted.a"]),
+    )
     calls = [
         *[(open_and_write, file, open_flags, mode)] * 4,
         *[(os.mkdir, directory, mode)] * 2,
@@ -81,14 +94,24 @@ def generate_call(generator, variant):
         (list_sorted, os.listxattr, path),
         (list_sorted, os.listdir, directory),
         (link_unnamed_file, file, mode),
-        (os.mknod, file, mode | choose([stat.S_IFIFO, stat.S_IFREG, stat.S_IFCHR]), choose([0, 1])),
+        (
+            os.mknod,
+            file,
+            mode | choose([stat.S_IFIFO, stat.S_IFREG, stat.S_IFCHR]),
+            choose([0, 1]),
+        ),
         (os.chmod, path, mode),
         (os.chown, path, choose([-1, *IDS]), choose(IDS)),
         (os.truncate, file, 0),
         (os.utime, path, choose([None, (1, 2)])),
         (os.unlink, file),
         (os.rmdir, directory),
-        (rename_with_flags, file, choose(FILE_NAMES), choose([0, RENAME_EXCHANGE, RENAME_WHITEOUT])),
+        (
+            rename_with_flags,
+            file,
+            choose(FILE_NAMES),
+            choose([0, RENAME_EXCHANGE, RENAME_WHITEOUT]),
+        ),
         (os.rename, directory, choose(DIRECTORY_NAMES)),
     ]
     # A node always behaves as with this setting.
@@ -109,7 +132,9 @@ def generate_caller(generator, variant):
         return None
     groups = [id_ for id_ in IDS if generator.random() < 0.3]
     probability = generator.choice([0, 0.4]) if variant != "acls" else 0
-    capabilities = [number for number in CAPABILITIES if generator.random() < probability]
+    capabilities = [
+        number for number in CAPABILITIES if generator.random() < probability
+    ]
     return generator.choice(IDS), groups, capabilities
 
 
@@ -146,7 +171,10 @@ def describe_file(path):
 def compare_random_calls(local, mounts, variant):
     generator = random.Random(SEED)
     for step in range(STEP_COUNT):
-        caller, call = generate_caller(generator, variant), generate_call(generator, variant)
+        caller, call = (
+            generate_caller(generator, variant),
+            generate_call(generator, variant),
+        )
         umask = generator.choice([0, 0o022, 0o077, generator.randrange(0o1000)])
         mount, peer = generator.sample(mounts, 2)
         outcomes = run_in_child([local, mount], caller, umask, call)
@@ -174,4 +202,6 @@ def check_results_match_local_filesystem(cluster, variant):
     finally:
         cluster.run_command("chattr", "-R", "-ia", local)
     cluster.stop_nodes()
-    expect_equal(cluster.run_tool("fsck", check=False).returncode, 0, "the exit code of fsck")
+    expect_equal(
+        cluster.run_tool("fsck", check=False).returncode, 0, "the exit code of fsck"
+    )

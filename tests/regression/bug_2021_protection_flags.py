@@ -5,7 +5,14 @@ import os
 
 from acls import APPEND_FLAG, IMMUTABLE_FLAG, update_flags
 from client_library import load_library, publish_files
-from harness import BackgroundCall, expect_equal, get_outcome, read_file, register_case, write_file
+from harness import (
+    BackgroundCall,
+    expect_equal,
+    get_outcome,
+    read_file,
+    register_case,
+    write_file,
+)
 from system_calls import PAGE_SIZE, Mapping
 
 
@@ -22,16 +29,27 @@ def check_open_descriptor_is_refused(cluster, variant):
     descriptor = os.open(used_path, os.O_WRONLY | os.O_APPEND)
     os.write(descriptor, b"a")
     assert cluster.run_command("chattr", "+i", path).returncode == 0
-    expect_equal(cluster.run_command("lsattr", used_path).stdout[:6], "----i-", "the flags")
-    for call in (os.write, b"x"), (os.ftruncate, 0), (os.posix_fallocate, 0, 9), (os.fchmod, 0):
-        expect_equal(get_outcome(call[0], descriptor, *call[1:]), "EPERM", call[0].__name__)
+    expect_equal(
+        cluster.run_command("lsattr", used_path).stdout[:6], "----i-", "the flags"
+    )
+    for call in (
+        (os.write, b"x"),
+        (os.ftruncate, 0),
+        (os.posix_fallocate, 0, 9),
+        (os.fchmod, 0),
+    ):
+        expect_equal(
+            get_outcome(call[0], descriptor, *call[1:]), "EPERM", call[0].__name__
+        )
     update_flags(path, APPEND_FLAG)
     expect_equal(get_outcome(os.write, descriptor, b"b"), 1, "the append")
     expect_equal(get_outcome(os.ftruncate, descriptor, 0), "EPERM", "the truncation")
     fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
     expect_equal(get_outcome(os.pwrite, descriptor, b"x", 0), "EPERM", "the overwrite")
     update_flags(path, 0)
-    expect_equal(get_outcome(os.pwrite, descriptor, b"c", 2), 1, "the write without flags")
+    expect_equal(
+        get_outcome(os.pwrite, descriptor, b"c", 2), 1, "the write without flags"
+    )
     os.close(descriptor)
     expect_equal(read_file(path), b"abc", "the contents")
 
@@ -43,7 +61,9 @@ def check_open_mapping_is_refused(cluster, variant):
     mapping = client.run_call(Mapping, client.run_call(os.open, used_path, os.O_RDWR))
     client.run_call(mapping.store_bytes, 0, b"a")
     update_flags(path, IMMUTABLE_FLAG)
-    expect_equal(client.get_outcome(mapping.store_bytes, 1, b"x"), "SIGBUS", "the store")
+    expect_equal(
+        client.get_outcome(mapping.store_bytes, 1, b"x"), "SIGBUS", "the store"
+    )
     expect_equal(read_file(path)[:2], b"a\0", "the contents")
     update_flags(path, 0)
     expect_equal(get_outcome(os.rename, path, f"{path}.new"), "ok", "the rename")
@@ -59,7 +79,9 @@ def check_store_to_page_of_reader_is_not_stored(cluster, variant):
     readable = client.run_call(Mapping, descriptor, is_writable=False)
     expect_equal(client.get_outcome(readable.load_bytes, 0, 1), b"\0", "the load")
     client.run_call(writable.store_bytes, 0, b"x")
-    expect_equal(client.get_outcome(writable.sync_pages) == "ok", False, "the success of msync")
+    expect_equal(
+        client.get_outcome(writable.sync_pages) == "ok", False, "the success of msync"
+    )
     expect_equal(read_file(path)[:1], b"\0", "the contents")
 
 
@@ -81,7 +103,9 @@ def check_flag_ends_running_appends(cluster, variant):
         size = os.stat(path).st_size
         appended_size, outcome = appender.receive_outcome()
         expected_size += appended_size
-        expect_equal((size, outcome), (expected_size, "EPERM"), "the size and the last append")
+        expect_equal(
+            (size, outcome), (expected_size, "EPERM"), "the size and the last append"
+        )
         update_flags(path, 0)
     os.close(descriptor)
 
@@ -99,4 +123,6 @@ def check_publisher_is_refused(cluster):
     for data in b"new", bytes(2 << 20):
         paths = "file", "frozen/file", "frozen/new", "log/file", f"log/{len(data)}"
         outcomes = publish_files(directory, dict.fromkeys(paths, data))
-        expect_equal(outcomes, ["EPERM"] * 4 + ["ok"], f"the outcomes for {len(data)} bytes")
+        expect_equal(
+            outcomes, ["EPERM"] * 4 + ["ok"], f"the outcomes for {len(data)} bytes"
+        )

@@ -231,7 +231,7 @@ Status CheckLinkPermission(const Credentials& caller, const Inode& inode) {
   if (inode.uid == caller.uid) {
     return {};
   }
-  const Status status = CheckPermission(caller, inode, R_OK | W_OK);
+  Status status = CheckPermission(caller, inode, R_OK | W_OK);
   if (!HasErrorCode(status, EACCES)) {
     return status;
   }

@@ -1,3 +1,4 @@
+#include "node/volume/volume.h"
 #include "support/node_pair_fixture.h"
 #include "testing/simulator/volume_view.h"
 

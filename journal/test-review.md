@@ -121,3 +121,48 @@ to 3e55cde. No mutant or Spin check was dropped; one mutant was renamed.
 Of the first review's open items, the three mutants are back, `SimulatedKernel::Sync` reports every failed writeback, and a
 size push no longer counts towards `io_timeout`. `KernelWorkload` still does not check the position of concurrent appends,
 which the manual lists as a limit, and `sync_durability` still runs only by name.
+
+## Third review
+
+A model that wrote none of the changes read every changed or removed line of existing tests, checkers and mutants from 504d62a5 to 7814bef9.
+
+### Less strict, and tightened
+
+| change | what could pass | now |
+| --- | --- | --- |
+| `WriteChecker` accepted either body sector while an inode awaits any body | A write over the first body while it holds the inode's value | That write is a violation. |
+| 36e5ac1b gave `TwoHundredFiftySixNodesShareTheLun` the true bandwidth | Windows that are fair only with an exact estimate | It first measures without an estimate. It keeps the node count, which every node has from its first heartbeat. |
+| `OnlySmallOrphansWaitAndTheirDelayIsBounded` used directories instead of files | Small files, or the garbage inode of their merge, that are never freed (promise S3) | `BlocksOfSmallFilesReturnWithinABoundedDelay` has the files, and also counts the free blocks. |
+| c1f5f774 made `IntentIsPrunedIfItsInodeIsFreedDuringTheRemoval` erase the inode | An intent that stays listed while a freed inode remains in its block, which is now the usual case | `FreedInodeIntentTest` has both cases. |
+| `RenameSyncsTheWritesOfAPeerThatHasNotLookedTheFileUp` avoided the second body | A rename that misses a peer's writes after an ordinary publish | The former steps are `RenameSyncsTheWritesOfAPeerThatHasAbortedTheSecondIntent`. |
+
+All five pass with an unchanged product.
+
+### Legitimate
+
+| change | reason |
+| --- | --- |
+| Five history tests hold or stall only writes beyond the key table; `FileKeysTest` likewise | Key lists were CAWs, which those faults never selected. `KeyTableTest` holds their writes. |
+| `history.fencing` and `WriteChecker` accept late writes to a node's key sectors and second bodies | Only without reservations, and only those sectors. New rules forbid a key list after its slot was freed, and one that replaces a later list. |
+| A lookup within a path walk may show a state from the walk's start | The lookups of one system call must still match states in their order. Other lookups are checked as before. |
+| `EvictionTest` reopens an orphan after a rejoin | The rejoin now pins it, which the test asserts. `RejoinDefeatsTheReleaseOfAnOpenOrphan` covers the paused peer. |
+| `IsReclaimed` replaces the test for a tombstone | Files are freed without one, and `OrphanChecker` judges every commit. |
+| `SimulatedKernel`: `lseek` takes the inode lock, and resumed writeback counts as queued | Linux does both. |
+| A lost journal after the replacement of a file with two links is tested only in format 2 | Format 3 uses no deferred intent there, which a test and a mutant check. |
+| A seed may take 600 s under ThreadSanitizer | It detects hangs, and other builds keep 120 s. |
+| Guests mount with `call_counters=off` | The counters hang an emulated guest. The hosts' tests use the default. |
+| The mutant `unpin_after_queue_entry` removes two guards | Each alone prevents the failure, and the test is unchanged. |
+| Split, renamed and parameterized tests of shrinks, descents and key lists | Each keeps its former case. |
+
+### `ObservedCellsModel` (f12cb621)
+
+It is sound: every history that it accepts, the plain model accepts. Its first rule only rejects orders. Its second replaces a value that no successful
+read has returned, and no read's result can equal the replacement. Lengths and holes are unchanged. If values were not unique, it could only reject a valid history.
+An append is repeated only after `ETIMEDOUT`, which has no effect.
+
+### Extending a followed file is no longer durable on return
+
+No promise is broken. A write was always promised to be durable only after `fsync`, `close`, `rename`, `link`, a peer's read or 2 s. A peer cannot
+read bytes that a crash then loses: a read or size query that reaches the committed size waits for the commit, a read below an append lock
+returns only committed bytes, and a suspended size comes from the committed inode. `FollowedLogWorkload` checks that under crashes. Only
+`FIONREAD` missed synced appends, which was [bug 1901](bug-1901-follower-sizes.md).

@@ -163,13 +163,16 @@ TEST_F(AdmissionLoadTest, OpenLoopIngestGetsItsRateBesideTiles) {
 
 TEST_F(AdmissionLoadTest, TwoHundredFiftySixNodesShareTheLun) {
   AddNodes(256, 2, bulk_write_);
-  for (Node& node : nodes_) {
-    node.device.SetClusterLoad(kBandwidth, 256);
+  // A node has an estimate of the bandwidth only once heartbeats have reported traffic.
+  for (const uint64_t estimated_bandwidth : {uint64_t{0}, kBandwidth}) {
+    for (Node& node : nodes_) {
+      node.device.SetClusterLoad(estimated_bandwidth, 256);
+    }
+    const Measurement result = Measure(2s, 5s);
+    EXPECT_GT(result.transfer_utilization, 0.95);
+    EXPECT_GT(result.min_share, 0.5);
+    EXPECT_LT(result.heartbeat_p99, 20ms);
   }
-  const Measurement result = Measure(2s, 5s);
-  EXPECT_GT(result.transfer_utilization, 0.95);
-  EXPECT_GT(result.min_share, 0.5);
-  EXPECT_LT(result.heartbeat_p99, 20ms);
 }
 
 TEST_F(AdmissionLoadTest, OneNodeFillsTheLunAtAnyLatency) {

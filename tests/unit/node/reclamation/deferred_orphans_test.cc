@@ -69,6 +69,25 @@ TEST_F(DeferredOrphansTest, OnlySmallOrphansWaitAndTheirDelayIsBounded) {
   EXPECT_EQ(CountUnreleased(small_orphans), 0);
 }
 
+TEST_F(DeferredOrphansTest, BlocksOfSmallFilesReturnWithinABoundedDelay) {
+  const auto count_used_blocks = [&] {
+    const SimulatedNode& node = cluster.GetNode(0);
+    const SpaceStatistics space =
+        cluster.GetWorld().Run(*node.process, node.filesystem->GetSpaceStatistics()).value();
+    return space.capacity - space.free_block_count;
+  };
+  const uint64_t initial_count = count_used_blocks();
+  const std::vector<InodeId> small_orphans = CreateSmallOrphans(kNodeCount);
+  EXPECT_GT(CountUnreleased(small_orphans), kNodeCount / 2);
+  const std::vector<InodeId> large_orphans = {CreateOrphan(0, 4), CreateOrphan(1, 4)};
+  WaitForGracePeriod();
+  EXPECT_EQ(CountUnreleased(large_orphans), 0);
+  cluster.GetWorld().RunFor(3 * cluster.GetLeasePeriod());
+  EXPECT_EQ(CountUnreleased(small_orphans), 0);
+  // A merge frees the inodes before their blocks.
+  EXPECT_EQ(count_used_blocks(), initial_count);
+}
+
 TEST_F(DeferredOrphansTest, WaitForSpaceEndsTheDelay) {
   const Operation& opener = CreateFile(cluster, 0, {cluster.GetRoot(), "allocated"}, 0);
   SimulatedNode& node = cluster.GetNode(0);

@@ -379,29 +379,43 @@ TEST_P(DeferredIntentTest, UnansweredBodyIsDrainedBeforeItsBlockIsFreed) {
   world.RunFor(50ms);
 }
 
-TEST_P(DeferredIntentTest, IntentIsPrunedIfItsInodeIsFreedDuringTheRemoval) {
-  const Operation& opener = CreateFile(cluster, 0, target, 5000);
-  const RecordAddress address = opener.inode.GetAddress();
-  const Incarnation creator = view.ReadRecord<Inode>(address).value().creator;
-  GetAttributesOnPeer(opener.inode);
-  CloseFile(cluster, opener);
-  ASSERT_TRUE(view.ReadRecord<Inode>(address).value().has_aborted_intent);
-  const Predicate is_removal = [&](const LunCommand& command) {
-    return command.kind == Command::Kind::kCompareAndWrite && command.sector == address.sector;
-  };
-  InterceptCall(0, {.type = kLookup, .entry = target}, is_removal,
-                {.reply_delay = 10s, .is_reply_lost = true});
-  world.RunFor(50ms);
-  ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = target}).error, 0);
-  world.RunFor(9s);
-  ASSERT_TRUE(cluster.IsReclaimed(opener.inode));
-  // The block's next owner replaces the inode.
-  cluster.GetLun().GetStore().Write(address.sector, Sector());
-  ExpireIntents();
-  const RecordAddress journal_address = cluster.GetSuperblock().GetJournalAddress(creator);
-  EXPECT_THAT(view.ReadRecord<Journal>(journal_address).value().uncommitted_offsets,
-              testing::IsEmpty());
+class FreedInodeIntentTest : public DeferredIntentTest {
+ protected:
+  void ExpectPrunedIntent(bool is_block_reused) {
+    const Operation& opener = CreateFile(cluster, 0, target, 5000);
+    const RecordAddress address = opener.inode.GetAddress();
+    const Incarnation creator = view.ReadRecord<Inode>(address).value().creator;
+    GetAttributesOnPeer(opener.inode);
+    CloseFile(cluster, opener);
+    ASSERT_TRUE(view.ReadRecord<Inode>(address).value().has_aborted_intent);
+    const Predicate is_removal = [&](const LunCommand& command) {
+      return command.kind == Command::Kind::kCompareAndWrite && command.sector == address.sector;
+    };
+    InterceptCall(0, {.type = kLookup, .entry = target}, is_removal,
+                  {.reply_delay = 10s, .is_reply_lost = true});
+    world.RunFor(50ms);
+    ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = target}).error, 0);
+    world.RunFor(9s);
+    ASSERT_TRUE(cluster.IsReclaimed(opener.inode));
+    if (is_block_reused) {
+      cluster.GetLun().GetStore().Write(address.sector, Sector());
+    }
+    ExpireIntents();
+    const RecordAddress journal_address = cluster.GetSuperblock().GetJournalAddress(creator);
+    EXPECT_THAT(view.ReadRecord<Journal>(journal_address).value().uncommitted_offsets,
+                testing::IsEmpty());
+  }
+};
+
+TEST_P(FreedInodeIntentTest, IntentIsPrunedIfItsInodeIsFreedDuringTheRemoval) {
+  ExpectPrunedIntent(/*is_block_reused=*/false);
 }
+
+TEST_P(FreedInodeIntentTest, IntentIsPrunedIfItsBlockIsReusedDuringTheRemoval) {
+  ExpectPrunedIntent(/*is_block_reused=*/true);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, FreedInodeIntentTest, testing::Bool(), GetFencingModeName);
 
 TEST_P(DeferredIntentTest, RenameDoesNotReadTheInodeOfASyncedFile) {
   const InodeId id = WriteFile(temporary);
@@ -420,6 +434,15 @@ TEST_P(DeferredIntentTest, RenameSyncsTheWritesOfAPeerThatHasNotLookedTheFileUp)
   ASSERT_EQ(Rename(temporary, target), 0);
   // The rename finds the peer's lock in the inode, and still uses the entry's intent.
   EXPECT_EQ(swap_counts[RecordType::kLeafBucket], kRootLeafCopyCount);
+  EXPECT_EQ(view.ReadRecord<Inode>(id.GetAddress()).value().size, 5000 + 6000);
+}
+
+TEST_P(DeferredIntentTest, RenameSyncsTheWritesOfAPeerThatHasAbortedTheSecondIntent) {
+  const InodeId id = WriteFile(temporary);
+  const Operation& opener = cluster.Run(1, {.type = kOpen, .inode = id, .flags = O_RDWR});
+  ASSERT_EQ(cluster.Run(1, {.type = kWrite, .opener = &opener, .size = 6000}).error, 0);
+  ASSERT_EQ(Rename(temporary, target), 0);
+  EXPECT_EQ(view.FindEntry(target), id);
   EXPECT_EQ(view.ReadRecord<Inode>(id.GetAddress()).value().size, 5000 + 6000);
 }
 

@@ -48,3 +48,19 @@ exceeds 1, the node makes sure that the kernel's count does too, before it repli
 **Test.** `link_without_query_after_link_by_peer`. Both cases fail without the fix.
 
 **Cost.** The removal of one of several links takes one call of the helper process, and no longer reads the inode beforehand. Other removals are unchanged.
+
+## Bug 1903: the file has moved since the kernel's lookup
+
+**Found by** reading. The known issues listed it as the remainder of bug 221.
+
+**Cause.** The kernel decrements the count of the inode that it has looked up. If a peer has moved that file meanwhile, the removal takes a link from another
+file or from none. A rename whose two names have become links of one file does the same.
+
+**Fix.** Each attempt reports the inode that loses a link (`EntryName::removed_link`). If that is another, the node reads the count of the kernel's inode, and
+raises it by 1 before the reply. The raise now also ends once the file has no links, instead of repeating for a second.
+
+**Rejected.** `ESTALE` for a moved file, as for a directory. The kernel repeats a call only once, and nodes that replace one name lose that race often.
+
+**Test.** `link_after_move_by_peer_during_removal`. All four variants fail without the fix.
+
+**Cost.** One read for a removal that has lost such a race, and one call of the helper process if the file still exists.

@@ -4,6 +4,7 @@ import collections
 import os
 import time
 
+from bug_223_rename_type_error import exchange_paths
 from harness import BackgroundCall, expect_equal, get_outcome, register_case, set_user
 from system_calls import UNPRIVILEGED_ID
 from transfer_calls import NO_PTRACE_PREFIX
@@ -124,4 +125,39 @@ def check_link_without_query_after_link_by_peer(cluster, variant):
             target = f"{node}/third/{index}"
             outcome = get_outcome(link_target, f"/proc/self/fd/{descriptor}", target)
             expect_equal(outcome, "ok", f"the result of link {index}")
+    assert race_count > 0
+
+
+@register_case("unlink", "rename", "rename_to_free_name", "rename_to_same_file")
+def check_link_after_move_by_peer_during_removal(cluster, variant):
+    """Bug 1903: the kernel decrements the count of the file that it has looked up."""
+    options = "no_default_permissions"
+    node, peer = cluster.start_nodes("node", "peer", mount_options=options, lease_seconds=20)
+    for name in ("first", "second", "third"):
+        os.mkdir(f"{peer}/{name}")
+    cluster.inject_fault("--initiator", "node", "--kind", "caw", "--latency", "200ms")
+    race_count = 0
+    for index in range(3):
+        name, moved_name, source_name = f"first/{index}", f"second/{index}", f"first/new_{index}"
+        for new_name in (name, moved_name, source_name):
+            os.mknod(f"{peer}/{new_name}")
+        if variant == "rename_to_same_file":
+            os.unlink(f"{peer}/{moved_name}")
+            os.link(f"{peer}/{source_name}", f"{peer}/{moved_name}")
+        descriptor = os.open(f"{node}/{name}", os.O_PATH)
+        inode_number = os.fstat(descriptor).st_ino
+        if variant == "unlink":
+            removal = BackgroundCall(os.unlink, f"{node}/{name}")
+        else:
+            removal = BackgroundCall(os.rename, f"{node}/{source_name}", f"{node}/{name}")
+        time.sleep(0.05)
+        move = os.rename if variant == "rename_to_free_name" else exchange_paths
+        get_outcome(move, f"{peer}/{name}", f"{peer}/{moved_name}")
+        assert removal.receive_outcome() == "ok"
+        if os.stat(f"{peer}/{moved_name}").st_ino == inode_number:
+            race_count += 1
+            target = f"{node}/third/{index}"
+            outcome = get_outcome(link_target, f"/proc/self/fd/{descriptor}", target)
+            expect_equal(outcome, "ok", f"the result of link {index}")
+            expect_equal(os.fstat(descriptor).st_nlink, 2, "the link count")
     assert race_count > 0

@@ -4,10 +4,10 @@
 
 namespace diskbound {
 
-std::shared_ptr<uint32_t> LinkCounts::BeginRemoval(KernelInode inode, pid_t thread_id) {
-  auto link_count = std::make_shared<uint32_t>(0);
-  removals_.Insert(inode.id, {++removal_count_, link_count, thread_id, inode.node_id});
-  return link_count;
+std::shared_ptr<RemovedLink> LinkCounts::BeginRemoval(KernelInode inode, pid_t thread_id) {
+  auto link = std::make_shared<RemovedLink>();
+  removals_.Insert(inode.id, {++removal_count_, link, thread_id, inode.node_id});
+  return link;
 }
 
 Task<> LinkCounts::EndRemoval(KernelInode inode, bool has_succeeded) {
@@ -30,7 +30,8 @@ Task<> LinkCounts::EndRemoval(KernelInode inode, bool has_succeeded) {
 Task<> LinkCounts::RaiseKernelLinkCount(KernelInode inode, std::shared_ptr<Event> has_ended) {
   // The kernel discards the reply if another request for the inode overlaps it.
   for (const Removal* removal = removals_.Find(inode.id);
-       removal != nullptr && !removal->is_answered; removal = removals_.Find(inode.id)) {
+       removal != nullptr && !removal->is_answered && !removal->is_unlinked;
+       removal = removals_.Find(inode.id)) {
     if ((co_await kernel_.RefreshLinkCount(inode)).value_or(UINT64_MAX) > 1) {
       break;
     }
@@ -47,7 +48,7 @@ void LinkCounts::ForgetInode(KernelInode inode) {
 
 bool LinkCounts::MayRaiseLinkCount(InodeId inode) {
   const Removal* const removal = removals_.Find(inode);
-  return removal != nullptr && *removal->link_count > 1;
+  return removal != nullptr && removal->link->inode == inode && removal->link->link_count > 1;
 }
 
 Task<> LinkCounts::PassInodeLock(KernelInode inode, KernelCallPointer call) {
@@ -78,8 +79,12 @@ Task<> LinkCounts::WaitForDecrement(InodeId inode) {
 
 uint32_t LinkCounts::GetReplyLinkCount(const Attributes& attributes) {
   // The removal of an only link is meant to take the kernel's count to 0.
-  const bool may_be_committed = MayRaiseLinkCount(attributes.id) &&
-                                attributes.link_count < *removals_.Find(attributes.id)->link_count;
+  if (!MayRaiseLinkCount(attributes.id)) {
+    return attributes.link_count;
+  }
+  Removal& removal = *removals_.Find(attributes.id);
+  removal.is_unlinked |= attributes.link_count == 0;
+  const bool may_be_committed = attributes.link_count < removal.link->link_count;
   return attributes.link_count + (may_be_committed ? 1 : 0);
 }
 

@@ -12,13 +12,14 @@ namespace diskbound {
 
 // After the reply to an UNLINK or RENAME, its thread decrements the kernel's link count. If that
 // reaches 0, link(2) fails with ENOENT without a request. So until the decrement, the kernel's
-// count includes the removed link, and any link that a peer has added before the commit.
+// count is one more than the inode's count after the commit. That also holds if a peer has moved
+// the inode since the kernel's lookup, so that it loses no link.
 class LinkCounts {
  public:
   LinkCounts(Runtime& runtime, Kernel& kernel) : runtime_(runtime), kernel_(kernel) {}
 
-  // Records a request that removes a link of `inode`. Returns its EntryName::observed_link_count.
-  std::shared_ptr<uint32_t> BeginRemoval(KernelInode inode, pid_t thread_id);
+  // Records a request that removes a link of `inode`. Returns its EntryName::removed_link.
+  std::shared_ptr<RemovedLink> BeginRemoval(KernelInode inode, pid_t thread_id);
   // Precedes the reply to that request.
   Task<> EndRemoval(KernelInode inode, bool has_succeeded);
   // Records that the kernel has evicted `inode`.
@@ -34,11 +35,12 @@ class LinkCounts {
  private:
   struct Removal {
     uint64_t sequence_number = 0;
-    // Includes the removed link. It is 0 until the first attempt.
-    std::shared_ptr<uint32_t> link_count;
+    std::shared_ptr<RemovedLink> link;
     pid_t thread_id = 0;
     uint64_t node_id = 0;
     bool is_answered = false;
+    // A reply has found the inode without links, so the kernel's count cannot exceed 1.
+    bool is_unlinked = false;
     // As PendingReply::lock_call, for all waiters.
     KernelCallPointer lock_call{};
   };

@@ -13,8 +13,14 @@ Task<Status> RunRemoval(Request& request, uint64_t node_id, EntryName& entry,
   }
   MountState& mount = request.GetMount();
   const KernelInode inode = request.GetKernelInode(node_id);
-  entry.observed_link_count = mount.link_counts.BeginRemoval(inode, request.GetThreadId());
+  entry.removed_link = mount.link_counts.BeginRemoval(inode, request.GetThreadId());
   const Status status = co_await request.RunRepeatableChange(entry, remove);
+  // The kernel decrements the count of the inode that it has looked up, even if that has moved.
+  if (status && entry.removed_link->inode != inode.id && !mount.node_ids.FindDirectory(node_id)) {
+    if (const Result<Attributes> moved = co_await mount.filesystem.GetPermissions(inode.id)) {
+      *entry.removed_link = {inode.id, moved->link_count + 1};
+    }
+  }
   co_await mount.link_counts.EndRemoval(inode, status.has_value());
   co_return status;
 }

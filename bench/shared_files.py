@@ -74,7 +74,7 @@ def verify_records(path: Path, offset: int, record_count: int, size: int) -> Non
                 raise RuntimeError(f"{path}: record {index} after offset {offset} is wrong")
 
 
-def measure_writer(record_size: int, follower: str, cluster: Cluster) -> str:
+def measure_writer(record_size: int, flags: int, follower: str, cluster: Cluster) -> str:
     with ExitStack() as stack:
         if follower == "idle":
             stack.enter_context(cluster.paths[1].open("rb"))
@@ -83,7 +83,8 @@ def measure_writer(record_size: int, follower: str, cluster: Cluster) -> str:
             stack.enter_context(tail)
             stack.callback(tail.terminate)
             time.sleep(0.5)
-        with cluster.paths[0].open("ab", buffering=0) as file:
+        descriptor = os.open(cluster.paths[0], os.O_WRONLY | os.O_APPEND | flags)
+        with open(descriptor, "ab", buffering=0) as file:
             start_time = time.monotonic()
             record_count = count_steps(lambda index: file.write(make_record(index, record_size)))
             os.fsync(file)
@@ -174,8 +175,12 @@ def measure_mosaic(delay_seconds: float, cluster: Cluster) -> str:
 # The number of nodes, and the measurement.
 LOADS: dict[str, tuple[int, Callable[[Cluster], str]]] = {
     **{
-        f"{writer}_beside_{follower}": (2, partial(measure_writer, record_size, follower))
-        for writer, record_size in (("ingest", 128 << 10), ("log", 100))
+        f"{writer}_beside_{follower}": (2, partial(measure_writer, record_size, flags, follower))
+        for writer, record_size, flags in (
+            ("ingest", 128 << 10, 0),
+            ("log", 100, 0),
+            ("synced_log", 100, os.O_DSYNC),
+        )
         for follower in ("nothing", "idle", "tail")
     },
     "shared_log": (64, measure_shared_log),

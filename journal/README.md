@@ -141,7 +141,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [213: an interrupted truncation left stale pages](bug-213-interrupted-truncation.md)
 - [214: the result of a truncation hid its push](bug-214-unreported-push-failure.md)
 - [Bug 215: a zeroed directory gave `ENOENT` and an empty listing](bug-215-zeroed-directory.md)
-- [Bug 221: link gave ENOENT for an existing file](bug-221-link-beside-unlink.md)
 - [Bug 223: a valid rename gave EISDIR](bug-223-rename-type-error.md)
 - [225: the position after an append was wrong](bug-225-append-position.md)
 - [Bug 226: io_uring did not advance the file position](bug-226-io-uring-position.md)
@@ -202,11 +201,12 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1441: a crash during a size query marks a synced file](bug-1441-mark-after-size-query.md)
 - [Bug 1501: a passed descriptor escaped a lost lock](bug-1501-passed-descriptors.md)
 - [Bug 1502: a loop device wrote for the holder of a lost lock](bug-1502-loop-device-under-lost-lock.md)
-- [Bug 1521: one idle descriptor on a peer slowed a writer to 1% of its rate](bug-1521-follower-throttles-writer.md)
 - [Bug 1523: a line in a log that 64 nodes have open took 263 compare-and-writes](bug-1523-shared-log-costs-caws.md)
 - [Bug 1527: one slow node makes its peers' appends take a minute](bug-1527-slow-node-delays-appends.md)
 - [Bug 1702: a descriptor that an exited thread had opened escaped a lost lock](bug-1702-descriptor-of-exited-thread.md)
 - [Bug 1871: `getcwd` kept failing after a rename](bug-1871-getcwd-after-raced-rename.md)
+- [Bugs 1901 and 1902: a follower's `FIONREAD` was negative, and its `statx` size meaningless](bug-1901-follower-sizes.md)
+- [Bug 1904: one writer gets 60% of a slow LUN](bug-1904-window-on-slow-lun.md)
 
 ## Other bugs
 
@@ -250,6 +250,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 218: killing one process failed another's listing](bug-218-abandoned-listing.md)
 - [Bug 219: a directory that a peer had moved gave ESTALE](bug-219-moved-directory-is-stale.md)
 - [Bug 220: valid relative paths gave ESTALE after a rejoin](bug-220-relative-path-after-rejoin.md)
+- [Bug 221: link gave ENOENT for an existing file](bug-221-link-beside-unlink.md)
 - [Bug 222: two callers both won one rename](bug-222-hidden-rename-race.md)
 - [Bug 224: a create committed after the chmod that forbade it](bug-224-create-after-chmod.md)
 - [Bug 227: a peer could overwrite a running program](bug-227-running-program.md)
@@ -431,6 +432,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1510: nodes reported damage on a healthy LUN](bug-1510-false-damage-report.md)
 - [Bug 1511: `repair` exited with 0 for a file with damaged data](bug-1511-repair-accepts-damaged-file.md)
 - [Bug 1512: an interrupted `scrub` named none of the files that it had counted](bug-1512-interrupted-tool-omits-paths.md)
+- [Bug 1521: one idle descriptor on a peer slowed a writer to 1% of its rate](bug-1521-follower-throttles-writer.md)
 - [Bug 1522: each handover of a write lock recalled all size keys](bug-1522-handover-recalls-size-keys.md)
 - [Bug 1524: identity checks doubled the round trips on SCSI](bug-1524-identity-checks-double-latency.md)
 - [1528: the service gave up on a late LUN](bug-1528-late-lun.md)

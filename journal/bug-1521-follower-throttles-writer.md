@@ -10,4 +10,4 @@
 
 **Tests.** `regression.1521`, `FollowerTest` with its mutants, and `history.faults_on_shared`.
 
-**Cost.** Such writes are no longer durable on return, a reader at the end of a stream waits up to 1 s, and `FIONREAD` can lag.
+**Cost.** Such writes are no longer durable on return, a reader at the end of a stream waits up to 1 s, and `FIONREAD` [can omit unsynced appends](bug-1901-follower-sizes.md).

@@ -70,6 +70,11 @@ The node could poll `/proc/locks`, but only after the kernel has granted the loc
 
 **Kernel change.** Add `.flock` and `.lock` for directories.
 
+## L7: a follower's cached size
+
+Bugs 1901 and 1902. `FIONREAD` and a `statx` that accepts cached attributes return `i_size` without a request. [Their page](bug-1901-follower-sizes.md#what-needs-a-kernel-change)
+shows that they are right only if each append sends a command.
+
 ## The remainder of bug 106: a store beside a hole punch
 
 `fuse_file_fallocate` calls `truncate_pagecache_range` after the reply. It blocks page faults only for DAX, and `fuse_page_mkwrite` sends no request. So a store

@@ -27,7 +27,7 @@ Figures are from `bench/shared_files.py` on modest, with verified contents. The 
 | **The same, with a generation in the high bits** | Chosen. Each update is a raise, and the offset names its generation. |
 
 No design without a push per write can keep `FIONREAD` exact. It is never too large, because a truncation recalls the follower key. It is negative only after
-a `SEEK_SET` beyond what the node has seen, which sends no request.
+a `SEEK_SET` into unsynced appends that the node has not seen: see [bugs 1901 and 1902](bug-1901-follower-sizes.md).
 
 | other user of the cached size | result |
 | --- | --- |

@@ -30,8 +30,9 @@ enum class KeyKind : uint8_t {
   kContents,
   // The node executes the file, so a peer's change fails with ETXTBSY.
   kExecution,
-  // The node may have released its size key although it has a readable handle. Recalled after a
-  // truncation.
+  // The node may have released its size key although it has a readable handle. It serves the
+  // recalls
+  // of that key, which only a truncation or a durable change sends to it.
   kFollower,
   // Never recalled. The kernel has got the size whose Inode::size_change_count the key's id
   // encodes.
@@ -51,6 +52,11 @@ struct Key {
   InodeId inode;
   KeyKind kind = KeyKind::kWriteLock;
 };
+
+// Returns the key that can replace `key`, and whose holder then serves its recalls, or else `key`.
+constexpr Key GetSuccessorKey(Key key) {
+  return {key.inode, key.kind == KeyKind::kSize ? KeyKind::kFollower : key.kind};
+}
 
 // A request for this key, which no inode has, makes a node read the slot table.
 inline constexpr Key kSlotTableKey = {.kind = KeyKind::kOpen};

@@ -1,5 +1,6 @@
 """A follower must not delay a writer, and must answer as if it had received every push."""
 
+import ctypes
 import fcntl
 import itertools
 import mmap
@@ -9,6 +10,7 @@ import struct
 import termios
 import time
 
+from bug_1016_lookup_during_write import AT_STATX_DONT_SYNC, STATX_SIZE
 from framework import CaseSkipped
 from harness import (
     expect_equal,
@@ -21,11 +23,14 @@ from harness import (
 from system_calls import (
     PAGE_SIZE,
     Mapping,
+    libc,
+    raise_on_failure,
     read_asynchronously,
     submit_aio,
     submit_io_uring,
 )
 
+AT_FDCWD = -100
 RECORD = b"r" * 1000
 WARMUP_WRITE_COUNT = 8
 RUN_SECONDS = 4
@@ -54,10 +59,18 @@ def get_available_size(descriptor):
     return struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)))[0]
 
 
+def query_cached_size(path, flags=AT_STATX_DONT_SYNC, mask=STATX_SIZE):
+    status = ctypes.create_string_buffer(256)
+    raise_on_failure(libc.statx(AT_FDCWD, path.encode(), flags, mask, status))
+    return struct.unpack_from("=Q", status, 40)[0]
+
+
 def find_size(descriptor, method, min_size):
     """Returns a lower bound of the file's size, or -1 for data that no write has stored."""
     if method == "fstat":
         return os.fstat(descriptor).st_size
+    if method == "cached":
+        return query_cached_size(os.readlink(f"/proc/self/fd/{descriptor}"))
     if method == "seek":
         return os.lseek(descriptor, 0, os.SEEK_END)
     if method in ("reopen", "append_handle"):
@@ -165,6 +178,36 @@ def check_available_size_after_growth(cluster, variant):
     expect_equal(client.run_call(get_available_size, source), size - position, "FIONREAD")
 
 
+@register_case("fsync", "close", "o_dsync", "truncation")
+def check_available_size_after_durable_growth(cluster, variant):
+    """Bug 1901: SEEK_SET sends no request, so the writer's call must update the follower."""
+    path, target, client, source = start_follower(cluster)
+    synchronous_target = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_DSYNC)
+    for _ in range(3):
+        size = append_records(target, 20)
+        if variant == "fsync":
+            os.fsync(target)
+        elif variant == "close":
+            os.close(os.dup(target))
+        elif variant == "o_dsync":
+            size = append_records(synchronous_target, 1)
+        else:
+            os.ftruncate(target, size := size + len(RECORD))
+        client.run_call(os.lseek, source, size - 100, os.SEEK_SET)
+        expect_equal(client.run_call(get_available_size, source), 100, "FIONREAD")
+
+
+@register_case("dont_sync", "empty_mask")
+def check_cached_size_by_path(cluster, variant):
+    """Bug 1902."""
+    _, target, client, _ = start_follower(cluster)
+    path = f"{cluster.get_mount_point('reader')}/file"
+    arguments = (AT_STATX_DONT_SYNC, STATX_SIZE) if variant == "dont_sync" else (0, 0)
+    for _ in range(3):
+        size = append_records(target)
+        expect_equal(client.run_call(query_cached_size, path, *arguments), size, "the size")
+
+
 @register_case()
 def check_available_size_after_truncation(cluster):
     _, target, client, source = start_follower(cluster)
@@ -254,11 +297,12 @@ def compare_sizes(path, counter_path, methods):
     return check_count, failures
 
 
-@register_case("seek", "pages", "mixed")
+@register_case("seek", "pages", "mixed", "cached")
 def check_followers_beside_appends(cluster, variant):
     writer, reader = cluster.start_nodes("writer", "reader", lease_seconds=20)
     methods = {
         "seek": ("seek", "aio"),
+        "cached": ("cached", "pread"),
         "pages": ("sendfile", "splice", "mapping"),
         "mixed": (*READ_METHODS, "mapping", "fstat", "seek"),
     }[variant]

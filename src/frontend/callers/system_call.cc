@@ -1,6 +1,7 @@
 #include "frontend/callers/system_call.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -81,6 +82,11 @@ bool SystemCall::ChecksOnlyPermissions() const {
   }
 #endif
   return GetPathArguments() && !IsAnyOf({SYS_fstat, SYS_newfstatat, SYS_statx});
+}
+
+bool SystemCall::ReadsCachedAttributes() const {
+  return number == SYS_statx &&
+         ((arguments[2] & AT_STATX_DONT_SYNC) != 0 || (arguments[3] & STATX_BASIC_STATS) == 0);
 }
 
 int SystemCall::GetWriteFlags() const {

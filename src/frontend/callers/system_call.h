@@ -36,6 +36,8 @@ struct SystemCall {
   [[nodiscard]] bool MayBeRename() const;
   // Whether the call is known to use attributes only for permission checks.
   [[nodiscard]] bool ChecksOnlyPermissions() const;
+  // Whether the call is a statx(2) that returns the kernel's attributes without a request.
+  [[nodiscard]] bool ReadsCachedAttributes() const;
   // Returns the RWF flags of pwritev2(2), and 0 for any other call.
   [[nodiscard]] int GetWriteFlags() const;
   // Returns the file offset at which a call of the read(2) family started.

@@ -1,4 +1,5 @@
 // FUSE operations of a path walk, and FORGET.
+#include "frontend/callers/system_call.h"
 #include "frontend/dentries/fifo_permission.h"
 #include "frontend/dentries/nested_mounts.h"
 #include "frontend/dentries/rename_lookups.h"
@@ -27,6 +28,17 @@ Task<Result<Attributes>> LookUpWithRetries(Request& request, const EntryName& en
     }
   }
   co_return MakeError(EINTR);
+}
+
+// A lookup is the only request of a statx(2) that accepts cached attributes.
+Task<uint64_t> PrepareReplySize(Request& request, KernelInode inode, uint64_t size) {
+  MountState& mount = request.GetMount();
+  const pid_t thread_id = request.GetThreadId();
+  if (mount.kernel_cache.IsFollowed(inode) &&
+      (co_await ReadSystemCall(mount.workers, thread_id)).ReadsCachedAttributes()) {
+    co_return co_await mount.kernel_cache.PrepareExactLookupSize(inode, thread_id, size);
+  }
+  co_return co_await mount.kernel_cache.PrepareLookupSize(inode, size);
 }
 
 Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
@@ -61,8 +73,7 @@ Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
     node_id = mount.node_ids.AddLookup(key, excluded_node_id);
   }
   if (S_ISREG(attributes.mode)) {
-    attributes.size =
-        co_await mount.kernel_cache.PrepareLookupSize({attributes.id, node_id}, attributes.size);
+    attributes.size = co_await PrepareReplySize(request, {attributes.id, node_id}, attributes.size);
   }
   attributes.link_count = mount.link_counts.GetReplyLinkCount(attributes);
   if (ReplyWithNodeId(request, node_id, attributes) != 0) {

@@ -276,7 +276,7 @@ struct CachedFile : std::enable_shared_from_this<CachedFile> {
   uint64_t followed_size = 0;
   // The low 32 bits of each generation's size.
   std::vector<uint32_t> suspended_size_remainders;
-  // The running opens and attribute changes.
+  // The running opens, attribute changes and calls of KernelCache::PrepareExactLookupSize.
   uint32_t exact_size_request_count = 0;
   // See KernelCache::RequireExactSize.
   bool needs_exact_size = false;

@@ -97,6 +97,11 @@ class KernelCache final : public CacheHooks {
   // For a part of the kernel that uses the size of an open file without a request, as a loop device
   // does. Ends a suspension of the size, and allows none until the last handle is released.
   Task<Status> RequireExactSize(KernelInode inode);
+  // Whether the size of `inode` is suspended, or pushes have begun that can lead to that.
+  [[nodiscard]] bool IsFollowed(KernelInode inode) const;
+  // Like PrepareLookupSize, for a caller that reads the kernel's size after the reply. Ends a
+  // suspension of that size, and delays the next until then. May wait for peers.
+  Task<uint64_t> PrepareExactLookupSize(KernelInode inode, pid_t thread_id, uint64_t size);
   // Returns the start of an fcntl(2) lock, which the kernel may have derived from a suspended size.
   Task<Result<int64_t>> ResolveLockOffset(KernelInode inode, int64_t offset);
   [[nodiscard]] SizeBounds GetSizeBounds(KernelInode inode) { return GetEntry(inode).bounds; }

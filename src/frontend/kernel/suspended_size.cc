@@ -6,6 +6,7 @@
 
 #include "base/coverage.h"
 #include "frontend/kernel/kernel_cache.h"
+#include "frontend/kernel/pending_replies.h"
 #include "frontend/kernel/size_update.h"
 
 namespace diskbound {
@@ -35,6 +36,14 @@ Task<> PassSeekCaller(CachedFile& file) {
     co_await WaitUntilEndedOrBlocked(file, *call);
     file.has_seek_reply &= !call->has_ended || !call->status;
   }
+}
+
+// The caller of statx(2) reads the kernel's size after the reply, without a lock.
+Task<> EndExactSizeRequest(std::shared_ptr<CachedFile> file, PendingReply reply) {
+  do {
+    co_await file->runtime.Sleep(kKernelPollInterval);
+  } while (IsReplyPending(*file, reply));
+  --file->exact_size_request_count;
 }
 
 }  // namespace
@@ -171,6 +180,22 @@ Task<Status> KernelCache::RequireExactSize(KernelInode inode) {
     CO_RETURN_IF_ERROR(co_await ResumeSize(*file));
   }
   co_return Status();
+}
+
+bool KernelCache::IsFollowed(KernelInode inode) const {
+  const FilePointer file = FindFile(inode);
+  return file && file->growth_push_count > 0;
+}
+
+Task<uint64_t> KernelCache::PrepareExactLookupSize(KernelInode inode, pid_t thread_id,
+                                                   uint64_t size) {
+  const FilePointer file = GetFile(inode);
+  ++file->exact_size_request_count;
+  // A failed lookup would make the kernel drop the dentry.
+  std::ignore = co_await ResumeSize(*file);
+  size = co_await PrepareLookupSize(inode, size);
+  runtime_.Spawn(EndExactSizeRequest(file, {thread_id}));
+  co_return size;
 }
 
 Task<Result<int64_t>> KernelCache::ResolveLockOffset(KernelInode inode, int64_t offset) {

@@ -80,6 +80,8 @@ Task<Status> KeyHolder::ServeRecall(StatePointer state, Key key) {
   // A request for an open key is also meant for the holder of the size key.
   if (key.kind == KeyKind::kOpen || keys.HasReference(key)) {
     CO_RETURN_IF_ERROR(co_await CallHandler(state->session, key));
+  } else if (const Key successor = GetSuccessorKey(key); keys.HasReference(successor)) {
+    CO_RETURN_IF_ERROR(co_await CallHandler(state->session, successor));
   }
   // A key that stays after a failure only causes further recalls. The requester of an execution key
   // reads the list again, and must find it intact.

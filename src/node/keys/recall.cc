@@ -152,6 +152,7 @@ Task<Status> FindHoldersInRun(Session& session, Key key, Key other_key, KeyRowRu
     } else if (list->Contains(key.GetFingerprint()) || list->Contains(other_key.GetFingerprint())) {
       holder.incarnation = list->holder;
       holder.is_exact_match = std::ranges::count(list->fingerprints, key.GetFingerprint()) > 0;
+      holder.has_key = list->Contains(key.GetFingerprint());
       holder.fingerprints = list->fingerprints;
     }
     if (holder.incarnation == kNoIncarnation || holder.incarnation == session.GetIncarnation()) {
@@ -174,7 +175,9 @@ Task<bool> HasLostKey(Session& session, Key key, PeerHolder holder) {
       co_await WhenBoth(session.GetReader().IsJournalClosed(holder.incarnation),
                         volume.ReadPlainRecord<KeyList>(
                             volume.GetSuperblock().GetKeyAddress(key.GetRow(), holder.slot)));
-  co_return is_closed.value_or(false) || (list && !list->value.Contains(key.GetFingerprint()));
+  co_return is_closed.value_or(false) ||
+      (list && !list->value.Contains(key.GetFingerprint()) &&
+       !list->value.Contains(GetSuccessorKey(key).GetFingerprint()));
 }
 
 Task<Status> RecallHolder(Session& session, Key key, PeerHolder holder) {

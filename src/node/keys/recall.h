@@ -17,6 +17,8 @@ struct PeerHolder {
   bool is_unlisted = false;
   // Its KeyList has the key's fingerprint, and not only a filter that matches it.
   bool is_exact_match = false;
+  // False if its KeyList matches only the key of `other_kind`.
+  bool has_key = true;
   // KeyList::fingerprints, if the list is valid.
   std::vector<uint32_t> fingerprints{};
 };

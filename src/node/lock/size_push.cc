@@ -32,16 +32,16 @@ Task<> PushSizeAfterDelay(Session& session, std::shared_ptr<File> file) {
       session.GetVolume().GetSuperblock().GetHeartbeatInterval());
   file->is_size_push_scheduled = false;
   if (is_live) {
-    std::ignore = co_await PushSize(session, file);
+    std::ignore = co_await PushSize(session, file, SizeRecall::kOrdinary);
   }
 }
 
 // A call that has taken effect cannot report a timeout, which would promise that it had none.
-Task<Status> RecallSizeKeyAfterCommit(Session& session, File& file) {
+Task<Status> RecallSizeKeyAfterCommit(Session& session, File& file, SizeRecall recall) {
   const CallContext& call = co_await GetCallContext();
   Status status;
   do {
-    status = co_await RecallSizeKey(session, file);
+    status = co_await RecallSizeKey(session, file, recall);
   } while (HasErrorKind(status, ErrorKind::kUnavailable) && call.MayHaveEffect() &&
            !call.IsCancelled());
   co_return status;
@@ -54,11 +54,15 @@ Task<Status> RecallSizeKey(Session& session, File& file, SizeRecall recall) {
   file.CollectSizeChanges();
   const uint64_t change_count = file.size_change_count;
   const uint32_t seen_size_count = file.seen_size_count;
-  const bool includes_followers =
+  const bool is_shrink =
       recall == SizeRecall::kBeforeShrink || file.shrink_change_count > file.pushed_change_count;
-  CO_ASSIGN_OR_RETURN(
-      std::vector<PeerHolder> holders,
-      co_await FindHolders(session, key, includes_followers ? KeyKind::kFollower : key.kind));
+  CO_ASSIGN_OR_RETURN(std::vector<PeerHolder> holders,
+                      co_await FindHolders(session, key, KeyKind::kFollower));
+  const bool omits_followers =
+      !is_shrink && recall != SizeRecall::kDurable &&
+      std::erase_if(holders, [](const PeerHolder& holder) { return !holder.has_key; }) > 0;
+  const bool accepts_receipts = !is_shrink && MayBeWatched(session.GetVolume(), file) &&
+                                std::ranges::all_of(holders, &PeerHolder::has_key);
   const bool has_holders = !holders.empty();
   const bool includes_own_kernel = recall == SizeRecall::kBeforeOverwrite && file.size_key;
   if (includes_own_kernel) {
@@ -66,20 +70,17 @@ Task<Status> RecallSizeKey(Session& session, File& file, SizeRecall recall) {
   }
   CallContext& call = co_await GetCallContext();
   call.is_pushing_result = true;
-  Status status =
-      co_await (!includes_followers && MayBeWatched(session.GetVolume(), file)
-                    ? RecallUnlessReceived(session, file.id, seen_size_count, std::move(holders))
-                    : RecallHolders(session, key, std::move(holders)));
-  // A holder of the size key may have become a follower since the read of the row.
-  if (status && has_holders && includes_followers) {
-    const Key follower_key = {file.id, KeyKind::kFollower};
-    status = co_await RecallKey(session, follower_key);
-  }
+  const Status status = co_await (
+      accepts_receipts ? RecallUnlessReceived(session, file.id, seen_size_count, std::move(holders))
+                       : RecallHolders(session, key, std::move(holders)));
   call.is_pushing_result = false;
   file.size_recall_time =
       status && has_holders ? session.GetVolume().GetRuntime().Now() : Instant();
   if (status) {
     file.pushed_change_count = std::max(file.pushed_change_count, change_count);
+    if (!omits_followers) {
+      file.followed_change_count = std::max(file.followed_change_count, change_count);
+    }
     RecordPushedSize(file, seen_size_count, includes_own_kernel);
   }
   co_return status;
@@ -121,19 +122,19 @@ Task<Status> PushSyncedSize(Session& session, std::shared_ptr<File> file, const 
   return PushSize(session, std::move(file));
 }
 
-Task<Status> PushSize(Session& session, std::shared_ptr<File> file) {
-  if (!file->CollectSizeChanges()) {
+Task<Status> PushSize(Session& session, std::shared_ptr<File> file, SizeRecall recall) {
+  if (recall == SizeRecall::kDurable ? !file->NeedsDurablePush() : !file->CollectSizeChanges()) {
     co_return Status();
   }
-  CHECK(file->size_change_count > file->pushed_change_count);
+  CHECK(file->size_change_count > file->followed_change_count);
   const CallContext& call = co_await GetCallContext();
-  Status status = co_await RecallSizeKeyAfterCommit(session, *file);
+  Status status = co_await RecallSizeKeyAfterCommit(session, *file, recall);
   // A medium error can be transient, and a call that has taken effect cannot be repeated.
   for (Backoff backoff(session.GetVolume()); IsDamage(status) && call.MayHaveEffect();) {
     if (!co_await backoff.Wait()) {
       break;
     }
-    status = co_await RecallSizeKeyAfterCommit(session, *file);
+    status = co_await RecallSizeKeyAfterCommit(session, *file, recall);
   }
   if (!status) {
     ScheduleSizePush(session, file);

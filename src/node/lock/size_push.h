@@ -7,7 +7,8 @@ namespace diskbound {
 
 enum class SizeRecall : uint8_t {
   kOrdinary,
-  // Includes the holders of the follower key.
+  // These two include the holders of the follower key, whose FIONREAD would otherwise lag.
+  kDurable,
   kBeforeShrink,
   // Includes this node, so that the next commit can record that no push is due.
   kBeforeOverwrite,
@@ -15,7 +16,8 @@ enum class SizeRecall : uint8_t {
 
 // Returns once those kernels have every size that this node committed before the call. Sends no
 // command if they already do. The caller must not hold the file's mutex.
-Task<Status> PushSize(Session& session, std::shared_ptr<File> file);
+Task<Status> PushSize(Session& session, std::shared_ptr<File> file,
+                      SizeRecall recall = SizeRecall::kDurable);
 
 // Like PushSize, but unconditional. It precedes a change of the size, so that a stalled peer causes
 // a timeout while the call has no effect yet.

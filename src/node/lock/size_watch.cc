@@ -48,7 +48,8 @@ Task<Status> WaitForReceipts(Session& session, Key key, uint32_t size_count,
   for (Backoff backoff(volume, /*max_factor=*/2);
        !watchers.empty() && backoff.GetElapsedTime() < timeout;) {
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
-    CO_ASSIGN_OR_RETURN(std::vector<PeerHolder> holders, co_await FindHolders(session, key));
+    CO_ASSIGN_OR_RETURN(std::vector<PeerHolder> holders,
+                        co_await FindHolders(session, key, KeyKind::kFollower));
     std::erase_if(holders, [&](const PeerHolder& holder) {
       return HasReceipt(holder, key.inode, size_count) ||
              std::ranges::count(watchers, holder.incarnation, &PeerHolder::incarnation) == 0;

@@ -59,8 +59,34 @@ TEST_P(FollowerTest, StalledFollowerDelaysNoAppend) {
   StallFirst();
   const Instant start_time = world_.Now();
   AppendRecords(100);
-  ASSERT_OK(Run(second_.Sync(writer_)));
   EXPECT_LT(world_.Now() - start_time, kHeartbeatInterval / 10);
+  ASSERT_OK(Run(second_.Sync(writer_)));
+  EXPECT_LT(world_.Now() - start_time, kLeasePeriod);
+}
+
+// Bug 1901.
+TEST_P(FollowerTest, SyncAndCloseUpdateTheAvailableSize) {
+  for (const bool is_close : {false, true}) {
+    // After the delay, the writer has committed and pushed the size in the background.
+    for (const Duration delay : {Duration(), 4 * kHeartbeatInterval}) {
+      const uint64_t size = AppendRecords();
+      // Keeps the follower's poll from reading the size.
+      InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+        plan.is_held = command.sector == file_.GetAddress().sector;
+      });
+      world_.RunFor(delay);
+      const auto call =
+          world_.Start(process_, is_close ? second_.Flush(writer_) : second_.Sync(writer_));
+      world_.RunFor(kHeartbeatInterval / 2);
+      EXPECT_FALSE(call->has_value());
+      InterceptFirst([](const LunCommand&, CommandPlan&) {});
+      lun_.ReleaseHeldCommands();
+      ASSERT_TRUE(world_.RunUntil([&] { return call->has_value(); }, kLeasePeriod));
+      ASSERT_OK(**call);
+      EXPECT_EQ(GetAvailableSize(), size);
+      EXPECT_TRUE(IsSuspended());
+    }
+  }
 }
 
 TEST_P(FollowerTest, WritableHandlePreventsTheSuspension) {

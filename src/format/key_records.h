@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "format/inode_records.h"
+#include "format/node_records.h"
 #include "format/superblock.h"
 
 namespace diskbound {
@@ -65,6 +66,15 @@ inline constexpr Key kSlotTableKey = {.kind = KeyKind::kOpen};
 // row. Like anything but a KeyList, that matches every key.
 inline constexpr uint32_t kSpareRequestListRow = kKeyRowCount - 1;
 
+// Blocks of the holder's pool with sorted fingerprints. They count only if the checksum matches.
+struct KeyOverflow {
+  bool operator==(const KeyOverflow&) const = default;
+  void Visit(auto& archive) { archive(run, checksum); }
+
+  BlockRun run{};
+  uint64_t checksum = 0;
+};
+
 // The keys of one slot in one row.
 struct KeyList {
   static constexpr RecordType kType = RecordType::kKeyList;
@@ -74,12 +84,12 @@ struct KeyList {
   bool operator==(const KeyList&) const = default;
   void Visit(auto& archive) {
     archive(holder, fingerprints, LongSequence<Bytes>{filter},
-            TrailingFields(is_kept_while_unlisted));
+            TrailingFields(is_kept_while_unlisted, overflow));
   }
 
   // `exact_fingerprints` are those of `fingerprints` that are listed also beside a filter.
   static KeyList Make(Incarnation holder, std::vector<uint32_t> fingerprints,
-                      std::vector<uint32_t> exact_fingerprints = {});
+                      std::vector<uint32_t> exact_fingerprints = {}, KeyOverflow overflow = {});
   [[nodiscard]] bool IsEmpty() const { return fingerprints.empty() && filter.empty(); }
   // May be true for a fingerprint that was not added.
   [[nodiscard]] bool Contains(uint32_t fingerprint) const;
@@ -90,6 +100,8 @@ struct KeyList {
   Bytes filter;
   // The holder has announced the row as unlisted, but still updates this list.
   bool is_kept_while_unlisted = false;
+  // Unless its run is empty, it has each fingerprint of the filter that `fingerprints` lacks.
+  KeyOverflow overflow{};
 };
 
 struct RecallRequest {

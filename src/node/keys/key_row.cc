@@ -12,10 +12,10 @@ namespace {
 // A false match of such a key would fail a peer's call.
 bool NeedsExactMatch(Key key) { return key.kind == KeyKind::kExecution; }
 
-bool HasKey(const KeyList& list, Key key) {
-  return NeedsExactMatch(key) && list.fingerprints.size() < KeyList::kMaxExactCount
-             ? std::ranges::count(list.fingerprints, key.GetFingerprint()) > 0
-             : list.Contains(key.GetFingerprint());
+std::vector<uint32_t> ListFingerprints(std::span<const Key> keys) {
+  std::vector<uint32_t> fingerprints(keys.size());
+  std::ranges::transform(keys, fingerprints.begin(), &Key::GetFingerprint);
+  return fingerprints;
 }
 
 }  // namespace
@@ -52,6 +52,19 @@ KeyRow::KeyRow(Session& session, uint32_t row, KeySet& keys)
       sector_(session, session.GetVolume().GetSuperblock().GetKeyAddress(
                            row, session.GetMembership().GetSlotIndex())),
       mutex_(session.GetVolume().GetRuntime(), 1) {}
+
+bool KeyRow::HasKey(const KeyList& list, Key key) const {
+  const uint32_t fingerprint = key.GetFingerprint();
+  if (std::ranges::count(list.fingerprints, fingerprint) > 0) {
+    return true;
+  }
+  if (NeedsExactMatch(key) && list.fingerprints.size() < KeyList::kMaxExactCount) {
+    return false;
+  }
+  return list.Contains(fingerprint) &&
+         (list.overflow.run.count == 0 ||
+          (list.overflow == overflow_.GetPointer() && overflow_.Contains(fingerprint)));
+}
 
 bool KeyRow::IsStored(Key key) const {
   if (is_unlisted_) {
@@ -140,23 +153,47 @@ Task<Status> KeyRow::Load() {
   co_return Status();
 }
 
+Task<> KeyRow::UpdateOverflow() {
+  const std::vector<Key> keys = keys_.CollectKeys();
+  if (keys.size() <= KeyList::kCapacity || session_.GetMembership().IsUnderUrgentPressure()) {
+    overflow_.Release();
+    co_return;
+  }
+  const auto is_new = [this](Key key) { return !overflow_.Contains(key.GetFingerprint()); };
+  const size_t exact_count =
+      std::ranges::count_if(keys, [&](Key key) { return is_new(key) || NeedsExactMatch(key); });
+  // Each exact fingerprint shortens the filter.
+  if (exact_count > KeyList::kMaxExactCount / 2 && std::ranges::any_of(keys, is_new)) {
+    co_await overflow_.Store(ListFingerprints(keys));
+  }
+}
+
+KeyList KeyRow::MakeList() const {
+  const std::vector<Key> keys = keys_.CollectKeys();
+  std::vector<Key> exact_keys;
+  std::ranges::copy_if(keys, std::back_inserter(exact_keys), [this](Key key) {
+    return NeedsExactMatch(key) || !overflow_.Contains(key.GetFingerprint());
+  });
+  KeyOverflow overflow = overflow_.GetPointer();
+  // Keys can have been added during the write of the overflow blocks.
+  if (overflow.run.count == 0 || exact_keys.size() >= KeyList::kMaxExactCount) {
+    overflow = {};
+    std::erase_if(exact_keys, std::not_fn(NeedsExactMatch));
+  }
+  KeyList list = KeyList::Make(session_.GetIncarnation(), ListFingerprints(keys),
+                               ListFingerprints(exact_keys), overflow);
+  list.is_kept_while_unlisted = is_unreliable_;
+  return list;
+}
+
 Task<Status> KeyRow::TryWrite(bool is_plain) {
   // IsStored accounts for only one running write.
   CHECK(!mutex_.IsAvailable() && !pending_ && !is_unlisted_);
   if (!sector_.HasImage()) {
     CO_RETURN_IF_ERROR(co_await Load());
   }
-  std::vector<uint32_t> fingerprints;
-  std::vector<uint32_t> exact_fingerprints;
-  for (const Key key : keys_.CollectKeys()) {
-    fingerprints.push_back(key.GetFingerprint());
-    if (NeedsExactMatch(key)) {
-      exact_fingerprints.push_back(key.GetFingerprint());
-    }
-  }
-  KeyList list = KeyList::Make(session_.GetIncarnation(), std::move(fingerprints),
-                               std::move(exact_fingerprints));
-  list.is_kept_while_unlisted = is_unreliable_;
+  co_await UpdateOverflow();
+  KeyList list = MakeList();
   if (stored_ && (list == *stored_ || (list.IsEmpty() && stored_->IsEmpty()))) {
     co_return Status();
   }

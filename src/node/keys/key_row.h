@@ -4,6 +4,7 @@
 #include <map>
 
 #include "format/key_records.h"
+#include "node/keys/key_overflow.h"
 #include "node/keys/owned_sector.h"
 
 namespace diskbound {
@@ -51,6 +52,11 @@ class KeyRow {
   [[nodiscard]] bool HasOwnList() const {
     return stored_ && stored_->holder == session_.GetIncarnation();
   }
+  [[nodiscard]] bool HasKey(const KeyList& list, Key key) const;
+  // Requires `mutex_`. Replaces the overflow blocks if the list cannot hold the keys that they
+  // lack.
+  Task<> UpdateOverflow();
+  [[nodiscard]] KeyList MakeList() const;
   // These require `mutex_`, and fail with kConflict if another attempt is needed.
   Task<Status> EndStrayWrite();
   Task<Status> Load();
@@ -61,6 +67,7 @@ class KeyRow {
   const uint32_t row_;
   KeySet& keys_;
   OwnedSector sector_;
+  KeyOverflowWriter overflow_{session_};
   Semaphore mutex_;
   // The sector's value as of the last command; nothing if it is damaged or unknown.
   std::optional<KeyList> stored_;

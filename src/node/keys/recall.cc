@@ -2,6 +2,7 @@
 
 #include "base/concurrency.h"
 #include "base/coverage.h"
+#include "node/keys/key_overflow.h"
 #include "node/membership/slot_table.h"
 #include "node/membership/slot_usage.h"
 #include "node/volume/backoff.h"
@@ -149,10 +150,15 @@ Task<Status> FindHoldersInRun(Session& session, Key key, Key other_key, KeyRowRu
       CountBranch("keys.damaged_list_met");
       CO_ASSIGN_OR_RETURN(const SlotEntry slot, co_await ReadHolderSlot(session, holder.slot));
       holder.incarnation = slot.value.incarnation;
-    } else if (list->Contains(key.GetFingerprint()) || list->Contains(other_key.GetFingerprint())) {
-      holder.incarnation = list->holder;
+    } else if (list->holder != session.GetIncarnation() &&
+               (list->Contains(key.GetFingerprint()) ||
+                list->Contains(other_key.GetFingerprint()))) {
+      holder.has_key = co_await MayContainKey(volume, *list, key);
+      if (holder.has_key ||
+          (other_key != key && co_await MayContainKey(volume, *list, other_key))) {
+        holder.incarnation = list->holder;
+      }
       holder.is_exact_match = std::ranges::count(list->fingerprints, key.GetFingerprint()) > 0;
-      holder.has_key = list->Contains(key.GetFingerprint());
       holder.fingerprints = list->fingerprints;
     }
     if (holder.incarnation == kNoIncarnation || holder.incarnation == session.GetIncarnation()) {

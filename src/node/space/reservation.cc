@@ -14,7 +14,8 @@ bool ReservationTracker::CanReserve(uint64_t block_count, ReserveAccess reserve_
 }
 
 bool ReservationTracker::IsPoolIdle() const {
-  return reserved_count_ == 0 && pool_.GetRecords().GetUnconsumedCount() == pool_.GetFreeCount();
+  return reserved_count_ == 0 &&
+         pool_.GetRecords().GetUnconsumedCount() == pool_.GetFreeCount() + retained_count_;
 }
 
 void ReservationTracker::PutBack(BlockRun run) {

@@ -32,7 +32,7 @@ class ReservationTracker {
   [[nodiscard]] uint64_t GetUnreservedCount() const;
   [[nodiscard]] bool CanReserve(uint64_t block_count, ReserveAccess reserve_access) const;
   [[nodiscard]] bool HasReservations() const { return reserved_count_ > 0; }
-  // Whether no block of the pool is reserved or taken.
+  // Whether no block of the pool is reserved or taken, apart from the retained ones.
   [[nodiscard]] bool IsPoolIdle() const;
   // Makes the taken `run` free and unreserved.
   void PutBack(BlockRun run);
@@ -48,6 +48,7 @@ class ReservationTracker {
 
   [[nodiscard]] uint64_t GetReplacementCount() const { return replacement_count_; }
   void AdjustReplacementCount(int64_t difference);
+  void AdjustRetainedCount(int64_t difference) { retained_count_ += difference; }
 
   // Notified whenever a waiting caller may be able to continue.
   WaitQueue& GetWaitQueue() { return changed_; }
@@ -60,6 +61,8 @@ class ReservationTracker {
   uint64_t reserved_count_ = 0;
   // The blocks that accepted writes need in place of blocks that await a drain or are retired.
   uint64_t replacement_count_ = 0;
+  // See Allocator::AdjustRetainedCount.
+  uint64_t retained_count_ = 0;
   TakenCounts taken_counts_;
   // The number of unreserved blocks that each waiting caller needs.
   std::multiset<uint64_t> demands_;

@@ -38,6 +38,11 @@ TEST(KeyListTest, ContainsEveryFingerprintAndFitsInARecord) {
     }
     EXPECT_LE(false_positive_count, count > KeyList::kCapacity ? 200 : 0);
   }
+  KeyList largest = KeyList::Make(kFirstIncarnation, std::vector<uint32_t>(300), {1},
+                                  {{BlockNumber(1), 1}, UINT64_MAX});
+  largest.is_kept_while_unlisted = true;
+  EXPECT_EQ(EncodeBody(largest).size(), kRecordCapacity);
+  EXPECT_EQ(DecodeBody<KeyList>(EncodeBody(largest)), largest);
   EXPECT_LE(EncodeBody(RequestList{.requests{RequestList::kCapacity}}).size(), kRecordCapacity);
 }
 

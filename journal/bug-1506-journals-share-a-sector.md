@@ -31,5 +31,8 @@ commit undoes it. A closed backup with the commit contradicts a peer that has ab
 `CommitThatLandedBeforeItsJournalFailedIsNeverUndone` constructs the first case. A safe design would have to record every abort in the
 backup before acting on it, and overwrite the bad sector. It was not built.
 
+It would prevent no loss. With the bad physical sector on the first of four live nodes' journals, that node's `fsync` and its file gave `EIO`, and the others worked.
+After zeroing the sector and `fsck --repair`, every synced file was intact, including one published just before the damage.
+
 **Open.** That node's file gives `EIO` until the sector works or is repaired. Two incarnations that differ by a small multiple of the column count
 can share a sector. A volume that has used half of its incarnations before the upgrade gets no spreading.

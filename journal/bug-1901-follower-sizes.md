@@ -27,7 +27,13 @@ It now allows that call one lease period.
 
 **Cost.** A durable growth waits for the followers, as in 0.3.2, and for the takeover of a dead one.
 
-MEASUREMENTS
+Writes per second beside a peer's `tail -f`, from `bench/shared_files.py` on modest, with verified contents. These are single runs, on 32 cores with a load of 30 to 50.
+
+| load | 0.3.2 | before the fix | after |
+| --- | --- | --- | --- |
+| ingest, 128 KiB | 53 | 9,850 | 9,779 |
+| log, 100 bytes | 44 | 57,415 | 48,175 |
+| log with `O_DSYNC`, which gets 123 without a follower | 51 | 118 | 49 |
 
 ## What needs a kernel change
 
@@ -46,4 +52,10 @@ So both are right only if every append commits and waits for the follower, which
 The negative value is that of a local filesystem whose file ends at the last size that the follower has seen. By its source, libstdc++'s `in_avail` ignores a negative
 `FIONREAD`, and Java's `available` uses `fstat`.
 
-COMPARISON
+| answer, after 20 appends to a size of 21,000 | ext4 and 0.3.2 | now |
+| --- | --- | --- |
+| `FIONREAD` at 20,900, before the writer's `fsync` | 100 | -17,900 |
+| the same after it | 100 | 100 |
+| `FIONREAD` at 21,100, beyond the end | -100 | -100 |
+| `statx` of the path | 21,000 | 21,000 |
+| `statx` of the descriptor | 21,000 | meaningless |

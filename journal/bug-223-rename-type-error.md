@@ -15,3 +15,9 @@ repeats the call.
 **Cost.** An inspection and a lookup when the types differ.
 
 **Callers that cannot be inspected** could still get the error. Since 0.4.0, [hidden callers are refused](hidden-callers.md), and `mount` checks for `CAP_SYS_PTRACE`.
+
+## The remainder: a name that is renamed to itself
+
+Beside a peer that exchanged a file and a directory in a loop, 12 of 225 such calls gave `EISDIR` or `ENOTDIR`, and 22 of 288 with 0.3.2. Nothing is changed.
+The target's first lookup is always a revalidation, which turns `ESTALE` into another lookup. Failing that one too would only replace the error by `ESTALE`
+whenever the repetition loses the race as well. Answering with the source's node id would fix it, but the node cannot always tell that the source's lookup belongs to the same call.

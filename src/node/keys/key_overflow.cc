@@ -1,7 +1,5 @@
 #include "node/keys/key_overflow.h"
 
-#include "base/coverage.h"
-
 namespace diskbound {
 namespace {
 
@@ -41,7 +39,6 @@ Task<> KeyOverflowWriter::Store(std::vector<uint32_t> fingerprints) {
   const Status status = co_await session_.GetChannel().Write(
       GetFirstSector(run.block), AsBytes(fingerprints), Priority::kMetadata);
   if (status) {
-    CountBranch("keys.overflow_stored");
     allocator.AdjustRetainedCount(run.count);
     const uint64_t volume_key = session_.GetVolume().GetSuperblock().volume_key;
     pointer_ = {run, ComputeChecksum(AsBytes(fingerprints), volume_key)};

@@ -1,0 +1,18 @@
+# Bug 1526: a dead reader of 10,000 files stalled unrelated writers
+
+**Found by** an independent model tester. 5 to 8 of 400 writers of new files waited 17 s for the takeover of a node that had never opened those files.
+
+**Cause.** Beyond 112 keys in a row, or about 3,500 in all, a key list is a Bloom filter. At 10,000 keys, about 1% of other keys match it.
+
+| option | verdict |
+| --- | --- |
+| a better filter in the same sector | Rejected. By calculation, 448 bytes give at best 0.1% false matches at that load, and more keys end that too. |
+| more rows | Rejected. An upgraded volume has no room, and any fixed size is exceeded. |
+| confirm a match in the node's lists of open files | Rejected. They are a heartbeat old, and do not cover directories. |
+| **exact fingerprints in blocks of the holder's pool** | Chosen. Plain writes there are already safe, and a recovery frees them. A checksum in the list makes every failure fall back to the filter. |
+
+[Keys](../docs/internals/keys.md#overflow) has the rules. The allocator counts these blocks as retained, because a refill waits for the commit of other taken blocks.
+
+**Tests.** `KeyOverflowTest`, with three mutants.
+
+**Cost.** None up to 112 keys in a row. Beyond that, the holder writes the blocks once per 29 new keys of the row, and a peer reads them for each match of the filter.

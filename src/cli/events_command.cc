@@ -1,7 +1,7 @@
 // diskbound events: prints the latest log messages of all nodes.
 #include "cli/device_command.h"
+#include "cli/tree_output.h"
 #include "tools/admin/node_events.h"
-#include "tools/admin/text.h"
 
 namespace diskbound {
 namespace {
@@ -21,8 +21,8 @@ void PrintEvent(const SlotEvent& entry, bool prints_json) {
                    {"message", event.message}});
   } else {
     fmt::print(std::cout, "{} {} {}: {}\n", FormatWallTime(event.wall_time),
-               EscapeText(entry.node_name), GetSeverityName(event.severity),
-               EscapeText(event.message));
+               EscapePath(entry.node_name), GetSeverityName(event.severity),
+               EscapePath(event.message));
   }
 }
 

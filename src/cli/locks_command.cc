@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "cli/diagnostic_attribute.h"
+#include "cli/tree_output.h"
 
 namespace diskbound {
 namespace {
@@ -64,9 +65,9 @@ void PrintLocks(const PathLocks& locks, bool prints_json) {
                        {"mode", mode},
                        {"state", state},
                        {"start", range.first_offset},
-                       {"end", has_end ? nlohmann::ordered_json(range.last_offset) : nullptr},
-                       {"path", path}});
-    table += fmt::format(kLockRowFormat, lock.node_name.empty() ? "-" : EscapeText(lock.node_name),
+                       {"end", has_end ? nlohmann::ordered_json(range.last_offset) : nullptr}});
+    SetJsonPath(objects.back(), "path", path);
+    table += fmt::format(kLockRowFormat, lock.node_name.empty() ? "-" : EscapePath(lock.node_name),
                          lock.process_id == 0 ? "-" : std::to_string(lock.process_id), type, mode,
                          state, range.first_offset,
                          has_end ? std::to_string(range.last_offset) : "EOF", QuoteText(path));

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/diagnostic_attribute.h"
+#include "cli/tree_output.h"
 
 namespace diskbound {
 namespace {
@@ -51,7 +52,7 @@ void PrintStatistics(const StatisticsList& kinds, bool prints_json) {
                        {"bytes", kind.byte_count},
                        {"mean_seconds", mean_seconds},
                        {"p99_limit_seconds", p99_seconds}});
-    table += fmt::format(kRowFormat, layer, EscapeText(kind.name), count, kind.error_count,
+    table += fmt::format(kRowFormat, layer, EscapePath(kind.name), count, kind.error_count,
                          kind.is_lun_command ? FormatSize(kind.byte_count) : "-",
                          fmt::format("{:.3f}", mean_seconds * 1e3),
                          fmt::format("{:.3f}", p99_seconds * 1e3));

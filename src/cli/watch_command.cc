@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "cli/tree_output.h"
 #include "tools/admin/text.h"
 #include "tools/restore/descriptors.h"
 
@@ -51,8 +52,8 @@ void PrintChange(const WatchArguments& arguments, const char* event, const Watch
   } else if (arguments.ends_with_null) {
     fmt::print(std::cout, "{} {}{} {}{}", directory, event, suffix, entry.name, '\0');
   } else {
-    fmt::print(std::cout, "{} {}{} {}\n", EscapeText(directory), event, suffix,
-               EscapeText(entry.name));
+    fmt::print(std::cout, "{} {}{} {}\n", EscapePath(directory), event, suffix,
+               EscapePath(entry.name));
   }
 }
 

@@ -88,12 +88,12 @@ std::string FormatNodeReports(const VolumeStatus& status) {
   std::string rows;
   for (const NodeStatus& node : status.nodes) {
     if (node.is_heartbeating && node.report) {
-      rows +=
-          fmt::format(kRowFormat, QuoteText(node.slot.node_name), EscapeText(node.report->release),
-                      node.report->error_count, node.report->warning_count,
-                      fmt::format("{:.1f} ms", node.GetHeartbeatDelaySeconds() * 1e3),
-                      fmt::format("{:+} s", std::llround(ConvertToSeconds(node.clock_skew))),
-                      node.report->options.empty() ? "defaults" : EscapeText(node.report->options));
+      rows += fmt::format(
+          kRowFormat, QuoteText(node.slot.node_name), absl::CEscape(node.report->release),
+          node.report->error_count, node.report->warning_count,
+          fmt::format("{:.1f} ms", node.GetHeartbeatDelaySeconds() * 1e3),
+          fmt::format("{:+} s", std::llround(ConvertToSeconds(node.clock_skew))),
+          node.report->options.empty() ? "defaults" : absl::CEscape(node.report->options));
     }
   }
   return rows.empty() ? ""

@@ -69,6 +69,10 @@ IoStatus VirtualLun::ApplyCommand(const Command& command) {
   } else {
     store_.WriteBytes(offset, command.source);
   }
+  if (command.source.size() > kSectorSize) {
+    mapped_pages_.insert(
+        {offset / kThinPageSize, (offset + command.source.size() - 1) / kThinPageSize});
+  }
   return IoStatus::kOk;
 }
 

@@ -1,6 +1,8 @@
 // A LUN in virtual time, with the disk server's timing model. All nodes share one instance.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 
 #include "base/synchronization.h"
@@ -47,6 +49,8 @@ class VirtualLun final : public BlockDevice {
   void Stall(Duration duration) { stall_end_time_ = runtime_.Now() + duration; }
   // Lets the statistics tell records from other sectors.
   void SetVolumeKey(uint64_t volume_key) { volume_key_ = volume_key; }
+  // What a thin LUN with pages of 1 MiB would have mapped for writes of more than one sector.
+  [[nodiscard]] uint64_t GetMappedSize() const { return mapped_pages_.size() * kThinPageSize; }
   BlockStore& GetStore() { return store_; }
   LunStatistics TakeStatistics() { return std::exchange(statistics_, {}); }
 
@@ -58,12 +62,15 @@ class VirtualLun final : public BlockDevice {
   Task<Status> PreemptAndAbort(uint64_t /*victim_key*/) override { co_return Status(); }
 
  private:
+  static constexpr uint64_t kThinPageSize = 1 << 20;
+
   IoStatus ApplyCommand(const Command& command);
   void CountCommand(const Command& command, IoStatus status, std::string_view label);
 
   Runtime& runtime_;
   const uint64_t size_;
   BlockStore store_;
+  absl::flat_hash_set<uint64_t> mapped_pages_;
   Duration latency_{};
   Instant stall_end_time_{};
   uint64_t volume_key_ = 0;

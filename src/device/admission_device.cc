@@ -62,7 +62,8 @@ void AdmissionDevice::SetClusterLoad(double bandwidth, size_t node_count) {
 Task<IoStatus> AdmissionDevice::Execute(Command command) {
   CHECK(command.kind != Command::Kind::kCompareAndWrite ||
         (command.source.size() == kSectorSize && command.expected.size() == kSectorSize));
-  if (command.priority == Priority::kHeartbeat) {
+  // An unmap transfers no data, and its duration says nothing about the queue.
+  if (command.priority == Priority::kHeartbeat || command.kind == Command::Kind::kUnmap) {
     return device_.Execute(command);
   }
   CommandClass& command_class = classes_.at({command.priority, command.kind});

@@ -28,6 +28,9 @@ class AdmissionDevice final : public BlockDevice {
   [[nodiscard]] uint32_t GetDeferredErrorCount() const override {
     return device_.GetDeferredErrorCount();
   }
+  [[nodiscard]] uint32_t GetMaxUnmapSectorCount() const override {
+    return device_.GetMaxUnmapSectorCount();
+  }
   Task<IoStatus> Execute(Command command) override;
   Task<Status> Drain() override { return device_.Drain(); }
   Task<Status> DrainOwnCommands() override { return device_.DrainOwnCommands(); }

@@ -44,7 +44,8 @@ enum class Priority : uint8_t { kHeartbeat, kMetadata, kData };
 // Buffers are a multiple of kSectorSize, at most kMaxTransferSize, and are not touched once the
 // command has completed.
 struct Command {
-  enum class Kind : uint8_t { kRead, kWrite, kCompareAndWrite };
+  // kUnmap returns sectors to a thin LUN's pool. In all else it is a plain write of zeros.
+  enum class Kind : uint8_t { kRead, kWrite, kCompareAndWrite, kUnmap };
 
   Kind kind = Kind::kRead;
   Priority priority = Priority::kMetadata;
@@ -52,7 +53,9 @@ struct Command {
   std::span<uint8_t> destination;     // kRead
   std::span<const uint8_t> source;    // kWrite and kCompareAndWrite
   std::span<const uint8_t> expected;  // kCompareAndWrite
+  uint32_t unmap_sector_count = 0;    // kUnmap
 
+  // The bytes that are transferred, without `expected`.
   [[nodiscard]] size_t GetSize() const { return destination.size() + source.size(); }
 };
 
@@ -77,6 +80,8 @@ class BlockDevice {
   [[nodiscard]] virtual std::chrono::nanoseconds GetFailoverTimeout() const { return {}; }
   // How often the device has reported the loss of a write that it had acknowledged, to any host.
   [[nodiscard]] virtual uint32_t GetDeferredErrorCount() const { return 0; }
+  // The largest Command::unmap_sector_count, or 0 if the device does not support kUnmap.
+  [[nodiscard]] virtual uint32_t GetMaxUnmapSectorCount() const { return 0; }
 
   virtual Task<IoStatus> Execute(Command command) = 0;
 

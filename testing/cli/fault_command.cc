@@ -129,7 +129,8 @@ Status RunFault(const CLI::App& command, const FaultArguments& arguments) {
 std::vector<CLI::Option*> AddRuleOptions(CLI::App& command, FaultArguments& arguments) {
   disk_server::FaultRule& rule = arguments.rule;
   return {
-      command.add_option("--kind", rule.kinds, "Select read, write, caw, register or preempt")
+      command
+          .add_option("--kind", rule.kinds, "Select read, write, caw, unmap, register or preempt")
           ->delimiter(',')
           ->allow_extra_args(false),
       command

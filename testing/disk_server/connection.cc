@@ -46,6 +46,8 @@ bool HasValidSizes(const wire::FrameHeader& header) {
       return IsTransferSize(size);
     case Opcode::kCompareAndWrite:
       return size == 2 * kSectorSize;
+    case Opcode::kUnmap:
+      return size == sizeof(uint32_t);
     case Opcode::kRegister:
     case Opcode::kPreemptAndAbort:
       return size == 0;

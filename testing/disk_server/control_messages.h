@@ -22,7 +22,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Profile, latency_ns, bandwidth, 
 // A selection of commands and what happens to them. The effects of all matching rules add up.
 struct FaultRule {
   std::string initiator;           // Empty: all.
-  std::vector<std::string> kinds;  // Of "read", "write", "caw", "register", "preempt"; empty: all.
+  std::vector<std::string> kinds;  // Results of Request::GetKindName, except "drain"; empty: all.
   // Selects the commands that touch this range.
   uint64_t first_sector = 0;
   uint64_t last_sector = std::numeric_limits<uint64_t>::max();

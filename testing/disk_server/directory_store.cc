@@ -155,7 +155,9 @@ Status DirectoryStore::Apply(const LoggedWrite& write) {
   if (write.offset >= options_.size) {
     return MakeError(EIO, "the log has a write at offset {}, past the end", write.offset);
   }
-  return segments_[write.offset / kSegmentSize].Write(write.offset % kSegmentSize, write.bytes);
+  const File& segment = segments_[write.offset / kSegmentSize];
+  return write.bytes.empty() ? segment.PunchHole(write.offset % kSegmentSize, kChunkSize)
+                             : segment.Write(write.offset % kSegmentSize, write.bytes);
 }
 
 Status DirectoryStore::Checkpoint(WriteLog& log) {
@@ -177,13 +179,17 @@ WriteSequence DirectoryStore::Read(uint64_t offset, std::span<uint8_t> destinati
     const std::lock_guard lock(mutex_);
     for (const PendingWrite& write : pending_writes_) {
       if (write.offset / kChunkSize == offset / kChunkSize && write.offset < end &&
-          offset < write.offset + write.bytes->size()) {
+          (write.bytes->empty() || offset < write.offset + write.bytes->size())) {
         overlapping_writes.push_back(write);
       }
     }
   }
   ExitOnError(segments_[offset / kSegmentSize].Read(offset % kSegmentSize, destination));
   for (const PendingWrite& write : overlapping_writes) {
+    if (write.bytes->empty()) {
+      std::ranges::fill(destination, uint8_t{0});
+      continue;
+    }
     const uint64_t start = std::max(offset, write.offset);
     std::memcpy(&destination[start - offset], &(*write.bytes)[start - write.offset],
                 std::min(end, write.offset + write.bytes->size()) - start);

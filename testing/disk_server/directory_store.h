@@ -41,6 +41,7 @@ class DirectoryStore final : public Store {
   [[nodiscard]] uint64_t GetSerialNumber() const override { return serial_number_; }
   WriteSequence Read(uint64_t offset, std::span<uint8_t> destination) override;
   WriteSequence Write(uint64_t offset, std::span<const uint8_t> source) override;
+  WriteSequence UnmapChunk(uint64_t offset) override { return Write(offset, {}); }
   [[nodiscard]] WriteSequence GetDurableSequence() const override { return durable_sequence_; }
   [[nodiscard]] ReservationTable GetInitialReservations() const override { return reservations_; }
   void SaveReservations(const ReservationTable& table) override;
@@ -49,6 +50,7 @@ class DirectoryStore final : public Store {
   struct PendingWrite {
     uint64_t offset = 0;
     WriteSequence sequence = 0;
+    // As in LoggedWrite.
     std::shared_ptr<const std::vector<uint8_t>> bytes;
   };
 

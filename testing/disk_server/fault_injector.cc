@@ -11,11 +11,11 @@ namespace {
 constexpr size_t kMaxRuleCount = 1024;
 
 Status ValidateRule(const FaultRule& rule) {
-  const std::set<std::string> kinds = {"read", "write", "caw", "register", "preempt"};
+  const std::set<std::string> kinds = {"read", "write", "caw", "unmap", "register", "preempt"};
   for (const std::string& kind : rule.kinds) {
     if (!kinds.contains(kind)) {
-      return MakeError(EINVAL, "invalid kind '{}': expected read, write, caw, register or preempt",
-                       kind);
+      return MakeError(
+          EINVAL, "invalid kind '{}': expected read, write, caw, unmap, register or preempt", kind);
     }
     if (rule.no_space && kind != "write" && kind != "caw") {
       return MakeError(EINVAL, "invalid kind '{}' for --no-space: expected write or caw", kind);

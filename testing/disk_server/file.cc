@@ -67,6 +67,12 @@ Status File::Write(uint64_t offset, std::span<const uint8_t> source) const {
   return {};
 }
 
+Status File::PunchHole(uint64_t offset, uint64_t size) const {
+  return fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size) == 0
+             ? Status()
+             : DescribeFailure("punch a hole in");
+}
+
 Status File::Sync() const {
   return fdatasync(descriptor_) == 0 ? Status() : DescribeFailure("sync");
 }

@@ -30,6 +30,7 @@ class File {
   // Bytes past the end of the file read as zeros.
   [[nodiscard]] Status Read(uint64_t offset, std::span<uint8_t> destination) const;
   [[nodiscard]] Status Write(uint64_t offset, std::span<const uint8_t> source) const;
+  [[nodiscard]] Status PunchHole(uint64_t offset, uint64_t size) const;
   [[nodiscard]] Status Sync() const;
 
  private:

@@ -114,6 +114,11 @@ Status Lun::LogIn(Session& session, const std::string& initiator_name) {
 Status Lun::Validate(const Request& request) const {
   const uint64_t sector = request.command.argument;
   const uint64_t sector_count = request.GetLength() / kSectorSize;
+  if (request.command.opcode == Opcode::kUnmap &&
+      (sector_count == 0 || sector_count > wire::kMaxUnmapSectorCount)) {
+    return MakeError(EINVAL, "an unmap has {} sectors; expected 1 to {}", sector_count,
+                     wire::kMaxUnmapSectorCount);
+  }
   if (sector_count == 0) {
     return identity_.has_reservations != 0
                ? Status()
@@ -174,6 +179,8 @@ void Lun::ExecuteUnderLock(Request& request, std::unique_lock<std::mutex>& initi
     request.SetReply(ReplyCode::kNoSpace);
   } else if (opcode == Opcode::kCompareAndWrite) {
     request.SetReply(CompareAndWrite(request));
+  } else if (opcode == Opcode::kUnmap) {
+    request.SetReply(Unmap(request));
   } else {
     const size_t sector_count = request.GetLength() / kSectorSize;
     request.SetReply(Transfer(request, (is_torn ? sector_count / 2 : sector_count) * kSectorSize));
@@ -195,6 +202,20 @@ ReplyCode Lun::Transfer(Request& request, size_t length) {
     request.required_sequence = std::max(request.required_sequence, sequence);
     rest = rest.subspan(part.size());
     offset += part.size();
+  }
+  return ReplyCode::kOk;
+}
+
+ReplyCode Lun::Unmap(Request& request) {
+  static constexpr std::array<uint8_t, kChunkSize> kZeros{};
+  uint64_t offset = request.command.argument * kSectorSize;
+  for (const uint64_t end = offset + request.GetLength(); offset < end;) {
+    const size_t size = std::min(end - offset, kChunkSize - offset % kChunkSize);
+    const std::lock_guard lock(stripes_[GetStripeIndex(offset / kChunkSize)].mutex);
+    request.required_sequence = size == kChunkSize
+                                    ? store_->UnmapChunk(offset)
+                                    : store_->Write(offset, std::span(kZeros).first(size));
+    offset += size;
   }
   return ReplyCode::kOk;
 }

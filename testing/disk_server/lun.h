@@ -67,6 +67,7 @@ class Lun {
 
   void ExecuteUnderLock(Request& request, std::unique_lock<std::mutex>& initiator_lock);
   wire::ReplyCode Transfer(Request& request, size_t length);
+  wire::ReplyCode Unmap(Request& request);
   wire::ReplyCode CompareAndWrite(Request& request);
   wire::ReplyCode ChangeReservation(const Request& request);
   void AppendTrace(const Request& request, std::string_view result);

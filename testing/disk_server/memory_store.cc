@@ -91,13 +91,30 @@ std::span<uint8_t> MemoryStore::GrowBuffer(std::span<uint8_t> buffer, size_t siz
     grown = {size_class.free_buffers.back(), size};
     size_class.free_buffers.pop_back();
   }
+  std::ranges::copy(buffer, grown.begin());
+  FreeBuffer(arena, buffer);
+  return grown;
+}
+
+void MemoryStore::FreeBuffer(Arena& arena, std::span<uint8_t> buffer) {
   if (!buffer.empty()) {
-    std::ranges::copy(buffer, grown.begin());
     std::ranges::fill(buffer, uint8_t{0});
     arena.size_classes[std::countr_zero(buffer.size() / kMinBufferSize)].free_buffers.push_back(
         buffer.data());
   }
-  return grown;
+}
+
+WriteSequence MemoryStore::UnmapChunk(uint64_t offset) {
+  if (const auto node =
+          stripes_[GetStripeIndex(offset / kChunkSize)].extract(offset / kChunkSize)) {
+    const Chunk& chunk = node.mapped();
+    Arena& arena = arenas_[GetThreadIndex() % arenas_.size()];
+    const std::lock_guard lock(arena.mutex);
+    for (size_t index = 0; index < chunk.buffers.size(); ++index) {
+      FreeBuffer(arena, {chunk.buffers[index], chunk.buffer_sizes[index]});
+    }
+  }
+  return 0;
 }
 
 }  // namespace diskbound::disk_server

@@ -23,6 +23,7 @@ class MemoryStore final : public Store {
   [[nodiscard]] uint64_t GetSerialNumber() const override { return serial_number_; }
   WriteSequence Read(uint64_t offset, std::span<uint8_t> destination) override;
   WriteSequence Write(uint64_t offset, std::span<const uint8_t> source) override;
+  WriteSequence UnmapChunk(uint64_t offset) override;
   [[nodiscard]] WriteSequence GetDurableSequence() const override { return 0; }
   [[nodiscard]] ReservationTable GetInitialReservations() const override { return {}; }
   void SaveReservations(const ReservationTable& /*table*/) override {}
@@ -41,7 +42,7 @@ class MemoryStore final : public Store {
   struct SizeClass {
     // The unused part of a page. Splitting whole pages keeps every buffer aligned to its size.
     std::span<uint8_t> free_space;
-    // Zeroed buffers that their pages have outgrown.
+    // Zeroed buffers that their pages have outgrown, or whose pages were unmapped.
     std::vector<uint8_t*> free_buffers;
   };
 
@@ -54,6 +55,8 @@ class MemoryStore final : public Store {
 
   // Returns a buffer of `size` bytes with the contents of `buffer`, which it frees.
   std::span<uint8_t> GrowBuffer(std::span<uint8_t> buffer, size_t size);
+  // The caller holds `arena.mutex`. Does nothing if `buffer` is empty.
+  static void FreeBuffer(Arena& arena, std::span<uint8_t> buffer);
 
   const uint64_t serial_number_ = GenerateNonce();
   std::array<absl::flat_hash_map<uint64_t, Chunk>, kStripeCount> stripes_;

@@ -1,5 +1,7 @@
 #include "testing/disk_server/request.h"
 
+#include <cstring>
+
 #include "device/block_device.h"
 
 namespace diskbound::disk_server {
@@ -11,6 +13,11 @@ size_t Request::GetLength() const {
       return GetData().size();
     case wire::Opcode::kCompareAndWrite:
       return kSectorSize;
+    case wire::Opcode::kUnmap: {
+      uint32_t sector_count = 0;
+      std::memcpy(&sector_count, GetData().data(), sizeof(sector_count));
+      return sector_count * kSectorSize;
+    }
     default:
       return 0;
   }
@@ -24,6 +31,8 @@ std::string_view Request::GetKindName() const {
       return "write";
     case wire::Opcode::kCompareAndWrite:
       return "caw";
+    case wire::Opcode::kUnmap:
+      return "unmap";
     case wire::Opcode::kRegister:
       return "register";
     case wire::Opcode::kPreemptAndAbort:

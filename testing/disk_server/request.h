@@ -38,13 +38,13 @@ struct Session {
 
 // The OutgoingFrame is the reply.
 struct Request : OutgoingFrame {
-  // The bytes that a read, a write or a compare-and-write covers on the LUN; 0 for the others.
+  // The bytes that a read, a write, a compare-and-write or an unmap covers on the LUN, or else 0.
   [[nodiscard]] size_t GetLength() const;
   // The payload, or the destination of a read.
   [[nodiscard]] std::span<uint8_t> GetData() const {
     return {buffer.get(), command.read_size + command.payload_size};
   }
-  // "read", "write", "caw", "register", "preempt", or "drain".
+  // "read", "write", "caw", "unmap", "register", "preempt", or "drain".
   [[nodiscard]] std::string_view GetKindName() const;
   void SetReply(wire::ReplyCode code, std::string text = {});
 

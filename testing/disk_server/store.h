@@ -31,6 +31,8 @@ class Store {
   [[nodiscard]] virtual uint64_t GetSerialNumber() const = 0;
   virtual WriteSequence Read(uint64_t offset, std::span<uint8_t> destination) = 0;
   virtual WriteSequence Write(uint64_t offset, std::span<const uint8_t> source) = 0;
+  // Like a Write of zeros to the whole chunk that starts at `offset`. Frees its storage.
+  virtual WriteSequence UnmapChunk(uint64_t offset) = 0;
   [[nodiscard]] virtual WriteSequence GetDurableSequence() const = 0;
 
   // The registrations at the time when the store was opened.

@@ -11,6 +11,7 @@ namespace diskbound::disk_server {
 
 struct LoggedWrite {
   uint64_t offset = 0;
+  // Empty for the unmap of the chunk at `offset`.
   std::span<const uint8_t> bytes;
 };
 

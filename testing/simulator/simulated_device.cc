@@ -18,10 +18,17 @@ SimulatedLun::RequestPointer SimulatedDevice::CreateRequest() const {
 }
 
 Task<IoStatus> SimulatedDevice::Execute(Command command) {
+  const bool is_unmap = command.kind == Command::Kind::kUnmap;
+  const Bytes zeros(command.unmap_sector_count * kSectorSize);
+  if (is_unmap) {
+    command.kind = Command::Kind::kWrite;
+    command.source = zeros;
+  }
   const size_t size = command.GetSize();
   CHECK(size > 0 && size <= kMaxTransferSize && size % kSectorSize == 0);
   const SimulatedLun::RequestPointer request = CreateRequest();
   request->kind = command.kind;
+  request->is_unmap = is_unmap;
   request->priority = command.priority;
   request->sector = command.sector;
   request->data.assign(command.source.begin(), command.source.end());

@@ -12,6 +12,9 @@ class SimulatedDevice final : public BlockDevice {
       : lun_(lun), process_(process), initiator_(std::move(initiator)) {}
 
   [[nodiscard]] uint64_t GetSectorCount() const override { return lun_.store_.GetSectorCount(); }
+  [[nodiscard]] uint32_t GetMaxUnmapSectorCount() const override {
+    return kMaxTransferSize / kSectorSize;
+  }
   Task<IoStatus> Execute(Command command) override;
   Task<Status> Drain() override;
   [[nodiscard]] bool HasReservations() const override { return lun_.options_.has_reservations; }

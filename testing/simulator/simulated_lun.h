@@ -76,6 +76,8 @@ struct LunCommand {
   // What is written, or what has been read so far.
   Bytes data;
   Bytes expected;
+  // An unmap is a kWrite of zeros, so every rule for plain writes is checked on it.
+  bool is_unmap = false;
 };
 
 class SimulatedLun {

@@ -202,6 +202,8 @@ Response MockTarget::Execute(MockPath& path, const Request& request) {
         data[6] = *cache_support;
       } else if (request.cdb[2] == 0xB0) {
         store_big_u32(&data[8], max_transfer_sectors);
+        store_big_u32(&data[20], max_unmap_sectors);
+        store_big_u32(&data[24], 1);
       } else {
         data[5] = alua_support << 4;
         std::ranges::copy(model, &data[8]);
@@ -210,7 +212,7 @@ Response MockTarget::Execute(MockPath& path, const Request& request) {
     case 0x9E:  // READ CAPACITY(16)
       store_big_u64(data.data(), store.GetSectorCount() - 1);
       store_big_u32(&data[8], sector_size);
-      data[14] = is_thin ? 0x80 : 0;
+      data[14] = (is_thin ? 0x80 : 0) | (max_unmap_sectors > 0 ? 0x40 : 0);
       return {.data_in = data};
     case kSynchronizeCacheOpcode:
       if (IsExcluded(path)) {
@@ -238,6 +240,20 @@ Response MockTarget::Execute(MockPath& path, const Request& request) {
 Response MockTarget::ExecuteTransfer(const MockPath& path, const Request& request) {
   if (request.IsWrite() && IsExcluded(path)) {
     return MakeConflict();
+  }
+  if (request.cdb[0] == 0x42) {  // UNMAP
+    const Buffer& list = *request.data_out;
+    CHECK(request.cdb[8] == list.size() && list[1] + 2U == list.size() && list[3] == 16);
+    const SectorNumber first(load_big_u64(&list[8]));
+    const uint32_t count = load_big_u32(&list[16]);
+    if (count > max_unmap_sectors) {
+      return MakeSense(0x5, 0x26, 0);
+    }
+    for (uint32_t index = 0; index < count; ++index) {
+      store.sectors.erase(first + index);
+    }
+    unmapped_sector_count += count;
+    return {};
   }
   if (request.IsWrite() && is_pool_full) {
     return MakeSense(0x7, 0x27, 0x07);

@@ -91,6 +91,9 @@ class MockTarget {
   // Byte 6 of the Extended INQUIRY Data page: 1 is V_SUP, 2 is NV_SUP. Unset if there is no page.
   std::optional<uint8_t> cache_support;
   bool is_thin = false;
+  // Above 0, a thin LUN zeroes unmapped sectors.
+  uint32_t max_unmap_sectors = 0;
+  uint64_t unmapped_sector_count = 0;
   bool is_pool_full = false;
   bool has_aptpl = true;
   // Whether a reservation excludes MODE SENSE from paths that are not registered.

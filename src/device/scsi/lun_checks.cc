@@ -88,18 +88,9 @@ Task<Result<ProbeCheck>> CheckSectorSize(PathSet& paths, LunProperties& properti
             sector_size)};
   }
   properties.sector_count = LoadBigEndian(data, 0, 8) + 1;
-  properties.is_thin = IsBitSet(data, 14, 7);  // LBPME
+  properties.is_thin = IsBitSet(data, 14, 7);                    // LBPME
+  properties.are_unmapped_sectors_zero = IsBitSet(data, 14, 6);  // LBPRZ
   co_return ProbeCheck{"sector size", Severity::kPassed, "512 bytes"};
-}
-
-Task<Result<ProbeCheck>> CheckProvisioning(PathSet& /*paths*/, LunProperties& properties) {
-  if (properties.is_thin) {
-    co_return ProbeCheck{"provisioning", Severity::kWarning,
-                         "the LUN is thin and deleted files are not unmapped, so its pool needs "
-                         "room for the whole LUN"};
-  }
-  co_return ProbeCheck{"provisioning", Severity::kPassed,
-                       "the LUN does not report thin provisioning"};
 }
 
 // Returns no data if the LUN lacks the page.
@@ -112,6 +103,25 @@ Task<Result<Buffer>> ReadOptionalPage(PathSet& paths, VpdPage page) {
     co_return MakeCommandError("INQUIRY", reply);
   }
   co_return std::move(reply.data);
+}
+
+Task<Result<ProbeCheck>> CheckProvisioning(PathSet& paths, LunProperties& properties) {
+  if (!properties.is_thin) {
+    co_return ProbeCheck{"provisioning", Severity::kPassed,
+                         "the LUN does not report thin provisioning"};
+  }
+  CO_ASSIGN_OR_RETURN(const Buffer page, co_await ReadOptionalPage(paths, VpdPage::kBlockLimits));
+  // Without LBPRZ, an unmapped sector could return an earlier image of a record.
+  const bool accepts_descriptors = LoadBigEndian(page, 24, 4) > 0;
+  if (properties.are_unmapped_sectors_zero && accepts_descriptors) {
+    properties.max_unmap_sector_count = LoadBigEndian(page, 20, 4);
+  }
+  co_return ProbeCheck{
+      "provisioning", Severity::kWarning,
+      fmt::format("the LUN is thin, so its pool needs room for 1.3 times the volume's peak use; {}",
+                  properties.max_unmap_sector_count > 0
+                      ? "`diskbound trim` returns free space to it"
+                      : "it has no UNMAP that zeroes sectors, so `diskbound trim` cannot work")};
 }
 
 Task<Result<ProbeCheck>> CheckTransferLimit(PathSet& paths, LunProperties& properties) {

@@ -25,6 +25,9 @@ struct LunProperties {
   // Unset unless the durability check has passed.
   std::optional<DurabilityPolicy> durability;
   bool is_thin = false;
+  bool are_unmapped_sectors_zero = false;
+  // As for BlockDevice::GetMaxUnmapSectorCount.
+  uint32_t max_unmap_sector_count = 0;
   bool has_reservations = false;
   bool has_atomicity_defect = false;
 };

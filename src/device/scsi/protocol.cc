@@ -10,6 +10,7 @@ namespace {
 constexpr uint8_t kTestUnitReadyOpcode = 0x00;
 constexpr uint8_t kInquiryOpcode = 0x12;
 constexpr uint8_t kSynchronizeCache10Opcode = 0x35;
+constexpr uint8_t kUnmapOpcode = 0x42;
 constexpr uint8_t kModeSense10Opcode = 0x5A;
 constexpr uint8_t kReserveInOpcode = 0x5E;
 constexpr uint8_t kReserveOutOpcode = 0x5F;
@@ -172,6 +173,18 @@ Request EncodeQuery(std::vector<uint8_t> cdb, size_t length_offset, size_t data_
   return {.cdb = std::move(cdb), .data_in_size = data_in_size};
 }
 
+// The parameter list has a header of 8 bytes and one block descriptor of 16.
+Request EncodeUnmap(const Command& command) {
+  constexpr uint8_t kParameterSize = 24;
+  auto parameters = std::make_shared<Buffer>(kParameterSize);
+  StoreBigEndian(*parameters, 0, 2, kParameterSize - 2);
+  StoreBigEndian(*parameters, 2, 2, kParameterSize - 8);
+  StoreBigEndian(*parameters, 8, 8, command.sector.GetValue());
+  StoreBigEndian(*parameters, 16, 4, command.unmap_sector_count);
+  return {.cdb = {kUnmapOpcode, 0, 0, 0, 0, 0, 0, 0, kParameterSize, 0},
+          .data_out = std::move(parameters)};
+}
+
 }  // namespace
 
 Reply ClassifyResponse(Response response) {
@@ -219,6 +232,9 @@ uint64_t LoadBigEndian(std::span<const uint8_t> data, size_t offset, size_t size
 }
 
 Request EncodeCommand(const Command& command, bool force_unit_access) {
+  if (command.kind == Command::Kind::kUnmap) {
+    return EncodeUnmap(command);
+  }
   Request request{.cdb = std::vector<uint8_t>(16), .data_in_size = command.destination.size()};
   request.cdb[1] = force_unit_access ? 0x08 : 0x00;
   StoreBigEndian(request.cdb, 2, 8, command.sector.GetValue());
@@ -237,7 +253,9 @@ Request EncodeCommand(const Command& command, bool force_unit_access) {
 
 bool IsRead(const Request& request) { return request.cdb[0] == kRead16Opcode; }
 
-bool IsPlainWrite(const Request& request) { return request.cdb[0] == kWrite16Opcode; }
+bool IsPlainWrite(const Request& request) {
+  return request.cdb[0] == kWrite16Opcode || request.cdb[0] == kUnmapOpcode;
+}
 
 bool IsCompareAndWrite(const Request& request) { return request.cdb[0] == kCompareAndWriteOpcode; }
 

@@ -95,9 +95,10 @@ enum class ReserveOutAction : uint8_t {
 
 inline constexpr uint8_t kWriteExclusiveAllRegistrants = 7;
 
-// Returns READ(16), WRITE(16) or COMPARE AND WRITE, with a copy of the data to be sent.
+// Returns READ(16), WRITE(16), COMPARE AND WRITE or UNMAP, with a copy of the data to be sent.
 Request EncodeCommand(const Command& command, bool force_unit_access);
 bool IsRead(const Request& request);
+// Includes UNMAP.
 bool IsPlainWrite(const Request& request);
 bool IsCompareAndWrite(const Request& request);
 // Covers the whole LUN, as the command that Linux sends does.

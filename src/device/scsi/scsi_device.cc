@@ -41,6 +41,10 @@ Status ScsiDevice::CheckFitness() const {
 }
 
 Task<IoStatus> ScsiDevice::Execute(Command command) {
+  if (command.kind == Command::Kind::kUnmap) {
+    CHECK(command.unmap_sector_count > 0 && command.unmap_sector_count <= GetMaxUnmapSectorCount());
+    co_return co_await ExecuteTransfer(command);
+  }
   const size_t size = command.GetSize();
   CHECK(size > 0 && size <= kMaxTransferSize && size % kSectorSize == 0);
   const size_t limit = report_.properties.max_transfer_size;
@@ -99,7 +103,7 @@ Task<Reply> ScsiDevice::SendOnce(Command command) {
   if (!policy && reply.sense_key == SenseKey::kIllegalRequest) {
     reply = co_await paths_.Send(EncodeCommand(command, false), command.priority);
   }
-  if (reply.outcome == Outcome::kGood) {
+  if (reply.outcome == Outcome::kGood && command.kind != Command::Kind::kUnmap) {
     sector_errors_.RecordSuccess(command.kind, send_time);
     if (!is_read) {
       protection_deadline_.reset();
@@ -112,6 +116,10 @@ Task<Reply> ScsiDevice::SendTransfer(Command command) {
   Runtime& runtime = paths_.GetRuntime();
   const Instant deadline = runtime.Now() + paths_.GetCommandTimeout();
   Reply reply = co_await SendOnce(command);
+  // Nothing depends on an unmap, so its rejection is final whatever the cause.
+  if (command.kind == Command::Kind::kUnmap) {
+    co_return reply;
+  }
   const Instant rejection_time = runtime.Now();
   // A heartbeat must not spend the lease on one sector.
   const Instant damage_time = command.priority == Priority::kHeartbeat

@@ -23,6 +23,11 @@ TcpConnection::Request MakeRequest(const Command& command) {
               command.sector.GetValue(),
               {command.expected, command.source},
               {}};
+    case Command::Kind::kUnmap:
+      return {wire::Opcode::kUnmap,
+              command.sector.GetValue(),
+              {wire::AsBytes(command.unmap_sector_count)},
+              {}};
   }
   std::abort();
 }
@@ -63,7 +68,7 @@ TcpDevice::~TcpDevice() {
 
 Task<IoStatus> TcpDevice::Execute(Command command) {
   CHECK(command.GetSize() <= kMaxTransferSize && command.GetSize() % kSectorSize == 0);
-  if (command.GetSize() == 0) {
+  if (command.GetSize() == 0 && command.unmap_sector_count == 0) {
     co_return IoStatus::kOk;
   }
   const Reply reply = co_await SendRequest(MakeRequest(command));

@@ -21,6 +21,9 @@ class TcpDevice final : public BlockDevice {
 
   [[nodiscard]] uint64_t GetSectorCount() const override { return identity_->sector_count; }
   [[nodiscard]] uint64_t GetLunId() const override { return lun_id_; }
+  [[nodiscard]] uint32_t GetMaxUnmapSectorCount() const override {
+    return wire::kMaxUnmapSectorCount;
+  }
   Task<IoStatus> Execute(Command command) override;
   Task<Status> Drain() override;
   void RenewClientId() override;

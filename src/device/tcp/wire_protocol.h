@@ -22,6 +22,7 @@ inline constexpr uint32_t kMagic = 0x3144'4244;  // "DBD1"; the digit is the pro
 inline constexpr std::string_view kScheme = "tcp://";
 inline constexpr const char* kTokenVariable = "DISKBOUND_TOKEN";
 inline constexpr size_t kMaxInitiatorNameSize = 255;
+inline constexpr uint32_t kMaxUnmapSectorCount = 65536;
 // The tag of a frame that answers no request: the challenge, or the reason for a disconnect.
 inline constexpr uint64_t kUnsolicitedTag = 0;
 
@@ -34,6 +35,7 @@ enum class Opcode : uint8_t {
   kLogin,            // argument: client id; payload: Proof, initiator name; reply: a LunIdentity
   kDrain,            // payload: the 64-bit tags that the client still awaits
   kControl,          // payload and reply: JSON
+  kUnmap,            // argument: sector; payload: the 32-bit sector count
 };
 
 enum class ReplyCode : uint8_t {

@@ -1,4 +1,4 @@
-// The ioctl commands of the client library and of `diskbound repair`.
+// The ioctl commands of the client library, of `diskbound repair` and of `diskbound trim`.
 #include "base/publish_protocol.h"
 #include "base/repair_protocol.h"
 #include "frontend/fuse/dispatch.h"
@@ -37,11 +37,25 @@ Task<Status> CommitPublishBatch(Request& request, FileHandle handle) {
   co_return Status();
 }
 
+Task<Status> TrimFreeSpace(Request& request, uint64_t first_group) {
+  CO_ASSIGN_OR_RETURN(
+      const trim_protocol::Step step,
+      co_await request.GetFilesystem().TrimFreeSpace(request.GetCaller(), first_group));
+  request.Reply(fuse_reply_ioctl, 0, &step, sizeof(step));
+  co_return Status();
+}
+
 // `command` is an int or an unsigned int, depending on the version of libfuse.
 template <typename Command>
 void DispatchIoctl(fuse_req_t request, fuse_ino_t node_id, Command command, void* /*address*/,
                    fuse_file_info* file, unsigned flags, const void* input, size_t input_size,
                    size_t /*output_size*/) {
+  if (trim_protocol::Step step;
+      static_cast<uint32_t>(command) == trim_protocol::kCommand && input_size == sizeof(step)) {
+    std::memcpy(&step, input, sizeof(step));
+    SpawnRequest<TrimFreeSpace>(request, step.next_group);
+    return;
+  }
   if ((flags & FUSE_IOCTL_DIR) != 0 &&
       static_cast<uint32_t>(command) == repair_protocol::kVerifyCommand) {
     SpawnRequest<VerifyNamedEntry>(request, node_id,

@@ -40,6 +40,26 @@ std::pair<size_t, size_t> FindRun(const BlockMask& mask, size_t max_count) {
   return {best_bit, best_count};
 }
 
+// Reads their records in one round trip, and before the mutex of the pool records is taken.
+Task<Status> LoadCandidates(const Superblock& superblock, Transaction& transaction,
+                            std::span<const SpaceCandidate> candidates) {
+  std::vector<RecordAddress> addresses;
+  for (const SpaceCandidate& candidate : candidates) {
+    const RecordAddress address =
+        candidate.is_region_map
+            ? superblock.GetRegionAddress(candidate.group / superblock.groups_per_region)
+            : superblock.GetGroupAddress(candidate.group);
+    if (std::ranges::count(addresses, address) == 0) {
+      addresses.push_back(address);
+    }
+  }
+  co_return co_await ForEachConcurrently(
+      addresses, addresses.size(), [&](RecordAddress address) -> Task<Status> {
+        CO_RETURN_IF_ERROR(co_await transaction.Load(address, /*allows_cached=*/false));
+        co_return Status();
+      });
+}
+
 }  // namespace
 
 AllocationPool::AllocationPool(TransactionRunner& runner, PoolRecords& records, DamageMap& damage)
@@ -213,6 +233,26 @@ Task<Result<std::optional<BlockNumber>>> AllocationPool::TakeFromBitmap(uint64_t
   co_return block;
 }
 
+Task<Result<GroupMasks>> AllocationPool::TakeFromGroups(std::span<const SpaceCandidate> groups) {
+  GroupMasks taken;
+  CO_RETURN_IF_ERROR(co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
+    taken.clear();
+    CO_RETURN_IF_ERROR(co_await LoadCandidates(superblock_, transaction, groups));
+    Edits edits = co_await records_.BeginEdits(transaction);
+    for (const SpaceCandidate& candidate : groups) {
+      if (candidate.is_region_map) {
+        CO_RETURN_IF_ERROR(
+            co_await AddFromRegionMap(transaction, candidate, kBlocksPerGroup, edits, taken));
+      } else if (CanFreeBlocks(candidate.group)) {
+        CO_RETURN_IF_ERROR(co_await AddFromBitmap(transaction, candidate, kBlocksPerGroup,
+                                                  /*uses_volume_reserve=*/false, edits, taken));
+      }
+    }
+    co_return co_await records_.WriteEdits(transaction, std::move(edits));
+  }));
+  co_return taken;
+}
+
 Task<Result<uint64_t>> AllocationPool::Grow(const std::vector<GroupSearch::Candidate>& groups,
                                             uint64_t block_count, bool uses_volume_reserve) {
   Result<uint64_t> added_count = co_await TryGrow(groups, block_count, uses_volume_reserve);
@@ -269,9 +309,9 @@ Task<Status> AllocationPool::AddFromRegionMap(Transaction& transaction,
   // A group can be consumed and freed again before this node learns of its own commit, and a
   // damaged record keeps listing consumed blocks.
   const auto is_unlisted = [&](uint64_t group) { return records_.EditBlocks(edits, group).none(); };
-  const uint64_t region = candidate.group / superblock_.groups_per_region;
-  CO_ASSIGN_OR_RETURN(const std::vector<uint64_t> groups,
-                      co_await TakeWholeGroups(superblock_, transaction, region, group_count));
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<uint64_t> groups,
+      co_await TakeWholeGroups(superblock_, transaction, candidate.group, group_count));
   for (const uint64_t group : groups) {
     const BlockMask taken =
         is_unlisted(group) ? SelectBits(~damage_.GetBlocks(group), max_count) : BlockMask();
@@ -308,14 +348,7 @@ Task<Result<uint64_t>> AllocationPool::TryGrow(std::vector<GroupSearch::Candidat
     if (transaction.GetAttempt() > 0 && groups.size() >= 2 * kMinRetryGroupCount) {
       groups.resize(groups.size() / 2);
     }
-    CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
-        groups, groups.size(), [&](const auto& candidate) -> Task<Status> {
-          const RecordAddress address = candidate.is_region_map
-                                            ? superblock_.GetRegionAddress(get_region(candidate))
-                                            : superblock_.GetGroupAddress(candidate.group);
-          CO_RETURN_IF_ERROR(co_await transaction.Load(address, /*allows_cached=*/false));
-          co_return Status();
-        }));
+    CO_RETURN_IF_ERROR(co_await LoadCandidates(superblock_, transaction, groups));
     Edits edits = co_await records_.BeginEdits(transaction);
     additions.clear();
     for (const GroupSearch::Candidate& candidate : groups) {
@@ -444,6 +477,10 @@ Task<Status> AllocationPool::FreeSegmentBlocks(GroupMasks removals) {
     free_count_ -= blocks.count();
     EraseSegmentIfEmpty(group);
   }
+  co_return co_await FreeOrPutBack(std::move(removals));
+}
+
+Task<Status> AllocationPool::FreeOrPutBack(GroupMasks removals) {
   const Status status = co_await FreeTakenBlocks(removals);
   if (!status && !runner_.GetChannel().IsRevoked()) {
     for (const auto& [group, blocks] : removals) {

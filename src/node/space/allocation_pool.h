@@ -30,6 +30,11 @@ class AllocationPool {
   // Returns nothing unless more than `kept_count` blocks are free there and a record can hold it.
   Task<Result<std::optional<BlockNumber>>> TakeFromBitmap(uint64_t group_index,
                                                           uint64_t kept_count);
+  // Moves the free blocks of `groups` into the pool, as far as it has records, and takes them. A
+  // candidate of a region's map stands for one group.
+  Task<Result<GroupMasks>> TakeFromGroups(std::span<const SpaceCandidate> groups);
+  // Returns the taken blocks `removals` to the bitmap. After a failure they are free in the pool.
+  Task<Status> FreeOrPutBack(GroupMasks removals);
 
   // Moves up to `block_count` free blocks of `groups` into the pool, and returns how many. Only
   // with `uses_volume_reserve` does that include the groups' part of the volume reserve.

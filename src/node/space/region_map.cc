@@ -50,12 +50,14 @@ Task<Result<Group>> LoadOrCreateGroup(TransactionRunner& runner, Transaction& tr
 }
 
 Task<Result<std::vector<uint64_t>>> TakeWholeGroups(const Superblock& superblock,
-                                                    Transaction& transaction, uint64_t region,
+                                                    Transaction& transaction, uint64_t first_group,
                                                     size_t max_count) {
+  const uint64_t region = first_group / superblock.groups_per_region;
+  const size_t first_index = first_group % superblock.groups_per_region;
   CO_ASSIGN_OR_RETURN(Region record, co_await LoadRegion(superblock, transaction, region));
   RegionMap& free_groups = record.free_groups;
   std::vector<uint64_t> groups;
-  for (size_t index = free_groups._Find_first();
+  for (size_t index = (free_groups >> first_index << first_index)._Find_first();
        index < free_groups.size() && groups.size() < max_count;
        index = free_groups._Find_next(index)) {
     const uint64_t group = region * superblock.groups_per_region + index;

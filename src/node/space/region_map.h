@@ -16,10 +16,10 @@ Task<Result<Region>> LoadRegion(const Superblock& superblock, Transaction& trans
 Task<Result<Group>> LoadOrCreateGroup(TransactionRunner& runner, Transaction& transaction,
                                       uint64_t group);
 
-// Removes up to `max_count` groups from the map of `region`, and returns them. The same
-// transaction must give their blocks an owner.
+// Removes up to `max_count` groups from `first_group` on from the map of its region, and returns
+// them. The same transaction must give their blocks an owner.
 Task<Result<std::vector<uint64_t>>> TakeWholeGroups(const Superblock& superblock,
-                                                    Transaction& transaction, uint64_t region,
+                                                    Transaction& transaction, uint64_t first_group,
                                                     size_t max_count);
 
 // Adds `groups`, which are mapped groups of one region, to its map. Their bitmaps must be full.

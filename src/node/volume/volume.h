@@ -101,7 +101,7 @@ class Volume {
   QueueingEstimator caw_queueing_;
   size_t metadata_command_count_ = 0;
   OutageTracker outages_;
-  // By Command::Kind, without heartbeats.
+  // By Command::Kind, without heartbeats and unmaps.
   std::array<OutageTracker, 3> stalls_;
   TaskGroup tasks_;
 };

@@ -34,6 +34,29 @@ INSTANTIATE_TEST_SUITE_P(Stores, DiskCommandTest, testing::Bool(), [](const auto
   return parameter.param ? "DataDirectory" : "Memory";
 });
 
+TEST_P(DiskCommandTest, UnmapZeroesExactlyItsSectors) {
+  BlockDevice& device = Connect("node");
+  const auto unmap = [&](uint64_t sector, uint32_t count) {
+    return loop_.Run(device.Execute({.kind = Command::Kind::kUnmap,
+                                     .sector = SectorNumber(sector),
+                                     .unmap_sector_count = count}));
+  };
+  std::vector<uint8_t> expected(kMaxTransferSize, 7);
+  ASSERT_EQ(loop_.Run(device.Write(SectorNumber(0), expected)), kOk);
+  ASSERT_EQ(unmap(100, 500), kOk);
+  std::fill_n(&expected[100 * kSectorSize], 500 * kSectorSize, 0);
+  ASSERT_EQ(Write(device, SectorNumber(300), 9), kOk);
+  std::fill_n(&expected[300 * kSectorSize], kSectorSize, 9);
+  EXPECT_EQ(unmap(0, device.GetMaxUnmapSectorCount() + 1), kFailed);
+  EXPECT_EQ(unmap(kSectorCount - 1, 2), kFailed);
+  if (GetParam()) {
+    StartServer();
+  }
+  std::vector<uint8_t> actual(expected.size());
+  ASSERT_EQ(loop_.Run(Connect("reader").Read(SectorNumber(0), actual)), kOk);
+  EXPECT_TRUE(actual == expected);
+}
+
 TEST_P(DiskCommandTest, RandomTransfersMatchAModel) {
   BlockDevice& device = Connect("node");
   ASSERT_EQ(device.GetSectorCount(), kSectorCount);

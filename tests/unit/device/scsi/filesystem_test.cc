@@ -1,6 +1,7 @@
 // Whole nodes with default options on the mock target, in virtual time.
 #include <absl/cleanup/cleanup.h>
 
+#include "support/trim_volume.h"
 #include "tools/eviction/eviction.h"
 #include "tools/fsck/fsck.h"
 #include "tools/fsck/repair.h"
@@ -109,6 +110,45 @@ TEST_F(ScsiFilesystemTest, FullThinPoolFailsChangesWithoutEndingTheIncarnation) 
   target.is_pool_full = false;
   EXPECT_THAT(node.initiator.Run(node.PublishFile("after")), Succeeds());
   EXPECT_EQ(target.ListKeys(), keys);
+}
+
+TEST_F(ScsiFilesystemTest, TrimNeedsAnUnmapThatZeroesSectors) {
+  target.is_thin = true;
+  ScsiNode& node = MountNode();
+  EXPECT_THAT(node.initiator.Run(TrimVolume(node.filesystem)), FailsWithCode(ENOTSUP));
+}
+
+TEST_F(ScsiFilesystemTest, TrimUnmapsFreeBlocksButNotAfterATakeover) {
+  target.is_thin = true;
+  target.max_unmap_sectors = 3000;
+  ScsiNode& victim = MountNode();
+  ScsiNode& peer = MountNode();
+  ScsiNode& leaver = MountNode();
+  ASSERT_THAT(leaver.initiator.Run(leaver.PublishFile("before")), Succeeds());
+  ASSERT_THAT(leaver.initiator.Run(leaver.filesystem.Unmount()), Succeeds());
+  const Result<uint64_t> size = victim.initiator.Run(TrimVolume(victim.filesystem));
+  ASSERT_THAT(size, Succeeds());
+  EXPECT_GT(*size, 0);
+  EXPECT_EQ(std::exchange(target.unmapped_sector_count, 0) * kSectorSize, *size);
+  EXPECT_THAT(peer.initiator.Run(peer.VerifyFile("before")), Succeeds());
+
+  bool is_unmap_held = false;
+  for (MockPath& path : victim.initiator.host.paths) {
+    path.should_hold = [&](const Request& request) {
+      is_unmap_held |= request.cdb[0] == 0x42;
+      return request.cdb[0] == 0x42;
+    };
+  }
+  const auto trim = [&]() -> Task<> { std::ignore = co_await TrimVolume(victim.filesystem); };
+  victim.initiator.process.Spawn(trim());
+  ASSERT_TRUE(world.RunUntil([&] { return is_unmap_held; }, 10s));
+  victim.initiator.process.Pause();
+  world.RunFor(60s);
+  for (MockPath& path : victim.initiator.host.paths) {
+    target.Release(path);
+  }
+  world.RunFor(1s);
+  EXPECT_EQ(target.unmapped_sector_count, 0);
 }
 
 TEST_F(ScsiFilesystemTest, FilesSurviveAPowerLossOfAnArrayThatRestrictsModeSense) {

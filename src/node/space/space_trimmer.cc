@@ -1,0 +1,128 @@
+#include "node/space/space_trimmer.h"
+
+#include "base/coverage.h"
+
+namespace diskbound {
+
+Task<Result<trim_protocol::Step>> SpaceTrimmer::TrimFreeSpace(uint64_t first_group) {
+  constexpr uint64_t kRegionsPerRead = 256;
+  // Unmaps with an unknown outcome keep their records, and half of the records end the incarnation.
+  constexpr uint32_t kRecordDivisor = 4;
+  const Volume& volume = runner_.GetVolume();
+  const Superblock& superblock = volume.GetSuperblock();
+  if (volume.GetDevice().GetMaxUnmapSectorCount() == 0) {
+    co_return MakeError(ENOTSUP);
+  }
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  CO_RETURN_IF_ERROR(co_await monitor_.ReadSummary());
+  trim_protocol::Step step = {monitor_.GetGroupCount(), monitor_.GetGroupCount()};
+  // Peers could get ENOSPC while this node holds more than its share.
+  const size_t max_group_count =
+      std::min<uint64_t>(std::max(superblock.pool_record_count / kRecordDivisor, 1U),
+                         size_policy_.GetShareSize() / kBlocksPerGroup);
+  if (first_group >= step.group_count || max_group_count == 0) {
+    co_return step;
+  }
+  const uint64_t first_region = first_group / superblock.groups_per_region;
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<RegionEntry> regions,
+      co_await ReadRegions(runner_, damage_, step.group_count, first_region, kRegionsPerRead));
+  const auto region = std::ranges::find_if(
+      regions, [](const RegionEntry& entry) { return entry.record.initialized_group_count > 0; });
+  const uint64_t end_region =
+      region == regions.end() ? first_region + kRegionsPerRead : region->index + 1;
+  step.next_group = std::min(step.group_count, end_region * superblock.groups_per_region);
+  if (region == regions.end()) {
+    co_return step;
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<SpaceCandidate> groups,
+                      co_await FindFreeGroups(*region, first_group));
+  const Instant deadline = volume.GetRuntime().Now() + superblock.GetHeartbeatInterval();
+  for (std::span rest = groups; !rest.empty();) {
+    if (drain_.HasRuns()) {
+      co_return MakeError(EBUSY);
+    }
+    if (volume.GetRuntime().Now() > deadline) {
+      step.next_group = rest.front().group;
+      break;
+    }
+    const size_t count =
+        std::min({rest.size(), max_group_count, pool_.GetRecords().GetUnusedRecordCount()});
+    if (count == 0) {
+      co_await volume.GetRuntime().Sleep(volume.GetTiming().refill_poll_interval);
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const uint64_t block_count, co_await TrimGroups(rest.first(count)));
+    step.unmapped_size += block_count * kBlockSize;
+    rest = rest.subspan(count);
+  }
+  co_return step;
+}
+
+Task<Result<std::vector<SpaceCandidate>>> SpaceTrimmer::FindFreeGroups(const RegionEntry& region,
+                                                                       uint64_t first_group) {
+  // Each run costs a command, and most arrays free no less than 64 KiB.
+  constexpr size_t kMinMeanRunSize = 16;
+  const Superblock& superblock = runner_.GetSuperblock();
+  const uint64_t first = region.index * superblock.groups_per_region;
+  CO_ASSIGN_OR_RETURN(const std::vector<RecordVersionPointer> versions,
+                      co_await runner_.GetReader().ReadRange(superblock.GetGroupAddress(first),
+                                                             region.group_count));
+  std::vector<SpaceCandidate> groups;
+  for (uint64_t group = std::max(first, first_group); group < first + versions.size(); ++group) {
+    const uint64_t index = group - first;
+    if (IsMappedGroup(superblock, group) && region.record.free_groups[index]) {
+      groups.push_back({.group = group, .is_region_map = true});
+    } else if (region.record.HasGroupRecord(index)) {
+      const Result<Group> record = versions[index]->Decode<Group>();
+      if (record && GetAvailableCount(group, *record) >=
+                        kMinMeanRunSize * std::max<size_t>(GetRunCount(~record->allocated), 1)) {
+        groups.push_back({.group = group});
+      }
+    }
+  }
+  co_return groups;
+}
+
+Task<Result<uint64_t>> SpaceTrimmer::TrimGroups(std::span<const SpaceCandidate> groups) {
+  const Superblock& superblock = runner_.GetSuperblock();
+  CO_ASSIGN_OR_RETURN(GroupMasks taken, co_await pool_.TakeFromGroups(groups));
+  const uint64_t block_count = CountBlocks(taken);
+  std::vector<BlockRun> runs;
+  for (const auto& [group, mask] : taken) {
+    std::ranges::copy(ConvertToRuns(mask, superblock.GetFirstBlock(group)),
+                      std::back_inserter(runs));
+  }
+  Status status;
+  for (std::span rest = runs; status && !rest.empty();) {
+    size_t count = 1;
+    while (count < rest.size() && rest[count].block == rest[count - 1].GetEnd()) {
+      ++count;
+    }
+    status = co_await UnmapBlocks(rest.front().block, rest[count - 1].GetEnd());
+    if (HasErrorKind(status, ErrorKind::kUnknownOutcome)) {
+      CountBranch("allocator.unmap_unknown");
+      for (const BlockRun& run : rest.first(count)) {
+        const uint64_t group = superblock.GetGroup(run.block);
+        taken[group] &= ~ConvertToMask(superblock, {&run, 1}, group);
+        drain_.AddRun(run);
+      }
+    }
+    rest = rest.subspan(count);
+  }
+  std::erase_if(taken, [](const auto& pair) { return pair.second.none(); });
+  CO_RETURN_IF_ERROR(co_await pool_.FreeOrPutBack(std::move(taken)));
+  co_return status.map([&] { return block_count; });
+}
+
+Task<Status> SpaceTrimmer::UnmapBlocks(BlockNumber first_block, BlockNumber end_block) {
+  const uint32_t max_count = runner_.GetVolume().GetDevice().GetMaxUnmapSectorCount();
+  const SectorNumber end = GetFirstSector(end_block);
+  for (SectorNumber sector = GetFirstSector(first_block); sector < end; sector += max_count) {
+    CO_RETURN_IF_ERROR(
+        co_await runner_.GetChannel().Unmap(sector, std::min<uint64_t>(end - sector, max_count)));
+  }
+  co_return Status();
+}
+
+}  // namespace diskbound

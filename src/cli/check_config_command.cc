@@ -20,8 +20,9 @@
 namespace diskbound {
 namespace {
 
-constexpr std::array kConfigKeys = {"DEVICE",       "MOUNTPOINT",   "MOUNT_OPTIONS",
-                                    "METRICS_FILE", "SPDLOG_LEVEL", "DISKBOUND_TOKEN"};
+constexpr std::array kConfigKeys = {"DEVICE",         "MOUNTPOINT",      "MOUNT_OPTIONS",
+                                    "METRICS_FILE",   "SCRUB_BANDWIDTH", "SPDLOG_LEVEL",
+                                    "DISKBOUND_TOKEN"};
 
 // Returns `text` without its quotes.
 Result<std::string> ParseConfigValue(const std::string& text) {

@@ -29,24 +29,6 @@ inline std::array<RecordAddress, 2> GetEpochAddresses(const Superblock& superblo
   return {{{SectorNumber(10)}, {superblock.GetBackupSector(BackupIndex::kEpoch)}}};
 }
 
-// The outcome of the most recent scrub.
-struct ScrubResult {
-  static constexpr RecordType kType = RecordType::kScrubResult;
-  static constexpr RecordAddress kAddress = {SectorNumber(24)};
-  void Visit(auto& archive) {
-    archive(TrailingFields(start_time, end_time, is_complete, inode_count, verified_bytes,
-                           problem_count));
-  }
-
-  // 0 if no scrub has run.
-  int64_t start_time = 0;
-  int64_t end_time = 0;
-  bool is_complete = false;
-  uint64_t inode_count = 0;
-  uint64_t verified_bytes = 0;
-  uint64_t problem_count = 0;
-};
-
 // A hint: each set bit says that kRegionsPerBit consecutive regions are all full. The records cover
 // 58 million regions, and any further regions have no bit.
 struct RegionSummary {

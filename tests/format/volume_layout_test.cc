@@ -1,5 +1,6 @@
 // The addresses and sizes of the volume-level records.
 #include "format/reserved_records.h"
+#include "format/scrub_records.h"
 #include "format/slot_area.h"
 #include "format/test_volume.h"
 #include "tools/admin/convert_superblock.h"
@@ -99,7 +100,9 @@ TEST(VolumeLayoutTest, LargestEncodingsFitInARecord) {
   EXPECT_EQ(MeasureEncoding(VolumeRecord{.additional_lun_count = UINT16_MAX}), 25);
   EXPECT_EQ(MeasureEncoding(SizeLabel{UINT64_MAX}), 9);
   EXPECT_EQ(MeasureEncoding(EpochRecord{.catalog = {.allocation_id = UINT64_MAX}}), 24);
-  EXPECT_EQ(MeasureEncoding(ScrubResult{.problem_count = UINT64_MAX}), 42);
+  EXPECT_EQ(
+      MeasureEncoding(ScrubResult{.position = std::string(ScrubResult::kMaxPositionSize, 'p')}),
+      314);
   RegionSummary summary;
   summary.full_bits.fill(UINT8_MAX);
   EXPECT_EQ(MeasureEncoding(summary), 449);

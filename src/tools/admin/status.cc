@@ -163,6 +163,11 @@ Task<Result<VolumeStatus>> StatusMonitor::Observe() {
     co_await volume_.runtime.Sleep(interval / kPollsPerHeartbeat);
     status = co_await Poll();
   }
+  for (const RecordAddress address : {ScrubResult::kAddress, ScrubResult::kCheckpointAddress}) {
+    if (const auto scrub = co_await volume_.Read<ScrubResult>(address); scrub && status) {
+      (scrub->is_complete ? status->last_scrub : status->unfinished_scrub) = *scrub;
+    }
+  }
   co_return status;
 }
 

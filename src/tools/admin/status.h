@@ -1,6 +1,7 @@
 // The state of the cluster, as any host can read it from the slot table.
 #pragma once
 
+#include "format/scrub_records.h"
 #include "tools/admin/volume.h"
 
 namespace diskbound {
@@ -65,6 +66,10 @@ struct VolumeStatus {
   uint64_t growable_bytes = 0;
   uint64_t inode_count = 0;
   uint64_t orphan_count = 0;
+
+  // Of the whole volume. Only StatusMonitor::Observe sets them.
+  std::optional<ScrubResult> last_scrub;
+  std::optional<ScrubResult> unfinished_scrub;
 
   // The slots that are not free.
   std::vector<NodeStatus> nodes;

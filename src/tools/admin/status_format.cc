@@ -1,5 +1,7 @@
 #include "tools/admin/status_format.h"
 
+#include <fmt/chrono.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
@@ -10,6 +12,27 @@ namespace {
 
 double ConvertToSeconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
+}
+
+std::string DescribeScrub(std::string_view label, const std::optional<ScrubResult>& scrub) {
+  return !scrub ? ""
+                : fmt::format(
+                      "{} {:%F %T} UTC: {} of {} inodes read, {} problems, {} files unverified\n",
+                      label, fmt::gmtime(scrub->end_time / std::nano::den),
+                      FormatSize(scrub->verified_bytes), scrub->inode_count, scrub->problem_count,
+                      scrub->unverified_count);
+}
+
+nlohmann::ordered_json ConvertScrubToJson(const std::optional<ScrubResult>& scrub) {
+  if (!scrub) {
+    return nullptr;
+  }
+  return {{"start_time_seconds", scrub->start_time / std::nano::den},
+          {"end_time_seconds", scrub->end_time / std::nano::den},
+          {"inode_count", scrub->inode_count},
+          {"read_bytes", scrub->verified_bytes},
+          {"problem_count", scrub->problem_count},
+          {"unverified_count", scrub->unverified_count}};
 }
 
 std::string DescribeIncarnation(const VolumeStatus& status, Incarnation incarnation) {
@@ -42,6 +65,8 @@ std::string FormatSummary(const VolumeStatus& status) {
       status.orphan_count, status.CountNodes(SlotState::kLive),
       status.CountNodes(SlotState::kRecovering), status.CountNodes(SlotState::kQuarantined),
       status.free_slot_count);
+  text += DescribeScrub("last scrub, finished", status.last_scrub);
+  text += DescribeScrub("unfinished scrub, as of", status.unfinished_scrub);
   if (status.growable_bytes > 0) {
     text += fmt::format("`diskbound grow` can add {}\n", FormatSize(status.growable_bytes));
   }
@@ -187,6 +212,8 @@ nlohmann::ordered_json ConvertToJson(const VolumeStatus& status) {
           {"growable_bytes", status.growable_bytes},
           {"inode_count", status.inode_count},
           {"orphan_count", status.orphan_count},
+          {"last_scrub", ConvertScrubToJson(status.last_scrub)},
+          {"unfinished_scrub", ConvertScrubToJson(status.unfinished_scrub)},
           {"nodes", nodes}};
 }
 

@@ -13,8 +13,19 @@ namespace diskbound {
 
 // Reports a damaged record unless a node has since changed the record that pointed to it. Entries
 // that are created or renamed during one run may be missed by that run.
+//
+// It visits the entries in the order of their positions. A position has the child indexes from a
+// directory's root bucket to the leaf, and part of the entry's allocation id, for each directory
+// of the path. Only empty buckets merge, so an entry's position never decreases.
 class DirectoryWalk {
  public:
+  struct Options {
+    size_t worker_count = 64;
+    // The number of leaf values that it remembers, in up to 20 bytes each.
+    size_t max_leaf_count = 0;
+    // Each run skips what precedes this result of GetPosition.
+    std::string first_position;
+  };
   // One name of an inode.
   struct Link {
     std::shared_ptr<PathNode> file;
@@ -22,6 +33,7 @@ class DirectoryWalk {
     std::optional<RecordAddress> bucket;
     // An earlier run has visited this entry.
     bool is_repeated = false;
+    std::string position;
   };
   struct LinkedInode {
     RecordValue record;
@@ -29,8 +41,10 @@ class DirectoryWalk {
   };
   using ReportProblem = std::function<void(ProblemType, const PathNode&, std::string description)>;
 
-  DirectoryWalk(const AdminVolume& volume, VolumeReader& reader, ReportProblem report_problem)
+  DirectoryWalk(const AdminVolume& volume, VolumeReader& reader, ReportProblem report_problem,
+                Options options)
       : root_(volume.superblock.GetRootInode()),
+        options_(std::move(options)),
         reader_(reader),
         report_problem_(std::move(report_problem)),
         work_(volume.runtime) {}
@@ -38,38 +52,59 @@ class DirectoryWalk {
   // Calls `visit`, concurrently, for the root and for each entry of the directories that `visit`
   // passes to QueueEntries. Stops at the first error. Reports the missing journals at the end.
   // Of a leaf that an earlier run has read with the same value, it visits only the directories.
+  // Beyond Options::max_leaf_count, it does so for all leaves of the directories of earlier runs.
   Task<Status> Run(std::function<Task<Status>(Link)> visit);
-  // The number of different values of leaves that all runs have read.
-  [[nodiscard]] size_t GetLeafValueCount() const { return leaf_digests_.size(); }
+  // The number of leaves that all runs have read without taking them for repeated.
+  [[nodiscard]] uint64_t GetNewLeafCount() const { return new_leaf_count_; }
+  // The current run has finished with every entry before the result.
+  [[nodiscard]] std::string GetPosition() const;
   // Returns false if this run has queued `directory` before, which also ends a cycle.
-  Task<Result<bool>> QueueEntries(std::shared_ptr<PathNode> directory);
+  Task<Result<bool>> QueueEntries(const Link& directory);
   // Returns nothing if the inode has been deleted, or is damaged and has been reported.
   Task<Result<std::optional<LinkedInode>>> ReadInode(const Link& link);
   // Reads the bucket again. Returns false if a node has removed the entry from it.
   Task<Result<bool>> MayStillBeLinked(const Link& link);
 
  private:
+  struct Directory {
+    std::shared_ptr<PathNode> file;
+    // An earlier run has queued it.
+    bool is_repeated = false;
+    absl::flat_hash_set<BlockPointer> trie_blocks;
+  };
   struct TrieBlock {
-    std::shared_ptr<PathNode> directory;
+    std::shared_ptr<Directory> directory;
     RecordAddress parent_bucket;
     BlockPointer children;
+    std::string position;
   };
   using Item = std::variant<Link, TrieBlock>;
 
+  void QueueItem(const std::string& position, Item item);
+  Task<Status> ProcessFirstItem(const std::function<Task<Status>(Link)>& visit);
+  bool IsRepeatedLeaf(const Directory& directory, RecordAddress bucket, const RecordValue& value);
   // Returns false if `value` is no bucket.
-  bool QueueChildren(const std::shared_ptr<PathNode>& directory, RecordAddress bucket,
-                     const RecordValue& value);
+  bool QueueChildren(const std::shared_ptr<Directory>& directory, RecordAddress bucket,
+                     const RecordValue& value, const std::string& position);
   Task<Status> ReadTrieBlock(TrieBlock block);
   Task<Status> ReportIfStillLinked(const Link& link);
   void ReportBucket(const PathNode& directory, SectorNumber sector);
 
   InodeId root_;
+  const Options options_;
   VolumeReader& reader_;
   ReportProblem report_problem_;
-  WorkStack<Item> work_;
-  // Directories and trie blocks.
-  absl::flat_hash_set<BlockPointer> visited_;
-  absl::flat_hash_set<uint64_t> leaf_digests_;
+  std::multimap<std::string, Item> queued_items_;
+  std::multiset<std::string> running_positions_;
+  // Has one element for each of `queued_items_`.
+  WorkStack<std::monostate> work_;
+  // Counts the calls of Run.
+  uint32_t run_number_ = 0;
+  // The last run that has queued each directory, by a hash of its id.
+  absl::flat_hash_map<uint64_t, uint32_t> directory_runs_;
+  // Unset once there were too many.
+  std::optional<absl::flat_hash_set<uint64_t>> leaf_digests_{std::in_place};
+  uint64_t new_leaf_count_ = 0;
 };
 
 }  // namespace diskbound

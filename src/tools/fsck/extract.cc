@@ -13,19 +13,10 @@
 #include "tools/fsck/output_tree.h"
 #include "tools/fsck/progress_timer.h"
 #include "tools/fsck/validity.h"
+#include "tools/fsck/volume_path.h"
 
 namespace diskbound {
 namespace {
-
-// Returns the form that PathNode::GetPath has.
-std::string NormalizePath(const std::string& path) {
-  const std::filesystem::path normal = (std::filesystem::path("/") / path).lexically_normal();
-  return normal.has_filename() ? normal : normal.parent_path();
-}
-
-bool IsInTree(const std::string& path, const std::string& top) {
-  return top == "/" || path == top || path.starts_with(top + "/");
-}
 
 class Extraction {
  public:
@@ -37,7 +28,8 @@ class Extraction {
         walk_(volume, reader_,
               [this](ProblemType /*type*/, const PathNode& file, const std::string& description) {
                 ReportFailure(file.GetPath(root_), description);
-              }),
+              },
+              {}),
         progress_timer_(volume.runtime) {
     reader_.SetGroupCount(volume.GetMaxGroupCount());
     for (const std::string& path : options.paths) {
@@ -121,12 +113,12 @@ class Extraction {
     if (!linked || (!S_ISDIR(linked->inode.mode) && !IsSelected(path))) {
       co_return Status();
     }
-    co_return co_await ExtractInode(path, link.file, linked->inode);
+    co_return co_await ExtractInode(path, link, linked->inode);
   }
 
-  Task<Status> ExtractInode(const std::string& path, std::shared_ptr<PathNode> file,
+  Task<Status> ExtractInode(const std::string& path, const DirectoryWalk::Link& link,
                             const Inode& inode) {
-    const InodeId id = file->id;
+    const InodeId id = link.file->id;
     if (!HasFileType(inode)) {
       ReportFailure(path, fmt::format("its mode {:#o} is not valid", inode.mode));
       co_return Status();
@@ -149,7 +141,7 @@ class Extraction {
       co_return Status();
     }
     directories_.emplace_back(path, std::move(attributes));
-    CO_ASSIGN_OR_RETURN(const bool is_queued, co_await walk_.QueueEntries(file));
+    CO_ASSIGN_OR_RETURN(const bool is_queued, co_await walk_.QueueEntries(link));
     if (!is_queued) {
       ReportFailure(path, "the directory has a second name, under which its files were copied");
     }

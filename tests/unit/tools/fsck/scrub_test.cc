@@ -1,5 +1,7 @@
 #include "tools/fsck/scrub.h"
 
+#include "tools/admin/status.h"
+#include "tools/fsck/recorded_scrub.h"
 #include "unit/tools/fsck/damage_cases.h"
 
 namespace diskbound {
@@ -61,6 +63,76 @@ TEST_F(ScrubTest, FindsWhatMovesIntoAVisitedDirectory) {
     AddEntry(root, {"file", file, DT_REG});
   });
   EXPECT_THAT(FindDamagedPaths(), UnorderedElementsAre("/scene", "/file"));
+}
+
+TEST_F(ScrubTest, FindsAMovedDirectoryWithoutLeafDigests) {
+  FlipBit(data_sector);
+  ChangeBeforeRead(outer.GetAddress(kRootBucketIndex).sector, [&] {
+    RemoveEntry(outer, "inner");
+    AddEntry(root, {"moved", inner, DT_DIR});
+    EditInode(inner, [&](Inode& inode) { inode.parent = root; });
+  });
+  report = runtime.Run(ScrubVolume(volume, {.max_leaf_count = 2})).value();
+  EXPECT_THAT(report.problems, ElementsAre(testing::Field(&Problem::path, "/moved/file")));
+  EXPECT_LE(report.inode_count, kTileCount + 8);
+}
+
+TEST_F(ScrubTest, VerifiesOnlyThePath) {
+  FlipBit(data_sector);
+  FlipBit(GetFirstSector(GetInode(scene).extents[0].block));
+  for (const char* path : {"/outer", "outer//inner/", "/outer/inner/file"}) {
+    report = runtime.Run(ScrubVolume(volume, {.path = path})).value();
+    EXPECT_THAT(report.problems, ElementsAre(testing::Field(&Problem::path, "/outer/inner/file")));
+  }
+  EXPECT_EQ(report.inode_count, 1);
+  EXPECT_TRUE(HasErrorCode(runtime.Run(ScrubVolume(volume, {.path = "/out"})), ENOENT));
+}
+
+TEST_F(ScrubTest, ResumesFromItsCheckpointAndStoresItsResult) {
+  constexpr size_t kFileCount = 1500;
+  std::set<SectorNumber> unread_sectors;
+  const auto add_file = [&](InodeId directory, size_t index) {
+    return GetFirstSector(GetInode(AddFile(directory, std::to_string(index))).extents[0].block);
+  };
+  const std::array directories = {AddDirectory(root, "first"), AddDirectory(root, "second")};
+  for (size_t index = 0; index < kFileCount; ++index) {
+    unread_sectors.insert(add_file(directories.at(index % 2), index));
+  }
+  FlipBit(*unread_sectors.begin());
+  size_t remaining_count = 0;
+  device.intercept = [&](const Command& command) -> std::optional<IoStatus> {
+    if (command.priority == Priority::kData && remaining_count-- == 0) {
+      remaining_count = 0;
+      return IoStatus::kReservationConflict;
+    }
+    unread_sectors.erase(command.sector);
+    return std::nullopt;
+  };
+  const auto scrub = [&](size_t read_count, const std::string& path = "/") {
+    remaining_count = read_count;
+    return runtime.Run(RunRecordedScrub(volume, {.path = path, .bandwidth = 100'000}, true));
+  };
+  const auto get_status = [&] {
+    StatusMonitor monitor(volume);
+    return runtime.Run(monitor.Observe()).value();
+  };
+  for (const size_t first_index : {kFileCount, 2 * kFileCount}) {
+    ASSERT_FALSE(scrub(kFileCount * 2 / 5));
+    EXPECT_FALSE(get_status().last_scrub);
+    EXPECT_TRUE(get_status().unfinished_scrub);
+    // Splits leaves on both sides of the checkpoint.
+    for (size_t index = 0; index < kFileCount / 10; ++index) {
+      add_file(directories.at(index % 2), first_index + index);
+    }
+    EXPECT_FALSE(scrub(SIZE_MAX, "/outer").value().is_resumed);
+  }
+  const RecordedScrub last = scrub(SIZE_MAX).value();
+  EXPECT_TRUE(last.is_resumed);
+  EXPECT_LT(last.report.inode_count, kFileCount);
+  EXPECT_THAT(unread_sectors, IsEmpty());
+  EXPECT_GE(get_status().last_scrub.value().problem_count, 1);
+  EXPECT_FALSE(get_status().unfinished_scrub);
+  EXPECT_FALSE(scrub(SIZE_MAX).value().is_resumed);
 }
 
 TEST_F(ScrubTest, DoesNotChaseNewFiles) {

@@ -7,6 +7,7 @@
 #include "tools/fsck/fsck.h"
 #include "tools/fsck/progress_timer.h"
 #include "tools/fsck/traversal.h"
+#include "tools/fsck/verified_files.h"
 #include "tools/fsck/volume_reader.h"
 
 namespace diskbound {
@@ -52,6 +53,8 @@ struct Suspects {
   absl::flat_hash_map<InodeId, std::string> former_names;
   // Groups without a bitmap that a pass has read completely, so that later passes need not.
   std::vector<bool> groups_without_records;
+  // From the last pass of a repair. Reset it if anybody else may have committed since.
+  std::shared_ptr<VerifiedFiles> verified_files;
 };
 
 // One element of an orphan queue or of a journal's allocation log.
@@ -120,6 +123,8 @@ struct Analysis {
   // Each worker thread has an analysis of its own, which shares only this and the contested blocks.
   const std::shared_ptr<BlockSet> shared_owned_blocks;
   BlockSet& owned_blocks = *shared_owned_blocks;
+  // Null unless this is a repair, and in the analyses that check plain files.
+  std::shared_ptr<VerifiedFiles> verified_files;
   CheckReport report;
   // This pass added to `suspects.contested_blocks`, so it may blame the wrong owner.
   bool has_new_conflict = false;

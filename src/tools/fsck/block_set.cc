@@ -19,16 +19,19 @@ BlockSet::BlockSet(const AdminVolume& volume)
     : first_block_(volume.superblock.GetFirstBlock(0)),
       tables_(volume.GetMaxGroupCount() * kBlocksPerGroup / kBlocksPerTable + 1) {}
 
-BlockSet::Word& BlockSet::GetOrCreateWord(uint64_t offset) {
+BlockSet::Page& BlockSet::GetOrCreatePage(uint64_t offset) {
   Table& table = tables_[offset / kBlocksPerTable].GetOrCreate();
-  Page& page = table[offset % kBlocksPerTable / kBlocksPerPage].GetOrCreate();
-  return page[offset % kBlocksPerPage / kWordSize];
+  return table[offset % kBlocksPerTable / kBlocksPerPage].GetOrCreate();
+}
+
+BlockSet::Word& BlockSet::GetOrCreateWord(uint64_t offset) {
+  return GetOrCreatePage(offset).members[offset % kBlocksPerPage / kWordSize];
 }
 
 const BlockSet::Word* BlockSet::FindWord(uint64_t offset) const {
   const Table* table = tables_[offset / kBlocksPerTable].Find();
   const Page* page = table ? (*table)[offset % kBlocksPerTable / kBlocksPerPage].Find() : nullptr;
-  return page ? &(*page)[offset % kBlocksPerPage / kWordSize] : nullptr;
+  return page ? &page->members[offset % kBlocksPerPage / kWordSize] : nullptr;
 }
 
 void BlockSet::ForEachWord(BlockNumber block, uint64_t count, auto action) const {
@@ -43,16 +46,21 @@ void BlockSet::ForEachWord(BlockNumber block, uint64_t count, auto action) const
 uint64_t BlockSet::Insert(BlockNumber block, uint64_t count) {
   uint64_t member_count = 0;
   ForEachWord(block, count, [&](uint64_t offset, uint64_t bits) {
-    member_count += std::popcount(GetOrCreateWord(offset).members.fetch_or(bits) & bits);
+    member_count += std::popcount(GetOrCreateWord(offset).fetch_or(bits) & bits);
   });
   return member_count;
+}
+
+void BlockSet::Erase(BlockNumber block, uint64_t count) {
+  ForEachWord(block, count,
+              [&](uint64_t offset, uint64_t bits) { GetOrCreateWord(offset).fetch_and(~bits); });
 }
 
 bool BlockSet::ContainsAny(BlockNumber block, uint64_t count) const {
   bool is_found = false;
   ForEachWord(block, count, [&](uint64_t offset, uint64_t bits) {
     const Word* word = FindWord(offset);
-    is_found = is_found || (word != nullptr && (word->members & bits) != 0);
+    is_found = is_found || (word != nullptr && (*word & bits) != 0);
   });
   return is_found;
 }
@@ -60,7 +68,7 @@ bool BlockSet::ContainsAny(BlockNumber block, uint64_t count) const {
 BlockMask BlockSet::GetMask(uint64_t group) const {
   std::array<uint64_t, kBlocksPerGroup / kWordSize> words{};
   if (const Word* first = FindWord(group * kBlocksPerGroup)) {
-    std::ranges::transform(first, first + words.size(), words.begin(), &Word::members);
+    std::copy_n(first, words.size(), words.begin());
   }
   return std::bit_cast<BlockMask>(words);
 }
@@ -78,7 +86,19 @@ uint64_t BlockSet::FindEndOfMembers(uint64_t first, uint64_t end) const {
 bool BlockSet::MarkVisited(BlockNumber block) {
   const uint64_t offset = block - first_block_;
   const uint64_t bit = uint64_t{1} << (offset % kWordSize);
-  return (GetOrCreateWord(offset).visited.fetch_or(bit) & bit) == 0;
+  auto& words =
+      GetOrCreatePage(offset).visited[offset % kBlocksPerPage / kBlocksPerGroup].GetOrCreate();
+  return (words[offset % kBlocksPerGroup / kWordSize].fetch_or(bit) & bit) == 0;
+}
+
+void BlockSet::ClearVisited() {
+  for (const Lazy<Table>& table : tables_) {
+    for (size_t index = 0; table.Find() != nullptr && index < kPagesPerTable; ++index) {
+      if (Page* const page = (*table.Find())[index].Find()) {
+        std::ranges::for_each(page->visited, [](auto& words) { words.Reset(); });
+      }
+    }
+  }
 }
 
 BlockMask GetGroupRecordMask(const Superblock& superblock, uint64_t group) {

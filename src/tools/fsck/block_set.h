@@ -1,5 +1,6 @@
-// A thread-safe set of blocks of the data area. It takes two bits per block, in pages that exist
-// only where the set has members: 24.4 GB for all of 400 TB.
+// A thread-safe set of blocks of the data area. It takes 136 bytes per group, in pages that exist
+// only where the set has members, and 128 more for a group with a visited block. That is 13 GB for
+// 400 TB of large files, and 26 GB for small ones.
 #pragma once
 
 #include <atomic>
@@ -15,6 +16,7 @@ class BlockSet {
 
   // Returns how many of the blocks were members already.
   uint64_t Insert(BlockNumber block, uint64_t count = 1);
+  void Erase(BlockNumber block, uint64_t count);
   [[nodiscard]] bool ContainsAny(BlockNumber block, uint64_t count = 1) const;
   [[nodiscard]] BlockMask GetMask(uint64_t group) const;
   // Returns one more than the highest group in [first, end) that has members, or `first` if none.
@@ -22,6 +24,8 @@ class BlockSet {
 
   // A second, independent set. Returns false if `block` was in it.
   bool MarkVisited(BlockNumber block);
+  // No other call may be running.
+  void ClearVisited();
 
  private:
   static constexpr uint64_t kWordSize = 64;
@@ -37,20 +41,21 @@ class BlockSet {
     ~Lazy() { delete Find(); }
     [[nodiscard]] T* Find() const { return value_.load(std::memory_order_acquire); }
     T& GetOrCreate();
+    void Reset() { delete value_.exchange(nullptr); }
 
    private:
     std::atomic<T*> value_ = nullptr;
   };
 
-  // Side by side, so that an inode and the data after it cost one cache miss.
-  struct Word {
-    std::atomic<uint64_t> members = 0;
-    std::atomic<uint64_t> visited = 0;
+  using Word = std::atomic<uint64_t>;
+  struct Page {
+    std::array<Word, kBlocksPerPage / kWordSize> members{};
+    std::array<Lazy<std::array<Word, kBlocksPerGroup / kWordSize>>, kGroupsPerPage> visited;
   };
-  using Page = std::array<Word, kBlocksPerPage / kWordSize>;
   using Table = std::array<Lazy<Page>, kPagesPerTable>;
 
   // `offset` counts from the start of the data area.
+  Page& GetOrCreatePage(uint64_t offset);
   Word& GetOrCreateWord(uint64_t offset);
   [[nodiscard]] const Word* FindWord(uint64_t offset) const;
   // Calls `action(offset, bits)` for each word that the blocks touch.

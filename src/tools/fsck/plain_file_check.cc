@@ -16,10 +16,14 @@ Task<Status> CheckPlainFile(Analysis& analysis, PlainFile& plain, const RecordVa
     co_return Status();
   }
   const PathNode file(plain.directory, plain.entry.name, id);
+  const uint64_t problem_count = analysis.report.problem_count;
   analysis.report.used_block_count += analysis.MarkRecordBlock(file, id.block);
   CO_ASSIGN_OR_RETURN(const FileSummary summary,
                       co_await CheckFileContents(analysis, file, *inode, /*is_orphan=*/false));
   analysis.report.used_block_count += summary.block_count;
+  if (analysis.report.problem_count == problem_count) {
+    plain.intact_block_count = 1 + summary.block_count;
+  }
   plain.state =
       summary.has_damaged_tree ? PlainFile::State::kDamagedTree : PlainFile::State::kChecked;
   co_return Status();
@@ -52,15 +56,46 @@ PlainFileCheck::Worker::Worker(const CheckWorker& check_worker, const Analysis& 
 
 PlainFileCheck::PlainFileCheck(Analysis& analysis)
     : analysis_(analysis),
+      own_thread_{analysis.volume.runtime, analysis.volume.device, std::identity()},
       worker_options_{.verify_data = analysis.options.verify_data,
                       .max_listed_problem_count = analysis.options.max_listed_problem_count,
                       .report_problem = analysis.options.report_problem} {
   for (const CheckWorker& worker : analysis.options.workers) {
     workers_.push_back(std::make_unique<Worker>(worker, analysis, worker_options_));
   }
+  if (workers_.empty() && analysis.verified_files) {
+    workers_.push_back(std::make_unique<Worker>(own_thread_, analysis, worker_options_));
+  }
+}
+
+Task<Status> PlainFileCheck::RecordResult(const PlainFile& file) {
+  const InodeId id = file.entry.inode;
+  if (file.intact_block_count) {
+    analysis_.verified_files->AddFile(id, *file.intact_block_count);
+    co_return Status();
+  }
+  // A second check, whose findings are dropped, tells which blocks the first has marked.
+  analysis_.verified_files->AddOtherFile(id);
+  Suspects suspects(analysis_.volume);
+  const CheckOptions options;
+  Analysis analysis(analysis_.volume, options, suspects, /*should_plan_repair=*/true,
+                    std::make_shared<BlockSet>(analysis_.volume));
+  analysis.verified_files = analysis_.verified_files;
+  analysis.reader.SetGroupCount(analysis_.reader.GetGroupCount());
+  CO_ASSIGN_OR_RETURN(const RecordValue value,
+                      co_await analysis.reader.ReadRecord(id.GetAddress().sector));
+  PlainFile copy = {file.directory, file.entry};
+  co_return co_await CheckPlainFile(analysis, copy, value);
 }
 
 Task<Status> PlainFileCheck::Check(std::vector<PlainFile>& files) {
+  if (analysis_.verified_files && !analysis_.verified_files->IsFirstPass()) {
+    for (PlainFile& file : files) {
+      analysis_.verified_files->AddFile(file.entry.inode, /*block_count=*/0);
+      file.state = PlainFile::State::kChecked;
+    }
+    co_return Status();
+  }
   if (workers_.empty() || files.empty()) {
     co_return co_await CheckPlainFiles(analysis_, files);
   }
@@ -68,7 +103,13 @@ Task<Status> PlainFileCheck::Check(std::vector<PlainFile>& files) {
   ++worker.batch_count;
   const Status status = co_await worker.thread.run(CheckPlainFiles(worker.analysis, files));
   --worker.batch_count;
-  co_return status;
+  CO_RETURN_IF_ERROR(status);
+  for (const PlainFile& file : files) {
+    if (analysis_.verified_files && file.state != PlainFile::State::kUnchecked) {
+      CO_RETURN_IF_ERROR(co_await RecordResult(file));
+    }
+  }
+  co_return Status();
 }
 
 void PlainFileCheck::CollectFindings() {
@@ -84,6 +125,7 @@ void PlainFileCheck::CollectFindings() {
       analysis_.AddFix(std::move(fix));
     }
     analysis_.has_new_conflict = analysis_.has_new_conflict || worker->analysis.has_new_conflict;
+    analysis_.may_free_inode |= worker->analysis.may_free_inode;
     analysis_.reader.MergeFindings(worker->analysis.reader);
   }
 }

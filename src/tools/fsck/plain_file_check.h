@@ -18,6 +18,8 @@ struct PlainFile {
   // Its inode's block must be allocatable.
   const DirectoryEntry& entry;
   State state = State::kUnchecked;
+  // Set only if no problem was reported during its check.
+  std::optional<uint64_t> intact_block_count;
 };
 
 class PlainFileCheck {
@@ -39,7 +41,12 @@ class PlainFileCheck {
     size_t batch_count = 0;
   };
 
+  // Passes the checked `file` to Analysis::verified_files.
+  Task<Status> RecordResult(const PlainFile& file);
+
   Analysis& analysis_;
+  // For a repair without threads, so that the files' marks stay apart from the others.
+  CheckWorker own_thread_;
   CheckOptions worker_options_;
   std::vector<std::unique_ptr<Worker>> workers_;
 };

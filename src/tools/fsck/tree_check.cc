@@ -33,7 +33,8 @@ Task<Status> TreeCheck::CheckBatch(std::vector<Item> batch) {
   const auto others = std::ranges::partition(batch, [this](const Item& item) {
     const auto* const entry = std::get_if<EntryItem>(&item);
     return entry != nullptr && entry->entry.type == DT_REG &&
-           analysis_.reader.IsAllocatable(entry->entry.inode.block);
+           analysis_.reader.IsAllocatable(entry->entry.inode.block) &&
+           !(analysis_.verified_files && analysis_.verified_files->IsOtherFile(entry->entry.inode));
   });
   std::vector<PlainFile> files;
   files.reserve(batch.size());
@@ -117,6 +118,9 @@ Task<Status> TreeCheck::CheckInode(const PathNode& file, const Inode& inode) {
     report.directory_count += S_ISDIR(inode.mode) ? 1 : 0;
     ++report.used_inode_count;
   }
+  if (analysis_.verified_files && S_ISREG(inode.mode)) {
+    analysis_.verified_files->AddOtherFile(file.id);
+  }
   link_counts_.CountFirstLink(file, inode);
   CO_ASSIGN_OR_RETURN(const FileSummary summary,
                       co_await CheckFileContents(analysis_, file, inode, /*is_orphan=*/false));
@@ -134,6 +138,9 @@ Task<Status> TreeCheck::CheckInode(const PathNode& file, const Inode& inode) {
 Task<Status> TreeCheck::CheckEntry(EntryItem item) {
   const InodeId id = item.entry.inode;
   const PathNode file(item.directory, item.entry.name, id);
+  if (analysis_.verified_files && item.entry.type == DT_REG) {
+    analysis_.verified_files->AddOtherFile(id);
+  }
   if (id == analysis_.superblock.GetRootInode() || (item.is_deferred && HasAncestor(file, id))) {
     analysis_.Report(ProblemType::kDirectoryCycle, file, "the directory contains itself");
     tries_.RemoveEntry(item);

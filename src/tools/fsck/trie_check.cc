@@ -112,6 +112,9 @@ void TrieCheck::RemoveEntry(const EntryItem& item) {
   if (analysis_.plans_repair) {
     analysis_.suspects.former_names[item.entry.inode] = item.entry.name;
   }
+  if (analysis_.verified_files) {
+    analysis_.verified_files->AddOtherFile(item.entry.inode);
+  }
   analysis_.AddFix(
       EditRecord<LeafBucket>(kTrieStage, item.bucket, [entry = item.entry](LeafBucket& leaf) {
         if (const auto found = std::ranges::find(leaf.entries, entry);

@@ -17,8 +17,8 @@ struct ScrubResult {
   static constexpr RecordAddress kPathCheckpointAddress = {SectorNumber(26)};
   static constexpr size_t kMaxPositionSize = 255;
   void Visit(auto& archive) {
-    archive(TrailingFields(start_time, end_time, is_complete, inode_count, verified_bytes,
-                           problem_count, unverified_count, path_hash, position));
+    archive(position, TrailingFields(start_time, end_time, is_complete, inode_count, verified_bytes,
+                                     problem_count, unverified_count, path_hash));
   }
 
   int64_t start_time = 0;

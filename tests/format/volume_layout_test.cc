@@ -101,7 +101,8 @@ TEST(VolumeLayoutTest, LargestEncodingsFitInARecord) {
   EXPECT_EQ(MeasureEncoding(SizeLabel{UINT64_MAX}), 9);
   EXPECT_EQ(MeasureEncoding(EpochRecord{.catalog = {.allocation_id = UINT64_MAX}}), 24);
   EXPECT_EQ(
-      MeasureEncoding(ScrubResult{.position = std::string(ScrubResult::kMaxPositionSize, 'p')}),
+      MeasureEncoding(ScrubResult{.path_hash = UINT64_MAX,
+                                  .position = std::string(ScrubResult::kMaxPositionSize, 'p')}),
       314);
   RegionSummary summary;
   summary.full_bits.fill(UINT8_MAX);

@@ -7,9 +7,12 @@ namespace {
 class RegionReuseTest : public SimulatedVolumeTest {
  protected:
   static constexpr uint32_t kRegionSize = 64;
-  static constexpr uint64_t kGroupCount = uint64_t{4096} * kRegionSize;
+  static constexpr uint64_t kGroupCount = uint64_t{256} * kRegionSize;
 
-  void SetUp() override { Format({.groups_per_region = kRegionSize, .group_count = kGroupCount}); }
+  void SetUp() override {
+    lun.GetStore() = SectorStore(2 * kGroupCount * kBlocksPerGroup * kSectorsPerBlock);
+    Format({.groups_per_region = kRegionSize, .group_count = kGroupCount});
+  }
 
   // Allocates `group_count` groups' worth of blocks without writing them. `file` is as for
   // Reservation::SetFile.

@@ -46,7 +46,7 @@ TEST_F(RepairPassTest, SeesACommitBehindTheFirstPass) {
     }
     return std::nullopt;
   };
-  ASSERT_TRUE(runtime.Run(RepairVolume(runtime, device)));
+  ASSERT_TRUE(runtime.Run(RepairVolume(runtime, device, {}, /*were_hosts_reset=*/true)));
   EXPECT_TRUE(Check().IsClean());
 }
 

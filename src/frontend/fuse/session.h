@@ -22,6 +22,8 @@ class FuseSession {
 
   // Mounts at `options.mount_point`, an absolute path, and starts to serve requests.
   Status Attach(const MountOptions& options, const CallCounterSource& call_counters);
+  // Answers every request for a change with EROFS, even after a remount for writing.
+  void RefuseChanges() { refuses_changes_ = true; }
   // Fails if the kernel lacks a behaviour on which the mount relies. Requires Attach().
   Task<Status> TestKernel();
   // Stops accepting requests. The kernel's unmount has the same effect.
@@ -56,6 +58,7 @@ class FuseSession {
   // The DESTROY request for whose reply umount(2) waits.
   std::optional<uint64_t> destroy_request_id_;
   Status stop_status_;
+  bool refuses_changes_ = false;
 };
 
 }  // namespace diskbound

@@ -19,6 +19,7 @@
 #include "frontend/linux/perf_call_counters.h"
 #include "frontend/locks/lock_registry.h"
 #include "protocol/read_superblock.h"
+#include "protocol/snapshot_device.h"
 
 namespace diskbound {
 namespace {
@@ -83,6 +84,14 @@ CallCounterState GetRequestedCounterState(const MountOptions& options) {
              : CallCounterState::kNoDefaultPermissions;
 }
 
+bool IsReadOnly(const MountOptions& options) {
+  bool is_read_only = false;
+  for (const std::string& option : options.kernel_options) {
+    is_read_only = option == "ro" || (is_read_only && option != "rw");
+  }
+  return is_read_only;
+}
+
 // For the lines that `cluster up` and `cluster down` look for.
 void LogAtAnyLevel(const std::string& message) {
   const auto logger = spdlog::default_logger()->clone(spdlog::default_logger()->name());
@@ -114,8 +123,12 @@ Status AttachAndServe(EventLoop& loop, FuseSession& session, const MountOptions&
 
 Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions& options,
                      const CallCounterSource& call_counters, HelperConnection helper_connection,
-                     Duration leave_timeout, const std::function<void()>& report_mounted) {
+                     Duration leave_timeout, bool is_snapshot,
+                     const std::function<void()>& report_mounted) {
   FuseSession session(loop, filesystem, helper_connection);
+  if (is_snapshot) {
+    session.RefuseChanges();
+  }
   Event has_left(loop);
   Status leave_status =
       MakeError(ETIMEDOUT, "cannot leave the cluster within io_timeout: {} does not answer",
@@ -160,16 +173,24 @@ Status JoinAndServe(MountOptions options, const std::function<void()>& report_mo
                    loop.Run(OpenDevice(loop, {.location = options.device_location,
                                               .initiator_name = options.node_name,
                                               .command_timeout = timing.command_timeout})));
-  Filesystem filesystem(loop, *device, host, options.node_name, options.io_timeout,
+  const bool is_snapshot = IsReadOnly(options) && loop.Run(IsWriteProtected(loop, *device));
+  SnapshotDevice snapshot(loop, *device, superblock);
+  Filesystem filesystem(loop, is_snapshot ? snapshot : *device, host, options.node_name,
+                        options.io_timeout,
                         {.uses_read_leases = options.uses_read_leases,
                          .data_cache_bytes = options.data_cache_bytes,
                          .call_counter_state = call_counters.GetState()});
   const absl::Cleanup destroy_tasks = [&] { loop.DestroyTasks(); };
+  if (is_snapshot) {
+    spdlog::info("{} is write-protected, so this node joins only in memory",
+                 options.device_location);
+    RETURN_IF_ERROR(loop.Run(snapshot.StartWatching()));
+  }
   RETURN_IF_ERROR(loop.Run(RetryWhileNodeLeaves(loop, [&] { return filesystem.Mount(); })));
   const Duration leave_timeout = std::max<Duration>(
       timing.max_call_time, options.io_timeout.value_or(device->GetFailoverTimeout()));
   return ServeAndLeave(loop, filesystem, options, call_counters, helper_connection, leave_timeout,
-                       report_mounted);
+                       is_snapshot, report_mounted);
 }
 
 }  // namespace

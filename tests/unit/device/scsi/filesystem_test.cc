@@ -1,6 +1,7 @@
 // Whole nodes with default options on the mock target, in virtual time.
 #include <absl/cleanup/cleanup.h>
 
+#include "protocol/snapshot_device.h"
 #include "support/trim_volume.h"
 #include "tools/eviction/eviction.h"
 #include "tools/fsck/fsck.h"
@@ -110,6 +111,32 @@ TEST_F(ScsiFilesystemTest, FullThinPoolFailsChangesWithoutEndingTheIncarnation) 
   target.is_pool_full = false;
   EXPECT_THAT(node.initiator.Run(node.PublishFile("after")), Succeeds());
   EXPECT_EQ(target.ListKeys(), keys);
+}
+
+TEST_F(ScsiFilesystemTest, WriteProtectedSnapshotIsReadable) {
+  ScsiNode& node = MountNode();
+  ASSERT_THAT(node.initiator.Run(node.PublishFile("tile")), Succeeds());
+  EXPECT_FALSE(node.initiator.Run(IsWriteProtected(node.initiator.process, node.initiator.device)));
+  const Superblock superblock = node.filesystem.GetSuperblock();
+  nodes.clear();
+  MockHost& snapshot_host = target.AddHost(1);
+  snapshot_host.paths[0].intercept = [](const Request& request) {
+    return request.IsWrite() ? std::optional(MakeSense(0x7, 0x27, 0)) : std::nullopt;
+  };
+  target.reservation_type = 0;
+  Initiator& reader = Open(snapshot_host);
+  ASSERT_TRUE(reader.Run(IsWriteProtected(reader.process, reader.device)));
+  SnapshotDevice snapshot(reader.process, reader.device, superblock);
+  Filesystem filesystem(reader.process, snapshot, reader.process, "reader");
+  const absl::Cleanup end_tasks = [&] { reader.process.Crash(); };
+  ASSERT_THAT(reader.Run(snapshot.StartWatching()), Succeeds());
+  ASSERT_THAT(reader.Run(filesystem.Mount()), Succeeds());
+  world.RunFor(2 * superblock.lease_period);
+  const Result<Attributes> tile =
+      reader.Run(filesystem.Lookup({}, {superblock.GetRootInode(), "tile"}));
+  ASSERT_THAT(tile, Succeeds());
+  EXPECT_EQ(tile->size, 100'000);
+  EXPECT_THAT(reader.Run(filesystem.Unmount()), Succeeds());
 }
 
 TEST_F(ScsiFilesystemTest, TrimNeedsAnUnmapThatZeroesSectors) {

@@ -1,0 +1,87 @@
+#include "protocol/snapshot_device.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace diskbound {
+
+Task<bool> IsWriteProtected(Runtime& runtime, BlockDevice& device) {
+  Sector contents{};
+  if (co_await device.Read(kSuperblockSector, contents) != IoStatus::kOk) {
+    co_return false;
+  }
+  Sector expected{};
+  std::ranges::generate(expected, [&] { return runtime.GenerateRandom(256); });
+  co_return co_await device.CompareAndWrite(kSuperblockSector, expected, contents) ==
+      IoStatus::kNoSpace;
+}
+
+Task<Result<uint64_t>> SnapshotDevice::ReadActivityDigest() {
+  Sector record{};
+  Bytes slots(superblock_.slot_count * kSectorSize);
+  const IoStatus status = co_await device_.Read(Superblock::GetVolumeAddress().sector, record);
+  if (status != IoStatus::kOk || co_await device_.Read(kSlotTableSector, slots) != IoStatus::kOk) {
+    co_return MakeError(EIO,
+                        "cannot read the volume record or the slots of the write-protected LUN; "
+                        "`diskbound extract` works without them");
+  }
+  co_return ComputeChecksum(slots, ComputeChecksum(record, 0));
+}
+
+Task<Status> SnapshotDevice::StartWatching() {
+  constexpr int kObservedHeartbeatCount = 3;
+  CO_ASSIGN_OR_RETURN(const uint64_t first_digest, co_await ReadActivityDigest());
+  co_await runtime_.Sleep(superblock_.GetHeartbeatInterval() * kObservedHeartbeatCount);
+  CO_ASSIGN_OR_RETURN(const uint64_t digest, co_await ReadActivityDigest());
+  if (digest != first_digest) {
+    co_return MakeError(EBUSY,
+                        "the LUN refuses this host's writes, but other hosts are changing it; a "
+                        "read-only mount of a volume in use needs write access");
+  }
+  runtime_.Spawn(WatchActivity(digest));
+  co_return Status();
+}
+
+Task<> SnapshotDevice::WatchActivity(uint64_t first_digest) {
+  while (!has_changed_) {
+    co_await runtime_.Sleep(superblock_.GetHeartbeatInterval());
+    const Result<uint64_t> digest = co_await ReadActivityDigest();
+    has_changed_ = digest && *digest != first_digest;
+  }
+  spdlog::error("the write-protected LUN has changed, so all reads fail; mount it again");
+}
+
+Task<IoStatus> SnapshotDevice::ReadWithWrites(SectorNumber sector, std::span<uint8_t> destination,
+                                              Priority priority) {
+  const IoStatus status = co_await device_.Read(sector, destination, priority);
+  const SectorNumber end = sector + destination.size() / kSectorSize;
+  for (auto written = written_sectors_.lower_bound(sector);
+       written != written_sectors_.end() && written->first < end; ++written) {
+    std::ranges::copy(written->second, &destination[(written->first - sector) * kSectorSize]);
+  }
+  co_return has_changed_ ? IoStatus::kFailed : status;
+}
+
+Task<IoStatus> SnapshotDevice::Execute(Command command) {
+  if (command.kind == Command::Kind::kRead) {
+    co_return co_await ReadWithWrites(command.sector, command.destination, command.priority);
+  }
+  // A write reads too, which checks its address, and lets other tasks run as a command would.
+  Sector current{};
+  if (const IoStatus status = co_await ReadWithWrites(command.sector, current, command.priority);
+      status != IoStatus::kOk) {
+    co_return status;
+  }
+  if (command.kind == Command::Kind::kCompareAndWrite &&
+      !std::ranges::equal(current, command.expected)) {
+    co_return IoStatus::kMiscompare;
+  }
+  for (size_t index = 0; index < command.source.size() / kSectorSize; ++index) {
+    std::copy_n(&command.source[index * kSectorSize], kSectorSize,
+                written_sectors_[command.sector + index].begin());
+  }
+  co_return IoStatus::kOk;
+}
+
+}  // namespace diskbound

@@ -37,6 +37,13 @@ uint64_t PoolGrower::GetLowWatermark() const {
          std::min(pool_.GetFragmentCount(), (size_policy_.GetTargetSize() - watermark) / 3);
 }
 
+Task<Result<bool>> PoolGrower::GrowUnlessFull() {
+  if (IsSearchFutile(monitor_.GetSummary())) {
+    co_return false;
+  }
+  co_return co_await GrowPool(/*trusts_hints=*/true);
+}
+
 Task<Result<bool>> PoolGrower::GrowPool(bool trusts_hints) {
   if (records_.GetUnusedRecordCount() == 0) {
     co_return reservations_.GetShortfall() == 0 ? true
@@ -207,6 +214,17 @@ Task<Result<bool>> PoolGrower::GrowPastDamagedGroups(bool trusts_hints) {
       co_return has_grown;
     }
   }
+}
+
+// On a small volume, a search costs little and also finds what damaged counters hide.
+bool PoolGrower::IsSearchFutile(const SpaceSummary& summary) const {
+  constexpr uint64_t kMaxSmallRegionCount = 1024;
+  // The node's own usage in `summary` is more recent than its heartbeat.
+  const uint64_t pool_block_count =
+      summary.pool_block_count - std::min(summary.pool_block_count, summary.own_pool_block_count) +
+      records_.GetUnconsumedCount();
+  return runner_.GetSuperblock().GetRegionCount(monitor_.GetGroupCount()) > kMaxSmallRegionCount &&
+         summary.available_block_count <= pool_block_count;
 }
 
 bool PoolGrower::HasShortfallAndDamage() const {

@@ -31,6 +31,8 @@ class PoolGrower {
   // Takes one step toward the shortfall plus the target size. Returns false if no group has a free
   // block that the pool can hold, now or after this node's commits.
   Task<Result<bool>> GrowPool(bool trusts_hints);
+  // Like GrowPool with hints, unless the last heartbeats show that the volume is full.
+  Task<Result<bool>> GrowUnlessFull();
   // Repeats GrowPool while that finds more damaged groups and a shortfall remains.
   Task<Result<bool>> GrowPastDamagedGroups(bool trusts_hints);
   // Makes the next GrowPool try the excluded groups and pool records again.
@@ -40,6 +42,8 @@ class PoolGrower {
   // starts before large files take the blocks that are intended for small ones.
   [[nodiscard]] uint64_t GetLowWatermark() const;
   [[nodiscard]] bool HasNoUnusedRecord() const { return records_.GetUnusedRecordCount() == 0; }
+  // Whether the region table is large, and `summary` shows no free block outside the pools.
+  [[nodiscard]] bool IsSearchFutile(const SpaceSummary& summary) const;
   // Whether a request lacks blocks while a group or a pool record is excluded.
   [[nodiscard]] bool HasShortfallAndDamage() const;
   // Whether `summary` shows enough free blocks, but every pool record is used until commits end.

@@ -24,6 +24,9 @@ SpaceSummary SummarizeSpace(const SlotTable& table, const Superblock& superblock
   for (const SlotIndex index : table.GetIndexes()) {
     const Slot& slot = table[index].value;
     totals.AddSlot(slot, index == own_slot ? own_usage : slot.usage);
+    if (index == own_slot) {
+      summary.own_pool_block_count = slot.pool_block_count;
+    }
     if (slot.state == SlotState::kLive || slot.state == SlotState::kRecovering) {
       summary.has_pending_frees |= slot.orphan_count > 0 || slot.state == SlotState::kRecovering;
     }

@@ -14,6 +14,8 @@ struct SpaceSummary {
   // `free_block_count` less the volume reserve.
   uint64_t available_block_count = 0;
   uint64_t pool_block_count = 0;
+  // The part of `pool_block_count` that this node's last heartbeat has reported.
+  uint64_t own_pool_block_count = 0;
   // Whether a live node's orphans or a recovery will free blocks without anybody's help.
   bool has_pending_frees = false;
   // Slot::orphan_count of the slots with orphans and without a node, by slot index. The counts

@@ -32,7 +32,7 @@ class RegionReuseTest : public SimulatedVolumeTest {
         for (const BlockRun& run : runs) {
           Allocator::Consume(transaction, run);
         }
-        co_return Status();
+        co_return co_await session.GetAllocator().ConsumeInPoolRecords(transaction);
       }));
     }
     co_return masks;
@@ -46,7 +46,9 @@ class RegionReuseTest : public SimulatedVolumeTest {
     std::set<uint64_t> used_groups;
     for (size_t index = 0; index < 4 * file_count; ++index) {
       const BlockNumber file = part_count == 1 ? BlockNumber(index + 1) : kNoBlock;
-      files.push_back(Run(AllocateBlocks(session, groups_per_file, file)).value());
+      const Result<GroupMasks> blocks = Run(AllocateBlocks(session, groups_per_file, file));
+      EXPECT_THAT(blocks, Succeeds());
+      files.push_back(blocks.value());
       for (const auto& [group, mask] : files.back()) {
         used_groups.insert(group);
       }

@@ -30,12 +30,13 @@ TEST_F(RepairPassTest, ReadsAnIntactFileOnce) {
 
 TEST_F(RepairPassTest, SeesACommitBehindTheFirstPass) {
   const InodeId id = AddFile(root, "growing");
-  // A leak, for which the volume needs a repair.
-  Allocate(1, /*is_used=*/false);
+  // The first pass takes these blocks for leaked.
+  const Extent extent = AddData(/*file_block=*/2, /*block_count=*/2);
   bool has_committed = false;
   device.intercept = [&](const Command& command) {
-    if (command.kind != Command::Kind::kRead && !std::exchange(has_committed, true)) {
-      const Extent extent = AddData(/*file_block=*/2, /*block_count=*/2);
+    if (command.kind != Command::Kind::kRead &&
+        command.sector == superblock.GetJournalAddress(live).sector &&
+        !std::exchange(has_committed, true)) {
       EditInode(id, [&](Inode& inode) {
         inode.extents.push_back(extent);
         inode.block_count += 2;
@@ -46,7 +47,9 @@ TEST_F(RepairPassTest, SeesACommitBehindTheFirstPass) {
     }
     return std::nullopt;
   };
-  ASSERT_TRUE(runtime.Run(RepairVolume(runtime, device, {}, /*were_hosts_reset=*/true)));
+  const Result<RepairReport> report =
+      runtime.Run(RepairVolume(runtime, device, {}, /*were_hosts_reset=*/true));
+  ASSERT_TRUE(report) << report.error().ToString();
   EXPECT_TRUE(Check().IsClean());
 }
 

@@ -4,7 +4,14 @@ import json
 import os
 import pathlib
 
-from harness import expect_equal, expect_true, read_file, register_case, wait_until, write_file
+from harness import (
+    expect_equal,
+    expect_true,
+    read_file,
+    register_case,
+    wait_until,
+    write_file,
+)
 
 FILE_SIZE = 48 << 20
 
@@ -19,7 +26,9 @@ def write_and_delete_file(cluster, root):
     write_file(f"{root}/kept", b"kept")
     write_file(f"{root}/deleted", b"x" * FILE_SIZE)
     os.unlink(f"{root}/deleted")
-    wait_until(lambda: cluster.get_json("status")["used_bytes"] < 1 << 20, "the file is freed")
+    wait_until(
+        lambda: cluster.get_json("status")["used_bytes"] < 1 << 20, "the file is freed"
+    )
     cluster.stop_node(os.path.basename(root))
 
 
@@ -32,9 +41,12 @@ def check_deleted_data_is_unmapped(cluster):
     mapped_size = get_mapped_size(cluster)
     result = cluster.run_command(cluster.binary, "trim", "--json", f"{root}/")
     expect_equal(result.returncode, 0, f"the exit code with {result.stderr!r}")
-    expect_true(json.loads(result.stdout)["unmapped_bytes"] > FILE_SIZE * 3 // 4, result.stdout)
+    expect_true(
+        json.loads(result.stdout)["unmapped_bytes"] > FILE_SIZE * 3 // 4, result.stdout
+    )
     wait_until(
-        lambda: get_mapped_size(cluster) < mapped_size - FILE_SIZE // 2, "the LUN has shrunk"
+        lambda: get_mapped_size(cluster) < mapped_size - FILE_SIZE // 2,
+        "the LUN has shrunk",
     )
     expect_equal(read_file(f"{root}/kept"), b"kept", "the other file")
     result = cluster.run_command(cluster.binary, "trim", cluster.directory)

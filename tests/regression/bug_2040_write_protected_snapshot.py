@@ -44,7 +44,11 @@ def check_snapshot_of_mounted_volume_is_readable(cluster):
         (os.open, f"{reader}/log", os.O_WRONLY),
     ]:
         outcome = get_outcome(function, *arguments)
-        expect_equal(outcome, errno.errorcode[errno.EROFS], f"{function.__name__} after a remount")
+        expect_equal(
+            outcome,
+            errno.errorcode[errno.EROFS],
+            f"{function.__name__} after a remount",
+        )
     expect_equal(cluster.stop_node("reader"), 0, "the exit code")
 
 
@@ -53,7 +57,9 @@ def check_changing_lun_is_refused(cluster):
     (root,) = cluster.start_nodes("writer", lease_seconds=8)
     write_file(f"{root}/file", b"old")
     protect_lun(cluster)
-    result = cluster.run_tool("mount", cluster.directory, "-o", "ro,node_name=reader", check=False)
+    result = cluster.run_tool(
+        "mount", cluster.directory, "-o", "ro,node_name=reader", check=False
+    )
     expect_true("other hosts are changing it" in result.stderr, result.stderr)
     cluster.stop_node("writer")
     reader = cluster.mount_node("reader", "ro")

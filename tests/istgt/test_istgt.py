@@ -142,6 +142,7 @@ class IstgtTest(unittest.TestCase):
             process = host.run_command(*command, exit_code=exit_code)
             self.assertIn("volatile write cache", process.stderr)
         host.run_command("fsck")
+        host.run_command("scrub")
         host.run_command("extract", self.directory / "output")
 
     def test_read_only_commands_send_no_write(self):
@@ -149,13 +150,17 @@ class IstgtTest(unittest.TestCase):
             ["status"],
             ["metrics"],
             ["top", "--count=1"],
-            ["scrub"],
             ["fsck"],
         ]:
             with self.subTest(name):
                 opcodes = {opcode for opcode, _ in self.admin_host.trace_command(name, *arguments)}
                 self.assertIn(0x88, opcodes, "READ(16)")
                 self.assertEqual(opcodes & WRITE_OPCODES, set())
+
+    def test_scrub_stores_its_result_without_a_plain_write(self):
+        opcodes = {opcode for opcode, _ in self.admin_host.trace_command("scrub")}
+        self.assertNotIn(0x8A, opcodes, "WRITE(16)")
+        self.assertIn("last scrub, finished", self.admin_host.run_command("status").stdout)
 
     def test_kernel_timeout_is_30_seconds(self):
         timeouts = {timeout for _, timeout in self.admin_host.trace_command("probe")}

@@ -1,5 +1,6 @@
-// Fills a blank LUN with a synthetic volume on which to time `diskbound fsck`. The inodes,
-// directories and bitmaps are real; the tiles' data blocks are allocated but not written.
+// Fills a blank LUN with a synthetic volume on which to time `fsck` and `scrub`. The inodes,
+// directories and bitmaps are real; the tiles hold zeros, which are not written. It prints the
+// sector of one directory's root bucket, for bench/checks to damage.
 //
 //   cmake --build build --target fsck_bench
 //   build/fsck_bench tcp://127.0.0.1:7000 --size 400T --files 2000000
@@ -36,6 +37,9 @@ Status FillDevice(const Options& options) {
     builder.AddFile(directories[builder.runtime.GenerateRandom(directories.size())],
                     fmt::format("{}.png", index), extent_count,
                     options.file_block_count / extent_count);
+  }
+  if (!directories.empty()) {
+    fmt::print("{}\n", directories.front().GetAddress(kRootBucketIndex).sector);
   }
   return builder.CopyTo(options.location);
 }

@@ -22,10 +22,20 @@ There is at least one preferred region for four nodes, which keeps conflicts rar
 
 | load | figure | before | after |
 | --- | --- | --- | --- |
-@TABLE@
+| the lab's, 64 nodes | CAWs per tile; commands/s | 8.65–8.70; 52,040–52,270 | 8.69–8.76; 52,140–52,410 |
+| | peak use; mapped, GB | | 17; 35 |
+| scenes of 200 MB, 64 nodes | CAWs per GB | 125–130 | 126–127 |
+| 2,000 tiles/s, 16 nodes | CAWs and reads per tile | 6.26–6.27; 22.4–22.5 | 6.26–6.27; 22.4–22.5 |
+| 4 nodes after 4 turnovers | CAWs per tile | 10.08 | 10.17 |
+| | peak use; mapped, GB | | 52.2; 60.1, and the same after 16 turnovers |
 
 The first three use `--volume-gb 400000 --old-tiles unlink --cached-paths`. The last is `--nodes 4 --volume-gb 2000 --fill 2.5 --aged 2.5
 --aging-mb 200 --aging-scene-mb 65 --aging-tiles 12`.
+
+The lab's load pays 0.6% more CAWs, probably because its small files now find partly free groups.
+
+A wrong guess was that the search for partly free groups would reuse the groups of deleted tiles. It takes four per refill, so one node that wrote
+2.7 GB of tiles, with a peak use of 0.3 GB, mapped 2.8 GB. An emptied group now always returns to its region's map.
 
 **Limits.** Groups that are less than half free are reused only on a nearly full volume. If small files are deleted at random, a group is
 72% full on average, which would map 1.4 times the use; that is computed, not measured. Volumes of a few GB have no region maps.

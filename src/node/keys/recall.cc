@@ -227,13 +227,16 @@ Task<Status> AnnounceUnlistedRow(Session& session, uint32_t row) {
   Membership& membership = session.GetMembership();
   membership.AddUnlistedKeyRow(row);
   for (Backoff backoff(volume, /*max_factor=*/256);;) {
-    CO_ASSIGN_OR_RETURN(const StoredRecord<Slot> slot,
-                        co_await volume.ReadPlainRecord<Slot>(
-                            Superblock::GetSlotAddress(membership.GetSlotIndex())));
+    const Result<StoredRecord<Slot>> slot = co_await volume.ReadPlainRecord<Slot>(
+        Superblock::GetSlotAddress(membership.GetSlotIndex()));
+    // The error may be transient. The backup would not do, since peers may still read the slot.
+    if (!IsDamage(slot)) {
+      CO_RETURN_IF_ERROR(slot);
+    }
     if (session.IsRevoked()) {
       co_return MakeError(ErrorKind::kRevoked);
     }
-    if ((slot.value.unlisted_key_rows >> row & 1) != 0) {
+    if (slot && (slot->value.unlisted_key_rows >> row & 1) != 0) {
       break;
     }
     CO_RETURN_IF_ERROR(co_await backoff.Wait());

@@ -56,6 +56,18 @@ TEST_P(UnusableKeySectorTest, OpenWaitsUntilEveryPeerHasReadTheSlotTable) {
   ExpectSizePush(second_, 2);
 }
 
+TEST_P(UnusableKeySectorTest, OpenOutlastsAReadErrorOfTheNodesSlot) {
+  const RecordAddress address = GetFirstKeyAddress();
+  const RecordAddress slot_address = Superblock::GetSlotAddress(FindFirstSlot());
+  const Instant end_time = world_.Now() + 2 * kHeartbeatInterval;
+  lun_.SetInterceptor([=, this](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = CoversRecord(command, address) ||
+                      (CoversRecord(command, slot_address) && world_.Now() < end_time);
+  });
+  ASSERT_OK(Run(first_.Open(root_, file_, O_RDONLY)));
+  ExpectSizePush(second_, 2);
+}
+
 TEST_P(UnusableKeySectorTest, NodeThatJoinsLaterRecallsTheUnlistedKey) {
   RefuseSector(GetFirstKeyAddress(), /*refuses_reads=*/false);
   ASSERT_OK(Run(first_.Open(root_, file_, O_RDONLY)));

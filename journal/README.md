@@ -96,9 +96,11 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Freeing a file without a tombstone](release-without-tombstone.md)
 - [rename advances the change time, and a publish does not pay for it](rename-change-time.md)
 - [Renames that the kernel decides by itself](rename-lookups.md)
+- [A repair reads each intact file once](repair-passes.md)
 - [Repair: staged passes of single-sector changes](repair.md)
 - [`diskbound restore`](restore-command.md)
 - [Results against the goals](results-against-goals.md)
+- [A scrub that resumes, in bounded memory](resumable-scrub.md)
 - [A mirror of the root directory](root-mirror.md)
 - [Defaults of the operator tools and the SCSI back end](safe-defaults.md)
 - [Listing a tree with attributes](scan.md)
@@ -467,3 +469,5 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1841: `SEEK_END` returned a size far beyond the file's](bug-1841-seek-returns-expired-size.md)
 - [Bug 1873: an `open` after a takeover gave `ESTALE`](bug-1873-open-after-takeover-is-stale.md)
 - [2040: a write-protected snapshot did not mount](bug-2040-write-protected-snapshot.md)
+- [2041: an open failed while its key list and its node's slot both had errors](bug-2041-open-fails-beside-slot-error.md)
+- [2042: ENOSPC took 23 s on 256 nodes, and simultaneous mounts collided](bug-2042-slow-enospc-and-mounts.md)

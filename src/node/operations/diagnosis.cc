@@ -27,7 +27,7 @@ Task<Result<std::vector<LockDescription>>> Filesystem::ListLocks(InodeId id) {
 }
 
 std::vector<KindStatistics> Filesystem::GetCommandStatistics() const {
-  constexpr std::array kNames = {"read", "write", "compare_and_write"};
+  constexpr std::array kNames = {"read", "write", "compare_and_write", "unmap"};
   std::vector<KindStatistics> result;
   for (const Volume::CommandCounts& counts : node_->volume.GetCommandCounts()) {
     result.push_back({.is_lun_command = true,

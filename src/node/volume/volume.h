@@ -110,9 +110,9 @@ class Volume {
   QueueingEstimator caw_queueing_;
   size_t metadata_command_count_ = 0;
   OutageTracker outages_;
-  // By Command::Kind, without heartbeats.
+  // By Command::Kind, without heartbeats and unmaps.
   std::array<OutageTracker, 3> stalls_;
-  std::array<CommandCounts, 3> command_counts_;
+  std::array<CommandCounts, 4> command_counts_;
   TaskGroup tasks_;
 };
 

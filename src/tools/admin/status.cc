@@ -174,6 +174,11 @@ Task<Result<VolumeStatus>> StatusMonitor::Observe() {
     co_return Status();
   };
   CO_RETURN_IF_ERROR(co_await RunConcurrently(status->nodes.size(), kReadConcurrency, read_report));
+  for (const RecordAddress address : {ScrubResult::kAddress, ScrubResult::kCheckpointAddress}) {
+    if (const auto scrub = co_await volume_.Read<ScrubResult>(address); scrub) {
+      (scrub->is_complete ? status->last_scrub : status->unfinished_scrub) = *scrub;
+    }
+  }
   co_return status;
 }
 

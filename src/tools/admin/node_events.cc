@@ -2,6 +2,8 @@
 
 #include <absl/time/time.h>
 
+#include <map>
+
 namespace diskbound {
 
 Task<Result<std::optional<NodeReport>>> ReadNodeReport(const AdminVolume& volume, SlotIndex slot,

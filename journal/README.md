@@ -87,6 +87,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Cached pages at the end of an incarnation](page-expiry.md)
 - [Path walks in one round trip, without a clock](path-walks.md)
 - [Measuring against OCFS2 and GFS2](peer-comparison.md)
+- [POSIX ACLs, capabilities and `chattr` flags](permissions.md)
 - [Key lists by plain writes](plain-key-writes.md)
 - [Publishing speed: where the time goes, and what was tried](publish-speed.md)
 - [A read whose buffer is a shared mapping](reads-into-mappings.md)
@@ -209,6 +210,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1871: `getcwd` kept failing after a rename](bug-1871-getcwd-after-raced-rename.md)
 - [Bugs 1901 and 1902: a follower's `FIONREAD` was negative, and its `statx` size meaningless](bug-1901-follower-sizes.md)
 - [Bug 1904: one writer gets 60% of a slow LUN](bug-1904-window-on-slow-lun.md)
+- [Bug 2021: `chattr +i` and `+a` were refused](bug-2021-protection-flags.md)
 
 ## Other bugs
 
@@ -440,11 +442,14 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [1528: the service gave up on a late LUN](bug-1528-late-lun.md)
 - [Bug 1541: a clone's mount reset the LUN once per node, or reported its name as in use](bug-1541-mounting-a-clone.md)
 - [Bug 1542: an added designator stopped all paths](bug-1542-added-designator-stops-paths.md)
+- [Bug 1543: the node ignored capabilities](bug-1543-capabilities.md)
 - [1544: generic mount options failed](bug-1544-fstab-options.md)
 - [1545: `updatedb` walked the volume](bug-1545-updatedb.md)
 - [1546: a container's copy of the mount blocked the next mount](bug-1546-container-keeps-mount.md)
+- [Bug 1547: overlayfs refused an upper directory on the volume](bug-1547-overlay-upper-directory.md)
 - [1548: the package omitted the known issues](bug-1548-package-omits-known-issues.md)
 - [1549: two misleading messages](bug-1549-misleading-messages.md)
+- [Bug 1550: the 187th node's `LOCK_SH` gave `ENOLCK`](bug-1550-shared-lock-holders.md)
 - [Bug 1551: no expected failure on real mounts could fail CI](bug-1551-lax-expected-failures.md)
 - [Bug 1642: the mount after an ordinary crash ended processes without a stale page](bug-1642-restart-ends-mapper-without-pages.md)
 - [Bug 1661: a reset hid that the write cache had been enabled](bug-1661-reset-hides-enabled-cache.md)
@@ -464,3 +469,4 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1812: slow writers starved behind bulk streams](bug-1812-paced-writers-starve.md)
 - [Bug 1841: `SEEK_END` returned a size far beyond the file's](bug-1841-seek-returns-expired-size.md)
 - [Bug 1873: an `open` after a takeover gave `ESTALE`](bug-1873-open-after-takeover-is-stale.md)
+- [Bug 2020: a copy to the volume dropped ACLs, and widened access](bug-2020-acls-are-dropped.md)

@@ -3,7 +3,7 @@
 import os
 import pathlib
 
-from acls import CAP_DAC_READ_SEARCH, set_user_with_capabilities
+from acls import CAP_CHOWN, CAP_DAC_READ_SEARCH, set_user_with_capabilities
 from client_library import load_library, publish_files
 from harness import expect_equal, read_file, register_case, set_user, write_file
 from system_calls import libc, raise_on_failure
@@ -37,6 +37,21 @@ def check_backup_account_reads_but_cannot_write(cluster):
     expect_equal(
         client.get_outcome(os.unlink, f"{node}/private/scene"), "EACCES", "the unlink"
     )
+
+
+@register_case()
+def check_chown_capability_does_not_clear_set_user_id(cluster):
+    """That takes CAP_FOWNER, which FUSE does not check."""
+    [node] = cluster.start_nodes("node", lease_seconds=20)
+    client = cluster.start_client()
+    client.run_call(set_user_with_capabilities, USER_ID, (), [CAP_CHOWN])
+    for mode, expected in (0o755, "ok"), (0o4755, "EPERM"):
+        path = f"{node}/{mode:o}"
+        write_file(path, b"data")
+        os.chmod(path, mode)
+        expect_equal(
+            client.get_outcome(os.chown, path, USER_ID, -1), expected, f"mode {mode:o}"
+        )
 
 
 @register_case()

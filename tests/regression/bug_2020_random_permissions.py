@@ -47,6 +47,9 @@ def link_unnamed_file(path, mode):
 
 
 def rename_with_flags(source, target, flags):
+    # Between two links of one file, a node needs the permissions that ext4 does not check.
+    if get_outcome(os.path.samefile, source, target) is True:
+        return
     raise_on_failure(
         libc.renameat2(AT_FDCWD, source.encode(), AT_FDCWD, target.encode(), flags)
     )
@@ -88,7 +91,8 @@ def generate_call(generator, variant):
         *[(open_and_write, file, open_flags, mode)] * 4,
         *[(os.mkdir, directory, mode)] * 2,
         *[(os.setxattr, path, acl_name, generate_acl(generator))] * 3,
-        (os.removexattr, path, choose([acl_name, name])),
+        (os.removexattr, path, choose([acls.ACCESS_ACL, name])),
+        (os.removexattr, directory, acls.DEFAULT_ACL),
         (os.getxattr, path, choose([acl_name, name])),
         (os.setxattr, path, name, b"value"),
         (list_sorted, os.listxattr, path),

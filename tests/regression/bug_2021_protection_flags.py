@@ -11,6 +11,7 @@ from harness import (
     get_outcome,
     read_file,
     register_case,
+    set_user,
     write_file,
 )
 from system_calls import PAGE_SIZE, Mapping
@@ -108,6 +109,19 @@ def check_flag_ends_running_appends(cluster, variant):
         )
         update_flags(path, 0)
     os.close(descriptor)
+
+
+@register_case()
+def check_append_does_not_clear_set_user_id(cluster):
+    path, used_path = start_with_file(cluster, "peer", b"")
+    os.chmod(path, 0o4777)
+    update_flags(path, APPEND_FLAG)
+    client = cluster.start_client()
+    client.run_call(set_user, 1001)
+    expect_equal(
+        client.get_outcome(write_file, used_path, b"x", "ab"), "EPERM", "the append"
+    )
+    expect_equal(os.stat(path).st_mode, 0o104777, "the mode")
 
 
 @register_case()

@@ -104,8 +104,13 @@ Status ChangeOwner(const Credentials& caller, const AttributeChanges& changes, I
   if (!is_allowed) {
     return MakeError(EPERM);
   }
-  if (!S_ISDIR(inode.mode)) {
-    inode.mode &= ~GetPrivilegeBits(caller, inode);
+  // Linux treats clearing these bits as a chmod.
+  if (const uint32_t bits = S_ISDIR(inode.mode) ? 0 : GetPrivilegeBits(caller, inode); bits != 0) {
+    if (!IsOwnerOrCapable(caller, inode)) {
+      return MakeError(EPERM);
+    }
+    inode.mode &= ~bits;
+    RestrictSetGroupId(caller, {inode.uid, changes.gid.value_or(inode.gid)}, inode);
   }
   inode.uid = changes.uid.value_or(inode.uid);
   inode.gid = changes.gid.value_or(inode.gid);

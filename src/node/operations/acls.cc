@@ -49,6 +49,10 @@ Task<Status> ChangeAcl(Node& node, Session& session, const Credentials& caller, 
     CO_ASSIGN_OR_RETURN(const AclPointer previous, FindAcl(caller, list.inode.access_control_list));
     list.entries = *previous;
     CO_RETURN_IF_ERROR(ApplyAclChange(caller, type, value, list.inode, list.entries));
+    // Programs that copy a directory remove its default ACL whether or not it has one.
+    if (value.empty() && list.entries == *previous) {
+      co_return Status();
+    }
     list.inode.change_time = AdvanceTime(list.inode.change_time, node.GetWallTime());
     CO_RETURN_IF_ERROR(co_await times.AdvancePastState(transaction, id, list.inode));
     if (S_ISDIR(list.inode.mode)) {

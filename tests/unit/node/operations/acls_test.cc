@@ -80,6 +80,13 @@ TEST_P(AclTest, EveryKindOfCreationInheritsAndReclamationFreesTheBlocks) {
   ExpectCleanVolume(0);
 }
 
+TEST_P(AclTest, RemovalOfAnAbsentAclWritesNothing) {
+  const InodeId id = Run(second_.MakeNode(root_, MakeName("a"), S_IFDIR | 0777)).value().id;
+  StartCounting();
+  ASSERT_OK(Run(first_.SetAcl(root_, id, AclType::kDefault, "")));
+  EXPECT_EQ(write_count_ + swap_count_, 0);
+}
+
 TEST_P(AclTest, ReadOfAReplacedBlockIsRepeated) {
   const InodeId id = WriteDurably(second_, "file", "data");
   const SectorNumber sector = SetAclAndGetSector(id, 0);

@@ -1,5 +1,7 @@
 // The addresses and sizes of the volume-level records.
+#include "format/event_records.h"
 #include "format/reserved_records.h"
+#include "format/scrub_records.h"
 #include "format/slot_area.h"
 #include "format/test_volume.h"
 #include "tools/admin/convert_superblock.h"
@@ -74,7 +76,7 @@ TEST(VolumeLayoutTest, UpgradeFindsABackupAreaForEverySizeOfThePadding) {
         ASSERT_TRUE(
             contains_area(current.GetPaddingSector(), GetSecondCopySector(current)) ||
             contains_area(
-                GetEventListAddress(current, last, current.event_record_count - 1).sector + 1,
+                GetEventRecordAddress(current, last, current.event_record_count - 1).sector + 1,
                 current.GetOpenListAddress(last, current.open_record_count).sector));
       }
     }
@@ -99,12 +101,19 @@ TEST(VolumeLayoutTest, LargestEncodingsFitInARecord) {
   EXPECT_EQ(MeasureEncoding(VolumeRecord{.additional_lun_count = UINT16_MAX}), 25);
   EXPECT_EQ(MeasureEncoding(SizeLabel{UINT64_MAX}), 9);
   EXPECT_EQ(MeasureEncoding(EpochRecord{.catalog = {.allocation_id = UINT64_MAX}}), 24);
-  EXPECT_EQ(MeasureEncoding(ScrubResult{.problem_count = UINT64_MAX}), 42);
+  EXPECT_EQ(
+      MeasureEncoding(ScrubResult{.path_hash = UINT64_MAX,
+                                  .position = std::string(ScrubResult::kMaxPositionSize, 'p')}),
+      314);
   RegionSummary summary;
   summary.full_bits.fill(UINT8_MAX);
   EXPECT_EQ(MeasureEncoding(summary), 449);
   const NodeEvent event = {.message = std::string(NodeEvent::kMaxMessageSize, 'm')};
-  EXPECT_EQ(MeasureEncoding(EventList{.events = {event}}), 279);
+  EXPECT_EQ(MeasureEncoding(EventList{.node_name = slot.node_name, .events = {event}}), 339);
+  EXPECT_EQ(MeasureEncoding(NodeReport{.release = std::string(NodeReport::kMaxReleaseSize, 'r'),
+                                       .options = std::string(NodeReport::kMaxOptionsSize, 'o'),
+                                       .last_error = event}),
+            464);
 }
 
 class AdjacentDamageTest : public FencingModeTest {

@@ -1,7 +1,8 @@
 // The state of the cluster, as any host can read it from the slot table.
 #pragma once
 
-#include "tools/admin/volume.h"
+#include "format/scrub_records.h"
+#include "tools/admin/node_events.h"
 
 namespace diskbound {
 
@@ -33,6 +34,11 @@ struct NodeStatus {
   bool is_heartbeating = false;
   // Zero unless the node is heartbeating.
   NodeRates rates;
+  // How far the node's clock is ahead of this host's, to within the time between two polls. Zero
+  // unless the node is heartbeating.
+  Duration clock_skew{};
+  // Set only by StatusMonitor::Observe, once the node has stored one.
+  std::optional<NodeReport> report;
 };
 
 // The counts are as of each node's last heartbeat.
@@ -66,6 +72,10 @@ struct VolumeStatus {
   uint64_t inode_count = 0;
   uint64_t orphan_count = 0;
 
+  // Of the whole volume. Only StatusMonitor::Observe sets them.
+  std::optional<ScrubResult> last_scrub;
+  std::optional<ScrubResult> unfinished_scrub;
+
   // The slots that are not free.
   std::vector<NodeStatus> nodes;
 };
@@ -79,7 +89,8 @@ class StatusMonitor {
 
   // The first call cannot tell who is heartbeating.
   Task<Result<VolumeStatus>> Poll();
-  // Polls until every live node has heartbeated, or for two heartbeat intervals.
+  // Polls until every live node has heartbeated, or for two heartbeat intervals. Then reads each
+  // node's report.
   Task<Result<VolumeStatus>> Observe();
 
  private:
@@ -88,6 +99,7 @@ class StatusMonitor {
     Instant change_time{};
     bool has_changed = false;
     NodeRates rates;
+    Duration clock_skew{};
   };
 
   NodeStatus TrackSlot(SlotIndex index, const Slot& slot);

@@ -1,8 +1,11 @@
 #include "tools/admin/status_format.h"
 
+#include <fmt/chrono.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
+#include "tools/admin/health.h"
 #include "tools/admin/text.h"
 
 namespace diskbound {
@@ -10,6 +13,27 @@ namespace {
 
 double ConvertToSeconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
+}
+
+std::string DescribeScrub(std::string_view label, const std::optional<ScrubResult>& scrub) {
+  return !scrub ? ""
+                : fmt::format(
+                      "{} {:%F %T} UTC: {} of {} inodes read, {} problems, {} files unverified\n",
+                      label, fmt::gmtime(scrub->end_time / std::nano::den),
+                      FormatSize(scrub->verified_bytes), scrub->inode_count, scrub->problem_count,
+                      scrub->unverified_count);
+}
+
+nlohmann::ordered_json ConvertScrubToJson(const std::optional<ScrubResult>& scrub) {
+  if (!scrub) {
+    return nullptr;
+  }
+  return {{"start_time_seconds", scrub->start_time / std::nano::den},
+          {"end_time_seconds", scrub->end_time / std::nano::den},
+          {"inode_count", scrub->inode_count},
+          {"read_bytes", scrub->verified_bytes},
+          {"problem_count", scrub->problem_count},
+          {"unverified_count", scrub->unverified_count}};
 }
 
 std::string DescribeIncarnation(const VolumeStatus& status, Incarnation incarnation) {
@@ -42,6 +66,8 @@ std::string FormatSummary(const VolumeStatus& status) {
       status.orphan_count, status.CountNodes(SlotState::kLive),
       status.CountNodes(SlotState::kRecovering), status.CountNodes(SlotState::kQuarantined),
       status.free_slot_count);
+  text += DescribeScrub("last scrub, finished", status.last_scrub);
+  text += DescribeScrub("unfinished scrub, as of", status.unfinished_scrub);
   if (status.growable_bytes > 0) {
     text += fmt::format("`diskbound grow` can add {}\n", FormatSize(status.growable_bytes));
   }
@@ -82,6 +108,39 @@ std::string FormatSummary(const VolumeStatus& status) {
   return text;
 }
 
+std::string FormatNodeReports(const VolumeStatus& status) {
+  constexpr std::string_view kRowFormat = "{:<20} {:<8} {:>7} {:>8} {:>10} {:>9}  {}\n";
+  std::string rows;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.is_heartbeating && node.report) {
+      rows += fmt::format(
+          kRowFormat, QuoteText(node.slot.node_name), absl::CEscape(node.report->release),
+          node.report->error_count, node.report->warning_count,
+          fmt::format("{:.1f} ms", node.GetHeartbeatDelaySeconds() * 1e3),
+          fmt::format("{:+} s", std::llround(ConvertToSeconds(node.clock_skew))),
+          node.report->options.empty() ? "defaults" : absl::CEscape(node.report->options));
+    }
+  }
+  return rows.empty() ? ""
+                      : "\n" +
+                            fmt::format(kRowFormat, "NODE", "RELEASE", "ERRORS", "WARNINGS",
+                                        "LATENCY", "SKEW", "OPTIONS") +
+                            rows;
+}
+
+nlohmann::ordered_json ConvertReportToJson(const std::optional<NodeReport>& report) {
+  if (!report) {
+    return nullptr;
+  }
+  const nlohmann::ordered_json last_error = {{"time", FormatWallTime(report->last_error.wall_time)},
+                                             {"message", report->last_error.message}};
+  return {{"release", report->release},
+          {"options", report->options},
+          {"warning_count", report->warning_count},
+          {"error_count", report->error_count},
+          {"last_error", report->error_count > 0 ? last_error : nullptr}};
+}
+
 }  // namespace
 
 std::string FormatStatus(const VolumeStatus& status) {
@@ -96,7 +155,7 @@ std::string FormatStatus(const VolumeStatus& status) {
                         node.slot.incarnation, FormatSize(node.GetPoolBytes()),
                         node.slot.orphan_count, DescribeState(status, node));
   }
-  return text;
+  return text + FormatNodeReports(status);
 }
 
 std::string FormatActivity(const VolumeStatus& status) {
@@ -146,6 +205,8 @@ nlohmann::ordered_json ConvertToJson(const VolumeStatus& status) {
                      {"is_heartbeating", node.is_heartbeating},
                      {"unchanged_seconds", ConvertToSeconds(node.unchanged_duration)},
                      {"heartbeat_delay_seconds", node.GetHeartbeatDelaySeconds()},
+                     {"clock_skew_seconds", ConvertToSeconds(node.clock_skew)},
+                     {"report", ConvertReportToJson(node.report)},
                      {"recoverer", node.slot.recoverer},
                      {"awaited_incarnation", counts.awaited_incarnation},
                      {"process_id", node.slot.process.process_id},
@@ -187,6 +248,9 @@ nlohmann::ordered_json ConvertToJson(const VolumeStatus& status) {
           {"growable_bytes", status.growable_bytes},
           {"inode_count", status.inode_count},
           {"orphan_count", status.orphan_count},
+          {"last_scrub", ConvertScrubToJson(status.last_scrub)},
+          {"unfinished_scrub", ConvertScrubToJson(status.unfinished_scrub)},
+          {"problems", ListHealthProblems(status)},
           {"nodes", nodes}};
 }
 

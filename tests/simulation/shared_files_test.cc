@@ -143,5 +143,26 @@ TEST_F(SharedFilesTest, SlowAppenderKeepsTheLockFromItsOpenToItsWrite) {
   EXPECT_LT(max_write_time_ / kSlowLatency, 20);
 }
 
+// Bug 1527: its first write had to queue again after the recall of the peers' size keys.
+TEST_F(SharedFilesTest, SlowWriterTakesTheLockOncePerWrite) {
+  ASSERT_NO_FATAL_FAILURE(StartKernels(4, 0));
+  SlowDownFirstNode();
+  const FileHandle handle = OpenFile(0, O_WRONLY);
+  uint64_t release_count = 0;
+  StartLoop(0, [&, handle](Filesystem& node, auto) -> Task<Status> {
+    hooks_[0].events.clear();
+    CO_RETURN_IF_ERROR(co_await node.Write(caller, handle, std::nullopt, record));
+    release_count = std::max<uint64_t>(release_count, std::ranges::count(hooks_[0].events, "end"));
+    co_await GetRuntime(0).Sleep(3s);
+    co_return Status();
+  });
+  for (size_t index = 1; index < 4; ++index) {
+    StartLoop(index, [this, index](Filesystem&, auto) { return OpenAndAppend(index); });
+  }
+  MeasureRate(20s);
+  EXPECT_GT(loops[0].success_count, 1);
+  EXPECT_LE(release_count, 1);
+}
+
 }  // namespace
 }  // namespace diskbound

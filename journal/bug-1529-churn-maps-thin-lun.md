@@ -1,5 +1,7 @@
 # 1529: churn mapped the whole of a thin LUN
 
+**Open in part.** The reuse of freed regions described here was withdrawn ([thin-luns.md](thin-luns.md)); `trim` remains.
+
 **Found by** two independent model testers.
 
 **Symptom.** Four nodes wrote 48 GiB, used at most 6.3 GiB, and mapped 36.5 GiB. The lab's load would have mapped 400 TB in six days.

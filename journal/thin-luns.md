@@ -6,6 +6,12 @@
 
 ## Reuse
 
+**Built in commits 60a03045 and e351e3e4, and withdrawn; only `trim` is in the product.** With it, three tests in virtual time failed.
+`StreamSchedulerTest.LongStreamYieldsAfterItsTurn` failed for 8 of 8 seeds, because its 80 writers no longer waited for 500 ms.
+`TurnsAreLongWhileSpaceIsShort` failed for 6 of 8 instead of 3 of 10: the only writer got 55 of 100 MiB/s with a constant backlog and no wait for space,
+which points to the congestion window. In `SlowAppenderKeepsTheLockFromItsOpenToItsWrite`, a write took 37 round trips instead of under 20.
+The design may be innocent, and only have changed these tests' random numbers. That must be shown before it returns.
+
 | option | verdict |
 | --- | --- |
 | Take the lowest regions with whole groups, as the tester proposed. | Finding them takes a scan of up to 95 MB, or a shared cursor that every free must lower. Not built. |

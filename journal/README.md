@@ -468,6 +468,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1812: slow writers starved behind bulk streams](bug-1812-paced-writers-starve.md)
 - [Bug 1841: `SEEK_END` returned a size far beyond the file's](bug-1841-seek-returns-expired-size.md)
 - [Bug 1873: an `open` after a takeover gave `ESTALE`](bug-1873-open-after-takeover-is-stale.md)
+- [Bug 1906: a load saw the node's own lost store after its rejoin](bug-1906-lost-store-after-rejoin.md)
 - [2040: a write-protected snapshot did not mount](bug-2040-write-protected-snapshot.md)
 - [2041: an open failed while its key list and its node's slot both had errors](bug-2041-open-fails-beside-slot-error.md)
 - [2042: ENOSPC took 23 s on 256 nodes, and simultaneous mounts collided](bug-2042-slow-enospc-and-mounts.md)

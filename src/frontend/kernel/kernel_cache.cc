@@ -190,7 +190,13 @@ void KernelCache::EndRelease(InodeId id) {
 
 void KernelCache::RetireFile(InodeId id) {
   for (const FilePointer& file : FindFiles(id)) {
-    file->is_retired = true;
+    // A drop waits for the size mutex, whose holder may be waiting for the rejoin. No later change
+    // depends on these pages, so they need not wait for a shrink.
+    if (!std::exchange(file->is_retired, true) && file->has_pages &&
+        !file->size_mutex.IsAvailable()) {
+      file->StartCall(
+          [&](pid_t& thread_id) { return kernel_.InvalidatePages(file->inode, {}, thread_id); });
+    }
     file->OutdateReads();
     kernel_.RetireInode(file->inode);
   }

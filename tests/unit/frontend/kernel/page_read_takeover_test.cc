@@ -105,6 +105,28 @@ TEST_P(PageReadTakeoverTest, RunningWritebackKeepsNoPageUntilTheRejoin) {
   EXPECT_TRUE(last_page->is_removed);
 }
 
+// Bug 1906.
+TEST_P(PageReadTakeoverTest, RunningSizeUpdateKeepsNoLostStoreUntilTheRejoin) {
+  SimulatedKernel& kernel = kernel_.emplace(process_, first_, MakeName("file"), 20us);
+  const SimulatedKernel::Descriptor descriptor = Run(kernel.Open(O_RDWR)).value();
+  const auto page = Run(kernel.FaultPage(descriptor, 0)).value();
+  page->is_dirty = true;
+  const auto read_after_rejoin = [this]() -> Task<Result<Attributes>> {
+    co_await process_.Sleep(2 * kLeasePeriod);
+    co_return co_await first_.GetAttributes(file_);
+  };
+  world_.Start(process_, kernel.GetCache().SetSize(file_, read_after_rejoin));
+  StallFirst();
+  world_.RunFor(kLeasePeriod - kHeartbeatInterval);
+  lun_.SetInterceptor([](const LunCommand& /*command*/, CommandPlan& /*plan*/) {});
+  lun_.Heal();
+  const auto has_session = [&] { return first_.GetPageExpiryTime().has_value(); };
+  ASSERT_TRUE(world_.RunUntil(std::not_fn(has_session), kLeasePeriod));
+  ASSERT_TRUE(world_.RunUntil(has_session, kLeasePeriod));
+  EXPECT_TRUE(page->is_removed);
+  world_.RunFor(2 * kLeasePeriod);
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, PageReadTakeoverTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

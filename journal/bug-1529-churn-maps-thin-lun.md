@@ -10,4 +10,4 @@
 
 **Fix.** See [thin LUNs](thin-luns.md).
 
-**Test.** `RegionReuseTest.*` for the reuse; `TrimTest.*` and `regression.1529.*` for `trim`.
+**Test.** `TrimTest.*` and `regression.1529.*` for `trim`.

@@ -215,6 +215,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bugs 1901 and 1902: a follower's `FIONREAD` was negative, and its `statx` size meaningless](bug-1901-follower-sizes.md)
 - [Bug 1904: one writer gets 60% of a slow LUN](bug-1904-window-on-slow-lun.md)
 - [Bug 2021: `chattr +i` and `+a` were refused](bug-2021-protection-flags.md)
+- [Bug 2061: three faults of mounting a write-protected snapshot](bug-2061-write-protected-snapshot-faults.md)
 
 ## Other bugs
 

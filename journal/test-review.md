@@ -166,3 +166,14 @@ No promise is broken. A write was always promised to be durable only after `fsyn
 read bytes that a crash then loses: a read or size query that reaches the committed size waits for the commit, a read below an append lock
 returns only committed bytes, and a suspended size comes from the committed inode. `FollowedLogWorkload` checks that under crashes. Only
 `FIONREAD` missed synced appends, which was [bug 1901](bug-1901-follower-sizes.md).
+
+## Permissions, followers, trim and diagnosis
+
+An independent model tester reviewed the changes of existing tests up to c64ab16b.
+
+| change | verdict |
+| --- | --- |
+| `StalledFollowerDelaysNoAppend` lets `fsync` wait for a lease period | Weaker, and accepted: [bug 1901](bug-1901-follower-sizes.md) needs that recall. Appends keep their limit. |
+| The mutant `shrink_recalls_followers` removes two guards | **Weaker, and not restored.** No mutant covers `shrink_change_count > pushed_change_count` alone. That needs a test of a push without durability after a shrink. |
+| The comparison with ext4 accepts any error where ext4 gives `EPERM` | **Too loose, and not yet tightened:** it would accept `EIO`. |
+| `restore` keeps ACLs, `RENAME_WHITEOUT` succeeds, and `scrub` writes its result | Accepted: these are new features, with tests of their own. |

@@ -126,6 +126,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Operator tools and unreadable sectors](tools-and-medium-errors.md)
 - [Listings, tree walks and gdal2tiles](tree-walks.md)
 - [Making umount wait for the node](umount-wait.md)
+- [Unmerged work](unmerged-work.md)
 - [Open files of a node that has not reported them](unreported-opens.md)
 - [Making a volume look used](volume-labels.md)
 - [A reserve for nodes that join a full volume](volume-reserve.md)

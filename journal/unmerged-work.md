@@ -1,6 +1,6 @@
 # Unmerged work
 
-These commits are ancestors of main, but their changes are not in this tree. Git therefore treats them as merged: check one out, and merge
+These commits are ancestors of main, but their changes are not in this tree. Git on main treats them as merged, so check one out, and merge
 from there. None has passed a whole CI run.
 
 | commit | contents | state |
@@ -18,6 +18,6 @@ from there. None has passed a whole CI run.
 
 Every stage passed except one of 3,090 tests under ThreadSanitizer: `programs_with_read_leases.ProgramTest.test_programs_wait_for_the_end_of_a_lun_outage`.
 Three programs got `ETIMEDOUT` and one `EIO`, with a lease period of 4 s and a load average near 60. Six copies on 16 cores all passed afterwards, and
-eight copies on 2 cores all failed. So starvation of the CPU suffices; the nodes' logs were not kept, and a takeover is only the likely mechanism.
+eight copies on 2 cores each failed a subtest, but were ended before they printed why. So a takeover after starvation of the CPU is likely, and not shown.
 
 In the run before it, LIO's `test_preemption_waits_for_a_write_inside_the_target` got `ETIMEDOUT` once, also under load. That is not diagnosed.

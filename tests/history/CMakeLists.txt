@@ -9,7 +9,7 @@ function(add_history_test name)
   add_test(NAME history.${name} COMMAND ${test_launcher} ${Python3_EXECUTABLE} -B ${ARGN}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(history.${name} PROPERTIES
-    ENVIRONMENT DISKBOUND_BINARY=$<TARGET_FILE:diskbound> PROCESSORS ${three_core_slot_count}
+    ENVIRONMENT DISKBOUND_BINARY=$<TARGET_FILE:diskbound> PROCESSORS ${fault_history_slot_count}
     TIMEOUT 900)
 endfunction()
 
@@ -19,7 +19,7 @@ set(busy_suites contents_keys dead_writer directory_keys fencing limits programs
 function(add_history_suite suite suffix cluster_options)
   set(slot_count ${waiting_test_slot_count})
   if(suite IN_LIST busy_suites)
-    set(slot_count ${two_core_slot_count})
+    set(slot_count ${busy_test_slot_count})
   endif()
   set(script ${CMAKE_CURRENT_BINARY_DIR}/discover_${suite}${suffix}.cmake)
   configure_file(discover_tests.cmake.in ${script} @ONLY)

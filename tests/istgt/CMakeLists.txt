@@ -8,7 +8,7 @@ target_link_options(iscsi_preload PRIVATE -fno-sanitize=all)
 
 add_test(NAME istgt COMMAND ${test_launcher} ${Python3_EXECUTABLE} -B -m unittest --verbose test_istgt
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-set_tests_properties(istgt PROPERTIES PROCESSORS ${two_core_slot_count} TIMEOUT 900)
+set_tests_properties(istgt PROPERTIES PROCESSORS ${busy_test_slot_count} TIMEOUT 900)
 set_property(TEST istgt PROPERTY ENVIRONMENT
   DISKBOUND_BINARY=$<TARGET_FILE:diskbound>
   ISCSI_PRELOAD_LIBRARY=$<TARGET_FILE:iscsi_preload>

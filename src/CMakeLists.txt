@@ -15,6 +15,7 @@ add_module(node/volume USES ${shared})
 add_module(node/membership USES ${shared} node/api node/volume)
 add_module(node/transaction USES ${shared} node/volume)
 add_module(node/space USES ${shared} node/volume node/membership node/transaction)
+add_module(node/catalog USES ${shared} node/volume node/transaction node/space)
 add_module(node/reclamation USES ${shared} node/volume node/membership node/transaction node/space)
 add_module(node/session
   USES ${shared} node/api node/volume node/membership node/transaction node/space node/reclamation)

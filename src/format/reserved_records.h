@@ -12,16 +12,12 @@ namespace diskbound {
 // The current snapshot epoch.
 struct EpochRecord {
   static constexpr RecordType kType = RecordType::kEpoch;
-  void Visit(auto& archive) {
-    archive(TrailingFields(epoch, is_sealing, last_cancelled_epoch, catalog));
-  }
+  void Visit(auto& archive) { archive(TrailingFields(epoch, is_sealing, last_cancelled_epoch)); }
 
   uint32_t epoch = 0;
   // Some open journals may still have the previous epoch.
   bool is_sealing = false;
   uint32_t last_cancelled_epoch = 0;
-  // The root of the catalog of projects and snapshots, or kNoBlock.
-  BlockPointer catalog;
 };
 
 // Returns the addresses of the epoch record and its backup.

@@ -1,7 +1,8 @@
-// The mirror of the root directory's inode and root bucket, which every path needs. A record and
-// its mirror have the same committed value at every instant.
+// The mirror of the root directory's inode and root bucket, which every path needs, and of the
+// catalog's root. A record and its mirror have the same committed value at every instant.
 #pragma once
 
+#include "format/catalog_records.h"
 #include "format/inode_records.h"
 #include "format/superblock.h"
 
@@ -24,6 +25,12 @@ inline std::array<MirroredRecord, 2> GetMirroredRecords(const Superblock& superb
            {root.GetAddress(kRootBucketIndex), get_mirror(BackupIndex::kRootBucket)}}};
 }
 
+// Requires HasCatalog.
+inline MirroredRecord GetCatalogCopies(const Superblock& superblock) {
+  const RecordAddress primary = GetCatalogAddress(superblock);
+  return {primary, {superblock.GetBackupSector(BackupIndex::kCatalog), primary.allocation_id}};
+}
+
 // Returns the address of the mirror of `primary`, if it has one.
 inline std::optional<RecordAddress> FindMirror(const Superblock& superblock,
                                                RecordAddress primary) {
@@ -31,6 +38,9 @@ inline std::optional<RecordAddress> FindMirror(const Superblock& superblock,
     if (record.primary == primary && HasRootMirror(superblock)) {
       return record.mirror;
     }
+  }
+  if (primary == GetCatalogAddress(superblock) && HasCatalog(superblock)) {
+    return GetCatalogCopies(superblock).mirror;
   }
   return std::nullopt;
 }

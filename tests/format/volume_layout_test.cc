@@ -98,7 +98,7 @@ TEST(VolumeLayoutTest, LargestEncodingsFitInARecord) {
   EXPECT_EQ(MeasureEncoding(SlotBackup{slot}), 437);
   EXPECT_EQ(MeasureEncoding(VolumeRecord{.additional_lun_count = UINT16_MAX}), 25);
   EXPECT_EQ(MeasureEncoding(SizeLabel{UINT64_MAX}), 9);
-  EXPECT_EQ(MeasureEncoding(EpochRecord{.catalog = {.allocation_id = UINT64_MAX}}), 24);
+  EXPECT_EQ(MeasureEncoding(EpochRecord{.last_cancelled_epoch = UINT32_MAX}), 10);
   EXPECT_EQ(MeasureEncoding(ScrubResult{.problem_count = UINT64_MAX}), 42);
   RegionSummary summary;
   summary.full_bits.fill(UINT8_MAX);

@@ -62,7 +62,8 @@ Task<Result<RecordVersionPointer>> Transaction::ReadWithMirror(RecordAddress add
 }
 
 Task<Status> Transaction::WriteMirrors() {
-  for (const MirroredRecord& record : GetMirroredRecords(runner_.GetSuperblock())) {
+  const auto [inode, bucket] = GetMirroredRecords(runner_.GetSuperblock());
+  for (const MirroredRecord& record : {inode, bucket, GetCatalogCopies(runner_.GetSuperblock())}) {
     if (const auto found = entries_.find(record.primary);
         found != entries_.end() && found->second.changed) {
       CO_RETURN_IF_ERROR(co_await WriteMirror(found->second, record.mirror));

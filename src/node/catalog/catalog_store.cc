@@ -1,0 +1,158 @@
+#include "node/catalog/catalog_store.h"
+
+#include "base/concurrency.h"
+#include "node/space/bitmap.h"
+#include "node/volume/immutable_block.h"
+
+namespace diskbound {
+namespace {
+
+bool IsBadBlock(const Result<CatalogPage>& result) {
+  return IsDamage(result) || HasErrorKind(result, ErrorKind::kChecksumMismatch);
+}
+
+Task<Result<CatalogPage>> ReadPage(Volume& volume, CatalogPagePointer pointer) {
+  Result<CatalogPage> page;
+  for (const BlockNumber block : pointer.blocks) {
+    page = co_await ReadImmutableBlock<CatalogPage>(volume, block, pointer.checksum);
+    if (!IsBadBlock(page)) {
+      break;
+    }
+  }
+  co_return page;
+}
+
+}  // namespace
+
+Task<Result<CatalogPointer>> CatalogReader::Read() {
+  for (;;) {
+    CO_ASSIGN_OR_RETURN(RecordVersionPointer version,
+                        co_await reader_.Read(GetCatalogAddress(volume_.GetSuperblock())));
+    if (auto catalog = co_await ReadPages(std::move(version));
+        !HasErrorKind(catalog, ErrorKind::kConflict)) {
+      co_return catalog;
+    }
+  }
+}
+
+Task<Result<CatalogPointer>> CatalogReader::Read(Transaction& transaction) {
+  CO_ASSIGN_OR_RETURN(RecordVersionPointer version,
+                      co_await transaction.Load(GetCatalogAddress(volume_.GetSuperblock()),
+                                                /*allows_cached=*/false));
+  co_return co_await ReadPages(std::move(version));
+}
+
+Task<Result<CatalogPointer>> CatalogReader::ReadPages(RecordVersionPointer version) {
+  std::optional<CatalogRoot> root = DecodeBody<CatalogRoot>(version->body);
+  if (!root) {
+    co_return ReportDamage(version->address.sector, "invalid root of the catalog");
+  }
+  const CatalogPointer known = latest_;
+  const std::vector<CatalogPagePointer>& known_pointers = known->GetRoot().pages;
+  if (root->pages == known_pointers) {
+    co_return known;
+  }
+  std::vector<CatalogPage> pages(root->pages.size());
+  const auto read_page = [&](const CatalogPagePointer& pointer) -> Task<Status> {
+    CatalogPage& page = pages[&pointer - root->pages.data()];
+    if (const auto found = std::ranges::find(known_pointers, pointer);
+        found != known_pointers.end()) {
+      page = known->GetPages()[found - known_pointers.begin()];
+      co_return Status();
+    }
+    Result<CatalogPage> result = co_await ReadPage(volume_, pointer);
+    if (!IsBadBlock(result)) {
+      CO_ASSIGN_OR_RETURN(page, std::move(result));
+      co_return Status();
+    }
+    CO_ASSIGN_OR_RETURN(const RecordVersionPointer current,
+                        co_await reader_.Read(version->address));
+    if (current->body != version->body) {
+      co_return MakeError(ErrorKind::kConflict);
+    }
+    co_return ReportDamage(GetFirstSector(pointer.blocks[0]),
+                           "both copies of a page of the catalog are invalid");
+  };
+  CO_RETURN_IF_ERROR(
+      co_await ForEachConcurrently(root->pages, CatalogRoot::kMaxPageCount, read_page));
+  latest_ = std::make_shared<Catalog>(std::move(*root), std::move(pages));
+  co_return latest_;
+}
+
+template <typename Entry>
+Task<Status> CatalogEditor::ReplaceEntry(std::vector<Entry> CatalogPage::* list,
+                                         uint16_t Entry::* key, uint16_t value,
+                                         std::optional<Entry> entry) {
+  std::vector<CatalogPage> pages = catalog_->GetPages();
+  for (size_t index = 0; index < pages.size(); ++index) {
+    std::vector<Entry>& entries = pages[index].*list;
+    if (const auto found = std::ranges::find(entries, value, key); found != entries.end()) {
+      if (entry) {
+        *found = std::move(*entry);
+      } else {
+        entries.erase(found);
+      }
+      co_return co_await WritePage(index, std::move(pages[index]), ReserveAccess::kVolumeReserve);
+    }
+  }
+  CHECK(entry);
+  pages.resize(std::min(pages.size() + 1, CatalogRoot::kMaxPageCount));
+  for (size_t index = 0; index < pages.size(); ++index) {
+    (pages[index].*list).push_back(*entry);
+    if (EncodeBlock(pages[index])) {
+      co_return co_await WritePage(index, std::move(pages[index]), ReserveAccess::kNone);
+    }
+  }
+  co_return MakeError(ENOSPC, "the catalog is full, with {} projects and {} snapshots",
+                      catalog_->GetProjects().size(), catalog_->GetSnapshots().size());
+}
+
+Task<Status> CatalogEditor::WritePage(size_t page_index, CatalogPage page,
+                                      ReserveAccess reserve_access) {
+  CatalogRoot root = catalog_->GetRoot();
+  if (page_index < root.pages.size()) {
+    GroupMasks freed;
+    for (const BlockNumber block : root.pages[page_index].blocks) {
+      CO_RETURN_IF_ERROR(AddBlocks(superblock_, block, 1, freed));
+    }
+    Allocator::FreeOrReuseBlocks(transaction_, std::move(freed));
+  } else {
+    root.pages.emplace_back();
+  }
+  if (page == CatalogPage()) {
+    root.pages.erase(root.pages.begin() + static_cast<ptrdiff_t>(page_index));
+  } else {
+    const Bytes contents = EncodeBlock(page).value();
+    CatalogPagePointer& pointer = root.pages[page_index];
+    pointer.checksum = ComputeChecksum(contents, superblock_.volume_key);
+    for (BlockNumber& block : pointer.blocks) {
+      CO_ASSIGN_OR_RETURN(block, co_await allocator_.AllocateBlock(transaction_, reserve_access));
+      transaction_.WriteBlock(block, contents);
+    }
+  }
+  transaction_.Write(GetCatalogAddress(superblock_), root);
+  co_return Status();
+}
+
+Task<Status> CatalogEditor::PutProject(ProjectEntry entry) {
+  const ProjectId id = entry.id;
+  return ReplaceEntry<ProjectEntry>(&CatalogPage::projects, &ProjectEntry::id, id,
+                                    std::move(entry));
+}
+
+Task<Status> CatalogEditor::PutSnapshot(SnapshotEntry entry) {
+  const SnapshotIndex index = entry.index;
+  return ReplaceEntry<SnapshotEntry>(&CatalogPage::snapshots, &SnapshotEntry::index, index,
+                                     std::move(entry));
+}
+
+Task<Status> CatalogEditor::EraseProject(ProjectId id) {
+  return ReplaceEntry<ProjectEntry>(&CatalogPage::projects, &ProjectEntry::id, id, std::nullopt);
+}
+
+Task<Status> CatalogEditor::EraseSnapshot(SnapshotIndex index) {
+  return ReplaceEntry<SnapshotEntry>(&CatalogPage::snapshots, &SnapshotEntry::index, index,
+                                     std::nullopt);
+}
+
+}  // namespace diskbound

@@ -1,0 +1,63 @@
+// Reads the catalog, and changes it in transactions.
+#pragma once
+
+#include "node/catalog/catalog.h"
+#include "node/space/allocator.h"
+
+namespace diskbound {
+
+// Keeps the pages that it has read last, so that reading an unchanged catalog takes one command.
+// Reads fail with damage (IsDamage) only if both copies of the root or of a page are damaged.
+class CatalogReader {
+ public:
+  explicit CatalogReader(RecordReader& reader, Volume& volume) : reader_(reader), volume_(volume) {}
+
+  // Returns the catalog of an instant during the call. Never waits for a transaction.
+  Task<Result<CatalogPointer>> Read();
+  // Reads the root from the device into `transaction`, whose changes it must precede. The commit
+  // depends on the result only after a change below, or after Transaction::Lock of the root.
+  Task<Result<CatalogPointer>> Read(Transaction& transaction);
+
+ private:
+  // Fails with kConflict if the pages of `version` have been replaced meanwhile.
+  Task<Result<CatalogPointer>> ReadPages(RecordVersionPointer version);
+
+  RecordReader& reader_;
+  Volume& volume_;
+  CatalogPointer latest_ = std::make_shared<Catalog>();
+};
+
+// Changes one entry of `catalog`, which `transaction` has read. A transaction can make one change,
+// which calls Allocator::FreeOrReuseBlocks. Only a new entry needs ordinary free space, and it also
+// fails with ENOSPC if the catalog is full.
+class CatalogEditor {
+ public:
+  CatalogEditor(const Superblock& superblock, Allocator& allocator, Transaction& transaction,
+                CatalogPointer catalog)
+      : superblock_(superblock),
+        allocator_(allocator),
+        transaction_(transaction),
+        catalog_(std::move(catalog)) {}
+
+  // Each adds `entry`, or replaces the entry that has its id or index and the same size.
+  Task<Status> PutProject(ProjectEntry entry);
+  Task<Status> PutSnapshot(SnapshotEntry entry);
+  // The entry must exist.
+  Task<Status> EraseProject(ProjectId id);
+  Task<Status> EraseSnapshot(SnapshotIndex index);
+
+ private:
+  // Replaces the element of the pages' `list` whose `key` is `value` by `entry`, or removes it.
+  template <typename Entry>
+  Task<Status> ReplaceEntry(std::vector<Entry> CatalogPage::* list, uint16_t Entry::* key,
+                            uint16_t value, std::optional<Entry> entry);
+  // `page_index` may be that of a new page.
+  Task<Status> WritePage(size_t page_index, CatalogPage page, ReserveAccess reserve_access);
+
+  const Superblock& superblock_;
+  Allocator& allocator_;
+  Transaction& transaction_;
+  const CatalogPointer catalog_;
+};
+
+}  // namespace diskbound

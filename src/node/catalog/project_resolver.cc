@@ -1,0 +1,84 @@
+#include "node/catalog/project_resolver.h"
+
+namespace diskbound {
+
+ProjectResolver::Ancestor ProjectResolver::MakeAncestor(InodeId id, const Inode& inode) const {
+  Ancestor ancestor = {inode.parent, GetFormerMembership(inode)};
+  if (inode.link_count == 0) {
+    ancestor.parent = {};
+  } else if (id == root_ || IsProjectRoot(inode)) {
+    ancestor.own.project = inode.project;
+  } else if (!S_ISDIR(inode.mode) && (inode.link_count > 1 || !inode.identifies_entry)) {
+    ancestor.own.project = kAllProjects;
+  }
+  return ancestor;
+}
+
+Task<Result<ProjectMembership>> ProjectResolver::ResolveDirectory(InodeId id) {
+  return ResolveChain({.parent = id});
+}
+
+Task<Result<ProjectMembership>> ProjectResolver::ResolveInode(InodeId id, const Inode& inode) {
+  Ancestor start = MakeAncestor(id, inode);
+  // A snapshot of the enclosing project reads this inode to learn that it must stop here.
+  if (IsProjectRoot(inode)) {
+    start.own.project = kAllProjects;
+  }
+  return ResolveChain(start);
+}
+
+Task<Status> ProjectResolver::PreserveMembership(InodeId id, Inode& inode) {
+  // The records below a directory are either younger, or have been moved there.
+  if (catalog_->MayCover(inode.birth_epoch, epoch_)) {
+    // The root of a project keeps its own snapshots, and leaves those of the enclosing project.
+    const Ancestor start = IsProjectRoot(inode) ? Ancestor{inode.parent, GetFormerMembership(inode)}
+                                                : MakeAncestor(id, inode);
+    CO_ASSIGN_OR_RETURN(const ProjectMembership membership, co_await ResolveChain(start));
+    catalog_->StoreFormerMembership(membership, epoch_, inode);
+  }
+  co_return Status();
+}
+
+Task<Result<ProjectMembership>> ProjectResolver::ResolveChain(Ancestor start) {
+  for (const bool allows_cached : {true, false}) {
+    CO_ASSIGN_OR_RETURN(const auto membership, co_await TryResolveChain(start, allows_cached));
+    if (membership) {
+      co_return *membership;
+    }
+  }
+  co_return ProjectMembership{.project = kAllProjects};
+}
+
+Task<Result<std::optional<ProjectMembership>>> ProjectResolver::TryResolveChain(
+    Ancestor start, bool allows_cached) {
+  ProjectMembership membership = start.own;
+  // Brent's algorithm detects a cycle without allocating.
+  InodeId checkpoint;
+  InodeId id = start.parent;
+  for (size_t depth = 1; !membership.project && id != InodeId(); ++depth) {
+    if (id == checkpoint) {
+      co_return std::nullopt;
+    }
+    checkpoint = std::has_single_bit(depth) ? id : checkpoint;
+    const Ancestor* ancestor = allows_cached ? ancestors_.Find(id) : nullptr;
+    if (ancestor == nullptr) {
+      const Result<Inode> inode = co_await reader_.ReadValue<Inode>(id.GetAddress());
+      if (IsDamage(inode) || HasErrorCode(inode, ESTALE)) {
+        co_return std::nullopt;
+      }
+      CO_RETURN_IF_ERROR(inode);
+      ancestor = &ancestors_.Insert(id, MakeAncestor(id, *inode));
+    }
+    // A removed directory has no entries, so the version that led here is out of date.
+    if (ancestor->parent == InodeId() && depth > 1) {
+      co_return std::nullopt;
+    }
+    membership.project = ancestor->own.project;
+    catalog_->AddFormerProject(membership, ancestor->own.former_project,
+                               ancestor->own.former_epoch);
+    id = ancestor->parent;
+  }
+  co_return membership;
+}
+
+}  // namespace diskbound

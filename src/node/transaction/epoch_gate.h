@@ -1,0 +1,69 @@
+// The cut: every commit of an epoch precedes every commit of the next one. docs/internals/snapshots.md
+// has the protocol.
+#pragma once
+
+#include "format/reserved_records.h"
+#include "node/transaction/own_intents.h"
+
+namespace diskbound {
+
+class EpochGate {
+ public:
+  struct Callbacks {
+    // Returns the incarnations of the live and recovering slots. Fails if one may be missing.
+    std::function<Task<Result<std::vector<Incarnation>>>()> read_members;
+    // Called after the cut that begins `epoch` has ended, and before any attempt of that epoch.
+    std::function<Task<Status>(uint32_t epoch)> enter_epoch;
+  };
+
+  EpochGate(WriteChannel& channel, JournalWriter& journal, OwnIntents& intents)
+      : channel_(channel),
+        journal_(journal),
+        intents_(intents),
+        entry_ended_(channel.GetVolume().GetRuntime()) {}
+
+  // Call after acquiring a slot. Without callbacks the gate is open, and no transaction may change
+  // a record that a snapshot can contain.
+  void SetCallbacks(std::optional<Callbacks> callbacks) { callbacks_ = std::move(callbacks); }
+
+  // Whether an attempt that begins now may commit changes.
+  [[nodiscard]] bool IsOpen() const { return !callbacks_ || entered_epoch_ == GetEpoch(); }
+  // The latest epoch that this node knows to have begun. Its cut may not have ended.
+  [[nodiscard]] uint32_t GetEpoch() const { return journal_.GetEpoch(); }
+  Task<Status> WaitUntilOpen();
+  // Reads the epoch record, so that GetEpoch is at least the epoch at the time of the call.
+  Task<Status> Refresh();
+  // Calls Refresh in the background after every few commits. A peer's compare-and-write on a busy
+  // journal miscompares, so its owner has to notice the cut.
+  void PollIfDue();
+
+  // Ends `epoch`, in which a transaction has committed, or waits for the peer that is ending it.
+  // After a success, every commit of `epoch` has preceded every commit of a later one. Fails with
+  // EAGAIN if that is unknown because a cut was cancelled; a snapshot of `epoch` is then invalid.
+  Task<Status> EndEpoch(uint32_t epoch);
+
+ private:
+  // The primary record and its backup. A damaged one is absent.
+  using EpochRecords = std::array<std::optional<StoredRecord<EpochRecord>>, 2>;
+
+  Task<Result<StoredRecord<EpochRecord>>> ReadEpochRecord();
+  Task<> Poll();
+  Task<Status> EnterEpoch();
+  Task<> EnterEpochInBackground();
+  // Seals every journal or cancels the cut, and then updates `record`.
+  Task<Status> FinishCut(StoredRecord<EpochRecord>& record);
+  Task<Status> SealJournals(uint32_t epoch);
+  Task<Status> SealJournal(Incarnation incarnation, uint32_t epoch);
+
+  WriteChannel& channel_;
+  JournalWriter& journal_;
+  OwnIntents& intents_;
+  std::optional<Callbacks> callbacks_;
+  std::optional<uint32_t> entered_epoch_;
+  WaitQueue entry_ended_;
+  bool is_entering_ = false;
+  Status entry_status_;
+  uint64_t polled_batch_count_ = 0;
+};
+
+}  // namespace diskbound

@@ -16,11 +16,16 @@ add_module(node/membership USES ${shared} node/api node/volume)
 add_module(node/transaction USES ${shared} node/volume)
 add_module(node/space USES ${shared} node/volume node/membership node/transaction)
 add_module(node/catalog USES ${shared} node/volume node/transaction node/space)
-add_module(node/reclamation USES ${shared} node/volume node/membership node/transaction node/space)
+add_module(node/versions USES ${shared} node/volume node/transaction node/space node/catalog)
+add_module(node/reclamation
+  USES ${shared} node/volume node/membership node/transaction node/space node/catalog node/versions)
 add_module(node/session
-  USES ${shared} node/api node/volume node/membership node/transaction node/space node/reclamation)
-set(session_layers ${shared} node/api node/inode node/volume node/transaction node/space node/session)
+  USES ${shared} node/api node/volume node/membership node/transaction node/space node/catalog
+       node/versions node/reclamation)
+set(session_layers ${shared} node/api node/inode node/volume node/transaction node/space node/catalog
+  node/versions node/session)
 add_module(node/directory USES ${session_layers})
+add_module(node/preservation USES ${session_layers} node/directory)
 add_module(node/keys USES ${session_layers} node/membership)
 add_module(node/paths USES ${session_layers} node/keys)
 add_module(node/file USES ${session_layers} node/keys)
@@ -29,7 +34,7 @@ add_module(node/contents USES ${session_layers} node/membership node/keys node/f
 # Implements node/api/filesystem.h, so the users of that header link it.
 add_module(node/operations
   USES ${session_layers} node/membership node/directory node/keys node/paths node/file node/lock
-       node/contents)
+       node/contents node/preservation)
 
 add_module(frontend USES ${shared} node/api LIBRARIES diskbound_node_operations PkgConfig::fuse3)
 

@@ -7,13 +7,14 @@
 namespace diskbound {
 namespace {
 
-// Every read of a leaf gets here, so this skips over the entries without decoding them.
-bool HasEntryIntent(const Bytes& body) {
+// Whether an entry has another effect than `effect`, which must be one that stores no stamp. Every
+// read of a leaf gets here, so this skips over the entries without decoding them.
+bool HasOtherEffect(const Bytes& body, EntryEffect effect) {
   // The name's size and the inode.
   constexpr size_t kTypeOffset = 1 + 14;
   for (size_t offset = sizeof(RecordType); offset < body.size(); ++offset) {
     offset += body[offset] + kTypeOffset;
-    if (offset < body.size() && body[offset] >> DirectoryEntry::kEffectShift != 0) {
+    if (offset >= body.size() || body[offset] >> DirectoryEntry::kEffectShift != static_cast<uint8_t>(effect)) {
       return true;
     }
   }
@@ -40,7 +41,7 @@ std::vector<Stamp> ListDeferredIntents(const Bytes& body) {
   if (const std::optional<Inode> inode = DecodeBody<Inode>(body);
       inode && inode->deferred_sequence != 0) {
     stamps.push_back({inode->creator, inode->deferred_sequence});
-  } else if (HasType<LeafBucket>(body) && HasEntryIntent(body)) {
+  } else if (HasType<LeafBucket>(body) && HasOtherEffect(body, EntryEffect::kNone)) {
     const LeafBucket leaf = DecodeBody<LeafBucket>(body).value_or(LeafBucket());
     for (const DirectoryEntry& entry : leaf.entries) {
       if (entry.intent.effect != EntryEffect::kNone) {
@@ -50,6 +51,8 @@ std::vector<Stamp> ListDeferredIntents(const Bytes& body) {
   }
   return stamps;
 }
+
+bool HasLiveEntry(const Bytes& body) { return HasOtherEffect(body, EntryEffect::kRemoved); }
 
 bool CoversName(const DirectoryEntry& entry, std::string_view name) {
   return entry.intent.effect != EntryEffect::kNone &&

@@ -12,6 +12,9 @@ namespace diskbound {
 // Returns the deferred intents in `body`, which may be of any type.
 std::vector<Stamp> ListDeferredIntents(const Bytes& body);
 
+// Whether the leaf bucket `body` has an entry besides its removed ones, or is invalid.
+bool HasLiveEntry(const Bytes& body);
+
 // Whether the outcome of the deferred intent in `entry` decides what `name` refers to.
 bool CoversName(const DirectoryEntry& entry, std::string_view name);
 

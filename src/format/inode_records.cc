@@ -9,7 +9,7 @@ constexpr std::array kInodeFlags = {&Inode::has_lost_writes,   &Inode::has_abort
                                     &Inode::predates_format3,  &Inode::uses_second_deferred_body,
                                     &Inode::is_append_lock,    &Inode::is_immutable,
                                     &Inode::is_append_only,    &Inode::identifies_entry,
-                                    &Inode::has_inline_data};
+                                    &Inode::has_inline_data, &Inode::is_copy, &Inode::is_retention_node};
 using InodeFlagBits = uint16_t;
 static_assert(kInodeFlags.size() <= std::numeric_limits<InodeFlagBits>::digits);
 
@@ -72,7 +72,20 @@ void VisitInode(auto& archive, Inode& inode) {
     archive(inode.inline_data_checksum);
   }
   VisitRoot(archive, inode.extents);
+  if (inode.is_retention_node) {
+    archive(inode.retention_links);
+  }
   archive(TrailingSequence<Bytes>{inode.reclaim_cursor});
+}
+
+bool IsRemovedEntry(const DirectoryEntry& entry) {
+  return entry.intent.effect == EntryEffect::kRemoved;
+}
+
+void SetStoredIndexes(std::vector<DirectoryEntry>& entries) {
+  for (size_t index = 0; index < entries.size(); ++index) {
+    entries[index].stored_index = index;
+  }
 }
 
 }  // namespace
@@ -84,6 +97,41 @@ void Inode::Visit(Decoder& decoder) {
   constexpr size_t kMaxCursorSize = 128;
   VisitInode(decoder, *this);
   decoder.Require(reclaim_cursor.size() <= kMaxCursorSize);
+}
+
+void LeafBucket::Visit(Encoder& encoder) {
+  auto removed = removed_entries.begin();
+  for (const DirectoryEntry& entry : entries) {
+    for (; removed != removed_entries.end() && entry.stored_index != DirectoryEntry::kNoIndex &&
+           removed->stored_index < entry.stored_index;
+         ++removed) {
+      encoder(*removed);
+    }
+    encoder(entry);
+  }
+  std::for_each(removed, removed_entries.end(), encoder);
+}
+
+void LeafBucket::Visit(Decoder& decoder) {
+  decoder(TrailingSequence<decltype(entries)>{entries});
+  if (std::ranges::any_of(entries, IsRemovedEntry)) {
+    SetStoredIndexes(entries);
+    std::ranges::copy_if(entries, std::back_inserter(removed_entries), IsRemovedEntry);
+    std::erase_if(entries, IsRemovedEntry);
+  }
+}
+
+void LeafBucket::RemoveInPlace(size_t index, uint32_t epoch) {
+  if (removed_entries.empty()) {
+    SetStoredIndexes(entries);
+  }
+  DirectoryEntry entry = std::move(entries.at(index));
+  entries.erase(entries.begin() + index);
+  entry.intent = {.effect = EntryEffect::kRemoved};
+  entry.inode.allocation_id = entry.inode.allocation_id >> 32 << 32 | epoch;
+  const auto successor = std::ranges::upper_bound(removed_entries, entry.stored_index, {},
+                                                  &DirectoryEntry::stored_index);
+  removed_entries.insert(successor, std::move(entry));
 }
 
 bool FitsInInode(const std::vector<Extent>& extents) {

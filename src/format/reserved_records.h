@@ -12,12 +12,15 @@ namespace diskbound {
 // The current snapshot epoch.
 struct EpochRecord {
   static constexpr RecordType kType = RecordType::kEpoch;
-  void Visit(auto& archive) { archive(TrailingFields(epoch, is_sealing, last_cancelled_epoch)); }
+  void Visit(auto& archive) { archive(TrailingFields(epoch, is_sealing, last_cancelled_epoch, last_unlisted_epoch)); }
 
   uint32_t epoch = 0;
   // Some open journals may still have the previous epoch.
   bool is_sealing = false;
+  // The last epoch that has begun although a journal may not have been sealed.
   uint32_t last_cancelled_epoch = 0;
+  // The last epoch in which an unlink may have changed a covered leaf without a copy.
+  uint32_t last_unlisted_epoch = 0;
 };
 
 // Returns the addresses of the epoch record and its backup.

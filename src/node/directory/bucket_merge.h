@@ -14,7 +14,7 @@ bool IsEmptyLeaf(const RecordVersion& version);
 // Merges the children of each of `ancestors`, from the last to the first, for as long as they are
 // all empty. A merge only saves space, so errors are ignored. `ancestors` starts at the root.
 // Merges above kSpreadDepth wait until the directory has no slow writer.
-Task<> MergeEmptyBuckets(TransactionRunner& runner, std::vector<RecordAddress> ancestors);
+Task<> MergeEmptyBuckets(Session& session, std::vector<RecordAddress> ancestors);
 
 // Turns the root bucket of `directory` into a tombstone, which conflicts with every insertion.
 // Fails with ENOTEMPTY if the directory has an entry.

@@ -43,4 +43,8 @@ class DirectoryTimes {
   std::map<InodeId, int64_t> change_times_;
 };
 
+// Replaces the step of ScheduleTimeUpdate by an ordinary change of the state `version`.
+void AdvanceTimesEarly(TransactionRunner& runner, Transaction& transaction,
+                       RecordVersionPointer version);
+
 }  // namespace diskbound

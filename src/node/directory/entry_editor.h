@@ -39,6 +39,8 @@ class EntryEditor {
   // Writes the changed leaves, splitting them where needed, and arranges for the directories' times
   // to advance and for empty leaves to be merged.
   Task<Status> Finish();
+  // Instead of Finish: splits the leaf of `position` without a change of its entries or its tag.
+  Task<Status> SplitUnchanged(const Position& position);
 
  private:
   struct EditedLeaf {
@@ -60,6 +62,10 @@ class EntryEditor {
   Result<bool> SettleOwnIntents(const EditedLeaf& edited);
   // Changes or decides the intent of `entry`, which a split is about to separate from its stem.
   Task<Status> DetachFromStem(DirectoryEntry& entry);
+  // The size up to which a leaf has room for the tags of its next intent.
+  [[nodiscard]] size_t GetMaxLeafSize() const;
+  // Whether `body` can replace the leaf of `edited` without a split.
+  [[nodiscard]] bool FitsInLeaf(const EditedLeaf& edited, const Bytes& body) const;
   Task<Status> WriteLeaf(const EditedLeaf& edited);
   // Writes a block of children for `entries`, and returns the body of their parent at `depth`.
   Task<Result<Bytes>> Split(const std::vector<DirectoryEntry>& entries, size_t depth);
@@ -73,5 +79,10 @@ class EntryEditor {
   std::optional<Stamp> new_intent_;
   bool allows_deferred_commits_ = true;
 };
+
+// Splits the leaf `version` of `directory`, which has no tag and no room for one, unless it has
+// changed. Every snapshot that contains the leaf finds the same entries in its children.
+Task<Status> SplitFullLeaf(Session& session, HashTrie& trie, InodeId directory,
+                           RecordVersionPointer version);
 
 }  // namespace diskbound

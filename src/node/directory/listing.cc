@@ -299,8 +299,9 @@ class Lister {
 
 }  // namespace
 
-Task<Result<std::vector<DirectoryEntry>>> ReadEntries(TransactionRunner& runner, HashTrie& trie,
+Task<Result<std::vector<DirectoryEntry>>> ReadEntries(Session& session, HashTrie& trie,
                                                       InodeId directory) {
+  TransactionRunner& runner = session.GetRunner();
   WriterPause pause(runner, directory);
   Lister lister(runner, trie, directory, pause);
   Result<ListingPass> pass = co_await lister.Run();
@@ -310,7 +311,7 @@ Task<Result<std::vector<DirectoryEntry>>> ReadEntries(TransactionRunner& runner,
   }
   // Left behind by a node that ended between a removal and its merge.
   for (const std::vector<RecordAddress>& path : pass->mergeable) {
-    runner.GetTasks().Spawn(MergeEmptyBuckets(runner, path));
+    runner.GetTasks().Spawn(MergeEmptyBuckets(session, path));
   }
   std::ranges::sort(pass->bodies, {}, [](const auto& element) { return element.first; });
   std::vector<DirectoryEntry> entries;

@@ -3,6 +3,7 @@
 
 #include "format/lock_list_owner.h"
 #include "node/file/checksum_mismatch.h"
+#include "node/file/retained_attachment.h"
 #include "node/inode/inode_state.h"
 #include "node/session/garbage_inode.h"
 #include "node/volume/immutable_block.h"
@@ -79,6 +80,13 @@ Task<Status> WriteAttachedList(Session& session, Transaction& transaction, Inode
   transaction.Write(id.GetAddress(), list.inode);
   if (previous.block == kNoBlock) {
     co_return Status();
+  }
+  if (field != &Inode::file_locks) {
+    CO_ASSIGN_OR_RETURN(const bool is_retained,
+                        co_await RetainAttachment(session, transaction, id, field));
+    if (is_retained) {
+      co_return Status();
+    }
   }
   // A list of locks may have come from the lock reserve, which is in the bitmap.
   if (field == &Inode::file_locks || free_method == FreeMethod::kGarbageInode) {

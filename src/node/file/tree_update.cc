@@ -26,13 +26,31 @@ uint64_t SumBlockCounts(const ExtentList& extents) {
   return block_count;
 }
 
+uint32_t GetMinBirthEpoch(const ExtentList& extents) {
+  return std::ranges::min(extents, {}, &Extent::birth_epoch).birth_epoch;
+}
+
+Extent GetNodeBlock(const Extent& pointer, const ExtentNode& node) {
+  return {.block = pointer.block, .block_count = 1, .birth_epoch = node.birth_epoch};
+}
+
 }  // namespace
+
+void TreeUpdate::ChooseBirthEpoch(const Inode& inode) {
+  const Coverage& coverage = session_.GetCoverage();
+  // Otherwise the inode's birth epoch selects the same snapshots, now and later.
+  if (inode.link_count > 0 ? coverage.MayCover(inode.birth_epoch) : coverage.MayCoverOrphan(inode)) {
+    birth_epoch_ = coverage.GetEpoch();
+  }
+}
 
 Task<Status> TreeUpdate::Build(const Inode& inode, ExtentList added, BlockRange removed) {
   added_ = std::move(added);
   block_count_ = inode.block_count;
+  ChooseBirthEpoch(inode);
   std::vector<BlockRange> ranges;
-  for (const Extent& extent : added_) {
+  for (Extent& extent : added_) {
+    extent.birth_epoch = birth_epoch_;
     ranges.push_back({extent.file_block, extent.file_block + extent.block_count});
     block_count_ += extent.block_count;
   }
@@ -54,6 +72,7 @@ Task<Status> TreeUpdate::Build(const Inode& inode, ExtentList added, BlockRange 
     CO_ASSIGN_OR_RETURN(ExtentList entries, co_await Rewrite(inode.extents, {0, UINT64_MAX}));
     CO_ASSIGN_OR_RETURN(root_, co_await PackForInode(std::move(entries)));
   }
+  CO_RETURN_IF_ERROR(co_await SeparateCoveredGarbage(inode));
   is_growth_ = std::ranges::none_of(garbage_, &Extent::height) &&
                SumBlockCounts(added_) + SumBlockCounts(new_nodes_) > SumBlockCounts(garbage_);
   co_return co_await PlanGarbage();
@@ -61,12 +80,13 @@ Task<Status> TreeUpdate::Build(const Inode& inode, ExtentList added, BlockRange 
 
 Task<Status> TreeUpdate::BuildExtension(const Inode& inode, Extent extended) {
   added_ = {extended};
+  ChooseBirthEpoch(inode);
   block_count_ = inode.block_count + extended.block_count;
   ranges_ = {{extended.file_block, extended.file_block + extended.block_count}};
   ExtentList top_entries = inode.extents;
   if (top_entries.size() == 1 && top_entries.front().height > 0) {
     CO_ASSIGN_OR_RETURN(const auto node, co_await reader_.ReadNode(top_entries.front()));
-    garbage_.push_back({.block = top_entries.front().block, .block_count = 1});
+    garbage_.push_back(GetNodeBlock(top_entries.front(), *node));
     top_entries = node->entries;
   }
   CO_ASSIGN_OR_RETURN(ExtentList entries, co_await Rewrite(top_entries, {0, UINT64_MAX}));
@@ -80,6 +100,7 @@ Task<Status> TreeUpdate::BuildExtension(const Inode& inode, Extent extended) {
     co_return ReportDamage(GetFirstSector(extended.block), "cross-linked or misplaced extent");
   }
   added_ = {{extended.file_block + kept_count, extended.block + kept_count, 1}};
+  CO_RETURN_IF_ERROR(co_await SeparateCoveredGarbage(inode));
   co_return co_await PlanGarbage();
 }
 
@@ -136,7 +157,7 @@ Task<Result<ExtentList>> TreeUpdate::RewriteChild(const Extent& pointer, BlockRa
   if (entries == node->entries) {
     co_return ExtentList(1, pointer);
   }
-  garbage_.push_back({.block = pointer.block, .block_count = 1});
+  garbage_.push_back(GetNodeBlock(pointer, *node));
   co_return co_await Pack(entries, span.end == UINT64_MAX);
 }
 
@@ -163,8 +184,8 @@ Task<Status> TreeUpdate::TrimExtent(const Extent& extent, ExtentList& kept) {
     co_return Status();
   }
   const auto slice = [&](uint64_t first, uint64_t last) {
-    return Extent{first, extent.block + first - extent.file_block,
-                  static_cast<uint8_t>(last - first)};
+    return Extent{.file_block = first, .block = extent.block + first - extent.file_block,
+                  .block_count = static_cast<uint8_t>(last - first), .birth_epoch = extent.birth_epoch};
   };
   ExtentList parts;
   uint64_t position = extent.file_block;
@@ -217,7 +238,10 @@ Task<Result<uint64_t>> TreeUpdate::CountDataBlocks(const Extent& pointer) {
 // The rightmost node grows by appends, so its predecessors are left full. Elsewhere nodes are split
 // evenly, to leave room for the next insertion.
 Task<Result<ExtentList>> TreeUpdate::Pack(const ExtentList& entries, bool is_rightmost) {
-  const size_t capacity = session_.GetVolume().GetSuperblock().extent_node_capacity;
+  const bool has_epochs = birth_epoch_ != 0 || std::ranges::any_of(entries, &Extent::birth_epoch);
+  const size_t capacity =
+      std::min<size_t>(session_.GetVolume().GetSuperblock().extent_node_capacity,
+                       has_epochs ? kMaxDatedExtentNodeCapacity : kMaxExtentNodeCapacity);
   const size_t node_count = (entries.size() + capacity - 1) / capacity;
   const auto get_boundary = [&](size_t index) {
     return entries.begin() + (is_rightmost ? std::min(entries.size(), index * capacity)
@@ -227,7 +251,7 @@ Task<Result<ExtentList>> TreeUpdate::Pack(const ExtentList& entries, bool is_rig
   const std::vector<size_t> indexes = MakeIndexes(node_count);
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
       indexes, kMaxConcurrentCommandCount, [&](size_t index) -> Task<Status> {
-        ExtentNode node = {ExtentList(get_boundary(index), get_boundary(index + 1))};
+        ExtentNode node = {ExtentList(get_boundary(index), get_boundary(index + 1)), birth_epoch_};
         ExtentList written;
         const Bytes contents = EncodeBlock(node).value();
         BlockWriter writer(session_, reservation_, Priority::kMetadata, written, staging_);
@@ -237,6 +261,7 @@ Task<Result<ExtentList>> TreeUpdate::Pack(const ExtentList& entries, bool is_rig
         CO_RETURN_IF_ERROR(status);
         pointers[index] = written.front();
         pointers[index].height = std::ranges::max(node.entries, {}, &Extent::height).height + 1;
+        pointers[index].birth_epoch = std::min(birth_epoch_, GetMinBirthEpoch(node.entries));
         reader_.CacheNode(pointers[index], std::move(node));
         co_return Status();
       }));
@@ -248,6 +273,44 @@ Task<Result<ExtentList>> TreeUpdate::PackForInode(ExtentList entries) {
     CO_ASSIGN_OR_RETURN(entries, co_await Pack(entries, /*is_rightmost=*/true));
   }
   co_return entries;
+}
+
+Task<Status> TreeUpdate::SeparateCoveredGarbage(const Inode& inode) {
+  Coverage& coverage = session_.GetCoverage();
+  const uint64_t block_count = inode.block_count + SumBlockCounts(added_);
+  replaced_block_count_ = block_count - std::min(block_count, block_count_);
+  if (garbage_.empty() || !coverage.MayCover(std::max(inode.birth_epoch, GetMinBirthEpoch(garbage_)))) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const ProjectMembership membership, co_await coverage.ResolveInode(id_, inode));
+  if (const auto epoch = coverage.FindNewestEpoch(membership, inode.birth_epoch, coverage.GetEpoch())) {
+    const auto is_covered = [&](const Extent& extent) { return extent.birth_epoch <= *epoch; };
+    std::ranges::copy_if(garbage_, std::back_inserter(covered_garbage_), is_covered);
+    std::erase_if(garbage_, is_covered);
+    CO_ASSIGN_OR_RETURN(covered_garbage_, co_await PackForInode(covered_garbage_));
+  }
+  co_return Status();
+}
+
+Task<Result<bool>> TreeUpdate::RetainCoveredExtents(Transaction& transaction, const Inode& inode,
+                                                    const ExtentList& extents) {
+  Coverage& coverage = session_.GetCoverage();
+  const uint32_t birth_epoch =
+      extents.empty() ? UINT32_MAX : std::max(inode.birth_epoch, GetMinBirthEpoch(extents));
+  if (!coverage.MayCover(birth_epoch)) {
+    co_return false;
+  }
+  CO_ASSIGN_OR_RETURN(const ProjectMembership membership, co_await coverage.ResolveInode(id_, inode));
+  if (!coverage.FindNewestEpoch(membership, birth_epoch, transaction.GetEpoch())) {
+    co_return false;
+  }
+  CountBranch("snapshot.extents_retained");
+  Inode garbage = coverage.MakeRetainedGarbage(membership, birth_epoch);
+  garbage.block_count = replaced_block_count_;
+  garbage.extents = extents;
+  CO_RETURN_IF_ERROR(co_await AddGarbageTree(session_, transaction, std::move(garbage),
+                                             ReserveAccess::kVolumeReserve));
+  co_return true;
 }
 
 // A transaction stays small: garbage that spans many groups goes to an orphan instead.
@@ -281,11 +344,20 @@ Task<Status> TreeUpdate::AddTo(Transaction& transaction, Inode& inode) {
       }
     }
   }
-  if (!garbage_.empty() && !FreesDirectly()) {
-    CO_RETURN_IF_ERROR(
-        co_await AddGarbageInode(session_, transaction, garbage_, ReserveAccess::kVolumeReserve));
+  // Snapshots may have been created or deleted since Build.
+  for (const ExtentList* const extents : {&covered_garbage_, &garbage_}) {
+    CO_ASSIGN_OR_RETURN(const bool is_retained,
+                        co_await RetainCoveredExtents(transaction, inode, *extents));
+    if (is_retained || extents->empty()) {
+      continue;
+    }
+    if (extents == &garbage_ && FreesDirectly()) {
+      Allocator::FreeOrReuseBlocks(transaction, freed_);
+    } else {
+      CO_RETURN_IF_ERROR(
+          co_await AddGarbageInode(session_, transaction, *extents, ReserveAccess::kVolumeReserve));
+    }
   }
-  Allocator::FreeOrReuseBlocks(transaction, freed_);
   co_return Status();
 }
 

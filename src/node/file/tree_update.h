@@ -16,9 +16,9 @@ class TreeUpdate {
  public:
   // Nodes are taken from `reservation` first. If `staging` is set, it owns the added extents and
   // the new nodes until the commit.
-  TreeUpdate(Session& session, DataReader& reader, Reservation& reservation,
+  TreeUpdate(Session& session, DataReader& reader, InodeId id, Reservation& reservation,
              StagingInode* staging = nullptr)
-      : session_(session), reader_(reader), reservation_(reservation), staging_(staging) {}
+      : session_(session), reader_(reader), id_(id), reservation_(reservation), staging_(staging) {}
 
   // Computes the tree that results from `inode`'s when `removed` becomes a hole and `added`, which
   // is sorted and outside that range, replaces what it overlaps.
@@ -53,8 +53,16 @@ class TreeUpdate {
   Task<Result<ExtentList>> Pack(const ExtentList& entries, bool is_rightmost);
   // Adds levels until the entries fit in an inode.
   Task<Result<ExtentList>> PackForInode(ExtentList entries);
+  // Sets `birth_epoch_` for the new blocks of `inode`.
+  void ChooseBirthEpoch(const Inode& inode);
+  // Moves what a snapshot of `inode` contains from `garbage_` to `covered_garbage_`.
+  Task<Status> SeparateCoveredGarbage(const Inode& inode);
   // Either adds `garbage_` to `freed_`, or turns it into the root of a garbage inode.
   Task<Status> PlanGarbage();
+  // Makes `transaction` give `extents` of `inode` to a garbage inode that snapshots retain, if one
+  // contains any of them. Returns whether it does.
+  Task<Result<bool>> RetainCoveredExtents(Transaction& transaction, const Inode& inode,
+                                          const ExtentList& extents);
 
   // The `ranges_` that overlap `span`, and the `added_` extents that start in it.
   [[nodiscard]] std::span<const BlockRange> GetRanges(BlockRange span) const;
@@ -62,6 +70,7 @@ class TreeUpdate {
 
   Session& session_;
   DataReader& reader_;
+  const InodeId id_;
   Reservation& reservation_;
   StagingInode* const staging_;
   ExtentList added_;
@@ -73,6 +82,12 @@ class TreeUpdate {
   // What the file no longer owns: blocks that the commit frees, or the root of a garbage inode.
   ExtentList garbage_;
   GroupMasks freed_;
+  // Like `garbage_`, for what a snapshot contained when Build ran.
+  ExtentList covered_garbage_;
+  // The data blocks in both.
+  uint64_t replaced_block_count_ = 0;
+  // Extent::birth_epoch of the new blocks. The commit can be in a later epoch.
+  uint32_t birth_epoch_ = 0;
   bool is_growth_ = false;
 };
 

@@ -40,6 +40,7 @@ Task<Status> UnstoredInode::AddTo(Transaction& transaction, Inode& inode) {
   CO_RETURN_IF_ERROR(co_await (
       link_step_ != nullptr ? (*link_step_)(transaction, inode)
                             : session_.GetPinner().PinNewInode(transaction, id_.block, inode)));
+  inode.birth_epoch = transaction.GetEpoch();
   Allocator::Consume(transaction, {id_.block, 1});
   transaction.WriteRecords(id_, {EncodeBody(inode)});
   ++transaction.GetAllocationLog().usage.inode_count;

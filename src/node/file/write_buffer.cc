@@ -171,9 +171,9 @@ bool WriteBuffer::TryReserveCommit(size_t size, Reservation& reservation) {
   const uint64_t path_node_count = root.empty() ? 0 : root.front().height * (chunks_.size() + 1);
   const uint64_t entry_count =
       allocator.GetMaxRunCount(block_count) + block_count / kMaxExtentBlockCount + path_node_count;
-  // One block is for a garbage inode.
+  // One block is for a garbage inode. A snapshot needs another, and one for the inode's copy.
   const uint64_t node_count =
-      1 + path_node_count +
+      (session_.GetCoverage().MayCover(inode_.GetValue().birth_epoch) ? 3 : 1) + path_node_count +
       kEntryFactor * entry_count / (session_.GetVolume().GetSuperblock().extent_node_capacity - 1);
   const uint64_t missing_count = node_count - std::min(node_count, tree_reservation_.GetCount());
   Reservation nodes(allocator);

@@ -63,7 +63,7 @@ Task<Result<EntryName>> SearchParent(Node& node, Session& session, InodeId id,
       co_return MakeError(ENOENT);
     }
     CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries,
-                        co_await ReadEntries(session.GetRunner(), node.trie, inode.parent));
+                        co_await ReadEntries(session, node.trie, inode.parent));
     if (const auto entry = std::ranges::find(entries, id, &DirectoryEntry::inode);
         entry != entries.end()) {
       co_return EntryName{inode.parent, entry->name};

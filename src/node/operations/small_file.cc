@@ -48,6 +48,7 @@ Task<Result<InodeId>> WriteSmallFile(Session& session, Transaction& transaction,
     data = data.subspan(size);
   }
   const InodeId id = {take_run(1).block, session.GetVolume().GetRuntime().GenerateRandom() | 1};
+  inode.birth_epoch = transaction.GetEpoch();
   transaction.WriteRecords(id, {EncodeBody(inode)});
   transaction.MergeLastWrites();
   ++transaction.GetAllocationLog().usage.inode_count;

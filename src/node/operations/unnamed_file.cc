@@ -35,6 +35,7 @@ Task<Result<OpenedFile>> CreateUnnamedFile(Node& node, Session& session, const C
   inode.creator_report_number = session.GetMembership().GetNextReportNumber();
   InitializeInode(caller, *parent, node.GetWallTime(), inode);
   inode.link_count = 0;
+  inode.birth_epoch = session.GetCoverage().GetEpoch();
   const OpenedFile opened = {MakeAttributes(id, inode), node.files.AddHandle(id, flags)};
   absl::Cleanup remove_handle = [&] { node.files.RemoveHandle(opened.handle); };
   const auto unnamed = std::make_shared<UnnamedFile>(UnnamedFile{

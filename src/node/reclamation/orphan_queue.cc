@@ -206,11 +206,13 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
   // The reclaimer can free an orphan between the commit and the end of the attempt.
   const std::vector<InodeBlock>& orphans = transaction.GetAllocationLog().orphans;
   entries_.insert(orphans.begin(), orphans.end());
-  transaction.OnEnd([this, orphans](Transaction::AttemptResult result) {
+  const bool has_only_copies = transaction.GetAllocationLog().copy_count == count;
+  transaction.OnEnd([this, orphans, has_only_copies](Transaction::AttemptResult result) {
     CHECK(reserved_count_ >= orphans.size());
     reserved_count_ -= orphans.size();
     room_freed_.NotifyAll();
     if (result == Transaction::AttemptResult::kCommitted) {
+      has_unlinked_orphan_ |= !has_only_copies;
       committed_.insert(committed_.end(), orphans.begin(), orphans.end());
     } else {
       for (const InodeBlock orphan : orphans) {
@@ -245,6 +247,31 @@ Task<Status> OrphanQueueWriter::Checkpoint() {
     co_return transaction.GetAllocationLog().checkpointed_orphans =
         runner_.GetJournal().GetJournal().orphans;
   };
+  const bool had_unlinked_orphan = std::exchange(has_unlinked_orphan_, false);
+  const Result<size_t> count = co_await AppendAndTrack(take_orphans);
+  has_unlinked_orphan_ |= had_unlinked_orphan && !count;
+  CO_RETURN_IF_ERROR(count);
+  CHECK(*count > 0);
+  co_return Status();
+}
+
+Task<Result<size_t>> OrphanQueueWriter::Append(OrphanSource take_orphans) {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  const absl::Cleanup notify_waiters = [&] { room_freed_.NotifyAll(); };
+  const auto take_and_count = [&](Transaction& transaction) -> Task<Result<std::vector<InodeBlock>>> {
+    CO_ASSIGN_OR_RETURN(const std::vector<InodeBlock> orphans, co_await take_orphans(transaction));
+    entries_.insert(orphans.begin(), orphans.end());
+    transaction.OnEnd([this, orphans](Transaction::AttemptResult result) {
+      if (result != Transaction::AttemptResult::kCommitted) {
+        std::ranges::for_each(orphans, std::bind_front(&OrphanQueueWriter::EraseEntry, this));
+      }
+    });
+    co_return orphans;
+  };
+  co_return co_await AppendAndTrack(take_and_count);
+}
+
+Task<Result<size_t>> OrphanQueueWriter::AppendAndTrack(OrphanSource take_orphans) {
   const auto is_excluded = [&](uint32_t record, const std::vector<InodeBlock>& orphans) {
     return unread_records_.contains(record) || std::ranges::any_of(orphans, [&](InodeBlock orphan) {
              return tracked_entries_.contains({record, orphan});
@@ -255,10 +282,9 @@ Task<Status> OrphanQueueWriter::Checkpoint() {
   }
   CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> queued,
                       co_await RunAppend(runner_, slot_, cursor_, is_excluded, take_orphans));
-  CHECK(!queued.empty());
-  cursor_ = queued.back().record;
+  cursor_ = queued.empty() ? cursor_ : queued.back().record;
   std::ranges::for_each(queued, std::bind_front(&OrphanQueueWriter::TrackEntry, this));
-  co_return Status();
+  co_return queued.size();
 }
 
 }  // namespace diskbound

@@ -24,6 +24,12 @@ class OrphanQueueWriter {
   Task<Status> PrepareCommit(Transaction& transaction);
   // Empties the allocation log into the queue.
   Task<Status> Checkpoint();
+  // Whether every orphan in the allocation log is a copy, which frees no space.
+  [[nodiscard]] bool HasOnlyCopiesInLog() const { return !has_unlinked_orphan_; }
+  // Runs a transaction that queues the orphans which `take_orphans` removes from their owner, and
+  // returns their number. The queue must have room for them.
+  using OrphanSource = absl::FunctionRef<Task<Result<std::vector<InodeBlock>>>(Transaction&)>;
+  Task<Result<size_t>> Append(OrphanSource take_orphans);
   // Adds the entries of the records that were damaged at first and are readable now.
   Task<Status> RereadDamagedRecords();
 
@@ -50,6 +56,8 @@ class OrphanQueueWriter {
  private:
   [[nodiscard]] size_t GetAllocationLogCount() const;
   Task<> CheckpointInBackground();
+  // The step of Checkpoint and Append that requires `mutex_`.
+  Task<Result<size_t>> AppendAndTrack(OrphanSource take_orphans);
   void TrackEntry(const QueuedOrphan& orphan);
   void EraseEntry(InodeBlock inode);
 
@@ -69,6 +77,8 @@ class OrphanQueueWriter {
   size_t eligible_count_ = 0;
   // Orphans of transactions that are committing.
   size_t reserved_count_ = 0;
+  // An orphan other than a copy has been committed since the last checkpoint began.
+  bool has_unlinked_orphan_ = false;
   // The queue record that the next checkpoint tries first.
   uint32_t cursor_ = 0;
   // Held during a checkpoint.

@@ -6,6 +6,7 @@
 #include "node/reclamation/deferred_orphans.h"
 #include "node/reclamation/late_body_guard.h"
 #include "node/reclamation/orphan_release.h"
+#include "node/reclamation/orphan_retention.h"
 #include "node/reclamation/ownerless_queues.h"
 #include "node/space/allocator.h"
 
@@ -17,11 +18,12 @@ namespace diskbound {
 class Reclaimer {
  public:
   // `is_open` says whether this node has a handle on the inode.
-  Reclaimer(TransactionRunner& runner, Membership& membership, Allocator& allocator,
+  Reclaimer(TransactionRunner& runner, Membership& membership, Allocator& allocator, Coverage& coverage,
             OrphanQueueWriter& queue, OrphanPinner& pinner, std::function<bool(InodeBlock)> is_open)
       : runner_(runner),
         membership_(membership),
         allocator_(allocator),
+        coverage_(coverage),
         queue_(queue),
         pinner_(pinner),
         is_open_(std::move(is_open)),
@@ -49,7 +51,7 @@ class Reclaimer {
   Task<> RunCollector();
   // Frees the orphans whose grace period has ended.
   Task<> RunSweeper();
-  // Frees the orphans of `deferred_`. Large orphans do not wait for this loop.
+  // Releases the orphans of `deferred_` and `covered_`. Large orphans do not wait for this loop.
   Task<> RunDeferredSweeper();
   // Whether so much is free that the size of new orphans need not be read.
   [[nodiscard]] bool HasAmpleSpace() const;
@@ -84,6 +86,7 @@ class Reclaimer {
   TransactionRunner& runner_;
   Membership& membership_;
   Allocator& allocator_;
+  Coverage& coverage_;
   OrphanQueueWriter& queue_;
   OrphanPinner& pinner_;
   std::function<bool(InodeBlock)> is_open_;
@@ -91,11 +94,12 @@ class Reclaimer {
   LateBodyGuard late_bodies_{membership_};
   // That of the last eligible batch. It awaits every node that an earlier one still awaits.
   std::optional<GracePeriod> last_grace_period_;
-  // An entry of a queue is in at most one of these four lists, so the queues bound them.
+  // An entry of a queue is in at most one of these five lists, so the queues bound them.
   std::deque<Batch> batches_;
   // Orphans whose grace period has ended.
   std::vector<QueuedOrphan> eligible_;
   DeferredOrphans deferred_{runner_, membership_};
+  CoveredOrphans covered_{runner_, membership_, coverage_};
   // Orphans whose release has met damage, until the next retry.
   std::vector<QueuedOrphan> damaged_;
   // The open orphans of this node's queue.

@@ -1,5 +1,6 @@
 #include "node/session/garbage_inode.h"
 
+#include "base/coverage.h"
 #include "node/space/bitmap.h"
 
 namespace diskbound {
@@ -9,9 +10,7 @@ Task<Result<InodeId>> AddOrphan(Session& session, Transaction& transaction, Inod
                                 ReserveAccess reserve_access) {
   CO_ASSIGN_OR_RETURN(const InodeId id, co_await session.GetAllocator().AllocateRecordBlock(
                                             transaction, reserve_access));
-  transaction.WriteRecords(id, {EncodeBody(inode)});
-  transaction.GetAllocationLog().orphans.push_back({id.block});
-  ++transaction.GetAllocationLog().usage.inode_count;
+  WriteOrphan(transaction, id, inode);
   co_return id;
 }
 
@@ -34,14 +33,18 @@ std::vector<Extent> ConvertToExtents(const Superblock& superblock, std::vector<B
 
 // Makes `transaction` write a tree of `extents`, and returns its root.
 Task<Result<std::vector<Extent>>> WriteGarbageTree(Session& session, Transaction& transaction,
-                                                   std::vector<Extent> extents) {
+                                                   std::vector<Extent> extents, ReserveAccess reserve_access) {
   const Superblock& superblock = session.GetVolume().GetSuperblock();
+  // The inode has the only birth epoch that matters, and a full node has no room for others.
+  for (Extent& extent : extents) {
+    extent.birth_epoch = 0;
+  }
   for (uint8_t height = 1; !FitsInInode(extents); ++height) {
     std::vector<Extent> pointers;
     for (size_t begin = 0; begin < extents.size(); begin += superblock.extent_node_capacity) {
       const size_t end = std::min<size_t>(begin + superblock.extent_node_capacity, extents.size());
       CO_ASSIGN_OR_RETURN(const BlockNumber block, co_await session.GetAllocator().AllocateBlock(
-                                                       transaction, ReserveAccess::kNone));
+                                                       transaction, reserve_access));
       const ExtentNode node = {std::vector(extents.begin() + begin, extents.begin() + end)};
       Bytes contents = EncodeBlock(node).value();
       pointers.push_back({.block = block,
@@ -56,6 +59,20 @@ Task<Result<std::vector<Extent>>> WriteGarbageTree(Session& session, Transaction
 }
 
 }  // namespace
+
+void WriteOrphan(Transaction& transaction, InodeId id, const Inode& inode) {
+  transaction.WriteRecords(id, {EncodeBody(inode)});
+  transaction.GetAllocationLog().orphans.push_back({id.block});
+  ++transaction.GetAllocationLog().usage.inode_count;
+}
+
+Task<Status> AddGarbageTree(Session& session, Transaction& transaction, Inode inode,
+                            ReserveAccess reserve_access) {
+  CO_ASSIGN_OR_RETURN(inode.extents, co_await WriteGarbageTree(session, transaction,
+                                                               inode.extents, reserve_access));
+  CO_RETURN_IF_ERROR(co_await AddOrphan(session, transaction, std::move(inode), reserve_access));
+  co_return Status();
+}
 
 Task<Result<InodeId>> AddGarbageInode(Session& session, Transaction& transaction,
                                       std::vector<Extent> root, ReserveAccess reserve_access) {
@@ -87,13 +104,9 @@ Task<Status> AddGarbageRuns(Session& session, Transaction& transaction,
                             std::vector<BlockRun> runs) {
   const Superblock& superblock = session.GetVolume().GetSuperblock();
   // With this count, the release is not delayed, and the blocks cause no further space pressure.
-  Inode inode = {.block_count = kBlocksPerGroup};
-  CO_ASSIGN_OR_RETURN(inode.extents,
-                      co_await WriteGarbageTree(session, transaction,
-                                                ConvertToExtents(superblock, std::move(runs))));
-  CO_RETURN_IF_ERROR(
-      co_await AddOrphan(session, transaction, std::move(inode), ReserveAccess::kNone));
-  co_return Status();
+  Inode inode = {.block_count = kBlocksPerGroup,
+                 .extents = ConvertToExtents(superblock, std::move(runs))};
+  return AddGarbageTree(session, transaction, std::move(inode), ReserveAccess::kNone);
 }
 
 uint64_t GetMaxGarbageBlockCount(const Superblock& superblock, size_t run_count) {
@@ -114,6 +127,20 @@ Task<Status> FreeMetadataBlock(Session& session, Transaction& transaction, Block
   CO_RETURN_IF_ERROR(co_await AddGarbageInode(session, transaction, std::move(root),
                                               ReserveAccess::kVolumeReserve));
   co_return Status();
+}
+
+Task<Result<bool>> RetainIfCovered(Session& session, Transaction& transaction, BlockNumber block,
+                                   ProjectMembership membership, uint32_t birth_epoch) {
+  const Coverage& coverage = session.GetCoverage();
+  if (!coverage.FindNewestEpoch(membership, birth_epoch, transaction.GetEpoch())) {
+    co_return false;
+  }
+  CountBranch("snapshot.metadata_block_retained");
+  Inode inode = coverage.MakeRetainedGarbage(membership, birth_epoch);
+  inode.extents = {{.block = block, .block_count = 1}};
+  inode.block_count = 1;
+  CO_RETURN_IF_ERROR(co_await AddOrphan(session, transaction, std::move(inode), ReserveAccess::kNone));
+  co_return true;
 }
 
 Task<Status> RunFreeingTransaction(Session& session,

@@ -5,6 +5,13 @@
 
 namespace diskbound {
 
+// Makes `transaction` write the new orphan `inode` to the block `id`, which it consumes.
+void WriteOrphan(Transaction& transaction, InodeId id, const Inode& inode);
+
+// Makes `transaction` create the garbage inode `inode`, whose `extents` may be of any number.
+Task<Status> AddGarbageTree(Session& session, Transaction& transaction, Inode inode,
+                            ReserveAccess reserve_access);
+
 // Makes `transaction` create an orphan that owns the tree `root`.
 Task<Result<InodeId>> AddGarbageInode(Session& session, Transaction& transaction,
                                       std::vector<Extent> root, ReserveAccess reserve_access);
@@ -24,6 +31,11 @@ enum class FreeMethod : uint8_t { kGroupRecord, kGarbageInode };
 // Makes `transaction` free `block`.
 Task<Status> FreeMetadataBlock(Session& session, Transaction& transaction, BlockNumber block,
                                FreeMethod method);
+
+// Makes `transaction` give `block`, which it replaces, to a garbage inode if a snapshot of
+// `membership` from `birth_epoch` on may contain it. Returns whether it does.
+Task<Result<bool>> RetainIfCovered(Session& session, Transaction& transaction, BlockNumber block,
+                                   ProjectMembership membership, uint32_t birth_epoch);
 
 // Runs a transaction that frees blocks. After damage, which may be that of their group records, it
 // repeats `body` with kGarbageInode.

@@ -10,6 +10,8 @@ struct QueuedOrphan {
   // The index of the OrphanQueue record.
   uint32_t record = 0;
   InodeBlock inode;
+  // A hint that a snapshot needs it, so that its release writes no group.
+  bool is_probably_covered = false;
 };
 
 struct OrphanQueueContents {

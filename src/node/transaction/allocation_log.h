@@ -13,6 +13,8 @@ struct AllocationLogChange {
   Usage usage;
   std::vector<BlockRun> consumed_runs;
   std::vector<InodeBlock> orphans;
+  // How many of `orphans` are copies of records.
+  size_t copy_count = 0;
   // Entries of the allocation log that the transaction moves into the slot's area.
   std::vector<BlockRun> checkpointed_runs;
   std::vector<InodeBlock> checkpointed_orphans;

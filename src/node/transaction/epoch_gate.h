@@ -31,9 +31,7 @@ class EpochGate {
   // The latest epoch that this node knows to have begun. Its cut may not have ended.
   [[nodiscard]] uint32_t GetEpoch() const { return journal_.GetEpoch(); }
   Task<Status> WaitUntilOpen();
-  // Reads the epoch record, so that GetEpoch is at least the epoch at the time of the call.
-  Task<Status> Refresh();
-  // Calls Refresh in the background after every few commits. A peer's compare-and-write on a busy
+  // Calls ReadRecord in the background while commits follow each other closely. A peer's compare-and-write on a busy
   // journal miscompares, so its owner has to notice the cut.
   void PollIfDue();
 
@@ -42,17 +40,27 @@ class EpochGate {
   // EAGAIN if that is unknown because a cut was cancelled; a snapshot of `epoch` is then invalid.
   Task<Status> EndEpoch(uint32_t epoch);
 
- private:
-  // The primary record and its backup. A damaged one is absent.
-  using EpochRecords = std::array<std::optional<StoredRecord<EpochRecord>>, 2>;
+  // Sets EpochRecord::last_unlisted_epoch to at least `epoch`.
+  Task<Status> RecordUnlistedChange(uint32_t epoch);
 
-  Task<Result<StoredRecord<EpochRecord>>> ReadEpochRecord();
+  // Reads the epoch record, or its backup if that is damaged, and advances GetEpoch.
+  Task<Result<EpochRecord>> ReadRecord();
+
+ private:
+  // Returns whether it has changed its argument.
+  using RecordEdit = absl::FunctionRef<bool(EpochRecord&)>;
+
+  // Changes the epoch record, and returns its value afterwards.
+  Task<Result<EpochRecord>> EditRecord(RecordEdit edit);
+  // Copies `record`, which has been the epoch record's value, unless the backup is as recent.
+  Task<Status> AdvanceBackup(EpochRecord record);
   Task<> Poll();
   Task<Status> EnterEpoch();
   Task<> EnterEpochInBackground();
-  // Seals every journal or cancels the cut, and then updates `record`.
-  Task<Status> FinishCut(StoredRecord<EpochRecord>& record);
-  Task<Status> SealJournals(uint32_t epoch);
+  // Seals every journal, or else cancels the cut that `record` has begun. After a success, commits
+  // of its epoch may follow.
+  Task<Status> FinishCut(EpochRecord record);
+  Task<Status> SealJournals(EpochRecord record);
   Task<Status> SealJournal(Incarnation incarnation, uint32_t epoch);
 
   WriteChannel& channel_;
@@ -64,6 +72,9 @@ class EpochGate {
   bool is_entering_ = false;
   Status entry_status_;
   uint64_t polled_batch_count_ = 0;
+  Instant poll_time_{};
+  // The backup has at least this EpochRecord::last_unlisted_epoch.
+  uint32_t unlisted_epoch_ = 0;
 };
 
 }  // namespace diskbound

@@ -83,8 +83,9 @@ Task<Status> Transaction::WriteMirror(const RecordChange& primary, RecordAddress
   if (mirror->body.empty()) {
     co_return ReportDamage(address.sector, "invalid mirror of the root directory");
   }
-  if (FitsInRecord(primary.changed->body, mirror->body)) {
+  if (FitsInRecord(primary.changed->body, mirror->body, primary.changed->tag, mirror->tag)) {
     WriteBody(address, primary.changed->body);
+    entries_.at(address).changed->tag = primary.changed->tag;
     co_return Status();
   }
   // Current versions of the two copies differ only in which deferred intents they have resolved.

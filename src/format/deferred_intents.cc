@@ -14,7 +14,8 @@ bool HasOtherEffect(const Bytes& body, EntryEffect effect) {
   constexpr size_t kTypeOffset = 1 + 14;
   for (size_t offset = sizeof(RecordType); offset < body.size(); ++offset) {
     offset += body[offset] + kTypeOffset;
-    if (offset >= body.size() || body[offset] >> DirectoryEntry::kEffectShift != static_cast<uint8_t>(effect)) {
+    if (offset >= body.size() ||
+        body[offset] >> DirectoryEntry::kEffectShift != static_cast<uint8_t>(effect)) {
       return true;
     }
   }

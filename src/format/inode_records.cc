@@ -9,7 +9,8 @@ constexpr std::array kInodeFlags = {&Inode::has_lost_writes,   &Inode::has_abort
                                     &Inode::predates_format3,  &Inode::uses_second_deferred_body,
                                     &Inode::is_append_lock,    &Inode::is_immutable,
                                     &Inode::is_append_only,    &Inode::identifies_entry,
-                                    &Inode::has_inline_data, &Inode::is_copy, &Inode::is_retention_node};
+                                    &Inode::has_inline_data,   &Inode::is_copy,
+                                    &Inode::is_retention_node};
 using InodeFlagBits = uint16_t;
 static_assert(kInodeFlags.size() <= std::numeric_limits<InodeFlagBits>::digits);
 
@@ -24,7 +25,7 @@ void VisitFlags(Encoder& encoder, const Inode& inode) {
 void VisitFlags(Decoder& decoder, Inode& inode) {
   InodeFlagBits bits = 0;
   decoder(bits);
-  for (bool Inode::* const flag : kInodeFlags) {
+  for (bool Inode::*const flag : kInodeFlags) {
     inode.*flag = (bits & 1) != 0;
     bits >>= 1;
   }

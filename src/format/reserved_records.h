@@ -12,7 +12,9 @@ namespace diskbound {
 // The current snapshot epoch.
 struct EpochRecord {
   static constexpr RecordType kType = RecordType::kEpoch;
-  void Visit(auto& archive) { archive(TrailingFields(epoch, is_sealing, last_cancelled_epoch, last_unlisted_epoch)); }
+  void Visit(auto& archive) {
+    archive(TrailingFields(epoch, is_sealing, last_cancelled_epoch, last_unlisted_epoch));
+  }
 
   uint32_t epoch = 0;
   // Some open journals may still have the previous epoch.

@@ -21,7 +21,7 @@ struct AttachedList {
 // `previous`.
 template <typename Entry>
 Task<Result<AttachedList<Entry>>> ReadAttachedList(Session& session, Transaction& transaction,
-                                                   InodeId id, Attachment Inode::* field,
+                                                   InodeId id, Attachment Inode::*field,
                                                    const AttachedList<Entry>* previous = nullptr) {
   CO_ASSIGN_OR_RETURN(
       const RecordVersionPointer version,
@@ -54,7 +54,7 @@ Task<Result<AttachedList<Entry>>> ReadAttachedList(Session& session, Transaction
 // which it sets `field`. Fails with ENOSPC if the entries exceed one block.
 template <typename Entry>
 Task<Status> WriteAttachedList(Session& session, Transaction& transaction, InodeId id,
-                               Attachment Inode::* field, AttachedList<Entry>& list,
+                               Attachment Inode::*field, AttachedList<Entry>& list,
                                FreeMethod free_method = FreeMethod::kGroupRecord) {
   const Superblock& superblock = session.GetVolume().GetSuperblock();
   const Attachment previous = std::exchange(list.inode.*field, {});

@@ -6,14 +6,15 @@
 namespace diskbound {
 
 Task<Result<bool>> RetainAttachment(Session& session, Transaction& transaction, InodeId id,
-                                    Attachment Inode::* field) {
+                                    Attachment Inode::*field) {
   Coverage& coverage = session.GetCoverage();
   if (!coverage.MayCover()) {
     co_return false;
   }
   const RecordVersionPointer version = transaction.GetOriginal(id.GetAddress());
   CO_ASSIGN_OR_RETURN(const Inode inode, version->Decode<Inode>());
-  CO_ASSIGN_OR_RETURN(const ProjectMembership membership, co_await coverage.ResolveInode(id, inode));
+  CO_ASSIGN_OR_RETURN(const ProjectMembership membership,
+                      co_await coverage.ResolveInode(id, inode));
   const std::optional<uint32_t> epoch =
       coverage.FindNewestEpoch(membership, inode.birth_epoch, transaction.GetEpoch());
   if (!epoch) {
@@ -21,8 +22,9 @@ Task<Result<bool>> RetainAttachment(Session& session, Transaction& transaction, 
   }
   // An attachment stores no birth epoch, but it is as old as a snapshot only if the copy has it.
   if (*epoch < version->tag.epoch) {
-    CO_ASSIGN_OR_RETURN(const std::optional<RecordCopy> copy,
-                        co_await ReadTaggedCopy(session.GetVolume(), id.GetAddress(), version->tag));
+    CO_ASSIGN_OR_RETURN(
+        const std::optional<RecordCopy> copy,
+        co_await ReadTaggedCopy(session.GetVolume(), id.GetAddress(), version->tag));
     if (!copy || DecodeBody<Inode>(copy->body).value_or(Inode()).*field != inode.*field) {
       co_return false;
     }

@@ -39,7 +39,8 @@ Extent GetNodeBlock(const Extent& pointer, const ExtentNode& node) {
 void TreeUpdate::ChooseBirthEpoch(const Inode& inode) {
   const Coverage& coverage = session_.GetCoverage();
   // Otherwise the inode's birth epoch selects the same snapshots, now and later.
-  if (inode.link_count > 0 ? coverage.MayCover(inode.birth_epoch) : coverage.MayCoverOrphan(inode)) {
+  if (inode.link_count > 0 ? coverage.MayCover(inode.birth_epoch)
+                           : coverage.MayCoverOrphan(inode)) {
     birth_epoch_ = coverage.GetEpoch();
   }
 }
@@ -184,8 +185,10 @@ Task<Status> TreeUpdate::TrimExtent(const Extent& extent, ExtentList& kept) {
     co_return Status();
   }
   const auto slice = [&](uint64_t first, uint64_t last) {
-    return Extent{.file_block = first, .block = extent.block + first - extent.file_block,
-                  .block_count = static_cast<uint8_t>(last - first), .birth_epoch = extent.birth_epoch};
+    return Extent{.file_block = first,
+                  .block = extent.block + first - extent.file_block,
+                  .block_count = static_cast<uint8_t>(last - first),
+                  .birth_epoch = extent.birth_epoch};
   };
   ExtentList parts;
   uint64_t position = extent.file_block;
@@ -279,11 +282,14 @@ Task<Status> TreeUpdate::SeparateCoveredGarbage(const Inode& inode) {
   Coverage& coverage = session_.GetCoverage();
   const uint64_t block_count = inode.block_count + SumBlockCounts(added_);
   replaced_block_count_ = block_count - std::min(block_count, block_count_);
-  if (garbage_.empty() || !coverage.MayCover(std::max(inode.birth_epoch, GetMinBirthEpoch(garbage_)))) {
+  if (garbage_.empty() ||
+      !coverage.MayCover(std::max(inode.birth_epoch, GetMinBirthEpoch(garbage_)))) {
     co_return Status();
   }
-  CO_ASSIGN_OR_RETURN(const ProjectMembership membership, co_await coverage.ResolveInode(id_, inode));
-  if (const auto epoch = coverage.FindNewestEpoch(membership, inode.birth_epoch, coverage.GetEpoch())) {
+  CO_ASSIGN_OR_RETURN(const ProjectMembership membership,
+                      co_await coverage.ResolveInode(id_, inode));
+  if (const auto epoch =
+          coverage.FindNewestEpoch(membership, inode.birth_epoch, coverage.GetEpoch())) {
     const auto is_covered = [&](const Extent& extent) { return extent.birth_epoch <= *epoch; };
     std::ranges::copy_if(garbage_, std::back_inserter(covered_garbage_), is_covered);
     std::erase_if(garbage_, is_covered);
@@ -300,7 +306,8 @@ Task<Result<bool>> TreeUpdate::RetainCoveredExtents(Transaction& transaction, co
   if (!coverage.MayCover(birth_epoch)) {
     co_return false;
   }
-  CO_ASSIGN_OR_RETURN(const ProjectMembership membership, co_await coverage.ResolveInode(id_, inode));
+  CO_ASSIGN_OR_RETURN(const ProjectMembership membership,
+                      co_await coverage.ResolveInode(id_, inode));
   if (!coverage.FindNewestEpoch(membership, birth_epoch, transaction.GetEpoch())) {
     co_return false;
   }

@@ -96,7 +96,7 @@ class CopyPlan {
       co_return co_await PlanInodeChange(change, *inode);
     }
     if (coverage_.MayCover(original.tag.epoch) && ChangesDirectoryRecord(change)) {
-      const InodeId directory = original.Is<DirectoryState>() ? GetBlockPointer(original.address)
+      const InodeId directory = original.Is<DirectoryState>()   ? GetBlockPointer(original.address)
                                 : change.directory != InodeId() ? change.directory
                                                                 : change.owner;
       CO_ASSIGN_OR_RETURN(const ProjectMembership membership,
@@ -192,8 +192,8 @@ class CopyPlan {
       if (IsOutOfBlocks(reservation) && (co_await coverage_.Refresh()).value_or(false)) {
         co_return MakeError(ErrorKind::kRestart);
       }
-      CO_RETURN_IF_ERROR(reservation);
-      reservations_.push_back(std::move(*reservation));
+      CO_ASSIGN_OR_RETURN(Reservation block, std::move(reservation));
+      reservations_.push_back(std::move(block));
       copy.block.allocation_id = session_.GetVolume().GetRuntime().GenerateRandom() | 1;
     }
     co_return true;
@@ -236,7 +236,8 @@ class CopyPlan {
     // A pruned intent reads as committed, but has left the image that the transaction replaces.
     std::map<Stamp, Outcome> outcomes;
     for (const Stamp stamp : version.deferred_intents) {
-      CO_ASSIGN_OR_RETURN(outcomes[stamp], co_await session_.GetReader().ReadDeferredOutcome(stamp));
+      CO_ASSIGN_OR_RETURN(outcomes[stamp],
+                          co_await session_.GetReader().ReadDeferredOutcome(stamp));
     }
     co_return ResolveEntryIntents(version.body, [&](Stamp stamp) {
       return outcomes[stamp] == Outcome::kCommitted ? Outcome::kCommitted : Outcome::kAborted;

@@ -258,7 +258,8 @@ Task<Status> OrphanQueueWriter::Checkpoint() {
 Task<Result<size_t>> OrphanQueueWriter::Append(OrphanSource take_orphans) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   const absl::Cleanup notify_waiters = [&] { room_freed_.NotifyAll(); };
-  const auto take_and_count = [&](Transaction& transaction) -> Task<Result<std::vector<InodeBlock>>> {
+  const auto take_and_count =
+      [&](Transaction& transaction) -> Task<Result<std::vector<InodeBlock>>> {
     CO_ASSIGN_OR_RETURN(const std::vector<InodeBlock> orphans, co_await take_orphans(transaction));
     entries_.insert(orphans.begin(), orphans.end());
     transaction.OnEnd([this, orphans](Transaction::AttemptResult result) {

@@ -47,11 +47,13 @@ class ReleaseBatchPolicy {
 };
 
 // Runs one transaction of bounded size on `orphans`, which are in one queue record. Those that a
-// snapshot needs move to its retention list instead of being freed. It allocates nothing, and is safe when other nodes work on the same orphans. If the slot is not
-// this node's, `last_owner` is its incarnation when `orphans` were read. After a change of owner
-// the call frees nothing and counts the orphans as gone. `must_retain` may be empty. With
-// `is_paced` the transaction is smaller and slower, so that it delays other commands less.
-Task<Result<ReleaseResult>> ReleaseOrphans(TransactionRunner& runner, Allocator& allocator, Coverage& coverage,
+// snapshot needs move to its retention list instead of being freed. It allocates nothing, and is
+// safe when other nodes work on the same orphans. If the slot is not this node's, `last_owner` is
+// its incarnation when `orphans` were read. After a change of owner the call frees nothing and
+// counts the orphans as gone. `must_retain` may be empty. With `is_paced` the transaction is
+// smaller and slower, so that it delays other commands less.
+Task<Result<ReleaseResult>> ReleaseOrphans(TransactionRunner& runner, Allocator& allocator,
+                                           Coverage& coverage,
                                            std::span<const QueuedOrphan> orphans,
                                            std::optional<Incarnation> last_owner,
                                            OrphanFilter must_retain,

@@ -16,8 +16,7 @@ Task<Status> EmptyRetentionList(TransactionRunner& runner, OrphanQueueWriter& qu
   constexpr int kMaxAttemptCount = 2;
   // Unlinks keep the other half, or in a small queue as much as they need.
   const size_t capacity = runner.GetSuperblock().orphan_record_count * OrphanQueue::kCapacity;
-  const size_t max_count =
-      std::max(capacity / 2, std::min(capacity, 2 * OrphanQueue::kCapacity));
+  const size_t max_count = std::max(capacity / 2, std::min(capacity, 2 * OrphanQueue::kCapacity));
   const auto take_orphans = [&](Transaction& transaction) -> Task<Result<std::vector<InodeBlock>>> {
     transaction.SetVersioning(Transaction::Versioning::kNone);
     if (transaction.GetAttempt() >= kMaxAttemptCount) {
@@ -34,7 +33,8 @@ Task<Status> EmptyRetentionList(TransactionRunner& runner, OrphanQueueWriter& qu
 
 Task<> EmptyRetentionLists(TransactionRunner& runner, OrphanQueueWriter& queue,
                            BlockPointer retention) {
-  const auto heads = co_await runner.GetReader().ReadRange(retention.GetAddress(), kSectorsPerBlock);
+  const auto heads =
+      co_await runner.GetReader().ReadRange(retention.GetAddress(), kSectorsPerBlock);
   const size_t first_index = runner.GetRuntime().GenerateRandom(kSectorsPerBlock);
   for (size_t step = 0; heads && step < kSectorsPerBlock; ++step) {
     const RecordVersion& head = *(*heads)[(first_index + step) % kSectorsPerBlock];

@@ -18,8 +18,9 @@ namespace diskbound {
 class Reclaimer {
  public:
   // `is_open` says whether this node has a handle on the inode.
-  Reclaimer(TransactionRunner& runner, Membership& membership, Allocator& allocator, Coverage& coverage,
-            OrphanQueueWriter& queue, OrphanPinner& pinner, std::function<bool(InodeBlock)> is_open)
+  Reclaimer(TransactionRunner& runner, Membership& membership, Allocator& allocator,
+            Coverage& coverage, OrphanQueueWriter& queue, OrphanPinner& pinner,
+            std::function<bool(InodeBlock)> is_open)
       : runner_(runner),
         membership_(membership),
         allocator_(allocator),

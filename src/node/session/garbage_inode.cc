@@ -33,7 +33,8 @@ std::vector<Extent> ConvertToExtents(const Superblock& superblock, std::vector<B
 
 // Makes `transaction` write a tree of `extents`, and returns its root.
 Task<Result<std::vector<Extent>>> WriteGarbageTree(Session& session, Transaction& transaction,
-                                                   std::vector<Extent> extents, ReserveAccess reserve_access) {
+                                                   std::vector<Extent> extents,
+                                                   ReserveAccess reserve_access) {
   const Superblock& superblock = session.GetVolume().GetSuperblock();
   // The inode has the only birth epoch that matters, and a full node has no room for others.
   for (Extent& extent : extents) {
@@ -68,8 +69,8 @@ void WriteOrphan(Transaction& transaction, InodeId id, const Inode& inode) {
 
 Task<Status> AddGarbageTree(Session& session, Transaction& transaction, Inode inode,
                             ReserveAccess reserve_access) {
-  CO_ASSIGN_OR_RETURN(inode.extents, co_await WriteGarbageTree(session, transaction,
-                                                               inode.extents, reserve_access));
+  CO_ASSIGN_OR_RETURN(inode.extents, co_await WriteGarbageTree(session, transaction, inode.extents,
+                                                               reserve_access));
   CO_RETURN_IF_ERROR(co_await AddOrphan(session, transaction, std::move(inode), reserve_access));
   co_return Status();
 }
@@ -139,7 +140,8 @@ Task<Result<bool>> RetainIfCovered(Session& session, Transaction& transaction, B
   Inode inode = coverage.MakeRetainedGarbage(membership, birth_epoch);
   inode.extents = {{.block = block, .block_count = 1}};
   inode.block_count = 1;
-  CO_RETURN_IF_ERROR(co_await AddOrphan(session, transaction, std::move(inode), ReserveAccess::kNone));
+  CO_RETURN_IF_ERROR(
+      co_await AddOrphan(session, transaction, std::move(inode), ReserveAccess::kNone));
   co_return true;
 }
 

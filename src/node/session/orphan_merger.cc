@@ -98,7 +98,8 @@ Task<Status> ReadMergedInodes(Session& session, const OpenFileSet& open_files,
             co_await session.GetReader().ReadAnyAllocation(GetFirstSector(orphan.block));
         const std::optional<Inode> inode =
             version && !(*version)->is_pending ? DecodeBody<Inode>((*version)->body) : std::nullopt;
-        if (inode && IsMergeable(*inode) && !session.GetCoverage().MayCoverOrphan(*inode) && !open_files.contains(orphan.block) &&
+        if (inode && IsMergeable(*inode) && !session.GetCoverage().MayCoverOrphan(*inode) &&
+            !open_files.contains(orphan.block) &&
             AppendFileRuns(session.GetVolume().GetSuperblock(), orphan.block, *inode,
                            record.runs)) {
           ++record.inode_count;

@@ -1,5 +1,5 @@
-// The cut: every commit of an epoch precedes every commit of the next one. docs/internals/snapshots.md
-// has the protocol.
+// The cut: every commit of an epoch precedes every commit of the next one.
+// docs/internals/snapshots.md has the protocol.
 #pragma once
 
 #include "format/reserved_records.h"
@@ -31,8 +31,8 @@ class EpochGate {
   // The latest epoch that this node knows to have begun. Its cut may not have ended.
   [[nodiscard]] uint32_t GetEpoch() const { return journal_.GetEpoch(); }
   Task<Status> WaitUntilOpen();
-  // Calls ReadRecord in the background while commits follow each other closely. A peer's compare-and-write on a busy
-  // journal miscompares, so its owner has to notice the cut.
+  // Calls ReadRecord in the background while commits follow each other closely. A peer's
+  // compare-and-write on a busy journal miscompares, so its owner has to notice the cut.
   void PollIfDue();
 
   // Ends `epoch`, in which a transaction has committed, or waits for the peer that is ending it.

@@ -90,7 +90,8 @@ Task<Status> Coverage::PreserveMembership(InodeId id, Inode& inode) {
 
 Inode Coverage::MakeRetainedGarbage(const ProjectMembership& membership,
                                     uint32_t birth_epoch) const {
-  Inode inode = {.birth_epoch = birth_epoch, .former_project = kAllProjects, .former_epoch = epoch_};
+  Inode inode = {
+      .birth_epoch = birth_epoch, .former_project = kAllProjects, .former_epoch = epoch_};
   if (catalog_) {
     catalog_->StoreFormerMembership(membership, epoch_, inode);
   }

@@ -21,7 +21,8 @@ class Coverage {
   Task<Result<bool>> Refresh();
 
   [[nodiscard]] uint32_t GetEpoch() const { return epoch_; }
-  // Null while the catalog is damaged. It may be out of date, and is empty in epoch 0 until Refresh.
+  // Null while the catalog is damaged. It may be out of date, and is empty in epoch 0 until
+  // Refresh.
   [[nodiscard]] CatalogPointer GetCatalog() const { return catalog_; }
   CatalogReader& GetCatalogReader() { return catalog_reader_; }
 

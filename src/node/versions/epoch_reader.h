@@ -8,8 +8,8 @@ namespace diskbound {
 
 // Returns the body of the inode, directory state or bucket at `address` in the snapshot of `epoch`,
 // which must be complete and contain the record. Never waits for a transaction or a lock, and
-// writes nothing. Once the snapshot is being deleted the result is arbitrary, so it holds, and may be
-// cached, only if the catalog still shows the snapshot as complete afterwards.
+// writes nothing. Once the snapshot is being deleted the result is arbitrary, so it holds, and may
+// be cached, only if the catalog still shows the snapshot as complete afterwards.
 //
 // A bucket is a LeafBucket without deferred intents, or an InteriorBucket. An inode has at least
 // one link, and neither a writer, locks nor a deferred intent.

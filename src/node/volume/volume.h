@@ -86,7 +86,8 @@ class Volume {
 
   // Returns an image of `body` without an intent that has never been written before.
   [[nodiscard]] Sector MakePlainImage(RecordAddress address, Bytes body,
-                                      CacheMark cache_mark = CacheMark::kNone, VersionTag tag = {}) const;
+                                      CacheMark cache_mark = CacheMark::kNone,
+                                      VersionTag tag = {}) const;
 
  private:
   Task<Status> ReadWithRetries(SectorNumber sector, std::span<uint8_t> destination,

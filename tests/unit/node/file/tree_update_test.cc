@@ -39,7 +39,7 @@ class TreeUpdateTest : public SimulatedVolumeTest {
                 0);
     std::fill(is_present.begin() + removed.begin, is_present.begin() + removed.end, false);
     Reservation reservation(session->GetAllocator());
-    TreeUpdate update(*session, node->data, reservation);
+    TreeUpdate update(*session, node->data, InodeId(), reservation);
     ASSERT_OK(Run(update.Build(inode, std::move(added), removed)));
     ASSERT_OK(Run(session->Run([&](Transaction& transaction) -> Task<Status> {
       CO_RETURN_IF_ERROR(co_await transaction.Read<Inode>(id.GetAddress()));

@@ -3,6 +3,7 @@
 
 #include "format/lock_list_owner.h"
 #include "node/file/checksum_mismatch.h"
+#include "node/file/retained_attachment.h"
 #include "node/inode/inode_state.h"
 #include "node/session/garbage_inode.h"
 #include "node/volume/immutable_block.h"
@@ -20,7 +21,7 @@ struct AttachedList {
 // `previous`.
 template <typename Entry>
 Task<Result<AttachedList<Entry>>> ReadAttachedList(Session& session, Transaction& transaction,
-                                                   InodeId id, Attachment Inode::* field,
+                                                   InodeId id, Attachment Inode::*field,
                                                    const AttachedList<Entry>* previous = nullptr) {
   CO_ASSIGN_OR_RETURN(
       const RecordVersionPointer version,
@@ -53,7 +54,7 @@ Task<Result<AttachedList<Entry>>> ReadAttachedList(Session& session, Transaction
 // which it sets `field`. Fails with ENOSPC if the entries exceed one block.
 template <typename Entry>
 Task<Status> WriteAttachedList(Session& session, Transaction& transaction, InodeId id,
-                               Attachment Inode::* field, AttachedList<Entry>& list,
+                               Attachment Inode::*field, AttachedList<Entry>& list,
                                FreeMethod free_method = FreeMethod::kGroupRecord) {
   const Superblock& superblock = session.GetVolume().GetSuperblock();
   const Attachment previous = std::exchange(list.inode.*field, {});
@@ -79,6 +80,13 @@ Task<Status> WriteAttachedList(Session& session, Transaction& transaction, Inode
   transaction.Write(id.GetAddress(), list.inode);
   if (previous.block == kNoBlock) {
     co_return Status();
+  }
+  if (field != &Inode::file_locks) {
+    CO_ASSIGN_OR_RETURN(const bool is_retained,
+                        co_await RetainAttachment(session, transaction, id, field));
+    if (is_retained) {
+      co_return Status();
+    }
   }
   // A list of locks may have come from the lock reserve, which is in the bitmap.
   if (field == &Inode::file_locks || free_method == FreeMethod::kGarbageInode) {

@@ -1,4 +1,5 @@
-// Finds the projects whose snapshots may contain an inode. spec/project_membership.pml is the model.
+// Finds the projects whose snapshots may contain an inode. spec/project_membership.pml is the
+// model.
 #pragma once
 
 #include "node/catalog/catalog.h"

@@ -80,6 +80,7 @@ Task<Status> ReadDirectory(Request& request, fuse_ino_t node_id, size_t size, of
 Task<Status> ReleaseDirectory(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   request.GetMount().directory_paths.RecordRelease(node_id);
   request.GetMount().directory_streams.ResetStream(file.fh);
+  request.GetMount().admin_results.erase(file.fh);
   co_return Status();
 }
 

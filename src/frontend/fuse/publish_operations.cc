@@ -1,6 +1,7 @@
-// The ioctl commands of the client library and of `diskbound repair`.
+// The ioctl commands of the client library and of `diskbound`.
 #include "base/publish_protocol.h"
 #include "base/repair_protocol.h"
+#include "frontend/fuse/admin_operations.h"
 #include "frontend/fuse/dispatch.h"
 #include "frontend/linux/mount_table.h"
 
@@ -46,6 +47,11 @@ void DispatchIoctl(fuse_req_t request, fuse_ino_t node_id, Command command, void
       static_cast<uint32_t>(command) == repair_protocol::kVerifyCommand) {
     SpawnRequest<VerifyNamedEntry>(request, node_id,
                                    std::string(static_cast<const char*>(input), input_size));
+    return;
+  }
+  if ((flags & FUSE_IOCTL_DIR) != 0 && static_cast<uint32_t>(command) == admin_protocol::kCommand) {
+    const auto* const bytes = static_cast<const uint8_t*>(input);
+    SpawnRequest<RunAdminCommand>(request, node_id, file->fh, Bytes(bytes, bytes + input_size));
     return;
   }
   switch ((flags & FUSE_IOCTL_DIR) != 0 ? 0 : static_cast<uint32_t>(command)) {

@@ -1,0 +1,71 @@
+#include "frontend/fuse/admin_operations.h"
+
+namespace diskbound {
+namespace {
+
+using admin_protocol::Message;
+using admin_protocol::Operation;
+
+AdminHandlers CreateAdminHandlers() {
+  AdminHandlers handlers;
+  return handlers;
+}
+
+bool TakeWriteIntent(Request& request, fuse_ino_t node_id) {
+  auto& intents = request.GetMount().write_intents;
+  const InodeId* const directory = intents.Find(request.GetThreadId());
+  const bool has_intent = directory != nullptr && *directory == request.GetInode(node_id);
+  intents.Erase(request.GetThreadId());
+  return has_intent;
+}
+
+Task<Result<Bytes>> RunAdminOperation(Request& request, fuse_ino_t node_id,
+                                      const Message& message) {
+  static const AdminHandlers kHandlers = CreateAdminHandlers();
+  const auto handler = kHandlers.find(message.operation);
+  if (handler == kHandlers.end()) {
+    co_return MakeError(EOPNOTSUPP, "the node does not know operation {}; it runs another release",
+                        fmt::underlying(message.operation));
+  }
+  if (handler->second.changes_volume && !TakeWriteIntent(request, node_id)) {
+    co_return MakeError(EROFS);
+  }
+  const std::span argument = std::span(message.data).first(message.size);
+  co_return co_await handler->second.run(request, request.GetInode(node_id),
+                                         Bytes(argument.begin(), argument.end()));
+}
+
+}  // namespace
+
+Task<Status> RunAdminCommand(Request& request, fuse_ino_t node_id, uint64_t handle, Bytes input) {
+  const auto message = std::make_unique<Message>();
+  std::memcpy(message.get(), input.data(), std::min(input.size(), sizeof(Message)));
+  if (message->size > message->data.size()) {
+    co_return MakeError(EINVAL);
+  }
+  auto& results = request.GetMount().admin_results;
+  if (message->operation != Operation::kContinue) {
+    Result<Bytes> result = co_await RunAdminOperation(request, node_id, *message);
+    *message = {.error_code = result ? 0 : result.error().code};
+    if (!result) {
+      const std::string text = result.error().ToString();
+      result = Bytes(text.begin(), text.end());
+    }
+    results[handle] = std::move(*result);
+  }
+  const auto result = results.find(handle);
+  if (result == results.end() || message->offset > result->second.size()) {
+    co_return MakeError(EINVAL);
+  }
+  message->total_size = result->second.size();
+  message->size = std::min(message->data.size(), message->total_size - message->offset);
+  std::ranges::copy(std::span(result->second).subspan(message->offset, message->size),
+                    message->data.begin());
+  if (message->offset + message->size == message->total_size) {
+    results.erase(result);
+  }
+  request.Reply(fuse_reply_ioctl, 0, message.get(), offsetof(Message, data) + message->size);
+  co_return Status();
+}
+
+}  // namespace diskbound

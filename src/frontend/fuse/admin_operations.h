@@ -1,0 +1,22 @@
+// Serves protocol/admin_protocol.h.
+#pragma once
+
+#include <map>
+
+#include "frontend/fuse/request.h"
+#include "protocol/admin_protocol.h"
+
+namespace diskbound {
+
+struct AdminHandler {
+  // Returns the result. It must check the caller's permissions, and must not reply.
+  Task<Result<Bytes>> (*run)(Request& request, InodeId directory, Bytes argument) = nullptr;
+  bool changes_volume = false;
+};
+
+using AdminHandlers = std::map<admin_protocol::Operation, AdminHandler>;
+
+// Answers admin_protocol::kCommand with the argument `input` on the open directory `handle`.
+Task<Status> RunAdminCommand(Request& request, fuse_ino_t node_id, uint64_t handle, Bytes input);
+
+}  // namespace diskbound

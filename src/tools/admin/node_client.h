@@ -1,0 +1,17 @@
+// Calls the node of a mount through protocol/admin_protocol.h.
+#pragma once
+
+#include <string>
+
+#include "protocol/admin_protocol.h"
+
+namespace diskbound {
+
+enum class NodeAccess : uint8_t { kQuery, kChange };
+
+// Runs `operation` on the directory at `path`, which the caller must be allowed to open. Returns
+// the node's result or error, or fails with ENOTTY if `path` is not in a Diskbound mount.
+Result<Bytes> CallNode(const std::string& path, admin_protocol::Operation operation,
+                       NodeAccess access, const Bytes& argument = {});
+
+}  // namespace diskbound

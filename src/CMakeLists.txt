@@ -20,6 +20,7 @@ add_module(node/reclamation USES ${shared} node/volume node/membership node/tran
 add_module(node/session
   USES ${shared} node/api node/volume node/membership node/transaction node/space node/reclamation)
 set(session_layers ${shared} node/api node/inode node/volume node/transaction node/space node/session)
+add_module(node/projects USES ${session_layers} node/membership node/catalog node/versions)
 add_module(node/directory USES ${session_layers})
 add_module(node/keys USES ${session_layers} node/membership)
 add_module(node/paths USES ${session_layers} node/keys)
@@ -29,7 +30,7 @@ add_module(node/contents USES ${session_layers} node/membership node/keys node/f
 # Implements node/api/filesystem.h, so the users of that header link it.
 add_module(node/operations
   USES ${session_layers} node/membership node/directory node/keys node/paths node/file node/lock
-       node/contents)
+       node/contents node/catalog node/versions node/projects)
 
 add_module(frontend USES ${shared} node/api LIBRARIES diskbound_node_operations PkgConfig::fuse3)
 
@@ -37,10 +38,11 @@ add_module(tools/admin USES ${shared})
 # The check uses no module of the node whose work it checks.
 add_module(tools/fsck USES ${shared} tools/admin)
 add_module(tools/restore USES base tools/admin)
+add_module(tools/projects USES ${shared} tools/admin)
 add_module(tools/grow USES ${shared} node/volume node/transaction tools/admin)
 add_module(tools/eviction USES ${shared} node/volume node/membership node/session tools/admin)
 
 add_module(cli OBJECT
   USES ${shared} node/volume frontend tools/admin tools/fsck tools/grow tools/eviction
-       tools/restore)
+       tools/restore tools/projects)
 target_compile_definitions(diskbound_cli PRIVATE DISKBOUND_VERSION="${PROJECT_VERSION}")

@@ -17,6 +17,8 @@ using Text = std::array<char, 512>;
 inline constexpr uint32_t kCommand = _IOWR(0xDB, 0x7A, Text);
 // The error of kCommand for a file in the state kDamagedAttachment.
 inline constexpr int kDamagedAttachmentError = EBADMSG;
+// The error of kCommand for the damaged root of a project.
+inline constexpr int kProjectRootError = EXDEV;
 
 // For the parent directory, opened with O_RDONLY. The call returns an EntryState. The name "."
 // verifies the records of that directory itself.

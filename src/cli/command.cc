@@ -39,7 +39,10 @@ bool RunAction(const CLI::App& command, const std::function<Status()>& action) {
     status = MakeSystemError("cannot write to", "standard output");
   }
   if (!status) {
-    fmt::print(std::cerr, "diskbound {}: {}\n", command.get_name(), status.error().ToString());
+    const CLI::App* const parent = command.get_parent();
+    const bool is_nested = parent != nullptr && parent->get_parent() != nullptr;
+    fmt::print(std::cerr, "diskbound {}{}: {}\n", is_nested ? parent->get_name() + " " : "",
+               command.get_name(), status.error().ToString());
   }
   return status.has_value();
 }

@@ -24,9 +24,14 @@ inline bool IsProjectRoot(const Inode& inode) {
 
 // Distinguishes the snapshots that exist at one time, and is reused. It is never 0.
 using SnapshotIndex = uint16_t;
+inline constexpr SnapshotIndex kMaxSnapshotIndex = 32766;
 inline constexpr size_t kMaxSnapshotCount = 1024;
 // The number of different epochs that may have snapshots.
 inline constexpr size_t kMaxSnapshotEpochCount = 256;
+
+// The directory in a project's root that has an entry for each snapshot. It is neither stored nor
+// listed.
+inline constexpr std::string_view kSnapshotDirectoryName = ".snapshots";
 
 struct ProjectEntry {
   bool operator==(const ProjectEntry&) const = default;
@@ -54,7 +59,7 @@ enum class SnapshotOrigin : uint8_t { kManual, kHourly, kDaily };
 struct SnapshotEntry {
   bool operator==(const SnapshotEntry&) const = default;
   void Visit(auto& archive) {
-    archive(index, project, epoch, id, state, origin, is_held, is_send_base, creator, creation_time,
+    archive(index, project, epoch, id, state, origin, is_held, is_send_base, creation_time,
             retention, name);
   }
 
@@ -69,7 +74,6 @@ struct SnapshotEntry {
   // Each prevents the deletion. `snapshot hold` sets the first, and `send` the second.
   bool is_held = false;
   bool is_send_base = false;
-  Incarnation creator;
   // Nanoseconds since the Unix epoch.
   int64_t creation_time = 0;
   // The snapshot owns this block of records. Its allocation id identifies the entry for good.

@@ -14,6 +14,10 @@ class NameHash {
     return ((input == HashInput::kStem ? stem_hash_ : name_hash_) >> (3 * depth)) %
            kSectorsPerBlock;
   }
+  // As in Inode::stem_hash and Inode::name_hash.
+  [[nodiscard]] uint32_t GetLowBits(HashInput input) const {
+    return (input == HashInput::kStem ? stem_hash_ : name_hash_) % (1 << 24);
+  }
   [[nodiscard]] RecordAddress GetChildAddress(const InteriorBucket& parent, size_t depth) const {
     return parent.children.GetAddress(GetChildIndex(parent.hash_input, depth));
   }

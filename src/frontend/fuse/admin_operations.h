@@ -16,6 +16,8 @@ struct AdminHandler {
 
 using AdminHandlers = std::map<admin_protocol::Operation, AdminHandler>;
 
+void AddProjectHandlers(AdminHandlers& handlers);
+
 // Answers admin_protocol::kCommand with the argument `input` on the open directory `handle`.
 Task<Status> RunAdminCommand(Request& request, fuse_ino_t node_id, uint64_t handle, Bytes input);
 

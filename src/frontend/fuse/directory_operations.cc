@@ -5,6 +5,7 @@
 
 #include "frontend/fuse/dispatch.h"
 #include "frontend/linux/process_descriptors.h"
+#include "node/api/snapshot_ids.h"
 
 namespace diskbound {
 namespace {
@@ -39,12 +40,13 @@ Task<Status> OpenDirectory(Request& request, fuse_ino_t node_id, fuse_file_info 
 
 // Encodes the stream's entries from `first_index` on into `output` and returns their size. An
 // entry's offset is the index of the next.
-size_t EncodeEntries(DirectoryStreams& streams, uint64_t handle, size_t first_index,
-                     std::span<char> output) {
+size_t EncodeEntries(DirectoryStreams& streams, InodeId directory, uint64_t handle,
+                     size_t first_index, std::span<char> output) {
   size_t size = 0;
   streams.VisitEntries(handle, first_index, [&](const DirectoryEntry& entry, size_t index) {
     struct stat status{};
-    status.st_ino = entry.inode.block.GetValue();
+    status.st_ino = entry.inode.block.GetValue() | uint64_t{GetSnapshotIndex(directory)}
+                                                       << kSnapshotIndexShift;
     status.st_mode = DTTOIF(entry.type);
     const size_t free_size = output.size() - size;
     const size_t entry_size = fuse_add_direntry(nullptr, output.data() + size, free_size,
@@ -62,18 +64,19 @@ Task<Status> ReadDirectory(Request& request, fuse_ino_t node_id, size_t size, of
                            fuse_file_info file) {
   MountState& mount = request.GetMount();
   DirectoryStreams& streams = mount.directory_streams;
+  const InodeId directory = request.GetInode(node_id);
   if (offset == 0) {
     streams.ResetStream(file.fh);
   }
   if (streams.NeedsListing(file.fh, offset)) {
-    const InodeId directory = request.GetInode(node_id);
     CO_ASSIGN_OR_RETURN(const std::shared_ptr<const Listing> listing,
                         co_await mount.listings.ListDirectory(directory));
     CO_RETURN_IF_ERROR(streams.SetListing(file.fh, directory, listing));
   }
   const RequestBufferPool::Buffer buffer = mount.buffers.Acquire();
   const std::span output(reinterpret_cast<char*>(buffer->data()), std::min(size, buffer->size()));
-  request.Reply(fuse_reply_buf, output.data(), EncodeEntries(streams, file.fh, offset, output));
+  request.Reply(fuse_reply_buf, output.data(),
+                EncodeEntries(streams, directory, file.fh, offset, output));
   co_return Status();
 }
 

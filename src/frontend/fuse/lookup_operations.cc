@@ -4,6 +4,8 @@
 #include "frontend/dentries/rename_lookups.h"
 #include "frontend/fuse/dispatch.h"
 #include "frontend/fuse/replies.h"
+#include "frontend/fuse/snapshot_operations.h"
+#include "node/api/snapshot_ids.h"
 
 namespace diskbound {
 namespace {
@@ -38,6 +40,10 @@ Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
   const TrackedCallPointer tracked = mount.calls.ContinueWithLookup(thread_id, parent, entry.name);
   Result<Attributes> found =
       co_await LookUpWithRetries(request, entry, tracked ? tracked->walk : nullptr);
+  if (found && IsSnapshotInode(found->id)) {
+    ReplyWithSnapshotEntry(request, parent, entry.name, *found);
+    co_return Status();
+  }
   mount.directory_paths.RecordLookupResult(thread_id, parent, entry.name,
                                            found ? std::optional(found->id) : std::nullopt);
   if (tracked && HasErrorCode(found, ENOENT)) {

@@ -7,9 +7,6 @@
 namespace diskbound {
 namespace {
 
-// The kernel's __FMODE_EXEC, which marks the open of execve(2).
-constexpr int kExecutionFlag = 0x20;
-
 Task<Status> Create(Request& request, fuse_ino_t parent, std::string name, mode_t mode,
                     fuse_file_info file) {
   CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
@@ -48,7 +45,7 @@ Task<Status> Open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   const auto open = [&]() -> Task<Result<FileHandle>> {
     Result<FileHandle> handle =
         co_await mount.filesystem.Open(request.GetCaller(), request.GetInode(node_id), file.flags,
-                                       (file.flags & kExecutionFlag) != 0);
+                                       (file.flags & kExecutionOpenFlag) != 0);
     // RunOpen then lowers a raised size, from which an append would take its position.
     if (handle && (file.flags & O_ACCMODE) != O_RDONLY) {
       co_await mount.page_expiry.WaitForRenewal();

@@ -1,9 +1,12 @@
-// Replies that several operations share. The kernel caches neither attributes nor entries.
+// Replies that several operations share. The kernel caches neither their attributes nor entries.
 #pragma once
 
 #include "frontend/fuse/request.h"
 
 namespace diskbound {
+
+struct stat ConvertToStat(const Attributes& attributes);
+fuse_entry_param MakeEntry(uint64_t node_id, const Attributes& attributes);
 
 void ReplyWithAttributes(Request& request, fuse_ino_t node_id, const Attributes& attributes);
 

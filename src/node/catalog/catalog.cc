@@ -24,6 +24,11 @@ const ProjectEntry* Catalog::FindProject(ProjectId id) const {
   return found != projects_.end() && found->id == id ? &*found : nullptr;
 }
 
+const ProjectEntry* Catalog::FindProject(InodeId root) const {
+  const auto found = std::ranges::find(projects_, root, &ProjectEntry::root);
+  return found != projects_.end() ? &*found : nullptr;
+}
+
 const SnapshotEntry* Catalog::FindSnapshot(SnapshotIndex index) const {
   const auto found = std::ranges::find(snapshots_, index, &SnapshotEntry::index);
   return found != snapshots_.end() ? &*found : nullptr;

@@ -28,13 +28,14 @@ class Catalog {
 
   [[nodiscard]] const CatalogRoot& GetRoot() const { return root_; }
   [[nodiscard]] const std::vector<CatalogPage>& GetPages() const { return pages_; }
-  // By id. The volume's own project has an entry only once it has had settings.
+  // By id. The volume's own project has an entry only once it has had a snapshot or a setting.
   [[nodiscard]] const std::vector<ProjectEntry>& GetProjects() const { return projects_; }
   // In all states, by epoch and then by index.
   [[nodiscard]] const std::vector<SnapshotEntry>& GetSnapshots() const { return snapshots_; }
 
   // Each returns null if there is no such entry.
   [[nodiscard]] const ProjectEntry* FindProject(ProjectId id) const;
+  [[nodiscard]] const ProjectEntry* FindProject(InodeId root) const;
   [[nodiscard]] const SnapshotEntry* FindSnapshot(SnapshotIndex index) const;
   // Skips snapshots that are being deleted, whose names are free.
   [[nodiscard]] const SnapshotEntry* FindSnapshot(ProjectId project, std::string_view name) const;

@@ -111,11 +111,10 @@ Task<Status> CatalogEditor::WritePage(size_t page_index, CatalogPage page,
                                       ReserveAccess reserve_access) {
   CatalogRoot root = catalog_->GetRoot();
   if (page_index < root.pages.size()) {
-    GroupMasks freed;
     for (const BlockNumber block : root.pages[page_index].blocks) {
-      CO_RETURN_IF_ERROR(AddBlocks(superblock_, block, 1, freed));
+      CO_RETURN_IF_ERROR(AddBlocks(superblock_, block, 1, freed_blocks_));
     }
-    Allocator::FreeOrReuseBlocks(transaction_, std::move(freed));
+    Allocator::FreeOrReuseBlocks(transaction_, std::move(freed_blocks_));
   } else {
     root.pages.emplace_back();
   }
@@ -151,8 +150,10 @@ Task<Status> CatalogEditor::EraseProject(ProjectId id) {
 }
 
 Task<Status> CatalogEditor::EraseSnapshot(SnapshotIndex index) {
-  return ReplaceEntry<SnapshotEntry>(&CatalogPage::snapshots, &SnapshotEntry::index, index,
-                                     std::nullopt);
+  const BlockNumber retention_block = catalog_->FindSnapshot(index)->retention.block;
+  CO_RETURN_IF_ERROR(AddBlocks(superblock_, retention_block, 1, freed_blocks_));
+  co_return co_await ReplaceEntry<SnapshotEntry>(&CatalogPage::snapshots, &SnapshotEntry::index,
+                                                 index, std::nullopt);
 }
 
 }  // namespace diskbound

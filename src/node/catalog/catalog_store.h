@@ -10,8 +10,10 @@ namespace diskbound {
 // Reads fail with damage (IsDamage) only if both copies of the root or of a page are damaged.
 class CatalogReader {
  public:
-  explicit CatalogReader(RecordReader& reader, Volume& volume) : reader_(reader), volume_(volume) {}
+  CatalogReader(RecordReader& reader, Volume& volume) : reader_(reader), volume_(volume) {}
 
+  // The result of an earlier read, or an empty catalog.
+  [[nodiscard]] const CatalogPointer& GetLatest() const { return latest_; }
   // Returns the catalog of an instant during the call. Never waits for a transaction.
   Task<Result<CatalogPointer>> Read();
   // Reads the root from the device into `transaction`, whose changes it must precede. The commit
@@ -42,7 +44,7 @@ class CatalogEditor {
   // Each adds `entry`, or replaces the entry that has its id or index and the same size.
   Task<Status> PutProject(ProjectEntry entry);
   Task<Status> PutSnapshot(SnapshotEntry entry);
-  // The entry must exist.
+  // The entry must exist. The second also frees the retention block.
   Task<Status> EraseProject(ProjectId id);
   Task<Status> EraseSnapshot(SnapshotIndex index);
 
@@ -58,6 +60,7 @@ class CatalogEditor {
   Allocator& allocator_;
   Transaction& transaction_;
   const CatalogPointer catalog_;
+  GroupMasks freed_blocks_;
 };
 
 }  // namespace diskbound

@@ -8,14 +8,16 @@ ProjectResolver::Ancestor ProjectResolver::MakeAncestor(InodeId id, const Inode&
     ancestor.parent = {};
   } else if (id == root_ || IsProjectRoot(inode)) {
     ancestor.own.project = inode.project;
-  } else if (!S_ISDIR(inode.mode) && (inode.link_count > 1 || !inode.identifies_entry)) {
+  } else if (S_ISDIR(inode.mode) ? inode.mode == S_IFDIR
+                                 : inode.link_count > 1 || !inode.identifies_entry) {
+    // A repair leaves a directory with this mode, and moves its files without changing them.
     ancestor.own.project = kAllProjects;
   }
   return ancestor;
 }
 
 Task<Result<ProjectMembership>> ProjectResolver::ResolveDirectory(InodeId id) {
-  return ResolveChain({.parent = id});
+  return ResolveChain({.parent = id}, /*allows_removed_start=*/true);
 }
 
 Task<Result<ProjectMembership>> ProjectResolver::ResolveInode(InodeId id, const Inode& inode) {
@@ -39,9 +41,11 @@ Task<Status> ProjectResolver::PreserveMembership(InodeId id, Inode& inode) {
   co_return Status();
 }
 
-Task<Result<ProjectMembership>> ProjectResolver::ResolveChain(Ancestor start) {
+Task<Result<ProjectMembership>> ProjectResolver::ResolveChain(Ancestor start,
+                                                              bool allows_removed_start) {
   for (const bool allows_cached : {true, false}) {
-    CO_ASSIGN_OR_RETURN(const auto membership, co_await TryResolveChain(start, allows_cached));
+    CO_ASSIGN_OR_RETURN(const auto membership,
+                        co_await TryResolveChain(start, allows_removed_start, allows_cached));
     if (membership) {
       co_return *membership;
     }
@@ -50,7 +54,7 @@ Task<Result<ProjectMembership>> ProjectResolver::ResolveChain(Ancestor start) {
 }
 
 Task<Result<std::optional<ProjectMembership>>> ProjectResolver::TryResolveChain(
-    Ancestor start, bool allows_cached) {
+    Ancestor start, bool allows_removed_start, bool allows_cached) {
   ProjectMembership membership = start.own;
   // Brent's algorithm detects a cycle without allocating.
   InodeId checkpoint;
@@ -70,7 +74,7 @@ Task<Result<std::optional<ProjectMembership>>> ProjectResolver::TryResolveChain(
       ancestor = &ancestors_.Insert(id, MakeAncestor(id, *inode));
     }
     // A removed directory has no entries, so the version that led here is out of date.
-    if (ancestor->parent == InodeId() && depth > 1) {
+    if (ancestor->parent == InodeId() && (depth > 1 || !allows_removed_start)) {
       co_return std::nullopt;
     }
     membership.project = ancestor->own.project;

@@ -41,9 +41,10 @@ class ProjectResolver {
   };
 
   [[nodiscard]] Ancestor MakeAncestor(InodeId id, const Inode& inode) const;
-  Task<Result<ProjectMembership>> ResolveChain(Ancestor start);
+  Task<Result<ProjectMembership>> ResolveChain(Ancestor start, bool allows_removed_start = false);
   // Returns nothing if the versions that it has used form no path to the root of a project.
   Task<Result<std::optional<ProjectMembership>>> TryResolveChain(Ancestor start,
+                                                                 bool allows_removed_start,
                                                                  bool allows_cached);
 
   RecordReader& reader_;

@@ -72,7 +72,7 @@ void ContentsGuard::AddInodeChange(Session& session, const RecordChange& change,
   }
   changes[original.parent].files.push_back(id);
   changes[original.parent].may_have_peer_holder = true;
-  if (changed && changed->parent == original.parent) {
+  if (changed && (changed->parent == original.parent || changed->link_count > 1)) {
     changed->has_contents_mark = false;
     change.changed->SetBody(EncodeBody(*changed));
     if (original.creator == session.GetIncarnation()) {

@@ -177,7 +177,9 @@ Task<std::map<InodeId, Inode>> MarkFiles(Session& session, InodeId directory,
         (co_await session.GetReader().Read(id.GetAddress())).value_or(nullptr);
     std::optional<Inode> inode =
         version && !version->is_pending ? DecodeBody<Inode>(version->body) : std::nullopt;
-    if (!inode || !IsCacheableFile(*inode)) {
+    // The file may have been moved since the directory was listed.
+    if (!inode || !IsCacheableFile(*inode) ||
+        (inode->identifies_entry && inode->parent != directory)) {
       co_return Status();
     }
     if (inode->has_contents_mark && inode->parent == directory) {

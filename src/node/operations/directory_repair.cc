@@ -270,6 +270,7 @@ class RebuildStep {
     CO_RETURN_IF_ERROR(co_await LockAncestors(session_, transaction, id, destination));
     if (!damaged_directories_.contains(id)) {
       CO_ASSIGN_OR_RETURN(Inode inode, co_await ReadEntryInode(transaction, id));
+      CO_RETURN_IF_ERROR(co_await session_.GetCoverage().PreserveMembership(id, inode));
       inode.parent = destination;
       transaction.Write(id.GetAddress(), inode);
     }
@@ -372,7 +373,9 @@ Task<Status> CorrectParent(Node& node, Session& session, const Credentials& call
     EntryEditor editor(session, node.trie, transaction);
     CO_ASSIGN_OR_RETURN(Inode inode, co_await ReadEntryInode(transaction, id));
     CO_RETURN_IF_ERROR(co_await LocateExistingEntry(node, editor, caller, entry));
-    if (std::exchange(inode.parent, entry.directory) != entry.directory) {
+    if (inode.parent != entry.directory) {
+      CO_RETURN_IF_ERROR(co_await session.GetCoverage().PreserveMembership(id, inode));
+      inode.parent = entry.directory;
       transaction.Write(id.GetAddress(), inode);
       change.AddDirectory(transaction, id);
     }
@@ -537,6 +540,11 @@ Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, Ent
     if (!is_damaged && !damaged_attributes) {
       co_return std::string();
     }
+  }
+  // The catalog and the snapshots name the inode, which a rebuild would replace.
+  if (const Result<CatalogPointer> catalog = co_await node_->catalog.Read();
+      catalog && (*catalog)->FindProject(found.inode) != nullptr) {
+    co_return MakeError(repair_protocol::kProjectRootError);
   }
   // Operators delete isolated names, and an interrupted rebuild leaves intact files under this one.
   const std::string successor_name = fmt::format("{}{}", kSuccessorNamePrefix, found.inode.block);

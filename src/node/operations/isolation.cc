@@ -50,8 +50,9 @@ Task<Status> PrepareReplacement(Node& node, Session& session, const Credentials&
   co_return co_await PrepareForPublication(node, session, entry.inode, LockAction::kRelease);
 }
 
-Task<Status> RenameReplacement(Node& node, EntryEditor& editor, const Credentials& caller,
-                               const EntryName& source_name, const EntryEditor::Position& target) {
+Task<Status> RenameReplacement(Node& node, Session& session, EntryEditor& editor,
+                               const Credentials& caller, const EntryName& source_name,
+                               const EntryName& target_name, const EntryEditor::Position& target) {
   CO_ASSIGN_OR_RETURN(const EntryEditor::Position source,
                       co_await LocateExistingEntry(node, editor, caller, source_name));
   const InodeId id = source.entry->inode;
@@ -60,6 +61,7 @@ Task<Status> RenameReplacement(Node& node, EntryEditor& editor, const Credential
     co_return MakeError(ErrorKind::kDataLoss, "inode {} may have lost writes", id.block);
   }
   inode.change_time = AdvanceTime(inode.change_time, node.GetWallTime());
+  CO_RETURN_IF_ERROR(co_await RecordMovedEntry(session, id, source_name, target_name, inode));
   editor.GetTransaction().Write(id.GetAddress(), inode);
   editor.Remove(source);
   editor.Put(target, id, source.entry->type);
@@ -108,8 +110,15 @@ Task<Result<std::string>> IsolateEntry(Node& node, Session& session, const Crede
     }
     CO_ASSIGN_OR_RETURN(path, co_await AddToLostAndFound(node, editor, caller, *position.entry,
                                                          directory, new_name));
+    if (expected_value) {
+      const InodeId id = position.entry->inode;
+      Inode inode = *expected_value;
+      CO_RETURN_IF_ERROR(co_await RecordMovedEntry(session, id, name, new_name, inode));
+      transaction.Write(id.GetAddress(), inode);
+    }
     if (replacement) {
-      CO_RETURN_IF_ERROR(co_await RenameReplacement(node, editor, caller, *replacement, position));
+      CO_RETURN_IF_ERROR(
+          co_await RenameReplacement(node, session, editor, caller, *replacement, name, position));
     } else {
       editor.Remove(position);
     }

@@ -48,6 +48,8 @@ Task<Result<PathKey>> StorePathKey(Node& node, Session& session, InodeId id) {
   co_return co_await node.keys.Acquire(session, {id, KeyKind::kPath});
 }
 
+}  // namespace
+
 Task<Result<EntryName>> SearchParent(Node& node, Session& session, InodeId id,
                                      const std::optional<EntryName>& hint) {
   if (hint) {
@@ -71,8 +73,6 @@ Task<Result<EntryName>> SearchParent(Node& node, Session& session, InodeId id,
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
   }
 }
-
-}  // namespace
 
 Task<> RecallPathKey(Session& session, InodeId id) {
   const Key key = {id, KeyKind::kPath};

@@ -94,11 +94,12 @@ Task<Result<Attributes>> PublishSmallFile(Node& node, Session& session, const Cr
     EntryEditor editor(session, node.trie, transaction);
     CO_ASSIGN_OR_RETURN(const LocatedEntry located,
                         co_await LocateEntry(node, editor, caller, entry));
-    CO_RETURN_IF_ERROR(co_await VacateEntry(session, transaction, caller, located, file.replaces));
+    CO_RETURN_IF_ERROR(
+        co_await VacateEntry(session, transaction, caller, entry, located, file.replaces));
     Inode inode = {.mode = S_IFREG | (file.mode & ALLPERMS),
-                   .parent = entry.directory,
                    .has_contents_mark = node.contents_guard.ShouldMarkNewFile(session)};
     InitializeInode(caller, located.parent, node.GetWallTime(), inode);
+    SetOnlyEntry(session, entry, inode);
     CO_ASSIGN_OR_RETURN(const InodeId id,
                         co_await WriteSmallFile(session, transaction, file.data, inode));
     attributes = MakeAttributes(id, inode);

@@ -89,9 +89,9 @@ Task<Status> AddFirstEntry(Node& node, Session& session, Transaction& transactio
   EntryEditor editor(session, node.trie, transaction);
   CO_ASSIGN_OR_RETURN(const LocatedEntry located,
                       co_await LocateEntry(node, editor, caller, entry));
-  CO_RETURN_IF_ERROR(co_await VacateEntry(session, transaction, caller, located, replaces));
+  CO_RETURN_IF_ERROR(co_await VacateEntry(session, transaction, caller, entry, located, replaces));
   inode.link_count = 1;
-  inode.parent = entry.directory;
+  SetOnlyEntry(session, entry, inode);
   inode.has_contents_mark = node.contents_guard.ShouldMarkNewFile(session);
   inode.change_time = AdvanceTime(inode.change_time, node.GetWallTime());
   editor.Put(located.position, id, DT_REG);
@@ -172,7 +172,7 @@ Task<Result<std::optional<Attributes>>> LinkIfUnnamed(Node& node, Session& sessi
 }
 
 Task<Status> VacateEntry(Session& session, Transaction& transaction, const Credentials& caller,
-                         const LocatedEntry& located, bool replaces) {
+                         const EntryName& name, const LocatedEntry& located, bool replaces) {
   const std::optional<DirectoryEntry>& entry = located.position.entry;
   if (!entry) {
     co_return CheckPermission(caller, located.parent, W_OK);
@@ -185,7 +185,7 @@ Task<Status> VacateEntry(Session& session, Transaction& transaction, const Crede
   if (S_ISDIR(inode.mode)) {
     co_return MakeError(EISDIR);
   }
-  co_return co_await DropLink(session, transaction, entry->inode, std::move(inode));
+  co_return co_await DropLink(session, transaction, name, entry->inode, std::move(inode));
 }
 
 Task<Result<OpenedFile>> Filesystem::CreateUnnamed(const Credentials& caller, InodeId directory,

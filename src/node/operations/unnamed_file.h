@@ -22,6 +22,6 @@ Task<Result<std::optional<Attributes>>> LinkIfUnnamed(Node& node, Session& sessi
 // Checks that `caller` may point the entry `located` to a new regular file. With `replaces`, drops
 // the link of the entry's inode. Changes nothing after an error.
 Task<Status> VacateEntry(Session& session, Transaction& transaction, const Credentials& caller,
-                         const LocatedEntry& located, bool replaces);
+                         const EntryName& name, const LocatedEntry& located, bool replaces);
 
 }  // namespace diskbound

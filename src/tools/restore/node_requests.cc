@@ -48,6 +48,9 @@ Result<std::string> RequestRepair(int directory, const std::string& name) {
   switch (errno) {
     case repair_protocol::kDamagedAttachmentError:
       return MakeDamagedAttachmentError();
+    case repair_protocol::kProjectRootError:
+      return MakeError(
+          EXDEV, "it is the damaged root of a project, which needs `diskbound fsck --repair`");
     case EBUSY:
       return MakeError(EBUSY, "it is damaged, and a program keeps changing it; stop that program");
     default:

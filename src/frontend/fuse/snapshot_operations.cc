@@ -1,0 +1,227 @@
+#include "frontend/fuse/snapshot_operations.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "base/repair_protocol.h"
+#include "frontend/dentries/fifo_permission.h"
+#include "frontend/fuse/dispatch.h"
+#include "frontend/fuse/replies.h"
+#include "frontend/kernel/inode_pruning.h"
+#include "node/api/snapshot_ids.h"
+
+namespace diskbound {
+namespace {
+
+// How long the kernel may use a reply about `id` or its entries. An absolute path always meets the
+// uncached entries of `.snapshots`, so only a descriptor outlives a deletion, by this long.
+double GetCacheSeconds(const MountState& mount, InodeId id) {
+  const bool is_constant = IsSnapshotInode(id) && GetSnapshotIndex(id) != kSnapshotDirectoryIndex;
+  // Otherwise only the lookups check the permission to search.
+  return is_constant && mount.has_default_permissions ? 1.0 : 0.0;
+}
+
+Task<Status> LookUpInSnapshot(Request& request, fuse_ino_t parent, std::string name) {
+  CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await request.GetFilesystem().Lookup(request.GetCaller(), entry));
+  CO_RETURN_IF_ERROR(co_await CheckFifoPermission(request, attributes));
+  ReplyWithSnapshotEntry(request, parent, entry.name, attributes);
+  co_return Status();
+}
+
+Task<Status> GetSnapshotAttributes(Request& request, fuse_ino_t node_id, fuse_file_info /*file*/) {
+  const InodeId id = request.GetInode(node_id);
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await request.GetFilesystem().GetAttributes(id));
+  const struct stat status = ConvertToStat(attributes);
+  request.Reply(fuse_reply_attr, &status, GetCacheSeconds(request.GetMount(), id));
+  co_return Status();
+}
+
+Task<Status> CheckSnapshotAccess(Request& request, fuse_ino_t node_id, int mask) {
+  if ((mask & W_OK) != 0) {
+    co_return MakeError(EROFS);
+  }
+  co_return co_await request.GetFilesystem().CheckAccess(request.GetCaller(),
+                                                         request.GetInode(node_id), mask);
+}
+
+Task<Status> OpenSnapshotFile(Request& request, fuse_ino_t node_id, fuse_file_info file) {
+  const int mask = (file.flags & O_ACCMODE) != O_RDONLY || (file.flags & O_TRUNC) != 0 ? W_OK
+                   : (file.flags & kExecutionOpenFlag) != 0                            ? X_OK
+                                                                                       : R_OK;
+  CO_RETURN_IF_ERROR(co_await CheckSnapshotAccess(request, node_id, mask));
+  // Handle 0 needs no release.
+  const fuse_file_info opened = {.keep_cache = 1, .noflush = 1};
+  request.Reply(fuse_reply_open, &opened);
+  co_return Status();
+}
+
+Task<Status> ReadFromSnapshot(Request& request, fuse_ino_t node_id, size_t size, off_t offset,
+                              fuse_file_info /*file*/) {
+  CO_ASSIGN_OR_RETURN(const Bytes data, co_await request.GetFilesystem().ReadSnapshotFile(
+                                            request.GetInode(node_id), offset, size));
+  request.Reply(fuse_reply_buf, reinterpret_cast<const char*>(data.data()), data.size());
+  co_return Status();
+}
+
+Task<Status> SeekInSnapshotFile(Request& request, fuse_ino_t node_id, off_t offset, int whence,
+                                fuse_file_info /*file*/) {
+  const SeekTarget target = whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole;
+  CO_ASSIGN_OR_RETURN(const uint64_t found, co_await request.GetFilesystem().SeekInSnapshotFile(
+                                                request.GetInode(node_id), offset, target));
+  request.Reply(fuse_reply_lseek, found);
+  co_return Status();
+}
+
+Task<Status> OpenSnapshotDirectory(Request& request, fuse_ino_t node_id, fuse_file_info /*file*/) {
+  MountState& mount = request.GetMount();
+  CO_RETURN_IF_ERROR(co_await CheckSnapshotAccess(request, node_id, R_OK));
+  // Many programs take an error of readdir(3) for the end, and so a nested project for empty.
+  const EntryName any_entry = {request.GetInode(node_id), std::string(kSnapshotDirectoryName)};
+  if (HasErrorCode(co_await mount.filesystem.Lookup(mount.root, any_entry), EXDEV)) {
+    co_return MakeError(EXDEV);
+  }
+  const fuse_file_info file{.fh = mount.directory_streams.OpenStream()};
+  request.Reply(fuse_reply_open, &file);
+  co_return Status();
+}
+
+Task<Status> ReleaseSnapshotDirectory(Request& request, fuse_ino_t /*node_id*/,
+                                      fuse_file_info file) {
+  request.GetMount().directory_streams.ResetStream(file.fh);
+  request.GetMount().admin_results.erase(file.fh);
+  co_return Status();
+}
+
+// No exclusive lock is granted, so shared ones need no record.
+void SetSnapshotFlock(fuse_req_t request, fuse_ino_t /*node_id*/, fuse_file_info* /*file*/,
+                      int operation) {
+  fuse_reply_err(request, (operation & LOCK_EX) != 0 ? EROFS : 0);
+}
+
+void GetSnapshotLock(fuse_req_t request, fuse_ino_t /*node_id*/, fuse_file_info* /*file*/,
+                     struct flock* lock) {
+  lock->l_type = F_UNLCK;
+  fuse_reply_lock(request, lock);
+}
+
+template <int Code, typename... Arguments>
+void ReplyWithCode(fuse_req_t request, Arguments... /*arguments*/) {
+  fuse_reply_err(request, Code);
+}
+
+// The callbacks of the live inodes and of the others. They are the same for every mount.
+fuse_lowlevel_ops live_operations;
+fuse_lowlevel_ops snapshot_operations;
+
+bool IsSnapshotNodeId(fuse_req_t request, fuse_ino_t node_id) {
+  const MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
+  return IsSnapshotInode(mount.node_ids.GetInode(node_id));
+}
+
+template <auto Member, typename... Arguments>
+void RouteRequest(fuse_req_t request, fuse_ino_t node_id, Arguments... arguments) {
+  if (!IsSnapshotNodeId(request, node_id)) {
+    (live_operations.*Member)(request, node_id, arguments...);
+    return;
+  }
+  static_cast<MountState*>(fuse_req_userdata(request))->calls.EndCall(fuse_req_ctx(request)->pid);
+  (snapshot_operations.*Member)(request, node_id, arguments...);
+}
+
+template <auto Member>
+void AddRoute(fuse_lowlevel_ops& operations,
+              std::remove_reference_t<decltype(snapshot_operations.*Member)> handler) {
+  snapshot_operations.*Member = handler;
+  operations.*Member = RouteRequest<Member>;
+}
+
+// With EXDEV, mv(1) and cp(1) copy the file instead.
+void RouteLink(fuse_req_t request, fuse_ino_t node_id, fuse_ino_t parent, const char* name) {
+  if (IsSnapshotNodeId(request, parent) || IsSnapshotNodeId(request, node_id)) {
+    fuse_reply_err(request, IsSnapshotNodeId(request, parent) ? EROFS : EXDEV);
+  } else {
+    live_operations.link(request, node_id, parent, name);
+  }
+}
+
+void RouteRename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
+                 const char* new_name, unsigned flags) {
+  if (IsSnapshotNodeId(request, parent) || IsSnapshotNodeId(request, new_parent)) {
+    fuse_reply_err(request, EROFS);
+  } else {
+    live_operations.rename(request, parent, name, new_parent, new_name, flags);
+  }
+}
+
+void RouteSymlink(fuse_req_t request, const char* target, fuse_ino_t parent, const char* name) {
+  if (IsSnapshotNodeId(request, parent)) {
+    fuse_reply_err(request, EROFS);
+  } else {
+    live_operations.symlink(request, target, parent, name);
+  }
+}
+
+template <typename Command, typename... Arguments>
+void DispatchSnapshotIoctl(fuse_req_t request, fuse_ino_t node_id, Command command, void* address,
+                           fuse_file_info* file, unsigned flags, Arguments... arguments) {
+  if ((flags & FUSE_IOCTL_DIR) == 0 ||
+      static_cast<uint32_t>(command) == repair_protocol::kVerifyCommand) {
+    fuse_reply_err(request, ENOTTY);
+  } else {
+    live_operations.ioctl(request, node_id, command, address, file, flags, arguments...);
+  }
+}
+
+}  // namespace
+
+void ReplyWithSnapshotEntry(Request& request, fuse_ino_t parent, std::string_view name,
+                            const Attributes& attributes) {
+  MountState& mount = request.GetMount();
+  mount.calls.EndCall(request.GetThreadId());
+  fuse_entry_param entry =
+      MakeEntry(mount.node_ids.AddLookup(NodeIdTable::MakeKey(attributes, parent)), attributes);
+  entry.attr_timeout = GetCacheSeconds(mount, attributes.id);
+  entry.entry_timeout = GetCacheSeconds(mount, request.GetInode(parent));
+  StartInodePruningIfDue(mount);
+  if (request.Reply(fuse_reply_entry, &entry)) {
+    mount.node_ids.SetName(entry.ino, name);
+  } else {
+    mount.node_ids.RemoveLookups(entry.ino, 1);
+  }
+}
+
+void AddSnapshotOperations(fuse_lowlevel_ops& operations) {
+  using Operations = fuse_lowlevel_ops;
+  live_operations = operations;
+  AddRoute<&Operations::lookup>(operations, Dispatch<LookUpInSnapshot>);
+  AddRoute<&Operations::getattr>(operations, Dispatch<GetSnapshotAttributes>);
+  AddRoute<&Operations::access>(operations, Dispatch<CheckSnapshotAccess>);
+  AddRoute<&Operations::open>(operations, Dispatch<OpenSnapshotFile>);
+  AddRoute<&Operations::read>(operations, Dispatch<ReadFromSnapshot>);
+  AddRoute<&Operations::lseek>(operations, Dispatch<SeekInSnapshotFile>);
+  AddRoute<&Operations::opendir>(operations, Dispatch<OpenSnapshotDirectory>);
+  AddRoute<&Operations::releasedir>(operations, Dispatch<ReleaseSnapshotDirectory>);
+  AddRoute<&Operations::ioctl>(operations, DispatchSnapshotIoctl);
+  AddRoute<&Operations::flock>(operations, SetSnapshotFlock);
+  AddRoute<&Operations::getlk>(operations, GetSnapshotLock);
+  // The kernel refuses a write lock on a descriptor that is not writable.
+  AddRoute<&Operations::setlk>(operations, ReplyWithCode<0>);
+  AddRoute<&Operations::fsync>(operations, ReplyWithCode<0>);
+
+  AddRoute<&Operations::setattr>(operations, ReplyWithCode<EROFS>);
+  AddRoute<&Operations::create>(operations, ReplyWithCode<EROFS>);
+  AddRoute<&Operations::mknod>(operations, ReplyWithCode<EROFS>);
+  AddRoute<&Operations::mkdir>(operations, ReplyWithCode<EROFS>);
+  AddRoute<&Operations::unlink>(operations, ReplyWithCode<EROFS>);
+  AddRoute<&Operations::rmdir>(operations, ReplyWithCode<EROFS>);
+  AddRoute<&Operations::setxattr>(operations, ReplyWithCode<EROFS>);
+  AddRoute<&Operations::removexattr>(operations, ReplyWithCode<EROFS>);
+  operations.link = RouteLink;
+  operations.rename = RouteRename;
+  operations.symlink = RouteSymlink;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,18 @@
+// Keeps an inode's `parent` exact, from which its project follows.
+#pragma once
+
+#include "node/api/types.h"
+#include "node/session/session.h"
+
+namespace diskbound {
+
+// For an inode that has exactly one link, which is `entry`.
+void SetOnlyEntry(const Session& session, const EntryName& entry, Inode& inode);
+
+// Each updates `inode`, the value of `id` in a transaction, before its `link_count` changes.
+void RecordAddedEntry(const Session& session, const EntryName& entry, Inode& inode);
+Task<Status> RecordRemovedEntry(Session& session, InodeId id, const EntryName& entry, Inode& inode);
+Task<Status> RecordMovedEntry(Session& session, InodeId id, const EntryName& source,
+                              const EntryName& target, Inode& inode);
+
+}  // namespace diskbound

@@ -1,0 +1,205 @@
+// CreateProject, DeleteProject and ListProjects.
+#include "node/api/projects.h"
+
+#include <unistd.h>
+
+#include "base/concurrency.h"
+#include "node/inode/permissions.h"
+#include "node/operations/call.h"
+#include "node/operations/project_root.h"
+#include "node/projects/snapshot_changes.h"
+#include "node/versions/retention_list.h"
+
+namespace diskbound {
+namespace {
+
+using project_protocol::ListRequest;
+using project_protocol::ProjectInfo;
+using project_protocol::ProjectList;
+
+constexpr size_t kMaxListReadCount = 64;
+
+Status CheckProjectAdministrator(const Credentials& caller) {
+  return IsRoot(caller) ? Status() : MakeError(EPERM, "only root may create or delete a project");
+}
+
+Result<ProjectId> ChooseProjectId(const Catalog& catalog) {
+  for (ProjectId id = kVolumeProject + 1; id < kMaxProjectCount; ++id) {
+    if (catalog.FindProject(id) == nullptr &&
+        std::ranges::count(catalog.GetSnapshots(), id, &SnapshotEntry::project) == 0) {
+      return id;
+    }
+  }
+  return MakeError(ENOSPC, "the volume has {} projects, which is the limit", kMaxProjectCount);
+}
+
+// Makes the directory `id` the root of `project` or, with kVolumeProject, of none.
+Task<Status> SetRootProject(Session& session, Transaction& transaction, InodeId id,
+                            ProjectId project) {
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await transaction.Read<Inode>(id.GetAddress()));
+  if (!S_ISDIR(inode.mode) || inode.link_count == 0) {
+    co_return MakeError(S_ISDIR(inode.mode) ? ENOENT : ENOTDIR);
+  }
+  CO_RETURN_IF_ERROR(co_await session.GetCoverage().PreserveMembership(id, inode));
+  inode.project = project;
+  transaction.Write(id.GetAddress(), inode);
+  co_return Status();
+}
+
+Task<Status> AddProject(Node& node, Session& session, const Credentials& caller,
+                        InodeId directory) {
+  CO_RETURN_IF_ERROR(CheckProjectAdministrator(caller));
+  const InodeId volume_root = node.volume.GetSuperblock().GetRootInode();
+  CO_ASSIGN_OR_RETURN(const std::optional<std::string> path,
+                      co_await FindRelativePath(node, session, caller, volume_root, directory, ""));
+  ProjectEntry entry = {.root = directory};
+  if (path && path->size() <= kMaxNameSize) {
+    entry.path_hint = *path;
+  }
+  co_return co_await ChangeCatalog(
+      session, node.catalog,
+      [&](Transaction& transaction, const Catalog& catalog, CatalogEditor& editor) -> Task<Status> {
+        if (catalog.FindProject(directory) != nullptr) {
+          co_return MakeError(EEXIST, "already the root of a project");
+        }
+        if (directory != volume_root) {
+          CO_ASSIGN_OR_RETURN(entry.id, ChooseProjectId(catalog));
+          CO_RETURN_IF_ERROR(co_await SetRootProject(session, transaction, directory, entry.id));
+        }
+        co_return co_await editor.PutProject(entry);
+      });
+}
+
+size_t CountSnapshots(const Catalog& catalog, ProjectId project) {
+  return std::ranges::count_if(catalog.GetSnapshots(), [&](const SnapshotEntry& entry) {
+    return entry.project == project && entry.state == SnapshotState::kComplete;
+  });
+}
+
+Task<Status> RemoveProject(Node& node, Session& session, const Credentials& caller, InodeId root) {
+  CO_RETURN_IF_ERROR(CheckProjectAdministrator(caller));
+  bool is_removed = false;
+  const auto remove = [&](Transaction& transaction, const Catalog& catalog,
+                          CatalogEditor& editor) -> Task<Status> {
+    is_removed = false;
+    const ProjectEntry* const entry = catalog.FindProject(root);
+    if (entry == nullptr) {
+      co_return MakeError(EINVAL, "not the root of a project that has been created");
+    }
+    if (const size_t count = CountSnapshots(catalog, entry->id); count > 0) {
+      co_return MakeError(ENOTEMPTY, "the project has {} snapshots; delete them first", count);
+    }
+    for (const SnapshotEntry& snapshot : catalog.GetSnapshots()) {
+      if (snapshot.project == entry->id && snapshot.state == SnapshotState::kIncomplete) {
+        co_return co_await MarkSnapshotAsDeleting(transaction, editor, snapshot);
+      }
+    }
+    if (entry->id != kVolumeProject) {
+      CO_RETURN_IF_ERROR(co_await SetRootProject(session, transaction, root, kVolumeProject));
+    }
+    is_removed = true;
+    co_return co_await editor.EraseProject(entry->id);
+  };
+  while (!is_removed) {
+    CO_RETURN_IF_ERROR(co_await ChangeCatalog(session, node.catalog, remove));
+  }
+  co_return Status();
+}
+
+Task<Result<ProjectInfo>> DescribeProject(Node& node, const Catalog& catalog, ProjectEntry project,
+                                          std::string path, ListRequest request) {
+  ProjectInfo info = {.path = std::move(path),
+                      .schedule = {project.keep_hourly, project.keep_daily},
+                      .snapshot_count = static_cast<uint16_t>(CountSnapshots(catalog, project.id))};
+  std::vector<SnapshotEntry> entries;
+  for (const SnapshotEntry& entry : catalog.GetSnapshots()) {
+    if (request.includes_snapshots && entry.project == project.id &&
+        entry.state == SnapshotState::kComplete) {
+      entries.push_back(entry);
+      info.snapshots.push_back(MakeSnapshotInfo(entry));
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      entries, kMaxListReadCount, [&](const SnapshotEntry& entry) -> Task<Status> {
+        const auto summary = co_await ReadRetentionSummary(node.reader, entry.retention);
+        info.snapshots[&entry - entries.data()].retained_block_count =
+            summary ? summary->block_count : 0;
+        // The snapshot stays listed if only its size is unknown.
+        co_return IsDamage(summary) || HasErrorCode(summary, ESTALE)
+            ? Status()
+            : summary.map([](const RetentionSummary&) {});
+      }));
+  co_return info;
+}
+
+// Returns the project that contains `directory`, and the path to its root.
+Task<Result<std::pair<ProjectEntry, std::string>>> FindEnclosingProject(Node& node,
+                                                                        Session& session,
+                                                                        const Credentials& caller,
+                                                                        const Catalog& catalog,
+                                                                        InodeId directory) {
+  for (std::string path; path.size() < PATH_MAX; path += path.empty() ? ".." : "/..") {
+    const Result<Inode> inode = co_await session.GetRunner().ReadInode(directory);
+    CO_RETURN_IF_ERROR(CheckDirectory(caller, inode, X_OK));
+    if (Result<ProjectEntry> entry = GetProjectEntry(node, catalog, directory)) {
+      co_return std::pair(std::move(*entry), std::move(path));
+    }
+    directory = inode->parent;
+  }
+  co_return MakeError(ENAMETOOLONG);
+}
+
+Task<Result<ProjectList>> ReadProjectList(Node& node, Session& session, const Credentials& caller,
+                                          InodeId directory, ListRequest request) {
+  CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await node.catalog.Read());
+  ProjectList list = {.volume_uuid = node.volume.GetSuperblock().uuid};
+  CO_ASSIGN_OR_RETURN(const auto enclosing,
+                      co_await FindEnclosingProject(node, session, caller, *catalog, directory));
+  CO_ASSIGN_OR_RETURN(
+      list.projects.emplace_back(),
+      co_await DescribeProject(node, *catalog, enclosing.first, enclosing.second, request));
+  const auto add_if_below = [&](const ProjectEntry& project) -> Task<Status> {
+    if (project.id == enclosing.first.id) {
+      co_return Status();
+    }
+    auto path = co_await FindRelativePath(node, session, caller, directory, project.root,
+                                          project.path_hint);
+    // The project has been deleted and its root removed.
+    if (HasErrorCode(path, ESTALE) || HasErrorCode(path, ENOENT) || (path && !*path)) {
+      co_return Status();
+    }
+    CO_RETURN_IF_ERROR(path);
+    // Like `.snapshots`, the names of the snapshots require the permission to search the root.
+    const bool may_search =
+        CheckDirectory(caller, co_await session.GetRunner().ReadInode(project.root), X_OK)
+            .has_value();
+    ListRequest permitted = request;
+    permitted.includes_snapshots = request.includes_snapshots && may_search;
+    CO_ASSIGN_OR_RETURN(ProjectInfo info,
+                        co_await DescribeProject(node, *catalog, project,
+                                                 (*path)->substr(0, UINT16_MAX), permitted));
+    list.projects.push_back(std::move(info));
+    co_return Status();
+  };
+  CO_RETURN_IF_ERROR(
+      co_await ForEachConcurrently(catalog->GetProjects(), kMaxListReadCount, add_if_below));
+  std::ranges::sort(std::span(list.projects).subspan(1), {}, &ProjectInfo::path);
+  co_return list;
+}
+
+}  // namespace
+
+Task<Status> Projects::CreateProject(const Credentials& caller, InodeId directory) {
+  return RunCall<AddProject>(node_, CallType::kFileChange, caller, directory);
+}
+
+Task<Status> Projects::DeleteProject(const Credentials& caller, InodeId root) {
+  return RunCall<RemoveProject>(node_, CallType::kFileChange, caller, root);
+}
+
+Task<Result<ProjectList>> Projects::ListProjects(const Credentials& caller, InodeId directory,
+                                                 ListRequest request) {
+  return RunCall<ReadProjectList>(node_, CallType::kQuery, caller, directory, request);
+}
+
+}  // namespace diskbound

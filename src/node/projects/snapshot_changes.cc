@@ -1,0 +1,141 @@
+#include "node/projects/snapshot_changes.h"
+
+#include <set>
+
+#include "node/space/bitmap.h"
+#include "node/versions/retention_list.h"
+
+namespace diskbound {
+namespace {
+
+bool HasEntry(const Catalog& catalog, const SnapshotEntry& entry) {
+  const SnapshotEntry* const current = catalog.FindSnapshot(entry.index);
+  return current != nullptr && *current == entry;
+}
+
+Status CheckSnapshotLimits(const Catalog& catalog, uint32_t epoch) {
+  std::set<uint32_t> epochs = {epoch};
+  for (const SnapshotEntry& entry : catalog.GetSnapshots()) {
+    if (entry.state != SnapshotState::kDeleting) {
+      epochs.insert(entry.epoch);
+    }
+  }
+  if (epochs.size() > kMaxSnapshotEpochCount) {
+    return MakeError(ENOSPC, "the volume has snapshots of {} instants, which is the limit",
+                     kMaxSnapshotEpochCount);
+  }
+  if (catalog.GetSnapshots().size() >= kMaxSnapshotCount) {
+    return MakeError(ENOSPC, "the volume has {} snapshots, which is the limit", kMaxSnapshotCount);
+  }
+  return {};
+}
+
+// At random, so that the descriptor of a deleted snapshot rarely meets a new one.
+SnapshotIndex ChooseSnapshotIndex(Runtime& runtime, const Catalog& catalog) {
+  for (;;) {
+    const auto index = static_cast<SnapshotIndex>(1 + runtime.GenerateRandom(kMaxSnapshotIndex));
+    if (catalog.FindSnapshot(index) == nullptr) {
+      return index;
+    }
+  }
+}
+
+}  // namespace
+
+Task<Status> ChangeCatalog(Session& session, CatalogReader& reader, CatalogChange change,
+                           Visibility visibility) {
+  co_return co_await session.Run(
+      [&](Transaction& transaction) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await reader.Read(transaction));
+        CatalogEditor editor(session.GetVolume().GetSuperblock(), session.GetAllocator(),
+                             transaction, catalog);
+        co_return co_await change(transaction, *catalog, editor);
+      },
+      visibility);
+}
+
+Task<Result<SnapshotEntry>> BeginSnapshot(Session& session, CatalogReader& reader, InodeId root,
+                                          SnapshotEntry request) {
+  Runtime& runtime = session.GetVolume().GetRuntime();
+  std::optional<SnapshotEntry> added;
+  const auto add = [&](Transaction& transaction, const Catalog& catalog,
+                       CatalogEditor& editor) -> Task<Status> {
+    added.reset();
+    const ProjectEntry* const project = catalog.FindProject(root);
+    if (project == nullptr) {
+      co_return MakeError(EINVAL, "the project has been deleted");
+    }
+    if (const SnapshotEntry* const existing = catalog.FindSnapshot(project->id, request.name)) {
+      if (existing->state == SnapshotState::kComplete) {
+        co_return MakeError(EEXIST, "the snapshot {:?} exists", request.name);
+      }
+      co_return co_await MarkSnapshotAsDeleting(transaction, editor, *existing);
+    }
+    CO_RETURN_IF_ERROR(CheckSnapshotLimits(catalog, transaction.GetEpoch()));
+    SnapshotEntry entry = {.index = ChooseSnapshotIndex(runtime, catalog),
+                           .project = project->id,
+                           .epoch = transaction.GetEpoch(),
+                           .id = request.id != 0 ? request.id : runtime.GenerateRandom() | 1,
+                           .origin = request.origin,
+                           .creation_time = runtime.GetWallTime(),
+                           .name = request.name};
+    CO_ASSIGN_OR_RETURN(entry.retention, co_await session.GetAllocator().AllocateRecordBlock(
+                                             transaction, ReserveAccess::kNone));
+    InitializeRetention(transaction, entry.retention);
+    added = entry;
+    co_return co_await editor.PutSnapshot(std::move(entry));
+  };
+  while (!added) {
+    CO_RETURN_IF_ERROR(co_await ChangeCatalog(session, reader, add, Visibility::kInternal));
+  }
+  co_return *added;
+}
+
+Task<Status> CompleteSnapshot(Session& session, CatalogReader& reader, SnapshotEntry entry) {
+  CO_RETURN_IF_ERROR(co_await session.GetRunner().GetEpochGate().EndEpoch(entry.epoch));
+  co_return co_await ChangeCatalog(
+      session, reader,
+      [&](Transaction& /*transaction*/, const Catalog& catalog,
+          CatalogEditor& editor) -> Task<Status> {
+        if (!HasEntry(catalog, entry)) {
+          co_return MakeError(EAGAIN, "the incomplete snapshot {:?} was deleted", entry.name);
+        }
+        SnapshotEntry complete = entry;
+        complete.state = SnapshotState::kComplete;
+        co_return co_await editor.PutSnapshot(std::move(complete));
+      });
+}
+
+Task<Status> MarkSnapshotAsDeleting(Transaction& transaction, CatalogEditor& editor,
+                                    SnapshotEntry entry) {
+  CO_RETURN_IF_ERROR(co_await CloseRetention(transaction, entry.retention));
+  entry.state = SnapshotState::kDeleting;
+  co_return co_await editor.PutSnapshot(std::move(entry));
+}
+
+Task<Status> DeleteUnchangedSnapshot(Session& session, CatalogReader& reader, SnapshotEntry entry) {
+  co_return co_await ChangeCatalog(
+      session, reader,
+      [&](Transaction& transaction, const Catalog& catalog, CatalogEditor& editor) -> Task<Status> {
+        co_return HasEntry(catalog, entry)
+            ? co_await MarkSnapshotAsDeleting(transaction, editor, entry)
+            : Status();
+      },
+      Visibility::kInternal);
+}
+
+Task<Status> TryEraseSnapshot(Session& session, CatalogReader& reader, SnapshotEntry entry) {
+  co_return co_await ChangeCatalog(
+      session, reader,
+      [&](Transaction& transaction, const Catalog& catalog, CatalogEditor& editor) -> Task<Status> {
+        if (!HasEntry(catalog, entry)) {
+          co_return Status();
+        }
+        CO_ASSIGN_OR_RETURN(const bool has_ended,
+                            co_await TryEndRetention(transaction, entry.retention));
+        co_return has_ended ? co_await editor.EraseSnapshot(entry.index) : Status();
+      },
+      Visibility::kInternal);
+}
+
+}  // namespace diskbound

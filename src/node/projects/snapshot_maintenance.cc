@@ -1,0 +1,146 @@
+#include "node/projects/snapshot_maintenance.h"
+
+#include <absl/time/time.h>
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "node/projects/snapshot_changes.h"
+
+namespace diskbound {
+namespace {
+
+constexpr std::array kScheduledOrigins = {SnapshotOrigin::kHourly, SnapshotOrigin::kDaily};
+
+size_t GetKeepCount(const ProjectEntry& project, SnapshotOrigin origin) {
+  return origin == SnapshotOrigin::kHourly ? project.keep_hourly : project.keep_daily;
+}
+
+bool HasLowestLiveSlot(const Membership& membership) {
+  const SlotTable& table = membership.GetTable();
+  for (SlotIndex index(0); index < membership.GetSlotIndex(); ++index) {
+    if (table[index].value.state == SlotState::kLive) {
+      return false;
+    }
+  }
+  return true;
+}
+
+class SnapshotMaintainer {
+ public:
+  SnapshotMaintainer(Session& session, CatalogReader& reader)
+      : session_(session), reader_(reader), runtime_(session.GetVolume().GetRuntime()) {}
+
+  Task<> Run() {
+    while (co_await session_.GetMembership().WaitForHeartbeat()) {
+      // The first is refreshed periodically, and the second knows this node's own changes.
+      const CatalogPointer known = session_.GetCoverage().GetCatalog();
+      if (!HasLowestLiveSlot(session_.GetMembership()) ||
+          ((!known || known->GetPages().empty()) && reader_.GetLatest()->GetPages().empty())) {
+        continue;
+      }
+      if (const Result<CatalogPointer> catalog = co_await reader_.Read()) {
+        co_await FinishDeletions(**catalog);
+        co_await ExpireSnapshots(**catalog);
+        co_await CreateDueSnapshots(**catalog);
+      }
+    }
+  }
+
+ private:
+  // Failures are repeated after the next heartbeat.
+  Task<> FinishDeletions(const Catalog& catalog) {
+    const Duration timeout = session_.GetVolume().GetTiming().max_call_time;
+    std::map<BlockPointer, Instant> deadlines;
+    for (const SnapshotEntry& entry : catalog.GetSnapshots()) {
+      if (entry.state == SnapshotState::kDeleting) {
+        std::ignore = co_await TryEraseSnapshot(session_, reader_, entry);
+      } else if (entry.state == SnapshotState::kIncomplete) {
+        const Instant deadline =
+            completion_deadlines_.try_emplace(entry.retention, runtime_.Now() + timeout)
+                .first->second;
+        deadlines.emplace(entry.retention, deadline);
+        if (runtime_.Now() >= deadline) {
+          std::ignore = co_await DeleteUnchangedSnapshot(session_, reader_, entry);
+        }
+      }
+    }
+    completion_deadlines_ = std::move(deadlines);
+  }
+
+  // Counts snapshots instead of comparing times, so that a step of the clock cannot delete them.
+  Task<> ExpireSnapshots(const Catalog& catalog) {
+    std::map<std::pair<ProjectId, SnapshotOrigin>, size_t> newer_counts;
+    const std::vector<SnapshotEntry>& snapshots = catalog.GetSnapshots();
+    for (auto entry = snapshots.rbegin(); entry != snapshots.rend(); ++entry) {
+      const ProjectEntry* const project = catalog.FindProject(entry->project);
+      if (project == nullptr || entry->origin == SnapshotOrigin::kManual ||
+          entry->state != SnapshotState::kComplete) {
+        continue;
+      }
+      const size_t keep_count = GetKeepCount(*project, entry->origin);
+      const size_t newer_count = newer_counts[{entry->project, entry->origin}]++;
+      if (keep_count > 0 && newer_count >= keep_count && !entry->is_held && !entry->is_send_base) {
+        std::ignore = co_await DeleteUnchangedSnapshot(session_, reader_, *entry);
+      }
+    }
+  }
+
+  // All of them share one cut.
+  Task<> CreateDueSnapshots(const Catalog& catalog) {
+    if (runtime_.Now() < retry_time_) {
+      co_return;
+    }
+    const int64_t now = runtime_.GetWallTime();
+    std::vector<SnapshotEntry> begun;
+    for (const ProjectEntry& project : catalog.GetProjects()) {
+      for (const SnapshotOrigin origin : kScheduledOrigins) {
+        const SnapshotEntry request = {.origin = origin, .name = GetScheduledName(origin, now)};
+        const SnapshotEntry* const existing = catalog.FindSnapshot(project.id, request.name);
+        if (GetKeepCount(project, origin) == 0 ||
+            (existing != nullptr && existing->state == SnapshotState::kComplete)) {
+          continue;
+        }
+        Result<SnapshotEntry> entry =
+            co_await BeginSnapshot(session_, reader_, project.root, request);
+        if (entry) {
+          begun.push_back(std::move(*entry));
+        } else if (entry.error().code != EEXIST) {
+          ReportFailure(request, entry.error());
+        }
+      }
+    }
+    for (const SnapshotEntry& entry : begun) {
+      if (const Status status = co_await CompleteSnapshot(session_, reader_, entry); !status) {
+        ReportFailure(entry, status.error());
+      }
+    }
+  }
+
+  void ReportFailure(const SnapshotEntry& entry, const Error& error) {
+    spdlog::warn("cannot create the scheduled snapshot {}: {}", entry.name, error.ToString());
+    retry_time_ = runtime_.Now() + 3 * session_.GetVolume().GetTiming().lease_period;
+  }
+
+  Session& session_;
+  CatalogReader& reader_;
+  Runtime& runtime_;
+  // By retention block: when the call that creates an incomplete snapshot has timed out.
+  std::map<BlockPointer, Instant> completion_deadlines_;
+  Instant retry_time_{};
+};
+
+}  // namespace
+
+std::string GetScheduledName(SnapshotOrigin origin, int64_t wall_time) {
+  return absl::FormatTime(
+      origin == SnapshotOrigin::kHourly ? "hourly-%Y-%m-%d-%H" : "daily-%Y-%m-%d",
+      absl::FromUnixNanos(wall_time), absl::UTCTimeZone());
+}
+
+Task<> MaintainSnapshots(Session& session, CatalogReader& reader) {
+  SnapshotMaintainer maintainer(session, reader);
+  co_await maintainer.Run();
+}
+
+}  // namespace diskbound

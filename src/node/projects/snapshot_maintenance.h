@@ -1,0 +1,16 @@
+// Runs schedules, and finishes what the commands on snapshots leave to the background.
+#pragma once
+
+#include "node/catalog/catalog_store.h"
+#include "node/session/session.h"
+
+namespace diskbound {
+
+// The name of the snapshot of `origin`, which is not kManual, for the period around `wall_time`.
+std::string GetScheduledName(SnapshotOrigin origin, int64_t wall_time);
+
+// Runs until the session ends. Only the node with the lowest live slot acts, but every step is safe
+// with any number of them. It sends no command while the catalog is empty.
+Task<> MaintainSnapshots(Session& session, CatalogReader& reader);
+
+}  // namespace diskbound

@@ -1,0 +1,246 @@
+#include "node/projects/snapshot_tree.h"
+
+#include <dirent.h>
+
+#include "base/concurrency.h"
+#include "format/name_hash.h"
+#include "node/versions/epoch_reader.h"
+
+namespace diskbound {
+namespace {
+
+constexpr size_t kMaxRecordReadCount = 64;
+
+const SnapshotEntry* FindReadableSnapshot(const Catalog& catalog, SnapshotIndex index) {
+  const SnapshotEntry* const entry = catalog.FindSnapshot(index);
+  return entry != nullptr && entry->state == SnapshotState::kComplete &&
+                 catalog.FindProject(entry->project) != nullptr
+             ? entry
+             : nullptr;
+}
+
+template <typename Body>
+Result<Body> DecodeVersion(RecordAddress address, const Bytes& body) {
+  if (std::optional<Body> value = DecodeBody<Body>(body)) {
+    return std::move(*value);
+  }
+  return MakeDamageError(ErrorKind::kCorruption, address.sector, "invalid record of a snapshot");
+}
+
+}  // namespace
+
+Task<Result<SnapshotTree::Pass>> SnapshotTree::BeginPass(InodeId id) {
+  CatalogPointer catalog = catalog_.GetLatest();
+  if (FindReadableSnapshot(*catalog, GetSnapshotIndex(id)) == nullptr) {
+    CO_ASSIGN_OR_RETURN(catalog, co_await catalog_.Read());
+  }
+  const SnapshotEntry* const entry = FindReadableSnapshot(*catalog, GetSnapshotIndex(id));
+  if (entry == nullptr) {
+    co_return MakeError(ESTALE);
+  }
+  co_return Pass{*entry, catalog->FindProject(entry->project)->root};
+}
+
+template <typename Value>
+Task<Result<Value>> SnapshotTree::EndPass(Pass& pass, Result<Value> result) {
+  const bool is_missing =
+      HasErrorCode(result, ESTALE) || HasErrorKind(result, ErrorKind::kChecksumMismatch);
+  if (pass.unconfirmed_bodies.empty() && !is_missing && !IsDamage(result)) {
+    co_return result;
+  }
+  CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await catalog_.Read());
+  const SnapshotEntry* const entry = FindReadableSnapshot(*catalog, pass.snapshot.index);
+  if (entry == nullptr || entry->retention != pass.snapshot.retention) {
+    co_return MakeError(ESTALE);
+  }
+  for (auto& [address, body] : pass.unconfirmed_bodies) {
+    bodies_.Insert(GetKey(pass, address), std::move(body));
+  }
+  if (is_missing) {
+    co_return ReportDamage(
+        SectorNumber(result.error().sector.value_or(0)),
+        fmt::format("a record or block of the snapshot {:?} is invalid", pass.snapshot.name));
+  }
+  co_return result;
+}
+
+Task<Result<Bytes>> SnapshotTree::ReadBody(Pass& pass, RecordAddress address) {
+  if (const Bytes* const cached = bodies_.Find(GetKey(pass, address))) {
+    co_return *cached;
+  }
+  CO_ASSIGN_OR_RETURN(Bytes body, co_await ReadBodyAtEpoch(reader_, address, pass.snapshot.epoch));
+  if (pass.unconfirmed_bodies.size() < kBodyCacheSize) {
+    pass.unconfirmed_bodies.emplace(address, body);
+  }
+  co_return body;
+}
+
+Task<Result<Inode>> SnapshotTree::ReadVersion(Pass& pass, InodeId id, bool reads_times) {
+  const RecordAddress state_address = id.GetAddress(kDirectoryStateIndex);
+  CO_ASSIGN_OR_RETURN(Bytes body, co_await ReadBody(pass, id.GetAddress()));
+  CO_ASSIGN_OR_RETURN(Inode inode, DecodeVersion<Inode>(id.GetAddress(), body));
+  // The state of a nested project's root belongs to that project.
+  if (!reads_times || !S_ISDIR(inode.mode) || (IsProjectRoot(inode) && id != pass.root)) {
+    co_return inode;
+  }
+  CO_ASSIGN_OR_RETURN(body, co_await ReadBody(pass, state_address));
+  CO_ASSIGN_OR_RETURN(const DirectoryState state,
+                      DecodeVersion<DirectoryState>(state_address, body));
+  inode.modification_time = state.modification_time;
+  inode.change_time = std::max(inode.change_time, state.change_time);
+  co_return inode;
+}
+
+Task<Status> SnapshotTree::CheckContainsEntries(Pass& pass, InodeId directory) {
+  CO_ASSIGN_OR_RETURN(const Inode inode,
+                      co_await ReadVersion(pass, directory, /*reads_times=*/false));
+  if (!S_ISDIR(inode.mode)) {
+    co_return MakeError(ENOTDIR);
+  }
+  co_return IsProjectRoot(inode) && directory != pass.root ? MakeError(EXDEV) : Status();
+}
+
+Task<Result<InodeId>> SnapshotTree::SearchTrie(Pass& pass, InodeId directory,
+                                               std::string_view name) {
+  CO_RETURN_IF_ERROR(co_await CheckContainsEntries(pass, directory));
+  const NameHash hash(name, volume_.GetSuperblock().volume_key);
+  RecordAddress address = directory.GetAddress(kRootBucketIndex);
+  CO_ASSIGN_OR_RETURN(Bytes body, co_await ReadBody(pass, address));
+  for (size_t depth = 0; depth < kMaxTrieDepth && HasType<InteriorBucket>(body); ++depth) {
+    CO_ASSIGN_OR_RETURN(const InteriorBucket bucket, DecodeVersion<InteriorBucket>(address, body));
+    address = hash.GetChildAddress(bucket, depth);
+    CO_ASSIGN_OR_RETURN(body, co_await ReadBody(pass, address));
+  }
+  CO_ASSIGN_OR_RETURN(const LeafBucket leaf, DecodeVersion<LeafBucket>(address, body));
+  const auto entry = std::ranges::find(leaf.entries, name, &DirectoryEntry::name);
+  if (entry == leaf.entries.end()) {
+    co_return MakeError(ENOENT);
+  }
+  // The caller reads the inode next, so one confirmation serves both. A cached leaf suggests a
+  // tree walk, which also needs the leaf's other inodes.
+  const bool is_tree_walk = bodies_.Find(GetKey(pass, address)) != nullptr &&
+                            bodies_.Find(GetKey(pass, entry->inode.GetAddress())) == nullptr;
+  const std::span loaded = is_tree_walk ? std::span(leaf.entries) : std::span(entry, 1);
+  std::ignore = co_await ForEachConcurrently(
+      loaded, kMaxRecordReadCount, [&](const DirectoryEntry& sibling) -> Task<Status> {
+        std::ignore = co_await ReadVersion(pass, sibling.inode, /*reads_times=*/true);
+        co_return Status();
+      });
+  co_return entry->inode;
+}
+
+Task<Result<std::vector<DirectoryEntry>>> SnapshotTree::ReadTrie(Pass& pass, InodeId directory) {
+  CO_RETURN_IF_ERROR(co_await CheckContainsEntries(pass, directory));
+  std::vector<DirectoryEntry> entries;
+  std::vector<RecordAddress> level = {directory.GetAddress(kRootBucketIndex)};
+  for (size_t depth = 0; !level.empty(); ++depth) {
+    // By index, so that every listing has the same order.
+    std::vector<Bytes> bodies(level.size());
+    CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+        level, kMaxRecordReadCount, [&](const RecordAddress& address) -> Task<Status> {
+          CO_ASSIGN_OR_RETURN(bodies[&address - level.data()], co_await ReadBody(pass, address));
+          co_return Status();
+        }));
+    std::vector<RecordAddress> children;
+    for (size_t index = 0; index < level.size(); ++index) {
+      if (const auto interior = DecodeBody<InteriorBucket>(bodies[index]);
+          interior && depth < kMaxTrieDepth) {
+        for (size_t child = 0; child < kSectorsPerBlock; ++child) {
+          children.push_back(interior->children.GetAddress(child));
+        }
+        continue;
+      }
+      CO_ASSIGN_OR_RETURN(LeafBucket leaf, DecodeVersion<LeafBucket>(level[index], bodies[index]));
+      std::ranges::move(leaf.entries, std::back_inserter(entries));
+    }
+    level = std::move(children);
+  }
+  co_return entries;
+}
+
+Task<Result<InodeId>> SnapshotTree::FindSnapshotDirectory(InodeId directory) {
+  CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await catalog_.Read());
+  if (catalog->FindProject(directory) == nullptr) {
+    co_return MakeError(ENOENT);
+  }
+  co_return ToggleSnapshotDirectory(directory);
+}
+
+Inode SnapshotTree::MakeSnapshotDirectoryInode(InodeId id) const {
+  const InodeId root = ToggleSnapshotDirectory(id);
+  const CatalogPointer catalog = catalog_.GetLatest();
+  Inode inode = {.mode = S_IFDIR | 0555, .link_count = 1, .parent = root};
+  const ProjectEntry* const project = catalog->FindProject(root);
+  for (const SnapshotEntry& snapshot : catalog->GetSnapshots()) {
+    if (project != nullptr && snapshot.project == project->id) {
+      inode.access_time = inode.modification_time = inode.change_time = snapshot.creation_time;
+    }
+  }
+  return inode;
+}
+
+Task<Result<std::vector<DirectoryEntry>>> SnapshotTree::ListSnapshots(InodeId id) {
+  CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await catalog_.Read());
+  const ProjectEntry* const project = catalog->FindProject(ToggleSnapshotDirectory(id));
+  if (project == nullptr) {
+    co_return MakeError(ENOENT);
+  }
+  std::vector<DirectoryEntry> entries;
+  for (const SnapshotEntry& snapshot : catalog->GetSnapshots()) {
+    if (snapshot.project == project->id && snapshot.state == SnapshotState::kComplete) {
+      entries.push_back({snapshot.name, ToggleSnapshot(project->root, snapshot), DT_DIR});
+    }
+  }
+  co_return entries;
+}
+
+Task<Result<Inode>> SnapshotTree::ReadInode(InodeId id) {
+  if (GetSnapshotIndex(id) == kSnapshotDirectoryIndex) {
+    co_return MakeSnapshotDirectoryInode(id);
+  }
+  CO_ASSIGN_OR_RETURN(Pass pass, co_await BeginPass(id));
+  const InodeId live_id = ToggleSnapshot(id, pass.snapshot);
+  CO_ASSIGN_OR_RETURN(
+      Inode inode,
+      co_await EndPass(pass, co_await ReadVersion(pass, live_id, /*reads_times=*/true)));
+  inode.parent = live_id == pass.root ? ToggleSnapshotDirectory(pass.root)
+                                      : ToggleSnapshot(inode.parent, pass.snapshot);
+  co_return inode;
+}
+
+Task<Result<InodeId>> SnapshotTree::FindEntry(InodeId directory, std::string name) {
+  if (GetSnapshotIndex(directory) == kSnapshotDirectoryIndex) {
+    CO_ASSIGN_OR_RETURN(const auto entries, co_await ListSnapshots(directory));
+    const auto entry = std::ranges::find(entries, name, &DirectoryEntry::name);
+    co_return entry != entries.end() ? Result<InodeId>(entry->inode) : MakeError(ENOENT);
+  }
+  CO_ASSIGN_OR_RETURN(Pass pass, co_await BeginPass(directory));
+  const InodeId live_id = ToggleSnapshot(directory, pass.snapshot);
+  CO_ASSIGN_OR_RETURN(const InodeId id,
+                      co_await EndPass(pass, co_await SearchTrie(pass, live_id, name)));
+  co_return ToggleSnapshot(id, pass.snapshot);
+}
+
+Task<Result<std::vector<DirectoryEntry>>> SnapshotTree::ReadEntries(InodeId directory) {
+  if (GetSnapshotIndex(directory) == kSnapshotDirectoryIndex) {
+    co_return co_await ListSnapshots(directory);
+  }
+  CO_ASSIGN_OR_RETURN(Pass pass, co_await BeginPass(directory));
+  const InodeId live_id = ToggleSnapshot(directory, pass.snapshot);
+  CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries,
+                      co_await EndPass(pass, co_await ReadTrie(pass, live_id)));
+  for (DirectoryEntry& entry : entries) {
+    entry.inode = ToggleSnapshot(entry.inode, pass.snapshot);
+  }
+  co_return entries;
+}
+
+Task<Error> SnapshotTree::ClassifyBlockError(InodeId id, Error error) {
+  Result<Pass> pass = co_await BeginPass(id);
+  if (!pass) {
+    co_return pass.error();
+  }
+  co_return (co_await EndPass(*pass, Status(tl::unexpected(std::move(error))))).error();
+}
+
+}  // namespace diskbound

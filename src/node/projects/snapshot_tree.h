@@ -1,0 +1,70 @@
+// Reads the inodes and directories below `.snapshots`, whose ids node/api/snapshot_ids.h defines.
+#pragma once
+
+#include <map>
+
+#include "node/api/snapshot_ids.h"
+#include "node/catalog/catalog_store.h"
+
+namespace diskbound {
+
+// Checks no permissions, waits for no peer and writes nothing. A call fails with ESTALE if its
+// snapshot has been deleted, and with EXDEV for the entries of a nested project's root, which the
+// snapshot does not contain.
+class SnapshotTree {
+ public:
+  SnapshotTree(Volume& volume, RecordReader& reader, CatalogReader& catalog)
+      : volume_(volume), reader_(reader), catalog_(catalog) {}
+
+  // Returns the id of `.snapshots` in the live `directory`, or fails with ENOENT.
+  Task<Result<InodeId>> FindSnapshotDirectory(InodeId directory);
+
+  // The times of a directory are those that stat(2) shows, and its `parent` is a snapshot's id.
+  Task<Result<Inode>> ReadInode(InodeId id);
+  Task<Result<InodeId>> FindEntry(InodeId directory, std::string name);
+  Task<Result<std::vector<DirectoryEntry>>> ReadEntries(InodeId directory);
+
+  // For a failed read of a block that the inode `id` points to. A mismatch is damage only if the
+  // snapshot still exists.
+  Task<Error> ClassifyBlockError(InodeId id, Error error);
+
+ private:
+  // The records that one call reads from a snapshot. Once a deletion has started, their copies may
+  // be missing, so their values count only if the snapshot exists after the last read.
+  struct Pass {
+    SnapshotEntry snapshot;
+    // The live id of the project's root.
+    InodeId root;
+    std::map<RecordAddress, Bytes> unconfirmed_bodies;
+  };
+  // The sector, and the allocation id that a snapshot's inode id would have.
+  using RecordKey = std::pair<SectorNumber, uint64_t>;
+
+  static constexpr size_t kBodyCacheSize = 16384;
+
+  static RecordKey GetKey(const Pass& pass, RecordAddress address) {
+    return {address.sector, address.allocation_id ^ pass.snapshot.retention.allocation_id};
+  }
+
+  Task<Result<Pass>> BeginPass(InodeId id);
+  // Returns `result`, or the error that replaces it.
+  template <typename Value>
+  Task<Result<Value>> EndPass(Pass& pass, Result<Value> result);
+  Task<Result<Bytes>> ReadBody(Pass& pass, RecordAddress address);
+  // These take and return live ids.
+  Task<Result<Inode>> ReadVersion(Pass& pass, InodeId id, bool reads_times);
+  Task<Status> CheckContainsEntries(Pass& pass, InodeId directory);
+  Task<Result<InodeId>> SearchTrie(Pass& pass, InodeId directory, std::string_view name);
+  Task<Result<std::vector<DirectoryEntry>>> ReadTrie(Pass& pass, InodeId directory);
+
+  // For `.snapshots` itself.
+  [[nodiscard]] Inode MakeSnapshotDirectoryInode(InodeId id) const;
+  Task<Result<std::vector<DirectoryEntry>>> ListSnapshots(InodeId id);
+
+  Volume& volume_;
+  RecordReader& reader_;
+  CatalogReader& catalog_;
+  BoundedCache<RecordKey, Bytes> bodies_{kBodyCacheSize};
+};
+
+}  // namespace diskbound

@@ -89,7 +89,7 @@ struct CatalogPage {
   std::vector<SnapshotEntry> snapshots;
 };
 
-// Both blocks hold the same CatalogPage.
+// Both blocks hold the same CatalogPage. A repair replaces a damaged one by kNoBlock.
 struct CatalogPagePointer {
   bool operator==(const CatalogPagePointer&) const = default;
   void Visit(auto& archive) { archive(Uint48{blocks[0]}, Uint48{blocks[1]}, checksum); }

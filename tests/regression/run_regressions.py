@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the cases of bug_*.py, each on a cluster of its own. README.md describes the verdicts."""
+"""Runs the cases of bug_*.py and feature_*.py, each on its own cluster. See README.md."""
 
 import argparse
 import contextlib
@@ -120,9 +120,10 @@ def parse_options():
 
 def main():
     options = parse_options()
-    pattern = f"bug_{options.case.partition('.')[0]}_*.py" if options.case else "bug_*.py"
-    for path in sorted(DIRECTORY.glob(pattern)):
-        importlib.import_module(path.stem)
+    pattern = f"{options.case.partition('.')[0]}_*.py" if options.case else "*.py"
+    for prefix in ("bug", "feature"):
+        for path in sorted(DIRECTORY.glob(f"{prefix}_{pattern}")):
+            importlib.import_module(path.stem)
     prefixes = tuple(options.prefixes or [""])
     names = [name for name in CASES if name.startswith(prefixes) and options.case in (None, name)]
     if options.list:

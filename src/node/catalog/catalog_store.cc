@@ -7,13 +7,15 @@
 namespace diskbound {
 namespace {
 
+bool IsPageCopy(BlockNumber block) { return block != kNoBlock; }
+
 bool IsBadBlock(const Result<CatalogPage>& result) {
   return IsDamage(result) || HasErrorKind(result, ErrorKind::kChecksumMismatch);
 }
 
 Task<Result<CatalogPage>> ReadPage(Volume& volume, CatalogPagePointer pointer) {
-  Result<CatalogPage> page;
-  for (const BlockNumber block : pointer.blocks) {
+  Result<CatalogPage> page = MakeError(ErrorKind::kCorruption);
+  for (const BlockNumber block : pointer.blocks | std::views::filter(IsPageCopy)) {
     page = co_await ReadImmutableBlock<CatalogPage>(volume, block, pointer.checksum);
     if (!IsBadBlock(page)) {
       break;
@@ -111,7 +113,7 @@ Task<Status> CatalogEditor::WritePage(size_t page_index, CatalogPage page,
                                       ReserveAccess reserve_access) {
   CatalogRoot root = catalog_->GetRoot();
   if (page_index < root.pages.size()) {
-    for (const BlockNumber block : root.pages[page_index].blocks) {
+    for (const BlockNumber block : root.pages[page_index].blocks | std::views::filter(IsPageCopy)) {
       CO_RETURN_IF_ERROR(AddBlocks(superblock_, block, 1, freed_blocks_));
     }
     Allocator::FreeOrReuseBlocks(transaction_, std::move(freed_blocks_));

@@ -55,6 +55,9 @@ class SnapshotMaintainer {
     for (const SnapshotEntry& entry : catalog.GetSnapshots()) {
       if (entry.state == SnapshotState::kDeleting) {
         std::ignore = co_await TryEraseSnapshot(session_, reader_, entry);
+      } else if (catalog.FindProject(entry.project) == nullptr) {
+        // A repair has dropped the page of its project, so nobody can read or delete it.
+        std::ignore = co_await DeleteUnchangedSnapshot(session_, reader_, entry);
       } else if (entry.state == SnapshotState::kIncomplete) {
         const Instant deadline =
             completion_deadlines_.try_emplace(entry.retention, runtime_.Now() + timeout)

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "format/catalog_records.h"
 #include "tools/fsck/block_set.h"
 #include "tools/fsck/fsck.h"
 #include "tools/fsck/progress_timer.h"
@@ -124,6 +125,10 @@ struct Analysis {
   // This pass added to `suspects.contested_blocks`, so it may blame the wrong owner.
   bool has_new_conflict = false;
   ProgressTimer progress_timer{volume.runtime};
+
+  // From the catalog. The projects are by their roots.
+  std::map<InodeId, ProjectEntry> projects;
+  std::vector<SnapshotEntry> snapshots;
 
   // From the slots.
   Usage recorded_usage;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/concurrency.h"
+#include "tools/fsck/catalog_check.h"
 #include "tools/fsck/file_check.h"
 #include "tools/fsck/validity.h"
 
@@ -125,6 +126,7 @@ Task<Status> TreeCheck::CheckInode(const PathNode& file, const Inode& inode) {
     analysis_.suspects.damaged_files.insert(file.id);
   }
   if (S_ISDIR(inode.mode)) {
+    CheckProjectRoot(analysis_, file, inode);
     co_return co_await tries_.CheckDirectory(
         std::make_shared<PathNode>(file.parent, file.name, file.id));
   }

@@ -1,0 +1,192 @@
+// The calls of node/api/projects.h, and the maintenance that follows them.
+#include "support/project_fixture.h"
+
+namespace diskbound {
+namespace {
+
+using namespace std::chrono_literals;
+using project_protocol::HoldKind;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ProjectAdministrationTest : public ProjectFixture {
+ protected:
+  std::vector<std::string> ListProjectPaths(const std::string& path, const Credentials& caller) {
+    std::vector<std::string> paths;
+    const auto list = Run(Projects(second_).ListProjects(caller, GetId(path), {}));
+    for (const project_protocol::ProjectInfo& project : list.value().projects) {
+      paths.push_back(project.path);
+    }
+    return paths;
+  }
+  void SetHold(const std::string& name, HoldKind kind, bool is_held) {
+    CHECK(Run(Projects(first_).SetHold(root_, GetId("p"), {name, kind, is_held})));
+  }
+
+  const Credentials user_ = {.uid = 7, .gid = 7};
+};
+INSTANTIATE_TEST_SUITE_P(Fencing, ProjectAdministrationTest, testing::Values(false),
+                         GetFencingModeName);
+
+TEST_P(ProjectAdministrationTest, ListFollowsRenamesAndPermissions) {
+  MakeDirectories({"a", "private"});
+  MakeProjects({"a/p", "private/q"});
+  MakeDirectories({"a/p/d"});
+  ASSERT_OK(Run(first_.SetAttributes(root_, GetId("private"), {.mode = 0711})));
+  MovePath("a", "b");
+  EXPECT_THAT(ListProjectPaths("", root_), ElementsAre("", "b/p", "private/q"));
+  EXPECT_THAT(ListProjectPaths("", user_), ElementsAre("", "b/p"));
+  EXPECT_THAT(ListProjectPaths("b", user_), ElementsAre("..", "p"));
+  EXPECT_THAT(ListProjectPaths("b/p/d", user_), ElementsAre(".."));
+}
+
+TEST_P(ProjectAdministrationTest, OnlyRootAndTheOwnerChangeSnapshots) {
+  MakeProjects({"p"});
+  MakeDirectories({"d"});
+  TakeSnapshot("p", "s");
+  const InodeId id = GetId("p");
+  Projects projects(first_);
+  ASSERT_OK(Run(first_.SetAttributes(root_, id, {.mode = 0777})));
+  EXPECT_EQ(RunForErrno(projects.CreateSnapshot(user_, id, {"t"})), EPERM);
+  EXPECT_EQ(RunForErrno(projects.DeleteSnapshot(user_, id, {"s"})), EPERM);
+  EXPECT_EQ(RunForErrno(projects.SetHold(user_, id, {"s"})), EPERM);
+  EXPECT_EQ(RunForErrno(projects.SetSchedule(user_, id, {1, 1})), EPERM);
+  for (const char* path : {"p", "d"}) {
+    ASSERT_OK(Run(first_.SetAttributes(root_, GetId(path), {.uid = user_.uid})));
+  }
+  ASSERT_OK(Run(projects.DeleteSnapshot(user_, id, {"s"})));
+  EXPECT_EQ(RunForErrno(projects.DeleteProject(user_, id)), EPERM);
+  EXPECT_EQ(RunForErrno(projects.CreateProject(user_, GetId("d"))), EPERM);
+}
+
+TEST_P(ProjectAdministrationTest, RefusesInvalidRequests) {
+  MakeProjects({"p"});
+  MakeDirectories({"p/d", "empty"});
+  TakeSnapshot("p", "s");
+  Projects projects(first_);
+  EXPECT_EQ(RunForErrno(projects.CreateProject(root_, GetId("p"))), EEXIST);
+  EXPECT_EQ(RunForErrno(projects.CreateSnapshot(root_, GetId("p"), {"s"})), EEXIST);
+  EXPECT_EQ(RunForErrno(projects.CreateSnapshot(root_, GetId("p/d"), {"s"})), EINVAL);
+  for (const char* name : {"", ".", "..", "a/b", "a@b"}) {
+    EXPECT_EQ(RunForErrno(projects.CreateSnapshot(root_, GetId("p"), {name})), EINVAL) << name;
+  }
+  EXPECT_EQ(RunForErrno(projects.SetSchedule(root_, GetId("p"), {200, 100})), EINVAL);
+  EXPECT_EQ(DeleteSnapshot("p", "missing"), ENOENT);
+  EXPECT_EQ(RunForErrno(projects.DeleteProject(root_, GetId("p"))), ENOTEMPTY);
+  ASSERT_OK(Run(first_.RemoveDirectory(root_, GetEntry("p/d"))));
+  EXPECT_EQ(RunForErrno(first_.RemoveDirectory(root_, GetEntry("p"))), EBUSY);
+  EXPECT_EQ(
+      RunForErrno(first_.Rename(root_, GetEntry("empty"), GetEntry("p"), RenameMode::kReplace)),
+      EBUSY);
+}
+
+TEST_P(ProjectAdministrationTest, EachHoldPreventsTheDeletion) {
+  MakeProjects({"p"});
+  TakeSnapshot("p", "s");
+  for (const HoldKind kind : {HoldKind::kUser, HoldKind::kSendBase}) {
+    SetHold("s", kind, true);
+    EXPECT_EQ(DeleteSnapshot("p", "s"), EBUSY);
+    SetHold("s", kind, false);
+  }
+  EXPECT_EQ(DeleteSnapshot("p", "s"), 0);
+}
+
+TEST_P(ProjectAdministrationTest, DeletingEverythingReturnsEveryBlock) {
+  MakeProjects({"p"});
+  // These names need several pages of the catalog.
+  const auto get_name = [](int index) { return MakeLongName(index); };
+  for (int index = 0; index < 40; ++index) {
+    WriteFile("p/file", get_name(index));
+    TakeSnapshot("p", get_name(index));
+  }
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/" + get_name(20)), (Tree{{"file", get_name(20)}}));
+  CheckVolume();
+  RemoveFile("p/file");
+  for (int index = 0; index < 40; ++index) {
+    ASSERT_EQ(DeleteSnapshot("p", get_name(index * 7 % 40)), 0);
+  }
+  ASSERT_OK(Run(Projects(first_).DeleteProject(root_, GetId("p"))));
+  ASSERT_OK(Run(first_.RemoveDirectory(root_, GetEntry("p"))));
+  WaitForReclamation();
+  const CheckReport report = CheckVolume();
+  EXPECT_EQ(report.used_block_count + report.orphan_block_count, 0);
+}
+
+TEST_P(ProjectAdministrationTest, ScheduleCreatesAndExpiresExceptHeldSnapshots) {
+  MakeProjects({"p"});
+  TakeSnapshot("p", "manual");
+  ASSERT_OK(Run(Projects(second_).SetSchedule(root_, GetId("p"), {.keep_hourly = 2})));
+  world_.RunFor(kLeasePeriod);
+  const std::vector<std::string> first_names = ListSnapshotNames("p");
+  ASSERT_THAT(first_names, ElementsAre("manual", testing::StartsWith("hourly-")));
+  SetHold(first_names[1], HoldKind::kUser, true);
+  std::vector<std::string> newest_names;
+  for (int hour = 0; hour < 4; ++hour) {
+    machine_.wall_clock_offset += 1h;
+    world_.RunFor(kLeasePeriod);
+    newest_names.push_back(ListSnapshotNames("p").back());
+  }
+  EXPECT_THAT(ListSnapshotNames("p"),
+              ElementsAre("manual", first_names[1], newest_names[2], newest_names[3]));
+
+  machine_.wall_clock_offset += 10000h;
+  world_.RunFor(kLeasePeriod);
+  EXPECT_THAT(ListSnapshotNames("p"),
+              ElementsAre("manual", first_names[1], newest_names[3], testing::_));
+}
+
+TEST_P(ProjectAdministrationTest, PeerContinuesTheScheduleOfADeadNode) {
+  MakeProjects({"p"});
+  const InodeId id = GetId("p");
+  ASSERT_OK(Run(Projects(first_).SetSchedule(root_, id, {.keep_daily = 3})));
+  for (const bool stalls_first : {true, false}) {
+    world_.RunFor(kLeasePeriod);
+    const size_t count = ListSnapshotNames("p").size();
+    lun_.SetInterceptor([=](const LunCommand& command, CommandPlan& plan) {
+      plan.is_held = (command.initiator == "first") == stalls_first;
+    });
+    machine_.wall_clock_offset += 24h;
+    world_.RunFor(2 * kLeasePeriod);
+    const auto list = Run(Projects(stalls_first ? second_ : first_).ListProjects(root_, id, {}));
+    EXPECT_EQ(list.value().projects.at(0).snapshot_count, count + 1);
+    Heal();
+  }
+  CheckVolume();
+}
+
+TEST_P(ProjectAdministrationTest, InterruptedCreationLeavesNothingBehind) {
+  MakeProjects({"p"});
+  const InodeId id = GetId("p");
+  const uint64_t block_count = CheckVolume().used_block_count;
+  for (const bool is_repeated : {false, true}) {
+    // The first CAW of the cut follows the commit of the incomplete entry.
+    bool is_stalled = false;
+    InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+      is_stalled |=
+          command.kind == Command::Kind::kCompareAndWrite && command.sector == SectorNumber(10);
+      plan.is_held = is_stalled;
+    });
+    const auto create = [](Filesystem& node, InodeId root) -> Task<> {
+      const Credentials caller;
+      const project_protocol::SnapshotRequest request = {"s"};
+      std::ignore = co_await Projects(node).CreateSnapshot(caller, root, request);
+    };
+    process_.Spawn(create(first_, id));
+    world_.RunFor(1s);
+    ASSERT_TRUE(is_stalled);
+    EXPECT_THAT(ListSnapshotNames("p"), IsEmpty());
+    if (is_repeated) {
+      ASSERT_OK(Run(Projects(second_).CreateSnapshot(root_, id, {"s"})));
+      ASSERT_OK(Run(Projects(second_).DeleteSnapshot(root_, id, {"s"})));
+    }
+    WaitForReclamation();
+    EXPECT_EQ(CheckVolume().used_block_count, block_count);
+    Heal();
+    // The resumed node may repeat its call.
+    std::ignore = DeleteSnapshot("p", "s");
+    WaitForReclamation();
+  }
+}
+
+}  // namespace
+}  // namespace diskbound

@@ -121,13 +121,12 @@ Task<Result<ProjectInfo>> DescribeProject(Node& node, const Catalog& catalog, Pr
   }
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
       entries, kMaxListReadCount, [&](const SnapshotEntry& entry) -> Task<Status> {
-        const auto summary = co_await ReadRetentionSummary(node.reader, entry.retention);
-        info.snapshots[&entry - entries.data()].retained_block_count =
-            summary ? summary->block_count : 0;
+        const auto count = co_await ReadRetainedBlockCount(node.reader, entry.retention);
+        info.snapshots[&entry - entries.data()].retained_block_count = count.value_or(0);
         // The snapshot stays listed if only its size is unknown.
-        co_return IsDamage(summary) || HasErrorCode(summary, ESTALE)
+        co_return count || IsDamage(count) || HasErrorCode(count, ESTALE)
             ? Status()
-            : summary.map([](const RetentionSummary&) {});
+            : tl::unexpected(count.error());
       }));
   co_return info;
 }

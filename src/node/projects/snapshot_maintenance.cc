@@ -32,17 +32,18 @@ class SnapshotMaintainer {
       : session_(session), reader_(reader), runtime_(session.GetVolume().GetRuntime()) {}
 
   Task<> Run() {
-    while (co_await session_.GetMembership().WaitForHeartbeat()) {
-      // The first is refreshed periodically, and the second knows this node's own changes.
-      const CatalogPointer known = session_.GetCoverage().GetCatalog();
+    constexpr uint64_t kHeartbeatsPerIdleRead = 10;
+    Coverage& coverage = session_.GetCoverage();
+    for (uint64_t count = 1; co_await session_.GetMembership().WaitForHeartbeat(); ++count) {
+      const bool has_snapshots = coverage.GetCatalog() && !coverage.GetCatalog()->GetSnapshots().empty();
       if (!HasLowestLiveSlot(session_.GetMembership()) ||
-          ((!known || known->GetPages().empty()) && reader_.GetLatest()->GetPages().empty())) {
+          (!has_snapshots && count % kHeartbeatsPerIdleRead != 0) || !co_await coverage.Refresh()) {
         continue;
       }
-      if (const Result<CatalogPointer> catalog = co_await reader_.Read()) {
-        co_await FinishDeletions(**catalog);
-        co_await ExpireSnapshots(**catalog);
-        co_await CreateDueSnapshots(**catalog);
+      if (const CatalogPointer catalog = coverage.GetCatalog()) {
+        co_await FinishDeletions(*catalog);
+        co_await ExpireSnapshots(*catalog);
+        co_await CreateDueSnapshots(*catalog);
       }
     }
   }

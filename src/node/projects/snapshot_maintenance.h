@@ -10,7 +10,7 @@ namespace diskbound {
 std::string GetScheduledName(SnapshotOrigin origin, int64_t wall_time);
 
 // Runs until the session ends. Only the node with the lowest live slot acts, but every step is safe
-// with any number of them. It sends no command while the catalog is empty.
+// with any number of them.
 Task<> MaintainSnapshots(Session& session, CatalogReader& reader);
 
 }  // namespace diskbound

@@ -1,7 +1,6 @@
 // diskbound project: makes directories the roots of projects, and lists those.
 #include "cli/project_command.h"
 
-#include <absl/strings/ascii.h>
 #include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
@@ -20,7 +19,7 @@ struct ProjectArguments {
 
 nlohmann::ordered_json ConvertProjectToJson(const ProjectInfo& project) {
   nlohmann::ordered_json object;
-  SetJsonText(object, "path", project.path);
+  SetJsonPath(object, "path", project.path);
   object["snapshot_count"] = project.snapshot_count;
   object["keep_hourly"] = project.schedule.keep_hourly;
   object["keep_daily"] = project.schedule.keep_daily;
@@ -61,7 +60,7 @@ Status RunProjectList(const ProjectSelection& selection) {
     objects.push_back(ConvertProjectToJson(project));
     rows.push_back({std::to_string(project.snapshot_count),
                     std::to_string(project.schedule.keep_hourly),
-                    std::to_string(project.schedule.keep_daily), QuoteIfNeeded(project.path)});
+                    std::to_string(project.schedule.keep_daily), EscapePath(project.path)});
   }
   selection.prints_json ? PrintJson(objects) : PrintColumns(rows);
   return {};
@@ -109,21 +108,6 @@ Result<std::vector<ProjectInfo>> ProjectSelection::ListProjects(
   ASSIGN_OR_RETURN(project_protocol::ProjectList list,
                    diskbound::ListProjects(*directory, request));
   return std::move(list.projects);
-}
-
-std::string QuoteIfNeeded(const std::string& text) {
-  const bool is_plain = std::ranges::all_of(text, [](char character) {
-    return absl::ascii_isgraph(character) && character != '"' && character != '\\';
-  });
-  return is_plain ? text : QuoteText(text);
-}
-
-void SetJsonText(nlohmann::ordered_json& object, const std::string& key, const std::string& text) {
-  using Handler = nlohmann::json::error_handler_t;
-  const nlohmann::ordered_json& value = object[key] = text;
-  if (value.dump(-1, ' ', false, Handler::replace) != value.dump(-1, ' ', false, Handler::ignore)) {
-    object[key + "_base64"] = absl::Base64Escape(text);
-  }
 }
 
 void PrintColumns(const std::vector<std::vector<std::string>>& rows) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cli/command.h"
+#include "cli/tree_output.h"
 #include "tools/projects/project_client.h"
 
 namespace diskbound {
@@ -18,12 +19,6 @@ struct ProjectSelection {
   std::optional<std::string> directory;
   bool prints_json = false;
 };
-
-// Returns `text`, or if it has other bytes than printable ASCII without spaces, QuoteText(text).
-std::string QuoteIfNeeded(const std::string& text);
-
-// Sets `object[key]` to `text`. If that is not UTF-8, `key`_base64 also gets its exact bytes.
-void SetJsonText(nlohmann::ordered_json& object, const std::string& key, const std::string& text);
 
 // Prints `rows`, of which the first is the header, in aligned columns.
 void PrintColumns(const std::vector<std::vector<std::string>>& rows);

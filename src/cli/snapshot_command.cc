@@ -34,8 +34,8 @@ std::string FormatCreationTime(const SnapshotInfo& snapshot) {
 nlohmann::ordered_json ConvertSnapshotToJson(const std::string& path,
                                              const SnapshotInfo& snapshot) {
   nlohmann::ordered_json object;
-  SetJsonText(object, "path", path);
-  SetJsonText(object, "name", snapshot.name);
+  SetJsonPath(object, "path", path);
+  SetJsonPath(object, "name", snapshot.name);
   object["id"] = fmt::format("{:016x}", snapshot.id);
   object["creation_time"] = FormatCreationTime(snapshot);
   object["origin"] = snapshot.origin == SnapshotOrigin::kHourly  ? "hourly"
@@ -67,7 +67,7 @@ Status RunSnapshotCreate(const SnapshotPath& path, bool prints_json) {
     fmt::print(std::cerr,
                "diskbound snapshot: the snapshot excludes {}, which is another project\n",
                QuoteText(nested.path));
-    SetJsonText(excluded.emplace_back(), "path", nested.path);
+    SetJsonPath(excluded.emplace_back(), "path", nested.path);
   }
   if (prints_json) {
     PrintJson(object);
@@ -108,7 +108,7 @@ Status RunSnapshotList(const ProjectSelection& selection) {
                       snapshot.is_held        ? "held"
                       : snapshot.is_send_base ? "send"
                                               : "-",
-                      QuoteIfNeeded(project.path + "@" + snapshot.name)});
+                      EscapePath(project.path + "@" + snapshot.name)});
     }
   }
   selection.prints_json ? PrintJson(objects) : PrintColumns(rows);
@@ -125,7 +125,7 @@ Status RunSnapshotSchedule(const ScheduleArguments& arguments) {
   }
   if (arguments.prints_json) {
     nlohmann::ordered_json object;
-    SetJsonText(object, "path", project.path);
+    SetJsonPath(object, "path", project.path);
     object["keep_hourly"] = schedule.keep_hourly;
     object["keep_daily"] = schedule.keep_daily;
     PrintJson(object);

@@ -1,7 +1,9 @@
 // The ioctl commands of the client library and of `diskbound`.
+#include "base/bulk_protocol.h"
 #include "base/publish_protocol.h"
 #include "base/repair_protocol.h"
 #include "frontend/fuse/admin_operations.h"
+#include "frontend/fuse/bulk_operations.h"
 #include "frontend/fuse/dispatch.h"
 #include "frontend/linux/mount_table.h"
 
@@ -52,6 +54,12 @@ void DispatchIoctl(fuse_req_t request, fuse_ino_t node_id, Command command, void
   if ((flags & FUSE_IOCTL_DIR) != 0 && static_cast<uint32_t>(command) == admin_protocol::kCommand) {
     const auto* const bytes = static_cast<const uint8_t*>(input);
     SpawnRequest<RunAdminCommand>(request, node_id, file->fh, Bytes(bytes, bytes + input_size));
+    return;
+  }
+  if ((flags & FUSE_IOCTL_DIR) != 0 &&
+      static_cast<uint32_t>(command) == bulk_protocol::kListCommand) {
+    SpawnRequest<ListWithAttributes>(request, node_id, file->fh,
+                                     std::string(static_cast<const char*>(input), input_size));
     return;
   }
   switch ((flags & FUSE_IOCTL_DIR) != 0 ? 0 : static_cast<uint32_t>(command)) {

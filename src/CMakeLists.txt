@@ -26,6 +26,7 @@ set(session_layers ${shared} node/api node/inode node/volume node/transaction no
   node/versions node/session)
 add_module(node/directory USES ${session_layers})
 add_module(node/preservation USES ${session_layers} node/directory)
+add_module(node/projects USES ${session_layers} node/membership)
 add_module(node/keys USES ${session_layers} node/membership)
 add_module(node/paths USES ${session_layers} node/keys)
 add_module(node/file USES ${session_layers} node/keys)
@@ -34,7 +35,7 @@ add_module(node/contents USES ${session_layers} node/membership node/keys node/f
 # Implements node/api/filesystem.h, so the users of that header link it.
 add_module(node/operations
   USES ${session_layers} node/membership node/directory node/keys node/paths node/file node/lock
-       node/contents node/preservation)
+       node/contents node/preservation node/projects)
 
 add_module(frontend USES ${shared} node/api LIBRARIES diskbound_node_operations PkgConfig::fuse3)
 
@@ -42,11 +43,12 @@ add_module(tools/admin USES ${shared})
 # The check uses no module of the node whose work it checks.
 add_module(tools/fsck USES ${shared} tools/admin)
 add_module(tools/restore USES base tools/admin)
+add_module(tools/projects USES ${shared} tools/admin)
 add_module(tools/tree USES base tools/admin tools/restore)
 add_module(tools/grow USES ${shared} node/volume node/transaction tools/admin)
 add_module(tools/eviction USES ${shared} node/volume node/membership node/session tools/admin)
 
 add_module(cli OBJECT
   USES ${shared} node/volume frontend tools/admin tools/fsck tools/grow tools/eviction
-       tools/restore tools/tree)
+       tools/restore tools/tree tools/projects)
 target_compile_definitions(diskbound_cli PRIVATE DISKBOUND_VERSION="${PROJECT_VERSION}")

@@ -63,7 +63,7 @@ int MakeBatchHeader(std::span<const diskbound_file> files, protocol::BatchHeader
   size_t data_size = 0;
   for (const diskbound_file& file : files) {
     if (file.path == nullptr || std::strlen(file.path) >= PATH_MAX ||
-        (file.data == nullptr && file.size > 0)) {
+        (file.data == nullptr && file.size > 0) || (file.flags & ~protocol::kReplaceFlag) != 0) {
       return EINVAL;
     }
     if (file.size > protocol::kMaxDataSize - data_size) {

@@ -45,10 +45,12 @@ add_module(tools/fsck USES ${shared} tools/admin)
 add_module(tools/restore USES base tools/admin)
 add_module(tools/projects USES ${shared} tools/admin)
 add_module(tools/tree USES base tools/admin tools/restore)
+add_module(tools/backup USES ${shared} tools/admin tools/restore tools/projects tools/tree
+  LIBRARIES PkgConfig::archive PkgConfig::sqlite)
 add_module(tools/grow USES ${shared} node/volume node/transaction tools/admin)
 add_module(tools/eviction USES ${shared} node/volume node/membership node/session tools/admin)
 
 add_module(cli OBJECT
   USES ${shared} node/volume frontend tools/admin tools/fsck tools/grow tools/eviction
-       tools/restore tools/tree tools/projects)
+       tools/restore tools/tree tools/projects tools/backup)
 target_compile_definitions(diskbound_cli PRIVATE DISKBOUND_VERSION="${PROJECT_VERSION}")

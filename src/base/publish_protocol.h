@@ -18,6 +18,8 @@ namespace diskbound::publish_protocol {
 inline constexpr size_t kMaxFileCount = 1024;
 inline constexpr size_t kMaxDataSize = size_t{64} << 20;
 inline constexpr uint32_t kReplaceFlag = 1;
+// FileAttributes follow the FileHeader. The client library does not offer this.
+inline constexpr uint32_t kAttributesFlag = uint32_t{1} << 31;
 // A write at this offset continues the batch. The kernel would apply RLIMIT_FSIZE to the real
 // offset, so the node applies it to each file instead.
 inline constexpr int64_t kContinuationOffset = 1;
@@ -33,6 +35,16 @@ struct FileHeader {
   uint32_t data_size = 0;
   uint32_t mode = 0;
   uint32_t flags = 0;
+};
+
+// The node applies these and the mode as chown(2), chmod(2) and utimensat(2) would, before the file
+// gets its name. An id of UINT32_MAX changes nothing.
+struct FileAttributes {
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  // Nanoseconds since the Unix epoch.
+  int64_t access_time = 0;
+  int64_t modification_time = 0;
 };
 
 inline constexpr size_t kMaxBatchSize =

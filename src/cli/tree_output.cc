@@ -4,27 +4,13 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <boost/nowide/utf/utf.hpp>
 #include <iostream>
 #include <nlohmann/json.hpp>
 
 #include "base/result.h"
+#include "base/utf8.h"
 
 namespace diskbound {
-namespace {
-
-// Removes the first character from `text`, or one byte if no UTF-8 character starts there. Returns
-// its code point, or boost::nowide::utf::illegal.
-uint32_t TakeCodePoint(std::string_view& text) {
-  namespace utf = boost::nowide::utf;
-  const char* end = text.begin();
-  const uint32_t code_point = utf::utf_traits<char>::decode(end, text.end());
-  const bool is_valid = utf::is_valid_codepoint(code_point);
-  text.remove_prefix(is_valid ? end - text.begin() : 1);
-  return is_valid ? code_point : utf::illegal;
-}
-
-}  // namespace
 
 ProgressLine::ProgressLine() : is_terminal_(isatty(STDERR_FILENO) != 0) {}
 
@@ -53,12 +39,11 @@ std::string EscapePath(std::string_view path) {
   std::string text;
   while (!path.empty()) {
     const std::string_view start = path;
-    const uint32_t code_point = TakeCodePoint(path);
+    const std::optional<uint32_t> code_point = TakeCodePoint(path);
     const std::string_view bytes = start.substr(0, start.size() - path.size());
     if (code_point == '\\') {
       text += "\\\\";
-    } else if (code_point < ' ' || (code_point >= 0x7f && code_point < 0xa0) ||
-               code_point == boost::nowide::utf::illegal) {
+    } else if (!code_point || code_point < ' ' || (code_point >= 0x7f && code_point < 0xa0)) {
       for (const char byte : bytes) {
         text += fmt::format("\\x{:02x}", static_cast<uint8_t>(byte));
       }
@@ -71,11 +56,8 @@ std::string EscapePath(std::string_view path) {
 
 void SetJsonPath(nlohmann::ordered_json& object, const std::string& key, std::string_view path) {
   object[key] = path;
-  for (std::string_view rest = path; !rest.empty();) {
-    if (TakeCodePoint(rest) == boost::nowide::utf::illegal) {
-      object[key + "_base64"] = absl::Base64Escape({path.data(), path.size()});
-      return;
-    }
+  if (!IsUtf8(path)) {
+    object[key + "_base64"] = absl::Base64Escape({path.data(), path.size()});
   }
 }
 

@@ -8,6 +8,7 @@ using admin_protocol::Operation;
 
 AdminHandlers CreateAdminHandlers() {
   AdminHandlers handlers;
+  AddBackupHandlers(handlers);
   AddProjectHandlers(handlers);
   return handlers;
 }

@@ -16,6 +16,7 @@ struct AdminHandler {
 
 using AdminHandlers = std::map<admin_protocol::Operation, AdminHandler>;
 
+void AddBackupHandlers(AdminHandlers& handlers);
 void AddProjectHandlers(AdminHandlers& handlers);
 
 // Answers admin_protocol::kCommand with the argument `input` on the open directory `handle`.

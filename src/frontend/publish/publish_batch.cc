@@ -29,16 +29,29 @@ Result<Header> TakeBatchHeader(std::span<const uint8_t>& input) {
 
 Result<NewFile> TakeBatchFile(std::span<const uint8_t>& input) {
   ASSIGN_OR_RETURN(const FileHeader header, TakeBatchHeader<FileHeader>(input));
-  if ((header.flags & ~publish_protocol::kReplaceFlag) != 0 || (header.mode & ~ALLPERMS) != 0 ||
+  if ((header.flags & ~(publish_protocol::kReplaceFlag | publish_protocol::kAttributesFlag)) != 0 || (header.mode & ~ALLPERMS) != 0 ||
       header.path_size >= PATH_MAX) {
     return MakeError(EINVAL);
+  }
+  std::optional<AttributeChanges> attributes;
+  if ((header.flags & publish_protocol::kAttributesFlag) != 0) {
+    ASSIGN_OR_RETURN(const auto fields, TakeBatchHeader<publish_protocol::FileAttributes>(input));
+    const auto decode_id = [](uint32_t id) {
+      return id == UINT32_MAX ? std::nullopt : std::optional(id);
+    };
+    attributes = {.mode = header.mode,
+                  .uid = decode_id(fields.uid),
+                  .gid = decode_id(fields.gid),
+                  .access_time = fields.access_time,
+                  .modification_time = fields.modification_time};
   }
   ASSIGN_OR_RETURN(const auto path, TakeBatchBytes(input, header.path_size));
   ASSIGN_OR_RETURN(const auto data, TakeBatchBytes(input, header.data_size));
   return NewFile{.path = {path.begin(), path.end()},
                  .data = data,
                  .mode = header.mode,
-                 .replaces = header.flags != 0};
+                 .replaces = (header.flags & publish_protocol::kReplaceFlag) != 0,
+ .attributes = std::move(attributes)};
 }
 
 }  // namespace

@@ -41,6 +41,10 @@ Task<Result<Attributes>> PublishLargeFile(Filesystem& filesystem, Node& node,
     CO_RETURN_IF_ERROR(co_await filesystem.Write(root, opened.handle, offset,
                                                  file.data.subspan(offset, size), options));
   }
+  if (file.attributes) {
+    CO_RETURN_IF_ERROR(
+        co_await filesystem.SetAttributes(caller, opened.attributes.id, *file.attributes));
+  }
   CO_ASSIGN_OR_RETURN(const std::optional<Attributes> attributes,
                       co_await RunCall<LinkIfUnnamed>(node, CallType::kDirectoryChange, caller,
                                                       opened.attributes.id, entry, file.replaces));

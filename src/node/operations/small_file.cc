@@ -101,6 +101,10 @@ Task<Result<Attributes>> PublishSmallFile(Node& node, Session& session, const Cr
                    .has_contents_mark = node.contents_guard.ShouldMarkNewFile(session)};
     InitializeInode(caller, located.parent, node.GetWallTime(), inode);
     SetOnlyEntry(session, entry, inode);
+    if (file.attributes) {
+      CO_RETURN_IF_ERROR(ApplyChanges(caller, *file.attributes, /*has_writable_handle=*/false,
+                                      node.GetWallTime(), inode));
+    }
     CO_ASSIGN_OR_RETURN(const InodeId id,
                         co_await WriteSmallFile(session, transaction, file.data, inode));
     attributes = MakeAttributes(id, inode);

@@ -2,6 +2,8 @@
 
 #include <dirent.h>
 
+#include <numeric>
+
 #include "base/concurrency.h"
 #include "format/name_hash.h"
 #include "node/versions/epoch_reader.h"
@@ -129,6 +131,30 @@ Task<Result<InodeId>> SnapshotTree::SearchTrie(Pass& pass, InodeId directory,
   co_return entry->inode;
 }
 
+Task<Status> SnapshotTree::SearchSubtrie(Pass& pass, RecordAddress address, size_t depth,
+                                         std::span<const std::string> names,
+                                         std::vector<size_t> indexes, std::span<NamedInode> found) {
+  CO_ASSIGN_OR_RETURN(const Bytes body, co_await ReadBody(pass, address));
+  if (const auto interior = DecodeBody<InteriorBucket>(body); interior && depth < kMaxTrieDepth) {
+    std::map<RecordAddress, std::vector<size_t>> children;
+    for (const size_t index : indexes) {
+      const NameHash hash(names[index], volume_.GetSuperblock().volume_key);
+      children[hash.GetChildAddress(*interior, depth)].push_back(index);
+    }
+    co_return co_await ForEachConcurrently(children, children.size(), [&](auto& child) {
+      return SearchSubtrie(pass, child.first, depth + 1, names, std::move(child.second), found);
+    });
+  }
+  CO_ASSIGN_OR_RETURN(const LeafBucket leaf, DecodeVersion<LeafBucket>(address, body));
+  for (const size_t index : indexes) {
+    const auto entry = std::ranges::find(leaf.entries, names[index], &DirectoryEntry::name);
+    if (entry != leaf.entries.end()) {
+      found[index].live_id = entry->inode;
+    }
+  }
+  co_return Status();
+}
+
 Task<Result<std::vector<DirectoryEntry>>> SnapshotTree::ReadTrie(Pass& pass, InodeId directory) {
   CO_RETURN_IF_ERROR(co_await CheckContainsEntries(pass, directory));
   std::vector<DirectoryEntry> entries;
@@ -233,6 +259,32 @@ Task<Result<std::vector<DirectoryEntry>>> SnapshotTree::ReadEntries(InodeId dire
     entry.inode = ToggleSnapshot(entry.inode, pass.snapshot);
   }
   co_return entries;
+}
+
+Task<Result<std::vector<SnapshotTree::NamedInode>>> SnapshotTree::FindEntries(
+    InodeId directory, std::span<const std::string> names, bool reads_inodes) {
+  CO_ASSIGN_OR_RETURN(Pass pass, co_await BeginPass(directory));
+  const InodeId live_id = ToggleSnapshot(directory, pass.snapshot);
+  std::vector<NamedInode> found(names.size());
+  const auto read_inode = [&](NamedInode& named) -> Task<Status> {
+    named.live_id = names[&named - found.data()] == "." ? live_id : named.live_id;
+    if (reads_inodes && named.live_id != InodeId()) {
+      CO_ASSIGN_OR_RETURN(named.inode,
+                          co_await ReadVersion(pass, named.live_id, /*reads_times=*/true));
+      named.is_nested_project = IsProjectRoot(named.inode) && named.live_id != pass.root;
+    }
+    co_return Status();
+  };
+  const auto search = [&]() -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await CheckContainsEntries(pass, live_id));
+    std::vector<size_t> indexes(names.size());
+    std::iota(indexes.begin(), indexes.end(), 0);
+    CO_RETURN_IF_ERROR(co_await SearchSubtrie(pass, live_id.GetAddress(kRootBucketIndex), 0, names,
+                                              std::move(indexes), found));
+    co_return co_await ForEachConcurrently(found, 2 * kMaxRecordReadCount, read_inode);
+  };
+  CO_RETURN_IF_ERROR(co_await EndPass(pass, co_await search()));
+  co_return found;
 }
 
 Task<Error> SnapshotTree::ClassifyBlockError(InodeId id, Error error) {

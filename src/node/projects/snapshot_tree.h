@@ -13,6 +13,13 @@ namespace diskbound {
 // snapshot does not contain.
 class SnapshotTree {
  public:
+  struct NamedInode {
+    // Zero for a missing name.
+    InodeId live_id;
+    Inode inode;
+    bool is_nested_project = false;
+  };
+
   SnapshotTree(Volume& volume, RecordReader& reader, CatalogReader& catalog)
       : volume_(volume), reader_(reader), catalog_(catalog) {}
 
@@ -23,6 +30,11 @@ class SnapshotTree {
   Task<Result<Inode>> ReadInode(InodeId id);
   Task<Result<InodeId>> FindEntry(InodeId directory, std::string name);
   Task<Result<std::vector<DirectoryEntry>>> ReadEntries(InodeId directory);
+  // Like FindEntry and, with `reads_inodes`, ReadInode for each of `names`, in a few round trips.
+  // The name "." is `directory`, which must not be `.snapshots`.
+  Task<Result<std::vector<NamedInode>>> FindEntries(InodeId directory,
+                                                    std::span<const std::string> names,
+                                                    bool reads_inodes);
 
   // For a failed read of a block that the inode `id` points to. A mismatch is damage only if the
   // snapshot still exists.
@@ -55,6 +67,10 @@ class SnapshotTree {
   Task<Result<Inode>> ReadVersion(Pass& pass, InodeId id, bool reads_times);
   Task<Status> CheckContainsEntries(Pass& pass, InodeId directory);
   Task<Result<InodeId>> SearchTrie(Pass& pass, InodeId directory, std::string_view name);
+  // Sets the `live_id` of the elements of `found` at `indexes`, whose `names` belong below `address`.
+  Task<Status> SearchSubtrie(Pass& pass, RecordAddress address, size_t depth,
+                             std::span<const std::string> names, std::vector<size_t> indexes,
+                             std::span<NamedInode> found);
   Task<Result<std::vector<DirectoryEntry>>> ReadTrie(Pass& pass, InodeId directory);
 
   // For `.snapshots` itself.

@@ -16,40 +16,37 @@ tl::unexpected<Error> MakeForeignMountError(const std::string& path) {
   return MakeError(ENOTTY, "{} is not in a Diskbound mount of this release", QuoteText(path));
 }
 
-Result<Bytes> ExchangeMessages(int directory, const std::string& path,
-                               admin_protocol::Message& message) {
-  Bytes result;
-  int error_code = 0;
-  do {
-    if (ioctl(directory, admin_protocol::kCommand, &message) < 0) {
-      // A FUSE filesystem without any ioctl gives ENOSYS.
-      return errno == ENOTTY || errno == ENOSYS
-                 ? MakeForeignMountError(path)
-                 : MakeSystemError("cannot call the node of", QuoteText(path));
-    }
-    error_code = result.empty() ? message.error_code : error_code;
-    const std::span part = std::span(message.data).first(message.size);
-    result.insert(result.end(), part.begin(), part.end());
-    message.operation = admin_protocol::Operation::kContinue;
-    message.offset = result.size();
-  } while (result.size() < message.total_size);
-  if (error_code != 0) {
-    return MakeError(error_code, "{}: {}", QuoteText(path),
-                     std::string(result.begin(), result.end()));
-  }
-  return result;
-}
-
 }  // namespace
 
-Result<Bytes> CallNode(const std::string& path, admin_protocol::Operation operation,
-                       NodeAccess access, const Bytes& argument) {
+Result<Bytes> QueryNode(int directory, admin_protocol::Operation operation, const Bytes& argument) {
   admin_protocol::Message message = {.operation = operation, .size = argument.size()};
   if (argument.size() > message.data.size()) {
     return MakeError(E2BIG, "the request has {} bytes; the limit is {}", argument.size(),
                      message.data.size());
   }
   std::ranges::copy(argument, message.data.begin());
+  Bytes result;
+  int error_code = 0;
+  do {
+    if (ioctl(directory, admin_protocol::kCommand, &message) < 0) {
+      // A FUSE filesystem without any ioctl gives ENOSYS.
+      return errno == ENOSYS ? MakeError(ENOTTY) : MakeSystemError("cannot call", "the node");
+    }
+    error_code = result.empty() ? message.error_code : error_code;
+    const std::span part = std::span(message.data).first(message.size);
+    result.reserve(message.total_size);
+    result.insert(result.end(), part.begin(), part.end());
+    message.operation = admin_protocol::Operation::kContinue;
+    message.offset = result.size();
+  } while (result.size() < message.total_size);
+  if (error_code != 0) {
+    return MakeError(error_code, "{}", std::string(result.begin(), result.end()));
+  }
+  return result;
+}
+
+Result<Bytes> CallNode(const std::string& path, admin_protocol::Operation operation,
+                       NodeAccess access, const Bytes& argument) {
   const int directory = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   if (directory < 0) {
     return MakeSystemError("cannot open the directory", QuoteText(path));
@@ -64,7 +61,12 @@ Result<Bytes> CallNode(const std::string& path, admin_protocol::Operation operat
     return errno == EOPNOTSUPP ? MakeForeignMountError(path)
                                : MakeSystemError("cannot change", QuoteText(path));
   }
-  return ExchangeMessages(directory, path, message);
+  Result<Bytes> result = QueryNode(directory, operation, argument);
+  if (HasErrorCode(result, ENOTTY)) {
+    return MakeForeignMountError(path);
+  }
+  return result ? std::move(result)
+                : MakeError(result.error().code, "{}: {}", QuoteText(path), result.error().ToString());
 }
 
 }  // namespace diskbound

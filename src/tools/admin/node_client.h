@@ -14,4 +14,8 @@ enum class NodeAccess : uint8_t { kQuery, kChange };
 Result<Bytes> CallNode(const std::string& path, admin_protocol::Operation operation,
                        NodeAccess access, const Bytes& argument = {});
 
+// Like CallNode, for a query on the open `directory`, which no other call may be using. The error
+// names no path.
+Result<Bytes> QueryNode(int directory, admin_protocol::Operation operation, const Bytes& argument);
+
 }  // namespace diskbound

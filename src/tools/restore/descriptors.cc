@@ -1,6 +1,8 @@
 #include "tools/restore/descriptors.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 namespace diskbound {
@@ -32,6 +34,25 @@ Result<OwnedDescriptor> OpenDescriptor(int directory, const std::string& name, i
   const int number = openat(directory, name.c_str(), flags | O_CLOEXEC, mode);
   RETURN_IF_ERROR(CheckCall(number, action));
   return OwnedDescriptor(number);
+}
+
+Result<OwnedDescriptor> OpenWithinMount(int directory, const std::string& path, int flags) {
+  open_how how = {.flags = static_cast<uint64_t>(flags | O_CLOEXEC),
+                  .resolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
+  const int64_t number = syscall(SYS_openat2, directory, path.c_str(), &how, sizeof(how));
+  RETURN_IF_ERROR(CheckCall(number, "open it"));
+  return OwnedDescriptor(static_cast<int>(number));
+}
+
+Status WriteExactly(const OwnedDescriptor& file, uint64_t offset, std::string_view data,
+                    std::string_view action) {
+  while (!data.empty()) {
+    const ssize_t size = pwrite(file.Get(), data.data(), data.size(), offset);
+    RETURN_IF_ERROR(CheckCall(size, action));
+    offset += size;
+    data.remove_prefix(size);
+  }
+  return {};
 }
 
 Result<NameReader> NameReader::Open(int directory, std::string action) {

@@ -42,6 +42,13 @@ class OwnedDescriptor {
 Result<OwnedDescriptor> OpenDescriptor(int directory, const std::string& name, int flags,
                                        std::string_view action, mode_t mode = 0);
 
+// Like OpenDescriptor, but fails with ELOOP at a symbolic link and with EXDEV at a mount point.
+// `path` cannot lead out of `directory`.
+Result<OwnedDescriptor> OpenWithinMount(int directory, const std::string& path, int flags);
+
+Status WriteExactly(const OwnedDescriptor& file, uint64_t offset, std::string_view data,
+                    std::string_view action);
+
 // Returns the names in a directory, without "." and "..". Not thread-safe.
 class NameReader {
  public:

@@ -59,7 +59,13 @@ Status PendingCopy::Create(const SourceFile& source, const RestoreOptions& optio
                            std::atomic<uint64_t>& written_bytes) {
   ASSIGN_OR_RETURN(CopiedAttributes attributes,
                    ReadCopiedAttributes(source.descriptor, source.status, options));
-  const mode_t type = source.status.st_mode & S_IFMT;
+  return Create(std::move(attributes),
+                [&](const OwnedDescriptor& copy) { return source.CopyData(copy, written_bytes); });
+}
+
+Status PendingCopy::Create(CopiedAttributes attributes,
+                           const std::function<Status(const OwnedDescriptor&)>& write_data) {
+  const mode_t type = attributes.status.st_mode & S_IFMT;
   if (type == S_IFDIR) {
     attributes = MakeIncompleteAttributes(std::move(attributes));
   }
@@ -83,7 +89,7 @@ Status PendingCopy::Create(const SourceFile& source, const RestoreOptions& optio
     return MakeError(EAGAIN, "another process has replaced the temporary copy");
   }
   if (type == S_IFREG) {
-    RETURN_IF_ERROR(source.CopyData(descriptor_, written_bytes));
+    RETURN_IF_ERROR(write_data(descriptor_));
   }
   RETURN_IF_ERROR(ApplyAttributes(descriptor_, current, attributes));
   return ApplyTimes(descriptor_, attributes.status);

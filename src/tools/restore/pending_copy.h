@@ -17,6 +17,9 @@ class PendingCopy {
   // The copy of a directory is empty, and needs CompleteDirectory.
   Status Create(const SourceFile& source, const RestoreOptions& options,
                 std::atomic<uint64_t>& written_bytes);
+  // `write_data` fills the copy of a regular file.
+  Status Create(CopiedAttributes attributes,
+                const std::function<Status(const OwnedDescriptor&)>& write_data);
   // Makes the copy durable under `name`. Fails with EEXIST if that exists.
   Status Publish(const std::string& name);
   // Whether RemoveAbandonedCopies in a concurrent restore has removed the temporary name.

@@ -39,16 +39,6 @@ Result<std::span<char>> ReadChunk(const OwnedDescriptor& file, off_t offset, off
   return chunk;
 }
 
-Status WriteChunk(const OwnedDescriptor& file, off_t offset, std::span<const char> chunk) {
-  for (size_t position = 0; position < chunk.size();) {
-    const ssize_t size =
-        pwrite(file.Get(), &chunk[position], chunk.size() - position, offset + position);
-    RETURN_IF_ERROR(CheckCall(size, "write the copy"));
-    position += size;
-  }
-  return {};
-}
-
 }  // namespace
 
 Result<SourceFile> SourceFile::Open(int directory, const std::string& name) {
@@ -74,7 +64,7 @@ Status SourceFile::CopyData(const OwnedDescriptor& copy,
     RETURN_IF_ERROR(CheckCall(end, "find the holes of the source"));
     for (offset = start; offset < end;) {
       ASSIGN_OR_RETURN(const std::span<char> chunk, ReadChunk(input, offset, end, *kBuffer));
-      RETURN_IF_ERROR(WriteChunk(copy, offset, chunk));
+      RETURN_IF_ERROR(WriteExactly(copy, offset, {chunk.data(), chunk.size()}, "write the copy"));
       offset += chunk.size();
       written_bytes += chunk.size();
     }

@@ -1,9 +1,6 @@
 #include "tools/tree/scan.h"
 
 #include <fcntl.h>
-#include <linux/openat2.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include "tools/admin/text.h"
 
@@ -35,17 +32,14 @@ class Scanner {
   }
 
   Status ScanSubdirectory(const Directory& parent, const std::string& path) {
-    open_how how = {.flags = O_RDONLY | O_DIRECTORY | O_CLOEXEC,
-                    .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
-    const std::string name = path.substr(path.rfind('/') + 1);
-    OwnedDescriptor directory(
-        static_cast<int>(syscall(SYS_openat2, parent->Get(), name.c_str(), &how, sizeof(how))));
-    if (directory.Get() >= 0) {
-      return ScanDirectory(std::move(directory), path);
+    Result<OwnedDescriptor> directory =
+        OpenWithinMount(parent->Get(), path.substr(path.rfind('/') + 1), O_RDONLY | O_DIRECTORY);
+    if (directory) {
+      return ScanDirectory(std::move(*directory), path);
     }
     // The name is a mount point, or is no longer a directory.
-    if (errno != EXDEV && errno != ENOTDIR && errno != ELOOP) {
-      ReportFailure(path, MakeCallError("open it").value());
+    if (const int code = directory.error().code; code != EXDEV && code != ENOTDIR && code != ELOOP) {
+      ReportFailure(path, directory.error());
     }
     return {};
   }

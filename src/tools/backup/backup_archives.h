@@ -1,0 +1,39 @@
+// The archives of one backup, as `diskbound receive` gets them.
+#pragma once
+
+#include "tools/backup/operation.h"
+#include "tools/backup/part_reader.h"
+
+namespace diskbound {
+
+// An error that concerns an archive starts with its path.
+class BackupArchives {
+ public:
+  // Divides `paths` into complete backups, each of which after the first has the previous one as
+  // its base. Reads only the trailers.
+  static Result<std::vector<BackupArchives>> OpenChain(const std::vector<std::string>& paths);
+
+  [[nodiscard]] const BackupIdentity& GetIdentity() const {
+    return parts_.front()->GetTrailer().backup;
+  }
+  [[nodiscard]] uint64_t GetSize() const;
+
+  // Reads everything, and checks the checksums, the members and the operations. `count_bytes`
+  // receives the progress. The remaining calls require its success.
+  Status Verify(const std::function<void(uint64_t)>& count_bytes);
+
+  [[nodiscard]] const Member& GetRoot() const { return root_; }
+  // Each part starts with the root, and repeats the directories that it continues.
+  Status VisitMembers(const PartReader::MemberVisitor& visit,
+                      const std::function<void(uint64_t)>& count_bytes);
+  Status VisitOperations(const OperationVisitor& visit);
+
+ private:
+  Status AddPart(std::unique_ptr<PartReader> part);
+  [[nodiscard]] Status CheckComplete() const;
+
+  std::vector<std::unique_ptr<PartReader>> parts_;
+  Member root_;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,141 @@
+#include <archive.h>
+#include <archive_entry.h>
+#include <sys/mman.h>
+
+#include <clocale>
+
+#include "base/utf8.h"
+#include "tools/backup/pax.h"
+
+namespace diskbound {
+namespace {
+
+// libarchive takes the bytes of a hole, but does not read them.
+constexpr size_t kHoleBufferSize = 1 << 30;
+
+const void* GetHoleBuffer() {
+  static const void* const kBuffer =
+      mmap(nullptr, kHoleBufferSize, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  CHECK(kBuffer != MAP_FAILED);
+  return kBuffer;
+}
+
+void FillArchiveEntry(const Member& member, archive_entry* entry) {
+  const struct stat& status = member.attributes.status;
+  archive_entry_copy_pathname(entry, ("." + member.path).c_str());
+  archive_entry_set_mode(entry, status.st_mode);
+  archive_entry_set_uid(entry, status.st_uid);
+  archive_entry_set_gid(entry, status.st_gid);
+  archive_entry_set_rdev(entry, status.st_rdev);
+  archive_entry_set_size(entry, member.GetSize());
+  archive_entry_set_atime(entry, status.st_atim.tv_sec, status.st_atim.tv_nsec);
+  archive_entry_set_mtime(entry, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+  if (member.IsHardLink()) {
+    archive_entry_copy_hardlink(entry, ("." + member.hard_link_source).c_str());
+    return;
+  }
+  if (member.GetType() == S_IFLNK) {
+    archive_entry_copy_symlink(entry, member.attributes.link_target.c_str());
+  }
+  for (const auto& [name, value] : member.attributes.extended_attributes) {
+    archive_entry_xattr_add_entry(entry, name.c_str(), value.data(), value.size());
+  }
+  if (member.data_ranges) {
+    for (const DataRange& range : *member.data_ranges) {
+      archive_entry_sparse_add_entry(entry, range.offset, range.size);
+    }
+    if (member.data_ranges->empty()) {
+      archive_entry_sparse_add_entry(entry, member.GetSize(), 0);
+    }
+  }
+}
+
+}  // namespace
+
+PaxWriter::PaxWriter(std::function<void(std::string_view)> append)
+    : append_(std::move(append)),
+      utf8_handle_(OpenHandle("xattrheader=SCHILY")),
+      binary_handle_(OpenHandle("xattrheader=SCHILY,hdrcharset=BINARY")) {}
+
+// Closing a handle writes an end marker.
+PaxWriter::~PaxWriter() {
+  append_ = [](std::string_view /*bytes*/) {};
+}
+
+ArchiveHandle PaxWriter::OpenHandle(const char* options) {
+  const auto write = [](archive* /*handle*/, void* writer, const void* data, size_t size) {
+    static_cast<PaxWriter*>(writer)->append_({static_cast<const char*>(data), size});
+    return static_cast<la_ssize_t>(size);
+  };
+  ArchiveHandle handle(archive_write_new(), &archive_write_free);
+  CHECK(archive_write_set_format_pax(handle.get()) == ARCHIVE_OK &&
+        archive_write_set_options(handle.get(), options) == ARCHIVE_OK &&
+        archive_write_set_bytes_per_block(handle.get(), 0) == ARCHIVE_OK &&
+        archive_write_open(handle.get(), this, nullptr, write, nullptr) == ARCHIVE_OK);
+  return handle;
+}
+
+uint64_t PaxWriter::EstimateSize(const Member& member) {
+  // Two headers, the fixed extended records, and the padding of three sections.
+  constexpr uint64_t kFixedSize = 6 * 512;
+  // A record's length and keyword, or two decimal numbers.
+  constexpr uint64_t kRecordSize = 48;
+  uint64_t size = kFixedSize + 2 * member.path.size() + member.hard_link_source.size() +
+                  member.attributes.link_target.size();
+  for (const auto& [name, value] : member.attributes.extended_attributes) {
+    size += kRecordSize + 3 * name.size() + value.size();
+  }
+  for (const DataRange& range : member.data_ranges.value_or({{0, member.GetSize()}})) {
+    size += kRecordSize + range.size;
+  }
+  return size;
+}
+
+Status PaxWriter::CheckResult(int64_t result) const {
+  if (result >= 0) {
+    return {};
+  }
+  const char* const reason = archive_error_string(handle_);
+  return MakeError(EINVAL, "cannot archive it: {}", reason != nullptr ? reason : "unknown error");
+}
+
+Status PaxWriter::BeginMember(const Member& member) {
+  // libarchive converts names from the thread's locale.
+  static auto* const kUtf8Locale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  CHECK(kUtf8Locale != nullptr);
+  const std::unique_ptr<archive_entry, void (*)(archive_entry*)> entry(archive_entry_new(),
+                                                                       &archive_entry_free);
+  FillArchiveEntry(member, entry.get());
+  const bool is_utf8 = IsUtf8(member.path) && IsUtf8(member.hard_link_source) &&
+                       IsUtf8(member.attributes.link_target);
+  handle_ = (is_utf8 ? utf8_handle_ : binary_handle_).get();
+  position_ = 0;
+  size_ = member.GetSize();
+  auto* const previous_locale = uselocale(kUtf8Locale);
+  const int result = archive_write_header(handle_, entry.get());
+  uselocale(previous_locale);
+  return CheckResult(result);
+}
+
+Status PaxWriter::SkipHole(uint64_t end) {
+  while (position_ < end) {
+    const size_t size = std::min(end - position_, kHoleBufferSize);
+    RETURN_IF_ERROR(CheckResult(archive_write_data(handle_, GetHoleBuffer(), size)));
+    position_ += size;
+  }
+  return {};
+}
+
+Status PaxWriter::WriteData(uint64_t offset, std::string_view data) {
+  CHECK(offset >= position_ && offset + data.size() <= size_);
+  RETURN_IF_ERROR(SkipHole(offset));
+  position_ += data.size();
+  return CheckResult(archive_write_data(handle_, data.data(), data.size()));
+}
+
+Status PaxWriter::EndMember() {
+  RETURN_IF_ERROR(SkipHole(size_));
+  return CheckResult(archive_write_finish_entry(handle_));
+}
+
+}  // namespace diskbound

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
+#include "cli/backup_commands.h"
 #include "cli/project_command.h"
 #include "tools/admin/text.h"
 
@@ -176,6 +177,7 @@ void DefineSnapshot(CLI::App& application) {
   selection->AddOptions(list);
   SetAction(list, [selection] { return RunSnapshotList(*selection); });
   DefineSnapshotSchedule(command);
+  DefineSnapshotDiff(command);
 }
 
 const CommandRegistration kSnapshotRegistration(DefineSnapshot);

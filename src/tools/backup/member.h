@@ -22,6 +22,9 @@ struct Member {
   [[nodiscard]] uint64_t GetSize() const {
     return GetType() == S_IFREG && !IsHardLink() ? attributes.status.st_size : 0;
   }
+  [[nodiscard]] std::vector<DataRange> ListDataRanges() const {
+    return data_ranges.value_or(std::vector<DataRange>{{0, GetSize()}});
+  }
 
   std::string path;
   CopiedAttributes attributes;

@@ -51,7 +51,7 @@ class PaxReader {
   PaxReader(const PaxReader&) = delete;
   PaxReader& operator=(const PaxReader&) = delete;
 
-  // Returns nothing at the end. `data_ranges` is set for a file with holes, but is empty.
+  // Returns nothing at the end. Only ReadData shows the holes.
   Result<std::optional<Member>> ReadMember();
   // Passes the data of the last member to `write`, in order and without its holes.
   Status ReadData(const std::function<Status(uint64_t offset, std::string_view data)>& write);

@@ -73,9 +73,6 @@ Result<Member> DecodeArchiveEntry(archive_entry* entry) {
     member.attributes.extended_attributes[DecodeAttributeName(name)].assign(
         static_cast<const char*>(value), size);
   }
-  if (archive_entry_sparse_count(entry) > 0) {
-    member.data_ranges.emplace();
-  }
   return member;
 }
 

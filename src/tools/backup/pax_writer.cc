@@ -85,7 +85,7 @@ uint64_t PaxWriter::EstimateSize(const Member& member) {
   for (const auto& [name, value] : member.attributes.extended_attributes) {
     size += kRecordSize + 3 * name.size() + value.size();
   }
-  for (const DataRange& range : member.data_ranges.value_or({{0, member.GetSize()}})) {
+  for (const DataRange& range : member.ListDataRanges()) {
     size += kRecordSize + range.size;
   }
   return size;

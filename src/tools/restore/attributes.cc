@@ -31,17 +31,6 @@ Result<std::string> ReadCallOutput(absl::FunctionRef<ssize_t(char*, size_t)> cal
   return buffer.substr(0, size);
 }
 
-Result<std::vector<std::string>> ListAttributeNames(const std::string& path) {
-  const Result<std::string> names =
-      ReadCallOutput(std::bind_front(listxattr, path.c_str()), "list the extended attributes");
-  if (HasErrorCode(names, EOPNOTSUPP)) {
-    return {};
-  }
-  RETURN_IF_ERROR(names);
-  std::vector<std::string> list = absl::StrSplit(*names, '\0', absl::SkipEmpty());
-  return list;
-}
-
 // Returns a mode that grants nobody more than `mode` with the access ACL `acl` does. With an ACL,
 // the group bits are its mask, and a named entry can deny what the group or others may do.
 mode_t RestrictModeToAcl(mode_t mode, std::string_view acl) {
@@ -79,6 +68,17 @@ Status ApplyExtendedAttributes(const std::string& path, const CopiedAttributes& 
 }
 
 }  // namespace
+
+Result<std::vector<std::string>> ListAttributeNames(const std::string& path) {
+  const Result<std::string> names =
+      ReadCallOutput(std::bind_front(listxattr, path.c_str()), "list the extended attributes");
+  if (HasErrorCode(names, EOPNOTSUPP)) {
+    return {};
+  }
+  RETURN_IF_ERROR(names);
+  std::vector<std::string> list = absl::StrSplit(*names, '\0', absl::SkipEmpty());
+  return list;
+}
 
 Result<CopiedAttributes> ReadCopiedAttributes(const OwnedDescriptor& file,
                                               const struct stat& status,

@@ -16,6 +16,8 @@ struct CopiedAttributes {
   std::string link_target;
 };
 
+Result<std::vector<std::string>> ListAttributeNames(const std::string& path);
+
 // `status` is that of `file`.
 Result<CopiedAttributes> ReadCopiedAttributes(const OwnedDescriptor& file,
                                               const struct stat& status,

@@ -1,0 +1,95 @@
+#include "tools/backup/tree_operations.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "tools/backup/ordered_jobs.h"
+
+namespace diskbound {
+namespace {
+
+constexpr size_t kOperationJobCount = 64;
+
+// With `creates`, adds the directories of `path` that are missing.
+Result<OwnedDescriptor> OpenOperationDirectory(const OwnedDescriptor& root, const std::string& path,
+                                               bool creates) {
+  Result<OwnedDescriptor> directory = OpenBeneath(root, path, O_PATH | O_DIRECTORY);
+  if (creates && HasErrorCode(directory, ENOENT) && !path.empty()) {
+    ASSIGN_OR_RETURN(const OwnedDescriptor parent,
+                     OpenOperationDirectory(root, GetParentPath(path), creates));
+    if (mkdirat(parent.Get(), GetLastName(path).c_str(), S_IRWXU) < 0 && errno != EEXIST) {
+      return MakeCallError("create its directory");
+    }
+    directory = OpenWithinMount(parent.Get(), GetLastName(path), O_PATH | O_DIRECTORY);
+  }
+  if (directory) {
+    RETURN_IF_ERROR(MakeDirectoryWritable(*directory));
+  }
+  return directory;
+}
+
+Status ApplyTreeOperation(const TreeOperation& operation, const OwnedDescriptor& root,
+                          const OwnedDescriptor& staging) {
+  using enum TreeOperation::Kind;
+  ASSIGN_OR_RETURN(
+      const OwnedDescriptor parent,
+      OpenOperationDirectory(root, GetParentPath(operation.path), operation.kind == kAttach));
+  const std::string name = GetLastName(operation.path);
+  const std::string staged_name = std::to_string(operation.rename_number);
+  switch (operation.kind) {
+    case kUnlink:
+      return CheckCall(unlinkat(parent.Get(), name.c_str(), 0), "remove it");
+    case kRemoveDirectory:
+      return CheckCall(unlinkat(parent.Get(), name.c_str(), AT_REMOVEDIR), "remove it");
+    case kDetach:
+      // A move of a directory also needs the permission to write to it.
+      if (geteuid() != 0) {
+        std::ignore = OpenOperationDirectory(root, operation.path, /*creates=*/false);
+      }
+      return CheckCall(renameat(parent.Get(), name.c_str(), staging.Get(), staged_name.c_str()),
+                       "rename it");
+    case kAttach:
+      break;
+  }
+  return CheckCall(renameat(staging.Get(), staged_name.c_str(), parent.Get(), name.c_str()),
+                   "rename an entry to it");
+}
+
+}  // namespace
+
+Status MakeDirectoryWritable(const OwnedDescriptor& directory) {
+  if (geteuid() == 0) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const struct stat status, directory.ReadStatus());
+  return (status.st_mode & S_IRWXU) == S_IRWXU
+             ? Status()
+             : CheckCall(chmod(directory.GetPath().c_str(), (status.st_mode & ALLPERMS) | S_IRWXU),
+                         "make its directory writable");
+}
+
+Status ApplyTreeOperations(BackupArchives& archives, OperationPhase phase,
+                           const OwnedDescriptor& root, const OwnedDescriptor& staging,
+                           const std::function<void()>& count_operation) {
+  OrderedJobs<void> jobs(kOperationJobCount, std::identity());
+  int64_t previous_depth = 0;
+  RETURN_IF_ERROR(archives.VisitOperations([&](const TreeOperation& operation) -> Status {
+    if ((operation.kind == TreeOperation::Kind::kAttach) != (phase == OperationPhase::kAttach)) {
+      return {};
+    }
+    // Only operations of one depth are independent.
+    const int64_t depth = std::ranges::count(operation.path, '/');
+    if (std::exchange(previous_depth, depth) != depth) {
+      RETURN_IF_ERROR(jobs.Drain());
+    }
+    count_operation();
+    return jobs.Start({}, [&root, &staging, operation] {
+      // ENOENT: an interrupted receive has applied it, or the entry was a socket.
+      const Status status = ApplyTreeOperation(operation, root, staging);
+      return HasErrorCode(status, ENOENT) ? Status() : AddPathToError("." + operation.path, status);
+    });
+  }));
+  return jobs.Drain();
+}
+
+}  // namespace diskbound

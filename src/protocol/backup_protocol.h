@@ -31,7 +31,7 @@ struct FetchedFile {
   void Visit(auto& archive) {
     archive(id, mode, uid, gid, link_count, device_number, size, allocated_bytes, access_time,
             modification_time, birth_epoch, fingerprint, is_nested_project,
-            has_extended_attributes, has_lost_writes, has_data);
+            has_extended_attributes, has_data);
   }
   [[nodiscard]] bool Exists() const { return id != InodeId(); }
 
@@ -53,7 +53,6 @@ struct FetchedFile {
   bool is_nested_project = false;
   // Includes an ACL.
   bool has_extended_attributes = false;
-  bool has_lost_writes = false;
   // The next `size` bytes of the data are this file's. Otherwise it has holes, did not fit, or
   // needs an ordinary read to report its error.
   bool has_data = false;

@@ -36,8 +36,7 @@ FetchedFile MakeFetchedFile(const SnapshotTree::NamedInode& source, uint64_t vol
           .fingerprint = ComputeFingerprint(inode, volume_key),
           .is_nested_project = source.is_nested_project,
           .has_extended_attributes = inode.extended_attributes.block != kNoBlock ||
-                                     inode.access_control_list.block != kNoBlock,
-          .has_lost_writes = inode.has_lost_writes};
+                                     inode.access_control_list.block != kNoBlock};
 }
 
 Task<Status> ReadFetchedData(Node& node, const Credentials& caller, InodeId directory,

@@ -98,8 +98,7 @@ Result<std::vector<LoadedMember>> LoadMembers(const SnapshotSource& snapshot,
                          .attributes = {.status = ConvertFetchedToStatus(file)},
                          .hard_link_source = planned[index].hard_link_source},
               .data = std::string(data.substr(0, file.has_data ? file.size : 0)),
-              .is_nested_project = file.is_nested_project,
-              .has_lost_writes = file.has_lost_writes};
+              .is_nested_project = file.is_nested_project};
     data.remove_prefix(loaded.data.size());
     if (!loaded.member.IsHardLink()) {
       RETURN_IF_ERROR(CompleteLoadedMember(snapshot, file, loaded));

@@ -10,7 +10,6 @@ struct LoadedMember {
   // Its data ranges, one after the other, unless they exceed kMaxLoadedSize.
   std::string data;
   bool is_nested_project = false;
-  bool has_lost_writes = false;
 };
 
 inline constexpr uint64_t kMaxLoadedSize = 4 << 20;

@@ -106,7 +106,7 @@ Status PartReader::VisitOperationBytes(const std::function<Status(std::string_vi
 
 Status PartReader::VerifyChecksum() {
   // The trailer that Open has read must be among the verified bytes.
-  const std::string expected = EncodeTrailer(trailer_);
+  const std::string& expected = trailer_.text;
   const uint64_t end = size_ - Trailer::kUnhashedSize;
   std::string text;
   RETURN_IF_ERROR(ReadRange(end - expected.size(), end, [&](const ReadFunction& read) -> Status {

@@ -145,11 +145,9 @@ class MemberSender {
   }
 
   Status BeginMember(const LoadedMember& loaded) {
-    if (loaded.is_nested_project || loaded.has_lost_writes) {
-      callbacks_.report_notice(
-          fmt::format("{} {}", QuoteText(snapshot_.Describe(loaded.member.path)),
-                      loaded.is_nested_project ? "is another project; the backup lacks its files"
-                                               : "may have lost unsynced writes"));
+    if (loaded.is_nested_project) {
+      callbacks_.report_notice(fmt::format("{} is another project; the backup lacks its files",
+                                           QuoteText(snapshot_.GetPath().directory + loaded.member.path)));
     }
     ++sent_count_;
     return output_.BeginMember(loaded.member);

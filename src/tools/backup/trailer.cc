@@ -3,7 +3,6 @@
 #include <absl/strings/escaping.h>
 #include <unistd.h>
 
-#include <climits>
 #include <nlohmann/json.hpp>
 
 namespace diskbound {
@@ -31,8 +30,7 @@ void VisitTrailerFields(auto& trailer, const auto& visit) {
 
 // Each returns false if `value` has another type than `field`.
 bool DecodeTrailerField(const nlohmann::json& value, std::string& field) {
-  return value.is_string() && absl::CUnescape(value.get<std::string>(), &field) &&
-         field.size() <= NAME_MAX;
+  return value.is_string() && absl::CUnescape(value.get<std::string>(), &field);
 }
 bool DecodeTrailerField(const nlohmann::json& value, bool& field) {
   field = value == true;
@@ -90,13 +88,14 @@ Result<Trailer> ReadTrailer(const OwnedDescriptor& file, uint64_t file_size) {
     return MakeError(EBADMSG, "it is damaged or from a later release: expected backup version {}",
                      kBackupVersion);
   }
-  Trailer trailer = {.checksum = tail.substr(kTextSize, Trailer::kChecksumSize)};
+  Trailer trailer = {.checksum = tail.substr(kTextSize, Trailer::kChecksumSize),
+ .text = tail.substr(0, kTextSize)};
   bool is_valid = tail.ends_with('\n' + std::string(Trailer::kEndMarkerSize, '\0'));
   VisitTrailerFields(trailer, [&](const char* key, auto& field) {
     is_valid &= DecodeTrailerField(object[key], field);
   });
   if (!is_valid || trailer.backup.snapshot.id == 0 ||
-      trailer.previous_checksum.size() > Trailer::kChecksumSize || trailer.operations_offset > file_size ||
+ trailer.operations_offset > file_size ||
       trailer.members_size > trailer.operations_offset ||
       trailer.operations_size > file_size - trailer.operations_offset) {
     return MakeError(EBADMSG, "its trailer is damaged");

@@ -56,6 +56,8 @@ struct Trailer {
   uint64_t operations_size = 0;
   std::string previous_checksum;
   std::string checksum;
+  // Set by ReadTrailer: the bytes that precede the checksum.
+  std::string text;
 };
 
 // BLAKE2b with 256 bits, as `b2sum --length 256` computes it.

@@ -18,7 +18,7 @@ class Backups {
                                                          backup_protocol::FetchRequest request);
 
   // Takes a time in proportion to the records that have changed, and only its single steps have a
-  // timeout. The hints are incomplete if they would reveal a name that the caller may not list.
+  // timeout. Only root gets hints with names, since others may be unable to list those.
   Task<Result<backup_protocol::ChangeHints>> ListChangeHints(const Credentials& caller, InodeId root,
                                                              backup_protocol::ChangeRequest request);
 

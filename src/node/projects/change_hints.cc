@@ -122,7 +122,7 @@ Task<Status> ChangeHintFinder::AddFileCopy(InodeId id, const Inode& inode) {
 
 Task<Status> ChangeHintFinder::AddCopy(const RecordCopy& copy) {
   if (const std::optional<Inode> inode = DecodeBody<Inode>(copy.body)) {
-    const InodeId id = {GetBlock(copy.source.sector), copy.source.allocation_id};
+    const InodeId id = {GetContainingBlock(copy.source.sector), copy.source.allocation_id};
     co_return S_ISDIR(inode->mode) ? GetHints(id).map([](DirectoryHints* /*hints*/) {})
                                    : co_await AddFileCopy(id, *inode);
   }

@@ -112,6 +112,26 @@ TEST_P(ProjectAdministrationTest, DeletingEverythingReturnsEveryBlock) {
   EXPECT_EQ(report.used_block_count + report.orphan_block_count, 0);
 }
 
+TEST_P(ProjectAdministrationTest, CatalogSurvivesTheLossOfOneCopy) {
+  MakeProjects({"p"});
+  WriteFile("p/file", "old");
+  TakeSnapshot("p", "s");
+  const Superblock& superblock = first_.GetSuperblock();
+  const SectorNumber root_sector = GetCatalogAddress(superblock).sector;
+  const Sector image = lun_.GetStore().ReadSector(root_sector);
+  const auto root =
+      DecodeBody<CatalogRoot>(DecodeRecord(image, superblock.volume_key, root_sector)->body);
+  for (const SectorNumber sector : {root_sector, GetFirstSector(root->pages.at(0).blocks[0])}) {
+    lun_.GetStore().Write(sector, Sector{1});
+  }
+  EXPECT_THAT(CheckStore(lun_.GetStore(), /*verify_data=*/false).value().problems,
+              testing::IsSupersetOf({testing::Field(&Problem::type, ProblemType::kBadRecord),
+                                     testing::Field(&Problem::type, ProblemType::kBadChecksum)}));
+  // This node has not read the last page.
+  EXPECT_EQ(Run(first_.ReadSnapshotFile(GetId("p/.snapshots/s/file"), 0, 3)).value(),
+            (Bytes{'o', 'l', 'd'}));
+}
+
 TEST_P(ProjectAdministrationTest, ScheduleCreatesAndExpiresExceptHeldSnapshots) {
   MakeProjects({"p"});
   TakeSnapshot("p", "manual");

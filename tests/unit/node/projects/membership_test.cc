@@ -95,6 +95,26 @@ TEST_P(ProjectMembershipTest, FileThatIsLinkedFromAnotherProject) {
   EXPECT_EQ(ReadSnapshotTree("other/.snapshots/s"), (Tree{{"link", "linked"}}));
 }
 
+// The XOR of the three parents is a directory of one project.
+TEST_P(ProjectMembershipTest, FileWithThreeLinks) {
+  WriteFile("scratch/file", "linked");
+  for (const char* path : {"other/first", "other/second"}) {
+    ASSERT_OK(Run(first_.Link(root_, GetId("scratch/file"), GetEntry(path))));
+  }
+  TakeSnapshot("other", "s");
+  WriteFile("scratch/file", "new");
+  WaitForReclamation();
+  EXPECT_EQ(ReadSnapshotTree("other/.snapshots/s"),
+            (Tree{{"first", "linked"}, {"second", "linked"}}));
+}
+
+TEST_P(ProjectMembershipTest, NestedProjectWhoseRootChanges) {
+  MakeProjects({"other/nested"});
+  TakeSnapshot("other", "s");
+  ASSERT_OK(Run(first_.SetAttributes(root_, GetId("other/nested"), {.mode = 0700})));
+  EXPECT_EQ(LookUpPath(second_, "other/.snapshots/s/nested").value().mode, S_IFDIR | 0755);
+}
+
 TEST_P(ProjectMembershipTest, NestedProjectThatIsMovedAndRemoved) {
   MakeProjects({"other/nested"});
   TakeSnapshot("other", "s");

@@ -1,7 +1,7 @@
 # `make fuzz` builds these with DISKBOUND_SANITIZERS=address,undefined,fuzzer-no-link. Replaying the
 # corpus needs no coverage, so `make test-asan` does that.
 add_custom_target(fuzzers)
-foreach(name client format server volume)
+foreach(name archive client format server volume)
   add_executable(${name}_fuzzer EXCLUDE_FROM_ALL ${name}_fuzzer.cc)
   target_include_directories(${name}_fuzzer PRIVATE ..)
   target_link_libraries(${name}_fuzzer PRIVATE diskbound_testing_simulator)
@@ -14,4 +14,5 @@ foreach(name client format server volume)
     set_tests_properties(fuzz.${name} PROPERTIES PROCESSORS ${one_core_slot_count} TIMEOUT 900)
   endif()
 endforeach()
+target_link_libraries(archive_fuzzer PRIVATE diskbound_tools_backup)
 target_sources(volume_fuzzer PRIVATE sample_volume.cc)

@@ -101,13 +101,11 @@ Status PublishMembers(const OwnedDescriptor& directory,
   if (files.empty()) {
     return {};
   }
-  ASSIGN_OR_RETURN(const publish_protocol::Outcomes outcomes,
-                   AddPathToError("." + GetParentPath(files.front()->member.path),
-                                  SendPublishBatch(directory, EncodePublishBatch(files))));
+  const auto outcomes = SendPublishBatch(directory, EncodePublishBatch(files));
   for (size_t index = 0; index < files.size(); ++index) {
-    // The node refuses a name that a nested mount has, and a batch can time out as a whole. Single
-    // calls succeed then, and otherwise describe the error.
-    if (outcomes.at(index) != 0) {
+    // The node refuses a batch in a directory whose path exceeds PATH_MAX, and a name that a nested
+    // mount has. Single calls succeed then, and otherwise describe the error.
+    if (!outcomes || outcomes->at(index) != 0) {
       RETURN_IF_ERROR(CreateBufferedMember(directory, *files[index]));
     }
   }

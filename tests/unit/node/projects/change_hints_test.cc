@@ -1,0 +1,141 @@
+#include "node/api/backups.h"
+#include "support/project_fixture.h"
+
+namespace diskbound {
+namespace {
+
+class ChangeHintsTest : public ProjectFixture {
+ protected:
+  // "DIRECTORY:NAME" for each hint, or "incomplete".
+  using Hints = std::set<std::string>;
+
+  void SetUp() override {
+    ProjectFixture::SetUp();
+    MakeProjects({"p", "q"});
+    MakeDirectories({"p/a", "p/a/b", "p/c"});
+    for (const char* path : {"p", "p/a", "p/a/b", "p/c"}) {
+      directory_paths_[GetId(path)] = path;
+    }
+  }
+
+  void WriteFiles(const std::string& directory, int count) {
+    for (int index = 0; index < count; ++index) {
+      WriteFile(fmt::format("{}/{}", directory, index), "old");
+    }
+  }
+
+  backup_protocol::ChangeRequest MakeRequest() {
+    const auto list = Run(Projects(second_).ListProjects(root_, GetId("p"), {true})).value();
+    const auto& snapshots = list.projects.at(0).snapshots;
+    const auto get_id = [&](const std::string& name) {
+      return std::ranges::find(snapshots, name, &project_protocol::SnapshotInfo::name)->id;
+    };
+    return {get_id("old"), get_id("new")};
+  }
+
+  [[nodiscard]] Hints FormatHints(const Result<backup_protocol::ChangeHints>& result) const {
+    if (!result || !result->are_complete) {
+      return {result ? "incomplete" : result.error().ToString()};
+    }
+    Hints hints;
+    for (const auto& [directory, name] : result->hints) {
+      hints.insert(directory_paths_.at(directory) + ":" + name);
+    }
+    return hints;
+  }
+
+  Hints ListHints(const Credentials& caller = {}) {
+    return FormatHints(Run(Backups(second_).ListChangeHints(caller, GetId("p"), MakeRequest())));
+  }
+
+  std::map<InodeId, std::string> directory_paths_;
+};
+INSTANTIATE_TEST_SUITE_P(Fencing, ChangeHintsTest, testing::Values(false), GetFencingModeName);
+
+TEST_P(ChangeHintsTest, NameTheChangesWhereverTheirCopiesAre) {
+  WriteFiles("p/a/b", 100);
+  WriteFiles("p/c", 3);
+  WriteFiles("q", 3);
+  TakeSnapshot("p", "old");
+  WriteFile("p/a/b/7", "new");
+  TakeSnapshot("q", "other");
+  WriteFile("q/1", "new");
+  RemoveFile("p/a/b/8");
+  TakeSnapshot("p", "between");
+  MovePath("p/a/b/9", "p/a/b/moved");
+  TakeSnapshot("p", "new");
+  WriteFile("p/c/1", "later");
+  const Hints expected = {"p:a", "p/a:b", "p/a/b:7", "p/a/b:8", "p/a/b:9", "p/a/b:moved"};
+  // They move from the allocation log through the queue to the lists.
+  for (int step = 0; step < 30; ++step) {
+    ASSERT_EQ(ListHints(), expected) << step;
+    world_.RunFor(kLeasePeriod / 5);
+  }
+  EXPECT_EQ(ListHints({.uid = 1}), Hints({"p:", "p/a:", "p/a/b:"}));
+}
+
+TEST_P(ChangeHintsTest, SurviveTheDeletionOfASnapshotInBetween) {
+  WriteFiles("p/c", 1);
+  TakeSnapshot("p", "old");
+  TakeSnapshot("p", "between");
+  WriteFile("p/c/0", "new");
+  TakeSnapshot("p", "new");
+  WaitForReclamation();
+  ASSERT_EQ(DeleteSnapshot("p", "between"), 0);
+  EXPECT_EQ(ListHints(), Hints({"p:c", "p/c:0"}));
+}
+
+TEST_P(ChangeHintsTest, IncludeTheNamesOfSplitAndMergedLeaves) {
+  WriteFiles("p/a", 60);
+  WriteFiles("p/c", 2);
+  TakeSnapshot("p", "old");
+  Hints expected = {"p:a", "p:c", "p/a:"};
+  for (int index = 0; index < 60; ++index) {
+    RemoveFile(fmt::format("p/a/{}", index));
+    WriteFile(fmt::format("p/c/new{}", index), "");
+    expected.insert(fmt::format("p/c:new{}", index));
+  }
+  ASSERT_OK(Run(first_.RemoveDirectory(root_, GetEntry("p/a/b"))));
+  WaitForReclamation();
+  TakeSnapshot("p", "new");
+  Hints hints = ListHints();
+  hints.erase("p/a/b:");
+  EXPECT_EQ(hints, expected);
+}
+
+TEST_P(ChangeHintsTest, AreIncompleteOnlyIfAFileWithSeveralLinksHasChanged) {
+  WriteFiles("p/c", 1);
+  ASSERT_OK(Run(first_.Link(root_, GetId("p/c/0"), GetEntry("p/a/link"))));
+  TakeSnapshot("p", "old");
+  MovePath("p/c/0", "p/c/1");
+  TakeSnapshot("p", "new");
+  EXPECT_EQ(ListHints(), Hints({"p:c", "p/c:0", "p/c:1"}));
+  ASSERT_EQ(DeleteSnapshot("p", "new"), 0);
+  WriteFile("p/c/1", "new");
+  TakeSnapshot("p", "new");
+  EXPECT_EQ(ListHints(), Hints({"incomplete"}));
+}
+
+TEST_P(ChangeHintsTest, FetchReturnsOnlyWhatTheCallerMayRead) {
+  using backup_protocol::FetchDetail;
+  WriteFile("p/c/public", "public");
+  WriteFile("p/c/private", "private");
+  ASSERT_OK(Run(first_.SetAttributes(root_, GetId("p/c/private"), {.mode = 0600})));
+  ASSERT_OK(Run(first_.SetAttributes(root_, GetId("p/a"), {.mode = 0744})));
+  TakeSnapshot("p", "old");
+  const auto fetch = [&](uint32_t uid, const std::string& path) {
+    return Run(Backups(second_).FetchFiles({.uid = uid, .gid = uid}, LookUpPath(second_, path)->id,
+                                           {FetchDetail::kData, {"private", "missing", "public"}}));
+  };
+  const auto get_data = [](const auto& fetched) {
+    return std::string(fetched.value().data.begin(), fetched.value().data.end());
+  };
+  EXPECT_EQ(get_data(fetch(0, "p/.snapshots/old/c")), "privatepublic");
+  EXPECT_EQ(get_data(fetch(1, "p/.snapshots/old/c")), "public");
+  EXPECT_TRUE(HasErrorCode(fetch(1, "p/.snapshots/old/a"), EACCES));
+  EXPECT_TRUE(HasErrorCode(fetch(0, "p/.snapshots"), EINVAL));
+  EXPECT_TRUE(HasErrorCode(fetch(0, "p/c"), EINVAL));
+}
+
+}  // namespace
+}  // namespace diskbound

@@ -2,7 +2,7 @@
 
 add_module(cpu_affinity USES base)
 add_module(disk_server USES base device testing/cpu_affinity)
-add_module(simulator USES base device format node/api frontend tools/admin tools/fsck
+add_module(simulator USES base device format protocol node/api frontend tools/admin tools/fsck
            testing/disk_server LIBRARIES diskbound_node_operations)
 add_module(local_cluster USES base format testing/cpu_affinity)
 add_module(load_generator USES base client device testing/cpu_affinity testing/disk_server

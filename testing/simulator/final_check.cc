@@ -4,6 +4,7 @@
 #include <fcntl.h>
 
 #include "testing/simulator/history_checker.h"
+#include "testing/simulator/snapshot_workload.h"
 
 namespace diskbound {
 namespace {
@@ -35,6 +36,7 @@ class FinalCheck {
       return MakeError(EPROTO, "fsck counts {} inodes, and listings {}", report.used_inode_count,
                        inodes_.size());
     }
+    RETURN_IF_ERROR(RemoveSnapshots(cluster_));
     RETURN_IF_ERROR(RemoveEverything());
     for (size_t index = 0; index < cluster_.GetNodeCount(); ++index) {
       RETURN_IF_ERROR(RetryAfterTakeover([&] { return PublishFile(index); }));

@@ -253,6 +253,7 @@ struct History {
   Duration io_timeout = 2 * lease_period;
   bool supports_drain = true;
   bool uses_read_leases = true;
+  bool uses_snapshots = false;
   // Whether the volume has many more groups than the nodes' pools take.
   bool has_spare_groups = true;
   // In order of invocation.

@@ -42,6 +42,16 @@ Status OrphanChecker::CheckQueueChange(const VolumeView& after, const RecordImag
                                        OpenerLookup find_openers) {
   const OrphanQueue previous = DecodeBody<OrphanQueue>(*intent.previous_body).value();
   const OrphanQueue current = DecodeBody<OrphanQueue>(intent.body).value();
+  // The nodes of retention lists have their intents from the same transaction.
+  std::set<InodeBlock> retained;
+  for (const InodeBlock orphan : previous.inodes) {
+    const std::optional<RecordImage> image = after.ReadImage(GetFirstSector(orphan.block));
+    const std::optional<Inode> inode = image ? DecodeBody<Inode>(image->body) : std::nullopt;
+    if (inode && inode->is_retention_node && image->stamp == intent.stamp) {
+      retained.insert(orphan);
+      retained.insert(inode->retention_links.members.begin(), inode->retention_links.members.end());
+    }
+  }
   for (const InodeBlock orphan : previous.inodes) {
     if (std::ranges::count(current.inodes, orphan) > 0) {
       continue;
@@ -49,7 +59,7 @@ Status OrphanChecker::CheckQueueChange(const VolumeView& after, const RecordImag
     const std::optional<RecordImage> image = after.ReadImage(GetFirstSector(orphan.block));
     const InodeId id = {orphan.block, image ? image->allocation_id : 0};
     const std::optional<Inode> inode = after.ReadRecord<Inode>(id.GetAddress());
-    if (!inode || IsPinned(*inode)) {
+    if (!inode || IsPinned(*inode) || retained.contains(orphan)) {
       continue;
     }
     CountBranch("check.orphan_freed_without_tombstone");

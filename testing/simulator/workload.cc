@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include "base/coverage.h"
+#include "testing/simulator/snapshot_workload.h"
 
 namespace diskbound {
 namespace {
@@ -76,6 +77,9 @@ Task<> Workload::RunClients(size_t node_index) {
   for (size_t count = 0; count < options_.clients_per_node; ++count) {
     clients.push_back(RunClient(node_index));
   }
+  if (cluster_.GetHistory().uses_snapshots) {
+    clients.push_back(RunSnapshotClient(node_index));
+  }
   co_await WhenAll(std::move(clients));
   if (const auto remount = remount_downtimes_.extract(node_index)) {
     co_await cluster_.Unmount(node_index);
@@ -122,6 +126,32 @@ Task<> Workload::RunClient(size_t node_index) {
       }
       co_await runtime.Sleep(random_.GenerateDuration(max_think_time / 1000, max_think_time));
       co_await RunRandomOperation(client);
+    }
+  }
+}
+
+// Its calls are spread over the time that the other clients need for a phase.
+Task<> Workload::RunSnapshotClient(size_t node_index) {
+  constexpr double kCallsPerRun = 24;
+  Runtime& runtime = *cluster_.GetNode(node_index).process;
+  const World& world = cluster_.GetWorld();
+  const double call_count =
+      kCallsPerRun / static_cast<double>(phase_starts_.size() * cluster_.GetNodeCount());
+  const Duration max_delay =
+      std::min(cluster_.GetLeasePeriod() / 4,
+               cluster_.GetLun().GetOptions().max_latency *
+                   static_cast<int64_t>(1 + 16 * operations_per_client_phase_ / (1 + call_count)));
+  for (const Instant start : phase_starts_) {
+    if (start + max_delay < world.Now()) {
+      continue;
+    }
+    co_await runtime.Sleep(start - world.Now());
+    for (double count = call_count; random_.GenerateBool(count); --count) {
+      co_await runtime.Sleep(Duration(random_.GenerateBelow(max_delay.count())));
+      if (is_stopped_ || remount_downtimes_.contains(node_index)) {
+        co_return;
+      }
+      co_await RunSnapshotOperation(cluster_, node_index, random_);
     }
   }
 }

@@ -39,6 +39,7 @@ class Workload {
   };
 
   Task<> RunClient(size_t node_index);
+  Task<> RunSnapshotClient(size_t node_index);
   Task<> RunRandomOperation(Client& client);
   Task<> PublishFile(Client& client);
   Task<> PublishBatch(Client& client);

@@ -45,7 +45,7 @@ struct AdminVolume {
                                                    Sector desired) const;
 
   // Returns an image that is not an intent, with a random sequence number.
-  [[nodiscard]] Sector EncodeImage(RecordAddress address, Bytes body) const;
+  [[nodiscard]] Sector EncodeImage(RecordAddress address, Bytes body, VersionTag tag = {}) const;
   // Returns nothing unless `bytes` is a record that was written for `address`.
   [[nodiscard]] std::optional<RecordImage> DecodeImage(RecordAddress address,
                                                        std::span<const uint8_t> bytes) const;

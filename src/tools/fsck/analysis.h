@@ -24,6 +24,8 @@ struct RecordFix {
   RepairStage stage;
   RecordAddress address;
   std::function<void(Bytes& body)> edit;
+  // Without it, the record keeps its tag.
+  std::optional<VersionTag> tag{};
 };
 
 template <typename Body>
@@ -51,11 +53,13 @@ struct Suspects {
   absl::flat_hash_set<InodeId> damaged_files;
   // From entries that a repair removes, and from buckets that no directory points to.
   absl::flat_hash_map<InodeId, std::string> former_names;
+  // Orphans that this repair has added to a retention list, or must not add.
+  absl::flat_hash_set<InodeId> relisted_orphans;
   // Groups without a bitmap that a pass has read completely, so that later passes need not.
   std::vector<bool> groups_without_records;
 };
 
-// One element of an orphan queue or of a journal's allocation log.
+// One element of an orphan queue, of a list or of a journal's allocation log.
 struct OrphanListing {
   BlockNumber block;
   RecordFix removal;
@@ -129,6 +133,8 @@ struct Analysis {
   // From the catalog. The projects are by their roots.
   std::map<InodeId, ProjectEntry> projects;
   std::vector<SnapshotEntry> snapshots;
+  // That of the epoch record after a repair.
+  uint32_t epoch = 0;
 
   // From the slots.
   Usage recorded_usage;

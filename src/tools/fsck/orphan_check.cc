@@ -1,6 +1,7 @@
 #include "tools/fsck/orphan_check.h"
 
 #include "base/concurrency.h"
+#include "format/version_records.h"
 #include "tools/fsck/file_check.h"
 #include "tools/fsck/validity.h"
 
@@ -28,6 +29,15 @@ Task<Status> CheckOrphan(Analysis& analysis, const OrphanListing& listing) {
   } else if (!analysis.owned_blocks.MarkVisited(listing.block)) {
     reason = "is listed twice or has an entry";
   }
+  if (reason.empty() && inode->is_copy) {
+    Bytes sectors(kBlockSize - kSectorSize);
+    CO_RETURN_IF_ERROR(
+        co_await analysis.reader.ReadMetadata(GetFirstSector(listing.block) + 1, sectors));
+    if (!DecodeCopy(sectors, analysis.superblock.volume_key)) {
+      reason = "is a damaged copy of a record, so reads of that record in snapshots fail";
+      analysis.suspects.relisted_orphans.insert(file.id);
+    }
+  }
   if (!reason.empty()) {
     analysis.Report(ProblemType::kBadOrphan, file,
                     fmt::format("it is listed as an orphan, but {}", reason));
@@ -49,8 +59,9 @@ Task<Status> CheckOrphan(Analysis& analysis, const OrphanListing& listing) {
 }  // namespace
 
 Task<Status> CheckOrphans(Analysis& analysis) {
-  return ForEachConcurrently(
-      analysis.orphans, kInodeConcurrency,
+  const std::vector<OrphanListing> listings = std::exchange(analysis.orphans, {});
+  co_return co_await ForEachConcurrently(
+      listings, kInodeConcurrency,
       [&analysis](const OrphanListing& listing) { return CheckOrphan(analysis, listing); });
 }
 

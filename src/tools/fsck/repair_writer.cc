@@ -57,20 +57,35 @@ Task<Status> RepairWriter::WriteBlocks(BlockNumber block, std::span<const uint8_
 Task<Status> RepairWriter::ApplyFix(VolumeReader& reader, const RecordFix& fix) {
   CO_ASSIGN_OR_RETURN(RecordValue value, co_await reader.ReadCopy(fix.address.sector));
   if (value.allocation_id != fix.address.allocation_id) {
-    value.body.clear();
+    value = {};
   }
   Bytes body = value.body;
   fix.edit(body);
-  if (body == value.body) {
+  const VersionTag tag = fix.tag.value_or(value.tag);
+  if (body == value.body && tag == value.tag) {
     co_return Status();
   }
-  co_return co_await WriteBody(fix.address, std::move(body));
+  // A repair can move an inode to another project, whatever snapshots contain it.
+  if (std::optional<Inode> inode = DecodeBody<Inode>(body);
+      inode && epoch_ > 0 && inode->link_count > 0 && !fix.tag) {
+    inode->former_project = kAllProjects;
+    inode->former_epoch = epoch_;
+    body = EncodeBody(*inode);
+  }
+  co_return co_await WriteBody(fix.address, std::move(body), tag);
 }
 
-Task<Status> RepairWriter::WriteBody(RecordAddress address, Bytes body) {
-  CO_RETURN_IF_ERROR(co_await WriteSector(address.sector, volume_.EncodeImage(address, body)));
+Task<Status> RepairWriter::WriteBody(RecordAddress address, Bytes body,
+                                     std::optional<VersionTag> tag) {
+  if (!tag && epoch_ > 0) {
+    VolumeReader reader(volume_, VolumeReader::Mode::kRepair);
+    CO_ASSIGN_OR_RETURN(const RecordValue value, co_await reader.ReadRecord(address.sector));
+    tag = value.allocation_id == address.allocation_id ? value.tag : VersionTag();
+  }
+  CO_RETURN_IF_ERROR(co_await WriteSector(
+      address.sector, volume_.EncodeImage(address, body, tag.value_or(VersionTag()))));
   if (const std::optional<RecordAddress> mirror = FindMirror(volume_.superblock, address)) {
-    co_return co_await WriteBody(*mirror, std::move(body));
+    co_return co_await WriteBody(*mirror, std::move(body), tag);
   }
   co_return Status();
 }

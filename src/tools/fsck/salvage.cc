@@ -58,7 +58,7 @@ class Salvage {
 
   // Splits the leaf if need be. The write to `leaf.address` comes last.
   Task<Status> WriteLeaf(LocatedLeaf leaf) {
-    if (EncodeBody(leaf.bucket).size() <= LeafBucket::kMaxBodySize) {
+    if (EncodeBody(leaf.bucket).size() <= LeafBucket::kMaxTaggedBodySize) {
       co_return co_await writer_.WriteRecord(leaf.address, leaf.bucket);
     }
     if (leaf.depth == kMaxTrieDepth) {
@@ -70,6 +70,7 @@ class Salvage {
                                 ? HashInput::kName
                                 : ChooseHashInput(leaf.bucket.entries, leaf.depth);
     std::array<LeafBucket, kSectorsPerBlock> children;
+    std::ranges::copy(leaf.bucket.removed_entries, std::back_inserter(leaf.bucket.entries));
     for (const DirectoryEntry& entry : leaf.bucket.entries) {
       children[NameHash(entry.name, superblock_.volume_key).GetChildIndex(input, leaf.depth)]
           .entries.push_back(entry);
@@ -114,7 +115,8 @@ class Salvage {
     const auto& names = analysis_.suspects.former_names;
     if (const auto found = names.find(lost.id); found != names.end()) {
       base += "-" + found->second.substr(0, kMaxFormerNameSize);
-      std::ranges::replace_if(base, [](char byte) { return byte == '/' || byte == '\0'; }, '_');
+      std::ranges::replace_if(
+          base, [](char byte) { return byte == '/' || byte == '\0'; }, '_');
     }
     for (uint64_t attempt = 0;; ++attempt) {
       const std::string name = AddSuffix(base, attempt);
@@ -160,6 +162,8 @@ class Salvage {
     while (!pending.empty()) {
       auto [extent, is_shared] = pending.back();
       pending.pop_back();
+      // A full node has no room for it.
+      extent.birth_epoch = 0;
       if (!reader_.IsInBounds(extent) ||
           extent.file_block + extent.block_count > kMaxFileSize / kBlockSize) {
         continue;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "tools/fsck/snapshot_check.h"
+
 namespace diskbound {
 namespace {
 
@@ -93,7 +95,7 @@ class SpaceCheck {
   // A live record in a block that had no owner when it was read.
   struct StaleRecord {
     RecordAddress address;
-    bool is_inode = false;
+    std::optional<Inode> orphan;
   };
 
   // The groups of one region whose bitmaps are lost.
@@ -307,7 +309,7 @@ class SpaceCheck {
       inodes.emplace_back(InodeId{GetContainingBlock(sector), value.allocation_id}, *inode);
       return;
     }
-    stale_records_.push_back({{sector, value.allocation_id}, inode.has_value()});
+    stale_records_.push_back({{sector, value.allocation_id}, inode});
     if (analysis_.plans_repair) {
       for (DirectoryEntry& entry :
            DecodeBody<LeafBucket>(value.body).value_or(LeafBucket()).entries) {
@@ -317,12 +319,13 @@ class SpaceCheck {
   }
 
   void ReportStaleRecords() {
-    for (const auto& [address, is_inode] : stale_records_) {
+    for (const auto& [address, orphan] : stale_records_) {
       const BlockNumber block = GetContainingBlock(address.sector);
       if (analysis_.owned_blocks.ContainsAny(block)) {
         continue;
       }
-      if (is_inode) {
+      if (orphan) {
+        RetainLeakedOrphan(analysis_, {block, address.allocation_id}, *orphan);
         analysis_.Report(ProblemType::kLeakedInode,
                          PathNode(nullptr, "", {block, address.allocation_id}),
                          "it has no links and is not listed as an orphan");

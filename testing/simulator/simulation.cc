@@ -30,7 +30,6 @@ SimulatedClusterOptions GenerateOptions(Random& random, bool is_nearly_full) {
   // A copy of `random` leaves the other choices of each seed as they are.
   options.uses_read_leases = Random(Random(random).Generate()).GenerateBool(0.7);
   options.uses_snapshots = Random(Random(random).Generate() + 1).GenerateBool(0.3);
-  if (getenv("SNAP")) options.uses_snapshots = true;  // TEMPORARY
 
   LunOptions& lun = options.lun;
   lun.has_reservations = random.GenerateBool(0.5);

@@ -188,9 +188,7 @@ Status RemoveSnapshots(SimulatedCluster& cluster) {
                   [](const auto& entry) { return entry.state != SnapshotState::kComplete; });
     if (catalog.snapshots.empty()) {
       for (const ProjectEntry& project : catalog.projects) {
-        status = project.root != cluster.GetRoot()
-                     ? world.Run(*node.process, projects.DeleteProject({}, project.root))
-                     : status;
+        status = world.Run(*node.process, projects.DeleteProject({}, project.root));
       }
       continue;
     }

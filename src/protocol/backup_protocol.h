@@ -85,10 +85,10 @@ struct ChangeHint {
 // For a directory of both snapshots, the hints include each name that refers to another inode, to
 // another fingerprint, or to a directory that has hints. They may include further names.
 struct ChangeHints {
-  void Visit(auto& archive) { archive(are_complete, TrailingSequence<decltype(hints)>{hints}); }
+  void Visit(auto& archive) { archive(LongSequence<std::string>{failure}, TrailingSequence<decltype(hints)>{hints}); }
 
-  // Otherwise the trees must be compared in full.
-  bool are_complete = false;
+  // Unless this is empty, it says why the trees must be compared in full.
+  std::string failure;
   std::vector<ChangeHint> hints;
 };
 

@@ -66,10 +66,11 @@ class TreeEditor:
     NAMES = (*(b"%d" % number for number in range(12)), *UNUSUAL_NAMES[:8])
     EXPECTED_ERRORS = (errno.EEXIST, errno.EINVAL, errno.EISDIR, errno.ENOTDIR, errno.ENOTEMPTY, errno.EPERM)
 
-    def __init__(self, root, outside, random):
+    def __init__(self, root, outside, random, creates_links=True):
         self.root = os.fsencode(root)
         self.outside = os.fsencode(outside)
         self.random = random
+        self.creates_links = creates_links
 
     def choose_entry(self, predicate=lambda entry: True, root=None):
         """Descends at random. Returns a directory if it meets no entry that satisfies `predicate`."""
@@ -141,7 +142,7 @@ class TreeEditor:
             self.create_file: 6,
             self.create_directory: 4,
             self.create_symlink: 1,
-            self.create_link: 1,
+            self.create_link: 2 if self.creates_links else 0,
             self.overwrite_with_same_time: 2,
             self.change_attributes: 2,
             self.rename_entry: 6,

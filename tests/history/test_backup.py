@@ -262,19 +262,27 @@ class ContentsTest(BackupTestCase):
 
 
 class RandomChangesTest(BackupTestCase):
-    def test_changes_turn_each_snapshot_into_the_next(self):
+    def test_change_list_turns_each_snapshot_into_the_next(self):
+        self.check_random_changes(creates_links=False)
+
+    def test_hard_links_survive(self):
+        self.check_random_changes(creates_links=True)
+
+    def check_random_changes(self, creates_links):
         """BACKUP_SEED and BACKUP_ROUNDS select another run."""
         generator = random.Random(int(os.environ.get("BACKUP_SEED", "1")))
         os.mkdir(self.first / "outside")
-        editors = [TreeEditor(mount / "source", mount / "outside", generator) for mount in (self.first, self.second)]
+        editors = [TreeEditor(mount / "source", mount / "outside", generator, creates_links) for mount in (self.first, self.second)]
         editors[0].make_changes(60)
         self.back_up("0")
         trees = [describe_tree(self.source)]
-        for number in range(1, int(os.environ.get("BACKUP_ROUNDS", "6")) + 1):
+        for number in range(1, int(os.environ.get("BACKUP_ROUNDS", "4")) + 1):
             editors[0].make_changes(15)
             self.create_snapshot(f"between-{number}")
             editors[1].make_changes(15)
             self.back_up(str(number), str(number - 1))
+            if not creates_links:
+                self.assertEqual(self.process.stderr, b"")
             trees.append(describe_tree(self.source))
             if generator.random() < 0.5:
                 run_command("snapshot", "delete", f"{self.source}@between-{number}")

@@ -1,6 +1,4 @@
 // Backups::ListChangeHints.
-#include <spdlog/spdlog.h>
-
 #include "base/concurrency.h"
 #include "base/coverage.h"
 #include "node/api/backups.h"
@@ -42,7 +40,7 @@ Task<Status> CheckChangesAreListed(Node& /*node*/, Session& session, uint32_t ol
                       co_await session.GetRunner().GetEpochGate().ReadRecord());
   co_return record.last_unlisted_epoch <= old_epoch
       ? Status()
-      : MakeError(ENOENT, "epoch {} has changes without a copy", record.last_unlisted_epoch);
+      : MakeError(ENOENT, "a removal on a full volume or a repair has made changes without a record");
 }
 
 Task<Status> AddOrphanCopies(Node& node, Session& /*session*/, const HintSearchPointer& search,
@@ -164,9 +162,7 @@ Task<Result<ChangeHints>> Backups::ListChangeHints(const Credentials& caller, In
   CO_RETURN_IF_ERROR(GetSnapshotById(*catalog, root, older.id));
   CO_RETURN_IF_ERROR(GetSnapshotById(*catalog, root, newer.id));
   if (!hints) {
-    spdlog::info("the snapshots {:?} and {:?} must be compared in full: {}", older.name, newer.name,
-                 hints.error().ToString());
-    co_return ChangeHints();
+    co_return ChangeHints{.failure = hints.error().ToString()};
   }
   if (!IsRoot(caller)) {
     hints->erase(std::ranges::unique(*hints, {}, &ChangeHint::directory).begin(), hints->end());
@@ -174,7 +170,7 @@ Task<Result<ChangeHints>> Backups::ListChangeHints(const Credentials& caller, In
       hint.name.clear();
     }
   }
-  co_return ChangeHints{.are_complete = true, .hints = std::move(*hints)};
+  co_return ChangeHints{.hints = std::move(*hints)};
 }
 
 }  // namespace diskbound

@@ -13,10 +13,6 @@ constexpr size_t kMaxHintReadCount = 64;
 // Inode::stem_hash and Inode::name_hash select a child down to this depth.
 constexpr size_t kMaxHashedDepth = 8;
 
-tl::unexpected<Error> MakeUnlocatedError(InodeId id) {
-  return MakeError(ENOENT, "the name of inode {} is unknown", id.block);
-}
-
 }  // namespace
 
 Result<ChangeHintFinder::DirectoryHints*> ChangeHintFinder::GetHints(InodeId directory) {
@@ -39,6 +35,16 @@ void ChangeHintFinder::AddName(DirectoryHints& hints, std::string name) {
   } else if (hints.names.insert(std::move(name)).second) {
     name_bytes_ += size;
   }
+}
+
+Task<Result<std::optional<Inode>>> ChangeHintFinder::ReadOldDirectory(InodeId id) {
+  const Result<Inode> inode = co_await ReadValueAtEpoch<Inode>(reader_, id.GetAddress(), old_epoch_);
+  const Result<Inode> any_version =
+      HasErrorCode(inode, ESTALE) ? co_await reader_.ReadValue<Inode>(id.GetAddress()) : inode;
+  if (any_version && any_version->birth_epoch > old_epoch_) {
+    co_return std::nullopt;
+  }
+  co_return inode;
 }
 
 Task<Status> ChangeHintFinder::ReadEntriesBelow(RecordAddress address, uint32_t epoch, size_t depth,
@@ -103,20 +109,23 @@ Task<Status> ChangeHintFinder::AddFileCopy(InodeId id, const Inode& inode) {
     const Result<Inode> current = co_await ReadValueAtEpoch<Inode>(reader_, id.GetAddress(), new_epoch_);
     const uint64_t key = reader_.GetVolume().GetSuperblock().volume_key;
     const bool is_unchanged = current && ComputeFingerprint(*current, key) == ComputeFingerprint(inode, key);
-    co_return is_unchanged || HasErrorCode(current, ESTALE) ? Status() : MakeUnlocatedError(id);
+    co_return is_unchanged || HasErrorCode(current, ESTALE) ? Status() : MakeError(ENOENT, "inode {} has changed, and has several links or is from before format 3", id.block);
   }
   CO_ASSIGN_OR_RETURN(DirectoryHints* const hints, GetHints(inode.parent));
   if (hints->has_all_names) {
     co_return Status();
   }
   std::vector<DirectoryEntry> entries;
-  CO_RETURN_IF_ERROR(co_await ReadEntriesBelow(inode.parent.GetAddress(kRootBucketIndex),
-                                               old_epoch_, 0, &inode, entries));
-  const auto entry = std::ranges::find(entries, id, &DirectoryEntry::inode);
-  if (entry == entries.end()) {
-    co_return MakeUnlocatedError(id);
+  if (const Status status = co_await ReadEntriesBelow(inode.parent.GetAddress(kRootBucketIndex),
+                                                      old_epoch_, 0, &inode, entries);
+      !status) {
+    CO_ASSIGN_OR_RETURN(const std::optional<Inode> parent, co_await ReadOldDirectory(inode.parent));
+    co_return parent ? status : Status();
   }
-  AddName(*hints, entry->name);
+  const auto entry = std::ranges::find(entries, id, &DirectoryEntry::inode);
+  if (entry != entries.end()) {
+    AddName(*hints, entry->name);
+  }
   co_return Status();
 }
 
@@ -134,13 +143,12 @@ Task<Status> ChangeHintFinder::AddCopy(const RecordCopy& copy) {
 Task<Result<std::map<InodeId, std::set<InodeId>>>> ChangeHintFinder::ReadParents() {
   std::map<InodeId, std::set<InodeId>> children_by_parent;
   const auto read_parent = [&](InodeId id) -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(const Inode inode,
-                        co_await ReadValueAtEpoch<Inode>(reader_, id.GetAddress(), old_epoch_));
+    CO_ASSIGN_OR_RETURN(const std::optional<Inode> inode, co_await ReadOldDirectory(id));
     // The parent of a nested project's root has its attributes.
-    if (id != root_ && inode.parent != id) {
-      CO_RETURN_IF_ERROR(GetHints(inode.parent));
-      children_by_parent[inode.parent].insert(id);
-      directories_.at(id).parent = IsProjectRoot(inode) ? InodeId() : inode.parent;
+    if (inode && id != root_ && inode->parent != id) {
+      CO_RETURN_IF_ERROR(GetHints(inode->parent));
+      children_by_parent[inode->parent].insert(id);
+      directories_.at(id).parent = IsProjectRoot(*inode) ? InodeId() : inode->parent;
     }
     co_return Status();
   };
@@ -167,11 +175,12 @@ Task<Status> ChangeHintFinder::AddSubdirectoryNames(InodeId parent,
   std::vector<DirectoryEntry> entries;
   CO_RETURN_IF_ERROR(co_await ReadEntriesBelow(parent.GetAddress(kRootBucketIndex), old_epoch_, 0,
                                                nullptr, entries));
-  std::erase_if(entries, [&](const DirectoryEntry& entry) { return !children.contains(entry.inode); });
   for (DirectoryEntry& entry : entries) {
-    AddName(hints, std::move(entry.name));
+    if (children.contains(entry.inode)) {
+      AddName(hints, std::move(entry.name));
+    }
   }
-  co_return entries.size() == children.size() ? Status() : MakeUnlocatedError(*children.begin());
+  co_return Status();
 }
 
 bool ChangeHintFinder::IsInProject(InodeId directory) const {

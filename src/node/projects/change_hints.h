@@ -10,7 +10,8 @@
 
 namespace diskbound {
 
-// Takes and returns live ids. Finds paths in the older snapshot, which contains every copied record.
+// Takes and returns live ids. Finds paths in the older snapshot. That lacks a copied record only if it
+// has moved into the project later, and then the comparison finds it as added.
 // The result counts only if both snapshots still exist afterwards.
 class ChangeHintFinder {
  public:
@@ -40,6 +41,8 @@ class ChangeHintFinder {
 
   Result<DirectoryHints*> GetHints(InodeId directory);
   void AddName(DirectoryHints& hints, std::string name);
+  // Returns nothing if the directory was created after the older snapshot.
+  Task<Result<std::optional<Inode>>> ReadOldDirectory(InodeId id);
   // Appends the entries below the bucket at `address`. With `file`, only those that may be its.
   Task<Status> ReadEntriesBelow(RecordAddress address, uint32_t epoch, size_t depth,
                                 const Inode* file, std::vector<DirectoryEntry>& entries);

@@ -243,14 +243,9 @@ class TreeComparison {
   std::map<InodeId, Entry> unmatched_new_;
 };
 
-Result<std::optional<HintTable>> ReadHintTable(const SnapshotSource& old_snapshot,
-                                               const SnapshotSource& new_snapshot) {
-  ASSIGN_OR_RETURN(backup_protocol::ChangeHints list, new_snapshot.ListChangeHints(old_snapshot));
-  if (!list.are_complete) {
-    return std::nullopt;
-  }
+HintTable MakeHintTable(std::vector<backup_protocol::ChangeHint> hints) {
   HintTable table;
-  for (backup_protocol::ChangeHint& hint : list.hints) {
+  for (backup_protocol::ChangeHint& hint : hints) {
     table[hint.directory].push_back(std::move(hint.name));
   }
   return table;
@@ -273,15 +268,17 @@ Result<std::unique_ptr<ChangeSet>> CompareSnapshots(const SnapshotSource* old_sn
     return compare(nullptr);
   }
   callbacks.report_progress("reading the list of changes");
-  ASSIGN_OR_RETURN(const std::optional<HintTable> hints, ReadHintTable(*old_snapshot, new_snapshot));
-  if (hints) {
-    ASSIGN_OR_RETURN(std::unique_ptr<ChangeSet> changes, compare(&*hints));
+  ASSIGN_OR_RETURN(auto list, new_snapshot.ListChangeHints(*old_snapshot));
+  if (list.failure.empty()) {
+    const HintTable hints = MakeHintTable(std::move(list.hints));
+    ASSIGN_OR_RETURN(std::unique_ptr<ChangeSet> changes, compare(&hints));
     ASSIGN_OR_RETURN(const bool has_all_links, changes->HasAllHardLinks());
     if (has_all_links) {
       return changes;
     }
+    list.failure = "the other names of a new hard link's file are unknown";
   }
-  callbacks.report_notice("comparing all files, because the list of changes cannot locate some");
+  callbacks.report_notice("comparing all files: " + list.failure);
   return compare(nullptr);
 }
 

@@ -34,7 +34,7 @@ class ChangeHintsTest : public ProjectFixture {
   }
 
   [[nodiscard]] Hints FormatHints(const Result<backup_protocol::ChangeHints>& result) const {
-    if (!result || !result->are_complete) {
+    if (!result || !result->failure.empty()) {
       return {result ? "incomplete" : result.error().ToString()};
     }
     Hints hints;

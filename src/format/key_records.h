@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "format/inode_records.h"
+#include "format/node_records.h"
 #include "format/superblock.h"
 
 namespace diskbound {
@@ -30,8 +31,9 @@ enum class KeyKind : uint8_t {
   kContents,
   // The node executes the file, so a peer's change fails with ETXTBSY.
   kExecution,
-  // The node may have released its size key although it has a readable handle. Recalled after a
-  // truncation.
+  // The node may have released its size key although it has a readable handle. It serves the
+  // recalls
+  // of that key, which only a truncation or a durable change sends to it.
   kFollower,
   // Never recalled. The kernel has got the size whose Inode::size_change_count the key's id
   // encodes.
@@ -52,12 +54,26 @@ struct Key {
   KeyKind kind = KeyKind::kWriteLock;
 };
 
+// Returns the key that can replace `key`, and whose holder then serves its recalls, or else `key`.
+constexpr Key GetSuccessorKey(Key key) {
+  return {key.inode, key.kind == KeyKind::kSize ? KeyKind::kFollower : key.kind};
+}
+
 // A request for this key, which no inode has, makes a node read the slot table.
 inline constexpr Key kSlotTableKey = {.kind = KeyKind::kOpen};
 
 // If the device refuses a slot's RequestList, the owner keeps a second one in its sector of this
 // row. Like anything but a KeyList, that matches every key.
 inline constexpr uint32_t kSpareRequestListRow = kKeyRowCount - 1;
+
+// Blocks of the holder's pool with sorted fingerprints. They count only if the checksum matches.
+struct KeyOverflow {
+  bool operator==(const KeyOverflow&) const = default;
+  void Visit(auto& archive) { archive(run, checksum); }
+
+  BlockRun run{};
+  uint64_t checksum = 0;
+};
 
 // The keys of one slot in one row.
 struct KeyList {
@@ -68,12 +84,12 @@ struct KeyList {
   bool operator==(const KeyList&) const = default;
   void Visit(auto& archive) {
     archive(holder, fingerprints, LongSequence<Bytes>{filter},
-            TrailingFields(is_kept_while_unlisted));
+            TrailingFields(is_kept_while_unlisted, overflow));
   }
 
   // `exact_fingerprints` are those of `fingerprints` that are listed also beside a filter.
   static KeyList Make(Incarnation holder, std::vector<uint32_t> fingerprints,
-                      std::vector<uint32_t> exact_fingerprints = {});
+                      std::vector<uint32_t> exact_fingerprints = {}, KeyOverflow overflow = {});
   [[nodiscard]] bool IsEmpty() const { return fingerprints.empty() && filter.empty(); }
   // May be true for a fingerprint that was not added.
   [[nodiscard]] bool Contains(uint32_t fingerprint) const;
@@ -84,6 +100,8 @@ struct KeyList {
   Bytes filter;
   // The holder has announced the row as unlisted, but still updates this list.
   bool is_kept_while_unlisted = false;
+  // Unless its run is empty, it has each fingerprint of the filter that `fingerprints` lacks.
+  KeyOverflow overflow{};
 };
 
 struct RecallRequest {

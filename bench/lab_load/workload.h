@@ -71,6 +71,7 @@ class Workload {
   Task<> RunOpenLoop(double rate, size_t node_count, FileHandler handler);
   Task<> RunClosedLoop(LoadNode& node);
   Task<> RunKills();
+  Task<> RunSnapshots();
   Task<> RunReadStreams();
   Task<> RunReadStream(LoadNode& node, std::vector<FileRecord> scenes);
   Task<> RunLister(LoadNode& node);
@@ -90,6 +91,8 @@ class Workload {
   std::deque<Directory> tile_directories_;
   std::vector<const Directory*> current_directories_;
   std::discrete_distribution<size_t> directory_distribution_;
+  // The directory that has all tiles below it.
+  InodeId pyramid_id_;
   Directory scene_directory_;
   Directory scratch_directory_;
   std::deque<FileRecord> tiles_;

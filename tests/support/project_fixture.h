@@ -76,9 +76,10 @@ class ProjectFixture : public NodePairTest {
   }
 
   // Reads everything below `path`, which is in a snapshot, through `second_`.
-  Tree ReadSnapshotTree(const std::string& path) {
+  Tree ReadSnapshotTree(const std::string& path) { return ReadSnapshotTree(second_, path); }
+  Tree ReadSnapshotTree(Filesystem& node, const std::string& path) {
     Tree tree;
-    AddSnapshotEntries(LookUpPath(second_, path).value().id, "", tree);
+    AddSnapshotEntries(node, LookUpPath(node, path).value().id, "", tree);
     return tree;
   }
 
@@ -93,22 +94,23 @@ class ProjectFixture : public NodePairTest {
   }
 
  private:
-  void AddSnapshotEntries(InodeId directory, const std::string& prefix, Tree& tree) {
-    const auto listing = Run(second_.ListDirectory(root_, directory));
+  void AddSnapshotEntries(Filesystem& node, InodeId directory, const std::string& prefix,
+                          Tree& tree) {
+    const auto listing = Run(node.ListDirectory(root_, directory));
     if (!listing) {
       tree[prefix] = listing.error().ToString();
       return;
     }
     for (const DirectoryEntry& entry : (*listing)->entries) {
       const std::string path = prefix + entry.name;
-      const Result<Attributes> found = Run(second_.Lookup(root_, {directory, entry.name}));
+      const Result<Attributes> found = Run(node.Lookup(root_, {directory, entry.name}));
       if (found && S_ISDIR(found->mode)) {
         tree[path + "/"] = "directory";
-        AddSnapshotEntries(found->id, path + "/", tree);
+        AddSnapshotEntries(node, found->id, path + "/", tree);
         continue;
       }
-      const Result<Bytes> data = found ? Run(second_.ReadSnapshotFile(found->id, 0, 1 << 20))
-                                       : tl::unexpected(found.error());
+      const Result<Bytes> data =
+          found ? Run(node.ReadSnapshotFile(found->id, 0, 1 << 20)) : tl::unexpected(found.error());
       tree[path] = data ? std::string(data->begin(), data->end()) : data.error().ToString();
     }
   }

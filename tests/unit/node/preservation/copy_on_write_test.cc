@@ -1,0 +1,176 @@
+// What changes copy and retain for snapshots, and what deleting those frees.
+#include "base/coverage.h"
+#include "support/project_fixture.h"
+
+namespace diskbound {
+namespace {
+
+using namespace std::chrono_literals;
+
+class CopyOnWriteTest : public ProjectFixture {
+ protected:
+  void SetUp() override {
+    ProjectFixture::SetUp();
+    MakeProjects({"p"});
+  }
+
+  uint64_t CountRetainedBlocks() {
+    WaitForReclamation();
+    return CheckVolume().orphan_block_count;
+  }
+  Tree WriteFiles(const std::string& directory, size_t count) {
+    Tree tree;
+    for (size_t index = 0; index < count; ++index) {
+      const std::string name = fmt::format("{:05}.png", index);
+      WriteFile(directory + "/" + name, tree[name] = name);
+    }
+    return tree;
+  }
+  void WriteAt(FileHandle handle, uint64_t block, char byte) {
+    CHECK(Run(first_.Write(root_, handle, block * kBlockSize, Bytes(kBlockSize, byte))));
+    CHECK(Run(first_.Sync(handle)));
+  }
+  // Leaves no block for ordinary allocation on `first_`.
+  void FillVolume() {
+    const OpenedFile file = Run(first_.Create(root_, MakeName("filler"), 0644, O_WRONLY)).value();
+    for (const size_t size : {size_t{1} << 20, kBlockSize}) {
+      while (Run(first_.Write(root_, file.handle, std::nullopt, Bytes(size)))) {
+      }
+    }
+    CHECK(Run(first_.Sync(file.handle)));
+    first_.Release(file.handle);
+    for (size_t index = 0; Run(first_.MakeNode(root_, MakeName(std::to_string(index)), S_IFREG));
+         ++index) {
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Fencing, CopyOnWriteTest, testing::Values(false), GetFencingModeName);
+
+TEST_P(CopyOnWriteTest, SnapshotsSurviveTheDeletionOfLaterOnes) {
+  for (const std::string name : {"0", "1", "2", "3"}) {
+    WriteFile("p/file", name);
+    TakeSnapshot("p", name);
+  }
+  WriteFile("p/file", "live");
+  // The record leads to the other copies through that of the newest snapshot.
+  for (const std::string name : {"3", "1"}) {
+    ASSERT_EQ(DeleteSnapshot("p", name), 0);
+  }
+  WaitForReclamation();
+  WriteFiles("", 100);
+  for (const std::string name : {"0", "2"}) {
+    EXPECT_EQ(ReadSnapshotTree("p/.snapshots/" + name), (Tree{{"file", name}}));
+  }
+  // For each of the two, a copy, a garbage inode and the data; and the newest copy.
+  EXPECT_EQ(CountRetainedBlocks(), 7);
+  for (const std::string name : {"0", "2"}) {
+    ASSERT_EQ(DeleteSnapshot("p", name), 0);
+  }
+  EXPECT_EQ(CountRetainedBlocks(), 0);
+}
+
+TEST_P(CopyOnWriteTest, OnlyBlocksFromBeforeTheCutAreRetained) {
+  // More extents than a node with birth epochs holds.
+  constexpr size_t kBlockCount = 200;
+  const OpenedFile file = Run(first_.Create(root_, GetEntry("p/file"), 0644, O_RDWR)).value();
+  for (size_t block = 0; block < kBlockCount; ++block) {
+    WriteAt(file.handle, block, 'a');
+  }
+  TakeSnapshot("p", "s");
+  WriteAt(file.handle, 7, 'b');
+  const uint64_t retained_count = CountRetainedBlocks();
+  EXPECT_GT(retained_count, 0);
+  for (size_t count = 0; count < 20; ++count) {
+    WriteAt(file.handle, 7, 'c');
+  }
+  EXPECT_EQ(CountRetainedBlocks(), retained_count);
+  for (size_t block = 0; block < kBlockCount; ++block) {
+    WriteAt(file.handle, block, 'd');
+  }
+  first_.Release(file.handle);
+  WriteFile("p/file", "");
+  EXPECT_LT(CountRetainedBlocks(), 2 * kBlockCount + 10);
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"),
+            (Tree{{"file", std::string(kBlockCount * kBlockSize, 'a')}}));
+}
+
+TEST_P(CopyOnWriteTest, OnlyTheAttributesOfTheCutAreRetained) {
+  WriteFile("p/file", "");
+  const auto set_attribute = [&](const std::string& value) {
+    return Run(first_.SetExtendedAttribute(root_, GetId("p/file"), "user.a", value, 0));
+  };
+  ASSERT_OK(set_attribute("old"));
+  TakeSnapshot("p", "s");
+  // The inode's copy precedes the replacement of its attributes.
+  ASSERT_OK(Run(first_.SetAttributes(root_, GetId("p/file"), {.mode = 0600})));
+  for (const std::string value : {"1", "2", "3"}) {
+    ASSERT_OK(set_attribute(value));
+  }
+  EXPECT_EQ(CountRetainedBlocks(), 3);
+  EXPECT_EQ(Run(second_.GetExtendedAttribute(root_, GetId("p/.snapshots/s/file"), "user.a")),
+            "old");
+}
+
+TEST_P(CopyOnWriteTest, MergedBucketsStayReadable) {
+  const Tree tree = WriteFiles("p", 200);
+  TakeSnapshot("p", "s");
+  TakeBranchCounts();
+  for (const auto& [name, contents] : tree) {
+    RemoveFile("p/" + name);
+  }
+  WaitForReclamation();
+  EXPECT_GT(TakeBranchCounts()["trie.merge"], 0);
+  WriteFiles("", 300);
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), tree);
+  ASSERT_EQ(DeleteSnapshot("p", "s"), 0);
+  EXPECT_EQ(CountRetainedBlocks(), 0);
+}
+
+TEST_P(CopyOnWriteTest, LeafWithoutRoomForATagIsSplitFirst) {
+  // The two entries fill LeafBucket::kMaxBodySize.
+  const Tree tree = {{std::string(211, 'a'), ""}, {std::string(212, 'b'), ""}};
+  for (const auto& [name, contents] : tree) {
+    ASSERT_OK(Run(first_.MakeNode(root_, GetEntry("p/" + name), S_IFREG)));
+  }
+  TakeSnapshot("p", "s");
+  TakeBranchCounts();
+  WriteFile("p/c", "new");
+  EXPECT_EQ(TakeBranchCounts()["snapshot.full_leaf_split"], 1);
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), tree);
+}
+
+TEST_P(CopyOnWriteTest, UnlinksWorkOnAFullVolume) {
+  const Tree tree = WriteFiles("p", 300);
+  TakeSnapshot("p", "s");
+  FillVolume();
+  const uint64_t free_count = CheckVolume().free_block_count;
+  EXPECT_EQ(RunForErrno(first_.SetAttributes(root_, GetId("p/00000.png"), {.mode = 0600})), ENOSPC);
+  const Instant start = world_.Now();
+  for (const auto& [name, contents] : tree) {
+    RemoveFile("p/" + name);
+  }
+  EXPECT_LT(world_.Now() - start, kLeasePeriod);
+  EXPECT_THAT(Run(second_.ListDirectory(root_, GetId("p"))).value()->entries, testing::IsEmpty());
+  EXPECT_EQ(CountRetainedBlocks(), 2 * tree.size());
+  EXPECT_GE(CheckVolume().free_block_count, free_count);
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), tree);
+  ASSERT_EQ(DeleteSnapshot("p", "s"), 0);
+  EXPECT_EQ(CountRetainedBlocks(), 0);
+  EXPECT_EQ(WriteFiles("p", 100).size(), 100);
+}
+
+TEST_P(CopyOnWriteTest, LaterSnapshotLacksEntriesThatAFullVolumeKept) {
+  const Tree tree = WriteFiles("p", 2);
+  TakeSnapshot("p", "before");
+  FillVolume();
+  RemoveFile("p/00000.png");
+  RemoveFile("filler");
+  WaitForReclamation();
+  TakeSnapshot("p", "after");
+  WriteFile("p/00000.png", "again");
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/before"), tree);
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/after"), (Tree{{"00001.png", "00001.png"}}));
+}
+
+}  // namespace
+}  // namespace diskbound

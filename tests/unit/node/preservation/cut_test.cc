@@ -1,0 +1,134 @@
+// The cut between two epochs. `second_` creates the snapshots.
+#include "base/coverage.h"
+#include "format/reserved_records.h"
+#include "support/project_fixture.h"
+
+namespace diskbound {
+namespace {
+
+using namespace std::chrono_literals;
+
+class CutTest : public ProjectFixture {
+ protected:
+  void SetUp() override {
+    ProjectFixture::SetUp();
+    MakeProjects({"p"});
+    WriteFile("p/file", "old");
+    project_ = GetId("p");
+  }
+
+  Task<Result<project_protocol::SnapshotInfo>> CreateSnapshot(std::string name = "s") {
+    return Projects(second_).CreateSnapshot(root_, project_, {std::move(name)});
+  }
+  [[nodiscard]] SectorNumber GetEpochSector(size_t index = 0) const {
+    return GetEpochAddresses(first_.GetSuperblock()).at(index).sector;
+  }
+  Task<> CreateFilesUntil(const bool* is_stopped, size_t thread) {
+    for (size_t index = 0; !*is_stopped; ++index) {
+      CHECK(co_await first_.MakeNode(root_, {project_, fmt::format("{}-{}", thread, index)},
+                                     S_IFREG | 0644));
+    }
+  }
+
+  InodeId project_;
+};
+INSTANTIATE_TEST_SUITE_P(Fencing, CutTest, testing::Values(false), GetFencingModeName);
+
+TEST_P(CutTest, CommitThatIsDelayedPastTheCutBelongsToTheNextEpoch) {
+  const EntryName entry = GetEntry("p/file");
+  InterceptFirst(
+      [&](const LunCommand& command, CommandPlan& plan) { plan.is_held = IsCommit(command); });
+  const auto unlink = world_.Start(process_, first_.Unlink(root_, entry));
+  world_.RunFor(100ms);
+  const Instant start = world_.Now();
+  ASSERT_OK(Run(CreateSnapshot()));
+  EXPECT_LT(world_.Now() - start, 1s);
+  Heal();
+  ASSERT_OK(unlink->value());
+  WaitForReclamation();
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), (Tree{{"file", "old"}}));
+}
+
+TEST_P(CutTest, DeferredIntentsEndWithTheirEpoch) {
+  for (size_t index = 0; index < 2; ++index) {
+    WriteFile("p/tile.tmp", "data");
+    MovePath("p/tile.tmp", "p/tile");
+  }
+  RemoveFile("p/tile");
+  const OpenedFile file = Run(first_.Create(root_, GetEntry("p/new.tmp"), 0644, O_WRONLY)).value();
+  WriteFile("p/tile.tmp", "data");
+  ASSERT_OK(Run(CreateSnapshot()));
+  MovePath("p/tile.tmp", "p/tile");
+  ASSERT_OK(Run(Append(first_, file.handle, "late")));
+  ASSERT_OK(Run(first_.Sync(file.handle)));
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"),
+            (Tree{{"file", "old"}, {"new.tmp", ""}, {"tile.tmp", "data"}}));
+}
+
+TEST_P(CutTest, BusyJournalIsSealed) {
+  bool is_stopped = false;
+  std::vector<Task<>> threads;
+  for (size_t thread = 0; thread < 8; ++thread) {
+    threads.push_back(CreateFilesUntil(&is_stopped, thread));
+  }
+  const auto is_done = world_.Start(process_, WhenAll(std::move(threads)));
+  world_.RunFor(10ms);
+  // Each of the creator's commands takes longer than the interval between two commits.
+  lun_.SetInterceptor([](const LunCommand& command, CommandPlan& plan) {
+    plan.reply_delay += command.initiator == "second" ? 10ms : 0ms;
+  });
+  const Instant start = world_.Now();
+  EXPECT_THAT(Run(CreateSnapshot()), Succeeds());
+  EXPECT_LT(world_.Now() - start, 1s);
+  is_stopped = true;
+  ASSERT_TRUE(world_.RunUntil([&] { return is_done->has_value(); }, kLeasePeriod));
+}
+
+TEST_P(CutTest, PeerFinishesTheCutOfAStalledCreator) {
+  // The creator stalls before it clears `is_sealing`.
+  size_t write_count = 0;
+  lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    write_count += command.initiator == "second" && command.sector == GetEpochSector() &&
+                   command.kind == Command::Kind::kCompareAndWrite;
+    plan.is_held = command.initiator == "second" && write_count > 1;
+  });
+  const auto creation = world_.Start(process_, CreateSnapshot());
+  world_.RunFor(500ms);
+  const Instant start = world_.Now();
+  WriteFile("p/file", "new");
+  EXPECT_LT(world_.Now() - start, 500ms);
+  Heal();
+  ASSERT_OK(creation->value());
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), (Tree{{"file", "old"}}));
+}
+
+TEST_P(CutTest, JournalThatCannotBeSealedCancelsTheCut) {
+  // `first_` has mounted first.
+  const SectorNumber journal = first_.GetSuperblock().GetJournalAddress(kFirstIncarnation).sector;
+  lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    if (command.initiator == "second" && command.sector == journal &&
+        command.kind == Command::Kind::kCompareAndWrite) {
+      plan.is_refused = true;
+    }
+  });
+  TakeBranchCounts();
+  EXPECT_FALSE(Run(CreateSnapshot()));
+  EXPECT_GT(TakeBranchCounts()["snapshot.cut_cancelled"], 0);
+  EXPECT_THAT(ListSnapshotNames("p"), testing::IsEmpty());
+  WriteFile("p/file", "new");
+  Heal();
+  ASSERT_OK(Run(CreateSnapshot()));
+  RemoveFile("p/file");
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), (Tree{{"file", "new"}}));
+}
+
+TEST_P(CutTest, BackupOfTheEpochRecordKeepsSnapshotsIntact) {
+  ASSERT_OK(Run(CreateSnapshot()));
+  lun_.GetStore().FlipBit(GetEpochSector(), 0);
+  WriteFile("p/file", "new");
+  EXPECT_EQ(RunForErrno(CreateSnapshot("later")), EIO);
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), (Tree{{"file", "old"}}));
+}
+
+}  // namespace
+}  // namespace diskbound

@@ -1,0 +1,158 @@
+// Damage of what snapshots own, on mounted nodes and in a repair.
+#include "format/reserved_records.h"
+#include "format/version_records.h"
+#include "support/project_fixture.h"
+#include "tools/fsck/repair.h"
+
+namespace diskbound {
+namespace {
+
+class SnapshotRepairTest : public ProjectFixture {
+ protected:
+  ~SnapshotRepairTest() override { process_.Crash(); }
+
+  void SetUp() override {
+    ProjectFixture::SetUp();
+    MakeProjects({"p"});
+    for (size_t index = 0; index < 60; ++index) {
+      const std::string name = std::to_string(index);
+      WriteFile("p/" + name, tree_[name] = name);
+    }
+    TakeSnapshot("p", "s");
+  }
+
+  void ChangeFiles() {
+    for (const auto& [name, contents] : tree_) {
+      if (name.size() == 1) {
+        WriteFile("p/" + name, "new");
+      } else {
+        RemoveFile("p/" + name);
+      }
+    }
+    WaitForReclamation();
+  }
+  [[nodiscard]] VolumeView GetView() { return {lun_.GetStore(), first_.GetSuperblock()}; }
+  BlockPointer GetRetention() {
+    return SnapshotChecker(lun_.GetStore(), GetView()).ReadCatalog().snapshots.at(0).retention;
+  }
+  // Returns the address of a head with a list.
+  RecordAddress FindUsedHead() {
+    RecordAddress address = GetRetention().GetAddress();
+    while (GetView().ReadRecord<RetentionHead>(address).value().first_block == kNoBlock) {
+      ++address.sector;
+    }
+    return address;
+  }
+  void ZeroSectors(SectorNumber sector, size_t count = 1) {
+    lun_.GetStore().Write(sector, Bytes(count * kSectorSize));
+  }
+  void UnmountNodes() {
+    CHECK(Run(first_.Unmount()));
+    CHECK(Run(second_.Unmount()));
+  }
+  // Repairs the unmounted volume, and mounts `third_`.
+  void RepairAndMount() {
+    const RepairReport report = Run(RepairVolume(process_, first_device_)).value();
+    EXPECT_FALSE(report.before.IsClean());
+    CheckVolume();
+    CHECK(Run(third_.Mount()));
+  }
+  Tree ReadRepairedSnapshot() { return ReadSnapshotTree(third_, "p/.snapshots/s"); }
+  void ExpectDeletionFreesEverything() {
+    ASSERT_OK(Run(Projects(third_).DeleteSnapshot(root_, LookUpPath(third_, "p")->id, {"s"})));
+    WaitForReclamation();
+    EXPECT_EQ(CheckVolume().orphan_block_count, 0);
+  }
+
+  Tree tree_;
+  Filesystem third_{process_, first_device_, process_, "first"};
+};
+INSTANTIATE_TEST_SUITE_P(Fencing, SnapshotRepairTest, testing::Values(false), GetFencingModeName);
+
+TEST_P(SnapshotRepairTest, LostRetentionBlockIsRebuilt) {
+  ChangeFiles();
+  UnmountNodes();
+  const uint64_t retained_count = CheckVolume().orphan_block_count;
+  ZeroSectors(GetRetention().GetAddress().sector, kSectorsPerBlock);
+  RepairAndMount();
+  EXPECT_EQ(CheckVolume().orphan_block_count, retained_count);
+  EXPECT_EQ(ReadRepairedSnapshot(), tree_);
+  ExpectDeletionFreesEverything();
+}
+
+TEST_P(SnapshotRepairTest, DamagedNodeLosesNoOtherOrphan) {
+  ChangeFiles();
+  UnmountNodes();
+  const uint64_t retained_count = CheckVolume().orphan_inode_count;
+  ZeroSectors(GetFirstSector(GetView().ReadRecord<RetentionHead>(FindUsedHead())->first_block));
+  RepairAndMount();
+  EXPECT_EQ(CheckVolume().orphan_inode_count, retained_count - 1);
+  ExpectDeletionFreesEverything();
+}
+
+TEST_P(SnapshotRepairTest, LostEpochRecordsExceedEveryTag) {
+  ChangeFiles();
+  UnmountNodes();
+  for (const RecordAddress address : GetEpochAddresses(first_.GetSuperblock())) {
+    ZeroSectors(address.sector);
+  }
+  RepairAndMount();
+  ASSERT_OK(Run(third_.Unlink(root_, {LookUpPath(third_, "p")->id, "1"})));
+  WaitForReclamation();
+  EXPECT_EQ(ReadRepairedSnapshot(), tree_);
+}
+
+TEST_P(SnapshotRepairTest, RepairedRecordKeepsItsCopy) {
+  ChangeFiles();
+  const RecordAddress address = GetId("p/1").GetAddress();
+  UnmountNodes();
+  RecordImage image = GetView().ReadImage(address.sector).value();
+  Inode inode = GetView().ReadRecord<Inode>(address).value();
+  ++inode.block_count;
+  image.body = EncodeBody(inode);
+  lun_.GetStore().Write(address.sector,
+                        EncodeRecord(image, first_.GetSuperblock().volume_key, address.sector));
+  RepairAndMount();
+  EXPECT_EQ(ReadRepairedSnapshot(), tree_);
+}
+
+TEST_P(SnapshotRepairTest, LostBucketIsAnErrorAndNotEmpty) {
+  const InodeId project = GetId("p");
+  UnmountNodes();
+  ZeroSectors(project.GetAddress(kRootBucketIndex).sector);
+  RepairAndMount();
+  EXPECT_EQ(RunForErrno(third_.ListDirectory(root_, LookUpPath(third_, "p/.snapshots/s")->id)),
+            EIO);
+}
+
+TEST_P(SnapshotRepairTest, LostProjectRootKeepsTheOtherSnapshots) {
+  MakeProjects({"other"});
+  TakeSnapshot("other", "s");
+  ChangeFiles();
+  const InodeId other = GetId("other");
+  UnmountNodes();
+  ZeroSectors(other.GetAddress().sector, kSectorsPerBlock);
+  RepairAndMount();
+  WaitForReclamation();
+  EXPECT_EQ(ReadRepairedSnapshot(), tree_);
+}
+
+TEST_P(SnapshotRepairTest, OrphansOfADamagedListLeaveTheQueue) {
+  ZeroSectors(GetRetention().GetAddress().sector, kSectorsPerBlock);
+  ChangeFiles();
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), tree_);
+  // Without a list they wait in the queue, and then move to that of any new snapshot.
+  TakeSnapshot("p", "later");
+  world_.RunFor(2 * first_.GetSuperblock().GetTiming().damage_retry_delay);
+  WaitForReclamation();
+  EXPECT_EQ(GetView().ReadRecord<Slot>(Superblock::GetSlotAddress(SlotIndex(0)))->orphan_count, 0);
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), tree_);
+  for (const std::string name : {"s", "later"}) {
+    ASSERT_EQ(DeleteSnapshot("p", name), 0);
+  }
+  WaitForReclamation();
+  EXPECT_EQ(CheckVolume().orphan_block_count, 0);
+}
+
+}  // namespace
+}  // namespace diskbound

@@ -25,7 +25,7 @@ void VisitFlags(Encoder& encoder, const Inode& inode) {
 void VisitFlags(Decoder& decoder, Inode& inode) {
   InodeFlagBits bits = 0;
   decoder(bits);
-  for (bool Inode::*const flag : kInodeFlags) {
+  for (bool Inode::* const flag : kInodeFlags) {
     inode.*flag = (bits & 1) != 0;
     bits >>= 1;
   }
@@ -133,6 +133,16 @@ void LeafBucket::RemoveInPlace(size_t index, uint32_t epoch) {
   const auto successor = std::ranges::upper_bound(removed_entries, entry.stored_index, {},
                                                   &DirectoryEntry::stored_index);
   removed_entries.insert(successor, std::move(entry));
+}
+
+std::vector<Attachment> ListAttachments(const Inode& inode) {
+  std::vector<Attachment> attachments;
+  for (Attachment Inode::* const field : kAttachmentFields) {
+    if ((inode.*field).block != kNoBlock) {
+      attachments.push_back(inode.*field);
+    }
+  }
+  return attachments;
 }
 
 bool FitsInInode(const std::vector<Extent>& extents) {

@@ -6,12 +6,20 @@ import json
 import mmap
 import os
 import shutil
+import struct
 
 from harness import expect_equal, expect_true, get_outcome, read_file, register_case, set_user
 from harness import wait_until, write_file
 from snapshot_commands import expect_clean_volume, get_error, read_tree, run_diskbound
 
 USER_ID = 4321
+ACL_NAME = "system.posix_acl_access"
+
+
+def make_acl_without_user(user_id):
+    """Returns an ACL that lets everyone but `user_id` read."""
+    entries = [(0x01, 6, -1), (0x02, 0, user_id), (0x04, 4, -1), (0x10, 4, -1), (0x20, 4, -1)]
+    return struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
 
 
 def fill_project(project):
@@ -26,6 +34,7 @@ def fill_project(project):
     os.link(f"{project}/scene", f"{project}/tiles/link")
     os.symlink("../scene", f"{project}/tiles/symlink")
     os.chown(f"{project}/tiles", USER_ID, USER_ID)
+    os.setxattr(f"{project}/sparse", ACL_NAME, make_acl_without_user(USER_ID))
     shutil.copy("/bin/true", f"{project}/program")
 
 
@@ -66,9 +75,10 @@ def check_snapshot_refuses_changes_and_other_users(cluster, variant):
     (root,) = cluster.start_nodes("node", lease_seconds=20, mount_options=variant)
     os.chmod(cluster.directory, 0o755)
     os.makedirs(f"{root}/private", mode=0o700)
-    for path in ("file", "secret", "private/file"):
+    for path in ("file", "secret", "acl", "private/file"):
         write_file(f"{root}/{path}", b"data")
     os.chmod(f"{root}/secret", 0o600)
+    os.setxattr(f"{root}/acl", ACL_NAME, make_acl_without_user(USER_ID))
     run_diskbound(cluster, "snapshot", "create", f"{root}@s")
     snapshot = f"{root}/.snapshots/s"
     for function, *arguments in [
@@ -92,11 +102,12 @@ def check_snapshot_refuses_changes_and_other_users(cluster, variant):
     expect_equal(get_outcome(os.link, f"{snapshot}/file", f"{root}/link"), "EXDEV", "a link")
 
     os.chmod(f"{root}/secret", 0o644)
+    os.removexattr(f"{root}/acl", ACL_NAME)
     os.chmod(f"{root}/private", 0o755)
     client = cluster.start_client()
     client.run_call(set_user, USER_ID)
     expect_equal(client.get_outcome(read_file, f"{snapshot}/file"), b"data", "a public file")
-    for path in (f"{snapshot}/secret", f"{snapshot}/private/file"):
+    for path in (f"{snapshot}/secret", f"{snapshot}/acl", f"{snapshot}/private/file"):
         # The kernel then has the entries and pages in its caches.
         assert read_file(path) == b"data"
         expect_equal(client.get_outcome(read_file, path), "EACCES", path)

@@ -169,11 +169,13 @@ Task<Result<ProjectList>> ReadProjectList(Node& node, Session& session, const Cr
     }
     CO_RETURN_IF_ERROR(path);
     // Like `.snapshots`, the names of the snapshots require the permission to search the root.
-    const bool may_search =
-        CheckDirectory(caller, co_await session.GetRunner().ReadInode(project.root), X_OK)
-            .has_value();
+    const Status permission =
+        CheckDirectory(caller, co_await session.GetRunner().ReadInode(project.root), X_OK);
+    if (!HasErrorCode(permission, EACCES)) {
+      CO_RETURN_IF_ERROR(permission);
+    }
     ListRequest permitted = request;
-    permitted.includes_snapshots = request.includes_snapshots && may_search;
+    permitted.includes_snapshots = request.includes_snapshots && permission.has_value();
     CO_ASSIGN_OR_RETURN(ProjectInfo info,
                         co_await DescribeProject(node, *catalog, project,
                                                  (*path)->substr(0, UINT16_MAX), permitted));

@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 
+#include "node/file/attachment.h"
 #include "node/inode/inode_state.h"
 #include "node/inode/permissions.h"
 #include "node/operations/path_operations.h"
@@ -99,7 +100,9 @@ Task<Result<Attributes>> PublishSmallFile(Node& node, Session& session, const Cr
         co_await VacateEntry(session, transaction, caller, entry, located, file.replaces));
     Inode inode = {.mode = S_IFREG | (file.mode & ALLPERMS),
                    .has_contents_mark = node.contents_guard.ShouldMarkNewFile(session)};
-    InitializeInode(caller, located.parent, node.GetWallTime(), inode);
+    CO_ASSIGN_OR_RETURN(const AclEntries acl,
+                        InitializeInode(caller, located.parent, node.GetWallTime(), inode));
+    CO_RETURN_IF_ERROR(co_await AttachInheritedAcl(session, transaction, acl, inode));
     SetOnlyEntry(session, entry, inode);
     if (file.attributes) {
       CO_RETURN_IF_ERROR(ApplyChanges(caller, *file.attributes, /*has_writable_handle=*/false,

@@ -37,10 +37,14 @@ Task<Status> FreeMetadataBlock(Session& session, Transaction& transaction, Block
 Task<Result<bool>> RetainIfCovered(Session& session, Transaction& transaction, BlockNumber block,
                                    ProjectMembership membership, uint32_t birth_epoch);
 
+using FreeingBody = absl::FunctionRef<Task<Status>(Transaction&, FreeMethod)>;
+
 // Runs a transaction that frees blocks. After damage, which may be that of their group records, it
 // repeats `body` with kGarbageInode.
-Task<Status> RunFreeingTransaction(Session& session,
-                                   absl::FunctionRef<Task<Status>(Transaction&, FreeMethod)> body,
+Task<Status> RunFreeingTransaction(Session& session, FreeingBody body,
                                    Visibility visibility = Visibility::kVisible);
+// Likewise, with `run` in place of Session::Run.
+Task<Status> RunFreeingTransaction(absl::FunctionRef<Task<Status>(TransactionBody)> run,
+                                   FreeingBody body);
 
 }  // namespace diskbound

@@ -150,6 +150,11 @@ class ContentsTest(BackupTestCase):
         for name in "size-4096", "names", ".":
             os.setxattr(self.source / name, "user.binary", b"\0\n\xff=")
             os.setxattr(self.source / name, "trusted.empty", b"")
+        for name in "size-700000", "fifo", "names":
+            os.setxattr(self.source / name, "system.posix_acl_access", encode_acl(7))
+        # The existing entries must not inherit these.
+        for name in "names", ".":
+            os.setxattr(self.source / name, "system.posix_acl_default", encode_acl(8))
 
     def test_all_kinds_of_entries_survive_receive_and_tar(self):
         self.create_all_kinds()
@@ -168,6 +173,10 @@ class ContentsTest(BackupTestCase):
         os.utime(self.source / "size-0", ns=(-1, -1_250_000_000))
         os.removexattr(self.source / "names", "user.binary")
         os.removexattr(self.source, "trusted.empty")
+        write_at(self.source / "names/-option", 0, b"changed")
+        os.mkdir(self.source / "names/directory")
+        os.removexattr(self.source / "names/directory", "system.posix_acl_access")
+        os.removexattr(self.source / "names/directory", "system.posix_acl_default")
         self.back_up("next", "full")
 
     def test_long_paths_sockets_and_nested_projects(self):
